@@ -1,0 +1,33 @@
+// Shapeshift is a strongly consistent key-value store for several regions. This package only
+// parses flags and wires the other packages together.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := rootCommand().ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "shapeshift:", err)
+		os.Exit(1)
+	}
+}
+
+func rootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "shapeshift",
+		Short:         "A multi-region key-value store that picks its own replication protocol",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	return root
+}
