@@ -1,0 +1,182 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const pollInterval = 50 * time.Millisecond
+
+var adminClient = &http.Client{
+	Timeout:   10 * time.Second,
+	Transport: &http.Transport{DisableKeepAlives: true},
+}
+
+// boot brings up every node: the founder alone if there is no cluster yet, then the rest together.
+func (l *Lab) boot(ctx context.Context) error {
+	l.mu.Lock()
+	was := *l.layout
+	l.mu.Unlock()
+	timeout := cmp.Or(l.opts.StartTimeout, 2*time.Minute+time.Duration(len(was.Seats))*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+
+	if !was.Founded {
+		if err := l.bringUp(ctx, was.Seats[0].Name); err != nil {
+			return err
+		}
+		if err := l.remember(func() { l.layout.Founded = true }); err != nil {
+			return err
+		}
+	}
+	if err := l.bringUp(ctx, All); err != nil {
+		return err
+	}
+	if !was.Settled {
+		if err := l.WaitSettled(ctx); err != nil {
+			return err
+		}
+	}
+	return l.remember(func() { l.layout.Settled, l.published = true, true })
+}
+
+func (l *Lab) bringUp(ctx context.Context, target string) error {
+	if err := l.Start(target); err != nil {
+		return err
+	}
+	return l.WaitReady(ctx, target)
+}
+
+// remember makes a change, and brings the lab's files up to date with it.
+func (l *Lab) remember(change func()) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	change()
+	if err := l.layout.save(l.opts.Dir); err != nil {
+		return err
+	}
+	return l.publishLocked()
+}
+
+// WaitReady waits until every node of the target serves. It fails at once if one of them is down.
+func (l *Lab) WaitReady(ctx context.Context, target string) error {
+	nodes, err := l.find(target)
+	if err != nil {
+		return err
+	}
+	// With hundreds of nodes, eager polling would slow the very start that it waits for.
+	interval := pollInterval + time.Duration(len(nodes))*time.Millisecond
+	group, ctx := errgroup.WithContext(ctx)
+	for _, n := range nodes {
+		group.Go(func() error {
+			return l.poll(ctx, n, interval, func() error {
+				_, err := get(ctx, n.Admin, "/readyz")
+				return err
+			})
+		})
+	}
+	return group.Wait()
+}
+
+// WaitSettled waits until every group has a copy in every site, and none is switching.
+func (l *Lab) WaitSettled(ctx context.Context) error {
+	nodes, err := l.find(All)
+	if err != nil {
+		return err
+	}
+	for _, n := range nodes {
+		if p, paused := l.processOf(n); p != nil && !paused {
+			return l.poll(ctx, n, pollInterval, func() error { return l.checkSettled(ctx, n) })
+		}
+	}
+	return errors.New("no node is running; start one")
+}
+
+func (l *Lab) checkSettled(ctx context.Context, n *node) error {
+	body, err := get(ctx, n.Admin, "/api/groups")
+	if err != nil {
+		return err
+	}
+	var groups []struct {
+		ID        uint64   `json:"id"`
+		Copies    []string `json:"copies"`
+		Switching bool     `json:"switching"`
+	}
+	if err := json.Unmarshal(body, &groups); err != nil {
+		return fmt.Errorf("/api/groups: %w", err)
+	}
+	if len(groups) == 0 {
+		return errors.New("there are no groups")
+	}
+	for _, group := range groups {
+		for _, site := range l.topology.Sites {
+			if !slices.Contains(group.Copies, site) {
+				return fmt.Errorf("group %d has no copy in %s", group.ID, site)
+			}
+		}
+		if group.Switching {
+			return fmt.Errorf("group %d is switching", group.ID)
+		}
+	}
+	return nil
+}
+
+// poll repeats a check on n until it passes, n is down, or the context ends.
+func (l *Lab) poll(ctx context.Context, n *node, interval time.Duration, check func() error) error {
+	var obstacle error
+	for {
+		if err := l.checkUp(n); err != nil {
+			return err
+		}
+		err := check()
+		if err == nil {
+			return nil
+		}
+		if obstacle == nil || ctx.Err() == nil {
+			obstacle = err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("gave up on %s (%w): %v; see %s", n.Name, ctx.Err(), obstacle, n.data+logSuffix)
+		case <-time.After(interval):
+		}
+	}
+}
+
+func (l *Lab) checkUp(n *node) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case n.crash != nil:
+		return *n.crash
+	case n.process == nil:
+		return fmt.Errorf("%s is down; start it", n.Name)
+	}
+	return nil
+}
+
+func get(ctx context.Context, addr, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+addr+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := adminClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s says %s %.200q", path, response.Status, body)
+	}
+	return body, err
+}

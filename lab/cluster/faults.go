@@ -1,0 +1,177 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+)
+
+// All is the target that means every node.
+const All = "*"
+
+// Kill ends the target with SIGKILL, and returns once it is gone.
+func (l *Lab) Kill(target string) error { return l.act("kill", target, l.kill) }
+
+// Stop ends the target with SIGTERM, or SIGKILL if that takes too long, and returns once it is gone.
+func (l *Lab) Stop(target string) error { return l.act("stop", target, l.stop) }
+
+// Start starts the target's processes. It does not wait for them to serve; WaitReady does.
+func (l *Lab) Start(target string) error { return l.act("start", target, l.start) }
+
+// Pause freezes the target with SIGSTOP. Its connections stay open.
+func (l *Lab) Pause(target string) error {
+	return l.act("pause", target, func(n *node) error { return l.setPaused(n, true) })
+}
+
+// Resume undoes Pause.
+func (l *Lab) Resume(target string) error {
+	return l.act("resume", target, func(n *node) error { return l.setPaused(n, false) })
+}
+
+// Wipe kills the target and deletes its data. It stays down until Start.
+func (l *Lab) Wipe(target string) error { return l.act("wipe", target, l.wipe) }
+
+// SaveDisk copies the target's data for a later Rollback, replacing any earlier copy. A running
+// node is paused meanwhile, so the copy is what a kill at that instant would have left.
+func (l *Lab) SaveDisk(target string) error { return l.act("save-disk", target, l.saveDisk) }
+
+// Rollback kills the target and puts back the data that SaveDisk copied. It stays down until Start.
+func (l *Lab) Rollback(target string) error { return l.act("rollback", target, l.rollback) }
+
+func (l *Lab) act(verb, target string, action func(*node) error) error {
+	nodes, err := l.find(target)
+	if err != nil {
+		return err
+	}
+	l.opts.Logger.Info(verb, "target", target)
+	return inParallel(nodes, action)
+}
+
+func (l *Lab) find(target string) ([]*node, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return nil, errClosed
+	}
+	var found []*node
+	for _, n := range l.nodes {
+		if target == n.Name {
+			return []*node{n}, nil
+		}
+		if target == n.Site || target == All {
+			found = append(found, n)
+		}
+	}
+	if len(found) == 0 {
+		return nil, fmt.Errorf("no node or site is named %q; use a node such as %s, or one of %s",
+			target, l.nodes[0].Name, strings.Join(l.topology.Sites, ", "))
+	}
+	return found, nil
+}
+
+func (l *Lab) wipe(n *node) error {
+	if err := l.kill(n); err != nil {
+		return err
+	}
+	return os.RemoveAll(n.data)
+}
+
+func (l *Lab) saveDisk(n *node) error {
+	saved := n.data + savedSuffix
+	if err := os.RemoveAll(saved); err != nil {
+		return err
+	}
+	if p, paused := l.processOf(n); p != nil && !paused {
+		p.Pause()
+		defer p.Resume()
+	}
+	if err := os.CopyFS(saved, os.DirFS(n.data)); err != nil {
+		// Half a copy is no disk that the node ever had.
+		return errors.Join(fmt.Errorf("save the disk of %s: %w", n.Name, err), os.RemoveAll(saved))
+	}
+	return nil
+}
+
+func (l *Lab) rollback(n *node) error {
+	saved := n.data + savedSuffix
+	if _, err := os.Stat(saved); err != nil {
+		return fmt.Errorf("%s has no saved disk to go back to; use save-disk first", n.Name)
+	}
+	if err := l.wipe(n); err != nil {
+		return err
+	}
+	return os.CopyFS(n.data, os.DirFS(saved))
+}
+
+// AddNode starts one more node in a site, and returns once it serves.
+func (l *Lab) AddNode(ctx context.Context, site string) (Node, error) {
+	if err := l.checkSites([]string{site}); err != nil {
+		return Node{}, err
+	}
+	n, err := l.seatNode(site)
+	if err != nil {
+		return Node{}, err
+	}
+	if err = l.Start(n.Name); err == nil {
+		err = l.WaitReady(ctx, n.Name)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return n.describeLocked(), err
+}
+
+func (l *Lab) seatNode(site string) (*node, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return nil, errClosed
+	}
+	s, err := l.layout.addSeat(site, &l.ports)
+	if err != nil {
+		return nil, err
+	}
+	return l.addNodeLocked(s), l.layout.save(l.opts.Dir)
+}
+
+// Cut silences all traffic between these sites and the others. They still reach each other, and
+// their clients still reach them. Cuts add up until Heal.
+func (l *Lab) Cut(sites ...string) error {
+	others := l.otherSites(sites)
+	if err := l.CutOneWay(sites, others); err != nil {
+		return err
+	}
+	return l.CutOneWay(others, sites)
+}
+
+// CutOneWay silences what the sites in from send to those in to. Data still flows the other way on
+// connections that exist, but no new one can be made between them.
+func (l *Lab) CutOneWay(from, to []string) error {
+	if err := l.checkSites(slices.Concat(from, to)); err != nil {
+		return err
+	}
+	l.opts.Logger.Info("cut", "from", from, "to", to)
+	l.network.Cut(from, to)
+	return nil
+}
+
+// Heal ends every cut.
+func (l *Lab) Heal() {
+	l.opts.Logger.Info("heal")
+	l.network.Heal()
+}
+
+func (l *Lab) otherSites(sites []string) []string {
+	return slices.DeleteFunc(l.Sites(), func(site string) bool { return slices.Contains(sites, site) })
+}
+
+func (l *Lab) checkSites(sites []string) error {
+	for _, site := range sites {
+		if l.topology.Index(site) < 0 {
+			return fmt.Errorf("no site is named %q; use one of %s", site, strings.Join(l.topology.Sites, ", "))
+		}
+	}
+	return nil
+}

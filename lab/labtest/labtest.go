@@ -1,0 +1,132 @@
+// Package labtest starts labs of real processes for tests.
+//
+// A package that uses it should remove the binary afterwards:
+//
+//	func TestMain(m *testing.M) { labtest.Main(m) }
+package labtest
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/shapeshift-kv/shapeshift/lab/cluster"
+	"github.com/shapeshift-kv/shapeshift/lab/internal/process"
+	"github.com/shapeshift-kv/shapeshift/lab/topology"
+)
+
+const (
+	module    = "github.com/shapeshift-kv/shapeshift"
+	tailLines = 30
+)
+
+// buildDir holds the binary, once build has run.
+var buildDir string
+
+var build = sync.OnceValues(func() (string, error) {
+	var err error
+	if buildDir, err = os.MkdirTemp("", "shapeshift-build"); err != nil {
+		return "", err
+	}
+	binary := filepath.Join(buildDir, "shapeshift")
+	args := []string{"build", "-buildvcs=false", "-o", binary}
+	if Race() {
+		args = append(args, "-race")
+	}
+	output, err := exec.Command("go", append(args, module+"/cmd/shapeshift")...).CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("go build: %w\n%s", err, output)
+	}
+	return binary, nil
+})
+
+// Main runs a package's tests, and then removes the binary that was built for them.
+func Main(m *testing.M) {
+	m.Run()
+	if buildDir != "" {
+		os.RemoveAll(buildDir)
+	}
+}
+
+// Race reports whether the test, and so the binary, is built with the race detector.
+func Race() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+// Binary returns the path of the shapeshift binary, which is built once for each test run.
+func Binary(t testing.TB) string {
+	t.Helper()
+	binary, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return binary
+}
+
+// Topology loads one of the repository's topologies by name, such as "five-regions".
+func Topology(t testing.TB, name string) *topology.Topology {
+	t.Helper()
+	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", module).Output()
+	if err != nil {
+		t.Fatalf("find the repository: %v", err)
+	}
+	loaded, err := topology.Load(filepath.Join(strings.TrimSpace(string(root)), "topologies", name+".yaml"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return loaded
+}
+
+// Start starts a lab that ends with the test. By default it has the five regions, one node in each,
+// and a temporary directory. A node that crashes or races fails the test, and a test that fails
+// shows the end of every node's log.
+func Start(t testing.TB, opts cluster.Options) *cluster.Lab {
+	t.Helper()
+	if opts.Dir == "" {
+		opts.Dir = t.TempDir()
+	}
+	if opts.Binary == "" {
+		opts.Binary = Binary(t)
+	}
+	if opts.Topology == nil {
+		opts.Topology = Topology(t, "five-regions")
+	}
+	if opts.OnCrash == nil {
+		opts.OnCrash = func(crash cluster.Crash) { t.Error(crash) }
+	}
+	opts.NodesPerSite = cmp.Or(opts.NodesPerSite, 1)
+	opts.NodeEnv = append([]string{"GORACE=halt_on_error=1 atexit_sleep_ms=0"}, opts.NodeEnv...)
+
+	lab, err := cluster.Start(t.Context(), opts)
+	if err != nil {
+		showLogs(t, opts.Dir)
+		t.Fatalf("start the lab: %v", err)
+	}
+	t.Cleanup(func() {
+		// Before the nodes stop, so that their farewells do not push out what matters.
+		if t.Failed() {
+			showLogs(t, opts.Dir)
+		}
+		if err := lab.Close(); err != nil {
+			t.Errorf("stop the lab: %v", err)
+		}
+	})
+	return lab
+}
+
+func showLogs(t testing.TB, dir string) {
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if name := entry.Name(); filepath.Ext(name) == ".log" {
+			t.Logf("the end of %s:\n%s", name, process.Tail(filepath.Join(dir, name), tailLines))
+		}
+	}
+}
