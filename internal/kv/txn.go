@@ -3,13 +3,18 @@
 // Every request is a Txn. Its meaning is worked out in steps that can each be done by a different
 // group, or done again later, because each is a pure function of a snapshot:
 //
-//	Check   reads the snapshot, and gives the Verdicts on the transaction's conditions
-//	Decide  turns the verdicts of all groups into the branches taken
-//	Apply   makes the writes of those branches
-//	Answer  reads the snapshot, and gives what the operations of those branches return
+//	Check     reads the snapshot, and gives the Verdicts on the transaction's conditions
+//	Decide    turns the verdicts of all groups into the branches taken
+//	Apply     makes the writes of those branches
+//	Evaluate  reads the snapshot, and gives the Answers of those branches' operations
+//	Assemble  merges the answers of all groups into the Result
 //
 // Only the first three happen when a log entry is applied. Answers, which may be large, are never
 // stored or replicated: the snapshot below the transaction's revision always yields them again.
+//
+// Each group works on the Clip of the transaction to its own keys. A clip keeps the whole tree, so
+// a position in Verdicts or Answers means the same to everyone. However the keys are cut, the
+// writes and the Result are those of the uncut transaction.
 package kv
 
 import (
@@ -46,6 +51,7 @@ type Compare struct {
 	Relation Relation
 	Number   int64  // what to compare with, unless Target is TargetValue
 	Value    []byte // what to compare with, if it is
+	Partial  bool   // set by Clip: Span is less than what the client named
 }
 
 // Target names a field of a record.
@@ -90,6 +96,8 @@ type Op struct {
 	Span        keys.Span // a point for OpPut; empty where the operation belongs to another group
 	Value       []byte    // OpPut
 	IgnoreValue bool      // OpPut: keep the key's value, and fail if there is no such key
+	MustExist   bool      // OpPut: fail if there is no such key
+	Partial     bool      // set by Clip: Span is less than what the client named
 	Previous    bool      // OpPut and OpDelete: answer with the records that were replaced
 	Query       *Query    // OpRange; nil asks for every record, in key order
 	Txn         *Txn      // OpTxn
@@ -97,7 +105,7 @@ type Op struct {
 	Failure     Failure   // any kind: fails the whole transaction if its branch is taken
 }
 
-// A Query refines a range read.
+// A Query refines a range read. Records that tie under SortBy stay in key order.
 type Query struct {
 	Revision                 Revision // zero for the latest
 	Limit                    int64    // zero for none
@@ -114,6 +122,9 @@ type Answer struct {
 	Count   int64    // OpRange: the keys in the span, before filters and limit. OpDelete: the keys deleted
 	More    bool     // OpRange: the limit left some records out
 }
+
+// Answers has an entry for each operation of a transaction's whole tree, depth first.
+type Answers []Answer
 
 // A Result is what a transaction returns.
 type Result struct {
