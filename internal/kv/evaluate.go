@@ -88,7 +88,7 @@ func (e *evaluator) answerRange(span keys.Span, q *Query) (Answer, error) {
 	if err := e.scan(span, s.offer); err != nil {
 		return Answer{}, err
 	}
-	q.arrange(&s.Answer)
+	q.Arrange(&s.Answer)
 	if late {
 		return s.Answer, e.fetchValues(s.Records)
 	}
@@ -138,7 +138,7 @@ func (s *selection) offer(r Record, value func() ([]byte, error)) (err error) {
 		if int64(len(s.Records))/2 < q.Limit && s.held <= 2*s.room {
 			return nil
 		}
-		q.arrange(&s.Answer)
+		q.Arrange(&s.Answer)
 		s.held = sizeOf(s.Records)
 	}
 	if s.held > s.room {

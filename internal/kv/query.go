@@ -58,8 +58,8 @@ func (q *Query) compare(a, b Record) int {
 	}
 }
 
-// arrange sorts and limits a's records, in place. If key order is asked for, they must have it.
-func (q *Query) arrange(a *Answer) {
+// Arrange sorts and limits a's records, in place. If key order is asked for, they must have it.
+func (q *Query) Arrange(a *Answer) {
 	if !q.inKeyOrder() {
 		slices.SortFunc(a.Records, q.compare)
 	}
@@ -110,7 +110,7 @@ func (q *Query) merge(parts []Answers, position int) Answer {
 			all.More = all.More || part[position].More
 		}
 	}
-	q.arrange(&all)
+	q.Arrange(&all)
 	for i := 0; dropValues && i < len(all.Records); i++ {
 		all.Records[i].Value = nil
 	}
