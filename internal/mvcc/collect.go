@@ -1,0 +1,186 @@
+package mvcc
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/kv"
+)
+
+// Usage measures a span. Bytes are those of keys and values, before any encoding.
+type Usage struct {
+	LiveBytes  int64  // of the newest version of each key that exists
+	LiveKeys   int64  // the keys that exist
+	TotalBytes int64  // of all the versions and tombstones that are kept
+	Middle     string // a key that roughly halves the live bytes, or "" if none does; never the span's start
+}
+
+// Collect drops from span whatever no read at or above horizon can see, and measures the rest. A
+// horizon of zero only measures. Writes may go on meanwhile, if they are above the horizon.
+//
+// Whatever hides a version is dropped after that version, so no reader and no crash ever finds a
+// deleted key alive again.
+func (s *Store) Collect(span keys.Span, horizon kv.Revision) (Usage, error) {
+	var usage Usage
+	err := s.health.do(func() error {
+		r := reader{rows: s.db, deletions: s.overlay.Load().deletions}
+		c := collector{store: s, deletions: r.deletions, horizon: horizon, batch: s.db.NewBatch()}
+		rows, err := r.open(span)
+		if err != nil {
+			return err
+		}
+		for rows.First(); rows.Valid() && err == nil; {
+			err = c.collectKey(&rows)
+		}
+		err = rows.close(err)
+		if err := commit(c.batch, err); err != nil {
+			return err
+		}
+		usage = c.usage
+		usage.Middle = c.middle.key(usage.LiveBytes)
+		return s.dropDeletions(span, horizon, r.deletions.within(span, 0, horizon))
+	})
+	return usage, err
+}
+
+func (s *Store) dropDeletions(span keys.Span, horizon kv.Revision, spent []deletion) error {
+	if len(spent) == 0 {
+		return nil
+	}
+	b := s.db.NewBatch()
+	var err error
+	for _, d := range spent {
+		lower, upper, suffix := d.row()
+		err = errors.Join(err, b.RangeKeyUnset(lower, upper, suffix, nil))
+	}
+	if err := commit(b, err); err != nil {
+		return err
+	}
+	// The cache may still hold versions that only these deletions hide.
+	s.editDeletions(true, func(all deletions) deletions { return all.without(span, horizon) })
+	return nil
+}
+
+type collector struct {
+	store     *Store
+	deletions deletions
+	horizon   kv.Revision
+	batch     *pebble.Batch
+	usage     Usage
+	middle    middleFinder
+
+	prefix []byte // of the key in hand
+	last   []byte // the tombstone to drop after its other rows, if any
+}
+
+// collectKey deals with all the rows of the key that rows is at, and moves past them.
+func (c *collector) collectKey(rows *cursor) error {
+	prefix, newest, kind := parseRow(rows.Key())
+	c.prefix, c.last = append(c.prefix[:0], prefix...), c.last[:0]
+	key := keyOf(prefix)
+	live := kind == rowHead && !c.deletions.hides(key, newest, latest)
+	if live {
+		c.middle.note(key, c.usage.LiveBytes)
+		c.usage.LiveKeys++
+	}
+	passed := false // the newest version at or below the horizon
+	keep := false   // the version in hand, whose body shares its fate
+	for ; rows.Valid() && bytes.HasPrefix(rows.Key(), c.prefix); rows.Next() {
+		_, rev, kind := parseRow(rows.Key())
+		switch {
+		case kind == rowBody:
+		case rev > c.horizon:
+			keep = true
+		case passed:
+			keep = false
+		default:
+			passed = true
+			keep = kind == rowHead && !c.deletions.hides(key, rev, c.horizon)
+			if kind == rowTombstone {
+				c.last = append(c.last, rows.Key()...)
+				continue
+			}
+		}
+		value := rows.LazyValue()
+		if !keep {
+			if err := c.drop(rows.Key(), kind, value.Len()); err != nil {
+				return err
+			}
+			continue
+		}
+		size := payloadBytes(key, kind, value.Len())
+		c.usage.TotalBytes += size
+		if live && rev == newest && kind != rowTombstone {
+			c.usage.LiveBytes += size
+		}
+	}
+	if len(c.last) > 0 && rows.Error() == nil {
+		return c.drop(c.last, rowTombstone, 0)
+	}
+	return c.store.health.err()
+}
+
+func payloadBytes(key string, kind rowKind, valueBytes int) int64 {
+	switch kind {
+	case rowHead:
+		return int64(len(key) + valueBytes - headerBytes)
+	case rowBody:
+		return int64(valueBytes)
+	default:
+		return int64(len(key))
+	}
+}
+
+func (c *collector) drop(row []byte, kind rowKind, valueBytes int) error {
+	if kind != rowBody && int(c.batch.Count()) >= c.store.tuning.collectRows {
+		if err := c.batch.Commit(pebble.NoSync); err != nil {
+			return err
+		}
+		c.batch.Reset()
+	}
+	// The size lets Pebble compact first where that frees the most.
+	return c.batch.DeleteSized(row, uint32(valueBytes), nil)
+}
+
+// A middleFinder finds a key near the middle of a total that is not known until the end. It keeps a
+// bounded sample of evenly spaced keys, and thins it out as the total grows.
+type middleFinder struct {
+	marks  []mark
+	stride int64 // the least bytes between marks
+}
+
+type mark struct {
+	key    string
+	before int64 // the bytes of all earlier keys; positive
+}
+
+const maxMarks = 128
+
+func (m *middleFinder) note(key string, before int64) {
+	if before == 0 || len(m.marks) > 0 && before-m.marks[len(m.marks)-1].before < m.stride {
+		return
+	}
+	m.marks = append(m.marks, mark{key, before})
+	if len(m.marks) < maxMarks {
+		return
+	}
+	all := m.marks
+	m.marks, m.stride = nil, 2*before/maxMarks+1
+	for _, old := range all {
+		m.note(old.key, old.before)
+	}
+}
+
+func (m *middleFinder) key(total int64) string {
+	best, leastError := "", int64(0)
+	for _, candidate := range m.marks {
+		miss := max(2*candidate.before-total, total-2*candidate.before)
+		if best == "" || miss < leastError {
+			best, leastError = candidate.key, miss
+		}
+	}
+	return best
+}

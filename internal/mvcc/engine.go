@@ -1,0 +1,178 @@
+package mvcc
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+const (
+	defaultCacheBytes = 256 << 20
+	memtableBytes     = 64 << 20
+	// Writes stall when this many memtables' worth are waiting to be flushed.
+	maxMemtables = 5
+)
+
+// tuning holds the sizes that differ in a small store, so that it still takes every path.
+type tuning struct {
+	blockBytes  int64 // Pebble's cache
+	hotBytes    int64 // the cache of newest versions
+	fewKeys     int   // the most keys that Delete looks at before it records the span instead
+	spillBytes  int   // an import larger than this is written to tables, and not held in memory
+	tableBytes  int   // the size of those tables
+	collectRows int   // the rows that Collect drops in one batch, behind which a Put may have to wait
+}
+
+func tuningFor(o Options) tuning {
+	if o.Small {
+		return tuning{
+			blockBytes: 1 << 20, hotBytes: 16 << 10,
+			fewKeys: 4, spillBytes: 64 << 10, tableBytes: 256 << 10, collectRows: 4,
+		}
+	}
+	total := cmp.Or(o.CacheBytes, defaultCacheBytes)
+	return tuning{
+		blockBytes: total - total/4, hotBytes: total / 4,
+		fewKeys: 64, spillBytes: 256 << 10, tableBytes: 64 << 20, collectRows: 128,
+	}
+}
+
+// pebbleOptions configures Pebble. journal/versions.md has the measurements behind it.
+func (s *Store) pebbleOptions(o Options) *pebble.Options {
+	p := &pebble.Options{
+		FS:                 o.FS,
+		Comparer:           comparer,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		DisableWAL:         true,
+		Logger:             pebbleLogger{o.Logger, &s.health},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { _ = s.health.fail(err) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = s.health.fail(info.Details) },
+			WriteStallBegin: func(pebble.WriteStallBeginInfo) { s.stalls.begin() },
+			WriteStallEnd:   s.stalls.end,
+		},
+		// Pebble takes its memtables out of the cache: usually the one being filled, and one more.
+		CacheSize:                   s.tuning.blockBytes + 2*memtableBytes,
+		MemTableSize:                memtableBytes,
+		MemTableStopWritesThreshold: maxMemtables,
+		L0CompactionThreshold:       4,
+		// A stall would stop the node's heartbeats too. Slower reads are the lesser evil.
+		L0StopWritesThreshold:      1000,
+		LBaseMaxBytes:              256 << 20,
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
+	}
+	p.TargetFileSizes[0] = 8 << 20
+	p.Levels[0] = pebble.LevelOptions{
+		BlockSize:      8 << 10,
+		IndexBlockSize: 256 << 10,
+		FilterPolicy:   bloom.FilterPolicy(10),
+	}
+	p.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	p.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled:               true,
+			MinimumSize:           largeBytes,
+			MaxBlobReferenceDepth: 100,
+			RewriteMinimumAge:     time.Minute,
+			TargetGarbageRatio:    0.3,
+		}
+	}
+	if o.Small {
+		p.CacheSize = s.tuning.blockBytes
+		p.DisableTableStats = true
+		p.Experimental.FileCacheShards = 1
+		p.MaxOpenFiles = 100
+	} else {
+		p.FlushDelayDeleteRange = 10 * time.Second // frees a cleared span's disk even on an idle node
+	}
+	p.EnsureDefaults()
+	return p
+}
+
+func isDamage(err error) bool { return pebble.IsCorruptionError(err) || errors.Is(err, errMalformed) }
+
+type pebbleLogger struct {
+	logger *slog.Logger
+	health *health
+}
+
+func (l pebbleLogger) Infof(format string, args ...any) {
+	l.logger.Debug("pebble: " + fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	if l.health.err() == nil {
+		l.logger.Warn("pebble: " + fmt.Sprintf(format, args...))
+	}
+}
+
+// Fatalf must not return: Pebble calls it when it cannot tell what its own files now say.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	fmt.Fprintln(os.Stderr, "shapeshift:", explain(l.health.dir, fmt.Errorf(format, args...)))
+	os.Exit(1)
+}
+
+// stalls counts the times that Pebble has held writes back.
+type stalls struct {
+	count, nanoseconds atomic.Int64
+	since              time.Time // guarded by Pebble's own lock
+}
+
+func (s *stalls) begin() {
+	s.count.Add(1)
+	s.since = time.Now()
+}
+
+func (s *stalls) end() { s.nanoseconds.Add(int64(time.Since(s.since))) }
+
+// Metrics describes a store's load. Counts are since it was opened.
+type Metrics struct {
+	DiskBytes           int64
+	MemtableBytes       int64
+	CompactionDebtBytes int64 // what compaction must still rewrite to catch up
+	WrittenBytes        int64 // by flushes and compactions
+	ReadAmplification   int   // the most tables that a read may have to consult
+	Stalls              int64
+	StallTime           time.Duration
+	KeyHits, KeyMisses  int64 // of the cache of newest versions
+	BlockHits           int64
+	BlockMisses         int64
+}
+
+// Metrics takes Pebble's lock and visits its levels, so it is not for the hot path. It returns zeros
+// once the store has stopped.
+func (s *Store) Metrics() Metrics {
+	if s.health.enter() != nil {
+		return Metrics{}
+	}
+	defer s.health.leave()
+	m := s.db.Metrics()
+	var written uint64
+	for _, level := range m.Levels {
+		written += level.TableBytesFlushed + level.TableBytesCompacted
+		written += level.BlobBytesFlushed + level.BlobBytesCompacted
+	}
+	return Metrics{
+		DiskBytes:           int64(m.DiskSpaceUsage()),
+		MemtableBytes:       int64(m.MemTable.Size + m.MemTable.ZombieSize),
+		CompactionDebtBytes: int64(m.Compact.EstimatedDebt),
+		WrittenBytes:        int64(written),
+		ReadAmplification:   m.ReadAmp(),
+		Stalls:              s.stalls.count.Load(),
+		StallTime:           time.Duration(s.stalls.nanoseconds.Load()),
+		KeyHits:             s.cache.hits.Load(),
+		KeyMisses:           s.cache.misses.Load(),
+		BlockHits:           m.BlockCache.Hits,
+		BlockMisses:         m.BlockCache.Misses,
+	}
+}
+
+// DiskBytes returns the size of the store's files.
+func (s *Store) DiskBytes() int64 { return s.Metrics().DiskBytes }

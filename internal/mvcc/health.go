@@ -1,0 +1,77 @@
+package mvcc
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+)
+
+// ErrClosed is returned by whatever is asked of a store after Close, or was still running.
+var ErrClosed = errors.New("the store is closed")
+
+// health stops a store for good at its first error, wherever that happened, and keeps Close from
+// pulling Pebble out from under other goroutines.
+type health struct {
+	dir     string
+	once    sync.Once
+	stopped chan struct{} // closed once reason is set
+	reason  error
+	users   sync.RWMutex // read-locked by each operation in progress
+}
+
+func (h *health) stop(reason error) {
+	h.once.Do(func() {
+		h.reason = reason
+		close(h.stopped)
+	})
+}
+
+// fail stops the store if err is not nil, and then returns the first reason why it stopped.
+func (h *health) fail(err error) error {
+	if err == nil {
+		return nil
+	}
+	h.stop(explain(h.dir, err))
+	return h.reason
+}
+
+func (h *health) err() error {
+	select {
+	case <-h.stopped:
+		return h.reason
+	default:
+		return nil
+	}
+}
+
+// enter admits an operation, which must then call leave. It never blocks, so operations may nest.
+func (h *health) enter() error {
+	if !h.users.TryRLock() {
+		return ErrClosed
+	}
+	err := h.err()
+	if err != nil {
+		h.leave()
+	}
+	return err
+}
+
+func (h *health) leave() { h.users.RUnlock() }
+
+// do runs an operation whose failure is the store's.
+func (h *health) do(operation func() error) error {
+	if err := h.enter(); err != nil {
+		return err
+	}
+	defer h.leave()
+	return h.fail(operation())
+}
+
+func explain(dir string, err error) error {
+	if isDamage(err) {
+		return fmt.Errorf("the store in %s is damaged; empty the data directory, and the node will "+
+			"rejoin its cluster: %w", dir, err)
+	}
+	return fmt.Errorf("the store in %s failed; check its disk and free space, then restart the node: %w",
+		dir, err)
+}
