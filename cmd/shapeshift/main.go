@@ -30,5 +30,6 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(labCommand())
+	root.AddCommand(benchCommand())
 	return root
 }

@@ -1,0 +1,145 @@
+// Package client sends etcd requests to the nodes of one site, as an application in that site would.
+//
+// Requests are spread over the nodes that answer. A read is tried again, on another node, until its
+// deadline. A write is tried again only when the error proves that it was not applied.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// ErrUnknownOutcome marks the error of a write that may have been applied, or may yet be.
+var ErrUnknownOutcome = errors.New("outcome unknown")
+
+var errNoNode = errors.New("no node of the site is reachable")
+
+const (
+	firstBackoff = 2 * time.Millisecond
+	maxBackoff   = 250 * time.Millisecond
+)
+
+// Site is a set of connections to one site's nodes. It is safe for concurrent use.
+type Site struct {
+	nodes   []*node
+	turn    atomic.Uint32
+	retries atomic.Int64
+	ctx     context.Context
+	cancel  context.CancelFunc
+	probes  sync.WaitGroup
+}
+
+// Dial connects to a site's nodes in the background. When ctx ends, so does every request.
+func Dial(ctx context.Context, addresses []string) (*Site, error) {
+	s := &Site{}
+	s.ctx, s.cancel = context.WithCancel(ctx)
+	for _, address := range addresses {
+		n, err := dialNode(s.ctx, address)
+		if err != nil {
+			s.Close()
+			return nil, fmt.Errorf("node %s: %w", address, err)
+		}
+		s.nodes = append(s.nodes, n)
+		s.probes.Go(n.watch)
+	}
+	return s, nil
+}
+
+// Close ends every request and connection.
+func (s *Site) Close() {
+	s.cancel()
+	s.probes.Wait()
+	for _, n := range s.nodes {
+		n.conn.Close()
+	}
+}
+
+// Retries counts the requests that were sent again after an error.
+func (s *Site) Retries() int64 { return s.retries.Load() }
+
+// Call sends one request. It may be invoked several times, but never concurrently.
+type Call func(context.Context, pb.KVClient) error
+
+// Read makes a call that changes nothing.
+func (s *Site) Read(deadline time.Time, call Call) error { return s.send(deadline, call, false) }
+
+// Write makes a call that must take effect at most once.
+// An error that is not ErrUnknownOutcome means that the write was not applied.
+func (s *Site) Write(deadline time.Time, call Call) error { return s.send(deadline, call, true) }
+
+func (s *Site) send(deadline time.Time, call Call, write bool) error {
+	var last *node
+	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		if err := s.ctx.Err(); err != nil {
+			return err
+		}
+		err := errNoNode
+		if last = s.pick(last); last != nil {
+			if err = last.try(deadline, call, write); err == nil {
+				return nil
+			}
+			if write && !notApplied(err) {
+				return fmt.Errorf("%w: %w", ErrUnknownOutcome, err)
+			}
+			if hopeless(err) {
+				return err
+			}
+		}
+		pause := backoff/2 + rand.N(backoff/2)
+		if time.Until(deadline) <= pause {
+			return err
+		}
+		select {
+		case <-time.After(pause):
+			s.retries.Add(1)
+		case <-s.ctx.Done():
+		}
+	}
+}
+
+// pick takes the connected nodes in turn. It uses a silent one, or the one that just failed, only
+// for want of another.
+func (s *Site) pick(failed *node) *node {
+	var fallback *node
+	for range s.nodes {
+		if n := s.nodes[int(s.turn.Add(1))%len(s.nodes)]; n != failed && n.healthy() {
+			return n
+		}
+	}
+	// Other callers move the turn too, so the loop above may have missed a node.
+	for _, n := range s.nodes {
+		if n != failed && n.healthy() {
+			return n
+		}
+		if n.connected() && (fallback == nil || n.healthy()) {
+			fallback = n
+		}
+	}
+	return fallback
+}
+
+// notApplied reports whether an error proves that a write did not and will not take effect.
+func notApplied(err error) bool {
+	s := status.Convert(err)
+	busy := s.Code() == codes.ResourceExhausted
+	leaderless := s.Code() == codes.Unavailable && s.Message() == "etcdserver: no leader"
+	return busy || leaderless || hopeless(err)
+}
+
+// hopeless reports whether the request itself is at fault, so that sending it again cannot help.
+func hopeless(err error) bool {
+	switch status.Code(err) {
+	case codes.InvalidArgument, codes.OutOfRange, codes.NotFound, codes.FailedPrecondition, codes.Unimplemented:
+		return true
+	}
+	return false
+}

@@ -1,0 +1,126 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shapeshift-kv/shapeshift/lab/bench/client"
+	"github.com/shapeshift-kv/shapeshift/lab/workload"
+)
+
+const (
+	batchBytes = 500_000
+
+	// A site has this many batches in flight. With a round trip of 150 ms that is 27,000 rows a second.
+	loadersPerSite = 32
+
+	// The store may be splitting groups or shedding load, so a batch gets far longer than an operation.
+	batchPatience = 2 * time.Minute
+	reloadPause   = 100 * time.Millisecond
+)
+
+// batch is a run of consecutive rows of one site.
+type batch struct {
+	table *workload.Table
+	first workload.Row
+	count int
+}
+
+func (b batch) rows() []workload.Row {
+	rows := make([]workload.Row, b.count)
+	for i := range rows {
+		rows[i] = b.first + workload.Row(i)
+	}
+	return rows
+}
+
+// batches cuts a site's rows into runs of at most maxRows and about batchBytes.
+func batches(t *workload.Table, site, maxRows int) iter.Seq[batch] {
+	size := min(max(batchBytes/t.Bytes, 1), maxRows)
+	return func(yield func(batch) bool) {
+		for n := 0; n < t.RowsPerSite; n += size {
+			if !yield(batch{t, t.Row(site, n), min(size, t.RowsPerSite-n)}) {
+				return
+			}
+		}
+	}
+}
+
+// Load has each site's clients write its rows, unless Config.SkipLoad is set.
+func (b *Bench) Load() error {
+	if b.cfg.SkipLoad {
+		return nil
+	}
+	var loaded atomic.Int64
+	total, began := int64(0), time.Now()
+	for _, site := range b.share.Sites {
+		for batch := range b.ownBatches(site) {
+			total += int64(batch.count)
+		}
+	}
+	defer b.showProgress(func() Progress {
+		return Progress{Stage: Loading, Elapsed: time.Since(began), Rows: loaded.Load(), TotalRows: total}
+	})()
+	var sites errgroup.Group
+	for _, site := range b.share.Sites {
+		sites.Go(func() error {
+			return inParallel(b.ownBatches(site), loadersPerSite, func(batch batch) error {
+				defer loaded.Add(int64(batch.count))
+				return b.loadBatch(site, batch)
+			})
+		})
+	}
+	err := sites.Wait()
+	b.loadTime = time.Since(began)
+	return err
+}
+
+// ownBatches yields this shard's part of a site's rows.
+func (b *Bench) ownBatches(site int) iter.Seq[batch] {
+	return func(yield func(batch) bool) {
+		turn := 0
+		for _, t := range b.cfg.Workload.Tables {
+			for batch := range batches(t, site, workload.MaxTxnKeys) {
+				if turn++; turn%b.share.Shards == b.share.Shard && !yield(batch) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// loadBatch, unlike an operation, writes again after an unknown outcome. The new attempt is a write
+// of its own, so the oracle accepts either. Only a first attempt that landed after transfers began
+// could do harm, and that would show as a changed total.
+func (b *Bench) loadBatch(site int, batch batch) error {
+	s := session{oracle: b.oracle, site: b.clients[site]}
+	s.begin(batch.table, batch.rows(), time.Now().Add(batchPatience))
+	_, err := s.write(false)
+	for errors.Is(err, client.ErrUnknownOutcome) && time.Now().Before(s.deadline) {
+		time.Sleep(reloadPause)
+		_, err = s.write(false)
+	}
+	if err != nil {
+		return fmt.Errorf("loading %s: %w", s.rows[0].key, err)
+	}
+	return nil
+}
+
+// inParallel works through batches with bounded concurrency, and stops at the first error.
+func inParallel(all iter.Seq[batch], limit int, do func(batch) error) error {
+	group, failed := errgroup.WithContext(context.Background())
+	group.SetLimit(limit)
+	for batch := range all {
+		if failed.Err() != nil {
+			break
+		}
+		group.Go(func() error { return do(batch) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,226 @@
+// Package observe watches a cluster's admin addresses during a benchmark: CPU, memory, bytes between
+// sites, groups and switches. It is best effort. A node that is down, or a store that has no such
+// pages, only leaves gaps.
+package observe
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	dto "github.com/prometheus/client_model/go"
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shapeshift-kv/shapeshift/lab/report"
+)
+
+const (
+	requestTimeout = 1500 * time.Millisecond
+	maxConcurrent  = 32
+	censusAttempts = 3
+)
+
+// Target is a node to watch.
+type Target struct {
+	Name, Site, Admin string
+}
+
+// Observer accumulates what it sees in successive polls. It is safe for concurrent use.
+type Observer struct {
+	start time.Time
+	http  *http.Client
+
+	mu       sync.Mutex
+	nodes    []*node
+	switches map[switchID]report.Switch
+	census   []report.Census
+	informer int // the node that is asked about groups, until it fails
+}
+
+type node struct {
+	Target
+	cpu, crossSite counter
+	peakBytes      int64
+	startedAt      float64
+}
+
+type switchID struct {
+	group uint64
+	nanos int64
+}
+
+// counter adds up the growth of a counter that starts again when its process does.
+type counter struct {
+	last, total float64
+	known       bool
+}
+
+func (c *counter) sample(value float64, restarted bool) {
+	if restarted || value < c.last {
+		c.last = 0
+	}
+	if c.known {
+		c.total += value - c.last
+	}
+	c.last, c.known = value, true
+}
+
+// New makes an observer for a run that begins at start. Usage is counted from the first poll.
+func New(targets []Target, start time.Time) *Observer {
+	o := &Observer{
+		start:    start,
+		http:     &http.Client{Timeout: requestTimeout, Transport: &http.Transport{DisableCompression: true}},
+		switches: map[switchID]report.Switch{},
+	}
+	for _, t := range targets {
+		o.nodes = append(o.nodes, &node{Target: t})
+	}
+	return o
+}
+
+// Close drops the observer's connections.
+func (o *Observer) Close() { o.http.CloseIdleConnections() }
+
+// Poll asks every node once.
+func (o *Observer) Poll(ctx context.Context) {
+	var polls errgroup.Group
+	polls.SetLimit(maxConcurrent)
+	polls.Go(func() error { return o.pollGroups(ctx) })
+	for _, n := range o.nodes {
+		polls.Go(func() error { return o.get(ctx, n, "/metrics", o.readMetrics) })
+		polls.Go(func() error { return o.get(ctx, n, "/api/switches", o.readSwitches) })
+	}
+	_ = polls.Wait() // a failed poll is a gap, not an error
+}
+
+func (o *Observer) get(ctx context.Context, n *node, path string, read func(*node, io.Reader) error) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.Admin+path, nil)
+	if err != nil {
+		return err
+	}
+	response, err := o.http.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s: %s", path, response.Status)
+	}
+	return read(n, response.Body)
+}
+
+func (o *Observer) readMetrics(n *node, body io.Reader) error {
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(body)
+	if err != nil {
+		return err
+	}
+	// sum leaves out the series that are labelled with the node's own site.
+	sum := func(name string) (total float64) {
+		for _, m := range families[name].GetMetric() {
+			local := func(l *dto.LabelPair) bool { return l.GetName() == "site" && l.GetValue() == n.Site }
+			if !slices.ContainsFunc(m.GetLabel(), local) {
+				total += m.GetCounter().GetValue() + m.GetGauge().GetValue() + m.GetUntyped().GetValue()
+			}
+		}
+		return total
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	startedAt := sum("process_start_time_seconds")
+	restarted := startedAt > n.startedAt+1
+	n.startedAt = startedAt
+	n.cpu.sample(sum("process_cpu_seconds_total"), restarted)
+	n.crossSite.sample(sum("shapeshift_peer_sent_bytes_total"), restarted)
+	n.peakBytes = max(n.peakBytes, int64(sum("process_resident_memory_bytes")))
+	return nil
+}
+
+func (o *Observer) readSwitches(_ *node, body io.Reader) error {
+	var switches []report.Switch
+	if err := json.NewDecoder(body).Decode(&switches); err != nil {
+		return err
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, s := range switches {
+		// A later poll replaces an earlier, since the wait after a switch is measured some time after it.
+		if s.At = s.Time.Sub(o.start).Seconds(); s.At >= 0 {
+			o.switches[switchID{s.Group, s.Time.UnixNano()}] = s
+		}
+	}
+	return nil
+}
+
+func (o *Observer) pollGroups(ctx context.Context) (err error) {
+	for range min(censusAttempts, len(o.nodes)) {
+		o.mu.Lock()
+		informer := o.informer
+		o.mu.Unlock()
+		if err = o.get(ctx, o.nodes[informer], "/api/groups", o.readGroups); err == nil {
+			return nil
+		}
+		o.mu.Lock()
+		o.informer = (informer + 1) % len(o.nodes)
+		o.mu.Unlock()
+	}
+	return err
+}
+
+func (o *Observer) readGroups(_ *node, body io.Reader) error {
+	var groups []struct {
+		Protocol string `json:"protocol"`
+		report.Prediction
+	}
+	if err := json.NewDecoder(body).Decode(&groups); err != nil {
+		return err
+	}
+	census := report.Census{At: time.Since(o.start).Seconds(), Protocols: map[string]int{}}
+	var predictions []report.Prediction
+	for _, g := range groups {
+		census.Protocols[g.Protocol]++
+		predictions = append(predictions, g.Prediction)
+	}
+	census.Model = report.CompareModel(predictions)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.census = append(o.census, census)
+	return nil
+}
+
+// Latest returns the last count of groups by protocol, or nil, and the number of switches so far.
+func (o *Observer) Latest() (protocols map[string]int, switches int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.census) > 0 {
+		protocols = o.census[len(o.census)-1].Protocols
+	}
+	return protocols, len(o.switches)
+}
+
+// Result returns all that has been seen.
+func (o *Observer) Result() report.Cluster {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	c := report.Cluster{Census: slices.Clone(o.census)}
+	for _, n := range o.nodes {
+		if n.cpu.known {
+			c.Nodes = append(c.Nodes, report.Node{
+				Name: n.Name, CPUSeconds: n.cpu.total, PeakBytes: n.peakBytes, CrossSiteBytes: n.crossSite.total,
+			})
+		}
+	}
+	for _, s := range o.switches {
+		c.Switches = append(c.Switches, s)
+	}
+	slices.SortFunc(c.Switches, func(a, b report.Switch) int { return cmp.Compare(a.At, b.At) })
+	return c
+}
