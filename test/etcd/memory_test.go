@@ -1,0 +1,55 @@
+package etcd
+
+import (
+	"context"
+	"net"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+
+	"github.com/shapeshift-kv/shapeshift/internal/etcdapi"
+	"github.com/shapeshift-kv/shapeshift/internal/kv/kvtest"
+)
+
+type memoryBackend struct{ *kvtest.Store }
+
+func (b memoryBackend) Status(context.Context) (etcdapi.Status, error) {
+	return etcdapi.Status{Newest: b.Newest(), Serving: true}, nil
+}
+
+// startInMemory serves the API over a store that cuts each transaction into groups at random.
+func startInMemory(t *testing.T) (address string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	opts := etcdapi.Options{Cluster: 1, Self: 1}
+	server := grpc.NewServer(etcdapi.ServerOptions(opts)...)
+	etcdapi.Register(server, memoryBackend{kvtest.NewStore(*seed, allKeys...)}, opts)
+	go server.Serve(listener)
+	t.Cleanup(server.Stop)
+	return listener.Addr().String()
+}
+
+func TestSameAsEtcdInMemory(t *testing.T) {
+	p := newPair(t, startInMemory(t))
+	p.play(20, nil)
+	p.sendLargeRequests()
+}
+
+// sendLargeRequests tries sizes just inside the limit, just outside it, and beyond what gRPC reads.
+func (p *pair) sendLargeRequests() {
+	const limit = etcdapi.DefaultMaxRequestBytes
+	for _, size := range []int{limit - 100, limit + 1, 3 << 20} {
+		large := make([]byte, size)
+		put := &pb.PutRequest{Key: []byte("b"), Value: large}
+		p.expectSame(put, false)
+		p.expectSame(&pb.TxnRequest{
+			Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: put}}},
+		}, false)
+		p.expectSame(&pb.DeleteRangeRequest{Key: []byte("c"), RangeEnd: large}, false)
+		p.expectSame(&pb.RangeRequest{Key: large}, false)
+		p.expectSame(&pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("c")}, true)
+	}
+}
