@@ -11,6 +11,7 @@
 package datadir
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -31,6 +32,7 @@ const (
 
 	identityName = "identity.json"
 	rosterName   = "roster"
+	retiredName  = "RETIRED"
 	logName      = "log"
 	storeName    = "store"
 )
@@ -122,12 +124,18 @@ func (d *Dir) Begin(id Identity, r *roster.Roster, create func(Paths) error) err
 	return rename(next, d.at(currentName))
 }
 
-// Missing names a part that the present identity has lost, or returns "" if it has them all.
-func (d *Dir) Missing() string {
+// Retire records that the present identity must never be used again.
+func (d *Dir) Retire(why string) error { return writeFile(d.at(currentName, retiredName), []byte(why)) }
+
+// Retired returns why the present identity must not be used, or "" if it may be.
+func (d *Dir) Retired() string {
+	if why, err := os.ReadFile(d.at(currentName, retiredName)); err == nil {
+		return cmp.Or(string(why), "it was retired")
+	}
 	for _, part := range []string{d.Paths().Log, d.Paths().Store} {
 		entries, err := os.ReadDir(part)
 		if errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0 {
-			return part
+			return part + " is missing"
 		}
 	}
 	return ""

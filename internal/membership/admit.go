@@ -2,7 +2,6 @@ package membership
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 
@@ -16,8 +15,13 @@ import (
 // maxField bounds a member's name, site and addresses, which every node keeps for ever.
 const maxField = 255
 
-// ErrNameInUse says that a running node has the name. It may be one that died a moment ago.
-var ErrNameInUse = errors.New("the name is in use")
+// NameInUse is the error that a running member has the name. It may be one that died a moment ago.
+type NameInUse struct{ Holder roster.Member }
+
+func (e NameInUse) Error() string {
+	return fmt.Sprintf("a node named %s is running at %s; stop it, or give this one another --name",
+		e.Holder.Name, e.Holder.Peer)
+}
 
 // A claim is the record of a name: its newest member, and the request that made it so.
 type claim struct {
@@ -99,18 +103,15 @@ func (g Registry) Admit(
 func (g Registry) checkReplaceable(old, m roster.Member, former plan.NodeID) error {
 	switch {
 	case old.Standing == roster.Removed && former != 0:
-		return Removal(m.Name)
+		return ErrRemoved
 	case old.Standing != roster.Removed && old.ID != former && old.Peer != m.Peer && g.Node.Hears(old.ID):
-		return fmt.Errorf("%w: %s is running at %s; stop it, or give this node another --name",
-			ErrNameInUse, old.Name, old.Peer)
+		return NameInUse{old}
 	}
 	return nil
 }
 
-// Removal is the error of a node that an operator has removed.
-func Removal(name string) error {
-	return refuse("%s has been removed from its cluster; to add it again, empty its data directory", name)
-}
+// ErrRemoved is the refusal of a node that an operator has removed.
+const ErrRemoved = Refusal("this node has been removed from its cluster; to add it again, empty its data directory")
 
 // Moved reports whether the roster has other addresses for a member than its own.
 func Moved(r *roster.Roster, m roster.Member) bool {

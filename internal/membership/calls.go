@@ -1,0 +1,156 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/roster"
+)
+
+// callPatience bounds one call, at both its ends.
+const callPatience = 10 * time.Second
+
+// A question is what a node asks before it has an ID that other nodes would accept.
+type question struct {
+	Cluster uint64 // zero for any
+	// The rest is unset if the caller only wants the roster.
+	Token  uint64
+	Member roster.Member
+	Former plan.NodeID
+}
+
+// Code implements codec.Value.
+func (q *question) Code(c *codec.Coder) {
+	codec.Uint(c, &q.Cluster)
+	codec.Uint(c, &q.Token)
+	q.Member.Code(c)
+	codec.Uint(c, &q.Former)
+}
+
+type verdict uint8
+
+const (
+	granted      verdict = iota
+	refused              // for good
+	nameInUse            // for as long as the other node runs
+	noCluster            // the node asked is waiting to join one itself
+	otherCluster         // the node asked is in another
+)
+
+// An Admission is a cluster's answer to a node that asks to join.
+type Admission struct {
+	Cluster uint64
+	ID      plan.NodeID
+	Roster  *roster.Roster // which includes ID
+}
+
+type answer struct {
+	Verdict verdict
+	Problem string
+	Admission
+}
+
+// Code implements codec.Value.
+func (a *answer) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Verdict)
+	codec.String(c, &a.Problem)
+	codec.Uint(c, &a.Cluster)
+	codec.Uint(c, &a.ID)
+	codec.Optional(c, &a.Roster)
+	c.Require(a.Verdict != granted || a.Roster != nil)
+}
+
+// Answer serves another node's call. cluster is zero if this node has none, and node is nil while it
+// is not running. An error tells the caller to try again.
+func Answer(ctx context.Context, cluster uint64, node Node, request []byte) ([]byte, error) {
+	var q question
+	if err := codec.Unmarshal(request, &q); err != nil {
+		return nil, err
+	}
+	a := answer{Admission: Admission{Cluster: cluster}}
+	switch {
+	case cluster == 0:
+		a.Verdict, a.Problem = noCluster, "it has not joined a cluster itself"
+	case q.Cluster != 0 && q.Cluster != cluster:
+		a.Verdict, a.Problem = otherCluster, fmt.Sprintf("it is in another cluster, %016x", cluster)
+	case node == nil:
+		return nil, errors.New("it is starting")
+	case q.Token == 0:
+		a.Roster = node.Roster()
+	default:
+		switch err := a.admit(ctx, Registry{node}, q); {
+		case errors.As(err, new(Refusal)):
+			a.Verdict, a.Problem = refused, err.Error()
+		case errors.As(err, new(NameInUse)):
+			a.Verdict, a.Problem = nameInUse, err.Error()
+		case err != nil:
+			return nil, err
+		}
+	}
+	return codec.Marshal(&a), nil
+}
+
+func (a *answer) admit(ctx context.Context, g Registry, q question) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	defer cancel()
+	if a.ID, err = g.Admit(ctx, q.Member, q.Token, q.Former); err == nil {
+		a.Roster, err = g.Refresh(ctx)
+	}
+	return err
+}
+
+// A Caller gets the Answer of the node at a peer address.
+type Caller func(ctx context.Context, address string, request []byte) ([]byte, error)
+
+func (call Caller) ask(ctx context.Context, address string, q question) (answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	defer cancel()
+	response, err := call(ctx, address, codec.Marshal(&q))
+	if err != nil {
+		return answer{}, err
+	}
+	var a answer
+	if err := codec.Unmarshal(response, &a); err != nil {
+		return answer{}, err
+	}
+	return a, nil
+}
+
+// A Survey is what some addresses say of a cluster.
+type Survey struct {
+	Roster  *roster.Roster // from the first of its members to answer; if none did, the rest is set
+	Foreign string         // an address that is in another cluster
+	Silent  string         // an address that did not answer
+}
+
+// Survey asks each address, once, for a cluster's roster.
+func (call Caller) Survey(ctx context.Context, cluster uint64, addresses []string) Survey {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	findings := make(chan Survey, len(addresses))
+	for _, address := range addresses {
+		go func() {
+			switch a, err := call.ask(ctx, address, question{Cluster: cluster}); {
+			case err != nil:
+				findings <- Survey{Silent: address}
+			case a.Verdict == otherCluster:
+				findings <- Survey{Foreign: address}
+			default:
+				findings <- Survey{Roster: a.Roster}
+			}
+		}()
+	}
+	var all Survey
+	for range addresses {
+		found := <-findings
+		if found.Roster != nil {
+			return found
+		}
+		all.Foreign, all.Silent = max(all.Foreign, found.Foreign), max(all.Silent, found.Silent)
+	}
+	return all
+}
