@@ -1,0 +1,191 @@
+// Package decide says when a group should change its plan.
+//
+// Every other plan earns credit for the waiting that it would have saved, less a margin, and never
+// goes below zero. The time since its credit was last zero is its lead. A plan wins when its lead is
+//
+//   - worth it: the credit pays for switching there and back;
+//   - real: it is more than a few chance operations could have earned;
+//   - lasting: the share of the wait saved clears a bar that falls as the lead grows older, so that
+//     a great gain is taken in half a second, and a slight one after fifteen;
+//   - new: it is larger or longer than the recent swings, which came to nothing.
+package decide
+
+import (
+	"math"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/model"
+)
+
+const (
+	margin      = 0.01 // of the wait: differences below it are within the model's error
+	leastSaving = 0.05 // milliseconds an operation, likewise
+	deviations  = 4    // of chance, which a credit must exceed
+
+	firstBar = 0.55 // the share of the wait that a new lead must save
+	halving  = 2.7  // seconds in which that bar halves
+	youngest = 0.45 // seconds; a shorter lead may be one burst
+
+	longestSwing = 20  // seconds; a change that lasts longer was worth following, even if it reverses
+	swingMargin  = 1.5 // how much larger or longer than a swing a lead must be
+	swingMemory  = 4   // swing lengths for which it is remembered
+)
+
+// A lead is one plan's account since its credit was last zero. Waits are in milliseconds, summed
+// over operations.
+type lead struct {
+	choice   model.Choice
+	credit   float64
+	variance float64 // of the credit, if operations arrive at random
+	waited   float64 // under the present plan
+	count    float64 // of operations
+	age      float64 // seconds
+	peak     swing   // when the credit was highest
+	highest  float64 // the credit then
+	cleared  bool    // whether it has ever cleared the bar
+}
+
+// A swing is a spell in which some plan was ahead.
+type swing struct {
+	size   float64 // the wait saved for each operation, times the seconds: it does not depend on the rate
+	length float64 // seconds
+}
+
+// A Ledger is the accounts of one group. The zero value is empty.
+type Ledger struct {
+	current model.Choice
+	leads   []lead
+
+	// The last switch is judged by how the present plan fares against the one that it replaced.
+	previous  model.Choice
+	excursion lead
+
+	Doubt Doubt
+}
+
+// Doubt is the memory of recent swings, which outlives a switch.
+type Doubt struct {
+	Size, Length float64 // of the greatest swing
+	Left         float64 // seconds until it is forgotten
+}
+
+// A Step is the traffic since the ledger was last shown any.
+type Step struct {
+	Model   *model.Model
+	Current model.Choice
+	Counts  model.Flows
+	Elapsed time.Duration
+	Cost    func(to model.Choice) float64 // the waiting that a switch would cause
+}
+
+// A Standing is how far a plan has come towards replacing the present one.
+type Standing struct {
+	Choice   model.Choice
+	Saving   float64 // the share of the wait that it would have saved, beyond the margin
+	Age      time.Duration
+	Obstacle string // why it has not won; empty if it has
+}
+
+// Record enters a step, and returns the standing of the plan with the most credit, if any has some.
+// If that has no obstacle, the caller should switch to it.
+func (l *Ledger) Record(step Step) (Standing, bool) {
+	if step.Current != l.current {
+		*l = Ledger{current: step.Current, Doubt: l.Doubt}
+	}
+	if l.Doubt.Left -= step.Elapsed.Seconds(); l.Doubt.Left <= 0 {
+		l.Doubt = Doubt{}
+	}
+	sites := len(step.Counts)
+	present, other := make(model.Flows, sites), make(model.Flows, sites)
+	step.Model.Predict(step.Current, present)
+	if l.excursion.credit > 0 && l.previous.Leader < sites {
+		step.Model.Predict(l.previous, other)
+		l.excursion.add(step, other, present)
+	}
+
+	var leads []lead
+	for _, choice := range step.Model.Choices() {
+		step.Model.Predict(choice, other)
+		account := l.leadOf(choice)
+		if account.add(step, present, other); account.credit > 0 {
+			leads = append(leads, account)
+		} else if account.cleared {
+			l.Doubt.remember(account.peak)
+		}
+	}
+	l.leads = leads
+	if len(leads) == 0 {
+		return Standing{}, false
+	}
+	best := &leads[0]
+	for i := range leads {
+		if leads[i].credit > best.credit*1.001 { // ties go to the simpler protocol
+			best = &leads[i]
+		}
+	}
+	return l.judge(best, step), true
+}
+
+func (l *Ledger) leadOf(choice model.Choice) lead {
+	for _, account := range l.leads {
+		if account.choice == choice {
+			return account
+		}
+	}
+	return lead{choice: choice}
+}
+
+// add credits a lead with the difference between the waits under two plans.
+func (a *lead) add(step Step, from, to model.Flows) {
+	waited, count := step.Counts.Dot(from), step.Counts.Total().Sum()
+	for site, counts := range step.Counts {
+		saved := from[site].Plus(-1, to[site])
+		a.credit += counts.Dot(saved)
+		a.variance += counts.Dot(model.Mix{
+			Reads: saved.Reads * saved.Reads, Writes: saved.Writes * saved.Writes, Shared: saved.Shared * saved.Shared,
+		})
+	}
+	a.credit -= margin*waited + leastSaving*count
+	a.waited += waited
+	a.count += count
+	a.age += step.Elapsed.Seconds()
+	if a.credit > a.highest {
+		a.highest, a.peak = a.credit, swing{size: a.credit / a.count * a.age, length: a.age}
+	}
+}
+
+func (l *Ledger) judge(a *lead, step Step) Standing {
+	standing := Standing{Choice: a.choice, Saving: a.credit / a.waited}
+	standing.Age = time.Duration(a.age * float64(time.Second))
+	switch {
+	case a.credit < a.highest:
+		standing.Obstacle = "its lead is shrinking"
+	case a.credit < deviations*math.Sqrt(a.variance):
+		standing.Obstacle = "too few operations have been seen to rule out chance"
+	case a.age < youngest || standing.Saving < firstBar*math.Exp2(-a.age/halving):
+		standing.Obstacle = "so small a gain must last longer"
+	case a.credit < 2*step.Cost(a.choice):
+		standing.Obstacle = "it has not yet paid for moving the leader there and back"
+	case a.peak.size < swingMargin*l.Doubt.Size && a.age < swingMargin*l.Doubt.Length:
+		standing.Obstacle = "recent swings as large as this one did not last"
+		a.cleared = true
+	default:
+		l.switchTo(*a)
+	}
+	return standing
+}
+
+func (l *Ledger) switchTo(winner lead) {
+	if regretted := l.excursion.credit < l.excursion.highest; regretted {
+		l.Doubt.remember(l.excursion.peak)
+	}
+	*l = Ledger{current: winner.choice, previous: l.current, excursion: winner, Doubt: l.Doubt}
+}
+
+func (d *Doubt) remember(s swing) {
+	if s.length > longestSwing {
+		return
+	}
+	d.Size, d.Length = max(d.Size, s.size), max(d.Length, s.length)
+	d.Left = max(d.Left, swingMemory*max(s.length, 2))
+}

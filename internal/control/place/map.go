@@ -1,0 +1,168 @@
+// Package place chooses nodes: which hold a group's copies, which of those lead, vote and read, and
+// which copies a node should give up to its neighbours.
+//
+// The nodes of each site stand in a row, and a group keeps to about the same place along every row.
+// A node therefore shares groups with a few nodes of each site, however long the rows are.
+package place
+
+import (
+	"cmp"
+	"hash/fnv"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/model"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/roster"
+)
+
+// reach is how many nodes along its row a copy may be from the group's place.
+const reach = 2
+
+// A Map is a roster, arranged for placement. It is never modified once made.
+type Map struct {
+	Sites []plan.Site // in order; a site's number is its index
+	rows  [][]plan.NodeID
+	seats map[plan.NodeID]seat
+}
+
+type seat struct {
+	site     int
+	rank     int // in the site's row; -1 unless the node is active
+	standing roster.Standing
+}
+
+// NewMap arranges a roster. Rows are in the order of a hash of the names, so that new nodes fall
+// between old ones, and a node that returns with an empty disk has its old place.
+func NewMap(r *roster.Roster) *Map {
+	sites := r.Sites()
+	m := &Map{Sites: sites[:min(len(sites), model.MaxSites)], seats: make(map[plan.NodeID]seat)}
+	m.rows = make([][]plan.NodeID, len(m.Sites))
+	members := slices.Clone(r.Members)
+	slices.SortStableFunc(members, func(a, b roster.Member) int {
+		return cmp.Compare(hash(a.Name), hash(b.Name))
+	})
+	for _, member := range members {
+		s := seat{site: slices.Index(m.Sites, member.Site), rank: -1, standing: member.Standing}
+		if s.site >= 0 && s.standing == roster.Active {
+			s.rank = len(m.rows[s.site])
+			m.rows[s.site] = append(m.rows[s.site], member.ID)
+		}
+		m.seats[member.ID] = s
+	}
+	return m
+}
+
+func hash(name string) uint64 {
+	h := fnv.New64a()
+	h.Write([]byte(name))
+	return scatter(h.Sum64())
+}
+
+// scatter spreads numbers that are close over all 64 bits.
+func scatter(x uint64) uint64 {
+	x *= 0x9e3779b97f4a7c15
+	return (x ^ x>>29) * 0x9e3779b97f4a7c15
+}
+
+// Knows reports whether the roster has heard of a node.
+func (m *Map) Knows(node plan.NodeID) bool {
+	_, known := m.seats[node]
+	return known
+}
+
+// Site returns the number of a node's site, or -1.
+func (m *Map) Site(node plan.NodeID) int {
+	if s, known := m.seats[node]; known {
+		return s.site
+	}
+	return -1
+}
+
+// SitesOf returns the sites of some nodes.
+func (m *Map) SitesOf(nodes plan.Nodes) model.Sites {
+	var sites model.Sites
+	for _, node := range nodes {
+		if site := m.Site(node); site >= 0 {
+			sites |= model.Only(site)
+		}
+	}
+	return sites
+}
+
+// Active reports whether a node may be given copies.
+func (m *Map) Active(node plan.NodeID) bool {
+	s, known := m.seats[node]
+	return known && s.rank >= 0
+}
+
+// Row returns the active nodes of a site.
+func (m *Map) Row(site int) []plan.NodeID { return m.rows[site] }
+
+// Permitted returns the sites that can hold copies under a policy.
+func (m *Map) Permitted(p policy.Policy) model.Sites {
+	var sites model.Sites
+	for site, name := range m.Sites {
+		if len(m.rows[site]) > 0 && p.Permits(name) {
+			sites |= model.Only(site)
+		}
+	}
+	return sites
+}
+
+// Pilot returns the site with the longest row. A group's copy there marks its place in all the rows.
+func (m *Map) Pilot(among model.Sites) int {
+	pilot := -1
+	for site := range among.All() {
+		if pilot < 0 || len(m.rows[site]) > len(m.rows[pilot]) {
+			pilot = site
+		}
+	}
+	return pilot
+}
+
+// Neighbours returns the nodes of its own site with which a node compares its load: at most eight,
+// near and far, so that load spreads along a long row in a few steps. The relation is mutual.
+func (m *Map) Neighbours(node plan.NodeID) plan.Nodes {
+	if !m.Active(node) {
+		return nil
+	}
+	s := m.seats[node]
+	row := m.rows[s.site]
+	var neighbours plan.Nodes
+	for _, step := range []int{1, 2, len(row) / 11, len(row) / 3} {
+		neighbours = append(neighbours, row[(s.rank+step)%len(row)], row[(s.rank+2*len(row)-step)%len(row)])
+	}
+	return plan.NewNodes(neighbours...).Without(node)
+}
+
+// marker returns the copy that marks a group's place, or zero if no copy is on an active node.
+func (m *Map) marker(copies plan.Nodes) plan.NodeID {
+	active := slices.DeleteFunc(slices.Clone(copies), func(node plan.NodeID) bool { return !m.Active(node) })
+	pilot := m.Pilot(m.SitesOf(active))
+	for _, node := range active {
+		if m.Site(node) == pilot {
+			return node
+		}
+	}
+	return 0
+}
+
+// opposite returns the rank in a site's row that is level with marker. Where it faces several,
+// the groups divide evenly among them.
+func (m *Map) opposite(marker plan.NodeID, site int, group plan.GroupID) int {
+	along := float64(scatter(uint64(group))>>44) / (1 << 20)
+	if marker != 0 {
+		s := m.seats[marker]
+		along = (float64(s.rank) + along) / float64(len(m.rows[s.site]))
+	}
+	return int(along * float64(len(m.rows[site])))
+}
+
+// near reports whether an active node is within reach of the place that marker marks.
+func (m *Map) near(marker, node plan.NodeID, group plan.GroupID) bool {
+	s := m.seats[node]
+	apart := s.rank - m.opposite(marker, s.site, group)
+	apart = max(apart, -apart)
+	return min(apart, len(m.rows[s.site])-apart) <= reach
+}
