@@ -2,9 +2,9 @@ package wan
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -47,10 +48,7 @@ func BenchmarkRelay(b *testing.B) {
 				load.Proxy = network.Proxy("a")
 			}
 			for b.Loop() {
-				before := cpuTime(b)
-				results := runChild(b, load, attach(b, network, "b"))
-				results["cores"] = float64(cpuTime(b)-before) / float64(benchLength)
-				for unit, value := range results {
+				for unit, value := range runChild(b, load, attach(b, network, "b")) {
 					b.ReportMetric(value, unit)
 				}
 			}
@@ -72,14 +70,22 @@ func runChild(b *testing.B, load traffic, listener *net.TCPListener) (results ma
 	spec, err := json.Marshal(load)
 	check(b, err)
 	child := exec.Command(os.Args[0], "-test.run=^TestBenchTraffic$")
-	child.Env = append(os.Environ(), trafficEnv+"="+string(spec), "GOMAXPROCS=10")
+	child.Env = append(os.Environ(), trafficEnv+"="+string(spec), "GOMAXPROCS=16")
 	child.ExtraFiles = []*os.File{file}
-	output, err := child.Output()
-	if err != nil {
-		b.Fatalf("%v: %s", err, output)
-	}
-	line, _, _ := bytes.Cut(output, []byte("\n"))
-	check(b, json.Unmarshal(line, &results))
+	child.Stderr = os.Stderr
+	stdout, err := child.StdoutPipe()
+	check(b, err)
+	check(b, child.Start())
+
+	// The CPU is sampled once the child says that it is connected, and before it hangs up.
+	const sample = benchLength * 9 / 10
+	output := json.NewDecoder(stdout)
+	check(b, output.Decode(new(string)))
+	before := cpuTime(b)
+	time.Sleep(sample)
+	results = map[string]float64{"cores": float64(cpuTime(b)-before) / float64(sample)}
+	check(b, output.Decode(&results))
+	check(b, child.Wait())
 	return results
 }
 
@@ -109,6 +115,7 @@ func TestBenchTraffic(t *testing.T) {
 		})
 	}
 	senders.Wait()
+	check(t, json.NewEncoder(os.Stdout).Encode("connected"))
 	const writers = 5
 	for share := range slices.Chunk(conns, benchStreams/writers) {
 		senders.Go(func() { sendStamped(share, load.Rate/writers, load.Size) })
@@ -165,5 +172,68 @@ func receiveStamped(listener net.Listener) (took []time.Duration) {
 			panic(err)
 		}
 		took = append(took, now()-instant(binary.BigEndian.Uint64(header)))
+	}
+}
+
+// BenchmarkCap floods a link of 150 Mbit/s. It reports the rate achieved, how evenly it was shared,
+// how much queue sat in buffers, and what the flood added to a quiet connection's delay.
+func BenchmarkCap(b *testing.B) {
+	for _, floods := range []int{1, 48} {
+		b.Run(fmt.Sprint(floods), func(b *testing.B) { benchmarkCap(b, floods) })
+	}
+}
+
+func benchmarkCap(b *testing.B, floods int) {
+	const mbit = 150
+	topo := topology.Uniform(2*benchDelay, "a", "thin")
+	topo.Mbit = map[string]float64{"thin": mbit}
+	for b.Loop() {
+		network := start(b, topo)
+		sent, got := make([]atomic.Int64, floods), make([]atomic.Int64, floods)
+		conns := make([][2]net.Conn, floods)
+		for i := range conns {
+			conns[i][0], conns[i][1] = pair(b, network, "a", "thin")
+		}
+		ping, pong := pair(b, network, "a", "thin")
+		for i := range conns {
+			go count(conns[i][0].Write, &sent[i])
+			go count(conns[i][1].Read, &got[i])
+		}
+		time.Sleep(benchLength)
+		before, shares := make([]int64, floods), make([]int64, floods)
+		for i := range got {
+			before[i] = got[i].Load()
+		}
+		began := time.Now()
+		var added []time.Duration
+		for time.Since(began) < benchLength {
+			at := time.Now()
+			ping.Write([]byte{0})
+			pong.Read([]byte{0})
+			added = append(added, time.Since(at)-benchDelay)
+		}
+		var total, queued int64
+		for i := range got {
+			shares[i] = got[i].Load() - before[i]
+			total += shares[i]
+			queued += sent[i].Load() - got[i].Load()
+		}
+		slices.Sort(added)
+		b.ReportMetric(float64(total)*8/1e6/time.Since(began).Seconds(), "Mbit/s")
+		b.ReportMetric(float64(slices.Min(shares))/float64(slices.Max(shares)), "least/most")
+		b.ReportMetric(float64(queued)/float64(floods)/1000, "queued-KB/conn")
+		b.ReportMetric(added[len(added)/2].Seconds()*1000, "quiet-added-ms")
+		network.Close()
+	}
+	b.ReportMetric(0, "ns/op")
+}
+
+func count(move func([]byte) (int, error), total *atomic.Int64) {
+	for block := make([]byte, 16<<10); ; {
+		n, err := move(block)
+		if err != nil {
+			return
+		}
+		total.Add(int64(n))
 	}
 }

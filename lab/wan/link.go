@@ -22,7 +22,7 @@ func now() instant { return time.Since(epoch) }
 // turn of each, and the queue is bounded by the number of connections.
 type link struct {
 	bytesPerSecond float64
-	quantum        int // about a millisecond of the link
+	quantum        int // about 0.4 ms of the link
 
 	mu   sync.Mutex
 	free instant // when everything booked so far will have left
@@ -30,7 +30,7 @@ type link struct {
 
 func newLink(mbit float64) *link {
 	rate := mbit * 1e6 / 8
-	return &link{bytesPerSecond: rate, quantum: int(min(max(rate/1000, cappedSegment), largestRead))}
+	return &link{bytesPerSecond: rate, quantum: int(min(max(rate/2500, cappedSegment), largestRead))}
 }
 
 // book queues size bytes that were sent at a given time, and returns when the last will have left.

@@ -14,9 +14,10 @@ import (
 const (
 	established = "HTTP/1.1 200 OK\r\n\r\n"
 
-	// Behind a cap, whatever the kernel buffers is a queue that the sender cannot see.
-	cappedReceiveBuffer = 32 << 10
-	cappedSegment       = 1460
+	// Behind a cap, whatever the kernel buffers is a queue that the sender cannot see. Linux sizes
+	// the sender's buffer by the window that we offer it, so ours must be small for both to be.
+	leastReceiveBuffer = 8 << 10
+	cappedSegment      = 1460
 )
 
 // proxy opens tunnels for the processes of one site.
@@ -81,9 +82,6 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if _, err := client.Write([]byte(established)); err != nil {
 		return
 	}
-	if altSleep(client, server, out, back) {
-		return
-	}
 	// On failure both connections close, which is all that can be said to either end.
 	_ = n.tunnel(client, server, out, back, early)
 }
@@ -139,7 +137,7 @@ func (n *Network) tunnel(client, server net.Conn, out, back *path, early []byte)
 func detach(conn net.Conn, feeds *path) (fd int, err error) {
 	tcp := conn.(*net.TCPConn)
 	if len(feeds.links) > 0 {
-		if err := tcp.SetReadBuffer(cappedReceiveBuffer); err != nil {
+		if err := tcp.SetReadBuffer(max(leastReceiveBuffer, feeds.quantum())); err != nil {
 			return 0, err
 		}
 	}

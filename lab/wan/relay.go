@@ -9,11 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-var coresPerRelay = envInt("WAN_CORES", 8)
-
 // beat is the least time between a relay's rounds. Waking costs more than moving a small write, so
 // a busy relay naps and takes them in batches.
-var beat = time.Duration(envInt("WAN_BEAT", 100)) * time.Microsecond
+const beat = 200 * time.Microsecond
 
 // readiness is a set of things that a socket can do without blocking.
 type readiness uint8

@@ -42,11 +42,7 @@ func (s *stream) room(now instant) int {
 	if s.cut || s.ending || s.done || s.stuck || now < s.readAt {
 		return 0
 	}
-	room := min(largestRead, window-s.data.Len())
-	for _, l := range s.path.links {
-		room = min(room, l.quantum)
-	}
-	return max(room, 0)
+	return min(s.path.quantum(), window-s.data.Len())
 }
 
 // send puts bytes in flight.

@@ -49,6 +49,15 @@ type path struct {
 	bytes atomic.Int64 // delivered
 }
 
+// quantum returns the most that a stream may put on the path in one turn.
+func (p *path) quantum() int {
+	quantum := largestRead
+	for _, l := range p.links {
+		quantum = min(quantum, l.quantum)
+	}
+	return quantum
+}
+
 // Start starts a proxy for each site, on loopback.
 func Start(t *topology.Topology) (*Network, error) {
 	n := &Network{
@@ -57,7 +66,8 @@ func Start(t *topology.Topology) (*Network, error) {
 		targets: map[string]target{},
 		healed:  make(chan struct{}),
 	}
-	// One relay can do the work of about a core, and the network's share is about a tenth.
+	// A relay can use one core, and a busy lab spends about a tenth of the machine on its network.
+	const coresPerRelay = 8
 	for range max(1, runtime.GOMAXPROCS(0)/coresPerRelay) {
 		r, err := startRelay()
 		if err != nil {

@@ -67,7 +67,7 @@ func connect(ctx context.Context, proxy, addr string) (net.Conn, error) {
 }
 
 // pair returns the two ends of a new connection between two sites.
-func pair(t *testing.T, network *Network, from, to string) (client, server net.Conn) {
+func pair(t testing.TB, network *Network, from, to string) (client, server net.Conn) {
 	listener := attach(t, network, to)
 	client, err := connect(t.Context(), network.Proxy(from), listener.Addr().String())
 	check(t, err)
