@@ -64,14 +64,16 @@ func labUpCommand(dir *string) *cobra.Command {
 		},
 	}
 	flags := up.Flags()
-	flags.StringVar(&topologyPath, "topology", "", "a file of sites, round trips and caps (required for a new lab)")
+	flags.StringVar(&topologyPath, "topology", "", "a file of sites, delays and caps; a new lab needs one")
 	flags.IntVar(&opts.NodesPerSite, "nodes-per-site", 0,
 		fmt.Sprintf("nodes in each site (default %d)", cluster.DefaultNodesPerSite))
 	flags.StringVar(&opts.Protocols, "protocols", "", "some of rowaa,quorum,owner,subset (default all)")
 	flags.StringVar(&opts.Survive, "survive", "", "the loss to survive: node, site or two-sites (default site)")
 	flags.Float64Var(&opts.CapScale, "cap-scale", 1, "multiply the topology's caps by this")
-	flags.IntVar(&opts.MaxProcs, "max-procs", 0, "each node's GOMAXPROCS (default twice its share of the cores)")
-	flags.StringArrayVar(&opts.NodeFlags, "node-flag", nil, "a flag for every node, as in --node-flag=--cache-mib=64")
+	flags.IntVar(&opts.MaxProcs, "max-procs", 0,
+		"each node's GOMAXPROCS (default twice its share of the cores)")
+	flags.StringArrayVar(&opts.NodeFlags, "node-flag", nil,
+		"a flag for every node, as in --node-flag=--cache-mib=64")
 	return up
 }
 

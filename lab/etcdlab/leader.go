@@ -102,7 +102,8 @@ func (l *etcdLab) verifyDelays(ctx context.Context, w io.Writer, leader string) 
 			return fmt.Errorf("write to %s: %w", node.Name, err)
 		}
 		allowed := quickestWrite(l.topology, node.Site, leader)
-		fmt.Fprintf(w, "  %-12s %6.1f ms, where the network allows %v\n", node.Site, took.Seconds()*1000, allowed)
+		fmt.Fprintf(w, "  %-12s %6.1f ms, where the network allows %v\n",
+			node.Site, took.Seconds()*1000, allowed)
 		if took < allowed {
 			return fmt.Errorf("a write in %s took only %v: the delays do not apply", node.Site, took)
 		}
@@ -118,9 +119,10 @@ func timeWrite(ctx context.Context, node cluster.Node) (time.Duration, error) {
 	}
 	defer conn.Close()
 	var took []time.Duration
+	request := &pb.DeleteRangeRequest{Key: []byte("probe")}
 	for range probes {
 		began := time.Now()
-		if _, err := pb.NewKVClient(conn).DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte("probe")}); err != nil {
+		if _, err := pb.NewKVClient(conn).DeleteRange(ctx, request); err != nil {
 			return 0, err
 		}
 		took = append(took, time.Since(began))
