@@ -152,7 +152,8 @@ func FuzzUnmarshal(f *testing.F) {
 		if codec.Unmarshal(input, &first) != nil {
 			return
 		}
-		if err := codec.Unmarshal(codec.Marshal(&first), &second); err != nil || !reflect.DeepEqual(first, second) {
+		err := codec.Unmarshal(codec.Marshal(&first), &second)
+		if err != nil || !reflect.DeepEqual(first, second) {
 			t.Errorf("%+v is coded as %+v, %v", first, second, err)
 		}
 	})

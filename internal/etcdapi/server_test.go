@@ -72,13 +72,15 @@ func serve(t *testing.T, backend Backend) *clientv3.Client {
 }
 
 func TestErrorsTellWhetherAWriteWasApplied(t *testing.T) {
+	canceled := status.FromContextError(context.Canceled).Err()
+	late := status.FromContextError(context.DeadlineExceeded).Err()
 	for _, test := range []struct{ from, write, read error }{
 		{from: kv.ErrUnavailable, write: rpctypes.ErrGRPCNoLeader},
 		{from: fmt.Errorf("wrapped: %w", kv.ErrOverloaded), write: rpctypes.ErrGRPCRequestTooManyRequests},
 		{from: kv.ErrUnknown, write: rpctypes.ErrGRPCTimeout},
 		{from: errors.New("the disk is on fire"), write: rpctypes.ErrGRPCTimeout},
-		{context.Canceled, rpctypes.ErrGRPCTimeout, status.FromContextError(context.Canceled).Err()},
-		{context.DeadlineExceeded, rpctypes.ErrGRPCTimeout, status.FromContextError(context.DeadlineExceeded).Err()},
+		{context.Canceled, rpctypes.ErrGRPCTimeout, canceled},
+		{context.DeadlineExceeded, rpctypes.ErrGRPCTimeout, late},
 		{kv.ErrTooLarge, errWriteTooLarge, errReadTooLarge},
 	} {
 		backend := newBackend()
@@ -167,7 +169,8 @@ func TestStatusAlarmsAndMembers(t *testing.T) {
 		t.Errorf("the members are %v, %v", list, err)
 	}
 	backend.cutOff.Store(true)
-	if node, err := client.Status(ctx, client.Endpoints()[0]); err != nil || node.Leader != 0 || node.Errors == nil {
+	node, err = client.Status(ctx, client.Endpoints()[0])
+	if err != nil || node.Leader != 0 || node.Errors == nil {
 		t.Errorf("cut off, the status is %v, %v", node, err)
 	}
 }
@@ -184,7 +187,8 @@ func TestHealthFollowsTheNode(t *testing.T) {
 		if got, err := watch.Recv(); got.GetStatus().String() != want {
 			t.Fatalf("Watch gave %v, %v; want %s", got, err, want)
 		}
-		if got, err := health.Check(t.Context(), &healthpb.HealthCheckRequest{}); got.GetStatus().String() != want {
+		got, err := health.Check(t.Context(), &healthpb.HealthCheckRequest{})
+		if got.GetStatus().String() != want {
 			t.Fatalf("Check gave %v, %v; want %s", got, err, want)
 		}
 	}

@@ -60,7 +60,9 @@ type clusterService struct {
 }
 
 // MemberList answers from this node's roster, which may be a moment behind.
-func (s *clusterService) MemberList(ctx context.Context, _ *pb.MemberListRequest) (*pb.MemberListResponse, error) {
+func (s *clusterService) MemberList(
+	ctx context.Context, _ *pb.MemberListRequest,
+) (*pb.MemberListResponse, error) {
 	node, err := s.backend.Status(ctx)
 	if err != nil {
 		return nil, readError(err)

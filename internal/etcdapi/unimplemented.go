@@ -20,12 +20,13 @@ const (
 // only returns a service whose methods, but for those named, answer Unimplemented with message.
 func only(service grpc.ServiceDesc, message string, methods ...string) *grpc.ServiceDesc {
 	err := unimplemented(message)
+	refuse := func(any, context.Context, func(any) error, grpc.UnaryServerInterceptor) (any, error) {
+		return nil, err
+	}
 	service.Methods = slices.Clone(service.Methods)
 	for i := range service.Methods {
 		if method := &service.Methods[i]; !slices.Contains(methods, method.MethodName) {
-			method.Handler = func(any, context.Context, func(any) error, grpc.UnaryServerInterceptor) (any, error) {
-				return nil, err
-			}
+			method.Handler = refuse
 		}
 	}
 	service.Streams = slices.Clone(service.Streams)

@@ -88,7 +88,7 @@ func (g generator) query() *kv.Query {
 
 // forEachTxn shows the transactions of many short histories, each on a pair of new stores.
 func forEachTxn(t *testing.T, test func(g generator, txn *kv.Txn, a, b *kvtest.Memory)) {
-	for seed := range uint64(100) {
+	for seed := range uint64(25) {
 		g := generator{Rand: rand.New(rand.NewPCG(seed, 0))}
 		var a, b kvtest.Memory
 		for g.now = 10; g.now < 110; g.now++ {

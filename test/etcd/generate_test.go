@@ -25,6 +25,7 @@ const future = 1 << 40
 type generator struct {
 	*rand.Rand
 	keys   []string // the keys that may be put
+	last   []byte   // repeated often, so that the operations of a transaction meet
 	newest int64
 }
 
@@ -35,7 +36,7 @@ func pick[T any](g *generator, from ...T) T { return from[g.IntN(len(from))] }
 func (g *generator) chooseKeys() {
 	g.keys = slices.Clone(allKeys)
 	g.Shuffle(len(g.keys), func(i, j int) { g.keys[i], g.keys[j] = g.keys[j], g.keys[i] })
-	g.keys = g.keys[:keysAtOnce]
+	g.keys, g.last = g.keys[:keysAtOnce], nil
 }
 
 // enum returns a number below n, or rarely one that names nothing.
@@ -50,7 +51,10 @@ func (g *generator) key() []byte {
 	if g.oneIn(300) {
 		return nil
 	}
-	return []byte(pick(g, g.keys...))
+	if g.last == nil || !g.oneIn(4) {
+		g.last = []byte(pick(g, g.keys...))
+	}
+	return g.last
 }
 
 func (g *generator) span() (key, end []byte) {
@@ -194,7 +198,7 @@ func (g *generator) op(depth int, readOnly bool) *pb.RequestOp {
 		r := g.rangeRequest()
 		r.Revision = max(r.Revision, 0) // inside a transaction, etcd takes -1 for compacted
 		return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: r}}
-	case n < 18:
+	case n < 17:
 		return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: g.put()}}
 	default:
 		return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: g.deleteRange()}}

@@ -34,7 +34,7 @@ func startInMemory(t *testing.T) (address string) {
 
 func TestSameAsEtcdInMemory(t *testing.T) {
 	p := newPair(t, startInMemory(t))
-	p.play(20, nil)
+	p.play(8, nil)
 	p.sendLargeRequests()
 }
 

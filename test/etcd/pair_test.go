@@ -177,8 +177,9 @@ func (p *pair) expectSame(request proto.Message, stream bool) {
 	got, err := send(p.t.Context(), p.ours, translated, stream)
 	fail := func(what string, got, want any) {
 		p.t.Helper()
-		p.t.Fatalf("seed %d, etcd's revision %d: %s\nrequest: %.4000s\nsent as: %.4000s\ngot:  %.4000v\nwant: %.4000v",
-			*seed, p.revisions.newest(), what, oneLine(request), oneLine(translated), got, want)
+		p.t.Logf("request: %.4000s\nsent as: %.4000s", oneLine(request), oneLine(translated))
+		p.t.Fatalf("seed %d, etcd's revision %d: %s\ngot:  %.4000v\nwant: %.4000v",
+			*seed, p.revisions.newest(), what, got, want)
 	}
 	if !proto.Equal(status.Convert(err).Proto(), status.Convert(wantErr).Proto()) {
 		fail("the errors differ", err, wantErr)
