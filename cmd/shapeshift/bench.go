@@ -167,7 +167,7 @@ func (f *benchFlags) labOptions(cmd *cobra.Command) bench.LabOptions {
 
 // measure returns no run if it was only to load.
 func (f *benchFlags) measure(cmd *cobra.Command) (*report.Run, error) {
-	defer bench.TuneRuntime()()
+	defer bench.TuneRuntime(f.config)()
 	b, err := bench.New(cmd.Context(), f.config)
 	if err != nil {
 		return nil, err

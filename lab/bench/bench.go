@@ -123,7 +123,14 @@ func dialSite(ctx context.Context, site string, nodes []cluster.Node) (*client.S
 	if len(addresses) == 0 {
 		return nil, fmt.Errorf("the cluster has no node in %s; give it the sites of the workload's topology", site)
 	}
-	return client.Dial(ctx, addresses)
+	clients := client.Dial(ctx, addresses)
+	for deadline := time.Now().Add(report.FailedWait); !clients.Reachable(); time.Sleep(time.Millisecond) {
+		if ctx.Err() != nil || time.Now().After(deadline) {
+			clients.Close()
+			return nil, cmp.Or(ctx.Err(), fmt.Errorf("no node of %s answers at %v; is the cluster up?", site, addresses))
+		}
+	}
+	return clients, nil
 }
 
 // Close drops the connections.

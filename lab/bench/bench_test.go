@@ -312,6 +312,26 @@ func TestAStallCountsAgainstEveryOperationDueInIt(t *testing.T) {
 	}
 }
 
+func TestAGeneratorThatFallsBehindStillSendsEverything(t *testing.T) {
+	address, _ := newFakeStore().serve(t)
+	b, err := New(t.Context(), config(t, []string{get}, address))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer b.Close()
+	p, _ := b.newPlay(t.Context())
+	p.start = p.start.Add(-time.Minute)
+	p.pace(b.cfg.Workload.NewArrivals(b.share, 1), nil)
+	run := p.describe()
+	for site := range p.crews {
+		p.crews[site].finish()
+		p.recorders[site].addTo(run)
+	}
+	if s := run.Summarize(); s.Count < 150 || s.Failures != s.Count || s.Lateness.P50 < 50_000 {
+		t.Errorf("of about 200 operations, all a minute late: %+v, lateness %+v", s.Stats, s.Lateness)
+	}
+}
+
 func TestForcedPhase(t *testing.T) {
 	address, _ := newFakeStore().serve(t)
 	cfg := config(t, nil, address)

@@ -11,10 +11,13 @@ import (
 const (
 	maxWorkers = 1 << 15
 	maxBacklog = 1 << 21
+
+	// More idle workers than this are left over from a stall, and only slow the garbage collector.
+	maxIdle = 1 << 11
 )
 
 // crew runs one site's operations. It keeps its goroutines, because growing a new stack to the depth
-// of a gRPC call is costly, and wakes the one that worked last, whose stack is still in the cache.
+// of a call is costly, and wakes the one that worked last, whose stack is still in the cache.
 type crew struct {
 	newWorker func() func(workload.Arrival)
 	running   sync.WaitGroup
@@ -62,7 +65,8 @@ func (c *crew) next(inbox chan workload.Arrival) (a workload.Arrival, ok bool) {
 	case len(c.backlog) > 0:
 		a, c.backlog = c.backlog[0], c.backlog[1:]
 		inbox <- a
-	case c.closed:
+	case c.closed || len(c.idle) >= maxIdle:
+		c.workers--
 		close(inbox)
 	default:
 		c.idle = append(c.idle, inbox)

@@ -126,12 +126,13 @@ func (p *play) sleepUntil(at time.Duration) error {
 	return p.ctx.Err()
 }
 
-// pace releases each operation when it is due, and never before.
+// pace releases each operation when it is due, and never before. The horizon takes no account of the
+// clock, so a pacer that falls behind still sends every operation, and a seed always gives the same ones.
 func (p *play) pace(arrivals *workload.Arrivals, alarm *alarm) {
-	var woke time.Duration
-	for end := p.cfg.Workload.Duration(); woke < end && p.ctx.Err() == nil; {
+	var woke, horizon time.Duration
+	for end := p.cfg.Workload.Duration(); horizon < end && p.ctx.Err() == nil; {
 		arrivals.Force(int(p.forced.Load()))
-		horizon := min(p.now()+pacingHorizon, end)
+		horizon = min(horizon+pacingHorizon, end)
 		for a, ok := arrivals.Next(horizon); ok; a, ok = arrivals.Next(horizon) {
 			if a.Due > woke {
 				woke = p.wake(alarm, a.Due, woke)

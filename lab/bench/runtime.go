@@ -8,24 +8,49 @@ import (
 	"time"
 )
 
-// heapSlack is how much garbage may gather between collections: about a second's worth at full rate.
-const heapSlack = 512 << 20
+const (
+	ratePerThread = 35_000 // operations a second, with room to spare
 
-// TuneRuntime sets up a process whose main work is generating load. Call the result when that is over.
+	// Garbage may gather for a few seconds between collections, within these bounds.
+	slackPerRate       = 4 << 10
+	minSlack, maxSlack = 64 << 20, 512 << 20
+)
+
+// TuneRuntime sets up a process whose main work is to generate this load. Call the result when that is
+// over. GOMAXPROCS and GOGC in the environment take precedence.
 //
-// The live heap is small and garbage is made fast, so by default the collector would run many times a
-// second, and each run delays operations. A higher GOGC would multiply the oracle's memory too; a
-// ballast adds a fixed slack instead, and is never touched, so it is never resident.
-func TuneRuntime() (restore func()) {
-	if os.Getenv("GOGC") != "" {
-		return func() {}
+// Spare threads spend CPU on looking for work, so it keeps only as many as the rate needs. The live
+// heap is small and garbage is made fast, so the collector would run often. A higher GOGC would multiply
+// the oracle's memory too; a ballast adds a fixed slack instead, and is never touched, so never resident.
+func TuneRuntime(cfg Config) (restore func()) {
+	rate, threads := int(cfg.peakRate()), runtime.GOMAXPROCS(0)
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(threads, max(2+rate/ratePerThread, 3)))
 	}
-	ballast := make([]byte, 2*heapSlack)
+	var ballast []byte
 	percent := debug.SetGCPercent(50)
+	if os.Getenv("GOGC") == "" {
+		ballast = make([]byte, 2*min(max(rate*slackPerRate, minSlack), maxSlack))
+	} else {
+		debug.SetGCPercent(percent)
+	}
 	return func() {
+		runtime.GOMAXPROCS(threads)
 		debug.SetGCPercent(percent)
 		runtime.KeepAlive(ballast)
 	}
+}
+
+// peakRate is at least the most operations a second that this process will send.
+func (cfg Config) peakRate() (peak float64) {
+	for _, p := range cfg.Workload.Phases {
+		rate := 0.0
+		for _, s := range p.Streams {
+			rate += s.Rate
+		}
+		peak = max(peak, rate)
+	}
+	return peak / float64(max(cfg.Shards, 1))
 }
 
 func processUsage() (cpu time.Duration, peakBytes int64) {

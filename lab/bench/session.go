@@ -2,7 +2,6 @@ package bench
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"math"
 	"slices"
@@ -17,7 +16,7 @@ import (
 )
 
 // session sends one request at a time about a set of rows, and has the oracle judge each answer.
-// It reuses its buffers: gRPC has encoded a request by the time that the call returns.
+// It reuses its buffers: a request has been encoded by the time that the call returns.
 type session struct {
 	oracle *oracle.Oracle
 	site   *client.Site
@@ -60,9 +59,9 @@ func (s *session) readRange() error {
 		request.RangeEnd = append(s.rows[len(s.rows)-1].key, 0)
 	}
 	var reply *pb.RangeResponse
-	err := s.site.Read(s.deadline, func(ctx context.Context, kv pb.KVClient) (err error) {
+	err := s.site.Read(s.deadline, func(kv client.KV) (err error) {
 		s.noteFloors()
-		reply, err = kv.Range(ctx, request)
+		reply, err = kv.Range(request)
 		return err
 	})
 	if err != nil {
@@ -79,9 +78,9 @@ func (s *session) readTxn() error {
 		request.Success[i] = &pb.RequestOp{Request: read}
 	}
 	var reply *pb.TxnResponse
-	err := s.site.Read(s.deadline, func(ctx context.Context, kv pb.KVClient) (err error) {
+	err := s.site.Read(s.deadline, func(kv client.KV) (err error) {
 		s.noteFloors()
-		reply, err = kv.Txn(ctx, request)
+		reply, err = kv.Txn(request)
 		return err
 	})
 	if err != nil {
@@ -128,15 +127,15 @@ func (s *session) write(conditional bool) (applied bool, err error) {
 		puts[i].Key, puts[i].Value = r.key, values[start:]
 	}
 	var revision int64
-	err = s.site.Write(s.deadline, func(ctx context.Context, kv pb.KVClient) error {
+	err = s.site.Write(s.deadline, func(kv client.KV) error {
 		s.noteFloors()
 		if len(puts) == 1 && !conditional {
-			reply, err := kv.Put(ctx, &puts[0])
+			reply, err := kv.Put(&puts[0])
 			applied, revision = err == nil, reply.GetHeader().GetRevision()
 			return err
 		}
-		reply, err := kv.Txn(ctx, s.writeTxn(puts, conditional))
-		applied, revision = reply.GetSucceeded(), reply.GetHeader().GetRevision()
+		reply, err := kv.Txn(s.writeTxn(puts, conditional))
+		applied, revision = err == nil && reply.Succeeded, reply.GetHeader().GetRevision()
 		return err
 	})
 	switch {

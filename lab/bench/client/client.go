@@ -13,9 +13,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/shapeshift-kv/shapeshift/lab/bench/unary"
 )
 
 // ErrUnknownOutcome marks the error of a write that may have been applied, or may yet be.
@@ -26,6 +27,9 @@ var errNoNode = errors.New("no node of the site is reachable")
 const (
 	firstBackoff = 2 * time.Millisecond
 	maxBackoff   = 250 * time.Millisecond
+
+	// A node gets several requests in a row, so that those due together share a system call.
+	requestsPerTurn = 8
 )
 
 // Site is a set of connections to one site's nodes. It is safe for concurrent use.
@@ -35,39 +39,36 @@ type Site struct {
 	retries atomic.Int64
 	ctx     context.Context
 	cancel  context.CancelFunc
-	probes  sync.WaitGroup
+	running sync.WaitGroup
 }
 
 // Dial connects to a site's nodes in the background. When ctx ends, so does every request.
-func Dial(ctx context.Context, addresses []string) (*Site, error) {
+func Dial(ctx context.Context, addresses []string) *Site {
 	s := &Site{}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	for _, address := range addresses {
-		n, err := dialNode(s.ctx, address)
-		if err != nil {
-			s.Close()
-			return nil, fmt.Errorf("node %s: %w", address, err)
-		}
-		s.nodes = append(s.nodes, n)
-		s.probes.Go(n.watch)
+		s.nodes = append(s.nodes, &node{address: address, site: s})
 	}
-	return s, nil
+	for _, n := range s.nodes {
+		s.running.Go(func() { n.keepConnected(s.ctx) })
+	}
+	return s
 }
 
 // Close ends every request and connection.
 func (s *Site) Close() {
 	s.cancel()
-	s.probes.Wait()
-	for _, n := range s.nodes {
-		n.conn.Close()
-	}
+	s.running.Wait()
 }
+
+// Reachable reports whether any node is connected.
+func (s *Site) Reachable() bool { return s.pick(nil) != nil }
 
 // Retries counts the requests that were sent again after an error.
 func (s *Site) Retries() int64 { return s.retries.Load() }
 
 // Call sends one request. It may be invoked several times, but never concurrently.
-type Call func(context.Context, pb.KVClient) error
+type Call func(KV) error
 
 // Read makes a call that changes nothing.
 func (s *Site) Read(deadline time.Time, call Call) error { return s.send(deadline, call, false) }
@@ -77,14 +78,14 @@ func (s *Site) Read(deadline time.Time, call Call) error { return s.send(deadlin
 func (s *Site) Write(deadline time.Time, call Call) error { return s.send(deadline, call, true) }
 
 func (s *Site) send(deadline time.Time, call Call, write bool) error {
-	var last *node
+	var last *unary.Conn
 	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		if err := s.ctx.Err(); err != nil {
 			return err
 		}
 		err := errNoNode
 		if last = s.pick(last); last != nil {
-			if err = last.try(deadline, call, write); err == nil {
+			if err = call(KV{last, unary.Options{Deadline: deadline, ReadOnly: !write}}); err == nil {
 				return nil
 			}
 			if write && !notApplied(err) {
@@ -106,25 +107,24 @@ func (s *Site) send(deadline time.Time, call Call, write bool) error {
 	}
 }
 
-// pick takes the connected nodes in turn. It uses a silent one, or the one that just failed, only
-// for want of another.
-func (s *Site) pick(failed *node) *node {
-	var fallback *node
-	for range s.nodes {
-		if n := s.nodes[int(s.turn.Add(1))%len(s.nodes)]; n != failed && n.healthy() {
-			return n
+// pick takes the healthy nodes in turn. It uses another, or the one that just failed, only for want
+// of a better.
+func (s *Site) pick(failed *unary.Conn) (best *unary.Conn) {
+	first := int(s.turn.Add(1) / requestsPerTurn)
+	for i := range s.nodes {
+		n := s.nodes[(first+i)%len(s.nodes)]
+		conn, healthy := n.conn.Load(), !n.avoided.Load()
+		switch {
+		case conn != nil && healthy && conn != failed:
+			if i > 0 { // pass the turn on too, or this node would get a double share
+				s.turn.Add(uint32(i) * requestsPerTurn)
+			}
+			return conn
+		case conn != nil && (healthy || best == nil):
+			best = conn
 		}
 	}
-	// Other callers move the turn too, so the loop above may have missed a node.
-	for _, n := range s.nodes {
-		if n != failed && n.healthy() {
-			return n
-		}
-		if n.connected() && (fallback == nil || n.healthy()) {
-			fallback = n
-		}
-	}
-	return fallback
+	return best
 }
 
 // notApplied reports whether an error proves that a write did not and will not take effect.
@@ -132,7 +132,7 @@ func notApplied(err error) bool {
 	s := status.Convert(err)
 	busy := s.Code() == codes.ResourceExhausted
 	leaderless := s.Code() == codes.Unavailable && s.Message() == "etcdserver: no leader"
-	return busy || leaderless || hopeless(err)
+	return busy || leaderless || hopeless(err) || errors.Is(err, unary.ErrNotSent)
 }
 
 // hopeless reports whether the request itself is at fault, so that sending it again cannot help.

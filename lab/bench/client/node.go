@@ -2,122 +2,107 @@ package client
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/connectivity"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/health/grpc_health_v1"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
+
+	"github.com/shapeshift-kv/shapeshift/lab/bench/unary"
 )
 
 const (
-	// Fixed windows turn off gRPC's bandwidth probing, which costs a ping for nearly every answer.
-	windowBytes    = 16 << 20
-	maxAnswerBytes = 256 << 20
+	dialTimeout = 5 * time.Second
+	redialPause = 100 * time.Millisecond
 
 	// A paused or powered-off node closes no connection, so only a probe can tell that it is gone.
 	probeInterval = 200 * time.Millisecond
 	probeTimeout  = time.Second
 )
 
-// node is the connection to one node.
+// KV is etcd's key-value service on one node, for one attempt.
+type KV struct {
+	conn *unary.Conn
+	opts unary.Options
+}
+
+// Range is etcd's Range.
+func (kv KV) Range(request *pb.RangeRequest) (*pb.RangeResponse, error) {
+	reply := &pb.RangeResponse{}
+	return reply, kv.conn.Invoke(pb.KV_Range_FullMethodName, request, reply, kv.opts)
+}
+
+// Put is etcd's Put.
+func (kv KV) Put(request *pb.PutRequest) (*pb.PutResponse, error) {
+	reply := &pb.PutResponse{}
+	return reply, kv.conn.Invoke(pb.KV_Put_FullMethodName, request, reply, kv.opts)
+}
+
+// Txn is etcd's Txn.
+func (kv KV) Txn(request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	reply := &pb.TxnResponse{}
+	return reply, kv.conn.Invoke(pb.KV_Txn_FullMethodName, request, reply, kv.opts)
+}
+
+// node is the way to one node.
 type node struct {
-	ctx    context.Context
-	conn   *grpc.ClientConn
-	kv     pb.KVClient
-	ready  atomic.Bool // a copy of the connection's state, which has a lock
-	silent atomic.Bool
-	reads  atomic.Pointer[readScope]
+	address string
+	site    *Site
+	conn    atomic.Pointer[unary.Conn] // nil while there is none
+	avoided atomic.Bool                // it is connected, but silent or not serving
 }
 
-// readScope holds the reads in flight, so that they can go elsewhere when the node falls silent.
-type readScope struct {
-	ctx    context.Context
-	cancel context.CancelFunc
-}
+func (n *node) healthy() bool { return n.conn.Load() != nil && !n.avoided.Load() }
 
-func dialNode(ctx context.Context, address string) (*node, error) {
-	conn, err := grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithNoProxy(),
-		grpc.WithIdleTimeout(0),
-		grpc.WithDisableRetry(),
-		grpc.WithStaticStreamWindowSize(windowBytes),
-		grpc.WithStaticConnWindowSize(windowBytes),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxAnswerBytes)),
-		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, MaxDelay: time.Second},
-			MinConnectTimeout: 5 * time.Second,
-		}))
-	if err != nil {
-		return nil, err
-	}
-	n := &node{ctx: ctx, conn: conn, kv: pb.NewKVClient(conn)}
-	n.newReadScope()
-	return n, nil
-}
-
-func (n *node) connected() bool { return n.ready.Load() }
-func (n *node) healthy() bool   { return n.ready.Load() && !n.silent.Load() }
-
-func (n *node) try(deadline time.Time, call Call, write bool) error {
-	parent := n.ctx
-	if !write {
-		parent = n.reads.Load().ctx
-	}
-	ctx, cancel := context.WithDeadline(parent, deadline)
-	defer cancel()
-	return call(ctx, n.kv)
-}
-
-// watch keeps ready and silent current until the site is closed.
-func (n *node) watch() {
-	probing := make(chan struct{})
-	go func() {
-		defer close(probing)
-		n.probe()
-	}()
-	for n.ctx.Err() == nil {
-		n.conn.Connect()
-		state := n.conn.GetState()
-		n.ready.Store(state == connectivity.Ready)
-		if state != connectivity.Idle {
-			n.conn.WaitForStateChange(n.ctx, state)
-		}
-	}
-	<-probing
-}
-
-// probe takes any reply as a sign of life, even one that says there is no health service.
-// A node that says it is not serving is avoided too, but keeps its reads.
-func (n *node) probe() {
-	health := grpc_health_v1.NewHealthClient(n.conn)
-	for {
-		select {
-		case <-n.ctx.Done():
-			return
-		case <-time.After(probeInterval):
-		}
-		ctx, cancel := context.WithTimeout(n.ctx, probeTimeout)
-		reply, err := health.Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+// keepConnected returns when ctx ends.
+func (n *node) keepConnected(ctx context.Context) {
+	for ctx.Err() == nil {
+		dialing, cancel := context.WithTimeout(ctx, dialTimeout)
+		conn, err := unary.Dial(dialing, n.address)
 		cancel()
-		timedOut := status.Code(err) == codes.DeadlineExceeded
-		n.silent.Store(timedOut || reply.GetStatus() == grpc_health_v1.HealthCheckResponse_NOT_SERVING)
-		if timedOut {
-			n.newReadScope()
+		if err == nil {
+			context.AfterFunc(ctx, conn.Close)
+			n.use(conn)
+		}
+		select {
+		case <-time.After(redialPause):
+		case <-ctx.Done():
 		}
 	}
 }
 
-func (n *node) newReadScope() {
-	scope := &readScope{}
-	scope.ctx, scope.cancel = context.WithCancel(n.ctx)
-	if old := n.reads.Swap(scope); old != nil {
-		old.cancel()
+// use offers a connection to requests until it is retired. Any reply to a probe is a sign of life,
+// even one that says there is no health service.
+func (n *node) use(conn *unary.Conn) {
+	var probing sync.WaitGroup
+	defer probing.Wait()
+	defer n.conn.Store(nil)
+	probing.Go(func() {
+		for {
+			n.probe(conn)
+			select {
+			case <-time.After(probeInterval):
+			case <-conn.Retired():
+				return
+			}
+		}
+	})
+	n.conn.Store(conn)
+	<-conn.Retired()
+}
+
+func (n *node) probe(conn *unary.Conn) {
+	var reply healthpb.HealthCheckResponse
+	opts := unary.Options{Deadline: time.Now().Add(probeTimeout)}
+	err := conn.Invoke(healthpb.Health_Check_FullMethodName, &healthpb.HealthCheckRequest{}, &reply, opts)
+	silent := status.Code(err) == codes.DeadlineExceeded
+	n.avoided.Store(silent || err == unary.ErrNotSent || reply.Status == healthpb.HealthCheckResponse_NOT_SERVING)
+	// If the whole site is slow, sending its reads again would only add to the load.
+	if silent && slices.ContainsFunc(n.site.nodes, (*node).healthy) {
+		conn.AbandonReads()
 	}
 }

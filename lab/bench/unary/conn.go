@@ -1,0 +1,209 @@
+// Package unary is a gRPC client cut down to what a load generator needs: unary calls over one
+// plaintext HTTP/2 connection. The standard client costs several times the CPU, which a benchmark
+// would take from the nodes that it measures; see journal/benchmark.md.
+//
+// Callers append frames to a buffer, which one goroutine writes, so calls made together share a system
+// call. Another reads. Deadlines are kept by a sweep, not by a timer for each call.
+package unary
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"math"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	receiveWindow  = 1 << 30 // so large that answers never wait for us
+	maxUnsentBytes = 64 << 20
+	sweepInterval  = 50 * time.Millisecond
+
+	// HTTP/2's defaults.
+	initialWindow    = 65535
+	initialFrameSize = 16384
+	headerTableSize  = 4096
+)
+
+// ErrNotSent means that the server did not and will not see the call.
+var ErrNotSent = errors.New("the request was not sent")
+
+var errDeadline = status.Error(codes.DeadlineExceeded, "no answer before the deadline")
+
+// Conn is one connection. It does not reconnect. It is safe for concurrent use.
+type Conn struct {
+	socket  net.Conn
+	address string
+	flush   chan struct{} // wakes the writer
+	greeted chan struct{} // closed at the server's first settings
+	retired chan struct{} // closed once no new call will be sent
+	closed  chan struct{}
+	running sync.WaitGroup
+
+	mu          sync.Mutex
+	windowGrew  sync.Cond
+	streamFreed sync.Cond
+	unsent      bytes.Buffer
+	framer      *http2.Framer // writes to unsent
+	headers     bytes.Buffer
+	encoder     *hpack.Encoder // writes to headers
+	calls       map[uint32]*call
+	nextID      uint32
+	retiring    bool
+
+	// What the server allows.
+	window, streamWindow  int
+	maxFrame, maxInFlight int
+}
+
+// Dial connects, and waits for the server to say something.
+func Dial(ctx context.Context, address string) (*Conn, error) {
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	c := &Conn{
+		socket: socket, address: address, calls: map[uint32]*call{}, nextID: 1,
+		flush: make(chan struct{}, 1), greeted: make(chan struct{}),
+		retired: make(chan struct{}), closed: make(chan struct{}),
+		window: initialWindow, streamWindow: initialWindow, maxFrame: initialFrameSize, maxInFlight: math.MaxInt32,
+	}
+	c.windowGrew.L, c.streamFreed.L = &c.mu, &c.mu
+	c.framer, c.encoder = http2.NewFramer(&c.unsent, nil), hpack.NewEncoder(&c.headers)
+	c.unsent.WriteString(http2.ClientPreface)
+	c.wrote(c.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindow}))
+	c.wrote(c.framer.WriteWindowUpdate(0, receiveWindow))
+	c.running.Go(func() { c.fail(c.writeLoop()) })
+	c.running.Go(func() { c.fail(newReader(c, bufio.NewReaderSize(socket, 256<<10)).loop()) })
+	c.running.Go(c.sweepLoop)
+	select {
+	case <-c.greeted:
+		return c, nil
+	case <-c.closed:
+		err = errors.New("the server closed the connection")
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	c.Close()
+	return nil, err
+}
+
+// Retired is closed when the connection takes no more calls. Those in flight may yet be answered,
+// and after the last of them it closes itself.
+func (c *Conn) Retired() <-chan struct{} { return c.retired }
+
+// Close fails every call in flight.
+func (c *Conn) Close() {
+	c.fail(net.ErrClosed)
+	c.running.Wait()
+}
+
+// AbandonReads fails the calls in flight that are marked ReadOnly.
+func (c *Conn) AbandonReads() {
+	c.cancelIf(status.Error(codes.Unavailable, "the node fell silent"), func(call *call) bool { return call.readOnly })
+}
+
+func (c *Conn) cancelIf(err error, doomed func(*call) bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for id, call := range c.calls {
+		if doomed(call) {
+			c.wrote(c.framer.WriteRSTStream(id, http2.ErrCodeCancel))
+			c.finish(call, err)
+		}
+	}
+}
+
+func (c *Conn) fail(cause error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	select {
+	case <-c.closed:
+		return
+	default:
+	}
+	close(c.closed)
+	c.socket.Close()
+	c.retire()
+	err := status.Errorf(codes.Unavailable, "the connection to %s was lost: %v", c.address, cause)
+	for _, call := range c.calls {
+		c.finish(call, err)
+	}
+}
+
+// retire, finish and wrote need c.mu.
+func (c *Conn) retire() {
+	if !c.retiring {
+		c.retiring = true
+		close(c.retired)
+		c.streamFreed.Broadcast()
+	}
+}
+
+func (c *Conn) finish(call *call, err error) {
+	delete(c.calls, call.id)
+	call.ended = true
+	c.streamFreed.Signal()
+	if call.sending {
+		c.windowGrew.Broadcast()
+	}
+	call.result <- err // last, since the caller may then reuse the call
+}
+
+// wrote takes the result of writing a frame to memory, which fails only if the frame is malformed.
+func (c *Conn) wrote(err error) {
+	if err != nil {
+		panic(err)
+	}
+	select {
+	case c.flush <- struct{}{}:
+	default:
+	}
+}
+
+func (c *Conn) writeLoop() error {
+	var batch bytes.Buffer
+	for {
+		select {
+		case <-c.flush:
+		case <-c.closed:
+			return nil
+		}
+		runtime.Gosched() // let callers that are already runnable join the batch
+		c.mu.Lock()
+		batch, c.unsent = c.unsent, batch
+		c.mu.Unlock()
+		if _, err := batch.WriteTo(c.socket); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Conn) sweepLoop() {
+	ticker := time.NewTicker(sweepInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case now := <-ticker.C:
+			c.cancelIf(errDeadline, func(call *call) bool { return now.After(call.deadline) })
+		case <-c.closed:
+			return
+		}
+		c.mu.Lock()
+		drained := c.retiring && len(c.calls) == 0
+		c.streamFreed.Broadcast() // those waiting for a stream check their own deadlines
+		c.mu.Unlock()
+		if drained {
+			c.fail(net.ErrClosed)
+		}
+	}
+}
