@@ -140,6 +140,7 @@ type Plan struct {
 	Epoch    Epoch
 	Copies   Nodes    // a majority of these grants and ends the readers' leases
 	Voters   Nodes    // among Copies
+	Outgoing Nodes    // while the voters are changing, the old ones: a majority of each set must agree
 	Readers  []Reader // among Copies, at most one on a node
 	Goal     Layout   // any leader carries on towards it, so no switch is left half done
 	Switches uint64   // how often the goal's protocol, leader, voters or readers have changed
@@ -155,6 +156,9 @@ func (p *Plan) Reader(node NodeID) (Reader, bool) {
 	return Reader{}, false
 }
 
+// Votes reports whether node is a voter, old or new.
+func (p *Plan) Votes(node NodeID) bool { return p.Voters.Has(node) || p.Outgoing.Has(node) }
+
 // ReaderNodes returns the nodes of the plan's readers.
 func (p *Plan) ReaderNodes() Nodes {
 	ids := make([]NodeID, len(p.Readers))
@@ -169,6 +173,7 @@ func (p *Plan) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Epoch)
 	p.Copies.Code(c)
 	p.Voters.Code(c)
+	p.Outgoing.Code(c)
 	codec.Values(c, &p.Readers)
 	p.Goal.Code(c)
 	codec.Uint(c, &p.Switches)
@@ -176,10 +181,11 @@ func (p *Plan) Code(c *codec.Coder) {
 
 // A Descriptor says where a group's keys were to be found, as of an epoch.
 type Descriptor struct {
-	Group  GroupID
-	Span   keys.Span
-	Epoch  Epoch
-	Copies Nodes
+	Group   GroupID
+	Span    keys.Span
+	Epoch   Epoch
+	Copies  Nodes
+	Readers Nodes
 }
 
 // Code implements codec.Value.
@@ -188,5 +194,6 @@ func (d *Descriptor) Code(c *codec.Coder) {
 	d.Span.Code(c)
 	codec.Uint(c, &d.Epoch)
 	d.Copies.Code(c)
+	d.Readers.Code(c)
 	c.Require(!d.Span.Empty())
 }

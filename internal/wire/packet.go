@@ -51,31 +51,15 @@ func (p *Packet) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Mark)
 	codec.Int(c, &p.Reading)
 	codec.Int(c, &p.Newest)
-	codec.Slice(c, &p.Messages, codeMessage)
+	codec.Slice(c, &p.Messages, messages.Code)
 }
 
-// kinds makes each type of message. A type's position is its tag on the wire, so add at the end.
-var kinds = []func() Message{
-	func() Message { return new(Recall) },
-}
-
-var tags = func() map[reflect.Type]uint8 {
-	tags := make(map[reflect.Type]uint8, len(kinds))
-	for tag, kind := range kinds {
-		tags[reflect.TypeOf(kind())] = uint8(tag)
-	}
-	return tags
-}()
-
-func codeMessage(c *codec.Coder, m *Message) {
-	tag := tags[reflect.TypeOf(*m)]
-	codec.Uint(c, &tag)
-	if c.Decoding() {
-		if int(tag) >= len(kinds) {
-			c.Require(false)
-			return
-		}
-		*m = kinds[tag]()
-	}
-	(*m).Code(c)
-}
+// messages codes any message. A type's position is its tag on the wire, so add at the end.
+var messages = codec.NewUnion[Message](
+	reflect.TypeFor[Recall](), reflect.TypeFor[Heartbeat](), reflect.TypeFor[Roster](),
+	reflect.TypeFor[Locate](), reflect.TypeFor[Located](),
+	reflect.TypeFor[Raft](), reflect.TypeFor[Notice](), reflect.TypeFor[Handover](),
+	reflect.TypeFor[Release](), reflect.TypeFor[Missing](),
+	reflect.TypeFor[Offer](), reflect.TypeFor[Chunk](), reflect.TypeFor[Receipt](),
+	reflect.TypeFor[Request](), reflect.TypeFor[Reply](),
+)

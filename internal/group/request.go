@@ -1,0 +1,182 @@
+package group
+
+import (
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/kv"
+)
+
+// Status is how a request stands in a group.
+type Status uint8
+
+// The statuses. Only Prepared ever changes.
+const (
+	Done     Status = iota + 1 // it took effect; of a transaction across groups, it committed
+	Prepared                   // its keys here are locked, and it commits if all groups say so
+	Refused                    // it will never take effect
+	Refuted                    // likewise, because a comparison is false and there is no Else to run
+)
+
+// An Outcome is a group's answer to a request.
+type Outcome struct {
+	Status   Status
+	Revision kv.Revision // Done: the one that it took. Prepared: the least that it may take
+	Verdicts kv.Verdicts
+}
+
+// Code implements codec.Value.
+func (o *Outcome) Code(c *codec.Coder) {
+	codec.Uint(c, &o.Status)
+	codec.Int(c, &o.Revision)
+	codec.Bytes(c, &o.Verdicts)
+}
+
+// Outcome returns the answer to a request on the given keys, if the entries so far have decided it.
+// An answer is a lasting fact, so any copy may give it, however far behind it is.
+func (s *State) Outcome(request Request, on keys.Set) (Outcome, bool) {
+	if compact, ok := request.(*Compact); ok {
+		if s.CompactedBy == compact.Request {
+			return Outcome{Status: Done}, true
+		}
+		return Outcome{Status: Refused}, s.Compacted >= compact.Revision
+	}
+	outcome, decided := s.ledger.outcome(request.ID(), on)
+	if _, ok := request.(*Resolve); ok {
+		locked := slices.ContainsFunc(s.ledger.votesOn(request.ID()), (*Vote).locked)
+		return Outcome{Status: Done}, decided && !locked
+	}
+	return outcome, decided
+}
+
+func (s *State) applyRequest(store kv.Writer, request Request, stamp kv.Revision, f kv.Footprint) error {
+	if _, decided := s.Outcome(request, f.All); decided {
+		return nil
+	}
+	switch r := request.(type) {
+	case *Write:
+		return s.write(store, r, stamp, f)
+	case *Prepare:
+		return s.prepare(store, r, stamp, f)
+	case *Refuse:
+		s.ledger.refuse(r.Request, r.Keys)
+	case *Resolve:
+		return s.resolve(store, r)
+	case *Compact:
+		s.Compacted, s.CompactedBy = r.Revision, r.Request
+		s.Revision = max(s.Revision, r.Revision)
+	}
+	return nil
+}
+
+func (s *State) write(store kv.Writer, w *Write, stamp kv.Revision, f kv.Footprint) error {
+	s.ledger.note(w.Ticket)
+	if len(s.LocksAgainst(f)) > 0 {
+		return nil
+	}
+	verdicts, err := kv.Check(store, w.Txn, s.Revision)
+	if err != nil {
+		return err
+	}
+	rev := max(stamp, s.Revision+1)
+	s.ledger.record(w.ID(), Outcome{Status: Done, Revision: rev, Verdicts: verdicts})
+	return s.commit(store, w.Txn, verdicts, rev)
+}
+
+func (s *State) prepare(store kv.Writer, p *Prepare, stamp kv.Revision, f kv.Footprint) error {
+	s.ledger.note(p.Ticket)
+	if slices.ContainsFunc(s.ledger.votesOn(p.ID()), func(v *Vote) bool { return v.Keys.Overlaps(f.All) }) {
+		// Some of these keys voted before a merge. That is too rare to be worth piecing together.
+		s.ledger.refuse(p.ID(), f.All)
+		return nil
+	}
+	if len(s.LocksAgainst(f)) > 0 {
+		return nil
+	}
+	verdicts, err := kv.Check(store, p.Txn, s.Revision)
+	if err != nil {
+		return err
+	}
+	vote := &Vote{Request: p.ID(), Keys: f.All}
+	if len(p.Txn.Else) == 0 && verdicts.Refutes(p.Txn) {
+		// Taking no lock for a transaction that has already lost keeps hot keys moving.
+		vote.Outcome = Outcome{Status: Refuted, Revision: s.Revision}
+	} else {
+		vote.Outcome = Outcome{Status: Prepared, Revision: max(stamp, s.Revision+1), Verdicts: verdicts}
+		vote.Everywhere, vote.Age, vote.Attempt = p.Everywhere, p.Age, p.Attempt
+		vote.txn, vote.writes = p.Txn, f.Writes
+	}
+	s.ledger.add(vote)
+	return nil
+}
+
+func (s *State) resolve(store kv.Writer, r *Resolve) error {
+	for _, vote := range s.ledger.votesOn(r.Request) {
+		if !vote.locked() {
+			continue
+		}
+		txn := vote.txn
+		if r.Revision == 0 {
+			s.ledger.unlock(vote, Outcome{Status: Refused})
+			continue
+		}
+		s.ledger.unlock(vote, Outcome{Status: Done, Revision: r.Revision, Verdicts: r.Verdicts})
+		if err := s.commit(store, txn, r.Verdicts, r.Revision); err != nil {
+			return err
+		}
+	}
+	if r.Revision == 0 {
+		s.ledger.refuse(r.Request, r.Keys) // the prepare may still be on its way
+	}
+	return nil
+}
+
+func (s *State) commit(store kv.Writer, txn *kv.Txn, verdicts kv.Verdicts, rev kv.Revision) error {
+	s.Revision = max(s.Revision, rev)
+	if !kv.Decide(txn, verdicts).Writes {
+		return nil
+	}
+	s.LastWrite = max(s.LastWrite, rev)
+	return kv.Apply(store, txn, verdicts, rev)
+}
+
+// Conflict reports whether one of two footprints may change a key that the other uses.
+func Conflict(a, b kv.Footprint) bool { return a.Writes.Overlaps(b.All) || b.Writes.Overlaps(a.All) }
+
+// LocksAgainst returns the locks that conflict with f. Every read and write must honour them,
+// because a prepared transaction may already have been acknowledged to its client.
+func (s *State) LocksAgainst(f kv.Footprint) []*Vote {
+	if !s.ledger.locked.MayOverlap(f.All) {
+		return nil
+	}
+	var locks []*Vote
+	for _, lock := range s.ledger.locks {
+		if Conflict(f, kv.Footprint{All: lock.Keys, Writes: lock.writes}) {
+			locks = append(locks, lock)
+		}
+	}
+	return locks
+}
+
+// Locks returns the votes that hold locks. The caller must not keep the slice.
+func (s *State) Locks() []*Vote { return s.ledger.locks }
+
+// LockedBy reports whether a request holds the lock on all of set.
+func (s *State) LockedBy(id RequestID, set keys.Set) bool {
+	outcome, decided := s.ledger.outcome(id, set)
+	return decided && outcome.Status == Prepared
+}
+
+// Orphans returns the committed votes whose sender will never say that they can be forgotten.
+func (s *State) Orphans() []*Vote {
+	var orphans []*Vote
+	for _, sender := range s.ledger.senders {
+		for _, vote := range sender.votes {
+			if vote.Status == Done && sender.closed(vote.Request) {
+				orphans = append(orphans, vote)
+			}
+		}
+	}
+	return orphans
+}

@@ -1,0 +1,178 @@
+package wire
+
+import (
+	"reflect"
+
+	"github.com/shapeshift-kv/shapeshift/internal/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/group"
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+)
+
+// A Request asks for a Reply. It is addressed by its keys: whichever copy on the receiving node
+// holds them all takes it, and if none does, the sender is corrected.
+type Request struct {
+	Call   uint64
+	Origin plan.NodeID // the node that the client called
+	Width  uint16      // how many groups the client's transaction is spread over
+	Hops   uint8       // how often a copy has passed it on
+	Body   Body
+}
+
+// A Body is what a request asks for.
+type Body interface {
+	codec.Value
+	Footprint() kv.Footprint
+}
+
+// The bodies of requests.
+type (
+	// Propose asks for the outcome of a command.
+	Propose struct{ Request group.Request }
+
+	// Read evaluates a transaction that writes nothing, linearizably.
+	Read struct{ Txn *kv.Txn }
+	// Confirm asks, linearizably, whether Keys are as a Read saw them at the floor Since.
+	Confirm struct {
+		Keys  keys.Set
+		Since kv.Revision
+	}
+	// Recount evaluates a transaction that writes nothing at an earlier revision.
+	Recount struct {
+		Txn *kv.Txn
+		At  kv.Revision
+	}
+	// Replay asks what a transaction returns that has been committed with this outcome.
+	Replay struct {
+		Txn     *kv.Txn
+		Request group.RequestID
+		Outcome group.Outcome
+	}
+	// Delegate asks a node to coordinate a read across groups, because it is nearer to them.
+	Delegate struct{ Txn *kv.Txn }
+	// Probe asks a voter for the newest entry in its log that concerns Keys.
+	Probe struct {
+		Group plan.GroupID
+		Keys  keys.Set
+	}
+
+	// Inspect asks the leader of the group that holds Key for its GroupStatus.
+	Inspect struct{ Key string }
+	// Cut asks that a group start at Key.
+	Cut struct{ Key string }
+	// Join asks that no group start at Key.
+	Join struct{ Key string }
+	// Absorb tells the left neighbour of a frozen group, which holds Key, to merge or decline it.
+	Absorb struct {
+		Key      string
+		Right    plan.Descriptor
+		FrozenAt group.Position // zero if some copy may lack that entry, so that it must be declined
+	}
+)
+
+var bodies = codec.NewUnion[Body](
+	reflect.TypeFor[Propose](), reflect.TypeFor[Read](), reflect.TypeFor[Confirm](),
+	reflect.TypeFor[Recount](), reflect.TypeFor[Replay](), reflect.TypeFor[Delegate](),
+	reflect.TypeFor[Probe](), reflect.TypeFor[Inspect](), reflect.TypeFor[Cut](),
+	reflect.TypeFor[Join](), reflect.TypeFor[Absorb](),
+)
+
+// Disposition says whether a request was dealt with.
+type Disposition uint8
+
+// The dispositions.
+const (
+	Served Disposition = iota
+	Moved              // the node has no copy that holds the keys; see Groups
+	Busy               // this sending of it has been dropped, and has had no effect
+	Later              // it has been taken in hand; ask again to learn whether it is done
+)
+
+// A Reply answers a Request.
+type Reply struct {
+	Call        uint64
+	Disposition Disposition
+	Failure     kv.Failure
+	// Outcome answers Propose. A read has its Verdicts and header Revision here, and Confirm and
+	// the orders have a Status of Done or Refused.
+	Outcome group.Outcome
+	Floor   kv.Revision // Read: the group's floor when it was read
+	Answers kv.Answers
+	Newest  group.Position    // Probe
+	Groups  []plan.Descriptor // Moved
+	Result  *kv.Result        // Delegate
+	Status  *GroupStatus      // Inspect
+}
+
+// GroupStatus is a group as its leader sees it.
+type GroupStatus struct {
+	Descriptor plan.Descriptor
+	Plan       plan.Plan
+	Leader     plan.NodeID
+	Switching  bool // the plan has not reached its goal
+	Locks      int
+	Usage      Usage
+}
+
+// Usage is about how much a group holds.
+type Usage struct{ LiveBytes, LiveKeys, TotalBytes int64 }
+
+func only(key string) kv.Footprint { return kv.Footprint{All: keys.Set{keys.Point(key)}} }
+
+// Footprint implements Body.
+func (b *Propose) Footprint() kv.Footprint { return b.Request.Footprint() }
+
+// Footprint implements Body.
+func (b *Read) Footprint() kv.Footprint { return b.Txn.Footprint() }
+
+// Footprint implements Body.
+func (b *Confirm) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
+
+// Footprint implements Body.
+func (b *Recount) Footprint() kv.Footprint { return b.Txn.Footprint() }
+
+// Footprint implements Body. Replaying writes nothing.
+func (b *Replay) Footprint() kv.Footprint { return kv.Footprint{All: b.Txn.Footprint().All} }
+
+// Footprint implements Body.
+func (b *Delegate) Footprint() kv.Footprint { return b.Txn.Footprint() }
+
+// Footprint implements Body.
+func (b *Probe) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
+
+// Footprint implements Body.
+func (b *Inspect) Footprint() kv.Footprint { return only(b.Key) }
+
+// Footprint implements Body.
+func (b *Cut) Footprint() kv.Footprint { return only(b.Key) }
+
+// Footprint implements Body.
+func (b *Join) Footprint() kv.Footprint { return only(b.Key) }
+
+// Footprint implements Body.
+func (b *Absorb) Footprint() kv.Footprint { return only(b.Key) }
+
+// Size returns about how many bytes of values the request carries.
+func (m *Request) Size() int {
+	if propose, ok := m.Body.(*Propose); ok {
+		switch request := propose.Request.(type) {
+		case *group.Write:
+			return request.Txn.Size()
+		case *group.Prepare:
+			return request.Txn.Size()
+		}
+	}
+	return 0
+}
+
+// Size returns about how many bytes of records the reply carries.
+func (m *Reply) Size() int {
+	size := 0
+	for _, answer := range m.Answers {
+		for _, record := range answer.Records {
+			size += len(record.Key) + len(record.Value) + 32
+		}
+	}
+	return size
+}

@@ -1,0 +1,99 @@
+package wire
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/group"
+)
+
+// Code implements codec.Value.
+func (m *Request) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Call)
+	codec.Uint(c, &m.Origin)
+	codec.Uint(c, &m.Width)
+	codec.Uint(c, &m.Hops)
+	bodies.Code(c, &m.Body)
+	c.Require(m.Body != nil)
+}
+
+// Code implements codec.Value.
+func (m *Reply) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Call)
+	codec.Uint(c, &m.Disposition)
+	codec.Uint(c, &m.Failure)
+	m.Outcome.Code(c)
+	codec.Int(c, &m.Floor)
+	m.Answers.Code(c)
+	m.Newest.Code(c)
+	codec.Values(c, &m.Groups)
+	codec.Optional(c, &m.Result)
+	codec.Optional(c, &m.Status)
+}
+
+// Code implements codec.Value.
+func (s *GroupStatus) Code(c *codec.Coder) {
+	s.Descriptor.Code(c)
+	s.Plan.Code(c)
+	codec.Uint(c, &s.Leader)
+	codec.Bool(c, &s.Switching)
+	codec.Int(c, &s.Locks)
+	codec.Int(c, &s.Usage.LiveBytes)
+	codec.Int(c, &s.Usage.LiveKeys)
+	codec.Int(c, &s.Usage.TotalBytes)
+}
+
+// Code implements codec.Value.
+func (b *Propose) Code(c *codec.Coder) {
+	var command group.Command = b.Request
+	group.Commands.Code(c, &command)
+	if c.Decoding() {
+		b.Request, _ = command.(group.Request)
+		c.Require(b.Request != nil)
+	}
+}
+
+// Code implements codec.Value.
+func (b *Read) Code(c *codec.Coder) { codec.Required(c, &b.Txn) }
+
+// Code implements codec.Value.
+func (b *Confirm) Code(c *codec.Coder) {
+	b.Keys.Code(c)
+	codec.Int(c, &b.Since)
+}
+
+// Code implements codec.Value.
+func (b *Recount) Code(c *codec.Coder) {
+	codec.Required(c, &b.Txn)
+	codec.Int(c, &b.At)
+}
+
+// Code implements codec.Value.
+func (b *Replay) Code(c *codec.Coder) {
+	codec.Required(c, &b.Txn)
+	b.Request.Code(c)
+	b.Outcome.Code(c)
+}
+
+// Code implements codec.Value.
+func (b *Delegate) Code(c *codec.Coder) { codec.Required(c, &b.Txn) }
+
+// Code implements codec.Value.
+func (b *Probe) Code(c *codec.Coder) {
+	codec.Uint(c, &b.Group)
+	b.Keys.Code(c)
+}
+
+// Code implements codec.Value.
+func (b *Inspect) Code(c *codec.Coder) { codec.String(c, &b.Key) }
+
+// Code implements codec.Value.
+func (b *Cut) Code(c *codec.Coder) { codec.String(c, &b.Key) }
+
+// Code implements codec.Value.
+func (b *Join) Code(c *codec.Coder) { codec.String(c, &b.Key) }
+
+// Code implements codec.Value.
+func (b *Absorb) Code(c *codec.Coder) {
+	codec.String(c, &b.Key)
+	b.Right.Code(c)
+	b.FrozenAt.Code(c)
+}
