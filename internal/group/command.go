@@ -154,6 +154,17 @@ func (r *Resolve) Footprint() kv.Footprint { return kv.Footprint{All: r.Keys} }
 // Footprint implements Request.
 func (m *Compact) Footprint() kv.Footprint { return kv.Footprint{All: m.Keys} }
 
+// Size returns about how many bytes of keys and values a request carries.
+func Size(request Request) int {
+	switch r := request.(type) {
+	case *Write:
+		return r.Txn.Size()
+	case *Prepare:
+		return r.Txn.Size()
+	}
+	return 0
+}
+
 // Reshapes reports whether a command changes the group's plan or span, or may lead to that. A
 // leader has at most one such command in flight, and so can check each against the applied state.
 func Reshapes(command Command) bool {

@@ -131,3 +131,15 @@ func readyToVote(p *Plan, condition func(NodeID) Condition) bool {
 	}
 	return ready >= p.Goal.Voters.Majority()
 }
+
+// Aim returns a copy of p, in the same epoch, with another goal. Moving copies from node to node
+// under one protocol does not count as a switch.
+func (p *Plan) Aim(goal Layout) *Plan {
+	next := *p
+	next.Goal = goal
+	old := p.Goal
+	if goal.Protocol != old.Protocol || (slices.Equal(goal.Copies, old.Copies) && !goal.Equal(old)) {
+		next.Switches++
+	}
+	return &next
+}

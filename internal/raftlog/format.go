@@ -35,6 +35,7 @@ func (r *record) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Header.Vote)
 	codec.Uint(c, &r.Header.Commit)
 	codec.Uint(c, &r.Header.Stable)
+	codec.Uint(c, &r.Header.Removed)
 	r.Restart.Code(c)
 	CodeEntries(c, &r.Entries)
 }

@@ -23,6 +23,9 @@ type Header struct {
 	Vote   plan.NodeID
 	Commit uint64
 	Stable uint64 // may pass Commit, and even the last entry: it is a fact about the group
+	// Removed is the epoch as of which this node last gave up its copy. A snapshot from before then
+	// would bring back a voter that has forgotten its entries, or a reader that nobody waits for.
+	Removed plan.Epoch
 }
 
 // A Log is one copy's log. Changes show at once, and are durable after the Writer's next batch.

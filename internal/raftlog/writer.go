@@ -99,7 +99,20 @@ func (w *Writer) Open(id plan.GroupID, applied group.Position) (*Log, error) {
 
 // Close lets go of the entries of a copy that is gone. The file keeps them until it rotates, by
 // when the store will have forgotten the copy for good.
-func (w *Writer) Close(id plan.GroupID) { w.log(id).restart(group.Position{}) }
+func (w *Writer) Close(id plan.GroupID, removed plan.Epoch) {
+	l := w.log(id)
+	l.restart(group.Position{})
+	l.header.Removed = max(l.header.Removed, removed)
+	w.recordOf(l)
+}
+
+// Header returns the header of a group's log, which is zero if the node has never had one.
+func (w *Writer) Header(id plan.GroupID) Header {
+	if l := w.logs[id]; l != nil {
+		return l.header
+	}
+	return Header{}
+}
 
 // Groups returns, in order, the groups that have entries in memory.
 func (w *Writer) Groups() []plan.GroupID {

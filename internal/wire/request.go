@@ -156,12 +156,7 @@ func (b *Absorb) Footprint() kv.Footprint { return only(b.Key) }
 // Size returns about how many bytes of values the request carries.
 func (m *Request) Size() int {
 	if propose, ok := m.Body.(*Propose); ok {
-		switch request := propose.Request.(type) {
-		case *group.Write:
-			return request.Txn.Size()
-		case *group.Prepare:
-			return request.Txn.Size()
-		}
+		return group.Size(propose.Request)
 	}
 	return 0
 }

@@ -1,0 +1,268 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/group"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+const (
+	// heirsTerm is the first term of every group. No copy but the heir that a split names is ever
+	// below it, so no other can campaign for it, and the heir may count their votes without asking.
+	heirsTerm = 2
+
+	// politeAttempts is how often a voter stands aside for a better candidate, which after all may
+	// be unable to win.
+	politeAttempts = 3
+
+	// askAfter is how long a follower waits to hear that its tail is stable before it asks.
+	askAfter = 400 * time.Millisecond
+	// invitationLasts bounds a handover, during which the group takes no writes.
+	invitationLasts = 700 * time.Millisecond
+)
+
+// election is what a replica knows of who leads.
+//
+// When a leader's node is suspected, all voters campaign at once, and each stands aside when it
+// hears from a better one. That wastes no time on staggered timeouts, and seldom splits the vote.
+type election struct {
+	leader plan.NodeID
+	nonce  uint32 // the leader's boot; another boot of that node does not lead
+
+	campaignAt  clock.Instant // while there is no leader
+	campaigning bool          // asking for pre-votes
+	yielded     bool          // and has heard from a better candidate
+	attempts    int
+
+	invitation wire.Handover
+	invitedAt  clock.Instant
+
+	progressAt clock.Instant // when the tail last began, shrank or was asked about
+}
+
+// Leader returns the node that requests should go to, or zero if there is none for now.
+func (r *Replica) Leader() plan.NodeID {
+	if r.lead != nil && r.lead.heir != 0 {
+		return r.lead.heir
+	}
+	return r.election.leader
+}
+
+func (r *Replica) noteLeader(leader plan.NodeID, newTerm bool) {
+	e := &r.election
+	if leader != 0 && (leader != e.leader || newTerm) {
+		e.nonce, e.attempts = r.node.Peers.Nonce(leader), 0
+	}
+	if newTerm {
+		// Somebody is being elected. A candidate needs one round to win; the others hear of it later.
+		patience := r.electionRound()
+		if r.log.Header().Vote != r.node.Self {
+			patience += patience / 2
+		}
+		e.campaignAt = r.node.Clock.Now().Add(patience)
+	}
+	e.leader = leader
+}
+
+// electionRound returns time enough to hear from the voters, with some chance mixed in.
+func (r *Replica) electionRound() time.Duration {
+	var farthest time.Duration
+	for _, id := range r.state.Plan.Voters {
+		farthest = max(farthest, r.node.Peers.RTT(id))
+	}
+	if len(r.state.Plan.Copies) == 1 {
+		return 0
+	}
+	return farthest + 50*time.Millisecond + time.Duration(r.node.Rand.Int64N(int64(100*time.Millisecond)))
+}
+
+func (r *Replica) tickFollower() time.Duration {
+	e, peers, now := &r.election, r.node.Peers, r.node.Clock.Now()
+	if e.leader != 0 && (peers.Suspect(e.leader) || (e.nonce != 0 && peers.Nonce(e.leader) != e.nonce)) {
+		r.forgetLeader()
+	}
+	if e.leader == 0 {
+		if now >= e.campaignAt {
+			r.campaign()
+		}
+		return Soon
+	}
+	e.nonce = peers.Nonce(e.leader)
+	me, named := r.state.Plan.Reader(r.node.Self)
+	released := named && r.node.Leases.Released(r.state.ID, me.Since)
+	behind := len(r.tail.entries) > 0 || r.log.Header().Stable > r.state.Applied.Index
+	if now.Sub(e.progressAt) > askAfter && (behind || released) {
+		e.progressAt = now
+		r.node.Out.Send(e.leader, wire.Control, r.notice(true))
+		if released { // a new leader does not know, and would never add this reader afresh
+			r.node.Out.Send(e.leader, wire.Control, &wire.Release{Group: r.state.ID, Since: me.Since, Done: true})
+		}
+	}
+	switch {
+	case behind || released:
+		return 4 * Soon
+	case !peers.Alive(e.leader):
+		return Seldom
+	}
+	return 0
+}
+
+func (r *Replica) forgetLeader() {
+	_ = r.raft.ForgetLeader()
+	r.election.campaignAt = r.node.Clock.Now()
+	r.drain()
+}
+
+// campaign stands for election, if this copy votes. In any case it asks the others what they know.
+// That finds a leader that this copy has missed, and spreads the commit index: a group can be
+// leaderless only because the voters have not heard that a change of voters is committed.
+func (r *Replica) campaign() {
+	e := &r.election
+	e.attempts++
+	e.yielded = false
+	backoff := time.Duration(min(max(e.attempts-8, 0), 8)) * 100 * time.Millisecond
+	e.campaignAt = r.node.Clock.Now().Add(r.electionRound() + backoff)
+	for _, id := range r.Newest().Copies {
+		if id != r.node.Self && !r.node.Peers.Suspect(id) {
+			r.node.Out.Send(id, wire.Control, r.notice(true))
+		}
+	}
+	if !r.node.Peers.Leaving(r.node.Self) {
+		_ = r.raft.Campaign()
+	}
+}
+
+// Orphaned reports whether this copy has long looked for a leader in vain. It may have been removed.
+func (r *Replica) Orphaned() bool { return r.election.leader == 0 && r.election.attempts > 2 }
+
+// solicit sends a request for a vote.
+func (r *Replica) solicit(to plan.NodeID, m *wire.Raft) {
+	if m.Term != heirsTerm {
+		r.node.Out.Send(to, wire.Control, m)
+	}
+}
+
+// inherit makes this copy the first leader of a new group.
+func (r *Replica) inherit() {
+	_ = r.raft.Campaign()
+	r.node.Logs.AfterSync(func() { r.countInheritedVotes(raftpb.MsgPreVoteResp) })
+}
+
+func (r *Replica) countInheritedVotes(kind raftpb.MessageType) {
+	if r.closed {
+		return
+	}
+	r.owner.Stir()
+	for _, id := range r.state.Plan.Voters {
+		if id != r.node.Self {
+			r.step(id, raftMessage(kind, heirsTerm))
+		}
+	}
+	r.drain()
+	if kind == raftpb.MsgPreVoteResp {
+		// The term must be durable before the votes count, or a restart could win it a second time.
+		r.node.Logs.AfterSync(func() { r.countInheritedVotes(raftpb.MsgVoteResp) })
+	}
+}
+
+// considerCandidate reports whether a request for a pre-vote should be answered.
+func (r *Replica) considerCandidate(from plan.NodeID, m *wire.Raft) bool {
+	e := &r.election
+	r.drain()
+	if r.lead != nil {
+		return false // the candidate has also asked who leads
+	}
+	if e.leader != 0 {
+		if e.leader != from && r.node.Peers.Fresh(e.leader) && r.node.Peers.Nonce(e.leader) == e.nonce {
+			return false
+		}
+		r.forgetLeader()
+	}
+	last := r.log.Last()
+	better := cmp.Or(
+		cmp.Compare(m.LogTerm, last.Term),
+		cmp.Compare(m.Index, last.Index),
+		cmp.Compare(r.preference(from), r.preference(r.node.Self)),
+	) > 0
+	equalLogs := last == group.Position{Term: m.LogTerm, Index: m.Index}
+	if m.Term > r.Term() && e.attempts < politeAttempts && (better || (equalLogs && !e.campaigning)) {
+		e.attempts++
+		e.yielded = true
+		e.campaignAt = r.node.Clock.Now().Add(2 * r.electionRound())
+	}
+	return true
+}
+
+// preference breaks ties between candidates, differently in each group.
+func (r *Replica) preference(id plan.NodeID) uint64 {
+	if id == r.state.Plan.Goal.Leader {
+		return 1 << 32
+	}
+	return (uint64(id) ^ uint64(r.state.ID)) * 0x9e3779b97f4a7c15 >> 32
+}
+
+// acceptInvitation takes over from a leader that has asked, as soon as Raft is willing.
+func (r *Replica) acceptInvitation() {
+	e := &r.election
+	if e.invitation.Term != r.Term() || r.node.Clock.Since(e.invitedAt) > invitationLasts {
+		return
+	}
+	if last := r.log.Last(); last.Term == e.invitation.Term && last.Index >= e.invitation.Last {
+		r.step(e.leader, raftMessage(raftpb.MsgTimeoutNow, r.Term()))
+	}
+}
+
+// notice returns what this copy knows to be committed and stable.
+func (r *Replica) notice(ask bool) *wire.Notice {
+	header := r.log.Header()
+	n := &wire.Notice{Group: r.state.ID, Committed: r.log.At(header.Commit), Stable: header.Stable, Ask: ask}
+	if r.lead != nil {
+		n.Leads, n.Keep = header.Term, r.log.Base().Index
+	}
+	return n
+}
+
+func (r *Replica) receiveNotice(from plan.NodeID, n *wire.Notice) {
+	if n.Leads != 0 {
+		if n.Leads != r.Term() || from != r.election.leader {
+			r.follow(from, n.Leads, 0)
+		}
+		r.log.Trim(min(n.Keep, r.state.Applied.Index))
+	}
+	r.setStable(n.Stable)
+	if n.Committed.Index > r.heard.Index {
+		r.heard = n.Committed
+	}
+	if !n.Ask {
+		return
+	}
+	if header := r.log.Header(); r.lead != nil || header.Commit > n.Committed.Index || header.Stable > n.Stable {
+		r.node.Out.Send(from, wire.Control, r.notice(false))
+	}
+	if f := r.follower(from); f != nil {
+		f.missing = false
+	}
+}
+
+// adoptCommit commits as much of the log as an entry heard to be committed vouches for.
+func (r *Replica) adoptCommit() {
+	commit, last := r.log.Header().Commit, r.log.Last()
+	upTo := r.log.At(min(r.heard.Index, last.Index))
+	// Entries of one term come from one leader, so an earlier one is on the same branch.
+	if r.lead != nil || upTo.Index <= commit || upTo.Term != r.heard.Term {
+		return
+	}
+	leader := r.election.leader
+	r.follow(cmp.Or(leader, r.node.Self), r.Term(), upTo.Index)
+	if leader == 0 {
+		_ = r.raft.ForgetLeader()
+		r.election.campaignAt = r.node.Clock.Now()
+	}
+	r.drain()
+}

@@ -1,0 +1,259 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/shapeshift-kv/shapeshift/internal/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+const (
+	// A copy is caught up while it is at most this much later than its round trip explains.
+	caughtUpWithin = 200 * time.Millisecond
+	// A voter or reader that lags by more than this is fed like a standby, so as not to crowd out others.
+	stragglerAfter = time.Second
+
+	// Entries are sent again after this long without progress, and then ever more seldom.
+	minNudge, maxNudge = 150 * time.Millisecond, 2 * time.Second
+	// A reader that had to be released is not taken back for this long, and then for ever longer.
+	minShun, maxShun = time.Second, 16 * time.Second
+)
+
+// laneLimits is how much may wait on a lane before appends are held back. Held appends share the
+// log's memory, and can be dropped without waste if the copy is given up on.
+var laneLimits = [wire.Lanes]int{wire.Log: 8 << 20, wire.Bulk: 1 << 20}
+
+// A lag measures how long something takes to reach the end of the log, one entry at a time.
+type lag struct {
+	target uint64
+	since  clock.Instant // zero while it is at the end
+	last   time.Duration
+}
+
+func (l *lag) update(reached, end uint64, now clock.Instant) {
+	switch {
+	case reached >= end:
+		*l = lag{}
+	case l.since == 0:
+		l.target, l.since = end, now
+	case reached >= l.target:
+		*l = lag{target: end, since: now, last: now.Sub(l.since)}
+	}
+}
+
+func (l *lag) at(now clock.Instant) time.Duration {
+	if l.since == 0 {
+		return 0
+	}
+	return max(l.last, now.Sub(l.since))
+}
+
+// A follower is a leader's record of another copy.
+type follower struct {
+	id    plan.NodeID
+	match uint64 // it has acknowledged the log up to here, in this term
+	lag   lag
+	told  uint64 // the stable index last announced to it
+
+	held    []*wire.Raft // appends waiting for room on the lane; bounded by Raft's window
+	probing bool         // the next append matters even if it is empty
+	missing bool         // its node says that it has no copy
+	proven  bool         // it has caught up at least once in this term
+
+	progressAt clock.Instant
+	nudgeAfter time.Duration
+
+	chasedAt  clock.Instant // when it was first asked to stop reading
+	released  plan.Epoch    // it has promised that its readers up to this one have stopped
+	shunUntil clock.Instant
+	shunFor   time.Duration
+}
+
+func (l *leadership) enlist(copies plan.Nodes, node *Node) {
+	for _, id := range copies {
+		if id != node.Self && l.find(id) == nil {
+			node.Peers.Watch(id)
+			l.followers = append(l.followers, &follower{id: id, probing: true, progressAt: node.Clock.Now()})
+		}
+	}
+}
+
+func (l *leadership) find(id plan.NodeID) *follower {
+	for _, f := range l.followers {
+		if f.id == id {
+			return f
+		}
+	}
+	return nil
+}
+
+// follower returns the record of another copy, or nil unless this one leads.
+func (r *Replica) follower(id plan.NodeID) *follower {
+	if r.lead == nil {
+		return nil
+	}
+	return r.lead.find(id)
+}
+
+func (f *follower) noteReleased(since plan.Epoch, now clock.Instant) {
+	if since <= f.released {
+		return
+	}
+	if now.Sub(f.shunUntil) > 2*maxShun {
+		f.shunFor = 0
+	}
+	f.shunFor = min(max(2*f.shunFor, minShun), maxShun)
+	f.released, f.shunUntil = since, now.Add(f.shunFor)
+}
+
+func (r *Replica) acknowledged(f *follower, m *wire.Raft) {
+	f.missing = false
+	f.progressAt, f.nudgeAfter = r.node.Clock.Now(), 0
+	if m.Reject {
+		f.probing = true
+		return
+	}
+	f.match = max(f.match, m.Index)
+	f.proven = f.proven || (f.lag.since != 0 && f.match >= f.lag.target) || f.match >= r.tail.last()
+}
+
+// Lag returns how far a copy is behind the end of the leader's log, its round trip included, and
+// whether it counts as caught up.
+func (r *Replica) Lag(id plan.NodeID) (lag time.Duration, caughtUp bool) {
+	f := r.follower(id)
+	if f == nil {
+		return 0, id == r.node.Self
+	}
+	lag = f.lag.at(r.node.Clock.Now())
+	allowed := caughtUpWithin + max(r.node.Peers.RTT(id), r.lead.commit.at(r.node.Clock.Now()))
+	return lag, f.proven && !f.missing && lag <= allowed && r.node.Peers.Alive(id)
+}
+
+// Holds reports whether a copy has told this leader that it has the log up to index.
+func (r *Replica) Holds(id plan.NodeID, index uint64) bool {
+	if id == r.node.Self {
+		return r.released >= index
+	}
+	f := r.follower(id)
+	return f != nil && f.match >= index
+}
+
+// laneTo returns the lane for a copy's entries: the quick one only if clients wait for it.
+func (r *Replica) laneTo(f *follower) wire.Lane {
+	p := r.state.Plan
+	_, reads := p.Reader(f.id)
+	if (reads || p.Votes(f.id)) && f.lag.at(r.node.Clock.Now()) < stragglerAfter {
+		return wire.Log
+	}
+	return wire.Bulk
+}
+
+func (r *Replica) sendAppend(f *follower, m *wire.Raft) {
+	if len(m.Entries) == 0 && !f.probing {
+		return // it only brings the commit index, which a notice does without asking for an answer
+	}
+	f.probing = false
+	if r.node.Peers.Suspect(f.id) {
+		r.giveUpOn(f)
+		return
+	}
+	f.held = append(f.held, m)
+	r.sendHeld(f)
+}
+
+func (r *Replica) giveUpOn(f *follower) {
+	f.held = nil
+	r.raft.ReportUnreachable(uint64(f.id))
+}
+
+func (r *Replica) sendHeld(f *follower) {
+	lane, sent := r.laneTo(f), 0
+	for ; sent < len(f.held) && r.node.Out.Queued(f.id, lane) < laneLimits[lane]; sent++ {
+		size := 0
+		for _, e := range f.held[sent].Entries {
+			size += len(e.Data)
+		}
+		r.node.Out.SendLarge(f.id, lane, f.held[sent], size)
+	}
+	clear(f.held[:sent])
+	if sent == len(f.held) {
+		f.held = f.held[:0]
+	} else {
+		f.held = f.held[sent:]
+	}
+}
+
+// announce tells each copy what has become stable, behind the entries themselves.
+func (r *Replica) announce() {
+	l, header, now := r.lead, r.log.Header(), r.node.Clock.Now()
+	l.commit.update(header.Commit, r.tail.last(), now)
+	var notice *wire.Notice
+	for _, f := range l.followers {
+		if f.lag.since == 0 {
+			f.progressAt = now
+		}
+		f.lag.update(f.match, r.tail.last(), now)
+		if f.told >= header.Stable || len(f.held) > 0 || r.node.Peers.Suspect(f.id) {
+			continue
+		}
+		if notice == nil {
+			notice = r.notice(false)
+		}
+		f.told = header.Stable
+		r.node.Out.Send(f.id, r.laneTo(f), notice)
+	}
+}
+
+// tend keeps a copy catching up, and reports whether it still has to.
+func (r *Replica) tend(f *follower) bool {
+	if r.node.Peers.Suspect(f.id) {
+		f.told, f.nudgeAfter = 0, 0
+		r.giveUpOn(f)
+		return false
+	}
+	if f.match >= r.tail.last() && !f.missing {
+		return false
+	}
+	if r.sendHeld(f); len(f.held) > 0 {
+		f.progressAt = r.node.Clock.Now()
+		return true
+	}
+	if r.node.Clock.Since(f.progressAt) > r.node.Peers.RTT(f.id)+max(f.nudgeAfter, minNudge) {
+		// An answer to a heartbeat is what makes Raft find out where a copy's log ends.
+		f.progressAt, f.probing = r.node.Clock.Now(), true
+		f.nudgeAfter = min(2*max(f.nudgeAfter, minNudge), maxNudge)
+		r.step(f.id, raftMessage(raftpb.MsgHeartbeatResp, r.Term()))
+	}
+	if f.missing || (f.match < r.log.Base().Index && r.next(f.id) <= r.log.Base().Index) {
+		r.owner.NeedsSnapshot(f.id)
+	}
+	return true
+}
+
+// next returns the index that Raft would send a copy next.
+func (r *Replica) next(id plan.NodeID) (next uint64) {
+	r.raft.WithProgress(func(other uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if other == uint64(id) {
+			next = progress.Next
+		}
+	})
+	return next
+}
+
+// Shed lets go of the applied entries that are kept for copies which lag. They will need snapshots.
+func (r *Replica) Shed() {
+	r.log.Trim(r.state.Applied.Index)
+	if r.lead == nil {
+		return
+	}
+	for _, f := range r.lead.followers {
+		if len(f.held) > 0 {
+			r.giveUpOn(f)
+		}
+	}
+}

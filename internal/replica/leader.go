@@ -1,0 +1,231 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shapeshift-kv/shapeshift/internal/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/group"
+	"github.com/shapeshift-kv/shapeshift/internal/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+const (
+	// Past these, a leader has more in flight than it can hope to finish in time.
+	maxTailEntries = 20_000
+	maxTailBytes   = 64 << 20
+
+	// A reader that answers heartbeats is asked to stop once it is this much later than its round
+	// trip explains, and is evicted if it does not even answer that.
+	releaseAfter = 300 * time.Millisecond
+	evictAfter   = 400 * time.Millisecond
+)
+
+// leadership is what a replica keeps for one term as leader.
+type leadership struct {
+	followers []*follower
+	proposals []*raftpb.Entry // in the tail, but not yet given to Raft
+	commit    lag
+	// pace is about how long a write takes. Revisions are stamped that far ahead, so that a write
+	// which a reader has not heard of yet will take a revision above the header of that reader's reads.
+	pace time.Duration
+
+	restless bool // steer may have something to do
+	wishes   wishes
+
+	heir       plan.NodeID // while handing over
+	handoverAt clock.Instant
+}
+
+func (r *Replica) newLeadership() *leadership {
+	l := &leadership{restless: true}
+	l.enlist(r.Newest().Copies, r.node)
+	l.enlist(r.state.Plan.Copies, r.node)
+	return l
+}
+
+// Leads reports whether this copy leads, and takes proposals.
+func (r *Replica) Leads() bool { return r.lead != nil && r.lead.heir == 0 }
+
+// established reports whether this copy leads, and has applied all that earlier leaders committed.
+func (r *Replica) established() bool { return r.lead != nil && r.state.Applied.Term == r.Term() }
+
+// Overloaded reports whether new work should be turned away.
+func (r *Replica) Overloaded() bool {
+	return len(r.tail.entries) > maxTailEntries || r.tail.bytes > maxTailBytes
+}
+
+// Propose appends a command, whose footprint is given, to the log. The replica must lead. The entry
+// will be applied unless the term changes.
+func (r *Replica) Propose(command group.Command, footprint kv.Footprint) {
+	content := group.Entry{Stamp: r.node.Clock.Stamp(r.lead.pace), Command: command}
+	size := 96
+	if request, ok := command.(group.Request); ok {
+		size += group.Size(request)
+	}
+	entry := &raftpb.Entry{Data: codec.Append(make([]byte, 0, size), &content)}
+	if replan, ok := command.(*group.Replan); ok {
+		r.lead.enlist(replan.Plan.Copies, r.node)
+		if change := confChange(r.state.Plan, replan.Plan); change != nil {
+			change.Context = entry.Data
+			entry.Type = raftpb.EntryConfChangeV2.Enum()
+			entry.Data, _ = proto.Marshal(change)
+		}
+	}
+	r.lead.proposals = append(r.lead.proposals, entry)
+	position := group.Position{Term: r.Term(), Index: r.tail.last() + 1}
+	r.tail.push(&Entry{position, content, footprint, r.node.Clock.Now(), len(entry.Data)})
+	r.owner.Stir()
+}
+
+// submitProposals gives Raft a turn's proposals in one message, which costs far less than one each.
+func (r *Replica) submitProposals() {
+	if r.lead == nil || len(r.lead.proposals) == 0 {
+		return
+	}
+	m := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(r.node.Self)), Entries: r.lead.proposals}
+	r.lead.proposals = nil
+	if err := r.raft.Step(m); err != nil {
+		panic("replica: Raft dropped a leader's proposals: " + err.Error())
+	}
+}
+
+// advanceStable applies the rule in the package comment.
+func (r *Replica) advanceStable() {
+	header := r.log.Header()
+	stable, inForce := header.Stable, r.state.Plan
+	if stable >= header.Commit {
+		return
+	}
+	for index, next := range r.tail.plans() {
+		if index > stable {
+			if index > r.acknowledgedBy(inForce, header.Commit) {
+				break
+			}
+			stable = index
+		}
+		inForce = next
+	}
+	r.setStable(max(stable, r.acknowledgedBy(inForce, header.Commit)))
+}
+
+// acknowledgedBy returns how far, up to an index, no reader of p is waited for.
+func (r *Replica) acknowledgedBy(p *plan.Plan, upTo uint64) uint64 {
+	for _, reader := range p.Readers {
+		if reader.Node == r.node.Self {
+			continue
+		}
+		if f := r.follower(reader.Node); f.match < upTo && !r.excused(reader, p) {
+			upTo = f.match
+		}
+	}
+	return upTo
+}
+
+// excused reports whether a reader of p can never read again. A lease that has merely lapsed is
+// not enough, because it can be renewed.
+func (r *Replica) excused(reader plan.Reader, p *plan.Plan) bool {
+	released := r.node.Leases.Released(r.state.ID, reader.Since)
+	if reader.Node != r.node.Self {
+		released = r.follower(reader.Node).released >= reader.Since
+	}
+	return released || r.node.Leases.Ended(reader.Node, reader.Session, p.Copies)
+}
+
+// stablePlan returns the plan in force after the last stable entry.
+func (r *Replica) stablePlan() *plan.Plan {
+	inForce := r.state.Plan
+	for index, p := range r.tail.plans() {
+		if index <= r.log.Header().Stable {
+			inForce = p
+		}
+	}
+	return inForce
+}
+
+// chaseReaders gets rid of the readers that hold up writes: by asking if they listen, and by having
+// their sessions ended if they do not.
+func (r *Replica) chaseReaders() {
+	p, now := r.stablePlan(), r.node.Clock.Now()
+	for _, reader := range p.Readers {
+		f := r.follower(reader.Node)
+		if f == nil {
+			continue
+		}
+		if f.match >= r.tail.last() || r.excused(reader, p) {
+			f.chasedAt = 0
+			continue
+		}
+		rtt := r.node.Peers.RTT(f.id)
+		late := f.lag.at(now) - r.lead.commit.at(now) - rtt
+		if late <= releaseAfter {
+			f.chasedAt = 0
+		} else if f.match < r.log.Header().Commit {
+			if f.chasedAt == 0 {
+				f.chasedAt = now
+			}
+			r.node.Out.Send(f.id, wire.Control, &wire.Release{Group: r.state.ID, Since: reader.Since})
+		}
+		unanswered := f.chasedAt != 0 && now.Sub(f.chasedAt) > rtt+evictAfter
+		if (unanswered || r.node.Peers.Suspect(f.id)) && r.inTouchWithMajority(p.Copies) {
+			r.node.Leases.Evict(reader.Node, reader.Session)
+		}
+	}
+}
+
+// inTouchWithMajority keeps a leader that is itself cut off from blaming everybody else.
+func (r *Replica) inTouchWithMajority(nodes plan.Nodes) bool {
+	fresh := 0
+	for _, id := range nodes {
+		if r.node.Peers.Fresh(id) {
+			fresh++
+		}
+	}
+	return fresh >= nodes.Majority()
+}
+
+func (r *Replica) tickLeader() time.Duration {
+	l, p := r.lead, r.state.Plan
+	if l.heir != 0 && (r.node.Clock.Since(l.handoverAt) > invitationLasts || r.node.Peers.Suspect(l.heir)) {
+		l.heir = 0
+		r.owner.LeaderChanged()
+	}
+	busy := len(r.tail.entries) > 0 || l.heir != 0
+	keep := r.state.Applied.Index
+	for _, f := range l.followers {
+		if p.Copies.Has(f.id) {
+			busy = r.tend(f) || busy
+			keep = min(keep, f.match)
+		}
+	}
+	r.log.Trim(keep)
+	r.chaseReaders()
+	l.pace = r.expectedPace()
+	l.restless = true
+	switch {
+	case busy:
+		return Soon
+	case !p.Reached(r.node.Self) || slices.ContainsFunc(p.Copies, r.node.Peers.Suspect):
+		return Seldom
+	}
+	return 0
+}
+
+func (r *Replica) expectedPace() time.Duration {
+	p := r.state.Plan
+	rtts := make([]time.Duration, 0, 8)
+	for _, id := range p.Voters {
+		rtts = append(rtts, r.node.Peers.RTT(id))
+	}
+	slices.Sort(rtts)
+	pace := rtts[p.Voters.Majority()-1]
+	for _, reader := range p.Readers {
+		pace = max(pace, r.node.Peers.RTT(reader.Node))
+	}
+	return pace
+}

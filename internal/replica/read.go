@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"math"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/group"
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/kv"
+)
+
+// Reads reports whether this copy is, at this turn's instant, a reader that every write waits for.
+//
+// A reader starts late and stops early: it must be named by the applied plan, and by every plan in
+// the tail. It needs a lease under each of them, because the first entry that it lacks may come
+// after any one, and only that plan's copies need have ended its session.
+func (r *Replica) Reads() bool {
+	me, ok := r.state.Plan.Reader(r.node.Self)
+	leases := r.node.Leases
+	if !ok || leases.Released(r.state.ID, me.Since) || !leases.Holds(me.Session, r.state.Plan.Copies) {
+		return false
+	}
+	for _, p := range r.tail.plans() {
+		if still, _ := p.Reader(me.Node); still != me || !leases.Holds(me.Session, p.Copies) {
+			return false
+		}
+	}
+	return true
+}
+
+// Barrier returns the entry that a reader must apply before its state is current for set, or nil
+// if it is current now. It means nothing unless Reads is true.
+//
+// A leader with an entry of its own term applied is the first to know what is stable, so entries
+// that it has not found stable cannot have been revealed by anyone. A successor would have to wait
+// for it like any other reader, and would depose it in doing so.
+func (r *Replica) Barrier(set keys.Set) *Entry {
+	upTo := uint64(math.MaxUint64)
+	if r.established() {
+		upTo = r.log.Header().Stable
+	}
+	return r.tail.newestWrite(set, upTo)
+}
+
+// Remaining guesses how much longer an entry of the tail will take to be applied.
+func (r *Replica) Remaining(e *Entry) time.Duration { return r.window - r.node.Clock.Since(e.At) }
+
+// Probe answers a quorum read: whoever has passed the position returned has applied every entry of
+// this log that concerns set, or that changes who should have been asked.
+func (r *Replica) Probe(set keys.Set) group.Position {
+	newest := r.state.Applied
+	if e := r.tail.newestWrite(set, math.MaxUint64); e != nil {
+		newest = e.Position
+	}
+	if n := len(r.tail.reshapes); n > 0 && r.tail.reshapes[n-1].Index > newest.Index {
+		newest = r.tail.reshapes[n-1].Position
+	}
+	return newest
+}
+
+// Header returns the revision to report with a read of set from the applied state: the store's
+// newest, but short of any write to those keys that is known to be on its way.
+func (r *Replica) Header(set keys.Set) kv.Revision {
+	header := r.node.Clock.Newest()
+	for _, e := range r.tail.candidates(set) {
+		if e.Footprint.Writes.Overlaps(set) {
+			header = min(header, max(e.Stamp-1, r.state.Revision))
+		}
+	}
+	return max(header, r.state.LastWrite)
+}
+
+// InFlight returns unapplied entries, in order, that include all those which concern set. The
+// caller must not keep the slice.
+func (r *Replica) InFlight(set keys.Set) []*Entry { return r.tail.candidates(set) }

@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/group"
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+const (
+	// MaxSplitKey is the longest key, with its namespace, at which a group may start.
+	MaxSplitKey = 257
+	maxCuts     = 64
+
+	// A silent reader is left in an idle group's plan for this long, in case it is only a hiccup.
+	dropIdleReaderAfter = 2 * time.Second
+	// handoverRest is the time that a group has to itself after a handover has failed.
+	handoverRest = 2 * time.Second
+)
+
+// wishes are the changes that have been asked of a leader and not yet logged. They end with its term.
+type wishes struct {
+	goal *plan.Layout
+	cuts []string // in rising order
+}
+
+// SetGoal has a leader take the group to a layout. It reports whether the wish was taken.
+func (r *Replica) SetGoal(goal plan.Layout) bool {
+	if !r.Leads() || !goal.Valid() || r.state.Frozen() {
+		return false
+	}
+	r.lead.wishes.goal, r.lead.restless = &goal, true
+	r.owner.Stir()
+	return true
+}
+
+// Goal returns the layout that the group is heading for, logged or not.
+func (r *Replica) Goal() plan.Layout {
+	if r.lead != nil && r.lead.wishes.goal != nil {
+		return *r.lead.wishes.goal
+	}
+	return r.Newest().Goal
+}
+
+// Split has a leader start a new group at key. It reports whether the wish was taken.
+func (r *Replica) Split(key string) bool {
+	if !r.Leads() || !r.canCutAt(key) || len(r.lead.wishes.cuts) >= maxCuts {
+		return false
+	}
+	w := &r.lead.wishes
+	if i, found := slices.BinarySearch(w.cuts, key); !found {
+		w.cuts = slices.Insert(w.cuts, i, key)
+	}
+	r.lead.restless = true
+	r.owner.Stir()
+	return true
+}
+
+func (r *Replica) canCutAt(key string) bool {
+	span := r.state.Span
+	return key > span.Start && span.Contains(key) && keys.Users.Contains(key) && len(key) <= MaxSplitKey
+}
+
+// Switching reports whether a leader has yet to carry out all that has been asked of it.
+func (r *Replica) Switching() bool {
+	return !r.canReshape() || r.lead.wishes.goal != nil || len(r.lead.wishes.cuts) > 0 ||
+		r.state.Frozen() || !r.state.Plan.Reached(r.node.Self)
+}
+
+// canReshape reports whether the applied plan and span are the last in the log, for good.
+func (r *Replica) canReshape() bool {
+	return r.Leads() && r.established() && len(r.tail.reshapes) == 0
+}
+
+// Freeze has a leader stop the group, to be merged into its left neighbour. That is declined, and
+// the group thawed, unless both have the same copies. It reports whether the freeze was proposed.
+func (r *Replica) Freeze() bool {
+	p := r.state.Plan
+	lagging := func(id plan.NodeID) bool { return !r.condition(id).CaughtUp }
+	if r.Switching() || r.state.Span.Start <= keys.Users.Start || slices.ContainsFunc(p.Copies, lagging) {
+		return false
+	}
+	r.reshape(&group.Freeze{})
+	return true
+}
+
+// Thaw restarts a group whose merge, as frozen in an epoch, has been declined.
+func (r *Replica) Thaw(frozenIn plan.Epoch) {
+	if r.canReshape() && r.state.Frozen() && r.state.Plan.Epoch == frozenIn {
+		r.reshape(&group.Thaw{})
+	}
+}
+
+// Absorb has a leader merge its frozen right neighbour, or else decline it. It reports whether the
+// neighbour has been declined, which is then a lasting fact.
+func (r *Replica) Absorb(offer *wire.Absorb) (declined bool) {
+	s, right := r.state, offer.Right
+	switch {
+	case s.Right != right.Group:
+	case s.Declined >= right.Epoch:
+		return true
+	case !r.canReshape() || s.Frozen():
+	case offer.FrozenAt.Index == 0 || !slices.Equal(s.Plan.Copies, right.Copies):
+		r.reshape(&group.Decline{Epoch: right.Epoch})
+	default:
+		r.reshape(&group.Merge{FrozenAt: offer.FrozenAt})
+	}
+	return false
+}
+
+func (r *Replica) reshape(command group.Command) { r.Propose(command, footprintOf(command)) }
+
+// steer takes the next step towards the goal, or failing that makes the next split.
+func (r *Replica) steer() {
+	l, p := r.lead, r.state.Plan
+	if !r.canReshape() || r.state.Frozen() {
+		return
+	}
+	l.restless = false
+	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool { return !p.Copies.Has(f.id) && f.told > 0 })
+	if goal := l.wishes.goal; goal != nil && !goal.Equal(p.Goal) {
+		p = p.Aim(*goal)
+	}
+	l.wishes.goal = nil
+	step := plan.Next(p, r.node.Self, r.condition)
+	switch {
+	case step.Plan != nil:
+		r.reshape(&group.Replan{Plan: step.Plan})
+	case p != r.state.Plan:
+		p.Epoch++
+		r.reshape(&group.Replan{Plan: p})
+	case len(p.Outgoing) == 0 && r.cut():
+	case step.Handover != 0 && (l.handoverAt == 0 || r.node.Clock.Since(l.handoverAt) > handoverRest):
+		r.handOver(step.Handover)
+	}
+}
+
+// cut makes the last of the wished splits, so that the others stay with this group.
+func (r *Replica) cut() bool {
+	w := &r.lead.wishes
+	w.cuts = slices.DeleteFunc(w.cuts, func(key string) bool { return !r.canCutAt(key) })
+	if len(w.cuts) == 0 {
+		return false
+	}
+	// IDs are random, so that no split needs anything central. They stay below 2^53 for JSON's sake.
+	id := plan.FirstGroup + 1 + plan.GroupID(r.node.Rand.Uint64N(1<<48))
+	r.reshape(&group.Split{Key: w.cuts[len(w.cuts)-1], Right: id, Heir: r.node.Self})
+	return true
+}
+
+// handOver stops taking proposals, and invites heir to campaign. The invitation follows the last
+// entry down the same lane, which saves the round trip of waiting for that to be acknowledged.
+func (r *Replica) handOver(heir plan.NodeID) {
+	r.drain()
+	r.announce()
+	r.lead.heir, r.lead.handoverAt = heir, r.node.Clock.Now()
+	invitation := &wire.Handover{Group: r.state.ID, Term: r.Term(), Last: r.tail.last()}
+	r.node.Out.Send(heir, r.laneTo(r.follower(heir)), invitation)
+	r.owner.LeaderChanged()
+}
+
+func (r *Replica) condition(id plan.NodeID) plan.Condition {
+	peers, p := r.node.Peers, r.state.Plan
+	peers.Watch(id)
+	c := plan.Condition{Alive: peers.Alive(id) && !peers.Leaving(id), Session: r.node.Leases.Session(id)}
+	_, keepsUp := r.Lag(id)
+	c.CaughtUp = c.Alive && keepsUp
+	if f := r.follower(id); f != nil && r.node.Clock.Now() < f.shunUntil {
+		c.Session = 0
+	}
+	if reader, reads := p.Reader(id); reads {
+		c.Dropped = r.excused(reader, p) || peers.DownFor(id) > dropIdleReaderAfter
+	}
+	return c
+}

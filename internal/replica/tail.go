@@ -1,0 +1,152 @@
+package replica
+
+import (
+	"iter"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shapeshift-kv/shapeshift/internal/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/group"
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+)
+
+// An Entry is a log entry, decoded.
+type Entry struct {
+	group.Position
+	group.Entry
+	// Footprint.Writes is the keys whose reads the entry holds up: those that it writes, locks for
+	// writing, or takes out of the group.
+	Footprint kv.Footprint
+	At        clock.Instant // when this copy got it
+	Size      int
+}
+
+// A tail is the entries of the log that have not been applied.
+type tail struct {
+	applied  uint64
+	entries  []*Entry // entries[i] has index applied+1+i
+	keys     keys.Tally
+	reshapes []*Entry // those whose command reshapes the group
+	bytes    int
+}
+
+func (t *tail) last() uint64 { return t.applied + uint64(len(t.entries)) }
+
+func (t *tail) first() *Entry { return t.entries[0] }
+
+// append brings the tail in line with entries that have been added to the log.
+func (t *tail) append(entries []*raftpb.Entry, now clock.Instant) {
+	for _, e := range entries {
+		position := group.Position{Term: e.GetTerm(), Index: e.GetIndex()}
+		if position.Index <= t.last() {
+			if t.entries[position.Index-t.applied-1].Position == position {
+				continue // proposed here, and so decoded already
+			}
+			t.truncate(position.Index)
+		}
+		content := decode(e)
+		t.push(&Entry{Position: position, Entry: content, Footprint: footprintOf(content.Command), At: now, Size: len(e.Data)})
+	}
+}
+
+// decode treats an entry that makes no sense as an empty one, as every other copy will.
+func decode(e *raftpb.Entry) group.Entry {
+	data := e.Data
+	if e.GetType() == raftpb.EntryConfChangeV2 {
+		data = decodeConfChange(e).Context
+	}
+	var content group.Entry
+	if len(data) == 0 || codec.Unmarshal(data, &content) != nil {
+		return group.Entry{}
+	}
+	return content
+}
+
+func decodeConfChange(e *raftpb.Entry) *raftpb.ConfChangeV2 {
+	change := new(raftpb.ConfChangeV2)
+	_ = proto.Unmarshal(e.Data, change) // a leader of this cluster wrote it
+	return change
+}
+
+func footprintOf(command group.Command) kv.Footprint {
+	moved := func(from string) kv.Footprint {
+		set := keys.Set{{Start: from, End: keys.Users.End}}
+		return kv.Footprint{All: set, Writes: set}
+	}
+	switch c := command.(type) {
+	case group.Request:
+		return c.Footprint()
+	case *group.Split:
+		return moved(c.Key)
+	case *group.Freeze:
+		return moved("")
+	}
+	return kv.Footprint{}
+}
+
+func (t *tail) push(e *Entry) {
+	t.entries = append(t.entries, e)
+	t.keys.Add(e.Footprint.All)
+	t.bytes += e.Size
+	if group.Reshapes(e.Command) {
+		t.reshapes = append(t.reshapes, e)
+	}
+}
+
+func (t *tail) forget(e *Entry) {
+	t.keys.Remove(e.Footprint.All)
+	t.bytes -= e.Size
+	if i := slices.Index(t.reshapes, e); i >= 0 {
+		t.reshapes = slices.Delete(t.reshapes, i, i+1)
+	}
+}
+
+func (t *tail) pop() {
+	t.forget(t.entries[0])
+	t.entries[0] = nil
+	t.entries = t.entries[1:]
+	t.applied++
+}
+
+// truncate drops the entries from index on.
+func (t *tail) truncate(index uint64) {
+	kept := index - t.applied - 1
+	for _, e := range t.entries[kept:] {
+		t.forget(e)
+	}
+	t.entries = t.entries[:kept]
+}
+
+// plans yields the plans in the tail, each with the index of its entry.
+func (t *tail) plans() iter.Seq2[uint64, *plan.Plan] {
+	return func(yield func(uint64, *plan.Plan) bool) {
+		for _, e := range t.reshapes {
+			if replan, ok := e.Command.(*group.Replan); ok && !yield(e.Index, replan.Plan) {
+				return
+			}
+		}
+	}
+}
+
+// candidates returns entries that include all those which concern set.
+func (t *tail) candidates(set keys.Set) []*Entry {
+	if t.keys.MayOverlap(set) {
+		return t.entries
+	}
+	return nil
+}
+
+// newestWrite returns the newest entry, up to an index, that holds up reads of set.
+func (t *tail) newestWrite(set keys.Set, upTo uint64) *Entry {
+	for _, e := range slices.Backward(t.candidates(set)) {
+		if e.Index <= upTo && e.Footprint.Writes.Overlaps(set) {
+			return e
+		}
+	}
+	return nil
+}
