@@ -1,96 +1,78 @@
 package mvcc
 
 import (
-	"strings"
+	"encoding/binary"
 	"sync/atomic"
+
+	"github.com/shapeshift-kv/shapeshift/internal/kv"
 )
 
-// entryBytes is roughly what an entry costs besides its key and value.
-const entryBytes = 128
+// A larger value is not cached: copying it costs more than finding it in Pebble does.
+const maxCachedBytes = 4 << 10
 
-// An entry holds the newest version that Pebble has of one key, which may be none. Deletions of
-// spans are not folded into it, so they need not find it.
-type entry struct {
-	key string
-	version
-	value    []byte
-	hasValue bool // only for small values that somebody has asked for
-}
-
-func (e *entry) bytes() int64 { return int64(entryBytes + len(e.key) + cap(e.value)) }
-
-// A cache holds entries for the keys used most recently. Using a key makes it young; when the young
-// fill half of the cache, the old are dropped and the young become old. It is the loop's alone.
+// A cache spares the loop most of its visits to Pebble. It is the loop's alone.
+//
+// Deletions of spans are not folded into it, so they need not find their keys. Values have their own
+// ring, so that a few large ones cannot push out the versions of many keys.
 type cache struct {
-	limit      int64
-	young, old map[string]*entry // no key is in both
-	youngBytes int64
-	generation uint64 // of the overlay under which it was filled
+	newests    ring   // a key's newest version in Pebble, as a suffix; or the zero version, if it has none
+	values     ring   // a revision of the key, not always its newest, and then its value there
+	generation uint64 // of the overlay under which both were filled
 
 	hits, misses atomic.Int64
 }
 
 func (c *cache) reset(generation uint64) {
-	c.young, c.old = map[string]*entry{}, map[string]*entry{}
-	c.youngBytes = 0
+	c.newests.reset()
+	c.values.reset()
 	c.generation = generation
 }
 
-// get returns key's entry, or nil.
-func (c *cache) get(key string) *entry {
-	if e := c.young[key]; e != nil {
-		return e
+func (c *cache) newest(key string) (version, bool) {
+	suffix := c.newests.get(key)
+	if suffix == nil {
+		return version{}, false
 	}
-	e := c.old[key]
-	if e != nil {
-		delete(c.old, key)
-		c.admit(e)
-	}
-	return e
+	return parseSuffix(suffix), true
 }
 
-// add makes an entry for a key that has none.
-func (c *cache) add(key string, newest version) *entry {
-	e := &entry{key: strings.Clone(key), version: newest}
-	c.admit(e)
-	return e
-}
-
-func (c *cache) admit(e *entry) {
-	if c.youngBytes > c.limit/2 {
-		c.age()
-	}
-	c.young[e.key] = e
-	c.youngBytes += e.bytes()
-}
-
-func (c *cache) age() {
-	clear(c.old)
-	c.young, c.old = c.old, c.young
-	c.youngBytes = 0
-}
-
-// setValue copies value into an entry that get or add has just returned.
-func (c *cache) setValue(e *entry, value []byte) {
-	c.youngBytes -= e.bytes()
-	e.value, e.hasValue = append(e.value[:0], value...), true
-	c.youngBytes += e.bytes()
-	if c.youngBytes > c.limit/2 {
-		c.age()
+func (c *cache) setNewest(key string, v version) {
+	if suffix := c.newests.reserve(key, suffixBytes); suffix != nil {
+		appendSuffix(suffix[:0], v)
 	}
 }
 
-// wrote notes a new row. A key with no entry gets none, since Pebble may have a later version: the
-// log is replayed over whatever had been flushed.
-func (c *cache) wrote(key string, v version, value []byte) {
-	e := c.get(key)
-	if e == nil || v.rev < e.rev || v.rev == e.rev && !v.put {
+// value returns a copy of key's value at exactly rev.
+func (c *cache) value(key string, rev kv.Revision) ([]byte, bool) {
+	entry := c.values.get(key)
+	if entry == nil || binary.LittleEndian.Uint64(entry) != uint64(rev) {
+		return nil, false
+	}
+	return clone(entry[8:]), true
+}
+
+func (c *cache) setValue(key string, rev kv.Revision, value []byte) {
+	if len(value) > maxCachedBytes {
 		return
 	}
-	e.version = v
-	if v.large {
-		e.hasValue = false
-	} else if e.hasValue {
-		c.setValue(e, value)
+	if entry := c.values.reserve(key, 8+len(value)); entry != nil {
+		binary.LittleEndian.PutUint64(entry, uint64(rev))
+		copy(entry[8:], value)
+	}
+}
+
+// wrote notes a new version. It adds no key: Pebble may hold a later version, since the log is
+// replayed over whatever had been flushed. And a value is worth keeping only if somebody reads it.
+func (c *cache) wrote(key string, v version, value []byte) {
+	suffix := c.newests.get(key)
+	if suffix == nil {
+		return
+	}
+	if newest := parseSuffix(suffix); v.rev < newest.rev || v.rev == newest.rev && newest.put {
+		return
+	}
+	appendSuffix(suffix[:0], v)
+	if v.put && c.values.get(key) != nil {
+		c.setValue(key, v.rev, value)
 	}
 }

@@ -78,64 +78,37 @@ type collector struct {
 
 // collectKey deals with all the rows of the key that rows is at, and moves past them.
 func (c *collector) collectKey(rows *cursor) error {
-	prefix, newest, kind := parseRow(rows.Key())
+	prefix, newest := rows.row()
 	c.prefix, c.last = append(c.prefix[:0], prefix...), c.last[:0]
 	key := keyOf(prefix)
-	live := kind == rowHead && !c.deletions.hides(key, newest, latest)
-	if live {
+	if newest.put && !c.deletions.hides(key, newest.rev, latest) {
 		c.middle.note(key, c.usage.LiveBytes)
 		c.usage.LiveKeys++
+		c.usage.LiveBytes += int64(len(key) + rows.valueLength())
 	}
 	passed := false // the newest version at or below the horizon
-	keep := false   // the version in hand, whose body shares its fate
 	for ; rows.Valid() && bytes.HasPrefix(rows.Key(), c.prefix); rows.Next() {
-		_, rev, kind := parseRow(rows.Key())
+		_, v := rows.row()
 		switch {
-		case kind == rowBody:
-		case rev > c.horizon:
-			keep = true
-		case passed:
-			keep = false
+		case v.rev > c.horizon, !passed && v.put && !c.deletions.hides(key, v.rev, c.horizon):
+			c.usage.TotalBytes += int64(len(key) + rows.valueLength())
+		case !passed && !v.put:
+			c.last = append(c.last, rows.Key()...)
 		default:
-			passed = true
-			keep = kind == rowHead && !c.deletions.hides(key, rev, c.horizon)
-			if kind == rowTombstone {
-				c.last = append(c.last, rows.Key()...)
-				continue
-			}
-		}
-		value := rows.LazyValue()
-		if !keep {
-			if err := c.drop(rows.Key(), kind, value.Len()); err != nil {
+			if err := c.drop(rows.Key(), rows.valueLength()); err != nil {
 				return err
 			}
-			continue
 		}
-		size := payloadBytes(key, kind, value.Len())
-		c.usage.TotalBytes += size
-		if live && rev == newest && kind != rowTombstone {
-			c.usage.LiveBytes += size
-		}
+		passed = v.rev <= c.horizon
 	}
 	if len(c.last) > 0 && rows.Error() == nil {
-		return c.drop(c.last, rowTombstone, 0)
+		return c.drop(c.last, 0)
 	}
 	return c.store.health.err()
 }
 
-func payloadBytes(key string, kind rowKind, valueBytes int) int64 {
-	switch kind {
-	case rowHead:
-		return int64(len(key) + valueBytes - headerBytes)
-	case rowBody:
-		return int64(valueBytes)
-	default:
-		return int64(len(key))
-	}
-}
-
-func (c *collector) drop(row []byte, kind rowKind, valueBytes int) error {
-	if kind != rowBody && int(c.batch.Count()) >= c.store.tuning.collectRows {
+func (c *collector) drop(row []byte, valueBytes int) error {
+	if int(c.batch.Count()) >= c.store.tuning.collectRows {
 		if err := c.batch.Commit(pebble.NoSync); err != nil {
 			return err
 		}

@@ -61,8 +61,7 @@ func loadDeletions(db *pebble.DB) (deletions, error) {
 		start, end := it.RangeBounds()
 		f := fragment{span: keys.Span{Start: keyOf(start), End: keyOf(end)}}
 		for _, rangeKey := range slices.Backward(it.RangeKeys()) {
-			rev, _ := parseSuffix(rangeKey.Suffix)
-			f.revs = append(f.revs, rev)
+			f.revs = append(f.revs, parseSuffix(rangeKey.Suffix).rev)
 		}
 		d.tree.ReplaceOrInsert(f)
 	}
@@ -72,7 +71,7 @@ func loadDeletions(db *pebble.DB) (deletions, error) {
 // row returns the Pebble range key that keeps d.
 func (d deletion) row() (lower, upper, suffix []byte) {
 	lower, upper = bounds(tableDeletions, d.span)
-	return lower, upper, appendSuffix(nil, d.rev, rowTombstone)
+	return lower, upper, appendSuffix(nil, version{rev: d.rev})
 }
 
 // hides reports whether a version of key at rev has been deleted as of at.

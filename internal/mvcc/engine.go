@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -18,12 +17,15 @@ const (
 	memtableBytes     = 64 << 20
 	// Writes stall when this many memtables' worth are waiting to be flushed.
 	maxMemtables = 5
+	// A value of this size or more is flushed to a blob file, which compaction seldom rewrites.
+	separateBytes = 256
 )
 
 // tuning holds the sizes that differ in a small store, so that it still takes every path.
 type tuning struct {
 	blockBytes  int64 // Pebble's cache
-	hotBytes    int64 // the cache of newest versions
+	newestBytes int64 // the cache of newest versions
+	valueBytes  int64 // the cache of their values
 	fewKeys     int   // the most keys that Delete looks at before it records the span instead
 	spillBytes  int   // an import larger than this is written to tables, and not held in memory
 	tableBytes  int   // the size of those tables
@@ -33,13 +35,13 @@ type tuning struct {
 func tuningFor(o Options) tuning {
 	if o.Small {
 		return tuning{
-			blockBytes: 1 << 20, hotBytes: 16 << 10,
+			blockBytes: 1 << 20, newestBytes: 4 << 10, valueBytes: 16 << 10,
 			fewKeys: 4, spillBytes: 64 << 10, tableBytes: 256 << 10, collectRows: 4,
 		}
 	}
 	total := cmp.Or(o.CacheBytes, defaultCacheBytes)
 	return tuning{
-		blockBytes: total - total/4, hotBytes: total / 4,
+		blockBytes: total / 2, newestBytes: total / 8, valueBytes: total * 3 / 8,
 		fewKeys: 64, spillBytes: 256 << 10, tableBytes: 64 << 20, collectRows: 128,
 	}
 }
@@ -78,7 +80,7 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 	p.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
 			Enabled:               true,
-			MinimumSize:           largeBytes,
+			MinimumSize:           separateBytes,
 			MaxBlobReferenceDepth: 100,
 			RewriteMinimumAge:     time.Minute,
 			TargetGarbageRatio:    0.3,
@@ -95,8 +97,6 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 	p.EnsureDefaults()
 	return p
 }
-
-func isDamage(err error) bool { return pebble.IsCorruptionError(err) || errors.Is(err, errMalformed) }
 
 type pebbleLogger struct {
 	logger *slog.Logger

@@ -21,6 +21,13 @@ type exported struct {
 	tombstone bool
 }
 
+func (v exported) appendRow(buf []byte) []byte {
+	if v.tombstone {
+		return appendRow(buf, v.Key, version{rev: v.Modified})
+	}
+	return appendRow(buf, v.Key, versionOf(v.Record))
+}
+
 // itemBytes is the most that a version or a deletion adds to a chunk besides its keys and value.
 const itemBytes = 40
 
@@ -107,16 +114,12 @@ func (e *Exporter) Next(maxBytes int) (data []byte, done bool, err error) {
 
 // take reads the version that c is at, and moves to the next one that may be wanted.
 func (e *Exporter) take(c *cursor) (out exported, wanted bool, err error) {
-	prefix, _, _ := parseRow(c.Key())
+	prefix, v := c.row()
 	key := keyOf(prefix)
-	v, small, err := c.version()
-	if err != nil {
-		return exported{}, false, err
-	}
 	out = exported{Record: v.record(key), tombstone: !v.put}
 	wanted = v.rev > e.horizon || e.view.reader.exists(key, v, e.horizon)
 	if wanted {
-		if out.Value, err = c.value(v, small); err != nil {
+		if out.Value, err = c.value(); err != nil {
 			return exported{}, false, err
 		}
 	}
@@ -124,7 +127,7 @@ func (e *Exporter) take(c *cursor) (out exported, wanted bool, err error) {
 		c.NextPrefix()
 		return out, wanted, nil
 	}
-	c.buf = append(c.buf[:0], c.Key()[:len(c.Key())-1]...) // all but the kind
+	c.buf = append(c.buf[:0], c.Key()[:len(prefix)+8]...) // a tombstone may lie under a put's revision
 	for c.Next() && bytes.HasPrefix(c.Key(), c.buf) {
 	}
 	return out, wanted, nil

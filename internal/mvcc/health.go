@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // ErrClosed is returned by whatever is asked of a store after Close, or was still running.
@@ -68,7 +70,7 @@ func (h *health) do(operation func() error) error {
 }
 
 func explain(dir string, err error) error {
-	if isDamage(err) {
+	if pebble.IsCorruptionError(err) {
 		return fmt.Errorf("the store in %s is damaged; empty the data directory, and the node will "+
 			"rejoin its cluster: %w", dir, err)
 	}

@@ -96,13 +96,6 @@ func (v exported) follows(previous exported) bool {
 	return v.Key > previous.Key || v.Key == previous.Key && v.Modified < previous.Modified
 }
 
-func (v exported) write(rows *rowWriter, set func(key, value []byte) error) error {
-	if v.tombstone {
-		return rows.tombstone(v.Key, v.Modified, set)
-	}
-	return rows.put(v.Record, set)
-}
-
 func (i *Importer) spill(versions []exported) error {
 	if i.tables == nil {
 		i.tables = &tableSet{store: i.store, rest: i.span}
@@ -153,9 +146,8 @@ func (i *Importer) commit(c Change) error {
 		lower, upper, suffix := d.row()
 		err = errors.Join(err, b.RangeKeySet(lower, upper, suffix, nil, nil))
 	}
-	var rows rowWriter
 	for _, v := range i.held {
-		err = errors.Join(err, v.write(&rows, setter(b)))
+		err = errors.Join(err, b.Set(v.appendRow(nil), v.Value, nil))
 	}
 	return commit(b, err)
 }

@@ -3,7 +3,6 @@ package mvcc
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,14 +12,21 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 )
 
-// A Pebble key is a prefix, and for a row of a version also a suffix:
+// A Pebble key is a prefix, and for a version also a suffix:
 //
 //	prefix  table (1), the key with each 00 written as 00 ff, then 00 00
-//	suffix  the complement of the revision (8, big-endian), then the row's kind (1, never 00)
+//	suffix  the revision's complement (8), the kind (1), created (8), number (8), then 01
 //
 // No prefix begins another, so plain byte order sorts by key and then newest first, and the last
-// byte tells whether there is a suffix.
-const suffixBytes = 9
+// byte tells whether there is a suffix. A Pebble value is the version's value and nothing else, so
+// that it can lie in a blob file which Head, Changed and Collect never open.
+const suffixBytes = 26
+
+// The kinds of version. A put hides a tombstone of its own revision, whichever was written first.
+const (
+	kindPut = iota
+	kindTombstone
+)
 
 // The tables.
 const (
@@ -29,25 +35,6 @@ const (
 	tableStates    = 's' // one row for each group
 	tableVersions  = 'v'
 )
-
-// A rowKind orders the rows of one key and revision. A put therefore hides a tombstone of its own
-// revision, whichever was written first.
-type rowKind byte
-
-const (
-	rowHead      rowKind = iota + 1 // a put: its header, and then its value unless that has a body
-	rowBody                         // a large value, kept apart so that Pebble can leave it in a blob file
-	rowTombstone                    // the key was deleted
-)
-
-const (
-	// A head starts with the revision of creation (8), the version (8), and whether a body follows (1).
-	headerBytes = 17
-	// A value of this size or more gets a body.
-	largeBytes = 2 << 10
-)
-
-var errMalformed = errors.New("a row is malformed")
 
 var comparer = &pebble.Comparer{
 	Name:                 "shapeshift.versions.1",
@@ -86,12 +73,37 @@ func appendPrefix(buf []byte, table byte, key string) []byte {
 	return append(append(buf, key...), 0, 0)
 }
 
-func appendSuffix(buf []byte, rev kv.Revision, kind rowKind) []byte {
-	return append(binary.BigEndian.AppendUint64(buf, ^uint64(rev)), byte(kind))
+// A version is a put or a tombstone, without its key and value. The zero version is none.
+type version struct {
+	rev     kv.Revision
+	created kv.Revision
+	number  int64 // kv.Record.Version
+	put     bool
 }
 
-func appendRow(buf []byte, key string, rev kv.Revision, kind rowKind) []byte {
-	return appendSuffix(appendPrefix(buf, tableVersions, key), rev, kind)
+func versionOf(r kv.Record) version {
+	return version{rev: r.Modified, created: r.Created, number: r.Version, put: true}
+}
+
+func (v version) record(key string) kv.Record {
+	return kv.Record{Key: key, Created: v.created, Modified: v.rev, Version: v.number}
+}
+
+// seekTo returns the version whose suffix sorts before all those at or below rev, and after the rest.
+func seekTo(rev kv.Revision) version { return version{rev: max(rev, 0), put: true} }
+
+func appendSuffix(buf []byte, v version) []byte {
+	kind := byte(kindTombstone)
+	if v.put {
+		kind = kindPut
+	}
+	buf = append(binary.BigEndian.AppendUint64(buf, ^uint64(v.rev)), kind)
+	buf = binary.BigEndian.AppendUint64(buf, uint64(v.created))
+	return append(binary.BigEndian.AppendUint64(buf, uint64(v.number)), 1)
+}
+
+func appendRow(buf []byte, key string, v version) []byte {
+	return appendSuffix(appendPrefix(buf, tableVersions, key), v)
 }
 
 // keyOf undoes appendPrefix.
@@ -99,14 +111,18 @@ func keyOf(prefix []byte) string {
 	return strings.ReplaceAll(string(prefix[1:len(prefix)-2]), "\x00\xff", "\x00")
 }
 
-func parseSuffix(suffix []byte) (kv.Revision, rowKind) {
-	return kv.Revision(^binary.BigEndian.Uint64(suffix)), rowKind(suffix[8])
+func parseSuffix(suffix []byte) version {
+	return version{
+		rev:     kv.Revision(^binary.BigEndian.Uint64(suffix)),
+		put:     suffix[8] == kindPut,
+		created: kv.Revision(binary.BigEndian.Uint64(suffix[9:])),
+		number:  int64(binary.BigEndian.Uint64(suffix[17:])),
+	}
 }
 
-func parseRow(row []byte) (prefix []byte, rev kv.Revision, kind rowKind) {
+func parseRow(row []byte) (prefix []byte, v version) {
 	split := len(row) - suffixBytes
-	rev, kind = parseSuffix(row[split:])
-	return row[:split], rev, kind
+	return row[:split], parseSuffix(row[split:])
 }
 
 // bounds returns the Pebble keys between which a table keeps span.
@@ -120,72 +136,6 @@ func tableBounds(table byte) (lower, upper []byte) {
 
 func stateRow(group plan.GroupID) []byte {
 	return appendPrefix(nil, tableStates, string(binary.BigEndian.AppendUint64(nil, uint64(group))))
-}
-
-// A version is what is known of a put or a tombstone without its value. The zero version is none.
-type version struct {
-	rev     kv.Revision
-	created kv.Revision
-	number  int64 // kv.Record.Version
-	put     bool
-	large   bool // the value is in a body
-}
-
-func versionOf(r kv.Record) version {
-	large := len(r.Value) >= largeBytes
-	return version{rev: r.Modified, created: r.Created, number: r.Version, put: true, large: large}
-}
-
-func (v version) record(key string) kv.Record {
-	return kv.Record{Key: key, Created: v.created, Modified: v.rev, Version: v.number}
-}
-
-func appendHead(buf []byte, v version, value []byte) []byte {
-	buf = binary.BigEndian.AppendUint64(buf, uint64(v.created))
-	buf = binary.BigEndian.AppendUint64(buf, uint64(v.number))
-	if v.large {
-		return append(buf, 1)
-	}
-	return append(append(buf, 0), value...)
-}
-
-// parseHead undoes appendHead. The value is empty if it is large.
-func parseHead(rev kv.Revision, head []byte) (v version, value []byte, err error) {
-	if len(head) < headerBytes {
-		return version{}, nil, errMalformed
-	}
-	return version{
-		rev:     rev,
-		created: kv.Revision(binary.BigEndian.Uint64(head)),
-		number:  int64(binary.BigEndian.Uint64(head[8:])),
-		put:     true,
-		large:   head[16] != 0,
-	}, head[headerBytes:], nil
-}
-
-// A rowWriter turns versions into rows, reusing its buffers.
-type rowWriter struct{ key, head []byte }
-
-// put hands the rows of r to set, in order.
-func (w *rowWriter) put(r kv.Record, set func(key, value []byte) error) error {
-	v := versionOf(r)
-	w.key = appendRow(w.key[:0], r.Key, v.rev, rowHead)
-	w.head = appendHead(w.head[:0], v, r.Value)
-	if err := set(w.key, w.head); err != nil || !v.large {
-		return err
-	}
-	w.key[len(w.key)-1] = byte(rowBody)
-	return set(w.key, r.Value)
-}
-
-func (w *rowWriter) tombstone(key string, rev kv.Revision, set func(key, value []byte) error) error {
-	w.key = appendRow(w.key[:0], key, rev, rowTombstone)
-	return set(w.key, nil)
-}
-
-// setter adapts a batch, whose Set never fails, to a rowWriter.
-func setter(b *pebble.Batch) func(key, value []byte) error {
-	return func(key, value []byte) error { return b.Set(key, value, nil) }
 }
 
 // clone copies a value. An empty one is nil, as it is on the wire.

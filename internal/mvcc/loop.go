@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -33,48 +34,62 @@ func (s *Store) get(key string, at kv.Revision, withValue bool) (kv.Record, bool
 		return kv.Record{}, false, err
 	}
 	r := s.live()
-	e, err := s.newest(r, key, withValue)
-	switch {
-	case err != nil:
-		return kv.Record{}, false, s.health.fail(err)
-	case e.rev <= at && !r.exists(key, e.version, at):
-		return kv.Record{}, false, nil
-	case e.rev > at || withValue && e.large:
+	if v, cached := s.cache.newest(key); cached && v.rev > at {
 		record, found, err := r.get(key, at, withValue)
 		return record, found, s.health.fail(err)
-	}
-	record := e.record(key)
-	if withValue {
-		record.Value = clone(e.value)
-	}
-	return record, true, nil
-}
-
-// newest returns key's entry in the cache, with its value if that is wanted and small.
-func (s *Store) newest(r reader, key string, withValue bool) (*entry, error) {
-	e := s.cache.get(key)
-	if e != nil && (!withValue || e.hasValue || !e.put || e.large) {
-		s.cache.hits.Add(1)
-		return e, nil
+	} else if cached {
+		if record, found, complete := s.fromCache(r, key, v, at, withValue); complete {
+			s.cache.hits.Add(1)
+			return record, found, nil
+		}
 	}
 	s.cache.misses.Add(1)
+	record, found, err := s.fetch(r, key, at, withValue)
+	return record, found, s.health.fail(err)
+}
+
+// fromCache answers a read at or above the key's newest version, unless it lacks the value.
+func (s *Store) fromCache(
+	r reader, key string, newest version, at kv.Revision, withValue bool,
+) (record kv.Record, found, complete bool) {
+	if !r.exists(key, newest, at) {
+		return kv.Record{}, false, true
+	}
+	record, complete = newest.record(key), true
+	if withValue {
+		record.Value, complete = s.cache.value(key, newest.rev)
+	}
+	return record, true, complete
+}
+
+// fetch answers a read from Pebble, and caches the key's newest version on the way.
+func (s *Store) fetch(r reader, key string, at kv.Revision, withValue bool) (kv.Record, bool, error) {
 	c, err := r.openPoints()
 	if err != nil {
-		return nil, err
+		return kv.Record{}, false, err
 	}
-	c.buf = s.rows.key
-	v, small, err := c.find(key, latest)
+	c.buf = s.row
+	v, err := c.find(key, latest)
 	if err != nil {
-		return nil, c.close(err)
+		return kv.Record{}, false, c.close(err)
 	}
-	if e == nil {
-		e = s.cache.add(key, v)
+	s.cache.setNewest(key, v)
+	if v.rev > at {
+		if err := c.close(nil); err != nil {
+			return kv.Record{}, false, err
+		}
+		return r.get(key, at, withValue)
 	}
-	e.version = v
-	if withValue && !v.large {
-		s.cache.setValue(e, small)
+	if !r.exists(key, v, at) {
+		return kv.Record{}, false, c.close(nil)
 	}
-	return e, c.close(nil)
+	record := v.record(key)
+	if withValue {
+		if record.Value, err = c.value(); err == nil {
+			s.cache.setValue(key, v.rev, record.Value)
+		}
+	}
+	return record, true, c.close(err)
 }
 
 // Scan implements kv.Reader.
@@ -98,9 +113,9 @@ func (s *Store) Changed(span keys.Span, after, upTo kv.Revision) (changed bool, 
 	err = s.health.do(func() error {
 		r := s.live()
 		if span.IsPoint() {
-			e, err := s.newest(r, span.Start, false)
-			if err != nil || e.rev <= after && !r.deletions.hides(span.Start, after, upTo) {
-				return err
+			v, cached := s.cache.newest(span.Start)
+			if cached && v.rev <= after && !r.deletions.hides(span.Start, after, upTo) {
+				return nil
 			}
 		}
 		changed, err = r.changed(span, after, upTo)
@@ -114,9 +129,13 @@ func (s *Store) Put(r kv.Record) error {
 	if err := s.health.err(); err != nil {
 		return err
 	}
-	s.cache.wrote(r.Key, versionOf(r), r.Value)
-	b := s.db.NewBatch()
-	return s.health.fail(commit(b, s.rows.put(r, setter(b))))
+	return s.health.fail(s.write(r.Key, versionOf(r), r.Value))
+}
+
+func (s *Store) write(key string, v version, value []byte) error {
+	s.cache.wrote(key, v, value)
+	s.row = appendRow(s.row[:0], key, v)
+	return s.db.Set(s.row, value, pebble.NoSync)
 }
 
 // Delete implements kv.Writer. A put at rev itself stays visible, whether it came before or after.
@@ -128,7 +147,7 @@ func (s *Store) Delete(span keys.Span, rev kv.Revision) error {
 		if _, found, err := s.Head(span.Start, rev-1); !found || err != nil {
 			return err
 		}
-		return s.health.fail(s.bury([]string{span.Start}, rev))
+		return s.health.fail(s.write(span.Start, version{rev: rev}, nil))
 	}
 	return s.health.do(func() error {
 		found, all, err := s.live().few(span, rev-1, s.tuning.fewKeys)
@@ -136,24 +155,16 @@ func (s *Store) Delete(span keys.Span, rev kv.Revision) error {
 			return err
 		}
 		if all {
-			return s.bury(found, rev)
+			for _, key := range found {
+				err = cmp.Or(err, s.write(key, version{rev: rev}, nil))
+			}
+			return err
 		}
 		d := deletion{span, rev}
 		s.editDeletions(false, func(all deletions) deletions { return all.with(d) })
 		lower, upper, suffix := d.row()
 		return s.db.RangeKeySet(lower, upper, suffix, nil, pebble.NoSync)
 	})
-}
-
-// bury gives each key a tombstone.
-func (s *Store) bury(doomed []string, rev kv.Revision) error {
-	b := s.db.NewBatch()
-	var err error
-	for _, key := range doomed {
-		s.cache.wrote(key, version{rev: rev}, nil)
-		err = errors.Join(err, s.rows.tombstone(key, rev, setter(b)))
-	}
-	return commit(b, err)
 }
 
 // commit applies b unless filling it failed, and releases it.

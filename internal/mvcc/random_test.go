@@ -78,7 +78,7 @@ func (w *world) open() {
 	o := Options{FS: w.fs, Small: true}
 	tuning := tuningFor(o)
 	tuning.spillBytes, tuning.tableBytes = w.rng.IntN(2)<<20, 1+w.rng.IntN(8<<10)
-	tuning.hotBytes = 1 << (8 + w.rng.IntN(10))
+	tuning.newestBytes, tuning.valueBytes = 1<<(8+w.rng.IntN(6)), 1<<(8+w.rng.IntN(10))
 	var err error
 	w.store, err = open("data/store", o, tuning)
 	must(w.t, err)
@@ -106,7 +106,7 @@ func (w *world) revisionFrom(least, most kv.Revision) kv.Revision {
 }
 
 func (w *world) value() []byte {
-	sizes := []int{0, 1, 20, 20, 300, largeBytes - 1, largeBytes, 3 * largeBytes}
+	sizes := []int{0, 1, 20, 20, 300, separateBytes - 1, separateBytes, 5000}
 	return clone(bytes.Repeat([]byte{byte(w.rng.Uint32())}, sizes[w.rng.IntN(len(sizes))]))
 }
 

@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"bytes"
 	"cmp"
 	"math"
 
@@ -45,59 +44,47 @@ func (r reader) openPoints() (cursor, error) {
 // close releases c, and returns err or else any error that ended its iteration.
 func (c *cursor) close(err error) error { return cmp.Or(err, c.Close()) }
 
-// find returns the newest version of key at or below at, and its value unless that is large. The
-// value lasts until c moves.
-func (c *cursor) find(key string, at kv.Revision) (version, []byte, error) {
-	c.buf = appendRow(c.buf[:0], key, max(at, 0), rowHead)
+// find moves to the newest version of key at or below at, if there is one.
+func (c *cursor) find(key string, at kv.Revision) (version, error) {
+	c.buf = appendRow(c.buf[:0], key, seekTo(at))
 	if !c.SeekPrefixGE(c.buf) {
-		return version{}, nil, c.Error()
+		return version{}, c.Error()
 	}
-	return c.version()
+	_, v := c.row()
+	return v, nil
 }
 
-// version is find for the row that c is at, which must be the first of its revision.
-func (c *cursor) version() (version, []byte, error) {
-	_, rev, kind := parseRow(c.Key())
-	if kind == rowTombstone {
-		return version{rev: rev}, nil, nil
-	}
-	head, err := c.ValueAndErr()
-	if err != nil {
-		return version{}, nil, err
-	}
-	if kind != rowHead {
-		return version{}, nil, errMalformed
-	}
-	return parseHead(rev, head)
+// row returns what c is at. The prefix lasts until c moves.
+func (c *cursor) row() (prefix []byte, v version) { return parseRow(c.Key()) }
+
+// value returns a copy of the value that c is at.
+func (c *cursor) value() ([]byte, error) {
+	value, err := c.ValueAndErr()
+	return clone(value), err
 }
 
-// value returns a copy of the value of v, given what find or version has just returned.
-func (c *cursor) value(v version, small []byte) ([]byte, error) {
-	if !v.large {
-		return clone(small), nil
-	}
-	if _, _, kind := parseRow(c.Key()); kind == rowHead {
-		c.buf = append(c.buf[:0], c.Key()...)
-		c.buf[len(c.buf)-1] = byte(rowBody)
-		if !c.Next() || !bytes.Equal(c.Key(), c.buf) {
-			return nil, cmp.Or(c.Error(), errMalformed)
-		}
-	}
-	body, err := c.ValueAndErr()
-	return clone(body), err
+// valueLength returns the length of that value, without fetching it.
+func (c *cursor) valueLength() int {
+	value := c.LazyValue()
+	return value.Len()
 }
 
-// skipTo moves c forward, if it is valid, until it is at a row at or below at.
+// skipTo moves c forward until it is at a version at or below at, and reports whether there is one.
 func (c *cursor) skipTo(at kv.Revision) bool {
-	for c.Valid() {
-		prefix, rev, _ := parseRow(c.Key())
-		if rev <= max(at, 0) {
-			return true
-		}
-		c.buf = appendSuffix(append(c.buf[:0], prefix...), max(at, 0), rowHead)
-		c.SeekGE(c.buf)
+	for c.Valid() && c.seekWithinKey(at) {
 	}
-	return false
+	return c.Valid()
+}
+
+// seekWithinKey moves c past the versions of its key above at, and reports whether it was at one.
+func (c *cursor) seekWithinKey(at kv.Revision) bool {
+	prefix, v := c.row()
+	if v.rev <= max(at, 0) {
+		return false
+	}
+	c.buf = appendSuffix(append(c.buf[:0], prefix...), seekTo(at))
+	c.SeekGE(c.buf)
+	return true
 }
 
 func (r reader) get(key string, at kv.Revision, withValue bool) (kv.Record, bool, error) {
@@ -105,13 +92,13 @@ func (r reader) get(key string, at kv.Revision, withValue bool) (kv.Record, bool
 	if err != nil {
 		return kv.Record{}, false, err
 	}
-	v, small, err := c.find(key, at)
+	v, err := c.find(key, at)
 	if err != nil || !r.exists(key, v, at) {
 		return kv.Record{}, false, c.close(err)
 	}
 	record := v.record(key)
 	if withValue {
-		record.Value, err = c.value(v, small)
+		record.Value, err = c.value()
 	}
 	return record, true, c.close(err)
 }
@@ -128,30 +115,19 @@ func (r reader) scan(span keys.Span, at kv.Revision, visit visitor) error {
 	if err != nil {
 		return err
 	}
-	var (
-		v        version
-		small    []byte
-		valueErr error
-	)
+	var valueErr error // ends the scan, whatever visit makes of it
 	value := func() ([]byte, error) {
-		value, err := c.value(v, small)
+		value, err := c.value()
 		valueErr = cmp.Or(valueErr, err)
 		return value, err
 	}
 	for c.First(); c.skipTo(at); c.NextPrefix() {
-		prefix, rev, kind := parseRow(c.Key())
-		if kind == rowTombstone {
-			continue
-		}
-		key := keyOf(prefix)
-		if r.deletions.hides(key, rev, at) {
-			continue
-		}
-		if v, small, err = c.version(); err != nil || !visit(v.record(key), value) || valueErr != nil {
+		prefix, v := c.row()
+		if key := keyOf(prefix); r.exists(key, v, at) && (!visit(v.record(key), value) || valueErr != nil) {
 			break
 		}
 	}
-	return c.close(cmp.Or(err, valueErr))
+	return c.close(valueErr)
 }
 
 func (r reader) changed(span keys.Span, after, upTo kv.Revision) (bool, error) {
@@ -163,7 +139,7 @@ func (r reader) changed(span keys.Span, after, upTo kv.Revision) (bool, error) {
 		return false, err
 	}
 	for c.First(); c.skipTo(upTo); c.NextPrefix() {
-		if _, rev, _ := parseRow(c.Key()); rev > after {
+		if _, v := c.row(); v.rev > after {
 			return true, c.close(nil)
 		}
 	}
@@ -194,20 +170,18 @@ func (r reader) few(span keys.Span, at kv.Revision, limit int) (found []string, 
 	if err != nil {
 		return nil, false, err
 	}
-	for ok := c.First(); ok; limit-- {
+	for c.First(); c.Valid(); limit-- {
 		if limit == 0 {
 			return nil, false, c.close(nil)
 		}
-		prefix, rev, kind := parseRow(c.Key())
-		if rev > at {
-			c.buf = appendSuffix(append(c.buf[:0], prefix...), at, rowHead)
-			ok = c.SeekGE(c.buf)
+		if c.seekWithinKey(at) {
 			continue
 		}
-		if key := keyOf(prefix); kind == rowHead && !r.deletions.hides(key, rev, at) {
+		prefix, v := c.row()
+		if key := keyOf(prefix); r.exists(key, v, at) {
 			found = append(found, key)
 		}
-		ok = c.NextPrefix()
+		c.NextPrefix()
 	}
 	return found, true, c.close(nil)
 }

@@ -48,8 +48,8 @@ type Store struct {
 	overlay atomic.Pointer[overlay]
 	editing sync.Mutex // held while the next overlay is derived; never during I/O
 
-	cache cache     // the loop's
-	rows  rowWriter // the loop's
+	cache cache  // the loop's
+	row   []byte // the loop's scratch space
 
 	views     sync.Map // the set of open *View
 	imports   atomic.Uint64
@@ -71,8 +71,7 @@ func open(dir string, o Options, t tuning) (*Store, error) {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{tuning: t}
 	s.health.dir, s.health.stopped = dir, make(chan struct{})
-	s.cache.limit = t.hotBytes
-	s.cache.reset(0)
+	s.cache.newests, s.cache.values = newRing(t.newestBytes, 64), newRing(t.valueBytes, 256)
 	s.options = s.pebbleOptions(o)
 
 	err := durable.MkdirAll(o.FS, dir)

@@ -119,7 +119,7 @@ func TestCrashDuringCollectRevivesNothing(t *testing.T) {
 	crashes, fs := newCrashes()
 	store := openSmall(t, fs)
 	for rev := kv.Revision(1); rev <= 9; rev++ {
-		fill(t, store, "k", 20, rev, int(rev%2)*largeBytes+1)
+		fill(t, store, "k", 20, rev, int(rev%2)*separateBytes+1)
 	}
 	must(t, store.Delete(keys.Span{Start: "k0000", End: "k0003"}, 10))
 	must(t, store.Delete(keys.Span{Start: "k0008", End: "k0018"}, 11))
@@ -228,7 +228,7 @@ func TestFailedFlushStopsTheStore(t *testing.T) {
 }
 
 func TestDamageIsAnErrorAndNeverAnAnswer(t *testing.T) {
-	for suffix, valueBytes := range map[string]int{".sst": 500, ".blob": 2 * largeBytes} {
+	for suffix, valueBytes := range map[string]int{".sst": 200, ".blob": 2 * separateBytes} {
 		t.Run(suffix, func(t *testing.T) {
 			fs := vfs.NewMem()
 			store := openSmall(t, fs)

@@ -18,7 +18,7 @@ import (
 type tableSet struct {
 	store *Store
 	paths []string
-	rows  rowWriter
+	row   []byte // scratch space
 
 	open      *sstable.Writer // may be nil
 	openBytes int
@@ -80,7 +80,8 @@ func (t *tableSet) add(v exported) error {
 	}
 	t.lastKey = v.Key
 	t.openBytes += itemBytes + len(v.Key) + len(v.Value)
-	return v.write(&t.rows, t.open.Set)
+	t.row = v.appendRow(t.row[:0])
+	return t.open.Set(t.row, v.Value)
 }
 
 // ingest adds the tables to Pebble, with a change and the deletions of span. A flush must follow.
