@@ -8,22 +8,27 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// MkdirAll creates dir and any missing parents, and syncs the directory that lists each of them.
+// MkdirAll creates dir and any missing parents, and syncs the directory that lists each of them. It
+// does so for the deepest one that already exists too, whose creator may have died before its sync.
 func MkdirAll(files vfs.FS, dir string) error {
 	parent := files.PathDir(dir)
 	if parent == dir {
 		return nil
 	}
-	if _, err := files.Stat(parent); errors.Is(err, fs.ErrNotExist) {
-		if err := MkdirAll(files, parent); err != nil {
-			return err
+	_, err := files.Stat(dir)
+	existed := err == nil
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = MkdirAll(files, parent); err == nil {
+			err = files.MkdirAll(dir, 0o700)
 		}
 	}
-	if err := files.MkdirAll(dir, 0o700); err != nil {
+	if err != nil {
 		return err
 	}
 	listing, err := files.OpenDir(parent)
-	if err != nil {
+	if existed && errors.Is(err, fs.ErrPermission) {
+		return nil // somebody else made it
+	} else if err != nil {
 		return err
 	}
 	return errors.Join(listing.Sync(), listing.Close())

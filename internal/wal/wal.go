@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -166,7 +167,8 @@ func (l *Log) retire() error {
 	for ; len(l.segments) > 1; l.segments = l.segments[1:] {
 		oldest := l.segments[0]
 		var err error
-		if len(l.spares) < maxSpares {
+		// A crash in the middle of a rename may leave both names.
+		if len(l.spares) < maxSpares && !slices.Contains(l.spares, oldest.spareName()) {
 			l.spares = append(l.spares, oldest.spareName())
 			err = l.fs.Rename(l.pathOf(oldest.name()), l.pathOf(oldest.spareName()))
 		} else {
