@@ -1,0 +1,129 @@
+// Package certs makes a cluster's certificates, and the TLS settings that enforce their roles.
+//
+// One authority signs them all, and writes each holder's role into its certificate. A node may do
+// anything; an admin may administer and use the store; a client may only use the store. Only a
+// node's certificate can serve. Everything speaks TLS 1.3, and every caller must show a certificate.
+//
+// A directory holds ca.crt, ca.key, and NAME.crt and NAME.key for each holder. Only the making of
+// certificates needs ca.key, which should be kept away from the nodes.
+package certs
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// A Role is what a certificate's holder may do. It is the subject's organizational unit.
+type Role string
+
+// The roles.
+const (
+	Node   Role = "node"
+	Admin  Role = "admin"
+	Client Role = "client"
+)
+
+// nodeHost is a name in every node's certificate and no other. Our own diallers check for it
+// instead of the address, so a node can move without a new certificate.
+const nodeHost = "node.shapeshift.invalid"
+
+const authorityName = "ca"
+
+// Files names the PEM files of one holder.
+type Files struct{ CA, Cert, Key string }
+
+// In returns the files of a holder in a directory of certificates.
+func In(dir, name string) Files {
+	return Files{
+		CA:   filepath.Join(dir, authorityName+".crt"),
+		Cert: filepath.Join(dir, name+".crt"),
+		Key:  filepath.Join(dir, name+".key"),
+	}
+}
+
+// Credentials are a holder's certificate and key, and the authority that it trusts.
+type Credentials struct {
+	certificate tls.Certificate
+	authority   *x509.CertPool
+}
+
+// Load reads a holder's files, and checks that its certificate is valid and has one of the roles.
+// With no roles, any will do.
+func Load(files Files, roles ...Role) (*Credentials, error) {
+	pem, err := os.ReadFile(files.CA)
+	if err != nil {
+		return nil, fmt.Errorf("%w: make certificates with `shapeshift certs`", err)
+	}
+	c := &Credentials{authority: x509.NewCertPool()}
+	if !c.authority.AppendCertsFromPEM(pem) {
+		return nil, fmt.Errorf("%s holds no certificate: use the ca.crt from `shapeshift certs`", files.CA)
+	}
+	if c.certificate, err = tls.LoadX509KeyPair(files.Cert, files.Key); err != nil {
+		return nil, fmt.Errorf("%s: %w: use a certificate and its key from `shapeshift certs`", files.Cert, err)
+	}
+	leaf := c.certificate.Leaf
+	options := x509.VerifyOptions{Roots: c.authority, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	if _, err := leaf.Verify(options); err != nil {
+		return nil, fmt.Errorf("%s: %w: make a new one with the authority in %s", files.Cert, err, files.CA)
+	}
+	if len(roles) > 0 {
+		if err := checkRole(leaf, roles); err != nil {
+			return nil, fmt.Errorf("%s: %w", files.Cert, err)
+		}
+	}
+	return c, nil
+}
+
+// PeerListener returns the settings for a node's peer address, which admits only nodes.
+func (c *Credentials) PeerListener() *tls.Config { return c.listener(Node) }
+
+// AdminListener returns the settings for a node's admin address, which admits admins and nodes.
+func (c *Credentials) AdminListener() *tls.Config { return c.listener(Admin, Node) }
+
+// ClientListener returns the settings for a node's client address, which admits every role.
+func (c *Credentials) ClientListener() *tls.Config { return c.listener(Client, Admin, Node) }
+
+// Dialer returns the settings for reaching any address of any node.
+func (c *Credentials) Dialer() *tls.Config {
+	return &tls.Config{
+		MinVersion:       tls.VersionTLS13,
+		Certificates:     []tls.Certificate{c.certificate},
+		RootCAs:          c.authority,
+		ServerName:       nodeHost,
+		VerifyConnection: admit(Node),
+	}
+}
+
+func (c *Credentials) listener(roles ...Role) *tls.Config {
+	return &tls.Config{
+		MinVersion:       tls.VersionTLS13,
+		Certificates:     []tls.Certificate{c.certificate},
+		ClientCAs:        c.authority,
+		ClientAuth:       tls.RequireAndVerifyClientCert,
+		VerifyConnection: admit(roles...),
+	}
+}
+
+// admit checks the other side's role. It runs after the chain is verified, and on resumption too.
+func admit(roles ...Role) func(tls.ConnectionState) error {
+	return func(state tls.ConnectionState) error {
+		if len(state.VerifiedChains) == 0 {
+			return errors.New("the other side showed no certificate from the cluster's authority")
+		}
+		return checkRole(state.VerifiedChains[0][0], roles)
+	}
+}
+
+func checkRole(certificate *x509.Certificate, roles []Role) error {
+	units := certificate.Subject.OrganizationalUnit
+	if len(units) == 1 && slices.Contains(roles, Role(units[0])) {
+		return nil
+	}
+	return fmt.Errorf("the certificate of %q has the role %v: use one from `shapeshift certs --%s NAME`",
+		certificate.Subject.CommonName, units, roles[0])
+}

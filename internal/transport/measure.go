@@ -1,0 +1,131 @@
+package transport
+
+import (
+	"slices"
+	"time"
+)
+
+// maxWrites bounds the writes that a flight times one by one.
+const maxWrites = 1 << 14
+
+// A flight is the bytes that a connection has written and not had acknowledged.
+type flight struct {
+	written, acked int64   // acked <= written
+	writes         []write // those that end after acked, in order; the last ends at written
+}
+
+type write struct {
+	end int64
+	at  time.Duration
+}
+
+func (f *flight) outstanding() int { return int(f.written - f.acked) }
+
+func (f *flight) add(at time.Duration, bytes int) {
+	f.written += int64(bytes)
+	if len(f.writes) == maxWrites {
+		f.writes[maxWrites-1].end = f.written
+		return
+	}
+	f.writes = append(f.writes, write{end: f.written, at: at})
+}
+
+// acknowledge returns how many bytes are newly acknowledged, and when the last of them was written.
+func (f *flight) acknowledge(offset int64) (bytes int, written time.Duration, ok bool) {
+	if offset < f.acked || offset > f.written {
+		return 0, 0, false
+	}
+	if offset == f.acked {
+		return 0, 0, true
+	}
+	i := slices.IndexFunc(f.writes, func(w write) bool { return w.end >= offset })
+	bytes, written = int(offset-f.acked), f.writes[i].at
+	if f.writes[i].end == offset {
+		i++
+	}
+	f.writes = slices.Delete(f.writes, 0, i)
+	f.acked = offset
+	return bytes, written, true
+}
+
+// A baseline remembers a round trip for five minutes: longer than an overload lasts before it is
+// shed, yet not for ever, since routes change.
+const (
+	baselinePeriod  = 30 * time.Second
+	baselinePeriods = 10
+)
+
+// A baseline estimates a path's round trip with empty queues, as the least seen lately on any lane.
+type baseline struct {
+	least  [baselinePeriods]time.Duration // in each period that had samples, newest first; or zero
+	began  time.Duration                  // the newest period
+	latest time.Duration                  // the last sample
+}
+
+func (b *baseline) observe(now, rtt time.Duration) {
+	b.latest = max(rtt, 1)
+	if b.least[0] == 0 || now-b.began >= baselinePeriod {
+		copy(b.least[1:], b.least[:])
+		b.least[0], b.began = b.latest, now
+	}
+	b.least[0] = min(b.least[0], b.latest)
+}
+
+// min returns the estimate, or zero before the first sample.
+func (b *baseline) min() time.Duration {
+	least := b.least[0]
+	for _, rtt := range b.least[1:] {
+		if rtt != 0 {
+			least = min(least, rtt)
+		}
+	}
+	return least
+}
+
+const (
+	rttPeriod  = 100 * time.Millisecond
+	ratePeriod = 500 * time.Millisecond
+	meterLife  = 2 * time.Second // a reading older than this says nothing of the present
+)
+
+// A meter tracks a link's present round trip and delivery rate.
+type meter struct {
+	// The least round trips in this period and the one before. A queue delays every sample, and
+	// a busy scheduler only some.
+	least, leastBefore time.Duration
+	leastSince         time.Duration
+
+	rate      float64 // bytes a second, over the last whole period
+	delivered int
+	rateSince time.Duration
+}
+
+func (m *meter) observe(now, rtt time.Duration) {
+	switch age := now - m.leastSince; {
+	case m.least == 0 || age > meterLife:
+		m.least, m.leastBefore, m.leastSince = rtt, rtt, now
+	case age > rttPeriod:
+		m.least, m.leastBefore, m.leastSince = rtt, m.least, now
+	default:
+		m.least = min(m.least, rtt)
+	}
+}
+
+func (m *meter) deliver(now time.Duration, bytes int) {
+	m.delivered += bytes
+	if age := now - m.rateSince; age >= ratePeriod {
+		m.rate = float64(m.delivered) / age.Seconds()
+		m.delivered, m.rateSince = 0, now
+	}
+}
+
+// read returns zeros if the link has been quiet.
+func (m *meter) read(now time.Duration) (rtt time.Duration, rate float64) {
+	if now-m.leastSince <= meterLife {
+		rtt = min(m.least, m.leastBefore)
+	}
+	if now-m.rateSince <= meterLife {
+		rate = m.rate
+	}
+	return rtt, rate
+}
