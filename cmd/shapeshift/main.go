@@ -31,5 +31,6 @@ func rootCommand() *cobra.Command {
 	}
 	root.AddCommand(labCommand())
 	root.AddCommand(benchCommand())
+	root.AddCommand(certsCommand())
 	return root
 }
