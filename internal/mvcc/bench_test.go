@@ -30,16 +30,17 @@ func (t table) key(row int) string { return fmt.Sprintf("\x02%s/%09d", t.name, r
 
 // A driver plays a node: one goroutine reads and writes, while others flush and collect.
 type driver struct {
-	b      *testing.B
-	store  *Store
-	rng    *rand.Rand
-	noise  []byte
-	rev    atomic.Int64
-	dirty  int // bytes put since the last flush was asked for
-	put    int64
-	flush  chan struct{}
-	counts map[string][]int32 // the puts of each row, by table
-	took   []time.Duration    // by each operation on the loop
+	b         *testing.B
+	store     *Store
+	rng       *rand.Rand
+	noise     []byte
+	rev       atomic.Int64
+	dirty     int // bytes put since the last flush was asked for
+	put       int64
+	measuring bool // the tables have been loaded
+	flush     chan struct{}
+	counts    map[string][]int32 // the puts of each row, by table
+	took      []time.Duration    // by each operation on the loop
 }
 
 func newDriver(b *testing.B, cacheBytes int64, tables ...table) *driver {
@@ -68,7 +69,7 @@ func newDriver(b *testing.B, cacheBytes int64, tables ...table) *driver {
 		}
 	}
 	must(b, store.Flush())
-	d.took, d.put = nil, 0
+	d.measuring, d.put = true, 0
 	return d
 }
 
@@ -83,7 +84,9 @@ func (d *driver) write(t table, row int) {
 	if err == nil {
 		err = d.store.Put(kv.Record{Key: key, Value: value, Created: 1, Modified: rev, Version: previous.Version + 1})
 	}
-	d.took = append(d.took, time.Since(start))
+	if d.measuring {
+		d.took = append(d.took, time.Since(start))
+	}
 	if err != nil || previous.Version+1 != int64(d.counts[t.name][row]) {
 		d.b.Fatalf("%q is at version %d: %v", key, previous.Version, err)
 	}
@@ -259,6 +262,10 @@ func BenchmarkMillionsOfKeys(b *testing.B) {
 		}
 	}
 	step("scan", func() { count(many.rows) })
+	step("check for changes", func() {
+		changed, err := d.store.Changed(span, kv.Revision(many.rows), latest)
+		same(b, "changed", []any{changed, err}, []any{false, nil})
+	})
 	step("export and install", func() { copySpan(b, d.store, d.store, span) })
 	step("read 10,000 other keys", readOthers)
 	step("delete", func() { must(b, d.store.Delete(span, kv.Revision(d.rev.Add(1)))) })

@@ -25,25 +25,41 @@ type Usage struct {
 // deleted key alive again.
 func (s *Store) Collect(span keys.Span, horizon kv.Revision) (Usage, error) {
 	var usage Usage
-	err := s.health.do(func() error {
-		r := reader{rows: s.db, deletions: s.overlay.Load().deletions}
-		c := collector{store: s, deletions: r.deletions, horizon: horizon, batch: s.db.NewBatch()}
-		rows, err := r.open(span)
-		if err != nil {
-			return err
-		}
-		for rows.First(); rows.Valid() && err == nil; {
-			err = c.collectKey(&rows)
-		}
-		err = rows.close(err)
-		if err := commit(c.batch, err); err != nil {
-			return err
-		}
-		usage = c.usage
-		usage.Middle = c.middle.key(usage.LiveBytes)
-		return s.dropDeletions(span, horizon, r.deletions.within(span, 0, horizon))
+	err := s.health.do(func() (err error) {
+		usage, err = s.collect(span, horizon)
+		return err
 	})
 	return usage, err
+}
+
+func (s *Store) collect(span keys.Span, horizon kv.Revision) (Usage, error) {
+	r := reader{rows: s.db, deletions: s.overlay.Load().deletions}
+	spent := r.deletions.within(span, 0, horizon)
+	if len(spent) > 0 {
+		s.purges.Add(1)
+		defer s.purges.Add(-1)
+	}
+	rows, err := r.open(span)
+	if err != nil {
+		return Usage{}, err
+	}
+	c := collector{store: s, deletions: r.deletions, horizon: horizon, batch: s.db.NewBatch()}
+	for rows.First(); rows.Valid() && err == nil; {
+		err = c.collectKey(&rows)
+	}
+	if err := commit(c.batch, rows.close(err)); err != nil {
+		return Usage{}, err
+	}
+	// Until compaction removes them, reads step over dropped rows one by one. While the deletions
+	// stand, they need not.
+	if c.purged > s.tuning.purgeKeys {
+		lower, upper := bounds(tableVersions, keys.Span{Start: spent[0].span.Start, End: spent[len(spent)-1].span.End})
+		if err := s.db.Compact(s.health.running, lower, upper, false); err != nil {
+			return Usage{}, err
+		}
+	}
+	c.usage.Middle = c.middle.key(c.usage.LiveBytes)
+	return c.usage, s.dropDeletions(span, horizon, spent)
 }
 
 func (s *Store) dropDeletions(span keys.Span, horizon kv.Revision, spent []deletion) error {
@@ -71,6 +87,7 @@ type collector struct {
 	batch     *pebble.Batch
 	usage     Usage
 	middle    middleFinder
+	purged    int // the keys whose last versions lay under deletions
 
 	prefix []byte // of the key in hand
 	last   []byte // the tombstone to drop after its other rows, if any
@@ -95,6 +112,9 @@ func (c *collector) collectKey(rows *cursor) error {
 		case !passed && !v.put:
 			c.last = append(c.last, rows.Key()...)
 		default:
+			if !passed {
+				c.purged++
+			}
 			if err := c.drop(rows.Key(), rows.valueLength()); err != nil {
 				return err
 			}

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"errors"
+	"iter"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -85,6 +86,24 @@ func (d deletions) hides(key string, rev, at kv.Revision) bool {
 		return f.span.End == key
 	})
 	return hidden
+}
+
+// floors cuts span into parts, in order, each with its newest deletion at or below at, or else zero.
+func (d deletions) floors(span keys.Span, at kv.Revision) iter.Seq2[keys.Span, kv.Revision] {
+	return func(yield func(keys.Span, kv.Revision) bool) {
+		rest, more := span, true
+		d.tree.AscendGreaterOrEqual(fragment{span: keys.Span{End: span.Start}}, func(f fragment) bool {
+			if n, part := f.count(at), f.span.Intersect(span); n > 0 && !part.Empty() {
+				gap := keys.Span{Start: rest.Start, End: part.Start}
+				more = (gap.Empty() || yield(gap, 0)) && yield(part, f.revs[n-1])
+				rest.Start = part.End
+			}
+			return more && f.span.End < span.End
+		})
+		if more && !rest.Empty() {
+			yield(rest, 0)
+		}
+	}
 }
 
 // overlapping returns the fragments that share a key with span, in order.

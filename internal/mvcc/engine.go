@@ -29,6 +29,7 @@ type tuning struct {
 	fewKeys     int   // the most keys that Delete looks at before it records the span instead
 	spillBytes  int   // an import larger than this is written to tables, and not held in memory
 	tableBytes  int   // the size of those tables
+	purgeKeys   int   // a Collect that drops more keys than this from under deletions compacts them away
 	collectRows int   // the rows that Collect drops in one batch, behind which a Put may have to wait
 }
 
@@ -36,24 +37,25 @@ func tuningFor(o Options) tuning {
 	if o.Small {
 		return tuning{
 			blockBytes: 1 << 20, newestBytes: 4 << 10, valueBytes: 16 << 10,
-			fewKeys: 4, spillBytes: 64 << 10, tableBytes: 256 << 10, collectRows: 4,
+			fewKeys: 4, spillBytes: 64 << 10, tableBytes: 256 << 10, purgeKeys: 16, collectRows: 4,
 		}
 	}
 	total := cmp.Or(o.CacheBytes, defaultCacheBytes)
 	return tuning{
 		blockBytes: total / 2, newestBytes: total / 8, valueBytes: total * 3 / 8,
-		fewKeys: 64, spillBytes: 256 << 10, tableBytes: 64 << 20, collectRows: 128,
+		fewKeys: 64, spillBytes: 256 << 10, tableBytes: 64 << 20, purgeKeys: 50_000, collectRows: 128,
 	}
 }
 
 // pebbleOptions configures Pebble. journal/versions.md has the measurements behind it.
 func (s *Store) pebbleOptions(o Options) *pebble.Options {
 	p := &pebble.Options{
-		FS:                 o.FS,
-		Comparer:           comparer,
-		FormatMajorVersion: pebble.FormatValueSeparation,
-		DisableWAL:         true,
-		Logger:             pebbleLogger{o.Logger, &s.health},
+		FS:                      o.FS,
+		Comparer:                comparer,
+		FormatMajorVersion:      pebble.FormatValueSeparation,
+		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{newRevisionCollector},
+		DisableWAL:              true,
+		Logger:                  pebbleLogger{o.Logger, &s.health},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { _ = s.health.fail(err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = s.health.fail(info.Details) },
@@ -157,7 +159,7 @@ func (s *Store) Metrics() Metrics {
 	var written uint64
 	for _, level := range m.Levels {
 		written += level.TableBytesFlushed + level.TableBytesCompacted
-		written += level.BlobBytesFlushed + level.BlobBytesCompacted
+		written += level.BlobBytesCompacted // which counts flushes too
 	}
 	return Metrics{
 		DiskBytes:           int64(m.DiskSpaceUsage()),

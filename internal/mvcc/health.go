@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -15,17 +16,9 @@ var ErrClosed = errors.New("the store is closed")
 // pulling Pebble out from under other goroutines.
 type health struct {
 	dir     string
-	once    sync.Once
-	stopped chan struct{} // closed once reason is set
-	reason  error
+	running context.Context // its cause is the first reason to stop
+	stop    context.CancelCauseFunc
 	users   sync.RWMutex // read-locked by each operation in progress
-}
-
-func (h *health) stop(reason error) {
-	h.once.Do(func() {
-		h.reason = reason
-		close(h.stopped)
-	})
 }
 
 // fail stops the store if err is not nil, and then returns the first reason why it stopped.
@@ -34,17 +27,10 @@ func (h *health) fail(err error) error {
 		return nil
 	}
 	h.stop(explain(h.dir, err))
-	return h.reason
+	return h.err()
 }
 
-func (h *health) err() error {
-	select {
-	case <-h.stopped:
-		return h.reason
-	default:
-		return nil
-	}
-}
+func (h *health) err() error { return context.Cause(h.running) }
 
 // enter admits an operation, which must then call leave. It never blocks, so operations may nest.
 func (h *health) enter() error {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
@@ -123,6 +124,27 @@ func parseSuffix(suffix []byte) version {
 func parseRow(row []byte) (prefix []byte, v version) {
 	split := len(row) - suffixBytes
 	return row[:split], parseSuffix(row[split:])
+}
+
+// revisionsProperty names the range of revisions that Pebble notes for each block and table.
+const revisionsProperty = "shapeshift.revisions"
+
+type revisionMapper struct{}
+
+func (revisionMapper) MapPointKey(key sstable.InternalKey, _ []byte) (sstable.BlockInterval, error) {
+	if prefixLength(key.UserKey) == len(key.UserKey) {
+		return sstable.BlockInterval{}, nil
+	}
+	_, v := parseRow(key.UserKey)
+	return sstable.BlockInterval{Lower: uint64(v.rev), Upper: uint64(v.rev) + 1}, nil
+}
+
+func (revisionMapper) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) {
+	return sstable.BlockInterval{}, nil
+}
+
+func newRevisionCollector() pebble.BlockPropertyCollector {
+	return sstable.NewBlockIntervalCollector(revisionsProperty, revisionMapper{}, nil)
 }
 
 // bounds returns the Pebble keys between which a table keeps span.

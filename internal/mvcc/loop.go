@@ -34,11 +34,13 @@ func (s *Store) get(key string, at kv.Revision, withValue bool) (kv.Record, bool
 		return kv.Record{}, false, err
 	}
 	r := s.live()
-	if v, cached := s.cache.newest(key); cached && v.rev > at {
+	newest, cached := s.cache.newest(key)
+	if cached && newest.rev > at {
 		record, found, err := r.get(key, at, withValue)
 		return record, found, s.health.fail(err)
-	} else if cached {
-		if record, found, complete := s.fromCache(r, key, v, at, withValue); complete {
+	}
+	if cached {
+		if record, found, complete := s.fromCache(r, key, newest, at, withValue); complete {
 			s.cache.hits.Add(1)
 			return record, found, nil
 		}
@@ -149,22 +151,25 @@ func (s *Store) Delete(span keys.Span, rev kv.Revision) error {
 		}
 		return s.health.fail(s.write(span.Start, version{rev: rev}, nil))
 	}
-	return s.health.do(func() error {
-		found, all, err := s.live().few(span, rev-1, s.tuning.fewKeys)
-		if err != nil {
+	return s.health.do(func() error { return s.deleteSpan(deletion{span, rev}) })
+}
+
+// deleteSpan gives a few keys tombstones of their own, and otherwise records the deletion itself.
+func (s *Store) deleteSpan(d deletion) error {
+	r := s.live()
+	// Amid a purge, the first key may lie behind millions of dropped rows.
+	if s.purges.Load() == 0 || len(r.deletions.overlapping(d.span)) == 0 {
+		found, all, err := r.few(d.span, d.rev-1, s.tuning.fewKeys)
+		for _, key := range found {
+			err = cmp.Or(err, s.write(key, version{rev: d.rev}, nil))
+		}
+		if all || err != nil {
 			return err
 		}
-		if all {
-			for _, key := range found {
-				err = cmp.Or(err, s.write(key, version{rev: rev}, nil))
-			}
-			return err
-		}
-		d := deletion{span, rev}
-		s.editDeletions(false, func(all deletions) deletions { return all.with(d) })
-		lower, upper, suffix := d.row()
-		return s.db.RangeKeySet(lower, upper, suffix, nil, pebble.NoSync)
-	})
+	}
+	s.editDeletions(false, func(all deletions) deletions { return all.with(d) })
+	lower, upper, suffix := d.row()
+	return s.db.RangeKeySet(lower, upper, suffix, nil, pebble.NoSync)
 }
 
 // commit applies b unless filling it failed, and releases it.

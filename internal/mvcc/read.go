@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
@@ -26,9 +27,18 @@ type cursor struct {
 }
 
 // open returns a cursor that is confined to span.
-func (r reader) open(span keys.Span) (cursor, error) {
-	lower, upper := bounds(tableVersions, keys.Span{Start: span.Start, End: max(span.Start, span.End)})
-	it, err := r.rows.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+func (r reader) open(span keys.Span) (cursor, error) { return r.openFrom(span, 0) }
+
+// openFrom returns a cursor that skips whole blocks of rows below floor. Any such row that it does
+// meet must be ignored: the block that says it was collected may have been skipped.
+func (r reader) openFrom(span keys.Span, floor kv.Revision) (cursor, error) {
+	var o pebble.IterOptions
+	o.LowerBound, o.UpperBound = bounds(tableVersions, keys.Span{Start: span.Start, End: max(span.Start, span.End)})
+	if floor > 0 {
+		filter := sstable.NewBlockIntervalFilter(revisionsProperty, uint64(floor), math.MaxUint64, nil)
+		o.PointKeyFilters = []pebble.BlockPropertyFilter{filter}
+	}
+	it, err := r.rows.NewIter(&o)
 	return cursor{Iterator: it}, err
 }
 
@@ -111,9 +121,19 @@ func (r reader) exists(key string, v version, at kv.Revision) bool {
 type visitor = func(r kv.Record, value func() ([]byte, error)) bool
 
 func (r reader) scan(span keys.Span, at kv.Revision, visit visitor) error {
-	c, err := r.open(span)
+	for part, floor := range r.deletions.floors(span, at) {
+		if more, err := r.scanFrom(part, floor, at, visit); !more || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// scanFrom scans a span in which every version below floor is deleted, and no other.
+func (r reader) scanFrom(span keys.Span, floor, at kv.Revision, visit visitor) (more bool, err error) {
+	c, err := r.openFrom(span, floor)
 	if err != nil {
-		return err
+		return false, err
 	}
 	var valueErr error // ends the scan, whatever visit makes of it
 	value := func() ([]byte, error) {
@@ -123,18 +143,18 @@ func (r reader) scan(span keys.Span, at kv.Revision, visit visitor) error {
 	}
 	for c.First(); c.skipTo(at); c.NextPrefix() {
 		prefix, v := c.row()
-		if key := keyOf(prefix); r.exists(key, v, at) && (!visit(v.record(key), value) || valueErr != nil) {
-			break
+		if v.put && v.rev >= floor && (!visit(v.record(keyOf(prefix)), value) || valueErr != nil) {
+			return false, c.close(valueErr)
 		}
 	}
-	return c.close(valueErr)
+	return true, c.close(nil)
 }
 
 func (r reader) changed(span keys.Span, after, upTo kv.Revision) (bool, error) {
 	if after >= upTo {
 		return false, nil
 	}
-	c, err := r.open(span)
+	c, err := r.openFrom(span, after+1)
 	if err != nil {
 		return false, err
 	}

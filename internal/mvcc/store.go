@@ -13,6 +13,7 @@ package mvcc
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"log/slog"
@@ -51,9 +52,10 @@ type Store struct {
 	cache cache  // the loop's
 	row   []byte // the loop's scratch space
 
-	views     sync.Map // the set of open *View
-	imports   atomic.Uint64
-	ingesting sync.Mutex
+	views     sync.Map      // the set of open *View
+	imports   atomic.Uint64 // numbers the tables of imports
+	purges    atomic.Int32  // the Collects that are dropping rows under deletions
+	ingesting sync.Mutex    // held by the one Install that is handing tables to Pebble
 	closed    bool
 }
 
@@ -70,7 +72,8 @@ func open(dir string, o Options, t tuning) (*Store, error) {
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{tuning: t}
-	s.health.dir, s.health.stopped = dir, make(chan struct{})
+	s.health.dir = dir
+	s.health.running, s.health.stop = context.WithCancelCause(context.Background())
 	s.cache.newests, s.cache.values = newRing(t.newestBytes, 64), newRing(t.valueBytes, 256)
 	s.options = s.pebbleOptions(o)
 
@@ -118,7 +121,7 @@ func (s *Store) flush() error {
 	select {
 	case <-flushed:
 		return nil
-	case <-s.health.stopped: // Pebble would retry for ever
+	case <-s.health.running.Done(): // Pebble would retry for ever
 		return s.health.err()
 	}
 }
