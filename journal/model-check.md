@@ -1,0 +1,60 @@
+# What the model check taught
+
+Leases between nodes, rather than grants for each group, make an idle group free. They also move every safety argument:
+a grant no longer follows the log, so a lease can be valid for a reader that was removed long ago. We modelled the new
+rules in Spin (`spec/`) while the code was being written, and read the code against them afterwards.
+
+## Holes
+
+**A quorum read under a joint plan.** The design asked a majority of the *incoming* voters, on the ground that a joint
+commit needs them too. But voters change when their entry is committed, not when it is appended. A leader can commit the
+joint entry and a write behind it in one round of acks from the outgoing voters alone. A copy that has applied only the
+joint entry then asks the incoming voters, and none of those who answer has the write. It takes two entries and no
+failure. The read must hear from both majorities (`ask_outgoing_too`).
+
+**A release must outlive the copy.** We guessed that a tombstone against old snapshots made it safe for a dropped copy to
+forget everything. Spin disagreed, with five entries: the node is asked to release a reader that was added after the plan
+it has applied, then applies its older removal and drops the copy. A snapshot that is newer than the tombstone brings
+back the released reader, with a live lease. Releases are kept by the node, not by the copy (`release_outlives_copy`).
+
+These were found by thinking about how to write the models, and the models then confirmed them:
+
+- **A quorum read must wait for each answer.** Neither maximum will do. The greatest term may be a short dead branch that
+  the asker has already passed by index. The greatest index may be a long dead branch that it has passed by term. The
+  second needs five entries; with four, the model wrongly called the rule redundant.
+- **A dropped copy needs a tombstone,** or a late snapshot revives a plan that names a live session. Nor may a copy be
+  dropped with a later plan in its tail: it may have acked writes as a reader already.
+- **Epochs are reused** when a plan is truncated, and a release is forgotten in a restart. So a leader may ask only for the
+  release of a reader in a stable plan. Naming the session in the promise also passed, but needs a larger message.
+- **A grant must name the holder's boot,** and a session must be durable before it is announced.
+- **The commit index must be synced with the entries that brought it.** Otherwise a restarted node can be two plans behind
+  its own log, and be elected by voters who no longer overlap the real ones.
+- **A group must not speak for keys that it has lost.** "Below the floor and no vote here" means refused, and that is the
+  normal state of the *other* half's keys after a split. Asked about them, a group would abort a transaction that the client
+  has been told is committed (`speak_for_own_keys`).
+
+## Rules that carry less than we thought
+
+- A reader's ack need not be durable. The model lets a restart lose any part of its log, and nothing breaks, because the
+  restart ends the session. Only acks that count towards the commit need the disk. A reader that does not vote could ack
+  before it syncs.
+- Leased reads do not need one plan in flight, nor a leader's own entry before a plan. `readers.pml` has neither. Holding a
+  lease under every plan in the tail does that work.
+- A leader's own entry before a change of voters is not needed either, when voters change at commit. It held without, on
+  three nodes and on four.
+
+## Making it small enough
+
+Spin stored 200,000 to 450,000 states a second on a busy machine, so a run had about ten million to spend.
+
+| Model | First draft | Change | After |
+| --- | --- | --- | --- |
+| `readers`, 3 entries, 3 terms, 2 sessions | stopped at 7.2 million | No history of acks; evict only when a leader is held up | 4.0 million |
+| `quorum`, 4 entries, 3 terms | stopped at 7.1 million | No logs or terms for voters, only what each helped to commit | 4.2 million |
+| `lease` | stopped at 7.3 million, with 2 asks and 5 ticks | Keep ticks left, not clock readings | 2.8 million, for runs of any length |
+
+What helped most was decided before any run: a tree of entries in place of logs, one reader in place of all, and a model
+for each layer, which assumes only what the layer below checks. The price is that nothing checks the layers together.
+
+Taking each rule out tests the model as much as the rule. Four removals passed at first. Two were redundant rules. The
+other two were bounds too small: the case above, and Raft's own old-term commit, which needs four terms.

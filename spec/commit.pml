@@ -1,0 +1,154 @@
+/*
+ * The one-round commit across groups.
+ *
+ * A gateway makes attempts at one transaction. Each group is a single step, as its log makes it.
+ * Anyone who meets a lock may finish that attempt. A message may arrive at any time after it was
+ * sent, and more than once.
+ *
+ * Every group must end an attempt the same way, the transaction must take effect at most once, and
+ * the client must be told the truth.
+ */
+
+#include "rules.pml"
+
+mtype = {
+	commit_needs_every_vote, /* An attempt commits only if every group has prepared. */
+	vote_is_final,           /* A group never changes its vote, */
+	force_refusal,           /* and logs a refusal before it says that it has none. */
+	speak_for_own_keys,      /* It says nothing of keys that a split has taken from it. */
+	resolve_once,            /* It acts on an outcome only while it holds the locks. */
+	retry_after_refusal,     /* The gateway tries again only after a refusal, */
+	floor_waits_for_gateway, /* and raises its floor only past attempts that it is done with. */
+	floor_rejects,           /* A group refuses what is below the floor and unknown to it, */
+	forget_below_floor,      /* and forgets a vote only below the floor, */
+	forget_when_all_resolved /* and that of a commit only once every group has resolved. */
+}
+
+/* Bounds: GROUPS (2 or 3), ATTEMPTS. */
+
+#define EVERY_GROUP ((1 << GROUPS) - 1)
+
+mtype:vote = { PREPARED, REFUSED }
+#define NO_VOTE 0
+
+/* All but vote[] are sets of groups. */
+typedef Attempt {
+	mtype:vote vote[GROUPS];
+	byte locked;
+	byte said_prepared, said_refused; /* every reply ever sent */
+	byte committed, aborted           /* where the locks were released, and how */
+}
+
+Attempt attempt[ATTEMPTS];
+byte    begun = 1;       /* how many attempts the gateway has made */
+bool    waiting = true;  /* for the outcome of the last of them */
+byte    floor[GROUPS];   /* the gateway waits for no attempt below this, as each group has heard */
+byte    applied[GROUPS]; /* how often the transaction has taken effect */
+
+#define may_commit(a) \
+	(keeps(commit_needs_every_vote) -> attempt[a].said_prepared == EVERY_GROUP : attempt[a].said_prepared != 0)
+#define may_abort(a) (attempt[a].said_refused != 0)
+
+#define add_me(set)    set = set | only(g)
+#define remove_me(set) set = set & ~only(g)
+
+#define it          attempt[a]
+#define below_floor (a < floor[g])
+
+inline reply() {
+	if
+	:: it.vote[g] == PREPARED -> add_me(it.said_prepared)
+	:: else -> add_me(it.said_refused)
+	fi
+}
+
+inline prepare() {
+	atomic {
+		a < begun;
+		if
+		:: implies(keeps(vote_is_final), it.vote[g] == NO_VOTE) &&
+		   implies(keeps(floor_rejects), !below_floor) ->
+			if
+			:: it.vote[g] = PREPARED; add_me(it.locked)
+			:: it.vote[g] = REFUSED /* it met another transaction's lock */
+			fi
+		:: else
+		fi;
+		reply()
+	}
+}
+
+/* Somebody who met one of the attempt's locks, however long ago, asks for this group's vote. */
+inline inquire() {
+	d_step {
+		it.said_prepared != 0;
+		if
+		:: it.vote[g] == NO_VOTE && !below_floor && keeps(force_refusal) -> it.vote[g] = REFUSED
+		:: else
+		fi;
+		reply()
+	}
+}
+
+/* A question that was meant for two groups, when they were one, finds no vote on the other's keys. */
+inline inquire_before_split() {
+	d_step { !keeps(speak_for_own_keys) && it.said_prepared != 0 && below_floor; add_me(it.said_refused) }
+}
+
+#define can_resolve (has(it.locked, g) || !keeps(resolve_once) && it.vote[g] == PREPARED)
+
+inline resolve(outcome, effect) {
+	remove_me(it.locked);
+	add_me(outcome);
+	applied[g] = applied[g] + effect;
+	assert(applied[g] <= 1);
+	assert(it.committed == 0 || it.aborted == 0)
+}
+
+/* The floor comes with the gateway's later requests. A restart puts it past all the attempts. */
+inline raise_floor() {
+	d_step {
+		floor[g] == a && a < begun && implies(keeps(floor_waits_for_gateway), a + 1 < begun || !waiting);
+		floor[g]++
+	}
+}
+
+/* A missing vote reads as a refusal, so only a commit need be kept for the other groups' sake. */
+inline forget() {
+	d_step {
+		it.vote[g] != NO_VOTE && !has(it.locked, g) &&
+		implies(keeps(forget_below_floor), below_floor) &&
+		implies(keeps(forget_when_all_resolved) && has(it.committed, g), it.committed == EVERY_GROUP);
+
+		it.vote[g] = NO_VOTE
+	}
+}
+
+active [GROUPS * ATTEMPTS] proctype Participant() {
+	byte g = _pid % GROUPS, a = _pid / GROUPS;
+	do
+	:: prepare()
+	:: inquire()
+	:: inquire_before_split()
+	:: d_step { may_commit(a) && can_resolve -> resolve(it.committed, 1) }
+	:: d_step { may_abort(a) && can_resolve -> resolve(it.aborted, 0) }
+	:: raise_floor()
+	:: forget()
+	od
+}
+
+#define last      attempt[begun - 1]
+#define may_retry implies(keeps(retry_after_refusal), may_abort(begun - 1))
+
+bool told_committed, told_not_applied;
+
+active proctype Gateway() {
+	do
+	:: d_step { waiting && may_commit(begun - 1); waiting = false; told_committed = true }
+	:: d_step { waiting && may_abort(begun - 1); waiting = false; told_not_applied = true }
+	:: d_step { waiting && begun < ATTEMPTS && may_retry; begun++ }
+	:: waiting = false /* it times out or dies, and the outcome is unknown */
+
+	:: assert(implies(told_committed, last.aborted == 0) && implies(told_not_applied, applied[0] == 0))
+	od
+}
