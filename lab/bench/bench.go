@@ -127,7 +127,8 @@ func dialSite(ctx context.Context, site string, nodes []cluster.Node) (*client.S
 	for deadline := time.Now().Add(report.FailedWait); !clients.Reachable(); time.Sleep(time.Millisecond) {
 		if ctx.Err() != nil || time.Now().After(deadline) {
 			clients.Close()
-			return nil, cmp.Or(ctx.Err(), fmt.Errorf("no node of %s answers at %v; is the cluster up?", site, addresses))
+			silence := fmt.Errorf("no node of %s answers at %v; is the cluster up?", site, addresses)
+			return nil, cmp.Or(ctx.Err(), silence)
 		}
 	}
 	return clients, nil

@@ -261,7 +261,8 @@ func TestOnlyWritesThatWereNotAppliedAreRetried(t *testing.T) {
 	store.with(func(*fakeStore) {
 		s := run.Summarize()
 		if run.Err() != nil || s.Failures != int64(unknown) || unknown == 0 || run.Generator.Retries == 0 {
-			t.Errorf("%d failed, %d were unknown, %d retries, %+v", s.Failures, unknown, run.Generator.Retries, run.Checks)
+			t.Errorf("%d failed, %d were unknown, %d retries, %+v",
+				s.Failures, unknown, run.Generator.Retries, run.Checks)
 		}
 		if s.Max != 10_000 {
 			t.Errorf("a failure counted as %g ms", s.Max)
@@ -279,12 +280,12 @@ func TestReadsSurviveADeadNodeAndASilentOne(t *testing.T) {
 	}
 	healthy, _ := store.serve(t)
 	doomed, server := store.serve(t)
-	silent, _ := store.serve(t,
-		grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error { freeze(stream.Context()); return nil }),
-		grpc.UnaryInterceptor(func(ctx context.Context, r any, _ *grpc.UnaryServerInfo, h grpc.UnaryHandler) (any, error) {
-			freeze(ctx)
-			return h(ctx, r)
-		}))
+	probes := func(_ any, stream grpc.ServerStream) error { freeze(stream.Context()); return nil }
+	requests := func(ctx context.Context, r any, _ *grpc.UnaryServerInfo, h grpc.UnaryHandler) (any, error) {
+		freeze(ctx)
+		return h(ctx, r)
+	}
+	silent, _ := store.serve(t, grpc.UnknownServiceHandler(probes), grpc.UnaryInterceptor(requests))
 	cfg := config(t, []string{get, scan, multiget}, healthy, doomed, silent)
 	cfg.Faults = []Fault{{At: 200 * time.Millisecond, Label: "two down", Inject: func(context.Context) error {
 		frozen.Store(true)

@@ -154,8 +154,9 @@ func namesSiteOrNode(target, site string) bool {
 
 // In returns the fault as it is done to the lab that runs in dir.
 func (s FaultSpec) In(dir string) Fault {
-	return Fault{At: s.At, Label: strings.TrimSpace(s.Verb + " " + s.Target), Inject: func(ctx context.Context) error {
+	inject := func(ctx context.Context) error {
 		_, err := cluster.Send(ctx, dir, s.Command)
 		return err
-	}}
+	}
+	return Fault{At: s.At, Label: strings.TrimSpace(s.Verb + " " + s.Target), Inject: inject}
 }

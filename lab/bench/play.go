@@ -98,7 +98,7 @@ func (b *Bench) newPlay(ctx context.Context) (*play, error) {
 	if !b.cfg.StartAt.IsZero() {
 		wait := b.cfg.StartAt.Sub(p.start)
 		if wait < 0 {
-			return nil, fmt.Errorf("the time to start passed %v ago; choose a later one", -wait.Round(time.Millisecond))
+			return nil, fmt.Errorf("the time to start passed %.1f s ago; choose a later one", -wait.Seconds())
 		}
 		p.start = p.start.Add(wait) // unlike StartAt, this has a monotonic reading
 	}
@@ -251,7 +251,8 @@ func (p *play) describe() *report.Run {
 		})
 	}
 	for _, site := range p.share.Sites {
-		run.Shares = append(run.Shares, report.Share{Site: w.Sites[site], Shard: p.share.Shard + 1, Shards: p.share.Shards})
+		share := report.Share{Site: w.Sites[site], Shard: p.share.Shard + 1, Shards: p.share.Shards}
+		run.Shares = append(run.Shares, share)
 	}
 	return run
 }

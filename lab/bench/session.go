@@ -42,7 +42,8 @@ func (s *session) begin(table *workload.Table, rows []workload.Row, deadline tim
 	for _, row := range rows {
 		start := len(s.keys)
 		s.keys = table.AppendKey(s.keys, row)
-		s.rows = append(s.rows, rowState{row: row, key: slices.Clip(s.keys[start:]), balance: oracle.OpeningBalance})
+		key := slices.Clip(s.keys[start:])
+		s.rows = append(s.rows, rowState{row: row, key: key, balance: oracle.OpeningBalance})
 	}
 }
 
@@ -86,8 +87,8 @@ func (s *session) readTxn() error {
 	if err != nil {
 		return err
 	}
-	if len(reply.Responses) != len(s.rows) {
-		return s.table.Wrong(oracle.Malformed, s.rows[0].row, "%d answers to %d reads", len(reply.Responses), len(s.rows))
+	if n := len(reply.Responses); n != len(s.rows) {
+		return s.table.Wrong(oracle.Malformed, s.rows[0].row, "%d answers to %d reads", n, len(s.rows))
 	}
 	for i, response := range reply.Responses {
 		if err := s.judgeRead(s.rows[i:i+1], response.GetResponseRange().GetKvs()); err != nil {
@@ -179,7 +180,7 @@ func (s *session) perform(op workload.Op, amount int32) (conflicts int, err erro
 		_, err := s.write(false)
 		return 0, err
 	}
-	for ; ; conflicts++ {
+	for ; time.Now().Before(s.deadline); conflicts++ {
 		if op == workload.Update {
 			err = s.readRange()
 		} else if err = s.readTxn(); err == nil {
@@ -192,6 +193,7 @@ func (s *session) perform(op workload.Op, amount int32) (conflicts int, err erro
 			return conflicts, err
 		}
 	}
+	return conflicts, errTooLate
 }
 
 // moveMoney makes the first row pay each of the others. Overdrafts are allowed, overflow is not.

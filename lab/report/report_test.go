@@ -88,6 +88,15 @@ func TestMergedSummarySurvivesSaving(t *testing.T) {
 	}
 }
 
+func TestRecurringPhasesAreAlsoTakenTogether(t *testing.T) {
+	r := example("a")
+	r.Phases = append(r.Phases, Phase{"day", 20, 30, 0}, Phase{"night", 30, 40, 0}, Phase{"end", 40, 50, 0})
+	r.Cluster.Switches = []Switch{{At: 5}, {At: 15}, {At: 25}, {At: 45}}
+	if s := r.Summarize().Swings; s.Name != "day+night" || s.Switching.MostForOneGroup != 3 {
+		t.Errorf("%s: %+v", s.Name, s.Switching)
+	}
+}
+
 func TestMergeRefusesUnrelatedRuns(t *testing.T) {
 	late, reseeded := example("b"), example("b")
 	late.Started, reseeded.Seed = late.Started.Add(time.Minute), 9

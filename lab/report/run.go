@@ -225,7 +225,7 @@ func (r *Run) accepts(other *Run) error {
 	for _, a := range r.Shares {
 		for _, b := range other.Shares {
 			if a.Site == b.Site && (a.Shard == b.Shard || a.Shards != b.Shards) {
-				return fmt.Errorf("its traffic from %s overlaps an earlier run's; check --sites and --shard", a.Site)
+				return fmt.Errorf("its traffic from %s is counted twice; check --sites and --shard", a.Site)
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 )
 
 // Summary is every figure that is derived from a run.
@@ -13,7 +14,8 @@ type Summary struct {
 	Rate       float64        `json:"rate"`     // operations a second
 	Coverage   float64        `json:"coverage"` // the part of the sites' traffic that was sent; 1 is all
 	Lateness   Stats          `json:"lateness"`
-	Phases     []PhaseSummary `json:"phases"` // those with one name are taken together
+	Phases     []PhaseSummary `json:"phases"`           // those with one name are taken together
+	Swings     *PhaseSummary  `json:"swings,omitempty"` // all the phases that recur, if several do
 	Sites      []Row          `json:"sites"`
 	Ops        []Row          `json:"ops"`
 	Adaptation []Adaptation   `json:"adaptation"`
@@ -113,12 +115,20 @@ func (r *Run) Summarize() *Summary {
 	for _, site := range s.Sites {
 		s.SeriesBySite[site.Name] = r.series(site.Name)
 	}
-	byName := all.split(func(c *Cell) string { return r.Phases[c.Phase].Name })
+	var names, recurring []string
 	for _, p := range r.Phases {
-		if inPhase, ok := byName[p.Name]; ok {
-			s.Phases = append(s.Phases, r.summarizePhase(p.Name, inPhase))
-			delete(byName, p.Name)
+		if slices.Contains(names, p.Name) {
+			recurring = appendNew(recurring, p.Name)
 		}
+		names = appendNew(names, p.Name)
+	}
+	for _, name := range names {
+		if phase := r.summarizePhases(all, name); phase.Count > 0 {
+			s.Phases = append(s.Phases, phase)
+		}
+	}
+	if len(recurring) > 1 {
+		s.Swings = new(r.summarizePhases(all, recurring...))
 	}
 	for _, p := range r.Phases {
 		if a, ok := adaptation(p, s.Series); ok {
@@ -132,10 +142,11 @@ func (r *Run) Summarize() *Summary {
 	return s
 }
 
-func (r *Run) summarizePhase(name string, in cells) PhaseSummary {
-	named := func(p Phase) bool { return p.Name == name }
+func (r *Run) summarizePhases(all cells, names ...string) PhaseSummary {
+	named := func(p Phase) bool { return slices.Contains(names, p.Name) }
+	in := all.where(func(c *Cell) bool { return named(r.Phases[c.Phase]) })
 	s := PhaseSummary{
-		Row: Row{name, in.stats()}, Sites: in.rows(bySite), Ops: in.rows(byOp),
+		Row: Row{strings.Join(names, "+"), in.stats()}, Sites: in.rows(bySite), Ops: in.rows(byOp),
 		Halves:    [2]Stats{in.half(1).stats(), in.half(2).stats()},
 		Switching: summarizeSwitches(r.switchesIn(named)),
 	}
@@ -211,7 +222,8 @@ func (r *Run) faultEffect(i int, sites []Row) FaultEffect {
 			stall float64
 		)
 		for j := range r.Seconds {
-			if s := &r.Seconds[j]; s.Site == site.Name && from <= float64(s.Second) && float64(s.Second) < effect.Until {
+			s := &r.Seconds[j]
+			if s.Site == site.Name && from <= float64(s.Second) && float64(s.Second) < effect.Until {
 				waits.Merge(&s.Waits)
 				stall = max(stall, s.Stall)
 			}
@@ -251,7 +263,11 @@ func (cs cells) stats() Stats {
 }
 
 func (cs cells) half(half int) cells {
-	return slices.DeleteFunc(slices.Clone(cs), func(c *Cell) bool { return c.Half != half })
+	return cs.where(func(c *Cell) bool { return c.Half == half })
+}
+
+func (cs cells) where(wanted func(*Cell) bool) cells {
+	return slices.DeleteFunc(slices.Clone(cs), func(c *Cell) bool { return !wanted(c) })
 }
 
 func (cs cells) split(name func(*Cell) string) map[string]cells {

@@ -22,7 +22,7 @@ func (r *Run) WriteText(out io.Writer) error {
 	writeSwitching(w, r, s)
 	writeFaults(w, s)
 	fmt.Fprintf(w, "\nPHASE\t%s\n", statsHeader)
-	for _, p := range s.Phases {
+	for _, p := range s.phasesAndSwings() {
 		fmt.Fprintf(w, "%s\t%s\n", p.Name, p.columns())
 	}
 	fmt.Fprintf(w, "whole run\t%s\n\n", s.columns())
@@ -31,6 +31,13 @@ func (r *Run) WriteText(out io.Writer) error {
 	}
 	fmt.Fprintln(w, r.lastLine(s))
 	return w.Flush()
+}
+
+func (s *Summary) phasesAndSwings() []PhaseSummary {
+	if s.Swings == nil {
+		return s.Phases
+	}
+	return append(slices.Clone(s.Phases), *s.Swings)
 }
 
 // Title says what was run.
@@ -116,7 +123,7 @@ func writeSwitching(w io.Writer, r *Run, s *Summary) {
 		fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%s\t%s\t%s\n", name, sw.Count, sw.MostForOneGroup,
 			Millis(sw.LongestDelay), sw.Model, census.Model, Counts(census.Protocols))
 	}
-	for _, p := range s.Phases {
+	for _, p := range s.phasesAndSwings() {
 		line(p.Name, p.Switching, p.Census)
 	}
 	line("whole run", s.Switching, r.Cluster.Census[len(r.Cluster.Census)-1])

@@ -13,7 +13,9 @@ import (
 
 func TestCountsAcrossARestartAndADeadNode(t *testing.T) {
 	start := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
-	polls := []struct{ startedAt, used, memory, measured int }{{100, 5, 7, 0}, {100, 8, 9, 0}, {200, 10, 4, 30}}
+	polls := []struct{ startedAt, used, memory, measured int }{
+		{100, 5, 7, 0}, {100, 8, 9, 0}, {200, 10, 4, 30},
+	}
 	var poll atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch now := polls[poll.Load()]; r.URL.Path {

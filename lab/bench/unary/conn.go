@@ -37,7 +37,10 @@ const (
 // ErrNotSent means that the server did not and will not see the call.
 var ErrNotSent = errors.New("the request was not sent")
 
-var errDeadline = status.Error(codes.DeadlineExceeded, "no answer before the deadline")
+var (
+	errDeadline  = status.Error(codes.DeadlineExceeded, "no answer before the deadline")
+	errAbandoned = status.Error(codes.Unavailable, "the node fell silent")
+)
 
 // Conn is one connection. It does not reconnect. It is safe for concurrent use.
 type Conn struct {
@@ -109,7 +112,7 @@ func (c *Conn) Close() {
 
 // AbandonReads fails the calls in flight that are marked ReadOnly.
 func (c *Conn) AbandonReads() {
-	c.cancelIf(status.Error(codes.Unavailable, "the node fell silent"), func(call *call) bool { return call.readOnly })
+	c.cancelIf(errAbandoned, func(call *call) bool { return call.readOnly })
 }
 
 func (c *Conn) cancelIf(err error, doomed func(*call) bool) {

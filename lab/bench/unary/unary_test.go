@@ -67,7 +67,8 @@ func put(c *Conn, key string, size int, patience time.Duration) error {
 }
 
 func TestCallsOfAllSizesShareNarrowLimits(t *testing.T) {
-	c, _, _ := start(t, grpc.MaxConcurrentStreams(3), grpc.StaticStreamWindowSize(1<<16), grpc.MaxRecvMsgSize(1<<20+100))
+	c, _, _ := start(t,
+		grpc.MaxConcurrentStreams(3), grpc.StaticStreamWindowSize(1<<16), grpc.MaxRecvMsgSize(1<<20+100))
 	var callers sync.WaitGroup
 	for range 16 {
 		callers.Go(func() {
@@ -86,7 +87,8 @@ func TestCallsOfAllSizesShareNarrowLimits(t *testing.T) {
 
 func TestErrorsAndDeadlinesLeaveTheConnectionUsable(t *testing.T) {
 	c, _, _ := start(t)
-	if s := status.Convert(put(c, "refuse", 1, time.Minute)); s.Code() != codes.ResourceExhausted || s.Message() != oddMessage {
+	s := status.Convert(put(c, "refuse", 1, time.Minute))
+	if s.Code() != codes.ResourceExhausted || s.Message() != oddMessage {
 		t.Errorf("got %v", s)
 	}
 	if err := put(c, "hold", 1, time.Millisecond); status.Code(err) != codes.DeadlineExceeded {
