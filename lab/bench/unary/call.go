@@ -97,6 +97,7 @@ func (c *Conn) send(method string, k *call) (opened bool) {
 func (c *Conn) open(method string, k *call) {
 	k.id = c.nextID
 	c.calls[k.id] = k
+	c.sweepBy(k.deadline)
 	if c.nextID += 2; c.nextID >= math.MaxInt32 {
 		c.retire()
 	}

@@ -61,6 +61,7 @@ type Conn struct {
 	encoder     *hpack.Encoder // writes to headers
 	calls       map[uint32]*call
 	nextID      uint32
+	nextSweep   time.Time // no call's deadline is earlier
 	retiring    bool
 
 	// What the server allows.
@@ -112,16 +113,11 @@ func (c *Conn) Close() {
 
 // AbandonReads fails the calls in flight that are marked ReadOnly.
 func (c *Conn) AbandonReads() {
-	c.cancelIf(errAbandoned, func(call *call) bool { return call.readOnly })
-}
-
-func (c *Conn) cancelIf(err error, doomed func(*call) bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for id, call := range c.calls {
-		if doomed(call) {
-			c.wrote(c.framer.WriteRSTStream(id, http2.ErrCodeCancel))
-			c.finish(call, err)
+	for _, call := range c.calls {
+		if call.readOnly {
+			c.cancel(call, errAbandoned)
 		}
 	}
 }
@@ -143,7 +139,19 @@ func (c *Conn) fail(cause error) {
 	}
 }
 
-// retire, finish and wrote need c.mu.
+// The methods from here to wrote need c.mu.
+
+func (c *Conn) sweepBy(deadline time.Time) {
+	if deadline.Before(c.nextSweep) {
+		c.nextSweep = deadline
+	}
+}
+
+func (c *Conn) cancel(call *call, err error) {
+	c.wrote(c.framer.WriteRSTStream(call.id, http2.ErrCodeCancel))
+	c.finish(call, err)
+}
+
 func (c *Conn) retire() {
 	if !c.retiring {
 		c.retiring = true
@@ -197,16 +205,28 @@ func (c *Conn) sweepLoop() {
 	for {
 		select {
 		case now := <-ticker.C:
-			c.cancelIf(errDeadline, func(call *call) bool { return now.After(call.deadline) })
+			if drained := c.sweep(now); drained {
+				c.fail(net.ErrClosed)
+			}
 		case <-c.closed:
 			return
 		}
-		c.mu.Lock()
-		drained := c.retiring && len(c.calls) == 0
-		c.streamFreed.Broadcast() // those waiting for a stream check their own deadlines
-		c.mu.Unlock()
-		if drained {
-			c.fail(net.ErrClosed)
+	}
+}
+
+func (c *Conn) sweep(now time.Time) (drained bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now.After(c.nextSweep) {
+		c.nextSweep = now.Add(time.Hour)
+		for _, call := range c.calls {
+			if now.After(call.deadline) {
+				c.cancel(call, errDeadline)
+			} else {
+				c.sweepBy(call.deadline)
+			}
 		}
 	}
+	c.streamFreed.Broadcast() // those waiting for a stream check their own deadlines
+	return c.retiring && len(c.calls) == 0
 }
