@@ -3,6 +3,7 @@ package unary
 import (
 	"io"
 	"net/url"
+	"runtime"
 	"strconv"
 
 	"golang.org/x/net/http2"
@@ -10,6 +11,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
+
+// In a flood of answers the reader yields this often, so that the callers it has woken can run.
+const framesPerTurn = 128
 
 // reader applies the server's frames to a connection.
 type reader struct {
@@ -39,7 +43,10 @@ func newReader(c *Conn, from io.Reader) *reader {
 }
 
 func (r *reader) loop() error {
-	for {
+	for frames := 1; ; frames++ {
+		if frames%framesPerTurn == 0 {
+			runtime.Gosched()
+		}
 		frame, err := r.frames.ReadFrame()
 		if err == nil {
 			err = r.apply(frame)
