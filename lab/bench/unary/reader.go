@@ -3,7 +3,6 @@ package unary
 import (
 	"io"
 	"net/url"
-	"runtime"
 	"strconv"
 
 	"golang.org/x/net/http2"
@@ -11,9 +10,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
-
-// In a flood of answers the reader yields this often, so that the callers it has woken can run.
-const framesPerTurn = 128
 
 // reader applies the server's frames to a connection.
 type reader struct {
@@ -43,10 +39,7 @@ func newReader(c *Conn, from io.Reader) *reader {
 }
 
 func (r *reader) loop() error {
-	for frames := 1; ; frames++ {
-		if frames%framesPerTurn == 0 {
-			runtime.Gosched()
-		}
+	for {
 		frame, err := r.frames.ReadFrame()
 		if err == nil {
 			err = r.apply(frame)
