@@ -1,0 +1,90 @@
+# The benchmark
+
+The generator shares 32 cores with 15 nodes, at up to 150,000 operations a second, and must check every answer.
+Whatever CPU it takes, or however late it is, shows up as the store's latency.
+
+All figures here are against a throw-away in-memory gRPC server on loopback, with 15 listeners and no delays.
+Unless stated, the load is 4 s of 95% reads of 1 KB rows, Zipf 0.9. **The machine was busy** (load average 11 to 24,
+and up to 7% stolen by the host), so waits varied a hundredfold between repeats. CPU an operation varied far less,
+and is what we went by.
+
+## Checking in 8 bytes a row
+
+Options: record the history and check it afterwards (26 million operations in one full run, and no verdict until
+the end); keep each row's recent values; or make values prove themselves and keep one word a row. We chose the last,
+by reasoning. A value is a function of its row and its write, so it can be checked byte for byte without a copy.
+The word is the newest revision known, and 11 bits of that write's identity. 40 million rows need 320 MB
+(calculated, not run).
+
+Revisions alone would trust the store: it could return an old value under a fresh revision. So a ring of the last
+four million writes holds each one's revision, and every read of a write must agree with it. A write whose outcome
+is unknown is kept for ever. A read of an unchanged row, the common case, takes no lock.
+
+A transfer table is too large for one Range, and a read at a revision would make the check depend on compaction.
+The final check reads it in pages until two passes have the same sum of revisions, which makes them a snapshot.
+
+`TestEveryKindOfLieIsCaught` runs the whole benchmark against a server that lies in 14 ways. Real etcd passes:
+embedded, and as five members behind the five regions' delays (mean 251 ms at rate 0.02, time 0.08, rows 0.1).
+
+## The standard gRPC client was too dear
+
+We expected about 30 µs an operation from grpc-go with static windows. Measured:
+
+| client | threads | operations a second | µs of CPU an operation |
+| --- | --- | --- | --- |
+| grpc-go | 32 | 29,000 (harbourline.yaml) | 169 |
+| grpc-go | 4 | 30,000 | 101 |
+| grpc-go | 8 | 75,000 | 85, 93, 111 |
+| grpc-go | 6 | 150,000 | 72, and it fell behind |
+| ours | 4 | 30,000 | 62, 72 |
+| ours | 4 or 5 | 75,000 | 33 to 42, in six runs |
+| ours | 8 | 75,000 | 43, 47 |
+| ours | 32 | 75,000 | 50, 67 |
+| ours | 8 | 150,000 | 32 |
+
+That is over ten cores at full rate, against five. grpc-go's profile was flat: allocation, locks and waking threads.
+So `lab/bench/unary` makes unary calls directly on x/net's HTTP/2 framer, with one channel for each call, no context
+or timer, and one system call for the requests that are due together. The grpc-go version is the commit
+"Add the benchmark: workloads, an open-loop generator that checks every answer, and reports".
+
+The price is 500 lines, no TLS, and a client a little kinder than most: it sends no `grpc-timeout` header, so the
+server sets no timer, and it sends eight requests in a row to one node. etcd gets the same treatment.
+
+Idle threads cost too, as the table shows, so the generator keeps one for each 25,000 operations a second and two more.
+
+harbourline.yaml at full rate (time 0.08) cost 41 and 44 µs an operation in two runs, with 1.2 and 1.4 GB of memory
+at the peak. A third run **collapsed**: 66 µs, 3.6 GB, and 18% of operations failed, with generator and server
+both behind. We did not find which gave way first. It needs repeating on a quiet machine.
+
+## Pacing
+
+One goroutine sleeps on a timerfd, at least 200 µs at a time. Lateness in the quietest runs was 0.21 to 0.25 ms on
+average, and 0.45 to 0.68 ms at p99, from 30,000 to 150,000 operations a second. It is part of every wait, so a local
+read cannot be reported much below 0.5 ms. At 2,000 a second, with a waking for each, an operation costs about 350 µs.
+
+The first pacer had the very fault that an open loop is meant to avoid. It stopped when the clock reached the end of
+the run, so when it had fallen behind, it silently dropped what it had not sent: one run reported 237,584 operations of
+600,000. It now follows the timetable, not the clock, and a test starts it a minute late.
+
+## Overload
+
+The very first full-rate run, with grpc-go on 32 threads, spent 995 of its 1,307 CPU seconds in
+`runtime.adjustsudogs`. In Go 1.26 a goroutine that waits for a mutex is linked to the waiters behind it, and moving
+its stack walks that list. Our reading is that tens of thousands of goroutines queued on one lock made each garbage
+collection quadratic. A node that runs a goroutine for each request can meet the same thing.
+
+We guessed that letting only 32 workers be runnable at once, and making the reader yield, would help when CPU is short.
+It did the opposite. With 150,000 operations a second on three threads, alternately:
+
+| | µs an operation | mean wait, s | peak memory, GB |
+| --- | --- | --- | --- |
+| no limit | 26, 27 | 1.5, 0.9 | 1.2, 1.1 |
+| limit | 36, 36 | 3.6, 3.9 | 2.3, 2.2 |
+
+The loser is the commit "Try limiting the benchmark's runnable workers". What remains is a bound of 32,768 operations
+in flight for each site. After the server was paused for 2 s at 75,000 a second, the generator had caught up 4 s later.
+
+## The lab runs in another process
+
+The simulated network lives in the process that starts a lab. Inside the generator, its delays would stretch with
+the generator's garbage collections, and its CPU would be reported as the generator's. So `bench` runs `lab up` as a child.
