@@ -10,7 +10,7 @@ and is what we went by.
 
 ## Checking in 8 bytes a row
 
-Options: record the history and check it afterwards (26 million operations in one full run, and no verdict until
+Options: record the history and check it afterwards (29 million operations in one full run, and no verdict until
 the end); keep each row's recent values; or make values prove themselves and keep one word a row. We chose the last,
 by reasoning. A value is a function of its row and its write, so it can be checked byte for byte without a copy.
 The word is the newest revision known, and 11 bits of that write's identity. 40 million rows need 320 MB
@@ -34,13 +34,13 @@ We expected about 30 µs an operation from grpc-go with static windows. Measured
 | --- | --- | --- | --- |
 | grpc-go | 32 | 29,000 (harbourline.yaml) | 169 |
 | grpc-go | 4 | 30,000 | 101 |
-| grpc-go | 8 | 75,000 | 85, 93, 111 |
+| grpc-go | 8 | 75,000 | 85, 93, 111, 136, 368 |
 | grpc-go | 6 | 150,000 | 72, and it fell behind |
 | ours | 4 | 30,000 | 62, 72 |
 | ours | 4 or 5 | 75,000 | 33 to 42, in six runs |
 | ours | 8 | 75,000 | 43, 47 |
 | ours | 32 | 75,000 | 50, 67 |
-| ours | 8 | 150,000 | 32 |
+| ours | 8 | 150,000 | 32, 38 |
 
 That is over ten cores at full rate, against five. grpc-go's profile was flat: allocation, locks and waking threads.
 So `lab/bench/unary` makes unary calls directly on x/net's HTTP/2 framer, with one channel for each call, no context
