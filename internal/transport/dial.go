@@ -158,7 +158,8 @@ func (t *Transport) open(ctx context.Context, address string, remote bool, excha
 	if proxied {
 		first = t.config.Proxy
 	}
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", first)
+	dialer := net.Dialer{Control: tuneSocket}
+	socket, err := dialer.DialContext(ctx, "tcp", first)
 	if err != nil {
 		return nil, err
 	}

@@ -105,7 +105,7 @@ func (tx *transmitter) writeSegment(ctx context.Context, s *segment) error {
 		tx.queue.bytes.Add(-int64(n))
 		rest = rest[n:]
 	}
-	trickle := len(s.data) < minChunk
+	trickle := len(s.data) < smallChunk
 	s.recycle()
 	if tx.lane == wire.Bulk && trickle {
 		return tx.pause(ctx, bulkLinger, nil)

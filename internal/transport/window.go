@@ -14,19 +14,21 @@ const (
 	firstWindow = 32 << 10
 	maxWindow   = 64 << 20
 
-	// A paced write carries chunkTime's worth of bytes, and a late writer may catch up by pacingSlack.
-	minChunk    = 4 << 10
+	// A paced write carries chunkTime's worth of bytes or smallChunk, whichever is more, and less
+	// only when the window is tiny. A late writer may catch up by pacingSlack.
+	smallChunk  = 4 << 10
 	chunkTime   = time.Millisecond
-	pacingSlack = 3 * time.Millisecond
+	pacingSlack = 2 * time.Millisecond
 
 	// The window is adjusted in steps of half a round trip, given enough samples to see through noise.
 	minStep     = 10 * time.Millisecond
 	stepSamples = 4
 	// gain is the share of the distance to the target that one step covers. Its effect shows two
 	// or three steps later, so much more would oscillate.
-	gain = 0.3
+	gain    = 0.3
+	cutGain = 0.7
 	// After calmSteps without a queue, growth speeds up by a quarter each step, as far as maxGrowth.
-	calmSteps = 8
+	calmSteps = 12
 	maxGrowth = 0.15
 
 	// A delay that stays level for this long, however far the window shrinks, is not our queue.
@@ -40,8 +42,9 @@ const (
 // the delay meets the target, however many they are. Writes are paced, as a window sent in one
 // burst would itself be a queue. It is a pure state machine.
 type window struct {
-	size float64       // minWindow <= size <= maxWindow
-	next time.Duration // when pacing allows the next write
+	size    float64       // minWindow <= size <= maxWindow
+	next    time.Duration // when pacing allows the next write
+	stalled bool          // the window was last found full
 
 	// The present step.
 	began   time.Duration
@@ -50,7 +53,8 @@ type window struct {
 	peak    int           // bytes in flight
 	limited bool          // a write had to wait
 
-	calm int // steps in a row that were limited and saw no queue
+	used [3]float64 // how much of the window this step and the two before it filled
+	calm int        // steps in a row that were limited and saw no queue
 
 	level      time.Duration // a round trip above the target that has held since levelSince
 	levelSince time.Duration
@@ -58,7 +62,7 @@ type window struct {
 }
 
 func newWindow(now time.Duration) *window {
-	return &window{size: firstWindow, began: now, calm: 3 * calmSteps}
+	return &window{size: firstWindow, began: now, calm: 2 * calmSteps}
 }
 
 // admit returns how many of the wanted bytes may be written now. If none, wait is how long until
@@ -69,10 +73,14 @@ func (w *window) admit(now time.Duration, want, inFlight int, base time.Duration
 		return 0, w.next - now
 	}
 	perByte := float64(max(base, w.raised, 1)) / w.size
-	n = min(want, max(minChunk, int(min(float64(chunkTime)/perByte, w.size/4))))
+	chunk := min(max(float64(chunkTime)/perByte, smallChunk), max(w.size/16, minWindow/4))
+	n = min(want, int(chunk))
 	if inFlight >= int(w.size) {
-		w.limited = true
+		w.limited, w.stalled = true, true
 		return 0, 0
+	}
+	if w.stalled {
+		w.next, w.stalled = now, false // time spent on a full window earns no burst
 	}
 	w.next = max(w.next, now-pacingSlack) + time.Duration(float64(n)*perByte)
 	w.peak = max(w.peak, inFlight+n)
@@ -85,10 +93,11 @@ func (w *window) observe(now, rtt, base time.Duration) {
 		w.least = rtt
 	}
 	w.samples++
-	if now-w.began < max(base/2, minStep) || w.samples < stepSamples {
+	if now-w.began < max(w.least/2, minStep) || w.samples < stepSamples {
 		return
 	}
 	base = w.followRoute(now, base)
+	w.used = [3]float64{min(w.size, float64(w.peak+smallChunk)), w.used[0], w.used[1]}
 	w.size = min(max(w.resized(base), minWindow), maxWindow)
 	w.began, w.samples, w.peak, w.limited = now, 0, 0, false
 }
@@ -97,19 +106,24 @@ func (w *window) resized(base time.Duration) float64 {
 	delay := w.least - base
 	change := gain * float64(targetDelay-delay) / float64(max(w.least, minStep))
 	// Scaling alone would keep the flows' shares as it found them. This favours the small ones.
-	fairness := math.Sqrt(w.size)
+	fairness := math.Sqrt(w.size) / 2
 
 	if delay > targetDelay {
-		w.calm = 0
-		used := min(w.size, float64(w.peak+minChunk)) // shrinking unused room would slow nothing
-		return used*(1+change) + fairness
+		w.calm = min(w.calm, 0)
+		if delay > 4*targetDelay {
+			w.calm = -calmSteps // the calm after a long queue drains is no sign of room
+		}
+		// The samples tell of the window of a round trip ago. Scaling today's instead would
+		// answer one queue several times, and leave the link idle.
+		right := max(w.used[0], w.used[1], w.used[2]) * float64(base+targetDelay) / float64(w.least)
+		return w.used[0] - cutGain*max(0, w.used[0]-right) + fairness
 	}
 	if !w.limited {
 		// Room that goes unused has not been shown to exist, so it fades.
 		return max(w.size*0.98, min(w.size, max(float64(2*w.peak), firstWindow)))
 	}
 	if delay > targetDelay*3/4 {
-		w.calm = 0
+		w.calm = min(w.calm, 0)
 	} else {
 		w.calm = min(w.calm+1, 4*calmSteps)
 	}
