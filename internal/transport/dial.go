@@ -152,7 +152,9 @@ func greet(c *conn, h *hello) error {
 }
 
 // open connects to an address and runs an exchange there, all within ctx. The connection outlives ctx.
-func (t *Transport) open(ctx context.Context, address string, remote bool, exchange func(*conn) error) (*conn, error) {
+func (t *Transport) open(
+	ctx context.Context, address string, remote bool, exchange func(*conn) error,
+) (*conn, error) {
 	proxied := remote && t.config.Proxy != ""
 	first := address
 	if proxied {

@@ -10,6 +10,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/codec"
@@ -82,8 +83,8 @@ func (t *Transport) serve(socket net.Conn) {
 	}
 	p, v := t.judge(&h)
 	if v.Reason != 0 {
-		t.report(Refusal{Reason: v.Reason, Inbound: true, Cluster: h.Cluster, Peer: h.From, Expected: h.Expected},
-			address)
+		refusal := Refusal{Reason: v.Reason, Inbound: true, Cluster: h.Cluster, Peer: h.From, Expected: h.Expected}
+		t.report(refusal, address)
 	}
 	if writeGreeting(c, &v) != nil || v.Reason != 0 {
 		return
@@ -102,7 +103,7 @@ func (t *Transport) dismiss(c net.Conn, err error) {
 	switch {
 	case errors.As(err, new(versionError)):
 		t.report(Refusal{Reason: WrongVersion, Inbound: true}, address)
-	case errors.Is(err, io.EOF) || errors.As(err, new(*net.OpError)) && t.config.ServerTLS == nil:
+	case errors.Is(err, io.EOF), errors.Is(err, syscall.ECONNRESET):
 		return // a port check, or a dial that lost its race
 	default:
 		t.warn("refused a connection", "address", address, "reason", err)
@@ -127,9 +128,7 @@ func (t *Transport) receive(c net.Conn, p *peer, lane wire.Lane) error {
 			}
 			packets = append(packets, packet)
 		}
-		acks.busy.Store(true)
 		t.config.Deliver(p.id, lane, packets)
-		acks.busy.Store(false)
 	}
 }
 
@@ -148,13 +147,13 @@ type acker struct {
 	conn  net.Conn
 	every time.Duration
 	total *atomic.Int64
-	busy  atomic.Bool // the reader is held up by its own node; the sender must not take that for a cut
+	busy  atomic.Bool // between reads; however long that lasts, the sender must not take it for a cut
 
 	mu          sync.Mutex
 	read, acked uint64
 	promptAfter time.Duration
 	timer       *time.Timer
-	armed       bool // always, while acked < read
+	armed       bool // always, while acked < read or the reader is busy
 	buf         [ackSize]byte
 }
 
@@ -167,6 +166,7 @@ func newAcker(c net.Conn, every time.Duration, total *atomic.Int64) *acker {
 }
 
 func (a *acker) Read(p []byte) (int, error) {
+	a.busy.Store(false)
 	n, err := a.conn.Read(p)
 	if n == 0 {
 		return 0, err
@@ -175,6 +175,7 @@ func (a *acker) Read(p []byte) (int, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.read += uint64(n)
+	a.busy.Store(true)
 	if at := now(); at >= a.promptAfter {
 		a.promptAfter = at + a.every
 		a.send(0)
@@ -205,4 +206,7 @@ func (a *acker) send(flags uint64) {
 	a.conn.Write(a.buf[:])
 }
 
-func (a *acker) stop() { a.timer.Stop() }
+func (a *acker) stop() {
+	a.busy.Store(false)
+	a.timer.Stop()
+}

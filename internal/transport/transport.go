@@ -51,7 +51,7 @@ type Config struct {
 // A Transport is one node's end of all its connections. It is safe for concurrent use.
 type Transport struct {
 	config    Config
-	logLimit  *rate.Limiter
+	logLimits sync.Map // message -> *rate.Limiter
 	ctx       context.Context
 	cancel    context.CancelFunc
 	accepted  chan struct{} // holds a token for each accepted connection that is open
@@ -78,7 +78,6 @@ func Start(config Config) *Transport {
 	}
 	t := &Transport{
 		config:    config,
-		logLimit:  rate.NewLimiter(rate.Every(5*time.Second), 10),
 		accepted:  make(chan struct{}, maxAccepted),
 		idleAfter: idleAfter,
 		roster:    &roster.Roster{},
@@ -157,9 +156,10 @@ func (t *Transport) spawn(f func()) bool {
 	return !t.closed
 }
 
-// warn logs at a limited rate, since a misconfigured peer redials ten times a second.
+// warn logs each constant message at a limited rate, since a misconfigured peer redials ten times a second.
 func (t *Transport) warn(message string, args ...any) {
-	if t.ctx.Err() == nil && t.logLimit.Allow() {
+	limit, _ := t.logLimits.LoadOrStore(message, rate.NewLimiter(rate.Every(10*time.Second), 4))
+	if t.ctx.Err() == nil && limit.(*rate.Limiter).Allow() {
 		t.config.Logger.Warn(message, args...)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"strings"
 	"testing"
@@ -99,11 +100,9 @@ func startPair(t testing.TB, options ...func(*Config)) (a, b *testNode) {
 
 // numbered returns a packet of about size bytes, whose content follows from its number.
 func numbered(number uint64, size int) *wire.Packet {
-	packet := &wire.Packet{Mark: number}
-	for i := range size / 16 {
-		packet.Messages = append(packet.Messages, &wire.Recall{Nonce: 1<<31 | uint32(i), Mark: 1<<63 | number})
-	}
-	return packet
+	data := make([]byte, size)
+	rand.NewChaCha8([32]byte{byte(number)}).Read(data)
+	return &wire.Packet{Mark: number, Messages: []wire.Message{&wire.Chunk{Data: data}}}
 }
 
 func next[T any](t testing.TB, c <-chan T) T {
@@ -170,6 +169,21 @@ func TestPacketsArriveWholeAndInOrder(t *testing.T) {
 			sent := a.lane(2, lane)
 			return a.Queued(2, lane) == 0 && sent.Sent == b.lane(1, lane).Received && sent.Dropped == 0
 		})
+	}
+}
+
+func TestLargestPackets(t *testing.T) {
+	a, b := startPair(t)
+	sendUntilHeard(t, a, b, wire.Client, 1)
+	for _, size := range []int{MaxPacket, 65 << 20} {
+		a.Send(2, wire.Client, &wire.Packet{Mark: 2, Messages: []wire.Message{&wire.Chunk{Data: make([]byte, size)}}})
+	}
+	got := next(t, b.arrivals).packet
+	for got.Mark != 2 {
+		got = next(t, b.arrivals).packet
+	}
+	if size := len(got.Messages[0].(*wire.Chunk).Data); size != 65<<20 || a.lane(2, wire.Client).Dropped != 1 {
+		t.Errorf("got %d bytes, and %+v", size, a.lane(2, wire.Client))
 	}
 }
 

@@ -23,8 +23,8 @@ const (
 	// The window is adjusted in steps of half a round trip, given enough samples to see through noise.
 	minStep     = 10 * time.Millisecond
 	stepSamples = 4
-	// gain is the share of the distance to the target that one step covers. Its effect shows two
-	// or three steps later, so much more would oscillate.
+	// The share of the distance to the target that one step covers, upwards and downwards. Growth
+	// shows only two or three steps later, so much more would oscillate.
 	gain    = 0.3
 	cutGain = 0.7
 	// After calmSteps without a queue, growth speeds up by a quarter each step, as far as maxGrowth.
@@ -53,8 +53,9 @@ type window struct {
 	peak    int           // bytes in flight
 	limited bool          // a write had to wait
 
-	used [3]float64 // how much of the window this step and the two before it filled
-	calm int        // steps in a row that were limited and saw no queue
+	leastBefore time.Duration // in the step before
+	used        [3]float64    // how much of the window this step and the two before it filled
+	calm        int           // limited steps in a row that saw no queue; starts below zero after a long queue
 
 	level      time.Duration // a round trip above the target that has held since levelSince
 	levelSince time.Duration
@@ -99,6 +100,7 @@ func (w *window) observe(now, rtt, base time.Duration) {
 	base = w.followRoute(now, base)
 	w.used = [3]float64{min(w.size, float64(w.peak+smallChunk)), w.used[0], w.used[1]}
 	w.size = min(max(w.resized(base), minWindow), maxWindow)
+	w.leastBefore = w.least
 	w.began, w.samples, w.peak, w.limited = now, 0, 0, false
 }
 
@@ -115,7 +117,9 @@ func (w *window) resized(base time.Duration) float64 {
 		}
 		// The samples tell of the window of a round trip ago. Scaling today's instead would
 		// answer one queue several times, and leave the link idle.
-		right := max(w.used[0], w.used[1], w.used[2]) * float64(base+targetDelay) / float64(w.least)
+		// So would cutting further while the queue is already draining fast enough.
+		expected := max(base+targetDelay, w.least-2*max(0, w.leastBefore-w.least))
+		right := max(w.used[0], w.used[1], w.used[2]) * float64(base+targetDelay) / float64(expected)
 		return w.used[0] - cutGain*max(0, w.used[0]-right) + fairness
 	}
 	if !w.limited {
