@@ -21,9 +21,10 @@ func certsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "certs",
 		Short: "Make certificates for nodes, admins and clients",
-		Long: "Make certificates for nodes, admins and clients. The first run also makes the authority that signs\n" +
-			"them, and later runs on the same directory add more. Give each holder ca.crt and its own two files.\n" +
-			"Keep ca.key elsewhere: whoever has it can make any certificate.",
+		Long: "Make certificates for nodes, admins and clients. The first run also makes\n" +
+			"the authority that signs them, and later runs on the same directory add more.\n" +
+			"Give each holder ca.crt and its own two files. Keep ca.key elsewhere:\n" +
+			"whoever has it can make any certificate.",
 		Example: "  shapeshift certs --dir certs --node genoa-1 --hosts genoa-1.example.com,10.0.1.1\n" +
 			"  shapeshift certs --dir certs --admin alice --client booking,billing",
 		Args: cobra.NoArgs,

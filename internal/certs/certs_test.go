@@ -120,8 +120,8 @@ func TestBadRequestsAndFiles(t *testing.T) {
 		t.Fatalf("reopening: created %v, %v", created, err)
 	}
 	for _, r := range []Request{
-		{Role: Node, Name: "taken"}, {Role: Node, Name: "ca"}, {Role: Node, Name: "../up"}, {Role: "root", Name: "x"},
-		{Role: Node, Name: "x", Hosts: []string{"host:2379"}},
+		{Role: Node, Name: "taken"}, {Role: Node, Name: "ca"}, {Role: Node, Name: "../up"},
+		{Role: "root", Name: "x"}, {Role: Node, Name: "x", Hosts: []string{"host:2379"}},
 	} {
 		if _, err := authority.Issue(r); err == nil {
 			t.Errorf("issued %+v", r)

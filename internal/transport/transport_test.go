@@ -49,8 +49,9 @@ func startBlank(t testing.TB, id plan.NodeID, address string, options ...func(*C
 	if err != nil {
 		t.Fatal(err)
 	}
+	address = listener.Addr().String()
 	n := &testNode{
-		member:   roster.Member{ID: id, Name: fmt.Sprint("node-", id), Site: "here", Peer: listener.Addr().String()},
+		member:   roster.Member{ID: id, Name: fmt.Sprint("node-", id), Site: "here", Peer: address},
 		arrivals: make(chan arrival, 16),
 		refusals: make(chan Refusal, 1024),
 	}
@@ -162,7 +163,7 @@ func TestPacketsArriveWholeAndInOrder(t *testing.T) {
 			got := next(t, b.arrivals)
 			same := string(appendFrame(nil, got.packet)) == string(appendFrame(nil, numbered(uint64(i), size)))
 			if got.from != 1 || got.lane != lane || !same {
-				t.Fatalf("lane %d: wanted packet %d, got %d from %d on %d", lane, i, got.packet.Mark, got.from, got.lane)
+				t.Fatalf("lane %d: wanted packet %d, got %d in %+v", lane, i, got.packet.Mark, got)
 			}
 		}
 		eventually(t, "both sides count the same bytes", func() bool {
@@ -176,7 +177,8 @@ func TestLargestPackets(t *testing.T) {
 	a, b := startPair(t)
 	sendUntilHeard(t, a, b, wire.Client, 1)
 	for _, size := range []int{MaxPacket, 65 << 20} {
-		a.Send(2, wire.Client, &wire.Packet{Mark: 2, Messages: []wire.Message{&wire.Chunk{Data: make([]byte, size)}}})
+		chunk := &wire.Chunk{Data: make([]byte, size)}
+		a.Send(2, wire.Client, &wire.Packet{Mark: 2, Messages: []wire.Message{chunk}})
 	}
 	got := next(t, b.arrivals).packet
 	for got.Mark != 2 {
