@@ -82,7 +82,8 @@ func (d *driver) write(t table, row int) {
 	start := time.Now()
 	previous, _, err := d.store.Head(key, rev-1)
 	if err == nil {
-		err = d.store.Put(kv.Record{Key: key, Value: value, Created: 1, Modified: rev, Version: previous.Version + 1})
+		version := previous.Version + 1
+		err = d.store.Put(kv.Record{Key: key, Value: value, Created: 1, Modified: rev, Version: version})
 	}
 	if d.measuring {
 		d.took = append(d.took, time.Since(start))
@@ -309,7 +310,8 @@ func BenchmarkInstallBesideWrites(b *testing.B) {
 		for ; !stopped.Load(); installs++ {
 			copySpan(b, source.store, d.store, keys.Prefix("\x02moved"))
 		}
-		b.ReportMetric(float64(installs*moved.rows*moved.bytes>>20)/time.Since(start).Seconds(), "installed-MB/s")
+		megabytes := float64(installs * moved.rows * moved.bytes >> 20)
+		b.ReportMetric(megabytes/time.Since(start).Seconds(), "installed-MB/s")
 	})
 	d.run(20_000, func(int) { d.write(busy, d.skewed(busy)) })
 	stopped.Store(true)

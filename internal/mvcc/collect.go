@@ -53,13 +53,25 @@ func (s *Store) collect(span keys.Span, horizon kv.Revision) (Usage, error) {
 	// Until compaction removes them, reads step over dropped rows one by one. While the deletions
 	// stand, they need not.
 	if c.purged > s.tuning.purgeKeys {
-		lower, upper := bounds(tableVersions, keys.Span{Start: spent[0].span.Start, End: spent[len(spent)-1].span.End})
-		if err := s.db.Compact(s.health.running, lower, upper, false); err != nil {
+		purged := keys.Span{Start: spent[0].span.Start, End: spent[len(spent)-1].span.End}
+		if err := s.compact(purged); err != nil {
 			return Usage{}, err
 		}
 	}
 	c.usage.Middle = c.middle.key(c.usage.LiveBytes)
 	return c.usage, s.dropDeletions(span, horizon, spent)
+}
+
+// compact pushes all the rows of span down to the last level that has any.
+func (s *Store) compact(span keys.Span) error {
+	lower, upper := bounds(tableVersions, span)
+	// Pebble picks that level before it starts, and its own compactions may meanwhile go deeper.
+	for range 2 {
+		if err := s.db.Compact(s.health.running, lower, upper, false); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *Store) dropDeletions(span keys.Span, horizon kv.Revision, spent []deletion) error {

@@ -74,7 +74,8 @@ func (i *Importer) accept(k *chunk) bool {
 	i.chunks++
 	i.complete = k.last
 	for _, d := range k.deletions {
-		if last := len(i.deletions) - 1; last >= 0 && !d.follows(i.deletions[last]) || !i.span.Covers(d.span) {
+		last := len(i.deletions) - 1
+		if last >= 0 && !d.follows(i.deletions[last]) || !i.span.Covers(d.span) {
 			return false
 		}
 		i.deletions = append(i.deletions, d)

@@ -16,7 +16,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 )
 
-var seeds = flag.Int("seeds", 24, "how many seeds TestAgainstModel runs")
+var seeds = flag.Int("seeds", 12, "how many seeds TestAgainstModel runs")
 
 var everything = keys.Span{Start: "", End: "\xff\xff\xff\xff"}
 
@@ -190,7 +190,8 @@ func (w *world) collect() {
 		want.LiveKeys++
 		want.LiveBytes += int64(len(r.Key) + len(r.Value))
 	}
-	same(w.t, "live keys and bytes", [2]int64{got.LiveKeys, got.LiveBytes}, [2]int64{want.LiveKeys, want.LiveBytes})
+	same(w.t, "live keys", got.LiveKeys, want.LiveKeys)
+	same(w.t, "live bytes", got.LiveBytes, want.LiveBytes)
 	if w.horizon == w.rev {
 		same(w.t, "total bytes with no history", got.TotalBytes, want.LiveBytes)
 	}

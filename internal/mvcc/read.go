@@ -33,7 +33,8 @@ func (r reader) open(span keys.Span) (cursor, error) { return r.openFrom(span, 0
 // meet must be ignored: the block that says it was collected may have been skipped.
 func (r reader) openFrom(span keys.Span, floor kv.Revision) (cursor, error) {
 	var o pebble.IterOptions
-	o.LowerBound, o.UpperBound = bounds(tableVersions, keys.Span{Start: span.Start, End: max(span.Start, span.End)})
+	span.End = max(span.Start, span.End)
+	o.LowerBound, o.UpperBound = bounds(tableVersions, span)
 	if floor > 0 {
 		filter := sstable.NewBlockIntervalFilter(revisionsProperty, uint64(floor), math.MaxUint64, nil)
 		o.PointKeyFilters = []pebble.BlockPropertyFilter{filter}

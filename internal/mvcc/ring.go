@@ -50,7 +50,8 @@ func (r *ring) find(key string, hash uint64) (*slot, []byte) {
 		if s.hash == hash && s.position >= r.oldest {
 			entry := r.buf[s.position%uint64(len(r.buf)):]
 			keyEnd := entryHeaderBytes + binary.LittleEndian.Uint32(entry)
-			if end := keyEnd + binary.LittleEndian.Uint32(entry[4:]); string(entry[entryHeaderBytes:keyEnd]) == key {
+			end := keyEnd + binary.LittleEndian.Uint32(entry[4:])
+			if string(entry[entryHeaderBytes:keyEnd]) == key {
 				return s, entry[keyEnd:end:end]
 			}
 		}

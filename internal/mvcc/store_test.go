@@ -66,7 +66,8 @@ func newCrashes() (*crashes, vfs.FS) {
 		if c.recording.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			c.disks = append(c.disks, c.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * rng.IntN(3), RNG: rng}))
+			crash := vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * rng.IntN(3), RNG: rng}
+			c.disks = append(c.disks, c.fs.CrashClone(crash))
 		}
 		return nil
 	}))

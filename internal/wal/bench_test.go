@@ -19,20 +19,15 @@ const benchSegmentBytes = 64 << 20
 // once to see nodes that share a disk.
 func BenchmarkWrite(b *testing.B) {
 	for _, entries := range []int{4, 80} {
-		b.Run(fmt.Sprintf("flat/%dKB", entries), func(b *testing.B) {
+		b.Run(fmt.Sprintf("%dKB", entries), func(b *testing.B) {
 			l, _, err := open(vfs.Default, b.TempDir())
 			must(b, err)
 			defer l.Close()
-			written := 0
 			measure(b, entries<<10, func(data []byte) error {
-				before := written / (benchSegmentBytes / 2)
-				written += len(data)
-				half := written / (benchSegmentBytes / 2)
-				return l.Write(Batch{Data: data, Rotate: half != before && half%2 == 0, Retire: half != before && half%2 == 1})
+				full := l.offset >= benchSegmentBytes
+				flushed := !full && l.offset >= benchSegmentBytes/2
+				return l.Write(Batch{Data: data, Rotate: full, Retire: flushed})
 			})
-		})
-		b.Run(fmt.Sprintf("pebble/%dKB", entries), func(b *testing.B) {
-			measure(b, entries<<10, newPebbleLog(b).write)
 		})
 	}
 }
