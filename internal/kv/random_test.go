@@ -7,10 +7,13 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/shapeshift-kv/shapeshift/internal/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/kv/kvtest"
+	"github.com/shapeshift-kv/shapeshift/internal/mvcc"
 )
 
 // Some of these keys are neighbours, so that cutting a range can leave a span of one key.
@@ -183,6 +186,26 @@ func TestReplayChangesNothing(t *testing.T) {
 			expectSame(t, twice, once, rev)
 		}
 	})
+}
+
+func TestTheRealStoreGivesTheSameResults(t *testing.T) {
+	store, err := mvcc.Open("store", mvcc.Options{FS: vfs.NewMem(), Small: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	g, memory := generator{Rand: rand.New(rand.NewPCG(1, 0))}, new(kvtest.Memory)
+	for g.now = 10; g.now < 500; g.now++ {
+		txn := g.txn(2)
+		want, _, wantErr := kvtest.Run(memory, txn, uncut, g.now)
+		// The second time is a replay, and the groups have changed.
+		for range 2 {
+			got, _, err := kvtest.Run(store, txn, kvtest.Cut(g.Rand, universe), g.now)
+			if err != wantErr || !reflect.DeepEqual(kvtest.Send(&got), kvtest.Send(&want)) {
+				t.Fatalf("revision %d: got %+v, %v; want %+v, %v", g.now, got, err, want, wantErr)
+			}
+		}
+	}
 }
 
 // fenced fails a test that touches keys outside a footprint.
