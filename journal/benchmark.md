@@ -52,9 +52,13 @@ server sets no timer, and it sends eight requests in a row to one node. etcd get
 
 Idle threads cost too, as the table shows, so the generator keeps one for each 25,000 operations a second and two more.
 
-harbourline.yaml at full rate (time 0.08) cost 41 and 44 µs an operation in two runs, with 1.2 and 1.4 GB of memory
-at the peak. A third run **collapsed**: 66 µs, 3.6 GB, and 18% of operations failed, with generator and server
-both behind. We did not find which gave way first. It needs repeating on a quiet machine.
+harbourline.yaml at full rate and rows (time 0.08) cost **37 µs an operation and 1.1 GB**, with no failures, and
+lateness of 0.74 ms on average and 8.4 ms at p99. Before that, two runs of four had collapsed as the port closed,
+with 18% and 2% of operations failed. Two things changed in between, and we did not separate them:
+
+- The test server had been using 7 of its 8 threads and 7 GB. It got 14 threads and a smaller heap.
+- The generator had taken a late health check for a paused node, and sent over 700,000 reads again into the overload.
+  Now a node counts as silent only if it answers nothing at all for a second.
 
 ## Pacing
 

@@ -97,11 +97,12 @@ func (n *node) use(conn *unary.Conn) {
 
 func (n *node) probe(conn *unary.Conn) {
 	var reply healthpb.HealthCheckResponse
+	answers := conn.Answers()
 	opts := unary.Options{Deadline: time.Now().Add(probeTimeout)}
 	err := conn.Invoke(healthpb.Health_Check_FullMethodName, &healthpb.HealthCheckRequest{}, &reply, opts)
-	silent := status.Code(err) == codes.DeadlineExceeded
+	// A node that answers others is only slow. Sending its reads again would double the load.
+	silent := status.Code(err) == codes.DeadlineExceeded && conn.Answers() == answers
 	n.avoided.Store(silent || err == unary.ErrNotSent || reply.Status == healthpb.HealthCheckResponse_NOT_SERVING)
-	// If the whole site is slow, sending its reads again would only add to the load.
 	if silent && slices.ContainsFunc(n.site.nodes, (*node).healthy) {
 		conn.AbandonReads()
 	}

@@ -63,6 +63,7 @@ type Conn struct {
 	nextID      uint32
 	nextSweep   time.Time // no call's deadline is earlier
 	retiring    bool
+	answers     uint64
 
 	// What the server allows.
 	window, streamWindow  int
@@ -104,6 +105,13 @@ func Dial(ctx context.Context, address string) (*Conn, error) {
 // Retired is closed when the connection takes no more calls. Those in flight may yet be answered,
 // and after the last of them it closes itself.
 func (c *Conn) Retired() <-chan struct{} { return c.retired }
+
+// Answers counts the calls that the server has answered, with a result or an error.
+func (c *Conn) Answers() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.answers
+}
 
 // Close fails every call in flight.
 func (c *Conn) Close() {

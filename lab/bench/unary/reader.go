@@ -106,6 +106,7 @@ func (r *reader) readHeaders(k *call, fragment []byte, last bool) error {
 		if k.sending { // the server has answered early, so the rest will never be sent
 			r.wrote(r.framer.WriteRSTStream(k.id, http2.ErrCodeCancel))
 		}
+		r.answers++
 		r.finish(k, r.status())
 	}
 	return r.decoder.Close()
