@@ -71,6 +71,15 @@ type Heat struct {
 	Writes float64 // the share of the writes that one such key gets
 }
 
+// Blend returns h moved by some share towards a newer estimate.
+func (h Heat) Blend(newer Heat, share float64) Heat {
+	reads := (1-share)*h.Reads + share*newer.Reads
+	if reads == 0 {
+		return Heat{}
+	}
+	return Heat{Reads: reads, Writes: ((1-share)*h.Reads*h.Writes + share*newer.Reads*newer.Writes) / reads}
+}
+
 // Demand is the traffic on a group.
 type Demand struct {
 	Rates Flows // operations a second; a transaction across n groups counts as 1/n in each
@@ -219,7 +228,7 @@ func (m *Model) hold(window float64) float64 {
 // them see nearly the same traffic, so they reach the same answer without a word, provided that
 // near ties go the same way for all: to the more central site, and then to the first.
 func (m *Model) meetingPlace() int {
-	const tie, centralTie = 1.04, 1.015
+	const tie, centralTie = 1.15, 1.015 // the first allows for chance in a few dozen transactions
 
 	waits, least := make([]float64, len(m.World.Names)), math.Inf(1)
 	for leader := range m.Bounds.Available.All() {

@@ -18,7 +18,7 @@ import (
 
 const (
 	samplesPerKind = 16  // in one report; reads and writes are sampled apart, so that the rarer is seen too
-	maxSampledKey  = 256 // bytes; no cut is made deeper into a key than this
+	maxSampledKey  = 255 // bytes; no cut is made deeper into a key than this
 
 	// A tally is reported once it has busyCount operations, or has been open for slowWindow.
 	busyCount  = 8

@@ -18,8 +18,11 @@ const (
 	MaxSamples = 1024
 
 	maxPending = 256              // reports; a sender has two or three pending
-	recent     = 2 * time.Second  // the time constant of Rates
 	forgetting = 30 * time.Second // a group without reports for so long is idle, and keeps nothing
+
+	// Rates are averaged over about the last recentCount operations, within these bounds.
+	recentCount                   = 400
+	shortestRecent, longestRecent = 0.3, 8 // seconds
 )
 
 // Traffic is what a leader knows of the demand on its group. The zero value knows nothing.
@@ -30,6 +33,7 @@ type Traffic struct {
 	pending []pending
 	heard   clock.Instant // the last report
 	stepped clock.Instant
+	longest time.Duration
 	fresh   int // samples added since Fresh was reset
 }
 
@@ -65,7 +69,7 @@ func (t *Traffic) Add(now clock.Instant, site plan.Site, r Report, span keys.Spa
 	if t.Idle() {
 		t.stepped = now
 	}
-	t.heard = now
+	t.heard, t.longest = now, max(t.longest, r.Longest)
 	if len(t.pending) < maxPending {
 		counts := r.Counts.times(shareWithin(r.Samples, span))
 		t.pending = append(t.pending, pending{site, counts, now, now.Add(min(r.Window, 2*slowWindow))})
@@ -91,6 +95,13 @@ func (t *Traffic) Fresh() int { return t.fresh }
 // Seen resets Fresh.
 func (t *Traffic) Seen() { t.fresh = 0 }
 
+// TakeLongest returns the longest wait that has been reported since it was last called.
+func (t *Traffic) TakeLongest() time.Duration {
+	longest := t.longest
+	t.longest = 0
+	return longest
+}
+
 // Step returns what happened in each of the world's sites since the last step, and how long that was.
 func (t *Traffic) Step(now clock.Instant, world *model.World) ([]Counts, time.Duration) {
 	elapsed := now.Sub(t.stepped)
@@ -109,10 +120,15 @@ func (t *Traffic) Step(now clock.Instant, world *model.World) ([]Counts, time.Du
 	if now.Sub(t.heard) > forgetting {
 		*t = Traffic{}
 	} else if elapsed > 0 {
-		keep := math.Exp(-elapsed.Seconds() / recent.Seconds())
+		seconds := elapsed.Seconds()
+		turnover := min(max(Sum(step).Arrived.Sum()/recentCount, seconds/longestRecent), seconds/shortestRecent)
+		if before := Sum(t.Recent(world)).Arrived.Sum(); before*shortestRecent > recentCount {
+			turnover = seconds / shortestRecent // so that traffic which has stopped is soon forgotten
+		}
+		keep := math.Exp(-turnover)
 		for site, counts := range step {
 			rates := t.ratesOf(world.Names[site])
-			rates.Counts = Counts{}.Plus(keep, rates.Counts).Plus((1-keep)/elapsed.Seconds(), counts)
+			rates.Counts = Counts{}.Plus(keep, rates.Counts).Plus((1-keep)/seconds, counts)
 		}
 	}
 	return step, elapsed

@@ -1,0 +1,257 @@
+package control
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/control/place"
+	"github.com/shapeshift-kv/shapeshift/internal/model"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+const (
+	// The work of a copy, in local reads. Only the proportions matter, and only roughly.
+	entryWork   = 2   // applying an entry
+	leadingWork = 3   // sending it to the others, besides
+	leaderShare = 0.5 // of a copy, that leading counts as when there is no traffic
+
+	workMemory = 2 * time.Second
+
+	// A group is split for its load alone if it has more than this share of what the site's mean
+	// node has, since the nodes could then not be evened out, and if that is enough to matter.
+	crowdingShare = 0.75
+	crowdingWork  = 2000
+
+	// A node gives copies away after it has had too many for this long. Outside the pilot site it
+	// waits longer, since the moves that the pilot site starts may put that right.
+	pilotPatience = 300 * time.Millisecond
+	patience      = 3 * time.Second
+	// A gift counts as made until the receiver's reports have had time to show it.
+	giftEcho = 2 * workMemory
+	// giftLife is how long a request may go unheeded before it is forgotten.
+	giftLife = 3 * time.Second
+
+	// smallGroup is the size up to which moving a copy costs little.
+	smallGroup = 24 << 20
+)
+
+// A workMeter measures what a copy asks of its node.
+type workMeter struct {
+	reads   float64 // since the last weighing
+	applied uint64  // at the last weighing
+	entries float64 // a second
+	load    place.Load
+	leading place.Load // the part of load that is due to leading
+	crowded int        // weighings in a row at which it was too much for one node
+}
+
+// A balancer evens out the load of its node and that node's neighbours.
+type balancer struct {
+	weighed    clock.Instant
+	total      place.Load
+	neighbours map[plan.NodeID]loadReport
+	gifts      []gift
+	uneven     clock.Instant // since when there has been something to give away
+}
+
+type loadReport struct {
+	place.Load
+	at clock.Instant
+}
+
+type gift struct {
+	place.Gift
+	asked clock.Instant
+	done  clock.Instant
+}
+
+func (b *balancer) hear(now clock.Instant, from plan.NodeID, load place.Load) {
+	if b.neighbours == nil {
+		b.neighbours = make(map[plan.NodeID]loadReport)
+	}
+	b.neighbours[from] = loadReport{load, now}
+}
+
+// weigh brings the load of each copy up to date, and returns the node's.
+func (c *Controller) weigh() place.Load {
+	b := &c.balancer
+	seconds := max(c.Clock.Since(b.weighed), time.Millisecond).Seconds()
+	keep := math.Exp(-seconds / workMemory.Seconds())
+	b.weighed, b.total = c.Clock.Now(), place.Load{}
+	for _, share := range c.shares {
+		for _, h := range share {
+			w, applied := &h.work, h.Applied()
+			if w.applied == 0 || applied < w.applied { // a snapshot's entries were not applied here
+				w.applied = applied
+			}
+			reads := w.load.Work - w.leading.Work - entryWork*w.entries
+			reads = keep*reads + (1-keep)*w.reads/seconds
+			w.entries = keep*w.entries + (1-keep)*float64(applied-w.applied)/seconds
+			w.reads, w.applied, w.leading = 0, applied, place.Load{}
+			if h.Leader() == c.Self {
+				w.leading = place.Load{Copies: leaderShare, Work: leadingWork * w.entries}
+			}
+			w.load = w.leading.Plus(1, place.Load{Copies: 1, Work: max(reads, 0) + entryWork*w.entries})
+			b.total = b.total.Plus(1, w.load)
+		}
+	}
+	return b.total
+}
+
+// leadingShare returns the share of its node's time that leading a group takes.
+func (c *Controller) leadingShare(h *held) float64 {
+	return c.meter.Busy() * h.work.leading.Work / max(c.balancer.total.Work, crowdingWork)
+}
+
+// balance asks the leaders of this node's groups to move or split what it has too much of.
+func (c *Controller) balance(own place.Load, nodes plan.Nodes) {
+	b, now := &c.balancer, c.Clock.Now()
+	maps.DeleteFunc(b.neighbours, func(_ plan.NodeID, r loadReport) bool { return now.Sub(r.at) > time.Second })
+	var neighbours []place.Neighbour
+	siteWork := own.Work
+	for _, node := range nodes {
+		if report, ok := b.neighbours[node]; ok && c.health.ailing[node] == nil {
+			neighbours = append(neighbours, place.Neighbour{Node: node, Load: report.Load})
+			siteWork += report.Work
+		}
+	}
+	budget := c.settleGifts(&own, neighbours)
+	if len(neighbours) == 0 {
+		return
+	}
+	holdings, unsettled := c.holdings(siteWork / float64(len(neighbours)+1))
+	gifts := c.places.Shed(c.Self, own, holdings, neighbours, budget)
+
+	wait := patience
+	if c.places.Site(c.Self) == c.places.Pilot(model.First(len(c.places.Sites))) {
+		wait = pilotPatience
+	} else if unsettled {
+		gifts = nil
+	}
+	if len(gifts) == 0 {
+		b.uneven = 0
+	} else if b.uneven == 0 {
+		b.uneven = now
+	} else if now.Sub(b.uneven) >= wait {
+		for _, g := range gifts {
+			b.gifts = append(b.gifts, gift{Gift: g, asked: now})
+			c.Env.Send(c.held[g.Group].Leader(), &wire.Shed{Group: g.Group, To: g.To})
+		}
+	}
+}
+
+// settleGifts counts the gifts under way as made, and returns the bytes that more gifts may have.
+func (c *Controller) settleGifts(own *place.Load, neighbours []place.Neighbour) int64 {
+	b, now := &c.balancer, c.Clock.Now()
+	budget := int64(place.MoveBudget)
+	kept := b.gifts[:0]
+	for _, g := range b.gifts {
+		h := c.held[g.Group]
+		if g.done == 0 && (h == nil || g.Load.Copies < 1 && h.Leader() != c.Self) {
+			g.done = now
+		}
+		share := 1.0
+		if g.done != 0 {
+			share = 1 - now.Sub(g.done).Seconds()/giftEcho.Seconds()
+		} else if age := now.Sub(g.asked); age > moveLife || age > giftLife && !c.replacing(h, g.To) {
+			share = 0
+		}
+		if share <= 0 {
+			continue
+		}
+		kept = append(kept, g)
+		// The receiver counts a copy as soon as it has one, but its work only by degrees.
+		promised := place.Load{Work: share * g.Load.Work}
+		if g.done == 0 {
+			promised.Copies = g.Load.Copies
+			*own = own.Plus(-1, g.Load)
+			budget -= g.Bytes
+		}
+		if i := slices.IndexFunc(neighbours, func(n place.Neighbour) bool { return n.Node == g.To }); i >= 0 {
+			neighbours[i].Load = neighbours[i].Load.Plus(1, promised)
+		}
+	}
+	b.gifts = kept
+	return budget
+}
+
+// replacing reports whether a copy's plan is bringing in another node of this site in its place.
+func (c *Controller) replacing(h *held, node plan.NodeID) bool {
+	p := h.Plan()
+	return p.Goal.Copies.Has(node) && (!p.Voters.Has(node) || !p.Goal.Copies.Has(c.Self))
+}
+
+// holdings returns the copies that could be given away, and whether any is being moved at another
+// node's request. It asks for those that crowd the node to be split.
+func (c *Controller) holdings(meanWork float64) (holdings []place.Holding, unsettled bool) {
+	given := make(map[plan.GroupID]bool, len(c.balancer.gifts))
+	for _, g := range c.balancer.gifts {
+		given[g.Group] = true
+	}
+	for _, share := range c.shares {
+		for _, h := range share {
+			p, w := h.Plan(), &h.work
+			if given[h.Group()] || h.Leader() == 0 {
+				continue
+			}
+			if c.inTransit(p) {
+				unsettled = true
+				continue
+			}
+			if w.crowded++; w.load.Work < max(crowdingWork, crowdingShare*meanWork) {
+				w.crowded = 0
+			} else if time.Duration(w.crowded)*roundsPerPulse*round >= workMemory {
+				// It is halved now, and its load with it, long before the average would show that.
+				w.crowded, w.entries, w.leading.Work, w.load.Work = 0, w.entries/2, w.leading.Work/2, w.load.Work/2
+				c.Env.Send(h.Leader(), &wire.Shed{Group: h.Group()})
+				continue
+			}
+			bytes, _ := h.Size()
+			holdings = append(holdings, place.Holding{
+				Group: h.Group(), Copies: p.Copies, Bytes: bytes, Load: w.load, Leading: w.leading,
+			})
+		}
+	}
+	return holdings, unsettled
+}
+
+// inTransit reports whether a copy is coming to or leaving this site.
+func (c *Controller) inTransit(p *plan.Plan) bool {
+	site, copies, voters := c.places.Site(c.Self), 0, 0
+	for _, node := range p.Copies {
+		if c.places.Site(node) != site {
+			continue
+		}
+		if copies++; !p.Goal.Copies.Has(node) {
+			return true
+		}
+		if p.Goal.Voters.Has(node) {
+			voters++
+		}
+	}
+	return copies > max(voters, 1)
+}
+
+// relieve does what the holder of a copy has asked of its leader.
+func (c *Controller) relieve(h *held, from, to plan.NodeID) {
+	s := c.steering(h)
+	at, ok := c.situation(h)
+	switch goal := h.Plan().Goal; {
+	case !ok:
+	case to == 0:
+		c.halve(h)
+	case !goal.Copies.Has(to):
+		bytes, _ := h.Size()
+		s.moves = c.places.Start(&at.group, place.Move{From: from, To: to}, bytes <= smallGroup)
+		s.moving = c.Clock.Now()
+	case from == goal.Leader && goal.Voters.Has(to) && at.group.Condition(to) == place.Ready:
+		goal.Leader = to
+		shifted := *h.Plan()
+		shifted.Goal, at.group.Plan = goal, &shifted
+		h.SetGoal(c.places.Arrange(&at.group, at.choice, c.gauge.World, c.gauge.Swamped))
+	}
+}

@@ -1,0 +1,286 @@
+// Package control steers the groups that a node leads: it cuts them where their traffic changes,
+// gives each the plan with the least waiting, and keeps their copies on healthy, evenly loaded nodes.
+//
+// There is no master. Each leader decides for its own group, from its copies' reports and from what
+// its peers have measured. The controller only ever names a goal; the replica walks there safely, so
+// nothing here can cost a right answer.
+//
+// The rules are in the packages below this one (gauge, cut, decide, place) and in model. This one
+// holds the state that they work on, and decides when each runs. It is a pure state machine, to be
+// called from one goroutine.
+package control
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/control/gauge"
+	"github.com/shapeshift-kv/shapeshift/internal/control/place"
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/observe"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+const (
+	// Every copy is visited once in a round, a share of them in each tick, so that thousands of
+	// groups never hold up the node's requests all at once.
+	round         = 200 * time.Millisecond
+	ticksPerRound = 8
+	// roundsPerPulse is how often the node tells its peers how it is, and evens out its load.
+	roundsPerPulse = 2
+)
+
+// Settings are a node's switches for the controller. The zero value is the default.
+type Settings struct {
+	NoQueueTerms bool // predict from distances alone, to show what the queue terms are worth
+	NoMerging    bool // leave cold neighbours apart
+}
+
+// A Copy is this node's copy of a group.
+type Copy interface {
+	Group() plan.GroupID
+	Span() keys.Span
+	Plan() *plan.Plan
+	Leader() plan.NodeID // zero if unknown
+	Applied() uint64     // how many entries it has applied
+	// Size returns about how many bytes it holds, and a key that halves them, if one is known.
+	Size() (bytes int64, middle string)
+
+	// Steerable reports whether this copy leads and can take orders. The rest is only for one that can.
+	Steerable() bool
+	Switching() bool
+	// Lag returns how long the oldest entry that a copy has not acknowledged has been waiting. It
+	// reports false if that copy is not following the log.
+	Lag(plan.NodeID) (time.Duration, bool)
+	SetGoal(plan.Layout)
+	Split(key string)
+}
+
+// Peers is the node's view of the others.
+type Peers interface {
+	Linked() plan.Nodes // those that it exchanges heartbeats with
+	Watch(plan.NodeID)
+	Alive(plan.NodeID) bool
+	DownFor(plan.NodeID) time.Duration
+	Leaving(plan.NodeID) bool
+	RTT(plan.NodeID) time.Duration
+}
+
+// Env is what the controller asks of the rest of the node. No call may call back before it returns.
+type Env interface {
+	Send(to plan.NodeID, m wire.Message)
+	// InspectBefore asks after the group that ends at key. It may never call done.
+	InspectBefore(key string, done func(wire.GroupStatus))
+	// Merge starts to merge the group that starts at key into the one before it.
+	Merge(key string)
+}
+
+// Config is what a Controller is made from.
+type Config struct {
+	Self     plan.NodeID
+	Roster   *roster.Roster
+	Clock    *clock.Clock
+	Rand     *rand.Rand
+	Peers    Peers
+	Env      Env
+	Settings Settings
+}
+
+// A Controller is one node's.
+type Controller struct {
+	Config
+	places *place.Map
+	bounds []string // the keys at which policies change
+	meter  gauge.Meter
+	gauge  *gauge.Gauge
+	health health
+	// changes counts the events after which every group's layout must be looked at again.
+	changes uint64
+
+	held     map[plan.GroupID]*held
+	shares   [ticksPerRound][]*held // the copies that each tick of a round visits
+	legacies map[string]*legacy     // by the key at which they start
+	balancer balancer
+	switches switchLog
+	reserved []float64 // for each site, the load that has lately been sent there, which it has yet to report
+
+	ticks     uint64
+	nextTick  clock.Instant
+	surveys   int // how many more this tick may make
+	nextMerge clock.Instant
+}
+
+// held is what the controller keeps for each copy on its node.
+type held struct {
+	Copy
+	tally   observe.Tally
+	work    workMeter
+	steered *steered // nil unless this node leads
+}
+
+// New returns a controller with no copies.
+func New(config Config) *Controller {
+	c := &Controller{
+		Config:   config,
+		gauge:    gauge.New(nil),
+		health:   newHealth(config.Self, config.Peers, config.Clock),
+		held:     make(map[plan.GroupID]*held),
+		legacies: make(map[string]*legacy),
+		switches: switchLog{stallTrips: firstStallTrips},
+	}
+	c.SetRoster(config.Roster)
+	return c
+}
+
+// SetRoster brings in new members and policies.
+func (c *Controller) SetRoster(r *roster.Roster) {
+	c.Roster, c.places, c.bounds = r, place.NewMap(r), r.Policies.Bounds()
+	if !slices.Equal(c.places.Sites, c.gauge.World.Names) {
+		c.gauge.SetSites(c.places.Sites)
+		c.reserved = make([]float64, len(c.places.Sites))
+	}
+	c.changes++
+}
+
+// Add starts to look after a copy.
+func (c *Controller) Add(copy Copy) {
+	c.Remove(copy.Group())
+	h := &held{Copy: copy}
+	h.tally.Close(c.Clock.Now())
+	c.held[copy.Group()] = h
+	share := &c.shares[copy.Group()%ticksPerRound]
+	*share = append(*share, h)
+}
+
+// Remove forgets a copy that the node no longer has.
+func (c *Controller) Remove(group plan.GroupID) {
+	h := c.held[group]
+	if h == nil {
+		return
+	}
+	c.retire(h)
+	if l := c.legacies[h.Span().Start]; l != nil { // a leader that has moved within its site goes quickly
+		c.pass(l, h.Plan().Goal.Leader)
+	}
+	delete(c.held, group)
+	share := &c.shares[group%ticksPerRound]
+	*share = slices.DeleteFunc(slices.Clone(*share), func(other *held) bool { return other == h })
+}
+
+// Tally returns where to count the requests that enter a group through this node, or nil if it
+// has no copy.
+func (c *Controller) Tally(group plan.GroupID) *observe.Tally {
+	if h := c.held[group]; h != nil {
+		return &h.tally
+	}
+	return nil
+}
+
+// Meter returns where to note how the node's disk and loop are doing.
+func (c *Controller) Meter() *gauge.Meter { return &c.meter }
+
+// Receive takes in a message, and reports whether it was one for the controller.
+func (c *Controller) Receive(from plan.NodeID, message wire.Message) bool {
+	switch m := message.(type) {
+	case *wire.Vitals:
+		c.gauge.Hear(c.Clock.Now(), from, c.Roster.SiteOf(from), m.Reading)
+		c.balancer.hear(c.Clock.Now(), from, m.Load)
+	case *wire.Traffic:
+		if h := c.held[m.Group]; h != nil && h.Leader() == c.Self {
+			c.steering(h).traffic.Add(c.Clock.Now(), c.Roster.SiteOf(from), m.Report, h.Span())
+		}
+	case *wire.Shed:
+		if h := c.held[m.Group]; h != nil && h.Steerable() {
+			c.relieve(h, from, m.To)
+		}
+	case *wire.Legacy:
+		c.keep(&legacy{Legacy: *m, passed: true})
+	default:
+		return false
+	}
+	return true
+}
+
+// Tick does whatever is due. Call it every few milliseconds.
+func (c *Controller) Tick() {
+	now := c.Clock.Now()
+	if now < c.nextTick {
+		return
+	}
+	c.nextTick = max(c.nextTick.Add(round/ticksPerRound), now)
+	if c.ticks%ticksPerRound == 0 {
+		c.startRound()
+	}
+	c.surveys = surveysPerTick
+	for _, h := range c.shares[c.ticks%ticksPerRound] {
+		c.visit(h)
+	}
+	c.ticks++
+}
+
+func (c *Controller) startRound() {
+	linked := c.Peers.Linked()
+	if c.health.update(linked) {
+		c.changes++
+	}
+	if c.ticks/ticksPerRound%roundsPerPulse == 0 {
+		c.pulse(linked)
+		c.expireLegacies()
+	}
+	swamped := c.gauge.Swamped
+	c.gauge.Update(c.Clock.Now(), !c.Settings.NoQueueTerms)
+	if c.gauge.Swamped != swamped {
+		c.changes++
+	}
+	for site := range c.reserved {
+		c.gauge.World.Queues[site].Busy += c.reserved[site]
+		c.reserved[site] *= 1 - round.Seconds()/reservationLife.Seconds()
+	}
+}
+
+// pulse tells the node's peers how it is, and gives away what it has too much of.
+func (c *Controller) pulse(linked plan.Nodes) {
+	for _, peer := range linked {
+		if c.Peers.Alive(peer) && c.places.Site(peer) >= 0 {
+			c.meter.Trip(c.Roster.SiteOf(peer), c.Peers.RTT(peer))
+		}
+	}
+	vitals := &wire.Vitals{Reading: c.meter.Read(), Load: c.weigh()}
+	c.gauge.Hear(c.Clock.Now(), c.Self, c.Roster.SiteOf(c.Self), vitals.Reading)
+	neighbours := c.places.Neighbours(c.Self)
+	for _, neighbour := range neighbours {
+		c.Peers.Watch(neighbour)
+	}
+	for _, peer := range linked {
+		if c.Peers.Alive(peer) {
+			c.Env.Send(peer, vitals)
+		}
+	}
+	c.balance(vitals.Load, neighbours)
+}
+
+func (c *Controller) visit(h *held) {
+	leader := h.Leader()
+	if leader != 0 {
+		if report, due := h.tally.Close(c.Clock.Now()); due {
+			h.work.reads += report.Counts.Arrived.Reads
+			c.Env.Send(leader, &wire.Traffic{Group: h.Group(), Report: report})
+		}
+	}
+	switch {
+	case leader == c.Self:
+		c.steering(h)
+		if h.Steerable() {
+			c.steer(h)
+		}
+	case leader != 0:
+		c.retire(h)
+		if l := c.legacies[h.Span().Start]; l != nil {
+			c.pass(l, leader)
+		}
+	}
+}

@@ -1,0 +1,207 @@
+// Package gauge builds a node's picture of the world from what it and its peers have measured.
+//
+// Each node measures its own distance from every site, and sends that Reading to the peers that it
+// works with. A queue shows up in the readings of everyone who talks to the site that has it, which
+// is how it is told from one at the other end, and from a single node's bad luck.
+package gauge
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/model"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+)
+
+// Times are in milliseconds.
+const (
+	unknownRTT = 100
+	// Queues shorter than these are noise, which should decide no close contest between plans.
+	linkNoise, backlogNoise = 4, 25
+
+	// A site is swamped from when its copies are this far behind until they have nearly caught up.
+	swampedAbove, recoveredBelow = 400, 40
+
+	staleAfter = 3 * time.Second
+)
+
+// A Reading is what one node has measured.
+type Reading struct {
+	Paths []Path
+	Disk  float64 // how long an entry waits to be synced
+	Busy  float64 // the share of the time that it works
+}
+
+// A Path is a node's view of a site.
+type Path struct {
+	To      plan.Site
+	RTT     float64 // the shortest round trip of late
+	Excess  float64 // how much longer one takes now
+	Backlog float64 // how much longer than that its entries take; negative if it sends none
+}
+
+// Code implements codec.Value.
+func (r *Reading) Code(c *codec.Coder) {
+	codec.Values(c, &r.Paths)
+	codec.Float(c, &r.Disk)
+	codec.Float(c, &r.Busy)
+}
+
+// Code implements codec.Value.
+func (p *Path) Code(c *codec.Coder) {
+	codec.String(c, &p.To)
+	codec.Float(c, &p.RTT)
+	codec.Float(c, &p.Excess)
+	codec.Float(c, &p.Backlog)
+}
+
+type heard struct {
+	node plan.NodeID
+	site plan.Site
+	at   clock.Instant
+	Reading
+}
+
+// A Gauge holds the readings, and the world that follows from them.
+type Gauge struct {
+	World   *model.World
+	Swamped model.Sites // sites that answer, but whose copies cannot keep up
+
+	heard []heard // in order of node
+}
+
+// New returns a gauge that knows nothing of these sites.
+func New(sites []plan.Site) *Gauge {
+	g := &Gauge{World: model.NewWorld(nil)}
+	g.SetSites(sites)
+	return g
+}
+
+// SetSites renumbers the sites, and keeps the distances that are known.
+func (g *Gauge) SetSites(sites []plan.Site) {
+	old := g.World
+	g.World, g.Swamped = model.NewWorld(sites), 0
+	for a := range sites {
+		for b := range sites {
+			if i, j := old.Index(sites[a]), old.Index(sites[b]); i >= 0 && j >= 0 {
+				g.World.RTT[a][b] = old.RTT[i][j]
+			} else if a != b {
+				g.World.RTT[a][b] = unknownRTT
+			}
+		}
+	}
+}
+
+// Hear takes in a node's reading, which may be this node's own.
+func (g *Gauge) Hear(now clock.Instant, node plan.NodeID, site plan.Site, r Reading) {
+	i, found := slices.BinarySearchFunc(g.heard, node, func(h heard, node plan.NodeID) int {
+		return cmp.Compare(h.node, node)
+	})
+	if !found {
+		g.heard = slices.Insert(g.heard, i, heard{})
+	}
+	g.heard[i] = heard{node, site, now, r}
+}
+
+// Update brings the world up to date. Without queues, it is made of distances alone.
+func (g *Gauge) Update(now clock.Instant, queues bool) {
+	g.heard = slices.DeleteFunc(g.heard, func(h heard) bool { return now.Sub(h.at) > staleAfter })
+	g.updateDistances()
+	if !queues {
+		return
+	}
+	swamped := g.Swamped
+	for site := range g.World.Names {
+		q, behind := g.queues(site)
+		g.World.Queues[site] = q
+		if behind += q.Disk; behind > swampedAbove {
+			swamped |= model.Only(site)
+		} else if behind < recoveredBelow {
+			swamped &^= model.Only(site)
+		}
+	}
+	// If most sites are behind, the fault is not theirs, and there is nobody to turn to.
+	if g.Swamped = swamped; 2*swamped.Len() >= len(g.World.Names) {
+		g.Swamped = 0
+	}
+}
+
+func (g *Gauge) updateDistances() {
+	w := g.World
+	shortest := model.NewWorld(w.Names).RTT
+	for _, h := range g.heard {
+		for _, path := range h.Paths {
+			a, b := w.Index(h.site), w.Index(path.To)
+			if a >= 0 && b >= 0 && (shortest[a][b] == 0 || path.RTT < shortest[a][b]) {
+				shortest[a][b], shortest[b][a] = path.RTT, path.RTT
+			}
+		}
+	}
+	for a, row := range shortest {
+		for b, rtt := range row {
+			// Jitter must not reorder two sites that are equally far away.
+			if rtt > 0 && math.Abs(rtt-w.RTT[a][b]) > 0.3+0.01*rtt {
+				w.RTT[a][b] = rtt
+			}
+		}
+	}
+}
+
+// queues returns a site's queues, and how far behind the other sites' leaders its copies are.
+func (g *Gauge) queues(site int) (model.Queues, float64) {
+	name := g.World.Names[site]
+	var disks, loads, links, inward, outward []float64
+	for _, h := range g.heard {
+		own, toSite := h.ownBacklog(), h.pathTo(name)
+		if h.site == name {
+			disks, loads = append(disks, h.Disk), append(loads, h.Busy)
+			outward = append(outward, own)
+		} else if toSite != nil {
+			links = append(links, toSite.Excess)
+			if toSite.Backlog >= 0 {
+				inward = append(inward, toSite.Backlog-own)
+			}
+		}
+	}
+	behind := median(inward)
+	return model.Queues{
+		Link:    max(median(links)-linkNoise, 0),
+		Backlog: max(behind, median(outward), backlogNoise) - backlogNoise,
+		Disk:    median(disks),
+		Busy:    median(loads),
+	}, behind
+}
+
+func (h *heard) pathTo(site plan.Site) *Path {
+	if i := slices.IndexFunc(h.Paths, func(p Path) bool { return p.To == site }); i >= 0 {
+		return &h.Paths[i]
+	}
+	return nil
+}
+
+// ownBacklog is what a node sees on every path to another site, and so is at its own end.
+func (h *heard) ownBacklog() float64 {
+	least, paths := math.Inf(1), 0
+	for _, path := range h.Paths {
+		if path.To != h.site && path.Backlog >= 0 {
+			least, paths = min(least, path.Backlog), paths+1
+		}
+	}
+	if paths < 2 {
+		return 0
+	}
+	return least
+}
+
+// median returns the lower median, or zero for no values. It sorts them.
+func median(values []float64) float64 {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}

@@ -1,0 +1,254 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/control/decide"
+	"github.com/shapeshift-kv/shapeshift/internal/control/place"
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/model"
+	"github.com/shapeshift-kv/shapeshift/internal/observe"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+)
+
+const (
+	// A group is looked at in every round while it is busy or changing, and otherwise this often.
+	leisure = time.Second
+	// busyRate is the operations a second that make a round's traffic worth a step.
+	busyRate = 50
+
+	// reservationLife is how long a site's reports take to show a leader that was sent there.
+	reservationLife = 3 * time.Second
+	// moveLife bounds a move whose newcomer never catches up.
+	moveLife = 5 * time.Minute
+)
+
+// steered is what the controller keeps for a group that its node leads.
+type steered struct {
+	span    keys.Span // the keys that traffic describes
+	traffic observe.Traffic
+	heat    model.Heat
+	extra   model.Mix     // the model's correction
+	active  clock.Instant // when it last had traffic
+
+	ledger   decide.Ledger
+	standing decide.Standing // of the best other plan, at the last step
+	last     *trial          // the last switch
+
+	moves  place.Moves
+	moving clock.Instant // when the last of them started
+
+	looked   clock.Instant
+	changes  uint64     // the controller's, at that look
+	epoch    plan.Epoch // the plan's, at that look
+	busy     bool
+	surveyed clock.Instant
+	cutting  clock.Instant // when a split was ordered that has not been seen yet
+}
+
+// A situation is a group as the rules see it at one moment.
+type situation struct {
+	group  place.Group
+	model  *model.Model
+	choice model.Choice // the goal's
+}
+
+// situation reports false if the roster is too old to judge the group by.
+func (c *Controller) situation(h *held) (*situation, bool) {
+	s, p := h.steered, h.Plan()
+	unknown := func(node plan.NodeID) bool { return !c.places.Knows(node) }
+	if slices.ContainsFunc(p.Goal.Copies, unknown) || unknown(c.Self) {
+		return nil, false
+	}
+	at := &situation{choice: c.places.Choice(p.Goal)}
+	at.group = place.Group{
+		ID: h.Group(), Policy: c.Roster.Policies.For(s.span.Start), Plan: p, Leader: c.Self, Moves: s.moves,
+		Condition: func(node plan.NodeID) place.Condition { return c.health.condition(h, node) },
+	}
+	bounds := c.places.Bounds(&at.group, c.gauge.Swamped)
+	if bounds.Sites == 0 {
+		return nil, false
+	}
+	if bounds.Available == 0 { // the policy has sent it to sites where it has no copy yet
+		bounds.Available, bounds.Leaders = bounds.Sites, bounds.Sites
+	}
+	demand := model.Demand{
+		Rates: observe.Arrivals(s.traffic.Recent(c.gauge.World)),
+		Heat:  s.heat,
+		Home:  c.places.Site(c.Self),
+	}
+	if !c.Settings.NoQueueTerms {
+		demand.Extra, demand.Load = s.extra, c.leadingShare(h)
+	}
+	at.model = model.New(c.gauge.World, bounds, demand)
+	return at, true
+}
+
+// steer takes one look at a group.
+func (c *Controller) steer(h *held) {
+	s, now := h.steered, c.Clock.Now()
+	changed := s.changes != c.changes || s.epoch != h.Plan().Epoch
+	if !changed && !s.busy && len(s.moves) == 0 && s.traffic.Fresh() < surveyAfter && now.Sub(s.looked) < leisure {
+		return
+	}
+	s.looked, s.changes, s.epoch = now, c.changes, h.Plan().Epoch
+
+	var step []observe.Counts
+	var elapsed time.Duration
+	if !s.traffic.Idle() {
+		step, elapsed = s.traffic.Step(now, c.gauge.World)
+		s.active = now
+	}
+	total := observe.Sum(step)
+	s.busy = total.Arrived.Sum() > busyRate*elapsed.Seconds() || h.Switching()
+	c.prune(h)
+	at, ok := c.situation(h)
+	if !ok {
+		return
+	}
+	if total.Arrived.Writes+total.Arrived.Shared > 0 {
+		c.meterLags(h)
+	}
+	c.followUp(h, at, total)
+	cutting := c.cut(h, at)
+
+	choice, reason := conform(at)
+	if reason == "" && total.Arrived.Sum() > 0 {
+		if !h.Switching() && !s.last.unsettled(c.Clock) {
+			s.correct(at, step, elapsed)
+		}
+		// A cut comes first, since its halves will want different plans.
+		if settled := c.places.Site(c.Self) == choice.Leader; settled && !cutting {
+			choice, reason = c.decide(h, at, step, elapsed)
+		}
+	}
+	goal := c.places.Arrange(&at.group, choice, c.gauge.World, c.gauge.Swamped)
+	c.setGoal(h, at, goal, reason)
+}
+
+// conform returns the goal's choice if that is within the bounds, and otherwise the best that is,
+// with the reason for the change.
+func conform(at *situation) (model.Choice, string) {
+	choice, m := at.choice, at.model
+	var reason string
+	switch {
+	case !slices.Contains(m.Bounds.Protocols, choice.Protocol):
+		reason = fmt.Sprintf("the policy does not allow %v", choice.Protocol)
+	case choice.Leader < 0 || !m.Bounds.Sites.Has(choice.Leader):
+		reason = "the leader's site may hold no copy"
+	case at.group.Condition(at.group.Plan.Goal.Leader) >= place.Down && !m.Bounds.Available.Has(choice.Leader):
+		reason = "the leader failed"
+	case at.group.Policy.PinLeader != "" && m.Bounds.Leaders.Len() == 1 && !m.Bounds.Leaders.Has(choice.Leader):
+		reason = "the policy pins the leader"
+	default:
+		return choice, ""
+	}
+	choices := m.Choices()
+	// Moving the leader costs time, so that is left to be earned in the usual way.
+	stays := func(c model.Choice) bool { return c.Leader == m.Demand.Home }
+	if slices.ContainsFunc(choices, stays) {
+		choices = slices.DeleteFunc(choices, func(c model.Choice) bool { return !stays(c) })
+	}
+	if best, _, ok := m.Best(choices); ok {
+		return best, reason
+	}
+	for leader := range m.Bounds.Leaders.All() {
+		choice = model.Choice{Protocol: m.Bounds.Protocols[0], Leader: leader}
+	}
+	return choice, reason
+}
+
+// decide shows the ledger a step, and returns the choice to follow and, if it is new, why.
+func (c *Controller) decide(h *held, at *situation, step []observe.Counts, elapsed time.Duration) (model.Choice, string) {
+	s := h.steered
+	standing, ahead := s.ledger.Record(decide.Step{
+		Model:   at.model,
+		Current: at.choice,
+		Counts:  observe.Arrivals(step),
+		Elapsed: elapsed,
+		Cost:    func(to model.Choice) float64 { return c.switches.cost(at.model, at.choice, to) },
+	})
+	if s.standing = standing; !ahead || standing.Obstacle != "" {
+		return at.choice, ""
+	}
+	if to := standing.Choice.Leader; to != at.choice.Leader {
+		// A node in every other site sees the same figures, and is likely to be doing the same.
+		c.reserved[to] += at.model.Demand.Load * float64(len(c.reserved)-1)
+	}
+	s.standing = decide.Standing{}
+	return standing.Choice, fmt.Sprintf("it would have saved %.0f%% of the waiting in the last %.1f s",
+		100*standing.Saving, standing.Age.Seconds())
+}
+
+func (c *Controller) setGoal(h *held, at *situation, goal plan.Layout, reason string) {
+	if goal.Equal(h.Plan().Goal) {
+		return
+	}
+	if to := c.places.Choice(goal); to != at.choice && to.Leader >= 0 {
+		c.begin(h, at, to, reason)
+	}
+	h.steered.busy = true
+	h.SetGoal(goal)
+}
+
+// correct moves the model's correction towards the error that it has just made. The correction is
+// the same for every plan, so it improves the predictions without favouring the plan in force.
+func (s *steered) correct(at *situation, step []observe.Counts, elapsed time.Duration) {
+	const memory, fewest = 3, 30 // seconds, and operations, that it is averaged over
+	waits := make(model.Flows, len(step))
+	at.model.Predict(at.choice, waits)
+	var reads, writes struct{ count, predicted, waited float64 }
+	for site, counts := range step {
+		done := counts.Finished
+		reads.count += done.Reads
+		reads.predicted += done.Reads * waits[site].Reads
+		reads.waited += counts.Waited.Reads
+		writes.count += done.Writes + done.Shared
+		writes.predicted += (done.Writes + done.Shared) * waits[site].Writes
+		writes.waited += counts.Waited.Writes + counts.Waited.Shared
+	}
+	follow := func(extra, count, predicted, waited float64) float64 {
+		if count == 0 {
+			return extra
+		}
+		extra += (waited - predicted) / count * min(elapsed.Seconds()/memory, count/fewest, 1)
+		limit := 5 + 0.25*predicted/count // a larger error is a stall, and will not outlast it
+		return min(max(extra, -limit), limit)
+	}
+	s.extra.Reads = follow(s.extra.Reads, reads.count, reads.predicted, reads.waited)
+	s.extra.Writes = follow(s.extra.Writes, writes.count, writes.predicted, writes.waited)
+	s.extra.Shared = s.extra.Writes
+}
+
+// meterLags notes how far behind the group's copies are, where that says something of their sites.
+func (c *Controller) meterLags(h *held) {
+	p := h.Plan()
+	for _, node := range p.Copies {
+		twin := func(other plan.NodeID) bool { return other != node && c.places.Site(other) == c.places.Site(node) }
+		newcomer := !p.Voters.Has(node) && slices.ContainsFunc(p.Copies, twin)
+		if node == c.Self || newcomer || !c.health.well(node) {
+			continue
+		}
+		if lag, following := h.Lag(node); following {
+			c.meter.Acked(c.Roster.SiteOf(node), lag)
+		}
+	}
+}
+
+// prune forgets the moves that are done, or cannot be.
+func (c *Controller) prune(h *held) {
+	s := h.steered
+	if len(s.moves) == 0 {
+		return
+	}
+	if s.moving == 0 {
+		s.moving = c.Clock.Now()
+	}
+	s.moves = slices.DeleteFunc(slices.Clone(s.moves), func(m place.Move) bool {
+		return !h.Plan().Goal.Copies.Has(m.From) || !c.places.Active(m.To) ||
+			c.health.condition(h, m.To) >= place.Down || c.Clock.Since(s.moving) > moveLife
+	})
+}
