@@ -11,7 +11,6 @@
 package control
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -53,8 +52,8 @@ type Copy interface {
 	// Steerable reports whether this copy leads and can take orders. The rest is only for one that can.
 	Steerable() bool
 	Switching() bool
-	// Lag returns how long the oldest entry that a copy has not acknowledged has been waiting. It
-	// reports false if that copy is not following the log.
+	// Lag returns how long a copy takes to acknowledge an entry, or zero if it has them all, and
+	// whether it counts as caught up.
 	Lag(plan.NodeID) (time.Duration, bool)
 	SetGoal(plan.Layout)
 	Split(key string)
@@ -84,7 +83,6 @@ type Config struct {
 	Self     plan.NodeID
 	Roster   *roster.Roster
 	Clock    *clock.Clock
-	Rand     *rand.Rand
 	Peers    Peers
 	Env      Env
 	Settings Settings

@@ -20,9 +20,6 @@ const (
 	convalescence = 20 * time.Second
 	// A dead node stops being watched once it has no copies. After this it is given another chance.
 	forgetAfter = 2 * time.Minute
-
-	// behindAfter is how long past a round trip a copy may take to acknowledge and still be ready.
-	behindAfter = time.Second
 )
 
 // health is a steadier view of the peers than their liveness, which must be quick to suspect.
@@ -88,7 +85,7 @@ func (h *health) condition(leader Copy, node plan.NodeID) place.Condition {
 	if node == leader.Plan().Goal.Leader && h.peers.DownFor(node) > 0 {
 		return place.Down // the voters have elected another, so there is no doubt left
 	}
-	if lag, following := leader.Lag(node); following && lag < h.peers.RTT(node)+behindAfter {
+	if _, caughtUp := leader.Lag(node); caughtUp {
 		return place.Ready
 	}
 	return place.Behind

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/clock"
-	"github.com/shapeshift-kv/shapeshift/internal/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
@@ -80,9 +79,9 @@ func (c *Controller) steering(h *held) *steered {
 	}
 	if span.End < s.span.End {
 		rest := keys.Span{Start: span.End, End: s.span.End}
-		s.ledger = decide.Ledger{Doubt: s.ledger.Doubt} // its credits were earned on other keys too
+		s.ledger = s.ledger.Restart() // its credits were earned on other keys too
 		c.keep(&legacy{Legacy: wire.Legacy{Span: rest, Traffic: s.traffic.Within(rest), Ledger: s.ledger, Moves: s.moves}})
-		s.traffic, s.cutting = s.traffic.Within(span), 0
+		s.traffic, s.cutAt = s.traffic.Within(span), now
 	}
 	s.span = span
 	return s

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -13,14 +14,15 @@ import (
 const (
 	largestGroup = 192 << 20 // bytes; a copy is rebuilt or moved as one snapshot
 	longestBound = 256       // bytes of a key at which a group starts
+	mostCuts     = 32        // ordered at once
 	mostCopies   = 8192      // on one node; past it, only size and policy cut
 
 	// A survey of a group's samples takes a few hundred microseconds. One is made when enough of
 	// them are new, and no more than a few in a tick.
 	surveyAfter    = 24
 	surveysPerTick = 4
-	surveyEvery    = 350 * time.Millisecond
-	// cutPatience is how long to wait for a split before thinking again.
+	surveyEvery    = 500 * time.Millisecond
+	// cutPatience is how long to wait for the next split before thinking again.
 	cutPatience = 2 * time.Second
 
 	// Neighbours merge when both have been idle for so long, and are small together. A boundary
@@ -36,69 +38,65 @@ func (c *Controller) cut(h *held, at *situation) bool {
 	if h.Group() == plan.SystemGroup {
 		return false
 	}
-	if s.cutting != 0 && c.Clock.Since(s.cutting) < cutPatience {
+	if c.cutting(s) {
 		return true
 	}
-	key := c.policyBound(s)
-	if bytes, middle := h.Size(); key == "" && bytes > largestGroup {
-		key = middle[:min(len(middle), longestBound)]
+	cuts := c.policyBounds(s)
+	if bytes, middle := h.Size(); len(cuts) == 0 && bytes > largestGroup && middle != "" {
+		cuts = []string{middle[:min(len(middle), longestBound)]}
 	}
-	if key == "" {
-		key = c.survey(s, at)
-	}
-	if c.split(h, key) {
+	if c.split(h, cuts...) || c.split(h, c.survey(s, at)...) {
 		return true
 	}
 	c.merge(h)
 	return false
 }
 
-func (c *Controller) split(h *held, key string) bool {
-	s := h.steered
-	if key <= s.span.Start || key >= s.span.End {
-		return false
-	}
-	s.cutting, s.busy = c.Clock.Now(), true
-	h.Split(key)
-	return true
+func (c *Controller) cutting(s *steered) bool {
+	return s.cutTo != "" && s.cutTo < s.span.End && c.Clock.Since(s.cutAt) < cutPatience
 }
 
-// policyBound returns the middle one of the keys inside the group at which the policy changes, or "".
-func (c *Controller) policyBound(s *steered) string {
+// split orders cuts, which are in rising order, and reports whether any is inside the group.
+func (c *Controller) split(h *held, cuts ...string) bool {
+	s, ordered := h.steered, false
+	for _, key := range slices.Backward(cuts[:min(len(cuts), mostCuts)]) {
+		if key > s.span.Start && key < s.span.End {
+			h.Split(key)
+			s.cutTo, s.cutAt, s.busy, ordered = key, c.Clock.Now(), true, true
+		}
+	}
+	return ordered
+}
+
+// policyBounds returns the keys inside the group at which the policy changes.
+func (c *Controller) policyBounds(s *steered) []string {
 	from := sort.Search(len(c.bounds), func(i int) bool { return c.bounds[i] > s.span.Start })
-	to := sort.SearchStrings(c.bounds, s.span.End)
-	if from >= to {
-		return ""
-	}
-	return c.bounds[(from+to)/2]
+	return c.bounds[from:sort.SearchStrings(c.bounds, s.span.End)]
 }
 
-// survey looks through the group's samples, if it is time to, and returns a boundary or "".
-func (c *Controller) survey(s *steered, at *situation) string {
-	samples := s.traffic.Samples
-	fresh := s.traffic.Fresh()
-	recut := s.surveyed == 0 || fresh == len(samples)
-	if fresh < max(surveyAfter, len(samples)/8) || c.surveys == 0 || !recut && c.Clock.Since(s.surveyed) < surveyEvery {
-		return ""
+// survey looks through the group's samples, if it is time to, and returns the boundaries in them.
+func (c *Controller) survey(s *steered, at *situation) []string {
+	samples, fresh := s.traffic.Samples, s.traffic.Fresh()
+	rested := fresh == len(samples) || c.Clock.Since(s.surveyed) >= surveyEvery
+	if fresh < max(surveyAfter, len(samples)/8) || !rested || c.surveys == 0 {
+		return nil
 	}
 	c.surveys--
 	s.traffic.Seen()
 	s.surveyed = c.Clock.Now()
 	s.heat = s.heat.Blend(observe.Heat(samples), min(float64(fresh)/float64(len(samples)), 0.5))
 	if len(c.held) >= mostCopies {
-		return ""
+		return nil
 	}
-	key, _ := cut.Boundary(samples, cut.Judge(at.model))
-	return key
+	return cut.Boundaries(samples, cut.Judge(at.model))
 }
 
 // halve splits a group that is too busy for one node.
 func (c *Controller) halve(h *held) {
-	s := h.steered
-	if s.cutting != 0 && c.Clock.Since(s.cutting) < cutPatience || len(c.held) >= mostCopies {
+	if c.cutting(h.steered) || len(c.held) >= mostCopies || h.Group() == plan.SystemGroup {
 		return
 	}
-	if key, ok := cut.Middle(s.traffic.Samples); ok && h.Group() != plan.SystemGroup {
+	if key, ok := cut.Middle(h.steered.traffic.Samples); ok {
 		c.split(h, key)
 	}
 }

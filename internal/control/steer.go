@@ -46,7 +46,8 @@ type steered struct {
 	epoch    plan.Epoch // the plan's, at that look
 	busy     bool
 	surveyed clock.Instant
-	cutting  clock.Instant // when a split was ordered that has not been seen yet
+	cutTo    string        // the lowest key at which a split has been ordered
+	cutAt    clock.Instant // when that was, or when the last split was made
 }
 
 // A situation is a group as the rules see it at one moment.
@@ -133,16 +134,22 @@ func (c *Controller) steer(h *held) {
 // with the reason for the change.
 func conform(at *situation) (model.Choice, string) {
 	choice, m := at.choice, at.model
+	failed := at.group.Condition(at.group.Plan.Goal.Leader) >= place.Down
 	var reason string
 	switch {
 	case !slices.Contains(m.Bounds.Protocols, choice.Protocol):
 		reason = fmt.Sprintf("the policy does not allow %v", choice.Protocol)
 	case choice.Leader < 0 || !m.Bounds.Sites.Has(choice.Leader):
 		reason = "the leader's site may hold no copy"
-	case at.group.Condition(at.group.Plan.Goal.Leader) >= place.Down && !m.Bounds.Available.Has(choice.Leader):
-		reason = "the leader failed"
+	case failed && !m.Bounds.Available.Has(choice.Leader) && m.Bounds.Sites.Has(m.Demand.Home):
+		if choice.Leader = m.Demand.Home; choice.Protocol == plan.Subset {
+			choice.Readers |= model.Only(choice.Leader)
+		}
+		return choice, "the leader failed"
 	case at.group.Policy.PinLeader != "" && m.Bounds.Leaders.Len() == 1 && !m.Bounds.Leaders.Has(choice.Leader):
 		reason = "the policy pins the leader"
+	case choice.Protocol == plan.Subset && choice.Readers.Len() == 1 && m.Bounds.Available.Len() > 1:
+		reason = "its subset of readers is the leader alone"
 	default:
 		return choice, ""
 	}
@@ -232,7 +239,7 @@ func (c *Controller) meterLags(h *held) {
 		if node == c.Self || newcomer || !c.health.well(node) {
 			continue
 		}
-		if lag, following := h.Lag(node); following {
+		if lag, _ := h.Lag(node); lag > 0 {
 			c.meter.Acked(c.Roster.SiteOf(node), lag)
 		}
 	}

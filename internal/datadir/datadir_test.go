@@ -26,7 +26,9 @@ func open(t *testing.T, path string) *Dir {
 	return d
 }
 
-func identity(id plan.NodeID) Identity { return Identity{Cluster: 1 << 63, ID: id, Name: "a", Site: "genoa"} }
+func identity(id plan.NodeID) Identity {
+	return Identity{Cluster: 1 << 63, ID: id, Name: "a", Site: "genoa"}
+}
 
 // begin gives d an ID, and files that name it.
 func begin(t *testing.T, d *Dir, id plan.NodeID) {

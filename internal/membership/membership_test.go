@@ -46,7 +46,9 @@ func found(t *testing.T, defaults policy.Policy) (*fakeNode, Registry) {
 	return n, Registry{n}
 }
 
-func member(name string) roster.Member { return roster.Member{Name: name, Site: "genoa", Peer: name + ":1"} }
+func member(name string) roster.Member {
+	return roster.Member{Name: name, Site: "genoa", Peer: name + ":1"}
+}
 
 func (n *fakeNode) Txn(_ context.Context, t *kv.Txn) (kv.Result, error) {
 	runtime.Gosched()

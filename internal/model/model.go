@@ -65,6 +65,21 @@ func (f Flows) Dot(waits Flows) float64 {
 	return total
 }
 
+// Distance returns the share of f's operations that would have to change site or kind for it to
+// look like other. It is 1 if either has none.
+func (f Flows) Distance(other Flows) float64 {
+	total, otherTotal := f.Total().Sum(), other.Total().Sum()
+	if total == 0 || otherTotal == 0 || len(f) != len(other) {
+		return 1
+	}
+	sum := 0.0
+	for site := range f {
+		apart := Mix{}.Plus(1/total, f[site]).Plus(-1/otherTotal, other[site])
+		sum += math.Abs(apart.Reads) + math.Abs(apart.Writes+apart.Shared)
+	}
+	return sum / 2
+}
+
 // Heat says how often reads meet writes on the same key.
 type Heat struct {
 	Reads  float64 // the share of the reads that go to keys which are being written

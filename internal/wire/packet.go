@@ -62,4 +62,5 @@ var messages = codec.NewUnion[Message](
 	reflect.TypeFor[Release](), reflect.TypeFor[Missing](),
 	reflect.TypeFor[Offer](), reflect.TypeFor[Chunk](), reflect.TypeFor[Receipt](),
 	reflect.TypeFor[Request](), reflect.TypeFor[Reply](),
+	reflect.TypeFor[Vitals](), reflect.TypeFor[Traffic](), reflect.TypeFor[Shed](), reflect.TypeFor[Legacy](),
 )

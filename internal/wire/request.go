@@ -58,7 +58,10 @@ type (
 	}
 
 	// Inspect asks the leader of the group that holds Key for its GroupStatus.
-	Inspect struct{ Key string }
+	Inspect struct {
+		Key     string
+		Explain bool
+	}
 	// Cut asks that a group start at Key.
 	Cut struct{ Key string }
 	// Join asks that no group start at Key.
@@ -107,12 +110,14 @@ type Reply struct {
 
 // GroupStatus is a group as its leader sees it.
 type GroupStatus struct {
-	Descriptor plan.Descriptor
-	Plan       plan.Plan
-	Leader     plan.NodeID
-	Switching  bool // the plan has not reached its goal
-	Locks      int
-	Usage      Usage
+	Descriptor  plan.Descriptor
+	Plan        plan.Plan
+	Leader      plan.NodeID
+	Switching   bool // the plan has not reached its goal
+	Locks       int
+	Usage       Usage
+	Waits       Waits
+	Explanation *Explanation // if it was asked for
 }
 
 // Usage is about how much a group holds.

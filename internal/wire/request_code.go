@@ -39,6 +39,8 @@ func (s *GroupStatus) Code(c *codec.Coder) {
 	codec.Int(c, &s.Usage.LiveBytes)
 	codec.Int(c, &s.Usage.LiveKeys)
 	codec.Int(c, &s.Usage.TotalBytes)
+	s.Waits.Code(c)
+	codec.Optional(c, &s.Explanation)
 }
 
 // Code implements codec.Value.
@@ -83,7 +85,10 @@ func (b *Probe) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
-func (b *Inspect) Code(c *codec.Coder) { codec.String(c, &b.Key) }
+func (b *Inspect) Code(c *codec.Coder) {
+	codec.String(c, &b.Key)
+	codec.Bool(c, &b.Explain)
+}
 
 // Code implements codec.Value.
 func (b *Cut) Code(c *codec.Coder) { codec.String(c, &b.Key) }

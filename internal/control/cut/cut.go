@@ -14,11 +14,10 @@ import (
 // Worth reports whether two neighbouring ranges, whose traffic is known to differ, should be apart.
 type Worth func(left, right []observe.Sample) bool
 
-// Boundary returns a key at which the traffic's origin, mix or value size changes. Of several it
-// returns the middle one, so that the halves can go on splitting side by side. The samples are
-// oldest first, and are not modified.
-func Boundary(samples []observe.Sample, worth Worth) (string, bool) {
-	all := newLine(samples)
+// Boundaries returns, in order, the keys at which the traffic's origin, mix or value size changes.
+// The samples are oldest first, and are not modified.
+func Boundaries(samples []observe.Sample, worth Worth) []string {
+	all := newLine(samples, discovery)
 	edges := all.edges()
 	var earlier, later *line
 	var found []string
@@ -31,7 +30,8 @@ func Boundary(samples []observe.Sample, worth Worth) (string, bool) {
 		// is believed at once; any other boundary must be found in both halves of the time.
 		if !all.isSeam(from, at, to) {
 			if earlier == nil {
-				earlier, later = newLine(samples[:len(samples)/2]), newLine(samples[len(samples)/2:])
+				half := len(samples) / 2
+				earlier, later = newLine(samples[:half], confirmation), newLine(samples[half:], confirmation)
 			}
 			slack := 2 + min(at-from, to-at)/16
 			if !all.confirms(earlier, at, slack) || !all.confirms(later, at, slack) {
@@ -40,10 +40,7 @@ func Boundary(samples []observe.Sample, worth Worth) (string, bool) {
 		}
 		found = append(found, all.separator(at))
 	}
-	if len(found) == 0 {
-		return "", false
-	}
-	return found[len(found)/2], true
+	return found
 }
 
 // isSeam reports whether the keys on each side of a gap have more in common than those across it.
@@ -69,7 +66,7 @@ func (l *line) confirms(other *line, at, slack int) bool {
 // There is none if one key takes most of the traffic, or if the traffic moves along the keys.
 func Middle(samples []observe.Sample) (string, bool) {
 	const fewest = 64
-	all := newLine(samples)
+	all := newLine(samples, discovery)
 	if len(samples) < fewest {
 		return "", false
 	}

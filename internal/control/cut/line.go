@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// surprise is how unlikely a difference must be to count as one: about e to minus this.
-	// Every group is tested again and again, and a wrong cut lasts.
-	surprise = 12
+	// A difference counts as one if its chance is about e to minus this. Every group is tested
+	// again and again, and a wrong cut lasts; but an edge that has passed needs less to be confirmed.
+	discovery, confirmation = 12, 3
 	// shortest is the fewest distinct keys on each side of an edge.
 	shortest = 5
 
@@ -23,10 +23,11 @@ const (
 
 // A line is some samples in key order.
 type line struct {
-	samples []observe.Sample
-	points  []point
-	labels  int   // the points' labels are below this
-	found   []int // edges, once they have been looked for
+	samples  []observe.Sample
+	points   []point
+	surprise float64
+	labels   int   // the points' labels are below this
+	found    []int // edges, once they have been looked for
 }
 
 // A point is one distinct key. It counts once however hot it is: a popular key differs from its
@@ -38,7 +39,7 @@ type point struct {
 	labels [2]int // of its newest sample: the size of the value, and who did what
 }
 
-func newLine(samples []observe.Sample) *line {
+func newLine(samples []observe.Sample, surprise float64) *line {
 	order := make([]int, len(samples))
 	for i := range order {
 		order[i] = i
@@ -47,6 +48,7 @@ func newLine(samples []observe.Sample) *line {
 		return cmp.Or(strings.Compare(samples[a].Key, samples[b].Key), b-a)
 	})
 	l := &line{samples: make([]observe.Sample, len(samples)), points: make([]point, 0, len(samples))}
+	l.surprise = surprise
 	var sites []plan.Site
 	before := ""
 	for i, index := range order {
@@ -130,7 +132,7 @@ func (l *line) bestGap(from, to int) (int, bool) {
 	}
 	naming := namingCosts(run[1:])
 
-	best, most, moved := 0, math.Inf(-1), 0.0
+	best, most, top, moved := 0, 0.0, math.Inf(-1), 0.0
 	for i, p := range run[:len(run)-shortest] {
 		for _, label := range p.labels {
 			moved += nLogN[left[label]+1] - nLogN[left[label]] + nLogN[right[label]-1] - nLogN[right[label]]
@@ -139,12 +141,13 @@ func (l *line) bestGap(from, to int) (int, bool) {
 		}
 		at := i + 1
 		evidence := moved - 2*(nLogN[at]+nLogN[len(run)-at]-nLogN[len(run)]) - naming[run[at].depth]
-		if at >= shortest && evidence > most {
-			best, most = at, evidence
+		// Of gaps that are near rivals, a stray sample or two must not outweigh the plainer one.
+		if score := evidence - naming[run[at].depth]; at >= shortest && score > top {
+			best, most, top = at, evidence, score
 		}
 	}
 	// Laurent and Massart's bound on the tail of a chi-squared variable, halved.
-	return from + best, most > freedom/2+math.Sqrt(freedom*surprise)+surprise
+	return from + best, most > freedom/2+math.Sqrt(freedom*l.surprise)+l.surprise
 }
 
 // namingCosts returns, for each depth, the log of the number of gaps that are no deeper.

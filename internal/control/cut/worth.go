@@ -23,7 +23,7 @@ func Judge(m *model.Model) Worth {
 	choices := m.Choices()
 	return func(left, right []observe.Sample) bool {
 		a, b := flowsOf(left, m.World), flowsOf(right, m.World)
-		if distance(a, b) >= unlikeTraffic || math.Abs(logSize(left)-logSize(right)) >= math.Log(unlikeSizes) {
+		if a.Distance(b) >= unlikeTraffic || math.Abs(logSize(left)-logSize(right)) >= math.Log(unlikeSizes) {
 			return true
 		}
 		if a.Total().Sum() > b.Total().Sum() {
@@ -52,16 +52,6 @@ func flowsOf(samples []observe.Sample, world *model.World) model.Flows {
 		}
 	}
 	return flows
-}
-
-// distance returns the share of a's operations that would have to change for it to look like b.
-func distance(a, b model.Flows) float64 {
-	totalA, totalB, sum := a.Total().Sum(), b.Total().Sum(), 0.0
-	for site := range a {
-		sum += math.Abs(a[site].Reads/totalA - b[site].Reads/totalB)
-		sum += math.Abs(a[site].Writes/totalA - b[site].Writes/totalB)
-	}
-	return sum / 2
 }
 
 // logSize returns the mean log of the sizes. A few bytes either way make no difference to a store.

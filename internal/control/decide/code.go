@@ -9,10 +9,15 @@ import (
 func (l *Ledger) Code(c *codec.Coder) {
 	codeChoice(c, &l.current)
 	codeChoice(c, &l.previous)
+	codec.Slice(c, &l.chosenFor, func(c *codec.Coder, rates *model.Mix) {
+		codec.Float(c, &rates.Reads)
+		codec.Float(c, &rates.Writes)
+		codec.Float(c, &rates.Shared)
+	})
 	e := &l.excursion
 	for _, number := range []*float64{
 		&l.Doubt.Size, &l.Doubt.Length, &l.Doubt.Left,
-		&e.credit, &e.highest, &e.count, &e.age, &e.peak.size, &e.peak.length,
+		&e.credit, &e.highest, &e.waited, &e.count, &e.age, &e.peak.size, &e.peak.length, &e.peak.share,
 	} {
 		codec.Float(c, number)
 	}

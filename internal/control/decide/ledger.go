@@ -6,7 +6,8 @@
 //   - worth it: the credit pays for switching there and back;
 //   - real: it is more than a few chance operations could have earned;
 //   - lasting: the share of the wait saved clears a bar that falls as the lead grows older, so that
-//     a great gain is taken in half a second, and a slight one after fifteen;
+//     a great gain is taken in half a second, and a slight one after fifteen. The bar is lower
+//     the less the traffic resembles that for which the present plan was chosen;
 //   - new: it is larger or longer than the recent swings, which came to nothing.
 package decide
 
@@ -22,13 +23,17 @@ const (
 	leastSaving = 0.05 // milliseconds an operation, likewise
 	deviations  = 4    // of chance, which a credit must exceed
 
-	firstBar = 0.55 // the share of the wait that a new lead must save
-	halving  = 2.7  // seconds in which that bar halves
-	youngest = 0.45 // seconds; a shorter lead may be one burst
+	firstBar  = 0.55 // the share of the wait that a new lead must save
+	halving   = 2.7  // seconds in which that bar halves
+	lowestBar = 0.2  // of the bar, for traffic that is nothing like that at the last switch
+	youngest  = 0.35 // seconds; a shorter lead may be one burst
 
-	longestSwing = 20  // seconds; a change that lasts longer was worth following, even if it reverses
-	swingMargin  = 1.5 // how much larger or longer than a swing a lead must be
-	swingMemory  = 4   // swing lengths for which it is remembered
+	// A change is a swing if it reverses before following it could have saved so many seconds of
+	// all the group's waiting, and before longestSwing seconds have passed.
+	greatestSwing, longestSwing = 2, 20
+
+	swingMargin = 1.5 // how much larger or longer than a swing a lead must be
+	swingMemory = 4   // swing lengths for which it is remembered
 )
 
 // A lead is one plan's account since its credit was last zero. Waits are in milliseconds, summed
@@ -42,6 +47,7 @@ type lead struct {
 	age      float64 // seconds
 	peak     swing   // when the credit was highest
 	highest  float64 // the credit then
+	dipped   bool    // whether it has ever lost half of that
 	cleared  bool    // whether it has ever cleared the bar
 }
 
@@ -49,12 +55,14 @@ type lead struct {
 type swing struct {
 	size   float64 // the wait saved for each operation, times the seconds: it does not depend on the rate
 	length float64 // seconds
+	share  float64 // of the wait, that was saved
 }
 
 // A Ledger is the accounts of one group. The zero value is empty.
 type Ledger struct {
-	current model.Choice
-	leads   []lead
+	current   model.Choice
+	leads     []lead
+	chosenFor model.Flows // the traffic at the last switch
 
 	// The last switch is judged by how the present plan fares against the one that it replaced.
 	previous  model.Choice
@@ -90,7 +98,8 @@ type Standing struct {
 // If that has no obstacle, the caller should switch to it.
 func (l *Ledger) Record(step Step) (Standing, bool) {
 	if step.Current != l.current {
-		*l = Ledger{current: step.Current, Doubt: l.Doubt}
+		*l = l.Restart()
+		l.current = step.Current
 	}
 	if l.Doubt.Left -= step.Elapsed.Seconds(); l.Doubt.Left <= 0 {
 		l.Doubt = Doubt{}
@@ -109,6 +118,9 @@ func (l *Ledger) Record(step Step) (Standing, bool) {
 		account := l.leadOf(choice)
 		if account.add(step, present, other); account.credit > 0 {
 			leads = append(leads, account)
+			if account.cleared && account.credit < account.highest/2 {
+				l.Doubt.renew()
+			}
 		} else if account.cleared {
 			l.Doubt.remember(account.peak)
 		}
@@ -125,6 +137,10 @@ func (l *Ledger) Record(step Step) (Standing, bool) {
 	}
 	return l.judge(best, step), true
 }
+
+// Restart returns a ledger with no credits, for when the plan or the keys have changed for some
+// other reason than its own.
+func (l *Ledger) Restart() Ledger { return Ledger{chosenFor: l.chosenFor, Doubt: l.Doubt} }
 
 func (l *Ledger) leadOf(choice model.Choice) lead {
 	for _, account := range l.leads {
@@ -149,28 +165,32 @@ func (a *lead) add(step Step, from, to model.Flows) {
 	a.waited += waited
 	a.count += count
 	a.age += step.Elapsed.Seconds()
+	a.dipped = a.dipped || a.cleared && a.credit < a.highest/2
 	if a.credit > a.highest {
-		a.highest, a.peak = a.credit, swing{size: a.credit / a.count * a.age, length: a.age}
+		a.highest, a.peak = a.credit, swing{size: a.credit / a.count * a.age, length: a.age, share: a.credit / a.waited}
 	}
 }
 
 func (l *Ledger) judge(a *lead, step Step) Standing {
 	standing := Standing{Choice: a.choice, Saving: a.credit / a.waited}
 	standing.Age = time.Duration(a.age * float64(time.Second))
+	unlike := step.Model.Demand.Rates.Distance(l.chosenFor)
+	bar := firstBar * math.Exp2(-a.age/halving) * max(1-1.5*unlike, lowestBar)
 	switch {
 	case a.credit < a.highest:
 		standing.Obstacle = "its lead is shrinking"
 	case a.credit < deviations*math.Sqrt(a.variance):
 		standing.Obstacle = "too few operations have been seen to rule out chance"
-	case a.age < youngest || standing.Saving < firstBar*math.Exp2(-a.age/halving):
+	case a.age < youngest || standing.Saving < bar:
 		standing.Obstacle = "so small a gain must last longer"
 	case a.credit < 2*step.Cost(a.choice):
 		standing.Obstacle = "it has not yet paid for moving the leader there and back"
-	case a.peak.size < swingMargin*l.Doubt.Size && a.age < swingMargin*l.Doubt.Length:
+	case a.peak.size < swingMargin*l.Doubt.Size && (a.dipped || a.age < swingMargin*l.Doubt.Length):
 		standing.Obstacle = "recent swings as large as this one did not last"
 		a.cleared = true
 	default:
 		l.switchTo(*a)
+		l.chosenFor = step.Model.Demand.Rates
 	}
 	return standing
 }
@@ -183,9 +203,11 @@ func (l *Ledger) switchTo(winner lead) {
 }
 
 func (d *Doubt) remember(s swing) {
-	if s.length > longestSwing {
+	if s.length > longestSwing || s.share*s.length > greatestSwing {
 		return
 	}
 	d.Size, d.Length = max(d.Size, s.size), max(d.Length, s.length)
-	d.Left = max(d.Left, swingMemory*max(s.length, 2))
+	d.renew()
 }
+
+func (d *Doubt) renew() { d.Left = swingMemory * max(d.Length, 2) }

@@ -135,11 +135,14 @@ func (m *Map) Shed(self plan.NodeID, own Load, holdings []Holding, neighbours []
 
 	holdings, neighbours = slices.Clone(holdings), slices.Clone(neighbours)
 	slices.SortStableFunc(holdings, func(a, b Holding) int { return cmp.Compare(weigh(b.Load), weigh(a.Load)) })
+	// A node that is not above its neighbours' mean still owes its share to one far below it.
+	poorest := slices.MinFunc(neighbours, func(a, b Neighbour) int { return cmp.Compare(weigh(a.Load), weigh(b.Load)) })
+	keep := min(mean, weigh(own)-(weigh(own)-weigh(poorest.Load))/float64(len(neighbours)+1))
 	var gifts []Gift
 	for _, h := range holdings {
 		slices.SortStableFunc(neighbours, func(a, b Neighbour) int { return cmp.Compare(weigh(a.Load), weigh(b.Load)) })
 		for i, n := range neighbours {
-			gap, excess := weigh(own)-weigh(n.Load), weigh(own)-mean
+			gap, excess := weigh(own)-weigh(n.Load), weigh(own)-keep
 			if gap <= tolerance*mean {
 				break
 			}

@@ -8,6 +8,7 @@ package place
 import (
 	"cmp"
 	"hash/fnv"
+	"math"
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/model"
@@ -130,7 +131,8 @@ func (m *Map) Neighbours(node plan.NodeID) plan.Nodes {
 	s := m.seats[node]
 	row := m.rows[s.site]
 	var neighbours plan.Nodes
-	for _, step := range []int{1, 2, len(row) / 11, len(row) / 3} {
+	for _, power := range []float64{0, 0.35, 0.55, 0.75} {
+		step := int(math.Round(math.Pow(float64(len(row)), power)))
 		neighbours = append(neighbours, row[(s.rank+step)%len(row)], row[(s.rank+2*len(row)-step)%len(row)])
 	}
 	return plan.NewNodes(neighbours...).Without(node)

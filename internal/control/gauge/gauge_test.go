@@ -1,0 +1,69 @@
+package gauge
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/model"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+)
+
+var sites = []plan.Site{"a", "b", "c", "d", "e"}
+
+// hear gives the gauge a reading from each site, 100 ms from all the others, with these backlogs.
+func hear(g *Gauge, now clock.Instant, queues bool, backlog func(from, to int) time.Duration) {
+	for from, name := range sites {
+		var m Meter
+		for range 2 {
+			for to, other := range sites {
+				if to != from {
+					m.Trip(other, 100*time.Millisecond)
+					m.Acked(other, 100*time.Millisecond+backlog(from, to))
+				}
+			}
+			g.Hear(now, plan.NodeID(from+1), name, m.Read())
+		}
+	}
+	g.Update(now, queues)
+}
+
+func into(site int, d time.Duration) func(from, to int) time.Duration {
+	return func(_, to int) time.Duration {
+		if to == site {
+			return d
+		}
+		return 0
+	}
+}
+
+func TestASiteIsSwampedUntilItHasNearlyCaughtUp(t *testing.T) {
+	g := New(sites)
+	for i, step := range []struct {
+		backlog time.Duration
+		swamped model.Sites
+	}{{200, 0}, {900, model.Only(4)}, {200, model.Only(4)}, {10, 0}} {
+		hear(g, 1, true, into(4, step.backlog*time.Millisecond))
+		if g.Swamped != step.swamped || g.World.Queues[0].Backlog != 0 || g.World.RTT[0][4] != 100 {
+			t.Errorf("step %d: swamped %b, world %+v", i, g.Swamped, g.World)
+		}
+	}
+}
+
+func TestAQueueOnEveryPathIsTheSendersOwn(t *testing.T) {
+	g := New(sites)
+	hear(g, 1, true, func(from, _ int) time.Duration { return into(2, 525*time.Millisecond)(0, from) })
+	for site, q := range g.World.Queues {
+		if want := map[int]float64{2: 500}[site]; q.Backlog != want || g.Swamped != 0 {
+			t.Errorf("site %d has a backlog of %v ms, want %v; swamped %b", site, q.Backlog, want, g.Swamped)
+		}
+	}
+}
+
+func TestQueuesCanBeLeftOut(t *testing.T) {
+	g := New(sites)
+	hear(g, 1, false, into(4, time.Second))
+	if g.Swamped != 0 || g.World.Queues[4] != (model.Queues{}) {
+		t.Errorf("swamped %b, queues %+v", g.Swamped, g.World.Queues)
+	}
+}
