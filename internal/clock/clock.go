@@ -60,7 +60,15 @@ func (c *Clock) Hear(reading kv.Revision) {
 func (c *Clock) Newest() kv.Revision { return max(c.newest, 1) }
 
 // Saw notes that a write has taken rev.
-func (c *Clock) Saw(rev kv.Revision) { c.newest = max(c.newest, rev) }
+func (c *Clock) Saw(rev kv.Revision) {
+	if rev > c.newest {
+		c.newest = rev
+		c.Hear(rev - 2*Revisions(MaxLead)) // in case every wall clock has gone back since
+	}
+}
+
+// MaxLead is the furthest ahead of the clock that a write may be stamped.
+const MaxLead = 400 * time.Millisecond
 
 // Stamp returns a revision for a write that should finish in about lead.
 func (c *Clock) Stamp(lead time.Duration) kv.Revision {

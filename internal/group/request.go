@@ -36,6 +36,9 @@ func (o *Outcome) Code(c *codec.Coder) {
 // Outcome returns the answer to a request on the given keys, if the entries so far have decided it.
 // An answer is a lasting fact, so any copy may give it, however far behind it is.
 func (s *State) Outcome(request Request, on keys.Set) (Outcome, bool) {
+	if !s.Holds(on) {
+		return Outcome{}, false // the votes on the other keys left with them
+	}
 	if compact, ok := request.(*Compact); ok {
 		if s.CompactedBy == compact.Request {
 			return Outcome{Status: Done}, true

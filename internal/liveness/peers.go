@@ -178,12 +178,12 @@ func (p *Peers) Linked() plan.Nodes {
 	return linked
 }
 
-// Heartbeat returns a heartbeat for a node, short of its lease.
+// Heartbeat returns a heartbeat for a node, short of its lease and whether this node is ready.
 func (p *Peers) Heartbeat(to plan.NodeID) *wire.Heartbeat {
 	peer, now := p.peer(to), p.clock.Now()
 	return &wire.Heartbeat{
 		Sent: now, Echo: peer.asked, EchoNonce: peer.nonce, Held: now.Sub(peer.heard),
-		Wanted: now < peer.watchedUntil, Ready: !p.probation, Leaving: p.leaving, Roster: p.roster.Revision,
+		Wanted: now < peer.watchedUntil, Leaving: p.leaving, Roster: p.roster.Revision,
 	}
 }
 

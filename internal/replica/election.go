@@ -234,6 +234,8 @@ func (r *Replica) receiveNotice(from plan.NodeID, n *wire.Notice) {
 			r.follow(from, n.Leads, 0)
 		}
 		r.log.Trim(min(n.Keep, r.state.Applied.Index))
+	} else if n.Ask && from == r.election.leader {
+		r.forgetLeader()
 	}
 	r.setStable(n.Stable)
 	if n.Committed.Index > r.heard.Index {

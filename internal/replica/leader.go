@@ -62,7 +62,7 @@ func (r *Replica) Overloaded() bool {
 
 // Propose appends a command, whose footprint is given, to the log. The replica must lead. The entry
 // will be applied unless the term changes.
-func (r *Replica) Propose(command group.Command, footprint kv.Footprint) {
+func (r *Replica) Propose(command group.Command, footprint kv.Footprint) group.Position {
 	content := group.Entry{Stamp: r.node.Clock.Stamp(r.lead.pace), Command: command}
 	size := 96
 	if request, ok := command.(group.Request); ok {
@@ -81,6 +81,7 @@ func (r *Replica) Propose(command group.Command, footprint kv.Footprint) {
 	position := group.Position{Term: r.Term(), Index: r.tail.last() + 1}
 	r.tail.push(&Entry{position, content, footprint, r.node.Clock.Now(), len(entry.Data)})
 	r.owner.Stir()
+	return position
 }
 
 // submitProposals gives Raft a turn's proposals in one message, which costs far less than one each.
@@ -227,5 +228,5 @@ func (r *Replica) expectedPace() time.Duration {
 	for _, reader := range p.Readers {
 		pace = max(pace, r.node.Peers.RTT(reader.Node))
 	}
-	return pace
+	return min(pace, clock.MaxLead)
 }

@@ -176,3 +176,6 @@ func (r *Replica) condition(id plan.NodeID) plan.Condition {
 	}
 	return c
 }
+
+// HandingOver reports whether this copy still leads, but has invited another to.
+func (r *Replica) HandingOver() bool { return r.lead != nil && r.lead.heir != 0 }

@@ -1,0 +1,117 @@
+package host
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/roster"
+)
+
+// Submit runs a client's transaction, and calls done once, in this turn or a later one.
+func (h *Host) Submit(t *kv.Txn, done func(kv.Result, error)) {
+	if h.coordinator.Open() > 0 {
+		h.coordinator.Submit(t, done)
+		return
+	}
+	before := h.node.Clock.Newest()
+	h.coordinator.Submit(t, func(result kv.Result, err error) {
+		if result.Revision > before {
+			h.pulse.wrote()
+		}
+		done(result, err)
+	})
+}
+
+// Compact gives up the history below a revision, and passes done the newest one.
+func (h *Host) Compact(rev kv.Revision, done func(kv.Revision, error)) {
+	h.coordinator.Compact(rev, done)
+}
+
+// Leave has the node stop reading and hand over the groups that it leads, before a shutdown.
+func (h *Host) Leave() {
+	h.node.Peers.Leave()
+	h.node.Leases.Resign()
+	h.copies.wakeAll()
+}
+
+// Left reports whether a node that is leaving can stop without holding anything up.
+func (h *Host) Left() bool {
+	for _, c := range h.copies.ordered {
+		hasHeir := false
+		for _, id := range c.state().Plan.Voters {
+			hasHeir = hasHeir || (id != h.node.Self && h.node.Peers.Alive(id) && !h.node.Peers.Leaving(id))
+		}
+		leader := c.replica.Leader()
+		if hasHeir && (leader == h.node.Self || leader == 0 || c.replica.HandingOver() || c.desk.Calls() > 0) {
+			return false
+		}
+	}
+	return h.coordinator.Open() == 0
+}
+
+// Status is a summary of a host.
+type Status struct {
+	Serving     bool // it is past probation, and reaches a majority of the sites
+	Newest      kv.Revision
+	Roster      *roster.Roster
+	Copies      int
+	Leaders     int
+	Readers     int
+	Leaderless  int
+	ByProtocol  map[plan.Protocol]int // the groups that it leads
+	LeadsSystem bool
+	Requests    int // that its clients are waiting for
+	Locks       int
+	LogBytes    int // in memory
+	Peers       []PeerStatus
+}
+
+// PeerStatus is what a node knows of one that it exchanges heartbeats with.
+type PeerStatus struct {
+	ID    plan.NodeID
+	Alive bool
+	RTT   time.Duration
+}
+
+// Serving reports whether the node takes clients' requests.
+func (h *Host) Serving() bool { return h.pulse.begun() && h.node.Peers.Connected() }
+
+// Status returns a summary. It takes time in proportion to the node's copies.
+func (h *Host) Status() Status {
+	n := &h.node
+	s := Status{
+		Serving: h.Serving(), Newest: n.Clock.Newest(), Roster: n.Peers.Roster(), Copies: len(h.copies.ordered),
+		ByProtocol: make(map[plan.Protocol]int), Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(),
+	}
+	for _, c := range h.copies.ordered {
+		state := c.state()
+		switch {
+		case c.replica.Leader() == 0:
+			s.Leaderless++
+		case !c.replica.Leads():
+		case state.ID == plan.SystemGroup:
+			s.LeadsSystem = true
+		default:
+			s.Leaders++
+			s.ByProtocol[state.Plan.Goal.Protocol]++
+		}
+		if c.replica.Reads() {
+			s.Readers++
+		}
+		s.Locks += len(state.Locks())
+	}
+	for _, id := range n.Peers.Linked() {
+		s.Peers = append(s.Peers, PeerStatus{id, n.Peers.Alive(id), n.Peers.RTT(id)})
+	}
+	return s
+}
+
+// SetGoal sends the group that holds key to a layout, if this node leads it. It reports whether it did.
+func (h *Host) SetGoal(key string, goal func(plan.Layout) plan.Layout) bool {
+	for _, c := range h.copies.overlapping(keys.Point(key)) {
+		return c.replica.SetGoal(goal(c.replica.Goal()))
+	}
+	return false
+}

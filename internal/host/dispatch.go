@@ -1,0 +1,158 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/serve"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+// maxDescriptors bounds one answer about where keys are.
+const maxDescriptors = 256
+
+func (h *Host) receiveRequest(from plan.NodeID, request *wire.Request) {
+	switch body := request.Body.(type) {
+	case *wire.Delegate:
+		h.coordinator.Delegated(from, request.Call, body.Txn)
+	case *wire.Probe:
+		reply := wire.Reply{Disposition: wire.Moved}
+		if c := h.copies.byID[body.Group]; c != nil {
+			reply = wire.Reply{Newest: c.replica.Probe(body.Keys)}
+		}
+		h.node.Out.Reply(from, request.Call, reply)
+	default:
+		h.dispatch(serve.NewCall(from, request, h.node.Clock.Now()))
+	}
+}
+
+// dispatch gives a call to the copy that holds its keys, or else corrects the sender.
+func (h *Host) dispatch(call *serve.Call) {
+	if c := h.copies.holding(call.Footprint.All); c != nil {
+		c.desk.Take(call)
+		return
+	}
+	groups := h.router.Directory.Within(call.Footprint.All.Bounds(), maxDescriptors)
+	h.node.Out.Reply(call.From, call.Request.Call, wire.Reply{Disposition: wire.Moved, Groups: groups})
+}
+
+func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
+	id := message.GroupID()
+	if release, ok := message.(*wire.Release); ok && !release.Done {
+		// This must hold even if the copy is yet to be made, or to learn that it reads.
+		h.node.Leases.Release(id, release.Since)
+		h.node.Out.Send(from, wire.Control, &wire.Release{Group: id, Since: release.Since, Done: true})
+		return
+	}
+	if c := h.copies.byID[id]; c != nil {
+		c.replica.Receive(from, message)
+		return
+	}
+	h.early.keep(letter{from, message, h.node.Clock.Now()})
+	if m, ok := message.(*wire.Raft); ok && raftpb.MessageType(m.Type) == raftpb.MsgApp {
+		h.node.Out.Send(from, wire.Control, &wire.Missing{Group: id})
+	}
+}
+
+// earlyMail is the messages for groups that this node does not have, kept briefly in case it is
+// about to apply the split that makes them.
+type earlyMail struct{ letters []letter }
+
+type letter struct {
+	from    plan.NodeID
+	message wire.ToGroup
+	at      clock.Instant
+}
+
+const (
+	maxLetters     = 512
+	keepLettersFor = 500 * time.Millisecond
+)
+
+func (e *earlyMail) keep(l letter) {
+	if len(e.letters) < maxLetters {
+		e.letters = append(e.letters, l)
+	}
+}
+
+func (e *earlyMail) take(id plan.GroupID) (taken []letter) {
+	e.letters = slices.DeleteFunc(e.letters, func(l letter) bool {
+		if l.message.GroupID() == id {
+			taken = append(taken, l)
+		}
+		return l.message.GroupID() == id
+	})
+	return taken
+}
+
+func (e *earlyMail) expire(now clock.Instant) {
+	e.letters = slices.DeleteFunc(e.letters, func(l letter) bool { return now.Sub(l.at) > keepLettersFor })
+}
+
+// Each node tells the rest of its site about its own copies. A site has a copy of every group, so
+// between them its nodes know the whole key space, and routing does not cross the ocean.
+
+func (c *localCopy) announce() {
+	h, now := c.host, c.state().Descriptor()
+	h.router.Directory.Learn(now)
+	news := &wire.Located{Groups: []plan.Descriptor{now}}
+	for _, id := range h.pulse.siteMates() {
+		h.node.Out.Send(id, wire.Client, news)
+	}
+	for _, id := range c.announced.Copies {
+		if !now.Copies.Has(id) && id != h.node.Self {
+			h.node.Out.Send(id, wire.Client, news) // it is sent no more entries, so would not hear
+		}
+	}
+	c.announced = now
+}
+
+// introduce tells a node of this site that has come alive about all this node's copies.
+func (h *Host) introduce(id plan.NodeID) {
+	roster := h.node.Peers.Roster()
+	if !h.node.Peers.Alive(id) || roster.SiteOf(id) != roster.SiteOf(h.node.Self) {
+		return
+	}
+	news := &wire.Located{}
+	for _, c := range h.copies.ordered {
+		news.Groups = append(news.Groups, c.announced)
+	}
+	h.node.Out.Send(id, wire.Client, news)
+}
+
+func (h *Host) answerLocate(from plan.NodeID, key string) {
+	if groups := h.router.Directory.Within(keys.Span{Start: key, End: keys.Users.End}, maxDescriptors); groups != nil {
+		h.node.Out.Send(from, wire.Client, &wire.Located{Groups: groups})
+	}
+}
+
+// learn takes in other nodes' descriptors.
+func (h *Host) learn(groups []plan.Descriptor) {
+	for _, news := range groups {
+		h.router.Directory.Learn(news)
+		if news.Copies.Has(h.node.Self) {
+			continue
+		}
+		for _, c := range h.copies.overlapping(news.Span) {
+			h.discardIfObsolete(c, news)
+		}
+	}
+}
+
+// discardIfObsolete gives up a copy if news, which does not name this node, shows that it has been
+// removed. A group keeps its first key for life, so news of that key is news of the group.
+func (h *Host) discardIfObsolete(c *localCopy, news plan.Descriptor) {
+	state, newest := c.state(), c.replica.Newest()
+	switch {
+	case c.gone || !news.Span.Contains(state.Span.Start):
+	case news.Epoch < max(state.Plan.Epoch, newest.Epoch): // it may have been added again since
+	case news.Group != state.ID && h.copies.leftOf(c) != nil: // it was merged, but not yet here
+	default:
+		h.discard(c, news.Epoch)
+	}
+}

@@ -1,0 +1,315 @@
+// Package host is the whole protocol of one node, as one state machine without goroutines or I/O.
+//
+// Its owner works in turns: it collects inputs, reads the clocks and calls Advance, feeds the
+// inputs in, and calls Flush. The network, the log file and background work are reached through an
+// Env, so the same code runs in production and in a seeded simulation.
+//
+// The host itself only carries messages and ticks to its parts, and the parts to each other.
+package host
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/group"
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/mvcc"
+	"github.com/shapeshift-kv/shapeshift/internal/outbox"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/raftlog"
+	"github.com/shapeshift-kv/shapeshift/internal/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/route"
+	"github.com/shapeshift-kv/shapeshift/internal/snapshot"
+	"github.com/shapeshift-kv/shapeshift/internal/txn"
+	"github.com/shapeshift-kv/shapeshift/internal/wal"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+// TickInterval is the longest that a host should go without a turn.
+const TickInterval = replica.Soon
+
+// maxRounds bounds how often one Flush goes back for work that its own work has made.
+const maxRounds = 8
+
+// ErrRolledBack means that the node's disk is older than one that its peers have heard from. It may
+// have forgotten promises, so it must never take part under its present ID again.
+var ErrRolledBack = errors.New("this node's disk is an older copy than the cluster has seen")
+
+// Env is the world outside a host.
+type Env interface {
+	outbox.Network
+	// Persist writes and syncs a batch. Host.Persisted must follow in a later turn.
+	Persist(wal.Batch)
+	// Go runs work on another goroutine, and then done in a later turn.
+	Go(work, done func())
+	// Adopt reports a newer roster that the host has heard of, and is already using.
+	Adopt(*roster.Roster)
+	// Fail reports that the node must stop. The host does nothing more.
+	Fail(error)
+}
+
+// Recovery takes in the log file's batches through Replay, before the host is made.
+type Recovery = raftlog.Writer
+
+// Config is what a host is made from.
+type Config struct {
+	Self     plan.NodeID
+	Roster   *roster.Roster
+	Store    *mvcc.Store
+	Recovery *Recovery
+	Env      Env
+	Rand     *rand.Rand
+	Logger   *slog.Logger
+	// Retention is how long a version stays readable after it has been replaced.
+	Retention time.Duration
+	// SegmentBytes is how much log is written between checkpoints, and LogBytes how much is kept in
+	// memory for copies that lag. Zero gives the defaults; simulations make them small.
+	SegmentBytes, LogBytes int
+}
+
+// A Host is used from one goroutine.
+type Host struct {
+	node  replica.Node // the clock, peers, leases, logs and outbox
+	env   Env
+	store *mvcc.Store
+
+	pulse       *pulse
+	copies      *shelf
+	upkeep      *upkeep
+	router      *route.Router
+	coordinator *txn.Coordinator
+	sender      *snapshot.Sender
+	receiver    *snapshot.Receiver
+	readers     readPool
+	early       earlyMail
+
+	tickAt clock.Instant
+	failed bool
+}
+
+// Found gives an empty store the first groups of a new cluster, durably.
+func Found(store *mvcc.Store, self plan.NodeID) error {
+	states := map[plan.GroupID][]byte{
+		plan.SystemGroup: codec.Marshal(group.New(plan.SystemGroup, keys.System, plan.Quorum, self)),
+		plan.FirstGroup:  codec.Marshal(group.New(plan.FirstGroup, keys.Users, plan.Rowaa, self)),
+	}
+	if err := store.Save(mvcc.Change{States: states}); err != nil {
+		return err
+	}
+	return store.Flush()
+}
+
+// New returns the host of a node that has just booted, with all that its log says is stable applied.
+func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
+	h := &Host{env: config.Env, store: config.Store}
+	h.node = replica.Node{
+		Self: config.Self, Clock: new(clock.Clock), Logs: config.Recovery, Store: config.Store,
+		Rand: config.Rand, Logger: config.Logger,
+	}
+	n := &h.node
+	n.Clock.Advance(now, wall)
+	var err error
+	if h.pulse, err = newPulse(n, config.Env); err != nil {
+		return nil, err
+	}
+	n.Peers.SetRoster(config.Roster)
+	h.copies = newShelf(n.Clock)
+	h.upkeep = newUpkeep(h, config)
+	h.router = route.New(n.Self, n.Clock, n.Peers, n.Out, h.learn)
+	h.coordinator = txn.New(txn.Config{
+		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Router: h.router, Rand: n.Rand,
+	})
+	transfers := snapshot.Config{Clock: n.Clock, Out: n.Out, Store: h.store, Go: h.background, Fail: h.fail}
+	h.sender = snapshot.NewSender(transfers, n.Rand.Uint64N(1<<40))
+	h.receiver = snapshot.NewReceiver(transfers, &installer{host: h})
+	if err := h.recover(); err != nil {
+		return nil, err
+	}
+	h.watch()
+	return h, nil
+}
+
+func (h *Host) fail(err error) {
+	if !h.failed {
+		h.failed = true
+		h.env.Fail(err)
+	}
+}
+
+func (h *Host) background(work, done func()) {
+	h.env.Go(work, func() {
+		if !h.failed {
+			done()
+		}
+	})
+}
+
+// Advance starts a turn. The clocks must have been read after the turn's inputs were collected.
+func (h *Host) Advance(now clock.Instant, wall time.Time) {
+	h.node.Clock.Advance(now, wall)
+	h.node.Peers.Advance()
+}
+
+// Persisted reports that the batch last given to Env.Persist is durable.
+func (h *Host) Persisted() {
+	h.node.Logs.Synced()
+	if session, begun := h.pulse.synced(); begun {
+		h.coordinator.Begin(session)
+		h.copies.wakeAll()
+	}
+}
+
+// Receive takes in a packet from another node.
+func (h *Host) Receive(from plan.NodeID, packet *wire.Packet) {
+	if h.failed || from == h.node.Self {
+		return
+	}
+	admitted, err := h.pulse.admit(from, packet)
+	if err != nil {
+		h.fail(err)
+	}
+	if !admitted {
+		return
+	}
+	for _, message := range packet.Messages {
+		switch m := message.(type) {
+		case *wire.Heartbeat:
+			if h.pulse.hear(from, m) {
+				h.copies.wakeSharedWith(from)
+			}
+		case *wire.Roster:
+			if h.setRoster(&m.Roster) {
+				h.env.Adopt(&m.Roster)
+			}
+		default:
+			if h.pulse.begun() && !h.failed {
+				h.deliver(from, message)
+			}
+		}
+	}
+}
+
+func (h *Host) deliver(from plan.NodeID, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Request:
+		h.receiveRequest(from, m)
+	case *wire.Reply:
+		h.node.Out.Deliver(m)
+	case wire.ToGroup:
+		h.receiveForGroup(from, m)
+	case *wire.Locate:
+		h.answerLocate(from, m.Key)
+	case *wire.Located:
+		h.learn(m.Groups)
+	case *wire.Offer:
+		h.receiver.Offer(from, m)
+	case *wire.Chunk:
+		h.receiver.Chunk(from, m)
+	case *wire.Receipt:
+		h.sender.Receive(from, m)
+	}
+}
+
+// Flush ends a turn. It reports whether work is left, so that another should follow at once.
+func (h *Host) Flush() bool {
+	if h.node.Clock.Now() >= h.tickAt && !h.failed {
+		// Ticks fall on a grid, so that an owner's timer of the same period misses none.
+		h.tickAt = max(h.tickAt, h.node.Clock.Now().Add(-TickInterval/2)).Add(TickInterval)
+		h.tick()
+	}
+	more := true
+	for round := 0; more && round < maxRounds && !h.failed; round++ {
+		more = h.work()
+	}
+	if h.failed {
+		return false
+	}
+	h.pulse.beat(h.coordinator.Open() == 0)
+	if batch, ok := h.node.Logs.Next(h.node.Peers.OnProbation()); ok {
+		h.env.Persist(batch)
+	}
+	h.node.Out.Flush()
+	return h.copies.resume() || more
+}
+
+// work does one round of what is queued, and reports whether it found any.
+func (h *Host) work() bool {
+	local := h.node.Out.TakeLocal()
+	for _, message := range local {
+		if h.pulse.begun() {
+			h.deliver(h.node.Self, message)
+		}
+	}
+	flushed, err := h.copies.flush()
+	if err != nil {
+		h.fail(err)
+	}
+	return flushed || len(local) > 0
+}
+
+func (h *Host) tick() {
+	if h.pulse.dueToWatch() {
+		h.watch()
+	}
+	if h.node.Peers.OnProbation() {
+		h.node.Peers.Acquit(h.quorate)
+	}
+	for _, id := range h.node.Peers.Changes() {
+		h.copies.wakeSharedWith(id)
+		h.introduce(id)
+	}
+	if !h.pulse.begun() {
+		return
+	}
+	h.router.Tick()
+	h.coordinator.Tick()
+	h.copies.tick()
+	h.sender.Tick()
+	h.receiver.Tick()
+	h.upkeep.tick()
+	h.early.expire(h.node.Clock.Now())
+}
+
+// watch keeps heartbeats going with the nodes that this one shares groups with.
+func (h *Host) watch() {
+	h.node.Peers.WatchSites()
+	for _, c := range h.copies.ordered {
+		c.watchPeers()
+	}
+}
+
+// quorate reports whether most copies of one of this node's groups have confirmed its boot, or, if
+// it has no groups, whether anybody has.
+func (h *Host) quorate() bool {
+	confirmed := func(nodes plan.Nodes) (count int) {
+		for _, id := range nodes {
+			if h.node.Peers.Confirmed(id) {
+				count++
+			}
+		}
+		return count
+	}
+	for _, c := range h.copies.ordered {
+		if copies := c.state().Plan.Copies; confirmed(copies) >= copies.Majority() {
+			return true
+		}
+	}
+	return len(h.copies.ordered) == 0 && confirmed(h.node.Peers.Linked()) > 0
+}
+
+// SetRoster gives the host a roster, which it uses and passes on if it is newer than its own.
+func (h *Host) SetRoster(r *roster.Roster) { h.setRoster(r) }
+
+func (h *Host) setRoster(r *roster.Roster) bool {
+	if r.Revision <= h.node.Peers.Roster().Revision {
+		return false
+	}
+	h.node.Peers.SetRoster(r)
+	h.node.Peers.WatchSites()
+	return true
+}

@@ -1,0 +1,57 @@
+package host
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/mvcc"
+	"github.com/shapeshift-kv/shapeshift/internal/serve"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+const (
+	maxRunningReads = 8
+	maxWaitingReads = 4096
+)
+
+// A readPool makes the reads that may be large, off the loop, each from the store as it was when asked.
+type readPool struct {
+	running int
+	waiting []heavyRead
+}
+
+type heavyRead struct {
+	view *mvcc.View
+	work func(serve.Store) (wire.Reply, error)
+	done func(wire.Reply)
+}
+
+func (p *readPool) run(h *Host, work func(serve.Store) (wire.Reply, error), done func(wire.Reply)) {
+	if len(p.waiting) >= maxWaitingReads {
+		done(wire.Reply{Disposition: wire.Busy})
+		return
+	}
+	p.waiting = append(p.waiting, heavyRead{h.store.View(), work, done})
+	p.next(h)
+}
+
+func (p *readPool) next(h *Host) {
+	if p.running == maxRunningReads || len(p.waiting) == 0 {
+		return
+	}
+	read := p.waiting[0]
+	p.waiting[0] = heavyRead{}
+	p.waiting = p.waiting[1:]
+	p.running++
+	var reply wire.Reply
+	var err error
+	h.background(func() {
+		defer read.view.Close()
+		reply, err = read.work(read.view)
+	}, func() {
+		p.running--
+		if err != nil {
+			h.fail(err)
+			return
+		}
+		read.done(reply)
+		p.next(h)
+	})
+}

@@ -1,0 +1,246 @@
+package host
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/group"
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/mvcc"
+	"github.com/shapeshift-kv/shapeshift/internal/txn"
+)
+
+const (
+	defaultSegmentBytes = 128 << 20
+	defaultLogBytes     = 192 << 20
+	defaultRetention    = 5 * time.Minute
+
+	// minHistory is kept whatever the retention, so that a transaction under way can read its answers.
+	minHistory = 2 * txn.Timeout
+	// visitsPerTick copies are looked at in each tick, in turn.
+	visitsPerTick = 16
+	// A leader measures its group again after it has grown by a quarter, or by this if that is more.
+	minGrowth = 4 << 20
+	// A snapshot leaves out old versions once the group holds this much more than its live data.
+	maxHistoryInSnapshot = 8 << 20
+	orphansEvery         = 5 * time.Second
+)
+
+// upkeep keeps what a node stores within bounds: the log file, the logs in memory, old versions,
+// and the votes of coordinators that have died.
+type upkeep struct {
+	host                   *Host
+	retention              time.Duration
+	segmentBytes, logBytes int
+
+	checkpointing bool
+	sweeping      keys.Span // empty unless a sweep is under way
+	restUntil     clock.Instant
+	cursor        int
+	history       []sample // in order; the older they are, the sparser
+}
+
+// A sample is the newest revision as of an instant.
+type sample struct {
+	at     clock.Instant
+	newest kv.Revision
+}
+
+// size is what a copy knows of how much it holds.
+type size struct {
+	usage     mvcc.Usage // as last measured
+	measured  bool
+	written   int64 // since then
+	garbage   int64 // written before then, and since old versions were last collected
+	sweptAt   clock.Instant
+	orphansAt clock.Instant
+}
+
+func (s size) halve() (left, right size) {
+	u := s.usage
+	half := size{usage: mvcc.Usage{LiveBytes: u.LiveBytes / 2, LiveKeys: u.LiveKeys / 2, TotalBytes: u.TotalBytes / 2}}
+	half.written, half.garbage, half.sweptAt = s.written/2, s.garbage/2, s.sweptAt
+	return half, half
+}
+
+func (s size) add(other size) size {
+	s.usage.LiveBytes += other.usage.LiveBytes
+	s.usage.LiveKeys += other.usage.LiveKeys
+	s.usage.TotalBytes += other.usage.TotalBytes
+	s.written, s.garbage, s.measured = s.written+other.written, s.garbage+other.garbage, false
+	return s
+}
+
+func newUpkeep(h *Host, config Config) *upkeep {
+	return &upkeep{
+		host:         h,
+		retention:    max(cmp.Or(config.Retention, defaultRetention), minHistory),
+		segmentBytes: cmp.Or(config.SegmentBytes, defaultSegmentBytes),
+		logBytes:     cmp.Or(config.LogBytes, defaultLogBytes),
+	}
+}
+
+func (u *upkeep) tick() {
+	h := u.host
+	u.sample()
+	if !u.checkpointing && h.node.Logs.SegmentBytes() > u.segmentBytes {
+		u.checkpoint()
+	}
+	if h.node.Logs.Bytes() > u.logBytes {
+		u.shed()
+	}
+	for range min(visitsPerTick, len(h.copies.ordered)) {
+		u.cursor = (u.cursor + 1) % len(h.copies.ordered)
+		c := h.copies.ordered[u.cursor]
+		u.forgetOrphans(c)
+		if u.sweeping.Empty() && h.node.Clock.Now() >= u.restUntil {
+			u.sweepIfDue(c)
+		}
+	}
+}
+
+// checkpoint lets the log file forget what has been applied. The store keeps no log of its own, so
+// the old segments can go only once it has flushed every state.
+func (u *upkeep) checkpoint() {
+	h, logs := u.host, u.host.node.Logs
+	u.checkpointing = true
+	h.SaveStates()
+	logs.Rotate()
+	var err error
+	logs.AfterSync(func() {
+		h.background(func() { err = h.store.Flush() }, func() {
+			if err != nil {
+				h.fail(err)
+				return
+			}
+			logs.Retire()
+			logs.AfterSync(func() { u.checkpointing = false })
+		})
+	})
+}
+
+// SaveStates gives the store every copy's state. Doing so and flushing the store before a shutdown
+// makes the next start quicker.
+func (h *Host) SaveStates() {
+	unchanged := func(c *localCopy) bool { return c.saved == c.state().Applied }
+	h.save(mvcc.Change{}, slices.DeleteFunc(slices.Clone(h.copies.ordered), unchanged)...)
+}
+
+// shed gives up on the copies that lag the most, until the logs in memory are well within bounds.
+func (u *upkeep) shed() {
+	longest := slices.Clone(u.host.copies.ordered)
+	slices.SortStableFunc(longest, func(a, b *localCopy) int { return b.replica.Log().Bytes() - a.replica.Log().Bytes() })
+	for _, c := range longest {
+		if u.host.node.Logs.Bytes() < u.logBytes*3/4 {
+			return
+		}
+		c.replica.Shed()
+	}
+}
+
+func (u *upkeep) sample() {
+	const most = 512
+	c := u.host.node.Clock
+	if n := len(u.history); n > 0 && c.Since(u.history[n-1].at) < time.Second {
+		return
+	}
+	u.history = append(u.history, sample{c.Now(), c.Newest()})
+	if len(u.history) < most {
+		return
+	}
+	spacing, kept := u.retention/64, u.history[:1]
+	for _, s := range u.history[1:] {
+		switch age := c.Since(s.at); {
+		case age > u.retention:
+			kept[0] = s
+		case age < 2*minHistory || s.at.Sub(kept[len(kept)-1].at) > spacing:
+			kept = append(kept, s)
+		}
+	}
+	u.history = kept
+}
+
+// newestAgo returns a revision that was the newest at least d ago. History is counted in these, and
+// not by the clock, so that a revision just handed out is readable however long the store was idle.
+func (u *upkeep) newestAgo(d time.Duration) kv.Revision {
+	i := sort.Search(len(u.history), func(i int) bool { return u.host.node.Clock.Since(u.history[i].at) < d })
+	if i == 0 {
+		return 0
+	}
+	return u.history[i-1].newest
+}
+
+func horizonAt(state *group.State, wanted kv.Revision) kv.Revision {
+	return max(state.Horizon, min(wanted, state.Settled()))
+}
+
+// snapshotHorizon returns where the history in a snapshot should start. After a flood of writes the
+// old versions can outweigh the data many times, and a copy that lags needs the data first.
+func (u *upkeep) snapshotHorizon(c *localCopy) kv.Revision {
+	s := c.size
+	if s.usage.TotalBytes+s.written-s.usage.LiveBytes < maxHistoryInSnapshot {
+		return c.state().Horizon
+	}
+	return horizonAt(c.state(), u.newestAgo(minHistory/4))
+}
+
+func (u *upkeep) sweepIfDue(c *localCopy) {
+	h, state, s := u.host, c.state(), &c.size
+	compacted := min(state.Compacted, u.newestAgo(minHistory))
+	horizon := horizonAt(state, max(u.newestAgo(u.retention), compacted))
+	// A sweep reads the whole group, so it waits until there may be enough garbage to pay for it.
+	idle := h.node.Clock.Since(s.sweptAt)
+	worthwhile := (s.garbage+s.written > s.usage.TotalBytes/16 && idle > u.retention/4) || idle > 10*u.retention
+	collect := horizon > state.Horizon && state.LastWrite > state.Horizon &&
+		(worthwhile || s.sweptAt == 0 || compacted > state.Horizon)
+	measure := c.replica.Leads() && (!s.measured || s.written > max(minGrowth, s.usage.TotalBytes/4))
+	if !collect && !measure {
+		return
+	}
+	s.garbage += s.written
+	if collect {
+		// The state goes first: after a crash, the log is replayed from it over what the sweep leaves.
+		state.Horizon, s.sweptAt = horizon, h.node.Clock.Now()
+		h.save(mvcc.Change{}, c)
+	} else {
+		horizon = 0
+	}
+	s.written = 0
+	u.sweep(c, horizon)
+}
+
+func (u *upkeep) sweep(c *localCopy, horizon kv.Revision) {
+	h, span, began := u.host, c.state().Span, u.host.node.Clock.Now()
+	u.sweeping = span
+	var usage mvcc.Usage
+	var err error
+	h.background(func() { usage, err = h.store.Collect(span, horizon) }, func() {
+		u.sweeping, u.restUntil = keys.Span{}, h.node.Clock.Now().Add(h.node.Clock.Since(began))
+		if err != nil {
+			h.fail(err)
+		} else if c.state().Span == span {
+			c.size.usage, c.size.measured = usage, true
+			c.size.garbage = min(c.size.garbage, usage.TotalBytes-usage.LiveBytes)
+		}
+	})
+}
+
+// forgetOrphans drops the votes of coordinators that gave up, once every group has resolved them.
+func (u *upkeep) forgetOrphans(c *localCopy) {
+	now := u.host.node.Clock.Now()
+	if !c.replica.Leads() || now.Sub(c.size.orphansAt) < orphansEvery {
+		return
+	}
+	c.size.orphansAt = now
+	for _, vote := range c.state().Orphans() {
+		u.host.coordinator.Recover(vote, func() {
+			if !c.gone && c.replica.Leads() {
+				c.replica.Propose(&group.Forget{Request: vote.Request}, kv.Footprint{})
+			}
+		})
+	}
+}

@@ -1,0 +1,296 @@
+// Package serve takes the requests that reach one copy of a group, and sees each one through by
+// whichever path the group's plan gives it: here, by way of another copy, or by asking a majority.
+//
+// A Desk holds a call until it has an answer, and starts it again whenever the way ahead changes.
+// That is always safe, because reads have no effect and commands take effect once. It is why a
+// client sees a switch, a split or an election only as a short delay.
+package serve
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/group"
+	"github.com/shapeshift-kv/shapeshift/internal/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+const (
+	// A call that has got nowhere for this long is started again, and then ever more seldom.
+	patience = 600 * time.Millisecond
+	// A call is dropped after this long. By then its sender has sent it again, or given up.
+	lifetime = 5 * time.Second
+	maxCalls = 50_000
+	maxHops  = 4
+)
+
+// A Call is a request in a desk's hands.
+type Call struct {
+	From      plan.NodeID
+	Request   *wire.Request
+	Footprint kv.Footprint
+	Arrived   clock.Instant
+	Held      time.Duration // how long it has waited behind other requests for its keys
+
+	desk    *Desk // nil once answered or dropped
+	listed  *Desk // the desk whose list it is on
+	round   int   // rises each time it is started, which makes what it waited for before void
+	retries int
+	retryAt clock.Instant
+	sent    int // how often it has been passed on or proposed
+
+	nextHop   plan.NodeID
+	forwarded uint64
+	probes    []uint64
+}
+
+// NewCall returns the call for a request that has just arrived.
+func NewCall(from plan.NodeID, request *wire.Request, now clock.Instant) *Call {
+	return &Call{From: from, Request: request, Footprint: request.Body.Footprint(), Arrived: now}
+}
+
+// Env is what a desk needs of its node.
+type Env interface {
+	// Stir asks for Tick to be called soon.
+	Stir()
+	// Redispatch takes back a call whose keys are no longer all in this group.
+	Redispatch(*Call)
+	// Evaluate runs work on the store as it is now, and passes its reply to done. Heavy work is done
+	// off the node's loop.
+	Evaluate(heavy bool, work func(Store) (wire.Reply, error), done func(wire.Reply))
+	// Obey carries out an order at the leader.
+	Obey(wire.Body) wire.Reply
+	// Recover finishes a transaction whose lock has been held for too long.
+	Recover(*group.Vote)
+	// Served is told of each call that has been answered.
+	Served(*Call, *wire.Reply)
+}
+
+// A Desk serves one replica.
+type Desk struct {
+	node    *replica.Node
+	replica *replica.Replica
+	env     Env
+
+	calls  []*Call // includes some that have ended, until the next tick
+	reads  reads
+	writes writes
+}
+
+// NewDesk returns the desk of a replica.
+func NewDesk(node *replica.Node, r *replica.Replica, env Env) *Desk {
+	return &Desk{node: node, replica: r, env: env}
+}
+
+// Take accepts a call whose keys are all in the group.
+func (d *Desk) Take(c *Call) {
+	c.desk = d
+	if len(d.calls) >= maxCalls {
+		d.turnAway(c)
+		return
+	}
+	if d.start(c); c.desk == d && c.listed != d {
+		c.listed = d
+		d.calls = append(d.calls, c)
+		d.env.Stir()
+	}
+}
+
+// Calls returns about how many calls are waiting.
+func (d *Desk) Calls() int { return len(d.calls) }
+
+func (d *Desk) start(c *Call) {
+	d.abandonRound(c)
+	c.retryAt = d.node.Clock.Now().Add(patience << min(c.retries/2, 2))
+	if !d.holds(c) {
+		return
+	}
+	switch body := c.Request.Body.(type) {
+	case *wire.Propose:
+		d.writes.enter(c)
+		d.write(c, body.Request)
+	case *wire.Read, *wire.Confirm:
+		d.readLatest(c)
+	case *wire.Recount, *wire.Replay:
+		d.readPast(c)
+	default:
+		if d.replica.Leads() {
+			d.finish(c, d.env.Obey(body))
+		} else {
+			d.forwardToLeader(c)
+		}
+	}
+}
+
+// holds reports whether the call's keys are all in the group, and hands the call back if not.
+func (d *Desk) holds(c *Call) bool {
+	if d.replica.State().Holds(c.Footprint.All) {
+		return true
+	}
+	d.drop(c)
+	d.env.Redispatch(c)
+	return false
+}
+
+func (d *Desk) abandonRound(c *Call) {
+	c.round++
+	if c.forwarded != 0 {
+		d.node.Out.Cancel(c.forwarded)
+	}
+	for _, probe := range c.probes {
+		d.node.Out.Cancel(probe)
+	}
+	c.nextHop, c.forwarded, c.probes = 0, 0, nil
+}
+
+func (d *Desk) drop(c *Call) {
+	d.abandonRound(c)
+	d.writes.leave(c)
+	c.desk = nil
+}
+
+func (d *Desk) finish(c *Call, reply wire.Reply) {
+	if c.desk != d {
+		return
+	}
+	d.drop(c)
+	if reply.Disposition == wire.Served {
+		d.env.Served(c, &reply)
+	}
+	d.node.Out.Reply(c.From, c.Request.Call, reply)
+}
+
+// turnAway answers Busy, unless the call may already have had an effect.
+func (d *Desk) turnAway(c *Call) {
+	if c.sent == 0 {
+		d.finish(c, wire.Reply{Disposition: wire.Busy})
+	} else if c.listed != d {
+		d.drop(c)
+	}
+}
+
+// forward passes a call to another copy, and relays the answer.
+func (d *Desk) forward(c *Call, to plan.NodeID) {
+	request := *c.Request
+	request.Hops++
+	c.sent++
+	c.nextHop = to
+	c.forwarded = d.node.Out.Call(to, request, func(reply *wire.Reply) {
+		c.forwarded = 0
+		switch {
+		case reply.Disposition == wire.Busy && c.sent == 1:
+			d.finish(c, *reply)
+		case reply.Disposition == wire.Busy:
+		case reply.Disposition != wire.Moved:
+			d.finish(c, *reply)
+		case c.retries > 0:
+			// This copy is out of date, and has had time to catch up. Let the sender look elsewhere.
+			d.finish(c, *reply)
+		default:
+			c.retryAt = min(c.retryAt, d.node.Clock.Now().Add(replica.Soon))
+		}
+	})
+}
+
+// mayForward reports whether a call may be passed to a node. One that has just come from there is
+// kept: the two copies disagree about who leads, and will not for long.
+func (d *Desk) mayForward(c *Call, to plan.NodeID) bool {
+	bounces := to == c.From && c.Request.Hops > 0 && c.retries == 0
+	return to != 0 && to != d.node.Self && !bounces && c.Request.Hops < maxHops && !d.node.Peers.Suspect(to)
+}
+
+// forwardToLeader passes a call on if there is anywhere to pass it, and otherwise keeps it.
+func (d *Desk) forwardToLeader(c *Call) {
+	to := d.replica.Leader()
+	if to == 0 && c.retries > 0 && c.Request.Hops == 0 {
+		// There may be a leader that only this copy cannot reach.
+		to = d.node.Peers.Nearest(d.replica.State().Plan.Voters, func(id plan.NodeID) bool {
+			return d.mayForward(c, id)
+		})
+	}
+	if d.mayForward(c, to) {
+		d.forward(c, to)
+	}
+}
+
+// Applied must follow each entry that the replica applies.
+func (d *Desk) Applied(e *replica.Entry) {
+	if request, ok := e.Command.(group.Request); ok {
+		d.writeApplied(request, e.Footprint)
+	}
+	d.readsApplied(e)
+	switch e.Command.(type) {
+	case *group.Split:
+		d.each(func(c *Call) { d.holds(c) })
+	case *group.Thaw:
+		d.each(d.start)
+	}
+}
+
+// LeaderChanged starts again the calls that were meant for the old leader.
+func (d *Desk) LeaderChanged() {
+	d.writes.parked = nil
+	d.each(func(c *Call) {
+		switch c.Request.Body.(type) {
+		case *wire.Read, *wire.Confirm:
+		default:
+			d.start(c)
+		}
+	})
+}
+
+// Close hands back every call. The replica is about to go.
+func (d *Desk) Close() {
+	d.each(func(c *Call) {
+		d.drop(c)
+		d.env.Redispatch(c)
+	})
+}
+
+func (d *Desk) each(visit func(*Call)) {
+	for _, c := range d.calls {
+		if c.desk == d {
+			visit(c)
+		}
+	}
+}
+
+// Tick looks after calls and locks that are overdue. It reports whether there are any to look after.
+func (d *Desk) Tick() bool {
+	now := d.node.Clock.Now()
+	d.each(func(c *Call) {
+		switch {
+		case now.Sub(c.Arrived) > lifetime:
+			d.drop(c)
+		case now >= c.retryAt:
+			c.retries++
+			d.start(c)
+		case c.forwarded != 0 && d.node.Peers.Suspect(c.nextHop):
+			d.start(c)
+		}
+	})
+	d.calls = slices.DeleteFunc(d.calls, func(c *Call) bool {
+		if c.desk != d && c.listed == d {
+			c.listed = nil
+		}
+		return c.desk != d
+	})
+	d.reads.sweep()
+	d.writes.sweep()
+	locked := d.replica.Leads() && d.chaseLocks()
+	return locked || len(d.calls) > 0
+}
+
+// A waiter is a call in one round. It is void once the call has ended or been started again.
+type waiter struct {
+	*Call
+	round int
+	since clock.Instant
+}
+
+func (d *Desk) waiter(c *Call) waiter { return waiter{c, c.round, d.node.Clock.Now()} }
+
+func (w waiter) void() bool { return w.Call.round != w.round }

@@ -1,0 +1,78 @@
+package serve
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/group"
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+// lightKeys is how many single keys a read may have and still be made on the node's loop.
+const lightKeys = 16
+
+// A Store is the node's versions of keys.
+type Store interface {
+	kv.Reader
+	Changed(span keys.Span, after, upTo kv.Revision) (bool, error)
+}
+
+func (d *Desk) evaluate(c *Call, work func(Store) (wire.Reply, error)) {
+	set := c.Footprint.All
+	heavy := len(set) > lightKeys || slices.ContainsFunc(set, func(s keys.Span) bool { return !s.IsPoint() })
+	if heavy {
+		d.abandonRound(c)
+		c.retryAt = c.Arrived.Add(2 * lifetime) // doing it again would only be slower
+	}
+	from, request := c.From, c.Request.Call
+	d.env.Evaluate(heavy, work, func(reply wire.Reply) {
+		if c.desk == d {
+			d.finish(c, reply)
+		} else {
+			d.node.Out.Reply(from, request, reply) // right when it was read, so still right
+		}
+	})
+}
+
+func status(s group.Status) wire.Reply { return wire.Reply{Outcome: group.Outcome{Status: s}} }
+
+// answered turns an answer that is too large into a reply. Any other error is the disk's.
+func answered(reply wire.Reply, err error) (wire.Reply, error) {
+	if errors.Is(err, kv.ErrTooLarge) {
+		return wire.Reply{Failure: kv.TooLarge}, nil
+	}
+	return reply, err
+}
+
+func read(txn *kv.Txn, at, header kv.Revision) func(Store) (wire.Reply, error) {
+	return func(store Store) (wire.Reply, error) {
+		verdicts, err := kv.Check(store, txn, at)
+		if err != nil {
+			return wire.Reply{}, err
+		}
+		answers, err := kv.EvaluateAll(store, txn, at)
+		outcome := group.Outcome{Status: group.Done, Revision: header, Verdicts: verdicts}
+		return answered(wire.Reply{Outcome: outcome, Floor: at, Answers: answers}, err)
+	}
+}
+
+func replay(body *wire.Replay) func(Store) (wire.Reply, error) {
+	return func(store Store) (wire.Reply, error) {
+		rev := body.Outcome.Revision
+		answers, err := kv.Evaluate(store, body.Txn, body.Outcome.Verdicts, rev-1, rev)
+		return answered(wire.Reply{Answers: answers}, err)
+	}
+}
+
+func confirm(body *wire.Confirm, upTo kv.Revision) func(Store) (wire.Reply, error) {
+	return func(store Store) (wire.Reply, error) {
+		for _, span := range body.Keys {
+			if changed, err := store.Changed(span, body.Since, upTo); changed || err != nil {
+				return status(group.Refused), err
+			}
+		}
+		return status(group.Done), nil
+	}
+}

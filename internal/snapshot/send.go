@@ -1,0 +1,152 @@
+// Package snapshot streams a group's stable state to a copy that cannot catch up from the log.
+//
+// A transfer is an Offer, and then chunks within a window of the receiver's receipts. Nothing is
+// sent twice: a transfer that stalls is dropped, and the leader asks for another.
+package snapshot
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/group"
+	"github.com/shapeshift-kv/shapeshift/internal/mvcc"
+	"github.com/shapeshift-kv/shapeshift/internal/outbox"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+const (
+	chunkBytes = 256 << 10
+	window     = 32 // chunks; about 50 MB/s across an ocean
+	// A chunk is read only when the lane has room, so snapshots take what other traffic leaves.
+	laneLimit = 1 << 20
+
+	maxOutgoing, maxIncoming = 6, 6
+
+	offerTimeout = 700 * time.Millisecond
+	stallTimeout = 4 * time.Second
+	// rest is the wait before the same copy is sent another, by when its answer to the last is in.
+	rest = 200 * time.Millisecond
+)
+
+// Config is what both ends need of their node.
+type Config struct {
+	Clock *clock.Clock
+	Out   *outbox.Outbox
+	Store *mvcc.Store
+	// Go runs work off the node's loop, and then done on it.
+	Go   func(work, done func())
+	Fail func(error)
+}
+
+// A Sender sends the snapshots of all the groups that a node leads.
+type Sender struct {
+	Config
+	last      uint64
+	transfers []*outgoing // those under way or resting
+}
+
+type outgoing struct {
+	id    uint64
+	group plan.GroupID
+	to    plan.NodeID
+
+	view     *mvcc.View // nil once over
+	exporter *mvcc.Exporter
+	reading  bool // a chunk is being read, so the view must stay open
+	accepted bool
+	complete bool
+	over     bool
+
+	sent, stored uint64
+	heardAt      clock.Instant
+}
+
+// NewSender returns a sender. firstID must be random, to tell its transfers from an earlier boot's.
+func NewSender(config Config, firstID uint64) *Sender { return &Sender{Config: config, last: firstID} }
+
+// HasRoom reports whether Send would start a transfer.
+func (s *Sender) HasRoom(id plan.GroupID, to plan.NodeID) bool {
+	active, toSame := 0, 0
+	for _, t := range s.transfers {
+		if t.group == id && t.to == to {
+			return false
+		}
+		if !t.over {
+			active++
+			if t.to == to {
+				toSame++
+			}
+		}
+	}
+	return active < maxOutgoing && toSame < maxOutgoing/2 // one slow node must not take every place
+}
+
+// Send offers a copy the state, which must be the one that the store holds now, with the history
+// from its Horizon on.
+func (s *Sender) Send(to plan.NodeID, term uint64, state *group.State) {
+	s.last++
+	t := &outgoing{id: s.last, group: state.ID, to: to, view: s.Store.View(), heardAt: s.Clock.Now()}
+	t.exporter = t.view.Export(state.Span, state.Horizon, state.Revision)
+	s.transfers = append(s.transfers, t)
+	s.Out.Send(to, wire.Client, &wire.Offer{Transfer: t.id, Term: term, State: codec.Marshal(state)})
+}
+
+// Receive takes in a receipt.
+func (s *Sender) Receive(from plan.NodeID, receipt *wire.Receipt) {
+	for _, t := range s.transfers {
+		if t.id == receipt.Transfer && t.to == from && !t.over {
+			t.accepted, t.stored, t.heardAt = true, max(t.stored, receipt.Stored), s.Clock.Now()
+			t.over = receipt.Over
+			s.pump(t)
+		}
+	}
+}
+
+func (s *Sender) pump(t *outgoing) {
+	if t.over && !t.reading && t.view != nil {
+		t.view.Close()
+		t.view = nil
+	}
+	if t.over || t.reading || t.complete || !t.accepted || t.sent >= t.stored+window {
+		return
+	}
+	if s.Out.Queued(t.to, wire.Bulk) > laneLimit {
+		return
+	}
+	chunk := &wire.Chunk{Transfer: t.id, Seq: t.sent}
+	var err error
+	t.reading = true
+	s.Go(func() { chunk.Data, chunk.Last, err = t.exporter.Next(chunkBytes) }, func() {
+		t.reading = false
+		if err != nil {
+			s.Fail(err)
+			return
+		}
+		t.sent, t.complete = t.sent+1, chunk.Last
+		s.Out.SendLarge(t.to, wire.Bulk, chunk, len(chunk.Data))
+		s.pump(t)
+	})
+}
+
+// Tick moves transfers along, and drops those that have stalled.
+func (s *Sender) Tick() {
+	for _, t := range s.transfers {
+		limit := offerTimeout
+		if t.accepted {
+			limit = stallTimeout
+		}
+		if t.accepted && !t.over && s.Out.Queued(t.to, wire.Bulk) > 0 {
+			limit *= 8 // the lane is yielding to other traffic
+		}
+		if !t.over && s.Clock.Since(t.heardAt) > limit {
+			t.over, t.heardAt = true, s.Clock.Now()
+		}
+		s.pump(t)
+	}
+	s.transfers = slices.DeleteFunc(s.transfers, func(t *outgoing) bool {
+		return t.view == nil && s.Clock.Since(t.heardAt) > rest
+	})
+}

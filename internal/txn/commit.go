@@ -1,0 +1,121 @@
+package txn
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/group"
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/route"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+// A transaction across groups has committed exactly when every one of its keys has a stable vote
+// for it. Its revision is the highest that any vote asked for, and its branches follow from their
+// verdicts. Nobody decides that, so the client can be answered as soon as the votes are in, and
+// anybody can work it out again by collecting them, forcing a refusal wherever one is missing.
+
+// maxRecoveries bounds the abandoned transactions that one node is finishing at a time.
+const maxRecoveries = 4096
+
+// poll collects votes on keys, and calls done with the outcome: Done if the transaction has
+// committed, and otherwise the refusal that stopped it.
+func (c *Coordinator) poll(job *route.Job, done func(group.Outcome, error)) {
+	sum := group.Outcome{Status: group.Done}
+	job.Each = func(_ keys.Span, reply *wire.Reply) {
+		vote := reply.Outcome
+		if vote.Status != group.Prepared {
+			job.Cancel()
+			done(vote, nil)
+			return
+		}
+		sum.Revision = max(sum.Revision, vote.Revision)
+		sum.Verdicts = sum.Verdicts.Combine(vote.Verdicts)
+	}
+	job.Done = func(err error) { done(sum, err) }
+	c.Router.Start(job)
+}
+
+// commit makes one attempt at a transaction across groups.
+func (c *Coordinator) commit(op *operation) {
+	id, all := c.tickets.issue(), op.footprint.All
+	job := &route.Job{Keys: all, Origin: op.origin, Deadline: op.deadline}
+	job.Body = func(span keys.Span) wire.Body {
+		return &wire.Propose{Request: &group.Prepare{
+			Ticket: c.tickets.ticket(id), Age: op.age, Attempt: uint8(min(op.attempts, 255)),
+			Txn: op.txn.Clip(span), Everywhere: all,
+		}}
+	}
+	c.poll(job, func(outcome group.Outcome, err error) {
+		if err != nil {
+			c.tickets.abandon(id)
+			if len(op.footprint.Writes) == 0 {
+				c.fail(op, harmless(err))
+			} else {
+				c.fail(op, doubtful(job, err))
+			}
+			return
+		}
+		c.resolve(id, all, outcome, func(err error) {
+			if err == nil {
+				c.tickets.close(id)
+			} else {
+				c.tickets.abandon(id)
+			}
+		})
+		switch outcome.Status {
+		case group.Done:
+			c.answer(op, id, outcome)
+		case group.Refuted:
+			c.end(op, kv.Result{Revision: c.Clock.Newest()}, nil)
+		default:
+			c.retry(op, c.commit)
+		}
+	})
+}
+
+// resolve tells every group the outcome, which releases the locks.
+func (c *Coordinator) resolve(id group.RequestID, all keys.Set, outcome group.Outcome, done func(error)) {
+	if outcome.Status != group.Done {
+		outcome = group.Outcome{}
+	}
+	c.Router.Start(&route.Job{
+		Keys: all, Origin: c.Self, Deadline: c.Clock.Now().Add(Timeout / 2),
+		Body: func(span keys.Span) wire.Body {
+			return &wire.Propose{Request: &group.Resolve{
+				Request: id, Keys: all.Within(span), Revision: outcome.Revision, Verdicts: outcome.Verdicts,
+			}}
+		},
+		Each: func(keys.Span, *wire.Reply) {},
+		Done: done,
+	})
+}
+
+// Recover finishes the transaction that a vote belongs to, unless this node is already doing so.
+// If it gets every group to resolve it, it calls resolved.
+func (c *Coordinator) Recover(vote *group.Vote, resolved func()) {
+	id, all := vote.Request, vote.Everywhere
+	if c.recovering[id] || len(c.recovering) >= maxRecoveries || len(all) == 0 || !c.Peers.Connected() {
+		return
+	}
+	c.recovering[id] = true
+	finish := func(outcome group.Outcome, err error) {
+		if err != nil {
+			delete(c.recovering, id)
+			return
+		}
+		c.resolve(id, all, outcome, func(err error) {
+			delete(c.recovering, id)
+			if err == nil {
+				resolved()
+			}
+		})
+	}
+	if vote.Status == group.Done {
+		finish(vote.Outcome, nil)
+		return
+	}
+	job := &route.Job{Keys: all, Origin: c.Self, Deadline: c.Clock.Now().Add(Timeout / 2)}
+	job.Body = func(span keys.Span) wire.Body {
+		return &wire.Propose{Request: &group.Refuse{Request: id, Keys: all.Within(span)}}
+	}
+	c.poll(job, finish)
+}

@@ -1,0 +1,259 @@
+package txn
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/group"
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/route"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+const (
+	// A read across groups takes locks after it has been overtaken by writes this many times.
+	unlockedAttempts = 2
+	maxAnswerBytes   = 256 << 20
+	// A node that has been asked to coordinate a read gets this long.
+	delegateFor = 900 * time.Millisecond
+	// Word of a write reaches every node within this time, unless something has failed.
+	gossipWithin = 400 * time.Millisecond
+)
+
+// parts is the replies to a job, in key order.
+type parts []part
+
+type part struct {
+	span  keys.Span
+	reply *wire.Reply
+}
+
+func (p parts) answers() []kv.Answers {
+	answers := make([]kv.Answers, len(p))
+	for i := range p {
+		answers[i] = p[i].reply.Answers
+	}
+	return answers
+}
+
+// gather collects the replies to requests that change nothing.
+func (c *Coordinator) gather(op *operation, set keys.Set, body func(keys.Span) wire.Body, done func(parts, error)) {
+	var got parts
+	size := 0
+	job := &route.Job{Keys: set, Origin: op.origin, Deadline: op.deadline, Yields: true, Body: body}
+	job.Each = func(span keys.Span, reply *wire.Reply) {
+		got = append(got, part{span, reply})
+		failure := reply.Failure
+		if size += reply.Size(); size > maxAnswerBytes {
+			failure = kv.TooLarge
+		}
+		if failure != 0 {
+			job.Cancel()
+			done(nil, failure.Err())
+		}
+	}
+	job.Done = func(err error) {
+		slices.SortFunc(got, func(a, b part) int { return strings.Compare(a.span.Start, b.span.Start) })
+		done(got, harmless(err))
+	}
+	c.Router.Start(job)
+}
+
+// read runs a transaction that writes nothing.
+func (c *Coordinator) read(op *operation) {
+	if to := c.delegateFor(op); to != 0 {
+		c.delegate(op, to)
+	} else {
+		c.readHere(op)
+	}
+}
+
+// readHere reads every group, and then confirms that none of the keys has changed or been locked.
+// If so, all that was read held at once between the two rounds.
+func (c *Coordinator) readHere(op *operation) {
+	if op.attempts >= unlockedAttempts {
+		c.commit(op)
+		return
+	}
+	body := func(span keys.Span) wire.Body { return &wire.Read{Txn: op.txn.Clip(span)} }
+	c.gather(op, op.footprint.All, body, func(got parts, err error) {
+		switch {
+		case err != nil:
+			c.fail(op, err)
+		case len(got) == 1:
+			c.concludeRead(op, got)
+		default:
+			c.confirm(op, got)
+		}
+	})
+}
+
+func (c *Coordinator) confirm(op *operation, read parts) {
+	body := func(span keys.Span) wire.Body {
+		// The groups may have changed since. Taking the lowest floor can only raise a false alarm.
+		first, _ := slices.BinarySearchFunc(read, span.Start, func(p part, key string) int {
+			return strings.Compare(p.span.End, key+"\x00")
+		})
+		since := read[first].reply.Floor
+		for i := first + 1; i < len(read) && read[i].span.Start < span.End; i++ {
+			since = min(since, read[i].reply.Floor)
+		}
+		return &wire.Confirm{Keys: op.footprint.All.Within(span), Since: since}
+	}
+	c.gather(op, op.footprint.All, body, func(got parts, err error) {
+		switch {
+		case err != nil:
+			c.fail(op, err)
+		case slices.ContainsFunc(got, func(p part) bool { return p.reply.Outcome.Status != group.Done }):
+			c.retry(op, c.readHere)
+		default:
+			c.concludeRead(op, read)
+		}
+	})
+}
+
+func (c *Coordinator) concludeRead(op *operation, read parts) {
+	var verdicts kv.Verdicts
+	var header kv.Revision
+	for _, p := range read {
+		verdicts = verdicts.Combine(p.reply.Outcome.Verdicts)
+		header = max(header, p.reply.Outcome.Revision)
+	}
+	c.conclude(op, verdicts, read.answers(), header)
+}
+
+// delegateFor returns a node from which both rounds of a read across groups would be local, if
+// they would not be from here. The ocean is then crossed once, not twice.
+func (c *Coordinator) delegateFor(op *operation) plan.NodeID {
+	const most = 32
+	set := op.footprint.All
+	if op.origin != c.Self || (len(set) == 1 && set[0].IsPoint()) {
+		return 0
+	}
+	groups := c.Router.Groups(set, most)
+	if len(groups) < 2 || len(groups) == most {
+		return 0
+	}
+	roster := c.Peers.Roster()
+	readsAll := func(id plan.NodeID) bool {
+		site := roster.SiteOf(id)
+		there := func(id plan.NodeID) bool { return roster.SiteOf(id) == site }
+		return !slices.ContainsFunc(groups, func(d plan.Descriptor) bool { return !slices.ContainsFunc(d.Readers, there) })
+	}
+	if readsAll(c.Self) {
+		return 0
+	}
+	return c.Peers.Nearest(groups[0].Readers, func(id plan.NodeID) bool { return c.Peers.Alive(id) && readsAll(id) })
+}
+
+func (c *Coordinator) delegate(op *operation, to plan.NodeID) {
+	answered := false
+	call := c.Out.Call(to, wire.Request{Origin: c.Self, Body: &wire.Delegate{Txn: op.txn}}, func(reply *wire.Reply) {
+		answered = true
+		if reply.Result == nil {
+			c.readHere(op)
+		} else {
+			c.end(op, *reply.Result, nil)
+		}
+	})
+	c.after(delegateFor, func() {
+		if !answered {
+			c.Out.Cancel(call)
+			c.readHere(op)
+		}
+	})
+}
+
+// Delegated coordinates a read for another node.
+func (c *Coordinator) Delegated(from plan.NodeID, call uint64, txn *kv.Txn) {
+	op := c.admit(txn, from, func(result kv.Result, err error) {
+		if err != nil {
+			c.Out.Reply(from, call, wire.Reply{Disposition: wire.Busy})
+		} else {
+			c.Out.Reply(from, call, wire.Reply{Result: &result})
+		}
+	})
+	switch {
+	case op == nil:
+	case len(op.footprint.All) == 0 || len(op.footprint.Writes) > 0:
+		c.fail(op, kv.ErrUnavailable)
+	default:
+		c.readHere(op)
+	}
+}
+
+// readHistory makes an operation's reads at earlier revisions, and then runs the rest. What they
+// return cannot change, so it does not matter when they are made.
+func (c *Coordinator) readHistory(op *operation, historic []*kv.Op) {
+	waiting := len(historic)
+	var failed error
+	for _, read := range historic {
+		c.recount(op, *read, func(answer kv.Answer, err error) {
+			*read = kv.Op{Kind: kv.OpGiven, Given: &answer}
+			switch {
+			case errors.Is(err, kv.ErrCompacted):
+				read.Failure = kv.Compacted
+			case errors.Is(err, kv.ErrFuture):
+				read.Failure = kv.Future
+			case err != nil:
+				failed = err
+			}
+			if waiting--; waiting > 0 {
+				return
+			}
+			if failed != nil {
+				c.fail(op, failed)
+				return
+			}
+			if op.footprint = op.txn.Footprint(); len(op.footprint.All) > 0 && len(op.footprint.Writes) == 0 {
+				c.readHere(op) // the given answers do not travel, so it cannot be delegated
+			} else {
+				c.run(op)
+			}
+		})
+	}
+}
+
+func (c *Coordinator) recount(op *operation, read kv.Op, done func(kv.Answer, error)) {
+	at, set := read.Query.Revision, keys.Set{read.Span}
+	nothing := read.Span.Empty()
+	if nothing { // some group must still say whether the revision has been compacted
+		read = kv.Op{Span: keys.Point(keys.Users.Start)}
+		set = keys.Set{read.Span}
+	}
+	txn := &kv.Txn{Then: []kv.Op{read}}
+	body := func(span keys.Span) wire.Body { return &wire.Recount{Txn: txn.Clip(span), At: at} }
+	c.onceKnown(at, func(known bool) {
+		if !known {
+			done(kv.Answer{}, kv.ErrFuture)
+			return
+		}
+		c.gather(op, set, body, func(got parts, err error) {
+			if err != nil || nothing {
+				done(kv.Answer{}, err)
+				return
+			}
+			done(kv.Assemble(txn, nil, got.answers(), at).Ops[0].Answer, nil)
+		})
+	})
+}
+
+// onceKnown says whether the store has reached a revision. A client may have been given it by
+// another node only a moment ago, so a revision is in the future only if it stays unheard of.
+func (c *Coordinator) onceKnown(rev kv.Revision, done func(known bool)) {
+	until := c.Clock.Now().Add(gossipWithin)
+	var check func()
+	check = func() {
+		known := rev <= c.Clock.Newest()
+		if known || c.Clock.Now() > until || len(c.Peers.Roster().Members) <= 1 {
+			done(known)
+		} else {
+			c.after(0, check)
+		}
+	}
+	check()
+}
