@@ -44,8 +44,10 @@ type leadership struct {
 
 func (r *Replica) newLeadership() *leadership {
 	l := &leadership{restless: true}
-	l.enlist(r.Newest().Copies, r.node)
 	l.enlist(r.state.Plan.Copies, r.node)
+	for _, p := range r.tail.plans() {
+		l.enlist(p.Copies, r.node)
+	}
 	return l
 }
 
