@@ -70,7 +70,7 @@ func must(t testing.TB, err error) {
 func same(t testing.TB, what string, got, want any) {
 	t.Helper()
 	if !reflect.DeepEqual(got, want) {
-		t.Fatalf("%s:\n got %.400s\nwant %.400s", what, fmt.Sprint(got), fmt.Sprint(want))
+		t.Fatalf("%s:\n got %.400q\nwant %.400q", what, fmt.Sprint(got), fmt.Sprint(want))
 	}
 }
 
@@ -125,7 +125,8 @@ func (w *world) step() {
 			w.put()
 		}
 	case n < 76:
-		w.replay() // over its own effects, and under a warm cache
+		w.replay(w.rng.IntN(len(w.log) + 1)) // under later versions, and a warm cache
+		w.getAll()
 	case n < 81:
 		w.collect()
 	case n < 85:
@@ -152,9 +153,19 @@ func (w *world) write(apply func()) {
 	w.log = append(w.log, apply)
 }
 
-func (w *world) replay() {
-	for _, apply := range w.log {
+func (w *world) replay(writes int) {
+	for _, apply := range w.log[:writes] {
 		apply()
+	}
+}
+
+// getAll reads every key through the cache.
+func (w *world) getAll() {
+	for _, key := range w.model.keysIn(everything) {
+		want, _ := w.model.get(key, w.rev)
+		got, _, err := w.store.Get(key, w.rev)
+		must(w.t, err)
+		same(w.t, fmt.Sprintf("%q", key), got, want)
 	}
 }
 
@@ -259,7 +270,7 @@ func (w *world) crash() {
 	must(w.t, w.store.Close())
 	w.pinned = nil
 	w.open()
-	w.replay()
+	w.replay(len(w.log))
 	states, err := w.store.States()
 	must(w.t, err)
 	same(w.t, "states", states, w.model.states)
