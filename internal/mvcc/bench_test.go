@@ -151,9 +151,16 @@ func processUsage() (cpu time.Duration, peakBytes int64) {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), peakBytes
 }
 
+// bytesWritten is the kernel's count. Pebble's own leaves out the rewriting of blob files.
+func bytesWritten() int64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return int64(usage.Oublock) * 512
+}
+
 // run makes b.N steps, at most perSecond of them each second, and reports what they cost.
 func (d *driver) run(perSecond int, step func(i int)) {
-	before := d.store.Metrics()
+	before, writtenBefore := d.store.Metrics(), bytesWritten()
 	cpuBefore, _ := processUsage()
 	d.b.ResetTimer()
 	start := time.Now()
@@ -177,7 +184,7 @@ func (d *driver) run(perSecond int, step func(i int)) {
 		"cpu-µs/op":  float64((cpu - cpuBefore).Microseconds()) / float64(d.b.N),
 		"p99.9-µs":   float64(d.took[len(d.took)*999/1000].Microseconds()),
 		"max-ms":     d.took[len(d.took)-1].Seconds() * 1000,
-		"write-amp":  float64(after.WrittenBytes-before.WrittenBytes) / float64(max(d.put, 1)),
+		"write-amp":  float64(bytesWritten()-writtenBefore) / float64(max(d.put, 1)),
 		"hit-%":      100 * float64(hits) / float64(max(hits+misses, 1)),
 		"stalls":     float64(after.Stalls - before.Stalls),
 		"debt-MB":    float64(after.CompactionDebtBytes >> 20),

@@ -84,7 +84,7 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 			Enabled:               true,
 			MinimumSize:           separateBytes,
 			MaxBlobReferenceDepth: 100,
-			RewriteMinimumAge:     time.Minute,
+			RewriteMinimumAge:     15 * time.Second,
 			TargetGarbageRatio:    0.3,
 		}
 	}
@@ -139,7 +139,7 @@ type Metrics struct {
 	DiskBytes           int64
 	MemtableBytes       int64
 	CompactionDebtBytes int64 // what compaction must still rewrite to catch up
-	WrittenBytes        int64 // by flushes and compactions
+	WrittenBytes        int64 // by flushes and compactions, but not by the rewriting of blob files
 	ReadAmplification   int   // the most tables that a read may have to consult
 	Stalls              int64
 	StallTime           time.Duration
