@@ -32,5 +32,7 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(labCommand())
 	root.AddCommand(benchCommand())
 	root.AddCommand(certsCommand())
+	root.AddCommand(nodeCommand())
+	root.AddCommand(adminCommands()...)
 	return root
 }

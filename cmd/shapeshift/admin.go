@@ -1,0 +1,175 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/shapeshift-kv/shapeshift/internal/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/certs"
+	"github.com/shapeshift-kv/shapeshift/internal/node"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+)
+
+func adminCommands() []*cobra.Command {
+	return []*cobra.Command{
+		readCommand("status", "Show one node's state, and the sites as it sees them", "/api/status", admin.PrintStatus),
+		readCommand("groups", "List the groups and their plans", "/api/groups", admin.PrintGroups),
+		pinCommand(),
+		prefixCommand("unpin", "Let the controller choose a prefix's plans again", "/api/unpin"),
+		policyCommand(),
+		keyCommand("split KEY", "Split a group, so that one starts at KEY", "/api/split"),
+		keyCommand("merge KEY", "Merge the group that holds KEY into the one before it", "/api/merge"),
+		readCommand("nodes", "List the nodes", "/api/nodes", admin.PrintNodes),
+		memberCommand("drain NODE", "Start moving a node's copies to other nodes", "/api/nodes/drain"),
+		memberCommand("undrain NODE", "Let a drained node hold copies again", "/api/nodes/undrain"),
+		memberCommand("remove NODE", "Take a drained or dead node out of the cluster for good", "/api/nodes/remove"),
+	}
+}
+
+// withClient gives a command the flags that find a node, and has it call run with a client for it.
+func withClient(
+	command *cobra.Command, run func(ctx context.Context, client admin.Client, args []string) error,
+) *cobra.Command {
+	var client admin.Client
+	var dir, holder string
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags.StringVar(&client.Addr, "admin", node.DefaultAdmin, "any node's admin address (SHAPESHIFT_ADMIN)")
+	flags.StringVar(&dir, "certs", "", "use TLS, with certificates from this directory (SHAPESHIFT_CERTS)")
+	flags.StringVar(&holder, "as", "admin", "the name of the certificate to use (SHAPESHIFT_AS)")
+	command.Flags().AddFlagSet(flags)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if err := setFromEnvironment(flags); err != nil {
+			return err
+		}
+		if dir != "" {
+			credentials, err := certs.Load(certs.In(dir, holder), certs.Admin, certs.Node)
+			if err != nil {
+				return err
+			}
+			client.TLS = credentials.Dialer()
+		}
+		return run(command.Context(), client, args)
+	}
+	return command
+}
+
+// withOutput gives a command --json, and returns what prints its answer in the form asked for.
+func withOutput[T any](command *cobra.Command, table func(io.Writer, T) error) func(T) error {
+	asJSON := command.Flags().Bool("json", false, "print JSON instead of a table")
+	return func(answer T) error {
+		if !*asJSON {
+			return table(command.OutOrStdout(), answer)
+		}
+		encoder := json.NewEncoder(command.OutOrStdout())
+		encoder.SetIndent("", "  ")
+		encoder.SetEscapeHTML(false)
+		return encoder.Encode(answer)
+	}
+}
+
+func readCommand[T any](use, short, path string, table func(io.Writer, T) error) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs}
+	show := withOutput(command, table)
+	return withClient(command, func(ctx context.Context, client admin.Client, _ []string) error {
+		var answer T
+		if err := client.Get(ctx, path, &answer); err != nil {
+			return err
+		}
+		return show(answer)
+	})
+}
+
+func changeCommand(command *cobra.Command, path string, request func(args []string) any) *cobra.Command {
+	return withClient(command, func(ctx context.Context, client admin.Client, args []string) error {
+		return client.Post(ctx, path, request(args))
+	})
+}
+
+func prefixFlag(command *cobra.Command, prefix *admin.Key) {
+	command.Flags().StringVar((*string)(prefix), "prefix", "", `the start of the keys; "" for all, \xNN for any byte`)
+	_ = command.MarkFlagRequired("prefix")
+}
+
+func pinCommand() *cobra.Command {
+	var request admin.PinRequest
+	command := &cobra.Command{
+		Use:     "pin",
+		Short:   "Fix a prefix's protocol, and wait until its groups have switched",
+		Example: "  shapeshift pin --prefix ship/genoa/ --protocol owner --leader genoa",
+		Args:    cobra.NoArgs,
+	}
+	prefixFlag(command, &request.Prefix)
+	command.Flags().StringVar(&request.Protocol, "protocol", "", "rowaa, quorum, owner or subset")
+	command.Flags().StringVar((*string)(&request.Leader), "leader", "", "the site to lead from (default: any)")
+	_ = command.MarkFlagRequired("protocol")
+	return changeCommand(command, "/api/pin", func([]string) any { return request })
+}
+
+func prefixCommand(use, short, path string) *cobra.Command {
+	var request admin.PrefixRequest
+	command := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs}
+	prefixFlag(command, &request.Prefix)
+	return changeCommand(command, path, func([]string) any { return request })
+}
+
+func keyCommand(use, short, path string) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1)}
+	return changeCommand(command, path, func(args []string) any { return admin.KeyRequest{Key: admin.Key(args[0])} })
+}
+
+func memberCommand(use, short, path string) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1)}
+	var force bool
+	if command.Name() != "undrain" {
+		command.Flags().BoolVar(&force, "force", false, "even if a policy or a group's majority is lost by it")
+	}
+	return changeCommand(command, path, func(args []string) any {
+		return admin.NodeRequest{Name: args[0], Force: force}
+	})
+}
+
+func policyCommand() *cobra.Command {
+	command := &cobra.Command{Use: "policy", Short: "Set, list and remove the bounds on prefixes' plans"}
+	command.AddCommand(
+		setPolicyCommand(),
+		readCommand("list", "List the policies", "/api/policies", admin.PrintPolicies),
+		prefixCommand("remove", "Remove a prefix's policy, with its pin", "/api/policies/remove"),
+	)
+	return command
+}
+
+func setPolicyCommand() *cobra.Command {
+	var request admin.PolicyRequest
+	command := &cobra.Command{
+		Use:   "set",
+		Short: "Change a prefix's policy",
+		Long: "Change a prefix's policy. What is not given stays as it is; what is given as \"\" is inherited from\n" +
+			"the next shorter prefix again. Groups then move in the background.",
+		Example: "  shapeshift policy set --prefix ledger/ --survive two-sites --protocols rowaa,quorum",
+		Args:    cobra.NoArgs,
+	}
+	prefixFlag(command, &request.Prefix)
+	flags := command.Flags()
+	survive := flags.String("survive", "", "the loss to survive: node, site or two-sites")
+	protocols := flags.StringSlice("protocols", nil, "those allowed, from rowaa,quorum,owner,subset")
+	sites := flags.StringSlice("sites", nil, "those that may hold copies")
+	return changeCommand(command, "/api/policies/set", func([]string) any {
+		if flags.Changed("survive") {
+			request.Survive = survive
+		}
+		if flags.Changed("protocols") {
+			request.Protocols = protocols
+		}
+		if flags.Changed("sites") {
+			request.Sites = &[]plan.Site{}
+			for _, site := range *sites {
+				*request.Sites = append(*request.Sites, plan.Site(site))
+			}
+		}
+		return request
+	})
+}

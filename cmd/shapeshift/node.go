@@ -1,0 +1,84 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shapeshift-kv/shapeshift/internal/etcdapi"
+	"github.com/shapeshift-kv/shapeshift/internal/node"
+)
+
+func nodeCommand() *cobra.Command {
+	var (
+		c                       node.Config
+		file, logLevel, logForm string
+	)
+	command := &cobra.Command{
+		Use:   "node",
+		Short: "Run one node",
+		Long: "Run one node. With no flags it is a store of one node on " + node.DefaultClient + ".\n\n" +
+			"A node with an empty data directory joins the cluster of the --join nodes, or without any founds one.\n" +
+			"Each flag can also be set in the environment (SHAPESHIFT_LISTEN_PEER) or in the --config file\n" +
+			"(listen-peer: ...). Flags come first, then the environment, then the file.",
+		Example: "  shapeshift node --name a --site genoa --data a --listen-peer 127.0.0.1:2380\n" +
+			"  shapeshift node --name b --site newark --data b --join 127.0.0.1:2380 \\\n" +
+			"    --listen-client 127.0.0.1:3379 --listen-peer 127.0.0.1:3380 --listen-admin 127.0.0.1:3381",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if err := setFromEnvironment(command.Flags()); err != nil {
+				return err
+			}
+			if err := setFromFile(command.Flags(), file); err != nil {
+				return err
+			}
+			if c.Logger, err = newLogger(command.ErrOrStderr(), logLevel, logForm); err != nil {
+				return err
+			}
+			node.TuneCollector(c)
+			return node.Run(command.Context(), c)
+		},
+	}
+	f := command.Flags()
+	f.SortFlags = false
+	f.StringVar(&file, "config", "", "a YAML file of settings")
+	f.StringVar(&c.Name, "name", "", "the node's name (default: the data directory's, or else this machine's)")
+	f.StringVar(&c.Site, "site", "", "the node's site (default: the data directory's, or else "+node.DefaultSite+")")
+	f.StringVar(&c.Data, "data", node.DefaultData, "the data directory")
+	f.StringVar(&c.ListenClient, "listen-client", node.DefaultClient, "the address for etcd's gRPC API")
+	f.StringVar(&c.ListenPeer, "listen-peer", "",
+		"the address for other nodes (default: none, or with --join "+node.DefaultPeer+")")
+	f.StringVar(&c.ListenAdmin, "listen-admin", node.DefaultAdmin, "the address for the admin API and metrics")
+	f.StringVar(&c.AdvertiseClient, "advertise-client", "", "the address that clients should dial, if it differs")
+	f.StringVar(&c.AdvertisePeer, "advertise-peer", "", "the address that other nodes should dial, if it differs")
+	f.StringSliceVar(&c.Join, "join", nil, "peer addresses of some other nodes of the cluster")
+	f.StringVar(&c.PeerProxy, "peer-proxy", "", "an HTTP CONNECT proxy through which to reach other sites")
+	f.StringVar(&c.Certs, "certs", "", "use TLS everywhere, with ca.crt, NAME.crt and NAME.key from this directory")
+	f.BoolVar(&c.Insecure, "insecure", false, "allow listening beyond loopback without TLS")
+	f.StringSliceVar(&c.AdminHosts, "admin-hosts", nil, "more DNS names by which the admin API is called without TLS")
+	f.StringVar(&c.Protocols, "protocols", "", "when founding: those allowed, from rowaa,quorum,owner,subset")
+	f.StringVar(&c.Survive, "survive", "", "when founding: the loss to survive: node, site or two-sites")
+	f.IntVar(&c.CacheMiB, "cache-mib", node.DefaultCacheMiB, "memory for caching the store")
+	f.DurationVar(&c.Retention, "retention", node.DefaultRetention, "how long old versions stay readable")
+	f.IntVar(&c.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "the largest write accepted")
+	f.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
+	f.StringVar(&logForm, "log-format", "text", "text or json")
+	return command
+}
+
+func newLogger(w io.Writer, levelName, format string) (*slog.Logger, error) {
+	var level slog.Level
+	if level.UnmarshalText([]byte(levelName)) != nil {
+		return nil, fmt.Errorf("unknown --log-level %q; use debug, info, warn or error", levelName)
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch format {
+	case "text":
+		return slog.New(slog.NewTextHandler(w, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(w, options)), nil
+	}
+	return nil, fmt.Errorf("unknown --log-format %q; use text or json", format)
+}

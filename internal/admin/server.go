@@ -1,0 +1,144 @@
+// Package admin is a node's HTTP API for operators, and its client.
+//
+// Any node can answer for the whole cluster. Reads are GETs; changes are POSTs of JSON, which return
+// once done and may safely be repeated. A failure is one line of plain text.
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/shapeshift-kv/shapeshift/internal/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/loop"
+	"github.com/shapeshift-kv/shapeshift/internal/membership"
+)
+
+const (
+	maxBodyBytes = 1 << 20
+	// patience bounds every call, including the wait for a pin's switches.
+	patience = time.Minute
+)
+
+// Config is what the API is made from.
+type Config struct {
+	// Running returns the node's loop, or why it has none just now.
+	Running func() (*loop.Loop, error)
+	// Ready returns why the node does not serve clients, or nil if it does.
+	Ready func() error
+	// Cluster returns the ID of the node's cluster.
+	Cluster func() uint64
+	Metrics prometheus.Gatherer
+	// Hosts lists the names, other than localhost, by which the API may be called without TLS.
+	Hosts []string
+}
+
+type server struct {
+	Config
+	census census
+}
+
+// Handler returns the API.
+func Handler(config Config) http.Handler {
+	s := &server{Config: config}
+	api := http.NewServeMux()
+	api.Handle("GET /api/status", get(s, s.status))
+	api.Handle("GET /api/groups", get(s, s.groups))
+	api.Handle("POST /api/split", post(s, split))
+	api.Handle("POST /api/merge", post(s, merge))
+	api.Handle("POST /api/pin", post(s, s.pin))
+	api.Handle("POST /api/unpin", post(s, unpin))
+	api.Handle("GET /api/policies", get(s, policies))
+	api.Handle("POST /api/policies/set", post(s, setPolicy))
+	api.Handle("POST /api/policies/remove", post(s, removePolicy))
+	api.Handle("GET /api/nodes", get(s, s.nodes))
+	api.Handle("POST /api/nodes/drain", post(s, drain))
+	api.Handle("POST /api/nodes/undrain", post(s, undrain))
+	api.Handle("POST /api/nodes/remove", post(s, s.remove))
+	api.HandleFunc("/debug/pprof/", pprof.Index)
+	api.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	api.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	api.HandleFunc("/debug/pprof/trace", pprof.Trace)
+
+	// Probes and scrapers call a node by names that it cannot know, and can change nothing.
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", s.readyz)
+	mux.Handle("GET /metrics", promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{}))
+	mux.Handle("/", guard(config.Hosts, api))
+	return mux
+}
+
+func (s *server) readyz(w http.ResponseWriter, _ *http.Request) {
+	if err := s.Ready(); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "ok")
+}
+
+// A badRequest is the caller's mistake.
+type badRequest struct{ error }
+
+func bad(format string, args ...any) error { return badRequest{fmt.Errorf(format, args...)} }
+
+// get serves a read.
+func get[T any](s *server, read func(context.Context, *loop.Loop) (T, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s.serve(w, r, func(ctx context.Context, l *loop.Loop) (any, error) { return read(ctx, l) })
+	})
+}
+
+// post serves a change.
+func post[T any](s *server, change func(context.Context, *loop.Loop, T) error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var request T
+		decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodyBytes))
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(&request); err != nil {
+			http.Error(w, "the body is not the JSON that this call takes: "+err.Error(), http.StatusBadRequest)
+			return
+		}
+		s.serve(w, r, func(ctx context.Context, l *loop.Loop) (any, error) {
+			return struct{}{}, change(ctx, l, request)
+		})
+	})
+}
+
+func (s *server) serve(
+	w http.ResponseWriter, r *http.Request, call func(context.Context, *loop.Loop) (any, error),
+) {
+	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	defer cancel()
+	var answer any
+	l, err := s.Running()
+	if err == nil {
+		answer, err = call(ctx, l)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), statusOf(err))
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(answer) // it fails only if the caller has gone
+}
+
+func statusOf(err error) int {
+	switch {
+	case errors.As(err, new(badRequest)):
+		return http.StatusBadRequest
+	case errors.As(err, new(membership.Refusal)):
+		return http.StatusConflict
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, kv.ErrUnknown):
+		return http.StatusGatewayTimeout
+	default:
+		return http.StatusServiceUnavailable
+	}
+}

@@ -1,0 +1,58 @@
+package loop
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// Metrics measures a process's loops, of which there is one at a time.
+type Metrics struct {
+	turns    prometheus.Histogram
+	syncs    prometheus.Histogram
+	logBytes prometheus.Counter
+	queues   *prometheus.GaugeVec
+}
+
+// NewMetrics registers the metrics.
+func NewMetrics(registerer prometheus.Registerer) *Metrics {
+	with := promauto.With(registerer)
+	return &Metrics{
+		turns: with.NewHistogram(prometheus.HistogramOpts{
+			Name:    "shapeshift_loop_turn_seconds",
+			Help:    "Length of the event loop's turns. The rate of the sum is the share of time that it is busy.",
+			Buckets: prometheus.ExponentialBuckets(16e-6, 4, 9),
+		}),
+		syncs: with.NewHistogram(prometheus.HistogramOpts{
+			Name:    "shapeshift_log_sync_seconds",
+			Help:    "Time to write and sync one batch of the log.",
+			Buckets: prometheus.ExponentialBuckets(125e-6, 2, 15),
+		}),
+		logBytes: with.NewCounter(prometheus.CounterOpts{
+			Name: "shapeshift_log_written_bytes_total",
+			Help: "Bytes written to the log.",
+		}),
+		queues: with.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "shapeshift_loop_waiting",
+			Help: "Items waiting for the event loop or its workers.",
+		}, []string{"queue"}),
+	}
+}
+
+func (m *Metrics) noteTurn(took time.Duration) { m.turns.Observe(took.Seconds()) }
+
+func (m *Metrics) noteSync(took time.Duration, bytes int) {
+	m.syncs.Observe(took.Seconds())
+	m.logBytes.Add(float64(bytes))
+}
+
+func (m *Metrics) noteQueues(l *Loop) {
+	packets := 0
+	for _, inbox := range l.packets {
+		packets += len(inbox)
+	}
+	m.queues.WithLabelValues("packets").Set(float64(packets))
+	m.queues.WithLabelValues("requests").Set(float64(len(l.requests)))
+	m.queues.WithLabelValues("jobs").Set(float64(len(l.workers.backlog)))
+}
