@@ -24,7 +24,7 @@ const (
 	maxWaitingRequests = 8192 // beyond this a request is refused
 	requestsPerTurn    = 256  // a few milliseconds of work
 	maxWaitingTasks    = 1024
-	statusInterval     = 50 * time.Millisecond
+	statusInterval     = 100 * time.Millisecond
 )
 
 // maxWaitingPackets bounds each lane's inbox. Beyond it the lane's connections stop being read.

@@ -50,10 +50,14 @@ func (s scrape) add(name, help string, value float64, labels prometheus.Labels) 
 
 func (s scrape) host(status *host.Status, r *roster.Roster) {
 	s.add("copies", "Groups of which this node has a copy.", float64(status.Copies), nil)
+	s.add("leaderless_copies", "Copies on this node that know of no leader.", float64(status.Leaderless), nil)
+	s.add("reading_copies", "Copies on this node that answer reads by themselves.", float64(status.Readers), nil)
+	s.add("locks", "Transactions that hold locks in this node's copies.", float64(status.Locks), nil)
+	s.add("log_memory_bytes", "Log entries kept in memory.", float64(status.LogBytes), nil)
 	s.add("requests_in_flight", "Requests that this node is working on.", float64(status.Requests), nil)
 	for _, protocol := range plan.Protocols {
 		s.add("groups", "Groups that this node leads; the sum over all nodes is the cluster's.",
-			float64(status.Leading[protocol]), prometheus.Labels{"protocol": protocol.String()})
+			float64(status.ByProtocol[protocol]), prometheus.Labels{"protocol": protocol.String()})
 	}
 	for _, site := range r.Sites() {
 		counts := map[bool]float64{}
