@@ -66,5 +66,5 @@ second. Giving every node `--join` once the cluster exists closes it.
 
 No node has a list of groups, and following them end to start takes a round trip each: 17 minutes for 10,000 groups at
 100 ms. The admin API asks about the first key, the middle and the end of every gap that is left, 512 at a time, and
-remembers where groups began. In `TestCensusTakesFewRoundTrips`, 10,000 groups take 35 round trips with decimal keys and
-37 with hashed ones, and 20 the next time.
+starts from the node's directory. In `TestCensusTakesFewRoundTrips`, 10,000 groups take 35 round trips with decimal keys and
+37 with hashed ones, and 20 once the directory has them.

@@ -102,10 +102,10 @@ func (s *keySpace) change(i int) {
 	}
 }
 
-// list checks that a census covers every key once, and returns its size and its round trips.
-func list(t *testing.T, c *census, s *keySpace) (groups, rounds int) {
+// countRounds checks that a census covers every key once, and returns its size and its round trips.
+func countRounds(t *testing.T, s *keySpace, hints []string) (groups, rounds int) {
 	began := time.Now()
-	found, err := c.take(t.Context(), s.inspect, keys.Users)
+	found, err := census(t.Context(), s.inspect, keys.Users, hints)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -133,10 +133,9 @@ func TestCensusTakesFewRoundTrips(t *testing.T) {
 			for i := range groups - 1 {
 				starts = append(starts, start(i))
 			}
-			var c census
 			space := newKeySpace(starts)
-			n, cold := list(t, &c, space)
-			_, warm := list(t, &c, space)
+			n, cold := countRounds(t, space, nil)
+			_, warm := countRounds(t, space, slices.Clone(space.bounds[1:groups]))
 			t.Logf("%s: %d round trips cold, %d warm", name, cold, warm)
 			if n != groups || cold > 100 || warm > 25 {
 				t.Errorf("%s: found %d groups", name, n)
@@ -147,7 +146,6 @@ func TestCensusTakesFewRoundTrips(t *testing.T) {
 
 func TestCensusAmidSplitsAndMerges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var c census
 		for range 20 {
 			var starts []string
 			for i := range 200 {
@@ -155,7 +153,7 @@ func TestCensusAmidSplitsAndMerges(t *testing.T) {
 			}
 			space := newKeySpace(starts)
 			space.churn = true
-			list(t, &c, space)
+			countRounds(t, space, slices.Clone(space.bounds[1:100]))
 		}
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,17 +19,12 @@ const parallelProbes = 512
 // An inspector returns the status of the group that holds a key.
 type inspector func(ctx context.Context, key string) (wire.GroupStatus, error)
 
-// A census lists groups. No node has a list of them all, so it asks about keys until the answers
+// census returns, in order, groups that cover span and do not overlap. They are not of one instant.
+// No node has a list of them all, so it asks about keys, starting with the hints, until the answers
 // cover the span. Asking for one group after another would take a round trip for each.
-type census struct {
-	mu    sync.Mutex
-	hints []string // where groups began when last seen, in order
-}
-
-// take returns, in order, groups that cover span and do not overlap. They are not of one instant.
-func (c *census) take(ctx context.Context, inspect inspector, span keys.Span) ([]wire.GroupStatus, error) {
+func census(ctx context.Context, inspect inspector, span keys.Span, hints []string) ([]wire.GroupStatus, error) {
 	var found []wire.GroupStatus
-	for probes := append(c.recall(span), span.Start); len(probes) > 0; probes = probesFor(found, span) {
+	for probes := append(hints, span.Start); len(probes) > 0; probes = probesFor(found, span) {
 		answers := make([]wire.GroupStatus, len(probes))
 		round, ctx := errgroup.WithContext(ctx)
 		round.SetLimit(parallelProbes)
@@ -47,7 +41,6 @@ func (c *census) take(ctx context.Context, inspect inspector, span keys.Span) ([
 		}
 		found = newest(append(found, answers...))
 	}
-	c.remember(span, found)
 	return found, nil
 }
 
@@ -110,28 +103,4 @@ func nearEnd(span keys.Span) string {
 	}
 	key[last]--
 	return string(key) + "\xff\xff\xff\xff"
-}
-
-func (c *census) within(span keys.Span) (from, to int) {
-	from, _ = slices.BinarySearch(c.hints, span.Start)
-	to, _ = slices.BinarySearch(c.hints, span.End)
-	return from, to
-}
-
-func (c *census) recall(span keys.Span) []string {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	from, to := c.within(span)
-	return slices.Clone(c.hints[from:to])
-}
-
-func (c *census) remember(span keys.Span, found []wire.GroupStatus) {
-	var starts []string
-	for _, g := range found[1:] {
-		starts = append(starts, g.Descriptor.Span.Start)
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	from, to := c.within(span)
-	c.hints = slices.Replace(c.hints, from, to, starts...)
 }

@@ -15,15 +15,25 @@ import (
 )
 
 // list returns the groups that hold the keys of span.
-func (s *server) list(ctx context.Context, l *loop.Loop, span keys.Span) ([]wire.GroupStatus, error) {
+func list(ctx context.Context, l *loop.Loop, span keys.Span) ([]wire.GroupStatus, error) {
 	inspect := func(ctx context.Context, key string) (wire.GroupStatus, error) {
 		return loop.Ask(ctx, l, func(h *host.Host, done func(wire.GroupStatus, error)) { h.Inspect(key, done) })
 	}
-	return s.census.take(ctx, inspect, span)
+	known, err := loop.Read(ctx, l, func(h *host.Host) []plan.Descriptor { return h.Directory(span) })
+	if err != nil {
+		return nil, err
+	}
+	var hints []string
+	for _, d := range known {
+		if d.Span.Start > span.Start {
+			hints = append(hints, d.Span.Start)
+		}
+	}
+	return census(ctx, inspect, span, hints)
 }
 
-func (s *server) groups(ctx context.Context, l *loop.Loop) ([]Group, error) {
-	found, err := s.list(ctx, l, keys.Users)
+func groups(ctx context.Context, l *loop.Loop) ([]Group, error) {
+	found, err := list(ctx, l, keys.Users)
 	if err != nil {
 		return nil, err
 	}

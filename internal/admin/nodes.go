@@ -82,11 +82,11 @@ func (s *server) status(_ context.Context, l *loop.Loop) (Status, error) {
 	return status, nil
 }
 
-func (s *server) nodes(ctx context.Context, l *loop.Loop) ([]Node, error) {
+func nodes(ctx context.Context, l *loop.Loop) ([]Node, error) {
 	nodes := members(l, freshRoster(ctx, l))
 	ctx, cancel := context.WithTimeout(ctx, countPatience)
 	defer cancel()
-	groups, err := s.list(ctx, l, everything)
+	groups, err := list(ctx, l, everything)
 	if err != nil {
 		return nodes, nil
 	}
@@ -129,7 +129,7 @@ func undrain(ctx context.Context, l *loop.Loop, request NodeRequest) error {
 }
 
 // remove cannot be undone, so it first makes sure that every group can carry on without the node.
-func (s *server) remove(ctx context.Context, l *loop.Loop, request NodeRequest) error {
+func remove(ctx context.Context, l *loop.Loop, request NodeRequest) error {
 	m, err := find(ctx, l, request.Name)
 	if err != nil {
 		return err
@@ -138,7 +138,7 @@ func (s *server) remove(ctx context.Context, l *loop.Loop, request NodeRequest) 
 		return bad("a node cannot remove itself; give another node's address with --admin")
 	}
 	if !request.Force {
-		groups, err := s.list(ctx, l, everything)
+		groups, err := list(ctx, l, everything)
 		if err != nil {
 			return fmt.Errorf("cannot tell whether %s is needed: %w", m.Name, err)
 		}

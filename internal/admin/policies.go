@@ -18,7 +18,7 @@ import (
 
 const (
 	pollInterval = 25 * time.Millisecond
-	maxPrefix    = 1024 // every node keeps every policy
+	maxPrefix    = 255 // groups must be able to start at its bounds
 	// refreshPatience is how long a listing waits for the system group before it uses the node's copy.
 	refreshPatience = 2 * time.Second
 )
@@ -96,7 +96,7 @@ func unpin(ctx context.Context, l *loop.Loop, request PrefixRequest) error {
 }
 
 // pin only writes the policy. Each group's leader acts on it when the roster reaches it.
-func (s *server) pin(ctx context.Context, l *loop.Loop, request PinRequest) error {
+func pin(ctx context.Context, l *loop.Loop, request PinRequest) error {
 	protocol, err := plan.ParseProtocol(request.Protocol)
 	if err != nil {
 		return bad("protocol: %v", err)
@@ -106,14 +106,14 @@ func (s *server) pin(ctx context.Context, l *loop.Loop, request PinRequest) erro
 		return err
 	}
 	prefix, _ := request.Prefix.Bytes()
-	return s.awaitPin(ctx, l, keys.Prefix(keys.User(prefix)))
+	return awaitPin(ctx, l, keys.Prefix(keys.User(prefix)))
 }
 
 // awaitPin waits until the groups in span obey the newest policies, which may include a later pin.
-func (s *server) awaitPin(ctx context.Context, l *loop.Loop, span keys.Span) error {
+func awaitPin(ctx context.Context, l *loop.Loop, span keys.Span) error {
 	var obstacle error
 	for {
-		groups, err := s.list(ctx, l, span)
+		groups, err := list(ctx, l, span)
 		if err == nil {
 			if err = checkPinned(groups, l.Roster()); err == nil {
 				return nil

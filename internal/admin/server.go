@@ -1,7 +1,7 @@
 // Package admin is a node's HTTP API for operators, and its client.
 //
 // Any node can answer for the whole cluster. Reads are GETs; changes are POSTs of JSON, which return
-// once done and may safely be repeated. A failure is one line of plain text.
+// once done. A failure is one line of plain text.
 package admin
 
 import (
@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/shapeshift-kv/shapeshift/internal/host"
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/membership"
@@ -40,28 +41,25 @@ type Config struct {
 	Hosts []string
 }
 
-type server struct {
-	Config
-	census census
-}
+type server struct{ Config }
 
 // Handler returns the API.
 func Handler(config Config) http.Handler {
 	s := &server{Config: config}
 	api := http.NewServeMux()
 	api.Handle("GET /api/status", get(s, s.status))
-	api.Handle("GET /api/groups", get(s, s.groups))
+	api.Handle("GET /api/groups", get(s, groups))
 	api.Handle("POST /api/split", post(s, split))
 	api.Handle("POST /api/merge", post(s, merge))
-	api.Handle("POST /api/pin", post(s, s.pin))
+	api.Handle("POST /api/pin", post(s, pin))
 	api.Handle("POST /api/unpin", post(s, unpin))
 	api.Handle("GET /api/policies", get(s, policies))
 	api.Handle("POST /api/policies/set", post(s, setPolicy))
 	api.Handle("POST /api/policies/remove", post(s, removePolicy))
-	api.Handle("GET /api/nodes", get(s, s.nodes))
+	api.Handle("GET /api/nodes", get(s, nodes))
 	api.Handle("POST /api/nodes/drain", post(s, drain))
 	api.Handle("POST /api/nodes/undrain", post(s, undrain))
-	api.Handle("POST /api/nodes/remove", post(s, s.remove))
+	api.Handle("POST /api/nodes/remove", post(s, remove))
 	api.HandleFunc("/debug/pprof/", pprof.Index)
 	api.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	api.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
@@ -132,7 +130,7 @@ func (s *server) serve(
 
 func statusOf(err error) int {
 	switch {
-	case errors.As(err, new(badRequest)):
+	case errors.As(err, new(badRequest)), errors.Is(err, host.ErrBadCut):
 		return http.StatusBadRequest
 	case errors.As(err, new(membership.Refusal)):
 		return http.StatusConflict
