@@ -103,7 +103,7 @@ func (c *Controller) weigh() place.Load {
 }
 
 // leadingShare returns the share of its node's time that leading a group takes.
-func (c *Controller) leadingShare(h *held) float64 {
+func (c *Controller) leadingShare(h *Held) float64 {
 	return c.meter.Busy() * h.work.leading.Work / max(c.balancer.total.Work, crowdingWork)
 }
 
@@ -180,7 +180,7 @@ func (c *Controller) settleGifts(own *place.Load, neighbours []place.Neighbour) 
 }
 
 // replacing reports whether a copy's plan is bringing in another node of this site in its place.
-func (c *Controller) replacing(h *held, node plan.NodeID) bool {
+func (c *Controller) replacing(h *Held, node plan.NodeID) bool {
 	p := h.Plan()
 	return p.Goal.Copies.Has(node) && (!p.Voters.Has(node) || !p.Goal.Copies.Has(c.Self))
 }
@@ -210,9 +210,8 @@ func (c *Controller) holdings(meanWork float64) (holdings []place.Holding, unset
 				c.Env.Send(h.Leader(), &wire.Shed{Group: h.Group()})
 				continue
 			}
-			bytes, _ := h.Size()
 			holdings = append(holdings, place.Holding{
-				Group: h.Group(), Copies: p.Copies, Bytes: bytes, Load: w.load, Leading: w.leading,
+				Group: h.Group(), Copies: p.Copies, Bytes: h.Usage().TotalBytes, Load: w.load, Leading: w.leading,
 			})
 		}
 	}
@@ -237,7 +236,7 @@ func (c *Controller) inTransit(p *plan.Plan) bool {
 }
 
 // relieve does what the holder of a copy has asked of its leader.
-func (c *Controller) relieve(h *held, from, to plan.NodeID) {
+func (c *Controller) relieve(h *Held, from, to plan.NodeID) {
 	s := c.steering(h)
 	at, ok := c.situation(h)
 	switch goal := h.Plan().Goal; {
@@ -245,8 +244,7 @@ func (c *Controller) relieve(h *held, from, to plan.NodeID) {
 	case to == 0:
 		c.halve(h)
 	case !goal.Copies.Has(to):
-		bytes, _ := h.Size()
-		s.moves = c.places.Start(&at.group, place.Move{From: from, To: to}, bytes <= smallGroup)
+		s.moves = c.places.Start(&at.group, place.Move{From: from, To: to}, h.Usage().TotalBytes <= smallGroup)
 		s.moving = c.Clock.Now()
 	case from == goal.Leader && goal.Voters.Has(to) && at.group.Condition(to) == place.Ready:
 		goal.Leader = to

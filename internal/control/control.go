@@ -11,6 +11,7 @@
 package control
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -18,7 +19,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/control/gauge"
 	"github.com/shapeshift-kv/shapeshift/internal/control/place"
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
-	"github.com/shapeshift-kv/shapeshift/internal/observe"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
@@ -46,8 +46,8 @@ type Copy interface {
 	Plan() *plan.Plan
 	Leader() plan.NodeID // zero if unknown
 	Applied() uint64     // how many entries it has applied
-	// Size returns about how many bytes it holds, and a key that halves them, if one is known.
-	Size() (bytes int64, middle string)
+	Usage() wire.Usage
+	Middle() string // a key that halves its live bytes, or "" if none is known
 
 	// Steerable reports whether this copy leads and can take orders. The rest is only for one that can.
 	Steerable() bool
@@ -83,6 +83,7 @@ type Config struct {
 	Self     plan.NodeID
 	Roster   *roster.Roster
 	Clock    *clock.Clock
+	Rand     *rand.Rand
 	Peers    Peers
 	Env      Env
 	Settings Settings
@@ -91,6 +92,7 @@ type Config struct {
 // A Controller is one node's.
 type Controller struct {
 	Config
+	site   plan.Site
 	places *place.Map
 	bounds []string // the keys at which policies change
 	meter  gauge.Meter
@@ -99,8 +101,8 @@ type Controller struct {
 	// changes counts the events after which every group's layout must be looked at again.
 	changes uint64
 
-	held     map[plan.GroupID]*held
-	shares   [ticksPerRound][]*held // the copies that each tick of a round visits
+	held     map[plan.GroupID]*Held
+	shares   [ticksPerRound][]*Held // the copies that each tick of a round visits
 	legacies map[string]*legacy     // by the key at which they start
 	balancer balancer
 	switches switchLog
@@ -112,21 +114,13 @@ type Controller struct {
 	nextMerge clock.Instant
 }
 
-// held is what the controller keeps for each copy on its node.
-type held struct {
-	Copy
-	tally   observe.Tally
-	work    workMeter
-	steered *steered // nil unless this node leads
-}
-
 // New returns a controller with no copies.
 func New(config Config) *Controller {
 	c := &Controller{
 		Config:   config,
 		gauge:    gauge.New(nil),
 		health:   newHealth(config.Self, config.Peers, config.Clock),
-		held:     make(map[plan.GroupID]*held),
+		held:     make(map[plan.GroupID]*Held),
 		legacies: make(map[string]*legacy),
 		switches: switchLog{stallTrips: firstStallTrips},
 	}
@@ -137,6 +131,7 @@ func New(config Config) *Controller {
 // SetRoster brings in new members and policies.
 func (c *Controller) SetRoster(r *roster.Roster) {
 	c.Roster, c.places, c.bounds = r, place.NewMap(r), r.Policies.Bounds()
+	c.site = r.SiteOf(c.Self)
 	if !slices.Equal(c.places.Sites, c.gauge.World.Names) {
 		c.gauge.SetSites(c.places.Sites)
 		c.reserved = make([]float64, len(c.places.Sites))
@@ -144,14 +139,14 @@ func (c *Controller) SetRoster(r *roster.Roster) {
 	c.changes++
 }
 
-// Add starts to look after a copy.
-func (c *Controller) Add(copy Copy) {
+// Add starts to look after a copy, and returns what to tell of its requests.
+func (c *Controller) Add(copy Copy) *Held {
 	c.Remove(copy.Group())
-	h := &held{Copy: copy}
-	h.tally.Close(c.Clock.Now())
+	h := &Held{Copy: copy, controller: c}
 	c.held[copy.Group()] = h
 	share := &c.shares[copy.Group()%ticksPerRound]
 	*share = append(*share, h)
+	return h
 }
 
 // Remove forgets a copy that the node no longer has.
@@ -166,16 +161,7 @@ func (c *Controller) Remove(group plan.GroupID) {
 	}
 	delete(c.held, group)
 	share := &c.shares[group%ticksPerRound]
-	*share = slices.DeleteFunc(slices.Clone(*share), func(other *held) bool { return other == h })
-}
-
-// Tally returns where to count the requests that enter a group through this node, or nil if it
-// has no copy.
-func (c *Controller) Tally(group plan.GroupID) *observe.Tally {
-	if h := c.held[group]; h != nil {
-		return &h.tally
-	}
-	return nil
+	*share = slices.DeleteFunc(slices.Clone(*share), func(other *Held) bool { return other == h })
 }
 
 // Meter returns where to note how the node's disk and loop are doing.
@@ -189,7 +175,7 @@ func (c *Controller) Receive(from plan.NodeID, message wire.Message) bool {
 		c.balancer.hear(c.Clock.Now(), from, m.Load)
 	case *wire.Traffic:
 		if h := c.held[m.Group]; h != nil && h.Leader() == c.Self {
-			c.steering(h).traffic.Add(c.Clock.Now(), c.Roster.SiteOf(from), m.Report, h.Span())
+			c.steering(h).traffic.Add(c.Clock.Now(), m.Site, m.Report, h.Span())
 		}
 	case *wire.Shed:
 		if h := c.held[m.Group]; h != nil && h.Steerable() {
@@ -248,7 +234,7 @@ func (c *Controller) pulse(linked plan.Nodes) {
 		}
 	}
 	vitals := &wire.Vitals{Reading: c.meter.Read(), Load: c.weigh()}
-	c.gauge.Hear(c.Clock.Now(), c.Self, c.Roster.SiteOf(c.Self), vitals.Reading)
+	c.gauge.Hear(c.Clock.Now(), c.Self, c.site, vitals.Reading)
 	neighbours := c.places.Neighbours(c.Self)
 	for _, neighbour := range neighbours {
 		c.Peers.Watch(neighbour)
@@ -261,13 +247,10 @@ func (c *Controller) pulse(linked plan.Nodes) {
 	c.balance(vitals.Load, neighbours)
 }
 
-func (c *Controller) visit(h *held) {
+func (c *Controller) visit(h *Held) {
 	leader := h.Leader()
 	if leader != 0 {
-		if report, due := h.tally.Close(c.Clock.Now()); due {
-			h.work.reads += report.Counts.Arrived.Reads
-			c.Env.Send(leader, &wire.Traffic{Group: h.Group(), Report: report})
-		}
+		h.report(leader)
 	}
 	switch {
 	case leader == c.Self:

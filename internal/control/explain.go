@@ -13,7 +13,7 @@ import (
 // noticeable is the rate below which a group is said to have no traffic: what is left of an average.
 const noticeable = 0.05
 
-func (c *Controller) led(group plan.GroupID) (*held, *situation, bool) {
+func (c *Controller) led(group plan.GroupID) (*Held, *situation, bool) {
 	h := c.held[group]
 	if h == nil || h.Leader() != c.Self {
 		return nil, nil, false
@@ -100,7 +100,7 @@ func options(m *model.Model) []wire.Option {
 	return options
 }
 
-func (c *Controller) verdict(h *held, at *situation) string {
+func (c *Controller) verdict(h *Held, at *situation) string {
 	s, policy := h.steered, at.group.Policy
 	var verdict string
 	switch {

@@ -43,7 +43,7 @@ func (c *Controller) expireLegacies() {
 }
 
 // retire stops steering a group.
-func (c *Controller) retire(h *held) {
+func (c *Controller) retire(h *Held) {
 	s := h.steered
 	if s == nil {
 		return
@@ -58,7 +58,7 @@ func (c *Controller) retire(h *held) {
 }
 
 // steering returns the state of a group that this node leads, brought up to date with its span.
-func (c *Controller) steering(h *held) *steered {
+func (c *Controller) steering(h *Held) *steered {
 	span, now := h.Span(), c.Clock.Now()
 	if h.steered == nil {
 		h.steered = &steered{span: span, active: now}

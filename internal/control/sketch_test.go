@@ -63,7 +63,6 @@ type sketchGroup struct {
 	cuts    []string
 	added   map[plan.NodeID]clock.Instant
 	applied uint64
-	bytes   int64
 	next    clock.Instant // when it may take another step
 	stalled clock.Instant // until when its writes are held
 }
@@ -110,7 +109,7 @@ func (s *sketch) addNode(site int) plan.NodeID {
 		r.Members = append(r.Members, roster.Member{ID: id, Name: fmt.Sprint(name, "-", id), Site: plan.Site(name)})
 	})
 	n := &sketchNode{sketch: s, id: id, site: site, watched: make(map[plan.NodeID]clock.Instant)}
-	n.Controller = New(Config{Self: id, Roster: s.roster, Clock: &s.clock, Peers: n, Env: n})
+	n.Controller = New(Config{Self: id, Roster: s.roster, Clock: &s.clock, Rand: s.random, Peers: n, Env: n})
 	s.nodes = append(s.nodes, n)
 	return id
 }
@@ -290,15 +289,16 @@ type sketchCopy struct {
 	g *sketchGroup
 }
 
-func (c sketchCopy) Group() plan.GroupID   { return c.g.id }
-func (c sketchCopy) Span() keys.Span       { return c.g.span }
-func (c sketchCopy) Plan() *plan.Plan      { return c.g.plan }
-func (c sketchCopy) Leader() plan.NodeID   { return c.g.leader }
-func (c sketchCopy) Applied() uint64       { return c.g.applied + 1 }
-func (c sketchCopy) Size() (int64, string) { return c.g.bytes, c.g.span.Start + "m" }
-func (c sketchCopy) Steerable() bool       { return c.g.leader == c.n.id }
-func (c sketchCopy) Switching() bool       { return !c.g.plan.Reached(c.g.leader) || len(c.g.cuts) > 0 }
-func (c sketchCopy) Split(key string)      { c.g.cuts = append(c.g.cuts, key) }
+func (c sketchCopy) Group() plan.GroupID { return c.g.id }
+func (c sketchCopy) Span() keys.Span     { return c.g.span }
+func (c sketchCopy) Plan() *plan.Plan    { return c.g.plan }
+func (c sketchCopy) Leader() plan.NodeID { return c.g.leader }
+func (c sketchCopy) Applied() uint64     { return c.g.applied + 1 }
+func (c sketchCopy) Usage() wire.Usage   { return wire.Usage{} }
+func (c sketchCopy) Middle() string      { return "" }
+func (c sketchCopy) Steerable() bool     { return c.g.leader == c.n.id }
+func (c sketchCopy) Switching() bool     { return !c.g.plan.Reached(c.g.leader) || len(c.g.cuts) > 0 }
+func (c sketchCopy) Split(key string)    { c.g.cuts = append(c.g.cuts, key) }
 
 func (c sketchCopy) Lag(id plan.NodeID) (time.Duration, bool) {
 	return c.n.rtt(c.n.id, id), c.n.condition(c.g, id).CaughtUp

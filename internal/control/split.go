@@ -33,7 +33,7 @@ const (
 )
 
 // cut splits or merges the group if it should be, and reports whether a split is under way.
-func (c *Controller) cut(h *held, at *situation) bool {
+func (c *Controller) cut(h *Held, at *situation) bool {
 	s := h.steered
 	if h.Group() == plan.SystemGroup {
 		return false
@@ -42,7 +42,7 @@ func (c *Controller) cut(h *held, at *situation) bool {
 		return true
 	}
 	cuts := c.policyBounds(s)
-	if bytes, middle := h.Size(); len(cuts) == 0 && bytes > largestGroup && middle != "" {
+	if middle := h.Middle(); len(cuts) == 0 && h.Usage().LiveBytes > largestGroup {
 		cuts = []string{middle[:min(len(middle), longestBound)]}
 	}
 	if c.split(h, cuts...) || c.split(h, c.survey(s, at)...) {
@@ -57,7 +57,7 @@ func (c *Controller) cutting(s *steered) bool {
 }
 
 // split orders cuts, which are in rising order, and reports whether any is inside the group.
-func (c *Controller) split(h *held, cuts ...string) bool {
+func (c *Controller) split(h *Held, cuts ...string) bool {
 	s, ordered := h.steered, false
 	for _, key := range slices.Backward(cuts[:min(len(cuts), mostCuts)]) {
 		if key > s.span.Start && key < s.span.End {
@@ -92,7 +92,7 @@ func (c *Controller) survey(s *steered, at *situation) []string {
 }
 
 // halve splits a group that is too busy for one node.
-func (c *Controller) halve(h *held) {
+func (c *Controller) halve(h *Held) {
 	if c.cutting(h.steered) || len(c.held) >= mostCopies || h.Group() == plan.SystemGroup {
 		return
 	}
@@ -102,12 +102,12 @@ func (c *Controller) halve(h *held) {
 }
 
 // merge offers a cold group to its left neighbour.
-func (c *Controller) merge(h *held) {
+func (c *Controller) merge(h *Held) {
 	s, now := h.steered, c.Clock.Now()
 	if c.Settings.NoMerging || now.Sub(s.active) < coldAfter || now < c.nextMerge || h.Switching() {
 		return
 	}
-	bytes, _ := h.Size()
+	bytes := h.Usage().LiveBytes
 	start := s.span.Start
 	if i := sort.SearchStrings(c.bounds, start); bytes > mergedBelow || i < len(c.bounds) && c.bounds[i] == start {
 		return

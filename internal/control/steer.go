@@ -58,7 +58,7 @@ type situation struct {
 }
 
 // situation reports false if the roster is too old to judge the group by.
-func (c *Controller) situation(h *held) (*situation, bool) {
+func (c *Controller) situation(h *Held) (*situation, bool) {
 	s, p := h.steered, h.Plan()
 	unknown := func(node plan.NodeID) bool { return !c.places.Knows(node) }
 	if slices.ContainsFunc(p.Goal.Copies, unknown) || unknown(c.Self) {
@@ -89,7 +89,7 @@ func (c *Controller) situation(h *held) (*situation, bool) {
 }
 
 // steer takes one look at a group.
-func (c *Controller) steer(h *held) {
+func (c *Controller) steer(h *Held) {
 	s, now := h.steered, c.Clock.Now()
 	changed := s.changes != c.changes || s.epoch != h.Plan().Epoch
 	if !changed && !s.busy && len(s.moves) == 0 && s.traffic.Fresh() < surveyAfter && now.Sub(s.looked) < leisure {
@@ -169,7 +169,7 @@ func conform(at *situation) (model.Choice, string) {
 }
 
 // decide shows the ledger a step, and returns the choice to follow and, if it is new, why.
-func (c *Controller) decide(h *held, at *situation, step []observe.Counts, elapsed time.Duration) (model.Choice, string) {
+func (c *Controller) decide(h *Held, at *situation, step []observe.Counts, elapsed time.Duration) (model.Choice, string) {
 	s := h.steered
 	standing, ahead := s.ledger.Record(decide.Step{
 		Model:   at.model,
@@ -190,7 +190,7 @@ func (c *Controller) decide(h *held, at *situation, step []observe.Counts, elaps
 		100*standing.Saving, standing.Age.Seconds())
 }
 
-func (c *Controller) setGoal(h *held, at *situation, goal plan.Layout, reason string) {
+func (c *Controller) setGoal(h *Held, at *situation, goal plan.Layout, reason string) {
 	if goal.Equal(h.Plan().Goal) {
 		return
 	}
@@ -231,7 +231,7 @@ func (s *steered) correct(at *situation, step []observe.Counts, elapsed time.Dur
 }
 
 // meterLags notes how far behind the group's copies are, where that says something of their sites.
-func (c *Controller) meterLags(h *held) {
+func (c *Controller) meterLags(h *Held) {
 	p := h.Plan()
 	for _, node := range p.Copies {
 		twin := func(other plan.NodeID) bool { return other != node && c.places.Site(other) == c.places.Site(node) }
@@ -246,7 +246,7 @@ func (c *Controller) meterLags(h *held) {
 }
 
 // prune forgets the moves that are done, or cannot be.
-func (c *Controller) prune(h *held) {
+func (c *Controller) prune(h *Held) {
 	s := h.steered
 	if len(s.moves) == 0 {
 		return

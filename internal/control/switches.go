@@ -54,7 +54,7 @@ func (l *switchLog) cost(m *model.Model, from, to model.Choice) float64 {
 }
 
 // begin opens the record of a switch.
-func (c *Controller) begin(h *held, at *situation, to model.Choice, reason string) {
+func (c *Controller) begin(h *Held, at *situation, to model.Choice, reason string) {
 	s, world := h.steered, c.gauge.World
 	if last := s.last; last != nil && last.Took == 0 {
 		if last.To == world.Describe(to) {
@@ -120,7 +120,7 @@ func (t *trial) unsettled(c *clock.Clock) bool {
 }
 
 // followUp adds a step's results to the record of the last switch.
-func (c *Controller) followUp(h *held, at *situation, step observe.Counts) {
+func (c *Controller) followUp(h *Held, at *situation, step observe.Counts) {
 	s := h.steered
 	t, longest := s.last, s.traffic.TakeLongest()
 	switch {
@@ -144,7 +144,7 @@ func (c *Controller) followUp(h *held, at *situation, step observe.Counts) {
 }
 
 // reached reports whether a group has the roles that its goal names. Copies may still be moving.
-func (c *Controller) reached(h *held) bool {
+func (c *Controller) reached(h *Held) bool {
 	p := h.Plan()
 	same := c.places.SitesOf(p.ReaderNodes()) == c.places.SitesOf(p.Goal.Readers) &&
 		c.places.SitesOf(p.Voters) == c.places.SitesOf(p.Goal.Voters)

@@ -53,8 +53,8 @@ func (s *sketch) request(site int, write bool, bytes int, all ...string) time.Du
 		local := slices.IndexFunc(g.plan.Copies, func(id plan.NodeID) bool { return s.node(id).site == site })
 		n, op := s.node(g.plan.Copies[local]), observe.Op{Write: write, Groups: len(groups)}
 		wait := s.wait(g, n.id, write)
-		n.Tally(g.id).Arrive(op)
-		if sample := n.Tally(g.id).Finish(op, wait, s.random); sample != nil {
+		n.held[g.id].Arrive(n.id, op)
+		if sample := n.held[g.id].Finish(n.id, op, wait); sample != nil {
 			sample.Describe(chosen[i], bytes)
 		}
 		if slowest = max(slowest, wait); write {

@@ -129,10 +129,9 @@ func New(world *World, bounds Bounds, demand Demand) *Model {
 func (m *Model) Predict(c Choice, waits Flows) {
 	stable := m.stable(c)
 	readers := m.Readers(c)
-	hold := m.hold(stable)
 	for site := range waits {
 		write := m.write(site, c.Leader, stable)
-		wait := Mix{Reads: m.read(site, c.Leader, readers, hold), Writes: write, Shared: write}
+		wait := Mix{Reads: m.read(site, c.Leader, readers, stable), Writes: write, Shared: write}
 		if m.Demand.Rates[site].Shared > 0 { // a transaction waits for its slowest group
 			wait.Shared = max(write, m.write(site, m.meeting, stable))
 		}
@@ -202,9 +201,9 @@ func (m *Model) leading(site int) float64 {
 }
 
 // read is the wait of a read, at the nearest reader or else for the nearest majority.
-func (m *Model) read(site, leader int, readers Sites, hold float64) float64 {
+func (m *Model) read(site, leader int, readers Sites, stable float64) float64 {
 	if readers == 0 {
-		return m.majority(site) + hold
+		return m.majority(site) + m.hold(stable, stable)
 	}
 	nearest := leader
 	for reader := range readers.All() {
@@ -212,11 +211,8 @@ func (m *Model) read(site, leader int, readers Sites, hold float64) float64 {
 			nearest = reader
 		}
 	}
-	wait := m.World.Trip(site, nearest)
-	if nearest != leader { // the leader knows what is stable, and so holds no read
-		wait += hold
-	}
-	return wait
+	// The leader knows what is stable, so it holds no read, and a reader asks it if that is quicker.
+	return m.World.Trip(site, nearest) + m.hold(stable, min(stable, m.World.Trip(nearest, leader)))
 }
 
 // majority is the wait for a majority of the sites to answer, and for the asker's copy to catch up.
@@ -231,12 +227,13 @@ func (m *Model) majority(site int) float64 {
 }
 
 // hold is the mean time that a read waits for the newest write in flight on its key, if such
-// writes arrive at random, and each is in flight for window.
-func (m *Model) hold(window float64) float64 {
-	if m.rewrites <= 0 {
+// writes arrive at random, each is in flight for window, and no read waits longer than limit.
+func (m *Model) hold(window, limit float64) float64 {
+	rate := m.rewrites
+	if rate*limit < 1e-6 {
 		return 0
 	}
-	return m.Demand.Heat.Reads * (window + math.Expm1(-m.rewrites*window)/m.rewrites)
+	return m.Demand.Heat.Reads * (limit + math.Exp(-rate*(window-limit))*math.Expm1(-rate*limit)/rate)
 }
 
 // meetingPlace returns the best leader for the group's shared transactions. The other groups in

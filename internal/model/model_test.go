@@ -63,12 +63,12 @@ func TestABusySiteIsNotGivenMoreThanItCanTake(t *testing.T) {
 	}
 }
 
-func TestReadsOfAKeyThatIsAlwaysBeingWrittenWaitAWholeWrite(t *testing.T) {
+func TestReadsOfAKeyThatIsAlwaysBeingWrittenGoToTheLeader(t *testing.T) {
 	demand := model.Demand{Rates: modeltest.Everywhere(model.Mix{Reads: 1e6, Writes: 1e6}), Heat: model.Heat{Reads: 1, Writes: 1}}
 	waits := make(model.Flows, 5)
 	m := model.New(modeltest.FiveRegions(), modeltest.Bounds(), demand)
 	m.Predict(model.Choice{Protocol: plan.Rowaa, Leader: modeltest.Genoa}, waits)
-	if waits[modeltest.Genoa].Reads != 0 || math.Abs(waits[modeltest.Newark].Reads-150) > 0.1 {
+	if waits[modeltest.Genoa].Reads != 0 || math.Abs(waits[modeltest.Newark].Reads-95) > 0.1 {
 		t.Errorf("the waits are %+v", waits)
 	}
 }

@@ -20,8 +20,7 @@ var everything = keys.Span{Start: "", End: "z"}
 
 // report returns a window with reads of keys under "r", and a tenth as many writes under "w".
 func report(t *testing.T, reads int, random *rand.Rand) Report {
-	var tally Tally
-	tally.Close(1)
+	tally := NewTally(1)
 	for i := range reads + reads/10 {
 		op, prefix := Op{Groups: 1}, "r"
 		if i >= reads {

@@ -116,7 +116,7 @@ func (op Op) mix() model.Mix {
 	return model.Mix{Writes: share}
 }
 
-// A Tally gathers one copy's next report. The zero value is empty.
+// A Tally gathers one copy's next report on one site's requests.
 type Tally struct {
 	events  int // arrivals and finishes
 	counts  Counts
@@ -131,6 +131,9 @@ type reservoir struct {
 	offered int
 	samples []Sample
 }
+
+// NewTally returns an empty tally.
+func NewTally(now clock.Instant) Tally { return Tally{opened: now} }
 
 // Arrive counts an operation that has just entered.
 func (t *Tally) Arrive(op Op) {
@@ -172,7 +175,7 @@ func (s *Sample) Describe(key string, bytes int) {
 
 // Close returns the report and empties the tally, if a report is due. Call it at a steady pace.
 func (t *Tally) Close(now clock.Instant) (Report, bool) {
-	if t.events == 0 || t.opened == 0 {
+	if t.events == 0 {
 		t.opened = now
 		return Report{}, false
 	}

@@ -24,6 +24,7 @@ type (
 	// Traffic tells a group's leader about the requests that entered through the sender's copy.
 	Traffic struct {
 		Group  plan.GroupID
+		Site   plan.Site // where their clients are
 		Report observe.Report
 	}
 
@@ -53,6 +54,7 @@ func (m *Vitals) Code(c *codec.Coder) {
 // Code implements codec.Value.
 func (m *Traffic) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Group)
+	codec.String(c, &m.Site)
 	m.Report.Code(c)
 }
 

@@ -1,0 +1,67 @@
+package control
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/observe"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+// Held is what the controller keeps for each copy on its node.
+type Held struct {
+	Copy
+	controller *Controller
+	tallies    []siteTally // nearly always one, for the node's own site
+	work       workMeter
+	steered    *steered // nil unless this node leads
+}
+
+type siteTally struct {
+	site plan.Site
+	observe.Tally
+}
+
+// Arrive counts a request that has entered the group through this copy. Its client called origin.
+func (h *Held) Arrive(origin plan.NodeID, op observe.Op) {
+	h.tally(h.controller.siteOf(origin)).Arrive(op)
+}
+
+// Finish counts the wait of such a request. If it returns a sample, the caller must describe that.
+func (h *Held) Finish(origin plan.NodeID, op observe.Op, wait time.Duration) *observe.Sample {
+	c := h.controller
+	site := c.siteOf(origin)
+	if site != c.site {
+		wait += c.Peers.RTT(origin)
+	}
+	return h.tally(site).Finish(op, wait, c.Rand)
+}
+
+// Read counts a read that this copy has handled, wherever it entered.
+func (h *Held) Read() { h.work.reads++ }
+
+func (c *Controller) siteOf(node plan.NodeID) plan.Site {
+	if site := c.places.Site(node); site >= 0 {
+		return c.places.Sites[site]
+	}
+	return c.site
+}
+
+func (h *Held) tally(site plan.Site) *observe.Tally {
+	for i := range h.tallies {
+		if h.tallies[i].site == site {
+			return &h.tallies[i].Tally
+		}
+	}
+	h.tallies = append(h.tallies, siteTally{site, observe.NewTally(h.controller.Clock.Now().Add(-round / 2))})
+	return &h.tallies[len(h.tallies)-1].Tally
+}
+
+// report sends the leader the tallies that are due.
+func (h *Held) report(leader plan.NodeID) {
+	for i := range h.tallies {
+		if report, due := h.tallies[i].Close(h.controller.Clock.Now()); due {
+			h.controller.Env.Send(leader, &wire.Traffic{Group: h.Group(), Site: h.tallies[i].site, Report: report})
+		}
+	}
+}
