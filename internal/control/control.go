@@ -167,8 +167,8 @@ func (c *Controller) Remove(group plan.GroupID) {
 // Meter returns where to note how the node's disk and loop are doing.
 func (c *Controller) Meter() *gauge.Meter { return &c.meter }
 
-// Receive takes in a message, and reports whether it was one for the controller.
-func (c *Controller) Receive(from plan.NodeID, message wire.Message) bool {
+// Receive takes in a message from another controller, or from this one.
+func (c *Controller) Receive(from plan.NodeID, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Vitals:
 		c.gauge.Hear(c.Clock.Now(), from, c.Roster.SiteOf(from), m.Reading)
@@ -183,19 +183,17 @@ func (c *Controller) Receive(from plan.NodeID, message wire.Message) bool {
 		}
 	case *wire.Legacy:
 		c.keep(&legacy{Legacy: *m, passed: true})
-	default:
-		return false
 	}
-	return true
 }
 
-// Tick does whatever is due. Call it every few milliseconds.
+// Tick does whatever is due. Call it at least every 25 ms.
 func (c *Controller) Tick() {
+	const every = round / ticksPerRound
 	now := c.Clock.Now()
-	if now < c.nextTick {
+	if now < c.nextTick.Add(-every/2) { // so that a caller with the same period misses none
 		return
 	}
-	c.nextTick = max(c.nextTick.Add(round/ticksPerRound), now)
+	c.nextTick = max(c.nextTick, now.Add(-every/2)).Add(every)
 	if c.ticks%ticksPerRound == 0 {
 		c.startRound()
 	}

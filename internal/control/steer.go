@@ -61,7 +61,7 @@ type situation struct {
 func (c *Controller) situation(h *Held) (*situation, bool) {
 	s, p := h.steered, h.Plan()
 	unknown := func(node plan.NodeID) bool { return !c.places.Knows(node) }
-	if slices.ContainsFunc(p.Goal.Copies, unknown) || unknown(c.Self) {
+	if slices.ContainsFunc(p.Goal.Copies, unknown) || c.places.Site(c.Self) < 0 {
 		return nil, false
 	}
 	at := &situation{choice: c.places.Choice(p.Goal)}

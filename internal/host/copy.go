@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/control"
 	"github.com/shapeshift-kv/shapeshift/internal/group"
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/mvcc"
@@ -22,6 +23,7 @@ type localCopy struct {
 	host    *Host
 	replica *replica.Replica
 	desk    *serve.Desk
+	held    *control.Held
 	schedule
 	size  size
 	merge merge
@@ -40,6 +42,7 @@ func (h *Host) open(state *group.State, heir plan.NodeID) (*localCopy, error) {
 		return nil, err
 	}
 	c.desk = serve.NewDesk(&h.node, c.replica, c)
+	c.held = h.controller.Add(controlCopy{c})
 	h.copies.add(c)
 	h.node.Clock.Saw(state.LastWrite)
 	for _, lock := range state.Locks() {
@@ -125,6 +128,7 @@ func (h *Host) save(change mvcc.Change, copies ...*localCopy) {
 
 // unshelve takes a copy out of service. Its desk is still to be closed.
 func (h *Host) unshelve(c *localCopy) {
+	h.controller.Remove(c.state().ID)
 	h.copies.remove(c)
 	c.replica.Close()
 }
@@ -230,6 +234,3 @@ func (c *localCopy) Evaluate(heavy bool, work func(serve.Store) (wire.Reply, err
 
 // Recover implements serve.Env.
 func (c *localCopy) Recover(vote *group.Vote) { c.host.coordinator.Recover(vote, func() {}) }
-
-// Served implements serve.Env.
-func (c *localCopy) Served(*serve.Call, *wire.Reply) {}

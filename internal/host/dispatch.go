@@ -27,7 +27,13 @@ func (h *Host) receiveRequest(from plan.NodeID, request *wire.Request) {
 		}
 		h.node.Out.Reply(from, request.Call, reply)
 	default:
-		h.dispatch(serve.NewCall(from, request, h.node.Clock.Now()))
+		call := serve.NewCall(from, request, h.node.Clock.Now())
+		if c := h.copies.holding(call.Footprint.All); c != nil {
+			c.arrived(call)
+			c.desk.Take(call)
+		} else {
+			h.dispatch(call)
+		}
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/control"
 	"github.com/shapeshift-kv/shapeshift/internal/group"
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/mvcc"
@@ -70,6 +71,7 @@ type Config struct {
 	// SegmentBytes is how much log is written between checkpoints, and LogBytes how much is kept in
 	// memory for copies that lag. Zero gives the defaults; simulations make them small.
 	SegmentBytes, LogBytes int
+	Control                control.Settings
 }
 
 // A Host is used from one goroutine.
@@ -83,13 +85,15 @@ type Host struct {
 	upkeep      *upkeep
 	router      *route.Router
 	coordinator *txn.Coordinator
+	controller  *control.Controller
 	sender      *snapshot.Sender
 	receiver    *snapshot.Receiver
 	readers     readPool
 	early       earlyMail
 
-	tickAt clock.Instant
-	failed bool
+	tickAt      clock.Instant
+	persistedAt clock.Instant // when the last batch was given to Env.Persist
+	failed      bool
 }
 
 // Found gives an empty store the first groups of a new cluster, durably.
@@ -119,6 +123,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	}
 	n.Peers.SetRoster(config.Roster)
 	h.copies = newShelf(n.Clock)
+	h.controller = newController(h, config)
 	h.upkeep = newUpkeep(h, config)
 	h.router = route.New(n.Self, n.Clock, n.Peers, n.Out, h.learn)
 	h.coordinator = txn.New(txn.Config{
@@ -158,6 +163,7 @@ func (h *Host) Advance(now clock.Instant, wall time.Time) {
 // Persisted reports that the batch last given to Env.Persist is durable.
 func (h *Host) Persisted() {
 	h.node.Logs.Synced()
+	h.controller.Meter().Synced(h.node.Clock.Since(h.persistedAt))
 	if session, begun := h.pulse.synced(); begun {
 		h.coordinator.Begin(session)
 		h.copies.wakeAll()
@@ -212,6 +218,8 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message) {
 		h.receiver.Chunk(from, m)
 	case *wire.Receipt:
 		h.sender.Receive(from, m)
+	default:
+		h.controller.Receive(from, message)
 	}
 }
 
@@ -231,6 +239,7 @@ func (h *Host) Flush() bool {
 	}
 	h.pulse.beat(h.coordinator.Open() == 0)
 	if batch, ok := h.node.Logs.Next(h.node.Peers.OnProbation()); ok {
+		h.persistedAt = h.node.Clock.Now()
 		h.env.Persist(batch)
 	}
 	h.node.Out.Flush()
@@ -272,6 +281,7 @@ func (h *Host) tick() {
 	h.sender.Tick()
 	h.receiver.Tick()
 	h.upkeep.tick()
+	h.controller.Tick()
 	h.early.expire(h.node.Clock.Now())
 }
 
@@ -310,6 +320,7 @@ func (h *Host) setRoster(r *roster.Roster) bool {
 		return false
 	}
 	h.node.Peers.SetRoster(r)
+	h.controller.SetRoster(r)
 	h.node.Peers.WatchSites()
 	return true
 }

@@ -28,7 +28,11 @@ var ErrBadCut = errors.New("a group can be split or merged only at a key of 1 to
 
 // Inspect asks the leader of the group that holds key about it. Keys here include their namespace.
 func (h *Host) Inspect(key string, done func(wire.GroupStatus, error)) {
-	h.order(&wire.Inspect{Key: key}, inspectTimeout, func(reply *wire.Reply, err error) {
+	h.inspect(&wire.Inspect{Key: key}, done)
+}
+
+func (h *Host) inspect(body *wire.Inspect, done func(wire.GroupStatus, error)) {
+	h.order(body, inspectTimeout, func(reply *wire.Reply, err error) {
 		if err != nil || reply.Status == nil {
 			done(wire.GroupStatus{}, kv.ErrUnavailable)
 			return
@@ -93,7 +97,11 @@ func (c *localCopy) Obey(body wire.Body) wire.Reply {
 	done := wire.Reply{Outcome: group.Outcome{Status: group.Done}}
 	switch order := body.(type) {
 	case *wire.Inspect:
-		return wire.Reply{Status: c.status()}
+		status := c.status()
+		if order.Explain {
+			status.Explanation = c.host.controller.Explain(state.ID)
+		}
+		return wire.Reply{Status: status}
 	case *wire.Cut:
 		if state.Span.Start == order.Key && !state.Frozen() {
 			return done
@@ -116,12 +124,17 @@ func (c *localCopy) Obey(body wire.Body) wire.Reply {
 }
 
 func (c *localCopy) status() *wire.GroupStatus {
-	state, usage := c.state(), c.size.usage
+	state := c.state()
 	return &wire.GroupStatus{
 		Descriptor: state.Descriptor(), Plan: *state.Plan, Leader: c.host.node.Self,
 		Switching: c.replica.Switching(), Locks: len(state.Locks()),
-		Usage: wire.Usage{LiveBytes: usage.LiveBytes, LiveKeys: usage.LiveKeys, TotalBytes: usage.TotalBytes + c.size.written},
+		Usage: c.usage(), Waits: c.host.controller.Waits(state.ID),
 	}
+}
+
+func (c *localCopy) usage() wire.Usage {
+	u := c.size.usage
+	return wire.Usage{LiveBytes: u.LiveBytes, LiveKeys: u.LiveKeys, TotalBytes: u.TotalBytes + c.size.written}
 }
 
 // keyBefore returns a key of the group that ends at start.

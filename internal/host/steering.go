@@ -1,0 +1,146 @@
+package host
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/control"
+	"github.com/shapeshift-kv/shapeshift/internal/group"
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/observe"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/serve"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+// This file ties the controller to the rest of the host.
+
+// mergeGrace is how long the controller leaves a group alone after a merge was last asked for.
+const mergeGrace = 2 * time.Second
+
+func newController(h *Host, config Config) *control.Controller {
+	return control.New(control.Config{
+		Self: config.Self, Roster: config.Roster, Clock: h.node.Clock, Rand: config.Rand,
+		Peers: h.node.Peers, Env: controlEnv{h}, Settings: config.Control,
+	})
+}
+
+// Explain is Inspect, with the leader's reasons for the group's plan.
+func (h *Host) Explain(key string, done func(wire.GroupStatus, error)) {
+	h.inspect(&wire.Inspect{Key: key, Explain: true}, done)
+}
+
+// Switches returns the latest switches that this node has completed as leader, oldest first.
+func (h *Host) Switches() []wire.Switch { return h.controller.Switches() }
+
+// Worked tells the host for what share of the last tenth of a second it was in a turn.
+func (h *Host) Worked(share float64) { h.controller.Meter().Worked(share) }
+
+// controlEnv is the controller's view of its host.
+type controlEnv struct{ *Host }
+
+func (e controlEnv) Send(to plan.NodeID, m wire.Message) {
+	lane := wire.Client
+	if _, small := m.(*wire.Vitals); small {
+		lane = wire.Control // news of a full link must get over it
+	}
+	e.node.Out.Send(to, lane, m)
+}
+
+func (e controlEnv) InspectBefore(key string, done func(wire.GroupStatus)) {
+	e.Inspect(keyBefore(key), func(status wire.GroupStatus, err error) {
+		if err == nil {
+			done(status)
+		}
+	})
+}
+
+func (e controlEnv) Merge(key string) {
+	e.order(&wire.Join{Key: key}, orderTimeout, func(*wire.Reply, error) {})
+}
+
+// controlCopy is the controller's view of a copy.
+type controlCopy struct{ *localCopy }
+
+func (c controlCopy) Group() plan.GroupID      { return c.state().ID }
+func (c controlCopy) Span() keys.Span          { return c.state().Span }
+func (c controlCopy) Leader() plan.NodeID      { return c.replica.Leader() }
+func (c controlCopy) Applied() uint64          { return c.state().Applied.Index }
+func (c controlCopy) Usage() wire.Usage        { return c.usage() }
+func (c controlCopy) Switching() bool          { return c.replica.Switching() }
+func (c controlCopy) SetGoal(goal plan.Layout) { c.replica.SetGoal(goal) }
+func (c controlCopy) Split(key string)         { c.replica.Split(key) }
+
+func (c controlCopy) Lag(id plan.NodeID) (time.Duration, bool) { return c.replica.Lag(id) }
+
+// Plan returns the applied plan with the newest goal, so that no order is given twice.
+func (c controlCopy) Plan() *plan.Plan {
+	applied, goal := c.state().Plan, c.replica.Goal()
+	if goal.Equal(applied.Goal) {
+		return applied
+	}
+	return applied.Aim(goal)
+}
+
+func (c controlCopy) Middle() string {
+	if !c.size.measured {
+		return ""
+	}
+	return c.size.usage.Middle
+}
+
+func (c controlCopy) Steerable() bool {
+	merging := c.merge.wantedAt != 0 && c.host.node.Clock.Since(c.merge.wantedAt) < mergeGrace
+	return c.replica.Leads() && c.state().Applied.Term == c.replica.Term() && !c.state().Frozen() && !merging
+}
+
+// clientOp returns what a call is to its group's traffic, unless it is part of the store's own
+// bookkeeping, or has been counted already by the copy that passed it on.
+func clientOp(call *serve.Call) (observe.Op, bool) {
+	op := observe.Op{Groups: int(call.Request.Width)}
+	switch body := call.Request.Body.(type) {
+	case *wire.Read:
+	case *wire.Propose:
+		switch body.Request.(type) {
+		case *group.Write, *group.Prepare:
+			op.Write = true
+		default:
+			return op, false
+		}
+	default:
+		return op, false
+	}
+	return op, call.Request.Hops == 0
+}
+
+// arrived tells the controller of a call that has just reached the node.
+func (c *localCopy) arrived(call *serve.Call) {
+	if _, reads := call.Request.Body.(*wire.Read); reads {
+		c.held.Read()
+	}
+	if op, ok := clientOp(call); ok {
+		c.held.Arrive(call.Request.Origin, op)
+	}
+}
+
+// Served implements serve.Env.
+func (c *localCopy) Served(call *serve.Call, reply *wire.Reply) {
+	op, ok := clientOp(call)
+	if !ok {
+		return
+	}
+	sample := c.held.Finish(call.Request.Origin, op, c.host.node.Clock.Since(call.Arrived))
+	if sample == nil {
+		return
+	}
+	spans := call.Footprint.All
+	bytes, values := call.Request.Size(), len(spans)
+	if !op.Write {
+		bytes, values = 0, 0
+		for _, answer := range reply.Answers {
+			for _, record := range answer.Records {
+				bytes, values = bytes+len(record.Value), values+1
+			}
+		}
+	}
+	sample.Describe(spans[c.host.node.Rand.IntN(len(spans))].Start, bytes/max(values, 1))
+}
