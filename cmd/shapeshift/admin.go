@@ -18,6 +18,7 @@ func adminCommands() []*cobra.Command {
 	return []*cobra.Command{
 		readCommand("status", "Show one node's state, and the sites as it sees them", "/api/status", admin.PrintStatus),
 		readCommand("groups", "List the groups and their plans", "/api/groups", admin.PrintGroups),
+		explainCommand(),
 		pinCommand(),
 		prefixCommand("unpin", "Let the controller choose a prefix's plans again", "/api/unpin"),
 		policyCommand(),

@@ -63,6 +63,8 @@ func nodeCommand() *cobra.Command {
 	f.IntVar(&c.CacheMiB, "cache-mib", node.DefaultCacheMiB, "memory for caching the store")
 	f.DurationVar(&c.Retention, "retention", node.DefaultRetention, "how long old versions stay readable")
 	f.IntVar(&c.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "the largest write accepted")
+	f.BoolVar(&c.NoMerging, "no-merging", false, "leave idle neighbouring groups apart")
+	f.BoolVar(&c.NoQueueTerms, "no-queue-terms", false, "predict waits from distances alone (for experiments)")
 	f.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	f.StringVar(&logForm, "log-format", "text", "text or json")
 	return command

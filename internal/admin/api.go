@@ -61,6 +61,8 @@ type Group struct {
 	Switching  bool         `json:"switching"`
 	Keys       int64        `json:"keys"` // as last measured, like Bytes
 	Bytes      int64        `json:"bytes"`
+	Predicted  float64      `json:"predicted_ms"` // the recent mean wait, like Measured; zero without traffic
+	Measured   float64      `json:"measured_ms"`
 }
 
 // Status is one node's view of itself and its cluster.

@@ -73,6 +73,8 @@ func describe(g wire.GroupStatus, r *roster.Roster) Group {
 		Switching:  g.Switching,
 		Keys:       g.Usage.LiveKeys,
 		Bytes:      g.Usage.LiveBytes,
+		Predicted:  g.Waits.Predicted,
+		Measured:   g.Waits.Measured,
 	}
 	group.Voters, _ = members(g.Plan.Voters)
 	group.Readers, _ = members(g.Plan.ReaderNodes())

@@ -49,6 +49,8 @@ func Handler(config Config) http.Handler {
 	api := http.NewServeMux()
 	api.Handle("GET /api/status", get(s, s.status))
 	api.Handle("GET /api/groups", get(s, groups))
+	api.Handle("GET /api/switches", get(s, switches))
+	api.HandleFunc("GET /api/explain", s.explain)
 	api.Handle("POST /api/split", post(s, split))
 	api.Handle("POST /api/merge", post(s, merge))
 	api.Handle("POST /api/pin", post(s, pin))

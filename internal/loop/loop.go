@@ -75,6 +75,7 @@ type Loop struct {
 	writer   *writer
 	workers  *workers
 	statusAt clock.Instant
+	worked   time.Duration // in turns since then
 
 	reason  atomic.Pointer[error] // once set, nothing more leaves the host
 	stopped chan struct{}         // closed after the last turn
@@ -163,14 +164,17 @@ func (l *Loop) turn() bool {
 	if began.Sub(l.statusAt) >= statusInterval {
 		l.publish(began)
 	}
-	l.config.Metrics.noteTurn(now().Sub(began))
+	took := now().Sub(began)
+	l.worked += took
+	l.config.Metrics.noteTurn(took)
 	return more || requests > requestsPerTurn
 }
 
 func (l *Loop) publish(at clock.Instant) {
 	status := l.host.Status()
 	l.status.Store(&status)
-	l.statusAt = at
+	l.host.Worked(min(l.worked.Seconds()/at.Sub(l.statusAt).Seconds(), 1))
+	l.statusAt, l.worked = at, 0
 	l.config.Metrics.noteQueues(l)
 }
 

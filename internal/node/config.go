@@ -45,6 +45,8 @@ type Config struct {
 	Retention       time.Duration
 	MaxRequestBytes int
 
+	NoQueueTerms, NoMerging bool
+
 	Logger *slog.Logger
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shapeshift-kv/shapeshift/internal/control"
 	"github.com/shapeshift-kv/shapeshift/internal/host"
 	"github.com/shapeshift-kv/shapeshift/internal/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/membership"
@@ -164,6 +165,7 @@ func (l *life) run(ctx context.Context, known *roster.Roster, clients net.Listen
 			Rand:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 			Logger:    l.Logger,
 			Retention: l.Retention,
+			Control:   control.Settings{NoQueueTerms: l.NoQueueTerms, NoMerging: l.NoMerging},
 		},
 		Network: l.peers,
 		Log:     log,
