@@ -204,13 +204,17 @@ func (l *life) serve(ctx context.Context, running *loop.Loop, clients net.Listen
 	case <-idle:
 	case <-time.After(requestPatience):
 	}
+	// The log has everything, but the next start is quicker the less of it there is to replay.
+	_ = running.Do(context.Background(), func(h *host.Host, done func(error)) {
+		h.SaveStates()
+		done(nil)
+	})
 	running.Stop()
 	server.Stop()
 	chores.Wait()
 	if err := running.Err(); !errors.Is(err, loop.ErrStopped) {
 		return err
 	}
-	// The log has everything, but the next start is quicker the less of it there is to replay.
 	return l.store.Flush()
 }
 
