@@ -2,6 +2,8 @@ package replica
 
 import (
 	"cmp"
+	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -21,6 +23,9 @@ const (
 	// be unable to win.
 	politeAttempts = 3
 
+	// hearsay stands in for the leader, as far as Raft knows, when there is none to name.
+	hearsay = plan.NodeID(math.MaxUint32)
+
 	// askAfter is how long a follower waits to hear that its tail is stable before it asks.
 	askAfter = 400 * time.Millisecond
 	// invitationLasts bounds a handover, during which the group takes no writes.
@@ -36,6 +41,7 @@ type election struct {
 	nonce  uint32 // the leader's boot; another boot of that node does not lead
 
 	campaignAt  clock.Instant // while there is no leader
+	standing    bool          // for pre-votes or for votes
 	campaigning bool          // asking for pre-votes
 	yielded     bool          // and has heard from a better candidate
 	attempts    int
@@ -260,11 +266,19 @@ func (r *Replica) adoptCommit() {
 	if r.lead != nil || upTo.Index <= commit || upTo.Term != r.heard.Term {
 		return
 	}
-	leader := r.election.leader
-	r.follow(cmp.Or(leader, r.node.Self), r.Term(), upTo.Index)
+	// Telling Raft ends any campaign, which is worth it only if the voters may have changed.
+	e := &r.election
+	newVoters := slices.ContainsFunc(r.tail.reshapes, func(e *Entry) bool { return commit < e.Index && e.Index <= upTo.Index })
+	if e.standing && !newVoters {
+		return
+	}
+	leader := e.leader
+	if e.standing {
+		e.campaignAt = r.node.Clock.Now()
+	}
+	r.follow(cmp.Or(leader, hearsay), r.Term(), upTo.Index)
 	if leader == 0 {
 		_ = r.raft.ForgetLeader()
-		r.election.campaignAt = r.node.Clock.Now()
 	}
 	r.drain()
 }

@@ -175,6 +175,7 @@ func (r *Replica) noteRole(soft *raft.SoftState, oldTerm uint64) (changed bool) 
 		return r.Term() != oldTerm
 	}
 	r.election.campaigning = soft.RaftState == raft.StatePreCandidate
+	r.election.standing = r.election.campaigning || soft.RaftState == raft.StateCandidate
 	switch leads := soft.RaftState == raft.StateLeader; {
 	case leads && r.lead == nil:
 		r.lead = r.newLeadership()
