@@ -6,11 +6,11 @@ rules in Spin (`spec/`) while the code was being written, and read the code agai
 
 ## Holes
 
-**A quorum read under a joint plan.** The design asked a majority of the *incoming* voters, on the ground that a joint
-commit needs them too. But voters change when their entry is committed, not when it is appended. A leader can commit the
-joint entry and a write behind it in one round of acks from the outgoing voters alone. A copy that has applied only the
-joint entry then asks the incoming voters, and none of those who answer has the write. It takes two entries and no
-failure. The read must hear from both majorities (`ask_outgoing_too`).
+**A quorum read under a joint plan.** The design asked a majority of the *incoming* voters. But voters change when their
+entry is committed, not when it is appended. A leader can commit the joint entry and a write behind it in one round of acks
+from the outgoing voters alone. A copy that has applied only the joint entry then asks the incoming voters, and none of
+those who answer has the write. It takes two entries and no failure. The read must hear from both majorities
+(`ask_outgoing_too`).
 
 **A release must outlive the copy.** We guessed that a tombstone against old snapshots made it safe for a dropped copy to
 forget everything. Spin disagreed, with five entries: the node is asked to release a reader that was added after the plan
@@ -45,7 +45,7 @@ These were found by thinking about how to write the models, and the models then 
 
 ## Making it small enough
 
-Spin stored 200,000 to 450,000 states a second on a busy machine, so a run had about ten million to spend.
+Spin stored 85,000 to 450,000 states a second on a busy machine, so a run had about ten million to spend.
 
 | Model | First draft | Change | After |
 | --- | --- | --- | --- |
