@@ -178,12 +178,14 @@ func Reshapes(command Command) bool {
 // An Entry is the content of a log entry.
 type Entry struct {
 	Stamp   kv.Revision // the least revision that the command may take
+	Direct  plan.NodeID // if set, the copy that is to learn straight from the others that the entry is stable
 	Command Command     // nil in a new leader's first entry
 }
 
 // Code implements codec.Value.
 func (e *Entry) Code(c *codec.Coder) {
 	codec.Int(c, &e.Stamp)
+	codec.Uint(c, &e.Direct)
 	Commands.Code(c, &e.Command)
 }
 

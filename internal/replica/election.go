@@ -243,10 +243,7 @@ func (r *Replica) receiveNotice(from plan.NodeID, n *wire.Notice) {
 	} else if n.Ask && from == r.election.leader {
 		r.forgetLeader()
 	}
-	r.setStable(n.Stable)
-	if n.Committed.Index > r.heard.Index {
-		r.heard = n.Committed
-	}
+	r.learn(n.Committed, n.Stable)
 	if !n.Ask {
 		return
 	}

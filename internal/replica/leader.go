@@ -65,7 +65,16 @@ func (r *Replica) Overloaded() bool {
 // Propose appends a command, whose footprint is given, to the log. The replica must lead. The entry
 // will be applied unless the term changes.
 func (r *Replica) Propose(command group.Command, footprint kv.Footprint) group.Position {
+	return r.ProposeFor(0, command, footprint)
+}
+
+// ProposeFor is Propose for a command that another copy waits for. If that is in another site, the
+// entry is made direct.
+func (r *Replica) ProposeFor(waiter plan.NodeID, command group.Command, footprint kv.Footprint) group.Position {
 	content := group.Entry{Stamp: r.node.Clock.Stamp(r.lead.pace), Command: command}
+	if roster := r.node.Peers.Roster(); r.follower(waiter) != nil && roster.SiteOf(waiter) != roster.SiteOf(r.node.Self) {
+		content.Direct = waiter
+	}
 	size := 96
 	if request, ok := command.(group.Request); ok {
 		size += group.Size(request)

@@ -124,6 +124,9 @@ func (r *Replica) respond(responses []*raftpb.Message) {
 	}
 	r.owner.Stir()
 	for _, m := range responses {
+		if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
+			r.echo(m.GetTerm(), m.GetIndex())
+		}
 		if m.GetTo() == uint64(r.node.Self) {
 			_ = r.raft.Step(m)
 		} else {

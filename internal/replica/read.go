@@ -31,13 +31,13 @@ func (r *Replica) Reads() bool {
 // Barrier returns the entry that a reader must apply before its state is current for set, or nil
 // if it is current now. It means nothing unless Reads is true.
 //
-// A leader with an entry of its own term applied is the first to know what is stable, so entries
-// that it has not found stable cannot have been revealed by anyone. A successor would have to wait
-// for it like any other reader, and would depose it in doing so.
+// A leader with an entry of its own term applied is the first to know what is stable after the
+// last direct entry, so those that it has not found stable cannot have been revealed by anyone. A
+// successor would have to wait for it like any other reader, and would depose it in doing so.
 func (r *Replica) Barrier(set keys.Set) *Entry {
 	upTo := uint64(math.MaxUint64)
 	if r.established() {
-		upTo = r.log.Header().Stable
+		upTo = max(r.log.Header().Stable, r.tail.direct)
 	}
 	return r.tail.newestWrite(set, upTo)
 }

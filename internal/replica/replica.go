@@ -91,6 +91,7 @@ type Replica struct {
 	// window is about how long entries stay in the tail.
 	window time.Duration
 
+	echoes   echoes
 	election election
 	lead     *leadership // nil unless this copy leads
 	closed   bool
@@ -184,6 +185,8 @@ func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
 		r.receiveRaft(from, m)
 	case *wire.Notice:
 		r.receiveNotice(from, m)
+	case *wire.Echo:
+		r.receiveEcho(from, m)
 	case *wire.Handover:
 		r.election.invitation, r.election.invitedAt = *m, r.node.Clock.Now()
 	case *wire.Release:
@@ -199,12 +202,14 @@ func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
 
 // Learn takes in the fact that an entry is stable.
 func (r *Replica) Learn(stable group.Position) {
-	r.Receive(r.node.Self, &wire.Notice{Committed: stable, Stable: stable.Index})
+	r.learn(stable, stable.Index)
+	r.owner.Stir()
 }
 
 // Flush does the work that has been queued. It reports whether some is left for another turn.
 func (r *Replica) Flush() (more bool, err error) {
 	r.drain()
+	r.countEchoes()
 	r.adoptCommit()
 	r.acceptInvitation()
 	if r.lead != nil {

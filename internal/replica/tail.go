@@ -33,11 +33,21 @@ type tail struct {
 	keys     keys.Tally
 	reshapes []*Entry // those whose command reshapes the group
 	bytes    int
+	direct   uint64 // no entry after this index is direct
 }
 
 func (t *tail) last() uint64 { return t.applied + uint64(len(t.entries)) }
 
 func (t *tail) first() *Entry { return t.entries[0] }
+
+// between returns the entries after one index, up to another.
+func (t *tail) between(after, upTo uint64) []*Entry {
+	after, upTo = max(after, t.applied), min(upTo, t.last())
+	if after >= upTo {
+		return nil
+	}
+	return t.entries[after-t.applied : upTo-t.applied]
+}
 
 // append brings the tail in line with entries that have been added to the log.
 func (t *tail) append(entries []*raftpb.Entry, now clock.Instant) {
@@ -93,6 +103,9 @@ func (t *tail) push(e *Entry) {
 	t.entries = append(t.entries, e)
 	t.keys.Add(e.Footprint.All)
 	t.bytes += e.Size
+	if e.Direct != 0 {
+		t.direct = max(t.direct, e.Index)
+	}
 	if group.Reshapes(e.Command) {
 		t.reshapes = append(t.reshapes, e)
 	}
@@ -119,7 +132,7 @@ func (t *tail) truncate(index uint64) {
 	for _, e := range t.entries[kept:] {
 		t.forget(e)
 	}
-	t.entries = t.entries[:kept]
+	t.entries, t.direct = t.entries[:kept], min(t.direct, index-1)
 }
 
 // plans yields the plans in the tail, each with the index of its entry.

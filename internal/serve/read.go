@@ -80,8 +80,8 @@ func (d *Desk) readLeased(c *Call) {
 	}
 	d.await(c, barrier.Position, func() { d.evaluateLatest(c) })
 	leader := d.replica.Leader()
-	quicker := d.node.Peers.RTT(leader) < d.replica.Remaining(barrier) || c.retries > 0
-	if quicker && c.Request.Hops == 0 && d.wasReader(leader) && d.mayForward(c, leader) {
+	quicker := !d.replica.LeaderWaitsFor(barrier) && d.node.Peers.RTT(leader) < d.replica.Remaining(barrier)
+	if (quicker || c.retries > 0) && c.Request.Hops == 0 && d.wasReader(leader) && d.mayForward(c, leader) {
 		d.forward(c, leader) // it need not wait for writes in flight
 	}
 }

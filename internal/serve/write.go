@@ -91,10 +91,12 @@ func (d *Desk) write(c *Call, request group.Request) {
 		}
 	}
 	c.sent++
-	r.Propose(request, c.Footprint)
-	if _, unlocks := request.(*group.Resolve); unlocks {
-		d.unpark(c.Footprint.All) // they will follow it in the log, so they need not wait for it to be stable
+	if _, unlocks := request.(*group.Resolve); !unlocks {
+		r.ProposeFor(c.From, request, c.Footprint)
+		return
 	}
+	r.Propose(request, c.Footprint)
+	d.unpark(c.Footprint.All) // they will follow it in the log, so they need not wait for it to be stable
 }
 
 func (d *Desk) answerIfDecided(c *Call, request group.Request) bool {

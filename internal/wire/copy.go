@@ -30,6 +30,11 @@ type (
 		Keep      uint64 // from a leader: no copy needs the entries up to this one
 		Ask       bool   // the sender wants a notice from whoever leads, or knows more
 	}
+	// An Echo says that the sender has durably acknowledged the log of the leader of Term up to Index.
+	Echo struct {
+		Group       plan.GroupID
+		Term, Index uint64
+	}
 	// Handover invites a voter to take over from the leader of Term, once it has entry Last.
 	Handover struct {
 		Group      plan.GroupID
@@ -77,6 +82,9 @@ func (m *Raft) GroupID() plan.GroupID { return m.Group }
 func (m *Notice) GroupID() plan.GroupID { return m.Group }
 
 // GroupID implements ToGroup.
+func (m *Echo) GroupID() plan.GroupID { return m.Group }
+
+// GroupID implements ToGroup.
 func (m *Handover) GroupID() plan.GroupID { return m.Group }
 
 // GroupID implements ToGroup.
@@ -108,6 +116,13 @@ func (m *Notice) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Stable)
 	codec.Uint(c, &m.Keep)
 	codec.Bool(c, &m.Ask)
+}
+
+// Code implements codec.Value.
+func (m *Echo) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Group)
+	codec.Uint(c, &m.Term)
+	codec.Uint(c, &m.Index)
 }
 
 // Code implements codec.Value.

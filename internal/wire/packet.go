@@ -61,6 +61,6 @@ var messages = codec.NewUnion[Message](
 	reflect.TypeFor[Raft](), reflect.TypeFor[Notice](), reflect.TypeFor[Handover](),
 	reflect.TypeFor[Release](), reflect.TypeFor[Missing](),
 	reflect.TypeFor[Offer](), reflect.TypeFor[Chunk](), reflect.TypeFor[Receipt](),
-	reflect.TypeFor[Request](), reflect.TypeFor[Reply](),
+	reflect.TypeFor[Request](), reflect.TypeFor[Reply](), reflect.TypeFor[Echo](),
 	reflect.TypeFor[Vitals](), reflect.TypeFor[Traffic](), reflect.TypeFor[Shed](), reflect.TypeFor[Legacy](),
 )
