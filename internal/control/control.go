@@ -56,6 +56,7 @@ type Copy interface {
 	// whether it counts as caught up.
 	Lag(plan.NodeID) (time.Duration, bool)
 	SetGoal(plan.Layout)
+	Switch(plan.Layout) // SetGoal, counted as a switch
 	Split(key string)
 }
 

@@ -304,11 +304,14 @@ func (c sketchCopy) Lag(id plan.NodeID) (time.Duration, bool) {
 	return c.n.rtt(c.n.id, id), c.n.condition(c.g, id).CaughtUp
 }
 
-func (c sketchCopy) SetGoal(goal plan.Layout) {
+func (c sketchCopy) SetGoal(goal plan.Layout) { c.aim(goal, false) }
+func (c sketchCopy) Switch(goal plan.Layout)  { c.aim(goal, true) }
+
+func (c sketchCopy) aim(goal plan.Layout, isSwitch bool) {
 	if !goal.Valid() {
 		c.n.t.Fatalf("invalid goal %+v", goal)
 	}
-	c.g.plan = c.g.plan.Aim(goal)
+	c.g.plan = c.g.plan.Aim(goal, isSwitch)
 	c.g.plan.Epoch++
 	c.g.next = max(c.g.next, c.n.clock.Now().Add(sketchStep))
 }

@@ -194,11 +194,13 @@ func (c *Controller) setGoal(h *Held, at *situation, goal plan.Layout, reason st
 	if goal.Equal(h.Plan().Goal) {
 		return
 	}
+	h.steered.busy = true
 	if to := c.places.Choice(goal); to != at.choice && to.Leader >= 0 {
 		c.begin(h, at, to, reason)
+		h.Switch(goal)
+	} else {
+		h.SetGoal(goal)
 	}
-	h.steered.busy = true
-	h.SetGoal(goal)
 }
 
 // correct moves the model's correction towards the error that it has just made. The correction is

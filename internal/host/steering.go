@@ -68,6 +68,7 @@ func (c controlCopy) Applied() uint64          { return c.state().Applied.Index 
 func (c controlCopy) Usage() wire.Usage        { return c.usage() }
 func (c controlCopy) Switching() bool          { return c.replica.Switching() }
 func (c controlCopy) SetGoal(goal plan.Layout) { c.replica.SetGoal(goal) }
+func (c controlCopy) Switch(goal plan.Layout)  { c.replica.Switch(goal) }
 func (c controlCopy) Split(key string)         { c.replica.Split(key) }
 
 func (c controlCopy) Lag(id plan.NodeID) (time.Duration, bool) { return c.replica.Lag(id) }
@@ -78,7 +79,7 @@ func (c controlCopy) Plan() *plan.Plan {
 	if goal.Equal(applied.Goal) {
 		return applied
 	}
-	return applied.Aim(goal)
+	return applied.Aim(goal, false)
 }
 
 func (c controlCopy) Middle() string {

@@ -132,13 +132,12 @@ func readyToVote(p *Plan, condition func(NodeID) Condition) bool {
 	return ready >= p.Goal.Voters.Majority()
 }
 
-// Aim returns a copy of p, in the same epoch, with another goal. Moving copies from node to node
-// under one protocol does not count as a switch.
-func (p *Plan) Aim(goal Layout) *Plan {
+// Aim returns a copy of p, in the same epoch, with another goal. A change of protocol is always a
+// switch. Otherwise only the caller can tell one from a move between nodes of the same sites.
+func (p *Plan) Aim(goal Layout, isSwitch bool) *Plan {
 	next := *p
 	next.Goal = goal
-	old := p.Goal
-	if goal.Protocol != old.Protocol || (slices.Equal(goal.Copies, old.Copies) && !goal.Equal(old)) {
+	if isSwitch || goal.Protocol != p.Goal.Protocol {
 		next.Switches++
 	}
 	return &next

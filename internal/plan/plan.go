@@ -143,7 +143,7 @@ type Plan struct {
 	Outgoing Nodes    // while the voters are changing, the old ones: a majority of each set must agree
 	Readers  []Reader // among Copies, at most one on a node
 	Goal     Layout   // any leader carries on towards it, so no switch is left half done
-	Switches uint64   // how often the goal's protocol, leader, voters or readers have changed
+	Switches uint64   // how often the goal's protocol, or the sites that lead or read, have changed
 }
 
 // Reader returns the plan's reader on node.

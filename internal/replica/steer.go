@@ -23,8 +23,9 @@ const (
 
 // wishes are the changes that have been asked of a leader and not yet logged. They end with its term.
 type wishes struct {
-	goal *plan.Layout
-	cuts []string // in rising order
+	goal     *plan.Layout
+	isSwitch bool
+	cuts     []string // in rising order
 }
 
 // SetGoal has a leader take the group to a layout. It reports whether the wish was taken.
@@ -35,6 +36,13 @@ func (r *Replica) SetGoal(goal plan.Layout) bool {
 	r.lead.wishes.goal, r.lead.restless = &goal, true
 	r.owner.Stir()
 	return true
+}
+
+// Switch is SetGoal for a layout that counts as a switch.
+func (r *Replica) Switch(goal plan.Layout) {
+	if r.SetGoal(goal) {
+		r.lead.wishes.isSwitch = true
+	}
 }
 
 // Goal returns the layout that the group is heading for, logged or not.
@@ -122,9 +130,9 @@ func (r *Replica) steer() {
 	l.restless = false
 	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool { return !p.Copies.Has(f.id) && f.told > 0 })
 	if goal := l.wishes.goal; goal != nil && !goal.Equal(p.Goal) {
-		p = p.Aim(*goal)
+		p = p.Aim(*goal, l.wishes.isSwitch)
 	}
-	l.wishes.goal = nil
+	l.wishes.goal, l.wishes.isSwitch = nil, false
 	step := plan.Next(p, r.node.Self, r.condition)
 	switch {
 	case step.Plan != nil:
