@@ -36,8 +36,10 @@ We meant to save the ID before asking, so that a crash could resume the join. Th
 could bring back long after the ID had been used. Instead nothing is saved until the cluster has answered; a crash in
 between wastes an ID, which the next attempt removes like any other holder of the name.
 
-A name that is taken is taken over, because that is what a wiped node looks like. It is refused only if the member
-asked is hearing from the holder at another address, and still is 3 s later.
+A name that is taken is taken over, because that is what a wiped node looks like. It is refused only if the holder
+answers a call at another address. At first the member asked went by its heartbeats instead. That needed a 3 s wait, in
+case the holder had only just died, and in a large cluster most members have no heartbeats with the holder at all: two
+nodes given one name would have kept replacing each other.
 
 ## One directory for each ID
 

@@ -111,16 +111,6 @@ func (l *Loop) Self() plan.NodeID { return l.config.Host.Self }
 // Status returns a recent status of the host, without waiting for a turn. It must not be modified.
 func (l *Loop) Status() *host.Status { return l.status.Load() }
 
-// Hears reports whether a node is this one, or one that this one does not suspect.
-func (l *Loop) Hears(id plan.NodeID) bool {
-	for _, peer := range l.Status().Peers {
-		if peer.ID == id {
-			return peer.Alive
-		}
-	}
-	return id == l.Self()
-}
-
 // Roster returns the newest roster that the host has.
 func (l *Loop) Roster() *roster.Roster { return l.roster.Load() }
 

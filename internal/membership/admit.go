@@ -2,7 +2,6 @@ package membership
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 
 	"github.com/shapeshift-kv/shapeshift/internal/codec"
@@ -14,14 +13,6 @@ import (
 
 // maxField bounds a member's name, site and addresses, which every node keeps for ever.
 const maxField = 255
-
-// NameInUse is the error that a running member has the name. It may be one that died a moment ago.
-type NameInUse struct{ Holder roster.Member }
-
-func (e NameInUse) Error() string {
-	return fmt.Sprintf("a node named %s is running at %s; stop it, or give this one another --name",
-		e.Holder.Name, e.Holder.Peer)
-}
 
 // A claim is the record of a name: its newest member, and the request that made it so.
 type claim struct {
@@ -55,11 +46,10 @@ func Validate(m roster.Member) error {
 	return nil
 }
 
-// Admit gives a node a new ID, and in the same transaction removes any member of the same name.
-// Asking again with the same token gives the same ID. former is the ID on the node's disk, if any.
-func (g Registry) Admit(
-	ctx context.Context, m roster.Member, token uint64, former plan.NodeID,
-) (plan.NodeID, error) {
+// admit gives a node a new ID, and in the same transaction removes any member of the same name.
+// Asking again with the same token gives the same ID.
+func (d Door) admit(ctx context.Context, q question) (plan.NodeID, error) {
+	g, m := Registry{d.Node}, q.Member
 	if err := Validate(m); err != nil {
 		return 0, err
 	}
@@ -69,19 +59,19 @@ func (g Registry) Admit(
 		if err != nil {
 			return 0, err
 		}
-		if heldAt != 0 && held.Token == token {
+		if heldAt != 0 && held.Token == q.Token {
 			return held.ID, nil
 		}
 		m.ID, m.Standing = newID(len(g.Node.Roster().Members)), roster.Active
 		conditions := []kv.Compare{modifiedAt(namePrefix+m.Name, heldAt), modifiedAt(memberKey(m.ID), 0)}
-		writes := []kv.Op{put(namePrefix+m.Name, &claim{m.ID, token})}
+		writes := []kv.Op{put(namePrefix+m.Name, &claim{m.ID, q.Token})}
 		if heldAt != 0 {
 			var old roster.Member
 			oldAt, err := g.get(ctx, memberKey(held.ID), &old)
 			if err != nil {
 				return 0, err
 			}
-			if err := g.checkReplaceable(old, m, former); err != nil {
+			if err := d.checkReplaceable(ctx, old, q); err != nil {
 				return 0, err
 			}
 			if old.Standing == roster.Draining {
@@ -100,12 +90,19 @@ func (g Registry) Admit(
 	}
 }
 
-func (g Registry) checkReplaceable(old, m roster.Member, former plan.NodeID) error {
+// checkReplaceable calls the name's holder, since this node may have no other dealings with it.
+func (d Door) checkReplaceable(ctx context.Context, old roster.Member, q question) error {
 	switch {
-	case old.Standing == roster.Removed && former != 0:
+	case old.Standing == roster.Removed && q.Former != 0:
 		return ErrRemoved
-	case old.Standing != roster.Removed && old.ID != former && old.Peer != m.Peer && g.Node.Hears(old.ID):
-		return NameInUse{old}
+	case old.Standing == roster.Removed || old.ID == q.Former || old.Peer == q.Member.Peer:
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, holderPatience)
+	defer cancel()
+	if a, _ := d.Call.ask(ctx, old.Peer, question{Cluster: d.Cluster}); a.ID == old.ID || d.Node.Self() == old.ID {
+		return refuse("a node named %s is running at %s; stop it, or give this one another --name",
+			old.Name, old.Peer)
 	}
 	return nil
 }

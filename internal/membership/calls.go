@@ -11,8 +11,10 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/roster"
 )
 
-// callPatience bounds one call, at both its ends.
-const callPatience = 10 * time.Second
+const (
+	callPatience   = 10 * time.Second // for one call, at both its ends
+	holderPatience = 2 * time.Second  // for a name's holder to show that it is running
+)
 
 // A question is what a node asks before it has an ID that other nodes would accept.
 type question struct {
@@ -36,7 +38,6 @@ type verdict uint8
 const (
 	granted      verdict = iota
 	refused              // for good
-	nameInUse            // for as long as the other node runs
 	noCluster            // the node asked is waiting to join one itself
 	otherCluster         // the node asked is in another
 )
@@ -49,9 +50,9 @@ type Admission struct {
 }
 
 type answer struct {
-	Verdict verdict
-	Problem string
-	Admission
+	Verdict   verdict
+	Problem   string
+	Admission // to a call for the roster alone, ID is that of the node asked
 }
 
 // Code implements codec.Value.
@@ -64,43 +65,43 @@ func (a *answer) Code(c *codec.Coder) {
 	c.Require(a.Verdict != granted || a.Roster != nil)
 }
 
-// Answer serves another node's call. cluster is zero if this node has none, and node is nil while it
-// is not running. An error tells the caller to try again.
-func Answer(ctx context.Context, cluster uint64, node Node, request []byte) ([]byte, error) {
+// A Door is a node as those outside its cluster find it.
+type Door struct {
+	Cluster uint64 // zero if it has none
+	Node    Node   // nil while it is not running
+	Call    Caller
+}
+
+// Answer serves another node's call. An error tells the caller to try again.
+func (d Door) Answer(ctx context.Context, request []byte) ([]byte, error) {
 	var q question
 	if err := codec.Unmarshal(request, &q); err != nil {
 		return nil, err
 	}
-	a := answer{Admission: Admission{Cluster: cluster}}
-	switch {
-	case cluster == 0:
-		a.Verdict, a.Problem = noCluster, "it has not joined a cluster itself"
-	case q.Cluster != 0 && q.Cluster != cluster:
-		a.Verdict, a.Problem = otherCluster, fmt.Sprintf("it is in another cluster, %016x", cluster)
-	case node == nil:
-		return nil, errors.New("it is starting")
-	case q.Token == 0:
-		a.Roster = node.Roster()
-	default:
-		switch err := a.admit(ctx, Registry{node}, q); {
-		case errors.As(err, new(Refusal)):
-			a.Verdict, a.Problem = refused, err.Error()
-		case errors.As(err, new(NameInUse)):
-			a.Verdict, a.Problem = nameInUse, err.Error()
-		case err != nil:
-			return nil, err
-		}
-	}
-	return codec.Marshal(&a), nil
-}
-
-func (a *answer) admit(ctx context.Context, g Registry, q question) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
-	if a.ID, err = g.Admit(ctx, q.Member, q.Token, q.Former); err == nil {
-		a.Roster, err = g.Refresh(ctx)
+	a := answer{Admission: Admission{Cluster: d.Cluster}}
+	var err error
+	switch {
+	case d.Cluster == 0:
+		a.Verdict, a.Problem = noCluster, "it has not joined a cluster itself"
+	case q.Cluster != 0 && q.Cluster != d.Cluster:
+		a.Verdict, a.Problem = otherCluster, fmt.Sprintf("it is in another cluster, %016x", d.Cluster)
+	case d.Node == nil:
+		err = errors.New("it is starting")
+	case q.Token == 0:
+		a.ID, a.Roster = d.Node.Self(), d.Node.Roster()
+	default:
+		if a.ID, err = d.admit(ctx, q); err == nil {
+			a.Roster, err = Registry{d.Node}.Refresh(ctx)
+		}
 	}
-	return err
+	if errors.As(err, new(Refusal)) {
+		a.Verdict, a.Problem = refused, err.Error()
+	} else if err != nil {
+		return nil, err
+	}
+	return codec.Marshal(&a), nil
 }
 
 // A Caller gets the Answer of the node at a peer address.

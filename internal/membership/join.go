@@ -18,8 +18,6 @@ const (
 	retry       = 100 * time.Millisecond
 	maxCalls    = 8
 	reportEvery = 5 * time.Second
-	// namePatience outlasts the time for which a dead node is still taken to be running.
-	namePatience = 3 * time.Second
 )
 
 // An Applicant is a node that wants a new ID.
@@ -47,7 +45,6 @@ func (p Applicant) Join(ctx context.Context, addresses []string) (Admission, err
 	attempts := make(chan attempt, len(addresses))
 	next := time.NewTimer(0)
 	defer next.Stop()
-	var contested time.Time
 	for reported := time.Now(); ; {
 		select {
 		case <-ctx.Done():
@@ -64,13 +61,10 @@ func (p Applicant) Join(ctx context.Context, addresses []string) (Admission, err
 				attempts <- attempt{address, a, err}
 			}()
 		case tried := <-attempts:
-			if tried.Verdict == nameInUse && contested.IsZero() {
-				contested = time.Now()
-			}
 			switch {
 			case tried.err == nil && tried.Verdict == granted:
 				return tried.Admission, nil
-			case tried.Verdict == refused, tried.Verdict == nameInUse && time.Since(contested) > namePatience:
+			case tried.Verdict == refused:
 				return Admission{}, Refusal(tried.Problem)
 			case tried.err == nil:
 				tried.err = errors.New(tried.Problem)

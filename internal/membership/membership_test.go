@@ -11,7 +11,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 
 	"github.com/shapeshift-kv/shapeshift/internal/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
@@ -34,14 +33,14 @@ type fakeNode struct {
 	written  map[string]kv.Revision
 	roster   *roster.Roster
 	seen     map[kv.Revision][]byte
-	heard    map[plan.NodeID]bool
-	lossRate float64 // of answers
+	running  map[string]plan.NodeID // by address
+	lossRate float64                // of answers
 }
 
 func found(t *testing.T, defaults policy.Policy) (*fakeNode, Registry) {
 	n := &fakeNode{
 		t: t, roster: Founding(member("founder"), defaults),
-		written: map[string]kv.Revision{}, seen: map[kv.Revision][]byte{}, heard: map[plan.NodeID]bool{},
+		written: map[string]kv.Revision{}, seen: map[kv.Revision][]byte{}, running: map[string]plan.NodeID{},
 	}
 	return n, Registry{n}
 }
@@ -101,7 +100,15 @@ func (n *fakeNode) SetRoster(r *roster.Roster) {
 	}
 }
 
-func (n *fakeNode) Hears(id plan.NodeID) bool { return n.heard[id] }
+func (n *fakeNode) Self() plan.NodeID { return 0 }
+
+// A fellow is another member, with the same view of the records.
+type fellow struct {
+	*fakeNode
+	id plan.NodeID
+}
+
+func (f fellow) Self() plan.NodeID { return f.id }
 
 // call is a network in which each address behaves as its name says.
 func (n *fakeNode) call(ctx context.Context, address string, request []byte) ([]byte, error) {
@@ -112,13 +119,13 @@ func (n *fakeNode) call(ctx context.Context, address string, request []byte) ([]
 		<-ctx.Done()
 		return nil, ctx.Err()
 	case "empty":
-		return Answer(ctx, 0, nil, request)
+		return Door{}.Answer(ctx, request)
 	case "starting":
-		return Answer(ctx, cluster, nil, request)
+		return Door{Cluster: cluster}.Answer(ctx, request)
 	case "foreign":
-		return Answer(ctx, cluster+1, n, request)
+		return Door{cluster + 1, n, n.call}.Answer(ctx, request)
 	}
-	return Answer(ctx, cluster, n, request)
+	return Door{cluster, fellow{n, n.running[address]}, n.call}.Answer(ctx, request)
 }
 
 func (n *fakeNode) join(m roster.Member, former plan.NodeID, addresses ...string) (Admission, error) {
@@ -147,30 +154,29 @@ func wantRefusal(t *testing.T, err error, text string) {
 	}
 }
 
+// This runs on the real clock: under -race, Go 1.26's synctest crashes when many timers fall due at once.
 func TestHundredsJoinAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const joiners = 300
-		n, _ := found(t, policy.Policy{})
-		n.lossRate = 0.2
-		var joins sync.WaitGroup
-		for i := range joiners {
-			joins.Go(func() {
-				name := fmt.Sprint("n", i)
-				admission, err := n.join(member(name), 0, "cut", "dead", "empty", "starting", "another member")
-				if err != nil {
-					t.Error(err)
-					return
-				}
-				if m, _ := admission.Roster.Member(admission.ID); m.Name != name || admission.Cluster != cluster {
-					t.Errorf("%s was admitted as %+v", name, m)
-				}
-			})
-		}
-		joins.Wait()
-		if r := n.Roster(); len(r.Members) != joiners+1 || len(Present(r)) != joiners+1 {
-			t.Fatalf("%d IDs were given, to %d members", len(r.Members), len(Present(r)))
-		}
-	})
+	const joiners = 300
+	n, _ := found(t, policy.Policy{})
+	n.lossRate = 0.2
+	var joins sync.WaitGroup
+	for i := range joiners {
+		joins.Go(func() {
+			name := fmt.Sprint("n", i)
+			admission, err := n.join(member(name), 0, "cut", "dead", "empty", "starting", "another member")
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			if m, _ := admission.Roster.Member(admission.ID); m.Name != name || admission.Cluster != cluster {
+				t.Errorf("%s was admitted as %+v", name, m)
+			}
+		})
+	}
+	joins.Wait()
+	if r := n.Roster(); len(r.Members) != joiners+1 || len(Present(r)) != joiners+1 {
+		t.Fatalf("%d IDs were given, to %d members", len(r.Members), len(Present(r)))
+	}
 }
 
 func TestFoundingIsRecordedOnce(t *testing.T) {
@@ -188,28 +194,27 @@ func TestFoundingIsRecordedOnce(t *testing.T) {
 }
 
 func TestSameName(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n, g := found(t, policy.Policy{})
-		first := n.mustJoin(member("b"), 0)
-		n.heard[first] = true
-		elsewhere := member("b")
-		elsewhere.Peer = "elsewhere:1"
-		_, err := n.join(elsewhere, 0)
-		wantRefusal(t, err, "is running at b:1")
+	n, g := found(t, policy.Policy{})
+	first := n.mustJoin(member("b"), 0)
+	n.running["b:1"] = first
+	elsewhere := member("b")
+	elsewhere.Peer = "elsewhere:1"
+	_, err := n.join(elsewhere, 0)
+	wantRefusal(t, err, "is running at b:1")
 
-		// Nothing else can be running at the applicant's own address.
-		second := n.mustJoin(member("b"), 0)
-		if second == first || n.standing(first) != roster.Removed {
-			t.Fatalf("%d did not replace %d", second, first)
-		}
-		if err := g.SetStanding(t.Context(), second, roster.Draining, false); err != nil {
-			t.Fatal(err)
-		}
-		third := n.mustJoin(elsewhere, first)
-		if n.standing(second) != roster.Removed || n.standing(third) != roster.Draining {
-			t.Fatalf("got %+v", n.Roster().Members)
-		}
-	})
+	// Nothing else can be running at the applicant's own address.
+	second := n.mustJoin(member("b"), 0)
+	if second == first || n.standing(first) != roster.Removed {
+		t.Fatalf("%d did not replace %d", second, first)
+	}
+	if err := g.SetStanding(t.Context(), second, roster.Draining, false); err != nil {
+		t.Fatal(err)
+	}
+	// Whatever answers at the holder's address is not the holder.
+	third := n.mustJoin(elsewhere, first)
+	if n.standing(second) != roster.Removed || n.standing(third) != roster.Draining {
+		t.Fatalf("got %+v", n.Roster().Members)
+	}
 }
 
 func TestRemovedNodeReturnsOnlyWithAnEmptyDisk(t *testing.T) {
@@ -280,7 +285,7 @@ func FuzzAnswer(f *testing.F) {
 	f.Add(codec.Marshal(&question{Cluster: cluster, Token: 1, Member: member("b"), Former: 3}))
 	f.Fuzz(func(t *testing.T, request []byte) {
 		n, _ := found(t, policy.Policy{})
-		if response, err := Answer(t.Context(), cluster, n, request); err == nil {
+		if response, err := n.call(t.Context(), "member", request); err == nil {
 			if err := codec.Unmarshal(response, new(answer)); err != nil {
 				t.Fatal(err)
 			}

@@ -47,13 +47,12 @@ func refuse(format string, args ...any) error { return Refusal(fmt.Sprintf(forma
 
 // A Node is the running node through which a Registry works.
 type Node interface {
+	Self() plan.NodeID
 	Txn(context.Context, *kv.Txn) (kv.Result, error)
 	// Roster returns the newest roster that the node has heard of.
 	Roster() *roster.Roster
 	// SetRoster tells the node of a roster, which it spreads if it is newer.
 	SetRoster(*roster.Roster)
-	// Hears reports whether the node has heard from a member just now.
-	Hears(plan.NodeID) bool
 }
 
 // A Registry reads and changes the records. It is safe for concurrent use.

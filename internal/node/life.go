@@ -120,11 +120,11 @@ func (l *life) deliver(from plan.NodeID, lane wire.Lane, packets []*wire.Packet)
 }
 
 func (l *life) answer(ctx context.Context, request []byte) ([]byte, error) {
-	var node membership.Node
+	door := membership.Door{Cluster: l.cluster.Load()}
 	if running, err := l.running(); err == nil {
-		node = running
+		door.Node, door.Call = running, l.peers.Call
 	}
-	return membership.Answer(ctx, l.cluster.Load(), node, request)
+	return door.Answer(ctx, request)
 }
 
 func (l *life) refused(r transport.Refusal) {
