@@ -37,6 +37,7 @@ const (
 type Settings struct {
 	NoQueueTerms bool // predict from distances alone, to show what the queue terms are worth
 	NoMerging    bool // leave cold neighbours apart
+	Manual       bool // do nothing, so that goals, splits and merges are left to the host's owner
 }
 
 // A Copy is this node's copy of a group.
@@ -191,7 +192,7 @@ func (c *Controller) Receive(from plan.NodeID, message wire.Message) {
 func (c *Controller) Tick() {
 	const every = round / ticksPerRound
 	now := c.Clock.Now()
-	if now < c.nextTick.Add(-every/2) { // so that a caller with the same period misses none
+	if c.Settings.Manual || now < c.nextTick.Add(-every/2) { // so that a caller with the same period misses none
 		return
 	}
 	c.nextTick = max(c.nextTick, now.Add(-every/2)).Add(every)

@@ -6,6 +6,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/roster"
 )
 
@@ -106,6 +107,15 @@ func (h *Host) Status() Status {
 		s.Peers = append(s.Peers, PeerStatus{id, n.Peers.Alive(id), n.Peers.RTT(id)})
 	}
 	return s
+}
+
+// Replicas returns the node's copies in key order, to be looked at and no more.
+func (h *Host) Replicas() []*replica.Replica {
+	replicas := make([]*replica.Replica, len(h.copies.ordered))
+	for i, c := range h.copies.ordered {
+		replicas[i] = c.replica
+	}
+	return replicas
 }
 
 // SetGoal sends the group that holds key to a layout, if this node leads it. It reports whether it did.

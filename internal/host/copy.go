@@ -161,6 +161,9 @@ func (c *localCopy) Applied(e *replica.Entry) {
 	c.size.written += int64(e.Size)
 	h, born, absorbed := c.host, c.born, c.absorbed
 	c.born, c.absorbed = nil, nil
+	if h.witness != nil {
+		h.witness(c.state(), e)
+	}
 	switch {
 	case born != nil:
 		c.size, born.size = c.size.halve()

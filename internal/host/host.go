@@ -72,13 +72,17 @@ type Config struct {
 	// memory for copies that lag. Zero gives the defaults; simulations make them small.
 	SegmentBytes, LogBytes int
 	Control                control.Settings
+	// Witness, if set, is shown each entry as it is applied, and the state that it leaves. It must
+	// change neither.
+	Witness func(*group.State, *replica.Entry)
 }
 
 // A Host is used from one goroutine.
 type Host struct {
-	node  replica.Node // the clock, peers, leases, logs and outbox
-	env   Env
-	store *mvcc.Store
+	node    replica.Node // the clock, peers, leases, logs and outbox
+	env     Env
+	store   *mvcc.Store
+	witness func(*group.State, *replica.Entry)
 
 	pulse       *pulse
 	copies      *shelf
@@ -110,7 +114,7 @@ func Found(store *mvcc.Store, self plan.NodeID) error {
 
 // New returns the host of a node that has just booted, with all that its log says is stable applied.
 func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
-	h := &Host{env: config.Env, store: config.Store}
+	h := &Host{env: config.Env, store: config.Store, witness: config.Witness}
 	h.node = replica.Node{
 		Self: config.Self, Clock: new(clock.Clock), Logs: config.Recovery, Store: config.Store,
 		Rand: config.Rand, Logger: config.Logger,

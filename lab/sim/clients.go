@@ -1,0 +1,166 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/kv"
+)
+
+// bound is the longest delay that docs/promises.md allows a switch or a single failure to cause.
+const bound = 2 * time.Second
+
+// clients is the clients of every node, and the record of what they sent and got back.
+type clients struct {
+	*cluster
+	workload *workload
+	history  []*operation
+	moments  int // the starts and ends so far
+	open     int
+	stopped  bool
+
+	excused []period // in which a machine's clients are not promised the bound
+	cutOff  []period // in which a machine must refuse
+	longest time.Duration
+}
+
+type period struct {
+	machine  *machine
+	from, to time.Duration
+}
+
+func newClients(c *cluster) *clients {
+	return &clients{cluster: c, workload: newWorkload(c.world, c.scenario)}
+}
+
+func (c *clients) start() {
+	for _, m := range c.machines {
+		for range c.scenario.clientsPerNode {
+			c.work(m)
+		}
+	}
+	if !c.scenario.timed && c.chance(0.3) {
+		c.compact()
+	}
+}
+
+// work sends one operation after another. It does not wait long for any, so that a node which is
+// paused or cut off keeps getting new ones.
+func (c *clients) work(m *machine) {
+	c.after(c.between(0, c.scenario.pause), func() {
+		if c.stopped {
+			return
+		}
+		next := true
+		proceed := func() {
+			if next {
+				next = false
+				c.work(m)
+			}
+		}
+		c.after(pick(c.world, 500*time.Millisecond, 2*time.Second), proceed)
+		if p := m.process; p != nil && !p.leaving {
+			c.send(p, c.workload.next(), proceed)
+		}
+	})
+}
+
+func (c *clients) compact() {
+	c.after(c.between(0, 6*time.Second), func() {
+		if p, rev := pick(c.world, c.machines...).process, c.workload.revision(); p != nil && rev != 0 {
+			c.note("compaction", "n%d at %d", p.id, rev)
+			p.input(func() { p.host.Compact(rev, func(kv.Revision, error) {}) })
+		}
+		if !c.stopped {
+			c.compact()
+		}
+	})
+}
+
+func (c *clients) send(p *process, o *operation, done func()) {
+	c.moments++
+	o.node, o.start, o.end, o.sentAt = p.id, c.moments, never, c.now
+	c.history = append(c.history, o)
+	c.open++
+	c.tracef("%v", o)
+	end := func(result kv.Result, err error) {
+		c.moments++
+		c.open--
+		o.result, o.err, o.endedAt = result, err, c.now
+		if !o.unknown() {
+			o.end = c.moments
+		}
+		c.tracef("%v", o)
+		c.judge(p.machine, o)
+		done()
+	}
+	p.onDeath = append(p.onDeath, func() {
+		if o.endedAt == 0 {
+			end(kv.Result{}, kv.ErrUnknown)
+		}
+	})
+	p.input(func() {
+		p.host.Submit(o.txn(), func(result kv.Result, err error) {
+			if o.endedAt != 0 {
+				c.fail(WrongAnswer, "a second answer to %v", o)
+			}
+			end(result, err)
+		})
+	})
+}
+
+// judge makes the checks that need no other operation.
+func (c *clients) judge(m *machine, o *operation) {
+	switch {
+	case o.err == nil:
+		c.counts["operation answered"]++
+		c.workload.learn(o)
+	case o.unknown():
+		c.counts["operation of unknown outcome"]++
+	default:
+		c.counts["operation not applied"]++
+	}
+	if o.err == nil && m.disk.old {
+		c.fail(OldDisk, "%v", o)
+	}
+	if !c.scenario.timed {
+		return
+	}
+	sentIn := func(p period) bool { return p.machine == m && p.from <= o.sentAt && o.sentAt < p.to }
+	if slices.ContainsFunc(c.cutOff, sentIn) && !errors.Is(o.err, kv.ErrUnavailable) {
+		c.fail(Minority, "%v", o)
+	}
+	overlaps := func(p period) bool { return p.machine == m && p.from <= o.endedAt && o.sentAt < p.to }
+	if o.simple() && !slices.ContainsFunc(c.excused, overlaps) {
+		if c.longest = max(c.longest, o.endedAt-o.sentAt); c.longest > bound || o.err != nil {
+			c.fail(TooSlow, "%v", o)
+		}
+	}
+}
+
+// excuse notes that machines are about to fail for a time. They then have a while to rejoin.
+func (c *clients) excuse(victims []*machine, lasts time.Duration) {
+	for _, m := range victims {
+		c.excused = append(c.excused, period{m, c.now, c.now + lasts + 2*bound})
+	}
+}
+
+// expectRefusals notes that machines, which are a minority of several sites, are being cut off.
+func (c *clients) expectRefusals(victims []*machine, lasts time.Duration) {
+	for _, m := range victims {
+		if len(c.scenario.sites) > 1 {
+			c.cutOff = append(c.cutOff, period{m, c.now + bound, c.now + lasts})
+		}
+	}
+}
+
+func (c *clients) idle() error {
+	for _, o := range c.history {
+		if c.open > 0 && o.endedAt == 0 {
+			return fmt.Errorf("there is no answer to %v", o)
+		}
+	}
+	return nil
+}

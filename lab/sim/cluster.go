@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/roster"
+)
+
+// A cluster is the machines, and what lies between and around them.
+type cluster struct {
+	*world
+	scenario *scenario
+	machines []*machine
+	byID     map[plan.NodeID]*machine // retired IDs too
+	roster   *roster.Roster           // the newest; it stands in for the system group's records
+	network  *network
+	witness  *witness
+	tripwire tripwire
+}
+
+// A machine outlives the processes that run on it, and the IDs that they have.
+type machine struct {
+	index, site int
+	disk        disk
+	process     *process // nil while it is down
+
+	rate      float64       // of its monotonic clock
+	wallError time.Duration // of its wall clock
+	slowness  time.Duration // the most that is added to each use of its disk
+	stuckTill time.Duration // its disk does nothing before this
+}
+
+// A disk is all that a machine keeps across a crash.
+type disk struct {
+	fs     *vfs.MemFS
+	id     plan.NodeID
+	roster *roster.Roster
+	old    bool // it is a copy that has been put back
+}
+
+func (d disk) clone() disk {
+	d.fs = d.fs.CrashClone(vfs.CrashCloneCfg{})
+	return d
+}
+
+func newCluster(w *world, s *scenario) *cluster {
+	c := &cluster{world: w, scenario: s, byID: make(map[plan.NodeID]*machine), roster: new(roster.Roster)}
+	for site, nodes := range s.sites {
+		for range nodes {
+			m := &machine{index: len(c.machines), site: site, rate: 1}
+			if s.drift {
+				m.rate, m.wallError = pick(w, 0.976, 1, 1.024), w.between(-time.Second, time.Second)
+			}
+			c.machines = append(c.machines, m)
+			c.enrol(m)
+		}
+	}
+	for _, m := range c.machines {
+		m.disk.roster = c.roster
+	}
+	c.network, c.witness = newNetwork(w, s, c.machines), newWitness(w, s)
+	return c
+}
+
+// enrol gives a machine an empty disk and a new ID, and retires the one that it had.
+func (c *cluster) enrol(m *machine) {
+	next := new(*c.roster)
+	next.Revision, next.Members = next.Revision+1, slices.Clone(next.Members)
+	if m.disk.id != 0 {
+		next.Members[m.disk.id-1].Standing = roster.Removed
+	}
+	id := plan.NodeID(len(next.Members) + 1)
+	next.Members = append(next.Members, roster.Member{
+		ID: id, Name: fmt.Sprint("machine-", m.index), Site: plan.Site(rune('A' + m.site)),
+	})
+	c.roster, c.byID[id] = next, m
+	m.disk = disk{fs: vfs.NewCrashableMem(), id: id, roster: next}
+}
+
+// retired reports whether an ID belongs to a disk that has been lost.
+func (c *cluster) retired(id plan.NodeID) bool {
+	return c.byID[id].disk.id != id || c.byID[id].disk.old
+}
+
+// copies yields every copy on every running node.
+func (c *cluster) copies() iter.Seq2[*process, *replica.Replica] {
+	return func(yield func(*process, *replica.Replica) bool) {
+		for _, m := range c.machines {
+			if p := m.process; p != nil && !m.disk.old {
+				for _, r := range p.host.Replicas() {
+					if !yield(p, r) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+func (c *cluster) close() {
+	if c.trace != nil {
+		for p, r := range c.copies() {
+			c.tracef("n%d ends with %s", p.id, describeCopy(r))
+		}
+	}
+	for _, m := range c.machines {
+		if m.process != nil {
+			m.process.release()
+		}
+	}
+}
+
+// A tripwire sets off a fault when any node does a certain thing.
+type tripwire struct {
+	cue  func(happening any) bool // of a message sent, a command applied or a batch written
+	trip func(*machine)
+}
+
+func (t *tripwire) touch(m *machine, happening any) {
+	if t.cue != nil && t.cue(happening) {
+		t.cue = nil
+		t.trip(m)
+	}
+}

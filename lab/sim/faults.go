@@ -1,0 +1,179 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+// A fault strikes some machines for about a time, and ends by itself.
+type fault func(n *nemesis, victims []*machine, lasts time.Duration)
+
+var (
+	// failures take their victims out altogether, and are what a timed run chooses from.
+	failures = []fault{crash, pauseProcess, isolate, stickDisk, leave}
+	troubles = []fault{
+		crash, crash, powerCut, pauseProcess, isolate, isolate, cutOneWay, cutSomeLinks, blockLane,
+		losePackets, delayPackets, stickDisk, slowDisk, stepClock, leave, wipe, rollBack,
+	}
+)
+
+func ids(machines []*machine) (ids []any) {
+	for _, m := range machines {
+		ids = append(ids, m.disk.id)
+	}
+	return ids
+}
+
+func crash(n *nemesis, victims []*machine, lasts time.Duration) {
+	n.note("crash", "%v for %v", ids(victims), lasts)
+	for _, m := range victims {
+		if m.process != nil && n.chance(0.4) {
+			m.process.flushStore() // so that the log is replayed over its own effects
+		}
+		n.crash(m)
+		n.until(n.between(lasts*9/10, lasts), func() { n.boot(m, false) })
+	}
+}
+
+func powerCut(n *nemesis, _ []*machine, lasts time.Duration) {
+	n.counts["power cut"]++
+	for _, m := range n.machines {
+		crash(n, []*machine{m}, n.between(0, lasts))
+	}
+}
+
+func pauseProcess(n *nemesis, victims []*machine, lasts time.Duration) {
+	inTurn := n.chance(0.5)
+	n.note("pause", "%v for %v, in mid-turn %v", ids(victims), lasts, inTurn)
+	for _, m := range victims {
+		switch p := m.process; {
+		case p == nil:
+		case inTurn:
+			p.pause.inTurn = lasts
+		default:
+			p.pause.until = max(p.pause.until, n.now+lasts)
+		}
+	}
+	n.until(lasts, func() {})
+}
+
+func leave(n *nemesis, victims []*machine, lasts time.Duration) {
+	n.note("leave", "%v for %v", ids(victims), lasts)
+	for _, m := range victims {
+		if p := m.process; p != nil && !p.leaving {
+			n.active++
+			p.leave(func() {
+				n.active--
+				n.until(lasts, func() { n.boot(m, false) })
+			})
+		}
+	}
+}
+
+func among(machines []*machine, index int) bool {
+	return slices.ContainsFunc(machines, func(m *machine) bool { return m.index == index })
+}
+
+func (n *nemesis) cut(lanes [wire.Lanes]bool, lasts time.Duration, meant func(from, to int) bool) {
+	n.until(lasts, n.network.disturb(&linkFault{lanes: lanes, loss: 1, holds: n.chance(0.3)}, meant))
+}
+
+func isolate(n *nemesis, victims []*machine, lasts time.Duration) {
+	n.note("cut", "%v for %v", ids(victims), lasts)
+	n.cut(allLanes, lasts, func(from, to int) bool { return among(victims, from) != among(victims, to) })
+	n.clients.expectRefusals(victims, lasts)
+}
+
+func cutOneWay(n *nemesis, victims []*machine, lasts time.Duration) {
+	mute := n.chance(0.5)
+	n.note("one-way cut", "%v for %v, of what they send %v", ids(victims), lasts, mute)
+	n.cut(allLanes, lasts, func(from, to int) bool { return among(victims, from) == mute && among(victims, to) != mute })
+}
+
+// cutSomeLinks leaves the victims in touch with only some of the others.
+func cutSomeLinks(n *nemesis, victims []*machine, lasts time.Duration) {
+	others := shuffled(n.world, n.machines)[:1+n.IntN(len(n.machines))/2]
+	n.note("partial cut", "%v from %v for %v", ids(victims), ids(others), lasts)
+	n.cut(allLanes, lasts, func(from, to int) bool {
+		return (among(victims, from) && among(others, to)) || (among(others, from) && among(victims, to))
+	})
+}
+
+// blockLane stops one of the connections to the victims, while the others work.
+func blockLane(n *nemesis, victims []*machine, lasts time.Duration) {
+	lane := pick(n.world, wire.Control, wire.Client, wire.Log, wire.Log, wire.Bulk)
+	n.note("blocked lane", "%d to %v for %v", lane, ids(victims), lasts)
+	blocked := &linkFault{loss: 1, holds: n.chance(0.5)}
+	blocked.lanes[lane], blocked.clogs = true, blocked.holds
+	n.until(lasts, n.network.disturb(blocked, func(_, to int) bool { return among(victims, to) }))
+}
+
+func losePackets(n *nemesis, victims []*machine, lasts time.Duration) {
+	loss := pick(n.world, 0.02, 0.1, 0.4)
+	n.note("loss", "%v for %v", loss, 2*lasts)
+	n.degrade(&linkFault{lanes: allLanes, loss: loss}, victims, 2*lasts)
+}
+
+func delayPackets(n *nemesis, victims []*machine, lasts time.Duration) {
+	jitter := pick(n.world, 20*time.Millisecond, 300*time.Millisecond, 3*time.Second)
+	n.note("reordering", "by up to %v for %v", jitter, 2*lasts)
+	n.degrade(&linkFault{lanes: allLanes, jitter: jitter}, victims, 2*lasts)
+}
+
+// degrade puts a fault on the victims' links, or on all.
+func (n *nemesis) degrade(fault *linkFault, victims []*machine, lasts time.Duration) {
+	everywhere := n.chance(0.5)
+	n.until(lasts, n.network.disturb(fault, func(from, to int) bool {
+		return everywhere || among(victims, from) || among(victims, to)
+	}))
+}
+
+func stickDisk(n *nemesis, victims []*machine, lasts time.Duration) {
+	n.note("stuck disk", "%v for %v", ids(victims), lasts)
+	for _, m := range victims {
+		m.stuckTill = max(m.stuckTill, n.now+lasts)
+	}
+	n.until(lasts, func() {})
+}
+
+func slowDisk(n *nemesis, victims []*machine, lasts time.Duration) {
+	slowness := pick(n.world, 30*time.Millisecond, 200*time.Millisecond, 700*time.Millisecond)
+	n.note("slow disk", "%v by %v for %v", ids(victims), slowness, lasts)
+	for _, m := range victims {
+		m.slowness = slowness
+		n.until(lasts, func() { m.slowness = 0 })
+	}
+}
+
+func stepClock(n *nemesis, victims []*machine, _ time.Duration) {
+	step := pick(n.world, 300*time.Millisecond, 5*time.Second, 24*time.Hour) * pick[time.Duration](n.world, 1, -1)
+	if n.chance(0.3) {
+		victims = n.machines
+	}
+	n.note("clock step", "%v by %v", ids(victims), step)
+	for _, m := range victims {
+		m.wallError += step
+	}
+}
+
+func wipe(n *nemesis, victims []*machine, lasts time.Duration) {
+	if m := victims[0]; n.canLoseDisk() {
+		n.note("empty disk", "n%d after %v", m.disk.id, lasts)
+		n.crash(m)
+		n.enrol(m)
+		n.backup = nil // the newcomer has not witnessed it
+		n.until(lasts, func() { n.boot(m, false) })
+	}
+}
+
+func rollBack(n *nemesis, _ []*machine, lasts time.Duration) {
+	if b := n.backup; b != nil && b.witnessed && n.canLoseDisk() {
+		n.note("old disk", "n%d after %v", b.disk.id, lasts)
+		n.crash(b.machine)
+		b.machine.disk, n.backup = b.disk, nil
+		b.machine.disk.old = true
+		n.until(lasts, func() { n.boot(b.machine, false) })
+	}
+}

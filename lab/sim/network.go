@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"hash/crc32"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+// A network carries packets between machines. Left alone it loses nothing, and keeps each lane in order.
+type network struct {
+	*world
+	links       [][]link // by the index of the sending machine, and then the receiving one
+	fingerprint uint64
+	chatterAt   time.Duration // when the last message about any group was sent
+	chatter     wire.Message
+}
+
+// A link is one direction between two machines.
+type link struct {
+	delay  time.Duration
+	lastAt [wire.Lanes]time.Duration
+	faults []*linkFault
+}
+
+// A linkFault lasts until it is over. One may be on many links.
+type linkFault struct {
+	lanes  [wire.Lanes]bool
+	loss   float64
+	jitter time.Duration // an extra delay of up to this, by which packets overtake each other
+	holds  bool          // packets wait until it is over, as they do in a connection that survives
+	clogs  bool          // the sender sees a full queue
+	held   []func()
+	over   bool
+}
+
+var allLanes = [wire.Lanes]bool{true, true, true, true}
+
+func newNetwork(w *world, s *scenario, machines []*machine) *network {
+	n := &network{world: w, links: make([][]link, len(machines))}
+	for i, from := range machines {
+		for _, to := range machines {
+			n.links[i] = append(n.links[i], link{delay: s.rtt[from.site][to.site] / 2})
+		}
+	}
+	return n
+}
+
+// disturb puts a fault on the links that it is meant for, and returns what mends them.
+func (n *network) disturb(fault *linkFault, meant func(from, to int) bool) (mend func()) {
+	for from := range n.links {
+		for to := range n.links {
+			if l := &n.links[from][to]; meant(from, to) {
+				l.faults = append(l.faults, fault)
+			}
+		}
+	}
+	return func() {
+		fault.over = true
+		for _, send := range fault.held {
+			send()
+		}
+	}
+}
+
+func (n *network) send(from *process, to *machine, id plan.NodeID, lane wire.Lane, packet *wire.Packet) {
+	data := codec.Marshal(packet)
+	n.fingerprint = (n.fingerprint+uint64(n.now))*0x100000001b3 + uint64(crc32.ChecksumIEEE(data))
+	for _, message := range packet.Messages {
+		switch message.(type) {
+		case wire.ToGroup, *wire.Request, *wire.Offer, *wire.Locate:
+			n.chatterAt, n.chatter = n.now, message
+		}
+	}
+	sender := from.id
+	n.carry(&n.links[from.machine.index][to.index], lane, func() {
+		p := to.process
+		if p == nil || p.id != id {
+			return
+		}
+		received := new(wire.Packet)
+		if err := codec.Unmarshal(data, received); err != nil {
+			n.fail(Crashed, "node %d cannot decode a packet from node %d: %v", id, sender, err)
+			return
+		}
+		p.input(func() {
+			n.tracePacket(sender, "<-", id, received)
+			p.host.Receive(sender, received)
+		})
+	})
+}
+
+func (n *network) carry(l *link, lane wire.Lane, arrive func()) {
+	var jitter time.Duration
+	for _, fault := range l.faults {
+		switch {
+		case fault.over || !fault.lanes[lane]:
+		case fault.holds:
+			fault.held = append(fault.held, func() { n.carry(l, lane, arrive) })
+			return
+		case n.chance(fault.loss):
+			return
+		default:
+			jitter += n.between(0, n.between(0, fault.jitter))
+		}
+	}
+	l.lastAt[lane] = max(l.lastAt[lane], n.now+l.delay+n.between(0, l.delay/50))
+	n.after(l.lastAt[lane]-n.now+jitter, arrive)
+}
+
+func (n *network) queued(from, to *machine, lane wire.Lane) int {
+	for _, fault := range n.links[from.index][to.index].faults {
+		if fault.clogs && !fault.over && fault.lanes[lane] {
+			return 16 << 20
+		}
+	}
+	return 0
+}

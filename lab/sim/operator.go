@@ -1,0 +1,194 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/policy"
+)
+
+// An operator switches, splits and merges groups at random. While the controller is off, it also
+// takes lost nodes out of their goals.
+type operator struct{ *cluster }
+
+// found starts the cluster, and spreads it out.
+func (o *operator) found() {
+	founder := pick(o.world, o.machines...)
+	for _, m := range o.machines {
+		o.boot(m, m == founder)
+	}
+	o.await(recoverWithin, o.allServe)
+	o.sleep(300 * time.Millisecond)
+	o.aim(keys.System.Start, o.layout(plan.Quorum, nil))
+	o.aim(keyName(0), o.layout(pick(o.world, plan.Protocols...), nil))
+	for range o.IntN(4) {
+		o.split()
+	}
+	if o.scenario.sturdy {
+		o.sleep(time.Second)
+		o.await(recoverWithin, o.settled)
+	}
+	o.after(time.Second, o.repair)
+}
+
+// reshape changes some group, and returns a key of it.
+func (o *operator) reshape() string {
+	switch o.IntN(10) {
+	case 0, 1:
+		return o.split()
+	case 2, 3:
+		return o.merge()
+	}
+	if o.scenario.controlled && o.chance(0.6) {
+		return o.pin()
+	}
+	return o.switchGroup()
+}
+
+// pin sets or lifts a policy on one key or on all, for the controller to carry out.
+func (o *operator) pin() string {
+	key := keyName(o.IntN(o.scenario.keys))
+	p := policy.Policy{Prefix: pick(o.world, "", keys.Bare(key))}
+	if o.chance(0.7) {
+		p.Pin = pick(o.world, plan.Protocols...)
+		p.PinLeader = pick(o.world, "", o.roster.SiteOf(pick(o.world, o.machines...).disk.id))
+	}
+	o.note("pin", "%+v", p)
+	next := *o.roster
+	next.Revision, next.Policies = next.Revision+1, next.Policies.With(p)
+	o.roster = &next
+	if p := pick(o.world, o.machines...).process; p != nil {
+		p.Adopt(&next)
+		p.input(func() { p.host.SetRoster(&next) })
+	}
+	return key
+}
+
+func (o *operator) switchGroup() string {
+	key := keyName(o.IntN(o.scenario.keys))
+	var copies plan.Nodes
+	if _, goal := o.leaderOf(key); o.chance(0.65) && !slices.ContainsFunc(goal.Copies, o.retired) {
+		copies = goal.Copies
+	}
+	o.aim(key, o.layout(pick(o.world, plan.Protocols...), copies))
+	return key
+}
+
+// leaderOf returns a machine that believes that it leads the group of a key, if any, and its goal.
+func (o *operator) leaderOf(key string) (leader *machine, goal plan.Layout) {
+	var term uint64
+	for p, r := range o.copies() {
+		if r.Leads() && r.State().Span.Contains(key) && r.Term() > term {
+			leader, goal, term = p.machine, r.Goal(), r.Term()
+		}
+	}
+	return leader, goal
+}
+
+func (o *operator) aim(key string, goal plan.Layout) {
+	if m, _ := o.leaderOf(key); m != nil && goal.Valid() {
+		p := m.process
+		p.input(func() {
+			if p.host.SetGoal(key, func(plan.Layout) plan.Layout { return goal }) {
+				o.note("switch", "%q to %v", key, goal)
+			}
+		})
+	}
+}
+
+func (o *operator) split() string {
+	key := keyName(o.IntN(o.scenario.keys)) + pick(o.world, "", "", "+")
+	if p := pick(o.world, o.machines...).process; p != nil {
+		o.tracef("** n%d is asked to split at %q", p.id, key)
+		p.input(func() { p.host.Split(key, func(error) {}) })
+	}
+	return key
+}
+
+func (o *operator) merge() string {
+	key := keyName(o.IntN(o.scenario.keys))
+	if p := pick(o.world, o.machines...).process; p != nil {
+		o.tracef("** n%d is asked to merge %q", p.id, key)
+		p.input(func() { p.host.Merge(key, func(error) {}) })
+	}
+	return key
+}
+
+// layout returns a random layout, on the given copies if there are any.
+func (o *operator) layout(protocol plan.Protocol, copies plan.Nodes) plan.Layout {
+	if len(copies) == 0 || (o.scenario.sturdy && len(copies) < 3) {
+		copies = o.place()
+	}
+	mixed := shuffled(o.world, copies)
+	voters := len(copies)
+	switch {
+	case !o.scenario.sturdy && o.chance(0.4):
+		voters = 1 + o.IntN(voters)
+	case protocol == plan.Owner || (protocol == plan.Subset && o.chance(0.5)):
+		voters = min(voters, 3)
+	}
+	l := plan.Layout{Protocol: protocol, Copies: copies, Voters: plan.NewNodes(mixed[:voters]...)}
+	if len(mixed) > 0 {
+		l.Leader = mixed[0]
+	}
+	for _, id := range copies {
+		leads := id == l.Leader && protocol != plan.Quorum
+		if leads || protocol == plan.Rowaa || (protocol == plan.Subset && o.chance(0.5)) {
+			l.Readers = l.Readers.With(id)
+		}
+	}
+	return l
+}
+
+// place returns one node of each site, or all the nodes if there is only one site.
+func (o *operator) place() (copies plan.Nodes) {
+	taken := make(map[int]bool)
+	for _, m := range shuffled(o.world, o.machines) {
+		switch {
+		case taken[m.site] && len(o.scenario.sites) > 1:
+		case !o.scenario.sturdy && len(copies) > 0 && o.chance(0.1):
+		default:
+			copies, taken[m.site] = copies.With(m.disk.id), true
+		}
+	}
+	return copies
+}
+
+// repair replaces, in every goal, the nodes that have been lost with their successors.
+func (o *operator) repair() {
+	succeed := func(nodes plan.Nodes) (next plan.Nodes) {
+		for _, id := range nodes {
+			next = next.With(o.byID[id].disk.id)
+		}
+		return next
+	}
+	for _, r := range o.copies() {
+		if goal := r.Goal(); r.Leads() && !o.scenario.controlled && !slices.Equal(succeed(goal.Copies), goal.Copies) {
+			o.aim(r.State().Span.Start, plan.Layout{
+				Protocol: goal.Protocol, Leader: o.byID[goal.Leader].disk.id,
+				Copies: succeed(goal.Copies), Voters: succeed(goal.Voters), Readers: succeed(goal.Readers),
+			})
+		}
+	}
+	o.after(500*time.Millisecond, o.repair)
+}
+
+// canLoseDisk reports whether every group would outlive the loss of any one more disk.
+func (o *operator) canLoseDisk() bool {
+	for _, m := range o.machines {
+		if m.process == nil || m.disk.old {
+			return false // its plans cannot be seen
+		}
+	}
+	for _, r := range o.copies() {
+		for _, p := range []*plan.Plan{r.State().Plan, r.Newest()} {
+			frail := len(p.Voters) < 3 || (len(p.Outgoing) > 0 && len(p.Outgoing) < 3)
+			if frail || slices.ContainsFunc(slices.Concat(p.Copies, r.Goal().Copies), o.retired) {
+				return false
+			}
+		}
+	}
+	return o.scenario.sturdy
+}

@@ -1,0 +1,295 @@
+package sim
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/control"
+	"github.com/shapeshift-kv/shapeshift/internal/group"
+	"github.com/shapeshift-kv/shapeshift/internal/host"
+	"github.com/shapeshift-kv/shapeshift/internal/mvcc"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/wal"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+// maxBusyTurns in a row that each ask for another mean that a host is going round in circles.
+const maxBusyTurns = 5000
+
+var (
+	epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	quiet = slog.New(slog.DiscardHandler)
+)
+
+// A process is one boot of a node. It does what package loop does, and is its host's Env.
+type process struct {
+	*cluster
+	machine *machine
+	id      plan.NodeID
+	host    *host.Host
+	store   *mvcc.Store
+	log     *wal.Log
+
+	bootedAt time.Duration
+	uptime   time.Duration // of its monotonic clock, when it booted
+
+	inbox     []func()
+	due       bool // a turn is on the agenda
+	midTurn   bool // it was paused between taking its inputs and Flush
+	busyTurns int
+	pause     pause
+	leaving   bool
+	dead      bool
+	onDeath   []func()
+}
+
+type pause struct {
+	until  time.Duration
+	inTurn time.Duration // the length of one that is to begin in the middle of the next turn with inputs
+}
+
+// boot starts a process on a machine that has none.
+func (c *cluster) boot(m *machine, founds bool) {
+	if m.process != nil {
+		return
+	}
+	p := &process{cluster: c, machine: m, id: m.disk.id, bootedAt: c.now, uptime: c.between(1, time.Hour)}
+	c.tracef("n%d boots in site %d", p.id, m.site)
+	if err := p.open(founds); err != nil {
+		p.release()
+		c.fail(Crashed, "node %d cannot start: %v", p.id, err)
+		return
+	}
+	m.process = p
+	p.tick()
+}
+
+func (p *process) open(founds bool) (err error) {
+	d := p.machine.disk
+	if p.store, err = mvcc.Open("store", mvcc.Options{FS: d.fs, Small: true, Logger: quiet}); err != nil {
+		return err
+	}
+	if founds {
+		if err := host.Found(p.store, p.id); err != nil {
+			return err
+		}
+	}
+	recovery := new(host.Recovery)
+	if p.log, err = wal.Open(d.fs, "log", recovery.Replay); err != nil {
+		return err
+	}
+	now, wall := p.clocks()
+	p.host, err = host.New(host.Config{
+		Self: p.id, Roster: d.roster, Store: p.store, Recovery: recovery, Env: p,
+		Rand: rand.New(rand.NewPCG(p.Uint64(), 0)), Logger: quiet, Retention: time.Second,
+		SegmentBytes: p.scenario.segmentBytes, LogBytes: p.scenario.logBytes,
+		Control: control.Settings{Manual: !p.scenario.controlled},
+		Witness: func(state *group.State, e *replica.Entry) {
+			p.witness.applied(p, state, e)
+			p.tripwire.touch(p.machine, e.Command)
+		},
+	}, now, wall)
+	return err
+}
+
+// crash ends a machine's process, and drops whatever it had not synced.
+func (c *cluster) crash(m *machine) {
+	p := m.process
+	if p == nil {
+		return
+	}
+	c.tracef("n%d is down", p.id)
+	m.disk, m.process = m.disk.clone(), nil
+	p.release()
+	for _, notify := range p.onDeath {
+		notify()
+	}
+}
+
+func (p *process) release() {
+	p.dead = true
+	if p.store != nil {
+		_ = p.store.Close() // nothing of these files is kept
+	}
+	if p.log != nil {
+		_ = p.log.Close()
+	}
+}
+
+func (p *process) clocks() (clock.Instant, time.Time) {
+	running := time.Duration(float64(p.now-p.bootedAt) * p.machine.rate)
+	return clock.Instant(p.uptime + running), epoch.Add(p.now + p.machine.wallError)
+}
+
+func (p *process) tick() {
+	if !p.dead {
+		p.wake()
+		p.after(time.Duration(float64(host.TickInterval)/p.machine.rate), p.tick)
+	}
+}
+
+// input has the next turn call f.
+func (p *process) input(f func()) {
+	p.inbox = append(p.inbox, f)
+	p.wake()
+}
+
+// wake puts a turn on the agenda, late enough that it often has several inputs.
+func (p *process) wake() {
+	if !p.due {
+		p.due = true
+		p.after(p.between(0, 300*time.Microsecond), p.turn)
+	}
+}
+
+func (p *process) turn() {
+	if p.dead {
+		return
+	}
+	if p.now < p.pause.until {
+		p.after(p.pause.until-p.now, p.turn)
+		return
+	}
+	if !p.midTurn {
+		inputs := p.inbox
+		p.inbox = nil
+		p.host.Advance(p.clocks())
+		for _, feed := range inputs {
+			feed()
+		}
+		if p.pause.inTurn > 0 && len(inputs) > 0 {
+			p.pause, p.midTurn = pause{until: p.now + p.pause.inTurn}, true
+			p.after(0, p.turn)
+			return
+		}
+	}
+	p.due, p.midTurn = false, false
+	more := p.host.Flush()
+	if p.busyTurns++; !more {
+		p.busyTurns = 0
+	}
+	if p.busyTurns > maxBusyTurns {
+		p.fail(Stuck, "node %d never runs out of work", p.id)
+	}
+	if more || len(p.inbox) > 0 {
+		p.wake()
+	}
+}
+
+// Send implements host.Env.
+func (p *process) Send(to plan.NodeID, lane wire.Lane, packet *wire.Packet) {
+	p.tracePacket(p.id, "->", to, packet)
+	for _, message := range packet.Messages {
+		p.tripwire.touch(p.machine, message)
+		if p.machine.disk.old && !harmless(message) {
+			p.fail(OldDisk, "node %d sent %s", p.id, describe(message))
+		}
+	}
+	p.network.send(p, p.byID[to], to, lane, packet)
+}
+
+// harmless reports whether a message is free of votes, acknowledgements, grants and answers.
+func harmless(message wire.Message) bool {
+	switch m := message.(type) {
+	case *wire.Heartbeat:
+		return !m.Ready && m.Lease.Granted == 0 && m.Lease.Current == 0
+	case *wire.Recall, *wire.Roster:
+		return true
+	}
+	return false
+}
+
+// Queued implements host.Env.
+func (p *process) Queued(to plan.NodeID, lane wire.Lane) int {
+	return p.network.queued(p.machine, p.byID[to], lane)
+}
+
+// Persist implements host.Env.
+func (p *process) Persist(batch wal.Batch) {
+	p.tripwire.touch(p.machine, batch)
+	p.onDisk(time.Millisecond, func() {
+		if err := p.log.Write(batch); err != nil {
+			p.fail(Crashed, "node %d: %v", p.id, err)
+		}
+	}, p.host.Persisted)
+}
+
+// Go implements host.Env.
+func (p *process) Go(work, done func()) {
+	p.onDisk(pick[time.Duration](p.world, 1, 1, 1, 20)*time.Millisecond, work, done)
+}
+
+// onDisk runs work and later done, so that a crash may come before, between or after them.
+func (p *process) onDisk(usual time.Duration, work, done func()) {
+	m := p.machine
+	p.after(max(m.stuckTill-p.now, 0)+p.between(0, usual+m.slowness), func() {
+		if !p.dead {
+			work()
+			p.after(p.between(0, usual), func() { p.input(done) })
+		}
+	})
+}
+
+// Adopt implements host.Env.
+func (p *process) Adopt(r *roster.Roster) {
+	if d := &p.machine.disk; r.Revision > d.roster.Revision {
+		d.roster = r
+	}
+}
+
+// Fail implements host.Env. A node that finds its disk old comes back under a new ID.
+func (p *process) Fail(err error) {
+	m := p.machine
+	if !errors.Is(err, host.ErrRolledBack) || !m.disk.old {
+		p.fail(Crashed, "node %d stopped: %v", p.id, err)
+		return
+	}
+	p.note("old disk noticed", "n%d", p.id)
+	p.after(0, func() {
+		if m.process == p {
+			p.crash(m)
+			p.enrol(m)
+			p.boot(m, false)
+		}
+	})
+}
+
+// leave stops the process as an operator would, and then calls stopped.
+func (p *process) leave(stopped func()) {
+	const patience, linger = 5 * time.Second, 300 * time.Millisecond
+	p.leaving = true
+	p.onDeath = append(p.onDeath, stopped)
+	stop := func() {
+		if !p.dead {
+			p.crash(p.machine)
+		}
+	}
+	var poll func()
+	poll = func() {
+		if !p.host.Left() {
+			p.after(host.TickInterval, func() { p.input(poll) })
+			return
+		}
+		p.after(linger, func() {
+			p.input(func() {
+				p.host.SaveStates()
+				p.onDisk(time.Millisecond, p.flushStore, func() { p.after(0, stop) })
+			})
+		})
+	}
+	p.input(p.host.Leave)
+	p.input(poll)
+	p.after(patience, stop)
+}
+
+// flushStore does what the store may do by itself at any moment.
+func (p *process) flushStore() {
+	if err := p.store.Flush(); err != nil {
+		p.fail(Crashed, "node %d: %v", p.id, err)
+	}
+}

@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
+)
+
+// A scenario is what a seed fixes before it starts. Each seed leaves out many things, because a
+// run in which everything goes wrong at once never gets far enough to meet the deeper bugs.
+type scenario struct {
+	sites []int             // how many nodes each has
+	rtt   [][]time.Duration // between sites
+	keys  int
+
+	// A timed run has one failure at a time, and no other trouble, so the two-second bound applies.
+	timed bool
+	// In a sturdy run every layout survives the loss of a site, or with one site, of a node.
+	sturdy     bool
+	controlled bool // the controller is on
+	drift      bool
+
+	segmentBytes, logBytes int
+	largeValues            bool
+	clientsPerNode         int
+	pause                  time.Duration // the longest between a client's operations
+}
+
+func newScenario(w *world) *scenario {
+	s := &scenario{
+		keys:           pick(w, 2, 4, 4, 8, 12),
+		controlled:     w.chance(0.3),
+		drift:          w.chance(0.6),
+		segmentBytes:   pick(w, 4<<10, 16<<10, 48<<10),
+		logBytes:       pick(w, 1<<10, 16<<10, 1<<20),
+		largeValues:    w.chance(0.03),
+		clientsPerNode: pick(w, 1, 1, 2),
+		pause:          pick(w, 20*time.Millisecond, 200*time.Millisecond, 600*time.Millisecond),
+	}
+	switch shape := w.IntN(20); {
+	case shape == 0:
+		s.sites, s.pause = []int{1}, 100*time.Millisecond
+	case shape < 3:
+		s.sites, s.pause = []int{3}, max(s.pause, 100*time.Millisecond)
+	default:
+		s.sites = make([]int, pick(w, 3, 3, 5))
+		second := pick(w, 0, 0.3, 0.8)
+		for i := range s.sites {
+			if s.sites[i] = 1; w.chance(second) {
+				s.sites[i] = 2
+			}
+		}
+	}
+	s.rtt = make([][]time.Duration, len(s.sites))
+	for i := range s.sites {
+		s.rtt[i] = make([]time.Duration, len(s.sites))
+		for j := range i {
+			s.rtt[i][j] = w.between(20*time.Millisecond, 150*time.Millisecond)
+			s.rtt[j][i] = s.rtt[i][j]
+		}
+		s.rtt[i][i] = 300 * time.Microsecond
+	}
+	alone := len(s.sites) == 1 && s.sites[0] == 1
+	s.timed = !alone && w.chance(0.2)
+	s.sturdy = !alone && (s.timed || s.controlled || w.chance(0.6))
+	if s.timed {
+		s.keys, s.clientsPerNode, s.pause = 12, 1, 400*time.Millisecond
+	}
+	return s
+}
+
+func (s *scenario) String() string {
+	return fmt.Sprintf("sites %v, %d keys, timed %v, sturdy %v, controlled %v, drift %v, log %d/%d",
+		s.sites, s.keys, s.timed, s.sturdy, s.controlled, s.drift, s.segmentBytes, s.logBytes)
+}
+
+// keyName returns the name of a key, by which keys are in the order of their numbers.
+func keyName(key int) string { return keys.User(string(rune('a' + key))) }
+
+func keyNumber(name string) int { return int(keys.Bare(name)[0] - 'a') }

@@ -1,0 +1,89 @@
+// Package sim runs whole clusters of the production protocol on virtual time, under faults, and
+// checks them against docs/promises.md.
+//
+// Each node is a host.Host with the real store and log on a file system in memory, and its packets
+// pass through the real codec. Only the goroutines, sockets and clocks are replaced. Everything
+// that happens follows from one seed, so a failure replays exactly:
+//
+//	go test ./lab/sim -run Seeds -seeds 10000     many seeds
+//	go test ./lab/sim -run Seeds -seed 17 -trace  one of them, told in full
+//	go run ./lab/sim/plant                        known bugs, to show that the checks catch them
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+)
+
+// A Report is what came of one seed.
+type Report struct {
+	Seed     uint64
+	Scenario string
+	Failure  *Failure // nil if every check passed
+	// Fingerprint sums up every packet and its time. Two runs of a seed must agree on it.
+	Fingerprint uint64
+	Elapsed     time.Duration  // of virtual time
+	Counts      map[string]int // of what happened
+	// Delay is the longest wait of those that are promised to end within two seconds.
+	Delay time.Duration
+}
+
+// A Failure is the first broken promise of a run.
+type Failure struct {
+	Check  Check
+	At     time.Duration
+	Detail string
+}
+
+func (f *Failure) Error() string { return fmt.Sprintf("%s at %v: %s", f.Check, f.At, f.Detail) }
+
+// Check names a way of failing.
+type Check string
+
+// The checks.
+const (
+	Crashed     Check = "a node panicked or stopped"
+	Diverged    Check = "copies disagree"
+	WrongWrite  Check = "a write was lost, repeated or applied in part"
+	WrongAnswer Check = "a wrong answer"
+	NoOrder     Check = "no serial order agrees with real time"
+	OldDisk     Check = "a node acted on an old disk"
+	Minority    Check = "a minority did not refuse"
+	TooSlow     Check = "a delay of more than two seconds"
+	Stuck       Check = "the cluster did not recover"
+)
+
+// Run plays one seed. If trace is not nil, it is told all that happens.
+func Run(seed uint64, trace io.Writer) (report Report) {
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: make(map[string]int)}
+	s := newScenario(w)
+	w.tracef("seed %d: %v", seed, s)
+	c := newCluster(w, s)
+	clients := newClients(c)
+	defer func() {
+		if cause := recover(); cause != nil {
+			w.fail(Crashed, "%v\n%s", cause, debug.Stack())
+		}
+		c.close()
+		report = Report{
+			Seed: seed, Scenario: s.String(), Failure: w.failure, Fingerprint: c.network.fingerprint,
+			Elapsed: w.now, Counts: w.counts, Delay: clients.longest,
+		}
+	}()
+
+	operator := &operator{cluster: c}
+	operator.found()
+	clients.start()
+	newNemesis(operator, clients).play()
+	complete := checkRecovery(operator, clients)
+	if w.failure == nil || w.failure.Check == Stuck || w.failure.Check == TooSlow {
+		// A wrong answer matters more than a slow one, so look for it even then.
+		if failure := checkHistory(clients.history, c.witness.versions, complete); failure != nil {
+			failure.At, w.failure = w.now, failure
+		}
+	}
+	return report
+}

@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"bufio"
+	"flag"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	seedsFlag    = flag.Uint64("seeds", 0, "how many seeds to run; 0 for the usual share")
+	firstFlag    = flag.Uint64("first", 1, "the first of them")
+	seedFlag     = flag.Uint64("seed", 0, "run this seed alone")
+	traceFlag    = flag.Bool("trace", false, "with -seed, print all that happens")
+	failuresFlag = flag.Int64("failures", 20, "stop after this many seeds have failed")
+)
+
+// share returns how many seeds an ordinary run of the tests has time for.
+func share() uint64 {
+	const usual = 100
+	info, _ := debug.ReadBuildInfo()
+	switch {
+	case slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}):
+		return usual / 25
+	case testing.Short():
+		return usual / 10
+	}
+	return usual
+}
+
+func TestSeeds(t *testing.T) {
+	first, count := *firstFlag, *seedsFlag
+	if count == 0 {
+		count = share()
+	}
+	if *seedFlag != 0 {
+		first, count = *seedFlag, 1
+	}
+	if *traceFlag {
+		out := bufio.NewWriter(os.Stdout)
+		defer out.Flush()
+		summarize(t, []Report{Run(first, out)})
+		return
+	}
+	summarize(t, runMany(first, count))
+}
+
+// runMany runs seeds side by side, and returns their reports in order.
+func runMany(first, count uint64) []Report {
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
+	reports := make([]Report, count)
+	var taken atomic.Uint64
+	var failed atomic.Int64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for failed.Load() < *failuresFlag {
+				i := taken.Add(1) - 1
+				if i >= count {
+					return
+				}
+				if reports[i] = Run(first+i, nil); reports[i].Failure != nil {
+					failed.Add(1)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	return reports[:min(taken.Load(), count)]
+}
+
+func summarize(t *testing.T, reports []Report) {
+	counts := make(map[string]int)
+	var elapsed time.Duration
+	var slowest Report
+	for _, r := range reports {
+		if r.Failure != nil {
+			t.Errorf("seed %d: %v\n\t(%s)", r.Seed, r.Failure, r.Scenario)
+		}
+		for what, n := range r.Counts {
+			counts[what] += n
+		}
+		if elapsed += r.Elapsed; r.Delay > slowest.Delay {
+			slowest = r
+		}
+	}
+	t.Logf("%d seeds, %v of virtual time; the longest bounded delay was %v, in seed %d",
+		len(reports), elapsed.Round(time.Second), slowest.Delay.Round(time.Millisecond), slowest.Seed)
+	for _, what := range slices.Sorted(maps.Keys(counts)) {
+		t.Logf("%10d %s", counts[what], what)
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	count := max(*seedsFlag, share()/20)
+	once, again := runMany(*firstFlag, count), runMany(*firstFlag, count)
+	for i := range min(len(once), len(again)) {
+		if once[i].Fingerprint != again[i].Fingerprint {
+			t.Errorf("seed %d ran differently the second time", once[i].Seed)
+		}
+	}
+}

@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/group"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+// tracePacket tells of a packet as it is sent (->) or taken in (<-). A line starts with the node that
+// acts, and names a group as g2, so that grep can follow either.
+func (w *world) tracePacket(from plan.NodeID, arrow string, to plan.NodeID, packet *wire.Packet) {
+	if w.trace == nil {
+		return
+	}
+	if arrow == "<-" {
+		from, to = to, from
+	}
+	for _, message := range packet.Messages {
+		w.tracef("n%d %s n%d %s", from, arrow, to, describe(message))
+	}
+}
+
+// describe returns one line on a message, a request's body or a command.
+func describe(thing any) string {
+	switch m := thing.(type) {
+	case nil:
+		return "nothing"
+	case *wire.Raft:
+		return fmt.Sprintf("g%d %v term %d, entry {%d %d} +%d, commit %d, reject %v %d", m.Group,
+			raftpb.MessageType(m.Type), m.Term, m.LogTerm, m.Index, len(m.Entries), m.Commit, m.Reject, m.RejectHint)
+	case wire.ToGroup:
+		return fmt.Sprintf("g%d %s", m.GroupID(), fields(m))
+	case *wire.Request:
+		return fmt.Sprintf("call %d from n%d, hop %d: %s", m.Call, m.Origin, m.Hops, describe(m.Body))
+	case *wire.Reply:
+		return fmt.Sprintf("call %d answered: disposition %d, failure %d, %+v, newest %v, groups %v",
+			m.Call, m.Disposition, m.Failure, m.Outcome, m.Newest, m.Groups)
+	case *wire.Propose:
+		return describe(m.Request)
+	case *wire.Read, *wire.Recount, *wire.Replay, *wire.Delegate:
+		return fmt.Sprintf("%s %v", name(m), m.(wire.Body).Footprint().All)
+	case *wire.Offer:
+		state := new(group.State)
+		_ = codec.Unmarshal(m.State, state) // a host has just coded it
+		return fmt.Sprintf("Offer %d in term %d of %s", m.Transfer, m.Term, describeState(state))
+	case *wire.Chunk:
+		return fmt.Sprintf("Chunk %d of %d, last %v", m.Seq, m.Transfer, m.Last)
+	case *group.Write:
+		return fmt.Sprintf("Write %v, op %d", m.Ticket, operationOf(m.Txn))
+	case *group.Prepare:
+		return fmt.Sprintf("Prepare %v, op %d, %v", m.Ticket, operationOf(m.Txn), m.Footprint().All)
+	case *group.Replan:
+		return fmt.Sprintf("Replan %+v", *m.Plan)
+	}
+	return fields(thing)
+}
+
+func name(thing any) string {
+	_, name, _ := strings.Cut(fmt.Sprintf("%T", thing), ".")
+	return name
+}
+
+func fields(thing any) string {
+	text := strings.TrimPrefix(fmt.Sprintf("%+v", thing), "&")
+	return name(thing) + " " + strings.Trim(fmt.Sprintf("%q", text), `"`)
+}
+
+func describeState(s *group.State) string {
+	return fmt.Sprintf("g%d %v at %v, frozen %v, right g%d, %d locks, %+v",
+		s.ID, s.Span, s.Applied, s.Frozen(), s.Right, len(s.Locks()), *s.Plan)
+}
+
+func describeCopy(r *replica.Replica) string {
+	l := r.Log()
+	return fmt.Sprintf("%s, leader n%d, log %v to %v %+v",
+		describeState(r.State()), r.Leader(), l.Base(), l.Last(), l.Header())
+}

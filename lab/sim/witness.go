@@ -1,0 +1,150 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/group"
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/replica"
+)
+
+// A witness looks into a copy after each entry that it applies. The first copy to apply an entry
+// shows which versions it made, and every other must end up the same.
+type witness struct {
+	*world
+	versions [][]version // of each key, oldest first; the first is its absence at the start
+	digests  map[entryID]digest
+	prepared map[group.RequestID]int // the operation of each attempt across groups
+}
+
+// A version is what a key held from a revision on.
+type version struct {
+	writer   int // the operation
+	revision kv.Revision
+	exists   bool
+	record   kv.Record
+}
+
+func (v version) same(other version) bool {
+	a, b := v.record, other.record
+	return v.exists == other.exists && (!v.exists || sameRecord(a, b))
+}
+
+func sameRecord(a, b kv.Record) bool {
+	return a.Key == b.Key && bytes.Equal(a.Value, b.Value) &&
+		a.Created == b.Created && a.Modified == b.Modified && a.Version == b.Version
+}
+
+func (v version) String() string {
+	if !v.exists {
+		return fmt.Sprintf("nothing from %d (op %d)", v.revision, v.writer)
+	}
+	r := v.record
+	return fmt.Sprintf("%.8q@%d (op %d, version %d since %d)", r.Value, r.Modified, v.writer, r.Version, r.Created)
+}
+
+type entryID struct {
+	group plan.GroupID
+	index uint64
+}
+
+type digest struct {
+	by          plan.NodeID
+	state, data uint32
+}
+
+func newWitness(w *world, s *scenario) *witness {
+	versions := make([][]version, s.keys)
+	for key := range versions {
+		versions[key] = []version{{}}
+	}
+	return &witness{w, versions, make(map[entryID]digest), make(map[group.RequestID]int)}
+}
+
+func (w *witness) applied(p *process, state *group.State, e *replica.Entry) {
+	if w.trace != nil {
+		w.tracef("n%d applies g%d %v %s", p.id, state.ID, e.Position, describe(e.Command))
+	}
+	if p.machine.disk.old {
+		return // all that it replays was seen before
+	}
+	if _, seen := w.digests[entryID{state.ID, e.Index}]; !seen {
+		w.record(p, state, e.Command)
+	}
+	w.compare(p, state)
+}
+
+// look returns what a copy holds of each of its keys. A key that is locked for writing is left
+// out: after a crash, the store may already hold the version that the lock is for.
+func (w *witness) look(p *process, state *group.State, visit func(key int, v version)) {
+	for key := range w.versions {
+		name := keyName(key)
+		if !state.Span.Contains(name) || len(state.LocksAgainst(kv.Footprint{All: keys.Set{keys.Point(name)}})) > 0 {
+			continue
+		}
+		record, exists, err := p.store.Get(name, state.Revision)
+		if err != nil {
+			w.fail(Crashed, "node %d: %v", p.id, err)
+		}
+		visit(key, version{exists: exists, record: record})
+	}
+}
+
+func (w *witness) record(p *process, state *group.State, command group.Command) {
+	var writer int
+	revision := state.Revision
+	switch c := command.(type) {
+	case *group.Write:
+		writer = operationOf(c.Txn)
+	case *group.Prepare:
+		w.prepared[c.ID()] = operationOf(c.Txn)
+	case *group.Resolve:
+		writer, revision = w.prepared[c.Request], c.Revision
+	case *group.Split, *group.Merge, *group.Thaw, *group.Replan:
+		w.counts[fmt.Sprintf("%T entry", c)[len("*group."):]]++
+	}
+	w.look(p, state, func(key int, v version) {
+		last := w.versions[key][len(w.versions[key])-1]
+		if v.same(last) {
+			return
+		}
+		v.writer, v.revision = writer, revision
+		if writer == 0 || revision <= last.revision {
+			w.fail(WrongWrite, "on node %d, key %c went from %v to %v", p.id, 'a'+key, last, v)
+		}
+		w.versions[key] = append(w.versions[key], v)
+	})
+}
+
+// compare checks a copy against the first that was at the same entry.
+func (w *witness) compare(p *process, state *group.State) {
+	shared := *state
+	shared.Horizon = 0
+	mine := digest{by: p.id, state: crc32.ChecksumIEEE(codec.Marshal(&shared))}
+	w.look(p, state, func(_ int, v version) {
+		mine.data = crc32.Update(mine.data, crc32.IEEETable, codec.Marshal(&v.record))
+	})
+	id := entryID{state.ID, state.Applied.Index}
+	switch first, seen := w.digests[id]; {
+	case !seen:
+		w.digests[id] = mine
+	case first.state != mine.state:
+		w.fail(Diverged, "nodes %d and %d, on the state of group %d at entry %d", first.by, p.id, id.group, id.index)
+	case first.data != mine.data:
+		w.fail(Diverged, "nodes %d and %d, on the keys of group %d at entry %d", first.by, p.id, id.group, id.index)
+	}
+}
+
+// at returns the index of the version that a read at a revision sees.
+func at(versions []version, revision kv.Revision) int {
+	i, _ := slices.BinarySearchFunc(versions, revision+1, func(v version, r kv.Revision) int {
+		return int(v.revision - r)
+	})
+	return i - 1
+}
