@@ -1,0 +1,109 @@
+// Package chaos puts a cluster of real processes under load, forces switches on it, breaks it, and
+// records what its clients saw, for package history to check. It knows the store only from outside:
+// through etcd's client, the admin API, signals and disks.
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/lab/cluster"
+	"github.com/shapeshift-kv/shapeshift/lab/history"
+)
+
+// DefaultRate keeps a lab of fifteen nodes to a few cores.
+const DefaultRate = 400
+
+// Config describes a run.
+type Config struct {
+	History  string // the file to record in
+	Prefix   string // of every key; none may exist yet
+	Duration time.Duration
+	Rate     float64 // tasks a second, over all nodes; a task is up to three requests
+	Seed     uint64  // fixes the faults, changes and tasks, but not how they interleave
+	Changes  bool    // force switches, leader moves, splits and merges
+	Faults   []string
+	Logger   *slog.Logger
+}
+
+// Validate reports the first thing that is wrong with c.
+func (c Config) Validate() error {
+	if c.Rate <= 0 || c.Duration <= 0 {
+		return errors.New("the rate and the duration must be above zero")
+	}
+	for _, name := range c.Faults {
+		if !slices.Contains(FaultNames(), name) {
+			return fmt.Errorf("there is no fault %q; choose from %s", name, strings.Join(FaultNames(), ","))
+		}
+	}
+	return nil
+}
+
+// Run records a lab under the faults in c. It ends early, with an error, if the lab does not
+// recover from one. The history is then whole all the same, and worth checking.
+func Run(ctx context.Context, lab *cluster.Lab, c Config) error {
+	if len(c.Faults) > 0 && len(lab.Sites()) < 3 {
+		return errors.New("faults need a topology of at least three sites")
+	}
+	return record(ctx, lab.Nodes(), c, false, func(recorder *history.Recorder) error {
+		if len(c.Faults) == 0 {
+			sleep(ctx, c.Duration)
+			return nil
+		}
+		in := &injector{Rand: rand.New(rand.NewPCG(c.Seed, 2000)), lab: lab, recorder: recorder, logger: c.Logger}
+		return in.run(ctx, c.Faults, time.Now().Add(c.Duration))
+	})
+}
+
+// Record records a cluster to which faults are applied by other means.
+func Record(ctx context.Context, nodes []cluster.Node, c Config) error {
+	return record(ctx, nodes, c, true, func(*history.Recorder) error {
+		sleep(ctx, c.Duration)
+		return nil
+	})
+}
+
+// record keeps up the load while meanwhile runs, and then makes the final reads, even if the
+// context is done.
+func record(
+	ctx context.Context, nodes []cluster.Node, c Config, faultsUnknown bool, meanwhile func(*history.Recorder) error,
+) error {
+	if err := c.Validate(); err != nil {
+		return err
+	}
+	recorder, err := history.Create(c.History)
+	if err != nil {
+		return err
+	}
+	load, err := NewLoad(nodes, c.Prefix, recorder)
+	if err != nil {
+		return errors.Join(err, recorder.Close(faultsUnknown))
+	}
+	defer load.Close()
+
+	loading, stop := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { load.Run(loading, c.Rate, c.Seed) })
+	if c.Changes {
+		running.Go(func() { load.ForceChanges(loading, c.Seed) })
+	}
+	err = meanwhile(recorder)
+	stop()
+	running.Wait()
+
+	c.Logger.Info("reading every key from every site")
+	reading, cancel := context.WithTimeout(context.WithoutCancel(ctx), recoveryLimit+c.Duration/20)
+	defer cancel()
+	if faultsUnknown {
+		sleep(reading, requestTimeout+calm) // other recorders may still be writing
+	}
+	load.ReadEverything(reading)
+	return errors.Join(err, recorder.Close(faultsUnknown))
+}

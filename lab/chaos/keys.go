@@ -1,0 +1,48 @@
+package chaos
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/lab/history"
+)
+
+// The keys are PREFIX/SHELF/ERA/NAME.
+//
+// A shelf is a prefix that can be pinned. In each era the load moves on to fresh keys on every
+// shelf, which leaves the old ones to be found intact later, and keeps a write whose outcome is
+// unknown from clouding a key for the rest of the run.
+const (
+	// Shelves is the number of shelves.
+	Shelves = 6
+	// forcedShelves are pinned at random. The rest are always left to the controller.
+	forcedShelves = 4
+
+	eraLength = 20 * time.Second
+
+	// What each shelf holds in each era, besides receipts, which are written once.
+	accounts  = 4
+	registers = 16
+	deletable = 4 // the first few registers
+)
+
+// Keys names the keys of one run.
+type Keys struct{ Prefix string }
+
+// Shelf returns the prefix of a shelf's keys.
+func (k Keys) Shelf(shelf int) string { return fmt.Sprintf("%s%d/", k.Prefix, shelf) }
+
+func (k Keys) era(shelf, era int) string { return fmt.Sprintf("%s%04d/", k.Shelf(shelf), era) }
+
+func (k Keys) account(shelf, era, n int) string { return fmt.Sprintf("%sa%d", k.era(shelf, era), n) }
+
+func (k Keys) register(shelf, era, n int) string { return fmt.Sprintf("%sr%02d", k.era(shelf, era), n) }
+
+func (k Keys) receipt(shelf, era int, value string) string { return k.era(shelf, era) + "w" + value }
+
+// under returns the keys that begin with prefix, whose last byte must not be 0xff.
+func under(prefix string) history.Span {
+	end := []byte(prefix)
+	end[len(end)-1]++
+	return history.Span{Start: prefix, End: string(end)}
+}

@@ -1,0 +1,169 @@
+package history
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// A Promise is one thing that a history is checked for.
+type Promise int
+
+// The promises. Their numbers in docs/promises.md are in their descriptions.
+const (
+	Durability Promise = iota
+	Linearizability
+	Serializability
+	Totals
+	NoGoingBack
+	Minorities
+	SwitchDelay
+	Recovery
+	Errors
+	Revisions
+	Snapshots
+	promiseCount
+)
+
+func (p Promise) String() string {
+	return [promiseCount]string{
+		Durability:      "1 no acknowledged write is lost",
+		Linearizability: "2 each key is linearizable",
+		Serializability: "2 all is strictly serializable",
+		Totals:          "2 transfers keep their total",
+		NoGoingBack:     "3 no read goes back",
+		Minorities:      "4 a minority refuses within 2 s",
+		SwitchDelay:     "5 a switch delays at most 2 s",
+		Recovery:        "5 served within 2 s of a fault",
+		Errors:          "  \"not applied\" is never seen",
+		Revisions:       "  one rising revision a write",
+		Snapshots:       "  a revision is a snapshot",
+	}[p]
+}
+
+// keptExamples bounds the evidence for one promise.
+const keptExamples = 5
+
+// A Verdict is the result of checking one promise.
+type Verdict struct {
+	Checked    int // operations, or for promises about single keys, reads and writes of keys
+	Violations int
+	Undecided  int      // what should have been checked and could not be; this too fails the history
+	Examples   []string // evidence for the first few violations
+	Note       string
+}
+
+func (v *Verdict) violate(summary string, evidence ...string) {
+	v.Violations++
+	v.example(summary, evidence...)
+}
+
+func (v *Verdict) example(summary string, evidence ...string) {
+	if len(v.Examples) < keptExamples {
+		v.Examples = append(v.Examples, strings.Join(append([]string{summary}, evidence...), "\n      "))
+	}
+}
+
+func (v *Verdict) result() string {
+	switch {
+	case v.Violations > 0:
+		return fmt.Sprintf("BROKEN %d times", v.Violations)
+	case v.Undecided > 0:
+		return fmt.Sprintf("UNDECIDED %d times", v.Undecided)
+	case v.Checked == 0:
+		return "not tested"
+	}
+	return "kept"
+}
+
+// A Report is the result of checking a history.
+type Report struct {
+	Verdicts [promiseCount]Verdict
+	Outcomes map[Outcome]int
+	Faults   map[string]int // by name
+	Changes  map[string]int // those that were carried out, by name
+	Stalls   string
+}
+
+// Check checks a history against every promise.
+func Check(h *History) *Report {
+	r := &Report{Outcomes: map[Outcome]int{}, Faults: map[string]int{}, Changes: map[string]int{}}
+	for i := range h.Ops {
+		r.Outcomes[h.Ops[i].Outcome]++
+	}
+	for _, fault := range h.Faults {
+		r.Faults[fault.Name]++
+	}
+	for _, change := range h.Changes {
+		if change.Error == "" {
+			r.Changes[change.Name]++
+		}
+	}
+	r.Stalls = h.stallsDuring(0, never)
+
+	x := newIndex(h, r)
+	x.checkRevisions(&r.Verdicts[Revisions])
+	x.checkFreshness(&r.Verdicts[NoGoingBack], &r.Verdicts[Durability])
+	x.checkFinalReads(&r.Verdicts[Durability])
+	x.checkSnapshots(&r.Verdicts[Snapshots])
+	x.checkSerializable(&r.Verdicts[Serializability])
+	x.checkLinearizable(&r.Verdicts[Linearizability])
+	h.checkConditions(&r.Verdicts[Serializability])
+	h.checkTotals(&r.Verdicts[Totals])
+	h.checkMinorities(&r.Verdicts[Minorities])
+	h.checkDelays(&r.Verdicts[SwitchDelay], &r.Verdicts[Recovery])
+	return r
+}
+
+// Failed returns the promises that were broken, or could not be decided.
+func (r *Report) Failed() []Promise {
+	var failed []Promise
+	for p, v := range r.Verdicts {
+		if v.Violations+v.Undecided > 0 {
+			failed = append(failed, Promise(p))
+		}
+	}
+	return failed
+}
+
+// String gives a table of the promises, and then the evidence against any of them.
+func (r *Report) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "Operations: %s\nFaults:     %s\nChanges:    %s\nRecorder:   %s\n\n",
+		tally(r.Outcomes), tally(r.Faults), tally(r.Changes), r.Stalls)
+	r.writeTable(&b)
+	for _, p := range r.Failed() {
+		fmt.Fprintf(&b, "\n%s:\n", strings.TrimSpace(p.String()))
+		for _, example := range r.Verdicts[p].Examples {
+			fmt.Fprintf(&b, "  - %s\n", example)
+		}
+	}
+	return b.String()
+}
+
+func (r *Report) writeTable(w io.Writer) {
+	faults := 0
+	for _, n := range r.Faults {
+		faults += n
+	}
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "promise\tfaults\tchecked\tresult\t")
+	for p, v := range r.Verdicts {
+		fmt.Fprintf(table, "%v\t%d\t%d\t%s\t%s\n", Promise(p), faults, v.Checked, v.result(), v.Note)
+	}
+	table.Flush()
+}
+
+func tally[K ~string](counts map[K]int) string {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%d %s", counts[name], name))
+	}
+	if parts == nil {
+		return "none"
+	}
+	return strings.Join(parts, ", ")
+}

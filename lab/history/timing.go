@@ -1,0 +1,192 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// Bound is the 2 s of promises 4 and 5.
+	Bound = 2 * time.Second
+	// promptly is how soon an error must come to be a refusal, and not a delay.
+	promptly = 500 * time.Millisecond
+)
+
+// A finding is the worst of the late operations that share a cause, such as one fault.
+type finding struct {
+	summary string
+	op      *Op
+	by      time.Duration
+	count   int
+}
+
+// findings are keyed by their cause, so that one fault does not use up all the examples.
+type findings map[string]*finding
+
+func (fs findings) add(cause, summary string, op *Op, by time.Duration) {
+	f := fs[cause]
+	if f == nil {
+		f = &finding{by: -1}
+		fs[cause] = f
+	}
+	if f.count++; by > f.by {
+		f.summary, f.op, f.by = summary, op, by
+	}
+}
+
+// report puts the worst findings first, each with what else was going on at the time.
+func (fs findings) report(h *History, v *Verdict) {
+	worstFirst := func(a, b *finding) int { return cmp.Or(cmp.Compare(b.by, a.by), cmp.Compare(a.op.Call, b.op.Call)) }
+	for _, f := range slices.SortedFunc(maps.Values(fs), worstFirst) {
+		evidence := []string{f.op.String()}
+		if fault := h.faultDuring(f.op); fault != nil {
+			evidence = append(evidence, "fault: "+fault.String())
+		}
+		for i := range h.Changes {
+			if change := &h.Changes[i]; f.op.overlaps(change.Start, change.End) && len(evidence) < 6 {
+				evidence = append(evidence, "change: "+change.String())
+			}
+		}
+		evidence = append(evidence, "recorder: "+h.stallsDuring(f.op.Call, f.op.Return))
+		v.Violations += f.count
+		v.example(fmt.Sprintf("%s (the worst of %d)", f.summary, f.count), evidence...)
+	}
+}
+
+func (h *History) stallsDuring(start, end Time) string {
+	var count int
+	var total, longest time.Duration
+	for _, s := range h.Stalls {
+		if s.Start <= end && s.End >= start {
+			count, total, longest = count+1, total+s.End.Sub(s.Start), max(longest, s.End.Sub(s.Start))
+		}
+	}
+	if count == 0 {
+		return fmt.Sprintf("never stalled for %v", leastStall)
+	}
+	return fmt.Sprintf("stalled %d times, for %v in all and %v at most", count, round(total), round(longest))
+}
+
+func round(d time.Duration) time.Duration { return d.Round(time.Millisecond) }
+
+// faultDuring returns the latest fault that overlaps an operation, or ended just before it.
+func (h *History) faultDuring(op *Op) (latest *Fault) {
+	for i := range h.Faults {
+		f := &h.Faults[i]
+		if op.overlaps(f.Start, f.Recovered.Add(Bound)) && (latest == nil || f.Start > latest.Start) {
+			latest = f
+		}
+	}
+	return latest
+}
+
+// checkMinorities checks the requests that a cut-off site got from 2 s after the cut: none may be
+// answered while the cut lasts, and each must be refused promptly, as not applied.
+func (h *History) checkMinorities(v *Verdict) {
+	found := findings{}
+	var lastAnswer time.Duration
+	for _, f := range h.Faults {
+		if !f.CutOff {
+			continue
+		}
+		from, until := f.Start.Add(Bound+h.Uncertainty), f.End.Add(-h.Uncertainty)
+		for i := range h.Ops {
+			op := &h.Ops[i]
+			if op.Call < f.Start || op.Call > until || !f.struck(op) {
+				continue
+			}
+			answered := op.Outcome == OK && op.Return < until
+			if answered {
+				lastAnswer = max(lastAnswer, op.Call.Sub(f.Start))
+			}
+			if op.Call < from {
+				continue
+			}
+			v.Checked++
+			since := round(op.Call.Sub(f.Start))
+			refused := op.Outcome == NotApplied && op.Latency() <= promptly
+			if answered {
+				found.add("answered "+f.String(), fmt.Sprintf("answered, %v after the cut", since), op, time.Hour+since)
+			} else if !refused && op.Call.Add(promptly) < until {
+				found.add(f.String(), fmt.Sprintf("not refused, %v after the cut", since), op, since)
+			}
+		}
+	}
+	if v.Checked > 0 {
+		v.Note = fmt.Sprintf("last answer %v after a cut", round(lastAnswer))
+	}
+	found.report(h, v)
+}
+
+// checkDelays checks the requests to nodes that no fault had struck, while every group had a
+// majority. A request's delay is its latency less the median for its kind and site, and must be
+// within the bound. It may fail only if it began within the bound of a fault's start.
+func (h *History) checkDelays(switching, recovery *Verdict) {
+	if h.FaultsUnknown {
+		recovery.Note = "the faults were not recorded"
+		return
+	}
+	usual := h.medians()
+	found := map[*Verdict]findings{switching: {}, recovery: {}}
+	longest := map[*Verdict]time.Duration{}
+	for i := range h.Ops {
+		op := &h.Ops[i]
+		excused, mayFail := h.excuses(op)
+		if excused || op.Kind == Final {
+			continue
+		}
+		v, cause := switching, fmt.Sprint(op.Call/Time(10*time.Second))
+		if fault := h.faultDuring(op); fault != nil {
+			v, cause = recovery, fault.String()
+		}
+		v.Checked++
+		delay := op.Latency() - usual[class{op.Kind, op.Site}]
+		longest[v] = max(longest[v], delay)
+		if delay > Bound {
+			found[v].add(cause, fmt.Sprintf("delayed by %v", round(delay)), op, delay)
+		} else if op.Outcome != OK && !mayFail {
+			found[v].add("failed "+cause, "failed", op, op.Latency())
+		}
+	}
+	for v, fs := range found {
+		if v.Checked > 0 {
+			v.Note = fmt.Sprintf("longest delay %v", round(longest[v]))
+		}
+		fs.report(h, v)
+	}
+}
+
+// excuses reports whether nothing is promised for an operation, and whether it is allowed to fail.
+// What a fault struck gets the same 2 s to come back that the others got to do without it.
+func (h *History) excuses(op *Op) (excused, mayFail bool) {
+	for i := range h.Faults {
+		f := &h.Faults[i]
+		start := f.Start.Add(-h.Uncertainty)
+		if op.overlaps(start, f.Recovered.Add(Bound+h.Uncertainty)) && (f.Severe || f.struck(op)) {
+			return true, true
+		}
+		mayFail = mayFail || op.overlaps(start, f.Start.Add(Bound+h.Uncertainty))
+	}
+	return false, mayFail
+}
+
+type class struct{ kind, site string }
+
+func (h *History) medians() map[class]time.Duration {
+	latencies := map[class][]time.Duration{}
+	for i := range h.Ops {
+		if op := &h.Ops[i]; op.Outcome == OK {
+			c := class{op.Kind, op.Site}
+			latencies[c] = append(latencies[c], op.Latency())
+		}
+	}
+	medians := map[class]time.Duration{}
+	for c, all := range latencies {
+		slices.Sort(all)
+		medians[c] = all[(len(all)-1)/2]
+	}
+	return medians
+}
