@@ -31,6 +31,7 @@ func rootCommand() *cobra.Command {
 	}
 	root.AddCommand(labCommand())
 	root.AddCommand(benchCommand())
+	root.AddCommand(chaosCommand())
 	root.AddCommand(certsCommand())
 	root.AddCommand(nodeCommand())
 	root.AddCommand(adminCommands()...)
