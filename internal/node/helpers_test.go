@@ -26,6 +26,8 @@ import (
 // patience is far more than anything should take: these tests are not about speed.
 const patience = time.Minute
 
+const raceOptions = "GORACE=halt_on_error=1 atexit_sleep_ms=0"
+
 func TestMain(m *testing.M) { labtest.Main(m) }
 
 func must(t *testing.T, err error) {
@@ -78,7 +80,7 @@ func startCommand(t *testing.T, command *exec.Cmd) *process {
 	must(t, err)
 	defer log.Close()
 	command.Stdout, command.Stderr = log, log
-	command.Env = append(command.Environ(), "GORACE=halt_on_error=1 atexit_sleep_ms=0", "GOMAXPROCS=4")
+	command.Env = append(command.Environ(), raceOptions, "GOMAXPROCS=4")
 	must(t, command.Start())
 	go func() {
 		_ = command.Wait()
@@ -147,7 +149,9 @@ func (p *process) fails(text string) {
 // cli runs a command, and returns all that it prints.
 func cli(t *testing.T, args ...string) (string, error) {
 	t.Helper()
-	output, err := exec.CommandContext(t.Context(), labtest.Binary(t), args...).CombinedOutput()
+	command := exec.CommandContext(t.Context(), labtest.Binary(t), args...)
+	command.Env = append(os.Environ(), raceOptions)
+	output, err := command.CombinedOutput()
 	if err != nil {
 		err = fmt.Errorf("%v: %w: %s", args, err, output)
 	}
