@@ -24,7 +24,8 @@ We took the third. A blind put conflicts with nothing, but makes every pair of c
 policies be really deleted, and turns the system leader's check every 2 s from a scan into one comparison. An
 operator's changes do compare the common key, since they are checked against the whole roster.
 `TestHundredsJoinAtOnce` joins 300 nodes through a store that gives the lowest revision that the rules allow and loses
-a fifth of its answers.
+a fifth of its answers. With real processes on the five regions, 99 nodes started at once all had IDs within 4.7 s, on a
+busy machine. That cluster did not then settle: the lab's proxy ran out of file descriptors.
 
 ## Joining
 

@@ -16,7 +16,7 @@ import (
 
 func adminCommands() []*cobra.Command {
 	return []*cobra.Command{
-		readCommand("status", "Show one node's state, and the sites as it sees them", "/api/status", admin.PrintStatus),
+		readCommand("status", "Show a node, and the sites as it sees them", "/api/status", admin.PrintStatus),
 		readCommand("groups", "List the groups and their plans", "/api/groups", admin.PrintGroups),
 		explainCommand(),
 		pinCommand(),
@@ -27,7 +27,7 @@ func adminCommands() []*cobra.Command {
 		readCommand("nodes", "List the nodes", "/api/nodes", admin.PrintNodes),
 		memberCommand("drain NODE", "Start moving a node's copies to other nodes", "/api/nodes/drain"),
 		memberCommand("undrain NODE", "Let a drained node hold copies again", "/api/nodes/undrain"),
-		memberCommand("remove NODE", "Take a drained or dead node out of the cluster for good", "/api/nodes/remove"),
+		memberCommand("remove NODE", "Take out a drained or dead node for good", "/api/nodes/remove"),
 	}
 }
 
@@ -91,7 +91,8 @@ func changeCommand(command *cobra.Command, path string, request func(args []stri
 }
 
 func prefixFlag(command *cobra.Command, prefix *admin.Key) {
-	command.Flags().StringVar((*string)(prefix), "prefix", "", `the start of the keys; "" for all, \xNN for any byte`)
+	command.Flags().StringVar((*string)(prefix), "prefix", "",
+		`the start of the keys; "" for all, \xNN for any byte`)
 	_ = command.MarkFlagRequired("prefix")
 }
 
@@ -119,7 +120,9 @@ func prefixCommand(use, short, path string) *cobra.Command {
 
 func keyCommand(use, short, path string) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1)}
-	return changeCommand(command, path, func(args []string) any { return admin.KeyRequest{Key: admin.Key(args[0])} })
+	return changeCommand(command, path, func(args []string) any {
+		return admin.KeyRequest{Key: admin.Key(args[0])}
+	})
 }
 
 func memberCommand(use, short, path string) *cobra.Command {
@@ -148,8 +151,8 @@ func setPolicyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "set",
 		Short: "Change a prefix's policy",
-		Long: "Change a prefix's policy. What is not given stays as it is; what is given as \"\" is inherited from\n" +
-			"the next shorter prefix again. Groups then move in the background.",
+		Long: "Change a prefix's policy. What is not given stays as it is; what is given as \"\" is\n" +
+			"inherited from the next shorter prefix again. Groups then move in the background.",
 		Example: "  shapeshift policy set --prefix ledger/ --survive two-sites --protocols rowaa,quorum",
 		Args:    cobra.NoArgs,
 	}

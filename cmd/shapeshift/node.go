@@ -20,7 +20,7 @@ func nodeCommand() *cobra.Command {
 		Use:   "node",
 		Short: "Run one node",
 		Long: "Run one node. With no flags it is a store of one node on " + node.DefaultClient + ".\n\n" +
-			"A node with an empty data directory joins the cluster of the --join nodes, or without any founds one.\n" +
+			"A node with an empty data directory joins the --join nodes, or with none founds a cluster.\n" +
 			"Each flag can also be set in the environment (SHAPESHIFT_LISTEN_PEER) or in the --config file\n" +
 			"(listen-peer: ...). Flags come first, then the environment, then the file.",
 		Example: "  shapeshift node --name a --site genoa --data a --listen-peer 127.0.0.1:2380\n" +
@@ -45,7 +45,8 @@ func nodeCommand() *cobra.Command {
 	f.SortFlags = false
 	f.StringVar(&file, "config", "", "a YAML file of settings")
 	f.StringVar(&c.Name, "name", "", "the node's name (default: the data directory's, or else this machine's)")
-	f.StringVar(&c.Site, "site", "", "the node's site (default: the data directory's, or else "+node.DefaultSite+")")
+	f.StringVar(&c.Site, "site", "",
+		"the node's site (default: the data directory's, or else "+node.DefaultSite+")")
 	f.StringVar(&c.Data, "data", node.DefaultData, "the data directory")
 	f.StringVar(&c.ListenClient, "listen-client", node.DefaultClient, "the address for etcd's gRPC API")
 	f.StringVar(&c.ListenPeer, "listen-peer", "",
@@ -57,7 +58,8 @@ func nodeCommand() *cobra.Command {
 	f.StringVar(&c.PeerProxy, "peer-proxy", "", "an HTTP CONNECT proxy through which to reach other sites")
 	f.StringVar(&c.Certs, "certs", "", "use TLS everywhere, with ca.crt, NAME.crt and NAME.key from this directory")
 	f.BoolVar(&c.Insecure, "insecure", false, "allow listening beyond loopback without TLS")
-	f.StringSliceVar(&c.AdminHosts, "admin-hosts", nil, "more DNS names by which the admin API is called without TLS")
+	f.StringSliceVar(&c.AdminHosts, "admin-hosts", nil,
+		"more DNS names by which the admin API is called without TLS")
 	f.StringVar(&c.Protocols, "protocols", "", "when founding: those allowed, from rowaa,quorum,owner,subset")
 	f.StringVar(&c.Survive, "survive", "", "when founding: the loss to survive: node, site or two-sites")
 	f.IntVar(&c.CacheMiB, "cache-mib", node.DefaultCacheMiB, "memory for caching the store")

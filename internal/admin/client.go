@@ -53,7 +53,7 @@ func (c Client) call(ctx context.Context, method, path string, body []byte, answ
 	}
 	response, err := client.Do(request)
 	if failed := new(url.Error); errors.As(err, &failed) {
-		return fmt.Errorf("no answer from %s (%w); give a node's admin address with --admin, and --certs if it uses TLS",
+		return fmt.Errorf("no answer from %s (%w); check --admin, and give --certs if it uses TLS",
 			c.Addr, failed.Err)
 	}
 	if err != nil {

@@ -19,8 +19,8 @@ func guard(hosts []string, next http.Handler) http.Handler {
 		w.Header().Set("X-Frame-Options", "DENY")
 		switch {
 		case r.TLS == nil && !knownHost(hosts, r.Host):
-			problem := fmt.Sprintf("this node is not known as %q; use its IP address, or start it with --admin-hosts", r.Host)
-			http.Error(w, problem, http.StatusForbidden)
+			const problem = "this node is not known as %q; use its IP address, or start it with --admin-hosts"
+			http.Error(w, fmt.Sprintf(problem, r.Host), http.StatusForbidden)
 		case fromAnotherPage(r) && !opensFrontPage(r):
 			http.Error(w, "requests from other web pages are refused", http.StatusForbidden)
 		case r.Method == http.MethodPost && strings.HasPrefix(r.URL.Path, "/api/") && !sendsJSON(r):

@@ -101,7 +101,9 @@ func pin(ctx context.Context, l *loop.Loop, request PinRequest) error {
 	if err != nil {
 		return bad("protocol: %v", err)
 	}
-	err = editPolicy(ctx, l, request.Prefix, func(p *policy.Policy) { p.Pin, p.PinLeader = protocol, request.Leader })
+	err = editPolicy(ctx, l, request.Prefix, func(p *policy.Policy) {
+		p.Pin, p.PinLeader = protocol, request.Leader
+	})
 	if err != nil {
 		return err
 	}
@@ -127,7 +129,7 @@ func awaitPin(ctx context.Context, l *loop.Loop, span keys.Span) error {
 		case <-l.Stopped():
 			return fmt.Errorf("the pin is set, but %w; watch it with `shapeshift groups`", l.Err())
 		case <-ctx.Done():
-			return fmt.Errorf("the pin is set, but after %v %v; look for nodes that are down with `shapeshift nodes`: %w",
+			return fmt.Errorf("the pin is set, but after %v %v; see if `shapeshift nodes` has any down: %w",
 				patience, obstacle, ctx.Err())
 		}
 	}

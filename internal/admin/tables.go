@@ -68,7 +68,8 @@ func PrintGroups(w io.Writer, groups []Group) error {
 		if g.Switching {
 			protocol += " (switching)"
 		}
-		t.row(g.ID, g.Start, g.End, protocol, g.LeaderNode, some(g.Voters), some(g.Readers), g.Switches, size(g.Bytes))
+		t.row(g.ID, g.Start, g.End, protocol, g.LeaderNode,
+			some(g.Voters), some(g.Readers), g.Switches, size(g.Bytes))
 	}
 	return t.Flush()
 }
@@ -81,7 +82,8 @@ func PrintNodes(w io.Writer, nodes []Node) error {
 		}
 		return strconv.Itoa(*n)
 	}
-	t := newTable(w, "NAME", "SITE", "ID", "STANDING", "HEALTH", "ROUND TRIP", "COPIES", "LEADERS", "CLIENT", "PEER")
+	t := newTable(w, "NAME", "SITE", "ID", "STANDING", "HEALTH", "ROUND TRIP",
+		"COPIES", "LEADERS", "CLIENT", "PEER")
 	for _, n := range nodes {
 		t.row(n.Name, n.Site, n.ID, n.Standing, n.Health, millis(n.RTT), count(n.Copies), count(n.Leaders),
 			n.Client, n.Peer)

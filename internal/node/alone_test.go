@@ -50,7 +50,8 @@ func TestFoundingSurvivesAKillAtAnyMoment(t *testing.T) {
 
 		p = start(t, data, "--protocols", "quorum").serving()
 		dial(t, p.client, nil).put("key", "value")
-		nodes, policies := read[[]admin.Node](t, p.admin, "/api/nodes"), read[[]admin.Policy](t, p.admin, "/api/policies")
+		nodes := read[[]admin.Node](t, p.admin, "/api/nodes")
+		policies := read[[]admin.Policy](t, p.admin, "/api/policies")
 		if len(nodes) != 1 || len(policies) != 1 {
 			t.Fatalf("got %+v and %+v", nodes, policies)
 		}
@@ -94,7 +95,8 @@ func TestSettingsFromFlagsThenEnvironmentThenFile(t *testing.T) {
 	command.Dir = dir
 	command.Env = append(os.Environ(), "SHAPESHIFT_CONFIG="+file, "SHAPESHIFT_NAME=env", "SHAPESHIFT_SITE=env")
 	p := startCommand(t, command).serving()
-	status, policies := read[admin.Status](t, p.admin, "/api/status"), read[[]admin.Policy](t, p.admin, "/api/policies")
+	status := read[admin.Status](t, p.admin, "/api/status")
+	policies := read[[]admin.Policy](t, p.admin, "/api/policies")
 	if status.Name != "flag" || status.Site != "env" || len(policies[0].Protocols) != 2 {
 		t.Errorf("got %+v and %+v", status, policies)
 	}
@@ -121,7 +123,8 @@ func TestTLS(t *testing.T) {
 
 	mustCLI(t, "nodes", "--admin", b.admin, "--certs", keys)
 	refusedCLI(t, "--certs", "nodes", "--admin", b.admin)
-	if err := (admin.Client{Addr: b.admin, TLS: app.Dialer()}).Get(t.Context(), "/api/status", new(any)); err == nil {
+	asClient := admin.Client{Addr: b.admin, TLS: app.Dialer()}
+	if err := asClient.Get(t.Context(), "/api/status", new(any)); err == nil {
 		t.Error("a client's certificate may administer")
 	}
 }

@@ -23,7 +23,8 @@ var threeNodes = []string{"a-1", "b-1", "c-1"}
 
 // threeSites returns a lab whose groups have spread, and its nodes in order.
 func threeSites(t *testing.T) (*cluster.Lab, []cluster.Node) {
-	lab := labtest.Start(t, cluster.Options{Topology: topology.Uniform(10*time.Millisecond, "a", "b", "c"), MaxProcs: 4})
+	sites := topology.Uniform(10*time.Millisecond, "a", "b", "c")
+	lab := labtest.Start(t, cluster.Options{Topology: sites, MaxProcs: 4})
 	nodes := lab.Nodes()
 	settled(t, nodes[0].Admin, threeNodes...)
 	return lab, nodes
@@ -100,7 +101,8 @@ func TestNamesAndAddresses(t *testing.T) {
 	b.end(syscall.SIGKILL)
 	b = startMember(t, dir, "b") // on new ports
 	eventually(t, func() error {
-		if n := read[[]admin.Node](t, a.admin, "/api/nodes")[1]; n.ID != id || n.Peer != b.peer || n.Client != b.client {
+		n := read[[]admin.Node](t, a.admin, "/api/nodes")[1]
+		if n.ID != id || n.Peer != b.peer || n.Client != b.client {
 			return fmt.Errorf("b is listed as %+v", n)
 		}
 		return nil
@@ -158,7 +160,8 @@ func TestPinsAndPolicies(t *testing.T) {
 	for protocol, readers := range map[string]int{"owner": 1, "quorum": 0, "rowaa": 3} {
 		mustCLI(t, "pin", at, "--prefix", `ship\xff`, "--protocol", protocol, "--leader", "c")
 		g, _ := groupAt(`ship\xff`)
-		if g.End != "shiq" || g.Protocol != protocol || g.Leader != "c" || len(g.Readers) != readers || g.Switching {
+		if g.End != "shiq" || g.Protocol != protocol || g.Leader != "c" ||
+			len(g.Readers) != readers || g.Switching {
 			t.Fatalf("after a pin to %s: %+v", protocol, g)
 		}
 		dial(t, nodes[0].Client, nil).expect("ship\xff1", "value")
@@ -195,7 +198,8 @@ func TestRollingRestartFailsNoRequestElsewhere(t *testing.T) {
 	t.Parallel()
 	lab, nodes := threeSites(t)
 	for i, restarted := range nodes {
-		mustCLI(t, "pin", "--admin", restarted.Admin, "--prefix", "", "--protocol", "rowaa", "--leader", restarted.Site)
+		mustCLI(t, "pin", "--admin", restarted.Admin,
+			"--prefix", "", "--protocol", "rowaa", "--leader", restarted.Site)
 		ctx, stop := context.WithCancel(t.Context())
 		var clients sync.WaitGroup
 		for _, other := range slices.Delete(slices.Clone(nodes), i, i+1) {

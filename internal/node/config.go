@@ -78,7 +78,8 @@ func (c *Config) check() error {
 		{"join", c.Join},
 	} {
 		for _, address := range flag.addresses {
-			if _, _, err := net.SplitHostPort(address); address != "" && (err != nil || strings.Contains(address, "/")) {
+			_, _, err := net.SplitHostPort(address)
+			if address != "" && (err != nil || strings.Contains(address, "/")) {
 				return fmt.Errorf("--%s %q is not an address; give HOST:PORT", flag.name, address)
 			}
 		}
@@ -139,11 +140,11 @@ func hostname() string {
 }
 
 // TuneCollector sets the process's garbage collector for a node, unless the environment has. Most of
-// a node's heap dies within a round trip, so it is let grow fivefold, but only up to a limit that
+// a node's heap dies within a round trip, so it is let grow threefold, but only up to a limit that
 // keeps the whole process, with its default cache, under 2 GB.
 func TuneCollector(c Config) {
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(400)
+		debug.SetGCPercent(200)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(1024+c.CacheMiB) << 20)

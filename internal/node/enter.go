@@ -120,8 +120,8 @@ func (l *life) catchUp(ctx context.Context, saved *roster.Roster, addresses []st
 		case survey.Silent == "" || !alone:
 			return saved, nil
 		case round == 0:
-			l.Logger.Warn("waiting to hear whether this disk is old; if this is the only node, start it without --join",
-				"from", survey.Silent)
+			l.Logger.Warn("waiting to hear whether this disk is old", "from", survey.Silent,
+				"hint", "if this is the only node, start it without --join")
 		}
 		time.Sleep(surveyPause)
 	}

@@ -93,7 +93,7 @@ func (s scrape) traffic(peers []transport.PeerStats, r *roster.Roster) {
 		labels := prometheus.Labels{"site": string(site)}
 		s.add("peer_sent_bytes_total", "Bytes sent to a site's nodes.", float64(sum.Sent), labels)
 		s.add("peer_received_bytes_total", "Bytes received from a site's nodes.", float64(sum.Received), labels)
-		s.add("peer_dropped_packets_total", "Packets for a site that were never sent.", float64(sum.Dropped), labels)
+		s.add("peer_dropped_packets_total", "Packets for a site, never sent.", float64(sum.Dropped), labels)
 		s.add("peer_queued_bytes", "Bytes waiting to be sent to a site's nodes.", float64(sum.Queued), labels)
 		s.add("peer_round_trip_seconds", "The least recent round trip to a site.", nearest, labels)
 	}

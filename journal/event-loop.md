@@ -1,0 +1,46 @@
+# The loop around the host
+
+The host is one state machine, so one goroutine takes its turns, and everything else is queues.
+
+**Count, then read the clock.** A lease is judged at the turn's instant, which must be later than the arrival of every
+read that it covers. A turn notes each inbox's length, reads `CLOCK_BOOTTIME`, and takes exactly that many items. Go's
+own monotonic clock stops while a machine is suspended, which would stretch a lease.
+
+**Who waits at a bound.** A full inbox of packets stops its lane's connections being read, and each lane has its own, so
+snapshots cannot hold up heartbeats. A full inbox of requests refuses at once, without the loop's help. A turn takes all
+the packets but only 256 requests.
+
+The figures below are from one node with `GOMAXPROCS=4`, through gRPC on loopback, with fresh 200-byte values on 100,000
+unevenly chosen keys; the load generator counted errors (none) but did not check values. The machine was busy throughout
+(load 6 to 46 on 32 cores), and it shows.
+
+## Spacing syncs
+
+A sync costs about the same CPU whatever it holds, so under load they start at least 1 ms apart. The node counts as
+loaded after four batches in a row that were already waiting when the one before finished, which one client's
+writes, one after another, do not produce.
+
+| spacing | one client, median put (two runs) | 20,000 puts/s: syncs/s | CPU for each put |
+| --- | --- | --- | --- |
+| never | 1.6, 1.1 ms | 267, 223 | 130, 119 µs |
+| always | 2.1, 2.0 ms | 166, 249 | 128, 129 µs |
+| under load | 1.3, 2.5 ms | 205, 164 | 126, 118 µs |
+
+We expected thousands of syncs a second without spacing. On this disk there were never 1,000: a sync takes most of a
+millisecond, and a busy loop starts at most one in a turn. So the rule is not shown to help here, and the differences are
+noise. It stays for disks that sync in 50 µs, where it should be measured again.
+
+## The collector
+
+| `GOGC` | collections in 12 s | resident | CPU for each request |
+| --- | --- | --- | --- |
+| 100 | 13 | 274 MB | 97 µs |
+| 200 | 6 | 419 MB | 108 µs |
+| 400 | 3 | 715 MB | 125 µs |
+
+That is 20,000 requests a second, half of them puts. We began with 400, expecting the collector to matter. It bought
+nothing that we could see, for 2.6 times the memory. The default is 200, which leaves slack for the larger heaps of a
+node with a wide-area round trip of requests in flight, under a limit of 1 GiB plus the cache.
+
+In a profile of that load the loop's own code was under 1% of the CPU, and its callers' wait for a reply 2.6%. The host
+was 35%, half of that in reads that missed the store's cache of keys; most of the rest was gRPC and its system calls.
