@@ -29,6 +29,7 @@ func rootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	root.AddCommand(demoCommand())
 	root.AddCommand(labCommand())
 	root.AddCommand(benchCommand())
 	root.AddCommand(chaosCommand())

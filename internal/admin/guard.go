@@ -11,9 +11,9 @@ import (
 	"strings"
 )
 
-// guard keeps other web pages from using the API through an operator's browser, which can reach
+// Guard keeps other web pages from using the API through an operator's browser, which can reach
 // loopback and may hold an admin certificate.
-func guard(hosts []string, next http.Handler) http.Handler {
+func Guard(hosts []string, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("X-Frame-Options", "DENY")

@@ -11,15 +11,18 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/shapeshift-kv/shapeshift/internal/dashboard"
 	"github.com/shapeshift-kv/shapeshift/internal/host"
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/overview"
 )
 
 const (
@@ -35,8 +38,9 @@ type Config struct {
 	// Ready returns why the node does not serve clients, or nil if it does.
 	Ready func() error
 	// Cluster returns the ID of the node's cluster.
-	Cluster func() uint64
-	Metrics prometheus.Gatherer
+	Cluster  func() uint64
+	Metrics  prometheus.Gatherer
+	Recorder *overview.Recorder
 	// Hosts lists the names, other than localhost, by which the API may be called without TLS.
 	Hosts []string
 }
@@ -47,6 +51,9 @@ type server struct{ Config }
 func Handler(config Config) http.Handler {
 	s := &server{Config: config}
 	api := http.NewServeMux()
+	api.Handle("GET /{$}", dashboard.Handler())
+	api.Handle("GET "+dashboard.Assets, dashboard.Handler())
+	api.HandleFunc("GET /api/overview", s.overview)
 	api.Handle("GET /api/status", get(s, s.status))
 	api.Handle("GET /api/groups", get(s, groups))
 	api.Handle("GET /api/switches", get(s, switches))
@@ -72,7 +79,7 @@ func Handler(config Config) http.Handler {
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", s.readyz)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{}))
-	mux.Handle("/", guard(config.Hosts, api))
+	mux.Handle("/", Guard(config.Hosts, api))
 	return mux
 }
 
@@ -82,6 +89,12 @@ func (s *server) readyz(w http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	fmt.Fprintln(w, "ok")
+}
+
+// overview leaves out the frames up to the time given as "after", which the caller has already.
+func (s *server) overview(w http.ResponseWriter, r *http.Request) {
+	after, _ := strconv.ParseInt(r.URL.Query().Get("after"), 10, 64)
+	s.serve(w, r, func(context.Context, *loop.Loop) (any, error) { return s.Recorder.View(after), nil })
 }
 
 // A badRequest is the caller's mistake.

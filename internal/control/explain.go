@@ -43,7 +43,8 @@ func (c *Controller) Waits(group plan.GroupID) wire.Waits {
 	for site, counts := range recent {
 		predicted += counts.Finished.Dot(waits[site])
 	}
-	return wire.Waits{Predicted: predicted / total.Finished.Sum(), Measured: total.MeanWait()}
+	rate := total.Finished.Sum()
+	return wire.Waits{Predicted: predicted / rate, Measured: total.MeanWait(), Rate: rate}
 }
 
 // Explain says why a group that this node leads has its plan.

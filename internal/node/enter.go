@@ -109,7 +109,7 @@ func (l *life) catchUp(ctx context.Context, saved *roster.Roster, addresses []st
 	alone := len(membership.Addresses(saved, l.self)) == 0
 	for round := 0; ctx.Err() == nil; round++ {
 		asking, cancel := context.WithTimeout(ctx, surveyPatience)
-		survey := membership.Caller(l.peers.Call).Survey(asking, l.cluster.Load(), addresses)
+		survey := l.caller(aboutMembership).Survey(asking, l.cluster.Load(), addresses)
 		cancel()
 		switch {
 		case survey.Roster != nil && survey.Roster.Revision > saved.Revision:
@@ -146,7 +146,8 @@ func (l *life) rejoin(
 // join changes nothing on the disk until the cluster has admitted the node.
 func (l *life) join(ctx context.Context, former datadir.Identity, addresses []string) (*roster.Roster, error) {
 	applicant := membership.Applicant{
-		Member: l.self, Cluster: former.Cluster, Former: former.ID, Call: l.peers.Call, Logger: l.Logger,
+		Member: l.self, Cluster: former.Cluster, Former: former.ID,
+		Call: l.caller(aboutMembership), Logger: l.Logger,
 	}
 	admission, err := applicant.Join(ctx, addresses)
 	if err != nil {

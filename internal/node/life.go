@@ -119,14 +119,6 @@ func (l *life) deliver(from plan.NodeID, lane wire.Lane, packets []*wire.Packet)
 	}
 }
 
-func (l *life) answer(ctx context.Context, request []byte) ([]byte, error) {
-	door := membership.Door{Cluster: l.cluster.Load()}
-	if running, err := l.running(); err == nil {
-		door.Node, door.Call = running, l.peers.Call
-	}
-	return door.Answer(ctx, request)
-}
-
 func (l *life) refused(r transport.Refusal) {
 	switch running := l.loop.Load(); {
 	case r.Inbound && r.Reason == transport.NoIdentity:

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/loop"
+	"github.com/shapeshift-kv/shapeshift/internal/overview"
 )
 
 // An operation is a kind of request, as a label.
@@ -73,6 +74,7 @@ func outcomeOf(err error) outcome {
 type metrics struct {
 	registry *prometheus.Registry
 	loop     *loop.Metrics
+	meter    overview.Meter // finer than the histograms, for the dashboard
 	// Looked up once, to keep the labels' hashing off each request.
 	requests [len(operationNames)][len(outcomeNames)]prometheus.Counter
 	waits    [len(operationNames)]prometheus.Observer
@@ -103,6 +105,12 @@ func newMetrics(current func() *life) *metrics {
 }
 
 func (m *metrics) noteRequest(op operation, err error, took time.Duration) {
-	m.requests[op][outcomeOf(err)].Inc()
+	ending := outcomeOf(err)
+	m.requests[op][ending].Inc()
 	m.waits[op].Observe(took.Seconds())
+	if ending == succeeded || ending == rejected {
+		m.meter.Answered(took)
+	} else {
+		m.meter.Failed()
+	}
 }

@@ -73,7 +73,7 @@ func (p *process) run(ctx context.Context) error {
 		return err
 	}
 	if p.ListenAdmin != "" {
-		server, err := p.serveAdmin()
+		server, err := p.serveAdmin(ctx)
 		if err != nil {
 			return err
 		}
@@ -109,7 +109,7 @@ func (p *process) identify() error {
 	return err
 }
 
-func (p *process) serveAdmin() (*http.Server, error) {
+func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 	listener, err := p.listen("listen-admin", &p.ListenAdmin)
 	if err != nil {
 		return nil, err
@@ -125,11 +125,12 @@ func (p *process) serveAdmin() (*http.Server, error) {
 	}
 	server := &http.Server{
 		Handler: admin.Handler(admin.Config{
-			Running: func() (*loop.Loop, error) { return p.life.Load().running() },
-			Ready:   func() error { return p.life.Load().ready() },
-			Cluster: func() uint64 { return p.life.Load().clusterID() },
-			Metrics: p.metrics.registry,
-			Hosts:   hosts,
+			Running:  func() (*loop.Loop, error) { return p.life.Load().running() },
+			Ready:    func() error { return p.life.Load().ready() },
+			Cluster:  func() uint64 { return p.life.Load().clusterID() },
+			Metrics:  p.metrics.registry,
+			Recorder: p.newRecorder(ctx),
+			Hosts:    hosts,
 		}),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,

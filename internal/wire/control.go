@@ -107,6 +107,7 @@ func (s *Switch) Code(c *codec.Coder) {
 // Waits is the controller's summary of a group.
 type Waits struct {
 	Predicted, Measured float64       // recent means in milliseconds; zero without traffic
+	Rate                float64       // of the operations that those are the means of, each second
 	IdleFor             time.Duration // zero while it has traffic
 }
 
@@ -114,6 +115,7 @@ type Waits struct {
 func (w *Waits) Code(c *codec.Coder) {
 	codec.Float(c, &w.Predicted)
 	codec.Float(c, &w.Measured)
+	codec.Float(c, &w.Rate)
 	codec.Int(c, &w.IdleFor)
 }
 

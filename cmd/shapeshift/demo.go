@@ -1,0 +1,40 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os/signal"
+	"runtime"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shapeshift-kv/shapeshift/lab/demo"
+)
+
+func demoCommand() *cobra.Command {
+	opts := demo.Options{Size: demo.SizeFor(runtime.GOMAXPROCS(0))}
+	cmd := &cobra.Command{
+		Use:   "demo",
+		Short: "Start five regions on this machine, play Harbourline's day, and show the dashboard",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !(min(opts.Scale, opts.TimeScale) > 0) || opts.NodesPerSite < 1 || opts.Days < 0 {
+				return errors.New("--scale, --time-scale and --nodes-per-site must be above 0, and --days not below")
+			}
+			// Neither a closed terminal nor a closed pipe may end the process before it has cleaned up.
+			signal.Ignore(syscall.SIGPIPE)
+			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGHUP)
+			defer stop()
+			opts.Out = cmd.OutOrStdout()
+			return demo.Run(ctx, opts)
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&opts.Days, "days", 1, "days to play; 0 goes on until Ctrl-C")
+	flags.IntVar(&opts.Port, "port", 0, fmt.Sprintf("the dashboard's port (default %d, if it is free)", demo.DefaultPort))
+	flags.Float64Var(&opts.Scale, "scale", opts.Scale, "the share of Harbourline's traffic and data")
+	flags.IntVar(&opts.NodesPerSite, "nodes-per-site", opts.NodesPerSite, "nodes in each site")
+	flags.Float64Var(&opts.TimeScale, "time-scale", 1, "multiply the day's five minutes by this")
+	return cmd
+}

@@ -1,0 +1,103 @@
+// Keeps a copy of the node's overview up to date, and draws it.
+
+import { call, sleep } from "./api.js";
+import { drawDemo, refreshDemo, wireDemo } from "./demo.js";
+import { byId, fill, html } from "./dom.js";
+import { explain } from "./explain.js";
+import { clock, count, plural, rate, sum, wait } from "./format.js";
+import { drawKeySpace, wireKeySpace } from "./keyspace.js";
+import { drawModel } from "./model.js";
+import { drawShifts } from "./shifts.js";
+import { drawSites } from "./sites.js";
+import { drawWaits } from "./waits.js";
+
+const maxFrames = 600;
+
+let view = { frames: [] }; // the latest answer, but with all the frames, and stripes in each
+let chosenKey; // until the visitor chooses, the busiest group is explained
+let busiestKey = "";
+
+async function refresh() {
+  const { answer, inDemo } = await call(`overview?after=${view.frames.at(-1)?.time ?? 0}`);
+  if (view.frames.length > 0 && (answer.node !== view.node || answer.recording !== view.recording)) {
+    view = { frames: [] };
+    return refresh();
+  }
+  answer.frames.forEach((frame, i) => (frame.stripes ??= answer.frames[i - 1].stripes));
+  view = { ...answer, frames: [...view.frames, ...answer.frames].slice(-maxFrames) };
+
+  // It takes a clear lead to move the explanation, so that it stays long enough to be read.
+  const followed = view.bands.find((band) => band.start === busiestKey);
+  const busiest = view.bands.reduce((a, b) => (b.rate > a.rate ? b : a), view.bands[0]);
+  if (busiest && !(2 * followed?.rate >= busiest.rate)) {
+    busiestKey = busiest.start;
+  }
+  if (inDemo) await refreshDemo();
+}
+
+function drawFigures() {
+  const now = view.frames.at(-1);
+  const switches = sum(view.frames.filter((frame) => frame.time > now.time - 60_000).map((frame) => frame.switches));
+  const figure = (name, value, note, tone = "") =>
+    html("div", {}, html("dt", {}, name), html("dd", {}, value, html("small", { class: tone }, note)));
+  fill(byId("figures"),
+    now.failed > 0
+      ? figure("Requests", count(now.rate), `+${rate(now.failed)} failed`, "bad")
+      : figure("Requests", count(now.rate), "a second"),
+    figure("Mean wait", wait(now.mean_ms), "ms"),
+    figure("99th percentile", wait(now.p99_ms), "ms"),
+    figure("Groups", count(sum(Object.values(view.protocols))), ""),
+    figure("Switches", count(switches), "in the last minute"));
+}
+
+function draw() {
+  if (view.frames.length === 0) {
+    fill(byId("source"), "Asking the nodes…");
+    return;
+  }
+  const key = chosenKey ?? busiestKey;
+  const nodes = plural(sum(view.sites.map((site) => site.nodes)), "node");
+  fill(byId("source"),
+    `${nodes} in ${plural(view.sites.length, "site")}, as seen from ${view.node} since ${clock(view.frames[0].time)}`);
+  drawFigures();
+  drawDemo(view);
+  drawKeySpace(view, key);
+  drawWaits(view);
+  drawShifts(view);
+  drawModel(view, key, choose);
+  drawSites(view);
+}
+
+function choose(key) {
+  chosenKey = byId("key").value = key;
+  draw();
+  explain(key);
+}
+
+function complain(error) {
+  fill(byId("problem"), `This page is out of date: ${error.message}.`).hidden = false;
+}
+
+wireKeySpace(choose);
+wireDemo(complain);
+addEventListener("resize", draw);
+byId("colouring").addEventListener("change", draw);
+byId("lookup").addEventListener("submit", (event) => {
+  event.preventDefault();
+  choose(byId("key").value);
+});
+
+for (;;) {
+  try {
+    await refresh();
+    byId("problem").hidden = true;
+    // A hidden page still asks, so that the recording goes on.
+    if (!document.hidden) {
+      draw();
+      explain(chosenKey ?? busiestKey);
+    }
+  } catch (error) {
+    complain(error);
+  }
+  await sleep(1000);
+}

@@ -1,0 +1,205 @@
+package demo
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/overview"
+	"github.com/shapeshift-kv/shapeshift/lab/bench"
+	"github.com/shapeshift-kv/shapeshift/lab/cluster"
+	"github.com/shapeshift-kv/shapeshift/lab/report"
+	"github.com/shapeshift-kv/shapeshift/lab/workload"
+)
+
+const (
+	statusInterval = 20 * time.Second
+	margin         = "      " // as wide as the time that starts a line
+)
+
+var phases = map[string]string{
+	"day":     "Day. Each region mostly reads its own shipments, and all read the tariffs.",
+	closure:   "A port closes. 60% of all traffic lands on a fifth of Singapore's shipments.",
+	"night":   "Night. Settlement batches write everywhere, from everywhere.",
+	"morning": "Morning. The day's traffic is back.",
+}
+
+// A story is what the demo prints. It is safe for concurrent use.
+type story struct {
+	day *workload.Workload
+
+	mu         sync.Mutex
+	out        io.Writer
+	dawn       time.Time // when the day began
+	lastStatus time.Time
+	told       int64           // the time of the newest shift that has been told
+	explained  map[string]bool // the protocols that have been
+}
+
+func newStory(out io.Writer, day *workload.Workload) *story {
+	return &story{out: out, day: day, explained: map[string]bool{}}
+}
+
+func (s *story) print(format string, args ...any) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	fmt.Fprintf(s.out, format, args...)
+}
+
+// tell prints a paragraph, after the time of day.
+func (s *story) tell(text string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.tellLocked(text)
+}
+
+func (s *story) tellLocked(lines ...string) {
+	seconds := 0
+	if !s.dawn.IsZero() {
+		seconds = int(time.Since(s.dawn).Seconds())
+	}
+	fmt.Fprintf(s.out, "%d:%02d  %s\n", seconds/60, seconds%60, strings.Join(lines, "\n"+margin))
+}
+
+func (s *story) open(size Size) {
+	s.print("Starting %d nodes in %s, 20 to 150 ms apart.\n", size.NodesPerSite*len(s.day.Sites), list(s.day.Sites))
+	s.print("Harbourline's day will take %v, at %.3g%% of its traffic and data. Ctrl-C stops everything.\n",
+		s.day.Duration().Round(time.Second), 100*size.Scale)
+}
+
+func (s *story) invite(dashboard string, n cluster.Node) {
+	s.print("\n  Dashboard   http://%s/\n", dashboard)
+	s.print("  Try         etcdctl --endpoints %s put hello world\n", n.Client)
+	s.print("              shapeshift explain --admin %s hello\n\nLoading the shipments.\n", n.Admin)
+}
+
+func (s *story) beginDay() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.dawn, s.lastStatus = time.Now(), time.Now()
+}
+
+func (s *story) phase(name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	fmt.Fprintln(s.out)
+	s.tellLocked(cmp.Or(phases[name], name))
+}
+
+func (s *story) cut(site string) {
+	s.tell("You cut off " + site + ". It refuses its clients, and the other sites carry on without it.")
+}
+
+func (s *story) healed(site string) {
+	s.tell("You healed " + site + ". It catches up before it answers again.")
+}
+
+// progress tells of the shifts that have been measured by now, and now and then of the waits.
+func (s *story) progress(p bench.Progress, view overview.View) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	told := s.told
+	for _, shift := range view.Shifts {
+		// The switches made while the rows were loading are no part of the day.
+		if shift.Final && shift.Time > told && shift.Time > s.dawn.Add(-5*time.Second).UnixMilli() {
+			s.tellLocked(s.describeLocked(shift)...)
+			s.told = shift.Time
+		}
+	}
+	if time.Since(s.lastStatus) >= statusInterval {
+		s.lastStatus = time.Now()
+		s.tellLocked(fmt.Sprintf("· %.0f operations a second, mean wait %s ms, p99 %s ms · groups: %s",
+			p.Rate, report.Millis(p.Recent.Mean), report.Millis(p.Recent.P99), report.Counts(view.Protocols)))
+	}
+}
+
+var meanings = map[string]string{
+	"rowaa":  "every site reads its own copy, and a write waits for them all",
+	"quorum": "reads and writes each ask the nearest majority",
+	"owner":  "one site answers the reads, and a write waits only for its nearest backup",
+	"subset": "a few sites read their own copies, and a write waits only for those",
+}
+
+func (s *story) describeLocked(shift overview.Shift) []string {
+	groups := fmt.Sprintf("%d groups", shift.Switches)
+	if shift.Switches == 1 {
+		groups = "1 group"
+	}
+	if prefix := folder(shift.Start, shift.End); prefix != "" {
+		groups += " in " + prefix
+	}
+	leaders := fmt.Sprintf("%d sites", len(shift.Leaders))
+	if len(shift.Leaders) <= 2 {
+		leaders = list(shift.Leaders)
+	}
+	line := fmt.Sprintf("%s switched to %s, led from %s", groups, shift.Protocol, leaders)
+	if len(shift.From) == 1 && shift.From[0] == shift.Protocol {
+		line = fmt.Sprintf("%s changed sites under %s, now led from %s", groups, shift.Protocol, leaders)
+	}
+	if shift.MeasuredAfter > 0 {
+		line += fmt.Sprintf(": waits went from %s to %s ms",
+			report.Millis(shift.MeasuredBefore), report.Millis(shift.MeasuredAfter))
+	}
+	lines := []string{line + "."}
+	if meaning := meanings[shift.Protocol]; meaning != "" && !s.explained[shift.Protocol] {
+		s.explained[shift.Protocol] = true
+		lines = append(lines, fmt.Sprintf("(Under %s, %s.)", shift.Protocol, meaning))
+	}
+	return lines
+}
+
+// folder returns what two keys have in common, up to the last slash in that.
+func folder(a, b string) string {
+	shared := 0
+	for shared < min(len(a), len(b)) && a[shared] == b[shared] {
+		shared++
+	}
+	return a[:strings.LastIndex(a[:shared], "/")+1]
+}
+
+func list[T ~string](names []T) string {
+	var text strings.Builder
+	for i, name := range names {
+		switch {
+		case i == 0:
+		case i == len(names)-1:
+			text.WriteString(" and ")
+		default:
+			text.WriteString(", ")
+		}
+		text.WriteString(string(name))
+	}
+	return text.String()
+}
+
+// endDay prints the waits by phase.
+func (s *story) endDay(run *report.Run) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	summary := run.Summarize()
+	if summary.Count == 0 {
+		return
+	}
+	fmt.Fprint(s.out, "\nWhat the clients waited, in ms, the time taken to adapt included:\n\n")
+	table := tabwriter.NewWriter(s.out, 0, 0, 3, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "phase\toperations\tfailed\tmean\tp50\tp99\t")
+	row := func(name string, stats report.Stats) {
+		if stats.Count > 0 {
+			fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\t%s\t\n", name, stats.Count, stats.Failures,
+				report.Millis(stats.Mean), report.Millis(stats.P50), report.Millis(stats.P99))
+		}
+	}
+	for _, phase := range summary.Phases {
+		row(phase.Name, phase.Stats)
+	}
+	row("all", summary.Stats)
+	_ = table.Flush() // nobody is listening
+	fmt.Fprintf(s.out, "\nEvery answer was checked, and %d were wrong.\n", summary.Wrong)
+	if summary.Failures > 0 {
+		fmt.Fprintf(s.out, "An operation that failed, as in a site that is cut off, counts as %v.\n", report.FailedWait)
+	}
+}
