@@ -26,8 +26,8 @@ writes, one after another, do not produce.
 | always | 2.1, 2.0 ms | 166, 249 | 128, 129 µs |
 | under load | 1.3, 2.5 ms | 205, 164 | 126, 118 µs |
 
-We expected thousands of syncs a second without spacing. On this disk there were never 1,000: a sync takes most of a
-millisecond, and a busy loop starts at most one in a turn. So the rule is not shown to help here, and the differences are
+We expected thousands of syncs a second without spacing. On this disk there were never 1,000: one write after another
+takes a millisecond or more, and a busy loop starts at most one in a turn. So the rule is not shown to help here, and the differences are
 noise. It stays for disks that sync in 50 µs, where it should be measured again.
 
 ## The collector
@@ -42,5 +42,6 @@ That is 20,000 requests a second, half of them puts. We began with 400, expectin
 nothing that we could see, for 2.6 times the memory. The default is 200, which leaves slack for the larger heaps of a
 node with a wide-area round trip of requests in flight, under a limit of 1 GiB plus the cache.
 
-In a profile of that load the loop's own code was under 1% of the CPU, and its callers' wait for a reply 2.6%. The host
-was 35%, half of that in reads that missed the store's cache of keys; most of the rest was gRPC and its system calls.
+In a profile of that load the loop's goroutine was 40% of the CPU, and busy 84% of the time. Half of that was reads that
+missed the store's cache of keys. Callers' waits for their replies were 2.6%, and most of the rest was gRPC and its
+system calls.
