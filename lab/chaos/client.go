@@ -63,6 +63,7 @@ type Request struct {
 
 	At           int64 // read at this revision
 	Serializable bool  // set etcd's flag, which must change nothing
+	Alone        bool  // as in history.Op
 	Swap         bool  // have puts return the value that they replace, as deletes always do
 }
 
@@ -70,7 +71,7 @@ type Request struct {
 func (c *Client) Do(r Request) *history.Op {
 	op := &history.Op{
 		Kind: r.Kind, Site: c.Node.Site, Node: c.Node.Name,
-		At: r.At, If: r.If, Spans: r.Scans, Writes: r.Writes,
+		At: r.At, Alone: r.Alone, If: r.If, Spans: r.Scans, Writes: r.Writes,
 	}
 	steps := r.steps()
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)

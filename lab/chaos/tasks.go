@@ -55,7 +55,7 @@ func (t *task) do(r Request) *history.Op {
 	t.recent[t.writes.Add(1)%int64(len(t.recent))].Store(op)
 	if t.IntN(2) == 0 {
 		other, key := t.Clients[t.IntN(len(t.Clients))], op.Writes[t.IntN(len(op.Writes))].Key
-		other.Do(Request{Kind: "get", Gets: []string{key}})
+		other.Do(Request{Kind: "get", Gets: []string{key}, Alone: r.Alone})
 	}
 	return op
 }
@@ -182,7 +182,7 @@ func (t *task) insert() {
 	for _, shelf := range shelves {
 		writes = append(writes, history.Write{Key: t.Keys.receipt(shelf, t.era, value), Value: value})
 	}
-	t.do(Request{Kind: kind, Writes: writes})
+	t.do(Request{Kind: kind, Writes: writes, Alone: true})
 }
 
 // readSnapshot reads at or just below the revision of a write, which is as often as not the latest.

@@ -81,6 +81,8 @@ type Op struct {
 	Error    string  `json:"error,omitempty"`
 	Revision int64   `json:"rev,omitempty"` // from the answer's header
 	At       int64   `json:"at,omitempty"`  // the revision to read at, or 0 for the latest
+	// Alone says that no other request was writing its keys, so it cannot have waited its turn.
+	Alone bool `json:"alone,omitempty"`
 
 	If       []Read  `json:"if,omitempty"`       // the writes are made only if these keys are still so
 	Declined bool    `json:"declined,omitempty"` // the store said that they were not; Reads says how they were

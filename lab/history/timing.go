@@ -29,10 +29,10 @@ type findings map[string]*finding
 func (fs findings) add(cause, summary string, op *Op, by time.Duration) {
 	f := fs[cause]
 	if f == nil {
-		f = &finding{by: -1}
+		f = new(finding)
 		fs[cause] = f
 	}
-	if f.count++; by > f.by {
+	if f.count++; f.op == nil || by > f.by {
 		f.summary, f.op, f.by = summary, op, by
 	}
 }
@@ -131,7 +131,7 @@ func (h *History) checkDelays(switching, recovery *Verdict) {
 	}
 	usual := h.medians()
 	found := map[*Verdict]findings{switching: {}, recovery: {}}
-	longest := map[*Verdict]time.Duration{}
+	longest, longestAlone := map[*Verdict]time.Duration{}, map[*Verdict]time.Duration{}
 	for i := range h.Ops {
 		op := &h.Ops[i]
 		excused, mayFail := h.excuses(op)
@@ -145,15 +145,20 @@ func (h *History) checkDelays(switching, recovery *Verdict) {
 		v.Checked++
 		delay := op.Latency() - usual[class{op.Kind, op.Site}]
 		longest[v] = max(longest[v], delay)
+		who, rank := "a request for shared keys", delay
+		if op.Alone { // it says more about the switch or the fault, so it comes first
+			who, rank = "a request for keys of its own", delay+time.Hour
+			longestAlone[v] = max(longestAlone[v], delay)
+		}
 		if delay > Bound {
-			found[v].add(cause, fmt.Sprintf("delayed by %v", round(delay)), op, delay)
+			found[v].add(who+cause, fmt.Sprintf("%s was delayed by %v", who, round(delay)), op, rank)
 		} else if op.Outcome != OK && !mayFail {
-			found[v].add("failed "+cause, "failed", op, op.Latency())
+			found[v].add(who+" failed "+cause, who+" failed", op, rank)
 		}
 	}
 	for v, fs := range found {
 		if v.Checked > 0 {
-			v.Note = fmt.Sprintf("longest delay %v", round(longest[v]))
+			v.Note = fmt.Sprintf("longest delay %v; %v on unshared keys", round(longest[v]), round(longestAlone[v]))
 		}
 		fs.report(h, v)
 	}
