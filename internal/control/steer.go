@@ -232,16 +232,14 @@ func (s *steered) correct(at *situation, step []observe.Counts, elapsed time.Dur
 	s.extra.Shared = s.extra.Writes
 }
 
-// meterLags notes how far behind the group's copies are, where that says something of their sites.
+// meterLags notes how long the group's entries take to reach each site. A standby that has fallen
+// behind gets only what other traffic leaves, so its lag says nothing of what a reader's would be.
 func (c *Controller) meterLags(h *Held) {
 	p := h.Plan()
 	for _, node := range p.Copies {
-		twin := func(other plan.NodeID) bool { return other != node && c.places.Site(other) == c.places.Site(node) }
-		newcomer := !p.Voters.Has(node) && slices.ContainsFunc(p.Copies, twin)
-		if node == c.Self || newcomer || !c.health.well(node) {
-			continue
-		}
-		if lag, _ := h.Lag(node); lag > 0 {
+		_, reads := p.Reader(node)
+		lag, caughtUp := h.Lag(node)
+		if lag > 0 && (caughtUp || reads || p.Voters.Has(node)) && c.health.well(node) {
 			c.meter.Acked(c.Roster.SiteOf(node), lag)
 		}
 	}

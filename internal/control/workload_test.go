@@ -18,21 +18,23 @@ import (
 
 // wait is what a request from a copy's site waits for distance alone. It shares no code with the model.
 func (s *sketch) wait(g *sketchGroup, from plan.NodeID, write bool) time.Duration {
-	majority := func(of plan.NodeID) time.Duration {
+	// majority returns when from has heard a majority of the voters answer what sender sent them.
+	majority := func(sender plan.NodeID) time.Duration {
 		var trips []time.Duration
 		for _, voter := range g.plan.Voters {
-			trips = append(trips, s.rtt(of, voter))
+			trips = append(trips, (s.rtt(sender, voter)+s.rtt(voter, from))/2)
 		}
 		slices.Sort(trips)
 		return trips[g.plan.Voters.Majority()-1]
 	}
 	stable, nearest := majority(g.leader), time.Hour
 	for _, reader := range g.plan.Readers {
-		stable, nearest = max(stable, s.rtt(g.leader, reader.Node)), min(nearest, s.rtt(from, reader.Node))
+		stable = max(stable, (s.rtt(g.leader, reader.Node)+s.rtt(reader.Node, from))/2)
+		nearest = min(nearest, s.rtt(from, reader.Node))
 	}
 	switch {
 	case write:
-		return max(g.stalled.Sub(s.clock.Now()), 0) + s.rtt(from, g.leader) + stable
+		return max(g.stalled.Sub(s.clock.Now()), 0) + s.rtt(from, g.leader)/2 + stable
 	case len(g.plan.Readers) == 0:
 		return majority(from)
 	}
@@ -168,12 +170,12 @@ func (s *sketch) expectPlan(key, want string) {
 
 var threeProtocols = []plan.Protocol{plan.Rowaa, plan.Quorum, plan.Owner}
 
-func TestEachTableGetsItsOwnProtocol(t *testing.T) {
+func TestEachTableGetsItsOwnPlan(t *testing.T) {
 	s, w := loaded(t, "three-ways", workload.Scale{Rate: 0.5, Time: 0.5}, threeProtocols...)
 	s.play(w, nil)
 	for _, site := range w.Sites {
 		s.expectPlan("tariff/"+site+"/000000001", "rowaa")
-		s.expectPlan("berth/"+site+"/000000001", "quorum")
+		s.expectPlan("berth/"+site+"/000000001", "owner")
 		s.expectPlan("yard/"+site+"/000000001", "owner@"+site)
 	}
 }

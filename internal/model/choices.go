@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -9,12 +10,9 @@ import (
 )
 
 // Choices returns the plans worth comparing, simplest protocol first.
-//
-// Writes wait for the furthest reader, so any nearer site may as well read too. Of all the subsets
-// only a leader's nearest few can therefore be best, which leaves a square number of choices.
 func (m *Model) Choices() []Choice {
 	leaders := m.Bounds.Leaders & m.Bounds.Available
-	choices := make([]Choice, 0, leaders.Len()*(m.Bounds.Available.Len()+1))
+	choices := make([]Choice, 0, leaders.Len()*18)
 	for _, protocol := range []plan.Protocol{plan.Rowaa, plan.Owner, plan.Subset, plan.Quorum} {
 		if !slices.Contains(m.Bounds.Protocols, protocol) {
 			continue
@@ -30,17 +28,40 @@ func (m *Model) Choices() []Choice {
 	return choices
 }
 
+// fewSites is the most sites among which every subset of readers is tried.
+const fewSites = 5
+
+// subsets appends the subsets of readers for one leader, smallest first. Among many sites it tries
+// only the leader's nearest few, which cost the writes least, and the few that read the most.
 func (m *Model) subsets(choices []Choice, leader int) []Choice {
-	var room [8]int
-	order := m.World.Nearest(room[:0], leader, m.Bounds.Available)
-	var readers Sites
-	for i, site := range order {
-		readers |= Only(site)
-		proper := i > 0 && readers != m.Bounds.Sites
-		if proper || i == len(order)-1 && i < 2 && len(m.Bounds.Protocols) == 1 {
-			choices = append(choices, Choice{Protocol: plan.Subset, Leader: leader, Readers: readers})
+	others := m.Bounds.Available &^ Only(leader)
+	first := len(choices)
+	add := func(readers Sites) {
+		c := Choice{Protocol: plan.Subset, Leader: leader, Readers: readers | Only(leader)}
+		if c.Readers != m.Bounds.Sites && (others.Len() < fewSites || !slices.Contains(choices[first:], c)) {
+			choices = append(choices, c)
 		}
 	}
+	if others.Len() < fewSites {
+		for readers := others; readers != 0; readers = (readers - 1) & others {
+			add(readers)
+		}
+	} else {
+		nearest := m.World.Nearest(nil, leader, others)[1:]
+		busiest := slices.SortedStableFunc(slices.Values(nearest), func(a, b int) int {
+			return cmp.Compare(m.Demand.Rates[b].Reads, m.Demand.Rates[a].Reads)
+		})
+		var near, busy Sites
+		for i := range nearest {
+			near, busy = near|Only(nearest[i]), busy|Only(busiest[i])
+			add(near)
+			add(busy)
+		}
+	}
+	if len(choices) == first && len(m.Bounds.Protocols) == 1 { // too few sites for a proper subset
+		return append(choices, Choice{Protocol: plan.Subset, Leader: leader, Readers: others | Only(leader)})
+	}
+	slices.SortStableFunc(choices[first:], func(a, b Choice) int { return a.Readers.Len() - b.Readers.Len() })
 	return choices
 }
 

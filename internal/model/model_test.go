@@ -16,7 +16,7 @@ func best(w *model.World, bounds model.Bounds, demand model.Demand) (string, flo
 	return w.Describe(choice), mean
 }
 
-// The waits were worked out by hand from the table of round trips.
+// The waits were worked out separately, from the table of round trips.
 func TestBestPlans(t *testing.T) {
 	for _, test := range []struct {
 		name   string
@@ -25,10 +25,10 @@ func TestBestPlans(t *testing.T) {
 		plan   string
 		mean   float64
 	}{
-		{"reads", modeltest.Bounds(), modeltest.Everywhere(model.Mix{Reads: 98, Writes: 2}), "rowaa@newark", 0.02 * 228},
-		{"writes", modeltest.Bounds(), modeltest.Everywhere(model.Mix{Writes: 1}), "owner@rotterdam", 98},
-		{"mostly writes", modeltest.Bounds(), modeltest.Everywhere(model.Mix{Reads: 1, Writes: 4}),
-			"subset@rotterdam+genoa", 0.2*71 + 0.8*98},
+		{"reads", modeltest.Bounds(), modeltest.Everywhere(model.Mix{Reads: 98, Writes: 2}), "rowaa@newark", 0.02 * 177.5},
+		{"writes", modeltest.Bounds(), modeltest.Everywhere(model.Mix{Writes: 1}), "owner@rotterdam", 83},
+		{"half and half", modeltest.Bounds(), modeltest.Everywhere(model.Mix{Reads: 51, Writes: 49}),
+			"subset@genoa+rotterdam", 0.51*71 + 0.49*89},
 		{"one site", modeltest.Bounds(), modeltest.From(modeltest.Singapore, model.Mix{Reads: 1, Writes: 1}),
 			"owner@singapore", 60},
 		{"majorities", modeltest.Bounds(plan.Quorum), modeltest.From(modeltest.Genoa, model.Mix{Reads: 1, Writes: 1}),
@@ -45,7 +45,7 @@ func TestAQueueAloneTurnsAGroupFromWritingEverywhere(t *testing.T) {
 	w := modeltest.FiveRegions()
 	demand := model.Demand{Rates: modeltest.Everywhere(model.Mix{Reads: 3, Writes: 1}), Home: modeltest.Rotterdam}
 	bounds := modeltest.Bounds(plan.Rowaa, plan.Quorum, plan.Owner)
-	if got, _ := best(w, bounds, demand); got != "rowaa@rotterdam" {
+	if got, _ := best(w, bounds, demand); got != "rowaa@newark" {
 		t.Fatalf("without a queue the best plan is %s", got)
 	}
 	w.Queues[modeltest.Singapore].Backlog = 200
@@ -63,13 +63,21 @@ func TestABusySiteIsNotGivenMoreThanItCanTake(t *testing.T) {
 	}
 }
 
-func TestReadsOfAKeyThatIsAlwaysBeingWrittenGoToTheLeader(t *testing.T) {
-	demand := model.Demand{Rates: modeltest.Everywhere(model.Mix{Reads: 1e6, Writes: 1e6}), Heat: model.Heat{Reads: 1, Writes: 1}}
-	waits := make(model.Flows, 5)
-	m := model.New(modeltest.FiveRegions(), modeltest.Bounds(), demand)
-	m.Predict(model.Choice{Protocol: plan.Rowaa, Leader: modeltest.Genoa}, waits)
-	if waits[modeltest.Genoa].Reads != 0 || math.Abs(waits[modeltest.Newark].Reads-95) > 0.1 {
-		t.Errorf("the waits are %+v", waits)
+func TestReadsOfAKeyThatIsAlwaysBeingWrittenAreHeld(t *testing.T) {
+	busy := model.Mix{Reads: 1e6, Writes: 1e6}
+	for _, test := range []struct {
+		rates          model.Flows
+		leader, newark float64
+	}{
+		{modeltest.From(modeltest.Genoa, busy), 0, 95}, // the leader knows first, so newark asks it
+		{modeltest.Everywhere(busy), 150, 150},
+	} {
+		waits, demand := make(model.Flows, 5), model.Demand{Rates: test.rates, Heat: model.Heat{Reads: 1, Writes: 1}}
+		m := model.New(modeltest.FiveRegions(), modeltest.Bounds(), demand)
+		m.Predict(model.Choice{Protocol: plan.Rowaa, Leader: modeltest.Genoa}, waits)
+		if math.Abs(waits[modeltest.Genoa].Reads-test.leader)+math.Abs(waits[modeltest.Newark].Reads-test.newark) > 0.1 {
+			t.Errorf("the waits are %+v", waits)
+		}
 	}
 }
 

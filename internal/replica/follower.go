@@ -15,8 +15,10 @@ import (
 const (
 	// A copy is caught up while it is at most this much later than its round trip explains.
 	caughtUpWithin = 200 * time.Millisecond
-	// A voter or reader that lags by more than this is fed like a standby, so as not to crowd out others.
+	// A voter or reader that lags by more than this is fed in the background, so as not to crowd out others.
 	stragglerAfter = time.Second
+	// A standby yields to other traffic once it is this far behind the voters, and for a while after.
+	yieldAfter, yieldFor = 500 * time.Millisecond, 2 * time.Second
 
 	// Entries are sent again after this long without progress, and then ever more seldom.
 	minNudge, maxNudge = 150 * time.Millisecond, 2 * time.Second
@@ -65,6 +67,7 @@ type follower struct {
 	missing bool         // its node says that it has no copy
 	proven  bool         // it has caught up at least once in this term
 
+	yieldUntil clock.Instant
 	progressAt clock.Instant
 	nudgeAfter time.Duration
 
@@ -143,14 +146,23 @@ func (r *Replica) Holds(id plan.NodeID, index uint64) bool {
 	return f != nil && f.match >= index
 }
 
-// laneTo returns the lane for a copy's entries: the quick one only if clients wait for it.
+// laneTo returns the lane for a copy's entries. A standby gets the quick one too while it keeps up:
+// its site's writes end when it has them, and it may be wanted as a reader at any moment. But if
+// the link fills, it is the first to yield.
 func (r *Replica) laneTo(f *follower) wire.Lane {
-	p := r.state.Plan
+	p, now := r.state.Plan, r.node.Clock.Now()
 	_, reads := p.Reader(f.id)
-	if (reads || p.Votes(f.id)) && f.lag.at(r.node.Clock.Now()) < stragglerAfter {
+	late := f.lag.at(now) - r.lead.commit.at(now)
+	switch {
+	case (reads || p.Votes(f.id)) && late < stragglerAfter:
 		return wire.Log
+	case late > yieldAfter:
+		f.yieldUntil = now.Add(yieldFor)
 	}
-	return wire.Bulk
+	if now < f.yieldUntil {
+		return wire.Bulk
+	}
+	return wire.Log
 }
 
 func (r *Replica) sendAppend(f *follower, m *wire.Raft) {

@@ -115,14 +115,23 @@ func (g *Gauge) Update(now clock.Instant, queues bool) {
 		return
 	}
 	swamped := g.Swamped
+	var links, backlogs []float64
 	for site := range g.World.Names {
 		q, behind := g.queues(site)
 		g.World.Queues[site] = q
+		links, backlogs = append(links, q.Link), append(backlogs, q.Backlog)
 		if behind += q.Disk; behind > swampedAbove {
 			swamped |= model.Only(site)
 		} else if behind < recoveredBelow {
 			swamped &^= model.Only(site)
 		}
+	}
+	// When every site has a queue, their differences are mostly chance too. What all have in common
+	// favours no plan, and is left to the model's correction.
+	link, backlog := linkNoise+2*median(links), backlogNoise+2*median(backlogs)
+	for site := range g.World.Queues {
+		q := &g.World.Queues[site]
+		q.Link, q.Backlog = max(q.Link-link, 0), max(q.Backlog-backlog, 0)
 	}
 	// If most sites are behind, the fault is not theirs, and there is nobody to turn to.
 	if g.Swamped = swamped; 2*swamped.Len() >= len(g.World.Names) {
@@ -169,8 +178,8 @@ func (g *Gauge) queues(site int) (model.Queues, float64) {
 	}
 	behind := median(inward)
 	return model.Queues{
-		Link:    max(median(links)-linkNoise, 0),
-		Backlog: max(behind, median(outward), backlogNoise) - backlogNoise,
+		Link:    median(links),
+		Backlog: max(behind, median(outward)),
 		Disk:    median(disks),
 		Busy:    median(loads),
 	}, behind
