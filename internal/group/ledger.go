@@ -35,7 +35,8 @@ func (v *Vote) locked() bool { return v.Status == Prepared }
 type ledger struct {
 	senders []*sender // in order of node
 	locks   []*Vote   // the senders' votes that are Prepared
-	locked  keys.Tally
+	// The locks, by the keys that they use and by those that they may change.
+	using, writing keys.Index[*Vote]
 }
 
 type sender struct {
@@ -43,7 +44,7 @@ type sender struct {
 	boot   plan.Session
 	floor  uint64
 	writes []written // of this boot, at or above floor, in order
-	votes  []*Vote   // of any boot
+	votes  []*Vote   // of any boot, in order
 }
 
 type written struct {
@@ -57,6 +58,24 @@ func (s *sender) closed(id RequestID) bool {
 
 func (s *sender) findWrite(seq uint64) (int, bool) {
 	return slices.BinarySearchFunc(s.writes, seq, func(w written, seq uint64) int { return cmp.Compare(w.seq, seq) })
+}
+
+// votesBefore returns how many of the votes are on requests before the given one.
+func (s *sender) votesBefore(boot plan.Session, seq uint64) int {
+	i, _ := slices.BinarySearchFunc(s.votes, RequestID{s.node, boot, seq}, func(v *Vote, id RequestID) int {
+		return cmp.Or(cmp.Compare(v.Request.Boot, id.Boot), cmp.Compare(v.Request.Seq, id.Seq))
+	})
+	return i
+}
+
+// votesOn returns part of s.votes.
+func (s *sender) votesOn(id RequestID) []*Vote {
+	from := s.votesBefore(id.Boot, id.Seq)
+	to := from
+	for to < len(s.votes) && s.votes[to].Request == id {
+		to++
+	}
+	return s.votes[from:to]
 }
 
 // raise closes the requests below a new floor, and reports whether the floor was new.
@@ -95,10 +114,12 @@ func (l *ledger) note(t Ticket) {
 	if !s.raise(t.Boot, t.Floor) {
 		return
 	}
-	s.votes = slices.DeleteFunc(s.votes, func(v *Vote) bool {
+	closed := s.votesBefore(s.boot, s.floor)
+	kept := slices.DeleteFunc(s.votes[:closed], func(v *Vote) bool {
 		settled := v.Request.Boot == t.Boot && v.Request.Seq >= t.Settled
-		return s.closed(v.Request) && !v.locked() && (v.Status != Done || settled)
+		return !v.locked() && (v.Status != Done || settled)
 	})
+	s.votes = slices.Delete(s.votes, len(kept), closed)
 }
 
 func (l *ledger) forget(id RequestID) {
@@ -119,13 +140,7 @@ func (l *ledger) votesOn(id RequestID) []*Vote {
 	if !found {
 		return nil
 	}
-	var votes []*Vote
-	for _, vote := range l.senders[i].votes {
-		if vote.Request == id {
-			votes = append(votes, vote)
-		}
-	}
-	return votes
+	return l.senders[i].votesOn(id)
 }
 
 // outcome sums up what is known of a request on the given keys.
@@ -139,10 +154,7 @@ func (l *ledger) outcome(id RequestID, on keys.Set) (Outcome, bool) {
 		return s.writes[j].Outcome, true
 	}
 	sum := Outcome{Status: Prepared}
-	for _, vote := range s.votes {
-		if vote.Request != id {
-			continue
-		}
+	for _, vote := range s.votesOn(id) {
 		if !vote.locked() {
 			return vote.Outcome, true
 		}
@@ -168,21 +180,23 @@ func (l *ledger) refuse(id RequestID, on keys.Set) {
 
 func (l *ledger) add(vote *Vote) {
 	s := l.sender(vote.Request.Node)
-	s.votes = append(s.votes, vote)
+	s.votes = slices.Insert(s.votes, s.votesBefore(vote.Request.Boot, vote.Request.Seq+1), vote)
 	l.index(vote)
 }
 
 func (l *ledger) index(vote *Vote) {
 	if vote.locked() {
 		l.locks = append(l.locks, vote)
-		l.locked.Add(vote.Keys)
+		l.using.Add(vote.Keys, vote)
+		l.writing.Add(vote.writes, vote)
 	}
 }
 
 func (l *ledger) unlock(vote *Vote, outcome Outcome) {
 	i := slices.Index(l.locks, vote)
 	l.locks = slices.Delete(l.locks, i, i+1)
-	l.locked.Remove(vote.Keys)
+	l.using.Remove(vote.Keys, vote)
+	l.writing.Remove(vote.writes, vote)
 	vote.Outcome, vote.txn, vote.writes = outcome, nil, nil
 }
 

@@ -147,17 +147,18 @@ func (s *State) commit(store kv.Writer, txn *kv.Txn, verdicts kv.Verdicts, rev k
 // Conflict reports whether one of two footprints may change a key that the other uses.
 func Conflict(a, b kv.Footprint) bool { return a.Writes.Overlaps(b.All) || b.Writes.Overlaps(a.All) }
 
-// LocksAgainst returns the locks that conflict with f. Every read and write must honour them,
-// because a prepared transaction may already have been acknowledged to its client.
+// LocksAgainst returns the locks that conflict with f, in no order and perhaps more than once. Every
+// read and write must honour them, because a prepared transaction may already have been acknowledged.
 func (s *State) LocksAgainst(f kv.Footprint) []*Vote {
-	if !s.ledger.locked.MayOverlap(f.All) {
+	if len(s.ledger.locks) == 0 {
 		return nil
 	}
 	var locks []*Vote
-	for _, lock := range s.ledger.locks {
-		if Conflict(f, kv.Footprint{All: lock.Keys, Writes: lock.writes}) {
-			locks = append(locks, lock)
-		}
+	for lock := range s.ledger.writing.Overlapping(f.All) {
+		locks = append(locks, lock)
+	}
+	for lock := range s.ledger.using.Overlapping(f.Writes) {
+		locks = append(locks, lock)
 	}
 	return locks
 }

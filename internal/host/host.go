@@ -26,6 +26,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/route"
 	"github.com/shapeshift-kv/shapeshift/internal/snapshot"
+	"github.com/shapeshift-kv/shapeshift/internal/strain"
 	"github.com/shapeshift-kv/shapeshift/internal/txn"
 	"github.com/shapeshift-kv/shapeshift/internal/wal"
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
@@ -121,6 +122,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	}
 	n := &h.node
 	n.Clock.Advance(now, wall)
+	n.Strain = strain.New(n.Clock, n.Rand)
 	var err error
 	if h.pulse, err = newPulse(n, config.Env); err != nil {
 		return nil, err
@@ -129,9 +131,11 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	h.copies = newShelf(n.Clock)
 	h.controller = newController(h, config)
 	h.upkeep = newUpkeep(h, config)
-	h.router = route.New(n.Self, n.Clock, n.Peers, n.Out, h.learn)
+	h.router = route.New(route.Config{
+		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Strain: n.Strain, Learn: h.learn,
+	})
 	h.coordinator = txn.New(txn.Config{
-		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Router: h.router, Rand: n.Rand,
+		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Router: h.router, Strain: n.Strain, Rand: n.Rand,
 	})
 	transfers := snapshot.Config{Clock: n.Clock, Out: n.Out, Store: h.store, Go: h.background, Fail: h.fail}
 	h.sender = snapshot.NewSender(transfers, n.Rand.Uint64N(1<<40))
@@ -266,6 +270,10 @@ func (h *Host) work() bool {
 }
 
 func (h *Host) tick() {
+	if err := h.store.Err(); err != nil {
+		h.fail(err)
+		return
+	}
 	if h.pulse.dueToWatch() {
 		h.watch()
 	}

@@ -48,7 +48,10 @@ func (h *Host) Led(from string, limit int) (led []wire.GroupStatus, next string)
 }
 
 // Worked tells the host for what share of the last tenth of a second it was in a turn.
-func (h *Host) Worked(share float64) { h.controller.Meter().Worked(share) }
+func (h *Host) Worked(share float64) {
+	h.node.Strain.Worked(share)
+	h.controller.Meter().Worked(share)
+}
 
 // controlEnv is the controller's view of its host.
 type controlEnv struct{ *Host }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"iter"
 	"math"
 	"time"
 
@@ -62,14 +63,22 @@ func (r *Replica) Probe(set keys.Set) group.Position {
 // newest, but short of any write to those keys that is known to be on its way.
 func (r *Replica) Header(set keys.Set) kv.Revision {
 	header := r.node.Clock.Newest()
-	for _, e := range r.tail.candidates(set) {
-		if e.Footprint.Writes.Overlaps(set) {
-			header = min(header, max(e.Stamp-1, r.state.Revision))
-		}
+	for e := range r.tail.writes.Overlapping(set) {
+		header = min(header, max(e.Stamp-1, r.state.Revision))
 	}
 	return max(header, r.state.LastWrite)
 }
 
-// InFlight returns unapplied entries, in order, that include all those which concern set. The
-// caller must not keep the slice.
-func (r *Replica) InFlight(set keys.Set) []*Entry { return r.tail.candidates(set) }
+// InFlight yields the unapplied entries for a request.
+func (r *Replica) InFlight(id group.RequestID) iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		for e := r.tail.requests[id]; e != nil && e.Index > r.tail.applied; e = e.earlier {
+			if !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+// Preparing yields, in no order, the unapplied entries that will lock any of set.
+func (r *Replica) Preparing(set keys.Set) iter.Seq[*Entry] { return r.tail.prepares.Overlapping(set) }

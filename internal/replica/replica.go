@@ -32,6 +32,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/raftlog"
+	"github.com/shapeshift-kv/shapeshift/internal/strain"
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
 
@@ -52,6 +53,7 @@ type Node struct {
 	Peers  *liveness.Peers
 	Leases *lease.Table
 	Logs   *raftlog.Writer
+	Strain *strain.Gauge
 	Store  kv.Writer
 	Rand   *rand.Rand
 	Logger *slog.Logger

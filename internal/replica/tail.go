@@ -24,14 +24,18 @@ type Entry struct {
 	Footprint kv.Footprint
 	At        clock.Instant // when this copy got it
 	Size      int
+
+	earlier *Entry // the one before it for the same request, which may have left the tail
 }
 
 // A tail is the entries of the log that have not been applied.
 type tail struct {
 	applied  uint64
-	entries  []*Entry // entries[i] has index applied+1+i
-	keys     keys.Tally
-	reshapes []*Entry // those whose command reshapes the group
+	entries  []*Entry                   // entries[i] has index applied+1+i
+	writes   keys.Index[*Entry]         // by the keys whose reads they hold up
+	prepares keys.Index[*Entry]         // by the keys that they will lock
+	requests map[group.RequestID]*Entry // the newest for each; earlier leads to the others
+	reshapes []*Entry                   // those whose command reshapes the group
 	bytes    int
 	direct   uint64 // no entry after this index is direct
 }
@@ -101,7 +105,16 @@ func footprintOf(command group.Command) kv.Footprint {
 
 func (t *tail) push(e *Entry) {
 	t.entries = append(t.entries, e)
-	t.keys.Add(e.Footprint.All)
+	t.writes.Add(e.Footprint.Writes, e)
+	if _, ok := e.Command.(*group.Prepare); ok {
+		t.prepares.Add(e.Footprint.All, e)
+	}
+	if request, ok := e.Command.(group.Request); ok {
+		if t.requests == nil {
+			t.requests = make(map[group.RequestID]*Entry)
+		}
+		e.earlier, t.requests[request.ID()] = t.requests[request.ID()], e
+	}
 	t.bytes += e.Size
 	if e.Direct != 0 {
 		t.direct = max(t.direct, e.Index)
@@ -112,7 +125,18 @@ func (t *tail) push(e *Entry) {
 }
 
 func (t *tail) forget(e *Entry) {
-	t.keys.Remove(e.Footprint.All)
+	t.writes.Remove(e.Footprint.Writes, e)
+	if _, ok := e.Command.(*group.Prepare); ok {
+		t.prepares.Remove(e.Footprint.All, e)
+	}
+	if request, ok := e.Command.(group.Request); ok && t.requests[request.ID()] == e {
+		if e.earlier != nil && e.earlier.Index > t.applied {
+			t.requests[request.ID()] = e.earlier
+		} else {
+			delete(t.requests, request.ID())
+		}
+	}
+	e.earlier = nil
 	t.bytes -= e.Size
 	if i := slices.Index(t.reshapes, e); i >= 0 {
 		t.reshapes = slices.Delete(t.reshapes, i, i+1)
@@ -129,7 +153,7 @@ func (t *tail) pop() {
 // truncate drops the entries from index on.
 func (t *tail) truncate(index uint64) {
 	kept := index - t.applied - 1
-	for _, e := range t.entries[kept:] {
+	for _, e := range slices.Backward(t.entries[kept:]) {
 		t.forget(e)
 	}
 	t.entries, t.direct = t.entries[:kept], min(t.direct, index-1)
@@ -146,20 +170,12 @@ func (t *tail) plans() iter.Seq2[uint64, *plan.Plan] {
 	}
 }
 
-// candidates returns entries that include all those which concern set.
-func (t *tail) candidates(set keys.Set) []*Entry {
-	if t.keys.MayOverlap(set) {
-		return t.entries
-	}
-	return nil
-}
-
 // newestWrite returns the newest entry, up to an index, that holds up reads of set.
-func (t *tail) newestWrite(set keys.Set, upTo uint64) *Entry {
-	for _, e := range slices.Backward(t.candidates(set)) {
-		if e.Index <= upTo && e.Footprint.Writes.Overlaps(set) {
-			return e
+func (t *tail) newestWrite(set keys.Set, upTo uint64) (newest *Entry) {
+	for e := range t.writes.Overlapping(set) {
+		if e.Index <= upTo && (newest == nil || e.Index > newest.Index) {
+			newest = e
 		}
 	}
-	return nil
+	return newest
 }

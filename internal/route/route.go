@@ -15,6 +15,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/strain"
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
 
@@ -78,34 +79,41 @@ type part struct {
 	nonce   uint32
 	call    uint64
 	retryAt clock.Instant
+	refused bool // it is known to have had no effect
 	over    bool
 }
 
 // history is what a part passes on to the parts that it is cut into.
 type history struct {
-	tries int
-	avoid plan.Nodes // have said that they do not hold it, or have not answered
+	tries      int
+	unanswered bool       // an earlier sending may have had an effect
+	avoid      plan.Nodes // have said that they do not hold it, or have not answered
 }
 
 // A Router is used from one goroutine.
 type Router struct {
 	Directory directory.Directory
 
-	self  plan.NodeID
-	clock *clock.Clock
-	peers *liveness.Peers
-	out   *outbox.Outbox
+	Config
 
-	parts     []*part // includes some that are over, until the next tick
+	parts     []*part // includes some that are over, until the next sweep
+	sweep     strain.Sweep
 	locatedAt clock.Instant
-	learn     func([]plan.Descriptor)
 }
 
-// New returns a router. learn is given the descriptors that corrections bring, and must put them
-// in the Directory.
-func New(self plan.NodeID, c *clock.Clock, peers *liveness.Peers, out *outbox.Outbox, learn func([]plan.Descriptor)) *Router {
-	return &Router{self: self, clock: c, peers: peers, out: out, learn: learn}
+// Config is what a router needs of its node.
+type Config struct {
+	Self   plan.NodeID
+	Clock  *clock.Clock
+	Peers  *liveness.Peers
+	Out    *outbox.Outbox
+	Strain *strain.Gauge
+	// Learn is given the descriptors that corrections bring, and must put them in the Directory.
+	Learn func([]plan.Descriptor)
 }
+
+// New returns a router with an empty directory.
+func New(config Config) *Router { return &Router{Config: config} }
 
 // Start sends a job on its way.
 func (r *Router) Start(job *Job) { r.dispatch(job, job.Keys.Bounds(), history{}) }
@@ -162,33 +170,33 @@ func (r *Router) dispatch(job *Job, span keys.Span, h history) {
 func (r *Router) send(p *part, group plan.Descriptor) {
 	to := r.choose(group, p.history.avoid)
 	if to == 0 {
-		p.history.avoid, p.retryAt = nil, r.clock.Now().Add(pause)
+		p.refused, p.history.avoid, p.retryAt = true, nil, r.Clock.Now().Add(pause)
 		r.Locate(p.span.Start)
 		return
 	}
-	r.peers.Watch(to)
-	p.to, p.nonce = to, r.peers.Nonce(to)
-	p.retryAt = r.clock.Now().Add(patience << min(p.history.tries/2, 2))
+	r.Peers.Watch(to)
+	p.to, p.nonce = to, r.Peers.Nonce(to)
+	p.retryAt = r.Clock.Now().Add(patience << min(p.history.tries/2, 2))
 	p.job.sent++
 	request := wire.Request{Origin: p.job.Origin, Width: uint16(p.job.inFlight), Body: p.job.Body(p.span)}
-	p.call = r.out.Call(to, request, func(reply *wire.Reply) { r.receive(p, reply) })
+	p.call = r.Out.Call(to, request, func(reply *wire.Reply) { r.receive(p, reply) })
 }
 
 // choose returns the copy to send to: a reader in this site, or else the nearest copy of any kind.
 func (r *Router) choose(group plan.Descriptor, avoid plan.Nodes) plan.NodeID {
-	usable := func(id plan.NodeID) bool { return !avoid.Has(id) && r.peers.Usable(id) }
-	roster := r.peers.Roster()
-	home := roster.SiteOf(r.self)
+	usable := func(id plan.NodeID) bool { return !avoid.Has(id) && r.Peers.Usable(id) }
+	roster := r.Peers.Roster()
+	home := roster.SiteOf(r.Self)
 	local := func(id plan.NodeID) bool { return roster.SiteOf(id) == home && usable(id) }
 	for _, candidates := range [...]plan.Nodes{group.Readers, group.Copies} {
 		if i := slices.IndexFunc(candidates, local); i >= 0 {
-			if candidates.Has(r.self) && usable(r.self) {
-				return r.self
+			if candidates.Has(r.Self) && usable(r.Self) {
+				return r.Self
 			}
 			return candidates[i]
 		}
 	}
-	return r.peers.Nearest(group.Copies, usable)
+	return r.Peers.Nearest(group.Copies, usable)
 }
 
 func (r *Router) receive(p *part, reply *wire.Reply) {
@@ -205,18 +213,19 @@ func (r *Router) receive(p *part, reply *wire.Reply) {
 		r.proceed(job)
 	case wire.Moved:
 		before, _ := r.Directory.Lookup(p.span.Start)
-		r.learn(reply.Groups)
+		r.Learn(reply.Groups)
 		if after, _ := r.Directory.Lookup(p.span.Start); after.Epoch == before.Epoch && after.Span.Covers(p.span) {
 			p.history.avoid = p.history.avoid.With(from)
 		}
 		r.retry(p)
 	case wire.Busy:
-		if job.Yields && p.history.tries == 0 {
+		p.refused = true
+		if job.Yields && !p.history.unanswered {
 			job.finish(ErrBusy)
 		}
-		p.retryAt = r.clock.Now().Add(5 * pause)
+		p.retryAt = r.Clock.Now().Add(5 * pause)
 	default:
-		p.retryAt = r.clock.Now().Add(pause)
+		p.retryAt = r.Clock.Now().Add(pause)
 	}
 }
 
@@ -232,7 +241,8 @@ func (r *Router) proceed(job *Job) {
 }
 
 func (r *Router) retry(p *part) {
-	r.out.Cancel(p.call)
+	r.Out.Cancel(p.call)
+	p.history.unanswered = p.history.unanswered || !p.refused
 	p.over = true
 	p.job.inFlight--
 	p.history.tries++
@@ -241,15 +251,18 @@ func (r *Router) retry(p *part) {
 
 // Tick sends again what is overdue, and fails what is out of time.
 func (r *Router) Tick() {
-	now := r.clock.Now()
+	now := r.Clock.Now()
+	if !r.sweep.Due(now, len(r.parts)) {
+		return
+	}
 	for _, p := range r.parts {
 		switch job := p.job; {
 		case p.over || job.over:
-		case now > job.Deadline || (!r.peers.Connected() && keys.Users.Contains(p.span.Start)):
+		case now > job.Deadline || (!r.Peers.Connected() && keys.Users.Contains(p.span.Start)):
 			job.finish(ErrTimeout)
-		case p.to != 0 && (r.peers.Suspect(p.to) || (p.nonce != 0 && r.peers.Nonce(p.to) != p.nonce)):
+		case p.to != 0 && (r.Peers.Suspect(p.to) || (p.nonce != 0 && r.Peers.Nonce(p.to) != p.nonce)):
 			r.retry(p)
-		case now >= p.retryAt:
+		case now >= p.retryAt && (p.to == 0 || r.Strain.MayRetry()):
 			if p.to != 0 && p.history.tries%2 == 1 {
 				p.history.avoid = plan.Nodes{p.to} // it may be cut off from the rest of its group
 			}
@@ -258,7 +271,7 @@ func (r *Router) Tick() {
 	}
 	r.parts = slices.DeleteFunc(r.parts, func(p *part) bool {
 		if p.job.over && !p.over {
-			r.out.Cancel(p.call)
+			r.Out.Cancel(p.call)
 		}
 		return p.over || p.job.over
 	})
@@ -266,19 +279,19 @@ func (r *Router) Tick() {
 
 // Locate asks the nodes of this site, and one of each other, where a key is.
 func (r *Router) Locate(key string) {
-	if r.clock.Since(r.locatedAt) < pause {
+	if r.Clock.Since(r.locatedAt) < pause {
 		return
 	}
-	r.locatedAt = r.clock.Now()
-	roster := r.peers.Roster()
-	linked := r.peers.Linked()
+	r.locatedAt = r.Clock.Now()
+	roster := r.Peers.Roster()
+	linked := r.Peers.Linked()
 	asked := make(map[plan.Site]bool)
 	for i := range linked {
 		id := linked[(i+int(r.locatedAt/1e6))%len(linked)] // not the same ones each time
 		site := roster.SiteOf(id)
-		if r.peers.Alive(id) && (!asked[site] || site == roster.SiteOf(r.self)) {
+		if r.Peers.Alive(id) && (!asked[site] || site == roster.SiteOf(r.Self)) {
 			asked[site] = true
-			r.out.Send(id, wire.Client, &wire.Locate{Key: key})
+			r.Out.Send(id, wire.Client, &wire.Locate{Key: key})
 		}
 	}
 }

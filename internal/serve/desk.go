@@ -15,6 +15,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/strain"
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
 
@@ -23,7 +24,7 @@ const (
 	patience = 600 * time.Millisecond
 	// A call is dropped after this long. By then its sender has sent it again, or given up.
 	lifetime = 5 * time.Second
-	maxCalls = 50_000
+	maxCalls = 20_000
 	maxHops  = 4
 )
 
@@ -40,8 +41,10 @@ type Call struct {
 	round   int   // rises each time it is started, which makes what it waited for before void
 	retries int
 	retryAt clock.Instant
-	sent    int // how often it has been passed on or proposed
+	hurry   bool // it is known to have got nowhere, and is not merely late
+	sent    int  // how often it has been passed on or proposed
 
+	parkedAt  clock.Instant // zero unless it waits for a lock
 	nextHop   plan.NodeID
 	forwarded uint64
 	probes    []uint64
@@ -78,6 +81,7 @@ type Desk struct {
 	calls  []*Call // includes some that have ended, until the next tick
 	reads  reads
 	writes writes
+	sweep  strain.Sweep
 }
 
 // NewDesk returns the desk of a replica.
@@ -88,7 +92,7 @@ func NewDesk(node *replica.Node, r *replica.Replica, env Env) *Desk {
 // Take accepts a call whose keys are all in the group.
 func (d *Desk) Take(c *Call) {
 	c.desk = d
-	if len(d.calls) >= maxCalls {
+	if c.sent == 0 && opensWork(c) && (len(d.calls) >= maxCalls || d.node.Strain.Refuses()) {
 		d.turnAway(c)
 		return
 	}
@@ -99,12 +103,23 @@ func (d *Desk) Take(c *Call) {
 	}
 }
 
+// opensWork reports whether a call starts something new. The others finish what has been started,
+// so turning them away would only keep the load from falling.
+func opensWork(c *Call) bool {
+	switch c.Request.Body.(type) {
+	case *wire.Read, *wire.Recount:
+		return true
+	}
+	_, contends := ageOf(requestOf(c))
+	return contends
+}
+
 // Calls returns about how many calls are waiting.
 func (d *Desk) Calls() int { return len(d.calls) }
 
 func (d *Desk) start(c *Call) {
 	d.abandonRound(c)
-	c.retryAt = d.node.Clock.Now().Add(patience << min(c.retries/2, 2))
+	c.retryAt, c.hurry = d.node.Clock.Now().Add(patience<<min(c.retries/2, 2)), false
 	if !d.holds(c) {
 		return
 	}
@@ -137,6 +152,7 @@ func (d *Desk) holds(c *Call) bool {
 
 func (d *Desk) abandonRound(c *Call) {
 	c.round++
+	d.writes.unpark(c, d.node.Clock.Now())
 	if c.forwarded != 0 {
 		d.node.Out.Cancel(c.forwarded)
 	}
@@ -163,14 +179,8 @@ func (d *Desk) finish(c *Call, reply wire.Reply) {
 	d.node.Out.Reply(c.From, c.Request.Call, reply)
 }
 
-// turnAway answers Busy, unless the call may already have had an effect.
-func (d *Desk) turnAway(c *Call) {
-	if c.sent == 0 {
-		d.finish(c, wire.Reply{Disposition: wire.Busy})
-	} else if c.listed != d {
-		d.drop(c)
-	}
-}
+// turnAway answers Busy. The call must not have been sent anywhere, so that it has had no effect.
+func (d *Desk) turnAway(c *Call) { d.finish(c, wire.Reply{Disposition: wire.Busy}) }
 
 // forward passes a call to another copy, and relays the answer.
 func (d *Desk) forward(c *Call, to plan.NodeID) {
@@ -190,9 +200,13 @@ func (d *Desk) forward(c *Call, to plan.NodeID) {
 			// This copy is out of date, and has had time to catch up. Let the sender look elsewhere.
 			d.finish(c, *reply)
 		default:
-			c.retryAt = min(c.retryAt, d.node.Clock.Now().Add(replica.Soon))
+			d.retrySoon(c)
 		}
 	})
+}
+
+func (d *Desk) retrySoon(c *Call) {
+	c.retryAt, c.hurry = min(c.retryAt, d.node.Clock.Now().Add(replica.Soon)), true
 }
 
 // mayForward reports whether a call may be passed to a node. One that has just come from there is
@@ -232,7 +246,6 @@ func (d *Desk) Applied(e *replica.Entry) {
 
 // LeaderChanged starts again the calls that were meant for the old leader.
 func (d *Desk) LeaderChanged() {
-	d.writes.parked = nil
 	d.each(func(c *Call) {
 		switch c.Request.Body.(type) {
 		case *wire.Read, *wire.Confirm:
@@ -261,11 +274,14 @@ func (d *Desk) each(visit func(*Call)) {
 // Tick looks after calls and locks that are overdue. It reports whether there are any to look after.
 func (d *Desk) Tick() bool {
 	now := d.node.Clock.Now()
+	if !d.sweep.Due(now, len(d.calls)+len(d.replica.State().Locks())) {
+		return true
+	}
 	d.each(func(c *Call) {
 		switch {
 		case now.Sub(c.Arrived) > lifetime:
 			d.drop(c)
-		case now >= c.retryAt:
+		case now >= c.retryAt && (c.hurry || d.node.Strain.MayRetry()):
 			c.retries++
 			d.start(c)
 		case c.forwarded != 0 && d.node.Peers.Suspect(c.nextHop):
@@ -279,9 +295,14 @@ func (d *Desk) Tick() bool {
 		return c.desk != d
 	})
 	d.reads.sweep()
-	d.writes.sweep()
-	locked := d.replica.Leads() && d.chaseLocks()
-	return locked || len(d.calls) > 0
+	if d.replica.Leads() {
+		d.chaseLocks()
+	}
+	return d.busy()
+}
+
+func (d *Desk) busy() bool {
+	return len(d.calls) > 0 || (d.replica.Leads() && len(d.replica.State().Locks()) > 0)
 }
 
 // A waiter is a call in one round. It is void once the call has ended or been started again.

@@ -107,7 +107,7 @@ func (d *Desk) readQuorum(c *Call) {
 			if reply.Disposition == wire.Served {
 				d.await(c, reply.Newest, func() { d.countAnswer(c, p, id) })
 			} else {
-				c.retryAt = min(c.retryAt, d.node.Clock.Now().Add(replica.Soon))
+				d.retrySoon(c)
 			}
 		}))
 	}

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 	"time"
@@ -15,12 +16,15 @@ import (
 
 // A lock that has outlived its coordinator's round trips by this much is taken for abandoned. A
 // wrong guess costs the transaction one attempt, and it gets more time on the next.
-const abandonedAfter = 550 * time.Millisecond
+const (
+	abandonedAfter = 450 * time.Millisecond
+	neglectedAfter = 1200 * time.Millisecond // if the coordinator is known to be alive
+)
 
 // writes is the calls that wait for a command's outcome.
 type writes struct {
 	byID   map[group.RequestID][]*Call
-	parked []waiter // at the leader, behind a lock
+	parked keys.Index[*Call] // at the leader, behind a lock
 }
 
 func requestOf(c *Call) group.Request {
@@ -54,7 +58,18 @@ func (w *writes) leave(c *Call) {
 	}
 }
 
-func (w *writes) sweep() { w.parked = slices.DeleteFunc(w.parked, waiter.void) }
+func (w *writes) park(c *Call, now clock.Instant) {
+	c.parkedAt = now
+	w.parked.Add(c.Footprint.All, c)
+}
+
+func (w *writes) unpark(c *Call, now clock.Instant) {
+	if c.parkedAt != 0 {
+		c.Held += now.Sub(c.parkedAt)
+		c.parkedAt = 0
+		w.parked.Remove(c.Footprint.All, c)
+	}
+}
 
 // ageOf returns a request's age, if it is one that locks can hold up.
 func ageOf(request group.Request) (group.Age, bool) {
@@ -76,17 +91,18 @@ func (d *Desk) write(c *Call, request group.Request) {
 		d.forwardToLeader(c)
 		return
 	}
-	inFlight := r.InFlight(c.Footprint.All)
-	if slices.ContainsFunc(inFlight, func(e *replica.Entry) bool { return decides(e, request, c.Footprint.All) }) {
-		c.sent++
-		return
+	for e := range r.InFlight(request.ID()) {
+		if decides(e, request, c.Footprint.All) {
+			c.sent++
+			return
+		}
 	}
 	if age, contends := ageOf(request); contends {
 		if r.Overloaded() && c.sent == 0 {
 			d.turnAway(c)
 			return
 		}
-		if d.giveWay(c, age, inFlight) {
+		if d.giveWay(c, age) {
 			return
 		}
 	}
@@ -96,7 +112,7 @@ func (d *Desk) write(c *Call, request group.Request) {
 		return
 	}
 	r.Propose(request, c.Footprint)
-	d.unpark(c.Footprint.All) // they will follow it in the log, so they need not wait for it to be stable
+	d.wake(c.Footprint.All) // they will follow it in the log, so they need not wait for it to be stable
 }
 
 func (d *Desk) answerIfDecided(c *Call, request group.Request) bool {
@@ -107,15 +123,14 @@ func (d *Desk) answerIfDecided(c *Call, request group.Request) bool {
 	return decided
 }
 
-// decides reports whether an entry makes it pointless to propose a request.
+// decides reports whether an entry for the same request makes it pointless to propose this one.
 func decides(e *replica.Entry, request group.Request, on keys.Set) bool {
-	other, ok := e.Command.(group.Request)
-	if !ok || other.ID() != request.ID() || len(on.Without(e.Footprint.All)) > 0 {
+	if len(on.Without(e.Footprint.All)) > 0 {
 		return false
 	}
-	_, refusal := other.(*group.Refuse)
+	_, refusal := e.Command.(*group.Refuse)
 	_, contends := ageOf(request)
-	return reflect.TypeOf(other) == reflect.TypeOf(request) || (refusal && contends)
+	return reflect.TypeOf(e.Command) == reflect.TypeOf(request) || (refusal && contends)
 }
 
 // giveWay deals with a call that conflicts with a lock, and reports whether there was one.
@@ -123,19 +138,19 @@ func decides(e *replica.Entry, request group.Request, on keys.Set) bool {
 // A write holds no locks, so it can always wait. A prepare may hold some in other groups, so it
 // waits only for younger transactions, and is refused in favour of older ones, whether they hold
 // the keys or wait for them. So there is no cycle, and the oldest always gets through.
-func (d *Desk) giveWay(c *Call, age group.Age, inFlight []*replica.Entry) bool {
+func (d *Desk) giveWay(c *Call, age group.Age) bool {
 	id := requestOf(c).ID()
 	var blocked, outranked bool
 	meet := func(holder group.RequestID, holderAge group.Age) {
-		if holder != id && !resolving(inFlight, holder) {
+		if holder != id && !d.resolving(holder) {
 			blocked, outranked = true, outranked || holderAge.Compare(age) < 0
 		}
 	}
 	for _, lock := range d.replica.State().LocksAgainst(c.Footprint) {
 		meet(lock.Request, lock.Age)
 	}
-	for _, e := range inFlight {
-		if prepare, ok := e.Command.(*group.Prepare); ok && group.Conflict(e.Footprint, c.Footprint) {
+	for e := range d.replica.Preparing(c.Footprint.All) {
+		if prepare := e.Command.(*group.Prepare); group.Conflict(e.Footprint, c.Footprint) {
 			meet(prepare.ID(), prepare.Age)
 		}
 	}
@@ -146,44 +161,39 @@ func (d *Desk) giveWay(c *Call, age group.Age, inFlight []*replica.Entry) bool {
 		return true
 	}
 	if blocked {
-		d.writes.parked = append(d.writes.parked, d.waiter(c))
+		d.writes.park(c, d.node.Clock.Now())
 	}
 	return blocked
 }
 
-func resolving(inFlight []*replica.Entry, id group.RequestID) bool {
-	return slices.ContainsFunc(inFlight, func(e *replica.Entry) bool {
-		resolve, ok := e.Command.(*group.Resolve)
-		return ok && resolve.Request == id
-	})
+func (d *Desk) resolving(id group.RequestID) bool {
+	for e := range d.replica.InFlight(id) {
+		if _, ok := e.Command.(*group.Resolve); ok {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *Desk) olderWaits(c *Call, age group.Age) bool {
-	return slices.ContainsFunc(d.writes.parked, func(w waiter) bool {
-		theirs, _ := ageOf(requestOf(w.Call))
-		return !w.void() && theirs.Compare(age) < 0 && group.Conflict(w.Footprint, c.Footprint)
-	})
+	for other := range d.writes.parked.Overlapping(c.Footprint.All) {
+		if theirs, _ := ageOf(requestOf(other)); theirs.Compare(age) < 0 && group.Conflict(other.Footprint, c.Footprint) {
+			return true
+		}
+	}
+	return false
 }
 
-// unpark starts again, oldest first, the parked calls that want any of the keys.
-func (d *Desk) unpark(set keys.Set) {
-	var woken []waiter
-	d.writes.parked = slices.DeleteFunc(d.writes.parked, func(w waiter) bool {
-		wakes := !w.void() && w.Footprint.All.Overlaps(set)
-		if wakes {
-			woken = append(woken, w)
-		}
-		return wakes
+// wake starts again, oldest first, the parked calls that want any of the keys.
+func (d *Desk) wake(set keys.Set) {
+	woken := slices.SortedFunc(d.writes.parked.Overlapping(set), func(a, b *Call) int {
+		ageA, _ := ageOf(requestOf(a))
+		ageB, _ := ageOf(requestOf(b))
+		return cmp.Or(ageA.Compare(ageB), cmp.Compare(a.From, b.From), cmp.Compare(a.Request.Call, b.Request.Call))
 	})
-	slices.SortStableFunc(woken, func(a, b waiter) int {
-		ageA, _ := ageOf(requestOf(a.Call))
-		ageB, _ := ageOf(requestOf(b.Call))
-		return ageA.Compare(ageB)
-	})
-	for _, w := range woken {
-		if !w.void() {
-			w.Held += d.node.Clock.Since(w.since)
-			d.start(w.Call)
+	for _, c := range slices.Compact(woken) {
+		if c.parkedAt != 0 {
+			d.start(c)
 		}
 	}
 }
@@ -195,20 +205,26 @@ func (d *Desk) writeApplied(applied group.Request, footprint kv.Footprint) {
 			d.start(c) // it met a lock
 		}
 	}
-	if _, plain := applied.(*group.Write); !plain && len(d.writes.parked) > 0 {
-		d.unpark(footprint.All)
+	if _, plain := applied.(*group.Write); !plain {
+		d.wake(footprint.All)
 	}
 }
 
-// chaseLocks has abandoned transactions finished, and reports whether there are any locks.
-func (d *Desk) chaseLocks() bool {
-	locks := d.replica.State().Locks()
-	for _, lock := range locks {
-		allowed := abandonedAfter * time.Duration(1+min(lock.Attempt/2, 8))
-		overdue := d.node.Clock.Reading() > lock.Revision+clock.Revisions(allowed)
-		if overdue && !resolving(d.replica.InFlight(lock.Keys), lock.Request) {
+// chaseLocks has abandoned transactions finished.
+func (d *Desk) chaseLocks() {
+	n := d.node
+	for _, lock := range d.replica.State().Locks() {
+		age := time.Duration(n.Clock.Reading()-lock.Revision) * time.Microsecond
+		if age < abandonedAfter/4 || d.resolving(lock.Request) {
+			continue
+		}
+		allowed, id := abandonedAfter, lock.Request
+		n.Peers.Watch(id.Node)
+		if n.Peers.Alive(id.Node) && !n.Leases.Ended(id.Node, id.Boot, nil) {
+			allowed = neglectedAfter
+		}
+		if age > allowed+time.Duration(min(lock.Attempt/2, 8))*abandonedAfter {
 			d.env.Recover(lock)
 		}
 	}
-	return len(locks) > 0
 }

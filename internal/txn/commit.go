@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"errors"
+
 	"github.com/shapeshift-kv/shapeshift/internal/group"
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
@@ -37,7 +39,7 @@ func (c *Coordinator) poll(job *route.Job, done func(group.Outcome, error)) {
 // commit makes one attempt at a transaction across groups.
 func (c *Coordinator) commit(op *operation) {
 	id, all := c.tickets.issue(), op.footprint.All
-	job := &route.Job{Keys: all, Origin: op.origin, Deadline: op.deadline}
+	job := &route.Job{Keys: all, Origin: op.origin, Deadline: op.deadline, Yields: true}
 	job.Body = func(span keys.Span) wire.Body {
 		return &wire.Propose{Request: &group.Prepare{
 			Ticket: c.tickets.ticket(id), Age: op.age, Attempt: uint8(min(op.attempts, 255)),
@@ -45,7 +47,10 @@ func (c *Coordinator) commit(op *operation) {
 		}}
 	}
 	c.poll(job, func(outcome group.Outcome, err error) {
-		if err != nil {
+		busy := errors.Is(err, route.ErrBusy)
+		if busy { // one group will never vote, so the attempt cannot commit
+			outcome = group.Outcome{Status: group.Refused}
+		} else if err != nil {
 			c.tickets.abandon(id)
 			if len(op.footprint.Writes) == 0 {
 				c.fail(op, harmless(err))
@@ -61,10 +66,12 @@ func (c *Coordinator) commit(op *operation) {
 				c.tickets.abandon(id)
 			}
 		})
-		switch outcome.Status {
-		case group.Done:
+		switch {
+		case busy:
+			c.fail(op, kv.ErrOverloaded)
+		case outcome.Status == group.Done:
 			c.answer(op, id, outcome)
-		case group.Refuted:
+		case outcome.Status == group.Refuted:
 			c.end(op, kv.Result{Revision: c.Clock.Newest()}, nil)
 		default:
 			c.retry(op, c.commit)

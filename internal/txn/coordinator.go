@@ -22,6 +22,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/route"
+	"github.com/shapeshift-kv/shapeshift/internal/strain"
 )
 
 const (
@@ -29,7 +30,7 @@ const (
 	Timeout = 8 * time.Second
 
 	// These leave room for a busy node to ride out a two-second stall without turning anyone away.
-	maxOpen      = 40_000
+	maxOpen      = 24_000
 	maxOpenBytes = 256 << 20
 )
 
@@ -40,6 +41,7 @@ type Config struct {
 	Peers  *liveness.Peers
 	Out    *outbox.Outbox
 	Router *route.Router
+	Strain *strain.Gauge
 	Rand   *rand.Rand
 }
 
@@ -78,6 +80,7 @@ type operation struct {
 	deadline  clock.Instant
 	age       group.Age
 	attempts  int
+	committed bool // only its answers are still to be read
 	size      int
 	done      func(kv.Result, error)
 }
@@ -104,7 +107,7 @@ func (c *Coordinator) admit(txn *kv.Txn, origin plan.NodeID, done func(kv.Result
 	case c.tickets.boot == 0 || cutOff:
 		done(kv.Result{}, kv.ErrUnavailable)
 		return nil
-	case c.open >= maxOpen || c.openBytes >= maxOpenBytes:
+	case c.open >= maxOpen || c.openBytes >= maxOpenBytes || c.Strain.Refuses():
 		done(kv.Result{}, kv.ErrOverloaded)
 		return nil
 	}

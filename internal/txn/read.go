@@ -44,7 +44,7 @@ func (p parts) answers() []kv.Answers {
 func (c *Coordinator) gather(op *operation, set keys.Set, body func(keys.Span) wire.Body, done func(parts, error)) {
 	var got parts
 	size := 0
-	job := &route.Job{Keys: set, Origin: op.origin, Deadline: op.deadline, Yields: true, Body: body}
+	job := &route.Job{Keys: set, Origin: op.origin, Deadline: op.deadline, Yields: !op.committed, Body: body}
 	job.Each = func(span keys.Span, reply *wire.Reply) {
 		got = append(got, part{span, reply})
 		failure := reply.Failure

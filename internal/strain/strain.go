@@ -1,0 +1,84 @@
+// Package strain keeps an overloaded node from making its own overload worse.
+//
+// Two things turn a slow node into a stuck one: taking on work faster than it is finished, and
+// doing again whatever is late. A Gauge rations both.
+package strain
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/clock"
+)
+
+const (
+	// A loop this busy has a queue that is growing.
+	saturated = 0.95
+	// It may stay so for this many reports before any work is refused, which is enough to clear the
+	// burst that follows an election.
+	grace = 5
+	// The share of new work that is refused rises and falls by these with each report.
+	shedStep, relentStep = 0.15, 0.1
+
+	// A request that is merely late is far more often queued than lost. The burst covers what one
+	// broken connection can lose.
+	retryBurst, retriesPerSecond = 2048, 500
+
+	// Looking through a queue for what is overdue takes about a twentieth of this for each item.
+	sweepCost = 4 * time.Microsecond
+)
+
+// A Gauge belongs to one node's loop.
+type Gauge struct {
+	clock  *clock.Clock
+	random *rand.Rand
+
+	busyReports int
+	refuse      float64
+
+	retries    float64
+	refilledAt clock.Instant
+}
+
+// New returns the gauge of an idle node.
+func New(c *clock.Clock, random *rand.Rand) *Gauge { return &Gauge{clock: c, random: random} }
+
+// Worked takes in the share of the last tenth of a second for which the loop was busy.
+func (g *Gauge) Worked(share float64) {
+	if share < saturated {
+		if g.refuse = max(g.refuse-relentStep, 0); g.refuse == 0 {
+			g.busyReports = 0
+		}
+		return
+	}
+	if g.busyReports++; g.busyReports > grace {
+		g.refuse = min(g.refuse+shedStep, 1)
+	}
+}
+
+// Refuses reports whether a piece of new work should be turned away.
+func (g *Gauge) Refuses() bool { return g.refuse > 0 && g.random.Float64() < g.refuse }
+
+// MayRetry reports whether a request may be sent again for no better reason than that it is late.
+func (g *Gauge) MayRetry() bool {
+	g.retries = min(g.retries+g.clock.Since(g.refilledAt).Seconds()*retriesPerSecond, retryBurst)
+	g.refilledAt = g.clock.Now()
+	if g.retries < 1 {
+		return false
+	}
+	g.retries--
+	return true
+}
+
+// A Sweep spaces out the searches of one queue for what is overdue, so that they never take more
+// than a small share of the loop however long the queue is. The zero value is due.
+type Sweep struct{ at clock.Instant }
+
+// Due reports whether a queue of that length should be searched now.
+func (s *Sweep) Due(now clock.Instant, length int) bool {
+	if now < s.at {
+		return false
+	}
+	s.at = now.Add(time.Duration(length) * sweepCost)
+	return true
+}
