@@ -239,10 +239,12 @@ func (c *Controller) inTransit(p *plan.Plan) bool {
 func (c *Controller) relieve(h *Held, from, to plan.NodeID) {
 	s := c.steering(h)
 	at, ok := c.situation(h)
+	lags := func(node plan.NodeID) bool { return at.group.Condition(node) == place.Behind }
 	switch goal := h.Plan().Goal; {
 	case !ok:
 	case to == 0:
 		c.halve(h)
+	case slices.ContainsFunc(goal.Voters, lags): // a group that is struggling has nothing to spare
 	case !goal.Copies.Has(to):
 		s.moves = c.places.Start(&at.group, place.Move{From: from, To: to}, h.Usage().TotalBytes <= smallGroup)
 		s.moving = c.Clock.Now()

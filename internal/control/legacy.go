@@ -80,7 +80,8 @@ func (c *Controller) steering(h *Held) *steered {
 	if span.End < s.span.End {
 		rest := keys.Span{Start: span.End, End: s.span.End}
 		s.ledger = s.ledger.Restart() // its credits were earned on other keys too
-		c.keep(&legacy{Legacy: wire.Legacy{Span: rest, Traffic: s.traffic.Within(rest), Ledger: s.ledger, Moves: s.moves}})
+		// The moves stay with the left half, or every group cut from this one would go the same way.
+		c.keep(&legacy{Legacy: wire.Legacy{Span: rest, Traffic: s.traffic.Within(rest), Ledger: s.ledger}})
 		s.traffic, s.cutAt = s.traffic.Within(span), now
 	}
 	s.span = span

@@ -74,7 +74,7 @@ func (c *Controller) situation(h *Held) (*situation, bool) {
 		return nil, false
 	}
 	if bounds.Available == 0 { // the policy has sent it to sites where it has no copy yet
-		bounds.Available, bounds.Leaders = bounds.Sites, bounds.Sites
+		bounds.Live, bounds.Available, bounds.Leaders = bounds.Sites, bounds.Sites, bounds.Sites
 	}
 	demand := model.Demand{
 		Rates: observe.Arrivals(s.traffic.Recent(c.gauge.World)),

@@ -18,7 +18,8 @@ type Choice struct {
 type Bounds struct {
 	Protocols []plan.Protocol
 	Sites     Sites // those that hold copies
-	Available Sites // those of them that answer and keep up
+	Live      Sites // those of them that answer and are not swamped, which rowaa would wait for sooner or later
+	Available Sites // those of them whose copies keep up, and so could take on a role now
 	Leaders   Sites // those of them that may lead
 	Voters    int   // how many sites vote under owner and subset; 1 keeps the votes inside the leader's
 }

@@ -60,11 +60,11 @@ func (m *Model) Mean(c Choice) float64 {
 func (m *Model) Readers(c Choice) Sites {
 	switch c.Protocol {
 	case plan.Rowaa:
-		return m.Bounds.Available | Only(c.Leader)
+		return m.Bounds.Live | Only(c.Leader)
 	case plan.Owner:
 		return Only(c.Leader)
 	case plan.Subset:
-		return c.Readers&m.Bounds.Available | Only(c.Leader)
+		return c.Readers&m.Bounds.Live | Only(c.Leader)
 	}
 	return 0
 }
@@ -124,7 +124,7 @@ func (m *Model) read(site, leader int, readers Sites, window float64) float64 {
 func (m *Model) majority(site int) float64 {
 	var room [8]float64
 	trips := room[:0]
-	for other := range m.Bounds.Available.All() {
+	for other := range m.Bounds.Live.All() {
 		trips = append(trips, max(m.World.Trip(site, other), m.World.RTT[site][site]))
 	}
 	slices.Sort(trips)

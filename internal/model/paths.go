@@ -29,7 +29,7 @@ func (m *Model) pathsFrom(leader int) *pathSet {
 		}
 	}
 	var room [8]int
-	order := w.Nearest(room[:0], leader, m.Bounds.Available)
+	order := w.Nearest(room[:0], leader, m.Bounds.Live)
 	all := m.Bounds.Sites.Len()
 	few := min(all, m.Bounds.Voters)
 	for to := range n {

@@ -129,13 +129,24 @@ func (l *Ledger) Record(step Step) (Standing, bool) {
 	if len(leads) == 0 {
 		return Standing{}, false
 	}
+	return l.judge(l.foremost(), step), true
+}
+
+func (l *Ledger) foremost() *lead {
+	leads := l.leads
 	best := &leads[0]
 	for i := range leads {
 		if leads[i].credit > best.credit*1.001 { // ties go to the simpler protocol
 			best = &leads[i]
 		}
 	}
-	return l.judge(best, step), true
+	// A return goes to the plan that was left, which may have had far longer to prove itself.
+	for i := range leads {
+		if leads[i].choice == l.previous && leads[i].credit > 0.85*best.credit {
+			return &leads[i]
+		}
+	}
+	return best
 }
 
 // Restart returns a ledger with no credits, for when the plan or the keys have changed for some

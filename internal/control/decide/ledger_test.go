@@ -110,10 +110,12 @@ var (
 	hovering = []scenario{
 		swings("28-42%, 4 s", all, 2000, 0.28, 0.42, 4),
 		swings("28-42%, 4 s, three protocols", three, 2000, 0.28, 0.42, 4),
+		swings("38-52%, 4 s", all, 2000, 0.38, 0.52, 4),
+		swings("38-52%, 4 s, three protocols", three, 2000, 0.38, 0.52, 4),
 		swings("20-55%, 4 s, three protocols", three, 2000, 0.20, 0.55, 4),
-		swings("30-45%, 10 s, three protocols", three, 2000, 0.30, 0.45, 10),
-		swings("20-50%, 2 s", all, 2000, 0.20, 0.50, 2),
-		swings("steady at the crossover, 10 a second", three, 10, 0.375, 0.375, 4),
+		swings("38-52%, 10 s, three protocols", three, 2000, 0.38, 0.52, 10),
+		swings("30-60%, 2 s", all, 2000, 0.30, 0.60, 2),
+		swings("steady at the crossover, 10 a second", three, 10, 0.45, 0.45, 4),
 	}
 	moving = scenario{"the writer moves every 20 s", 20, 80, all, func(second float64) model.Flows {
 		return modeltest.From(int(second/20+4)%5, model.Mix{Reads: 400, Writes: 800})
@@ -123,9 +125,9 @@ var (
 	}}
 	slight = scenario{"a gain of 7% that lasts", 30, 60, all, func(second float64) model.Flows {
 		if second < 30 {
-			return writeShare(2000, 0.25)
+			return writeShare(2000, 0.35)
 		}
-		return writeShare(2000, 0.35)
+		return writeShare(2000, 0.485)
 	}}
 )
 

@@ -42,14 +42,14 @@ func (m *Map) Bounds(g *Group, swamped model.Sites) model.Bounds {
 		}
 	}
 	for _, node := range g.Plan.Copies {
-		_, reads := g.Plan.Reader(node)
-		condition := g.Condition(node)
-		if site := m.Site(node); site >= 0 && (condition == Ready || condition == Behind && reads) {
-			b.Available |= model.Only(site) & b.Sites &^ swamped
+		site, condition := m.SitesOf(plan.Nodes{node})&b.Sites, g.Condition(node)
+		if node != g.Leader && (condition >= Down || site&swamped != 0) {
+			continue
 		}
-	}
-	if site := m.Site(g.Leader); site >= 0 {
-		b.Available |= model.Only(site) & b.Sites
+		b.Live |= site
+		if _, reads := g.Plan.Reader(node); reads || condition == Ready {
+			b.Available |= site
+		}
 	}
 	b.Leaders = b.Available
 	if site := slices.Index(m.Sites, g.Policy.PinLeader); site >= 0 && b.Available.Has(site) {

@@ -34,7 +34,7 @@ func Bounds(protocols ...plan.Protocol) model.Bounds {
 		protocols = plan.Protocols
 	}
 	all := model.First(5)
-	return model.Bounds{Protocols: protocols, Sites: all, Available: all, Leaders: all, Voters: 3}
+	return model.Bounds{Protocols: protocols, Sites: all, Live: all, Available: all, Leaders: all, Voters: 3}
 }
 
 // Everywhere returns a mix divided evenly among five sites.
