@@ -52,7 +52,16 @@ memory that cuts each transaction at random, 50,000 requests (18,492 writes, and
 errors) gave no difference, and the first run had already passed. That says little unless the test
 can fail, so twelve bugs were planted, one at a time. Eleven were caught. The survivor miscounted a
 key deleted twice in one transaction, which random keys almost never did. The generator now repeats
-its last key a quarter of the time, and catches it after 235 writes.
+its last key a quarter of the time, and catches it.
+
+Real nodes passed at the first attempt too: one node, and six in three sites, cut into 21 groups
+whose protocols and leaders changed between rounds.
+
+Then a longer run died without a word. It was etcd that had ended the process, behind a logger that
+the test had silenced. Four requests do it: put `b`; in one transaction, delete from `a` to the end and
+put `b`; compact at that transaction's revision; get `b`. etcd exits with "range failed to find
+revision pair". The generator now compacts one revision lower in that one case, and six seeds of
+50,000 requests each pass in memory, with the two that had died among them.
 
 On a busy machine, all the steps of a one-key get or put take 0.65 µs, with 4 and 3 allocations.
 Translating from and to etcd's types adds about 0.5 µs and 3 allocations.

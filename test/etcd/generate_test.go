@@ -24,9 +24,10 @@ const future = 1 << 40
 // A generator makes requests, with etcd's revisions in them. A few are bad in each possible way.
 type generator struct {
 	*rand.Rand
-	keys   []string // the keys that may be put
-	last   []byte   // repeated often, so that the operations of a transaction meet
-	newest int64
+	keys    []string // the keys that may be put
+	last    []byte   // repeated often, so that the operations of a transaction meet
+	newest  int64
+	fragile []int64 // revisions that etcd may not survive being compacted at
 }
 
 func (g *generator) oneIn(n int) bool { return g.IntN(n) == 0 }
@@ -107,9 +108,7 @@ func (g *generator) request() proto.Message {
 	case n < 58:
 		return g.wideTxn()
 	default:
-		t := g.txn(3)
-		spareEtcd(t)
-		return t
+		return g.txn(3)
 	}
 }
 
@@ -220,18 +219,23 @@ func (g *generator) wideTxn() *pb.TxnRequest {
 	return &pb.TxnRequest{Success: append(reads(outer), nested)}
 }
 
-// spareEtcd changes what would crash etcd 3.7: a put that keeps the value or lease of a key which
-// its transaction has deleted. Only a delete to the end of the keys gets that past etcd's checks.
-func spareEtcd(t *pb.TxnRequest) {
+// spareEtcd changes what would crash etcd 3.7. Its checks let a transaction put a key that it has
+// deleted, if the delete runs to the end of the keys. It then dies if the put keeps the key's value
+// or lease, or if the key is read after a compaction at exactly that transaction's revision.
+func (g *generator) spareEtcd(request proto.Message) {
 	endless := false
-	walk(t, func(m proto.Message) {
+	walk(request, func(m proto.Message) {
 		if r, ok := m.(*pb.DeleteRangeRequest); ok && string(r.RangeEnd) == "\x00" {
 			endless = true
 		}
 	})
-	walk(t, func(m proto.Message) {
+	walk(request, func(m proto.Message) {
 		if r, ok := m.(*pb.PutRequest); ok && endless {
 			r.IgnoreValue, r.IgnoreLease = false, false
+			g.fragile = append(g.fragile, g.newest+1)
 		}
 	})
+	for r, ok := request.(*pb.CompactionRequest); ok && slices.Contains(g.fragile, r.Revision); {
+		r.Revision--
+	}
 }

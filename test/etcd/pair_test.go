@@ -12,7 +12,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/embed"
-	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
@@ -46,7 +45,7 @@ func startEtcd(t *testing.T) pb.KVClient {
 	config.ListenClientUrls, config.AdvertiseClientUrls = loopback, loopback
 	config.ListenPeerUrls, config.AdvertisePeerUrls = loopback, loopback
 	config.InitialCluster = config.InitialClusterFromName(config.Name)
-	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
+	config.LogLevel = "panic" // etcd's last words, if it ends the process
 	config.UnsafeNoFsync = true
 	config.EnableGRPCGateway = false
 	server, err := embed.StartEtcd(config)
@@ -123,7 +122,7 @@ func newPair(t *testing.T, address string) *pair {
 		outcomes:  make(map[string]int),
 	}
 	empty := p.headerRevision()
-	p.revisions = revisions{ours: []int64{empty}, highest: empty}
+	p.revisions = revisions{ours: []int64{empty}, highest: empty, rng: rand.New(rand.NewPCG(*seed, 1))}
 	return p
 }
 
@@ -160,6 +159,7 @@ func (p *pair) play(usualRounds int, between func()) {
 		for range requestsPerRound {
 			g.newest = p.revisions.newest()
 			request := g.request()
+			g.spareEtcd(request)
 			r, isRange := request.(*pb.RangeRequest)
 			// Given a sort target but no order, etcd's stream sorts each message, and loses its place.
 			streamable := isRange && (r.SortTarget == pb.RangeRequest_KEY || r.SortOrder != pb.RangeRequest_NONE)
@@ -172,7 +172,7 @@ func (p *pair) play(usualRounds int, between func()) {
 
 func (p *pair) expectSame(request proto.Message, stream bool) {
 	p.t.Helper()
-	translated := p.revisions.translate(p.generator.Rand, request)
+	translated := p.revisions.translate(request)
 	want, wantErr := send(p.t.Context(), p.etcd, request, stream)
 	got, err := send(p.t.Context(), p.ours, translated, stream)
 	fail := func(what string, got, want any) {

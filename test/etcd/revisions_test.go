@@ -29,8 +29,9 @@ func walk(m proto.Message, visit func(proto.Message)) {
 
 // revisions pairs etcd's revisions, which count writes from 1, with this store's.
 type revisions struct {
-	ours    []int64 // ours[i] goes with etcd's i+1; strictly rising
-	highest int64   // of all our headers
+	ours    []int64    // ours[i] goes with etcd's i+1; strictly rising
+	highest int64      // of all our headers
+	rng     *rand.Rand // apart from the generator's, so that our revisions do not change the requests
 }
 
 func (r *revisions) newest() int64 { return int64(len(r.ours)) }
@@ -47,7 +48,7 @@ func (r *revisions) toOurs(etcds int64) int64 {
 }
 
 // snapshot returns one of our many revisions at which the store was as etcd was at its own.
-func (r *revisions) snapshot(rng *rand.Rand, etcds int64) int64 {
+func (r *revisions) snapshot(etcds int64) int64 {
 	if etcds <= 0 || etcds == future {
 		return r.toOurs(etcds)
 	}
@@ -55,17 +56,17 @@ func (r *revisions) snapshot(rng *rand.Rand, etcds int64) int64 {
 	if etcds < r.newest() {
 		last = r.ours[etcds] - 1
 	}
-	return []int64{first, last, first + rng.Int64N(last-first+1)}[rng.IntN(3)]
+	return []int64{first, last, first + r.rng.Int64N(last-first+1)}[r.rng.IntN(3)]
 }
 
 // translate returns a request for etcd as it is to be sent to this store.
-func (r *revisions) translate(rng *rand.Rand, request proto.Message) proto.Message {
+func (r *revisions) translate(request proto.Message) proto.Message {
 	request = proto.Clone(request)
 	walk(request, func(m proto.Message) {
 		var fields []*int64
 		switch m := m.(type) {
 		case *pb.RangeRequest:
-			m.Revision = r.snapshot(rng, m.Revision)
+			m.Revision = r.snapshot(m.Revision)
 			fields = []*int64{&m.MinModRevision, &m.MaxModRevision, &m.MinCreateRevision, &m.MaxCreateRevision}
 		case *pb.CompactionRequest:
 			fields = []*int64{&m.Revision}
