@@ -52,7 +52,8 @@ memory that cuts each transaction at random, 50,000 requests (18,492 writes, and
 errors) gave no difference, and the first run had already passed. That says little unless the test
 can fail, so twelve bugs were planted, one at a time. Eleven were caught. The survivor miscounted a
 key deleted twice in one transaction, which random keys almost never did. The generator now repeats
-its last key a quarter of the time, and catches it.
+its last key a quarter of the time, and catches it. With that change, and a default run cut from 5,000
+requests to 2,000, two other planted bugs got through, so those rare shapes are now also sent by hand.
 
 Real nodes passed at the first attempt too: one node, and six in three sites, cut into 21 groups
 whose protocols and leaders changed between rounds.

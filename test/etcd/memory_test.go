@@ -35,7 +35,31 @@ func startInMemory(t *testing.T) (address string) {
 func TestSameAsEtcdInMemory(t *testing.T) {
 	p := newPair(t, startInMemory(t))
 	p.play(8, nil)
+	p.sendRareTxns()
 	p.sendLargeRequests()
+}
+
+// sendRareTxns sends what random requests seldom hit. The store is cut anew for each.
+func (p *pair) sendRareTxns() {
+	put := func(key string) *pb.RequestOp {
+		return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key)}}}
+	}
+	del := func(key, end string) *pb.RequestOp {
+		r := &pb.DeleteRangeRequest{Key: []byte(key), RangeEnd: []byte(end)}
+		return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: r}}
+	}
+	for range 20 {
+		for _, ops := range [][]*pb.RequestOp{
+			{del("a", "a\x00\x00")}, // may be one key in each of two groups
+			{del("a", ""), del("a", "")},
+			{put("a"), del("a", "\x00")},
+			{del("a", "\x00"), put("a")},
+		} {
+			p.expectSame(&pb.TxnRequest{Success: []*pb.RequestOp{put("a"), put("a\x00")}}, false)
+			p.expectSame(&pb.TxnRequest{Success: ops}, false)
+			p.expectSame(&pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b")}, false)
+		}
+	}
 }
 
 // sendLargeRequests tries sizes just inside the limit, just outside it, and beyond what gRPC reads.
