@@ -11,10 +11,12 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
 
+// ShiftLength is the time that one Shift covers.
+const ShiftLength = 3 * time.Second
+
 const (
 	maxSwitches = 8192
 	maxShifts   = 64
-	shiftLength = 5 * time.Second
 	// measuredAfter is how long after its end a switch's record stops changing.
 	measuredAfter = 4 * time.Second
 )
@@ -62,8 +64,8 @@ func (l *switchLog) trim() []wire.Switch {
 func shiftsOf(switches []wire.Switch, asOf time.Time) []Shift {
 	shifts := []Shift{}
 	for len(switches) > 0 {
-		start := endOf(switches[0]).Truncate(shiftLength)
-		end := start.Add(shiftLength)
+		start := endOf(switches[0]).Truncate(ShiftLength)
+		end := start.Add(ShiftLength)
 		byProtocol := map[string][]wire.Switch{}
 		for ; len(switches) > 0 && endOf(switches[0]).Before(end); switches = switches[1:] {
 			protocol, _ := parsePlan(switches[0].To)

@@ -18,7 +18,8 @@ import (
 
 const (
 	statusInterval = 20 * time.Second
-	margin         = "      " // as wide as the time that starts a line
+	gathering      = 2 * time.Second // by when a node has heard of every switch
+	margin         = "      "        // as wide as the time that starts a line
 )
 
 var phases = map[string]string{
@@ -98,14 +99,15 @@ func (s *story) healed(site string) {
 	s.tell("You healed " + site + ". It catches up before it answers again.")
 }
 
-// progress tells of the shifts that have been measured by now, and now and then of the waits.
+// progress tells of the shifts that are over, and now and then of the waits.
 func (s *story) progress(p bench.Progress, view overview.View) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	told := s.told
 	for _, shift := range view.Shifts {
 		// The switches made while the rows were loading are no part of the day.
-		if shift.Final && shift.Time > told && shift.Time > s.dawn.Add(-5*time.Second).UnixMilli() {
+		end := time.UnixMilli(shift.Time).Add(overview.ShiftLength)
+		if shift.Time > told && end.After(s.dawn) && time.Since(end) > gathering {
 			s.tellLocked(s.describeLocked(shift)...)
 			s.told = shift.Time
 		}
@@ -129,9 +131,7 @@ func (s *story) describeLocked(shift overview.Shift) []string {
 	if shift.Switches == 1 {
 		groups = "1 group"
 	}
-	if prefix := folder(shift.Start, shift.End); prefix != "" {
-		groups += " in " + prefix
-	}
+	groups += where(shift.Start, shift.End)
 	leaders := fmt.Sprintf("%d sites", len(shift.Leaders))
 	if len(shift.Leaders) <= 2 {
 		leaders = list(shift.Leaders)
@@ -140,9 +140,9 @@ func (s *story) describeLocked(shift overview.Shift) []string {
 	if len(shift.From) == 1 && shift.From[0] == shift.Protocol {
 		line = fmt.Sprintf("%s changed sites under %s, now led from %s", groups, shift.Protocol, leaders)
 	}
-	if shift.MeasuredAfter > 0 {
-		line += fmt.Sprintf(": waits went from %s to %s ms",
-			report.Millis(shift.MeasuredBefore), report.Millis(shift.MeasuredAfter))
+	if shift.PredictedAfter < shift.PredictedBefore {
+		line += fmt.Sprintf(", to cut waits from %s to %s ms",
+			report.Millis(shift.PredictedBefore), report.Millis(shift.PredictedAfter))
 	}
 	lines := []string{line + "."}
 	if meaning := meanings[shift.Protocol]; meaning != "" && !s.explained[shift.Protocol] {
@@ -152,13 +152,12 @@ func (s *story) describeLocked(shift overview.Shift) []string {
 	return lines
 }
 
-// folder returns what two keys have in common, up to the last slash in that.
-func folder(a, b string) string {
-	shared := 0
-	for shared < min(len(a), len(b)) && a[shared] == b[shared] {
-		shared++
+// where places a span of keys, unless it reaches an end of the key space.
+func where(start, end string) string {
+	if start == "" || end == "" {
+		return ""
 	}
-	return a[:strings.LastIndex(a[:shared], "/")+1]
+	return fmt.Sprintf(` between "%s" and "%s"`, start, end)
 }
 
 func list[T ~string](names []T) string {

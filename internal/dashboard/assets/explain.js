@@ -32,11 +32,14 @@ function traffic({ sites }) {
   const columns = [
     ["from", "wide"], ["reads/s", "number"], ["ms (model)", "number"], ["writes/s", "number"], ["ms (model)", "number"],
   ];
-  const waits = (measured, predicted) => [wait(measured), faint(` (${wait(predicted)})`)];
+  // With traffic, a wait of zero is one too short to measure.
+  const known = (ms) => wait(ms || Number.MIN_VALUE);
+  const cells = (perSecond, measured, predicted) =>
+    perSecond >= 0.05 ? [rate(perSecond), [known(measured), faint(` (${known(predicted)})`)]] : [faint("0"), ""];
   return table(columns, sites.map((s) => [
     s.site,
-    rate(s.reads_per_s), waits(s.measured_read_ms, s.predicted_read_ms),
-    rate(s.writes_per_s), waits(s.measured_write_ms, s.predicted_write_ms),
+    ...cells(s.reads_per_s, s.measured_read_ms, s.predicted_read_ms),
+    ...cells(s.writes_per_s, s.measured_write_ms, s.predicted_write_ms),
   ]));
 }
 

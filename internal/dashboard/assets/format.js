@@ -9,7 +9,8 @@ export const clock = (time) => new Date(time).toLocaleTimeString("en-GB");
 // wait gives milliseconds to the digits that matter. Zero means that there was nothing to measure.
 export function wait(ms) {
   if (!ms) return "–";
-  return ms < 99.95 ? ms.toFixed(ms < 0.995 ? 2 : 1) : count(ms);
+  if (ms < 0.1) return "<0.1";
+  return ms < 99.95 ? ms.toFixed(1) : count(ms);
 }
 
 // parsePlan reads a plan's description, such as subset@genoa+newark.

@@ -19,7 +19,7 @@ export function sharedLength(a, b) {
   return length;
 }
 
-export const describeSpan = (start, end) => `${start || "the first key"} … ${end || "the last"}`;
+export const describeSpan = (start, end) => `${start || "(start)"} … ${end || "(end)"}`;
 
 // holding returns the index of the item that holds a key, in a list of stripes or bands.
 export function holding(items, key) {

@@ -33,7 +33,8 @@ function keyAxis({ bands, frames }, height) {
   return { y, indexAt, starts };
 }
 
-// blocksOf joins each stripe with its like in the following frames, into one rectangle.
+// blocksOf joins each stripe with its like in the following frames, into one rectangle. Blocks of
+// one plan that mostly abut share a patch, which needs only one label.
 function blocksOf(frames, time, axis) {
   const blocks = [];
   let open = new Map();
@@ -41,10 +42,14 @@ function blocksOf(frames, time, axis) {
     const continued = new Map();
     frame.stripes.forEach((stripe, j) => {
       const [top, bottom] = [axis.y(stripe), axis.y(frame.stripes[j + 1])];
-      const id = `${top} ${bottom} ${stripe.protocol} ${stripe.leader}`;
+      const plan = `${stripe.protocol} · ${stripe.leader}`;
+      const id = `${top} ${bottom} ${plan}`;
       let block = open.get(id);
       if (!block) {
-        block = { ...stripe, top, bottom, left: Math.round(time.edge(i)) };
+        const overlap = (b) => Math.min(b.bottom, bottom) - Math.max(b.top, top);
+        const continues = (b) => b.plan === plan && 2 * overlap(b) > Math.max(b.bottom - b.top, bottom - top);
+        const patch = [...open.values()].find(continues)?.patch ?? blocks.length;
+        block = { ...stripe, plan, patch, top, bottom, left: Math.round(time.edge(i)) };
         blocks.push(block);
       }
       block.right = Math.round(time.x(frame.time));
@@ -63,10 +68,14 @@ function drawBlocks(pen, blocks, colourOf) {
   pen.font = `500 11px ${themed("sans")}`;
   pen.fillStyle = "rgb(8 12 18 / 0.78)";
   pen.textAlign = "center";
-  for (const b of blocks.filter((block) => block.protocol && block.bottom - block.top >= labelHeight - 1)) {
-    const fits = (text) => pen.measureText(text).width + 14 < b.right - b.left;
-    const label = [`${b.protocol} · ${b.leader}`, b.leader].find(fits) ?? "";
-    pen.fillText(label, (b.left + b.right) / 2, (b.top + b.bottom) / 2 + 0.5);
+  const labelled = new Set();
+  const tall = blocks.filter((b) => b.protocol && b.bottom - b.top >= labelHeight - 2);
+  for (const b of tall.sort((p, q) => q.right - q.left - (p.right - p.left))) {
+    const label = [b.plan, b.leader].find((text) => pen.measureText(text).width + 14 < b.right - b.left);
+    if (label && !labelled.has(b.patch)) {
+      labelled.add(b.patch);
+      pen.fillText(label, (b.left + b.right) / 2, (b.top + b.bottom) / 2 + 0.5);
+    }
   }
 }
 

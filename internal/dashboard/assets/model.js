@@ -11,8 +11,8 @@ const chart = byId("model");
 const isClose = (band) => Math.abs(band.predicted_ms - band.measured_ms) <= Math.max(0.15 * band.measured_ms, 2);
 
 export function drawModel(view, chosenKey, choose) {
-  const bands = view.bands.filter((band) => band.measured_ms > 0 && band.rate >= 1).sort((a, b) => b.rate - a.rate);
-  const [left, right, top, bottom] = [44, chart.clientWidth - 2, 4, chart.clientHeight - 20];
+  const bands = view.bands.filter((band) => band.rate >= 1).sort((a, b) => b.rate - a.rate);
+  const [left, right, top, bottom] = [44, chart.clientWidth - 8, 4, chart.clientHeight - 20];
   const waits = bands.flatMap((band) => [band.predicted_ms, band.measured_ms]);
   const [x, y] = [waitScale(waits, left, right), waitScale(waits, bottom, top)];
   const chosen = view.bands[holding(view.bands, chosenKey)];

@@ -1,11 +1,11 @@
 // Maps times and waits to pixels.
 
-const shortestWindow = 60_000;
+const shortestWindow = 30_000;
 const tickSeconds = [10, 30, 60, 120, 300, 600, 1800, 3600, 7200];
 
 // timeScale is shared by the charts that are stacked, so that one moment is at one x in all of them.
 export function timeScale({ frames, interval_s }, width) {
-  const [left, right] = width < 600 ? [60, width - 60] : [150, width - 84];
+  const [left, right] = width < 600 ? [60, width - 60] : [140, width - 84];
   const end = frames.at(-1).time;
   const start = Math.min(frames[0].time - 1000 * interval_s, end - shortestWindow);
   const x = (time) => left + ((right - left) * (time - start)) / (end - start);
@@ -24,7 +24,7 @@ export function timeScale({ frames, interval_s }, width) {
 export function waitScale(waits, from, to) {
   const known = waits.filter((ms) => ms > 0);
   const low = Math.max(Math.floor(Math.log10(Math.min(1, ...known))), -1);
-  const high = Math.max(Math.log10(Math.max(100, ...known)) + 0.1, low + 1);
+  const high = Math.max(Math.log10(Math.max(100, ...known)) + 0.2, low + 1);
   const at = (ms) => from + ((to - from) * (Math.max(Math.log10(ms), low) - low)) / (high - low);
   const ticks = Array.from({ length: Math.floor(high) - low + 1 }, (_, i) => 10 ** (low + i));
   return { at, ticks };

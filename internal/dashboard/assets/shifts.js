@@ -6,7 +6,8 @@ import { describeSpan } from "./keys.js";
 import { protocolColour } from "./palette.js";
 
 const columns = [
-  ["time"], ["groups", "number"], ["to"], ["led from", "wide"], ["predicted, ms", "number"], ["measured, ms", "number"],
+  ["time"], ["groups", "number"], ["among", "wide"], ["to"], ["led from"],
+  ["predicted, ms", "number"], ["measured, ms", "number"],
 ];
 
 const change = (before, after) => (after ? [faint(`${wait(before)} → `), wait(after)] : faint("–"));
@@ -18,8 +19,10 @@ function row(shift) {
   return [
     faint(clock(shift.time)),
     count(shift.switches),
+    html("code", { title }, describeSpan(shift.start, shift.end)),
     html("span", { title }, swatch(protocolColour(shift.protocol)), shift.protocol),
-    html("span", { title }, shift.leaders.join(", ")),
+    html("span", { title: shift.leaders.join(", ") }, shift.leaders[0],
+      shift.leaders.length > 1 && faint(` +${shift.leaders.length - 1}`)),
     change(shift.predicted_before_ms, shift.predicted_after_ms),
     shift.final ? change(shift.measured_before_ms, shift.measured_after_ms) : faint("measuring…"),
   ];

@@ -1,0 +1,132 @@
+package demo
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/shapeshift-kv/shapeshift/internal/admin"
+)
+
+// A page is a tab of headless Chromium. Whatever it writes to its console fails the test, and that
+// includes exceptions, failed requests, and breaches of the content security policy.
+type page struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+func openBrowser(t *testing.T) page {
+	names := []string{"chromium", "chromium-browser", "google-chrome"}
+	found := slices.IndexFunc(names, func(name string) bool {
+		_, err := exec.LookPath(name)
+		return err == nil
+	})
+	if found < 0 {
+		t.Skip("the dashboard is not tested: install Chromium, as with `apt-get install chromium`")
+	}
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(names[found]), chromedp.DisableGPU,
+		chromedp.WindowSize(1440, 1100), chromedp.Flag("disable-component-update", true))
+	if os.Geteuid() == 0 {
+		options = append(options, chromedp.NoSandbox) // it will not start otherwise
+	}
+	ctx, closeBrowser := chromedp.NewExecAllocator(context.Background(), options...)
+	t.Cleanup(closeBrowser)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	messages := chromedp.Console(ctx)
+	var listening sync.WaitGroup
+	listening.Go(func() {
+		for message, err := range messages {
+			if err != nil {
+				return
+			}
+			t.Errorf("the console says: %v", message)
+		}
+	})
+	t.Cleanup(func() {
+		closeTab()
+		listening.Wait()
+	})
+	return page{t, ctx}
+}
+
+func (p page) do(steps ...chromedp.Action[chromedp.Void]) {
+	p.t.Helper()
+	ctx, cancel := context.WithTimeout(p.ctx, patience)
+	defer cancel()
+	if err := chromedp.Do(ctx, steps...); err != nil {
+		p.t.Fatal(err)
+	}
+}
+
+func (p page) await(condition string) {
+	p.t.Helper()
+	eventually(p.t, condition, func() bool {
+		holds, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool]("Boolean("+condition+")"))
+		return err == nil && holds
+	})
+}
+
+func (p page) awaitText(id, text string) {
+	p.t.Helper()
+	p.await(fmt.Sprintf("document.getElementById(%q).textContent.includes(%q)", id, text))
+}
+
+func (p page) awaitSitesUp(count int) {
+	p.t.Helper()
+	p.await(fmt.Sprint(`document.querySelectorAll("#sites .good").length === `, count))
+}
+
+func TestDashboard(t *testing.T) {
+	p := openBrowser(t)
+	s := start(t, "--days=0")
+
+	// The last group starts at a key that is markup, and not text.
+	const hostile = `\xff<img src=x onerror=alert(1)>&\"`
+	pin := admin.PinRequest{Prefix: hostile, Protocol: "quorum"}
+	if err := (admin.Client{Addr: s.address}).Post(t.Context(), "/api/pin", pin); err != nil {
+		t.Fatal(err)
+	}
+
+	t.Log("any node's own dashboard shows the whole cluster, and has no controls")
+	p.do(chromedp.Navigate("http://" + s.nodes[len(s.nodes)-1].Admin + "/"))
+	p.awaitSitesUp(5)
+	p.await(`document.querySelectorAll("#map .trip").length === 10`)
+	p.await(`document.querySelector("#waits .mean") && document.querySelector("#model .bubble")`)
+	p.await(`document.getElementById("demo").hidden`)
+	p.awaitText("legend", "quorum 1")
+
+	t.Log("a click explains a group, and keys are shown as text")
+	p.do(chromedp.Click(chromedp.CSS("#keyspace")))
+	p.await(`(key => key && document.querySelector("#explain code").textContent.startsWith(key))` +
+		`(document.getElementById("key").value)`)
+	p.do(chromedp.SetValue(chromedp.CSS("#key"), hostile), chromedp.SendKeys(chromedp.CSS("#key"), "\r"))
+	p.awaitText("explain", hostile)
+	p.awaitText("explain", "pinned")
+	p.await(`!document.querySelector("main img")`)
+
+	t.Log("the demo's controls work, even on the site whose node serves the page")
+	p.do(chromedp.Navigate("http://"+s.address+"/"), chromedp.Click(chromedp.CSS("#port")))
+	s.await("A port closes")
+	p.awaitText("port", "Reopen")
+	p.awaitText("source", "rotterdam-1")
+	p.do(chromedp.SetValue(chromedp.CSS("#victim"), "rotterdam"), chromedp.Click(chromedp.CSS("#cut")))
+	p.awaitText("sites", "rotterdamunreachable")
+	p.awaitSitesUp(4)
+	p.await(`document.querySelector("#shifts td") && document.querySelector("#waits .switch")`)
+	s.await(`groups? .*led from`)
+	p.do(chromedp.Click(chromedp.CSS("#cut")))
+	p.awaitSitesUp(5)
+
+	p.do(chromedp.Navigate("about:blank"))
+	if err := s.process.Process.Signal(os.Interrupt); err != nil {
+		t.Fatal(err)
+	}
+	s.checkEnd()
+	s.await("0 were wrong")
+}
