@@ -50,15 +50,22 @@ function drawFigures() {
     figure("Switches", count(switches), "in the last minute"));
 }
 
+function drawSource() {
+  const nodes = sum(view.sites.map((site) => site.nodes));
+  const silent = nodes - sum(view.sites.map((site) => site.heard));
+  fill(byId("source"),
+    `${plural(nodes, "node")} in ${plural(view.sites.length, "site")}, `,
+    `as seen from ${view.node} since ${clock(view.frames[0].time)}`,
+    silent > 0 && html("span", { class: "warn" }, ` · the figures leave out ${plural(silent, "silent node")}`));
+}
+
 function draw() {
   if (view.frames.length === 0) {
     fill(byId("source"), "Asking the nodes…");
     return;
   }
   const key = chosenKey ?? busiestKey;
-  const nodes = plural(sum(view.sites.map((site) => site.nodes)), "node");
-  fill(byId("source"),
-    `${nodes} in ${plural(view.sites.length, "site")}, as seen from ${view.node} since ${clock(view.frames[0].time)}`);
+  drawSource();
   drawFigures();
   drawDemo(view);
   drawKeySpace(view, key);
