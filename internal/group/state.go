@@ -51,6 +51,7 @@ type State struct {
 	Right    plan.GroupID // the group that starts at Span.End, if it could be merged into this one
 	Declined plan.Epoch   // Right will never be merged as frozen in this epoch, or an earlier one
 	FrozenAt Position     // zero unless frozen
+	SplitAt  Position     // of its last split, if any
 
 	ledger ledger
 }
@@ -130,10 +131,10 @@ func (s *State) setEpoch(epoch plan.Epoch) {
 func (s *State) Split(split *Split) *State {
 	s.setEpoch(s.Plan.Epoch + 1)
 	right := *s
-	right.ID, right.Applied = split.Right, Birth
+	right.ID, right.Applied, right.SplitAt = split.Right, Birth, Position{}
 	right.Span.Start, s.Span.End = split.Key, split.Key
 	right.ledger, s.ledger = s.ledger.within(right.Span), s.ledger.within(s.Span)
-	s.Right, s.Declined = right.ID, 0
+	s.Right, s.Declined, s.SplitAt = right.ID, 0, s.Applied
 	return &right
 }
 
@@ -165,6 +166,7 @@ func (s *State) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Right)
 	codec.Uint(c, &s.Declined)
 	s.FrozenAt.Code(c)
+	s.SplitAt.Code(c)
 	s.ledger.Code(c)
 	c.Require(!s.Span.Empty() && len(s.Plan.Voters) > 0)
 }

@@ -133,13 +133,18 @@ func (h *Host) unshelve(c *localCopy) {
 	c.replica.Close()
 }
 
-// discard gives up a copy for good, as of an epoch in which this node no longer has one.
+// discard gives up a copy for good, as of an epoch in which this node no longer has one. The store
+// forgets it only once the log has that epoch, or a crash would let an old snapshot bring it back.
 func (h *Host) discard(c *localCopy, epoch plan.Epoch) {
 	state := c.state()
 	h.unshelve(c)
 	c.desk.Close()
-	h.save(mvcc.Change{Clear: []keys.Span{state.Span}, Forget: []plan.GroupID{state.ID}})
 	h.node.Logs.Close(state.ID, epoch)
+	h.discarding = append(h.discarding, state.Span)
+	h.node.Logs.AfterSync(func() {
+		h.discarding = h.discarding[1:]
+		h.save(mvcc.Change{Clear: []keys.Span{state.Span}, Forget: []plan.GroupID{state.ID}})
+	})
 }
 
 // Stir implements replica.Owner and serve.Env.
@@ -196,15 +201,11 @@ func (c *localCopy) Surrender(id plan.GroupID, frozenAt group.Position) *group.S
 	if right == nil {
 		return nil
 	}
-	right.replica.Learn(frozenAt)
-	for more := true; more && right.state().FrozenAt != frozenAt; {
-		var err error
-		if more, err = right.replica.Flush(); err != nil {
-			c.host.fail(err)
-			return nil
-		}
+	frozen, err := right.replica.Conclude(frozenAt)
+	if err != nil {
+		c.host.fail(err)
 	}
-	if right.state().FrozenAt != frozenAt {
+	if !frozen {
 		return nil
 	}
 	c.host.unshelve(right)

@@ -4,11 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/shapeshift-kv/shapeshift/internal/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/serve"
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
@@ -60,9 +59,7 @@ func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 		return
 	}
 	h.early.keep(letter{from, message, h.node.Clock.Now()})
-	if m, ok := message.(*wire.Raft); ok && raftpb.MessageType(m.Type) == raftpb.MsgApp {
-		h.node.Out.Send(from, wire.Control, &wire.Missing{Group: id})
-	}
+	replica.ReceiveAbsent(&h.node, from, message)
 }
 
 // earlyMail is the messages for groups that this node does not have, kept briefly in case it is
@@ -131,8 +128,12 @@ func (h *Host) introduce(id plan.NodeID) {
 	h.node.Out.Send(id, wire.Client, news)
 }
 
-func (h *Host) answerLocate(from plan.NodeID, key string) {
-	if groups := h.router.Directory.Within(keys.Span{Start: key, End: keys.Users.End}, maxDescriptors); groups != nil {
+func (h *Host) answerLocate(from plan.NodeID, m *wire.Locate) {
+	span := keys.Span{Start: m.Key, End: keys.Users.End}
+	if m.Alone {
+		span = keys.Point(m.Key)
+	}
+	if groups := h.router.Directory.Within(span, maxDescriptors); len(groups) > 0 {
 		h.node.Out.Send(from, wire.Client, &wire.Located{Groups: groups})
 	}
 }

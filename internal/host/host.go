@@ -95,6 +95,7 @@ type Host struct {
 	receiver    *snapshot.Receiver
 	readers     readPool
 	early       earlyMail
+	discarding  []keys.Span // of copies that are gone, but still in the store
 
 	tickAt      clock.Instant
 	persistedAt clock.Instant // when the last batch was given to Env.Persist
@@ -172,10 +173,14 @@ func (h *Host) Advance(now clock.Instant, wall time.Time) {
 func (h *Host) Persisted() {
 	h.node.Logs.Synced()
 	h.controller.Meter().Synced(h.node.Clock.Since(h.persistedAt))
-	if session, begun := h.pulse.synced(); begun {
-		h.coordinator.Begin(session)
-		h.copies.wakeAll()
+	hadBegun := h.pulse.begun()
+	if !h.pulse.synced() {
+		return
 	}
+	if !hadBegun {
+		h.coordinator.Begin(h.pulse.session)
+	}
+	h.copies.wakeAll() // those that lead must name their own readers afresh
 }
 
 // Receive takes in a packet from another node.
@@ -217,7 +222,7 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message) {
 	case wire.ToGroup:
 		h.receiveForGroup(from, m)
 	case *wire.Locate:
-		h.answerLocate(from, m.Key)
+		h.answerLocate(from, m)
 	case *wire.Located:
 		h.learn(m.Groups)
 	case *wire.Offer:

@@ -49,8 +49,14 @@ func (in *installer) Wants(s snapshot.Snapshot) bool {
 		return false
 	}
 	if c := h.copies.byID[state.ID]; c != nil {
-		if log := c.replica.Log(); log.At(state.Applied.Index) == state.Applied || log.Header().Commit >= state.Applied.Index {
+		log := c.replica.Log()
+		if log.At(state.Applied.Index) == state.Applied || log.Header().Commit >= state.Applied.Index {
 			c.replica.Acknowledge(s.From, s.Term, state.Applied)
+			return false
+		}
+		if split := state.SplitAt; split.Index > c.state().Applied.Index && log.At(split.Index) == split {
+			// This copy may be one of the majority that holds the keys which the split took away.
+			c.replica.Learn(split)
 			return false
 		}
 	}
@@ -73,7 +79,8 @@ func (in *installer) Vacate(s snapshot.Snapshot) (mvcc.Change, bool) {
 	cleared := keys.NewSet(spans...)
 	change.Clear = cleared
 	clashes := func(other installation) bool { return cleared.Overlaps(other.change.Clear) }
-	if cleared.Touches(h.upkeep.sweeping) || slices.ContainsFunc(in.underWay, clashes) {
+	busy := cleared.Touches(h.upkeep.sweeping) || slices.ContainsFunc(h.discarding, cleared.Touches)
+	if busy || slices.ContainsFunc(in.underWay, clashes) {
 		return mvcc.Change{}, false
 	}
 	// Should the node die before the snapshot is in, these copies must come back as they were.

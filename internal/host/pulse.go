@@ -122,16 +122,15 @@ func (p *pulse) hear(from plan.NodeID, heartbeat *wire.Heartbeat) bool {
 	return n.Leases.Hear(from, heartbeat, answers)
 }
 
-// synced follows each sync of the log, and reports whether the node has begun with this one.
-func (p *pulse) synced() (plan.Session, bool) {
+// synced follows each sync of the log, and reports whether a session has started with this one.
+func (p *pulse) synced() bool {
 	mark := p.node.Logs.Mark()
 	if p.begun() || mark == p.boot.Start {
-		p.node.Leases.Renew(mark)
-		return p.session, false
+		return p.node.Leases.Renew(mark)
 	}
 	p.session, p.beatAt = plan.Session(mark), 0
 	p.node.Leases.Begin(mark)
-	return p.session, true
+	return true
 }
 
 func (p *pulse) dueToWatch() bool {

@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/mvcc"
 	"github.com/shapeshift-kv/shapeshift/internal/txn"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
 
 const (
@@ -28,6 +29,7 @@ const (
 	// A snapshot leaves out old versions once the group holds this much more than its live data.
 	maxHistoryInSnapshot = 8 << 20
 	orphansEvery         = 5 * time.Second
+	auditEvery           = 250 * time.Millisecond
 )
 
 // upkeep keeps what a node stores within bounds: the log file, the logs in memory, old versions,
@@ -41,6 +43,8 @@ type upkeep struct {
 	sweeping      keys.Span // empty unless a sweep is under way
 	restUntil     clock.Instant
 	cursor        int
+	auditAt       clock.Instant
+	audits        int
 	history       []sample // in order; the older they are, the sparser
 }
 
@@ -93,6 +97,7 @@ func (u *upkeep) tick() {
 	if h.node.Logs.Bytes() > u.logBytes {
 		u.shed()
 	}
+	u.audit()
 	for range min(visitsPerTick, len(h.copies.ordered)) {
 		u.cursor = (u.cursor + 1) % len(h.copies.ordered)
 		c := h.copies.ordered[u.cursor]
@@ -100,6 +105,19 @@ func (u *upkeep) tick() {
 		if u.sweeping.Empty() && h.node.Clock.Now() >= u.restUntil {
 			u.sweepIfDue(c)
 		}
+	}
+}
+
+// audit asks some peer where the group of one copy is, taking the copies in turn. A copy that has
+// missed the news of its removal is sent nothing more, and would otherwise stay for ever.
+func (u *upkeep) audit() {
+	n, copies := &u.host.node, u.host.copies.ordered
+	if n.Clock.Now() < u.auditAt || len(copies) == 0 {
+		return
+	}
+	u.auditAt, u.audits = n.Clock.Now().Add(auditEvery), u.audits+1
+	if c, peers := copies[u.audits%len(copies)], n.Peers.Linked(); len(peers) > 0 {
+		n.Out.Send(peers[n.Rand.IntN(len(peers))], wire.Client, &wire.Locate{Key: c.state().Span.Start, Alone: true})
 	}
 }
 

@@ -114,6 +114,9 @@ func (w *Writer) Header(id plan.GroupID) Header {
 	return Header{}
 }
 
+// SetHeader changes the header of a group that the node has no copy of.
+func (w *Writer) SetHeader(id plan.GroupID, h Header) { w.log(id).SetHeader(h) }
+
 // Groups returns, in order, the groups that have entries in memory.
 func (w *Writer) Groups() []plan.GroupID {
 	ids := slices.Sorted(maps.Keys(w.logs))

@@ -119,6 +119,7 @@ func (r *Replica) countEchoes() {
 // learn takes in the facts that one entry is committed, and that the log is stable up to an index.
 func (r *Replica) learn(committed group.Position, stable uint64) {
 	r.setStable(stable)
+	r.vouch(committed)
 	if committed.Index > r.heard.Index {
 		r.heard = committed
 	}

@@ -102,7 +102,9 @@ func (r *Replica) tickFollower() time.Duration {
 	e.nonce = peers.Nonce(e.leader)
 	me, named := r.state.Plan.Reader(r.node.Self)
 	released := named && r.node.Leases.Released(r.state.ID, me.Since)
-	behind := len(r.tail.entries) > 0 || r.log.Header().Stable > r.state.Applied.Index
+	// A leader with no entry of its own here is unproven: the heir of a split may never take over.
+	applied := r.state.Applied
+	behind := len(r.tail.entries) > 0 || r.log.Header().Stable > applied.Index || applied.Term < r.Term()
 	if now.Sub(e.progressAt) > askAfter && (behind || released) {
 		e.progressAt = now
 		r.node.Out.Send(e.leader, wire.Control, r.notice(true))
@@ -240,32 +242,37 @@ func (r *Replica) receiveNotice(from plan.NodeID, n *wire.Notice) {
 			r.follow(from, n.Leads, 0)
 		}
 		r.log.Trim(min(n.Keep, r.state.Applied.Index))
-	} else if n.Ask && from == r.election.leader {
+	} else if from == r.election.leader {
 		r.forgetLeader()
 	}
 	r.learn(n.Committed, n.Stable)
 	if !n.Ask {
 		return
 	}
-	if header := r.log.Header(); r.lead != nil || header.Commit > n.Committed.Index || header.Stable > n.Stable {
-		r.node.Out.Send(from, wire.Control, r.notice(false))
-	}
+	r.node.Out.Send(from, wire.Control, r.notice(false))
 	if f := r.follower(from); f != nil {
 		f.missing = false
 	}
 }
 
-// adoptCommit commits as much of the log as an entry heard to be committed vouches for.
+// vouch notes how much of this log a committed entry vouches for. Entries of one term come from one
+// leader, so an earlier one of its term is on the same branch.
+func (r *Replica) vouch(committed group.Position) {
+	if upTo := r.log.At(min(committed.Index, r.log.Last().Index)); upTo.Term == committed.Term {
+		r.vouched = max(r.vouched, upTo.Index)
+	}
+}
+
+// adoptCommit commits as much of the log as has been vouched for.
 func (r *Replica) adoptCommit() {
-	commit, last := r.log.Header().Commit, r.log.Last()
-	upTo := r.log.At(min(r.heard.Index, last.Index))
-	// Entries of one term come from one leader, so an earlier one is on the same branch.
-	if r.lead != nil || upTo.Index <= commit || upTo.Term != r.heard.Term {
+	r.vouch(r.heard)
+	commit, upTo := r.log.Header().Commit, r.vouched
+	if r.lead != nil || upTo <= commit {
 		return
 	}
 	// Telling Raft ends any campaign, which is worth it only if the voters may have changed.
 	e := &r.election
-	newVoters := slices.ContainsFunc(r.tail.reshapes, func(e *Entry) bool { return commit < e.Index && e.Index <= upTo.Index })
+	newVoters := slices.ContainsFunc(r.tail.reshapes, func(e *Entry) bool { return commit < e.Index && e.Index <= upTo })
 	if e.standing && !newVoters {
 		return
 	}
@@ -273,7 +280,7 @@ func (r *Replica) adoptCommit() {
 	if e.standing {
 		e.campaignAt = r.node.Clock.Now()
 	}
-	r.follow(cmp.Or(leader, hearsay), r.Term(), upTo.Index)
+	r.follow(cmp.Or(leader, hearsay), r.Term(), upTo)
 	if leader == 0 {
 		_ = r.raft.ForgetLeader()
 	}

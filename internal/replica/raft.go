@@ -141,7 +141,7 @@ func (r *Replica) release(m *raftpb.Message) {
 		if e.GetType() == raftpb.EntryConfChangeV2 {
 			r.raft.ApplyConfChange(decodeConfChange(e))
 		}
-		r.released = e.GetIndex()
+		r.released = max(r.released, e.GetIndex())
 	}
 	for _, response := range m.Responses {
 		_ = r.raft.Step(response)

@@ -90,6 +90,8 @@ type Replica struct {
 	released uint64
 	// heard is the newest entry that another copy has said is committed.
 	heard group.Position
+	// vouched is how far this log is known, from such word, to be the committed one.
+	vouched uint64
 	// window is about how long entries stay in the tail.
 	window time.Duration
 
@@ -119,7 +121,7 @@ func Open(node *Node, owner Owner, state *group.State, heir plan.NodeID) (*Repli
 	if err != nil {
 		return nil, fmt.Errorf("group %d: %w", state.ID, err)
 	}
-	r.election.campaignAt = node.Clock.Now().Add(r.electionRound())
+	r.election.progressAt, r.election.campaignAt = node.Clock.Now(), node.Clock.Now().Add(r.electionRound())
 	if inherits {
 		r.inherit()
 	} else if isNew && heir != 0 {
@@ -198,6 +200,8 @@ func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
 	case *wire.Missing:
 		if f := r.follower(from); f != nil {
 			f.missing = true
+		} else if from == r.election.leader {
+			r.forgetLeader()
 		}
 	}
 }
@@ -206,6 +210,23 @@ func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
 func (r *Replica) Learn(stable group.Position) {
 	r.learn(stable, stable.Index)
 	r.owner.Stir()
+}
+
+// Conclude applies the log up to a freeze that a merge has shown to be stable, and reports whether
+// it could. It does not ask Raft, which may be unable to commit now that other copies have merged.
+func (r *Replica) Conclude(frozenAt group.Position) (bool, error) {
+	r.drain()
+	if r.state.FrozenAt != frozenAt && r.log.At(frozenAt.Index) == frozenAt {
+		r.learn(frozenAt, frozenAt.Index)
+		r.released = max(r.released, frozenAt.Index)
+	}
+	for more := true; more && r.state.FrozenAt != frozenAt; {
+		var err error
+		if more, err = r.apply(); err != nil {
+			return false, err
+		}
+	}
+	return r.state.FrozenAt == frozenAt, nil
 }
 
 // Flush does the work that has been queued. It reports whether some is left for another turn.

@@ -50,7 +50,10 @@ type (
 	Roster struct{ roster.Roster }
 
 	// Locate asks where Key and the keys after it are.
-	Locate struct{ Key string }
+	Locate struct {
+		Key   string
+		Alone bool // only Key
+	}
 	// Located answers a Locate, or announces a change unasked.
 	Located struct{ Groups []plan.Descriptor }
 )
@@ -86,7 +89,10 @@ func (m *Recall) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
-func (m *Locate) Code(c *codec.Coder) { codec.String(c, &m.Key) }
+func (m *Locate) Code(c *codec.Coder) {
+	codec.String(c, &m.Key)
+	codec.Bool(c, &m.Alone)
+}
 
 // Code implements codec.Value.
 func (m *Located) Code(c *codec.Coder) { codec.Values(c, &m.Groups) }

@@ -70,7 +70,7 @@ func (n *network) send(from *process, to *machine, id plan.NodeID, lane wire.Lan
 	n.fingerprint = (n.fingerprint+uint64(n.now))*0x100000001b3 + uint64(crc32.ChecksumIEEE(data))
 	for _, message := range packet.Messages {
 		switch message.(type) {
-		case wire.ToGroup, *wire.Request, *wire.Offer, *wire.Locate:
+		case wire.ToGroup, *wire.Request, *wire.Offer:
 			n.chatterAt, n.chatter = n.now, message
 		}
 	}

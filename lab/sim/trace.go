@@ -57,7 +57,7 @@ func describe(thing any) string {
 	case *group.Prepare:
 		return fmt.Sprintf("Prepare %v, op %d, %v", m.Ticket, operationOf(m.Txn), m.Footprint().All)
 	case *group.Replan:
-		return fmt.Sprintf("Replan %+v", *m.Plan)
+		return "Replan " + describePlan(m.Plan)
 	}
 	return fields(thing)
 }
@@ -73,8 +73,13 @@ func fields(thing any) string {
 }
 
 func describeState(s *group.State) string {
-	return fmt.Sprintf("g%d %v at %v, frozen %v, right g%d, %d locks, %+v",
-		s.ID, s.Span, s.Applied, s.Frozen(), s.Right, len(s.Locks()), *s.Plan)
+	return fmt.Sprintf("g%d %v at %v, frozen %v, %d locks, %s",
+		s.ID, s.Span, s.Applied, s.Frozen(), len(s.Locks()), describePlan(s.Plan))
+}
+
+func describePlan(p *plan.Plan) string {
+	return fmt.Sprintf("epoch %d, copies %v, voters %v%v, readers %v, goal %v",
+		p.Epoch, p.Copies, p.Voters, p.Outgoing, p.Readers, p.Goal)
 }
 
 func describeCopy(r *replica.Replica) string {

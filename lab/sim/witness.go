@@ -74,7 +74,8 @@ func (w *witness) applied(p *process, state *group.State, e *replica.Entry) {
 	if p.machine.disk.old {
 		return // all that it replays was seen before
 	}
-	if _, seen := w.digests[entryID{state.ID, e.Index}]; !seen {
+	// A frozen group's keys may have moved on in its neighbour, so it is no witness of them.
+	if _, seen := w.digests[entryID{state.ID, e.Index}]; !seen && !state.Frozen() {
 		w.record(p, state, e.Command)
 	}
 	w.compare(p, state)
