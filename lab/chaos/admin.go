@@ -18,13 +18,14 @@ type Admin string
 
 // A Group is what the admin API says about a group.
 type Group struct {
+	ID        uint64   `json:"id"`
 	Start     string   `json:"start"`
 	End       string   `json:"end"`
 	Protocol  string   `json:"protocol"`
 	Leader    string   `json:"leader"`
 	Voters    []string `json:"voters"`
 	Readers   []string `json:"readers"`
-	Nodes     []string `json:"nodes"`
+	Copies    []string `json:"copies"`
 	Switching bool     `json:"switching"`
 }
 

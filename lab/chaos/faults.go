@@ -186,7 +186,28 @@ func (in *injector) destroy(ctx context.Context, f history.Fault, lose func(targ
 	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
 	sleep(ctx, calm) // until the loss shows in the list of groups
-	return in.lab.WaitSettled(ctx)
+	return in.awaitCopies(ctx)
+}
+
+// awaitCopies waits until each group has been seen at rest with a copy in every site. Under forced
+// changes they need never all be so at once.
+func (in *injector) awaitCopies(ctx context.Context) error {
+	whole := map[uint64]bool{}
+	for {
+		groups, err := Admin(in.lab.Nodes()[0].Admin).Groups(ctx)
+		for _, g := range groups {
+			whole[g.ID] = whole[g.ID] || !g.Switching && len(g.Copies) >= len(in.lab.Sites())
+			if !whole[g.ID] {
+				err = fmt.Errorf("a group is still %+v", g)
+			}
+		}
+		if err == nil {
+			return nil
+		}
+		if !sleep(ctx, 500*time.Millisecond) {
+			return fmt.Errorf("the copies were not rebuilt in %v: %w", recoveryLimit, err)
+		}
+	}
 }
 
 // rollBack puts back a disk that was saved seconds ago, in the node's current run, or one that was
