@@ -5,7 +5,8 @@
 // session of its node. The reader may answer while a majority of the plan's copies have granted
 // that session a lease. A lease that lapses can be renewed; to be rid of a reader, a leader has the
 // session evicted. Each grantor then refuses it for ever, durably, and says that it has ended once
-// its last grant has run out. Any two majorities share a grantor, so:
+// its last grant has run out. Half of the copies are enough for that, which matters while a copy is
+// being moved and one site has two of four. A half and a majority share a grantor, so:
 //
 //	once Ended(node, session, copies) is true anywhere, Holds(session, copies) is false on that node.
 //
@@ -157,7 +158,7 @@ func (t *Table) Ended(node plan.NodeID, session plan.Session, copies plan.Nodes)
 			ends++
 		}
 	}
-	return ends >= copies.Majority()
+	return ends >= copies.Half()
 }
 
 // endedFor returns the newest session of a holder that this node, as a grantor, has ended.

@@ -82,6 +82,9 @@ func (n Nodes) Without(id NodeID) Nodes {
 // Majority is the least number of these nodes that any two choices of them must share one of.
 func (n Nodes) Majority() int { return len(n)/2 + 1 }
 
+// Half is the least number of these nodes that must share one with every majority.
+func (n Nodes) Half() int { return (len(n) + 1) / 2 }
+
 // Code implements codec.Value.
 func (n *Nodes) Code(c *codec.Coder) { codec.Slice(c, n, codec.Uint[NodeID]) }
 
@@ -138,7 +141,7 @@ func (r *Reader) Code(c *codec.Coder) {
 // A Plan governs the log entries that follow it. It is never modified once made.
 type Plan struct {
 	Epoch    Epoch
-	Copies   Nodes    // a majority of these grants and ends the readers' leases
+	Copies   Nodes    // a majority of these grants the readers' leases, and half can end them
 	Voters   Nodes    // among Copies
 	Outgoing Nodes    // while the voters are changing, the old ones: a majority of each set must agree
 	Readers  []Reader // among Copies, at most one on a node

@@ -184,21 +184,21 @@ func (r *Replica) chaseReaders() {
 			r.node.Out.Send(f.id, wire.Control, &wire.Release{Group: r.state.ID, Since: reader.Since})
 		}
 		unanswered := f.chasedAt != 0 && now.Sub(f.chasedAt) > rtt+evictAfter
-		if (unanswered || r.node.Peers.Suspect(f.id)) && r.inTouchWithMajority(p.Copies) {
+		if (unanswered || r.node.Peers.Suspect(f.id)) && r.couldEvict(p.Copies) {
 			r.node.Leases.Evict(reader.Node, reader.Session)
 		}
 	}
 }
 
-// inTouchWithMajority keeps a leader that is itself cut off from blaming everybody else.
-func (r *Replica) inTouchWithMajority(nodes plan.Nodes) bool {
+// couldEvict keeps a leader that is itself cut off from blaming everybody else.
+func (r *Replica) couldEvict(nodes plan.Nodes) bool {
 	fresh := 0
 	for _, id := range nodes {
 		if r.node.Peers.Fresh(id) {
 			fresh++
 		}
 	}
-	return fresh >= nodes.Majority()
+	return fresh >= nodes.Half()
 }
 
 func (r *Replica) tickLeader() time.Duration {

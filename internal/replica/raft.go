@@ -53,9 +53,39 @@ func (r *Replica) receiveRaft(from plan.NodeID, m *wire.Raft) {
 		if !r.election.yielded || m.Reject {
 			r.step(from, m)
 		}
-	case raftpb.MsgApp, raftpb.MsgVote, raftpb.MsgVoteResp:
+	case raftpb.MsgApp:
+		r.step(from, r.upToRemoval(m))
+	case raftpb.MsgVote, raftpb.MsgVoteResp:
 		r.step(from, m)
 	}
+}
+
+// upToRemoval cuts an append short after an entry that removes this copy. A node that is added
+// again must start from a snapshot: the entries in between may merge a neighbour that it lacks.
+func (r *Replica) upToRemoval(m *wire.Raft) *wire.Raft {
+	if r.leaving {
+		r.drain() // an earlier append of this turn may have brought the removal, or replaced it
+		r.leaving = !r.Newest().Copies.Has(r.node.Self)
+	}
+	kept := len(m.Entries)
+	if r.leaving && m.Index >= r.log.Last().Index {
+		kept = 0
+	}
+	for i, e := range m.Entries[:kept] {
+		if e.GetType() != raftpb.EntryConfChangeV2 || e.GetIndex() <= r.state.Applied.Index {
+			continue
+		}
+		if replan, ok := decode(e).Command.(*group.Replan); ok && !replan.Plan.Copies.Has(r.node.Self) {
+			kept, r.leaving = i+1, true
+			break
+		}
+	}
+	if kept == len(m.Entries) {
+		return m
+	}
+	short := *m
+	short.Entries = m.Entries[:kept]
+	return &short
 }
 
 // follow tells Raft, as a heartbeat would, who leads in a term and that an entry which this log

@@ -98,6 +98,7 @@ type Replica struct {
 	echoes   echoes
 	election election
 	lead     *leadership // nil unless this copy leads
+	leaving  bool        // the log may end with this copy's removal
 	closed   bool
 }
 
@@ -117,6 +118,7 @@ func Open(node *Node, owner Owner, state *group.State, heir plan.NodeID) (*Repli
 	r := &Replica{node: node, owner: owner, log: l, state: state, released: state.Applied.Index}
 	r.tail.applied = state.Applied.Index
 	r.tail.append(l.After(state.Applied.Index), node.Clock.Now())
+	r.leaving = !r.Newest().Copies.Has(node.Self)
 	r.raft, err = raft.NewRawNode(raftConfig(node.Self, l, state))
 	if err != nil {
 		return nil, fmt.Errorf("group %d: %w", state.ID, err)
