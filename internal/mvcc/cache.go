@@ -22,10 +22,19 @@ type cache struct {
 	hits, misses atomic.Int64
 }
 
-func (c *cache) reset(generation uint64) {
-	c.newests.reset()
-	c.values.reset()
-	c.generation = generation
+// catchUp forgets the keys that have been replaced behind the loop's back.
+func (c *cache) catchUp(o *overlay) {
+	missed := o.generation - c.generation
+	c.generation = o.generation
+	if missed > uint64(len(o.replaced)) {
+		c.newests.reset()
+		c.values.reset()
+		return
+	}
+	for _, span := range o.replaced[uint64(len(o.replaced))-missed:] {
+		c.newests.forget(span)
+		c.values.forget(span)
+	}
 }
 
 func (c *cache) newest(key string) (version, bool) {
@@ -62,7 +71,7 @@ func (c *cache) setValue(key string, rev kv.Revision, value []byte) {
 }
 
 // wrote notes a new version. It adds no key: Pebble may hold a later version, since the log is
-// replayed over whatever had been flushed. And a value is worth keeping only if somebody reads it.
+// replayed over whatever had been flushed.
 func (c *cache) wrote(key string, v version, value []byte) {
 	suffix := c.newests.get(key)
 	if suffix == nil {
@@ -72,7 +81,7 @@ func (c *cache) wrote(key string, v version, value []byte) {
 		return
 	}
 	appendSuffix(suffix[:0], v)
-	if v.put && c.values.get(key) != nil {
+	if v.put {
 		c.setValue(key, v.rev, value)
 	}
 }

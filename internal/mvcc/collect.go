@@ -88,7 +88,7 @@ func (s *Store) dropDeletions(span keys.Span, horizon kv.Revision, spent []delet
 		return err
 	}
 	// The cache may still hold versions that only these deletions hide.
-	s.editDeletions(true, func(all deletions) deletions { return all.without(span, horizon) })
+	s.editDeletions([]keys.Span{span}, func(all deletions) deletions { return all.without(span, horizon) })
 	return nil
 }
 

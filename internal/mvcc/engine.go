@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	defaultCacheBytes = 256 << 20
+	defaultCacheBytes = 512 << 20
 	memtableBytes     = 64 << 20
 	// Writes stall when this many memtables' worth are waiting to be flushed.
 	maxMemtables = 5
@@ -42,7 +42,7 @@ func tuningFor(o Options) tuning {
 	}
 	total := cmp.Or(o.CacheBytes, defaultCacheBytes)
 	return tuning{
-		blockBytes: total / 2, newestBytes: total / 8, valueBytes: total * 3 / 8,
+		blockBytes: total / 4, newestBytes: total / 4, valueBytes: total / 2,
 		fewKeys: 64, spillBytes: 256 << 10, tableBytes: 64 << 20, purgeKeys: 50_000, collectRows: 128,
 	}
 }

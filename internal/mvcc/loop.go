@@ -16,7 +16,7 @@ var _ kv.Writer = (*Store)(nil)
 func (s *Store) live() reader {
 	o := s.overlay.Load()
 	if s.cache.generation != o.generation {
-		s.cache.reset(o.generation)
+		s.cache.catchUp(o)
 	}
 	return reader{rows: s.db, deletions: o.deletions}
 }
@@ -167,7 +167,7 @@ func (s *Store) deleteSpan(d deletion) error {
 			return err
 		}
 	}
-	s.editDeletions(false, func(all deletions) deletions { return all.with(d) })
+	s.editDeletions(nil, func(all deletions) deletions { return all.with(d) })
 	lower, upper, suffix := d.row()
 	return s.db.RangeKeySet(lower, upper, suffix, nil, pebble.NoSync)
 }

@@ -3,6 +3,8 @@ package mvcc
 import (
 	"encoding/binary"
 	"hash/maphash"
+
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
 )
 
 // A ring is a map from keys to bytes that forgets. It allocates nothing and holds no pointers, so a
@@ -17,7 +19,17 @@ type ring struct {
 	seed  maphash.Seed
 	// The entries at positions p with oldest <= p < next are intact, and next-oldest <= len(buf).
 	oldest, next uint64
+	purges       []purge // in order of position
 }
+
+// A purge voids the entries for the keys of a span that were appended before a position.
+type purge struct {
+	span   keys.Span
+	before uint64
+}
+
+// maxPurges bounds what each lookup must check. Past it, everything is forgotten instead.
+const maxPurges = 64
 
 // A bucket fills one cache line. No two of its slots lead to intact entries of the same key.
 type bucket [4]slot
@@ -39,7 +51,26 @@ func newRing(bytes, typicalBytes int64) ring {
 	}
 }
 
-func (r *ring) reset() { r.oldest = r.next }
+func (r *ring) reset() { r.oldest, r.purges = r.next, nil }
+
+// forget voids the entries for the keys of span, without looking for them.
+func (r *ring) forget(span keys.Span) {
+	for len(r.purges) > 0 && r.purges[0].before <= r.oldest {
+		r.purges = r.purges[1:]
+	}
+	if r.purges = append(r.purges, purge{span, r.next}); len(r.purges) > maxPurges {
+		r.reset()
+	}
+}
+
+func (r *ring) purged(key string, position uint64) bool {
+	for i := len(r.purges) - 1; i >= 0 && position < r.purges[i].before; i-- {
+		if r.purges[i].span.Contains(key) {
+			return true
+		}
+	}
+	return false
+}
 
 // find returns key's slot and data. If it has none, the slot is the one that is least missed.
 func (r *ring) find(key string, hash uint64) (*slot, []byte) {
@@ -52,6 +83,10 @@ func (r *ring) find(key string, hash uint64) (*slot, []byte) {
 			keyEnd := entryHeaderBytes + binary.LittleEndian.Uint32(entry)
 			end := keyEnd + binary.LittleEndian.Uint32(entry[4:])
 			if string(entry[entryHeaderBytes:keyEnd]) == key {
+				if r.purged(key, s.position) {
+					*s = slot{}
+					return s, nil
+				}
 				return s, entry[keyEnd:end:end]
 			}
 		}

@@ -62,7 +62,8 @@ type Store struct {
 // An overlay is what a reader needs besides Pebble. It is never modified.
 type overlay struct {
 	deletions  deletions
-	generation uint64 // rises whenever a key's newest version may have changed unknown to the cache
+	generation uint64      // counts the spans whose keys may have changed unknown to the cache
+	replaced   []keys.Span // the last few of them
 }
 
 // Open opens or creates the store in dir.
@@ -127,14 +128,13 @@ func (s *Store) flush() error {
 }
 
 // editDeletions publishes the next overlay.
-func (s *Store) editDeletions(dropCache bool, edit func(deletions) deletions) {
+func (s *Store) editDeletions(replaced []keys.Span, edit func(deletions) deletions) {
 	s.editing.Lock()
 	defer s.editing.Unlock()
 	next := *s.overlay.Load()
 	next.deletions = edit(next.deletions)
-	if dropCache {
-		next.generation++
-	}
+	next.generation += uint64(len(replaced))
+	next.replaced = slices.Concat(next.replaced[max(len(next.replaced)-maxPurges, 0):], replaced)
 	s.overlay.Store(&next)
 }
 
@@ -188,7 +188,7 @@ func (s *Store) replaced(cleared keys.Set, added []deletion) {
 	if len(cleared) == 0 {
 		return
 	}
-	s.editDeletions(true, func(all deletions) deletions {
+	s.editDeletions(cleared, func(all deletions) deletions {
 		for _, span := range cleared {
 			all = all.without(span, latest)
 		}

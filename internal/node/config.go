@@ -21,7 +21,7 @@ const (
 	DefaultPeer      = "127.0.0.1:2380" // used only with Join
 	DefaultAdmin     = "127.0.0.1:2381"
 	DefaultSite      = "local"
-	DefaultCacheMiB  = 256
+	DefaultCacheMiB  = 512
 	DefaultRetention = 5 * time.Minute
 )
 
@@ -147,6 +147,6 @@ func TuneCollector(c Config) {
 		debug.SetGCPercent(200)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(1024+c.CacheMiB) << 20)
+		debug.SetMemoryLimit(int64(768+c.CacheMiB) << 20)
 	}
 }

@@ -17,10 +17,12 @@ import (
 // for this long.
 const behindFor = 2 * time.Second
 
+// A read of many keys gives up after it has been held for this long and still finds some locked.
+const starvedAfter = 500 * time.Millisecond
+
 // reads is the reads that are waiting for this copy.
 type reads struct {
 	behind      []awaiting // for an entry; in order of index
-	locked      []waiter   // for a lock to go
 	term        uint64     // of the last entry applied
 	advancing   group.Position
 	advancingTo kv.Revision
@@ -35,7 +37,6 @@ type awaiting struct {
 
 func (r *reads) sweep() {
 	r.behind = slices.DeleteFunc(r.behind, awaiting.void)
-	r.locked = slices.DeleteFunc(r.locked, waiter.void)
 }
 
 // readLatest finds the way to a state that includes every write acknowledged before now.
@@ -194,19 +195,11 @@ func (d *Desk) readsApplied(e *replica.Entry) {
 			a.then()
 		}
 	}
-	if _, unlocks := e.Command.(*group.Resolve); unlocks {
-		locked := d.reads.locked
-		d.reads.locked = nil
-		for _, w := range locked {
-			if !w.void() {
-				w.Held += d.node.Clock.Since(w.since)
-				d.resume(w.Call)
-			}
-		}
-	}
 }
 
+// resume carries on with a call that has waited for a lock.
 func (d *Desk) resume(c *Call) {
+	d.writes.unpark(c, d.node.Clock.Now())
 	switch c.Request.Body.(type) {
 	case *wire.Read, *wire.Confirm:
 		d.evaluateLatest(c)
@@ -222,7 +215,7 @@ func (d *Desk) evaluateLatest(c *Call) {
 		return
 	}
 	if len(state.LocksAgainst(c.Footprint)) > 0 {
-		d.reads.locked = append(d.reads.locked, d.waiter(c))
+		d.meetLock(c)
 		return
 	}
 	switch body := c.Request.Body.(type) {
@@ -238,6 +231,18 @@ func (d *Desk) evaluateLatest(c *Call) {
 			d.evaluate(c, confirm(body, state.Revision))
 		}
 	}
+}
+
+// meetLock has a read wait for the locks on its keys. A read of one key is served as soon as its lock
+// goes, but many keys may never all be free at once, and then its coordinator must make them so.
+func (d *Desk) meetLock(c *Call) {
+	_, confirms := c.Request.Body.(*wire.Confirm)
+	set := c.Footprint.All
+	if oneKey := len(set) == 1 && set[0].IsPoint(); confirms || (!oneKey && c.Held > starvedAfter) {
+		d.finish(c, status(group.Refused))
+		return
+	}
+	d.writes.park(c, d.node.Clock.Now())
 }
 
 // readPast reads at a revision. That needs no lease, only a state in which nothing at or below the
@@ -266,7 +271,7 @@ func (d *Desk) readPast(c *Call) {
 	case at > state.Revision && !state.LockedBy(own, c.Footprint.All):
 		d.raiseFloor(c, at)
 	case slices.ContainsFunc(state.LocksAgainst(c.Footprint), inTheWay):
-		d.reads.locked = append(d.reads.locked, d.waiter(c))
+		d.writes.park(c, d.node.Clock.Now())
 		if c.retries > 0 {
 			d.forwardToLeader(c)
 		}

@@ -24,7 +24,7 @@ const (
 // writes is the calls that wait for a command's outcome.
 type writes struct {
 	byID   map[group.RequestID][]*Call
-	parked keys.Index[*Call] // at the leader, behind a lock
+	parked keys.Index[*Call] // behind a lock: reads at any copy, and writes at the leader
 }
 
 func requestOf(c *Call) group.Request {
@@ -59,8 +59,10 @@ func (w *writes) leave(c *Call) {
 }
 
 func (w *writes) park(c *Call, now clock.Instant) {
-	c.parkedAt = now
-	w.parked.Add(c.Footprint.All, c)
+	if c.parkedAt == 0 {
+		c.parkedAt = now
+		w.parked.Add(c.Footprint.All, c)
+	}
 }
 
 func (w *writes) unpark(c *Call, now clock.Instant) {
@@ -156,14 +158,34 @@ func (d *Desk) giveWay(c *Call, age group.Age) bool {
 	}
 	_, prepares := requestOf(c).(*group.Prepare)
 	if prepares && (outranked || d.olderWaits(c, age)) {
-		c.sent++
-		d.replica.Propose(&group.Refuse{Request: id, Keys: c.Footprint.All}, kv.Footprint{All: c.Footprint.All})
+		d.refuse(c)
 		return true
 	}
 	if blocked {
 		d.writes.park(c, d.node.Clock.Now())
+		if prepares {
+			d.refuseYounger(c, age)
+		}
 	}
 	return blocked
+}
+
+func (d *Desk) refuse(c *Call) {
+	c.sent++
+	on := c.Footprint.All
+	d.replica.ProposeFor(c.From, &group.Refuse{Request: requestOf(c).ID(), Keys: on}, kv.Footprint{All: on})
+}
+
+// refuseYounger refuses now the parked prepares that c will outrank when the lock goes, so that they
+// do not keep their locks in other groups until then.
+func (d *Desk) refuseYounger(c *Call, age group.Age) {
+	for _, other := range d.parkedOn(c.Footprint.All) {
+		prepare, ok := requestOf(other).(*group.Prepare)
+		if ok && age.Compare(prepare.Age) < 0 && group.Conflict(other.Footprint, c.Footprint) {
+			d.writes.unpark(other, d.node.Clock.Now())
+			d.refuse(other)
+		}
+	}
 }
 
 func (d *Desk) resolving(id group.RequestID) bool {
@@ -177,23 +199,27 @@ func (d *Desk) resolving(id group.RequestID) bool {
 
 func (d *Desk) olderWaits(c *Call, age group.Age) bool {
 	for other := range d.writes.parked.Overlapping(c.Footprint.All) {
-		if theirs, _ := ageOf(requestOf(other)); theirs.Compare(age) < 0 && group.Conflict(other.Footprint, c.Footprint) {
+		theirs, contends := ageOf(requestOf(other))
+		if contends && theirs.Compare(age) < 0 && group.Conflict(other.Footprint, c.Footprint) {
 			return true
 		}
 	}
 	return false
 }
 
-// wake starts again, oldest first, the parked calls that want any of the keys.
-func (d *Desk) wake(set keys.Set) {
-	woken := slices.SortedFunc(d.writes.parked.Overlapping(set), func(a, b *Call) int {
+// parkedOn returns the parked calls that want any of the keys: reads first, and then the oldest.
+func (d *Desk) parkedOn(set keys.Set) []*Call {
+	return slices.Compact(slices.SortedFunc(d.writes.parked.Overlapping(set), func(a, b *Call) int {
 		ageA, _ := ageOf(requestOf(a))
 		ageB, _ := ageOf(requestOf(b))
 		return cmp.Or(ageA.Compare(ageB), cmp.Compare(a.From, b.From), cmp.Compare(a.Request.Call, b.Request.Call))
-	})
-	for _, c := range slices.Compact(woken) {
+	}))
+}
+
+func (d *Desk) wake(set keys.Set) {
+	for _, c := range d.parkedOn(set) {
 		if c.parkedAt != 0 {
-			d.start(c)
+			d.resume(c)
 		}
 	}
 }

@@ -48,12 +48,13 @@ type Config struct {
 // A Coordinator is used from one goroutine.
 type Coordinator struct {
 	Config
-	tickets    tickets
-	lastBorn   kv.Revision
-	open       int
-	openBytes  int
-	timers     []timer
-	recovering map[group.RequestID]bool
+	tickets      tickets
+	lastBorn     kv.Revision
+	open         int
+	openBytes    int
+	timers       []timer
+	lockedReadAt clock.Instant // the last time that a read needed locks
+	recovering   map[group.RequestID]bool
 }
 
 type timer struct {

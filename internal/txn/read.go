@@ -2,10 +2,13 @@ package txn
 
 import (
 	"errors"
+	"math"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/group"
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
@@ -16,10 +19,11 @@ import (
 
 const (
 	// A read across groups takes locks after it has been overtaken by writes this many times.
-	unlockedAttempts = 2
+	unlockedAttempts = 3
+	lockedReadsEvery = time.Second
 	maxAnswerBytes   = 256 << 20
 	// A node that has been asked to coordinate a read gets this long.
-	delegateFor = 900 * time.Millisecond
+	delegateFor = 1200 * time.Millisecond
 	// Word of a write reaches every node within this time, unless something has failed.
 	gossipWithin = 400 * time.Millisecond
 )
@@ -30,6 +34,16 @@ type parts []part
 type part struct {
 	span  keys.Span
 	reply *wire.Reply
+}
+
+func (p part) refused() bool { return p.reply.Outcome.Status == group.Refused }
+
+func compareParts(a, b part) int { return strings.Compare(a.span.Start, b.span.Start) }
+
+// within returns the parts that overlap span.
+func (p parts) within(span keys.Span) parts {
+	p = p[sort.Search(len(p), func(i int) bool { return p[i].span.End > span.Start }):]
+	return p[:sort.Search(len(p), func(i int) bool { return p[i].span.Start >= span.End })]
 }
 
 func (p parts) answers() []kv.Answers {
@@ -57,7 +71,7 @@ func (c *Coordinator) gather(op *operation, set keys.Set, body func(keys.Span) w
 		}
 	}
 	job.Done = func(err error) {
-		slices.SortFunc(got, func(a, b part) int { return strings.Compare(a.span.Start, b.span.Start) })
+		slices.SortFunc(got, compareParts)
 		done(got, harmless(err))
 	}
 	c.Router.Start(job)
@@ -74,46 +88,80 @@ func (c *Coordinator) read(op *operation) {
 
 // readHere reads every group, and then confirms that none of the keys has changed or been locked.
 // If so, all that was read held at once between the two rounds.
-func (c *Coordinator) readHere(op *operation) {
-	if op.attempts >= unlockedAttempts {
-		c.commit(op)
-		return
-	}
+func (c *Coordinator) readHere(op *operation) { c.readBeside(op, nil, op.footprint.All) }
+
+// readBeside reads set, which is the keys that the parts already read leave out.
+func (c *Coordinator) readBeside(op *operation, earlier parts, set keys.Set) {
 	body := func(span keys.Span) wire.Body { return &wire.Read{Txn: op.txn.Clip(span)} }
-	c.gather(op, op.footprint.All, body, func(got parts, err error) {
-		switch {
-		case err != nil:
+	c.gather(op, set, body, func(got parts, err error) {
+		if err != nil {
 			c.fail(op, err)
+			return
+		}
+		all := got
+		if len(earlier) > 0 {
+			all = slices.Concat(earlier, got)
+			slices.SortFunc(all, compareParts)
+		}
+		switch {
+		case slices.ContainsFunc(got, part.refused):
+			c.readLocked(op)
+		case len(all) == 1:
+			c.concludeRead(op, all)
 		case len(got) == 1:
-			c.concludeRead(op, got)
+			// The others were read before it, and are confirmed after, so it needs no confirming. That
+			// is what lets a read get past one hot key.
+			c.confirm(op, all, op.footprint.All.Without(set))
 		default:
-			c.confirm(op, got)
+			c.confirm(op, all, op.footprint.All)
 		}
 	})
 }
 
-func (c *Coordinator) confirm(op *operation, read parts) {
+func (c *Coordinator) confirm(op *operation, read parts, set keys.Set) {
 	body := func(span keys.Span) wire.Body {
 		// The groups may have changed since. Taking the lowest floor can only raise a false alarm.
-		first, _ := slices.BinarySearchFunc(read, span.Start, func(p part, key string) int {
-			return strings.Compare(p.span.End, key+"\x00")
-		})
-		since := read[first].reply.Floor
-		for i := first + 1; i < len(read) && read[i].span.Start < span.End; i++ {
-			since = min(since, read[i].reply.Floor)
+		since := kv.Revision(math.MaxInt64)
+		for _, p := range read.within(span) {
+			since = min(since, p.reply.Floor)
 		}
-		return &wire.Confirm{Keys: op.footprint.All.Within(span), Since: since}
+		return &wire.Confirm{Keys: set.Within(span), Since: since}
 	}
-	c.gather(op, op.footprint.All, body, func(got parts, err error) {
+	c.gather(op, set, body, func(got parts, err error) {
+		changed := slices.DeleteFunc(got, func(p part) bool { return !p.refused() })
+		op.attempts++
 		switch {
 		case err != nil:
 			c.fail(op, err)
-		case slices.ContainsFunc(got, func(p part) bool { return p.reply.Outcome.Status != group.Done }):
-			c.retry(op, c.readHere)
-		default:
+		case len(changed) == 0:
 			c.concludeRead(op, read)
+		case op.attempts >= unlockedAttempts || len(changed) > 2:
+			c.readLocked(op)
+		case len(changed) == 1 && len(read.within(changed[0].span)) == 1:
+			stale := read.within(changed[0].span)[0].span
+			rest := slices.DeleteFunc(read, func(p part) bool { return p.span == stale })
+			c.readBeside(op, rest, op.footprint.All.Within(stale))
+		default:
+			c.readHere(op)
 		}
 	})
+}
+
+// readLocked runs a read that keeps being overtaken as a transaction with locks, ahead of all writers.
+//
+// Its locks stop every writer of its keys for two round trips or so, and a stream of such reads would
+// stop them for good. So they all go together, at the same readings of the clock on every node, and
+// the writers have the time in between. Only a node's first in a long while goes at once.
+func (c *Coordinator) readLocked(op *operation) {
+	op.age.Born, op.attempts = 1, 0
+	often := c.lockedReadAt != 0 && c.Clock.Since(c.lockedReadAt) < 20*lockedReadsEvery
+	c.lockedReadAt = c.Clock.Now()
+	if !often {
+		c.commit(op)
+		return
+	}
+	period := clock.Revisions(lockedReadsEvery)
+	c.after(time.Duration(period-c.Clock.Reading()%period)*time.Microsecond, func() { c.commit(op) })
 }
 
 func (c *Coordinator) concludeRead(op *operation, read parts) {
@@ -160,12 +208,19 @@ func (c *Coordinator) delegate(op *operation, to plan.NodeID) {
 			c.end(op, *reply.Result, nil)
 		}
 	})
-	c.after(delegateFor, func() {
-		if !answered {
+	since, nonce := c.Clock.Now(), c.Peers.Nonce(to)
+	var watch func()
+	watch = func() {
+		switch {
+		case answered:
+		case c.Peers.Alive(to) && c.Peers.Nonce(to) == nonce && c.Clock.Since(since) < delegateFor:
+			c.after(delegateFor/12, watch)
+		default:
 			c.Out.Cancel(call)
 			c.readHere(op)
 		}
-	})
+	}
+	c.after(delegateFor/12, watch)
 }
 
 // Delegated coordinates a read for another node.
