@@ -26,10 +26,13 @@ const (
 	crowdingShare = 0.75
 	crowdingWork  = 2000
 
-	// A node gives copies away after it has had too many for this long. Outside the pilot site it
-	// waits longer, since the moves that the pilot site starts may put that right.
+	// A node gives copies away after it has had too many for this long. The pilot site is quicker
+	// when idle, and with groups just born of a split, which are best moved while they are small.
 	pilotPatience = 300 * time.Millisecond
 	patience      = 3 * time.Second
+	infancy       = 10 * time.Second
+	// A copy that has been moved here is not lightly moved again for this long.
+	tenure = 30 * time.Second
 	// A gift counts as made until the receiver's reports have had time to show it.
 	giftEcho = 2 * workMemory
 	// giftLife is how long a request may go unheeded before it is forgotten.
@@ -124,11 +127,15 @@ func (c *Controller) balance(own place.Load, nodes plan.Nodes) {
 		return
 	}
 	holdings, unsettled := c.holdings(siteWork / float64(len(neighbours)+1))
-	gifts := c.places.Shed(c.Self, own, holdings, neighbours, budget)
+	giver := place.Giver{Node: c.Self, Load: own, Holdings: holdings, Budget: budget, Giving: len(b.gifts) > 0}
+	gifts := c.places.Shed(giver, neighbours)
 
 	wait := patience
 	if c.places.Site(c.Self) == c.places.Pilot(model.First(len(c.places.Sites))) {
-		wait = pilotPatience
+		newborn := func(g place.Gift) bool { return c.newborn(c.held[g.Group]) }
+		if own.Idle() || slices.ContainsFunc(gifts, newborn) {
+			wait = pilotPatience
+		}
 	} else if unsettled {
 		gifts = nil
 	}
@@ -143,6 +150,8 @@ func (c *Controller) balance(own place.Load, nodes plan.Nodes) {
 		}
 	}
 }
+
+func (c *Controller) newborn(h *Held) bool { return !h.moved && c.Clock.Since(h.added) < infancy }
 
 // settleGifts counts the gifts under way as made, and returns the bytes that more gifts may have.
 func (c *Controller) settleGifts(own *place.Load, neighbours []place.Neighbour) int64 {
@@ -212,6 +221,7 @@ func (c *Controller) holdings(meanWork float64) (holdings []place.Holding, unset
 			}
 			holdings = append(holdings, place.Holding{
 				Group: h.Group(), Copies: p.Copies, Bytes: h.Usage().TotalBytes, Load: w.load, Leading: w.leading,
+				Recent: h.moved && c.Clock.Since(h.added) < tenure,
 			})
 		}
 	}
@@ -246,7 +256,10 @@ func (c *Controller) relieve(h *Held, from, to plan.NodeID) {
 		c.halve(h)
 	case slices.ContainsFunc(goal.Voters, lags): // a group that is struggling has nothing to spare
 	case !goal.Copies.Has(to):
-		s.moves = c.places.Start(&at.group, place.Move{From: from, To: to}, h.Usage().TotalBytes <= smallGroup)
+		// A move that the giver's own reads have caused says nothing of the other sites.
+		reads := at.model.Demand.Rates[max(c.places.Site(from), 0)].Reads
+		together := h.Usage().TotalBytes <= smallGroup && reads <= at.model.Demand.Rates.Total().Reads/3+1
+		s.moves = c.places.Start(&at.group, place.Move{From: from, To: to}, together)
 		s.moving = c.Clock.Now()
 	case from == goal.Leader && goal.Voters.Has(to) && at.group.Condition(to) == place.Ready:
 		goal.Leader = to

@@ -144,7 +144,8 @@ func (c *Controller) SetRoster(r *roster.Roster) {
 // Add starts to look after a copy, and returns what to tell of its requests.
 func (c *Controller) Add(copy Copy) *Held {
 	c.Remove(copy.Group())
-	h := &Held{Copy: copy, controller: c}
+	h := &Held{Copy: copy, controller: c, added: c.Clock.Now()}
+	h.moved = c.inTransit(copy.Plan()) && !copy.Plan().Voters.Has(c.Self)
 	c.held[copy.Group()] = h
 	share := &c.shares[copy.Group()%ticksPerRound]
 	*share = append(*share, h)
@@ -168,6 +169,12 @@ func (c *Controller) Remove(group plan.GroupID) {
 
 // Meter returns where to note how the node's disk and loop are doing.
 func (c *Controller) Meter() *gauge.Meter { return &c.meter }
+
+// LinkFull reports whether there is a queue on the way from this node to another.
+func (c *Controller) LinkFull(to plan.NodeID) bool {
+	ends := c.places.SitesOf(plan.Nodes{c.Self, to})
+	return ends.Len() == 2 && ends&c.gauge.Full != 0
+}
 
 // Receive takes in a message from another controller, or from this one.
 func (c *Controller) Receive(from plan.NodeID, message wire.Message) {

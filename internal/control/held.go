@@ -3,6 +3,7 @@ package control
 import (
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/observe"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
@@ -13,6 +14,8 @@ type Held struct {
 	Copy
 	controller *Controller
 	tallies    []siteTally // nearly always one, for the node's own site
+	added      clock.Instant
+	moved      bool // it came here to take the place of another of its site
 	work       workMeter
 	steered    *steered // nil unless this node leads
 }

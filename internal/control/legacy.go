@@ -61,7 +61,7 @@ func (c *Controller) retire(h *Held) {
 func (c *Controller) steering(h *Held) *steered {
 	span, now := h.Span(), c.Clock.Now()
 	if h.steered == nil {
-		h.steered = &steered{span: span, active: now}
+		h.steered = &steered{span: span, since: now, active: now}
 	}
 	s := h.steered
 	if l := c.legacies[span.Start]; l != nil {

@@ -20,6 +20,10 @@ const (
 	// busyRate is the operations a second that make a round's traffic worth a step.
 	busyRate = 50
 
+	// hearing is how long a new leader takes to hear from every site. The near ones come first, and
+	// would seem to have all the traffic.
+	hearing = 3 * round
+
 	// reservationLife is how long a site's reports take to show a leader that was sent there.
 	reservationLife = 3 * time.Second
 	// moveLife bounds a move whose newcomer never catches up.
@@ -28,7 +32,8 @@ const (
 
 // steered is what the controller keeps for a group that its node leads.
 type steered struct {
-	span    keys.Span // the keys that traffic describes
+	span    keys.Span     // the keys that traffic describes
+	since   clock.Instant // when this node began to lead it
 	traffic observe.Traffic
 	heat    model.Heat
 	extra   model.Mix     // the model's correction
@@ -122,7 +127,8 @@ func (c *Controller) steer(h *Held) {
 			s.correct(at, step, elapsed)
 		}
 		// A cut comes first, since its halves will want different plans.
-		if settled := c.places.Site(c.Self) == choice.Leader; settled && !cutting {
+		settled := c.places.Site(c.Self) == choice.Leader && now.Sub(s.since) >= hearing
+		if settled && !cutting {
 			choice, reason = c.decide(h, at, step, elapsed)
 		}
 	}

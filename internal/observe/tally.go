@@ -21,7 +21,7 @@ const (
 	maxSampledKey  = 255 // bytes; no cut is made deeper into a key than this
 
 	// A tally is reported once it has busyCount operations, or has been open for slowWindow.
-	busyCount  = 8
+	busyCount  = 2
 	slowWindow = time.Second
 )
 

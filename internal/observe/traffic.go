@@ -121,17 +121,23 @@ func (t *Traffic) Step(now clock.Instant, world *model.World) ([]Counts, time.Du
 		*t = Traffic{}
 	} else if elapsed > 0 {
 		seconds := elapsed.Seconds()
-		turnover := min(max(Sum(step).Arrived.Sum()/recentCount, seconds/longestRecent), seconds/shortestRecent)
-		if before := Sum(t.Recent(world)).Arrived.Sum(); before*shortestRecent > recentCount {
-			turnover = seconds / shortestRecent // so that traffic which has stopped is soon forgotten
-		}
-		keep := math.Exp(-turnover)
+		keep := math.Exp(-turnover(Arrivals(t.Recent(world)), Arrivals(step), seconds))
 		for site, counts := range step {
 			rates := t.ratesOf(world.Names[site])
 			rates.Counts = Counts{}.Plus(keep, rates.Counts).Plus((1-keep)/seconds, counts)
 		}
 	}
 	return step, elapsed
+}
+
+// turnover returns by how many powers of e a step should fade the rates before it.
+func turnover(rates, step model.Flows, seconds float64) float64 {
+	count := step.Total().Sum()
+	if count > 0 && step.Distance(rates) > 0.2+2/math.Sqrt(count) {
+		return max(2, seconds/shortestRecent) // the traffic has plainly changed
+	}
+	count = max(count, rates.Total().Sum()*seconds) // so that traffic which has stopped is forgotten too
+	return min(max(count/recentCount, seconds/longestRecent), seconds/shortestRecent)
 }
 
 func (t *Traffic) ratesOf(site plan.Site) *SiteRates {

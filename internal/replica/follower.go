@@ -18,7 +18,7 @@ const (
 	// A voter or reader that lags by more than this is fed in the background, so as not to crowd out others.
 	stragglerAfter = time.Second
 	// A standby yields to other traffic once it is this far behind the voters, and for a while after.
-	yieldAfter, yieldFor = 500 * time.Millisecond, 2 * time.Second
+	yieldAfter, yieldFor = 250 * time.Millisecond, 3 * time.Second
 
 	// Entries are sent again after this long without progress, and then ever more seldom.
 	minNudge, maxNudge = 150 * time.Millisecond, 2 * time.Second
@@ -146,9 +146,9 @@ func (r *Replica) Holds(id plan.NodeID, index uint64) bool {
 	return f != nil && f.match >= index
 }
 
-// laneTo returns the lane for a copy's entries. A standby gets the quick one too while it keeps up:
-// its site's writes end when it has them, and it may be wanted as a reader at any moment. But if
-// the link fills, it is the first to yield.
+// laneTo returns the lane for a copy's entries. A standby gets the quick one too: its site's writes
+// end when it has them, and it may be wanted as a reader at any moment. But a copy that falls behind
+// on a full link yields to other traffic until it has caught up, and a standby is the first to.
 func (r *Replica) laneTo(f *follower) wire.Lane {
 	p, now := r.state.Plan, r.node.Clock.Now()
 	_, reads := p.Reader(f.id)
@@ -156,7 +156,7 @@ func (r *Replica) laneTo(f *follower) wire.Lane {
 	switch {
 	case (reads || p.Votes(f.id)) && late < stragglerAfter:
 		return wire.Log
-	case late > yieldAfter:
+	case late > yieldAfter && (now < f.yieldUntil || r.node.LinkFull(f.id)):
 		f.yieldUntil = now.Add(yieldFor)
 	}
 	if now < f.yieldUntil {

@@ -57,6 +57,8 @@ type Node struct {
 	Store  kv.Writer
 	Rand   *rand.Rand
 	Logger *slog.Logger
+	// LinkFull reports whether traffic to a node is queueing on the way. It affects only speed.
+	LinkFull func(plan.NodeID) bool
 }
 
 // An Owner is told what happens to a replica.

@@ -26,7 +26,8 @@ const (
 	firstBar  = 0.55 // the share of the wait that a new lead must save
 	halving   = 2.7  // seconds in which that bar halves
 	lowestBar = 0.2  // of the bar, for traffic that is nothing like that at the last switch
-	youngest  = 0.35 // seconds; a shorter lead may be one burst
+	// A lead younger than this many seconds may be one burst, or one late report.
+	youngest, youngestIfAlike = 0.35, 1.5
 
 	// A change is a swing if it reverses before following it could have saved so many seconds of
 	// all the group's waiting, and before longestSwing seconds have passed.
@@ -127,6 +128,9 @@ func (l *Ledger) Record(step Step) (Standing, bool) {
 	}
 	l.leads = leads
 	if len(leads) == 0 {
+		if l.chosenFor == nil { // the plan that it was born with suits its traffic
+			l.chosenFor = step.Model.Demand.Rates
+		}
 		return Standing{}, false
 	}
 	return l.judge(l.foremost(), step), true
@@ -185,17 +189,17 @@ func (a *lead) add(step Step, from, to model.Flows) {
 func (l *Ledger) judge(a *lead, step Step) Standing {
 	standing := Standing{Choice: a.choice, Saving: a.credit / a.waited}
 	standing.Age = time.Duration(a.age * float64(time.Second))
-	unlike := step.Model.Demand.Rates.Distance(l.chosenFor)
-	bar := firstBar * math.Exp2(-a.age/halving) * max(1-1.5*unlike, lowestBar)
+	alike := max(1-1.5*step.Model.Demand.Rates.Distance(l.chosenFor), 0)
+	bar := firstBar * math.Exp2(-a.age/halving) * max(alike, lowestBar)
 	switch {
 	case a.credit < a.highest:
 		standing.Obstacle = "its lead is shrinking"
 	case a.credit < deviations*math.Sqrt(a.variance):
 		standing.Obstacle = "too few operations have been seen to rule out chance"
-	case a.age < youngest || standing.Saving < bar:
+	case a.age < max(youngest, youngestIfAlike*alike*alike) || standing.Saving < bar:
 		standing.Obstacle = "so small a gain must last longer"
-	case a.credit < 2*step.Cost(a.choice):
-		standing.Obstacle = "it has not yet paid for moving the leader there and back"
+	case a.credit < max(1, 2*alike)*step.Cost(a.choice): // and back, if the traffic may return
+		standing.Obstacle = "it has not yet paid for moving the leader"
 	case a.peak.size < swingMargin*l.Doubt.Size && (a.dipped || a.age < swingMargin*l.Doubt.Length):
 		standing.Obstacle = "recent swings as large as this one did not last"
 		a.cleared = true

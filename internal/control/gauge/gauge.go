@@ -26,6 +26,8 @@ const (
 	// A site is swamped from when its copies are this far behind until they have nearly caught up.
 	swampedAbove, recoveredBelow = 400, 40
 
+	fullAbove = 10
+
 	staleAfter = 3 * time.Second
 )
 
@@ -70,6 +72,7 @@ type heard struct {
 type Gauge struct {
 	World   *model.World
 	Swamped model.Sites // sites that answer, but whose copies cannot keep up
+	Full    model.Sites // sites whose link is full, so that even heartbeats queue for it
 
 	heard []heard // in order of node
 }
@@ -84,7 +87,7 @@ func New(sites []plan.Site) *Gauge {
 // SetSites renumbers the sites, and keeps the distances that are known.
 func (g *Gauge) SetSites(sites []plan.Site) {
 	old := g.World
-	g.World, g.Swamped = model.NewWorld(sites), 0
+	g.World, g.Swamped, g.Full = model.NewWorld(sites), 0, 0
 	for a := range sites {
 		for b := range sites {
 			if i, j := old.Index(sites[a]), old.Index(sites[b]); i >= 0 && j >= 0 {
@@ -111,9 +114,6 @@ func (g *Gauge) Hear(now clock.Instant, node plan.NodeID, site plan.Site, r Read
 func (g *Gauge) Update(now clock.Instant, queues bool) {
 	g.heard = slices.DeleteFunc(g.heard, func(h heard) bool { return now.Sub(h.at) > staleAfter })
 	g.updateDistances()
-	if !queues {
-		return
-	}
 	swamped := g.Swamped
 	var links, backlogs []float64
 	for site := range g.World.Names {
@@ -129,9 +129,17 @@ func (g *Gauge) Update(now clock.Instant, queues bool) {
 	// When every site has a queue, their differences are mostly chance too. What all have in common
 	// favours no plan, and is left to the model's correction.
 	link, backlog := linkNoise+2*median(links), backlogNoise+2*median(backlogs)
+	g.Full = 0
 	for site := range g.World.Queues {
 		q := &g.World.Queues[site]
 		q.Link, q.Backlog = max(q.Link-link, 0), max(q.Backlog-backlog, 0)
+		if q.Link > fullAbove {
+			g.Full |= model.Only(site)
+		}
+	}
+	if !queues {
+		clear(g.World.Queues)
+		return
 	}
 	// If most sites are behind, the fault is not theirs, and there is nobody to turn to.
 	if g.Swamped = swamped; 2*swamped.Len() >= len(g.World.Names) {

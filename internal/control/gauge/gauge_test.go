@@ -15,7 +15,7 @@ var sites = []plan.Site{"a", "b", "c", "d", "e"}
 func hear(g *Gauge, now clock.Instant, queues bool, backlog func(from, to int) time.Duration) {
 	for from, name := range sites {
 		var m Meter
-		for range 2 {
+		for range 4 {
 			for to, other := range sites {
 				if to != from {
 					m.Trip(other, 100*time.Millisecond)

@@ -28,6 +28,7 @@ type meteredPath struct {
 	Path
 	trip     float64 // the shortest since the last reading, or zero
 	backlogs []float64
+	before   [2]float64 // the median backlogs of the last readings
 }
 
 func (m *Meter) path(site plan.Site) *meteredPath {
@@ -67,9 +68,12 @@ func (m *Meter) Read() Reading {
 	r := Reading{Disk: m.disk, Busy: m.busy}
 	for i := range m.paths {
 		p := &m.paths[i]
+		// A queue counts once it has lasted three readings. Less is a hiccup, over before any switch.
+		now := median(p.backlogs)
 		if p.Backlog = -1; len(p.backlogs) > 0 {
-			p.Backlog = median(p.backlogs)
+			p.Backlog = min(now, p.before[0], p.before[1])
 		}
+		p.before = [2]float64{now, p.before[0]}
 		if p.trip > 0 {
 			if p.RTT == 0 || p.trip < p.RTT {
 				p.RTT = p.trip

@@ -27,8 +27,8 @@ func (moves Moves) leaves(node plan.NodeID) bool {
 // Start returns the group's moves with one more, unless its site has one already.
 //
 // When the copy that marks the group's place moves, the others follow if they would be left out of
-// reach. A small group's follow anyway: nodes that share all their groups send fewer, fuller packets.
-func (m *Map) Start(g *Group, move Move, small bool) Moves {
+// reach. If together is set they follow anyway: nodes that share all their groups send fewer, fuller packets.
+func (m *Map) Start(g *Group, move Move, together bool) Moves {
 	copies, moves := g.Plan.Goal.Copies, slices.Clone(g.Moves)
 	start := func(move Move) bool {
 		site := m.Site(move.From)
@@ -46,7 +46,7 @@ func (m *Map) Start(g *Group, move Move, small bool) Moves {
 	for _, node := range copies {
 		if site := m.Site(node); site != pilot && m.Active(node) {
 			alike := len(m.rows[site]) == len(m.rows[pilot])
-			if small && alike || !m.near(move.To, node, g.ID) {
+			if together && alike || !m.near(move.To, node, g.ID) {
 				start(Move{From: node, To: m.rows[site][m.opposite(move.To, site, g.ID)]})
 			}
 		}
@@ -74,6 +74,9 @@ type Load struct {
 	Work   float64 // each second, in units of a local read
 }
 
+// Idle reports whether the copies have so little work that only their number matters.
+func (l Load) Idle() bool { return l.Work < idleWork*l.Copies }
+
 // Plus returns l and some multiple of other.
 func (l Load) Plus(times float64, other Load) Load {
 	return Load{l.Copies + times*other.Copies, l.Work + times*other.Work}
@@ -92,6 +95,16 @@ type Holding struct {
 	Bytes   int64
 	Load    Load
 	Leading Load // the part of Load that passes with the leadership; zero unless this copy leads
+	Recent  bool // it has only just been moved here
+}
+
+// A Giver is a node that may have too much.
+type Giver struct {
+	Node     plan.NodeID
+	Load     Load
+	Holdings []Holding
+	Budget   int64 // the bytes that it may yet give away
+	Giving   bool  // it has begun to even out its neighbourhood
 }
 
 // A Neighbour is a node that could take copies.
@@ -110,8 +123,16 @@ type Gift struct {
 }
 
 const (
-	tolerance = 0.18 // of the mean load: two nodes closer than this are even
-	idleWork  = 50   // the least that holding a copy is taken to cost
+	// Two nodes are even if their loads differ by no more than this share of the mean. It takes a
+	// wider gap to start evening them out, since every move is a snapshot, and loads wander.
+	even, uneven = 0.18, 0.4
+
+	// With so many copies, chance no longer makes a node look uneven.
+	fineGrained = 32
+	// A node with this many times the mean passes on even the copies that it has just been given.
+	overrun = 1.75
+
+	idleWork = 25 // the least that holding a copy is taken to cost
 
 	// MoveBudget is the bytes that a node gives away at once, if they are more than one copy.
 	MoveBudget = 64 << 20
@@ -120,7 +141,8 @@ const (
 
 // Shed returns what a node should give away to even out its site. Only the giver decides, and it
 // gives no more than its own excess, so nodes that act on the same old figures do not overshoot.
-func (m *Map) Shed(self plan.NodeID, own Load, holdings []Holding, neighbours []Neighbour, budget int64) []Gift {
+func (m *Map) Shed(giver Giver, neighbours []Neighbour) []Gift {
+	self, own, holdings, budget := giver.Node, giver.Load, giver.Holdings, giver.Budget
 	total := own
 	for _, n := range neighbours {
 		total = total.Plus(1, n.Load)
@@ -129,7 +151,7 @@ func (m *Map) Shed(self plan.NodeID, own Load, holdings []Holding, neighbours []
 		return nil
 	}
 	// Numbers of copies count as well as work, since tonight's work will be elsewhere.
-	perCopy := max(idleWork, total.Work/total.Copies/2)
+	perCopy := max(idleWork, total.Work/total.Copies/4)
 	weigh := func(l Load) float64 { return l.Work + perCopy*l.Copies }
 	mean := weigh(total) / float64(len(neighbours)+1)
 
@@ -138,8 +160,15 @@ func (m *Map) Shed(self plan.NodeID, own Load, holdings []Holding, neighbours []
 	// A node that is not above its neighbours' mean still owes its share to one far below it.
 	poorest := slices.MinFunc(neighbours, func(a, b Neighbour) int { return cmp.Compare(weigh(a.Load), weigh(b.Load)) })
 	keep := min(mean, weigh(own)-(weigh(own)-weigh(poorest.Load))/float64(len(neighbours)+1))
+	steady, tolerance := own.Idle() || own.Copies >= fineGrained, uneven
+	if steady || giver.Giving {
+		tolerance = even
+	}
 	var gifts []Gift
 	for _, h := range holdings {
+		if h.Recent && !steady && weigh(own) < overrun*mean {
+			continue
+		}
 		slices.SortStableFunc(neighbours, func(a, b Neighbour) int { return cmp.Compare(weigh(a.Load), weigh(b.Load)) })
 		for i, n := range neighbours {
 			gap, excess := weigh(own)-weigh(n.Load), weigh(own)-keep

@@ -1,0 +1,66 @@
+# When a group switches
+
+## The problem
+
+Two demands pull against each other. A lasting change must be followed within five seconds. A mix
+that swings around a crossover must cost at most two switches, however long it swings.
+
+The starting design had one answer for both: credit each other plan with the waiting that it would
+have saved, and switch when the credit pays for going there and back. The trouble is that the honest
+price is nearly nothing. Changing readers or voters delays no request, so every swing pays for itself.
+
+## Options
+
+Each rule drove one group through the real model, with Poisson arrivals, a switch taking effect 0.4 s
+after the traffic that caused it, and a leader's move holding writes for 2.5 round trips. Cells are
+the mean wait in ms over ten seeds, and in brackets the most switches in any. "Ideal" switches for free
+and at once. Swings are of the share of writes, for 120 s, at 2,000 operations a second from five
+regions; the crossover is at 45%.
+
+| traffic | ideal | **ledger** | plain credit | 5%, rest 2 s | 10%, 10 s | 25%, 30 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 38 to 52%, 4 s each | 73.9 | 77.8 (0) | 78.6 (29) | 79.2 (36) | 79.6 (10) | 81.4 (0) |
+| the same, three protocols | 74.0 | 79.9 (2) | 79.2 (29) | 78.2 (30) | 79.8 (10) | 81.4 (0) |
+| 20 to 55%, 4 s, three protocols | 58.1 | 66.8 (3) | 65.0 (29) | 63.6 (30) | 70.2 (10) | 69.9 (4) |
+| 38 to 52%, 10 s, three protocols | 74.0 | 80.1 (3) | 76.3 (11) | 75.6 (12) | 78.0 (12) | 81.5 (0) |
+| 30 to 60%, 2 s | 67.1 | 77.7 (0) | 77.1 (60) | 87.1 (52) | 81.4 (12) | 80.8 (4) |
+| steady at 45%, 10 a second | 79.9 | 81.5 (0) | 83.7 (175) | 81.2 (12) | 81.2 (7) | 82.4 (1) |
+| the writer moves every 20 s | 28.3 | 33.8 (4) | 33.5 (7) | 32.1 (4) | 33.0 (4) | 88.9 (3) |
+| writes rise from 4 to 80% in 10 s | 76.5 | 78.1 (2) | 79.9 (1) | 78.8 (2) | 79.9 (1) | 78.0 (1) |
+| a step from 35 to 48.5% | 79.7 | 80.6 (1) | 80.1 (1) | 80.0 (3) | 79.9 (1) | 87.9 (0) |
+
+The last three columns are a threshold with a cool-down. No one setting serves: the quick ones switch
+on every swing, and the one that sits still misses a moving writer by a factor of three. Plain credit
+switches 175 times on traffic that never changes, because with few operations chance alone earns it.
+
+The rivals are in the commit "Test the controller on a sketch of a cluster, and set its switching rule
+against rivals" (`rivals_test.go`). The table was made with them before the last two changes under
+"What failed", which were not measured in it again.
+
+## The rule kept
+
+Credit, but a plan's *lead* (the time since its credit was last zero) must pass four tests. They are
+listed in `internal/control/decide`. The one that does most is a bar on the share of the wait saved,
+which starts at 55% and halves every 2.7 s. It asks of a gain only that it last in proportion to how
+small it is, and it has no unit, so it means the same at 5 ms and at 150, and at any rate.
+
+The price is in the fourth row. Swings of ten seconds are worth following, by 5%, and the ledger sits
+them out. And in two rows, one seed in ten made a third switch.
+
+## What failed
+
+- **Remembering every reversal.** A writer that moved every few seconds looked like a swing, and was
+  then ignored for good. A reversal is now remembered only if following it could have saved less than
+  two seconds of the group's whole waiting.
+- **Forgetting swings on a timer.** At an exact tie a credit wanders without touching zero, so nothing
+  renewed the memory, and groups switched up to four times. Losing half its credit now renews it.
+- **One bar for all.** After the rows were loaded, groups sat for five seconds under plans chosen for
+  the load. Lowering the bar by how unlike the traffic is to that at the last switch took the first
+  phase of `hover.yaml` from 79.3 to 77.4 ms on the sketch of a cluster.
+- **Believing any lead of 0.4 s.** On real nodes, on a machine at a load of 50, two groups left `rowaa`
+  by day and came back a second later. While traffic is like before, a lead must now be 1.5 s old.
+- **Always paying for the way back.** A leader's move that saved 17% waited 6 s at nightfall to earn
+  twice its cost. It now pays twice only while the traffic still resembles the old.
+
+Demand is counted when requests arrive, not when they finish. Otherwise a leader's move, which holds
+writes and not reads, would look like a burst of reads just after each switch. That one is reasoning.
