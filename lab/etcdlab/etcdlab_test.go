@@ -12,7 +12,7 @@ func TestMain(m *testing.M) {
 		runMember()
 		return
 	}
-	m.Run()
+	labtest.Main(m)
 }
 
 func TestDelaysApplyToEtcd(t *testing.T) {

@@ -1,6 +1,6 @@
 // Package labtest starts labs of real processes for tests.
 //
-// A package that uses it should remove the binary afterwards:
+// A package that uses it, or that keeps every core busy, should take turns with the others:
 //
 //	func TestMain(m *testing.M) { labtest.Main(m) }
 package labtest
@@ -8,6 +8,7 @@ package labtest
 import (
 	"cmp"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -30,8 +31,33 @@ const (
 // buildDir holds the binary, once build has run.
 var buildDir string
 
+var findRoot = sync.OnceValues(func() (string, error) {
+	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", module).Output()
+	if err != nil {
+		return "", fmt.Errorf("find the repository: %w", err)
+	}
+	return strings.TrimSpace(string(root)), nil
+})
+
+// noteSources opens the directories that the binary is built from. That makes `go test` run a
+// package again when they change, where it would otherwise repeat a cached result.
+func noteSources() error {
+	root, err := findRoot()
+	for _, dir := range []string{"cmd", "internal", "lab", "topologies", "workloads"} {
+		if err == nil {
+			err = filepath.WalkDir(filepath.Join(root, dir), func(_ string, _ fs.DirEntry, err error) error {
+				return err
+			})
+		}
+	}
+	return err
+}
+
 var build = sync.OnceValues(func() (string, error) {
-	var err error
+	err := noteSources()
+	if err != nil {
+		return "", err
+	}
 	if buildDir, err = os.MkdirTemp("", "shapeshift-build"); err != nil {
 		return "", err
 	}
@@ -47,8 +73,14 @@ var build = sync.OnceValues(func() (string, error) {
 	return binary, nil
 })
 
-// Main runs a package's tests, and then removes the binary that was built for them.
+// Main waits for the package's turn, runs its tests, and removes the binary that was built for them.
 func Main(m *testing.M) {
+	turn, err := awaitTurn()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "wait for a turn:", err)
+		os.Exit(1)
+	}
+	defer turn.Close()
 	m.Run()
 	if buildDir != "" {
 		os.RemoveAll(buildDir)
@@ -71,14 +103,20 @@ func Binary(t testing.TB) string {
 	return binary
 }
 
+// Root returns the top directory of the repository.
+func Root(t testing.TB) string {
+	t.Helper()
+	root, err := findRoot()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return root
+}
+
 // Topology loads one of the repository's topologies by name, such as "five-regions".
 func Topology(t testing.TB, name string) *topology.Topology {
 	t.Helper()
-	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", module).Output()
-	if err != nil {
-		t.Fatalf("find the repository: %v", err)
-	}
-	loaded, err := topology.Load(filepath.Join(strings.TrimSpace(string(root)), "topologies", name+".yaml"))
+	loaded, err := topology.Load(filepath.Join(Root(t), "topologies", name+".yaml"))
 	if err != nil {
 		t.Fatal(err)
 	}

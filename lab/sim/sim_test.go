@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
 var (
@@ -21,6 +23,8 @@ var (
 	traceFlag    = flag.Bool("trace", false, "with -seed, print all that happens")
 	failuresFlag = flag.Int64("failures", 20, "stop after this many seeds have failed")
 )
+
+func TestMain(m *testing.M) { labtest.Main(m) }
 
 // share returns how many seeds an ordinary run of the tests has time for.
 func share() uint64 {

@@ -1,0 +1,180 @@
+// Package layers_test holds the rules for what may import what. They concern the code that ships:
+// a test may import anything.
+package layers_test
+
+import (
+	"encoding/json"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/shapeshift-kv/shapeshift/"
+
+// layers lists the packages under internal/, lowest first. Each may import only from lower layers.
+var layers = [][]string{
+	// Vocabulary.
+	{"codec"},
+	{"keys"},
+	{"kv", "plan"},
+	{"clock", "directory", "group", "model", "policy"},
+	{"observe", "roster", "strain"},
+	// Storage, on a file system that is passed in.
+	{"durable"},
+	{"datadir", "mvcc", "wal"},
+	// Messages, and the parts of the controller whose state travels in them.
+	{"control/cut", "control/decide", "control/gauge", "control/place", "raftlog"},
+	{"wire"},
+	// The protocols, up to one state machine for a whole node.
+	{"control", "lease", "liveness", "outbox"},
+	{"replica", "route", "snapshot"},
+	{"serve", "txn"},
+	{"host"},
+	// Goroutines, sockets and files.
+	{"certs", "dashboard", "etcdapi", "loop", "membership", "transport"},
+	{"overview"},
+	{"admin"},
+	{"backup", "node"},
+}
+
+// testAids are imported only by tests, and so belong to no layer.
+var testAids = []string{"kv/kvtest", "model/modeltest"}
+
+// etcdUsers may use etcd's types. Backup is a client of the store, like any other.
+var etcdUsers = []string{"internal/etcdapi", "internal/backup", "lab", "examples"}
+
+type goPackage struct {
+	ImportPath, Dir        string
+	GoFiles, Imports, Deps []string
+}
+
+func (p goPackage) path() string { return strings.TrimPrefix(p.ImportPath, module) }
+
+func packages(t *testing.T) (all []goPackage) {
+	output, err := exec.Command("go", "list", "-json=ImportPath,Dir,GoFiles,Imports,Deps", module+"...").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for decoder := json.NewDecoder(strings.NewReader(string(output))); decoder.More(); {
+		var p goPackage
+		if err := decoder.Decode(&p); err != nil {
+			t.Fatal(err)
+		}
+		// This tells `go test` that a cached result is void once the package changes.
+		if _, err := filepath.Glob(filepath.Join(p.Dir, "*")); err != nil {
+			t.Fatal(err)
+		}
+		all = append(all, p)
+	}
+	return all
+}
+
+// under reports whether path is one of the roots, or beneath one.
+func under(path string, roots ...string) bool {
+	return slices.ContainsFunc(roots, func(root string) bool { return strings.HasPrefix(path+"/", root+"/") })
+}
+
+// layerOf returns -1 for a package that is in none.
+func layerOf(path string) int {
+	name, internal := strings.CutPrefix(path, "internal/")
+	return slices.IndexFunc(layers, func(names []string) bool { return internal && slices.Contains(names, name) })
+}
+
+// pure reports whether a package runs in the simulation, where a seed must decide everything.
+func pure(path string) bool {
+	storage := under(path, "internal/durable", "internal/datadir", "internal/mvcc", "internal/wal")
+	return layerOf(path) >= 0 && layerOf(path) <= layerOf("internal/host") && !storage
+}
+
+func TestImportsPointDown(t *testing.T) {
+	for _, p := range packages(t) {
+		name, internal := strings.CutPrefix(p.path(), "internal/")
+		if !internal || slices.Contains(testAids, name) {
+			continue
+		}
+		own := layerOf(p.path())
+		if own < 0 {
+			t.Errorf("%s is in no layer: add it to one", p.path())
+			continue
+		}
+		for _, imported := range p.Imports {
+			path, ours := strings.CutPrefix(imported, module)
+			if layer := layerOf(path); ours && (layer < 0 || layer >= own) {
+				t.Errorf("%s imports %s, which is not in a lower layer", p.path(), path)
+			}
+		}
+	}
+}
+
+func TestEtcdStaysAtTheEdge(t *testing.T) {
+	for _, p := range packages(t) {
+		for _, imported := range p.Imports {
+			if under(imported, "go.etcd.io/etcd") && !under(p.path(), etcdUsers...) {
+				t.Errorf("%s imports %s; only %v may", p.path(), imported, etcdUsers)
+			}
+		}
+	}
+}
+
+func TestTheBinaryLinksNothingMeantForTests(t *testing.T) {
+	all := packages(t)
+	binary := all[slices.IndexFunc(all, func(p goPackage) bool { return p.path() == "cmd/shapeshift" })]
+	for _, linked := range binary.Deps {
+		aid := slices.Contains(testAids, strings.TrimPrefix(linked, module+"internal/"))
+		if aid || under(linked, "go.etcd.io/etcd/server", "github.com/chromedp", module+"lab/labtest") {
+			t.Errorf("the binary links %s", linked)
+		}
+	}
+}
+
+func TestPurePackagesArePure(t *testing.T) {
+	for _, p := range packages(t) {
+		if !pure(p.path()) {
+			continue
+		}
+		for _, imported := range p.Imports {
+			if under(imported, "context", "crypto/rand", "golang.org/x/sync", "net", "os", "sync", "syscall") {
+				t.Errorf("%s imports %s", p.path(), imported)
+			}
+		}
+		for _, name := range p.GoFiles {
+			files := token.NewFileSet()
+			file, err := parser.ParseFile(files, filepath.Join(p.Dir, name), nil, 0)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for node := range ast.Preorder(file) {
+				if what := impurity(node); what != "" {
+					t.Errorf("%v: %s", files.Position(node.Pos()), what)
+				}
+			}
+		}
+	}
+}
+
+var (
+	realTime   = strings.Fields("Now Since Until Sleep After AfterFunc Tick NewTimer NewTicker")
+	seededRand = strings.Fields("Rand Source New NewPCG NewChaCha8 PCG")
+)
+
+func impurity(node ast.Node) string {
+	switch node := node.(type) {
+	case *ast.GoStmt:
+		return "starts a goroutine"
+	case *ast.SelectorExpr:
+		from, _ := node.X.(*ast.Ident)
+		switch {
+		case from == nil || from.Obj != nil: // not a package
+		case from.Name == "time" && slices.Contains(realTime, node.Sel.Name):
+			return "uses the real clock"
+		case from.Name == "rand" && !slices.Contains(seededRand, node.Sel.Name):
+			return "uses unseeded randomness"
+		}
+	}
+	return ""
+}
