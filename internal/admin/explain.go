@@ -122,7 +122,8 @@ func PrintExplanation(w io.Writer, e Explanation) error {
 		g.ID, g.Start, g.End, e.Plan, commas(g.Voters))
 	fmt.Fprintf(w, "Now %s.\n", e.Verdict)
 	if len(e.Options) > 0 {
-		fmt.Fprintf(w, "The mean wait is predicted to be %.1f ms, and measured at %.1f ms.\n\n", g.Predicted, g.Measured)
+		fmt.Fprintf(w, "The mean wait is predicted to be %.1f ms, and measured at %.1f ms.\n\n",
+			g.Predicted, g.Measured)
 		t := newTable(w, "SITE", "READS/S", "PREDICTED", "MEASURED", "WRITES/S", "PREDICTED", "MEASURED", "QUEUE")
 		for _, s := range e.Sites {
 			t.row(s.Site, fmt.Sprintf("%.1f", s.Reads), millis(s.PredictedRead), millis(s.MeasuredRead),

@@ -62,15 +62,15 @@ func (c *Controller) Explain(group plan.GroupID) *wire.Explanation {
 	waits := make(model.Flows, len(world.Names))
 	at.model.Predict(at.choice, waits)
 	for site, counts := range s.traffic.Recent(world) {
-		q := world.Queues[site]
+		q, waited, done := world.Queues[site], counts.Waited, counts.Finished
 		e.Sites = append(e.Sites, wire.SiteTraffic{
 			Site:           world.Names[site],
 			Reads:          counts.Arrived.Reads,
 			Writes:         counts.Arrived.Writes + counts.Arrived.Shared,
 			PredictedRead:  waits[site].Reads,
-			MeasuredRead:   ratio(counts.Waited.Reads, counts.Finished.Reads),
+			MeasuredRead:   ratio(waited.Reads, done.Reads),
 			PredictedWrite: waits[site].Writes,
-			MeasuredWrite:  ratio(counts.Waited.Writes+counts.Waited.Shared, counts.Finished.Writes+counts.Finished.Shared),
+			MeasuredWrite:  ratio(waited.Writes+waited.Shared, done.Writes+done.Shared),
 			Queue:          q.Link + q.Backlog + q.Disk,
 		})
 	}
@@ -122,7 +122,7 @@ func (c *Controller) verdict(h *Held, at *situation) string {
 		verdict += fmt.Sprintf("; prefix %q is pinned to %v", policy.Prefix, policy.Pin)
 	}
 	if out := at.model.Bounds.Sites &^ at.model.Bounds.Available; out != 0 {
-		verdict += fmt.Sprintf("; it does not wait for %v, whose copies are down or behind", c.gauge.World.Named(out))
+		verdict += "; its copies are down or behind in " + c.gauge.World.List(out)
 	}
 	return verdict
 }

@@ -21,6 +21,7 @@ const (
 type legacy struct {
 	wire.Legacy
 	at     clock.Instant
+	split  bool // it was left by a split on this node
 	passed bool // it came from another node, and goes no further
 }
 
@@ -68,6 +69,7 @@ func (c *Controller) steering(h *Held) *steered {
 		delete(c.legacies, span.Start)
 		s.traffic.Absorb(now, l.Traffic)
 		s.span.End, s.moves = l.Span.End, slices.Clone(l.Moves)
+		s.halved = l.split
 		if s.last == nil {
 			s.ledger = l.Ledger
 			s.last = inherit(l.Switch)
@@ -81,8 +83,9 @@ func (c *Controller) steering(h *Held) *steered {
 		rest := keys.Span{Start: span.End, End: s.span.End}
 		s.ledger = s.ledger.Restart() // its credits were earned on other keys too
 		// The moves stay with the left half, or every group cut from this one would go the same way.
-		c.keep(&legacy{Legacy: wire.Legacy{Span: rest, Traffic: s.traffic.Within(rest), Ledger: s.ledger}})
-		s.traffic, s.cutAt = s.traffic.Within(span), now
+		right := wire.Legacy{Span: rest, Traffic: s.traffic.Within(rest), Ledger: s.ledger}
+		c.keep(&legacy{Legacy: right, split: true})
+		s.traffic, s.cutAt, s.halved = s.traffic.Within(span), now, true
 	}
 	s.span = span
 	return s

@@ -23,6 +23,8 @@ const (
 	// hearing is how long a new leader takes to hear from every site. The near ones come first, and
 	// would seem to have all the traffic.
 	hearing = 3 * round
+	// inheritedFor is how long the traffic from before a split is taken to have lasted.
+	inheritedFor = 500 * time.Millisecond
 
 	// reservationLife is how long a site's reports take to show a leader that was sent there.
 	reservationLife = 3 * time.Second
@@ -51,6 +53,7 @@ type steered struct {
 	epoch    plan.Epoch // the plan's, at that look
 	busy     bool
 	surveyed clock.Instant
+	halved   bool          // it has split, and has not been decided on since
 	cutTo    string        // the lowest key at which a split has been ordered
 	cutAt    clock.Instant // when that was, or when the last split was made
 }
@@ -122,18 +125,32 @@ func (c *Controller) steer(h *Held) {
 	cutting := c.cut(h, at)
 
 	choice, reason := conform(at)
-	if reason == "" && total.Arrived.Sum() > 0 {
-		if !h.Switching() && !s.last.unsettled(c.Clock) {
-			s.correct(at, step, elapsed)
-		}
-		// A cut comes first, since its halves will want different plans.
-		settled := c.places.Site(c.Self) == choice.Leader && now.Sub(s.since) >= hearing
-		if settled && !cutting {
-			choice, reason = c.decide(h, at, step, elapsed)
-		}
+	if reason == "" && total.Arrived.Sum() > 0 && !h.Switching() && !s.last.unsettled(c.Clock) {
+		s.correct(at, step, elapsed)
+	}
+	switch {
+	case reason != "" || c.places.Site(c.Self) != choice.Leader:
+	case cutting: // its halves will want different plans
+	case s.halved:
+		s.halved = false
+		choice, reason = c.decide(h, at, s.inherited(at), inheritedFor)
+	case total.Arrived.Sum() > 0 && now.Sub(s.since) >= hearing:
+		choice, reason = c.decide(h, at, observe.Arrivals(step), elapsed)
 	}
 	goal := c.places.Arrange(&at.group, choice, c.gauge.World, c.gauge.Swamped)
 	c.setGoal(h, at, goal, reason)
+}
+
+// inherited returns the traffic that a half of a split has seen before it was born, as a step. That
+// was enough to place the cut, and is mostly enough to choose a plan without waiting for more.
+func (s *steered) inherited(at *situation) model.Flows {
+	rates := at.model.Demand.Rates
+	seconds := min(inheritedFor.Seconds(), float64(len(s.traffic.Samples))/max(rates.Total().Sum(), 1))
+	counts := make(model.Flows, len(rates))
+	for site, mix := range rates {
+		counts[site] = model.Mix{}.Plus(seconds, mix)
+	}
+	return counts
 }
 
 // conform returns the goal's choice if that is within the bounds, and otherwise the best that is,
@@ -175,12 +192,14 @@ func conform(at *situation) (model.Choice, string) {
 }
 
 // decide shows the ledger a step, and returns the choice to follow and, if it is new, why.
-func (c *Controller) decide(h *Held, at *situation, step []observe.Counts, elapsed time.Duration) (model.Choice, string) {
+func (c *Controller) decide(
+	h *Held, at *situation, counts model.Flows, elapsed time.Duration,
+) (model.Choice, string) {
 	s := h.steered
 	standing, ahead := s.ledger.Record(decide.Step{
 		Model:   at.model,
 		Current: at.choice,
-		Counts:  observe.Arrivals(step),
+		Counts:  counts,
 		Elapsed: elapsed,
 		Cost:    func(to model.Choice) float64 { return c.switches.cost(at.model, at.choice, to) },
 	})
@@ -191,7 +210,6 @@ func (c *Controller) decide(h *Held, at *situation, step []observe.Counts, elaps
 		// A node in every other site sees the same figures, and is likely to be doing the same.
 		c.reserved[to] += at.model.Demand.Load * float64(len(c.reserved)-1)
 	}
-	s.standing = decide.Standing{}
 	return standing.Choice, fmt.Sprintf("it would have saved %.0f%% of the waiting in the last %.1f s",
 		100*standing.Saving, standing.Age.Seconds())
 }
@@ -203,6 +221,7 @@ func (c *Controller) setGoal(h *Held, at *situation, goal plan.Layout, reason st
 	h.steered.busy = true
 	if to := c.places.Choice(goal); to != at.choice && to.Leader >= 0 {
 		c.begin(h, at, to, reason)
+		h.steered.standing = decide.Standing{}
 		h.Switch(goal)
 	} else {
 		h.SetGoal(goal)

@@ -77,6 +77,10 @@ func (c *Controller) begin(h *Held, at *situation, to model.Choice, reason strin
 		record.Trip = time.Duration(world.Trip(at.choice.Leader, to.Leader) * float64(time.Millisecond))
 		record.Usual = max(record.Usual, longestWait(at.model, at.choice))
 	}
+	// In a quiet group, the lead that won is fresher evidence than the recent rates.
+	if won := s.standing; won.Choice == to && won.Obstacle == "" && won.Count < observe.RecentCount {
+		record.PredictedBefore, record.PredictedAfter = won.Before, won.After
+	}
 	s.last = &trial{Switch: record}
 	s.traffic.TakeLongest()
 }

@@ -149,7 +149,9 @@ func (s *sketch) String() string {
 	return text.String()
 }
 
-func loaded(t *testing.T, name string, scale workload.Scale, protocols ...plan.Protocol) (*sketch, *workload.Workload) {
+func loaded(
+	t *testing.T, name string, scale workload.Scale, protocols ...plan.Protocol,
+) (*sketch, *workload.Workload) {
 	t.Helper()
 	t.Parallel()
 	w, err := workload.Load("../../workloads/"+name+".yaml", scale)
@@ -184,11 +186,18 @@ func TestOwnersFollowTheSun(t *testing.T) {
 	s, w := loaded(t, "follow-the-sun", workload.Scale{Rate: 0.25, Time: 0.1})
 	s.play(w, func(phase int) {
 		settles, _, _ := strings.Cut(w.Phases[phase].Name, "-")
+		// No plan can beat a local read, and a write that waits for the nearest other site.
+		client, nextDoor := s.roster.In(plan.Site(settles))[0], time.Hour
+		for _, site := range w.Sites {
+			if site != settles {
+				nextDoor = min(nextDoor, w.Topology.RTT(settles, site))
+			}
+		}
 		for _, site := range w.Sites {
 			for _, table := range []string{"acct/", "ledger/"} {
 				g := s.groupOf(keys.User(table + site + "/000000001"))
-				if got := s.roster.SiteOf(g.leader); string(got) != settles {
-					t.Errorf("%s%s is led from %s while %s settles", table, site, got, settles)
+				if read, write := s.wait(g, client, false), s.wait(g, client, true); read > 0 || write > nextDoor {
+					t.Errorf("%s%s is under %s while %s settles", table, site, s.describe(g), settles)
 				}
 			}
 			s.expectPlan("ship/"+site+"/000000001", "owner@"+site)

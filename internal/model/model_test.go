@@ -25,7 +25,8 @@ func TestBestPlans(t *testing.T) {
 		plan   string
 		mean   float64
 	}{
-		{"reads", modeltest.Bounds(), modeltest.Everywhere(model.Mix{Reads: 98, Writes: 2}), "rowaa@newark", 0.02 * 177.5},
+		{"reads", modeltest.Bounds(), modeltest.Everywhere(model.Mix{Reads: 98, Writes: 2}),
+			"rowaa@newark", 0.02 * 177.5},
 		{"writes", modeltest.Bounds(), modeltest.Everywhere(model.Mix{Writes: 1}), "owner@rotterdam", 83},
 		{"half and half", modeltest.Bounds(), modeltest.Everywhere(model.Mix{Reads: 51, Writes: 49}),
 			"subset@genoa+rotterdam", 0.51*71 + 0.49*89},
@@ -34,7 +35,8 @@ func TestBestPlans(t *testing.T) {
 		{"majorities", modeltest.Bounds(plan.Quorum), modeltest.From(modeltest.Genoa, model.Mix{Reads: 1, Writes: 1}),
 			"quorum@genoa", 95},
 	} {
-		got, mean := best(modeltest.FiveRegions(), test.bounds, model.Demand{Rates: test.rates, Home: modeltest.Newark})
+		demand := model.Demand{Rates: test.rates, Home: modeltest.Newark}
+		got, mean := best(modeltest.FiveRegions(), test.bounds, demand)
 		if got != test.plan || math.Abs(mean-test.mean) > 1e-6 {
 			t.Errorf("%s: %s waits %.2f ms, want %s and %.2f", test.name, got, mean, test.plan, test.mean)
 		}
@@ -91,7 +93,8 @@ func TestGroupsThatShareTransactionsMeetWhereNoSiteIsCentral(t *testing.T) {
 	for home := range 5 {
 		rates := modeltest.Everywhere(model.Mix{Shared: 100})
 		rates[home].Shared += 3 // chance
-		if got, _ := best(w, modeltest.Bounds(plan.Owner), model.Demand{Rates: rates, Home: home}); got != "owner@genoa" {
+		got, _ := best(w, modeltest.Bounds(plan.Owner), model.Demand{Rates: rates, Home: home})
+		if got != "owner@genoa" {
 			t.Errorf("a group at %s goes to %s", w.Names[home], got)
 		}
 	}

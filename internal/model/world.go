@@ -9,6 +9,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"strings"
 
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 )
@@ -67,13 +68,13 @@ func NewWorld(names []plan.Site) *World {
 // Index returns the number of a site, or -1.
 func (w *World) Index(site plan.Site) int { return slices.Index(w.Names, site) }
 
-// Named returns the names of some sites.
-func (w *World) Named(sites Sites) []plan.Site {
-	names := make([]plan.Site, 0, sites.Len())
+// List spells some sites, with commas.
+func (w *World) List(sites Sites) string {
+	var names []string
 	for site := range sites.All() {
-		names = append(names, w.Names[site])
+		names = append(names, string(w.Names[site]))
 	}
-	return names
+	return strings.Join(names, ", ")
 }
 
 // Trip is how long a request from one site to another takes to be answered.

@@ -20,8 +20,8 @@ const (
 	maxPending = 256              // reports; a sender has two or three pending
 	forgetting = 30 * time.Second // a group without reports for so long is idle, and keeps nothing
 
-	// Rates are averaged over about the last recentCount operations, within these bounds.
-	recentCount                   = 400
+	// RecentCount is about how many operations Rates are averaged over, within these bounds of time.
+	RecentCount                   = 400
 	shortestRecent, longestRecent = 0.3, 8 // seconds
 )
 
@@ -137,7 +137,7 @@ func turnover(rates, step model.Flows, seconds float64) float64 {
 		return max(2, seconds/shortestRecent) // the traffic has plainly changed
 	}
 	count = max(count, rates.Total().Sum()*seconds) // so that traffic which has stopped is forgotten too
-	return min(max(count/recentCount, seconds/longestRecent), seconds/shortestRecent)
+	return min(max(count/RecentCount, seconds/longestRecent), seconds/shortestRecent)
 }
 
 func (t *Traffic) ratesOf(site plan.Site) *SiteRates {

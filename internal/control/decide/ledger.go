@@ -89,10 +89,12 @@ type Step struct {
 
 // A Standing is how far a plan has come towards replacing the present one.
 type Standing struct {
-	Choice   model.Choice
-	Saving   float64 // the share of the wait that it would have saved, beyond the margin
-	Age      time.Duration
-	Obstacle string // why it has not won; empty if it has
+	Choice        model.Choice
+	Saving        float64 // the share of the wait that it would have saved, beyond the margin
+	Age           time.Duration
+	Count         float64 // the operations during its lead
+	Before, After float64 // their mean wait, under the present plan and under this one
+	Obstacle      string  // why it has not won; empty if it has
 }
 
 // Record enters a step, and returns the standing of the plan with the most credit, if any has some.
@@ -172,9 +174,8 @@ func (a *lead) add(step Step, from, to model.Flows) {
 	for site, counts := range step.Counts {
 		saved := from[site].Plus(-1, to[site])
 		a.credit += counts.Dot(saved)
-		a.variance += counts.Dot(model.Mix{
-			Reads: saved.Reads * saved.Reads, Writes: saved.Writes * saved.Writes, Shared: saved.Shared * saved.Shared,
-		})
+		a.variance += counts.Reads*saved.Reads*saved.Reads + counts.Writes*saved.Writes*saved.Writes +
+			counts.Shared*saved.Shared*saved.Shared
 	}
 	a.credit -= margin*waited + leastSaving*count
 	a.waited += waited
@@ -182,12 +183,15 @@ func (a *lead) add(step Step, from, to model.Flows) {
 	a.age += step.Elapsed.Seconds()
 	a.dipped = a.dipped || a.cleared && a.credit < a.highest/2
 	if a.credit > a.highest {
-		a.highest, a.peak = a.credit, swing{size: a.credit / a.count * a.age, length: a.age, share: a.credit / a.waited}
+		a.highest = a.credit
+		a.peak = swing{size: a.credit / a.count * a.age, length: a.age, share: a.credit / a.waited}
 	}
 }
 
 func (l *Ledger) judge(a *lead, step Step) Standing {
 	standing := Standing{Choice: a.choice, Saving: a.credit / a.waited}
+	standing.Count, standing.Before = a.count, a.waited/a.count
+	standing.After = (a.waited*(1-margin)-a.credit)/a.count - leastSaving
 	standing.Age = time.Duration(a.age * float64(time.Second))
 	alike := max(1-1.5*step.Model.Demand.Rates.Distance(l.chosenFor), 0)
 	bar := firstBar * math.Exp2(-a.age/halving) * max(alike, lowestBar)

@@ -39,7 +39,8 @@ func (m *Map) Start(g *Group, move Move, together bool) Moves {
 		moves = append(moves, move)
 		return true
 	}
-	if !copies.Has(move.From) || m.Site(move.From) != m.Site(move.To) || !start(move) || move.From != m.marker(copies) {
+	valid := copies.Has(move.From) && m.Site(move.From) == m.Site(move.To)
+	if !valid || !start(move) || move.From != m.marker(copies) {
 		return moves
 	}
 	pilot := m.Site(move.To)
@@ -153,12 +154,13 @@ func (m *Map) Shed(giver Giver, neighbours []Neighbour) []Gift {
 	// Numbers of copies count as well as work, since tonight's work will be elsewhere.
 	perCopy := max(idleWork, total.Work/total.Copies/4)
 	weigh := func(l Load) float64 { return l.Work + perCopy*l.Copies }
+	byLoad := func(a, b Neighbour) int { return cmp.Compare(weigh(a.Load), weigh(b.Load)) }
 	mean := weigh(total) / float64(len(neighbours)+1)
 
 	holdings, neighbours = slices.Clone(holdings), slices.Clone(neighbours)
 	slices.SortStableFunc(holdings, func(a, b Holding) int { return cmp.Compare(weigh(b.Load), weigh(a.Load)) })
 	// A node that is not above its neighbours' mean still owes its share to one far below it.
-	poorest := slices.MinFunc(neighbours, func(a, b Neighbour) int { return cmp.Compare(weigh(a.Load), weigh(b.Load)) })
+	poorest := slices.MinFunc(neighbours, byLoad)
 	keep := min(mean, weigh(own)-(weigh(own)-weigh(poorest.Load))/float64(len(neighbours)+1))
 	steady, tolerance := own.Idle() || own.Copies >= fineGrained, uneven
 	if steady || giver.Giving {
@@ -169,7 +171,7 @@ func (m *Map) Shed(giver Giver, neighbours []Neighbour) []Gift {
 		if h.Recent && !steady && weigh(own) < overrun*mean {
 			continue
 		}
-		slices.SortStableFunc(neighbours, func(a, b Neighbour) int { return cmp.Compare(weigh(a.Load), weigh(b.Load)) })
+		slices.SortStableFunc(neighbours, byLoad)
 		for i, n := range neighbours {
 			gap, excess := weigh(own)-weigh(n.Load), weigh(own)-keep
 			if gap <= tolerance*mean {
