@@ -73,7 +73,8 @@ func Record(ctx context.Context, nodes []cluster.Node, c Config) error {
 // record keeps up the load while meanwhile runs, and then makes the final reads, even if the
 // context is done.
 func record(
-	ctx context.Context, nodes []cluster.Node, c Config, faultsUnknown bool, meanwhile func(*history.Recorder) error,
+	ctx context.Context, nodes []cluster.Node, c Config, faultsUnknown bool,
+	meanwhile func(*history.Recorder) error,
 ) error {
 	if err := c.Validate(); err != nil {
 		return err

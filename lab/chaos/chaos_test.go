@@ -53,8 +53,10 @@ func TestShortRun(t *testing.T) {
 		Rate:     100,
 		Seed:     1,
 		Changes:  true,
-		Faults:   []string{"kill-site", "kill-all", "pause-node", "cut-one", "cut-minority", "wipe-node", "rollback"},
-		Logger:   slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Faults: []string{
+			"kill-site", "kill-all", "pause-node", "cut-one", "cut-minority", "wipe-node", "rollback",
+		},
+		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
 	if err := Run(t.Context(), lab, c); err != nil {
 		t.Error(err)

@@ -170,7 +170,8 @@ func note(op *history.Op, step clientv3.Op, answer *pb.ResponseOp, swap bool) {
 		found = answer.GetResponseRange().GetKvs()
 	case step.IsDelete():
 		if found = answer.GetResponseDeleteRange().GetPrevKvs(); len(found) == 0 {
-			op.Writes = slices.DeleteFunc(slices.Clone(op.Writes), func(w history.Write) bool { return w.Key == key })
+			vain := func(w history.Write) bool { return w.Key == key }
+			op.Writes = slices.DeleteFunc(slices.Clone(op.Writes), vain)
 		}
 	case !swap:
 		return
@@ -178,8 +179,9 @@ func note(op *history.Op, step clientv3.Op, answer *pb.ResponseOp, swap bool) {
 		found = append(found, answer.GetResponsePut().GetPrevKv())
 	}
 	for _, kv := range found {
-		read := history.Read{Key: string(kv.Key), Value: string(kv.Value), Revision: kv.ModRevision, Puts: kv.Version}
-		op.Reads = append(op.Reads, read)
+		op.Reads = append(op.Reads, history.Read{
+			Key: string(kv.Key), Value: string(kv.Value), Revision: kv.ModRevision, Puts: kv.Version,
+		})
 	}
 	if len(found) == 0 && len(step.RangeBytes()) == 0 {
 		op.Reads = append(op.Reads, history.Read{Key: key})

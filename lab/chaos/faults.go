@@ -165,7 +165,8 @@ func (in *injector) strike(
 // cut loses what the fault's sites send to the others, or what they receive from them, or both.
 func (in *injector) cut(ctx context.Context, f history.Fault, outgoing, incoming bool) error {
 	f.CutOff = true
-	rest := slices.DeleteFunc(slices.Clone(in.lab.Sites()), func(s string) bool { return slices.Contains(f.Sites, s) })
+	isCut := func(site string) bool { return slices.Contains(f.Sites, site) }
+	rest := slices.DeleteFunc(slices.Clone(in.lab.Sites()), isCut)
 	apply := func(string) error {
 		switch {
 		case outgoing && incoming:

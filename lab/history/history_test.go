@@ -90,14 +90,16 @@ var anomalies = map[string]struct {
 	"causal reverse": {acrossKeys, []Op{
 		op(2, 3, put("x", "1", 2)), op(4, 5, put("y", "2", 1)), op(1, 9, scan, saw("y", "2", 1))}},
 	"half of an unknown outcome": {acrossKeys, []Op{
-		op(1, 2, put("x", "1", 1), put("y", "1", 1), unknown), op(3, 4, saw("x", "1", 1)), op(5, 6, saw("y", "", 0))}},
+		op(1, 2, put("x", "1", 1), put("y", "1", 1), unknown),
+		op(3, 4, saw("x", "1", 1)), op(5, 6, saw("y", "", 0))}},
 	"declined for no reason": {acrossKeys, []Op{
 		op(1, 2, provided("x", "", 0), put("x", "1", 1), declined, saw("x", "", 0))}},
 	"revisions fall": {acrossKeys, []Op{op(1, 2, put("x", "1", 2)), op(3, 4, put("x", "2", 1))}},
 	"lost write": {[]Promise{Durability, Linearizability, Serializability}, []Op{
 		op(1, 2, put("x", "1", 1)), op(3, 4, final, saw("x", "1", 1)), op(3, 4, final, in("west"))}},
 	"money is made": {[]Promise{Totals}, []Op{
-		op(1, 2, put("x", "1$-5", 1), put("y", "1$6", 1)), op(3, 4, audit, saw("x", "1$-5", 1), saw("y", "1$6", 1))}},
+		op(1, 2, put("x", "1$-5", 1), put("y", "1$6", 1)),
+		op(3, 4, audit, saw("x", "1$-5", 1), saw("y", "1$6", 1))}},
 	"refused write is seen": {[]Promise{Errors}, []Op{
 		op(1, 2, put("x", "1", 1), refused), op(3, 4, saw("x", "1", 1))}},
 	"declined write is seen": {[]Promise{Errors}, []Op{

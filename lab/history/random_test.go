@@ -96,7 +96,8 @@ func search(h *History, counts func(key string) bool, revisionsRise bool) bool {
 func TestGraphAgreesWithSearch(t *testing.T) {
 	verdicts := map[bool]int{}
 	for seed := range uint64(5000) {
-		m := model{Rand: rand.New(rand.NewPCG(seed, 0)), keys: smallKeys, spread: 40, staleBy: 1, deletes: seed%2 == 0}
+		m := model{Rand: rand.New(rand.NewPCG(seed, 0)), keys: smallKeys, spread: 40, staleBy: 1}
+		m.deletes = seed%2 == 0
 		h := m.history(10)
 		report := Check(h)
 		v := report.Verdicts[Serializability]

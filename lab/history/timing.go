@@ -13,6 +13,8 @@ const (
 	Bound = 2 * time.Second
 	// promptly is how soon an error must come to be a refusal, and not a delay.
 	promptly = 500 * time.Millisecond
+	// graver is added to the rank of a finding that is to be reported before those of lesser kinds.
+	graver = time.Hour
 )
 
 // A finding is the worst of the late operations that share a cause, such as one fault.
@@ -39,7 +41,9 @@ func (fs findings) add(cause, summary string, op *Op, by time.Duration) {
 
 // report puts the worst findings first, each with what else was going on at the time.
 func (fs findings) report(h *History, v *Verdict) {
-	worstFirst := func(a, b *finding) int { return cmp.Or(cmp.Compare(b.by, a.by), cmp.Compare(a.op.Call, b.op.Call)) }
+	worstFirst := func(a, b *finding) int {
+		return cmp.Or(cmp.Compare(b.by, a.by), cmp.Compare(a.op.Call, b.op.Call))
+	}
 	for _, f := range slices.SortedFunc(maps.Values(fs), worstFirst) {
 		evidence := []string{f.op.String()}
 		if fault := h.faultDuring(f.op); fault != nil {
@@ -109,7 +113,8 @@ func (h *History) checkMinorities(v *Verdict) {
 			since := round(op.Call.Sub(f.Start))
 			refused := op.Outcome == NotApplied && op.Latency() <= promptly
 			if answered {
-				found.add("answered "+f.String(), fmt.Sprintf("answered, %v after the cut", since), op, time.Hour+since)
+				summary := fmt.Sprintf("answered, %v after the cut", since)
+				found.add("answered "+f.String(), summary, op, graver+since)
 			} else if !refused && op.Call.Add(promptly) < until {
 				found.add(f.String(), fmt.Sprintf("not refused, %v after the cut", since), op, since)
 			}
@@ -147,7 +152,7 @@ func (h *History) checkDelays(switching, recovery *Verdict) {
 		longest[v] = max(longest[v], delay)
 		who, rank := "a request for shared keys", delay
 		if op.Alone { // it says more about the switch or the fault, so it comes first
-			who, rank = "a request for keys of its own", delay+time.Hour
+			who, rank = "a request for keys of its own", graver+delay
 			longestAlone[v] = max(longestAlone[v], delay)
 		}
 		if delay > Bound {
@@ -158,7 +163,10 @@ func (h *History) checkDelays(switching, recovery *Verdict) {
 	}
 	for v, fs := range found {
 		if v.Checked > 0 {
-			v.Note = fmt.Sprintf("longest delay %v; %v on unshared keys", round(longest[v]), round(longestAlone[v]))
+			v.Note = fmt.Sprintf("longest delay %v", round(longest[v]))
+		}
+		if alone, some := longestAlone[v]; some {
+			v.Note += fmt.Sprintf("; %v on unshared keys", round(alone))
 		}
 		fs.report(h, v)
 	}

@@ -104,15 +104,18 @@ func waits(h *history.History, test func(*history.Op) bool) map[string][]time.Du
 // lower bound.
 func printDelays(b *testing.B, h *history.History, windows []window) {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "\nchange\ttook ms\tin flight\tlongest wait\tover the steady median\tover the steady longest\t")
+	fmt.Fprintln(table, "\nchange\ttook ms\tin flight\tlongest wait\tover the median\tover the longest\t")
+	within := func(from, to history.Time) map[string][]time.Duration {
+		return waits(h, func(op *history.Op) bool { return op.Call > from && op.Return < to })
+	}
+	touching := func(from, to history.Time) map[string][]time.Duration {
+		return waits(h, func(op *history.Op) bool { return op.Return >= from && op.Call <= to })
+	}
 	for _, w := range windows {
-		within := func(from, to history.Time) map[string][]time.Duration {
-			return waits(h, func(op *history.Op) bool { return op.Call > from && op.Return < to })
-		}
 		end := w.end.Add(aftermath)
 		before, after := within(w.start.Add(-steady), w.start), within(end, end.Add(steady))
 		var longest, overMedian, overLongest time.Duration
-		for class, during := range waits(h, func(op *history.Op) bool { return op.Return >= w.start && op.Call <= end }) {
+		for class, during := range touching(w.start, end) {
 			var usual, worst time.Duration
 			for _, calm := range [][]time.Duration{before[class], after[class]} {
 				if len(calm) > 0 {
@@ -121,10 +124,11 @@ func printDelays(b *testing.B, h *history.History, windows []window) {
 				}
 			}
 			wait := slices.Max(during)
-			longest, overMedian, overLongest = max(longest, wait), max(overMedian, wait-usual), max(overLongest, wait-worst)
+			longest = max(longest, wait)
+			overMedian, overLongest = max(overMedian, wait-usual), max(overLongest, wait-worst)
 		}
 		flying := 0
-		for _, some := range waits(h, func(op *history.Op) bool { return op.Call <= w.start && op.Return >= w.start }) {
+		for _, some := range touching(w.start, w.start) {
 			flying += len(some)
 		}
 		fmt.Fprintf(table, "%s\t%.0f\t%d\t%.0f\t%.0f\t%.0f\t\n",

@@ -1,0 +1,79 @@
+# Auditing the promises from outside
+
+`lab/history`, `lab/chaos` and `test/switching` were written from the requirements and `docs/` alone, without reading the
+store, its design or its models. [docs/chaos.md](../docs/chaos.md) says how to run them.
+
+## What is promised
+
+| | promise | checked here by |
+| --- | --- | --- |
+| 1 | An acknowledged write survives crashes, pauses and restarts, and the loss of a site for good | final reads from every site; `wipe-site` |
+| 2 | Single keys are linearizable | Porcupine |
+| 3 | The whole history is strictly serializable, scans and the `serializable` flag included | cycle check; totals |
+| 4 | No switch exposes an older value than one read or acknowledged | every read |
+| 5 | A minority serves nothing stale, accepts no conflicting write, and refuses within 2 s | cuts; 2 and 3 |
+| 6 | A switch delays keys at most 2 s, through a failure too, and causes no error | delays; `test/switching` |
+| 7 | Every key is served within 2 s of losing a node or a site | delays |
+| 8 | "Not applied" never is; "unknown" is applied once or not at all, and never in part | every read; put counts; 3 |
+| 9 | A dead node's transactions are finished, and leave no lock | 7, and the final reads |
+| 10 | A key's revisions rise; a transaction has one; a header covers what was read | every write and read |
+| 11 | A read at a revision is an exact, repeatable snapshot | every such read |
+| 12 | An empty or old disk is noticed, and the node rejoins and is rebuilt with no operator | wipes, rollbacks; 1 to 4 |
+| 13 | Each protocol takes what its message path allows | `BenchmarkMessagePaths` |
+| 14 | Overload gets a prompt error that is safe to retry, and the store recovers by itself | only by accident, below |
+| 15 | Loss of power, stepped clocks, lost and reordered packets | **not by the lab**; `chaos --cluster` can record it |
+| 16 | A full, failing or corrupt disk stops that node, which says why | **not here** |
+| 17 | Nodes are added, drained and removed live; compaction; etcd's other semantics | **not here**; `test/etcd` has the last two |
+
+## Decisions
+
+**A graph for the whole history, Porcupine for each key.** A search cannot cope with millions of transactions. The graph
+orders each key's writes by revision. That is not trusting the store: if the graph has no cycle, a serial order exists,
+wherever the order of writes came from. Porcupine never looks at that order, so it is a second opinion. On 5,000 small
+random histories the graph agrees with a plain search, except that it may pass an absence that fits several deletes. Two
+million made-up operations took 38 s through all the checks, on a busy machine.
+
+**Fresh keys every 20 s.** A delete whose outcome is unknown could explain every later absence of its key, and a lost write
+hides under the next one. So the load moves on, and also writes keys that nothing overwrites.
+
+**No retries in the client.** etcd's client repeats a read up to 100 times, which would show a refusal as a delay, and
+picks the node itself. We use its KV layer on a plain connection to each node.
+
+## Results
+
+Five regions, three nodes a site, on 32 cores that other work kept at a load of 20 to 90. The first two runs are at 9f53645,
+and the third at 44d9bf1. Each cell is the number checked, and the result.
+
+| promise | no faults, seed 1, 30 s, rate 400 | 18 faults, seed 2, rate 400 | 17 faults, seed 3, 150 s, rate 100 |
+| --- | --- | --- | --- |
+| no acknowledged write is lost | 10,265 kept | 91,395 kept | 16,660 kept |
+| each key is linearizable | 48,132 kept | 224,100 kept | 65,380 kept |
+| strictly serializable | 13,960 kept | 52,610 kept | 18,001 kept |
+| transfers keep their total | 242 kept | 582 kept | 282 kept |
+| no read goes back | 34,503 kept | 109,122 kept | 44,427 kept |
+| a minority refuses within 2 s | not tested | 1,186, **75 broken** | 190 kept |
+| a switch delays at most 2 s | 14,690, **857 broken** | 44,978, **32,611 broken** | 5,501 kept |
+| served within 2 s of a fault | not tested | 54,035, **26,815 broken** | 11,384, **11 broken** |
+| "not applied" is never seen | 618 kept | 2,234 kept | 247 kept |
+| one rising revision a write | 5,009 kept | 24,013 kept | 7,155 kept |
+| a revision is a snapshot | 9,428 kept | 50,659 kept | 11,973 kept |
+
+Seed 2 had all 14 kinds of fault, and seed 3 all but `cut-out`. The third run was an extra, to see past the first finding;
+the default rate stays at 400. **No run gave a wrong answer. The promises about time were not kept:**
+
+1. **Contention across groups collapses**, with no fault. At about one write a second to a key, the median scan of nine keys
+   took 1.2 s, a read of six small ranges 2.4 s, and a write conditional on two keys 3.0 s, and requests failed after 8 s.
+   Inserts of unshared keys in the same groups took at most 0.96 s, and the same load in one group at most 0.5 s. It also
+   failed `TestEverySwitch` at a quarter of the rate, with a 2.7 s read.
+2. **With faults as well, the backlog outlived the load** by about 90 s. One node spent 95% of its time retrying parked reads
+   against locks, while `/readyz` said that it served. In that state a cut-off site answered nothing, but did not refuse promptly.
+3. **Reads of several groups waited up to 2.7 s across a fault**, even one node's SIGTERM. Unshared keys were delayed at most 1.55 s.
+4. **Merges hang**, past the client's 20 s.
+5. **Under overload nobody can switch.** In `BenchmarkSwitchDelay` at 2b78c00, with 2,100 transactions in flight, six pins were
+   refused as "too many requests" and 13 timed out. 632,430 requests were refused, and waits reached 2.9 s with no change at
+   all. So what a switch adds **has not been measured**. The 1,069,689 answered requests were strictly serializable.
+
+`BenchmarkMessagePaths` at 2b78c00 had 59 of its 60 medians within bounds. A write under `owner` from the owner's own site
+took 26.4 ms, where 25 are allowed.
+
+Still to be run: `TestShortRun`, the hour, and all of the above again once these are fixed.
