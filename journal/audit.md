@@ -42,7 +42,7 @@ picks the node itself. We use its KV layer on a plain connection to each node.
 ## Results
 
 Five regions, three nodes a site, on 32 cores that other work kept at a load of 20 to 90. The first two runs are at 9f53645,
-and the third at 44d9bf1. Each cell is the number checked, and the result.
+and the third at 4ef3608. Each cell is the number checked, and the result.
 
 | promise | no faults, seed 1, 30 s, rate 400 | 18 faults, seed 2, rate 400 | 17 faults, seed 3, 150 s, rate 100 |
 | --- | --- | --- | --- |
