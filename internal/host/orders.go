@@ -182,7 +182,10 @@ func (h *Host) moveOnto(goal plan.Layout, copies plan.Nodes) plan.Layout {
 		if copies.Has(id) {
 			twins[id] = id
 		} else if i := slices.IndexFunc(free, sameSite); i >= 0 {
-			twins[id], free = free[i], slices.Delete(free, i, i+1)
+			twins[id] = free[i]
+			free = slices.Delete(free, i, i+1)
+		} else if i := slices.IndexFunc(copies, sameSite); i >= 0 {
+			twins[id] = copies[i] // the site had two, in the middle of a move
 		}
 	}
 	move := func(nodes plan.Nodes) (moved plan.Nodes) {

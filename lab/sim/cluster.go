@@ -35,6 +35,7 @@ type machine struct {
 	wallError time.Duration // of its wall clock
 	slowness  time.Duration // the most that is added to each use of its disk
 	stuckTill time.Duration // its disk does nothing before this
+	busyTill  time.Duration // its loop is saturated until then
 }
 
 // A disk is all that a machine keeps across a crash.

@@ -15,7 +15,7 @@ var (
 	failures = []fault{crash, pauseProcess, isolate, stickDisk, leave}
 	troubles = []fault{
 		crash, crash, powerCut, pauseProcess, isolate, isolate, cutOneWay, cutSomeLinks, blockLane,
-		losePackets, delayPackets, stickDisk, slowDisk, stepClock, leave, wipe, rollBack,
+		losePackets, delayPackets, stickDisk, slowDisk, stepClock, leave, wipe, rollBack, overload,
 	}
 )
 
@@ -145,6 +145,15 @@ func slowDisk(n *nemesis, victims []*machine, lasts time.Duration) {
 		m.slowness = slowness
 		n.until(lasts, func() { m.slowness = 0 })
 	}
+}
+
+// overload has the victims find their loops saturated, so that they turn work away.
+func overload(n *nemesis, victims []*machine, lasts time.Duration) {
+	n.note("overload", "%v for %v", ids(victims), lasts)
+	for _, m := range victims {
+		m.busyTill = max(m.busyTill, n.now+lasts)
+	}
+	n.until(lasts+time.Second, func() {})
 }
 
 func stepClock(n *nemesis, victims []*machine, _ time.Duration) {

@@ -92,7 +92,10 @@ func (n *nemesis) storm() {
 
 // failOnce fails one node or site in the middle of a change, in a cluster that is otherwise well.
 func (n *nemesis) failOnce() {
-	n.await(recoverWithin, n.inPlace)
+	if n.await(recoverWithin, n.inPlace) && n.chance(0.5) {
+		n.insist()
+		n.await(recoverWithin, n.inPlace)
+	}
 	n.sleep(time.Second)
 	n.ambush(n.reshape(), func(m *machine) {
 		victims, lasts := []*machine{m}, n.between(time.Second, 4*time.Second)

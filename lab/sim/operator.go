@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/host"
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/policy"
@@ -114,6 +116,20 @@ func (o *operator) merge() string {
 		p.input(func() { p.host.Merge(key, func(error) {}) })
 	}
 	return key
+}
+
+// insist splits or merges a group of a healthy cluster, which must not take long.
+func (o *operator) insist() {
+	const within = 12 * time.Second // a merge may first have to move every copy
+	p, key := pick(o.world, o.machines...).process, keyName(o.IntN(o.scenario.keys))
+	verb, order := "split", (*host.Host).Split
+	if o.chance(0.7) {
+		verb, order = "merge", (*host.Host).Merge
+	}
+	o.tracef("** n%d must %s at %q", p.id, verb, key)
+	pending := fmt.Errorf("node %d is still trying to %s at %q", p.id, verb, key)
+	p.input(func() { order(p.host, key, func(error) { pending = nil }) })
+	o.await(within, func() error { return pending })
 }
 
 // layout returns a random layout, on the given copies if there are any.

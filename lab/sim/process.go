@@ -67,6 +67,7 @@ func (c *cluster) boot(m *machine, founds bool) {
 	}
 	m.process = p
 	p.tick()
+	p.reportLoad()
 }
 
 func (p *process) open(founds bool) (err error) {
@@ -130,6 +131,17 @@ func (p *process) tick() {
 	if !p.dead {
 		p.wake()
 		p.after(time.Duration(float64(host.TickInterval)/p.machine.rate), p.tick)
+	}
+}
+
+func (p *process) reportLoad() {
+	share := 0.1
+	if p.now < p.machine.busyTill {
+		share = 1
+	}
+	if !p.dead {
+		p.inbox = append(p.inbox, func() { p.host.Worked(share) })
+		p.after(100*time.Millisecond, p.reportLoad)
 	}
 }
 

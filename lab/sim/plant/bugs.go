@@ -1,0 +1,109 @@
+package main
+
+// A bug replaces one piece of a file under internal/.
+type bug struct{ name, file, right, wrong string }
+
+var bugs = []bug{
+	// Stability and leases.
+	{
+		"ack-before-readers", "replica/leader.go",
+		"f.match < upTo && !r.excused(reader, p)",
+		"f.match < upTo && false",
+	},
+	{
+		"echo-without-readers", "replica/direct.go",
+		"upTo = min(upTo, r.echoed(reader.Node))",
+		"_ = reader",
+	},
+	{
+		"skip-lease-wait", "lease/lease.go",
+		"if t.clock.Now() > holder.clearAt {",
+		"if true {",
+	},
+	{
+		"lease-never-lapses", "lease/lease.go",
+		"t.clock.Now() < p.heldUntil",
+		"p.heldUntil != 0",
+	},
+	{
+		"read-after-release", "replica/read.go",
+		"leases.Released(r.state.ID, me.Since)",
+		"false",
+	},
+	{
+		"read-past-tail", "replica/read.go",
+		"return r.tail.newestWrite(set, upTo)",
+		"return r.tail.newestWrite(set, upTo&0)",
+	},
+	{
+		"leader-ignores-direct", "replica/read.go",
+		"max(r.log.Header().Stable, r.tail.direct)",
+		"r.log.Header().Stable",
+	},
+	{
+		"read-while-removed", "replica/read.go",
+		"still != me || !leases.Holds(me.Session, p.Copies)",
+		"still != me && false",
+	},
+	{
+		"quorum-read-of-minority", "serve/read.go",
+		"count < voters.Majority()",
+		"count < voters.Majority()-1",
+	},
+
+	// Transactions.
+	{
+		"apply-retry-twice", "group/ledger.go",
+		"s.writes = slices.Insert(s.writes, i, written{id.Seq, outcome})",
+		"s.writes = append(s.writes[i:i], written{id.Seq, outcome})",
+	},
+	{
+		"read-ignores-locks", "serve/read.go",
+		"if len(state.LocksAgainst(c.Footprint)) > 0 {",
+		"if false {",
+	},
+	{
+		"skip-confirm", "txn/read.go",
+		"case len(got) == 1:",
+		"case true:",
+	},
+	{
+		"timeout-means-not-applied", "txn/coordinator.go",
+		"errors.Is(err, route.ErrTimeout) && job.Sent()",
+		"false",
+	},
+	{
+		"snapshot-above-floor", "serve/read.go",
+		"case at > state.Revision && !state.LockedBy(own, c.Footprint.All):",
+		"case false:",
+	},
+
+	// Splits and merges.
+	{
+		"split-drops-locks", "group/ledger.go",
+		"if len(clipped.Keys) > 0 {",
+		"if len(clipped.Keys) > 0 && !vote.locked() {",
+	},
+	{
+		"frozen-group-reads", "serve/read.go",
+		"if !d.holds(c) || state.Frozen() {",
+		"if !d.holds(c) {",
+	},
+
+	// Disks.
+	{
+		"ack-before-sync", "replica/raft.go",
+		"r.node.Logs.AfterSync(func() { r.respond(m.Responses) })",
+		"r.node.Logs.AfterSync(func() {}); r.respond(m.Responses)",
+	},
+	{
+		"retire-log-before-flush", "host/upkeep.go",
+		"h.background(func() { err = h.store.Flush() }",
+		"h.background(func() {}",
+	},
+	{
+		"no-rollback-check", "liveness/marks.go",
+		"if packet.Boot.Start < peer.mark {",
+		"if false {",
+	},
+}

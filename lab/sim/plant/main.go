@@ -1,0 +1,91 @@
+// Command plant shows that the simulation catches bugs. It builds the simulation once for each bug
+// in bugs.go, with that bug laid over the source, and runs seeds until one fails. The files on disk
+// are never changed, and the server holds no switch for any of this.
+//
+//	go run ./lab/sim/plant [-seeds N] [NAME...]
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// failure matches the first failure in the simulation's output, which lists them in order of seed.
+var failure = regexp.MustCompile(`seed (\d+): (.*?) at \d`)
+
+func main() {
+	seeds := flag.Int("seeds", 3000, "give up on a bug after this many seeds")
+	flag.Parse()
+	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "plant: run this inside the repository:", err)
+		os.Exit(2)
+	}
+	missed := 0
+	for _, b := range bugs {
+		if flag.NArg() > 0 && !slices.Contains(flag.Args(), b.name) {
+			continue
+		}
+		verdict, err := b.hunt(strings.TrimSpace(string(root)), *seeds)
+		if err != nil {
+			verdict = "MISSED: " + err.Error()
+			missed++
+		}
+		fmt.Printf("%-26s %s\n", b.name, verdict)
+	}
+	if missed > 0 {
+		os.Exit(1)
+	}
+}
+
+// hunt returns how the simulation caught the bug.
+func (b bug) hunt(root string, seeds int) (string, error) {
+	dir, err := os.MkdirTemp("", "plant")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(dir)
+	overlay, err := b.overlay(root, dir)
+	if err != nil {
+		return "", err
+	}
+	test := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=1h", "./lab/sim",
+		"-run", "TestSeeds", "-failures", "1", "-seeds", fmt.Sprint(seeds))
+	test.Dir = root
+	output, err := test.CombinedOutput()
+	if err == nil {
+		return "", fmt.Errorf("%d seeds passed", seeds)
+	}
+	match := failure.FindSubmatch(output)
+	if match == nil {
+		return "", fmt.Errorf("the simulation did not run:\n%s", output)
+	}
+	return fmt.Sprintf("caught by seed %-5s %s", match[1], match[2]), nil
+}
+
+// overlay writes the changed file into dir, and returns the path of an overlay for the go command.
+func (b bug) overlay(root, dir string) (string, error) {
+	original := filepath.Join(root, "internal", b.file)
+	source, err := os.ReadFile(original)
+	if err != nil {
+		return "", err
+	}
+	if strings.Count(string(source), b.right) != 1 {
+		return "", fmt.Errorf("internal/%s has changed; bring this bug up to date in bugs.go", b.file)
+	}
+	changed, path := filepath.Join(dir, "changed.go"), filepath.Join(dir, "overlay.json")
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{original: changed}})
+	return path, errors.Join(
+		err,
+		os.WriteFile(changed, []byte(strings.Replace(string(source), b.right, b.wrong, 1)), 0o600),
+		os.WriteFile(path, overlay, 0o600),
+	)
+}
