@@ -13,7 +13,7 @@ import (
 )
 
 func demoCommand() *cobra.Command {
-	opts := demo.Options{Size: demo.SizeFor(runtime.GOMAXPROCS(0))}
+	var opts demo.Options
 	cmd := &cobra.Command{
 		Use:   "demo",
 		Short: "Start five regions on this machine, play Harbourline's day, and show the dashboard",
@@ -32,9 +32,11 @@ func demoCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.IntVar(&opts.Days, "days", 1, "days to play; 0 goes on until Ctrl-C")
-	flags.IntVar(&opts.Port, "port", 0, fmt.Sprintf("the dashboard's port (default %d, if it is free)", demo.DefaultPort))
-	flags.Float64Var(&opts.Scale, "scale", opts.Scale, "the share of Harbourline's traffic and data")
-	flags.IntVar(&opts.NodesPerSite, "nodes-per-site", opts.NodesPerSite, "nodes in each site")
+	flags.IntVar(&opts.Port, "port", 0,
+		fmt.Sprintf("the dashboard's port (default %d, if it is free)", demo.DefaultPort))
+	flags.Float64Var(&opts.Scale, "scale", demo.ScaleFor(runtime.GOMAXPROCS(0)),
+		"the share of Harbourline's traffic and data; the default suits this machine")
+	flags.IntVar(&opts.NodesPerSite, "nodes-per-site", 1, "nodes in each site")
 	flags.Float64Var(&opts.TimeScale, "time-scale", 1, "multiply the day's five minutes by this")
 	return cmd
 }

@@ -86,7 +86,8 @@ func bandsOf(claims []claim) []Band {
 }
 
 func bandOf(claims []claim) Band {
-	var b Band
+	busiest := slices.MaxFunc(claims, func(a, b claim) int { return cmp.Compare(a.Waits.Rate, b.Waits.Rate) })
+	b := Band{Busiest: spell(busiest.Span.Start)}
 	weights := map[Stripe]float64{}
 	start := spell(claims[0].Span.Start)
 	for _, c := range claims {

@@ -49,6 +49,7 @@ type Stripe struct {
 // stripe is that of the most requests, and its waits are means over all of them.
 type Band struct {
 	Stripe
+	Busiest   string  `json:"busiest"` // the first key of its busiest group
 	Groups    int     `json:"groups"`
 	Keys      int64   `json:"keys"`
 	Rate      float64 `json:"rate"`

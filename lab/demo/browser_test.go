@@ -119,7 +119,7 @@ func TestDashboard(t *testing.T) {
 	p.awaitText("sites", "rotterdamunreachable")
 	p.awaitSitesUp(4)
 	p.await(`document.querySelector("#shifts td") && document.querySelector("#waits .switch")`)
-	s.await(`groups? .*led from`)
+	s.await(`, (now )?led from`)
 	p.do(chromedp.Click(chromedp.CSS("#cut")))
 	p.awaitSitesUp(5)
 

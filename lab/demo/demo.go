@@ -30,24 +30,17 @@ const DefaultPort = 2390
 
 // Options says how to run the demo.
 type Options struct {
-	Size
-	TimeScale float64
-	Days      int       // 0 goes on until the context ends
-	Port      int       // of the dashboard, on loopback; if 0, DefaultPort or any other
-	Out       io.Writer // receives the story
-}
-
-// A Size is how much a demo asks of the machine.
-type Size struct {
-	NodesPerSite int
 	Scale        float64 // of Harbourline's rates and rows alike, so that each row is as busy as ever
+	TimeScale    float64
+	NodesPerSite int
+	Days         int       // 0 goes on until the context ends
+	Port         int       // of the dashboard, on loopback; if 0, DefaultPort or any other
+	Out          io.Writer // receives the story
 }
 
-// SizeFor returns a size that leaves most of a machine idle, even at night, when each operation is a
-// write with five copies. The waits are then those of the network, and not of the scheduler.
-func SizeFor(cores int) Size {
-	return Size{NodesPerSite: min(1+cores/12, 2), Scale: min(float64(cores)/200, 0.1)}
-}
+// ScaleFor returns a scale that leaves room for a browser even at night, when most operations are
+// writes with five copies. The waits are then those of the network, and not of the scheduler.
+func ScaleFor(cores int) float64 { return min(float64(2*cores-1)/400, 0.05) }
 
 // Run returns once the days are over or ctx has ended, and leaves no process or file behind.
 func Run(ctx context.Context, opts Options) (err error) {
@@ -64,7 +57,7 @@ func Run(ctx context.Context, opts Options) (err error) {
 	defer listener.Close()
 
 	story := newStory(opts.Out, day)
-	story.open(opts.Size)
+	story.open(opts.NodesPerSite)
 	lab, err := startLab(ctx, day, opts.NodesPerSite)
 	if err == nil {
 		err = play(ctx, opts, day, lab, listener, story)

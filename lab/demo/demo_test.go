@@ -49,7 +49,7 @@ func (s *show) printed() string {
 
 func launch(t *testing.T, flags ...string) *show {
 	s := &show{t: t, dir: t.TempDir(), ended: make(chan struct{})}
-	flags = append([]string{"demo", "--scale=0.002", "--nodes-per-site=1"}, flags...)
+	flags = append([]string{"demo", "--scale=0.002"}, flags...)
 	s.process = exec.Command(labtest.Binary(t), flags...)
 	s.process.Dir, s.process.Stdout, s.process.Stderr = s.dir, s, s
 	s.process.Env = append(os.Environ(), "TMPDIR="+s.dir, "GORACE=halt_on_error=1 atexit_sleep_ms=0")

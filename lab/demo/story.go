@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 	"sync"
 	"text/tabwriter"
@@ -66,10 +67,10 @@ func (s *story) tellLocked(lines ...string) {
 	fmt.Fprintf(s.out, "%d:%02d  %s\n", seconds/60, seconds%60, strings.Join(lines, "\n"+margin))
 }
 
-func (s *story) open(size Size) {
-	s.print("Starting %d nodes in %s, 20 to 150 ms apart.\n", size.NodesPerSite*len(s.day.Sites), list(s.day.Sites))
+func (s *story) open(nodesPerSite int) {
+	s.print("Starting %d nodes in %s, 20 to 150 ms apart.\n", nodesPerSite*len(s.day.Sites), list(s.day.Sites))
 	s.print("Harbourline's day will take %v, at %.3g%% of its traffic and data. Ctrl-C stops everything.\n",
-		s.day.Duration().Round(time.Second), 100*size.Scale)
+		s.day.Duration().Round(time.Second), 100*s.day.Scale.Rate)
 }
 
 func (s *story) invite(dashboard string, n cluster.Node) {
@@ -127,24 +128,27 @@ var meanings = map[string]string{
 }
 
 func (s *story) describeLocked(shift overview.Shift) []string {
-	groups := fmt.Sprintf("%d groups", shift.Switches)
-	if shift.Switches == 1 {
-		groups = "1 group"
+	subject := contents(s.day, shift.Start, shift.End)
+	if shift.Switches > 1 {
+		subject += fmt.Sprintf(" (%d groups)", shift.Switches)
 	}
-	groups += where(shift.Start, shift.End)
 	leaders := fmt.Sprintf("%d sites", len(shift.Leaders))
 	if len(shift.Leaders) <= 2 {
 		leaders = list(shift.Leaders)
 	}
-	line := fmt.Sprintf("%s switched to %s, led from %s", groups, shift.Protocol, leaders)
-	if len(shift.From) == 1 && shift.From[0] == shift.Protocol {
-		line = fmt.Sprintf("%s changed sites under %s, now led from %s", groups, shift.Protocol, leaders)
+	var line string
+	switch {
+	case len(shift.From) > 1 || shift.From[0] != shift.Protocol:
+		line = fmt.Sprintf("%s switch to %s, led from %s", subject, shift.Protocol, leaders)
+	case shift.Protocol == "subset":
+		line = fmt.Sprintf("%s get another subset, led from %s", subject, leaders)
+	default:
+		line = fmt.Sprintf("%s keep %s, now led from %s", subject, shift.Protocol, leaders)
 	}
-	if shift.PredictedAfter < shift.PredictedBefore {
-		line += fmt.Sprintf(", to cut waits from %s to %s ms",
-			report.Millis(shift.PredictedBefore), report.Millis(shift.PredictedAfter))
+	if before, after := math.Round(shift.PredictedBefore), math.Round(shift.PredictedAfter); after < before {
+		line += fmt.Sprintf(", to cut waits from %.0f to %.0f ms", before, after)
 	}
-	lines := []string{line + "."}
+	lines := []string{strings.ToUpper(line[:1]) + line[1:] + "."}
 	if meaning := meanings[shift.Protocol]; meaning != "" && !s.explained[shift.Protocol] {
 		s.explained[shift.Protocol] = true
 		lines = append(lines, fmt.Sprintf("(Under %s, %s.)", shift.Protocol, meaning))
@@ -152,12 +156,33 @@ func (s *story) describeLocked(shift overview.Shift) []string {
 	return lines
 }
 
-// where places a span of keys, unless it reaches an end of the key space.
-func where(start, end string) string {
-	if start == "" || end == "" {
-		return ""
+var nouns = map[string]string{"acct": "accounts", "doc": "documents", "ship": "shipments", "tariff": "tariffs"}
+
+// contents says what Harbourline keeps in a span of keys. A cut is seldom exact, so it ignores the
+// rows at either end of a site's share.
+func contents(day *workload.Workload, start, end string) string {
+	var tables, sites []string
+	for _, t := range day.Tables {
+		found := len(sites)
+		for site, name := range day.Sites {
+			key := func(n int) string { return string(t.AppendKey(nil, t.Row(site, n))) }
+			edge := t.RowsPerSite / 20
+			if start <= key(t.RowsPerSite-1-edge) && (end == "" || key(edge) < end) {
+				sites = append(sites, name)
+			}
+		}
+		if len(sites) > found {
+			tables = append(tables, nouns[t.Name])
+		}
 	}
-	return fmt.Sprintf(` between "%s" and "%s"`, start, end)
+	switch {
+	case len(sites) == 1:
+		return sites[0] + "'s " + tables[0]
+	case len(tables) == 0 || len(tables) > 2:
+		return "some keys"
+	default:
+		return list(tables)
+	}
 }
 
 func list[T ~string](names []T) string {

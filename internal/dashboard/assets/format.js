@@ -1,6 +1,7 @@
 // Spells numbers, times and plans.
 
 export const count = (n) => Math.round(n).toLocaleString("en");
+export const brief = (n) => n.toLocaleString("en", { notation: "compact" });
 export const plural = (n, one, many = `${one}s`) => `${count(n)} ${n === 1 ? one : many}`;
 export const rate = (n) => (n > 0 && n < 9.95 ? n.toFixed(1) : count(n));
 export const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);

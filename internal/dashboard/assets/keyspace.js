@@ -159,9 +159,9 @@ function describe({ x, y }) {
   ];
 }
 
-// wireKeySpace has choose called with the first key of each band that the visitor picks.
+// wireKeySpace has choose called with a key of each band that the visitor picks.
 export function wireKeySpace(choose) {
-  const chooseBand = (i) => shown.view.bands[i] && choose(shown.view.bands[i].start);
+  const chooseBand = (i) => shown.view.bands[i] && choose(shown.view.bands[i].busiest);
   showTips(canvas, describe);
   canvas.addEventListener("click", (event) => {
     if (shown) chooseBand(shown.axis.indexAt(shown.view.bands, pointIn(canvas, event).y));

@@ -16,6 +16,7 @@ const maxFrames = 600;
 let view = { frames: [] }; // the latest answer, but with all the frames, and stripes in each
 let chosenKey; // until the visitor chooses, the busiest group is explained
 let busiestKey = "";
+let drawnUpTo = 0; // the time of the newest frame on the page
 
 async function refresh() {
   const { answer, inDemo } = await call(`overview?after=${view.frames.at(-1)?.time ?? 0}`);
@@ -27,10 +28,10 @@ async function refresh() {
   view = { ...answer, frames: [...view.frames, ...answer.frames].slice(-maxFrames) };
 
   // It takes a clear lead to move the explanation, so that it stays long enough to be read.
-  const followed = view.bands.find((band) => band.start === busiestKey);
-  const busiest = view.bands.reduce((a, b) => (b.rate > a.rate ? b : a), view.bands[0]);
-  if (busiest && !(2 * followed?.rate >= busiest.rate)) {
-    busiestKey = busiest.start;
+  const followed = view.bands.find((band) => band.busiest === busiestKey);
+  const top = view.bands.reduce((a, b) => (b.rate > a.rate ? b : a), view.bands[0]);
+  if (top && !(2 * followed?.rate >= top.rate)) {
+    busiestKey = top.busiest;
   }
   if (inDemo) await refreshDemo();
 }
@@ -60,6 +61,7 @@ function drawSource() {
 }
 
 function draw() {
+  drawnUpTo = view.frames.at(-1)?.time;
   if (view.frames.length === 0) {
     fill(byId("source"), "Asking the nodes…");
     return;
@@ -100,7 +102,7 @@ for (;;) {
     byId("problem").hidden = true;
     // A hidden page still asks, so that the recording goes on.
     if (!document.hidden) {
-      draw();
+      if (view.frames.at(-1)?.time !== drawnUpTo) draw();
       explain(chosenKey ?? busiestKey);
     }
   } catch (error) {

@@ -24,7 +24,7 @@ export function drawModel(view, chosenKey, choose) {
     r: 2 + 6 * Math.sqrt(band.rate / bands[0].rate),
     fill: protocolColour(band.protocol),
     stroke: protocolColour(band.protocol),
-    on: { pointerdown: () => choose(band.start) },
+    on: { pointerdown: () => choose(band.busiest) },
   }, svg("title", {}, `${band.start}\npredicted ${wait(band.predicted_ms)} ms, measured ${wait(band.measured_ms)}`));
 
   fill(chart,

@@ -1,7 +1,7 @@
 // The sites: a ring with the round trips between them, and a table of what their clients see.
 
 import { byId, fill, html, svg, table } from "./dom.js";
-import { count, rate, sum, wait } from "./format.js";
+import { brief, count, rate, sum, wait } from "./format.js";
 import { protocolColour, protocols } from "./palette.js";
 
 const map = byId("map");
@@ -58,7 +58,7 @@ function disc({ site, x, y, side }) {
   return svg("g", { transform: `translate(${x} ${y})` },
     svg("circle", { class: `site ${tone}`, r: radius }),
     shares,
-    svg("text", { class: "name", y: 4, "text-anchor": "middle" }, site.heard > 0 && count(led)),
+    svg("text", { class: "name", y: 4, "text-anchor": "middle" }, site.heard > 0 && brief(led)),
     svg("text", { class: `name ${tone}`, ...(side ? beside : above) }, site.name));
 }
 
