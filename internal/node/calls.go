@@ -80,7 +80,9 @@ func (p *process) newRecorder(ctx context.Context) *overview.Recorder {
 	return overview.NewRecorder(ctx, overview.Config{Node: p.Name, Members: members, Ask: p.askForGlimpse})
 }
 
-func (p *process) askForGlimpse(ctx context.Context, m roster.Member, last time.Duration) (*overview.Glimpse, error) {
+func (p *process) askForGlimpse(
+	ctx context.Context, m roster.Member, last time.Duration,
+) (*overview.Glimpse, error) {
 	l := p.life.Load()
 	running, err := l.running()
 	if err != nil {

@@ -33,13 +33,15 @@ export function drawDemo(view) {
   victim.value = state.cut || victim.value;
 
   const time = timeScale(view, strip.clientWidth);
+  const x = (moment) => time.x(Math.min(Math.max(moment, time.start), time.end));
   const visible = (field) => periods(field, time.end)
     .filter((p) => p.name && p.to > time.start && p.from < time.end)
-    .map((p) => ({ name: p.name, left: time.x(Math.max(p.from, time.start)), right: time.x(Math.min(p.to, time.end)) }));
+    .map((p) => ({ name: p.name, left: x(p.from), right: x(p.to) }));
   fill(strip,
     visible("phase").map(({ name, left, right }) => [
       svg("line", { class: "rule", x1: left, x2: left, y1: 3, y2: 20 }),
-      right - left > 7 * name.length + 6 && svg("text", { class: "phase", x: left + 6, y: 13 }, name.replace("-", " ")),
+      right - left > 7 * name.length + 6 &&
+        svg("text", { class: "phase", x: left + 6, y: 13 }, name.replace("-", " ")),
     ]),
     visible("cut").map(({ name, left, right }) =>
       svg("rect", { class: "failing", x: left, y: 17, width: right - left, height: 2 },

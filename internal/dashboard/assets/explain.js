@@ -13,7 +13,8 @@ const sentence = (text) => `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;
 
 function options({ options, plan }) {
   const longest = Math.max(...options.map((option) => option.predicted_ms));
-  return html("div", { class: "options" }, options.toSorted((a, b) => a.predicted_ms - b.predicted_ms).map((option) => {
+  const quickestFirst = options.toSorted((a, b) => a.predicted_ms - b.predicted_ms);
+  return html("div", { class: "options" }, quickestFirst.map((option) => {
     const tone = option.plan === plan ? "" : "faint";
     const style = {
       width: `${(100 * option.predicted_ms) / longest}%`,
@@ -30,7 +31,9 @@ function options({ options, plan }) {
 
 function traffic({ sites }) {
   const columns = [
-    ["from", "wide"], ["reads/s", "number"], ["ms (model)", "number"], ["writes/s", "number"], ["ms (model)", "number"],
+    ["from", "wide"],
+    ["reads/s", "number"], ["ms (model)", "number"],
+    ["writes/s", "number"], ["ms (model)", "number"],
   ];
   // With traffic, a wait of zero is one too short to measure.
   const known = (ms) => wait(ms || Number.MIN_VALUE);

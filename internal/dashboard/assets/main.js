@@ -38,7 +38,8 @@ async function refresh() {
 
 function drawFigures() {
   const now = view.frames.at(-1);
-  const switches = sum(view.frames.filter((frame) => frame.time > now.time - 60_000).map((frame) => frame.switches));
+  const lastMinute = view.frames.filter((frame) => frame.time > now.time - 60_000);
+  const switches = sum(lastMinute.map((frame) => frame.switches));
   const figure = (name, value, note, tone = "") =>
     html("div", {}, html("dt", {}, name), html("dd", {}, value, html("small", { class: tone }, note)));
   fill(byId("figures"),

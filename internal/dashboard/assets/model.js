@@ -25,7 +25,8 @@ export function drawModel(view, chosenKey, choose) {
     fill: protocolColour(band.protocol),
     stroke: protocolColour(band.protocol),
     on: { pointerdown: () => choose(band.busiest) },
-  }, svg("title", {}, `${band.start}\npredicted ${wait(band.predicted_ms)} ms, measured ${wait(band.measured_ms)}`));
+  }, svg("title", {}, band.start,
+    `\npredicted ${wait(band.predicted_ms)}`, `, measured ${wait(band.measured_ms)}`));
 
   fill(chart,
     x.ticks.map((ms) => [
@@ -40,7 +41,8 @@ export function drawModel(view, chosenKey, choose) {
     bands.map(bubble));
 
   const traffic = (some) => sum(some.map((band) => band.rate));
+  const percent = Math.round((100 * traffic(bands.filter(isClose))) / traffic(bands));
   fill(byId("accuracy"), bands.length === 0
     ? "No group has traffic to measure."
-    : `Within 15% or 2 ms for ${Math.round((100 * traffic(bands.filter(isClose))) / traffic(bands))}% of the traffic`);
+    : `Within 15% or 2 ms for ${percent}% of the traffic`);
 }

@@ -33,11 +33,11 @@ function health({ nodes, heard, serving }) {
 function link(a, b, labelled) {
   const trip = tripNow(a.site, b.site);
   const known = Number.isFinite(trip);
+  const middle = { x: (a.x + b.x) / 2, y: (a.y + b.y) / 2 + 4, "text-anchor": "middle" };
   return {
     line: svg("line", { class: known ? "link" : "link broken", x1: a.x, y1: a.y, x2: b.x, y2: b.y },
       svg("title", {}, `${a.site.name} to ${b.site.name}: ${known ? `${wait(trip)} ms` : "not heard"}`)),
-    label: known && labelled &&
-      svg("text", { class: "trip", x: (a.x + b.x) / 2, y: (a.y + b.y) / 2 + 4, "text-anchor": "middle" }, count(trip)),
+    label: known && labelled && svg("text", { class: "trip", ...middle }, count(trip)),
   };
 }
 
@@ -86,7 +86,9 @@ function drawMap(sites) {
 
 export function drawSites({ sites }) {
   drawMap(sites);
-  const columns = [["clients in", "wide"], ["nodes"], ["requests/s", "number"], ["mean", "number"], ["p99", "number"]];
+  const columns = [
+    ["clients in", "wide"], ["nodes"], ["requests/s", "number"], ["mean", "number"], ["p99", "number"],
+  ];
   fill(byId("sites"), table(columns, sites.map((site) => {
     const { tone, text } = health(site);
     const failing = site.failed > 0 && html("span", { class: "bad" }, ` +${rate(site.failed)} failed`);

@@ -37,7 +37,8 @@ function marks(frames, floor) {
     const [x, width] = [time.edge(i), time.x(frame.time) - time.edge(i)];
     const height = 2 + (markHeight - 4) * Math.sqrt(frame.switches / most);
     return [
-      frame.switches > 0 && svg("rect", { class: "switch", x, y: floor - height, width: Math.min(width, 2), height }),
+      frame.switches > 0 &&
+        svg("rect", { class: "switch", x, y: floor - height, width: Math.min(width, 2), height }),
       frame.failed > 0 && svg("rect", { class: "failing", x, y: floor + 1, width: width + 0.5, height: 2 }),
     ];
   });

@@ -1,0 +1,54 @@
+# The dashboard: one node's picture of the whole cluster
+
+Nothing in the store is central, so no node knows the cluster's waits, all its groups, or its switches. The dashboard
+has to show all three from any node, and is most wanted when some are down. All figures here are from a machine that was
+busy with other work (load 30 to 110 on 32 cores).
+
+## Gathering
+
+Only the last was built. The others fell on reasoning.
+
+| option | why not |
+| --- | --- |
+| the browser asks every admin address | they need not be reachable from it, and the API refuses other origins on purpose |
+| the node asks every admin address | a node's certificate may not administer, also on purpose |
+| poll `/api/groups` | a request for each group, and it fails if one has no leader, which is just when to look |
+| gossip summaries with the heartbeats | every cluster would pay always, and a node has heartbeats with only some others |
+| a call to each node's peer address, outside the host | a connection for each call; chosen |
+
+Each node answers for its own clients and the groups that it leads, so the cost is one call a node, and silence leaves a
+blank where it belongs. No message type was added to the protocol. On an idle lab of 15 nodes, the one recording went
+from 104 to 114 ms of CPU a second, and the others from 102 to 95: less than the noise.
+
+A call takes three round trips, or four under TLS, so a round cannot be awaited within its second. Each node's last two
+readings give a rate by its own clock, and a frame adds up the newest rates. Percentiles cannot be added, so nodes send
+histograms. Prometheus's buckets double, which would make a p99 of 130 ms look like one of 250, so there is a second
+histogram with eight buckets to the doubling.
+
+## Bounds
+
+Folding 10,000 groups and 1,000 switches into a frame took 18 ms, off the loop, and the page's poll was 32 KB
+(`BenchmarkFrameOf10000Groups`). A made-up worst case, with all 160 bands different in each of 600 frames, was 7 MB on
+first opening and 1.1 s to draw. The page had been drawing every second; it now waits for a new frame, which at that
+size is every 11 s. No real cluster of that size was watched.
+
+The price of recording only while watched is that the first visit has no past.
+
+## The key axis
+
+Keys have no natural scale. By count of keys, Harbourline's documents would be half a percent of the height, though they
+are the one table that differs by day. By rank of boundary, the picture says nothing of size. Each gets half the room.
+
+## The demo
+
+The first narration waited until each switch had been measured, to print real numbers. It ran ten seconds late, so
+"a port closes" was followed by the previous minute's switches, as if it had caused them. Worse, at nightfall it said
+"waits went from 32 to 71 ms" of a good switch, since the traffic had changed under it. It now tells of a switch within
+five seconds, with what the model expects, and prints the measured waits on a line of their own. It also printed the
+groups' bounds, which are the shortest keys that separate, such as "s" and "t". It now names the tables.
+
+We guessed that 1% of the traffic would leave two cores mostly idle. It took 1.0 cores by day and 1.7 at night, and
+1.2 GB, with no failure; 2% took 1.6 cores in the nodes alone. Most of that is not per operation: at these rates nothing
+is batched. Two cores now get 0.75%, to leave room for the browser.
+
+A cut-off node sees only itself, so the demo keeps nodes in two sites recording, and serves one that is not cut off.
