@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/admin"
 )
@@ -82,11 +83,21 @@ func (p page) awaitSitesUp(count int) {
 	p.await(fmt.Sprint(`document.querySelectorAll("#sites .good").length === `, count))
 }
 
+func (p page) clickFootOf(id string) {
+	p.t.Helper()
+	script := fmt.Sprintf("document.getElementById(%q).getBoundingClientRect().toJSON()", id)
+	box, err := chromedp.Run(p.ctx, chromedp.Evaluate[map[string]float64](script))
+	if err != nil {
+		p.t.Fatal(err)
+	}
+	p.do(chromedp.MouseClickXY(box["left"]+box["width"]/2, box["bottom"]-2))
+}
+
 func TestDashboard(t *testing.T) {
 	p := openBrowser(t)
 	s := start(t, "--days=0")
 
-	// The last group starts at a key that is markup, and not text.
+	// The last two groups start at keys that are markup, and not text.
 	const hostile = `\xff<img src=x onerror=alert(1)>&\"`
 	pin := admin.PinRequest{Prefix: hostile, Protocol: "quorum"}
 	if err := (admin.Client{Addr: s.address}).Post(t.Context(), "/api/pin", pin); err != nil {
@@ -102,13 +113,14 @@ func TestDashboard(t *testing.T) {
 	p.awaitText("legend", "quorum 1")
 
 	t.Log("a click explains a group, and keys are shown as text")
-	p.do(chromedp.Click(chromedp.CSS("#keyspace")))
-	p.await(`(key => key && document.querySelector("#explain code").textContent.startsWith(key))` +
-		`(document.getElementById("key").value)`)
-	p.do(chromedp.SetValue(chromedp.CSS("#key"), hostile), chromedp.SendKeys(chromedp.CSS("#key"), "\r"))
-	p.awaitText("explain", hostile)
+	p.clickFootOf("keyspace")
+	p.awaitText("explain", "onerror=alert(1)>&# … (end)")
+	p.do(chromedp.KeyEvent(kb.ArrowUp))
+	p.awaitText("explain", hostile+" … ")
 	p.awaitText("explain", "pinned")
 	p.await(`!document.querySelector("main img")`)
+	p.do(chromedp.SetValue(chromedp.CSS("#key"), "a"), chromedp.SendKeys(chromedp.CSS("#key"), kb.Enter))
+	p.awaitText("explain", "(start) … ")
 
 	t.Log("the demo's controls work, even on the site whose node serves the page")
 	p.do(chromedp.Navigate("http://"+s.address+"/"), chromedp.Click(chromedp.CSS("#port")))

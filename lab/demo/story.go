@@ -178,7 +178,7 @@ func contents(day *workload.Workload, start, end string) string {
 	switch {
 	case len(sites) == 1:
 		return sites[0] + "'s " + tables[0]
-	case len(tables) == 0 || len(tables) > 2:
+	case len(tables) == 0:
 		return "some keys"
 	default:
 		return list(tables)
