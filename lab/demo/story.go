@@ -10,6 +10,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/overview"
 	"github.com/shapeshift-kv/shapeshift/lab/bench"
 	"github.com/shapeshift-kv/shapeshift/lab/cluster"
@@ -128,7 +129,9 @@ var meanings = map[string]string{
 }
 
 func (s *story) describeLocked(shift overview.Shift) []string {
-	subject := contents(s.day, shift.Start, shift.End)
+	start, _ := admin.Key(shift.Start).Bytes() // a node quoted them, so they are well formed
+	end, _ := admin.Key(shift.End).Bytes()
+	subject := contents(s.day, start, end)
 	if shift.Switches > 1 {
 		subject += fmt.Sprintf(" (%d groups)", shift.Switches)
 	}
