@@ -135,16 +135,31 @@ func (l *Ledger) Record(step Step) (Standing, bool) {
 		}
 		return Standing{}, false
 	}
-	return l.judge(l.foremost(), step), true
+	alike := max(1-1.5*step.Model.Demand.Rates.Distance(l.chosenFor), 0)
+	return l.judge(l.foremost(step.Model, alike), step, alike), true
 }
 
-func (l *Ledger) foremost() *lead {
+// foremost returns the lead to judge. alike is 1 if the traffic is as it was at the last switch,
+// and 0 if it is nothing like that.
+func (l *Ledger) foremost(m *model.Model, alike float64) *lead {
 	leads := l.leads
 	best := &leads[0]
 	for i := range leads {
 		if leads[i].credit > best.credit*1.001 { // ties go to the simpler protocol
 			best = &leads[i]
 		}
+	}
+	// Credit that was earned across a change favours a compromise with traffic that has gone.
+	if most, least := best.credit, m.Mean(best.choice); alike < 0.5 {
+		for i := range leads {
+			if leads[i].credit < 0.6*most {
+				continue
+			}
+			if mean := m.Mean(leads[i].choice); mean < least*(1-2*margin) {
+				best, least = &leads[i], mean
+			}
+		}
+		return best
 	}
 	// A return goes to the plan that was left, which may have had far longer to prove itself.
 	for i := range leads {
@@ -188,12 +203,11 @@ func (a *lead) add(step Step, from, to model.Flows) {
 	}
 }
 
-func (l *Ledger) judge(a *lead, step Step) Standing {
+func (l *Ledger) judge(a *lead, step Step, alike float64) Standing {
 	standing := Standing{Choice: a.choice, Saving: a.credit / a.waited}
 	standing.Count, standing.Before = a.count, a.waited/a.count
 	standing.After = (a.waited*(1-margin)-a.credit)/a.count - leastSaving
 	standing.Age = time.Duration(a.age * float64(time.Second))
-	alike := max(1-1.5*step.Model.Demand.Rates.Distance(l.chosenFor), 0)
 	bar := firstBar * math.Exp2(-a.age/halving) * max(alike, lowestBar)
 	switch {
 	case a.credit < a.highest:
