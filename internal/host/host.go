@@ -140,6 +140,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Router: h.router, Strain: n.Strain, Rand: n.Rand,
 	})
 	transfers := snapshot.Config{Clock: n.Clock, Out: n.Out, Store: h.store, Go: h.background, Fail: h.fail}
+	transfers.LinkFull = func(to plan.NodeID) bool { return n.LinkFull(to) }
 	h.sender = snapshot.NewSender(transfers, n.Rand.Uint64N(1<<40))
 	h.receiver = snapshot.NewReceiver(transfers, &installer{host: h})
 	if err := h.recover(); err != nil {

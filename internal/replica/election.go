@@ -46,6 +46,9 @@ type election struct {
 	yielded     bool          // and has heard from a better candidate
 	attempts    int
 
+	signpost   plan.Nodes // where a leader last told this copy to send reads, for being far behind
+	signpostAt clock.Instant
+
 	invitation wire.Handover
 	invitedAt  clock.Instant
 
@@ -240,6 +243,9 @@ func (r *Replica) receiveNotice(from plan.NodeID, n *wire.Notice) {
 	if n.Leads != 0 {
 		if n.Leads != r.Term() || from != r.election.leader {
 			r.follow(from, n.Leads, 0)
+		}
+		if n.Readers != nil {
+			r.election.signpost, r.election.signpostAt = n.Readers, r.node.Clock.Now()
 		}
 		r.log.Trim(min(n.Keep, r.state.Applied.Index))
 	} else if from == r.election.leader {

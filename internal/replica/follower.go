@@ -20,6 +20,8 @@ const (
 	// A standby yields to other traffic once it is this far behind the voters, and for a while after.
 	yieldAfter, yieldFor = 250 * time.Millisecond, 3 * time.Second
 
+	signpostLasts = 600 * time.Millisecond
+
 	// Entries are sent again after this long without progress, and then ever more seldom.
 	minNudge, maxNudge = 150 * time.Millisecond, 2 * time.Second
 	// A reader that had to be released is not taken back for this long, and then for ever longer.
@@ -67,9 +69,10 @@ type follower struct {
 	missing bool         // its node says that it has no copy
 	proven  bool         // it has caught up at least once in this term
 
-	yieldUntil clock.Instant
-	progressAt clock.Instant
-	nudgeAfter time.Duration
+	yieldUntil   clock.Instant
+	signpostedAt clock.Instant
+	progressAt   clock.Instant
+	nudgeAfter   time.Duration
 
 	chasedAt  clock.Instant // when it was first asked to stop reading
 	released  plan.Epoch    // it has promised that its readers up to this one have stopped
@@ -210,6 +213,7 @@ func (r *Replica) announce() {
 			f.progressAt = now
 		}
 		f.lag.update(f.match, r.tail.last(), now)
+		r.signpost(f)
 		if f.told >= header.Stable || len(f.held) > 0 || r.node.Peers.Suspect(f.id) {
 			continue
 		}
@@ -219,6 +223,19 @@ func (r *Replica) announce() {
 		f.told = header.Stable
 		r.node.Out.Send(f.id, r.laneTo(f), notice)
 	}
+}
+
+// signpost tells a copy that is far behind, ahead of its entries, who leads and reads now. It still
+// takes its site's requests, and its own log would send them to the wrong place.
+func (r *Replica) signpost(f *follower) {
+	now := r.node.Clock.Now()
+	if f.lag.at(now) < stragglerAfter/2 || now.Sub(f.signpostedAt) < signpostLasts/4 || r.node.Peers.Suspect(f.id) {
+		return
+	}
+	f.signpostedAt = now
+	notice := r.notice(false)
+	notice.Readers = r.state.Plan.ReaderNodes().With(r.node.Self)
+	r.node.Out.Send(f.id, wire.Client, notice)
 }
 
 // tend keeps a copy catching up, and reports whether it still has to.

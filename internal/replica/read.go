@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/group"
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
 )
 
 // Reads reports whether this copy is, at this turn's instant, a reader that every write waits for.
@@ -27,6 +28,21 @@ func (r *Replica) Reads() bool {
 		}
 	}
 	return true
+}
+
+// Servers returns the copies that a read could be passed to. behind says that this one is too far
+// behind to finish a quorum read.
+func (r *Replica) Servers() (servers plan.Nodes, behind bool) {
+	if e := &r.election; e.signpost != nil && r.node.Clock.Since(e.signpostAt) < signpostLasts {
+		return e.signpost, true
+	}
+	newest := r.Newest()
+	for _, reader := range r.state.Plan.Readers {
+		if still, _ := newest.Reader(reader.Node); still == reader {
+			servers = append(servers, reader.Node)
+		}
+	}
+	return servers, false
 }
 
 // Barrier returns the entry that a reader must apply before its state is current for set, or nil

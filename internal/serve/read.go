@@ -5,17 +5,12 @@ import (
 	"sort"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/group"
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
-
-// After a quorum read has had to wait too long for this copy to catch up, others go to the leader
-// for this long.
-const behindFor = 2 * time.Second
 
 // A read of many keys gives up after it has been held for this long and still finds some locked.
 const starvedAfter = 500 * time.Millisecond
@@ -26,7 +21,6 @@ type reads struct {
 	term        uint64     // of the last entry applied
 	advancing   group.Position
 	advancingTo kv.Revision
-	laggedAt    clock.Instant
 }
 
 type awaiting struct {
@@ -46,21 +40,16 @@ func (d *Desk) readLatest(c *Call) {
 		d.readLeased(c)
 		return
 	}
-	if c.retries > 0 && c.retries%2 == 0 {
-		d.reads.laggedAt = d.node.Clock.Now()
-	}
-	reader := d.node.Peers.Nearest(r.Newest().ReaderNodes(), func(id plan.NodeID) bool {
-		return d.mayForward(c, id) && !d.node.Peers.Leaving(id) && d.wasReader(id)
+	servers, behind := r.Servers()
+	server := d.node.Peers.Nearest(servers, func(id plan.NodeID) bool {
+		return d.mayForward(c, id) && !d.node.Peers.Leaving(id)
 	})
-	lagging := d.reads.laggedAt != 0 && d.node.Clock.Since(d.reads.laggedAt) < behindFor
 	switch {
-	case reader != 0 && c.Request.Hops < 2 && c.retries == 0:
-		d.forward(c, reader)
-	case (lagging || c.retries > 0) && c.Request.Hops == 0 && d.mayForward(c, r.Leader()):
-		d.forward(c, r.Leader())
-		if c.retries > 0 {
-			d.readQuorum(c) // it is not known which way is blocked
-		}
+	case server != 0 && c.retries == 0 && (c.Request.Hops < 2 || behind):
+		d.forward(c, server)
+	case c.retries > 0 && c.Request.Hops == 0 && d.mayForward(c, r.Leader()):
+		d.forward(c, r.Leader()) // it is not known which way is blocked, so try both
+		d.readQuorum(c)
 	default:
 		d.readQuorum(c)
 	}

@@ -21,7 +21,10 @@ const (
 	chunkBytes = 256 << 10
 	window     = 32 // chunks; about 50 MB/s across an ocean
 	// A chunk is read only when the lane has room, so snapshots take what other traffic leaves.
-	laneLimit = 1 << 20
+	laneLimit = 512 << 10
+	// All of a node's snapshots together are sent no faster than this, to spare its live traffic.
+	bytesPerSecond = 64 << 20
+	burst          = 40 * time.Millisecond
 
 	maxOutgoing, maxIncoming = 6, 6
 
@@ -39,19 +42,23 @@ type Config struct {
 	// Go runs work off the node's loop, and then done on it.
 	Go   func(work, done func())
 	Fail func(error)
+	// LinkFull reports whether traffic to a node is queueing on the way.
+	LinkFull func(plan.NodeID) bool
 }
 
 // A Sender sends the snapshots of all the groups that a node leads.
 type Sender struct {
 	Config
 	last      uint64
-	transfers []*outgoing // those under way or resting
+	paidUntil clock.Instant // when what has been sent would be finished at bytesPerSecond
+	transfers []*outgoing   // those under way or resting
 }
 
 type outgoing struct {
 	id    uint64
 	group plan.GroupID
 	to    plan.NodeID
+	lane  wire.Lane
 
 	view     *mvcc.View // nil once over
 	exporter *mvcc.Exporter
@@ -88,7 +95,7 @@ func (s *Sender) HasRoom(id plan.GroupID, to plan.NodeID) bool {
 // from its Horizon on.
 func (s *Sender) Send(to plan.NodeID, term uint64, state *group.State) {
 	s.last++
-	t := &outgoing{id: s.last, group: state.ID, to: to, view: s.Store.View(), heardAt: s.Clock.Now()}
+	t := &outgoing{id: s.last, group: state.ID, to: to, lane: wire.Log, view: s.Store.View(), heardAt: s.Clock.Now()}
 	t.exporter = t.view.Export(state.Span, state.Horizon, state.Revision)
 	s.transfers = append(s.transfers, t)
 	s.Out.Send(to, wire.Client, &wire.Offer{Transfer: t.id, Term: term, State: codec.Marshal(state)})
@@ -113,7 +120,10 @@ func (s *Sender) pump(t *outgoing) {
 	if t.over || t.reading || t.complete || !t.accepted || t.sent >= t.stored+window {
 		return
 	}
-	if s.Out.Queued(t.to, wire.Bulk) > laneLimit {
+	if s.LinkFull(t.to) {
+		t.lane = wire.Bulk // for good: it may be this transfer that fills it
+	}
+	if s.Out.Queued(t.to, t.lane) > laneLimit || s.paidUntil.Sub(s.Clock.Now()) > burst {
 		return
 	}
 	chunk := &wire.Chunk{Transfer: t.id, Seq: t.sent}
@@ -126,7 +136,8 @@ func (s *Sender) pump(t *outgoing) {
 			return
 		}
 		t.sent, t.complete = t.sent+1, chunk.Last
-		s.Out.SendLarge(t.to, wire.Bulk, chunk, len(chunk.Data))
+		s.paidUntil = max(s.paidUntil, s.Clock.Now()).Add(time.Duration(len(chunk.Data)) * time.Second / bytesPerSecond)
+		s.Out.SendLarge(t.to, t.lane, chunk, len(chunk.Data))
 		s.pump(t)
 	})
 }
@@ -138,7 +149,7 @@ func (s *Sender) Tick() {
 		if t.accepted {
 			limit = stallTimeout
 		}
-		if t.accepted && !t.over && s.Out.Queued(t.to, wire.Bulk) > 0 {
+		if t.accepted && !t.over && s.Out.Queued(t.to, t.lane) > 0 {
 			limit *= 8 // the lane is yielding to other traffic
 		}
 		if !t.over && s.Clock.Since(t.heardAt) > limit {
