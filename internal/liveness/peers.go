@@ -132,20 +132,27 @@ func (p *Peers) Watch(id plan.NodeID) {
 	}
 }
 
-// WatchSites watches enough nodes of every site to know whether the site can be reached.
+// WatchSites watches enough nodes of every site to know whether the site can be reached: a few, and
+// the same few as others join. While they are all down it tries one more at a time, in turn, and
+// never the whole site, which would add to an overload just when nodes look down because of it.
 func (p *Peers) WatchSites() {
 	const witnesses = 2
-	home := p.roster.SiteOf(p.self)
-	rank := max(slices.Index(p.roster.In(home), p.self), 0)
+	affinity := func(id plan.NodeID) uint64 { return (uint64(id) ^ uint64(p.self)<<20) * 0x9e3779b97f4a7c15 }
 	for _, site := range p.sites {
-		nodes, found := p.roster.In(site), 0
-		for i := 0; i < len(nodes) && found < witnesses; i++ {
-			id := nodes[(rank+i)%len(nodes)]
+		nodes := p.roster.In(site).Without(p.self)
+		slices.SortFunc(nodes, func(a, b plan.NodeID) int { return cmp.Compare(affinity(a), affinity(b)) })
+		first, spare := nodes[:min(witnesses, len(nodes))], nodes[min(witnesses, len(nodes)):]
+		for _, id := range first {
 			p.Watch(id)
-			if id != p.self && !p.Suspect(id) {
-				found++
-			}
 		}
+		if len(spare) == 0 || slices.ContainsFunc(first, p.Usable) {
+			continue
+		}
+		turn := slices.IndexFunc(spare, p.Alive)
+		if turn < 0 {
+			turn = int(p.clock.Since(p.started)/firstAnswerWithin/2) % len(spare)
+		}
+		p.Watch(spare[turn])
 	}
 }
 

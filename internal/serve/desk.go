@@ -12,6 +12,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/group"
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/replica"
@@ -106,6 +107,9 @@ func (d *Desk) Take(c *Call) {
 // opensWork reports whether a call starts something new. The others finish what has been started,
 // so turning them away would only keep the load from falling.
 func opensWork(c *Call) bool {
+	if c.Footprint.All.Touches(keys.System) {
+		return false
+	}
 	switch c.Request.Body.(type) {
 	case *wire.Read, *wire.Recount:
 		return true

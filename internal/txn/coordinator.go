@@ -102,12 +102,13 @@ func (c *Coordinator) Submit(txn *kv.Txn, done func(kv.Result, error)) {
 // admit returns a new operation, or fails it and returns nil.
 func (c *Coordinator) admit(txn *kv.Txn, origin plan.NodeID, done func(kv.Result, error)) *operation {
 	footprint := txn.Footprint()
-	// The cluster's own records are exempt, or a site that is gone for good could not be removed.
-	cutOff := !c.Peers.Connected() && !footprint.All.Touches(keys.System)
+	// The cluster's own records are exempt, or an operator could not mend what is wrong.
+	exempt := footprint.All.Touches(keys.System)
 	switch {
-	case c.tickets.boot == 0 || cutOff:
+	case c.tickets.boot == 0 || !(exempt || c.Peers.Connected()):
 		done(kv.Result{}, kv.ErrUnavailable)
 		return nil
+	case exempt:
 	case c.open >= maxOpen || c.openBytes >= maxOpenBytes || c.Strain.Refuses():
 		done(kv.Result{}, kv.ErrOverloaded)
 		return nil
