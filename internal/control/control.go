@@ -183,15 +183,27 @@ func (c *Controller) Receive(from plan.NodeID, message wire.Message) {
 		c.gauge.Hear(c.Clock.Now(), from, c.Roster.SiteOf(from), m.Reading)
 		c.balancer.hear(c.Clock.Now(), from, m.Load)
 	case *wire.Traffic:
-		if h := c.held[m.Group]; h != nil && h.Leader() == c.Self {
-			c.steering(h).traffic.Add(c.Clock.Now(), m.Site, m.Report, h.Span())
-		}
+		c.receiveTraffic(m)
 	case *wire.Shed:
 		if h := c.held[m.Group]; h != nil && h.Steerable() {
 			c.relieve(h, from, m.To)
 		}
 	case *wire.Legacy:
 		c.keep(&legacy{Legacy: *m, passed: true})
+	}
+}
+
+// receiveTraffic takes in a report, or passes it on. A copy that lags is the last to hear of a new
+// leader, and its site would otherwise go unseen just when that matters.
+func (c *Controller) receiveTraffic(m *wire.Traffic) {
+	switch h := c.held[m.Group]; {
+	case h == nil || h.Leader() == 0:
+	case h.Leader() == c.Self:
+		c.steering(h).traffic.Add(c.Clock.Now(), m.Site, m.Report, h.Span())
+	case !m.Relayed:
+		relayed := *m
+		relayed.Relayed = true
+		c.Env.Send(h.Leader(), &relayed)
 	}
 }
 

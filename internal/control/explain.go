@@ -39,7 +39,7 @@ func (c *Controller) Waits(group plan.GroupID) wire.Waits {
 		return wire.Waits{}
 	}
 	waits, predicted := make(model.Flows, len(recent)), 0.0
-	at.model.Predict(at.choice, waits)
+	at.predict(waits)
 	for site, counts := range recent {
 		predicted += counts.Finished.Dot(waits[site])
 	}
@@ -60,7 +60,7 @@ func (c *Controller) Explain(group plan.GroupID) *wire.Explanation {
 		e.Last = &last
 	}
 	waits := make(model.Flows, len(world.Names))
-	at.model.Predict(at.choice, waits)
+	at.predict(waits)
 	for site, counts := range s.traffic.Recent(world) {
 		q, waited, done := world.Queues[site], counts.Waited, counts.Finished
 		e.Sites = append(e.Sites, wire.SiteTraffic{

@@ -222,3 +222,27 @@ func TestColdNeighboursMergeButNotAcrossAPolicy(t *testing.T) {
 		}
 	}
 }
+
+func TestASwitchDoesNotWaitForACopyThatLags(t *testing.T) {
+	s := newSketch(t, fiveRegions(t), 1, policy.Policy{Pin: plan.Owner, PinLeader: "genoa"})
+	g, singapore := s.groups[0], s.node(5)
+	singapore.lagging = true
+	s.setPolicies(policy.Policy{Pin: plan.Quorum, PinLeader: "longbeach"})
+	s.run(4*time.Second, nil)
+	if s.roster.SiteOf(g.leader) != "longbeach" || len(g.plan.Voters) != 4 {
+		t.Errorf("node %d leads, and the voters are in %s", g.leader, s.sites(g.plan.Voters))
+	}
+	singapore.lagging = false
+	s.run(2*time.Second, nil)
+	if s.expectSettled(); len(g.plan.Voters) != 5 {
+		t.Errorf("once it has caught up, the voters are in %s", s.sites(g.plan.Voters))
+	}
+}
+
+func TestALargeGroupIsSplit(t *testing.T) {
+	s := newSketch(t, uniform(1), 1)
+	s.groups[0].bytes = largestGroup + 1
+	if s.run(3*time.Second, nil); len(s.groups) != 2 {
+		t.Errorf("the groups are %v", s)
+	}
+}

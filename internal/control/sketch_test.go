@@ -51,6 +51,7 @@ type sketchNode struct {
 	*Controller
 	id      plan.NodeID
 	site    int
+	lagging bool
 	died    clock.Instant
 	watched map[plan.NodeID]clock.Instant
 }
@@ -63,6 +64,7 @@ type sketchGroup struct {
 	cuts    []string
 	added   map[plan.NodeID]clock.Instant
 	applied uint64
+	bytes   int64
 	next    clock.Instant // when it may take another step
 	stalled clock.Instant // until when its writes are held
 }
@@ -169,6 +171,7 @@ func (s *sketch) deliver(l letter) {
 func (s *sketch) condition(g *sketchGroup, id plan.NodeID) plan.Condition {
 	alive := s.node(id).died == 0
 	caughtUp := alive && g.plan.Copies.Has(id) && s.clock.Since(g.added[id]) > sketchSnapshot
+	caughtUp = caughtUp && !s.node(id).lagging
 	return plan.Condition{Alive: alive, CaughtUp: caughtUp, Session: 1, Dropped: !alive}
 }
 
@@ -221,7 +224,7 @@ func (s *sketch) split(g *sketchGroup, key string) {
 	next.Epoch++
 	right := &sketchGroup{id: plan.GroupID(s.random.Uint64N(1 << 48)), span: keys.Span{Start: key, End: g.span.End}}
 	right.plan, right.leader = &next, g.leader
-	g.plan, g.span.End = &next, key
+	g.plan, g.span.End, g.bytes = &next, key, g.bytes/2
 	g.cuts = slices.DeleteFunc(g.cuts, func(other string) bool { return other >= key })
 	s.addGroup(right)
 }
@@ -294,8 +297,8 @@ func (c sketchCopy) Span() keys.Span     { return c.g.span }
 func (c sketchCopy) Plan() *plan.Plan    { return c.g.plan }
 func (c sketchCopy) Leader() plan.NodeID { return c.g.leader }
 func (c sketchCopy) Applied() uint64     { return c.g.applied + 1 }
-func (c sketchCopy) Usage() wire.Usage   { return wire.Usage{} }
-func (c sketchCopy) Middle() string      { return "" }
+func (c sketchCopy) Usage() wire.Usage   { return wire.Usage{LiveBytes: c.g.bytes} }
+func (c sketchCopy) Middle() string      { return c.g.span.Start + "m" }
 func (c sketchCopy) Steerable() bool     { return c.g.leader == c.n.id }
 func (c sketchCopy) Switching() bool     { return !c.g.plan.Reached(c.g.leader) || len(c.g.cuts) > 0 }
 func (c sketchCopy) Split(key string)    { c.g.cuts = append(c.g.cuts, key) }

@@ -28,6 +28,7 @@ const (
 
 	// reservationLife is how long a site's reports take to show a leader that was sent there.
 	reservationLife = 3 * time.Second
+	votersPatience  = 1500 * time.Millisecond
 	// moveLife bounds a move whose newcomer never catches up.
 	moveLife = 5 * time.Minute
 )
@@ -45,8 +46,9 @@ type steered struct {
 	standing decide.Standing // of the best other plan, at the last step
 	last     *trial          // the last switch
 
-	moves  place.Moves
-	moving clock.Instant // when the last of them started
+	awaiting clock.Instant // since when the voters have not been the goal's
+	moves    place.Moves
+	moving   clock.Instant // when the last of them started
 
 	looked   clock.Instant
 	changes  uint64     // the controller's, at that look
@@ -75,6 +77,7 @@ func (c *Controller) situation(h *Held) (*situation, bool) {
 	at := &situation{choice: c.places.Choice(p.Goal)}
 	at.group = place.Group{
 		ID: h.Group(), Policy: c.Roster.Policies.For(s.span.Start), Plan: p, Leader: c.Self, Moves: s.moves,
+		Stalled:   s.awaiting != 0 && c.Clock.Since(s.awaiting) > votersPatience,
 		Condition: func(node plan.NodeID) place.Condition { return c.health.condition(h, node) },
 	}
 	bounds := c.places.Bounds(&at.group, c.gauge.Swamped)
@@ -96,6 +99,18 @@ func (c *Controller) situation(h *Held) (*situation, bool) {
 	return at, true
 }
 
+// predict fills in the waits under the plan as it stands: without the sites whose copies are behind,
+// which a choice must reckon with, because it would wait for them again.
+func (at *situation) predict(waits model.Flows) {
+	bounds := at.model.Bounds
+	if bounds.Live == bounds.Available {
+		at.model.Predict(at.choice, waits)
+		return
+	}
+	bounds.Live = bounds.Available
+	model.New(at.model.World, bounds, at.model.Demand).Predict(at.choice, waits)
+}
+
 // steer takes one look at a group.
 func (c *Controller) steer(h *Held) {
 	s, now := h.steered, c.Clock.Now()
@@ -113,6 +128,11 @@ func (c *Controller) steer(h *Held) {
 	}
 	total := observe.Sum(step)
 	s.busy = total.Arrived.Sum() > busyRate*elapsed.Seconds() || h.Switching()
+	if p := h.Plan(); slices.Equal(p.Voters, p.Goal.Voters) {
+		s.awaiting = 0
+	} else if s.awaiting == 0 {
+		s.awaiting = now
+	}
 	c.prune(h)
 	at, ok := c.situation(h)
 	if !ok {
@@ -233,7 +253,7 @@ func (c *Controller) setGoal(h *Held, at *situation, goal plan.Layout, reason st
 func (s *steered) correct(at *situation, step []observe.Counts, elapsed time.Duration) {
 	const memory, fewest = 3, 30 // seconds, and operations, that it is averaged over
 	waits := make(model.Flows, len(step))
-	at.model.Predict(at.choice, waits)
+	at.predict(waits)
 	var reads, writes struct{ count, predicted, waited float64 }
 	for site, counts := range step {
 		done := counts.Finished

@@ -23,9 +23,10 @@ type (
 
 	// Traffic tells a group's leader about the requests that entered through the sender's copy.
 	Traffic struct {
-		Group  plan.GroupID
-		Site   plan.Site // where their clients are
-		Report observe.Report
+		Group   plan.GroupID
+		Site    plan.Site // where their clients are
+		Report  observe.Report
+		Relayed bool // it first went to a copy that no longer leads
 	}
 
 	// Shed asks a group's leader to relieve the sender: by moving its copy to another node, by
@@ -56,6 +57,7 @@ func (m *Traffic) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Group)
 	codec.String(c, &m.Site)
 	m.Report.Code(c)
+	codec.Bool(c, &m.Relayed)
 }
 
 // Code implements codec.Value.

@@ -30,6 +30,7 @@ type Group struct {
 	Plan      *plan.Plan
 	Leader    plan.NodeID // the node that leads it now
 	Moves     Moves
+	Stalled   bool // it has been waiting for its goal's voters for some time
 	Condition func(plan.NodeID) Condition
 }
 
@@ -275,10 +276,10 @@ func (a *arrangement) allVoters() plan.Nodes {
 	var absent []plan.NodeID
 	for site := range a.sites.All() {
 		for _, node := range a.voting(site, a.votesPerSite()) {
-			if a.group.Condition(node) < Down || a.group.Plan.Voters.Has(node) || a.sites.Len() <= 2 {
-				voters = append(voters, node)
+			if a.holdsUp(node) && a.sites.Len() > 2 {
+				absent = append(absent, node)
 			} else {
-				absent = append(absent, node) // the switch must not wait for it to catch up
+				voters = append(voters, node)
 			}
 		}
 	}
@@ -287,6 +288,17 @@ func (a *arrangement) allVoters() plan.Nodes {
 		set = set.With(absent[0])
 	}
 	return set
+}
+
+// holdsUp reports whether making a copy a voter would keep the other changes of voters waiting.
+// One that is behind gets a little time, and is then left out until it is ready.
+func (a *arrangement) holdsUp(node plan.NodeID) bool {
+	p, condition := a.group.Plan, a.group.Condition(node)
+	if p.Voters.Has(node) || condition == Ready {
+		return false
+	}
+	leftOut := p.Goal.Protocol == a.choice.Protocol && p.Goal.Copies.Has(node) && !p.Goal.Voters.Has(node)
+	return condition >= Down || a.group.Stalled || leftOut
 }
 
 func (a *arrangement) fewestVoters() int {
