@@ -37,7 +37,7 @@ The price of recording only while watched is that the first visit has no past.
 ## The key axis
 
 Keys have no natural scale. By count of keys, Harbourline's documents would be half a percent of the height, though they
-are the one table that differs by day. By rank of boundary, the picture says nothing of size. Each gets half the room.
+have plans of their own. By rank of boundary, the picture says nothing of size. Each gets half the room.
 
 ## The demo
 
@@ -48,7 +48,7 @@ five seconds, with what the model expects, and prints the measured waits on a li
 groups' bounds, which are the shortest keys that separate, such as "s" and "t". It now names the tables.
 
 We guessed that 1% of the traffic would leave two cores mostly idle. It took 1.0 cores by day and 1.7 at night, and
-1.2 GB, with no failure; 2% took 1.6 cores in the nodes alone. Most of that is not per operation: at these rates nothing
-is batched. Two cores now get 0.75%, to leave room for the browser.
+1.2 GB, with no failure. With cores to spare, 5% took 5 by day and up to 8 at night. The likely reason is that at these
+rates little is batched. Two cores now get 0.75%, to leave room for the browser, and no machine gets over 3%.
 
 A cut-off node sees only itself, so the demo keeps nodes in two sites recording, and serves one that is not cut off.

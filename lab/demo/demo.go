@@ -40,7 +40,7 @@ type Options struct {
 
 // ScaleFor returns a scale that leaves room for a browser even at night, when most operations are
 // writes with five copies. The waits are then those of the network, and not of the scheduler.
-func ScaleFor(cores int) float64 { return min(float64(2*cores-1)/400, 0.05) }
+func ScaleFor(cores int) float64 { return min(float64(cores+1)/400, 0.03) }
 
 // Run returns once the days are over or ctx has ended, and leaves no process or file behind.
 func Run(ctx context.Context, opts Options) (err error) {

@@ -10,6 +10,9 @@ const canvas = byId("keyspace");
 const labelHeight = 15;
 let shown; // what is on the canvas: { view, time, axis, chosen }
 
+// snap keeps an edge between the screen's pixels, or a seam would show between two blocks.
+const snap = (px) => Math.round(px * devicePixelRatio) / devicePixelRatio;
+
 // keyAxis gives a height to every key at which anything has started. Half of the room is shared by
 // how many keys a band holds, and half by those starts, so that a small hot range is still seen.
 function keyAxis({ bands, frames }, height) {
@@ -28,7 +31,7 @@ function keyAxis({ bands, frames }, height) {
     inside.forEach(({ key }, j) => tops.set(key, top + (room * j) / inside.length));
     top += room;
   });
-  const y = (item) => (item ? Math.round(tops.get(item.start)) : height);
+  const y = (item) => (item ? snap(tops.get(item.start)) : height);
   const indexAt = (items, py) => items.findLastIndex((item) => y(item) <= py);
   return { y, indexAt, starts };
 }
@@ -49,10 +52,10 @@ function blocksOf(frames, time, axis) {
         const overlap = (b) => Math.min(b.bottom, bottom) - Math.max(b.top, top);
         const continues = (b) => b.plan === plan && 2 * overlap(b) > Math.max(b.bottom - b.top, bottom - top);
         const patch = [...open.values()].find(continues)?.patch ?? blocks.length;
-        block = { ...stripe, plan, patch, top, bottom, left: Math.round(time.edge(i)) };
+        block = { ...stripe, plan, patch, top, bottom, left: snap(time.edge(i)) };
         blocks.push(block);
       }
-      block.right = Math.round(time.x(frame.time));
+      block.right = snap(time.x(frame.time));
       continued.set(id, block);
     });
     open = continued;
