@@ -25,7 +25,7 @@ type Usage struct {
 // deleted key alive again.
 func (s *Store) Collect(span keys.Span, horizon kv.Revision) (Usage, error) {
 	var usage Usage
-	err := s.health.do(func() (err error) {
+	err := s.settled(func() (err error) {
 		usage, err = s.collect(span, horizon)
 		return err
 	})

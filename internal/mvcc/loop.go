@@ -35,15 +35,18 @@ func (s *Store) get(key string, at kv.Revision, withValue bool) (kv.Record, bool
 	}
 	r := s.live()
 	newest, cached := s.cache.newest(key)
-	if cached && newest.rev > at {
-		record, found, err := r.get(key, at, withValue)
-		return record, found, s.health.fail(err)
-	}
-	if cached {
+	if cached && newest.rev <= at {
 		if record, found, complete := s.fromCache(r, key, newest, at, withValue); complete {
 			s.cache.hits.Add(1)
 			return record, found, nil
 		}
+	}
+	if err := s.backlog.settleKey(key); err != nil {
+		return kv.Record{}, false, s.health.fail(err)
+	}
+	if cached && newest.rev > at {
+		record, found, err := r.get(key, at, withValue)
+		return record, found, s.health.fail(err)
 	}
 	s.cache.misses.Add(1)
 	record, found, err := s.fetch(r, key, at, withValue)
@@ -97,7 +100,7 @@ func (s *Store) fetch(r reader, key string, at kv.Revision, withValue bool) (kv.
 // Scan implements kv.Reader.
 func (s *Store) Scan(span keys.Span, at kv.Revision, visit visitor) error {
 	if !span.IsPoint() {
-		return s.health.do(func() error { return s.live().scan(span, at, visit) })
+		return s.settled(func() error { return s.live().scan(span, at, visit) })
 	}
 	head, found, err := s.Head(span.Start, at)
 	if found && err == nil {
@@ -120,6 +123,9 @@ func (s *Store) Changed(span keys.Span, after, upTo kv.Revision) (changed bool, 
 				return nil
 			}
 		}
+		if err := s.backlog.settle(); err != nil {
+			return err
+		}
 		changed, err = r.changed(span, after, upTo)
 		return err
 	})
@@ -137,7 +143,7 @@ func (s *Store) Put(r kv.Record) error {
 func (s *Store) write(key string, v version, value []byte) error {
 	s.cache.wrote(key, v, value)
 	s.row = appendRow(s.row[:0], key, v)
-	return s.db.Set(s.row, value, pebble.NoSync)
+	return s.backlog.add(key, s.row, value)
 }
 
 // Delete implements kv.Writer. A put at rev itself stays visible, whether it came before or after.
@@ -151,7 +157,7 @@ func (s *Store) Delete(span keys.Span, rev kv.Revision) error {
 		}
 		return s.health.fail(s.write(span.Start, version{rev: rev}, nil))
 	}
-	return s.health.do(func() error { return s.deleteSpan(deletion{span, rev}) })
+	return s.settled(func() error { return s.deleteSpan(deletion{span, rev}) })
 }
 
 // deleteSpan gives a few keys tombstones of their own, and otherwise records the deletion itself.

@@ -16,6 +16,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"hash/maphash"
 	"log/slog"
 	"maps"
 	"slices"
@@ -49,8 +50,9 @@ type Store struct {
 	overlay atomic.Pointer[overlay]
 	editing sync.Mutex // held while the next overlay is derived; never during I/O
 
-	cache cache  // the loop's
-	row   []byte // the loop's scratch space
+	backlog backlog
+	cache   cache  // the loop's
+	row     []byte // the loop's scratch space
 
 	views     sync.Map      // the set of open *View
 	imports   atomic.Uint64 // numbers the tables of imports
@@ -85,6 +87,11 @@ func open(dir string, o Options, t tuning) (*Store, error) {
 	if err != nil {
 		return nil, explain(dir, err)
 	}
+	s.backlog.db, s.backlog.seed = s.db, maphash.MakeSeed()
+	if !o.Small {
+		s.backlog.wake = make(chan struct{}, 1)
+		go s.drainBacklog()
+	}
 	deleted, err := loadDeletions(s.db)
 	s.overlay.Store(&overlay{deletions: deleted})
 	if err = cmp.Or(err, o.FS.RemoveAll(s.importDir())); err != nil {
@@ -115,6 +122,9 @@ func (s *Store) Err() error { return s.health.err() }
 func (s *Store) Flush() error { return s.health.do(s.flush) }
 
 func (s *Store) flush() error {
+	if err := s.backlog.settle(); err != nil {
+		return err
+	}
 	flushed, err := s.db.AsyncFlush()
 	if err != nil {
 		return err
@@ -173,7 +183,7 @@ func (c Change) addTo(b *pebble.Batch) (err error) {
 
 // Save makes a change atomically. It becomes durable as any other write does.
 func (s *Store) Save(c Change) error {
-	return s.health.do(func() error {
+	return s.settled(func() error {
 		b := s.db.NewBatch()
 		if err := commit(b, c.addTo(b)); err != nil {
 			return err

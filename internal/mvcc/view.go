@@ -24,6 +24,9 @@ func (s *Store) View() *View {
 		return v
 	}
 	defer s.health.leave()
+	if s.health.fail(s.backlog.settle()) != nil {
+		return v
+	}
 	v.reader.deletions = s.overlay.Load().deletions
 	v.snapshot = s.db.NewSnapshot()
 	v.reader.rows = v.snapshot
