@@ -36,5 +36,6 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(certsCommand())
 	root.AddCommand(nodeCommand())
 	root.AddCommand(adminCommands()...)
+	root.AddCommand(backupCommand(), restoreCommand())
 	return root
 }

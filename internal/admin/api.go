@@ -137,6 +137,12 @@ type (
 	KeyRequest struct {
 		Key Key `json:"key"`
 	}
+	// HoldRequest keeps a revision readable for a while. The same ID renews it, or with no time ends it.
+	HoldRequest struct {
+		ID       uint64      `json:"id"`
+		Revision kv.Revision `json:"revision"`
+		Seconds  uint16      `json:"seconds"`
+	}
 	// NodeRequest names a node.
 	NodeRequest struct {
 		Name  string `json:"name"`

@@ -65,6 +65,7 @@ func Handler(config Config) http.Handler {
 	api.Handle("GET /api/policies", get(s, policies))
 	api.Handle("POST /api/policies/set", post(s, setPolicy))
 	api.Handle("POST /api/policies/remove", post(s, removePolicy))
+	api.Handle("POST /api/hold", post(s, hold))
 	api.Handle("GET /api/nodes", get(s, nodes))
 	api.Handle("POST /api/nodes/drain", post(s, drain))
 	api.Handle("POST /api/nodes/undrain", post(s, undrain))

@@ -30,6 +30,9 @@ func (h *Host) Compact(rev kv.Revision, done func(kv.Revision, error)) {
 	h.coordinator.Compact(rev, done)
 }
 
+// Reading returns the cluster's clock, as this node has it.
+func (h *Host) Reading() kv.Revision { return h.node.Clock.Reading() }
+
 // Leave has the node stop reading and hand over the groups that it leads, before a shutdown.
 func (h *Host) Leave() {
 	h.node.Peers.Leave()

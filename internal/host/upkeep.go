@@ -197,7 +197,8 @@ func horizonAt(state *group.State, wanted kv.Revision) kv.Revision {
 }
 
 // snapshotHorizon returns where the history in a snapshot should start. After a flood of writes the
-// old versions can outweigh the data many times, and a copy that lags needs the data first.
+// old versions can outweigh the data many times, and a copy that lags needs the data first. That
+// goes for held versions too: their holder can read them from another copy.
 func (u *upkeep) snapshotHorizon(c *localCopy) kv.Revision {
 	s := c.size
 	if s.usage.TotalBytes+s.written-s.usage.LiveBytes < maxHistoryInSnapshot {
@@ -209,7 +210,8 @@ func (u *upkeep) snapshotHorizon(c *localCopy) kv.Revision {
 func (u *upkeep) sweepIfDue(c *localCopy) {
 	h, state, s := u.host, c.state(), &c.size
 	compacted := min(state.Compacted, u.newestAgo(minHistory))
-	horizon := horizonAt(state, max(u.newestAgo(u.retention), compacted))
+	expired := h.node.Peers.Roster().Unheld(u.newestAgo(u.retention), h.Reading())
+	horizon := horizonAt(state, max(expired, compacted))
 	// A sweep reads the whole group, so it waits until there may be enough garbage to pay for it.
 	idle := h.node.Clock.Since(s.sweptAt)
 	worthwhile := (s.garbage+s.written > s.usage.TotalBytes/16 && idle > u.retention/4) || idle > 10*u.retention

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
@@ -154,11 +155,21 @@ func wantRefusal(t *testing.T, err error, text string) {
 	}
 }
 
+// expectNoLeak waits for the number of goroutines to fall to what it was.
+func expectNoLeak(t *testing.T, before int) {
+	for deadline := time.Now().Add(3 * callPatience); runtime.NumGoroutine() > before; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("%d goroutines were left behind", runtime.NumGoroutine()-before)
+		}
+	}
+}
+
 // This runs on the real clock: under -race, Go 1.26's synctest crashes when many timers fall due at once.
 func TestHundredsJoinAtOnce(t *testing.T) {
 	const joiners = 300
 	n, _ := found(t, policy.Policy{})
 	n.lossRate = 0.2
+	defer expectNoLeak(t, runtime.NumGoroutine())
 	var joins sync.WaitGroup
 	for i := range joiners {
 		joins.Go(func() {
@@ -214,6 +225,41 @@ func TestSameName(t *testing.T) {
 	third := n.mustJoin(elsewhere, first)
 	if n.standing(second) != roster.Removed || n.standing(third) != roster.Draining {
 		t.Fatalf("got %+v", n.Roster().Members)
+	}
+}
+
+func TestASilentHolderIsReplaced(t *testing.T) {
+	for _, address := range []string{"dead", "cut"} {
+		n, _ := found(t, policy.Policy{})
+		holder := member("b")
+		holder.Peer = address
+		first := n.mustJoin(holder, 0)
+		if second := n.mustJoin(member("b"), 0); second == first || n.standing(first) != roster.Removed {
+			t.Errorf("%d did not replace %d, which is %s", second, first, address)
+		}
+	}
+}
+
+func TestHoldsAreRenewedEndedAndForgotten(t *testing.T) {
+	n, g := found(t, policy.Policy{})
+	for _, step := range []struct {
+		hold         roster.Hold
+		now, horizon kv.Revision
+		recorded     int
+	}{
+		{roster.Hold{ID: 1, Revision: 5, Until: 110}, 100, 5, 1},
+		{roster.Hold{ID: 2, Revision: 7, Until: 130}, 105, 5, 2},
+		{roster.Hold{ID: 1, Revision: 5, Until: 120}, 115, 5, 2},
+		{roster.Hold{ID: 3, Revision: 9, Until: 140}, 125, 7, 2},
+		{roster.Hold{ID: 2, Until: 126}, 126, 9, 1},
+	} {
+		err := g.SetHold(t.Context(), step.hold, step.now)
+		if r := n.Roster(); err != nil || r.Unheld(50, step.now) != step.horizon || len(r.Holds) != step.recorded {
+			t.Fatalf("after %+v: %+v, %v", step, r.Holds, err)
+		}
+	}
+	if n.Roster().Unheld(50, 140) != 50 {
+		t.Error("a hold outlasted its time")
 	}
 }
 

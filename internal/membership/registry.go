@@ -31,6 +31,7 @@ var (
 	memberPrefix = records + "member/"
 	namePrefix   = records + "name/"
 	policyPrefix = records + "policy/"
+	holdPrefix   = records + "hold/"
 )
 
 func memberKey(id plan.NodeID) string { return fmt.Sprintf("%s%08x", memberPrefix, id) }
@@ -123,6 +124,10 @@ func assemble(all []kv.Record) (*roster.Roster, error) {
 			var p policy.Policy
 			err = codec.Unmarshal(record.Value, &p)
 			r.Policies = append(r.Policies, p)
+		case strings.HasPrefix(record.Key, holdPrefix):
+			var h roster.Hold
+			err = codec.Unmarshal(record.Value, &h)
+			r.Holds = append(r.Holds, h)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("the record %q: %w", record.Key, err)

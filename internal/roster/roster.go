@@ -1,4 +1,4 @@
-// Package roster is what every node knows of the whole cluster: its members and its policies.
+// Package roster is what every node knows of the whole cluster: its members, policies and holds.
 //
 // The truth is kept in the system group. Each node holds a copy, which spreads by gossip and may
 // be stale, so no safety argument depends on it, and requests are served while that group is down.
@@ -43,11 +43,36 @@ func (m *Member) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Standing)
 }
 
+// A Hold asks every node to keep what reads at a revision need, however old it grows.
+type Hold struct {
+	ID       uint64
+	Revision kv.Revision
+	Until    kv.Revision // a reading of the clock, so that a holder that dies does not hold for ever
+}
+
+// Code implements codec.Value.
+func (h *Hold) Code(c *codec.Coder) {
+	codec.Uint(c, &h.ID)
+	codec.Int(c, &h.Revision)
+	codec.Int(c, &h.Until)
+}
+
 // A Roster is never modified once made.
 type Roster struct {
 	Revision kv.Revision // of the last change that it includes
 	Members  []Member    // in order of ID, removed ones too
 	Policies policy.Table
+	Holds    []Hold
+}
+
+// Unheld lowers a horizon to the oldest revision that is held at a reading of the clock.
+func (r *Roster) Unheld(horizon, reading kv.Revision) kv.Revision {
+	for _, h := range r.Holds {
+		if h.Until > reading {
+			horizon = min(horizon, h.Revision)
+		}
+	}
+	return horizon
 }
 
 // Member returns the member with that ID.
@@ -95,4 +120,5 @@ func (r *Roster) Code(c *codec.Coder) {
 	codec.Int(c, &r.Revision)
 	codec.Values(c, &r.Members)
 	codec.Values(c, &r.Policies)
+	codec.Values(c, &r.Holds)
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/shapeshift-kv/shapeshift/internal/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/lab/cluster"
@@ -64,6 +66,35 @@ func TestSameAsEtcdOnOneNode(t *testing.T) {
 	p.play(1, nil)
 	p.play(4, func() { s.splitFurther(&p.generator) })
 	p.sendLargeRequests()
+}
+
+// The random requests leave this case out, because etcd does not survive it.
+func TestCompactionAtADeleteAndPutOfOneKey(t *testing.T) {
+	s := startStore(t, 1, "genoa")
+	s.split("b")
+	client, err := clientv3.NewFromURL(s.Nodes()[0].Client)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	commit := func(ops ...clientv3.Op) int64 {
+		response, err := client.Txn(t.Context()).Then(ops...).Commit()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return response.Header.Revision
+	}
+	commit(clientv3.OpPut("a", "old"), clientv3.OpPut("b", "old"), clientv3.OpPut("c", "old"))
+	both := commit(clientv3.OpDelete("a", clientv3.WithFromKey()), clientv3.OpPut("b", "new"))
+	if _, err := client.Compact(t.Context(), both); err != nil {
+		t.Fatal(err)
+	}
+	for _, revision := range []int64{0, both} {
+		got, err := client.Get(t.Context(), "a", clientv3.WithFromKey(), clientv3.WithRev(revision))
+		if err != nil || len(got.Kvs) != 1 || string(got.Kvs[0].Value) != "new" || got.Kvs[0].Version != 1 {
+			t.Errorf("at revision %d: %v, %v", revision, got, err)
+		}
+	}
 }
 
 func TestSameAsEtcdAcrossSites(t *testing.T) {

@@ -1,0 +1,23 @@
+# Untested: this file has never been built, as the project's CI has no container engine.
+#
+#   docker build -f deploy/Dockerfile -t shapeshift .
+#   docker run --network host --stop-timeout 20 -v shapeshift:/var/lib/shapeshift \
+#     -v /etc/shapeshift:/etc/shapeshift:ro shapeshift node --config /etc/shapeshift/node.yaml
+#
+# The node runs as user 65532, who must be able to read its key.
+FROM golang:1.26 AS build
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+RUN CGO_ENABLED=0 go build -trimpath -buildvcs=false -o /out/shapeshift ./cmd/shapeshift && mkdir /out/data
+
+FROM scratch
+COPY --from=build /out/shapeshift /shapeshift
+COPY --from=build --chown=65532:65532 /out/data /var/lib/shapeshift
+USER 65532:65532
+WORKDIR /var/lib/shapeshift
+VOLUME /var/lib/shapeshift
+EXPOSE 2379 2380 2381
+ENTRYPOINT ["/shapeshift"]
+CMD ["--help"]

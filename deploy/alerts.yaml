@@ -1,0 +1,76 @@
+# Example Prometheus rules, for a job named shapeshift. The thresholds are a place to start.
+# docs/failures.md says what to do about each. Watch the disks' free space with your usual exporter.
+groups:
+  - name: shapeshift
+    rules:
+      - alert: NodeDown
+        expr: up{job="shapeshift"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. The last line of its log says why."
+
+      - alert: NodeNotServing
+        expr: shapeshift_serving == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach a majority of the sites, or has not joined."
+
+      - alert: SiteUnreachable
+        expr: sum by (site) (shapeshift_peers{state="up"} and on (instance) shapeshift_serving == 1) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No serving node hears from {{ $labels.site }}."
+
+      - alert: GroupWithoutLeader
+        expr: shapeshift_leaderless_copies > 0 and on (instance) shapeshift_serving == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has copies with no leader. Their keys may be unavailable."
+
+      - alert: RequestsFailing
+        expr: >
+          sum(rate(shapeshift_requests_total{outcome=~"overloaded|unavailable|unknown"}[5m]))
+          / sum(rate(shapeshift_requests_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: More than 1% of requests are refused or time out.
+
+      - alert: RequestsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(shapeshift_request_seconds_bucket[5m]))) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The 99th percentile wait is over a second. `shapeshift groups` shows where.
+
+      - alert: DiskSlow
+        expr: histogram_quantile(0.99, rate(shapeshift_log_sync_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} takes over 100 ms to sync its log. Drain it, and check its disk."
+
+      - alert: StoreStalling
+        expr: rate(shapeshift_store_stalled_seconds_total[5m]) > 0.01
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} cannot keep up with its writes."
+
+      - alert: NodeSaturated
+        expr: rate(shapeshift_loop_turn_seconds_sum[5m]) > 0.8
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The event loop of {{ $labels.instance }} is over 80% busy. Add a node to its site."
+
+      - alert: LinkFull
+        expr: shapeshift_peer_queued_bytes > 16e6
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has more to send to {{ $labels.site }} than the link takes."

@@ -1,0 +1,17 @@
+# /etc/shapeshift/node.yaml. Each setting is a flag of `shapeshift node`.
+name: genoa-1
+site: genoa
+data: /var/lib/shapeshift
+certs: /etc/shapeshift/certs
+
+listen-client: 0.0.0.0:2379
+listen-peer: 0.0.0.0:2380
+listen-admin: 0.0.0.0:2381
+advertise-client: genoa-1.example.com:2379
+advertise-peer: genoa-1.example.com:2380
+
+# Leave this out for the very first start of the first node, and for no other.
+join: [rotterdam-1.example.com:2380, newark-1.example.com:2380, singapore-1.example.com:2380]
+
+cache-mib: 4096
+log-format: json
