@@ -78,4 +78,4 @@ func (s *scenario) String() string {
 // keyName returns the name of a key, by which keys are in the order of their numbers.
 func keyName(key int) string { return keys.User(string(rune('a' + key))) }
 
-func keyNumber(name string) int { return int(keys.Bare(name)[0] - 'a') }
+func keyNumber(name string) int { return int([]rune(keys.Bare(name))[0] - 'a') }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/group"
@@ -21,6 +22,7 @@ type witness struct {
 	versions [][]version // of each key, oldest first; the first is its absence at the start
 	digests  map[entryID]digest
 	prepared map[group.RequestID]int // the operation of each attempt across groups
+	lockedAt map[lockID]time.Duration
 }
 
 // A version is what a key held from a revision on.
@@ -54,6 +56,11 @@ type entryID struct {
 	index uint64
 }
 
+type lockID struct {
+	group   plan.GroupID
+	request group.RequestID
+}
+
 type digest struct {
 	by          plan.NodeID
 	revision    kv.Revision
@@ -65,7 +72,7 @@ func newWitness(w *world, s *scenario) *witness {
 	for key := range versions {
 		versions[key] = []version{{}}
 	}
-	return &witness{w, versions, make(map[entryID]digest), make(map[group.RequestID]int)}
+	return &witness{w, versions, make(map[entryID]digest), make(map[group.RequestID]int), make(map[lockID]time.Duration)}
 }
 
 func (w *witness) applied(p *process, state *group.State, e *replica.Entry) {
@@ -78,6 +85,7 @@ func (w *witness) applied(p *process, state *group.State, e *replica.Entry) {
 	// A frozen group's keys may have moved on in its neighbour, so it is no witness of them.
 	if _, seen := w.digests[entryID{state.ID, e.Index}]; !seen && !state.Frozen() {
 		w.record(p, state, e.Command)
+		w.timeLocks(state, e)
 	}
 	// A state can be large, and one that has gone astray stays so, so it need not be coded every time.
 	w.compare(p, state, e.Index%16 == 0 || group.Reshapes(e.Command))
@@ -109,7 +117,7 @@ func (w *witness) record(p *process, state *group.State, command group.Command) 
 		w.prepared[c.ID()] = operationOf(c.Txn)
 	case *group.Resolve:
 		writer, revision = w.prepared[c.Request], c.Revision
-	case *group.Split, *group.Merge, *group.Thaw, *group.Replan:
+	case *group.Refuse, *group.Split, *group.Merge, *group.Thaw, *group.Replan:
 		w.counts[fmt.Sprintf("%T entry", c)[len("*group."):]]++
 	}
 	w.look(p, state, func(key int, v version) {
@@ -123,6 +131,26 @@ func (w *witness) record(p *process, state *group.State, command group.Command) 
 		}
 		w.versions[key] = append(w.versions[key], v)
 	})
+}
+
+// timeLocks counts the locks, and how long they are held.
+func (w *witness) timeLocks(state *group.State, e *replica.Entry) {
+	switch c := e.Command.(type) {
+	case *group.Prepare:
+		if state.LockedBy(c.ID(), e.Footprint.All) {
+			w.lockedAt[lockID{state.ID, c.ID()}] = w.now
+		}
+	case *group.Resolve:
+		id := lockID{state.ID, c.Request}
+		if since, locked := w.lockedAt[id]; locked {
+			delete(w.lockedAt, id)
+			w.counts["lock"]++
+			w.counts["lock ms"] += int((w.now - since).Milliseconds())
+			if c.Revision == 0 {
+				w.counts["lock given up"]++
+			}
+		}
+	}
 }
 
 // compare checks a copy's keys, and if whole its state, against the first that was at the same entry.
