@@ -27,6 +27,14 @@ type Vote struct {
 
 func (v *Vote) locked() bool { return v.Status == Prepared }
 
+// Writes returns the keys that the vote has locked for writing.
+func (v *Vote) Writes() keys.Set { return v.writes }
+
+// Compare orders requests.
+func (id RequestID) Compare(other RequestID) int {
+	return cmp.Or(cmp.Compare(id.Node, other.Node), cmp.Compare(id.Boot, other.Boot), cmp.Compare(id.Seq, other.Seq))
+}
+
 // A ledger is what a group remembers of requests.
 //
 // A request is closed once its sender's floor has passed it. A closed request that the ledger

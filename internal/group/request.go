@@ -16,7 +16,7 @@ const (
 	Done     Status = iota + 1 // it took effect; of a transaction across groups, it committed
 	Prepared                   // its keys here are locked, and it commits if all groups say so
 	Refused                    // it will never take effect
-	Refuted                    // likewise, because a comparison is false and there is no Else to run
+	Refuted                    // likewise, because a comparison is false and Else writes nothing
 )
 
 // An Outcome is a group's answer to a request.
@@ -102,7 +102,7 @@ func (s *State) prepare(store kv.Writer, p *Prepare, stamp kv.Revision, f kv.Foo
 		return err
 	}
 	vote := &Vote{Request: p.ID(), Keys: f.All}
-	if len(p.Txn.Else) == 0 && verdicts.Refutes(p.Txn) {
+	if verdicts.Refutes(p.Txn) && p.Txn.ElseOnlyReads() {
 		// Taking no lock for a transaction that has already lost keeps hot keys moving.
 		vote.Outcome = Outcome{Status: Refuted, Revision: s.Revision}
 	} else {
@@ -170,6 +170,22 @@ func (s *State) Locks() []*Vote { return s.ledger.locks }
 func (s *State) LockedBy(id RequestID, set keys.Set) bool {
 	outcome, decided := s.ledger.outcome(id, set)
 	return decided && outcome.Status == Prepared
+}
+
+// Canvass returns the vote on some keys, with a zero Status if there is none yet. It reports false
+// if it cannot tell, because a closed request's vote may have been forgotten.
+func (s *State) Canvass(id RequestID, on keys.Set) (vote Outcome, known bool) {
+	vote, decided := s.ledger.outcome(id, on)
+	if !decided {
+		return Outcome{}, true
+	}
+	return vote, vote.Status != Refused || !s.ledger.sender(id.Node).closed(id)
+}
+
+// Doomed reports whether a prepare that has no Outcome yet can never get a vote for it, whatever
+// locks are held now and whatever entries come first.
+func (s *State) Doomed(store kv.Reader, p *Prepare) bool {
+	return len(p.Txn.If) > 0 && p.Txn.ElseOnlyReads() && kv.Outdated(store, p.Txn, s.Revision)
 }
 
 // Orphans returns the committed votes whose sender will never say that they can be forgotten.

@@ -33,6 +33,13 @@ func (t *Txn) countOps() (n int) {
 	return n
 }
 
+// ElseOnlyReads reports whether t writes nothing if it takes Else. It gives the same for every clip.
+func (t *Txn) ElseOnlyReads() bool {
+	writes := false
+	visitOps(t.Else, nil, func(op *Op) { writes = writes || op.writes() })
+	return !writes
+}
+
 // A Footprint is the keys that a transaction may touch, whichever branches it takes.
 // Writes lies within All, and either may be empty.
 type Footprint struct{ All, Writes keys.Set }

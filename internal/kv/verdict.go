@@ -60,6 +60,18 @@ func (v Verdicts) Refutes(t *Txn) bool {
 	return false
 }
 
+// Outdated reports whether t asks for a version of a key that has been replaced by a revision.
+// Revisions only rise, so it then takes Else at every later one.
+func Outdated(r Reader, t *Txn, at Revision) bool {
+	return slices.ContainsFunc(t.If, func(c Compare) bool {
+		if c.Target != TargetModified || c.Relation != Equal || c.Number <= 0 || !c.Span.IsPoint() {
+			return false
+		}
+		record, found, err := r.Head(c.Span.Start, at)
+		return err == nil && found && int64(record.Modified) > c.Number
+	})
+}
+
 // Check gives the verdicts on t at a revision. It reads nothing for plain puts and ranges.
 func Check(r Reader, t *Txn, at Revision) (Verdicts, error) {
 	var verdicts Verdicts

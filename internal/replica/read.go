@@ -69,6 +69,11 @@ func (r *Replica) Probe(set keys.Set) group.Position {
 	if e := r.tail.newestWrite(set, math.MaxUint64); e != nil {
 		newest = e.Position
 	}
+	for e := range r.Preparing(set) { // a vote on keys that are only read may be what is asked about
+		if e.Index > newest.Index {
+			newest = e.Position
+		}
+	}
 	if n := len(r.tail.reshapes); n > 0 && r.tail.reshapes[n-1].Index > newest.Index {
 		newest = r.tail.reshapes[n-1].Position
 	}

@@ -46,6 +46,7 @@ type Call struct {
 	sent    int  // how often it has been passed on or proposed
 
 	parkedAt  clock.Instant // zero unless it waits for a lock
+	heldBy    *Desk         // the desk whose truces will wake it
 	nextHop   plan.NodeID
 	forwarded uint64
 	probes    []uint64
@@ -82,6 +83,7 @@ type Desk struct {
 	calls  []*Call // includes some that have ended, until the next tick
 	reads  reads
 	writes writes
+	truces truces
 	sweep  strain.Sweep
 }
 
@@ -131,8 +133,10 @@ func (d *Desk) start(c *Call) {
 	case *wire.Propose:
 		d.writes.enter(c)
 		d.write(c, body.Request)
-	case *wire.Read, *wire.Confirm:
+	case *wire.Read, *wire.Confirm, *wire.Canvass:
 		d.readLatest(c)
+	case *wire.Truce:
+		d.noteTruce(c, body)
 	case *wire.Recount, *wire.Replay:
 		d.readPast(c)
 	default:
@@ -252,7 +256,7 @@ func (d *Desk) Applied(e *replica.Entry) {
 func (d *Desk) LeaderChanged() {
 	d.each(func(c *Call) {
 		switch c.Request.Body.(type) {
-		case *wire.Read, *wire.Confirm:
+		case *wire.Read, *wire.Confirm, *wire.Canvass:
 		default:
 			d.start(c)
 		}
@@ -299,6 +303,7 @@ func (d *Desk) Tick() bool {
 		return c.desk != d
 	})
 	d.reads.sweep()
+	d.tendTruces()
 	if d.replica.Leads() {
 		d.chaseLocks()
 	}
@@ -306,7 +311,7 @@ func (d *Desk) Tick() bool {
 }
 
 func (d *Desk) busy() bool {
-	return len(d.calls) > 0 || (d.replica.Leads() && len(d.replica.State().Locks()) > 0)
+	return len(d.calls) > 0 || len(d.truces.byReader) > 0 || (d.replica.Leads() && len(d.replica.State().Locks()) > 0)
 }
 
 // A waiter is a call in one round. It is void once the call has ended or been started again.

@@ -66,13 +66,20 @@ func replay(body *wire.Replay) func(Store) (wire.Reply, error) {
 	}
 }
 
-func confirm(body *wire.Confirm, upTo kv.Revision) func(Store) (wire.Reply, error) {
+// confirm adds to a reply whether the keys have changed since they were seen.
+func confirm(body *wire.Confirm, reply wire.Reply, upTo kv.Revision) func(Store) (wire.Reply, error) {
 	return func(store Store) (wire.Reply, error) {
-		for _, span := range body.Keys {
-			if changed, err := store.Changed(span, body.Since, upTo); changed || err != nil {
-				return status(group.Refused), err
+		for _, piece := range body.Seen {
+			if piece.At >= upTo {
+				continue
+			}
+			for _, span := range body.Keys.Within(piece.Span) {
+				if changed, err := store.Changed(span, piece.At, upTo); changed || err != nil {
+					reply.Outcome.Status = group.Refused
+					return reply, err
+				}
 			}
 		}
-		return status(group.Done), nil
+		return reply, nil
 	}
 }

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -12,8 +13,11 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
 
-// A read of many keys gives up after it has been held for this long and still finds some locked.
-const starvedAfter = 500 * time.Millisecond
+const (
+	// A read of one key waits this long for a lock to go, and then lets its coordinator look into it.
+	lockPatience = 500 * time.Millisecond
+	maxListed    = 64 // locks in one reply
+)
 
 // reads is the reads that are waiting for this copy.
 type reads struct {
@@ -190,7 +194,7 @@ func (d *Desk) readsApplied(e *replica.Entry) {
 func (d *Desk) resume(c *Call) {
 	d.writes.unpark(c, d.node.Clock.Now())
 	switch c.Request.Body.(type) {
-	case *wire.Read, *wire.Confirm:
+	case *wire.Read:
 		d.evaluateLatest(c)
 	default:
 		d.start(c)
@@ -203,35 +207,69 @@ func (d *Desk) evaluateLatest(c *Call) {
 	if !d.holds(c) || state.Frozen() { // a frozen group's keys may already belong to its neighbour
 		return
 	}
-	if len(state.LocksAgainst(c.Footprint)) > 0 {
-		d.meetLock(c)
-		return
-	}
+	set := c.Footprint.All
 	switch body := c.Request.Body.(type) {
 	case *wire.Read:
-		d.evaluate(c, read(body.Txn, state.Revision, d.replica.Header(c.Footprint.All)))
-	case *wire.Confirm:
-		switch {
-		case state.LastWrite <= body.Since:
-			d.finish(c, status(group.Done))
-		case state.Horizon > body.Since: // the evidence may have been collected
-			d.finish(c, status(group.Refused))
+		switch oneKey := len(set) == 1 && set[0].IsPoint(); {
+		case len(state.LocksAgainst(c.Footprint)) == 0:
+			d.evaluate(c, read(body.Txn, state.Revision, d.replica.Header(set)))
+		case oneKey && c.Held < lockPatience: // many keys might never all be free at once
+			d.writes.park(c, d.node.Clock.Now())
 		default:
-			d.evaluate(c, confirm(body, state.Revision))
+			d.finish(c, d.survey(c, group.Refused))
 		}
+	case *wire.Confirm:
+		since := state.Revision
+		for _, piece := range body.Seen {
+			since = min(since, piece.At)
+		}
+		switch {
+		case state.LastWrite <= since:
+			d.finish(c, d.survey(c, group.Done))
+		case state.Horizon > since: // the evidence may have been collected
+			d.finish(c, d.survey(c, group.Refused))
+		default:
+			d.evaluate(c, confirm(body, d.survey(c, group.Done), state.LastWrite))
+		}
+	case *wire.Canvass:
+		d.canvass(c, body)
 	}
 }
 
-// meetLock has a read wait for the locks on its keys. A read of one key is served as soon as its lock
-// goes, but many keys may never all be free at once, and then its coordinator must make them so.
-func (d *Desk) meetLock(c *Call) {
-	_, confirms := c.Request.Body.(*wire.Confirm)
-	set := c.Footprint.All
-	if oneKey := len(set) == 1 && set[0].IsPoint(); confirms || (!oneKey && c.Held > starvedAfter) {
-		d.finish(c, status(group.Refused))
+// survey returns a reply that says how the keys stand: at which floor, and under which locks.
+func (d *Desk) survey(c *Call, verdict group.Status) wire.Reply {
+	state, reply := d.replica.State(), status(verdict)
+	locks := state.LocksAgainst(c.Footprint)
+	slices.SortFunc(locks, func(a, b *group.Vote) int {
+		return cmp.Or(a.Request.Compare(b.Request), cmp.Compare(a.Keys[0].Start, b.Keys[0].Start))
+	})
+	if locks = slices.Compact(locks); len(locks) > maxListed {
+		return reply
+	}
+	reply.Floor, reply.Outcome.Revision = state.Revision, d.replica.Header(c.Footprint.All)
+	for _, v := range locks {
+		reply.Locks = append(reply.Locks, wire.Lock{
+			Request: v.Request, Revision: v.Revision, Keys: v.Keys, Writes: v.Writes(), Everywhere: v.Everywhere,
+		})
+	}
+	return reply
+}
+
+// canvass gives the vote on a request. One that only reads here holds up no reader, so it may be
+// stable and still in the tail.
+func (d *Desk) canvass(c *Call, body *wire.Canvass) {
+	vote, known := d.replica.State().Canvass(body.Request, body.Keys)
+	if known && vote.Status == 0 {
+		for e := range d.replica.InFlight(body.Request) {
+			d.await(c, e.Position, func() { d.evaluateLatest(c) })
+			return
+		}
+	}
+	if !known {
+		d.finish(c, wire.Reply{Failure: kv.Compacted})
 		return
 	}
-	d.writes.park(c, d.node.Clock.Now())
+	d.finish(c, wire.Reply{Outcome: vote})
 }
 
 // readPast reads at a revision. That needs no lease, only a state in which nothing at or below the
@@ -257,13 +295,13 @@ func (d *Desk) readPast(c *Call) {
 		d.finish(c, wire.Reply{Failure: kv.Compacted})
 	case at < state.Horizon:
 		d.forwardToLeader(c)
-	case at > state.Revision && !state.LockedBy(own, c.Footprint.All):
-		d.raiseFloor(c, at)
 	case slices.ContainsFunc(state.LocksAgainst(c.Footprint), inTheWay):
 		d.writes.park(c, d.node.Clock.Now())
 		if c.retries > 0 {
 			d.forwardToLeader(c)
 		}
+	case at > state.Revision && !state.LockedBy(own, c.Footprint.All):
+		d.raiseFloor(c, at)
 	default:
 		d.evaluate(c, work)
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"reflect"
 	"slices"
-	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/group"
@@ -12,13 +11,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
-)
-
-// A lock that has outlived its coordinator's round trips by this much is taken for abandoned. A
-// wrong guess costs the transaction one attempt, and it gets more time on the next.
-const (
-	abandonedAfter = 450 * time.Millisecond
-	neglectedAfter = 1200 * time.Millisecond // if the coordinator is known to be alive
 )
 
 // writes is the calls that wait for a command's outcome.
@@ -135,78 +127,6 @@ func decides(e *replica.Entry, request group.Request, on keys.Set) bool {
 	return reflect.TypeOf(e.Command) == reflect.TypeOf(request) || (refusal && contends)
 }
 
-// giveWay deals with a call that conflicts with a lock, and reports whether there was one.
-//
-// A write holds no locks, so it can always wait. A prepare may hold some in other groups, so it
-// waits only for younger transactions, and is refused in favour of older ones, whether they hold
-// the keys or wait for them. So there is no cycle, and the oldest always gets through.
-func (d *Desk) giveWay(c *Call, age group.Age) bool {
-	id := requestOf(c).ID()
-	var blocked, outranked bool
-	meet := func(holder group.RequestID, holderAge group.Age) {
-		if holder != id && !d.resolving(holder) {
-			blocked, outranked = true, outranked || holderAge.Compare(age) < 0
-		}
-	}
-	for _, lock := range d.replica.State().LocksAgainst(c.Footprint) {
-		meet(lock.Request, lock.Age)
-	}
-	for e := range d.replica.Preparing(c.Footprint.All) {
-		if prepare := e.Command.(*group.Prepare); group.Conflict(e.Footprint, c.Footprint) {
-			meet(prepare.ID(), prepare.Age)
-		}
-	}
-	_, prepares := requestOf(c).(*group.Prepare)
-	if prepares && (outranked || d.olderWaits(c, age)) {
-		d.refuse(c)
-		return true
-	}
-	if blocked {
-		d.writes.park(c, d.node.Clock.Now())
-		if prepares {
-			d.refuseYounger(c, age)
-		}
-	}
-	return blocked
-}
-
-func (d *Desk) refuse(c *Call) {
-	c.sent++
-	on := c.Footprint.All
-	d.replica.ProposeFor(c.From, &group.Refuse{Request: requestOf(c).ID(), Keys: on}, kv.Footprint{All: on})
-}
-
-// refuseYounger refuses now the parked prepares that c will outrank when the lock goes, so that they
-// do not keep their locks in other groups until then.
-func (d *Desk) refuseYounger(c *Call, age group.Age) {
-	for _, other := range d.parkedOn(c.Footprint.All) {
-		prepare, ok := requestOf(other).(*group.Prepare)
-		if ok && age.Compare(prepare.Age) < 0 && group.Conflict(other.Footprint, c.Footprint) {
-			d.writes.unpark(other, d.node.Clock.Now())
-			d.refuse(other)
-		}
-	}
-}
-
-func (d *Desk) resolving(id group.RequestID) bool {
-	for e := range d.replica.InFlight(id) {
-		if _, ok := e.Command.(*group.Resolve); ok {
-			return true
-		}
-	}
-	return false
-}
-
-func (d *Desk) olderWaits(c *Call, age group.Age) bool {
-	for other := range d.writes.parked.Overlapping(c.Footprint.All) {
-		theirs, contends := ageOf(requestOf(other))
-		if contends && theirs.Compare(age) < 0 && group.Conflict(other.Footprint, c.Footprint) {
-			return true
-		}
-	}
-	return false
-}
-
 // parkedOn returns the parked calls that want any of the keys: reads first, and then the oldest.
 func (d *Desk) parkedOn(set keys.Set) []*Call {
 	return slices.Compact(slices.SortedFunc(d.writes.parked.Overlapping(set), func(a, b *Call) int {
@@ -233,24 +153,5 @@ func (d *Desk) writeApplied(applied group.Request, footprint kv.Footprint) {
 	}
 	if _, plain := applied.(*group.Write); !plain {
 		d.wake(footprint.All)
-	}
-}
-
-// chaseLocks has abandoned transactions finished.
-func (d *Desk) chaseLocks() {
-	n := d.node
-	for _, lock := range d.replica.State().Locks() {
-		age := time.Duration(n.Clock.Reading()-lock.Revision) * time.Microsecond
-		if age < abandonedAfter/4 || d.resolving(lock.Request) {
-			continue
-		}
-		allowed, id := abandonedAfter, lock.Request
-		n.Peers.Watch(id.Node)
-		if n.Peers.Alive(id.Node) && !n.Leases.Ended(id.Node, id.Boot, nil) {
-			allowed = neglectedAfter
-		}
-		if age > allowed+time.Duration(min(lock.Attempt/2, 8))*abandonedAfter {
-			d.env.Recover(lock)
-		}
 	}
 }

@@ -72,11 +72,32 @@ func (c *Coordinator) commit(op *operation) {
 		case outcome.Status == group.Done:
 			c.answer(op, id, outcome)
 		case outcome.Status == group.Refuted:
-			c.end(op, kv.Result{Revision: c.Clock.Newest()}, nil)
+			c.refuted(op)
 		default:
 			c.retry(op, c.commit)
 		}
 	})
+}
+
+// refuted ends a transaction that a group has found to take Else, which writes nothing. If that
+// reads, it is run as a read, in which the comparisons may turn out to hold after all.
+func (c *Coordinator) refuted(op *operation) {
+	if len(op.txn.Else) == 0 {
+		c.end(op, kv.Result{Revision: c.Clock.Newest()}, nil)
+		return
+	}
+	reading := *op
+	reading.txn = &kv.Txn{If: op.txn.If, Else: op.txn.Else}
+	reading.footprint, reading.size = reading.txn.Footprint(), 0
+	reading.done = func(result kv.Result, err error) {
+		if err == nil && result.Succeeded {
+			c.retry(op, c.commit)
+		} else {
+			c.end(op, result, err)
+		}
+	}
+	c.open++
+	c.runHere(&reading)
 }
 
 // resolve tells every group the outcome, which releases the locks.

@@ -48,13 +48,12 @@ type Config struct {
 // A Coordinator is used from one goroutine.
 type Coordinator struct {
 	Config
-	tickets      tickets
-	lastBorn     kv.Revision
-	open         int
-	openBytes    int
-	timers       []timer
-	lockedReadAt clock.Instant // the last time that a read needed locks
-	recovering   map[group.RequestID]bool
+	tickets    tickets
+	lastBorn   kv.Revision
+	open       int
+	openBytes  int
+	timers     []timer
+	recovering map[group.RequestID]bool
 }
 
 type timer struct {
@@ -133,6 +132,15 @@ func (c *Coordinator) run(op *operation) {
 		c.commit(op)
 	default:
 		c.write(op)
+	}
+}
+
+// runHere is run for a transaction that may hold given answers, which do not travel.
+func (c *Coordinator) runHere(op *operation) {
+	if len(op.footprint.All) > 0 && len(op.footprint.Writes) == 0 {
+		c.readHere(op)
+	} else {
+		c.run(op)
 	}
 }
 

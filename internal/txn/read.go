@@ -2,13 +2,11 @@ package txn
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"sort"
 	"strings"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/group"
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
@@ -18,10 +16,7 @@ import (
 )
 
 const (
-	// A read across groups takes locks after it has been overtaken by writes this many times.
-	unlockedAttempts = 3
-	lockedReadsEvery = time.Second
-	maxAnswerBytes   = 256 << 20
+	maxAnswerBytes = 256 << 20
 	// A node that has been asked to coordinate a read gets this long.
 	delegateFor = 1200 * time.Millisecond
 	// Word of a write reaches every node within this time, unless something has failed.
@@ -84,94 +79,6 @@ func (c *Coordinator) read(op *operation) {
 	} else {
 		c.readHere(op)
 	}
-}
-
-// readHere reads every group, and then confirms that none of the keys has changed or been locked.
-// If so, all that was read held at once between the two rounds.
-func (c *Coordinator) readHere(op *operation) { c.readBeside(op, nil, op.footprint.All) }
-
-// readBeside reads set, which is the keys that the parts already read leave out.
-func (c *Coordinator) readBeside(op *operation, earlier parts, set keys.Set) {
-	body := func(span keys.Span) wire.Body { return &wire.Read{Txn: op.txn.Clip(span)} }
-	c.gather(op, set, body, func(got parts, err error) {
-		if err != nil {
-			c.fail(op, err)
-			return
-		}
-		all := got
-		if len(earlier) > 0 {
-			all = slices.Concat(earlier, got)
-			slices.SortFunc(all, compareParts)
-		}
-		switch {
-		case slices.ContainsFunc(got, part.refused):
-			c.readLocked(op)
-		case len(all) == 1:
-			c.concludeRead(op, all)
-		case len(got) == 1:
-			// The others were read before it, and are confirmed after, so it needs no confirming. That
-			// is what lets a read get past one hot key.
-			c.confirm(op, all, op.footprint.All.Without(set))
-		default:
-			c.confirm(op, all, op.footprint.All)
-		}
-	})
-}
-
-func (c *Coordinator) confirm(op *operation, read parts, set keys.Set) {
-	body := func(span keys.Span) wire.Body {
-		// The groups may have changed since. Taking the lowest floor can only raise a false alarm.
-		since := kv.Revision(math.MaxInt64)
-		for _, p := range read.within(span) {
-			since = min(since, p.reply.Floor)
-		}
-		return &wire.Confirm{Keys: set.Within(span), Since: since}
-	}
-	c.gather(op, set, body, func(got parts, err error) {
-		changed := slices.DeleteFunc(got, func(p part) bool { return !p.refused() })
-		op.attempts++
-		switch {
-		case err != nil:
-			c.fail(op, err)
-		case len(changed) == 0:
-			c.concludeRead(op, read)
-		case op.attempts >= unlockedAttempts || len(changed) > 2:
-			c.readLocked(op)
-		case len(changed) == 1 && len(read.within(changed[0].span)) == 1:
-			stale := read.within(changed[0].span)[0].span
-			rest := slices.DeleteFunc(read, func(p part) bool { return p.span == stale })
-			c.readBeside(op, rest, op.footprint.All.Within(stale))
-		default:
-			c.readHere(op)
-		}
-	})
-}
-
-// readLocked runs a read that keeps being overtaken as a transaction with locks, ahead of all writers.
-//
-// Its locks stop every writer of its keys for two round trips or so, and a stream of such reads would
-// stop them for good. So they all go together, at the same readings of the clock on every node, and
-// the writers have the time in between. Only a node's first in a long while goes at once.
-func (c *Coordinator) readLocked(op *operation) {
-	op.age.Born, op.attempts = 1, 0
-	often := c.lockedReadAt != 0 && c.Clock.Since(c.lockedReadAt) < 20*lockedReadsEvery
-	c.lockedReadAt = c.Clock.Now()
-	if !often {
-		c.commit(op)
-		return
-	}
-	period := clock.Revisions(lockedReadsEvery)
-	c.after(time.Duration(period-c.Clock.Reading()%period)*time.Microsecond, func() { c.commit(op) })
-}
-
-func (c *Coordinator) concludeRead(op *operation, read parts) {
-	var verdicts kv.Verdicts
-	var header kv.Revision
-	for _, p := range read {
-		verdicts = verdicts.Combine(p.reply.Outcome.Verdicts)
-		header = max(header, p.reply.Outcome.Revision)
-	}
-	c.conclude(op, verdicts, read.answers(), header)
 }
 
 // delegateFor returns a node from which both rounds of a read across groups would be local, if
@@ -264,11 +171,8 @@ func (c *Coordinator) readHistory(op *operation, historic []*kv.Op) {
 				c.fail(op, failed)
 				return
 			}
-			if op.footprint = op.txn.Footprint(); len(op.footprint.All) > 0 && len(op.footprint.Writes) == 0 {
-				c.readHere(op) // the given answers do not travel, so it cannot be delegated
-			} else {
-				c.run(op)
-			}
+			op.footprint = op.txn.Footprint()
+			c.runHere(op)
 		})
 	}
 }

@@ -33,10 +33,21 @@ type (
 
 	// Read evaluates a transaction that writes nothing, linearizably.
 	Read struct{ Txn *kv.Txn }
-	// Confirm asks, linearizably, whether Keys are as a Read saw them at the floor Since.
+	// Confirm asks, linearizably, whether Keys are as they were Seen, and what locks they are under.
 	Confirm struct {
-		Keys  keys.Set
-		Since kv.Revision
+		Keys keys.Set
+		Seen []Piece
+	}
+	// Canvass asks, linearizably, for the vote on Keys, without forcing one.
+	Canvass struct {
+		Request group.RequestID
+		Keys    keys.Set
+	}
+	// Truce asks a leader to keep writers off Keys for a part of each period, until it is Over.
+	Truce struct {
+		Reader group.Age
+		Keys   keys.Set
+		Over   bool
 	}
 	// Recount evaluates a transaction that writes nothing at an earlier revision.
 	Recount struct {
@@ -74,11 +85,27 @@ type (
 	}
 )
 
+// A Piece is a span as it is at a revision.
+type Piece struct {
+	Span keys.Span
+	At   kv.Revision
+}
+
+// A Lock is a group's vote for a transaction that may change keys which are being read.
+type Lock struct {
+	Request    group.RequestID
+	Revision   kv.Revision // the least that it may take
+	Keys       keys.Set    // that the vote is on
+	Writes     keys.Set
+	Everywhere keys.Set
+}
+
 var bodies = codec.NewUnion[Body](
 	reflect.TypeFor[Propose](), reflect.TypeFor[Read](), reflect.TypeFor[Confirm](),
 	reflect.TypeFor[Recount](), reflect.TypeFor[Replay](), reflect.TypeFor[Delegate](),
 	reflect.TypeFor[Probe](), reflect.TypeFor[Inspect](), reflect.TypeFor[Cut](),
-	reflect.TypeFor[Join](), reflect.TypeFor[Absorb](),
+	reflect.TypeFor[Join](), reflect.TypeFor[Absorb](), reflect.TypeFor[Canvass](),
+	reflect.TypeFor[Truce](),
 )
 
 // Disposition says whether a request was dealt with.
@@ -97,10 +124,12 @@ type Reply struct {
 	Call        uint64
 	Disposition Disposition
 	Failure     kv.Failure
-	// Outcome answers Propose. A read has its Verdicts and header Revision here, and Confirm and
-	// the orders have a Status of Done or Refused.
+	// Outcome answers Propose and Canvass, whose Status is zero if there is no vote yet. Read and
+	// Confirm have their header Revision here. A Read is Refused if it meets Locks, and a Confirm if
+	// something has changed. The orders are Done or Refused.
 	Outcome group.Outcome
-	Floor   kv.Revision // Read: the group's floor when it was read
+	Floor   kv.Revision // Read and Confirm: the group's floor, or zero if there were too many Locks to list
+	Locks   []Lock
 	Answers kv.Answers
 	Newest  group.Position    // Probe
 	Groups  []plan.Descriptor // Moved
@@ -133,6 +162,12 @@ func (b *Read) Footprint() kv.Footprint { return b.Txn.Footprint() }
 
 // Footprint implements Body.
 func (b *Confirm) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
+
+// Footprint implements Body.
+func (b *Canvass) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
+
+// Footprint implements Body.
+func (b *Truce) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
 
 // Footprint implements Body.
 func (b *Recount) Footprint() kv.Footprint { return b.Txn.Footprint() }

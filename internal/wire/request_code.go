@@ -22,6 +22,7 @@ func (m *Reply) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Failure)
 	m.Outcome.Code(c)
 	codec.Int(c, &m.Floor)
+	codec.Values(c, &m.Locks)
 	m.Answers.Code(c)
 	m.Newest.Code(c)
 	codec.Values(c, &m.Groups)
@@ -59,7 +60,35 @@ func (b *Read) Code(c *codec.Coder) { codec.Required(c, &b.Txn) }
 // Code implements codec.Value.
 func (b *Confirm) Code(c *codec.Coder) {
 	b.Keys.Code(c)
-	codec.Int(c, &b.Since)
+	codec.Values(c, &b.Seen)
+}
+
+// Code implements codec.Value.
+func (p *Piece) Code(c *codec.Coder) {
+	p.Span.Code(c)
+	codec.Int(c, &p.At)
+}
+
+// Code implements codec.Value.
+func (l *Lock) Code(c *codec.Coder) {
+	l.Request.Code(c)
+	codec.Int(c, &l.Revision)
+	l.Keys.Code(c)
+	l.Writes.Code(c)
+	l.Everywhere.Code(c)
+}
+
+// Code implements codec.Value.
+func (b *Canvass) Code(c *codec.Coder) {
+	b.Request.Code(c)
+	b.Keys.Code(c)
+}
+
+// Code implements codec.Value.
+func (b *Truce) Code(c *codec.Coder) {
+	b.Reader.Code(c)
+	b.Keys.Code(c)
+	codec.Bool(c, &b.Over)
 }
 
 // Code implements codec.Value.

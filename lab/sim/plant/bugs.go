@@ -59,13 +59,18 @@ var bugs = []bug{
 	},
 	{
 		"read-ignores-locks", "serve/read.go",
-		"if len(state.LocksAgainst(c.Footprint)) > 0 {",
-		"if false {",
+		"case len(state.LocksAgainst(c.Footprint)) == 0:",
+		"case true:",
 	},
 	{
-		"skip-confirm", "txn/read.go",
-		"case len(got) == 1:",
-		"case true:",
+		"skip-confirm", "txn/survey.go",
+		"s.round > 1 && !slices.ContainsFunc(got, part.refused) &&",
+		"",
+	},
+	{
+		"leave-out-any-lock", "txn/survey.go",
+		"(shortIn == 0 || x.shortIn != shortIn)",
+		"shortIn == 0",
 	},
 	{
 		"timeout-means-not-applied", "txn/coordinator.go",

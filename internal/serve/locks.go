@@ -1,0 +1,125 @@
+package serve
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/group"
+	"github.com/shapeshift-kv/shapeshift/internal/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+// Writers that want the same keys queue at the leader, outside the log, oldest first. A transaction
+// joins all its queues within one crossing of the ocean, so they nearly always agree on the order.
+// Where they do not, there may be a deadlock, and the older transaction breaks it by having the
+// younger one finished. None of this bears on safety: the log checks every lock again.
+
+const (
+	// A lock that has outlived its coordinator's round trips by this much is taken for abandoned. A
+	// wrong guess costs the transaction one attempt, and it gets more time on the next.
+	abandonedAfter = 450 * time.Millisecond
+	neglectedAfter = 2500 * time.Millisecond // if the coordinator is known to be alive
+	// A prepare that has waited this long for a younger one's lock suspects a deadlock.
+	woundAfter = 250 * time.Millisecond
+	// No prepare joins a queue in which another has waited this long.
+	shedAfter = 2500 * time.Millisecond
+)
+
+// giveWay deals with a call that may not be proposed now, and reports whether it was one.
+func (d *Desk) giveWay(c *Call, age group.Age) bool {
+	prepare, prepares := requestOf(c).(*group.Prepare)
+	if prepares && d.replica.State().Doomed(d.node.Store, prepare) {
+		d.finish(c, wire.Reply{Outcome: group.Outcome{Status: group.Refuted}})
+		if c.Held > 0 && len(c.Footprint.All) > 1 {
+			d.wake(c.Footprint.All) // it has left more queues than the one that is moving
+		}
+		return true
+	}
+	var queued bool
+	if prepares { // a write takes no lock, so it delays nobody by going first
+		var longest time.Duration
+		if queued, longest = d.queueAhead(c, age); longest > shedAfter && c.sent == 0 && c.Held == 0 {
+			d.turnAway(c)
+			return true
+		}
+	}
+	if !queued && !d.locked(c) && !d.underTruce(c, age) {
+		return false
+	}
+	d.writes.park(c, d.node.Clock.Now())
+	return true
+}
+
+// locked reports whether an entry proposed now for a call would meet another's lock.
+func (d *Desk) locked(c *Call) bool {
+	id := requestOf(c).ID()
+	for _, lock := range d.replica.State().LocksAgainst(c.Footprint) {
+		if lock.Request != id && !d.resolving(lock.Request) {
+			return true
+		}
+	}
+	for e := range d.replica.Preparing(c.Footprint.All) {
+		holder := e.Command.(*group.Prepare).ID()
+		if holder != id && group.Conflict(e.Footprint, c.Footprint) && !d.resolving(holder) {
+			return true
+		}
+	}
+	return false
+}
+
+func (d *Desk) resolving(id group.RequestID) bool {
+	for e := range d.replica.InFlight(id) {
+		if _, ok := e.Command.(*group.Resolve); ok {
+			return true
+		}
+	}
+	return false
+}
+
+// queueAhead reports whether older writers wait for a call's keys, and the longest that one has.
+func (d *Desk) queueAhead(c *Call, age group.Age) (queued bool, longest time.Duration) {
+	for other := range d.writes.parked.Overlapping(c.Footprint.All) {
+		theirs, contends := ageOf(requestOf(other))
+		if contends && theirs.Compare(age) < 0 && group.Conflict(other.Footprint, c.Footprint) {
+			queued, longest = true, max(longest, d.node.Clock.Since(other.Arrived))
+		}
+	}
+	return queued, longest
+}
+
+// chaseLocks has transactions finished that are abandoned, or may be in a deadlock.
+func (d *Desk) chaseLocks() {
+	n := d.node
+	for _, lock := range d.replica.State().Locks() {
+		if d.resolving(lock.Request) {
+			continue
+		}
+		if d.holdsUpOlder(lock) {
+			d.env.Recover(lock)
+			continue
+		}
+		age := time.Duration(n.Clock.Reading()-lock.Revision) * time.Microsecond
+		if age < abandonedAfter/4 {
+			continue
+		}
+		allowed, id := abandonedAfter, lock.Request
+		n.Peers.Watch(id.Node)
+		if n.Peers.Alive(id.Node) && !n.Leases.Ended(id.Node, id.Boot, nil) {
+			allowed = neglectedAfter
+		}
+		if age > allowed+time.Duration(min(lock.Attempt/2, 8))*abandonedAfter {
+			d.env.Recover(lock)
+		}
+	}
+}
+
+func (d *Desk) holdsUpOlder(lock *group.Vote) bool {
+	held := kv.Footprint{All: lock.Keys, Writes: lock.Writes()}
+	for c := range d.writes.parked.Overlapping(lock.Keys) {
+		prepare, ok := requestOf(c).(*group.Prepare)
+		if ok && prepare.Age.Compare(lock.Age) < 0 && group.Conflict(c.Footprint, held) &&
+			d.node.Clock.Since(c.Arrived) > woundAfter {
+			return true
+		}
+	}
+	return false
+}
