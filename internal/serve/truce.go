@@ -18,7 +18,7 @@ import (
 // If clocks disagree or a leader changes, it only takes longer.
 
 const (
-	trucePeriod = 700 * time.Millisecond
+	trucePeriod = 600 * time.Millisecond
 	truceLength = 450 * time.Millisecond
 	// A writer is judged as of this long after it was sent, if that is later than now, so that all
 	// its groups judge it alike, and it takes no lock in one while another makes it wait.
