@@ -9,17 +9,22 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
 )
 
-// bound is the longest delay that docs/promises.md allows a switch or a single failure to cause.
-const bound = 2 * time.Second
+const (
+	// bound is the longest delay that docs/promises.md allows a switch or a single failure to cause.
+	bound = 2 * time.Second
+	// keptFor is the least time for which a revision stays readable after it was the newest.
+	keptFor = 3 * time.Second
+)
 
 // clients is the clients of every node, and the record of what they sent and got back.
 type clients struct {
 	*cluster
-	workload *workload
-	history  []*operation
-	moments  int // the starts and ends so far
-	open     int
-	stopped  bool
+	workload  *workload
+	history   []*operation
+	moments   int // the starts and ends so far
+	open      int
+	stopped   bool
+	compacted kv.Revision // the highest that any client has asked to compact at
 
 	excused []period // in which a machine's clients are not promised the bound
 	cutOff  []period // in which a machine must refuse
@@ -70,6 +75,7 @@ func (c *clients) work(m *machine) {
 func (c *clients) compact() {
 	c.after(c.between(0, 6*time.Second), func() {
 		if p, rev := pick(c.world, c.machines...).process, c.workload.revision(); p != nil && rev != 0 {
+			c.compacted = max(c.compacted, rev)
 			c.note("compaction", "n%d at %d", p.id, rev)
 			p.input(func() { p.host.Compact(rev, func(kv.Revision, error) {}) })
 		}
@@ -124,6 +130,9 @@ func (c *clients) judge(m *machine, o *operation) {
 	}
 	if o.err == nil && m.disk.old {
 		c.fail(OldDisk, "%v", o)
+	}
+	if errors.Is(o.err, kv.ErrCompacted) && o.at >= c.compacted && c.now-c.workload.firstGiven(o.at) < keptFor {
+		c.fail(WrongAnswer, "%v, although nobody asked for that", o)
 	}
 	if !c.scenario.timed {
 		return

@@ -70,10 +70,16 @@ func newCluster(w *world, s *scenario) *cluster {
 	return c
 }
 
+// nextRoster makes a newer roster, for the caller to change before any node sees it.
+func (c *cluster) nextRoster() *roster.Roster {
+	c.roster = new(*c.roster)
+	c.roster.Revision, c.roster.Members = c.roster.Revision+1, slices.Clone(c.roster.Members)
+	return c.roster
+}
+
 // enrol gives a machine an empty disk and a new ID, and retires the one that it had.
 func (c *cluster) enrol(m *machine) {
-	next := new(*c.roster)
-	next.Revision, next.Members = next.Revision+1, slices.Clone(next.Members)
+	next := c.nextRoster()
 	if m.disk.id != 0 {
 		next.Members[m.disk.id-1].Standing = roster.Removed
 	}
@@ -81,7 +87,7 @@ func (c *cluster) enrol(m *machine) {
 	next.Members = append(next.Members, roster.Member{
 		ID: id, Name: fmt.Sprint("machine-", m.index), Site: plan.Site(rune('A' + m.site)),
 	})
-	c.roster, c.byID[id] = next, m
+	c.byID[id] = m
 	m.disk = disk{fs: vfs.NewCrashableMem(), id: id, roster: next}
 }
 

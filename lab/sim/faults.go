@@ -167,8 +167,15 @@ func stepClock(n *nemesis, victims []*machine, _ time.Duration) {
 	}
 }
 
+// wipe destroys the disks of the first victim, and of the others in its site.
 func wipe(n *nemesis, victims []*machine, lasts time.Duration) {
-	if m := victims[0]; n.canLoseDisk() {
+	if !n.canLoseDisk() {
+		return
+	}
+	for _, m := range victims {
+		if m.site != victims[0].site {
+			continue
+		}
 		n.note("empty disk", "n%d after %v", m.disk.id, lasts)
 		n.crash(m)
 		n.enrol(m)

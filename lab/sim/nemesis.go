@@ -51,14 +51,14 @@ func (n *nemesis) over() error {
 
 // play returns once the last fault has ended.
 func (n *nemesis) play() {
-	for range 2 + n.IntN(2) {
+	for range n.scenario.rounds {
 		if n.scenario.timed {
 			n.failOnce()
 		} else {
 			n.rest()
 			n.storm()
 		}
-		n.await(time.Minute, n.over)
+		n.await(2*time.Minute, n.over)
 	}
 }
 
@@ -78,11 +78,14 @@ func (n *nemesis) rest() {
 // storm is a few seconds of changes to groups, and of faults that overlap with them and each other.
 func (n *nemesis) storm() {
 	rate := pick(n.world, 0.3, 0.6, 0.9)
-	gap := pick(n.world, 300*time.Millisecond, time.Second, 2*time.Second)
+	gap := pick(n.world, 100*time.Millisecond, 300*time.Millisecond, time.Second, 2*time.Second)
 	for end := n.now + n.between(3*time.Second, 8*time.Second); n.now < end && n.failure == nil; {
 		key := n.reshape()
 		if n.active < 3 && n.chance(rate) {
 			strike, lasts := pick(n.world, n.faults...), n.between(0, pick[time.Duration](n.world, 1, 3, 3, 6)*time.Second)
+			if n.chance(0.01) {
+				lasts = 40 * time.Second // long enough for the controller to give up on a node
+			}
 			n.ambush(key, func(m *machine) { strike(n, n.spread(m), lasts) })
 		}
 		n.sleep(n.between(0, gap))

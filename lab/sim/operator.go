@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/roster"
 )
 
 // An operator switches, splits and merges groups at random. While the controller is off, it also
@@ -37,11 +38,11 @@ func (o *operator) found() {
 
 // reshape changes some group, and returns a key of it.
 func (o *operator) reshape() string {
-	switch o.IntN(10) {
-	case 0, 1:
-		return o.split()
-	case 2, 3:
-		return o.merge()
+	if o.chance(o.scenario.cutting) {
+		return pick(o.world, o.split, o.merge)()
+	}
+	if o.scenario.controlled && o.chance(0.1) {
+		o.drain()
 	}
 	if o.scenario.controlled && o.chance(0.6) {
 		return o.pin()
@@ -58,14 +59,37 @@ func (o *operator) pin() string {
 		p.PinLeader = pick(o.world, "", o.roster.SiteOf(pick(o.world, o.machines...).disk.id))
 	}
 	o.note("pin", "%+v", p)
-	next := *o.roster
-	next.Revision, next.Policies = next.Revision+1, next.Policies.With(p)
-	o.roster = &next
-	if p := pick(o.world, o.machines...).process; p != nil {
-		p.Adopt(&next)
-		p.input(func() { p.host.SetRoster(&next) })
-	}
+	o.publish(func(next *roster.Roster) { next.Policies = next.Policies.With(p) })
 	return key
+}
+
+// drain has the controller empty a node into the rest of its site, or use it again.
+func (o *operator) drain() {
+	m := pick(o.world, o.machines...)
+	if o.scenario.sites[m.site] == 1 || len(o.scenario.sites) == 1 {
+		return
+	}
+	o.note("drain", "n%d", m.disk.id)
+	o.publish(func(next *roster.Roster) {
+		for _, id := range next.In(next.SiteOf(m.disk.id)) {
+			member := &next.Members[id-1]
+			if id == m.disk.id && member.Standing == roster.Active {
+				member.Standing = roster.Draining
+			} else {
+				member.Standing = roster.Active
+			}
+		}
+	})
+}
+
+// publish changes the roster, and tells one node.
+func (o *operator) publish(change func(*roster.Roster)) {
+	next := o.nextRoster()
+	change(next)
+	if p := pick(o.world, o.machines...).process; p != nil {
+		p.Adopt(next)
+		p.input(func() { p.host.SetRoster(next) })
+	}
 }
 
 func (o *operator) switchGroup() string {

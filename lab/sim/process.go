@@ -67,7 +67,7 @@ func (c *cluster) boot(m *machine, founds bool) {
 	}
 	m.process = p
 	p.tick()
-	p.reportLoad()
+	p.chores()
 }
 
 func (p *process) open(founds bool) (err error) {
@@ -134,15 +134,19 @@ func (p *process) tick() {
 	}
 }
 
-func (p *process) reportLoad() {
+func (p *process) chores() {
 	share := 0.1
 	if p.now < p.machine.busyTill {
 		share = 1
 	}
-	if !p.dead {
-		p.inbox = append(p.inbox, func() { p.host.Worked(share) })
-		p.after(100*time.Millisecond, p.reportLoad)
+	if p.dead {
+		return
 	}
+	if p.chance(0.003) {
+		p.flushStore()
+	}
+	p.inbox = append(p.inbox, func() { p.host.Worked(share) })
+	p.after(100*time.Millisecond, p.chores)
 }
 
 // input has the next turn call f.

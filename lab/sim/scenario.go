@@ -13,6 +13,8 @@ type scenario struct {
 	sites []int             // how many nodes each has
 	rtt   [][]time.Duration // between sites
 	keys  int
+	// rounds of faults. Old versions are kept for a quarter of a minute, so only a long run collects any.
+	rounds int
 
 	// A timed run has one failure at a time, and no other trouble, so the two-second bound applies.
 	timed bool
@@ -20,6 +22,7 @@ type scenario struct {
 	sturdy     bool
 	controlled bool // the controller is on
 	drift      bool
+	cutting    float64 // the share of the operator's changes that are splits and merges
 
 	segmentBytes, logBytes int
 	largeValues            bool
@@ -30,7 +33,9 @@ type scenario struct {
 func newScenario(w *world) *scenario {
 	s := &scenario{
 		keys:           pick(w, 2, 4, 4, 8, 12),
+		rounds:         pick(w, 2, 2, 2, 2, 3, 3, 3, 3, 7),
 		controlled:     w.chance(0.3),
+		cutting:        pick(w, 0.1, 0.4, 0.4, 0.9),
 		drift:          w.chance(0.6),
 		segmentBytes:   pick(w, 4<<10, 16<<10, 48<<10),
 		logBytes:       pick(w, 1<<10, 16<<10, 1<<20),
@@ -43,6 +48,8 @@ func newScenario(w *world) *scenario {
 		s.sites, s.pause = []int{1}, 100*time.Millisecond
 	case shape < 3:
 		s.sites, s.pause = []int{3}, max(s.pause, 100*time.Millisecond)
+	case shape == 3:
+		s.sites = pick(w, []int{3, 1, 1}, []int{3, 3, 2}, []int{1, 2, 1, 1}, []int{5})
 	default:
 		s.sites = make([]int, pick(w, 3, 3, 5))
 		second := pick(w, 0, 0.3, 0.8)

@@ -108,6 +108,9 @@ func (w *witness) look(p *process, state *group.State, visit func(key int, v ver
 }
 
 func (w *witness) record(p *process, state *group.State, command group.Command) {
+	if state.Horizon > 0 {
+		w.counts["entry after a collection"]++
+	}
 	var writer int
 	revision := state.Revision
 	switch c := command.(type) {

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
 )
@@ -10,11 +11,11 @@ import (
 // A workload makes up operations, in a mix that differs from seed to seed.
 type workload struct {
 	*world
-	scenario  *scenario
-	mix       []func(*operation)
-	modified  []kv.Revision // of each key, as last heard by any client
-	revisions []kv.Revision // that clients have been given
-	made      int
+	scenario *scenario
+	mix      []func(*operation)
+	modified []kv.Revision // of each key, as last heard by any client
+	answered []*operation
+	made     int
 }
 
 func newWorkload(w *world, s *scenario) *workload {
@@ -26,7 +27,7 @@ func newWorkload(w *world, s *scenario) *workload {
 	}
 	simple := pick(w, 1, 4, 8)
 	if s.timed {
-		simple = 16 // queues for locks are not what the bound is about
+		simple = pick(w, 4, 16) // queues for locks are not what the bound is about
 	}
 	add(simple*pick(w, 1, 3), func(o *operation) { o.then = []step{l.get(l.key())} })
 	add(simple, func(o *operation) { o.then = []step{l.put(o, l.key())} })
@@ -49,7 +50,7 @@ func (l *workload) next() *operation {
 
 // learn keeps what later operations need of an answer.
 func (l *workload) learn(o *operation) {
-	l.revisions = append(l.revisions, o.result.Revision)
+	l.answered = append(l.answered, o)
 	steps := o.branch(o.result.Succeeded)
 	for i, answer := range o.result.Ops[:min(len(steps), len(o.result.Ops))] {
 		switch s := steps[i]; {
@@ -67,6 +68,17 @@ func (l *workload) learn(o *operation) {
 	}
 }
 
+// firstGiven returns when the first operation was sent that returned a revision, or a later one.
+func (l *workload) firstGiven(revision kv.Revision) time.Duration {
+	first := l.now
+	for _, o := range l.answered {
+		if o.result.Revision >= revision {
+			first = min(first, o.sentAt)
+		}
+	}
+	return first
+}
+
 func (l *workload) key() int { return l.IntN(l.scenario.keys) }
 
 func (l *workload) someKeys() []int {
@@ -75,11 +87,11 @@ func (l *workload) someKeys() []int {
 
 // revision returns one that has been given out, most often lately, or zero.
 func (l *workload) revision() kv.Revision {
-	n := len(l.revisions)
+	n := len(l.answered)
 	if n == 0 {
 		return 0
 	}
-	return l.revisions[n-1-l.IntN(min(n, pick(l.world, 2, 20, n)))]
+	return l.answered[n-1-l.IntN(min(n, pick(l.world, 2, 20, n)))].result.Revision
 }
 
 func (l *workload) get(key int) step { return step{kind: kv.OpRange, from: key, to: key + 1} }
