@@ -17,6 +17,9 @@ func NewUnion[T Value](types ...reflect.Type) *Union[T] {
 	return u
 }
 
+// Tag returns the number that the coding of v starts with.
+func (u *Union[T]) Tag(v T) uint8 { return u.tags[reflect.TypeOf(v)] }
+
 // Code codes *v.
 func (u *Union[T]) Code(c *Coder, v *T) {
 	tag, known := u.tags[reflect.TypeOf(*v)]

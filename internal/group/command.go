@@ -2,6 +2,7 @@ package group
 
 import (
 	"cmp"
+	"encoding/binary"
 	"reflect"
 
 	"github.com/shapeshift-kv/shapeshift/internal/codec"
@@ -119,7 +120,10 @@ type (
 	// Thaw restarts a frozen group that was declined.
 	Thaw struct{}
 	// Merge takes over the right neighbour, as it was when it froze.
-	Merge struct{ FrozenAt Position }
+	Merge struct {
+		Right    plan.GroupID
+		FrozenAt Position
+	}
 	// Decline rules out for ever a merge with the right neighbour as frozen in Epoch.
 	Decline struct{ Epoch plan.Epoch }
 )
@@ -188,6 +192,19 @@ func (e *Entry) Code(c *codec.Coder) {
 	codec.Uint(c, &e.Direct)
 	Commands.Code(c, &e.Command)
 }
+
+// IsMerge reports whether a coded Entry holds a Merge, without the cost of decoding it.
+func IsMerge(entry []byte) bool {
+	var tag uint64
+	for range 3 { // Stamp, Direct and the tag
+		var n int
+		tag, n = binary.Uvarint(entry)
+		entry = entry[max(n, 0):]
+	}
+	return tag == mergeTag
+}
+
+var mergeTag = uint64(Commands.Tag(&Merge{}))
 
 // Commands codes any command. A type's position is its tag in the log, so add at the end.
 var Commands = codec.NewUnion[Command](
@@ -258,7 +275,10 @@ func (*Freeze) Code(*codec.Coder) {}
 func (*Thaw) Code(*codec.Coder) {}
 
 // Code implements codec.Value.
-func (m *Merge) Code(c *codec.Coder) { m.FrozenAt.Code(c) }
+func (m *Merge) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Right)
+	m.FrozenAt.Code(c)
+}
 
 // Code implements codec.Value.
 func (d *Decline) Code(c *codec.Coder) { codec.Uint(c, &d.Epoch) }

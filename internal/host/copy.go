@@ -194,14 +194,20 @@ func (c *localCopy) Born(right *group.State, heir plan.NodeID) {
 	}
 }
 
-// Surrender implements replica.Owner. Every copy had the freeze in its log before the merge was
-// proposed, so this node's can be made to apply it without waiting for anyone.
-func (c *localCopy) Surrender(id plan.GroupID, frozenAt group.Position) *group.State {
-	right := c.host.copies.byID[id]
+// CanSurrender implements replica.Owner.
+func (c *localCopy) CanSurrender(merge *group.Merge) bool {
+	right, freeze := c.host.copies.byID[merge.Right], merge.FrozenAt
+	return right != nil && (right.state().FrozenAt == freeze || right.replica.Log().At(freeze.Index) == freeze)
+}
+
+// Surrender implements replica.Owner. The neighbour has the freeze in its log, so it can be made to
+// apply that without waiting for anyone.
+func (c *localCopy) Surrender(merge *group.Merge) *group.State {
+	right := c.host.copies.byID[merge.Right]
 	if right == nil {
 		return nil
 	}
-	frozen, err := right.replica.Conclude(frozenAt)
+	frozen, err := right.replica.Conclude(merge.FrozenAt)
 	if err != nil {
 		c.host.fail(err)
 	}

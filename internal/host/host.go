@@ -93,6 +93,7 @@ type Host struct {
 	controller  *control.Controller
 	sender      *snapshot.Sender
 	receiver    *snapshot.Receiver
+	installer   *installer
 	readers     readPool
 	early       earlyMail
 	discarding  []keys.Span // of copies that are gone, but still in the store
@@ -142,7 +143,8 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	transfers := snapshot.Config{Clock: n.Clock, Out: n.Out, Store: h.store, Go: h.background, Fail: h.fail}
 	transfers.LinkFull = func(to plan.NodeID) bool { return n.LinkFull(to) }
 	h.sender = snapshot.NewSender(transfers, n.Rand.Uint64N(1<<40))
-	h.receiver = snapshot.NewReceiver(transfers, &installer{host: h})
+	h.installer = &installer{host: h}
+	h.receiver = snapshot.NewReceiver(transfers, h.installer)
 	if err := h.recover(); err != nil {
 		return nil, err
 	}

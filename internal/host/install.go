@@ -19,7 +19,13 @@ type installer struct {
 
 type installation struct {
 	group  plan.GroupID
+	right  plan.GroupID
 	change mvcc.Change
+}
+
+// awaits reports whether a copy that is being installed may go on to merge c.
+func (in *installer) awaits(c *localCopy) bool {
+	return slices.ContainsFunc(in.underWay, func(i installation) bool { return i.right == c.state().ID })
 }
 
 // displaced returns the copies that a snapshot would replace, or false if one is in its way.
@@ -34,7 +40,7 @@ func (in *installer) displaced(s snapshot.Snapshot) ([]*localCopy, bool) {
 		// Another group can be replaced only if it has been merged away, which shows in its first
 		// key having passed to a later epoch. Otherwise it has yet to apply a split.
 		merged := s.State.Span.Contains(old.Span.Start) && s.State.Plan.Epoch > old.Plan.Epoch
-		if left := shelf.leftOf(c); !merged || (left != nil && !slices.Contains(displaced, left)) {
+		if left := shelf.leftOf(c); !merged || in.awaits(c) || (left != nil && !slices.Contains(displaced, left)) {
 			in.host.router.Locate(old.Span.Start) // or it has been removed, and has not heard
 			return nil, false
 		}
@@ -91,7 +97,7 @@ func (in *installer) Vacate(s snapshot.Snapshot) (mvcc.Change, bool) {
 	for _, c := range displaced {
 		c.desk.Close()
 	}
-	in.underWay = append(in.underWay, installation{s.State.ID, change})
+	in.underWay = append(in.underWay, installation{s.State.ID, s.State.Right, change})
 	return change, true
 }
 

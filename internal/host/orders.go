@@ -163,13 +163,26 @@ func (c *localCopy) joinLeft() {
 	left, known := h.router.Directory.Lookup(before)
 	goal := c.replica.Goal()
 	switch {
-	case !known:
+	case !known || h.midMove(left.Copies, goal.Copies):
 		h.router.Locate(before)
 	case !slices.Equal(goal.Copies, left.Copies):
 		c.replica.SetGoal(h.moveOnto(goal, left.Copies))
 	default:
 		c.replica.Freeze()
 	}
+}
+
+// midMove reports whether a neighbour has a second copy in some site where this group has not.
+// Following it there would give this group the same two for good.
+func (h *Host) midMove(theirs, ours plan.Nodes) bool {
+	roster := h.node.Peers.Roster()
+	count := func(nodes plan.Nodes, site plan.Site) int {
+		return len(slices.DeleteFunc(slices.Clone(nodes), func(id plan.NodeID) bool { return roster.SiteOf(id) != site }))
+	}
+	return slices.ContainsFunc(theirs, func(id plan.NodeID) bool {
+		site := roster.SiteOf(id)
+		return count(theirs, site) > max(count(ours, site), 1)
+	})
 }
 
 // moveOnto returns a layout with the same roles in each site, on other nodes.
@@ -184,8 +197,6 @@ func (h *Host) moveOnto(goal plan.Layout, copies plan.Nodes) plan.Layout {
 		} else if i := slices.IndexFunc(free, sameSite); i >= 0 {
 			twins[id] = free[i]
 			free = slices.Delete(free, i, i+1)
-		} else if i := slices.IndexFunc(copies, sameSite); i >= 0 {
-			twins[id] = copies[i] // the site had two, in the middle of a move
 		}
 	}
 	move := func(nodes plan.Nodes) (moved plan.Nodes) {

@@ -54,38 +54,29 @@ func (r *Replica) receiveRaft(from plan.NodeID, m *wire.Raft) {
 			r.step(from, m)
 		}
 	case raftpb.MsgApp:
-		r.step(from, r.upToRemoval(m))
+		if r.canMerge(m) {
+			r.step(from, m)
+		} else {
+			r.node.Out.Send(from, wire.Control, &wire.Missing{Group: r.state.ID})
+		}
 	case raftpb.MsgVote, raftpb.MsgVoteResp:
 		r.step(from, m)
 	}
 }
 
-// upToRemoval cuts an append short after an entry that removes this copy. A node that is added
-// again must start from a snapshot: the entries in between may merge a neighbour that it lacks.
-func (r *Replica) upToRemoval(m *wire.Raft) *wire.Raft {
-	if r.leaving {
-		r.drain() // an earlier append of this turn may have brought the removal, or replaced it
-		r.leaving = !r.Newest().Copies.Has(r.node.Self)
-	}
-	kept := len(m.Entries)
-	if r.leaving && m.Index >= r.log.Last().Index {
-		kept = 0
-	}
-	for i, e := range m.Entries[:kept] {
-		if e.GetType() != raftpb.EntryConfChangeV2 || e.GetIndex() <= r.state.Applied.Index {
+// canMerge reports whether the node has the other party to each merge that an append brings. One
+// that has lost it, to a snapshot or by being removed for a while, could never apply the merge. It
+// must not acknowledge it either, and catches up by snapshot instead.
+func (r *Replica) canMerge(m *wire.Raft) bool {
+	for _, e := range m.Entries {
+		if e.GetType() != raftpb.EntryNormal || !group.IsMerge(e.Data) || e.GetIndex() <= r.state.Applied.Index {
 			continue
 		}
-		if replan, ok := decode(e).Command.(*group.Replan); ok && !replan.Plan.Copies.Has(r.node.Self) {
-			kept, r.leaving = i+1, true
-			break
+		if merge, ok := decode(e).Command.(*group.Merge); ok && !r.owner.CanSurrender(merge) {
+			return false
 		}
 	}
-	if kept == len(m.Entries) {
-		return m
-	}
-	short := *m
-	short.Entries = m.Entries[:kept]
-	return &short
+	return true
 }
 
 // follow tells Raft, as a heartbeat would, who leads in a term and that an entry which this log

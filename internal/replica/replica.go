@@ -71,9 +71,12 @@ type Owner interface {
 	LeaderChanged()
 	// Born hands over the right half of a split. Both states must be saved together.
 	Born(right *group.State, heir plan.NodeID)
-	// Surrender takes the right neighbour from the node to be merged, or returns nil if that copy
-	// has not applied its freeze yet. It must be forgotten together with the saving of this state.
-	Surrender(right plan.GroupID, frozenAt group.Position) *group.State
+	// CanSurrender reports whether the node has the neighbour of a merge, and its freeze. If so,
+	// the node must keep that copy for as long as it keeps this one.
+	CanSurrender(*group.Merge) bool
+	// Surrender takes that neighbour from the node, or returns nil if it has not applied its freeze
+	// yet. It must be forgotten together with the saving of this state.
+	Surrender(*group.Merge) *group.State
 	// NeedsSnapshot says, again and again, that a copy cannot catch up from the log.
 	NeedsSnapshot(to plan.NodeID)
 }
@@ -100,7 +103,6 @@ type Replica struct {
 	echoes   echoes
 	election election
 	lead     *leadership // nil unless this copy leads
-	leaving  bool        // the log may end with this copy's removal
 	closed   bool
 }
 
@@ -120,7 +122,6 @@ func Open(node *Node, owner Owner, state *group.State, heir plan.NodeID) (*Repli
 	r := &Replica{node: node, owner: owner, log: l, state: state, released: state.Applied.Index}
 	r.tail.applied = state.Applied.Index
 	r.tail.append(l.After(state.Applied.Index), node.Clock.Now())
-	r.leaving = !r.Newest().Copies.Has(node.Self)
 	r.raft, err = raft.NewRawNode(raftConfig(node.Self, l, state))
 	if err != nil {
 		return nil, fmt.Errorf("group %d: %w", state.ID, err)
@@ -273,7 +274,7 @@ func (r *Replica) apply() (more bool, err error) {
 		e := r.tail.first()
 		var right *group.State
 		if merge, ok := e.Command.(*group.Merge); ok {
-			if right = r.owner.Surrender(r.state.Right, merge.FrozenAt); right == nil {
+			if right = r.owner.Surrender(merge); right == nil {
 				return false, nil // until the next tick
 			}
 		}

@@ -114,7 +114,7 @@ func (r *Replica) Absorb(offer *wire.Absorb) (declined bool) {
 	case offer.FrozenAt.Index == 0 || !slices.Equal(s.Plan.Copies, right.Copies):
 		r.reshape(&group.Decline{Epoch: right.Epoch})
 	default:
-		r.reshape(&group.Merge{FrozenAt: offer.FrozenAt})
+		r.reshape(&group.Merge{Right: right.Group, FrozenAt: offer.FrozenAt})
 	}
 	return false
 }

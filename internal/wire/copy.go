@@ -48,7 +48,7 @@ type (
 		Since plan.Epoch
 		Done  bool
 	}
-	// Missing tells a leader that the sender has no copy of the group.
+	// Missing tells a leader that the sender has no copy of the group, or none that its log can mend.
 	Missing struct{ Group plan.GroupID }
 
 	// An Offer opens the transfer of a snapshot.

@@ -170,7 +170,7 @@ func (a *arrangement) staff(site, wanted int) {
 	for len(staying) < wanted {
 		if node := a.recruit(site, slices.Concat(staying, leaving)); node != 0 {
 			staying = append(staying, node)
-		} else if i := slices.IndexFunc(leaving, a.Active); i >= 0 { // it has nowhere to go
+		} else if i := slices.IndexFunc(leaving, a.member); i >= 0 { // it has nowhere to go
 			staying = append(staying, leaving[i])
 			leaving = slices.Delete(leaving, i, i+1)
 		} else {

@@ -97,6 +97,12 @@ func (m *Map) Active(node plan.NodeID) bool {
 	return known && s.rank >= 0
 }
 
+// member reports whether a node is active or draining.
+func (m *Map) member(node plan.NodeID) bool {
+	s, known := m.seats[node]
+	return known && s.standing != roster.Removed
+}
+
 // Row returns the active nodes of a site.
 func (m *Map) Row(site int) []plan.NodeID { return m.rows[site] }
 
