@@ -132,7 +132,7 @@ func (c *Controller) followUp(h *Held, at *situation, step observe.Counts) {
 	case t.unsettled(c.Clock):
 		t.Delay = max(t.Delay, longest-t.Usual)
 		s.busy = true
-		if t.Took == 0 && at.choice.Leader >= 0 && c.gauge.World.Describe(at.choice) == t.To && c.reached(h) {
+		if t.Took == 0 && c.reached(h, at) && c.gauge.World.Describe(at.choice) == t.To {
 			c.finish(t)
 		} else if t.Took == 0 && int64(c.Clock.Reading())-t.Began > moveLife.Microseconds() {
 			s.last = nil
@@ -147,12 +147,12 @@ func (c *Controller) followUp(h *Held, at *situation, step observe.Counts) {
 	}
 }
 
-// reached reports whether a group has the roles that its goal names. Copies may still be moving.
-func (c *Controller) reached(h *Held) bool {
-	p := h.Plan()
-	same := c.places.SitesOf(p.ReaderNodes()) == c.places.SitesOf(p.Goal.Readers) &&
-		c.places.SitesOf(p.Voters) == c.places.SitesOf(p.Goal.Voters)
-	return !h.Switching() || same && c.places.Site(p.Goal.Leader) == c.places.Site(c.Self)
+// reached reports whether a group has the roles that its goal names, in the sites that keep up.
+// Copies may still be moving.
+func (c *Controller) reached(h *Held, at *situation) bool {
+	p, sitesOf := h.Plan(), c.places.SitesOf
+	differ := (sitesOf(p.ReaderNodes()) ^ sitesOf(p.Goal.Readers)) | (sitesOf(p.Voters) ^ sitesOf(p.Goal.Voters))
+	return differ&at.model.Bounds.Available == 0 && at.choice.Leader == c.places.Site(c.Self)
 }
 
 // learn takes the delay of a leader's move into the cost of the next.
