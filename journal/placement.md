@@ -33,7 +33,7 @@ On the sketch of a cluster in the tests, with 600 groups on one node of each of 
 | neighbours at 1, 2 and a third of the row; give only what is above their mean | 9 to 26 | 64 s | 5,990 |
 | neighbours at geometric steps; also give a share to one far below | 18 to 24 | 32 s | 5,254 |
 
-The first stalled with a node at 9 whose neighbours had 17, each of them below its own neighbours' mean.
+The first stalled with a node at 9 whose neighbours had 17, none of them far enough above its own neighbours' mean.
 In both, a node ended up sharing groups with no more than five others. Moving each group once would have
 taken 2,900 snapshots; the rest is the price of knowing only one's neighbours.
 
@@ -44,7 +44,7 @@ taken 2,900 snapshots; the rest is the price of knowing only one's neighbours.
 - **Moves never stopped.** A short run of `harbourline.yaml` made 248 snapshots for 24 groups. With so few
   groups, loads are lumpy and wander, and a move of all five copies for one site's reads upset the other four.
   Now it takes a gap of 40% of the mean to start (18% to stop), a moved copy stays for 30 s, and the other
-  copies follow only if the reads are not mostly the giver's.
+  copies follow only if the reads are not mostly the giver's. The same run then made 158, which is still many.
 - **Standbys fed in the background could not be promoted.** On a busy machine the background lane takes
   scheduling noise for a queue, and all but stops. Groups that had decided on `rowaa` took up to 5 s to get
   their readers, and once 12 s. A copy now yields only when heartbeats show that its link is really full.

@@ -25,7 +25,8 @@ a likelihood ratio. A survey takes 0.3 ms. Four things make it work:
    unlike (half their operations, or four times the size). The second kind keeps the boundaries seen
    while each site loads its rows, so that the first busy second needs a switch and no split.
 
-Samples are divided at a split and sent on when a leader moves, so no group starts blind.
+Samples are divided at a split and sent on when a leader moves, so no group starts blind. Each half
+chooses its plan at once from what it inherits.
 
 ## Measured
 

@@ -34,7 +34,7 @@ on every swing, and the one that sits still misses a moving writer by a factor o
 switches 175 times on traffic that never changes, because with few operations chance alone earns it.
 
 The rivals are in the commit "Test the controller on a sketch of a cluster, and set its switching rule
-against rivals" (`rivals_test.go`). The table was made with them before the last two changes under
+against rivals" (`rivals_test.go`). The table was made with them before the last three changes under
 "What failed", which were not measured in it again.
 
 ## The rule kept
@@ -45,7 +45,7 @@ which starts at 55% and halves every 2.7 s. It asks of a gain only that it last 
 small it is, and it has no unit, so it means the same at 5 ms and at 150, and at any rate.
 
 The price is in the fourth row. Swings of ten seconds are worth following, by 5%, and the ledger sits
-them out. And in two rows, one seed in ten made a third switch.
+them out. And in two rows, the worst of the ten seeds made a third switch.
 
 ## What failed
 
@@ -61,6 +61,12 @@ them out. And in two rows, one seed in ten made a third switch.
   by day and came back a second later. While traffic is like before, a lead must now be 1.5 s old.
 - **Always paying for the way back.** A leader's move that saved 17% waited 6 s at nightfall to earn
   twice its cost. It now pays twice only while the traffic still resembles the old.
+- **Choosing by credit alone.** Credit earned across a sudden change favours a compromise with traffic that
+  has gone, or the plan last left. When settlement moved to Genoa, every group went to Rotterdam first. After a
+  plain change, the best plan for the new traffic is now taken, among those with most of the best credit.
+
+Asking less evidence of quiet groups (2.5 standard deviations, not 4) was tried and dropped: the first phase of
+`hot-accounts.yaml` went only from 17.6 to 17.0 ms on the sketch, and a swing gained a switch.
 
 Demand is counted when requests arrive, not when they finish. Otherwise a leader's move, which holds
 writes and not reads, would look like a burst of reads just after each switch. That one is reasoning.
