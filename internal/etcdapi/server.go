@@ -64,6 +64,8 @@ func ServerOptions(opts Options) []grpc.ServerOption {
 		slack = 512 << 10
 	)
 	return []grpc.ServerOption{
+		// A worker's stack has already grown to what a request needs. Past these, each gets a new goroutine.
+		grpc.NumStreamWorkers(128),
 		grpc.StaticStreamWindowSize(window),
 		grpc.StaticConnWindowSize(window),
 		grpc.MaxRecvMsgSize(opts.maxRequestBytes() + slack),

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -19,6 +20,9 @@ const (
 	stragglerAfter = time.Second
 	// A standby yields to other traffic once it is this far behind the voters, and for a while after.
 	yieldAfter, yieldFor = 250 * time.Millisecond, 3 * time.Second
+
+	// A standby's entries are sent early once there are this many bytes of them.
+	batchBytes = 64 << 10
 
 	signpostLasts = 600 * time.Millisecond
 
@@ -64,10 +68,13 @@ type follower struct {
 	lag   lag
 	told  uint64 // the stable index last announced to it
 
-	held    []*wire.Raft // appends waiting for room on the lane; bounded by Raft's window
-	probing bool         // the next append matters even if it is empty
-	missing bool         // its node says that it has no copy
-	proven  bool         // it has caught up at least once in this term
+	held      []*wire.Raft // appends waiting for room on the lane; bounded by Raft's window
+	lastBytes int          // the size of the last of them
+	awaited   uint64       // the last entry that its own site waits for
+	tell      bool         // it is due a notice, if there is news
+	probing   bool         // the next append matters even if it is empty
+	missing   bool         // its node says that it has no copy
+	proven    bool         // it has caught up at least once in this term
 
 	yieldUntil   clock.Instant
 	signpostedAt clock.Instant
@@ -177,8 +184,39 @@ func (r *Replica) sendAppend(f *follower, m *wire.Raft) {
 		r.giveUpOn(f)
 		return
 	}
-	f.held = append(f.held, m)
-	r.sendHeld(f)
+	if size := f.hold(m); size > batchBytes || len(m.Entries) == 0 || m.Index < f.awaited || r.hasRole(f) {
+		r.sendHeld(f)
+	}
+}
+
+// hold queues an append, as part of the last if it follows on, and returns the size of that one.
+func (f *follower) hold(m *wire.Raft) int {
+	if n := len(f.held); n > 0 && len(m.Entries) > 0 {
+		last := f.held[n-1]
+		if f.lastBytes < batchBytes && last.Index+uint64(len(last.Entries)) == m.Index {
+			last.Entries, last.Commit = append(last.Entries, m.Entries...), m.Commit
+			f.lastBytes += sizeOf(m)
+			return f.lastBytes
+		}
+	}
+	m.Entries = slices.Clip(m.Entries) // they are Raft's
+	f.held, f.lastBytes = append(f.held, m), sizeOf(m)
+	return f.lastBytes
+}
+
+func sizeOf(m *wire.Raft) (size int) {
+	for _, e := range m.Entries {
+		size += len(e.Data)
+	}
+	return size
+}
+
+// hasRole reports whether anything may wait for a copy. One that is a mere standby gets its entries
+// once a tick, or along with one of its own site's, which spares it most of its packets and syncs.
+func (r *Replica) hasRole(f *follower) bool {
+	p := r.state.Plan
+	_, reads := p.Reader(f.id)
+	return reads || p.Votes(f.id) || len(r.tail.reshapes) > 0
 }
 
 func (r *Replica) giveUpOn(f *follower) {
@@ -189,11 +227,8 @@ func (r *Replica) giveUpOn(f *follower) {
 func (r *Replica) sendHeld(f *follower) {
 	lane, sent := r.laneTo(f), 0
 	for ; sent < len(f.held) && r.node.Out.Queued(f.id, lane) < laneLimits[lane]; sent++ {
-		size := 0
-		for _, e := range f.held[sent].Entries {
-			size += len(e.Data)
-		}
-		r.node.Out.SendLarge(f.id, lane, f.held[sent], size)
+		r.node.Out.SendLarge(f.id, lane, f.held[sent], sizeOf(f.held[sent]))
+		f.tell = true
 	}
 	clear(f.held[:sent])
 	if sent == len(f.held) {
@@ -214,7 +249,11 @@ func (r *Replica) announce() {
 		}
 		f.lag.update(f.match, r.tail.last(), now)
 		r.signpost(f)
-		if f.told >= header.Stable || len(f.held) > 0 || r.node.Peers.Suspect(f.id) {
+		// Only a copy that serves reads is in a hurry to know.
+		_, reads := r.state.Plan.Reader(f.id)
+		tell := f.tell || reads || l.reshaped || len(r.state.Plan.Readers) == 0
+		f.tell = false
+		if !tell || f.told >= header.Stable || len(f.held) > 0 || r.node.Peers.Suspect(f.id) {
 			continue
 		}
 		if notice == nil {
@@ -223,6 +262,7 @@ func (r *Replica) announce() {
 		f.told = header.Stable
 		r.node.Out.Send(f.id, r.laneTo(f), notice)
 	}
+	l.reshaped = false
 }
 
 // signpost tells a copy that is far behind, ahead of its entries, who leads and reads now. It still
@@ -245,6 +285,7 @@ func (r *Replica) tend(f *follower) bool {
 		r.giveUpOn(f)
 		return false
 	}
+	f.tell = true
 	if f.match >= r.tail.last() && !f.missing {
 		return false
 	}

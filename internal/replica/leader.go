@@ -35,6 +35,7 @@ type leadership struct {
 	// which a reader has not heard of yet will take a revision above the header of that reader's reads.
 	pace time.Duration
 
+	reshaped bool // every copy should hear at once of what has just been applied
 	restless bool // steer may have something to do
 	wishes   wishes
 
@@ -74,6 +75,7 @@ func (r *Replica) ProposeFor(waiter plan.NodeID, command group.Command, footprin
 	content := group.Entry{Stamp: r.node.Clock.Stamp(r.lead.pace), Command: command}
 	if roster := r.node.Peers.Roster(); r.follower(waiter) != nil && roster.SiteOf(waiter) != roster.SiteOf(r.node.Self) {
 		content.Direct = waiter
+		r.follower(waiter).awaited = r.tail.last() + 1
 	}
 	size := 96
 	if request, ok := command.(group.Request); ok {

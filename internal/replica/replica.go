@@ -287,7 +287,7 @@ func (r *Replica) apply() (more bool, err error) {
 		r.election.progressAt = r.node.Clock.Now()
 		r.window += (min(r.node.Clock.Since(e.At), time.Second) - r.window) / 8
 		if r.lead != nil && (e.Command == nil || group.Reshapes(e.Command)) {
-			r.lead.restless = true
+			r.lead.restless, r.lead.reshaped = true, true
 		}
 		r.owner.Applied(e)
 	}

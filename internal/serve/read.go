@@ -100,7 +100,7 @@ func (d *Desk) readQuorum(c *Call) {
 		c.probes = append(c.probes, d.node.Out.Call(id, probe, func(reply *wire.Reply) {
 			if reply.Disposition == wire.Served {
 				d.await(c, reply.Newest, func() { d.countAnswer(c, p, id) })
-			} else {
+			} else if c.forwarded == 0 {
 				d.retrySoon(c)
 			}
 		}))

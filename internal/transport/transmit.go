@@ -22,6 +22,11 @@ const (
 
 	// bulkLinger gathers a trickle of Bulk packets into fewer writes. Nobody waits for them.
 	bulkLinger = 2 * time.Millisecond
+	// On the other lanes, a busy link to a far site writes at most this many times a round trip. A
+	// write costs both ends more than all the work in it, and the wait is lost in the distance.
+	lingerDivisor = 80
+	minLinger     = 500 * time.Microsecond // timers are no finer
+	smallWrite    = 32 << 10
 )
 
 // A transmitter is a link's use of one connection: one goroutine writes, and one reads acknowledgements.
@@ -105,12 +110,25 @@ func (tx *transmitter) writeSegment(ctx context.Context, s *segment) error {
 		tx.queue.bytes.Add(-int64(n))
 		rest = rest[n:]
 	}
-	trickle := len(s.data) < smallChunk
+	trickle := len(s.data) < smallChunk || (tx.lane != wire.Bulk && len(s.data) < smallWrite)
 	s.recycle()
-	if tx.lane == wire.Bulk && trickle {
-		return tx.pause(ctx, bulkLinger, nil)
+	if linger := tx.linger(); linger > 0 && trickle {
+		return tx.pause(ctx, linger, nil)
 	}
 	return nil
+}
+
+// linger returns how long to gather packets after a small write.
+func (tx *transmitter) linger() time.Duration {
+	if tx.lane == wire.Bulk {
+		return bulkLinger
+	}
+	tx.peer.mu.Lock()
+	defer tx.peer.mu.Unlock()
+	if linger := min(tx.peer.base.min()/lingerDivisor, bulkLinger); tx.lane != wire.Control && linger > minLinger {
+		return linger
+	}
+	return 0
 }
 
 // admit waits until some of the wanted bytes may be written, and records them as in flight.
