@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
 
@@ -16,6 +17,7 @@ var (
 	troubles = []fault{
 		crash, crash, powerCut, pauseProcess, isolate, isolate, cutOneWay, cutSomeLinks, blockLane,
 		losePackets, delayPackets, stickDisk, slowDisk, stepClock, leave, wipe, rollBack, overload,
+		loseOneKind, loseOneKind,
 	}
 )
 
@@ -110,6 +112,24 @@ func blockLane(n *nemesis, victims []*machine, lasts time.Duration) {
 	n.until(lasts, n.network.disturb(blocked, func(_, to int) bool { return among(victims, to) }))
 }
 
+// loseOneKind loses every message of one kind, or about half of the groups, on its way to the victims.
+func loseOneKind(n *nemesis, victims []*machine, lasts time.Duration) {
+	parity := plan.GroupID(n.IntN(2))
+	someGroups := func(m any) bool {
+		about, ok := m.(wire.ToGroup)
+		return ok && about.GroupID()%2 == parity
+	}
+	kinds := []func(any) bool{
+		someGroups, someGroups, someGroups, is[*wire.Notice], is[*wire.Notice], is[*wire.Raft], is[*wire.Located],
+		is[*wire.Offer], is[*wire.Reply], is[*wire.Request], is[*wire.Release], is[*wire.Heartbeat],
+	}
+	kind := n.IntN(len(kinds))
+	n.note("loss of one kind", "%d to %v for %v", kind, ids(victims), lasts)
+	n.until(lasts, n.network.censor(func(to *machine, m wire.Message) bool {
+		return slices.Contains(victims, to) && kinds[kind](m)
+	}))
+}
+
 func losePackets(n *nemesis, victims []*machine, lasts time.Duration) {
 	loss := pick(n.world, 0.02, 0.1, 0.4)
 	n.note("loss", "%v for %v", loss, 2*lasts)
@@ -169,13 +189,11 @@ func stepClock(n *nemesis, victims []*machine, _ time.Duration) {
 
 // wipe destroys the disks of the first victim, and of the others in its site.
 func wipe(n *nemesis, victims []*machine, lasts time.Duration) {
-	if !n.canLoseDisk() {
+	victims = slices.DeleteFunc(slices.Clone(victims), func(m *machine) bool { return m.site != victims[0].site })
+	if !n.canLose(victims...) {
 		return
 	}
 	for _, m := range victims {
-		if m.site != victims[0].site {
-			continue
-		}
 		n.note("empty disk", "n%d after %v", m.disk.id, lasts)
 		n.crash(m)
 		n.enrol(m)
@@ -185,7 +203,7 @@ func wipe(n *nemesis, victims []*machine, lasts time.Duration) {
 }
 
 func rollBack(n *nemesis, _ []*machine, lasts time.Duration) {
-	if b := n.backup; b != nil && b.witnessed && n.canLoseDisk() {
+	if b := n.backup; b != nil && b.witnessed && n.canLose(b.machine) {
 		n.note("old disk", "n%d after %v", b.disk.id, lasts)
 		n.crash(b.machine)
 		b.machine.disk, n.backup = b.disk, nil

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/codec"
@@ -16,6 +17,20 @@ type network struct {
 	fingerprint uint64
 	chatterAt   time.Duration // when the last message about any group was sent
 	chatter     wire.Message
+	censors     []*censor
+}
+
+// A censor loses some messages, and lets the rest of their packets through.
+type censor struct {
+	loses func(to *machine, m wire.Message) bool
+	over  bool
+}
+
+// censor starts to lose messages, and returns what ends that.
+func (n *network) censor(loses func(to *machine, m wire.Message) bool) (mend func()) {
+	c := &censor{loses: loses}
+	n.censors = append(n.censors, c)
+	return func() { c.over = true }
 }
 
 // A link is one direction between two machines.
@@ -84,6 +99,11 @@ func (n *network) send(from *process, to *machine, id plan.NodeID, lane wire.Lan
 		if err := codec.Unmarshal(data, received); err != nil {
 			n.fail(Crashed, "node %d cannot decode a packet from node %d: %v", id, sender, err)
 			return
+		}
+		for _, c := range n.censors {
+			received.Messages = slices.DeleteFunc(received.Messages, func(m wire.Message) bool {
+				return !c.over && c.loses(to, m)
+			})
 		}
 		p.input(func() {
 			n.tracePacket(sender, "<-", id, received)

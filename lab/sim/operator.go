@@ -215,8 +215,14 @@ func (o *operator) repair() {
 	o.after(500*time.Millisecond, o.repair)
 }
 
-// canLoseDisk reports whether every group would outlive the loss of any one more disk.
-func (o *operator) canLoseDisk() bool {
+// canLose reports whether every group would keep a majority without the disks of some machines.
+func (o *operator) canLose(machines ...*machine) bool {
+	fatal := func(voters plan.Nodes) bool {
+		left := slices.DeleteFunc(slices.Clone(voters), func(id plan.NodeID) bool {
+			return slices.Contains(machines, o.byID[id])
+		})
+		return len(voters) > 0 && len(left) < voters.Majority()
+	}
 	for _, m := range o.machines {
 		if m.process == nil || m.disk.old {
 			return false // its plans cannot be seen
@@ -224,7 +230,7 @@ func (o *operator) canLoseDisk() bool {
 	}
 	for _, r := range o.copies() {
 		for _, p := range []*plan.Plan{r.State().Plan, r.Newest()} {
-			frail := len(p.Voters) < 3 || (len(p.Outgoing) > 0 && len(p.Outgoing) < 3)
+			frail := fatal(p.Voters) || fatal(p.Outgoing) || fatal(r.Goal().Voters)
 			if frail || slices.ContainsFunc(slices.Concat(p.Copies, r.Goal().Copies), o.retired) {
 				return false
 			}

@@ -1,0 +1,180 @@
+package sim
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+// What a seed does changes with every change to the protocol, so the bugs that seeds have found are
+// pinned here by scripts. journal/bugs.md tells of each.
+
+// A script drives a cluster step by step. Nodes are numbered from 1, site by site, and node 1 founds it.
+type script struct {
+	*operator
+	t       *testing.T
+	clients *clients
+}
+
+func newScript(t *testing.T, sites ...int) *script {
+	w := &world{Rand: rand.New(rand.NewPCG(1, 0)), counts: make(map[string]int)}
+	scene := &scenario{sites: sites, keys: 4, segmentBytes: 16 << 10, logBytes: 1 << 10}
+	for from := range sites {
+		scene.rtt = append(scene.rtt, make([]time.Duration, len(sites)))
+		for to := range sites {
+			if scene.rtt[from][to] = 40 * time.Millisecond; from == to {
+				scene.rtt[from][to] = time.Millisecond
+			}
+		}
+	}
+	c := newCluster(w, scene)
+	t.Cleanup(c.close)
+	s := &script{&operator{c}, t, newClients(c)}
+	for _, m := range c.machines {
+		c.boot(m, m.index == 0)
+	}
+	s.expect(5*time.Second, s.settled)
+	return s
+}
+
+func (s *script) expect(limit time.Duration, obstacle func() error) {
+	s.t.Helper()
+	if !s.await(limit, obstacle) {
+		s.t.Fatal(s.failure)
+	}
+}
+
+// move takes the group of a key to a layout in which every copy votes and reads, and the first leads.
+func (s *script) move(key int, nodes ...plan.NodeID) {
+	s.t.Helper()
+	all := plan.NewNodes(nodes...)
+	s.aim(keyName(key), plan.Layout{Protocol: plan.Rowaa, Leader: nodes[0], Copies: all, Voters: all, Readers: all})
+	s.sleep(time.Millisecond)
+	s.expect(5*time.Second, s.inPlace)
+}
+
+func (s *script) order(start func(done func(error))) {
+	s.t.Helper()
+	outcome := errors.New("the order has not been carried out")
+	s.byID[1].process.input(func() { start(func(err error) { outcome = err }) })
+	s.expect(5*time.Second, func() error { return outcome })
+}
+
+func (s *script) cutAt(key int) {
+	s.t.Helper()
+	s.order(func(done func(error)) { s.byID[1].process.host.Split(keyName(key), done) })
+}
+
+func (s *script) put(through plan.NodeID, key int, limit time.Duration) {
+	s.t.Helper()
+	o := s.clients.workload.blank()
+	o.then = []step{s.clients.workload.put(o, key)}
+	s.clients.send(s.byID[through].process, o, func() {})
+	if s.expect(limit, s.clients.idle); o.err != nil {
+		s.t.Fatal(o)
+	}
+}
+
+func TestASiteIsLostWhileItHasTwoOfFourCopies(t *testing.T) {
+	s := newScript(t, 2, 1, 1)
+	s.move(0, 3, 1, 4)
+	voters := plan.Nodes{1, 3, 4}
+	s.aim(keyName(0), plan.Layout{
+		Protocol: plan.Rowaa, Leader: 3, Copies: voters.With(2), Voters: voters, Readers: voters,
+	})
+	s.sleep(2 * time.Second)
+	s.crash(s.byID[1])
+	s.crash(s.byID[2])
+	s.put(4, 0, bound)
+}
+
+func TestAVoterThatSkippedASplitStillVotes(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.move(0, 1, 2, 3)
+	s.crash(s.byID[3])
+	s.cutAt(2)
+	for range 10 { // more log than is kept for node 3
+		s.put(1, 0, bound)
+	}
+	rightHalf := func(to *machine, m wire.Message) bool { // so that it is never offered
+		about, ok := m.(wire.ToGroup)
+		return ok && about.GroupID() > plan.FirstGroup && to.disk.id == 3
+	}
+	mend := s.network.censor(rightHalf)
+	s.boot(s.byID[3], false)
+	s.expect(5*time.Second, func() error {
+		if replicas := s.byID[3].process.host.Replicas(); len(replicas) != 1 || replicas[0].State().Span.End != keyName(2) {
+			return errors.New("node 3 does not have the left half alone")
+		}
+		return nil
+	})
+	s.crash(s.byID[1])
+	mend()
+	s.put(2, 3, bound)
+}
+
+func TestACopyThatMissedItsRemovalGoes(t *testing.T) {
+	s := newScript(t, 2, 1, 1)
+	voters := plan.Nodes{1, 3, 4}
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Copies: voters.With(2), Voters: voters})
+	s.sleep(time.Second)
+	s.expect(5*time.Second, s.settled)
+	mend := s.network.censor(func(to *machine, m wire.Message) bool {
+		return to.disk.id == 2 && !is[*wire.Heartbeat](m)
+	})
+	s.move(0, 1, 3, 4)
+	s.sleep(time.Second)
+	mend()
+	s.expect(10*time.Second, s.settled)
+}
+
+func TestAnEvictedLeaderReadsAgainInItsIdleGroups(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.cutAt(2)
+	s.expect(5*time.Second, s.inPlace)
+	s.move(3, 2, 1, 3)
+	mend := s.network.disturb(&linkFault{lanes: allLanes, loss: 1}, func(from, to int) bool { return from == 0 || to == 0 })
+	s.after(1200*time.Millisecond, mend)
+	s.put(2, 3, bound)
+	s.sleep(time.Second)
+	s.expect(10*time.Second, s.settled)
+}
+
+func TestNeighboursOnDifferentNodesMerge(t *testing.T) {
+	s := newScript(t, 1, 1, 2)
+	s.move(0, 1, 2, 3)
+	s.cutAt(2)
+	s.expect(5*time.Second, s.inPlace)
+	s.move(3, 4, 1, 2)
+	s.order(func(done func(error)) { s.byID[1].process.host.Merge(keyName(3), done) })
+	s.expect(5*time.Second, s.settled)
+	if span := s.leaders()[keys.Users.Start].State().Span; span != keys.Users {
+		t.Errorf("the first group has only %v", span)
+	}
+}
+
+func TestADrainingVoterStaysUntilItIsReplaced(t *testing.T) {
+	s := newScript(t, 1, 1, 2)
+	s.move(0, 1, 2, 3)
+	s.scenario.controlled = true
+	for _, m := range s.machines {
+		s.crash(m)
+	}
+	for _, id := range []plan.NodeID{1, 2, 3} {
+		s.boot(s.byID[id], false)
+	}
+	s.sleep(5 * time.Second)
+	next := s.nextRoster()
+	next.Members[2].Standing = roster.Draining
+	s.byID[1].process.input(func() { s.byID[1].process.host.SetRoster(next) })
+	s.sleep(5 * time.Second)
+	if _, goal := s.leaderOf(keyName(0)); !goal.Voters.Has(3) {
+		t.Errorf("the goal is %v, which would not survive the loss of a site", goal)
+	}
+}
