@@ -142,6 +142,7 @@ func (t *Table) Holds(session plan.Session, copies plan.Nodes) bool {
 }
 
 // Ended reports whether a node can never again hold a lease for session from these copies.
+// Given none, it reports whether the node has said so itself.
 func (t *Table) Ended(node plan.NodeID, session plan.Session, copies plan.Nodes) bool {
 	if node == t.self {
 		return session < t.oldest
@@ -158,7 +159,7 @@ func (t *Table) Ended(node plan.NodeID, session plan.Session, copies plan.Nodes)
 			ends++
 		}
 	}
-	return ends >= copies.Half()
+	return ends > 0 && ends >= copies.Half()
 }
 
 // endedFor returns the newest session of a holder that this node, as a grantor, has ended.

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"errors"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/group"
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
@@ -15,8 +16,12 @@ import (
 // verdicts. Nobody decides that, so the client can be answered as soon as the votes are in, and
 // anybody can work it out again by collecting them, forcing a refusal wherever one is missing.
 
-// maxRecoveries bounds the abandoned transactions that one node is finishing at a time.
-const maxRecoveries = 4096
+const (
+	// maxRecoveries bounds the abandoned transactions that one node is finishing at a time.
+	maxRecoveries = 4096
+	// A node that is cut off for longer than this leaves its transactions to others.
+	finishWithin = time.Minute
+)
 
 // poll collects votes on keys, and calls done with the outcome: Done if the transaction has
 // committed, and otherwise the refusal that stopped it.
@@ -51,7 +56,7 @@ func (c *Coordinator) commit(op *operation) {
 		if busy { // one group will never vote, so the attempt cannot commit
 			outcome = group.Outcome{Status: group.Refused}
 		} else if err != nil {
-			c.tickets.abandon(id)
+			c.giveUp(id, all)
 			if len(op.footprint.Writes) == 0 {
 				c.fail(op, harmless(err))
 			} else {
@@ -63,7 +68,7 @@ func (c *Coordinator) commit(op *operation) {
 			if err == nil {
 				c.tickets.close(id)
 			} else {
-				c.tickets.abandon(id)
+				c.giveUp(id, all)
 			}
 		})
 		switch {
@@ -77,6 +82,25 @@ func (c *Coordinator) commit(op *operation) {
 			c.retry(op, c.commit)
 		}
 	})
+}
+
+// giveUp ends an attempt that may have left locks. Leaders are patient with the locks of a live node,
+// so one that was only cut off for a while must finish the job itself when it is back.
+func (c *Coordinator) giveUp(id group.RequestID, all keys.Set) {
+	c.tickets.abandon(id)
+	if c.Peers.Connected() {
+		return
+	}
+	until := c.Clock.Now().Add(finishWithin)
+	var finish func()
+	finish = func() {
+		if c.Peers.Connected() {
+			c.Recover(&group.Vote{Request: id, Everywhere: all}, func() {})
+		} else if c.Clock.Now() < until {
+			c.after(100*time.Millisecond, finish)
+		}
+	}
+	finish()
 }
 
 // refuted ends a transaction that a group has found to take Else, which writes nothing. If that

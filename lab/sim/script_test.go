@@ -178,3 +178,20 @@ func TestADrainingVoterStaysUntilItIsReplaced(t *testing.T) {
 		t.Errorf("the goal is %v, which would not survive the loss of a site", goal)
 	}
 }
+
+func TestACoordinatorThatWasCutOffClearsItsLocks(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.move(0, 1, 2, 3)
+	s.cutAt(2)
+	s.expect(5*time.Second, s.settled)
+	late := &linkFault{lanes: allLanes, holds: true}
+	mend := s.network.disturb(late, func(from, to int) bool { return from == 2 || to == 2 })
+	s.sleep(900 * time.Millisecond)
+	// Its prepares arrive once it has given up, but before anybody else has cause to evict it.
+	o := s.clients.workload.blank()
+	o.then = []step{s.clients.workload.put(o, 0), s.clients.workload.put(o, 3)}
+	s.clients.send(s.byID[3].process, o, mend)
+	s.expect(bound, s.clients.idle)
+	s.sleep(100 * time.Millisecond)
+	s.put(2, 0, bound/2)
+}
