@@ -197,6 +197,8 @@ func (h *Host) moveOnto(goal plan.Layout, copies plan.Nodes) plan.Layout {
 		} else if i := slices.IndexFunc(free, sameSite); i >= 0 {
 			twins[id] = free[i]
 			free = slices.Delete(free, i, i+1)
+		} else if i := slices.IndexFunc(copies, sameSite); i >= 0 {
+			twins[id] = copies[i] // this group was already on its way there
 		}
 	}
 	move := func(nodes plan.Nodes) (moved plan.Nodes) {

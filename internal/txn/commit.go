@@ -85,12 +85,9 @@ func (c *Coordinator) commit(op *operation) {
 }
 
 // giveUp ends an attempt that may have left locks. Leaders are patient with the locks of a live node,
-// so one that was only cut off for a while must finish the job itself when it is back.
+// so one that was only paused or cut off for a while must finish the job itself when it is back.
 func (c *Coordinator) giveUp(id group.RequestID, all keys.Set) {
 	c.tickets.abandon(id)
-	if c.Peers.Connected() {
-		return
-	}
 	until := c.Clock.Now().Add(finishWithin)
 	var finish func()
 	finish = func() {

@@ -142,14 +142,10 @@ func (c *clients) judge(m *machine, o *operation) {
 		c.fail(Minority, "%v", o)
 	}
 	overlaps := func(p period) bool { return p.machine == m && p.from <= o.endedAt && o.sentAt < p.to }
-	if !o.simple() && !slices.ContainsFunc(c.excused, overlaps) {
-		c.counts["timed operation on several keys"]++
-		if o.endedAt-o.sentAt > bound { // it may have queued behind others, so this is only counted
-			c.counts["timed operation on several keys, over 2 s"]++
-		}
-	}
-	if o.simple() && !slices.ContainsFunc(c.excused, overlaps) {
-		if c.longest = max(c.longest, o.endedAt-o.sentAt); c.longest > bound || o.err != nil {
+	if !slices.ContainsFunc(c.excused, overlaps) {
+		c.counts["operation held to the bound"]++
+		failed := o.err != nil && !errors.Is(o.err, kv.ErrCompacted) && !errors.Is(o.err, kv.ErrFuture)
+		if c.longest = max(c.longest, o.endedAt-o.sentAt); c.longest > bound || failed {
 			c.fail(TooSlow, "%v", o)
 		}
 	}

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -23,7 +22,7 @@ type script struct {
 }
 
 func newScript(t *testing.T, sites ...int) *script {
-	w := &world{Rand: rand.New(rand.NewPCG(1, 0)), counts: make(map[string]int)}
+	w := newWorld(1, nil)
 	scene := &scenario{sites: sites, keys: 4, segmentBytes: 16 << 10, logBytes: 1 << 10}
 	for from := range sites {
 		scene.rtt = append(scene.rtt, make([]time.Duration, len(sites)))

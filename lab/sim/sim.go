@@ -13,7 +13,6 @@ package sim
 import (
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"runtime/debug"
 	"time"
 )
@@ -58,7 +57,7 @@ const (
 
 // Run plays one seed. If trace is not nil, it is told all that happens.
 func Run(seed uint64, trace io.Writer) (report Report) {
-	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: make(map[string]int)}
+	w := newWorld(seed, trace)
 	s := newScenario(w)
 	w.tracef("seed %d: %v", seed, s)
 	c := newCluster(w, s)

@@ -20,6 +20,7 @@ var (
 	seedsFlag    = flag.Uint64("seeds", 0, "how many seeds to run; 0 for the usual share")
 	firstFlag    = flag.Uint64("first", 1, "the first of them")
 	seedFlag     = flag.Uint64("seed", 0, "run this seed alone")
+	timedFlag    = flag.Bool("timed", false, "skip the seeds to which the two-second bound does not apply")
 	traceFlag    = flag.Bool("trace", false, "with -seed, print all that happens")
 	failuresFlag = flag.Int64("failures", 20, "stop after this many seeds have failed")
 )
@@ -70,6 +71,9 @@ func runMany(first, count uint64) []Report {
 				if i >= count {
 					return
 				}
+				if *timedFlag && !newScenario(newWorld(first+i, nil)).timed {
+					continue
+				}
 				if reports[i] = Run(first+i, nil); reports[i].Failure != nil {
 					failed.Add(1)
 				}
@@ -77,7 +81,7 @@ func runMany(first, count uint64) []Report {
 		})
 	}
 	workers.Wait()
-	return reports[:min(taken.Load(), count)]
+	return slices.DeleteFunc(reports, func(r Report) bool { return r.Scenario == "" })
 }
 
 func summarize(t *testing.T, reports []Report) {

@@ -19,6 +19,10 @@ type world struct {
 	failure *Failure
 }
 
+func newWorld(seed uint64, trace io.Writer) *world {
+	return &world{Rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: make(map[string]int)}
+}
+
 type event struct {
 	at    time.Duration
 	order uint64 // breaks ties
