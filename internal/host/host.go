@@ -11,6 +11,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/clock"
@@ -199,6 +200,7 @@ func (h *Host) Receive(from plan.NodeID, packet *wire.Packet) {
 	if !admitted {
 		return
 	}
+	h.noteLateness(from, packet)
 	for _, message := range packet.Messages {
 		switch m := message.(type) {
 		case *wire.Heartbeat:
@@ -214,6 +216,16 @@ func (h *Host) Receive(from plan.NodeID, packet *wire.Packet) {
 				h.deliver(from, message)
 			}
 		}
+	}
+}
+
+func (h *Host) noteLateness(from plan.NodeID, packet *wire.Packet) {
+	isRequest := func(m wire.Message) bool {
+		_, ok := m.(*wire.Request)
+		return ok
+	}
+	if n := &h.node; slices.ContainsFunc(packet.Messages, isRequest) {
+		n.Strain.Arrived(time.Duration(n.Clock.Reading()-packet.Reading)*time.Microsecond - n.Peers.RTT(from)/2)
 	}
 }
 

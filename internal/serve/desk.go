@@ -95,7 +95,7 @@ func NewDesk(node *replica.Node, r *replica.Replica, env Env) *Desk {
 // Take accepts a call whose keys are all in the group.
 func (d *Desk) Take(c *Call) {
 	c.desk = d
-	if c.sent == 0 && opensWork(c) && (len(d.calls) >= maxCalls || d.node.Strain.Refuses()) {
+	if c.sent == 0 && opensWork(c) && (len(d.calls) >= maxCalls || d.sheds(c)) {
 		d.turnAway(c)
 		return
 	}
@@ -104,6 +104,13 @@ func (d *Desk) Take(c *Call) {
 		d.calls = append(d.calls, c)
 		d.env.Stir()
 	}
+}
+
+// sheds draws whether to refuse a call for the node's sake. A prepare gets two chances, since
+// refusing one wastes the work of the other groups too.
+func (d *Desk) sheds(c *Call) bool {
+	_, prepares := requestOf(c).(*group.Prepare)
+	return d.node.Strain.Refuses() && (!prepares || d.node.Strain.Refuses())
 }
 
 // opensWork reports whether a call starts something new. The others finish what has been started,
