@@ -105,26 +105,41 @@ func (c *Coordinator) delegateFor(op *operation) plan.NodeID {
 	return c.Peers.Nearest(groups[0].Readers, func(id plan.NodeID) bool { return c.Peers.Alive(id) && readsAll(id) })
 }
 
+// delegate has another node make a read. If that is late, the read is made here as well, and the
+// first answer counts: the other may only be waiting out a failover, and be nearly done.
 func (c *Coordinator) delegate(op *operation, to plan.NodeID) {
-	answered := false
-	call := c.Out.Call(to, wire.Request{Origin: c.Self, Body: &wire.Delegate{Txn: op.txn}}, func(reply *wire.Reply) {
-		answered = true
+	var call uint64
+	var ended, readingHere bool
+	end := func(result kv.Result, err error) {
+		if !ended {
+			ended = true
+			c.Out.Cancel(call)
+			c.end(op, result, err)
+		}
+	}
+	readHere := func() {
+		if !ended && !readingHere {
+			readingHere = true
+			here := *op
+			here.size, here.done = 0, end
+			c.open++
+			c.readHere(&here)
+		}
+	}
+	call = c.Out.Call(to, wire.Request{Origin: c.Self, Body: &wire.Delegate{Txn: op.txn}}, func(reply *wire.Reply) {
 		if reply.Result == nil {
-			c.readHere(op)
+			readHere()
 		} else {
-			c.end(op, *reply.Result, nil)
+			end(*reply.Result, nil)
 		}
 	})
 	since, nonce := c.Clock.Now(), c.Peers.Nonce(to)
 	var watch func()
 	watch = func() {
-		switch {
-		case answered:
-		case c.Peers.Alive(to) && c.Peers.Nonce(to) == nonce && c.Clock.Since(since) < delegateFor:
+		if !ended && c.Peers.Alive(to) && c.Peers.Nonce(to) == nonce && c.Clock.Since(since) < delegateFor {
 			c.after(delegateFor/12, watch)
-		default:
-			c.Out.Cancel(call)
-			c.readHere(op)
+		} else {
+			readHere()
 		}
 	}
 	c.after(delegateFor/12, watch)
