@@ -46,7 +46,6 @@ type Call struct {
 	sent    int  // how often it has been passed on or proposed
 
 	parkedAt  clock.Instant // zero unless it waits for a lock
-	heldBy    *Desk         // the desk whose truces will wake it
 	nextHop   plan.NodeID
 	forwarded uint64
 	probes    []uint64
@@ -310,7 +309,7 @@ func (d *Desk) Tick() bool {
 		return c.desk != d
 	})
 	d.reads.sweep()
-	d.tendTruces()
+	d.wake(d.truces.expire(now))
 	if d.replica.Leads() {
 		d.chaseLocks()
 	}

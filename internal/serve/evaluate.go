@@ -66,7 +66,7 @@ func replay(body *wire.Replay) func(Store) (wire.Reply, error) {
 	}
 }
 
-// confirm adds to a reply whether the keys have changed since they were seen.
+// confirm turns a refusal into Done if no key has changed since it was seen.
 func confirm(body *wire.Confirm, reply wire.Reply, upTo kv.Revision) func(Store) (wire.Reply, error) {
 	return func(store Store) (wire.Reply, error) {
 		for _, piece := range body.Seen {
@@ -75,11 +75,11 @@ func confirm(body *wire.Confirm, reply wire.Reply, upTo kv.Revision) func(Store)
 			}
 			for _, span := range body.Keys.Within(piece.Span) {
 				if changed, err := store.Changed(span, piece.At, upTo); changed || err != nil {
-					reply.Outcome.Status = group.Refused
 					return reply, err
 				}
 			}
 		}
+		reply.Outcome.Status, reply.Commits = group.Done, nil
 		return reply, nil
 	}
 }

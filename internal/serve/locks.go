@@ -19,7 +19,7 @@ const (
 	abandonedAfter = 450 * time.Millisecond
 	neglectedAfter = 2500 * time.Millisecond // if the coordinator is known to be alive
 	// A prepare that has waited this long for a younger one's lock suspects a deadlock.
-	woundAfter = 250 * time.Millisecond
+	woundAfter = 100 * time.Millisecond
 	// No prepare joins a queue in which another has waited this long.
 	shedAfter = 2500 * time.Millisecond
 )
@@ -42,7 +42,7 @@ func (d *Desk) giveWay(c *Call, age group.Age) bool {
 			return true
 		}
 	}
-	if !queued && !d.locked(c) && !d.underTruce(c, age) {
+	if !queued && !d.locked(c) && !d.truces.hold(c.Footprint.Writes, age) {
 		return false
 	}
 	d.writes.park(c, d.node.Clock.Now())

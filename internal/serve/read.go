@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/group"
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/replica"
@@ -25,6 +26,8 @@ type reads struct {
 	term        uint64     // of the last entry applied
 	advancing   group.Position
 	advancingTo kv.Revision
+	commits     [16]*group.Resolve // the latest, in a ring
+	committed   int
 }
 
 type awaiting struct {
@@ -168,6 +171,10 @@ func (d *Desk) await(c *Call, position group.Position, then func()) {
 
 // readsApplied serves reads between one entry and the next, so that a hot key cannot starve them.
 func (d *Desk) readsApplied(e *replica.Entry) {
+	if resolve, ok := e.Command.(*group.Resolve); ok && resolve.Revision != 0 {
+		d.reads.commits[d.reads.committed%len(d.reads.commits)] = resolve
+		d.reads.committed++
+	}
 	var due []awaiting
 	if e.Term != d.reads.term {
 		d.reads.term = e.Term
@@ -229,7 +236,7 @@ func (d *Desk) evaluateLatest(c *Call) {
 		case state.Horizon > since: // the evidence may have been collected
 			d.finish(c, d.survey(c, group.Refused))
 		default:
-			d.evaluate(c, confirm(body, d.survey(c, group.Done), state.LastWrite))
+			d.evaluate(c, confirm(body, d.survey(c, group.Refused), state.LastWrite))
 		}
 	case *wire.Canvass:
 		d.canvass(c, body)
@@ -252,7 +259,20 @@ func (d *Desk) survey(c *Call, verdict group.Status) wire.Reply {
 			Request: v.Request, Revision: v.Revision, Keys: v.Keys, Writes: v.Writes(), Everywhere: v.Everywhere,
 		})
 	}
+	if verdict == group.Refused {
+		reply.Commits = d.reads.commitsOn(c.Footprint.All)
+	}
 	return reply
+}
+
+// commitsOn spares a read the round in which it would ask about locks that other groups still hold.
+func (r *reads) commitsOn(set keys.Set) (commits []wire.Commit) {
+	for _, resolve := range r.commits {
+		if resolve != nil && set.Overlaps(resolve.Keys) {
+			commits = append(commits, wire.Commit{Request: resolve.Request, Revision: resolve.Revision})
+		}
+	}
+	return commits
 }
 
 // canvass gives the vote on a request. One that only reads here holds up no reader, so it may be

@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/clock"
@@ -11,40 +10,70 @@ import (
 )
 
 // A read of many busy keys needs a moment in which none of them changes. It gets one by asking their
-// leaders for a truce, during which writers of those keys wait. Every truce falls in the same part
-// of each period of the clock, so that any number of reads cost the writers no more than one does.
+// leaders for a truce, during which the younger writers of those keys wait. Older ones pass, so a
+// writer waits only for reads that began before it, and cannot starve. The read waits for no writer
+// that is queued, so there is no cycle either.
 //
 // A truce is in no log and promises nothing: the read checks for itself that the keys stood still.
 // If clocks disagree or a leader changes, it only takes longer.
 
 const (
-	trucePeriod = 600 * time.Millisecond
-	truceLength = 450 * time.Millisecond
-	// A writer is judged as of this long after it was sent, if that is later than now, so that all
-	// its groups judge it alike, and it takes no lock in one while another makes it wait.
-	crossing = 80 * time.Millisecond
-
 	// A reader that still wants its truce asks again before this.
-	truceLapses = time.Second
+	truceLapses = 800 * time.Millisecond
 	maxTruces   = 4096
 )
 
 type truces struct {
 	byReader map[group.Age]*truce
 	byKeys   keys.Index[*truce]
-	waiting  []*Call // the writers that a truce has parked
 }
 
 type truce struct {
-	keys    keys.Set
+	*wire.Truce
 	askedAt clock.Instant
 }
 
-func (t *truces) end(reader group.Age) {
-	if old := t.byReader[reader]; old != nil {
-		t.byKeys.Remove(old.keys, old)
-		delete(t.byReader, reader)
+// begin starts or renews a truce.
+func (t *truces) begin(asked *wire.Truce, now clock.Instant) {
+	if t.byReader == nil {
+		t.byReader = make(map[group.Age]*truce)
 	}
+	if t.end(asked.Reader); len(t.byReader) < maxTruces {
+		t.byReader[asked.Reader] = &truce{asked, now}
+		t.byKeys.Add(asked.Keys, t.byReader[asked.Reader])
+	}
+}
+
+// end returns the keys of the truce, if there was one.
+func (t *truces) end(reader group.Age) keys.Set {
+	old := t.byReader[reader]
+	if old == nil {
+		return nil
+	}
+	t.byKeys.Remove(old.Keys, old)
+	delete(t.byReader, reader)
+	return old.Keys
+}
+
+// expire ends the truces that have lapsed, and returns their keys.
+func (t *truces) expire(now clock.Instant) keys.Set {
+	var freed []keys.Span
+	for reader, asked := range t.byReader {
+		if now.Sub(asked.askedAt) > truceLapses {
+			freed = append(freed, t.end(reader)...)
+		}
+	}
+	return keys.NewSet(freed...)
+}
+
+// hold reports whether a writer of some keys must wait.
+func (t *truces) hold(writes keys.Set, age group.Age) bool {
+	for asked := range t.byKeys.Overlapping(writes) {
+		if age.Born > asked.From {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *Desk) noteTruce(c *Call, body *wire.Truce) {
@@ -52,68 +81,11 @@ func (d *Desk) noteTruce(c *Call, body *wire.Truce) {
 		d.forwardToLeader(c)
 		return
 	}
-	t := &d.truces
-	t.end(body.Reader)
-	if t.byReader == nil {
-		t.byReader = make(map[group.Age]*truce)
-	}
-	if !body.Over && len(t.byReader) < maxTruces {
-		asked := &truce{body.Keys, d.node.Clock.Now()}
-		t.byReader[body.Reader] = asked
-		t.byKeys.Add(asked.keys, asked)
-	}
 	d.finish(c, status(group.Done))
-	d.env.Stir()
-}
-
-// underTruce reports whether a writer must wait for a truce to end, and if so has it woken then.
-func (d *Desk) underTruce(c *Call, age group.Age) bool {
-	if !d.truceCovers(c, age) {
-		return false
-	}
-	if c.heldBy != d {
-		c.heldBy = d
-		d.truces.waiting = append(d.truces.waiting, c)
-	}
-	return true
-}
-
-func (d *Desk) truceCovers(c *Call, age group.Age) bool {
-	if len(d.truces.byReader) == 0 {
-		return false
-	}
-	now := d.node.Clock.Reading()
-	judgedAt := max(now, min(age.Born, now)+clock.Revisions(crossing))
-	if judgedAt%clock.Revisions(trucePeriod) >= clock.Revisions(truceLength) {
-		return false
-	}
-	for range d.truces.byKeys.Overlapping(c.Footprint.Writes) {
-		return true
-	}
-	return false
-}
-
-// tendTruces ends the truces that have lapsed, and lets go the writers that none holds any more.
-func (d *Desk) tendTruces() {
-	t := &d.truces
-	for reader, asked := range t.byReader {
-		if d.node.Clock.Since(asked.askedAt) > truceLapses {
-			t.end(reader)
-		}
-	}
-	var freed []keys.Span
-	t.waiting = slices.DeleteFunc(t.waiting, func(c *Call) bool {
-		age, _ := ageOf(requestOf(c))
-		parked := c.desk == d && c.parkedAt != 0
-		if parked && d.truceCovers(c, age) {
-			return false
-		}
-		if c.heldBy = nil; parked {
-			freed = append(freed, c.Footprint.All...)
-		}
-		return true
-	})
-	if len(freed) > 0 {
-		d.wake(keys.NewSet(freed...))
+	if body.From == 0 {
+		d.wake(d.truces.end(body.Reader))
+	} else {
+		d.truces.begin(body, d.node.Clock.Now())
+		d.env.Stir()
 	}
 }

@@ -137,6 +137,9 @@ func (d *Desk) parkedOn(set keys.Set) []*Call {
 }
 
 func (d *Desk) wake(set keys.Set) {
+	if len(set) == 0 {
+		return
+	}
 	for _, c := range d.parkedOn(set) {
 		if c.parkedAt != 0 {
 			d.resume(c)

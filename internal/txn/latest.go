@@ -15,8 +15,10 @@ import (
 
 const (
 	// A read asks for a truce once it has been trying for this long, and again this often.
-	truceAfter = 250 * time.Millisecond
-	truceEvery = 400 * time.Millisecond
+	truceAfter = 400 * time.Millisecond
+	truceEvery = 300 * time.Millisecond
+	// Reads that began within one such stretch of the clock share a truce: the same writers wait.
+	truceStretch = 800 * time.Millisecond
 	// If even that has not helped by now, it joins the queues for locks, in which nobody starves.
 	locksAfter = 3 * time.Second
 )
@@ -69,8 +71,9 @@ func (r *reading) judge(got parts) {
 		r.commit(r.op)
 		return
 	case r.survey.round > 2 && trying >= truceAfter && (r.truceAt == 0 || r.Clock.Since(r.truceAt) > truceEvery):
+		stretch := clock.Revisions(truceStretch)
 		r.truceAt = r.Clock.Now()
-		r.truce(false)
+		r.truce((r.op.age.Born/stretch + 1) * stretch)
 	}
 	if time.Duration(r.survey.round-4)*10*time.Millisecond > trying {
 		r.after(0, r.confirm) // local rounds take no time, and must not spin
@@ -126,12 +129,12 @@ func (r *reading) canvass(x *suspect, done func(error)) {
 	r.Router.Start(job)
 }
 
-func (r *reading) truce(over bool) {
+func (r *reading) truce(from kv.Revision) {
 	all := r.survey.all
 	r.Router.Start(&route.Job{
 		Keys: all, Origin: r.op.origin, Deadline: r.Clock.Now().Add(truceEvery),
 		Body: func(span keys.Span) wire.Body {
-			return &wire.Truce{Reader: r.op.age, Keys: all.Within(span), Over: over}
+			return &wire.Truce{Reader: r.op.age, Keys: all.Within(span), From: from}
 		},
 		Each: func(keys.Span, *wire.Reply) {},
 		Done: func(error) {},
@@ -140,7 +143,7 @@ func (r *reading) truce(over bool) {
 
 func (r *reading) endTruce() {
 	if r.truceAt != 0 {
-		r.truce(true)
+		r.truce(0)
 	}
 }
 

@@ -36,15 +36,18 @@ type suspect struct {
 	shortIn   int // the last round in which some vote was yet to be cast
 }
 
-func (s *survey) meet(lock *wire.Lock) {
-	x := s.byRequest[lock.Request]
-	if x == nil {
-		if s.byRequest == nil {
-			s.byRequest = make(map[group.RequestID]*suspect)
-		}
-		x = &suspect{id: lock.Request, unheard: lock.Everywhere}
-		s.byRequest[x.id] = x
+func (s *survey) suspect(id group.RequestID, everywhere keys.Set) *suspect {
+	if s.byRequest == nil {
+		s.byRequest = make(map[group.RequestID]*suspect)
 	}
+	if s.byRequest[id] == nil {
+		s.byRequest[id] = &suspect{id: id, unheard: everywhere}
+	}
+	return s.byRequest[id]
+}
+
+func (s *survey) meet(lock *wire.Lock) {
+	x := s.suspect(lock.Request, lock.Everywhere)
 	s.hear(x, lock.Keys, group.Outcome{Status: group.Prepared, Revision: lock.Revision})
 	if x.decidedIn == 0 && !slices.Contains(s.suspects, x) {
 		s.suspects = append(s.suspects, x)
@@ -76,6 +79,9 @@ func (s *survey) hear(x *suspect, on keys.Set, vote group.Outcome) {
 func (s *survey) conclude(got parts) (state parts, known bool) {
 	s.suspects = s.suspects[:0] // the next round canvasses only those that are still in the way
 	for _, p := range got {
+		for _, commit := range p.reply.Commits {
+			s.hear(s.suspect(commit.Request, nil), nil, group.Outcome{Status: group.Done, Revision: commit.Revision})
+		}
 		for i := range p.reply.Locks {
 			s.meet(&p.reply.Locks[i])
 		}

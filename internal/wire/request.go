@@ -43,11 +43,11 @@ type (
 		Request group.RequestID
 		Keys    keys.Set
 	}
-	// Truce asks a leader to keep writers off Keys for a part of each period, until it is Over.
+	// Truce asks a leader to keep the writers that were born after From off Keys, for a while.
 	Truce struct {
 		Reader group.Age
 		Keys   keys.Set
-		Over   bool
+		From   kv.Revision // zero ends the reader's truce
 	}
 	// Recount evaluates a transaction that writes nothing at an earlier revision.
 	Recount struct {
@@ -100,6 +100,12 @@ type Lock struct {
 	Everywhere keys.Set
 }
 
+// A Commit is a transaction across groups that has been resolved.
+type Commit struct {
+	Request  group.RequestID
+	Revision kv.Revision
+}
+
 var bodies = codec.NewUnion[Body](
 	reflect.TypeFor[Propose](), reflect.TypeFor[Read](), reflect.TypeFor[Confirm](),
 	reflect.TypeFor[Recount](), reflect.TypeFor[Replay](), reflect.TypeFor[Delegate](),
@@ -130,6 +136,7 @@ type Reply struct {
 	Outcome group.Outcome
 	Floor   kv.Revision // Read and Confirm: the group's floor, or zero if there were too many Locks to list
 	Locks   []Lock
+	Commits []Commit // Read and Confirm, if Refused: the latest on these keys, which may be locks elsewhere
 	Answers kv.Answers
 	Newest  group.Position    // Probe
 	Groups  []plan.Descriptor // Moved

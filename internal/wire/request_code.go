@@ -23,6 +23,7 @@ func (m *Reply) Code(c *codec.Coder) {
 	m.Outcome.Code(c)
 	codec.Int(c, &m.Floor)
 	codec.Values(c, &m.Locks)
+	codec.Values(c, &m.Commits)
 	m.Answers.Code(c)
 	m.Newest.Code(c)
 	codec.Values(c, &m.Groups)
@@ -79,6 +80,12 @@ func (l *Lock) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
+func (m *Commit) Code(c *codec.Coder) {
+	m.Request.Code(c)
+	codec.Int(c, &m.Revision)
+}
+
+// Code implements codec.Value.
 func (b *Canvass) Code(c *codec.Coder) {
 	b.Request.Code(c)
 	b.Keys.Code(c)
@@ -88,7 +95,7 @@ func (b *Canvass) Code(c *codec.Coder) {
 func (b *Truce) Code(c *codec.Coder) {
 	b.Reader.Code(c)
 	b.Keys.Code(c)
-	codec.Bool(c, &b.Over)
+	codec.Int(c, &b.From)
 }
 
 // Code implements codec.Value.

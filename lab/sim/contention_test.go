@@ -320,13 +320,37 @@ func crashing(rate int, lasts time.Duration) func(*crowd) *Failure {
 	}
 }
 
+func TestHotKeysHoldNobodyUp(t *testing.T) {
+	lasts := time.Duration(min(share(), 20)) * time.Second
+	for _, script := range []func(*crowd) *Failure{switching(150, lasts), crashing(150, lasts)} {
+		total := crowds(t, 1, script)
+		for kind, waits := range total.waits {
+			if _, over := late(waits); over > 0 || total.failed[kind] > 0 {
+				t.Errorf("%s: %d were late, and %d failed", kind, over, total.failed[kind])
+			}
+		}
+	}
+}
+
+func TestGoodputLevelsOff(t *testing.T) {
+	goodput := func(rate int) int {
+		total := crowds(t, 1, func(c *crowd) *Failure {
+			return c.play(rate, time.Duration(min(share(), 10))*time.Second, c.settlement(20))
+		})
+		return len(total.waits["transfer"]) - total.declined["transfer"] - total.failed["transfer"]
+	}
+	if light, heavy := goodput(15), goodput(150); heavy < light {
+		t.Errorf("%d transfers succeeded under a light load, but only %d under ten times as much", light, heavy)
+	}
+}
+
 // BenchmarkContention prints waits on virtual time, so a busy machine does not change them.
 func BenchmarkContention(b *testing.B) {
 	const lasts = 30 * time.Second
 	run := func(name string, script func(*crowd) *Failure) {
 		b.Run(name, func(b *testing.B) { crowds(b, max(*seedsFlag, 4), script).print(name) })
 	}
-	for _, rate := range []int{100, 400, 1600} {
+	for _, rate := range []int{100, 400, 800} {
 		run(fmt.Sprint("switching-", rate), switching(rate, lasts))
 		run(fmt.Sprint("crashing-", rate), crashing(rate, lasts))
 	}
