@@ -140,11 +140,11 @@ func hostname() string {
 }
 
 // TuneCollector sets the process's garbage collector for a node, unless the environment has. Most of
-// a node's heap dies within a round trip, so it is let grow threefold, but only up to a limit that
+// a node's heap dies within a round trip, so it is let grow to 2.5 times, but only up to a limit that
 // keeps the whole process, with its default cache, under 2 GB.
 func TuneCollector(c Config) {
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(200)
+		debug.SetGCPercent(150)
 	}
 	useHugePages((768 + c.CacheMiB) << 20)
 	if os.Getenv("GOMEMLIMIT") == "" {

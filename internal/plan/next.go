@@ -27,7 +27,7 @@ func Next(p *Plan, leader NodeID, condition func(NodeID) Condition) Step {
 	next.Readers = nextReaders(p, leader, condition)
 	if !slices.Equal(next.Readers, p.Readers) {
 		// Readers go first, so that a new leader can read from the moment that it is elected.
-		if len(p.Outgoing) == 0 {
+		if len(p.Outgoing) == 0 || nextLeader(p, leader, condition) == 0 {
 			changeMembers(&next, leader, condition)
 		}
 		return Step{Plan: &next}
