@@ -105,10 +105,10 @@ func (s *store) testEtcd3(t *testing.T) {
 var ycsbTotal = regexp.MustCompile(`(?m)^TOTAL .*Count: (\d+)`)
 
 func (s *store) testYCSB(t *testing.T, binary string) {
-	const operations = 400
+	const operations, threads = 400, 20
 	play := func(name, endpoint, mix string) {
-		settings := fmt.Sprintf("etcd.endpoints=%s etcd.dial_timeout=30s threadcount=20 dataintegrity=true "+
-			"silence=false recordcount=%d operationcount=%[2]d %s", endpoint, operations, mix)
+		settings := fmt.Sprintf("etcd.endpoints=%s etcd.dial_timeout=30s threadcount=%d dataintegrity=true "+
+			"silence=false operationcount=%d %s", endpoint, threads, operations, mix)
 		output := run(t, binary, strings.Fields(settings)...)
 		done := 0
 		for _, total := range ycsbTotal.FindAllStringSubmatch(output, -1) {
@@ -125,10 +125,11 @@ func (s *store) testYCSB(t *testing.T, binary string) {
 		{"C", "readproportion=1 updateproportion=0"},
 		{"F", "readproportion=0.5 updateproportion=0 readmodifywriteproportion=0.5"},
 	}
-	play("load", s.node(0).Client, "dotransactions=false")
+	// go-ycsb's Zipfian keys run one past its recordcount, so more than that are loaded.
+	play("load", s.node(0).Client, fmt.Sprint("dotransactions=false recordcount=", operations+threads))
 	s.throughout(t, len(workloads), func(n int) {
 		w := workloads[n%len(workloads)]
-		play(w.name, s.node(n).Client, "dotransactions=true requestdistribution=zipfian "+w.mix)
+		play(w.name, s.node(n).Client, fmt.Sprint("requestdistribution=zipfian recordcount=", operations, " ", w.mix))
 	})
 }
 
