@@ -71,3 +71,12 @@ No node has a list of groups, and following them end to start takes a round trip
 100 ms. The admin API asks about the first key, the middle and the end of every gap that is left, 512 at a time, and
 starts from the node's directory. In `TestCensusTakesFewRoundTrips`, 10,000 groups take 35 round trips with decimal keys and
 37 with hashed ones, and 20 once the directory has them.
+
+## A node that serves is not yet a voter
+
+The test that loses three disks in turn failed in several runs on a busy machine, with the system group
+stopped for good. The plans showed why. The second node had come back and every listing looked whole, but
+in the system group its new copy was still a standby and its old ID still voted. Losing the third disk then
+lost the majority. No answer was wrong, but an operator would have made the same mistake, as `groups` leaves
+out the system group and `nodes` left out removed IDs. `nodes` now lists a removed ID until no group has a
+copy on it. The test, unchanged, then passed 24 runs of 24.

@@ -96,7 +96,7 @@ type Node struct {
 	Peer     string      `json:"peer"`
 	Client   string      `json:"client"`
 	Admin    string      `json:"admin"`
-	Standing string      `json:"standing"` // active or draining
+	Standing string      `json:"standing"` // active, draining or removed
 	Health   string      `json:"health"`   // up, down, or unknown if the node asked has no dealings with it
 	RTT      float64     `json:"rtt_ms"`   // from the node asked
 	// These count the system group too, and are left out if the groups cannot be listed.

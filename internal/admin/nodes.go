@@ -20,6 +20,9 @@ const (
 	unknown = "unknown"
 )
 
+// Removed is the standing of a node that is gone, and whose copies have not all been replaced.
+const Removed = "removed"
+
 // countPatience is how long a listing of nodes waits for the groups, which it can do without.
 const countPatience = 5 * time.Second
 
@@ -82,8 +85,11 @@ func (s *server) status(_ context.Context, l *loop.Loop) (Status, error) {
 	return status, nil
 }
 
+// nodes goes on listing a removed node while any group has a copy on it. Such a group may be a voter
+// short, and for the system group nothing else shows that.
 func nodes(ctx context.Context, l *loop.Loop) ([]Node, error) {
-	nodes := members(l, freshRoster(ctx, l))
+	r := freshRoster(ctx, l)
+	nodes := members(l, r)
 	ctx, cancel := context.WithTimeout(ctx, countPatience)
 	defer cancel()
 	groups, err := list(ctx, l, everything)
@@ -95,6 +101,11 @@ func nodes(ctx context.Context, l *loop.Loop) ([]Node, error) {
 		leaders[g.Leader]++
 		for _, id := range g.Plan.Copies {
 			copies[id]++
+		}
+	}
+	for _, m := range r.Members {
+		if m.Standing == roster.Removed && copies[m.ID] > 0 {
+			nodes = append(nodes, Node{ID: m.ID, Name: m.Name, Site: m.Site, Standing: Removed, Health: down})
 		}
 	}
 	for i, n := range nodes {

@@ -53,6 +53,7 @@ func connect(ctx context.Context, named admin.Client) (*cluster, error) {
 	if err := named.Get(ctx, "/api/nodes", &members); err != nil {
 		return nil, err
 	}
+	members = slices.DeleteFunc(members, func(m admin.Node) bool { return m.Standing == admin.Removed })
 	distance := func(m admin.Node) int {
 		return slices.Index([]bool{m.ID == c.status.ID, m.Site == c.status.Site, true}, true)
 	}
