@@ -124,8 +124,11 @@ type (
 		Right    plan.GroupID
 		FrozenAt Position
 	}
-	// Decline rules out for ever a merge with the right neighbour as frozen in Epoch.
-	Decline struct{ Epoch plan.Epoch }
+	// Decline rules out for ever a merge with Right as frozen in Epoch, if it is still the neighbour.
+	Decline struct {
+		Right plan.GroupID
+		Epoch plan.Epoch
+	}
 )
 
 // ID implements Request.
@@ -170,7 +173,8 @@ func Size(request Request) int {
 }
 
 // Reshapes reports whether a command changes the group's plan or span, or may lead to that. A
-// leader has at most one such command in flight, and so can check each against the applied state.
+// leader proposes one only when none is in flight, and so can check each against the applied state.
+// The exception is Decline, which checks for itself.
 func Reshapes(command Command) bool {
 	switch command.(type) {
 	case *Replan, *Split, *Freeze, *Thaw, *Merge, *Decline:
@@ -281,4 +285,7 @@ func (m *Merge) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
-func (d *Decline) Code(c *codec.Coder) { codec.Uint(c, &d.Epoch) }
+func (d *Decline) Code(c *codec.Coder) {
+	codec.Uint(c, &d.Right)
+	codec.Uint(c, &d.Epoch)
+}

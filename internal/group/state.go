@@ -115,7 +115,9 @@ func (s *State) Apply(store kv.Writer, e Entry, footprint kv.Footprint) error {
 		s.FrozenAt = s.Applied
 		s.setEpoch(s.Plan.Epoch + 1)
 	case *Decline:
-		s.Declined = max(s.Declined, command.Epoch)
+		if command.Right == s.Right {
+			s.Declined = max(s.Declined, command.Epoch)
+		}
 	}
 	return nil
 }

@@ -225,7 +225,9 @@ func (c *localCopy) driveMerge() bool {
 		*m = merge{wantedAt: m.wantedAt, epoch: epoch, since: h.node.Clock.Now()}
 	}
 	if m.declined {
-		c.replica.Thaw(epoch)
+		if c.replica.Thaw(epoch) {
+			c.desk.LeaderChanged() // the writes that it holds can follow the thaw into the log
+		}
 		return true
 	}
 	offer := &wire.Absorb{Key: keyBefore(state.Span.Start), Right: state.Descriptor()}

@@ -22,6 +22,8 @@ const (
 
 	// minHistory is kept whatever the retention, so that a transaction under way can read its answers.
 	minHistory = 2 * txn.Timeout
+	// minSpared bytes of log are kept behind a snapshot that is on its way, however short memory is.
+	minSpared = 256 << 10
 	// visitsPerTick copies are looked at in each tick, in turn.
 	visitsPerTick = 16
 	// A leader measures its group again after it has grown by a quarter, or by this if that is more.
@@ -156,7 +158,10 @@ func (u *upkeep) shed() {
 		if u.host.node.Logs.Bytes() < u.logBytes*3/4 {
 			return
 		}
-		c.replica.Shed()
+		// A snapshot is of no use without the entries that follow it.
+		if !u.host.sender.Sending(c.state().ID) || c.replica.Log().Bytes() > max(u.logBytes/4, minSpared) {
+			c.replica.Shed()
+		}
 	}
 }
 

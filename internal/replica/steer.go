@@ -95,11 +95,25 @@ func (r *Replica) Freeze() bool {
 	return true
 }
 
-// Thaw restarts a group whose merge, as frozen in an epoch, has been declined.
-func (r *Replica) Thaw(frozenIn plan.Epoch) {
-	if r.canReshape() && r.state.Frozen() && r.state.Plan.Epoch == frozenIn {
-		r.reshape(&group.Thaw{})
+// Thaw restarts a group whose merge, as frozen in an epoch, has been declined. It reports whether
+// that was proposed.
+func (r *Replica) Thaw(frozenIn plan.Epoch) bool {
+	if !r.canReshape() || !r.state.Frozen() || r.state.Plan.Epoch != frozenIn {
+		return false
 	}
+	r.reshape(&group.Thaw{})
+	return true
+}
+
+// Stopped reports whether an entry proposed now would find the group frozen.
+func (r *Replica) Stopped() bool { return r.state.Frozen() && !reshaping[*group.Thaw](&r.tail) }
+
+// reshaping reports whether a tail has a command of that type.
+func reshaping[T group.Command](t *tail) bool {
+	return slices.ContainsFunc(t.reshapes, func(e *Entry) bool {
+		_, is := e.Command.(T)
+		return is
+	})
 }
 
 // Absorb has a leader merge its frozen right neighbour, or else decline it. It reports whether the
@@ -110,10 +124,11 @@ func (r *Replica) Absorb(offer *wire.Absorb) (declined bool) {
 	case s.Right != right.Group:
 	case s.Declined >= right.Epoch:
 		return true
-	case !r.canReshape() || s.Frozen():
-	case offer.FrozenAt.Index == 0 || !slices.Equal(s.Plan.Copies, right.Copies):
-		r.reshape(&group.Decline{Epoch: right.Epoch})
-	default:
+	case s.Frozen() || reshaping[*group.Merge](&r.tail) || reshaping[*group.Decline](&r.tail):
+	case offer.FrozenAt.Index == 0 || !slices.Equal(s.Plan.Copies, right.Copies) || !r.established():
+		// The neighbour is stopped until it hears, so this does not wait its turn among the reshapes.
+		r.reshape(&group.Decline{Right: right.Group, Epoch: right.Epoch})
+	case r.canReshape():
 		r.reshape(&group.Merge{Right: right.Group, FrozenAt: offer.FrozenAt})
 	}
 	return false

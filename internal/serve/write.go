@@ -78,11 +78,14 @@ func ageOf(request group.Request) (group.Age, bool) {
 
 func (d *Desk) write(c *Call, request group.Request) {
 	r := d.replica
-	if d.answerIfDecided(c, request) || r.State().Frozen() {
+	if d.answerIfDecided(c, request) {
 		return
 	}
 	if !r.Leads() {
 		d.forwardToLeader(c)
+		return
+	}
+	if r.Stopped() {
 		return
 	}
 	for e := range r.InFlight(request.ID()) {

@@ -91,6 +91,11 @@ func (s *Sender) HasRoom(id plan.GroupID, to plan.NodeID) bool {
 	return active < maxOutgoing && toSame < maxOutgoing/2 // one slow node must not take every place
 }
 
+// Sending reports whether a snapshot of a group is on its way, or has only just arrived.
+func (s *Sender) Sending(id plan.GroupID) bool {
+	return slices.ContainsFunc(s.transfers, func(t *outgoing) bool { return t.group == id && t.accepted })
+}
+
 // Send offers a copy the state, which must be the one that the store holds now, with the history
 // from its Horizon on.
 func (s *Sender) Send(to plan.NodeID, term uint64, state *group.State) {
