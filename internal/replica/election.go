@@ -189,6 +189,9 @@ func (r *Replica) considerCandidate(from plan.NodeID, m *wire.Raft) bool {
 	if r.lead != nil {
 		return false // the candidate has also asked who leads
 	}
+	if r.node.Peers.Suspect(from) && e.attempts < 2*politeAttempts {
+		return false // one whose disk is stuck can still win, and would only have to be deposed again
+	}
 	if e.leader != 0 {
 		if e.leader != from && r.node.Peers.Fresh(e.leader) && r.node.Peers.Nonce(e.leader) == e.nonce {
 			return false

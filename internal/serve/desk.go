@@ -84,6 +84,8 @@ type Desk struct {
 	writes writes
 	truces truces
 	sweep  strain.Sweep
+
+	appliedAt clock.Instant // when the replica last applied an entry
 }
 
 // NewDesk returns the desk of a replica.
@@ -246,6 +248,7 @@ func (d *Desk) forwardToLeader(c *Call) {
 
 // Applied must follow each entry that the replica applies.
 func (d *Desk) Applied(e *replica.Entry) {
+	d.appliedAt = d.node.Clock.Now()
 	if request, ok := e.Command.(group.Request); ok {
 		d.writeApplied(request, e.Footprint)
 	}

@@ -37,7 +37,9 @@ func (d *Desk) giveWay(c *Call, age group.Age) bool {
 	var queued bool
 	if prepares { // a write takes no lock, so it delays nobody by going first
 		var longest time.Duration
-		if queued, longest = d.queueAhead(c, age); longest > shedAfter && c.sent == 0 && c.Held == 0 {
+		queued, longest = d.queueAhead(c, age)
+		// A queue that has not moved at all shows a leader that was cut off, and not too much work.
+		if longest > shedAfter && c.sent == 0 && c.Held == 0 && d.node.Clock.Since(d.appliedAt) < shedAfter {
 			d.turnAway(c)
 			return true
 		}
