@@ -71,7 +71,7 @@ func labUpCommand(dir *string) *cobra.Command {
 	flags.StringVar(&opts.Survive, "survive", "", "the loss to survive: node, site or two-sites (default site)")
 	flags.Float64Var(&opts.CapScale, "cap-scale", 1, "multiply the topology's caps by this")
 	flags.IntVar(&opts.MaxProcs, "max-procs", 0,
-		"each node's GOMAXPROCS (default twice its share of the cores)")
+		"each node's GOMAXPROCS (default its share of the cores)")
 	flags.StringArrayVar(&opts.NodeFlags, "node-flag", nil,
 		"a flag for every node, as in --node-flag=--cache-mib=64")
 	return up

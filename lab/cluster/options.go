@@ -29,7 +29,7 @@ type Options struct {
 
 	NodeFlags []string // added to every node's command line
 	NodeEnv   []string // NAME=value, added to every node's environment
-	MaxProcs  int      // each node's GOMAXPROCS; by default, twice its share of the cores
+	MaxProcs  int      // each node's GOMAXPROCS; by default, its share of the cores
 
 	StartTimeout time.Duration // by default, two minutes and a second for each node
 	Logger       *slog.Logger  // told of progress and faults; by default, silent
@@ -64,12 +64,12 @@ func (o Options) withDefaults() (Options, error) {
 	return o, nil
 }
 
-// maxProcs leaves a busy node room to borrow from idle ones, without every node's scheduler and
-// collector behaving as if it owned the machine.
+// maxProcs gives each node its share of the cores. With more, the nodes spend what is spare on waking
+// threads to look for work, and starve each other at the peak.
 func (o Options) maxProcs(nodes int) int {
 	if o.MaxProcs > 0 {
 		return o.MaxProcs
 	}
 	cores := runtime.GOMAXPROCS(0)
-	return max(2, min(cores, 2*cores/nodes))
+	return max(2, min(cores, cores/nodes))
 }
