@@ -41,10 +41,14 @@ type leadership struct {
 
 	heir       plan.NodeID // while handing over
 	handoverAt clock.Instant
+	stayUntil  clock.Instant // it hands over before this only to leave
 }
 
 func (r *Replica) newLeadership() *leadership {
 	l := &leadership{restless: true}
+	if r.election.attempts > 0 {
+		l.stayUntil = r.node.Clock.Now().Add(stayAfterFailover)
+	}
 	l.enlist(r.state.Plan.Copies, r.node)
 	for _, p := range r.tail.plans() {
 		l.enlist(p.Copies, r.node)

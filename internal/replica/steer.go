@@ -19,6 +19,8 @@ const (
 	dropIdleReaderAfter = 2 * time.Second
 	// handoverRest is the time that a group has to itself after a handover has failed.
 	handoverRest = 2 * time.Second
+	// Requests that have waited out a failover get this long to finish, before a handover stops them again.
+	stayAfterFailover = 1200 * time.Millisecond
 )
 
 // wishes are the changes that have been asked of a leader and not yet logged. They end with its term.
@@ -156,9 +158,15 @@ func (r *Replica) steer() {
 		p.Epoch++
 		r.reshape(&group.Replan{Plan: p})
 	case len(p.Outgoing) == 0 && r.cut():
-	case step.Handover != 0 && (l.handoverAt == 0 || r.node.Clock.Since(l.handoverAt) > handoverRest):
+	case step.Handover != 0 && r.mayHandOver():
 		r.handOver(step.Handover)
 	}
+}
+
+func (r *Replica) mayHandOver() bool {
+	l, now := r.lead, r.node.Clock.Now()
+	rested := l.handoverAt == 0 || now.Sub(l.handoverAt) > handoverRest
+	return rested && (now >= l.stayUntil || r.node.Peers.Leaving(r.node.Self))
 }
 
 // cut makes the last of the wished splits, so that the others stay with this group.

@@ -158,7 +158,9 @@ func (o *operator) insist() {
 
 // layout returns a random layout, on the given copies if there are any.
 func (o *operator) layout(protocol plan.Protocol, copies plan.Nodes) plan.Layout {
-	if len(copies) == 0 || (o.scenario.sturdy && len(copies) < 3) {
+	// The bound holds only while a majority of the voters is left, so no site may have two of four.
+	lopsided := o.scenario.timed && len(o.scenario.sites) > 1 && len(copies) > len(o.scenario.sites)
+	if len(copies) == 0 || lopsided || (o.scenario.sturdy && len(copies) < 3) {
 		copies = o.place()
 	}
 	mixed := shuffled(o.world, copies)

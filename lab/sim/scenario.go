@@ -18,7 +18,7 @@ type scenario struct {
 
 	// A timed run has one failure at a time, and no other trouble, so the two-second bound applies.
 	timed bool
-	// In a sturdy run every layout survives the loss of a site, or with one site, of a node.
+	// In a sturdy run every group has three voters or more, so disks can be lost.
 	sturdy     bool
 	controlled bool // the controller is on
 	drift      bool

@@ -29,7 +29,7 @@ func TestMain(m *testing.M) { labtest.Main(m) }
 
 // share returns how many seeds an ordinary run of the tests has time for.
 func share() uint64 {
-	const usual = 100
+	const usual = 1000
 	info, _ := debug.ReadBuildInfo()
 	switch {
 	case slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}):
