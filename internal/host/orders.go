@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/route"
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
@@ -127,7 +128,7 @@ func (c *localCopy) status() *wire.GroupStatus {
 	state := c.state()
 	return &wire.GroupStatus{
 		Descriptor: state.Descriptor(), Plan: *state.Plan, Leader: c.host.node.Self,
-		Switching: c.replica.Switching(), Locks: len(state.Locks()),
+		Switching: c.replica.Switching() || slices.ContainsFunc(state.Plan.Copies, c.host.departing), Locks: len(state.Locks()),
 		Usage: c.usage(), Waits: c.host.controller.Waits(state.ID),
 	}
 }
@@ -135,6 +136,12 @@ func (c *localCopy) status() *wire.GroupStatus {
 func (c *localCopy) usage() wire.Usage {
 	u := c.size.usage
 	return wire.Usage{LiveBytes: u.LiveBytes, LiveKeys: u.LiveKeys, TotalBytes: u.TotalBytes + c.size.written}
+}
+
+// departing reports whether a node's copies have yet to be moved or rebuilt elsewhere.
+func (h *Host) departing(id plan.NodeID) bool {
+	member, _ := h.node.Peers.Roster().Member(id)
+	return member.Standing == roster.Removed
 }
 
 // keyBefore returns a key of the group that ends at start.

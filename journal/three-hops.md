@@ -1,0 +1,46 @@
+# Three hops for a write, not four
+
+## The problem
+
+The night is about 70% of all the waiting in Harbourline's day, and nearly all of it is writes from
+other sites. Plain Raft takes each of those to the leader, on to the other copies, back, and home.
+
+## The option
+
+Stability follows from acknowledgements alone, so the writer's own copy can count them. The leader marks
+such an entry *direct*, and the voters and readers send their acknowledgements to that copy as well.
+
+Milliseconds for one write, on virtual time with 0.5 ms syncs, from each site in turn:
+
+| plan | path | rotterdam | genoa | newark | longbeach | singapore | mean |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `owner` at rotterdam | four hops | 20.5 | 40.5 | 100.5 | 160.5 | 170.5 | 98.5 |
+| | direct | 20.5 | 20.5 | 80.5 | 143 | 153 | 83.5 |
+| `rowaa` at rotterdam | four hops | 150.5 | 170.5 | 230.5 | 290.5 | 300.5 | 228.5 |
+| | direct | 150.5 | 155.5 | 190.5 | 205.5 | 205.5 | 181.5 |
+| `quorum` at genoa | four hops | 115.5 | 95.5 | 190.5 | 245.5 | 230.5 | 175.5 |
+| | direct | 98 | 95.5 | 98 | 155.5 | 153 | 120 |
+
+Genoa and newark get two hops under `owner`, since they are voters and their own acknowledgement
+completes the count. The four-hop code is the commit tagged `baseline`.
+
+## Its cost, and how that is confined
+
+The leader is no longer the first to know, so its reads must wait for writes in flight. By day that
+would hurt: each region reads its own hot keys at the leader, through a 150 ms window. So only an entry
+from another site is direct, and the leader waits only up to the last such entry. By day there are none.
+
+A copy counts only in the plain case: an entry of the current term, no change of plan in between, no
+reader excused. Otherwise the leader's notice comes a little later. `spec/readers.pml` and
+`spec/voters.pml` check those conditions, and the simulation runs with the path on.
+
+## Not built, and why
+
+*Echoing to every reader, to shorten holds on hot keys.* Under `rowaa` that is 20 more messages for each
+write. By arithmetic the hold would fall at the far sites and rise at the leader's and its neighbour's,
+with the sum about the same.
+
+## A consequence that was not expected
+
+It helps the fixed protocols too, and `rowaa` most. On `ring.yaml` it takes away the one case in which
+`quorum` was the cheapest of the three: see [model.md](model.md).
