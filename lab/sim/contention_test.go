@@ -20,6 +20,7 @@ import (
 // The keys are those of package chaos: on each shelf, the accounts and then the registers.
 const (
 	shelves, accounts, registers, deletable = 6, 4, 16, 4
+	forcedShelves                           = 4
 	shelfSize                               = accounts + registers
 )
 
@@ -46,7 +47,7 @@ func newTally() *tally {
 	return &tally{map[string][]time.Duration{}, map[string]int{}, map[string]int{}, map[string]int{}}
 }
 
-// gather starts a cluster with a group for each shelf, under random protocols and leaders.
+// gather starts a cluster with a group or two for each shelf, under random protocols and leaders.
 func gather(seed uint64) *crowd {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), counts: make(map[string]int)}
 	s := &scenario{sites: []int{1, 1, 1, 1, 1}, keys: shelves * shelfSize, sturdy: true, segmentBytes: 48 << 10}
@@ -71,20 +72,28 @@ func gather(seed uint64) *crowd {
 	o.aim(keys.System.Start, o.layout(plan.Quorum, nil))
 	o.aim(keyName(0), o.layout(plan.Rowaa, nil))
 	settle()
-	for shelf := 1; shelf < shelves; shelf++ {
+	split := func(key int) {
 		p := o.machines[0].process
-		p.input(func() { p.host.Split(keyName(shelf*shelfSize), func(error) {}) })
+		p.input(func() { p.host.Split(keyName(key), func(error) {}) })
 		settle()
+	}
+	for shelf := 1; shelf < shelves; shelf++ {
+		split(shelf * shelfSize)
 	}
 	for shelf := range shelves {
 		c.switchShelf(shelf)
 	}
 	settle()
+	for shelf := range forcedShelves {
+		split(register(shelf, 1+c.IntN(registers-1)))
+	}
 	return c
 }
 
 func (c *crowd) switchShelf(shelf int) {
-	c.operator.aim(keyName(shelf*shelfSize), c.operator.layout(pick(c.world, plan.Rowaa, plan.Quorum, plan.Owner), nil))
+	goal := c.operator.layout(pick(c.world, plan.Rowaa, plan.Quorum, plan.Owner), nil)
+	c.operator.aim(keyName(shelf*shelfSize), goal)
+	c.operator.aim(keyName(register(shelf, registers-1)), goal)
 }
 
 // every does something at random times until the clients stop.
@@ -179,9 +188,20 @@ func (c *crowd) update(m *machine, kind string, keys []int, writes int, orElse [
 
 func register(shelf, n int) int { return shelf*shelfSize + accounts + n }
 
+// shelf picks a shelf. Those that are not forced to switch are used less.
+func (c *crowd) shelf() int {
+	for {
+		if shelf := c.IntN(shelves); shelf < forcedShelves || c.chance(0.28) {
+			return shelf
+		}
+	}
+}
+
 func (c *crowd) someRegisters(n int) (keys []int) {
-	for _, i := range c.Perm(shelves * registers)[:n] {
-		keys = append(keys, register(i/registers, i%registers))
+	for len(keys) < n {
+		if key := register(c.shelf(), c.IntN(registers)); !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
 	}
 	return keys
 }
@@ -190,7 +210,8 @@ func between(from, to int) step { return step{kind: kv.OpRange, from: from, to: 
 
 // mixed is the mix of package chaos, less the tasks that share no keys.
 func (c *crowd) mixed(m *machine) {
-	two := c.Perm(shelves)
+	two, start := c.Perm(shelves), register(c.shelf(), 0)
+	all := between(start, start+registers)
 	only := func(kind string, steps ...step) { c.ask(m, kind, func(o *operation) { o.then = steps }, nil) }
 	switch n := c.IntN(100); {
 	case n < 34:
@@ -198,12 +219,12 @@ func (c *crowd) mixed(m *machine) {
 	case n < 44:
 		c.ask(m, "put", func(o *operation) { c.puts(o, c.someRegisters(1)) }, nil)
 	case n < 46:
-		only("delete", c.workload.deletion(register(two[0], c.IntN(deletable))))
+		only("delete", c.workload.deletion(register(c.shelf(), c.IntN(deletable))))
 	case n < 51:
 		keys := c.someRegisters(1)
 		c.update(m, "compare-and-swap", keys, 1, c.gets(keys))
 	case n < 59:
-		first := register(two[0], c.IntN(registers/2))
+		first := register(c.shelf(), c.IntN(registers/2))
 		only("scan", between(first, first+registers/2+1))
 	case n < 71:
 		c.read(m, c.someRegisters(2+c.IntN(4)), nil)
@@ -223,11 +244,11 @@ func (c *crowd) mixed(m *machine) {
 			steps = append(steps, between(shelf*shelfSize, shelf*shelfSize+accounts))
 		}
 		only("audit", steps...)
-	case n < 89 && len(c.recent) > 0:
-		write := c.recent[len(c.recent)-1]
-		c.ask(m, "snapshot", func(o *operation) {
-			o.then, o.at = []step{between(register(two[0], 0), register(two[0], registers))}, write.result.Revision
-		}, nil)
+	case n < 87:
+		only("scan", all)
+	case n < 92 && len(c.recent) > 0:
+		at := c.recent[len(c.recent)-1].result.Revision
+		c.ask(m, "snapshot", func(o *operation) { o.then, o.at = []step{all}, at }, nil)
 	}
 }
 
@@ -302,7 +323,7 @@ func crowds(t testing.TB, seeds uint64, script func(*crowd) *Failure) *tally {
 
 func switching(rate int, lasts time.Duration) func(*crowd) *Failure {
 	return func(c *crowd) *Failure {
-		c.every(1500*time.Millisecond, func() { c.switchShelf(c.IntN(4)) })
+		c.every(1500*time.Millisecond, func() { c.switchShelf(c.IntN(forcedShelves)) })
 		return c.play(rate, lasts, c.mixed)
 	}
 }
