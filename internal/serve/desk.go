@@ -45,10 +45,11 @@ type Call struct {
 	hurry   bool // it is known to have got nowhere, and is not merely late
 	sent    int  // how often it has been passed on or proposed
 
-	parkedAt  clock.Instant // zero unless it waits for a lock
-	nextHop   plan.NodeID
-	forwarded uint64
-	probes    []uint64
+	parkedAt   clock.Instant // zero unless it waits for a lock
+	underTruce bool          // a truce held it when it was last started
+	nextHop    plan.NodeID
+	forwarded  uint64
+	probes     []uint64
 }
 
 // NewCall returns the call for a request that has just arrived.
@@ -312,7 +313,7 @@ func (d *Desk) Tick() bool {
 		return c.desk != d
 	})
 	d.reads.sweep()
-	d.wake(d.truces.expire(now))
+	d.tendTruces()
 	if d.replica.Leads() {
 		d.chaseLocks()
 	}

@@ -44,7 +44,8 @@ func (d *Desk) giveWay(c *Call, age group.Age) bool {
 			return true
 		}
 	}
-	if !queued && !d.locked(c) && !d.truces.hold(c.Footprint.Writes, age) {
+	c.underTruce = d.truces.hold(c.Footprint.Writes, age, prepares, d.node.Clock.Reading())
+	if !queued && !c.underTruce && !d.locked(c) {
 		return false
 	}
 	d.writes.park(c, d.node.Clock.Now())

@@ -16,7 +16,7 @@ import (
 
 const (
 	// A read of one key waits this long for a lock to go, and then lets its coordinator look into it.
-	lockPatience = 500 * time.Millisecond
+	lockPatience = 300 * time.Millisecond
 	maxListed    = 64 // locks in one reply
 )
 
@@ -222,6 +222,7 @@ func (d *Desk) evaluateLatest(c *Call) {
 			d.evaluate(c, read(body.Txn, state.Revision, d.replica.Header(set)))
 		case oneKey && c.Held < lockPatience: // many keys might never all be free at once
 			d.writes.park(c, d.node.Clock.Now())
+			c.retryAt = min(c.retryAt, d.node.Clock.Now().Add(lockPatience-c.Held))
 		default:
 			d.finish(c, d.survey(c, group.Refused))
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/group"
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
 
@@ -20,6 +21,9 @@ import (
 const (
 	// A reader that still wants its truce asks again before this.
 	truceLapses = 800 * time.Millisecond
+	// A writer of this age is held no more. Otherwise a backlog of writers, let go all at once, makes
+	// the next reads slow, and their truces make the next backlog.
+	exemptAfter = 1500 * time.Millisecond
 	maxTruces   = 4096
 )
 
@@ -56,25 +60,44 @@ func (t *truces) end(reader group.Age) keys.Set {
 }
 
 // expire ends the truces that have lapsed, and returns their keys.
-func (t *truces) expire(now clock.Instant) keys.Set {
+func (t *truces) expire(now clock.Instant) []keys.Span {
 	var freed []keys.Span
 	for reader, asked := range t.byReader {
 		if now.Sub(asked.askedAt) > truceLapses {
 			freed = append(freed, t.end(reader)...)
 		}
 	}
-	return keys.NewSet(freed...)
+	return freed
 }
 
-// hold reports whether a writer of some keys must wait.
-func (t *truces) hold(writes keys.Set, age group.Age) bool {
+// hold reports whether a writer of some keys must wait, at a reading of the clock.
+func (t *truces) hold(writes keys.Set, age group.Age, prepares bool, now kv.Revision) bool {
+	if exempt(age, now) {
+		return false
+	}
 	for asked := range t.byKeys.Overlapping(writes) {
-		if age.Born > asked.From {
+		if age.Born > asked.From && (prepares || !asked.Alone) {
 			return true
 		}
 	}
 	return false
 }
+
+// tendTruces lets go the writers whose truce has lapsed, or who have waited long enough.
+func (d *Desk) tendTruces() {
+	if len(d.truces.byReader) == 0 {
+		return
+	}
+	freed := d.truces.expire(d.node.Clock.Now())
+	d.each(func(c *Call) {
+		if age, _ := ageOf(requestOf(c)); c.underTruce && exempt(age, d.node.Clock.Reading()) {
+			c.underTruce, freed = false, append(freed, c.Footprint.All...)
+		}
+	})
+	d.wake(keys.NewSet(freed...))
+}
+
+func exempt(age group.Age, now kv.Revision) bool { return now-age.Born > clock.Revisions(exemptAfter) }
 
 func (d *Desk) noteTruce(c *Call, body *wire.Truce) {
 	if !d.replica.Leads() {

@@ -17,7 +17,8 @@ const (
 	// A read asks for a truce once it has been trying for this long, and again this often.
 	truceAfter = 400 * time.Millisecond
 	truceEvery = 300 * time.Millisecond
-	// Reads that began within one such stretch of the clock share a truce: the same writers wait.
+	// A truce begins at the next multiple of this, so that many reads share one, and so that it has
+	// mostly reached all the leaders by then.
 	truceStretch = 800 * time.Millisecond
 	// If even that has not helped by now, it joins the queues for locks, in which nobody starves.
 	locksAfter = 3 * time.Second
@@ -70,10 +71,10 @@ func (r *reading) judge(got parts) {
 		r.endTruce()
 		r.commit(r.op)
 		return
-	case r.survey.round > 2 && trying >= truceAfter && (r.truceAt == 0 || r.Clock.Since(r.truceAt) > truceEvery):
+	case trying >= truceAfter && (r.truceAt == 0 || r.Clock.Since(r.truceAt) > truceEvery):
 		stretch := clock.Revisions(truceStretch)
 		r.truceAt = r.Clock.Now()
-		r.truce((r.op.age.Born/stretch + 1) * stretch)
+		r.truce(((r.op.age.Born+clock.Revisions(truceAfter))/stretch + 1) * stretch)
 	}
 	if time.Duration(r.survey.round-4)*10*time.Millisecond > trying {
 		r.after(0, r.confirm) // local rounds take no time, and must not spin
@@ -130,11 +131,11 @@ func (r *reading) canvass(x *suspect, done func(error)) {
 }
 
 func (r *reading) truce(from kv.Revision) {
-	all := r.survey.all
+	all, alone := r.survey.all, len(r.survey.last) == 1
 	r.Router.Start(&route.Job{
 		Keys: all, Origin: r.op.origin, Deadline: r.Clock.Now().Add(truceEvery),
 		Body: func(span keys.Span) wire.Body {
-			return &wire.Truce{Reader: r.op.age, Keys: all.Within(span), From: from}
+			return &wire.Truce{Reader: r.op.age, Keys: all.Within(span), From: from, Alone: alone}
 		},
 		Each: func(keys.Span, *wire.Reply) {},
 		Done: func(error) {},

@@ -48,6 +48,7 @@ type (
 		Reader group.Age
 		Keys   keys.Set
 		From   kv.Revision // zero ends the reader's truce
+		Alone  bool        // the keys are all in this group, whose own writes need not stop
 	}
 	// Recount evaluates a transaction that writes nothing at an earlier revision.
 	Recount struct {

@@ -96,6 +96,7 @@ func (b *Truce) Code(c *codec.Coder) {
 	b.Reader.Code(c)
 	b.Keys.Code(c)
 	codec.Int(c, &b.From)
+	codec.Bool(c, &b.Alone)
 }
 
 // Code implements codec.Value.

@@ -1,0 +1,137 @@
+package txn
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/shapeshift-kv/shapeshift/internal/group"
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+var (
+	left, right = keys.Span{Start: "a", End: "m"}, keys.Span{Start: "m", End: "x"}
+	request     = group.RequestID{Node: 1, Boot: 1, Seq: 7}
+
+	noVoteYet = &group.Outcome{}
+	prepared  = &group.Outcome{Status: group.Prepared, Revision: 130}
+	refused   = &group.Outcome{Status: group.Refused}
+)
+
+const floor = 100
+
+func points(names ...string) (set keys.Set) {
+	for _, name := range names {
+		set = append(set, keys.Point(name))
+	}
+	return set
+}
+
+func seen(span keys.Span, status group.Status, locks ...wire.Lock) part {
+	return part{span, &wire.Reply{Outcome: group.Outcome{Status: status}, Floor: floor, Locks: locks}}
+}
+
+func still(span keys.Span, locks ...wire.Lock) part { return seen(span, group.Done, locks...) }
+func moved(span keys.Span, locks ...wire.Lock) part { return seen(span, group.Refused, locks...) }
+
+func lock(key string, revision kv.Revision, everywhere ...string) wire.Lock {
+	on := points(key)
+	return wire.Lock{Request: request, Revision: revision, Keys: on, Writes: on, Everywhere: points(everywhere...)}
+}
+
+// A round is what the groups say, and what the canvass of the transaction's other keys does.
+type round struct {
+	got  parts
+	vote *group.Outcome
+}
+
+func TestSurvey(t *testing.T) {
+	outside := lock("c", 90, "c", "z")
+	near, far := lock("c", 90, "c", "p"), lock("p", 120, "c", "p")
+	crowded := part{right, &wire.Reply{Outcome: group.Outcome{Status: group.Done}}}
+	resolved := moved(right)
+	resolved.reply.Commits = []wire.Commit{{Request: request, Revision: 125}}
+
+	// Each survey must end with its last round and no sooner, and then read key c at the revision given.
+	for name, test := range map[string]struct {
+		rounds []round
+		at     kv.Revision
+	}{
+		"two groups need a second round": {at: floor, rounds: []round{
+			{got: parts{still(left), still(right)}},
+			{got: parts{still(left), still(right)}},
+		}},
+		"one group may move if the others stand still on both sides of it": {at: floor, rounds: []round{
+			{got: parts{still(left), still(right)}},
+			{got: parts{still(left), moved(right)}},
+			{got: parts{still(left), moved(right)}},
+		}},
+		"two groups may not": {at: floor, rounds: []round{
+			{got: parts{still(left), still(right)}},
+			{got: parts{moved(left), moved(right)}},
+			{got: parts{still(left), moved(right)}},
+			{got: parts{moved(left), still(right)}},
+			{got: parts{still(left), still(right)}},
+		}},
+		"a transaction that is short of a vote is left out": {at: 89, rounds: []round{
+			{got: parts{moved(left, outside), still(right)}},
+			{got: parts{still(left, outside), still(right)}, vote: noVoteYet},
+		}},
+		"and so is one that was refused": {at: 89, rounds: []round{
+			{got: parts{moved(left, outside), still(right)}},
+			{got: parts{still(left, outside), still(right)}, vote: refused},
+		}},
+		"one that has just been found to commit may have done so after the instant": {at: 130, rounds: []round{
+			{got: parts{moved(left, outside), still(right)}},
+			{got: parts{still(left, outside), still(right)}, vote: prepared},
+			{got: parts{still(left, outside), still(right)}},
+		}},
+		"a canvass with no answer shows nothing": {at: 89, rounds: []round{
+			{got: parts{moved(left, outside), still(right)}},
+			{got: parts{still(left, outside), still(right)}},
+			{got: parts{still(left, outside), still(right)}, vote: noVoteYet},
+		}},
+		"a new lock must be canvassed": {at: 89, rounds: []round{
+			{got: parts{still(left), still(right)}},
+			{got: parts{still(left, outside), still(right)}},
+			{got: parts{still(left, outside), still(right)}, vote: noVoteYet},
+		}},
+		"locks on all its keys show that it committed": {at: 120, rounds: []round{
+			{got: parts{moved(left, near), moved(right, far)}},
+			{got: parts{still(left, near), still(right, far)}},
+		}},
+		"so does a group that has resolved it": {at: 125, rounds: []round{
+			{got: parts{moved(left, near), resolved}},
+			{got: parts{still(left, near), still(right)}},
+		}},
+		"a lone group need not stand still": {at: 89, rounds: []round{
+			{got: parts{moved(left, outside)}},
+			{got: parts{moved(left, outside)}, vote: noVoteYet},
+		}},
+		"locks that were not listed are in the way": {at: floor, rounds: []round{
+			{got: parts{still(left), still(right)}},
+			{got: parts{still(left), crowded}},
+			{got: parts{still(left), still(right)}},
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := &survey{all: keys.Set{{Start: "a", End: "x"}}, round: 1}
+			var state parts
+			for i, r := range test.rounds {
+				if r.vote != nil {
+					s.hear(s.suspects[0], s.suspects[0].unheard, *r.vote)
+				}
+				var known bool
+				if state, known = s.conclude(r.got); known != (i == len(test.rounds)-1) {
+					t.Fatalf("round %d: known is %v", i+1, known)
+				}
+			}
+			pieces := s.pieces(state[0])
+			i := slices.IndexFunc(pieces, func(p wire.Piece) bool { return p.Span.Contains("c") })
+			if pieces[i].At != test.at || pieces[0].At != floor || pieces[len(pieces)-1].Span.End != left.End {
+				t.Errorf("got %v, want c at %d and the rest at the floor", pieces, test.at)
+			}
+		})
+	}
+}
