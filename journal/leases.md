@@ -17,7 +17,7 @@ And the steps are in series: suspect, elect, commit, then wait, once for each gr
 
 **A session for each node** (chosen). A plan names a reader with a session of its node. Grantors renew
 all sessions of a node with one heartbeat, and when asked to evict one they refuse it for ever.
-"A majority of these copies have ended that session" is then a lasting fact about nodes. It needs no
+"Enough of these copies have ended that session" (half of them: see [bugs.md](bugs.md)) is then a lasting fact about nodes. It needs no
 log entry, is established once for all groups, and can be gathered while the election is going on.
 
 The second was not obviously enough, because it is all or nothing: a site behind a full link should
@@ -54,5 +54,5 @@ harmless: nobody evicts a reader that is not holding up a write. On virtual time
 
 - *Grantors end any session that lapses, unasked.* It is simpler, but a node that has been paused
   finds that everybody has lapsed, and makes the whole cluster start new sessions. For the same reason
-  a leader evicts only while it is freshly in touch with a majority.
+  a leader evicts only while it is freshly in touch with half of the copies.
 - *Tie the leader's lease to elections.* The leader is just a reader, so Raft's votes need no lease rule.

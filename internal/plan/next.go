@@ -109,7 +109,8 @@ func changeMembers(p *Plan, leader NodeID, condition func(NodeID) Condition) boo
 	}
 	for _, id := range p.Copies {
 		_, reads := p.Reader(id)
-		idle := !p.Goal.Copies.Has(id) && !p.Voters.Has(id) && !reads
+		// A leader that was elected just before it lost its vote must hand over first.
+		idle := !p.Goal.Copies.Has(id) && !p.Voters.Has(id) && !reads && id != leader
 		if idle && (complete || !condition(id).Alive) {
 			p.Copies = p.Copies.Without(id)
 			return true

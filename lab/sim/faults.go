@@ -91,7 +91,9 @@ func isolate(n *nemesis, victims []*machine, lasts time.Duration) {
 func cutOneWay(n *nemesis, victims []*machine, lasts time.Duration) {
 	mute := n.chance(0.5)
 	n.note("one-way cut", "%v for %v, of what they send %v", ids(victims), lasts, mute)
-	n.cut(allLanes, lasts, func(from, to int) bool { return among(victims, from) == mute && among(victims, to) != mute })
+	n.cut(allLanes, lasts, func(from, to int) bool {
+		return among(victims, from) == mute && among(victims, to) != mute
+	})
 }
 
 // cutSomeLinks leaves the victims in touch with only some of the others.

@@ -100,7 +100,8 @@ func (o *operation) play(succeeded bool, key int, v version, revision kv.Revisio
 				created = v.record.Created
 			}
 			v = version{exists: true, record: kv.Record{
-				Key: keyName(key), Value: s.value, Created: created, Modified: revision, Version: v.record.Version + 1,
+				Key: keyName(key), Value: s.value,
+				Created: created, Modified: revision, Version: v.record.Version + 1,
 			}}
 		}
 	}

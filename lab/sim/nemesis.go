@@ -82,7 +82,8 @@ func (n *nemesis) storm() {
 	for end := n.now + n.between(3*time.Second, 8*time.Second); n.now < end && n.failure == nil; {
 		key := n.reshape()
 		if n.active < 3 && n.chance(rate) {
-			strike, lasts := pick(n.world, n.faults...), n.between(0, pick[time.Duration](n.world, 1, 3, 3, 6)*time.Second)
+			strike := pick(n.world, n.faults...)
+			lasts := n.between(0, pick[time.Duration](n.world, 1, 3, 3, 6)*time.Second)
 			if n.chance(0.01) {
 				lasts = 40 * time.Second // long enough for the controller to give up on a node
 			}

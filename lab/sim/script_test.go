@@ -108,7 +108,8 @@ func TestAVoterThatSkippedASplitStillVotes(t *testing.T) {
 	mend := s.network.censor(rightHalf)
 	s.boot(s.byID[3], false)
 	s.expect(5*time.Second, func() error {
-		if replicas := s.byID[3].process.host.Replicas(); len(replicas) != 1 || replicas[0].State().Span.End != keyName(2) {
+		replicas := s.byID[3].process.host.Replicas()
+		if len(replicas) != 1 || replicas[0].State().Span.End != keyName(2) {
 			return errors.New("node 3 does not have the left half alone")
 		}
 		return nil
@@ -138,7 +139,8 @@ func TestAnEvictedLeaderReadsAgainInItsIdleGroups(t *testing.T) {
 	s.cutAt(2)
 	s.expect(5*time.Second, s.inPlace)
 	s.move(3, 2, 1, 3)
-	mend := s.network.disturb(&linkFault{lanes: allLanes, loss: 1}, func(from, to int) bool { return from == 0 || to == 0 })
+	cut := &linkFault{lanes: allLanes, loss: 1}
+	mend := s.network.disturb(cut, func(from, to int) bool { return from == 0 || to == 0 })
 	s.after(1200*time.Millisecond, mend)
 	s.put(2, 3, bound)
 	s.sleep(time.Second)

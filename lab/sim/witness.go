@@ -72,7 +72,9 @@ func newWitness(w *world, s *scenario) *witness {
 	for key := range versions {
 		versions[key] = []version{{}}
 	}
-	return &witness{w, versions, make(map[entryID]digest), make(map[group.RequestID]int), make(map[lockID]time.Duration)}
+	return &witness{
+		w, versions, make(map[entryID]digest), make(map[group.RequestID]int), make(map[lockID]time.Duration),
+	}
 }
 
 func (w *witness) applied(p *process, state *group.State, e *replica.Entry) {

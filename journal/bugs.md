@@ -1,0 +1,101 @@
+# Every bug found
+
+How each showed, its cause, and what catches it now. Add new ones at the end.
+
+## Found by the simulation
+
+What a seed does changes with every change to the protocol, so a seed number here is only where the
+bug was first seen. The tests named are in `lab/sim/script_test.go` unless another package is given.
+Those in that file were each seen to fail with the fix taken out.
+
+No seed has yet got a wrong answer from the unplanted code. Numbers 1, 2, 4 and 7 could have cost
+data or lost a group for good.
+
+### Groups that stopped
+
+1. **Losing a site while a copy moved inside it stopped writes until the site came back.** Seeds
+   843, 934 and 1009, as delays of 2.1 to 3.8 s that ended with the fault. During the move that site
+   has two of the group's four copies. The voters kept their majority, but ending a dead reader's
+   session took a majority of the copies, which is three. A session needs a majority to be *held*, so
+   half are enough to end it. `TestASiteIsLostWhileItHasTwoOfFourCopies`.
+2. **A voter without a copy would not vote.** Seeds 673, 771 and 784: no leader, ever. A node that
+   catches up by snapshot skips the splits in between, and so is a voter of groups that it does not
+   have. Only a leader can send it those, and after one more failure a leader needed its vote. A node
+   that has never had a copy now votes as an empty log would. `TestAVoterThatSkippedASplitStillVotes`,
+   and `replica.TestANodeThatNeverHadACopyVotesOnceInATerm`.
+3. **Copies followed an heir that never took over.** Seed 138. The leader that proposed a split was
+   deposed and skipped it by snapshot, but its node was alive, so a follower in the new group went on
+   believing in it and refused every candidate. A follower now asks after a leader that has given it
+   no entry, and every ask is answered. `replica.TestAnHeirThatNeverTakesOverIsGivenUp`.
+4. **A copy acknowledged a merge that it could never apply.** Seed 606: it had been removed and added
+   again, and caught up by the log across a merge made in its absence. The first fix, taking no entries
+   past one's own removal, was too narrow. In seed 442 a snapshot displaced the right half while the
+   left was being installed; three more merges queued behind that one, and the last belonged to a
+   leader. Now a copy takes a merge into its log only if its node holds the other half's freeze, and
+   otherwise asks for a snapshot. `replica.TestAMergeIsNotAcknowledgedWithoutItsOtherHalf`.
+5. **Word of a later commit hid an earlier one.** By reading, while on number 2. A copy kept only the
+   newest committed position that it had heard of. If that was of a later term it vouched for nothing,
+   and a merge could not make its other half apply the freeze. Nor could it if that half led, and its
+   followers had merged already. `replica.TestWordOfALaterTermDoesNotHideAnEarlierCommit`; no test
+   for the leader's case.
+6. **A snapshot could drop the right half of a split from a copy that had acknowledged it.** By
+   reading, while on number 2. The keys might then be on one disk only. A copy now applies the
+   group's last split, if it has it, before it takes a snapshot. No test. What remains: a copy that
+   is removed from the left half, or whose group is merged away, before it has applied the split.
+7. **The controller dropped a draining voter that had no replacement.** Seed 1626. The site's other
+   node was down, so the voters went from three sites to two, and a disk lost at that moment left the
+   group without a majority for good. `TestADrainingVoterStaysUntilItIsReplaced`.
+8. **A copy's removal could be forgotten.** By reading, against the model check's rules. The store
+   could forget a copy before the log had its tombstone, and an old snapshot might then revive a
+   voter without its entries. The store now waits for the log. No test.
+
+### Work that never finished
+
+9. **Removed copies stayed for ever.** Seeds 331, 367, 549 and 1196. The news of a removal was sent
+   once, and a crash could also undo the discarding. Each node now asks a peer about one of its
+   copies every 250 ms. `TestACopyThatMissedItsRemovalGoes`.
+10. **A leader whose session had been ended never read again in its idle groups.** Seeds 322, 428
+    and 1194. A peer's new session woke the groups shared with it, but the node's own woke none.
+    `TestAnEvictedLeaderReadsAgainInItsIdleGroups`.
+11. **Neighbours on different nodes of a site never merged.** Six of 500 seeds, once a healthy cluster
+    was required to finish a merge. In `a, s = s[i], slices.Delete(s, i, i+1)` the deletion may run
+    first, and it zeroes the element. `TestNeighboursOnDifferentNodesMerge`. The same code also followed
+    a neighbour that was in mid-move onto two nodes of one site (seeds 748 and 1345), and could not
+    finish a move of its own (seed 2382). Seeds alone catch those two.
+12. **A copy could need snapshots for ever.** Seed 27638, with 1 KB of log in memory. The entries that
+    follow a snapshot were shed before it arrived. A quarter of the budget is now spared for such a
+    group; one that writes more than that during each snapshot still cannot catch up. Seeds alone.
+
+### Delays of more than two seconds
+
+13. **The locks of a coordinator that had given up, but was alive, were left for 2.5 s.** Seeds 1116
+    and 112. It had been cut off, and its prepares arrived when the cut healed. It now finishes its
+    own attempts. `TestACoordinatorThatWasCutOffClearsItsLocks`.
+14. **The fix for number 1 made every live coordinator look dead.** By reading, while on number 13.
+    One caller passes no copies, and half of none is none. Locks were taken for abandoned after 0.45 s
+    in place of 2.5 s, which cost retries only. No test.
+15. **A failure during a freeze stopped the keys for 2.0 to 2.2 s.** Seeds 12094 and 12864. After the
+    election came four rounds in a row: the neighbour's own change of plan, its refusal, the thaw,
+    and the write. A refusal no longer waits its turn, and writes follow the thaw into the log.
+16. **A delegated read was thrown away just before it finished.** Seed 7216, 2.6 s. It is now raced
+    against the read that replaces it.
+17. **A node with a stuck disk won an election.** Seed 29339, 2.2 s. Its peers' two votes were a
+    majority without its own. Voters now refuse pre-votes to a node that they suspect.
+18. **A new leader handed over at once, with the backlog unfinished.** Seed 21668, 2.005 s. After a
+    failover it now stays for 1.2 s.
+19. **A leader that had been cut off turned work away when it came back.** Seed 29562. It took the
+    age of its queue for overload.
+
+Timed seeds alone catch numbers 15 to 19.
+
+### Crashes
+
+20. **A leader removed its own copy, and panicked at its next proposal.** Seeds 1156 and 6244 of the
+    first run of 10,000. It was elected under a joint configuration, committed the entry that took
+    its vote, and then found itself an idle copy. `plan.TestALeaderNeverRemovesItself`.
+
+### Not fixed
+
+- **A read of several busy groups can take more than 2 s across a failure.** It needs several rounds
+  even in good health, and a failover of 1.1 to 1.7 s comes on top. [simulation.md](simulation.md)
+  has the rate. Those seeds fail, and the check has been left as it is.

@@ -1,0 +1,75 @@
+# Simulating the production code
+
+## The problem
+
+The model check covers the rules, and not the code. Real processes under faults run the code, but in
+real time, and a failure there cannot be run again. The bugs that matter need a fault to land within
+a few milliseconds of a split or a change of voters, so they need hours of faults, aimed, and a way to
+replay the one that hit.
+
+`lab/sim` runs `host.Host` with the real store, log and codec on virtual time. The server has two
+things for its sake, and neither injects a fault: `Config.Witness`, which is shown each applied entry,
+and `control.Settings.Manual`, which keeps the controller from undoing a forced layout.
+
+    go test ./lab/sim                                   1,000 seeds, and the scripts
+    go test ./lab/sim -run Seeds -v -seeds 10000        add -timed for those held to the 2 s bound
+    go test ./lab/sim -run Seeds -seed 17 -trace        every packet, entry, fault and operation
+    go run ./lab/sim/plant                              twenty bugs, each caught
+
+## Decisions
+
+**An exact check of the history, not a search.** Porcupine must search for an order. Transactions tie
+all keys into one history, and each write of unknown outcome stays open to its end. That was reasoning
+only: no version with Porcupine was built. Here a witness reads a copy's keys after each entry, which
+gives every key's versions in order, and their writers. Each operation is replayed on them by a small
+model that shares no code with `kv`, and the constraints that this gives must have no cycle with real
+time. It also says whether a write that was "not applied" was. It is lenient in one case: an operation
+that fits several versions of a key (deleted twice during one read, or a condition false throughout)
+is placed only between the first and the last. The witness looks inside the nodes; `shapeshift chaos`
+is the check that does not.
+
+**Each seed leaves most things out.** It takes up to nine of seventeen kinds of fault, and its own mix of
+operations, shape of cluster, log sizes and rate of change. Half of the faults wait for a cue: a
+handover, a vote, a snapshot's chunk, a freeze or a rotation of the log. The controller is on in 30%.
+
+**Timed seeds are apart.** A fifth of the seeds have one failure at a time (a crash, pause, cut, stuck
+disk or shutdown of a node or a site) during a switch, split or merge. Every operation at a healthy
+node must then succeed within 2 s *in all*, which is stricter than the promise of 2 s of delay. A site
+that is cut off must refuse from 2 s on.
+
+**Disks are lost only within the promises**: when every group would keep a majority, and an old disk
+only once the others have had a calm second to hear from a later state of it.
+
+**Bugs are planted with `go test -overlay`**, as one replaced piece of text each. A plant whose text has
+changed is reported, not skipped.
+
+**Findings are pinned by scripts.** One more message anywhere changes all that a seed does, so a seed
+is no regression test.
+
+## What was wrong in the simulation itself
+
+- The witness took a frozen group's view of its keys for the truth, although the neighbour may
+  already have merged them and written on (seeds 338 and 728). It now takes no versions from one.
+- Forced layouts sometimes gave one site two of four voters, and that site was then destroyed or
+  failed under the bound (seeds 239, 449 and 26627). No promise covers that. Such layouts remain, but
+  not in timed seeds, and no disk is lost that a majority needs.
+- Coding each copy's whole state after each entry took 35% of the time, and one seed took 90 s. With
+  contended transactions a state holds many votes. The state is now compared
+  at every sixteenth entry, at each reshape and at the end; the keys are still compared at every one.
+- The check that idle groups are silent no longer counts `Locate`, since nodes now send one every
+  250 ms however many groups they have.
+
+## Wrong guesses
+
+I expected wrong answers from a core that had barely run, and nondeterminism from Go's maps and
+Pebble's goroutines. There was neither: 200 seeds run twice sent the same packets at the same times.
+What was broken was recovery, mostly where splits, merges and snapshots meet. See [bugs.md](bugs.md).
+
+## Not covered
+
+The loop, transport and gRPC; membership through the system group (the simulation writes the roster
+itself); disk errors and corruption; torn writes; limits on bandwidth; more than ten nodes, twelve keys
+or a few hundred operations a second; background work that overlaps a turn.
+
+## Results
+
