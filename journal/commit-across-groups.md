@@ -33,20 +33,22 @@ used the one floor for both, and was wrong as soon as a coordinator restarted. R
 the range that has been resolved everywhere. Votes outside it belong to a coordinator that gave up, and
 the leader finishes those itself before it forgets them. There is no third round in the common case.
 
-**Older waits, younger is refused.** Waiting happens at the leader, outside the log, and a waiter is
-proposed as soon as the entry that frees it has been *proposed*, which takes one commit off each
-hand-over of a hot key. A transaction whose comparison is already false, and that has no `Else`, is
-refuted without taking a lock.
+**Writers queue by age.** Waiting happens at the leader, outside the log, and a waiter is proposed as
+soon as the entry that frees it has been *proposed*, which takes one commit off each hand-over of a hot
+key. An older transaction that waits for a younger one has it finished, which breaks any deadlock. One
+whose comparison is already false, and whose `Else` writes nothing, is refuted without taking a lock.
+At first the younger was refused instead, and that collapsed: see [contention.md](contention.md).
 
 **Reads confirm instead of locking.** Read every group, then ask each whether anything has changed. Under
 `rowaa` both rounds are local. If the readers are all in one other site, the whole read is handed to a
-node there, so the ocean is crossed once. After two failures the read takes locks, so it cannot starve.
+node there, so the ocean is crossed once. [contention.md](contention.md) says how a read gets past locks
+and busy keys. Only after 3 s does it take locks, so that it cannot starve.
 
 ## Wrong guesses
 
 - *When confirmation fails, fall back to a snapshot at the highest revision seen.* That is serializable
   but not strictly so: revisions of unrelated groups need not follow real time, so the snapshot could
-  hold a later write and miss an earlier one. Hence the locks.
+  hold a later write and miss an earlier one. Hence the further rounds.
 - *Confirm by reading again and comparing.* A key created and deleted between the rounds looks
   unchanged. Confirmation asks for any version, tombstones included.
 - *Any copy can answer from its ledger.* Only for keys that it still holds. Review of the model showed

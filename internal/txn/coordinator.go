@@ -2,7 +2,7 @@
 //
 // A transaction in one group is one log entry, or one read. Across groups, a write is one round of
 // votes whose outcome is a function of the votes alone (commit.go), and a read is checked instead
-// of locked (read.go). A coordinator keeps nothing on disk: if it dies, whoever meets its locks
+// of locked (survey.go). A coordinator keeps nothing on disk: if it dies, whoever meets its locks
 // can finish the job.
 //
 // Every error but kv.ErrUnknown means that nothing was changed.
