@@ -99,3 +99,10 @@ Timed seeds alone catch numbers 15 to 19.
 - **A read of several busy groups can take more than 2 s across a failure.** It needs several rounds
   even in good health, and a failover of 1.1 to 1.7 s comes on top. [simulation.md](simulation.md)
   has the rate. Those seeds fail, and the check has been left as it is.
+
+## Found under contention
+
+21. **Hot keys across groups made every wait grow, until requests failed.** `shapeshift chaos` with no
+    faults. Reads of many keys starved behind locks and then took their own, and refused transactions
+    kept their other locks and came straight back. [contention.md](contention.md) has the redesign,
+    and what is left. `TestHotKeysHoldNobodyUp` and `TestGoodputLevelsOff` in `lab/sim/contention_test.go`.
