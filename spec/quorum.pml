@@ -159,11 +159,14 @@ inline answer(log) {
 	(!keeps(await_lower_terms) && entry[a].term > entry[b].term || \
 	 !keeps(await_lower_indexes) && entry[a].index > entry[b].index)
 
+/* The end of the joint plan that was asked brings in no new voter. */
+#define still_asked(c) (c.voters == asked.voters && (c.outgoing == 0 || c.outgoing == asked.outgoing))
+
 /* The asker has applied up to e. If that lets it return, e must hold the write. */
 inline try_to_return(e) {
 	d_step {
 		owed != ROOT && enough && exists(e) && holds(committed, e) && holds(e, began_at) &&
-		implies(keeps(retry_on_new_voters), same_config(plan_after(e).config, asked));
+		implies(keeps(retry_on_new_voters), still_asked(plan_after(e).config));
 
 		waiting = answers;
 		for (i : 0 .. ENTRIES) {

@@ -22,7 +22,7 @@ func (h *Host) receiveRequest(from plan.NodeID, request *wire.Request) {
 	case *wire.Probe:
 		reply := wire.Reply{Disposition: wire.Moved}
 		if c := h.copies.byID[body.Group]; c != nil {
-			reply = wire.Reply{Newest: c.replica.Probe(body.Keys)}
+			reply = wire.Reply{Newest: c.replica.Probe(body.Keys), Applied: c.state().Applied}
 		}
 		h.node.Out.Reply(from, request.Call, reply)
 	default:

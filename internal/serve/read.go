@@ -102,6 +102,7 @@ func (d *Desk) readQuorum(c *Call) {
 		}
 		c.probes = append(c.probes, d.node.Out.Call(id, probe, func(reply *wire.Reply) {
 			if reply.Disposition == wire.Served {
+				d.replica.Learn(reply.Applied)
 				d.await(c, reply.Newest, func() { d.countAnswer(c, p, id) })
 			} else if c.forwarded == 0 {
 				d.retrySoon(c)
@@ -130,7 +131,9 @@ func (d *Desk) votersToAsk(c *Call, p *plan.Plan) plan.Nodes {
 
 func (d *Desk) countAnswer(c *Call, p *poll, from plan.NodeID) {
 	now := d.replica.State().Plan
-	if !slices.Equal(now.Voters, p.plan.Voters) || !slices.Equal(now.Outgoing, p.plan.Outgoing) {
+	// The end of a joint configuration leaves only voters of whom a majority was asked.
+	sameOutgoing := len(now.Outgoing) == 0 || slices.Equal(now.Outgoing, p.plan.Outgoing)
+	if !slices.Equal(now.Voters, p.plan.Voters) || !sameOutgoing {
 		d.start(c) // later entries may be held by none of those who were asked
 		return
 	}

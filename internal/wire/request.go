@@ -139,6 +139,7 @@ type Reply struct {
 	Locks   []Lock
 	Commits []Commit // Read and Confirm, if Refused: the latest on these keys, which may be locks elsewhere
 	Answers kv.Answers
+	Applied group.Position    // Probe: the voter's, which the asker need then not wait to hear is stable
 	Newest  group.Position    // Probe
 	Groups  []plan.Descriptor // Moved
 	Result  *kv.Result        // Delegate

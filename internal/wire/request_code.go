@@ -26,6 +26,7 @@ func (m *Reply) Code(c *codec.Coder) {
 	codec.Values(c, &m.Commits)
 	m.Answers.Code(c)
 	m.Newest.Code(c)
+	m.Applied.Code(c)
 	codec.Values(c, &m.Groups)
 	codec.Optional(c, &m.Result)
 	codec.Optional(c, &m.Status)
