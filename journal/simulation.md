@@ -73,3 +73,46 @@ or a few hundred operations a second; background work that overlaps a turn.
 
 ## Results
 
+At 4765d1b, "Never let a leader remove its own copy", seeds 1 to 10,000 took 367 s on ten cores of a
+busy machine. **9,999 passed, and one failed**: in seed 3999 a scan of nine keys in several busy groups
+took 2.22 s, having been under way for 1 s when a site was cut off.
+
+| | |
+| --- | --- |
+| virtual time | 92.6 hours |
+| operations answered, not applied, of unknown outcome | 6,074,390; 2,516,416; 82,743 |
+| wrong answers, lost writes, copies that disagreed, panics, clusters that did not recover | 0 |
+| operations held to the bound, and over it | 362,510; 1 |
+| forced switches, splits, merges | 369,200; 94,917; 48,000 |
+| crashes; times that all nodes lost power | 47,449; 7,046 |
+| cuts of all kinds, pauses, stuck disks | 30,906; 8,329; 8,161 |
+| empty disks; old disks, all noticed | 2,606; 1,567 |
+
+The run of 10,000 before it had two panics (number 20 in bugs.md) and two such scans, of 2.15 and
+2.45 s. So about one timed seed in a thousand or two fails, and a change to the protocol can move one
+into the 1,000 that `go test` runs.
+
+The planted bugs, at 4f0b2a1. Seeds are tried from 1, so the seed is also how many it took.
+
+| bug | first seed | what failed |
+| --- | --- | --- |
+| ack-before-readers | 5 | a wrong answer |
+| echo-without-readers | 2 | a wrong answer |
+| skip-lease-wait | 59 | a wrong answer |
+| lease-never-lapses | 18 | a wrong answer |
+| read-after-release | 16 | a wrong answer |
+| read-past-tail | 2 | a wrong answer |
+| leader-ignores-direct | 2 | a wrong answer |
+| read-while-removed | 338 | no serial order agrees with real time |
+| quorum-read-of-minority | 2 | a wrong answer |
+| apply-retry-twice | 4 | a write was lost, repeated or applied in part |
+| read-ignores-locks | 1 | a wrong answer |
+| skip-confirm | 3 | no serial order agrees with real time |
+| leave-out-any-lock | 3 | a wrong answer |
+| timeout-means-not-applied | 3 | a write was lost, repeated or applied in part |
+| snapshot-above-floor | 2 | a wrong answer |
+| split-drops-locks | 2 | a write was lost, repeated or applied in part |
+| frozen-group-reads | 2 | a wrong answer |
+| ack-before-sync | 19 | copies disagree |
+| retire-log-before-flush | 14 | a node panicked or stopped |
+| no-rollback-check | 10 | a node acted on an old disk |
