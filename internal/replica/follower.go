@@ -166,13 +166,18 @@ func (r *Replica) laneTo(f *follower) wire.Lane {
 	switch {
 	case (reads || p.Votes(f.id)) && late < stragglerAfter:
 		return wire.Log
-	case late > yieldAfter && (now < f.yieldUntil || r.node.LinkFull(f.id)):
+	case late > yieldAfter && (now < f.yieldUntil || r.node.LinkFull(f.id) || r.backedUp(f)):
 		f.yieldUntil = now.Add(yieldFor)
 	}
 	if now < f.yieldUntil {
 		return wire.Bulk
 	}
 	return wire.Log
+}
+
+// backedUp tells of a full link that is shared so fairly that heartbeats do not notice.
+func (r *Replica) backedUp(f *follower) bool {
+	return r.node.Out.Queued(f.id, wire.Log) > laneLimits[wire.Bulk]/2
 }
 
 func (r *Replica) sendAppend(f *follower, m *wire.Raft) {

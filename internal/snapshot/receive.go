@@ -61,8 +61,10 @@ func (r *Receiver) Offer(from plan.NodeID, offer *wire.Offer) {
 		return
 	}
 	for _, old := range slices.Clone(r.transfers) {
-		if old.State.ID == t.State.ID && !old.working && !old.complete {
-			r.end(old) // its sender has given up, or no longer leads
+		// A transfer that is getting on is worth finishing, even if its sender no longer leads.
+		givenUp := old.From == from || r.Clock.Since(old.heardAt) > stallTimeout/2
+		if old.State.ID == t.State.ID && !old.working && !old.complete && givenUp {
+			r.end(old)
 		}
 	}
 	overlaps := func(other *incoming) bool { return other.State.Span.Overlaps(t.State.Span) }

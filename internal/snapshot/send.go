@@ -28,6 +28,9 @@ const (
 
 	maxOutgoing, maxIncoming = 6, 6
 
+	// A lane that has not once been empty for this long is on a full link, whatever heartbeats say.
+	fullAfter = 1500 * time.Millisecond
+
 	offerTimeout = 700 * time.Millisecond
 	stallTimeout = 4 * time.Second
 	// rest is the wait before the same copy is sent another, by when its answer to the last is in.
@@ -69,6 +72,7 @@ type outgoing struct {
 
 	sent, stored uint64
 	heardAt      clock.Instant
+	drainedAt    clock.Instant // when its lane was last seen empty
 }
 
 // NewSender returns a sender. firstID must be random, to tell its transfers from an earlier boot's.
@@ -101,6 +105,7 @@ func (s *Sender) Sending(id plan.GroupID) bool {
 func (s *Sender) Send(to plan.NodeID, term uint64, state *group.State) {
 	s.last++
 	t := &outgoing{id: s.last, group: state.ID, to: to, lane: wire.Log, view: s.Store.View(), heardAt: s.Clock.Now()}
+	t.drainedAt = t.heardAt
 	t.exporter = t.view.Export(state.Span, state.Horizon, state.Revision)
 	s.transfers = append(s.transfers, t)
 	s.Out.Send(to, wire.Client, &wire.Offer{Transfer: t.id, Term: term, State: codec.Marshal(state)})
@@ -125,7 +130,10 @@ func (s *Sender) pump(t *outgoing) {
 	if t.over || t.reading || t.complete || !t.accepted || t.sent >= t.stored+window {
 		return
 	}
-	if s.LinkFull(t.to) {
+	if s.Out.Queued(t.to, t.lane) == 0 {
+		t.drainedAt = s.Clock.Now()
+	}
+	if s.LinkFull(t.to) || s.Clock.Since(t.drainedAt) > fullAfter {
 		t.lane = wire.Bulk // for good: it may be this transfer that fills it
 	}
 	if s.Out.Queued(t.to, t.lane) > laneLimit || s.paidUntil.Sub(s.Clock.Now()) > burst {

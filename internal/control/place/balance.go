@@ -36,6 +36,9 @@ func (m *Map) Start(g *Group, move Move, together bool) Moves {
 		if busy || copies.Has(move.To) || !m.Active(move.To) || g.Condition(move.To) >= Down {
 			return false
 		}
+		if g.Condition(move.From) == Behind { // its site has enough to catch up on
+			return false
+		}
 		moves = append(moves, move)
 		return true
 	}
