@@ -41,14 +41,18 @@ no overlap is needed, and repair can change copies freely.
 | --- | --- |
 | heartbeat | 100 ms |
 | a grant's age when it is replaced, at 150 ms round trip | up to 350 ms |
-| holder relies on it for | 760 ms (5% for drift) |
-| grantor honours it for | 800 ms |
-| a silent node is suspected after | 450 ms |
-| one whose log has stopped syncing, after | 800 ms |
+| holder relies on it for | 665 ms (5% for drift) |
+| grantor honours it for | 700 ms |
+| a silent node is suspected after | 375 ms |
+| one whose log has stopped syncing, after | 700 ms |
 
-That leaves 400 ms of scheduling delay before a healthy reader's lease lapses, and a lapse is
+That leaves 300 ms of scheduling delay before a healthy reader's lease lapses, and a lapse is
 harmless: nobody evicts a reader that is not holding up a write. On virtual time, writes resumed
 0.95 s after a reader was killed and 1.11 s after the leader was, election included.
+
+Those runs had a lease of 800 ms and suspicion after 450. That was ample for one key, but a read of several
+busy groups needs more rounds after a failover, and came to within 0.1 s of the limit or just over it. So
+both were shortened, and a grantor now says at once that a session has ended, not at its next heartbeat.
 
 ## Rejected along the way
 

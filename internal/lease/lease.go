@@ -26,7 +26,7 @@ import (
 
 const (
 	// Term is how long a grantor honours a grant, counted from when the ask arrived.
-	Term = 800 * time.Millisecond
+	Term = 700 * time.Millisecond
 	// holdFor is how long the holder relies on it, counted from when it asked.
 	holdFor = Term * 95 / 100
 
@@ -71,6 +71,7 @@ type Table struct {
 
 	peers    map[plan.NodeID]*peer
 	evicting plan.Nodes
+	ending   plan.Nodes // the holders with a refused session that has yet to end here
 	released map[plan.GroupID]plan.Epoch
 	unsaved  bool // there are new refusals
 	urgent   bool // there is news that should not wait for the next heartbeat
@@ -191,6 +192,7 @@ func (t *Table) refuse(h wire.Holder) {
 	if p := t.peer(h.Node); h.Session > p.refused {
 		t.endedFor(p)
 		p.refused, p.clearAt, t.unsaved = h.Session, p.grantedUntil, true
+		t.ending = t.ending.With(h.Node)
 	}
 }
 
@@ -262,6 +264,11 @@ func (t *Table) For(to plan.NodeID) wire.Lease {
 
 // TakeUrgent reports whether heartbeats should go out, or refusals be saved, ahead of time.
 func (t *Table) TakeUrgent() bool {
+	for _, id := range t.ending {
+		if p := t.peer(id); t.endedFor(p) == p.refused {
+			t.ending, t.urgent = t.ending.Without(id), true // writes are waiting for this
+		}
+	}
 	urgent := t.urgent || t.unsaved
 	t.urgent, t.unsaved = false, false
 	return urgent

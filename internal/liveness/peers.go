@@ -23,12 +23,12 @@ const (
 	Interval = 100 * time.Millisecond
 
 	// Suspicion, an election and the end of the old leader's lease must fit into two seconds.
-	suspectAfter = 450 * time.Millisecond
+	suspectAfter = 375 * time.Millisecond
 	// A voter helps depose a leader that it merely doubts, because voters suspect at different times.
-	doubtAfter = 250 * time.Millisecond
-	// sluggish is the extra patience with a node that still sends heartbeats, but that does not
-	// hear ours or whose log has stopped syncing.
-	sluggish = 350 * time.Millisecond
+	doubtAfter = 225 * time.Millisecond
+	// The extra patience with a node that still sends heartbeats: if it does not hear ours, and if its
+	// log has stopped syncing.
+	deafFor, stuckFor = 100 * time.Millisecond, 325 * time.Millisecond
 	// A site is cut off when it has not heard from a majority of sites for this long.
 	cutOffAfter = 1200 * time.Millisecond
 
@@ -232,7 +232,7 @@ func (p *Peers) measure(peer *peer, sample time.Duration) {
 }
 
 func (p *Peers) silentFor(peer *peer) time.Duration {
-	return max(p.clock.Since(peer.heard), p.clock.Since(min(peer.answered, peer.synced))-sluggish)
+	return max(p.clock.Since(peer.heard), p.clock.Since(peer.answered)-deafFor, p.clock.Since(peer.synced)-stuckFor)
 }
 
 func (p *Peers) within(id plan.NodeID, patience time.Duration) bool {

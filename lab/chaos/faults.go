@@ -197,12 +197,13 @@ func (in *injector) awaitCopies(ctx context.Context) error {
 	for {
 		groups, err := Admin(in.lab.Nodes()[0].Admin).Groups(ctx)
 		for _, g := range groups {
-			whole[g.ID] = whole[g.ID] || !g.Switching && len(g.Copies) >= len(in.lab.Sites())
+			lacks := func(site string) bool { return !slices.Contains(g.Copies, site) }
+			whole[g.ID] = whole[g.ID] || !g.Switching && !slices.ContainsFunc(in.lab.Sites(), lacks)
 			if !whole[g.ID] {
 				err = fmt.Errorf("a group is still %+v", g)
 			}
 		}
-		if err == nil {
+		if err == nil && len(groups) > 0 {
 			return nil
 		}
 		if !sleep(ctx, 500*time.Millisecond) {
