@@ -106,3 +106,11 @@ Timed seeds alone catch numbers 15 to 19.
     faults. Reads of many keys starved behind locks and then took their own, and refused transactions
     kept their other locks and came straight back. [contention.md](contention.md) has the redesign,
     and what is left. `TestHotKeysHoldNobodyUp` and `TestGoodputLevelsOff` in `lab/sim/contention_test.go`.
+
+## Found after the simulation's long run
+
+- **A voter one entry behind waited 3.1 s for a snapshot.** Seed 1108, with a stuck disk at the leader.
+  Two causes: shedding the log had let go of every applied entry, so the next leader could not send that
+  one; and a change made minutes before, to let a transfer finish although its sender no longer led, kept
+  the stuck node's empty transfer and refused the new leader's. Shedding now keeps the newest entries, and
+  only a transfer that has really got on is kept. No test but the seeds.

@@ -321,8 +321,10 @@ func (r *Replica) next(id plan.NodeID) (next uint64) {
 }
 
 // Shed lets go of the applied entries that are kept for copies which lag. They will need snapshots.
+// The newest few stay, for the healthy copies that the next leader will find a moment behind.
 func (r *Replica) Shed() {
-	r.log.Trim(r.state.Applied.Index)
+	applied, base := r.state.Applied.Index, r.log.Base().Index
+	r.log.Trim(applied - min(max((applied-base)/8, 4), applied-base))
 	if r.lead == nil {
 		return
 	}

@@ -62,7 +62,7 @@ func (r *Receiver) Offer(from plan.NodeID, offer *wire.Offer) {
 	}
 	for _, old := range slices.Clone(r.transfers) {
 		// A transfer that is getting on is worth finishing, even if its sender no longer leads.
-		givenUp := old.From == from || r.Clock.Since(old.heardAt) > stallTimeout/2
+		givenUp := old.From == from || old.stored < window/4 || r.Clock.Since(old.heardAt) > stallTimeout/4
 		if old.State.ID == t.State.ID && !old.working && !old.complete && givenUp {
 			r.end(old)
 		}
