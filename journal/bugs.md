@@ -40,8 +40,7 @@ data or lost a group for good.
    for the leader's case.
 6. **A snapshot could drop the right half of a split from a copy that had acknowledged it.** By
    reading, while on number 2. The keys might then be on one disk only. A copy now applies the
-   group's last split, if it has it, before it takes a snapshot. No test. What remains: a copy that
-   is removed from the left half, or whose group is merged away, before it has applied the split.
+   group's last split, if it has it, before it takes a snapshot. That fix was too narrow: see the end.
 7. **The controller dropped a draining voter that had no replacement.** Seed 1626. The site's other
    node was down, so the voters went from three sites to two, and a disk lost at that moment left the
    group without a majority for good. `TestADrainingVoterStaysUntilItIsReplaced`.
@@ -114,3 +113,9 @@ Timed seeds alone catch numbers 15 to 19.
   one; and a change made minutes before, to let a transfer finish although its sender no longer led, kept
   the stuck node's empty transfer and refused the new leader's. Shedding now keeps the newest entries, and
   only a transfer that has really got on is kept. No test but the seeds.
+- **A split's right half could still be left on one disk.** Found by a review of number 6 by someone who
+  had not written it, who then reproduced it three ways. One voter skips the split by snapshot. Another has
+  acknowledged it, but is removed from the left half, or sent a snapshot from after a second split, before it
+  hears that the first is stable. Losing the leader's disk then loses acknowledged keys. A copy with a split in
+  its tail now stays until it knows where those keys are, and applies the split if they are its own.
+  `lab/sim/split_test.go`; three of its five scripts failed before.

@@ -147,6 +147,27 @@ func (h *Host) discard(c *localCopy, epoch plan.Epoch) {
 	})
 }
 
+// owesSplit reports whether the copy must stay, whatever has become of the keys in span, because a
+// split in its tail may make it one of the majority that holds other keys. Group IDs are never used
+// twice, so word of the right half proves that split stable.
+func (c *localCopy) owesSplit(span keys.Span) bool {
+	h := c.host
+	for position, split := range c.replica.Splits() {
+		if span.Contains(split.Key) {
+			continue
+		}
+		switch d, known := h.router.Directory.Lookup(split.Key); {
+		case !known || d.Group == c.state().ID || d.Epoch <= c.state().Plan.Epoch:
+			h.router.Locate(split.Key)
+			return true
+		case d.Group == split.Right && d.Copies.Has(h.node.Self):
+			c.replica.Learn(position)
+			return true
+		}
+	}
+	return false
+}
+
 // Stir implements replica.Owner and serve.Env.
 func (c *localCopy) Stir() {
 	if c.replica != nil { // not while it is being opened

@@ -159,6 +159,7 @@ func (h *Host) discardIfObsolete(c *localCopy, news plan.Descriptor) {
 	case c.gone || !news.Span.Contains(state.Span.Start):
 	case news.Epoch < max(state.Plan.Epoch, newest.Epoch): // it may have been added again since
 	case news.Group != state.ID && (h.copies.leftOf(c) != nil || h.installer.awaits(c)): // it was merged, but not yet here
+	case c.owesSplit(news.Span):
 	default:
 		h.discard(c, news.Epoch)
 	}

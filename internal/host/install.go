@@ -66,8 +66,8 @@ func (in *installer) Wants(s snapshot.Snapshot) bool {
 			return false
 		}
 	}
-	_, fits := in.displaced(s)
-	return fits
+	displaced, fits := in.displaced(s)
+	return fits && !slices.ContainsFunc(displaced, func(c *localCopy) bool { return c.owesSplit(state.Span) })
 }
 
 // Vacate implements snapshot.Installer.

@@ -103,3 +103,14 @@ func (r *Replica) InFlight(id group.RequestID) iter.Seq[*Entry] {
 
 // Preparing yields, in no order, the unapplied entries that will lock any of set.
 func (r *Replica) Preparing(set keys.Set) iter.Seq[*Entry] { return r.tail.prepares.Overlapping(set) }
+
+// Splits yields the unapplied splits, in order.
+func (r *Replica) Splits() iter.Seq2[group.Position, *group.Split] {
+	return func(yield func(group.Position, *group.Split) bool) {
+		for _, e := range r.tail.reshapes {
+			if split, ok := e.Command.(*group.Split); ok && !yield(e.Position, split) {
+				return
+			}
+		}
+	}
+}
