@@ -59,6 +59,21 @@ is no regression test.
 - The check that idle groups are silent no longer counts `Locate`, since nodes now send one every
   250 ms however many groups they have.
 
+**An independent review of those four.** None hid a failure that I could find, but two are weaker than they need be.
+
+- *The frozen group:* as strict, and the old check was wrong. A frozen group makes no versions, its copies are still
+  compared, and a write made in error would show at its thaw or merge as a version with no writer.
+- *Two of four voters:* justified, since the promises need a majority of the voters. The rule for disks came with the
+  loss of whole sites, which is harder than before. The rule for timed seeds is a little too wide: it also leaves out a
+  site that keeps two of four *copies* and one vote. That case is promised, and is left to moves and to one script.
+- *Every sixteenth entry:* weaker. A difference in votes or locks can heal within sixteen entries. It bought time, and
+  followed no failure.
+- *`Locate`:* weaker. Only the periodic one, marked `Alone`, had to be excused. As it is, a copy that looks for its group
+  for ever would pass as silent.
+
+With the last two made strict again (the state at every entry, and every `Locate` counted but `Alone`), seeds 1 to 1,000
+passed, in 184 s on two cores. That was at bfa8f79 with a fix for the rest of number 6 in [bugs.md](bugs.md).
+
 ## Wrong guesses
 
 I expected wrong answers from a core that had barely run, and nondeterminism from Go's maps and

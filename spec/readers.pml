@@ -21,7 +21,7 @@ mtype = {
 	ack_in_this_term,        /* to this leader, */
 	release_names_epoch,     /* or has released that very reader */
 	release_stable_readers,  /* when asked about a reader of a stable plan, */
-	evict_by_majority,       /* or has been evicted by a majority */
+	evict_by_half,           /* or has been evicted by at least half */
 	evict_by_that_plan,      /* of that plan's copies. */
 
 	/* A reader answers only if */
@@ -29,7 +29,8 @@ mtype = {
 	plan_names_session,      /* in its present session, */
 	stop_early,              /* and so does every plan in its tail, */
 	honour_release,          /* it has not released, */
-	hold_lease,              /* a majority of the copies grant */
+	hold_lease,              /* the copies grant, */
+	hold_by_majority,        /* more than half of them, */
 	lease_for_every_plan,    /* in each of those plans, */
 	clock_after_arrival,     /* at an instant after the request arrived, */
 	wait_for_tail,           /* and it has waited for the writes in its tail. */
@@ -59,11 +60,21 @@ mtype = {
 #define drops    8 /* of our copy */
 #define with(part) ((WITH) & part)
 
+/* A run starts with three copies, unless it gives COPIES. */
+#ifndef COPIES
+#define COPIES 3
+#endif
+#if COPIES == 4
+#define FIRST_COPIES 15
+#else
+#define FIRST_COPIES 7
+#endif
+
 typedef Plan {
 	byte epoch;
-	byte copies = 7;  /* we are node 0, and nodes 1 to 3 come and go */
-	byte session = 1; /* in which we are a reader; 0 if we are not one */
-	byte since        /* the epoch that added us */
+	byte copies = FIRST_COPIES; /* we are node 0, and nodes 1 to 3 come and go */
+	byte session = 1;           /* in which we are a reader; 0 if we are not one */
+	byte since                  /* the epoch that added us */
 }
 
 inline copy_plan(to, from) {
@@ -190,14 +201,19 @@ inline leader_finds_stable(e) {
 
 #define electorate(e) (keeps(evict_by_that_plan) -> governing(e).copies : plan_after(leader_log[t]).copies)
 
-/* Evicting any sooner than this would only stop us from reading. */
+/* Without the rule, one fewer will do. */
+#define enough_to_evict(e) \
+	(2 * (count(refusing) + !keeps(evict_by_half)) >= count(electorate(e)) && refusing != 0)
+#define more_than_enough(e) (2 * (count(refusing) - 1) >= count(electorate(e)))
+
+/* Evicting any sooner than this, or by more copies, would only stop us from reading. */
 inline leader_evicts_us(e) {
 	atomic {
 		comes_next(e) && held_up(e);
 		select (refusing : 1 .. 7);
 		refusing = refusing << 1 & electorate(e);
 		if
-		:: majority(refusing, electorate(e)) || !keeps(evict_by_majority) && refusing != 0 ->
+		:: enough_to_evict(e) && !more_than_enough(e) ->
 			evictors = evictors | refusing;
 			printf("copies 0x%x evict us\n", refusing);
 			announce(e)
@@ -315,7 +331,9 @@ inline install_snapshot(e) {
 
 /* lease.pml checks that we never count an evictor's grant. Any other copy's may be live. */
 #define granting  ~(keeps(clock_after_arrival) -> evictors : evictors_earlier)
-#define leased(p) implies(keeps(hold_lease), majority(granting, p.copies))
+#define leased(p) \
+	implies(keeps(hold_lease), \
+		(keeps(hold_by_majority) -> majority(granting, p.copies) : half(granting, p.copies)))
 
 #define skips_tail   (leading && implies(keeps(leader_applied_own_term), entry[applied].term == term))
 #define up_to_direct (keeps(leader_waits_for_direct) -> entry[last_of(tail & direct)].path : 0)

@@ -20,4 +20,5 @@
 /* Sets of nodes hold at most four. */
 #define count(nodes)        (has(nodes, 0) + has(nodes, 1) + has(nodes, 2) + has(nodes, 3))
 #define majority(some, all) (2 * count((some) & (all)) > count(all))
+#define half(some, all)     (2 * count((some) & (all)) >= count(all))
 #define nodes_that(test)    (test(0) | test(1) << 1 | test(2) << 2 | test(3) << 3)
