@@ -209,19 +209,32 @@ func (r *Replica) considerCandidate(from plan.NodeID, m *wire.Raft) bool {
 		}
 		r.forgetLeader()
 	}
-	last := r.log.Last()
-	better := cmp.Or(
-		cmp.Compare(m.LogTerm, last.Term),
-		cmp.Compare(m.Index, last.Index),
-		cmp.Compare(r.preference(from), r.preference(r.node.Self)),
-	) > 0
-	equalLogs := last == group.Position{Term: m.LogTerm, Index: m.Index}
+	better := r.outdoneBy(from, m)
+	equalLogs := r.log.Last() == group.Position{Term: m.LogTerm, Index: m.Index}
 	if m.Term > r.Term() && e.attempts < politeAttempts && (better || (equalLogs && !e.campaigning)) {
 		e.attempts++
 		e.yielded = true
 		e.campaignAt = r.node.Clock.Now().Add(2 * r.electionRound())
 	}
 	return true
+}
+
+// outdoneBy reports whether the sender of a request for a vote is a better candidate than this copy.
+func (r *Replica) outdoneBy(from plan.NodeID, m *wire.Raft) bool {
+	last := r.log.Last()
+	return cmp.Or(
+		cmp.Compare(m.LogTerm, last.Term),
+		cmp.Compare(m.Index, last.Index),
+		cmp.Compare(r.preference(from), r.preference(r.node.Self)),
+	) > 0
+}
+
+// noteRival has the worse of two candidates in one term sit out the next round. Chance alone would
+// not part them, since it is less than the round trip between them.
+func (r *Replica) noteRival(from plan.NodeID, m *wire.Raft) {
+	if e := &r.election; e.standing && m.Term == r.Term() && r.outdoneBy(from, m) {
+		e.campaignAt = r.node.Clock.Now().Add(3 * r.electionRound())
+	}
 }
 
 // preference breaks ties between candidates, differently in each group.

@@ -40,6 +40,9 @@ func raftMessage(kind raftpb.MessageType, term uint64) *wire.Raft {
 
 func (r *Replica) receiveRaft(from plan.NodeID, m *wire.Raft) {
 	switch raftpb.MessageType(m.Type) {
+	case raftpb.MsgVote:
+		r.noteRival(from, m)
+		r.step(from, m)
 	case raftpb.MsgAppResp:
 		r.step(from, m)
 		if f := r.follower(from); f != nil && m.Term == r.Term() {
@@ -59,7 +62,7 @@ func (r *Replica) receiveRaft(from plan.NodeID, m *wire.Raft) {
 		} else {
 			r.node.Out.Send(from, wire.Control, &wire.Missing{Group: r.state.ID})
 		}
-	case raftpb.MsgVote, raftpb.MsgVoteResp:
+	case raftpb.MsgVoteResp:
 		r.step(from, m)
 	}
 }
