@@ -73,6 +73,7 @@ is no regression test.
 
 With the last two made strict again (the state at every entry, and every `Locate` counted but `Alone`), seeds 1 to 1,000
 passed, in 184 s on two cores. That was at bfa8f79 with a fix for the rest of number 6 in [bugs.md](bugs.md).
+Both checks are now strict again.
 
 ## Wrong guesses
 
@@ -106,6 +107,10 @@ took 2.22 s, having been under way for 1 s when a site was cut off.
 The run of 10,000 before it had two panics (number 20 in bugs.md) and two such scans, of 2.15 and
 2.45 s. So about one timed seed in a thousand or two fails, and a change to the protocol can move one
 into the 1,000 that `go test` runs.
+
+At 5ae84ff, with the two weakened checks made strict again, **all 10,000 passed**: 92.6 hours, 6,058,594
+operations answered and 364,996 held to the bound, the slowest at 1.966 s. Seed 5249 had failed just before, and
+led to the fix for split votes. Nothing was done about the slow scans, so expect them among other seeds.
 
 The planted bugs, at 4f0b2a1. Seeds are tried from 1, so the seed is also how many it took.
 

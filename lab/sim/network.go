@@ -84,9 +84,13 @@ func (n *network) send(from *process, to *machine, id plan.NodeID, lane wire.Lan
 	data := codec.Marshal(packet)
 	n.fingerprint = (n.fingerprint+uint64(n.now))*0x100000001b3 + uint64(crc32.ChecksumIEEE(data))
 	for _, message := range packet.Messages {
-		switch message.(type) {
+		switch m := message.(type) {
 		case wire.ToGroup, *wire.Request, *wire.Offer:
 			n.chatterAt, n.chatter = n.now, message
+		case *wire.Locate:
+			if !m.Alone { // those come at a fixed rate, however many groups there are
+				n.chatterAt, n.chatter = n.now, message
+			}
 		}
 	}
 	sender := from.id

@@ -34,7 +34,7 @@ func checkRecovery(o *operator, c *clients) bool {
 			if len(r.State().Orphans()) > 0 {
 				return fmt.Errorf("a copy on node %d keeps votes that nobody needs: %s", p.id, describeCopy(r))
 			}
-			o.witness.compare(p, r.State(), true) // it may have applied nothing since a snapshot
+			o.witness.compare(p, r.State()) // it may have applied nothing since a snapshot
 		}
 		if n := o.network; o.now-n.chatterAt < silentFor && !o.scenario.controlled {
 			return fmt.Errorf("idle groups still send messages, such as %s", describe(n.chatter))

@@ -64,7 +64,7 @@ type lockID struct {
 type digest struct {
 	by          plan.NodeID
 	revision    kv.Revision
-	state, data uint32 // state is zero if it was not coded
+	state, data uint32
 }
 
 func newWitness(w *world, s *scenario) *witness {
@@ -89,8 +89,7 @@ func (w *witness) applied(p *process, state *group.State, e *replica.Entry) {
 		w.record(p, state, e.Command)
 		w.timeLocks(state, e)
 	}
-	// A state can be large, and one that has gone astray stays so, so it need not be coded every time.
-	w.compare(p, state, e.Index%16 == 0 || group.Reshapes(e.Command))
+	w.compare(p, state)
 }
 
 // look returns what a copy holds of each of its keys. A key that is locked for writing is left
@@ -158,14 +157,11 @@ func (w *witness) timeLocks(state *group.State, e *replica.Entry) {
 	}
 }
 
-// compare checks a copy's keys, and if whole its state, against the first that was at the same entry.
-func (w *witness) compare(p *process, state *group.State, whole bool) {
-	mine := digest{by: p.id, revision: state.Revision}
-	if whole {
-		shared := *state
-		shared.Horizon = 0
-		mine.state = crc32.ChecksumIEEE(codec.Marshal(&shared))
-	}
+// compare checks a copy's keys and state against the first that was at the same entry.
+func (w *witness) compare(p *process, state *group.State) {
+	shared := *state
+	shared.Horizon = 0
+	mine := digest{by: p.id, revision: state.Revision, state: crc32.ChecksumIEEE(codec.Marshal(&shared))}
 	w.look(p, state, func(_ int, v version) {
 		mine.data = crc32.Update(mine.data, crc32.IEEETable, codec.Marshal(&v.record))
 	})
@@ -173,12 +169,10 @@ func (w *witness) compare(p *process, state *group.State, whole bool) {
 	switch first, seen := w.digests[id]; {
 	case !seen:
 		w.digests[id] = mine
-	case first.revision != mine.revision || (whole && first.state != 0 && first.state != mine.state):
+	case first.revision != mine.revision || first.state != mine.state:
 		w.fail(Diverged, "nodes %d and %d, on the state of group %d at entry %d", first.by, p.id, id.group, id.index)
 	case first.data != mine.data:
 		w.fail(Diverged, "nodes %d and %d, on the keys of group %d at entry %d", first.by, p.id, id.group, id.index)
-	case first.state == 0:
-		w.digests[id] = mine
 	}
 }
 
