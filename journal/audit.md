@@ -21,8 +21,8 @@ store, its design or its models. [docs/chaos.md](../docs/chaos.md) says how to r
 | 12 | An empty or old disk is noticed, and the node rejoins and is rebuilt with no operator | wipes, rollbacks; 1 to 4 |
 | 13 | Each protocol takes what its message path allows | `BenchmarkMessagePaths` |
 | 14 | Overload gets a prompt error that is safe to retry, and the store recovers by itself | only by accident, below |
-| 15 | Loss of power, stepped clocks, lost and reordered packets | **not by the lab**; `chaos --cluster` can record it |
-| 16 | A full, failing or corrupt disk stops that node, which says why | **not here** |
+| 15 | Loss of power, stepped clocks, lost and reordered packets | not by the lab; [on separate machines](#on-separate-machines) |
+| 16 | A full, failing or corrupt disk stops that node, which says why | a full one [on separate machines](#on-separate-machines); **not the others** |
 | 17 | Nodes are added, drained and removed live; compaction; etcd's other semantics | **not here**; `test/etcd` has the last two |
 
 ## Decisions
@@ -77,3 +77,71 @@ the default rate stays at 400. **No run gave a wrong answer. The promises about 
 took 26.4 ms, where 25 are allowed.
 
 Still to be run: `TestShortRun`, the hour, and all of the above again once these are fixed.
+
+## On separate machines
+
+This check was also made from the requirements and `docs/` alone. Reading them afresh gave the list above, and three more
+promises, of which only the first was tried: starting the nodes is enough after a power cut of them all; a backup holds
+every acknowledged write and no part of a transaction; and `two-sites` survives the loss of two.
+
+Fifteen virtual machines of two cores each, in five sites with the round trips of `topologies/five-regions.yaml`, and one
+recorder that no fault touched. **Traffic between them is tunnelled, and their speeds vary**, by up to a factor of two. The
+median node used about 40% of its CPU. `chaos --cluster --seed 41` ran for eight minutes at the default rate, and asked for
+about 350 changes. It was run twice, on a fresh cluster each time: before the last fixes, and after. There was no other run.
+
+The same 21 faults came one at a time:
+
+- power lost, with all unsynced writes: a node, a site, a site that also went silent, and twice every machine at once;
+- cuts of 1|4 and 2|3, and of one site in each direction alone; 2% loss and 5% reordering at a site;
+- a node paused, and a site;
+- one site's clocks set an hour back and another's an hour forward, and both put right (four steps). The second loss of all
+  power came while the first site's clocks were still wrong;
+- a disk copied, and put back 14 s later; a full disk; a disk held to 20 operations a second;
+- a machine destroyed, and replaced 40 s later.
+
+A fault's `start` is the last sign of life that a separate probe saw, and `recovered` is when `/readyz` next succeeded.
+Clock steps excuse no node. Each cell is the number checked, and the result.
+
+| promise | at 0f7003d, 236,413 operations | at 5ae84ff, 237,749 operations |
+| --- | --- | --- |
+| no acknowledged write is lost | 166,295 kept | 166,585 kept |
+| each key is linearizable | 764,033 kept | 768,611 kept |
+| strictly serializable | 215,020 kept | 216,970 kept |
+| transfers keep their total | 3,530 kept | 3,560 kept |
+| no read goes back | 542,517 kept | 547,059 kept |
+| a minority refuses within 2 s | 2,536, **20 broken** | 2,539 kept; last answer 1.19 s into a cut |
+| a switch delays at most 2 s | 125,507, **499 broken** | 128,466, **31 broken**; worst 3.23 s |
+| served within 2 s of a fault | 88,142, **60 broken**; worst 2.85 s | 86,783, **71 broken**; worst 3.95 s |
+| "not applied" is never seen | 9,157 kept | 8,001 kept |
+| one rising revision a write | 80,703 kept | 82,548 kept |
+| a revision is a snapshot | 156,566 kept | 157,729 kept |
+
+**Neither run gave a wrong answer or lost a write.** Every node served again within 2.3 s of being started. The old disk was
+noticed, and it and the new machine were filled with no operator. The node with the full disk stopped and said why, and no
+other stopped by itself.
+
+**The 2 s bound is still not kept on keys that others are writing.** At 5ae84ff, 102 requests of 215,249 were late, though all
+succeeded. Keys that no other request was writing were delayed at most 1.34 s.
+
+1. The slow disk caused 54, and the worst. A slow disk is not routed around, as [failures.md](../docs/failures.md) admits. The
+   first run had only one there, so two runs cannot say whether the fixes helped this row.
+2. 31 were away from any fault, and 26 of those were scans or reads of several keys. 13 came in the first nine seconds, as the
+   one first group was being pinned apart. 8 came while the tunnels to one node were dropping packets for up to a second.
+3. The other 17: packet loss (6, 2.51 s), one-way cuts (4, 2.27 s), the destroyed machine (3, 2.13 s), the paused site
+   (2, 2.20 s), the full disk and a clock step (one each). Loss of power caused none, but a site's came close, at 1.93 s.
+
+Of the first run's 499, 301 were the recorder's doing: it kept its connection to the destroyed machine for 12 s after the new
+one served. In the second run that connection was closed before the new node started. The other 198 were real, at worst 4.01 s,
+and three of them were refused as "too many requests"; 130 fell around 2 s of unplanned packet loss at one node. The 20 slow
+refusals took 0.5 to 1 s, at one node, at a moment when four machines missed a probe. That suggests the network, but does not prove it.
+
+Not tried here: a failed sync, a corrupt file, a site lost for good, drifting monotonic clocks, TLS, and any large data set.
+
+## Reviews of changes to tests
+
+- "Await each group's rebuilt copies, not a moment when none is switching" was **weaker** than what it replaced: it counted
+  copies without naming their sites, and accepted an empty list of groups. 54db979 mends both. It no longer asks that all groups
+  be at rest at once, which nothing promises under forced changes.
+- "Click a known group in the dashboard's test, not whichever is in the middle" is stricter about which group is explained, and
+  adds the keyboard. It **dropped two checks**: that a click fills in the search box, and that a key made of markup can be typed there.
+- Nothing else in `lab/chaos`, `lab/history` or `test/switching` changed between e89b91b and 5ae84ff.
