@@ -106,6 +106,12 @@ Timed seeds alone catch numbers 15 to 19.
     kept their other locks and came straight back. [contention.md](contention.md) has the redesign,
     and what is left. `TestHotKeysHoldNobodyUp` and `TestGoodputLevelsOff` in `lab/sim/contention_test.go`.
 
+## Open
+
+- **Overload can outlast its cause.** One run of Harbourline's day stalled at its peak, and stayed down.
+  See [results.md](results.md).
+- **A slow disk is not routed around.** It caused 54 of the 71 late requests around faults in the last [audit](audit.md).
+
 ## Found after the simulation's long run
 
 - **A voter one entry behind waited 3.1 s for a snapshot.** Seed 1108, with a stuck disk at the leader.

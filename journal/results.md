@@ -36,6 +36,23 @@ because the reference puts it at 33.7, `owner` at 49.0 and `quorum` at 110.9. Th
   25% at the median, and most in the morning. The mix is still changing between the two measurements, which may be why.
 - A node used 368 µs of CPU an operation and at most 1.6 GB. About 1,350 bytes crossed between sites an operation.
 
+## A collapse, not yet explained
+
+Those six runs are not the whole story. One more was made at 202e95e, with seed 4, on another 32-core virtual machine.
+The day settled at 6.8 ms, and then crept up to 16 ms with no switch and no change of load. The closure ran at 11 to
+82 ms. At about 145 s, at 75,000 operations a second, it stalled, and **it did not recover when the load fell**: some
+4 million operations failed, while the controllers made 250 more switches. The generator fell minutes behind, and the run was
+stopped before its final check, so it says nothing about right answers.
+
+Two suspects, neither tested:
+
+- *The machine.* Its speed is known to vary, the creep by day looks like that, and half rate needs 24 of its 32 cores.
+- *The commits since 805156d.* 54db979 shortened leases and suspicion, to fail over sooner. Starved nodes would then be
+  suspected sooner too, and the elections and switches would feed the overload.
+
+Whichever started it, staying down is the store's own fault. The first step is to time 805156d and the newest commit
+alternately on a quiet machine. The second is to starve a running cluster of CPU for 10 s, and see what keeps it down.
+
 ## Other workloads
 
 At 202e95e, `--rate-scale 0.5`, full durations, one run each, with none failed and none wrong.
