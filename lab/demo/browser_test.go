@@ -115,12 +115,17 @@ func TestDashboard(t *testing.T) {
 	t.Log("a click explains a group, and keys are shown as text")
 	p.clickFootOf("keyspace")
 	p.awaitText("explain", "onerror=alert(1)>&# … (end)")
+	p.await(`(key => key && document.querySelector("#explain code").textContent.startsWith(key))` +
+		`(document.getElementById("key").value)`)
 	p.do(chromedp.KeyEvent(kb.ArrowUp))
 	p.awaitText("explain", hostile+" … ")
 	p.awaitText("explain", "pinned")
 	p.await(`!document.querySelector("main img")`)
 	p.do(chromedp.SetValue(chromedp.CSS("#key"), "a"), chromedp.SendKeys(chromedp.CSS("#key"), kb.Enter))
 	p.awaitText("explain", "(start) … ")
+	p.do(chromedp.SetValue(chromedp.CSS("#key"), hostile), chromedp.SendKeys(chromedp.CSS("#key"), kb.Enter))
+	p.awaitText("explain", hostile+" … ")
+	p.await(`!document.querySelector("main img")`)
 
 	t.Log("the demo's controls work, even on the site whose node serves the page")
 	p.do(chromedp.Navigate("http://"+s.address+"/"), chromedp.Click(chromedp.CSS("#port")))
