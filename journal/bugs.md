@@ -110,6 +110,9 @@ Timed seeds alone catch numbers 15 to 19.
 
 - **Overload can outlast its cause.** One run of Harbourline's day stalled at its peak, and stayed down.
   See [results.md](results.md).
+- **Goodput on a few hot accounts is fragile.** With ae3348b, which sent requests along with the vote to shorten a
+  failover, `TestGoodputLevelsOff` fell from 93 transfers to 72 under ten times the load. That commit was taken back and the
+  test passes, but why it mattered is not known. The last audit and the 10,000 seeds were run with it in.
 - **A slow disk is not routed around.** It caused 54 of the 71 late requests around faults in the last [audit](audit.md).
 
 ## Found after the simulation's long run

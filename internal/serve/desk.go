@@ -235,7 +235,7 @@ func (d *Desk) mayForward(c *Call, to plan.NodeID) bool {
 
 // forwardToLeader passes a call on if there is anywhere to pass it, and otherwise keeps it.
 func (d *Desk) forwardToLeader(c *Call) {
-	to := d.replica.LikelyLeader()
+	to := d.replica.Leader()
 	if to == 0 && c.retries > 0 && c.Request.Hops == 0 {
 		// There may be a leader that only this copy cannot reach.
 		to = d.node.Peers.Nearest(d.replica.State().Plan.Voters, func(id plan.NodeID) bool {
@@ -268,9 +268,7 @@ func (d *Desk) LeaderChanged() {
 		switch c.Request.Body.(type) {
 		case *wire.Read, *wire.Confirm, *wire.Canvass:
 		default:
-			if c.forwarded == 0 || c.nextHop != d.replica.LikelyLeader() {
-				d.start(c)
-			}
+			d.start(c)
 		}
 	})
 }
