@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/host"
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/loop"
+	"github.com/shapeshift-kv/shapeshift/internal/socket"
 )
 
 func (l *life) serveClients(running *loop.Loop, listener net.Listener) *grpc.Server {
@@ -25,7 +26,7 @@ func (l *life) serveClients(running *loop.Loop, listener net.Listener) *grpc.Ser
 	server := grpc.NewServer(settings...)
 	etcdapi.Register(server, backend{l, running}, options)
 	go func() {
-		if err := server.Serve(listener); err != nil && !l.leaving.Load() {
+		if err := server.Serve(socket.Listener(listener)); err != nil && !l.leaving.Load() {
 			running.Halt(err)
 		}
 	}()

@@ -146,7 +146,6 @@ func TuneCollector(c Config) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(150)
 	}
-	useHugePages((768 + c.CacheMiB) << 20)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(768+c.CacheMiB) << 20)
 	}

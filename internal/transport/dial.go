@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/socket"
 )
 
 const (
@@ -29,15 +31,15 @@ const (
 // A conn is a connection, and the socket under it if it uses TLS.
 type conn struct {
 	net.Conn
-	socket net.Conn
+	tcp net.Conn
 }
 
 // abort closes at once, and discards what the kernel has not sent, lest it arrive long after.
 func (c *conn) abort() {
-	if tcp, ok := c.socket.(*net.TCPConn); ok {
+	if tcp, ok := c.tcp.(*net.TCPConn); ok {
 		tcp.SetLinger(0)
 	}
-	c.socket.Close()
+	c.tcp.Close()
 }
 
 // connect dials until it succeeds. It returns nil if ctx ends, or if an attempt fails when no packet
@@ -161,17 +163,17 @@ func (t *Transport) open(
 		first = t.config.Proxy
 	}
 	dialer := net.Dialer{Control: tuneSocket}
-	socket, err := dialer.DialContext(ctx, "tcp", first)
+	tcp, err := dialer.DialContext(ctx, "tcp", first)
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{Conn: socket, socket: socket}
+	c := &conn{Conn: socket.Quiet(tcp), tcp: tcp}
 	stop := context.AfterFunc(ctx, c.abort)
 	if proxied {
-		err = tunnel(socket, address)
+		err = tunnel(tcp, address)
 	}
 	if err == nil && t.config.ClientTLS != nil {
-		secured := tls.Client(socket, t.config.ClientTLS)
+		secured := tls.Client(c.Conn, t.config.ClientTLS)
 		c.Conn, err = secured, secured.Handshake()
 	}
 	if err == nil {
@@ -188,12 +190,12 @@ func (t *Transport) open(
 }
 
 // tunnel asks an HTTP proxy to connect the socket to an address.
-func tunnel(socket net.Conn, address string) error {
-	if _, err := fmt.Fprintf(socket, "CONNECT %s HTTP/1.1\r\nHost: %[1]s\r\n\r\n", address); err != nil {
+func tunnel(tcp net.Conn, address string) error {
+	if _, err := fmt.Fprintf(tcp, "CONNECT %s HTTP/1.1\r\nHost: %[1]s\r\n\r\n", address); err != nil {
 		return err
 	}
 	// A listener never speaks first, so the buffer can swallow nothing of the peer's.
-	r := bufio.NewReader(io.LimitReader(socket, maxGreeting))
+	r := bufio.NewReader(io.LimitReader(tcp, maxGreeting))
 	response, err := http.ReadResponse(r, &http.Request{Method: http.MethodConnect})
 	if err != nil {
 		return fmt.Errorf("reading the proxy's response: %w", err)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/socket"
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
 
@@ -44,7 +45,7 @@ func (t *Transport) listen() {
 		case <-t.ctx.Done():
 			return
 		}
-		socket, err := t.config.Listener.Accept()
+		tcp, err := t.config.Listener.Accept()
 		if err != nil {
 			<-t.accepted
 			t.warn("cannot accept a peer connection", "error", err)
@@ -54,21 +55,21 @@ func (t *Transport) listen() {
 			continue
 		}
 		t.running.Go(func() {
-			t.serve(socket)
+			t.serve(tcp)
 			<-t.accepted
 		})
 	}
 }
 
 // serve runs an accepted connection to its end.
-func (t *Transport) serve(socket net.Conn) {
-	hangUp := func() { socket.Close() }
+func (t *Transport) serve(tcp net.Conn) {
+	hangUp := func() { tcp.Close() }
 	defer hangUp()
 	defer context.AfterFunc(t.ctx, hangUp)()
-	address := socket.RemoteAddr().String()
-	c := socket
+	address := tcp.RemoteAddr().String()
+	c := socket.Quiet(tcp)
 	if t.config.ServerTLS != nil {
-		c = tls.Server(socket, t.config.ServerTLS)
+		c = tls.Server(c, t.config.ServerTLS)
 	}
 
 	c.SetDeadline(time.Now().Add(handshakeLimit))

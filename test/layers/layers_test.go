@@ -36,6 +36,7 @@ var layers = [][]string{
 	{"serve", "txn"},
 	{"host"},
 	// Goroutines, sockets and files.
+	{"socket"},
 	{"certs", "dashboard", "etcdapi", "loop", "membership", "transport"},
 	{"overview"},
 	{"admin"},

@@ -21,6 +21,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/shapeshift-kv/shapeshift/internal/socket"
 )
 
 const (
@@ -72,12 +74,12 @@ type Conn struct {
 
 // Dial connects, and waits for the server to say something.
 func Dial(ctx context.Context, address string) (*Conn, error) {
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	c := &Conn{
-		socket: socket, address: address, calls: map[uint32]*call{}, nextID: 1,
+		socket: socket.Quiet(tcp), address: address, calls: map[uint32]*call{}, nextID: 1,
 		flush: make(chan struct{}, 1), greeted: make(chan struct{}),
 		retired: make(chan struct{}), closed: make(chan struct{}),
 		window: initialWindow, streamWindow: initialWindow, maxFrame: initialFrameSize, maxInFlight: math.MaxInt32,
@@ -88,7 +90,7 @@ func Dial(ctx context.Context, address string) (*Conn, error) {
 	c.wrote(c.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindow}))
 	c.wrote(c.framer.WriteWindowUpdate(0, receiveWindow))
 	c.running.Go(func() { c.fail(c.writeLoop()) })
-	c.running.Go(func() { c.fail(newReader(c, bufio.NewReaderSize(socket, 256<<10)).loop()) })
+	c.running.Go(func() { c.fail(newReader(c, bufio.NewReaderSize(c.socket, 256<<10)).loop()) })
 	c.running.Go(c.sweepLoop)
 	select {
 	case <-c.greeted:
