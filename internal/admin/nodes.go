@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/host"
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/membership"
@@ -18,6 +19,9 @@ const (
 	up      = "up"
 	down    = "down"
 	unknown = "unknown"
+	// These two are up, but neither lead nor read.
+	slowDisk = "slow-disk"
+	flapping = "flapping"
 )
 
 // Removed is the standing of a node that is gone, and whose copies have not all been replaced.
@@ -42,20 +46,32 @@ func members(l *loop.Loop, r *roster.Roster) []Node {
 			nodes[i].Standing = "draining"
 		}
 		if m.ID == l.Self() {
-			nodes[i].Health = up
+			nodes[i].Health = health(host.PeerStatus{Alive: true, Slow: l.Status().SlowDisk})
 		}
 		byID[m.ID] = &nodes[i]
 	}
 	for _, peer := range l.Status().Peers {
-		switch n := byID[peer.ID]; {
-		case n == nil || peer.ID == l.Self():
-		case peer.Alive:
-			n.Health, n.RTT = up, float64(peer.RTT.Microseconds())/1000
-		default:
-			n.Health = down
+		n := byID[peer.ID]
+		if n == nil || peer.ID == l.Self() {
+			continue
+		}
+		if n.Health = health(peer); peer.Alive {
+			n.RTT = float64(peer.RTT.Microseconds()) / 1000
 		}
 	}
 	return nodes
+}
+
+func health(peer host.PeerStatus) string {
+	switch {
+	case !peer.Alive:
+		return down
+	case peer.Slow:
+		return slowDisk
+	case peer.Flapping:
+		return flapping
+	}
+	return up
 }
 
 // status needs no other node, so it answers when nothing else does.

@@ -68,6 +68,7 @@ type Peers interface {
 	Alive(plan.NodeID) bool
 	DownFor(plan.NodeID) time.Duration
 	Leaving(plan.NodeID) bool
+	Ailing(plan.NodeID) bool
 	RTT(plan.NodeID) time.Duration
 }
 

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// A node's votes go to a standby once it has been suspected for downAfter. They come back only
-	// when it has been up for a while, so that one which flaps is not relied on.
+	// A node's votes go to a standby once it has been suspected for downAfter, or is ailing.
+	// They come back only when it has been well for a while.
 	downAfter = 500 * time.Millisecond
 	upAfter   = 2 * time.Second
 	// Its copies are rebuilt elsewhere after lostAfter, which leaves time for a restart.
@@ -45,7 +45,7 @@ func (h *health) update(linked plan.Nodes) bool {
 	now, changed := h.clock.Now(), false
 	for _, node := range linked {
 		a := h.ailing[node]
-		down := h.peers.DownFor(node) >= downAfter || h.peers.Leaving(node)
+		down := h.peers.DownFor(node) >= downAfter || h.peers.Leaving(node) || h.peers.Ailing(node)
 		if down && (a == nil || a.condition == place.Ready) {
 			a = &ailment{since: now}
 			h.ailing[node] = a
@@ -82,7 +82,7 @@ func (h *health) condition(leader Copy, node plan.NodeID) place.Condition {
 	if a := h.ailing[node]; a != nil && a.condition != place.Ready {
 		return a.condition
 	}
-	if node == leader.Plan().Goal.Leader && h.peers.DownFor(node) > 0 {
+	if node == leader.Plan().Goal.Leader && (h.peers.DownFor(node) > 0 || h.peers.Ailing(node)) {
 		return place.Down // the voters have elected another, so there is no doubt left
 	}
 	if _, caughtUp := leader.Lag(node); caughtUp {

@@ -58,6 +58,7 @@ func (h *Host) Left() bool {
 // Status is a summary of a host.
 type Status struct {
 	Serving     bool // it is past probation, and reaches a majority of the sites
+	SlowDisk    bool
 	Newest      kv.Revision
 	Roster      *roster.Roster
 	Copies      int
@@ -74,9 +75,10 @@ type Status struct {
 
 // PeerStatus is what a node knows of one that it exchanges heartbeats with.
 type PeerStatus struct {
-	ID    plan.NodeID
-	Alive bool
-	RTT   time.Duration
+	ID             plan.NodeID
+	Alive          bool
+	Slow, Flapping bool
+	RTT            time.Duration
 }
 
 // Serving reports whether the node takes clients' requests.
@@ -88,6 +90,7 @@ func (h *Host) Status() Status {
 	s := Status{
 		Serving: h.Serving(), Newest: n.Clock.Newest(), Roster: n.Peers.Roster(), Copies: len(h.copies.ordered),
 		ByProtocol: make(map[plan.Protocol]int), Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(),
+		SlowDisk: n.Peers.Slow(n.Self),
 	}
 	for _, c := range h.copies.ordered {
 		state := c.state()
@@ -107,7 +110,9 @@ func (h *Host) Status() Status {
 		s.Locks += len(state.Locks())
 	}
 	for _, id := range n.Peers.Linked() {
-		s.Peers = append(s.Peers, PeerStatus{id, n.Peers.Alive(id), n.Peers.RTT(id)})
+		s.Peers = append(s.Peers, PeerStatus{
+			ID: id, Alive: n.Peers.Alive(id), Slow: n.Peers.Slow(id), Flapping: n.Peers.Flapping(id), RTT: n.Peers.RTT(id),
+		})
 	}
 	return s
 }

@@ -177,6 +177,7 @@ func (h *Host) Advance(now clock.Instant, wall time.Time) {
 // Persisted reports that the batch last given to Env.Persist is durable.
 func (h *Host) Persisted() {
 	h.node.Logs.Synced()
+	h.node.Peers.SyncEnded()
 	h.controller.Meter().Synced(h.node.Clock.Since(h.persistedAt))
 	hadBegun := h.pulse.begun()
 	if !h.pulse.synced() {
@@ -269,6 +270,7 @@ func (h *Host) Flush() bool {
 	h.pulse.beat(h.coordinator.Open() == 0)
 	if batch, ok := h.node.Logs.Next(h.node.Peers.OnProbation()); ok {
 		h.persistedAt = h.node.Clock.Now()
+		h.node.Peers.SyncBegan()
 		h.env.Persist(batch)
 	}
 	h.node.Out.Flush()
@@ -307,6 +309,9 @@ func (h *Host) tick() {
 	}
 	if !h.pulse.begun() {
 		return
+	}
+	if h.pulse.mindDisk() {
+		h.copies.wakeAll()
 	}
 	h.router.Tick()
 	h.coordinator.Tick()

@@ -22,6 +22,8 @@ const (
 	orderTimeout   = 30 * time.Second // a merge may have to move copies first
 	// A merge is called off if some copy has not got the freeze within this time.
 	freezeTimeout = 400 * time.Millisecond
+	// A group whose merge has been declined serves for this long before it is frozen again.
+	thawedFor = time.Second
 )
 
 // ErrBadCut is returned for a key at which no group may start or end.
@@ -157,7 +159,8 @@ func keyBefore(start string) string {
 // merge is a leader's notes on merging its group into the left neighbour.
 type merge struct {
 	wantedAt clock.Instant // when that was last asked for
-	epoch    plan.Epoch    // in which the group is frozen; the rest is about that freeze
+	thawedAt clock.Instant
+	epoch    plan.Epoch // in which the group is frozen; the rest is about that freeze
 	since    clock.Instant
 	offering bool
 	declined bool
@@ -174,7 +177,7 @@ func (c *localCopy) joinLeft() {
 		h.router.Locate(before)
 	case !slices.Equal(goal.Copies, left.Copies):
 		c.replica.SetGoal(h.moveOnto(goal, left.Copies))
-	default:
+	case c.merge.thawedAt == 0 || h.node.Clock.Since(c.merge.thawedAt) > thawedFor:
 		c.replica.Freeze()
 	}
 }
@@ -233,13 +236,14 @@ func (c *localCopy) driveMerge() bool {
 	}
 	if m.declined {
 		if c.replica.Thaw(epoch) {
+			m.thawedAt = h.node.Clock.Now()
 			c.desk.LeaderChanged() // the writes that it holds can follow the thaw into the log
 		}
 		return true
 	}
 	offer := &wire.Absorb{Key: keyBefore(state.Span.Start), Right: state.Descriptor()}
 	lacks := func(id plan.NodeID) bool { return !c.replica.Holds(id, state.FrozenAt.Index) }
-	hopeless := func(id plan.NodeID) bool { return lacks(id) && h.node.Peers.Suspect(id) }
+	hopeless := func(id plan.NodeID) bool { return lacks(id) && (h.node.Peers.Suspect(id) || h.node.Peers.Slow(id)) }
 	if !slices.ContainsFunc(state.Plan.Copies, lacks) {
 		offer.FrozenAt = state.FrozenAt
 	} else if h.node.Clock.Since(m.since) < freezeTimeout && !slices.ContainsFunc(state.Plan.Copies, hopeless) {

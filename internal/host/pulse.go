@@ -133,6 +133,25 @@ func (p *pulse) synced() bool {
 	return true
 }
 
+// mindDisk ends this node's sessions when its disk turns slow, so that no write waits for it, and
+// starts another when the disk is well again. It reports whether it did either.
+func (p *pulse) mindDisk() bool {
+	n := p.node
+	if !n.Peers.JudgeDisk() {
+		return false
+	}
+	if n.Peers.Slow(n.Self) {
+		own, usual := n.Peers.SyncTimes()
+		n.Logger.Warn("the disk is slow, so this node stops leading and reading; check the disk",
+			"sync", own.Round(time.Millisecond), "elsewhere", usual.Round(time.Millisecond))
+		n.Leases.Resign()
+	} else {
+		n.Logger.Info("the disk is no longer slow")
+		n.Leases.Resume()
+	}
+	return true
+}
+
 func (p *pulse) dueToWatch() bool {
 	now := p.node.Clock.Now()
 	if now < p.watchAt {

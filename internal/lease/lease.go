@@ -115,6 +115,9 @@ func (t *Table) Renew(mark uint64) bool {
 // Resign ends this node's sessions, so that nobody waits for its readers.
 func (t *Table) Resign() { t.oldest, t.urgent = t.current+1, true }
 
+// Resume undoes Resign, with a new session that starts at the next Renew.
+func (t *Table) Resume() { t.mustRenew = t.mustRenew || t.current < t.oldest }
+
 // Session returns the session in which a node would become a reader, or zero if it has none.
 func (t *Table) Session(id plan.NodeID) plan.Session {
 	oldest, current := t.oldest, t.current

@@ -1,5 +1,5 @@
 // Package liveness decides from heartbeats which nodes are worth waiting for, and how far away they
-// are. A wrong guess about that costs time, never safety.
+// are. A wrong guess about that costs time, never safety. See also ailing.go.
 //
 // It also catches a node that comes back with an old disk, which does matter for safety: see marks.go.
 //
@@ -59,6 +59,12 @@ type peer struct {
 	ready     bool
 	leaving   bool
 
+	sync    time.Duration // how long its syncs take, as it says
+	slow    bool
+	rest    rest
+	fallen  bool // its rest begins when it is back
+	resting bool
+
 	alive        bool // as last reported by Changes
 	aliveChanged clock.Instant
 	news         bool // something else happened that Changes must report
@@ -75,6 +81,9 @@ type Peers struct {
 	byID     map[plan.NodeID]*peer
 	all      []*peer // in order of ID
 	distance map[plan.Site]time.Duration
+
+	disk      disk
+	usualSync time.Duration
 
 	started   clock.Instant
 	lastTurn  clock.Instant
@@ -161,6 +170,7 @@ func (p *Peers) WatchSites() {
 func (p *Peers) Advance() {
 	gap := p.clock.Since(p.lastTurn)
 	p.lastTurn = p.clock.Now()
+	p.disk.advance(gap, p.usualSync)
 	if gap < Interval {
 		return
 	}
@@ -191,6 +201,7 @@ func (p *Peers) Heartbeat(to plan.NodeID) *wire.Heartbeat {
 	return &wire.Heartbeat{
 		Sent: now, Echo: peer.asked, EchoNonce: peer.nonce, Held: now.Sub(peer.heard),
 		Wanted: now < peer.watchedUntil, Leaving: p.leaving, Roster: p.roster.Revision,
+		Sync: p.disk.lately.Truncate(time.Millisecond), Slow: p.disk.slow,
 	}
 }
 
@@ -205,7 +216,8 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat) bool {
 		}
 	}
 	if h.Sent > peer.asked {
-		peer.news = peer.news || peer.leaving != h.Leaving
+		peer.news = peer.news || peer.leaving != h.Leaving || peer.slow != h.Slow
+		peer.sync, peer.slow = h.Sync, h.Slow
 		peer.heard, peer.asked, peer.ready, peer.leaving = now, h.Sent, h.Ready, h.Leaving
 	}
 	if h.EchoNonce != p.boot.Nonce || h.Echo == 0 {
@@ -232,7 +244,8 @@ func (p *Peers) measure(peer *peer, sample time.Duration) {
 }
 
 func (p *Peers) silentFor(peer *peer) time.Duration {
-	return max(p.clock.Since(peer.heard), p.clock.Since(peer.answered)-deafFor, p.clock.Since(peer.synced)-stuckFor)
+	stuck := p.clock.Since(peer.synced) - stuckFor - diskMargin*p.usualSync
+	return max(p.clock.Since(peer.heard), p.clock.Since(peer.answered)-deafFor, stuck)
 }
 
 func (p *Peers) within(id plan.NodeID, patience time.Duration) bool {
@@ -261,8 +274,11 @@ func (p *Peers) Suspect(id plan.NodeID) bool {
 	return peer.answered > peer.since || p.clock.Since(peer.since) > firstAnswerWithin
 }
 
-// Usable reports whether requests should be sent to a node.
+// Usable reports whether requests can be sent to a node.
 func (p *Peers) Usable(id plan.NodeID) bool { return !p.Suspect(id) && !p.Leaving(id) }
+
+// Well reports whether they should be.
+func (p *Peers) Well(id plan.NodeID) bool { return p.Usable(id) && !p.Ailing(id) }
 
 // DownFor returns how long a node has been suspected, or zero if it is not.
 func (p *Peers) DownFor(id plan.NodeID) time.Duration {
@@ -323,8 +339,8 @@ func (p *Peers) Nearest(nodes plan.Nodes, ok func(plan.NodeID) bool) plan.NodeID
 	return nearest
 }
 
-// Changes returns the nodes that have died, come alive, restarted or begun to leave since the last
-// call, and brings Connected up to date.
+// Changes returns the nodes that have died, come alive, restarted, begun to leave, or begun or
+// ceased to rest since the last call, and brings Connected up to date.
 func (p *Peers) Changes() plan.Nodes {
 	var changed plan.Nodes
 	reached := map[plan.Site]bool{p.roster.SiteOf(p.self): true}
@@ -332,7 +348,13 @@ func (p *Peers) Changes() plan.Nodes {
 		alive := p.Alive(peer.id)
 		if alive != peer.alive {
 			peer.alive, peer.aliveChanged, peer.news = alive, p.clock.Now(), true
+			if !alive {
+				p.noteFall(peer)
+			}
 		}
+	}
+	p.tendRests()
+	for _, peer := range p.all {
 		if peer.news {
 			peer.news = false
 			changed = append(changed, peer.id)

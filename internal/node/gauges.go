@@ -52,6 +52,11 @@ func (s scrape) host(status *host.Status, r *roster.Roster) {
 	s.add("copies", "Groups of which this node has a copy.", float64(status.Copies), nil)
 	s.add("leaderless_copies", "Copies on this node that know of no leader.", float64(status.Leaderless), nil)
 	s.add("reading_copies", "Copies on this node that answer reads by themselves.", float64(status.Readers), nil)
+	slow := 0.0
+	if status.SlowDisk {
+		slow = 1
+	}
+	s.add("slow_disk", "Whether this node has stopped leading and reading, as its disk is slow.", slow, nil)
 	s.add("locks", "Transactions that hold locks in this node's copies.", float64(status.Locks), nil)
 	s.add("log_memory_bytes", "Log entries kept in memory.", float64(status.LogBytes), nil)
 	s.add("requests_in_flight", "Requests that this node is working on.", float64(status.Requests), nil)

@@ -6,6 +6,7 @@ import "slices"
 type Condition struct {
 	Alive    bool    // it answers heartbeats, and is not shutting down
 	CaughtUp bool    // it is alive, and its copy keeps up with the log
+	Resting  bool    // it has been slow or silent of late, so it should not lead
 	Session  Session // the session in which it would read; zero if it should not be waited for
 	Dropped  bool    // it is a reader of the plan, and writes have stopped waiting for it or should
 }
@@ -27,12 +28,12 @@ func Next(p *Plan, leader NodeID, condition func(NodeID) Condition) Step {
 	next.Readers = nextReaders(p, leader, condition)
 	if !slices.Equal(next.Readers, p.Readers) {
 		// Readers go first, so that a new leader can read from the moment that it is elected.
-		if len(p.Outgoing) == 0 || nextLeader(p, leader, condition) == 0 {
+		if len(p.Outgoing) == 0 || Heir(p, leader, condition) == 0 {
 			changeMembers(&next, leader, condition)
 		}
 		return Step{Plan: &next}
 	}
-	if heir := nextLeader(p, leader, condition); heir != 0 {
+	if heir := Heir(p, leader, condition); heir != 0 {
 		return Step{Handover: heir}
 	}
 	if changeMembers(&next, leader, condition) {
@@ -70,13 +71,16 @@ func nextReaders(p *Plan, leader NodeID, condition func(NodeID) Condition) []Rea
 	return readers
 }
 
-// nextLeader returns the voter to hand over to, or zero.
-func nextLeader(p *Plan, leader NodeID, condition func(NodeID) Condition) NodeID {
-	canLead := func(id NodeID) bool { return id != leader && p.Voters.Has(id) && condition(id).CaughtUp }
+// Heir returns the voter to hand over to, or zero.
+func Heir(p *Plan, leader NodeID, condition func(NodeID) Condition) NodeID {
+	canLead := func(id NodeID) bool {
+		c := condition(id)
+		return id != leader && p.Voters.Has(id) && c.CaughtUp && !c.Resting
+	}
 	if canLead(p.Goal.Leader) {
 		return p.Goal.Leader
 	}
-	if p.Voters.Has(leader) && condition(leader).Alive {
+	if c := condition(leader); p.Voters.Has(leader) && c.Alive && !c.Resting {
 		return 0
 	}
 	if i := slices.IndexFunc(p.Voters, canLead); i >= 0 {

@@ -89,7 +89,7 @@ func (r *Replica) canReshape() bool {
 // the group thawed, unless both have the same copies. It reports whether the freeze was proposed.
 func (r *Replica) Freeze() bool {
 	p := r.state.Plan
-	lagging := func(id plan.NodeID) bool { return !r.condition(id).CaughtUp }
+	lagging := func(id plan.NodeID) bool { return !r.condition(id).CaughtUp || r.node.Peers.Slow(id) }
 	if r.Switching() || r.state.Span.Start <= keys.Users.Start || slices.ContainsFunc(p.Copies, lagging) {
 		return false
 	}
@@ -141,7 +141,7 @@ func (r *Replica) reshape(command group.Command) { r.Propose(command, footprintO
 // steer takes the next step towards the goal, or failing that makes the next split.
 func (r *Replica) steer() {
 	l, p := r.lead, r.state.Plan
-	if !r.canReshape() || r.state.Frozen() {
+	if r.abdicate() || !r.canReshape() || r.state.Frozen() {
 		return
 	}
 	l.restless = false
@@ -163,10 +163,23 @@ func (r *Replica) steer() {
 	}
 }
 
+// abdicate has a leader whose disk is slow hand over at once, since any other step would wait for that
+// disk. It reports whether it did.
+func (r *Replica) abdicate() bool {
+	if !r.node.Peers.Slow(r.node.Self) || !r.Leads() || !r.mayHandOver() {
+		return false
+	}
+	heir := plan.Heir(r.Newest(), r.node.Self, r.condition)
+	if heir != 0 {
+		r.handOver(heir)
+	}
+	return heir != 0
+}
+
 func (r *Replica) mayHandOver() bool {
 	l, now := r.lead, r.node.Clock.Now()
 	rested := l.handoverAt == 0 || now.Sub(l.handoverAt) > handoverRest
-	return rested && (now >= l.stayUntil || r.node.Peers.Leaving(r.node.Self))
+	return rested && (now >= l.stayUntil || !r.node.Peers.Well(r.node.Self))
 }
 
 // cut makes the last of the wished splits, so that the others stay with this group.
@@ -198,8 +211,8 @@ func (r *Replica) condition(id plan.NodeID) plan.Condition {
 	peers.Watch(id)
 	c := plan.Condition{Alive: peers.Alive(id) && !peers.Leaving(id), Session: r.node.Leases.Session(id)}
 	_, keepsUp := r.Lag(id)
-	c.CaughtUp = c.Alive && keepsUp
-	if f := r.follower(id); f != nil && r.node.Clock.Now() < f.shunUntil {
+	c.CaughtUp, c.Resting = c.Alive && keepsUp, peers.Resting(id)
+	if f := r.follower(id); c.Resting || (f != nil && r.node.Clock.Now() < f.shunUntil) {
 		c.Session = 0
 	}
 	if reader, reads := p.Reader(id); reads {

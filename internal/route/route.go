@@ -77,6 +77,7 @@ type part struct {
 	history history
 	to      plan.NodeID // zero while it is not in flight
 	nonce   uint32
+	well    bool // that node was, when it was sent
 	call    uint64
 	retryAt clock.Instant
 	refused bool // it is known to have had no effect
@@ -175,7 +176,7 @@ func (r *Router) send(p *part, group plan.Descriptor) {
 		return
 	}
 	r.Peers.Watch(to)
-	p.to, p.nonce = to, r.Peers.Nonce(to)
+	p.to, p.nonce, p.well = to, r.Peers.Nonce(to), !r.Peers.Ailing(to)
 	p.retryAt = r.Clock.Now().Add(patience << min(p.history.tries/2, 2))
 	p.job.sent++
 	request := wire.Request{Origin: p.job.Origin, Width: uint16(p.job.inFlight), Body: p.job.Body(p.span)}
@@ -183,8 +184,9 @@ func (r *Router) send(p *part, group plan.Descriptor) {
 }
 
 // choose returns the copy to send to: a reader in this site, or else the nearest copy of any kind.
+// One on an ailing node is the last resort.
 func (r *Router) choose(group plan.Descriptor, avoid plan.Nodes) plan.NodeID {
-	usable := func(id plan.NodeID) bool { return !avoid.Has(id) && r.Peers.Usable(id) }
+	usable := func(id plan.NodeID) bool { return !avoid.Has(id) && r.Peers.Well(id) }
 	roster := r.Peers.Roster()
 	home := roster.SiteOf(r.Self)
 	local := func(id plan.NodeID) bool { return roster.SiteOf(id) == home && usable(id) }
@@ -196,7 +198,10 @@ func (r *Router) choose(group plan.Descriptor, avoid plan.Nodes) plan.NodeID {
 			return candidates[i]
 		}
 	}
-	return r.Peers.Nearest(group.Copies, usable)
+	if nearest := r.Peers.Nearest(group.Copies, usable); nearest != 0 {
+		return nearest
+	}
+	return r.Peers.Nearest(group.Copies, func(id plan.NodeID) bool { return !avoid.Has(id) && r.Peers.Usable(id) })
 }
 
 func (r *Router) receive(p *part, reply *wire.Reply) {
@@ -261,6 +266,8 @@ func (r *Router) Tick() {
 		case now > job.Deadline || (!r.Peers.Connected() && keys.Users.Contains(p.span.Start)):
 			job.finish(ErrTimeout)
 		case p.to != 0 && (r.Peers.Suspect(p.to) || (p.nonce != 0 && r.Peers.Nonce(p.to) != p.nonce)):
+			r.retry(p)
+		case p.to != 0 && p.well && r.Peers.Ailing(p.to):
 			r.retry(p)
 		case now >= p.retryAt && (p.to == 0 || r.Strain.MayRetry()):
 			if p.to != 0 && p.history.tries%2 == 1 {

@@ -49,7 +49,7 @@ func (d *Desk) readLatest(c *Call) {
 	}
 	servers, behind := r.Servers()
 	server := d.node.Peers.Nearest(servers, func(id plan.NodeID) bool {
-		return d.mayForward(c, id) && !d.node.Peers.Leaving(id)
+		return d.mayForward(c, id) && d.node.Peers.Well(id)
 	})
 	switch {
 	case server != 0 && c.retries == 0 && (c.Request.Hops < 2 || behind):

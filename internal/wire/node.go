@@ -22,6 +22,8 @@ type (
 		Wanted    bool          // the sender needs heartbeats in return
 		Ready     bool          // it is past probation
 		Leaving   bool          // it is shutting down
+		Sync      time.Duration // how long its syncs have taken of late
+		Slow      bool          // which is far longer than others' do
 		Roster    kv.Revision
 		Lease     Lease
 	}
@@ -67,6 +69,8 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Bool(c, &m.Wanted)
 	codec.Bool(c, &m.Ready)
 	codec.Bool(c, &m.Leaving)
+	codec.Int(c, &m.Sync)
+	codec.Bool(c, &m.Slow)
 	codec.Int(c, &m.Roster)
 	codec.Uint(c, &m.Lease.Oldest)
 	codec.Uint(c, &m.Lease.Current)

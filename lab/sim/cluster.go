@@ -34,6 +34,7 @@ type machine struct {
 	rate      float64       // of its monotonic clock
 	wallError time.Duration // of its wall clock
 	slowness  time.Duration // the most that is added to each use of its disk
+	capped    time.Duration // about what each use takes besides
 	stuckTill time.Duration // its disk does nothing before this
 	busyTill  time.Duration // its loop is saturated until then
 }

@@ -12,12 +12,12 @@ import (
 type fault func(n *nemesis, victims []*machine, lasts time.Duration)
 
 var (
-	// failures take their victims out altogether, and are what a timed run chooses from.
-	failures = []fault{crash, pauseProcess, isolate, stickDisk, leave}
+	// failures make their victims useless, and are what a timed run chooses from.
+	failures = []fault{crash, pauseProcess, isolate, stickDisk, leave, capDisk, flap}
 	troubles = []fault{
 		crash, crash, powerCut, pauseProcess, isolate, isolate, cutOneWay, cutSomeLinks, blockLane,
 		losePackets, delayPackets, stickDisk, slowDisk, stepClock, leave, wipe, rollBack, overload,
-		loseOneKind, loseOneKind,
+		loseOneKind, loseOneKind, capDisk, flap,
 	}
 )
 
@@ -166,6 +166,31 @@ func slowDisk(n *nemesis, victims []*machine, lasts time.Duration) {
 	for _, m := range victims {
 		m.slowness = slowness
 		n.until(lasts, func() { m.slowness = 0 })
+	}
+}
+
+// capDisk makes every use of a disk slow, as a limit on its operations a second would.
+func capDisk(n *nemesis, victims []*machine, lasts time.Duration) {
+	each := pick[time.Duration](n.world, 120, 250, 450, 600, 1500) * time.Millisecond
+	n.note("capped disk", "%v at %v for %v", ids(victims), each, 2*lasts)
+	n.clients.excuse(victims, 2*lasts+each)
+	for _, m := range victims {
+		m.capped = each
+		n.until(2*lasts, func() { m.capped = 0 })
+	}
+}
+
+// flap has its victims fail in one way again and again, with a little health in between.
+func flap(n *nemesis, victims []*machine, lasts time.Duration) {
+	strike := pick(n.world, crash, pauseProcess, isolate, stickDisk)
+	n.note("flapping", "%v for %v", ids(victims), 3*lasts)
+	for at := time.Duration(0); at < 3*lasts; {
+		down := n.between(300*time.Millisecond, 1500*time.Millisecond)
+		n.until(at, func() {
+			n.clients.excuse(victims, down)
+			strike(n, victims, down)
+		})
+		at += down + n.between(100*time.Millisecond, 2*time.Second)
 	}
 }
 

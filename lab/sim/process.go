@@ -243,7 +243,7 @@ func (p *process) Go(work, done func()) {
 // onDisk runs work and later done, so that a crash may come before, between or after them.
 func (p *process) onDisk(usual time.Duration, work, done func()) {
 	m := p.machine
-	p.after(max(m.stuckTill-p.now, 0)+p.between(0, usual+m.slowness), func() {
+	p.after(max(m.stuckTill-p.now, 0)+m.capped+p.between(0, usual+m.slowness+m.capped/4), func() {
 		if !p.dead {
 			work()
 			p.after(p.between(0, usual), func() { p.input(done) })

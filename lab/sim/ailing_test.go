@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+)
+
+// unhindered is more than a write takes in a script's cluster, by way of another site's copy.
+const unhindered = 200 * time.Millisecond
+
+// control restarts every node with the controller on.
+func (s *script) control() {
+	s.t.Helper()
+	s.scenario.controlled = true
+	for _, m := range s.machines {
+		s.crash(m)
+		s.boot(m, false)
+	}
+	s.sleep(5 * time.Second)
+	s.expect(10*time.Second, s.settled)
+}
+
+// slowest writes through each of the nodes in turn for a time, and returns the longest that one took.
+func (s *script) slowest(lasts time.Duration, through ...plan.NodeID) (longest time.Duration) {
+	s.t.Helper()
+	for turn, end := 0, s.now+lasts; s.now < end; turn++ {
+		s.put(through[turn%len(through)], 0, 10*time.Second)
+		o := s.clients.history[len(s.clients.history)-1]
+		longest = max(longest, o.endedAt-o.sentAt)
+	}
+	return longest
+}
+
+func (s *script) plan() *plan.Plan {
+	for _, r := range s.leaders() {
+		if r.State().Span.Contains(keyName(0)) {
+			return r.State().Plan
+		}
+	}
+	s.t.Fatal("the group has no leader")
+	return nil
+}
+
+func TestASlowDiskIsRoutedAroundUntilItIsWell(t *testing.T) {
+	for _, each := range []time.Duration{150 * time.Millisecond, 450 * time.Millisecond, 2 * time.Second} {
+		for role, victim := range map[string]plan.NodeID{"leader": 1, "reader": 2} {
+			s := newScript(t, 1, 1, 1)
+			s.move(0, 1, 2, 3)
+			s.byID[victim].capped = each
+			onset := s.slowest(3*time.Second, 3, 2, 1)
+			later := s.slowest(10*time.Second, 3, 2, 1)
+			t.Logf("syncs of %v at the %s: a write took up to %v at first, and %v later", each, role, onset, later)
+			if onset > bound || later > unhindered {
+				t.Error("that is too long")
+			}
+			s.byID[victim].capped = 0
+			s.expect(10*time.Second, s.settled)
+		}
+	}
+}
+
+func TestASlowDiskLosesItsVoteAndThenItsCopy(t *testing.T) {
+	s := newScript(t, 1, 2, 2, 2, 2)
+	three := plan.Nodes{1, 2, 4}
+	s.aim(keyName(0), plan.Layout{
+		Protocol: plan.Owner, Leader: 1, Copies: plan.Nodes{1, 2, 4, 6, 8}, Voters: three, Readers: plan.Nodes{1},
+	})
+	s.sleep(5 * time.Second)
+	s.control()
+	victim := s.plan().Voters.Without(1)[0]
+	s.byID[victim].capped = 450 * time.Millisecond
+	if s.slowest(4*time.Second, 1); s.plan().Votes(victim) || len(s.plan().Voters) < 3 {
+		t.Errorf("node %d is slow, and the plan is %s", victim, describePlan(s.plan()))
+	}
+	if s.slowest(25*time.Second, 1); s.plan().Copies.Has(victim) || len(s.plan().Copies) != 5 {
+		t.Errorf("node %d has long been slow, and the plan is %s", victim, describePlan(s.plan()))
+	}
+}
+
+func TestNobodyIsShunnedWhenEveryDiskIsSlow(t *testing.T) {
+	for _, each := range []time.Duration{200 * time.Millisecond, time.Second} {
+		s := newScript(t, 1, 1, 1, 1, 1)
+		s.move(0, 1, 2, 3, 4, 5)
+		before := s.leaders()[keyName(0)[:1]].Term()
+		for _, m := range s.machines {
+			m.capped = each
+		}
+		for range 20 {
+			s.slowest(time.Second, 2, 3)
+			if slices.ContainsFunc(s.machines, func(m *machine) bool { return m.process.host.Status().SlowDisk }) {
+				t.Fatalf("with syncs of %v everywhere, a node finds its own slow", each)
+			}
+		}
+		if after := s.leaders()[keyName(0)[:1]].Term(); after != before {
+			t.Errorf("with syncs of %v everywhere, there were %d elections", each, after-before)
+		}
+	}
+}
+
+func TestAFlappingNodeIsRoutedAroundUntilItIsSteady(t *testing.T) {
+	for role, victim := range map[string]plan.NodeID{"leader": 1, "reader": 3} {
+		s := newScript(t, 2, 2, 1)
+		s.move(0, 1, 3, 5)
+		const down, period, times = 1200 * time.Millisecond, 4 * time.Second, 10
+		for i := range time.Duration(times) {
+			s.after(i*period, func() { s.byID[victim].process.pause.until = s.now + down })
+		}
+		onset := s.slowest(3*period, 2, 4, 5) // by then its rest outlasts its spells of health
+		later := s.slowest((times-3)*period, 2, 4, 5)
+		t.Logf("a flapping %s: a write took up to %v at first, and %v later", role, onset, later)
+		if onset > bound || later > unhindered {
+			t.Error("that is too long")
+		}
+		s.expect(30*time.Second, s.settled)
+	}
+}
