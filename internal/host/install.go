@@ -18,14 +18,16 @@ type installer struct {
 }
 
 type installation struct {
-	group  plan.GroupID
-	right  plan.GroupID
+	group plan.GroupID
+	// rights are the right neighbours of the snapshot, and of the copies that it replaces: a crash
+	// would bring those back, perhaps with a merge in their logs that they have acknowledged.
+	rights []plan.GroupID
 	change mvcc.Change
 }
 
-// awaits reports whether a copy that is being installed may go on to merge c.
+// awaits reports whether a copy that is off the shelf for an installation may go on to merge c.
 func (in *installer) awaits(c *localCopy) bool {
-	return slices.ContainsFunc(in.underWay, func(i installation) bool { return i.right == c.state().ID })
+	return slices.ContainsFunc(in.underWay, func(i installation) bool { return slices.Contains(i.rights, c.state().ID) })
 }
 
 // displaced returns the copies that a snapshot would replace, or false if one is in its way.
@@ -75,9 +77,9 @@ func (in *installer) Vacate(s snapshot.Snapshot) (mvcc.Change, bool) {
 	h := in.host
 	displaced, _ := in.displaced(s)
 	change := mvcc.Change{States: map[plan.GroupID][]byte{s.State.ID: codec.Marshal(s.State)}}
-	spans := []keys.Span{s.State.Span}
+	spans, rights := []keys.Span{s.State.Span}, []plan.GroupID{s.State.Right}
 	for _, c := range displaced {
-		spans = append(spans, c.state().Span)
+		spans, rights = append(spans, c.state().Span), append(rights, c.state().Right)
 		if id := c.state().ID; id != s.State.ID {
 			change.Forget = append(change.Forget, id)
 		}
@@ -97,7 +99,7 @@ func (in *installer) Vacate(s snapshot.Snapshot) (mvcc.Change, bool) {
 	for _, c := range displaced {
 		c.desk.Close()
 	}
-	in.underWay = append(in.underWay, installation{s.State.ID, s.State.Right, change})
+	in.underWay = append(in.underWay, installation{s.State.ID, rights, change})
 	return change, true
 }
 
