@@ -17,6 +17,19 @@ forget everything. Spin disagreed, with five entries: the node is asked to relea
 it has applied, then applies its older removal and drops the copy. A snapshot that is newer than the tombstone brings
 back the released reader, with a live lease. Releases are kept by the node, not by the copy (`release_outlives_copy`).
 
+**A crash can bring back the copy that a snapshot was replacing.** This one was in the code, after 10,000 seeds. A node has
+acknowledged a merge, and then misses a split at the same key. While the left half's snapshot is being installed, the old
+left copy is off the shelf, and the snapshot names another neighbour. So nothing seemed to need the frozen right copy, and
+it could be given up. A crash then brought back a left copy with a merge that it could never apply, and which a leader with
+a longer log would go on feeding. It takes seven steps (`spec/check --trace merge keep_for_replaced`). The installer now
+keeps the neighbours of the copies that it replaces. The rule that it had, to keep the *snapshot's* neighbour, turns out
+to save only work.
+
+**Marks order one history, not two.** A disk is rolled back before anyone has heard of its last syncs, which is harmless.
+The node carries on and votes. Then the *abandoned* disk is put back, with a mark as high as the one that peers remember,
+and nothing notices. Closing that needs a chain of boots in every packet, or marks that follow the wall clock. It takes two
+restores, the second to a copy from after the first one's, so it is stated in `docs/promises.md` and left open.
+
 These were found by thinking about how to write the models, and the models then confirmed them:
 
 - **A quorum read must wait for each answer.** Neither maximum will do. The greatest term may be a short dead branch that
@@ -58,3 +71,7 @@ for each layer, which assumes only what the layer below checks. The price is tha
 
 Taking each rule out tests the model as much as the rule. Four removals passed at first. Two were redundant rules. The
 other two were bounds too small: the case above, and Raft's own old-term commit, which needs four terms.
+
+`survey`, `absent`, `marks` and `merge` were written last, from the finished code. The survey held as it was, and needs all
+fifteen of its rules. It counts rounds back from the current one (this, the last, any earlier), so a read may take any number.
+The four add 120 s of CPU to a check of 620 s.
