@@ -27,6 +27,7 @@ type benchFlags struct {
 	clusterFile, dir, protocols string
 	shard, startAt, cpuProfile  string
 	faults                      []string
+	groups                      int
 	loadOnly, quiet             bool
 }
 
@@ -54,6 +55,7 @@ func benchCommand() *cobra.Command {
 	flags.Uint64Var(&f.config.Seed, "seed", 1, "chooses the arrivals, the keys and the hot rows")
 	flags.StringVar(&f.config.Label, "label", "", "the store's name in reports (default: the protocols)")
 	flags.BoolVar(&f.config.AuditAll, "audit-all", false, "check every row at the end (implied by --fault)")
+	flags.IntVar(&f.groups, "groups", 0, "before loading, split the tables into about this many groups")
 	flags.BoolVar(&f.quiet, "quiet", false, "show no progress")
 	flags.StringVar(&f.cpuProfile, "cpu-profile", "", "write the generator's CPU profile to this file")
 	f.output.register(cmd)
@@ -73,7 +75,7 @@ func benchCommand() *cobra.Command {
 	flags.StringVar(&f.startAt, "start-at", "", "start the first phase at this time: RFC 3339 or Unix seconds")
 	flags.BoolVar(&f.loadOnly, "load-only", false, "load the rows and stop")
 	flags.BoolVar(&f.config.SkipLoad, "skip-load", false, "the rows are loaded already")
-	cmd.AddCommand(benchMergeCommand(), benchReportCommand())
+	cmd.AddCommand(benchMergeCommand(), benchReportCommand(), benchSurveyCommand())
 	return cmd
 }
 
@@ -173,6 +175,11 @@ func (f *benchFlags) measure(cmd *cobra.Command) (*report.Run, error) {
 		return nil, err
 	}
 	defer b.Close()
+	if f.groups > 0 {
+		if err := b.Cut(cmd.Context(), f.groups); err != nil {
+			return nil, err
+		}
+	}
 	if err := b.Load(); err != nil || f.loadOnly {
 		return nil, err
 	}

@@ -71,6 +71,14 @@ type Status struct {
 	Locks       int
 	LogBytes    int // in memory
 	Peers       []PeerStatus
+	Counts
+}
+
+// Counts is the work that a node has done since it booted for the cluster's sake, and not a client's.
+type Counts struct {
+	Heartbeats  int // sent
+	Descriptors int // sent, unasked or in answer to a search
+	Snapshots   int // installed
 }
 
 // PeerStatus is what a node knows of one that it exchanges heartbeats with.
@@ -92,6 +100,7 @@ func (h *Host) Status() Status {
 		ByProtocol: make(map[plan.Protocol]int), Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(),
 		SlowDisk: n.Peers.Slow(n.Self),
 	}
+	s.Counts = h.pulse.counts
 	for _, c := range h.copies.ordered {
 		state := c.state()
 		switch {

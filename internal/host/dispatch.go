@@ -105,14 +105,19 @@ func (c *localCopy) announce() {
 	h.router.Directory.Learn(now)
 	news := &wire.Located{Groups: []plan.Descriptor{now}}
 	for _, id := range h.pulse.siteMates() {
-		h.node.Out.Send(id, wire.Client, news)
+		h.tell(id, news)
 	}
 	for _, id := range c.announced.Copies {
 		if !now.Copies.Has(id) && id != h.node.Self {
-			h.node.Out.Send(id, wire.Client, news) // it is sent no more entries, so would not hear
+			h.tell(id, news) // it is sent no more entries, so would not hear
 		}
 	}
 	c.announced = now
+}
+
+func (h *Host) tell(id plan.NodeID, news *wire.Located) {
+	h.pulse.counts.Descriptors += len(news.Groups)
+	h.node.Out.Send(id, wire.Client, news)
 }
 
 // introduce tells a node of this site that has come alive about all this node's copies.
@@ -125,7 +130,7 @@ func (h *Host) introduce(id plan.NodeID) {
 	for _, c := range h.copies.ordered {
 		news.Groups = append(news.Groups, c.announced)
 	}
-	h.node.Out.Send(id, wire.Client, news)
+	h.tell(id, news)
 }
 
 func (h *Host) answerLocate(from plan.NodeID, m *wire.Locate) {
@@ -134,7 +139,7 @@ func (h *Host) answerLocate(from plan.NodeID, m *wire.Locate) {
 		span = keys.Point(m.Key)
 	}
 	if groups := h.router.Directory.Within(span, maxDescriptors); len(groups) > 0 {
-		h.node.Out.Send(from, wire.Client, &wire.Located{Groups: groups})
+		h.tell(from, &wire.Located{Groups: groups})
 	}
 }
 

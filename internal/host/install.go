@@ -119,5 +119,6 @@ func (in *installer) Installed(s snapshot.Snapshot) {
 		return
 	}
 	c.replica.Acknowledge(s.From, s.Term, applied)
+	h.pulse.counts.Snapshots++
 	h.node.Logger.Debug("installed a snapshot", "group", s.State.ID, "index", applied.Index, "from", s.From)
 }

@@ -32,6 +32,7 @@ type pulse struct {
 
 	beatAt, watchAt clock.Instant
 	pushes          int
+	counts          Counts
 
 	news       bool // a client has been given a revision that the site may not have heard of
 	gossipedAt clock.Instant
@@ -176,6 +177,7 @@ func (p *pulse) beat(idle bool) {
 		heartbeat := n.Peers.Heartbeat(id)
 		heartbeat.Ready, heartbeat.Lease = p.begun(), n.Leases.For(id)
 		n.Out.Send(id, wire.Control, heartbeat)
+		p.counts.Heartbeats++
 	}
 	if !n.Peers.OnProbation() {
 		refusals := n.Leases.Refusals()

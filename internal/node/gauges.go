@@ -60,6 +60,10 @@ func (s scrape) host(status *host.Status, r *roster.Roster) {
 	s.add("locks", "Transactions that hold locks in this node's copies.", float64(status.Locks), nil)
 	s.add("log_memory_bytes", "Log entries kept in memory.", float64(status.LogBytes), nil)
 	s.add("requests_in_flight", "Requests that this node is working on.", float64(status.Requests), nil)
+	s.add("snapshots_installed_total", "Copies that have arrived as snapshots.", float64(status.Snapshots), nil)
+	const upkeep = "What this node has sent to keep track of nodes and groups."
+	s.add("upkeep_sent_total", upkeep, float64(status.Heartbeats), prometheus.Labels{"kind": "heartbeat"})
+	s.add("upkeep_sent_total", upkeep, float64(status.Descriptors), prometheus.Labels{"kind": "descriptor"})
 	for _, protocol := range plan.Protocols {
 		s.add("groups", "Groups that this node leads; the sum over all nodes is the cluster's.",
 			float64(status.ByProtocol[protocol]), prometheus.Labels{"protocol": protocol.String()})
@@ -80,7 +84,7 @@ func (s scrape) host(status *host.Status, r *roster.Roster) {
 func (s scrape) traffic(peers []transport.PeerStats, r *roster.Roster) {
 	for _, site := range r.Sites() {
 		var sum transport.LaneStats
-		var nearest float64
+		var nearest, connections float64
 		for _, peer := range peers {
 			if peer.Site != site {
 				continue
@@ -93,9 +97,13 @@ func (s scrape) traffic(peers []transport.PeerStats, r *roster.Roster) {
 				sum.Received += lane.Received
 				sum.Dropped += lane.Dropped
 				sum.Queued += lane.Queued
+				if lane.Connected {
+					connections++
+				}
 			}
 		}
 		labels := prometheus.Labels{"site": string(site)}
+		s.add("peer_connections", "Connections that this node has dialled to a site.", connections, labels)
 		s.add("peer_sent_bytes_total", "Bytes sent to a site's nodes.", float64(sum.Sent), labels)
 		s.add("peer_received_bytes_total", "Bytes received from a site's nodes.", float64(sum.Received), labels)
 		s.add("peer_dropped_packets_total", "Packets for a site, never sent.", float64(sum.Dropped), labels)
