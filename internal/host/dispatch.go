@@ -28,6 +28,9 @@ func (h *Host) receiveRequest(from plan.NodeID, request *wire.Request) {
 	default:
 		call := serve.NewCall(from, request, h.node.Clock.Now())
 		if c := h.copies.holding(call.Footprint.All); c != nil {
+			if request.Hops == 0 && request.Epoch != 0 && request.Epoch < c.announced.Epoch {
+				h.tell(from, &wire.Located{Groups: []plan.Descriptor{c.announced}})
+			}
 			c.arrived(call)
 			c.desk.Take(call)
 		} else {
@@ -97,8 +100,9 @@ func (e *earlyMail) expire(now clock.Instant) {
 	e.letters = slices.DeleteFunc(e.letters, func(l letter) bool { return now.Sub(l.at) > keepLettersFor })
 }
 
-// Each node tells the rest of its site about its own copies. A site has a copy of every group, so
-// between them its nodes know the whole key space, and routing does not cross the ocean.
+// Each node tells its few peers in its site about its own copies. The others hear only when they
+// send a request by an old descriptor, so no node is told of groups that it does not use. A site has
+// a copy of every group, so routing does not cross the ocean.
 
 func (c *localCopy) announce() {
 	h, now := c.host, c.state().Descriptor()

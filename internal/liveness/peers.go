@@ -72,11 +72,13 @@ type peer struct {
 
 // Peers is one node's view of the others.
 type Peers struct {
-	self   plan.NodeID
-	boot   wire.Boot
-	clock  *clock.Clock
-	roster *roster.Roster
-	sites  []plan.Site
+	self      plan.NodeID
+	boot      wire.Boot
+	clock     *clock.Clock
+	roster    *roster.Roster
+	sites     []plan.Site
+	home      plan.Site
+	witnesses [][]plan.NodeID // for each site, its nodes in the order in which to watch them
 
 	byID     map[plan.NodeID]*peer
 	all      []*peer // in order of ID
@@ -110,6 +112,7 @@ func New(self plan.NodeID, boot wire.Boot, c *clock.Clock, remembered []Mark) *P
 // SetRoster tells which nodes are in which sites.
 func (p *Peers) SetRoster(r *roster.Roster) {
 	p.roster, p.sites = r, r.Sites()
+	p.home, p.witnesses = r.SiteOf(p.self), witnessesOf(p.self, r)
 	for _, peer := range p.all {
 		peer.site = r.SiteOf(peer.id)
 	}
@@ -138,30 +141,6 @@ func (p *Peers) Watch(id plan.NodeID) {
 	peer.watchedUntil = p.clock.Now().Add(watchFor)
 	if peer.since == 0 {
 		peer.since = p.clock.Now()
-	}
-}
-
-// WatchSites watches enough nodes of every site to know whether the site can be reached: a few, and
-// the same few as others join. While they are all down it tries one more at a time, in turn, and
-// never the whole site, which would add to an overload just when nodes look down because of it.
-func (p *Peers) WatchSites() {
-	const witnesses = 2
-	affinity := func(id plan.NodeID) uint64 { return (uint64(id) ^ uint64(p.self)<<20) * 0x9e3779b97f4a7c15 }
-	for _, site := range p.sites {
-		nodes := p.roster.In(site).Without(p.self)
-		slices.SortFunc(nodes, func(a, b plan.NodeID) int { return cmp.Compare(affinity(a), affinity(b)) })
-		first, spare := nodes[:min(witnesses, len(nodes))], nodes[min(witnesses, len(nodes)):]
-		for _, id := range first {
-			p.Watch(id)
-		}
-		if len(spare) == 0 || slices.ContainsFunc(first, p.Usable) {
-			continue
-		}
-		turn := slices.IndexFunc(spare, p.Alive)
-		if turn < 0 {
-			turn = int(p.clock.Since(p.started)/firstAnswerWithin/2) % len(spare)
-		}
-		p.Watch(spare[turn])
 	}
 }
 

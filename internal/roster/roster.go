@@ -5,6 +5,8 @@
 package roster
 
 import (
+	"cmp"
+	"hash/fnv"
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/codec"
@@ -113,6 +115,23 @@ func (r *Roster) In(site plan.Site) plan.Nodes {
 		}
 	}
 	return nodes
+}
+
+// Row returns a site's members that have not been removed, in the order of a hash of their names. New
+// nodes fall between old ones, and a node that returns with an empty disk has its old place.
+func (r *Roster) Row(site plan.Site) []Member {
+	row := slices.DeleteFunc(slices.Clone(r.Members), func(m Member) bool {
+		return m.Site != site || m.Standing == Removed
+	})
+	slices.SortStableFunc(row, func(a, b Member) int { return cmp.Compare(hash(a.Name), hash(b.Name)) })
+	return row
+}
+
+func hash(name string) uint64 {
+	h := fnv.New64a()
+	h.Write([]byte(name))
+	x := h.Sum64() * 0x9e3779b97f4a7c15 // names differ in their last bytes, which FNV leaves in the low bits
+	return (x ^ x>>29) * 0x9e3779b97f4a7c15
 }
 
 // Code implements codec.Value.

@@ -27,6 +27,8 @@ const (
 	pause = 20 * time.Millisecond
 	// window bounds one job's parts in flight.
 	window = 256
+	// strangersAsked is how many nodes a search asks besides this one's peers.
+	strangersAsked = 4
 )
 
 // The ways in which a job can fail.
@@ -79,6 +81,8 @@ type part struct {
 	nonce   uint32
 	well    bool // that node was, when it was sent
 	call    uint64
+	size    int
+	sentAt  clock.Instant
 	retryAt clock.Instant
 	refused bool // it is known to have had no effect
 	over    bool
@@ -100,6 +104,8 @@ type Router struct {
 	parts     []*part // includes some that are over, until the next sweep
 	sweep     strain.Sweep
 	locatedAt clock.Instant
+	sought    string // the key of the last search
+	turn      int    // counts the strangers asked
 }
 
 // Config is what a router needs of its node.
@@ -175,11 +181,12 @@ func (r *Router) send(p *part, group plan.Descriptor) {
 		r.Locate(p.span.Start)
 		return
 	}
-	r.Peers.Watch(to)
-	p.to, p.nonce, p.well = to, r.Peers.Nonce(to), !r.Peers.Ailing(to)
+	p.to, p.nonce, p.well, p.sentAt = to, r.Peers.Nonce(to), !r.Peers.Ailing(to), r.Clock.Now()
+	r.Peers.Await(to, p.sentAt)
 	p.retryAt = r.Clock.Now().Add(patience << min(p.history.tries/2, 2))
 	p.job.sent++
 	request := wire.Request{Origin: p.job.Origin, Width: uint16(p.job.inFlight), Body: p.job.Body(p.span)}
+	request.Epoch, p.size = group.Epoch, request.Size()
 	p.call = r.Out.Call(to, request, func(reply *wire.Reply) { r.receive(p, reply) })
 }
 
@@ -261,6 +268,9 @@ func (r *Router) Tick() {
 		return
 	}
 	for _, p := range r.parts {
+		if p.to != 0 && !p.over && !p.job.over {
+			r.Peers.Await(p.to, p.sentAt)
+		}
 		switch job := p.job; {
 		case p.over || job.over:
 		case now > job.Deadline || (!r.Peers.Connected() && keys.Users.Contains(p.span.Start)):
@@ -269,7 +279,7 @@ func (r *Router) Tick() {
 			r.retry(p)
 		case p.to != 0 && p.well && r.Peers.Ailing(p.to):
 			r.retry(p)
-		case now >= p.retryAt && (p.to == 0 || r.Strain.MayRetry()):
+		case now >= p.retryAt && (p.to == 0 || r.Strain.MayRetry(p.size)):
 			if p.to != 0 && p.history.tries%2 == 1 {
 				p.history.avoid = plan.Nodes{p.to} // it may be cut off from the rest of its group
 			}
@@ -284,7 +294,8 @@ func (r *Router) Tick() {
 	})
 }
 
-// Locate asks the nodes of this site, and one of each other, where a key is.
+// Locate asks where a key is: of this node's peers in its site, of one in each other site, and of a
+// few more of its own site. Those are taken in turn, so that asking on must reach the holder.
 func (r *Router) Locate(key string) {
 	if r.Clock.Since(r.locatedAt) < pause {
 		return
@@ -301,4 +312,12 @@ func (r *Router) Locate(key string) {
 			r.Out.Send(id, wire.Client, &wire.Locate{Key: key})
 		}
 	}
+	if _, known := r.Directory.Lookup(key); !known || key == r.sought {
+		others := slices.DeleteFunc(roster.In(roster.SiteOf(r.Self)).Without(r.Self), linked.Has)
+		for range min(strangersAsked, len(others)) {
+			r.turn++
+			r.Out.Send(others[(r.turn+int(r.Self))%len(others)], wire.Client, &wire.Locate{Key: key})
+		}
+	}
+	r.sought = key
 }

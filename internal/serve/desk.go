@@ -27,6 +27,9 @@ const (
 	lifetime = 5 * time.Second
 	maxCalls = 20_000
 	maxHops  = 4
+	// A call is not passed on while so many bytes wait to go the same way. Here it is sent only once,
+	// and holds up none of the acknowledgements that share the lane.
+	maxQueued = 2 << 20
 )
 
 // A Call is a request in a desk's hands.
@@ -43,8 +46,10 @@ type Call struct {
 	retries int
 	retryAt clock.Instant
 	hurry   bool // it is known to have got nowhere, and is not merely late
+	blocked bool // it waits for room on a lane
 	sent    int  // how often it has been passed on or proposed
 
+	renewedAt  clock.Instant // when its sender last sent it again
 	parkedAt   clock.Instant // zero unless it waits for a lock
 	underTruce bool          // a truce held it when it was last started
 	nextHop    plan.NodeID
@@ -96,6 +101,9 @@ func NewDesk(node *replica.Node, r *replica.Replica, env Env) *Desk {
 
 // Take accepts a call whose keys are all in the group.
 func (d *Desk) Take(c *Call) {
+	if d.writes.repeats(c) {
+		return
+	}
 	c.desk = d
 	if c.sent == 0 && opensWork(c) && (len(d.calls) >= maxCalls || d.sheds(c)) {
 		d.turnAway(c)
@@ -176,7 +184,7 @@ func (d *Desk) abandonRound(c *Call) {
 	for _, probe := range c.probes {
 		d.node.Out.Cancel(probe)
 	}
-	c.nextHop, c.forwarded, c.probes = 0, 0, nil
+	c.nextHop, c.forwarded, c.probes, c.blocked = 0, 0, nil, false
 }
 
 func (d *Desk) drop(c *Call) {
@@ -201,6 +209,9 @@ func (d *Desk) turnAway(c *Call) { d.finish(c, wire.Reply{Disposition: wire.Busy
 
 // forward passes a call to another copy, and relays the answer.
 func (d *Desk) forward(c *Call, to plan.NodeID) {
+	if c.blocked = d.node.Out.Queued(to, wire.Client) > maxQueued; c.blocked {
+		return
+	}
 	request := *c.Request
 	request.Hops++
 	c.sent++
@@ -297,9 +308,11 @@ func (d *Desk) Tick() bool {
 	}
 	d.each(func(c *Call) {
 		switch {
-		case now.Sub(c.Arrived) > lifetime:
+		case now.Sub(max(c.Arrived, c.renewedAt)) > lifetime:
 			d.drop(c)
-		case now >= c.retryAt && (c.hurry || d.node.Strain.MayRetry()):
+		case c.blocked:
+			d.start(c)
+		case now >= c.retryAt && (c.hurry || d.node.Strain.MayRetry(c.Request.Size())):
 			c.retries++
 			d.start(c)
 		case c.forwarded != 0 && d.node.Peers.Suspect(c.nextHop):

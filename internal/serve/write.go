@@ -35,6 +35,25 @@ func (w *writes) enter(c *Call) {
 	}
 }
 
+// repeats reports whether a call is a router's second sending of one that is still in hand, and if so
+// has the first answer it. Passing both on would double the load on a way that is already slow.
+func (w *writes) repeats(c *Call) bool {
+	request := requestOf(c)
+	if request == nil || c.Request.Hops > 0 || c.sent > 0 {
+		return false
+	}
+	for _, first := range w.byID[request.ID()] {
+		_, contends := ageOf(request)
+		same := reflect.TypeOf(requestOf(first)) == reflect.TypeOf(request) &&
+			slices.Equal(first.Footprint.All, c.Footprint.All)
+		if contends && same && first.From == c.From && first.Request.Hops == 0 && first.Request.Call < c.Request.Call {
+			first.Request, first.renewedAt = c.Request, c.Arrived
+			return true
+		}
+	}
+	return false
+}
+
 func (w *writes) leave(c *Call) {
 	request := requestOf(c)
 	if request == nil {

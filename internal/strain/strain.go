@@ -26,6 +26,8 @@ const (
 	// A request that is merely late is far more often queued than lost. The burst covers what one
 	// broken connection can lose.
 	retryBurst, retriesPerSecond = 2048, 500
+	// A large request counts as one more for each so many bytes. It is likely to be what fills the link.
+	retryBytes = 8 << 10
 
 	// Looking through a queue for what is overdue takes about a twentieth of this for each item.
 	sweepCost = 4 * time.Microsecond
@@ -72,14 +74,15 @@ func (g *Gauge) Worked(share float64) {
 // Refuses reports whether a piece of new work should be turned away.
 func (g *Gauge) Refuses() bool { return g.refuse > 0 && g.random.Float64() < g.refuse }
 
-// MayRetry reports whether a request may be sent again for no better reason than that it is late.
-func (g *Gauge) MayRetry() bool {
+// MayRetry reports whether a request of some size may be sent again for no better reason than that
+// it is late.
+func (g *Gauge) MayRetry(bytes int) bool {
 	g.retries = min(g.retries+g.clock.Since(g.refilledAt).Seconds()*retriesPerSecond, retryBurst)
 	g.refilledAt = g.clock.Now()
 	if g.retries < 1 {
 		return false
 	}
-	g.retries--
+	g.retries -= float64(1 + bytes/retryBytes)
 	return true
 }
 

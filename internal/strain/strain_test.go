@@ -46,7 +46,7 @@ func TestOnlyANodeThatIsBothBusyAndLateRefuses(t *testing.T) {
 func TestRetriesAreRationed(t *testing.T) {
 	g, pass := newGauge()
 	count := func() (n int) {
-		for g.MayRetry() {
+		for g.MayRetry(0) {
 			n++
 		}
 		return n

@@ -17,6 +17,7 @@ type Request struct {
 	Origin plan.NodeID // the node that the client called
 	Width  uint16      // how many groups the client's transaction is spread over
 	Hops   uint8       // how often a copy has passed it on
+	Epoch  plan.Epoch  // of the descriptor that Origin went by; zero if it went by none
 	Body   Body
 }
 

@@ -11,6 +11,7 @@ func (m *Request) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Origin)
 	codec.Uint(c, &m.Width)
 	codec.Uint(c, &m.Hops)
+	codec.Uint(c, &m.Epoch)
 	bodies.Code(c, &m.Body)
 	c.Require(m.Body != nil)
 }

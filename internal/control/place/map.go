@@ -6,8 +6,6 @@
 package place
 
 import (
-	"cmp"
-	"hash/fnv"
 	"math"
 	"slices"
 
@@ -33,31 +31,23 @@ type seat struct {
 	standing roster.Standing
 }
 
-// NewMap arranges a roster. Rows are in the order of a hash of the names, so that new nodes fall
-// between old ones, and a node that returns with an empty disk has its old place.
+// NewMap arranges a roster.
 func NewMap(r *roster.Roster) *Map {
 	sites := r.Sites()
 	m := &Map{Sites: sites[:min(len(sites), model.MaxSites)], seats: make(map[plan.NodeID]seat)}
+	for _, member := range r.Members {
+		m.seats[member.ID] = seat{site: slices.Index(m.Sites, member.Site), rank: -1, standing: member.Standing}
+	}
 	m.rows = make([][]plan.NodeID, len(m.Sites))
-	members := slices.Clone(r.Members)
-	slices.SortStableFunc(members, func(a, b roster.Member) int {
-		return cmp.Compare(hash(a.Name), hash(b.Name))
-	})
-	for _, member := range members {
-		s := seat{site: slices.Index(m.Sites, member.Site), rank: -1, standing: member.Standing}
-		if s.site >= 0 && s.standing == roster.Active {
-			s.rank = len(m.rows[s.site])
-			m.rows[s.site] = append(m.rows[s.site], member.ID)
+	for site, name := range m.Sites {
+		for _, member := range r.Row(name) {
+			if member.Standing == roster.Active {
+				m.seats[member.ID] = seat{site: site, rank: len(m.rows[site]), standing: member.Standing}
+				m.rows[site] = append(m.rows[site], member.ID)
+			}
 		}
-		m.seats[member.ID] = s
 	}
 	return m
-}
-
-func hash(name string) uint64 {
-	h := fnv.New64a()
-	h.Write([]byte(name))
-	return scatter(h.Sum64())
 }
 
 // scatter spreads numbers that are close over all 64 bits.
