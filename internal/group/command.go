@@ -104,6 +104,8 @@ type (
 
 	// Forget drops the vote on a committed transaction that all its groups have resolved.
 	Forget struct{ Request RequestID }
+	// Dismiss closes every request of a node that has been removed, which will never close its own.
+	Dismiss struct{ Node plan.NodeID }
 	// Advance makes all later writes take a revision above this one.
 	Advance struct{ Revision kv.Revision }
 
@@ -216,7 +218,7 @@ var Commands = codec.NewUnion[Command](
 	reflect.TypeFor[Resolve](), reflect.TypeFor[Compact](), reflect.TypeFor[Forget](),
 	reflect.TypeFor[Advance](), reflect.TypeFor[Replan](), reflect.TypeFor[Split](),
 	reflect.TypeFor[Freeze](), reflect.TypeFor[Thaw](), reflect.TypeFor[Merge](),
-	reflect.TypeFor[Decline](),
+	reflect.TypeFor[Decline](), reflect.TypeFor[Dismiss](),
 )
 
 // Code implements codec.Value.
@@ -258,6 +260,9 @@ func (m *Compact) Code(c *codec.Coder) {
 
 // Code implements codec.Value.
 func (f *Forget) Code(c *codec.Coder) { f.Request.Code(c) }
+
+// Code implements codec.Value.
+func (d *Dismiss) Code(c *codec.Coder) { codec.Uint(c, &d.Node) }
 
 // Code implements codec.Value.
 func (a *Advance) Code(c *codec.Coder) { codec.Int(c, &a.Revision) }

@@ -2,6 +2,7 @@ package group
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/codec"
@@ -27,6 +28,8 @@ type Vote struct {
 
 func (v *Vote) locked() bool { return v.Status == Prepared }
 
+func (v *Vote) refusal() bool { return v.Status == Refused || v.Status == Refuted }
+
 // Writes returns the keys that the vote has locked for writing.
 func (v *Vote) Writes() keys.Set { return v.writes }
 
@@ -46,6 +49,9 @@ type ledger struct {
 	// The locks, by the keys that they use and by those that they may change.
 	using, writing keys.Index[*Vote]
 }
+
+// lastBoot is that of a sender that has been dismissed.
+const lastBoot = plan.Session(math.MaxInt64)
 
 type sender struct {
 	node   plan.NodeID
@@ -128,6 +134,13 @@ func (l *ledger) note(t Ticket) {
 		return !v.locked() && (v.Status != Done || settled)
 	})
 	s.votes = slices.Delete(s.votes, len(kept), closed)
+}
+
+// dismiss leaves only the votes that are locks, or that other groups may still ask about.
+func (l *ledger) dismiss(node plan.NodeID) {
+	s := l.sender(node)
+	s.raise(lastBoot, 0)
+	s.votes = slices.DeleteFunc(s.votes, (*Vote).refusal)
 }
 
 func (l *ledger) forget(id RequestID) {

@@ -1,11 +1,13 @@
 package group
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
 )
 
 // Status is how a request stands in a group.
@@ -186,6 +188,25 @@ func (s *State) Canvass(id RequestID, on keys.Set) (vote Outcome, known bool) {
 // locks are held now and whatever entries come first.
 func (s *State) Doomed(store kv.Reader, p *Prepare) bool {
 	return len(p.Txn.If) > 0 && p.Txn.ElseOnlyReads() && kv.Outdated(store, p.Txn, s.Revision)
+}
+
+// Dismissed reports whether a request's sender has been dismissed. Its Outcome is then Refused even
+// if it once took effect, so the sender, should it still be running, must be given no answer.
+func (s *State) Dismissed(id RequestID) bool {
+	i, found := s.ledger.find(id.Node)
+	return found && s.ledger.senders[i].boot == lastBoot
+}
+
+// Senders yields the nodes of which a Dismiss would forget something.
+func (s *State) Senders() iter.Seq[plan.NodeID] {
+	return func(yield func(plan.NodeID) bool) {
+		for _, sender := range s.ledger.senders {
+			open := sender.boot != lastBoot && len(sender.writes)+len(sender.votes) > 0
+			if (open || slices.ContainsFunc(sender.votes, (*Vote).refusal)) && !yield(sender.node) {
+				return
+			}
+		}
+	}
 }
 
 // Orphans returns the committed votes whose sender will never say that they can be forgotten.

@@ -107,6 +107,8 @@ func (s *State) Apply(store kv.Writer, e Entry, footprint kv.Footprint) error {
 		return s.applyRequest(store, command, e.Stamp, footprint)
 	case *Forget:
 		s.ledger.forget(command.Request)
+	case *Dismiss:
+		s.ledger.dismiss(command.Node)
 	case *Advance:
 		s.Revision = max(s.Revision, command.Revision)
 	case *Replan:

@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/mvcc"
+	"github.com/shapeshift-kv/shapeshift/internal/snapshot"
 	"github.com/shapeshift-kv/shapeshift/internal/txn"
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
@@ -41,6 +42,7 @@ type upkeep struct {
 	retention              time.Duration
 	segmentBytes, logBytes int
 
+	favoured      catchUp
 	checkpointing bool
 	sweeping      keys.Span // empty unless a sweep is under way
 	restUntil     clock.Instant
@@ -152,17 +154,66 @@ func (h *Host) SaveStates() {
 
 // shed gives up on the copies that lag the most, until the logs in memory are well within bounds.
 func (u *upkeep) shed() {
+	favoured, others := u.favour(), u.host.node.Logs.Bytes
+	if favoured != nil {
+		others = func() int { return u.host.node.Logs.Bytes() - favoured.replica.Log().Bytes() }
+	}
+	if others() <= u.logBytes {
+		return
+	}
 	longest := slices.Clone(u.host.copies.ordered)
 	slices.SortStableFunc(longest, func(a, b *localCopy) int { return b.replica.Log().Bytes() - a.replica.Log().Bytes() })
 	for _, c := range longest {
-		if u.host.node.Logs.Bytes() < u.logBytes*3/4 {
+		if others() < u.logBytes*3/4 {
 			return
+		}
+		if c == favoured {
+			continue
 		}
 		// A snapshot is of no use without the entries that follow it.
 		if !u.host.sender.Sending(c.state().ID) || c.replica.Log().Bytes() > max(u.logBytes/4, minSpared) {
 			c.replica.Shed()
 		}
 	}
+}
+
+// A catchUp is a copy on another node that needs a snapshot, and then the log that follows it.
+type catchUp struct {
+	leader *localCopy
+	snapshot.Delivery
+}
+
+// favour returns the one copy, if any, whose log is outside the budget. A copy can catch up only over
+// a link that is quicker than its group's writes, and then less is written during its snapshot than
+// the snapshot holds. So with that much log for one at a time, every copy that can catch up does.
+func (u *upkeep) favour() *localCopy {
+	h := u.host
+	if u.promising(u.favoured) {
+		return u.favoured.leader
+	}
+	for delivery := range h.sender.Deliveries() {
+		if u.favoured = (catchUp{h.copies.byID[delivery.Group], delivery}); u.promising(u.favoured) {
+			return u.favoured.leader
+		}
+	}
+	u.favoured = catchUp{}
+	return nil
+}
+
+func (u *upkeep) promising(c catchUp) bool {
+	if c.leader == nil || c.leader.gone || !c.leader.replica.Leads() || !u.host.node.Peers.Alive(c.To) {
+		return false
+	}
+	r, log := c.leader.replica, c.leader.replica.Log()
+	// Twice, because an entry takes more room in memory than its keys do in a snapshot.
+	if int64(log.Bytes()) > 2*c.leader.size.usage.LiveBytes {
+		return false
+	}
+	if r.Holds(c.To, max(c.Index, log.Base().Index)) {
+		_, caughtUp := r.Lag(c.To)
+		return !caughtUp
+	}
+	return log.Base().Index <= c.Index && u.host.sender.Sending(c.Group)
 }
 
 func (u *upkeep) sample() {
@@ -254,13 +305,19 @@ func (u *upkeep) sweep(c *localCopy, horizon kv.Revision) {
 	})
 }
 
-// forgetOrphans drops the votes of coordinators that gave up, once every group has resolved them.
+// forgetOrphans drops the votes of coordinators that gave up or have been removed, once every group
+// has resolved them.
 func (u *upkeep) forgetOrphans(c *localCopy) {
 	now := u.host.node.Clock.Now()
 	if !c.replica.Leads() || now.Sub(c.size.orphansAt) < orphansEvery {
 		return
 	}
 	c.size.orphansAt = now
+	for _, node := range slices.Collect(c.state().Senders()) {
+		if u.host.departing(node) && !c.state().Frozen() {
+			c.replica.Propose(&group.Dismiss{Node: node}, kv.Footprint{})
+		}
+	}
 	for _, vote := range c.state().Orphans() {
 		u.host.coordinator.Recover(vote, func() {
 			if !c.gone && c.replica.Leads() {

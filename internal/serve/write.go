@@ -132,7 +132,12 @@ func (d *Desk) write(c *Call, request group.Request) {
 }
 
 func (d *Desk) answerIfDecided(c *Call, request group.Request) bool {
-	outcome, decided := d.replica.State().Outcome(request, c.Footprint.All)
+	state := d.replica.State()
+	outcome, decided := state.Outcome(request, c.Footprint.All)
+	if _, fromSender := ageOf(request); fromSender && state.Dismissed(request.ID()) {
+		d.drop(c)
+		return true
+	}
 	if decided {
 		d.finish(c, wire.Reply{Outcome: outcome})
 	}

@@ -5,6 +5,7 @@
 package snapshot
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -57,9 +58,17 @@ type Sender struct {
 	transfers []*outgoing   // those under way or resting
 }
 
+// A Delivery is a group's state as of an entry, on its way to a node.
+type Delivery struct {
+	Group plan.GroupID
+	Index uint64
+	To    plan.NodeID
+}
+
 type outgoing struct {
 	id    uint64
 	group plan.GroupID
+	index uint64
 	to    plan.NodeID
 	lane  wire.Lane
 
@@ -100,12 +109,23 @@ func (s *Sender) Sending(id plan.GroupID) bool {
 	return slices.ContainsFunc(s.transfers, func(t *outgoing) bool { return t.group == id && t.accepted })
 }
 
+// Deliveries yields the snapshots for which Sending is true, oldest first.
+func (s *Sender) Deliveries() iter.Seq[Delivery] {
+	return func(yield func(Delivery) bool) {
+		for _, t := range s.transfers {
+			if t.accepted && !yield(Delivery{t.group, t.index, t.to}) {
+				return
+			}
+		}
+	}
+}
+
 // Send offers a copy the state, which must be the one that the store holds now, with the history
 // from its Horizon on.
 func (s *Sender) Send(to plan.NodeID, term uint64, state *group.State) {
 	s.last++
 	t := &outgoing{id: s.last, group: state.ID, to: to, lane: wire.Log, view: s.Store.View(), heardAt: s.Clock.Now()}
-	t.drainedAt = t.heardAt
+	t.index, t.drainedAt = state.Applied.Index, t.heardAt
 	t.exporter = t.view.Export(state.Span, state.Horizon, state.Revision)
 	s.transfers = append(s.transfers, t)
 	s.Out.Send(to, wire.Client, &wire.Offer{Transfer: t.id, Term: term, State: codec.Marshal(state)})

@@ -34,6 +34,9 @@ func checkRecovery(o *operator, c *clients) bool {
 			if len(r.State().Orphans()) > 0 {
 				return fmt.Errorf("a copy on node %d keeps votes that nobody needs: %s", p.id, describeCopy(r))
 			}
+			if slices.ContainsFunc(slices.Collect(r.State().Senders()), o.retired) {
+				return fmt.Errorf("a copy on node %d keeps the requests of a removed node: %s", p.id, describeCopy(r))
+			}
 			o.witness.compare(p, r.State()) // it may have applied nothing since a snapshot
 		}
 		if n := o.network; o.now-n.chatterAt < silentFor && !o.scenario.controlled {

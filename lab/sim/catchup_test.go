@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+// write sends a value of about a size, and does not wait.
+func (s *script) write(through plan.NodeID, key, size int) {
+	o := s.clients.workload.blank()
+	put := s.clients.workload.put(o, key)
+	put.value = append(put.value, bytes.Repeat([]byte{' '}, size)...)
+	o.then = []step{put}
+	s.clients.send(s.byID[through].process, o, func() {})
+}
+
+func TestACopyCatchesUpAlthoughItsGroupOutwritesTheLogBudget(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.quorum(1, 2, 3)
+	s.crash(s.byID[3])
+	for key := range 6 {
+		s.write(1, 1+key%3, 1<<20)
+		s.expect(bound, s.clients.idle)
+	}
+	var keepWriting func()
+	keepWriting = func() {
+		s.write(1, 0, 20<<10)
+		s.after(50*time.Millisecond, keepWriting)
+	}
+	keepWriting()
+	offers := 0
+	s.network.censor(func(_ *machine, m wire.Message) bool {
+		if is[*wire.Offer](m) {
+			offers++
+		}
+		return false
+	})
+	s.byID[3].capped = 70 * time.Millisecond // for each chunk
+	s.boot(s.byID[3], false)
+	s.expect(20*time.Second, func() error {
+		if _, caughtUp := s.leaders()[keyName(0)[:1]].Lag(3); !caughtUp {
+			return errors.New("node 3 has not caught up")
+		}
+		return nil
+	})
+	t.Logf("it took %d snapshots", offers)
+}
+
+func TestARemovedNodesRequestsAreForgotten(t *testing.T) {
+	s := newScript(t, 1, 1, 1, 1)
+	s.move(0, 1, 2, 3)
+	s.cutAt(2)
+	s.expect(5*time.Second, s.settled)
+	o := s.clients.workload.blank()
+	o.then = []step{s.clients.workload.put(o, 0), s.clients.workload.put(o, 3)}
+	s.clients.send(s.byID[4].process, o, func() {})
+	s.put(4, 1, bound)
+	s.crash(s.byID[4])
+	s.enrol(s.byID[4])
+	s.boot(s.byID[4], false)
+	s.clients.stopped = true
+	if checkRecovery(s.operator, s.clients); s.failure != nil {
+		t.Fatal(s.failure)
+	}
+}
