@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/reflection"
 
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
@@ -91,7 +90,7 @@ func Register(server *grpc.Server, backend Backend, opts Options) {
 	server.RegisterService(only(pb.Lease_ServiceDesc, noLease), nil)
 	server.RegisterService(only(pb.Auth_ServiceDesc, noAuth), nil)
 	healthpb.RegisterHealthServer(server, &healthService{service: s})
-	reflection.Register(server)
+	registerReflection(server)
 }
 
 // service is what all the services share.

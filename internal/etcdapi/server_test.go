@@ -21,6 +21,8 @@ import (
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protodesc"
+	"google.golang.org/protobuf/types/descriptorpb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/kv/kvtest"
@@ -204,8 +206,24 @@ func TestReflectionDescribesKV(t *testing.T) {
 	if err := stream.Send(&reflectionpb.ServerReflectionRequest{MessageRequest: symbol}); err != nil {
 		t.Fatal(err)
 	}
-	if got, err := stream.Recv(); got.GetFileDescriptorResponse() == nil {
-		t.Errorf("got %v, %v", got, err)
+	got, err := stream.Recv()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var set descriptorpb.FileDescriptorSet
+	for _, data := range got.GetFileDescriptorResponse().GetFileDescriptorProto() {
+		file := new(descriptorpb.FileDescriptorProto)
+		if err := proto.Unmarshal(data, file); err != nil {
+			t.Fatal(err)
+		}
+		set.File = append(set.File, file)
+	}
+	files, err := protodesc.NewFiles(&set)
+	if err == nil {
+		_, err = files.FindDescriptorByName("mvccpb.KeyValue")
+	}
+	if err != nil {
+		t.Errorf("a client cannot make a schema of the answer: %v", err)
 	}
 }
 
