@@ -1,4 +1,5 @@
-# Untested: this file has never been built, as the project's CI has no container engine.
+# Its steps have been followed by hand, and the result run in an empty root as its user. No container
+# engine has built it.
 #
 #   docker build -f deploy/Dockerfile -t shapeshift .
 #   docker run --network host --stop-timeout 20 -v shapeshift:/var/lib/shapeshift \

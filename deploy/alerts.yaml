@@ -61,6 +61,12 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} cannot keep up with its writes."
 
+      - alert: CertificateExpiring
+        expr: shapeshift_certificate_remaining_seconds < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} runs out within 30 days. docs/deploying.md says how to renew it."
+
       - alert: NodeSaturated
         expr: rate(shapeshift_loop_turn_seconds_sum[5m]) > 0.8
         for: 15m

@@ -10,8 +10,8 @@ listen-admin: 0.0.0.0:2381
 advertise-client: genoa-1.example.com:2379
 advertise-peer: genoa-1.example.com:2380
 
-# Leave this out for the very first start of the first node, and for no other.
-join: [rotterdam-1.example.com:2380, newark-1.example.com:2380, singapore-1.example.com:2380]
+# The same on every node, and naming the first one. Leave it out only for that node's very first start.
+join: [genoa-1.example.com:2380, rotterdam-1.example.com:2380, newark-1.example.com:2380]
 
 cache-mib: 4096
 log-format: json

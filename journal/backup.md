@@ -44,7 +44,14 @@ has ended and a client has written. So each batch is conditional on its first ke
 within a few bytes of the size limit has no room for the condition, and is put without it.
 
 Keeping revisions would need a way to write below a group's floor, which every read at a revision relies
-on there not being. They are not kept.
+on there not being. They are not kept. At first that was left at "revisions follow the clock, so they are
+higher", which hid two faults:
+
+- A cluster follows its fastest clock for ever. One node that was once a year fast leaves the old cluster's
+  revisions a year ahead of the new one's. So a restore now moves the new cluster's clock to the backup's
+  revision, plus the time since. A compaction there makes that durable in every group.
+- A read at one of the old cluster's revisions succeeded, and found nothing. So a restore ends with a
+  second compaction, and such a read is refused.
 
 ## Measured
 

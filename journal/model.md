@@ -3,7 +3,7 @@
 ## The problem
 
 A leader must price plans that its group is not under, several times a second, for hundreds of groups,
-on the node's one loop. Distance alone is easy. The brief's warning is the rest: once a link fills, a
+on the node's one loop. Distance alone is easy. Queues are the rest: once a link fills, a
 prediction from distance is several times too low.
 
 ## The terms

@@ -14,17 +14,22 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 )
 
-func adminCommands() []*cobra.Command {
+func lookingCommands() []*cobra.Command {
 	return []*cobra.Command{
 		readCommand("status", "Show a node, and the sites as it sees them", "/api/status", admin.PrintStatus),
+		readCommand("nodes", "List the nodes", "/api/nodes", admin.PrintNodes),
 		readCommand("groups", "List the groups and their plans", "/api/groups", admin.PrintGroups),
 		explainCommand(),
+	}
+}
+
+func changingCommands() []*cobra.Command {
+	return []*cobra.Command{
+		policyCommand(),
 		pinCommand(),
 		prefixCommand("unpin", "Let the controller choose a prefix's plans again", "/api/unpin"),
-		policyCommand(),
 		keyCommand("split KEY", "Split a group, so that one starts at KEY", "/api/split"),
 		keyCommand("merge KEY", "Merge the group that holds KEY into the one before it", "/api/merge"),
-		readCommand("nodes", "List the nodes", "/api/nodes", admin.PrintNodes),
 		memberCommand("drain NODE", "Start moving a node's copies to other nodes", "/api/nodes/drain"),
 		memberCommand("undrain NODE", "Let a drained node hold copies again", "/api/nodes/undrain"),
 		memberCommand("remove NODE", "Take out a drained or dead node for good", "/api/nodes/remove"),
@@ -90,6 +95,18 @@ func changeCommand(command *cobra.Command, path string, request func(args []stri
 	})
 }
 
+// editCommand changes a policy, and shows them all.
+func editCommand(command *cobra.Command, path string, request func() any) *cobra.Command {
+	show := withOutput(command, admin.PrintPolicies)
+	return withClient(command, func(ctx context.Context, client admin.Client, _ []string) error {
+		var policies []admin.Policy
+		if err := client.Exchange(ctx, path, request(), &policies); err != nil {
+			return err
+		}
+		return show(policies)
+	})
+}
+
 func prefixFlag(command *cobra.Command, prefix *admin.Key) {
 	command.Flags().StringVar((*string)(prefix), "prefix", "",
 		`the start of the keys; "" for all, \xNN for any byte`)
@@ -108,25 +125,25 @@ func pinCommand() *cobra.Command {
 	command.Flags().StringVar(&request.Protocol, "protocol", "", "rowaa, quorum, owner or subset")
 	command.Flags().StringVar((*string)(&request.Leader), "leader", "", "the site to lead from (default: any)")
 	_ = command.MarkFlagRequired("protocol")
-	return changeCommand(command, "/api/pin", func([]string) any { return request })
+	return editCommand(command, "/api/pin", func() any { return request })
 }
 
 func prefixCommand(use, short, path string) *cobra.Command {
 	var request admin.PrefixRequest
 	command := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs}
 	prefixFlag(command, &request.Prefix)
-	return changeCommand(command, path, func([]string) any { return request })
+	return editCommand(command, path, func() any { return request })
 }
 
 func keyCommand(use, short, path string) *cobra.Command {
-	command := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: use, Short: short, Args: oneArgument}
 	return changeCommand(command, path, func(args []string) any {
 		return admin.KeyRequest{Key: admin.Key(args[0])}
 	})
 }
 
 func memberCommand(use, short, path string) *cobra.Command {
-	command := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: use, Short: short, Args: oneArgument}
 	var force bool
 	if command.Name() != "undrain" {
 		command.Flags().BoolVar(&force, "force", false, "even if a policy or a group's majority is lost by it")
@@ -137,7 +154,7 @@ func memberCommand(use, short, path string) *cobra.Command {
 }
 
 func policyCommand() *cobra.Command {
-	command := &cobra.Command{Use: "policy", Short: "Set, list and remove the bounds on prefixes' plans"}
+	command := parentCommand("policy", "Set, list and remove the bounds on prefixes' plans")
 	command.AddCommand(
 		setPolicyCommand(),
 		readCommand("list", "List the policies", "/api/policies", admin.PrintPolicies),
@@ -161,7 +178,7 @@ func setPolicyCommand() *cobra.Command {
 	survive := flags.String("survive", "", "the loss to survive: node, site or two-sites")
 	protocols := flags.StringSlice("protocols", nil, "those allowed, from rowaa,quorum,owner,subset")
 	sites := flags.StringSlice("sites", nil, "those that may hold copies")
-	return changeCommand(command, "/api/policies/set", func([]string) any {
+	return editCommand(command, "/api/policies/set", func() any {
 		if flags.Changed("survive") {
 			request.Survive = survive
 		}

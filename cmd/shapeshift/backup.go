@@ -22,7 +22,7 @@ func backupCommand() *cobra.Command {
 		Long: "Save a snapshot of a live cluster's keys and policies. It holds every write that was\n" +
 			"acknowledged before it began, and all or none of each transaction. FILE appears only\n" +
 			"once it is whole.",
-		Args: cobra.ExactArgs(1),
+		Args: oneArgument,
 	}
 	return withClient(command, func(ctx context.Context, client admin.Client, args []string) error {
 		var summary backup.Summary
@@ -42,8 +42,9 @@ func restoreCommand() *cobra.Command {
 		Use:   "restore FILE",
 		Short: "Load a backup into a new, empty cluster",
 		Long: "Load a backup into a new, empty cluster. The whole file is checked before anything\n" +
-			"changes. Keep clients away until it is done. Every key gets a new revision, and version 1.",
-		Args: cobra.ExactArgs(1),
+			"changes. Keep clients away until it is done. Every key gets version 1, and a new\n" +
+			"revision above the old cluster's, whatever the new cluster's clocks say.",
+		Args: oneArgument,
 	}
 	check := command.Flags().Bool("check", false, "only check the file, which needs no cluster")
 	noPolicies := command.Flags().Bool("no-policies", false, "leave out the policies and pins")
@@ -108,11 +109,11 @@ func showProgress(out io.Writer) backup.Progress {
 		if total.Bytes >= done.Bytes && total.Bytes > 0 {
 			share = fmt.Sprintf(" (%d%%)", 100*done.Bytes/total.Bytes)
 		}
-		fmt.Fprintf(out, "%s: %d keys, %.1f MB%s\n", stage, done.Keys, float64(done.Bytes)/1e6, share)
+		fmt.Fprintf(out, "%s: %v%s\n", stage, done, share)
 	}
 }
 
 func showSummary(out io.Writer, verb string, s backup.Summary) {
-	fmt.Fprintf(out, "%s %d keys, %.1f MB, of cluster %s at revision %d (%s)\n",
-		verb, s.Keys, float64(s.Bytes)/1e6, s.Cluster, s.Revision, s.Time.Format(time.RFC3339))
+	fmt.Fprintf(out, "%s %v, of cluster %s at revision %d (%s)\n",
+		verb, s.Size, s.Cluster, s.Revision, s.Time.Format(time.RFC3339))
 }

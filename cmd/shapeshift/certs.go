@@ -14,15 +14,15 @@ import (
 func certsCommand() *cobra.Command {
 	const day = 24 * time.Hour
 	var (
-		dir                           string
-		nodes, admins, clients, hosts []string
-		days                          uint16
+		dir                                     string
+		nodes, admins, clients, monitors, hosts []string
+		days                                    uint16
 	)
 	command := &cobra.Command{
 		Use:   "certs",
-		Short: "Make certificates for nodes, admins and clients",
-		Long: "Make certificates for nodes, admins and clients. The first run also makes\n" +
-			"the authority that signs them, and later runs on the same directory add more.\n" +
+		Short: "Make certificates for nodes, admins, clients and monitors",
+		Long: "Make certificates for nodes, admins, clients and monitors. The first run also\n" +
+			"makes the authority that signs them, and later runs on the same directory add more.\n" +
 			"Give each holder ca.crt and its own two files. Keep ca.key elsewhere:\n" +
 			"whoever has it can make any certificate.",
 		Example: "  shapeshift certs --dir certs --node genoa-1 --hosts genoa-1.example.com,10.0.1.1\n" +
@@ -45,6 +45,7 @@ func certsCommand() *cobra.Command {
 			add(certs.Node, nodes)
 			add(certs.Admin, admins)
 			add(certs.Client, clients)
+			add(certs.Monitor, monitors)
 			return issueCertificates(command.OutOrStdout(), dir, requests)
 		},
 	}
@@ -53,6 +54,7 @@ func certsCommand() *cobra.Command {
 	flags.StringSliceVar(&nodes, "node", nil, "names of nodes, which may join, administer and use the store")
 	flags.StringSliceVar(&admins, "admin", nil, "names of admins, who may administer and use the store")
 	flags.StringSliceVar(&clients, "client", nil, "names of clients, which may only use the store")
+	flags.StringSliceVar(&monitors, "monitor", nil, "names of monitors, which may only read health and metrics")
 	flags.StringSliceVar(&hosts, "hosts", nil, "DNS names and IP addresses of these nodes, besides loopback")
 	flags.Uint16Var(&days, "days", uint16(certs.DefaultLife/day), "how long the certificates are valid")
 	return command
@@ -61,7 +63,7 @@ func certsCommand() *cobra.Command {
 // issueCertificates checks every request before it writes anything.
 func issueCertificates(out io.Writer, dir string, requests []certs.Request) error {
 	if len(requests) == 0 {
-		return errors.New("name the holders with --node, --admin or --client")
+		return errors.New("name the holders with --node, --admin, --client or --monitor")
 	}
 	named := make(map[string]bool)
 	for _, request := range requests {

@@ -3,8 +3,10 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 	"os/signal"
 	"runtime"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -26,7 +28,10 @@ func demoCommand() *cobra.Command {
 			signal.Ignore(syscall.SIGPIPE)
 			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGHUP)
 			defer stop()
-			opts.Out = cmd.OutOrStdout()
+			opts.Program, opts.Out = os.Args[0], cmd.OutOrStdout()
+			if strings.Contains(opts.Program, "go-build") { // where `go run` keeps it
+				opts.Program = "go run ./cmd/shapeshift"
+			}
 			return demo.Run(ctx, opts)
 		},
 	}

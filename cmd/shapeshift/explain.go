@@ -13,7 +13,7 @@ func explainCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "explain KEY",
 		Short: "Show a key's traffic, its predicted and measured waits, and why its group has its plan",
-		Args:  cobra.ExactArgs(1),
+		Args:  oneArgument,
 	}
 	show := withOutput(command, admin.PrintExplanation)
 	return withClient(command, func(ctx context.Context, client admin.Client, args []string) error {

@@ -16,12 +16,7 @@ import (
 )
 
 func labCommand() *cobra.Command {
-	lab := &cobra.Command{
-		Use:   "lab",
-		Short: "Run several sites on this machine, and break them",
-		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
+	lab := parentCommand("lab", "Run several sites on this machine, and break them")
 	dir := lab.PersistentFlags().String("dir", "", "the lab's directory (required)")
 	lab.AddCommand(
 		labUpCommand(dir),

@@ -4,38 +4,66 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/shapeshift-kv/shapeshift/internal/node"
 )
+
+// errLogged is a failure that has been reported already.
+var errLogged = errors.New("see the log")
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := rootCommand().ExecuteContext(ctx)
 	stop()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "shapeshift:", err)
-		os.Exit(1)
+	if err == nil {
+		return
 	}
+	if !errors.Is(err, errLogged) {
+		fmt.Fprintln(os.Stderr, "shapeshift:", err)
+	}
+	os.Exit(1)
 }
 
 func rootCommand() *cobra.Command {
+	cobra.EnableCommandSorting = false
 	root := &cobra.Command{
 		Use:           "shapeshift",
 		Short:         "A multi-region key-value store that picks its own replication protocol",
+		Version:       node.Version(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(demoCommand())
-	root.AddCommand(labCommand())
-	root.AddCommand(benchCommand())
-	root.AddCommand(chaosCommand())
-	root.AddCommand(certsCommand())
-	root.AddCommand(nodeCommand())
-	root.AddCommand(adminCommands()...)
-	root.AddCommand(backupCommand(), restoreCommand())
+	section := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title})
+		for _, command := range commands {
+			command.GroupID = title
+		}
+		root.AddCommand(commands...)
+	}
+	section("Try it:", demoCommand(), labCommand(), benchCommand(), chaosCommand())
+	section("Run it:", nodeCommand(), certsCommand(), backupCommand(), restoreCommand())
+	section("Look at a cluster:", lookingCommands()...)
+	section("Change a cluster:", changingCommands()...)
 	return root
+}
+
+// oneArgument is for a command that takes just one, which its usage line names.
+func oneArgument(command *cobra.Command, args []string) error {
+	if len(args) != 1 {
+		return fmt.Errorf("usage: %s", command.UseLine())
+	}
+	return nil
+}
+
+// parentCommand only holds others, and refuses a name that is none of them.
+func parentCommand(use, short string) *cobra.Command {
+	help := func(command *cobra.Command, _ []string) error { return command.Help() }
+	return &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: help}
 }

@@ -38,7 +38,11 @@ func nodeCommand() *cobra.Command {
 				return err
 			}
 			node.TuneCollector(c)
-			return node.Run(command.Context(), c)
+			if err = node.Run(command.Context(), c); err != nil && logForm == "json" {
+				c.Logger.Error("stopped: " + err.Error())
+				return errLogged
+			}
+			return err
 		},
 	}
 	f := command.Flags()

@@ -143,6 +143,10 @@ type (
 		Revision kv.Revision `json:"revision"`
 		Seconds  uint16      `json:"seconds"`
 	}
+	// AdvanceRequest has a cluster carry on from a revision that another one reached.
+	AdvanceRequest struct {
+		Revision kv.Revision `json:"revision"`
+	}
 	// NodeRequest names a node.
 	NodeRequest struct {
 		Name  string `json:"name"`

@@ -27,11 +27,16 @@ func (c Client) Get(ctx context.Context, path string, answer any) error {
 
 // Post makes a change, and returns once it is done.
 func (c Client) Post(ctx context.Context, path string, request any) error {
+	return c.Exchange(ctx, path, request, new(any))
+}
+
+// Exchange is Post for a caller that wants the answer.
+func (c Client) Exchange(ctx context.Context, path string, request, answer any) error {
 	body, err := json.Marshal(request)
 	if err != nil {
 		return err
 	}
-	return c.call(ctx, http.MethodPost, path, body, new(struct{}))
+	return c.call(ctx, http.MethodPost, path, body, answer)
 }
 
 func (c Client) call(ctx context.Context, method, path string, body []byte, answer any) error {

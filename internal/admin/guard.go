@@ -9,6 +9,8 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+
+	"github.com/shapeshift-kv/shapeshift/internal/certs"
 )
 
 // Guard keeps other web pages from using the API through an operator's browser, which can reach
@@ -29,6 +31,19 @@ func Guard(hosts []string, next http.Handler) http.Handler {
 		default:
 			next.ServeHTTP(w, r)
 		}
+	})
+}
+
+// adminsOnly turns away a monitor's certificate, which the listener lets in for probes and metrics.
+func adminsOnly(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.TLS != nil {
+			if err := certs.CheckAdmin(*r.TLS); err != nil {
+				http.Error(w, err.Error(), http.StatusForbidden)
+				return
+			}
+		}
+		next.ServeHTTP(w, r)
 	})
 }
 

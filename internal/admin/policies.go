@@ -32,8 +32,12 @@ func freshRoster(ctx context.Context, l *loop.Loop) *roster.Roster {
 }
 
 func policies(ctx context.Context, l *loop.Loop) ([]Policy, error) {
+	return describePolicies(freshRoster(ctx, l)), nil
+}
+
+func describePolicies(r *roster.Roster) []Policy {
 	all := []Policy{}
-	for _, p := range freshRoster(ctx, l).Policies {
+	for _, p := range r.Policies {
 		listed := Policy{
 			Prefix: Quote(p.Prefix), Survive: p.Survive.String(), Sites: p.Sites,
 			Pin: p.Pin.String(), PinLeader: p.PinLeader,
@@ -43,35 +47,39 @@ func policies(ctx context.Context, l *loop.Loop) ([]Policy, error) {
 		}
 		all = append(all, listed)
 	}
-	return all, nil
+	return all
 }
 
-func editPolicy(ctx context.Context, l *loop.Loop, quoted Key, edit func(*policy.Policy)) error {
+// editPolicy returns all the policies as they then are.
+func editPolicy(ctx context.Context, l *loop.Loop, quoted Key, edit func(*policy.Policy)) ([]Policy, error) {
 	prefix, err := quoted.Bytes()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if len(prefix) > maxPrefix {
-		return bad("prefix: use at most %d bytes", maxPrefix)
+		return nil, bad("prefix: use at most %d bytes", maxPrefix)
 	}
-	_, err = membership.Registry{Node: l}.EditPolicy(ctx, prefix, edit)
-	return err
+	r, err := membership.Registry{Node: l}.EditPolicy(ctx, prefix, edit)
+	if err != nil {
+		return nil, err
+	}
+	return describePolicies(r), nil
 }
 
-func setPolicy(ctx context.Context, l *loop.Loop, request PolicyRequest) error {
+func setPolicy(ctx context.Context, l *loop.Loop, request PolicyRequest) ([]Policy, error) {
 	var given policy.Policy
 	var err error
 	if request.Survive == nil && request.Protocols == nil && request.Sites == nil {
-		return bad("nothing to set; give survive, protocols or sites")
+		return nil, bad("nothing to set; give survive, protocols or sites")
 	}
 	if request.Survive != nil && *request.Survive != "" {
 		if given.Survive, err = policy.ParseSurvive(*request.Survive); err != nil {
-			return bad("survive: %v", err)
+			return nil, bad("survive: %v", err)
 		}
 	}
 	if request.Protocols != nil {
 		if given.Protocols, err = policy.ParseProtocols(strings.Join(*request.Protocols, ",")); err != nil {
-			return bad("protocols: %v", err)
+			return nil, bad("protocols: %v", err)
 		}
 	}
 	return editPolicy(ctx, l, request.Prefix, func(p *policy.Policy) {
@@ -87,28 +95,28 @@ func setPolicy(ctx context.Context, l *loop.Loop, request PolicyRequest) error {
 	})
 }
 
-func removePolicy(ctx context.Context, l *loop.Loop, request PrefixRequest) error {
+func removePolicy(ctx context.Context, l *loop.Loop, request PrefixRequest) ([]Policy, error) {
 	return editPolicy(ctx, l, request.Prefix, func(p *policy.Policy) { *p = policy.Policy{} })
 }
 
-func unpin(ctx context.Context, l *loop.Loop, request PrefixRequest) error {
+func unpin(ctx context.Context, l *loop.Loop, request PrefixRequest) ([]Policy, error) {
 	return editPolicy(ctx, l, request.Prefix, func(p *policy.Policy) { p.Pin, p.PinLeader = 0, "" })
 }
 
 // pin only writes the policy. Each group's leader acts on it when the roster reaches it.
-func pin(ctx context.Context, l *loop.Loop, request PinRequest) error {
+func pin(ctx context.Context, l *loop.Loop, request PinRequest) ([]Policy, error) {
 	protocol, err := plan.ParseProtocol(request.Protocol)
 	if err != nil {
-		return bad("protocol: %v", err)
+		return nil, bad("protocol: %v", err)
 	}
-	err = editPolicy(ctx, l, request.Prefix, func(p *policy.Policy) {
+	all, err := editPolicy(ctx, l, request.Prefix, func(p *policy.Policy) {
 		p.Pin, p.PinLeader = protocol, request.Leader
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	prefix, _ := request.Prefix.Bytes()
-	return awaitPin(ctx, l, keys.Prefix(keys.User(prefix)))
+	return all, awaitPin(ctx, l, keys.Prefix(keys.User(prefix)))
 }
 
 // awaitPin waits until the groups in span obey the newest policies, which may include a later pin.

@@ -60,12 +60,13 @@ func Handler(config Config) http.Handler {
 	api.HandleFunc("GET /api/explain", s.explain)
 	api.Handle("POST /api/split", post(s, split))
 	api.Handle("POST /api/merge", post(s, merge))
-	api.Handle("POST /api/pin", post(s, pin))
-	api.Handle("POST /api/unpin", post(s, unpin))
+	api.Handle("POST /api/pin", exchange(s, pin))
+	api.Handle("POST /api/unpin", exchange(s, unpin))
 	api.Handle("GET /api/policies", get(s, policies))
-	api.Handle("POST /api/policies/set", post(s, setPolicy))
-	api.Handle("POST /api/policies/remove", post(s, removePolicy))
+	api.Handle("POST /api/policies/set", exchange(s, setPolicy))
+	api.Handle("POST /api/policies/remove", exchange(s, removePolicy))
 	api.Handle("POST /api/hold", post(s, hold))
+	api.Handle("POST /api/advance", post(s, advance))
 	api.Handle("GET /api/nodes", get(s, nodes))
 	api.Handle("POST /api/nodes/drain", post(s, drain))
 	api.Handle("POST /api/nodes/undrain", post(s, undrain))
@@ -80,7 +81,7 @@ func Handler(config Config) http.Handler {
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", s.readyz)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{}))
-	mux.Handle("/", Guard(config.Hosts, api))
+	mux.Handle("/", Guard(config.Hosts, adminsOnly(api)))
 	return mux
 }
 
@@ -110,8 +111,15 @@ func get[T any](s *server, read func(context.Context, *loop.Loop) (T, error)) ht
 	})
 }
 
-// post serves a change.
+// post serves a change that has no answer.
 func post[T any](s *server, change func(context.Context, *loop.Loop, T) error) http.Handler {
+	return exchange(s, func(ctx context.Context, l *loop.Loop, request T) (struct{}, error) {
+		return struct{}{}, change(ctx, l, request)
+	})
+}
+
+// exchange serves a change that has one.
+func exchange[T, A any](s *server, change func(context.Context, *loop.Loop, T) (A, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var request T
 		decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodyBytes))
@@ -120,9 +128,7 @@ func post[T any](s *server, change func(context.Context, *loop.Loop, T) error) h
 			http.Error(w, "the body is not the JSON that this call takes: "+err.Error(), http.StatusBadRequest)
 			return
 		}
-		s.serve(w, r, func(ctx context.Context, l *loop.Loop) (any, error) {
-			return struct{}{}, change(ctx, l, request)
-		})
+		s.serve(w, r, func(ctx context.Context, l *loop.Loop) (any, error) { return change(ctx, l, request) })
 	})
 }
 

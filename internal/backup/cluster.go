@@ -122,6 +122,10 @@ func (c *cluster) get(ctx context.Context, path string, answer any) error {
 	return c.call(ctx, func(ctx context.Context, n node) error { return n.admin.Get(ctx, path, answer) })
 }
 
+func (c *cluster) post(ctx context.Context, path string, request any) error {
+	return c.call(ctx, func(ctx context.Context, n node) error { return n.admin.Post(ctx, path, request) })
+}
+
 func (c *cluster) read(ctx context.Context, r *pb.RangeRequest) (response *pb.RangeResponse, err error) {
 	err = c.call(ctx, func(ctx context.Context, n node) (err error) {
 		response, err = n.kv.Range(ctx, r)

@@ -22,6 +22,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/backup"
+	"github.com/shapeshift-kv/shapeshift/internal/kv"
 	"github.com/shapeshift-kv/shapeshift/lab/cluster"
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 	"github.com/shapeshift-kv/shapeshift/lab/topology"
@@ -65,10 +66,10 @@ func start(t *testing.T, sites string, flags ...string) store {
 	})
 	must(t, lab.WaitSettled(t.Context()))
 	nodes := lab.Nodes()
-	kv, err := clientv3.New(clientv3.Config{Endpoints: []string{nodes[len(nodes)-1].Client}, Logger: zap.NewNop()})
+	client, err := clientv3.New(clientv3.Config{Endpoints: []string{nodes[len(nodes)-1].Client}, Logger: zap.NewNop()})
 	must(t, err)
-	t.Cleanup(func() { kv.Close() })
-	return store{t, lab, admin.Client{Addr: nodes[0].Admin}, kv}
+	t.Cleanup(func() { client.Close() })
+	return store{t, lab, admin.Client{Addr: nodes[0].Admin}, client}
 }
 
 func (s store) put(key, value string) (revision int64) {
@@ -234,6 +235,39 @@ func TestABackupOutlastsTheRetention(t *testing.T) {
 		t.Errorf("saved %d keys, or some later values", summary.Keys)
 	}
 	eventually(t, "the hold is released", func() bool { return !readable(summary.Revision) })
+}
+
+func TestRevisionsDoNotGoBackAcrossARestore(t *testing.T) {
+	t.Parallel()
+	source, target := start(t, "a"), start(t, "a b c")
+	// As if a node of the old cluster had once had a clock that was a year fast.
+	ahead := admin.AdvanceRequest{Revision: kv.Revision(time.Now().AddDate(1, 0, 0).UnixMicro())}
+	must(t, source.admin.Post(t.Context(), "/api/advance", ahead))
+	saved := source.put("key", "saved")
+	var file bytes.Buffer
+	_, err := backup.Save(t.Context(), source.admin, &file, quiet)
+	must(t, err)
+	lost := source.put("key", "lost")
+
+	target.succeeds("split", "m")
+	_, err = backup.Restore(t.Context(), target.admin, bytes.NewReader(file.Bytes()), true, quiet)
+	must(t, err)
+	must(t, errors.Join(target.lab.Kill(cluster.All), target.lab.Start(cluster.All)))
+	must(t, target.lab.WaitSettled(t.Context()))
+
+	got, err := target.kv.Get(t.Context(), "key")
+	must(t, err)
+	if found := got.Kvs[0]; string(found.Value) != "saved" || min(found.ModRevision, got.Header.Revision) <= lost {
+		t.Errorf("got %v, and the old cluster reached revision %d", got, lost)
+	}
+	if rev := target.put("untouched", ""); rev <= lost {
+		t.Errorf("a group with no restored key wrote at %d, and the old cluster reached %d", rev, lost)
+	}
+	for _, old := range []int64{saved, lost, got.Kvs[0].ModRevision - 1} {
+		if _, err := target.kv.Get(t.Context(), "key", clientv3.WithRev(old)); !errors.Is(err, rpctypes.ErrCompacted) {
+			t.Errorf("a read at revision %d got %v, want it compacted", old, err)
+		}
+	}
 }
 
 func TestCompactionFailsABackup(t *testing.T) {

@@ -2,7 +2,8 @@
 // It is a client of the store: it uses the admin API and etcd's, and touches no node's disk.
 //
 // A backup is the keys and values at one revision, which is at or above that of every write that
-// was acknowledged before it began, together with the policies. It keeps no revisions or versions.
+// was acknowledged before it began, together with the policies. It keeps no history,
+// and no key's own revision or version. A restored cluster's revisions are above the old one's.
 package backup
 
 import (
@@ -49,6 +50,8 @@ type Summary struct {
 
 // Size is an amount of data.
 type Size struct{ Keys, Bytes int64 }
+
+func (s Size) String() string { return fmt.Sprintf("%d keys, %.1f MB", s.Keys, float64(s.Bytes)/1e6) }
 
 func (s *Size) add(p page) {
 	s.Keys += int64(len(p))

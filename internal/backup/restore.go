@@ -8,18 +8,23 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shapeshift-kv/shapeshift/internal/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/kv"
 )
 
 const (
 	batchRecords = 127 // a transaction may have 128 operations
 	batchBytes   = 256 << 10
 	writers      = 64 // batches in flight
+	// clockSlack covers how far ahead of its clock the old cluster may have stamped a write.
+	clockSlack = 2 * clock.MaxLead
 )
 
 // ErrNotEmpty refuses a restore into a cluster that has keys.
@@ -61,6 +66,11 @@ func Restore(
 			return s, fmt.Errorf("no key was restored; give --no-policies, or mend this: %w", err)
 		}
 	}
+	// The old cluster went on giving out revisions after the backup, at the pace of its clock.
+	old := kv.Revision(s.Revision) + clock.Revisions(max(time.Since(s.Time), 0)+clockSlack)
+	if err := c.advance(ctx, old); err != nil {
+		return s, fmt.Errorf("no key was restored: %w", err)
+	}
 	if err := c.load(ctx, in, s.Size, progress); err != nil {
 		return s, fmt.Errorf("the cluster has only part of the backup; start again with a new one: %w", err)
 	}
@@ -70,7 +80,29 @@ func Restore(
 	case err != nil:
 		return s, fmt.Errorf("every key was written, but they could not be counted: %w", err)
 	}
+	if err := c.hideHistory(ctx); err != nil {
+		return s, fmt.Errorf("every key was written, but reads of the past may find only some: %w", err)
+	}
 	return s, nil
+}
+
+// advance has all later writes take revisions above rev, and reads below it refused.
+func (c *cluster) advance(ctx context.Context, rev kv.Revision) error {
+	return c.post(ctx, "/api/advance", admin.AdvanceRequest{Revision: rev})
+}
+
+// hideHistory refuses reads at the revisions before now. A client may still hold one of them from
+// the old cluster, and would otherwise be told that its keys did not exist.
+func (c *cluster) hideHistory(ctx context.Context) error {
+	spans, _, err := c.spans(ctx)
+	if err != nil {
+		return err
+	}
+	newest, err := c.revision(ctx, spans)
+	if err != nil {
+		return err
+	}
+	return c.advance(ctx, kv.Revision(newest))
 }
 
 // count returns the number of keys, or ErrNotEmpty as soon as it has found more than most.

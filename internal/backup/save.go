@@ -87,9 +87,7 @@ func (c *cluster) hold(ctx context.Context) (release func(), err error) {
 	id := rand.Uint64()
 	set := func(ctx context.Context, d time.Duration) error {
 		request := admin.HoldRequest{ID: id, Revision: c.status.Revision, Seconds: uint16(d.Seconds())}
-		return c.call(ctx, func(ctx context.Context, n node) error {
-			return n.admin.Post(ctx, "/api/hold", request)
-		})
+		return c.post(ctx, "/api/hold", request)
 	}
 	if err := set(ctx, holdFor); err != nil {
 		return nil, err

@@ -77,8 +77,8 @@ func (r Request) Check(dir string) error {
 		return fmt.Errorf("%q cannot name a certificate: use letters, digits, '.', '_' and '-', and not %q",
 			r.Name, authorityName)
 	}
-	if !slices.Contains([]Role{Node, Admin, Client}, r.Role) {
-		return fmt.Errorf("%q is not a role: use node, admin or client", r.Role)
+	if !slices.Contains([]Role{Node, Admin, Client, Monitor}, r.Role) {
+		return fmt.Errorf("%q is not a role: use node, admin, client or monitor", r.Role)
 	}
 	if r.Life < 0 {
 		return errors.New("a certificate's life must be positive")

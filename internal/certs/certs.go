@@ -1,8 +1,9 @@
 // Package certs makes a cluster's certificates, and the TLS settings that enforce their roles.
 //
 // One authority signs them all, and writes each holder's role into its certificate. A node may do
-// anything; an admin may administer and use the store; a client may only use the store. Only a
-// node's certificate can serve. Everything speaks TLS 1.3, and every caller must show a certificate.
+// anything; an admin may administer and use the store; a client may only use the store; a monitor
+// may only read health and metrics. Only a node's certificate can serve. Everything speaks TLS 1.3,
+// and every caller must show a certificate.
 //
 // A directory holds ca.crt, ca.key, and NAME.crt and NAME.key for each holder. Only the making of
 // certificates needs ca.key, which should be kept away from the nodes.
@@ -16,6 +17,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 )
 
 // A Role is what a certificate's holder may do. It is the subject's organizational unit.
@@ -23,9 +25,10 @@ type Role string
 
 // The roles.
 const (
-	Node   Role = "node"
-	Admin  Role = "admin"
-	Client Role = "client"
+	Node    Role = "node"
+	Admin   Role = "admin"
+	Client  Role = "client"
+	Monitor Role = "monitor"
 )
 
 // nodeHost is a name in every node's certificate and no other. Our own diallers check for it
@@ -79,13 +82,20 @@ func Load(files Files, roles ...Role) (*Credentials, error) {
 	return c, nil
 }
 
+// Expiry returns when the holder's certificate runs out.
+func (c *Credentials) Expiry() time.Time { return c.certificate.Leaf.NotAfter }
+
 // PeerListener returns the settings for a node's peer address, which admits only nodes.
 func (c *Credentials) PeerListener() *tls.Config { return c.listener(Node) }
 
-// AdminListener returns the settings for a node's admin address, which admits admins and nodes.
-func (c *Credentials) AdminListener() *tls.Config { return c.listener(Admin, Node) }
+// AdminListener returns the settings for a node's admin address. It admits monitors too, so all
+// but health and metrics must be behind CheckAdmin.
+func (c *Credentials) AdminListener() *tls.Config { return c.listener(Admin, Node, Monitor) }
 
-// ClientListener returns the settings for a node's client address, which admits every role.
+// CheckAdmin returns why the other side of a connection may not administer, or nil if it may.
+func CheckAdmin(state tls.ConnectionState) error { return admit(Admin, Node)(state) }
+
+// ClientListener returns the settings for a node's client address, which admits all but monitors.
 func (c *Credentials) ClientListener() *tls.Config { return c.listener(Client, Admin, Node) }
 
 // Dialer returns the settings for reaching any address of any node.

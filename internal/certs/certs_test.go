@@ -67,6 +67,7 @@ func TestWhoMayConnectWhere(t *testing.T) {
 		{"a node", issue(t, dir, Request{Role: Node, Name: "genoa-2"}).Dialer(), [3]bool{true, true, true}},
 		{"an admin", issue(t, dir, Request{Role: Admin, Name: "alice"}).Dialer(), [3]bool{false, true, true}},
 		{"a client", issue(t, dir, Request{Role: Client, Name: "node"}).Dialer(), [3]bool{false, false, true}},
+		{"a monitor", issue(t, dir, Request{Role: Monitor, Name: "eye"}).Dialer(), [3]bool{false, true, false}},
 		{"another cluster's node", foreign, [3]bool{}},
 		{"no certificate", anonymous, [3]bool{}},
 		{"TLS 1.2", outdated, [3]bool{}},
@@ -84,7 +85,7 @@ func TestWhoMayConnectWhere(t *testing.T) {
 func TestOnlyANodeCanServe(t *testing.T) {
 	dir := t.TempDir()
 	node := issue(t, dir, Request{Role: Node, Name: "genoa-1"})
-	for _, role := range []Role{Admin, Client} {
+	for _, role := range []Role{Admin, Client, Monitor} {
 		impostor := issue(t, dir, Request{Role: role, Name: string(role), Hosts: []string{nodeHost}})
 		if connects(t, impostor.PeerListener(), node.Dialer()) {
 			t.Errorf("the role %s passed for a node", role)

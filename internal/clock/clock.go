@@ -20,8 +20,8 @@ func (t Instant) Add(d time.Duration) Instant { return t + Instant(d) }
 // Sub returns how much later t is than earlier.
 func (t Instant) Sub(earlier Instant) time.Duration { return time.Duration(t - earlier) }
 
-// maxReading keeps a wild wall clock from pushing revisions to 2^53, where JavaScript loses count.
-const maxReading = kv.Revision(3 << 51)
+// MaxReading keeps a wild wall clock from pushing revisions to 2^53, where JavaScript loses count.
+const MaxReading = kv.Revision(3 << 51)
 
 // A Clock holds the time of the node's current turn. The zero value is ready for Advance.
 type Clock struct {
@@ -50,7 +50,7 @@ func (c *Clock) Reading() kv.Revision { return c.offset + Revisions(time.Duratio
 
 // Hear moves the clock forward to another's reading.
 func (c *Clock) Hear(reading kv.Revision) {
-	if reading > c.Reading() && reading < maxReading {
+	if reading > c.Reading() && reading < MaxReading {
 		c.offset += reading - c.Reading()
 	}
 }

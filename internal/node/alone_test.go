@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -111,7 +112,7 @@ func TestTLS(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	keys := filepath.Join(dir, "certs")
-	mustCLI(t, "certs", "--dir", keys, "--node", "a,b", "--admin", "admin", "--client", "app")
+	mustCLI(t, "certs", "--dir", keys, "--node", "a,b", "--admin", "admin", "--client", "app", "--monitor", "eye")
 	a := startMember(t, dir, "a", "--certs", keys)
 	b := startMember(t, dir, "b", "--certs", keys, "--join", a.peer)
 	start(t, t.TempDir(), "--name", "app", "--certs", keys).fails("app")
@@ -126,6 +127,19 @@ func TestTLS(t *testing.T) {
 	asClient := admin.Client{Addr: b.admin, TLS: app.Dialer()}
 	if err := asClient.Get(t.Context(), "/api/status", new(any)); err == nil {
 		t.Error("a client's certificate may administer")
+	}
+
+	eye, err := certs.Load(certs.In(keys, "eye"))
+	must(t, err)
+	monitor := http.Client{Transport: &http.Transport{TLSClientConfig: eye.Dialer(), DisableKeepAlives: true}}
+	for path, want := range map[string]int{
+		"/metrics": 200, "/readyz": 200, "/": 403, "/api/groups": 403, "/debug/pprof/heap": 403,
+	} {
+		response, err := monitor.Get("https://" + b.admin + path)
+		must(t, err)
+		if response.Body.Close(); response.StatusCode != want {
+			t.Errorf("a monitor gets %s for %s, want %d", response.Status, path, want)
+		}
 	}
 }
 

@@ -123,13 +123,13 @@ func (c *Config) listen(flag string, address *string) (net.Listener, error) {
 	return listener, nil
 }
 
-// reachable turns an address that is listened on into one that others can dial.
-func reachable(address string) string {
+// reachable turns an address that is listened on into one that others can dial, by a name if need be.
+func reachable(address, name string) string {
 	host, port, err := net.SplitHostPort(address)
 	if err != nil || host != "" && !net.ParseIP(host).IsUnspecified() {
 		return address
 	}
-	return net.JoinHostPort(hostname(), port)
+	return net.JoinHostPort(name, port)
 }
 
 func hostname() string {

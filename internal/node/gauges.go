@@ -1,7 +1,9 @@
 package node
 
 import (
+	"math"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -30,6 +32,11 @@ func (current gauges) Collect(out chan<- prometheus.Metric) {
 	if err != nil {
 		return
 	}
+	left := math.Inf(1)
+	if l.credentials != nil {
+		left = time.Until(l.credentials.Expiry()).Seconds()
+	}
+	s.add("certificate_remaining_seconds", "Time until this node's certificate, if any, runs out.", left, nil)
 	s.host(running.Status(), running.Roster())
 	s.traffic(l.peers.Stats(), running.Roster())
 	s.store(l.store.Metrics())

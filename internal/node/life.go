@@ -65,10 +65,11 @@ func (p *process) live(ctx context.Context) error {
 	l.self = roster.Member{
 		Name:   p.Name,
 		Site:   p.site(),
-		Peer:   cmp.Or(p.AdvertisePeer, reachable(p.ListenPeer)),
-		Client: cmp.Or(p.AdvertiseClient, reachable(p.ListenClient)),
-		Admin:  reachable(p.ListenAdmin),
+		Peer:   cmp.Or(p.AdvertisePeer, reachable(p.ListenPeer, hostname())),
+		Client: cmp.Or(p.AdvertiseClient, reachable(p.ListenClient, hostname())),
 	}
+	clientHost, _, _ := net.SplitHostPort(p.AdvertiseClient) // backups use the two addresses together
+	l.self.Admin = reachable(p.ListenAdmin, cmp.Or(clientHost, hostname()))
 	if err := membership.Validate(l.self); err != nil {
 		return err
 	}
@@ -169,7 +170,7 @@ func (l *life) run(ctx context.Context, known *roster.Roster, clients net.Listen
 	}
 	l.loop.Store(running)
 	l.Logger.Info("started", "id", l.self.ID, "site", l.Site, "cluster", clusterName(l.cluster.Load()),
-		"client", l.ListenClient, "peer", l.ListenPeer, "admin", l.ListenAdmin, "data", l.Data)
+		"client", l.ListenClient, "peer", l.ListenPeer, "admin", l.ListenAdmin, "data", l.Data, "version", Version())
 	return l.serve(ctx, running, clients)
 }
 

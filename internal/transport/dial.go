@@ -147,6 +147,9 @@ func greet(c *conn, h *hello) error {
 	if errors.As(err, new(versionError)) {
 		return Refusal{Reason: WrongVersion}
 	}
+	if err == io.EOF {
+		return fmt.Errorf("it hung up (%w): check that both nodes use TLS or neither does", err)
+	}
 	if err == nil && v.Reason != 0 {
 		return Refusal{Reason: v.Reason, Cluster: v.Cluster}
 	}

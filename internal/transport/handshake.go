@@ -105,7 +105,11 @@ func (t *Transport) report(r Refusal, address string) {
 	if r.Inbound {
 		message = "refused a peer"
 	}
-	t.warn(message, "peer", r.Peer.Name, "address", address, "reason", r.Reason.String())
+	log := t.warn
+	if r.Reason == NoIdentity { // a part of every join, and a node that cannot join says so itself
+		log = t.config.Logger.Debug
+	}
+	log(message, "peer", r.Peer.Name, "address", address, "reason", r.Reason.String())
 	if t.config.Refused != nil {
 		t.config.Refused(r)
 	}

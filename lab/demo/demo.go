@@ -35,6 +35,7 @@ type Options struct {
 	NodesPerSite int
 	Days         int       // 0 goes on until the context ends
 	Port         int       // of the dashboard, on loopback; if 0, DefaultPort or any other
+	Program      string    // how the visitor can run this program again
 	Out          io.Writer // receives the story
 }
 
@@ -133,7 +134,7 @@ func play(ctx context.Context, opts Options, day *workload.Workload, lab *bench.
 	server := &http.Server{Handler: stage.handler(), ReadHeaderTimeout: 10 * time.Second}
 	go server.Serve(listener) // until Close
 	defer server.Close()
-	story.invite(listener.Addr().String(), lab.Nodes[0])
+	story.invite(listener.Addr().String(), opts.Program, lab.Nodes[0])
 	if err := clients.Load(); err != nil {
 		return cmp.Or(ctx.Err(), err)
 	}

@@ -74,10 +74,10 @@ func (s *story) open(nodesPerSite int) {
 		s.day.Duration().Round(time.Second), 100*s.day.Scale.Rate)
 }
 
-func (s *story) invite(dashboard string, n cluster.Node) {
+func (s *story) invite(dashboard, program string, n cluster.Node) {
 	s.print("\n  Dashboard   http://%s/\n", dashboard)
 	s.print("  Try         etcdctl --endpoints %s put hello world\n", n.Client)
-	s.print("              shapeshift explain --admin %s hello\n\nLoading the shipments.\n", n.Admin)
+	s.print("              %s explain --admin %s hello\n\nLoading the shipments.\n", program, n.Admin)
 }
 
 func (s *story) beginDay() {

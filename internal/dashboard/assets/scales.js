@@ -5,7 +5,7 @@ const tickSeconds = [10, 30, 60, 120, 300, 600, 1800, 3600, 7200];
 
 // timeScale is shared by the charts that are stacked, so that one moment is at one x in all of them.
 export function timeScale({ frames, interval_s }, width) {
-  const [left, right] = width < 600 ? [60, width - 60] : [140, width - 84];
+  const [left, right] = width < 600 ? [60, Math.max(width - 60, 61)] : [140, width - 84];
   const end = frames.at(-1).time;
   const start = Math.min(frames[0].time - 1000 * interval_s, end - shortestWindow);
   const x = (time) => left + ((right - left) * (time - start)) / (end - start);
