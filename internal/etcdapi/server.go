@@ -1,7 +1,7 @@
 // Package etcdapi serves etcd's v3 gRPC API. It is the only package that knows etcd's types.
 //
 // It checks a request as etcd does, turns it into a kv.Txn, and turns the result or the error back.
-// It keeps no state. Every error that it returns tells "not applied" from "outcome unknown".
+// It keeps no data. Every error that it returns tells "not applied" from "outcome unknown".
 // docs/etcd.md lists the differences from etcd.
 package etcdapi
 
@@ -53,8 +53,16 @@ type Options struct {
 
 func (o Options) maxRequestBytes() int { return cmp.Or(o.MaxRequestBytes, DefaultMaxRequestBytes) }
 
-// ServerOptions returns the settings for the gRPC server that Register is given.
-func ServerOptions(opts Options) []grpc.ServerOption {
+// NewServer returns a server of etcd's services, and of gRPC's own health and reflection services.
+// A client may watch the node's health for ever, so a graceful stop needs a time limit.
+func NewServer(backend Backend, opts Options, extra ...grpc.ServerOption) *grpc.Server {
+	d := &door{Backend: backend}
+	server := grpc.NewServer(append(append(settings(opts), grpc.InTapHandle(d.admit)), extra...)...)
+	register(server, service{backend: d, opts: opts})
+	return server
+}
+
+func settings(opts Options) []grpc.ServerOption {
 	const (
 		// Windows that grow by themselves are measured with pings, which cost a quarter of the CPU
 		// of a lightly loaded server.
@@ -77,10 +85,7 @@ func ServerOptions(opts Options) []grpc.ServerOption {
 	}
 }
 
-// Register adds etcd's services to server, with gRPC's own health and reflection services.
-// A client may watch the node's health for ever, so a graceful stop needs a time limit.
-func Register(server *grpc.Server, backend Backend, opts Options) {
-	s := service{backend: backend, opts: opts}
+func register(server *grpc.Server, s service) {
 	pb.RegisterKVServer(server, &kvService{service: s})
 	server.RegisterService(only(pb.Maintenance_ServiceDesc, noMaintenance, "Status", "Alarm"),
 		&maintenanceService{service: s})

@@ -15,7 +15,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
@@ -59,8 +58,7 @@ func serve(t *testing.T, backend Backend) *clientv3.Client {
 		t.Fatal(err)
 	}
 	opts := Options{Cluster: 77, Self: 2}
-	server := grpc.NewServer(ServerOptions(opts)...)
-	Register(server, backend, opts)
+	server := NewServer(backend, opts)
 	go server.Serve(listener)
 	t.Cleanup(server.Stop)
 	client, err := clientv3.New(clientv3.Config{

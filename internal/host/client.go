@@ -25,6 +25,16 @@ func (h *Host) Submit(t *kv.Txn, done func(kv.Result, error)) {
 	})
 }
 
+// SubmitLate is Submit for a transaction that has had to wait for a turn.
+func (h *Host) SubmitLate(t *kv.Txn, waited time.Duration, done func(kv.Result, error)) {
+	if h.node.Strain.Refuses(waited) && !t.Footprint().All.Touches(keys.System) {
+		done(kv.Result{}, kv.ErrOverloaded)
+		return
+	}
+	h.node.Strain.Began(waited)
+	h.Submit(t, done)
+}
+
 // Compact gives up the history below a revision, and passes done the newest one.
 func (h *Host) Compact(rev kv.Revision, done func(kv.Revision, error)) {
 	h.coordinator.Compact(rev, done)

@@ -15,7 +15,7 @@ import (
 // maxDescriptors bounds one answer about where keys are.
 const maxDescriptors = 256
 
-func (h *Host) receiveRequest(from plan.NodeID, request *wire.Request) {
+func (h *Host) receiveRequest(from plan.NodeID, request *wire.Request, late time.Duration) {
 	switch body := request.Body.(type) {
 	case *wire.Delegate:
 		h.coordinator.Delegated(from, request.Call, body.Txn)
@@ -26,16 +26,20 @@ func (h *Host) receiveRequest(from plan.NodeID, request *wire.Request) {
 		}
 		h.node.Out.Reply(from, request.Call, reply)
 	default:
-		call := serve.NewCall(from, request, h.node.Clock.Now())
-		if c := h.copies.holding(call.Footprint.All); c != nil {
-			if request.Hops == 0 && request.Epoch != 0 && request.Epoch < c.announced.Epoch {
-				h.tell(from, &wire.Located{Groups: []plan.Descriptor{c.announced}})
-			}
-			c.arrived(call)
-			c.desk.Take(call)
-		} else {
-			h.dispatch(call)
+		h.admit(serve.NewCall(from, request, h.node.Clock.Now()), late)
+	}
+}
+
+// hand is dispatch for a call that is new to this node.
+func (h *Host) hand(call *serve.Call) {
+	if c := h.copies.holding(call.Footprint.All); c != nil {
+		if r := call.Request; r.Hops == 0 && r.Epoch != 0 && r.Epoch < c.announced.Epoch {
+			h.tell(call.From, &wire.Located{Groups: []plan.Descriptor{c.announced}})
 		}
+		c.arrived(call)
+		c.desk.Take(call)
+	} else {
+		h.dispatch(call)
 	}
 }
 

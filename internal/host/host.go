@@ -11,7 +11,6 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/clock"
@@ -95,6 +94,7 @@ type Host struct {
 	sender      *snapshot.Sender
 	receiver    *snapshot.Receiver
 	installer   *installer
+	intake      intake
 	readers     readPool
 	early       earlyMail
 	discarding  []keys.Span // of copies that are gone, but still in the store
@@ -125,7 +125,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	}
 	n := &h.node
 	n.Clock.Advance(now, wall)
-	n.Strain = strain.New(n.Clock, n.Rand)
+	n.Strain = strain.New(n.Clock)
 	var err error
 	if h.pulse, err = newPulse(n, config.Env); err != nil {
 		return nil, err
@@ -201,7 +201,7 @@ func (h *Host) Receive(from plan.NodeID, packet *wire.Packet) {
 	if !admitted {
 		return
 	}
-	h.noteLateness(from, packet)
+	late := h.lateness(from, packet)
 	for _, message := range packet.Messages {
 		switch m := message.(type) {
 		case *wire.Heartbeat:
@@ -214,26 +214,22 @@ func (h *Host) Receive(from plan.NodeID, packet *wire.Packet) {
 			}
 		default:
 			if h.pulse.begun() && !h.failed {
-				h.deliver(from, message)
+				h.deliver(from, message, late)
 			}
 		}
 	}
 }
 
-func (h *Host) noteLateness(from plan.NodeID, packet *wire.Packet) {
-	isRequest := func(m wire.Message) bool {
-		_, ok := m.(*wire.Request)
-		return ok
-	}
-	if n := &h.node; slices.ContainsFunc(packet.Messages, isRequest) {
-		n.Strain.Arrived(time.Duration(n.Clock.Reading()-packet.Reading)*time.Microsecond - n.Peers.RTT(from)/2)
-	}
+// lateness returns how much longer a packet has taken than its distance explains.
+func (h *Host) lateness(from plan.NodeID, packet *wire.Packet) time.Duration {
+	took := time.Duration(h.node.Clock.Reading()-packet.Reading) * time.Microsecond
+	return max(took-h.node.Peers.RTT(from)/2, 0)
 }
 
-func (h *Host) deliver(from plan.NodeID, message wire.Message) {
+func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duration) {
 	switch m := message.(type) {
 	case *wire.Request:
-		h.receiveRequest(from, m)
+		h.receiveRequest(from, m, late)
 	case *wire.Reply:
 		h.node.Out.Deliver(m)
 	case wire.ToGroup:
@@ -255,11 +251,14 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message) {
 
 // Flush ends a turn. It reports whether work is left, so that another should follow at once.
 func (h *Host) Flush() bool {
+	h.copies.stirGathered()
 	if h.node.Clock.Now() >= h.tickAt && !h.failed {
 		// Ticks fall on a grid, so that an owner's timer of the same period misses none.
 		h.tickAt = max(h.tickAt, h.node.Clock.Now().Add(-TickInterval/2)).Add(TickInterval)
 		h.tick()
 	}
+	h.advance(&h.intake.reads)
+	h.advance(&h.intake.writes)
 	more := true
 	for round := 0; more && round < maxRounds && !h.failed; round++ {
 		more = h.work()
@@ -274,7 +273,8 @@ func (h *Host) Flush() bool {
 		h.env.Persist(batch)
 	}
 	h.node.Out.Flush()
-	return h.copies.resume() || more
+	waiting := h.intake.endTurn()
+	return h.copies.resume() || waiting || more
 }
 
 // work does one round of what is queued, and reports whether it found any.
@@ -282,7 +282,7 @@ func (h *Host) work() bool {
 	local := h.node.Out.TakeLocal()
 	for _, message := range local {
 		if h.pulse.begun() {
-			h.deliver(h.node.Self, message)
+			h.deliver(h.node.Self, message, 0)
 		}
 	}
 	flushed, err := h.copies.flush()

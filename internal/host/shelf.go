@@ -17,16 +17,18 @@ type shelf struct {
 	byID    map[plan.GroupID]*localCopy
 	ordered []*localCopy // by span; the spans do not overlap
 
-	stirred  []*localCopy // to be flushed in this turn
-	deferred []*localCopy // in the next, having used up this one's budget
-	awake    []*localCopy // those with a tickAt
+	stirred   []*localCopy // to be flushed in this turn
+	deferred  []*localCopy // in the next, having used up this one's budget
+	awake     []*localCopy // those with a tickAt
+	gathering []*localCopy // leaders that hold proposals back
 }
 
 // schedule is the shelf's notes on one copy.
 type schedule struct {
-	stirred bool
-	tickAt  clock.Instant // zero while asleep
-	gone    bool
+	stirred   bool
+	gathering bool
+	tickAt    clock.Instant // zero while asleep
+	gone      bool
 }
 
 func newShelf(c *clock.Clock) *shelf {
@@ -149,12 +151,27 @@ func (s *shelf) flush() (bool, error) {
 		if err != nil {
 			return false, err
 		}
+		if !c.gathering && c.replica.Gathering() {
+			c.gathering = true
+			s.gathering = append(s.gathering, c)
+		}
 		if more && !c.stirred {
 			c.stirred = true
 			s.deferred = append(s.deferred, c)
 		}
 	}
 	return len(stirred) > 0, nil
+}
+
+// stirGathered queues the leaders that have held their proposals for long enough. It needs no timer:
+// only a busy node gathers, and that takes turns all the time.
+func (s *shelf) stirGathered() {
+	s.gathering = slices.DeleteFunc(s.gathering, func(c *localCopy) bool {
+		if c.gathering = !c.gone && c.replica.Gathering(); !c.gathering {
+			s.queue(c)
+		}
+		return !c.gathering
+	})
 }
 
 // resume queues the deferred copies for the next turn, and reports whether it will have work.

@@ -3,6 +3,7 @@ package loop
 import (
 	"context"
 
+	"github.com/shapeshift-kv/shapeshift/internal/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/host"
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
@@ -18,6 +19,7 @@ type outcome[T any] struct {
 // channel too, unless its caller gave up: the host may still finish that one.
 type request struct {
 	txn    *kv.Txn
+	at     clock.Instant
 	finish func(kv.Result, error)
 	reply  chan outcome[kv.Result]
 }
@@ -42,7 +44,7 @@ func (l *Loop) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
 		return kv.Result{}, kv.ErrUnavailable
 	}
 	r := l.spare.Get().(*request)
-	r.txn = t
+	r.txn, r.at = t, now()
 	select {
 	case l.requests <- r:
 		l.nudge()

@@ -156,7 +156,7 @@ func (l *Loop) turn() bool {
 	}
 	for range min(requests, requestsPerTurn) {
 		r := <-l.requests
-		l.host.Submit(r.txn, r.finish)
+		l.host.SubmitLate(r.txn, began.Sub(r.at), r.finish)
 	}
 	more := l.host.Flush()
 	l.writer.endTurn(synced)

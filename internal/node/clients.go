@@ -19,12 +19,11 @@ func (l *life) serveClients(running *loop.Loop, listener net.Listener) *grpc.Ser
 	options := etcdapi.Options{
 		Cluster: l.cluster.Load(), Self: l.self.ID, MaxRequestBytes: l.MaxRequestBytes, TLS: l.credentials != nil,
 	}
-	settings := etcdapi.ServerOptions(options)
+	var settings []grpc.ServerOption
 	if l.credentials != nil {
 		settings = append(settings, grpc.Creds(credentials.NewTLS(l.credentials.ClientListener())))
 	}
-	server := grpc.NewServer(settings...)
-	etcdapi.Register(server, backend{l, running}, options)
+	server := etcdapi.NewServer(backend{l, running}, options, settings...)
 	go func() {
 		if err := server.Serve(socket.Listener(listener)); err != nil && !l.leaving.Load() {
 			running.Halt(err)

@@ -147,6 +147,6 @@ func TuneCollector(c Config) {
 		debug.SetGCPercent(150)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(768+c.CacheMiB) << 20)
+		debug.SetMemoryLimit(int64(1024+c.CacheMiB) << 20)
 	}
 }

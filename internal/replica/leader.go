@@ -28,9 +28,10 @@ const (
 
 // leadership is what a replica keeps for one term as leader.
 type leadership struct {
-	followers []*follower
-	proposals []*raftpb.Entry // in the tail, but not yet given to Raft
-	commit    lag
+	followers  []*follower
+	proposals  []*raftpb.Entry // in the tail, but not yet given to Raft
+	gatherTill clock.Instant   // they wait for more until then
+	commit     lag
 	// pace is about how long a write takes. Revisions are stamped that far ahead, so that a write
 	// which a reader has not heard of yet will take a revision above the header of that reader's reads.
 	pace time.Duration
@@ -101,13 +102,26 @@ func (r *Replica) ProposeFor(waiter plan.NodeID, command group.Command, footprin
 	return position
 }
 
+// Gathering reports whether proposals are being held back, for Flush to send with later ones.
+// Nothing is held behind a change of plan, which may take the lead away.
+func (r *Replica) Gathering() bool {
+	l := r.lead
+	return l != nil && len(l.proposals) > 0 && r.node.Clock.Now() < l.gatherTill && len(r.tail.reshapes) == 0
+}
+
 // submitProposals gives Raft a turn's proposals in one message, which costs far less than one each.
 func (r *Replica) submitProposals() {
-	if r.lead == nil || len(r.lead.proposals) == 0 {
+	if r.lead == nil || len(r.lead.proposals) == 0 || r.Gathering() {
 		return
 	}
 	m := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(r.node.Self)), Entries: r.lead.proposals}
 	r.lead.proposals = nil
+	// All of a node's groups stop gathering at the same instants, and so share packets and syncs. The
+	// wait is to be lost in the distance, so it is kept to a small part of a round trip.
+	if gather := min(r.node.Strain.Gather(), (r.lead.pace / 4).Truncate(time.Millisecond)); gather > 0 {
+		now := r.node.Clock.Now()
+		r.lead.gatherTill = now.Add(gather - time.Duration(now)%gather)
+	}
 	if err := r.raft.Step(m); err != nil {
 		panic("replica: Raft dropped a leader's proposals: " + err.Error())
 	}

@@ -100,6 +100,14 @@ func (r *Replica) Acknowledge(leader plan.NodeID, term uint64, entry group.Posit
 
 // drain carries out all that Raft wants done. Afterwards the log and the tail agree with Raft's.
 func (r *Replica) drain() {
+	if r.lead != nil {
+		r.lead.gatherTill = 0
+	}
+	r.carryOut()
+}
+
+// carryOut is drain, except for proposals that are gathering.
+func (r *Replica) carryOut() {
 	for r.submitProposals(); r.raft.HasReady(); r.submitProposals() {
 		ready := r.raft.Ready()
 		term := r.Term()

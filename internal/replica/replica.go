@@ -236,7 +236,7 @@ func (r *Replica) Conclude(frozenAt group.Position) (bool, error) {
 
 // Flush does the work that has been queued. It reports whether some is left for another turn.
 func (r *Replica) Flush() (more bool, err error) {
-	r.drain()
+	r.carryOut()
 	r.countEchoes()
 	r.adoptCommit()
 	r.acceptInvitation()
@@ -249,7 +249,7 @@ func (r *Replica) Flush() (more bool, err error) {
 	if r.lead != nil && r.lead.restless {
 		r.steer()
 	}
-	r.drain()
+	r.carryOut()
 	if r.lead != nil {
 		r.announce()
 	}

@@ -105,7 +105,7 @@ func (d *Desk) Take(c *Call) {
 		return
 	}
 	c.desk = d
-	if c.sent == 0 && opensWork(c) && (len(d.calls) >= maxCalls || d.sheds(c)) {
+	if c.sent == 0 && len(d.calls) >= maxCalls && c.OpensWork() {
 		d.turnAway(c)
 		return
 	}
@@ -116,16 +116,18 @@ func (d *Desk) Take(c *Call) {
 	}
 }
 
-// sheds draws whether to refuse a call for the node's sake. A prepare gets two chances, since
-// refusing one wastes the work of the other groups too.
-func (d *Desk) sheds(c *Call) bool {
-	_, prepares := requestOf(c).(*group.Prepare)
-	return d.node.Strain.Refuses() && (!prepares || d.node.Strain.Refuses())
+// Stake returns how many times later than others a call may be before an overloaded node refuses it.
+// Refusing a prepare wastes the work of the other groups too.
+func (c *Call) Stake() time.Duration {
+	if _, prepares := requestOf(c).(*group.Prepare); prepares {
+		return 2
+	}
+	return 1
 }
 
-// opensWork reports whether a call starts something new. The others finish what has been started,
+// OpensWork reports whether a call starts something new. The others finish what has been started,
 // so turning them away would only keep the load from falling.
-func opensWork(c *Call) bool {
+func (c *Call) OpensWork() bool {
 	if c.Footprint.All.Touches(keys.System) {
 		return false
 	}

@@ -6,22 +6,22 @@ package strain
 
 import (
 	"math"
-	"math/rand/v2"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/clock"
 )
 
 const (
-	// A node is overloaded when its loop is this busy, and requests reach it this late. Either alone
+	// A node is overloaded when its loop is this busy, and a quarter of its work starts this late. Either alone
 	// is harmless: a busy loop only makes larger batches, and lateness may be the network's.
 	saturated = 0.9
 	tooLate   = 150 * time.Millisecond
 	// It may stay so for this many reports before any work is refused, which is enough to clear the
-	// burst that follows an election.
-	grace = 4
-	// The share of new work that is refused rises and falls by these with each report.
-	shedStep, relentStep = 0.06, 0.06
+	// burst that follows an election. It then refuses late work until there has been none for a while.
+	grace, relentAfter = 4, 10
+
+	// A loop that is this busy gathers proposals, for the longer the busier it is.
+	gatherFrom, longestGather = 0.15, 4 * time.Millisecond
 
 	// A request that is merely late is far more often queued than lost. The burst covers what one
 	// broken connection can lose.
@@ -35,44 +35,63 @@ const (
 
 // A Gauge belongs to one node's loop.
 type Gauge struct {
-	clock  *clock.Clock
-	random *rand.Rand
+	clock *clock.Clock
 
-	lateness    time.Duration // summed over the arrivals since the last report
-	arrivals    int
-	busyReports int
-	refuse      float64
+	busy             float64 // the share of time that the loop is, smoothed
+	begun, begunLate int     // pieces of new work, since the last report
+	badReports       int     // in a row
+	refusingFor      int     // more reports
 
 	retries    float64
 	refilledAt clock.Instant
 }
 
 // New returns the gauge of an idle node.
-func New(c *clock.Clock, random *rand.Rand) *Gauge { return &Gauge{clock: c, random: random} }
+func New(c *clock.Clock) *Gauge { return &Gauge{clock: c} }
 
-// Arrived notes how much later than its distance explains a packet of requests has been taken in.
-func (g *Gauge) Arrived(late time.Duration) {
-	g.lateness += late
-	g.arrivals++
+// Began notes how much later than its distance explains a piece of new work has been begun.
+func (g *Gauge) Began(late time.Duration) {
+	g.begun++
+	if late > tooLate {
+		g.begunLate++
+	}
 }
 
 // Worked takes in the share of the last tenth of a second for which the loop was busy.
 func (g *Gauge) Worked(share float64) {
-	late := g.lateness > time.Duration(g.arrivals)*tooLate
-	g.lateness, g.arrivals = 0, 0
-	if share < saturated || !late {
-		if g.refuse = max(g.refuse-relentStep, 0); g.refuse == 0 {
-			g.busyReports = 0
-		}
-		return
+	g.busy += (share - g.busy) / 4
+	late := 4*g.begunLate > g.begun
+	g.begun, g.begunLate = 0, 0
+	g.refusingFor = max(g.refusingFor-1, 0)
+	if g.badReports++; share < saturated || !late {
+		g.badReports = 0
 	}
-	if g.busyReports++; g.busyReports > grace {
-		g.refuse = min(g.refuse+shedStep, 1)
+	if g.badReports > grace {
+		g.refusingFor = relentAfter
 	}
 }
 
-// Refuses reports whether a piece of new work should be turned away.
-func (g *Gauge) Refuses() bool { return g.refuse > 0 && g.random.Float64() < g.refuse }
+// Refuses reports whether a piece of new work that is so late should be turned away. Refusing by
+// lateness, and not by lot, holds the queue at one length and never leaves the node idle.
+func (g *Gauge) Refuses(late time.Duration) bool {
+	if g.refusingFor == 0 || late <= tooLate {
+		return false
+	}
+	if g.busy > saturated/2 {
+		g.refusingFor = relentAfter
+	}
+	return true
+}
+
+// Overloaded reports whether the node has lately had to refuse work.
+func (g *Gauge) Overloaded() bool { return g.refusingFor > 0 }
+
+// Gather returns how long a leader should let proposals gather. A message about one entry costs
+// every copy nearly as much as one about ten, and a busy node loses more than that in its queues.
+func (g *Gauge) Gather() time.Duration {
+	share := max(g.busy-gatherFrom, 0) / (1 - gatherFrom)
+	return time.Duration(math.Sqrt(share) * float64(longestGather)).Round(time.Millisecond)
+}
 
 // MayRetry reports whether a request of some size may be sent again for no better reason than that
 // it is late.
@@ -85,34 +104,6 @@ func (g *Gauge) MayRetry(bytes int) bool {
 	g.retries -= float64(1 + bytes/retryBytes)
 	return true
 }
-
-// A Throttle turns work away at its source once it is being refused further on. Refusing costs an
-// overloaded node nearly as much as serving does, so it must not be sent everything. The zero value
-// lets everything through.
-type Throttle struct {
-	offered, refused, held float64 // of late
-	decayedAt              clock.Instant
-}
-
-// Holds counts a piece of new work, and reports whether to turn it away. It lets through a little
-// more than is being served, which is how it finds out that there is room again.
-func (t *Throttle) Holds(g *Gauge) bool {
-	const memory, surplus = 500 * time.Millisecond, 1.15
-	if elapsed := g.clock.Since(t.decayedAt); elapsed > memory/8 {
-		keep := math.Exp(-float64(elapsed) / float64(memory))
-		t.offered, t.refused, t.held, t.decayedAt = t.offered*keep, t.refused*keep, t.held*keep, g.clock.Now()
-	}
-	t.offered++
-	admit := surplus * (t.offered - t.refused - t.held + 4) / t.offered
-	if admit >= 1 || g.random.Float64() < admit {
-		return false
-	}
-	t.held++
-	return true
-}
-
-// Refused counts a piece of work that was let through, and refused further on.
-func (t *Throttle) Refused() { t.refused++ }
 
 // A Sweep spaces out the searches of one queue for what is overdue, so that they never take more
 // than a small share of the loop however long the queue is. The zero value is due.

@@ -1,7 +1,6 @@
 package strain
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -12,7 +11,7 @@ func newGauge() (g *Gauge, pass func(time.Duration)) {
 	c := new(clock.Clock)
 	pass = func(d time.Duration) { c.Advance(c.Now().Add(d), time.Time{}) }
 	pass(time.Hour)
-	return New(c, rand.New(rand.NewPCG(1, 2))), pass
+	return New(c), pass
 }
 
 func TestOnlyANodeThatIsBothBusyAndLateRefuses(t *testing.T) {
@@ -28,16 +27,16 @@ func TestOnlyANodeThatIsBothBusyAndLateRefuses(t *testing.T) {
 	} {
 		g, _ := newGauge()
 		for range 50 {
-			g.Arrived(test.late)
+			g.Began(test.late)
 			g.Worked(test.busy)
 		}
-		if g.Refuses() != test.refuses {
+		if g.Refuses(test.late) != test.refuses {
 			t.Errorf("%s: refuses = %v", test.name, !test.refuses)
 		}
 		for range 50 {
 			g.Worked(0.1)
 		}
-		if g.Refuses() {
+		if g.Refuses(test.late) {
 			t.Errorf("%s: still refuses after the load has gone", test.name)
 		}
 	}
@@ -59,32 +58,23 @@ func TestRetriesAreRationed(t *testing.T) {
 	}
 }
 
-func TestThrottleFollowsWhatIsServed(t *testing.T) {
-	g, pass := newGauge()
-	var throttle Throttle
-	// offer offers 100 pieces of work every 10 ms, and returns how many were let through at the end.
-	offer := func(capacity int) (sent int) {
-		for step := range 1000 {
-			pass(10 * time.Millisecond)
-			through := 0
-			for range 100 {
-				if throttle.Holds(g) {
-					continue
-				}
-				if through++; through > capacity {
-					throttle.Refused()
-				}
+func TestALineServesInOrderAndOnlySoMuchInATurn(t *testing.T) {
+	var line Line[int]
+	for i := 0; line.Join(i, 0); i++ {
+	}
+	if line.Len() != longestLine {
+		t.Fatalf("the line took %d", line.Len())
+	}
+	for next := 0; line.Len() > 0; line.EndTurn() {
+		first := next
+		for work, _, ok := line.Head(0); ok && line.Serve(); work, _, ok = line.Head(0) {
+			if work != next {
+				t.Fatalf("served %d in place of %d", work, next)
 			}
-			if step >= 900 {
-				sent += through
-			}
+			next++
 		}
-		return sent / 100
-	}
-	if sent := offer(20); sent < 19 || sent > 30 {
-		t.Errorf("with room for 20 in 100, %d were sent", sent)
-	}
-	if sent := offer(100); sent != 100 {
-		t.Errorf("with room for all again, %d in 100 were sent", sent)
+		if next-first != servedPerTurn {
+			t.Fatalf("served %d in a turn", next-first)
+		}
 	}
 }

@@ -48,13 +48,12 @@ type Config struct {
 // A Coordinator is used from one goroutine.
 type Coordinator struct {
 	Config
-	tickets       tickets
-	lastBorn      kv.Revision
-	open          int
-	reads, writes strain.Throttle
-	openBytes     int
-	timers        []timer
-	recovering    map[group.RequestID]bool
+	tickets    tickets
+	lastBorn   kv.Revision
+	open       int
+	openBytes  int
+	timers     []timer
+	recovering map[group.RequestID]bool
 }
 
 type timer struct {
@@ -109,7 +108,7 @@ func (c *Coordinator) admit(txn *kv.Txn, origin plan.NodeID, done func(kv.Result
 		done(kv.Result{}, kv.ErrUnavailable)
 		return nil
 	case exempt:
-	case c.open >= maxOpen || c.openBytes >= maxOpenBytes || c.Strain.Refuses() || c.throttle(footprint).Holds(c.Strain):
+	case c.open >= maxOpen || c.openBytes >= maxOpenBytes:
 		done(kv.Result{}, kv.ErrOverloaded)
 		return nil
 	}
@@ -121,14 +120,6 @@ func (c *Coordinator) admit(txn *kv.Txn, origin plan.NodeID, done func(kv.Result
 	c.open++
 	c.openBytes += op.size
 	return op
-}
-
-// throttle keeps reads and writes apart, since they seldom load the same nodes.
-func (c *Coordinator) throttle(f kv.Footprint) *strain.Throttle {
-	if len(f.Writes) == 0 {
-		return &c.reads
-	}
-	return &c.writes
 }
 
 func (c *Coordinator) run(op *operation) {
@@ -179,9 +170,6 @@ func (c *Coordinator) conclude(op *operation, verdicts kv.Verdicts, answers []kv
 func (c *Coordinator) fail(op *operation, err error) { c.end(op, kv.Result{}, err) }
 
 func (c *Coordinator) end(op *operation, result kv.Result, err error) {
-	if err == kv.ErrOverloaded {
-		c.throttle(op.footprint).Refused()
-	}
 	c.open--
 	c.openBytes -= op.size
 	op.done(result, err)

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc"
 
 	"github.com/shapeshift-kv/shapeshift/internal/etcdapi"
 	"github.com/shapeshift-kv/shapeshift/internal/kv/kvtest"
@@ -25,8 +24,7 @@ func startInMemory(t *testing.T) (address string) {
 		t.Fatal(err)
 	}
 	opts := etcdapi.Options{Cluster: 1, Self: 1}
-	server := grpc.NewServer(etcdapi.ServerOptions(opts)...)
-	etcdapi.Register(server, memoryBackend{kvtest.NewStore(*seed, allKeys...)}, opts)
+	server := etcdapi.NewServer(memoryBackend{kvtest.NewStore(*seed, allKeys...)}, opts)
 	go server.Serve(listener)
 	t.Cleanup(server.Stop)
 	return listener.Addr().String()
