@@ -74,11 +74,15 @@ func (s Span) String() string { return fmt.Sprintf("[%q, %q)", s.Start, s.End) }
 func (s *Span) Code(c *codec.Coder) {
 	point := s.IsPoint()
 	codec.Bool(c, &point)
+	if point && c.Decoding() {
+		var key []byte
+		codec.Bytes(c, &key)
+		s.End = string(key) + "\x00" // one allocation for both
+		s.Start = s.End[:len(key)]
+		return
+	}
 	codec.String(c, &s.Start)
-	switch {
-	case !point:
+	if !point {
 		codec.String(c, &s.End)
-	case c.Decoding():
-		*s = Point(s.Start)
 	}
 }

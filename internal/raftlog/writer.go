@@ -31,7 +31,10 @@ type Writer struct {
 	busy      bool // a batch is on its way
 	busyMark  uint64
 	busyAfter []func()
+	spare     []byte // the memory of an earlier batch, for the next
 }
+
+const maxSpareBytes = 4 << 20
 
 // Replay takes in one batch from the file.
 func (w *Writer) Replay(data []byte) error {
@@ -175,8 +178,9 @@ func (w *Writer) Rotate() {
 // Retire deletes the segments before the last rotation, which must be durable.
 func (w *Writer) Retire() { w.retire, w.wanted = true, true }
 
-// Next returns the batch to write now, if there is one. A node on probation leaves its mark as it
-// is: were it to restart with a higher one, its peers could no longer tell that its disk is old.
+// Next returns the batch to write now, if there is one. Its data lasts until Synced. A node on
+// probation leaves its mark as it is: were it to restart with a higher one, its peers could no longer
+// tell that its disk is old.
 func (w *Writer) Next(probation bool) (wal.Batch, bool) {
 	if w.busy || !w.wanted {
 		return wal.Batch{}, false
@@ -191,7 +195,11 @@ func (w *Writer) Next(probation bool) (wal.Batch, bool) {
 		r.Header, l.pending = l.header, nil
 		size += r.size()
 	}
-	out := wal.Batch{Data: codec.Append(make([]byte, 0, size), &w.next), Rotate: w.rotate, Retire: w.retire}
+	data := codec.Append(slices.Grow(w.spare[:0], size), &w.next)
+	if cap(data) <= maxSpareBytes {
+		w.spare = data
+	}
+	out := wal.Batch{Data: data, Rotate: w.rotate, Retire: w.retire}
 	if !w.rotate {
 		w.segment += len(out.Data)
 	}

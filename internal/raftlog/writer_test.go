@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -25,7 +26,7 @@ func (d *disk) sync(w *Writer) {
 		d.segments = append(d.segments, nil)
 	}
 	last := len(d.segments) - 1
-	d.segments[last] = append(d.segments[last], batch.Data)
+	d.segments[last] = append(d.segments[last], bytes.Clone(batch.Data))
 	if batch.Retire {
 		d.segments = d.segments[last:]
 	}

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -28,23 +29,29 @@ const (
 	firstBackoff = 2 * time.Millisecond
 	maxBackoff   = 250 * time.Millisecond
 
+	// A store that says it is overloaded is given longer, and is sent only so many retries. Otherwise
+	// each refused request would come back fifty times, and no store could recover.
+	firstBusyBackoff, maxBusyBackoff = 100 * time.Millisecond, 2 * time.Second
+	busyRetryBurst, busyRetryRate    = 10_000, 1000 // for a site, and then each second
+
 	// A node gets several requests in a row, so that those due together share a system call.
 	requestsPerTurn = 8
 )
 
 // Site is a set of connections to one site's nodes. It is safe for concurrent use.
 type Site struct {
-	nodes   []*node
-	turn    atomic.Uint32
-	retries atomic.Int64
-	ctx     context.Context
-	cancel  context.CancelFunc
-	running sync.WaitGroup
+	nodes       []*node
+	turn        atomic.Uint32
+	retries     atomic.Int64
+	busyRetries *rate.Limiter
+	ctx         context.Context
+	cancel      context.CancelFunc
+	running     sync.WaitGroup
 }
 
 // Dial connects to a site's nodes in the background. When ctx ends, so does every request.
 func Dial(ctx context.Context, addresses []string) *Site {
-	s := &Site{}
+	s := &Site{busyRetries: rate.NewLimiter(busyRetryRate, busyRetryBurst)}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	for _, address := range addresses {
 		s.nodes = append(s.nodes, &node{address: address, site: s})
@@ -79,7 +86,7 @@ func (s *Site) Write(deadline time.Time, call Call) error { return s.send(deadli
 
 func (s *Site) send(deadline time.Time, call Call, write bool) error {
 	var last *unary.Conn
-	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
+	for backoff := time.Duration(0); ; {
 		if err := s.ctx.Err(); err != nil {
 			return err
 		}
@@ -94,6 +101,13 @@ func (s *Site) send(deadline time.Time, call Call, write bool) error {
 			if hopeless(err) {
 				return err
 			}
+		}
+		if status.Code(err) != codes.ResourceExhausted {
+			backoff = min(max(2*backoff, firstBackoff), maxBackoff)
+		} else if s.busyRetries.Allow() {
+			backoff = min(max(2*backoff, firstBusyBackoff), maxBusyBackoff)
+		} else {
+			return err
 		}
 		pause := backoff/2 + rand.N(backoff/2)
 		if time.Until(deadline) <= pause {
