@@ -221,7 +221,7 @@ func (d *Desk) forward(c *Call, to plan.NodeID) {
 	c.forwarded = d.node.Out.Call(to, request, func(reply *wire.Reply) {
 		c.forwarded = 0
 		switch {
-		case reply.Disposition == wire.Busy && c.sent == 1:
+		case reply.Disposition == wire.Busy && (c.sent == 1 || requestOf(c) == nil && c.OpensWork()):
 			d.finish(c, *reply)
 		case reply.Disposition == wire.Busy:
 		case reply.Disposition != wire.Moved:

@@ -51,6 +51,9 @@ func (d *Desk) readLatest(c *Call) {
 	server := d.node.Peers.Nearest(servers, func(id plan.NodeID) bool {
 		return d.mayForward(c, id) && d.node.Peers.Well(id)
 	})
+	if server == 0 && behind { // even an ailing server is quicker than this copy's catching up
+		server = d.node.Peers.Nearest(servers, func(id plan.NodeID) bool { return d.mayForward(c, id) })
+	}
 	switch {
 	case server != 0 && c.retries == 0 && (c.Request.Hops < 2 || behind):
 		d.forward(c, server)
