@@ -54,11 +54,6 @@ func (r *Replica) echo(term, index uint64) {
 			listeners = append(listeners, entry.Direct)
 		}
 	}
-	for _, reader := range p.Readers { // they hold reads of the entry's keys until they know
-		if len(listeners) > 0 && reader.Node != r.election.leader && !listeners.Has(reader.Node) {
-			listeners = append(listeners, reader.Node)
-		}
-	}
 	message := &wire.Echo{Group: r.state.ID, Term: term, Index: index}
 	for _, id := range listeners {
 		if id != r.node.Self {
