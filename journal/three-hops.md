@@ -34,11 +34,20 @@ A copy counts only in the plain case: an entry of the current term, no change of
 reader excused. Otherwise the leader's notice comes a little later. `spec/readers.pml` and
 `spec/voters.pml` check those conditions, and the simulation runs with the path on.
 
-## Not built, and why
+## Built and taken back: telling the readers too
 
-*Echoing to every reader, to shorten holds on hot keys.* Under `rowaa` that is 20 more messages for each
-write. By arithmetic the hold would fall at the far sites and rise at the leader's and its neighbour's,
-with the sum about the same.
+A reader holds reads of a key from when it has the entry until it hears that the entry is stable. Echoing to
+every reader shortens that ("Echo acknowledgements to every reader"). Measured on virtual time under `rowaa`, with 1,800
+writes and 6,200 reads a second from all five sites on 20,000 keys, which is a port closure's rate of writes to a key:
+
+| leader | a read's mean wait, ms | with echoes | messages an operation | with echoes |
+| --- | --- | --- | --- | --- |
+| singapore | 0.78 | 0.71 | 3.2 | 4.6 |
+| newark | 0.99 | 0.86 | 3.0 | 4.6 |
+| rotterdam | 0.97 | 0.96 | 3.1 | 4.6 |
+
+That is at most 0.13 ms, for half as many messages again and 27% more packets, at the very hour when the nodes are
+busiest. It lost.
 
 ## A consequence that was not expected
 
