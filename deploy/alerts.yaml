@@ -52,7 +52,7 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} takes over 100 ms to sync its log. Drain it, and check its disk."
+          summary: "{{ $labels.instance }} takes over 100 ms to sync its log. Check its disk."
 
       - alert: StoreStalling
         expr: rate(shapeshift_store_stalled_seconds_total[5m]) > 0.01

@@ -100,6 +100,11 @@ func breakLab(cmd *cobra.Command, f chaosFlags) (err error) {
 	if f.run.History == "" {
 		f.run.History = filepath.Join(f.lab.Dir, "history.json.gz")
 	}
+	f.lab.DiskFaults = slices.ContainsFunc(f.run.Faults, chaos.StrikesDisk)
+	if err := cluster.CanFaultDisks(); err != nil && f.lab.DiskFaults {
+		f.run.Logger.Warn("leaving out the faults of disks", "err", err)
+		f.run.Faults, f.lab.DiskFaults = slices.DeleteFunc(f.run.Faults, chaos.StrikesDisk), false
+	}
 	f.run.Logger.Info("starting a lab", "seed", f.run.Seed, "dir", f.lab.Dir)
 	lab, err := cluster.Start(cmd.Context(), f.lab)
 	if err != nil {

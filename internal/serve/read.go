@@ -122,7 +122,7 @@ func (d *Desk) votersToAsk(c *Call, p *plan.Plan) plan.Nodes {
 	var nearest plan.Nodes
 	for len(nearest) < p.Voters.Majority() {
 		id := d.node.Peers.Nearest(p.Voters, func(id plan.NodeID) bool {
-			return !nearest.Has(id) && d.node.Peers.Fresh(id)
+			return !nearest.Has(id) && d.node.Peers.Fresh(id) && d.node.Peers.Well(id)
 		})
 		if id == 0 || c.retries > 0 || len(p.Outgoing) > 0 {
 			return plan.NewNodes(slices.Concat(p.Voters, p.Outgoing)...)

@@ -26,20 +26,27 @@ type Group struct {
 	Voters    []string `json:"voters"`
 	Readers   []string `json:"readers"`
 	Copies    []string `json:"copies"`
+	Nodes     []string `json:"nodes"`
 	Switching bool     `json:"switching"`
 }
 
 // Groups lists the groups in key order.
 func (a Admin) Groups(ctx context.Context) ([]Group, error) {
-	answer, err := a.call(ctx, http.MethodGet, "groups", nil)
-	if err != nil {
-		return nil, err
-	}
 	var groups []Group
-	return groups, json.Unmarshal(answer, &groups)
+	err := a.Get(ctx, "groups", &groups)
+	return groups, err
 }
 
-// Post asks for a pin, unpin, split or merge, and returns once it is done.
+// Get decodes the answer at a path of the API.
+func (a Admin) Get(ctx context.Context, path string, into any) error {
+	answer, err := a.call(ctx, http.MethodGet, path, nil)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(answer, into)
+}
+
+// Post asks for a change, such as a pin or a split, and returns once it is done.
 func (a Admin) Post(ctx context.Context, verb string, arguments map[string]string) error {
 	body, err := json.Marshal(arguments)
 	if err == nil {

@@ -62,6 +62,11 @@ func Run(ctx context.Context, lab *cluster.Lab, c Config) error {
 	})
 }
 
+// Script records a lab for as long as a script takes. That applies the faults, and must record them.
+func Script(ctx context.Context, lab *cluster.Lab, c Config, script func(*history.Recorder) error) error {
+	return record(ctx, lab.Nodes(), c, false, script)
+}
+
 // Record records a cluster to which faults are applied by other means.
 func Record(ctx context.Context, nodes []cluster.Node, c Config) error {
 	return record(ctx, nodes, c, true, func(*history.Recorder) error {

@@ -85,7 +85,7 @@ var faultKinds = []faultKind{
 // FaultNames lists the kinds of fault.
 func FaultNames() []string {
 	var names []string
-	for _, kind := range faultKinds {
+	for _, kind := range slices.Concat(faultKinds, ailments) {
 		names = append(names, kind.name)
 	}
 	return names
@@ -94,8 +94,7 @@ func FaultNames() []string {
 // run injects the named faults in shuffled rounds until a time, and finishes the one in hand.
 func (in *injector) run(ctx context.Context, names []string, until time.Time) error {
 	for {
-		for _, i := range in.Perm(len(faultKinds)) {
-			kind := faultKinds[i]
+		for _, kind := range in.round(names) {
 			if !slices.Contains(names, kind.name) {
 				continue
 			}
@@ -107,6 +106,19 @@ func (in *injector) run(ctx context.Context, names []string, until time.Time) er
 			}
 		}
 	}
+}
+
+// round returns the kinds of fault in a random order, with the named ailments dealt in among them.
+func (in *injector) round(names []string) (kinds []faultKind) {
+	for _, i := range in.Perm(len(faultKinds)) {
+		kinds = append(kinds, faultKinds[i])
+	}
+	for _, kind := range ailments {
+		if slices.Contains(names, kind.name) {
+			kinds = slices.Insert(kinds, in.IntN(len(kinds)+1), kind)
+		}
+	}
+	return kinds
 }
 
 func (in *injector) aNode(f history.Fault) history.Fault {

@@ -22,6 +22,7 @@ const (
 type node struct {
 	seat
 	data string
+	disk process.Disk
 
 	// busy is held throughout each action on the node, which may be slow. It comes before Lab.mu.
 	busy sync.Mutex
@@ -70,7 +71,11 @@ func (l *Lab) start(n *node) error {
 		return nil
 	}
 	env := []string{fmt.Sprintf("GOMAXPROCS=%d", l.opts.maxProcs(len(l.nodes)))}
-	p, err := process.Start(l.opts.Binary, l.argsLocked(n), append(env, l.opts.NodeEnv...), n.data+logSuffix)
+	var disk *process.Disk
+	if l.opts.DiskFaults {
+		disk = &n.disk
+	}
+	p, err := process.StartOn(disk, l.opts.Binary, l.argsLocked(n), append(env, l.opts.NodeEnv...), n.data+logSuffix)
 	if err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}

@@ -31,6 +31,8 @@ type Options struct {
 	NodeEnv   []string // NAME=value, added to every node's environment
 	MaxProcs  int      // each node's GOMAXPROCS; by default, its share of the cores
 
+	DiskFaults bool // allow SlowDisk and FailDisk, which makes each sync a little slower
+
 	StartTimeout time.Duration // by default, two minutes and a second for each node
 	Logger       *slog.Logger  // told of progress and faults; by default, silent
 	OnCrash      func(Crash)   // called, possibly concurrently, when a node exits by itself

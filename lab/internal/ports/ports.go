@@ -1,7 +1,7 @@
 // Package ports reserves loopback ports for processes that will come and go.
 //
 // Asking the kernel for a free port and closing it again is a race, and a killed node's port could
-// be taken by any outgoing connection. So ports come in blocks from below the ephemeral range, and
+// be taken by any outgoing connection. So ports come in blocks from outside the ephemeral range, and
 // a block belongs to whoever listens on its first port: a lock that all labs on the machine can
 // see, and that ends with its holder.
 package ports
@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 )
 
@@ -73,14 +74,25 @@ func (p *Pool) Release() {
 // grow starts from a random block, so that a stopped lab is likely to find its own still free.
 func (p *Pool) grow() error {
 	start := rand.IntN(blockCount)
+	from, to := ephemeral()
 	for i := range blockCount {
 		first := lowest + (start+i)%blockCount*blockSize
-		if p.lock(first) == nil {
+		if (first+blockSize <= from || first > to) && p.lock(first) == nil {
 			p.next, p.end = first+1, first+blockSize
 			return nil
 		}
 	}
 	return errors.New("no free ports are left on 127.0.0.1; stop another lab, or use fewer nodes")
+}
+
+// ephemeral returns the ports of outgoing connections, if Linux has been told to use some of ours for
+// those, and has left enough.
+func ephemeral() (from, to int) {
+	setting, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if _, err := fmt.Sscan(string(setting), &from, &to); err != nil || (from < lowest+1024 && to > highest-1024) {
+		return 0, 0
+	}
+	return from, to
 }
 
 func (p *Pool) lock(first int) error {

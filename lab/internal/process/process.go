@@ -34,6 +34,11 @@ var spawner = sync.OnceValue(func() chan<- func() {
 
 // Start runs binary with env added to the environment, and appends its output to logPath.
 func Start(binary string, args, env []string, logPath string) (*Process, error) {
+	return StartOn(nil, binary, args, env, logPath)
+}
+
+// StartOn is Start for a child whose syncs go through disk, unless that is nil.
+func StartOn(disk *Disk, binary string, args, env []string, logPath string) (*Process, error) {
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
@@ -46,12 +51,17 @@ func Start(binary string, args, env []string, logPath string) (*Process, error) 
 	cmd.SysProcAttr = childAttributes()
 	fmt.Fprintf(log, "--- %s %s\n", time.Now().Format(time.RFC3339Nano), cmd)
 
-	started := make(chan error)
-	spawner() <- func() { started <- cmd.Start() }
-	if err := <-started; err != nil {
+	p := &Process{cmd: cmd, exited: make(chan struct{})}
+	if disk != nil {
+		err = disk.spawn(cmd.Start, p.exited)
+	} else {
+		started := make(chan error)
+		spawner() <- func() { started <- cmd.Start() }
+		err = <-started
+	}
+	if err != nil {
 		return nil, err
 	}
-	p := &Process{cmd: cmd, exited: make(chan struct{})}
 	go func() {
 		_ = cmd.Wait() // Status reports the outcome
 		close(p.exited)

@@ -1,0 +1,105 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/lab/cluster"
+	"github.com/shapeshift-kv/shapeshift/lab/history"
+)
+
+// ailments are the faults that leave their victims running, at least at first.
+var ailments = []faultKind{
+	{"slow-disk", func(in *injector, ctx context.Context, f history.Fault) error {
+		if in.IntN(3) == 0 {
+			return in.slowDisks(ctx, in.someSites(f, 1), in.slowSync())
+		}
+		return in.slowDisks(ctx, in.aNode(f), in.slowSync())
+	}},
+	{"stuck-disk", func(in *injector, ctx context.Context, f history.Fault) error {
+		return in.slowDisks(ctx, in.aNode(f), time.Hour)
+	}},
+	{"full-disk", func(in *injector, ctx context.Context, f history.Fault) error {
+		return in.failDisk(ctx, in.aNode(f), syscall.ENOSPC)
+	}},
+	{"failing-disk", func(in *injector, ctx context.Context, f history.Fault) error {
+		return in.failDisk(ctx, in.aNode(f), syscall.EIO)
+	}},
+	{"flap", (*injector).flap},
+	{"drain", (*injector).drain},
+}
+
+// StrikesDisk reports whether a kind of fault needs a lab with cluster.Options.DiskFaults.
+func StrikesDisk(name string) bool { return strings.HasSuffix(name, "-disk") }
+
+func (in *injector) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(in.Int64N(int64(most-least)))
+}
+
+func (in *injector) slowSync() time.Duration {
+	return in.between(150*time.Millisecond, 800*time.Millisecond)
+}
+
+func (in *injector) slowDisks(ctx context.Context, f history.Fault, by time.Duration) error {
+	apply := func(target string) error { return in.lab.SlowDisk(target, by) }
+	return in.strike(ctx, f, 2*in.hold(), apply, func(target string) error { return in.lab.SlowDisk(target, 0) })
+}
+
+func (in *injector) failDisk(ctx context.Context, f history.Fault, cause syscall.Errno) error {
+	return in.strike(ctx, f, in.hold(), func(target string) error { return in.lab.FailDisk(target, cause) }, in.lab.Start)
+}
+
+// flap pauses a node again and again, each time for about as long as it takes to be given up on.
+func (in *injector) flap(ctx context.Context, f history.Fault) error {
+	apply := func(target string) (err error) {
+		for range 5 {
+			err = errors.Join(err, in.lab.Pause(target))
+			sleep(ctx, in.between(400*time.Millisecond, 1500*time.Millisecond))
+			err = errors.Join(err, in.lab.Resume(target))
+			sleep(ctx, in.between(200*time.Millisecond, 2*time.Second))
+		}
+		return err
+	}
+	return in.strike(ctx, in.aNode(f), 0, apply, func(string) error { return nil })
+}
+
+// drain empties a node into the rest of its site, and takes it back. It excuses no client.
+func (in *injector) drain(ctx context.Context, f history.Fault) error {
+	nodes := in.lab.Nodes()
+	if len(nodes) < 2*len(in.lab.Sites()) {
+		return nil
+	}
+	node := nodes[in.IntN(len(nodes))]
+	in.logger.Info(f.Name, "target", node.Name)
+	f.Start = in.recorder.Now()
+	err := Drain(ctx, node)
+	f.End = in.recorder.Now()
+	err = errors.Join(err, Admin(node.Admin).Post(ctx, "nodes/undrain", map[string]string{"name": node.Name}))
+	f.Recovered = in.recorder.Now()
+	in.recorder.Fault(f)
+	return err
+}
+
+// Drain returns once a node has been drained of its copies.
+func Drain(ctx context.Context, node cluster.Node) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
+	defer cancel()
+	via := Admin(node.Admin)
+	if err := via.Post(ctx, "nodes/drain", map[string]string{"name": node.Name}); err != nil {
+		return err
+	}
+	for {
+		var status struct{ Copies int }
+		err := via.Get(ctx, "status", &status)
+		if err == nil && status.Copies == 0 {
+			return nil
+		}
+		if !sleep(ctx, 200*time.Millisecond) {
+			return errors.Join(fmt.Errorf("%s still has %d copies", node.Name, status.Copies), err)
+		}
+	}
+}
