@@ -87,6 +87,10 @@ func (c *Controller) weigh() place.Load {
 	b.weighed, b.total = c.Clock.Now(), place.Load{}
 	for _, share := range c.shares {
 		for _, h := range share {
+			if h.dormant {
+				b.total.Copies += h.work.load.Copies
+				continue
+			}
 			w, applied := &h.work, h.Applied()
 			if w.applied == 0 || applied < w.applied { // a snapshot's entries were not applied here
 				w.applied = applied
@@ -126,8 +130,13 @@ func (c *Controller) balance(own place.Load, nodes plan.Nodes) {
 	if len(neighbours) == 0 {
 		return
 	}
-	holdings, unsettled := c.holdings(siteWork / float64(len(neighbours)+1))
-	giver := place.Giver{Node: c.Self, Load: own, Holdings: holdings, Budget: budget, Giving: len(b.gifts) > 0}
+	halved := c.halveCrowded(siteWork / float64(len(neighbours)+1))
+	giver := place.Giver{Node: c.Self, Load: own, Budget: budget, Giving: len(b.gifts) > 0}
+	unsettled := false
+	giver.Holdings = func() (holdings []place.Holding) {
+		holdings, unsettled = c.holdings(halved)
+		return holdings
+	}
 	gifts := c.places.Shed(giver, neighbours)
 
 	wait := patience
@@ -194,35 +203,50 @@ func (c *Controller) replacing(h *Held, node plan.NodeID) bool {
 	return p.Goal.Copies.Has(node) && (!p.Voters.Has(node) || !p.Goal.Copies.Has(c.Self))
 }
 
+// halveCrowded asks for the groups that are too much for one node to be split, and returns them.
+func (c *Controller) halveCrowded(meanWork float64) (halved []plan.GroupID) {
+	for _, share := range c.shares {
+		for _, h := range share {
+			w := &h.work
+			if w.load.Work < max(crowdingWork, crowdingShare*meanWork) {
+				w.crowded = 0
+				continue
+			}
+			given := slices.ContainsFunc(c.balancer.gifts, func(g gift) bool { return g.Group == h.Group() })
+			if given || h.Leader() == 0 || c.inTransit(h.Plan()) {
+				continue
+			}
+			if w.crowded++; time.Duration(w.crowded)*roundsPerPulse*round >= workMemory {
+				// It is halved now, and its load with it, long before the average would show that.
+				w.crowded, w.entries, w.leading.Work, w.load.Work = 0, w.entries/2, w.leading.Work/2, w.load.Work/2
+				c.Env.Send(h.Leader(), &wire.Shed{Group: h.Group()})
+				halved = append(halved, h.Group())
+			}
+		}
+	}
+	return halved
+}
+
 // holdings returns the copies that could be given away, and whether any is being moved at another
-// node's request. It asks for those that crowd the node to be split.
-func (c *Controller) holdings(meanWork float64) (holdings []place.Holding, unsettled bool) {
+// node's request.
+func (c *Controller) holdings(except []plan.GroupID) (holdings []place.Holding, unsettled bool) {
 	given := make(map[plan.GroupID]bool, len(c.balancer.gifts))
 	for _, g := range c.balancer.gifts {
 		given[g.Group] = true
 	}
+	holdings = make([]place.Holding, 0, len(c.held))
 	for _, share := range c.shares {
 		for _, h := range share {
-			p, w := h.Plan(), &h.work
-			if given[h.Group()] || h.Leader() == 0 {
-				continue
-			}
-			if c.inTransit(p) {
+			switch p := h.Plan(); {
+			case given[h.Group()] || h.Leader() == 0 || slices.Contains(except, h.Group()):
+			case c.inTransit(p):
 				unsettled = true
-				continue
+			default:
+				holdings = append(holdings, place.Holding{
+					Group: h.Group(), Copies: p.Copies, Bytes: h.Usage().TotalBytes, Load: h.work.load,
+					Leading: h.work.leading, Recent: h.moved && c.Clock.Since(h.added) < tenure,
+				})
 			}
-			if w.crowded++; w.load.Work < max(crowdingWork, crowdingShare*meanWork) {
-				w.crowded = 0
-			} else if time.Duration(w.crowded)*roundsPerPulse*round >= workMemory {
-				// It is halved now, and its load with it, long before the average would show that.
-				w.crowded, w.entries, w.leading.Work, w.load.Work = 0, w.entries/2, w.leading.Work/2, w.load.Work/2
-				c.Env.Send(h.Leader(), &wire.Shed{Group: h.Group()})
-				continue
-			}
-			holdings = append(holdings, place.Holding{
-				Group: h.Group(), Copies: p.Copies, Bytes: h.Usage().TotalBytes, Load: w.load, Leading: w.leading,
-				Recent: h.moved && c.Clock.Since(h.added) < tenure,
-			})
 		}
 	}
 	return holdings, unsettled

@@ -187,6 +187,7 @@ func (c *Controller) Receive(from plan.NodeID, message wire.Message) {
 		c.receiveTraffic(m)
 	case *wire.Shed:
 		if h := c.held[m.Group]; h != nil && h.Steerable() {
+			h.stir()
 			c.relieve(h, from, m.To)
 		}
 	case *wire.Legacy:
@@ -200,6 +201,7 @@ func (c *Controller) receiveTraffic(m *wire.Traffic) {
 	switch h := c.held[m.Group]; {
 	case h == nil || h.Leader() == 0:
 	case h.Leader() == c.Self:
+		h.stir()
 		c.steering(h).traffic.Add(c.Clock.Now(), m.Site, m.Report, h.Span())
 	case !m.Relayed:
 		relayed := *m
@@ -220,8 +222,10 @@ func (c *Controller) Tick() {
 		c.startRound()
 	}
 	c.surveys = surveysPerTick
-	for _, h := range c.shares[c.ticks%ticksPerRound] {
-		c.visit(h)
+	for i, h := range c.shares[c.ticks%ticksPerRound] {
+		if !h.dozes(c.ticks/ticksPerRound + uint64(i)) {
+			c.visit(h)
+		}
 	}
 	c.ticks++
 }

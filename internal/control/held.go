@@ -18,6 +18,43 @@ type Held struct {
 	moved      bool // it came here to take the place of another of its site
 	work       workMeter
 	steered    *steered // nil unless this node leads
+
+	// A copy is dormant when nothing has happened to it for a while. It is then looked at seldom, so
+	// that thousands cost next to nothing.
+	dormant bool
+	seen    signs
+	stirred clock.Instant // when they last changed, or it had a request or a message
+}
+
+// signs are what tells that something has happened to a copy.
+type signs struct {
+	applied, changes uint64
+	epoch            plan.Epoch
+	leader           plan.NodeID
+}
+
+const (
+	dormantAfter = 15 * time.Second
+	// A dormant copy's signs are read once in so many rounds, and its group is steered this often.
+	dormantRounds  = 5
+	dormantLeisure = 15 * time.Second
+)
+
+func (h *Held) stir() { h.dormant, h.stirred = false, h.controller.Clock.Now() }
+
+// dozes reports whether a copy can go without this round's visit.
+func (h *Held) dozes(turn uint64) bool {
+	c := h.controller
+	if h.dormant && h.seen.changes == c.changes && turn%dormantRounds != 0 {
+		return true
+	}
+	now := signs{h.Applied(), c.changes, h.Plan().Epoch, h.Leader()}
+	if s := h.steered; now != h.seen || s != nil && (s.busy || len(s.moves) > 0 || !s.traffic.Idle()) {
+		h.seen = now
+		h.stir()
+	}
+	h.dormant = c.Clock.Since(h.stirred) > dormantAfter
+	return h.dormant && (h.steered == nil || c.Clock.Since(h.steered.looked) < dormantLeisure)
 }
 
 type siteTally struct {
@@ -41,7 +78,10 @@ func (h *Held) Finish(origin plan.NodeID, op observe.Op, wait time.Duration) *ob
 }
 
 // Read counts a read that this copy has handled, wherever it entered.
-func (h *Held) Read() { h.work.reads++ }
+func (h *Held) Read() {
+	h.work.reads++
+	h.stir()
+}
 
 func (c *Controller) siteOf(node plan.NodeID) plan.Site {
 	if site := c.places.Site(node); site >= 0 {
@@ -51,6 +91,7 @@ func (c *Controller) siteOf(node plan.NodeID) plan.Site {
 }
 
 func (h *Held) tally(site plan.Site) *observe.Tally {
+	h.stir()
 	for i := range h.tallies {
 		if h.tallies[i].site == site {
 			return &h.tallies[i].Tally

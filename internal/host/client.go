@@ -70,20 +70,14 @@ func (h *Host) Left() bool {
 
 // Status is a summary of a host.
 type Status struct {
-	Serving     bool // it is past probation, and reaches a majority of the sites
-	SlowDisk    bool
-	Newest      kv.Revision
-	Roster      *roster.Roster
-	Copies      int
-	Leaders     int
-	Readers     int
-	Leaderless  int
-	ByProtocol  map[plan.Protocol]int // the groups that it leads
-	LeadsSystem bool
-	Requests    int // that its clients are waiting for
-	Locks       int
-	LogBytes    int // in memory
-	Peers       []PeerStatus
+	Serving  bool // it is past probation, and reaches a majority of the sites
+	SlowDisk bool
+	Newest   kv.Revision
+	Roster   *roster.Roster
+	Requests int // that its clients are waiting for
+	LogBytes int // in memory
+	Peers    []PeerStatus
+	Census
 	Counts
 }
 
@@ -105,31 +99,12 @@ type PeerStatus struct {
 // Serving reports whether the node takes clients' requests.
 func (h *Host) Serving() bool { return h.pulse.begun() && h.node.Peers.Connected() }
 
-// Status returns a summary. It takes time in proportion to the node's copies.
+// Status returns a summary. On a node with very many copies, their census may be a second or so old.
 func (h *Host) Status() Status {
 	n := &h.node
 	s := Status{
-		Serving: h.Serving(), Newest: n.Clock.Newest(), Roster: n.Peers.Roster(), Copies: len(h.copies.ordered),
-		ByProtocol: make(map[plan.Protocol]int), Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(),
-		SlowDisk: n.Peers.Slow(n.Self),
-	}
-	s.Counts = h.pulse.counts
-	for _, c := range h.copies.ordered {
-		state := c.state()
-		switch {
-		case c.replica.Leader() == 0:
-			s.Leaderless++
-		case !c.replica.Leads():
-		case state.ID == plan.SystemGroup:
-			s.LeadsSystem = true
-		default:
-			s.Leaders++
-			s.ByProtocol[state.Plan.Goal.Protocol]++
-		}
-		if c.replica.Reads() {
-			s.Readers++
-		}
-		s.Locks += len(state.Locks())
+		Serving: h.Serving(), Newest: n.Clock.Newest(), Roster: n.Peers.Roster(), Census: h.copies.census(),
+		Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(), Counts: h.pulse.counts, SlowDisk: n.Peers.Slow(n.Self),
 	}
 	for _, id := range n.Peers.Linked() {
 		s.Peers = append(s.Peers, PeerStatus{

@@ -273,7 +273,8 @@ func (u *upkeep) sweepIfDue(c *localCopy) {
 	worthwhile := (s.garbage+s.written > s.usage.TotalBytes/16 && idle > u.retention/4) || idle > 10*u.retention
 	collect := horizon > state.Horizon && state.LastWrite > state.Horizon &&
 		(worthwhile || s.sweptAt == 0 || compacted > state.Horizon)
-	measure := c.replica.Leads() && (!s.measured || s.written > max(minGrowth, s.usage.TotalBytes/4))
+	// Every copy needs its size once, to know what moving it would cost. The leader must keep up, to split it.
+	measure := !s.measured || c.replica.Leads() && s.written > max(minGrowth, s.usage.TotalBytes/4)
 	if !collect && !measure {
 		return
 	}

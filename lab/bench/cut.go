@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,7 +13,13 @@ import (
 	"github.com/shapeshift-kv/shapeshift/lab/workload"
 )
 
-const cutsInFlight = 256
+const (
+	cutsInFlight = 256
+	// Groups are born on their parents' nodes. Once there are so many for each node, they are given
+	// time to spread, as they would while real data grew.
+	groupsPerNode  = 6
+	spreadPatience = 2 * time.Minute
+)
 
 // Cut splits the tables into about so many groups, with equal numbers of rows. It lets a little data
 // stand for a great deal.
@@ -24,7 +31,7 @@ func (b *Bench) Cut(ctx context.Context, groups int) error {
 	// A group makes one split at a time, so each round halves every group that there is.
 	for round := [][]admin.Key{bounds(b.cfg.Workload.Tables, groups)}; len(round) > 0; {
 		var next [][]admin.Key
-		splits, ctx := errgroup.WithContext(ctx)
+		splits, splitting := errgroup.WithContext(ctx)
 		splits.SetLimit(cutsInFlight)
 		for i, keys := range round {
 			if len(keys) == 0 {
@@ -32,12 +39,33 @@ func (b *Bench) Cut(ctx context.Context, groups int) error {
 			}
 			middle, node := len(keys)/2, admin.Client{Addr: nodes[i%len(nodes)].Admin}
 			next = append(next, keys[:middle], keys[middle+1:])
-			splits.Go(func() error { return node.Post(ctx, "/api/split", admin.KeyRequest{Key: keys[middle]}) })
+			splits.Go(func() error { return node.Post(splitting, "/api/split", admin.KeyRequest{Key: keys[middle]}) })
 		}
 		if err := splits.Wait(); err != nil {
 			return fmt.Errorf("splitting: %w", err)
 		}
+		if few := groupsPerNode * len(nodes); len(round) < few && len(next) >= few {
+			if err := awaitSpread(ctx, admin.Client{Addr: nodes[0].Admin}); err != nil {
+				return err
+			}
+		}
 		round = next
+	}
+	return nil
+}
+
+// awaitSpread returns once no group has moved for a few seconds, or it has waited long enough.
+func awaitSpread(ctx context.Context, node admin.Client) error {
+	moving := func(g admin.Group) bool { return g.Switching || len(g.Copies) != len(slices.Compact(g.Copies)) }
+	for calm, deadline := 0, time.Now().Add(spreadPatience); calm < 4 && time.Now().Before(deadline); calm++ {
+		time.Sleep(time.Second)
+		var groups []admin.Group
+		if err := node.Get(ctx, "/api/groups", &groups); err != nil {
+			return fmt.Errorf("listing the groups: %w", err)
+		}
+		if slices.ContainsFunc(groups, moving) {
+			calm = 0
+		}
 	}
 	return nil
 }

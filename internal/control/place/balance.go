@@ -8,70 +8,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 )
 
-// A Move takes a copy from one node to another of the same site.
-type Move struct{ From, To plan.NodeID }
-
-// Code implements codec.Value.
-func (m *Move) Code(c *codec.Coder) {
-	codec.Uint(c, &m.From)
-	codec.Uint(c, &m.To)
-}
-
-// Moves is those under way in one group.
-type Moves []Move
-
-func (moves Moves) leaves(node plan.NodeID) bool {
-	return slices.ContainsFunc(moves, func(m Move) bool { return m.From == node })
-}
-
-// Start returns the group's moves with one more, unless its site has one already.
-//
-// When the copy that marks the group's place moves, the others follow if they would be left out of
-// reach. If together is set they follow anyway: nodes that share all their groups send fewer, fuller packets.
-func (m *Map) Start(g *Group, move Move, together bool) Moves {
-	copies, moves := g.Plan.Goal.Copies, slices.Clone(g.Moves)
-	start := func(move Move) bool {
-		site := m.Site(move.From)
-		busy := slices.ContainsFunc(moves, func(other Move) bool { return m.Site(other.From) == site })
-		if busy || copies.Has(move.To) || !m.Active(move.To) || g.Condition(move.To) >= Down {
-			return false
-		}
-		if g.Condition(move.From) == Behind { // its site has enough to catch up on
-			return false
-		}
-		moves = append(moves, move)
-		return true
-	}
-	valid := copies.Has(move.From) && m.Site(move.From) == m.Site(move.To)
-	if !valid || !start(move) || move.From != m.marker(copies) {
-		return moves
-	}
-	pilot := m.Site(move.To)
-	for _, node := range copies {
-		if site := m.Site(node); site != pilot && m.Active(node) {
-			alike := len(m.rows[site]) == len(m.rows[pilot])
-			if together && alike || !m.near(move.To, node, g.ID) {
-				start(Move{From: node, To: m.rows[site][m.opposite(move.To, site, g.ID)]})
-			}
-		}
-	}
-	return moves
-}
-
-// Towards returns the moves that put a group's copies on the same nodes as another's.
-func (m *Map) Towards(copies, others plan.Nodes) Moves {
-	var moves Moves
-	for _, from := range copies {
-		for _, to := range others {
-			taken := slices.ContainsFunc(moves, func(m Move) bool { return m.From == from || m.To == to })
-			if !taken && m.Site(from) == m.Site(to) && !others.Has(from) && !copies.Has(to) {
-				moves = append(moves, Move{from, to})
-			}
-		}
-	}
-	return moves
-}
-
 // A Load is what some copies ask of their node.
 type Load struct {
 	Copies float64 // a leader counts as more than one
@@ -106,9 +42,9 @@ type Holding struct {
 type Giver struct {
 	Node     plan.NodeID
 	Load     Load
-	Holdings []Holding
-	Budget   int64 // the bytes that it may yet give away
-	Giving   bool  // it has begun to even out its neighbourhood
+	Holdings func() []Holding // called only if there is something to even out
+	Budget   int64            // the bytes that it may yet give away
+	Giving   bool             // it has begun to even out its neighbourhood
 }
 
 // A Neighbour is a node that could take copies.
@@ -136,7 +72,9 @@ const (
 	// A node with this many times the mean passes on even the copies that it has just been given.
 	overrun = 1.75
 
-	idleWork = 25 // the least that holding a copy is taken to cost
+	idleWork = 25 // for each copy; less is not worth telling apart from none
+	// No gap in work is worth a move unless it is this wide, and wider for each MiB to be moved.
+	leastGap, gapPerMiB = 200, 10
 
 	// MoveBudget is the bytes that a node gives away at once, if they are more than one copy.
 	MoveBudget = 64 << 20
@@ -145,52 +83,94 @@ const (
 
 // Shed returns what a node should give away to even out its site. Only the giver decides, and it
 // gives no more than its own excess, so nodes that act on the same old figures do not overshoot.
+//
+// Work is evened out with the busiest copies. Then their number is, with the idlest, since that is
+// what fills disks and tonight's work will be elsewhere. Neither is made up for with the other.
 func (m *Map) Shed(giver Giver, neighbours []Neighbour) []Gift {
-	self, own, holdings, budget := giver.Node, giver.Load, giver.Holdings, giver.Budget
-	total := own
+	s := &shedding{Map: m, Giver: giver, neighbours: slices.Clone(neighbours), mean: giver.Load}
 	for _, n := range neighbours {
-		total = total.Plus(1, n.Load)
+		s.mean = s.mean.Plus(1, n.Load)
 	}
-	if len(neighbours) == 0 || total.Copies <= 0 {
+	if len(neighbours) == 0 || s.mean.Copies <= 0 {
 		return nil
 	}
-	// Numbers of copies count as well as work, since tonight's work will be elsewhere.
-	perCopy := max(idleWork, total.Work/total.Copies/4)
-	weigh := func(l Load) float64 { return l.Work + perCopy*l.Copies }
-	byLoad := func(a, b Neighbour) int { return cmp.Compare(weigh(a.Load), weigh(b.Load)) }
-	mean := weigh(total) / float64(len(neighbours)+1)
+	s.mean = Load{}.Plus(1/float64(len(neighbours)+1), s.mean)
+	s.evenWork()
+	s.evenCopies()
+	return s.gifts
+}
 
-	holdings, neighbours = slices.Clone(holdings), slices.Clone(neighbours)
-	slices.SortStableFunc(holdings, func(a, b Holding) int { return cmp.Compare(weigh(b.Load), weigh(a.Load)) })
-	// A node that is not above its neighbours' mean still owes its share to one far below it.
-	poorest := slices.MinFunc(neighbours, byLoad)
-	keep := min(mean, weigh(own)-(weigh(own)-weigh(poorest.Load))/float64(len(neighbours)+1))
-	steady, tolerance := own.Idle() || own.Copies >= fineGrained, uneven
-	if steady || giver.Giving {
-		tolerance = even
+// A shedding is a giver and its neighbours, as they will be once the gifts so far are made.
+type shedding struct {
+	*Map
+	Giver
+	neighbours []Neighbour
+	mean       Load
+	left       []Holding // nil until wanted
+	gifts      []Gift
+}
+
+func (s *shedding) evenWork() {
+	work := func(l Load) float64 { return l.Work }
+	typical := s.Load.Work / max(s.Load.Copies, 1)
+	s.even(work, leastGap, -1, func(g Gift, to Load) bool {
+		return g.Load.Work > typical/2 && s.Load.Work-to.Work > gapPerMiB*float64(g.Bytes>>20)
+	})
+}
+
+func (s *shedding) evenCopies() {
+	copies := func(l Load) float64 { return l.Copies }
+	s.even(copies, 0, +1, func(g Gift, to Load) bool {
+		// The receiver must not be left with a reason to give work back.
+		gap := to.Work - s.Load.Work + 2*g.Load.Work
+		return g.Load.Work < idleWork || gap < max(leastGap, s.tolerance()*s.mean.Work)
+	})
+}
+
+func (s *shedding) steady() bool { return s.Load.Idle() || s.Load.Copies >= fineGrained }
+
+func (s *shedding) tolerance() float64 {
+	if s.steady() || s.Giving {
+		return even
 	}
-	var gifts []Gift
-	for _, h := range holdings {
-		if h.Recent && !steady && weigh(own) < overrun*mean {
-			continue
+	return uneven
+}
+
+// even makes the gifts that narrow the gaps in one measure, taking the holdings in rising (+1) or
+// falling (-1) order of work.
+func (s *shedding) even(measure func(Load) float64, least float64, order int, helps func(Gift, Load) bool) {
+	poorer := func(a, b Neighbour) int { return cmp.Compare(measure(a.Load), measure(b.Load)) }
+	mean, widest := measure(s.mean), measure(s.Load)-measure(slices.MinFunc(s.neighbours, poorer).Load)
+	if least = max(least, s.tolerance()*mean); widest <= least {
+		return
+	}
+	// A node that is not above its neighbours' mean still owes its share to one far below it.
+	keep := min(mean, measure(s.Load)-widest/float64(len(s.neighbours)+1))
+	if s.left == nil {
+		s.left = s.Holdings()
+	}
+	slices.SortStableFunc(s.left, func(a, b Holding) int { return order * cmp.Compare(a.Load.Work, b.Load.Work) })
+	s.left = slices.DeleteFunc(s.left, func(h Holding) bool {
+		own := measure(s.Load)
+		if s.Budget < leastMove || h.Recent && !s.steady() && own < overrun*mean {
+			return false
 		}
-		slices.SortStableFunc(neighbours, byLoad)
-		for i, n := range neighbours {
-			gap, excess := weigh(own)-weigh(n.Load), weigh(own)-keep
-			if gap <= tolerance*mean {
+		slices.SortStableFunc(s.neighbours, poorer)
+		for i, n := range s.neighbours {
+			gap := own - measure(n.Load)
+			if gap <= least {
 				break
 			}
-			gift, ok := m.gift(self, h, n.Node)
-			weight := weigh(gift.Load)
-			if !ok || weight > 0.7*gap || weight > 2*excess || gift.Bytes > budget && budget < MoveBudget {
-				continue
+			gift, ok := s.gift(s.Node, h, n.Node)
+			weight, affordable := measure(gift.Load), gift.Bytes <= s.Budget || s.Budget == MoveBudget
+			if ok && weight <= 0.7*gap && weight <= 2*(own-keep) && affordable && helps(gift, n.Load) {
+				s.gifts, s.Budget = append(s.gifts, gift), s.Budget-gift.Bytes
+				s.Load, s.neighbours[i].Load = s.Load.Plus(-1, gift.Load), n.Load.Plus(1, gift.Load)
+				return true
 			}
-			gifts, budget = append(gifts, gift), budget-gift.Bytes
-			own, neighbours[i].Load = own.Plus(-1, gift.Load), n.Load.Plus(1, gift.Load)
-			break
 		}
-	}
-	return gifts
+		return false
+	})
 }
 
 func (m *Map) gift(self plan.NodeID, h Holding, to plan.NodeID) (Gift, bool) {

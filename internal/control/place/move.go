@@ -1,0 +1,72 @@
+package place
+
+import (
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+)
+
+// A Move takes a copy from one node to another of the same site.
+type Move struct{ From, To plan.NodeID }
+
+// Code implements codec.Value.
+func (m *Move) Code(c *codec.Coder) {
+	codec.Uint(c, &m.From)
+	codec.Uint(c, &m.To)
+}
+
+// Moves is those under way in one group.
+type Moves []Move
+
+func (moves Moves) leaves(node plan.NodeID) bool {
+	return slices.ContainsFunc(moves, func(m Move) bool { return m.From == node })
+}
+
+// Start returns the group's moves with one more, unless its site has one already.
+//
+// When the copy that marks the group's place moves, the others follow if they would be left out of
+// reach. If together is set they follow anyway: nodes that share all their groups send fewer, fuller packets.
+func (m *Map) Start(g *Group, move Move, together bool) Moves {
+	copies, moves := g.Plan.Goal.Copies, slices.Clone(g.Moves)
+	start := func(move Move) bool {
+		site := m.Site(move.From)
+		busy := slices.ContainsFunc(moves, func(other Move) bool { return m.Site(other.From) == site })
+		if busy || copies.Has(move.To) || !m.Active(move.To) || g.Condition(move.To) >= Down {
+			return false
+		}
+		if g.Condition(move.From) == Behind { // its site has enough to catch up on
+			return false
+		}
+		moves = append(moves, move)
+		return true
+	}
+	valid := copies.Has(move.From) && m.Site(move.From) == m.Site(move.To)
+	if !valid || !start(move) || move.From != m.marker(copies) {
+		return moves
+	}
+	pilot := m.Site(move.To)
+	for _, node := range copies {
+		if site := m.Site(node); site != pilot && m.Active(node) {
+			alike := len(m.rows[site]) == len(m.rows[pilot])
+			if together && alike || !m.near(move.To, node, g.ID) {
+				start(Move{From: node, To: m.rows[site][m.opposite(move.To, site, g.ID)]})
+			}
+		}
+	}
+	return moves
+}
+
+// Towards returns the moves that put a group's copies on the same nodes as another's.
+func (m *Map) Towards(copies, others plan.Nodes) Moves {
+	var moves Moves
+	for _, from := range copies {
+		for _, to := range others {
+			taken := slices.ContainsFunc(moves, func(m Move) bool { return m.From == from || m.To == to })
+			if !taken && m.Site(from) == m.Site(to) && !others.Has(from) && !copies.Has(to) {
+				moves = append(moves, Move{from, to})
+			}
+		}
+	}
+	return moves
+}
