@@ -25,8 +25,9 @@ type localCopy struct {
 	desk    *serve.Desk
 	held    *control.Held
 	schedule
-	size  size
-	merge merge
+	size    size
+	merge   merge
+	errands []errand // at most one for each copy
 
 	saved     group.Position // of the state that the store was last given
 	announced plan.Descriptor
@@ -238,15 +239,6 @@ func (c *localCopy) Surrender(merge *group.Merge) *group.State {
 	c.host.unshelve(right)
 	c.absorbed = right
 	return right.state()
-}
-
-// NeedsSnapshot implements replica.Owner.
-func (c *localCopy) NeedsSnapshot(to plan.NodeID) {
-	if h := c.host; h.sender.HasRoom(c.state().ID, to) {
-		state := *c.state()
-		state.Horizon = h.upkeep.snapshotHorizon(c)
-		h.sender.Send(to, c.replica.Term(), &state)
-	}
 }
 
 // Redispatch implements serve.Env.

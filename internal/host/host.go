@@ -238,6 +238,8 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 		h.answerLocate(from, m)
 	case *wire.Located:
 		h.learn(m.Groups)
+	case *wire.Supply:
+		h.supply(from, m)
 	case *wire.Offer:
 		h.receiver.Offer(from, m)
 	case *wire.Chunk:

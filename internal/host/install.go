@@ -59,7 +59,7 @@ func (in *installer) Wants(s snapshot.Snapshot) bool {
 	if c := h.copies.byID[state.ID]; c != nil {
 		log := c.replica.Log()
 		if log.At(state.Applied.Index) == state.Applied || log.Header().Commit >= state.Applied.Index {
-			c.replica.Acknowledge(s.From, s.Term, state.Applied)
+			c.replica.Acknowledge(s.Leader, s.Term, state.Applied)
 			return false
 		}
 		if split := state.SplitAt; split.Index > c.state().Applied.Index && log.At(split.Index) == split {
@@ -118,7 +118,7 @@ func (in *installer) Installed(s snapshot.Snapshot) {
 		h.fail(err)
 		return
 	}
-	c.replica.Acknowledge(s.From, s.Term, applied)
+	c.replica.Acknowledge(s.Leader, s.Term, applied)
 	h.pulse.counts.Snapshots++
 	h.node.Logger.Debug("installed a snapshot", "group", s.State.ID, "index", applied.Index, "from", s.From)
 }

@@ -171,7 +171,7 @@ func (u *upkeep) shed() {
 			continue
 		}
 		// A snapshot is of no use without the entries that follow it.
-		if !u.host.sender.Sending(c.state().ID) || c.replica.Log().Bytes() > max(u.logBytes/4, minSpared) {
+		if !c.beingSent() || c.replica.Log().Bytes() > max(u.logBytes/4, minSpared) {
 			c.replica.Shed()
 		}
 	}

@@ -12,11 +12,11 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
 
-// A Snapshot is a state on its way in, and the leader that is sending it.
+// A Snapshot is a state on its way in, its sender, and the leader that it is sent for.
 type Snapshot struct {
-	From  plan.NodeID
-	Term  uint64
-	State *group.State
+	From, Leader plan.NodeID
+	Term         uint64
+	State        *group.State
 }
 
 // An Installer makes room for snapshots among a node's copies.
@@ -56,7 +56,7 @@ func NewReceiver(config Config, installer Installer) *Receiver {
 
 // Offer takes up a snapshot, or turns it down.
 func (r *Receiver) Offer(from plan.NodeID, offer *wire.Offer) {
-	t := &incoming{Snapshot: Snapshot{from, offer.Term, new(group.State)}, id: offer.Transfer}
+	t := &incoming{Snapshot: Snapshot{from, offer.Leader, offer.Term, new(group.State)}, id: offer.Transfer}
 	if codec.Unmarshal(offer.State, t.State) != nil {
 		return
 	}

@@ -50,7 +50,7 @@ type Config struct {
 	LinkFull func(plan.NodeID) bool
 }
 
-// A Sender sends the snapshots of all the groups that a node leads.
+// A Sender sends all of a node's snapshots.
 type Sender struct {
 	Config
 	last      uint64
@@ -121,14 +121,15 @@ func (s *Sender) Deliveries() iter.Seq[Delivery] {
 }
 
 // Send offers a copy the state, which must be the one that the store holds now, with the history
-// from its Horizon on.
-func (s *Sender) Send(to plan.NodeID, term uint64, state *group.State) {
+// from its Horizon on. The leader of that term must have the state's last entry in its log.
+func (s *Sender) Send(to, leader plan.NodeID, term uint64, state *group.State) {
 	s.last++
 	t := &outgoing{id: s.last, group: state.ID, to: to, lane: wire.Log, view: s.Store.View(), heardAt: s.Clock.Now()}
 	t.index, t.drainedAt = state.Applied.Index, t.heardAt
 	t.exporter = t.view.Export(state.Span, state.Horizon, state.Revision)
 	s.transfers = append(s.transfers, t)
-	s.Out.Send(to, wire.Client, &wire.Offer{Transfer: t.id, Term: term, State: codec.Marshal(state)})
+	offer := &wire.Offer{Transfer: t.id, Leader: leader, Term: term, State: codec.Marshal(state)}
+	s.Out.Send(to, wire.Client, offer)
 }
 
 // Receive takes in a receipt.

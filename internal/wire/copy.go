@@ -51,11 +51,18 @@ type (
 	// Missing tells a leader that the sender has no copy of the group, or none that its log can mend.
 	Missing struct{ Group plan.GroupID }
 
+	// Supply asks a copy to send a snapshot in its leader's place, to a node of its own site.
+	Supply struct {
+		Group plan.GroupID
+		To    plan.NodeID
+		Term  uint64 // the sender's, as leader
+	}
 	// An Offer opens the transfer of a snapshot.
 	Offer struct {
 		Transfer uint64
-		Term     uint64 // the sender's, as leader
-		State    []byte // a group.State
+		Leader   plan.NodeID // to tell once it is installed
+		Term     uint64      // in which that leads
+		State    []byte      // a group.State
 	}
 	// A Chunk is the next piece of a snapshot.
 	Chunk struct {
@@ -145,8 +152,16 @@ func (m *Release) Code(c *codec.Coder) {
 func (m *Missing) Code(c *codec.Coder) { codec.Uint(c, &m.Group) }
 
 // Code implements codec.Value.
+func (m *Supply) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Group)
+	codec.Uint(c, &m.To)
+	codec.Uint(c, &m.Term)
+}
+
+// Code implements codec.Value.
 func (m *Offer) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Transfer)
+	codec.Uint(c, &m.Leader)
 	codec.Uint(c, &m.Term)
 	codec.Bytes(c, &m.State)
 }

@@ -63,4 +63,5 @@ var messages = codec.NewUnion[Message](
 	reflect.TypeFor[Offer](), reflect.TypeFor[Chunk](), reflect.TypeFor[Receipt](),
 	reflect.TypeFor[Request](), reflect.TypeFor[Reply](), reflect.TypeFor[Echo](),
 	reflect.TypeFor[Vitals](), reflect.TypeFor[Traffic](), reflect.TypeFor[Shed](), reflect.TypeFor[Legacy](),
+	reflect.TypeFor[Supply](),
 )
