@@ -292,3 +292,12 @@ func (c *Controller) relieve(h *Held, from, to plan.NodeID) {
 		h.SetGoal(c.places.Arrange(&at.group, at.choice, c.gauge.World, c.gauge.Swamped))
 	}
 }
+
+// gather starts to move the copies of a small group that have been left far from its place. The first
+// group's are, since it is placed while the nodes are still joining, and every other descends from it.
+func (c *Controller) gather(h *Held, s *steered, at *situation) {
+	if len(s.moves) == 0 && !h.Switching() && h.Usage().TotalBytes <= smallGroup {
+		s.moves, s.moving = c.places.Gather(&at.group), c.Clock.Now()
+		at.group.Moves = s.moves
+	}
+}

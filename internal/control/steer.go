@@ -157,6 +157,7 @@ func (c *Controller) steer(h *Held) {
 	case total.Arrived.Sum() > 0 && now.Sub(s.since) >= hearing:
 		choice, reason = c.decide(h, at, observe.Arrivals(step), elapsed)
 	}
+	c.gather(h, s, at)
 	goal := c.places.Arrange(&at.group, choice, c.gauge.World, c.gauge.Swamped)
 	c.setGoal(h, at, goal, reason)
 }

@@ -102,6 +102,16 @@ func changeMembers(p *Plan, leader NodeID, condition func(NodeID) Condition) boo
 		p.Outgoing, p.Voters = p.Voters, p.Goal.Voters
 		return true
 	}
+	spare := slices.DeleteFunc(slices.Clone(p.Copies), func(id NodeID) bool {
+		_, reads := p.Reader(id)
+		// A leader that was elected just before it lost its vote must hand over first.
+		return p.Goal.Copies.Has(id) || p.Voters.Has(id) || reads || id == leader
+	})
+	// The dead go before others come. It takes half of all the copies to be rid of a silent reader.
+	if i := slices.IndexFunc(spare, func(id NodeID) bool { return !condition(id).Alive }); i >= 0 {
+		p.Copies = p.Copies.Without(spare[i])
+		return true
+	}
 	complete := true
 	for _, id := range p.Goal.Copies {
 		c := condition(id)
@@ -111,14 +121,9 @@ func changeMembers(p *Plan, leader NodeID, condition func(NodeID) Condition) boo
 		}
 		complete = complete && (c.CaughtUp || (!c.Alive && p.Copies.Has(id)))
 	}
-	for _, id := range p.Copies {
-		_, reads := p.Reader(id)
-		// A leader that was elected just before it lost its vote must hand over first.
-		idle := !p.Goal.Copies.Has(id) && !p.Voters.Has(id) && !reads && id != leader
-		if idle && (complete || !condition(id).Alive) {
-			p.Copies = p.Copies.Without(id)
-			return true
-		}
+	if complete && len(spare) > 0 {
+		p.Copies = p.Copies.Without(spare[0])
+		return true
 	}
 	return false
 }

@@ -57,7 +57,7 @@ func (b *Bench) Cut(ctx context.Context, groups int) error {
 // awaitSpread returns once no group has moved for a few seconds, or it has waited long enough.
 func awaitSpread(ctx context.Context, node admin.Client) error {
 	moving := func(g admin.Group) bool { return g.Switching || len(g.Copies) != len(slices.Compact(g.Copies)) }
-	for calm, deadline := 0, time.Now().Add(spreadPatience); calm < 4 && time.Now().Before(deadline); calm++ {
+	for calm, deadline := 0, time.Now().Add(spreadPatience); calm < 6 && time.Now().Before(deadline); calm++ {
 		time.Sleep(time.Second)
 		var groups []admin.Group
 		if err := node.Get(ctx, "/api/groups", &groups); err != nil {

@@ -179,5 +179,5 @@ func (m *Map) gift(self plan.NodeID, h Holding, to plan.NodeID) (Gift, bool) {
 	}
 	marker := m.marker(h.Copies)
 	gift := Gift{Group: h.Group, To: to, Load: h.Load, Bytes: max(h.Bytes, leastMove)}
-	return gift, marker == self || m.near(marker, to, h.Group)
+	return gift, marker == self || m.near(marker, to, h.Group) || !m.near(marker, self, h.Group)
 }
