@@ -172,7 +172,7 @@ func (s *sketch) condition(g *sketchGroup, id plan.NodeID) plan.Condition {
 	alive := s.node(id).died == 0
 	caughtUp := alive && g.plan.Copies.Has(id) && s.clock.Since(g.added[id]) > sketchSnapshot
 	caughtUp = caughtUp && !s.node(id).lagging
-	return plan.Condition{Alive: alive, CaughtUp: caughtUp, Session: 1, Dropped: !alive}
+	return plan.Condition{Site: s.roster.SiteOf(id), Alive: alive, CaughtUp: caughtUp, Session: 1, Dropped: !alive}
 }
 
 func (s *sketch) step(g *sketchGroup) {

@@ -4,6 +4,7 @@ import "slices"
 
 // A Condition is what a group's leader knows of one node.
 type Condition struct {
+	Site     Site
 	Alive    bool    // it answers heartbeats, and is not shutting down
 	CaughtUp bool    // it is alive, and its copy keeps up with the log
 	Resting  bool    // it has been slow or silent of late, so it should not lead
@@ -102,30 +103,42 @@ func changeMembers(p *Plan, leader NodeID, condition func(NodeID) Condition) boo
 		p.Outgoing, p.Voters = p.Voters, p.Goal.Voters
 		return true
 	}
-	spare := slices.DeleteFunc(slices.Clone(p.Copies), func(id NodeID) bool {
-		_, reads := p.Reader(id)
-		// A leader that was elected just before it lost its vote must hand over first.
-		return p.Goal.Copies.Has(id) || p.Voters.Has(id) || reads || id == leader
-	})
-	// The dead go before others come. It takes half of all the copies to be rid of a silent reader.
-	if i := slices.IndexFunc(spare, func(id NodeID) bool { return !condition(id).Alive }); i >= 0 {
-		p.Copies = p.Copies.Without(spare[i])
+	return changeCopies(p, leader, condition)
+}
+
+// changeCopies adds or removes one copy, and reports whether it did.
+//
+// It takes half of all the copies, standbys too, to be rid of a silent reader. So that the loss of a
+// site leaves that many, no copy is added beside a dead one, or as a site's third, if one can go first.
+func changeCopies(p *Plan, leader NodeID, condition func(NodeID) Condition) bool {
+	drop := func(fits func(NodeID) bool) bool {
+		for _, id := range p.Copies {
+			_, reads := p.Reader(id)
+			// A leader that was elected just before it lost its vote must hand over first.
+			if !p.Goal.Copies.Has(id) && !p.Voters.Has(id) && !reads && id != leader && fits(id) {
+				p.Copies = p.Copies.Without(id)
+				return true
+			}
+		}
+		return false
+	}
+	if drop(func(id NodeID) bool { return !condition(id).Alive }) {
 		return true
 	}
 	complete := true
 	for _, id := range p.Goal.Copies {
 		c := condition(id)
 		if c.Alive && !p.Copies.Has(id) {
-			p.Copies = p.Copies.With(id)
+			mates := slices.DeleteFunc(slices.Clone(p.Copies), func(n NodeID) bool { return condition(n).Site != c.Site })
+			lagging := func(n NodeID) bool { return mates.Has(n) && !condition(n).CaughtUp }
+			if len(mates) < 2 || !drop(lagging) && !drop(mates.Has) {
+				p.Copies = p.Copies.With(id)
+			}
 			return true
 		}
 		complete = complete && (c.CaughtUp || (!c.Alive && p.Copies.Has(id)))
 	}
-	if complete && len(spare) > 0 {
-		p.Copies = p.Copies.Without(spare[0])
-		return true
-	}
-	return false
+	return complete && drop(func(NodeID) bool { return true })
 }
 
 // readyToVote reports whether the goal's voters could commit at once, newcomers included.

@@ -98,3 +98,17 @@ func TestAnyLayoutIsReachedFromAnyOther(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveThatIsOvertakenLeavesNoSiteWithMostOfTheCopies(t *testing.T) {
+	sites := map[NodeID]Site{1: "a", 2: "b", 3: "c", 4: "c", 5: "c"}
+	condition := func(id NodeID) Condition {
+		return Condition{Site: sites[id], Alive: true, CaughtUp: true, Session: 1}
+	}
+	p := settled(Layout{Quorum, 1, Nodes{1, 2, 3, 4}, Nodes{1, 2, 3}, nil})
+	p.Goal = Layout{Quorum, 1, Nodes{1, 2, 5}, Nodes{1, 2, 5}, nil}
+	for !p.Reached(1) {
+		if p = Next(p, 1, condition).Plan; len(p.Copies) > 4 {
+			t.Fatalf("the copies are %v", p.Copies)
+		}
+	}
+}

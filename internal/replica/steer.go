@@ -210,6 +210,7 @@ func (r *Replica) condition(id plan.NodeID) plan.Condition {
 	peers, p := r.node.Peers, r.state.Plan
 	peers.Watch(id)
 	c := plan.Condition{Alive: peers.Alive(id) && !peers.Leaving(id), Session: r.node.Leases.Session(id)}
+	c.Site = peers.Roster().SiteOf(id)
 	_, keepsUp := r.Lag(id)
 	c.CaughtUp, c.Resting = c.Alive && keepsUp, peers.Resting(id)
 	if f := r.follower(id); c.Resting || (f != nil && r.node.Clock.Now() < f.shunUntil) {
