@@ -162,7 +162,8 @@ func (s *Store) Metrics() Metrics {
 		written += level.BlobBytesCompacted // which counts flushes too
 	}
 	return Metrics{
-		DiskBytes:           int64(m.DiskSpaceUsage()),
+		// Pebble counts as local only the blob files that it has made since it was opened.
+		DiskBytes:           int64(m.DiskSpaceUsage() - m.BlobFiles.Local.LiveSize + m.BlobFiles.LiveSize),
 		MemtableBytes:       int64(m.MemTable.Size + m.MemTable.ZombieSize),
 		CompactionDebtBytes: int64(m.Compact.EstimatedDebt),
 		WrittenBytes:        int64(written),
