@@ -63,7 +63,7 @@ data or lost a group for good.
     finish a move of its own (seed 2382). Seeds alone catch those two.
 12. **A copy could need snapshots for ever.** Seed 27638, with 1 KB of log in memory. The entries that
     follow a snapshot were shed before it arrived. A quarter of the budget is now spared for such a
-    group; one that writes more than that during each snapshot still cannot catch up. Seeds alone.
+    group. That fix was too narrow: see the end.
 
 ### Delays of more than two seconds
 
@@ -113,7 +113,6 @@ Timed seeds alone catch numbers 15 to 19.
 - **Goodput on a few hot accounts is fragile.** With ae3348b, which sent requests along with the vote to shorten a
   failover, `TestGoodputLevelsOff` fell from 93 transfers to 72 under ten times the load. That commit was taken back and the
   test passes, but why it mattered is not known. The last audit and the 10,000 seeds were run with it in.
-- **A slow disk is not routed around.** It caused 54 of the 71 late requests around faults in the last [audit](audit.md).
 
 ## Found after the simulation's long run
 
@@ -133,3 +132,21 @@ Timed seeds alone catch numbers 15 to 19.
 - **Two candidates split the vote round after round.** Seed 5249, where an operation took 2.32 s. The random
   part of the wait between campaigns is shorter than the round trip between distant voters, so chance did not
   part them. The worse of two candidates in one term now sits out the next round. No test but the seeds.
+
+## Found while finishing the handling of faults
+
+- **A slow disk was waited for, and a flapping node trusted again at once.** See [ailing.md](ailing.md), and
+  `lab/sim/ailing_test.go` and `test/faults`.
+- **A declined merge was tried again at once, for up to 30 s.** Seeds 42, 4901 and 9224, while slow disks were being routed
+  around. The group was frozen nearly all the time, so reads waited over 2 s, and its own frozen neighbour was never answered.
+  A group now serves for a second after a thaw. Seeds alone.
+- **A copy still needed snapshots for ever if its group wrote over a quarter of the log's budget during each** (number 12).
+  Catching up is possible only when the link outruns the writes, and then the backlog is smaller than the snapshot. So one
+  group at a time may now keep a log of twice its data, outside the budget. Slowing the writers would have made clients wait
+  for a copy that nobody needs. `TestACopyCatchesUpAlthoughItsGroupOutwritesTheLogBudget` took one snapshot, and never caught
+  up before.
+- **A removed node's last requests were remembered for ever**, by reading. Only a sender's next request lets a group forget
+  its earlier ones. A leader now logs `Dismiss` for a removed sender, which is from then on given no answer, since "refused"
+  might be false. `TestARemovedNodesRequestsAreForgotten`, and the check of recovery in every seed.
+- **The lab lost a node's port while the node was down.** A long chaos run ended after six minutes with "address already in
+  use", on a machine whose ephemeral ports begin at 16384. The lab now reads that range. No test.
