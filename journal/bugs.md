@@ -150,3 +150,9 @@ Timed seeds alone catch numbers 15 to 19.
   might be false. `TestARemovedNodesRequestsAreForgotten`, and the check of recovery in every seed.
 - **The lab lost a node's port while the node was down.** A long chaos run ended after six minutes with "address already in
   use", on a machine whose ephemeral ports begin at 16384. The lab now reads that range. No test.
+- **A new leader took two more round trips to reach its followers than the simulation said.** On real processes, a rolling
+  restart delayed some requests by up to 1.6 s, where 96 simulated ones never passed 0.7 s. Logs of each node's view showed
+  Singapore hearing of the leader 375 ms after the election, and being dropped as a late reader for it. Connections were
+  dialled on first use, and two followers have no use for the lane of entries until one of them leads. The lanes for entries
+  and requests now open with the one for heartbeats. `transport.TestTheLanesOfAFailoverOpenWithTheHeartbeats`, and
+  `TestARollingRestartFailsNothingAndDelaysLittle` in `test/faults`.

@@ -175,6 +175,14 @@ func TestIdleLinkClosesAndReopens(t *testing.T) {
 	}
 }
 
+func TestTheLanesOfAFailoverOpenWithTheHeartbeats(t *testing.T) {
+	a, b := startPair(t)
+	sendUntilHeard(t, a, b, wire.Control, 1)
+	for _, lane := range []wire.Lane{wire.Client, wire.Log} {
+		eventually(t, "the lane is connected", a.peer(2).links[lane].connected.Load)
+	}
+}
+
 func TestClaimedSizeAllocatesLittle(t *testing.T) {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)

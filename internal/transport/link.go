@@ -19,8 +19,8 @@ const (
 	staleConnected   = 3 * time.Second
 )
 
-// A link sends one lane's packets to one peer. Its goroutine starts with the first packet, and ends
-// when the link has been idle for long.
+// A link sends one lane's packets to one peer. Its goroutine starts with the first packet, or
+// when it is to stand by, and ends when the link has been idle for long.
 type link struct {
 	transport *Transport
 	peer      *peer
@@ -49,11 +49,21 @@ func (l *link) send(packet *wire.Packet) {
 		return
 	}
 	if l.queue.push(packet, now()) {
-		signal(l.wake)
-		if !l.running.Load() && l.running.CompareAndSwap(false, true) {
-			l.transport.spawn(l.run)
-		}
+		l.rouse()
 	}
+}
+
+func (l *link) rouse() {
+	signal(l.wake)
+	if !l.running.Load() && l.running.CompareAndSwap(false, true) {
+		l.transport.spawn(l.run)
+	}
+}
+
+// standsBy reports whether the link should be connected although it has nothing to send. Nodes that
+// exchange heartbeats may need these lanes at any moment, and most of all straight after an election.
+func (l *link) standsBy() bool {
+	return (l.lane == wire.Client || l.lane == wire.Log) && l.peer.links[wire.Control].connected.Load()
 }
 
 func (l *link) run() {
@@ -79,7 +89,6 @@ func (l *link) serve(ctx context.Context) {
 		if conn == nil {
 			continue
 		}
-		l.rouseSiblings()
 		began := now()
 		err := l.transmit(ctx, conn)
 		if err == nil || ctx.Err() != nil {
@@ -104,12 +113,12 @@ func (l *link) await(ctx context.Context) bool {
 	return false
 }
 
-// rouseSiblings has the lanes that lost their connections dial now that the peer is back, so that
-// their next packets need not wait for a handshake.
+// rouseSiblings has the lanes that stand by, or that lost their connections, dial now that the peer
+// answers, so that their next packets need not wait for a handshake.
 func (l *link) rouseSiblings() {
 	for _, sibling := range l.peer.links {
-		if sibling != l && sibling.running.Load() {
-			signal(sibling.wake)
+		if sibling != l && (sibling.running.Load() || sibling.standsBy()) {
+			sibling.rouse()
 		}
 	}
 }

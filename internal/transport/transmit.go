@@ -47,6 +47,7 @@ func (l *link) transmit(ctx context.Context, c *conn) error {
 	l.peer.mu.Unlock()
 	l.connected.Store(true)
 	defer l.connected.Store(false)
+	l.rouseSiblings()
 
 	ctx, fail := context.WithCancelCause(ctx)
 	context.AfterFunc(ctx, c.abort)
@@ -76,7 +77,7 @@ func (tx *transmitter) writeQueue(ctx context.Context) error {
 			select {
 			case <-tx.wake:
 			case <-idle.C:
-				if !used {
+				if !used && !tx.standsBy() {
 					return nil
 				}
 				used = false
