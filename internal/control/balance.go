@@ -132,6 +132,7 @@ func (c *Controller) balance(own place.Load, nodes plan.Nodes) {
 	}
 	halved := c.halveCrowded(siteWork / float64(len(neighbours)+1))
 	giver := place.Giver{Node: c.Self, Load: own, Budget: budget, Giving: len(b.gifts) > 0}
+	giver.Busy = c.meter.Busy() > 0.5
 	unsettled := false
 	giver.Holdings = func() (holdings []place.Holding) {
 		holdings, unsettled = c.holdings(halved)
@@ -282,7 +283,7 @@ func (c *Controller) relieve(h *Held, from, to plan.NodeID) {
 	case !goal.Copies.Has(to):
 		// A move that the giver's own reads have caused says nothing of the other sites.
 		reads := at.model.Demand.Rates[max(c.places.Site(from), 0)].Reads
-		together := h.Usage().TotalBytes <= smallGroup && reads <= at.model.Demand.Rates.Total().Reads/3+1
+		together := reads <= at.model.Demand.Rates.Total().Reads/3+1
 		s.moves = c.places.Start(&at.group, place.Move{From: from, To: to}, together)
 		s.moving = c.Clock.Now()
 	case from == goal.Leader && goal.Voters.Has(to) && at.group.Condition(to) == place.Ready:

@@ -46,7 +46,7 @@ type Copy interface {
 	Span() keys.Span
 	Plan() *plan.Plan
 	Leader() plan.NodeID // zero if unknown
-	Applied() uint64     // how many entries it has applied
+	Applied() uint64     // how many entries it has applied, a large one counting as several
 	Usage() wire.Usage
 	Middle() string // a key that halves its live bytes, or "" if none is known
 
@@ -106,6 +106,7 @@ type Controller struct {
 
 	held     map[plan.GroupID]*Held
 	shares   [ticksPerRound][]*Held // the copies that each tick of a round visits
+	leading  int                    // how many of them it steers
 	legacies map[string]*legacy     // by the key at which they start
 	balancer balancer
 	switches switchLog

@@ -50,6 +50,7 @@ func (c *Controller) retire(h *Held) {
 		return
 	}
 	h.steered = nil
+	c.leading--
 	l := wire.Legacy{Span: s.span, Traffic: s.traffic.Within(s.span), Ledger: s.ledger.Memory(), Moves: s.moves}
 	if s.last != nil {
 		record := *s.last.Switch
@@ -63,6 +64,7 @@ func (c *Controller) steering(h *Held) *steered {
 	span, now := h.Span(), c.Clock.Now()
 	if h.steered == nil {
 		h.steered = &steered{span: span, since: now, active: now}
+		c.leading++
 	}
 	s := h.steered
 	if l := c.legacies[span.Start]; l != nil {

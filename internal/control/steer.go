@@ -17,6 +17,10 @@ import (
 const (
 	// A group is looked at in every round while it is busy or changing, and otherwise this often.
 	leisure = time.Second
+	// A node takes one look at some group this often at most, so that thousands cannot swamp its loop.
+	lookEvery = time.Millisecond
+	// Its groups share so many samples, or those of thousands would be most of its memory.
+	mostSamples, fewestSamples = 256 << 10, 128
 	// busyRate is the operations a second that make a round's traffic worth a step.
 	busyRate = 50
 
@@ -114,6 +118,9 @@ func (at *situation) predict(waits model.Flows) {
 // steer takes one look at a group.
 func (c *Controller) steer(h *Held) {
 	s, now := h.steered, c.Clock.Now()
+	if now.Sub(s.looked) < time.Duration(c.leading)*lookEvery {
+		return
+	}
 	changed := s.changes != c.changes || s.epoch != h.Plan().Epoch
 	if !changed && !s.busy && len(s.moves) == 0 && s.traffic.Fresh() < surveyAfter && now.Sub(s.looked) < leisure {
 		return
@@ -125,6 +132,7 @@ func (c *Controller) steer(h *Held) {
 	if !s.traffic.Idle() {
 		step, elapsed = s.traffic.Step(now, c.gauge.World)
 		s.active = now
+		s.traffic.Keep(max(mostSamples/c.leading, fewestSamples))
 	}
 	total := observe.Sum(step)
 	s.busy = total.Arrived.Sum() > busyRate*elapsed.Seconds() || h.Switching()

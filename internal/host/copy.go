@@ -26,6 +26,7 @@ type localCopy struct {
 	held    *control.Held
 	schedule
 	size    size
+	effort  uint64 // the entries that it has applied, a large one counting as several
 	merge   merge
 	errands []errand // at most one for each copy
 
@@ -186,6 +187,7 @@ func (c *localCopy) LeaderChanged() {
 // Applied implements replica.Owner.
 func (c *localCopy) Applied(e *replica.Entry) {
 	c.size.written += int64(e.Size)
+	c.effort += uint64(1 + e.Size/bytesPerEffort)
 	h, born, absorbed := c.host, c.born, c.absorbed
 	c.born, c.absorbed = nil, nil
 	if h.witness != nil {

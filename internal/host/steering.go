@@ -14,8 +14,12 @@ import (
 
 // This file ties the controller to the rest of the host.
 
-// mergeGrace is how long the controller leaves a group alone after a merge was last asked for.
-const mergeGrace = 2 * time.Second
+const (
+	// mergeGrace is how long the controller leaves a group alone after a merge was last asked for.
+	mergeGrace = 2 * time.Second
+	// So many bytes take a node about as long as one more entry.
+	bytesPerEffort = 8 << 10
+)
 
 func newController(h *Host, config Config) *control.Controller {
 	return control.New(control.Config{
@@ -82,7 +86,7 @@ type controlCopy struct{ *localCopy }
 func (c controlCopy) Group() plan.GroupID      { return c.state().ID }
 func (c controlCopy) Span() keys.Span          { return c.state().Span }
 func (c controlCopy) Leader() plan.NodeID      { return c.replica.Leader() }
-func (c controlCopy) Applied() uint64          { return c.state().Applied.Index }
+func (c controlCopy) Applied() uint64          { return c.effort }
 func (c controlCopy) Usage() wire.Usage        { return c.usage() }
 func (c controlCopy) Switching() bool          { return c.replica.Switching() }
 func (c controlCopy) SetGoal(goal plan.Layout) { c.replica.SetGoal(goal) }

@@ -86,6 +86,13 @@ func (t *Traffic) Add(now clock.Instant, site plan.Site, r Report, span keys.Spa
 	}
 }
 
+// Keep forgets all but the newest samples.
+func (t *Traffic) Keep(samples int) {
+	if excess := len(t.Samples) - samples; excess > 0 {
+		t.Samples = slices.Delete(t.Samples, 0, excess)
+	}
+}
+
 // Idle reports whether nothing has been heard for a long time.
 func (t *Traffic) Idle() bool { return t.heard == 0 }
 

@@ -147,6 +147,18 @@ func (r *Replica) Lag(id plan.NodeID) (lag time.Duration, caughtUp bool) {
 	return lag, f.proven && !f.missing && lag <= allowed && r.node.Peers.Alive(id)
 }
 
+// Outruns reports whether this leader is getting far ahead of a copy that is in working order.
+func (r *Replica) Outruns() bool {
+	const aheadBytes = 8 << 20
+	if r.log.Bytes()+r.tail.bytes < aheadBytes { // the log is kept for the slowest copy
+		return false
+	}
+	return slices.ContainsFunc(r.lead.followers, func(f *follower) bool {
+		late := f.lag.at(r.node.Clock.Now()) > r.node.Peers.RTT(f.id)+caughtUpWithin/2
+		return late && r.state.Plan.Copies.Has(f.id) && r.node.Peers.Alive(f.id) && !r.node.Peers.Ailing(f.id)
+	})
+}
+
 // Holds reports whether a copy has told this leader that it has the log up to index.
 func (r *Replica) Holds(id plan.NodeID, index uint64) bool {
 	if id == r.node.Self {

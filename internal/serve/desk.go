@@ -46,7 +46,7 @@ type Call struct {
 	retries int
 	retryAt clock.Instant
 	hurry   bool // it is known to have got nowhere, and is not merely late
-	blocked bool // it waits for room on a lane
+	blocked bool // it waits for room on a lane, or for a slow copy
 	sent    int  // how often it has been passed on or proposed
 
 	renewedAt  clock.Instant // when its sender last sent it again

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/group"
@@ -118,6 +119,9 @@ func (d *Desk) write(c *Call, request group.Request) {
 			d.turnAway(c)
 			return
 		}
+		if c.blocked = d.paces(c); c.blocked {
+			return
+		}
 		if d.giveWay(c, age) {
 			return
 		}
@@ -129,6 +133,14 @@ func (d *Desk) write(c *Call, request group.Request) {
 	}
 	r.Propose(request, c.Footprint)
 	d.wake(c.Footprint.All) // they will follow it in the log, so they need not wait for it to be stable
+}
+
+// paces reports whether a write should wait for the slowest copy. A bulk load goes as fast as it is
+// answered, which a majority alone would make faster than the far sites can follow. They would then be
+// unable to read or to move for as long as it lasted, and well after.
+func (d *Desk) paces(c *Call) bool {
+	const bulkBytes, longest = 64 << 10, time.Second
+	return c.Request.Size() >= bulkBytes && d.node.Clock.Since(c.Arrived) < longest && d.replica.Outruns()
 }
 
 func (d *Desk) answerIfDecided(c *Call, request group.Request) bool {

@@ -44,6 +44,7 @@ type Giver struct {
 	Load     Load
 	Holdings func() []Holding // called only if there is something to even out
 	Budget   int64            // the bytes that it may yet give away
+	Busy     bool             // it has no time to spare for what can wait
 	Giving   bool             // it has begun to even out its neighbourhood
 }
 
@@ -75,10 +76,12 @@ const (
 	idleWork = 25 // for each copy; less is not worth telling apart from none
 	// No gap in work is worth a move unless it is this wide, and wider for each MiB to be moved.
 	leastGap, gapPerMiB = 200, 10
+	// Nor is one that it would take more than so many moves to close. They would be more work than it is.
+	mostMoves = 64
 
 	// MoveBudget is the bytes that a node gives away at once, if they are more than one copy.
-	MoveBudget = 64 << 20
-	leastMove  = MoveBudget / 128
+	MoveBudget = 320 << 20
+	leastMove  = MoveBudget / 64
 )
 
 // Shed returns what a node should give away to even out its site. Only the giver decides, and it
@@ -96,7 +99,9 @@ func (m *Map) Shed(giver Giver, neighbours []Neighbour) []Gift {
 	}
 	s.mean = Load{}.Plus(1/float64(len(neighbours)+1), s.mean)
 	s.evenWork()
-	s.evenCopies()
+	if !giver.Busy {
+		s.evenCopies()
+	}
 	return s.gifts
 }
 
@@ -114,7 +119,8 @@ func (s *shedding) evenWork() {
 	work := func(l Load) float64 { return l.Work }
 	typical := s.Load.Work / max(s.Load.Copies, 1)
 	s.even(work, leastGap, -1, func(g Gift, to Load) bool {
-		return g.Load.Work > typical/2 && s.Load.Work-to.Work > gapPerMiB*float64(g.Bytes>>20)
+		gap := s.Load.Work - to.Work
+		return g.Load.Work > max(typical/2, gap/mostMoves) && gap > gapPerMiB*float64(g.Bytes>>20)
 	})
 }
 
