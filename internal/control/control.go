@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/control/gauge"
 	"github.com/shapeshift-kv/shapeshift/internal/control/place"
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
@@ -110,6 +111,7 @@ type Controller struct {
 	legacies map[string]*legacy     // by the key at which they start
 	balancer balancer
 	switches switchLog
+	trends   decide.Trends
 	reserved []float64 // for each site, the load that has lately been sent there, which it has yet to report
 
 	ticks     uint64
@@ -138,7 +140,7 @@ func (c *Controller) SetRoster(r *roster.Roster) {
 	c.site = r.SiteOf(c.Self)
 	if !slices.Equal(c.places.Sites, c.gauge.World.Names) {
 		c.gauge.SetSites(c.places.Sites)
-		c.reserved = make([]float64, len(c.places.Sites))
+		c.reserved, c.trends = make([]float64, len(c.places.Sites)), decide.Trends{}
 	}
 	c.changes++
 }
@@ -240,6 +242,7 @@ func (c *Controller) startRound() {
 		c.pulse(linked)
 		c.expireLegacies()
 	}
+	c.trends.Fade(round)
 	swamped := c.gauge.Swamped
 	c.gauge.Update(c.Clock.Now(), !c.Settings.NoQueueTerms)
 	if c.gauge.Swamped != swamped {

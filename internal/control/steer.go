@@ -230,6 +230,7 @@ func (c *Controller) decide(
 		Current: at.choice,
 		Counts:  counts,
 		Elapsed: elapsed,
+		Trends:  &c.trends,
 		Cost:    func(to model.Choice) float64 { return c.switches.cost(at.model, at.choice, to) },
 	})
 	if s.standing = standing; !ahead || standing.Obstacle != "" {

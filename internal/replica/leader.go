@@ -24,6 +24,8 @@ const (
 	// trip explains, and is evicted if it does not even answer that.
 	releaseAfter = 300 * time.Millisecond
 	evictAfter   = 400 * time.Millisecond
+
+	steerEvery = 4*Soon - Soon/2
 )
 
 // leadership is what a replica keeps for one term as leader.
@@ -36,9 +38,10 @@ type leadership struct {
 	// which a reader has not heard of yet will take a revision above the header of that reader's reads.
 	pace time.Duration
 
-	reshaped bool // every copy should hear at once of what has just been applied
-	restless bool // steer may have something to do
-	wishes   wishes
+	reshaped  bool // every copy should hear at once of what has just been applied
+	restless  bool // steer may have something to do
+	steeredAt clock.Instant
+	wishes    wishes
 
 	heir       plan.NodeID // while handing over
 	handoverAt clock.Instant
@@ -238,7 +241,10 @@ func (r *Replica) tickLeader() time.Duration {
 	r.log.Trim(keep)
 	r.chaseReaders()
 	l.pace = r.expectedPace()
-	l.restless = true
+	// A group that is merely being written to need not think again at every tick. The last one does.
+	if !busy || r.node.Clock.Since(l.steeredAt) >= steerEvery || !p.Reached(r.node.Self) {
+		l.restless, l.steeredAt = true, r.node.Clock.Now()
+	}
 	switch {
 	case busy:
 		return Soon

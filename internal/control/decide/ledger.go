@@ -85,6 +85,7 @@ type Step struct {
 	Counts  model.Flows
 	Elapsed time.Duration
 	Cost    func(to model.Choice) float64 // the waiting that a switch would cause
+	Trends  *Trends                       // of the node's groups; may be nil
 }
 
 // A Standing is how far a plan has come towards replacing the present one.
@@ -204,6 +205,7 @@ func (a *lead) add(step Step, from, to model.Flows) {
 }
 
 func (l *Ledger) judge(a *lead, step Step, alike float64) Standing {
+	a, needed := l.trending(a, step.Trends)
 	standing := Standing{Choice: a.choice, Saving: a.credit / a.waited}
 	standing.Count, standing.Before = a.count, a.waited/a.count
 	standing.After = (a.waited*(1-margin)-a.credit)/a.count - leastSaving
@@ -212,7 +214,7 @@ func (l *Ledger) judge(a *lead, step Step, alike float64) Standing {
 	switch {
 	case a.credit < a.highest:
 		standing.Obstacle = "its lead is shrinking"
-	case a.credit < deviations*math.Sqrt(a.variance):
+	case a.credit < needed*math.Sqrt(a.variance):
 		standing.Obstacle = "too few operations have been seen to rule out chance"
 	case a.age < max(youngest, youngestIfAlike*alike*alike) || standing.Saving < bar:
 		standing.Obstacle = "so small a gain must last longer"
@@ -222,6 +224,9 @@ func (l *Ledger) judge(a *lead, step Step, alike float64) Standing {
 		standing.Obstacle = "recent swings as large as this one did not last"
 		a.cleared = true
 	default:
+		if step.Trends != nil {
+			step.Trends.note(l.current, a.choice)
+		}
 		l.switchTo(*a)
 		l.chosenFor = step.Model.Demand.Rates
 	}

@@ -81,7 +81,7 @@ const (
 
 	// MoveBudget is the bytes that a node gives away at once, if they are more than one copy.
 	MoveBudget = 320 << 20
-	leastMove  = MoveBudget / 64
+	leastMove  = MoveBudget / 128
 )
 
 // Shed returns what a node should give away to even out its site. Only the giver decides, and it

@@ -26,6 +26,8 @@ const (
 	requestTimeout = 1500 * time.Millisecond
 	maxConcurrent  = 32
 	censusAttempts = 3
+	// A census asks every leader, so with thousands of groups it would be a load of its own.
+	fewGroups, restPerGroup = 200, 4 * time.Millisecond
 )
 
 // Target is a node to watch.
@@ -38,11 +40,12 @@ type Observer struct {
 	start time.Time
 	http  *http.Client
 
-	mu       sync.Mutex
-	nodes    []*node
-	switches map[switchID]report.Switch
-	census   []report.Census
-	informer int // the node that is asked about groups, until it fails
+	mu        sync.Mutex
+	nodes     []*node
+	switches  map[switchID]report.Switch
+	census    []report.Census
+	censusDue time.Time
+	informer  int // the node that is asked about groups, until it fails
 }
 
 type node struct {
@@ -163,8 +166,11 @@ func (o *Observer) readSwitches(_ *node, body io.Reader) error {
 func (o *Observer) pollGroups(ctx context.Context) (err error) {
 	for range min(censusAttempts, len(o.nodes)) {
 		o.mu.Lock()
-		informer := o.informer
+		informer, due := o.informer, o.censusDue
 		o.mu.Unlock()
+		if time.Now().Before(due) {
+			return nil
+		}
 		if err = o.get(ctx, o.nodes[informer], "/api/groups", o.readGroups); err == nil {
 			return nil
 		}
@@ -193,6 +199,7 @@ func (o *Observer) readGroups(_ *node, body io.Reader) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.census = append(o.census, census)
+	o.censusDue = time.Now().Add(time.Duration(max(len(groups)-fewGroups, 0)) * restPerGroup)
 	return nil
 }
 

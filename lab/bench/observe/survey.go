@@ -31,6 +31,7 @@ var measures = []measure{
 	{"requests a second", "shapeshift_requests_total", "", 1},
 	{"copies", "shapeshift_copies", "", 1},
 	{"leaders", "shapeshift_groups", "", 1},
+	{"leaders under rowaa", "shapeshift_groups", "rowaa", 1},
 	{"leaderless copies", "shapeshift_leaderless_copies", "", 1},
 	{"peers up", "shapeshift_peers", "up", 1},
 	{"peers down", "shapeshift_peers", "down", 1},
