@@ -13,10 +13,7 @@ import (
 type Key string
 
 // Quote spells a client's key.
-func Quote(key string) Key {
-	quoted := strconv.Quote(key)
-	return Key(quoted[1 : len(quoted)-1])
-}
+func Quote(key string) Key { return Key(keys.Quote(key)) }
 
 // Bytes is the inverse of Quote. Quotation marks need no escape.
 func (k Key) Bytes() (string, error) {

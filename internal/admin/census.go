@@ -1,15 +1,14 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math/big"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
 
@@ -39,27 +38,11 @@ func census(ctx context.Context, inspect inspector, span keys.Span, hints []stri
 		if err := round.Wait(); err != nil {
 			return nil, err
 		}
-		found = newest(append(found, answers...))
+		found = plan.Latest(append(found, answers...), func(g wire.GroupStatus) (keys.Span, plan.Epoch) {
+			return g.Descriptor.Span, g.Descriptor.Epoch
+		})
 	}
 	return found, nil
-}
-
-// newest sorts groups, and of two that overlap keeps the later: a key's epochs only rise.
-func newest(groups []wire.GroupStatus) []wire.GroupStatus {
-	slices.SortStableFunc(groups, func(a, b wire.GroupStatus) int {
-		return cmp.Compare(a.Descriptor.Span.Start, b.Descriptor.Span.Start)
-	})
-	kept := groups[:0]
-	for _, g := range groups {
-		last := len(kept) - 1
-		switch {
-		case last < 0 || !kept[last].Descriptor.Span.Overlaps(g.Descriptor.Span):
-			kept = append(kept, g)
-		case g.Descriptor.Epoch > kept[last].Descriptor.Epoch:
-			kept[last] = g
-		}
-	}
-	return kept
 }
 
 // probesFor picks keys in the gaps that found leaves. A gap's first key is sure to shrink it, and

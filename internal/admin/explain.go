@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/host"
@@ -120,7 +121,9 @@ func PrintExplanation(w io.Writer, e Explanation) error {
 	g := e.Group
 	fmt.Fprintf(w, "Group %d holds [\"%s\", \"%s\") under %s, with voters in %s.\n",
 		g.ID, g.Start, g.End, e.Plan, commas(g.Voters))
-	fmt.Fprintf(w, "Now %s.\n", e.Verdict)
+	if e.Verdict != "" {
+		fmt.Fprintf(w, "%s%s.\n", strings.ToUpper(e.Verdict[:1]), e.Verdict[1:])
+	}
 	if len(e.Options) > 0 {
 		fmt.Fprintf(w, "The mean wait is predicted to be %.1f ms, and measured at %.1f ms.\n\n",
 			g.Predicted, g.Measured)

@@ -18,7 +18,6 @@ import (
 
 const (
 	pollInterval = 25 * time.Millisecond
-	maxPrefix    = 255 // groups must be able to start at its bounds
 	// refreshPatience is how long a listing waits for the system group before it uses the node's copy.
 	refreshPatience = 2 * time.Second
 )
@@ -56,8 +55,8 @@ func editPolicy(ctx context.Context, l *loop.Loop, quoted Key, edit func(*policy
 	if err != nil {
 		return nil, err
 	}
-	if len(prefix) > maxPrefix {
-		return nil, bad("prefix: use at most %d bytes", maxPrefix)
+	if len(prefix) > policy.MaxPrefix {
+		return nil, bad("prefix: use at most %d bytes", policy.MaxPrefix)
 	}
 	r, err := membership.Registry{Node: l}.EditPolicy(ctx, prefix, edit)
 	if err != nil {

@@ -39,15 +39,6 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func eventually(t *testing.T, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("gave up waiting until ", what)
-		}
-	}
-}
-
 func quiet(string, backup.Size, backup.Size) {}
 
 // A store is a lab. Backups go through its first node, and the test's own requests through its last.
@@ -161,7 +152,7 @@ func TestABackupUnderWritesOutlivesItsNode(t *testing.T) {
 	defer stop()
 	var acknowledged atomic.Int64
 	writer.Go(func() { source.count(writing, "left/", "right/z", &acknowledged) })
-	eventually(t, "some writes are done", func() bool { return acknowledged.Load() > 10 })
+	labtest.Eventually(t, patience, "some writes are done", func() bool { return acknowledged.Load() > 10 })
 
 	before := fmt.Sprintf("%09d", acknowledged.Load())
 	var file bytes.Buffer
@@ -192,7 +183,7 @@ func TestABackupOutlastsTheRetention(t *testing.T) {
 	s.fill("key/", "old")
 	earlier := s.put("marker", "1")
 	later := s.put("marker", "2")
-	eventually(t, "the node's status, from which a hold starts, is up to date", func() bool {
+	labtest.Eventually(t, patience, "the node's status, from which a hold starts, is up to date", func() bool {
 		var status admin.Status
 		must(t, s.admin.Get(t.Context(), "/api/status", &status))
 		return int64(status.Revision) >= later
@@ -225,7 +216,7 @@ func TestABackupOutlastsTheRetention(t *testing.T) {
 	}
 	// Without a hold, the sweep that takes this revision would soon be followed by one that takes the
 	// backup's: a node keeps 16 s at least, and sweeps at most every 4 s.
-	eventually(t, "the revision before the backup's is collected", func() bool { return !readable(earlier) })
+	labtest.Eventually(t, patience, "the revision before the backup's is collected", func() bool { return !readable(earlier) })
 	for until := time.Now().Add(6 * time.Second); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
 		readable(earlier)
 	}
@@ -234,7 +225,7 @@ func TestABackupOutlastsTheRetention(t *testing.T) {
 	if summary.Keys != 501 || bytes.Contains(file.Bytes(), []byte("new")) {
 		t.Errorf("saved %d keys, or some later values", summary.Keys)
 	}
-	eventually(t, "the hold is released", func() bool { return !readable(summary.Revision) })
+	labtest.Eventually(t, patience, "the hold is released", func() bool { return !readable(summary.Revision) })
 }
 
 func TestRevisionsDoNotGoBackAcrossARestore(t *testing.T) {

@@ -21,6 +21,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shapeshift-kv/shapeshift/internal/durable"
 	"github.com/shapeshift-kv/shapeshift/internal/roster"
 )
 
@@ -52,8 +53,10 @@ func pathsIn(dir string) Paths {
 
 // Open locks the directory, making it if need be.
 func Open(path string) (*Dir, error) {
-	if err := makeDir(path); err != nil {
-		return nil, fmt.Errorf("cannot make the data directory: %w; give another with --data", err)
+	if !exists(path) { // one that does may be mounted in a parent that cannot be synced
+		if err := durable.MkdirAll(vfs.Default, path); err != nil {
+			return nil, fmt.Errorf("cannot make the data directory: %w; give another with --data", err)
+		}
 	}
 	lock, err := vfs.Default.Lock(filepath.Join(path, lockName))
 	if unopened := new(fs.PathError); errors.As(err, &unopened) {
@@ -71,9 +74,6 @@ func Open(path string) (*Dir, error) {
 
 // Close unlocks the directory.
 func (d *Dir) Close() error { return d.lock.Close() }
-
-// Path returns the directory as it was given to Open.
-func (d *Dir) Path() string { return d.path }
 
 // Paths returns where the present identity's log and store are.
 func (d *Dir) Paths() Paths { return pathsIn(d.at(currentName)) }
@@ -100,7 +100,7 @@ func (d *Dir) Begin(id Identity, r *roster.Roster, create func(Paths) error) err
 	if err := os.RemoveAll(next); err != nil {
 		return err
 	}
-	if err := makeDir(next); err != nil {
+	if err := durable.MkdirAll(vfs.Default, next); err != nil {
 		return err
 	}
 	if err := create(pathsIn(next)); err != nil {
@@ -145,21 +145,6 @@ func (d *Dir) Retired() string {
 func exists(path string) bool {
 	_, err := os.Stat(path)
 	return !errors.Is(err, fs.ErrNotExist)
-}
-
-// makeDir durably makes a directory and those above it.
-func makeDir(path string) error {
-	if exists(path) {
-		return nil
-	}
-	parent := filepath.Dir(filepath.Clean(path))
-	if err := makeDir(parent); err != nil {
-		return err
-	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return syncDir(parent)
 }
 
 func rename(from, to string) error {

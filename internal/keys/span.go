@@ -6,6 +6,7 @@ package keys
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/shapeshift-kv/shapeshift/internal/codec"
@@ -22,6 +23,12 @@ func User(key string) string { return Users.Start + key }
 
 // Bare returns a key without its namespace, as a client would spell it.
 func Bare(key string) string { return key[min(1, len(key)):] }
+
+// Quote spells a bare key as Go would, less the quotation marks, so that any bytes can be shown.
+func Quote(bare string) string {
+	quoted := strconv.Quote(bare)
+	return quoted[1 : len(quoted)-1]
+}
 
 // A Span is the keys k with Start <= k < End. It is empty unless Start < End.
 type Span struct{ Start, End string }

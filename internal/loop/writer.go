@@ -68,7 +68,7 @@ func (w *writer) run(l *Loop) {
 		}
 		began = time.Now()
 		if err := w.log.Write(batch.Batch); err != nil {
-			l.Halt(fmt.Errorf("%w; check the disk and its free space, then restart the node", err))
+			l.Halt(fmt.Errorf("%w; check its disk and free space, then restart the node", err))
 			return
 		}
 		w.synced.Store(true)

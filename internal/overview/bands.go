@@ -24,20 +24,8 @@ func (c claim) stripe() Stripe {
 	return Stripe{Start: spell(c.Span.Start), Protocol: c.Protocol.String(), Leader: c.leader}
 }
 
-// settle sorts claims that were made at different moments, and of two that overlap keeps the later:
-// a key's epochs only rise.
 func settle(claims []claim) []claim {
-	slices.SortStableFunc(claims, func(a, b claim) int { return cmp.Compare(a.Span.Start, b.Span.Start) })
-	kept := claims[:0]
-	for _, c := range claims {
-		switch last := len(kept) - 1; {
-		case last < 0 || !kept[last].Span.Overlaps(c.Span):
-			kept = append(kept, c)
-		case c.Epoch > kept[last].Epoch:
-			kept[last] = c
-		}
-	}
-	return kept
+	return plan.Latest(claims, func(c claim) (keys.Span, plan.Epoch) { return c.Span, c.Epoch })
 }
 
 // cover returns claims for the whole key space, from two settled lists. A group that is changing

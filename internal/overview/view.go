@@ -1,7 +1,6 @@
 package overview
 
 import (
-	"strconv"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
@@ -87,9 +86,6 @@ type Shift struct {
 	MeasuredAfter   float64 `json:"measured_after_ms"`
 }
 
-func spell(key string) string {
-	quoted := strconv.Quote(keys.Bare(key))
-	return quoted[1 : len(quoted)-1]
-}
+func spell(key string) string { return keys.Quote(keys.Bare(key)) }
 
 func millis(d time.Duration) float64 { return round(float64(d) / float64(time.Millisecond)) }

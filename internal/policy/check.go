@@ -9,14 +9,14 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 )
 
-// maxPrefix keeps a prefix short enough for a group to start at it.
-const maxPrefix = 255
+// MaxPrefix keeps a prefix short enough for a group to start at it.
+const MaxPrefix = 255
 
 // Check returns why a cluster with so many nodes in each site cannot meet the table, or nil if it can.
 func Check(t Table, nodes map[plan.Site]int) error {
 	for _, p := range t {
-		if len(p.Prefix) > maxPrefix {
-			return fmt.Errorf("prefix: %d bytes is too long: use at most %d", len(p.Prefix), maxPrefix)
+		if len(p.Prefix) > MaxPrefix {
+			return fmt.Errorf("prefix: %d bytes is too long: use at most %d", len(p.Prefix), MaxPrefix)
 		}
 		if err := t.For(keys.User(p.Prefix)).check(nodes); err != nil {
 			return fmt.Errorf("policy for prefix %q: %w", p.Prefix, err)

@@ -21,7 +21,7 @@ func ParseSurvive(name string) (Survive, error) {
 			return s, nil
 		}
 	}
-	return 0, fmt.Errorf("survive: unknown failure %q: use node, site or two-sites", name)
+	return 0, fmt.Errorf("unknown failure %q: use node, site or two-sites", name)
 }
 
 // ParseProtocols reads a list such as "rowaa,owner". An empty list sets no bound.
@@ -33,7 +33,7 @@ func ParseProtocols(list string) ([]plan.Protocol, error) {
 	for name := range strings.SplitSeq(list, ",") {
 		protocol, err := plan.ParseProtocol(strings.TrimSpace(name))
 		if err != nil {
-			return nil, fmt.Errorf("protocols: %w", err)
+			return nil, err
 		}
 		protocols = append(protocols, protocol)
 	}

@@ -24,7 +24,6 @@ import (
 	"syscall"
 
 	"github.com/shapeshift-kv/shapeshift/lab/internal/ports"
-	"github.com/shapeshift-kv/shapeshift/lab/internal/process"
 	"github.com/shapeshift-kv/shapeshift/lab/topology"
 	"github.com/shapeshift-kv/shapeshift/lab/wan"
 )
@@ -179,11 +178,6 @@ func (l *Lab) Crashes() []Crash {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return slices.Clone(l.crashes)
-}
-
-// LogTail returns the last lines that a node wrote.
-func (l *Lab) LogTail(name string, lines int) string {
-	return process.Tail(filepath.Join(l.opts.Dir, name+logSuffix), lines)
 }
 
 func (l *Lab) publishLocked() error {

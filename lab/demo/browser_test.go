@@ -13,6 +13,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/admin"
+	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
 // A page is a tab of headless Chromium. Whatever it writes to its console fails the test, and that
@@ -67,7 +68,7 @@ func (p page) do(steps ...chromedp.Action[chromedp.Void]) {
 
 func (p page) await(condition string) {
 	p.t.Helper()
-	eventually(p.t, condition, func() bool {
+	labtest.Eventually(p.t, patience, condition, func() bool {
 		holds, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool]("Boolean("+condition+")"))
 		return err == nil && holds
 	})

@@ -83,18 +83,9 @@ func start(t *testing.T, flags ...string) *show {
 	return s
 }
 
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("gave up waiting for %s", what)
-		}
-	}
-}
-
 func (s *show) await(pattern string) (match []string) {
 	s.t.Helper()
-	eventually(s.t, pattern, func() bool {
+	labtest.Eventually(s.t, patience, pattern, func() bool {
 		match = regexp.MustCompile(pattern).FindStringSubmatch(s.printed())
 		return match != nil
 	})
@@ -131,7 +122,7 @@ func TestADayEndsWithTheWaitsByPhase(t *testing.T) {
 
 func TestInterruptWhileStarting(t *testing.T) {
 	s := launch(t)
-	eventually(t, "the first node", func() bool {
+	labtest.Eventually(t, patience, "the first node", func() bool {
 		logs, _ := filepath.Glob(filepath.Join(s.dir, "*", "*.log"))
 		return len(logs) > 0
 	})

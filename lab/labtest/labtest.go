@@ -17,6 +17,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/lab/cluster"
 	"github.com/shapeshift-kv/shapeshift/lab/internal/process"
@@ -101,6 +102,16 @@ func Binary(t testing.TB) string {
 		t.Fatal(err)
 	}
 	return binary
+}
+
+// Eventually waits for a condition, and ends the test if it does not hold within the time given.
+func Eventually(t testing.TB, patience time.Duration, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("gave up waiting: ", what)
+		}
+	}
 }
 
 // Root returns the top directory of the repository.

@@ -109,8 +109,8 @@ type Switch struct {
 	Group           uint64    `json:"group"`
 	Start           string    `json:"start"`
 	End             string    `json:"end"`
-	From            any       `json:"from"`
-	To              any       `json:"to"`
+	From            string    `json:"from"`
+	To              string    `json:"to"`
 	Reason          string    `json:"reason"`
 	Took            float64   `json:"took_ms"`
 	Delay           float64   `json:"delay_ms"`
