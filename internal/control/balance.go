@@ -277,6 +277,7 @@ func (c *Controller) relieve(h *Held, from, to plan.NodeID) {
 	lags := func(node plan.NodeID) bool { return at.group.Condition(node) == place.Behind }
 	switch goal := h.Plan().Goal; {
 	case !ok:
+	case to == 0 && lags(from): // its work is catching up, perhaps on keys that have been split off already
 	case to == 0:
 		c.halve(h)
 	case slices.ContainsFunc(goal.Voters, lags): // a group that is struggling has nothing to spare

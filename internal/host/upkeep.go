@@ -25,6 +25,9 @@ const (
 	minHistory = 2 * txn.Timeout
 	// minSpared bytes of log are kept behind a snapshot that is on its way, however short memory is.
 	minSpared = 256 << 10
+	// A log is worth its bytes unless they are this many more than a snapshot's. A key takes about
+	// entryExcess more in a log than its size says.
+	minForgone, entryExcess = 8 << 20, 200
 	// visitsPerTick copies are looked at in each tick, in turn.
 	visitsPerTick = 16
 	// A leader measures its group again after it has grown by a quarter, or by this if that is more.
@@ -106,6 +109,7 @@ func (u *upkeep) tick() {
 		u.cursor = (u.cursor + 1) % len(h.copies.ordered)
 		c := h.copies.ordered[u.cursor]
 		u.forgetOrphans(c)
+		u.forgo(c)
 		if u.sweeping.Empty() && h.node.Clock.Now() >= u.restUntil {
 			u.sweepIfDue(c)
 		}
@@ -174,6 +178,30 @@ func (u *upkeep) shed() {
 		if !c.beingSent() || c.replica.Log().Bytes() > max(u.logBytes/4, minSpared) {
 			c.replica.Shed()
 		}
+	}
+}
+
+// forgo gives up a log that has become dearer to send than a fresh snapshot, together with any snapshot
+// that it follows. However long a flood of writes lasts, a site then has only the data to catch up on.
+func (u *upkeep) forgo(c *localCopy) {
+	log, usage := c.replica.Log(), c.size.usage
+	overwritten := c.size.measured && usage.TotalBytes > usage.LiveBytes*5/4 // or else the log is the data
+	if int64(log.Bytes()) < minForgone || !c.replica.Leads() || !overwritten {
+		return
+	}
+	size := usage.LiveBytes + usage.LiveKeys*entryExcess
+	from, saved := log.Base().Index, size // what the log saves sending
+	for d := range u.host.sender.Deliveries() {
+		if d.Group == c.state().ID {
+			from, saved = max(from, d.Index), min(size, d.Bytes)
+			break
+		}
+	}
+	last := log.Last().Index
+	owed := float64(log.Bytes()) * float64(last-from) / float64(last-log.Base().Index)
+	if int64(owed) > saved+max(size/4, minForgone) && !slices.ContainsFunc(c.errands, c.pending) {
+		c.replica.Forgo()
+		u.host.sender.Abandon(c.state().ID, log.Base().Index)
 	}
 }
 

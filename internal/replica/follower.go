@@ -178,7 +178,7 @@ func (r *Replica) laneTo(f *follower) wire.Lane {
 	switch {
 	case (reads || p.Votes(f.id)) && late < stragglerAfter:
 		return wire.Log
-	case late > yieldAfter && (now < f.yieldUntil || r.node.LinkFull(f.id) || r.backedUp(f)):
+	case late > yieldAfter && (now < f.yieldUntil || r.node.LinkFull(f.id) || r.backedUp(f, late)):
 		f.yieldUntil = now.Add(yieldFor)
 	}
 	if now < f.yieldUntil {
@@ -187,9 +187,10 @@ func (r *Replica) laneTo(f *follower) wire.Lane {
 	return wire.Log
 }
 
-// backedUp tells of a full link that is shared so fairly that heartbeats do not notice.
-func (r *Replica) backedUp(f *follower) bool {
-	return r.node.Out.Queued(f.id, wire.Log) > laneLimits[wire.Bulk]/2
+// backedUp tells of a full link that is shared so fairly that heartbeats do not notice. A burst of
+// large entries fills a lane too, and a copy that yields for that is left further behind than ever.
+func (r *Replica) backedUp(f *follower, late time.Duration) bool {
+	return late > 2*stragglerAfter && r.node.Out.Queued(f.id, wire.Log) > laneLimits[wire.Bulk]/2
 }
 
 func (r *Replica) sendAppend(f *follower, m *wire.Raft) {
@@ -345,4 +346,17 @@ func (r *Replica) Shed() {
 			r.giveUpOn(f)
 		}
 	}
+}
+
+// Forgo has a leader keep only the log that is needed by the copies which keep up.
+func (r *Replica) Forgo() {
+	keep := r.state.Applied.Index
+	for _, f := range r.lead.followers {
+		if lag, _ := r.Lag(f.id); f.proven && lag < 2*stragglerAfter && r.node.Peers.Alive(f.id) {
+			keep = min(keep, f.match)
+		} else if len(f.held) > 0 {
+			r.giveUpOn(f)
+		}
+	}
+	r.log.Trim(keep)
 }

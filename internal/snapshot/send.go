@@ -63,6 +63,7 @@ type Delivery struct {
 	Group plan.GroupID
 	Index uint64
 	To    plan.NodeID
+	Bytes int64 // about how many have been sent
 }
 
 type outgoing struct {
@@ -113,9 +114,18 @@ func (s *Sender) Sending(id plan.GroupID) bool {
 func (s *Sender) Deliveries() iter.Seq[Delivery] {
 	return func(yield func(Delivery) bool) {
 		for _, t := range s.transfers {
-			if t.accepted && !yield(Delivery{t.group, t.index, t.to}) {
+			if t.accepted && !yield(Delivery{t.group, t.index, t.to, int64(t.sent) * chunkBytes}) {
 				return
 			}
+		}
+	}
+}
+
+// Abandon gives up the snapshots of a group from before an entry.
+func (s *Sender) Abandon(id plan.GroupID, before uint64) {
+	for _, t := range s.transfers {
+		if t.group == id && t.index < before && !t.over {
+			t.over, t.heardAt = true, s.Clock.Now()
 		}
 	}
 }
