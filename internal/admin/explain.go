@@ -31,6 +31,8 @@ type Switch struct {
 	PredictedAfter  float64      `json:"predicted_after_ms"`
 	MeasuredBefore  float64      `json:"measured_before_ms"`
 	MeasuredAfter   float64      `json:"measured_after_ms"` // from one to three seconds after it was done
+	// PredictedAlike is the waits predicted before the switch, averaged over the operations in MeasuredAfter.
+	PredictedAlike float64 `json:"predicted_alike_ms"`
 }
 
 // An Explanation says why the group that holds a key has its plan.
@@ -66,7 +68,7 @@ func describeSwitch(s wire.Switch) Switch {
 	return Switch{
 		Time: time.UnixMicro(s.Began).UTC(), Group: s.Group, Start: Bound(s.Span.Start), End: Bound(s.Span.End),
 		From: s.From, To: s.To, Reason: s.Reason, Took: observe.Millis(s.Took), Delay: observe.Millis(s.Delay),
-		PredictedBefore: s.PredictedBefore, PredictedAfter: s.PredictedAfter,
+		PredictedBefore: s.PredictedBefore, PredictedAfter: s.PredictedAfter, PredictedAlike: s.PredictedAlike,
 		MeasuredBefore: s.MeasuredBefore, MeasuredAfter: s.MeasuredAfter,
 	}
 }

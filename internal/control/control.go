@@ -177,7 +177,7 @@ func (c *Controller) Meter() *gauge.Meter { return &c.meter }
 // LinkFull reports whether there is a queue on the way from this node to another.
 func (c *Controller) LinkFull(to plan.NodeID) bool {
 	ends := c.places.SitesOf(plan.Nodes{c.Self, to})
-	return ends.Len() == 2 && ends&c.gauge.Full != 0
+	return ends.Len() == 2 && (ends&c.gauge.Full != 0 || c.places.SitesOf(plan.Nodes{to})&c.gauge.Swamped != 0)
 }
 
 // Receive takes in a message from another controller, or from this one.
@@ -249,7 +249,6 @@ func (c *Controller) startRound() {
 		c.changes++
 	}
 	for site := range c.reserved {
-		c.gauge.World.Queues[site].Busy += c.reserved[site]
 		c.reserved[site] *= 1 - round.Seconds()/reservationLife.Seconds()
 	}
 }
@@ -272,7 +271,9 @@ func (c *Controller) pulse(linked plan.Nodes) {
 			c.Env.Send(peer, vitals)
 		}
 	}
-	c.balance(vitals.Load, neighbours)
+	if !c.gauge.Overloaded { // a move is work, and no neighbour has room
+		c.balance(vitals.Load, neighbours)
+	}
 }
 
 func (c *Controller) visit(h *Held) {

@@ -38,8 +38,7 @@ func (c *Controller) Waits(group plan.GroupID) wire.Waits {
 	if total.Finished.Sum() < noticeable {
 		return wire.Waits{}
 	}
-	waits, predicted := make(model.Flows, len(recent)), 0.0
-	at.predict(waits)
+	waits, predicted := at.predict(at.choice), 0.0
 	for site, counts := range recent {
 		predicted += counts.Finished.Dot(waits[site])
 	}
@@ -59,8 +58,7 @@ func (c *Controller) Explain(group plan.GroupID) *wire.Explanation {
 		last := *s.last.Switch
 		e.Last = &last
 	}
-	waits := make(model.Flows, len(world.Names))
-	at.predict(waits)
+	waits := at.predict(at.choice)
 	for site, counts := range s.traffic.Recent(world) {
 		q, waited, done := world.Queues[site], counts.Waited, counts.Finished
 		e.Sites = append(e.Sites, wire.SiteTraffic{

@@ -30,6 +30,13 @@ const (
 	// inheritedFor is how long the traffic from before a split is taken to have lasted.
 	inheritedFor = 500 * time.Millisecond
 
+	// foresight is how far ahead traffic that is changing steadily is priced: to when a plan chosen
+	// now would have been in force for a moment.
+	foresight = 2 * time.Second
+	// A group heeds a queue once it has lasted for a time between these, which is the group's own.
+	// So a few groups leave a crowded site first, and if that is enough the others stay.
+	soonestHeed, latestHeed = 2 * time.Second, 16 * time.Second
+
 	// reservationLife is how long a site's reports take to show a leader that was sent there.
 	reservationLife = 3 * time.Second
 	votersPatience  = 1500 * time.Millisecond
@@ -67,7 +74,8 @@ type steered struct {
 // A situation is a group as the rules see it at one moment.
 type situation struct {
 	group  place.Group
-	model  *model.Model
+	model  *model.Model // to choose by: the lasting queues, and the traffic that is expected
+	world  *model.World // with every queue of the moment
 	choice model.Choice // the goal's
 }
 
@@ -78,7 +86,7 @@ func (c *Controller) situation(h *Held) (*situation, bool) {
 	if slices.ContainsFunc(p.Goal.Copies, unknown) || c.places.Site(c.Self) < 0 {
 		return nil, false
 	}
-	at := &situation{choice: c.places.Choice(p.Goal)}
+	at := &situation{world: c.gauge.World, choice: c.places.Choice(p.Goal)}
 	at.group = place.Group{
 		ID: h.Group(), Policy: c.Roster.Policies.For(s.span.Start), Plan: p, Leader: c.Self, Moves: s.moves,
 		Stalled:   s.awaiting != 0 && c.Clock.Since(s.awaiting) > votersPatience,
@@ -92,27 +100,25 @@ func (c *Controller) situation(h *Held) (*situation, bool) {
 		bounds.Live, bounds.Available, bounds.Leaders = bounds.Sites, bounds.Sites, bounds.Sites
 	}
 	demand := model.Demand{
-		Rates: observe.Arrivals(s.traffic.Recent(c.gauge.World)),
+		Rates: s.traffic.Ahead(foresight, observe.Arrivals(s.traffic.Recent(c.gauge.World)), 1),
 		Heat:  s.heat,
 		Home:  c.places.Site(c.Self),
 	}
 	if !c.Settings.NoQueueTerms {
 		demand.Extra, demand.Load = s.extra, c.leadingShare(h)
 	}
-	at.model = model.New(c.gauge.World, bounds, demand)
+	heed := soonestHeed + time.Duration(h.Group()%61)*(latestHeed-soonestHeed)/60
+	at.model = model.New(c.gauge.Lasting(heed), bounds, demand)
 	return at, true
 }
 
-// predict fills in the waits under the plan as it stands: without the sites whose copies are behind,
-// which a choice must reckon with, because it would wait for them again.
-func (at *situation) predict(waits model.Flows) {
-	bounds := at.model.Bounds
-	if bounds.Live == bounds.Available {
-		at.model.Predict(at.choice, waits)
-		return
-	}
+// predict returns the waits under a choice as things stand: with passing queues, and without the
+// sites whose copies are behind. Choosing must reckon with those sites, which would be waited for again.
+func (at *situation) predict(c model.Choice) model.Flows {
+	bounds, waits := at.model.Bounds, make(model.Flows, len(at.world.Names))
 	bounds.Live = bounds.Available
-	model.New(at.model.World, bounds, at.model.Demand).Predict(at.choice, waits)
+	model.New(at.world, bounds, at.model.Demand).Predict(c, waits)
+	return waits
 }
 
 // steer takes one look at a group.
@@ -149,7 +155,7 @@ func (c *Controller) steer(h *Held) {
 	if total.Arrived.Writes+total.Arrived.Shared > 0 {
 		c.meterLags(h)
 	}
-	c.followUp(h, at, total)
+	c.followUp(h, at, step)
 	cutting := c.cut(h, at)
 
 	choice, reason := conform(at)
@@ -163,7 +169,8 @@ func (c *Controller) steer(h *Held) {
 		s.halved = false
 		choice, reason = c.decide(h, at, s.inherited(at), inheritedFor)
 	case total.Arrived.Sum() > 0 && now.Sub(s.since) >= hearing:
-		choice, reason = c.decide(h, at, observe.Arrivals(step), elapsed)
+		expected := s.traffic.Ahead(foresight, observe.Arrivals(step), elapsed.Seconds())
+		choice, reason = c.decide(h, at, expected, elapsed)
 	}
 	c.gather(h, s, at)
 	goal := c.places.Arrange(&at.group, choice, c.gauge.World, c.gauge.Swamped)
@@ -225,13 +232,17 @@ func (c *Controller) decide(
 	h *Held, at *situation, counts model.Flows, elapsed time.Duration,
 ) (model.Choice, string) {
 	s := h.steered
+	if c.gauge.Overloaded {
+		at.model.Bounds.Leaders = model.Only(at.choice.Leader)
+	}
 	standing, ahead := s.ledger.Record(decide.Step{
-		Model:   at.model,
-		Current: at.choice,
-		Counts:  counts,
-		Elapsed: elapsed,
-		Trends:  &c.trends,
-		Cost:    func(to model.Choice) float64 { return c.switches.cost(at.model, at.choice, to) },
+		Model:     at.model,
+		Current:   at.choice,
+		Counts:    counts,
+		Elapsed:   elapsed,
+		Cost:      func(to model.Choice) float64 { return c.switches.cost(at.model, at.choice, to) },
+		Hindrance: func(to model.Choice) string { return c.hindrance(at, to) },
+		Trends:    &c.trends,
 	})
 	if s.standing = standing; !ahead || standing.Obstacle != "" {
 		return at.choice, ""
@@ -242,6 +253,19 @@ func (c *Controller) decide(
 	}
 	return standing.Choice, fmt.Sprintf("it would have saved %.0f%% of the waiting in the last %.1f s",
 		100*standing.Saving, standing.Age.Seconds())
+}
+
+// hindrance says why a switch that has been earned must wait, if it must.
+func (c *Controller) hindrance(at *situation, to model.Choice) string {
+	const slight = 0.05 // of a node's time
+	m, sent := at.model, c.reserved[to.Leader]
+	switch {
+	case c.gauge.Overloaded && m.Readers(to)&^m.Readers(at.choice) != 0:
+		return "the cluster is overloaded, and more readers would be more work"
+	case to.Leader != at.choice.Leader && sent > slight && sent+m.World.Queues[to.Leader].Busy > 1:
+		return "its site has yet to show how it copes with the leaders that were just sent there"
+	}
+	return ""
 }
 
 func (c *Controller) setGoal(h *Held, at *situation, goal plan.Layout, reason string) {
@@ -262,8 +286,7 @@ func (c *Controller) setGoal(h *Held, at *situation, goal plan.Layout, reason st
 // the same for every plan, so it improves the predictions without favouring the plan in force.
 func (s *steered) correct(at *situation, step []observe.Counts, elapsed time.Duration) {
 	const memory, fewest = 3, 30 // seconds, and operations, that it is averaged over
-	waits := make(model.Flows, len(step))
-	at.predict(waits)
+	waits := at.predict(at.choice)
 	var reads, writes struct{ count, predicted, waited float64 }
 	for site, counts := range step {
 		done := counts.Finished

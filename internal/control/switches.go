@@ -32,8 +32,9 @@ type switchLog struct {
 // A trial follows a switch until its result is known.
 type trial struct {
 	*wire.Switch
-	ended clock.Instant
-	after observe.Counts
+	ended    clock.Instant
+	after    observe.Counts
+	foreseen float64 // the waiting of those operations, by the forecast
 }
 
 // Switches returns the switches that this node has completed as leader, oldest first.
@@ -68,12 +69,14 @@ func (c *Controller) begin(h *Held, at *situation, to model.Choice, reason strin
 	record := &wire.Switch{
 		Began: int64(c.Clock.Reading()), Group: h.Group(), Span: s.span,
 		From: at.choice.Protocol.String(), To: world.Describe(to), Reason: reason,
-		PredictedAfter: at.model.Mean(to),
+		Forecast:       at.predict(to),
 		MeasuredBefore: observe.Sum(s.traffic.Recent(world)).MeanWait(),
 		Usual:          longestWait(at.model, to),
 	}
+	rates := at.model.Demand.Rates
+	record.PredictedAfter = rates.Mean(record.Forecast)
 	if at.choice.Leader >= 0 {
-		record.From, record.PredictedBefore = world.Describe(at.choice), at.model.Mean(at.choice)
+		record.From, record.PredictedBefore = world.Describe(at.choice), rates.Mean(at.predict(at.choice))
 		record.Trip = time.Duration(world.Trip(at.choice.Leader, to.Leader) * float64(time.Millisecond))
 		record.Usual = max(record.Usual, longestWait(at.model, at.choice))
 	}
@@ -124,7 +127,7 @@ func (t *trial) unsettled(c *clock.Clock) bool {
 }
 
 // followUp adds a step's results to the record of the last switch.
-func (c *Controller) followUp(h *Held, at *situation, step observe.Counts) {
+func (c *Controller) followUp(h *Held, at *situation, step []observe.Counts) {
 	s := h.steered
 	t, longest := s.last, s.traffic.TakeLongest()
 	switch {
@@ -138,12 +141,21 @@ func (c *Controller) followUp(h *Held, at *situation, step observe.Counts) {
 			s.last = nil
 		}
 	case t.ended != 0:
-		t.after = t.after.Plus(1, step)
-		t.MeasuredAfter = t.after.MeanWait()
+		t.measure(step)
 		if c.Clock.Since(t.ended) >= settling+measuring {
 			c.switches.learn(t)
 			t.ended = 0
 		}
+	}
+}
+
+func (t *trial) measure(step []observe.Counts) {
+	for site, counts := range step[:min(len(step), len(t.Forecast))] {
+		t.after = t.after.Plus(1, counts)
+		t.foreseen += counts.Finished.Dot(t.Forecast[site])
+	}
+	if count := t.after.Finished.Sum(); count > 0 {
+		t.MeasuredAfter, t.PredictedAlike = t.after.MeanWait(), t.foreseen/count
 	}
 }
 

@@ -197,7 +197,7 @@ func TestOwnersFollowTheSun(t *testing.T) {
 			for _, table := range []string{"acct/", "ledger/"} {
 				g := s.groupOf(keys.User(table + site + "/000000001"))
 				if read, write := s.wait(g, client, false), s.wait(g, client, true); read > 0 || write > nextDoor {
-					t.Errorf("%s%s is under %s while %s settles", table, site, s.describe(g), settles)
+					t.Errorf("%s%s is under %s while %s settles%v", table, site, s.describe(g), settles, s)
 				}
 			}
 			s.expectPlan("ship/"+site+"/000000001", "owner@"+site)
@@ -272,4 +272,31 @@ func BenchmarkWorkloads(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestAnOverloadedClusterMovesNothingAndAddsNoReaders(t *testing.T) {
+	s, w := loaded(t, "follow-the-sun", workload.Scale{Rate: 0.1, Time: 0.15})
+	refusing := func(refusing bool) {
+		for _, n := range s.nodes {
+			n.Meter().Refusing(refusing)
+		}
+		s.run(time.Second, nil)
+	}
+	key := "ledger/newark/000000001"
+	w.Phases = w.Phases[:3]
+	s.play(w, func(phase int) {
+		switch phase {
+		case 0:
+			refusing(true)
+			s.snapshot = 0
+		case 1:
+			g := s.groupOf(keys.User(key))
+			if site := s.roster.SiteOf(g.leader); site != "singapore" || len(g.plan.Readers) > 1 || s.snapshot > 0 {
+				t.Errorf("%d copies were made%v", s.snapshot, s)
+			}
+			refusing(false)
+		case 2:
+			s.expectPlan(key, "owner@newark")
+		}
+	})
 }

@@ -55,6 +55,7 @@ func (h *Host) Led(from string, limit int) (led []wire.GroupStatus, next string)
 func (h *Host) Worked(share float64) {
 	h.node.Strain.Worked(share)
 	h.controller.Meter().Worked(share)
+	h.controller.Meter().Refusing(h.node.Strain.Overloaded())
 }
 
 // controlEnv is the controller's view of its host.

@@ -65,6 +65,14 @@ func (f Flows) Dot(waits Flows) float64 {
 	return total
 }
 
+// Mean returns the mean wait of f's operations, or zero if there are none.
+func (f Flows) Mean(waits Flows) float64 {
+	if count := f.Total().Sum(); count > 0 {
+		return f.Dot(waits) / count
+	}
+	return 0
+}
+
 // Distance returns the share of f's operations that would have to change site or kind for it to
 // look like other. It is 1 if either has none.
 func (f Flows) Distance(other Flows) float64 {

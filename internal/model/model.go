@@ -47,13 +47,9 @@ func (m *Model) Predict(c Choice, waits Flows) {
 
 // Mean returns the mean wait of the group's operations, or zero if there are none.
 func (m *Model) Mean(c Choice) float64 {
-	count := m.Demand.Rates.Total().Sum()
-	if count == 0 {
-		return 0
-	}
 	waits := make(Flows, len(m.Demand.Rates))
 	m.Predict(c, waits)
-	return m.Demand.Rates.Dot(waits) / count
+	return m.Demand.Rates.Mean(waits)
 }
 
 // Readers returns the sites that read by themselves under a choice.

@@ -82,3 +82,26 @@ func TestHeatIsTheWritesToTheKeysThatAreRead(t *testing.T) {
 		t.Errorf("the heat is %+v", heat)
 	}
 }
+
+func TestARampIsCarriedOnAndAStepIsNot(t *testing.T) {
+	world := model.NewWorld([]plan.Site{"a"})
+	// excess returns the most by which the writes are ever expected to rise in the next second.
+	excess := func(writes func(second float64) float64) (most float64) {
+		var traffic Traffic
+		for now := clock.Instant(1); now < clock.Instant(8*time.Second); now = now.Add(window) {
+			arrived := model.Mix{Reads: 1000, Writes: writes(time.Duration(now).Seconds())}
+			counts := Counts{}.Plus(window.Seconds(), Counts{Arrived: arrived})
+			traffic.Step(now, world)
+			traffic.Add(now, "a", Report{Window: window, Counts: counts}, everything)
+			present := Arrivals(traffic.Recent(world))
+			most = max(most, traffic.Ahead(time.Second, present, 1)[0].Writes-present[0].Writes)
+		}
+		return most
+	}
+	if got := excess(func(second float64) float64 { return 200 * second }); math.Abs(got-200) > 20 {
+		t.Errorf("a rise of 200 a second is carried on as %.0f", got)
+	}
+	if got := excess(func(second float64) float64 { return 1000 * math.Floor(second/4.1) }); got > 100 {
+		t.Errorf("a step of 1000 is carried on as %.0f", got)
+	}
+}

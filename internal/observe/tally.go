@@ -58,6 +58,9 @@ func codeMix(c *codec.Coder, m *model.Mix) {
 	codeAmount(c, &m.Shared)
 }
 
+// CodeFlows codes numbers that are not negative.
+func CodeFlows(c *codec.Coder, f *model.Flows) { codec.Slice(c, f, codeMix) }
+
 // Counts is what happened in one site during some time. A transaction across n groups counts as 1/n.
 type Counts struct {
 	// Arrived is the demand. Finished is not: it bunches up after a stall, which would look like

@@ -30,11 +30,13 @@ type Traffic struct {
 	Rates   []SiteRates // recent, for the sites that have any
 	Samples []Sample    // oldest first
 
+	drift   drift
 	pending []pending
 	heard   clock.Instant // the last report
 	stepped clock.Instant
 	longest time.Duration
 	fresh   int // samples added since Fresh was reset
+	latest  int // and since the last step
 }
 
 // SiteRates is what happens in one site each second.
@@ -82,6 +84,7 @@ func (t *Traffic) Add(now clock.Instant, site plan.Site, r Report, span keys.Spa
 			sample.Site = site
 			t.Samples = append(t.Samples, sample)
 			t.fresh++
+			t.latest++
 		}
 	}
 }
@@ -128,23 +131,31 @@ func (t *Traffic) Step(now clock.Instant, world *model.World) ([]Counts, time.Du
 		*t = Traffic{}
 	} else if elapsed > 0 {
 		seconds := elapsed.Seconds()
-		keep := math.Exp(-turnover(Arrivals(t.Recent(world)), Arrivals(step), seconds))
+		fade, changed := turnover(Arrivals(t.Recent(world)), Arrivals(step), seconds)
+		if changed { // the boundaries of the new traffic would be lost among the samples of the old
+			t.Samples = slices.Delete(t.Samples, 0, max(len(t.Samples)-t.latest, 0))
+			t.fresh = len(t.Samples)
+		}
+		keep := math.Exp(-fade)
 		for site, counts := range step {
 			rates := t.ratesOf(world.Names[site])
 			rates.Counts = Counts{}.Plus(keep, rates.Counts).Plus((1-keep)/seconds, counts)
 		}
+		t.drift.note(now, Arrivals(t.Recent(world)))
 	}
+	t.latest = 0
 	return step, elapsed
 }
 
-// turnover returns by how many powers of e a step should fade the rates before it.
-func turnover(rates, step model.Flows, seconds float64) float64 {
+// turnover returns by how many powers of e a step should fade the rates before it, and
+// whether the traffic has plainly changed.
+func turnover(rates, step model.Flows, seconds float64) (float64, bool) {
 	count := step.Total().Sum()
 	if count > 0 && step.Distance(rates) > 0.2+2/math.Sqrt(count) {
-		return max(2, seconds/shortestRecent) // the traffic has plainly changed
+		return max(2, seconds/shortestRecent), true
 	}
 	count = max(count, rates.Total().Sum()*seconds) // so that traffic which has stopped is forgotten too
-	return min(max(count/RecentCount, seconds/longestRecent), seconds/shortestRecent)
+	return min(max(count/RecentCount, seconds/longestRecent), seconds/shortestRecent), false
 }
 
 func (t *Traffic) ratesOf(site plan.Site) *SiteRates {

@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/control/gauge"
 	"github.com/shapeshift-kv/shapeshift/internal/control/place"
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/model"
 	"github.com/shapeshift-kv/shapeshift/internal/observe"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 )
@@ -88,6 +89,12 @@ type Switch struct {
 
 	PredictedBefore, PredictedAfter float64
 	MeasuredBefore, MeasuredAfter   float64
+
+	// Forecast is the wait that was predicted, before the switch, for each kind of operation from each
+	// site. PredictedAfter is its mean over the traffic that was expected, and PredictedAlike over
+	// the traffic that came, of which MeasuredAfter is the mean.
+	Forecast       model.Flows
+	PredictedAlike float64
 }
 
 // Code implements codec.Value.
@@ -104,6 +111,8 @@ func (s *Switch) Code(c *codec.Coder) {
 	for _, wait := range []*float64{&s.PredictedBefore, &s.PredictedAfter, &s.MeasuredBefore, &s.MeasuredAfter} {
 		codec.Float(c, wait)
 	}
+	observe.CodeFlows(c, &s.Forecast)
+	codec.Float(c, &s.PredictedAlike)
 }
 
 // Waits is the controller's summary of a group.

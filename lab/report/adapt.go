@@ -46,17 +46,19 @@ type Switching struct {
 	Count           int        `json:"count"`
 	MostForOneGroup int        `json:"most_for_one_group"` // counted by key, so that splits hide nothing
 	LongestDelay    float64    `json:"longest_delay_ms"`
-	Model           ModelError `json:"model,omitzero"` // predicted before each, against measured after it
+	Model           ModelError `json:"model,omitzero"`       // predicted before each, against measured after it
+	Alike           ModelError `json:"model_alike,omitzero"` // the same, with the mix that came in place of the one expected
 }
 
 func summarizeSwitches(switches []Switch) Switching {
 	s := Switching{Count: len(switches), MostForOneGroup: deepestOverlap(switches)}
-	var predictions []Prediction
+	var predictions, alike []Prediction
 	for _, one := range switches {
 		s.LongestDelay = max(s.LongestDelay, one.Delay)
 		predictions = append(predictions, Prediction{one.PredictedAfter, one.MeasuredAfter})
+		alike = append(alike, Prediction{one.PredictedAlike, one.MeasuredAfter})
 	}
-	s.Model = CompareModel(predictions)
+	s.Model, s.Alike = CompareModel(predictions), CompareModel(alike)
 	return s
 }
 

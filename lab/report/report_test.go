@@ -55,10 +55,12 @@ func TestMergedSummarySurvivesSaving(t *testing.T) {
 	b.Cells[0].Waits = Histogram{}
 	b.Cells[0].Waits.AddFailure()
 	a.Cluster.Switches = []Switch{
-		{At: 11, Start: "a", End: "m", Delay: 40, PredictedAfter: 11, MeasuredAfter: 10},
+		{At: 11, Start: "a", End: "m", Delay: 40, PredictedAfter: 11, PredictedAlike: 10, MeasuredAfter: 10},
 		{At: 12, Start: "m"},
 	}
-	b.Cluster.Switches = []Switch{{At: 13, Start: "f", End: "m", PredictedAfter: 150, MeasuredAfter: 100}}
+	b.Cluster.Switches = []Switch{
+		{At: 13, Start: "f", End: "m", PredictedAfter: 150, PredictedAlike: 110, MeasuredAfter: 100},
+	}
 	run, err := Merge([]*Run{a, b})
 	if err != nil {
 		t.Fatal(err)
@@ -74,7 +76,8 @@ func TestMergedSummarySurvivesSaving(t *testing.T) {
 	if halves := night.Streams[0].Halves; halves[0].Mean != 77.5 || halves[1].Sites[1].Mean != 10 {
 		t.Errorf("halves: %+v", halves)
 	}
-	want := Switching{3, 2, 40, ModelError{Count: 2, MedianMs: 25.5, MedianPercent: 30, Within: 1}}
+	want := Switching{3, 2, 40, ModelError{Count: 2, MedianMs: 25.5, MedianPercent: 30, Within: 1},
+		ModelError{Count: 2, MedianMs: 5, MedianPercent: 5, Within: 2}}
 	if night.Switching != want || s.Phases[0].Switching.Count != 0 {
 		t.Errorf("switching: %+v", night.Switching)
 	}

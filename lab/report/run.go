@@ -118,6 +118,7 @@ type Switch struct {
 	PredictedAfter  float64   `json:"predicted_after_ms"`
 	MeasuredBefore  float64   `json:"measured_before_ms"`
 	MeasuredAfter   float64   `json:"measured_after_ms"`
+	PredictedAlike  float64   `json:"predicted_alike_ms"` // for the mix that was measured
 }
 
 // Census describes the groups at one moment.

@@ -118,10 +118,10 @@ func writeSwitching(w io.Writer, r *Run, s *Summary) {
 		return
 	}
 	fmt.Fprint(w, "\nPHASE\tswitches\tmost for a group\tlongest delay\t"+
-		"model at switches\tmodel at the end\tgroups at the end\n")
+		"model at switches\tfor the mix that came\tmodel at the end\tgroups at the end\n")
 	line := func(name string, sw Switching, census Census) {
-		fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%s\t%s\t%s\n", name, sw.Count, sw.MostForOneGroup,
-			Millis(sw.LongestDelay), sw.Model, census.Model, Counts(census.Protocols))
+		fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%s\t%s\t%s\t%s\n", name, sw.Count, sw.MostForOneGroup,
+			Millis(sw.LongestDelay), sw.Model, sw.Alike, census.Model, Counts(census.Protocols))
 	}
 	for _, p := range s.phasesAndSwings() {
 		line(p.Name, p.Switching, p.Census)

@@ -3,17 +3,16 @@ package decide
 import (
 	"github.com/shapeshift-kv/shapeshift/internal/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/model"
+	"github.com/shapeshift-kv/shapeshift/internal/observe"
 )
 
 // Code implements codec.Value, for what the next leader must remember: the swings, and the last switch.
 func (l *Ledger) Code(c *codec.Coder) {
 	codeChoice(c, &l.current)
 	codeChoice(c, &l.previous)
-	codec.Slice(c, &l.chosenFor, func(c *codec.Coder, rates *model.Mix) {
-		codec.Float(c, &rates.Reads)
-		codec.Float(c, &rates.Writes)
-		codec.Float(c, &rates.Shared)
-	})
+	observe.CodeFlows(c, &l.chosenFor)
+	observe.CodeFlows(c, &l.Doubt.Between[0])
+	observe.CodeFlows(c, &l.Doubt.Between[1])
 	e := &l.excursion
 	for _, number := range []*float64{
 		&l.Doubt.Size, &l.Doubt.Length, &l.Doubt.Left,

@@ -35,6 +35,7 @@ const (
 
 	swingMargin = 1.5 // how much larger or longer than a swing a lead must be
 	swingMemory = 4   // swing lengths for which it is remembered
+	unlikeSwing = 0.6 // traffic that differs by this share from both its ends is something new
 )
 
 // A lead is one plan's account since its credit was last zero. Waits are in milliseconds, summed
@@ -74,8 +75,9 @@ type Ledger struct {
 
 // Doubt is the memory of recent swings, which outlives a switch.
 type Doubt struct {
-	Size, Length float64 // of the greatest swing
-	Left         float64 // seconds until it is forgotten
+	Size, Length float64        // of the greatest swing
+	Left         float64        // seconds until it is forgotten
+	Between      [2]model.Flows // the traffic on each side of the last switch that was regretted
 }
 
 // A Step is the traffic since the ledger was last shown any.
@@ -86,6 +88,8 @@ type Step struct {
 	Elapsed time.Duration
 	Cost    func(to model.Choice) float64 // the waiting that a switch would cause
 	Trends  *Trends                       // of the node's groups; may be nil
+	// Hindrance says why a switch cannot be made just now, if it cannot. It may be nil.
+	Hindrance func(to model.Choice) string
 }
 
 // A Standing is how far a plan has come towards replacing the present one.
@@ -220,28 +224,41 @@ func (l *Ledger) judge(a *lead, step Step, alike float64) Standing {
 		standing.Obstacle = "so small a gain must last longer"
 	case a.credit < max(1, 2*alike)*step.Cost(a.choice): // and back, if the traffic may return
 		standing.Obstacle = "it has not yet paid for moving the leader"
-	case a.peak.size < swingMargin*l.Doubt.Size && (a.dipped || a.age < swingMargin*l.Doubt.Length):
+	case l.Doubt.covers(a, step.Model.Demand.Rates):
 		standing.Obstacle = "recent swings as large as this one did not last"
 		a.cleared = true
+	case step.Hindrance != nil && step.Hindrance(a.choice) != "":
+		standing.Obstacle = step.Hindrance(a.choice)
 	default:
 		if step.Trends != nil {
 			step.Trends.note(l.current, a.choice)
 		}
-		l.switchTo(*a)
-		l.chosenFor = step.Model.Demand.Rates
+		l.switchTo(*a, step.Model.Demand.Rates)
 	}
 	return standing
 }
 
-func (l *Ledger) switchTo(winner lead) {
+func (l *Ledger) switchTo(winner lead, rates model.Flows) {
 	if regretted := l.excursion.credit < l.excursion.highest; regretted {
 		l.Doubt.remember(l.excursion.peak)
+		l.Doubt.Between = [2]model.Flows{l.chosenFor, rates}
 	}
-	*l = Ledger{current: winner.choice, previous: l.current, excursion: winner, Doubt: l.Doubt}
+	*l = Ledger{current: winner.choice, previous: l.current, excursion: winner, chosenFor: rates, Doubt: l.Doubt}
+}
+
+// great reports whether a spell was worth following, however soon it ends.
+func (s swing) great() bool { return s.share*s.length > greatestSwing }
+
+// covers reports whether a lead, under some traffic, may be just another swing.
+func (d *Doubt) covers(a *lead, rates model.Flows) bool {
+	if min(rates.Distance(d.Between[0]), rates.Distance(d.Between[1])) > unlikeSwing {
+		return false
+	}
+	return !a.peak.great() && a.peak.size < swingMargin*d.Size && (a.dipped || a.age < swingMargin*d.Length)
 }
 
 func (d *Doubt) remember(s swing) {
-	if s.length > longestSwing || s.share*s.length > greatestSwing {
+	if s.length > longestSwing || s.great() {
 		return
 	}
 	d.Size, d.Length = max(d.Size, s.size), max(d.Length, s.length)

@@ -21,21 +21,26 @@ import (
 const (
 	unknownRTT = 100
 	// Queues shorter than these are noise, which should decide no close contest between plans.
-	linkNoise, backlogNoise = 4, 25
+	linkNoise, backlogNoise, diskNoise = 4, 25, 10
 
 	// A site is swamped from when its copies are this far behind until they have nearly caught up.
 	swampedAbove, recoveredBelow = 400, 40
 
 	fullAbove = 10
 
+	// The cluster is overloaded while most of its nodes are this busy, and most entries this late;
+	// or while nodes in several sites refuse work.
+	overloadedBusy, overloadedLate = 0.85, 100
+
 	staleAfter = 3 * time.Second
 )
 
 // A Reading is what one node has measured.
 type Reading struct {
-	Paths []Path
-	Disk  float64 // how long an entry waits to be synced
-	Busy  float64 // the share of the time that it works
+	Paths    []Path
+	Disk     float64 // how long an entry waits to be synced
+	Busy     float64 // the share of the time that it works
+	Refusing bool    // it has lately had to turn work away
 }
 
 // A Path is a node's view of a site.
@@ -51,6 +56,7 @@ func (r *Reading) Code(c *codec.Coder) {
 	codec.Values(c, &r.Paths)
 	codec.Float(c, &r.Disk)
 	codec.Float(c, &r.Busy)
+	codec.Bool(c, &r.Refusing)
 }
 
 // Code implements codec.Value.
@@ -73,8 +79,14 @@ type Gauge struct {
 	World   *model.World
 	Swamped model.Sites // sites that answer, but whose copies cannot keep up
 	Full    model.Sites // sites whose link is full, so that even heartbeats queue for it
+	// Overloaded says that the nodes at large have more work than they can do. No plan gets away
+	// from that, and the traffic that they report is only what they have let in.
+	Overloaded bool
 
-	heard []heard // in order of node
+	heard     []heard         // in order of node
+	queuedFor []time.Duration // for each site, how long it has had a queue that stands out
+	usualDisk float64
+	updated   clock.Instant
 }
 
 // New returns a gauge that knows nothing of these sites.
@@ -88,6 +100,7 @@ func New(sites []plan.Site) *Gauge {
 func (g *Gauge) SetSites(sites []plan.Site) {
 	old := g.World
 	g.World, g.Swamped, g.Full = model.NewWorld(sites), 0, 0
+	g.queuedFor = make([]time.Duration, len(sites))
 	for a := range sites {
 		for b := range sites {
 			if i, j := old.Index(sites[a]), old.Index(sites[b]); i >= 0 && j >= 0 {
@@ -115,11 +128,11 @@ func (g *Gauge) Update(now clock.Instant, queues bool) {
 	g.heard = slices.DeleteFunc(g.heard, func(h heard) bool { return now.Sub(h.at) > staleAfter })
 	g.updateDistances()
 	swamped := g.Swamped
-	var links, backlogs []float64
+	var links, backlogs, disks []float64
 	for site := range g.World.Names {
 		q, behind := g.queues(site)
 		g.World.Queues[site] = q
-		links, backlogs = append(links, q.Link), append(backlogs, q.Backlog)
+		links, backlogs, disks = append(links, q.Link), append(backlogs, q.Backlog), append(disks, q.Disk)
 		if behind += q.Disk; behind > swampedAbove {
 			swamped |= model.Only(site)
 		} else if behind < recoveredBelow {
@@ -129,22 +142,57 @@ func (g *Gauge) Update(now clock.Instant, queues bool) {
 	// When every site has a queue, their differences are mostly chance too. What all have in common
 	// favours no plan, and is left to the model's correction.
 	link, backlog := linkNoise+2*median(links), backlogNoise+2*median(backlogs)
-	g.Full = 0
+	g.Full, g.usualDisk, g.Overloaded = 0, median(disks), g.overloaded()
 	for site := range g.World.Queues {
 		q := &g.World.Queues[site]
 		q.Link, q.Backlog = max(q.Link-link, 0), max(q.Backlog-backlog, 0)
 		if q.Link > fullAbove {
 			g.Full |= model.Only(site)
 		}
+		if q.Link+q.Backlog > 0 || q.Disk > diskNoise+2*g.usualDisk {
+			g.queuedFor[site] += min(now.Sub(g.updated), staleAfter)
+		} else {
+			g.queuedFor[site] = 0
+		}
 	}
-	if !queues {
+	if g.updated = now; !queues {
 		clear(g.World.Queues)
+		g.usualDisk = 0
 		return
 	}
 	// If most sites are behind, the fault is not theirs, and there is nobody to turn to.
 	if g.Swamped = swamped; 2*swamped.Len() >= len(g.World.Names) {
 		g.Swamped = 0
 	}
+}
+
+// Lasting returns the world without the queues that have stood out for less than some time.
+func (g *Gauge) Lasting(atLeast time.Duration) *model.World {
+	w := *g.World
+	w.Queues = slices.Clone(w.Queues)
+	for site, q := range w.Queues {
+		if g.queuedFor[site] < atLeast {
+			w.Queues[site] = model.Queues{Disk: g.usualDisk, Busy: q.Busy}
+		}
+	}
+	return &w
+}
+
+func (g *Gauge) overloaded() bool {
+	var loads, delays []float64
+	var refusing model.Sites
+	for _, h := range g.heard {
+		if site := g.World.Index(h.site); h.Refusing && site >= 0 {
+			refusing |= model.Only(site)
+		}
+		loads = append(loads, h.Busy)
+		for _, path := range h.Paths {
+			if path.Backlog >= 0 {
+				delays = append(delays, path.Excess+path.Backlog)
+			}
+		}
+	}
+	return refusing.Len() > 1 || median(loads) > overloadedBusy && median(delays) > overloadedLate
 }
 
 func (g *Gauge) updateDistances() {

@@ -67,3 +67,21 @@ func TestQueuesCanBeLeftOut(t *testing.T) {
 		t.Errorf("swamped %b, queues %+v", g.Swamped, g.World.Queues)
 	}
 }
+
+func TestAQueueCountsForDecisionsOnlyOnceItHasLasted(t *testing.T) {
+	g, now := New(sites), clock.Instant(0)
+	pass := func(seconds int, backlog time.Duration) {
+		for range seconds {
+			now = now.Add(time.Second)
+			hear(g, now, true, into(4, backlog))
+		}
+	}
+	heeded := func(after time.Duration) bool { return g.Lasting(after).Queues[4].Backlog > 0 }
+	if pass(4, 200*time.Millisecond); !heeded(3*time.Second) || heeded(5*time.Second) {
+		t.Errorf("after 4 s, the queue has stood out for %v", g.queuedFor)
+	}
+	pass(1, 0)
+	if pass(2, 200*time.Millisecond); heeded(3*time.Second) || g.World.Queues[4].Backlog == 0 {
+		t.Errorf("after a break, the queue has stood out for %v, and the world is %+v", g.queuedFor, g.World)
+	}
+}

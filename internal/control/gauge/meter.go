@@ -19,9 +19,10 @@ const (
 
 // A Meter makes one node's readings. The zero value is ready.
 type Meter struct {
-	paths []meteredPath // in the order first seen
-	disk  float64
-	busy  float64
+	paths    []meteredPath // in the order first seen
+	disk     float64
+	busy     float64
+	refusing bool
 }
 
 type meteredPath struct {
@@ -60,12 +61,15 @@ func (m *Meter) Synced(took time.Duration) { m.disk += (1.5*observe.Millis(took)
 // Worked notes the share of the last moment for which the node was busy.
 func (m *Meter) Worked(share float64) { m.busy += (share - m.busy) / 8 }
 
+// Refusing notes whether the node has lately had to turn work away.
+func (m *Meter) Refusing(refusing bool) { m.refusing = refusing }
+
 // Busy returns the share of the time that the node works.
 func (m *Meter) Busy() float64 { return m.busy }
 
 // Read returns a reading of what has been noted. Call it at a steady pace.
 func (m *Meter) Read() Reading {
-	r := Reading{Disk: m.disk, Busy: m.busy}
+	r := Reading{Disk: m.disk, Busy: m.busy, Refusing: m.refusing}
 	for i := range m.paths {
 		p := &m.paths[i]
 		// A queue counts once it has lasted three readings. Less is a hiccup, over before any switch.
