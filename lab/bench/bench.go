@@ -59,19 +59,6 @@ type Bench struct {
 	loadTime time.Duration
 }
 
-// Run loads the rows and plays the workload once. Wrong answers are in the result, not the error.
-func Run(ctx context.Context, cfg Config) (*report.Run, error) {
-	b, err := New(ctx, cfg)
-	if err != nil {
-		return nil, err
-	}
-	defer b.Close()
-	if err := b.Load(); err != nil {
-		return nil, err
-	}
-	return b.Play(ctx)
-}
-
 // New connects to the nodes. Call Load, then Play as often as wanted, then Close.
 // When ctx ends, every request in flight is abandoned.
 func New(ctx context.Context, cfg Config) (*Bench, error) {

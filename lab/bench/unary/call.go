@@ -75,7 +75,7 @@ func (c *Conn) send(method string, k *call) (opened bool) {
 		}
 		c.streamFreed.Wait()
 	}
-	if c.retiring || c.unsent.Len() > maxUnsentBytes {
+	if c.retiring || c.unsent.Len() > maxUnsentBytes || c.blocked >= maxBlocked {
 		return false
 	}
 	c.open(method, k)
@@ -83,7 +83,9 @@ func (c *Conn) send(method string, k *call) (opened bool) {
 	for rest := k.request; len(rest) > 0 && !k.ended; {
 		n := min(len(rest), c.maxFrame, c.window, c.streamWindow+k.credit)
 		if n <= 0 {
+			c.blocked++
 			c.windowGrew.Wait()
+			c.blocked--
 			continue
 		}
 		c.window, k.credit = c.window-n, k.credit-n

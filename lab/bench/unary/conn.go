@@ -28,7 +28,9 @@ import (
 const (
 	receiveWindow  = 1 << 30 // so large that answers never wait for us
 	maxUnsentBytes = 64 << 20
-	sweepInterval  = 50 * time.Millisecond
+	// Calls that wait for the server's window are all woken together, so there must not be thousands.
+	maxBlocked    = 64
+	sweepInterval = 50 * time.Millisecond
 
 	// HTTP/2's defaults.
 	initialWindow    = 65535
@@ -64,6 +66,7 @@ type Conn struct {
 	calls       map[uint32]*call
 	nextID      uint32
 	nextSweep   time.Time // no call's deadline is earlier
+	blocked     int       // calls waiting for windowGrew
 	retiring    bool
 	answers     uint64
 
