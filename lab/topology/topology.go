@@ -3,10 +3,8 @@
 package topology
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"math"
 	"os"
@@ -16,6 +14,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/shapeshift-kv/shapeshift/lab/internal/field"
 )
 
 const maxRTTMillis = 60_000
@@ -48,36 +48,19 @@ func Load(path string) (*Topology, error) {
 
 // Parse reads and validates a topology in YAML. Its errors are one line, and name the field.
 func Parse(text []byte) (*Topology, error) {
-	// Decoding one field at a time lets a type error say which field it is in.
-	var fields map[string]yaml.Node
-	err := yaml.NewDecoder(bytes.NewReader(text)).Decode(&fields)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("want a YAML map with sites and rtt_ms: %s", oneLine(err))
+	var document yaml.Node
+	if err := yaml.Unmarshal(text, &document); err != nil {
+		return nil, err
 	}
 	t := &Topology{}
-	targets := map[string]any{"sites": &t.Sites, "rtt_ms": &t.RTTMillis, "mbit": &t.Mbit}
-	for _, name := range slices.Sorted(maps.Keys(fields)) {
-		target, known := targets[name]
-		if !known {
-			return nil, fmt.Errorf("%s: no such field; use sites, rtt_ms and mbit", name)
-		}
-		field := fields[name]
-		if err := field.Decode(target); err != nil {
-			return nil, fmt.Errorf("%s: %s", name, oneLine(err))
-		}
+	targets := field.Targets{"sites": &t.Sites, "rtt_ms": &t.RTTMillis, "mbit": &t.Mbit}
+	if err := field.Decode(&document, targets); err != nil {
+		return nil, err
 	}
 	if err := t.Validate(); err != nil {
 		return nil, err
 	}
 	return t, nil
-}
-
-func oneLine(err error) string {
-	var wrongType *yaml.TypeError
-	if errors.As(err, &wrongType) && len(wrongType.Errors) > 0 {
-		return wrongType.Errors[0]
-	}
-	return strings.Join(strings.Fields(err.Error()), " ")
 }
 
 // Uniform returns a topology in which every pair of sites has the same round trip.

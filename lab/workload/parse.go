@@ -14,6 +14,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/shapeshift-kv/shapeshift/lab/internal/field"
 	"github.com/shapeshift-kv/shapeshift/lab/topology"
 )
 
@@ -66,8 +67,8 @@ func ParseWith(text []byte, scale Scale, open func(string) (*topology.Topology, 
 	if err := yaml.Unmarshal(text, &root); err != nil {
 		return nil, err
 	}
-	err := decode(&root, fields{"name": &w.Name, "topology": &topologyPath, "tables": &tables, "phases": &phases},
-		"name", "topology", "tables", "phases")
+	targets := field.Targets{"name": &w.Name, "topology": &topologyPath, "tables": &tables, "phases": &phases}
+	err := field.Decode(&root, targets, "name", "topology", "tables", "phases")
 	if err != nil {
 		return nil, err
 	}
@@ -78,15 +79,15 @@ func ParseWith(text []byte, scale Scale, open func(string) (*topology.Topology, 
 	for _, name := range slices.Sorted(maps.Keys(tables)) {
 		node := tables[name]
 		if err := w.addTable(name, &node); err != nil {
-			return nil, within("tables."+name, err)
+			return nil, field.Within("tables."+name, err)
 		}
 	}
 	if len(phases) == 0 {
-		return nil, invalid("phases", "list at least one phase")
+		return nil, field.Invalid("phases", "list at least one phase")
 	}
 	for i := range phases {
 		if err := w.addPhase(&phases[i]); err != nil {
-			return nil, within(fmt.Sprintf("phases[%d]", i), err)
+			return nil, field.Within(fmt.Sprintf("phases[%d]", i), err)
 		}
 	}
 	if err := w.checkMoney(); err != nil {
@@ -98,7 +99,7 @@ func ParseWith(text []byte, scale Scale, open func(string) (*topology.Topology, 
 func (w *Workload) addTable(name string, node *yaml.Node) error {
 	t := &Table{Name: name, Index: len(w.Tables)}
 	var rows int
-	if err := decode(node, fields{"rows": &rows, "bytes": &t.Bytes}, "rows", "bytes"); err != nil {
+	if err := field.Decode(node, field.Targets{"rows": &rows, "bytes": &t.Bytes}, "rows", "bytes"); err != nil {
 		return err
 	}
 	perSite := math.Round(float64(rows)*w.Scale.Rows) / float64(len(w.Sites))
@@ -106,11 +107,11 @@ func (w *Workload) addTable(name string, node *yaml.Node) error {
 	case name == "" || strings.Contains(name, "/"):
 		return errors.New("choose a name that is not empty and has no /")
 	case rows < len(w.Sites):
-		return invalid("rows", "give at least %d, one for each site", len(w.Sites))
+		return field.Invalid("rows", "give at least %d, one for each site", len(w.Sites))
 	case perSite > maxRowsPerSite:
-		return invalid("rows", "give at most %d for each site", maxRowsPerSite)
+		return field.Invalid("rows", "give at most %d for each site", maxRowsPerSite)
 	case t.Bytes < 1 || t.Bytes > maxValueBytes:
-		return invalid("bytes", "give a size from 1 to %d", maxValueBytes)
+		return field.Invalid("bytes", "give a size from 1 to %d", maxValueBytes)
 	}
 	t.RowsPerSite = max(int(perSite), 1)
 	for _, site := range w.Sites {
@@ -126,8 +127,8 @@ func (w *Workload) addPhase(node *yaml.Node) error {
 		seconds, ramp float64
 		streams       []yaml.Node
 	)
-	err := decode(node, fields{"name": &p.Name, "seconds": &seconds, "ramp": &ramp, "streams": &streams},
-		"name", "seconds", "streams")
+	targets := field.Targets{"name": &p.Name, "seconds": &seconds, "ramp": &ramp, "streams": &streams}
+	err := field.Decode(node, targets, "name", "seconds", "streams")
 	if err != nil {
 		return err
 	}
@@ -135,9 +136,9 @@ func (w *Workload) addPhase(node *yaml.Node) error {
 	p.Ramp = time.Duration(ramp * w.Scale.Time * float64(time.Second))
 	switch {
 	case !(seconds*w.Scale.Time <= maxSeconds) || p.Duration <= 0:
-		return invalid("seconds", "give a number above 0 and at most %.0f", maxSeconds)
+		return field.Invalid("seconds", "give a number above 0 and at most %.0f", maxSeconds)
 	case !(ramp >= 0 && ramp <= seconds):
-		return invalid("ramp", "give a number from 0 to the phase's %g seconds", seconds)
+		return field.Invalid("ramp", "give a number from 0 to the phase's %g seconds", seconds)
 	}
 	if len(w.Phases) > 0 {
 		p.Start = w.Duration()
@@ -145,7 +146,7 @@ func (w *Workload) addPhase(node *yaml.Node) error {
 	for i := range streams {
 		s, err := w.parseStream(&streams[i])
 		if err != nil {
-			return within(fmt.Sprintf("streams[%d]", i), err)
+			return field.Within(fmt.Sprintf("streams[%d]", i), err)
 		}
 		p.Streams = append(p.Streams, s)
 	}
@@ -159,7 +160,7 @@ func (w *Workload) parseStream(node *yaml.Node) (*Stream, error) {
 		table string
 		from  yaml.Node
 	)
-	err := decode(node, fields{
+	err := field.Decode(node, field.Targets{
 		"rate": &s.Rate, "op": &s.Op, "table": &table, "from": &from,
 		"home": &s.Home, "span": &s.Span, "skew": &s.Skew, "keys": &s.Keys,
 	}, "rate", "op", "table")
@@ -168,11 +169,11 @@ func (w *Workload) parseStream(node *yaml.Node) (*Stream, error) {
 	}
 	index := slices.IndexFunc(w.Tables, func(t *Table) bool { return t.Name == table })
 	if index < 0 {
-		return nil, invalid("table", "%q is not listed under tables", table)
+		return nil, field.Invalid("table", "%q is not listed under tables", table)
 	}
 	s.Table = w.Tables[index]
 	if s.From, err = w.parseFrom(&from); err != nil {
-		return nil, within("from", err)
+		return nil, field.Within("from", err)
 	}
 	s.Rate *= w.Scale.Rate
 	if err := s.validate(w.Sites); err != nil {
@@ -206,15 +207,15 @@ func (s *Stream) validate(sites []string) error {
 	homes := len(s.homes(sites, 0))
 	switch {
 	case !(s.Rate >= 0 && s.Rate <= maxRate):
-		return invalid("rate", "give a number from 0 to %.0f", maxRate)
+		return field.Invalid("rate", "give a number from 0 to %.0f", maxRate)
 	case !slices.Contains(allOps, s.Op):
-		return invalid("op", "%q is not one of %v", s.Op, allOps)
+		return field.Invalid("op", "%q is not one of %v", s.Op, allOps)
 	case homes == 0:
-		return invalid("home", "%q means no site; use own, other, any or one of %v", s.Home, sites)
+		return field.Invalid("home", "%q means no site; use own, other, any or one of %v", s.Home, sites)
 	case !(0 <= s.Span[0] && s.Span[0] < s.Span[1] && s.Span[1] <= 1):
-		return invalid("span", "give [lo, hi] with 0 <= lo < hi <= 1")
+		return field.Invalid("span", "give [lo, hi] with 0 <= lo < hi <= 1")
 	case !(s.Skew >= 0 && s.Skew <= 10):
-		return invalid("skew", "give a number from 0 to 10")
+		return field.Invalid("skew", "give a number from 0 to 10")
 	}
 	_, rows := s.slice()
 	least, most := 1, min(rows*homes, MaxTxnKeys)
@@ -227,7 +228,7 @@ func (s *Stream) validate(sites []string) error {
 		least = 2
 	}
 	if s.Keys < least || s.Keys > most {
-		return invalid("keys", "%s of these %d rows a site takes at least %d and at most %d, not %d",
+		return field.Invalid("keys", "%s of these %d rows a site takes at least %d and at most %d, not %d",
 			s.Op, rows, least, most, s.Keys)
 	}
 	return nil
@@ -238,7 +239,7 @@ func (w *Workload) checkMoney() error {
 	for i, p := range w.Phases {
 		for j, s := range p.Streams {
 			if s.Table.Money && (s.Op == Put || s.Op == Batch || s.Op == Update) {
-				return invalid(fmt.Sprintf("phases[%d].streams[%d].op", i, j),
+				return field.Invalid(fmt.Sprintf("phases[%d].streams[%d].op", i, j),
 					"only transfer may write %s, whose total must not change", s.Table.Name)
 			}
 		}

@@ -1,4 +1,5 @@
-package workload
+// Package field reads YAML that people write. Each error is one line, and names the field at fault.
+package field
 
 import (
 	"errors"
@@ -18,41 +19,42 @@ type fieldError struct {
 
 func (e *fieldError) Error() string { return e.path + ": " + e.problem }
 
-func invalid(path, format string, args ...any) error {
+// Invalid returns the error of a field.
+func Invalid(path, format string, args ...any) error {
 	return &fieldError{path, fmt.Sprintf(format, args...)}
 }
 
-// within puts parent in front of the error's path.
-func within(parent string, err error) error {
+// Within puts parent in front of the error's path.
+func Within(parent string, err error) error {
 	if inner, ok := errors.AsType[*fieldError](err); ok {
 		return &fieldError{parent + "." + inner.path, inner.problem}
 	}
 	return &fieldError{parent, err.Error()}
 }
 
-// fields maps the keys of a YAML mapping to the variables that receive their values.
-type fields map[string]any
+// Targets maps the keys of a YAML mapping to the variables that receive their values.
+type Targets map[string]any
 
-// decode reads a mapping field by field, because the YAML library's errors give lines but no names.
-func decode(node *yaml.Node, into fields, required ...string) error {
+// Decode reads a mapping field by field, because the YAML library's errors give lines but no names.
+func Decode(node *yaml.Node, into Targets, required ...string) error {
 	known := strings.Join(slices.Sorted(maps.Keys(into)), ", ")
 	var given map[string]yaml.Node
 	if err := node.Decode(&given); err != nil {
-		return fmt.Errorf("want a mapping of %s (%s)", known, oneLine(err))
+		return fmt.Errorf("want a YAML map of %s (%s)", known, oneLine(err))
 	}
 	for _, name := range slices.Sorted(maps.Keys(given)) {
 		target, ok := into[name]
 		if !ok {
-			return invalid(name, "no such field; the fields are %s", known)
+			return Invalid(name, "no such field; the fields are %s", known)
 		}
 		value := given[name]
 		if err := value.Decode(target); err != nil {
-			return invalid(name, "%s", oneLine(err))
+			return Invalid(name, "%s", oneLine(err))
 		}
 	}
 	for _, name := range required {
 		if _, ok := given[name]; !ok {
-			return invalid(name, "this field is required")
+			return Invalid(name, "this field is required")
 		}
 	}
 	return nil
