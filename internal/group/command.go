@@ -82,6 +82,9 @@ type (
 		Attempt    uint8
 		Txn        *kv.Txn  // clipped to this part
 		Everywhere keys.Set // the keys of all parts, so that anyone can finish the job
+		// Others is the sum of the votes on all the other keys, if the leader has heard them. This vote
+		// then decides, and the entry resolves the transaction here as well.
+		Others *Outcome
 	}
 	// Refuse makes sure that a request never takes effect on Keys, unless it already has.
 	Refuse struct {
@@ -235,6 +238,7 @@ func (p *Prepare) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Attempt)
 	codec.Required(c, &p.Txn)
 	p.Everywhere.Code(c)
+	codec.Optional(c, &p.Others)
 }
 
 // Code implements codec.Value.

@@ -28,6 +28,12 @@ type Outcome struct {
 	Verdicts kv.Verdicts
 }
 
+// With adds other votes for a transaction to this one. One that is Done has the sum of them all.
+func (o Outcome) With(others Outcome) Outcome {
+	o.Revision, o.Verdicts = max(o.Revision, others.Revision), o.Verdicts.Combine(others.Verdicts)
+	return o
+}
+
 // Code implements codec.Value.
 func (o *Outcome) Code(c *codec.Coder) {
 	codec.Uint(c, &o.Status)
@@ -113,7 +119,11 @@ func (s *State) prepare(store kv.Writer, p *Prepare, stamp kv.Revision, f kv.Foo
 		vote.txn, vote.writes = p.Txn, f.Writes
 	}
 	s.ledger.add(vote)
-	return nil
+	if !vote.locked() || p.Others == nil {
+		return nil
+	}
+	outcome := vote.With(*p.Others)
+	return s.resolve(store, &Resolve{Request: p.ID(), Revision: outcome.Revision, Verdicts: outcome.Verdicts})
 }
 
 func (s *State) resolve(store kv.Writer, r *Resolve) error {
@@ -167,6 +177,14 @@ func (s *State) LocksAgainst(f kv.Footprint) []*Vote {
 
 // Locks returns the votes that hold locks. The caller must not keep the slice.
 func (s *State) Locks() []*Vote { return s.ledger.locks }
+
+// Voted returns the keys of each of the group's votes on a request.
+func (s *State) Voted(id RequestID) (sets []keys.Set) {
+	for _, vote := range s.ledger.votesOn(id) {
+		sets = append(sets, vote.Keys)
+	}
+	return sets
+}
 
 // LockedBy reports whether a request holds the lock on all of set.
 func (s *State) LockedBy(id RequestID, set keys.Set) bool {

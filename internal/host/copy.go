@@ -259,3 +259,8 @@ func (c *localCopy) Evaluate(heavy bool, work func(serve.Store) (wire.Reply, err
 
 // Recover implements serve.Env.
 func (c *localCopy) Recover(vote *group.Vote) { c.host.coordinator.Recover(vote, func() {}) }
+
+// Await implements serve.Env.
+func (c *localCopy) Await(id group.RequestID, on keys.Set, done func(group.Outcome)) {
+	c.host.coordinator.Await(id, on, done)
+}

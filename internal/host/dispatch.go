@@ -18,7 +18,7 @@ const maxDescriptors = 256
 func (h *Host) receiveRequest(from plan.NodeID, request *wire.Request, late time.Duration) {
 	switch body := request.Body.(type) {
 	case *wire.Delegate:
-		h.coordinator.Delegated(from, request.Call, body.Txn)
+		h.coordinator.Delegated(from, request.Call, body)
 	case *wire.Probe:
 		reply := wire.Reply{Disposition: wire.Moved}
 		if c := h.copies.byID[body.Group]; c != nil {

@@ -59,6 +59,24 @@ func (r *Replica) Barrier(set keys.Set) *Entry {
 	return r.tail.newestWrite(set, upTo)
 }
 
+// FirstToKnow reports whether this copy leads, and so far as it does, is the first to know what is
+// stable after the last direct entry. Without Reads, it may have been deposed unawares.
+func (r *Replica) FirstToKnow() bool { return r.established() }
+
+// Unrevealed reports whether nobody can know yet that an entry of the tail is stable, unless this
+// copy has been deposed.
+func (r *Replica) Unrevealed(e *Entry) bool {
+	return r.established() && e.Index > max(r.log.Header().Stable, r.tail.direct)
+}
+
+// Writing reports whether an entry of the tail writes or locks any of set.
+func (r *Replica) Writing(set keys.Set) bool { return r.tail.newestWrite(set, math.MaxUint64) != nil }
+
+// Next returns the position that a leader's next proposal will have.
+func (r *Replica) Next() group.Position {
+	return group.Position{Term: r.Term(), Index: r.tail.last() + 1}
+}
+
 // Remaining guesses how much longer an entry of the tail will take to be applied.
 func (r *Replica) Remaining(e *Entry) time.Duration { return r.window - r.node.Clock.Since(e.At) }
 

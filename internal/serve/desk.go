@@ -52,6 +52,7 @@ type Call struct {
 	renewedAt  clock.Instant // when its sender last sent it again
 	parkedAt   clock.Instant // zero unless it waits for a lock
 	underTruce bool          // a truce held it when it was last started
+	unproven   *wire.Proof   // it is being answered firsthand, with no lease
 	nextHop    plan.NodeID
 	forwarded  uint64
 	probes     []uint64
@@ -75,6 +76,8 @@ type Env interface {
 	Obey(wire.Body) wire.Reply
 	// Recover finishes a transaction whose lock has been held for too long.
 	Recover(*group.Vote)
+	// Await passes done the sum of the votes on some keys, once they have been cast. It may give up.
+	Await(id group.RequestID, on keys.Set, done func(group.Outcome))
 	// Served is told of each call that has been answered.
 	Served(*Call, *wire.Reply)
 }
@@ -85,18 +88,21 @@ type Desk struct {
 	replica *replica.Replica
 	env     Env
 
-	calls  []*Call // includes some that have ended, until the next tick
-	reads  reads
-	writes writes
-	truces truces
-	sweep  strain.Sweep
+	calls     []*Call // includes some that have ended, until the next tick
+	reads     reads
+	writes    writes
+	truces    truces
+	recent    recent
+	firsthand firsthand
+	pursuits  map[group.RequestID]*pursuit
+	sweep     strain.Sweep
 
 	appliedAt clock.Instant // when the replica last applied an entry
 }
 
 // NewDesk returns the desk of a replica.
 func NewDesk(node *replica.Node, r *replica.Replica, env Env) *Desk {
-	return &Desk{node: node, replica: r, env: env}
+	return &Desk{node: node, replica: r, env: env, recent: recent{above: r.State().LastWrite}}
 }
 
 // Take accepts a call whose keys are all in the group.
@@ -153,7 +159,15 @@ func (d *Desk) start(c *Call) {
 		d.writes.enter(c)
 		d.write(c, body.Request)
 	case *wire.Read, *wire.Confirm, *wire.Canvass:
-		d.readLatest(c)
+		if isFirsthand(body) {
+			d.readFirsthand(c)
+		} else {
+			d.readLatest(c)
+		}
+	case *wire.Await:
+		d.awaitVote(c, body)
+	case *wire.Vouch:
+		d.vouch(c, body.Proof)
 	case *wire.Truce:
 		d.noteTruce(c, body)
 	case *wire.Recount, *wire.Replay:
@@ -178,7 +192,7 @@ func (d *Desk) holds(c *Call) bool {
 }
 
 func (d *Desk) abandonRound(c *Call) {
-	c.round++
+	c.round, c.unproven = c.round+1, nil
 	d.writes.unpark(c, d.node.Clock.Now())
 	if c.forwarded != 0 {
 		d.node.Out.Cancel(c.forwarded)
@@ -263,6 +277,11 @@ func (d *Desk) forwardToLeader(c *Call) {
 // Applied must follow each entry that the replica applies.
 func (d *Desk) Applied(e *replica.Entry) {
 	d.appliedAt = d.node.Clock.Now()
+	if d.isReadFirsthand() {
+		d.recent.note(d.replica.State(), e)
+	} else {
+		d.recent.forget(d.replica.State())
+	}
 	if request, ok := e.Command.(group.Request); ok {
 		d.writeApplied(request, e.Footprint)
 	}
@@ -280,6 +299,10 @@ func (d *Desk) LeaderChanged() {
 	d.each(func(c *Call) {
 		switch c.Request.Body.(type) {
 		case *wire.Read, *wire.Confirm, *wire.Canvass:
+			if isFirsthand(c.Request.Body) {
+				d.start(c)
+			}
+		case *wire.Vouch:
 		default:
 			d.start(c)
 		}
@@ -288,6 +311,7 @@ func (d *Desk) LeaderChanged() {
 
 // Close hands back every call. The replica is about to go.
 func (d *Desk) Close() {
+	d.pursuits = nil
 	d.each(func(c *Call) {
 		d.drop(c)
 		d.env.Redispatch(c)
@@ -329,6 +353,8 @@ func (d *Desk) Tick() bool {
 	})
 	d.reads.sweep()
 	d.tendTruces()
+	d.forgetPursuits()
+	d.prove()
 	if d.replica.Leads() {
 		d.chaseLocks()
 	}
@@ -336,7 +362,8 @@ func (d *Desk) Tick() bool {
 }
 
 func (d *Desk) busy() bool {
-	return len(d.calls) > 0 || len(d.truces.byReader) > 0 || (d.replica.Leads() && len(d.replica.State().Locks()) > 0)
+	locks := d.replica.Leads() && len(d.replica.State().Locks()) > 0
+	return locks || len(d.calls) > 0 || len(d.truces.byReader) > 0 || len(d.pursuits) > 0 || d.isReadFirsthand()
 }
 
 // A waiter is a call in one round. It is void once the call has ended or been started again.

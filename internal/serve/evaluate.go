@@ -20,14 +20,20 @@ type Store interface {
 }
 
 func (d *Desk) evaluate(c *Call, work func(Store) (wire.Reply, error)) {
-	set := c.Footprint.All
-	heavy := len(set) > lightKeys || slices.ContainsFunc(set, func(s keys.Span) bool { return !s.IsPoint() })
+	d.evaluateOn(c, c.Footprint.All, work)
+}
+
+// evaluateOn answers a call with the result of work that reads some spans.
+func (d *Desk) evaluateOn(c *Call, spans []keys.Span, work func(Store) (wire.Reply, error)) {
+	heavy := len(spans) > lightKeys || slices.ContainsFunc(spans, func(s keys.Span) bool { return !s.IsPoint() })
+	leader, unproven := d.replica.Leader(), c.unproven
 	if heavy {
 		d.abandonRound(c)
 		c.retryAt = c.Arrived.Add(2 * lifetime) // doing it again would only be slower
 	}
 	from, request := c.From, c.Request.Call
 	d.env.Evaluate(heavy, work, func(reply wire.Reply) {
+		reply.Leader, reply.Unproven = leader, unproven
 		if c.desk == d {
 			d.finish(c, reply)
 		} else {
@@ -66,20 +72,30 @@ func replay(body *wire.Replay) func(Store) (wire.Reply, error) {
 	}
 }
 
-// confirm turns a refusal into Done if no key has changed since it was seen.
-func confirm(body *wire.Confirm, reply wire.Reply, upTo kv.Revision) func(Store) (wire.Reply, error) {
-	return func(store Store) (wire.Reply, error) {
-		for _, piece := range body.Seen {
-			if piece.At >= upTo {
-				continue
-			}
-			for _, span := range body.Keys.Within(piece.Span) {
-				if changed, err := store.Changed(span, piece.At, upTo); changed || err != nil {
-					return reply, err
-				}
+// confirm answers whether any key has changed since it was seen.
+func (d *Desk) confirm(c *Call, body *wire.Confirm) {
+	state := d.replica.State()
+	upTo := state.LastWrite
+	doubts := d.recent.doubts(body, upTo)
+	if len(doubts) == 0 {
+		d.finish(c, d.survey(c, group.Done))
+		return
+	}
+	reply := d.survey(c, group.Refused)
+	spans := make([]keys.Span, len(doubts))
+	for i, piece := range doubts {
+		if spans[i] = piece.Span; piece.At < state.Horizon { // the evidence may have been collected
+			d.finish(c, reply)
+			return
+		}
+	}
+	d.evaluateOn(c, spans, func(store Store) (wire.Reply, error) {
+		for _, piece := range doubts {
+			if changed, err := store.Changed(piece.Span, piece.At, upTo); changed || err != nil {
+				return reply, err
 			}
 		}
 		reply.Outcome.Status, reply.Commits = group.Done, nil
 		return reply, nil
-	}
+	})
 }

@@ -1,11 +1,12 @@
 package serve
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/group"
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
 
 // Writers that want the same keys queue at the leader, outside the log, oldest first. A transaction
@@ -28,7 +29,11 @@ const (
 func (d *Desk) giveWay(c *Call, age group.Age) bool {
 	prepare, prepares := requestOf(c).(*group.Prepare)
 	if prepares && d.replica.State().Doomed(d.node.Store, prepare) {
-		d.finish(c, wire.Reply{Outcome: group.Outcome{Status: group.Refuted}})
+		for _, other := range d.writes.byID[prepare.ID()] {
+			if requestOf(other) == nil || other == c { // other leaders that await the vote hear too
+				d.finish(other, status(group.Refuted))
+			}
+		}
 		if c.Held > 0 && len(c.Footprint.All) > 1 {
 			d.wake(c.Footprint.All) // it has left more queues than the one that is moving
 		}
@@ -49,24 +54,37 @@ func (d *Desk) giveWay(c *Call, age group.Age) bool {
 		return false
 	}
 	d.writes.park(c, d.node.Clock.Now())
+	if prepares {
+		d.pursue(prepare.ID(), c.Footprint.All, prepare.Everywhere)
+	}
 	return true
 }
 
-// locked reports whether an entry proposed now for a call would meet another's lock.
+// locked reports whether an entry proposed now for a call would meet others' locks, and if so starts
+// to find out when they can go.
 func (d *Desk) locked(c *Call) bool {
+	var holders []group.Vote
 	id := requestOf(c).ID()
 	for _, lock := range d.replica.State().LocksAgainst(c.Footprint) {
 		if lock.Request != id && !d.resolving(lock.Request) {
-			return true
+			holders = append(holders, *lock)
 		}
 	}
 	for e := range d.replica.Preparing(c.Footprint.All) {
-		holder := e.Command.(*group.Prepare).ID()
-		if holder != id && group.Conflict(e.Footprint, c.Footprint) && !d.resolving(holder) {
-			return true
+		p := e.Command.(*group.Prepare)
+		if p.Others == nil && p.ID() != id && group.Conflict(e.Footprint, c.Footprint) && !d.resolving(p.ID()) {
+			holders = append(holders, group.Vote{Request: p.ID(), Keys: e.Footprint.All, Everywhere: p.Everywhere})
 		}
 	}
-	return false
+	slices.SortFunc(holders, func(a, b group.Vote) int { return compareVotes(&a, &b) })
+	for _, holder := range holders {
+		d.pursue(holder.Request, holder.Keys, holder.Everywhere)
+	}
+	return len(holders) > 0
+}
+
+func compareVotes(a, b *group.Vote) int {
+	return cmp.Or(a.Request.Compare(b.Request), cmp.Compare(a.Keys[0].Start, b.Keys[0].Start))
 }
 
 func (d *Desk) resolving(id group.RequestID) bool {

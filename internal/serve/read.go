@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -226,25 +225,14 @@ func (d *Desk) evaluateLatest(c *Call) {
 		switch oneKey := len(set) == 1 && set[0].IsPoint(); {
 		case len(state.LocksAgainst(c.Footprint)) == 0:
 			d.evaluate(c, read(body.Txn, state.Revision, d.replica.Header(set)))
-		case oneKey && c.Held < lockPatience: // many keys might never all be free at once
+		case oneKey && c.Held < lockPatience && !body.Firsthand: // many keys might never all be free at once
 			d.writes.park(c, d.node.Clock.Now())
 			c.retryAt = min(c.retryAt, d.node.Clock.Now().Add(lockPatience-c.Held))
 		default:
 			d.finish(c, d.survey(c, group.Refused))
 		}
 	case *wire.Confirm:
-		since := state.Revision
-		for _, piece := range body.Seen {
-			since = min(since, piece.At)
-		}
-		switch {
-		case state.LastWrite <= since:
-			d.finish(c, d.survey(c, group.Done))
-		case state.Horizon > since: // the evidence may have been collected
-			d.finish(c, d.survey(c, group.Refused))
-		default:
-			d.evaluate(c, confirm(body, d.survey(c, group.Refused), state.LastWrite))
-		}
+		d.confirm(c, body)
 	case *wire.Canvass:
 		d.canvass(c, body)
 	}
@@ -253,10 +241,12 @@ func (d *Desk) evaluateLatest(c *Call) {
 // survey returns a reply that says how the keys stand: at which floor, and under which locks.
 func (d *Desk) survey(c *Call, verdict group.Status) wire.Reply {
 	state, reply := d.replica.State(), status(verdict)
+	reply.Leader, reply.Unproven = d.replica.Leader(), c.unproven
+	if isFirsthand(c.Request.Body) {
+		reply.Coming = d.coming(c.Footprint.All)
+	}
 	locks := state.LocksAgainst(c.Footprint)
-	slices.SortFunc(locks, func(a, b *group.Vote) int {
-		return cmp.Or(a.Request.Compare(b.Request), cmp.Compare(a.Keys[0].Start, b.Keys[0].Start))
-	})
+	slices.SortFunc(locks, compareVotes)
 	if locks = slices.Compact(locks); len(locks) > maxListed {
 		return reply
 	}
@@ -288,15 +278,17 @@ func (d *Desk) canvass(c *Call, body *wire.Canvass) {
 	vote, known := d.replica.State().Canvass(body.Request, body.Keys)
 	if known && vote.Status == 0 {
 		for e := range d.replica.InFlight(body.Request) {
-			d.await(c, e.Position, func() { d.evaluateLatest(c) })
-			return
+			if !d.replica.Unrevealed(e) {
+				d.await(c, e.Position, func() { d.evaluateLatest(c) })
+				return
+			}
 		}
 	}
 	if !known {
 		d.finish(c, wire.Reply{Failure: kv.Compacted})
 		return
 	}
-	d.finish(c, wire.Reply{Outcome: vote})
+	d.finish(c, wire.Reply{Outcome: vote, Unproven: c.unproven})
 }
 
 // readPast reads at a revision. That needs no lease, only a state in which nothing at or below the

@@ -27,11 +27,22 @@ func requestOf(c *Call) group.Request {
 	return nil
 }
 
+// idOf returns the request whose outcome a call waits for, if it is such a call.
+func idOf(c *Call) (group.RequestID, bool) {
+	switch body := c.Request.Body.(type) {
+	case *wire.Propose:
+		return body.Request.ID(), true
+	case *wire.Await:
+		return body.Request, true
+	}
+	return group.RequestID{}, false
+}
+
 func (w *writes) enter(c *Call) {
 	if w.byID == nil {
 		w.byID = make(map[group.RequestID][]*Call)
 	}
-	if id := requestOf(c).ID(); !slices.Contains(w.byID[id], c) {
+	if id, _ := idOf(c); !slices.Contains(w.byID[id], c) {
 		w.byID[id] = append(w.byID[id], c)
 	}
 }
@@ -56,17 +67,17 @@ func (w *writes) repeats(c *Call) bool {
 }
 
 func (w *writes) leave(c *Call) {
-	request := requestOf(c)
-	if request == nil {
+	id, waits := idOf(c)
+	if !waits {
 		return
 	}
-	calls := w.byID[request.ID()]
+	calls := w.byID[id]
 	switch i := slices.Index(calls, c); {
 	case i < 0:
 	case len(calls) == 1:
-		delete(w.byID, request.ID())
+		delete(w.byID, id)
 	default:
-		w.byID[request.ID()] = slices.Concat(calls[:i], calls[i+1:]) // somebody may be ranging over calls
+		w.byID[id] = slices.Concat(calls[:i], calls[i+1:]) // somebody may be ranging over calls
 	}
 }
 
@@ -127,8 +138,14 @@ func (d *Desk) write(c *Call, request group.Request) {
 		}
 	}
 	c.sent++
+	if prepare, ok := request.(*group.Prepare); ok {
+		if d.hides(c) || d.isWanted(c) {
+			d.pursue(prepare.ID(), c.Footprint.All, prepare.Everywhere)
+		}
+		request = d.lastVote(prepare, c.Footprint.All)
+	}
 	if _, unlocks := request.(*group.Resolve); !unlocks {
-		r.ProposeFor(c.From, request, c.Footprint)
+		r.ProposeFor(d.listener(c), request, c.Footprint)
 		return
 	}
 	r.Propose(request, c.Footprint)
@@ -189,11 +206,24 @@ func (d *Desk) wake(set keys.Set) {
 // writeApplied answers the calls that an entry has decided. Any copy does so, not only the leader.
 func (d *Desk) writeApplied(applied group.Request, footprint kv.Footprint) {
 	for _, c := range d.writes.byID[applied.ID()] {
-		if c.desk == d && !d.answerIfDecided(c, requestOf(c)) && d.replica.Leads() {
+		switch request := requestOf(c); {
+		case c.desk != d:
+		case request == nil:
+			d.start(c)
+		case !d.answerIfDecided(c, request) && d.replica.Leads():
 			d.start(c) // it met a lock
 		}
 	}
+	d.settle(applied.ID())
 	if _, plain := applied.(*group.Write); !plain {
 		d.wake(footprint.All)
 	}
+}
+
+// isWanted reports whether any other call waits for a call's keys.
+func (d *Desk) isWanted(c *Call) bool {
+	for range d.writes.parked.Overlapping(c.Footprint.All) {
+		return true
+	}
+	return false
 }

@@ -26,7 +26,11 @@ const (
 // poll collects votes on keys, and calls done with the outcome: Done if the transaction has
 // committed, and otherwise the refusal that stopped it.
 func (c *Coordinator) poll(job *route.Job, done func(group.Outcome, error)) {
-	sum := group.Outcome{Status: group.Done}
+	c.collect(job, group.Outcome{Status: group.Done}, done)
+}
+
+// collect adds votes to a sum, until they are all in or one shows the outcome by itself.
+func (c *Coordinator) collect(job *route.Job, sum group.Outcome, done func(group.Outcome, error)) {
 	job.Each = func(_ keys.Span, reply *wire.Reply) {
 		vote := reply.Outcome
 		if vote.Status != group.Prepared {
@@ -34,11 +38,22 @@ func (c *Coordinator) poll(job *route.Job, done func(group.Outcome, error)) {
 			done(vote, nil)
 			return
 		}
-		sum.Revision = max(sum.Revision, vote.Revision)
-		sum.Verdicts = sum.Verdicts.Combine(vote.Verdicts)
+		sum = sum.With(vote)
 	}
 	job.Done = func(err error) { done(sum, err) }
 	c.Router.Start(job)
+}
+
+// Await collects the votes on some keys as they are cast, for the leader of other keys. It calls done
+// with their sum, or with the outcome if one of them shows it, unless it gives up.
+func (c *Coordinator) Await(id group.RequestID, on keys.Set, done func(group.Outcome)) {
+	job := &route.Job{Keys: on, Origin: c.Self, Deadline: c.Clock.Now().Add(Timeout / 2)}
+	job.Body = func(span keys.Span) wire.Body { return &wire.Await{Request: id, Keys: on.Within(span)} }
+	c.collect(job, group.Outcome{Status: group.Prepared}, func(sum group.Outcome, err error) {
+		if err == nil && sum.Status != 0 {
+			done(sum)
+		}
+	})
 }
 
 // commit makes one attempt at a transaction across groups.

@@ -48,12 +48,13 @@ type Config struct {
 // A Coordinator is used from one goroutine.
 type Coordinator struct {
 	Config
-	tickets    tickets
-	lastBorn   kv.Revision
-	open       int
-	openBytes  int
-	timers     []timer
-	recovering map[group.RequestID]bool
+	tickets     tickets
+	lastBorn    kv.Revision
+	open        int
+	openBytes   int
+	timers      []timer
+	recovering  map[group.RequestID]bool
+	overlapping int // the reads whose rounds may overlap
 }
 
 type timer struct {
@@ -81,6 +82,8 @@ type operation struct {
 	age       group.Age
 	attempts  int
 	committed bool // only its answers are still to be read
+	mayMove   bool // it is a read that could still be delegated
+	firsthand bool // it is a read whose keys are so busy that it asks their leaders
 	size      int
 	done      func(kv.Result, error)
 }

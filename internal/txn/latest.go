@@ -1,8 +1,6 @@
 package txn
 
 import (
-	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -13,13 +11,18 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
 
+// A read of busy keys goes to ever more trouble. It asks the nearest copies, one round at a time; then
+// the leaders, in rounds that overlap; then for a truce as well; and at last it takes locks.
 const (
+	// Overlapping rounds begin whenever there is news, and otherwise this far apart.
+	roundsApart = 20 * time.Millisecond
+	// On average they are never closer than this. Local ones take no time, and must not spin.
+	roundsAtLeast = 10 * time.Millisecond
+	// A node lets this many reads overlap their rounds. With more, it is better off with fewer messages.
+	maxOverlapping = 64
+
 	// A read asks for a truce once it has been trying for this long, and again this often.
-	truceAfter = 400 * time.Millisecond
-	truceEvery = 300 * time.Millisecond
-	// A truce begins at the next multiple of this, so that many reads share one, and so that it has
-	// mostly reached all the leaders by then.
-	truceStretch = 800 * time.Millisecond
+	truceAfter = 300 * time.Millisecond
 	// If even that has not helped by now, it joins the queues for locks, in which nobody starves.
 	locksAfter = 3 * time.Second
 )
@@ -28,192 +31,216 @@ const (
 // first round also fetches the answers, so if nothing is in the way the second is the last.
 type reading struct {
 	*Coordinator
-	op      *operation
-	survey  survey
-	first   parts
-	stale   keys.Set // the spans whose answers from the first round may not do
+	op     *operation
+	survey survey
+	first  parts
+	stale  keys.Set // the spans whose answers from the first round may not do
+
+	jobs     []*route.Job // of the rounds under way
+	rounds   int          // how many those are
+	overlaps bool         // there may be more than one
+	news     bool         // the next round would know more than the last
+	waking   bool         // a timer is set
+	stopped  bool
+
 	began   clock.Instant
+	roundAt clock.Instant
 	truceAt clock.Instant // when it last asked for one
 }
 
 // readHere reads the latest state of any keys, as of one instant.
 func (c *Coordinator) readHere(op *operation) {
 	began := c.Clock.Now()
-	body := func(span keys.Span) wire.Body { return &wire.Read{Txn: op.txn.Clip(span)} }
+	body := func(span keys.Span) wire.Body { return &wire.Read{Txn: op.txn.Clip(span), Firsthand: op.firsthand} }
 	c.gather(op, op.footprint.All, body, func(got parts, err error) {
 		switch {
 		case err != nil:
 			c.fail(op, err)
-		case len(got) == 1 && !got[0].refused():
+		case len(got) == 1 && !got[0].refused() && got[0].reply.Unproven == nil:
 			c.concludeRead(op, got, 0)
 		default:
-			r := &reading{Coordinator: c, op: op, survey: survey{all: op.footprint.All, round: 1}, first: got, began: began}
-			r.judge(got)
+			r := &reading{Coordinator: c, op: op, survey: survey{all: op.footprint.All}, first: got, began: began}
+			first := r.survey.begin()
+			for _, p := range got {
+				r.see(first, p)
+			}
+			r.survey.end(first)
+			r.proceed()
 		}
 	})
 }
 
-// judge ends a round, and starts what comes next.
-func (r *reading) judge(got parts) {
-	for _, p := range got {
-		if p.refused() || len(p.reply.Locks) > 0 {
-			r.stale = keys.NewSet(append(slices.Clone(r.stale), p.span)...)
-		}
+func (r *reading) see(in *round, p part) {
+	if (p.refused() || len(p.reply.Locks) > 0) && !slices.Contains(r.stale, p.span) {
+		r.stale = keys.NewSet(append(slices.Clone(r.stale), p.span)...)
 	}
-	state, known := r.survey.conclude(got)
-	trying := r.Clock.Since(r.began)
-	switch {
-	case known:
-		r.endTruce()
-		r.fetch(state)
+	r.news = r.survey.see(in, p) || r.news
+}
+
+// proceed follows every reply and timer, and starts whatever comes next.
+func (r *reading) proceed() {
+	if r.stopped {
 		return
-	case trying > locksAfter && r.survey.round > 4:
-		r.endTruce()
+	}
+	trying := r.Clock.Since(r.began)
+	if found := r.survey.find(); found != nil {
+		r.stop()
+		r.vouch(found)
+		return
+	}
+	if trying > locksAfter && len(r.survey.ended) == keptRounds {
+		r.stop()
 		r.commit(r.op)
 		return
-	case trying >= truceAfter && (r.truceAt == 0 || r.Clock.Since(r.truceAt) > truceEvery):
-		stretch := clock.Revisions(truceStretch)
-		r.truceAt = r.Clock.Now()
-		r.truce(((r.op.age.Born+clock.Revisions(truceAfter))/stretch + 1) * stretch)
 	}
-	if time.Duration(r.survey.round-4)*10*time.Millisecond > trying {
-		r.after(0, r.confirm) // local rounds take no time, and must not spin
-	} else {
-		r.confirm()
-	}
-}
-
-// confirm runs a round: it asks every group what has changed, and canvasses the suspects' votes.
-func (r *reading) confirm() {
-	s := &r.survey
-	var got parts
-	var failed error
-	waiting := 1 + len(s.suspects)
-	done := func(err error) {
-		failed = cmp.Or(failed, err)
-		switch waiting--; {
-		case waiting > 0:
-		case failed != nil:
-			r.endTruce()
-			r.fail(r.op, failed)
-		default:
-			r.judge(got)
-		}
-	}
-	for _, x := range s.suspects {
-		r.canvass(x, done)
-	}
-	r.gather(r.op, s.all, s.confirmation, func(replies parts, err error) {
-		got = replies
-		done(err)
-	})
-}
-
-func (r *reading) canvass(x *suspect, done func(error)) {
-	set := x.unheard
-	if x.decidedIn != 0 {
-		done(nil)
+	if !r.overlaps && r.busy() && r.askLeaders() {
 		return
 	}
-	job := &route.Job{Keys: set, Origin: r.op.origin, Deadline: r.op.deadline}
-	job.Body = func(span keys.Span) wire.Body { return &wire.Canvass{Request: x.id, Keys: set.Within(span)} }
-	job.Each = func(span keys.Span, reply *wire.Reply) {
-		if reply.Failure == 0 {
-			r.survey.hear(x, set.Within(span), reply.Outcome)
+	if trying >= truceAfter && (r.truceAt == 0 || r.Clock.Since(r.truceAt) > truceAfter) {
+		r.truceAt = r.Clock.Now()
+		r.truce(r.op.age.Born + clock.Revisions(truceAfter))
+	}
+	if r.due() {
+		r.confirm()
+	}
+	if !r.waking && (r.overlaps || r.rounds == 0) {
+		r.waking = true
+		r.after(0, func() {
+			r.waking = false
+			r.proceed()
+		})
+	}
+}
+
+// due reports whether it is time for another round.
+func (r *reading) due() bool {
+	switch {
+	case time.Duration(r.survey.begun-4)*roundsAtLeast > r.Clock.Since(r.began):
+		return false // local rounds take no time, and must not spin
+	case !r.overlaps:
+		return r.rounds == 0
+	}
+	return r.rounds < keptRounds && (r.news || r.Clock.Since(r.roundAt) >= roundsApart)
+}
+
+// busy reports whether the keys may change too often for any but their leaders to find them still:
+// the second round has failed, or the first has met a lock.
+func (r *reading) busy() bool {
+	locked := func(seen sighting) bool { return len(seen.reply.Locks) > 0 }
+	failed := r.survey.begun > 1 && (r.news || r.rounds == 0)
+	return r.op.firsthand || failed || slices.ContainsFunc(r.survey.latest, locked)
+}
+
+// askLeaders sends all further rounds to the leaders. If those are all in one other site, it hands
+// the whole read to a node there instead, and reports true.
+func (r *reading) askLeaders() (delegated bool) {
+	r.op.firsthand = true
+	roster, leader := r.Peers.Roster(), r.survey.latest[0].reply.Leader
+	elsewhere := func(seen sighting) bool {
+		return seen.reply.Leader == 0 || roster.SiteOf(seen.reply.Leader) != roster.SiteOf(leader)
+	}
+	together := !slices.ContainsFunc(r.survey.latest, elsewhere)
+	if r.op.mayMove && together && roster.SiteOf(leader) != roster.SiteOf(r.Self) && !r.Peers.Suspect(leader) {
+		r.stop()
+		r.Peers.Watch(leader)
+		r.delegate(r.op, leader)
+		return true
+	}
+	if !r.overlaps && r.overlapping < maxOverlapping {
+		r.overlaps, r.news = true, true
+		r.overlapping++
+	}
+	return false
+}
+
+// stop ends the rounds and the truce.
+func (r *reading) stop() {
+	r.stopped = true
+	for _, job := range r.jobs {
+		job.Cancel()
+	}
+	if r.overlaps {
+		r.overlapping--
+	}
+	if r.truceAt != 0 {
+		r.truce(0)
+	}
+}
+
+// confirm begins a round: it asks every group what has changed, and canvasses the suspects' votes.
+func (r *reading) confirm() {
+	s, firsthand := &r.survey, r.op.firsthand
+	this, suspects := s.begin(), s.inTheWay()
+	r.rounds, r.news, r.roundAt = r.rounds+1, false, r.Clock.Now()
+	waiting := 1 + len(suspects)
+	done := func(job *route.Job, err error) {
+		r.jobs = slices.DeleteFunc(r.jobs, func(other *route.Job) bool { return other == job })
+		if waiting--; waiting == 0 {
+			r.rounds--
 		}
-		if x.decidedIn != 0 || x.shortIn == r.survey.round {
-			job.Cancel()
-			done(nil)
+		if err != nil && !r.stopped {
+			r.stop()
+			r.fail(r.op, harmless(err))
+		}
+		r.proceed()
+	}
+	for _, x := range suspects {
+		r.canvass(this, x, done)
+	}
+	job := r.job(s.all)
+	job.Body = func(span keys.Span) wire.Body {
+		confirm := s.confirmation(this, span)
+		confirm.Firsthand = firsthand
+		return confirm
+	}
+	job.Each = func(span keys.Span, reply *wire.Reply) {
+		if r.see(this, part{span, reply}); r.news {
+			r.proceed()
 		}
 	}
-	job.Done = func(err error) { done(harmless(err)) }
+	job.Done = func(err error) {
+		if err == nil {
+			s.end(this)
+		}
+		done(job, err)
+	}
 	r.Router.Start(job)
 }
 
+func (r *reading) job(set keys.Set) *route.Job {
+	job := &route.Job{Keys: set, Origin: r.op.origin, Deadline: r.op.deadline}
+	r.jobs = append(r.jobs, job)
+	return job
+}
+
+func (r *reading) canvass(in *round, x *suspect, done func(*route.Job, error)) {
+	set, firsthand := x.unheard, r.op.firsthand
+	job := r.job(set)
+	job.Body = func(span keys.Span) wire.Body {
+		return &wire.Canvass{Request: x.id, Keys: set.Within(span), Firsthand: firsthand}
+	}
+	job.Each = func(span keys.Span, reply *wire.Reply) {
+		if reply.Failure == 0 {
+			r.news = r.survey.hear(in, x, set.Within(span), part{span, reply}) || r.news
+		}
+		if x.decidedIn != 0 || x.shortIn >= in.number {
+			job.Cancel()
+			done(job, nil)
+		}
+	}
+	job.Done = func(err error) { done(job, err) }
+	r.Router.Start(job)
+}
+
+// truce asks the leaders to hold back the writers that are born after a revision. Zero ends that.
 func (r *reading) truce(from kv.Revision) {
-	all, alone := r.survey.all, len(r.survey.last) == 1
+	all, alone := r.survey.all, len(r.survey.latest) == 1
 	r.Router.Start(&route.Job{
-		Keys: all, Origin: r.op.origin, Deadline: r.Clock.Now().Add(truceEvery),
+		Keys: all, Origin: r.op.origin, Deadline: r.Clock.Now().Add(truceAfter),
 		Body: func(span keys.Span) wire.Body {
 			return &wire.Truce{Reader: r.op.age, Keys: all.Within(span), From: from, Alone: alone}
 		},
 		Each: func(keys.Span, *wire.Reply) {},
 		Done: func(error) {},
 	})
-}
-
-func (r *reading) endTruce() {
-	if r.truceAt != 0 {
-		r.truce(0)
-	}
-}
-
-// fetch reads what the first round did not, from the versions that make up the state found.
-func (r *reading) fetch(state parts) {
-	var read parts
-	var pieces []wire.Piece
-	var header kv.Revision
-	for _, p := range r.first {
-		if !r.stale.Touches(p.span) {
-			read = append(read, p)
-			continue
-		}
-		for _, seen := range state.within(p.span) {
-			header = max(header, r.survey.header(seen))
-			for _, piece := range r.survey.pieces(seen) {
-				if piece.Span = piece.Span.Intersect(p.span); r.survey.all.Touches(piece.Span) {
-					pieces = append(pieces, piece)
-				}
-			}
-		}
-	}
-	r.recountPieces(pieces, func(got parts, err error) {
-		switch {
-		case errors.Is(err, kv.ErrCompacted):
-			r.retry(r.op, r.readHere)
-		case err != nil:
-			r.fail(r.op, err)
-		default:
-			read = append(read, got...)
-			slices.SortFunc(read, compareParts)
-			r.Clock.Saw(header)
-			r.concludeRead(r.op, read, header)
-		}
-	})
-}
-
-func (r *reading) recountPieces(pieces []wire.Piece, done func(parts, error)) {
-	var all parts
-	var failed error
-	waiting, size := len(pieces), 0
-	if waiting == 0 {
-		done(nil, nil)
-	}
-	for _, piece := range pieces {
-		body := func(span keys.Span) wire.Body { return &wire.Recount{Txn: r.op.txn.Clip(span), At: piece.At} }
-		r.gather(r.op, r.survey.all.Within(piece.Span), body, func(got parts, err error) {
-			for _, p := range got {
-				p.reply.Outcome.Revision = 0 // a floor may be ahead of every write
-				size += p.reply.Size()
-			}
-			if size > maxAnswerBytes {
-				err = kv.ErrTooLarge
-			}
-			if failed = cmp.Or(failed, err); failed == nil {
-				all = append(all, got...)
-			}
-			if waiting--; waiting == 0 {
-				done(all, failed)
-			}
-		})
-	}
-}
-
-func (c *Coordinator) concludeRead(op *operation, read parts, header kv.Revision) {
-	var verdicts kv.Verdicts
-	for _, p := range read {
-		verdicts = verdicts.Combine(p.reply.Outcome.Verdicts)
-		header = max(header, p.reply.Outcome.Revision)
-	}
-	c.conclude(op, verdicts, read.answers(), header)
 }

@@ -3,7 +3,6 @@ package txn
 import (
 	"errors"
 	"slices"
-	"sort"
 	"strings"
 	"time"
 
@@ -34,12 +33,6 @@ type part struct {
 func (p part) refused() bool { return p.reply.Outcome.Status == group.Refused }
 
 func compareParts(a, b part) int { return strings.Compare(a.span.Start, b.span.Start) }
-
-// within returns the parts that overlap span.
-func (p parts) within(span keys.Span) parts {
-	p = p[sort.Search(len(p), func(i int) bool { return p[i].span.End > span.Start }):]
-	return p[:sort.Search(len(p), func(i int) bool { return p[i].span.Start >= span.End })]
-}
 
 func (p parts) answers() []kv.Answers {
 	answers := make([]kv.Answers, len(p))
@@ -77,6 +70,7 @@ func (c *Coordinator) read(op *operation) {
 	if to := c.delegateFor(op); to != 0 {
 		c.delegate(op, to)
 	} else {
+		op.mayMove = true
 		c.readHere(op)
 	}
 }
@@ -110,6 +104,7 @@ func (c *Coordinator) delegateFor(op *operation) plan.NodeID {
 func (c *Coordinator) delegate(op *operation, to plan.NodeID) {
 	var call uint64
 	var ended, readingHere bool
+	op.mayMove = false
 	end := func(result kv.Result, err error) {
 		if !ended {
 			ended = true
@@ -126,7 +121,8 @@ func (c *Coordinator) delegate(op *operation, to plan.NodeID) {
 			c.readHere(&here)
 		}
 	}
-	call = c.Out.Call(to, wire.Request{Origin: c.Self, Body: &wire.Delegate{Txn: op.txn}}, func(reply *wire.Reply) {
+	body := &wire.Delegate{Txn: op.txn, Firsthand: op.firsthand}
+	call = c.Out.Call(to, wire.Request{Origin: c.Self, Body: body}, func(reply *wire.Reply) {
 		if reply.Result == nil {
 			readHere()
 		} else {
@@ -146,8 +142,8 @@ func (c *Coordinator) delegate(op *operation, to plan.NodeID) {
 }
 
 // Delegated coordinates a read for another node.
-func (c *Coordinator) Delegated(from plan.NodeID, call uint64, txn *kv.Txn) {
-	op := c.admit(txn, from, func(result kv.Result, err error) {
+func (c *Coordinator) Delegated(from plan.NodeID, call uint64, body *wire.Delegate) {
+	op := c.admit(body.Txn, from, func(result kv.Result, err error) {
 		if err != nil {
 			c.Out.Reply(from, call, wire.Reply{Disposition: wire.Busy})
 		} else {
@@ -159,6 +155,7 @@ func (c *Coordinator) Delegated(from plan.NodeID, call uint64, txn *kv.Txn) {
 	case len(op.footprint.All) == 0 || len(op.footprint.Writes) > 0:
 		c.fail(op, kv.ErrUnavailable)
 	default:
+		op.firsthand = body.Firsthand
 		c.readHere(op)
 	}
 }

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/shapeshift-kv/shapeshift/internal/group"
@@ -13,27 +14,135 @@ import (
 // A survey works out, round by round, what some keys held at one instant. It takes no lock and waits
 // for none, and no clock comes into it.
 //
-// A write takes effect when it is stable, and a transaction across groups when its last vote is. Each
-// round sees every group as it was at some instant of that round: its floor, and the locks on the
-// keys. So the state at an instant is known if no key changed between the rounds on either side of
-// it, and each lock's transaction is known to fall on one side: it was seen to be decided in a round
-// before the instant, or to lack a vote in a round after it.
+// A write takes effect when it is first known to be stable, and a transaction across groups when its
+// last vote is. Each round sees every group as it was at some instant after the round began: its
+// floor, and the locks on the keys. So the state at the beginning of a round is known if no key has
+// changed since it was seen before, and each lock's transaction is known to fall on one side: it was
+// seen to be decided before the round began, or to lack a vote after.
+//
+// Rounds may overlap. They are numbered as they begin, and those numbers are the survey's only time.
 type survey struct {
 	all       keys.Set
-	round     int   // the number of the one under way; the first is 1
-	last      parts // the replies of the round before
+	begun     int       // the number of the newest round
+	latest    sightings // of all the keys; empty until the first round has ended
+	ended     []*round  // the last few, which a canvass may yet make good
 	suspects  []*suspect
 	byRequest map[group.RequestID]*suspect
 }
 
-// A suspect is a transaction whose lock a survey has met.
+// keptRounds covers the rounds that can end while one canvass crosses an ocean and comes back.
+const keptRounds = 12
+
+// A round asks every group whether the keys are as they were last seen.
+type round struct {
+	number int
+	before sightings // the latest when it began
+	got    sightings
+}
+
+// A sighting is one group's reply in one round.
+type sighting struct {
+	part
+	round int
+	since int // the first round at whose beginning the keys are known to have been like this already
+}
+
+// sightings are in key order.
+type sightings []sighting
+
+func (all sightings) within(span keys.Span) sightings {
+	all = all[sort.Search(len(all), func(i int) bool { return all[i].span.End > span.Start }):]
+	return all[:sort.Search(len(all), func(i int) bool { return all[i].span.Start >= span.End })]
+}
+
+// A suspect is a transaction whose lock a survey has met, or has been told to expect.
 type suspect struct {
 	id        group.RequestID
 	unheard   keys.Set    // on which no vote for it has been seen
 	revision  kv.Revision // the highest that those seen have asked for
-	decidedIn int         // the round that showed its fate, or zero
+	decidedIn int         // the newest round when its fate became known, or zero
 	aborted   bool
-	shortIn   int // the last round in which some vote was yet to be cast
+	shortIn   int  // the newest round whose canvass found some vote yet to be cast
+	shortOn   part // that canvass's reply
+}
+
+// committedBefore reports whether it was known to have committed when a round began.
+func (x *suspect) committedBefore(round int) bool {
+	return x.decidedIn != 0 && x.decidedIn < round && !x.aborted
+}
+
+// A finding is the state of the keys at one instant.
+type finding struct {
+	state    sightings
+	round    int   // the state includes the transactions that had committed when this one began
+	evidence parts // the replies that are relied on for what had not happened yet
+}
+
+func (s *survey) begin() *round {
+	s.begun++
+	return &round{number: s.begun, before: s.latest}
+}
+
+// confirmation returns a round's request for the keys within a span.
+func (s *survey) confirmation(r *round, span keys.Span) *wire.Confirm {
+	confirm := &wire.Confirm{Keys: s.all.Within(span)}
+	for _, seen := range r.before.within(span) {
+		confirm.Seen = append(confirm.Seen, s.pieces(seen.part, r.number)...)
+	}
+	return confirm
+}
+
+// see takes in a reply to a round, and reports whether a round begun now would have a better chance.
+func (s *survey) see(r *round, p part) (news bool) {
+	seen := sighting{part: p, round: r.number, since: s.begun + 1}
+	if before := r.before.within(p.span); len(before) > 0 && !p.refused() {
+		seen.since = s.unchangedSince(before, r.number)
+	}
+	r.got = append(r.got, seen)
+	for _, commit := range p.reply.Commits {
+		done := group.Outcome{Status: group.Done, Revision: commit.Revision}
+		s.count(s.suspect(commit.Request, nil), nil, done)
+	}
+	for _, lock := range p.reply.Locks {
+		x := s.suspect(lock.Request, lock.Everywhere)
+		news = s.count(x, lock.Keys, group.Outcome{Status: group.Prepared, Revision: lock.Revision}) || news
+		s.pursue(x)
+	}
+	for _, lock := range p.reply.Coming {
+		s.pursue(s.suspect(lock.Request, lock.Everywhere))
+	}
+	i := slices.IndexFunc(s.latest, func(old sighting) bool { return old.span == p.span })
+	if i < 0 || s.latest[i].round > r.number {
+		return news
+	}
+	// A change is no news if an earlier round has brought it since this one began.
+	heard := s.latest[i].since > r.number && s.latest[i].reply.Floor == p.reply.Floor
+	s.latest = slices.Clone(s.latest) // the rounds under way keep theirs
+	s.latest[i] = seen
+	return news || (p.refused() && !heard)
+}
+
+// unchangedSince returns the since of a reply that confirms some sightings to a round. That round
+// took the writes of the transactions that it knew of for granted, and they are changes too.
+func (s *survey) unchangedSince(before sightings, round int) (since int) {
+	for _, seen := range before {
+		since = max(since, seen.since)
+		for _, lock := range seen.reply.Locks {
+			if x := s.byRequest[lock.Request]; x.committedBefore(round) {
+				since = max(since, x.decidedIn+1)
+			}
+		}
+	}
+	return since
+}
+
+// end follows the last reply to a round.
+func (s *survey) end(r *round) {
+	slices.SortFunc(r.got, func(a, b sighting) int { return compareParts(a.part, b.part) })
+	if !slices.EqualFunc(s.latest, r.got, func(a, b sighting) bool { return a.span == b.span }) {
+		s.latest = r.got // groups have split or merged
+	}
+	s.ended = append(s.ended[max(len(s.ended)-keptRounds+1, 0):], r)
 }
 
 func (s *survey) suspect(id group.RequestID, everywhere keys.Set) *suspect {
@@ -46,112 +155,125 @@ func (s *survey) suspect(id group.RequestID, everywhere keys.Set) *suspect {
 	return s.byRequest[id]
 }
 
-func (s *survey) meet(lock *wire.Lock) {
-	x := s.suspect(lock.Request, lock.Everywhere)
-	s.hear(x, lock.Keys, group.Outcome{Status: group.Prepared, Revision: lock.Revision})
+func (s *survey) pursue(x *suspect) {
 	if x.decidedIn == 0 && !slices.Contains(s.suspects, x) {
 		s.suspects = append(s.suspects, x)
 	}
 }
 
-// hear takes in a vote, or word that there is none yet.
-func (s *survey) hear(x *suspect, on keys.Set, vote group.Outcome) {
+// inTheWay returns the suspects that a round should canvass.
+func (s *survey) inTheWay() []*suspect {
+	s.suspects = slices.DeleteFunc(s.suspects, func(x *suspect) bool {
+		its := func(lock wire.Lock) bool { return lock.Request == x.id }
+		return x.decidedIn != 0 || !slices.ContainsFunc(s.latest, func(seen sighting) bool {
+			return slices.ContainsFunc(seen.reply.Locks, its) || slices.ContainsFunc(seen.reply.Coming, its)
+		})
+	})
+	return s.suspects
+}
+
+// hear takes in the reply to a round's canvass of some keys, and reports whether it decides anything.
+func (s *survey) hear(r *round, x *suspect, on keys.Set, p part) bool {
+	if p.reply.Outcome.Status != 0 {
+		return s.count(x, on, p.reply.Outcome)
+	}
+	if r.number > x.shortIn {
+		x.shortIn, x.shortOn = r.number, part{on[0], p.reply}
+	}
+	return false
+}
+
+// count takes in a vote, and reports whether it is the one that shows the transaction's fate.
+func (s *survey) count(x *suspect, on keys.Set, vote group.Outcome) bool {
 	if x.decidedIn != 0 {
-		return
+		return false
 	}
 	switch vote.Status {
-	case 0:
-		x.shortIn = s.round
 	case group.Prepared:
 		x.revision = max(x.revision, vote.Revision)
-		if x.unheard = x.unheard.Without(on); len(x.unheard) == 0 {
-			x.decidedIn = s.round
-		}
-	case group.Done:
-		x.revision, x.decidedIn = vote.Revision, s.round
-	default:
-		x.aborted, x.decidedIn = true, s.round
-	}
-}
-
-// conclude ends a round, whose canvasses have been heard. If the state at some instant is now known,
-// it returns the parts that show it.
-func (s *survey) conclude(got parts) (state parts, known bool) {
-	s.suspects = s.suspects[:0] // the next round canvasses only those that are still in the way
-	for _, p := range got {
-		for _, commit := range p.reply.Commits {
-			s.hear(s.suspect(commit.Request, nil), nil, group.Outcome{Status: group.Done, Revision: commit.Revision})
-		}
-		for i := range p.reply.Locks {
-			s.meet(&p.reply.Locks[i])
-		}
-	}
-	state, known = s.between(got)
-	if !known {
-		state, known = s.around(got)
-	}
-	if s.last = got; !known {
-		s.round++
-	}
-	return state, known
-}
-
-// between tries the instant at which this round began. A lone group needs no round before.
-func (s *survey) between(got parts) (parts, bool) {
-	if len(got) == 1 && s.clear(got, s.round, 0) {
-		return got, true
-	}
-	return got, s.round > 1 && !slices.ContainsFunc(got, part.refused) && s.clear(got, s.round, s.round)
-}
-
-// around tries the instant at which the last round saw one group, all the others having stood still
-// since before that round. That is what lets a read get past one key that never stands still.
-func (s *survey) around(got parts) (parts, bool) {
-	moving := slices.IndexFunc(s.last, part.refused)
-	if len(s.last) == 1 {
-		moving = 0
-	} else if s.round < 3 || moving < 0 || slices.ContainsFunc(s.last[moving+1:], part.refused) {
-		return nil, false
-	}
-	pivot := s.last[moving]
-	state := slices.Clone(got)
-	for i, p := range got {
-		switch {
-		case p.span == pivot.span:
-			state[i] = pivot
-		case p.refused() || p.span.Overlaps(pivot.span):
-			return nil, false
-		}
-	}
-	return state, s.clear(s.last, s.round-1, s.round) && s.clear(state, s.round-1, s.round)
-}
-
-// clear reports whether the transaction of every lock was decided before one round, or can be left
-// out because it never commits, or was short of a vote in another round.
-func (s *survey) clear(some parts, decidedBefore, shortIn int) bool {
-	for _, p := range some {
-		if p.reply.Floor == 0 {
+		if x.unheard = x.unheard.Without(on); len(x.unheard) > 0 {
 			return false
 		}
-		for _, lock := range p.reply.Locks {
-			x := s.byRequest[lock.Request]
-			decided := x.decidedIn != 0 && x.decidedIn < decidedBefore
-			if !decided && !x.aborted && (shortIn == 0 || x.shortIn != shortIn) {
-				return false
-			}
-		}
+	case group.Done:
+		x.revision = vote.Revision
+	default:
+		x.aborted = true
 	}
+	x.decidedIn = s.begun
 	return true
 }
 
-// includes reports whether a transaction was known to have committed before this round.
-func (s *survey) includes(x *suspect) bool {
-	return x.decidedIn != 0 && x.decidedIn < s.round && !x.aborted
+// find returns the state at some instant, or nil if none is known yet.
+func (s *survey) find() *finding {
+	for _, r := range slices.Backward(s.ended) {
+		if f := s.at(r); f != nil {
+			return f
+		}
+		if f := s.around(r); f != nil {
+			return f
+		}
+	}
+	return nil
+}
+
+// at tries the instant at which a round began. A lone group need not stand still: the instant is
+// then the one at which it was seen, and no canvass is known to have come after that.
+func (s *survey) at(r *round) *finding {
+	if len(r.got) == 1 {
+		if f := s.clear(r.got, r.number, s.begun+1); f != nil {
+			return f
+		}
+	}
+	if slices.ContainsFunc(r.got, func(seen sighting) bool { return seen.since > r.number }) {
+		return nil
+	}
+	return s.clear(r.got, r.number, r.number)
+}
+
+// around tries the instant at which one group was last seen before a round, all the others having
+// stood still since before it was asked. That lets a read get past one key that never stands still.
+func (s *survey) around(r *round) *finding {
+	moving := slices.MaxFunc(r.got, func(a, b sighting) int { return a.since - b.since })
+	before := r.before.within(moving.span)
+	if len(before) != 1 || before[0].span != moving.span {
+		return nil
+	}
+	pivot, state := before[0], slices.Clone(r.got)
+	for i, seen := range r.got {
+		if seen.span == pivot.span {
+			state[i] = pivot
+		} else if seen.since > pivot.round {
+			return nil
+		}
+	}
+	return s.clear(state, pivot.round, r.number)
+}
+
+// clear returns a finding if the transaction of every lock was decided before one round began, or
+// can be left out because it never commits, or was still short of a vote after another had begun.
+func (s *survey) clear(state sightings, decidedBefore, shortIn int) *finding {
+	var evidence parts
+	for _, seen := range state {
+		if seen.reply.Floor == 0 {
+			return nil
+		}
+		evidence = append(evidence, seen.part)
+		for _, lock := range seen.reply.Locks {
+			switch x := s.byRequest[lock.Request]; {
+			case x.aborted || x.committedBefore(decidedBefore):
+			case x.shortIn >= shortIn:
+				evidence = append(evidence, x.shortOn)
+			default:
+				return nil
+			}
+		}
+	}
+	return &finding{state: state, round: decidedBefore, evidence: evidence}
 }
 
 // pieces returns, in key order, the revisions at which a part's keys hold what it showed, together
-// with the writes of the transactions that the survey includes.
-func (s *survey) pieces(p part) []wire.Piece {
+// with the writes of the transactions that were known to have committed when a round began.
+func (s *survey) pieces(p part, round int) []wire.Piece {
 	floor := p.reply.Floor
 	if len(p.reply.Locks) == 0 {
 		return []wire.Piece{{Span: p.span, At: floor}}
@@ -159,7 +281,7 @@ func (s *survey) pieces(p part) []wire.Piece {
 	var locked []wire.Piece
 	for _, lock := range p.reply.Locks {
 		at := min(floor, lock.Revision-1)
-		if x := s.byRequest[lock.Request]; s.includes(x) {
+		if x := s.byRequest[lock.Request]; x.committedBefore(round) {
 			at = x.revision
 		}
 		for _, span := range lock.Writes.Within(p.span) {
@@ -177,22 +299,13 @@ func (s *survey) pieces(p part) []wire.Piece {
 	return slices.DeleteFunc(pieces, func(piece wire.Piece) bool { return !s.all.Touches(piece.Span) })
 }
 
-// header returns a revision that no version in a part's pieces is above.
-func (s *survey) header(p part) kv.Revision {
+// header returns a revision that no version in those pieces is above.
+func (s *survey) header(p part, round int) kv.Revision {
 	header := p.reply.Outcome.Revision
 	for _, lock := range p.reply.Locks {
-		if x := s.byRequest[lock.Request]; s.includes(x) {
+		if x := s.byRequest[lock.Request]; x.committedBefore(round) {
 			header = max(header, x.revision)
 		}
 	}
 	return header
-}
-
-// confirmation returns this round's request for the keys within a span.
-func (s *survey) confirmation(span keys.Span) wire.Body {
-	confirm := &wire.Confirm{Keys: s.all.Within(span)}
-	for _, p := range s.last.within(span) {
-		confirm.Seen = append(confirm.Seen, s.pieces(p)...)
-	}
-	return confirm
 }

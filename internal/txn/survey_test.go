@@ -40,8 +40,8 @@ func lock(key string, revision kv.Revision, everywhere ...string) wire.Lock {
 	return wire.Lock{Request: request, Revision: revision, Keys: on, Writes: on, Everywhere: points(everywhere...)}
 }
 
-// A round is what the groups say, and what the canvass of the transaction's other keys does.
-type round struct {
+// A script is what the groups say in a round, and what the canvass of the transaction's other keys does.
+type script struct {
 	got  parts
 	vote *group.Outcome
 }
@@ -55,83 +55,138 @@ func TestSurvey(t *testing.T) {
 
 	// Each survey must end with its last round and no sooner, and then read key c at the revision given.
 	for name, test := range map[string]struct {
-		rounds []round
+		rounds []script
 		at     kv.Revision
 	}{
-		"two groups need a second round": {at: floor, rounds: []round{
+		"two groups need a second round": {at: floor, rounds: []script{
 			{got: parts{still(left), still(right)}},
 			{got: parts{still(left), still(right)}},
 		}},
-		"one group may move if the others stand still on both sides of it": {at: floor, rounds: []round{
+		"one group may move if the others stand still on both sides of it": {at: floor, rounds: []script{
 			{got: parts{still(left), still(right)}},
 			{got: parts{still(left), moved(right)}},
 			{got: parts{still(left), moved(right)}},
 		}},
-		"two groups may not": {at: floor, rounds: []round{
+		"two groups may not": {at: floor, rounds: []script{
 			{got: parts{still(left), still(right)}},
 			{got: parts{moved(left), moved(right)}},
 			{got: parts{still(left), moved(right)}},
 			{got: parts{moved(left), still(right)}},
 			{got: parts{still(left), still(right)}},
 		}},
-		"a transaction that is short of a vote is left out": {at: 89, rounds: []round{
+		"a transaction that is short of a vote is left out": {at: 89, rounds: []script{
 			{got: parts{moved(left, outside), still(right)}},
 			{got: parts{still(left, outside), still(right)}, vote: noVoteYet},
 		}},
-		"and so is one that was refused": {at: 89, rounds: []round{
+		"and so is one that was refused": {at: 89, rounds: []script{
 			{got: parts{moved(left, outside), still(right)}},
 			{got: parts{still(left, outside), still(right)}, vote: refused},
 		}},
-		"one that has just been found to commit may have done so after the instant": {at: 130, rounds: []round{
+		"one that has just been found to commit may have done so after the instant": {at: 130, rounds: []script{
 			{got: parts{moved(left, outside), still(right)}},
 			{got: parts{still(left, outside), still(right)}, vote: prepared},
 			{got: parts{still(left, outside), still(right)}},
 		}},
-		"a canvass with no answer shows nothing": {at: 89, rounds: []round{
+		"a canvass with no answer shows nothing": {at: 89, rounds: []script{
 			{got: parts{moved(left, outside), still(right)}},
 			{got: parts{still(left, outside), still(right)}},
 			{got: parts{still(left, outside), still(right)}, vote: noVoteYet},
 		}},
-		"a new lock must be canvassed": {at: 89, rounds: []round{
+		"a new lock must be canvassed": {at: 89, rounds: []script{
 			{got: parts{still(left), still(right)}},
 			{got: parts{still(left, outside), still(right)}},
 			{got: parts{still(left, outside), still(right)}, vote: noVoteYet},
 		}},
-		"locks on all its keys show that it committed": {at: 120, rounds: []round{
+		"locks on all its keys show that it committed": {at: 120, rounds: []script{
 			{got: parts{moved(left, near), moved(right, far)}},
 			{got: parts{still(left, near), still(right, far)}},
 		}},
-		"so does a group that has resolved it": {at: 125, rounds: []round{
+		"so does a group that has resolved it": {at: 125, rounds: []script{
 			{got: parts{moved(left, near), resolved}},
 			{got: parts{still(left, near), still(right)}},
 		}},
-		"a lone group need not stand still": {at: 89, rounds: []round{
+		"a lone group need not stand still": {at: 89, rounds: []script{
 			{got: parts{moved(left, outside)}},
 			{got: parts{moved(left, outside)}, vote: noVoteYet},
 		}},
-		"locks that were not listed are in the way": {at: floor, rounds: []round{
+		"locks that were not listed are in the way": {at: floor, rounds: []script{
 			{got: parts{still(left), still(right)}},
 			{got: parts{still(left), crowded}},
 			{got: parts{still(left), still(right)}},
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := &survey{all: keys.Set{{Start: "a", End: "x"}}, round: 1}
-			var state parts
-			for i, r := range test.rounds {
-				if r.vote != nil {
-					s.hear(s.suspects[0], s.suspects[0].unheard, *r.vote)
+			s := newSurvey()
+			var found *finding
+			for i, played := range test.rounds {
+				r := s.begin()
+				if played.vote != nil {
+					canvass(s, r, played.vote)
 				}
-				var known bool
-				if state, known = s.conclude(r.got); known != (i == len(test.rounds)-1) {
-					t.Fatalf("round %d: known is %v", i+1, known)
+				if found = answer(s, r, played.got...); (found != nil) != (i == len(test.rounds)-1) {
+					t.Fatalf("round %d: found %v", i+1, found)
 				}
 			}
-			pieces := s.pieces(state[0])
+			pieces := s.pieces(found.state[0].part, found.round)
 			i := slices.IndexFunc(pieces, func(p wire.Piece) bool { return p.Span.Contains("c") })
 			if pieces[i].At != test.at || pieces[0].At != floor || pieces[len(pieces)-1].Span.End != left.End {
 				t.Errorf("got %v, want c at %d and the rest at the floor", pieces, test.at)
 			}
 		})
+	}
+}
+
+func newSurvey() *survey { return &survey{all: keys.Set{{Start: "a", End: "x"}}} }
+
+func answer(s *survey, r *round, got ...part) *finding {
+	for _, p := range got {
+		s.see(r, p)
+	}
+	s.end(r)
+	return s.find()
+}
+
+func canvass(s *survey, r *round, vote *group.Outcome) {
+	x := s.byRequest[request]
+	s.hear(r, x, x.unheard, part{reply: &wire.Reply{Outcome: *vote}})
+}
+
+func TestARoundShowsNothingOfWhatWasSeenAfterItBegan(t *testing.T) {
+	s := newSurvey()
+	answer(s, s.begin(), still(left), still(right))
+	second, third := s.begin(), s.begin()
+	if answer(s, second, moved(left), moved(right)) != nil || answer(s, third, moved(left), moved(right)) != nil {
+		t.Fatal("both groups had changed")
+	}
+	if answer(s, s.begin(), still(left), still(right)) == nil {
+		t.Error("nothing had changed since before the round began")
+	}
+}
+
+func TestALaterCanvassMakesARoundGood(t *testing.T) {
+	outside := lock("c", 90, "c", "z")
+	s := newSurvey()
+	answer(s, s.begin(), moved(left, outside), still(right))
+	second, third, fourth := s.begin(), s.begin(), s.begin()
+	if answer(s, third, still(left, outside), still(right)) != nil {
+		t.Fatal("the lock had not been canvassed")
+	}
+	if canvass(s, second, noVoteYet); s.find() != nil {
+		t.Fatal("that canvass may have been answered before the round began")
+	}
+	if canvass(s, fourth, noVoteYet); s.find() == nil {
+		t.Error("the vote was lacking after the round began")
+	}
+}
+
+func TestACommitThatARoundTookForGrantedIsAChange(t *testing.T) {
+	outside := lock("c", 90, "c", "z")
+	s := newSurvey()
+	answer(s, s.begin(), moved(left, outside), still(right))
+	second := s.begin()
+	answer(s, second, still(left, outside), moved(right))
+	canvass(s, second, prepared)
+	if answer(s, s.begin(), still(left), moved(right)) != nil {
+		t.Error("the transaction may have committed after the right group was seen")
 	}
 }

@@ -33,17 +33,29 @@ type (
 	Propose struct{ Request group.Request }
 
 	// Read evaluates a transaction that writes nothing, linearizably.
-	Read struct{ Txn *kv.Txn }
+	Read struct {
+		Txn       *kv.Txn
+		Firsthand bool // only the leader is to answer, which need not wait for writes in flight
+	}
 	// Confirm asks, linearizably, whether Keys are as they were Seen, and what locks they are under.
 	Confirm struct {
-		Keys keys.Set
-		Seen []Piece
+		Keys      keys.Set
+		Seen      []Piece
+		Firsthand bool
 	}
 	// Canvass asks, linearizably, for the vote on Keys, without forcing one.
 	Canvass struct {
+		Request   group.RequestID
+		Keys      keys.Set
+		Firsthand bool
+	}
+	// Await asks for the vote on Keys, once there is one.
+	Await struct {
 		Request group.RequestID
 		Keys    keys.Set
 	}
+	// Vouch asks whether a Proof is stable, once that is known.
+	Vouch struct{ Proof Proof }
 	// Truce asks a leader to keep the writers that were born after From off Keys, for a while.
 	Truce struct {
 		Reader group.Age
@@ -63,7 +75,10 @@ type (
 		Outcome group.Outcome
 	}
 	// Delegate asks a node to coordinate a read across groups, because it is nearer to them.
-	Delegate struct{ Txn *kv.Txn }
+	Delegate struct {
+		Txn       *kv.Txn
+		Firsthand bool
+	}
 	// Probe asks a voter for the newest entry in its log that concerns Keys.
 	Probe struct {
 		Group plan.GroupID
@@ -102,6 +117,13 @@ type Lock struct {
 	Everywhere keys.Set
 }
 
+// A Proof is an entry that a leader has yet to make. If it becomes stable, the leader has not been deposed now.
+type Proof struct {
+	Group plan.GroupID
+	Start string // of the group's span
+	Entry group.Position
+}
+
 // A Commit is a transaction across groups that has been resolved.
 type Commit struct {
 	Request  group.RequestID
@@ -113,7 +135,7 @@ var bodies = codec.NewUnion[Body](
 	reflect.TypeFor[Recount](), reflect.TypeFor[Replay](), reflect.TypeFor[Delegate](),
 	reflect.TypeFor[Probe](), reflect.TypeFor[Inspect](), reflect.TypeFor[Cut](),
 	reflect.TypeFor[Join](), reflect.TypeFor[Absorb](), reflect.TypeFor[Canvass](),
-	reflect.TypeFor[Truce](),
+	reflect.TypeFor[Truce](), reflect.TypeFor[Vouch](), reflect.TypeFor[Await](),
 )
 
 // Disposition says whether a request was dealt with.
@@ -138,13 +160,18 @@ type Reply struct {
 	Outcome group.Outcome
 	Floor   kv.Revision // Read and Confirm: the group's floor, or zero if there were too many Locks to list
 	Locks   []Lock
-	Commits []Commit // Read and Confirm, if Refused: the latest on these keys, which may be locks elsewhere
-	Answers kv.Answers
-	Applied group.Position    // Probe: the voter's, which the asker need then not wait to hear is stable
-	Newest  group.Position    // Probe
-	Groups  []plan.Descriptor // Moved
-	Result  *kv.Result        // Delegate
-	Status  *GroupStatus      // Inspect
+	Commits []Commit    // Read and Confirm, if Refused: the latest on these keys, which may be locks elsewhere
+	Coming  []Lock      // if Firsthand: the locks that are in flight, with only their Request and Everywhere
+	Leader  plan.NodeID // Read and Confirm: as far as the copy that answered knows
+	// Unproven is set by a leader that answers Firsthand with no lease. What it says has happened
+	// has, but that nothing more has is so only if this entry becomes stable.
+	Unproven *Proof
+	Answers  kv.Answers
+	Applied  group.Position    // Probe: the voter's, which the asker need then not wait to hear is stable
+	Newest   group.Position    // Probe
+	Groups   []plan.Descriptor // Moved
+	Result   *kv.Result        // Delegate
+	Status   *GroupStatus      // Inspect
 }
 
 // GroupStatus is a group as its leader sees it.
@@ -175,6 +202,12 @@ func (b *Confirm) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
 
 // Footprint implements Body.
 func (b *Canvass) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
+
+// Footprint implements Body.
+func (b *Await) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
+
+// Footprint implements Body.
+func (b *Vouch) Footprint() kv.Footprint { return only(b.Proof.Start) }
 
 // Footprint implements Body.
 func (b *Truce) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }

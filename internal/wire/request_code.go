@@ -25,6 +25,9 @@ func (m *Reply) Code(c *codec.Coder) {
 	codec.Int(c, &m.Floor)
 	codec.Values(c, &m.Locks)
 	codec.Values(c, &m.Commits)
+	codec.Values(c, &m.Coming)
+	codec.Uint(c, &m.Leader)
+	codec.Optional(c, &m.Unproven)
 	m.Answers.Code(c)
 	m.Newest.Code(c)
 	m.Applied.Code(c)
@@ -58,12 +61,16 @@ func (b *Propose) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
-func (b *Read) Code(c *codec.Coder) { codec.Required(c, &b.Txn) }
+func (b *Read) Code(c *codec.Coder) {
+	codec.Required(c, &b.Txn)
+	codec.Bool(c, &b.Firsthand)
+}
 
 // Code implements codec.Value.
 func (b *Confirm) Code(c *codec.Coder) {
 	b.Keys.Code(c)
 	codec.Values(c, &b.Seen)
+	codec.Bool(c, &b.Firsthand)
 }
 
 // Code implements codec.Value.
@@ -91,6 +98,23 @@ func (m *Commit) Code(c *codec.Coder) {
 func (b *Canvass) Code(c *codec.Coder) {
 	b.Request.Code(c)
 	b.Keys.Code(c)
+	codec.Bool(c, &b.Firsthand)
+}
+
+// Code implements codec.Value.
+func (b *Await) Code(c *codec.Coder) {
+	b.Request.Code(c)
+	b.Keys.Code(c)
+}
+
+// Code implements codec.Value.
+func (b *Vouch) Code(c *codec.Coder) { b.Proof.Code(c) }
+
+// Code implements codec.Value.
+func (p *Proof) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Group)
+	codec.String(c, &p.Start)
+	p.Entry.Code(c)
 }
 
 // Code implements codec.Value.
@@ -115,7 +139,10 @@ func (b *Replay) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
-func (b *Delegate) Code(c *codec.Coder) { codec.Required(c, &b.Txn) }
+func (b *Delegate) Code(c *codec.Coder) {
+	codec.Required(c, &b.Txn)
+	codec.Bool(c, &b.Firsthand)
+}
 
 // Code implements codec.Value.
 func (b *Probe) Code(c *codec.Coder) {

@@ -119,6 +119,11 @@ func (w *witness) record(p *process, state *group.State, command group.Command) 
 		writer = operationOf(c.Txn)
 	case *group.Prepare:
 		w.prepared[c.ID()] = operationOf(c.Txn)
+		if c.Others != nil {
+			w.counts["last vote"]++
+			outcome, _ := state.Outcome(c, c.Footprint().All)
+			writer, revision = w.prepared[c.ID()], outcome.Revision
+		}
 	case *group.Resolve:
 		writer, revision = w.prepared[c.Request], c.Revision
 	case *group.Refuse, *group.Split, *group.Merge, *group.Thaw, *group.Replan:

@@ -64,13 +64,23 @@ var bugs = []bug{
 	},
 	{
 		"skip-confirm", "txn/survey.go",
-		"s.round > 1 && !slices.ContainsFunc(got, part.refused) &&",
-		"",
+		"return seen.since > r.number",
+		"return false",
 	},
 	{
 		"leave-out-any-lock", "txn/survey.go",
-		"(shortIn == 0 || x.shortIn != shortIn)",
-		"shortIn == 0",
+		"case x.aborted || x.committedBefore(decidedBefore):",
+		"case x != nil:",
+	},
+	{
+		"deposed-leader-answers", "txn/fetch.go",
+		"case deposed:",
+		"case deposed && false:",
+	},
+	{
+		"last-vote-ignores-others", "group/request.go",
+		"vote.With(*p.Others)",
+		"vote.Outcome",
 	},
 	{
 		"timeout-means-not-applied", "txn/coordinator.go",
