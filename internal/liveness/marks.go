@@ -54,7 +54,7 @@ func (p *Peers) Admit(from plan.NodeID, packet *wire.Packet) (rebooted bool, rec
 			return false, &wire.Recall{Nonce: packet.Boot.Nonce, Mark: peer.mark}
 		}
 		peer.nonce, peer.asked, peer.ready, peer.leaving = packet.Boot.Nonce, 0, false, false
-		peer.news, rebooted = true, true
+		peer.news, peer.metAt, rebooted = true, p.clock.Now(), true
 	}
 	if packet.Mark > peer.mark {
 		peer.mark, peer.synced = packet.Mark, p.clock.Now()

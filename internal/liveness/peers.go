@@ -54,6 +54,7 @@ type peer struct {
 	rtt      time.Duration
 
 	nonce     uint32
+	metAt     clock.Instant // when that boot was first heard from, unless it was before this node booted
 	mark      uint64
 	confirmed bool // it has found nothing wrong with this boot of ours
 	ready     bool
@@ -281,6 +282,15 @@ func (p *Peers) Leaving(id plan.NodeID) bool {
 	}
 	peer := p.byID[id]
 	return peer != nil && peer.leaving
+}
+
+// Rebooted reports whether a node has been heard to boot within a time.
+func (p *Peers) Rebooted(id plan.NodeID, within time.Duration) bool {
+	if id == p.self {
+		return p.clock.Since(p.started) < within
+	}
+	peer := p.byID[id]
+	return peer != nil && peer.metAt != 0 && p.clock.Since(peer.metAt) < within
 }
 
 // Nonce tells a node's boots apart. It is zero until the node has been heard from.

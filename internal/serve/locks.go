@@ -124,7 +124,8 @@ func (d *Desk) chaseLocks() {
 		}
 		allowed, id := abandonedAfter, lock.Request
 		n.Peers.Watch(id.Node)
-		if n.Peers.Alive(id.Node) && !n.Leases.Ended(id.Node, id.Boot, nil) {
+		began := time.Duration(n.Clock.Reading()-lock.Age.Born) * time.Microsecond
+		if n.Peers.Alive(id.Node) && !n.Peers.Rebooted(id.Node, began) {
 			allowed = neglectedAfter
 		}
 		if age > allowed+time.Duration(min(lock.Attempt/2, 8))*abandonedAfter {
