@@ -156,3 +156,7 @@ Timed seeds alone catch numbers 15 to 19.
   dialled on first use, and two followers have no use for the lane of entries until one of them leads. The lanes for entries
   and requests now open with the one for heartbeats. `transport.TestTheLanesOfAFailoverOpenWithTheHeartbeats`, and
   `TestARollingRestartFailsNothingAndDelaysLittle` in `test/faults`.
+- **A batch whose sync had failed could be replayed, and never reach the disk.** By reading. Linux keeps such pages in its
+  cache and takes them for clean, so the sync after a restart wrote nothing. The node would acknowledge those entries, and find
+  its log damaged after the next loss of power. Recovery now writes the last batch again.
+  `wal.TestABatchReplayedAfterAFailedSyncIsOnTheDisk`.

@@ -28,12 +28,17 @@ func (l *Log) recover(replay func([]byte) error) error {
 	}
 	l.next = l.segments[0].first
 	ends := make([]int64, len(l.segments))
+	var lastBytes int64 // of the last frame
 	for i, s := range l.segments {
 		if s.first != l.next {
 			return l.damaged(l.segments[i-1], ends[i-1])
 		}
 		var err error
-		if ends[i], err = l.replaySegment(s, replay); err != nil {
+		ends[i], err = l.replaySegment(s, func(batch []byte) error {
+			lastBytes = headerBytes + int64(len(batch))
+			return replay(batch)
+		})
+		if err != nil {
 			return err
 		}
 	}
@@ -47,11 +52,25 @@ func (l *Log) recover(replay func([]byte) error) error {
 	if err := l.openCurrent(ends[len(l.segments)-1]); err != nil {
 		return err
 	}
-	// If only the process died, what was just replayed may not have reached the disk yet.
-	if err := l.file.SyncData(); err != nil {
+	if err := l.rewrite(min(lastBytes, l.offset)); err != nil {
 		return err
 	}
 	return l.dir.Sync()
+}
+
+// rewrite makes the last bytes of the log durable. If only the process died, they may have been read
+// from the page cache. A sync alone will not do: once one has failed, Linux takes those pages for clean.
+func (l *Log) rewrite(length int64) error {
+	if length > 0 {
+		frame := make([]byte, length)
+		if n, err := l.file.ReadAt(frame, l.offset-length); n < len(frame) {
+			return err
+		}
+		if _, err := l.file.WriteAt(frame, l.offset-length); err != nil {
+			return err
+		}
+	}
+	return l.file.SyncData()
 }
 
 // list opens the directory, and finds its segments and spares.
