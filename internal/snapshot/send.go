@@ -6,6 +6,7 @@ package snapshot
 
 import (
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -56,6 +57,8 @@ type Sender struct {
 	last      uint64
 	paidUntil clock.Instant // when what has been sent would be finished at bytesPerSecond
 	transfers []*outgoing   // those under way or resting
+	// When a transfer to each node was last abandoned on a full link. The next yields from its start.
+	crowded map[plan.NodeID]clock.Instant
 }
 
 // A Delivery is a group's state as of an entry, on its way to a node.
@@ -86,7 +89,9 @@ type outgoing struct {
 }
 
 // NewSender returns a sender. firstID must be random, to tell its transfers from an earlier boot's.
-func NewSender(config Config, firstID uint64) *Sender { return &Sender{Config: config, last: firstID} }
+func NewSender(config Config, firstID uint64) *Sender {
+	return &Sender{Config: config, last: firstID, crowded: make(map[plan.NodeID]clock.Instant)}
+}
 
 // HasRoom reports whether Send would start a transfer.
 func (s *Sender) HasRoom(id plan.GroupID, to plan.NodeID) bool {
@@ -126,6 +131,9 @@ func (s *Sender) Abandon(id plan.GroupID, before uint64) {
 	for _, t := range s.transfers {
 		if t.group == id && t.index < before && !t.over {
 			t.over, t.heardAt = true, s.Clock.Now()
+			if t.lane == wire.Bulk {
+				s.crowded[t.to] = t.heardAt
+			}
 		}
 	}
 }
@@ -164,7 +172,7 @@ func (s *Sender) pump(t *outgoing) {
 	if s.Out.Queued(t.to, t.lane) == 0 {
 		t.drainedAt = s.Clock.Now()
 	}
-	if s.LinkFull(t.to) || s.Clock.Since(t.drainedAt) > fullAfter {
+	if s.LinkFull(t.to) || s.crowded[t.to] != 0 || s.Clock.Since(t.drainedAt) > fullAfter {
 		t.lane = wire.Bulk // for good: it may be this transfer that fills it
 	}
 	if s.Out.Queued(t.to, t.lane) > laneLimit || s.paidUntil.Sub(s.Clock.Now()) > burst {
@@ -188,6 +196,7 @@ func (s *Sender) pump(t *outgoing) {
 
 // Tick moves transfers along, and drops those that have stalled.
 func (s *Sender) Tick() {
+	maps.DeleteFunc(s.crowded, func(_ plan.NodeID, at clock.Instant) bool { return s.Clock.Since(at) > stallTimeout })
 	for _, t := range s.transfers {
 		limit := offerTimeout
 		if t.accepted {
