@@ -119,8 +119,8 @@ func (d *Desk) chaseLocks() {
 			continue
 		}
 		age := time.Duration(n.Clock.Reading()-lock.Revision) * time.Microsecond
-		if age < abandonedAfter/4 {
-			continue
+		if age < abandonedAfter {
+			continue // any node may coordinate, and watching them all would grow with the cluster
 		}
 		allowed, id := abandonedAfter, lock.Request
 		n.Peers.Watch(id.Node)
