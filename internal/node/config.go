@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/hugepages"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/policy"
 )
@@ -146,6 +147,7 @@ func TuneCollector(c Config) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(150)
 	}
+	hugepages.Use((768 + c.CacheMiB) << 20)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(1024+c.CacheMiB) << 20)
 	}

@@ -15,10 +15,10 @@ const (
 	// A node is overloaded when its loop is this busy, and a quarter of its work starts this late. Either alone
 	// is harmless: a busy loop only makes larger batches, and lateness may be the network's.
 	saturated = 0.9
-	tooLate   = 150 * time.Millisecond
+	tooLate   = 300 * time.Millisecond
 	// It may stay so for this many reports before any work is refused, which is enough to clear the
 	// burst that follows an election. It then refuses late work until there has been none for a while.
-	grace, relentAfter = 4, 10
+	grace, relentAfter = 10, 10
 
 	// A loop that is this busy gathers proposals, for the longer the busier it is.
 	gatherFrom, longestGather = 0.15, 4 * time.Millisecond

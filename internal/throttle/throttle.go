@@ -14,10 +14,12 @@ const (
 	period = 100 * time.Millisecond
 	// Up to this share of refusals is the price of finding out whether there is room for more.
 	tolerated = 0.1
-	// The allowance grows by this factor in each period with few refusals.
-	growth = 1.05
+	// The allowance grows by this share for each period in a row with few refusals, up to a limit.
+	growth, mostGrowth = 0.02, 0.25
 	// leastAllowance keeps a trickle going, from which to grow again.
 	leastAllowance = 16
+	// Allowance that is not used is kept for this many periods, for requests that come in bursts.
+	kept = 3
 	// The throttle opens fully after this many periods in which it has held nothing back.
 	openAfter = 10
 )
@@ -26,55 +28,62 @@ const (
 type Throttle struct {
 	mu sync.Mutex
 
-	began                         time.Time // this period
-	admitted, held, served, ended float64   // in this period
-	lately                        float64   // served in a period, smoothed
+	began                 time.Time // this period
+	held, served, refused float64   // in this period
+	lately                float64   // served in a period, smoothed
 
-	allowance float64 // for a period; zero while there is no limit
-	calm      int     // periods in a row with nothing held
+	allowance  float64 // for a period; zero while there is no limit
+	tokens     float64
+	refilled   time.Time
+	good, calm int // periods in a row with few refusals, and with nothing held
 }
 
 // Admits reports whether a request may come in.
 func (t *Throttle) Admits(now time.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if elapsed := now.Sub(t.began); elapsed >= period {
-		t.adjust(float64(elapsed) / float64(period))
+	if elapsed := periods(now.Sub(t.began)); elapsed >= 1 {
+		t.adjust(elapsed)
 		t.began = now
 	}
-	// Half of the allowance is there from the start of the period, for requests that come together.
-	soFar := min(0.5+float64(now.Sub(t.began))/float64(period), 1)
-	if t.allowance > 0 && t.admitted >= soFar*t.allowance {
+	t.tokens = min(t.tokens+t.allowance*periods(now.Sub(t.refilled)), kept*t.allowance)
+	t.refilled = now
+	switch {
+	case t.allowance == 0:
+	case t.tokens >= 1:
+		t.tokens--
+	default:
 		t.held++
 		return false
 	}
-	t.admitted++
 	return true
 }
 
-// Ended notes that a request has ended, and whether it was refused for overload.
+func periods(d time.Duration) float64 { return float64(d) / float64(period) }
+
+// Ended notes that a request has been served, or else refused for overload.
 func (t *Throttle) Ended(refused bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.ended++
-	if !refused {
+	if refused {
+		t.refused++
+	} else {
 		t.served++
 	}
 }
 
-func (t *Throttle) adjust(periods float64) {
-	t.lately += (t.served/periods - t.lately) * min(periods/4, 1)
-	refused := t.ended - t.served
+func (t *Throttle) adjust(elapsed float64) {
+	t.lately += (t.served/elapsed - t.lately) * min(elapsed/8, 1)
 	switch {
-	case refused > tolerated*t.ended && refused > periods:
-		t.allowance, t.calm = max(t.lately*growth, leastAllowance), 0
-	case t.held > 0:
-		// Requests that are let in and never end are no reason to let in more.
-		t.allowance, t.calm = min(t.allowance*growth+1, 2*t.lately+leastAllowance), 0
-	default:
-		if t.calm += int(periods); t.calm >= openAfter {
+	case t.refused > max(tolerated*(t.served+t.refused), elapsed):
+		t.allowance, t.good, t.calm = max(t.lately*(1+tolerated/2), leastAllowance), 0, 0
+	case t.held == 0:
+		if t.calm += int(min(elapsed, openAfter)); t.calm >= openAfter {
 			t.allowance = 0
 		}
+	case t.served > 0: // requests that are let in and never end are no reason to let in more
+		t.good, t.calm = t.good+1, 0
+		t.allowance *= 1 + min(growth*float64(t.good), mostGrowth)
 	}
-	t.admitted, t.held, t.served, t.ended = 0, 0, 0, 0
+	t.held, t.served, t.refused = 0, 0, 0
 }

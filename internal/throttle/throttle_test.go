@@ -36,3 +36,20 @@ func TestFollowsWhatIsServed(t *testing.T) {
 		t.Errorf("with room for all again, %d of 1000 were let in", admitted)
 	}
 }
+
+func TestOpensAgainForRequestsThatComeInBursts(t *testing.T) {
+	var door throttle.Throttle
+	now, admitted := time.Unix(1, 0), 0
+	for burst := range 60 {
+		now, admitted = now.Add(400*time.Millisecond), 0
+		for range 2000 {
+			if door.Admits(now) {
+				admitted++
+				door.Ended(burst < 5)
+			}
+		}
+	}
+	if admitted != 2000 {
+		t.Errorf("long after the last refusal, %d of 2000 were let in", admitted)
+	}
+}

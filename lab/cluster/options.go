@@ -66,12 +66,12 @@ func (o Options) withDefaults() (Options, error) {
 	return o, nil
 }
 
-// maxProcs gives each node its share of the cores. With more, the nodes spend what is spare on waking
-// threads to look for work, and starve each other at the peak.
+// maxProcs gives each node twice its share of the cores. With less, a busy node's loop queues behind
+// its own syncs and compactions. With more, the nodes only wake threads to look for work.
 func (o Options) maxProcs(nodes int) int {
 	if o.MaxProcs > 0 {
 		return o.MaxProcs
 	}
 	cores := runtime.GOMAXPROCS(0)
-	return max(2, min(cores, cores/nodes))
+	return max(2, min(cores, 2*cores/nodes))
 }

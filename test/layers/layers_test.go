@@ -36,7 +36,7 @@ var layers = [][]string{
 	{"serve", "txn"},
 	{"host"},
 	// Goroutines, sockets and files.
-	{"socket", "throttle"},
+	{"hugepages", "socket", "throttle"},
 	{"certs", "dashboard", "etcdapi", "loop", "membership", "transport"},
 	{"overview"},
 	{"admin"},

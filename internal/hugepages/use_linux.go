@@ -1,0 +1,57 @@
+package hugepages
+
+import (
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	pageBytes = 2 << 20
+	// A process that allocates less than this between two looks is left as small as it is.
+	lookEvery = 100 * time.Millisecond
+	busyBytes = 4 << 20
+)
+
+// Use applies to the next bytes by which the heap grows. Call it once, before the heap has.
+func Use(bytes int) {
+	// Go has no setting for this, but it keeps for reuse the addresses that one large allocation maps,
+	// and fills them from the lowest.
+	start := uintptr(unsafe.Pointer(unsafe.SliceData(make([]byte, bytes))))
+	debug.FreeOSMemory()
+	go follow(start, uintptr(bytes))
+}
+
+func follow(start, bytes uintptr) {
+	next, before := (start+pageBytes-1)&^(pageBytes-1), uintptr(0)
+	for next+pageBytes <= start+bytes {
+		time.Sleep(lookEvery)
+		held, allocated := heap()
+		busy := before != 0 && allocated-before > busyBytes
+		before = allocated
+		for end := start + min(held+held/4, bytes); busy && next+pageBytes <= end; next += pageBytes {
+			// Neither call changes what the memory holds. Without them the process is only slower.
+			if !advise(next, unix.MADV_HUGEPAGE) || !advise(next, unix.MADV_POPULATE_WRITE) {
+				return
+			}
+		}
+	}
+}
+
+func advise(page, advice uintptr) bool {
+	_, _, errno := unix.Syscall(unix.SYS_MADVISE, page, pageBytes, advice)
+	return errno == 0
+}
+
+// heap returns how much memory the runtime holds now, and how much has ever been allocated.
+func heap() (held, allocated uintptr) {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/gc/heap/allocs:bytes"},
+	}
+	metrics.Read(samples)
+	return uintptr(samples[0].Value.Uint64() - samples[1].Value.Uint64()), uintptr(samples[2].Value.Uint64())
+}
