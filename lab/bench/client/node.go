@@ -101,7 +101,8 @@ func (n *node) probe(conn *unary.Conn) {
 	opts := unary.Options{Deadline: time.Now().Add(probeTimeout)}
 	err := conn.Invoke(healthpb.Health_Check_FullMethodName, &healthpb.HealthCheckRequest{}, &reply, opts)
 	// A node that answers others is only slow. Sending its reads again would double the load.
-	silent := status.Code(err) == codes.DeadlineExceeded && conn.Answers() == answers
+	unanswered := status.Code(err) == codes.DeadlineExceeded || status.Code(err) == codes.ResourceExhausted
+	silent := unanswered && conn.Answers() == answers
 	n.avoided.Store(silent || err == unary.ErrNotSent || reply.Status == healthpb.HealthCheckResponse_NOT_SERVING)
 	if silent && slices.ContainsFunc(n.site.nodes, (*node).healthy) {
 		conn.AbandonReads()

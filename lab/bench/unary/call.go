@@ -49,8 +49,8 @@ func (c *Conn) Invoke(method string, request, reply proto.Message, opts Options)
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
 	binary.BigEndian.PutUint32(k.request[1:], uint32(len(k.request)-prefixBytes))
-	if !c.send(method, k) {
-		return ErrNotSent
+	if err := c.send(method, k); err != nil {
+		return err
 	}
 	if err := <-k.result; err != nil {
 		return err
@@ -66,17 +66,20 @@ func (c *Conn) Invoke(method string, request, reply proto.Message, opts Options)
 }
 
 // send opens a stream and queues the request, as fast as the server's windows allow.
-func (c *Conn) send(method string, k *call) (opened bool) {
+func (c *Conn) send(method string, k *call) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for len(c.calls) >= c.maxInFlight && !c.retiring {
 		if time.Now().After(k.deadline) {
-			return false
+			return ErrNotSent
 		}
 		c.streamFreed.Wait()
 	}
-	if c.retiring || c.unsent.Len() > maxUnsentBytes || c.blocked >= maxBlocked {
-		return false
+	if c.retiring {
+		return ErrNotSent
+	}
+	if c.unsent.Len() > maxUnsentBytes || c.blocked >= maxBlocked {
+		return errClogged
 	}
 	c.open(method, k)
 	k.sending = true
@@ -93,7 +96,7 @@ func (c *Conn) send(method string, k *call) (opened bool) {
 		rest = rest[n:]
 	}
 	k.sending = false
-	return true
+	return nil
 }
 
 func (c *Conn) open(method string, k *call) {

@@ -29,7 +29,7 @@ const (
 	receiveWindow  = 1 << 30 // so large that answers never wait for us
 	maxUnsentBytes = 64 << 20
 	// Calls that wait for the server's window are all woken together, so there must not be thousands.
-	maxBlocked    = 64
+	maxBlocked    = 256
 	sweepInterval = 50 * time.Millisecond
 
 	// HTTP/2's defaults.
@@ -43,6 +43,7 @@ var ErrNotSent = errors.New("the request was not sent")
 
 var (
 	errDeadline  = status.Error(codes.DeadlineExceeded, "no answer before the deadline")
+	errClogged   = status.Error(codes.ResourceExhausted, "not sent: the node is behind with its reading")
 	errAbandoned = status.Error(codes.Unavailable, "the node fell silent")
 )
 
