@@ -32,7 +32,7 @@ const (
 	// A store that says it is overloaded is given longer, and is sent only so many retries. Otherwise
 	// each refused request would come back fifty times, and no store could recover.
 	firstBusyBackoff, maxBusyBackoff = 100 * time.Millisecond, 2 * time.Second
-	busyRetryBurst, busyRetryRate    = 30_000, 2000 // for a site, and then each second
+	busyRetryBurst, busyRetryRate    = 10_000, 2000 // for a site, and then each second
 
 	// A node gets several requests in a row, so that those due together share a system call.
 	requestsPerTurn = 8
