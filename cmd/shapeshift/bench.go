@@ -74,6 +74,7 @@ func benchCommand() *cobra.Command {
 	flags.StringVar(&f.shard, "shard", "1/1", "play only part i/n of those clients")
 	flags.StringVar(&f.startAt, "start-at", "", "start the first phase at this time: RFC 3339 or Unix seconds")
 	flags.BoolVar(&f.loadOnly, "load-only", false, "load the rows and stop")
+	flags.StringSliceVar(&f.config.Tables, "load-tables", nil, "load only these tables; the rest are loaded already")
 	flags.BoolVar(&f.config.SkipLoad, "skip-load", false, "the rows are loaded already")
 	cmd.AddCommand(benchMergeCommand(), benchReportCommand(), benchSurveyCommand())
 	return cmd

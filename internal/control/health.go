@@ -28,6 +28,7 @@ type health struct {
 	peers  Peers
 	clock  *clock.Clock
 	ailing map[plan.NodeID]*ailment
+	met    map[plan.NodeID]bool // those that have been seen alive
 }
 
 type ailment struct {
@@ -37,7 +38,10 @@ type ailment struct {
 }
 
 func newHealth(self plan.NodeID, peers Peers, c *clock.Clock) health {
-	return health{self: self, peers: peers, clock: c, ailing: make(map[plan.NodeID]*ailment)}
+	return health{
+		self: self, peers: peers, clock: c,
+		ailing: make(map[plan.NodeID]*ailment), met: make(map[plan.NodeID]bool),
+	}
 }
 
 // update reports whether the condition of some node has changed.
@@ -45,6 +49,10 @@ func (h *health) update(linked plan.Nodes) bool {
 	now, changed := h.clock.Now(), false
 	for _, node := range linked {
 		a := h.ailing[node]
+		if !h.met[node] && h.peers.Alive(node) { // it was only slow to join, and has nothing to recover from
+			delete(h.ailing, node)
+			h.met[node], changed, a = true, changed || a != nil, nil
+		}
 		down := h.peers.DownFor(node) >= downAfter || h.peers.Leaving(node) || h.peers.Ailing(node)
 		if down && (a == nil || a.condition == place.Ready) {
 			a = &ailment{since: now}

@@ -158,20 +158,25 @@ func (s *shelf) wakeSharedWith(id plan.NodeID) {
 	}
 }
 
+// tick ticks the copies that are due, up to a bound. Thousands in one turn would hold up the node's
+// heartbeats, and the elections that followed would do the same to every other node.
 func (s *shelf) tick() {
-	awake := s.awake
-	s.awake = make([]*localCopy, 0, len(awake))
-	for _, c := range awake {
-		if c.gone {
-			continue
+	const most = 384
+	var due []*localCopy
+	s.awake = slices.DeleteFunc(s.awake, func(c *localCopy) bool {
+		taken := !c.gone && c.tickAt <= s.clock.Now() && len(due) < most
+		if taken {
+			due = append(due, c)
 		}
-		if c.tickAt > s.clock.Now() {
-			s.awake = append(s.awake, c)
+		return taken || c.gone
+	})
+	for _, c := range due {
+		if c.gone {
 			continue
 		}
 		c.tickAt = 0
 		if next := c.tick(); next > 0 {
-			s.wake(c, next-replica.Soon/2)
+			s.wake(c, next-replica.Soon/2) // behind those that were left over
 		}
 		s.queue(c)
 	}

@@ -40,6 +40,7 @@ type Config struct {
 	// These divide the work among several load processes.
 	Sites         []string  // whose clients this one plays; all if empty
 	Shard, Shards int       // which equal part of those clients, from 1; all if 0
+	Tables        []string  // the only ones to load; all if empty
 	SkipLoad      bool      // the rows are there already
 	StartAt       time.Time // of the first phase; at once if zero
 
@@ -69,7 +70,7 @@ func New(ctx context.Context, cfg Config) (*Bench, error) {
 	}
 	w := cfg.Workload
 	b := &Bench{cfg: cfg, share: share, clients: make([]*client.Site, len(w.Sites))}
-	b.alone = !cfg.SkipLoad && share.Shards == 1 && len(share.Sites) == len(w.Sites)
+	b.alone = !cfg.SkipLoad && len(cfg.Tables) == 0 && share.Shards == 1 && len(share.Sites) == len(w.Sites)
 	b.oracle = oracle.New(w.Tables, b.alone)
 	b.forced.Store(-1)
 	for _, site := range share.Sites {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -86,6 +87,9 @@ func (b *Bench) ownBatches(site int) iter.Seq[batch] {
 	return func(yield func(batch) bool) {
 		turn := 0
 		for _, t := range b.cfg.Workload.Tables {
+			if len(b.cfg.Tables) > 0 && !slices.Contains(b.cfg.Tables, t.Name) {
+				continue
+			}
 			for batch := range batches(t, site, workload.MaxTxnKeys) {
 				if turn++; turn%b.share.Shards == b.share.Shard && !yield(batch) {
 					return

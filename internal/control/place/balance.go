@@ -99,9 +99,7 @@ func (m *Map) Shed(giver Giver, neighbours []Neighbour) []Gift {
 	}
 	s.mean = Load{}.Plus(1/float64(len(neighbours)+1), s.mean)
 	s.evenWork()
-	if !giver.Busy {
-		s.evenCopies()
-	}
+	s.evenCopies()
 	return s.gifts
 }
 
@@ -126,7 +124,11 @@ func (s *shedding) evenWork() {
 
 func (s *shedding) evenCopies() {
 	copies := func(l Load) float64 { return l.Copies }
-	s.even(copies, 0, +1, func(g Gift, to Load) bool {
+	least := 0.0
+	if s.Busy {
+		least = (overrun - 1) * s.mean.Copies
+	}
+	s.even(copies, least, +1, func(g Gift, to Load) bool {
 		// The receiver must not be left with a reason to give work back.
 		gap := to.Work - s.Load.Work + 2*g.Load.Work
 		return g.Load.Work < idleWork || gap < max(leastGap, s.tolerance()*s.mean.Work)
