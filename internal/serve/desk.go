@@ -226,6 +226,9 @@ func (d *Desk) turnAway(c *Call) { d.finish(c, wire.Reply{Disposition: wire.Busy
 // forward passes a call to another copy, and relays the answer.
 func (d *Desk) forward(c *Call, to plan.NodeID) {
 	if c.blocked = d.node.Out.Queued(to, wire.Client) > maxQueued; c.blocked {
+		if c.sent == 0 && c.OpensWork() && d.node.Clock.Since(c.Arrived) > 2*patience {
+			d.turnAway(c) // or it would be sent only to arrive after its deadline
+		}
 		return
 	}
 	request := *c.Request

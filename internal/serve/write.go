@@ -130,7 +130,7 @@ func (d *Desk) write(c *Call, request group.Request) {
 			d.turnAway(c)
 			return
 		}
-		if c.blocked = d.paces(c); c.blocked {
+		if d.pace(c) {
 			return
 		}
 		if d.giveWay(c, age) {
@@ -152,12 +152,21 @@ func (d *Desk) write(c *Call, request group.Request) {
 	d.wake(c.Footprint.All) // they will follow it in the log, so they need not wait for it to be stable
 }
 
-// paces reports whether a write should wait for the slowest copy. A bulk load goes as fast as it is
-// answered, which a majority alone would make faster than the far sites can follow. They would then be
-// unable to read or to move for as long as it lasted, and well after.
-func (d *Desk) paces(c *Call) bool {
+// pace holds back or refuses a large write for the sake of the slowest copy, and reports whether it
+// did. A bulk load goes as fast as it is answered, which a majority alone would make faster than the
+// far sites can follow. They could then neither read nor move, so the load would never spread.
+func (d *Desk) pace(c *Call) bool {
 	const bulkBytes, longest = 64 << 10, time.Second
-	return c.Request.Size() >= bulkBytes && d.node.Clock.Since(c.Arrived) < longest && d.replica.Outruns()
+	size := c.Request.Size()
+	if size < bulkBytes || !d.replica.Outruns() || d.node.Strain.MayOutrun(size) {
+		return false
+	}
+	if c.sent == 0 && d.node.Clock.Since(c.Arrived) > longest {
+		d.turnAway(c)
+	} else {
+		c.blocked = true
+	}
+	return true
 }
 
 func (d *Desk) answerIfDecided(c *Call, request group.Request) bool {

@@ -44,6 +44,8 @@ type Gauge struct {
 
 	retries    float64
 	refilledAt clock.Instant
+
+	outrunUntil clock.Instant // when the bulk writes so far would be done at their ration
 }
 
 // New returns the gauge of an idle node.
@@ -91,6 +93,18 @@ func (g *Gauge) Overloaded() bool { return g.refusingFor > 0 }
 func (g *Gauge) Gather() time.Duration {
 	share := max(g.busy-gatherFrom, 0) / (1 - gatherFrom)
 	return time.Duration(math.Sqrt(share) * float64(longestGather)).Round(time.Millisecond)
+}
+
+// MayOutrun reports whether so many bytes of bulk writes may go ahead of a copy that lags. The ration
+// is the node's, since it is the node's link that they fill.
+func (g *Gauge) MayOutrun(bytes int) bool {
+	const bytesPerSecond, burst = 8 << 20, 250 * time.Millisecond
+	now := g.clock.Now()
+	if g.outrunUntil.Sub(now) > burst {
+		return false
+	}
+	g.outrunUntil = max(g.outrunUntil, now).Add(time.Duration(bytes) * time.Second / bytesPerSecond)
+	return true
 }
 
 // MayRetry reports whether a request of some size may be sent again for no better reason than that
