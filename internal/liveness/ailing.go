@@ -23,7 +23,8 @@ const (
 	slowAfter = 400 * time.Millisecond
 	// No turn counts for more than this against the disk: the rest is a pause, or the processor's doing.
 	longestTurn = 40 * time.Millisecond
-	syncMemory  = time.Second
+	// A long sync is remembered for about this long, and for less once one has been quick.
+	syncMemory, briefMemory = time.Second, 150 * time.Millisecond
 
 	// A node that has fallen silent rests when it is back. One that does so again within forgiveAfter
 	// of the end of its rest is flapping, and rests for longer each time.
@@ -65,7 +66,11 @@ func (d *disk) advance(gap, usual time.Duration) {
 	if d.syncing {
 		d.waited = min(d.waited+step, time.Minute)
 	}
-	d.lately = max(d.lately-d.lately*step/syncMemory, d.waited)
+	memory := syncMemory
+	if d.last < slowSync/2 {
+		memory = briefMemory
+	}
+	d.lately = max(d.lately-d.lately*step/memory, d.waited)
 	switch {
 	case d.waited > limit:
 		d.overrun = min(d.overrun+step, slowAfter)

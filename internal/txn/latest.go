@@ -140,7 +140,7 @@ func (r *reading) askLeaders() (delegated bool) {
 		return seen.reply.Leader == 0 || roster.SiteOf(seen.reply.Leader) != roster.SiteOf(leader)
 	}
 	together := !slices.ContainsFunc(r.survey.latest, elsewhere)
-	if r.op.mayMove && together && roster.SiteOf(leader) != roster.SiteOf(r.Self) && !r.Peers.Suspect(leader) {
+	if r.op.mayMove && together && roster.SiteOf(leader) != roster.SiteOf(r.Self) && r.Peers.Well(leader) {
 		r.stop()
 		r.Peers.Watch(leader)
 		r.delegate(r.op, leader)

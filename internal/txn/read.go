@@ -96,7 +96,9 @@ func (c *Coordinator) delegateFor(op *operation) plan.NodeID {
 	if readsAll(c.Self) {
 		return 0
 	}
-	return c.Peers.Nearest(groups[0].Readers, func(id plan.NodeID) bool { return c.Peers.Alive(id) && readsAll(id) })
+	return c.Peers.Nearest(groups[0].Readers, func(id plan.NodeID) bool {
+		return c.Peers.Alive(id) && c.Peers.Well(id) && readsAll(id)
+	})
 }
 
 // delegate has another node make a read. If that is late, the read is made here as well, and the
@@ -132,7 +134,8 @@ func (c *Coordinator) delegate(op *operation, to plan.NodeID) {
 	since, nonce := c.Clock.Now(), c.Peers.Nonce(to)
 	var watch func()
 	watch = func() {
-		if !ended && c.Peers.Alive(to) && c.Peers.Nonce(to) == nonce && c.Clock.Since(since) < delegateFor {
+		well := c.Peers.Alive(to) && !c.Peers.Ailing(to) && c.Peers.Nonce(to) == nonce
+		if !ended && well && c.Clock.Since(since) < delegateFor {
 			c.after(delegateFor/12, watch)
 		} else {
 			readHere()

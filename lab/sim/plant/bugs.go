@@ -37,8 +37,8 @@ var bugs = []bug{
 	},
 	{
 		"leader-ignores-direct", "replica/read.go",
-		"max(r.log.Header().Stable, r.tail.direct)",
-		"r.log.Header().Stable",
+		"upTo = max(r.log.Header().Stable, r.tail.direct)",
+		"upTo = r.log.Header().Stable",
 	},
 	{
 		"read-while-removed", "replica/read.go",
