@@ -192,7 +192,7 @@ func (r *Replica) considerCandidate(from plan.NodeID, m *wire.Raft) bool {
 	if r.node.Peers.Suspect(from) && e.attempts < 2*politeAttempts {
 		return false // one whose disk is stuck can still win, and would only have to be deposed again
 	}
-	if r.node.Peers.Ailing(from) && e.attempts < politeAttempts {
+	if r.node.Peers.Resting(from) && e.attempts < politeAttempts {
 		return false
 	}
 	if e.leader != 0 {
