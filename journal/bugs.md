@@ -8,8 +8,8 @@ What a seed does changes with every change to the protocol, so a seed number her
 bug was first seen. The tests named are in `lab/sim/script_test.go` unless another package is given.
 Those in that file were each seen to fail with the fix taken out.
 
-No seed has yet got a wrong answer from the unplanted code. Numbers 1, 2, 4 and 7 could have cost
-data or lost a group for good.
+None of these gave a wrong answer; one that did is [further on](#found-while-finishing-the-handling-of-faults).
+Numbers 1, 2, 4 and 7 could have cost data or lost a group for good.
 
 ### Groups that stopped
 
@@ -160,3 +160,9 @@ Timed seeds alone catch numbers 15 to 19.
   cache and takes them for clean, so the sync after a restart wrote nothing. The node would acknowledge those entries, and find
   its log damaged after the next loss of power. Recovery now writes the last batch again.
   `wal.TestABatchReplayedAfterAFailedSyncIsOnTheDisk`.
+- **A scan during a merge missed an acknowledged write, and saw a later one.** Seed 173, and the first wrong answer that a seed
+  has had from unplanted code; it was a few minutes old. A desk remembers which keys have lately changed, to confirm reads
+  without a search, and must forget that at a merge. The frozen half's waiting calls were handed to it just before it was told.
+  `TestAConfirmationThatWaitsOutAMergeSeesTheRightHalfsWrites`.
+- **A disk took 2.5 s to be found slow, just after another had been stuck.** Seed 14994. Two of three nodes reported long syncs,
+  so they were usual. A long sync is now soon forgotten once one has been quick. Seeds alone.

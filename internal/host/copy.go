@@ -201,13 +201,15 @@ func (c *localCopy) Applied(e *replica.Entry) {
 		c.size = c.size.add(absorbed.size)
 		h.save(mvcc.Change{Forget: []plan.GroupID{absorbed.state().ID}}, c)
 		h.node.Logs.Close(absorbed.state().ID, c.state().Plan.Epoch)
-		absorbed.desk.Close()
 	}
 	if group.Reshapes(e.Command) {
 		c.watchPeers()
 		c.announce()
 	}
 	c.desk.Applied(e)
+	if absorbed != nil {
+		absorbed.desk.Close() // its calls come to this desk, which must know of the merge by then
+	}
 }
 
 // Born implements replica.Owner.

@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/group"
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+func TestAConfirmationThatWaitsOutAMergeSeesTheRightHalfsWrites(t *testing.T) {
+	s := newScript(t, 1, 1, 1, 1)
+	s.move(0, 1, 2, 3)
+	s.cutAt(2)
+	s.expect(5*time.Second, s.settled)
+	s.put(1, 3, bound)
+	written := s.clients.history[0].result.Revision
+	s.crash(s.byID[4]) // the test speaks for it
+
+	const call = 7
+	key := keys.Point(keyName(3))
+	confirm := &wire.Confirm{Keys: keys.Set{key}, Seen: []wire.Piece{{Span: key, At: written - 1}}}
+	packet := &wire.Packet{
+		Boot:     wire.Boot{Nonce: 2, Start: math.MaxUint32},
+		Messages: []wire.Message{&wire.Request{Call: call, Origin: 4, Body: confirm}},
+	}
+	var verdict group.Status
+	leader := s.byID[1].process
+	s.tripwire = tripwire{cue: is[*group.Freeze], trip: func(*machine) {
+		leader.input(func() { leader.host.Receive(4, packet) })
+		s.tripwire.cue = func(happening any) bool {
+			if reply, ok := happening.(*wire.Reply); ok && reply.Call == call {
+				verdict = reply.Outcome.Status
+			}
+			return false
+		}
+	}}
+	s.order(func(done func(error)) { leader.host.Merge(keyName(3), done) })
+	if s.sleep(time.Second); verdict != group.Refused {
+		t.Errorf("the key has changed, but the verdict is %d", verdict)
+	}
+}
