@@ -150,12 +150,12 @@ func (r *Replica) Lag(id plan.NodeID) (lag time.Duration, caughtUp bool) {
 // Outruns reports whether this leader is getting far ahead of a copy that is in working order.
 func (r *Replica) Outruns() bool {
 	const aheadBytes = 8 << 20
-	if r.log.Bytes()+r.tail.bytes < aheadBytes { // the log is kept for the slowest copy
-		return false
-	}
+	long := r.log.Bytes()+r.tail.bytes > aheadBytes // the log is kept for the slowest copy
 	return slices.ContainsFunc(r.lead.followers, func(f *follower) bool {
-		late := f.lag.at(r.node.Clock.Now()) > r.node.Peers.RTT(f.id)+caughtUpWithin/2
-		return late && r.state.Plan.Copies.Has(f.id) && r.node.Peers.Alive(f.id) && !r.node.Peers.Ailing(f.id)
+		lag, trip := f.lag.at(r.node.Clock.Now()), r.node.Peers.RTT(f.id)
+		lost := f.match < r.log.Base().Index && lag > trip+caughtUpWithin // it needs a snapshot
+		behind := lost || long && lag > trip+caughtUpWithin/2
+		return behind && r.state.Plan.Copies.Has(f.id) && r.node.Peers.Alive(f.id) && !r.node.Peers.Ailing(f.id)
 	})
 }
 

@@ -15,14 +15,14 @@ import (
 
 const (
 	cutsInFlight = 256
-	// Groups are born on their parents' nodes. Once there are so many for each node, they are given
+	// Groups are born on their parents' nodes. Until there are so many for each node, they are given
 	// time to spread, as they would while real data grew.
 	groupsPerNode  = 6
 	spreadPatience = 2 * time.Minute
 )
 
-// Cut splits the tables into about so many groups, with equal numbers of rows. It lets a little data
-// stand for a great deal.
+// Cut splits the tables into about so many groups, of equal size. That lets a little data stand for a
+// great deal, or a great deal be loaded into many nodes at once.
 func (b *Bench) Cut(ctx context.Context, groups int) error {
 	nodes := b.cfg.Nodes
 	if nodes[0].Admin == "" {
@@ -44,7 +44,7 @@ func (b *Bench) Cut(ctx context.Context, groups int) error {
 		if err := splits.Wait(); err != nil {
 			return fmt.Errorf("splitting: %w", err)
 		}
-		if few := groupsPerNode * len(nodes); len(round) < few && len(next) >= few {
+		if len(next) >= len(nodes) && len(round) < groupsPerNode*len(nodes) {
 			if err := awaitSpread(ctx, admin.Client{Addr: nodes[0].Admin}); err != nil {
 				return err
 			}
@@ -72,13 +72,15 @@ func awaitSpread(ctx context.Context, node admin.Client) error {
 
 // bounds returns, in order, the first keys of so many equal runs of the tables' rows.
 func bounds(tables []*workload.Table, groups int) []admin.Key {
-	rows := 0
+	const keyBytes = 32
+	size := func(t *workload.Table) int { return t.Rows() * (keyBytes + t.Bytes) }
+	total := 0
 	for _, t := range tables {
-		rows += t.Rows()
+		total += size(t)
 	}
 	var keys []admin.Key
 	for _, t := range tables {
-		share := min(max(groups*t.Rows()/rows, 1), t.Rows())
+		share := min(max(groups*size(t)/total, 1), t.Rows())
 		for i := range share {
 			keys = append(keys, admin.Quote(string(t.AppendKey(nil, workload.Row(i*t.Rows()/share)))))
 		}

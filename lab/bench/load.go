@@ -82,16 +82,16 @@ func (b *Bench) Load() error {
 	return err
 }
 
-// ownBatches yields this shard's part of a site's rows.
+// ownBatches yields this shard's part of a site's rows: one run of each table, so that shards keep apart.
 func (b *Bench) ownBatches(site int) iter.Seq[batch] {
 	return func(yield func(batch) bool) {
-		turn := 0
 		for _, t := range b.cfg.Workload.Tables {
 			if len(b.cfg.Tables) > 0 && !slices.Contains(b.cfg.Tables, t.Name) {
 				continue
 			}
 			for batch := range batches(t, site, workload.MaxTxnKeys) {
-				if turn++; turn%b.share.Shards == b.share.Shard && !yield(batch) {
+				n := int(batch.first - t.Row(site, 0))
+				if n*b.share.Shards/t.RowsPerSite == b.share.Shard && !yield(batch) {
 					return
 				}
 			}
