@@ -50,6 +50,10 @@ A node paused for 1.2 s in every 4 cost writes up to 785 ms in its first three f
 Capped disks and flapping are now among the failures of timed seeds. Of the 1,909 timed seeds in the first 10,000, ten broke
 the bound without this change, by up to 3.94 s. With it two did, and both were scans of many groups across a pause or a crash.
 
+On real processes, five regions on one 8-core virtual machine, with Rotterdam's disk alone held to 20 operations a second for
+the last 52 s of a `chaos` load with forced changes: the node found itself slow within about a second. No request failed, at
+any node. Writes of unshared keys took at most 1.03 s in the five seconds of the onset, and at most 376 ms after.
+
 ## What went wrong on the way
 
 - A merge was called off at once if a copy was ailing, but could still be begun. The group froze and thawed six times a second,

@@ -57,9 +57,13 @@ func TestOnlyTheDiskCanMakeADiskSlow(t *testing.T) {
 		sync func(o *observer, i int)
 		slow bool
 	}{
-		"slow syncs":  {func(o *observer, _ int) { o.pass(300 * time.Millisecond) }, true},
-		"long turns":  {func(o *observer, _ int) { o.turn(time.Second); o.turn(time.Second) }, false},
-		"odd hiccups": {func(o *observer, i int) { o.pass(time.Duration(max(25, 400*(i%50/49))) * time.Millisecond) }, false},
+		"slow syncs": {func(o *observer, _ int) { o.pass(300 * time.Millisecond) }, true},
+		"long turns": {func(o *observer, _ int) { o.turn(time.Second); o.turn(time.Second) }, false},
+		"odd hiccups": {func(o *observer, i int) {
+			if o.pass(25 * time.Millisecond); i%50 == 0 {
+				o.pass(375 * time.Millisecond)
+			}
+		}, false},
 	} {
 		o, slow := newObserver(), false
 		for i := range 200 {

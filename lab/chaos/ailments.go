@@ -50,7 +50,8 @@ func (in *injector) slowDisks(ctx context.Context, f history.Fault, by time.Dura
 }
 
 func (in *injector) failDisk(ctx context.Context, f history.Fault, cause syscall.Errno) error {
-	return in.strike(ctx, f, in.hold(), func(target string) error { return in.lab.FailDisk(target, cause) }, in.lab.Start)
+	apply := func(target string) error { return in.lab.FailDisk(target, cause) }
+	return in.strike(ctx, f, in.hold(), apply, in.lab.Start)
 }
 
 // flap pauses a node again and again, each time for about as long as it takes to be given up on.

@@ -38,7 +38,8 @@ func restartInTurn(t *testing.T, seed uint64) (slowest *operation) {
 	s.expect(recoverWithin, s.settled)
 	s.publish(func(next *roster.Roster) {
 		for key, protocol := range []plan.Protocol{plan.Owner, plan.Rowaa, plan.Quorum} {
-			next.Policies = next.Policies.With(policy.Policy{Prefix: keys.Bare(keyName(2 * key)), Pin: protocol, PinLeader: "A"})
+			pin := policy.Policy{Prefix: keys.Bare(keyName(2 * key)), Pin: protocol, PinLeader: "A"}
+			next.Policies = next.Policies.With(pin)
 		}
 	})
 	var ask func()
@@ -48,7 +49,11 @@ func restartInTurn(t *testing.T, seed uint64) (slowest *operation) {
 			o, load := s.clients.workload.blank(), s.clients.workload
 			o.then = []step{pick(s.world, load.get(load.key()), load.put(o, load.key()))}
 			s.clients.send(p, o, func() {
-				if !p.leaving && (slowest == nil || o.err != nil || o.endedAt-o.sentAt > slowest.endedAt-slowest.sentAt) {
+				switch {
+				case p.leaving:
+				case o.err != nil:
+					t.Errorf("seed %d: %v", seed, o)
+				case slowest == nil || o.endedAt-o.sentAt > slowest.endedAt-slowest.sentAt:
 					slowest = o
 				}
 			})
@@ -73,7 +78,7 @@ func TestARollingRestartDelaysNobodyByASecond(t *testing.T) {
 	const usual = 150 * time.Millisecond
 	for seed := *firstFlag; seed < *firstFlag+max(*seedsFlag, share()/200, 1); seed++ {
 		o := restartInTurn(t, seed)
-		if t.Logf("seed %d: %v", seed, o.endedAt-o.sentAt); o.err != nil || o.endedAt-o.sentAt > usual+time.Second {
+		if t.Logf("seed %d: %v", seed, o.endedAt-o.sentAt); o.endedAt-o.sentAt > usual+time.Second {
 			t.Errorf("seed %d: %v", seed, o)
 		}
 	}
