@@ -130,11 +130,12 @@ func (r *Replica) submitProposals() {
 	}
 }
 
-// advanceStable applies the rule in the package comment.
+// advanceStable applies the rule in the package comment, once an entry of this term is committed. Until
+// then the leader before could still get a new entry committed, which would vouch for its stale reads.
 func (r *Replica) advanceStable() {
 	header := r.log.Header()
 	stable, inForce := header.Stable, r.state.Plan
-	if stable >= header.Commit {
+	if stable >= header.Commit || r.log.At(header.Commit).Term != header.Term {
 		return
 	}
 	for index, next := range r.tail.plans() {

@@ -18,6 +18,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/raftlog"
+	"github.com/shapeshift-kv/shapeshift/internal/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/strain"
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
 
@@ -148,5 +150,31 @@ func TestWordOfALaterTermDoesNotHideAnEarlierCommit(t *testing.T) {
 	r.Learn(group.Position{Term: heirsTerm, Index: 3})
 	if l.flush(r); !r.State().Frozen() {
 		t.Errorf("it has applied only %v", r.State().Applied)
+	}
+}
+
+// The leader before may still answer reads, and would be vouched for if it won a later term.
+func TestANewLeaderRevealsNothingBeforeItHasCommittedAnEntry(t *testing.T) {
+	l := newLone(t)
+	l.Strain, l.LinkFull = strain.New(l.Clock), func(plan.NodeID) bool { return false }
+	l.Peers.SetRoster(&roster.Roster{Members: []roster.Member{{ID: 1}, {ID: 2}, {ID: 3}}})
+	r := l.open()
+	receive := func(from plan.NodeID, m *wire.Raft) {
+		r.Receive(from, m)
+		l.flush(r)
+		l.said()
+		l.flush(r)
+	}
+	inherited := appendAtBirth(nil, &group.Advance{})
+	inherited.Commit = 3
+	receive(2, inherited)
+	r.step(2, raftMessage(raftpb.MsgTimeoutNow, heirsTerm))
+	receive(3, raftMessage(raftpb.MsgVoteResp, heirsTerm+1))
+	if !r.Leads() || r.Log().Header().Stable > group.Birth.Index {
+		t.Fatalf("it leads: %v, and its log has the header %+v", r.Leads(), r.Log().Header())
+	}
+	receive(3, &wire.Raft{Type: uint8(raftpb.MsgAppResp), Term: heirsTerm + 1, Index: 4})
+	if applied := r.State().Applied; applied.Index != 4 {
+		t.Errorf("it has applied only %v", applied)
 	}
 }
