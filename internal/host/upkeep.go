@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/mvcc"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/snapshot"
 	"github.com/shapeshift-kv/shapeshift/internal/txn"
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
@@ -27,7 +28,7 @@ const (
 	minSpared = 256 << 10
 	// A log is worth its bytes unless they are this many more than a snapshot's. A key takes about
 	// entryExcess more in a log than its size says.
-	minForgone, entryExcess = 8 << 20, 200
+	minForgone, entryExcess = 4 << 20, 200
 	// visitsPerTick copies are looked at in each tick, in turn.
 	visitsPerTick = 16
 	// A leader measures its group again after it has grown by a quarter, or by this if that is more.
@@ -199,7 +200,7 @@ func (u *upkeep) forgo(c *localCopy) {
 	}
 	last := log.Last().Index
 	owed := float64(log.Bytes()) * float64(last-from) / float64(last-log.Base().Index)
-	if int64(owed) > saved+max(size/4, minForgone) && !slices.ContainsFunc(c.errands, c.pending) {
+	if int64(owed) > saved+max(size/8, minForgone) && !slices.ContainsFunc(c.errands, c.pending) {
 		c.replica.Forgo()
 		u.host.sender.Abandon(c.state().ID, log.Base().Index)
 	}
@@ -283,10 +284,13 @@ func horizonAt(state *group.State, wanted kv.Revision) kv.Revision {
 // snapshotHorizon returns where the history in a snapshot should start. After a flood of writes the
 // old versions can outweigh the data many times, and a copy that lags needs the data first. That
 // goes for held versions too: their holder can read them from another copy.
-func (u *upkeep) snapshotHorizon(c *localCopy) kv.Revision {
+func (u *upkeep) snapshotHorizon(c *localCopy, to plan.NodeID) kv.Revision {
 	s := c.size
 	if s.usage.TotalBytes+s.written-s.usage.LiveBytes < maxHistoryInSnapshot {
 		return c.state().Horizon
+	}
+	if u.host.sender.Crowded(to) { // it will take longer than any transaction that could want them
+		return horizonAt(c.state(), u.newestAgo(0))
 	}
 	return horizonAt(c.state(), u.newestAgo(minHistory/4))
 }

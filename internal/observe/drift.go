@@ -42,15 +42,17 @@ func (t *Traffic) Ahead(by time.Duration, present model.Flows, seconds float64) 
 	ahead := make(model.Flows, len(present))
 	for site, mix := range present {
 		a, b, c := s[0][site], s[1][site], s[2][site]
-		mix = mix.Plus(by.Seconds()*seconds, model.Mix{
+		next := mix.Plus(by.Seconds()*seconds, model.Mix{
 			Reads:  common(a.Reads, b.Reads, c.Reads),
 			Writes: common(a.Writes, b.Writes, c.Writes),
 			Shared: common(a.Shared, b.Shared, c.Shared),
 		})
-		ahead[site] = model.Mix{Reads: max(mix.Reads, 0), Writes: max(mix.Writes, 0), Shared: max(mix.Shared, 0)}
-	}
-	if ahead.Total().Sum() < present.Total().Sum()/8 { // so little would be left that its mix is chance
-		return present
+		// If rates were carried down to nothing, the mix of what was left would be chance.
+		ahead[site] = model.Mix{
+			Reads:  max(next.Reads, mix.Reads/2),
+			Writes: max(next.Writes, mix.Writes/2),
+			Shared: max(next.Shared, mix.Shared/2),
+		}
 	}
 	return ahead
 }

@@ -138,6 +138,9 @@ func (s *Sender) Abandon(id plan.GroupID, before uint64) {
 	}
 }
 
+// Crowded reports whether a snapshot for a node has just been abandoned on a full link.
+func (s *Sender) Crowded(to plan.NodeID) bool { return s.crowded[to] != 0 }
+
 // Send offers a copy the state, which must be the one that the store holds now, with the history
 // from its Horizon on. The leader of that term must have the state's last entry in its log.
 func (s *Sender) Send(to, leader plan.NodeID, term uint64, state *group.State) {
@@ -172,7 +175,7 @@ func (s *Sender) pump(t *outgoing) {
 	if s.Out.Queued(t.to, t.lane) == 0 {
 		t.drainedAt = s.Clock.Now()
 	}
-	if s.LinkFull(t.to) || s.crowded[t.to] != 0 || s.Clock.Since(t.drainedAt) > fullAfter {
+	if s.LinkFull(t.to) || s.Crowded(t.to) || s.Clock.Since(t.drainedAt) > fullAfter {
 		t.lane = wire.Bulk // for good: it may be this transfer that fills it
 	}
 	if s.Out.Queued(t.to, t.lane) > laneLimit || s.paidUntil.Sub(s.Clock.Now()) > burst {

@@ -141,7 +141,7 @@ func (l *Ledger) Record(step Step) (Standing, bool) {
 		return Standing{}, false
 	}
 	alike := max(1-1.5*step.Model.Demand.Rates.Distance(l.chosenFor), 0)
-	return l.judge(l.foremost(step.Model, alike), step, alike), true
+	return l.judge(l.staying(l.foremost(step.Model, alike), step.Model), step, alike), true
 }
 
 // foremost returns the lead to judge. alike is 1 if the traffic is as it was at the last switch,
@@ -173,6 +173,23 @@ func (l *Ledger) foremost(m *model.Model, alike float64) *lead {
 		}
 	}
 	return best
+}
+
+// staying returns a lead that is as good as best and leaves the leader where it is, or else best.
+// Moving a leader holds writes, which shows in the tail long after the mean has paid for it.
+func (l *Ledger) staying(best *lead, m *model.Model) *lead {
+	if best.choice.Leader == l.current.Leader {
+		return best
+	}
+	chosen, least := best, m.Mean(best.choice)*(1+2*margin)
+	for i := range l.leads {
+		if a := &l.leads[i]; a.choice.Leader == l.current.Leader && a.credit > best.credit/4 {
+			if mean := m.Mean(a.choice); mean < least {
+				chosen, least = a, mean
+			}
+		}
+	}
+	return chosen
 }
 
 // Restart returns a ledger with no credits, for when the plan or the keys have changed for some
