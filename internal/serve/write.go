@@ -158,7 +158,8 @@ func (d *Desk) write(c *Call, request group.Request) {
 func (d *Desk) pace(c *Call) bool {
 	const bulkBytes, longest = 64 << 10, time.Second
 	size := c.Request.Size()
-	if size < bulkBytes || !d.replica.Outruns() || d.node.Strain.MayOutrun(size) {
+	bulk := size >= bulkBytes && len(c.Footprint.All) > 1 // one large value is no sign of a load
+	if !bulk || !d.replica.Outruns() || d.node.Strain.MayOutrun(size) {
 		return false
 	}
 	if c.sent == 0 && d.node.Clock.Since(c.Arrived) > longest {
