@@ -13,6 +13,7 @@ package decide
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/model"
@@ -175,21 +176,15 @@ func (l *Ledger) foremost(m *model.Model, alike float64) *lead {
 	return best
 }
 
-// staying returns a lead that is as good as best and leaves the leader where it is, or else best.
-// Moving a leader holds writes, which shows in the tail long after the mean has paid for it.
+// staying returns the lead with best's subset of readers under the present leader, if that is about as
+// good, and otherwise best. Moving a leader holds writes, which shows in the tail if not in the mean.
 func (l *Ledger) staying(best *lead, m *model.Model) *lead {
-	if best.choice.Leader == l.current.Leader {
-		return best
+	stay := model.Choice{Protocol: best.choice.Protocol, Leader: l.current.Leader, Readers: best.choice.Readers}
+	i := slices.IndexFunc(l.leads, func(a lead) bool { return a.choice == stay })
+	if i >= 0 && stay.Readers.Has(stay.Leader) && m.Mean(stay) < m.Mean(best.choice)*(1+3*margin) {
+		return &l.leads[i]
 	}
-	chosen, least := best, m.Mean(best.choice)*(1+2*margin)
-	for i := range l.leads {
-		if a := &l.leads[i]; a.choice.Leader == l.current.Leader && a.credit > best.credit/4 {
-			if mean := m.Mean(a.choice); mean < least {
-				chosen, least = a, mean
-			}
-		}
-	}
-	return chosen
+	return best
 }
 
 // Restart returns a ledger with no credits, for when the plan or the keys have changed for some
