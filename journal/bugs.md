@@ -127,6 +127,8 @@ Timed seeds alone catch numbers 15 to 19.
   hears that the first is stable. Losing the leader's disk then loses acknowledged keys. A copy with a split in
   its tail now stays until it knows where those keys are, and applies the split if they are its own.
   `lab/sim/split_test.go`; three of its five scripts failed before.
+- **A deposed leader's stale answer could be vouched for.** Found by [modelling the proof](model-check.md); no seed had
+  shown it. `replica.TestANewLeaderRevealsNothingBeforeItHasCommittedAnEntry`.
 - **A crash during a snapshot could leave a merge that could never be applied.** Found by
   [modelling the merge](model-check.md). `host.TestARightCopyOutlivesTheLeftOneThatASnapshotReplaces`.
 - **Two candidates split the vote round after round.** Seed 5249, where an operation took 2.32 s. The random

@@ -25,6 +25,14 @@ a longer log would go on feeding. It takes seven steps (`spec/check --trace merg
 keeps the neighbours of the copies that it replaces. The rule that it had, to keep the *snapshot's* neighbour, turns out
 to save only work.
 
+**A new leader must commit before it reveals.** This too was in the code, for the few minutes since leaders without a lease
+had begun to answer first and prove their lead afterwards. The proof is the leader's next entry becoming stable, which
+seemed to show that nobody had replaced it. But an entry can be committed and still held up by a reader. A new leader that
+inherits it and evicts the reader could find it stable, and answer its client, with no entry of its own committed. The old
+leader then reads without that write, wins a third term, and gets its proof committed: Raft's figure 8, with a stale read in
+place of a lost entry (`spec/check --trace proof own_term_before_stable`).
+Now no leader finds anything stable before it has committed an entry.
+
 **Marks order one history, not two.** A disk is rolled back before anyone has heard of its last syncs, which is harmless.
 The node carries on and votes. Then the *abandoned* disk is put back, with a mark as high as the one that peers remember,
 and nothing notices. Closing that needs a chain of boots in every packet, or marks that follow the wall clock. It takes two
@@ -72,6 +80,7 @@ for each layer, which assumes only what the layer below checks. The price is tha
 Taking each rule out tests the model as much as the rule. Four removals passed at first. Two were redundant rules. The
 other two were bounds too small: the case above, and Raft's own old-term commit, which needs four terms.
 
-`survey`, `absent`, `marks` and `merge` were written last, from the finished code. The survey held as it was, and needs all
-fifteen of its rules. It counts rounds back from the current one (this, the last, any earlier), so a read may take any number.
-The four add 120 s of CPU to a check of 620 s.
+`survey`, `proof`, `absent`, `marks` and `merge` were written last, from the code, and add 144 s of CPU to a check of 608 s.
+The survey held both as it was, with one round at a time ("Model the survey, votes without a copy, old disks and merges"),
+and with rounds that overlap. The first model counted rounds back from the current one, and so allowed any number. The second
+has three or four, and stays small by hearing each reply at once: a late one can only let the reader conclude less.

@@ -75,7 +75,10 @@ bool cast;       /* it has been chosen which plans name the node */
 active proctype RightLeader() {
 	cast;
 	do
-	:: d_step { right_has_room && implies(keeps(frozen_takes_no_writes), !frozen); append_right("a write\n", frozen, 1) }
+	:: d_step {
+		right_has_room && implies(keeps(frozen_takes_no_writes), !frozen);
+		append_right("a write\n", frozen, 1)
+	}
 	:: d_step { right_has_room && !frozen; append_right("a freeze\n", right_log.last + 1, 0) }
 	:: d_step {
 		frozen && implies(keeps(offer_stable_freeze), right_log.stable >= frozen) &&

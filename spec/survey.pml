@@ -3,7 +3,7 @@
  *
  * Each group has one key, and is a single step, as its log and read paths make it. The reader asks
  * the first READS groups, round after round, while writes and transactions go on in all of them.
- * Within a round, the groups and the canvasses of votes answer in any order.
+ * Rounds overlap, and the groups answer them in any order, or never. Their numbers are the only time.
  *
  * A write takes effect when it is applied, and a transaction with its last vote. The read must
  * return what the keys held at one instant between its start and its end.
@@ -12,16 +12,16 @@
 #include "rules.pml"
 
 mtype = {
-	look_twice,              /* Several groups must be seen on both sides of the instant, */
-	stand_still,             /* with no key changed in between. */
-	one_may_move,            /* The instant may be that at which one group was seen, if all the others */
-	still_before_pivot,      /* stood still from the round before */
-	still_after_pivot,       /* until the round after. */
-	account_for_locks,       /* The transaction of each lock must be known to fall on one side, */
-	locks_before_pivot_too,  /* even if the lock has gone by the round after. */
-	decided_in_round_before, /* It is before the instant if it was seen to commit in an earlier round, */
+	known_from_next_round,   /* A reply shows the keys only as of the next round to begin, */
+	stand_still,             /* unless it finds them unchanged since an earlier one. */
+	granted_is_a_change,     /* A commit that it was told to take for granted is a change too. */
+	still_since_round,       /* The instant is the start of a round, since which all have stood still; */
+	still_since_pivot,       /* or that of one group's reply, the others having stood still from before it */
+	pivot_before_round,      /* until a round that began after it. */
+	account_for_locks,       /* The transaction of each lock must be known to fall on one side. */
+	decided_before_instant,  /* It is before the instant if it was seen to commit in an earlier round, */
 	decided_by_every_vote,   /* which takes all its votes, */
-	short_in_round_after,    /* and after the instant if it lacked a vote in a later round. */
+	lacking_after_instant,   /* and after the instant if it lacked a vote in a later round. */
 	forgotten_is_unknown,    /* A vote that may have been forgotten shows nothing. */
 	read_at_its_revision,    /* A locked key is read at the revision of a transaction that is included, */
 	read_below_lock,         /* and otherwise below the lock; changes are looked for from there. */
@@ -29,11 +29,12 @@ mtype = {
 	read_again_if_stale      /* The first round's answer will do only if the key was never locked or changed. */
 }
 
-/* Bounds: GROUPS (at most 3), READS, TXNS (at most 2), WRITES (of one key, or of another in its group). */
+/* Bounds: GROUPS (at most 3), READS, ROUNDS, TXNS (at most 2), WRITES (of a key, or of another beside it). */
 
 #define EVERY_GROUP ((1 << GROUPS) - 1)
 #define READ_GROUPS ((1 << READS) - 1)
 #define NOBODY      3
+#define SLOTS       2 /* for transactions; those beyond TXNS have no keys */
 
 /* The store. */
 
@@ -51,7 +52,7 @@ typedef Txn {
 }
 
 Group group[GROUPS];
-Txn   txn[TXNS];
+Txn   txn[SLOTS];
 byte  writes;
 
 #define committed(t) (txn[t].everywhere != 0 && txn[t].prepared == txn[t].everywhere)
@@ -115,7 +116,7 @@ inline resolve(t) {
 	}
 }
 
-#if TXNS == 1
+#if TXNS < 2
 #define ANY_TXN(step) step(0)
 #else
 #define ANY_TXN(step) step(0) :: step(1)
@@ -138,171 +139,153 @@ active [GROUPS] proctype Log() {
 	od
 }
 
-/* The reader. */
+/*
+ * The reader. It hears a reply at once, and the votes that the reply shows whenever it likes, as if
+ * by a canvass. Hearing later would only let it conclude less.
+ */
 
-typedef Reply {
-	bool moved;
+typedef Sighting {
+	byte heard_in; /* the newest round by then, or zero if there is no reply yet */
+	byte since;    /* the first round at whose beginning the key is known to have been like this */
 	byte floor;
 	byte holder = NOBODY;
 	byte asked_for
 }
 
-/* Rounds are counted back from the one under way, so that a survey may take any number. */
-#define UNDECIDED  0
-#define THIS_ROUND 1
-#define LAST_ROUND 2
-#define EARLIER    3
-
 typedef Suspect {
-	byte heard;    /* the groups whose vote for it has been seen */
-	byte revision;
-	byte decided;  /* in which round its fate was seen */
+	byte heard;      /* the groups whose vote for it has been seen */
+	byte decided_in; /* the newest round when its fate became known, or zero */
 	bool aborted;
-	bool lacking;  /* a vote, in this round */
-	bool to_canvass
+	byte short_in    /* the newest round whose canvass found a vote yet to be cast */
 }
 
-Reply   previous[READS], got[READS];
-Suspect suspect[TXNS];
-byte    round = 1; /* 3 stands for any later one */
-byte    answered;  /* the groups that have, in this round */
-byte    first;     /* the state that the first round showed */
-byte    stale;     /* the groups for which that may not do */
-byte    read_at[READS];
+Sighting sighting[ROUNDS * READS];
+Suspect  suspect[SLOTS];
+byte     begun = 1; /* the number of the newest round */
+byte     first;     /* the state that the first round showed */
+byte     stale;     /* the groups for which that may not do */
+byte     read_at[READS];
 
-#define x           suspect[t]
-#define includes(t) (suspect[t].decided > THIS_ROUND && !suspect[t].aborted)
+#define seen(r, g) sighting[((r) - 1) * READS + (g)]
+#define x          suspect[t]
 
-/* The revision at which a key holds what a reply showed, and what the survey includes. */
-#define piece(r) \
-	(r.holder == NOBODY -> r.floor : \
-	(includes(r.holder) && keeps(read_at_its_revision) -> suspect[r.holder].revision : \
-	(r.floor < r.asked_for || !keeps(read_below_lock) -> r.floor : r.asked_for - 1)))
+#define committed_before(t, r) (suspect[t].decided_in != 0 && suspect[t].decided_in < (r) && !suspect[t].aborted)
+#define includes(s, r)         (s.holder != NOBODY && committed_before(s.holder, r))
 
-inline hear_prepared(t, g, rev) {
+/* The revision at which a key holds what a reply showed, and what was known to commit before a round. */
+#define piece(s, r) \
+	(includes(s, r) && keeps(read_at_its_revision) -> txn[s.holder].revision : \
+	(s.holder == NOBODY || s.floor < s.asked_for || !keeps(read_below_lock) -> s.floor : s.asked_for - 1))
+
+#define reply   seen(r, g)
+#define earlier seen(e, g)
+
+inline note_reply() {
+	reply.heard_in = begun;
+	reply.since = (keeps(known_from_next_round) -> begun : r) + 1;
+	reply.floor = me.floor;
+	reply.holder = me.holder;
+	reply.asked_for = me.asked_for;
+	stale = stale | (me.holder != NOBODY) << g;
+	printf("group %d answers round %d: floor %d, lock %d\n", g, r, me.floor, me.holder)
+}
+
+inline answer_first() {
+	began = true;
+	note_reply();
+	first = first | count8(me.versions) << 2 * g
+}
+
+/* A round may confirm any reply that had come when it began. The code takes the newest. */
+inline confirm() {
+	note_reply();
 	if
-	:: suspect[t].decided == UNDECIDED ->
-		suspect[t].revision = max(suspect[t].revision, rev);
-		suspect[t].heard = suspect[t].heard | only(g);
+	:: me.versions >> piece(earlier, r) + 1 != 0 && keeps(stand_still) -> stale = stale | only(g)
+	:: else ->
+		printf("  unchanged since round %d\n", e);
+		reply.since = earlier.since;
 		if
-		:: suspect[t].heard == txn[t].everywhere || !keeps(decided_by_every_vote) ->
-			suspect[t].decided = THIS_ROUND
+		:: includes(earlier, r) && keeps(granted_is_a_change) ->
+			reply.since = max(reply.since, suspect[earlier.holder].decided_in + 1)
 		:: else
 		fi
-	:: else
 	fi
 }
 
-inline hear_fate(t, refusal) {
-	x.decided = THIS_ROUND;
-	x.aborted = refusal;
-	x.revision = (refusal -> 0 : txn[t].revision)
+#define heard_before(s, r) (s.heard_in != 0 && s.heard_in < (r))
+
+inline confirm_against(which) {
+	d_step {
+		which < r && r <= begun && !reply.heard_in && heard_before(seen(which, g), r);
+		e = which;
+		confirm();
+		e = 0
+	}
 }
 
-inline ask(g) {
-	d_step {
-		g < READS && !has(answered, g);
-		began = true;
-		answered = answered | only(g);
-		got[g].floor = group[g].floor;
-		got[g].holder = group[g].holder;
-		got[g].asked_for = group[g].asked_for;
-		if
-		:: round == 1 ->
-			got[g].moved = group[g].holder != NOBODY;
-			first = first | count8(group[g].versions) << 2 * g
-		:: else -> got[g].moved = group[g].versions >> piece(previous[g]) + 1 != 0
-		fi;
-		printf("group %d answers: moved %d, floor %d, lock %d\n", g, got[g].moved, got[g].floor, got[g].holder)
-	}
+/* Group g's reply to round r. */
+active [ROUNDS * READS] proctype Reply() {
+	byte g = (_pid - GROUPS) % READS, r = (_pid - GROUPS) / READS + 1, e;
+	do
+	:: d_step { r == 1 && !reply.heard_in; answer_first() }
+	:: confirm_against(1)
+	:: confirm_against(2)
+	:: confirm_against(3)
+	od
+}
+
+inline decide(t, refusal) {
+	x.decided_in = begun;
+	x.aborted = refusal;
+	x.heard = 0
 }
 
 inline canvass_in(t, g) {
 	d_step {
-		x.to_canvass && x.decided == UNDECIDED && has(txn[t].everywhere & ~x.heard, g);
-		printf("group %d is canvassed about t%d\n", g, t);
+		began && txn[t].prepared != 0 && !x.decided_in && has(txn[t].everywhere & ~x.heard, g);
+		printf("group %d is canvassed about t%d in round %d\n", g, t, begun);
 		if
-		:: has(txn[t].refused, g) || has(txn[t].resolved, g) -> hear_fate(t, !committed(t))
-		:: has(txn[t].prepared & ~txn[t].resolved, g) -> hear_prepared(t, g, group[g].asked_for)
-		:: else -> x.lacking = true
+		:: has(txn[t].refused | txn[t].resolved, g) ->
+			decide(t, (!committed(t) || forgotten(t) && !keeps(forgotten_is_unknown)))
+		:: has(txn[t].prepared & ~txn[t].resolved, g) ->
+			x.heard = x.heard | only(g);
+			if
+			:: x.heard == txn[t].everywhere || !keeps(decided_by_every_vote) -> decide(t, false)
+			:: else
+			fi
+		:: else -> x.short_in = begun
 		fi
 	}
 }
 
-/* A canvass may go unanswered, and a commit may also be heard of from a group that has resolved it. */
-inline canvass(t) {
-	if
-	:: canvass_in(t, 0)
-	:: canvass_in(t, 1)
-	:: canvass_in(t, GROUPS - 1)
-	:: d_step { x.decided == UNDECIDED && committed(t) && (txn[t].resolved & answered); hear_fate(t, false) }
-	:: d_step { !keeps(forgotten_is_unknown) && x.decided == UNDECIDED && forgotten(t); hear_fate(t, true) }
-	fi
-}
+#define canvass(t) canvass_in(t, 0) :: canvass_in(t, 1) :: canvass_in(t, GROUPS - 1)
 
 #define every_read(test) (test(0) && test(1 % READS) && test(2 % READS))
 
-#define clear(r, before, may_lack) \
-	(r.holder == NOBODY || !keeps(account_for_locks) || suspect[r.holder].aborted || \
-	 suspect[r.holder].decided > (before) - !keeps(decided_in_round_before) || \
-	 (may_lack) && suspect[r.holder].lacking)
+/* A finding: the replies to one round, but for that of the pivot, which is to an earlier one. */
+byte round, pivot = NOBODY, pivot_round;
 
-/* The instant at which this round began, or at which a lone group answered. */
-#define clear_alone  (READS == 1 && clear(got[0], THIS_ROUND, false))
-#define clear_now(g) (implies(keeps(stand_still), !got[g].moved) && clear(got[g], THIS_ROUND, true))
-#define between      (clear_alone || implies(keeps(look_twice), round > 1) && every_read(clear_now))
+#define relied_on(g) seen(((g) == pivot -> pivot_round : round), g)
+#define from_round   (pivot == NOBODY -> round : pivot_round)
+#define cutoff       (from_round + !keeps(decided_before_instant))
 
-/* The instant at which the last round saw the pivot. */
-#define clear_around(g) \
-	(implies(g == pivot || keeps(locks_before_pivot_too), clear(previous[g], LAST_ROUND, true)) && \
-	 (g == pivot || clear(got[g], LAST_ROUND, true) && \
-	  implies(keeps(one_may_move), !previous[g].moved) && implies(keeps(still_after_pivot), !got[g].moved)))
-#define around \
-	(round > 1 && (READS == 1 || implies(keeps(still_before_pivot), round == 3)) && every_read(clear_around))
+#define accounted(s, short_by) \
+	(s.holder == NOBODY || !keeps(account_for_locks) || suspect[s.holder].aborted || includes(s, cutoff) || \
+	 suspect[s.holder].short_in >= (short_by))
 
-inline copy_reply(to, from) {
-	to.moved = from.moved;
-	to.floor = from.floor;
-	to.holder = from.holder;
-	to.asked_for = from.asked_for
-}
+#define short_by     (keeps(lacking_after_instant) -> round : 1)
+#define answered(g)  (seen(round, g).heard_in != 0)
+#define is_clear(g)  accounted(relied_on(g), short_by)
+#define is_still(g) \
+	((g) == pivot || seen(round, g).since <= from_round || \
+	 !keeps((pivot == NOBODY -> still_since_round : still_since_pivot)))
 
-inline meet_locks() {
-	for (g : 0 .. READS - 1) {
-		stale = stale | (got[g].moved || got[g].holder != NOBODY) << g;
-		if
-		:: got[g].holder != NOBODY -> hear_prepared(got[g].holder, g, got[g].asked_for)
-		:: else
-		fi
-	}
-}
-
-Reply blank;
-
-inline next_round() {
-	for (t : 0 .. TXNS - 1) {
-		x.decided = x.decided + (x.decided == THIS_ROUND || x.decided == LAST_ROUND);
-		x.lacking = x.lacking && !keeps(short_in_round_after);
-		x.to_canvass = false
-	}
-	for (g : 0 .. READS - 1) {
-		if
-		:: got[g].holder != NOBODY -> suspect[got[g].holder].to_canvass = true
-		:: else
-		fi;
-		copy_reply(previous[g], got[g]);
-		copy_reply(got[g], blank)
-	}
-	round = round + (round < 3);
-	answered = 0;
-	printf("another round\n")
-}
-
-inline settle(kept) {
-	for (g : 0 .. READS - 1) {
-		read_at[g] = (g == kept -> piece(previous[g]) : piece(got[g]))
-	}
-}
+/* A lone group need not stand still, but then no round is known to come after its reply. */
+#define alone     (READS == 1 && accounted(seen(round, 0), ROUNDS + 1))
+#define has_pivot (heard_before(seen(pivot_round, pivot), (keeps(pivot_before_round) -> round : ROUNDS + 1)))
+#define is_found \
+	(every_read(answered) && (pivot == NOBODY && alone || \
+	 (pivot == NOBODY || has_pivot) && every_read(is_still) && every_read(is_clear)))
 
 #define readable(g) (group[g].holder == NOBODY || group[g].asked_for > read_at[g] || !keeps(wait_for_revision))
 
@@ -317,14 +300,16 @@ inline fetch() {
 	}
 	printf("the read returns 0x%x\n", first);
 	for (t : 0 .. now) {
-		found = found || instant[t] == first
+		held = held || instant[t] == first
 	}
-	assert(found)
+	assert(held)
 }
 
+#define first_is_in(g) (seen(1, g).heard_in != 0)
+
 active proctype Reader() {
-	byte g, t, pivot;
-	bool found;
+	byte g, t;
+	bool held;
 	atomic {
 		for (t : 0 .. TXNS - 1) {
 			if
@@ -336,21 +321,26 @@ active proctype Reader() {
 		}
 	}
 	do
-	:: ask(0)
-	:: ask(1)
-	:: ask(2)
+	:: d_step { begun < ROUNDS && every_read(first_is_in); begun++; printf("round %d begins\n", begun) }
 	:: ANY_TXN(canvass)
 	:: atomic {
-		answered == READ_GROUPS;
-		d_step { meet_locks(); skip };
-		/* The code tries them in this order, and only a pivot that has moved. Any may be tried here. */
-		select(pivot : 0 .. READS - 1);
+		/* The code tries only the group that moved last as the pivot. Any may be tried here. */
+		select (round : 1 .. ROUNDS);
 		if
-		:: between -> settle(NOBODY); break
-		:: around -> settle(pivot); break
-		:: d_step { next_round(); pivot = 0 }
+		:: skip
+		:: round > 1 -> select (pivot : 0 .. READS - 1); select (pivot_round : 1 .. round - 1)
+		fi;
+		if
+		:: is_found -> break
+		:: else -> round = 0; pivot = NOBODY; pivot_round = 0
 		fi
 	}
 	od;
+	atomic {
+		printf("found in round %d, with pivot %d of round %d\n", round, pivot, pivot_round);
+		for (g : 0 .. READS - 1) {
+			read_at[g] = piece(relied_on(g), cutoff)
+		}
+	}
 	atomic { every_read(readable); fetch() }
 }
