@@ -1,0 +1,21 @@
+# Following the guides as a new user
+
+Everything in `docs/` had tests, and nobody had followed it. So it was done from a fresh clone: six nodes with their own
+`/etc`, `/var/lib` and loopback addresses, started by the unit's command line as its user; and the real grpcurl, Prometheus,
+etcdctl and Chromium in place of our own clients.
+
+| What went wrong | Why no test had seen it |
+| --- | --- |
+| The example `join` list left out the founder, so no second node could join. | The test starts one node from that file. |
+| grpcurl could list etcd's services, but not describe or call them. etcd's descriptors import each other by paths under which they are not registered. | The test asked for a descriptor, and did not resolve it. It does now. |
+| After a restore, a read at one of the old cluster's revisions found nothing, and was not refused. See [backup.md](backup.md). | The test compared only the latest values. |
+| Making certificates as the guide says left `ca.key` where `git add` and a container build would take it. | |
+| Prometheus needed a certificate that could also remove nodes, and nothing warned of a certificate's end. | Both were known, and written down in place of being mended. |
+| Every ordinary join logged warnings, and a JSON log ended in a line that was not JSON. | Nobody had read a log. |
+| The guide quoted a message for a full disk in other words than the log writer's. | |
+| The demo suggested a command that is not on the path after `go run`. | The test builds a binary. |
+
+The lesson is the second row: a test that uses our own idea of a client checks our own idea.
+
+Still untried: systemd as the supervisor, so its restarts and sandbox; a container engine; and a browser with a client
+certificate.
