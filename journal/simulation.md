@@ -28,12 +28,12 @@ that fits several versions of a key (deleted twice during one read, or a conditi
 is placed only between the first and the last. The witness looks inside the nodes; `shapeshift chaos`
 is the check that does not.
 
-**Each seed leaves most things out.** It takes up to nine of seventeen kinds of fault, and its own mix of
+**Each seed leaves most things out.** It takes up to nine of nineteen kinds of fault, and its own mix of
 operations, shape of cluster, log sizes and rate of change. Half of the faults wait for a cue: a
 handover, a vote, a snapshot's chunk, a freeze or a rotation of the log. The controller is on in 30%.
 
-**Timed seeds are apart.** A fifth of the seeds have one failure at a time (a crash, pause, cut, stuck
-disk or shutdown of a node or a site) during a switch, split or merge. Every operation at a healthy
+**Timed seeds are apart.** A fifth of the seeds have one failure at a time (a crash, pause, cut, shutdown,
+slow or stuck disk, or flapping, of a node or a site) during a switch, split or merge. Every operation at a healthy
 node must then succeed within 2 s *in all*, which is stricter than the promise of 2 s of delay. A site
 that is cut off must refuse from 2 s on.
 
@@ -58,6 +58,9 @@ is no regression test.
   at every sixteenth entry, at each reshape and at the end; the keys are still compared at every one.
 - The check that idle groups are silent no longer counts `Locate`, since nodes now send one every
   250 ms however many groups they have.
+
+Later, seed 808 drew two minutes of flapping, which was just as long as the simulation waited for its own faults to end. It
+now waits three. That wait is for its timers, and the cluster's time to recover is counted from their end, as before.
 
 **An independent review of those four.** None hid a failure that I could find, but two are weaker than they need be.
 

@@ -58,7 +58,7 @@ func (n *nemesis) play() {
 			n.rest()
 			n.storm()
 		}
-		n.await(2*time.Minute, n.over)
+		n.await(3*time.Minute, n.over) // the longest flapping takes two
 	}
 }
 
