@@ -168,3 +168,7 @@ Timed seeds alone catch numbers 15 to 19.
   `TestAConfirmationThatWaitsOutAMergeSeesTheRightHalfsWrites`.
 - **A disk took 2.5 s to be found slow, just after another had been stuck.** Seed 14994. Two of three nodes reported long syncs,
   so they were usual. A long sync is now soon forgotten once one has been quick. Seeds alone.
+- **A node with an old disk stopped, saying that it had been removed.** Nine minutes into a `chaos` run, at a rollback. A node
+  asks several members at once for its new ID. One read who held its name, the other then replaced that holder, and the first
+  found the holder removed, which it took for an operator's doing. A refusal now stands only if the name has not changed hands
+  meanwhile. `membership.TestARejoinThatOvertakesItselfIsNotTakenForARemoval`.

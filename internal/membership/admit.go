@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 
@@ -71,8 +72,12 @@ func (d Door) admit(ctx context.Context, q question) (plan.NodeID, error) {
 			if err != nil {
 				return 0, err
 			}
-			if err := d.checkReplaceable(ctx, old, q); err != nil {
-				return 0, err
+			if refusal := d.checkReplaceable(ctx, old, q); refusal != nil {
+				// The holder may have been removed between the two reads, by this request sent another way.
+				if again, err := g.get(ctx, namePrefix+m.Name, &held); err != nil || again == heldAt {
+					return 0, cmp.Or(err, refusal)
+				}
+				continue
 			}
 			if old.Standing == roster.Draining {
 				m.Standing = roster.Draining

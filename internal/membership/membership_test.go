@@ -338,3 +338,25 @@ func FuzzAnswer(f *testing.F) {
 		}
 	})
 }
+
+// An overtaken node has something else happen just after its first transaction.
+type overtaken struct {
+	*fakeNode
+	by func()
+}
+
+func (o overtaken) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
+	defer o.by()
+	return o.fakeNode.Txn(ctx, t)
+}
+
+func TestARejoinThatOvertakesItselfIsNotTakenForARemoval(t *testing.T) {
+	n, _ := found(t, policy.Policy{})
+	q := question{Token: 7, Member: member("a"), Former: n.mustJoin(member("a"), 0)}
+	var first plan.NodeID
+	twin := sync.OnceFunc(func() { first, _ = Door{cluster, n, n.call}.admit(t.Context(), q) })
+	second, err := Door{cluster, overtaken{n, twin}, n.call}.admit(t.Context(), q)
+	if err != nil || second != first {
+		t.Errorf("got ID %d and %v, after ID %d", second, err, first)
+	}
+}
