@@ -28,6 +28,11 @@ a likelihood ratio. A survey takes 0.3 ms. Four things make it work:
 Samples are divided at a split and sent on when a leader moves, so no group starts blind. Each half
 chooses its plan at once from what it inherits.
 
+When a group's mix plainly changes, its old samples are dropped. A boundary must show in both halves of the samples, so a
+new one used to wait until half of them were new, 2 s in `caravan.yaml`. On the sketch this took `hot-accounts.yaml` from
+8.96 to 8.13 ms, `three-ways.yaml` from 41.1 to 40.4 and `follow-the-sun.yaml` from 29.05 to 28.73, and made none of seven
+others worse by more than 0.05.
+
 ## Measured
 
 A hundred seeded surveys of each case (`cut_test.go`). "Exact" means every boundary, and no other.
@@ -51,7 +56,8 @@ less, since it only confirms a place.
 A node asks for a split when one group is three quarters of what its site's mean node does, and at least
 2,000 local reads' worth a second. It is the holder that asks, because a group can be hot in one site
 only. The cut is near the median of the samples, and is not made if one key is most of the traffic or
-the median moves. Groups also split at 192 MiB, and at the bounds of policies.
+the median moves, or at the request of a copy that lags: one behind a thin link took its catching up for load,
+and had 5 groups cut into 43. Groups also split at 192 MiB, and at the bounds of policies.
 
 Neighbours merge after both have been idle for ten minutes, if they are under 48 MiB together. A boundary
 costs nearly nothing to keep and a second or two to find again. `--no-merging` turns that off.

@@ -65,8 +65,55 @@ them out. And in two rows, the worst of the ten seeds made a third switch.
   has gone, or the plan last left. When settlement moved to Genoa, every group went to Rotterdam first. After a
   plain change, the best plan for the new traffic is now taken, among those with most of the best credit.
 
+- **Doubting everything after a swing.** With phases of 6 s, a group that had gone from Genoa to Singapore and back
+  refused a gain of 53% in Newark for the whole next phase. Doubt now covers only traffic that resembles one end of the
+  swing, and no lead that has already outgrown the definition of a swing.
+- **Moving the leader on a near tie.** At nightfall Rotterdam's groups went to `subset@genoa+rotterdam`, and ten
+  seconds later back to Rotterdam, each time holding writes for 200 to 400 ms. Preferring *any* plan within 2% that keeps
+  the leader cut a day's moves on the sketch from 66 to 55, but made a third switch in two of three seeds of a swing.
+  It is kept only between plans with the same readers (62 moves).
+
 Asking less evidence of quiet groups (2.5 standard deviations, not 4) was tried and dropped: the first phase of
 `hot-accounts.yaml` went only from 17.6 to 17.0 ms on the sketch, and a swing gained a switch.
+
+## Ramps
+
+A ledger looks back, so on a ramp it chooses for traffic that is two or three seconds old. A rate that has moved the same
+way in three successive steps of 0.6 s is now carried on for 2 s at the gentlest of those slopes (`observe/drift.go`). A
+sudden change spans at most two steps, so it is not carried on.
+
+| `harbourline.yaml` on the sketch, looking ahead by | 0 s | **2 s** | 4 s |
+| --- | --- | --- | --- |
+| night | 68.45 | 68.23 | 68.43 |
+| morning | 12.62 | 12.39 | 12.27 |
+| whole run | 19.83 | 19.76 | 19.78 |
+| switches | 91 | 95 | 92 |
+
+We expected it to skip the plans on the way, and to mend the predictions logged at switches. It does neither (51 of 83
+were close, against 53 of 88 without it). It is kept for its half a percent, and 1 to 1.5% on `caravan.yaml` and
+`clearing-house.yaml`. The first version let a falling rate reach zero, and on real nodes sent one group back to `rowaa`
+at nightfall on the mix of what little was left. A rate is now at most halved.
+
+The table also shows that little is left to win here. By arithmetic the best plans, taken at once, give a night of about
+68 ms. The morning cannot be much below 12, since its ramp still has the night's writes in it. What real nodes add to
+these figures is the cost of carrying plans out, not of choosing them.
+
+## Crowds, and overload
+
+On a machine short of CPU, a shortened night made 61 switches, many of them to Newark and back. Two causes were found by
+reading the model beside that log.
+
+- **A queue that leading causes follows the leader.** Every group saw Rotterdam's at the same moment, and left together.
+  For choosing, a queue now counts only when it has stood out for 2 to 16 s, a time that each group takes from its own
+  number. So a few leave first, and if that is enough the rest stay. Disks are treated likewise. Predictions still use
+  every queue, and a site that is 400 ms behind is still dropped at once.
+- **A reservation was a price.** Leaders just sent to a site made it look overloaded, so the next ones went to the second
+  best, 8% worse, and needed another ten seconds and another move to come back. A reservation now only makes a move wait.
+
+When nodes in two sites refuse work, or most are busy and most entries 100 ms late, no plan can help, and the traffic
+reported is only what was let in. No leader or copy is then moved, no group is split for its load, and no reader is added.
+Dropping readers is still allowed, or a cluster overloaded *by* `rowaa` could never leave it. That is tested on the sketch.
+The before and after on real nodes were on machines too unlike in noise to be compared.
 
 Demand is counted when requests arrive, not when they finish. Otherwise a leader's move, which holds
 writes and not reads, would look like a burst of reads just after each switch. That one is reasoning.
