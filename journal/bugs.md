@@ -172,3 +172,7 @@ Timed seeds alone catch numbers 15 to 19.
   asks several members at once for its new ID. One read who held its name, the other then replaced that holder, and the first
   found the holder removed, which it took for an operator's doing. A refusal now stands only if the name has not changed hands
   meanwhile. `membership.TestARejoinThatOvertakesItselfIsNotTakenForARemoval`.
+- **A leader outlived its group, and kept its node from ever having a copy of those keys.** Seed 7151. It was cut off just after
+  proposing a split. The others made the split, and merged the left half away, so no copy was left to depose it. It knew that
+  it must apply the split before it went, but a leader takes nobody's word for what is committed. It now steps down first.
+  `TestALeaderThatWasCutOffInASplitOutlivesItsGroup`.

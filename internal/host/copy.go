@@ -163,6 +163,7 @@ func (c *localCopy) owesSplit(span keys.Span) bool {
 			h.router.Locate(split.Key)
 			return true
 		case d.Group == split.Right && d.Copies.Has(h.node.Self):
+			c.replica.StepDown() // if the group has been merged away, nobody is left to depose it
 			c.replica.Learn(position)
 			return true
 		}

@@ -130,6 +130,13 @@ func (r *Replica) forgetLeader() {
 	r.drain()
 }
 
+// StepDown ends this copy's term, if it leads. A leader takes nobody's word for what is committed.
+func (r *Replica) StepDown() {
+	if r.lead != nil {
+		r.step(r.node.Self, raftMessage(raftpb.MsgAppResp, r.Term()+1)) // a later term, with no leader
+	}
+}
+
 // campaign stands for election, if this copy votes. In any case it asks the others what they know.
 // That finds a leader that this copy has missed, and spreads the commit index: a group can be
 // leaderless only because the voters have not heard that a change of voters is committed.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/group"
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
 
@@ -41,4 +42,26 @@ func TestAConfirmationThatWaitsOutAMergeSeesTheRightHalfsWrites(t *testing.T) {
 	if s.sleep(time.Second); verdict != group.Refused {
 		t.Errorf("the key has changed, but the verdict is %d", verdict)
 	}
+}
+
+func TestALeaderThatWasCutOffInASplitOutlivesItsGroup(t *testing.T) {
+	s := newScript(t, 1, 1, 1, 1)
+	s.move(0, 1, 2, 3)
+	s.cutAt(1)
+	s.expect(5*time.Second, s.settled)
+	// The others get the split, and node 1 never hears that they have.
+	hear := s.network.censor(func(to *machine, _ wire.Message) bool { return to.disk.id == 1 })
+	first := s.byID[1].process
+	first.input(func() { first.host.Split(keyName(3), func(error) {}) })
+	s.sleep(3 * time.Second)
+	rest := plan.Nodes{2, 3, 4}
+	for key := range 2 {
+		s.aim(keyName(key), plan.Layout{Protocol: plan.Quorum, Leader: 2, Copies: rest, Voters: rest})
+	}
+	s.sleep(3 * time.Second)
+	second := s.byID[2].process
+	second.input(func() { second.host.Merge(keyName(1), func(error) {}) })
+	s.sleep(3 * time.Second)
+	hear()
+	s.expect(10*time.Second, s.settled)
 }
