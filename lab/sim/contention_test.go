@@ -341,6 +341,20 @@ func crashing(rate int, lasts time.Duration) func(*crowd) *Failure {
 	}
 }
 
+// failing has a node fail every ten seconds, in one way after another, while groups switch.
+func failing(rate int, lasts time.Duration) func(*crowd) *Failure {
+	const down = 4 * time.Second
+	return func(c *crowd) *Failure {
+		n := &nemesis{operator: c.operator, clients: c.clients}
+		kinds := shuffled(c.world, []fault{crash, isolate, pauseProcess, cutOneWay})
+		for at := 3 * time.Second; at < lasts-down; at += 10 * time.Second {
+			strike, victims := kinds[int(at/(10*time.Second))%len(kinds)], []*machine{pick(c.world, c.machines...)}
+			c.after(at, func() { c.excuse(victims, down); strike(n, victims, down) })
+		}
+		return switching(rate, lasts)(c)
+	}
+}
+
 func TestHotKeysHoldNobodyUp(t *testing.T) {
 	lasts := time.Duration(min(share(), 20)) * time.Second
 	for _, script := range []func(*crowd) *Failure{switching(150, lasts), crashing(150, lasts)} {
