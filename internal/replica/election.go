@@ -40,6 +40,7 @@ type election struct {
 	leader plan.NodeID
 	nonce  uint32 // the leader's boot; another boot of that node does not lead
 
+	termAt      clock.Instant // when this copy entered the term
 	campaignAt  clock.Instant // while there is no leader
 	standing    bool          // for pre-votes or for votes
 	campaigning bool          // asking for pre-votes
@@ -63,12 +64,22 @@ func (r *Replica) Leader() plan.NodeID {
 	return r.election.leader
 }
 
+// LikelyLeader is Leader, or during an election the candidate that this copy has voted for. Requests
+// sent there arrive with the vote, a round trip before they would if they waited for the result.
+func (r *Replica) LikelyLeader() plan.NodeID {
+	if leader := r.Leader(); leader != 0 || r.node.Clock.Since(r.election.termAt) > invitationLasts {
+		return leader
+	}
+	return r.log.Header().Vote
+}
+
 func (r *Replica) noteLeader(leader plan.NodeID, newTerm bool) {
 	e := &r.election
 	if leader != 0 && (leader != e.leader || newTerm) {
 		e.nonce, e.attempts = r.node.Peers.Nonce(leader), 0
 	}
 	if newTerm {
+		e.termAt = r.node.Clock.Now()
 		// Somebody is being elected. A candidate needs one round to win; the others hear of it later.
 		patience := r.electionRound()
 		if r.log.Header().Vote != r.node.Self {

@@ -33,6 +33,7 @@ type leadership struct {
 	followers  []*follower
 	proposals  []*raftpb.Entry // in the tail, but not yet given to Raft
 	gatherTill clock.Instant   // they wait for more until then
+	proposed   bool            // some have been given, in this term
 	commit     lag
 	// pace is about how long a write takes. Revisions are stamped that far ahead, so that a write
 	// which a reader has not heard of yet will take a revision above the header of that reader's reads.
@@ -127,6 +128,16 @@ func (r *Replica) submitProposals() {
 	}
 	if err := r.raft.Step(m); err != nil {
 		panic("replica: Raft dropped a leader's proposals: " + err.Error())
+	}
+	if !r.lead.proposed {
+		// Raft sends a new leader's first entry alone, and nothing more until it is answered. But the
+		// writes that have waited out the election are in this batch, and most logs will match.
+		r.lead.proposed = true
+		for _, f := range r.lead.followers {
+			if f.match == 0 {
+				r.step(f.id, raftMessage(raftpb.MsgHeartbeatResp, r.Term()))
+			}
+		}
 	}
 }
 

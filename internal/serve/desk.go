@@ -265,7 +265,7 @@ func (d *Desk) mayForward(c *Call, to plan.NodeID) bool {
 
 // forwardToLeader passes a call on if there is anywhere to pass it, and otherwise keeps it.
 func (d *Desk) forwardToLeader(c *Call) {
-	to := d.replica.Leader()
+	to := d.replica.LikelyLeader()
 	if to == 0 && c.retries > 0 && c.Request.Hops == 0 {
 		// There may be a leader that only this copy cannot reach.
 		to = d.node.Peers.Nearest(d.replica.State().Plan.Voters, func(id plan.NodeID) bool {
@@ -307,7 +307,9 @@ func (d *Desk) LeaderChanged() {
 			}
 		case *wire.Vouch:
 		default:
-			d.start(c)
+			if c.forwarded == 0 || c.nextHop != d.replica.LikelyLeader() {
+				d.start(c)
+			}
 		}
 	})
 }
