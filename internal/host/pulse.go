@@ -120,7 +120,7 @@ func (p *pulse) hear(from plan.NodeID, heartbeat *wire.Heartbeat) bool {
 		p.pushes++
 		n.Out.Send(from, wire.Client, &wire.Roster{Roster: *roster})
 	}
-	return n.Leases.Hear(from, heartbeat, answers)
+	return n.Leases.Hear(from, heartbeat, answers, !n.Peers.Falters(from))
 }
 
 // synced follows each sync of the log, and reports whether a session has started with this one.

@@ -211,9 +211,9 @@ func (t *Table) Released(id plan.GroupID, since plan.Epoch) bool { return since 
 // Rebooted forgets a peer's ask, which was made on a clock that no longer runs.
 func (t *Table) Rebooted(id plan.NodeID) { t.peer(id).asked = 0 }
 
-// Hear takes in a heartbeat. answers says that it was meant for this boot. It reports whether the
-// sender's sessions have changed.
-func (t *Table) Hear(from plan.NodeID, h *wire.Heartbeat, answers bool) bool {
+// Hear takes in a heartbeat. answers says that it was meant for this boot, and grant that the sender
+// is to have its lease renewed. It reports whether the sender's sessions have changed.
+func (t *Table) Hear(from plan.NodeID, h *wire.Heartbeat, answers, grant bool) bool {
 	if t.current == 0 {
 		return false
 	}
@@ -222,7 +222,10 @@ func (t *Table) Hear(from plan.NodeID, h *wire.Heartbeat, answers bool) bool {
 		t.refuse(holder)
 	}
 	if h.Sent > p.asked {
-		p.asked, p.grantedUntil, p.asksFor = h.Sent, max(p.grantedUntil, t.clock.Now().Add(Term)), l.Evict
+		p.asksFor = l.Evict
+	}
+	if h.Sent > p.asked && grant {
+		p.asked, p.grantedUntil = h.Sent, max(p.grantedUntil, t.clock.Now().Add(Term))
 	}
 	p.refusesUs = max(p.refusesUs, l.Refused)
 	t.mustRenew = t.mustRenew || l.Refused >= t.current

@@ -78,7 +78,7 @@ func (c *cluster) deliver(i int) {
 	l := c.mail[i]
 	c.mail = slices.Delete(c.mail, i, i+1)
 	if to := c.nodes[l.to]; l.fromBoot == c.nodes[l.from].Table {
-		to.Hear(l.from, &l.heartbeat, l.toBoot == to.Table)
+		to.Hear(l.from, &l.heartbeat, l.toBoot == to.Table, true)
 	}
 }
 

@@ -26,6 +26,8 @@ const (
 	suspectAfter = 375 * time.Millisecond
 	// A voter helps depose a leader that it merely doubts, because voters suspect at different times.
 	doubtAfter = 225 * time.Millisecond
+	// A node's lease is not renewed after this, or it would have most of its term to run when it is evicted.
+	faltersAfter = 150 * time.Millisecond
 	// The extra patience with a node that still sends heartbeats: if it does not hear ours, and if its
 	// log has stopped syncing.
 	deafFor, stuckFor = 100 * time.Millisecond, 325 * time.Millisecond
@@ -241,6 +243,10 @@ func (p *Peers) Alive(id plan.NodeID) bool { return p.within(id, suspectAfter) }
 
 // Fresh reports whether a node is alive beyond doubt.
 func (p *Peers) Fresh(id plan.NodeID) bool { return p.within(id, doubtAfter) }
+
+// Falters reports whether a node has stopped hearing this one, or syncing its log, although it may
+// still send heartbeats. It is soon suspected if that goes on.
+func (p *Peers) Falters(id plan.NodeID) bool { return p.silentFor(p.peer(id)) > faltersAfter }
 
 // Suspect reports whether a node is not alive, although it has had the time to show it.
 func (p *Peers) Suspect(id plan.NodeID) bool {
