@@ -125,6 +125,7 @@ func (c *Coordinator) refuted(op *operation) {
 	reading := *op
 	reading.txn = &kv.Txn{If: op.txn.If, Else: op.txn.Else}
 	reading.footprint, reading.size = reading.txn.Footprint(), 0
+	reading.firsthand = true // the keys have just changed, and the client has waited already
 	reading.done = func(result kv.Result, err error) {
 		if err == nil && result.Succeeded {
 			c.retry(op, c.commit)
