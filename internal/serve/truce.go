@@ -20,7 +20,7 @@ import (
 
 const (
 	// A reader that still wants its truce asks again before this.
-	truceLapses = 800 * time.Millisecond
+	truceLapses = 400 * time.Millisecond
 	// A writer of this age is held no more. Otherwise a backlog of writers, let go all at once, makes
 	// the next reads slow, and their truces make the next backlog.
 	exemptAfter = 1500 * time.Millisecond

@@ -21,8 +21,11 @@ const (
 	// A node lets this many reads overlap their rounds. With more, it is better off with fewer messages.
 	maxOverlapping = 64
 
-	// A read asks for a truce once it has been trying for this long, and again this often.
-	truceAfter = 300 * time.Millisecond
+	// A read asks for a truce once its client has waited this long, and again this often, unless no round
+	// has ended for this long.
+	truceAfter   = 300 * time.Millisecond
+	truceEvery   = 150 * time.Millisecond
+	stalledAfter = 200 * time.Millisecond
 	// If even that has not helped by now, it joins the queues for locks, in which nobody starves.
 	locksAfter = 3 * time.Second
 )
@@ -44,7 +47,8 @@ type reading struct {
 	stopped  bool
 
 	began   clock.Instant
-	roundAt clock.Instant
+	roundAt clock.Instant // when the last round began,
+	endedAt clock.Instant // and when one last ended
 	truceAt clock.Instant // when it last asked for one
 }
 
@@ -65,6 +69,7 @@ func (c *Coordinator) readHere(op *operation) {
 				r.see(first, p)
 			}
 			r.survey.end(first)
+			r.endedAt = c.Clock.Now()
 			r.proceed()
 		}
 	})
@@ -82,13 +87,12 @@ func (r *reading) proceed() {
 	if r.stopped {
 		return
 	}
-	trying := r.Clock.Since(r.began)
 	if found := r.survey.find(); found != nil {
 		r.stop()
 		r.vouch(found)
 		return
 	}
-	if trying > locksAfter && len(r.survey.ended) == keptRounds {
+	if r.Clock.Since(r.began) > locksAfter && len(r.survey.ended) == keptRounds {
 		r.stop()
 		r.commit(r.op)
 		return
@@ -96,10 +100,7 @@ func (r *reading) proceed() {
 	if !r.overlaps && r.busy() && r.askLeaders() {
 		return
 	}
-	if trying >= truceAfter && (r.truceAt == 0 || r.Clock.Since(r.truceAt) > truceAfter) {
-		r.truceAt = r.Clock.Now()
-		r.truce(r.op.age.Born + clock.Revisions(truceAfter))
-	}
+	r.seekTruce()
 	if r.due() {
 		r.confirm()
 	}
@@ -109,6 +110,17 @@ func (r *reading) proceed() {
 			r.waking = false
 			r.proceed()
 		})
+	}
+}
+
+// seekTruce asks for a truce if the client has waited long. It does not renew one while no round ends:
+// some group is then failing over, and holding up writers would not help.
+func (r *reading) seekTruce() {
+	from := r.op.age.Born + clock.Revisions(truceAfter)
+	due := r.truceAt == 0 || r.Clock.Since(r.truceAt) >= truceEvery
+	if due && r.Clock.Reading() >= from && r.Clock.Since(r.endedAt) < stalledAfter {
+		r.truceAt = r.Clock.Now()
+		r.truce(from)
 	}
 }
 
@@ -201,6 +213,7 @@ func (r *reading) confirm() {
 	job.Done = func(err error) {
 		if err == nil {
 			s.end(this)
+			r.endedAt = r.Clock.Now()
 		}
 		done(job, err)
 	}
@@ -236,7 +249,7 @@ func (r *reading) canvass(in *round, x *suspect, done func(*route.Job, error)) {
 func (r *reading) truce(from kv.Revision) {
 	all, alone := r.survey.all, len(r.survey.latest) == 1
 	r.Router.Start(&route.Job{
-		Keys: all, Origin: r.op.origin, Deadline: r.Clock.Now().Add(truceAfter),
+		Keys: all, Origin: r.op.origin, Deadline: r.Clock.Now().Add(2 * truceEvery),
 		Body: func(span keys.Span) wire.Body {
 			return &wire.Truce{Reader: r.op.age, Keys: all.Within(span), From: from, Alone: alone}
 		},

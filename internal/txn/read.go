@@ -123,7 +123,7 @@ func (c *Coordinator) delegate(op *operation, to plan.NodeID) {
 			c.readHere(&here)
 		}
 	}
-	body := &wire.Delegate{Txn: op.txn, Firsthand: op.firsthand}
+	body := &wire.Delegate{Txn: op.txn, Age: op.age, Firsthand: op.firsthand}
 	call = c.Out.Call(to, wire.Request{Origin: c.Self, Body: body}, func(reply *wire.Reply) {
 		if reply.Result == nil {
 			readHere()
@@ -158,7 +158,7 @@ func (c *Coordinator) Delegated(from plan.NodeID, call uint64, body *wire.Delega
 	case len(op.footprint.All) == 0 || len(op.footprint.Writes) > 0:
 		c.fail(op, kv.ErrUnavailable)
 	default:
-		op.firsthand = body.Firsthand
+		op.firsthand, op.age.Born = body.Firsthand, min(op.age.Born, body.Age.Born)
 		c.readHere(op)
 	}
 }

@@ -77,6 +77,7 @@ type (
 	// Delegate asks a node to coordinate a read across groups, because it is nearer to them.
 	Delegate struct {
 		Txn       *kv.Txn
+		Age       group.Age
 		Firsthand bool
 	}
 	// Probe asks a voter for the newest entry in its log that concerns Keys.

@@ -140,6 +140,7 @@ func (b *Replay) Code(c *codec.Coder) {
 
 // Code implements codec.Value.
 func (b *Delegate) Code(c *codec.Coder) {
+	b.Age.Code(c)
 	codec.Required(c, &b.Txn)
 	codec.Bool(c, &b.Firsthand)
 }
