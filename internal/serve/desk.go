@@ -358,6 +358,9 @@ func (d *Desk) Tick() bool {
 	})
 	d.reads.sweep()
 	d.tendTruces()
+	freed := keys.NewSet(d.writes.freed...)
+	d.writes.freed = nil
+	d.wake(freed)
 	d.forgetPursuits()
 	d.prove()
 	if d.replica.Leads() {

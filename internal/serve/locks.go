@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/group"
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
 )
 
@@ -21,8 +22,10 @@ const (
 	neglectedAfter = 2500 * time.Millisecond // if the coordinator is known to be alive
 	// A prepare that has waited this long for a younger one's lock suspects a deadlock.
 	woundAfter = 100 * time.Millisecond
-	// No prepare joins a queue in which another has waited this long.
-	shedAfter = 2500 * time.Millisecond
+	// No prepare joins a queue of this many in which one has waited this long. A failure alone can make
+	// the wait as long, but on keys that can carry their load it does not make the queue so.
+	shedBehind = 32
+	shedAfter  = 2500 * time.Millisecond
 )
 
 // giveWay deals with a call that may not be proposed now, and reports whether it was one.
@@ -35,16 +38,16 @@ func (d *Desk) giveWay(c *Call, age group.Age) bool {
 			}
 		}
 		if c.Held > 0 && len(c.Footprint.All) > 1 {
-			d.wake(c.Footprint.All) // it has left more queues than the one that is moving
+			d.wakeSoon(c.Footprint.All) // it has left more queues than the one that is moving
 		}
 		return true
 	}
 	var queued bool
-	if prepares { // a write takes no lock, so it delays nobody by going first
-		var longest time.Duration
-		queued, longest = d.queueAhead(c, age)
+	if prepares && !d.isReady(c) {
+		ahead, longest := d.queueAhead(c, age)
+		queued = ahead > 0
 		// A queue that has not moved at all shows a leader that was cut off, and not too much work.
-		if longest > shedAfter && c.sent == 0 && c.Held == 0 && d.node.Clock.Since(d.appliedAt) < shedAfter {
+		if ahead >= shedBehind && longest > shedAfter && c.sent == 0 && d.node.Clock.Since(d.appliedAt) < shedAfter {
 			d.turnAway(c)
 			return true
 		}
@@ -87,6 +90,13 @@ func compareVotes(a, b *group.Vote) int {
 	return cmp.Or(a.Request.Compare(b.Request), cmp.Compare(a.Keys[0].Start, b.Keys[0].Start))
 }
 
+// wakeSoon is wake at the next tick, for a cause that comes in crowds.
+func (d *Desk) wakeSoon(set keys.Set) {
+	if d.isWanted(set) {
+		d.writes.freed = append(d.writes.freed, set...)
+	}
+}
+
 func (d *Desk) resolving(id group.RequestID) bool {
 	for e := range d.replica.InFlight(id) {
 		if _, ok := e.Command.(*group.Resolve); ok {
@@ -96,15 +106,20 @@ func (d *Desk) resolving(id group.RequestID) bool {
 	return false
 }
 
-// queueAhead reports whether older writers wait for a call's keys, and the longest that one has.
-func (d *Desk) queueAhead(c *Call, age group.Age) (queued bool, longest time.Duration) {
+// queueAhead returns how many older writers wait for a call's keys, and the longest that one has. For
+// a call that has joined the queue already, it stops at the first.
+func (d *Desk) queueAhead(c *Call, age group.Age) (ahead int, longest time.Duration) {
 	for other := range d.writes.parked.Overlapping(c.Footprint.All) {
 		theirs, contends := ageOf(requestOf(other))
-		if contends && theirs.Compare(age) < 0 && group.Conflict(other.Footprint, c.Footprint) {
-			queued, longest = true, max(longest, d.node.Clock.Since(other.Arrived))
+		if !contends || theirs.Compare(age) >= 0 || !group.Conflict(other.Footprint, c.Footprint) {
+			continue
 		}
+		if c.Held > 0 {
+			return 1, 0
+		}
+		ahead, longest = ahead+1, max(longest, d.node.Clock.Since(other.Arrived))
 	}
-	return queued, longest
+	return ahead, longest
 }
 
 // chaseLocks has transactions finished that are abandoned, or may be in a deadlock.
@@ -142,6 +157,18 @@ func (d *Desk) holdsUpOlder(lock *group.Vote) bool {
 			d.node.Clock.Since(c.Arrived) > woundAfter {
 			return true
 		}
+	}
+	return false
+}
+
+// isReady reports whether a call would take effect as soon as it is proposed, and so take no lock.
+// It then delays nobody by going first.
+func (d *Desk) isReady(c *Call) bool {
+	switch request := requestOf(c).(type) {
+	case *group.Write:
+		return true
+	case *group.Prepare:
+		return d.lastVote(request, c.Footprint.All) != request
 	}
 	return false
 }

@@ -42,6 +42,7 @@ func (d *Desk) pursue(id group.RequestID, own, everywhere keys.Set) {
 		if d.pursuits[id] == p {
 			p.others = outcome
 			d.settle(id)
+			d.wakeSoon(own) // its prepare need not queue any more
 		}
 	})
 }

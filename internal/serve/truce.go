@@ -94,7 +94,7 @@ func (d *Desk) tendTruces() {
 			c.underTruce, freed = false, append(freed, c.Footprint.All...)
 		}
 	})
-	d.wake(keys.NewSet(freed...))
+	d.wakeSoon(keys.NewSet(freed...))
 }
 
 func exempt(age group.Age, now kv.Revision) bool { return now-age.Born > clock.Revisions(exemptAfter) }
@@ -106,9 +106,22 @@ func (d *Desk) noteTruce(c *Call, body *wire.Truce) {
 	}
 	d.finish(c, status(group.Done))
 	if body.From == 0 {
-		d.wake(d.truces.end(body.Reader))
+		d.endTruce(body.Reader)
 	} else {
 		d.truces.begin(body, d.node.Clock.Now())
 		d.env.Stir()
 	}
+}
+
+// endTruce wakes the queues of the writers that one truce was the last to hold.
+func (d *Desk) endTruce(reader group.Age) {
+	var freed []keys.Span
+	for c := range d.writes.parked.Overlapping(d.truces.end(reader)) {
+		age, _ := ageOf(requestOf(c))
+		_, prepares := requestOf(c).(*group.Prepare)
+		if c.underTruce && !d.truces.hold(c.Footprint.Writes, age, prepares, d.node.Clock.Reading()) {
+			freed = append(freed, c.Footprint.All...)
+		}
+	}
+	d.wake(keys.NewSet(freed...))
 }

@@ -18,6 +18,7 @@ import (
 type writes struct {
 	byID   map[group.RequestID][]*Call
 	parked keys.Index[*Call] // behind a lock: reads at any copy, and writes at the leader
+	freed  []keys.Span       // whose queues are to be woken at the next tick
 }
 
 func requestOf(c *Call) group.Request {
@@ -139,7 +140,7 @@ func (d *Desk) write(c *Call, request group.Request) {
 	}
 	c.sent++
 	if prepare, ok := request.(*group.Prepare); ok {
-		if d.hides(c) || d.isWanted(c) {
+		if d.hides(c) || d.isWanted(c.Footprint.All) {
 			d.pursue(prepare.ID(), c.Footprint.All, prepare.Everywhere)
 		}
 		request = d.lastVote(prepare, c.Footprint.All)
@@ -202,13 +203,31 @@ func (d *Desk) parkedOn(set keys.Set) []*Call {
 	}))
 }
 
+// wake carries on with the calls that wait for any of the keys, and first with those that take no lock.
+// Most of a long queue is still behind its head, and is passed over: starting each again would take
+// time that grows with the square of its length.
 func (d *Desk) wake(set keys.Set) {
 	if len(set) == 0 {
 		return
 	}
-	for _, c := range d.parkedOn(set) {
-		if c.parkedAt != 0 {
+	var heads []*Call
+	parked := d.parkedOn(set)
+	for _, c := range parked {
+		if c.parkedAt != 0 && (requestOf(c) == nil || d.isReady(c)) {
 			d.resume(c)
+		}
+	}
+	for _, c := range parked {
+		prepare, prepares := requestOf(c).(*group.Prepare)
+		if c.parkedAt == 0 || !prepares || d.isReady(c) {
+			continue
+		}
+		ahead := func(head *Call) bool { return head.parkedAt != 0 && group.Conflict(head.Footprint, c.Footprint) }
+		if slices.ContainsFunc(heads, ahead) && !d.replica.State().Doomed(d.node.Store, prepare) {
+			continue
+		}
+		if d.resume(c); c.parkedAt != 0 {
+			heads = append(heads, c)
 		}
 	}
 }
@@ -227,12 +246,14 @@ func (d *Desk) writeApplied(applied group.Request, footprint kv.Footprint) {
 	d.settle(applied.ID())
 	if _, plain := applied.(*group.Write); !plain {
 		d.wake(footprint.All)
+	} else {
+		d.wakeSoon(footprint.Writes) // it has freed nothing, but may have doomed some
 	}
 }
 
-// isWanted reports whether any other call waits for a call's keys.
-func (d *Desk) isWanted(c *Call) bool {
-	for range d.writes.parked.Overlapping(c.Footprint.All) {
+// isWanted reports whether any call waits for some of the keys.
+func (d *Desk) isWanted(set keys.Set) bool {
+	for range d.writes.parked.Overlapping(set) {
 		return true
 	}
 	return false

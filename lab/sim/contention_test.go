@@ -252,19 +252,24 @@ func (c *crowd) mixed(m *machine) {
 	}
 }
 
-// settlement is the mix of workloads/hot-accounts.yaml, on a number of accounts.
-func (c *crowd) settlement(size int) func(*machine) {
+// hotAccounts returns what picks two of a number of accounts, with a skew of 0.9.
+func (c *crowd) hotAccounts(size int) func() []int {
 	places := c.Perm(c.scenario.keys)
-	some := func(n int) (keys []int) {
-		for len(keys) < n {
-			rank := math.Pow(1+c.Float64()*(math.Pow(float64(size+1), 0.1)-1), 10) // a skew of 0.9
+	return func() (keys []int) {
+		for len(keys) < 2 {
+			rank := math.Pow(1+c.Float64()*(math.Pow(float64(size+1), 0.1)-1), 10)
 			if key := places[int(rank)-1]; !slices.Contains(keys, key) {
 				keys = append(keys, key)
 			}
 		}
 		return keys
 	}
-	return func(m *machine) { c.update(m, "transfer", some(2), 2, nil) }
+}
+
+// settlement is the transfers of workloads/hot-accounts.yaml, each tried once.
+func (c *crowd) settlement(size int) func(*machine) {
+	two := c.hotAccounts(size)
+	return func(m *machine) { c.update(m, "transfer", two(), 2, nil) }
 }
 
 func (t *tally) merge(other *tally) {
