@@ -23,7 +23,7 @@ const (
 	truceLapses = 400 * time.Millisecond
 	// A writer of this age is held no more. Otherwise a backlog of writers, let go all at once, makes
 	// the next reads slow, and their truces make the next backlog.
-	exemptAfter = 1500 * time.Millisecond
+	exemptAfter = 1100 * time.Millisecond
 	maxTruces   = 4096
 )
 

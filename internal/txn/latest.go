@@ -18,8 +18,8 @@ const (
 	roundsApart = 20 * time.Millisecond
 	// On average they are never closer than this. Local ones take no time, and must not spin.
 	roundsAtLeast = 10 * time.Millisecond
-	// A node lets this many reads overlap their rounds. With more, it is better off with fewer messages.
-	maxOverlapping = 64
+	// All of a node's reads together begin no more than one in this time, unless they have none under way.
+	roundCost = 2 * time.Millisecond
 
 	// A read asks for a truce once its client has waited this long, and again this often, unless no round
 	// has ended for this long.
@@ -126,13 +126,17 @@ func (r *reading) seekTruce() {
 
 // due reports whether it is time for another round.
 func (r *reading) due() bool {
+	const burst = 4
+	apart := r.Clock.Since(r.began) / time.Duration(max(r.survey.begun-burst, 1))
 	switch {
-	case time.Duration(r.survey.begun-4)*roundsAtLeast > r.Clock.Since(r.began):
-		return false // local rounds take no time, and must not spin
-	case !r.overlaps:
-		return r.rounds == 0
+	case r.survey.begun > burst && apart < roundsAtLeast:
+		return false
+	case r.rounds == 0 && !r.overlaps:
+		return true
+	case !r.overlaps || r.rounds >= keptRounds || (r.rounds > 0 && apart < time.Duration(r.overlapping)*roundCost):
+		return false
 	}
-	return r.rounds < keptRounds && (r.news || r.Clock.Since(r.roundAt) >= roundsApart)
+	return r.news || r.Clock.Since(r.roundAt) >= roundsApart
 }
 
 // busy reports whether the keys may change too often for any but their leaders to find them still:
@@ -158,10 +162,8 @@ func (r *reading) askLeaders() (delegated bool) {
 		r.delegate(r.op, leader)
 		return true
 	}
-	if !r.overlaps && r.overlapping < maxOverlapping {
-		r.overlaps, r.news = true, true
-		r.overlapping++
-	}
+	r.overlaps, r.news = true, true
+	r.overlapping++
 	return false
 }
 

@@ -360,15 +360,22 @@ func failing(rate int, lasts time.Duration) func(*crowd) *Failure {
 	}
 }
 
+// TestHotKeysHoldNobodyUp has the rate that shapeshift chaos has by default.
 func TestHotKeysHoldNobodyUp(t *testing.T) {
-	lasts := time.Duration(min(share(), 20)) * time.Second
-	for _, script := range []func(*crowd) *Failure{switching(150, lasts), crashing(150, lasts)} {
-		total := crowds(t, 1, script)
-		for kind, waits := range total.waits {
-			if _, over := late(waits); over > 0 || total.failed[kind] > 0 {
-				t.Errorf("%s: %d were late, and %d failed", kind, over, total.failed[kind])
+	lasts := time.Duration(min(share()/4, 20)) * time.Second
+	scripts := map[string]func(int, time.Duration) func(*crowd) *Failure{
+		"switching": switching, "crashing": crashing, "failing": failing,
+	}
+	for name, script := range scripts {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			total := crowds(t, 1, script(400, lasts))
+			for kind, waits := range total.waits {
+				if _, over := late(waits); over > 0 || total.failed[kind] > 0 {
+					t.Errorf("%s: %d were late, and %d failed", kind, over, total.failed[kind])
+				}
 			}
-		}
+		})
 	}
 }
 
@@ -393,6 +400,7 @@ func BenchmarkContention(b *testing.B) {
 	for _, rate := range []int{100, 200, 300, 400, 800} {
 		run(fmt.Sprint("switching-", rate), switching(rate, lasts))
 		run(fmt.Sprint("crashing-", rate), crashing(rate, lasts))
+		run(fmt.Sprint("failing-", rate), failing(rate, lasts))
 	}
 	for _, size := range []int{120, 50, 10} {
 		for _, rate := range []int{25, 200} {
