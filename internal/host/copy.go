@@ -185,6 +185,18 @@ func (c *localCopy) LeaderChanged() {
 	}
 }
 
+// Appended implements replica.Owner.
+func (c *localCopy) Appended(e *replica.Entry) {
+	if _, resolves := e.Command.(*group.Resolve); resolves {
+		return // its keys came with the prepare
+	}
+	for _, span := range e.Footprint.All {
+		if span.IsPoint() {
+			c.host.store.Expect(span.Start)
+		}
+	}
+}
+
 // Applied implements replica.Owner.
 func (c *localCopy) Applied(e *replica.Entry) {
 	c.size.written += int64(e.Size)

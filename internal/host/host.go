@@ -274,6 +274,9 @@ func (h *Host) Flush() bool {
 		h.node.Peers.SyncBegan()
 		h.env.Persist(batch)
 	}
+	if prefetch := h.store.Prefetch(); prefetch != nil {
+		h.background(prefetch.Run, prefetch.Finish)
+	}
 	h.node.Out.Flush()
 	waiting := h.intake.endTurn()
 	return h.copies.resume() || waiting || more

@@ -54,6 +54,9 @@ type Store struct {
 	cache   cache  // the loop's
 	row     []byte // the loop's scratch space
 
+	expected    []string // the loop's: keys to prefetch
+	prefetching bool
+
 	views     sync.Map      // the set of open *View
 	imports   atomic.Uint64 // numbers the tables of imports
 	purges    atomic.Int32  // the Collects that are dropping rows under deletions

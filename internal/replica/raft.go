@@ -145,6 +145,11 @@ func (r *Replica) store(m *raftpb.Message) {
 	}
 	r.log.Append(m.Entries)
 	r.tail.append(m.Entries, r.node.Clock.Now())
+	if len(m.Entries) > 0 {
+		for _, e := range r.tail.between(m.Entries[0].GetIndex()-1, r.log.Last().Index) {
+			r.owner.Appended(e)
+		}
+	}
 	if len(m.Responses) > 0 { // a mere rise of the commit index has none, and can wait for the next sync
 		r.node.Logs.AfterSync(func() { r.respond(m.Responses) })
 	}

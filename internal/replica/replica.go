@@ -65,6 +65,8 @@ type Node struct {
 type Owner interface {
 	// Stir asks for a call of Flush in this turn, and of Tick soon.
 	Stir()
+	// Appended follows each entry that comes into the log, and may or may not be applied later.
+	Appended(e *Entry)
 	// Applied follows each entry. If the entry reshapes the group, the state must be saved.
 	Applied(e *Entry)
 	// LeaderChanged follows a change in what Leader returns, or in the term.

@@ -1,0 +1,74 @@
+package mvcc
+
+import "slices"
+
+// maxExpected bounds the keys that wait to be prefetched. The others are looked up when they are used.
+const maxExpected = 4096
+
+// Even a blind write needs its key's last version, and finding one that the cache lacks costs the loop
+// more than all the rest of applying an entry. But an entry is known a round trip before it is applied,
+// which is time enough to look its keys up elsewhere.
+
+// Expect notes that a key is likely to be used soon. It is for the loop.
+func (s *Store) Expect(key string) {
+	s.live()
+	if _, cached := s.cache.newest(key); !cached && len(s.expected) < maxExpected {
+		s.expected = append(s.expected, key)
+	}
+}
+
+// A Prefetch brings the expected keys' newest versions into the cache. It affects only speed.
+type Prefetch struct {
+	store  *Store
+	keys   []string
+	newest []version // of the first keys
+
+	// Pebble had at least these changes when it was read.
+	settled, generation uint64
+}
+
+// Prefetch returns the next prefetch, or nil if there is nothing to fetch or one is under way. It is
+// for the loop, which must have Run called on any goroutine, and then call Finish.
+func (s *Store) Prefetch() *Prefetch {
+	if s.prefetching || len(s.expected) == 0 {
+		return nil
+	}
+	p := &Prefetch{store: s, keys: s.expected}
+	s.prefetching, s.expected = true, nil
+	return p
+}
+
+// Run reads the versions. An error stops the store.
+func (p *Prefetch) Run() {
+	s := p.store
+	slices.Sort(p.keys)
+	p.settled, p.generation = s.backlog.settled.Load(), s.overlay.Load().generation
+	_ = s.health.do(func() error {
+		c, err := reader{rows: s.db}.openPoints()
+		if err != nil {
+			return err
+		}
+		for _, key := range p.keys {
+			v, err := c.find(key, latest)
+			if err != nil {
+				return c.close(err)
+			}
+			p.newest = append(p.newest, v)
+		}
+		return c.close(nil)
+	})
+}
+
+// Finish caches those of the versions that are sure to be the newest still.
+func (p *Prefetch) Finish() {
+	s := p.store
+	s.prefetching = false
+	if s.live(); s.cache.generation != p.generation {
+		return
+	}
+	for i, v := range p.newest {
+		if key := p.keys[i]; *s.backlog.slot(key) <= p.settled {
+			s.cache.setNewest(key, v)
+		}
+	}
+}
