@@ -35,6 +35,7 @@ const (
 	minGrowth = 4 << 20
 	// A snapshot leaves out old versions once the group holds this much more than its live data.
 	maxHistoryInSnapshot = 8 << 20
+	busiestRest          = 12 // more lengths of a sweep, on a node whose loop never rests
 	orphansEvery         = 5 * time.Second
 	auditEvery           = 250 * time.Millisecond
 )
@@ -328,7 +329,9 @@ func (u *upkeep) sweep(c *localCopy, horizon kv.Revision) {
 	var usage mvcc.Usage
 	var err error
 	h.background(func() { usage, err = h.store.Collect(span, horizon) }, func() {
-		u.sweeping, u.restUntil = keys.Span{}, h.node.Clock.Now().Add(h.node.Clock.Since(began))
+		// A sweep takes a whole core while it lasts, so the busier the node, the longer it then rests.
+		rest := float64(h.node.Clock.Since(began)) * (1 + busiestRest*h.controller.Meter().Busy())
+		u.sweeping, u.restUntil = keys.Span{}, h.node.Clock.Now().Add(time.Duration(rest))
 		if err != nil {
 			h.fail(err)
 		} else if c.state().Span == span {

@@ -27,14 +27,14 @@ const (
 	// if it was not sent on reading the last of them, and so says nothing of the round trip.
 	ackSize      = 8
 	ackLate      = 1 << 63
-	lateAckAfter = 100 * time.Millisecond
+	lateAckAfter = 300 * time.Millisecond
 )
 
 // ackEvery spaces the prompt acknowledgements, each of which costs about as much as a packet.
 var ackEvery = [wire.Lanes]time.Duration{
 	wire.Control: 250 * time.Millisecond,
-	wire.Client:  50 * time.Millisecond,
-	wire.Log:     40 * time.Millisecond,
+	wire.Client:  250 * time.Millisecond,
+	wire.Log:     250 * time.Millisecond,
 	wire.Bulk:    0,
 }
 

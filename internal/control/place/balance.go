@@ -75,7 +75,7 @@ const (
 
 	idleWork = 25 // for each copy; less is not worth telling apart from none
 	// No gap in work is worth a move unless it is this wide, and wider for each MiB to be moved.
-	leastGap, gapPerMiB = 200, 10
+	leastGap, gapPerMiB = 200, 25
 	// Nor is one that it would take more than so many moves to close. They would be more work than it is.
 	mostMoves = 64
 
