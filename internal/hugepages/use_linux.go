@@ -14,6 +14,9 @@ const (
 	// A process that allocates less than this between two looks is left as small as it is.
 	lookEvery = 100 * time.Millisecond
 	busyBytes = 4 << 20
+	// Clearing a page takes a fifth of a millisecond. Where many take far longer, the hypervisor is
+	// finding them, and every other process on the machine waits for its memory meanwhile.
+	slowPage, mostSlowPages = 3 * time.Millisecond, 4
 )
 
 // Use applies to the next bytes by which the heap grows. Call it once, before the heap has.
@@ -27,14 +30,21 @@ func Use(bytes int) {
 
 func follow(start, bytes uintptr) {
 	next, before := (start+pageBytes-1)&^(pageBytes-1), uintptr(0)
-	for next+pageBytes <= start+bytes {
+	for slow := 0; next+pageBytes <= start+bytes; {
 		time.Sleep(lookEvery)
 		held, allocated := heap()
 		busy := before != 0 && allocated-before > busyBytes
 		before = allocated
 		for end := start + min(held+held/4, bytes); busy && next+pageBytes <= end; next += pageBytes {
 			// Neither call changes what the memory holds. Without them the process is only slower.
+			began := time.Now()
 			if !advise(next, unix.MADV_HUGEPAGE) || !advise(next, unix.MADV_POPULATE_WRITE) {
+				return
+			}
+			if time.Since(began) > slowPage {
+				slow++
+			}
+			if slow > mostSlowPages+int((next-start)/pageBytes/16) {
 				return
 			}
 		}
