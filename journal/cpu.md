@@ -37,11 +37,65 @@ The first two rows were timed alternately, and so were the last two.
 The changes in the first table did not show in the total, and none was timed alone. What did show was the
 one that was expected to hurt. With spare threads, Go wakes one for nearly every hand-over between
 goroutines, and in a virtual machine each wake-up is dear: by day, system calls and the scheduler were half
-of a node's profile. The lab now gives each node its share of the cores and no more.
+of a node's profile.
+
+## The second round
+
+Loop times below are from five hosts on one thread and virtual time, under the night's mix, in µs an operation for the
+leader and for a voter. The machine's speed varied by half from minute to minute, so each pair was run at the same time, except
+where it says not.
+
+| change | leader | voter | kept |
+| --- | --- | --- | --- |
+| a busy leader gathers proposals for up to 4 ms (not at the same time) | 80 to 50 | 43 to 30 | yes |
+| keys are looked up off the loop, with a cold cache | 95 to 77 | 57 to 42 | yes |
+| huge pages, already touched | 55 to 46 | 31 to 26 | where they come quickly |
+
+- **Gathering.** Half of all allocations were Raft's, for messages about one entry each. All of a node's groups now propose on
+  one grid of instants, whose step grows with the loop's load and is nothing below 15%. Messages fell from 10.4 to 6.5 an
+  operation and allocations from 412 to 289, and the mean wait rose by 0.2 ms.
+- **Prefetching.** Even a blind put needs its key's last version, for etcd's `version` and `create_revision`. A moved copy
+  starts with a cold cache, and the day moves most of them, so night fell on loops that went to Pebble for every key. An entry is
+  known a round trip before it is applied, and its keys are now fetched meanwhile. Having the leader send the versions
+  would save the work and not only move it, but makes every copy's state depend on the leader's word. It was not built.
+- **Sockets.** The runtime's monitor thread took 1.05 of the nodes' 14.8 cores by day, woken by system calls that cannot block.
+  With `internal/socket` it took 0.54. Both runs were on a busy machine.
+
+### Huge pages were a mistake as first made
+
+They went in unmeasured. On a virtual machine whose host takes back free memory, touching 2 GB for the first time took 1.5 s in
+small pages, and **19.7 s in huge ones, with 116 ms for the worst**. The loop paid that whenever the heap grew, and it grows when the
+node falls behind. In one collapse 3.6 cores were clearing pages. That machine is the one on which the day collapsed.
+
+Touching them ahead of the heap on another thread was no better there: the load took 55 s in place of 24. So `internal/hugepages`
+does that only while pages come quickly.
+
+### A collection that took a minute
+
+Overloaded, the generator would stop dead for seconds, and once for 64. The profile was all `runtime.adjustsudogs`. Since Go 1.26 a
+goroutine that waits for a mutex is linked to all those behind it, and shrinking its stack walks them, so 30,000 waiters are
+half a billion steps. A node's gRPC handlers can queue in the same way. The program now runs with shrinking off (`cmd/shapeshift/stacks.go`).
+
+### Threads again
+
+`harbourline.yaml` at `--time-scale 0.25`, one run each, before prefetching, on a 32-core machine that ran nothing else:
+
+| threads a node | half rate: failed | full rate: failed | full rate: the closure's mean, ms |
+| --- | --- | --- | --- |
+| 1 | 286,333 | | |
+| 2 | 50,518, while the host took 114 s of CPU away | 565,253 | 212 |
+| 3 | 0 | 336,298 | 21.5 |
+| 4 | | 70,792 | 24.0 |
+
+A sync or a compaction keeps one of Go's threads, and with two the loop queues behind them. Four cost about 410 µs an operation
+at half rate against 364, nearly all of it in waking, but they leave room for a peak. The lab now gives a node twice its share of the cores.
 
 ## What is left
 
-The bare prototype needed about 75 µs for a read and 255 µs for a write. This is about three times that,
-and the full rate does not fit on this machine. Two thirds of reads cross to another node of the site, which
-costs two packets and four hand-overs, and each node syncs its log up to a thousand times a second. Those
-are the next two places to look.
+The bare prototype needed about 75 µs for a read and 255 µs for a write. Over the day a node uses about 410 µs an operation at half rate and
+215 at the full rate: **the same 20 cores at either**. By day a node's loop is 30% busy and the rest is threads being woken, so
+the cost for each operation says little. What limits the full rate is the night, when every copy's loop applies every write: they were
+80 to 98% busy in all five sites. The next step is to take applying off the loop, or to give a node more than one.
+
+A node that is already saturated is also slow to give groups away, because the newcomers must catch up from it. A load of writes that starts at once,
+on groups that all sit on one node, can stay there for as long as it lasts.

@@ -8,7 +8,7 @@ own monotonic clock stops while a machine is suspended, which would stretch a le
 
 **Who waits at a bound.** A full inbox of packets stops its lane's connections being read, and each lane has its own, so
 snapshots cannot hold up heartbeats. A full inbox of requests refuses at once, without the loop's help. A turn takes all
-the packets but only 256 requests.
+the packets but only 256 requests, and starts only so much [new work](overload.md).
 
 The figures below are from one node with `GOMAXPROCS=4`, through gRPC on loopback, with fresh 200-byte values on 100,000
 unevenly chosen keys; the load generator counted errors (none) but did not check values. The machine was busy throughout
@@ -39,7 +39,7 @@ noise. It stays for disks that sync in 50 µs, where it should be measured again
 | 400 | 3 | 715 MB | 125 µs |
 
 That is 20,000 requests a second, half of them puts. We began with 400, expecting the collector to matter. It bought
-nothing that we could see, for 2.6 times the memory. The default is 200, which leaves slack for the larger heaps of a
+nothing that we could see, for 2.6 times the memory. The default is 150, which leaves slack for the larger heaps of a
 node with a wide-area round trip of requests in flight, under a limit of 1 GiB plus the cache.
 
 In a profile of that load the loop's goroutine was 40% of the CPU, and busy 84% of the time. Half of that was reads that
