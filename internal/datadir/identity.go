@@ -55,6 +55,9 @@ func (d *Dir) Identity(name string, site plan.Site) (Identity, error) {
 	case file.Format > Format:
 		err = fmt.Errorf("%s has format %d and this build reads up to %d; run a newer shapeshift",
 			d.path, file.Format, Format)
+	case err == nil && file.Format > 0 && file.Format < Format:
+		err = fmt.Errorf("%s has format %d and this build reads only %d; back it up with the build that "+
+			"wrote it, and restore that into a new cluster", d.path, file.Format, Format)
 	case err != nil || file.Format != Format || file.Checksum != file.checksum():
 		err = fmt.Errorf("%s is missing or damaged; restore it, or move %s away and start with --join",
 			path, d.path)
