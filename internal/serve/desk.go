@@ -302,7 +302,9 @@ func (d *Desk) LeaderChanged() {
 	d.each(func(c *Call) {
 		switch c.Request.Body.(type) {
 		case *wire.Read, *wire.Confirm, *wire.Canvass:
-			if isFirsthand(c.Request.Body) {
+			// Were every copy on a read's way to send it again, each change would multiply it.
+			astray := c.Request.Hops == 0 && c.nextHop != d.replica.Leader()
+			if isFirsthand(c.Request.Body) && (c.forwarded == 0 || astray) {
 				d.start(c)
 			}
 		case *wire.Vouch:
