@@ -176,3 +176,11 @@ Timed seeds alone catch numbers 15 to 19.
   proposing a split. The others made the split, and merged the left half away, so no copy was left to depose it. It knew that
   it must apply the split before it went, but a leader takes nobody's word for what is committed. It now steps down first.
   `TestALeaderThatWasCutOffInASplitOutlivesItsGroup`.
+- **Reads multiplied while leaders came and went.** Seed 4940 passed, but took minutes and many gigabytes: with packets up to 3 s
+  late, a handful of clients caused 480,000 probes in a second. Every copy on a read's way to the leader sent it again at each
+  change of leader. Now only the first does. From the same state, the storm's busiest seconds had about a tenth as many, and no
+  longer grew with each hop. No test, and no check would notice another such storm.
+- **Two voters that had each been slow refused each other for 0.6 s.** Seed 7643, where a put took 2.001 s. Voters had just been
+  taught to prefer a candidate that has not been away. One now refuses only if it would do better itself, and only once. Seeds alone.
+- **Seed 26 did not replay.** Whether keys were prefetched depended on the cache, whose hash is seeded by chance. A simulated
+  store now prefetches them all. `TestASeedReplaysExactly`.

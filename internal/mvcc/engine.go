@@ -31,6 +31,7 @@ type tuning struct {
 	tableBytes  int   // the size of those tables
 	purgeKeys   int   // a Collect that drops more keys than this from under deletions compacts them away
 	collectRows int   // the rows that Collect drops in one batch, behind which a Put may have to wait
+	expectAll   bool  // prefetch even cached keys: which those are is chance, and a simulation must replay
 }
 
 func tuningFor(o Options) tuning {
@@ -38,6 +39,7 @@ func tuningFor(o Options) tuning {
 		return tuning{
 			blockBytes: 1 << 20, newestBytes: 4 << 10, valueBytes: 16 << 10,
 			fewKeys: 4, spillBytes: 64 << 10, tableBytes: 256 << 10, purgeKeys: 16, collectRows: 4,
+			expectAll: true,
 		}
 	}
 	total := cmp.Or(o.CacheBytes, defaultCacheBytes)

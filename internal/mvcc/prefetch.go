@@ -12,7 +12,7 @@ const maxExpected = 4096
 // Expect notes that a key is likely to be used soon. It is for the loop.
 func (s *Store) Expect(key string) {
 	s.live()
-	if _, cached := s.cache.newest(key); !cached && len(s.expected) < maxExpected {
+	if _, cached := s.cache.newest(key); (!cached || s.tuning.expectAll) && len(s.expected) < maxExpected {
 		s.expected = append(s.expected, key)
 	}
 }

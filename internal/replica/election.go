@@ -210,8 +210,10 @@ func (r *Replica) considerCandidate(from plan.NodeID, m *wire.Raft) bool {
 	if r.node.Peers.Suspect(from) && e.attempts < 2*politeAttempts {
 		return false // one whose disk is stuck can still win, and would only have to be deposed again
 	}
-	if r.node.Peers.Resting(from) && e.attempts < politeAttempts {
-		return false
+	last := r.log.Last()
+	asGood := cmp.Or(cmp.Compare(last.Term, m.LogTerm), cmp.Compare(last.Index, m.Index)) >= 0
+	if peers := r.node.Peers; peers.Resting(from) && !peers.Resting(r.node.Self) && asGood && e.attempts < 2 {
+		return false // this copy has one go first
 	}
 	if e.leader != 0 {
 		if e.leader != from && r.node.Peers.Fresh(e.leader) && r.node.Peers.Nonce(e.leader) == e.nonce {
@@ -220,7 +222,7 @@ func (r *Replica) considerCandidate(from plan.NodeID, m *wire.Raft) bool {
 		r.forgetLeader()
 	}
 	better := r.outdoneBy(from, m)
-	equalLogs := r.log.Last() == group.Position{Term: m.LogTerm, Index: m.Index}
+	equalLogs := last == group.Position{Term: m.LogTerm, Index: m.Index}
 	if m.Term > r.Term() && e.attempts < politeAttempts && (better || (equalLogs && !e.campaigning)) {
 		e.attempts++
 		e.yielded = true

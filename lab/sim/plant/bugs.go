@@ -3,6 +3,9 @@ package main
 // A bug replaces one piece of a file under internal/.
 type bug struct{ name, file, right, wrong string }
 
+// scripts names the test that catches each of the bugs which 3,000 seeds do not.
+var scripts = map[string]string{"deposed-leader-answers": "TestADeposedLeadersAnswerIsNotPassedOn"}
+
 var bugs = []bug{
 	// Stability and leases.
 	{

@@ -1,11 +1,13 @@
 // Command plant shows that the simulation catches bugs. It builds the simulation once for each bug
-// in bugs.go, with that bug laid over the source, and runs seeds until one fails. The files on disk
-// are never changed, and the server holds no switch for any of this.
+// in bugs.go, with that bug laid over the source, and runs seeds until one fails, or else the
+// bug's script. The files on disk are never changed, and the server holds no switch for any of this.
 //
 //	go run ./lab/sim/plant [-seeds N] [NAME...]
 package main
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -57,12 +59,16 @@ func (b bug) hunt(root string, seeds int) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	script := scripts[b.name]
 	test := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=1h", "./lab/sim",
-		"-run", "TestSeeds", "-failures", "1", "-seeds", fmt.Sprint(seeds))
+		"-run", cmp.Or(script, "TestSeeds"), "-failures", "1", "-seeds", fmt.Sprint(seeds))
 	test.Dir = root
 	output, err := test.CombinedOutput()
-	if err == nil {
-		return "", fmt.Errorf("%d seeds passed", seeds)
+	switch {
+	case script != "" && bytes.Contains(output, []byte("--- FAIL: "+script)):
+		return "caught by no seed, but by " + script, nil
+	case err == nil:
+		return "", fmt.Errorf("%s passed", cmp.Or(script, fmt.Sprint(seeds, " seeds")))
 	}
 	match := failure.FindSubmatch(output)
 	if match == nil {

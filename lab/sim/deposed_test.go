@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+// Seeds do not find this: a read must have turned to the leaders just as one is deposed unawares.
+func TestADeposedLeadersAnswerIsNotPassedOn(t *testing.T) {
+	s := newScript(t, 1, 1, 1, 1)
+	s.quorum(1, 2, 3)
+	s.put(1, 0, bound)
+	s.crash(s.byID[4]) // the test speaks for it
+
+	// The others lose touch with node 1 for long enough to replace it, and it hears of none of that.
+	hear := s.network.censor(func(to *machine, m wire.Message) bool {
+		return to.disk.id == 1 && !is[*wire.Heartbeat](m)
+	})
+	mute := &linkFault{lanes: allLanes, loss: 1}
+	s.after(700*time.Millisecond, s.network.disturb(mute, func(from, _ int) bool { return from == 0 }))
+	s.sleep(600 * time.Millisecond)
+	s.put(2, 0, bound)
+	newest := s.clients.history[1].then[0].value
+
+	const call = 7
+	read := s.clients.workload.blank()
+	read.then = []step{s.clients.workload.get(0)}
+	request := &wire.Request{Call: call, Origin: 4, Body: &wire.Delegate{Txn: read.txn(), Firsthand: true}}
+	packet := &wire.Packet{Boot: wire.Boot{Nonce: 2, Start: math.MaxUint32}, Messages: []wire.Message{request}}
+	pending := errors.New("the read has no answer")
+	s.tripwire.cue = func(happening any) bool {
+		if reply, ok := happening.(*wire.Reply); ok && reply.Call == call && reply.Result != nil {
+			if pending = nil; !bytes.Equal(reply.Result.Ops[0].Records[0].Value, newest) {
+				t.Error("the read missed an acknowledged write")
+			}
+		}
+		return false
+	}
+	deposed := s.byID[1].process
+	deposed.input(func() { deposed.host.Receive(4, packet) })
+	s.after(200*time.Millisecond, hear)
+	s.expect(5*time.Second, func() error { return pending })
+}
