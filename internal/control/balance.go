@@ -31,6 +31,8 @@ const (
 	pilotPatience = 300 * time.Millisecond
 	patience      = 3 * time.Second
 	infancy       = 10 * time.Second
+	// Work is moved once the node's has not changed by this share for a while, or its loop is this busy.
+	shift, pressed = 0.2, 0.8
 	// A copy that has been moved here is not lightly moved again for this long.
 	tenure = 30 * time.Second
 	// A gift counts as made until the receiver's reports have had time to show it.
@@ -56,6 +58,8 @@ type workMeter struct {
 type balancer struct {
 	weighed    clock.Instant
 	total      place.Load
+	settled    float64       // the total work when it last changed by much,
+	changed    clock.Instant // and when that was
 	neighbours map[plan.NodeID]loadReport
 	gifts      []gift
 	uneven     clock.Instant // since when there has been something to give away
@@ -106,6 +110,9 @@ func (c *Controller) weigh() place.Load {
 			b.total = b.total.Plus(1, w.load)
 		}
 	}
+	if math.Abs(b.total.Work-b.settled) > shift*b.settled && len(b.gifts) == 0 {
+		b.settled, b.changed = b.total.Work, c.Clock.Now()
+	}
 	return b.total
 }
 
@@ -140,14 +147,19 @@ func (c *Controller) balance(own place.Load, nodes plan.Nodes) {
 	}
 	gifts := c.places.Shed(giver, neighbours)
 
-	wait := patience
-	if c.places.Site(c.Self) == c.places.Pilot(model.First(len(c.places.Sites))) {
-		newborn := func(g place.Gift) bool { return c.newborn(c.held[g.Group]) }
-		if own.Idle() || slices.ContainsFunc(gifts, newborn) {
-			wait = pilotPatience
-		}
-	} else if unsettled {
+	pilot := c.places.Site(c.Self) == c.places.Pilot(model.First(len(c.places.Sites)))
+	if unsettled && !pilot {
 		gifts = nil
+	}
+	// The half of a crowded group was cut off in order to be moved. Other work can wait until it shows.
+	routine := func(g place.Gift) bool { return g.ForWork && !c.newborn(c.held[g.Group]) }
+	if c.premature() {
+		gifts = slices.DeleteFunc(gifts, routine)
+	}
+	wait := patience
+	quick := func(g place.Gift) bool { return own.Idle() || c.newborn(c.held[g.Group]) }
+	if pilot && slices.ContainsFunc(gifts, quick) {
+		wait = pilotPatience
 	}
 	if len(gifts) == 0 {
 		b.uneven = 0
@@ -156,8 +168,22 @@ func (c *Controller) balance(own place.Load, nodes plan.Nodes) {
 	} else if now.Sub(b.uneven) >= wait {
 		for _, g := range gifts {
 			b.gifts = append(b.gifts, gift{Gift: g, asked: now})
-			c.Env.Send(c.held[g.Group].Leader(), &wire.Shed{Group: g.Group, To: g.To})
+			c.Env.Send(c.held[g.Group].Leader(), &wire.Shed{Group: g.Group, To: g.To, Alone: routine(g)})
 		}
+	}
+}
+
+// premature reports whether it is too soon to move work. While the load is changing, what looks uneven
+// is mostly what has arrived first, and the less busy the node is, the less there is to gain.
+func (c *Controller) premature() bool {
+	steadyFor := c.Clock.Since(c.balancer.changed)
+	switch busy := c.meter.Busy(); {
+	case busy > pressed:
+		return false
+	case busy > pressed/2:
+		return steadyFor < patience
+	default:
+		return steadyFor < 4*patience
 	}
 }
 
@@ -271,8 +297,8 @@ func (c *Controller) inTransit(p *plan.Plan) bool {
 }
 
 // relieve does what the holder of a copy has asked of its leader.
-func (c *Controller) relieve(h *Held, from, to plan.NodeID) {
-	s := c.steering(h)
+func (c *Controller) relieve(h *Held, from plan.NodeID, m *wire.Shed) {
+	s, to := c.steering(h), m.To
 	at, ok := c.situation(h)
 	lags := func(node plan.NodeID) bool { return at.group.Condition(node) == place.Behind }
 	switch goal := h.Plan().Goal; {
@@ -284,7 +310,7 @@ func (c *Controller) relieve(h *Held, from, to plan.NodeID) {
 	case !goal.Copies.Has(to):
 		// A move that the giver's own reads have caused says nothing of the other sites.
 		reads := at.model.Demand.Rates[max(c.places.Site(from), 0)].Reads
-		together := reads <= at.model.Demand.Rates.Total().Reads/3+1
+		together := !m.Alone && reads <= at.model.Demand.Rates.Total().Reads/3+1
 		s.moves = c.places.Start(&at.group, place.Move{From: from, To: to}, together)
 		s.moving = c.Clock.Now()
 	case from == goal.Leader && goal.Voters.Has(to) && at.group.Condition(to) == place.Ready:

@@ -191,7 +191,7 @@ func (c *Controller) Receive(from plan.NodeID, message wire.Message) {
 	case *wire.Shed:
 		if h := c.held[m.Group]; h != nil && h.Steerable() {
 			h.stir()
-			c.relieve(h, from, m.To)
+			c.relieve(h, from, m)
 		}
 	case *wire.Legacy:
 		c.keep(&legacy{Legacy: *m, passed: true})
@@ -235,7 +235,7 @@ func (c *Controller) Tick() {
 
 func (c *Controller) startRound() {
 	linked := c.Peers.Linked()
-	if c.health.update(linked) {
+	if c.health.update(linked, c.places) {
 		c.changes++
 	}
 	if c.ticks/ticksPerRound%roundsPerPulse == 0 {

@@ -2,6 +2,7 @@ package control
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/clock"
@@ -45,7 +46,7 @@ func newHealth(self plan.NodeID, peers Peers, c *clock.Clock) health {
 }
 
 // update reports whether the condition of some node has changed.
-func (h *health) update(linked plan.Nodes) bool {
+func (h *health) update(linked plan.Nodes, places *place.Map) bool {
 	now, changed := h.clock.Now(), false
 	for _, node := range linked {
 		a := h.ailing[node]
@@ -65,6 +66,9 @@ func (h *health) update(linked plan.Nodes) bool {
 		switch {
 		case down:
 			a.last, a.condition = now, place.Down
+			if h.siteIsDown(node, linked, places) {
+				a.since = now // or when its site came back, the first nodes up would be given the others' copies
+			}
 			if now.Sub(a.since) >= lostAfter {
 				a.condition = place.Lost
 			}
@@ -77,6 +81,13 @@ func (h *health) update(linked plan.Nodes) bool {
 		return now.Sub(a.last) > forgetAfter || a.condition == place.Ready && now.Sub(a.last) > convalescence
 	})
 	return changed
+}
+
+// siteIsDown reports whether other nodes of a node's site are known, and all silent too.
+func (h *health) siteIsDown(node plan.NodeID, linked plan.Nodes, places *place.Map) bool {
+	elsewhere := func(other plan.NodeID) bool { return places.Site(other) != places.Site(node) }
+	mates := slices.DeleteFunc(slices.Clone(linked), elsewhere)
+	return elsewhere(h.self) && len(mates) > 1 && !slices.ContainsFunc(mates, h.peers.Alive)
 }
 
 // well reports whether a node has had no trouble of late.

@@ -246,3 +246,29 @@ func TestALargeGroupIsSplit(t *testing.T) {
 		t.Errorf("the groups are %v", s)
 	}
 }
+
+func TestASiteThatComesBackKeepsItsCopiesWhereTheyWere(t *testing.T) {
+	s := newSketch(t, fiveRegions(t), 3)
+	s.cutInto(12)
+	s.run(20*time.Second, nil)
+	site := s.roster.In("newark")
+	for _, id := range site {
+		s.node(id).died = s.clock.Now()
+	}
+	witness := func() { // as liveness would
+		for _, n := range s.nodes {
+			for _, id := range site {
+				n.Watch(id)
+			}
+		}
+	}
+	s.snapshot = 0
+	s.run(2*lostAfter, witness)
+	for _, id := range site {
+		s.node(id).died = 0
+		s.run(3*time.Second, witness)
+	}
+	if s.run(10*time.Second, nil); s.snapshot > 0 {
+		t.Errorf("%d copies were rebuilt", s.snapshot)
+	}
+}

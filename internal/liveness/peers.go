@@ -83,9 +83,10 @@ type Peers struct {
 	home      plan.Site
 	witnesses [][]plan.NodeID // for each site, its nodes in the order in which to watch them
 
-	byID     map[plan.NodeID]*peer
-	all      []*peer // in order of ID
-	distance map[plan.Site]time.Duration
+	byID      map[plan.NodeID]*peer
+	all       []*peer                      // in order of ID
+	inquiries [mostInquiries]clock.Instant // when each ends
+	distance  map[plan.Site]time.Duration
 
 	disk      disk
 	usualSync time.Duration

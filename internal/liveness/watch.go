@@ -14,6 +14,8 @@ import (
 
 const (
 	witnessesPerSite = 2
+	// mostInquiries bounds the nodes that are watched only because something of theirs is late.
+	mostInquiries = 8
 
 	// A node of this site that has a request is watched once it has been quiet for longer than a
 	// write takes. It is near, so it then gets less time than a stranger for its first heartbeat.
@@ -80,4 +82,22 @@ func (p *Peers) Await(id plan.NodeID, since clock.Instant) {
 		}
 		p.Watch(id)
 	}
+}
+
+// Inquire is Watch for a node with which this one may have no other dealings. It reports false, and
+// does nothing, if there are too many of those. When so many are late, it is seldom their fault.
+func (p *Peers) Inquire(id plan.NodeID) bool {
+	now := p.clock.Now()
+	if id == p.self {
+		return true
+	}
+	if peer := p.peer(id); now >= max(peer.watchedUntil, peer.wantedUntil) {
+		oldest := slices.Index(p.inquiries[:], slices.Min(p.inquiries[:]))
+		if now < p.inquiries[oldest] {
+			return false
+		}
+		p.inquiries[oldest] = now.Add(watchFor)
+		p.Watch(id) // and not again while that lasts, so that it does end
+	}
+	return true
 }

@@ -138,7 +138,9 @@ func (d *Desk) chaseLocks() {
 			continue // any node may coordinate, and watching them all would grow with the cluster
 		}
 		allowed, id := abandonedAfter, lock.Request
-		n.Peers.Watch(id.Node)
+		if !n.Peers.Inquire(id.Node) {
+			allowed = 2 * abandonedAfter
+		}
 		began := time.Duration(n.Clock.Reading()-lock.Age.Born) * time.Microsecond
 		if n.Peers.Alive(id.Node) && !n.Peers.Rebooted(id.Node, began) {
 			allowed = neglectedAfter

@@ -156,9 +156,9 @@ func (r *reading) askLeaders() (delegated bool) {
 		return seen.reply.Leader == 0 || roster.SiteOf(seen.reply.Leader) != roster.SiteOf(leader)
 	}
 	together := !slices.ContainsFunc(r.survey.latest, elsewhere)
-	if r.op.mayMove && together && roster.SiteOf(leader) != roster.SiteOf(r.Self) && r.Peers.Well(leader) {
+	abroad := together && roster.SiteOf(leader) != roster.SiteOf(r.Self)
+	if r.op.mayMove && abroad && r.Peers.Well(leader) && r.Peers.Inquire(leader) {
 		r.stop()
-		r.Peers.Watch(leader)
 		r.delegate(r.op, leader)
 		return true
 	}

@@ -35,6 +35,7 @@ type (
 	Shed struct {
 		Group plan.GroupID
 		To    plan.NodeID
+		Alone bool // the other sites have no reason to move their copies too
 	}
 
 	// A Legacy is what a leader knew of some keys, for whoever leads them next.
@@ -65,6 +66,7 @@ func (m *Traffic) Code(c *codec.Coder) {
 func (m *Shed) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Group)
 	codec.Uint(c, &m.To)
+	codec.Bool(c, &m.Alone)
 }
 
 // Code implements codec.Value.

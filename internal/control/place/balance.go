@@ -57,10 +57,11 @@ type Neighbour struct {
 // A Gift is a copy that a node should give to a neighbour, or only its leadership, if the
 // neighbour has a copy too.
 type Gift struct {
-	Group plan.GroupID
-	To    plan.NodeID
-	Load  Load
-	Bytes int64 // at least leastMove
+	Group   plan.GroupID
+	To      plan.NodeID
+	Load    Load
+	Bytes   int64 // at least leastMove
+	ForWork bool  // it evens out work, which differs from site to site, and not the number of copies
 }
 
 const (
@@ -99,6 +100,9 @@ func (m *Map) Shed(giver Giver, neighbours []Neighbour) []Gift {
 	}
 	s.mean = Load{}.Plus(1/float64(len(neighbours)+1), s.mean)
 	s.evenWork()
+	for i := range s.gifts {
+		s.gifts[i].ForWork = true
+	}
 	s.evenCopies()
 	return s.gifts
 }

@@ -78,17 +78,3 @@ func (m *Map) add(moves *Moves, g *Group, move Move) bool {
 	*moves = append(*moves, move)
 	return true
 }
-
-// Towards returns the moves that put a group's copies on the same nodes as another's.
-func (m *Map) Towards(copies, others plan.Nodes) Moves {
-	var moves Moves
-	for _, from := range copies {
-		for _, to := range others {
-			taken := slices.ContainsFunc(moves, func(m Move) bool { return m.From == from || m.To == to })
-			if !taken && m.Site(from) == m.Site(to) && !others.Has(from) && !copies.Has(to) {
-				moves = append(moves, Move{from, to})
-			}
-		}
-	}
-	return moves
-}
