@@ -93,12 +93,6 @@ Timed seeds alone catch numbers 15 to 19.
     first run of 10,000. It was elected under a joint configuration, committed the entry that took
     its vote, and then found itself an idle copy. `plan.TestALeaderNeverRemovesItself`.
 
-### Not fixed
-
-- **A read of several busy groups can take more than 2 s across a failure.** It needs several rounds
-  even in good health, and a failover of 1.1 to 1.7 s comes on top. [simulation.md](simulation.md)
-  has the rate. Those seeds fail, and the check has been left as it is.
-
 ## Found under contention
 
 21. **Hot keys across groups made every wait grow, until requests failed.** `shapeshift chaos` with no
@@ -110,9 +104,7 @@ Timed seeds alone catch numbers 15 to 19.
 
 - **Overload can outlast its cause.** One run of Harbourline's day stalled at its peak, and stayed down.
   See [results.md](results.md).
-- **Goodput on a few hot accounts is fragile.** With ae3348b, which sent requests along with the vote to shorten a
-  failover, `TestGoodputLevelsOff` fell from 93 transfers to 72 under ten times the load. That commit was taken back and the
-  test passes, but why it mattered is not known. The last audit and the 10,000 seeds were run with it in.
+- **A few requests in 100,000 on hot keys are still over 2 s late around a fault.** See [bounds.md](bounds.md).
 
 ## Found after the simulation's long run
 
@@ -184,3 +176,12 @@ Timed seeds alone catch numbers 15 to 19.
   taught to prefer a candidate that has not been away. One now refuses only if it would do better itself, and only once. Seeds alone.
 - **Seed 26 did not replay.** Whether keys were prefetched depended on the cache, whose hash is seeded by chance. A simulated
   store now prefetches them all. `TestASeedReplaysExactly`.
+- **Reads of several busy groups took more than 2 s**, across a failure in one timed seed in a thousand or two, and with no failure
+  under `chaos`. They needed more quiet than the keys ever had. [bounds.md](bounds.md) has the redesign.
+  `TestHotKeysHoldNobodyUp`, which now has the rate of `chaos`, and failures during switches.
+- **A node that could send but not hear stopped its groups for 1.65 s.** It went on renewing its lease until a new leader had it
+  evicted. The same test, among its one-way cuts.
+- **A coordinator that had once been evicted looked dead for ever**, by reading, so its transactions were aborted after 0.45 s in
+  any queue. Leaders now ask whether it has booted since. No test.
+- **Waking a queue of writers took time that grew with its square.** `hot-accounts.yaml` fell to 12 transfers a second, and reads
+  of other keys waited for 1.4 s. No test but that workload.

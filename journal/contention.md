@@ -1,5 +1,7 @@
 # Hot keys across groups
 
+*[bounds.md](bounds.md) carries on from here, and has the present timings of truces.*
+
 ## The problem
 
 `shapeshift chaos --faults none` sends 400 tasks a second at 96 registers and 24 accounts, whose

@@ -1,0 +1,114 @@
+# Two seconds on keys that everybody wants
+
+[contention.md](contention.md) stopped hot keys from collapsing, and left a tail: at the default rate of `shapeshift chaos`,
+some requests were still more than 2 s late, with or without a fault. This is where that time went, and what removed most of it.
+
+Unless said otherwise, numbers are on virtual time, from eight seeds of 30 s at 400 tasks a second (85,000 to 100,000 requests):
+
+    go test ./lab/sim -run XXX -bench 'Contention/.*-400' -benchtime 1x -seeds 8
+
+A request is *late* if it is 2 s over the median of its kind. Late ones come in clusters, so their count is noisy, and
+designs were compared by how many were 1 s and 1.5 s over.
+
+## Where the time went
+
+- **Writers alone were fine.** With truces switched off, the slowest put took 1.5 s, through crashes too. But 11% of the
+  scans were late, and 1% never finished.
+- **A slow scan spent 11 to 15 rounds failing.** It waited up to 1.2 s for its truce to begin, and then up to 1 s more for the
+  backlog of the last truce to drain.
+- **Writers could afford no more truces.** Stopping every leader for 250 ms in 600 made 12 puts late, and 450 in 900 made 131.
+
+So the thing to shrink was the quiet that a read needs. A write was ambiguous to a reader for about 400 ms: while it was in
+flight, and then until a whole round had ended and the next had too. A busy shelf has 22 writes a second.
+
+## The design
+
+**Ask the leaders** (`serve/firsthand.go`). A leader is the first to know what is stable, except for direct entries. So while
+some keys are read *firsthand*, their writes are not direct, and to the leader each takes effect at one instant. Writes of
+other keys stay direct, unless they would reveal one of those. A read goes firsthand once it has met a lock or failed a round,
+and if its leaders share a site, it moves there. A leader with no lease answers at once, and names an entry that it has yet to
+make. Only the answers that are finally relied on wait for that *proof* to be stable.
+
+**Overlap the rounds** (`txn/survey.go`). One begins whenever there is news, and otherwise at each tick. Leaders list the locks
+that are still in flight, so their votes are asked about early. A write is then ambiguous for about one round trip to its leader,
+which is nothing in the leader's site. A node's reads share 500 such rounds a second, and are answered from a short list of
+recent changes. Searching the store for each had saturated the readers' pool, and failed a tenth of the scans.
+
+**Let leaders collect the votes** (`serve/pursuit.go`). Giving up direct entries took the mean lock from 231 ms to 335. But the
+votes alone decide, so a leader whose keys are wanted asks the other groups itself, and unlocks without the coordinator: 230 ms.
+If its own vote is the last, one entry both votes and commits. Such a writer takes no lock, so it need not queue either.
+
+**Truces remain, as a short last step.** One starts 300 ms after the read, and lapses if the read is itself held up by a
+failover. It holds no writer that is 1.1 s old.
+
+**Failovers are shorter.** A node that could send but not hear went on renewing its lease until it was evicted, which stopped
+its groups for 1.65 s. Its lease is now left to run out. And requests again travel with the vote: see the wrong guesses.
+
+A transaction that meets no other pays for none of this, but for a few bytes in its messages.
+
+## Results
+
+Requests that were over their median by 1 s, by 1.5 s and by 2 s:
+
+| | switching | crashing | switching, and a crash, cut or pause every 10 s |
+| --- | --- | --- | --- |
+| before | 1,087, 71, **4** | 1,739, 232, **26** | 3,188, 641, **145**, and 6 failed |
+| firsthand, overlapping, no truce at all | 574, 114, **32** | 566, 92, **15** | |
+| with truces | 111, 4, **0** | 273, 19, **0** | |
+| with the rest | 45, 1, **0** | 188, 5, **0** | 258, 17, **2** |
+
+The price is in the median put on these keys, which rose from 206 ms to 259. The median scan fell from 401 to 291.
+All 7,519 timed seeds among the first 40,000 passed, the slowest request at 1.83 s. One in a thousand or two used to fail.
+
+On real processes: `shapeshift chaos` at its defaults, on virtual machines of eight cores, whose speeds vary. No answer was wrong.
+
+| | away from faults: late, of how many, worst | around faults |
+| --- | --- | --- |
+| before, 2 minutes with no faults | 12 of 60,415; 3.14 s | |
+| with firsthand reads, the same | 0 of 60,446; 1.96 s | |
+| with firsthand reads, three runs of 4 or 5 minutes | 0 of 49,022; 1.51 s | 13 of 284,051; 2.75 s |
+| halfway, two runs of 6 minutes | 6 of 42,819; 2.05 s | 181 of 266,518; 3.82 s |
+| with the rest, three runs of 6 minutes | 0 of 61,241; 1.50 s | 31 of 399,524; 2.74 s |
+
+The counts of the fourth row include 21 refusals, which is why a queue must now be long, as well as old, to turn anyone away.
+
+STRANDED
+
+## Goodput on hot accounts
+
+`shapeshift bench workloads/hot-accounts.yaml`: 200 transfers a second with a skew of 0.9, each tried again until it succeeds or
+10 s have passed, beside 5,000 reads a second of other keys. Fifteen nodes and the load shared a virtual machine of eight cores.
+Such machines vary in speed by up to a factor of two, and the later build has others' work in it too. Transfers that succeeded,
+for each second of their phase:
+
+| | 500,000 accounts, evenly | skewed | 5,000 | 50 | p99 of the other reads, at 50 |
+| --- | --- | --- | --- | --- | --- |
+| before | 201 | 200 | 176 | 12 | 1,434 ms |
+| after, on the same machine | 201 | 200 | 183 | 79 | 20 ms |
+| after, on two others | 201, 201 | 200, 201 | 177, 187 | 50, 78 | 90 and 17 ms |
+
+No answer was wrong. Fifty accounts cannot take 200 transfers a second across oceans, so most of those fail; but what is left no
+longer collapses. Waking a queue used to start every waiter again, and each searched the queue: with some 2,000 clients
+retrying, that was half of all the CPU time. It now passes over those that are still behind its head.
+
+## What was tried, and lost
+
+| idea | result |
+| --- | --- |
+| A truce that holds older writers too, from 800 ms (before the rest) | 173 late while crashing, against 26 |
+| The same from 700 or 900 ms, on top of the new design | no gain for reads, and more late writers |
+| Aborting a waiting transaction for the sake of one that needs no lock | those aborted starved: 7 late after long outages, against 0 |
+| Sparing conditional writers for the first 400 ms of a truce | goodput on 50 accounts rose from 27 to 33 a second, but a third more requests were 1.5 s over |
+| Suspecting a deadlock at once | no clear difference |
+
+Rejected on paper, since each needs either a bound on how far clocks differ or a wait in every write: commit wait as in Spanner,
+and holding back only the *answers* of writers that a read has left out. Ordering blind writes by Skeen's algorithm would drain
+a backlog in two rounds, where locks take one for each link of the longest chain. It is the next thing to try.
+
+## Wrong guesses
+
+- *Sending requests along with the vote cost goodput.* It did not. `TestGoodputLevelsOff` compared two numbers whose means were
+  nearly equal, and failed for two seeds in eight. The test is unchanged, and the system now gives it room: over twelve seeds,
+  71 to 99 transfers under the light load, and 119 to 178 under the heavy one.
+- *The first version was right, since 300 seeds passed.* It had two ways to give a stale answer, one found by a seed and one by
+  the model check, each within minutes. See [bugs.md](bugs.md) and [model-check.md](model-check.md).
