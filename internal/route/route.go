@@ -35,7 +35,6 @@ const (
 var (
 	ErrTimeout   = errors.New("no answer in time")
 	ErrBusy      = errors.New("turned away, with no effect")
-	ErrStranded  = errors.New("turned away by a group that has no majority, with no effect")
 	ErrScattered = errors.New("the keys are not all in one group")
 )
 
@@ -231,11 +230,6 @@ func (r *Router) receive(p *part, reply *wire.Reply) {
 			p.history.avoid = p.history.avoid.With(from)
 		}
 		r.retry(p)
-	case wire.Stranded:
-		p.refused, p.retryAt = true, r.Clock.Now().Add(5*pause)
-		if job.Yields && !p.history.unanswered {
-			job.finish(ErrStranded)
-		}
 	case wire.Busy:
 		p.refused = true
 		if job.Yields && !p.history.unanswered {

@@ -22,8 +22,6 @@ const (
 	neglectedAfter = 2500 * time.Millisecond // if the coordinator is known to be alive
 	// A prepare that has waited this long for a younger one's lock suspects a deadlock.
 	woundAfter = 100 * time.Millisecond
-	// No prepare is taken once most of the voters have been suspected for this long.
-	strandedAfter = 400 * time.Millisecond
 	// No prepare joins a queue of this many in which one has waited this long. A failure alone can make
 	// the wait as long, but on keys that can carry their load it does not make the queue so.
 	shedBehind = 32
@@ -175,16 +173,4 @@ func (d *Desk) isReady(c *Call) bool {
 		return d.lastVote(request, c.Footprint.All) != request
 	}
 	return false
-}
-
-// stranded reports whether the group can do nothing until some of its voters are back. A transaction
-// that waited for it would keep its locks in the other groups, and stop those too.
-func (d *Desk) stranded() bool {
-	voters, left := d.replica.Newest().Voters, 0
-	for _, id := range voters {
-		if d.node.Peers.DownFor(id) < strandedAfter {
-			left++
-		}
-	}
-	return left < voters.Majority()
 }

@@ -113,10 +113,6 @@ func (d *Desk) write(c *Call, request group.Request) {
 	if d.answerIfDecided(c, request) {
 		return
 	}
-	if _, prepares := request.(*group.Prepare); prepares && c.sent == 0 && c.Request.Hops == 0 && d.stranded() {
-		d.finish(c, wire.Reply{Disposition: wire.Stranded})
-		return
-	}
 	if !r.Leads() {
 		d.forwardToLeader(c)
 		return

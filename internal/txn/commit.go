@@ -67,8 +67,8 @@ func (c *Coordinator) commit(op *operation) {
 		}}
 	}
 	c.poll(job, func(outcome group.Outcome, err error) {
-		turnedAway := errors.Is(err, route.ErrBusy) || errors.Is(err, route.ErrStranded)
-		if turnedAway { // one group will never vote, so the attempt cannot commit
+		busy := errors.Is(err, route.ErrBusy)
+		if busy { // one group will never vote, so the attempt cannot commit
 			outcome = group.Outcome{Status: group.Refused}
 		} else if err != nil {
 			c.giveUp(id, all)
@@ -87,8 +87,8 @@ func (c *Coordinator) commit(op *operation) {
 			}
 		})
 		switch {
-		case turnedAway:
-			c.fail(op, harmless(err))
+		case busy:
+			c.fail(op, kv.ErrOverloaded)
 		case outcome.Status == group.Done:
 			c.answer(op, id, outcome)
 		case outcome.Status == group.Refuted:

@@ -183,7 +183,7 @@ func harmless(err error) error {
 	switch {
 	case errors.Is(err, route.ErrBusy):
 		return kv.ErrOverloaded
-	case errors.Is(err, route.ErrTimeout), errors.Is(err, route.ErrStranded):
+	case errors.Is(err, route.ErrTimeout):
 		return kv.ErrUnavailable
 	}
 	return err

@@ -144,11 +144,10 @@ type Disposition uint8
 
 // The dispositions.
 const (
-	Served   Disposition = iota
-	Moved                // the node has no copy that holds the keys; see Groups
-	Busy                 // this sending of it has been dropped, and has had no effect
-	Stranded             // likewise, because most of the group's voters cannot be reached
-	Later                // it has been taken in hand; ask again to learn whether it is done
+	Served Disposition = iota
+	Moved              // the node has no copy that holds the keys; see Groups
+	Busy               // this sending of it has been dropped, and has had no effect
+	Later              // it has been taken in hand; ask again to learn whether it is done
 )
 
 // A Reply answers a Request.

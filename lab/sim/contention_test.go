@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -410,23 +409,4 @@ func BenchmarkContention(b *testing.B) {
 			})
 		}
 	}
-}
-
-func TestAGroupWithNoMajorityLocksNoOtherGroupsKeys(t *testing.T) {
-	s := newScript(t, 1, 1, 1, 1, 1)
-	s.move(0, 1, 2, 3)
-	s.cutAt(1)
-	s.move(1, 1, 4, 5)
-	s.crash(s.byID[4])
-	s.crash(s.byID[5])
-	s.sleep(time.Second)
-
-	both := s.clients.workload.blank()
-	both.then = []step{s.clients.workload.put(both, 0), s.clients.workload.put(both, 1)}
-	s.clients.send(s.byID[1].process, both, func() {})
-	s.expect(100*time.Millisecond, s.clients.idle)
-	if !errors.Is(both.err, kv.ErrUnavailable) {
-		t.Errorf("got %v", both)
-	}
-	s.put(2, 0, 300*time.Millisecond)
 }
