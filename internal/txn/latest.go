@@ -23,7 +23,7 @@ const (
 
 	// A read asks for a truce once its client has waited this long, and again this often, unless no round
 	// has ended for this long.
-	truceAfter   = 300 * time.Millisecond
+	truceAfter   = 150 * time.Millisecond
 	truceEvery   = 150 * time.Millisecond
 	stalledAfter = 200 * time.Millisecond
 	// If even that has not helped by now, it joins the queues for locks, in which nobody starves.
@@ -113,12 +113,12 @@ func (r *reading) proceed() {
 	}
 }
 
-// seekTruce asks for a truce if the client has waited long. It does not renew one while no round ends:
+// seekTruce asks for a truce on busy keys if the client has waited. It renews none while no round ends:
 // some group is then failing over, and holding up writers would not help.
 func (r *reading) seekTruce() {
 	from := r.op.age.Born + clock.Revisions(truceAfter)
 	due := r.truceAt == 0 || r.Clock.Since(r.truceAt) >= truceEvery
-	if due && r.Clock.Reading() >= from && r.Clock.Since(r.endedAt) < stalledAfter {
+	if due && r.op.firsthand && r.Clock.Reading() >= from && r.Clock.Since(r.endedAt) < stalledAfter {
 		r.truceAt = r.Clock.Now()
 		r.truce(from)
 	}
