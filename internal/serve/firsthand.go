@@ -123,10 +123,11 @@ func (d *Desk) prove() {
 	}
 }
 
-// vouch answers whether a proof is stable. Any copy can tell.
+// vouch answers whether a proof is stable. Any copy can tell. It waits out a failover, after which the
+// new leader has usually kept the entry.
 func (d *Desk) vouch(c *Call, proof wire.Proof) {
 	r := d.replica
-	if r.State().ID != proof.Group || c.retries > 0 {
+	if r.State().ID != proof.Group || c.retries > 1 {
 		d.finish(c, status(group.Refused)) // reading again is quicker than finding out
 		return
 	}
