@@ -72,8 +72,6 @@ On real processes: `shapeshift chaos` at its defaults, on virtual machines of ei
 
 The counts of the fourth row include 21 refusals, which is why a queue must now be long, as well as old, to turn anyone away.
 
-STRANDED
-
 ## Goodput on hot accounts
 
 `shapeshift bench workloads/hot-accounts.yaml`: 200 transfers a second with a skew of 0.9, each tried again until it succeeds or
