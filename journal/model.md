@@ -62,6 +62,7 @@ at any mix: with a share w of writes, `quorum` waits 70 + 56w ms, `owner` 84 + 1
   under a load of pure writes chose it. A choice is now priced with every site that it would wait for again.
 - **Every queue is worth acting on.** On an overloaded machine all sites have one, and their differences are
   chance. A queue now counts once it has lasted 1.2 s, and only by what it exceeds twice the median site's.
+  It changes a plan only after lasting several times as long.
 
 ## Measured
 
@@ -84,24 +85,40 @@ The reference assumes four hops and instant switches, and counts held reads (mos
 
 `hot-accounts` loses most in its first seconds: its last table loads too quickly to be cut, and its groups are quiet.
 
-On fifteen real nodes, only short runs at a tenth of the rate were made, on a machine at a load of 50 to 100.
-In `follow-the-sun.yaml` the median group's prediction was off by 3 to 7% at the end of each phase, and
-predictions made at switches by 11%. In `harbourline.yaml` it was off by 4 to 66% at the ends of phases, and by
-29 and 43% at switches in two runs. Those come during ramps, so the wait measured two seconds later is of other
-traffic.
+The sketch also gives 19.5 for `clearing-house` (reference 18.8) and 14.3 for `caravan` (11.1).
 
-`saturate.yaml`, limited to the three protocols, at 0.3 of its length and 2 to 5% of its rows:
+## Predicted against measured
 
-| | the flood's mean | prediction off by, at its end | what happened |
+On real nodes, from the runs in [results.md](results.md). "Close" is within 15% or 2 ms.
+
+| workload | median group, at the ends of phases | switches close, as expected | close, for the mix that came |
 | --- | --- | --- | --- |
-| with the queue terms, two runs | 87.8 and 90.0 ms | 7% and 4% | `owner` as the link filled, then `rowaa` without the thin site |
-| `--no-queue-terms`, one run | 73.0 ms | 8% | `rowaa` throughout, without the thin site |
+| `harbourline`, cut to 90 s | 1 to 5% | 61 of 116 | 111 of 116 |
+| `follow-the-sun` | 0 to 1% | 28 of 42 | 41 of 42 |
+| `hover` | 0% | 12 of 13 | 13 of 13 |
+| `saturate` | 0 to 1% | 9 of 31 | 22 of 31 |
+| `clearing-house` | 0 to 5% | 16 of 43 | 41 of 43 |
+| `caravan` | 0 to 16% | 15 of 38 | 34 of 38 |
 
-That is not the result we expected, and it is not clean: in the last run the thin site had not caught up from the
-loading before the flood began. But the likely lesson is that the leader's own rule, which stops waiting for a reader
-that is 300 ms late, already does most of the work, and that moving leaders for the queue is an over-reaction.
+The first column includes the model's correction, so it is the easy test. The others hold what was logged before a switch
+against the wait from one to three seconds after it. A switch logs a wait for each site and kind of operation. The third column
+averages those over the traffic that was expected, and **half of them miss**. The fourth averages the same numbers over the
+operations that were in fact measured. So the model predicts waits well, and traffic badly, which is no surprise: groups switch
+when their traffic is changing. `saturate`'s remaining misses are mostly in the flood (6 of 12 close, the median 15% off).
 
-Calling a site swamped sooner, when its link is also full, did not prevent that move, and was dropped. In that run
-(235 ms), and in an earlier one, thousands of the thin site's reads timed out. Its copies lagged while leaders and
-copies moved, and we suspect the way that they then route by a stale plan. In no run did that site read locally
-again in the 24 to 32 s that remained. All this needs repeating on a quiet machine.
+## What the queue terms are worth
+
+Through `saturate`'s flood at half rate, the median group's prediction was never more than 5% off, sampled every 4 s.
+Limited to the three protocols, at a quarter of the rate:
+
+| | the flood's mean | median group off by, in the flood | Singapore's wait in the flood | its reads local again after |
+| --- | --- | --- | --- | --- |
+| with the terms | 75.8 ms | 1 to 19% | 95 ms | 29 s |
+| with the terms, on a starved machine | 113.2 ms | 1 to 33% | 122 ms | 27 s |
+| `--no-queue-terms`, beside it | 160.8 ms | 5 to 70% | 214 ms | 63 s |
+
+The last two shared one machine and starved it, so much of the queueing that they saw was for its processors.
+
+Earlier and shorter runs had it the other way round: 88 and 90 ms with the terms, and 73 without. The terms then moved leaders
+as soon as the link filled, when the leader's own rule, which stops waiting for a reader that is 300 ms late, was about to do
+the work. A queue must now last for seconds before it moves anything: see [switching-rule.md](switching-rule.md).

@@ -55,15 +55,85 @@ alternately on a quiet machine. The second is to starve a running cluster of CPU
 
 ## Other workloads
 
-At 202e95e, `--rate-scale 0.5`, full durations, one run each, with none failed and none wrong.
+`shapeshift bench workloads/W.yaml --rate-scale 0.5`, full durations, seed 1, on a 32-core virtual machine. None had a
+failed operation or a wrong answer. These are single runs, not three seeds. Those marked * shared the machine with a second
+cluster, which adds a millisecond or two. Waits are in milliseconds.
 
-| workload | mean | reference | seconds to come within 20% of the settled mean, after each change |
+| workload | commit | mean | reference | ratio | seconds to come within 20% of the settled mean |
+| --- | --- | --- | --- | --- | --- |
+| `follow-the-sun` * | c5a477b | 33.3 | 27.9 | 1.19 | 2, 1, 1 |
+| `follow-the-sun` | 202e95e | 32.7 | 27.9 | 1.17 | 2, 2, 1 |
+| `three-ways` * | c5a477b | 44.2 | 42.9 | 1.03 | |
+| `hover` | 377e9d8 | 60.7 | 66.2 | 0.92 | 0 and 1, for the two lasting changes |
+| `saturate` | c5a477b | 39.3 | 35.5 | 1.11 | |
+| `parcels-and-scans`, half length | 377e9d8 | 35.5 | 29.5 | 1.20 | |
+| `clearing-house` | 377e9d8 | 25.5 | 18.8 | 1.36 | 2 for each sudden change |
+| `caravan` * | 377e9d8 | 17.1 | 11.1 | 1.54 | 2 for the sudden change |
+
+In the first row's second phase the mean left that band again, and stayed inside only from 10 s.
+
+**Two of our own workloads miss the 1.30 that the others meet.** Their phases are 20 to 30 s, their waits are short, and the
+reference counts no ramps, no start and no disks. `clearing-house` settles at 12.7, 29.2, 38.4 and 4.7 ms, against 10.6, 31.1,
+42.3 and 2.5. `caravan` settles at 15.6, 15.8 and 9.0, against 12.6, 12.6 and 8.5, and spends its first 2 s at 45 to 72 while a
+table that loaded too quickly to be cut is cut. `parcels-and-scans` showed writes of 200 KB being held for a second for the
+sake of a standby behind a thin link. Single values are no longer held; it has not been run since.
+
+### Hovering
+
+No group switched during the 120 s of swings. The mean there was 65.2 ms: 52.1 when low and 78.3 when high. With
+`--protocols rowaa` * it was 67.1. `owner` and `quorum` were not run; the reference puts them at 85 and 122, and `rowaa` at 80.
+When the writes returned, every group had chosen `owner` within a second, and settled at 87 ms where `rowaa` waits 150.
+The first lasting change needed no switch. [Three hops](three-hops.md) moved the crossover just past this file's swings, so
+it tests the rule less than it was meant to. The swings in [switching-rule.md](switching-rule.md) straddle the new one.
+
+### Three tables, two protocols
+
+With `--protocols rowaa,quorum,owner` *, `three-ways` gave 45.6 (377e9d8) and 43.5 (c5a477b, seed 2), against the reference's
+48.1. It was meant to end with a different protocol for each table, and **it does not**: `berth` goes to `owner`, not `quorum`.
+Measurement agrees with the controller:
+
+| `berth`, 60% writes | reads | writes | mean |
 | --- | --- | --- | --- |
-| `follow-the-sun.yaml` | 32.7 | 27.9 | 2, 2, 1 |
-| `three-ways.yaml` | 43.1 | 42.9 | no changes |
+| as chosen, `owner` | 87.3 | 105.6 | 98.3 |
+| `--protocols quorum` | 76.1 | 134.0 | 110.8 |
 
-`three-ways.yaml` ends with two of the three protocols and one subset. With [three hops](three-hops.md),
-`quorum` is never the cheapest there.
+With four hops `quorum` would have won, at 120 ms by arithmetic. Three hops help `owner` more. We kept the faster write.
+
+### A site behind an overfull link
+
+`saturate` at half rate takes most of the machine, so the variants were run with `--rate-scale 0.25 --rows-scale 0.5`, which
+keeps the ratio of the data to the link. "Back" is the seconds from the flood's end until Singapore's mean stayed under 10 ms.
+
+| protocols | rate | commit | flood's mean | limit | Singapore in the flood | back | a node's memory |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| all | 0.5 | c5a477b | **60.2** | 84.3 | 105 | **45** | 1.9 GB |
+| all, seed 2 * | 0.25 | c5a477b | 60.4 | 84.3 | 135 | 38 | 1.8 GB |
+| all * | 0.25 | 377e9d8 | 62.8 | 84.3 | about 130 | 58 | 1.7 GB |
+| three | 0.25 | 26aa882 | 75.8 | 105.3 | 95 | 29 | 1.7 GB |
+| three * | 0.25 | c5a477b | **113.2** | 105.3 | 122 | 27 | 1.7 GB |
+| three, `--node-flag=--no-queue-terms` * | 0.25 | c5a477b | 160.8 | | 214 | 63 | 1.8 GB |
+
+The last two ran side by side and starved the machine: their generators were 6 and 17 ms late on average, where 0.5 is usual.
+The one above them ran alone, but on a machine with background work (2 ms late).
+One more, at half rate on a machine that others were using, collapsed in the flood for lack of CPU (0b41b47, before the
+second round of [overload.md](overload.md)).
+
+Before these commits Singapore was back after 76 s in one run (values of 10 KB), and not within 80 s in another. Three things
+wasted its link:
+
+- **Logs longer than the data.** A leader kept up to 192 MB for a copy whose group held 50. It now gives up a log, and any
+  snapshot that the log follows, once finishing would take more bytes than starting again. That never happens to a copy whose
+  link is quicker than its group's writes.
+- **Old versions in snapshots**, a fifth of their size. One that follows an abandoned one now has next to none.
+- **Splits that the lagging copy asked for**: see [splitting.md](splitting.md).
+
+Singapore also starts every run behind, since the rows are loaded faster than its link can take them. It read locally from 32 s
+into the first calm at half rate, and not at all before the flood in most runs at a quarter. In those, the store had no queue
+to notice: it was not yet waiting for Singapore.
+
+Loading had a cost without any thin link too. A standby yielded to other traffic as soon as half a megabyte waited for it,
+which one batch of rows is. It then fell so far behind as to need a snapshot, and `harbourline`'s day began with 11 s of reads
+from abroad, against 2 to 5 s without that rule (one run each, at a tenth of the rate). It must now be 2 s late as well.
 
 Real etcd, five members behind the same delays, had a mean of 251 ms at `--rate-scale 0.02` on a busy machine.
 That is another rate, so it is no more than a guide.
