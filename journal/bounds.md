@@ -38,7 +38,7 @@ recent changes. Searching the store for each had saturated the readers' pool, an
 votes alone decide, so a leader whose keys are wanted asks the other groups itself, and unlocks without the coordinator: 230 ms.
 If its own vote is the last, one entry both votes and commits. Such a writer takes no lock, so it need not queue either.
 
-**Truces remain, as a short last step.** One starts 300 ms after the read, and lapses if the read is itself held up by a
+**Truces remain, as a short last step.** One starts 150 ms after a read of busy keys, and lapses if the read is itself held up by a
 failover. It holds no writer that is 1.1 s old.
 
 **Failovers are shorter.** A node that could send but not hear went on renewing its lease until it was evicted, which stopped
@@ -55,10 +55,13 @@ Requests that were over their median by 1 s, by 1.5 s and by 2 s:
 | before | 1,087, 71, **4** | 1,739, 232, **26** | 3,188, 641, **145**, and 6 failed |
 | firsthand, overlapping, no truce at all | 574, 114, **32** | 566, 92, **15** | |
 | with truces | 111, 4, **0** | 273, 19, **0** | |
-| with the rest | 45, 1, **0** | 188, 5, **0** | 258, 17, **2** |
+| with the rest, and truces after 300 ms | 45, 1, **0** | 188, 5, **0** | 258, 17, **2** |
+| final: after 150 ms, and proofs wait out a failover | 27, 0, **0** | 225, 14, **0** | 358, 22, **0** |
 
-The price is in the median put on these keys, which rose from 206 ms to 259. The median scan fell from 401 to 291.
-All 7,519 timed seeds among the first 40,000 passed, the slowest request at 1.83 s. One in a thousand or two used to fail.
+The last two rows differ by little more than noise. The last two changes were made when `TestHotKeysHoldNobodyUp` found a late
+read. On sixteen other seeds, the earlier truce took the last column from 814, 79 and 2 to 727, 44 and 0.
+
+The price is in the median put on these keys, which rose from 206 ms to 277. The median scan fell from 401 to 296.
 
 On real processes: `shapeshift chaos` at its defaults, on virtual machines of eight cores, whose speeds vary. No answer was wrong.
 
@@ -68,9 +71,27 @@ On real processes: `shapeshift chaos` at its defaults, on virtual machines of ei
 | with firsthand reads, the same | 0 of 60,446; 1.96 s | |
 | with firsthand reads, three runs of 4 or 5 minutes | 0 of 49,022; 1.51 s | 13 of 284,051; 2.75 s |
 | halfway, two runs of 6 minutes | 6 of 42,819; 2.05 s | 181 of 266,518; 3.82 s |
-| with the rest, three runs of 6 minutes | 0 of 61,241; 1.50 s | 31 of 399,524; 2.74 s |
+| with truces after 300 ms, three runs of 6 minutes | 0 of 61,241; 1.50 s | 31 of 399,524; 2.74 s |
+| with truces after 150 ms, three runs of 5 minutes | 0 of 56,780; 1.38 s | 3 of 333,914; 2.73 s |
 
-The counts of the fourth row include 21 refusals, which is why a queue must now be long, as well as old, to turn anyone away.
+The counts of the fourth row include 21 errors, such as "too many requests", which is why a queue must now be long, as well as old, to turn anyone away.
+
+## What is left
+
+**Switches alone now keep the bound, with half a second to spare. Faults do not always**, on these keys: each of the last three
+runs had one late request. No key that others were not writing was delayed by more than 1.53 s. The causes that are known:
+
+1. *A read that was already slow meets a failover.* 0.7 s of trying, 1.0 s of waiting, and 0.5 s to finish among the writes
+   that waited too.
+2. *A backlog outlasts a long outage.* A cut of two sites can stop a group for as long as it lasts. The unconditional transactions
+   that gathered then hold some keys while they wait for others, and took up to 5 s to drain, into the next fault. That was 26 of
+   the 31 above, on the busiest machine. The simulation drains them in 2 s, and why real processes can be slower is not known.
+3. *A crash during a merge, and a handover back soon after.* With truces after 300 ms, all 7,519 timed seeds among the first
+   40,000 passed, the slowest at 1.83 s. In the final build one of the first 1,909 fails: in seed 6746 a read of three keys takes
+   2.27 s. Of that, 0.22 s is an answer thrown away because its request had just been sent again.
+
+`TestHotKeysHoldNobodyUp` holds the simulation to the bound at the full rate. `TestShortRun` stays at a quarter of it: the full
+rate needs about four cores, and would sometimes fail.
 
 ## Goodput on hot accounts
 
@@ -85,7 +106,7 @@ for each second of their phase:
 | after, on the same machine | 201 | 200 | 183 | 79 | 20 ms |
 | after, on two others | 201, 201 | 200, 201 | 177, 187 | 50, 78 | 90 and 17 ms |
 
-No answer was wrong. Fifty accounts cannot take 200 transfers a second across oceans, so most of those fail; but what is left no
+"After" is with truces after 300 ms. No answer was wrong. Fifty accounts cannot take 200 transfers a second across oceans, so most of those fail; but what is left no
 longer collapses. Waking a queue used to start every waiter again, and each searched the queue: with some 2,000 clients
 retrying, that was half of all the CPU time. It now passes over those that are still behind its head.
 
@@ -97,6 +118,7 @@ retrying, that was half of all the CPU time. It now passes over those that are s
 | The same from 700 or 900 ms, on top of the new design | no gain for reads, and more late writers |
 | Aborting a waiting transaction for the sake of one that needs no lock | those aborted starved: 7 late after long outages, against 0 |
 | Sparing conditional writers for the first 400 ms of a truce | goodput on 50 accounts rose from 27 to 33 a second, but a third more requests were 1.5 s over |
+| Turning away a transaction if one of its groups has no majority (commit "Turn away a transaction across groups if one of them has no majority, before it locks the others") | on real processes under cuts alone, 33 late in 77,180, against 1 in 77,349 |
 | Suspecting a deadlock at once | no clear difference |
 
 Rejected on paper, since each needs either a bound on how far clocks differ or a wait in every write: commit wait as in Spanner,
@@ -106,7 +128,7 @@ a backlog in two rounds, where locks take one for each link of the longest chain
 ## Wrong guesses
 
 - *Sending requests along with the vote cost goodput.* It did not. `TestGoodputLevelsOff` compared two numbers whose means were
-  nearly equal, and failed for two seeds in eight. The test is unchanged, and the system now gives it room: over twelve seeds,
-  71 to 99 transfers under the light load, and 119 to 178 under the heavy one.
+  nearly equal, and failed for two seeds in eight. The test is unchanged, and the system now gives it room: over eight seeds,
+  77 to 96 transfers under the light load, and 107 to 166 under the heavy one.
 - *The first version was right, since 300 seeds passed.* It had two ways to give a stale answer, one found by a seed and one by
   the model check, each within minutes. See [bugs.md](bugs.md) and [model-check.md](model-check.md).

@@ -104,7 +104,7 @@ Timed seeds alone catch numbers 15 to 19.
 
 - **Overload can outlast its cause.** One run of Harbourline's day stalled at its peak, and stayed down.
   See [results.md](results.md).
-- **A few requests in 100,000 on hot keys are still over 2 s late around a fault.** See [bounds.md](bounds.md).
+- **Some requests for hot keys are still over 2 s late around a fault**, and timed seed 6746 fails. See [bounds.md](bounds.md).
 
 ## Found after the simulation's long run
 

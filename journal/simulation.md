@@ -14,7 +14,7 @@ and `control.Settings.Manual`, which keeps the controller from undoing a forced 
     go test ./lab/sim                                   1,000 seeds, and the scripts
     go test ./lab/sim -run Seeds -v -seeds 10000        add -timed for those held to the 2 s bound
     go test ./lab/sim -run Seeds -seed 17 -trace        every packet, entry, fault and operation
-    go run ./lab/sim/plant                              twenty bugs, each caught
+    go run ./lab/sim/plant                              planted bugs, each caught
 
 ## Decisions
 
