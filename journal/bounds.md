@@ -105,8 +105,9 @@ for each second of their phase:
 | before | 201 | 200 | 176 | 12 | 1,434 ms |
 | after, on the same machine | 201 | 200 | 183 | 79 | 20 ms |
 | after, on two others | 201, 201 | 200, 201 | 177, 187 | 50, 78 | 90 and 17 ms |
+| with truces after 150 ms, on the same three | 201 each | 201, 200, 200 | 181, 180, 183 | 57, 51, 60 | 15, 101 and 16 ms |
 
-"After" is with truces after 300 ms. No answer was wrong. Fifty accounts cannot take 200 transfers a second across oceans, so most of those fail; but what is left no
+"After" is with truces after 300 ms, so the bound was bought with some goodput. No answer was wrong. Fifty accounts cannot take 200 transfers a second across oceans, so most of those fail; but what is left no
 longer collapses. Waking a queue used to start every waiter again, and each searched the queue: with some 2,000 clients
 retrying, that was half of all the CPU time. It now passes over those that are still behind its head.
 
