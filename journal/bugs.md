@@ -185,3 +185,7 @@ Timed seeds alone catch numbers 15 to 19.
   any queue. Leaders now ask whether it has booted since. No test.
 - **Waking a queue of writers took time that grew with its square.** `hot-accounts.yaml` fell to 12 transfers a second, and reads
   of other keys waited for 1.4 s. No test but that workload.
+- **A scan saw half of a transaction.** Seed 28620, the one wrong answer in 15,500 seeds at d9c6550. Two groups merged between the
+  transaction's votes, so one group had both. The last vote committed them together, but only its own keys were noted as lately
+  changed, and the scan was told that the others stood still. That makes two wrong answers from the same shortcut,
+  `serve/recent.go`, and both needed a merge. `serve.TestALastVoteChangesTheKeysOfEarlierVotesToo`.

@@ -30,8 +30,10 @@ func (r *recent) note(state *group.State, e *replica.Entry) {
 	case *group.Write:
 		r.add(change{e.Footprint.Writes, state.LastWrite})
 	case *group.Prepare:
-		if command.Others != nil {
-			r.add(change{e.Footprint.Writes, state.LastWrite})
+		if command.Others != nil { // it commits every vote here, and after a merge there may be several
+			for _, set := range state.Voted(command.ID()) {
+				r.add(change{set, state.LastWrite})
+			}
 		}
 	case *group.Resolve:
 		for _, set := range state.Voted(command.Request) {
