@@ -114,10 +114,13 @@ Limited to the three protocols, at a quarter of the rate:
 | | the flood's mean | median group off by, in the flood | Singapore's wait in the flood | its reads local again after |
 | --- | --- | --- | --- | --- |
 | with the terms | 75.8 ms | 1 to 19% | 95 ms | 29 s |
+| `--no-queue-terms`, next on that machine | 253.9 ms | 3 to 59% | 283 ms | over 80 s |
 | with the terms, on a starved machine | 113.2 ms | 1 to 33% | 122 ms | 27 s |
 | `--no-queue-terms`, beside it | 160.8 ms | 5 to 70% | 214 ms | 63 s |
 
-The last two shared one machine and starved it, so much of the queueing that they saw was for its processors.
+**This is not a clean comparison.** The generator was late by 2, 30, 6 and 17 ms on average in these four, so the machines were
+short of processors, and most in the runs without the terms. We do not know whether that is chance or an effect. The flag also turns
+off the model's correction, and the rule that leaves a swamped site out of the readers. No operation failed in any.
 
 Earlier and shorter runs had it the other way round: 88 and 90 ms with the terms, and 73 without. The terms then moved leaders
 as soon as the link filled, when the leader's own rule, which stops waiting for a reader that is 300 ms late, was about to do

@@ -110,11 +110,12 @@ keeps the ratio of the data to the link. "Back" is the seconds from the flood's 
 | all, seed 2 * | 0.25 | c5a477b | 60.4 | 84.3 | 135 | 38 | 1.8 GB |
 | all * | 0.25 | 377e9d8 | 62.8 | 84.3 | about 130 | 58 | 1.7 GB |
 | three | 0.25 | 26aa882 | 75.8 | 105.3 | 95 | 29 | 1.7 GB |
+| three, `--node-flag=--no-queue-terms` | 0.25 | 26aa882 | 253.9 | | 283 | over 80 | 1.7 GB |
 | three * | 0.25 | c5a477b | **113.2** | 105.3 | 122 | 27 | 1.7 GB |
 | three, `--node-flag=--no-queue-terms` * | 0.25 | c5a477b | 160.8 | | 214 | 63 | 1.8 GB |
 
 The last two ran side by side and starved the machine: their generators were 6 and 17 ms late on average, where 0.5 is usual.
-The one above them ran alone, but on a machine with background work (2 ms late).
+The two above them ran alone, but on a machine with background work (2 and 30 ms late).
 One more, at half rate on a machine that others were using, collapsed in the flood for lack of CPU (0b41b47, before the
 second round of [overload.md](overload.md)).
 
