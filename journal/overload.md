@@ -47,7 +47,7 @@ operations a second for 24 s, which is about twice what they carry, and then 3,8
 Three more showed only on repeating the run:
 
 - In the generator, every call that waited for HTTP/2's window was woken whenever any of them ended. With 30,000 waiting,
-  one site's connection never moved again. At most 64 wait now.
+  one site's connection never moved again. At most 256 wait now.
 - A copy far behind would not pass reads to a leader that was ailing, as overloaded nodes are, and tried a quorum read
   that it could not finish.
 - The first throttle gave its allowance period by period. Requests that came in bursts used a third of it, which then counted

@@ -11,7 +11,7 @@ replay the one that hit.
 things for its sake, and neither injects a fault: `Config.Witness`, which is shown each applied entry,
 and `control.Settings.Manual`, which keeps the controller from undoing a forced layout.
 
-    go test ./lab/sim                                   1,000 seeds, and the scripts
+    go test ./lab/sim                                   1,400 seeds, and the scripts
     go test ./lab/sim -run Seeds -v -seeds 10000        add -timed for those held to the 2 s bound
     go test ./lab/sim -run Seeds -seed 17 -trace        every packet, entry, fault and operation
     go run ./lab/sim/plant                              planted bugs, each caught
@@ -78,6 +78,19 @@ With the last two made strict again (the state at every entry, and every `Locate
 passed, in 184 s on two cores. That was at bfa8f79 with a fix for the rest of number 6 in [bugs.md](bugs.md).
 Both checks are now strict again.
 
+**A second review** found those two repairs sound, and the three-minute wait harmless. But four things
+had become weaker without any limit being touched.
+
+- *The overload fault* only saturated a loop, and a node now refuses only after a second in which work is also late.
+  In seeds 1 to 200, `Busy` replies fell from 1,708 to 390, and clients' refusals from 128 to 24; the simulation did
+  not pass through `SubmitLate` at all. The fault now delays requests and keeps them coming: 1,993 and 5,842.
+- *Two new kinds of fault* crowded out the others, by up to 30% in 1,000 seeds. `go test` now runs 1,400, and all passed.
+  Flapping also counts as many faults at once, so a storm starts hardly any other while it lasts. That is not mended.
+- *Hot keys* went from 150 tasks a second to 400, but lateness is measured from the median, so neither implies the other.
+  Both rates now run. So does the first test of a rolling restart, which checks the history and has transactions.
+- *The model of surveys* lost its runs with two transactions, and with three groups read, when its rounds began to overlap.
+  Both are back, within smaller bounds ([spec/README.md](../spec/README.md)).
+
 ## Wrong guesses
 
 I expected wrong answers from a core that had barely run, and nondeterminism from Go's maps and
@@ -109,7 +122,7 @@ took 2.22 s, having been under way for 1 s when a site was cut off.
 
 The run of 10,000 before it had two panics (number 20 in bugs.md) and two such scans, of 2.15 and
 2.45 s. So about one timed seed in a thousand or two fails, and a change to the protocol can move one
-into the 1,000 that `go test` runs.
+into those that `go test` runs.
 
 At 5ae84ff, with the two weakened checks made strict again, **all 10,000 passed**: 92.6 hours, 6,058,594
 operations answered and 364,996 held to the bound, the slowest at 1.966 s. Seed 5249 had failed just before, and

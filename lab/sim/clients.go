@@ -72,6 +72,17 @@ func (c *clients) work(m *machine) {
 	})
 }
 
+// flood sends operations so often that a node never has a tenth of a second without a new one.
+func (c *clients) flood(m *machine, until time.Duration) {
+	if c.now >= until {
+		return
+	}
+	if p := m.process; p != nil && !p.leaving {
+		c.send(p, c.workload.next(), func() {})
+	}
+	c.after(70*time.Millisecond, func() { c.flood(m, until) })
+}
+
 func (c *clients) compact() {
 	c.after(c.between(0, 6*time.Second), func() {
 		if p, rev := pick(c.world, c.machines...).process, c.workload.revision(); p != nil && rev != 0 {
@@ -107,8 +118,12 @@ func (c *clients) send(p *process, o *operation, done func()) {
 			end(kv.Result{}, kv.ErrUnknown)
 		}
 	})
+	var waited time.Duration // by the node's account
+	if c.now < p.machine.busyTill {
+		waited = c.between(250*time.Millisecond, time.Second)
+	}
 	p.input(func() {
-		p.host.Submit(o.txn(), func(result kv.Result, err error) {
+		p.host.SubmitLate(o.txn(), waited, func(result kv.Result, err error) {
 			if o.endedAt != 0 {
 				c.fail(WrongAnswer, "a second answer to %v", o)
 			}
@@ -127,6 +142,9 @@ func (c *clients) judge(m *machine, o *operation) {
 		c.counts["operation of unknown outcome"]++
 	default:
 		c.counts["operation not applied"]++
+	}
+	if errors.Is(o.err, kv.ErrOverloaded) {
+		c.counts["operation refused as busy"]++
 	}
 	if o.err == nil && m.disk.old {
 		c.fail(OldDisk, "%v", o)

@@ -360,16 +360,19 @@ func failing(rate int, lasts time.Duration) func(*crowd) *Failure {
 	}
 }
 
-// TestHotKeysHoldNobodyUp has the rate that shapeshift chaos has by default.
+// TestHotKeysHoldNobodyUp has the rate that shapeshift chaos has by default, and a lighter one, at which
+// the median that a wait is measured from is lower.
 func TestHotKeysHoldNobodyUp(t *testing.T) {
-	lasts := time.Duration(min(share()/4, 20)) * time.Second
-	scripts := map[string]func(int, time.Duration) func(*crowd) *Failure{
-		"switching": switching, "crashing": crashing, "failing": failing,
+	const whole = 20 * time.Second
+	lasts := min(time.Duration(share()/4)*time.Second, whole)
+	scripts := map[string]func(*crowd) *Failure{
+		"switching": switching(400, lasts), "crashing": crashing(400, lasts), "failing": failing(400, lasts),
+		"switching lightly": switching(150, whole), "crashing lightly": crashing(150, whole),
 	}
 	for name, script := range scripts {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			total := crowds(t, 1, script(400, lasts))
+			total := crowds(t, 1, script)
 			for kind, waits := range total.waits {
 				if _, over := late(waits); over > 0 || total.failed[kind] > 0 {
 					t.Errorf("%s: %d were late, and %d failed", kind, over, total.failed[kind])

@@ -194,12 +194,18 @@ func flap(n *nemesis, victims []*machine, lasts time.Duration) {
 	}
 }
 
-// overload has the victims find their loops saturated, so that they turn work away.
+// overload has the victims find their loops saturated and new work late, so that they turn some away.
 func overload(n *nemesis, victims []*machine, lasts time.Duration) {
+	const riddenOut = 1200 * time.Millisecond // a node refuses nothing so soon
+	lasts += riddenOut
 	n.note("overload", "%v for %v", ids(victims), lasts)
 	for _, m := range victims {
 		m.busyTill = max(m.busyTill, n.now+lasts)
+		n.clients.flood(m, n.now+lasts)
 	}
+	queues := &linkFault{jitter: 2 * time.Second}
+	queues.lanes[wire.Client] = true
+	n.until(lasts, n.network.disturb(queues, func(_, to int) bool { return among(victims, to) }))
 	n.until(lasts+time.Second, func() {})
 }
 

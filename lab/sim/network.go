@@ -87,6 +87,11 @@ func (n *network) send(from *process, to *machine, id plan.NodeID, lane wire.Lan
 		switch m := message.(type) {
 		case wire.ToGroup, *wire.Request, *wire.Offer:
 			n.chatterAt, n.chatter = n.now, message
+		case *wire.Reply:
+			if m.Disposition == wire.Busy {
+				n.counts["busy reply"]++
+				n.counts["seed with a busy reply"] = 1
+			}
 		case *wire.Locate:
 			if !m.Alone { // those come at a fixed rate, however many groups there are
 				n.chatterAt, n.chatter = n.now, message

@@ -43,7 +43,7 @@ func share() uint64 {
 func TestSeeds(t *testing.T) {
 	first, count := *firstFlag, *seedsFlag
 	if count == 0 {
-		count = share()
+		count = share() / 5 * uint64(len(failures)) // so that a new kind of failure crowds out no other
 	}
 	if *seedFlag != 0 {
 		first, count = *seedFlag, 1
