@@ -279,6 +279,9 @@ func (r *Replica) notice(ask bool) *wire.Notice {
 }
 
 func (r *Replica) receiveNotice(from plan.NodeID, n *wire.Notice) {
+	if n.Committed.Term > r.Term() {
+		r.StepDown() // Raft heeds no later term from a copy that was added behind this one's back
+	}
 	if n.Leads != 0 {
 		if n.Leads != r.Term() || from != r.election.leader {
 			r.follow(from, n.Leads, 0)

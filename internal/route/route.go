@@ -81,6 +81,7 @@ type part struct {
 	nonce   uint32
 	well    bool // that node was, when it was sent
 	call    uint64
+	earlier []uint64 // sendings that may yet be served, and would be as good
 	size    int
 	sentAt  clock.Instant
 	retryAt clock.Instant
@@ -187,7 +188,12 @@ func (r *Router) send(p *part, group plan.Descriptor) {
 	p.job.sent++
 	request := wire.Request{Origin: p.job.Origin, Width: uint16(p.job.inFlight), Body: p.job.Body(p.span)}
 	request.Epoch, p.size = group.Epoch, request.Size()
-	p.call = r.Out.Call(to, request, func(reply *wire.Reply) { r.receive(p, reply) })
+	tries := p.history.tries
+	p.call = r.Out.Call(to, request, func(reply *wire.Reply) {
+		if tries == p.history.tries || reply.Disposition == wire.Served {
+			r.receive(p, reply)
+		}
+	})
 }
 
 // choose returns the copy to send to: a reader in this site, or else the nearest copy of any kind.
@@ -219,7 +225,7 @@ func (r *Router) receive(p *part, reply *wire.Reply) {
 	}
 	switch reply.Disposition {
 	case wire.Served:
-		p.over = true
+		r.end(p)
 		job.inFlight--
 		job.Each(p.span, reply)
 		r.proceed(job)
@@ -253,12 +259,24 @@ func (r *Router) proceed(job *Job) {
 }
 
 func (r *Router) retry(p *part) {
-	r.Out.Cancel(p.call)
 	p.history.unanswered = p.history.unanswered || !p.refused
-	p.over = true
-	p.job.inFlight--
 	p.history.tries++
+	if group, known := r.Directory.Lookup(p.span.Start); p.to != 0 && known && group.Span.Covers(p.span) {
+		p.earlier, p.to = append(p.earlier, p.call), 0
+		r.send(p, group)
+		return
+	}
+	r.end(p)
+	p.job.inFlight--
 	r.dispatch(p.job, p.span, p.history)
+}
+
+func (r *Router) end(p *part) {
+	p.over = true
+	r.Out.Cancel(p.call)
+	for _, call := range p.earlier {
+		r.Out.Cancel(call)
+	}
 }
 
 // Tick sends again what is overdue, and fails what is out of time.
@@ -288,7 +306,7 @@ func (r *Router) Tick() {
 	}
 	r.parts = slices.DeleteFunc(r.parts, func(p *part) bool {
 		if p.job.over && !p.over {
-			r.Out.Cancel(p.call)
+			r.end(p)
 		}
 		return p.over || p.job.over
 	})

@@ -55,6 +55,7 @@ type Call struct {
 	unproven   *wire.Proof   // it is being answered firsthand, with no lease
 	nextHop    plan.NodeID
 	forwarded  uint64
+	superseded []uint64 // forwarded in earlier rounds, whose answers would be as good
 	probes     []uint64
 }
 
@@ -195,7 +196,7 @@ func (d *Desk) abandonRound(c *Call) {
 	c.round, c.unproven = c.round+1, nil
 	d.writes.unpark(c, d.node.Clock.Now())
 	if c.forwarded != 0 {
-		d.node.Out.Cancel(c.forwarded)
+		c.superseded = append(c.superseded, c.forwarded)
 	}
 	for _, probe := range c.probes {
 		d.node.Out.Cancel(probe)
@@ -205,8 +206,11 @@ func (d *Desk) abandonRound(c *Call) {
 
 func (d *Desk) drop(c *Call) {
 	d.abandonRound(c)
+	for _, call := range c.superseded {
+		d.node.Out.Cancel(call)
+	}
 	d.writes.leave(c)
-	c.desk = nil
+	c.desk, c.superseded = nil, nil
 }
 
 func (d *Desk) finish(c *Call, reply wire.Reply) {
@@ -235,7 +239,14 @@ func (d *Desk) forward(c *Call, to plan.NodeID) {
 	request.Hops++
 	c.sent++
 	c.nextHop = to
+	round := c.round
 	c.forwarded = d.node.Out.Call(to, request, func(reply *wire.Reply) {
+		if c.round != round {
+			if reply.Disposition == wire.Served {
+				d.finish(c, *reply)
+			}
+			return
+		}
 		c.forwarded = 0
 		switch {
 		case reply.Disposition == wire.Busy && (c.sent == 1 || requestOf(c) == nil && c.OpensWork()):
