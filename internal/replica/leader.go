@@ -34,6 +34,7 @@ type leadership struct {
 	proposals  []*raftpb.Entry // in the tail, but not yet given to Raft
 	gatherTill clock.Instant   // they wait for more until then
 	proposed   bool            // some have been given, in this term
+	promised   uint64          // the index of an entry that a read is waiting to see stable
 	commit     lag
 	// pace is about how long a write takes. Revisions are stamped that far ahead, so that a write
 	// which a reader has not heard of yet will take a revision above the header of that reader's reads.
@@ -105,6 +106,15 @@ func (r *Replica) ProposeFor(waiter plan.NodeID, command group.Command, footprin
 	r.owner.Stir()
 	return position
 }
+
+// Promise returns the position of the leader's next entry, which it will make before it hands over.
+func (r *Replica) Promise() group.Position {
+	r.lead.promised = r.tail.last() + 1
+	return group.Position{Term: r.Term(), Index: r.lead.promised}
+}
+
+// Owes reports whether this copy leads, and has promised an entry that it has not made.
+func (r *Replica) Owes() bool { return r.lead != nil && r.lead.promised > r.tail.last() }
 
 // Gathering reports whether proposals are being held back, for Flush to send with later ones.
 // Nothing is held behind a change of plan, which may take the lead away.

@@ -72,11 +72,6 @@ func (r *Replica) Unrevealed(e *Entry) bool {
 // Writing reports whether an entry of the tail writes or locks any of set.
 func (r *Replica) Writing(set keys.Set) bool { return r.tail.newestWrite(set, math.MaxUint64) != nil }
 
-// Next returns the position that a leader's next proposal will have.
-func (r *Replica) Next() group.Position {
-	return group.Position{Term: r.Term(), Index: r.tail.last() + 1}
-}
-
 // Remaining guesses how much longer an entry of the tail will take to be applied.
 func (r *Replica) Remaining(e *Entry) time.Duration { return r.window - r.node.Clock.Since(e.At) }
 

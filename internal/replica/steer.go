@@ -6,6 +6,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/group"
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
@@ -198,6 +199,9 @@ func (r *Replica) cut() bool {
 // handOver stops taking proposals, and invites heir to campaign. The invitation follows the last
 // entry down the same lane, which saves the round trip of waiting for that to be acknowledged.
 func (r *Replica) handOver(heir plan.NodeID) {
+	if r.Owes() {
+		r.Propose(&group.Advance{}, kv.Footprint{})
+	}
 	r.drain()
 	r.announce()
 	r.lead.heir, r.lead.handoverAt = heir, r.node.Clock.Now()

@@ -39,7 +39,6 @@ type firsthand struct {
 	freshAt      clock.Instant
 	readAt       clock.Instant
 
-	owed     group.Position // the last proof that has been given
 	provedAt clock.Instant
 }
 
@@ -91,8 +90,7 @@ func (d *Desk) readFirsthand(c *Call) {
 	}
 	d.firsthand.note(c.Footprint.All, d.node.Clock.Now())
 	if !r.Reads() {
-		c.unproven = &wire.Proof{Group: r.State().ID, Start: r.State().Span.Start, Entry: r.Next()}
-		d.firsthand.owed = r.Next()
+		c.unproven = &wire.Proof{Group: r.State().ID, Start: r.State().Span.Start, Entry: r.Promise()}
 		d.prove()
 		d.env.Stir()
 	}
@@ -117,7 +115,7 @@ func (d *Desk) coming(set keys.Set) (locks []wire.Lock) {
 // prove makes the entry that has been given as a proof, if no other has become it. Many reads share one.
 func (d *Desk) prove() {
 	f, r := &d.firsthand, d.replica
-	if r.Leads() && f.owed == r.Next() && d.node.Clock.Since(f.provedAt) >= replica.Soon/2 {
+	if r.Leads() && r.Owes() && d.node.Clock.Since(f.provedAt) >= replica.Soon/2 {
 		f.provedAt = d.node.Clock.Now()
 		r.Propose(&group.Advance{}, kv.Footprint{})
 	}

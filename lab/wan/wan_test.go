@@ -13,6 +13,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -257,9 +258,25 @@ func TestBackPressure(t *testing.T) {
 	deaf, _ := pair(t, network, "a", "b")
 	fill(t, deaf)
 	capped, _ := pair(t, network, "a", "thin")
+	// Linux sizes the sender's own buffer in segments, but how many depends on what it remembers of
+	// earlier connections. So the segments are checked apart, and the buffer is fixed.
+	if size := segmentSize(t, capped); size > cappedSegment && runtime.GOOS == "linux" {
+		t.Errorf("segments of %d bytes behind a cap", size)
+	}
+	check(t, capped.(interface{ SetWriteBuffer(int) error }).SetWriteBuffer(128<<10))
 	if hidden := fill(t, capped); hidden > 1<<20 && runtime.GOOS == "linux" {
 		t.Errorf("buffers hide %d bytes of queue behind a cap", hidden)
 	}
+}
+
+func segmentSize(t *testing.T, conn net.Conn) (size int) {
+	raw, err := conn.(syscall.Conn).SyscallConn()
+	check(t, err)
+	check(t, raw.Control(func(fd uintptr) {
+		size, err = syscall.GetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG)
+	}))
+	check(t, err)
+	return size
 }
 
 func TestBusyStreamsShareALinkEqually(t *testing.T) {
