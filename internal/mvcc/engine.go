@@ -51,13 +51,14 @@ func tuningFor(o Options) tuning {
 
 // pebbleOptions configures Pebble. journal/versions.md has the measurements behind it.
 func (s *Store) pebbleOptions(o Options) *pebble.Options {
+	logger := pebbleLogger{o.Logger, &s.health}
 	p := &pebble.Options{
-		FS:                      o.FS,
+		FS:                      blobGuard{o.FS, logger},
 		Comparer:                comparer,
 		FormatMajorVersion:      pebble.FormatValueSeparation,
 		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{newRevisionCollector},
 		DisableWAL:              true,
-		Logger:                  pebbleLogger{o.Logger, &s.health},
+		Logger:                  logger,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { _ = s.health.fail(err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = s.health.fail(info.Details) },
