@@ -54,5 +54,32 @@ taken 2,900 snapshots; the rest is the price of knowing only one's neighbours.
 - Two sites get equal votes, so that neither alone can acknowledge a write. Losing one stops writes.
 - A standby takes a voter's place after about a second, and a copy is rebuilt after 20 s, or at once for a
   removed node. A node that returns waits 2 s for its votes.
-- A snapshot comes from the leader, so a move inside a site crosses the ocean. Taking it from the old copy
-  next door would be far cheaper, and is the next thing to build here.
+
+## The second round
+
+These came from [larger clusters](scale.md), on separate machines.
+
+- **Work and number are evened out apart.** One measure mixed them, so a node with one hot group gave away all its
+  cold ones, which relieved nothing. Now the busiest copies move for work, and the idlest for number.
+- **The old copy sends the snapshot**, so a move no longer crosses the ocean, and five sites move at once. The
+  receiver tells the leader that their logs match at the snapshot's last entry. A deposed leader might lack that entry,
+  so a copy runs the errand only if the leader itself made it.
+- **Copies move in step, not to a fixed place.** The first group is placed while nodes are still joining, so its copies
+  are not level. Sending followers to the place opposite the pilot's then left one site with 7,348, 2,575 and 297 of
+  10,000 groups, while the pilot's was even. They now move by as many places as the pilot's copy did: 2,952 to 3,668.
+- **Work moves only once it has been steady** for 3 to 12 s, unless the node's loop is 80% busy, and no longer takes
+  the other sites along. `harbourline.yaml` on 15 machines (`--rate-scale 0.2 --time-scale 0.4`), two runs each at once:
+
+  | | snapshots while loading | while playing | mean wait, ms |
+  | --- | --- | --- | --- |
+  | before | 91, 80 | 183, 165 | 28.2, 28.7 |
+  | after | 110, 74 | 109, 81 | 28.6, 28.3 |
+
+- **Nothing is rebuilt in a site that is down.** When one came back after 30 s, its first nodes up were given the
+  others' copies: about 400 snapshots of 100 MB for nothing, on an idle cluster. A node's 20 s now start when its site answers.
+- **A site must not hold three copies of five.** Two overlapping moves allowed that, and the simulation then wiped the
+  site. The voters had their majority, but ending a reader's lease takes half of *all* copies, so the group stopped for
+  good. A spare copy now goes before its site gets a third.
+
+A wrong guess: we credited the first change with a fall from 46 to 30 ms, until the next run gave 47 again. The
+difference was how long Singapore took to catch up after the load.
