@@ -105,6 +105,8 @@ Timed seeds alone catch numbers 15 to 19.
 - **Overload can outlast its cause.** One run of Harbourline's day stalled at its peak, and stayed down.
   See [results.md](results.md).
 - **Some requests for hot keys are still over 2 s late around a fault**, and timed seed 6746 fails. See [bounds.md](bounds.md).
+- **A merge or a pin waits while one of its group's nodes rests**, for up to 27 s after that node has flapped. The keys are served
+  meanwhile. Seed 26050 at d9c6550 failed on it, as a healthy cluster is given 12 s to merge, and the check has been left as it is.
 
 ## Found after the simulation's long run
 
@@ -189,3 +191,10 @@ Timed seeds alone catch numbers 15 to 19.
   transaction's votes, so one group had both. The last vote committed them together, but only its own keys were noted as lately
   changed, and the scan was told that the others stood still. That makes two wrong answers from the same shortcut,
   `serve/recent.go`, and both needed a merge. `serve.TestALastVoteChangesTheKeysOfEarlierVotesToo`.
+- **A node that had missed many splits never caught up.** Seed 45186. It refuses the snapshots of the new groups until it has had
+  that of the old one, which still covers their keys. But a leader sends a node three at a time, to whichever groups ask first,
+  and a dozen refused offers kept all three places. One that has waited 2 s longer than another now goes first.
+  `TestANodeThatMissedManySplitsCatchesUp`.
+- **A node whose disk failed ended with a panic, and did not say why.** It ended the first long `chaos` run after 31 minutes. The
+  sync that failed first was that of a blob file, after which Pebble 2.1.7 dereferences nil. Such an error now ends the process
+  before Pebble sees it, with the usual line. `mvcc.TestAFailedSyncOfABlobFileEndsWithOneLine`.

@@ -54,6 +54,7 @@ type Config struct {
 // A Sender sends all of a node's snapshots.
 type Sender struct {
 	Config
+	turns     turns
 	last      uint64
 	paidUntil clock.Instant // when what has been sent would be finished at bytesPerSecond
 	transfers []*outgoing   // those under way or resting
@@ -93,7 +94,7 @@ func NewSender(config Config, firstID uint64) *Sender {
 	return &Sender{Config: config, last: firstID, crowded: make(map[plan.NodeID]clock.Instant)}
 }
 
-// HasRoom reports whether Send would start a transfer.
+// HasRoom reports whether Send may start a transfer now. If not, it should be asked again at each tick.
 func (s *Sender) HasRoom(id plan.GroupID, to plan.NodeID) bool {
 	active, toSame := 0, 0
 	for _, t := range s.transfers {
@@ -107,7 +108,8 @@ func (s *Sender) HasRoom(id plan.GroupID, to plan.NodeID) bool {
 			}
 		}
 	}
-	return active < maxOutgoing && toSame < maxOutgoing/2 // one slow node must not take every place
+	place := active < maxOutgoing && toSame < maxOutgoing/2 // one slow node must not take every place
+	return s.turns.take(errand{id, to}, place, s.Clock.Now())
 }
 
 // Sending reports whether a snapshot of a group is on its way, or has only just arrived.
@@ -199,6 +201,7 @@ func (s *Sender) pump(t *outgoing) {
 
 // Tick moves transfers along, and drops those that have stalled.
 func (s *Sender) Tick() {
+	s.turns.tick(s.Clock.Now())
 	maps.DeleteFunc(s.crowded, func(_ plan.NodeID, at clock.Instant) bool { return s.Clock.Since(at) > stallTimeout })
 	for _, t := range s.transfers {
 		limit := offerTimeout

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -67,4 +68,23 @@ func TestARemovedNodesRequestsAreForgotten(t *testing.T) {
 	if checkRecovery(s.operator, s.clients); s.failure != nil {
 		t.Fatal(s.failure)
 	}
+}
+
+func TestANodeThatMissedManySplitsCatchesUp(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.move(0, 1, 2, 3)
+	s.crash(s.byID[3])
+	leader := s.byID[1].process
+	for i := range 60 {
+		s.order(func(done func(error)) { leader.host.Split(fmt.Sprint(keyName(0), 999-i), done) })
+	}
+	// The old group leaves node 1 and comes back, which puts it behind others in the order of ticks.
+	for _, id := range []plan.NodeID{2, 1} {
+		all := plan.Nodes{1, 2, 3}
+		s.aim(keyName(0), plan.Layout{Protocol: plan.Rowaa, Leader: id, Copies: all, Voters: all, Readers: all})
+		s.sleep(3 * time.Second)
+	}
+	s.network.links[0][2].delay, s.network.links[2][0].delay = 75*time.Millisecond, 75*time.Millisecond
+	s.boot(s.byID[3], false)
+	s.expect(30*time.Second, s.settled)
 }
