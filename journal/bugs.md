@@ -198,3 +198,7 @@ Timed seeds alone catch numbers 15 to 19.
 - **A node whose disk failed ended with a panic, and did not say why.** It ended the first long `chaos` run after 31 minutes. The
   sync that failed first was that of a blob file, after which Pebble 2.1.7 dereferences nil. Such an error now ends the process
   before Pebble sees it, with the usual line. `mvcc.TestAFailedSyncOfABlobFileEndsWithOneLine`.
+- **A node that heard only two sites of five held up clients in all of them.** Found by accident in the audit on separate machines,
+  with waits of up to 8.75 s. It refused its own clients, but to the nodes that it still heard it looked well, so they kept it as
+  their leader and sent it their requests. It now says in its heartbeats that it is stranded, and counts as ailing.
+  In `TestANodeThatHearsOnlyAMinorityIsRoutedAround`, writes took up to 2.6 s for as long as it lasted, and now 145 ms after the onset.

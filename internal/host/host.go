@@ -310,7 +310,9 @@ func (h *Host) tick() {
 	}
 	for _, id := range h.node.Peers.Changes() {
 		h.copies.wakeSharedWith(id)
-		h.introduce(id)
+		if id != h.node.Self {
+			h.introduce(id)
+		}
 	}
 	if !h.pulse.begun() {
 		return

@@ -8,11 +8,11 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 )
 
-// A node can be alive and still not worth waiting for: its disk is slow, or it keeps falling silent.
-// Such a node is ailing. It goes on voting, granting and acknowledging, so no majority is lost by it,
-// but it neither leads nor reads, and requests go round it while there is another way.
+// A node can be alive and still not worth waiting for: its disk is slow, it keeps falling silent, or
+// it hears only a minority. Such a node is ailing. It goes on voting, granting and acknowledging, so no
+// majority is lost by it, but it neither leads nor reads, and requests go round it while they can.
 //
-// Both verdicts are relative. Trouble that most nodes share is nobody's, as there is nowhere better
+// The first two verdicts are relative. Trouble that most nodes share is nobody's, as there is nowhere better
 // to go, and moving would add to it.
 
 const (
@@ -198,11 +198,21 @@ func (p *Peers) Flapping(id plan.NodeID) bool {
 	return peer != nil && peer.resting && peer.rest.length > firstRest
 }
 
-// Ailing reports whether a node is slow or flapping.
-func (p *Peers) Ailing(id plan.NodeID) bool { return p.Slow(id) || p.Flapping(id) }
+// isStranded reports whether a node says that it has lost touch with most sites. The few nodes that it
+// still hears cannot tell that otherwise, and would go on following it and sending it requests.
+func (p *Peers) isStranded(id plan.NodeID) bool {
+	if id == p.self {
+		return p.stranded
+	}
+	peer := p.byID[id]
+	return peer != nil && peer.stranded && peer.since != 0
+}
+
+// Ailing reports whether a node is slow, flapping or stranded.
+func (p *Peers) Ailing(id plan.NodeID) bool { return p.Slow(id) || p.Flapping(id) || p.isStranded(id) }
 
 // Resting reports whether a node should be given no new role: it is ailing, or only just back.
 func (p *Peers) Resting(id plan.NodeID) bool {
 	peer := p.byID[id]
-	return p.Slow(id) || (peer != nil && peer.resting)
+	return p.Slow(id) || p.isStranded(id) || (peer != nil && peer.resting)
 }

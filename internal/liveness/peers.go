@@ -62,11 +62,12 @@ type peer struct {
 	ready     bool
 	leaving   bool
 
-	sync    time.Duration // how long its syncs take, as it says
-	slow    bool
-	rest    rest
-	fallen  bool // its rest begins when it is back
-	resting bool
+	sync     time.Duration // how long its syncs take, as it says
+	slow     bool
+	stranded bool
+	rest     rest
+	fallen   bool // its rest begins when it is back
+	resting  bool
 
 	alive        bool // as last reported by Changes
 	aliveChanged clock.Instant
@@ -96,6 +97,7 @@ type Peers struct {
 	probation bool
 	leaving   bool
 	connected bool
+	stranded  bool // it has been connected in this boot, and is not now
 }
 
 // New returns the view of a node that has just booted, and is on probation.
@@ -184,7 +186,7 @@ func (p *Peers) Heartbeat(to plan.NodeID) *wire.Heartbeat {
 	return &wire.Heartbeat{
 		Sent: now, Echo: peer.asked, EchoNonce: peer.nonce, Held: now.Sub(peer.heard),
 		Wanted: now < peer.watchedUntil, Leaving: p.leaving, Roster: p.roster.Revision,
-		Sync: p.disk.lately.Truncate(time.Millisecond), Slow: p.disk.slow,
+		Sync: p.disk.lately.Truncate(time.Millisecond), Slow: p.disk.slow, Stranded: p.stranded,
 	}
 }
 
@@ -199,8 +201,8 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat) bool {
 		}
 	}
 	if h.Sent > peer.asked {
-		peer.news = peer.news || peer.leaving != h.Leaving || peer.slow != h.Slow
-		peer.sync, peer.slow = h.Sync, h.Slow
+		peer.news = peer.news || peer.leaving != h.Leaving || peer.slow != h.Slow || peer.stranded != h.Stranded
+		peer.sync, peer.slow, peer.stranded = h.Sync, h.Slow, h.Stranded
 		peer.heard, peer.asked, peer.ready, peer.leaving = now, h.Sent, h.Ready, h.Leaving
 	}
 	if h.EchoNonce != p.boot.Nonce || h.Echo == 0 {
@@ -359,7 +361,10 @@ func (p *Peers) Changes() plan.Nodes {
 			reached[peer.site] = true
 		}
 	}
-	p.connected = p.majorityOfSites(reached)
+	if connected := p.majorityOfSites(reached); connected != p.connected {
+		p.connected, p.stranded = connected, !connected
+		changed = append(changed, p.self)
+	}
 	return changed
 }
 

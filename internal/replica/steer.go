@@ -164,10 +164,10 @@ func (r *Replica) steer() {
 	}
 }
 
-// abdicate has a leader whose disk is slow hand over at once, since any other step would wait for that
-// disk. It reports whether it did.
+// abdicate has a leader that is ailing hand over at once, since any other step would wait for it. It
+// reports whether it did.
 func (r *Replica) abdicate() bool {
-	if !r.node.Peers.Slow(r.node.Self) || !r.Leads() || !r.mayHandOver() {
+	if !r.node.Peers.Ailing(r.node.Self) || !r.Leads() || !r.mayHandOver() {
 		return false
 	}
 	heir := plan.Heir(r.Newest(), r.node.Self, r.condition)

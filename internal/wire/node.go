@@ -24,6 +24,7 @@ type (
 		Leaving   bool          // it is shutting down
 		Sync      time.Duration // how long its syncs have taken of late
 		Slow      bool          // which is far longer than others' do
+		Stranded  bool          // it has stopped reaching a majority of the sites
 		Roster    kv.Revision
 		Lease     Lease
 	}
@@ -71,6 +72,7 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Bool(c, &m.Leaving)
 	codec.Int(c, &m.Sync)
 	codec.Bool(c, &m.Slow)
+	codec.Bool(c, &m.Stranded)
 	codec.Int(c, &m.Roster)
 	codec.Uint(c, &m.Lease.Oldest)
 	codec.Uint(c, &m.Lease.Current)

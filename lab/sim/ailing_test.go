@@ -117,3 +117,28 @@ func TestAFlappingNodeIsRoutedAroundUntilItIsSteady(t *testing.T) {
 		s.expect(30*time.Second, s.settled)
 	}
 }
+
+func TestANodeThatHearsOnlyAMinorityIsRoutedAround(t *testing.T) {
+	for name, layout := range map[string]plan.Layout{
+		"owner":  {Protocol: plan.Owner, Leader: 1, Voters: plan.Nodes{1, 3, 4}, Readers: plan.Nodes{1}},
+		"leader": {Protocol: plan.Rowaa, Leader: 1, Voters: plan.Nodes{1, 3, 4, 5, 6}, Readers: plan.Nodes{1, 3, 4, 5, 6}},
+		"reader": {Protocol: plan.Rowaa, Leader: 4, Voters: plan.Nodes{1, 3, 4, 5, 6}, Readers: plan.Nodes{1, 3, 4, 5, 6}},
+	} {
+		s := newScript(t, 2, 1, 1, 1, 1)
+		layout.Copies = plan.Nodes{1, 3, 4, 5, 6}
+		s.aim(keyName(0), layout)
+		s.sleep(time.Second)
+		s.expect(5*time.Second, s.settled)
+		// Node 1 still hears node 2, in its own site, and node 3.
+		deaf := &linkFault{lanes: allLanes, loss: 1}
+		mend := s.network.disturb(deaf, func(from, to int) bool { return to == 0 && from > 2 })
+		onset := s.slowest(4*time.Second, 2, 5, 3, 6, 4)
+		later := s.slowest(10*time.Second, 2, 5, 3, 6, 4)
+		t.Logf("a half-deaf %s: a write took up to %v at first, and %v later", name, onset, later)
+		if onset > bound || later > unhindered {
+			t.Error("that is too long")
+		}
+		mend()
+		s.expect(30*time.Second, s.settled)
+	}
+}
