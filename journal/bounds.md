@@ -87,8 +87,8 @@ runs had one late request. No key that others were not writing was delayed by mo
    that gathered then hold some keys while they wait for others, and took up to 5 s to drain, into the next fault. That was 26 of
    the 31 above, on the busiest machine. The simulation drains them in 2 s, and why real processes can be slower is not known.
 3. *A crash during a merge, and a handover back soon after.* With truces after 300 ms, all 7,519 timed seeds among the first
-   40,000 passed, the slowest at 1.83 s. In the final build one of the first 1,909 fails: in seed 6746 a read of three keys takes
-   2.27 s. Of that, 0.22 s is an answer thrown away because its request had just been sent again.
+   40,000 passed, the slowest at 1.83 s. Seed 6746 then failed at 2.27 s, and has been mended, as has a proof that was lost in a
+   handover ([bugs.md](bugs.md)). With both, 24 seeds of switching through faults have one late request in 257,000, at 2.47 s.
 
 `TestHotKeysHoldNobodyUp` holds the simulation to the bound at the full rate. `TestShortRun` stays at a quarter of it: the full
 rate needs about four cores, and would sometimes fail.

@@ -102,9 +102,8 @@ Timed seeds alone catch numbers 15 to 19.
 
 ## Open
 
-- **Overload can outlast its cause.** One run of Harbourline's day stalled at its peak, and stayed down.
-  See [results.md](results.md).
-- **Some requests for hot keys are still over 2 s late around a fault**, and timed seed 6746 fails. See [bounds.md](bounds.md).
+- **A saturated node is slow to give groups away**, and none is moved while two sites refuse work. See [cpu.md](cpu.md).
+- **Some requests for hot keys are still over 2 s late around a fault.** See [bounds.md](bounds.md).
 - **A merge or a pin waits while one of its group's nodes rests**, for up to 27 s after that node has flapped. The keys are served
   meanwhile. Seed 26050 at d9c6550 failed on it, as a healthy cluster is given 12 s to merge, and the check has been left as it is.
 
@@ -202,3 +201,10 @@ Timed seeds alone catch numbers 15 to 19.
   with waits of up to 8.75 s. It refused its own clients, but to the nodes that it still heard it looked well, so they kept it as
   their leader and sent it their requests. It now says in its heartbeats that it is stranded, and counts as ailing.
   In `TestANodeThatHearsOnlyAMinorityIsRoutedAround`, writes took up to 2.6 s for as long as it lasted, and now 145 ms after the onset.
+- **A leader that had missed a change of copies led for ever.** Its group's only other live voter was one that it had never heard
+  of, so Raft ignored that copy's later term, and the leader would not vote. Seed 259 stayed down. A leader now steps down on any word
+  of a committed entry of a later term.
+- **An answer was thrown away because its request had just been sent again.** That made timed seed 6746 late. Routers and desks now
+  take the first answer to any sending.
+- **A leader handed over without making the entry that it had named as a read's proof.** The read waited out a failover to learn
+  that, and began again: 2.4 s in `TestHotKeysHoldNobodyUp`.

@@ -30,6 +30,8 @@ operations a second for 24 s, which is about twice what they carry, and then 3,8
 | + new work waits in a line; excess is refused at the door | about 1,000 | the same, but **the nodes were idle** |
 | + the generator has a budget for retries | 24,000 | no failures; one site's reads slow for 10 s |
 
+The first round's server was not run with the new generator, so the table does not say how much of the gain is the server's.
+
 - **Finish before starting.** A turn took every packet that had arrived, so turns grew with the backlog until heartbeats
   were late. Now calls that start new work wait in a line, 128 to a turn, and all else goes first (`host/intake.go`).
   One queue grows, and it is the cheap one.

@@ -8,50 +8,57 @@ not hold half the rate: in three shortened runs (`--time-scale 0.14`) its mean w
 
 ## Harbourline's day
 
-At 805156d, `--rate-scale 0.5`, full durations, default policy, fsync on. Fifteen nodes, the delaying network and the
-generator shared 32 cores that ran nothing else. Seeds 1 to 3, alternately with `--protocols rowaa`. Each run was 14.6
-million operations, with none failed and none wrong. Waits are in milliseconds, one for each seed.
+At 26aa882, `--rate-scale 0.5`, full durations, default policy, fsync on. Fifteen nodes, the delaying network and the
+generator shared a virtual machine of 32 cores that ran nothing else. Seeds 1 to 3, alternately with `--protocols rowaa`. Each run
+was 14.6 million operations, with none failed and none wrong. Waits are in milliseconds, one for each seed. The machine's host
+kept it waiting for 259 s of CPU in the first run, and for 18 to 45 s in the others.
 
 | | mean, switching | mean, `rowaa` | reference | p99, switching | p99, `rowaa` |
 | --- | --- | --- | --- | --- | --- |
-| day | 7.25, 7.35, 7.11 | 7.55, 7.15, 7.11 | 5.4 | 157, 155, 155 | 157, 157, 157 |
-| port closure | 9.32, 9.52, 9.21 | 9.77, 9.28, 9.36 | 8.8 | 198, 198, 198 | 198, 198, 198 |
-| night | 82.5, 83.1, 82.5 | 121, 119, 118 | 83.6 | 281, **301**, 277 | 285, 264, 257 |
-| morning | 15.7, 15.8, 15.8 | 16.8, 16.2, 16.3 | 5.4 | 175, 175, 177 | 208, 204, 206 |
-| **whole run** | **24.4, 24.7, 24.4** | **32.7, 31.8, 31.6** | 21.2 | 200, 202, 200 | 232, 228, 224 |
+| day | 8.21, 7.15, 7.27 | 7.13, 7.02, 7.02 | 5.4 | 159, 155, 155 | 157, 157, 157 |
+| port closure | 10.3, 9.55, 9.93 | 9.26, 9.23, 9.28 | 8.8 | 200, 198, 200 | 198, 198, 198 |
+| night | 84.1, 80.9, 80.5 | 120, 116, 118 | 83.6 | 264, 251, 259 | 358, 241, 249 |
+| morning | 15.4, 15.2, 15.1 | 16.3, 16.1, 16.2 | 5.4 | 179, 177, 175 | 206, 206, 206 |
+| **whole run** | **25.4, 24.1, 24.2** | **32.0, 31.1, 31.5** | 21.2 | 202, 200, 200 | 226, 218, 222 |
 
 The reference is what the delays alone allow with four-hop writes, instant switches and no ramps between phases.
-The means are 1.15 to 1.16 times it, and 22 to 25% below `rowaa`'s. `rowaa` is taken for the best fixed protocol
-because the reference puts it at 33.7, `owner` at 49.0 and `quorum` at 110.9. Those two were not run.
+The means are 1.14 to 1.20 times it, and 21 to 23% below `rowaa`'s. No phase's p99 is more than 4.3% above `rowaa`'s.
 
-- **All the gain is at night.** By day the controller picks `rowaa` for what is read, and ties with it.
-- **The night's p99 is no better than `rowaa`'s**, and with seed 2 was 14% worse, where the aim is at most 10%.
-  It has not been traced.
+- **All the gain is at night.** By day the controller picks `rowaa` for what is read, and is a little slower than it.
+- **The night settles at 86 to 91 ms**, where the plans that it chose would allow a little under 80. The rest is queues,
+  syncs and batching, on the half-dozen passes through a loop that a write makes.
 - **The morning is three times its reference**, for `rowaa` too. Its first 10 s are a ramp that still has the night's
   writes in it. It settles at 6.8 ms.
-- In the closure's second half, reads of the hot range averaged 2.2 to 2.3 ms, and at most 3.0 ms from the worst site.
-- Local reads by day had a p50 of 1.03 to 1.14 ms and a p99 of 4.6 to 6.1 ms. About 0.3 ms is the generator's lateness.
-- A run had 124 to 137 switches, at most 8 of one key. The slowest operation took 1.2, 1.9 and 1.2 s.
-- The model was within 3% for the median group at the end of each phase. What it predicted for a switch was off by 18 to
-  25% at the median, and most in the morning. The mix is still changing between the two measurements, which may be why.
-- A node used 368 µs of CPU an operation and at most 1.6 GB. About 1,350 bytes crossed between sites an operation.
+- In the closure's second half, reads of the hot range averaged 2.7 to 3.3 ms, and at most 3.9 ms from the worst site.
+- Local reads by day had a p50 of 1.54, 1.16 and 1.13 ms, and a p99 of 14.1, 5.4 and 5.3. That counts those held behind a
+  write, and about 0.4 ms of the generator's lateness.
+- A run had 118 to 126 switches, at most 8 of one key. The slowest operation took 1.0, 1.6 and 1.0 s.
+- The model was within 1% for the median group at the end. What it predicted for a switch was off by 15 to 17% at the
+  median, and within 15% or 2 ms for 54 to 58% of them. Weighted by the mix that then came, that is 98%.
+- The nodes used 395 to 399 µs of CPU an operation, and at most 1.9 GB each. About 1,230 bytes crossed between sites an operation.
 
-## A collapse, not yet explained
+At 805156d the same runs gave 24.4, 24.7 and 24.4 against 32.7, 31.8 and 31.6, with one night's p99 14% over. **So the
+second round of [cpu.md](cpu.md) did not move the mean**, as far as runs on different hosts can tell. It was for the peaks.
 
-Those six runs are not the whole story. One more was made at 202e95e, with seed 4, on another 32-core virtual machine.
-The day settled at 6.8 ms, and then crept up to 16 ms with no switch and no change of load. The closure ran at 11 to
-82 ms. At about 145 s, at 75,000 operations a second, it stalled, and **it did not recover when the load fell**: some
-4 million operations failed, while the controllers made 250 more switches. The generator fell minutes behind, and the run was
-stopped before its final check, so it says nothing about right answers.
+### The other fixed protocols, and etcd
 
-Two suspects, neither tested:
+At f5d41dc, `--rate-scale 0.1 --time-scale 0.25`, one run each, on a noisier machine. None failed. etcd is five members behind
+the same delays, with its leader in the best site.
 
-- *The machine.* Its speed is known to vary, the creep by day looks like that, and half rate needs 24 of its 32 cores.
-- *The commits since 805156d.* 54db979 shortened leases and suspicion, to fail over sooner. Starved nodes would then be
-  suspected sooner too, and the elections and switches would feed the overload.
+| | switching | `owner` | `quorum` | etcd |
+| --- | --- | --- | --- | --- |
+| mean | 25.8 | 53.0 | 117.7 | 241.1 |
+| p99 | 220 | 185 | 293 | 485 |
 
-Whichever started it, staying down is the store's own fault. The first step is to time 805156d and the newest commit
-alternately on a quiet machine. The second is to starve a running cluster of CPU for 10 s, and see what keeps it down.
+So `rowaa` is the best fixed protocol, and etcd waits 9.3 times as long.
+
+### The collapse
+
+One run at 202e95e stalled at the closure's peak and never recovered, with 4 million operations failed. It was not
+reproduced exactly, but four causes of just such a run were found on that machine and mended: huge pages that stalled the loops,
+handlers that starved them, a generator that retried without limit, and a collector that froze it. See
+[overload.md](overload.md) and [cpu.md](cpu.md). **That machine still cannot carry half the rate**, since its host takes a quarter of its
+CPU. The last try there was a night that began at once: 1.3% of operations failed, all in the first 12 s, and the mean was 516 ms.
 
 ## Other workloads
 
@@ -135,6 +142,3 @@ to notice: it was not yet waiting for Singapore.
 Loading had a cost without any thin link too. A standby yielded to other traffic as soon as half a megabyte waited for it,
 which one batch of rows is. It then fell so far behind as to need a snapshot, and `harbourline`'s day began with 11 s of reads
 from abroad, against 2 to 5 s without that rule (one run each, at a tenth of the rate). It must now be 2 s late as well.
-
-Real etcd, five members behind the same delays, had a mean of 251 ms at `--rate-scale 0.02` on a busy machine.
-That is another rate, so it is no more than a guide.
