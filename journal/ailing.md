@@ -35,9 +35,11 @@ role for 1 s. After another within half a minute it is *flapping*: it is also ro
 then 27 s of good behaviour. A fall is not counted when many peers fall together, and no rest is enforced while many are due
 one, since then the trouble is the observer's or everybody's.
 
+A third ailment came last, from the audit: a node that hears only a minority of the sites. It knows that itself, and says so.
+
 ## Measured
 
-On virtual time, three sites 40 ms apart, the slowest write through any node, the slow one included:
+On virtual time, when this was first built: three sites 40 ms apart, and the slowest write through any node, the slow one included:
 
 | each sync takes | at the leader: first 3 s | later | at a reader: first 3 s | later |
 | --- | --- | --- | --- | --- |

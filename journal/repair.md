@@ -22,11 +22,11 @@ bug which it would have missed ([bugs.md](bugs.md#found-while-finishing-the-hand
 
 ## Measured
 
-On an 8-core virtual machine, with four stories at a time, each at 60 tasks a second.
+On an 8-core virtual machine, with four or five stories at a time, each at 60 tasks a second.
 
 | | |
 | --- | --- |
-| a standby votes in place of a killed backup | after 0.2 to 1.4 s |
+| a standby votes in place of a voter that was killed, or whose disk is bad | within 1.4 s |
 | a dead node's copies are whole again on its site's other node | after 21.5 s, of which 20 are the wait for a restart |
 | the longest delay at other nodes in a rolling restart of ten | 0.41 to 0.88 s, in 30 runs; no request failed |
 | the same before the lanes opened with the heartbeats | over 1 s in 5 runs of 23, and up to 1.63 s |

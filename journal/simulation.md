@@ -128,27 +128,37 @@ At 5ae84ff, with the two weakened checks made strict again, **all 10,000 passed*
 operations answered and 364,996 held to the bound, the slowest at 1.966 s. Seed 5249 had failed just before, and
 led to the fix for split votes. Nothing was done about the slow scans, so expect them among other seeds.
 
-The planted bugs, at 4f0b2a1. Seeds are tried from 1, so the seed is also how many it took.
+At 315fac0, with capped disks and flapping among the faults, seeds 1 to 10,000 took 545 s on eight cores. **9,998 passed, and
+none gave a wrong answer.** In seed 6143 a stale leader was never deposed, and in 6746 a read of three groups took 2.27 s; both
+were worked on afterwards. That was 108 hours, 6,994,418 operations answered, and 566,129 held to the bound.
+
+**Ten thousand seeds are not enough.** Other seeds on that day's commits found a wrong answer (28620, the only one in 15,500 at
+d9c6550) and a node that never caught up (45186), which the first 10,000 did not. [bugs.md](bugs.md) has both. Run
+fresh seeds with `-first` after any change to the protocol.
+
+The planted bugs, at 315fac0. Seeds are tried from 1, so the seed is also how many it took. One bug is beyond the seeds, and has a script.
 
 | bug | first seed | what failed |
 | --- | --- | --- |
-| ack-before-readers | 5 | a wrong answer |
+| ack-before-readers | 2 | a wrong answer |
 | echo-without-readers | 2 | a wrong answer |
-| skip-lease-wait | 59 | a wrong answer |
+| skip-lease-wait | 330 | a wrong answer |
 | lease-never-lapses | 18 | a wrong answer |
-| read-after-release | 16 | a wrong answer |
-| read-past-tail | 2 | a wrong answer |
-| leader-ignores-direct | 2 | a wrong answer |
-| read-while-removed | 338 | no serial order agrees with real time |
-| quorum-read-of-minority | 2 | a wrong answer |
-| apply-retry-twice | 4 | a write was lost, repeated or applied in part |
+| read-after-release | 59 | a wrong answer |
+| read-past-tail | 1 | a wrong answer |
+| leader-ignores-direct | 1 | a wrong answer |
+| read-while-removed | 790 | a wrong answer |
+| quorum-read-of-minority | 5 | a wrong answer |
+| apply-retry-twice | 2 | a write was lost, repeated or applied in part |
 | read-ignores-locks | 1 | a wrong answer |
-| skip-confirm | 3 | no serial order agrees with real time |
-| leave-out-any-lock | 3 | a wrong answer |
-| timeout-means-not-applied | 3 | a write was lost, repeated or applied in part |
+| skip-confirm | 5 | no serial order agrees with real time |
+| leave-out-any-lock | 2 | a wrong answer |
+| deposed-leader-answers | none of 3,000 | `TestADeposedLeadersAnswerIsNotPassedOn` |
+| last-vote-ignores-others | 9 | a wrong answer |
+| timeout-means-not-applied | 2 | a write was lost, repeated or applied in part |
 | snapshot-above-floor | 2 | a wrong answer |
-| split-drops-locks | 2 | a write was lost, repeated or applied in part |
-| frozen-group-reads | 2 | a wrong answer |
-| ack-before-sync | 19 | copies disagree |
-| retire-log-before-flush | 14 | a node panicked or stopped |
-| no-rollback-check | 10 | a node acted on an old disk |
+| split-drops-locks | 6 | a write was lost, repeated or applied in part |
+| frozen-group-reads | 108 | a wrong answer |
+| ack-before-sync | 24 | copies disagree |
+| retire-log-before-flush | 1 | a node panicked or stopped |
+| no-rollback-check | 5 | a node acted on an old disk |
