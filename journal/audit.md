@@ -76,7 +76,7 @@ the default rate stays at 400. **No run gave a wrong answer. The promises about 
 `BenchmarkMessagePaths` at 2b78c00 had 59 of its 60 medians within bounds. A write under `owner` from the owner's own site
 took 26.4 ms, where 25 are allowed.
 
-Still to be run: `TestShortRun`, the hour, and all of the above again once these are fixed.
+Later and longer runs are in [long-runs.md](long-runs.md). None has yet lasted the hour.
 
 ## On separate machines
 
