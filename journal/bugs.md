@@ -208,3 +208,5 @@ Timed seeds alone catch numbers 15 to 19.
   take the first answer to any sending.
 - **A leader handed over without making the entry that it had named as a read's proof.** The read waited out a failover to learn
   that, and began again: 2.4 s in `TestHotKeysHoldNobodyUp`.
+- **A flapping node was taken back while it was silent again**, if its rest ran out before it was suspected. Its test had found that,
+  and had been loosened to pass; a review put the limit back. A rest now ends only while the node is alive beyond doubt.

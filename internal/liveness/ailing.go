@@ -156,7 +156,10 @@ func (p *Peers) tendRests() {
 			peer.rest.restart(now)
 		}
 	}
-	due := func(peer *peer) bool { return peer.alive && now < peer.rest.until }
+	due := func(peer *peer) bool {
+		// A rest does not end while the peer is in doubt: it may be falling silent again.
+		return peer.alive && (now < peer.rest.until || peer.resting && !p.Fresh(peer.id))
+	}
 	few := p.few(due)
 	for _, peer := range p.all {
 		if resting := few && due(peer); resting != peer.resting {

@@ -108,8 +108,8 @@ func TestAFlappingNodeIsRoutedAroundUntilItIsSteady(t *testing.T) {
 		for i := range time.Duration(times) {
 			s.after(i*period, func() { s.byID[victim].process.pause.until = s.now + down })
 		}
-		onset := s.slowest(3*period, 2, 4, 5) // by then its rest outlasts its spells of health
-		later := s.slowest((times-3)*period, 2, 4, 5)
+		onset := s.slowest(2*period, 2, 4, 5)
+		later := s.slowest((times-2)*period, 2, 4, 5)
 		t.Logf("a flapping %s: a write took up to %v at first, and %v later", role, onset, later)
 		if onset > bound || later > unhindered {
 			t.Error("that is too long")
