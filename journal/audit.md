@@ -22,7 +22,7 @@ store, its design or its models. [docs/chaos.md](../docs/chaos.md) says how to r
 | 13 | Each protocol takes what its message path allows | `BenchmarkMessagePaths` |
 | 14 | Overload gets a prompt error that is safe to retry, and the store recovers by itself | only by accident, below |
 | 15 | Loss of power, stepped clocks, lost and reordered packets | not by the lab; [on separate machines](#on-separate-machines) |
-| 16 | A full, failing or corrupt disk stops that node, which says why | a full one [on separate machines](#on-separate-machines); **not the others** |
+| 16 | A full, failing or corrupt disk stops that node, which says why | full and corrupt ones [on separate machines](#on-separate-machines-after-the-last-fixes); `failing-disk` |
 | 17 | Nodes are added, drained and removed live; compaction; etcd's other semantics | **not here**; `test/etcd` has the last two |
 
 ## Decisions
@@ -137,6 +137,66 @@ refusals took 0.5 to 1 s, at one node, at a moment when four machines missed a p
 
 Not tried here: a failed sync, a corrupt file, a site lost for good, drifting monotonic clocks, TLS, and any large data set.
 
+## On separate machines, after the last fixes
+
+A third auditor, who had not read the store either, listed the promises again. Four are new since the lists above: a slow disk
+is routed around, and its node still serves; a damaged file stops its node, which is then refilled; a backup goes on if its node
+fails; and a site that will not return can be removed.
+
+The machines, delays, recorder, rate and checker were as before, and so is the warning about tunnels and speeds. There were
+three runs with faults, each on empty disks, and one 20 s trial with none, which kept every promise that it tested.
+
+- **First**, at 76a88e0, seed 41, 580 s: the 21 faults above, then a flipped bit in a log, and a site that went silent, lost all
+  its disks, and came back empty 25 s later. Backups were started just before four of the faults.
+- **TLS**, at aaf7fce, seed 42, 330 s: one node deaf to three sites for 25 s; a site silent and without power; an old disk put
+  back while every machine was without power; a slow disk for 30 s; a flipped bit in a table; and a site's disks lost for 60 s,
+  with `remove` and a backup. The recorder was patched to speak TLS.
+- **Last**, at 6d24ef7, whose server code is that of 5bbd36b: the first run's seed and faults, and the deaf node as well. The
+  destroyed machine came back after 40 s, not 93 s, so the faults that follow it fell at other moments.
+
+| promise | first, 284,392 operations | TLS, 162,811 | last, 285,866 |
+| --- | --- | --- | --- |
+| no acknowledged write is lost | 199,785 kept | 114,755 kept | 199,970 kept |
+| each key is linearizable | 909,577 kept | 521,587 kept | 924,229 kept |
+| strictly serializable | 255,107 kept | 146,989 kept | 260,524 kept |
+| transfers keep their total | 4,173 kept | 2,379 kept | 4,256 kept |
+| no read goes back | 643,215 kept | 368,446 kept | 657,776 kept |
+| a minority refuses within 2 s | 2,292 kept; last answer at 1.33 s | not tested | 2,615 kept; last answer at 1.44 s |
+| a switch delays at most 2 s | 124,793, **1,535 broken**; worst 8.49 s | 79,086 kept; worst 1.17 s | 145,788 kept; worst 1.75 s |
+| served within 2 s of a fault | 131,484, **1,048 broken**; worst 8.75 s | 69,411, **5 broken**; worst 3.07 s | 113,966 kept; worst 1.83 s |
+| "not applied" is never seen | 10,233 kept | 5,151 kept | 9,643 kept |
+| one rising revision a write | 96,604 kept | 55,849 kept | 98,847 kept |
+| a revision is a snapshot | 185,156 kept | 102,254 kept | 188,713 kept |
+| a backup is exact | 9 kept | 1 kept | 11 kept |
+
+**No run gave a wrong answer or lost a write, and the last kept every promise.** The only nodes that stopped by themselves had a
+full or a damaged disk, and said so. Every old disk was noticed, and every empty one filled. In the last run every node served
+within 2.1 s of its fault's end, and keys that nobody else was writing were delayed at most 0.97 s. The clients of the slow disk's
+node and of the lossy site, whom the checker excuses, had no error and were delayed at most 1.08 s.
+
+**The first run found a fault that nobody had planned.** When the cuts ended, the network failed to restore the links *into* one
+node. A separate probe shows it deaf to one site for 112 s, and to another for 76 s; its logs add a third, and show shorter
+spells later. It could still send. That node refused 1,819 requests, which is fair, and answered 21 late. But **743 requests at
+other nodes, in every site, were late or refused**, by up to 8.75 s, and 5.28 s on unshared keys. One-way links are in the fault
+model, so they count. Nothing was late away from these spells. The machine was replaced, and the fault applied on purpose: in the
+TLS run it delayed five requests at the node's neighbours. At 5bbd36b such a node is routed around, and the worst was 1.11 s.
+
+What the last run does not show:
+
+- The accident was harsher than its imitation. It came and went in stages, on top of other cuts, and **that was not repeated**.
+- The margin is 0.17 s, in one run. It does not close the [known gap](../docs/promises.md).
+- Delays are not judged during a cut of two sites, or a loss of all power.
+- Requests for changes are not checked. 47 of 456 failed, nine of them by the client's 20 s deadline.
+
+**Backups.** Each was restored into an empty store, and compared key by key with the history at its revision. All 21 were exact,
+held every write acknowledged before they began, and gave higher revisions. Some outlived the loss of their node's whole site.
+Six others failed with a clear message and left no file: four were begun through a node that was cut off or down, and two just
+before all power was lost. Those two gave up after 15 s, although the cluster had been back for nine.
+
+`remove` took out two nodes of the lost site, and refused the third because a pin named that site as leader, as documented.
+
+Not tried: a failed sync, running on as four sites, `two-sites`, drifting monotonic clocks, overload, and any large data set.
+
 ## Reviews of changes to tests
 
 - "Await each group's rebuilt copies, not a moment when none is switching" was **weaker** than what it replaced: it counted
@@ -145,3 +205,10 @@ Not tried here: a failed sync, a corrupt file, a site lost for good, drifting mo
 - "Click a known group in the dashboard's test, not whichever is in the middle" is stricter about which group is explained, and
   adds the keyboard. It **dropped two checks**: that a click fills in the search box, and that a key made of markup can be typed there.
 - Nothing else in `lab/chaos`, `lab/history` or `test/switching` changed between e89b91b and 5ae84ff.
+- From 0b41b47 to 6d24ef7, `lab/history` and `test/switching` did not change, and `lab/chaos` only gained six kinds of fault.
+  **No check became weaker.** Two of the new ones are looser than the documents. `drain` is recorded as a fault, so any request
+  may fail in its first 2 s. `slow-disk` and `stuck-disk` excuse the struck node's clients, whom it is said to go on serving.
+  A default run also has fewer of each old kind than it had.
+- Closing the recorder's connection to a destroyed machine, before the new node starts, is **as strict**. The requests on it become
+  "unknown", as they would have anyway, and the new node is checked sooner. The first command was not kept, so this judges the
+  method; done again, it closed that one connection alone.
