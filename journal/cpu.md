@@ -95,7 +95,7 @@ at half rate against 364, nearly all of it in waking, but they leave room for a 
 The bare prototype needed about 75 µs for a read and 255 µs for a write. Over the day a node uses about 410 µs an operation at half rate and
 215 at the full rate: **the same 20 cores at either**. By day a node's loop is 30% busy and the rest is threads being woken, so
 the cost for each operation says little. What limits the full rate is the night, when every copy's loop applies every write: they were
-80 to 98% busy in all five sites. The next step is to take applying off the loop, or to give a node more than one.
+mostly 80 to 98% busy in all five sites, before prefetching. The next step is to take applying off the loop, or to give a node more than one.
 
 A node that is already saturated is also slow to give groups away, because the newcomers must catch up from it. A load of writes that starts at once,
 on groups that all sit on one node, can stay there for as long as it lasts.

@@ -40,6 +40,31 @@ The means are 1.14 to 1.20 times it, and 21 to 23% below `rowaa`'s. No phase's p
 At 805156d the same runs gave 24.4, 24.7 and 24.4 against 32.7, 31.8 and 31.6, with one night's p99 14% over. **So the
 second round of [cpu.md](cpu.md) did not move the mean**, as far as runs on different hosts can tell. It was for the peaks.
 
+### Higher rates
+
+At 828e93c, one run each. No answer was wrong.
+
+| | day | closure | night | morning | whole run | failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--rate-scale 0.75 --time-scale 0.3` | 8.7 | 11.8 | 92.2 | 18.9 | 28.2 | 0 |
+| `--rate-scale 1`, full length | 9.7 | 14.4 | **293** | **189** | **92.2** | **98,997** of 29 million |
+
+**The full rate is missed.** The machine carries 150,000 operations a second in the closure, at 217 µs of the nodes' CPU each over the
+day, but not the night's 50,000 keys written a second: see [cpu.md](cpu.md). Nearly all the failures are refusals. Over half came
+in the morning's ramp, as the load was falling; the groups' return to `rowaa` is suspected, and has not been traced.
+
+### Faults at the closure's peak
+
+At 828e93c, `--rate-scale 0.5 --time-scale 0.3 --fault 35s:...`, one run each. Every row was read back, and no answer was wrong.
+These are the four other sites, for 20 s from the fault, or until the cut was healed after 10.
+
+| fault | failed | p99, ms | slowest, ms | in the site itself |
+| --- | --- | --- | --- | --- |
+| `kill:singapore-1` | 0 | 206 to 239 | 1,266 | 79 writes in flight had an unknown outcome |
+| `kill:rotterdam-2` | 0 | 214 to 293 | 1,178 | 74 likewise |
+| `kill:singapore` | 0 | 317 to 404 | 1,281 | |
+| `cut:rotterdam` | 0 | 214 to 232 | 1,113 | its clients waited for the heal, and 1,685 failed |
+
 ### The other fixed protocols, and etcd
 
 At f5d41dc, `--rate-scale 0.1 --time-scale 0.25`, one run each, on a noisier machine. None failed. etcd is five members behind
