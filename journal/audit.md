@@ -197,6 +197,11 @@ before all power was lost. Those two gave up after 15 s, although the cluster ha
 
 Not tried: a failed sync, running on as four sites, `two-sites`, drifting monotonic clocks, overload, and any large data set.
 
+**One more fix followed**, 8873fe0, about flapping nodes. It was checked once, and only in the lab, on a machine at a load of 13
+to 29: `chaos --seed 43 --duration 4m --faults flap,kill-site,kill-all,pause-node,cut-one,cut-in,slow-disk,rollback`. That made
+28 faults, three of them flaps, and 123,584 operations. All eleven rows were kept: 87,420 checks for lost writes, 111,584 for a
+serial order, 2,573 refusals, and 105,517 delays, the worst 1.89 s.
+
 ## Reviews of changes to tests
 
 - "Await each group's rebuilt copies, not a moment when none is switching" was **weaker** than what it replaced: it counted
