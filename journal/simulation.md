@@ -132,6 +132,8 @@ At 315fac0, with capped disks and flapping among the faults, seeds 1 to 10,000 t
 none gave a wrong answer.** In seed 6143 a stale leader was never deposed, and in 6746 a read of three groups took 2.27 s; both
 were worked on afterwards. That was 108 hours, 6,994,418 operations answered, and 566,129 held to the bound.
 
+At 8873fe0, with those mended and a stronger overload fault, **all of seeds 1 to 10,000 passed**. The longest bounded delay was 1.78 s.
+
 **Ten thousand seeds are not enough.** Other seeds on that day's commits found a wrong answer (28620, the only one in 15,500 at
 d9c6550) and a node that never caught up (45186), which the first 10,000 did not. [bugs.md](bugs.md) has both. Run
 fresh seeds with `-first` after any change to the protocol.
