@@ -139,7 +139,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Strain: n.Strain, Learn: h.learn,
 	})
 	h.coordinator = txn.New(txn.Config{
-		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Router: h.router, Strain: n.Strain, Rand: n.Rand,
+		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Router: h.router, Rand: n.Rand,
 	})
 	transfers := snapshot.Config{Clock: n.Clock, Out: n.Out, Store: h.store, Go: h.background, Fail: h.fail}
 	transfers.LinkFull = func(to plan.NodeID) bool { return n.LinkFull(to) }

@@ -22,7 +22,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/route"
-	"github.com/shapeshift-kv/shapeshift/internal/strain"
 )
 
 const (
@@ -41,7 +40,6 @@ type Config struct {
 	Peers  *liveness.Peers
 	Out    *outbox.Outbox
 	Router *route.Router
-	Strain *strain.Gauge
 	Rand   *rand.Rand
 }
 
