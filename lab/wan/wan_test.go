@@ -260,11 +260,11 @@ func TestBackPressure(t *testing.T) {
 	capped, _ := pair(t, network, "a", "thin")
 	// Linux sizes the sender's own buffer in segments, but how many depends on what it remembers of
 	// earlier connections. So the segments are checked apart, and the buffer is fixed.
-	if size := segmentSize(t, capped); size > cappedSegment && runtime.GOOS == "linux" {
+	if size := segmentSize(t, capped); size > 1460 && runtime.GOOS == "linux" {
 		t.Errorf("segments of %d bytes behind a cap", size)
 	}
 	check(t, capped.(interface{ SetWriteBuffer(int) error }).SetWriteBuffer(128<<10))
-	if hidden := fill(t, capped); hidden > 1<<20 && runtime.GOOS == "linux" {
+	if hidden := fill(t, capped); hidden > 288<<10 && runtime.GOOS == "linux" {
 		t.Errorf("buffers hide %d bytes of queue behind a cap", hidden)
 	}
 }
