@@ -214,9 +214,16 @@ func (d *Desk) drop(c *Call) {
 }
 
 func (d *Desk) finish(c *Call, reply wire.Reply) {
-	if c.desk != d {
-		return
+	switch {
+	case c.desk != d:
+	case mustSpread(c, &reply):
+		d.spread(c, reply)
+	default:
+		d.answer(c, reply)
 	}
+}
+
+func (d *Desk) answer(c *Call, reply wire.Reply) {
 	d.drop(c)
 	if reply.Disposition == wire.Served {
 		d.env.Served(c, &reply)
