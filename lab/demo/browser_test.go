@@ -47,7 +47,7 @@ func openBrowser(t *testing.T) page {
 			if err != nil {
 				return
 			}
-			t.Errorf("the console says: %v", message)
+			t.Errorf("the console says: %v (%s)", message, message.URL)
 		}
 	})
 	t.Cleanup(func() {

@@ -150,3 +150,23 @@ func TestOtherPagesCannotUseTheControls(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadOutlivesTheCutOfTheNodeThatItWasSentTo(t *testing.T) {
+	s := new(stage)
+	cutOff := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.shown = 1
+		http.Error(w, "no leader", http.StatusServiceUnavailable)
+	}))
+	defer cutOff.Close()
+	other := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer other.Close()
+	s.recorders[0].Admin, s.recorders[1].Admin = cutOff.Listener.Addr().String(), other.Listener.Addr().String()
+
+	answer := httptest.NewRecorder()
+	s.handler().ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "http://127.0.0.1/api/explain?key=a", nil))
+	if answer.Code != http.StatusOK {
+		t.Errorf("got %d: %s", answer.Code, answer.Body)
+	}
+}

@@ -7,7 +7,6 @@ import (
 	"math"
 	"net/http"
 	"net/http/httputil"
-	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -101,12 +100,9 @@ func (s *stage) handler() http.Handler {
 	mux.HandleFunc("GET /api/demo", s.serveState)
 	mux.HandleFunc("POST /api/demo", s.serveControls)
 	mux.Handle("/", &httputil.ReverseProxy{
-		Rewrite: func(r *httputil.ProxyRequest) {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			r.SetURL(&url.URL{Scheme: "http", Host: s.recorders[s.shown].Admin})
-			r.Out.Host = r.In.Host // which the node compares with the Origin
-		},
+		// The Host stays the page's, which the node compares with the Origin.
+		Rewrite:   func(r *httputil.ProxyRequest) { r.Out.URL.Scheme = "http" },
+		Transport: s,
 		ModifyResponse: func(r *http.Response) error {
 			r.Header.Set("Shapeshift-Demo", "true") // tells the page that there are controls
 			return nil
@@ -116,6 +112,27 @@ func (s *stage) handler() http.Handler {
 		},
 	})
 	return admin.Guard(nil, mux)
+}
+
+// RoundTrip sends a request to the recorder that is shown. If the visitor cuts that one off while it
+// is working on a read, the read fails, and is made again at the recorder that has taken its place.
+func (s *stage) RoundTrip(r *http.Request) (*http.Response, error) {
+	for {
+		asked, attempt := s.shownAddress(), r.Clone(r.Context())
+		attempt.URL.Host = asked
+		response, err := http.DefaultTransport.RoundTrip(attempt)
+		refused := err == nil && response.StatusCode == http.StatusServiceUnavailable
+		if !refused || r.Method != http.MethodGet || s.shownAddress() == asked {
+			return response, err
+		}
+		response.Body.Close()
+	}
+}
+
+func (s *stage) shownAddress() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.recorders[s.shown].Admin
 }
 
 func (s *stage) serveState(w http.ResponseWriter, _ *http.Request) {
