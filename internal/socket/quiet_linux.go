@@ -1,5 +1,3 @@
-//go:build !race
-
 package socket
 
 import (
@@ -8,7 +6,6 @@ import (
 	"os"
 	"sync"
 	"syscall"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -85,9 +82,9 @@ func (t *transfer) write(fd uintptr) bool {
 func (t *transfer) call(trap, fd uintptr) syscall.Errno {
 	rest := t.data[t.done:]
 	for {
-		n, _, errno := unix.RawSyscall(trap, fd, uintptr(unsafe.Pointer(&rest[0])), uintptr(min(len(rest), maxCall)))
+		n, errno := systemCall(trap, fd, rest[:min(len(rest), maxCall)])
 		if errno == 0 {
-			t.done += int(n)
+			t.done += n
 		}
 		if t.errno = errno; errno != unix.EINTR {
 			return errno

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -56,5 +57,25 @@ func TestDeadlinesAndClosingEndAWait(t *testing.T) {
 	go b.Close()
 	if _, err := b.Write(make([]byte, 64<<20)); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("a write to a connection being closed gave %v", err)
+	}
+}
+
+func TestConcurrentWritesDoNotMix(t *testing.T) {
+	const writers, size = 4, 4 << 20 // more than one system call takes
+	a, b := pair(t)
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	for i := range byte(writers) {
+		writing.Go(func() {
+			if _, err := a.Write(bytes.Repeat([]byte{i}, size)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	got := make([]byte, size)
+	for range writers {
+		if _, err := io.ReadFull(b, got); err != nil || bytes.Count(got, got[:1]) != size {
+			t.Errorf("a write did not arrive in one piece: %v", err)
+		}
 	}
 }
