@@ -8,6 +8,8 @@ package throttle
 import (
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -32,34 +34,27 @@ type Throttle struct {
 	held, served, refused float64   // in this period
 	lately                float64   // served in a period, smoothed
 
-	allowance  float64 // for a period; zero while there is no limit
-	tokens     float64
-	refilled   time.Time
-	good, calm int // periods in a row with few refusals, and with nothing held
+	allowance  float64      // for a period; zero while there is no limit
+	limiter    rate.Limiter // hands out the allowance
+	good, calm int          // periods in a row with few refusals, and with nothing held
 }
 
 // Admits reports whether a request may come in.
 func (t *Throttle) Admits(now time.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if elapsed := periods(now.Sub(t.began)); elapsed >= 1 {
+	if elapsed := float64(now.Sub(t.began)) / float64(period); elapsed >= 1 {
 		t.adjust(elapsed)
+		t.limiter.SetLimitAt(now, rate.Limit(t.allowance/period.Seconds()))
+		t.limiter.SetBurstAt(now, int(kept*t.allowance))
 		t.began = now
 	}
-	t.tokens = min(t.tokens+t.allowance*periods(now.Sub(t.refilled)), kept*t.allowance)
-	t.refilled = now
-	switch {
-	case t.allowance == 0:
-	case t.tokens >= 1:
-		t.tokens--
-	default:
-		t.held++
-		return false
+	if t.allowance == 0 || t.limiter.AllowN(now, 1) {
+		return true
 	}
-	return true
+	t.held++
+	return false
 }
-
-func periods(d time.Duration) float64 { return float64(d) / float64(period) }
 
 // Ended notes that a request has been served, or else refused for overload.
 func (t *Throttle) Ended(refused bool) {
