@@ -28,10 +28,7 @@ func (l *Lab) SlowDisk(target string, by time.Duration) error {
 // the node's last line gives the cause and says what to do. It stays down until Start.
 func (l *Lab) FailDisk(target string, cause syscall.Errno) error {
 	return l.actOnDisk("fail-disk", target, func(n *node) error {
-		l.mu.Lock()
-		p := n.process
-		n.ending = true
-		l.mu.Unlock()
+		p := l.expectEnd(n)
 		if p == nil {
 			return nil
 		}

@@ -151,12 +151,17 @@ func (l *Lab) stop(n *node) error {
 	})
 }
 
+// expectEnd returns n's process, if it has one, whose exit will now not be reported as a crash.
+func (l *Lab) expectEnd(n *node) *process.Process {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	n.ending = true
+	return n.process
+}
+
 // end ends n's process by the given means, which must wait for the exit.
 func (l *Lab) end(n *node, means func(*process.Process)) error {
-	l.mu.Lock()
-	p := n.process
-	n.ending = true
-	l.mu.Unlock()
+	p := l.expectEnd(n)
 	if p == nil {
 		return nil
 	}
