@@ -15,6 +15,7 @@ import (
 // ailments are the faults that leave their victims running, at least at first.
 var ailments = []faultKind{
 	{"slow-disk", func(in *injector, ctx context.Context, f history.Fault) error {
+		f.Serving = true
 		if in.IntN(3) == 0 {
 			return in.slowDisks(ctx, in.someSites(f, 1), in.slowSync())
 		}
@@ -68,7 +69,8 @@ func (in *injector) flap(ctx context.Context, f history.Fault) error {
 	return in.strike(ctx, in.aNode(f), 0, apply, func(string) error { return nil })
 }
 
-// drain empties a node into the rest of its site, and takes it back. It excuses no client.
+// drain empties a node into the rest of its site, and takes it back. That is recorded as a change
+// and not as a fault, so no request may fail or be late for it.
 func (in *injector) drain(ctx context.Context, f history.Fault) error {
 	nodes := in.lab.Nodes()
 	if len(nodes) < 2*len(in.lab.Sites()) {
@@ -76,12 +78,14 @@ func (in *injector) drain(ctx context.Context, f history.Fault) error {
 	}
 	node := nodes[in.IntN(len(nodes))]
 	in.logger.Info(f.Name, "target", node.Name)
-	f.Start = in.recorder.Now()
+	change := history.Change{Name: f.Name, Detail: node.Name, Start: in.recorder.Now()}
 	err := Drain(ctx, node)
-	f.End = in.recorder.Now()
 	err = errors.Join(err, Admin(node.Admin).Post(ctx, "nodes/undrain", map[string]string{"name": node.Name}))
-	f.Recovered = in.recorder.Now()
-	in.recorder.Fault(f)
+	change.End = in.recorder.Now()
+	if err != nil {
+		change.Error = err.Error()
+	}
+	in.recorder.Change(change)
 	return err
 }
 

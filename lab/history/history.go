@@ -156,6 +156,8 @@ type Fault struct {
 	CutOff bool `json:"cut_off,omitempty"`
 	// Severe says that some group may have lost a majority of its voters, so no delay is promised.
 	Severe bool `json:"severe,omitempty"`
+	// Serving says that what it struck must go on serving its clients, like the rest.
+	Serving bool `json:"serving,omitempty"`
 
 	Start     Time `json:"start"`     // just before it was applied
 	End       Time `json:"end"`       // just before it was undone
@@ -171,7 +173,7 @@ func (f *Fault) String() string {
 	return fmt.Sprintf("%s (%s) at %v, undone at %v, over at %v", f.Name, targets, f.Start, f.End, f.Recovered)
 }
 
-// A Change is a pin, unpin, split or merge that was asked for.
+// A Change is a pin, unpin, split, merge or drain that was asked for.
 type Change struct {
 	Name   string `json:"name"`
 	Detail string `json:"detail"`

@@ -195,6 +195,15 @@ func TestTiming(t *testing.T) {
 	}
 }
 
+func TestAFaultThatLeavesItsNodesServingExcusesNobody(t *testing.T) {
+	slow := Fault{Name: "slow-disk", Sites: []string{"west"}, Start: ms(10_000), End: ms(20_000), Recovered: ms(20_000)}
+	west := in("west")
+	h := &History{Ops: []Op{op(0, 100, west), op(0, 100, west), op(15_000, 17_200, west)}, Faults: []Fault{slow}}
+	expect(t, h)
+	h.Faults[0].Serving = true
+	expect(t, h, Recovery)
+}
+
 func TestFiles(t *testing.T) {
 	want := anomalies["write skew"].ops
 	var paths []string

@@ -126,9 +126,9 @@ func (h *History) checkMinorities(v *Verdict) {
 	found.report(h, v)
 }
 
-// checkDelays checks the requests to nodes that no fault had struck, while every group had a
-// majority. A request's delay is its latency less the median for its kind and site, and must be
-// within the bound. It may fail only if it began within the bound of a fault's start.
+// checkDelays checks the requests to nodes that no fault had put out of service, while every group
+// had a majority. A request's delay is its latency less the median for its kind and site, and must
+// be within the bound. It may fail only if it began within the bound of a fault's start.
 func (h *History) checkDelays(switching, recovery *Verdict) {
 	if h.FaultsUnknown {
 		recovery.Note = "the faults were not recorded"
@@ -178,7 +178,7 @@ func (h *History) excuses(op *Op) (excused, mayFail bool) {
 	for i := range h.Faults {
 		f := &h.Faults[i]
 		start := f.Start.Add(-h.Uncertainty)
-		if op.overlaps(start, f.Recovered.Add(Bound+h.Uncertainty)) && (f.Severe || f.struck(op)) {
+		if op.overlaps(start, f.Recovered.Add(Bound+h.Uncertainty)) && (f.Severe || f.struck(op) && !f.Serving) {
 			return true, true
 		}
 		mayFail = mayFail || op.overlaps(start, f.Start.Add(Bound+h.Uncertainty))

@@ -42,7 +42,7 @@ func TestTheLeadersDiskIsSlowForAWhile(t *testing.T) {
 		return func() error { return s.lab.SlowDisk(owner, by) }
 	}
 	h := s.tell(func() error {
-		return s.during(history.Fault{Name: "slow-disk", Sites: []string{owner}},
+		return s.during(history.Fault{Name: "slow-disk", Sites: []string{owner}, Serving: true},
 			slow(slowSync),
 			s.until("it is seen to be slow", seconds, s.healthIs(owner, "slow-disk")),
 			s.until("a standby votes", seconds, s.votesWithout(owner)),
@@ -57,7 +57,7 @@ func TestTheLeadersDiskIsSlowForAWhile(t *testing.T) {
 		return err
 	}))
 
-	// Its own clients too, whom the checks of the history excuse.
+	// A wait for the slow disk would be well within the bound that the history was checked against.
 	var waits []time.Duration
 	for _, op := range h.Ops {
 		if f := h.Faults[0]; op.Kind == "insert" && op.Call > f.Start.Add(history.Bound) && op.Return < f.End {
