@@ -1,0 +1,63 @@
+# The journal
+
+Each file is one decision: the problem, the options with their numbers, what was chosen, and what went wrong on the
+way. It records what was true when it was measured; [docs/](../docs/architecture.md) says what is true now.
+If you read three, read [single-log](single-log.md), [switching-rule](switching-rule.md) and [results](results.md).
+
+## Staying right
+
+| file | what it decided |
+| --- | --- |
+| [single-log](single-log.md) | A group keeps one Raft log under every protocol, so a switch is a few entries and moves no data. |
+| [leases](leases.md) | A lease belongs to a node's session and not to a group, so idle groups cost nothing. |
+| [three-hops](three-hops.md) | Acknowledgements also go to the writer's copy, which saves a write one crossing. |
+| [transaction-steps](transaction-steps.md) | Each group judges its share of every comparison, which is enough for etcd's exact meaning. |
+| [commit-across-groups](commit-across-groups.md) | A transaction has committed once all its votes are stable: one round, and no logged decision. |
+| [revisions](revisions.md) | A revision is a clock reading with a floor in each group, and there is no sequencer. |
+| [membership](membership.md) | An ID is never used with other files than those that made its promises. |
+| [backup](backup.md) | A backup is an ordinary client that reads at one revision, which the roster holds for it. |
+
+## Choosing plans
+
+| file | what it decided |
+| --- | --- |
+| [model](model.md) | Which terms price a plan, and how near their predictions come. |
+| [switching-rule](switching-rule.md) | A plan must earn its switch in a ledger, so lasting changes are followed and swings are not. |
+| [splitting](splitting.md) | Groups are cut where samples show that the mix of traffic changes. |
+| [placement](placement.md) | A node that holds too much gives it to its neighbours, and there is no master. |
+
+## Staying quick under strain
+
+| file | what it decided |
+| --- | --- |
+| [contention](contention.md) | Reads across groups take no locks, and writers queue by age. |
+| [bounds](bounds.md) | How the tail on contended keys was cut towards 2 s, and what is left. |
+| [overload](overload.md) | A busy node finishes work before it starts more, and refuses by lateness. |
+| [ailing](ailing.md) | A node judges its own disk; slow, flapping and half-deaf nodes are routed around. |
+
+## Inside a node
+
+| file | what it decided |
+| --- | --- |
+| [event-loop](event-loop.md) | One goroutine takes the host's turns; who waits at each bound; how syncs are spaced. |
+| [log-storage](log-storage.md) | All of a node's logs share one flat file, and not Pebble. |
+| [versions](versions.md) | How versions are laid out in Pebble, cached and collected. |
+| [transport](transport.md) | Our own framing over TCP, in lanes, with bulk traffic yielding. |
+| [cpu](cpu.md) | Where the CPU goes, and which savings were real. |
+| [dashboard](dashboard.md) | Any node gathers the cluster's picture, and only while somebody watches. |
+
+## How we know
+
+| file | what it holds |
+| --- | --- |
+| [model-check](model-check.md) | The holes that the Spin models found in the design. |
+| [simulation](simulation.md) | How the production code runs on virtual time, and what that cannot see. |
+| [audit](audit.md) | Each promise checked from outside, under faults, with the results. |
+| [long-runs](long-runs.md) | Every long run of `shapeshift chaos`, and how it ended. |
+| [repair](repair.md) | How disks are broken from outside, and how long repairs take. |
+| [first-use](first-use.md) | What following the guides as a new user found. |
+| [bugs](bugs.md) | Every bug: how it showed, its cause, and the test that now catches it. |
+| [delaying-network](delaying-network.md) | The lab's delays come from a proxy for each site, which needs no privileges. |
+| [benchmark](benchmark.md) | How the load is paced, and every answer checked in 8 bytes a row. |
+| [results](results.md) | What each workload costs, beside the fixed protocols and etcd. |
+| [scale](scale.md) | What many nodes, many groups and large data cost, and what broke. |
