@@ -214,6 +214,8 @@ serial order, 2,573 refusals, and 105,517 delays, the worst 1.89 s.
   **No check became weaker.** Two of the new ones are looser than the documents. `drain` is recorded as a fault, so any request
   may fail in its first 2 s. `slow-disk` and `stuck-disk` excuse the struck node's clients, whom it is said to go on serving.
   A default run also has fewer of each old kind than it had.
+  *Since tightened:* a drain is recorded as a change, and `slow-disk` excuses nobody. Six drains and seven slow disks then kept every
+  promise, with no error in 24,193 operations. `stuck-disk` still excuses its node, of which nothing is promised.
 - Closing the recorder's connection to a destroyed machine, before the new node starts, is **as strict**. The requests on it become
   "unknown", as they would have anyway, and the new node is checked sooner. The first command was not kept, so this judges the
   method; done again, it closed that one connection alone.

@@ -210,3 +210,13 @@ Timed seeds alone catch numbers 15 to 19.
   that, and began again: 2.4 s in `TestHotKeysHoldNobodyUp`.
 - **A flapping node was taken back while it was silent again**, if its rest ran out before it was suspected. Its test had found that,
   and had been loosened to pass; a review put the limit back. A rest now ends only while the node is alive beyond doubt.
+
+## Found by tests that failed now and then
+
+- **The demo's dashboard showed an error when the site that served it was cut off.** `TestDashboard` failed 3 times in about 30 on
+  a busy machine, with a 503 in the console. The demo moves to another site's node at a cut, but an explanation that the first had
+  already been asked for was refused. It is now asked for again: that happened in 3 of the next 30 runs, and all passed.
+  `demo.TestAReadOutlivesTheCutOfTheNodeThatItWasSentTo`.
+- **The heavy packages' turns did not fit every machine.** Found by reading, after a run on two cores in which one package waited over 7
+  of its 11 minutes. Turns were counted from the machine's cores and not a container's, a package could be passed over for ever,
+  and the simulation took every core from the fault tests beside it. See `lab/labtest/turn.go`. No test.

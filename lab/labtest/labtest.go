@@ -81,7 +81,7 @@ func Main(m *testing.M) {
 		fmt.Fprintln(os.Stderr, "wait for a turn:", err)
 		os.Exit(1)
 	}
-	defer turn.Close()
+	defer turn.Close() // which a nil file allows
 	m.Run()
 	if buildDir != "" {
 		os.RemoveAll(buildDir)

@@ -7,16 +7,28 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"syscall"
 	"time"
 )
 
-// coresPerTurn is what one package of real processes needs to keep its time limits.
-const coresPerTurn = 8
+// longestWait is how long a package waits for a turn before it runs without one. `go test` kills it
+// after eleven minutes, waiting included, and a shared machine is a better chance than that.
+const longestWait = 7 * time.Minute
+
+// turns returns how many heavy packages may run at once and still keep their time limits. From eight
+// cores up, `go test` starts nearly all of them together, and one line would be too long.
+func turns() int {
+	cores := runtime.GOMAXPROCS(0) // unlike NumCPU, it heeds a container's limit
+	if cores < 8 {
+		return 1
+	}
+	return max(2, cores/8)
+}
 
 // awaitTurn waits until the machine has room for one more heavy package, as `go test ./...` would
 // otherwise start them all at once. The turn is a file lock, shared by the tests of one checkout,
-// and lasts until the file is closed or the process ends.
+// and lasts until the file is closed or the process ends. The file is nil if the wait was given up.
 func awaitTurn() (*os.File, error) {
 	root, err := findRoot()
 	if err != nil {
@@ -24,25 +36,48 @@ func awaitTurn() (*os.File, error) {
 	}
 	checkout := fnv.New64a()
 	fmt.Fprint(checkout, os.Getuid(), root)
-	for ; ; time.Sleep(100 * time.Millisecond) {
-		for turn := range max(1, runtime.NumCPU()/coresPerTurn) {
-			name := fmt.Sprintf("shapeshift-test-%x-%d.lock", checkout.Sum64(), turn)
-			file, err := tryLock(filepath.Join(os.TempDir(), name))
+	prefix := filepath.Join(os.TempDir(), fmt.Sprintf("shapeshift-test-%x-", checkout.Sum64()))
+	deadline := time.Now().Add(longestWait)
+
+	// Only the head of the line looks for a turn, so that no package is passed over again and again.
+	head, err := lock(prefix+"line.lock", 0)
+	if err != nil {
+		return nil, err
+	}
+	defer head.Close()
+	for ; time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		for turn := range turns() {
+			file, err := lock(fmt.Sprint(prefix, turn, ".lock"), syscall.LOCK_NB)
 			if !errors.Is(err, syscall.EWOULDBLOCK) {
 				return file, err
 			}
 		}
 	}
+	return nil, nil
 }
 
-func tryLock(path string) (*os.File, error) {
+func lock(path string, flags int) (*os.File, error) {
 	file, err := os.OpenFile(path, os.O_CREATE|os.O_RDWR, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|flags); err != nil {
 		file.Close()
 		return nil, err
 	}
 	return file, nil
+}
+
+// Yield gives the process the lowest priority. It is for tests that keep every core busy but are in
+// no hurry, and would otherwise make the real processes of another package late.
+func Yield() {
+	const lowest = 19
+	_ = syscall.Setpriority(syscall.PRIO_PROCESS, 0, lowest) // a refusal only leaves things as they were
+	// On Linux each thread has its own priority, which those that it starts inherit.
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		if id, err := strconv.Atoi(thread.Name()); err == nil {
+			_ = syscall.Setpriority(syscall.PRIO_PROCESS, id, lowest)
+		}
+	}
 }

@@ -25,7 +25,10 @@ var (
 	failuresFlag = flag.Int64("failures", 20, "stop after this many seeds have failed")
 )
 
-func TestMain(m *testing.M) { labtest.Main(m) }
+func TestMain(m *testing.M) {
+	labtest.Yield()
+	labtest.Main(m)
+}
 
 // share returns how many seeds an ordinary run of the tests has time for.
 func share() uint64 {
