@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -262,13 +263,23 @@ func (c *localCopy) Surrender(merge *group.Merge) *group.State {
 func (c *localCopy) Redispatch(call *serve.Call) { c.host.dispatch(call) }
 
 // Evaluate implements serve.Env.
-func (c *localCopy) Evaluate(heavy bool, work func(serve.Store) (wire.Reply, error), done func(wire.Reply)) {
-	if heavy {
-		c.host.readers.run(c.host, work, done)
-	} else if reply, err := work(c.host.store); err != nil {
-		c.host.fail(err)
-	} else {
+func (c *localCopy) Evaluate(spans []keys.Span, effort serve.Effort, work readWork, done func(wire.Reply)) {
+	h := c.host
+	var store serve.Store = h.store.Warm()
+	switch effort {
+	case serve.Heavy:
+		h.readers.run(h, work, done)
+		return
+	case serve.Urgent:
+		store = h.store
+	}
+	switch reply, err := work(store); {
+	case err == nil:
 		done(reply)
+	case errors.Is(err, mvcc.ErrCold):
+		h.cold.add(h, spans, work, done)
+	default:
+		h.fail(err)
 	}
 }
 

@@ -96,6 +96,7 @@ type Host struct {
 	installer   *installer
 	intake      intake
 	readers     readPool
+	cold        coldReads
 	early       earlyMail
 	discarding  []keys.Span // of copies that are gone, but still in the store
 
@@ -277,6 +278,7 @@ func (h *Host) Flush() bool {
 	if prefetch := h.store.Prefetch(); prefetch != nil {
 		h.background(prefetch.Run, prefetch.Finish)
 	}
+	h.cold.start(h)
 	h.node.Out.Flush()
 	waiting := h.intake.endTurn()
 	return h.copies.resume() || waiting || more

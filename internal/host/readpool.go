@@ -11,6 +11,8 @@ const (
 	maxWaitingReads = 4096
 )
 
+type readWork = func(serve.Store) (wire.Reply, error)
+
 // A readPool makes the reads that may be large, off the loop, each from the store as it was when asked.
 type readPool struct {
 	running int
@@ -19,11 +21,11 @@ type readPool struct {
 
 type heavyRead struct {
 	view *mvcc.View
-	work func(serve.Store) (wire.Reply, error)
+	work readWork
 	done func(wire.Reply)
 }
 
-func (p *readPool) run(h *Host, work func(serve.Store) (wire.Reply, error), done func(wire.Reply)) {
+func (p *readPool) run(h *Host, work readWork, done func(wire.Reply)) {
 	if len(p.waiting) >= maxWaitingReads {
 		done(wire.Reply{Disposition: wire.Busy})
 		return

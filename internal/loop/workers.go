@@ -2,7 +2,7 @@ package loop
 
 // workerCount is above the number of cores because workers mostly wait for the disk, and a few long
 // jobs, such as snapshots, must leave room for the short ones.
-const workerCount = 16
+const workerCount = 32
 
 type job struct{ work, done func() }
 

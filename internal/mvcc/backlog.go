@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"hash/maphash"
 	"sync"
 	"sync/atomic"
 
@@ -31,11 +30,11 @@ type backlog struct {
 
 	// lastIn is the loop's: by hash of key, the last batch that may hold a version of it.
 	lastIn [4096]uint64
-	seed   maphash.Seed
+	hash   hasher
 }
 
 func (b *backlog) slot(key string) *uint64 {
-	return &b.lastIn[maphash.String(b.seed, key)%uint64(len(b.lastIn))]
+	return &b.lastIn[b.hash(key)%uint64(len(b.lastIn))]
 }
 
 // add queues the row of a version of key.

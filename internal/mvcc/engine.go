@@ -3,11 +3,13 @@ package mvcc
 import (
 	"cmp"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"os"
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 )
@@ -31,7 +33,7 @@ type tuning struct {
 	tableBytes  int   // the size of those tables
 	purgeKeys   int   // a Collect that drops more keys than this from under deletions compacts them away
 	collectRows int   // the rows that Collect drops in one batch, behind which a Put may have to wait
-	expectAll   bool  // prefetch even cached keys: which those are is chance, and a simulation must replay
+	hash        hasher
 }
 
 func tuningFor(o Options) tuning {
@@ -39,14 +41,24 @@ func tuningFor(o Options) tuning {
 		return tuning{
 			blockBytes: 1 << 20, newestBytes: 4 << 10, valueBytes: 16 << 10,
 			fewKeys: 4, spillBytes: 64 << 10, tableBytes: 256 << 10, purgeKeys: 16, collectRows: 4,
-			expectAll: true,
+			hash: xxhash.Sum64String, // what is cached decides what a node does, and a simulation must replay
 		}
 	}
 	total := cmp.Or(o.CacheBytes, defaultCacheBytes)
 	return tuning{
 		blockBytes: total / 4, newestBytes: total / 4, valueBytes: total / 2,
 		fewKeys: 64, spillBytes: 256 << 10, tableBytes: 64 << 20, purgeKeys: 50_000, collectRows: 128,
+		hash: secretHasher(),
 	}
+}
+
+// A hasher places keys in the caches.
+type hasher func(key string) uint64
+
+// secretHasher returns one under which no client can choose keys that collide.
+func secretHasher() hasher {
+	seed := maphash.MakeSeed()
+	return func(key string) uint64 { return maphash.String(seed, key) }
 }
 
 // pebbleOptions configures Pebble. journal/versions.md has the measurements behind it.

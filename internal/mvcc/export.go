@@ -68,7 +68,7 @@ type Exporter struct {
 func (v *View) Export(span keys.Span, horizon, upTo kv.Revision) *Exporter {
 	e := &Exporter{view: v, span: span, horizon: min(horizon, upTo), upTo: upTo}
 	e.resume, _ = bounds(tableVersions, span)
-	if v.snapshot != nil {
+	if v.pinned != nil {
 		e.deletions = v.reader.deletions.within(span, e.horizon, upTo)
 	}
 	return e

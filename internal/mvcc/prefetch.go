@@ -12,7 +12,7 @@ const maxExpected = 4096
 // Expect notes that a key is likely to be used soon. It is for the loop.
 func (s *Store) Expect(key string) {
 	s.live()
-	if _, cached := s.cache.newest(key); (!cached || s.tuning.expectAll) && len(s.expected) < maxExpected {
+	if _, cached := s.cache.newest(key); !cached && len(s.expected) < maxExpected {
 		s.expected = append(s.expected, key)
 	}
 }
@@ -22,9 +22,18 @@ type Prefetch struct {
 	store  *Store
 	keys   []string
 	newest []version // of the first keys
+	asOf   moment
+}
 
-	// Pebble had at least these changes when it was read.
-	settled, generation uint64
+// A moment counts the changes that Pebble is sure to have had, for whatever is read from it afterwards.
+type moment struct{ settled, generation uint64 }
+
+func (s *Store) now() moment { return moment{s.backlog.settled.Load(), s.overlay.Load().generation} }
+
+// unchangedSince reports whether a key's newest version is sure to be what it was. It is for the loop.
+func (s *Store) unchangedSince(m moment, key string) bool {
+	s.live()
+	return s.cache.generation == m.generation && *s.backlog.slot(key) <= m.settled
 }
 
 // Prefetch returns the next prefetch, or nil if there is nothing to fetch or one is under way. It is
@@ -42,7 +51,7 @@ func (s *Store) Prefetch() *Prefetch {
 func (p *Prefetch) Run() {
 	s := p.store
 	slices.Sort(p.keys)
-	p.settled, p.generation = s.backlog.settled.Load(), s.overlay.Load().generation
+	p.asOf = s.now()
 	_ = s.health.do(func() error {
 		c, err := reader{rows: s.db}.openPoints()
 		if err != nil {
@@ -63,11 +72,8 @@ func (p *Prefetch) Run() {
 func (p *Prefetch) Finish() {
 	s := p.store
 	s.prefetching = false
-	if s.live(); s.cache.generation != p.generation {
-		return
-	}
 	for i, v := range p.newest {
-		if key := p.keys[i]; *s.backlog.slot(key) <= p.settled {
+		if key := p.keys[i]; s.unchangedSince(p.asOf, key) {
 			s.cache.setNewest(key, v)
 		}
 	}

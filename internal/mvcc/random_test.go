@@ -32,6 +32,7 @@ func TestAgainstModel(t *testing.T) {
 			defer func() { must(t, w.store.Close()) }()
 			for range 500 {
 				w.step()
+				w.readCold()
 				w.probe(w.store, w.model, w.horizon)
 				if w.pinned != nil {
 					w.probe(w.pinned.view, w.pinned.model, w.pinned.horizon)
@@ -52,6 +53,7 @@ type world struct {
 	horizon kv.Revision
 	log     []func() // the writes since the last flush or clearing, which are replayed after a crash
 	pinned  *pinned
+	cold    []*coldRead
 }
 
 type pinned struct {
@@ -268,7 +270,7 @@ func (w *world) crash() {
 	rng := rand.New(rand.NewPCG(w.rng.Uint64(), 0))
 	w.fs = w.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * w.rng.IntN(3), RNG: rng})
 	must(w.t, w.store.Close())
-	w.pinned = nil
+	w.pinned, w.cold = nil, nil
 	w.open()
 	w.replay(len(w.log))
 	states, err := w.store.States()

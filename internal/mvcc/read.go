@@ -16,8 +16,14 @@ const latest kv.Revision = math.MaxInt64
 // A reader reads rows through the deletions that lie over them. The deletions must have been taken
 // before the rows are: Collect drops a deletion only after the rows that it hides.
 type reader struct {
-	rows      pebble.Reader
+	rows      rows
 	deletions deletions
+}
+
+// rows is Pebble, as it is or as it was.
+type rows interface {
+	NewIter(*pebble.IterOptions) (*pebble.Iterator, error)
+	Close() error
 }
 
 // A cursor is an iterator over the table of versions.

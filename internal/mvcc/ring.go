@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"encoding/binary"
-	"hash/maphash"
 
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
 )
@@ -16,7 +15,7 @@ import (
 type ring struct {
 	buf   []byte // entries: the lengths of key (4) and data (4), key, data; none wraps round the end
 	index []bucket
-	seed  maphash.Seed
+	hash  hasher
 	// The entries at positions p with oldest <= p < next are intact, and next-oldest <= len(buf).
 	oldest, next uint64
 	purges       []purge // in order of position
@@ -39,13 +38,13 @@ type slot struct{ hash, position uint64 }
 const entryHeaderBytes = 8
 
 // newRing returns a ring of about the given size in all, for entries of at least a typical size.
-func newRing(bytes, typicalBytes int64) ring {
+func newRing(bytes, typicalBytes int64, hash hasher) ring {
 	const bucketBytes, entriesPerBucket = 64, 2 // half full, so that a bucket seldom overflows
 	buckets := max(bytes/(bucketBytes+entriesPerBucket*typicalBytes), 1)
 	return ring{
 		buf:    make([]byte, max(bytes-buckets*bucketBytes, entryHeaderBytes)),
 		index:  make([]bucket, buckets),
-		seed:   maphash.MakeSeed(),
+		hash:   hash,
 		oldest: 1, // an empty slot has position zero
 		next:   1,
 	}
@@ -99,7 +98,7 @@ func (r *ring) find(key string, hash uint64) (*slot, []byte) {
 
 // get returns key's data, or nil. The data may be modified in place until r is next used.
 func (r *ring) get(key string) []byte {
-	hash := maphash.String(r.seed, key)
+	hash := r.hash(key)
 	s, data := r.find(key, hash)
 	if data == nil || r.next-s.position < uint64(len(r.buf))*3/4 {
 		return data
@@ -110,7 +109,7 @@ func (r *ring) get(key string) []byte {
 
 // reserve returns room for key's new data, in place of any old, or nil if it is too large to keep.
 func (r *ring) reserve(key string, length int) []byte {
-	hash := maphash.String(r.seed, key)
+	hash := r.hash(key)
 	s, data := r.find(key, hash)
 	switch {
 	case data != nil && len(data) == length:

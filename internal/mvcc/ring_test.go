@@ -11,7 +11,7 @@ import (
 func TestRingIsNeverStale(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	for _, size := range []int64{0, 300, 2000, 20_000} {
-		r, want := newRing(size, 32), map[string][]byte{}
+		r, want := newRing(size, 32, secretHasher()), map[string][]byte{}
 		for i := range 100_000 {
 			key := fmt.Sprint(rng.IntN(1 + rng.IntN(200)))
 			switch n := rng.IntN(1000); {

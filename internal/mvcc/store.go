@@ -16,7 +16,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"hash/maphash"
 	"log/slog"
 	"maps"
 	"slices"
@@ -80,7 +79,7 @@ func open(dir string, o Options, t tuning) (*Store, error) {
 	s := &Store{tuning: t}
 	s.health.dir = dir
 	s.health.running, s.health.stop = context.WithCancelCause(context.Background())
-	s.cache.newests, s.cache.values = newRing(t.newestBytes, 64), newRing(t.valueBytes, 256)
+	s.cache.newests, s.cache.values = newRing(t.newestBytes, 64, t.hash), newRing(t.valueBytes, 256, t.hash)
 	s.options = s.pebbleOptions(o)
 
 	err := durable.MkdirAll(o.FS, dir)
@@ -90,7 +89,7 @@ func open(dir string, o Options, t tuning) (*Store, error) {
 	if err != nil {
 		return nil, explain(dir, err)
 	}
-	s.backlog.db, s.backlog.seed = s.db, maphash.MakeSeed()
+	s.backlog.db, s.backlog.hash = s.db, t.hash
 	if !o.Small {
 		s.backlog.wake = make(chan struct{}, 1)
 		go s.drainBacklog()

@@ -1,7 +1,7 @@
 package mvcc
 
 import (
-	"github.com/cockroachdb/pebble/v2"
+	"io"
 
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
@@ -10,9 +10,9 @@ import (
 // A View is the store as it was at one moment, whatever is written, collected, cleared or installed
 // afterwards. It is for any one goroutine at a time, and holds on to disk space until it is closed.
 type View struct {
-	store    *Store
-	snapshot *pebble.Snapshot // nil if the store had already failed
-	reader   reader
+	store  *Store
+	pinned io.Closer // the reader's rows; nil if the store had already failed
+	reader reader
 }
 
 var _ kv.Reader = (*View)(nil)
@@ -28,10 +28,13 @@ func (s *Store) View() *View {
 		return v
 	}
 	v.reader.deletions = s.overlay.Load().deletions
-	v.snapshot = s.db.NewSnapshot()
-	v.reader.rows = v.snapshot
-	s.views.Store(v, nil)
+	v.pin(s.db.NewSnapshot())
 	return v
+}
+
+func (v *View) pin(pinned rows) {
+	v.pinned, v.reader.rows = pinned, pinned
+	v.store.views.Store(v, nil)
 }
 
 // Close releases v. It may be repeated, and may follow the store's own Close.
@@ -45,7 +48,7 @@ func (v *View) Close() {
 
 func (v *View) release() {
 	if _, open := v.store.views.LoadAndDelete(v); open {
-		_ = v.snapshot.Close() // never fails
+		_ = v.pinned.Close() // it can only repeat the error of a read
 	}
 }
 

@@ -70,9 +70,8 @@ type Env interface {
 	Stir()
 	// Redispatch takes back a call whose keys are no longer all in this group.
 	Redispatch(*Call)
-	// Evaluate runs work on the store as it is now, and passes its reply to done. Heavy work is done
-	// off the node's loop.
-	Evaluate(heavy bool, work func(Store) (wire.Reply, error), done func(wire.Reply))
+	// Evaluate runs work, perhaps twice, on some spans as they are now, and passes its reply to done.
+	Evaluate(spans []keys.Span, effort Effort, work func(Store) (wire.Reply, error), done func(wire.Reply))
 	// Obey carries out an order at the leader.
 	Obey(wire.Body) wire.Reply
 	// Recover finishes a transaction whose lock has been held for too long.

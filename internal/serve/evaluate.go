@@ -13,6 +13,26 @@ import (
 // lightKeys is how many single keys a read may have and still be made on the node's loop.
 const lightKeys = 16
 
+// An Effort says where a read is to be made.
+type Effort uint8
+
+// The efforts.
+const (
+	Light  Effort = iota // on the node's loop if the store's cache has its keys, and otherwise off it
+	Urgent               // on the loop: its keys are being written, so are in memory, and will not be still for long
+	Heavy                // off the loop
+)
+
+func effortOf(c *Call, spans []keys.Span) Effort {
+	switch {
+	case len(spans) > lightKeys || slices.ContainsFunc(spans, func(s keys.Span) bool { return !s.IsPoint() }):
+		return Heavy
+	case c.Held > 0 || isFirsthand(c.Request.Body):
+		return Urgent
+	}
+	return Light
+}
+
 // A Store is the node's versions of keys.
 type Store interface {
 	kv.Reader
@@ -25,14 +45,14 @@ func (d *Desk) evaluate(c *Call, work func(Store) (wire.Reply, error)) {
 
 // evaluateOn answers a call with the result of work that reads some spans.
 func (d *Desk) evaluateOn(c *Call, spans []keys.Span, work func(Store) (wire.Reply, error)) {
-	heavy := len(spans) > lightKeys || slices.ContainsFunc(spans, func(s keys.Span) bool { return !s.IsPoint() })
+	effort := effortOf(c, spans)
 	leader, unproven := d.replica.Leader(), c.unproven
-	if heavy {
+	if effort == Heavy {
 		d.abandonRound(c)
 		c.retryAt = c.Arrived.Add(2 * lifetime) // doing it again would only be slower
 	}
 	from, request := c.From, c.Request.Call
-	d.env.Evaluate(heavy, work, func(reply wire.Reply) {
+	d.env.Evaluate(spans, effort, work, func(reply wire.Reply) {
 		reply.Leader, reply.Unproven = leader, unproven
 		if c.desk == d {
 			d.finish(c, reply)
