@@ -219,6 +219,18 @@ func BenchmarkMixed(b *testing.B) {
 	})
 }
 
+// BenchmarkMovedCopy overwrites 1 KB records that came in a snapshot, 20,000 a second. Run it with
+// -benchtime 600000x, which takes 30 seconds.
+func BenchmarkMovedCopy(b *testing.B) {
+	medium := table{"m", 200_000, 1000}
+	if b.N == 1 {
+		return
+	}
+	d := newDriver(b, 0, medium)
+	copySpan(b, d.store, d.store, keys.Users)
+	d.run(20_000, func(int) { d.write(medium, d.skewed(medium)) })
+}
+
 // BenchmarkSteadyState overwrites and reads 49 KB records, 1,000 a second of each, in a store ten
 // times its cache. Its log shows whether debt and disk level off. Run it with -benchtime 360000x.
 func BenchmarkSteadyState(b *testing.B) {

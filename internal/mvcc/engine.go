@@ -19,8 +19,6 @@ const (
 	memtableBytes     = 64 << 20
 	// Writes stall when this many memtables' worth are waiting to be flushed.
 	maxMemtables = 5
-	// A value of this size or more is flushed to a blob file, which compaction seldom rewrites.
-	separateBytes = 256
 )
 
 // tuning holds the sizes that differ in a small store, so that it still takes every path.
@@ -63,7 +61,7 @@ func secretHasher() hasher {
 
 // pebbleOptions configures Pebble. journal/versions.md has the measurements behind it.
 func (s *Store) pebbleOptions(o Options) *pebble.Options {
-	logger := pebbleLogger{o.Logger, &s.health}
+	logger, separation := pebbleLogger{o.Logger, &s.health}, new(separation)
 	p := &pebble.Options{
 		FS:                      blobGuard{o.FS, logger},
 		Comparer:                comparer,
@@ -74,6 +72,8 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { _ = s.health.fail(err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = s.health.fail(info.Details) },
+			CompactionBegin: separation.compactionBegan,
+			CompactionEnd:   separation.compactionEnded,
 			WriteStallBegin: func(pebble.WriteStallBeginInfo) { s.stalls.begin() },
 			WriteStallEnd:   s.stalls.end,
 		},
@@ -94,15 +94,7 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 		FilterPolicy:   bloom.FilterPolicy(10),
 	}
 	p.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
-	p.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{
-			Enabled:               true,
-			MinimumSize:           separateBytes,
-			MaxBlobReferenceDepth: 100,
-			RewriteMinimumAge:     15 * time.Second,
-			TargetGarbageRatio:    0.3,
-		}
-	}
+	p.Experimental.ValueSeparationPolicy = separation.policy
 	if o.Small {
 		p.CacheSize = s.tuning.blockBytes
 		p.DisableTableStats = true

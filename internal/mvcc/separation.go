@@ -1,0 +1,63 @@
+package mvcc
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// A value of this size or more is flushed to a blob file, which compaction seldom rewrites.
+	separateBytes = 256
+	// A smaller ingested table is not worth rewriting its neighbours' values for.
+	minInlineBytes = 1 << 20
+)
+
+// A separation decides which compactions move values to new blob files.
+//
+// An ingested table holds its values itself, and Pebble leaves them so wherever they meet rows that
+// are separated already. Every later compaction would then copy them, and every lookup step over
+// them. So the first compaction of such a table is made to separate all that it reads.
+type separation struct {
+	mixed atomic.Int32 // the compactions under way that read an ingested table
+}
+
+func (s *separation) compactionBegan(c pebble.CompactionInfo) {
+	if readsIngested(c) {
+		s.mixed.Add(1)
+	}
+}
+
+func (s *separation) compactionEnded(c pebble.CompactionInfo) {
+	if readsIngested(c) {
+		s.mixed.Add(-1)
+	}
+}
+
+func readsIngested(c pebble.CompactionInfo) bool {
+	// All the rows of an ingested table have one sequence number. The last level's have none.
+	ingested := func(t pebble.TableInfo) bool {
+		return t.SmallestSeqNum == t.LargestSeqNum && t.LargestSeqNum != 0 && t.Size >= minInlineBytes
+	}
+	return slices.ContainsFunc(c.Input, func(level pebble.LevelInfo) bool {
+		return slices.ContainsFunc(level.Tables, ingested)
+	})
+}
+
+// policy is asked for by each compaction just after it has begun. One that begins beside a mixed one
+// gets the same answer, which costs only time.
+func (s *separation) policy() pebble.ValueSeparationPolicy {
+	p := pebble.ValueSeparationPolicy{
+		Enabled:               true,
+		MinimumSize:           separateBytes,
+		MaxBlobReferenceDepth: 100,
+		RewriteMinimumAge:     15 * time.Second,
+		TargetGarbageRatio:    0.3,
+	}
+	if s.mixed.Load() > 0 {
+		p.MaxBlobReferenceDepth = 0
+	}
+	return p
+}
