@@ -146,7 +146,9 @@ func detach(conn net.Conn, feeds *path) (fd int, err error) {
 		return 0, err
 	}
 	controlErr := raw.Control(func(original uintptr) {
-		fd, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0)
+		if err = stampArrivals(int(original)); err == nil {
+			fd, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0)
+		}
 	})
 	return fd, errors.Join(controlErr, err)
 }

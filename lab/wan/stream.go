@@ -13,6 +13,8 @@ const (
 	// bookAhead is how long before its turn ends a stream may book the next, so that a link with
 	// a single user does not idle while the relay wakes.
 	bookAhead = 3 * time.Millisecond
+	// Arrivals are stamped by the wall clock. If that is stepped, one read is early by at most this.
+	longestCredit = 10 * time.Millisecond
 )
 
 // stream is the bytes in flight in one direction of a connection. It does no I/O and reads no clock.
@@ -23,12 +25,13 @@ type stream struct {
 	ripe    int          // bytes at the front of data that have arrived and await the receiver
 	parcels []parcel     // the rest; due times never fall
 
-	cut    bool    // this stream's view of path.cut
-	readAt instant // its links admit nothing more until then
-	ending bool    // the sender has finished; nothing more is read
-	endAt  instant // when that news arrives; no sooner than the last parcel
-	stuck  bool    // the receiver's socket is full
-	done   bool    // nothing more will be delivered
+	cut      bool    // this stream's view of path.cut
+	healedAt instant // when the last cut ended
+	readAt   instant // its links admit nothing more until then
+	ending   bool    // the sender has finished; nothing more is read
+	endAt    instant // when that news arrives; no sooner than the last parcel
+	stuck    bool    // the receiver's socket is full
+	done     bool    // nothing more will be delivered
 }
 
 // parcel is the result of one read.
@@ -43,6 +46,15 @@ func (s *stream) room(now instant) int {
 		return 0
 	}
 	return min(s.path.quantum(), window-s.data.Len())
+}
+
+// sentAt returns when bytes were sent that have waited in their socket, so that the relay's own
+// lateness in reading them is not added to the delay. Any that waited for a cap or a cut leave now.
+func (s *stream) sentAt(now instant, waited time.Duration) instant {
+	if len(s.path.links) > 0 {
+		return now
+	}
+	return max(now-min(max(waited, 0), longestCredit), s.healedAt)
 }
 
 // send puts bytes in flight.
@@ -104,7 +116,7 @@ func (s *stream) setCut(now instant, cut bool) {
 		for i := range s.parcels {
 			s.parcels[i].due = max(s.parcels[i].due, again)
 		}
-		s.endAt = max(s.endAt, again)
+		s.endAt, s.healedAt = max(s.endAt, again), now
 	}
 	s.cut = cut
 }

@@ -23,10 +23,10 @@ func (t *tunnel) read(side int, scratch []byte) {
 	if room == 0 {
 		return
 	}
-	n, err := unix.Read(t.fds[side], scratch[:room])
+	n, waited, err := receive(t.fds[side], scratch[:room])
 	switch {
 	case n > 0:
-		s.send(now(), scratch[:n])
+		s.send(s.sentAt(now(), waited), scratch[:n])
 	case err != unix.EAGAIN && err != unix.EINTR:
 		s.end(now())
 	}
