@@ -2,7 +2,6 @@ package control
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -14,13 +13,6 @@ import (
 )
 
 const (
-	// The work of a copy, in local reads. Only the proportions matter, and only roughly.
-	entryWork   = 2   // applying an entry
-	leadingWork = 3   // sending it to the others, besides
-	leaderShare = 0.5 // of a copy, that leading counts as when there is no traffic
-
-	workMemory = 2 * time.Second
-
 	// A group is split for its load alone if it has more than this share of what the site's mean
 	// node has, since the nodes could then not be evened out, and if that is enough to matter.
 	crowdingShare = 0.75
@@ -28,11 +20,14 @@ const (
 
 	// A node gives copies away after it has had too many for this long. The pilot site is quicker
 	// when idle, and with groups just born of a split, which are best moved while they are small.
-	pilotPatience = 300 * time.Millisecond
-	patience      = 3 * time.Second
-	infancy       = 10 * time.Second
+	pilotPatience   = 300 * time.Millisecond
+	pressedPatience = time.Second
+	patience        = 3 * time.Second
+	infancy         = 10 * time.Second
 	// Work is moved once the node's has not changed by this share for a while, or its loop is this busy.
 	shift, pressed = 0.2, 0.8
+	// A pressed node is relieved at any cost by a neighbour whose loop is less busy by this much.
+	room = 0.2
 	// A copy that has been moved here is not lightly moved again for this long.
 	tenure = 30 * time.Second
 	// A gift counts as made until the receiver's reports have had time to show it.
@@ -44,20 +39,11 @@ const (
 	smallGroup = 24 << 20
 )
 
-// A workMeter measures what a copy asks of its node.
-type workMeter struct {
-	reads   float64 // since the last weighing
-	applied uint64  // at the last weighing
-	entries float64 // a second
-	load    place.Load
-	leading place.Load // the part of load that is due to leading
-	crowded int        // weighings in a row at which it was too much for one node
-}
-
 // A balancer evens out the load of its node and that node's neighbours.
 type balancer struct {
 	weighed    clock.Instant
 	total      place.Load
+	busy       float64       // the share of the time that the loop is, averaged as the work is
 	settled    float64       // the total work when it last changed by much,
 	changed    clock.Instant // and when that was
 	neighbours map[plan.NodeID]loadReport
@@ -67,7 +53,8 @@ type balancer struct {
 
 type loadReport struct {
 	place.Load
-	at clock.Instant
+	busy float64
+	at   clock.Instant
 }
 
 type gift struct {
@@ -76,68 +63,23 @@ type gift struct {
 	done  clock.Instant
 }
 
-func (b *balancer) hear(now clock.Instant, from plan.NodeID, load place.Load) {
+func (b *balancer) hear(now clock.Instant, from plan.NodeID, vitals *wire.Vitals) {
 	if b.neighbours == nil {
 		b.neighbours = make(map[plan.NodeID]loadReport)
 	}
-	b.neighbours[from] = loadReport{load, now}
-}
-
-// weigh brings the load of each copy up to date, and returns the node's.
-func (c *Controller) weigh() place.Load {
-	b := &c.balancer
-	seconds := max(c.Clock.Since(b.weighed), time.Millisecond).Seconds()
-	keep := math.Exp(-seconds / workMemory.Seconds())
-	b.weighed, b.total = c.Clock.Now(), place.Load{}
-	for _, share := range c.shares {
-		for _, h := range share {
-			if h.dormant {
-				b.total.Copies += h.work.load.Copies
-				continue
-			}
-			w, applied := &h.work, h.Applied()
-			if w.applied == 0 || applied < w.applied { // a snapshot's entries were not applied here
-				w.applied = applied
-			}
-			reads := w.load.Work - w.leading.Work - entryWork*w.entries
-			reads = keep*reads + (1-keep)*w.reads/seconds
-			w.entries = keep*w.entries + (1-keep)*float64(applied-w.applied)/seconds
-			w.reads, w.applied, w.leading = 0, applied, place.Load{}
-			if h.Leader() == c.Self {
-				w.leading = place.Load{Copies: leaderShare, Work: leadingWork * w.entries}
-			}
-			w.load = w.leading.Plus(1, place.Load{Copies: 1, Work: max(reads, 0) + entryWork*w.entries})
-			b.total = b.total.Plus(1, w.load)
-		}
-	}
-	if math.Abs(b.total.Work-b.settled) > shift*b.settled && len(b.gifts) == 0 {
-		b.settled, b.changed = b.total.Work, c.Clock.Now()
-	}
-	return b.total
-}
-
-// leadingShare returns the share of its node's time that leading a group takes.
-func (c *Controller) leadingShare(h *Held) float64 {
-	return c.meter.Busy() * h.work.leading.Work / max(c.balancer.total.Work, crowdingWork)
+	b.neighbours[from] = loadReport{vitals.Load, vitals.Reading.Busy, now}
 }
 
 // balance asks the leaders of this node's groups to move or split what it has too much of.
 func (c *Controller) balance(own place.Load, nodes plan.Nodes) {
 	b, now := &c.balancer, c.Clock.Now()
-	maps.DeleteFunc(b.neighbours, func(_ plan.NodeID, r loadReport) bool { return now.Sub(r.at) > time.Second })
-	var neighbours []place.Neighbour
-	siteWork := own.Work
-	for _, node := range nodes {
-		if report, ok := b.neighbours[node]; ok && c.health.ailing[node] == nil {
-			neighbours = append(neighbours, place.Neighbour{Node: node, Load: report.Load})
-			siteWork += report.Work
-		}
-	}
+	neighbours, meanWork, urgent := c.neighbourhood(nodes)
 	budget := c.settleGifts(&own, neighbours)
-	if len(neighbours) == 0 {
+	if len(neighbours) == 0 || c.gauge.Overloaded && !urgent { // a move is work, and no neighbour has room
+		b.uneven = 0
 		return
 	}
-	halved := c.halveCrowded(siteWork / float64(len(neighbours)+1))
+	halved := c.halveCrowded(meanWork)
 	giver := place.Giver{Node: c.Self, Load: own, Budget: budget, Giving: len(b.gifts) > 0}
 	giver.Busy = c.meter.Busy() > 0.5
 	unsettled := false
@@ -148,7 +90,7 @@ func (c *Controller) balance(own place.Load, nodes plan.Nodes) {
 	gifts := c.places.Shed(giver, neighbours)
 
 	pilot := c.places.Site(c.Self) == c.places.Pilot(model.First(len(c.places.Sites)))
-	if unsettled && !pilot {
+	if unsettled && !pilot && !urgent {
 		gifts = nil
 	}
 	// The half of a crowded group was cut off in order to be moved. Other work can wait until it shows.
@@ -160,6 +102,8 @@ func (c *Controller) balance(own place.Load, nodes plan.Nodes) {
 	quick := func(g place.Gift) bool { return own.Idle() || c.newborn(c.held[g.Group]) }
 	if pilot && slices.ContainsFunc(gifts, quick) {
 		wait = pilotPatience
+	} else if urgent {
+		wait = pressedPatience
 	}
 	if len(gifts) == 0 {
 		b.uneven = 0
@@ -168,9 +112,26 @@ func (c *Controller) balance(own place.Load, nodes plan.Nodes) {
 	} else if now.Sub(b.uneven) >= wait {
 		for _, g := range gifts {
 			b.gifts = append(b.gifts, gift{Gift: g, asked: now})
-			c.Env.Send(c.held[g.Group].Leader(), &wire.Shed{Group: g.Group, To: g.To, Alone: routine(g)})
+			shed := &wire.Shed{Group: g.Group, To: g.To, Alone: routine(g), Urgent: urgent && g.ForWork}
+			c.Env.Send(c.held[g.Group].Leader(), shed)
 		}
 	}
+}
+
+// neighbourhood returns those of some nodes that could take copies, and the mean of their work and this
+// node's. urgent says that this node is pressed, and that one of them has room.
+func (c *Controller) neighbourhood(nodes plan.Nodes) (neighbours []place.Neighbour, meanWork float64, urgent bool) {
+	b := &c.balancer
+	maps.DeleteFunc(b.neighbours, func(_ plan.NodeID, r loadReport) bool { return c.Clock.Since(r.at) > time.Second })
+	work := b.total.Work
+	for _, node := range nodes {
+		if report, ok := b.neighbours[node]; ok && c.health.ailing[node] == nil {
+			neighbours = append(neighbours, place.Neighbour{Node: node, Load: report.Load})
+			work += report.Work
+			urgent = urgent || b.busy > pressed && report.busy < b.busy-room
+		}
+	}
+	return neighbours, work / float64(len(neighbours)+1), urgent
 }
 
 // premature reports whether it is too soon to move work. While the load is changing, what looks uneven
@@ -212,7 +173,7 @@ func (c *Controller) settleGifts(own *place.Load, neighbours []place.Neighbour) 
 		// The receiver counts a copy as soon as it has one, but its work only by degrees.
 		promised := place.Load{Work: share * g.Load.Work}
 		if g.done == 0 {
-			promised.Copies = g.Load.Copies
+			promised.Copies, promised.Leaders = g.Load.Copies, g.Load.Leaders
 			*own = own.Plus(-1, g.Load)
 			budget -= g.Bytes
 		}
@@ -244,8 +205,7 @@ func (c *Controller) halveCrowded(meanWork float64) (halved []plan.GroupID) {
 				continue
 			}
 			if w.crowded++; time.Duration(w.crowded)*roundsPerPulse*round >= workMemory {
-				// It is halved now, and its load with it, long before the average would show that.
-				w.crowded, w.entries, w.leading.Work, w.load.Work = 0, w.entries/2, w.leading.Work/2, w.load.Work/2
+				w.halve()
 				c.Env.Send(h.Leader(), &wire.Shed{Group: h.Group()})
 				halved = append(halved, h.Group())
 			}
@@ -300,13 +260,16 @@ func (c *Controller) inTransit(p *plan.Plan) bool {
 func (c *Controller) relieve(h *Held, from plan.NodeID, m *wire.Shed) {
 	s, to := c.steering(h), m.To
 	at, ok := c.situation(h)
-	lags := func(node plan.NodeID) bool { return at.group.Condition(node) == place.Behind }
+	// A copy that lags for want of a link has nothing to spare. One that lags because its node is
+	// saturated will do so until it is moved.
+	urgent := m.Urgent && !c.LinkFull(from)
+	lags := func(node plan.NodeID) bool { return !urgent && at.group.Condition(node) == place.Behind }
 	switch goal := h.Plan().Goal; {
 	case !ok:
 	case to == 0 && lags(from): // its work is catching up, perhaps on keys that have been split off already
 	case to == 0:
 		c.halve(h)
-	case slices.ContainsFunc(goal.Voters, lags): // a group that is struggling has nothing to spare
+	case lags(from) || slices.ContainsFunc(goal.Voters, lags):
 	case !goal.Copies.Has(to):
 		// A move that the giver's own reads have caused says nothing of the other sites.
 		reads := at.model.Demand.Rates[max(c.places.Site(from), 0)].Reads

@@ -185,7 +185,7 @@ func (c *Controller) Receive(from plan.NodeID, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Vitals:
 		c.gauge.Hear(c.Clock.Now(), from, c.Roster.SiteOf(from), m.Reading)
-		c.balancer.hear(c.Clock.Now(), from, m.Load)
+		c.balancer.hear(c.Clock.Now(), from, m)
 	case *wire.Traffic:
 		c.receiveTraffic(m)
 	case *wire.Shed:
@@ -271,9 +271,7 @@ func (c *Controller) pulse(linked plan.Nodes) {
 			c.Env.Send(peer, vitals)
 		}
 	}
-	if !c.gauge.Overloaded { // a move is work, and no neighbour has room
-		c.balance(vitals.Load, neighbours)
-	}
+	c.balance(vitals.Load, neighbours)
 }
 
 func (c *Controller) visit(h *Held) {

@@ -79,7 +79,7 @@ func (h *Held) Finish(origin plan.NodeID, op observe.Op, wait time.Duration) *ob
 
 // Read counts a read that this copy has handled, wherever it entered.
 func (h *Held) Read() {
-	h.work.reads++
+	h.work.read++
 	h.stir()
 }
 

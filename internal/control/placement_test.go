@@ -272,3 +272,34 @@ func TestASiteThatComesBackKeepsItsCopiesWhereTheyWere(t *testing.T) {
 		t.Errorf("%d copies were rebuilt", s.snapshot)
 	}
 }
+
+// expectEvenLeaders checks that each node of a site leads within a share of the site's mean.
+func (s *sketch) expectEvenLeaders(site plan.Site, share float64) {
+	s.t.Helper()
+	var leads []int
+	sum := 0
+	for _, id := range s.roster.In(site) {
+		leads, sum = append(leads, s.node(id).leading), sum+s.node(id).leading
+	}
+	mean := float64(sum) / float64(len(leads))
+	if float64(slices.Min(leads)) < (1-share)*mean || float64(slices.Max(leads)) > (1+share)*mean {
+		s.t.Errorf("the nodes of %s lead %v groups", site, leads)
+	}
+}
+
+func TestNewNodesGetTheirShareOfLeaders(t *testing.T) {
+	s := newSketch(t, fiveRegions(t), 3)
+	s.cutInto(150)
+	s.run(20*time.Second, nil)
+	for i, g := range s.groups {
+		site := s.topology.Sites[i%5]
+		prefix := keys.Bare(g.span.Start)
+		s.setPolicies(policy.Policy{Prefix: prefix, Pin: plan.Owner, PinLeader: plan.Site(site)})
+	}
+	s.run(20*time.Second, nil)
+	s.addNode(2)
+	s.addNode(2)
+	s.run(40*time.Second, nil)
+	s.expectEven(0.2)
+	s.expectEvenLeaders("newark", 0.2)
+}

@@ -260,7 +260,7 @@ func (c *Controller) hindrance(at *situation, to model.Choice) string {
 	const slight = 0.05 // of a node's time
 	m, sent := at.model, c.reserved[to.Leader]
 	switch {
-	case c.gauge.Overloaded && m.Readers(to)&^m.Readers(at.choice) != 0:
+	case c.gauge.Overloaded && at.burdens(to):
 		return "the cluster is overloaded, and more readers would be more work"
 	case to.Leader != at.choice.Leader && sent > slight && sent+m.World.Queues[to.Leader].Busy > 1:
 		return "its site has yet to show how it copes with the leaders that were just sent there"

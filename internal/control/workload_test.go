@@ -61,6 +61,8 @@ func (s *sketch) request(site int, write bool, bytes int, all ...string) time.Du
 		}
 		if slowest = max(slowest, wait); write {
 			g.applied++
+		} else {
+			n.held[g.id].Read()
 		}
 	}
 	return slowest

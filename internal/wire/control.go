@@ -33,9 +33,10 @@ type (
 	// Shed asks a group's leader to relieve the sender: by moving its copy to another node, by
 	// passing the leadership if that node has a copy already, or, if To is zero, by splitting.
 	Shed struct {
-		Group plan.GroupID
-		To    plan.NodeID
-		Alone bool // the other sites have no reason to move their copies too
+		Group  plan.GroupID
+		To     plan.NodeID
+		Alone  bool // the other sites have no reason to move their copies too
+		Urgent bool // the sender's loop is saturated, and To's is not
 	}
 
 	// A Legacy is what a leader knew of some keys, for whoever leads them next.
@@ -67,6 +68,7 @@ func (m *Shed) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Group)
 	codec.Uint(c, &m.To)
 	codec.Bool(c, &m.Alone)
+	codec.Bool(c, &m.Urgent)
 }
 
 // Code implements codec.Value.

@@ -10,8 +10,9 @@ import (
 
 // A Load is what some copies ask of their node.
 type Load struct {
-	Copies float64 // a leader counts as more than one
-	Work   float64 // each second, in units of a local read
+	Copies  float64 // a leader counts as more than one
+	Leaders float64
+	Work    float64 // each second, in units of a local read
 }
 
 // Idle reports whether the copies have so little work that only their number matters.
@@ -19,12 +20,13 @@ func (l Load) Idle() bool { return l.Work < idleWork*l.Copies }
 
 // Plus returns l and some multiple of other.
 func (l Load) Plus(times float64, other Load) Load {
-	return Load{l.Copies + times*other.Copies, l.Work + times*other.Work}
+	return Load{l.Copies + times*other.Copies, l.Leaders + times*other.Leaders, l.Work + times*other.Work}
 }
 
 // Code implements codec.Value.
 func (l *Load) Code(c *codec.Coder) {
 	codec.Float(c, &l.Copies)
+	codec.Float(c, &l.Leaders)
 	codec.Float(c, &l.Work)
 }
 
@@ -132,11 +134,16 @@ func (s *shedding) evenCopies() {
 	if s.Busy {
 		least = (overrun - 1) * s.mean.Copies
 	}
-	s.even(copies, least, +1, func(g Gift, to Load) bool {
-		// The receiver must not be left with a reason to give work back.
+	// The receiver must not be left with a reason to give work back.
+	light := func(g Gift, to Load) bool {
 		gap := to.Work - s.Load.Work + 2*g.Load.Work
 		return g.Load.Work < idleWork || gap < max(leastGap, s.tolerance()*s.mean.Work)
-	})
+	}
+	// Of the copies that would do, the first to go are those that leave the leaders even too.
+	spare := func(to Load) bool { return s.Load.Leaders > s.mean.Leaders+0.5 && s.Load.Leaders > to.Leaders+1 }
+	s.even(copies, least, +1, func(g Gift, to Load) bool { return light(g, to) && g.Load.Leaders > 0 && spare(to) })
+	s.even(copies, least, +1, func(g Gift, to Load) bool { return light(g, to) && g.Load.Leaders == 0 })
+	s.even(copies, least, +1, light)
 }
 
 func (s *shedding) steady() bool { return s.Load.Idle() || s.Load.Copies >= fineGrained }

@@ -44,7 +44,7 @@ func (m *Map) Start(g *Group, move Move, together bool) Moves {
 			if !m.near(move.To, to, g.ID) {
 				to = row[m.opposite(move.To, site, g.ID)]
 			}
-			m.add(&moves, g, Move{From: node, To: to})
+			m.follow(&moves, g, Move{From: node, To: to})
 		}
 	}
 	return moves
@@ -59,10 +59,17 @@ func (m *Map) Gather(g *Group) (moves Moves) {
 	}
 	for _, node := range copies {
 		if site := m.Site(node); m.Active(node) && !m.near(marker, node, g.ID) {
-			m.add(&moves, g, Move{From: node, To: m.rows[site][m.opposite(marker, site, g.ID)]})
+			m.follow(&moves, g, Move{From: node, To: m.rows[site][m.opposite(marker, site, g.ID)]})
 		}
 	}
 	return moves
+}
+
+// follow adds a move that nobody has asked for, unless its site has enough to catch up on.
+func (m *Map) follow(moves *Moves, g *Group, move Move) {
+	if g.Condition(move.From) != Behind {
+		m.add(moves, g, move)
+	}
 }
 
 // add reports whether a move could be added.
@@ -70,9 +77,6 @@ func (m *Map) add(moves *Moves, g *Group, move Move) bool {
 	site := m.Site(move.From)
 	busy := slices.ContainsFunc(*moves, func(other Move) bool { return m.Site(other.From) == site })
 	if busy || g.Plan.Goal.Copies.Has(move.To) || !m.Active(move.To) || g.Condition(move.To) >= Down {
-		return false
-	}
-	if g.Condition(move.From) == Behind { // its site has enough to catch up on
 		return false
 	}
 	*moves = append(*moves, move)
