@@ -225,6 +225,7 @@ func (c *Controller) Tick() {
 		c.startRound()
 	}
 	c.surveys = surveysPerTick
+	c.switches.endTurns(now)
 	for i, h := range c.shares[c.ticks%ticksPerRound] {
 		if !h.dozes(c.ticks/ticksPerRound + uint64(i)) {
 			c.visit(h)

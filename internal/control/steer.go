@@ -127,6 +127,9 @@ func (c *Controller) steer(h *Held) {
 	if now.Sub(s.looked) < time.Duration(c.leading)*lookEvery {
 		return
 	}
+	if c.switches.full() && s.changes == c.changes { // what a failure calls for does not wait its turn
+		return
+	}
 	changed := s.changes != c.changes || s.epoch != h.Plan().Epoch
 	if !changed && !s.busy && len(s.moves) == 0 && s.traffic.Fresh() < surveyAfter && now.Sub(s.looked) < leisure {
 		return

@@ -21,13 +21,33 @@ const (
 	// firstStallTrips is how many round trips between the old leader and the new one a move is taken
 	// to hold writes for, until some have been measured.
 	firstStallTrips = 2.5
+
+	// A node has so many switches under way at most. Thousands at once would fill its loop, and delay
+	// the very keys that they are for. One that takes longer than a turn's length is not waiting for the loop.
+	mostUnderWay, turnLength = 128, 2 * time.Second
 )
 
 // A switchLog is the switches that a node has seen through as leader.
 type switchLog struct {
 	done       []*wire.Switch // oldest first
 	stallTrips float64
+	underWay   []turn
 }
+
+// A turn is a group's place among the switches that its node has under way.
+type turn struct {
+	*Held
+	began clock.Instant
+}
+
+// endTurns frees the places of the switches that are over.
+func (l *switchLog) endTurns(now clock.Instant) {
+	l.underWay = slices.DeleteFunc(l.underWay, func(t turn) bool {
+		return t.steered == nil || now.Sub(t.began) > turnLength || t.Steerable() && !t.Switching()
+	})
+}
+
+func (l *switchLog) full() bool { return len(l.underWay) >= mostUnderWay }
 
 // A trial follows a switch until its result is known.
 type trial struct {
@@ -85,6 +105,9 @@ func (c *Controller) begin(h *Held, at *situation, to model.Choice, reason strin
 		record.PredictedBefore, record.PredictedAfter = won.Before, won.After
 	}
 	s.last = &trial{Switch: record}
+	if !c.switches.full() {
+		c.switches.underWay = append(c.switches.underWay, turn{h, c.Clock.Now()})
+	}
 	s.traffic.TakeLongest()
 }
 

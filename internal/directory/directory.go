@@ -44,14 +44,28 @@ func (d *Directory) overlapping(span keys.Span) (from, to int) {
 	return from, from + sort.Search(len(rest), func(i int) bool { return rest[i].Span.Start >= span.End })
 }
 
-// Learn takes in a descriptor, and reports whether it was news.
-func (d *Directory) Learn(news plan.Descriptor) bool {
+// Learn takes in a descriptor, for those of its keys of which nothing newer is known. Were it dropped
+// whole, one newer entry could keep its neighbours stale for good.
+func (d *Directory) Learn(news plan.Descriptor) {
 	from, to := d.overlapping(news.Span)
-	for _, known := range d.entries[from:to] {
+	end := news.Span.End
+	for i := to - 1; i >= from; i-- { // backwards, so that no insertion moves those still to come
+		known := d.entries[i]
 		if known.Epoch > news.Epoch || (known.Epoch == news.Epoch && known.Span.Covers(news.Span)) {
-			return false
+			d.overwrite(news, keys.Span{Start: known.Span.End, End: end})
+			end = known.Span.Start
 		}
 	}
+	d.overwrite(news, keys.Span{Start: news.Span.Start, End: end})
+}
+
+// overwrite makes news the entry for some of its keys, if there are any.
+func (d *Directory) overwrite(news plan.Descriptor, span keys.Span) {
+	if span.Empty() {
+		return
+	}
+	news.Span = span
+	from, to := d.overlapping(span)
 	replacement := []plan.Descriptor{news}
 	if from < to {
 		if left := d.entries[from]; left.Span.Start < news.Span.Start {
@@ -64,5 +78,4 @@ func (d *Directory) Learn(news plan.Descriptor) bool {
 		}
 	}
 	d.entries = slices.Replace(d.entries, from, to, replacement...)
-	return true
 }

@@ -19,9 +19,10 @@ func TestNewerEpochsWinKeyByKey(t *testing.T) {
 	}{
 		{"the first group", "a", "z", 1, "a-z@1"},
 		{"a group split out of its middle", "g", "m", 3, "a-g@1 g-m@3 m-z@1"},
-		{"late word of the first", "a", "z", 2, "a-g@1 g-m@3 m-z@1"},
-		{"part of what is known", "h", "k", 3, "a-g@1 g-m@3 m-z@1"},
-		{"a merge", "a", "m", 4, "a-m@4 m-z@1"},
+		{"late word of the first", "a", "z", 2, "a-g@2 g-m@3 m-z@2"},
+		{"part of what is known", "h", "k", 3, "a-g@2 g-m@3 m-z@2"},
+		{"a merge", "a", "m", 4, "a-m@4 m-z@2"},
+		{"news of a neighbour, from before the merge", "k", "t", 3, "a-m@4 m-t@3 t-z@2"},
 	} {
 		d.Learn(plan.Descriptor{Span: keys.Span{Start: step.start, End: step.end}, Epoch: step.epoch})
 		var got []string
@@ -32,7 +33,7 @@ func TestNewerEpochsWinKeyByKey(t *testing.T) {
 			t.Fatalf("after %s: %v, want %s", step.name, got, step.want)
 		}
 	}
-	if e, _ := d.Lookup("m"); e.Epoch != 1 {
+	if e, _ := d.Lookup("m"); e.Epoch != 3 {
 		t.Errorf("a span's end belongs to the next, not to %+v", e)
 	}
 	if _, known := d.Lookup("z"); known {

@@ -33,6 +33,7 @@ type localCopy struct {
 
 	saved     group.Position // of the state that the store was last given
 	announced plan.Descriptor
+	rerouted  plan.Epoch // a request sent by an older descriptor than this could have gone astray
 	// born and absorbed are the other party to the split or merge that is being applied.
 	born, absorbed *localCopy
 }

@@ -33,7 +33,7 @@ func (h *Host) receiveRequest(from plan.NodeID, request *wire.Request, late time
 // hand is dispatch for a call that is new to this node.
 func (h *Host) hand(call *serve.Call) {
 	if c := h.copies.holding(call.Footprint.All); c != nil {
-		if r := call.Request; r.Hops == 0 && r.Epoch != 0 && r.Epoch < c.announced.Epoch {
+		if r := call.Request; r.Hops == 0 && r.Epoch != 0 && r.Epoch < c.rerouted {
 			h.tell(call.From, &wire.Located{Groups: []plan.Descriptor{c.announced}})
 		}
 		c.arrived(call)
@@ -106,21 +106,35 @@ func (e *earlyMail) expire(now clock.Instant) {
 
 // Each node tells its few peers in its site about its own copies. The others hear only when they
 // send a request by an old descriptor, so no node is told of groups that it does not use. A site has
-// a copy of every group, so routing does not cross the ocean.
+// a copy of every group, so routing does not cross the ocean. Most switches change no route, and
+// nobody is told of those.
 
 func (c *localCopy) announce() {
 	h, now := c.host, c.state().Descriptor()
 	h.router.Directory.Learn(now)
+	before := c.announced
+	if c.announced = now; h.routesAlike(before, now) {
+		return
+	}
+	c.rerouted = now.Epoch
 	news := &wire.Located{Groups: []plan.Descriptor{now}}
 	for _, id := range h.pulse.siteMates() {
 		h.tell(id, news)
 	}
-	for _, id := range c.announced.Copies {
+	for _, id := range before.Copies {
 		if !now.Copies.Has(id) && id != h.node.Self {
 			h.tell(id, news) // it is sent no more entries, so would not hear
 		}
 	}
-	c.announced = now
+}
+
+// routesAlike reports whether this site sends requests the same way by two descriptors. Who reads
+// matters only to a site that has several copies to choose from.
+func (h *Host) routesAlike(a, b plan.Descriptor) bool {
+	roster := h.node.Peers.Roster()
+	local := func(id plan.NodeID) bool { return id != h.node.Self && roster.SiteOf(id) == roster.SiteOf(h.node.Self) }
+	sameReaders := slices.Equal(a.Readers, b.Readers) || !slices.ContainsFunc(b.Copies, local)
+	return a.Span == b.Span && slices.Equal(a.Copies, b.Copies) && sameReaders
 }
 
 func (h *Host) tell(id plan.NodeID, news *wire.Located) {

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// idleAfter is long because the packet that reopens a link waits two round trips, or three with TLS.
-	idleAfter = 5 * time.Minute
+	// The packet that reopens a link waits two round trips, or three with TLS. That is nothing inside a
+	// site, and the links to a node that shares a group stand by for as long as it does.
+	idleAfter = 20 * time.Second
 
 	// How long a packet may wait for a connection, and for its turn on one. By then its sender
 	// has given up on it or sent it again.

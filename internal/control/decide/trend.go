@@ -16,6 +16,8 @@ const (
 
 	// A group follows a trend on fewer deviations, unless another plan has far more credit.
 	trendDeviations, trendCredit = 2, 0.5
+	// It takes fewer still once so many have gone the same way.
+	tideCount, tideDeviations = 200, 1.2
 )
 
 // Trends is the switches that one node's groups have lately made. Spread over thousands of groups,
@@ -45,7 +47,7 @@ func (t *Trends) note(from, to model.Choice) {
 }
 
 // from returns the plan that groups are leaving one for, if there is a trend.
-func (t *Trends) from(current model.Choice) (model.Choice, bool) {
+func (t *Trends) from(current model.Choice) (trend, bool) {
 	var commonest trend
 	var all float64
 	for _, s := range t.switches {
@@ -56,7 +58,7 @@ func (t *Trends) from(current model.Choice) (model.Choice, bool) {
 			commonest = s
 		}
 	}
-	return commonest.to, commonest.count >= max(trendCount, trendShare*all)
+	return commonest, commonest.count >= max(trendCount, trendShare*all)
 }
 
 // trending returns the lead to judge in place of the foremost, and the deviations that it needs.
@@ -64,11 +66,13 @@ func (l *Ledger) trending(foremost *lead, trends *Trends) (*lead, float64) {
 	if trends == nil || foremost.credit >= deviations*math.Sqrt(foremost.variance) {
 		return foremost, deviations
 	}
-	if to, ok := trends.from(l.current); ok {
-		i := slices.IndexFunc(l.leads, func(a lead) bool { return a.choice == to })
-		if i >= 0 && l.leads[i].credit >= trendCredit*foremost.credit {
-			return &l.leads[i], trendDeviations
-		}
+	t, ok := trends.from(l.current)
+	i := slices.IndexFunc(l.leads, func(a lead) bool { return a.choice == t.to })
+	switch {
+	case !ok || i < 0 || l.leads[i].credit < trendCredit*foremost.credit:
+		return foremost, deviations
+	case t.count >= tideCount:
+		return &l.leads[i], tideDeviations
 	}
-	return foremost, deviations
+	return &l.leads[i], trendDeviations
 }
