@@ -174,10 +174,10 @@ func (c *Controller) Remove(group plan.GroupID) {
 // Meter returns where to note how the node's disk and loop are doing.
 func (c *Controller) Meter() *gauge.Meter { return &c.meter }
 
-// LinkFull reports whether there is a queue on the way from this node to another.
+// LinkFull reports whether there is a queue on the way from this node to another, or easily could be.
 func (c *Controller) LinkFull(to plan.NodeID) bool {
 	ends := c.places.SitesOf(plan.Nodes{c.Self, to})
-	return ends.Len() == 2 && (ends&c.gauge.Full != 0 || c.places.SitesOf(plan.Nodes{to})&c.gauge.Swamped != 0)
+	return ends.Len() == 2 && (ends&(c.gauge.Full|c.gauge.Thin) != 0 || c.places.SitesOf(plan.Nodes{to})&c.gauge.Swamped != 0)
 }
 
 // Receive takes in a message from another controller, or from this one.

@@ -176,6 +176,8 @@ func (r *Replica) laneTo(f *follower) wire.Lane {
 	_, reads := p.Reader(f.id)
 	late := f.lag.at(now) - r.lead.commit.at(now)
 	switch {
+	case !reads && !f.proven && r.node.LinkFull(f.id):
+		return wire.Bulk // a new leader does not yet know how far behind it is
 	case (reads || p.Votes(f.id)) && late < stragglerAfter:
 		return wire.Log
 	case late > yieldAfter && (now < f.yieldUntil || r.node.LinkFull(f.id) || r.backedUp(f, late)):

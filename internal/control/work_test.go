@@ -1,0 +1,55 @@
+package control
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/policy"
+	"github.com/shapeshift-kv/shapeshift/lab/workload"
+)
+
+// refuse has every node say whether it is turning work away.
+func (s *sketch) refuse(refusing bool) {
+	for _, n := range s.nodes {
+		n.Meter().Refusing(refusing)
+	}
+}
+
+func TestASaturatedNodeIsRelievedThoughItLagsAndOthersRefuseWork(t *testing.T) {
+	s := newSketch(t, fiveRegions(t), 4, policy.Policy{Pin: plan.Rowaa, PinLeader: "genoa"})
+	s.cutInto(48)
+	s.run(20*time.Second, nil)
+	slow := s.node(1)
+	busy := func(n *sketchNode) float64 {
+		if n == slow {
+			return min(float64(len(n.held))/12, 1)
+		}
+		return float64(len(n.held)) / 30
+	}
+	s.refuse(true)
+	s.run(15*time.Second, func() {
+		for _, g := range s.groups {
+			g.applied += 10
+		}
+		for _, n := range s.nodes {
+			n.Meter().Worked(busy(n))
+		}
+		slow.lagging = busy(slow) > 0.9
+	})
+	if busy(slow) > pressed || len(slow.held) < 6 {
+		t.Errorf("a machine of less than half the others' speed has %d of 48 groups", len(slow.held))
+	}
+}
+
+func TestAnOverloadedClusterAddsTheReadersThatSaveWork(t *testing.T) {
+	s, w := loaded(t, "harbourline", workload.Scale{Rate: 0.05, Time: 0.25})
+	s.play(w, func(phase int) { s.refuse(w.Phases[phase].Name == "night") })
+	ship := w.Tables[slices.IndexFunc(w.Tables, func(t *workload.Table) bool { return t.Name == "ship" })]
+	for i, site := range w.Sites {
+		if g := s.groupOf(keyOf(ship, ship.Row(i, 1))); len(g.plan.Readers) < 2 {
+			t.Errorf("the morning's reads of %s's rows go abroad%v", site, s)
+		}
+	}
+}
