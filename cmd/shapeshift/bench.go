@@ -55,6 +55,7 @@ func benchCommand() *cobra.Command {
 	flags.Uint64Var(&f.config.Seed, "seed", 1, "chooses the arrivals, the keys and the hot rows")
 	flags.StringVar(&f.config.Label, "label", "", "the store's name in reports (default: the protocols)")
 	flags.BoolVar(&f.config.AuditAll, "audit-all", false, "check every row at the end (implied by --fault)")
+	flags.BoolVar(&f.config.AuditWritten, "audit-written", false, "read back the rows that this process wrote, at the end")
 	flags.IntVar(&f.groups, "groups", 0, "before loading, split the tables into about this many groups")
 	flags.BoolVar(&f.quiet, "quiet", false, "show no progress")
 	flags.StringVar(&f.cpuProfile, "cpu-profile", "", "write the generator's CPU profile to this file")

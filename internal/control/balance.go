@@ -230,8 +230,9 @@ func (c *Controller) holdings(except []plan.GroupID) (holdings []place.Holding, 
 				unsettled = true
 			default:
 				holdings = append(holdings, place.Holding{
-					Group: h.Group(), Copies: p.Copies, Bytes: h.Usage().TotalBytes, Load: h.work.load,
-					Leading: h.work.leading, Recent: h.moved && c.Clock.Since(h.added) < tenure,
+					Group: h.Group(), Copies: p.Copies, Bytes: h.Usage().TotalBytes,
+					Load: c.balancer.relief(h.work.load), Leading: c.balancer.relief(h.work.leading),
+					Recent: h.moved && c.Clock.Since(h.added) < tenure,
 				})
 			}
 		}

@@ -38,6 +38,15 @@ func (w *workMeter) halve() {
 	w.leading.Work, w.load.Work = w.leading.Work/2, w.load.Work/2
 }
 
+func (b *balancer) pressure() float64 { return 1 + max(b.busy-comfortable, 0)/(1-comfortable) }
+
+// relief returns what giving up a load would take off the node's. Its other work would then count
+// for less too, and a node that did not allow for that would give away twice too much.
+func (b *balancer) relief(l place.Load) place.Load {
+	l.Work *= b.pressure()
+	return l
+}
+
 // weigh brings the load of each copy up to date, and returns the node's.
 func (c *Controller) weigh() place.Load {
 	b := &c.balancer
@@ -45,7 +54,7 @@ func (c *Controller) weigh() place.Load {
 	keep := math.Exp(-seconds / workMemory.Seconds())
 	b.weighed, b.total = c.Clock.Now(), place.Load{}
 	b.busy = keep*b.busy + (1-keep)*c.meter.Busy()
-	pressure := 1 + max(b.busy-comfortable, 0)/(1-comfortable)
+	pressure := b.pressure()
 	for _, share := range c.shares {
 		for _, h := range share {
 			w := &h.work

@@ -28,6 +28,9 @@ type tally struct {
 // audit reads tables in full once the traffic has stopped, and judges every row.
 // Of several load processes, only the first shard of the first site does so.
 func (b *Bench) audit(v *verdict) {
+	if b.cfg.AuditWritten {
+		b.auditWritten(v)
+	}
 	if b.share.Shard != 0 || b.share.Sites[0] != 0 {
 		return
 	}
@@ -47,6 +50,31 @@ func (b *Bench) audit(v *verdict) {
 			_, err := pass()
 			v.audited(t.Name, err)
 		}
+	}
+}
+
+// auditWritten reads back the rows that this process wrote. Only it knows what they should hold, and
+// they may be few of a table that is too large to read.
+func (b *Bench) auditWritten(v *verdict) {
+	const readers = 256
+	for _, t := range b.cfg.Workload.Tables {
+		count, judge := 0, b.oracle.Table(t)
+		written := func(yield func(batch) bool) {
+			for row := range workload.Row(t.Rows()) {
+				if !judge.Written(row) {
+					continue
+				}
+				if count++; !yield(batch{t, row, 1}) {
+					return
+				}
+			}
+		}
+		var reader atomic.Int32
+		err := inParallel(written, readers, func(page batch) error {
+			_, err := b.readPage(page, &reader)
+			return err
+		})
+		v.audited(fmt.Sprintf("%d written rows of %s", count, t.Name), err)
 	}
 }
 

@@ -30,12 +30,13 @@ type Fault struct {
 
 // Config describes a benchmark. Only Workload and Nodes are required.
 type Config struct {
-	Workload *workload.Workload
-	Nodes    []cluster.Node
-	Label    string // names the store in reports
-	Seed     uint64
-	Faults   []Fault
-	AuditAll bool // at the end read every table in full, not only those of money
+	Workload     *workload.Workload
+	Nodes        []cluster.Node
+	Label        string // names the store in reports
+	Seed         uint64
+	Faults       []Fault
+	AuditAll     bool // at the end read every table in full, not only those of money
+	AuditWritten bool // at the end read back the rows that this process wrote
 
 	// These divide the work among several load processes.
 	Sites         []string  // whose clients this one plays; all if empty

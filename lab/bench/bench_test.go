@@ -241,6 +241,19 @@ func TestEveryKindOfLieIsCaught(t *testing.T) {
 	}
 }
 
+func TestReadingBackWhatWasWrittenFindsADroppedWrite(t *testing.T) {
+	store := newFakeStore()
+	address, _ := store.serve(t)
+	cfg := config(t, []string{put}, address)
+	cfg.AuditWritten = true
+	run := playAfter(t, cfg, func(*Bench) {
+		store.with(func(f *fakeStore) { f.beforeWrite = func(r *pb.TxnRequest) error { r.Success = nil; return nil } })
+	})
+	if run.Checks.Wrong[string(oracle.Stale)] == 0 {
+		t.Errorf("got %+v", run.Checks)
+	}
+}
+
 func TestOnlyWritesThatWereNotAppliedAreRetried(t *testing.T) {
 	store := newFakeStore()
 	address, _ := store.serve(t)

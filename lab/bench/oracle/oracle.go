@@ -78,6 +78,7 @@ func New(tables []*workload.Table, alone bool) *Oracle {
 		name.Write([]byte(t.Name))
 		o.tables = append(o.tables, &Table{
 			Table: t, oracle: o, salt: name.Sum64(), floors: make([]atomic.Uint64, t.Rows()),
+			written: make([]atomic.Uint64, t.Rows()/64+1),
 		})
 	}
 	return o
@@ -101,9 +102,10 @@ func (o *Oracle) Table(t *workload.Table) *Table { return o.tables[t.Index] }
 // Table judges the answers about one table.
 type Table struct {
 	*workload.Table
-	oracle *Oracle
-	salt   uint64
-	floors []atomic.Uint64 // of Floor, by row; each only rises
+	oracle  *Oracle
+	salt    uint64
+	floors  []atomic.Uint64 // of Floor, by row; each only rises
+	written []atomic.Uint64 // a bit for each row of which this process has had a write acknowledged
 }
 
 // ValueBytes is the size of the table's values.
@@ -170,6 +172,7 @@ func (t *Table) Acknowledged(row workload.Row, before Floor, id WriteID, revisio
 	if fate := t.oracle.ledger.decide(id, revision); fate != revision && fate != forgotten {
 		return t.Wrong(BadRevision, row, "a write acknowledged at %d was read at %d", revision, fate)
 	}
+	t.written[row/64].Or(1 << (row % 64))
 	written := floorOf(revision, id)
 	latest := t.raise(row, written)
 	if latest != written && latest.revision() == revision {
@@ -182,6 +185,9 @@ func (t *Table) Acknowledged(row workload.Row, before Floor, id WriteID, revisio
 	}
 	return nil
 }
+
+// Written reports whether this process has had a write of a row acknowledged.
+func (t *Table) Written(row workload.Row) bool { return t.written[row/64].Load()&(1<<(row%64)) != 0 }
 
 // Wrong describes a wrong answer about a row.
 func (t *Table) Wrong(kind Kind, row workload.Row, format string, args ...any) error {
