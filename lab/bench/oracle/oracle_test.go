@@ -19,7 +19,7 @@ func oneRow(t *testing.T, alone bool) (*Oracle, *Table) {
 		t.Fatal(err)
 	}
 	o := &Oracle{alone: alone, ledger: newLedger(4)}
-	return o, &Table{Table: w.Tables[0], oracle: o, floors: make([]atomic.Uint64, 1)}
+	return o, &Table{Table: w.Tables[0], oracle: o, floors: make([]atomic.Uint64, 1), written: make([]atomic.Uint64, 1)}
 }
 
 func read(table *Table, before Floor, id WriteID, revision int64) error {
