@@ -80,7 +80,7 @@ func (c *Controller) balance(own place.Load, nodes plan.Nodes) {
 		return
 	}
 	halved := c.halveCrowded(meanWork)
-	giver := place.Giver{Node: c.Self, Load: own, Budget: budget, Giving: len(b.gifts) > 0}
+	giver := place.Giver{Node: c.Self, Load: own, Budget: budget, Giving: len(b.gifts) > 0 || urgent}
 	giver.Busy = c.meter.Busy() > 0.5
 	unsettled := false
 	giver.Holdings = func() (holdings []place.Holding) {

@@ -16,9 +16,9 @@ const (
 
 	workMemory = 2 * time.Second
 
-	// Work counts for more on a loop that is busier than this, and double on one that never rests.
+	// Work counts for more on a loop that is busier than comfortable, and double for each further share.
 	// Machines differ, and so do requests: only the loop itself shows that its node has too much.
-	comfortable = 0.6
+	comfortable, doubling = 0.6, 0.22
 )
 
 // A workMeter measures what a copy asks of its node.
@@ -38,12 +38,12 @@ func (w *workMeter) halve() {
 	w.leading.Work, w.load.Work = w.leading.Work/2, w.load.Work/2
 }
 
-func (b *balancer) pressure() float64 { return 1 + max(b.busy-comfortable, 0)/(1-comfortable) }
+func (b *balancer) pressure() float64 { return math.Exp2(max(b.busy-comfortable, 0) / doubling) }
 
 // relief returns what giving up a load would take off the node's. Its other work would then count
 // for less too, and a node that did not allow for that would give away twice too much.
 func (b *balancer) relief(l place.Load) place.Load {
-	l.Work *= b.pressure()
+	l.Work *= min(b.pressure(), 2)
 	return l
 }
 
