@@ -23,8 +23,21 @@ func (c *Controller) led(group plan.GroupID) (*Held, *situation, bool) {
 	return h, at, ok && at.choice.Leader >= 0
 }
 
-// Waits sums up a group that this node leads.
+// Waits sums up a group that this node leads. However many dashboards ask, it is worked out no more
+// often than the group is steered.
 func (c *Controller) Waits(group plan.GroupID) wire.Waits {
+	h := c.held[group]
+	if h == nil || h.Leader() != c.Self {
+		return wire.Waits{}
+	}
+	s := c.steering(h)
+	if s.summedAt == 0 || c.Clock.Since(s.summedAt) >= c.betweenLooks() {
+		s.summary, s.summedAt = c.sumUp(group), c.Clock.Now()
+	}
+	return s.summary
+}
+
+func (c *Controller) sumUp(group plan.GroupID) wire.Waits {
 	h, at, ok := c.led(group)
 	if !ok {
 		return wire.Waits{}

@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/model"
 	"github.com/shapeshift-kv/shapeshift/internal/observe"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
 
 const (
@@ -56,6 +57,9 @@ type steered struct {
 	ledger   decide.Ledger
 	standing decide.Standing // of the best other plan, at the last step
 	last     *trial          // the last switch
+
+	summary  wire.Waits
+	summedAt clock.Instant
 
 	awaiting clock.Instant // since when the voters have not been the goal's
 	moves    place.Moves
@@ -121,10 +125,13 @@ func (at *situation) predict(c model.Choice) model.Flows {
 	return waits
 }
 
+// betweenLooks returns the least time between two looks at one group.
+func (c *Controller) betweenLooks() time.Duration { return time.Duration(c.leading) * lookEvery }
+
 // steer takes one look at a group.
 func (c *Controller) steer(h *Held) {
 	s, now := h.steered, c.Clock.Now()
-	if now.Sub(s.looked) < time.Duration(c.leading)*lookEvery {
+	if now.Sub(s.looked) < c.betweenLooks() {
 		return
 	}
 	if c.switches.full() && s.changes == c.changes { // what a failure calls for does not wait its turn
