@@ -3,11 +3,13 @@ package faults
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -28,7 +30,15 @@ const (
 
 var keys = chaos.Keys{Prefix: "story/"}
 
-func TestMain(m *testing.M) { labtest.Main(m) }
+// coresPerStory leaves some slack: a story of ten nodes keeps one core busy, and more as they restart.
+const coresPerStory = 2
+
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", fmt.Sprint(max(1, runtime.GOMAXPROCS(0)/coresPerStory))); err != nil {
+		panic(err)
+	}
+	labtest.Main(m) // which parses the command line, so -parallel still counts
+}
 
 // A story is the five regions, with a group under each protocol and the rest left to the controller.
 type story struct {
