@@ -144,7 +144,6 @@ func (s *stalls) end() { s.nanoseconds.Add(int64(time.Since(s.since))) }
 // Metrics describes a store's load. Counts are since it was opened.
 type Metrics struct {
 	DiskBytes           int64
-	MemtableBytes       int64
 	CompactionDebtBytes int64 // what compaction must still rewrite to catch up
 	WrittenBytes        int64 // by flushes and compactions, but not by the rewriting of blob files
 	ReadAmplification   int   // the most tables that a read may have to consult
@@ -171,7 +170,6 @@ func (s *Store) Metrics() Metrics {
 	return Metrics{
 		// Pebble counts as local only the blob files that it has made since it was opened.
 		DiskBytes:           int64(m.DiskSpaceUsage() - m.BlobFiles.Local.LiveSize + m.BlobFiles.LiveSize),
-		MemtableBytes:       int64(m.MemTable.Size + m.MemTable.ZombieSize),
 		CompactionDebtBytes: int64(m.Compact.EstimatedDebt),
 		WrittenBytes:        int64(written),
 		ReadAmplification:   m.ReadAmp(),

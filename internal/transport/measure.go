@@ -83,21 +83,16 @@ func (b *baseline) min() time.Duration {
 }
 
 const (
-	rttPeriod  = 100 * time.Millisecond
-	ratePeriod = 500 * time.Millisecond
-	meterLife  = 2 * time.Second // a reading older than this says nothing of the present
+	rttPeriod = 100 * time.Millisecond
+	meterLife = 2 * time.Second // a reading older than this says nothing of the present
 )
 
-// A meter tracks a link's present round trip and delivery rate.
+// A meter tracks a link's present round trip.
 type meter struct {
 	// The least round trips in this period and the one before. A queue delays every sample, and
 	// a busy scheduler only some.
 	least, leastBefore time.Duration
 	leastSince         time.Duration
-
-	rate      float64 // bytes a second, over the last whole period
-	delivered int
-	rateSince time.Duration
 }
 
 func (m *meter) observe(now, rtt time.Duration) {
@@ -111,21 +106,10 @@ func (m *meter) observe(now, rtt time.Duration) {
 	}
 }
 
-func (m *meter) deliver(now time.Duration, bytes int) {
-	m.delivered += bytes
-	if age := now - m.rateSince; age >= ratePeriod {
-		m.rate = float64(m.delivered) / age.Seconds()
-		m.delivered, m.rateSince = 0, now
+// read returns zero if the link has been quiet.
+func (m *meter) read(now time.Duration) time.Duration {
+	if now-m.leastSince > meterLife {
+		return 0
 	}
-}
-
-// read returns zeros if the link has been quiet.
-func (m *meter) read(now time.Duration) (rtt time.Duration, rate float64) {
-	if now-m.leastSince <= meterLife {
-		rtt = min(m.least, m.leastBefore)
-	}
-	if now-m.rateSince <= meterLife {
-		rate = m.rate
-	}
-	return rtt, rate
+	return min(m.least, m.leastBefore)
 }

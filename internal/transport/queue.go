@@ -124,16 +124,6 @@ func (q *queue) discard(s *segment, unwritten int) {
 	s.recycle()
 }
 
-// wait returns the age of the oldest segment, or zero.
-func (q *queue) wait(now time.Duration) time.Duration {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.head == nil {
-		return 0
-	}
-	return max(0, now-q.head.born)
-}
-
 func appendFrame(buf []byte, v codec.Value) []byte {
 	start := len(buf)
 	buf = codec.Append(append(buf, 0, 0, 0, 0), v)

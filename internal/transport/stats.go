@@ -24,11 +24,7 @@ type LaneStats struct {
 	Dropped        int64 // total packets given up unwritten; those lost with a connection are not known
 	Queued         int   // bytes
 
-	// A packet sent now would take about Wait + Delay longer than on an idle path. Bulk keeps its
-	// Delay low by design, so there a full link shows in Wait.
-	Wait  time.Duration // how long the oldest queued packet has been waiting here
 	Delay time.Duration // the present round trip less BaseRTT; zero if the lane is quiet
-	Rate  float64       // bytes a second that the peer has lately acknowledged
 }
 
 // Stats describes each peer that there has been traffic for, in order of ID.
@@ -50,7 +46,7 @@ func (p *peer) stats() PeerStats {
 	stats := PeerStats{ID: p.id, Site: p.member.Load().Site, BaseRTT: p.base.min()}
 	for lane, l := range p.links {
 		connected := l.connected.Load()
-		rtt, rate := l.meter.read(at)
+		rtt := l.meter.read(at)
 		if connected && l.flight.outstanding() > 0 {
 			// A queue that grows fast shows here a round trip before it shows in the samples.
 			rtt = max(rtt, at-l.flight.writes[0].at-2*lateAckAfter)
@@ -61,9 +57,7 @@ func (p *peer) stats() PeerStats {
 			Received:  p.received[lane].Load(),
 			Dropped:   l.queue.dropped.Load(),
 			Queued:    int(l.queue.bytes.Load()),
-			Wait:      l.queue.wait(at),
 			Delay:     max(0, rtt-stats.BaseRTT),
-			Rate:      rate,
 		}
 	}
 	return stats

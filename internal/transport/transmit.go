@@ -205,7 +205,6 @@ func (tx *transmitter) acknowledge(ack uint64) bool {
 	if !ok {
 		return false
 	}
-	tx.meter.deliver(at, bytes)
 	if bytes > 0 && ack&ackLate == 0 {
 		rtt := at - written
 		tx.peer.base.observe(at, rtt)
