@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime/pprof"
 	"strconv"
 	"strings"
 	"time"
@@ -25,7 +24,7 @@ type benchFlags struct {
 	output reportFlags
 
 	clusterFile, dir, protocols string
-	shard, startAt, cpuProfile  string
+	shard, startAt              string
 	faults                      []string
 	groups                      int
 	loadOnly, quiet             bool
@@ -58,7 +57,6 @@ func benchCommand() *cobra.Command {
 	flags.BoolVar(&f.config.AuditWritten, "audit-written", false, "read back the rows that this process wrote, at the end")
 	flags.IntVar(&f.groups, "groups", 0, "before loading, split the tables into about this many groups")
 	flags.BoolVar(&f.quiet, "quiet", false, "show no progress")
-	flags.StringVar(&f.cpuProfile, "cpu-profile", "", "write the generator's CPU profile to this file")
 	f.output.register(cmd)
 
 	flags.StringVar(&f.protocols, "protocols", "", "own lab: some of rowaa,quorum,owner,subset (default all)")
@@ -178,23 +176,12 @@ func (f *benchFlags) measure(cmd *cobra.Command) (*report.Run, error) {
 	}
 	defer b.Close()
 	if f.groups > 0 {
-		if err := b.Cut(cmd.Context(), f.groups); err != nil {
+		if err := b.Split(cmd.Context(), f.groups); err != nil {
 			return nil, err
 		}
 	}
 	if err := b.Load(); err != nil || f.loadOnly {
 		return nil, err
-	}
-	if f.cpuProfile != "" {
-		file, err := os.Create(f.cpuProfile)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		if err := pprof.StartCPUProfile(file); err != nil {
-			return nil, err
-		}
-		defer pprof.StopCPUProfile()
 	}
 	return b.Play(cmd.Context())
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shapeshift-kv/shapeshift/lab/bench/observe"
+	"github.com/shapeshift-kv/shapeshift/lab/bench/watch"
 	"github.com/shapeshift-kv/shapeshift/lab/cluster"
 )
 
@@ -23,13 +23,13 @@ func benchSurveyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			var targets []observe.Target
+			var targets []watch.Target
 			for _, n := range file.Nodes {
 				if len(sites) == 0 || slices.Contains(sites, n.Site) {
-					targets = append(targets, observe.Target{Name: n.Name, Site: n.Site, Admin: n.Admin})
+					targets = append(targets, watch.Target{Name: n.Name, Site: n.Site, Admin: n.Admin})
 				}
 			}
-			return observe.Survey(cmd.Context(), targets, over, cmd.OutOrStdout())
+			return watch.Survey(cmd.Context(), targets, over, cmd.OutOrStdout())
 		},
 	}
 	cmd.Flags().StringVar(&path, "cluster", cluster.FileName, "the file that lists the nodes")

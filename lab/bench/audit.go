@@ -117,8 +117,8 @@ func (b *Bench) readTable(t *workload.Table, read *atomic.Int64) (tally, error) 
 		}
 	}
 	err := inParallel(pages, auditReaders, func(page batch) error {
-		s, err := b.readPage(page, &reader)
-		for _, r := range s.rows {
+		e, err := b.readPage(page, &reader)
+		for _, r := range e.rows {
 			money.Add(int64(r.balance))
 			revisions.Add(uint64(r.revision))
 		}
@@ -128,14 +128,14 @@ func (b *Bench) readTable(t *workload.Table, read *atomic.Int64) (tally, error) 
 	return tally{money.Load(), revisions.Load()}, err
 }
 
-func (b *Bench) readPage(page batch, reader *atomic.Int32) (*session, error) {
+func (b *Bench) readPage(page batch, reader *atomic.Int32) (*exchange, error) {
 	for {
 		turn := reader.Load()
-		s := &session{oracle: b.oracle, site: b.clients[b.share.Sites[turn]]}
-		s.begin(page.table, page.rows(), time.Now().Add(report.FailedWait))
-		err := s.readRange()
+		e := &exchange{oracle: b.oracle, site: b.clients[b.share.Sites[turn]]}
+		e.begin(page.table, page.rows(), time.Now().Add(report.FailedWait))
+		err := e.readRange()
 		if err == nil || asWrong(err) != nil || int(turn) == len(b.share.Sites)-1 {
-			return s, err
+			return e, err
 		}
 		reader.CompareAndSwap(turn, turn+1)
 	}

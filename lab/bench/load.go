@@ -103,15 +103,15 @@ func (b *Bench) ownBatches(site int) iter.Seq[batch] {
 // of its own, so the oracle accepts either. Only a first attempt that landed after transfers began
 // could do harm, and that would show as a changed total.
 func (b *Bench) loadBatch(site int, batch batch) error {
-	s := session{oracle: b.oracle, site: b.clients[site]}
-	s.begin(batch.table, batch.rows(), time.Now().Add(batchPatience))
-	_, err := s.write(false)
-	for errors.Is(err, client.ErrUnknownOutcome) && time.Now().Before(s.deadline) {
+	e := exchange{oracle: b.oracle, site: b.clients[site]}
+	e.begin(batch.table, batch.rows(), time.Now().Add(batchPatience))
+	_, err := e.write(false)
+	for errors.Is(err, client.ErrUnknownOutcome) && time.Now().Before(e.deadline) {
 		time.Sleep(reloadPause)
-		_, err = s.write(false)
+		_, err = e.write(false)
 	}
 	if err != nil {
-		return fmt.Errorf("loading %s: %w", s.rows[0].key, err)
+		return fmt.Errorf("loading %s: %w", e.rows[0].key, err)
 	}
 	return nil
 }

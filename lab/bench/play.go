@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/lab/bench/observe"
+	"github.com/shapeshift-kv/shapeshift/lab/bench/watch"
 	"github.com/shapeshift-kv/shapeshift/lab/report"
 	"github.com/shapeshift-kv/shapeshift/lab/workload"
 )
@@ -39,7 +39,7 @@ type play struct {
 	crews     []*crew     // by site; nil outside the share
 	recorders []*recorder // likewise
 	verdict   *verdict
-	observer  *observe.Observer
+	watcher   *watch.Watcher
 	phase     atomic.Int32 // of the operation released last
 }
 
@@ -57,16 +57,16 @@ func (b *Bench) Play(ctx context.Context) (*report.Run, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer p.observer.Close()
+	defer p.watcher.Close()
 	run := p.describe()
 	cpuBefore, _ := processUsage()
 	retriesBefore := b.retries()
 
 	var background sync.WaitGroup
-	background.Go(func() { p.observer.Poll(ctx) })
+	background.Go(func() { p.watcher.Poll(ctx) })
 	background.Go(func() { run.Faults = p.injectFaults() })
-	stopPolling := every(pollInterval, func() { p.observer.Poll(ctx) })
-	stopProgress := b.showProgress(p.glimpser())
+	stopPolling := every(pollInterval, func() { p.watcher.Poll(ctx) })
+	stopProgress := b.showProgress(p.progress())
 	p.pace(arrivals, alarm)
 	for _, site := range b.share.Sites {
 		p.crews[site].finish()
@@ -75,12 +75,12 @@ func (b *Bench) Play(ctx context.Context) (*report.Run, error) {
 	stopProgress()
 	stopPolling()
 	background.Wait()
-	p.observer.Poll(ctx)
+	p.watcher.Poll(ctx)
 
 	cpu, peak := processUsage()
 	run.Generator.CPUSeconds, run.Generator.PeakBytes = (cpu - cpuBefore).Seconds(), peak
 	run.Generator.Retries = b.retries() - retriesBefore
-	run.Cluster = p.observer.Result()
+	run.Cluster = p.watcher.Result()
 	if ctx.Err() == nil {
 		b.audit(p.verdict)
 	}
@@ -102,17 +102,17 @@ func (b *Bench) newPlay(ctx context.Context) (*play, error) {
 		}
 		p.start = p.start.Add(wait) // unlike StartAt, this has a monotonic reading
 	}
-	var targets []observe.Target
+	var targets []watch.Target
 	for _, site := range b.share.Sites {
 		p.recorders[site] = newRecorder(w.Sites[site], w.Phases)
 		p.crews[site] = &crew{newWorker: func() func(workload.Arrival) { return p.newWorker(site) }}
 		for _, n := range b.cfg.Nodes {
 			if n.Site == w.Sites[site] && n.Admin != "" && b.share.Shard == 0 {
-				targets = append(targets, observe.Target{Name: n.Name, Site: n.Site, Admin: n.Admin})
+				targets = append(targets, watch.Target{Name: n.Name, Site: n.Site, Admin: n.Admin})
 			}
 		}
 	}
-	p.observer = observe.New(targets, p.start)
+	p.watcher = watch.New(targets, p.start)
 	return p, p.sleepUntil(0)
 }
 
@@ -157,7 +157,7 @@ func (p *play) wake(alarm *alarm, due, lastWoke time.Duration) time.Duration {
 }
 
 func (p *play) newWorker(site int) func(workload.Arrival) {
-	s := &session{oracle: p.oracle, site: p.clients[site]}
+	e := &exchange{oracle: p.oracle, site: p.clients[site]}
 	source := rand.NewPCG(0, 0)
 	rng := rand.New(source)
 	var rows []workload.Row
@@ -169,9 +169,9 @@ func (p *play) newWorker(site int) func(workload.Arrival) {
 		}
 		source.Seed(a.Seed, uint64(a.Due))
 		rows = a.Flow.Keys.Draw(rows, rng)
-		s.begin(a.Flow.Stream.Table, rows, p.start.Add(a.Due+report.FailedWait))
+		e.begin(a.Flow.Stream.Table, rows, p.start.Add(a.Due+report.FailedWait))
 		var err error
-		o.conflicts, err = s.perform(a.Flow.Stream.Op, 1+rng.Int32N(maxPayment))
+		o.conflicts, err = e.perform(a.Flow.Stream.Op, 1+rng.Int32N(maxPayment))
 		p.finish(o, err)
 	}
 }
@@ -211,8 +211,8 @@ func (p *play) injectFaults() []report.Fault {
 	return done
 }
 
-// glimpser returns a function that describes the time since it was last called.
-func (p *play) glimpser() func() Progress {
+// progress returns a function that describes the time since it was last called.
+func (p *play) progress() func() Progress {
 	var (
 		last     time.Duration
 		failures int64
@@ -231,7 +231,7 @@ func (p *play) glimpser() func() Progress {
 		g.Recent = all.Stats()
 		g.Rate = float64(g.Recent.Count) / (g.Elapsed - last).Seconds()
 		g.Failures = failures + g.Recent.Failures
-		g.Groups, g.Switches = p.observer.Latest()
+		g.Groups, g.Switches = p.watcher.Latest()
 		last, failures = g.Elapsed, g.Failures
 		return g
 	}

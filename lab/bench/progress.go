@@ -17,7 +17,7 @@ const (
 	Auditing Stage = "auditing"
 )
 
-// Progress is a glimpse of a running benchmark.
+// Progress describes a running benchmark.
 type Progress struct {
 	Stage   Stage
 	Elapsed time.Duration // in this stage
@@ -50,11 +50,11 @@ func (p Progress) String() string {
 }
 
 // showProgress reports until stop is called.
-func (b *Bench) showProgress(glimpse func() Progress) (stop func()) {
+func (b *Bench) showProgress(latest func() Progress) (stop func()) {
 	if b.cfg.OnProgress == nil {
 		return func() {}
 	}
-	return every(b.cfg.ProgressInterval, func() { b.cfg.OnProgress(glimpse()) })
+	return every(b.cfg.ProgressInterval, func() { b.cfg.OnProgress(latest()) })
 }
 
 // every calls do at intervals until stop is called, which waits for a call in progress.

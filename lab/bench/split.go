@@ -14,16 +14,16 @@ import (
 )
 
 const (
-	cutsInFlight = 256
+	splitsInFlight = 256
 	// Groups are born on their parents' nodes. Until there are so many for each node, they are given
 	// time to spread, as they would while real data grew.
 	groupsPerNode  = 6
 	spreadPatience = 2 * time.Minute
 )
 
-// Cut splits the tables into about so many groups, of equal size. That lets a little data stand for a
+// Split divides the tables into about so many groups, of equal size. That lets a little data stand for a
 // great deal, or a great deal be loaded into many nodes at once.
-func (b *Bench) Cut(ctx context.Context, groups int) error {
+func (b *Bench) Split(ctx context.Context, groups int) error {
 	nodes := b.cfg.Nodes
 	if nodes[0].Admin == "" {
 		return errors.New("--groups needs the nodes' admin addresses; add them to the cluster file")
@@ -32,7 +32,7 @@ func (b *Bench) Cut(ctx context.Context, groups int) error {
 	for round := [][]admin.Key{bounds(b.cfg.Workload.Tables, groups)}; len(round) > 0; {
 		var next [][]admin.Key
 		splits, splitting := errgroup.WithContext(ctx)
-		splits.SetLimit(cutsInFlight)
+		splits.SetLimit(splitsInFlight)
 		for i, keys := range round {
 			if len(keys) == 0 {
 				continue

@@ -1,4 +1,4 @@
-package observe
+package watch
 
 import (
 	"context"
@@ -60,7 +60,7 @@ type scrape struct {
 	at       time.Time
 }
 
-func (o *Observer) scrapeAll(ctx context.Context) []scrape {
+func (o *Watcher) scrapeAll(ctx context.Context) []scrape {
 	scrapes := make([]scrape, len(o.nodes))
 	var polls errgroup.Group
 	polls.SetLimit(4 * maxConcurrent)

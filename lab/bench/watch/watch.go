@@ -1,7 +1,7 @@
-// Package observe watches a cluster's admin addresses during a benchmark: CPU, memory, bytes between
+// Package watch polls a cluster's admin addresses during a benchmark: CPU, memory, bytes between
 // sites, groups and switches. It is best effort. A node that is down, or a store that has no such
 // pages, only leaves gaps.
-package observe
+package watch
 
 import (
 	"cmp"
@@ -35,8 +35,8 @@ type Target struct {
 	Name, Site, Admin string
 }
 
-// Observer accumulates what it sees in successive polls. It is safe for concurrent use.
-type Observer struct {
+// Watcher accumulates what it sees in successive polls. It is safe for concurrent use.
+type Watcher struct {
 	start time.Time
 	http  *http.Client
 
@@ -76,40 +76,40 @@ func (c *counter) sample(value float64, restarted bool) {
 	c.last, c.known = value, true
 }
 
-// New makes an observer for a run that begins at start. Usage is counted from the first poll.
-func New(targets []Target, start time.Time) *Observer {
-	o := &Observer{
+// New makes a watcher for a run that begins at start. Usage is counted from the first poll.
+func New(targets []Target, start time.Time) *Watcher {
+	w := &Watcher{
 		start:    start,
 		http:     &http.Client{Timeout: requestTimeout, Transport: &http.Transport{DisableCompression: true}},
 		switches: map[switchID]report.Switch{},
 	}
 	for _, t := range targets {
-		o.nodes = append(o.nodes, &node{Target: t})
+		w.nodes = append(w.nodes, &node{Target: t})
 	}
-	return o
+	return w
 }
 
-// Close drops the observer's connections.
-func (o *Observer) Close() { o.http.CloseIdleConnections() }
+// Close drops the watcher's connections.
+func (w *Watcher) Close() { w.http.CloseIdleConnections() }
 
 // Poll asks every node once.
-func (o *Observer) Poll(ctx context.Context) {
+func (w *Watcher) Poll(ctx context.Context) {
 	var polls errgroup.Group
 	polls.SetLimit(maxConcurrent)
-	polls.Go(func() error { return o.pollGroups(ctx) })
-	for _, n := range o.nodes {
-		polls.Go(func() error { return o.get(ctx, n, "/metrics", o.readMetrics) })
-		polls.Go(func() error { return o.get(ctx, n, "/api/switches", o.readSwitches) })
+	polls.Go(func() error { return w.pollGroups(ctx) })
+	for _, n := range w.nodes {
+		polls.Go(func() error { return w.get(ctx, n, "/metrics", w.readMetrics) })
+		polls.Go(func() error { return w.get(ctx, n, "/api/switches", w.readSwitches) })
 	}
 	_ = polls.Wait() // a failed poll is a gap, not an error
 }
 
-func (o *Observer) get(ctx context.Context, n *node, path string, read func(*node, io.Reader) error) error {
+func (w *Watcher) get(ctx context.Context, n *node, path string, read func(*node, io.Reader) error) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.Admin+path, nil)
 	if err != nil {
 		return err
 	}
-	response, err := o.http.Do(request)
+	response, err := w.http.Do(request)
 	if err != nil {
 		return err
 	}
@@ -120,7 +120,7 @@ func (o *Observer) get(ctx context.Context, n *node, path string, read func(*nod
 	return read(n, response.Body)
 }
 
-func (o *Observer) readMetrics(n *node, body io.Reader) error {
+func (w *Watcher) readMetrics(n *node, body io.Reader) error {
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(body)
 	if err != nil {
@@ -136,8 +136,8 @@ func (o *Observer) readMetrics(n *node, body io.Reader) error {
 		}
 		return total
 	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	startedAt := sum("process_start_time_seconds")
 	restarted := startedAt > n.startedAt+1
 	n.startedAt = startedAt
@@ -147,41 +147,41 @@ func (o *Observer) readMetrics(n *node, body io.Reader) error {
 	return nil
 }
 
-func (o *Observer) readSwitches(_ *node, body io.Reader) error {
+func (w *Watcher) readSwitches(_ *node, body io.Reader) error {
 	var switches []report.Switch
 	if err := json.NewDecoder(body).Decode(&switches); err != nil {
 		return err
 	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	for _, s := range switches {
 		// A later poll replaces an earlier, since the wait after a switch is measured some time after it.
-		if s.At = s.Time.Sub(o.start).Seconds(); s.At >= 0 {
-			o.switches[switchID{s.Group, s.Time.UnixNano()}] = s
+		if s.At = s.Time.Sub(w.start).Seconds(); s.At >= 0 {
+			w.switches[switchID{s.Group, s.Time.UnixNano()}] = s
 		}
 	}
 	return nil
 }
 
-func (o *Observer) pollGroups(ctx context.Context) (err error) {
-	for range min(censusAttempts, len(o.nodes)) {
-		o.mu.Lock()
-		informer, due := o.informer, o.censusDue
-		o.mu.Unlock()
+func (w *Watcher) pollGroups(ctx context.Context) (err error) {
+	for range min(censusAttempts, len(w.nodes)) {
+		w.mu.Lock()
+		informer, due := w.informer, w.censusDue
+		w.mu.Unlock()
 		if time.Now().Before(due) {
 			return nil
 		}
-		if err = o.get(ctx, o.nodes[informer], "/api/groups", o.readGroups); err == nil {
+		if err = w.get(ctx, w.nodes[informer], "/api/groups", w.readGroups); err == nil {
 			return nil
 		}
-		o.mu.Lock()
-		o.informer = (informer + 1) % len(o.nodes)
-		o.mu.Unlock()
+		w.mu.Lock()
+		w.informer = (informer + 1) % len(w.nodes)
+		w.mu.Unlock()
 	}
 	return err
 }
 
-func (o *Observer) readGroups(_ *node, body io.Reader) error {
+func (w *Watcher) readGroups(_ *node, body io.Reader) error {
 	var groups []struct {
 		Protocol string `json:"protocol"`
 		report.Prediction
@@ -189,43 +189,43 @@ func (o *Observer) readGroups(_ *node, body io.Reader) error {
 	if err := json.NewDecoder(body).Decode(&groups); err != nil {
 		return err
 	}
-	census := report.Census{At: time.Since(o.start).Seconds(), Protocols: map[string]int{}}
+	census := report.Census{At: time.Since(w.start).Seconds(), Protocols: map[string]int{}}
 	var predictions []report.Prediction
 	for _, g := range groups {
 		census.Protocols[g.Protocol]++
 		predictions = append(predictions, g.Prediction)
 	}
 	census.Model = report.CompareModel(predictions)
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.census = append(o.census, census)
-	o.censusDue = time.Now().Add(time.Duration(max(len(groups)-fewGroups, 0)) * restPerGroup)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.census = append(w.census, census)
+	w.censusDue = time.Now().Add(time.Duration(max(len(groups)-fewGroups, 0)) * restPerGroup)
 	return nil
 }
 
 // Latest returns the last count of groups by protocol, or nil, and the number of switches so far.
-func (o *Observer) Latest() (protocols map[string]int, switches int) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if len(o.census) > 0 {
-		protocols = o.census[len(o.census)-1].Protocols
+func (w *Watcher) Latest() (protocols map[string]int, switches int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.census) > 0 {
+		protocols = w.census[len(w.census)-1].Protocols
 	}
-	return protocols, len(o.switches)
+	return protocols, len(w.switches)
 }
 
 // Result returns all that has been seen.
-func (o *Observer) Result() report.Cluster {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	c := report.Cluster{Census: slices.Clone(o.census)}
-	for _, n := range o.nodes {
+func (w *Watcher) Result() report.Cluster {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	c := report.Cluster{Census: slices.Clone(w.census)}
+	for _, n := range w.nodes {
 		if n.cpu.known {
 			c.Nodes = append(c.Nodes, report.Node{
 				Name: n.Name, CPUSeconds: n.cpu.total, PeakBytes: n.peakBytes, CrossSiteBytes: n.crossSite.total,
 			})
 		}
 	}
-	for _, s := range o.switches {
+	for _, s := range w.switches {
 		c.Switches = append(c.Switches, s)
 	}
 	slices.SortFunc(c.Switches, func(a, b report.Switch) int { return cmp.Compare(a.At, b.At) })

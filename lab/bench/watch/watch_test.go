@@ -1,4 +1,4 @@
-package observe
+package watch
 
 import (
 	"fmt"
