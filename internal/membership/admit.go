@@ -49,8 +49,8 @@ func Validate(m roster.Member) error {
 
 // admit gives a node a new ID, and in the same transaction removes any member of the same name.
 // Asking again with the same token gives the same ID.
-func (d Door) admit(ctx context.Context, q question) (plan.NodeID, error) {
-	g, m := Registry{d.Node}, q.Member
+func (r Reception) admit(ctx context.Context, q question) (plan.NodeID, error) {
+	g, m := Registry{r.Node}, q.Member
 	if err := Validate(m); err != nil {
 		return 0, err
 	}
@@ -72,7 +72,7 @@ func (d Door) admit(ctx context.Context, q question) (plan.NodeID, error) {
 			if err != nil {
 				return 0, err
 			}
-			if refusal := d.checkReplaceable(ctx, old, q); refusal != nil {
+			if refusal := r.checkReplaceable(ctx, old, q); refusal != nil {
 				// The holder may have been removed between the two reads, by this request sent another way.
 				if again, err := g.get(ctx, namePrefix+m.Name, &held); err != nil || again == heldAt {
 					return 0, cmp.Or(err, refusal)
@@ -96,7 +96,7 @@ func (d Door) admit(ctx context.Context, q question) (plan.NodeID, error) {
 }
 
 // checkReplaceable calls the name's holder, since this node may have no other dealings with it.
-func (d Door) checkReplaceable(ctx context.Context, old roster.Member, q question) error {
+func (r Reception) checkReplaceable(ctx context.Context, old roster.Member, q question) error {
 	switch {
 	case old.Standing == roster.Removed && q.Former != 0:
 		return ErrRemoved
@@ -105,7 +105,7 @@ func (d Door) checkReplaceable(ctx context.Context, old roster.Member, q questio
 	}
 	ctx, cancel := context.WithTimeout(ctx, holderPatience)
 	defer cancel()
-	if a, _ := d.Call.ask(ctx, old.Peer, question{Cluster: d.Cluster}); a.ID == old.ID || d.Node.Self() == old.ID {
+	if a, _ := r.Call.ask(ctx, old.Peer, question{Cluster: r.Cluster}); a.ID == old.ID || r.Node.Self() == old.ID {
 		return refuse("a node named %s is running at %s; stop it, or give this one another --name",
 			old.Name, old.Peer)
 	}

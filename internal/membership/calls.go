@@ -65,35 +65,35 @@ func (a *answer) Code(c *codec.Coder) {
 	c.Require(a.Verdict != granted || a.Roster != nil)
 }
 
-// A Door is a node as those outside its cluster find it.
-type Door struct {
+// A Reception is a node as those outside its cluster find it.
+type Reception struct {
 	Cluster uint64 // zero if it has none
 	Node    Node   // nil while it is not running
 	Call    Caller
 }
 
 // Answer serves another node's call. An error tells the caller to try again.
-func (d Door) Answer(ctx context.Context, request []byte) ([]byte, error) {
+func (r Reception) Answer(ctx context.Context, request []byte) ([]byte, error) {
 	var q question
 	if err := codec.Unmarshal(request, &q); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
-	a := answer{Admission: Admission{Cluster: d.Cluster}}
+	a := answer{Admission: Admission{Cluster: r.Cluster}}
 	var err error
 	switch {
-	case d.Cluster == 0:
+	case r.Cluster == 0:
 		a.Verdict, a.Problem = noCluster, "it has not joined a cluster itself"
-	case q.Cluster != 0 && q.Cluster != d.Cluster:
-		a.Verdict, a.Problem = otherCluster, fmt.Sprintf("it is in another cluster, %016x", d.Cluster)
-	case d.Node == nil:
+	case q.Cluster != 0 && q.Cluster != r.Cluster:
+		a.Verdict, a.Problem = otherCluster, fmt.Sprintf("it is in another cluster, %016x", r.Cluster)
+	case r.Node == nil:
 		err = errors.New("it is starting")
 	case q.Token == 0:
-		a.ID, a.Roster = d.Node.Self(), d.Node.Roster()
+		a.ID, a.Roster = r.Node.Self(), r.Node.Roster()
 	default:
-		if a.ID, err = d.admit(ctx, q); err == nil {
-			a.Roster, err = Registry{d.Node}.Refresh(ctx)
+		if a.ID, err = r.admit(ctx, q); err == nil {
+			a.Roster, err = Registry{r.Node}.Refresh(ctx)
 		}
 	}
 	if errors.As(err, new(Refusal)) {
@@ -121,31 +121,31 @@ func (call Caller) ask(ctx context.Context, address string, q question) (answer,
 	return a, nil
 }
 
-// A Survey is what some addresses say of a cluster.
-type Survey struct {
+// An Inquiry is what some addresses say of a cluster.
+type Inquiry struct {
 	Roster  *roster.Roster // from the first of its members to answer; if none did, the rest is set
 	Foreign string         // an address that is in another cluster
 	Silent  string         // an address that did not answer
 }
 
-// Survey asks each address, once, for a cluster's roster.
-func (call Caller) Survey(ctx context.Context, cluster uint64, addresses []string) Survey {
+// Inquire asks each address, once, for a cluster's roster.
+func (call Caller) Inquire(ctx context.Context, cluster uint64, addresses []string) Inquiry {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	findings := make(chan Survey, len(addresses))
+	findings := make(chan Inquiry, len(addresses))
 	for _, address := range addresses {
 		go func() {
 			switch a, err := call.ask(ctx, address, question{Cluster: cluster}); {
 			case err != nil:
-				findings <- Survey{Silent: address}
+				findings <- Inquiry{Silent: address}
 			case a.Verdict == otherCluster:
-				findings <- Survey{Foreign: address}
+				findings <- Inquiry{Foreign: address}
 			default:
-				findings <- Survey{Roster: a.Roster}
+				findings <- Inquiry{Roster: a.Roster}
 			}
 		}()
 	}
-	var all Survey
+	var all Inquiry
 	for range addresses {
 		found := <-findings
 		if found.Roster != nil {

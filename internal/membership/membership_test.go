@@ -120,13 +120,13 @@ func (n *fakeNode) call(ctx context.Context, address string, request []byte) ([]
 		<-ctx.Done()
 		return nil, ctx.Err()
 	case "empty":
-		return Door{}.Answer(ctx, request)
+		return Reception{}.Answer(ctx, request)
 	case "starting":
-		return Door{Cluster: cluster}.Answer(ctx, request)
+		return Reception{Cluster: cluster}.Answer(ctx, request)
 	case "foreign":
-		return Door{cluster + 1, n, n.call}.Answer(ctx, request)
+		return Reception{cluster + 1, n, n.call}.Answer(ctx, request)
 	}
-	return Door{cluster, fellow{n, n.running[address]}, n.call}.Answer(ctx, request)
+	return Reception{cluster, fellow{n, n.running[address]}, n.call}.Answer(ctx, request)
 }
 
 func (n *fakeNode) join(m roster.Member, former plan.NodeID, addresses ...string) (Admission, error) {
@@ -316,13 +316,13 @@ func TestMove(t *testing.T) {
 	}
 }
 
-func TestSurvey(t *testing.T) {
+func TestInquire(t *testing.T) {
 	n, _ := found(t, policy.Policy{})
-	survey := func(addresses ...string) Survey { return Caller(n.call).Survey(t.Context(), cluster, addresses) }
-	if got := survey("cut", "foreign", "member"); got.Roster == nil {
+	inquire := func(addresses ...string) Inquiry { return Caller(n.call).Inquire(t.Context(), cluster, addresses) }
+	if got := inquire("cut", "foreign", "member"); got.Roster == nil {
 		t.Errorf("got %+v", got)
 	}
-	if got := survey("empty", "foreign", "starting"); got != (Survey{Foreign: "foreign", Silent: "starting"}) {
+	if got := inquire("empty", "foreign", "starting"); got != (Inquiry{Foreign: "foreign", Silent: "starting"}) {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -354,8 +354,8 @@ func TestARejoinThatOvertakesItselfIsNotTakenForARemoval(t *testing.T) {
 	n, _ := found(t, policy.Policy{})
 	q := question{Token: 7, Member: member("a"), Former: n.mustJoin(member("a"), 0)}
 	var first plan.NodeID
-	twin := sync.OnceFunc(func() { first, _ = Door{cluster, n, n.call}.admit(t.Context(), q) })
-	second, err := Door{cluster, overtaken{n, twin}, n.call}.admit(t.Context(), q)
+	twin := sync.OnceFunc(func() { first, _ = Reception{cluster, n, n.call}.admit(t.Context(), q) })
+	second, err := Reception{cluster, overtaken{n, twin}, n.call}.admit(t.Context(), q)
 	if err != nil || second != first {
 		t.Errorf("got ID %d and %v, after ID %d", second, err, first)
 	}

@@ -26,11 +26,11 @@ func (l *life) caller(topic byte) membership.Caller {
 func (l *life) answer(ctx context.Context, call []byte) ([]byte, error) {
 	switch {
 	case len(call) > 0 && call[0] == aboutMembership:
-		door := membership.Door{Cluster: l.cluster.Load()}
+		reception := membership.Reception{Cluster: l.cluster.Load()}
 		if running, err := l.running(); err == nil {
-			door.Node, door.Call = running, l.caller(aboutMembership)
+			reception.Node, reception.Call = running, l.caller(aboutMembership)
 		}
-		return door.Answer(ctx, call[1:])
+		return reception.Answer(ctx, call[1:])
 	case len(call) > 0 && call[0] == aboutOverview:
 		return l.answerOverview(ctx, call[1:])
 	default:

@@ -20,9 +20,9 @@ import (
 
 const (
 	// knockPatience is longer than a member waits before it dials a dead peer again.
-	knockPatience  = 1200 * time.Millisecond
-	surveyPatience = 2 * time.Second
-	surveyPause    = 200 * time.Millisecond
+	knockPatience   = 1200 * time.Millisecond
+	inquiryPatience = 2 * time.Second
+	inquiryPause    = 200 * time.Millisecond
 )
 
 // enter gives the life an ID that it may use, and returns the roster to start from.
@@ -108,22 +108,22 @@ func (l *life) awaitKnock(ctx context.Context) []string {
 func (l *life) catchUp(ctx context.Context, saved *roster.Roster, addresses []string) (*roster.Roster, error) {
 	alone := len(membership.Addresses(saved, l.self)) == 0
 	for round := 0; ctx.Err() == nil; round++ {
-		asking, cancel := context.WithTimeout(ctx, surveyPatience)
-		survey := l.caller(aboutMembership).Survey(asking, l.cluster.Load(), addresses)
+		asking, cancel := context.WithTimeout(ctx, inquiryPatience)
+		inquiry := l.caller(aboutMembership).Inquire(asking, l.cluster.Load(), addresses)
 		cancel()
 		switch {
-		case survey.Roster != nil && survey.Roster.Revision > saved.Revision:
-			return survey.Roster, nil
-		case survey.Foreign != "":
+		case inquiry.Roster != nil && inquiry.Roster.Revision > saved.Revision:
+			return inquiry.Roster, nil
+		case inquiry.Foreign != "":
 			return nil, fmt.Errorf("%s belongs to cluster %s, and the node at %s to another; correct --join, "+
-				"or give an empty --data", l.Data, clusterName(l.cluster.Load()), survey.Foreign)
-		case survey.Silent == "" || !alone:
+				"or give an empty --data", l.Data, clusterName(l.cluster.Load()), inquiry.Foreign)
+		case inquiry.Silent == "" || !alone:
 			return saved, nil
 		case round == 0:
-			l.Logger.Warn("waiting to hear whether this disk is old", "from", survey.Silent,
+			l.Logger.Warn("waiting to hear whether this disk is old", "from", inquiry.Silent,
 				"hint", "if this is the only node, start it without --join")
 		}
-		time.Sleep(surveyPause)
+		time.Sleep(inquiryPause)
 	}
 	return nil, ctx.Err()
 }
