@@ -28,6 +28,7 @@ func (h *Host) Submit(t *kv.Txn, done func(kv.Result, error)) {
 // SubmitLate is Submit for a transaction that has had to wait for a turn.
 func (h *Host) SubmitLate(t *kv.Txn, waited time.Duration, done func(kv.Result, error)) {
 	if h.node.Strain.Refuses(waited) && !t.Footprint().All.Touches(keys.System) {
+		h.node.Strain.Refused()
 		done(kv.Result{}, kv.ErrOverloaded)
 		return
 	}

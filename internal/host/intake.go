@@ -41,6 +41,7 @@ func (h *Host) advance(line *strain.Line[*serve.Call]) {
 		case !ok:
 			return
 		case h.node.Strain.Refuses(late / call.Stake()):
+			h.node.Strain.Refused()
 			line.Drop()
 			h.turnAway(call)
 		case line.Serve():

@@ -53,7 +53,7 @@ type Node struct {
 	Peers  *liveness.Peers
 	Leases *lease.Table
 	Logs   *raftlog.Writer
-	Strain *strain.Gauge
+	Strain *strain.Governor
 	Store  kv.Writer
 	Rand   *rand.Rand
 	Logger *slog.Logger

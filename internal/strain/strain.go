@@ -1,7 +1,7 @@
 // Package strain keeps an overloaded node from making its own overload worse.
 //
 // Two things turn a slow node into a stuck one: taking on work faster than it is finished, and
-// doing again whatever is late. A Gauge rations both.
+// doing again whatever is late. A Governor rations both.
 package strain
 
 import (
@@ -33,8 +33,8 @@ const (
 	sweepCost = 4 * time.Microsecond
 )
 
-// A Gauge belongs to one node's loop.
-type Gauge struct {
+// A Governor belongs to one node's loop.
+type Governor struct {
 	clock *clock.Clock
 
 	busy             float64 // the share of time that the loop is, smoothed
@@ -48,11 +48,11 @@ type Gauge struct {
 	outrunUntil clock.Instant // when the bulk writes so far would be done at their ration
 }
 
-// New returns the gauge of an idle node.
-func New(c *clock.Clock) *Gauge { return &Gauge{clock: c} }
+// New returns the governor of an idle node.
+func New(c *clock.Clock) *Governor { return &Governor{clock: c} }
 
 // Began notes how much later than its distance explains a piece of new work has been begun.
-func (g *Gauge) Began(late time.Duration) {
+func (g *Governor) Began(late time.Duration) {
 	g.begun++
 	if late > tooLate {
 		g.begunLate++
@@ -60,7 +60,7 @@ func (g *Gauge) Began(late time.Duration) {
 }
 
 // Worked takes in the share of the last tenth of a second for which the loop was busy.
-func (g *Gauge) Worked(share float64) {
+func (g *Governor) Worked(share float64) {
 	g.busy += (share - g.busy) / 4
 	late := 4*g.begunLate > g.begun
 	g.begun, g.begunLate = 0, 0
@@ -75,29 +75,28 @@ func (g *Gauge) Worked(share float64) {
 
 // Refuses reports whether a piece of new work that is so late should be turned away. Refusing by
 // lateness, and not by lot, holds the queue at one length and never leaves the node idle.
-func (g *Gauge) Refuses(late time.Duration) bool {
-	if g.refusingFor == 0 || late <= tooLate {
-		return false
-	}
+func (g *Governor) Refuses(late time.Duration) bool { return g.refusingFor > 0 && late > tooLate }
+
+// Refused notes that work has been turned away. A node that is still busy then goes on refusing.
+func (g *Governor) Refused() {
 	if g.busy > saturated/2 {
 		g.refusingFor = relentAfter
 	}
-	return true
 }
 
 // Overloaded reports whether the node has lately had to refuse work.
-func (g *Gauge) Overloaded() bool { return g.refusingFor > 0 }
+func (g *Governor) Overloaded() bool { return g.refusingFor > 0 }
 
 // Gather returns how long a leader should let proposals gather. A message about one entry costs
 // every copy nearly as much as one about ten, and a busy node loses more than that in its queues.
-func (g *Gauge) Gather() time.Duration {
+func (g *Governor) Gather() time.Duration {
 	share := max(g.busy-gatherFrom, 0) / (1 - gatherFrom)
 	return time.Duration(math.Sqrt(share) * float64(longestGather)).Round(time.Millisecond)
 }
 
 // MayOutrun reports whether so many bytes of bulk writes may go ahead of a copy that lags. The ration
 // is the node's, since it is the node's link that they fill.
-func (g *Gauge) MayOutrun(bytes int) bool {
+func (g *Governor) MayOutrun(bytes int) bool {
 	const bytesPerSecond, burst = 8 << 20, 250 * time.Millisecond
 	now := g.clock.Now()
 	if g.outrunUntil.Sub(now) > burst {
@@ -109,7 +108,7 @@ func (g *Gauge) MayOutrun(bytes int) bool {
 
 // MayRetry reports whether a request of some size may be sent again for no better reason than that
 // it is late.
-func (g *Gauge) MayRetry(bytes int) bool {
+func (g *Governor) MayRetry(bytes int) bool {
 	g.retries = min(g.retries+g.clock.Since(g.refilledAt).Seconds()*retriesPerSecond, retryBurst)
 	g.refilledAt = g.clock.Now()
 	if g.retries < 1 {

@@ -7,7 +7,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/clock"
 )
 
-func newGauge() (g *Gauge, pass func(time.Duration)) {
+func newGovernor() (g *Governor, pass func(time.Duration)) {
 	c := new(clock.Clock)
 	pass = func(d time.Duration) { c.Advance(c.Now().Add(d), time.Time{}) }
 	pass(time.Hour)
@@ -25,7 +25,7 @@ func TestOnlyANodeThatIsBothBusyAndLateRefuses(t *testing.T) {
 		{"behind a slow link", 0.3, time.Second, false},
 		{"overloaded", 1, time.Second, true},
 	} {
-		g, _ := newGauge()
+		g, _ := newGovernor()
 		for range 50 {
 			g.Began(test.late)
 			g.Worked(test.busy)
@@ -43,7 +43,7 @@ func TestOnlyANodeThatIsBothBusyAndLateRefuses(t *testing.T) {
 }
 
 func TestRetriesAreRationed(t *testing.T) {
-	g, pass := newGauge()
+	g, pass := newGovernor()
 	count := func() (n int) {
 		for g.MayRetry(0) {
 			n++
