@@ -6,6 +6,7 @@ import (
 	"log/slog"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/shapeshift-kv/shapeshift/internal/etcdapi"
 	"github.com/shapeshift-kv/shapeshift/internal/node"
@@ -48,6 +49,13 @@ func nodeCommand() *cobra.Command {
 	f := command.Flags()
 	f.SortFlags = false
 	f.StringVar(&file, "config", "", "a YAML file of settings")
+	addNodeFlags(f, &c)
+	f.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
+	f.StringVar(&logForm, "log-format", "text", "text or json")
+	return command
+}
+
+func addNodeFlags(f *pflag.FlagSet, c *node.Config) {
 	f.StringVar(&c.Name, "name", "", "the node's name (default: the data directory's, or else this machine's)")
 	f.StringVar(&c.Site, "site", "",
 		"the node's site (default: the data directory's, or else "+node.DefaultSite+")")
@@ -71,9 +79,6 @@ func nodeCommand() *cobra.Command {
 	f.IntVar(&c.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "the largest write accepted")
 	f.BoolVar(&c.NoMerging, "no-merging", false, "leave idle neighbouring groups apart")
 	f.BoolVar(&c.NoQueueTerms, "no-queue-terms", false, "predict waits from distances alone (for experiments)")
-	f.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
-	f.StringVar(&logForm, "log-format", "text", "text or json")
-	return command
 }
 
 func newLogger(w io.Writer, levelName, format string) (*slog.Logger, error) {

@@ -216,7 +216,9 @@ func TestABackupOutlastsTheRetention(t *testing.T) {
 	}
 	// Without a hold, the sweep that takes this revision would soon be followed by one that takes the
 	// backup's: a node keeps 16 s at least, and sweeps at most every 4 s.
-	labtest.Eventually(t, patience, "the revision before the backup's is collected", func() bool { return !readable(earlier) })
+	labtest.Eventually(t, patience, "the revision before the backup's is collected", func() bool {
+		return !readable(earlier)
+	})
 	for until := time.Now().Add(6 * time.Second); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
 		readable(earlier)
 	}

@@ -115,7 +115,7 @@ type Config struct {
 	Clock  *clock.Clock
 	Peers  *liveness.Peers
 	Out    *outbox.Outbox
-	Strain *strain.Gauge
+	Strain *strain.Governor
 	// Learn is given the descriptors that corrections bring, and must put them in the Directory.
 	Learn func([]plan.Descriptor)
 }

@@ -47,7 +47,7 @@ type Switching struct {
 	MostForOneGroup int        `json:"most_for_one_group"` // counted by key, so that splits hide nothing
 	LongestDelay    float64    `json:"longest_delay_ms"`
 	Model           ModelError `json:"model,omitzero"`       // predicted before each, against measured after it
-	Alike           ModelError `json:"model_alike,omitzero"` // the same, with the mix that came in place of the one expected
+	Alike           ModelError `json:"model_alike,omitzero"` // the same, for the mix that came
 }
 
 func summarizeSwitches(switches []Switch) Switching {

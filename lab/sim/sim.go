@@ -8,6 +8,16 @@
 //	go test ./lab/sim -run Seeds -seeds 10000     many seeds
 //	go test ./lab/sim -run Seeds -seed 17 -trace  one of them, told in full
 //	go run ./lab/sim/plant                        known bugs, to show that the checks catch them
+//
+// The files fall into three parts:
+//
+//   - What is simulated: time and chance (world), the shape that a seed draws (scenario), the machines
+//     (cluster), a node's loop and disk (process), and the links (network).
+//   - What is done to it: requests (clients, workload, operation), switches, splits and merges (operator),
+//     and faults (nemesis, faults).
+//   - What judges it: each applied entry (witness), each answer (history, order), and the end (recovery).
+//
+// The tests other than TestSeeds are scripts, each for a story that seeds seldom or never tell.
 package sim
 
 import (

@@ -125,8 +125,11 @@ func (s *Stream) slice() (first, count int) {
 func (s *Stream) homes(sites []string, client int) []int {
 	var homes []int
 	for site, name := range sites {
-		own := site == client
-		if s.Home == homeAny || s.Home == name || (s.Home == homeOwn && own) || (s.Home == homeOther && !own) {
+		relation := homeOther
+		if site == client {
+			relation = homeOwn
+		}
+		if s.Home == homeAny || s.Home == name || s.Home == relation {
 			homes = append(homes, site)
 		}
 	}
