@@ -220,3 +220,6 @@ Timed seeds alone catch numbers 15 to 19.
 - **The heavy packages' turns did not fit every machine.** Found by reading, after a run on two cores in which one package waited over 7
   of its 11 minutes. Turns were counted from the machine's cores and not a container's, a package could be passed over for ever,
   and the simulation took every core from the fault tests beside it. See `lab/labtest/turn.go`. No test.
+- **On two cores, a rolling restart delayed three requests by just over its 1 s.** Two stories of `test/faults` were running at
+  once, and a node took up to 1.2 s to start in place of 0.2 s. Alone on four cores, six runs' worst delays were 0.43 to 0.72 s.
+  Each story now gets two cores; its limit, load and seed are as they were.
