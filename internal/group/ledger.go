@@ -76,9 +76,12 @@ func (s *sender) findWrite(seq uint64) (int, bool) {
 
 // votesBefore returns how many of the votes are on requests before the given one.
 func (s *sender) votesBefore(boot plan.Session, seq uint64) int {
-	i, _ := slices.BinarySearchFunc(s.votes, RequestID{s.node, boot, seq}, func(v *Vote, id RequestID) int {
-		return cmp.Or(cmp.Compare(v.Request.Boot, id.Boot), cmp.Compare(v.Request.Seq, id.Seq))
-	})
+	compare := func(v *Vote, id RequestID) int { return v.Request.Compare(id) }
+	id, n := RequestID{s.node, boot, seq}, len(s.votes)
+	if n == 0 || compare(s.votes[n-1], id) < 0 {
+		return n // most requests are new, and each step of a search misses the processor's cache
+	}
+	i, _ := slices.BinarySearchFunc(s.votes, id, compare)
 	return i
 }
 

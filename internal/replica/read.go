@@ -97,7 +97,7 @@ func (r *Replica) Probe(set keys.Set) group.Position {
 // newest, but short of any write to those keys that is known to be on its way.
 func (r *Replica) Header(set keys.Set) kv.Revision {
 	header := r.node.Clock.Newest()
-	for e := range r.tail.writes.Overlapping(set) {
+	for e := range r.tail.index().writes.Overlapping(set) {
 		header = min(header, max(e.Stamp-1, r.state.Revision))
 	}
 	return max(header, r.state.LastWrite)
@@ -106,7 +106,7 @@ func (r *Replica) Header(set keys.Set) kv.Revision {
 // InFlight yields the unapplied entries for a request.
 func (r *Replica) InFlight(id group.RequestID) iter.Seq[*Entry] {
 	return func(yield func(*Entry) bool) {
-		for e := r.tail.requests[id]; e != nil && e.Index > r.tail.applied; e = e.earlier {
+		for e := r.tail.index().requests[id]; e != nil && e.Index > r.tail.applied; e = e.earlier {
 			if !yield(e) {
 				return
 			}
@@ -115,7 +115,9 @@ func (r *Replica) InFlight(id group.RequestID) iter.Seq[*Entry] {
 }
 
 // Preparing yields, in no order, the unapplied entries that will lock any of set.
-func (r *Replica) Preparing(set keys.Set) iter.Seq[*Entry] { return r.tail.prepares.Overlapping(set) }
+func (r *Replica) Preparing(set keys.Set) iter.Seq[*Entry] {
+	return r.tail.index().prepares.Overlapping(set)
+}
 
 // Splits yields the unapplied splits, in order.
 func (r *Replica) Splits() iter.Seq2[group.Position, *group.Split] {

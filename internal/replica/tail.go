@@ -31,13 +31,19 @@ type Entry struct {
 // A tail is the entries of the log that have not been applied.
 type tail struct {
 	applied  uint64
-	entries  []*Entry                   // entries[i] has index applied+1+i
+	entries  []*Entry // entries[i] has index applied+1+i
+	reshapes []*Entry // those whose command reshapes the group
+	bytes    int
+	direct   uint64 // no entry after this index is direct
+
+	partial tailIndex // of entries[:indexed]; read it only through index
+	indexed int
+}
+
+type tailIndex struct {
 	writes   keys.Index[*Entry]         // by the keys whose reads they hold up
 	prepares keys.Index[*Entry]         // by the keys that they will lock
 	requests map[group.RequestID]*Entry // the newest for each; earlier leads to the others
-	reshapes []*Entry                   // those whose command reshapes the group
-	bytes    int
-	direct   uint64 // no entry after this index is direct
 }
 
 func (t *tail) last() uint64 { return t.applied + uint64(len(t.entries)) }
@@ -105,16 +111,6 @@ func footprintOf(command group.Command) kv.Footprint {
 
 func (t *tail) push(e *Entry) {
 	t.entries = append(t.entries, e)
-	t.writes.Add(e.Footprint.Writes, e)
-	if _, ok := e.Command.(*group.Prepare); ok {
-		t.prepares.Add(e.Footprint.All, e)
-	}
-	if request, ok := e.Command.(group.Request); ok {
-		if t.requests == nil {
-			t.requests = make(map[group.RequestID]*Entry)
-		}
-		e.earlier, t.requests[request.ID()] = t.requests[request.ID()], e
-	}
 	t.bytes += e.Size
 	if e.Direct != 0 {
 		t.direct = max(t.direct, e.Index)
@@ -124,19 +120,50 @@ func (t *tail) push(e *Entry) {
 	}
 }
 
-func (t *tail) forget(e *Entry) {
-	t.writes.Remove(e.Footprint.Writes, e)
-	if _, ok := e.Command.(*group.Prepare); ok {
-		t.prepares.Remove(e.Footprint.All, e)
+// index returns the index of the whole tail. It is kept up only when asked for, which at a copy that
+// neither leads nor reads is hardly ever.
+func (t *tail) index() *tailIndex {
+	for _, e := range t.entries[t.indexed:] {
+		t.partial.add(e)
 	}
-	if request, ok := e.Command.(group.Request); ok && t.requests[request.ID()] == e {
-		if e.earlier != nil && e.earlier.Index > t.applied {
-			t.requests[request.ID()] = e.earlier
+	t.indexed = len(t.entries)
+	return &t.partial
+}
+
+func (x *tailIndex) add(e *Entry) {
+	x.writes.Add(e.Footprint.Writes, e)
+	if _, ok := e.Command.(*group.Prepare); ok {
+		x.prepares.Add(e.Footprint.All, e)
+	}
+	if request, ok := e.Command.(group.Request); ok {
+		if x.requests == nil {
+			x.requests = make(map[group.RequestID]*Entry)
+		}
+		e.earlier, x.requests[request.ID()] = x.requests[request.ID()], e
+	}
+}
+
+func (x *tailIndex) remove(e *Entry, applied uint64) {
+	x.writes.Remove(e.Footprint.Writes, e)
+	if _, ok := e.Command.(*group.Prepare); ok {
+		x.prepares.Remove(e.Footprint.All, e)
+	}
+	if request, ok := e.Command.(group.Request); ok && x.requests[request.ID()] == e {
+		if e.earlier != nil && e.earlier.Index > applied {
+			x.requests[request.ID()] = e.earlier
 		} else {
-			delete(t.requests, request.ID())
+			delete(x.requests, request.ID())
 		}
 	}
 	e.earlier = nil
+}
+
+// forget prepares for the first entry or the last to leave.
+func (t *tail) forget(e *Entry) {
+	if e.Index <= t.applied+uint64(t.indexed) {
+		t.partial.remove(e, t.applied)
+		t.indexed--
+	}
 	t.bytes -= e.Size
 	if i := slices.Index(t.reshapes, e); i >= 0 {
 		t.reshapes = slices.Delete(t.reshapes, i, i+1)
@@ -172,7 +199,7 @@ func (t *tail) plans() iter.Seq2[uint64, *plan.Plan] {
 
 // newestWrite returns the newest entry, up to an index, that holds up reads of set.
 func (t *tail) newestWrite(set keys.Set, upTo uint64) (newest *Entry) {
-	for e := range t.writes.Overlapping(set) {
+	for e := range t.index().writes.Overlapping(set) {
 		if e.Index <= upTo && (newest == nil || e.Index > newest.Index) {
 			newest = e
 		}
