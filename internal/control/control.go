@@ -174,6 +174,16 @@ func (c *Controller) Remove(group plan.GroupID) {
 // Meter returns where to note how the node's disk and loop are doing.
 func (c *Controller) Meter() *gauge.Meter { return &c.meter }
 
+// Distance returns the round trip between the sites of two nodes, over empty links.
+func (c *Controller) Distance(a, b plan.NodeID) time.Duration {
+	world, roster := c.gauge.World, c.Roster
+	from, to := world.Index(roster.SiteOf(a)), world.Index(roster.SiteOf(b))
+	if from < 0 || to < 0 {
+		return 0
+	}
+	return time.Duration(world.RTT[from][to] * float64(time.Millisecond))
+}
+
 // LinkFull reports whether there is a queue on the way from this node to another, or easily could be.
 func (c *Controller) LinkFull(to plan.NodeID) bool {
 	ends := c.places.SitesOf(plan.Nodes{c.Self, to})

@@ -134,7 +134,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	n.Peers.SetRoster(config.Roster)
 	h.copies = newShelf(n.Clock)
 	h.controller = newController(h, config)
-	n.LinkFull = h.controller.LinkFull
+	n.LinkFull, n.Distance = h.controller.LinkFull, h.controller.Distance
 	h.upkeep = newUpkeep(h, config)
 	h.router = route.New(route.Config{
 		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Strain: n.Strain, Learn: h.learn,

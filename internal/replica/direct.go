@@ -2,7 +2,9 @@ package replica
 
 import (
 	"slices"
+	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/group"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
@@ -23,6 +25,10 @@ type echoes struct {
 	told  uint64 // this copy has durably acknowledged the log up to here
 	heard []echo // at most one for each copy
 	news  bool   // something has been told or heard since the last count
+
+	outrun   plan.Nodes // the copies that hear from a majority well before they would from this one
+	outrunIn *plan.Plan
+	outrunAt clock.Instant
 }
 
 type echo struct {
@@ -56,10 +62,38 @@ func (r *Replica) echo(term, index uint64) {
 	}
 	message := &wire.Echo{Group: r.state.ID, Term: term, Index: index}
 	for _, id := range listeners {
-		if id != r.node.Self {
+		if id != r.node.Self && !r.outrun().Has(id) {
 			r.node.Out.Send(id, wire.Client, message)
 		}
 	}
+}
+
+// outrun returns the copies to which this one's echo would bring no news. Should a quicker voter
+// fail, they hear from the leader instead.
+func (r *Replica) outrun() plan.Nodes {
+	const lasts, margin = time.Second, 10 * time.Millisecond // of a round trip
+
+	e, p, n := &r.echoes, r.state.Plan, r.node
+	if e.outrunIn == p && n.Clock.Since(e.outrunAt) < lasts {
+		return e.outrun
+	}
+	e.outrun, e.outrunIn, e.outrunAt = nil, p, n.Clock.Now()
+	if _, reads := p.Reader(n.Self); reads {
+		return nil // it is always waited for
+	}
+	for _, listener := range p.Copies {
+		way := func(by plan.NodeID) time.Duration { return n.Distance(r.Leader(), by) + n.Distance(by, listener) }
+		quicker := 0
+		for _, id := range p.Voters {
+			if way(id)+margin < way(n.Self) && n.Peers.Well(id) {
+				quicker++
+			}
+		}
+		if quicker >= p.Voters.Majority() {
+			e.outrun = e.outrun.With(listener)
+		}
+	}
+	return e.outrun
 }
 
 func (r *Replica) receiveEcho(from plan.NodeID, m *wire.Echo) {

@@ -158,6 +158,7 @@ func TestWordOfALaterTermDoesNotHideAnEarlierCommit(t *testing.T) {
 func TestANewLeaderRevealsNothingBeforeItHasCommittedAnEntry(t *testing.T) {
 	l := newLone(t)
 	l.Strain, l.LinkFull = strain.New(l.Clock), func(plan.NodeID) bool { return false }
+	l.Distance = func(_, _ plan.NodeID) time.Duration { return 0 }
 	l.Peers.SetRoster(&roster.Roster{Members: []roster.Member{{ID: 1}, {ID: 2}, {ID: 3}}})
 	r := l.open()
 	receive := func(from plan.NodeID, m *wire.Raft) {

@@ -59,6 +59,8 @@ type Node struct {
 	Logger *slog.Logger
 	// LinkFull reports whether traffic to a node is queueing on the way. It affects only speed.
 	LinkFull func(plan.NodeID) bool
+	// Distance returns the round trip between any two nodes. It too affects only speed.
+	Distance func(a, b plan.NodeID) time.Duration
 }
 
 // An Owner is told what happens to a replica.
