@@ -66,10 +66,9 @@ func Start(t *topology.Topology) (*Network, error) {
 		targets: map[string]target{},
 		healed:  make(chan struct{}),
 	}
-	// A busy lab spends about a tenth of the machine on its network. But a relay often loses its core
-	// to the node that it has just woken, so it keeps time only if it is idle for most of it.
-	const coresPerRelay = 4
-	for range max(1, runtime.GOMAXPROCS(0)/coresPerRelay) {
+	// A relay can use one core, and a busy lab spends about a tenth of the machine on its network.
+	const coresPerRelay = 8
+	for range (runtime.GOMAXPROCS(0) + coresPerRelay - 1) / coresPerRelay {
 		r, err := startRelay()
 		if err != nil {
 			n.Close()
