@@ -30,7 +30,7 @@ const (
 	retryBytes = 8 << 10
 
 	// Looking through a queue for what is overdue takes about a twentieth of this for each item.
-	sweepCost = 4 * time.Microsecond
+	sweepCost = 10 * time.Microsecond
 )
 
 // A Governor belongs to one node's loop.
