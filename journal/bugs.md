@@ -213,6 +213,10 @@ Timed seeds alone catch numbers 15 to 19.
 
 ## Found by tests that failed now and then
 
+- **A read below a compaction was still answered just after it.** `TestSameAsEtcdAcrossSites` failed one time in three, once standbys
+  were fed lazily: any copy serves the past, and this one had not applied the compaction yet. The data was right for its revision,
+  but etcd refuses. Asking a reader first would have put a round trip into every page of a backup, so `Compact` pays instead, and
+  waits for the live copies (`serve/compact.go`). Twelve runs in a row then passed.
 - **The demo's dashboard showed an error when the site that served it was cut off.** `TestDashboard` failed 3 times in about 30 on
   a busy machine, with a 503 in the console. The demo moves to another site's node at a cut, but an explanation that the first had
   already been asked for was refused. It is now asked for again: that happened in 3 of the next 30 runs, and all passed.

@@ -90,6 +90,38 @@ half a billion steps. A node's gRPC handlers can queue in the same way. The prog
 A sync or a compaction keeps one of Go's threads, and with two the loop queues behind them. Four cost about 410 µs an operation
 at half rate against 364, nearly all of it in waking, but they leave room for a peak. The lab now gives a node twice its share of the cores.
 
+## The third round
+
+The night settled some 12 ms above what its plans allow. We expected one cause, and found a dozen of about a millisecond. Median
+waits at night on 32 cores at half rate, less the distance, in one short run:
+
+| from | a read | a put | what the put adds |
+| --- | --- | --- | --- |
+| the leader's site | 4.6 | 14 | gathering, a voter's two turns and its sync, one more crossing |
+| Singapore | 8.7 | 16 | the same |
+
+**It is the machine that is full, and not the leader's loop.** With one node a site on 14 cores, at 14% more than a node's share of
+the *full* rate, the leader's loop was 93% busy and the night settled at 86 ms. Fifteen nodes at half rate, each with less
+than half of that load, settle at 91. Their 200 links and 15 logs wake threads 200,000 times a second even at a tenth of the rate, and
+on these virtual machines every turn starts on a cold core: an idle node's read costs its loop 100 µs, and a busy one's write 37.
+
+| change | result | kept |
+| --- | --- | --- |
+| [values of moved copies are separated](versions.md#its-values-stayed-in-the-tree) | about 7% of the night's CPU | yes |
+| [no echo that would come too late](three-hops.md#echoes-that-bring-no-news) | a fifth fewer busy links | yes |
+| a copy indexes its tail only when asked | 8% of a standby's loop, by profile | yes |
+| long queues are searched less often | that was 15% of an overloaded loop, where 5% was meant | yes |
+| [the lab's network keeps better time](delaying-network.md#under-a-real-load-it-was-later-than-that) | a millisecond a crossing, for any store | yes |
+| each lab node held to two cores | local reads' p50 1.2 ms, against 1.3 to 1.7; within the noise of two threads unpinned | no |
+| one thread for a node | 18% less CPU, and a p99 of 31 ms for local reads against 9 | no |
+| not caching values at a copy that does not read | would save 0.3 cores all night, and cost 4 as the morning begins (by arithmetic) | not built |
+
+The leader's profile is flat. Of its loop, applying is 27%, admitting and proposing 15%, Raft 10%, allocation 10%, and
+cache misses in maps and the key cache 22%, spread over all of those.
+
+Two designs are left. *Placing copies in columns*, so that a node shares its groups with one node of each other site, would
+leave a third of the busy links. *Resolving several transactions in one entry* would remove a sixth of the night's entries.
+
 ## What is left
 
 The bare prototype needed about 75 µs for a read and 255 µs for a write. Over the day a node uses about 410 µs an operation at half rate and

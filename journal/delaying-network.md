@@ -44,6 +44,29 @@ Wrong guesses:
 - Loopback here uses BBR, whose pacing looked like a cost. Reno on the proxy's sockets changed nothing (3.2 and 3.5
   cores against 3.4 and 3.5).
 
+## Under a real load it was later than that
+
+The table above is of the relay alone. Beside a cluster, a read from the next site took 29 ms where the topology says 20, and
+a local one 1.5. We first blamed the nodes' batching. But the one relay of a 14-core machine, though only half busy, read each
+write late and then counted the whole delay from there.
+
+A relay now takes the time at which the kernel received the bytes, so only its lateness in delivering is left. Bytes that have
+waited for a cap or a cut get no such credit. Median waits of the night's reads and puts, in ms, at `--rate-scale 0.06` on 14 cores,
+one run each. The delays alone give 80 and 80.5.
+
+| | read | put | nodes' CPU, µs an operation |
+| --- | --- | --- | --- |
+| one relay | 90.6 | 92.7 | 1,933 |
+| with the kernel's times | 85.5 | 88.6 | 1,970 |
+| and four relays | 83.5 | 85.5 | 2,272 |
+
+More relays keep better time, but merge fewer writes, and the nodes pay for that. On 32 cores at half rate, eight relays gave a
+mean of 27.9 ms and four 26.9 (one short run each, the first on a noisier host), so it stays at one for every eight cores, rounded up.
+
+**This corrects the instrument, and is no gain of the store's.** It takes about a millisecond from every crossing, for
+every protocol and for etcd alike. Figures from before the commit "Count a relayed write's delay from when it was sent, and run
+more relays" are that much too high.
+
 ## Caps
 
 A site's cap is a first-come, first-served link in each direction, on which a connection may book one quantum at a

@@ -49,6 +49,13 @@ writes and 6,200 reads a second from all five sites on 20,000 keys, which is a p
 That is at most 0.13 ms, for half as many messages again and 27% more packets, at the very hour when the nodes are
 busiest. It lost.
 
+## Echoes that bring no news
+
+Under `owner` at Rotterdam, Singapore hears from Rotterdam and Genoa 37 ms before it hears from Newark. Four of the six pairs of
+sites that exchanged nothing but echoes were like that, and each kept its links writing 500 times a second. A voter that does
+not read now stays silent towards a copy that a majority of well voters reach at least 5 ms sooner. By count that is a fifth of the
+night's busy links; the saving in CPU was within the noise of our runs. If a quicker voter fails, the leader's notice stands in.
+
 ## A consequence that was not expected
 
 It helps the fixed protocols too, and `rowaa` most. On `ring.yaml` it takes away the one case in which

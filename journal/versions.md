@@ -104,6 +104,24 @@ the file system during an install. While installing 262 MB/s beside 20,000 puts 
 slowest call took 6 ms (20 ms on a busier machine). Each install empties the cache of keys, which is simple
 and costs speed while a node is being rebuilt.
 
+### Its values stayed in the tree
+
+A profile of the night had compaction at an eighth of all the CPU in use, writing values, which it should never touch. A
+snapshot's tables hold their values themselves. Pebble separates those only if no input of a compaction is separated already,
+and after the first flush one always is. Nearly every copy has been moved at some time, so the layout chosen above was hardly ever
+the one in use. The benchmarks had missed it, since they load their rows by puts.
+
+Pebble 2.1 cannot ingest blob files, and a manual compaction does not rewrite the last level. So the first compaction that reads an
+ingested table is told to separate everything (`separation.go`). `BenchmarkMovedCopy`, both builds at once:
+
+| | bytes written for each put, over 30 s | CPU, µs a put |
+| --- | --- | --- |
+| before | 2.01 | 40.3 |
+| after, the one rewrite included | 1.42 | 37.2 |
+
+In a lab at night, compaction fell from 9% of the machine to 2%, at a quarter less load. The rewrite still comes when writes
+begin, which is the worst moment.
+
 ## Testing
 
 `TestAgainstModel` runs every operation in random order, with crashes and replay, against a plain model. Of
