@@ -40,23 +40,26 @@ type Call struct {
 	Arrived   clock.Instant
 	Held      time.Duration // how long it has waited behind other requests for its keys
 
-	desk    *Desk // nil once answered or dropped
-	listed  *Desk // the desk whose list it is on
-	round   int   // rises each time it is started, which makes what it waited for before void
-	retries int
-	retryAt clock.Instant
-	hurry   bool // it is known to have got nowhere, and is not merely late
-	blocked bool // it waits for room on a lane, or for a slow copy
-	sent    int  // how often it has been passed on or proposed
+	desk      *Desk // nil once answered or dropped
+	listed    *Desk // the desk whose list it is on
+	round     int   // rises each time it is started
+	validFrom int   // what it waited for in rounds before this one is void
+	retries   int
+	retryAt   clock.Instant
+	hurry     bool // it is known to have got nowhere, and is not merely late
+	blocked   bool // it waits for room on a lane, or for a slow copy
+	sent      int  // how often it has been passed on or proposed
 
 	renewedAt  clock.Instant // when its sender last sent it again
 	parkedAt   clock.Instant // zero unless it waits for a lock
+	missedAt   clock.Instant // since when the prepare that it asks about has not been in hand
 	underTruce bool          // a truce held it when it was last started
 	unproven   *wire.Proof   // it is being answered firsthand, with no lease
 	nextHop    plan.NodeID
 	forwarded  uint64
 	superseded []uint64 // forwarded in earlier rounds, whose answers would be as good
 	probes     []uint64
+	relyOn     plan.Nodes // the voters that have been probed, if they are a bare majority
 }
 
 // NewCall returns the call for a request that has just arrived.
@@ -181,6 +184,16 @@ func (d *Desk) start(c *Call) {
 	}
 }
 
+// retry starts a call that is overdue again. A plain read goes on with what it was waiting for as well:
+// that is enough to answer it, and comes before the newer entries that the next round will wait for.
+func (d *Desk) retry(c *Call) {
+	validFrom := c.validFrom
+	c.retries++
+	if d.start(c); c.desk == d && isRead(c) && !isFirsthand(c.Request.Body) {
+		c.validFrom = validFrom
+	}
+}
+
 // holds reports whether the call's keys are all in the group, and hands the call back if not.
 func (d *Desk) holds(c *Call) bool {
 	if d.replica.State().Holds(c.Footprint.All) {
@@ -193,6 +206,7 @@ func (d *Desk) holds(c *Call) bool {
 
 func (d *Desk) abandonRound(c *Call) {
 	c.round, c.unproven = c.round+1, nil
+	c.validFrom = c.round
 	d.writes.unpark(c, d.node.Clock.Now())
 	if c.forwarded != 0 {
 		c.superseded = append(c.superseded, c.forwarded)
@@ -200,7 +214,7 @@ func (d *Desk) abandonRound(c *Call) {
 	for _, probe := range c.probes {
 		d.node.Out.Cancel(probe)
 	}
-	c.nextHop, c.forwarded, c.probes, c.blocked = 0, 0, nil, false
+	c.nextHop, c.forwarded, c.probes, c.relyOn, c.blocked = 0, 0, nil, nil, false
 }
 
 func (d *Desk) drop(c *Call) {
@@ -307,6 +321,12 @@ func (d *Desk) Applied(e *replica.Entry) {
 	}
 	d.readsApplied(e)
 	switch e.Command.(type) {
+	case nil: // a term's first entry: a leader can now answer sooner than the way that these have gone
+		d.each(func(c *Call) {
+			if isFirsthand(c.Request.Body) && d.replica.FirstToKnow() {
+				d.start(c)
+			}
+		})
 	case *group.Split:
 		d.each(func(c *Call) { d.holds(c) })
 	case *group.Thaw:
@@ -362,10 +382,13 @@ func (d *Desk) Tick() bool {
 			d.drop(c)
 		case c.blocked:
 			d.start(c)
+		case now >= c.retryAt && c.parkedAt != 0 && isRead(c):
+			d.resume(c) // it has waited long enough for the lock, and the state is still current
 		case now >= c.retryAt && (c.hurry || d.node.Strain.MayRetry(c.Request.Size())):
-			c.retries++
-			d.start(c)
+			d.retry(c)
 		case c.forwarded != 0 && d.node.Peers.Suspect(c.nextHop):
+			d.start(c)
+		case slices.ContainsFunc(c.relyOn, d.node.Peers.Suspect):
 			d.start(c)
 		}
 	})
@@ -402,4 +425,9 @@ type waiter struct {
 
 func (d *Desk) waiter(c *Call) waiter { return waiter{c, c.round, d.node.Clock.Now()} }
 
-func (w waiter) void() bool { return w.Call.round != w.round }
+func (w waiter) void() bool { return w.round < w.validFrom }
+
+func isRead(c *Call) bool {
+	_, reads := c.Request.Body.(*wire.Read)
+	return reads
+}

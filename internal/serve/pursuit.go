@@ -3,6 +3,7 @@ package serve
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/group"
@@ -15,7 +16,11 @@ import (
 // votes alone decide, so a leader whose keys are wanted asks the other groups for theirs itself. It
 // then unlocks as soon as they are in, and if its own is the last, takes no lock at all.
 
-const maxPursuits = 1024
+const (
+	maxPursuits = 1024
+	// A prepare that is this much later than the question about its vote is taken for lost.
+	lostAfter = 300 * time.Millisecond
+)
 
 // A pursuit is what a leader has heard of the other groups' votes on a transaction.
 type pursuit struct {
@@ -95,7 +100,28 @@ func (d *Desk) awaitVote(c *Call, body *wire.Await) {
 		d.finish(c, wire.Reply{Outcome: vote})
 	case d.replica.Leads():
 		d.writes.enter(c)
+		d.refuseIfLost(c, body)
 	default:
 		d.forwardToLeader(c)
+	}
+}
+
+// refuseIfLost votes against a transaction whose locks are wanted elsewhere, if its prepare does not come.
+// A coordinator that is alive would send it again, but only after a wait that all those others would share.
+func (d *Desk) refuseIfLost(c *Call, body *wire.Await) {
+	now := d.node.Clock.Now()
+	for range d.replica.InFlight(body.Request) {
+		return
+	}
+	inHand := slices.ContainsFunc(d.writes.byID[body.Request], func(other *Call) bool { return requestOf(other) != nil })
+	switch {
+	case inHand || d.replica.Stopped():
+		c.missedAt = 0
+	case c.missedAt == 0 || now.Sub(c.missedAt) > 2*lostAfter: // it has not been watched meanwhile
+		c.missedAt, c.retryAt = now, now.Add(lostAfter)
+	case now.Sub(c.missedAt) < lostAfter:
+		c.retryAt = c.missedAt.Add(lostAfter)
+	default:
+		d.replica.Propose(&group.Refuse{Request: body.Request, Keys: body.Keys}, c.Footprint)
 	}
 }

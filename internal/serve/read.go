@@ -98,6 +98,9 @@ func (d *Desk) readQuorum(c *Call) {
 	p := &poll{plan: state.Plan}
 	probe := wire.Request{Origin: c.Request.Origin, Body: &wire.Probe{Group: state.ID, Keys: c.Footprint.All}}
 	asked := d.votersToAsk(c, state.Plan)
+	if len(asked) < len(state.Plan.Voters) {
+		c.relyOn = asked
+	}
 	for _, id := range asked {
 		if id == d.node.Self {
 			continue
@@ -222,7 +225,7 @@ func (d *Desk) evaluateLatest(c *Call) {
 	set := c.Footprint.All
 	switch body := c.Request.Body.(type) {
 	case *wire.Read:
-		switch oneKey := len(set) == 1 && set[0].IsPoint(); {
+		switch oneKey := len(set) == 1 && set[0].IsPoint() && c.Request.Width <= 1; {
 		case len(state.LocksAgainst(c.Footprint)) == 0:
 			d.evaluate(c, read(body.Txn, state.Revision, d.replica.Header(set)))
 		case oneKey && c.Held < lockPatience && !body.Firsthand: // many keys might never all be free at once

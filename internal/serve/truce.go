@@ -11,9 +11,12 @@ import (
 )
 
 // A read of many busy keys needs a moment in which none of them changes. It gets one by asking their
-// leaders for a truce, during which the younger writers of those keys wait. Older ones pass, so a
-// writer waits only for reads that began before it, and cannot starve. The read waits for no writer
-// that is queued, so there is no cycle either.
+// leaders for a truce, during which the younger writers of those keys wait. Older ones pass, and the
+// read waits for no writer that is queued, so there is no cycle.
+//
+// Truces overlap on keys that are read often, and writers that left them one by one would never leave a
+// quiet moment. So they go in convoys, at the same readings of the clock in every group. No writer waits
+// long, and the quiet between two convoys serves all the reads at once.
 //
 // A truce is in no log and promises nothing: the read checks for itself that the keys stood still.
 // If clocks disagree or a leader changes, it only takes longer.
@@ -21,9 +24,11 @@ import (
 const (
 	// A reader that still wants its truce asks again before this.
 	truceLapses = 400 * time.Millisecond
-	// A writer of this age is held no more. Otherwise a backlog of writers, let go all at once, makes
-	// the next reads slow, and their truces make the next backlog.
-	exemptAfter = 1100 * time.Millisecond
+	// A convoy leaves this often, and takes this long to pass. It is of the writers that had had the time
+	// to reach all their groups before it left, so that a transaction goes with the same one everywhere.
+	convoyEvery, convoyLasts, convoyGathers = 500 * time.Millisecond, 200 * time.Millisecond, 100 * time.Millisecond
+	// A writer of this age waits for no convoy. It has little time left, should anything fail.
+	exemptAfter = 900 * time.Millisecond
 	maxTruces   = 4096
 )
 
@@ -83,7 +88,7 @@ func (t *truces) hold(writes keys.Set, age group.Age, prepares bool, now kv.Revi
 	return false
 }
 
-// tendTruces lets go the writers whose truce has lapsed, or who have waited long enough.
+// tendTruces lets go the writers whose truce has lapsed, or whose turn has come.
 func (d *Desk) tendTruces() {
 	if len(d.truces.byReader) == 0 {
 		return
@@ -97,7 +102,12 @@ func (d *Desk) tendTruces() {
 	d.wakeSoon(keys.NewSet(freed...))
 }
 
-func exempt(age group.Age, now kv.Revision) bool { return now-age.Born > clock.Revisions(exemptAfter) }
+// exempt reports whether a writer passes every truce, at a reading of the clock.
+func exempt(age group.Age, now kv.Revision) bool {
+	waited := time.Duration(now-age.Born) * time.Microsecond
+	sinceConvoy := time.Duration(now) * time.Microsecond % convoyEvery
+	return waited > exemptAfter || sinceConvoy < convoyLasts && waited-sinceConvoy > convoyGathers
+}
 
 func (d *Desk) noteTruce(c *Call, body *wire.Truce) {
 	if !d.replica.Leads() {

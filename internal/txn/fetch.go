@@ -12,8 +12,37 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
 
-// vouch has each leader that answered without a lease prove that it still led, and then fetches.
-func (r *reading) vouch(found *finding) {
+// errDeposed means that a reply which a finding relies on came from a leader that no longer was one.
+var errDeposed = errors.New("the leader had been deposed")
+
+// finish fetches the answers while the finding is vouched for, and gives them once it has been.
+func (r *reading) finish(found *finding) {
+	var read parts
+	var header kv.Revision
+	var failed error
+	waiting := 2
+	done := func(err error) {
+		failed = cmp.Or(failed, err)
+		switch waiting--; {
+		case waiting > 0:
+		case errors.Is(failed, errDeposed) || errors.Is(failed, kv.ErrCompacted):
+			r.retry(r.op, r.readHere)
+		case failed != nil:
+			r.fail(r.op, harmless(failed))
+		default:
+			r.Clock.Saw(header)
+			r.concludeRead(r.op, read, header)
+		}
+	}
+	r.vouch(found, done)
+	r.fetch(found, func(got parts, at kv.Revision, err error) {
+		read, header = got, at
+		done(err)
+	})
+}
+
+// vouch has each leader that answered without a lease prove that it still led.
+func (r *reading) vouch(found *finding, vouched func(error)) {
 	var asked []wire.Proof
 	var failed error
 	waiting, deposed := 1, false
@@ -21,12 +50,10 @@ func (r *reading) vouch(found *finding) {
 		failed = cmp.Or(failed, err)
 		switch waiting--; {
 		case waiting > 0:
-		case failed != nil:
-			r.fail(r.op, harmless(failed))
-		case deposed:
-			r.retry(r.op, r.readHere)
+		case failed == nil && deposed:
+			vouched(errDeposed)
 		default:
-			r.fetch(found)
+			vouched(failed)
 		}
 	}
 	for _, p := range found.evidence {
@@ -46,7 +73,7 @@ func (r *reading) vouch(found *finding) {
 }
 
 // fetch reads what the first round did not, from the versions that make up the state found.
-func (r *reading) fetch(found *finding) {
+func (r *reading) fetch(found *finding, done func(read parts, header kv.Revision, err error)) {
 	var read parts
 	var pieces []wire.Piece
 	var header kv.Revision
@@ -65,17 +92,9 @@ func (r *reading) fetch(found *finding) {
 		}
 	}
 	r.recountPieces(pieces, func(got parts, err error) {
-		switch {
-		case errors.Is(err, kv.ErrCompacted):
-			r.retry(r.op, r.readHere)
-		case err != nil:
-			r.fail(r.op, err)
-		default:
-			read = append(read, got...)
-			slices.SortFunc(read, compareParts)
-			r.Clock.Saw(header)
-			r.concludeRead(r.op, read, header)
-		}
+		read = append(read, got...)
+		slices.SortFunc(read, compareParts)
+		done(read, header, err)
 	})
 }
 

@@ -25,9 +25,10 @@ const (
 	// has ended for this long.
 	truceAfter   = 150 * time.Millisecond
 	truceEvery   = 150 * time.Millisecond
-	stalledAfter = 200 * time.Millisecond
+	stalledAfter = 1200 * time.Millisecond
 	// If even that has not helped by now, it joins the queues for locks, in which nobody starves.
-	locksAfter = 3 * time.Second
+	// A stall counts for no more than a slow round, since it says nothing about the keys.
+	locksAfter, longestRound = 3 * time.Second, 400 * time.Millisecond
 )
 
 // A reading is a transaction that writes nothing, on its way through the rounds of a survey. The
@@ -50,6 +51,7 @@ type reading struct {
 	roundAt clock.Instant // when the last round began,
 	endedAt clock.Instant // and when one last ended
 	truceAt clock.Instant // when it last asked for one
+	tried   time.Duration // the time that its rounds have taken, less their stalls
 }
 
 // readHere reads the latest state of any keys, as of one instant.
@@ -89,10 +91,10 @@ func (r *reading) proceed() {
 	}
 	if found := r.survey.find(); found != nil {
 		r.stop()
-		r.vouch(found)
+		r.finish(found)
 		return
 	}
-	if r.Clock.Since(r.began) > locksAfter && len(r.survey.ended) == keptRounds {
+	if r.tried > locksAfter && len(r.survey.ended) == keptRounds {
 		r.stop()
 		r.commit(r.op)
 		return
@@ -113,8 +115,8 @@ func (r *reading) proceed() {
 	}
 }
 
-// seekTruce asks for a truce on busy keys if the client has waited. It renews none while no round ends:
-// some group is then failing over, and holding up writers would not help.
+// seekTruce asks for a truce on busy keys if the client has waited. It keeps that up through a failover,
+// or the writers that had waited for it too would all go first, but not through a longer outage.
 func (r *reading) seekTruce() {
 	from := r.op.age.Born + clock.Revisions(truceAfter)
 	due := r.truceAt == 0 || r.Clock.Since(r.truceAt) >= truceEvery
@@ -215,6 +217,7 @@ func (r *reading) confirm() {
 	job.Done = func(err error) {
 		if err == nil {
 			s.end(this)
+			r.tried += min(r.Clock.Since(r.endedAt), longestRound)
 			r.endedAt = r.Clock.Now()
 		}
 		done(job, err)
