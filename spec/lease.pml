@@ -14,16 +14,19 @@ mtype = {
 	count_from_ask,       /* The holder counts from when it asked, */
 	drift_margin,         /* less a margin for drift, */
 	clock_runs_in_pause,  /* on a clock that never stops, */
+	grant_names_term,     /* for the term that the grantor chose, */
 	grant_names_boot,     /* and only if it has not restarted since. */
 	grant_names_refusal,  /* A grant says which sessions it leaves out, */
 	keep_highest_refusal, /* and an older grant cannot bring them back. */
 	session_durable,      /* The holder announces a new session only once that is durable. */
+	keep_longest_grant,   /* A short grant does not cut an earlier one short. */
 	refusal_durable,      /* The grantor reports an end only once its refusal is durable, */
 	wait_out_grants,      /* and its last grant for the session has run out, */
 	restart_assumes_grant /* taking it that it granted just before it restarted. */
 }
 
-/* Bounds: SESSIONS, and LEASE in ticks. The holder's clock may lose one tick in any LEASE. */
+/* Bounds: SESSIONS; LEASE, the longest term, in ticks; and SHORTER, by which another is less.
+ * The holder's clock may lose one tick in any LEASE. */
 
 #define TRUSTED (LEASE - keeps(drift_margin))
 
@@ -109,11 +112,12 @@ active proctype Holder() {
 	od
 }
 
-inline receive_ask(g) {
+/* The term is shorter than the longest by some ticks. */
+inline receive_ask(g, shorter) {
 	d_step {
-		g.left = ask_left;
+		g.left = (keeps(grant_names_term) -> max(ask_left, shorter) - shorter : ask_left);
 		g.above = (keeps(grant_names_refusal) -> refused : 0);
-		granted_left = LEASE
+		granted_left = max((keeps(keep_longest_grant) -> granted_left : 0), LEASE - shorter)
 	}
 }
 
@@ -127,8 +131,10 @@ inline restart_grantor() {
 
 active proctype Grantor() {
 	do
-	:: receive_ask(grant[0])
-	:: receive_ask(grant[1])
+	:: receive_ask(grant[0], 0)
+	:: receive_ask(grant[1], 0)
+	:: receive_ask(grant[0], SHORTER)
+	:: receive_ask(grant[1], SHORTER)
 	:: restart_grantor()
 
 	/* It refuses a session, syncs, waits, and says so. */

@@ -30,7 +30,8 @@ mtype = {
 	split_before_snapshot   /* A copy applies a split that it has, before a snapshot takes the keys away. */
 }
 
-/* Bounds: ENTRIES, in each log. Index 0 is the state that both start from. */
+/* Bounds: ENTRIES, in each log. Index 0 is the state that both start from.
+ * With EARLY, a freeze may be declined before it is stable. */
 
 typedef Log { byte last, stable }
 
@@ -122,6 +123,14 @@ inline merge(freeze) {
 	}
 }
 
+inline decline(freeze) {
+	d_step {
+		left_has_room && freeze > declined[left_log.last] && implies(keeps(no_decline_after_merge), merge_at == 0);
+
+		append_left("a decline\n", freeze)
+	}
+}
+
 active proctype LeftLeader() {
 	cast;
 	do
@@ -130,12 +139,8 @@ active proctype LeftLeader() {
 	:: merge(3)
 	:: merge(4)
 	:: merge(5)
-	:: d_step {
-		left_has_room && frozen_at[right_log.stable] > declined[left_log.last] &&
-		implies(keeps(no_decline_after_merge), merge_at == 0);
-
-		append_left("a decline\n", frozen_at[right_log.stable])
-	}
+	:: decline(frozen_at[right_log.stable])
+	:: decline((EARLY -> frozen : 0)) /* even one that is not stable, and may never be */
 	:: d_step {
 		left_has_room && after(left_log.stable, merge_at) && split_at == 0;
 		append_left("the split\n", 0);

@@ -232,6 +232,8 @@ func (c *localCopy) Born(right *group.State, heir plan.NodeID) {
 	var err error
 	if c.born, err = c.host.open(right, heir); err != nil {
 		c.host.fail(err)
+	} else if c.replica.Leads() && c.host.node.Peers.Suspect(heir) {
+		c.born.replica.Stand() // its keys have waited out one election already
 	}
 }
 

@@ -316,10 +316,13 @@ func (h *Host) tick() {
 			h.introduce(id)
 		}
 	}
+	for _, id := range h.node.Peers.Doubts() {
+		h.copies.wakeLedBy(id)
+	}
 	if !h.pulse.begun() {
 		return
 	}
-	if h.pulse.mindDisk() {
+	if h.pulse.mindSelf() {
 		h.copies.wakeAll()
 	}
 	h.router.Tick()

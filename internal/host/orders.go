@@ -225,12 +225,13 @@ func (h *Host) moveOnto(goal plan.Layout, copies plan.Nodes) plan.Layout {
 
 // driveMerge sees a frozen group merged or thawed, and reports whether it is still waiting for that.
 // Only the left neighbour's log can say which, since only it knows whether it has taken the keys.
+// A freeze that a failure holds up is declined meanwhile, so that the thaw can follow it at once.
 func (c *localCopy) driveMerge() bool {
 	h, state, m := c.host, c.state(), &c.merge
-	if !state.Frozen() || !c.replica.Leads() {
+	epoch := c.replica.FreezesIn()
+	if epoch == 0 || !c.replica.Leads() {
 		return false
 	}
-	epoch := state.Plan.Epoch
 	if m.epoch != epoch {
 		*m = merge{wantedAt: m.wantedAt, epoch: epoch, since: h.node.Clock.Now()}
 	}
@@ -242,7 +243,8 @@ func (c *localCopy) driveMerge() bool {
 		return true
 	}
 	offer := &wire.Absorb{Key: keyBefore(state.Span.Start), Right: state.Descriptor()}
-	lacks := func(id plan.NodeID) bool { return !c.replica.Holds(id, state.FrozenAt.Index) }
+	offer.Right.Epoch = epoch
+	lacks := func(id plan.NodeID) bool { return !state.Frozen() || !c.replica.Holds(id, state.FrozenAt.Index) }
 	hopeless := func(id plan.NodeID) bool { return lacks(id) && (h.node.Peers.Suspect(id) || h.node.Peers.Slow(id)) }
 	if !slices.ContainsFunc(state.Plan.Copies, lacks) {
 		offer.FrozenAt = state.FrozenAt

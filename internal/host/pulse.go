@@ -29,6 +29,7 @@ type pulse struct {
 	network outbox.Network
 	boot    wire.Boot
 	session plan.Session // the first of this boot; zero until probation is over and the log has synced
+	unfit   bool         // it has resigned its sessions until it is well
 
 	beatAt, watchAt clock.Instant
 	pushes          int
@@ -120,7 +121,7 @@ func (p *pulse) hear(from plan.NodeID, heartbeat *wire.Heartbeat) bool {
 		p.pushes++
 		n.Out.Send(from, wire.Client, &wire.Roster{Roster: *roster})
 	}
-	return n.Leases.Hear(from, heartbeat, answers, !n.Peers.Falters(from))
+	return n.Leases.Hear(from, heartbeat, answers, n.Peers.LeaseTerm(from))
 }
 
 // synced follows each sync of the log, and reports whether a session has started with this one.
@@ -134,23 +135,35 @@ func (p *pulse) synced() bool {
 	return true
 }
 
-// mindDisk ends this node's sessions when its disk turns slow, so that no write waits for it, and
-// starts another when the disk is well again. It reports whether it did either.
-func (p *pulse) mindDisk() bool {
+// mindSelf ends this node's sessions when its disk turns slow or it stops hearing the others, so that no
+// write waits for it, and starts another when it is well again. It reports whether anything has changed.
+func (p *pulse) mindSelf() bool {
 	n := p.node
-	if !n.Peers.JudgeDisk() {
-		return false
+	judged := n.Peers.JudgeDisk()
+	if judged {
+		p.reportDisk()
 	}
+	unfit := n.Peers.Slow(n.Self) || n.Peers.Deaf()
+	if unfit == p.unfit {
+		return judged
+	}
+	if p.unfit = unfit; unfit {
+		n.Leases.Resign()
+	} else {
+		n.Leases.Resume()
+	}
+	return true
+}
+
+func (p *pulse) reportDisk() {
+	n := p.node
 	if n.Peers.Slow(n.Self) {
 		own, usual := n.Peers.SyncTimes()
 		n.Logger.Warn("the disk is slow, so this node stops leading and reading; check the disk",
 			"sync", own.Round(time.Millisecond), "elsewhere", usual.Round(time.Millisecond))
-		n.Leases.Resign()
 	} else {
 		n.Logger.Info("the disk is no longer slow")
-		n.Leases.Resume()
 	}
-	return true
 }
 
 func (p *pulse) dueToWatch() bool {

@@ -158,6 +158,14 @@ func (s *shelf) wakeSharedWith(id plan.NodeID) {
 	}
 }
 
+func (s *shelf) wakeLedBy(id plan.NodeID) {
+	for _, c := range s.ordered {
+		if c.replica.Leader() == id {
+			s.wake(c, 0)
+		}
+	}
+}
+
 // tick ticks the copies that are due, up to a bound. Thousands in one turn would hold up the node's
 // heartbeats, and the elections that followed would do the same to every other node.
 func (s *shelf) tick() {

@@ -25,10 +25,11 @@ import (
 )
 
 const (
-	// Term is how long a grantor honours a grant, counted from when the ask arrived.
-	Term = 700 * time.Millisecond
-	// holdFor is how long the holder relies on it, counted from when it asked.
-	holdFor = Term * 95 / 100
+	// A grantor chooses each grant's term, and honours it for that long from when the ask arrived. The
+	// holder relies on this much of it, counted from when it asked.
+	heldPercent = 95
+	// MaxTerm is the longest that any grant has.
+	MaxTerm = 700 * time.Millisecond
 
 	// askFor is how long an eviction is asked for after the last call of Evict.
 	askFor = 500 * time.Millisecond
@@ -41,7 +42,8 @@ type peer struct {
 
 	// This node as its grantor. ended <= durable <= refused.
 	asked        clock.Instant // its newest ask, on its clock
-	grantedUntil clock.Instant
+	term         time.Duration // of the grant for that ask
+	grantedUntil clock.Instant // of all grants, since a later one may be shorter
 	refused      plan.Session
 	clearAt      clock.Instant // when the last grant to a refused session runs out
 	durable      plan.Session
@@ -94,7 +96,7 @@ func New(self plan.NodeID, c *clock.Clock, refusals []wire.Holder) *Table {
 
 func (t *Table) peer(id plan.NodeID) *peer {
 	if t.peers[id] == nil {
-		t.peers[id] = &peer{grantedUntil: t.booted.Add(Term)}
+		t.peers[id] = &peer{grantedUntil: t.booted.Add(MaxTerm)}
 	}
 	return t.peers[id]
 }
@@ -211,9 +213,9 @@ func (t *Table) Released(id plan.GroupID, since plan.Epoch) bool { return since 
 // Rebooted forgets a peer's ask, which was made on a clock that no longer runs.
 func (t *Table) Rebooted(id plan.NodeID) { t.peer(id).asked = 0 }
 
-// Hear takes in a heartbeat. answers says that it was meant for this boot, and grant that the sender
-// is to have its lease renewed. It reports whether the sender's sessions have changed.
-func (t *Table) Hear(from plan.NodeID, h *wire.Heartbeat, answers, grant bool) bool {
+// Hear takes in a heartbeat. answers says that it was meant for this boot, and term for how long the
+// sender's lease is to be renewed, if at all. It reports whether the sender's sessions have changed.
+func (t *Table) Hear(from plan.NodeID, h *wire.Heartbeat, answers bool, term time.Duration) bool {
 	if t.current == 0 {
 		return false
 	}
@@ -224,13 +226,14 @@ func (t *Table) Hear(from plan.NodeID, h *wire.Heartbeat, answers, grant bool) b
 	if h.Sent > p.asked {
 		p.asksFor = l.Evict
 	}
-	if h.Sent > p.asked && grant {
-		p.asked, p.grantedUntil = h.Sent, max(p.grantedUntil, t.clock.Now().Add(Term))
+	if h.Sent > p.asked && term > 0 {
+		p.asked, p.term = h.Sent, min(term, MaxTerm)
+		p.grantedUntil = max(p.grantedUntil, t.clock.Now().Add(p.term))
 	}
 	p.refusesUs = max(p.refusesUs, l.Refused)
 	t.mustRenew = t.mustRenew || l.Refused >= t.current
 	if answers && l.Granted != 0 {
-		p.heldUntil = max(p.heldUntil, l.Granted.Add(holdFor))
+		p.heldUntil = max(p.heldUntil, l.Granted.Add(l.Term*heldPercent/100))
 	}
 	for _, ended := range l.Ended {
 		if p.hasEnded == nil {
@@ -249,7 +252,7 @@ func (t *Table) For(to plan.NodeID) wire.Lease {
 		return wire.Lease{}
 	}
 	p := t.peer(to)
-	l := wire.Lease{Oldest: t.oldest, Current: t.current, Granted: p.asked, Refused: p.refused}
+	l := wire.Lease{Oldest: t.oldest, Current: t.current, Granted: p.asked, Term: p.term, Refused: p.refused}
 	for _, id := range t.evicting {
 		if holder := t.peer(id); t.clock.Now() < holder.evictUntil {
 			l.Evict = append(l.Evict, wire.Holder{Node: id, Session: holder.evict})

@@ -29,10 +29,11 @@ type cluster struct {
 	copies plan.Nodes
 	nodes  map[plan.NodeID]*node
 	mail   []letter
+	random *rand.Rand
 }
 
 func newCluster(size int, random *rand.Rand) *cluster {
-	c := &cluster{nodes: make(map[plan.NodeID]*node)}
+	c := &cluster{nodes: make(map[plan.NodeID]*node), random: random}
 	for id := range plan.NodeID(size) {
 		c.copies = c.copies.With(id + 1)
 		c.nodes[id+1] = &node{clock: new(clock.Clock), rate: 1 + 0.05*float64(random.IntN(2))}
@@ -78,8 +79,13 @@ func (c *cluster) deliver(i int) {
 	l := c.mail[i]
 	c.mail = slices.Delete(c.mail, i, i+1)
 	if to := c.nodes[l.to]; l.fromBoot == c.nodes[l.from].Table {
-		to.Hear(l.from, &l.heartbeat, l.toBoot == to.Table, true)
+		to.Hear(l.from, &l.heartbeat, l.toBoot == to.Table, c.term())
 	}
+}
+
+// term varies from one grant to the next, and may be more than is allowed.
+func (c *cluster) term() time.Duration {
+	return time.Duration(300+c.random.IntN(600)) * time.Millisecond
 }
 
 // round is 100 ms in which every node but one syncs and is heard.

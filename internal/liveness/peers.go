@@ -26,11 +26,9 @@ const (
 	suspectAfter = 375 * time.Millisecond
 	// A voter helps depose a leader that it merely doubts, because voters suspect at different times.
 	doubtAfter = 225 * time.Millisecond
-	// A node's lease is not renewed after this, or it would have most of its term to run when it is evicted.
-	faltersAfter = 150 * time.Millisecond
 	// The extra patience with a node that still sends heartbeats: if it does not hear ours, and if its
 	// log has stopped syncing.
-	deafFor, stuckFor = 100 * time.Millisecond, 325 * time.Millisecond
+	deafFor, stuckFor = 25 * time.Millisecond, 325 * time.Millisecond
 	// A site is cut off when it has not heard from a majority of sites for this long.
 	cutOffAfter = 1200 * time.Millisecond
 
@@ -49,7 +47,7 @@ type peer struct {
 	wantedUntil  clock.Instant // and the peer does until then
 
 	heard    clock.Instant // its last heartbeat
-	answered clock.Instant // its last one with a new echo
+	answered clock.Instant // about when it last heard this node, as its echoes tell
 	synced   clock.Instant // the last rise of its mark
 	asked    clock.Instant // the Sent of its last heartbeat, on its clock
 	echo     clock.Instant
@@ -71,6 +69,7 @@ type peer struct {
 
 	alive        bool // as last reported by Changes
 	aliveChanged clock.Instant
+	fading       bool // as last found by Doubts
 	news         bool // something else happened that Changes must report
 }
 
@@ -91,12 +90,14 @@ type Peers struct {
 
 	disk      disk
 	usualSync time.Duration
+	jitter    time.Duration // the most by which a heartbeat has been late, fading
 
 	started   clock.Instant
 	lastTurn  clock.Instant
 	probation bool
 	leaving   bool
 	connected bool
+	deaf      bool
 	stranded  bool // it has been connected in this boot, and is not now
 }
 
@@ -156,6 +157,7 @@ func (p *Peers) Advance() {
 	gap := p.clock.Since(p.lastTurn)
 	p.lastTurn = p.clock.Now()
 	p.disk.advance(gap, p.usualSync)
+	p.fadeJitter(gap)
 	if gap < Interval {
 		return
 	}
@@ -201,6 +203,7 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat) bool {
 		}
 	}
 	if h.Sent > peer.asked {
+		p.noteJitter(now.Sub(peer.heard) - Interval)
 		peer.news = peer.news || peer.leaving != h.Leaving || peer.slow != h.Slow || peer.stranded != h.Stranded
 		peer.sync, peer.slow, peer.stranded = h.Sync, h.Slow, h.Stranded
 		peer.heard, peer.asked, peer.ready, peer.leaving = now, h.Sent, h.Ready, h.Leaving
@@ -210,7 +213,7 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat) bool {
 	}
 	peer.confirmed = true
 	if h.Echo > peer.echo {
-		peer.echo, peer.answered = h.Echo, now
+		peer.echo, peer.answered = h.Echo, max(peer.answered, now.Add(-min(h.Held, Interval)))
 		p.measure(peer, now.Sub(h.Echo)-h.Held)
 	}
 	return true
@@ -230,7 +233,9 @@ func (p *Peers) measure(peer *peer, sample time.Duration) {
 
 func (p *Peers) silentFor(peer *peer) time.Duration {
 	stuck := p.clock.Since(peer.synced) - stuckFor - diskMargin*p.usualSync
-	return max(p.clock.Since(peer.heard), p.clock.Since(peer.answered)-deafFor, stuck)
+	silent := p.clock.Since(peer.heard)
+	deaf := p.clock.Since(peer.answered) - min(silent, Interval) - deafFor // its next heartbeat may say otherwise
+	return max(silent, deaf, stuck)
 }
 
 func (p *Peers) within(id plan.NodeID, patience time.Duration) bool {
@@ -247,9 +252,23 @@ func (p *Peers) Alive(id plan.NodeID) bool { return p.within(id, suspectAfter) }
 // Fresh reports whether a node is alive beyond doubt.
 func (p *Peers) Fresh(id plan.NodeID) bool { return p.within(id, doubtAfter) }
 
-// Falters reports whether a node has stopped hearing this one, or syncing its log, although it may
-// still send heartbeats. It is soon suspected if that goes on.
-func (p *Peers) Falters(id plan.NodeID) bool { return p.silentFor(p.peer(id)) > faltersAfter }
+// Fading reports whether a node is in doubt, and will be suspected within a time unless it is heard.
+// Where heartbeats are often late, that means too little to be acted on.
+func (p *Peers) Fading(id plan.NodeID, within time.Duration) bool {
+	return p.jitter < punctual && p.Alive(id) && !p.within(id, max(suspectAfter-within, doubtAfter))
+}
+
+// Doubts returns the nodes that have begun to fade since the last call.
+func (p *Peers) Doubts() (doubted plan.Nodes) {
+	for _, peer := range p.all {
+		fading := peer.alive && p.Fading(peer.id, suspectAfter)
+		if fading && !peer.fading {
+			doubted = append(doubted, peer.id)
+		}
+		peer.fading = fading
+	}
+	return doubted
+}
 
 // Suspect reports whether a node is not alive, although it has had the time to show it.
 func (p *Peers) Suspect(id plan.NodeID) bool {
@@ -341,7 +360,6 @@ func (p *Peers) Nearest(nodes plan.Nodes, ok func(plan.NodeID) bool) plan.NodeID
 // ceased to rest since the last call, and brings Connected up to date.
 func (p *Peers) Changes() plan.Nodes {
 	var changed plan.Nodes
-	reached := map[plan.Site]bool{p.roster.SiteOf(p.self): true}
 	for _, peer := range p.all {
 		alive := p.Alive(peer.id)
 		if alive != peer.alive {
@@ -357,15 +375,24 @@ func (p *Peers) Changes() plan.Nodes {
 			peer.news = false
 			changed = append(changed, peer.id)
 		}
-		if p.within(peer.id, cutOffAfter) {
-			reached[peer.site] = true
-		}
 	}
-	if connected := p.majorityOfSites(reached); connected != p.connected {
+	hears := p.hearsMostSites(suspectAfter)
+	p.deaf = !hears && (p.deaf || p.connected && p.jitter < punctual)
+	if connected := hears || p.hearsMostSites(cutOffAfter); connected != p.connected {
 		p.connected, p.stranded = connected, !connected
 		changed = append(changed, p.self)
 	}
 	return changed
+}
+
+func (p *Peers) hearsMostSites(within time.Duration) bool {
+	reached := map[plan.Site]bool{p.roster.SiteOf(p.self): true}
+	for _, peer := range p.all {
+		if p.within(peer.id, within) {
+			reached[peer.site] = true
+		}
+	}
+	return p.majorityOfSites(reached)
 }
 
 func (p *Peers) majorityOfSites(among map[plan.Site]bool) bool {
@@ -377,6 +404,9 @@ func (p *Peers) majorityOfSites(among map[plan.Site]bool) bool {
 	}
 	return count > len(p.sites)/2 || len(p.sites) == 0
 }
+
+// Deaf reports whether this node has suddenly stopped hearing most sites, and still does not.
+func (p *Peers) Deaf() bool { return p.deaf }
 
 // Connected reports whether this node reaches a majority of the sites.
 func (p *Peers) Connected() bool { return p.connected }

@@ -28,6 +28,10 @@ const (
 
 	// askAfter is how long a follower waits to hear that its tail is stable before it asks.
 	askAfter = 400 * time.Millisecond
+	// inUseFor is how long after an entry a group is worth the haste of an early pre-vote.
+	inUseFor = 2 * time.Second
+	// shunFor is time enough for an election.
+	shunFor = 500 * time.Millisecond
 	// invitationLasts bounds a handover, during which the group takes no writes.
 	invitationLasts = 700 * time.Millisecond
 )
@@ -36,6 +40,7 @@ const (
 //
 // When a leader's node is suspected, all voters campaign at once, and each stands aside when it
 // hears from a better one. That wastes no time on staggered timeouts, and seldom splits the vote.
+// A pre-vote disturbs nobody, so in a group that is in use it is timed to end as the suspicion begins.
 type election struct {
 	leader plan.NodeID
 	nonce  uint32 // the leader's boot; another boot of that node does not lead
@@ -46,12 +51,12 @@ type election struct {
 	campaigning bool          // asking for pre-votes
 	yielded     bool          // and has heard from a better candidate
 	attempts    int
+	doubted     plan.NodeID // the last leader, if it was given up for its silence
 
 	signpost   plan.Nodes // where a leader last told this copy to send reads, for being far behind
 	signpostAt clock.Instant
 
 	invitation wire.Handover
-	invitedAt  clock.Instant
 
 	progressAt clock.Instant // when the tail last began, shrank or was asked about
 }
@@ -107,9 +112,15 @@ func (r *Replica) tickFollower() time.Duration {
 	if e.leader != 0 && (peers.Suspect(e.leader) || (e.nonce != 0 && peers.Nonce(e.leader) != e.nonce)) {
 		r.forgetLeader()
 	}
+	if e.leader != 0 && r.inUse() && peers.Fading(e.leader, r.preVoteTakes()) {
+		r.forgetLeader()
+	}
 	if e.leader == 0 {
 		if now >= e.campaignAt {
 			r.campaign()
+		}
+		if e.standing && !e.campaigning {
+			r.evictSuspects()
 		}
 		return Soon
 	}
@@ -127,6 +138,8 @@ func (r *Replica) tickFollower() time.Duration {
 		}
 	}
 	switch {
+	case r.inUse() && peers.Alive(e.leader) && !peers.Fresh(e.leader):
+		return Soon
 	case behind || released:
 		return 4 * Soon
 	case !peers.Alive(e.leader):
@@ -135,7 +148,49 @@ func (r *Replica) tickFollower() time.Duration {
 	return 0
 }
 
+// inUse reports whether this copy votes in a group that has been written to of late.
+func (r *Replica) inUse() bool {
+	return r.node.Clock.Since(r.election.progressAt) < inUseFor && r.state.Plan.Voters.Has(r.node.Self)
+}
+
+// preVoteTakes returns the round trip to the nearest majority that leaves out the leader.
+func (r *Replica) preVoteTakes() time.Duration {
+	voters := r.state.Plan.Voters
+	rtts := r.roundTrips(voters.Without(r.election.leader))
+	if len(rtts) < voters.Majority() {
+		return 0
+	}
+	return rtts[voters.Majority()-1]
+}
+
+// falseAlarm reports whether the leader whose silence began this campaign has been heard from again.
+func (r *Replica) falseAlarm() bool {
+	e := &r.election
+	return e.doubted != 0 && e.attempts <= 1 && r.node.Peers.Fresh(e.doubted)
+}
+
+// shuns reports whether a node is a leader that is being replaced. One that can send but not hear would
+// end each campaign with its next message. If only this copy has trouble with it, it is soon followed again.
+func (r *Replica) shuns(id plan.NodeID) bool {
+	e, peers := &r.election, r.node.Peers
+	return id == e.doubted && e.leader == 0 && !peers.Fresh(id) && peers.DownFor(id) < shunFor
+}
+
+// evictSuspects has a candidate begin to end the sessions that would hold up its first entry.
+func (r *Replica) evictSuspects() {
+	p := r.state.Plan
+	for _, reader := range p.Readers {
+		if r.node.Peers.Suspect(reader.Node) && r.couldEvict(p.Copies) {
+			r.node.Leases.Evict(reader.Node, reader.Session)
+		}
+	}
+}
+
 func (r *Replica) forgetLeader() {
+	e := &r.election
+	if e.doubted = 0; !r.node.Peers.Fresh(e.leader) {
+		e.doubted = e.leader
+	}
 	_ = r.raft.ForgetLeader()
 	r.election.campaignAt = r.node.Clock.Now()
 	r.drain()
@@ -147,6 +202,9 @@ func (r *Replica) StepDown() {
 		r.step(r.node.Self, raftMessage(raftpb.MsgAppResp, r.Term()+1)) // a later term, with no leader
 	}
 }
+
+// Stand has a voter ask for votes at once, with no pre-vote.
+func (r *Replica) Stand() { r.step(r.election.leader, raftMessage(raftpb.MsgTimeoutNow, r.Term())) }
 
 // campaign stands for election, if this copy votes. In any case it asks the others what they know.
 // That finds a leader that this copy has missed, and spreads the commit index: a group can be
@@ -170,10 +228,16 @@ func (r *Replica) campaign() {
 // Orphaned reports whether this copy has long looked for a leader in vain. It may have been removed.
 func (r *Replica) Orphaned() bool { return r.election.leader == 0 && r.election.attempts > 2 }
 
-// solicit sends a request for a vote.
+// solicit sends a request for a vote, once the term is durable. Raft would let a candidate win on the
+// others' votes alone, and after a crash it could then win the same term again, with another log.
 func (r *Replica) solicit(to plan.NodeID, m *wire.Raft) {
-	if m.Term != heirsTerm {
-		r.node.Out.Send(to, wire.Control, m)
+	send := func() { r.node.Out.Send(to, wire.Control, m) }
+	switch {
+	case m.Term == heirsTerm:
+	case raftpb.MessageType(m.Type) == raftpb.MsgVote:
+		send()
+	default:
+		send()
 	}
 }
 
@@ -257,14 +321,15 @@ func (r *Replica) preference(id plan.NodeID) uint64 {
 	return (uint64(id) ^ uint64(r.state.ID)) * 0x9e3779b97f4a7c15 >> 32
 }
 
-// acceptInvitation takes over from a leader that has asked, as soon as Raft is willing.
+// acceptInvitation takes over from a leader that has asked, as soon as Raft is willing. One that
+// has waited out a pause or a cut would depose a leader that has moved on, and could not replace it.
 func (r *Replica) acceptInvitation() {
 	e := &r.election
-	if e.invitation.Term != r.Term() || r.node.Clock.Since(e.invitedAt) > invitationLasts {
+	if e.invitation.Term != r.Term() || r.node.Clock.Reading() > e.invitation.Until {
 		return
 	}
 	if last := r.log.Last(); last.Term == e.invitation.Term && last.Index >= e.invitation.Last {
-		r.step(e.leader, raftMessage(raftpb.MsgTimeoutNow, r.Term()))
+		r.Stand()
 	}
 }
 

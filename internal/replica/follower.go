@@ -319,7 +319,9 @@ func (r *Replica) tend(f *follower) bool {
 		f.nudgeAfter = min(2*max(f.nudgeAfter, minNudge), maxNudge)
 		r.step(f.id, raftMessage(raftpb.MsgHeartbeatResp, r.Term()))
 	}
-	if f.missing || (f.match < r.log.Base().Index && r.next(f.id) <= r.log.Base().Index) {
+	// A copy that has been removed and added again may have less than it once acknowledged.
+	base := r.log.Base().Index
+	if f.missing || (f.match < base || f.nudgeAfter > 0) && r.next(f.id) <= base {
 		r.owner.NeedsSnapshot(f.id)
 	}
 	return true

@@ -25,17 +25,21 @@ const (
 	releaseAfter = 300 * time.Millisecond
 	evictAfter   = 400 * time.Millisecond
 
+	// A new leader sends a tail of up to this size again, rather than wait to hear who needs what.
+	repeatBytes = 16 << 10
+
 	steerEvery = 4*Soon - Soon/2
 )
 
 // leadership is what a replica keeps for one term as leader.
 type leadership struct {
-	followers  []*follower
-	proposals  []*raftpb.Entry // in the tail, but not yet given to Raft
-	gatherTill clock.Instant   // they wait for more until then
-	proposed   bool            // some have been given, in this term
-	promised   uint64          // the index of an entry that a read is waiting to see stable
-	commit     lag
+	followers   []*follower
+	proposals   []*raftpb.Entry // in the tail, but not yet given to Raft
+	gatherTill  clock.Instant   // they wait for more until then
+	proposed    bool            // some have been given, in this term
+	reachedBack bool            // its first append has been sent again from further back
+	promised    uint64          // the index of an entry that a read is waiting to see stable
+	commit      lag
 	// pace is about how long a write takes. Revisions are stamped that far ahead, so that a write
 	// which a reader has not heard of yet will take a revision above the header of that reader's reads.
 	pace time.Duration
@@ -139,14 +143,29 @@ func (r *Replica) submitProposals() {
 	if err := r.raft.Step(m); err != nil {
 		panic("replica: Raft dropped a leader's proposals: " + err.Error())
 	}
-	if !r.lead.proposed {
+	if !r.lead.proposed || !r.established() && r.tail.bytes < repeatBytes {
 		// Raft sends a new leader's first entry alone, and nothing more until it is answered. But the
 		// writes that have waited out the election are in this batch, and most logs will match.
+		// Later batches go the same way while they are small, each with all that came before it.
 		r.lead.proposed = true
 		for _, f := range r.lead.followers {
 			if f.match == 0 {
 				r.step(f.id, raftMessage(raftpb.MsgHeartbeatResp, r.Term()))
 			}
+		}
+	}
+}
+
+// reachBack has a new leader send all that it has not applied. Raft begins at the end of its log, and a
+// copy that missed the old leader's last entries would take a round trip to say so.
+func (r *Replica) reachBack() {
+	r.lead.reachedBack = true
+	from := r.state.Applied.Index
+	for _, f := range r.lead.followers {
+		if next := r.next(f.id); f.match == 0 && next > from+1 && r.tail.bytes < repeatBytes {
+			rejection := raftMessage(raftpb.MsgAppResp, r.Term())
+			rejection.Reject, rejection.Index, rejection.RejectHint = true, next-1, from
+			r.step(f.id, rejection)
 		}
 	}
 }
@@ -276,14 +295,19 @@ func (r *Replica) tickLeader() time.Duration {
 	return 0
 }
 
-func (r *Replica) expectedPace() time.Duration {
-	p := r.state.Plan
+// roundTrips returns those to some nodes, the shortest first.
+func (r *Replica) roundTrips(nodes plan.Nodes) []time.Duration {
 	rtts := make([]time.Duration, 0, 8)
-	for _, id := range p.Voters {
+	for _, id := range nodes {
 		rtts = append(rtts, r.node.Peers.RTT(id))
 	}
 	slices.Sort(rtts)
-	pace := rtts[p.Voters.Majority()-1]
+	return rtts
+}
+
+func (r *Replica) expectedPace() time.Duration {
+	p := r.state.Plan
+	pace := r.roundTrips(p.Voters)[p.Voters.Majority()-1]
 	for _, reader := range p.Readers {
 		pace = max(pace, r.node.Peers.RTT(reader.Node))
 	}

@@ -53,18 +53,29 @@ func (r *Replica) receiveRaft(from plan.NodeID, m *wire.Raft) {
 			r.step(from, m)
 		}
 	case raftpb.MsgPreVoteResp:
-		if !r.election.yielded || m.Reject {
+		if !r.election.yielded && !r.falseAlarm() || m.Reject {
 			r.step(from, m)
 		}
 	case raftpb.MsgApp:
 		if r.canMerge(m) {
-			r.step(from, m)
+			r.step(from, pastCommit(m, r.log.Header().Commit))
 		} else {
 			r.node.Out.Send(from, wire.Control, &wire.Missing{Group: r.state.ID})
 		}
 	case raftpb.MsgVoteResp:
 		r.step(from, m)
 	}
+}
+
+// pastCommit returns an append without the entries that are known to be committed. Raft would drop
+// all of one that begins among those, as a new leader's second does once echoes have committed its first.
+func pastCommit(m *wire.Raft, commit uint64) *wire.Raft {
+	if m.Index >= commit || m.Index+uint64(len(m.Entries)) <= commit {
+		return m
+	}
+	rest, known := *m, commit-m.Index
+	rest.Index, rest.LogTerm, rest.Entries = commit, m.Entries[known-1].GetTerm(), m.Entries[known:]
+	return &rest
 }
 
 // canMerge reports whether the node has the other party to each merge that an append brings. One
@@ -216,6 +227,7 @@ func (r *Replica) noteRole(soft *raft.SoftState, oldTerm uint64) (changed bool) 
 	}
 	r.election.campaigning = soft.RaftState == raft.StatePreCandidate
 	r.election.standing = r.election.campaigning || soft.RaftState == raft.StateCandidate
+	led := r.lead != nil
 	switch leads := soft.RaftState == raft.StateLeader; {
 	case leads && r.lead == nil:
 		r.lead = r.newLeadership()
@@ -225,6 +237,10 @@ func (r *Replica) noteRole(soft *raft.SoftState, oldTerm uint64) (changed bool) 
 	leader := plan.NodeID(soft.Lead)
 	changed = leader != r.election.leader || r.Term() != oldTerm
 	r.noteLeader(leader, r.Term() != oldTerm)
+	if led && leader == 0 && r.log.Header().Vote == 0 {
+		// It has been deposed by a candidate that is behind, or long since gave up. Nobody else will stand.
+		r.election.campaignAt = r.node.Clock.Now()
+	}
 	return changed
 }
 

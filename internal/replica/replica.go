@@ -192,6 +192,9 @@ func (r *Replica) Newest() *plan.Plan {
 
 // Receive takes in a message from another copy.
 func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
+	if r.shuns(from) {
+		return
+	}
 	r.owner.Stir()
 	switch m := message.(type) {
 	case *wire.Raft:
@@ -201,7 +204,7 @@ func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
 	case *wire.Echo:
 		r.receiveEcho(from, m)
 	case *wire.Handover:
-		r.election.invitation, r.election.invitedAt = *m, r.node.Clock.Now()
+		r.election.invitation = *m
 	case *wire.Release:
 		if f := r.follower(from); f != nil && m.Done {
 			f.noteReleased(m.Since, r.node.Clock.Now())
@@ -241,6 +244,9 @@ func (r *Replica) Conclude(frozenAt group.Position) (bool, error) {
 // Flush does the work that has been queued. It reports whether some is left for another turn.
 func (r *Replica) Flush() (more bool, err error) {
 	r.carryOut()
+	if r.lead != nil && !r.lead.reachedBack {
+		r.reachBack()
+	}
 	r.countEchoes()
 	r.adoptCommit()
 	r.acceptInvitation()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/group"
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/kv"
@@ -22,6 +23,8 @@ const (
 	handoverRest = 2 * time.Second
 	// Requests that have waited out a failover get this long to finish, before a handover stops them again.
 	stayAfterFailover = 1200 * time.Millisecond
+	// shakenFor is the same, counted from the suspicion, for a group whose leader has survived.
+	shakenFor = 1700 * time.Millisecond
 )
 
 // wishes are the changes that have been asked of a leader and not yet logged. They end with its term.
@@ -91,11 +94,24 @@ func (r *Replica) canReshape() bool {
 func (r *Replica) Freeze() bool {
 	p := r.state.Plan
 	lagging := func(id plan.NodeID) bool { return !r.condition(id).CaughtUp || r.node.Peers.Slow(id) }
-	if r.Switching() || r.state.Span.Start <= keys.Users.Start || slices.ContainsFunc(p.Copies, lagging) {
+	if r.Switching() || r.shaken() || r.state.Span.Start <= keys.Users.Start || slices.ContainsFunc(p.Copies, lagging) {
 		return false
 	}
 	r.reshape(&group.Freeze{})
 	return true
+}
+
+// FreezesIn returns the epoch in which the group is frozen, or is about to be, or else zero.
+func (r *Replica) FreezesIn() plan.Epoch {
+	if r.state.Frozen() {
+		return r.state.Plan.Epoch
+	}
+	if len(r.tail.reshapes) > 0 {
+		if _, next := r.tail.reshapes[0].Command.(*group.Freeze); next {
+			return r.state.Plan.Epoch + 1
+		}
+	}
+	return 0
 }
 
 // Thaw restarts a group whose merge, as frozen in an epoch, has been declined. It reports whether
@@ -180,7 +196,16 @@ func (r *Replica) abdicate() bool {
 func (r *Replica) mayHandOver() bool {
 	l, now := r.lead, r.node.Clock.Now()
 	rested := l.handoverAt == 0 || now.Sub(l.handoverAt) > handoverRest
-	return rested && (now >= l.stayUntil || !r.node.Peers.Well(r.node.Self))
+	return rested && (now >= l.stayUntil && !r.shaken() || !r.node.Peers.Well(r.node.Self))
+}
+
+// shaken reports whether a copy's node has only just failed. Requests that it has held up, here or in
+// other groups, have little time left.
+func (r *Replica) shaken() bool {
+	return slices.ContainsFunc(r.state.Plan.Copies, func(id plan.NodeID) bool {
+		down := r.node.Peers.DownFor(id)
+		return down > 0 && down < shakenFor
+	})
 }
 
 // cut makes the last of the wished splits, so that the others stay with this group.
@@ -206,6 +231,7 @@ func (r *Replica) handOver(heir plan.NodeID) {
 	r.announce()
 	r.lead.heir, r.lead.handoverAt = heir, r.node.Clock.Now()
 	invitation := &wire.Handover{Group: r.state.ID, Term: r.Term(), Last: r.tail.last()}
+	invitation.Until = r.node.Clock.Reading() + clock.Revisions(invitationLasts)
 	r.node.Out.Send(heir, r.laneTo(r.follower(heir)), invitation)
 	r.owner.LeaderChanged()
 }

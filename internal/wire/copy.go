@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/group"
+	"github.com/shapeshift-kv/shapeshift/internal/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/raftlog"
 )
@@ -40,6 +41,7 @@ type (
 	Handover struct {
 		Group      plan.GroupID
 		Term, Last uint64
+		Until      kv.Revision // a reading of the clock, after which the leader will have given up
 	}
 	// Release asks a reader to stop for good, so that writes need not wait for it. Sent back with
 	// Done set, it promises that the reader added in epoch Since, and any before it, have stopped.
@@ -139,6 +141,7 @@ func (m *Handover) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Group)
 	codec.Uint(c, &m.Term)
 	codec.Uint(c, &m.Last)
+	codec.Int(c, &m.Until)
 }
 
 // Code implements codec.Value.

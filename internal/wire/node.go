@@ -32,8 +32,9 @@ type (
 	Lease struct {
 		Oldest, Current plan.Session // the sender's sessions: those below Oldest have ended
 		// Granted is the Sent of a heartbeat, from the boot EchoNonce, whose ask is granted to all
-		// the receiver's sessions above Refused.
+		// the receiver's sessions above Refused, for Term.
 		Granted clock.Instant
+		Term    time.Duration
 		Refused plan.Session
 		Evict   []Holder // asks the receiver never to renew these sessions
 		Ended   []Holder // the sender never will, and its last grants to them have run out
@@ -77,6 +78,7 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Lease.Oldest)
 	codec.Uint(c, &m.Lease.Current)
 	codec.Int(c, &m.Lease.Granted)
+	codec.Int(c, &m.Lease.Term)
 	codec.Uint(c, &m.Lease.Refused)
 	codec.Values(c, &m.Lease.Evict)
 	codec.Values(c, &m.Lease.Ended)
