@@ -51,6 +51,7 @@ type election struct {
 	campaigning bool          // asking for pre-votes
 	yielded     bool          // and has heard from a better candidate
 	attempts    int
+	unsynced    int         // requests for votes that wait for the disk; no other campaign begins meanwhile
 	doubted     plan.NodeID // the last leader, if it was given up for its silence
 
 	signpost   plan.Nodes // where a leader last told this copy to send reads, for being far behind
@@ -116,7 +117,7 @@ func (r *Replica) tickFollower() time.Duration {
 		r.forgetLeader()
 	}
 	if e.leader == 0 {
-		if now >= e.campaignAt {
+		if now >= e.campaignAt && e.unsynced == 0 {
 			r.campaign()
 		}
 		if e.standing && !e.campaigning {
@@ -220,7 +221,8 @@ func (r *Replica) campaign() {
 			r.node.Out.Send(id, wire.Control, r.notice(true))
 		}
 	}
-	if !r.node.Peers.Leaving(r.node.Self) {
+	unfit := r.node.Peers.Slow(r.node.Self) && e.attempts <= politeAttempts
+	if !unfit && !r.node.Peers.Leaving(r.node.Self) {
 		_ = r.raft.Campaign()
 	}
 }
@@ -231,13 +233,20 @@ func (r *Replica) Orphaned() bool { return r.election.leader == 0 && r.election.
 // solicit sends a request for a vote, once the term is durable. Raft would let a candidate win on the
 // others' votes alone, and after a crash it could then win the same term again, with another log.
 func (r *Replica) solicit(to plan.NodeID, m *wire.Raft) {
-	send := func() { r.node.Out.Send(to, wire.Control, m) }
+	e := &r.election
+	send := func() {
+		if e.unsynced--; !r.closed && e.standing && r.Term() == m.Term {
+			e.campaignAt = max(e.campaignAt, r.node.Clock.Now().Add(r.electionRound()))
+			r.node.Out.Send(to, wire.Control, m)
+		}
+	}
 	switch {
 	case m.Term == heirsTerm:
 	case raftpb.MessageType(m.Type) == raftpb.MsgVote:
-		send()
+		e.unsynced++
+		r.node.Logs.AfterSync(send)
 	default:
-		send()
+		r.node.Out.Send(to, wire.Control, m)
 	}
 }
 

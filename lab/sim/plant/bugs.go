@@ -4,7 +4,10 @@ package main
 type bug struct{ name, file, right, wrong string }
 
 // scripts names the test that catches each of the bugs which 3,000 seeds do not.
-var scripts = map[string]string{"deposed-leader-answers": "TestADeposedLeadersAnswerIsNotPassedOn"}
+var scripts = map[string]string{
+	"deposed-leader-answers": "TestADeposedLeadersAnswerIsNotPassedOn",
+	"campaign-before-sync":   "TestNobodyWinsATermThatItCouldForget",
+}
 
 var bugs = []bug{
 	// Stability and leases.
@@ -22,6 +25,11 @@ var bugs = []bug{
 		"skip-lease-wait", "lease/lease.go",
 		"if t.clock.Now() > holder.clearAt {",
 		"if true {",
+	},
+	{
+		"outstay-short-grant", "lease/lease.go",
+		"l.Granted.Add(l.Term*heldPercent/100)",
+		"l.Granted.Add(2 * MaxTerm)",
 	},
 	{
 		"lease-never-lapses", "lease/lease.go",
@@ -77,7 +85,7 @@ var bugs = []bug{
 	},
 	{
 		"deposed-leader-answers", "txn/fetch.go",
-		"case deposed:",
+		"case failed == nil && deposed:",
 		"case deposed && false:",
 	},
 	{
@@ -109,6 +117,11 @@ var bugs = []bug{
 	},
 
 	// Disks.
+	{
+		"campaign-before-sync", "replica/election.go",
+		"r.node.Logs.AfterSync(send)",
+		"send()",
+	},
 	{
 		"ack-before-sync", "replica/raft.go",
 		"r.node.Logs.AfterSync(func() { r.respond(m.Responses) })",

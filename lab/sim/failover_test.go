@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
+)
+
+// invite has node 1, which leads nodes 1 to 3, hand over to node 2. It calls meanwhile as the invitation leaves.
+func (s *script) invite(meanwhile func()) {
+	s.t.Helper()
+	s.quorum(1, 2, 3)
+	s.put(1, 0, bound)
+	invited := false
+	s.tripwire.cue = func(happening any) bool {
+		if is[*wire.Handover](happening) && !invited {
+			invited = true
+			meanwhile()
+		}
+		return false
+	}
+	all := plan.Nodes{1, 2, 3}
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Copies: all, Voters: all})
+	if s.sleep(200 * time.Millisecond); !invited {
+		s.t.Fatal("there was no handover")
+	}
+}
+
+// onRaft shows see the messages of Raft's that arrive from now on.
+func (s *script) onRaft(see func(to plan.NodeID, kind raftpb.MessageType, m *wire.Raft)) {
+	s.network.censor(func(to *machine, message wire.Message) bool {
+		if m, ok := message.(*wire.Raft); ok {
+			see(to.disk.id, raftpb.MessageType(m.Type), m)
+		}
+		return false
+	})
+}
+
+func (s *script) forbidVotes(why string) {
+	s.onRaft(func(_ plan.NodeID, kind raftpb.MessageType, _ *wire.Raft) {
+		if kind == raftpb.MsgVote {
+			s.t.Error(why)
+		}
+	})
+}
+
+func TestNobodyWinsATermThatItCouldForget(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.invite(func() {
+		s.byID[2].stuckTill = s.now + time.Minute
+		s.forbidVotes("a candidate asked for votes in a term that is not on its disk")
+	})
+	s.put(3, 0, bound)
+}
+
+func TestAnInvitationDoesNotOutlastAPause(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.invite(func() { s.byID[2].process.pause.until = s.now + 3*time.Second })
+	s.put(3, 0, bound)
+	s.forbidVotes("the heir took up an invitation that had lapsed")
+	s.sleep(s.byID[2].process.pause.until - s.now + 300*time.Millisecond)
+}
+
+func TestANewLeadersSecondAppendIsNotDropped(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.onRaft(func(_ plan.NodeID, kind raftpb.MessageType, m *wire.Raft) {
+		if kind == raftpb.MsgAppResp && m.Reject && s.clients.open > 0 {
+			t.Errorf("a copy was left with a gap before entry %d", m.Index)
+		}
+	})
+	s.invite(func() {
+		for i := range 40 {
+			s.after(time.Duration(i)*5*time.Millisecond, func() {
+				o := s.clients.workload.blank()
+				o.then = []step{s.clients.workload.put(o, 0)}
+				s.clients.send(s.byID[3].process, o, func() {})
+			})
+		}
+	})
+	s.expect(bound, s.clients.idle)
+}
+
+func TestAShortSilenceCostsNoElection(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.quorum(1, 2, 3)
+	s.forbidVotes("a leader was deposed before it could be suspected")
+	for range 10 {
+		s.put(2, 0, bound)
+		s.byID[1].process.pause.until = s.now + 260*time.Millisecond
+		s.sleep(20*time.Second + 10*time.Millisecond) // until heartbeats count as punctual again
+	}
+}
