@@ -47,6 +47,14 @@ func shrinkSegments(fd int) {
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_MAXSEG, cappedSegment)
 }
 
+// shrinkBuffer leaves little room in a connection that feeds a path with a cap.
+func shrinkBuffer(conn net.Conn, feeds *path) error {
+	if len(feeds.links) == 0 {
+		return nil
+	}
+	return conn.(*net.TCPConn).SetReadBuffer(max(leastReceiveBuffer, feeds.quantum()))
+}
+
 func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.Method != http.MethodConnect {
 		http.Error(w, "this proxy takes only CONNECT", http.StatusMethodNotAllowed)
@@ -78,6 +86,10 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer client.Close()
+	// Before the answer, or a quick sender would already be filling the large buffer.
+	if shrinkBuffer(client, out) != nil || shrinkBuffer(server, back) != nil {
+		return
+	}
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
 	if _, err := client.Write([]byte(established)); err != nil {
 		return
@@ -120,11 +132,11 @@ func dial(ctx context.Context, addr string, capped bool) (net.Conn, error) {
 
 // tunnel hands two connections to a relay. The caller still closes its own handles on them.
 func (n *Network) tunnel(client, server net.Conn, out, back *path, early []byte) error {
-	clientFD, err := detach(client, out)
+	clientFD, err := detach(client)
 	if err != nil {
 		return err
 	}
-	serverFD, err := detach(server, back)
+	serverFD, err := detach(server)
 	if err != nil {
 		return errors.Join(err, unix.Close(clientFD))
 	}
@@ -134,14 +146,8 @@ func (n *Network) tunnel(client, server net.Conn, out, back *path, early []byte)
 }
 
 // detach returns a non-blocking descriptor for conn that Go's own poller knows nothing of.
-func detach(conn net.Conn, feeds *path) (fd int, err error) {
-	tcp := conn.(*net.TCPConn)
-	if len(feeds.links) > 0 {
-		if err := tcp.SetReadBuffer(max(leastReceiveBuffer, feeds.quantum())); err != nil {
-			return 0, err
-		}
-	}
-	raw, err := tcp.SyscallConn()
+func detach(conn net.Conn) (fd int, err error) {
+	raw, err := conn.(*net.TCPConn).SyscallConn()
 	if err != nil {
 		return 0, err
 	}
