@@ -48,6 +48,9 @@ func awaitTurn() (*os.File, error) {
 	for ; time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		for turn := range turns() {
 			file, err := lock(fmt.Sprint(prefix, turn, ".lock"), syscall.LOCK_NB)
+			if err == nil {
+				awaitCalm(prefix, deadline)
+			}
 			if !errors.Is(err, syscall.EWOULDBLOCK) {
 				return file, err
 			}
