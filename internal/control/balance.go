@@ -48,6 +48,7 @@ type balancer struct {
 	changed    clock.Instant // and when that was
 	neighbours map[plan.NodeID]loadReport
 	gifts      []gift
+	spill      float64       // the share of its time that it may yet give to other sites
 	uneven     clock.Instant // since when there has been something to give away
 }
 
@@ -75,6 +76,7 @@ func (c *Controller) balance(own place.Load, nodes plan.Nodes) {
 	b, now := &c.balancer, c.Clock.Now()
 	neighbours, meanWork, urgent := c.neighbourhood(nodes)
 	budget := c.settleGifts(&own, neighbours)
+	b.rationSpill(c.meter.Busy(), urgent)
 	if len(neighbours) == 0 || c.gauge.Overloaded && !urgent { // a move is work, and no neighbour has room
 		b.uneven = 0
 		return

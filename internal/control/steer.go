@@ -242,6 +242,9 @@ func (c *Controller) decide(
 	h *Held, at *situation, counts model.Flows, elapsed time.Duration,
 ) (model.Choice, string) {
 	s := h.steered
+	if to, spills := c.spill(h, at); spills {
+		return to, "its leader's node was saturated"
+	}
 	if c.gauge.Overloaded {
 		at.model.Bounds.Leaders = model.Only(at.choice.Leader)
 	}

@@ -53,3 +53,33 @@ func TestAnOverloadedClusterAddsTheReadersThatSaveWork(t *testing.T) {
 		}
 	}
 }
+
+func TestLeadersSpillFromASaturatedSiteAndStayAway(t *testing.T) {
+	s := newSketch(t, fiveRegions(t), 1, policy.Policy{Protocols: []plan.Protocol{plan.Rowaa}})
+	s.cutInto(200)
+	busy := func(n *sketchNode) float64 { return min(0.3+float64(n.leading)/200, 1) }
+	play := func(d time.Duration) (switches uint64) {
+		s.run(d, func() {
+			for range 10 {
+				g := s.groups[s.random.IntN(len(s.groups))]
+				s.request(s.random.IntN(5), true, 100, g.span.Start+"a")
+			}
+			for _, n := range s.nodes {
+				n.Meter().Worked(busy(n))
+			}
+		})
+		for _, g := range s.groups {
+			switches += g.plan.Switches
+		}
+		return switches
+	}
+	before := play(15 * time.Second)
+	for _, n := range s.nodes {
+		if busy(n) > saturated {
+			t.Errorf("node %d leads %d groups", n.id, n.leading)
+		}
+	}
+	if after := play(time.Minute); after > before+100 {
+		t.Errorf("%d switches at first, and %d more in a minute", before, after-before)
+	}
+}

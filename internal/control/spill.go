@@ -1,0 +1,56 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/model"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+)
+
+// Leaders gather in the most central site. When they fill a node, and its own site has no room, some
+// spill over to the nearest site that has. That moves no data, and does not wait for the ledger: a quiet
+// group would need a minute to show what its node knows at once.
+
+const (
+	saturated = 0.93
+	// spillPerPulse is the share of its time that a saturated node gives away in each pulse.
+	spillPerPulse = 0.025
+	// A group spills only if that costs it no more than this share of its wait.
+	spillCost = 0.25
+)
+
+// rationSpill sets how much leading may spill before the next pulse. What a large group overdraws is
+// made up for first.
+func (b *balancer) rationSpill(busyNow float64, siteHasRoom bool) {
+	b.spill = min(b.spill, 0) + spillPerPulse
+	if busyNow < saturated || b.busy < pressed || siteHasRoom {
+		b.spill = min(b.spill, 0)
+	}
+}
+
+// spill returns the group's choice under another leader, if it should have one.
+func (c *Controller) spill(h *Held, at *situation) (model.Choice, bool) {
+	m, from := at.model, at.choice
+	if c.balancer.spill <= 0 || m.Demand.Load == 0 || h.Switching() || c.inTransit(h.Plan()) {
+		return from, false
+	}
+	var roomy model.Sites
+	for _, node := range h.Plan().Copies {
+		report, heard := c.balancer.neighbours[node]
+		if site := c.places.Site(node); heard && report.busy+c.reserved[site]+m.Demand.Load < pressed {
+			roomy |= model.Only(site)
+		}
+	}
+	for _, site := range m.World.Nearest(nil, from.Leader, roomy&m.Bounds.Leaders)[1:] {
+		to := model.Choice{Protocol: from.Protocol, Leader: site}
+		if to.Protocol == plan.Subset {
+			to.Readers = from.Readers | model.Only(site)
+		}
+		if slices.Contains(m.Choices(), to) && m.Mean(to) <= (1+spillCost)*m.Mean(from) {
+			c.balancer.spill -= m.Demand.Load
+			c.reserved[site] += 2 * m.Demand.Load // a loop with less to batch does the same work less cheaply
+			return to, true
+		}
+	}
+	return from, false
+}
