@@ -12,7 +12,8 @@ import (
 // group would need a minute to show what its node knows at once.
 
 const (
-	saturated = 0.93
+	// A loop with short turns looks nearly this busy long before it has too much to do.
+	saturated = 0.98
 	// spillPerPulse is the share of its time that a saturated node gives away in each pulse.
 	spillPerPulse = 0.025
 	// A group spills only if that costs it no more than this share of its wait.

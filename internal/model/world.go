@@ -112,12 +112,9 @@ const (
 	turn      = 0.2  // how long a node takes over one batch of messages
 	saturated = 0.95 // past this the formula's steady state is never reached, and a backlog builds instead
 	overload  = 200  // the wait that builds, for each whole node's worth of excess, until somebody reacts
-	// Past this a loop's batches grow, and its turns with them: by so much, times the square of the excess.
-	batching, longerTurns = 0.8, 400
 )
 
 func processing(busy float64) float64 {
 	steady := min(busy, saturated)
-	excess := max(steady-batching, 0)
-	return turn*steady/(2*(1-steady)) + longerTurns*excess*excess + overload*min(max(busy-1, 0), 0.25)
+	return turn*steady/(2*(1-steady)) + overload*min(max(busy-1, 0), 0.25)
 }
