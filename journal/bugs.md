@@ -211,6 +211,20 @@ Timed seeds alone catch numbers 15 to 19.
 - **A flapping node was taken back while it was silent again**, if its rest ran out before it was suspected. Its test had found that,
   and had been loosened to pass; a review put the limit back. A rest now ends only while the node is alive beyond doubt.
 
+## Found in large clusters
+
+- **A node could keep a stale route for ever.** At 250 nodes some reads took 3 s, and batches timed out. We had blamed the search
+  for a key. A trace in the simulation showed each request trying all the group's old holders in turn, across oceans, and
+  learning nothing: a descriptor was dropped whole if it overlapped any newer one. It is now taken key by key.
+  `directory.TestNewerEpochsWinKeyByKey`, which had expected the bug.
+- **A saturated node could not give a copy away**, because it lagged, and a copy that lagged was not moved.
+  `control.TestASaturatedNodeIsRelievedThoughItLagsAndOthersRefuseWork`.
+- **An overload at night could keep itself going in the morning.** Found by reading. An overloaded cluster added no readers, so the
+  day's reads were all passed to the night's leaders, which overloaded them. `control.TestAnOverloadedClusterAddsTheReadersThatSaveWork`.
+- **Each new leader flooded a thin link.** Singapore's reads took up to 6.5 s whenever a group split or changed leader. Traffic that
+  yields had kept the link full with no queue, so it looked free, and the backlog went on the quick lane.
+  `gauge.TestALinkThatHasHadALongQueueIsRememberedAsThin`.
+
 ## Found by tests that failed now and then
 
 - **A read below a compaction was still answered just after it.** `TestSameAsEtcdAcrossSites` failed one time in three, once standbys
