@@ -49,6 +49,7 @@ type balancer struct {
 	neighbours map[plan.NodeID]loadReport
 	gifts      []gift
 	spill      float64       // the share of its time that it may yet give to other sites
+	scatter    int           // and the quiet groups
 	uneven     clock.Instant // since when there has been something to give away
 }
 

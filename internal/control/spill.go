@@ -18,12 +18,19 @@ const (
 	spillPerPulse = 0.025
 	// A group spills only if that costs it no more than this share of its wait.
 	spillCost = 0.25
+
+	// A node that leads so many groups, and this many times what a node of another site does, scatters
+	// some in each pulse, and no more than a share of them at once. That site must be about as central.
+	manyLeaders, leadersMargin     = 512, 1.25
+	scatterPerPulse, mostScattered = 48, 0.1
+	asCentral                      = 1.1
 )
 
 // rationSpill sets how much leading may spill before the next pulse. What a large group overdraws is
 // made up for first.
 func (b *balancer) rationSpill(busyNow float64, siteHasRoom bool) {
 	b.spill = min(b.spill, 0) + spillPerPulse
+	b.scatter = min(b.scatter+scatterPerPulse, int(b.total.Leaders*mostScattered))
 	if busyNow < saturated || b.busy < pressed || siteHasRoom {
 		b.spill = min(b.spill, 0)
 	}
@@ -38,7 +45,7 @@ func (c *Controller) spill(h *Held, at *situation) (model.Choice, bool) {
 	var roomy model.Sites
 	for _, node := range h.Plan().Copies {
 		report, heard := c.balancer.neighbours[node]
-		if site := c.places.Site(node); heard && report.busy+c.reserved[site]+m.Demand.Load < pressed {
+		if site := c.places.Site(node); heard && site >= 0 && report.busy+c.reserved[site]+m.Demand.Load < pressed {
 			roomy |= model.Only(site)
 		}
 	}
@@ -54,4 +61,39 @@ func (c *Controller) spill(h *Held, at *situation) (model.Choice, bool) {
 		}
 	}
 	return from, false
+}
+
+// scatter returns another leader for a group that is led here only because its ancestors were, if this
+// node leads too many. Otherwise all of a cluster's quiet groups stay in the site that founded it,
+// and it takes the whole of the first busy night, or leaves them all to be elected at once if it fails.
+func (c *Controller) scatter(h *Held, at *situation) (model.Choice, bool) {
+	from := at.choice
+	unswitched := h.steered.last == nil && c.Clock.Since(h.steered.since) > hearing // or its last leader would have said
+	if c.leading < manyLeaders || !unswitched || from.Protocol != plan.Rowaa {
+		return from, false
+	}
+	remoteness := func(site int) (sum float64) {
+		for _, rtt := range at.world.RTT[site] {
+			sum += rtt
+		}
+		return sum
+	}
+	to, fewest := from, float64(c.leading)/leadersMargin
+	for _, node := range h.Plan().Copies {
+		report, heard := c.balancer.neighbours[node]
+		site := c.places.Site(node)
+		central := site >= 0 && at.model.Bounds.Leaders.Has(site) && remoteness(site) <= asCentral*remoteness(from.Leader)
+		if heard && central && report.Leaders < fewest && report.busy < pressed {
+			to.Leader, fewest = site, report.Leaders
+		}
+	}
+	if to == from || h.Switching() || at.model.Mean(to) > asCentral*at.model.Mean(from) {
+		return from, false
+	}
+	if c.balancer.scatter == 0 {
+		h.steered.busy = true // so that it does not fall dormant before its turn
+		return from, false
+	}
+	c.balancer.scatter--
+	return to, true
 }

@@ -182,6 +182,11 @@ func (c *Controller) steer(h *Held) {
 		expected := s.traffic.Ahead(foresight, observe.Arrivals(step), elapsed.Seconds())
 		choice, reason = c.decide(h, at, expected, elapsed)
 	}
+	if reason == "" && !cutting && c.places.Site(c.Self) == choice.Leader {
+		if to, scatters := c.scatter(h, at); scatters {
+			choice, reason = to, "its leader's node led too many groups"
+		}
+	}
 	c.gather(h, s, at)
 	goal := c.places.Arrange(&at.group, choice, c.gauge.World, c.gauge.Swamped)
 	c.setGoal(h, at, goal, reason)

@@ -83,3 +83,20 @@ func TestLeadersSpillFromASaturatedSiteAndStayAway(t *testing.T) {
 		t.Errorf("%d switches at first, and %d more in a minute", before, after-before)
 	}
 }
+
+func TestThousandsOfQuietGroupsAreLedFromAllTheCentralSites(t *testing.T) {
+	s := newSketch(t, fiveRegions(t), 1)
+	s.cutInto(3000)
+	s.run(time.Minute, nil)
+	for _, n := range s.nodes {
+		central := n.site < 3
+		if central && (n.leading < 800 || n.leading > 1250) || !central && n.leading > 0 {
+			t.Errorf("%s leads %d groups", s.topology.Sites[n.site], n.leading)
+		}
+	}
+	for _, g := range s.groups {
+		if g.plan.Switches > 1 {
+			t.Fatalf("a group has switched %d times", g.plan.Switches)
+		}
+	}
+}
