@@ -78,6 +78,7 @@ func (c *Controller) balance(own place.Load, nodes plan.Nodes) {
 	neighbours, meanWork, urgent := c.neighbourhood(nodes)
 	budget := c.settleGifts(&own, neighbours)
 	b.rationSpill(c.meter.Busy(), urgent)
+	b.rationScatter(neighbours)
 	if len(neighbours) == 0 || c.gauge.Overloaded && !urgent { // a move is work, and no neighbour has room
 		b.uneven = 0
 		return

@@ -3,6 +3,7 @@ package control
 import (
 	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/control/place"
 	"github.com/shapeshift-kv/shapeshift/internal/model"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 )
@@ -30,9 +31,16 @@ const (
 // made up for first.
 func (b *balancer) rationSpill(busyNow float64, siteHasRoom bool) {
 	b.spill = min(b.spill, 0) + spillPerPulse
-	b.scatter = min(b.scatter+scatterPerPulse, int(b.total.Leaders*mostScattered))
 	if busyNow < saturated || b.busy < pressed || siteHasRoom {
 		b.spill = min(b.spill, 0)
+	}
+}
+
+// rationScatter sets how many groups may be scattered. None are while a neighbour could take them.
+func (b *balancer) rationScatter(neighbours []place.Neighbour) {
+	b.scatter = min(b.scatter+scatterPerPulse, int(b.total.Leaders*mostScattered))
+	if slices.ContainsFunc(neighbours, func(n place.Neighbour) bool { return n.Load.Leaders < manyLeaders/2 }) {
+		b.scatter = 0
 	}
 }
 
@@ -68,8 +76,10 @@ func (c *Controller) spill(h *Held, at *situation) (model.Choice, bool) {
 // and it takes the whole of the first busy night, or leaves them all to be elected at once if it fails.
 func (c *Controller) scatter(h *Held, at *situation) (model.Choice, bool) {
 	from := at.choice
-	unswitched := h.steered.last == nil && c.Clock.Since(h.steered.since) > hearing // or its last leader would have said
-	if c.leading < manyLeaders || !unswitched || from.Protocol != plan.Rowaa {
+	if c.leading < manyLeaders || from.Protocol != plan.Rowaa {
+		return from, false
+	}
+	if s := h.steered; s.last != nil || c.Clock.Since(s.since) <= hearing { // it has switched before, or may have
 		return from, false
 	}
 	remoteness := func(site int) (sum float64) {

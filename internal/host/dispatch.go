@@ -106,14 +106,14 @@ func (e *earlyMail) expire(now clock.Instant) {
 
 // Each node tells its few peers in its site about its own copies. The others hear only when they
 // send a request by an old descriptor, so no node is told of groups that it does not use. A site has
-// a copy of every group, so routing does not cross the ocean. Most switches change no route, and
-// nobody is told of those.
+// a copy of every group, so routing does not cross the ocean. A change of voters alone changes no
+// route, and nobody is told of it.
 
 func (c *localCopy) announce() {
 	h, now := c.host, c.state().Descriptor()
 	h.router.Directory.Learn(now)
 	before := c.announced
-	if c.announced = now; h.routesAlike(before, now) {
+	if c.announced = now; routesAlike(before, now) {
 		return
 	}
 	c.rerouted = now.Epoch
@@ -128,13 +128,10 @@ func (c *localCopy) announce() {
 	}
 }
 
-// routesAlike reports whether this site sends requests the same way by two descriptors. Who reads
-// matters only to a site that has several copies to choose from.
-func (h *Host) routesAlike(a, b plan.Descriptor) bool {
-	roster := h.node.Peers.Roster()
-	local := func(id plan.NodeID) bool { return id != h.node.Self && roster.SiteOf(id) == roster.SiteOf(h.node.Self) }
-	sameReaders := slices.Equal(a.Readers, b.Readers) || !slices.ContainsFunc(b.Copies, local)
-	return a.Span == b.Span && slices.Equal(a.Copies, b.Copies) && sameReaders
+// routesAlike reports whether requests are sent the same way by two descriptors. Who reads decides
+// where a read across groups is made.
+func routesAlike(a, b plan.Descriptor) bool {
+	return a.Span == b.Span && slices.Equal(a.Copies, b.Copies) && slices.Equal(a.Readers, b.Readers)
 }
 
 func (h *Host) tell(id plan.NodeID, news *wire.Located) {

@@ -1,0 +1,28 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/plan"
+)
+
+func TestANodeWithNoCopyHearsWhoReads(t *testing.T) {
+	s := newScript(t, 2, 1, 1)
+	s.move(0, 1, 3, 4)
+	all := plan.Nodes{1, 3, 4}
+	for _, layout := range []plan.Layout{
+		{Protocol: plan.Owner, Leader: 3, Copies: all, Voters: all, Readers: plan.Nodes{3}},
+		{Protocol: plan.Rowaa, Leader: 3, Copies: all, Voters: all, Readers: all},
+	} {
+		s.aim(keyName(0), layout)
+		s.sleep(2 * time.Second)
+		s.put(2, 0, time.Second)
+		known := s.byID[2].process.host.Directory(keys.Point(keyName(0)))
+		if len(known) != 1 || !slices.Equal(known[0].Readers, layout.Readers) {
+			t.Errorf("under %v, node 2 believes %+v", layout.Protocol, known)
+		}
+	}
+}
