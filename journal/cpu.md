@@ -102,7 +102,7 @@ waits at night on 32 cores at half rate, less the distance, in one short run:
 
 **It is the machine that is full, and not the leader's loop.** With one node a site on 14 cores, at 14% more than a node's share of
 the *full* rate, the leader's loop was 93% busy and the night settled at 86 ms. Fifteen nodes at half rate, each with less
-than half of that load, settle at 91. Their 200 links and 15 logs wake threads 200,000 times a second even at a tenth of the rate, and
+than half of that load, settle at 91. Their 200 links and 15 logs wake threads 200,000 times a second even at 6% of the rate, and
 on these virtual machines every turn starts on a cold core: an idle node's read costs its loop 100 µs, and a busy one's write 37.
 
 | change | result | kept |
