@@ -101,6 +101,7 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 		p.Experimental.FileCacheShards = 1
 		p.MaxOpenFiles = 100
 	} else {
+		p.MaxOpenFiles = openFiles()
 		p.FlushDelayDeleteRange = 10 * time.Second // frees a cleared span's disk even on an idle node
 	}
 	p.EnsureDefaults()
