@@ -140,7 +140,7 @@ func (u *upkeep) checkpoint() {
 	logs.Rotate()
 	var err error
 	logs.AfterSync(func() {
-		h.background(func() { err = h.store.Flush() }, func() {
+		h.background(func() { err = h.store.FlushGently() }, func() {
 			if err != nil {
 				h.fail(err)
 				return

@@ -18,8 +18,9 @@ const (
 // applying an entry, so it is done off the loop. The store's own cache answers most reads meanwhile;
 // whoever goes to Pebble calls settle first, which keeps all writes in order.
 type backlog struct {
-	db   *pebble.DB
-	wake chan struct{} // nil in a small store, which has no goroutine
+	db    *pebble.DB
+	pacer *pacer
+	wake  chan struct{} // nil in a small store, which has no goroutine
 
 	filling sync.Mutex // guards batch and number
 	batch   *pebble.Batch
@@ -74,6 +75,7 @@ func (b *backlog) settle() error {
 		return nil
 	}
 	defer b.settled.Store(number)
+	b.pacer.note(batch)
 	return commit(batch, nil)
 }
 

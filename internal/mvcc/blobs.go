@@ -7,16 +7,20 @@ import (
 )
 
 // Pebble 2.1.7 dereferences nil when it fails to finish a blob file. A blobGuard ends the process
-// first, with the line that tells the operator what to do.
+// first, with the line that tells the operator what to do. It also has blob files paced.
 type blobGuard struct {
 	vfs.FS
 	logger pebbleLogger
+	pacer  *pacer
 }
 
 func (g blobGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := g.FS.Create(name, category)
 	if err != nil || !strings.HasSuffix(name, ".blob") {
 		return file, err
+	}
+	if paces(category) {
+		file = g.pacer.pace(file)
 	}
 	return guardedBlob{file, g.logger}, nil
 }

@@ -141,6 +141,7 @@ func (c *collector) collectKey(rows *cursor) error {
 
 func (c *collector) drop(row []byte, valueBytes int) error {
 	if int(c.batch.Count()) >= c.store.tuning.collectRows {
+		c.store.pacer.note(c.batch)
 		if err := c.batch.Commit(pebble.NoSync); err != nil {
 			return err
 		}

@@ -63,7 +63,7 @@ func secretHasher() hasher {
 func (s *Store) pebbleOptions(o Options) *pebble.Options {
 	logger, separation := pebbleLogger{o.Logger, &s.health}, new(separation)
 	p := &pebble.Options{
-		FS:                      blobGuard{o.FS, logger},
+		FS:                      blobGuard{o.FS, logger, &s.pacer},
 		Comparer:                comparer,
 		FormatMajorVersion:      pebble.FormatValueSeparation,
 		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{newRevisionCollector},
@@ -74,7 +74,7 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = s.health.fail(info.Details) },
 			CompactionBegin: separation.compactionBegan,
 			CompactionEnd:   separation.compactionEnded,
-			WriteStallBegin: func(pebble.WriteStallBeginInfo) { s.stalls.begin() },
+			WriteStallBegin: func(pebble.WriteStallBeginInfo) { s.stalls.begin(&s.pacer) },
 			WriteStallEnd:   s.stalls.end,
 		},
 		// Pebble takes its memtables out of the cache: usually the one being filled, and one more.
@@ -133,14 +133,18 @@ func (l pebbleLogger) Fatalf(format string, args ...any) {
 type stalls struct {
 	count, nanoseconds atomic.Int64
 	since              time.Time // guarded by Pebble's own lock
+	calm               func()    // likewise; ends the hurry
 }
 
-func (s *stalls) begin() {
+func (s *stalls) begin(p *pacer) {
 	s.count.Add(1)
-	s.since = time.Now()
+	s.since, s.calm = time.Now(), p.hurry()
 }
 
-func (s *stalls) end() { s.nanoseconds.Add(int64(time.Since(s.since))) }
+func (s *stalls) end() {
+	s.calm()
+	s.nanoseconds.Add(int64(time.Since(s.since)))
+}
 
 // Metrics describes a store's load. Counts are since it was opened.
 type Metrics struct {

@@ -125,6 +125,7 @@ func (i *Importer) Install(c Change) error {
 		return i.end(fmt.Errorf("%w: the last chunk is missing", ErrBadImport))
 	}
 	defer i.Abort()
+	defer i.store.pacer.hurry()()
 	return i.store.settled(func() (err error) {
 		if i.tables == nil {
 			err = i.commit(c)

@@ -45,6 +45,7 @@ type Store struct {
 	tuning  tuning
 	health  health
 	stalls  stalls
+	pacer   pacer
 
 	overlay atomic.Pointer[overlay]
 	editing sync.Mutex // held while the next overlay is derived; never during I/O
@@ -81,6 +82,9 @@ func open(dir string, o Options, t tuning) (*Store, error) {
 	s.health.running, s.health.stop = context.WithCancelCause(context.Background())
 	s.cache.newests, s.cache.values = newRing(t.newestBytes, 64, t.hash), newRing(t.valueBytes, 256, t.hash)
 	s.options = s.pebbleOptions(o)
+	if o.Small {
+		s.pacer.hurry() // for good: a simulation has no real time to spend
+	}
 
 	err := durable.MkdirAll(o.FS, dir)
 	if err == nil {
@@ -89,7 +93,7 @@ func open(dir string, o Options, t tuning) (*Store, error) {
 	if err != nil {
 		return nil, explain(dir, err)
 	}
-	s.backlog.db, s.backlog.hash = s.db, t.hash
+	s.backlog.db, s.backlog.pacer, s.backlog.hash = s.db, &s.pacer, t.hash
 	if !o.Small {
 		s.backlog.wake = make(chan struct{}, 1)
 		go s.drainBacklog()
@@ -109,6 +113,7 @@ func (s *Store) Close() error {
 		return nil
 	}
 	s.closed = true
+	s.pacer.hurry()
 	s.health.stop(ErrClosed)
 	s.health.users.Lock() // for good
 	for v := range s.views.Range {
@@ -121,7 +126,13 @@ func (s *Store) Close() error {
 func (s *Store) Err() error { return s.health.err() }
 
 // Flush returns once all earlier writes are durable.
-func (s *Store) Flush() error { return s.health.do(s.flush) }
+func (s *Store) Flush() error {
+	defer s.pacer.hurry()()
+	return s.FlushGently()
+}
+
+// FlushGently is Flush for a caller that can wait some seconds, so that the log's syncs need not.
+func (s *Store) FlushGently() error { return s.health.do(s.flush) }
 
 func (s *Store) flush() error {
 	if err := s.backlog.settle(); err != nil {

@@ -129,7 +129,7 @@ var bugs = []bug{
 	},
 	{
 		"retire-log-before-flush", "host/upkeep.go",
-		"h.background(func() { err = h.store.Flush() }",
+		"h.background(func() { err = h.store.FlushGently() }",
 		"h.background(func() {}",
 	},
 	{

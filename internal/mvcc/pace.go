@@ -1,0 +1,66 @@
+package mvcc
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// A paced file is written at this many bytes a second, plus paceFactor times the rate at which the
+	// memtable is filling. So a flush always ends before the next memtable is half full.
+	leastPace  = 16 << 20
+	paceFactor = 2
+	paceStep   = 5 * time.Millisecond
+
+	rowOverhead = 64 // about what a memtable spends on a row besides its bytes
+)
+
+// A pacer spreads out the writing of values. Pebble would write a memtable's as fast as the disk takes
+// them, and the log's syncs, which clients wait for, would queue behind them.
+type pacer struct {
+	filled  atomic.Int64 // bytes given to memtables
+	hurries atomic.Int32 // those who are waiting for a flush; there is no pacing while there are any
+}
+
+// paces reports whether a kind of writing keeps step with new writes. A compaction need not: it may be
+// working off a snapshot, and reads are slower until it ends.
+func paces(category vfs.DiskWriteCategory) bool {
+	return category == "pebble-memtable-flush" || category == "pebble-blob-file-rewrite"
+}
+
+// note must be told of a batch before it is committed.
+func (p *pacer) note(b *pebble.Batch) { p.filled.Add(int64(b.Len()) + rowOverhead*int64(b.Count())) }
+
+// hurry ends all pacing until done is called.
+func (p *pacer) hurry() (done func()) {
+	p.hurries.Add(1)
+	return func() { p.hurries.Add(-1) }
+}
+
+// A pacedFile is for one goroutine.
+type pacedFile struct {
+	vfs.File
+	pacer   *pacer
+	began   time.Time
+	filled  int64 // the pacer's count then
+	written int64
+}
+
+func (p *pacer) pace(file vfs.File) vfs.File {
+	return &pacedFile{File: file, pacer: p, began: time.Now(), filled: p.filled.Load()}
+}
+
+func (f *pacedFile) Write(data []byte) (int, error) {
+	for f.written > f.allowed() && f.pacer.hurries.Load() == 0 {
+		time.Sleep(paceStep)
+	}
+	f.written += int64(len(data))
+	return f.File.Write(data)
+}
+
+func (f *pacedFile) allowed() int64 {
+	return int64(leastPace*time.Since(f.began).Seconds()) + paceFactor*(f.pacer.filled.Load()-f.filled)
+}
