@@ -101,7 +101,7 @@ func open(dir string, o Options, t tuning) (*Store, error) {
 	deleted, err := loadDeletions(s.db)
 	s.overlay.Store(&overlay{deletions: deleted})
 	if err = cmp.Or(err, o.FS.RemoveAll(s.importDir())); err != nil {
-		return nil, errors.Join(explain(dir, err), s.Close())
+		return nil, errors.Join(s.health.fail(err), s.Close()) // the first report of damage is the plain one
 	}
 	return s, nil
 }
