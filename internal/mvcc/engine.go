@@ -74,8 +74,10 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = s.health.fail(info.Details) },
 			CompactionBegin: separation.compactionBegan,
 			CompactionEnd:   separation.compactionEnded,
-			WriteStallBegin: func(pebble.WriteStallBeginInfo) { s.stalls.begin(&s.pacer) },
+			WriteStallBegin: func(pebble.WriteStallBeginInfo) { s.stalls.begin() },
 			WriteStallEnd:   s.stalls.end,
+			FlushBegin:      s.pacer.flushBegan,
+			FlushEnd:        s.pacer.flushEnded,
 		},
 		// Pebble takes its memtables out of the cache: usually the one being filled, and one more.
 		CacheSize:                   s.tuning.blockBytes + 2*memtableBytes,
@@ -133,18 +135,14 @@ func (l pebbleLogger) Fatalf(format string, args ...any) {
 type stalls struct {
 	count, nanoseconds atomic.Int64
 	since              time.Time // guarded by Pebble's own lock
-	calm               func()    // likewise; ends the hurry
 }
 
-func (s *stalls) begin(p *pacer) {
+func (s *stalls) begin() {
 	s.count.Add(1)
-	s.since, s.calm = time.Now(), p.hurry()
+	s.since = time.Now()
 }
 
-func (s *stalls) end() {
-	s.calm()
-	s.nanoseconds.Add(int64(time.Since(s.since)))
-}
+func (s *stalls) end() { s.nanoseconds.Add(int64(time.Since(s.since))) }
 
 // Metrics describes a store's load. Counts are since it was opened.
 type Metrics struct {

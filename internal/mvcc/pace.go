@@ -14,6 +14,8 @@ const (
 	leastPace  = 16 << 20
 	paceFactor = 2
 	paceStep   = 5 * time.Millisecond
+	// With more than this unflushed, the disk itself is the limit, and pacing would only lead to a stall.
+	mostUnflushed = memtableBytes * 3 / 2
 
 	rowOverhead = 64 // about what a memtable spends on a row besides its bytes
 )
@@ -21,8 +23,10 @@ const (
 // A pacer spreads out the writing of values. Pebble would write a memtable's as fast as the disk takes
 // them, and the log's syncs, which clients wait for, would queue behind them.
 type pacer struct {
-	filled  atomic.Int64 // bytes given to memtables
-	hurries atomic.Int32 // those who are waiting for a flush; there is no pacing while there are any
+	filled   atomic.Int64 // bytes given to memtables
+	flushing atomic.Int64 // filled, when the last flush began
+	flushed  atomic.Int64 // the same, for the last that ended
+	hurries  atomic.Int32 // those who are waiting for a flush; there is no pacing while there are any
 }
 
 // paces reports whether a kind of writing keeps step with new writes. A compaction need not: it may be
@@ -33,6 +37,13 @@ func paces(category vfs.DiskWriteCategory) bool {
 
 // note must be told of a batch before it is committed.
 func (p *pacer) note(b *pebble.Batch) { p.filled.Add(int64(b.Len()) + rowOverhead*int64(b.Count())) }
+
+func (p *pacer) flushBegan(pebble.FlushInfo) { p.flushing.Store(p.filled.Load()) }
+func (p *pacer) flushEnded(pebble.FlushInfo) { p.flushed.Store(p.flushing.Load()) }
+
+func (p *pacer) hurried() bool {
+	return p.hurries.Load() > 0 || p.filled.Load()-p.flushed.Load() > mostUnflushed
+}
 
 // hurry ends all pacing until done is called.
 func (p *pacer) hurry() (done func()) {
@@ -54,7 +65,7 @@ func (p *pacer) pace(file vfs.File) vfs.File {
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
-	for f.written > f.allowed() && f.pacer.hurries.Load() == 0 {
+	for f.written > f.allowed() && !f.pacer.hurried() {
 		time.Sleep(paceStep)
 	}
 	f.written += int64(len(data))

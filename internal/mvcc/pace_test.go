@@ -18,6 +18,7 @@ func TestAPacedFileKeepsAheadOfNewWrites(t *testing.T) {
 		"an idle store":  {func(*pacer) {}, alone},
 		"a busy one":     {func(p *pacer) { p.filled.Add(chunk / paceFactor / 2) }, alone / 2},
 		"a flooded one":  {func(p *pacer) { p.filled.Add(chunk / paceFactor) }, 0},
+		"a flush behind": {func(p *pacer) { p.flushed.Store(-mostUnflushed - 1) }, 0},
 		"someone waited": {func(p *pacer) { p.hurry() }, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
