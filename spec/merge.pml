@@ -140,7 +140,7 @@ active proctype LeftLeader() {
 	:: merge(4)
 	:: merge(5)
 	:: decline(frozen_at[right_log.stable])
-	:: decline((EARLY -> frozen : 0)) /* even one that is not stable, and may never be */
+	:: decline(EARLY * frozen) /* even one that is not stable, and may never be */
 	:: d_step {
 		left_has_room && after(left_log.stable, merge_at) && split_at == 0;
 		append_left("the split\n", 0);

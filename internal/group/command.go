@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"reflect"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
@@ -40,11 +41,14 @@ func (t *Ticket) Code(c *codec.Coder) {
 }
 
 // An Age orders transactions that want the same keys. It is kept from one attempt to the next, so
-// every transaction becomes the oldest in the end.
+// every transaction becomes the oldest in the end, unless it is Overdue first.
 type Age struct {
 	Born kv.Revision
 	Node plan.NodeID
 }
+
+// Overdue is the age from which a transaction across groups is turned away, rather than left to wait for locks.
+const Overdue = 2500 * time.Millisecond
 
 // Compare is negative if a is the older.
 func (a Age) Compare(b Age) int {

@@ -26,6 +26,9 @@ const (
 	// the wait as long, but on keys that can carry their load it does not make the queue so.
 	shedBehind = 32
 	shedAfter  = 2500 * time.Millisecond
+	// A prepare that is overdue waits no longer than this. Each takes a round of its own to get its locks,
+	// so those that gather in a long outage would hold up fresh ones for as long again.
+	overdueWaits = 250 * time.Millisecond
 )
 
 // giveWay deals with a call that may not be proposed now, and reports whether it was one.
@@ -56,10 +59,27 @@ func (d *Desk) giveWay(c *Call, age group.Age) bool {
 	if !queued && !c.underTruce && !d.locked(c) {
 		return false
 	}
+	if prepares && d.shedIfOverdue(c, prepare) {
+		return true
+	}
 	d.writes.park(c, d.node.Clock.Now())
 	if prepares {
 		d.pursue(prepare.ID(), c.Footprint.All, prepare.Everywhere)
 	}
+	return true
+}
+
+// shedIfOverdue votes against a prepare that has waited too long, and reports whether it did. If not, it
+// has the call looked at again in time.
+func (d *Desk) shedIfOverdue(c *Call, prepare *group.Prepare) bool {
+	age := time.Duration(d.node.Clock.Reading()-prepare.Age.Born) * time.Microsecond
+	if left := max(group.Overdue-age, overdueWaits-d.node.Clock.Since(c.Arrived)); left > 0 {
+		c.retryAt = min(c.retryAt, d.node.Clock.Now().Add(left))
+		return false
+	}
+	c.sent++
+	d.replica.Propose(&group.Refuse{Request: prepare.ID(), Keys: c.Footprint.All}, kv.Footprint{All: c.Footprint.All})
+	d.wakeSoon(c.Footprint.All)
 	return true
 }
 

@@ -21,6 +21,8 @@ const (
 	maxRecoveries = 4096
 	// A node that is cut off for longer than this leaves its transactions to others.
 	finishWithin = time.Minute
+	// A transaction of this size may be slow without being in anybody's way.
+	bulkBytes = 64 << 10
 )
 
 // poll collects votes on keys, and calls done with the outcome: Done if the transaction has
@@ -93,6 +95,8 @@ func (c *Coordinator) commit(op *operation) {
 			c.answer(op, id, outcome)
 		case outcome.Status == group.Refuted:
 			c.refuted(op)
+		case len(op.footprint.Writes) > 0 && op.size < bulkBytes && c.Clock.Since(op.began) > group.Overdue:
+			c.fail(op, kv.ErrOverloaded)
 		default:
 			c.retry(op, c.commit)
 		}

@@ -76,6 +76,7 @@ type operation struct {
 	txn       *kv.Txn
 	footprint kv.Footprint
 	origin    plan.NodeID
+	began     clock.Instant
 	deadline  clock.Instant
 	age       group.Age
 	attempts  int
@@ -113,14 +114,18 @@ func (c *Coordinator) admit(txn *kv.Txn, origin plan.NodeID, done func(kv.Result
 		done(kv.Result{}, kv.ErrOverloaded)
 		return nil
 	}
-	c.lastBorn = max(c.lastBorn+1, c.Clock.Reading())
 	op := &operation{
-		txn: txn, footprint: footprint, origin: origin, deadline: c.Clock.Now().Add(Timeout),
-		age: group.Age{Born: c.lastBorn, Node: c.Self}, size: txn.Size(), done: done,
+		txn: txn, footprint: footprint, origin: origin, began: c.Clock.Now(), deadline: c.Clock.Now().Add(Timeout),
+		age: c.nextAge(), size: txn.Size(), done: done,
 	}
 	c.open++
 	c.openBytes += op.size
 	return op
+}
+
+func (c *Coordinator) nextAge() group.Age {
+	c.lastBorn = max(c.lastBorn+1, c.Clock.Reading())
+	return group.Age{Born: c.lastBorn, Node: c.Self}
 }
 
 func (c *Coordinator) run(op *operation) {

@@ -96,6 +96,7 @@ func (r *reading) proceed() {
 	}
 	if r.tried > locksAfter && len(r.survey.ended) == keptRounds {
 		r.stop()
+		r.op.age = r.nextAge() // or it would be overdue before it had begun
 		r.commit(r.op)
 		return
 	}
