@@ -31,6 +31,10 @@ const (
 	firstRest, longestRest = time.Second, 27 * time.Second
 	restGrowth             = 3
 	forgiveAfter           = 30 * time.Second
+
+	// The requests that a failure holds up get this long after it is suspected, before any group stops of
+	// its own accord. However many nodes fall, there is then a spell in which groups may.
+	shakenFor, steadyFor = 1600 * time.Millisecond, 600 * time.Millisecond
 )
 
 // A rest is the time for which a node must be well before it is relied on again.
@@ -139,14 +143,21 @@ func median(times []time.Duration) time.Duration {
 // noteFall counts it against a peer that it has fallen silent, unless it has said why, or it is this
 // node that has lost touch.
 func (p *Peers) noteFall(fallen *peer) {
-	if fallen.leaving || fallen.slow || p.clock.Now() >= fallen.watchedUntil {
+	if fallen.leaving || p.clock.Now() >= fallen.watchedUntil {
 		return
 	}
-	if p.few(func(peer *peer) bool { return !p.Fresh(peer.id) && peer.alive || peer == fallen }) {
+	if p.shakenAt == 0 || p.clock.Since(p.shakenAt) > shakenFor+steadyFor {
+		p.shakenAt = p.clock.Now()
+	}
+	if !fallen.slow && p.few(func(peer *peer) bool { return !p.Fresh(peer.id) && peer.alive || peer == fallen }) {
 		fallen.fallen = true
 		fallen.rest.begin(p.clock.Now(), firstRest)
 	}
 }
+
+// Shaken reports whether some peer has only just failed. Requests that it has held up have little time
+// left, and may need any group next.
+func (p *Peers) Shaken() bool { return p.shakenAt != 0 && p.clock.Since(p.shakenAt) < shakenFor }
 
 // tendRests brings up to date which peers rest.
 func (p *Peers) tendRests() {

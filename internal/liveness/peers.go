@@ -94,6 +94,7 @@ type Peers struct {
 
 	started   clock.Instant
 	lastTurn  clock.Instant
+	shakenAt  clock.Instant
 	probation bool
 	leaving   bool
 	connected bool

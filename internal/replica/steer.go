@@ -23,8 +23,6 @@ const (
 	handoverRest = 2 * time.Second
 	// Requests that have waited out a failover get this long to finish, before a handover stops them again.
 	stayAfterFailover = 1200 * time.Millisecond
-	// shakenFor is the same, counted from the suspicion, for a group whose leader has survived.
-	shakenFor = 1700 * time.Millisecond
 )
 
 // wishes are the changes that have been asked of a leader and not yet logged. They end with its term.
@@ -94,7 +92,7 @@ func (r *Replica) canReshape() bool {
 func (r *Replica) Freeze() bool {
 	p := r.state.Plan
 	lagging := func(id plan.NodeID) bool { return !r.condition(id).CaughtUp || r.node.Peers.Slow(id) }
-	if r.Switching() || r.shaken() || r.state.Span.Start <= keys.Users.Start || slices.ContainsFunc(p.Copies, lagging) {
+	if r.Switching() || r.node.Peers.Shaken() || r.state.Span.Start <= keys.Users.Start || slices.ContainsFunc(p.Copies, lagging) {
 		return false
 	}
 	r.reshape(&group.Freeze{})
@@ -196,16 +194,7 @@ func (r *Replica) abdicate() bool {
 func (r *Replica) mayHandOver() bool {
 	l, now := r.lead, r.node.Clock.Now()
 	rested := l.handoverAt == 0 || now.Sub(l.handoverAt) > handoverRest
-	return rested && (now >= l.stayUntil && !r.shaken() || !r.node.Peers.Well(r.node.Self))
-}
-
-// shaken reports whether a copy's node has only just failed. Requests that it has held up, here or in
-// other groups, have little time left.
-func (r *Replica) shaken() bool {
-	return slices.ContainsFunc(r.state.Plan.Copies, func(id plan.NodeID) bool {
-		down := r.node.Peers.DownFor(id)
-		return down > 0 && down < shakenFor
-	})
+	return rested && (now >= l.stayUntil && !r.node.Peers.Shaken() || !r.node.Peers.Well(r.node.Self))
 }
 
 // cut makes the last of the wished splits, so that the others stay with this group.
