@@ -77,9 +77,18 @@ func (r *Replica) canCutAt(key string) bool {
 }
 
 // Switching reports whether a leader has yet to carry out all that has been asked of it.
-func (r *Replica) Switching() bool {
-	return !r.canReshape() || r.lead.wishes.goal != nil || len(r.lead.wishes.cuts) > 0 ||
-		r.state.Frozen() || !r.state.Plan.Reached(r.node.Self)
+func (r *Replica) Switching() bool { return r.hasOrders() || !r.state.Plan.Reached(r.node.Self) }
+
+func (r *Replica) hasOrders() bool {
+	return !r.canReshape() || r.lead.wishes.goal != nil || len(r.lead.wishes.cuts) > 0 || r.state.Frozen()
+}
+
+// atRest reports whether a leader has done all that it can towards its goal, and has the goal's copies.
+// A role that the goal gives to a resting node may stay unfilled for many seconds.
+func (r *Replica) atRest() bool {
+	p := r.state.Plan
+	return !r.hasOrders() && len(p.Outgoing) == 0 && slices.Equal(p.Copies, p.Goal.Copies) &&
+		plan.Next(p, r.node.Self, r.condition) == plan.Step{}
 }
 
 // canReshape reports whether the applied plan and span are the last in the log, for good.
@@ -92,7 +101,7 @@ func (r *Replica) canReshape() bool {
 func (r *Replica) Freeze() bool {
 	p := r.state.Plan
 	lagging := func(id plan.NodeID) bool { return !r.condition(id).CaughtUp || r.node.Peers.Slow(id) }
-	if r.Switching() || r.node.Peers.Shaken() || r.state.Span.Start <= keys.Users.Start || slices.ContainsFunc(p.Copies, lagging) {
+	if !r.atRest() || r.node.Peers.Shaken() || r.state.Span.Start <= keys.Users.Start || slices.ContainsFunc(p.Copies, lagging) {
 		return false
 	}
 	r.reshape(&group.Freeze{})
