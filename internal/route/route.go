@@ -126,6 +126,12 @@ func New(config Config) *Router { return &Router{Config: config} }
 // Start sends a job on its way.
 func (r *Router) Start(job *Job) { r.dispatch(job, job.Keys.Bounds(), history{}) }
 
+// Scattered reports whether set is believed to reach past its first group, be the others known or not.
+func (r *Router) Scattered(set keys.Set) bool {
+	d, known := r.Directory.Lookup(set[0].Start)
+	return known && d.Span.End < set.Bounds().End
+}
+
 // Groups returns the groups that are believed to hold set, up to a limit, or nil if some are unknown.
 func (r *Router) Groups(set keys.Set, limit int) []plan.Descriptor {
 	var groups []plan.Descriptor

@@ -134,7 +134,7 @@ func (c *Coordinator) run(op *operation) {
 		c.conclude(op, nil, nil, c.Clock.Newest())
 	case len(op.footprint.Writes) == 0:
 		c.read(op)
-	case len(c.Router.Groups(op.footprint.All, 2)) > 1:
+	case c.Router.Scattered(op.footprint.All):
 		c.commit(op)
 	default:
 		c.write(op)

@@ -65,3 +65,17 @@ func TestALeaderThatWasCutOffInASplitOutlivesItsGroup(t *testing.T) {
 	hear()
 	s.expect(10*time.Second, s.settled)
 }
+
+func TestAMergeDoesNotWaitForARestingNode(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.quorum(1, 2, 3)
+	s.cutAt(2)
+	for range 4 {
+		s.byID[3].process.pause.until = s.now + time.Second
+		s.sleep(2500 * time.Millisecond)
+	}
+	all := plan.Nodes{1, 2, 3}
+	s.aim(keyName(2), plan.Layout{Protocol: plan.Rowaa, Leader: 3, Copies: all, Voters: all, Readers: all})
+	s.sleep(time.Second)
+	s.order(func(done func(error)) { s.byID[1].process.host.Merge(keyName(2), done) })
+}

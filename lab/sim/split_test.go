@@ -116,3 +116,25 @@ func TestASplitIsKeptThroughARemovalAndANewTerm(t *testing.T) {
 	s.quorum(3, 1, 4)
 	s.expectTwoHolders()
 }
+
+func TestAWriteFindsASecondGroupThatItsNodeHasNotHeardOf(t *testing.T) {
+	s := newScript(t, 2, 1, 1)
+	s.move(0, 1, 3, 4)
+	s.cutAt(2)
+	s.move(0, 2, 3, 4)
+	hear := s.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 2 && is[*wire.Located](m) })
+	s.crash(s.byID[2])
+	s.boot(s.byID[2], false)
+	s.sleep(3 * time.Second)
+	hear()
+	s.network.censor(func(to *machine, m wire.Message) bool { // those that are sent now and then, unasked
+		locate, is := m.(*wire.Locate)
+		return is && locate.Alone
+	})
+	o := s.clients.workload.blank()
+	o.then = []step{s.clients.workload.put(o, 0), s.clients.workload.put(o, 3)}
+	s.clients.send(s.byID[2].process, o, func() {})
+	if s.expect(bound, s.clients.idle); o.err != nil {
+		t.Fatal(o)
+	}
+}
