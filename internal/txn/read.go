@@ -201,9 +201,9 @@ func (c *Coordinator) recount(op *operation, read kv.Op, done func(kv.Answer, er
 	}
 	txn := &kv.Txn{Then: []kv.Op{read}}
 	body := func(span keys.Span) wire.Body { return &wire.Recount{Txn: txn.Clip(span), At: at} }
-	c.onceKnown(at, func(known bool) {
-		if !known {
-			done(kv.Answer{}, kv.ErrFuture)
+	c.onceKnown(at, func(err error) {
+		if err != nil {
+			done(kv.Answer{}, err)
 			return
 		}
 		c.gather(op, set, body, func(got parts, err error) {
@@ -217,16 +217,21 @@ func (c *Coordinator) recount(op *operation, read kv.Op, done func(kv.Answer, er
 }
 
 // onceKnown says whether the store has reached a revision. A client may have been given it by
-// another node only a moment ago, so a revision is in the future only if it stays unheard of.
-func (c *Coordinator) onceKnown(rev kv.Revision, done func(known bool)) {
+// another node only a moment ago, so a revision is in the future only if it stays unheard of
+// by a node that hears most sites.
+func (c *Coordinator) onceKnown(rev kv.Revision, done func(error)) {
 	until := c.Clock.Now().Add(gossipWithin)
 	var check func()
 	check = func() {
-		known := rev <= c.Clock.Newest()
-		if known || c.Clock.Now() > until || len(c.Peers.Roster().Members) <= 1 {
-			done(known)
-		} else {
+		switch {
+		case rev <= c.Clock.Newest():
+			done(nil)
+		case c.Clock.Now() <= until && len(c.Peers.Roster().Members) > 1:
 			c.after(0, check)
+		case c.Peers.InTouch():
+			done(kv.ErrFuture)
+		default:
+			done(kv.ErrUnavailable)
 		}
 	}
 	check()

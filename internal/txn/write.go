@@ -98,9 +98,9 @@ func (c *Coordinator) Compact(rev kv.Revision, done func(kv.Revision, error)) {
 	if op == nil {
 		return
 	}
-	c.onceKnown(rev, func(known bool) {
-		if !known {
-			c.fail(op, kv.ErrFuture)
+	c.onceKnown(rev, func(err error) {
+		if err != nil {
+			c.fail(op, err)
 			return
 		}
 		id := c.tickets.issue()

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shapeshift-kv/shapeshift/internal/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
@@ -92,5 +94,18 @@ func TestAShortSilenceCostsNoElection(t *testing.T) {
 		s.put(2, 0, bound)
 		s.byID[1].process.pause.until = s.now + 260*time.Millisecond
 		s.sleep(20*time.Second + 10*time.Millisecond) // until heartbeats count as punctual again
+	}
+}
+
+func TestANodeThatIsCutOffCallsNoRevisionFuture(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.quorum(1, 2, 3)
+	s.network.disturb(&linkFault{lanes: allLanes, loss: 1}, func(from, to int) bool { return from == 2 || to == 2 })
+	s.put(1, 0, bound)
+	o := s.clients.workload.blank()
+	o.then, o.at = []step{s.clients.workload.get(0)}, s.clients.history[0].result.Revision
+	s.clients.send(s.byID[3].process, o, func() {})
+	if s.expect(bound, s.clients.idle); !errors.Is(o.err, kv.ErrUnavailable) {
+		t.Error(o)
 	}
 }
