@@ -406,9 +406,6 @@ func (p *Peers) majorityOfSites(among map[plan.Site]bool) bool {
 	return count > len(p.sites)/2 || len(p.sites) == 0
 }
 
-// InTouch reports whether this node hears most sites beyond doubt.
-func (p *Peers) InTouch() bool { return p.hearsMostSites(doubtAfter) }
-
 // Deaf reports whether this node has suddenly stopped hearing most sites, and still does not.
 func (p *Peers) Deaf() bool { return p.deaf }
 

@@ -98,7 +98,7 @@ func (c *Coordinator) Compact(rev kv.Revision, done func(kv.Revision, error)) {
 	if op == nil {
 		return
 	}
-	c.onceKnown(rev, func(err error) {
+	c.onceKnown(op, rev, func(err error) {
 		if err != nil {
 			c.fail(op, err)
 			return

@@ -109,3 +109,21 @@ func TestANodeThatIsCutOffCallsNoRevisionFuture(t *testing.T) {
 		t.Error(o)
 	}
 }
+
+func TestTheLastRevisionOfALostLeaderIsNotFuture(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.move(0, 1, 2, 3)
+	write := s.clients.workload.blank()
+	write.then = []step{s.clients.workload.put(write, 0)}
+	s.clients.send(s.byID[1].process, write, func() {
+		s.network.disturb(&linkFault{lanes: allLanes, loss: 1}, func(from, to int) bool { return from == 0 || to == 0 })
+	})
+	s.expect(bound, s.clients.idle)
+
+	read := s.clients.workload.blank()
+	read.then, read.at = []step{s.clients.workload.get(0)}, write.result.Revision
+	s.clients.send(s.byID[3].process, read, func() {})
+	if s.expect(bound, s.clients.idle); read.err != nil {
+		t.Error(read)
+	}
+}
