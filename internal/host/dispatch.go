@@ -154,7 +154,7 @@ func (h *Host) introduce(id plan.NodeID) {
 
 func (h *Host) answerLocate(from plan.NodeID, m *wire.Locate) {
 	span := keys.Span{Start: m.Key, End: keys.Users.End}
-	if m.Alone {
+	if m.Alone || m.Known {
 		span = keys.Point(m.Key)
 	}
 	if groups := h.router.Directory.Within(span, maxDescriptors); len(groups) > 0 {

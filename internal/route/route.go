@@ -320,6 +320,9 @@ func (r *Router) Tick() {
 
 // Locate asks where a key is: of this node's peers in its site, of one in each other site, and of a
 // few more of its own site. Those are taken in turn, so that asking on must reach the holder.
+//
+// Only a node that knows nothing of the key is told of the groups after it too. One that has lost its
+// leaders asks all the time, and such answers would keep full the very link that lost them.
 func (r *Router) Locate(key string) {
 	if r.Clock.Since(r.locatedAt) < pause {
 		return
@@ -327,20 +330,21 @@ func (r *Router) Locate(key string) {
 	r.locatedAt = r.Clock.Now()
 	roster := r.Peers.Roster()
 	linked := r.Peers.Linked()
-	asked := make(map[plan.Site]bool)
+	_, known := r.Directory.Lookup(key)
+	question, asked := &wire.Locate{Key: key, Known: known}, make(map[plan.Site]bool)
 	for i := range linked {
 		id := linked[(i+int(r.locatedAt/1e6))%len(linked)] // not the same ones each time
 		site := roster.SiteOf(id)
 		if r.Peers.Alive(id) && (!asked[site] || site == roster.SiteOf(r.Self)) {
 			asked[site] = true
-			r.Out.Send(id, wire.Client, &wire.Locate{Key: key})
+			r.Out.Send(id, wire.Client, question)
 		}
 	}
-	if _, known := r.Directory.Lookup(key); !known || key == r.sought {
+	if !known || key == r.sought {
 		others := slices.DeleteFunc(roster.In(roster.SiteOf(r.Self)).Without(r.Self), linked.Has)
 		for range min(strangersAsked, len(others)) {
 			r.turn++
-			r.Out.Send(others[(r.turn+int(r.Self))%len(others)], wire.Client, &wire.Locate{Key: key})
+			r.Out.Send(others[(r.turn+int(r.Self))%len(others)], wire.Client, question)
 		}
 	}
 	r.sought = key

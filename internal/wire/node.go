@@ -56,7 +56,8 @@ type (
 	// Locate asks where Key and the keys after it are.
 	Locate struct {
 		Key   string
-		Alone bool // only Key
+		Alone bool // only Key, as a matter of routine
+		Known bool // only Key, since the sender knows where it was
 	}
 	// Located answers a Locate, or announces a change unasked.
 	Located struct{ Groups []plan.Descriptor }
@@ -100,6 +101,7 @@ func (m *Recall) Code(c *codec.Coder) {
 func (m *Locate) Code(c *codec.Coder) {
 	codec.String(c, &m.Key)
 	codec.Bool(c, &m.Alone)
+	codec.Bool(c, &m.Known)
 }
 
 // Code implements codec.Value.

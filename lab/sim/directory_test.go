@@ -7,6 +7,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
 
 func TestANodeWithNoCopyHearsWhoReads(t *testing.T) {
@@ -24,5 +25,28 @@ func TestANodeWithNoCopyHearsWhoReads(t *testing.T) {
 		if len(known) != 1 || !slices.Equal(known[0].Readers, layout.Readers) {
 			t.Errorf("under %v, node 2 believes %+v", layout.Protocol, known)
 		}
+	}
+}
+
+func TestACopyThatHasLostItsLeaderIsToldOfItsOwnGroupOnly(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.move(0, 1, 2, 3)
+	for key := 1; key < 4; key++ {
+		s.cutAt(key)
+	}
+	s.sleep(time.Second)
+	answers := 0
+	s.network.censor(func(to *machine, m wire.Message) bool {
+		if located, ok := m.(*wire.Located); ok && to == s.byID[3] {
+			if answers++; len(located.Groups) > 1 {
+				t.Errorf("it was told of %d groups", len(located.Groups))
+			}
+		}
+		_, ofGroup := m.(wire.ToGroup)
+		return ofGroup && to == s.byID[3]
+	})
+	s.crash(s.byID[1])
+	if s.sleep(5 * time.Second); answers < 40 {
+		t.Errorf("it had only %d answers, so it cannot have been searching", answers)
 	}
 }
