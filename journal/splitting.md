@@ -62,6 +62,11 @@ and had 5 groups cut into 43. Groups also split at 192 MiB, and at the bounds of
 Neighbours merge after both have been idle for ten minutes, if they are under 48 MiB together. A boundary
 costs nearly nothing to keep and a second or two to find again. `--no-merging` turns that off.
 
+Each leader used to count the ten minutes afresh. In an hour of `chaos`, whose keys move on every 20 s and whose leaders move every few,
+groups were cut at 18 a minute and next to none merged. A new leader now goes by the group's last write, which is a time and is
+replicated, and by its own copy's last request. A read-only group that only other sites use now and then may so merge early, if its
+leader has just changed.
+
 ## Limits
 
 Keys that share their first 255 bytes cannot be told apart. Locality finer than about five sampled keys

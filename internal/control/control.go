@@ -46,8 +46,9 @@ type Copy interface {
 	Group() plan.GroupID
 	Span() keys.Span
 	Plan() *plan.Plan
-	Leader() plan.NodeID // zero if unknown
-	Applied() uint64     // how many entries it has applied, a large one counting as several
+	Leader() plan.NodeID      // zero if unknown
+	Applied() uint64          // how many entries it has applied, a large one counting as several
+	Unwritten() time.Duration // since its last write, by the cluster's clock; zero if it has had none
 	Usage() wire.Usage
 	Middle() string // a key that halves its live bytes, or "" if none is known
 
@@ -96,6 +97,7 @@ type Config struct {
 // A Controller is one node's.
 type Controller struct {
 	Config
+	booted clock.Instant
 	site   plan.Site
 	places *place.Map
 	bounds []string // the keys at which policies change
@@ -124,6 +126,7 @@ type Controller struct {
 func New(config Config) *Controller {
 	c := &Controller{
 		Config:   config,
+		booted:   config.Clock.Now(),
 		gauge:    gauge.New(nil),
 		health:   newHealth(config.Self, config.Peers, config.Clock),
 		held:     make(map[plan.GroupID]*Held),
@@ -149,6 +152,9 @@ func (c *Controller) SetRoster(r *roster.Roster) {
 func (c *Controller) Add(copy Copy) *Held {
 	c.Remove(copy.Group())
 	h := &Held{Copy: copy, controller: c, added: c.Clock.Now()}
+	if h.added != c.booted { // it has just been split off or moved, and somebody had a reason
+		h.used = h.added
+	}
 	h.moved = c.inTransit(copy.Plan()) && !copy.Plan().Voters.Has(c.Self)
 	c.held[copy.Group()] = h
 	share := &c.shares[copy.Group()%ticksPerRound]

@@ -44,7 +44,7 @@ func (c *Controller) sumUp(group plan.GroupID) wire.Waits {
 	}
 	s := h.steered
 	if s.traffic.Idle() {
-		return wire.Waits{IdleFor: c.Clock.Since(s.active)}
+		return wire.Waits{IdleFor: c.idleFor(h)}
 	}
 	recent := s.traffic.Recent(c.gauge.World)
 	total := observe.Sum(recent)

@@ -15,7 +15,8 @@ type Held struct {
 	controller *Controller
 	tallies    []siteTally // nearly always one, for the node's own site
 	added      clock.Instant
-	moved      bool // it came here to take the place of another of its site
+	used       clock.Instant // when it last had a request; zero if not in this boot
+	moved      bool          // it came here to take the place of another of its site
 	work       workMeter
 	steered    *steered // nil unless this node leads
 
@@ -80,6 +81,7 @@ func (h *Held) Finish(origin plan.NodeID, op observe.Op, wait time.Duration) *ob
 // Read counts a read that this copy has handled, wherever it entered.
 func (h *Held) Read() {
 	h.work.read++
+	h.used = h.controller.Clock.Now()
 	h.stir()
 }
 
@@ -91,6 +93,7 @@ func (c *Controller) siteOf(node plan.NodeID) plan.Site {
 }
 
 func (h *Held) tally(site plan.Site) *observe.Tally {
+	h.used = h.controller.Clock.Now()
 	h.stir()
 	for i := range h.tallies {
 		if h.tallies[i].site == site {

@@ -223,6 +223,23 @@ func TestColdNeighboursMergeButNotAcrossAPolicy(t *testing.T) {
 	}
 }
 
+func TestColdGroupsMergeAlthoughTheirLeadersKeepChanging(t *testing.T) {
+	s := newSketch(t, fiveRegions(t), 1)
+	s.cutInto(6)
+	for round := range 16 {
+		for _, g := range s.groups {
+			g.unwritten = time.Duration(round) * time.Minute
+		}
+		s.setPolicies(policy.Policy{Pin: plan.Owner, PinLeader: []plan.Site{"genoa", "newark"}[round%2]})
+		if s.run(time.Minute, nil); round < 9 && len(s.groups) < 6 {
+			t.Fatalf("merged early: %v", s)
+		}
+	}
+	if len(s.groups) > 2 {
+		t.Errorf("the groups are %v", s)
+	}
+}
+
 func TestASwitchDoesNotWaitForACopyThatLags(t *testing.T) {
 	s := newSketch(t, fiveRegions(t), 1, policy.Policy{Pin: plan.Owner, PinLeader: "genoa"})
 	g, singapore := s.groups[0], s.node(5)

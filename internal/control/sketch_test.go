@@ -57,16 +57,17 @@ type sketchNode struct {
 }
 
 type sketchGroup struct {
-	id      plan.GroupID
-	span    keys.Span
-	plan    *plan.Plan
-	leader  plan.NodeID
-	cuts    []string
-	added   map[plan.NodeID]clock.Instant
-	applied uint64
-	bytes   int64
-	next    clock.Instant // when it may take another step
-	stalled clock.Instant // until when its writes are held
+	id        plan.GroupID
+	span      keys.Span
+	plan      *plan.Plan
+	leader    plan.NodeID
+	cuts      []string
+	added     map[plan.NodeID]clock.Instant
+	applied   uint64
+	unwritten time.Duration
+	bytes     int64
+	next      clock.Instant // when it may take another step
+	stalled   clock.Instant // until when its writes are held
 }
 
 func newSketch(t testing.TB, top *topology.Topology, nodesPerSite int, policies ...policy.Policy) *sketch {
@@ -293,16 +294,18 @@ type sketchCopy struct {
 	g *sketchGroup
 }
 
-func (c sketchCopy) Group() plan.GroupID { return c.g.id }
-func (c sketchCopy) Span() keys.Span     { return c.g.span }
-func (c sketchCopy) Plan() *plan.Plan    { return c.g.plan }
-func (c sketchCopy) Leader() plan.NodeID { return c.g.leader }
-func (c sketchCopy) Applied() uint64     { return c.g.applied + 1 }
-func (c sketchCopy) Usage() wire.Usage   { return wire.Usage{LiveBytes: c.g.bytes} }
-func (c sketchCopy) Middle() string      { return c.g.span.Start + "m" }
-func (c sketchCopy) Steerable() bool     { return c.g.leader == c.n.id }
-func (c sketchCopy) Switching() bool     { return !c.g.plan.Reached(c.g.leader) || len(c.g.cuts) > 0 }
-func (c sketchCopy) Split(key string)    { c.g.cuts = append(c.g.cuts, key) }
+func (c sketchCopy) Group() plan.GroupID      { return c.g.id }
+func (c sketchCopy) Span() keys.Span          { return c.g.span }
+func (c sketchCopy) Plan() *plan.Plan         { return c.g.plan }
+func (c sketchCopy) Leader() plan.NodeID      { return c.g.leader }
+func (c sketchCopy) Unwritten() time.Duration { return c.g.unwritten }
+
+func (c sketchCopy) Applied() uint64   { return c.g.applied + 1 }
+func (c sketchCopy) Usage() wire.Usage { return wire.Usage{LiveBytes: c.g.bytes} }
+func (c sketchCopy) Middle() string    { return c.g.span.Start + "m" }
+func (c sketchCopy) Steerable() bool   { return c.g.leader == c.n.id }
+func (c sketchCopy) Switching() bool   { return !c.g.plan.Reached(c.g.leader) || len(c.g.cuts) > 0 }
+func (c sketchCopy) Split(key string)  { c.g.cuts = append(c.g.cuts, key) }
 
 func (c sketchCopy) Lag(id plan.NodeID) (time.Duration, bool) {
 	return c.n.rtt(c.n.id, id), c.n.condition(c.g, id).CaughtUp

@@ -101,10 +101,31 @@ func (c *Controller) halve(h *Held) {
 	}
 }
 
+// idleFor returns how long a group that this node leads has had no traffic. For the time before it led,
+// it goes by the last write and by what its own copy has seen. Otherwise groups whose leaders change
+// every few minutes would never merge, and keys that grow with time would leave thousands behind.
+func (c *Controller) idleFor(h *Held) time.Duration {
+	const listensFor = 3 * time.Second // before it believes that no site has traffic to report
+
+	s := h.steered
+	watched := c.Clock.Since(s.active)
+	if s.active != s.since || watched < listensFor {
+		return watched
+	}
+	before := h.Unwritten()
+	if h.used != 0 {
+		before = min(before, c.Clock.Since(h.used))
+	}
+	return max(watched, before)
+}
+
 // merge offers a cold group to its left neighbour.
 func (c *Controller) merge(h *Held) {
 	s, now := h.steered, c.Clock.Now()
-	if c.Settings.NoMerging || now.Sub(s.active) < coldAfter || now < c.nextMerge || h.Switching() {
+	if c.Settings.NoMerging || c.idleFor(h) < coldAfter || now < c.nextMerge || h.Switching() {
+		return
+	}
+	if s.offered != 0 && now.Sub(s.offered) < time.Minute { // if it cannot merge now, others get their turn
 		return
 	}
 	bytes := h.Usage().LiveBytes
@@ -112,8 +133,7 @@ func (c *Controller) merge(h *Held) {
 	if i := sort.SearchStrings(c.bounds, start); bytes > mergedBelow || i < len(c.bounds) && c.bounds[i] == start {
 		return
 	}
-	c.nextMerge = now.Add(mergeEvery)
-	s.active = now.Add(time.Minute - coldAfter) // if it cannot merge now, others get their turn
+	c.nextMerge, s.offered = now.Add(mergeEvery), now
 	c.Env.InspectBefore(start, func(left wire.GroupStatus) {
 		cold := left.Waits.IdleFor >= coldAfter-time.Minute && !left.Switching
 		if cold && left.Descriptor.Group != plan.SystemGroup && left.Usage.LiveBytes+bytes <= mergedBelow {

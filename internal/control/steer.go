@@ -72,6 +72,7 @@ type steered struct {
 	surveyed clock.Instant
 	halved   bool          // it has split, and has not been decided on since
 	cutTo    string        // the lowest key at which a split has been ordered
+	offered  clock.Instant // when it last looked into a merge
 	cutAt    clock.Instant // when that was, or when the last split was made
 }
 

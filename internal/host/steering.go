@@ -96,6 +96,13 @@ func (c controlCopy) Split(key string)         { c.replica.Split(key) }
 
 func (c controlCopy) Lag(id plan.NodeID) (time.Duration, bool) { return c.replica.Lag(id) }
 
+func (c controlCopy) Unwritten() time.Duration {
+	if c.state().LastWrite == 0 {
+		return 0
+	}
+	return time.Duration(c.host.node.Clock.Reading()-c.state().LastWrite) * time.Microsecond
+}
+
 // Plan returns the applied plan with the newest goal, so that no order is given twice.
 func (c controlCopy) Plan() *plan.Plan {
 	applied, goal := c.state().Plan, c.replica.Goal()
