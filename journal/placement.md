@@ -83,3 +83,51 @@ These came from [larger clusters](scale.md), on separate machines.
 
 A wrong guess: we credited the first change with a fall from 46 to 30 ms, until the next run gave 47 again. The
 difference was how long Singapore took to catch up after the load.
+
+## The third round: a node that is saturated
+
+At 100 nodes one loop was 99% busy and its node still led the most groups, while the median was 45%. Four things kept it so.
+
+- **Work was counted in requests**, and a slow machine had no more of those than the others. It now counts double for each 22
+  points by which the loop is over 60% busy. A first try that only doubled at 100% stopped at 95% against 70% on the sketch;
+  this stops at 88% against 72%, with three machines of half speed in a row of twenty.
+- **A copy that lagged was never moved**, and a saturated node lags. It is now, unless its link is full.
+- **Nothing moved while two sites refused work.** A node over 80% may now give to a neighbour that is 20 points below it.
+- **The first such build overshot**: Newark's nodes took turns at 99%. Giving work away also lowers the pressure on what stays, so
+  a gift now counts up to double.
+
+`harbourline.yaml` at `--time-scale 0.4` on five 8-core machines with three nodes each, one run for each row:
+
+| rate | build | night's mean, ms | whole run | failed |
+| --- | --- | --- | --- | --- |
+| 0.5 | before | 131 | 36.2 | 285 |
+| 0.5 | after | 117 | 34.2 | 0 |
+| 0.8 | before | 535 | 122 | 59,312 |
+| 0.8 | the first build | 239 | 61.8 | 10,915 |
+
+The day was 1 to 2 ms worse in both later runs, all of it in the first two seconds. Their loads had ended with Singapore's rows led
+from abroad, which we take for chance and have not shown to be.
+
+### When a whole site is saturated
+
+Leaders gather in the most central site. With 10,000 groups (`nightfall.yaml` at half rate) its three loops stayed at 100% for 45 s
+while Genoa's were at 40%: a quiet group takes that long to earn a move. Now a loop over 98% **spills** leaders to the nearest
+site that has room, without asking the ledger. That moves no data.
+
+| | failed, of 1.2 million | switches |
+| --- | --- | --- |
+| no spill | 38,402 | 11,747 |
+| spill from 93%, and the model charges for a loop over 80% | 0 | 24,207 |
+| **spill from 98%, and no such charge** | 14,411 | 18,686 |
+
+The second ("Spill leaders from a saturated site to the nearest that has room") lost all the same. A loop with short turns
+looks 85% busy with no queue at all, so leaders fled a site that was well, came back and fled again: 351 switches of 120 groups
+in one steady night. Every busy cluster would have paid that. The length of a turn would be a better sign, and was not tried.
+
+It is better not to be saturated. A node that leads over 512 groups which have never switched now **scatters** them among the sites
+that are about as central. At 12,000 operations a second that took the failures from 15,928 to none.
+
+### Tried only on paper
+
+Evening out by bytes or keys before night falls. Neither says which table the night will write: here the largest groups
+are documents, which it does not touch. Nodes of one site can therefore still differ by a factor of two for the first 10 to 20 s.
