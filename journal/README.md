@@ -42,6 +42,8 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [event-loop](event-loop.md) | One goroutine takes the host's turns; who waits at each bound; how syncs are spaced. |
 | [log-storage](log-storage.md) | All of a node's logs share one flat file, and not Pebble. |
 | [versions](versions.md) | How versions are laid out in Pebble, cached and collected. |
+| [cold-reads](cold-reads.md) | A read that misses the cache leaves the loop, so it holds up no other. |
+| [large-values](large-values.md) | Flushes are paced, so documents do not delay small writes; why a value is still written twice. |
 | [transport](transport.md) | Our own framing over TCP, in lanes, with bulk traffic yielding. |
 | [cpu](cpu.md) | Where the CPU goes, and which savings were real. |
 | [dashboard](dashboard.md) | Any node gathers the cluster's picture, and only while somebody watches. |

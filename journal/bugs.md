@@ -247,3 +247,5 @@ Timed seeds alone catch numbers 15 to 19.
   last stay on record as misses: the tests got a calmer machine, and the store does not keep its time limits on a starved one.
 - **A capped link of the lab sometimes hid 40 KB more queue than it should.** `wan.TestBackPressure` failed 15 times in 240 on busy
   cores. The proxy answered a CONNECT before it shrank its buffer. With that turned round it failed once in 1,300, for no known reason.
+- **A damaged table was once reported in several lines.** `TestADamagedFileStopsOnlyItsNode` wants one. By reading, not by
+  reproducing it: damage met while the store opens was reported with Pebble's joined error, and not its plain first report. `Open` now uses the latter.
