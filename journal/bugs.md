@@ -104,8 +104,7 @@ Timed seeds alone catch numbers 15 to 19.
 
 - **A saturated node is slow to give groups away**, and none is moved while two sites refuse work. See [cpu.md](cpu.md).
 - **Some requests for hot keys are still over 2 s late around a fault.** See [bounds.md](bounds.md).
-- **A merge or a pin waits while one of its group's nodes rests**, for up to 27 s after that node has flapped. The keys are served
-  meanwhile. Seed 26050 at d9c6550 failed on it, as a healthy cluster is given 12 s to merge, and the check has been left as it is.
+- **A pin waits while a node that it names rests**, for up to 27 s after that node has flapped. The keys are served meanwhile.
 
 ## Found after the simulation's long run
 
@@ -224,6 +223,27 @@ Timed seeds alone catch numbers 15 to 19.
 - **Each new leader flooded a thin link.** Singapore's reads took up to 6.5 s whenever a group split or changed leader. Traffic that
   yields had kept the link full with no queue, so it looked free, and the backlog went on the quick lane.
   `gauge.TestALinkThatHasHadALongQueueIsRememberedAsThin`.
+
+## Found by tracing late requests
+
+The tests are in `lab/sim`. Each script failed before its fix.
+
+- **One node could win the same term twice, and two copies then disagreed.** The only one here that could give a wrong answer; seed 883 showed it.
+  Raft's library sends a candidate's requests before its term is on disk. One whose disk was stuck won on the others' votes, sent an entry,
+  crashed, and won that term again with another log. Requests for votes now wait for the sync. `TestNobodyWinsATermThatItCouldForget`.
+- **After most changes of leader, writes stopped again for up to three round trips.** The new leader's second append began among entries that
+  echoes had already committed, and Raft drops such an append whole. `TestANewLeadersSecondAppendIsNotDropped`.
+- **A node that came back from a pause or a cut could stop a group for 1.2 s.** It took up an old invitation to lead, or brought the term of a
+  campaign that had failed, and so deposed a leader that it could not replace. Invitations now lapse by the cluster's clock, and such a
+  leader stands again at once. `TestAnInvitationDoesNotOutlastAPause`.
+- **A write across two groups failed after 8 s if its node knew only the first.** It was taken for a write in one group, found to be scattered,
+  and tried again, and nobody looked for the second. Seed 85283. `TestAWriteFindsASecondGroupThatItsNodeHasNotHeardOf`.
+- **A merge waited up to 27 s for a node that had flapped**, because its group's goal gave that node a role. Seeds 26050, 88444 and 94932.
+  A group now freezes once it has done what it can. `TestAMergeDoesNotWaitForARestingNode`.
+- **A copy that was removed and added again could wait for ever for a snapshot.** The leader remembered that it had once had the log.
+  Seed 495; no test but the seeds.
+- **A node that had just been cut off called an acknowledged revision "future"**, which no client tries again. Found by the audit.
+  `TestANodeThatIsCutOffCallsNoRevisionFuture`.
 
 ## Found by tests that failed now and then
 

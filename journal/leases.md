@@ -37,6 +37,8 @@ no overlap is needed, and repair can change copies freely.
 
 ## Timings
 
+*A grant is now shorter while heartbeats are punctual: see [failover.md](failover.md). These are the longest.*
+
 | | |
 | --- | --- |
 | heartbeat | 100 ms |

@@ -1,0 +1,39 @@
+# A shorter failover
+
+## The problem
+
+A request that is under way when a node fails takes the time that it has had, the failover, and what is left for it to do. On
+contended keys that sum passed 2 s a few times an hour ([bounds.md](bounds.md)). Near the bound, each 250 ms makes a
+request about four times rarer, and the failover is the one term that all of them share. It was about 0.8 s, in two chains that both had to
+be cut: suspicion, pre-vote, vote and first entry; and the dead reader's lease.
+
+Lowering the two constants does it (suspicion after 250 ms and a lease of 520 took requests 1.5 s late from 45 to 17), but a node
+that stalled for 150 ms would then lose its groups. A busy machine does that. So suspicion stays at 375 ms, and the time came from elsewhere.
+
+## What was done
+
+- **The grantor chooses each lease's term** (`liveness/term.go`): the round trip, two heartbeats, 150 ms, and twice the worst lateness
+  of any heartbeat lately, between 450 and 700 ms. A busy cluster has the leases that it always had. The model has both rules that this needs.
+- **The pre-vote runs before the suspicion**, timed to end as that begins, and is dropped if the leader is heard again. Only groups
+  that are in use do this, and only while heartbeats are punctual. The candidate also starts the eviction.
+- **A node that stops hearing the others resigns its own sessions**, since it can still send. The others ignore it while they replace it.
+- **A new leader loses no round trips.** It sends its whole short tail at once, and each batch again until it is answered.
+- **No group hands over or freezes for 1.6 s after any peer falls.** That was a second stop for requests that had just sat out one.
+- **A freeze that a failure holds up is declined meanwhile**, and a split whose heir is dead needs no pre-vote.
+
+From the fault until a group is stable again, on virtual time with the five regions' distances. The median, and the 90th percentile, in ms:
+
+| | its leader fails: before | after | a reader fails: before | after |
+| --- | --- | --- | --- | --- |
+| crash | 792, 860 | 678, 748 | 788, 814 | 586, 624 |
+| pause | 802, 876 | 652, 725 | 782, 814 | 586, 613 |
+| cut | 790, 858 | 656, 741 | 776, 831 | 562, 629 |
+| cut in one direction | 869, 1,126 | 696, 817 | 1,039, 1,132 | 544, 636 |
+
+## What went wrong on the way
+
+- The early pre-vote at first made one-way cuts *worse*, up to 1.56 s. A leader that could not hear went on sending entries, and each ended a campaign.
+- Judging deafness by the last heartbeat alone saved 50 ms, and let a muted site answer for 2.4 s, because the others had stopped sending it any.
+  `shapeshift chaos` caught that in its first run, before it was committed.
+- Asking for votes only after a sync (see [bugs.md](bugs.md)) let a candidate with a slow disk start each campaign before the last had left,
+  and keep the others waiting for 5 s. Seed 636 caught it.
