@@ -234,9 +234,14 @@ func (p *Peers) measure(peer *peer, sample time.Duration) {
 
 func (p *Peers) silentFor(peer *peer) time.Duration {
 	stuck := p.clock.Since(peer.synced) - stuckFor - diskMargin*p.usualSync
+	return max(p.outOfTouchFor(peer), stuck)
+}
+
+// outOfTouchFor is silentFor, leaving out the peer's disk.
+func (p *Peers) outOfTouchFor(peer *peer) time.Duration {
 	silent := p.clock.Since(peer.heard)
 	deaf := p.clock.Since(peer.answered) - min(silent, Interval) - deafFor // its next heartbeat may say otherwise
-	return max(silent, deaf, stuck)
+	return max(silent, deaf)
 }
 
 func (p *Peers) within(id plan.NodeID, patience time.Duration) bool {
@@ -256,7 +261,14 @@ func (p *Peers) Fresh(id plan.NodeID) bool { return p.within(id, doubtAfter) }
 // Fading reports whether a node is in doubt, and will be suspected within a time unless it is heard.
 // Where heartbeats are often late, that means too little to be acted on.
 func (p *Peers) Fading(id plan.NodeID, within time.Duration) bool {
-	return p.jitter < punctual && p.Alive(id) && !p.within(id, max(suspectAfter-within, doubtAfter))
+	return p.jitter < punctual && p.Alive(id) && p.OutOfTouch(id) &&
+		p.outOfTouchFor(p.byID[id]) >= suspectAfter-within
+}
+
+// OutOfTouch reports whether a node is in doubt because it is not heard, or does not hear.
+func (p *Peers) OutOfTouch(id plan.NodeID) bool {
+	peer := p.byID[id]
+	return id != p.self && peer != nil && p.outOfTouchFor(peer) >= doubtAfter
 }
 
 // Doubts returns the nodes that have begun to fade since the last call.

@@ -51,6 +51,7 @@ type election struct {
 	campaigning bool          // asking for pre-votes
 	yielded     bool          // and has heard from a better candidate
 	attempts    int
+	splitIn     uint64      // the last term in which it was the better of two candidates
 	unsynced    int         // requests for votes that wait for the disk; no other campaign begins meanwhile
 	doubted     plan.NodeID // the last leader, if it was given up for its silence
 
@@ -98,14 +99,14 @@ func (r *Replica) noteLeader(leader plan.NodeID, newTerm bool) {
 
 // electionRound returns time enough to hear from the voters, with some chance mixed in.
 func (r *Replica) electionRound() time.Duration {
-	var farthest time.Duration
-	for _, id := range r.state.Plan.Voters {
-		farthest = max(farthest, r.node.Peers.RTT(id))
-	}
 	if len(r.state.Plan.Copies) == 1 {
 		return 0
 	}
-	return farthest + 50*time.Millisecond + time.Duration(r.node.Rand.Int64N(int64(100*time.Millisecond)))
+	return r.farthestVoter() + 50*time.Millisecond + time.Duration(r.node.Rand.Int64N(int64(100*time.Millisecond)))
+}
+
+func (r *Replica) farthestVoter() time.Duration {
+	return slices.Max(r.roundTrips(r.state.Plan.Voters))
 }
 
 func (r *Replica) tickFollower() time.Duration {
@@ -174,7 +175,7 @@ func (r *Replica) falseAlarm() bool {
 // end each campaign with its next message. If only this copy has trouble with it, it is soon followed again.
 func (r *Replica) shuns(id plan.NodeID) bool {
 	e, peers := &r.election, r.node.Peers
-	return id == e.doubted && e.leader == 0 && !peers.Fresh(id) && peers.DownFor(id) < shunFor
+	return id == e.doubted && e.leader == 0 && peers.OutOfTouch(id) && peers.DownFor(id) < shunFor
 }
 
 // evictSuspects has a candidate begin to end the sessions that would hold up its first entry.
@@ -189,7 +190,7 @@ func (r *Replica) evictSuspects() {
 
 func (r *Replica) forgetLeader() {
 	e := &r.election
-	if e.doubted = 0; !r.node.Peers.Fresh(e.leader) {
+	if e.doubted = 0; r.node.Peers.OutOfTouch(e.leader) {
 		e.doubted = e.leader
 	}
 	_ = r.raft.ForgetLeader()
@@ -205,7 +206,12 @@ func (r *Replica) StepDown() {
 }
 
 // Stand has a voter ask for votes at once, with no pre-vote.
-func (r *Replica) Stand() { r.step(r.election.leader, raftMessage(raftpb.MsgTimeoutNow, r.Term())) }
+func (r *Replica) Stand() {
+	if r.election.standing {
+		r.follow(hearsay, r.Term(), 0) // Raft takes that order only as a follower
+	}
+	r.step(cmp.Or(r.election.leader, hearsay), raftMessage(raftpb.MsgTimeoutNow, r.Term()))
+}
 
 // campaign stands for election, if this copy votes. In any case it asks the others what they know.
 // That finds a leader that this copy has missed, and spreads the commit index: a group can be
@@ -222,7 +228,11 @@ func (r *Replica) campaign() {
 		}
 	}
 	unfit := r.node.Peers.Slow(r.node.Self) && e.attempts <= politeAttempts
-	if !unfit && !r.node.Peers.Leaving(r.node.Self) {
+	switch {
+	case unfit || r.node.Peers.Leaving(r.node.Self):
+	case e.splitIn == r.Term() && e.standing && !e.campaigning:
+		r.Stand()
+	default:
 		_ = r.raft.Campaign()
 	}
 }
@@ -315,10 +325,16 @@ func (r *Replica) outdoneBy(from plan.NodeID, m *wire.Raft) bool {
 }
 
 // noteRival has the worse of two candidates in one term sit out the next round. Chance alone would
-// not part them, since it is less than the round trip between them.
+// not part them, since it is less than the round trip between them. The better one tries again as
+// soon as the answers are due, and needs no second pre-vote.
 func (r *Replica) noteRival(from plan.NodeID, m *wire.Raft) {
-	if e := &r.election; e.standing && m.Term == r.Term() && r.outdoneBy(from, m) {
+	switch e := &r.election; {
+	case !e.standing || m.Term != r.Term():
+	case r.outdoneBy(from, m):
 		e.campaignAt = r.node.Clock.Now().Add(3 * r.electionRound())
+	case !e.campaigning && e.attempts < politeAttempts:
+		e.splitIn = m.Term
+		e.campaignAt = min(e.campaignAt, e.termAt.Add(r.farthestVoter()+Soon))
 	}
 }
 
