@@ -55,7 +55,7 @@ func (d *Desk) giveWay(c *Call, age group.Age) bool {
 			return true
 		}
 	}
-	c.underTruce = d.truces.hold(c.Footprint.Writes, age, prepares, d.node.Clock.Reading())
+	c.underTruce = d.heldByTruce(c)
 	if !queued && !c.underTruce && !d.locked(c) {
 		return false
 	}

@@ -29,7 +29,11 @@ const (
 	convoyEvery, convoyLasts, convoyGathers = 500 * time.Millisecond, 200 * time.Millisecond, 100 * time.Millisecond
 	// A writer of this age waits for no convoy. It has little time left, should anything fail.
 	exemptAfter = 900 * time.Millisecond
-	maxTruces   = 4096
+	// A read of this age, which has usually sat out a failover, stops convoys too: the writers that are
+	// younger by this much, and still have time themselves. One that is overdue has no more to lose.
+	pressesAfter, pressesBy, yieldsUntil = 1100 * time.Millisecond, 400 * time.Millisecond, 1300 * time.Millisecond
+
+	maxTruces = 4096
 )
 
 type truces struct {
@@ -77,15 +81,19 @@ func (t *truces) expire(now clock.Instant) []keys.Span {
 
 // hold reports whether a writer of some keys must wait, at a reading of the clock.
 func (t *truces) hold(writes keys.Set, age group.Age, prepares bool, now kv.Revision) bool {
-	if exempt(age, now) {
-		return false
-	}
+	passes := exempt(age, now)
 	for asked := range t.byKeys.Overlapping(writes) {
-		if age.Born > asked.From && (prepares || !asked.Alone) {
+		if age.Born > asked.From && (prepares || !asked.Alone) && (!passes || presses(asked.Reader, age, now)) {
 			return true
 		}
 	}
 	return false
+}
+
+func (d *Desk) heldByTruce(c *Call) bool {
+	age, _ := ageOf(requestOf(c))
+	_, prepares := requestOf(c).(*group.Prepare)
+	return d.truces.hold(c.Footprint.Writes, age, prepares, d.node.Clock.Reading())
 }
 
 // tendTruces lets go the writers whose truce has lapsed, or whose turn has come.
@@ -95,14 +103,20 @@ func (d *Desk) tendTruces() {
 	}
 	freed := d.truces.expire(d.node.Clock.Now())
 	d.each(func(c *Call) {
-		if age, _ := ageOf(requestOf(c)); c.underTruce && exempt(age, d.node.Clock.Reading()) {
+		if age, _ := ageOf(requestOf(c)); c.underTruce && exempt(age, d.node.Clock.Reading()) && !d.heldByTruce(c) {
 			c.underTruce, freed = false, append(freed, c.Footprint.All...)
 		}
 	})
 	d.wakeSoon(keys.NewSet(freed...))
 }
 
-// exempt reports whether a writer passes every truce, at a reading of the clock.
+// presses reports whether a read is so short of time that it stops even a writer that is exempt.
+func presses(reader, writer group.Age, now kv.Revision) bool {
+	read, waited := time.Duration(now-reader.Born)*time.Microsecond, time.Duration(now-writer.Born)*time.Microsecond
+	return read > pressesAfter && read < group.Overdue && waited < min(read-pressesBy, yieldsUntil)
+}
+
+// exempt reports whether a writer passes the truces of reads that have time, at a reading of the clock.
 func exempt(age group.Age, now kv.Revision) bool {
 	waited := time.Duration(now-age.Born) * time.Microsecond
 	sinceConvoy := time.Duration(now) * time.Microsecond % convoyEvery
@@ -127,9 +141,7 @@ func (d *Desk) noteTruce(c *Call, body *wire.Truce) {
 func (d *Desk) endTruce(reader group.Age) {
 	var freed []keys.Span
 	for c := range d.writes.parked.Overlapping(d.truces.end(reader)) {
-		age, _ := ageOf(requestOf(c))
-		_, prepares := requestOf(c).(*group.Prepare)
-		if c.underTruce && !d.truces.hold(c.Footprint.Writes, age, prepares, d.node.Clock.Reading()) {
+		if c.underTruce && !d.heldByTruce(c) {
 			freed = append(freed, c.Footprint.All...)
 		}
 	}
