@@ -53,6 +53,7 @@ func (in *installer) displaced(s snapshot.Snapshot) ([]*localCopy, bool) {
 // Wants implements snapshot.Installer.
 func (in *installer) Wants(s snapshot.Snapshot) bool {
 	h, state := in.host, s.State
+	h.router.Directory.Learn(state.Descriptor()) // a copy in its way may be waiting to hear of just these keys
 	if !state.Plan.Copies.Has(h.node.Self) || state.Plan.Epoch <= h.node.Logs.Header(state.ID).Removed {
 		return false
 	}
