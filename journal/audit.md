@@ -139,7 +139,7 @@ Not tried here: a failed sync, a corrupt file, a site lost for good, drifting mo
 
 ## On separate machines, after the last fixes
 
-A third auditor, who had not read the store either, listed the promises again. Four are new since the lists above: a slow disk
+The promises were listed a third time, again without reading the store. Four are new since the lists above: a slow disk
 is routed around, and its node still serves; a damaged file stops its node, which is then refilled; a backup goes on if its node
 fails; and a site that will not return can be removed.
 
