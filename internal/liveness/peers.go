@@ -214,7 +214,7 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat) bool {
 	}
 	peer.confirmed = true
 	if h.Echo > peer.echo {
-		peer.echo, peer.answered = h.Echo, max(peer.answered, now.Add(-min(h.Held, Interval)))
+		peer.echo, peer.answered = h.Echo, max(peer.answered, now.Add(-h.Held))
 		p.measure(peer, now.Sub(h.Echo)-h.Held)
 	}
 	return true

@@ -127,3 +127,31 @@ func TestTheLastRevisionOfALostLeaderIsNotFuture(t *testing.T) {
 		t.Error(read)
 	}
 }
+
+func TestASiteThatCannotReachTheLeaderIsServedThroughAThird(t *testing.T) {
+	for _, protocol := range []plan.Protocol{plan.Quorum, plan.Rowaa, plan.Owner} {
+		s := newScript(t, 2, 2, 1)
+		all := plan.Nodes{1, 3, 5}
+		readers := map[plan.Protocol]plan.Nodes{plan.Rowaa: all, plan.Owner: {1}}[protocol]
+		s.aim(keyName(0), plan.Layout{Protocol: protocol, Leader: 1, Copies: all, Voters: all, Readers: readers})
+		s.sleep(3 * time.Second)
+		s.network.disturb(&linkFault{lanes: allLanes, loss: 1}, func(from, to int) bool {
+			return s.machines[from].site+s.machines[to].site == 1
+		})
+		for round := range 10 {
+			limit := bound / 2
+			if round == 0 {
+				limit = bound
+			}
+			for _, through := range []plan.NodeID{3, 4, 2} {
+				s.put(through, 0, limit)
+				o := s.clients.workload.blank()
+				o.then = []step{s.clients.workload.get(0)}
+				s.clients.send(s.byID[through].process, o, func() {})
+				if s.expect(limit, s.clients.idle); o.err != nil {
+					t.Fatal(o)
+				}
+			}
+		}
+	}
+}
