@@ -237,8 +237,9 @@ func (r *Replica) noteRole(soft *raft.SoftState, oldTerm uint64) (changed bool) 
 	leader := plan.NodeID(soft.Lead)
 	changed = leader != r.election.leader || r.Term() != oldTerm
 	r.noteLeader(leader, r.Term() != oldTerm)
-	if led && leader == 0 && r.log.Header().Vote == 0 {
+	if led && leader == 0 && r.log.Header().Vote == 0 && !r.node.Peers.Shaken() {
 		// It has been deposed by a candidate that is behind, or long since gave up. Nobody else will stand.
+		// But if peers have just fallen silent, it may be this node that was missed, and is being replaced.
 		r.election.campaignAt = r.node.Clock.Now()
 	}
 	return changed
