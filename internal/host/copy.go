@@ -1,7 +1,6 @@
 package host
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/serve"
-	"github.com/shapeshift-kv/shapeshift/internal/wire"
 )
 
 // A localCopy is this node's copy of one group: a replica, the desk that serves from it, and the
@@ -130,49 +128,6 @@ func (h *Host) save(change mvcc.Change, copies ...*localCopy) {
 	}
 }
 
-// unshelve takes a copy out of service. Its desk is still to be closed.
-func (h *Host) unshelve(c *localCopy) {
-	h.controller.Remove(c.state().ID)
-	h.copies.remove(c)
-	c.replica.Close()
-}
-
-// discard gives up a copy for good, as of an epoch in which this node no longer has one. The store
-// forgets it only once the log has that epoch, or a crash would let an old snapshot bring it back.
-func (h *Host) discard(c *localCopy, epoch plan.Epoch) {
-	state := c.state()
-	h.unshelve(c)
-	c.desk.Close()
-	h.node.Logs.Close(state.ID, epoch)
-	h.discarding = append(h.discarding, state.Span)
-	h.node.Logs.AfterSync(func() {
-		h.discarding = h.discarding[1:]
-		h.save(mvcc.Change{Clear: []keys.Span{state.Span}, Forget: []plan.GroupID{state.ID}})
-	})
-}
-
-// owesSplit reports whether the copy must stay, whatever has become of the keys in span, because a
-// split in its tail may make it one of the majority that holds other keys. Group IDs are never used
-// twice, so word of the right half proves that split stable.
-func (c *localCopy) owesSplit(span keys.Span) bool {
-	h := c.host
-	for position, split := range c.replica.Splits() {
-		if span.Contains(split.Key) {
-			continue
-		}
-		switch d, known := h.router.Directory.Lookup(split.Key); {
-		case !known || d.Group == c.state().ID || d.Epoch <= c.state().Plan.Epoch:
-			h.router.Locate(split.Key)
-			return true
-		case d.Group == split.Right && d.Copies.Has(h.node.Self):
-			c.replica.StepDown() // if the group has been merged away, nobody is left to depose it
-			c.replica.Learn(position)
-			return true
-		}
-	}
-	return false
-}
-
 // Stir implements replica.Owner and serve.Env.
 func (c *localCopy) Stir() {
 	if c.replica != nil { // not while it is being opened
@@ -264,27 +219,6 @@ func (c *localCopy) Surrender(merge *group.Merge) *group.State {
 
 // Redispatch implements serve.Env.
 func (c *localCopy) Redispatch(call *serve.Call) { c.host.dispatch(call) }
-
-// Evaluate implements serve.Env.
-func (c *localCopy) Evaluate(spans []keys.Span, effort serve.Effort, work readWork, done func(wire.Reply)) {
-	h := c.host
-	var store serve.Store = h.store.Warm()
-	switch effort {
-	case serve.Heavy:
-		h.readers.run(h, work, done)
-		return
-	case serve.Urgent:
-		store = h.store
-	}
-	switch reply, err := work(store); {
-	case err == nil:
-		done(reply)
-	case errors.Is(err, mvcc.ErrCold):
-		h.cold.add(h, spans, work, done)
-	default:
-		h.fail(err)
-	}
-}
 
 // Recover implements serve.Env.
 func (c *localCopy) Recover(vote *group.Vote) { c.host.coordinator.Recover(vote, func() {}) }

@@ -4,7 +4,17 @@
 // inputs in, and calls Flush. The network, the log file and background work are reached through an
 // Env, so the same code runs in production and in a seeded simulation.
 //
-// The host itself only carries messages and ticks to its parts, and the parts to each other.
+// The host itself only carries messages and ticks to its parts, and the parts to each other:
+//
+//   - The shelf has the node's copies. A localCopy ties a replica and its desk to the node.
+//   - Requests come from clients (client.go), operators (orders.go) and other nodes (dispatch.go, intake.go).
+//   - Copies come by snapshot (install.go, supply.go), go (discard.go, merge.go), and are told of (news.go).
+//   - The pulse has the heartbeats; upkeep, the logKeeper and the sweeper bound what is stored.
+//
+// Invariants:
+//   - No two copies on the shelf overlap, and none that another node counts on is given up.
+//   - Nothing about any group goes in or out until the node's probation is over.
+//   - After Env.Fail, nothing more is sent or persisted.
 package host
 
 import (

@@ -25,7 +25,7 @@ func (h *Host) admit(call *serve.Call, late time.Duration) {
 	}
 	switch {
 	case !call.OpensWork():
-		h.hand(call)
+		h.dispatchNew(call)
 	case line.Join(call, h.node.Clock.Now().Add(-late)):
 		h.advance(line)
 	default:
@@ -46,7 +46,7 @@ func (h *Host) advance(line *strain.Line[*serve.Call]) {
 			h.turnAway(call)
 		case line.Serve():
 			h.node.Strain.Began(late)
-			h.hand(call)
+			h.dispatchNew(call)
 		default:
 			return
 		}

@@ -1,6 +1,9 @@
 package host
 
 import (
+	"errors"
+
+	"github.com/shapeshift-kv/shapeshift/internal/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/mvcc"
 	"github.com/shapeshift-kv/shapeshift/internal/serve"
 	"github.com/shapeshift-kv/shapeshift/internal/wire"
@@ -56,4 +59,25 @@ func (p *readPool) next(h *Host) {
 		read.done(reply)
 		p.next(h)
 	})
+}
+
+// Evaluate implements serve.Env.
+func (c *localCopy) Evaluate(spans []keys.Span, effort serve.Effort, work readWork, done func(wire.Reply)) {
+	h := c.host
+	var store serve.Store = h.store.Warm()
+	switch effort {
+	case serve.Heavy:
+		h.readers.run(h, work, done)
+		return
+	case serve.Urgent:
+		store = h.store
+	}
+	switch reply, err := work(store); {
+	case err == nil:
+		done(reply)
+	case errors.Is(err, mvcc.ErrCold):
+		h.cold.add(h, spans, work, done)
+	default:
+		h.fail(err)
+	}
 }

@@ -26,42 +26,6 @@ type shelf struct {
 	countedAt clock.Instant
 }
 
-// A Census is a count of a node's copies.
-type Census struct {
-	Copies, Leaders, Readers, Leaderless int
-	ByProtocol                           map[plan.Protocol]int // the groups that it leads; never modified
-	LeadsSystem                          bool
-	Locks                                int
-}
-
-// census looks at every copy, so with very many it does so less often than it is asked.
-func (s *shelf) census() Census {
-	const many, restPerCopy = 256, 500 * time.Microsecond
-	if n := len(s.ordered); n > many && s.clock.Since(s.countedAt) < time.Duration(n)*restPerCopy {
-		return s.counted
-	}
-	count := Census{Copies: len(s.ordered), ByProtocol: make(map[plan.Protocol]int)}
-	for _, c := range s.ordered {
-		state := c.state()
-		switch {
-		case c.replica.Leader() == 0:
-			count.Leaderless++
-		case !c.replica.Leads():
-		case state.ID == plan.SystemGroup:
-			count.LeadsSystem = true
-		default:
-			count.Leaders++
-			count.ByProtocol[state.Plan.Goal.Protocol]++
-		}
-		if c.replica.Reads() {
-			count.Readers++
-		}
-		count.Locks += len(state.Locks())
-	}
-	s.counted, s.countedAt = count, s.clock.Now()
-	return count
-}
-
 // schedule is the shelf's notes on one copy.
 type schedule struct {
 	stirred   bool

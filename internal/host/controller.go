@@ -28,29 +28,6 @@ func newController(h *Host, config Config) *control.Controller {
 	})
 }
 
-// Explain is Inspect, with the leader's reasons for the group's plan.
-func (h *Host) Explain(key string, done func(wire.GroupStatus, error)) {
-	h.inspect(&wire.Inspect{Key: key, Explain: true}, done)
-}
-
-// Switches returns the latest switches that this node has completed as leader, oldest first.
-func (h *Host) Switches() []wire.Switch { return h.controller.Switches() }
-
-// Led looks at up to limit of this node's copies, starting at a key, and describes those that it
-// leads. It also returns the key to go on from, or "" if there are no more.
-func (h *Host) Led(from string, limit int) (led []wire.GroupStatus, next string) {
-	copies := h.copies.ordered[h.copies.after(from):]
-	if len(copies) > limit {
-		copies, next = copies[:limit], copies[limit].state().Span.Start
-	}
-	for _, c := range copies {
-		if c.replica.Leads() {
-			led = append(led, *c.status())
-		}
-	}
-	return led, next
-}
-
 // Worked tells the host for what share of the last tenth of a second it was in a turn.
 func (h *Host) Worked(share float64) {
 	h.node.Strain.Worked(share)
