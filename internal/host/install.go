@@ -88,7 +88,7 @@ func (in *installer) Vacate(s snapshot.Snapshot) (mvcc.Change, bool) {
 	cleared := keys.NewSet(spans...)
 	change.Clear = cleared
 	clashes := func(other installation) bool { return cleared.Overlaps(other.change.Clear) }
-	busy := cleared.Touches(h.upkeep.sweeping) || slices.ContainsFunc(h.discarding, cleared.Touches)
+	busy := cleared.Touches(h.upkeep.sweeper.sweeping) || slices.ContainsFunc(h.discarding, cleared.Touches)
 	if busy || slices.ContainsFunc(in.underWay, clashes) {
 		return mvcc.Change{}, false
 	}

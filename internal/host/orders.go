@@ -114,11 +114,6 @@ func (c *localCopy) Obey(body wire.Body) wire.Reply {
 	return wire.Reply{Disposition: wire.Later}
 }
 
-func (c *localCopy) usage() wire.Usage {
-	u := c.size.usage
-	return wire.Usage{LiveBytes: u.LiveBytes, LiveKeys: u.LiveKeys, TotalBytes: u.TotalBytes + c.size.written}
-}
-
 // departing reports whether a node's copies have yet to be moved or rebuilt elsewhere.
 func (h *Host) departing(id plan.NodeID) bool {
 	member, _ := h.node.Peers.Roster().Member(id)

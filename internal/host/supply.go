@@ -87,7 +87,7 @@ func (h *Host) supply(leader plan.NodeID, m *wire.Supply) {
 func (c *localCopy) sendSnapshot(to, leader plan.NodeID) {
 	if h := c.host; h.sender.HasRoom(c.state().ID, to) {
 		state := *c.state()
-		state.Horizon = h.upkeep.snapshotHorizon(c, to)
+		state.Horizon = h.upkeep.sweeper.snapshotHorizon(c, to)
 		h.sender.Send(to, leader, c.replica.Term(), &state)
 	}
 }

@@ -128,7 +128,7 @@ var bugs = []bug{
 		"r.node.Logs.AfterSync(func() {}); r.respond(m.Responses)",
 	},
 	{
-		"retire-log-before-flush", "host/upkeep.go",
+		"retire-log-before-flush", "host/logkeeper.go",
 		"h.background(func() { err = h.store.FlushGently() }",
 		"h.background(func() {}",
 	},
