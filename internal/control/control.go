@@ -8,6 +8,10 @@
 // The rules are in the packages below this one (gauge, cut, decide, place) and in model. This one
 // holds the state that they work on, and decides when each runs. It is a pure state machine, to be
 // called from one goroutine.
+//
+// Every copy is Held, and reports its traffic. A leader takes a look at its group (steer.go), in which
+// it may split or merge it (split.go), switch it (choose.go, switches.go) or move its copies (moves.go).
+// Each node asks for the moves that would even out its own load (balance.go).
 package control
 
 import (
