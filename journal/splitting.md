@@ -12,7 +12,7 @@ since one popular key has a mix unlike its neighbours'.
 Each copy reports, five times a second, up to 16 reads and 16 writes chosen at random. Sampling each
 site and kind apart means that a rare kind is seen as well as a common one. The leader keeps the last
 1,024 samples, and looks for the points in key order at which their labels (site, kind, size) change, by
-a likelihood ratio. A survey takes 0.3 ms. Four things make it work:
+a likelihood ratio. A search takes 0.3 ms. Four things make it work:
 
 1. **A key counts once**, however hot. If hot keys are scattered, labels are then exchangeable along a
    uniform range, and the test's chance of a false alarm is known.
@@ -35,7 +35,7 @@ others worse by more than 0.05.
 
 ## Measured
 
-A hundred seeded surveys of each case (`cut_test.go`). "Exact" means every boundary, and no other.
+A hundred seeded searches of each case (`cut_test.go`). "Exact" means every boundary, and no other.
 
 | case | samples | first version | kept |
 | --- | --- | --- | --- |

@@ -152,7 +152,7 @@ func (s *server) serve(
 
 func statusOf(err error) int {
 	switch {
-	case errors.As(err, new(badRequest)), errors.Is(err, host.ErrBadCut):
+	case errors.As(err, new(badRequest)), errors.Is(err, host.ErrBadBound):
 		return http.StatusBadRequest
 	case errors.As(err, new(membership.Refusal)):
 		return http.StatusConflict

@@ -205,7 +205,7 @@ func (c *Controller) halveCrowded(meanWork float64) (halved []plan.GroupID) {
 			if given || h.Leader() == 0 || c.inTransit(h.Plan()) {
 				continue
 			}
-			if w.crowded++; time.Duration(w.crowded)*roundsPerPulse*round >= workMemory {
+			if w.crowded++; time.Duration(w.crowded)*roundsPerVitals*round >= workMemory {
 				w.halve()
 				c.Env.Send(h.Leader(), &wire.Shed{Group: h.Group()})
 				halved = append(halved, h.Group())

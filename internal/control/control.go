@@ -34,8 +34,8 @@ const (
 	// groups never hold up the node's requests all at once.
 	round         = 200 * time.Millisecond
 	ticksPerRound = 8
-	// roundsPerPulse is how often the node tells its peers how it is, and evens out its load.
-	roundsPerPulse = 2
+	// roundsPerVitals is how often the node tells its peers how it is, and evens out its load.
+	roundsPerVitals = 2
 )
 
 // Settings are a node's switches for the controller. The zero value is the default.
@@ -122,7 +122,7 @@ type Controller struct {
 
 	ticks     uint64
 	nextTick  clock.Instant
-	surveys   int // how many more this tick may make
+	searches  int // how many more this tick may make
 	nextMerge clock.Instant
 }
 
@@ -244,7 +244,7 @@ func (c *Controller) Tick() {
 	if c.ticks%ticksPerRound == 0 {
 		c.startRound()
 	}
-	c.surveys = surveysPerTick
+	c.searches = searchesPerTick
 	c.switches.endTurns(now)
 	for i, h := range c.shares[c.ticks%ticksPerRound] {
 		if !h.dozes(c.ticks/ticksPerRound + uint64(i)) {
@@ -259,8 +259,8 @@ func (c *Controller) startRound() {
 	if c.health.update(linked, c.places) {
 		c.changes++
 	}
-	if c.ticks/ticksPerRound%roundsPerPulse == 0 {
-		c.pulse(linked)
+	if c.ticks/ticksPerRound%roundsPerVitals == 0 {
+		c.shareVitals(linked)
 		c.expireLegacies()
 	}
 	c.trends.Fade(round)
@@ -274,8 +274,8 @@ func (c *Controller) startRound() {
 	}
 }
 
-// pulse tells the node's peers how it is, and gives away what it has too much of.
-func (c *Controller) pulse(linked plan.Nodes) {
+// shareVitals tells the node's peers how it is, and gives away what it has too much of.
+func (c *Controller) shareVitals(linked plan.Nodes) {
 	for _, peer := range linked {
 		if c.Peers.Alive(peer) && c.places.Site(peer) >= 0 {
 			c.meter.Trip(c.Roster.SiteOf(peer), c.Peers.RTT(peer))

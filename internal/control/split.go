@@ -17,11 +17,11 @@ const (
 	mostCuts     = 32        // ordered at once
 	mostCopies   = 8192      // on one node; past it, only size and policy cut
 
-	// A survey of a group's samples takes a few hundred microseconds. One is made when enough of
+	// A search of a group's samples takes a few hundred microseconds. One is made when enough of
 	// them are new, and no more than a few in a tick.
-	surveyAfter    = 24
-	surveysPerTick = 4
-	surveyEvery    = 500 * time.Millisecond
+	searchAfter     = 24
+	searchesPerTick = 4
+	searchEvery     = 500 * time.Millisecond
 	// cutPatience is how long to wait for the next split before thinking again.
 	cutPatience = 2 * time.Second
 
@@ -45,7 +45,7 @@ func (c *Controller) cut(h *Held, at *situation) bool {
 	if middle := h.Middle(); len(cuts) == 0 && h.Usage().LiveBytes > largestGroup {
 		cuts = []string{middle[:min(len(middle), longestBound)]}
 	}
-	if c.split(h, cuts...) || c.split(h, c.survey(s, at)...) {
+	if c.split(h, cuts...) || c.split(h, c.search(s, at)...) {
 		return true
 	}
 	c.merge(h)
@@ -74,16 +74,16 @@ func (c *Controller) policyBounds(s *steered) []string {
 	return c.bounds[from:sort.SearchStrings(c.bounds, s.span.End)]
 }
 
-// survey looks through the group's samples, if it is time to, and returns the boundaries in them.
-func (c *Controller) survey(s *steered, at *situation) []string {
+// search looks through the group's samples, if it is time to, and returns the boundaries in them.
+func (c *Controller) search(s *steered, at *situation) []string {
 	samples, fresh := s.traffic.Samples, s.traffic.Fresh()
-	rested := fresh == len(samples) || c.Clock.Since(s.surveyed) >= surveyEvery
-	if fresh < max(surveyAfter, len(samples)/8) || !rested || c.surveys == 0 {
+	rested := fresh == len(samples) || c.Clock.Since(s.searched) >= searchEvery
+	if fresh < max(searchAfter, len(samples)/8) || !rested || c.searches == 0 {
 		return nil
 	}
-	c.surveys--
+	c.searches--
 	s.traffic.Seen()
-	s.surveyed = c.Clock.Now()
+	s.searched = c.Clock.Now()
 	s.heat = s.heat.Blend(observe.Heat(samples), min(float64(fresh)/float64(len(samples)), 0.5))
 	if len(c.held) >= mostCopies {
 		return nil

@@ -57,7 +57,7 @@ type steered struct {
 	changes  uint64     // the controller's, at that look
 	epoch    plan.Epoch // the plan's, at that look
 	busy     bool
-	surveyed clock.Instant
+	searched clock.Instant
 	halved   bool          // it has split, and has not been decided on since
 	cutTo    string        // the lowest key at which a split has been ordered
 	offered  clock.Instant // when it last looked into a merge
@@ -77,7 +77,7 @@ func (c *Controller) steer(h *Held) {
 		return
 	}
 	changed := s.changes != c.changes || s.epoch != h.Plan().Epoch
-	if !changed && !s.busy && len(s.moves) == 0 && s.traffic.Fresh() < surveyAfter && now.Sub(s.looked) < leisure {
+	if !changed && !s.busy && len(s.moves) == 0 && s.traffic.Fresh() < searchAfter && now.Sub(s.looked) < leisure {
 		return
 	}
 	s.looked, s.changes, s.epoch = now, c.changes, h.Plan().Epoch

@@ -55,7 +55,7 @@ func (e controlEnv) InspectBefore(key string, done func(wire.GroupStatus)) {
 }
 
 func (e controlEnv) Merge(key string) {
-	e.order(&wire.Join{Key: key}, orderTimeout, func(*wire.Reply, error) {})
+	e.order(&wire.Merge{Key: key}, orderTimeout, func(*wire.Reply, error) {})
 }
 
 // controlCopy is the controller's view of a copy.

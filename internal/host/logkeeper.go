@@ -92,7 +92,7 @@ func (k *logKeeper) shed() {
 		}
 		// A snapshot is of no use without the entries that follow it.
 		if !c.beingSent() || c.replica.Log().Bytes() > max(k.logBytes/4, minSpared) {
-			c.replica.Shed()
+			c.replica.ShedLog()
 		}
 	}
 }
@@ -116,7 +116,7 @@ func (k *logKeeper) forgo(c *localCopy) {
 	last := log.Last().Index
 	owed := float64(log.Bytes()) * float64(last-from) / float64(last-log.Base().Index)
 	if int64(owed) > saved+max(size/8, minForgone) && !slices.ContainsFunc(c.errands, c.pending) {
-		c.replica.Forgo()
+		c.replica.ForgoLog()
 		k.host.sender.Abandon(c.state().ID, log.Base().Index)
 	}
 }

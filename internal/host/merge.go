@@ -31,8 +31,8 @@ type merge struct {
 	declined bool
 }
 
-// joinLeft takes a step towards a merge: first onto the nodes of the left neighbour, then the freeze.
-func (c *localCopy) joinLeft() {
+// mergeLeft takes a step towards a merge: first onto the nodes of the left neighbour, then the freeze.
+func (c *localCopy) mergeLeft() {
 	h, before := c.host, keyBefore(c.state().Span.Start)
 	c.merge.wantedAt = h.node.Clock.Now()
 	left, known := h.router.Directory.Lookup(before)

@@ -19,8 +19,8 @@ const (
 	orderTimeout   = 30 * time.Second // a merge may have to move copies first
 )
 
-// ErrBadCut is returned for a key at which no group may start or end.
-var ErrBadCut = errors.New("a group can be split or merged only at a key of 1 to 256 bytes")
+// ErrBadBound is returned for a key at which no group may start or end.
+var ErrBadBound = errors.New("a group can be split or merged only at a key of 1 to 256 bytes")
 
 // Inspect asks the leader of the group that holds key about it. Keys here include their namespace.
 func (h *Host) Inspect(key string, done func(wire.GroupStatus, error)) {
@@ -41,10 +41,10 @@ func (h *Host) inspect(body *wire.Inspect, done func(wire.GroupStatus, error)) {
 // Split calls done once a group starts at key.
 func (h *Host) Split(key string, done func(error)) {
 	if key <= keys.Users.Start || !keys.Users.Contains(key) || len(key) > replica.MaxSplitKey {
-		done(ErrBadCut)
+		done(ErrBadBound)
 		return
 	}
-	h.order(&wire.Cut{Key: key}, orderTimeout, func(_ *wire.Reply, err error) { done(err) })
+	h.order(&wire.Split{Key: key}, orderTimeout, func(_ *wire.Reply, err error) { done(err) })
 }
 
 // Merge calls done once the group that holds key has been merged into its left neighbour.
@@ -57,7 +57,7 @@ func (h *Host) Merge(key string, done func(error)) {
 		case start <= keys.Users.Start:
 			done(errors.New("the first group has no left neighbour: name a key of the second"))
 		default:
-			h.order(&wire.Join{Key: start}, orderTimeout, func(_ *wire.Reply, err error) { done(err) })
+			h.order(&wire.Merge{Key: start}, orderTimeout, func(_ *wire.Reply, err error) { done(err) })
 		}
 	})
 }
@@ -93,16 +93,16 @@ func (c *localCopy) Obey(body wire.Body) wire.Reply {
 			status.Explanation = c.host.controller.Explain(state.ID)
 		}
 		return wire.Reply{Status: status}
-	case *wire.Cut:
+	case *wire.Split:
 		if state.Span.Start == order.Key && !state.Frozen() {
 			return done
 		}
 		c.replica.Split(order.Key)
-	case *wire.Join:
+	case *wire.Merge:
 		if state.Span.Start != order.Key {
 			return done
 		}
-		c.joinLeft()
+		c.mergeLeft()
 	case *wire.Absorb:
 		if c.replica.Absorb(order) {
 			return wire.Reply{Outcome: group.Outcome{Status: group.Refused}}

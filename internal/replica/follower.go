@@ -162,7 +162,7 @@ func (r *Replica) Outruns() bool {
 // Holds reports whether a copy has told this leader that it has the log up to index.
 func (r *Replica) Holds(id plan.NodeID, index uint64) bool {
 	if id == r.node.Self {
-		return r.released >= index
+		return r.committed >= index
 	}
 	f := r.follower(id)
 	return f != nil && f.match >= index
@@ -337,9 +337,9 @@ func (r *Replica) next(id plan.NodeID) (next uint64) {
 	return next
 }
 
-// Shed lets go of the applied entries that are kept for copies which lag. They will need snapshots.
+// ShedLog lets go of the applied entries that are kept for copies which lag. They will need snapshots.
 // The newest few stay, for the healthy copies that the next leader will find a moment behind.
-func (r *Replica) Shed() {
+func (r *Replica) ShedLog() {
 	applied, base := r.state.Applied.Index, r.log.Base().Index
 	r.log.Trim(applied - min(max((applied-base)/8, 4), applied-base))
 	if r.lead == nil {
@@ -352,8 +352,8 @@ func (r *Replica) Shed() {
 	}
 }
 
-// Forgo has a leader keep only the log that is needed by the copies which keep up.
-func (r *Replica) Forgo() {
+// ForgoLog has a leader keep only the log that is needed by the copies which keep up.
+func (r *Replica) ForgoLog() {
 	keep := r.state.Applied.Index
 	for _, f := range r.lead.followers {
 		if lag, _ := r.Lag(f.id); f.proven && lag < 2*stragglerAfter && r.node.Peers.Alive(f.id) {

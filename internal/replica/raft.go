@@ -132,9 +132,9 @@ func (r *Replica) carryOut() {
 			switch m.GetType() {
 			case raftpb.MsgStorageAppend:
 			case raftpb.MsgStorageApply:
-				r.release(m)
+				r.takeCommitted(m)
 			default:
-				r.route(m)
+				r.sendRaft(m)
 			}
 		}
 		if changed {
@@ -178,26 +178,26 @@ func (r *Replica) respond(responses []*raftpb.Message) {
 		if m.GetTo() == uint64(r.node.Self) {
 			_ = r.raft.Step(m)
 		} else {
-			r.route(m)
+			r.sendRaft(m)
 		}
 	}
 }
 
-// release takes in committed entries, and makes the changes of voters among them.
-func (r *Replica) release(m *raftpb.Message) {
+// takeCommitted takes in committed entries, and makes the changes of voters among them.
+func (r *Replica) takeCommitted(m *raftpb.Message) {
 	for _, e := range m.Entries {
 		if e.GetType() == raftpb.EntryConfChangeV2 {
 			r.raft.ApplyConfChange(decodeConfChange(e))
 		}
-		r.released = max(r.released, e.GetIndex())
+		r.committed = max(r.committed, e.GetIndex())
 	}
 	for _, response := range m.Responses {
 		_ = r.raft.Step(response)
 	}
 }
 
-// route sends a message of Raft's on its way.
-func (r *Replica) route(m *raftpb.Message) {
+// sendRaft sends a message of Raft's on its way.
+func (r *Replica) sendRaft(m *raftpb.Message) {
 	to := plan.NodeID(m.GetTo())
 	out := &wire.Raft{
 		Group: r.state.ID, Type: uint8(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(),

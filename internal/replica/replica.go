@@ -94,9 +94,9 @@ type Replica struct {
 	state *group.State
 	tail  tail
 
-	// released is the last entry that Raft has given out as committed and durable here. Changes of
+	// committed is the last entry that Raft has given out as committed and durable here. Changes of
 	// voters take effect at that point, not when stable: a dead reader must not hold up an election.
-	released uint64
+	committed uint64
 	// heard is the newest entry that another copy has said is committed.
 	heard group.Position
 	// vouched is how far this log is known, from such word, to be the committed one.
@@ -123,7 +123,7 @@ func Open(node *Node, owner Owner, state *group.State, heir plan.NodeID) (*Repli
 		header.Term = heirsTerm
 		l.SetHeader(header)
 	}
-	r := &Replica{node: node, owner: owner, log: l, state: state, released: state.Applied.Index}
+	r := &Replica{node: node, owner: owner, log: l, state: state, committed: state.Applied.Index}
 	r.tail.applied = state.Applied.Index
 	r.tail.append(l.After(state.Applied.Index), node.Clock.Now())
 	r.raft, err = raft.NewRawNode(raftConfig(node.Self, l, state))
@@ -230,7 +230,7 @@ func (r *Replica) Conclude(frozenAt group.Position) (bool, error) {
 	r.drain()
 	if r.state.FrozenAt != frozenAt && r.log.At(frozenAt.Index) == frozenAt {
 		r.learn(frozenAt, frozenAt.Index)
-		r.released = max(r.released, frozenAt.Index)
+		r.committed = max(r.committed, frozenAt.Index)
 	}
 	for more := true; more && r.state.FrozenAt != frozenAt; {
 		var err error
@@ -278,7 +278,7 @@ func (r *Replica) Tick() time.Duration {
 // apply applies the stable entries, within a budget.
 func (r *Replica) apply() (more bool, err error) {
 	for range applyBudget {
-		if r.closed || r.state.Applied.Index >= min(r.log.Header().Stable, r.released) {
+		if r.closed || r.state.Applied.Index >= min(r.log.Header().Stable, r.committed) {
 			return false, nil
 		}
 		e := r.tail.first()

@@ -91,10 +91,10 @@ type (
 		Key     string
 		Explain bool
 	}
-	// Cut asks that a group start at Key.
-	Cut struct{ Key string }
-	// Join asks that no group start at Key.
-	Join struct{ Key string }
+	// Split asks that a group start at Key.
+	Split struct{ Key string }
+	// Merge asks that no group start at Key.
+	Merge struct{ Key string }
 	// Absorb tells the left neighbour of a frozen group, which holds Key, to merge or decline it.
 	Absorb struct {
 		Key      string
@@ -134,8 +134,8 @@ type Commit struct {
 var bodies = codec.NewUnion[Body](
 	reflect.TypeFor[Propose](), reflect.TypeFor[Read](), reflect.TypeFor[Confirm](),
 	reflect.TypeFor[Recount](), reflect.TypeFor[Replay](), reflect.TypeFor[Delegate](),
-	reflect.TypeFor[Probe](), reflect.TypeFor[Inspect](), reflect.TypeFor[Cut](),
-	reflect.TypeFor[Join](), reflect.TypeFor[Absorb](), reflect.TypeFor[Canvass](),
+	reflect.TypeFor[Probe](), reflect.TypeFor[Inspect](), reflect.TypeFor[Split](),
+	reflect.TypeFor[Merge](), reflect.TypeFor[Absorb](), reflect.TypeFor[Canvass](),
 	reflect.TypeFor[Truce](), reflect.TypeFor[Vouch](), reflect.TypeFor[Await](),
 )
 
@@ -229,10 +229,10 @@ func (b *Probe) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
 func (b *Inspect) Footprint() kv.Footprint { return only(b.Key) }
 
 // Footprint implements Body.
-func (b *Cut) Footprint() kv.Footprint { return only(b.Key) }
+func (b *Split) Footprint() kv.Footprint { return only(b.Key) }
 
 // Footprint implements Body.
-func (b *Join) Footprint() kv.Footprint { return only(b.Key) }
+func (b *Merge) Footprint() kv.Footprint { return only(b.Key) }
 
 // Footprint implements Body.
 func (b *Absorb) Footprint() kv.Footprint { return only(b.Key) }

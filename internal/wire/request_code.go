@@ -158,10 +158,10 @@ func (b *Inspect) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
-func (b *Cut) Code(c *codec.Coder) { codec.String(c, &b.Key) }
+func (b *Split) Code(c *codec.Coder) { codec.String(c, &b.Key) }
 
 // Code implements codec.Value.
-func (b *Join) Code(c *codec.Coder) { codec.String(c, &b.Key) }
+func (b *Merge) Code(c *codec.Coder) { codec.String(c, &b.Key) }
 
 // Code implements codec.Value.
 func (b *Absorb) Code(c *codec.Coder) {

@@ -65,7 +65,7 @@ func TestRangesWithoutABoundaryAreLeftWhole(t *testing.T) {
 			cut += len(Boundaries(draw(seed, observe.MaxSamples, one), judge))
 		}
 		if cut > 0 {
-			t.Errorf("%s: %d cuts in 100 surveys", name, cut)
+			t.Errorf("%s: %d cuts in 100 searches", name, cut)
 		}
 	}
 }
@@ -108,7 +108,7 @@ func TestBoundariesAreFoundExactly(t *testing.T) {
 				exact++
 			}
 		}
-		if t.Logf("%s: exact in %d of 100 surveys", test.name, exact); exact < 90 {
+		if t.Logf("%s: exact in %d of 100 searches", test.name, exact); exact < 90 {
 			t.Fail()
 		}
 	}
@@ -130,7 +130,7 @@ func TestMiddleDividesOnlyTrafficThatStaysDivided(t *testing.T) {
 	}
 }
 
-func BenchmarkSurvey(b *testing.B) {
+func BenchmarkSearch(b *testing.B) {
 	samples := draw(1, observe.MaxSamples, func(s source, _ int) observe.Sample {
 		return observe.Sample{Key: row("ship/genoa", s.IntN(100_000)), Site: s.site(), Write: s.IntN(2) == 0}
 	})
