@@ -50,7 +50,8 @@ func (h *Held) dozes(turn uint64) bool {
 		return true
 	}
 	now := signs{h.Applied(), c.changes, h.Plan().Epoch, h.Leader()}
-	if s := h.steered; now != h.seen || s != nil && (s.busy || len(s.moves) > 0 || !s.traffic.Idle()) {
+	s := h.steered
+	if active := s != nil && (s.busy || len(s.moves) > 0 || !s.traffic.Idle()); active || now != h.seen {
 		h.seen = now
 		h.stir()
 	}

@@ -71,8 +71,8 @@ func (m *Model) Best(choices []Choice) (Choice, float64, bool) {
 	best, least := Choice{}, math.Inf(1)
 	for _, c := range choices {
 		mean := m.Mean(c)
-		if mean < least || mean == least && c.Protocol == best.Protocol && c.Leader == m.Demand.Home &&
-			best.Leader != c.Leader {
+		comesHome := c.Protocol == best.Protocol && c.Leader == m.Demand.Home && best.Leader != c.Leader
+		if mean < least || mean == least && comesHome {
 			best, least = c, mean
 		}
 	}

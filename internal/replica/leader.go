@@ -106,7 +106,9 @@ func (r *Replica) ProposeFor(waiter plan.NodeID, command group.Command, footprin
 	}
 	r.lead.proposals = append(r.lead.proposals, entry)
 	position := group.Position{Term: r.Term(), Index: r.tail.last() + 1}
-	r.tail.push(&Entry{Position: position, Entry: content, Footprint: footprint, At: r.node.Clock.Now(), Size: len(entry.Data)})
+	r.tail.push(&Entry{
+		Position: position, Entry: content, Footprint: footprint, At: r.node.Clock.Now(), Size: len(entry.Data),
+	})
 	r.owner.Stir()
 	return position
 }

@@ -26,8 +26,10 @@ func (r *Replica) step(from plan.NodeID, m *wire.Raft) {
 	}
 	box := &message{kind: raftpb.MessageType(m.Type), from: uint64(from), to: uint64(r.node.Self)}
 	box.Type, box.From, box.To = &box.kind, &box.from, &box.to
-	box.Term, box.LogTerm, box.Index, box.Commit = &m.Term, &m.LogTerm, &m.Index, &m.Commit
-	box.Reject, box.RejectHint, box.Context, box.Entries = &m.Reject, &m.RejectHint, m.Context, m.Entries
+	box.Term, box.Commit = &m.Term, &m.Commit
+	box.LogTerm, box.Index = &m.LogTerm, &m.Index
+	box.Reject, box.RejectHint = &m.Reject, &m.RejectHint
+	box.Context, box.Entries = m.Context, m.Entries
 	_ = r.raft.Step(&box.Message)
 	if deposed {
 		r.drain() // and it must not act as the leader for a moment longer

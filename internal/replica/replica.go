@@ -11,6 +11,10 @@
 //
 // Raft's clock is never ticked. Elections follow from the liveness of nodes, and entries are sent
 // again when a copy makes no progress, so a group with nothing to do sends nothing.
+//
+// The rule is applied in leader.go and, for other copies' writes, in direct.go; read.go has what a reader
+// may conclude. follower.go feeds the other copies, election.go finds a leader, and steer.go takes the
+// steps of switches, splits and merges.
 package replica
 
 import (

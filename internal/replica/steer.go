@@ -101,7 +101,8 @@ func (r *Replica) canReshape() bool {
 func (r *Replica) Freeze() bool {
 	p := r.state.Plan
 	lagging := func(id plan.NodeID) bool { return !r.condition(id).CaughtUp || r.node.Peers.Slow(id) }
-	if !r.atRest() || r.node.Peers.Shaken() || r.state.Span.Start <= keys.Users.Start || slices.ContainsFunc(p.Copies, lagging) {
+	hasLeft := r.state.Span.Start > keys.Users.Start
+	if !r.atRest() || r.node.Peers.Shaken() || !hasLeft || slices.ContainsFunc(p.Copies, lagging) {
 		return false
 	}
 	r.reshape(&group.Freeze{})

@@ -70,7 +70,9 @@ func (t *tail) append(entries []*raftpb.Entry, now clock.Instant) {
 			t.truncate(position.Index)
 		}
 		content := decode(e)
-		t.push(&Entry{Position: position, Entry: content, Footprint: footprintOf(content.Command), At: now, Size: len(e.Data)})
+		t.push(&Entry{
+			Position: position, Entry: content, Footprint: footprintOf(content.Command), At: now, Size: len(e.Data),
+		})
 	}
 }
 

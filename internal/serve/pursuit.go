@@ -55,7 +55,10 @@ func (d *Desk) pursue(id group.RequestID, own, everywhere keys.Set) {
 // settle unlocks a transaction's keys if its outcome is known here.
 func (d *Desk) settle(id group.RequestID) {
 	r, p := d.replica, d.pursuits[id]
-	if p == nil || p.others.Status == 0 || !r.Leads() || r.Stopped() || !r.State().Holds(p.own) || d.resolving(id) {
+	if p == nil || p.others.Status == 0 {
+		return
+	}
+	if mayPropose := r.Leads() && !r.Stopped() && r.State().Holds(p.own); !mayPropose || d.resolving(id) {
 		return
 	}
 	resolve := &group.Resolve{Request: id, Keys: p.own}

@@ -46,18 +46,20 @@ type script struct {
 	vote *group.Outcome
 }
 
-func TestSurvey(t *testing.T) {
+// A surveyCase must end with its last round and no sooner, and then read key c at the revision given.
+type surveyCase struct {
+	rounds []script
+	at     kv.Revision
+}
+
+func surveyCases() map[string]surveyCase {
 	outside := lock("c", 90, "c", "z")
 	near, far := lock("c", 90, "c", "p"), lock("p", 120, "c", "p")
 	crowded := part{right, &wire.Reply{Outcome: group.Outcome{Status: group.Done}}}
 	resolved := moved(right)
 	resolved.reply.Commits = []wire.Commit{{Request: request, Revision: 125}}
 
-	// Each survey must end with its last round and no sooner, and then read key c at the revision given.
-	for name, test := range map[string]struct {
-		rounds []script
-		at     kv.Revision
-	}{
+	return map[string]surveyCase{
 		"two groups need a second round": {at: floor, rounds: []script{
 			{got: parts{still(left), still(right)}},
 			{got: parts{still(left), still(right)}},
@@ -114,7 +116,11 @@ func TestSurvey(t *testing.T) {
 			{got: parts{still(left), crowded}},
 			{got: parts{still(left), still(right)}},
 		}},
-	} {
+	}
+}
+
+func TestSurvey(t *testing.T) {
+	for name, test := range surveyCases() {
 		t.Run(name, func(t *testing.T) {
 			s := newSurvey()
 			var found *finding
