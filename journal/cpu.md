@@ -59,7 +59,7 @@ where it says not.
   known a round trip before it is applied, and its keys are now fetched meanwhile. Having the leader send the versions
   would save the work and not only move it, but makes every copy's state depend on the leader's word. It was not built.
 - **Sockets.** The runtime's monitor thread took 1.05 of the nodes' 14.8 cores by day, woken by system calls that cannot block.
-  With `internal/socket` it took 0.54. Both runs were on a busy machine.
+  With `internal/network/socket` it took 0.54. Both runs were on a busy machine.
 
 ### Huge pages were a mistake as first made
 
@@ -67,7 +67,7 @@ They went in unmeasured. On a virtual machine whose host takes back free memory,
 small pages, and **19.7 s in huge ones, with 116 ms for the worst**. The loop paid that whenever the heap grew, and it grows when the
 node falls behind. In one collapse 3.6 cores were clearing pages. That machine is the one on which the day collapsed.
 
-Touching them ahead of the heap on another thread was no better there: the load took 55 s in place of 24. So `internal/hugepages`
+Touching them ahead of the heap on another thread was no better there: the load took 55 s in place of 24. So `internal/server/hugepages`
 does that only while pages come quickly.
 
 ### A collection that took a minute

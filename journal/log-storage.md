@@ -30,7 +30,7 @@ at 80 KB (4.8 and 7.4 ms a batch). The flat log won every cell, and at heavy loa
 Note how little of the cost depends on the batch's size: syncing less often is the lever that remains.
 
 The Pebble log is in the commit "Test the log, and measure it against a log kept in Pebble".
-`go test ./internal/wal -run '^$' -bench Write` runs the winner.
+`go test ./internal/storage/wal -run '^$' -bench Write` runs the winner.
 
 ## The format
 
@@ -57,7 +57,7 @@ times. It found two bugs, neither in the format:
 
 - A start that died between creating `data/` and syncing its parent left a directory that the next
   start took for durable. A later loss of power took the whole log. Now the deepest directory that
-  already exists is synced too (`internal/durable`).
+  already exists is synced too (`internal/storage/durable`).
 - A crash in the middle of a rename left both names, so one spare file was listed twice, and a later
   rotation failed.
 

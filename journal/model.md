@@ -8,7 +8,7 @@ prediction from distance is several times too low.
 
 ## The terms
 
-`internal/model` is a pure function of the world, the policy's bounds and the group's demand.
+`internal/protocol/control/model` is a pure function of the world, the policy's bounds and the group's demand.
 
 | term | from |
 | --- | --- |
@@ -67,7 +67,7 @@ at any mix: with a share w of writes, `quorum` waits 70 + 56w ms, `owner` 84 + 1
 ## Measured
 
 The controllers alone, on the tests' sketch of a cluster, at half rate and full length
-(`go test ./internal/control -bench Workloads`). The sketch has distances, the delays of reports and switches,
+(`go test ./internal/protocol/control -bench Workloads`). The sketch has distances, the delays of reports and switches,
 and three-hop writes. It has no CPU, links, locks or held reads, so it shows only how good the decisions are.
 The reference assumes four hops and instant switches, and counts held reads (most of `flash-sale`'s wait).
 

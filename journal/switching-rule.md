@@ -40,7 +40,7 @@ against rivals" (`rivals_test.go`). The table was made with them before the last
 ## The rule kept
 
 Credit, but a plan's *lead* (the time since its credit was last zero) must pass four tests. They are
-listed in `internal/control/decide`. The one that does most is a bar on the share of the wait saved,
+listed in `internal/protocol/control/decide`. The one that does most is a bar on the share of the wait saved,
 which starts at 55% and halves every 2.7 s. It asks of a gain only that it last in proportion to how
 small it is, and it has no unit, so it means the same at 5 ms and at 150, and at any rate.
 

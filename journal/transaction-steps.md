@@ -38,8 +38,8 @@ runs to the end of the keys, and a nested put followed by a delete in a later ne
 accept what etcd accepts. (In the first gap, a put with `ignore_value` of a key just deleted indexes
 an empty list in etcd's source. That was read, not run; the differential test steers clear of it.)
 
-**etcd's accidents are kept out of `internal/kv`.** With a limit and a sort target but no sort order,
-etcd sorts only the first limit + 1 keys. Clients can see that, so `internal/etcdapi` does the same,
+**etcd's accidents are kept out of `internal/base/kv`.** With a limit and a sort target but no sort order,
+etcd sorts only the first limit + 1 keys. Clients can see that, so `internal/server/etcdapi` does the same,
 by asking for those keys and sorting them itself.
 
 **Sorted limits need no heap.** A scan keeps up to twice the limit, then sorts and halves. That is

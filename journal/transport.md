@@ -1,7 +1,7 @@
 # The transport between nodes
 
 All figures are from one 32-core virtual machine that was busy with other work (load average 20 to 26), so
-tails and absolute CPU costs are pessimistic. The benchmarks are in `internal/transport`; run them with
+tails and absolute CPU costs are pessimistic. The benchmarks are in `internal/network/transport`; run them with
 `-benchtime 1x`.
 
 ## Who writes to the socket

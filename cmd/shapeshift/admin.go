@@ -8,10 +8,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/shapeshift-kv/shapeshift/internal/admin"
-	"github.com/shapeshift-kv/shapeshift/internal/certs"
-	"github.com/shapeshift-kv/shapeshift/internal/node"
-	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/node"
 )
 
 func lookingCommands() []*cobra.Command {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shapeshift-kv/shapeshift/internal/admin"
-	"github.com/shapeshift-kv/shapeshift/internal/backup"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/backup"
 )
 
 func backupCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shapeshift-kv/shapeshift/internal/certs"
+	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
 )
 
 func certsCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shapeshift-kv/shapeshift/internal/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 )
 
 func explainCommand() *cobra.Command {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shapeshift-kv/shapeshift/internal/node"
+	"github.com/shapeshift-kv/shapeshift/internal/server/node"
 )
 
 // errLogged is a failure that has been reported already.

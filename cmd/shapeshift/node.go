@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/shapeshift-kv/shapeshift/internal/etcdapi"
-	"github.com/shapeshift-kv/shapeshift/internal/node"
+	"github.com/shapeshift-kv/shapeshift/internal/server/etcdapi"
+	"github.com/shapeshift-kv/shapeshift/internal/server/node"
 )
 
 func nodeCommand() *cobra.Command {

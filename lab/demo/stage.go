@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/admin"
-	"github.com/shapeshift-kv/shapeshift/internal/overview"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/overview"
 	"github.com/shapeshift-kv/shapeshift/lab/bench"
 	"github.com/shapeshift-kv/shapeshift/lab/cluster"
 	"github.com/shapeshift-kv/shapeshift/lab/workload"

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
 // unhindered is more than a write takes in a script's cluster, by way of another site's copy.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/shapeshift-kv/shapeshift/internal/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/replica"
-	"github.com/shapeshift-kv/shapeshift/internal/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 )
 
 // A cluster is the machines, and what lies between and around them.

@@ -12,9 +12,9 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/keys"
-	"github.com/shapeshift-kv/shapeshift/internal/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
 // The keys are those of package chaos: on each shelf, the accounts and then the registers.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // Seeds do not find this: a read must have turned to the leaders just as one is deposed unawares.

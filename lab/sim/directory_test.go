@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/keys"
-	"github.com/shapeshift-kv/shapeshift/internal/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 func TestANodeWithNoCopyHearsWhoReads(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/shapeshift-kv/shapeshift/internal/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 )
 
 // The witness gives the order of each key's versions, so strict serializability needs no search.

@@ -7,9 +7,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/shapeshift-kv/shapeshift/internal/group"
-	"github.com/shapeshift-kv/shapeshift/internal/wal"
-	"github.com/shapeshift-kv/shapeshift/internal/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
 )
 
 // A nemesis decides which faults strike where, and when. It aims them at groups that are changing.

@@ -6,16 +6,16 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/clock"
-	"github.com/shapeshift-kv/shapeshift/internal/control"
-	"github.com/shapeshift-kv/shapeshift/internal/group"
-	"github.com/shapeshift-kv/shapeshift/internal/host"
-	"github.com/shapeshift-kv/shapeshift/internal/mvcc"
-	"github.com/shapeshift-kv/shapeshift/internal/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/replica"
-	"github.com/shapeshift-kv/shapeshift/internal/roster"
-	"github.com/shapeshift-kv/shapeshift/internal/wal"
-	"github.com/shapeshift-kv/shapeshift/internal/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
 )
 
 // maxBusyTurns in a row that each ask for another mean that a host is going round in circles.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 )
 
 // A scenario is what a seed fixes before it starts. Each seed leaves out many things, because a

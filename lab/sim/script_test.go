@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/keys"
-	"github.com/shapeshift-kv/shapeshift/internal/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/roster"
-	"github.com/shapeshift-kv/shapeshift/internal/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // What a seed does changes with every change to the protocol, so the bugs that seeds have found are

@@ -6,11 +6,11 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/shapeshift-kv/shapeshift/internal/codec"
-	"github.com/shapeshift-kv/shapeshift/internal/group"
-	"github.com/shapeshift-kv/shapeshift/internal/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/replica"
-	"github.com/shapeshift-kv/shapeshift/internal/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // tracePacket tells of a packet as it is sent (->) or taken in (<-). A line starts with the node that

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 )
 
 // A workload makes up operations, in a mix that differs from seed to seed.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/shapeshift-kv/shapeshift/internal/certs"
+	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 

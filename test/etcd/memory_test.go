@@ -7,8 +7,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/shapeshift-kv/shapeshift/internal/etcdapi"
-	"github.com/shapeshift-kv/shapeshift/internal/kv/kvtest"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv/kvtest"
+	"github.com/shapeshift-kv/shapeshift/internal/server/etcdapi"
 )
 
 type memoryBackend struct{ *kvtest.Store }

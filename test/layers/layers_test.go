@@ -16,38 +16,40 @@ import (
 
 const module = "github.com/shapeshift-kv/shapeshift/"
 
-// layers lists the packages under internal/, lowest first. Each may import only from lower layers.
-var layers = [][]string{
-	// Vocabulary.
-	{"codec"},
-	{"keys"},
-	{"kv", "plan"},
-	{"clock", "directory", "group", "model", "policy"},
-	{"observe", "roster", "strain"},
-	// Storage, on a file system that is passed in.
-	{"durable"},
-	{"datadir", "mvcc", "wal"},
-	// Messages, and the parts of the controller whose state travels in them.
-	{"control/cut", "control/decide", "control/gauge", "control/place", "raftlog"},
-	{"wire"},
-	// The protocols, up to one state machine for a whole node.
-	{"control", "lease", "liveness", "outbox"},
-	{"replica", "route", "snapshot"},
-	{"serve", "txn"},
-	{"host"},
-	// Goroutines, sockets and files.
-	{"hugepages", "socket", "throttle"},
-	{"certs", "dashboard", "etcdapi", "loop", "membership", "transport"},
-	{"overview"},
-	{"admin"},
-	{"backup", "node"},
+// folders lists those under internal/, lowest first, each with its packages in layers, lowest first.
+// A package may import only from lower folders, and from lower layers of its own.
+var folders = []struct {
+	name   string
+	layers [][]string
+}{
+	{"base", [][]string{{"codec"}, {"keys"}, {"kv", "plan"}, {"clock", "policy"}, {"roster"}}},
+	{"storage", [][]string{{"durable"}, {"datadir", "mvcc", "wal"}}},
+	{"protocol", [][]string{
+		{"control/model", "directory", "group", "strain"},
+		{"control/observe"},
+		// The parts of the controller whose state travels in messages come below those.
+		{"control/cut", "control/decide", "control/gauge", "control/place", "raftlog"},
+		{"wire"},
+		{"control", "lease", "liveness", "outbox"},
+		{"replica", "route", "snapshot"},
+		{"serve", "txn"},
+		{"host"},
+	}},
+	{"network", [][]string{{"certs", "socket"}, {"transport"}}},
+	{"server", [][]string{
+		{"hugepages", "throttle"},
+		{"dashboard", "etcdapi", "loop", "membership"},
+		{"overview"},
+		{"admin"},
+		{"backup", "node"},
+	}},
 }
 
 // testAids are imported only by tests, and so belong to no layer.
-var testAids = []string{"kv/kvtest", "model/modeltest"}
+var testAids = []string{"base/kv/kvtest", "protocol/control/model/modeltest"}
 
 // etcdUsers may use etcd's types. Backup is a client of the store, like any other.
-var etcdUsers = []string{"internal/etcdapi", "internal/backup", "lab", "examples"}
+var etcdUsers = []string{"internal/server/etcdapi", "internal/server/backup", "lab", "examples"}
 
 type goPackage struct {
 	ImportPath, Dir        string
@@ -80,16 +82,24 @@ func under(path string, roots ...string) bool {
 	return slices.ContainsFunc(roots, func(root string) bool { return strings.HasPrefix(path+"/", root+"/") })
 }
 
-// layerOf returns -1 for a package that is in none.
+// layerOf numbers the layers of all the folders together. It returns -1 for a package that is in none.
 func layerOf(path string) int {
-	name, internal := strings.CutPrefix(path, "internal/")
-	return slices.IndexFunc(layers, func(names []string) bool { return internal && slices.Contains(names, name) })
+	below := 0
+	for _, folder := range folders {
+		name, inside := strings.CutPrefix(path, "internal/"+folder.name+"/")
+		i := slices.IndexFunc(folder.layers, func(names []string) bool { return slices.Contains(names, name) })
+		if inside && i >= 0 {
+			return below + i
+		}
+		below += len(folder.layers)
+	}
+	return -1
 }
 
 // pure reports whether a package runs in the simulation, where a seed must decide everything.
+// Storage does too, but on a file system that is passed in.
 func pure(path string) bool {
-	storage := under(path, "internal/durable", "internal/datadir", "internal/mvcc", "internal/wal")
-	return layerOf(path) >= 0 && layerOf(path) <= layerOf("internal/host") && !storage
+	return layerOf(path) >= 0 && under(path, "internal/base", "internal/protocol")
 }
 
 func TestImportsPointDown(t *testing.T) {

@@ -22,7 +22,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/shapeshift-kv/shapeshift/internal/socket"
+	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
 )
 
 const (

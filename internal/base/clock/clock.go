@@ -1,0 +1,79 @@
+// Package clock is a node's idea of time, which is handed to it so that it can be simulated.
+//
+// There are two kinds. An Instant is read from the node's monotonic clock, means nothing on any
+// other node, and is what leases and timeouts use. A Clock gives revisions, which follow the wall
+// clock only as a convenience: no safety argument depends on their values.
+package clock
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+// An Instant is a reading of this node's monotonic clock. It is above zero, which means never.
+type Instant int64
+
+// Add returns the instant d later.
+func (t Instant) Add(d time.Duration) Instant { return t + Instant(d) }
+
+// Sub returns how much later t is than earlier.
+func (t Instant) Sub(earlier Instant) time.Duration { return time.Duration(t - earlier) }
+
+// MaxReading keeps a wild wall clock from pushing revisions to 2^53, where JavaScript loses count.
+const MaxReading = kv.Revision(3 << 51)
+
+// A Clock holds the time of the node's current turn. The zero value is ready for Advance.
+type Clock struct {
+	now Instant
+	// offset turns an instant into a reading. It only rises, to keep up with the wall clock and
+	// with other nodes, so readings never go back and the whole cluster follows its fastest clock.
+	offset kv.Revision
+	newest kv.Revision
+}
+
+// Advance starts a turn. now must have been read after every input of the turn arrived: a lease
+// that is valid at now then covers a moment at which each read of the turn was under way.
+func (c *Clock) Advance(now Instant, wall time.Time) {
+	c.now = max(c.now, now)
+	c.Hear(kv.Revision(wall.UnixMicro()))
+}
+
+// Now returns the instant of this turn.
+func (c *Clock) Now() Instant { return c.now }
+
+// Since returns the time that has passed since t.
+func (c *Clock) Since(t Instant) time.Duration { return c.now.Sub(t) }
+
+// Reading returns the time as a revision.
+func (c *Clock) Reading() kv.Revision { return c.offset + Revisions(time.Duration(c.now)) }
+
+// Hear moves the clock forward to another's reading.
+func (c *Clock) Hear(reading kv.Revision) {
+	if reading > c.Reading() && reading < MaxReading {
+		c.offset += reading - c.Reading()
+	}
+}
+
+// Newest returns the highest revision that this node knows a write to have taken. It stands in
+// for the store's current revision, which no node knows exactly.
+func (c *Clock) Newest() kv.Revision { return max(c.newest, 1) }
+
+// Saw notes that a write has taken rev.
+func (c *Clock) Saw(rev kv.Revision) {
+	if rev > c.newest {
+		c.newest = rev
+		c.Hear(rev - 2*Revisions(MaxLead)) // in case every wall clock has gone back since
+	}
+}
+
+// MaxLead is the furthest ahead of the clock that a write may be stamped.
+const MaxLead = 400 * time.Millisecond
+
+// Stamp returns a revision for a write that should finish in about lead.
+func (c *Clock) Stamp(lead time.Duration) kv.Revision {
+	return max(c.Reading()+Revisions(lead), c.Newest()+1)
+}
+
+// Revisions returns how far readings move in d.
+func Revisions(d time.Duration) kv.Revision { return kv.Revision(d.Microseconds()) }

@@ -1,0 +1,93 @@
+package keys
+
+import (
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+)
+
+// A Set is any set of keys. Its spans are not empty, and s[i].End <= s[i+1].Start.
+// Sets are never modified once made, so they may be shared.
+type Set []Span
+
+// NewSet returns the union of spans. It takes over the slice.
+func NewSet(spans ...Span) Set {
+	spans = slices.DeleteFunc(spans, Span.Empty)
+	slices.SortFunc(spans, func(a, b Span) int { return strings.Compare(a.Start, b.Start) })
+	set := spans[:0]
+	for _, span := range spans {
+		if last := len(set) - 1; last >= 0 && span.Start <= set[last].End {
+			set[last].End = max(set[last].End, span.End)
+		} else {
+			set = append(set, span)
+		}
+	}
+	return set
+}
+
+// Bounds returns the least span that covers s.
+func (s Set) Bounds() Span {
+	if len(s) == 0 {
+		return Span{}
+	}
+	return Span{s[0].Start, s[len(s)-1].End}
+}
+
+// from returns the spans of s that end after key.
+func (s Set) from(key string) Set {
+	return s[sort.Search(len(s), func(i int) bool { return s[i].End > key }):]
+}
+
+// Touches reports whether some key is in both s and span.
+func (s Set) Touches(span Span) bool {
+	rest := s.from(span.Start)
+	return len(rest) > 0 && rest[0].Overlaps(span)
+}
+
+// Overlaps reports whether some key is in both sets.
+func (s Set) Overlaps(other Set) bool { return slices.ContainsFunc(other, s.Touches) }
+
+// Within returns the keys of s that are in span.
+func (s Set) Within(span Span) Set {
+	if span.Covers(s.Bounds()) {
+		return s
+	}
+	var within Set
+	for _, candidate := range s.from(span.Start) {
+		if !candidate.Overlaps(span) {
+			break
+		}
+		within = append(within, candidate.Intersect(span))
+	}
+	return within
+}
+
+// Without returns the keys of s that are not in other.
+func (s Set) Without(other Set) Set {
+	var rest Set
+	for _, span := range s {
+		for _, hole := range other.Within(span) {
+			if span.Start < hole.Start {
+				rest = append(rest, Span{span.Start, hole.Start})
+			}
+			span.Start = hole.End
+		}
+		if !span.Empty() {
+			rest = append(rest, span)
+		}
+	}
+	return rest
+}
+
+// Code implements codec.Value.
+func (s *Set) Code(c *codec.Coder) {
+	codec.Values(c, s)
+	if !c.Decoding() {
+		return
+	}
+	for i, span := range *s {
+		c.Require(!span.Empty() && (i == 0 || (*s)[i-1].End <= span.Start))
+	}
+}

@@ -1,0 +1,95 @@
+// Package keys is the geometry of the key space: spans of keys, and sets of spans.
+//
+// A key is a string of bytes whose first byte names its namespace. The cluster's own records and
+// its users' keys therefore share one order, and every span has a finite end.
+package keys
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+)
+
+// The two namespaces.
+var (
+	System = Span{"\x01", "\x02"}
+	Users  = Span{"\x02", "\x03"}
+)
+
+// User returns the key under which a client's key is kept.
+func User(key string) string { return Users.Start + key }
+
+// Bare returns a key without its namespace, as a client would spell it.
+func Bare(key string) string { return key[min(1, len(key)):] }
+
+// Quote spells a bare key as Go would, less the quotation marks, so that any bytes can be shown.
+func Quote(bare string) string {
+	quoted := strconv.Quote(bare)
+	return quoted[1 : len(quoted)-1]
+}
+
+// A Span is the keys k with Start <= k < End. It is empty unless Start < End.
+type Span struct{ Start, End string }
+
+// Point returns the span of one key.
+func Point(key string) Span {
+	end := key + "\x00"
+	return Span{end[:len(key)], end}
+}
+
+// Prefix returns the span of the keys that start with prefix, which must include a namespace.
+func Prefix(prefix string) Span {
+	end := []byte(prefix)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return Span{prefix, string(end)}
+}
+
+// Empty reports whether s has no keys.
+func (s Span) Empty() bool { return s.Start >= s.End }
+
+// IsPoint reports whether s has exactly one key, its Start.
+func (s Span) IsPoint() bool {
+	return len(s.End) == len(s.Start)+1 && s.End[len(s.Start)] == 0 && strings.HasPrefix(s.End, s.Start)
+}
+
+// Contains reports whether key is in s.
+func (s Span) Contains(key string) bool { return s.Start <= key && key < s.End }
+
+// Covers reports whether other lies within the bounds of s.
+func (s Span) Covers(other Span) bool { return s.Start <= other.Start && other.End <= s.End }
+
+// Overlaps reports whether some key is in both spans.
+func (s Span) Overlaps(other Span) bool { return max(s.Start, other.Start) < min(s.End, other.End) }
+
+// Intersect returns the keys in both spans, or the zero Span if there are none.
+func (s Span) Intersect(other Span) Span {
+	both := Span{max(s.Start, other.Start), min(s.End, other.End)}
+	if both.Empty() {
+		return Span{}
+	}
+	return both
+}
+
+func (s Span) String() string { return fmt.Sprintf("[%q, %q)", s.Start, s.End) }
+
+// Code implements codec.Value. Most spans are points, whose key is coded once.
+func (s *Span) Code(c *codec.Coder) {
+	point := s.IsPoint()
+	codec.Bool(c, &point)
+	if point && c.Decoding() {
+		var key []byte
+		codec.Bytes(c, &key)
+		s.End = string(key) + "\x00" // one allocation for both
+		s.Start = s.End[:len(key)]
+		return
+	}
+	codec.String(c, &s.Start)
+	if !point {
+		codec.String(c, &s.End)
+	}
+}

@@ -1,0 +1,150 @@
+package kv
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+)
+
+// Apply makes, at rev, the writes of the branches that the combined verdicts choose. It reads only
+// below rev, so it can be repeated on a store that already holds rev and later versions.
+func Apply(w Writer, t *Txn, v Verdicts, rev Revision) error {
+	if !Decide(t, v).Writes {
+		return nil
+	}
+	d := draft{snapshot: w, at: rev - 1, rev: rev}
+	follow(t, v, d.add)
+	for _, span := range d.deleted {
+		if err := w.Delete(span, rev); err != nil {
+			return err
+		}
+	}
+	for _, p := range d.puts {
+		record, err := d.resolve(p)
+		if err != nil {
+			return err
+		}
+		if err := w.Put(record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A draft is a snapshot with a transaction's writes so far on top. It holds their net effect:
+// first the spans in deleted go, then the puts arrive.
+type draft struct {
+	snapshot Reader
+	at, rev  Revision
+	deleted  []keys.Span
+	puts     []put // in key order, one for each key
+}
+
+// A put is resolved against the snapshot only when somebody needs the record.
+type put struct {
+	key       string
+	value     []byte
+	keepValue bool  // the value is the snapshot's
+	times     int64 // how many operations put the key
+}
+
+func (d *draft) add(s step) {
+	switch {
+	case s.Span.Empty():
+	case s.Kind == OpPut:
+		i, again := d.search(s.Span.Start)
+		if !again {
+			d.puts = slices.Insert(d.puts, i, put{key: s.Span.Start, keepValue: true})
+		}
+		d.puts[i].times++
+		if !s.IgnoreValue {
+			d.puts[i].value, d.puts[i].keepValue = s.Value, false
+		}
+	case s.Kind == OpDelete:
+		from, to := d.within(s.Span)
+		d.puts = slices.Delete(d.puts, from, to)
+		if s.found.has(present) {
+			d.deleted = append(d.deleted, s.Span)
+		}
+	}
+}
+
+func (d *draft) search(key string) (int, bool) {
+	return slices.BinarySearchFunc(d.puts, key, func(p put, key string) int {
+		return strings.Compare(p.key, key)
+	})
+}
+
+// within returns the bounds in d.puts of a span that is not empty.
+func (d *draft) within(span keys.Span) (from, to int) {
+	from, _ = d.search(span.Start)
+	to, _ = d.search(span.End)
+	return from, to
+}
+
+func (d *draft) hides(key string) bool {
+	return slices.ContainsFunc(d.deleted, func(span keys.Span) bool { return span.Contains(key) })
+}
+
+func (d *draft) resolve(p put) (Record, error) {
+	old, exists, err := lookUp(d.snapshot, p.key, d.at, p.keepValue)
+	record := Record{Key: p.key, Value: p.value, Created: d.rev, Modified: d.rev, Version: p.times}
+	if p.keepValue {
+		record.Value = old.Value
+	}
+	if exists && !d.hides(p.key) {
+		record.Created = old.Created
+		record.Version += old.Version
+	}
+	return record, err
+}
+
+// get returns one record. Unless value is set, it may come without its value.
+func (d *draft) get(key string, value bool) (Record, bool, error) {
+	if i, found := d.search(key); found {
+		record, err := d.resolve(d.puts[i])
+		return record, true, err
+	}
+	if d.hides(key) {
+		return Record{}, false, nil
+	}
+	return lookUp(d.snapshot, key, d.at, value)
+}
+
+// A visitor is shown a record without its value, as in Reader.Scan.
+type visitor func(r Record, value func() ([]byte, error)) error
+
+// scan visits the records of a span that is not empty, in key order, until there is an error.
+func (d draft) scan(span keys.Span, visit visitor) error {
+	from, to := d.within(span)
+	puts := d.puts[from:to]
+	var failed error
+	// visitPuts visits the puts up to and including key, and reports whether key has one.
+	visitPuts := func(key string) (replaced bool) {
+		for ; failed == nil && len(puts) > 0 && puts[0].key <= key; puts = puts[1:] {
+			replaced = puts[0].key == key
+			failed = d.visitPut(puts[0], visit)
+		}
+		return replaced
+	}
+	err := d.snapshot.Scan(span, d.at, func(r Record, value func() ([]byte, error)) bool {
+		if !visitPuts(r.Key) && failed == nil && !d.hides(r.Key) {
+			failed = visit(r, value)
+		}
+		return failed == nil
+	})
+	visitPuts(span.End)
+	return cmp.Or(err, failed)
+}
+
+func (d *draft) visitPut(p put, visit visitor) error {
+	record, err := d.resolve(p)
+	if err != nil {
+		return err
+	}
+	value := record.Value
+	record.Value = nil
+	return visit(record, func() ([]byte, error) { return value, nil })
+}

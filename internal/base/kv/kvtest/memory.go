@@ -1,0 +1,99 @@
+// Package kvtest has stand-ins for the store that are too simple to be wrong, for tests.
+package kvtest
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+// Memory is a kv.Writer that keeps every version. The zero value is empty.
+type Memory struct {
+	Reads, ValuesRead int
+
+	versions map[string][]kv.Record // oldest first; Version is zero for a deletion
+}
+
+func (m *Memory) find(key string, at kv.Revision) (kv.Record, bool) {
+	for _, r := range slices.Backward(m.versions[key]) {
+		if r.Modified <= at && r.Version == 0 {
+			break
+		}
+		if r.Modified <= at {
+			return r, true
+		}
+	}
+	return kv.Record{}, false
+}
+
+// Get implements kv.Reader.
+func (m *Memory) Get(key string, at kv.Revision) (kv.Record, bool, error) {
+	m.Reads++
+	m.ValuesRead++
+	r, found := m.find(key, at)
+	return r, found, nil
+}
+
+// Head implements kv.Reader.
+func (m *Memory) Head(key string, at kv.Revision) (kv.Record, bool, error) {
+	m.Reads++
+	r, found := m.find(key, at)
+	r.Value = nil
+	return r, found, nil
+}
+
+// Scan implements kv.Reader.
+func (m *Memory) Scan(span keys.Span, at kv.Revision, visit func(kv.Record, func() ([]byte, error)) bool) error {
+	m.Reads++
+	for _, r := range m.Records(span, at) {
+		value := r.Value
+		r.Value = nil
+		fetch := func() ([]byte, error) {
+			m.ValuesRead++
+			return value, nil
+		}
+		if !visit(r, fetch) {
+			break
+		}
+	}
+	return nil
+}
+
+// Records returns what span held at a revision.
+func (m *Memory) Records(span keys.Span, at kv.Revision) (records []kv.Record) {
+	for _, key := range slices.Sorted(maps.Keys(m.versions)) {
+		if r, found := m.find(key, at); found && span.Contains(key) {
+			records = append(records, r)
+		}
+	}
+	return records
+}
+
+// Put implements kv.Writer.
+func (m *Memory) Put(r kv.Record) error {
+	if m.versions == nil {
+		m.versions = make(map[string][]kv.Record)
+	}
+	versions := m.versions[r.Key]
+	i, again := slices.BinarySearchFunc(versions, r.Modified, func(v kv.Record, rev kv.Revision) int {
+		return int(v.Modified - rev)
+	})
+	if again {
+		versions[i] = r
+	} else {
+		m.versions[r.Key] = slices.Insert(versions, i, r)
+	}
+	return nil
+}
+
+// Delete implements kv.Writer.
+func (m *Memory) Delete(span keys.Span, rev kv.Revision) error {
+	for _, r := range m.Records(span, rev-1) {
+		if err := m.Put(kv.Record{Key: r.Key, Modified: rev}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

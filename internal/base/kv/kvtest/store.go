@@ -1,0 +1,151 @@
+package kvtest
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+// Cut divides the users' keys at about half of the bounds, which must be in order.
+func Cut(rng *rand.Rand, bounds []string) []keys.Span {
+	spans := []keys.Span{keys.Users}
+	for _, bound := range bounds {
+		if rng.IntN(2) == 0 {
+			spans[len(spans)-1].End = bound
+			spans = append(spans, keys.Span{Start: bound, End: keys.Users.End})
+		}
+	}
+	return spans
+}
+
+// Run takes t through every step, as groups with those spans would, with rev as its revision.
+// All that would cross the network goes through the codec.
+func Run(w kv.Writer, t *kv.Txn, groups []keys.Span, rev kv.Revision) (kv.Result, kv.Decision, error) {
+	var verdicts kv.Verdicts
+	clips := make([]*kv.Txn, len(groups))
+	for i, span := range groups {
+		clips[i] = Send(t.Clip(span))
+		v, err := kv.Check(w, clips[i], rev-1)
+		if err != nil {
+			return kv.Result{}, kv.Decision{}, err
+		}
+		verdicts = verdicts.Combine(*Send(&v))
+	}
+	d := kv.Decide(t, verdicts)
+	var parts []kv.Answers
+	for _, clip := range clips {
+		if err := kv.Apply(w, clip, verdicts, rev); err != nil {
+			return kv.Result{}, d, err
+		}
+		if !d.NeedsAnswers {
+			continue
+		}
+		part, err := evaluate(w, clip, verdicts, len(t.Footprint().Writes) == 0, rev)
+		if err != nil {
+			return kv.Result{}, d, err
+		}
+		parts = append(parts, *Send(&part))
+	}
+	if d.Failure != 0 {
+		return kv.Result{}, d, d.Failure.Err()
+	}
+	return kv.Assemble(t, verdicts, parts, rev), d, nil
+}
+
+func evaluate(r kv.Reader, t *kv.Txn, v kv.Verdicts, readOnly bool, rev kv.Revision) (kv.Answers, error) {
+	if readOnly {
+		return kv.EvaluateAll(r, t, rev-1)
+	}
+	return kv.Evaluate(r, t, v, rev-1, rev)
+}
+
+// Send returns v as another node would receive it. It panics if that node could not decode it.
+func Send[T any, P interface {
+	*T
+	codec.Value
+}](v P) P {
+	received := P(new(T))
+	if err := codec.Unmarshal(codec.Marshal(v), received); err != nil {
+		panic(err)
+	}
+	return received
+}
+
+// A Store runs transactions one at a time, and cuts each into groups anew.
+type Store struct {
+	mu                sync.Mutex
+	rng               *rand.Rand
+	bounds            []string
+	memory            Memory
+	newest, compacted kv.Revision
+}
+
+// NewStore returns an empty store, whose groups may start at any of the given clients' keys.
+func NewStore(seed uint64, bounds ...string) *Store {
+	s := &Store{rng: rand.New(rand.NewPCG(seed, 0)), newest: 1}
+	for _, bound := range bounds {
+		s.bounds = append(s.bounds, keys.User(bound))
+	}
+	slices.Sort(s.bounds)
+	return s
+}
+
+// Newest returns the revision of the last write.
+func (s *Store) Newest() kv.Revision {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.newest
+}
+
+// Do runs t.
+func (s *Store) Do(_ context.Context, t *kv.Txn) (kv.Result, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, op := range t.Historic() {
+		if err := s.give(op); err != nil {
+			return kv.Result{}, err
+		}
+	}
+	rev := s.newest + 1 + kv.Revision(s.rng.IntN(1000))
+	result, d, err := Run(&s.memory, t, Cut(s.rng, s.bounds), rev)
+	if d.Writes {
+		s.newest = rev
+	}
+	result.Revision = s.newest
+	return result, err
+}
+
+func (s *Store) give(op *kv.Op) error {
+	switch at := op.Query.Revision; {
+	case at > s.newest:
+		*op = kv.Op{Kind: kv.OpGiven, Failure: kv.Future}
+	case at < s.compacted:
+		*op = kv.Op{Kind: kv.OpGiven, Failure: kv.Compacted}
+	default:
+		result, _, err := Run(&s.memory, &kv.Txn{Then: []kv.Op{*op}}, Cut(s.rng, s.bounds), at+1)
+		if err != nil {
+			return err
+		}
+		*op = kv.Op{Kind: kv.OpGiven, Given: &result.Ops[0].Answer}
+	}
+	return nil
+}
+
+// Compact ends reads below rev.
+func (s *Store) Compact(_ context.Context, rev kv.Revision) (kv.Revision, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case rev <= s.compacted:
+		return 0, kv.ErrCompacted
+	case rev > s.newest:
+		return 0, kv.ErrFuture
+	}
+	s.compacted = rev
+	return s.newest, nil
+}

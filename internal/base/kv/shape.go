@@ -1,0 +1,135 @@
+package kv
+
+import (
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+)
+
+func (op *Op) writes() bool      { return op.Kind == OpPut || op.Kind == OpDelete }
+func (op *Op) touchesKeys() bool { return op.Kind == OpRange || op.writes() }
+
+// visit shows every comparison and operation of the tree, depth first: If, Then, Else.
+// This order gives the positions in Verdicts and Answers. compare may be nil.
+func (t *Txn) visit(compare func(*Compare), op func(*Op)) {
+	for i := 0; compare != nil && i < len(t.If); i++ {
+		compare(&t.If[i])
+	}
+	visitOps(t.Then, compare, op)
+	visitOps(t.Else, compare, op)
+}
+
+func visitOps(ops []Op, compare func(*Compare), op func(*Op)) {
+	for i := range ops {
+		op(&ops[i])
+		if ops[i].Kind == OpTxn {
+			ops[i].Txn.visit(compare, op)
+		}
+	}
+}
+
+func (t *Txn) countOps() (n int) {
+	t.visit(nil, func(*Op) { n++ })
+	return n
+}
+
+// ElseOnlyReads reports whether t writes nothing if it takes Else. It gives the same for every clip.
+func (t *Txn) ElseOnlyReads() bool {
+	writes := false
+	visitOps(t.Else, nil, func(op *Op) { writes = writes || op.writes() })
+	return !writes
+}
+
+// A Footprint is the keys that a transaction may touch, whichever branches it takes.
+// Writes lies within All, and either may be empty.
+type Footprint struct{ All, Writes keys.Set }
+
+// Footprint returns the keys that t may touch.
+func (t *Txn) Footprint() Footprint {
+	var reads, writes []keys.Span
+	t.visit(func(cmp *Compare) {
+		reads = append(reads, cmp.Span)
+	}, func(op *Op) {
+		if op.writes() {
+			writes = append(writes, op.Span)
+		} else if op.Kind == OpRange {
+			reads = append(reads, op.Span)
+		}
+	})
+	written := keys.NewSet(writes...)
+	if len(reads) == 0 {
+		return Footprint{All: written, Writes: written}
+	}
+	return Footprint{All: keys.NewSet(append(reads, written...)...), Writes: written}
+}
+
+// Size returns about how many bytes t takes when coded.
+func (t *Txn) Size() int {
+	const overhead = 16
+	size := overhead
+	t.visit(func(cmp *Compare) {
+		size += overhead + len(cmp.Span.Start) + len(cmp.Span.End) + len(cmp.Value)
+	}, func(op *Op) {
+		size += overhead + len(op.Span.Start) + len(op.Span.End) + len(op.Value)
+	})
+	return size
+}
+
+// Historic returns the reads at a given revision, in any branch. Evaluation ignores their revision,
+// so the coordinator must make each by itself, and turn it into an OpGiven.
+func (t *Txn) Historic() []*Op {
+	var historic []*Op
+	t.visit(nil, func(op *Op) {
+		if op.Kind == OpRange && op.Query != nil && op.Query.Revision > 0 {
+			historic = append(historic, op)
+		}
+	})
+	return historic
+}
+
+// Clip returns the part of t that concerns the keys of to: the same tree, with smaller spans.
+// It returns t itself if that has no other keys.
+func (t *Txn) Clip(to keys.Span) *Txn {
+	whole := true
+	t.visit(func(cmp *Compare) {
+		whole = whole && !cuts(to, cmp.Span)
+	}, func(op *Op) {
+		whole = whole && !(op.touchesKeys() && cuts(to, op.Span))
+	})
+	if whole {
+		return t
+	}
+	return t.clip(to)
+}
+
+func cuts(to, span keys.Span) bool { return !span.Empty() && !to.Covers(span) }
+
+func (t *Txn) clip(to keys.Span) *Txn {
+	part := &Txn{If: slices.Clone(t.If), Then: clipOps(t.Then, to), Else: clipOps(t.Else, to)}
+	for i := range part.If {
+		if cmp := &part.If[i]; cuts(to, cmp.Span) {
+			cmp.Span, cmp.Partial = cmp.Span.Intersect(to), true
+			// A missing key fails every comparison of values, so nobody else needs this one.
+			if cmp.Span.Empty() {
+				cmp.Value = nil
+			}
+		}
+	}
+	return part
+}
+
+func clipOps(ops []Op, to keys.Span) []Op {
+	ops = slices.Clone(ops)
+	for i := range ops {
+		op := &ops[i]
+		if op.Kind == OpTxn {
+			op.Txn = op.Txn.clip(to)
+		} else if op.touchesKeys() && cuts(to, op.Span) {
+			op.Span, op.Partial = op.Span.Intersect(to), true
+			if op.Span.Empty() {
+				op.Value = nil
+			}
+		}
+	}
+	return ops
+}

@@ -1,0 +1,194 @@
+// Package kv says what a transaction means, wherever its keys live.
+//
+// Every request is a Txn. Its meaning is worked out in steps that can each be done by a different
+// group, or done again later, because each is a pure function of a snapshot:
+//
+//	Check     reads the snapshot, and gives the Verdicts on the transaction's conditions
+//	Decide    turns the verdicts of all groups into the branches taken
+//	Apply     makes the writes of those branches
+//	Evaluate  reads the snapshot, and gives the Answers of those branches' operations
+//	Assemble  merges the answers of all groups into the Result
+//
+// Only the first three happen when a log entry is applied. Answers, which may be large, are never
+// stored or replicated: the snapshot below the transaction's revision always yields them again.
+//
+// Each group works on the Clip of the transaction to its own keys. A clip keeps the whole tree, so
+// a position in Verdicts or Answers means the same to everyone. However the keys are cut, the
+// writes and the Result are those of the uncut transaction.
+package kv
+
+import (
+	"errors"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+)
+
+// A Revision orders the versions of a key. It counts microseconds, and stays below 2^53.
+type Revision int64
+
+// A Record is one version of a key.
+type Record struct {
+	Key      string
+	Value    []byte
+	Created  Revision
+	Modified Revision
+	Version  int64 // the number of puts since the key was created, that one included
+}
+
+// A Txn runs Then if every comparison holds, and Else otherwise. All comparisons, nested ones too,
+// see the store as it was before the transaction; operations see the writes of earlier ones.
+// A Txn is never modified once it has been submitted.
+type Txn struct {
+	If   []Compare
+	Then []Op
+	Else []Op
+}
+
+// A Compare holds if it holds for every key in Span.
+type Compare struct {
+	Span     keys.Span
+	Target   Target
+	Relation Relation
+	Number   int64  // what to compare with, unless Target is TargetValue
+	Value    []byte // what to compare with, if it is
+	Partial  bool   // set by Clip: Span is less than what the client named
+}
+
+// Target names a field of a record.
+type Target uint8
+
+// The fields that can be compared or sorted by.
+const (
+	TargetKey Target = iota // for sorting only
+	TargetVersion
+	TargetCreated
+	TargetModified
+	TargetValue
+	TargetLease // for comparing only; always zero
+)
+
+// Relation is how a field must compare with the given number or value.
+type Relation uint8
+
+// The relations.
+const (
+	Equal Relation = iota
+	NotEqual
+	Less
+	Greater
+)
+
+// OpKind says what an Op does.
+type OpKind uint8
+
+// The kinds of operation.
+const (
+	OpRange OpKind = iota
+	OpPut
+	OpDelete
+	OpTxn
+	OpGiven // a read at an earlier revision, already made: it touches no keys
+)
+
+// An Op is one operation of a transaction.
+type Op struct {
+	Kind        OpKind
+	Span        keys.Span // a point for OpPut; empty where the operation belongs to another group
+	Value       []byte    // OpPut
+	IgnoreValue bool      // OpPut: keep the key's value, and fail if there is no such key
+	MustExist   bool      // OpPut: fail if there is no such key
+	Partial     bool      // set by Clip: Span is less than what the client named
+	Previous    bool      // OpPut and OpDelete: answer with the records that were replaced
+	Query       *Query    // OpRange; nil asks for every record, in key order
+	Txn         *Txn      // OpTxn
+	Given       *Answer   // OpGiven; stays with the coordinator
+	Failure     Failure   // any kind: fails the whole transaction if its branch is taken
+}
+
+// A Query refines a range read. Records that tie under SortBy stay in key order.
+type Query struct {
+	Revision                 Revision // zero for the latest
+	Limit                    int64    // zero for none
+	SortBy                   Target
+	Descending               bool
+	KeysOnly, CountOnly      bool
+	MinModified, MaxModified Revision // zero for no bound
+	MinCreated, MaxCreated   Revision
+}
+
+// An Answer is what one operation returns.
+type Answer struct {
+	Records []Record // OpRange: the records found. OpPut and OpDelete: the records replaced
+	Count   int64    // OpRange: the keys in the span, before filters and limit. OpDelete: the keys deleted
+	More    bool     // OpRange: the limit left some records out
+}
+
+// Answers has an entry for each operation of a transaction's whole tree, depth first.
+type Answers []Answer
+
+// A Result is what a transaction returns.
+type Result struct {
+	Revision  Revision
+	Succeeded bool
+	Ops       []OpResult // one for each operation of the branch taken
+}
+
+// An OpResult is an operation's Answer, or the Result of a nested transaction.
+type OpResult struct {
+	Answer
+	Txn *Result
+}
+
+// The ways in which a request can fail. After every one but ErrUnknown, nothing was changed.
+var (
+	ErrCompacted   = errors.New("the revision has been compacted")
+	ErrFuture      = errors.New("the revision is in the future")
+	ErrNoSuchKey   = errors.New("no such key")
+	ErrNoSuchLease = errors.New("no such lease")
+	ErrTooLarge    = errors.New("the answer is too large: ask for less, with a limit")
+	ErrOverloaded  = errors.New("too many requests; not applied")
+	ErrUnavailable = errors.New("no majority can be reached; not applied")
+	ErrUnknown     = errors.New("timed out; the outcome is unknown")
+)
+
+// A Failure is an error that can be sent between nodes. Zero is none.
+type Failure uint8
+
+// The failures.
+const (
+	Compacted Failure = iota + 1
+	Future
+	NoSuchKey
+	NoSuchLease
+	TooLarge
+)
+
+var failures = map[Failure]error{
+	Compacted:   ErrCompacted,
+	Future:      ErrFuture,
+	NoSuchKey:   ErrNoSuchKey,
+	NoSuchLease: ErrNoSuchLease,
+	TooLarge:    ErrTooLarge,
+}
+
+// Err returns the failure's error, or nil for none.
+func (f Failure) Err() error { return failures[f] }
+
+// A Reader reads the store as it was at a revision. The records that it gives are the caller's to keep.
+type Reader interface {
+	Get(key string, at Revision) (Record, bool, error)
+	// Head is Get without the value, which may be large and far away.
+	Head(key string, at Revision) (Record, bool, error)
+	// Scan visits the records of span in key order, until visit returns false. Each record comes
+	// without its value; value fetches that, and may be called only during the visit.
+	Scan(span keys.Span, at Revision, visit func(r Record, value func() ([]byte, error)) bool) error
+}
+
+// A Writer adds versions. Repeating a write changes nothing.
+type Writer interface {
+	Reader
+	Put(r Record) error
+	// Delete deletes at rev the keys of span that exist just below rev, in time that does not
+	// depend on how many there are. It hides no version of rev itself that is put afterwards.
+	Delete(span keys.Span, rev Revision) error
+}

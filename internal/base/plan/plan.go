@@ -1,0 +1,202 @@
+// Package plan is the vocabulary that the rest of the store shares: nodes, groups, and the plans
+// that say how a group's one log is used.
+//
+// A Layout is a wish: who should lead, vote and read. A Plan is a fact, recorded in the log: who
+// votes and reads now, and which layout the group is heading for. Next gives the step between them.
+package plan
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+)
+
+type (
+	// A Site is a place whose nodes are close to each other, and may fail together.
+	Site string
+	// A NodeID names a node for the life of its disk, and is its Raft ID in every group. Zero is nobody.
+	NodeID uint32
+	// A GroupID names a group for life. A split leaves it with the left half, and so does a merge.
+	GroupID uint64
+	// An Epoch rises with every change to a group's plan or span. The epochs of the groups that
+	// have held any one key rise too, across splits and merges.
+	Epoch uint64
+	// A Session is a period in which a node may hold leases. A node's sessions rise, and one that
+	// has ended never resumes.
+	Session uint64
+)
+
+// The groups that a new cluster starts with.
+const (
+	SystemGroup GroupID = 1 // holds keys.System, and never splits or merges
+	FirstGroup  GroupID = 2 // holds keys.Users until it splits
+)
+
+// Protocol names the message path that a plan gives reads and writes.
+type Protocol uint8
+
+// The protocols.
+const (
+	Rowaa  Protocol = iota + 1 // every site votes and reads
+	Quorum                     // every site votes; reads ask a majority
+	Owner                      // the leader alone reads; it and its nearest backups vote
+	Subset                     // some sites read
+)
+
+// Protocols lists them all.
+var Protocols = []Protocol{Rowaa, Quorum, Owner, Subset}
+
+var protocolNames = map[Protocol]string{Rowaa: "rowaa", Quorum: "quorum", Owner: "owner", Subset: "subset"}
+
+func (p Protocol) String() string { return protocolNames[p] }
+
+// ParseProtocol is the inverse of String.
+func ParseProtocol(name string) (Protocol, error) {
+	for _, p := range Protocols {
+		if p.String() == name {
+			return p, nil
+		}
+	}
+	return 0, fmt.Errorf("unknown protocol %q: use rowaa, quorum, owner or subset", name)
+}
+
+// Nodes is a set of nodes, in rising order. It is never modified once made.
+type Nodes []NodeID
+
+// NewNodes returns the set of ids.
+func NewNodes(ids ...NodeID) Nodes { return slices.Compact(slices.Sorted(slices.Values(ids))) }
+
+// Has reports whether id is in the set.
+func (n Nodes) Has(id NodeID) bool { return slices.Contains(n, id) }
+
+// With returns the set with id added.
+func (n Nodes) With(id NodeID) Nodes { return NewNodes(append(slices.Clone(n), id)...) }
+
+// Without returns the set with id removed.
+func (n Nodes) Without(id NodeID) Nodes {
+	return slices.DeleteFunc(slices.Clone(n), func(other NodeID) bool { return other == id })
+}
+
+// Majority is the least number of these nodes that any two choices of them must share one of.
+func (n Nodes) Majority() int { return len(n)/2 + 1 }
+
+// Half is the least number of these nodes that must share one with every majority.
+func (n Nodes) Half() int { return (len(n) + 1) / 2 }
+
+// Code implements codec.Value.
+func (n *Nodes) Code(c *codec.Coder) { codec.Slice(c, n, codec.Uint[NodeID]) }
+
+// A Layout says how a group should be arranged.
+type Layout struct {
+	Protocol Protocol
+	Leader   NodeID // one of Voters
+	Copies   Nodes
+	Voters   Nodes // among Copies; the other copies are standbys
+	Readers  Nodes // among Copies; none under Quorum, and otherwise including Leader
+}
+
+// Valid reports whether the layout keeps the invariants beside its fields.
+func (l Layout) Valid() bool {
+	notCopy := func(id NodeID) bool { return !l.Copies.Has(id) }
+	if slices.ContainsFunc(l.Voters, notCopy) || slices.ContainsFunc(l.Readers, notCopy) {
+		return false
+	}
+	if l.Protocol == Quorum {
+		return l.Voters.Has(l.Leader) && len(l.Readers) == 0
+	}
+	return l.Voters.Has(l.Leader) && l.Readers.Has(l.Leader)
+}
+
+// Equal reports whether the layouts are the same.
+func (l Layout) Equal(other Layout) bool {
+	return l.Protocol == other.Protocol && l.Leader == other.Leader && slices.Equal(l.Copies, other.Copies) &&
+		slices.Equal(l.Voters, other.Voters) && slices.Equal(l.Readers, other.Readers)
+}
+
+// Code implements codec.Value.
+func (l *Layout) Code(c *codec.Coder) {
+	codec.Uint(c, &l.Protocol)
+	codec.Uint(c, &l.Leader)
+	l.Copies.Code(c)
+	l.Voters.Code(c)
+	l.Readers.Code(c)
+}
+
+// A Reader is a copy that may answer reads by itself, and that writes therefore wait for.
+type Reader struct {
+	Node    NodeID
+	Session Session // it reads only while this session of its node lasts
+	Since   Epoch   // the epoch that added it, which tells it from an earlier reader on the same node
+}
+
+// Code implements codec.Value.
+func (r *Reader) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Node)
+	codec.Uint(c, &r.Session)
+	codec.Uint(c, &r.Since)
+}
+
+// A Plan governs the log entries that follow it. It is never modified once made.
+type Plan struct {
+	Epoch    Epoch
+	Copies   Nodes    // a majority of these grants the readers' leases, and half can end them
+	Voters   Nodes    // among Copies
+	Outgoing Nodes    // while the voters are changing, the old ones: a majority of each set must agree
+	Readers  []Reader // among Copies, at most one on a node
+	Goal     Layout   // any leader carries on towards it, so no switch is left half done
+	Switches uint64   // how often the goal's protocol, or the sites that lead or read, have changed
+}
+
+// Reader returns the plan's reader on node.
+func (p *Plan) Reader(node NodeID) (Reader, bool) {
+	for _, r := range p.Readers {
+		if r.Node == node {
+			return r, true
+		}
+	}
+	return Reader{}, false
+}
+
+// Votes reports whether node is a voter, old or new.
+func (p *Plan) Votes(node NodeID) bool { return p.Voters.Has(node) || p.Outgoing.Has(node) }
+
+// ReaderNodes returns the nodes of the plan's readers.
+func (p *Plan) ReaderNodes() Nodes {
+	ids := make([]NodeID, len(p.Readers))
+	for i, r := range p.Readers {
+		ids[i] = r.Node
+	}
+	return NewNodes(ids...)
+}
+
+// Code implements codec.Value.
+func (p *Plan) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Epoch)
+	p.Copies.Code(c)
+	p.Voters.Code(c)
+	p.Outgoing.Code(c)
+	codec.Values(c, &p.Readers)
+	p.Goal.Code(c)
+	codec.Uint(c, &p.Switches)
+}
+
+// A Descriptor says where a group's keys were to be found, as of an epoch.
+type Descriptor struct {
+	Group   GroupID
+	Span    keys.Span
+	Epoch   Epoch
+	Copies  Nodes
+	Readers Nodes
+}
+
+// Code implements codec.Value.
+func (d *Descriptor) Code(c *codec.Coder) {
+	codec.Uint(c, &d.Group)
+	d.Span.Code(c)
+	codec.Uint(c, &d.Epoch)
+	d.Copies.Code(c)
+	d.Readers.Code(c)
+	c.Require(!d.Span.Empty())
+}

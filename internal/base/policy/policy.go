@@ -1,0 +1,41 @@
+// Package policy holds the bounds that an operator sets on the plans of a key prefix.
+package policy
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// Survive is the largest failure that must lose no acknowledged write.
+type Survive uint8
+
+// The failures to survive.
+const (
+	SurviveNode Survive = iota + 1
+	SurviveSite
+	SurviveTwoSites
+)
+
+// A Policy applies to the keys with its prefix. A zero field is inherited from the next shorter
+// prefix. The defaults are to survive a site, under any protocol, with a copy in every site.
+type Policy struct {
+	Prefix    string // as a client would spell it, without the namespace
+	Survive   Survive
+	Protocols []plan.Protocol // those that the controller may choose from
+	Sites     []plan.Site     // those that may hold copies
+	Pin       plan.Protocol   // overrides Protocols
+	PinLeader plan.Site
+}
+
+// Code implements codec.Value.
+func (p *Policy) Code(c *codec.Coder) {
+	codec.String(c, &p.Prefix)
+	codec.Uint(c, &p.Survive)
+	codec.Slice(c, &p.Protocols, codec.Uint[plan.Protocol])
+	codec.Slice(c, &p.Sites, codec.String[plan.Site])
+	codec.Uint(c, &p.Pin)
+	codec.String(c, &p.PinLeader)
+}
+
+// A Table is all of a cluster's policies, in order of prefix.
+type Table []Policy

@@ -1,0 +1,79 @@
+package policy
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+func table(policies ...Policy) Table {
+	var t Table
+	for _, p := range policies {
+		t = t.With(p)
+	}
+	return t
+}
+
+func TestUnsetFieldsAreInherited(t *testing.T) {
+	policies := table(
+		Policy{Prefix: "a/b", Pin: plan.Rowaa},
+		Policy{Survive: SurviveTwoSites},
+		Policy{Prefix: "a", Pin: plan.Owner, PinLeader: "x", Sites: []plan.Site{"x", "y"}},
+	)
+	for key, want := range map[string]Policy{
+		"b":    {Survive: SurviveTwoSites},
+		"a/a":  {Survive: SurviveTwoSites, Pin: plan.Owner, PinLeader: "x", Sites: []plan.Site{"x", "y"}},
+		"a/bc": {Survive: SurviveTwoSites, Pin: plan.Rowaa, Sites: []plan.Site{"x", "y"}},
+	} {
+		if got := policies.For(keys.User(key)); !got.Same(want) {
+			t.Errorf("For(%q) = %+v, want %+v", key, got, want)
+		}
+	}
+	if got := policies.For(keys.System.Start); !got.Same(Policy{Pin: plan.Quorum}) {
+		t.Errorf("the system's keys have policy %+v", got)
+	}
+}
+
+func TestBoundsAreWherePoliciesDiffer(t *testing.T) {
+	policies := table(
+		Policy{Survive: SurviveSite},
+		Policy{Prefix: "a", Pin: plan.Owner},
+		Policy{Prefix: "b", Pin: plan.Owner},
+		Policy{Prefix: "d", Survive: SurviveSite},
+		Policy{Prefix: "\xff", Pin: plan.Quorum},
+	)
+	want := []string{keys.User("a"), keys.User("c"), keys.User("\xff")}
+	if got := policies.Bounds(); !slices.Equal(got, want) {
+		t.Errorf("Bounds() = %q, want %q", got, want)
+	}
+	if got := policies.With(Policy{Prefix: "a"}); len(got) != len(policies)-1 {
+		t.Errorf("an empty policy was kept: %+v", got)
+	}
+}
+
+func TestCheckNamesTheField(t *testing.T) {
+	three := map[plan.Site]int{"x": 1, "y": 1, "z": 3}
+	for _, test := range []struct {
+		policy Policy
+		nodes  map[plan.Site]int
+		field  string // "" if it can be met
+	}{
+		{Policy{Pin: plan.Owner}, map[plan.Site]int{"x": 1}, ""},
+		{Policy{Survive: SurviveSite}, three, ""},
+		{Policy{Survive: SurviveNode, Sites: []plan.Site{"z"}}, three, ""},
+		{Policy{Survive: SurviveNode, Sites: []plan.Site{"x"}}, three, "survive:"},
+		{Policy{Survive: SurviveTwoSites}, three, "survive:"},
+		{Policy{Sites: []plan.Site{"z"}}, three, "sites:"},
+		{Policy{Sites: []plan.Site{"x", "y", "w"}}, three, "sites:"},
+		{Policy{Pin: plan.Owner, PinLeader: "w"}, three, "leader:"},
+		{Policy{Survive: SurviveNode, Sites: []plan.Site{"z"}, PinLeader: "x"}, three, "leader:"},
+	} {
+		err := Check(table(test.policy), test.nodes)
+		if (err == nil) != (test.field == "") || err != nil && !strings.Contains(err.Error(), test.field) {
+			t.Errorf("Check(%+v) = %v, want an error about %q", test.policy, err, test.field)
+		}
+	}
+}

@@ -1,0 +1,210 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
+)
+
+const (
+	minBackoff = 10 * time.Millisecond
+	maxBackoff = 100 * time.Millisecond
+
+	// A dial into a cut hangs, and TCP would not retry it for a second or more after the cut heals.
+	// So while one patient attempt waits, for the sake of very slow paths, brief ones are started
+	// beside it: at most briefDial/hedgeEvery at once.
+	patientDial = 10 * time.Second
+	briefDial   = 1500 * time.Millisecond
+	hedgeEvery  = 200 * time.Millisecond
+	firstHedge  = time.Second // when there has been no sign of trouble
+)
+
+// A conn is a connection, and the socket under it if it uses TLS.
+type conn struct {
+	net.Conn
+	tcp net.Conn
+}
+
+// abort closes at once, and discards what the kernel has not sent, lest it arrive long after.
+func (c *conn) abort() {
+	if tcp, ok := c.tcp.(*net.TCPConn); ok {
+		tcp.SetLinger(0)
+	}
+	c.tcp.Close()
+}
+
+// connect dials until it succeeds. It returns nil if ctx ends, or if an attempt fails when no packet
+// is left waiting.
+func (l *link) connect(ctx context.Context, troubled bool) *conn {
+	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		c, err := l.race(ctx, troubled)
+		if err == nil {
+			return c
+		}
+		troubled = true
+		if !sleep(ctx, backoff) {
+			return nil
+		}
+		if l.queue.expire(now() - staleUnconnected); l.queue.bytes.Load() == 0 {
+			return nil
+		}
+	}
+}
+
+// race makes one patient attempt, and brief ones beside it. The first to succeed wins.
+func (l *link) race(ctx context.Context, troubled bool) (*conn, error) {
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	won := make(chan *conn)
+	lost := make(chan error, 1)
+	attempt := func(timeout time.Duration) {
+		c, err := l.dial(ctx, timeout)
+		if err != nil {
+			if timeout == patientDial {
+				lost <- err
+			}
+			return
+		}
+		select {
+		case won <- c:
+		case <-ctx.Done():
+			c.abort()
+		}
+	}
+	attempts.Go(func() { attempt(patientDial) })
+
+	hedge := time.NewTimer(firstHedge)
+	defer hedge.Stop()
+	if troubled {
+		hedge.Reset(hedgeEvery)
+	}
+	for {
+		select {
+		case c := <-won:
+			return c, nil
+		case err := <-lost:
+			return nil, err
+		case <-hedge.C:
+			if l.queue.expire(now() - staleUnconnected); l.queue.bytes.Load() > 0 {
+				attempts.Go(func() { attempt(briefDial) })
+			}
+			hedge.Reset(hedgeEvery)
+		}
+	}
+}
+
+// dial makes one attempt at a connection and its handshake.
+func (l *link) dial(ctx context.Context, timeout time.Duration) (*conn, error) {
+	t, target := l.transport, *l.peer.member.Load()
+	id := t.identity.Load()
+	if id == nil {
+		return nil, errors.New("this node has no identity yet")
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+
+	h := &hello{Cluster: id.cluster, From: id.self, Expected: target.ID, Lane: l.lane}
+	c, err := t.open(ctx, target.Peer, target.Site != id.self.Site, func(c *conn) error {
+		began := now()
+		if err := greet(c, h); err != nil {
+			return err
+		}
+		l.peer.mu.Lock()
+		defer l.peer.mu.Unlock()
+		l.peer.base.observe(now(), now()-began)
+		return nil
+	})
+	var refusal Refusal
+	switch {
+	case errors.As(err, &refusal):
+		refusal.Peer, refusal.Expected = target, target.ID
+		t.report(refusal, target.Peer)
+	case err != nil && !errors.Is(ctx.Err(), context.Canceled):
+		t.warn("cannot reach a peer", "peer", target.Name, "address", target.Peer, "error", err)
+	}
+	return c, err
+}
+
+// greet is the dialler's half of the handshake.
+func greet(c *conn, h *hello) error {
+	if err := writeGreeting(c, h); err != nil {
+		return err
+	}
+	var v verdict
+	err := readGreeting(c, &v)
+	if errors.As(err, new(versionError)) {
+		return Refusal{Reason: WrongVersion}
+	}
+	if err == io.EOF {
+		return fmt.Errorf("it hung up (%w): check that both nodes use TLS or neither does", err)
+	}
+	if err == nil && v.Reason != 0 {
+		return Refusal{Reason: v.Reason, Cluster: v.Cluster}
+	}
+	return err
+}
+
+// open connects to an address and runs an exchange there, all within ctx. The connection outlives ctx.
+func (t *Transport) open(
+	ctx context.Context, address string, remote bool, exchange func(*conn) error,
+) (*conn, error) {
+	proxied := remote && t.config.Proxy != ""
+	first := address
+	if proxied {
+		first = t.config.Proxy
+	}
+	dialer := net.Dialer{Control: tuneSocket}
+	tcp, err := dialer.DialContext(ctx, "tcp", first)
+	if err != nil {
+		return nil, err
+	}
+	c := &conn{Conn: socket.Quiet(tcp), tcp: tcp}
+	stop := context.AfterFunc(ctx, c.abort)
+	if proxied {
+		err = tunnel(tcp, address)
+	}
+	if err == nil && t.config.ClientTLS != nil {
+		secured := tls.Client(c.Conn, t.config.ClientTLS)
+		c.Conn, err = secured, secured.Handshake()
+	}
+	if err == nil {
+		err = exchange(c)
+	}
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		c.abort()
+		return nil, err
+	}
+	return c, nil
+}
+
+// tunnel asks an HTTP proxy to connect the socket to an address.
+func tunnel(tcp net.Conn, address string) error {
+	if _, err := fmt.Fprintf(tcp, "CONNECT %s HTTP/1.1\r\nHost: %[1]s\r\n\r\n", address); err != nil {
+		return err
+	}
+	// A listener never speaks first, so the buffer can swallow nothing of the peer's.
+	r := bufio.NewReader(io.LimitReader(tcp, maxGreeting))
+	response, err := http.ReadResponse(r, &http.Request{Method: http.MethodConnect})
+	if err != nil {
+		return fmt.Errorf("reading the proxy's response: %w", err)
+	}
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("the proxy answered %q", response.Status)
+	}
+	return nil
+}

@@ -1,0 +1,189 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// Each side opens with magic, wire.Version and one frame: a hello from the dialler, then a verdict
+// from the listener. The first two will never change, so any two versions can tell that they differ.
+const (
+	magic       = "SHFT"
+	maxGreeting = 4 << 10
+)
+
+var errForeign = errors.New("the other side does not speak the peer protocol: " +
+	"check the address, and that both nodes use TLS or neither does")
+
+type versionError uint32
+
+func (e versionError) Error() string {
+	return fmt.Sprintf("the other node speaks wire version %d and this one %d: run the same release on both",
+		uint32(e), wire.Version)
+}
+
+type hello struct {
+	Call     bool // a request follows, and the other fields are unset
+	Cluster  uint64
+	From     roster.Member
+	Expected plan.NodeID
+	Lane     wire.Lane
+}
+
+func (h *hello) Code(c *codec.Coder) {
+	codec.Bool(c, &h.Call)
+	codec.Uint(c, &h.Cluster)
+	h.From.Code(c)
+	codec.Uint(c, &h.Expected)
+	codec.Uint(c, &h.Lane)
+	c.Require(h.Lane < wire.Lanes && (h.Call || h.From.ID != 0))
+}
+
+type verdict struct {
+	Reason  Reason // zero accepts
+	Cluster uint64
+}
+
+func (v *verdict) Code(c *codec.Coder) {
+	codec.Uint(c, &v.Reason)
+	codec.Uint(c, &v.Cluster)
+	c.Require(v.Reason <= Crowded)
+}
+
+// A Reason is why a listener refused a dialler.
+type Reason uint8
+
+// The reasons, in the order in which they are checked.
+const (
+	WrongVersion Reason = iota + 1
+	NoIdentity          // the listener is not a member of any cluster yet
+	WrongCluster
+	Removed   // the listener's roster says that the dialler has been removed
+	WrongNode // the listener is not the node that the dialler expected
+	Crowded   // the listener knows too many nodes that are not in its roster
+)
+
+var explanations = [...]string{
+	WrongVersion: "the nodes speak different wire versions: run the same release on both",
+	NoIdentity:   "the node dialled has not joined a cluster yet: if that lasts, check its --join",
+	WrongCluster: "the nodes belong to different clusters: check their addresses and data directories",
+	Removed:      "the dialling node was removed from the cluster: it can rejoin with an empty data directory",
+	WrongNode:    "another node now has the address dialled: if that lasts, check --advertise-peer",
+	Crowded:      "too many unknown nodes have dialled: check who can reach the peer address",
+}
+
+func (r Reason) String() string {
+	if r == 0 || r > Crowded {
+		return "no reason"
+	}
+	return explanations[r]
+}
+
+// A Refusal is a handshake that failed because the two sides disagree.
+//
+// Inbound with NoIdentity means that a member of Cluster expects a node at this address. Outbound
+// with Removed means that this node's ID has been retired.
+type Refusal struct {
+	Reason   Reason
+	Inbound  bool          // this node refused; otherwise it was refused
+	Cluster  uint64        // the other side's; zero if it has none, or speaks another version
+	Peer     roster.Member // the other side; unset if it is a dialler of another version
+	Expected plan.NodeID   // whom the dialler meant to reach
+}
+
+func (r Refusal) Error() string { return r.Reason.String() }
+
+func (t *Transport) report(r Refusal, address string) {
+	message := "refused by a peer"
+	if r.Inbound {
+		message = "refused a peer"
+	}
+	log := t.warn
+	if r.Reason == NoIdentity { // a part of every join, and a node that cannot join says so itself
+		log = t.config.Logger.Debug
+	}
+	log(message, "peer", r.Peer.Name, "address", address, "reason", r.Reason.String())
+	if t.config.Refused != nil {
+		t.config.Refused(r)
+	}
+}
+
+// judge returns the peer that sent a hello, or why it is refused.
+func (t *Transport) judge(h *hello) (*peer, verdict) {
+	id := t.identity.Load()
+	if id == nil {
+		return nil, verdict{Reason: NoIdentity}
+	}
+	v := verdict{Cluster: id.cluster}
+	p := t.peer(h.From.ID)
+	switch {
+	case h.Cluster != id.cluster:
+		v.Reason = WrongCluster
+	case p != nil && p.removed.Load():
+		v.Reason = Removed
+	case h.Expected != id.self.ID:
+		v.Reason = WrongNode
+	default:
+		if p = t.learn(h.From); p == nil {
+			v.Reason = Crowded
+		}
+	}
+	return p, v
+}
+
+func writeGreeting(w io.Writer, v codec.Value) error {
+	_, err := w.Write(appendFrame(binary.BigEndian.AppendUint32([]byte(magic), wire.Version), v))
+	return err
+}
+
+func readGreeting(r io.Reader, v codec.Value) error {
+	var opening [len(magic) + 4]byte
+	if _, err := io.ReadFull(r, opening[:]); err != nil {
+		return err
+	}
+	if string(opening[:len(magic)]) != magic {
+		return errForeign
+	}
+	if version := binary.BigEndian.Uint32(opening[len(magic):]); version != wire.Version {
+		return versionError(version)
+	}
+	return readFrame(r, maxGreeting, v)
+}
+
+// readFrame decodes one frame of at most limit bytes, and reads no further.
+func readFrame(r io.Reader, limit uint32, v codec.Value) error {
+	var header [headerSize]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return err
+	}
+	size := binary.BigEndian.Uint32(header[:])
+	if size > limit {
+		return fmt.Errorf("%w: a frame of %d bytes", codec.ErrMalformed, size)
+	}
+	body, err := readBody(r, int(size))
+	if err != nil {
+		return err
+	}
+	return codec.Unmarshal(body, v)
+}
+
+// readBody reads size bytes into a buffer of their own. The size is not trusted: the buffer grows
+// only as the bytes turn out to exist.
+func readBody(r io.Reader, size int) ([]byte, error) {
+	var body []byte
+	for len(body) < size {
+		grown := make([]byte, min(size, max(256<<10, 8*len(body))))
+		if _, err := io.ReadFull(r, grown[copy(grown, body):]); err != nil {
+			return nil, err
+		}
+		body = grown
+	}
+	return body, nil
+}

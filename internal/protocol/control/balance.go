@@ -1,0 +1,259 @@
+package control
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/place"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+const (
+	// A group is split for its load alone if it has more than this share of what the site's mean
+	// node has, since the nodes could then not be evened out, and if that is enough to matter.
+	crowdingShare = 0.75
+	crowdingWork  = 2000
+
+	// A node gives copies away after it has had too many for this long. The pilot site is quicker
+	// when idle, and with groups just born of a split, which are best moved while they are small.
+	pilotPatience   = 300 * time.Millisecond
+	pressedPatience = time.Second
+	patience        = 3 * time.Second
+	infancy         = 10 * time.Second
+	// Work is moved once the node's has not changed by this share for a while, or its loop is this busy.
+	shift, pressed = 0.2, 0.8
+	// A pressed node is relieved at any cost by a neighbour whose loop is less busy by this much.
+	room = 0.2
+	// A copy that has been moved here is not lightly moved again for this long.
+	tenure = 30 * time.Second
+	// A gift counts as made until the receiver's reports have had time to show it.
+	giftEcho = 2 * workMemory
+	// giftLife is how long a request may go unheeded before it is forgotten.
+	giftLife = 3 * time.Second
+)
+
+// A balancer evens out the load of its node and that node's neighbours.
+type balancer struct {
+	weighed    clock.Instant
+	total      place.Load
+	busy       float64       // the share of the time that the loop is, averaged as the work is
+	settled    float64       // the total work when it last changed by much,
+	changed    clock.Instant // and when that was
+	neighbours map[plan.NodeID]loadReport
+	gifts      []gift
+	spill      float64       // the share of its time that it may yet give to other sites
+	scatter    int           // and the quiet groups
+	uneven     clock.Instant // since when there has been something to give away
+}
+
+type loadReport struct {
+	place.Load
+	busy float64
+	at   clock.Instant
+}
+
+type gift struct {
+	place.Gift
+	asked clock.Instant
+	done  clock.Instant
+}
+
+func (b *balancer) hear(now clock.Instant, from plan.NodeID, vitals *wire.Vitals) {
+	if b.neighbours == nil {
+		b.neighbours = make(map[plan.NodeID]loadReport)
+	}
+	b.neighbours[from] = loadReport{vitals.Load, vitals.Reading.Busy, now}
+}
+
+// balance asks the leaders of this node's groups to move or split what it has too much of.
+func (c *Controller) balance(own place.Load, nodes plan.Nodes) {
+	b, now := &c.balancer, c.Clock.Now()
+	neighbours, meanWork, urgent := c.neighbourhood(nodes)
+	budget := c.settleGifts(&own, neighbours)
+	b.rationSpill(c.meter.Busy(), urgent)
+	b.rationScatter(neighbours)
+	if len(neighbours) == 0 || c.gauge.Overloaded && !urgent { // a move is work, and no neighbour has room
+		b.uneven = 0
+		return
+	}
+	halved := c.halveCrowded(meanWork)
+	giver := place.Giver{Node: c.Self, Load: own, Budget: budget, Giving: len(b.gifts) > 0 || urgent}
+	giver.Busy = c.meter.Busy() > 0.5
+	unsettled := false
+	giver.Holdings = func() (holdings []place.Holding) {
+		holdings, unsettled = c.holdings(halved)
+		return holdings
+	}
+	gifts := c.places.Shed(giver, neighbours)
+
+	pilot := c.places.Site(c.Self) == c.places.Pilot(model.First(len(c.places.Sites)))
+	if unsettled && !pilot && !urgent {
+		gifts = nil
+	}
+	// The half of a crowded group was cut off in order to be moved. Other work can wait until it shows.
+	routine := func(g place.Gift) bool { return g.ForWork && !c.newborn(c.held[g.Group]) }
+	if c.premature() {
+		gifts = slices.DeleteFunc(gifts, routine)
+	}
+	wait := patience
+	quick := func(g place.Gift) bool { return own.Idle() || c.newborn(c.held[g.Group]) }
+	if pilot && slices.ContainsFunc(gifts, quick) {
+		wait = pilotPatience
+	} else if urgent {
+		wait = pressedPatience
+	}
+	if len(gifts) == 0 {
+		b.uneven = 0
+	} else if b.uneven == 0 {
+		b.uneven = now
+	} else if now.Sub(b.uneven) >= wait {
+		for _, g := range gifts {
+			b.gifts = append(b.gifts, gift{Gift: g, asked: now})
+			shed := &wire.Shed{Group: g.Group, To: g.To, Alone: routine(g), Urgent: urgent && g.ForWork}
+			c.Env.Send(c.held[g.Group].Leader(), shed)
+		}
+	}
+}
+
+// neighbourhood returns those of some nodes that could take copies, and the mean of their work and this
+// node's. urgent says that this node is pressed, and that one of them has room.
+func (c *Controller) neighbourhood(nodes plan.Nodes) (neighbours []place.Neighbour, meanWork float64, urgent bool) {
+	b := &c.balancer
+	maps.DeleteFunc(b.neighbours, func(_ plan.NodeID, r loadReport) bool { return c.Clock.Since(r.at) > time.Second })
+	work := b.total.Work
+	for _, node := range nodes {
+		if report, ok := b.neighbours[node]; ok && c.health.ailing[node] == nil {
+			neighbours = append(neighbours, place.Neighbour{Node: node, Load: report.Load})
+			work += report.Work
+			urgent = urgent || b.busy > pressed && report.busy < b.busy-room
+		}
+	}
+	return neighbours, work / float64(len(neighbours)+1), urgent
+}
+
+// premature reports whether it is too soon to move work. While the load is changing, what looks uneven
+// is mostly what has arrived first, and the less busy the node is, the less there is to gain.
+func (c *Controller) premature() bool {
+	steadyFor := c.Clock.Since(c.balancer.changed)
+	switch busy := c.meter.Busy(); {
+	case busy > pressed:
+		return false
+	case busy > pressed/2:
+		return steadyFor < patience
+	default:
+		return steadyFor < 4*patience
+	}
+}
+
+func (c *Controller) newborn(h *Held) bool { return !h.moved && c.Clock.Since(h.added) < infancy }
+
+// settleGifts counts the gifts under way as made, and returns the bytes that more gifts may have.
+func (c *Controller) settleGifts(own *place.Load, neighbours []place.Neighbour) int64 {
+	b, now := &c.balancer, c.Clock.Now()
+	budget := int64(place.MoveBudget)
+	kept := b.gifts[:0]
+	for _, g := range b.gifts {
+		h := c.held[g.Group]
+		if g.done == 0 && (h == nil || g.Load.Copies < 1 && h.Leader() != c.Self) {
+			g.done = now
+		}
+		share := 1.0
+		if g.done != 0 {
+			share = 1 - now.Sub(g.done).Seconds()/giftEcho.Seconds()
+		} else if age := now.Sub(g.asked); age > moveLife || age > giftLife && !c.replacing(h, g.To) {
+			share = 0
+		}
+		if share <= 0 {
+			continue
+		}
+		kept = append(kept, g)
+		// The receiver counts a copy as soon as it has one, but its work only by degrees.
+		promised := place.Load{Work: share * g.Load.Work}
+		if g.done == 0 {
+			promised.Copies, promised.Leaders = g.Load.Copies, g.Load.Leaders
+			*own = own.Plus(-1, g.Load)
+			budget -= g.Bytes
+		}
+		if i := slices.IndexFunc(neighbours, func(n place.Neighbour) bool { return n.Node == g.To }); i >= 0 {
+			neighbours[i].Load = neighbours[i].Load.Plus(1, promised)
+		}
+	}
+	b.gifts = kept
+	return budget
+}
+
+// replacing reports whether a copy's plan is bringing in another node of this site in its place.
+func (c *Controller) replacing(h *Held, node plan.NodeID) bool {
+	p := h.Plan()
+	return p.Goal.Copies.Has(node) && (!p.Voters.Has(node) || !p.Goal.Copies.Has(c.Self))
+}
+
+// halveCrowded asks for the groups that are too much for one node to be split, and returns them.
+func (c *Controller) halveCrowded(meanWork float64) (halved []plan.GroupID) {
+	for _, share := range c.shares {
+		for _, h := range share {
+			w := &h.work
+			if w.load.Work < max(crowdingWork, crowdingShare*meanWork) {
+				w.crowded = 0
+				continue
+			}
+			given := slices.ContainsFunc(c.balancer.gifts, func(g gift) bool { return g.Group == h.Group() })
+			if given || h.Leader() == 0 || c.inTransit(h.Plan()) {
+				continue
+			}
+			if w.crowded++; time.Duration(w.crowded)*roundsPerVitals*round >= workMemory {
+				w.halve()
+				c.Env.Send(h.Leader(), &wire.Shed{Group: h.Group()})
+				halved = append(halved, h.Group())
+			}
+		}
+	}
+	return halved
+}
+
+// holdings returns the copies that could be given away, and whether any is being moved at another
+// node's request.
+func (c *Controller) holdings(except []plan.GroupID) (holdings []place.Holding, unsettled bool) {
+	given := make(map[plan.GroupID]bool, len(c.balancer.gifts))
+	for _, g := range c.balancer.gifts {
+		given[g.Group] = true
+	}
+	holdings = make([]place.Holding, 0, len(c.held))
+	for _, share := range c.shares {
+		for _, h := range share {
+			switch p := h.Plan(); {
+			case given[h.Group()] || h.Leader() == 0 || slices.Contains(except, h.Group()):
+			case c.inTransit(p):
+				unsettled = true
+			default:
+				holdings = append(holdings, place.Holding{
+					Group: h.Group(), Copies: p.Copies, Bytes: h.Usage().TotalBytes,
+					Load: c.balancer.relief(h.work.load), Leading: c.balancer.relief(h.work.leading),
+					Recent: h.moved && c.Clock.Since(h.added) < tenure,
+				})
+			}
+		}
+	}
+	return holdings, unsettled
+}
+
+// inTransit reports whether a copy is coming to or leaving this site.
+func (c *Controller) inTransit(p *plan.Plan) bool {
+	site, copies, voters := c.places.Site(c.Self), 0, 0
+	for _, node := range p.Copies {
+		if c.places.Site(node) != site {
+			continue
+		}
+		if copies++; !p.Goal.Copies.Has(node) {
+			return true
+		}
+		if p.Goal.Voters.Has(node) {
+			voters++
+		}
+	}
+	return copies > max(voters, 1)
+}

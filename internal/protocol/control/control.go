@@ -1,0 +1,315 @@
+// Package control steers the groups that a node leads: it cuts them where their traffic changes,
+// gives each the plan with the least waiting, and keeps their copies on healthy, evenly loaded nodes.
+//
+// There is no master. Each leader decides for its own group, from its copies' reports and from what
+// its peers have measured. The controller only ever names a goal; the replica walks there safely, so
+// nothing here can cost a right answer.
+//
+// The rules are in the packages below this one (gauge, cut, decide, place) and in model. This one
+// holds the state that they work on, and decides when each runs. It is a pure state machine, to be
+// called from one goroutine.
+//
+// Every copy is Held, and reports its traffic. A leader takes a look at its group (steer.go), in which
+// it may split or merge it (split.go), switch it (choose.go, switches.go) or move its copies (moves.go).
+// Each node asks for the moves that would even out its own load (balance.go).
+package control
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/gauge"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/place"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+const (
+	// Every copy is visited once in a round, a share of them in each tick, so that thousands of
+	// groups never hold up the node's requests all at once.
+	round         = 200 * time.Millisecond
+	ticksPerRound = 8
+	// roundsPerVitals is how often the node tells its peers how it is, and evens out its load.
+	roundsPerVitals = 2
+)
+
+// Settings are a node's switches for the controller. The zero value is the default.
+type Settings struct {
+	NoQueueTerms bool // predict from distances alone, to show what the queue terms are worth
+	NoMerging    bool // leave cold neighbours apart
+	Manual       bool // do nothing, so that goals, splits and merges are left to the host's owner
+}
+
+// A Copy is this node's copy of a group.
+type Copy interface {
+	Group() plan.GroupID
+	Span() keys.Span
+	Plan() *plan.Plan
+	Leader() plan.NodeID      // zero if unknown
+	Applied() uint64          // how many entries it has applied, a large one counting as several
+	Unwritten() time.Duration // since its last write, by the cluster's clock; zero if it has had none
+	Usage() wire.Usage
+	Middle() string // a key that halves its live bytes, or "" if none is known
+
+	// Steerable reports whether this copy leads and can take orders. The rest is only for one that can.
+	Steerable() bool
+	Switching() bool
+	// Lag returns how long a copy takes to acknowledge an entry, or zero if it has them all, and
+	// whether it counts as caught up.
+	Lag(plan.NodeID) (time.Duration, bool)
+	SetGoal(plan.Layout)
+	Switch(plan.Layout) // SetGoal, counted as a switch
+	Split(key string)
+}
+
+// Peers is the node's view of the others.
+type Peers interface {
+	Linked() plan.Nodes // those that it exchanges heartbeats with
+	Watch(plan.NodeID)
+	Alive(plan.NodeID) bool
+	DownFor(plan.NodeID) time.Duration
+	Leaving(plan.NodeID) bool
+	Ailing(plan.NodeID) bool
+	RTT(plan.NodeID) time.Duration
+}
+
+// Env is what the controller asks of the rest of the node. No call may call back before it returns.
+type Env interface {
+	Send(to plan.NodeID, m wire.Message)
+	// InspectBefore asks after the group that ends at key. It may never call done.
+	InspectBefore(key string, done func(wire.GroupStatus))
+	// Merge starts to merge the group that starts at key into the one before it.
+	Merge(key string)
+}
+
+// Config is what a Controller is made from.
+type Config struct {
+	Self     plan.NodeID
+	Roster   *roster.Roster
+	Clock    *clock.Clock
+	Rand     *rand.Rand
+	Peers    Peers
+	Env      Env
+	Settings Settings
+}
+
+// A Controller is one node's.
+type Controller struct {
+	Config
+	booted clock.Instant
+	site   plan.Site
+	places *place.Map
+	bounds []string // the keys at which policies change
+	meter  gauge.Meter
+	gauge  *gauge.Gauge
+	health health
+	// changes counts the events after which every group's layout must be looked at again.
+	changes uint64
+
+	held     map[plan.GroupID]*Held
+	shares   [ticksPerRound][]*Held // the copies that each tick of a round visits
+	leading  int                    // how many of them it steers
+	legacies map[string]*legacy     // by the key at which they start
+	balancer balancer
+	switches switchLog
+	trends   decide.Trends
+	reserved []float64 // for each site, the load that has lately been sent there, which it has yet to report
+
+	ticks     uint64
+	nextTick  clock.Instant
+	searches  int // how many more this tick may make
+	nextMerge clock.Instant
+}
+
+// New returns a controller with no copies.
+func New(config Config) *Controller {
+	c := &Controller{
+		Config:   config,
+		booted:   config.Clock.Now(),
+		gauge:    gauge.New(nil),
+		health:   newHealth(config.Self, config.Peers, config.Clock),
+		held:     make(map[plan.GroupID]*Held),
+		legacies: make(map[string]*legacy),
+		switches: switchLog{stallTrips: firstStallTrips},
+	}
+	c.SetRoster(config.Roster)
+	return c
+}
+
+// SetRoster brings in new members and policies.
+func (c *Controller) SetRoster(r *roster.Roster) {
+	c.Roster, c.places, c.bounds = r, place.NewMap(r), r.Policies.Bounds()
+	c.site = r.SiteOf(c.Self)
+	if !slices.Equal(c.places.Sites, c.gauge.World.Names) {
+		c.gauge.SetSites(c.places.Sites)
+		c.reserved, c.trends = make([]float64, len(c.places.Sites)), decide.Trends{}
+	}
+	c.changes++
+}
+
+// Add starts to look after a copy, and returns what to tell of its requests.
+func (c *Controller) Add(copy Copy) *Held {
+	c.Remove(copy.Group())
+	h := &Held{Copy: copy, controller: c, added: c.Clock.Now()}
+	if h.added != c.booted { // it has just been split off or moved, and somebody had a reason
+		h.used = h.added
+	}
+	h.moved = c.inTransit(copy.Plan()) && !copy.Plan().Voters.Has(c.Self)
+	c.held[copy.Group()] = h
+	share := &c.shares[copy.Group()%ticksPerRound]
+	*share = append(*share, h)
+	return h
+}
+
+// Remove forgets a copy that the node no longer has.
+func (c *Controller) Remove(group plan.GroupID) {
+	h := c.held[group]
+	if h == nil {
+		return
+	}
+	c.retire(h)
+	if l := c.legacies[h.Span().Start]; l != nil { // a leader that has moved within its site goes quickly
+		c.pass(l, h.Plan().Goal.Leader)
+	}
+	delete(c.held, group)
+	share := &c.shares[group%ticksPerRound]
+	*share = slices.DeleteFunc(slices.Clone(*share), func(other *Held) bool { return other == h })
+}
+
+// Meter returns where to note how the node's disk and loop are doing.
+func (c *Controller) Meter() *gauge.Meter { return &c.meter }
+
+// Distance returns the round trip between the sites of two nodes, over empty links.
+func (c *Controller) Distance(a, b plan.NodeID) time.Duration {
+	world, roster := c.gauge.World, c.Roster
+	from, to := world.Index(roster.SiteOf(a)), world.Index(roster.SiteOf(b))
+	if from < 0 || to < 0 {
+		return 0
+	}
+	return time.Duration(world.RTT[from][to] * float64(time.Millisecond))
+}
+
+// LinkFull reports whether there is a queue on the way from this node to another, or easily could be.
+func (c *Controller) LinkFull(to plan.NodeID) bool {
+	ends := c.places.SitesOf(plan.Nodes{c.Self, to})
+	return ends.Len() == 2 && (ends&(c.gauge.Full|c.gauge.Thin) != 0 || c.places.SitesOf(plan.Nodes{to})&c.gauge.Swamped != 0)
+}
+
+// Receive takes in a message from another controller, or from this one.
+func (c *Controller) Receive(from plan.NodeID, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Vitals:
+		c.gauge.Hear(c.Clock.Now(), from, c.Roster.SiteOf(from), m.Reading)
+		c.balancer.hear(c.Clock.Now(), from, m)
+	case *wire.Traffic:
+		c.receiveTraffic(m)
+	case *wire.Shed:
+		if h := c.held[m.Group]; h != nil && h.Steerable() {
+			h.stir()
+			c.relieve(h, from, m)
+		}
+	case *wire.Legacy:
+		c.keep(&legacy{Legacy: *m, passed: true})
+	}
+}
+
+// receiveTraffic takes in a report, or passes it on. A copy that lags is the last to hear of a new
+// leader, and its site would otherwise go unseen just when that matters.
+func (c *Controller) receiveTraffic(m *wire.Traffic) {
+	switch h := c.held[m.Group]; {
+	case h == nil || h.Leader() == 0:
+	case h.Leader() == c.Self:
+		h.stir()
+		c.steering(h).traffic.Add(c.Clock.Now(), m.Site, m.Report, h.Span())
+	case !m.Relayed:
+		relayed := *m
+		relayed.Relayed = true
+		c.Env.Send(h.Leader(), &relayed)
+	}
+}
+
+// Tick does whatever is due. Call it at least every 25 ms.
+func (c *Controller) Tick() {
+	const every = round / ticksPerRound
+	now := c.Clock.Now()
+	if c.Settings.Manual || now < c.nextTick.Add(-every/2) { // so that a caller with the same period misses none
+		return
+	}
+	c.nextTick = max(c.nextTick, now.Add(-every/2)).Add(every)
+	if c.ticks%ticksPerRound == 0 {
+		c.startRound()
+	}
+	c.searches = searchesPerTick
+	c.switches.endTurns(now)
+	for i, h := range c.shares[c.ticks%ticksPerRound] {
+		if !h.dozes(c.ticks/ticksPerRound + uint64(i)) {
+			c.visit(h)
+		}
+	}
+	c.ticks++
+}
+
+func (c *Controller) startRound() {
+	linked := c.Peers.Linked()
+	if c.health.update(linked, c.places) {
+		c.changes++
+	}
+	if c.ticks/ticksPerRound%roundsPerVitals == 0 {
+		c.shareVitals(linked)
+		c.expireLegacies()
+	}
+	c.trends.Fade(round)
+	swamped := c.gauge.Swamped
+	c.gauge.Update(c.Clock.Now(), !c.Settings.NoQueueTerms)
+	if c.gauge.Swamped != swamped {
+		c.changes++
+	}
+	for site := range c.reserved {
+		c.reserved[site] *= 1 - round.Seconds()/reservationLife.Seconds()
+	}
+}
+
+// shareVitals tells the node's peers how it is, and gives away what it has too much of.
+func (c *Controller) shareVitals(linked plan.Nodes) {
+	for _, peer := range linked {
+		if c.Peers.Alive(peer) && c.places.Site(peer) >= 0 {
+			c.meter.Trip(c.Roster.SiteOf(peer), c.Peers.RTT(peer))
+		}
+	}
+	vitals := &wire.Vitals{Reading: c.meter.Read(), Load: c.weigh()}
+	c.gauge.Hear(c.Clock.Now(), c.Self, c.site, vitals.Reading)
+	neighbours := c.places.Neighbours(c.Self)
+	for _, neighbour := range neighbours {
+		c.Peers.Watch(neighbour)
+	}
+	for _, peer := range linked {
+		if c.Peers.Alive(peer) {
+			c.Env.Send(peer, vitals)
+		}
+	}
+	c.balance(vitals.Load, neighbours)
+}
+
+func (c *Controller) visit(h *Held) {
+	leader := h.Leader()
+	if leader != 0 {
+		h.report(leader)
+	}
+	switch {
+	case leader == c.Self:
+		c.steering(h)
+		if h.Steerable() {
+			c.steer(h)
+		}
+	case leader != 0:
+		c.retire(h)
+		if l := c.legacies[h.Span().Start]; l != nil {
+			c.pass(l, leader)
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package gauge
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+)
+
+var sites = []plan.Site{"a", "b", "c", "d", "e"}
+
+// hear gives the gauge a reading from each site, 100 ms from all the others, with these backlogs.
+func hear(g *Gauge, now clock.Instant, queues bool, backlog func(from, to int) time.Duration) {
+	for from, name := range sites {
+		var m Meter
+		for range 4 {
+			for to, other := range sites {
+				if to != from {
+					m.Trip(other, 100*time.Millisecond)
+					m.Acked(other, 100*time.Millisecond+backlog(from, to))
+				}
+			}
+			g.Hear(now, plan.NodeID(from+1), name, m.Read())
+		}
+	}
+	g.Update(now, queues)
+}
+
+func into(site int, d time.Duration) func(from, to int) time.Duration {
+	return func(_, to int) time.Duration {
+		if to == site {
+			return d
+		}
+		return 0
+	}
+}
+
+func TestASiteIsSwampedUntilItHasNearlyCaughtUp(t *testing.T) {
+	g := New(sites)
+	for i, step := range []struct {
+		backlog time.Duration
+		swamped model.Sites
+	}{{200, 0}, {900, model.Only(4)}, {200, model.Only(4)}, {10, 0}} {
+		hear(g, 1, true, into(4, step.backlog*time.Millisecond))
+		if g.Swamped != step.swamped || g.World.Queues[0].Backlog != 0 || g.World.RTT[0][4] != 100 {
+			t.Errorf("step %d: swamped %b, world %+v", i, g.Swamped, g.World)
+		}
+	}
+}
+
+func TestAQueueOnEveryPathIsTheSendersOwn(t *testing.T) {
+	g := New(sites)
+	hear(g, 1, true, func(from, _ int) time.Duration { return into(2, 525*time.Millisecond)(0, from) })
+	for site, q := range g.World.Queues {
+		if want := map[int]float64{2: 500}[site]; q.Backlog != want || g.Swamped != 0 {
+			t.Errorf("site %d has a backlog of %v ms, want %v; swamped %b", site, q.Backlog, want, g.Swamped)
+		}
+	}
+}
+
+func TestQueuesCanBeLeftOut(t *testing.T) {
+	g := New(sites)
+	hear(g, 1, false, into(4, time.Second))
+	if g.Swamped != 0 || g.World.Queues[4] != (model.Queues{}) {
+		t.Errorf("swamped %b, queues %+v", g.Swamped, g.World.Queues)
+	}
+}
+
+func TestAQueueCountsForDecisionsOnlyOnceItHasLasted(t *testing.T) {
+	g, now := New(sites), clock.Instant(0)
+	pass := func(seconds int, backlog time.Duration) {
+		for range seconds {
+			now = now.Add(time.Second)
+			hear(g, now, true, into(4, backlog))
+		}
+	}
+	heeded := func(after time.Duration) bool { return g.Lasting(after).Queues[4].Backlog > 0 }
+	if pass(4, 200*time.Millisecond); !heeded(3*time.Second) || heeded(5*time.Second) {
+		t.Errorf("after 4 s, the queue has stood out for %v", g.queuedFor)
+	}
+	pass(1, 0)
+	if pass(2, 200*time.Millisecond); heeded(3*time.Second) || g.World.Queues[4].Backlog == 0 {
+		t.Errorf("after a break, the queue has stood out for %v, and the world is %+v", g.queuedFor, g.World)
+	}
+}
+
+func TestALinkThatHasHadALongQueueIsRememberedAsThin(t *testing.T) {
+	for busy, want := range map[float64]model.Sites{0.2: model.Only(4), 0.95: 0} {
+		g, now := New(sites), clock.Instant(0)
+		after := func(d time.Duration, queue float64) model.Sites {
+			now = now.Add(d)
+			for i, name := range sites {
+				g.Hear(now, plan.NodeID(i+1), name, Reading{Busy: busy, Paths: []Path{{To: "e", RTT: 100, Excess: queue}}})
+			}
+			g.Update(now, true)
+			return g.Thin
+		}
+		if after(time.Second, 20) != 0 || after(time.Second, 200) != want || after(thinMemory/2, 0) != want {
+			t.Errorf("with loops %v busy, the thin sites are %b", busy, g.Thin)
+		}
+		if after(thinMemory, 0) != 0 {
+			t.Error("a link is thin for ever")
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package gauge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
+)
+
+const (
+	longestBacklog = 2000 // any longer is as bad
+	maxBacklogs    = 64   // samples of one path between readings
+
+	// floorRise is how fast the shortest round trip follows a longer one, for each reading: a route
+	// that has changed is believed in about a minute, and a queue is not taken for distance before.
+	floorRise = 0.01
+)
+
+// A Meter makes one node's readings. The zero value is ready.
+type Meter struct {
+	paths    []meteredPath // in the order first seen
+	disk     float64
+	busy     float64
+	refusing bool
+}
+
+type meteredPath struct {
+	Path
+	trip     float64 // the shortest since the last reading, or zero
+	backlogs []float64
+	before   [2]float64 // the median backlogs of the last readings
+}
+
+func (m *Meter) path(site plan.Site) *meteredPath {
+	i := slices.IndexFunc(m.paths, func(p meteredPath) bool { return p.To == site })
+	if i < 0 {
+		i, m.paths = len(m.paths), append(m.paths, meteredPath{Path: Path{To: site, Backlog: -1}})
+	}
+	return &m.paths[i]
+}
+
+// Trip notes the present round trip to a node of a site.
+func (m *Meter) Trip(site plan.Site, rtt time.Duration) {
+	if p, trip := m.path(site), observe.Millis(rtt); p.trip == 0 || trip < p.trip {
+		p.trip = trip
+	}
+}
+
+// Acked notes how long an entry sent to a copy in site takes to be acknowledged.
+func (m *Meter) Acked(site plan.Site, after time.Duration) {
+	if p := m.path(site); len(p.backlogs) < maxBacklogs {
+		p.backlogs = append(p.backlogs, min(max(observe.Millis(after)-p.RTT-p.Excess, 0), longestBacklog))
+	}
+}
+
+// Synced notes how long a write to the log took. An entry waits for the rest of the write before
+// its own, too.
+func (m *Meter) Synced(took time.Duration) { m.disk += (1.5*observe.Millis(took) - m.disk) / 64 }
+
+// Worked notes the share of the last moment for which the node was busy.
+func (m *Meter) Worked(share float64) { m.busy += (share - m.busy) / 8 }
+
+// Refusing notes whether the node has lately had to turn work away.
+func (m *Meter) Refusing(refusing bool) { m.refusing = refusing }
+
+// Busy returns the share of the time that the node works.
+func (m *Meter) Busy() float64 { return m.busy }
+
+// Read returns a reading of what has been noted. Call it at a steady pace.
+func (m *Meter) Read() Reading {
+	r := Reading{Disk: m.disk, Busy: m.busy, Refusing: m.refusing}
+	for i := range m.paths {
+		p := &m.paths[i]
+		// A queue counts once it has lasted three readings. Less is a hiccup, over before any switch.
+		now := median(p.backlogs)
+		if p.Backlog = -1; len(p.backlogs) > 0 {
+			p.Backlog = min(now, p.before[0], p.before[1])
+		}
+		p.before = [2]float64{now, p.before[0]}
+		if p.trip > 0 {
+			if p.RTT == 0 || p.trip < p.RTT {
+				p.RTT = p.trip
+			}
+			p.RTT += (p.trip - p.RTT) * floorRise
+			p.Excess = p.trip - p.RTT
+			r.Paths = append(r.Paths, p.Path)
+		}
+		p.trip, p.backlogs = 0, p.backlogs[:0]
+	}
+	return r
+}

@@ -1,0 +1,111 @@
+package control
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/place"
+)
+
+const (
+	// A node's votes go to a standby once it has been suspected for downAfter, or is ailing.
+	// They come back only when it has been well for a while.
+	downAfter = 500 * time.Millisecond
+	upAfter   = 2 * time.Second
+	// Its copies are rebuilt elsewhere after lostAfter, which leaves time for a restart.
+	lostAfter = 20 * time.Second
+	// For a while after it returns, the lag of its copies is its own and not its site's.
+	convalescence = 20 * time.Second
+	// A dead node stops being watched once it has no copies. After this it is given another chance.
+	forgetAfter = 2 * time.Minute
+)
+
+// health is a steadier view of the peers than their liveness, which must be quick to suspect.
+type health struct {
+	self   plan.NodeID
+	peers  Peers
+	clock  *clock.Clock
+	ailing map[plan.NodeID]*ailment
+	met    map[plan.NodeID]bool // those that have been seen alive
+}
+
+type ailment struct {
+	condition place.Condition // Ready once it has recovered
+	since     clock.Instant   // when it went down
+	last      clock.Instant   // when it was last seen to be down
+}
+
+func newHealth(self plan.NodeID, peers Peers, c *clock.Clock) health {
+	return health{
+		self: self, peers: peers, clock: c,
+		ailing: make(map[plan.NodeID]*ailment), met: make(map[plan.NodeID]bool),
+	}
+}
+
+// update reports whether the condition of some node has changed.
+func (h *health) update(linked plan.Nodes, places *place.Map) bool {
+	now, changed := h.clock.Now(), false
+	for _, node := range linked {
+		a := h.ailing[node]
+		if !h.met[node] && h.peers.Alive(node) { // it was only slow to join, and has nothing to recover from
+			delete(h.ailing, node)
+			h.met[node], changed, a = true, changed || a != nil, nil
+		}
+		down := h.peers.DownFor(node) >= downAfter || h.peers.Leaving(node) || h.peers.Ailing(node)
+		if down && (a == nil || a.condition == place.Ready) {
+			a = &ailment{since: now}
+			h.ailing[node] = a
+		}
+		if a == nil {
+			continue
+		}
+		before := a.condition
+		switch {
+		case down:
+			a.last, a.condition = now, place.Down
+			if h.siteIsDown(node, linked, places) {
+				a.since = now // or when its site came back, the first nodes up would be given the others' copies
+			}
+			if now.Sub(a.since) >= lostAfter {
+				a.condition = place.Lost
+			}
+		case h.peers.Alive(node) && now.Sub(a.last) >= upAfter:
+			a.condition = place.Ready
+		}
+		changed = changed || a.condition != before
+	}
+	maps.DeleteFunc(h.ailing, func(_ plan.NodeID, a *ailment) bool {
+		return now.Sub(a.last) > forgetAfter || a.condition == place.Ready && now.Sub(a.last) > convalescence
+	})
+	return changed
+}
+
+// siteIsDown reports whether other nodes of a node's site are known, and all silent too.
+func (h *health) siteIsDown(node plan.NodeID, linked plan.Nodes, places *place.Map) bool {
+	elsewhere := func(other plan.NodeID) bool { return places.Site(other) != places.Site(node) }
+	mates := slices.DeleteFunc(slices.Clone(linked), elsewhere)
+	return elsewhere(h.self) && len(mates) > 1 && !slices.ContainsFunc(mates, h.peers.Alive)
+}
+
+// well reports whether a node has had no trouble of late.
+func (h *health) well(node plan.NodeID) bool { return h.ailing[node] == nil && h.peers.Alive(node) }
+
+// condition returns that of a node, as the holder of a copy of the group that leader leads.
+func (h *health) condition(leader Copy, node plan.NodeID) place.Condition {
+	if node == h.self {
+		return place.Ready
+	}
+	if a := h.ailing[node]; a != nil && a.condition != place.Ready {
+		return a.condition
+	}
+	if node == leader.Plan().Goal.Leader && (h.peers.DownFor(node) > 0 || h.peers.Ailing(node)) {
+		return place.Down // the voters have elected another, so there is no doubt left
+	}
+	if _, caughtUp := leader.Lag(node); caughtUp {
+		return place.Ready
+	}
+	return place.Behind
+}

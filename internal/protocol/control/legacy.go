@@ -1,0 +1,94 @@
+package control
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+const (
+	legacyLife  = 10 * time.Second
+	maxLegacies = 4096
+)
+
+// A legacy is what was known of some keys when they split off, merged or changed leader. It waits
+// under its first key for whoever leads that key next, so that no group starts blind.
+type legacy struct {
+	wire.Legacy
+	at     clock.Instant
+	split  bool // it was left by a split on this node
+	passed bool // it came from another node, and goes no further
+}
+
+func (c *Controller) keep(l *legacy) {
+	if len(c.legacies) < maxLegacies {
+		l.at = c.Clock.Now()
+		c.legacies[l.Span.Start] = l
+	}
+}
+
+func (c *Controller) pass(l *legacy, to plan.NodeID) {
+	if !l.passed && to != c.Self && to != 0 {
+		delete(c.legacies, l.Span.Start)
+		c.Env.Send(to, &l.Legacy)
+	}
+}
+
+func (c *Controller) expireLegacies() {
+	maps.DeleteFunc(c.legacies, func(_ string, l *legacy) bool { return c.Clock.Since(l.at) > legacyLife })
+}
+
+// retire stops steering a group.
+func (c *Controller) retire(h *Held) {
+	s := h.steered
+	if s == nil {
+		return
+	}
+	h.steered = nil
+	c.leading--
+	l := wire.Legacy{Span: s.span, Traffic: s.traffic.Within(s.span), Ledger: s.ledger.Memory(), Moves: s.moves}
+	if s.last != nil {
+		record := *s.last.Switch
+		l.Switch = &record
+	}
+	c.keep(&legacy{Legacy: l})
+}
+
+// steering returns the state of a group that this node leads, brought up to date with its span.
+func (c *Controller) steering(h *Held) *steered {
+	span, now := h.Span(), c.Clock.Now()
+	if h.steered == nil {
+		h.steered = &steered{span: span, since: now, active: now}
+		c.leading++
+	}
+	s := h.steered
+	if l := c.legacies[span.Start]; l != nil {
+		delete(c.legacies, span.Start)
+		s.traffic.Absorb(now, l.Traffic)
+		s.span.End, s.moves = l.Span.End, slices.Clone(l.Moves)
+		s.halved = l.split
+		if s.last == nil {
+			s.ledger = l.Ledger
+			s.last = inherit(l.Switch)
+		}
+	}
+	if l := c.legacies[s.span.End]; l != nil && s.span.End < span.End {
+		delete(c.legacies, s.span.End)
+		s.traffic.Absorb(now, l.Traffic)
+	}
+	if span.End < s.span.End {
+		rest := keys.Span{Start: span.End, End: s.span.End}
+		s.ledger = s.ledger.Restart() // its credits were earned on other keys too
+		// The moves stay with the left half, or every group cut from this one would go the same way.
+		right := wire.Legacy{Span: rest, Traffic: s.traffic.Within(rest), Ledger: s.ledger}
+		c.keep(&legacy{Legacy: right, split: true})
+		s.traffic, s.cutAt, s.halved = s.traffic.Within(span), now, true
+	}
+	s.span = span
+	return s
+}

@@ -1,0 +1,90 @@
+package model
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// Choices returns the plans worth comparing, simplest protocol first.
+func (m *Model) Choices() []Choice {
+	leaders := m.Bounds.Leaders & m.Bounds.Available
+	choices := make([]Choice, 0, leaders.Len()*18)
+	for _, protocol := range []plan.Protocol{plan.Rowaa, plan.Owner, plan.Subset, plan.Quorum} {
+		if !slices.Contains(m.Bounds.Protocols, protocol) {
+			continue
+		}
+		for leader := range leaders.All() {
+			if protocol == plan.Subset {
+				choices = m.subsets(choices, leader)
+			} else {
+				choices = append(choices, Choice{Protocol: protocol, Leader: leader})
+			}
+		}
+	}
+	return choices
+}
+
+// fewSites is the most sites among which every subset of readers is tried.
+const fewSites = 5
+
+// subsets appends the subsets of readers for one leader, smallest first. Among many sites it tries
+// only the leader's nearest few, which cost the writes least, and the few that read the most.
+func (m *Model) subsets(choices []Choice, leader int) []Choice {
+	others := m.Bounds.Available &^ Only(leader)
+	first := len(choices)
+	add := func(readers Sites) {
+		c := Choice{Protocol: plan.Subset, Leader: leader, Readers: readers | Only(leader)}
+		if c.Readers != m.Bounds.Sites && (others.Len() < fewSites || !slices.Contains(choices[first:], c)) {
+			choices = append(choices, c)
+		}
+	}
+	if others.Len() < fewSites {
+		for readers := others; readers != 0; readers = (readers - 1) & others {
+			add(readers)
+		}
+	} else {
+		nearest := m.World.Nearest(nil, leader, others)[1:]
+		busiest := slices.SortedStableFunc(slices.Values(nearest), func(a, b int) int {
+			return cmp.Compare(m.Demand.Rates[b].Reads, m.Demand.Rates[a].Reads)
+		})
+		var near, busy Sites
+		for i := range nearest {
+			near, busy = near|Only(nearest[i]), busy|Only(busiest[i])
+			add(near)
+			add(busy)
+		}
+	}
+	if len(choices) == first && len(m.Bounds.Protocols) == 1 { // too few sites for a proper subset
+		return append(choices, Choice{Protocol: plan.Subset, Leader: leader, Readers: others | Only(leader)})
+	}
+	slices.SortStableFunc(choices[first:], func(a, b Choice) int { return a.Readers.Len() - b.Readers.Len() })
+	return choices
+}
+
+// Best returns the choice with the least mean wait, and that wait. Ties go to the simplest
+// protocol, and then to the present leader. It reports false if there is nothing to choose.
+func (m *Model) Best(choices []Choice) (Choice, float64, bool) {
+	best, least := Choice{}, math.Inf(1)
+	for _, c := range choices {
+		mean := m.Mean(c)
+		comesHome := c.Protocol == best.Protocol && c.Leader == m.Demand.Home && best.Leader != c.Leader
+		if mean < least || mean == least && comesHome {
+			best, least = c, mean
+		}
+	}
+	return best, least, len(choices) > 0
+}
+
+// Describe spells a choice as "owner@genoa" or "subset@rotterdam+genoa".
+func (w *World) Describe(c Choice) string {
+	var text strings.Builder
+	text.WriteString(c.Protocol.String() + "@" + string(w.Names[c.Leader]))
+	for reader := range (c.Readers &^ Only(c.Leader)).All() {
+		text.WriteString("+" + string(w.Names[reader]))
+	}
+	return text.String()
+}

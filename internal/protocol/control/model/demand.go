@@ -1,0 +1,113 @@
+package model
+
+import (
+	"math"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// A Choice is a plan, in terms of sites. Its voters follow from it: every site under rowaa and
+// quorum, and otherwise those nearest to the leader.
+type Choice struct {
+	Protocol plan.Protocol
+	Leader   int
+	Readers  Sites // under subset, including Leader; otherwise none, since the protocol says who reads
+}
+
+// Bounds is what a group has to choose from.
+type Bounds struct {
+	Protocols []plan.Protocol
+	Sites     Sites // those that hold copies
+	Live      Sites // those of them that answer and are not swamped, which rowaa would wait for sooner or later
+	Available Sites // those of them whose copies keep up, and so could take on a role now
+	Leaders   Sites // those of them that may lead
+	Voters    int   // how many sites vote under owner and subset; 1 keeps the votes inside the leader's
+}
+
+// A Mix is a number for each kind of operation: how many there are, or how long each waits.
+type Mix struct {
+	Reads  float64
+	Writes float64 // those that stay inside the group
+	Shared float64 // writes that are a part of a transaction across groups
+}
+
+// Sum adds up the kinds.
+func (m Mix) Sum() float64 { return m.Reads + m.Writes + m.Shared }
+
+// Dot returns the total wait of m's operations.
+func (m Mix) Dot(waits Mix) float64 {
+	return m.Reads*waits.Reads + m.Writes*waits.Writes + m.Shared*waits.Shared
+}
+
+// Plus returns m and some multiple of other.
+func (m Mix) Plus(times float64, other Mix) Mix {
+	return Mix{m.Reads + times*other.Reads, m.Writes + times*other.Writes, m.Shared + times*other.Shared}
+}
+
+// Flows is a Mix for each site.
+type Flows []Mix
+
+// Total adds up the sites.
+func (f Flows) Total() Mix {
+	var total Mix
+	for _, mix := range f {
+		total = total.Plus(1, mix)
+	}
+	return total
+}
+
+// Dot returns the total wait of f's operations.
+func (f Flows) Dot(waits Flows) float64 {
+	total := 0.0
+	for site, mix := range f {
+		total += mix.Dot(waits[site])
+	}
+	return total
+}
+
+// Mean returns the mean wait of f's operations, or zero if there are none.
+func (f Flows) Mean(waits Flows) float64 {
+	if count := f.Total().Sum(); count > 0 {
+		return f.Dot(waits) / count
+	}
+	return 0
+}
+
+// Distance returns the share of f's operations that would have to change site or kind for it to
+// look like other. It is 1 if either has none.
+func (f Flows) Distance(other Flows) float64 {
+	total, otherTotal := f.Total().Sum(), other.Total().Sum()
+	if total == 0 || otherTotal == 0 || len(f) != len(other) {
+		return 1
+	}
+	sum := 0.0
+	for site := range f {
+		apart := Mix{}.Plus(1/total, f[site]).Plus(-1/otherTotal, other[site])
+		sum += math.Abs(apart.Reads) + math.Abs(apart.Writes+apart.Shared)
+	}
+	return sum / 2
+}
+
+// Heat says how often reads meet writes on the same key.
+type Heat struct {
+	Reads  float64 // the share of the reads that go to keys which are being written
+	Writes float64 // the share of the writes that one such key gets
+}
+
+// Blend returns h moved by some share towards a newer estimate.
+func (h Heat) Blend(newer Heat, share float64) Heat {
+	reads := (1-share)*h.Reads + share*newer.Reads
+	if reads == 0 {
+		return Heat{}
+	}
+	return Heat{Reads: reads, Writes: ((1-share)*h.Reads*h.Writes + share*newer.Reads*newer.Writes) / reads}
+}
+
+// Demand is the traffic on a group.
+type Demand struct {
+	Rates Flows // operations a second; a transaction across n groups counts as 1/n in each
+	Heat  Heat
+	Home  int     // the site that leads the group now
+	Load  float64 // the share of a node's time that leading it takes
+	Extra Mix     // how much longer operations have been measured to take than the terms here explain
+}

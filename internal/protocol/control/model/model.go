@@ -1,0 +1,164 @@
+package model
+
+import (
+	"math"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// A Model predicts the waits of one group.
+type Model struct {
+	World  *World
+	Bounds Bounds
+	Demand Demand
+
+	writes  float64    // a millisecond
+	meeting int        // the site that is expected to lead the groups which share transactions with this one
+	paths   []*pathSet // by leader; each is worked out when first needed
+}
+
+// New returns the model of a group. Some site must be available.
+func New(world *World, bounds Bounds, demand Demand) *Model {
+	total := demand.Rates.Total()
+	m := &Model{World: world, Bounds: bounds, Demand: demand, meeting: demand.Home}
+	m.writes, m.paths = (total.Writes+total.Shared)/1000, make([]*pathSet, len(world.Names))
+	if total.Shared > 0 {
+		m.meeting = m.meetingPlace()
+	}
+	return m
+}
+
+// Predict fills in the wait of each kind of operation from each site.
+func (m *Model) Predict(c Choice, waits Flows) {
+	readers := m.Readers(c)
+	window := m.stable(c.Leader, c.Leader, c.Protocol, readers)
+	for site := range waits {
+		write := m.write(site, c.Leader, c.Protocol, readers)
+		wait := Mix{Reads: m.read(site, c.Leader, readers, window), Writes: write, Shared: write}
+		if m.Demand.Rates[site].Shared > 0 && c.Leader != m.meeting { // it waits for its slowest group
+			wait.Shared = max(write, m.write(site, m.meeting, c.Protocol, readers&^Only(c.Leader)))
+		}
+		local := processing(m.World.Queues[site].Busy)
+		wait = wait.Plus(1, m.Demand.Extra).Plus(local, Mix{1, 1, 1})
+		waits[site] = Mix{max(wait.Reads, 0), max(wait.Writes, 0), max(wait.Shared, 0)}
+	}
+}
+
+// Mean returns the mean wait of the group's operations, or zero if there are none.
+func (m *Model) Mean(c Choice) float64 {
+	waits := make(Flows, len(m.Demand.Rates))
+	m.Predict(c, waits)
+	return m.Demand.Rates.Mean(waits)
+}
+
+// Readers returns the sites that read by themselves under a choice.
+func (m *Model) Readers(c Choice) Sites {
+	switch c.Protocol {
+	case plan.Rowaa:
+		return m.Bounds.Live | Only(c.Leader)
+	case plan.Owner:
+		return Only(c.Leader)
+	case plan.Subset:
+		return c.Readers&m.Bounds.Live | Only(c.Leader)
+	}
+	return 0
+}
+
+// write is the wait of a write: to the leader, on to the copies that matter, and from each of those
+// straight back to the writer's site.
+func (m *Model) write(site, leader int, protocol plan.Protocol, readers Sites) float64 {
+	busy := m.World.Queues[leader].Busy
+	if leader != m.Demand.Home {
+		busy += m.Demand.Load // the leader's node as it would be after the switch
+	}
+	wait := m.World.Trip(site, leader)/2 + m.stable(site, leader, protocol, readers) + 2*processing(busy)
+	if site != leader {
+		wait += m.World.Queues[site].Backlog // its value crosses the same full link as the entries do
+	}
+	return wait
+}
+
+// stable is the time from a leader's proposing an entry until a site knows that it is stable: that
+// a majority of the voters, and every reader, have synced it.
+func (m *Model) stable(site, leader int, protocol plan.Protocol, readers Sites) float64 {
+	p := m.pathsFrom(leader)
+	slowest := p.nearMajority[site]
+	if protocol == plan.Rowaa || protocol == plan.Quorum {
+		slowest = p.fullMajority[site]
+	}
+	for reader := range (readers | Only(leader)).All() {
+		slowest = max(slowest, p.ack(reader, site))
+	}
+	return slowest
+}
+
+// read is the wait of a read, at the nearest reader or else for the nearest majority. A write stays
+// in flight for window.
+func (m *Model) read(site, leader int, readers Sites, window float64) float64 {
+	if readers == 0 {
+		return m.majority(site) + m.hold(window, window)
+	}
+	nearest, trip := site, 0.0
+	if !readers.Has(site) {
+		nearest, trip = leader, m.World.Trip(site, leader)
+		for reader := range readers.All() {
+			if other := m.World.Trip(site, reader); other < trip {
+				nearest, trip = reader, other
+			}
+		}
+	}
+	// While all the writes in flight come from its own site, the leader is the first to know what is
+	// stable. It then holds no read, and a reader asks it if that is quicker than waiting.
+	home := m.Demand.Rates[leader]
+	foreign := min((m.writes-(home.Writes+home.Shared)/1000)*window, 1)
+	asking := min(window, m.World.Trip(nearest, leader))
+	return trip + m.hold(window, foreign*window+(1-foreign)*asking)
+}
+
+// majority is the wait for a majority of the sites to answer, and for the asker's copy to catch up.
+func (m *Model) majority(site int) float64 {
+	var room [8]float64
+	trips := room[:0]
+	for other := range m.Bounds.Live.All() {
+		trips = append(trips, max(m.World.Trip(site, other), m.World.RTT[site][site]))
+	}
+	slices.Sort(trips)
+	return trips[min(m.Bounds.Sites.Len()/2, len(trips)-1)] + m.World.Queues[site].Backlog
+}
+
+// hold is the mean time that a read waits for the newest write in flight on its key, if such
+// writes arrive at random, each is in flight for window, and no read waits longer than limit.
+func (m *Model) hold(window, limit float64) float64 {
+	rate := m.Demand.Heat.Writes * m.writes
+	if rate*limit < 1e-6 {
+		return 0
+	}
+	return m.Demand.Heat.Reads * (limit + math.Exp(-rate*(window-limit))*math.Expm1(-rate*limit)/rate)
+}
+
+// meetingPlace returns the best leader for the group's shared transactions. The other groups in
+// them see nearly the same traffic, so they reach the same answer without a word, provided that
+// near ties go the same way for all: to the more central site, and then to the first.
+func (m *Model) meetingPlace() int {
+	const tie, centralTie = 1.15, 1.015 // the first allows for chance in a few dozen transactions
+
+	waits, least := make([]float64, len(m.World.Names)), math.Inf(1)
+	for leader := range m.Bounds.Available.All() {
+		for site, rates := range m.Demand.Rates {
+			waits[leader] += rates.Shared * (m.World.Trip(site, leader)/2 + m.stable(site, leader, plan.Owner, 0))
+		}
+		least = min(least, waits[leader])
+	}
+	meeting, shortest := m.Demand.Home, math.Inf(1)
+	for leader := range m.Bounds.Available.All() {
+		distance := 0.0
+		for _, rtt := range m.World.RTT[leader] {
+			distance += rtt
+		}
+		if waits[leader] <= least*tie && distance*centralTie < shortest {
+			meeting, shortest = leader, distance
+		}
+	}
+	return meeting
+}

@@ -1,0 +1,54 @@
+// Package modeltest has a world and some traffic for the tests of the model and its users.
+package modeltest
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+)
+
+// The sites of FiveRegions.
+const (
+	Genoa = iota
+	LongBeach
+	Newark
+	Rotterdam
+	Singapore
+)
+
+// FiveRegions returns Harbourline's world, with no queues.
+func FiveRegions() *model.World {
+	w := model.NewWorld([]plan.Site{"genoa", "longbeach", "newark", "rotterdam", "singapore"})
+	w.RTT = [][]float64{
+		{0, 150, 95, 20, 135},
+		{150, 0, 65, 140, 120},
+		{95, 65, 0, 80, 150},
+		{20, 140, 80, 0, 150},
+		{135, 120, 150, 150, 0},
+	}
+	return w
+}
+
+// Bounds returns the default bounds in five healthy sites, under some protocols or else all.
+func Bounds(protocols ...plan.Protocol) model.Bounds {
+	if len(protocols) == 0 {
+		protocols = plan.Protocols
+	}
+	all := model.First(5)
+	return model.Bounds{Protocols: protocols, Sites: all, Live: all, Available: all, Leaders: all, Voters: 3}
+}
+
+// Everywhere returns a mix divided evenly among five sites.
+func Everywhere(mix model.Mix) model.Flows {
+	flows := make(model.Flows, 5)
+	for site := range flows {
+		flows[site] = model.Mix{}.Plus(0.2, mix)
+	}
+	return flows
+}
+
+// From returns a mix that comes from one of five sites.
+func From(site int, mix model.Mix) model.Flows {
+	flows := make(model.Flows, 5)
+	flows[site] = mix
+	return flows
+}

@@ -1,0 +1,203 @@
+// Package observe measures the traffic on a group.
+//
+// Each copy keeps a Tally of the requests that enter through it, and now and then sends the leader
+// a Report. The leader pools the reports in a Traffic. Counts are exact and keys are sampled; a
+// report has a bounded size however busy the group is, and an idle group sends none.
+package observe
+
+import (
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+)
+
+const (
+	samplesPerKind = 16  // in one report; reads and writes are sampled apart, so that the rarer is seen too
+	maxSampledKey  = 255 // bytes; no cut is made deeper into a key than this
+
+	// A tally is reported once it has busyCount operations, or has been open for slowWindow.
+	busyCount  = 2
+	slowWindow = time.Second
+)
+
+// A Sample is one operation that stands for several.
+type Sample struct {
+	Key    string
+	Site   plan.Site
+	Write  bool
+	Bytes  uint32  // read or written, for each key
+	Weight float64 // how many operations it stands for
+}
+
+// Code implements codec.Value.
+func (s *Sample) Code(c *codec.Coder) {
+	codec.String(c, &s.Key)
+	codec.String(c, &s.Site)
+	codec.Bool(c, &s.Write)
+	codec.Uint(c, &s.Bytes)
+	codeAmount(c, &s.Weight)
+}
+
+// codeAmount codes a number that is not negative, to a thousandth.
+func codeAmount(c *codec.Coder, v *float64) {
+	thousandths := uint64(max(*v, 0)*1000 + 0.5)
+	codec.Uint(c, &thousandths)
+	if c.Decoding() {
+		*v = float64(thousandths) / 1000
+	}
+}
+
+func codeMix(c *codec.Coder, m *model.Mix) {
+	codeAmount(c, &m.Reads)
+	codeAmount(c, &m.Writes)
+	codeAmount(c, &m.Shared)
+}
+
+// CodeFlows codes numbers that are not negative.
+func CodeFlows(c *codec.Coder, f *model.Flows) { codec.Slice(c, f, codeMix) }
+
+// Counts is what happened in one site during some time. A transaction across n groups counts as 1/n.
+type Counts struct {
+	// Arrived is the demand. Finished is not: it bunches up after a stall, which would look like
+	// a change of mix just when the group has switched.
+	Arrived, Finished model.Mix
+	Waited            model.Mix // by those that finished, in milliseconds
+}
+
+// Plus returns c and some multiple of other.
+func (c Counts) Plus(times float64, other Counts) Counts {
+	return Counts{
+		Arrived:  c.Arrived.Plus(times, other.Arrived),
+		Finished: c.Finished.Plus(times, other.Finished),
+		Waited:   c.Waited.Plus(times, other.Waited),
+	}
+}
+
+// Code implements codec.Value.
+func (c *Counts) Code(coder *codec.Coder) {
+	codeMix(coder, &c.Arrived)
+	codeMix(coder, &c.Finished)
+	codeMix(coder, &c.Waited)
+}
+
+// A Report is what one copy saw during a window of time.
+type Report struct {
+	Window  time.Duration
+	Counts  Counts
+	Longest time.Duration // the longest wait
+	Samples []Sample      // their Site is left for the receiver to fill in
+}
+
+// Code implements codec.Value.
+func (r *Report) Code(c *codec.Coder) {
+	codec.Int(c, &r.Window)
+	r.Counts.Code(c)
+	codec.Int(c, &r.Longest)
+	codec.Values(c, &r.Samples)
+	c.Require(r.Window > 0 && len(r.Samples) <= 2*samplesPerKind)
+}
+
+// An Op is one group's part of a request.
+type Op struct {
+	Write  bool
+	Groups int // how many groups the whole request spans
+}
+
+func (op Op) mix() model.Mix {
+	share := 1 / float64(max(op.Groups, 1))
+	switch {
+	case !op.Write:
+		return model.Mix{Reads: share}
+	case op.Groups > 1:
+		return model.Mix{Shared: share}
+	}
+	return model.Mix{Writes: share}
+}
+
+// A Tally gathers one copy's next report on one site's requests.
+type Tally struct {
+	events  int // arrivals and finishes
+	counts  Counts
+	longest time.Duration
+	reads   reservoir
+	writes  reservoir
+	opened  clock.Instant // when it was last reported or found empty
+}
+
+// A reservoir is an even sample of the operations offered to it.
+type reservoir struct {
+	offered int
+	samples []Sample
+}
+
+// NewTally returns an empty tally.
+func NewTally(now clock.Instant) Tally { return Tally{opened: now} }
+
+// Arrive counts an operation that has just entered.
+func (t *Tally) Arrive(op Op) {
+	t.events++
+	t.counts.Arrived = t.counts.Arrived.Plus(1, op.mix())
+}
+
+// Finish counts an operation's wait. It returns a sample for the caller to Describe, or nil if
+// this operation is not sampled, as nearly all of a busy group's are not.
+func (t *Tally) Finish(op Op, wait time.Duration, random *rand.Rand) *Sample {
+	mix := op.mix()
+	t.events++
+	t.counts.Finished = t.counts.Finished.Plus(1, mix)
+	t.counts.Waited = t.counts.Waited.Plus(Millis(wait), mix)
+	t.longest = max(t.longest, wait)
+
+	r := &t.reads
+	if op.Write {
+		r = &t.writes
+	}
+	r.offered++
+	slot := len(r.samples)
+	if slot < samplesPerKind {
+		r.samples = append(r.samples, Sample{})
+	} else if slot = random.IntN(r.offered); slot >= samplesPerKind {
+		return nil
+	}
+	r.samples[slot] = Sample{Write: op.Write, Weight: mix.Sum()}
+	return &r.samples[slot]
+}
+
+// Describe gives the sample one of its operation's keys, and the bytes of a value.
+func (s *Sample) Describe(key string, bytes int) {
+	if len(key) > maxSampledKey {
+		key = strings.Clone(key[:maxSampledKey])
+	}
+	s.Key, s.Bytes = key, uint32(bytes)
+}
+
+// Close returns the report and empties the tally, if a report is due. Call it at a steady pace.
+func (t *Tally) Close(now clock.Instant) (Report, bool) {
+	if t.events == 0 {
+		t.opened = now
+		return Report{}, false
+	}
+	window := now.Sub(t.opened)
+	if window <= 0 || t.events < 2*busyCount && window < slowWindow {
+		return Report{}, false
+	}
+	report := Report{Window: window, Counts: t.counts, Longest: t.longest}
+	report.Samples = append(t.reads.weighed(), t.writes.weighed()...)
+	*t = Tally{opened: now}
+	return report, true
+}
+
+func (r *reservoir) weighed() []Sample {
+	for i := range r.samples {
+		r.samples[i].Weight *= float64(r.offered) / float64(len(r.samples))
+	}
+	return r.samples
+}
+
+// Millis returns d in the model's unit.
+func Millis(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }

@@ -1,0 +1,295 @@
+package observe
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+)
+
+const (
+	// MaxSamples is how many of a group's newest samples are kept. They place a boundary to about
+	// a thousandth of the traffic, and span under two seconds of a group that five sites keep busy.
+	MaxSamples = 1024
+
+	maxPending = 256              // reports; a sender has two or three pending
+	forgetting = 30 * time.Second // a group without reports for so long is idle, and keeps nothing
+
+	// RecentCount is about how many operations Rates are averaged over, within these bounds of time.
+	RecentCount                   = 400
+	shortestRecent, longestRecent = 0.3, 8 // seconds
+)
+
+// Traffic is what a leader knows of the demand on its group. The zero value knows nothing.
+type Traffic struct {
+	Rates   []SiteRates // recent, for the sites that have any
+	Samples []Sample    // oldest first
+
+	drift   drift
+	pending []pending
+	heard   clock.Instant // the last report
+	stepped clock.Instant
+	longest time.Duration
+	fresh   int // samples added since Fresh was reset
+	latest  int // and since the last step
+}
+
+// SiteRates is what happens in one site each second.
+type SiteRates struct {
+	Site plan.Site
+	Counts
+}
+
+// Code implements codec.Value.
+func (r *SiteRates) Code(c *codec.Coder) {
+	codec.String(c, &r.Site)
+	r.Counts.Code(c)
+}
+
+// A pending report is paid out evenly, over as long as it took to gather. Sites report out of step,
+// and a step that had two reports of one site and none of another would show a mix that never was.
+type pending struct {
+	site        plan.Site
+	counts      Counts
+	from, until clock.Instant
+}
+
+// Code implements codec.Value, for what is worth passing to another leader.
+func (t *Traffic) Code(c *codec.Coder) {
+	codec.Values(c, &t.Rates)
+	codec.Values(c, &t.Samples)
+	c.Require(len(t.Rates) <= model.MaxSites && len(t.Samples) <= MaxSamples)
+}
+
+// Add takes in a report from site. What it says of keys outside span, from before a split, is left out.
+func (t *Traffic) Add(now clock.Instant, site plan.Site, r Report, span keys.Span) {
+	if t.Idle() {
+		t.stepped = now
+	}
+	t.heard, t.longest = now, max(t.longest, r.Longest)
+	if len(t.pending) < maxPending {
+		counts := r.Counts.times(shareWithin(r.Samples, span))
+		t.pending = append(t.pending, pending{site, counts, now, now.Add(min(r.Window, 2*slowWindow))})
+	}
+	if excess := len(t.Samples) + len(r.Samples) - MaxSamples; excess > 0 {
+		t.Samples = slices.Delete(t.Samples, 0, min(len(t.Samples), excess+MaxSamples/16))
+	}
+	for _, sample := range r.Samples {
+		if span.Contains(sample.Key) {
+			sample.Site = site
+			t.Samples = append(t.Samples, sample)
+			t.fresh++
+			t.latest++
+		}
+	}
+}
+
+// Keep forgets all but the newest samples.
+func (t *Traffic) Keep(samples int) {
+	if excess := len(t.Samples) - samples; excess > 0 {
+		t.Samples = slices.Delete(t.Samples, 0, excess)
+	}
+}
+
+// Idle reports whether nothing has been heard for a long time.
+func (t *Traffic) Idle() bool { return t.heard == 0 }
+
+// Fresh returns how many samples have come since the last call of Seen.
+func (t *Traffic) Fresh() int { return t.fresh }
+
+// Seen resets Fresh.
+func (t *Traffic) Seen() { t.fresh = 0 }
+
+// TakeLongest returns the longest wait that has been reported since it was last called.
+func (t *Traffic) TakeLongest() time.Duration {
+	longest := t.longest
+	t.longest = 0
+	return longest
+}
+
+// Step returns what happened in each of the world's sites since the last step, and how long that was.
+func (t *Traffic) Step(now clock.Instant, world *model.World) ([]Counts, time.Duration) {
+	elapsed := now.Sub(t.stepped)
+	t.stepped = now
+	step := make([]Counts, len(world.Names))
+	for i := range t.pending {
+		p := &t.pending[i]
+		due := min(1, now.Sub(p.from).Seconds()/p.until.Sub(p.from).Seconds())
+		if site := world.Index(p.site); site >= 0 {
+			step[site] = step[site].Plus(due, p.counts)
+		}
+		p.counts, p.from = Counts{}.Plus(1-due, p.counts), now
+	}
+	t.pending = slices.DeleteFunc(t.pending, func(p pending) bool { return p.until <= now })
+
+	if now.Sub(t.heard) > forgetting {
+		*t = Traffic{}
+	} else if elapsed > 0 {
+		seconds := elapsed.Seconds()
+		fade, changed := turnover(Arrivals(t.Recent(world)), Arrivals(step), seconds)
+		if changed { // the boundaries of the new traffic would be lost among the samples of the old
+			t.Samples = slices.Delete(t.Samples, 0, max(len(t.Samples)-t.latest, 0))
+			t.fresh = len(t.Samples)
+		}
+		keep := math.Exp(-fade)
+		for site, counts := range step {
+			rates := t.ratesOf(world.Names[site])
+			rates.Counts = Counts{}.Plus(keep, rates.Counts).Plus((1-keep)/seconds, counts)
+		}
+		t.drift.note(now, Arrivals(t.Recent(world)))
+	}
+	t.latest = 0
+	return step, elapsed
+}
+
+// turnover returns by how many powers of e a step should fade the rates before it, and
+// whether the traffic has plainly changed.
+func turnover(rates, step model.Flows, seconds float64) (float64, bool) {
+	count := step.Total().Sum()
+	if count > 0 && step.Distance(rates) > 0.2+2/math.Sqrt(count) {
+		return max(2, seconds/shortestRecent), true
+	}
+	count = max(count, rates.Total().Sum()*seconds) // so that traffic which has stopped is forgotten too
+	return min(max(count/RecentCount, seconds/longestRecent), seconds/shortestRecent), false
+}
+
+func (t *Traffic) ratesOf(site plan.Site) *SiteRates {
+	i := slices.IndexFunc(t.Rates, func(r SiteRates) bool { return r.Site == site })
+	if i < 0 {
+		i, t.Rates = len(t.Rates), append(t.Rates, SiteRates{Site: site})
+	}
+	return &t.Rates[i]
+}
+
+// Recent returns what has lately happened each second, in each of the world's sites.
+func (t *Traffic) Recent(world *model.World) []Counts {
+	counts := make([]Counts, len(world.Names))
+	for _, rates := range t.Rates {
+		if site := world.Index(rates.Site); site >= 0 {
+			counts[site] = rates.Counts
+		}
+	}
+	return counts
+}
+
+// Within returns the part of the traffic that falls in span, as the samples divide it.
+func (t *Traffic) Within(span keys.Span) Traffic {
+	part := Traffic{heard: t.heard, stepped: t.stepped}
+	for _, rates := range t.Rates {
+		own := slices.DeleteFunc(slices.Clone(t.Samples), func(s Sample) bool { return s.Site != rates.Site })
+		part.Rates = append(part.Rates, SiteRates{rates.Site, rates.times(shareWithin(own, span))})
+	}
+	for _, sample := range t.Samples {
+		if span.Contains(sample.Key) {
+			part.Samples = append(part.Samples, sample)
+		}
+	}
+	part.fresh = len(part.Samples)
+	return part
+}
+
+// Absorb adds what an earlier leader, or a merged neighbour, knew.
+func (t *Traffic) Absorb(now clock.Instant, other Traffic) {
+	if len(other.Samples) == 0 {
+		return
+	}
+	if t.Idle() {
+		t.heard, t.stepped = now, now
+	}
+	for _, rates := range other.Rates {
+		own := t.ratesOf(rates.Site)
+		own.Counts = own.Plus(1, rates.Counts)
+	}
+	t.Samples = slices.Concat(other.Samples, t.Samples)
+	t.Samples = t.Samples[max(0, len(t.Samples)-MaxSamples):]
+	t.fresh += len(other.Samples)
+}
+
+// shareWithin returns the share of the sampled reads, and of the writes, that fall in span.
+func shareWithin(samples []Sample, span keys.Span) (reads, writes float64) {
+	var all, within model.Mix
+	for _, sample := range samples {
+		all = all.Plus(1, sample.Mix())
+		if span.Contains(sample.Key) {
+			within = within.Plus(1, sample.Mix())
+		}
+	}
+	reads, writes = 1, 1
+	if all.Reads > 0 {
+		reads = within.Reads / all.Reads
+	}
+	if all.Writes > 0 {
+		writes = within.Writes / all.Writes
+	}
+	return reads, writes
+}
+
+func (c Counts) times(reads, writes float64) Counts {
+	scale := func(m model.Mix) model.Mix {
+		return model.Mix{Reads: m.Reads * reads, Writes: m.Writes * writes, Shared: m.Shared * writes}
+	}
+	return Counts{scale(c.Arrived), scale(c.Finished), scale(c.Waited)}
+}
+
+// Mix returns the operations that the sample stands for.
+func (s Sample) Mix() model.Mix {
+	if s.Write {
+		return model.Mix{Writes: s.Weight}
+	}
+	return model.Mix{Reads: s.Weight}
+}
+
+// Arrivals returns the demand among counts.
+func Arrivals(counts []Counts) model.Flows {
+	flows := make(model.Flows, len(counts))
+	for site, c := range counts {
+		flows[site] = c.Arrived
+	}
+	return flows
+}
+
+// Sum adds up the sites.
+func Sum(counts []Counts) Counts {
+	var sum Counts
+	for _, c := range counts {
+		sum = sum.Plus(1, c)
+	}
+	return sum
+}
+
+// MeanWait returns the mean wait of the operations that finished, or zero if none did.
+func (c Counts) MeanWait() float64 {
+	if c.Finished.Sum() == 0 {
+		return 0
+	}
+	return c.Waited.Sum() / c.Finished.Sum()
+}
+
+// Heat estimates how often reads meet writes, from the keys that were sampled as both. It does not
+// depend on the plan, as measured holds would: under owner no read is ever held.
+func Heat(samples []Sample) model.Heat {
+	written := make(map[string]float64)
+	var total model.Mix
+	for _, sample := range samples {
+		total = total.Plus(1, sample.Mix())
+		if sample.Write {
+			written[sample.Key] += sample.Weight
+		}
+	}
+	var reads, meetings float64
+	for _, sample := range samples {
+		if writes := written[sample.Key]; !sample.Write && writes > 0 {
+			reads += sample.Weight
+			meetings += sample.Weight * writes
+		}
+	}
+	if reads == 0 {
+		return model.Heat{}
+	}
+	return model.Heat{Reads: reads / total.Reads, Writes: meetings / reads / total.Writes}
+}

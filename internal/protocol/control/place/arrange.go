@@ -1,0 +1,360 @@
+package place
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+)
+
+// fewestCopies is how many copies a group has, if there are that many nodes.
+const fewestCopies = 3
+
+// Condition is what a leader knows of a node, as the holder of a copy of its group.
+type Condition uint8
+
+// The conditions, best first.
+const (
+	Ready  Condition = iota // it answers, and its copy keeps up
+	Behind                  // its copy lags, or it has none yet
+	Down                    // it does not answer
+	Lost                    // it has been down so long that its copies are to be rebuilt
+)
+
+// A Group is what placement needs to know of one.
+type Group struct {
+	ID        plan.GroupID
+	Policy    policy.Policy
+	Plan      *plan.Plan
+	Leader    plan.NodeID // the node that leads it now
+	Moves     Moves
+	Stalled   bool // it has been waiting for its goal's voters for some time
+	Condition func(plan.NodeID) Condition
+}
+
+// Bounds returns what the group has to choose from. Swamped sites answer, but cannot keep up.
+func (m *Map) Bounds(g *Group, swamped model.Sites) model.Bounds {
+	b := model.Bounds{Sites: m.Permitted(g.Policy), Voters: 3}
+	for _, protocol := range plan.Protocols {
+		if g.Policy.Allows(protocol) {
+			b.Protocols = append(b.Protocols, protocol)
+		}
+	}
+	for _, node := range g.Plan.Copies {
+		site, condition := m.SitesOf(plan.Nodes{node})&b.Sites, g.Condition(node)
+		if node != g.Leader && (condition >= Down || site&swamped != 0) {
+			continue
+		}
+		b.Live |= site
+		if _, reads := g.Plan.Reader(node); reads || condition == Ready {
+			b.Available |= site
+		}
+	}
+	b.Leaders = b.Available
+	if site := slices.Index(m.Sites, g.Policy.PinLeader); site >= 0 && b.Available.Has(site) {
+		b.Leaders = model.Only(site)
+	}
+	switch g.Policy.Survive {
+	case policy.SurviveTwoSites:
+		b.Voters = 5
+	case policy.SurviveNode:
+		if m.shortestRow(b.Sites) > 1 {
+			b.Voters = 1
+		}
+	}
+	return b
+}
+
+func (m *Map) shortestRow(sites model.Sites) int {
+	shortest := len(m.seats)
+	for site := range sites.All() {
+		shortest = min(shortest, len(m.rows[site]))
+	}
+	return shortest
+}
+
+// Choice returns a layout in terms of sites. If its leader has no site, the Leader is -1.
+func (m *Map) Choice(l plan.Layout) model.Choice {
+	c := model.Choice{Protocol: l.Protocol, Leader: m.Site(l.Leader)}
+	if l.Protocol == plan.Subset {
+		c.Readers = m.SitesOf(l.Readers)
+	}
+	return c
+}
+
+// An arrangement is one group's layout in the making.
+type arrangement struct {
+	*Map
+	group   *Group
+	choice  model.Choice
+	sites   model.Sites
+	serving [][]plan.NodeID // for each site, the copies that may take roles, best first
+	layout  plan.Layout
+}
+
+// Arrange returns the layout that carries out a choice, whose leader must be in a permitted site.
+//
+// A copy moves in two stages. The newcomer first joins as a standby, and takes over the roles of
+// the old copy only once it has caught up. So no site is without its reader meanwhile, and no
+// switch waits for a snapshot. Given its own result as the goal, Arrange returns that again.
+func (m *Map) Arrange(g *Group, c model.Choice, world *model.World, swamped model.Sites) plan.Layout {
+	a := arrangement{Map: m, group: g, choice: c, sites: m.Permitted(g.Policy)}
+	a.layout.Protocol = c.Protocol
+	a.serving = make([][]plan.NodeID, len(m.Sites))
+	wanted := a.wanted()
+	for site := range a.sites.All() {
+		a.staff(site, wanted[site])
+	}
+	a.layout.Copies = plan.NewNodes(a.layout.Copies...)
+	a.layout.Leader = a.leader()
+	if a.fewVote() && (a.sites.Len() > 2 || a.local()) {
+		a.layout.Voters = a.nearestVoters(world, swamped)
+	} else {
+		a.layout.Voters = a.allVoters()
+	}
+	a.layout.Readers = a.readers(swamped)
+	return a.layout
+}
+
+func (a *arrangement) fewVote() bool {
+	return a.choice.Protocol == plan.Owner || a.choice.Protocol == plan.Subset
+}
+
+// local reports whether the leader's backups may be in its own site.
+func (a *arrangement) local() bool {
+	return a.fewVote() && a.group.Policy.Survive == policy.SurviveNode
+}
+
+// votesPerSite is how many copies vote in each site, when all sites do. Two sites get equal votes,
+// so that neither alone can acknowledge a write.
+func (a *arrangement) votesPerSite() int {
+	switch a.sites.Len() {
+	case 1:
+		return fewestCopies
+	case 2:
+		return min(2, a.shortestRow(a.sites))
+	}
+	return 1
+}
+
+// wanted returns how many copies each site should hold.
+func (a *arrangement) wanted() []int {
+	wanted, total := make([]int, len(a.Sites)), 0
+	for site := range a.sites.All() {
+		wanted[site] = a.votesPerSite()
+		if a.local() && site == a.choice.Leader {
+			wanted[site] = fewestCopies
+		}
+		wanted[site] = min(wanted[site], len(a.rows[site]))
+		total += wanted[site]
+	}
+	if pilot := a.Pilot(a.sites); total < fewestCopies {
+		wanted[pilot] = min(wanted[pilot]+fewestCopies-total, len(a.rows[pilot]))
+	}
+	return wanted
+}
+
+// staff chooses a site's copies, and which of them serve.
+func (a *arrangement) staff(site, wanted int) {
+	var staying, leaving []plan.NodeID
+	for _, node := range a.held(site) {
+		if !a.Active(node) || a.group.Condition(node) == Lost || a.group.Moves.leaves(node) {
+			leaving = append(leaving, node)
+		} else {
+			staying = append(staying, node)
+		}
+	}
+	staying = staying[:min(len(staying), wanted)]
+	for len(staying) < wanted {
+		if node := a.recruit(site, slices.Concat(staying, leaving)); node != 0 {
+			staying = append(staying, node)
+		} else if i := slices.IndexFunc(leaving, a.member); i >= 0 { // it has nowhere to go
+			staying = append(staying, leaving[i])
+			leaving = slices.Delete(leaving, i, i+1)
+		} else {
+			break
+		}
+	}
+
+	serving := slices.Clone(staying)
+	for i, node := range serving {
+		if len(leaving) == 0 || a.established(node) {
+			continue
+		}
+		if old := leaving[0]; a.group.Condition(old) < Down || a.group.Plan.Voters.Has(old) {
+			serving[i], leaving = old, leaving[1:]
+		}
+	}
+	slices.SortStableFunc(serving, a.byMerit)
+	a.serving[site] = serving
+	a.layout.Copies = slices.Concat(a.layout.Copies, staying, serving)
+}
+
+// established reports whether a copy can take on roles without delay.
+func (a *arrangement) established(node plan.NodeID) bool {
+	condition := a.group.Condition(node)
+	return condition == Ready || condition == Behind && a.group.Plan.Voters.Has(node)
+}
+
+// held returns the site's nodes that have or are getting a copy, best first.
+func (a *arrangement) held(site int) []plan.NodeID {
+	nodes := slices.Clone(a.group.Plan.Goal.Copies)
+	for _, move := range a.group.Moves {
+		nodes = nodes.With(move.To)
+	}
+	nodes = slices.DeleteFunc(nodes, func(node plan.NodeID) bool { return a.Site(node) != site })
+	slices.SortStableFunc(nodes, a.byMerit)
+	return nodes
+}
+
+// byMerit puts first the copies that answer, and among them those that already have roles.
+func (a *arrangement) byMerit(x, y plan.NodeID) int {
+	goal := &a.group.Plan.Goal
+	demerit := func(node plan.NodeID) int {
+		switch condition := a.group.Condition(node); {
+		case condition >= Down && !goal.Voters.Has(node):
+			return 6
+		case condition >= Down:
+			return 5
+		case node == goal.Leader:
+			return 0
+		case goal.Readers.Has(node):
+			return 1
+		case goal.Voters.Has(node):
+			return 2
+		default:
+			return 3 + int(condition)
+		}
+	}
+	return cmp.Compare(demerit(x), demerit(y))
+}
+
+// recruit returns the node nearest to the group's place in a site's row that may take a copy, or zero.
+// The group's number picks the side, so that a lost node's copies go to both its neighbours.
+func (a *arrangement) recruit(site int, taken []plan.NodeID) plan.NodeID {
+	row := a.rows[site]
+	place := a.opposite(a.marker(a.group.Plan.Goal.Copies), site, a.group.ID)
+	side := 1 - 2*int(scatter(uint64(a.group.ID))>>40&1)
+	for distance := range len(row)/2 + 1 {
+		for _, rank := range []int{place + side*distance, place - side*distance} {
+			node := row[(rank+len(row))%len(row)]
+			if !slices.Contains(taken, node) && a.group.Condition(node) < Down {
+				return node
+			}
+		}
+	}
+	return 0
+}
+
+func (a *arrangement) leader() plan.NodeID {
+	serving := a.serving[a.choice.Leader]
+	for _, node := range []plan.NodeID{a.group.Plan.Goal.Leader, a.group.Leader} {
+		if slices.Contains(serving, node) && a.group.Condition(node) < Down {
+			return node
+		}
+	}
+	if len(serving) > 0 && a.group.Condition(serving[0]) < Down {
+		return serving[0]
+	}
+	a.layout.Copies = a.layout.Copies.With(a.group.Leader) // nobody there can take over yet
+	return a.group.Leader
+}
+
+// voting returns up to n of a site's copies, the leader first if it is there.
+func (a *arrangement) voting(site, n int) []plan.NodeID {
+	nodes := plan.Nodes(a.serving[site]).Without(a.layout.Leader)
+	if a.Site(a.layout.Leader) == site {
+		nodes = slices.Insert(nodes, 0, a.layout.Leader)
+	}
+	return nodes[:min(n, len(nodes))]
+}
+
+func (a *arrangement) allVoters() plan.Nodes {
+	voters := []plan.NodeID{a.layout.Leader}
+	var absent []plan.NodeID
+	for site := range a.sites.All() {
+		for _, node := range a.voting(site, a.votesPerSite()) {
+			if a.holdsUp(node) && a.sites.Len() > 2 {
+				absent = append(absent, node)
+			} else {
+				voters = append(voters, node)
+			}
+		}
+	}
+	set := plan.NewNodes(voters...)
+	for ; len(set) < a.fewestVoters() && len(absent) > 0; absent = absent[1:] {
+		set = set.With(absent[0])
+	}
+	return set
+}
+
+// holdsUp reports whether making a copy a voter would keep the other changes of voters waiting.
+// One that is behind gets a little time, and is then left out until it is ready.
+func (a *arrangement) holdsUp(node plan.NodeID) bool {
+	p, condition := a.group.Plan, a.group.Condition(node)
+	if p.Voters.Has(node) || condition == Ready {
+		return false
+	}
+	leftOut := p.Goal.Protocol == a.choice.Protocol && p.Goal.Copies.Has(node) && !p.Goal.Voters.Has(node)
+	return condition >= Down || a.group.Stalled || leftOut
+}
+
+func (a *arrangement) fewestVoters() int {
+	if a.group.Policy.Survive == policy.SurviveTwoSites {
+		return 5
+	}
+	return 3
+}
+
+// nearestVoters returns the leader and its nearest healthy backups, which are in different sites
+// unless the policy allows otherwise.
+func (a *arrangement) nearestVoters(world *model.World, swamped model.Sites) plan.Nodes {
+	const unfit, down = 1e6, 1e7 // further than any round trip
+	goal, leader := &a.group.Plan.Goal, a.layout.Leader
+	home := a.Site(leader)
+	distance := func(node plan.NodeID) float64 {
+		site := a.Site(node)
+		rtt := world.RTT[home][site]
+		if goal.Voters.Has(node) && a.Site(goal.Leader) == home {
+			rtt = 0.95*rtt - 1 // of two that are about as near, the one that votes already
+		}
+		switch {
+		case a.group.Condition(node) >= Down:
+			return down + rtt
+		case !a.established(node) || site != home && swamped.Has(site):
+			return unfit + rtt
+		}
+		return rtt
+	}
+	var backups []plan.NodeID
+	for site := range a.sites.All() {
+		if site != home {
+			backups = append(backups, a.voting(site, 1)...)
+		} else if a.local() {
+			backups = append(backups, a.voting(site, fewestCopies)[1:]...)
+		}
+	}
+	slices.SortStableFunc(backups, func(x, y plan.NodeID) int { return cmp.Compare(distance(x), distance(y)) })
+	return plan.NewNodes(append(backups[:min(len(backups), a.fewestVoters()-1)], leader)...)
+}
+
+// readers keeps a site that is down, since the leader drops and takes back such a reader by itself.
+// It leaves out a swamped one, which would come and go each time that it caught up.
+func (a *arrangement) readers(swamped model.Sites) plan.Nodes {
+	readers := []plan.NodeID{a.layout.Leader}
+	switch a.choice.Protocol {
+	case plan.Quorum:
+		return nil
+	case plan.Rowaa:
+		for site := range (a.sites &^ swamped).All() {
+			readers = append(readers, a.voting(site, a.votesPerSite())...)
+		}
+	case plan.Subset:
+		for site := range (a.sites & a.choice.Readers).All() {
+			readers = append(readers, a.voting(site, 1)...)
+		}
+	}
+	return plan.NewNodes(readers...)
+}

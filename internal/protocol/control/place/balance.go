@@ -1,0 +1,202 @@
+package place
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// A Load is what some copies ask of their node.
+type Load struct {
+	Copies  float64 // a leader counts as more than one
+	Leaders float64
+	Work    float64 // each second, in units of a local read
+}
+
+// Idle reports whether the copies have so little work that only their number matters.
+func (l Load) Idle() bool { return l.Work < idleWork*l.Copies }
+
+// Plus returns l and some multiple of other.
+func (l Load) Plus(times float64, other Load) Load {
+	return Load{l.Copies + times*other.Copies, l.Leaders + times*other.Leaders, l.Work + times*other.Work}
+}
+
+// Code implements codec.Value.
+func (l *Load) Code(c *codec.Coder) {
+	codec.Float(c, &l.Copies)
+	codec.Float(c, &l.Leaders)
+	codec.Float(c, &l.Work)
+}
+
+// A Holding is a copy that its node could give up.
+type Holding struct {
+	Group   plan.GroupID
+	Copies  plan.Nodes // all the group's
+	Bytes   int64
+	Load    Load
+	Leading Load // the part of Load that passes with the leadership; zero unless this copy leads
+	Recent  bool // it has only just been moved here
+}
+
+// A Giver is a node that may have too much.
+type Giver struct {
+	Node     plan.NodeID
+	Load     Load
+	Holdings func() []Holding // called only if there is something to even out
+	Budget   int64            // the bytes that it may yet give away
+	Busy     bool             // it has no time to spare for what can wait
+	Giving   bool             // it has begun to even out its neighbourhood
+}
+
+// A Neighbour is a node that could take copies.
+type Neighbour struct {
+	Node plan.NodeID
+	Load Load
+}
+
+// A Gift is a copy that a node should give to a neighbour, or only its leadership, if the
+// neighbour has a copy too.
+type Gift struct {
+	Group   plan.GroupID
+	To      plan.NodeID
+	Load    Load
+	Bytes   int64 // at least leastMove
+	ForWork bool  // it evens out work, which differs from site to site, and not the number of copies
+}
+
+const (
+	// Two nodes are even if their loads differ by no more than this share of the mean. It takes a
+	// wider gap to start evening them out, since every move is a snapshot, and loads wander.
+	even, uneven = 0.18, 0.4
+
+	// With so many copies, chance no longer makes a node look uneven.
+	fineGrained = 32
+	// A node with this many times the mean passes on even the copies that it has just been given.
+	overrun = 1.75
+
+	idleWork = 25 // for each copy; less is not worth telling apart from none
+	// No gap in work is worth a move unless it is this wide, and wider for each MiB to be moved.
+	leastGap, gapPerMiB = 200, 25
+	// Nor is one that it would take more than so many moves to close. They would be more work than it is.
+	mostMoves = 64
+
+	// MoveBudget is the bytes that a node gives away at once, if they are more than one copy.
+	MoveBudget = 320 << 20
+	leastMove  = MoveBudget / 128
+)
+
+// Shed returns what a node should give away to even out its site. Only the giver decides, and it
+// gives no more than its own excess, so nodes that act on the same old figures do not overshoot.
+//
+// Work is evened out with the busiest copies. Then their number is, with the idlest, since that is
+// what fills disks and tonight's work will be elsewhere. Neither is made up for with the other.
+func (m *Map) Shed(giver Giver, neighbours []Neighbour) []Gift {
+	s := &shedding{Map: m, Giver: giver, neighbours: slices.Clone(neighbours), mean: giver.Load}
+	for _, n := range neighbours {
+		s.mean = s.mean.Plus(1, n.Load)
+	}
+	if len(neighbours) == 0 || s.mean.Copies <= 0 {
+		return nil
+	}
+	s.mean = Load{}.Plus(1/float64(len(neighbours)+1), s.mean)
+	s.evenWork()
+	for i := range s.gifts {
+		s.gifts[i].ForWork = true
+	}
+	s.evenCopies()
+	return s.gifts
+}
+
+// A shedding is a giver and its neighbours, as they will be once the gifts so far are made.
+type shedding struct {
+	*Map
+	Giver
+	neighbours []Neighbour
+	mean       Load
+	left       []Holding // nil until wanted
+	gifts      []Gift
+}
+
+func (s *shedding) evenWork() {
+	work := func(l Load) float64 { return l.Work }
+	typical := s.Load.Work / max(s.Load.Copies, 1)
+	s.even(work, leastGap, -1, func(g Gift, to Load) bool {
+		gap := s.Load.Work - to.Work
+		return g.Load.Work > max(typical/2, gap/mostMoves) && gap > gapPerMiB*float64(g.Bytes>>20)
+	})
+}
+
+func (s *shedding) evenCopies() {
+	copies := func(l Load) float64 { return l.Copies }
+	least := 0.0
+	if s.Busy {
+		least = (overrun - 1) * s.mean.Copies
+	}
+	// The receiver must not be left with a reason to give work back.
+	light := func(g Gift, to Load) bool {
+		gap := to.Work - s.Load.Work + 2*g.Load.Work
+		return g.Load.Work < idleWork || gap < max(leastGap, s.tolerance()*s.mean.Work)
+	}
+	// Of the copies that would do, the first to go are those that leave the leaders even too.
+	spare := func(to Load) bool { return s.Load.Leaders > s.mean.Leaders+0.5 && s.Load.Leaders > to.Leaders+1 }
+	s.even(copies, least, +1, func(g Gift, to Load) bool { return light(g, to) && g.Load.Leaders > 0 && spare(to) })
+	s.even(copies, least, +1, func(g Gift, to Load) bool { return light(g, to) && g.Load.Leaders == 0 })
+	s.even(copies, least, +1, light)
+}
+
+func (s *shedding) steady() bool { return s.Load.Idle() || s.Load.Copies >= fineGrained }
+
+func (s *shedding) tolerance() float64 {
+	if s.steady() || s.Giving {
+		return even
+	}
+	return uneven
+}
+
+// even makes the gifts that narrow the gaps in one measure, taking the holdings in rising (+1) or
+// falling (-1) order of work.
+func (s *shedding) even(measure func(Load) float64, least float64, order int, helps func(Gift, Load) bool) {
+	poorer := func(a, b Neighbour) int { return cmp.Compare(measure(a.Load), measure(b.Load)) }
+	mean, widest := measure(s.mean), measure(s.Load)-measure(slices.MinFunc(s.neighbours, poorer).Load)
+	if least = max(least, s.tolerance()*mean); widest <= least {
+		return
+	}
+	// A node that is not above its neighbours' mean still owes its share to one far below it.
+	keep := min(mean, measure(s.Load)-widest/float64(len(s.neighbours)+1))
+	if s.left == nil {
+		s.left = s.Holdings()
+	}
+	slices.SortStableFunc(s.left, func(a, b Holding) int { return order * cmp.Compare(a.Load.Work, b.Load.Work) })
+	s.left = slices.DeleteFunc(s.left, func(h Holding) bool {
+		own := measure(s.Load)
+		if s.Budget < leastMove || h.Recent && !s.steady() && own < overrun*mean {
+			return false
+		}
+		slices.SortStableFunc(s.neighbours, poorer)
+		for i, n := range s.neighbours {
+			gap := own - measure(n.Load)
+			if gap <= least {
+				break
+			}
+			gift, ok := s.gift(s.Node, h, n.Node)
+			weight, affordable := measure(gift.Load), gift.Bytes <= s.Budget || s.Budget == MoveBudget
+			if ok && weight <= 0.7*gap && weight <= 2*(own-keep) && affordable && helps(gift, n.Load) {
+				s.gifts, s.Budget = append(s.gifts, gift), s.Budget-gift.Bytes
+				s.Load, s.neighbours[i].Load = s.Load.Plus(-1, gift.Load), n.Load.Plus(1, gift.Load)
+				return true
+			}
+		}
+		return false
+	})
+}
+
+func (m *Map) gift(self plan.NodeID, h Holding, to plan.NodeID) (Gift, bool) {
+	if h.Copies.Has(to) {
+		return Gift{Group: h.Group, To: to, Load: h.Leading, Bytes: leastMove}, h.Leading.Copies > 0
+	}
+	marker := m.marker(h.Copies)
+	gift := Gift{Group: h.Group, To: to, Load: h.Load, Bytes: max(h.Bytes, leastMove)}
+	return gift, marker == self || m.near(marker, to, h.Group) || !m.near(marker, self, h.Group)
+}

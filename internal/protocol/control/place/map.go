@@ -1,0 +1,166 @@
+// Package place chooses nodes: which hold a group's copies, which of those lead, vote and read, and
+// which copies a node should give up to its neighbours.
+//
+// The nodes of each site stand in a row, and a group keeps to about the same place along every row.
+// A node therefore shares groups with a few nodes of each site, however long the rows are.
+package place
+
+import (
+	"math"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+)
+
+// reach is how many nodes along its row a copy may be from the group's place.
+const reach = 2
+
+// A Map is a roster, arranged for placement. It is never modified once made.
+type Map struct {
+	Sites []plan.Site // in order; a site's number is its index
+	rows  [][]plan.NodeID
+	seats map[plan.NodeID]seat
+}
+
+type seat struct {
+	site     int
+	rank     int // in the site's row; -1 unless the node is active
+	standing roster.Standing
+}
+
+// NewMap arranges a roster.
+func NewMap(r *roster.Roster) *Map {
+	sites := r.Sites()
+	m := &Map{Sites: sites[:min(len(sites), model.MaxSites)], seats: make(map[plan.NodeID]seat)}
+	for _, member := range r.Members {
+		m.seats[member.ID] = seat{site: slices.Index(m.Sites, member.Site), rank: -1, standing: member.Standing}
+	}
+	m.rows = make([][]plan.NodeID, len(m.Sites))
+	for site, name := range m.Sites {
+		for _, member := range r.Row(name) {
+			if member.Standing == roster.Active {
+				m.seats[member.ID] = seat{site: site, rank: len(m.rows[site]), standing: member.Standing}
+				m.rows[site] = append(m.rows[site], member.ID)
+			}
+		}
+	}
+	return m
+}
+
+// scatter spreads numbers that are close over all 64 bits.
+func scatter(x uint64) uint64 {
+	x *= 0x9e3779b97f4a7c15
+	return (x ^ x>>29) * 0x9e3779b97f4a7c15
+}
+
+// Knows reports whether the roster has heard of a node.
+func (m *Map) Knows(node plan.NodeID) bool {
+	_, known := m.seats[node]
+	return known
+}
+
+// Site returns the number of a node's site, or -1.
+func (m *Map) Site(node plan.NodeID) int {
+	if s, known := m.seats[node]; known {
+		return s.site
+	}
+	return -1
+}
+
+// SitesOf returns the sites of some nodes.
+func (m *Map) SitesOf(nodes plan.Nodes) model.Sites {
+	var sites model.Sites
+	for _, node := range nodes {
+		if site := m.Site(node); site >= 0 {
+			sites |= model.Only(site)
+		}
+	}
+	return sites
+}
+
+// Active reports whether a node may be given copies.
+func (m *Map) Active(node plan.NodeID) bool {
+	s, known := m.seats[node]
+	return known && s.rank >= 0
+}
+
+// member reports whether a node is active or draining.
+func (m *Map) member(node plan.NodeID) bool {
+	s, known := m.seats[node]
+	return known && s.standing != roster.Removed
+}
+
+// Row returns the active nodes of a site.
+func (m *Map) Row(site int) []plan.NodeID { return m.rows[site] }
+
+// Permitted returns the sites that can hold copies under a policy.
+func (m *Map) Permitted(p policy.Policy) model.Sites {
+	var sites model.Sites
+	for site, name := range m.Sites {
+		if len(m.rows[site]) > 0 && p.Permits(name) {
+			sites |= model.Only(site)
+		}
+	}
+	return sites
+}
+
+// Pilot returns the site with the longest row. A group's copy there marks its place in all the rows.
+func (m *Map) Pilot(among model.Sites) int {
+	pilot := -1
+	for site := range among.All() {
+		if pilot < 0 || len(m.rows[site]) > len(m.rows[pilot]) {
+			pilot = site
+		}
+	}
+	return pilot
+}
+
+// Neighbours returns the nodes of its own site with which a node compares its load: at most eight,
+// near and far, so that load spreads along a long row in a few steps. The relation is mutual.
+func (m *Map) Neighbours(node plan.NodeID) plan.Nodes {
+	if !m.Active(node) {
+		return nil
+	}
+	s := m.seats[node]
+	row := m.rows[s.site]
+	var neighbours plan.Nodes
+	for _, power := range []float64{0, 0.35, 0.55, 0.75} {
+		step := int(math.Round(math.Pow(float64(len(row)), power)))
+		neighbours = append(neighbours, row[(s.rank+step)%len(row)], row[(s.rank+2*len(row)-step)%len(row)])
+	}
+	return plan.NewNodes(neighbours...).Without(node)
+}
+
+// marker returns the copy that marks a group's place, or zero if no copy is on an active node.
+func (m *Map) marker(copies plan.Nodes) plan.NodeID {
+	active := slices.DeleteFunc(slices.Clone(copies), func(node plan.NodeID) bool { return !m.Active(node) })
+	pilot := m.Pilot(m.SitesOf(active))
+	for _, node := range active {
+		if m.Site(node) == pilot {
+			return node
+		}
+	}
+	return 0
+}
+
+// opposite returns the rank in a site's row that is level with marker. Where it faces several,
+// the groups divide evenly among them.
+func (m *Map) opposite(marker plan.NodeID, site int, group plan.GroupID) int {
+	along := float64(scatter(uint64(group))>>44) / (1 << 20)
+	if marker != 0 {
+		s := m.seats[marker]
+		along = (float64(s.rank) + along) / float64(len(m.rows[s.site]))
+	}
+	return int(along * float64(len(m.rows[site])))
+}
+
+// near reports whether an active node is within reach of the place that marker marks.
+func (m *Map) near(marker, node plan.NodeID, group plan.GroupID) bool {
+	s := m.seats[node]
+	apart := s.rank - m.opposite(marker, s.site, group)
+	apart = max(apart, -apart)
+	return min(apart, len(m.rows[s.site])-apart) <= reach
+}

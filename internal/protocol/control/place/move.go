@@ -1,0 +1,84 @@
+package place
+
+import (
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// A Move takes a copy from one node to another of the same site.
+type Move struct{ From, To plan.NodeID }
+
+// Code implements codec.Value.
+func (m *Move) Code(c *codec.Coder) {
+	codec.Uint(c, &m.From)
+	codec.Uint(c, &m.To)
+}
+
+// Moves is those under way in one group.
+type Moves []Move
+
+func (moves Moves) leaves(node plan.NodeID) bool {
+	return slices.ContainsFunc(moves, func(m Move) bool { return m.From == node })
+}
+
+// Start returns the group's moves with one more, unless its site has one already.
+//
+// When the copy that marks the group's place moves, the others follow if they would be left out of
+// reach. If together is set they follow anyway, and by as many places if they can: what evens out one
+// row then evens out all, and nodes that share all their groups send fewer, fuller packets.
+func (m *Map) Start(g *Group, move Move, together bool) Moves {
+	copies, moves := g.Plan.Goal.Copies, slices.Clone(g.Moves)
+	valid := copies.Has(move.From) && m.Site(move.From) == m.Site(move.To)
+	if !valid || !m.add(&moves, g, move) || move.From != m.marker(copies) {
+		return moves
+	}
+	pilot, places := m.Site(move.To), m.seats[move.To].rank-m.seats[move.From].rank
+	for _, node := range copies {
+		if site := m.Site(node); site != pilot && m.Active(node) {
+			to, row := node, m.rows[site]
+			if together && len(row) == len(m.rows[pilot]) {
+				to = row[(m.seats[node].rank+places+len(row))%len(row)]
+			}
+			if !m.near(move.To, to, g.ID) {
+				to = row[m.opposite(move.To, site, g.ID)]
+			}
+			m.follow(&moves, g, Move{From: node, To: to})
+		}
+	}
+	return moves
+}
+
+// Gather returns the moves that bring back the copies that are out of reach, as the rows grow.
+func (m *Map) Gather(g *Group) (moves Moves) {
+	copies := g.Plan.Goal.Copies
+	marker := m.marker(copies)
+	if marker == 0 || m.SitesOf(copies).Len() < len(copies) {
+		return nil // several in one site cannot all be in one place
+	}
+	for _, node := range copies {
+		if site := m.Site(node); m.Active(node) && !m.near(marker, node, g.ID) {
+			m.follow(&moves, g, Move{From: node, To: m.rows[site][m.opposite(marker, site, g.ID)]})
+		}
+	}
+	return moves
+}
+
+// follow adds a move that nobody has asked for, unless its site has enough to catch up on.
+func (m *Map) follow(moves *Moves, g *Group, move Move) {
+	if g.Condition(move.From) != Behind {
+		m.add(moves, g, move)
+	}
+}
+
+// add reports whether a move could be added.
+func (m *Map) add(moves *Moves, g *Group, move Move) bool {
+	site := m.Site(move.From)
+	busy := slices.ContainsFunc(*moves, func(other Move) bool { return m.Site(other.From) == site })
+	if busy || g.Plan.Goal.Copies.Has(move.To) || !m.Active(move.To) || g.Condition(move.To) >= Down {
+		return false
+	}
+	*moves = append(*moves, move)
+	return true
+}

@@ -1,0 +1,324 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/lab/topology"
+)
+
+// A sketch is a cluster with real controllers and nothing else. A group is one shared record that
+// takes a step of plan.Next now and then, and a request waits what the distances say.
+type sketch struct {
+	t        testing.TB
+	topology *topology.Topology
+	clock    clock.Clock
+	random   *rand.Rand
+	roster   *roster.Roster
+	nodes    []*sketchNode  // by ID, from 1
+	groups   []*sketchGroup // in key order
+	mail     []letter
+	sent     map[string]int // by type of message
+	snapshot int            // how many copies have been added
+}
+
+const (
+	sketchTick     = 25 * time.Millisecond
+	sketchStep     = 150 * time.Millisecond // for an entry to be stable
+	sketchSnapshot = 700 * time.Millisecond
+)
+
+type letter struct {
+	due      clock.Instant
+	from, to plan.NodeID
+	packet   []byte
+}
+
+type sketchNode struct {
+	*sketch
+	*Controller
+	id      plan.NodeID
+	site    int
+	lagging bool
+	died    clock.Instant
+	watched map[plan.NodeID]clock.Instant
+}
+
+type sketchGroup struct {
+	id        plan.GroupID
+	span      keys.Span
+	plan      *plan.Plan
+	leader    plan.NodeID
+	cuts      []string
+	added     map[plan.NodeID]clock.Instant
+	applied   uint64
+	unwritten time.Duration
+	bytes     int64
+	next      clock.Instant // when it may take another step
+	stalled   clock.Instant // until when its writes are held
+}
+
+func newSketch(t testing.TB, top *topology.Topology, nodesPerSite int, policies ...policy.Policy) *sketch {
+	s := &sketch{t: t, topology: top, random: rand.New(rand.NewPCG(1, 2)), roster: &roster.Roster{}}
+	s.sent = make(map[string]int)
+	s.clock.Advance(1, time.Unix(1e9, 0))
+	s.setPolicies(policies...)
+	for site := range top.Sites {
+		for range nodesPerSite {
+			s.addNode(site)
+		}
+	}
+	one := plan.Nodes{1}
+	first := &plan.Plan{Epoch: 1, Copies: one, Voters: one}
+	first.Goal = plan.Layout{Protocol: plan.Rowaa, Leader: 1, Copies: one, Voters: one, Readers: one}
+	s.addGroup(&sketchGroup{id: plan.FirstGroup, span: keys.Users, plan: first, leader: 1})
+	s.run(5*time.Second, nil)
+	return s
+}
+
+func (s *sketch) edit(change func(*roster.Roster)) {
+	next := *s.roster
+	next.Members = slices.Clone(next.Members)
+	change(&next)
+	s.roster = &next
+	for _, n := range s.nodes {
+		n.SetRoster(s.roster)
+	}
+}
+
+func (s *sketch) setPolicies(policies ...policy.Policy) {
+	s.edit(func(r *roster.Roster) {
+		for _, p := range policies {
+			r.Policies = r.Policies.With(p)
+		}
+	})
+}
+
+func (s *sketch) addNode(site int) plan.NodeID {
+	id, name := plan.NodeID(len(s.nodes)+1), s.topology.Sites[site]
+	s.edit(func(r *roster.Roster) {
+		r.Members = append(r.Members, roster.Member{ID: id, Name: fmt.Sprint(name, "-", id), Site: plan.Site(name)})
+	})
+	n := &sketchNode{sketch: s, id: id, site: site, watched: make(map[plan.NodeID]clock.Instant)}
+	n.Controller = New(Config{Self: id, Roster: s.roster, Clock: &s.clock, Rand: s.random, Peers: n, Env: n})
+	s.nodes = append(s.nodes, n)
+	return id
+}
+
+func (s *sketch) node(id plan.NodeID) *sketchNode { return s.nodes[id-1] }
+
+func (s *sketch) addGroup(g *sketchGroup) {
+	g.added = make(map[plan.NodeID]clock.Instant)
+	s.groups = append(s.groups, g)
+	slices.SortFunc(s.groups, func(a, b *sketchGroup) int { return cmp.Compare(a.span.Start, b.span.Start) })
+	for _, id := range g.plan.Copies {
+		s.node(id).Add(sketchCopy{s.node(id), g})
+	}
+}
+
+func (s *sketch) groupOf(key string) *sketchGroup {
+	return s.groups[sort.Search(len(s.groups), func(i int) bool { return s.groups[i].span.End > key })]
+}
+
+// run lets time pass, calling each for every tick.
+func (s *sketch) run(d time.Duration, each func()) {
+	for range d / sketchTick {
+		s.clock.Advance(s.clock.Now().Add(sketchTick), time.Time{})
+		mail := s.mail
+		s.mail = nil
+		for _, l := range mail {
+			s.deliver(l)
+		}
+		if each != nil {
+			each()
+		}
+		for _, g := range slices.Clone(s.groups) {
+			s.step(g)
+		}
+		for _, n := range s.nodes {
+			if n.died == 0 {
+				n.Tick()
+			}
+		}
+	}
+}
+
+func (s *sketch) deliver(l letter) {
+	if l.due > s.clock.Now() {
+		s.mail = append(s.mail, l)
+		return
+	}
+	var p wire.Packet
+	if err := codec.Unmarshal(l.packet, &p); err != nil {
+		s.t.Fatal(err)
+	}
+	if to := s.node(l.to); to.died == 0 {
+		to.Receive(l.from, p.Messages[0])
+	}
+}
+
+func (s *sketch) condition(g *sketchGroup, id plan.NodeID) plan.Condition {
+	alive := s.node(id).died == 0
+	caughtUp := alive && g.plan.Copies.Has(id) && s.clock.Since(g.added[id]) > sketchSnapshot
+	caughtUp = caughtUp && !s.node(id).lagging
+	return plan.Condition{Site: s.roster.SiteOf(id), Alive: alive, CaughtUp: caughtUp, Session: 1, Dropped: !alive}
+}
+
+func (s *sketch) step(g *sketchGroup) {
+	now := s.clock.Now()
+	if now < g.next {
+		return
+	}
+	g.next = now.Add(sketchStep)
+	if s.node(g.leader).died != 0 {
+		if i := slices.IndexFunc(g.plan.Voters, func(id plan.NodeID) bool { return s.node(id).died == 0 }); i >= 0 {
+			g.leader = g.plan.Voters[i]
+		}
+		return
+	}
+	for _, id := range g.plan.Goal.Copies {
+		s.node(g.leader).Watch(id)
+	}
+	step := plan.Next(g.plan, g.leader, func(id plan.NodeID) plan.Condition { return s.condition(g, id) })
+	switch {
+	case step.Plan != nil:
+		s.replan(g, step.Plan)
+	case len(g.cuts) > 0:
+		s.split(g, slices.Max(g.cuts))
+	case step.Handover != 0:
+		g.stalled = now.Add(2 * s.rtt(g.leader, step.Handover))
+		g.leader = step.Handover
+	}
+}
+
+func (s *sketch) replan(g *sketchGroup, next *plan.Plan) {
+	before := g.plan.Copies
+	g.plan = next
+	for _, id := range next.Copies {
+		if !before.Has(id) {
+			g.added[id] = s.clock.Now()
+			s.snapshot++
+			s.node(id).Add(sketchCopy{s.node(id), g})
+		}
+	}
+	for _, id := range before {
+		if !next.Copies.Has(id) {
+			s.node(id).Remove(g.id)
+		}
+	}
+}
+
+func (s *sketch) split(g *sketchGroup, key string) {
+	next := *g.plan
+	next.Epoch++
+	right := &sketchGroup{id: plan.GroupID(s.random.Uint64N(1 << 48)), span: keys.Span{Start: key, End: g.span.End}}
+	right.plan, right.leader = &next, g.leader
+	g.plan, g.span.End, g.bytes = &next, key, g.bytes/2
+	g.cuts = slices.DeleteFunc(g.cuts, func(other string) bool { return other >= key })
+	s.addGroup(right)
+}
+
+func (s *sketch) rtt(a, b plan.NodeID) time.Duration {
+	return s.topology.RTT(s.topology.Sites[s.node(a).site], s.topology.Sites[s.node(b).site])
+}
+
+// The controller's Peers and Env.
+
+func (n *sketchNode) Watch(id plan.NodeID) {
+	n.watched[id], n.node(id).watched[n.id] = n.clock.Now(), n.clock.Now()
+}
+
+func (n *sketchNode) Linked() plan.Nodes {
+	var linked []plan.NodeID
+	for id, at := range n.watched {
+		if id != n.id && n.clock.Since(at) < 10*time.Second {
+			linked = append(linked, id)
+		}
+	}
+	return plan.NewNodes(linked...)
+}
+
+func (n *sketchNode) Alive(id plan.NodeID) bool { return n.node(id).died == 0 }
+func (n *sketchNode) Leaving(plan.NodeID) bool  { return false }
+func (n *sketchNode) Ailing(plan.NodeID) bool   { return false }
+
+func (n *sketchNode) RTT(id plan.NodeID) time.Duration {
+	return n.rtt(n.id, id) + time.Duration(200+n.random.IntN(400))*time.Microsecond
+}
+
+func (n *sketchNode) DownFor(id plan.NodeID) time.Duration {
+	if n.Alive(id) {
+		return 0
+	}
+	return n.clock.Since(n.node(id).died)
+}
+
+func (n *sketchNode) Send(to plan.NodeID, m wire.Message) {
+	n.sent[fmt.Sprintf("%T", m)]++
+	packet := codec.Marshal(&wire.Packet{Messages: []wire.Message{m}})
+	n.mail = append(n.mail, letter{n.clock.Now().Add(n.rtt(n.id, to) / 2), n.id, to, packet})
+}
+
+func (n *sketchNode) InspectBefore(key string, done func(wire.GroupStatus)) {
+	if i := slices.Index(n.groups, n.groupOf(key)); i > 0 {
+		left := n.groups[i-1]
+		done(wire.GroupStatus{Waits: n.node(left.leader).Waits(left.id)})
+	}
+}
+
+func (n *sketchNode) Merge(key string) {
+	i := slices.Index(n.groups, n.groupOf(key))
+	right := n.groups[i]
+	n.groups[i-1].span.End = right.span.End
+	n.groups = slices.Delete(n.groups, i, i+1)
+	for _, id := range right.plan.Copies {
+		n.node(id).Remove(right.id)
+	}
+}
+
+// A sketchCopy is one node's view of a group.
+type sketchCopy struct {
+	n *sketchNode
+	g *sketchGroup
+}
+
+func (c sketchCopy) Group() plan.GroupID      { return c.g.id }
+func (c sketchCopy) Span() keys.Span          { return c.g.span }
+func (c sketchCopy) Plan() *plan.Plan         { return c.g.plan }
+func (c sketchCopy) Leader() plan.NodeID      { return c.g.leader }
+func (c sketchCopy) Unwritten() time.Duration { return c.g.unwritten }
+
+func (c sketchCopy) Applied() uint64   { return c.g.applied + 1 }
+func (c sketchCopy) Usage() wire.Usage { return wire.Usage{LiveBytes: c.g.bytes} }
+func (c sketchCopy) Middle() string    { return c.g.span.Start + "m" }
+func (c sketchCopy) Steerable() bool   { return c.g.leader == c.n.id }
+func (c sketchCopy) Switching() bool   { return !c.g.plan.Reached(c.g.leader) || len(c.g.cuts) > 0 }
+func (c sketchCopy) Split(key string)  { c.g.cuts = append(c.g.cuts, key) }
+
+func (c sketchCopy) Lag(id plan.NodeID) (time.Duration, bool) {
+	return c.n.rtt(c.n.id, id), c.n.condition(c.g, id).CaughtUp
+}
+
+func (c sketchCopy) SetGoal(goal plan.Layout) { c.aim(goal, false) }
+func (c sketchCopy) Switch(goal plan.Layout)  { c.aim(goal, true) }
+
+func (c sketchCopy) aim(goal plan.Layout, isSwitch bool) {
+	if !goal.Valid() {
+		c.n.t.Fatalf("invalid goal %+v", goal)
+	}
+	c.g.plan = c.g.plan.Aim(goal, isSwitch)
+	c.g.plan.Epoch++
+	c.g.next = max(c.g.next, c.n.clock.Now().Add(sketchStep))
+}

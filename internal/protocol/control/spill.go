@@ -1,0 +1,109 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/place"
+)
+
+// Leaders gather in the most central site. When they fill a node, and its own site has no room, some
+// spill over to the nearest site that has. That moves no data, and does not wait for the ledger: a quiet
+// group would need a minute to show what its node knows at once.
+
+const (
+	// A loop with short turns looks nearly this busy long before it has too much to do.
+	saturated = 0.98
+	// spillPerPulse is the share of its time that a saturated node gives away in each pulse.
+	spillPerPulse = 0.025
+	// A group spills only if that costs it no more than this share of its wait.
+	spillCost = 0.25
+
+	// A node that leads so many groups, and this many times what a node of another site does, scatters
+	// some in each pulse, and no more than a share of them at once. That site must be about as central.
+	manyLeaders, leadersMargin     = 512, 1.25
+	scatterPerPulse, mostScattered = 48, 0.1
+	asCentral                      = 1.1
+)
+
+// rationSpill sets how much leading may spill before the next pulse. What a large group overdraws is
+// made up for first.
+func (b *balancer) rationSpill(busyNow float64, siteHasRoom bool) {
+	b.spill = min(b.spill, 0) + spillPerPulse
+	if busyNow < saturated || b.busy < pressed || siteHasRoom {
+		b.spill = min(b.spill, 0)
+	}
+}
+
+// rationScatter sets how many groups may be scattered. None are while a neighbour could take them.
+func (b *balancer) rationScatter(neighbours []place.Neighbour) {
+	b.scatter = min(b.scatter+scatterPerPulse, int(b.total.Leaders*mostScattered))
+	if slices.ContainsFunc(neighbours, func(n place.Neighbour) bool { return n.Load.Leaders < manyLeaders/2 }) {
+		b.scatter = 0
+	}
+}
+
+// spill returns the group's choice under another leader, if it should have one.
+func (c *Controller) spill(h *Held, at *situation) (model.Choice, bool) {
+	m, from := at.model, at.choice
+	if c.balancer.spill <= 0 || m.Demand.Load == 0 || h.Switching() || c.inTransit(h.Plan()) {
+		return from, false
+	}
+	var roomy model.Sites
+	for _, node := range h.Plan().Copies {
+		report, heard := c.balancer.neighbours[node]
+		if site := c.places.Site(node); heard && site >= 0 && report.busy+c.reserved[site]+m.Demand.Load < pressed {
+			roomy |= model.Only(site)
+		}
+	}
+	for _, site := range m.World.Nearest(nil, from.Leader, roomy&m.Bounds.Leaders)[1:] {
+		to := model.Choice{Protocol: from.Protocol, Leader: site}
+		if to.Protocol == plan.Subset {
+			to.Readers = from.Readers | model.Only(site)
+		}
+		if slices.Contains(m.Choices(), to) && m.Mean(to) <= (1+spillCost)*m.Mean(from) {
+			c.balancer.spill -= m.Demand.Load
+			c.reserved[site] += 2 * m.Demand.Load // a loop with less to batch does the same work less cheaply
+			return to, true
+		}
+	}
+	return from, false
+}
+
+// scatter returns another leader for a group that is led here only because its ancestors were, if this
+// node leads too many. Otherwise all of a cluster's quiet groups stay in the site that founded it,
+// and it takes the whole of the first busy night, or leaves them all to be elected at once if it fails.
+func (c *Controller) scatter(h *Held, at *situation) (model.Choice, bool) {
+	from := at.choice
+	if c.leading < manyLeaders || from.Protocol != plan.Rowaa {
+		return from, false
+	}
+	if s := h.steered; s.last != nil || c.Clock.Since(s.since) <= hearing { // it has switched before, or may have
+		return from, false
+	}
+	remoteness := func(site int) (sum float64) {
+		for _, rtt := range at.world.RTT[site] {
+			sum += rtt
+		}
+		return sum
+	}
+	to, fewest := from, float64(c.leading)/leadersMargin
+	for _, node := range h.Plan().Copies {
+		report, heard := c.balancer.neighbours[node]
+		site := c.places.Site(node)
+		central := site >= 0 && at.model.Bounds.Leaders.Has(site) && remoteness(site) <= asCentral*remoteness(from.Leader)
+		if heard && central && report.Leaders < fewest && report.busy < pressed {
+			to.Leader, fewest = site, report.Leaders
+		}
+	}
+	if to == from || h.Switching() || at.model.Mean(to) > asCentral*at.model.Mean(from) {
+		return from, false
+	}
+	if c.balancer.scatter == 0 {
+		h.steered.busy = true // so that it does not fall dormant before its turn
+		return from, false
+	}
+	c.balancer.scatter--
+	return to, true
+}

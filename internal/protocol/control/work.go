@@ -1,0 +1,99 @@
+package control
+
+import (
+	"math"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/place"
+)
+
+const (
+	// The work of a copy, in local reads. Only the proportions matter, and only roughly.
+	entryWork   = 2   // applying an entry
+	leadingWork = 3   // sending it to the others, besides
+	leaderShare = 0.5 // of a copy, that leading counts as when there is no traffic
+
+	workMemory = 2 * time.Second
+
+	// Work counts for more on a loop that is busier than comfortable, and double for each further share.
+	// Machines differ, and so do requests: only the loop itself shows that its node has too much.
+	comfortable, doubling = 0.6, 0.22
+)
+
+// A workMeter measures what a copy asks of its node.
+type workMeter struct {
+	read    float64 // since the last weighing
+	applied uint64  // at the last weighing
+	reads   float64 // a second
+	entries float64 // a second
+	load    place.Load
+	leading place.Load // the part of load that is due to leading
+	crowded int        // weighings in a row at which it was too much for one node
+}
+
+// halve is for a group that is being split, long before the averages would show that.
+func (w *workMeter) halve() {
+	w.crowded, w.reads, w.entries = 0, w.reads/2, w.entries/2
+	w.leading.Work, w.load.Work = w.leading.Work/2, w.load.Work/2
+}
+
+func (b *balancer) pressure() float64 { return math.Exp2(max(b.busy-comfortable, 0) / doubling) }
+
+// relief returns what giving up a load would take off the node's. Its other work would then count
+// for less too, and a node that did not allow for that would give away twice too much.
+func (b *balancer) relief(l place.Load) place.Load {
+	l.Work *= min(b.pressure(), 2)
+	return l
+}
+
+// weigh brings the load of each copy up to date, and returns the node's.
+func (c *Controller) weigh() place.Load {
+	b := &c.balancer
+	seconds := max(c.Clock.Since(b.weighed), time.Millisecond).Seconds()
+	keep := math.Exp(-seconds / workMemory.Seconds())
+	b.weighed, b.total = c.Clock.Now(), place.Load{}
+	b.busy = keep*b.busy + (1-keep)*c.meter.Busy()
+	pressure := b.pressure()
+	for _, share := range c.shares {
+		for _, h := range share {
+			w := &h.work
+			if h.dormant {
+				b.total = b.total.Plus(1, place.Load{Copies: w.load.Copies, Leaders: w.load.Leaders})
+				continue
+			}
+			applied := h.Applied()
+			if w.applied == 0 || applied < w.applied { // a snapshot's entries were not applied here
+				w.applied = applied
+			}
+			w.reads = keep*w.reads + (1-keep)*w.read/seconds
+			w.entries = keep*w.entries + (1-keep)*float64(applied-w.applied)/seconds
+			w.read, w.applied, w.leading = 0, applied, place.Load{}
+			if h.Leader() == c.Self {
+				w.leading = place.Load{Copies: leaderShare, Leaders: 1, Work: pressure * leadingWork * w.entries}
+			}
+			w.load = w.leading.Plus(1, place.Load{Copies: 1, Work: pressure * (w.reads + entryWork*w.entries)})
+			b.total = b.total.Plus(1, w.load)
+		}
+	}
+	if math.Abs(b.total.Work-b.settled) > shift*b.settled && len(b.gifts) == 0 {
+		b.settled, b.changed = b.total.Work, c.Clock.Now()
+	}
+	return b.total
+}
+
+// leadingShare returns the share of its node's time that leading a group takes.
+func (c *Controller) leadingShare(h *Held) float64 {
+	return c.meter.Busy() * h.work.leading.Work / max(c.balancer.total.Work, crowdingWork)
+}
+
+// burdens reports whether the readers that a choice adds would be more work than they save. Each
+// is waited for by every write, and spares another site's node every read of its own.
+func (at *situation) burdens(to model.Choice) bool {
+	m := at.model
+	all, added := m.Demand.Rates.Total(), 0.0
+	for site := range (m.Readers(to) &^ m.Readers(at.choice)).All() {
+		added += all.Writes + all.Shared - m.Demand.Rates[site].Reads
+	}
+	return added > 0
+}

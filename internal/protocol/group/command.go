@@ -1,0 +1,304 @@
+package group
+
+import (
+	"cmp"
+	"encoding/binary"
+	"reflect"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// A RequestID names one attempt at a request, so that it takes effect once however often it is sent.
+type RequestID struct {
+	Node plan.NodeID
+	Boot plan.Session // the first session of the process that made it
+	Seq  uint64
+}
+
+// Code implements codec.Value.
+func (id *RequestID) Code(c *codec.Coder) {
+	codec.Uint(c, &id.Node)
+	codec.Uint(c, &id.Boot)
+	codec.Uint(c, &id.Seq)
+}
+
+// A Ticket is a request's ID, with word of which earlier ones the group may forget.
+type Ticket struct {
+	RequestID
+	Floor   uint64 // the sender waits for no request below this; Floor <= Seq
+	Settled uint64 // each request from this up to Floor has been resolved in all its groups
+}
+
+// Code implements codec.Value.
+func (t *Ticket) Code(c *codec.Coder) {
+	t.RequestID.Code(c)
+	codec.Uint(c, &t.Floor)
+	codec.Uint(c, &t.Settled)
+}
+
+// An Age orders transactions that want the same keys. It is kept from one attempt to the next, so
+// every transaction becomes the oldest in the end, unless it is Overdue first.
+type Age struct {
+	Born kv.Revision
+	Node plan.NodeID
+}
+
+// Overdue is the age from which a transaction across groups is turned away, rather than left to wait for locks.
+const Overdue = 2500 * time.Millisecond
+
+// Compare is negative if a is the older.
+func (a Age) Compare(b Age) int {
+	return cmp.Or(cmp.Compare(a.Born, b.Born), cmp.Compare(a.Node, b.Node))
+}
+
+// Code implements codec.Value.
+func (a *Age) Code(c *codec.Coder) {
+	codec.Int(c, &a.Born)
+	codec.Uint(c, &a.Node)
+}
+
+// A Command is what a log entry holds.
+type Command interface{ codec.Value }
+
+// A Request is a command that another node may send, and wait for the outcome of.
+type Request interface {
+	Command
+	ID() RequestID
+	// Footprint gives the keys that must lie in the group, and those that the command may change.
+	Footprint() kv.Footprint
+}
+
+type (
+	// Write runs a transaction whose keys are all in the group.
+	Write struct {
+		Ticket Ticket
+		Age    Age
+		Txn    *kv.Txn
+	}
+	// Prepare asks for the group's vote on its part of a transaction.
+	Prepare struct {
+		Ticket     Ticket
+		Age        Age
+		Attempt    uint8
+		Txn        *kv.Txn  // clipped to this part
+		Everywhere keys.Set // the keys of all parts, so that anyone can finish the job
+		// Others is the sum of the votes on all the other keys, if the leader has heard them. This vote
+		// then decides, and the entry resolves the transaction here as well.
+		Others *Outcome
+	}
+	// Refuse makes sure that a request never takes effect on Keys, unless it already has.
+	Refuse struct {
+		Request RequestID
+		Keys    keys.Set
+	}
+	// Resolve ends a transaction: with a Revision it commits, and without one it aborts.
+	Resolve struct {
+		Request  RequestID
+		Keys     keys.Set
+		Revision kv.Revision
+		Verdicts kv.Verdicts
+	}
+	// Compact gives up the history below Revision.
+	Compact struct {
+		Request  RequestID
+		Keys     keys.Set
+		Revision kv.Revision
+	}
+
+	// Forget drops the vote on a committed transaction that all its groups have resolved.
+	Forget struct{ Request RequestID }
+	// Dismiss closes every request of a node that has been removed, which will never close its own.
+	Dismiss struct{ Node plan.NodeID }
+	// Advance makes all later writes take a revision above this one.
+	Advance struct{ Revision kv.Revision }
+
+	// Replan puts a new plan in force.
+	Replan struct{ Plan *plan.Plan }
+	// Split gives the keys from Key onwards to a new group, whose first leader is Heir.
+	Split struct {
+		Key   string
+		Right plan.GroupID
+		Heir  plan.NodeID
+	}
+	// Freeze stops the group, so that its left neighbour can Merge or Decline it.
+	Freeze struct{}
+	// Thaw restarts a frozen group that was declined.
+	Thaw struct{}
+	// Merge takes over the right neighbour, as it was when it froze.
+	Merge struct {
+		Right    plan.GroupID
+		FrozenAt Position
+	}
+	// Decline rules out for ever a merge with Right as frozen in Epoch, if it is still the neighbour.
+	Decline struct {
+		Right plan.GroupID
+		Epoch plan.Epoch
+	}
+)
+
+// ID implements Request.
+func (w *Write) ID() RequestID { return w.Ticket.RequestID }
+
+// ID implements Request.
+func (p *Prepare) ID() RequestID { return p.Ticket.RequestID }
+
+// ID implements Request.
+func (r *Refuse) ID() RequestID { return r.Request }
+
+// ID implements Request.
+func (r *Resolve) ID() RequestID { return r.Request }
+
+// ID implements Request.
+func (m *Compact) ID() RequestID { return m.Request }
+
+// Footprint implements Request.
+func (w *Write) Footprint() kv.Footprint { return w.Txn.Footprint() }
+
+// Footprint implements Request.
+func (p *Prepare) Footprint() kv.Footprint { return p.Txn.Footprint() }
+
+// Footprint implements Request.
+func (r *Refuse) Footprint() kv.Footprint { return kv.Footprint{All: r.Keys} }
+
+// Footprint implements Request. Its writes are left out: the lock already holds readers back.
+func (r *Resolve) Footprint() kv.Footprint { return kv.Footprint{All: r.Keys} }
+
+// Footprint implements Request.
+func (m *Compact) Footprint() kv.Footprint { return kv.Footprint{All: m.Keys} }
+
+// Size returns about how many bytes of keys and values a request carries.
+func Size(request Request) int {
+	switch r := request.(type) {
+	case *Write:
+		return r.Txn.Size()
+	case *Prepare:
+		return r.Txn.Size()
+	}
+	return 0
+}
+
+// Reshapes reports whether a command changes the group's plan or span, or may lead to that. A
+// leader proposes one only when none is in flight, and so can check each against the applied state.
+// The exception is Decline, which checks for itself.
+func Reshapes(command Command) bool {
+	switch command.(type) {
+	case *Replan, *Split, *Freeze, *Thaw, *Merge, *Decline:
+		return true
+	}
+	return false
+}
+
+// An Entry is the content of a log entry.
+type Entry struct {
+	Stamp   kv.Revision // the least revision that the command may take
+	Direct  plan.NodeID // if set, the copy that is to learn straight from the others that the entry is stable
+	Command Command     // nil in a new leader's first entry
+}
+
+// Code implements codec.Value.
+func (e *Entry) Code(c *codec.Coder) {
+	codec.Int(c, &e.Stamp)
+	codec.Uint(c, &e.Direct)
+	Commands.Code(c, &e.Command)
+}
+
+// IsMerge reports whether a coded Entry holds a Merge, without the cost of decoding it.
+func IsMerge(entry []byte) bool {
+	var tag uint64
+	for range 3 { // Stamp, Direct and the tag
+		var n int
+		tag, n = binary.Uvarint(entry)
+		entry = entry[max(n, 0):]
+	}
+	return tag == mergeTag
+}
+
+var mergeTag = uint64(Commands.Tag(&Merge{}))
+
+// Commands codes any command. A type's position is its tag in the log, so add at the end.
+var Commands = codec.NewUnion[Command](
+	reflect.TypeFor[Write](), reflect.TypeFor[Prepare](), reflect.TypeFor[Refuse](),
+	reflect.TypeFor[Resolve](), reflect.TypeFor[Compact](), reflect.TypeFor[Forget](),
+	reflect.TypeFor[Advance](), reflect.TypeFor[Replan](), reflect.TypeFor[Split](),
+	reflect.TypeFor[Freeze](), reflect.TypeFor[Thaw](), reflect.TypeFor[Merge](),
+	reflect.TypeFor[Decline](), reflect.TypeFor[Dismiss](),
+)
+
+// Code implements codec.Value.
+func (w *Write) Code(c *codec.Coder) {
+	w.Ticket.Code(c)
+	w.Age.Code(c)
+	codec.Required(c, &w.Txn)
+}
+
+// Code implements codec.Value.
+func (p *Prepare) Code(c *codec.Coder) {
+	p.Ticket.Code(c)
+	p.Age.Code(c)
+	codec.Uint(c, &p.Attempt)
+	codec.Required(c, &p.Txn)
+	p.Everywhere.Code(c)
+	codec.Optional(c, &p.Others)
+}
+
+// Code implements codec.Value.
+func (r *Refuse) Code(c *codec.Coder) {
+	r.Request.Code(c)
+	r.Keys.Code(c)
+}
+
+// Code implements codec.Value.
+func (r *Resolve) Code(c *codec.Coder) {
+	r.Request.Code(c)
+	r.Keys.Code(c)
+	codec.Int(c, &r.Revision)
+	codec.Bytes(c, &r.Verdicts)
+}
+
+// Code implements codec.Value.
+func (m *Compact) Code(c *codec.Coder) {
+	m.Request.Code(c)
+	m.Keys.Code(c)
+	codec.Int(c, &m.Revision)
+}
+
+// Code implements codec.Value.
+func (f *Forget) Code(c *codec.Coder) { f.Request.Code(c) }
+
+// Code implements codec.Value.
+func (d *Dismiss) Code(c *codec.Coder) { codec.Uint(c, &d.Node) }
+
+// Code implements codec.Value.
+func (a *Advance) Code(c *codec.Coder) { codec.Int(c, &a.Revision) }
+
+// Code implements codec.Value.
+func (r *Replan) Code(c *codec.Coder) { codec.Required(c, &r.Plan) }
+
+// Code implements codec.Value.
+func (s *Split) Code(c *codec.Coder) {
+	codec.String(c, &s.Key)
+	codec.Uint(c, &s.Right)
+	codec.Uint(c, &s.Heir)
+}
+
+// Code implements codec.Value.
+func (*Freeze) Code(*codec.Coder) {}
+
+// Code implements codec.Value.
+func (*Thaw) Code(*codec.Coder) {}
+
+// Code implements codec.Value.
+func (m *Merge) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Right)
+	m.FrozenAt.Code(c)
+}
+
+// Code implements codec.Value.
+func (d *Decline) Code(c *codec.Coder) {
+	codec.Uint(c, &d.Right)
+	codec.Uint(c, &d.Epoch)
+}

@@ -1,0 +1,241 @@
+package group
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// Status is how a request stands in a group.
+type Status uint8
+
+// The statuses. Only Prepared ever changes.
+const (
+	Done     Status = iota + 1 // it took effect; of a transaction across groups, it committed
+	Prepared                   // its keys here are locked, and it commits if all groups say so
+	Refused                    // it will never take effect
+	Refuted                    // likewise, because a comparison is false and Else writes nothing
+)
+
+// An Outcome is a group's answer to a request.
+type Outcome struct {
+	Status   Status
+	Revision kv.Revision // Done: the one that it took. Prepared: the least that it may take
+	Verdicts kv.Verdicts
+}
+
+// With adds other votes for a transaction to this one. One that is Done has the sum of them all.
+func (o Outcome) With(others Outcome) Outcome {
+	o.Revision, o.Verdicts = max(o.Revision, others.Revision), o.Verdicts.Combine(others.Verdicts)
+	return o
+}
+
+// Code implements codec.Value.
+func (o *Outcome) Code(c *codec.Coder) {
+	codec.Uint(c, &o.Status)
+	codec.Int(c, &o.Revision)
+	codec.Bytes(c, &o.Verdicts)
+}
+
+// Outcome returns the answer to a request on the given keys, if the entries so far have decided it.
+// An answer is a lasting fact, so any copy may give it, however far behind it is.
+func (s *State) Outcome(request Request, on keys.Set) (Outcome, bool) {
+	if !s.Holds(on) {
+		return Outcome{}, false // the votes on the other keys left with them
+	}
+	if compact, ok := request.(*Compact); ok {
+		if s.CompactedBy == compact.Request {
+			return Outcome{Status: Done}, true
+		}
+		return Outcome{Status: Refused}, s.Compacted >= compact.Revision
+	}
+	outcome, decided := s.ledger.outcome(request.ID(), on)
+	if _, ok := request.(*Resolve); ok {
+		locked := slices.ContainsFunc(s.ledger.votesOn(request.ID()), (*Vote).locked)
+		return Outcome{Status: Done}, decided && !locked
+	}
+	return outcome, decided
+}
+
+func (s *State) applyRequest(store kv.Writer, request Request, stamp kv.Revision, f kv.Footprint) error {
+	if _, decided := s.Outcome(request, f.All); decided {
+		return nil
+	}
+	switch r := request.(type) {
+	case *Write:
+		return s.write(store, r, stamp, f)
+	case *Prepare:
+		return s.prepare(store, r, stamp, f)
+	case *Refuse:
+		s.ledger.refuse(r.Request, r.Keys)
+	case *Resolve:
+		return s.resolve(store, r)
+	case *Compact:
+		s.Compacted, s.CompactedBy = r.Revision, r.Request
+		s.Revision = max(s.Revision, r.Revision)
+	}
+	return nil
+}
+
+func (s *State) write(store kv.Writer, w *Write, stamp kv.Revision, f kv.Footprint) error {
+	s.ledger.note(w.Ticket)
+	if len(s.LocksAgainst(f)) > 0 {
+		return nil
+	}
+	verdicts, err := kv.Check(store, w.Txn, s.Revision)
+	if err != nil {
+		return err
+	}
+	rev := max(stamp, s.Revision+1)
+	s.ledger.record(w.ID(), Outcome{Status: Done, Revision: rev, Verdicts: verdicts})
+	return s.commit(store, w.Txn, verdicts, rev)
+}
+
+func (s *State) prepare(store kv.Writer, p *Prepare, stamp kv.Revision, f kv.Footprint) error {
+	s.ledger.note(p.Ticket)
+	if slices.ContainsFunc(s.ledger.votesOn(p.ID()), func(v *Vote) bool { return v.Keys.Overlaps(f.All) }) {
+		// Some of these keys voted before a merge. That is too rare to be worth piecing together.
+		s.ledger.refuse(p.ID(), f.All)
+		return nil
+	}
+	if len(s.LocksAgainst(f)) > 0 {
+		return nil
+	}
+	verdicts, err := kv.Check(store, p.Txn, s.Revision)
+	if err != nil {
+		return err
+	}
+	vote := &Vote{Request: p.ID(), Keys: f.All}
+	if verdicts.Refutes(p.Txn) && p.Txn.ElseOnlyReads() {
+		// Taking no lock for a transaction that has already lost keeps hot keys moving.
+		vote.Outcome = Outcome{Status: Refuted, Revision: s.Revision}
+	} else {
+		vote.Outcome = Outcome{Status: Prepared, Revision: max(stamp, s.Revision+1), Verdicts: verdicts}
+		vote.Everywhere, vote.Age, vote.Attempt = p.Everywhere, p.Age, p.Attempt
+		vote.txn, vote.writes = p.Txn, f.Writes
+	}
+	s.ledger.add(vote)
+	if !vote.locked() || p.Others == nil {
+		return nil
+	}
+	outcome := vote.With(*p.Others)
+	return s.resolve(store, &Resolve{Request: p.ID(), Revision: outcome.Revision, Verdicts: outcome.Verdicts})
+}
+
+func (s *State) resolve(store kv.Writer, r *Resolve) error {
+	for _, vote := range s.ledger.votesOn(r.Request) {
+		if !vote.locked() {
+			continue
+		}
+		txn := vote.txn
+		if r.Revision == 0 {
+			s.ledger.unlock(vote, Outcome{Status: Refused})
+			continue
+		}
+		s.ledger.unlock(vote, Outcome{Status: Done, Revision: r.Revision, Verdicts: r.Verdicts})
+		if err := s.commit(store, txn, r.Verdicts, r.Revision); err != nil {
+			return err
+		}
+	}
+	if r.Revision == 0 {
+		s.ledger.refuse(r.Request, r.Keys) // the prepare may still be on its way
+	}
+	return nil
+}
+
+func (s *State) commit(store kv.Writer, txn *kv.Txn, verdicts kv.Verdicts, rev kv.Revision) error {
+	s.Revision = max(s.Revision, rev)
+	if !kv.Decide(txn, verdicts).Writes {
+		return nil
+	}
+	s.LastWrite = max(s.LastWrite, rev)
+	return kv.Apply(store, txn, verdicts, rev)
+}
+
+// Conflict reports whether one of two footprints may change a key that the other uses.
+func Conflict(a, b kv.Footprint) bool { return a.Writes.Overlaps(b.All) || b.Writes.Overlaps(a.All) }
+
+// LocksAgainst returns the locks that conflict with f, in no order and perhaps more than once. Every
+// read and write must honour them, because a prepared transaction may already have been acknowledged.
+func (s *State) LocksAgainst(f kv.Footprint) []*Vote {
+	if len(s.ledger.locks) == 0 {
+		return nil
+	}
+	var locks []*Vote
+	for lock := range s.ledger.writing.Overlapping(f.All) {
+		locks = append(locks, lock)
+	}
+	for lock := range s.ledger.using.Overlapping(f.Writes) {
+		locks = append(locks, lock)
+	}
+	return locks
+}
+
+// Locks returns the votes that hold locks. The caller must not keep the slice.
+func (s *State) Locks() []*Vote { return s.ledger.locks }
+
+// Voted returns the keys of each of the group's votes on a request.
+func (s *State) Voted(id RequestID) (sets []keys.Set) {
+	for _, vote := range s.ledger.votesOn(id) {
+		sets = append(sets, vote.Keys)
+	}
+	return sets
+}
+
+// LockedBy reports whether a request holds the lock on all of set.
+func (s *State) LockedBy(id RequestID, set keys.Set) bool {
+	outcome, decided := s.ledger.outcome(id, set)
+	return decided && outcome.Status == Prepared
+}
+
+// Canvass returns the vote on some keys, with a zero Status if there is none yet. It reports false
+// if it cannot tell, because a closed request's vote may have been forgotten.
+func (s *State) Canvass(id RequestID, on keys.Set) (vote Outcome, known bool) {
+	vote, decided := s.ledger.outcome(id, on)
+	if !decided {
+		return Outcome{}, true
+	}
+	return vote, vote.Status != Refused || !s.ledger.sender(id.Node).closed(id)
+}
+
+// Doomed reports whether a prepare that has no Outcome yet can never get a vote for it, whatever
+// locks are held now and whatever entries come first.
+func (s *State) Doomed(store kv.Reader, p *Prepare) bool {
+	return len(p.Txn.If) > 0 && p.Txn.ElseOnlyReads() && kv.Outdated(store, p.Txn, s.Revision)
+}
+
+// Dismissed reports whether a request's sender has been dismissed. Its Outcome is then Refused even
+// if it once took effect, so the sender, should it still be running, must be given no answer.
+func (s *State) Dismissed(id RequestID) bool {
+	i, found := s.ledger.find(id.Node)
+	return found && s.ledger.senders[i].boot == lastBoot
+}
+
+// Senders yields the nodes of which a Dismiss would forget something.
+func (s *State) Senders() iter.Seq[plan.NodeID] {
+	return func(yield func(plan.NodeID) bool) {
+		for _, sender := range s.ledger.senders {
+			open := sender.boot != lastBoot && len(sender.writes)+len(sender.votes) > 0
+			if (open || slices.ContainsFunc(sender.votes, (*Vote).refusal)) && !yield(sender.node) {
+				return
+			}
+		}
+	}
+}
+
+// Orphans returns the committed votes whose sender will never say that they can be forgotten.
+func (s *State) Orphans() []*Vote {
+	var orphans []*Vote
+	for _, sender := range s.ledger.senders {
+		for _, vote := range sender.votes {
+			if vote.Status == Done && sender.closed(vote.Request) {
+				orphans = append(orphans, vote)
+			}
+		}
+	}
+	return orphans
+}

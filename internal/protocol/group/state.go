@@ -1,0 +1,176 @@
+// Package group is the replicated state of one group, and what each log entry does to it.
+//
+// Everything here is deterministic: every copy that applies the same entries holds the same State.
+// The keys' versions live in the node's store; the rest is small, and is saved whole now and then.
+//
+// Invariants:
+//   - A key's revisions rise. A write takes one above Revision, or one at or above its lock's.
+//   - A request takes effect at most once, and each of its keys gets at most one vote, for ever.
+//   - A frozen state does not change, except by Thaw, so every copy merges the same one.
+package group
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// A Position names a log entry.
+type Position struct{ Term, Index uint64 }
+
+// Birth is where the log of every group starts.
+var Birth = Position{Term: 1, Index: 1}
+
+// Passed reports whether a copy that has applied up to p has nothing more to learn from the log
+// that ends at other. After an entry of a later term, no more of that log can ever be committed.
+func (p Position) Passed(other Position) bool { return p.Index >= other.Index || p.Term > other.Term }
+
+// Code implements codec.Value.
+func (p *Position) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Term)
+	codec.Uint(c, &p.Index)
+}
+
+// State is a group as of one entry of its log.
+type State struct {
+	ID      plan.GroupID
+	Span    keys.Span
+	Plan    *plan.Plan
+	Applied Position
+
+	Revision    kv.Revision // the floor: no later write or lock gets a revision at or below it
+	LastWrite   kv.Revision // the highest revision that a key here has; <= Revision
+	Compacted   kv.Revision // reads below this are refused
+	CompactedBy RequestID
+
+	// Horizon is the one field that differs between copies: this copy's store may have dropped
+	// what only reads below it could see. It is saved here so that it is saved with the data.
+	Horizon kv.Revision
+
+	Right    plan.GroupID // the group that starts at Span.End, if it could be merged into this one
+	Declined plan.Epoch   // Right will never be merged as frozen in this epoch, or an earlier one
+	FrozenAt Position     // zero unless frozen
+	SplitAt  Position     // of its last split, if any
+
+	ledger ledger
+}
+
+// New returns an empty group whose only copy is on founder.
+func New(id plan.GroupID, span keys.Span, protocol plan.Protocol, founder plan.NodeID) *State {
+	only := plan.Nodes{founder}
+	goal := plan.Layout{Protocol: protocol, Leader: founder, Copies: only, Voters: only}
+	if protocol != plan.Quorum {
+		goal.Readers = only
+	}
+	first := &plan.Plan{Epoch: 1, Copies: only, Voters: only, Goal: goal}
+	return &State{ID: id, Span: span, Plan: first, Applied: Birth, Revision: 1}
+}
+
+// Frozen reports whether the group is waiting to be merged.
+func (s *State) Frozen() bool { return s.FrozenAt != Position{} }
+
+// Holds reports whether all of set is in the group's span.
+func (s *State) Holds(set keys.Set) bool { return s.Span.Covers(set.Bounds()) }
+
+// Descriptor says where the group is.
+func (s *State) Descriptor() plan.Descriptor {
+	p := s.Plan
+	return plan.Descriptor{Group: s.ID, Span: s.Span, Epoch: p.Epoch, Copies: p.Copies, Readers: p.ReaderNodes()}
+}
+
+// Settled returns the highest revision at which no key of the group can change any more.
+func (s *State) Settled() kv.Revision {
+	settled := s.Revision
+	for _, lock := range s.ledger.locks {
+		settled = min(settled, lock.Revision-1)
+	}
+	return settled
+}
+
+// Apply carries out any command but Split and Merge, which involve a second group. footprint is
+// the command's own. A request that does not fit the span, or that meets a lock, does nothing:
+// whoever waits for it finds that it has no Outcome, and tries again.
+func (s *State) Apply(store kv.Writer, e Entry, footprint kv.Footprint) error {
+	if s.Frozen() {
+		if _, thaw := e.Command.(*Thaw); thaw {
+			s.FrozenAt = Position{}
+			s.setEpoch(s.Plan.Epoch + 1)
+		}
+		return nil
+	}
+	switch command := e.Command.(type) {
+	case Request:
+		if !s.Holds(footprint.All) {
+			return nil
+		}
+		return s.applyRequest(store, command, e.Stamp, footprint)
+	case *Forget:
+		s.ledger.forget(command.Request)
+	case *Dismiss:
+		s.ledger.dismiss(command.Node)
+	case *Advance:
+		s.Revision = max(s.Revision, command.Revision)
+	case *Replan:
+		s.Plan = command.Plan
+	case *Freeze:
+		s.FrozenAt = s.Applied
+		s.setEpoch(s.Plan.Epoch + 1)
+	case *Decline:
+		if command.Right == s.Right {
+			s.Declined = max(s.Declined, command.Epoch)
+		}
+	}
+	return nil
+}
+
+func (s *State) setEpoch(epoch plan.Epoch) {
+	next := *s.Plan
+	next.Epoch = epoch
+	s.Plan = &next
+}
+
+// Split narrows s, and returns the new group. Both carry on with the plan, and with all that they
+// need to know of earlier requests.
+func (s *State) Split(split *Split) *State {
+	s.setEpoch(s.Plan.Epoch + 1)
+	right := *s
+	right.ID, right.Applied, right.SplitAt = split.Right, Birth, Position{}
+	right.Span.Start, s.Span.End = split.Key, split.Key
+	right.ledger, s.ledger = s.ledger.within(right.Span), s.ledger.within(s.Span)
+	s.Right, s.Declined, s.SplitAt = right.ID, 0, s.Applied
+	return &right
+}
+
+// Absorb widens s over its frozen right neighbour, whose keys come under the plan of s.
+func (s *State) Absorb(right *State) {
+	s.setEpoch(max(s.Plan.Epoch, right.Plan.Epoch) + 1)
+	s.Span.End = right.Span.End
+	s.Right, s.Declined = right.Right, right.Declined
+	s.Revision = max(s.Revision, right.Revision)
+	s.LastWrite = max(s.LastWrite, right.LastWrite)
+	s.Horizon = max(s.Horizon, right.Horizon)
+	if right.Compacted > s.Compacted {
+		s.Compacted, s.CompactedBy = right.Compacted, right.CompactedBy
+	}
+	s.ledger.absorb(&right.ledger)
+}
+
+// Code implements codec.Value.
+func (s *State) Code(c *codec.Coder) {
+	codec.Uint(c, &s.ID)
+	s.Span.Code(c)
+	codec.Required(c, &s.Plan)
+	s.Applied.Code(c)
+	codec.Int(c, &s.Revision)
+	codec.Int(c, &s.LastWrite)
+	codec.Int(c, &s.Compacted)
+	s.CompactedBy.Code(c)
+	codec.Int(c, &s.Horizon)
+	codec.Uint(c, &s.Right)
+	codec.Uint(c, &s.Declined)
+	s.FrozenAt.Code(c)
+	s.SplitAt.Code(c)
+	s.ledger.Code(c)
+	c.Require(!s.Span.Empty() && len(s.Plan.Voters) > 0)
+}

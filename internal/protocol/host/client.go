@@ -1,0 +1,69 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// Submit runs a client's transaction, and calls done once, in this turn or a later one.
+func (h *Host) Submit(t *kv.Txn, done func(kv.Result, error)) {
+	if h.coordinator.Open() > 0 {
+		h.coordinator.Submit(t, done)
+		return
+	}
+	before := h.node.Clock.Newest()
+	h.coordinator.Submit(t, func(result kv.Result, err error) {
+		if result.Revision > before {
+			h.pulse.wrote()
+		}
+		done(result, err)
+	})
+}
+
+// SubmitLate is Submit for a transaction that has had to wait for a turn.
+func (h *Host) SubmitLate(t *kv.Txn, waited time.Duration, done func(kv.Result, error)) {
+	if h.node.Strain.Refuses(waited) && !t.Footprint().All.Touches(keys.System) {
+		h.node.Strain.Refused()
+		done(kv.Result{}, kv.ErrOverloaded)
+		return
+	}
+	h.node.Strain.Began(waited)
+	h.Submit(t, done)
+}
+
+// Compact gives up the history below a revision, and passes done the newest one.
+func (h *Host) Compact(rev kv.Revision, done func(kv.Revision, error)) {
+	h.coordinator.Compact(rev, done)
+}
+
+// Assume has the node take it that some write has had rev, so that the cluster's clock moves there.
+func (h *Host) Assume(rev kv.Revision) { h.node.Clock.Saw(rev) }
+
+// Reading returns the cluster's clock, as this node has it.
+func (h *Host) Reading() kv.Revision { return h.node.Clock.Reading() }
+
+// Leave has the node stop reading and hand over the groups that it leads, before a shutdown.
+func (h *Host) Leave() {
+	h.node.Peers.Leave()
+	h.node.Leases.Resign()
+	h.copies.wakeAll()
+}
+
+// Left reports whether a node that is leaving can stop without holding anything up.
+func (h *Host) Left() bool {
+	couldTakeOver := func(id plan.NodeID) bool {
+		return id != h.node.Self && h.node.Peers.Alive(id) && !h.node.Peers.Leaving(id)
+	}
+	for _, c := range h.copies.ordered {
+		leader := c.replica.Leader()
+		needed := leader == h.node.Self || leader == 0 || c.replica.HandingOver() || c.desk.Calls() > 0
+		if needed && slices.ContainsFunc(c.state().Plan.Voters, couldTakeOver) {
+			return false
+		}
+	}
+	return h.coordinator.Open() == 0
+}

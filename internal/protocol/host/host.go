@@ -1,0 +1,386 @@
+// Package host is the whole protocol of one node, as one state machine without goroutines or I/O.
+//
+// Its owner works in turns: it collects inputs, reads the clocks and calls Advance, feeds the
+// inputs in, and calls Flush. The network, the log file and background work are reached through an
+// Env, so the same code runs in production and in a seeded simulation.
+//
+// The host itself only carries messages and ticks to its parts, and the parts to each other:
+//
+//   - The shelf has the node's copies. A localCopy ties a replica and its desk to the node.
+//   - Requests come from clients (client.go), operators (orders.go) and other nodes (dispatch.go, intake.go).
+//   - Copies come by snapshot (install.go, supply.go), go (discard.go, merge.go), and are told of (news.go).
+//   - The pulse has the heartbeats; upkeep, the logKeeper and the sweeper bound what is stored.
+//
+// Invariants:
+//   - No two copies on the shelf overlap, and none that another node counts on is given up.
+//   - Nothing about any group goes in or out until the node's probation is over.
+//   - After Env.Fail, nothing more is sent or persisted.
+package host
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/strain"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/txn"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
+)
+
+// TickInterval is the longest that a host should go without a turn.
+const TickInterval = replica.Soon
+
+// maxRounds bounds how often one Flush goes back for work that its own work has made.
+const maxRounds = 8
+
+// ErrRolledBack means that the node's disk is older than one that its peers have heard from. It may
+// have forgotten promises, so it must never take part under its present ID again.
+var ErrRolledBack = errors.New("this node's disk is an older copy than the cluster has seen")
+
+// Env is the world outside a host.
+type Env interface {
+	outbox.Network
+	// Persist writes and syncs a batch. Host.Persisted must follow in a later turn.
+	Persist(wal.Batch)
+	// Go runs work on another goroutine, and then done in a later turn.
+	Go(work, done func())
+	// Adopt reports a newer roster that the host has heard of, and is already using.
+	Adopt(*roster.Roster)
+	// Fail reports that the node must stop. The host does nothing more.
+	Fail(error)
+}
+
+// Recovery takes in the log file's batches through Replay, before the host is made.
+type Recovery = raftlog.Writer
+
+// Config is what a host is made from.
+type Config struct {
+	Self     plan.NodeID
+	Roster   *roster.Roster
+	Store    *mvcc.Store
+	Recovery *Recovery
+	Env      Env
+	Rand     *rand.Rand
+	Logger   *slog.Logger
+	// Retention is how long a version stays readable after it has been replaced.
+	Retention time.Duration
+	// SegmentBytes is how much log is written between checkpoints, and LogBytes how much is kept in
+	// memory for copies that lag. Zero gives the defaults; simulations make them small.
+	SegmentBytes, LogBytes int
+	Control                control.Settings
+	// Witness, if set, is shown each entry as it is applied, and the state that it leaves. It must
+	// change neither.
+	Witness func(*group.State, *replica.Entry)
+}
+
+// A Host is used from one goroutine.
+type Host struct {
+	node    replica.Node // the clock, peers, leases, logs and outbox
+	env     Env
+	store   *mvcc.Store
+	witness func(*group.State, *replica.Entry)
+
+	pulse       *pulse
+	copies      *shelf
+	upkeep      *upkeep
+	router      *route.Router
+	coordinator *txn.Coordinator
+	controller  *control.Controller
+	sender      *snapshot.Sender
+	receiver    *snapshot.Receiver
+	installer   *installer
+	intake      intake
+	readers     readPool
+	cold        coldReads
+	early       earlyMail
+	discarding  []keys.Span // of copies that are gone, but still in the store
+
+	tickAt      clock.Instant
+	persistedAt clock.Instant // when the last batch was given to Env.Persist
+	failed      bool
+}
+
+// Found gives an empty store the first groups of a new cluster, durably.
+func Found(store *mvcc.Store, self plan.NodeID) error {
+	states := map[plan.GroupID][]byte{
+		plan.SystemGroup: codec.Marshal(group.New(plan.SystemGroup, keys.System, plan.Quorum, self)),
+		plan.FirstGroup:  codec.Marshal(group.New(plan.FirstGroup, keys.Users, plan.Rowaa, self)),
+	}
+	if err := store.Save(mvcc.Change{States: states}); err != nil {
+		return err
+	}
+	return store.Flush()
+}
+
+// New returns the host of a node that has just booted, with all that its log says is stable applied.
+func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
+	h := &Host{env: config.Env, store: config.Store, witness: config.Witness}
+	h.node = replica.Node{
+		Self: config.Self, Clock: new(clock.Clock), Logs: config.Recovery, Store: config.Store,
+		Rand: config.Rand, Logger: config.Logger,
+	}
+	n := &h.node
+	n.Clock.Advance(now, wall)
+	n.Strain = strain.New(n.Clock)
+	var err error
+	if h.pulse, err = newPulse(n, config.Env); err != nil {
+		return nil, err
+	}
+	n.Peers.SetRoster(config.Roster)
+	h.copies = newShelf(n.Clock)
+	h.controller = newController(h, config)
+	n.LinkFull, n.Distance = h.controller.LinkFull, h.controller.Distance
+	h.upkeep = newUpkeep(h, config)
+	h.router = route.New(route.Config{
+		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Strain: n.Strain, Learn: h.learn,
+	})
+	h.coordinator = txn.New(txn.Config{
+		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Router: h.router, Rand: n.Rand,
+	})
+	transfers := snapshot.Config{Clock: n.Clock, Out: n.Out, Store: h.store, Go: h.background, Fail: h.fail}
+	transfers.LinkFull = func(to plan.NodeID) bool { return n.LinkFull(to) }
+	h.sender = snapshot.NewSender(transfers, n.Rand.Uint64N(1<<40))
+	h.installer = &installer{host: h}
+	h.receiver = snapshot.NewReceiver(transfers, h.installer)
+	if err := h.recover(); err != nil {
+		return nil, err
+	}
+	h.watch()
+	return h, nil
+}
+
+func (h *Host) fail(err error) {
+	if !h.failed {
+		h.failed = true
+		h.env.Fail(err)
+	}
+}
+
+func (h *Host) background(work, done func()) {
+	h.env.Go(work, func() {
+		if !h.failed {
+			done()
+		}
+	})
+}
+
+// Advance starts a turn. The clocks must have been read after the turn's inputs were collected.
+func (h *Host) Advance(now clock.Instant, wall time.Time) {
+	h.node.Clock.Advance(now, wall)
+	h.node.Peers.Advance()
+}
+
+// Persisted reports that the batch last given to Env.Persist is durable.
+func (h *Host) Persisted() {
+	h.node.Logs.Synced()
+	h.node.Peers.SyncEnded()
+	h.controller.Meter().Synced(h.node.Clock.Since(h.persistedAt))
+	hadBegun := h.pulse.begun()
+	if !h.pulse.synced() {
+		return
+	}
+	if !hadBegun {
+		h.coordinator.Begin(h.pulse.session)
+	}
+	h.copies.wakeAll() // those that lead must name their own readers afresh
+}
+
+// Receive takes in a packet from another node.
+func (h *Host) Receive(from plan.NodeID, packet *wire.Packet) {
+	if h.failed || from == h.node.Self {
+		return
+	}
+	admitted, err := h.pulse.admit(from, packet)
+	if err != nil {
+		h.fail(err)
+	}
+	if !admitted {
+		return
+	}
+	late := h.lateness(from, packet)
+	for _, message := range packet.Messages {
+		switch m := message.(type) {
+		case *wire.Heartbeat:
+			if h.pulse.hear(from, m) {
+				h.copies.wakeSharedWith(from)
+			}
+		case *wire.Roster:
+			if h.setRoster(&m.Roster) {
+				h.env.Adopt(&m.Roster)
+			}
+		default:
+			if h.pulse.begun() && !h.failed {
+				h.deliver(from, message, late)
+			}
+		}
+	}
+}
+
+// lateness returns how much longer a packet has taken than its distance explains.
+func (h *Host) lateness(from plan.NodeID, packet *wire.Packet) time.Duration {
+	took := time.Duration(h.node.Clock.Reading()-packet.Reading) * time.Microsecond
+	return max(took-h.node.Peers.RTT(from)/2, 0)
+}
+
+func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duration) {
+	switch m := message.(type) {
+	case *wire.Request:
+		h.receiveRequest(from, m, late)
+	case *wire.Reply:
+		h.node.Out.Deliver(m)
+	case wire.ToGroup:
+		h.receiveForGroup(from, m)
+	case *wire.Locate:
+		h.answerLocate(from, m)
+	case *wire.Located:
+		h.learn(m.Groups)
+	case *wire.Supply:
+		h.supply(from, m)
+	case *wire.Offer:
+		h.receiver.Offer(from, m)
+	case *wire.Chunk:
+		h.receiver.Chunk(from, m)
+	case *wire.Receipt:
+		h.sender.Receive(from, m)
+	default:
+		h.controller.Receive(from, message)
+	}
+}
+
+// Flush ends a turn. It reports whether work is left, so that another should follow at once.
+func (h *Host) Flush() bool {
+	h.copies.stirGathered()
+	if h.node.Clock.Now() >= h.tickAt && !h.failed {
+		// Ticks fall on a grid, so that an owner's timer of the same period misses none.
+		h.tickAt = max(h.tickAt, h.node.Clock.Now().Add(-TickInterval/2)).Add(TickInterval)
+		h.tick()
+	}
+	h.advance(&h.intake.reads)
+	h.advance(&h.intake.writes)
+	more := true
+	for round := 0; more && round < maxRounds && !h.failed; round++ {
+		more = h.work()
+	}
+	if h.failed {
+		return false
+	}
+	h.pulse.beat(h.coordinator.Open() == 0)
+	if batch, ok := h.node.Logs.Next(h.node.Peers.OnProbation()); ok {
+		h.persistedAt = h.node.Clock.Now()
+		h.node.Peers.SyncBegan()
+		h.env.Persist(batch)
+	}
+	if prefetch := h.store.Prefetch(); prefetch != nil {
+		h.background(prefetch.Run, prefetch.Finish)
+	}
+	h.cold.start(h)
+	h.node.Out.Flush()
+	waiting := h.intake.endTurn()
+	return h.copies.resume() || waiting || more
+}
+
+// work does one round of what is queued, and reports whether it found any.
+func (h *Host) work() bool {
+	local := h.node.Out.TakeLocal()
+	for _, message := range local {
+		if h.pulse.begun() {
+			h.deliver(h.node.Self, message, 0)
+		}
+	}
+	flushed, err := h.copies.flush()
+	if err != nil {
+		h.fail(err)
+	}
+	return flushed || len(local) > 0
+}
+
+func (h *Host) tick() {
+	if err := h.store.Err(); err != nil {
+		h.fail(err)
+		return
+	}
+	if h.pulse.dueToWatch() {
+		h.watch()
+	}
+	if h.node.Peers.OnProbation() {
+		h.node.Peers.Acquit(h.quorate)
+	}
+	for _, id := range h.node.Peers.Changes() {
+		h.copies.wakeSharedWith(id)
+		if id != h.node.Self {
+			h.introduce(id)
+		}
+	}
+	for _, id := range h.node.Peers.Doubts() {
+		h.copies.wakeLedBy(id)
+	}
+	if !h.pulse.begun() {
+		return
+	}
+	if h.pulse.mindSelf() {
+		h.copies.wakeAll()
+	}
+	h.router.Tick()
+	h.coordinator.Tick()
+	h.copies.tick()
+	h.sender.Tick()
+	h.receiver.Tick()
+	h.upkeep.tick()
+	h.controller.Tick()
+	h.early.expire(h.node.Clock.Now())
+}
+
+// watch keeps heartbeats going with the nodes that this one shares groups with.
+func (h *Host) watch() {
+	h.node.Peers.WatchSites()
+	for _, c := range h.copies.ordered {
+		c.watchPeers()
+	}
+}
+
+// quorate reports whether most copies of one of this node's groups have confirmed its boot, or, if
+// it has no groups, whether anybody has.
+func (h *Host) quorate() bool {
+	confirmed := func(nodes plan.Nodes) (count int) {
+		for _, id := range nodes {
+			if h.node.Peers.Confirmed(id) {
+				count++
+			}
+		}
+		return count
+	}
+	for _, c := range h.copies.ordered {
+		if copies := c.state().Plan.Copies; confirmed(copies) >= copies.Majority() {
+			return true
+		}
+	}
+	return len(h.copies.ordered) == 0 && confirmed(h.node.Peers.Linked()) > 0
+}
+
+// SetRoster gives the host a roster, which it uses and passes on if it is newer than its own.
+func (h *Host) SetRoster(r *roster.Roster) { h.setRoster(r) }
+
+func (h *Host) setRoster(r *roster.Roster) bool {
+	if r.Revision <= h.node.Peers.Roster().Revision {
+		return false
+	}
+	h.node.Peers.SetRoster(r)
+	h.controller.SetRoster(r)
+	h.node.Peers.WatchSites()
+	return true
+}

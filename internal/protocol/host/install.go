@@ -1,0 +1,125 @@
+package host
+
+import (
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+)
+
+// An installer makes room on the shelf for snapshots. No two copies on a node may overlap, and no
+// copy that somebody counts on may be thrown away.
+type installer struct {
+	host     *Host
+	underWay []installation
+}
+
+type installation struct {
+	group plan.GroupID
+	// rights are the right neighbours of the snapshot, and of the copies that it replaces: a crash
+	// would bring those back, perhaps with a merge in their logs that they have acknowledged.
+	rights []plan.GroupID
+	change mvcc.Change
+}
+
+// awaits reports whether a copy that is off the shelf for an installation may go on to merge c.
+func (in *installer) awaits(c *localCopy) bool {
+	return slices.ContainsFunc(in.underWay, func(i installation) bool { return slices.Contains(i.rights, c.state().ID) })
+}
+
+// displaced returns the copies that a snapshot would replace, or false if one is in its way.
+func (in *installer) displaced(s snapshot.Snapshot) ([]*localCopy, bool) {
+	shelf := in.host.copies
+	displaced := shelf.overlapping(s.State.Span)
+	for _, c := range displaced {
+		old := c.state()
+		if old.ID == s.State.ID {
+			continue
+		}
+		// Another group can be replaced only if it has been merged away, which shows in its first
+		// key having passed to a later epoch. Otherwise it has yet to apply a split.
+		merged := s.State.Span.Contains(old.Span.Start) && s.State.Plan.Epoch > old.Plan.Epoch
+		if left := shelf.leftOf(c); !merged || in.awaits(c) || (left != nil && !slices.Contains(displaced, left)) {
+			in.host.router.Locate(old.Span.Start) // or it has been removed, and has not heard
+			return nil, false
+		}
+	}
+	return displaced, true
+}
+
+// Wants implements snapshot.Installer.
+func (in *installer) Wants(s snapshot.Snapshot) bool {
+	h, state := in.host, s.State
+	h.router.Directory.Learn(state.Descriptor()) // a copy in its way may be waiting to hear of just these keys
+	if !state.Plan.Copies.Has(h.node.Self) || state.Plan.Epoch <= h.node.Logs.Header(state.ID).Removed {
+		return false
+	}
+	if c := h.copies.byID[state.ID]; c != nil {
+		log := c.replica.Log()
+		if log.At(state.Applied.Index) == state.Applied || log.Header().Commit >= state.Applied.Index {
+			c.replica.Acknowledge(s.Leader, s.Term, state.Applied)
+			return false
+		}
+		if split := state.SplitAt; split.Index > c.state().Applied.Index && log.At(split.Index) == split {
+			// This copy may be one of the majority that holds the keys which the split took away.
+			c.replica.Learn(split)
+			return false
+		}
+	}
+	displaced, fits := in.displaced(s)
+	return fits && !slices.ContainsFunc(displaced, func(c *localCopy) bool { return c.owesSplit(state.Span) })
+}
+
+// Vacate implements snapshot.Installer.
+func (in *installer) Vacate(s snapshot.Snapshot) (mvcc.Change, bool) {
+	h := in.host
+	displaced, _ := in.displaced(s)
+	change := mvcc.Change{States: map[plan.GroupID][]byte{s.State.ID: codec.Marshal(s.State)}}
+	spans, rights := []keys.Span{s.State.Span}, []plan.GroupID{s.State.Right}
+	for _, c := range displaced {
+		spans, rights = append(spans, c.state().Span), append(rights, c.state().Right)
+		if id := c.state().ID; id != s.State.ID {
+			change.Forget = append(change.Forget, id)
+		}
+	}
+	cleared := keys.NewSet(spans...)
+	change.Clear = cleared
+	clashes := func(other installation) bool { return cleared.Overlaps(other.change.Clear) }
+	busy := cleared.Touches(h.upkeep.sweeper.sweeping) || slices.ContainsFunc(h.discarding, cleared.Touches)
+	if busy || slices.ContainsFunc(in.underWay, clashes) {
+		return mvcc.Change{}, false
+	}
+	// Should the node die before the snapshot is in, these copies must come back as they were.
+	h.save(mvcc.Change{}, displaced...)
+	for _, c := range displaced {
+		h.unshelve(c)
+	}
+	for _, c := range displaced {
+		c.desk.Close()
+	}
+	in.underWay = append(in.underWay, installation{s.State.ID, rights, change})
+	return change, true
+}
+
+// Installed implements snapshot.Installer.
+func (in *installer) Installed(s snapshot.Snapshot) {
+	h := in.host
+	i := slices.IndexFunc(in.underWay, func(other installation) bool { return other.group == s.State.ID })
+	for _, id := range in.underWay[i].change.Forget {
+		h.node.Logs.Close(id, s.State.Plan.Epoch)
+	}
+	in.underWay = slices.Delete(in.underWay, i, i+1)
+	h.early.take(s.State.ID) // they were answered, and their answers are out of date
+	applied := s.State.Applied
+	c, err := h.open(s.State, 0)
+	if err != nil {
+		h.fail(err)
+		return
+	}
+	c.replica.Acknowledge(s.Leader, s.Term, applied)
+	h.pulse.counts.Snapshots++
+	h.node.Logger.Debug("installed a snapshot", "group", s.State.ID, "index", applied.Index, "from", s.From)
+}

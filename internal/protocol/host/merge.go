@@ -1,0 +1,138 @@
+package host
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// This file is a leader's part in merging its group into the left neighbour.
+
+const (
+	// A merge is called off if some copy has not got the freeze within this time.
+	freezeTimeout = 400 * time.Millisecond
+	// A group whose merge has been declined serves for this long before it is frozen again.
+	thawedFor = time.Second
+)
+
+// merge is a leader's notes on merging its group into the left neighbour.
+type merge struct {
+	wantedAt clock.Instant // when that was last asked for
+	thawedAt clock.Instant
+	epoch    plan.Epoch // in which the group is frozen; the rest is about that freeze
+	since    clock.Instant
+	offering bool
+	declined bool
+}
+
+// mergeLeft takes a step towards a merge: first onto the nodes of the left neighbour, then the freeze.
+func (c *localCopy) mergeLeft() {
+	h, before := c.host, keyBefore(c.state().Span.Start)
+	c.merge.wantedAt = h.node.Clock.Now()
+	left, known := h.router.Directory.Lookup(before)
+	goal := c.replica.Goal()
+	switch {
+	case !known || h.midMove(left.Copies, goal.Copies):
+		h.router.Locate(before)
+	case !slices.Equal(goal.Copies, left.Copies):
+		c.replica.SetGoal(h.moveOnto(goal, left.Copies))
+	case c.merge.thawedAt == 0 || h.node.Clock.Since(c.merge.thawedAt) > thawedFor:
+		c.replica.Freeze()
+	}
+}
+
+// midMove reports whether a neighbour has a second copy in some site where this group has not.
+// Following it there would give this group the same two for good.
+func (h *Host) midMove(theirs, ours plan.Nodes) bool {
+	roster := h.node.Peers.Roster()
+	count := func(nodes plan.Nodes, site plan.Site) int {
+		return len(slices.DeleteFunc(slices.Clone(nodes), func(id plan.NodeID) bool { return roster.SiteOf(id) != site }))
+	}
+	return slices.ContainsFunc(theirs, func(id plan.NodeID) bool {
+		site := roster.SiteOf(id)
+		return count(theirs, site) > max(count(ours, site), 1)
+	})
+}
+
+// moveOnto returns a layout with the same roles in each site, on other nodes.
+func (h *Host) moveOnto(goal plan.Layout, copies plan.Nodes) plan.Layout {
+	roster := h.node.Peers.Roster()
+	free := slices.DeleteFunc(slices.Clone(copies), goal.Copies.Has)
+	twins := make(map[plan.NodeID]plan.NodeID)
+	for _, id := range goal.Copies {
+		sameSite := func(other plan.NodeID) bool { return roster.SiteOf(other) == roster.SiteOf(id) }
+		if copies.Has(id) {
+			twins[id] = id
+		} else if i := slices.IndexFunc(free, sameSite); i >= 0 {
+			twins[id] = free[i]
+			free = slices.Delete(free, i, i+1)
+		} else if i := slices.IndexFunc(copies, sameSite); i >= 0 {
+			twins[id] = copies[i] // this group was already on its way there
+		}
+	}
+	move := func(nodes plan.Nodes) (moved plan.Nodes) {
+		for _, id := range nodes {
+			moved = moved.With(twins[id]) // zero if it has no twin, which makes the layout invalid
+		}
+		return moved
+	}
+	return plan.Layout{
+		Protocol: goal.Protocol, Leader: twins[goal.Leader], Copies: copies,
+		Voters: move(goal.Voters), Readers: move(goal.Readers),
+	}
+}
+
+// driveMerge sees a frozen group merged or thawed, and reports whether it is still waiting for that.
+// Only the left neighbour's log can say which, since only it knows whether it has taken the keys.
+// A freeze that a failure holds up is declined meanwhile, so that the thaw can follow it at once.
+func (c *localCopy) driveMerge() bool {
+	h, state, m := c.host, c.state(), &c.merge
+	epoch := c.replica.FreezesIn()
+	if epoch == 0 || !c.replica.Leads() {
+		return false
+	}
+	if m.epoch != epoch {
+		*m = merge{wantedAt: m.wantedAt, epoch: epoch, since: h.node.Clock.Now()}
+	}
+	if m.declined {
+		if c.replica.Thaw(epoch) {
+			m.thawedAt = h.node.Clock.Now()
+			c.desk.LeaderChanged() // the writes that it holds can follow the thaw into the log
+		}
+		return true
+	}
+	offer := &wire.Absorb{Key: keyBefore(state.Span.Start), Right: state.Descriptor()}
+	offer.Right.Epoch = epoch
+	lacks := func(id plan.NodeID) bool { return !state.Frozen() || !c.replica.Holds(id, state.FrozenAt.Index) }
+	hopeless := func(id plan.NodeID) bool { return lacks(id) && (h.node.Peers.Suspect(id) || h.node.Peers.Slow(id)) }
+	if !slices.ContainsFunc(state.Plan.Copies, lacks) {
+		offer.FrozenAt = state.FrozenAt
+	} else if h.node.Clock.Since(m.since) < freezeTimeout && !slices.ContainsFunc(state.Plan.Copies, hopeless) {
+		return true
+	}
+	if !m.offering {
+		m.offering = true
+		h.order(offer, inspectTimeout, func(reply *wire.Reply, err error) {
+			if m.epoch == epoch {
+				m.offering, m.declined = false, err == nil && reply.Outcome.Status == group.Refused
+			}
+		})
+	}
+	return true
+}
+
+// keyBefore returns a key of the group that ends at start.
+func keyBefore(start string) string {
+	last := len(start) - 1
+	if start[last] == 0 {
+		return start[:last]
+	}
+	// No group starts at so long a key, so none starts between this one and start.
+	return start[:last] + string([]byte{start[last] - 1}) + strings.Repeat("\xff", replica.MaxSplitKey)
+}

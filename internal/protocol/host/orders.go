@@ -1,0 +1,134 @@
+package host
+
+import (
+	"errors"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+const (
+	inspectTimeout = 5 * time.Second
+	orderTimeout   = 30 * time.Second // a merge may have to move copies first
+)
+
+// ErrBadBound is returned for a key at which no group may start or end.
+var ErrBadBound = errors.New("a group can be split or merged only at a key of 1 to 256 bytes")
+
+// Inspect asks the leader of the group that holds key about it. Keys here include their namespace.
+func (h *Host) Inspect(key string, done func(wire.GroupStatus, error)) {
+	h.inspect(&wire.Inspect{Key: key}, done)
+}
+
+func (h *Host) inspect(body *wire.Inspect, done func(wire.GroupStatus, error)) {
+	h.order(body, inspectTimeout, func(reply *wire.Reply, err error) {
+		if err != nil || reply.Status == nil {
+			done(wire.GroupStatus{}, kv.ErrUnavailable)
+			return
+		}
+		h.learn([]plan.Descriptor{reply.Status.Descriptor})
+		done(*reply.Status, nil)
+	})
+}
+
+// Split calls done once a group starts at key.
+func (h *Host) Split(key string, done func(error)) {
+	if key <= keys.Users.Start || !keys.Users.Contains(key) || len(key) > replica.MaxSplitKey {
+		done(ErrBadBound)
+		return
+	}
+	h.order(&wire.Split{Key: key}, orderTimeout, func(_ *wire.Reply, err error) { done(err) })
+}
+
+// Merge calls done once the group that holds key has been merged into its left neighbour.
+func (h *Host) Merge(key string, done func(error)) {
+	h.Inspect(key, func(status wire.GroupStatus, err error) {
+		start := status.Descriptor.Span.Start
+		switch {
+		case err != nil:
+			done(err)
+		case start <= keys.Users.Start:
+			done(errors.New("the first group has no left neighbour: name a key of the second"))
+		default:
+			h.order(&wire.Merge{Key: start}, orderTimeout, func(_ *wire.Reply, err error) { done(err) })
+		}
+	})
+}
+
+// order gets a body to the leader of the group that holds its key, until that says it is done.
+func (h *Host) order(body wire.Body, timeout time.Duration, done func(*wire.Reply, error)) {
+	if !h.pulse.begun() {
+		done(nil, kv.ErrUnavailable)
+		return
+	}
+	var reply *wire.Reply
+	h.router.Start(&route.Job{
+		Keys: body.Footprint().All, Origin: h.node.Self, Deadline: h.node.Clock.Now().Add(timeout),
+		Body: func(keys.Span) wire.Body { return body },
+		Each: func(_ keys.Span, r *wire.Reply) { reply = r },
+		Done: func(err error) {
+			if err != nil {
+				err = kv.ErrUnknown
+			}
+			done(reply, err)
+		},
+	})
+}
+
+// Obey implements serve.Env.
+func (c *localCopy) Obey(body wire.Body) wire.Reply {
+	state := c.state()
+	done := wire.Reply{Outcome: group.Outcome{Status: group.Done}}
+	switch order := body.(type) {
+	case *wire.Inspect:
+		status := c.status()
+		if order.Explain {
+			status.Explanation = c.host.controller.Explain(state.ID)
+		}
+		return wire.Reply{Status: status}
+	case *wire.Split:
+		if state.Span.Start == order.Key && !state.Frozen() {
+			return done
+		}
+		c.replica.Split(order.Key)
+	case *wire.Merge:
+		if state.Span.Start != order.Key {
+			return done
+		}
+		c.mergeLeft()
+	case *wire.Absorb:
+		if c.replica.Absorb(order) {
+			return wire.Reply{Outcome: group.Outcome{Status: group.Refused}}
+		}
+		if state.Right != order.Right.Group {
+			return done
+		}
+	}
+	return wire.Reply{Disposition: wire.Later}
+}
+
+// departing reports whether a node's copies have yet to be moved or rebuilt elsewhere.
+func (h *Host) departing(id plan.NodeID) bool {
+	member, _ := h.node.Peers.Roster().Member(id)
+	return member.Standing == roster.Removed
+}
+
+// Explain is Inspect, with the leader's reasons for the group's plan.
+func (h *Host) Explain(key string, done func(wire.GroupStatus, error)) {
+	h.inspect(&wire.Inspect{Key: key, Explain: true}, done)
+}
+
+// SetGoal sends the group that holds key to a layout, if this node leads it. It reports whether it did.
+func (h *Host) SetGoal(key string, goal func(plan.Layout) plan.Layout) bool {
+	for _, c := range h.copies.overlapping(keys.Point(key)) {
+		return c.replica.SetGoal(goal(c.replica.Goal()))
+	}
+	return false
+}

@@ -1,0 +1,136 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// Status is a summary of a host.
+type Status struct {
+	Serving  bool // it is past probation, and reaches a majority of the sites
+	SlowDisk bool
+	Newest   kv.Revision
+	Roster   *roster.Roster
+	Requests int // that its clients are waiting for
+	LogBytes int // in memory
+	Peers    []PeerStatus
+	Census
+	Counts
+}
+
+// Counts is the work that a node has done since it booted for the cluster's sake, and not a client's.
+type Counts struct {
+	Heartbeats  int // sent
+	Descriptors int // sent, unasked or in answer to a search
+	Snapshots   int // installed
+}
+
+// PeerStatus is what a node knows of one that it exchanges heartbeats with.
+type PeerStatus struct {
+	ID             plan.NodeID
+	Alive          bool
+	Slow, Flapping bool
+	RTT            time.Duration
+}
+
+// Serving reports whether the node takes clients' requests.
+func (h *Host) Serving() bool { return h.pulse.begun() && h.node.Peers.Connected() }
+
+// Status returns a summary. On a node with very many copies, their census may be a second or so old.
+func (h *Host) Status() Status {
+	n := &h.node
+	s := Status{
+		Serving: h.Serving(), Newest: n.Clock.Newest(), Roster: n.Peers.Roster(), Census: h.copies.census(),
+		Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(), Counts: h.pulse.counts, SlowDisk: n.Peers.Slow(n.Self),
+	}
+	for _, id := range n.Peers.Linked() {
+		s.Peers = append(s.Peers, PeerStatus{
+			ID: id, Alive: n.Peers.Alive(id), Slow: n.Peers.Slow(id), Flapping: n.Peers.Flapping(id), RTT: n.Peers.RTT(id),
+		})
+	}
+	return s
+}
+
+// A Census is a count of a node's copies.
+type Census struct {
+	Copies, Leaders, Readers, Leaderless int
+	ByProtocol                           map[plan.Protocol]int // the groups that it leads; never modified
+	LeadsSystem                          bool
+	Locks                                int
+}
+
+// census looks at every copy, so with very many it does so less often than it is asked.
+func (s *shelf) census() Census {
+	const many, restPerCopy = 256, 500 * time.Microsecond
+	if n := len(s.ordered); n > many && s.clock.Since(s.countedAt) < time.Duration(n)*restPerCopy {
+		return s.counted
+	}
+	count := Census{Copies: len(s.ordered), ByProtocol: make(map[plan.Protocol]int)}
+	for _, c := range s.ordered {
+		state := c.state()
+		switch {
+		case c.replica.Leader() == 0:
+			count.Leaderless++
+		case !c.replica.Leads():
+		case state.ID == plan.SystemGroup:
+			count.LeadsSystem = true
+		default:
+			count.Leaders++
+			count.ByProtocol[state.Plan.Goal.Protocol]++
+		}
+		if c.replica.Reads() {
+			count.Readers++
+		}
+		count.Locks += len(state.Locks())
+	}
+	s.counted, s.countedAt = count, s.clock.Now()
+	return count
+}
+
+// Replicas returns the node's copies in key order, to be looked at and no more.
+func (h *Host) Replicas() []*replica.Replica {
+	replicas := make([]*replica.Replica, len(h.copies.ordered))
+	for i, c := range h.copies.ordered {
+		replicas[i] = c.replica
+	}
+	return replicas
+}
+
+// Switches returns the latest switches that this node has completed as leader, oldest first.
+func (h *Host) Switches() []wire.Switch { return h.controller.Switches() }
+
+// Led looks at up to limit of this node's copies, starting at a key, and describes those that it
+// leads. It also returns the key to go on from, or "" if there are no more.
+func (h *Host) Led(from string, limit int) (led []wire.GroupStatus, next string) {
+	copies := h.copies.ordered[h.copies.after(from):]
+	if len(copies) > limit {
+		copies, next = copies[:limit], copies[limit].state().Span.Start
+	}
+	for _, c := range copies {
+		if c.replica.Leads() {
+			led = append(led, *c.status())
+		}
+	}
+	return led, next
+}
+
+// Directory returns what this node believes of the groups in span.
+func (h *Host) Directory(span keys.Span) []plan.Descriptor {
+	return h.router.Directory.Within(span, 1<<30)
+}
+
+func (c *localCopy) status() *wire.GroupStatus {
+	state := c.state()
+	return &wire.GroupStatus{
+		Descriptor: state.Descriptor(), Plan: *state.Plan, Leader: c.host.node.Self,
+		Switching: c.replica.Switching() || slices.ContainsFunc(state.Plan.Copies, c.host.departing),
+		Locks:     len(state.Locks()), Usage: c.usage(), Waits: c.host.controller.Waits(state.ID),
+	}
+}

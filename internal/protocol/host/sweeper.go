@@ -1,0 +1,143 @@
+package host
+
+import (
+	"cmp"
+	"sort"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/txn"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+)
+
+const (
+	defaultRetention = 5 * time.Minute
+	// minHistory is kept whatever the retention, so that a transaction under way can read its answers.
+	minHistory = 2 * txn.Timeout
+	// A leader measures its group again after it has grown by a quarter, or by this if that is more.
+	minGrowth = 4 << 20
+	// A snapshot leaves out old versions once the group holds this much more than its live data.
+	maxHistoryInSnapshot = 8 << 20
+	busiestRest          = 12 // more lengths of a sweep, on a node whose loop never rests
+)
+
+// A sweeper goes through one copy at a time, to measure it and to drop the versions that are too old.
+type sweeper struct {
+	host      *Host
+	retention time.Duration
+
+	sweeping  keys.Span // empty unless a sweep is under way
+	restUntil clock.Instant
+	history   []sample // in order; the older they are, the sparser
+}
+
+// A sample is the newest revision as of an instant.
+type sample struct {
+	at     clock.Instant
+	newest kv.Revision
+}
+
+func newSweeper(h *Host, config Config) *sweeper {
+	return &sweeper{host: h, retention: max(cmp.Or(config.Retention, defaultRetention), minHistory)}
+}
+
+func (w *sweeper) idle() bool { return w.sweeping.Empty() && w.host.node.Clock.Now() >= w.restUntil }
+
+func (w *sweeper) sample() {
+	const most = 512
+	c := w.host.node.Clock
+	if n := len(w.history); n > 0 && c.Since(w.history[n-1].at) < time.Second {
+		return
+	}
+	w.history = append(w.history, sample{c.Now(), c.Newest()})
+	if len(w.history) < most {
+		return
+	}
+	spacing, kept := w.retention/64, w.history[:1]
+	for _, s := range w.history[1:] {
+		switch age := c.Since(s.at); {
+		case age > w.retention:
+			kept[0] = s
+		case age < 2*minHistory || s.at.Sub(kept[len(kept)-1].at) > spacing:
+			kept = append(kept, s)
+		}
+	}
+	w.history = kept
+}
+
+// newestAgo returns a revision that was the newest at least d ago. History is counted in these, and
+// not by the clock, so that a revision just handed out is readable however long the store was idle.
+func (w *sweeper) newestAgo(d time.Duration) kv.Revision {
+	i := sort.Search(len(w.history), func(i int) bool { return w.host.node.Clock.Since(w.history[i].at) < d })
+	if i == 0 {
+		return 0
+	}
+	return w.history[i-1].newest
+}
+
+func horizonAt(state *group.State, wanted kv.Revision) kv.Revision {
+	return max(state.Horizon, min(wanted, state.Settled()))
+}
+
+// snapshotHorizon returns where the history in a snapshot should start. After a flood of writes the
+// old versions can outweigh the data many times, and a copy that lags needs the data first. That
+// goes for held versions too: their holder can read them from another copy.
+func (w *sweeper) snapshotHorizon(c *localCopy, to plan.NodeID) kv.Revision {
+	s := c.size
+	if s.usage.TotalBytes+s.written-s.usage.LiveBytes < maxHistoryInSnapshot {
+		return c.state().Horizon
+	}
+	if w.host.sender.Crowded(to) { // it will take longer than any transaction that could want them
+		return horizonAt(c.state(), w.newestAgo(0))
+	}
+	return horizonAt(c.state(), w.newestAgo(minHistory/4))
+}
+
+func (w *sweeper) sweepIfDue(c *localCopy) {
+	h, state, s := w.host, c.state(), &c.size
+	compacted := min(state.Compacted, w.newestAgo(minHistory))
+	expired := h.node.Peers.Roster().Unheld(w.newestAgo(w.retention), h.Reading())
+	horizon := horizonAt(state, max(expired, compacted))
+	// A sweep reads the whole group, so it waits until there may be enough garbage to pay for it.
+	idle := h.node.Clock.Since(s.sweptAt)
+	worthwhile := (s.garbage+s.written > s.usage.TotalBytes/16 && idle > w.retention/4) || idle > 10*w.retention
+	collect := horizon > state.Horizon && state.LastWrite > state.Horizon &&
+		(worthwhile || s.sweptAt == 0 || compacted > state.Horizon)
+	// Every copy needs its size once, to know what moving it would cost. The leader must keep up, to split it.
+	measure := !s.measured || c.replica.Leads() && s.written > max(minGrowth, s.usage.TotalBytes/4)
+	if !collect && !measure {
+		return
+	}
+	s.garbage += s.written
+	if collect {
+		// The state goes first: after a crash, the log is replayed from it over what the sweep leaves.
+		state.Horizon, s.sweptAt = horizon, h.node.Clock.Now()
+		h.save(mvcc.Change{}, c)
+	} else {
+		horizon = 0
+	}
+	s.written = 0
+	w.sweep(c, horizon)
+}
+
+func (w *sweeper) sweep(c *localCopy, horizon kv.Revision) {
+	h, span, began := w.host, c.state().Span, w.host.node.Clock.Now()
+	w.sweeping = span
+	var usage mvcc.Usage
+	var err error
+	h.background(func() { usage, err = h.store.Collect(span, horizon) }, func() {
+		// A sweep takes a whole core while it lasts, so the busier the node, the longer it then rests.
+		rest := float64(h.node.Clock.Since(began)) * (1 + busiestRest*h.controller.Meter().Busy())
+		w.sweeping, w.restUntil = keys.Span{}, h.node.Clock.Now().Add(time.Duration(rest))
+		if err != nil {
+			h.fail(err)
+		} else if c.state().Span == span {
+			c.size.usage, c.size.measured = usage, true
+			c.size.garbage = min(c.size.garbage, usage.TotalBytes-usage.LiveBytes)
+		}
+	})
+}

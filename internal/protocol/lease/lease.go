@@ -1,0 +1,303 @@
+// Package lease lets a reader know that no write can be acknowledged without it, and lets a leader
+// know when a silent reader need no longer be waited for.
+//
+// Leases are between nodes, so an idle group costs nothing. A plan names a reader together with a
+// session of its node. The reader may answer while a majority of the plan's copies have granted
+// that session a lease. A lease that lapses can be renewed; to be rid of a reader, a leader has the
+// session evicted. Each grantor then refuses it for ever, durably, and says that it has ended once
+// its last grant has run out. Half of the copies are enough for that, which matters while a copy is
+// being moved and one site has two of four. A half and a majority share a grantor, so:
+//
+//	once Ended(node, session, copies) is true anywhere, Holds(session, copies) is false on that node.
+//
+// The one assumption is that no two nodes' monotonic clocks differ in rate by more than 5%, and
+// that they keep running while a process is paused.
+package lease
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+const (
+	// A grantor chooses each grant's term, and honours it for that long from when the ask arrived. The
+	// holder relies on this much of it, counted from when it asked.
+	heldPercent = 95
+	// MaxTerm is the longest that any grant has.
+	MaxTerm = 700 * time.Millisecond
+
+	// askFor is how long an eviction is asked for after the last call of Evict.
+	askFor = 500 * time.Millisecond
+)
+
+// A peer is everything between this node and one other.
+type peer struct {
+	// Its own sessions, as it reports them.
+	oldest, current plan.Session
+
+	// This node as its grantor. ended <= durable <= refused.
+	asked        clock.Instant // its newest ask, on its clock
+	term         time.Duration // of the grant for that ask
+	grantedUntil clock.Instant // of all grants, since a later one may be shorter
+	refused      plan.Session
+	clearAt      clock.Instant // when the last grant to a refused session runs out
+	durable      plan.Session
+	ended        plan.Session
+
+	// It as this node's grantor.
+	heldUntil clock.Instant
+	refusesUs plan.Session
+
+	// Evictions: what it asks of this node, what it has ended, and what this node asks about it.
+	asksFor    []wire.Holder
+	hasEnded   map[plan.NodeID]plan.Session
+	evict      plan.Session
+	evictUntil clock.Instant
+}
+
+// A Table is one node's side of all its leases, as holder, grantor and evictor.
+type Table struct {
+	self   plan.NodeID
+	clock  *clock.Clock
+	booted clock.Instant
+
+	// This node's live sessions, zero until Begin. They never pass the durable mark of its log, so a
+	// later boot can start above them all.
+	oldest, current plan.Session
+	mustRenew       bool
+
+	peers    map[plan.NodeID]*peer
+	evicting plan.Nodes
+	ending   plan.Nodes // the holders with a refused session that has yet to end here
+	released map[plan.GroupID]plan.Epoch
+	unsaved  bool // there are new refusals
+	urgent   bool // there is news that should not wait for the next heartbeat
+}
+
+// New returns the table of a node that has just booted. It holds nothing, and assumes that it made
+// grants to everybody just before it died.
+func New(self plan.NodeID, c *clock.Clock, refusals []wire.Holder) *Table {
+	t := &Table{
+		self: self, clock: c, booted: c.Now(),
+		peers:    make(map[plan.NodeID]*peer),
+		released: make(map[plan.GroupID]plan.Epoch),
+	}
+	for _, r := range refusals {
+		p := t.peer(r.Node)
+		p.refused, p.durable, p.clearAt = r.Session, r.Session, p.grantedUntil
+	}
+	return t
+}
+
+func (t *Table) peer(id plan.NodeID) *peer {
+	if t.peers[id] == nil {
+		t.peers[id] = &peer{grantedUntil: t.booted.Add(MaxTerm)}
+	}
+	return t.peers[id]
+}
+
+// Begin starts this boot's first session, at a mark that no earlier boot reached. Until then the
+// table neither asks nor grants.
+func (t *Table) Begin(mark uint64) { t.oldest, t.current = plan.Session(mark), plan.Session(mark) }
+
+// Renew starts a new session if the current one has been refused by anybody. It reports whether it did.
+func (t *Table) Renew(mark uint64) bool {
+	if !t.mustRenew || plan.Session(mark) <= t.current {
+		return false
+	}
+	t.current, t.mustRenew = plan.Session(mark), false
+	return true
+}
+
+// Resign ends this node's sessions, so that nobody waits for its readers.
+func (t *Table) Resign() { t.oldest, t.urgent = t.current+1, true }
+
+// Resume undoes Resign, with a new session that starts at the next Renew.
+func (t *Table) Resume() { t.mustRenew = t.mustRenew || t.current < t.oldest }
+
+// Session returns the session in which a node would become a reader, or zero if it has none.
+func (t *Table) Session(id plan.NodeID) plan.Session {
+	oldest, current := t.oldest, t.current
+	if id != t.self {
+		p := t.peer(id)
+		oldest, current = max(p.oldest, p.refused+1), p.current
+	}
+	if current < oldest {
+		return 0
+	}
+	return current
+}
+
+// Holds reports whether this node has a lease for session, at this turn's instant.
+func (t *Table) Holds(session plan.Session, copies plan.Nodes) bool {
+	if session < t.oldest || session > t.current {
+		return false
+	}
+	grants := 0
+	for _, id := range copies {
+		if p := t.peers[id]; id == t.self || (p != nil && session > p.refusesUs && t.clock.Now() < p.heldUntil) {
+			grants++
+		}
+	}
+	return grants >= copies.Majority()
+}
+
+// Ended reports whether a node can never again hold a lease for session from these copies.
+// Given none, it reports whether the node has said so itself.
+func (t *Table) Ended(node plan.NodeID, session plan.Session, copies plan.Nodes) bool {
+	if node == t.self {
+		return session < t.oldest
+	}
+	holder := t.peer(node)
+	if session < holder.oldest {
+		return true
+	}
+	ends := 0
+	for _, id := range copies {
+		if id == t.self && t.endedFor(holder) >= session {
+			ends++
+		} else if p := t.peers[id]; p != nil && p.hasEnded[node] >= session {
+			ends++
+		}
+	}
+	return ends > 0 && ends >= copies.Half()
+}
+
+// endedFor returns the newest session of a holder that this node, as a grantor, has ended.
+func (t *Table) endedFor(holder *peer) plan.Session {
+	if t.clock.Now() > holder.clearAt {
+		holder.ended = holder.durable
+	}
+	return holder.ended
+}
+
+// Evict asks this node's peers to end a session. It must be called until that has happened.
+func (t *Table) Evict(node plan.NodeID, session plan.Session) {
+	p := t.peer(node)
+	if !t.evicting.Has(node) {
+		t.evicting, p.evict, t.urgent = t.evicting.With(node), 0, true
+	}
+	p.evict, p.evictUntil = max(p.evict, session), t.clock.Now().Add(askFor)
+	t.refuse(wire.Holder{Node: node, Session: session})
+}
+
+func (t *Table) refuse(h wire.Holder) {
+	if h.Node == t.self {
+		if t.oldest <= h.Session && h.Session <= t.current {
+			t.oldest, t.urgent = h.Session+1, true
+			t.mustRenew = t.mustRenew || h.Session == t.current
+		}
+		return
+	}
+	if p := t.peer(h.Node); h.Session > p.refused {
+		t.endedFor(p)
+		p.refused, p.clearAt, t.unsaved = h.Session, p.grantedUntil, true
+		t.ending = t.ending.With(h.Node)
+	}
+}
+
+// Release stops for good this node's readers of a group that were added up to an epoch. It need not
+// be durable, since a restart ends the session that they were added with.
+func (t *Table) Release(id plan.GroupID, since plan.Epoch) {
+	t.released[id] = max(t.released[id], since)
+}
+
+// Released reports whether a reader on this node has been released.
+func (t *Table) Released(id plan.GroupID, since plan.Epoch) bool { return since <= t.released[id] }
+
+// Rebooted forgets a peer's ask, which was made on a clock that no longer runs.
+func (t *Table) Rebooted(id plan.NodeID) { t.peer(id).asked = 0 }
+
+// Hear takes in a heartbeat. answers says that it was meant for this boot, and term for how long the
+// sender's lease is to be renewed, if at all. It reports whether the sender's sessions have changed.
+func (t *Table) Hear(from plan.NodeID, h *wire.Heartbeat, answers bool, term time.Duration) bool {
+	if t.current == 0 {
+		return false
+	}
+	p, l := t.peer(from), &h.Lease
+	for _, holder := range l.Evict {
+		t.refuse(holder)
+	}
+	if h.Sent > p.asked {
+		p.asksFor = l.Evict
+	}
+	if h.Sent > p.asked && term > 0 {
+		p.asked, p.term = h.Sent, min(term, MaxTerm)
+		p.grantedUntil = max(p.grantedUntil, t.clock.Now().Add(p.term))
+	}
+	p.refusesUs = max(p.refusesUs, l.Refused)
+	t.mustRenew = t.mustRenew || l.Refused >= t.current
+	if answers && l.Granted != 0 {
+		p.heldUntil = max(p.heldUntil, l.Granted.Add(l.Term*heldPercent/100))
+	}
+	for _, ended := range l.Ended {
+		if p.hasEnded == nil {
+			p.hasEnded = make(map[plan.NodeID]plan.Session)
+		}
+		p.hasEnded[ended.Node] = max(p.hasEnded[ended.Node], ended.Session)
+	}
+	changed := l.Oldest > p.oldest || l.Current > p.current
+	p.oldest, p.current = max(p.oldest, l.Oldest), max(p.current, l.Current)
+	return changed
+}
+
+// For returns the lease part of a heartbeat to a peer.
+func (t *Table) For(to plan.NodeID) wire.Lease {
+	if t.current == 0 {
+		return wire.Lease{}
+	}
+	p := t.peer(to)
+	l := wire.Lease{Oldest: t.oldest, Current: t.current, Granted: p.asked, Term: p.term, Refused: p.refused}
+	for _, id := range t.evicting {
+		if holder := t.peer(id); t.clock.Now() < holder.evictUntil {
+			l.Evict = append(l.Evict, wire.Holder{Node: id, Session: holder.evict})
+		} else {
+			t.evicting = t.evicting.Without(id)
+		}
+	}
+	for _, ask := range p.asksFor {
+		if ask.Node == t.self {
+			continue
+		}
+		if ended := t.endedFor(t.peer(ask.Node)); ended >= ask.Session {
+			l.Ended = append(l.Ended, wire.Holder{Node: ask.Node, Session: ended})
+		}
+	}
+	return l
+}
+
+// TakeUrgent reports whether heartbeats should go out, or refusals be saved, ahead of time.
+func (t *Table) TakeUrgent() bool {
+	for _, id := range t.ending {
+		if p := t.peer(id); t.endedFor(p) == p.refused {
+			t.ending, t.urgent = t.ending.Without(id), true // writes are waiting for this
+		}
+	}
+	urgent := t.urgent || t.unsaved
+	t.urgent, t.unsaved = false, false
+	return urgent
+}
+
+// Refusals returns what this node must remember across a restart.
+func (t *Table) Refusals() []wire.Holder {
+	var refusals []wire.Holder
+	for _, id := range slices.Sorted(maps.Keys(t.peers)) {
+		if refused := t.peers[id].refused; refused != 0 {
+			refusals = append(refusals, wire.Holder{Node: id, Session: refused})
+		}
+	}
+	return refusals
+}
+
+// Saved reports that refusals are durable.
+func (t *Table) Saved(refusals []wire.Holder) {
+	for _, r := range refusals {
+		p := t.peer(r.Node)
+		p.durable = max(p.durable, r.Session)
+	}
+}

@@ -1,0 +1,67 @@
+package liveness
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+func fiveRows(length int) *roster.Roster {
+	r := new(roster.Roster)
+	for i := range 5 * length {
+		site := plan.Site(fmt.Sprint("site", i%5))
+		r.Members = append(r.Members, roster.Member{ID: plan.NodeID(i + 1), Name: fmt.Sprint("node", i), Site: site})
+	}
+	return r
+}
+
+func TestWitnessesAreFewAndMutualInAClusterOfAnySize(t *testing.T) {
+	for _, length := range []int{3, 20, 200} {
+		r := fiveRows(length)
+		watched := make(map[plan.NodeID][]plan.NodeID)
+		for _, m := range r.Members {
+			for _, row := range witnessesOf(m.ID, r) {
+				watched[m.ID] = append(watched[m.ID], row[:witnessesPerSite]...)
+			}
+		}
+		for id, witnesses := range watched {
+			for _, witness := range witnesses {
+				if !slices.Contains(watched[witness], id) {
+					t.Fatalf("in rows of %d, %d watches %d, which watches %v", length, id, witness, watched[witness])
+				}
+			}
+		}
+	}
+}
+
+func TestANodeOfTheSiteIsWatchedOnlyOnceItsAnswersStop(t *testing.T) {
+	const self, mate = 1, 6
+	var c clock.Clock
+	c.Advance(clock.Instant(time.Hour), time.Time{})
+	p := New(self, wire.Boot{Nonce: 1}, &c, nil)
+	p.SetRoster(fiveRows(20))
+	asked := c.Now()
+	pass := func() {
+		c.Advance(c.Now().Add(Interval), time.Time{})
+		p.Await(mate, asked)
+	}
+	for mark := range uint64(20) {
+		p.Admit(mate, &wire.Packet{Mark: mark + 1})
+		pass()
+	}
+	if linked := p.Linked(); len(linked) > 0 {
+		t.Errorf("it watches %v, although packets keep coming", linked)
+	}
+	for range 8 {
+		pass()
+	}
+	if !p.Suspect(mate) {
+		t.Error("the node is not suspected within a second of its last packet")
+	}
+}

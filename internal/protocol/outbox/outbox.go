@@ -1,0 +1,147 @@
+// Package outbox gathers what a node has to say in one turn into one packet for each peer and lane,
+// and matches replies with the requests that they answer.
+package outbox
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// maxPacket is about the size past which a turn's messages for one lane go in several packets.
+const maxPacket = 1 << 20
+
+// A Network carries packets. It may drop them.
+type Network interface {
+	// Send never blocks, and has finished with p when it returns.
+	Send(to plan.NodeID, lane wire.Lane, p *wire.Packet)
+	// Queued returns the bytes that Send has accepted and not yet written.
+	Queued(to plan.NodeID, lane wire.Lane) int
+}
+
+type address struct {
+	to   plan.NodeID
+	lane wire.Lane
+}
+
+type queue struct {
+	address
+	messages []wire.Message
+	bytes    int // of the large messages alone
+}
+
+// An Outbox is empty between turns. A node's messages to itself take the same path as any other,
+// short of the network, so that no handler is ever called from inside another.
+type Outbox struct {
+	self    plan.NodeID
+	network Network
+	header  func() wire.Packet
+
+	queues map[address]*queue
+	used   []*queue
+	local  []wire.Message
+
+	lastCall uint64
+	waiting  map[uint64]func(*wire.Reply)
+}
+
+// New returns an outbox whose packets start with what header returns. firstCall must be random, so
+// that a reply meant for an earlier boot of this node is taken for no request of this one.
+func New(self plan.NodeID, network Network, header func() wire.Packet, firstCall uint64) *Outbox {
+	return &Outbox{
+		self:     self,
+		network:  network,
+		header:   header,
+		queues:   make(map[address]*queue),
+		lastCall: firstCall,
+		waiting:  make(map[uint64]func(*wire.Reply)),
+	}
+}
+
+// Send queues a small message.
+func (o *Outbox) Send(to plan.NodeID, lane wire.Lane, m wire.Message) { o.SendLarge(to, lane, m, 0) }
+
+// SendLarge queues a message of about size bytes.
+func (o *Outbox) SendLarge(to plan.NodeID, lane wire.Lane, m wire.Message, size int) {
+	if to == o.self {
+		o.local = append(o.local, m)
+		return
+	}
+	q := o.queues[address{to, lane}]
+	if q == nil {
+		q = &queue{address: address{to, lane}}
+		o.queues[q.address] = q
+	}
+	if len(q.messages) == 0 {
+		o.used = append(o.used, q)
+	}
+	q.messages = append(q.messages, m)
+	if q.bytes += size; q.bytes > maxPacket {
+		packet := o.header()
+		o.post(q, &packet)
+	}
+}
+
+// Queued returns about how many bytes are waiting to leave on a lane.
+func (o *Outbox) Queued(to plan.NodeID, lane wire.Lane) int {
+	queued := o.network.Queued(to, lane)
+	if q := o.queues[address{to, lane}]; q != nil {
+		queued += q.bytes
+	}
+	return queued
+}
+
+// TakeLocal returns the messages that the node has sent to itself.
+func (o *Outbox) TakeLocal() []wire.Message {
+	local := o.local
+	o.local = nil
+	return local
+}
+
+// Flush hands everything to the network.
+func (o *Outbox) Flush() {
+	if len(o.used) == 0 {
+		return
+	}
+	packet := o.header()
+	for _, q := range o.used {
+		o.post(q, &packet)
+	}
+	o.used = o.used[:0]
+}
+
+func (o *Outbox) post(q *queue, packet *wire.Packet) {
+	if len(q.messages) == 0 {
+		return
+	}
+	packet.Messages = q.messages
+	o.network.Send(q.to, q.lane, packet)
+	clear(q.messages)
+	q.messages, q.bytes = q.messages[:0], 0
+}
+
+// Call sends a request, and returns its number. Unless it is cancelled, done gets the reply, if one
+// ever comes: the caller must cancel what it gives up on.
+func (o *Outbox) Call(to plan.NodeID, request wire.Request, done func(*wire.Reply)) uint64 {
+	o.lastCall++
+	request.Call = o.lastCall
+	o.waiting[request.Call] = done
+	o.SendLarge(to, wire.Client, &request, request.Size())
+	return request.Call
+}
+
+// Cancel stops waiting for a reply.
+func (o *Outbox) Cancel(call uint64) { delete(o.waiting, call) }
+
+// Reply answers a request.
+func (o *Outbox) Reply(to plan.NodeID, call uint64, reply wire.Reply) {
+	reply.Call = call
+	o.SendLarge(to, wire.Client, &reply, reply.Size())
+}
+
+// Deliver passes a reply to whoever waits for it.
+func (o *Outbox) Deliver(reply *wire.Reply) {
+	if done := o.waiting[reply.Call]; done != nil {
+		delete(o.waiting, reply.Call)
+		done(reply)
+	}
+}

@@ -1,0 +1,219 @@
+package raftlog
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
+)
+
+// A Writer gathers the changes to all of a node's logs into batches, one of which is on its way to
+// the disk at a time. The zero value is ready to Replay the file into, and then to use.
+type Writer struct {
+	// logs includes those of copies that the node no longer has, reduced to their headers: a node
+	// that is given a group again must still remember whom it voted for.
+	logs  map[plan.GroupID]*Log
+	bytes int // of entries in memory
+
+	mark    uint64 // of the last batch that is durable
+	memo    []byte // the newest one replayed
+	segment int    // bytes written since the last rotation
+
+	next      batch
+	after     []func() // to call once next is durable
+	wanted    bool     // something waits for next
+	rotate    bool
+	retire    bool
+	busy      bool // a batch is on its way
+	busyMark  uint64
+	busyAfter []func()
+	spare     []byte // the memory of an earlier batch, for the next
+}
+
+const maxSpareBytes = 4 << 20
+
+// Replay takes in one batch from the file.
+func (w *Writer) Replay(data []byte) error {
+	var b batch
+	if err := codec.Unmarshal(data, &b); err != nil {
+		return fmt.Errorf("log batch after mark %d: %w", w.mark, err)
+	}
+	w.mark = b.Mark
+	w.segment += len(data)
+	if b.Memo != nil {
+		w.memo = b.Memo
+	}
+	for _, r := range b.Records {
+		l := w.log(r.Group)
+		l.header = r.Header
+		if r.Restart.Index != 0 {
+			l.restart(r.Restart)
+		}
+		if len(r.Entries) == 0 {
+			continue
+		}
+		if first := r.Entries[0].GetIndex(); first <= l.base.Index || first > l.Last().Index+1 {
+			l.restart(group.Position{Index: first - 1}) // the entries before were in a retired segment
+		}
+		l.splice(r.Entries)
+	}
+	return nil
+}
+
+func (w *Writer) log(id plan.GroupID) *Log {
+	if w.logs == nil {
+		w.logs = make(map[plan.GroupID]*Log)
+	}
+	if w.logs[id] == nil {
+		w.logs[id] = &Log{id: id, writer: w}
+	}
+	return w.logs[id]
+}
+
+// Open returns a group's log, made to agree with a state that the store holds as of applied. The
+// entries after it are kept if they follow from it, and dropped if a snapshot has overtaken them.
+func (w *Writer) Open(id plan.GroupID, applied group.Position) (*Log, error) {
+	l := w.log(id)
+	switch {
+	case l.base.Index > applied.Index && len(l.entries) > 0:
+		return nil, fmt.Errorf("group %d: the store ends at entry %d, but the log starts after %d",
+			id, applied.Index, l.base.Index)
+	case l.base.Term == 0 && l.base.Index == applied.Index:
+		l.base = applied
+	case l.At(applied.Index) != applied:
+		l.restart(applied)
+		r := w.recordOf(l)
+		r.Restart, r.Entries = applied, nil
+	case l.base.Term == 0:
+		l.Trim(l.base.Index + 1) // Raft needs the base's term
+	}
+	l.saved = applied.Index
+	l.header.Commit = min(max(l.header.Commit, applied.Index), l.Last().Index)
+	l.header.Stable = max(l.header.Stable, applied.Index)
+	if l.header.Term < applied.Term {
+		l.header.Term, l.header.Vote = applied.Term, 0
+	}
+	return l, nil
+}
+
+// Close lets go of the entries of a copy that is gone. The file keeps them until it rotates, by
+// when the store will have forgotten the copy for good.
+func (w *Writer) Close(id plan.GroupID, removed plan.Epoch) {
+	l := w.log(id)
+	l.restart(group.Position{})
+	l.header.Removed = max(l.header.Removed, removed)
+	w.recordOf(l)
+}
+
+// Header returns the header of a group's log, which is zero if the node has never had one.
+func (w *Writer) Header(id plan.GroupID) Header {
+	if l := w.logs[id]; l != nil {
+		return l.header
+	}
+	return Header{}
+}
+
+// SetHeader changes the header of a group that the node has no copy of.
+func (w *Writer) SetHeader(id plan.GroupID, h Header) { w.log(id).SetHeader(h) }
+
+// Groups returns, in order, the groups that have entries in memory.
+func (w *Writer) Groups() []plan.GroupID {
+	ids := slices.Sorted(maps.Keys(w.logs))
+	return slices.DeleteFunc(ids, func(id plan.GroupID) bool { return len(w.logs[id].entries) == 0 })
+}
+
+func (w *Writer) recordOf(l *Log) *record {
+	if l.pending == nil {
+		l.pending = &record{Group: l.id}
+		w.next.Records = append(w.next.Records, l.pending)
+	}
+	return l.pending
+}
+
+// Mark returns how many batches this disk has made durable.
+func (w *Writer) Mark() uint64 { return w.mark }
+
+// Memo returns the last memo that the file held.
+func (w *Writer) Memo() []byte { return w.memo }
+
+// SetMemo has the next batch carry what the node must remember besides its logs.
+func (w *Writer) SetMemo(memo []byte) {
+	w.memo, w.next.Memo = memo, memo
+	w.wanted = true
+}
+
+// AfterSync calls f once every change so far is durable.
+func (w *Writer) AfterSync(f func()) {
+	w.after = append(w.after, f)
+	w.wanted = true
+}
+
+// Bytes returns about how much memory all the entries take.
+func (w *Writer) Bytes() int { return w.bytes }
+
+// SegmentBytes returns how much has been written since the file last rotated.
+func (w *Writer) SegmentBytes() int { return w.segment }
+
+// Rotate starts a new segment, with all that is not part of the states that the store has been
+// given. Once the store has made those durable, the older segments can be retired.
+func (w *Writer) Rotate() {
+	for _, id := range slices.Sorted(maps.Keys(w.logs)) {
+		l := w.logs[id]
+		r := w.recordOf(l)
+		if len(l.entries) == 0 || l.saved >= l.Last().Index {
+			continue
+		}
+		if len(r.Entries) == 0 || r.Entries[0].GetIndex() > l.saved+1 {
+			r.Entries = l.After(l.saved)
+		}
+	}
+	w.SetMemo(w.memo)
+	w.rotate, w.segment = true, 0
+}
+
+// Retire deletes the segments before the last rotation, which must be durable.
+func (w *Writer) Retire() { w.retire, w.wanted = true, true }
+
+// Next returns the batch to write now, if there is one. Its data lasts until Synced. A node on
+// probation leaves its mark as it is: were it to restart with a higher one, its peers could no longer
+// tell that its disk is old.
+func (w *Writer) Next(probation bool) (wal.Batch, bool) {
+	if w.busy || !w.wanted {
+		return wal.Batch{}, false
+	}
+	w.next.Mark = w.mark
+	if !probation {
+		w.next.Mark++
+	}
+	size := len(w.next.Memo) + 32
+	for _, r := range w.next.Records {
+		l := w.logs[r.Group]
+		r.Header, l.pending = l.header, nil
+		size += r.size()
+	}
+	data := codec.Append(slices.Grow(w.spare[:0], size), &w.next)
+	if cap(data) <= maxSpareBytes {
+		w.spare = data
+	}
+	out := wal.Batch{Data: data, Rotate: w.rotate, Retire: w.retire}
+	if !w.rotate {
+		w.segment += len(out.Data)
+	}
+	w.busy, w.busyMark, w.busyAfter = true, w.next.Mark, w.after
+	w.next, w.after = batch{}, nil
+	w.wanted, w.rotate, w.retire = false, false, false
+	return out, true
+}
+
+// Synced reports that the batch from Next is durable.
+func (w *Writer) Synced() {
+	after := w.busyAfter
+	w.busy, w.mark, w.busyAfter = false, w.busyMark, nil
+	for _, f := range after {
+		f()
+	}
+}

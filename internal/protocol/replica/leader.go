@@ -1,0 +1,317 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+const (
+	// Past these, a leader has more in flight than it can hope to finish in time.
+	maxTailEntries = 20_000
+	maxTailBytes   = 64 << 20
+
+	// A reader that answers heartbeats is asked to stop once it is this much later than its round
+	// trip explains, and is evicted if it does not even answer that.
+	releaseAfter = 300 * time.Millisecond
+	evictAfter   = 400 * time.Millisecond
+
+	// A new leader sends a tail of up to this size again, rather than wait to hear who needs what.
+	repeatBytes = 16 << 10
+
+	steerEvery = 4*Soon - Soon/2
+)
+
+// leadership is what a replica keeps for one term as leader.
+type leadership struct {
+	followers   []*follower
+	proposals   []*raftpb.Entry // in the tail, but not yet given to Raft
+	gatherTill  clock.Instant   // they wait for more until then
+	proposed    bool            // some have been given, in this term
+	reachedBack bool            // its first append has been sent again from further back
+	promised    uint64          // the index of an entry that a read is waiting to see stable
+	commit      lag
+	// pace is about how long a write takes. Revisions are stamped that far ahead, so that a write
+	// which a reader has not heard of yet will take a revision above the header of that reader's reads.
+	pace time.Duration
+
+	reshaped  bool // every copy should hear at once of what has just been applied
+	restless  bool // steer may have something to do
+	steeredAt clock.Instant
+	wishes    wishes
+
+	heir       plan.NodeID // while handing over
+	handoverAt clock.Instant
+	stayUntil  clock.Instant // it hands over before this only to leave
+}
+
+func (r *Replica) newLeadership() *leadership {
+	l := &leadership{restless: true}
+	if r.election.attempts > 0 {
+		l.stayUntil = r.node.Clock.Now().Add(stayAfterFailover)
+	}
+	l.enlist(r.state.Plan.Copies, r.node)
+	for _, p := range r.tail.plans() {
+		l.enlist(p.Copies, r.node)
+	}
+	return l
+}
+
+// Leads reports whether this copy leads, and takes proposals.
+func (r *Replica) Leads() bool { return r.lead != nil && r.lead.heir == 0 }
+
+// established reports whether this copy leads, and has applied all that earlier leaders committed.
+func (r *Replica) established() bool { return r.lead != nil && r.state.Applied.Term == r.Term() }
+
+// Overloaded reports whether new work should be turned away.
+func (r *Replica) Overloaded() bool {
+	return len(r.tail.entries) > maxTailEntries || r.tail.bytes > maxTailBytes
+}
+
+// Propose appends a command, whose footprint is given, to the log. The replica must lead. The entry
+// will be applied unless the term changes.
+func (r *Replica) Propose(command group.Command, footprint kv.Footprint) group.Position {
+	return r.ProposeFor(0, command, footprint)
+}
+
+// ProposeFor is Propose for a command that another copy waits for. If that is in another site, the
+// entry is made direct.
+func (r *Replica) ProposeFor(waiter plan.NodeID, command group.Command, footprint kv.Footprint) group.Position {
+	content := group.Entry{Stamp: r.node.Clock.Stamp(r.lead.pace), Command: command}
+	if roster := r.node.Peers.Roster(); r.follower(waiter) != nil && roster.SiteOf(waiter) != roster.SiteOf(r.node.Self) {
+		content.Direct = waiter
+		r.follower(waiter).awaited = r.tail.last() + 1
+	}
+	size := 96
+	if request, ok := command.(group.Request); ok {
+		size += group.Size(request)
+	}
+	entry := &raftpb.Entry{Data: codec.Append(make([]byte, 0, size), &content)}
+	if replan, ok := command.(*group.Replan); ok {
+		r.lead.enlist(replan.Plan.Copies, r.node)
+		if change := confChange(r.state.Plan, replan.Plan); change != nil {
+			change.Context = entry.Data
+			entry.Type = raftpb.EntryConfChangeV2.Enum()
+			entry.Data, _ = proto.Marshal(change)
+		}
+	}
+	r.lead.proposals = append(r.lead.proposals, entry)
+	position := group.Position{Term: r.Term(), Index: r.tail.last() + 1}
+	r.tail.push(&Entry{
+		Position: position, Entry: content, Footprint: footprint, At: r.node.Clock.Now(), Size: len(entry.Data),
+	})
+	r.owner.Stir()
+	return position
+}
+
+// Promise returns the position of the leader's next entry, which it will make before it hands over.
+func (r *Replica) Promise() group.Position {
+	r.lead.promised = r.tail.last() + 1
+	return group.Position{Term: r.Term(), Index: r.lead.promised}
+}
+
+// Owes reports whether this copy leads, and has promised an entry that it has not made.
+func (r *Replica) Owes() bool { return r.lead != nil && r.lead.promised > r.tail.last() }
+
+// Gathering reports whether proposals are being held back, for Flush to send with later ones.
+// Nothing is held behind a change of plan, which may take the lead away.
+func (r *Replica) Gathering() bool {
+	l := r.lead
+	return l != nil && len(l.proposals) > 0 && r.node.Clock.Now() < l.gatherTill && len(r.tail.reshapes) == 0
+}
+
+// submitProposals gives Raft a turn's proposals in one message, which costs far less than one each.
+func (r *Replica) submitProposals() {
+	if r.lead == nil || len(r.lead.proposals) == 0 || r.Gathering() {
+		return
+	}
+	m := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(r.node.Self)), Entries: r.lead.proposals}
+	r.lead.proposals = nil
+	// All of a node's groups stop gathering at the same instants, and so share packets and syncs. The
+	// wait is to be lost in the distance, so it is kept to a small part of a round trip.
+	if gather := min(r.node.Strain.Gather(), (r.lead.pace / 4).Truncate(time.Millisecond)); gather > 0 {
+		now := r.node.Clock.Now()
+		r.lead.gatherTill = now.Add(gather - time.Duration(now)%gather)
+	}
+	if err := r.raft.Step(m); err != nil {
+		panic("replica: Raft dropped a leader's proposals: " + err.Error())
+	}
+	if !r.lead.proposed || !r.established() && r.tail.bytes < repeatBytes {
+		// Raft sends a new leader's first entry alone, and nothing more until it is answered. But the
+		// writes that have waited out the election are in this batch, and most logs will match.
+		// Later batches go the same way while they are small, each with all that came before it.
+		r.lead.proposed = true
+		for _, f := range r.lead.followers {
+			if f.match == 0 {
+				r.step(f.id, raftMessage(raftpb.MsgHeartbeatResp, r.Term()))
+			}
+		}
+	}
+}
+
+// reachBack has a new leader send all that it has not applied. Raft begins at the end of its log, and a
+// copy that missed the old leader's last entries would take a round trip to say so.
+func (r *Replica) reachBack() {
+	r.lead.reachedBack = true
+	from := r.state.Applied.Index
+	for _, f := range r.lead.followers {
+		if next := r.next(f.id); f.match == 0 && next > from+1 && r.tail.bytes < repeatBytes {
+			rejection := raftMessage(raftpb.MsgAppResp, r.Term())
+			rejection.Reject, rejection.Index, rejection.RejectHint = true, next-1, from
+			r.step(f.id, rejection)
+		}
+	}
+}
+
+// advanceStable applies the rule in the package comment, once an entry of this term is committed. Until
+// then the leader before could still get a new entry committed, which would vouch for its stale reads.
+func (r *Replica) advanceStable() {
+	header := r.log.Header()
+	stable, inForce := header.Stable, r.state.Plan
+	if stable >= header.Commit || r.log.At(header.Commit).Term != header.Term {
+		return
+	}
+	for index, next := range r.tail.plans() {
+		if index > stable {
+			if index > r.acknowledgedBy(inForce, header.Commit) {
+				break
+			}
+			stable = index
+		}
+		inForce = next
+	}
+	r.setStable(max(stable, r.acknowledgedBy(inForce, header.Commit)))
+}
+
+// acknowledgedBy returns how far, up to an index, no reader of p is waited for.
+func (r *Replica) acknowledgedBy(p *plan.Plan, upTo uint64) uint64 {
+	for _, reader := range p.Readers {
+		if reader.Node == r.node.Self {
+			continue
+		}
+		if f := r.follower(reader.Node); f.match < upTo && !r.excused(reader, p) {
+			upTo = f.match
+		}
+	}
+	return upTo
+}
+
+// excused reports whether a reader of p can never read again. A lease that has merely lapsed is
+// not enough, because it can be renewed.
+func (r *Replica) excused(reader plan.Reader, p *plan.Plan) bool {
+	released := r.node.Leases.Released(r.state.ID, reader.Since)
+	if reader.Node != r.node.Self {
+		released = r.follower(reader.Node).released >= reader.Since
+	}
+	return released || r.node.Leases.Ended(reader.Node, reader.Session, p.Copies)
+}
+
+// stablePlan returns the plan in force after the last stable entry.
+func (r *Replica) stablePlan() *plan.Plan {
+	inForce := r.state.Plan
+	for index, p := range r.tail.plans() {
+		if index <= r.log.Header().Stable {
+			inForce = p
+		}
+	}
+	return inForce
+}
+
+// chaseReaders gets rid of the readers that hold up writes: by asking if they listen, and by having
+// their sessions ended if they do not.
+func (r *Replica) chaseReaders() {
+	p, now := r.stablePlan(), r.node.Clock.Now()
+	for _, reader := range p.Readers {
+		f := r.follower(reader.Node)
+		if f == nil {
+			continue
+		}
+		if f.match >= r.tail.last() || r.excused(reader, p) {
+			f.chasedAt = 0
+			continue
+		}
+		rtt := r.node.Peers.RTT(f.id)
+		late := f.lag.at(now) - r.lead.commit.at(now) - rtt
+		if late <= releaseAfter {
+			f.chasedAt = 0
+		} else if f.match < r.log.Header().Commit {
+			if f.chasedAt == 0 {
+				f.chasedAt = now
+			}
+			r.node.Out.Send(f.id, wire.Control, &wire.Release{Group: r.state.ID, Since: reader.Since})
+		}
+		unanswered := f.chasedAt != 0 && now.Sub(f.chasedAt) > rtt+evictAfter
+		if (unanswered || r.node.Peers.Suspect(f.id)) && r.couldEvict(p.Copies) {
+			r.node.Leases.Evict(reader.Node, reader.Session)
+		}
+	}
+}
+
+// couldEvict keeps a leader that is itself cut off from blaming everybody else.
+func (r *Replica) couldEvict(nodes plan.Nodes) bool {
+	fresh := 0
+	for _, id := range nodes {
+		if r.node.Peers.Fresh(id) {
+			fresh++
+		}
+	}
+	return fresh >= nodes.Half()
+}
+
+func (r *Replica) tickLeader() time.Duration {
+	l, p := r.lead, r.state.Plan
+	if l.heir != 0 && (r.node.Clock.Since(l.handoverAt) > invitationLasts || r.node.Peers.Suspect(l.heir)) {
+		l.heir = 0
+		r.owner.LeaderChanged()
+	}
+	busy := len(r.tail.entries) > 0 || l.heir != 0
+	keep := r.state.Applied.Index
+	for _, f := range l.followers {
+		if p.Copies.Has(f.id) {
+			busy = r.tend(f) || busy
+			keep = min(keep, f.match)
+		}
+	}
+	r.log.Trim(keep)
+	r.chaseReaders()
+	l.pace = r.expectedPace()
+	// A group that is merely being written to need not think again at every tick. The last one does.
+	if !busy || r.node.Clock.Since(l.steeredAt) >= steerEvery || !p.Reached(r.node.Self) {
+		l.restless, l.steeredAt = true, r.node.Clock.Now()
+	}
+	switch {
+	case busy:
+		return Soon
+	case !p.Reached(r.node.Self) || slices.ContainsFunc(p.Copies, r.node.Peers.Suspect):
+		return Seldom
+	}
+	return 0
+}
+
+// roundTrips returns those to some nodes, the shortest first.
+func (r *Replica) roundTrips(nodes plan.Nodes) []time.Duration {
+	rtts := make([]time.Duration, 0, 8)
+	for _, id := range nodes {
+		rtts = append(rtts, r.node.Peers.RTT(id))
+	}
+	slices.Sort(rtts)
+	return rtts
+}
+
+func (r *Replica) expectedPace() time.Duration {
+	p := r.state.Plan
+	pace := r.roundTrips(p.Voters)[p.Voters.Majority()-1]
+	for _, reader := range p.Readers {
+		pace = max(pace, r.node.Peers.RTT(reader.Node))
+	}
+	return min(pace, clock.MaxLead)
+}

@@ -1,0 +1,299 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// This file is the whole of the conversation with the Raft library.
+
+// A message is a Raft message with the fields that it points to, so that one allocation makes all.
+type message struct {
+	raftpb.Message
+	kind     raftpb.MessageType
+	from, to uint64
+}
+
+// step gives Raft a message. One that Raft rejects is as good as lost.
+func (r *Replica) step(from plan.NodeID, m *wire.Raft) {
+	deposed := m.Term > r.Term()
+	if deposed {
+		r.drain() // what this copy has proposed must get into the log while it still leads
+	}
+	box := &message{kind: raftpb.MessageType(m.Type), from: uint64(from), to: uint64(r.node.Self)}
+	box.Type, box.From, box.To = &box.kind, &box.from, &box.to
+	box.Term, box.Commit = &m.Term, &m.Commit
+	box.LogTerm, box.Index = &m.LogTerm, &m.Index
+	box.Reject, box.RejectHint = &m.Reject, &m.RejectHint
+	box.Context, box.Entries = m.Context, m.Entries
+	_ = r.raft.Step(&box.Message)
+	if deposed {
+		r.drain() // and it must not act as the leader for a moment longer
+	}
+}
+
+func raftMessage(kind raftpb.MessageType, term uint64) *wire.Raft {
+	return &wire.Raft{Type: uint8(kind), Term: term}
+}
+
+func (r *Replica) receiveRaft(from plan.NodeID, m *wire.Raft) {
+	switch raftpb.MessageType(m.Type) {
+	case raftpb.MsgVote:
+		r.noteRival(from, m)
+		r.step(from, m)
+	case raftpb.MsgAppResp:
+		r.step(from, m)
+		if f := r.follower(from); f != nil && m.Term == r.Term() {
+			r.acknowledged(f, m)
+		}
+	case raftpb.MsgPreVote:
+		if r.considerCandidate(from, m) {
+			r.step(from, m)
+		}
+	case raftpb.MsgPreVoteResp:
+		if !r.election.yielded && !r.falseAlarm() || m.Reject {
+			r.step(from, m)
+		}
+	case raftpb.MsgApp:
+		if r.canMerge(m) {
+			r.step(from, pastCommit(m, r.log.Header().Commit))
+		} else {
+			r.node.Out.Send(from, wire.Control, &wire.Missing{Group: r.state.ID})
+		}
+	case raftpb.MsgVoteResp:
+		r.step(from, m)
+	}
+}
+
+// pastCommit returns an append without the entries that are known to be committed. Raft would drop
+// all of one that begins among those, as a new leader's second does once echoes have committed its first.
+func pastCommit(m *wire.Raft, commit uint64) *wire.Raft {
+	if m.Index >= commit || m.Index+uint64(len(m.Entries)) <= commit {
+		return m
+	}
+	rest, known := *m, commit-m.Index
+	rest.Index, rest.LogTerm, rest.Entries = commit, m.Entries[known-1].GetTerm(), m.Entries[known:]
+	return &rest
+}
+
+// canMerge reports whether the node has the other party to each merge that an append brings. One
+// that has lost it, to a snapshot or by being removed for a while, could never apply the merge. It
+// must not acknowledge it either, and catches up by snapshot instead.
+func (r *Replica) canMerge(m *wire.Raft) bool {
+	for _, e := range m.Entries {
+		if e.GetType() != raftpb.EntryNormal || !group.IsMerge(e.Data) || e.GetIndex() <= r.state.Applied.Index {
+			continue
+		}
+		if merge, ok := decode(e).Command.(*group.Merge); ok && !r.owner.CanSurrender(merge) {
+			return false
+		}
+	}
+	return true
+}
+
+// follow tells Raft, as a heartbeat would, who leads in a term and that an entry which this log
+// holds is committed.
+func (r *Replica) follow(leader plan.NodeID, term, commit uint64) {
+	m := raftMessage(raftpb.MsgHeartbeat, term)
+	m.Commit = commit
+	r.step(leader, m)
+}
+
+// Acknowledge has Raft tell a leader whether this log holds an entry, as if asked by an empty append.
+func (r *Replica) Acknowledge(leader plan.NodeID, term uint64, entry group.Position) {
+	m := raftMessage(raftpb.MsgApp, term)
+	m.LogTerm, m.Index, m.Commit = entry.Term, entry.Index, entry.Index
+	r.Receive(leader, m)
+	r.Learn(entry)
+}
+
+// drain carries out all that Raft wants done. Afterwards the log and the tail agree with Raft's.
+func (r *Replica) drain() {
+	if r.lead != nil {
+		r.lead.gatherTill = 0
+	}
+	r.carryOut()
+}
+
+// carryOut is drain, except for proposals that are gathering.
+func (r *Replica) carryOut() {
+	for r.submitProposals(); r.raft.HasReady(); r.submitProposals() {
+		ready := r.raft.Ready()
+		term := r.Term()
+		for _, m := range ready.Messages {
+			if m.GetType() == raftpb.MsgStorageAppend {
+				r.store(m)
+			}
+		}
+		changed := r.noteRole(ready.SoftState, term)
+		for _, m := range ready.Messages {
+			switch m.GetType() {
+			case raftpb.MsgStorageAppend:
+			case raftpb.MsgStorageApply:
+				r.takeCommitted(m)
+			default:
+				r.sendRaft(m)
+			}
+		}
+		if changed {
+			r.owner.LeaderChanged()
+		}
+	}
+}
+
+// store appends to the log and its tail, and holds back the acknowledgements until that is durable.
+// A reader therefore honours an entry before any leader can count on it to.
+func (r *Replica) store(m *raftpb.Message) {
+	if m.Term != nil {
+		header := r.log.Header()
+		header.Term, header.Vote, header.Commit = m.GetTerm(), plan.NodeID(m.GetVote()), m.GetCommit()
+		r.log.SetHeader(header)
+	}
+	if len(r.tail.entries) == 0 {
+		r.election.progressAt = r.node.Clock.Now()
+	}
+	r.log.Append(m.Entries)
+	r.tail.append(m.Entries, r.node.Clock.Now())
+	if len(m.Entries) > 0 {
+		for _, e := range r.tail.between(m.Entries[0].GetIndex()-1, r.log.Last().Index) {
+			r.owner.Appended(e)
+		}
+	}
+	if len(m.Responses) > 0 { // a mere rise of the commit index has none, and can wait for the next sync
+		r.node.Logs.AfterSync(func() { r.respond(m.Responses) })
+	}
+}
+
+func (r *Replica) respond(responses []*raftpb.Message) {
+	if r.closed {
+		return
+	}
+	r.owner.Stir()
+	for _, m := range responses {
+		if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
+			r.echo(m.GetTerm(), m.GetIndex())
+		}
+		if m.GetTo() == uint64(r.node.Self) {
+			_ = r.raft.Step(m)
+		} else {
+			r.sendRaft(m)
+		}
+	}
+}
+
+// takeCommitted takes in committed entries, and makes the changes of voters among them.
+func (r *Replica) takeCommitted(m *raftpb.Message) {
+	for _, e := range m.Entries {
+		if e.GetType() == raftpb.EntryConfChangeV2 {
+			r.raft.ApplyConfChange(decodeConfChange(e))
+		}
+		r.committed = max(r.committed, e.GetIndex())
+	}
+	for _, response := range m.Responses {
+		_ = r.raft.Step(response)
+	}
+}
+
+// sendRaft sends a message of Raft's on its way.
+func (r *Replica) sendRaft(m *raftpb.Message) {
+	to := plan.NodeID(m.GetTo())
+	out := &wire.Raft{
+		Group: r.state.ID, Type: uint8(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(),
+		Index: m.GetIndex(), Commit: m.GetCommit(), RejectHint: m.GetRejectHint(), Reject: m.GetReject(),
+		Context: m.Context, Entries: m.Entries,
+	}
+	switch m.GetType() {
+	case raftpb.MsgApp:
+		if f := r.follower(to); f != nil {
+			r.sendAppend(f, out)
+		}
+	case raftpb.MsgAppResp:
+		r.node.Out.Send(to, wire.Client, out)
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		r.solicit(to, out)
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		r.node.Out.Send(to, wire.Control, out)
+	}
+}
+
+func (r *Replica) noteRole(soft *raft.SoftState, oldTerm uint64) (changed bool) {
+	if soft == nil {
+		if r.Term() != oldTerm {
+			r.noteLeader(r.election.leader, true)
+		}
+		return r.Term() != oldTerm
+	}
+	r.election.campaigning = soft.RaftState == raft.StatePreCandidate
+	r.election.standing = r.election.campaigning || soft.RaftState == raft.StateCandidate
+	led := r.lead != nil
+	switch leads := soft.RaftState == raft.StateLeader; {
+	case leads && r.lead == nil:
+		r.lead = r.newLeadership()
+	case !leads:
+		r.lead = nil
+	}
+	leader := plan.NodeID(soft.Lead)
+	changed = leader != r.election.leader || r.Term() != oldTerm
+	r.noteLeader(leader, r.Term() != oldTerm)
+	if led && leader == 0 && r.log.Header().Vote == 0 && !r.node.Peers.Shaken() {
+		// It has been deposed by a candidate that is behind, or long since gave up. Nobody else will stand.
+		// But if peers have just fallen silent, it may be this node that was missed, and is being replaced.
+		r.election.campaignAt = r.node.Clock.Now()
+	}
+	return changed
+}
+
+// confState returns Raft's view of a plan.
+func confState(p *plan.Plan) *raftpb.ConfState {
+	conf := &raftpb.ConfState{}
+	for _, id := range p.Copies {
+		incoming, outgoing := p.Voters.Has(id), p.Outgoing.Has(id)
+		switch {
+		case incoming:
+			conf.Voters = append(conf.Voters, uint64(id))
+		case outgoing:
+			conf.LearnersNext = append(conf.LearnersNext, uint64(id))
+		default:
+			conf.Learners = append(conf.Learners, uint64(id))
+		}
+		if outgoing {
+			conf.VotersOutgoing = append(conf.VotersOutgoing, uint64(id))
+		}
+	}
+	return conf
+}
+
+// confChange returns what takes Raft from one plan to the next, or nil if Raft need not know.
+func confChange(from, to *plan.Plan) *raftpb.ConfChangeV2 {
+	change := &raftpb.ConfChangeV2{}
+	if len(from.Outgoing) > 0 && len(to.Outgoing) == 0 {
+		return change // an empty change leaves the joint configuration
+	}
+	add := func(kind raftpb.ConfChangeType, id plan.NodeID) {
+		change.Changes = append(change.Changes, &raftpb.ConfChangeSingle{Type: &kind, NodeId: new(uint64(id))})
+	}
+	for _, id := range to.Copies {
+		switch voted, votes := from.Voters.Has(id), to.Voters.Has(id); {
+		case votes && !voted:
+			add(raftpb.ConfChangeAddNode, id)
+		case voted && !votes, !from.Copies.Has(id):
+			add(raftpb.ConfChangeAddLearnerNode, id)
+		}
+	}
+	for _, id := range from.Copies {
+		if !to.Copies.Has(id) {
+			add(raftpb.ConfChangeRemoveNode, id)
+		}
+	}
+	if len(change.Changes) == 0 {
+		return nil
+	}
+	if len(to.Outgoing) > 0 {
+		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
+	}
+	return change
+}

@@ -1,0 +1,182 @@
+package replica
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/strain"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// A lone is node 1 of three, with nothing around it. It is its own network and its replica's Owner.
+type lone struct {
+	Node
+	t    *testing.T
+	sent []wire.Message
+}
+
+const loneGroup = plan.GroupID(7)
+
+func newLone(t *testing.T) *lone {
+	l := &lone{t: t}
+	c := new(clock.Clock)
+	c.Advance(1, time.Time{})
+	l.Node = Node{
+		Self: 1, Clock: c, Logs: new(raftlog.Writer), Rand: rand.New(rand.NewPCG(1, 1)), Logger: slog.Default(),
+		Out:   outbox.New(1, l, func() wire.Packet { return wire.Packet{} }, 0),
+		Peers: liveness.New(1, wire.Boot{Nonce: 1}, c, nil), Leases: lease.New(1, c, nil),
+	}
+	return l
+}
+
+func (l *lone) Send(_ plan.NodeID, _ wire.Lane, p *wire.Packet) {
+	l.sent = append(l.sent, p.Messages...)
+}
+func (*lone) Queued(plan.NodeID, wire.Lane) int   { return 0 }
+func (*lone) Stir()                               {}
+func (*lone) Applied(*Entry)                      {}
+func (*lone) Appended(*Entry)                     {}
+func (*lone) LeaderChanged()                      {}
+func (*lone) Born(*group.State, plan.NodeID)      {}
+func (*lone) CanSurrender(*group.Merge) bool      { return false }
+func (*lone) Surrender(*group.Merge) *group.State { return nil }
+func (*lone) NeedsSnapshot(plan.NodeID)           {}
+
+// open returns a copy that has just been born of a split, whose heir is node 2.
+func (l *lone) open() *Replica {
+	state := group.New(loneGroup, keys.Users, plan.Quorum, 2)
+	state.Plan.Copies, state.Plan.Voters = plan.Nodes{1, 2, 3}, plan.Nodes{1, 2, 3}
+	r, err := Open(&l.Node, l, state, 2)
+	if err != nil {
+		l.t.Fatal(err)
+	}
+	return r
+}
+
+func (l *lone) flush(r *Replica) {
+	if _, err := r.Flush(); err != nil {
+		l.t.Fatal(err)
+	}
+}
+
+// said syncs the log, and returns what the node has sent since the last call.
+func (l *lone) said() []wire.Message {
+	if _, ok := l.Logs.Next(false); ok {
+		l.Logs.Synced()
+	}
+	l.Out.Flush()
+	sent := l.sent
+	l.sent = nil
+	return sent
+}
+
+// appendAtBirth returns the heir's first append.
+func appendAtBirth(commands ...group.Command) *wire.Raft {
+	m := &wire.Raft{Group: loneGroup, Type: uint8(raftpb.MsgApp), Term: heirsTerm, LogTerm: 1, Index: 1}
+	for i, command := range commands {
+		data := codec.Marshal(&group.Entry{Stamp: 1 << 50, Command: command})
+		m.Entries = append(m.Entries, &raftpb.Entry{Term: new(m.Term), Index: new(uint64(2 + i)), Data: data})
+	}
+	return m
+}
+
+func TestANodeThatNeverHadACopyVotesOnceInATerm(t *testing.T) {
+	l := newLone(t)
+	granted := func(candidate plan.NodeID, term uint64) bool {
+		ReceiveAbsent(&l.Node, candidate, &wire.Raft{Group: loneGroup, Type: uint8(raftpb.MsgVote), Term: term})
+		if l.Out.Flush(); len(l.sent) > 0 {
+			t.Fatal("a vote left before it was durable")
+		}
+		return slices.ContainsFunc(l.said(), func(m wire.Message) bool { return !m.(*wire.Raft).Reject })
+	}
+	if granted(2, heirsTerm) || !granted(2, 3) || granted(3, 3) || !granted(3, 4) {
+		t.Error("it should vote for the first candidate of each term after the heir's")
+	}
+	l.open().Close()
+	l.Logs.Close(loneGroup, 0)
+	if l.said(); granted(2, 5) {
+		t.Error("it voted after giving up a copy, whose entries a leader may have counted on")
+	}
+}
+
+func TestAMergeIsNotAcknowledgedWithoutItsOtherHalf(t *testing.T) {
+	l := newLone(t)
+	r := l.open()
+	l.said()
+	r.Receive(2, appendAtBirth(nil, &group.Merge{Right: 8, FrozenAt: group.Position{Term: 2, Index: 9}}))
+	l.flush(r)
+	said := l.said()
+	if _, missing := said[0].(*wire.Missing); !missing || len(said) > 1 || r.Log().Last() != group.Birth {
+		t.Errorf("its log ends at %v, and it said %+v", r.Log().Last(), said)
+	}
+}
+
+func TestAnHeirThatNeverTakesOverIsGivenUp(t *testing.T) {
+	l := newLone(t)
+	r := l.open()
+	l.flush(r)
+	l.said()
+	l.Clock.Advance(l.Clock.Now().Add(2*askAfter), time.Time{})
+	r.Tick()
+	if said := l.said(); len(said) != 1 || !said[0].(*wire.Notice).Ask {
+		t.Fatalf("it should have asked after its leader, but said %+v", said)
+	}
+	if r.Receive(2, &wire.Missing{Group: loneGroup}); r.Leader() != 0 {
+		t.Error("it follows a node that has no copy")
+	}
+}
+
+func TestWordOfALaterTermDoesNotHideAnEarlierCommit(t *testing.T) {
+	l := newLone(t)
+	r := l.open()
+	r.Receive(2, appendAtBirth(nil, &group.Freeze{}))
+	l.flush(r)
+	l.said()
+	r.Learn(group.Position{Term: 5, Index: 20})
+	r.Learn(group.Position{Term: heirsTerm, Index: 3})
+	if l.flush(r); !r.State().Frozen() {
+		t.Errorf("it has applied only %v", r.State().Applied)
+	}
+}
+
+// The leader before may still answer reads, and would be vouched for if it won a later term.
+func TestANewLeaderRevealsNothingBeforeItHasCommittedAnEntry(t *testing.T) {
+	l := newLone(t)
+	l.Strain, l.LinkFull = strain.New(l.Clock), func(plan.NodeID) bool { return false }
+	l.Distance = func(_, _ plan.NodeID) time.Duration { return 0 }
+	l.Peers.SetRoster(&roster.Roster{Members: []roster.Member{{ID: 1}, {ID: 2}, {ID: 3}}})
+	r := l.open()
+	receive := func(from plan.NodeID, m *wire.Raft) {
+		r.Receive(from, m)
+		l.flush(r)
+		l.said()
+		l.flush(r)
+	}
+	inherited := appendAtBirth(nil, &group.Advance{})
+	inherited.Commit = 3
+	receive(2, inherited)
+	r.step(2, raftMessage(raftpb.MsgTimeoutNow, heirsTerm))
+	receive(3, raftMessage(raftpb.MsgVoteResp, heirsTerm+1))
+	if !r.Leads() || r.Log().Header().Stable > group.Birth.Index {
+		t.Fatalf("it leads: %v, and its log has the header %+v", r.Leads(), r.Log().Header())
+	}
+	receive(3, &wire.Raft{Type: uint8(raftpb.MsgAppResp), Term: heirsTerm + 1, Index: 4})
+	if applied := r.State().Applied; applied.Index != 4 {
+		t.Errorf("it has applied only %v", applied)
+	}
+}

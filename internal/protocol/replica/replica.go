@@ -1,0 +1,328 @@
+// Package replica is one copy of one group: its Raft log, and what may be concluded from that log.
+// It does no I/O and starts no goroutines.
+//
+// Raft decides what is committed. This package decides what is stable, and applies only that. An
+// entry is stable when it is committed, the one before it is stable, and each reader of the plan
+// in force before it has either acknowledged it to this leader in this term, or can never read
+// again. So every stable entry is in the log of every copy that may answer a read by itself, and
+// such a reader need only look at its log's tail to know whether its applied state is current.
+//
+//	applied <= stable <= committed, as facts about the group; a copy may know less of each.
+//
+// Raft's clock is never ticked. Elections follow from the liveness of nodes, and entries are sent
+// again when a copy makes no progress, so a group with nothing to do sends nothing.
+//
+// The rule is applied in leader.go and, for other copies' writes, in direct.go; read.go has what a reader
+// may conclude. follower.go feeds the other copies, election.go finds a leader, and steer.go takes the
+// steps of switches, splits and merges.
+package replica
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/strain"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+const (
+	// Soon and Seldom are what Tick returns while there is something to watch over.
+	Soon   = 25 * time.Millisecond
+	Seldom = 500 * time.Millisecond
+
+	// applyBudget bounds the entries applied in one Flush, so that a backlog holds up nothing else.
+	applyBudget = 256
+)
+
+// A Node is what all of a node's replicas share.
+type Node struct {
+	Self   plan.NodeID
+	Clock  *clock.Clock
+	Out    *outbox.Outbox
+	Peers  *liveness.Peers
+	Leases *lease.Table
+	Logs   *raftlog.Writer
+	Strain *strain.Governor
+	Store  kv.Writer
+	Rand   *rand.Rand
+	Logger *slog.Logger
+	// LinkFull reports whether traffic to a node is queueing on the way. It affects only speed.
+	LinkFull func(plan.NodeID) bool
+	// Distance returns the round trip between any two nodes. It too affects only speed.
+	Distance func(a, b plan.NodeID) time.Duration
+}
+
+// An Owner is told what happens to a replica.
+type Owner interface {
+	// Stir asks for a call of Flush in this turn, and of Tick soon.
+	Stir()
+	// Appended follows each entry that comes into the log, and may or may not be applied later.
+	Appended(e *Entry)
+	// Applied follows each entry. If the entry reshapes the group, the state must be saved.
+	Applied(e *Entry)
+	// LeaderChanged follows a change in what Leader returns, or in the term.
+	LeaderChanged()
+	// Born hands over the right half of a split. Both states must be saved together.
+	Born(right *group.State, heir plan.NodeID)
+	// CanSurrender reports whether the node has the neighbour of a merge, and its freeze. If so,
+	// the node must keep that copy for as long as it keeps this one.
+	CanSurrender(*group.Merge) bool
+	// Surrender takes that neighbour from the node, or returns nil if it has not applied its freeze
+	// yet. It must be forgotten together with the saving of this state.
+	Surrender(*group.Merge) *group.State
+	// NeedsSnapshot says, again and again, that a copy cannot catch up from the log.
+	NeedsSnapshot(to plan.NodeID)
+}
+
+// A Replica is used from one goroutine. Its methods only queue work, which Flush carries out.
+type Replica struct {
+	node  *Node
+	owner Owner
+	raft  *raft.RawNode
+	log   *raftlog.Log
+	state *group.State
+	tail  tail
+
+	// committed is the last entry that Raft has given out as committed and durable here. Changes of
+	// voters take effect at that point, not when stable: a dead reader must not hold up an election.
+	committed uint64
+	// heard is the newest entry that another copy has said is committed.
+	heard group.Position
+	// vouched is how far this log is known, from such word, to be the committed one.
+	vouched uint64
+	// window is about how long entries stay in the tail.
+	window time.Duration
+
+	echoes   echoes
+	election election
+	lead     *leadership // nil unless this copy leads
+	closed   bool
+}
+
+// Open returns the replica of a state that the store holds. heir is zero, unless the state has just
+// been born of a split.
+func Open(node *Node, owner Owner, state *group.State, heir plan.NodeID) (*Replica, error) {
+	isNew := node.Logs.Header(state.ID).Term <= group.Birth.Term
+	l, err := node.Logs.Open(state.ID, state.Applied)
+	if err != nil {
+		return nil, err
+	}
+	inherits := isNew && heir == node.Self
+	if header := l.Header(); header.Term < heirsTerm && !inherits {
+		header.Term = heirsTerm
+		l.SetHeader(header)
+	}
+	r := &Replica{node: node, owner: owner, log: l, state: state, committed: state.Applied.Index}
+	r.tail.applied = state.Applied.Index
+	r.tail.append(l.After(state.Applied.Index), node.Clock.Now())
+	r.raft, err = raft.NewRawNode(raftConfig(node.Self, l, state))
+	if err != nil {
+		return nil, fmt.Errorf("group %d: %w", state.ID, err)
+	}
+	r.election.progressAt, r.election.campaignAt = node.Clock.Now(), node.Clock.Now().Add(r.electionRound())
+	if inherits {
+		r.inherit()
+	} else if isNew && heir != 0 {
+		r.follow(heir, heirsTerm, 0)
+	}
+	return r, nil
+}
+
+var quietLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+
+func raftConfig(self plan.NodeID, l *raftlog.Log, state *group.State) *raft.Config {
+	return &raft.Config{
+		ID:                        uint64(self),
+		Storage:                   storage{l, confState(state.Plan)},
+		Applied:                   state.Applied.Index,
+		AsyncStorageWrites:        true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		ElectionTick:              10, // required, but never reached
+		HeartbeatTick:             1,
+		MaxSizePerMsg:             256 << 10,
+		MaxCommittedSizePerReady:  1 << 30,
+		MaxInflightMsgs:           4096,
+		MaxInflightBytes:          8 << 20, // about 50 MB/s for one group across an ocean
+		Logger:                    quietLogger,
+	}
+}
+
+type storage struct {
+	*raftlog.Log
+	conf *raftpb.ConfState
+}
+
+func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	h := s.Header()
+	return &raftpb.HardState{Term: new(h.Term), Vote: new(uint64(h.Vote)), Commit: new(h.Commit)}, s.conf, nil
+}
+
+// Close makes the replica ignore the syncs that it was waiting for. Nothing else may be called after it.
+func (r *Replica) Close() { r.closed = true }
+
+// State returns the applied state, all of which is stable. Only its Horizon may be changed.
+func (r *Replica) State() *group.State { return r.state }
+
+// Log returns the replica's log.
+func (r *Replica) Log() *raftlog.Log { return r.log }
+
+// Term returns the current Raft term.
+func (r *Replica) Term() uint64 { return r.log.Header().Term }
+
+// Newest returns the last plan in the log, stable or not.
+func (r *Replica) Newest() *plan.Plan {
+	newest := r.state.Plan
+	for _, p := range r.tail.plans() {
+		newest = p
+	}
+	return newest
+}
+
+// Receive takes in a message from another copy.
+func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
+	if r.shuns(from) {
+		return
+	}
+	r.owner.Stir()
+	switch m := message.(type) {
+	case *wire.Raft:
+		r.receiveRaft(from, m)
+	case *wire.Notice:
+		r.receiveNotice(from, m)
+	case *wire.Echo:
+		r.receiveEcho(from, m)
+	case *wire.Handover:
+		r.election.invitation = *m
+	case *wire.Release:
+		if f := r.follower(from); f != nil && m.Done {
+			f.noteReleased(m.Since, r.node.Clock.Now())
+		}
+	case *wire.Missing:
+		if f := r.follower(from); f != nil {
+			f.missing = true
+		} else if from == r.election.leader {
+			r.forgetLeader()
+		}
+	}
+}
+
+// Learn takes in the fact that an entry is stable.
+func (r *Replica) Learn(stable group.Position) {
+	r.learn(stable, stable.Index)
+	r.owner.Stir()
+}
+
+// Conclude applies the log up to a freeze that a merge has shown to be stable, and reports whether
+// it could. It does not ask Raft, which may be unable to commit now that other copies have merged.
+func (r *Replica) Conclude(frozenAt group.Position) (bool, error) {
+	r.drain()
+	if r.state.FrozenAt != frozenAt && r.log.At(frozenAt.Index) == frozenAt {
+		r.learn(frozenAt, frozenAt.Index)
+		r.committed = max(r.committed, frozenAt.Index)
+	}
+	for more := true; more && r.state.FrozenAt != frozenAt; {
+		var err error
+		if more, err = r.apply(); err != nil {
+			return false, err
+		}
+	}
+	return r.state.FrozenAt == frozenAt, nil
+}
+
+// Flush does the work that has been queued. It reports whether some is left for another turn.
+func (r *Replica) Flush() (more bool, err error) {
+	r.carryOut()
+	if r.lead != nil && !r.lead.reachedBack {
+		r.reachBack()
+	}
+	r.countEchoes()
+	r.adoptCommit()
+	r.acceptInvitation()
+	if r.lead != nil {
+		r.advanceStable()
+	}
+	if more, err = r.apply(); err != nil || r.closed {
+		return false, err
+	}
+	if r.lead != nil && r.lead.restless {
+		r.steer()
+	}
+	r.carryOut()
+	if r.lead != nil {
+		r.announce()
+	}
+	return more, nil
+}
+
+// Tick looks after timeouts. It returns when it wants to be called again, or zero for not until
+// the replica is stirred or one of its copies' nodes changes.
+func (r *Replica) Tick() time.Duration {
+	if r.lead != nil {
+		return r.tickLeader()
+	}
+	return r.tickFollower()
+}
+
+// apply applies the stable entries, within a budget.
+func (r *Replica) apply() (more bool, err error) {
+	for range applyBudget {
+		if r.closed || r.state.Applied.Index >= min(r.log.Header().Stable, r.committed) {
+			return false, nil
+		}
+		e := r.tail.first()
+		var right *group.State
+		if merge, ok := e.Command.(*group.Merge); ok {
+			if right = r.owner.Surrender(merge); right == nil {
+				return false, nil // until the next tick
+			}
+		}
+		r.tail.pop()
+		r.state.Applied = e.Position
+		if err := r.applyEntry(e, right); err != nil {
+			return false, fmt.Errorf("group %d: applying entry %d: %w", r.state.ID, e.Index, err)
+		}
+		r.node.Clock.Saw(r.state.LastWrite)
+		r.election.progressAt = r.node.Clock.Now()
+		r.window += (min(r.node.Clock.Since(e.At), time.Second) - r.window) / 8
+		if r.lead != nil && (e.Command == nil || group.Reshapes(e.Command)) {
+			r.lead.restless, r.lead.reshaped = true, true
+		}
+		r.owner.Applied(e)
+	}
+	return true, nil
+}
+
+func (r *Replica) applyEntry(e *Entry, right *group.State) error {
+	switch command := e.Command.(type) {
+	case *group.Split:
+		r.owner.Born(r.state.Split(command), command.Heir)
+	case *group.Merge:
+		r.state.Absorb(right)
+	default:
+		return r.state.Apply(r.node.Store, e.Entry, e.Footprint)
+	}
+	return nil
+}
+
+func (r *Replica) setStable(index uint64) {
+	if header := r.log.Header(); index > header.Stable {
+		header.Stable = index
+		r.log.SetHeader(header)
+	}
+}

@@ -1,0 +1,255 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+const (
+	// MaxSplitKey is the longest key, with its namespace, at which a group may start.
+	MaxSplitKey = 257
+	maxCuts     = 64
+
+	// A silent reader is left in an idle group's plan for this long, in case it is only a hiccup.
+	dropIdleReaderAfter = 2 * time.Second
+	// handoverRest is the time that a group has to itself after a handover has failed.
+	handoverRest = 2 * time.Second
+	// Requests that have waited out a failover get this long to finish, before a handover stops them again.
+	stayAfterFailover = 1200 * time.Millisecond
+)
+
+// wishes are the changes that have been asked of a leader and not yet logged. They end with its term.
+type wishes struct {
+	goal     *plan.Layout
+	isSwitch bool
+	cuts     []string // in rising order
+}
+
+// SetGoal has a leader take the group to a layout. It reports whether the wish was taken.
+func (r *Replica) SetGoal(goal plan.Layout) bool {
+	if !r.Leads() || !goal.Valid() || r.state.Frozen() {
+		return false
+	}
+	r.lead.wishes.goal, r.lead.restless = &goal, true
+	r.owner.Stir()
+	return true
+}
+
+// Switch is SetGoal for a layout that counts as a switch.
+func (r *Replica) Switch(goal plan.Layout) {
+	if r.SetGoal(goal) {
+		r.lead.wishes.isSwitch = true
+	}
+}
+
+// Goal returns the layout that the group is heading for, logged or not.
+func (r *Replica) Goal() plan.Layout {
+	if r.lead != nil && r.lead.wishes.goal != nil {
+		return *r.lead.wishes.goal
+	}
+	return r.Newest().Goal
+}
+
+// Split has a leader start a new group at key. It reports whether the wish was taken.
+func (r *Replica) Split(key string) bool {
+	if !r.Leads() || !r.canCutAt(key) || len(r.lead.wishes.cuts) >= maxCuts {
+		return false
+	}
+	w := &r.lead.wishes
+	if i, found := slices.BinarySearch(w.cuts, key); !found {
+		w.cuts = slices.Insert(w.cuts, i, key)
+	}
+	r.lead.restless = true
+	r.owner.Stir()
+	return true
+}
+
+func (r *Replica) canCutAt(key string) bool {
+	span := r.state.Span
+	return key > span.Start && span.Contains(key) && keys.Users.Contains(key) && len(key) <= MaxSplitKey
+}
+
+// Switching reports whether a leader has yet to carry out all that has been asked of it.
+func (r *Replica) Switching() bool { return r.hasOrders() || !r.state.Plan.Reached(r.node.Self) }
+
+func (r *Replica) hasOrders() bool {
+	return !r.canReshape() || r.lead.wishes.goal != nil || len(r.lead.wishes.cuts) > 0 || r.state.Frozen()
+}
+
+// atRest reports whether a leader has done all that it can towards its goal, and has the goal's copies.
+// A role that the goal gives to a resting node may stay unfilled for many seconds.
+func (r *Replica) atRest() bool {
+	p := r.state.Plan
+	return !r.hasOrders() && len(p.Outgoing) == 0 && slices.Equal(p.Copies, p.Goal.Copies) &&
+		plan.Next(p, r.node.Self, r.condition) == plan.Step{}
+}
+
+// canReshape reports whether the applied plan and span are the last in the log, for good.
+func (r *Replica) canReshape() bool {
+	return r.Leads() && r.established() && len(r.tail.reshapes) == 0
+}
+
+// Freeze has a leader stop the group, to be merged into its left neighbour. That is declined, and
+// the group thawed, unless both have the same copies. It reports whether the freeze was proposed.
+func (r *Replica) Freeze() bool {
+	p := r.state.Plan
+	lagging := func(id plan.NodeID) bool { return !r.condition(id).CaughtUp || r.node.Peers.Slow(id) }
+	hasLeft := r.state.Span.Start > keys.Users.Start
+	if !r.atRest() || r.node.Peers.Shaken() || !hasLeft || slices.ContainsFunc(p.Copies, lagging) {
+		return false
+	}
+	r.reshape(&group.Freeze{})
+	return true
+}
+
+// FreezesIn returns the epoch in which the group is frozen, or is about to be, or else zero.
+func (r *Replica) FreezesIn() plan.Epoch {
+	if r.state.Frozen() {
+		return r.state.Plan.Epoch
+	}
+	if len(r.tail.reshapes) > 0 {
+		if _, next := r.tail.reshapes[0].Command.(*group.Freeze); next {
+			return r.state.Plan.Epoch + 1
+		}
+	}
+	return 0
+}
+
+// Thaw restarts a group whose merge, as frozen in an epoch, has been declined. It reports whether
+// that was proposed.
+func (r *Replica) Thaw(frozenIn plan.Epoch) bool {
+	if !r.canReshape() || !r.state.Frozen() || r.state.Plan.Epoch != frozenIn {
+		return false
+	}
+	r.reshape(&group.Thaw{})
+	return true
+}
+
+// Stopped reports whether an entry proposed now would find the group frozen.
+func (r *Replica) Stopped() bool { return r.state.Frozen() && !reshaping[*group.Thaw](&r.tail) }
+
+// reshaping reports whether a tail has a command of that type.
+func reshaping[T group.Command](t *tail) bool {
+	return slices.ContainsFunc(t.reshapes, func(e *Entry) bool {
+		_, is := e.Command.(T)
+		return is
+	})
+}
+
+// Absorb has a leader merge its frozen right neighbour, or else decline it. It reports whether the
+// neighbour has been declined, which is then a lasting fact.
+func (r *Replica) Absorb(offer *wire.Absorb) (declined bool) {
+	s, right := r.state, offer.Right
+	switch {
+	case s.Right != right.Group:
+	case s.Declined >= right.Epoch:
+		return true
+	case s.Frozen() || reshaping[*group.Merge](&r.tail) || reshaping[*group.Decline](&r.tail):
+	case offer.FrozenAt.Index == 0 || !slices.Equal(s.Plan.Copies, right.Copies) || !r.established():
+		// The neighbour is stopped until it hears, so this does not wait its turn among the reshapes.
+		r.reshape(&group.Decline{Right: right.Group, Epoch: right.Epoch})
+	case r.canReshape():
+		r.reshape(&group.Merge{Right: right.Group, FrozenAt: offer.FrozenAt})
+	}
+	return false
+}
+
+func (r *Replica) reshape(command group.Command) { r.Propose(command, footprintOf(command)) }
+
+// steer takes the next step towards the goal, or failing that makes the next split.
+func (r *Replica) steer() {
+	l, p := r.lead, r.state.Plan
+	if r.abdicate() || !r.canReshape() || r.state.Frozen() {
+		return
+	}
+	l.restless = false
+	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool { return !p.Copies.Has(f.id) && f.told > 0 })
+	if goal := l.wishes.goal; goal != nil && !goal.Equal(p.Goal) {
+		p = p.Aim(*goal, l.wishes.isSwitch)
+	}
+	l.wishes.goal, l.wishes.isSwitch = nil, false
+	step := plan.Next(p, r.node.Self, r.condition)
+	switch {
+	case step.Plan != nil:
+		r.reshape(&group.Replan{Plan: step.Plan})
+	case p != r.state.Plan:
+		p.Epoch++
+		r.reshape(&group.Replan{Plan: p})
+	case len(p.Outgoing) == 0 && r.cut():
+	case step.Handover != 0 && r.mayHandOver():
+		r.handOver(step.Handover)
+	}
+}
+
+// abdicate has a leader that is ailing hand over at once, since any other step would wait for it. It
+// reports whether it did.
+func (r *Replica) abdicate() bool {
+	if !r.node.Peers.Ailing(r.node.Self) || !r.Leads() || !r.mayHandOver() {
+		return false
+	}
+	heir := plan.Heir(r.Newest(), r.node.Self, r.condition)
+	if heir != 0 {
+		r.handOver(heir)
+	}
+	return heir != 0
+}
+
+func (r *Replica) mayHandOver() bool {
+	l, now := r.lead, r.node.Clock.Now()
+	rested := l.handoverAt == 0 || now.Sub(l.handoverAt) > handoverRest
+	return rested && (now >= l.stayUntil && !r.node.Peers.Shaken() || !r.node.Peers.Well(r.node.Self))
+}
+
+// cut makes the last of the wished splits, so that the others stay with this group.
+func (r *Replica) cut() bool {
+	w := &r.lead.wishes
+	w.cuts = slices.DeleteFunc(w.cuts, func(key string) bool { return !r.canCutAt(key) })
+	if len(w.cuts) == 0 {
+		return false
+	}
+	// IDs are random, so that no split needs anything central. They stay below 2^53 for JSON's sake.
+	id := plan.FirstGroup + 1 + plan.GroupID(r.node.Rand.Uint64N(1<<48))
+	r.reshape(&group.Split{Key: w.cuts[len(w.cuts)-1], Right: id, Heir: r.node.Self})
+	return true
+}
+
+// handOver stops taking proposals, and invites heir to campaign. The invitation follows the last
+// entry down the same lane, which saves the round trip of waiting for that to be acknowledged.
+func (r *Replica) handOver(heir plan.NodeID) {
+	if r.Owes() {
+		r.Propose(&group.Advance{}, kv.Footprint{})
+	}
+	r.drain()
+	r.announce()
+	r.lead.heir, r.lead.handoverAt = heir, r.node.Clock.Now()
+	invitation := &wire.Handover{Group: r.state.ID, Term: r.Term(), Last: r.tail.last()}
+	invitation.Until = r.node.Clock.Reading() + clock.Revisions(invitationLasts)
+	r.node.Out.Send(heir, r.laneTo(r.follower(heir)), invitation)
+	r.owner.LeaderChanged()
+}
+
+func (r *Replica) condition(id plan.NodeID) plan.Condition {
+	peers, p := r.node.Peers, r.state.Plan
+	peers.Watch(id)
+	c := plan.Condition{Alive: peers.Alive(id) && !peers.Leaving(id), Session: r.node.Leases.Session(id)}
+	c.Site = peers.Roster().SiteOf(id)
+	_, keepsUp := r.Lag(id)
+	c.CaughtUp, c.Resting = c.Alive && keepsUp, peers.Resting(id)
+	if f := r.follower(id); c.Resting || (f != nil && r.node.Clock.Now() < f.shunUntil) {
+		c.Session = 0
+	}
+	if reader, reads := p.Reader(id); reads {
+		c.Dropped = r.excused(reader, p) || peers.DownFor(id) > dropIdleReaderAfter
+	}
+	return c
+}
+
+// HandingOver reports whether this copy still leads, but has invited another to.
+func (r *Replica) HandingOver() bool { return r.lead != nil && r.lead.heir != 0 }

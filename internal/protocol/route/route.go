@@ -1,0 +1,351 @@
+// Package route gets requests from the node that a client called to the groups that hold their keys.
+//
+// A Job is cut into one part for each group, and each part goes to the nearest copy, which is
+// normally in this site. The router sends a part again, or cuts it again, until it is answered.
+package route
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/directory"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/strain"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+const (
+	// A part that has had no answer for this long is sent again, and then ever more seldom. The copy
+	// that has it retries by itself, so this is only for messages that were lost.
+	patience = 900 * time.Millisecond
+	// pause is the wait before asking again when there is no better place to ask.
+	pause = 20 * time.Millisecond
+	// window bounds one job's parts in flight.
+	window = 256
+	// strangersAsked is how many nodes a search asks besides this one's peers.
+	strangersAsked = 4
+)
+
+// The ways in which a job can fail.
+var (
+	ErrTimeout   = errors.New("no answer in time")
+	ErrBusy      = errors.New("turned away, with no effect")
+	ErrScattered = errors.New("the keys are not all in one group")
+)
+
+// A Job asks something of every group that holds some of Keys.
+type Job struct {
+	Keys     keys.Set // not empty
+	Origin   plan.NodeID
+	Deadline clock.Instant
+	Whole    bool // fail with ErrScattered, rather than be cut into parts
+	Yields   bool // fail with ErrBusy if a group is overloaded, rather than keep trying
+
+	// Body returns the request for the keys within a span.
+	Body func(keys.Span) wire.Body
+	// Each gets the reply for a span. The spans are disjoint, and in the end cover Keys.
+	Each func(keys.Span, *wire.Reply)
+	// Done is called once, unless the job is cancelled.
+	Done func(error)
+
+	inFlight int
+	waiting  []keys.Span // for room in the window
+	sent     int
+	over     bool
+}
+
+// Sent reports whether any request has left, so that the job may have had an effect.
+func (j *Job) Sent() bool { return j.sent > 0 }
+
+// Cancel ends the job without calling Done.
+func (j *Job) Cancel() { j.over = true }
+
+func (j *Job) finish(err error) {
+	if !j.over {
+		j.over = true
+		j.Done(err)
+	}
+}
+
+// A part is a span of a job that awaits a reply, or its turn to be sent again.
+type part struct {
+	job     *Job
+	span    keys.Span
+	history history
+	to      plan.NodeID // zero while it is not in flight
+	nonce   uint32
+	well    bool // that node was, when it was sent
+	call    uint64
+	earlier []uint64 // sendings that may yet be served, and would be as good
+	size    int
+	sentAt  clock.Instant
+	retryAt clock.Instant
+	refused bool // it is known to have had no effect
+	over    bool
+}
+
+// history is what a part passes on to the parts that it is cut into.
+type history struct {
+	tries      int
+	unanswered bool       // an earlier sending may have had an effect
+	avoid      plan.Nodes // have said that they do not hold it, or have not answered
+}
+
+// A Router is used from one goroutine.
+type Router struct {
+	Directory directory.Directory
+
+	Config
+
+	parts     []*part // includes some that are over, until the next sweep
+	sweep     strain.Sweep
+	locatedAt clock.Instant
+	sought    string // the key of the last search
+	turn      int    // counts the strangers asked
+}
+
+// Config is what a router needs of its node.
+type Config struct {
+	Self   plan.NodeID
+	Clock  *clock.Clock
+	Peers  *liveness.Peers
+	Out    *outbox.Outbox
+	Strain *strain.Governor
+	// Learn is given the descriptors that corrections bring, and must put them in the Directory.
+	Learn func([]plan.Descriptor)
+}
+
+// New returns a router with an empty directory.
+func New(config Config) *Router { return &Router{Config: config} }
+
+// Start sends a job on its way.
+func (r *Router) Start(job *Job) { r.dispatch(job, job.Keys.Bounds(), history{}) }
+
+// Scattered reports whether set is believed to reach past its first group, be the others known or not.
+func (r *Router) Scattered(set keys.Set) bool {
+	d, known := r.Directory.Lookup(set[0].Start)
+	return known && d.Span.End < set.Bounds().End
+}
+
+// Groups returns the groups that are believed to hold set, up to a limit, or nil if some are unknown.
+func (r *Router) Groups(set keys.Set, limit int) []plan.Descriptor {
+	var groups []plan.Descriptor
+	for end := set.Bounds().End; len(set) > 0 && len(groups) < limit; {
+		d, known := r.Directory.Lookup(set[0].Start)
+		if !known {
+			return nil
+		}
+		groups = append(groups, d)
+		set = set.Within(keys.Span{Start: d.Span.End, End: end})
+	}
+	return groups
+}
+
+// dispatch cuts what a job wants of span into parts, and sends them.
+func (r *Router) dispatch(job *Job, span keys.Span, h history) {
+	type cut struct {
+		span  keys.Span
+		group plan.Descriptor
+	}
+	cuts := make([]cut, 0, 4)
+	for rest := job.Keys.Within(span); len(rest) > 0; {
+		d, known := r.Directory.Lookup(rest[0].Start)
+		next := keys.Span{Start: rest[0].Start, End: span.End}
+		if job.inFlight+len(cuts) >= window {
+			job.waiting = append(job.waiting, next)
+			break
+		}
+		if known {
+			next.End = min(next.End, d.Span.End)
+		}
+		cuts = append(cuts, cut{next, d})
+		if next.End == span.End {
+			break
+		}
+		rest = rest.Within(keys.Span{Start: next.End, End: span.End})
+	}
+	if job.Whole && len(cuts) > 1 {
+		job.finish(ErrScattered)
+		return
+	}
+	job.inFlight += len(cuts)
+	for _, c := range cuts {
+		p := &part{job: job, span: c.span, history: h}
+		r.parts = append(r.parts, p)
+		r.send(p, c.group)
+	}
+}
+
+func (r *Router) send(p *part, group plan.Descriptor) {
+	to := r.choose(group, p.history.avoid)
+	if to == 0 {
+		p.refused, p.history.avoid, p.retryAt = true, nil, r.Clock.Now().Add(pause)
+		r.Locate(p.span.Start)
+		return
+	}
+	p.to, p.nonce, p.well, p.sentAt = to, r.Peers.Nonce(to), !r.Peers.Ailing(to), r.Clock.Now()
+	r.Peers.Await(to, p.sentAt)
+	p.retryAt = r.Clock.Now().Add(patience << min(p.history.tries/2, 2))
+	p.job.sent++
+	request := wire.Request{Origin: p.job.Origin, Width: uint16(p.job.inFlight), Body: p.job.Body(p.span)}
+	request.Epoch, p.size = group.Epoch, request.Size()
+	tries := p.history.tries
+	p.call = r.Out.Call(to, request, func(reply *wire.Reply) {
+		if tries == p.history.tries || reply.Disposition == wire.Served {
+			r.receive(p, reply)
+		}
+	})
+}
+
+// choose returns the copy to send to: a reader in this site, or else the nearest copy of any kind.
+// One on an ailing node is the last resort.
+func (r *Router) choose(group plan.Descriptor, avoid plan.Nodes) plan.NodeID {
+	usable := func(id plan.NodeID) bool { return !avoid.Has(id) && r.Peers.Well(id) }
+	roster := r.Peers.Roster()
+	home := roster.SiteOf(r.Self)
+	local := func(id plan.NodeID) bool { return roster.SiteOf(id) == home && usable(id) }
+	for _, candidates := range [...]plan.Nodes{group.Readers, group.Copies} {
+		if i := slices.IndexFunc(candidates, local); i >= 0 {
+			if candidates.Has(r.Self) && usable(r.Self) {
+				return r.Self
+			}
+			return candidates[i]
+		}
+	}
+	if nearest := r.Peers.Nearest(group.Copies, usable); nearest != 0 {
+		return nearest
+	}
+	return r.Peers.Nearest(group.Copies, func(id plan.NodeID) bool { return !avoid.Has(id) && r.Peers.Usable(id) })
+}
+
+func (r *Router) receive(p *part, reply *wire.Reply) {
+	job, from := p.job, p.to
+	p.to = 0
+	if job.over {
+		return
+	}
+	switch reply.Disposition {
+	case wire.Served:
+		r.end(p)
+		job.inFlight--
+		job.Each(p.span, reply)
+		r.proceed(job)
+	case wire.Moved:
+		before, _ := r.Directory.Lookup(p.span.Start)
+		r.Learn(reply.Groups)
+		if after, _ := r.Directory.Lookup(p.span.Start); after.Epoch == before.Epoch && after.Span.Covers(p.span) {
+			p.history.avoid = p.history.avoid.With(from)
+		}
+		r.retry(p)
+	case wire.Busy:
+		p.refused = true
+		if job.Yields && !p.history.unanswered {
+			job.finish(ErrBusy)
+		}
+		p.retryAt = r.Clock.Now().Add(5 * pause)
+	default:
+		p.retryAt = r.Clock.Now().Add(pause)
+	}
+}
+
+func (r *Router) proceed(job *Job) {
+	for !job.over && len(job.waiting) > 0 && job.inFlight <= window/2 {
+		span := job.waiting[0]
+		job.waiting = job.waiting[1:]
+		r.dispatch(job, span, history{})
+	}
+	if job.inFlight == 0 {
+		job.finish(nil)
+	}
+}
+
+func (r *Router) retry(p *part) {
+	p.history.unanswered = p.history.unanswered || !p.refused
+	p.history.tries++
+	if group, known := r.Directory.Lookup(p.span.Start); p.to != 0 && known && group.Span.Covers(p.span) {
+		p.earlier, p.to = append(p.earlier, p.call), 0
+		r.send(p, group)
+		return
+	}
+	r.end(p)
+	p.job.inFlight--
+	r.dispatch(p.job, p.span, p.history)
+}
+
+func (r *Router) end(p *part) {
+	p.over = true
+	r.Out.Cancel(p.call)
+	for _, call := range p.earlier {
+		r.Out.Cancel(call)
+	}
+}
+
+// Tick sends again what is overdue, and fails what is out of time.
+func (r *Router) Tick() {
+	now := r.Clock.Now()
+	if !r.sweep.Due(now, len(r.parts)) {
+		return
+	}
+	for _, p := range r.parts {
+		if p.to != 0 && !p.over && !p.job.over {
+			r.Peers.Await(p.to, p.sentAt)
+		}
+		switch job := p.job; {
+		case p.over || job.over:
+		case now > job.Deadline || (!r.Peers.Connected() && keys.Users.Contains(p.span.Start)):
+			job.finish(ErrTimeout)
+		case p.to != 0 && (r.Peers.Suspect(p.to) || (p.nonce != 0 && r.Peers.Nonce(p.to) != p.nonce)):
+			r.retry(p)
+		case p.to != 0 && p.well && r.Peers.Ailing(p.to):
+			r.retry(p)
+		case now >= p.retryAt && (p.to == 0 || r.Strain.MayRetry(p.size)):
+			if p.to != 0 && p.history.tries%2 == 1 {
+				p.history.avoid = plan.Nodes{p.to} // it may be cut off from the rest of its group
+			}
+			r.retry(p)
+		}
+	}
+	r.parts = slices.DeleteFunc(r.parts, func(p *part) bool {
+		if p.job.over && !p.over {
+			r.end(p)
+		}
+		return p.over || p.job.over
+	})
+}
+
+// Locate asks where a key is: of this node's peers in its site, of one in each other site, and of a
+// few more of its own site. Those are taken in turn, so that asking on must reach the holder.
+//
+// Only a node that knows nothing of the key is told of the groups after it too. One that has lost its
+// leaders asks all the time, and such answers would keep full the very link that lost them.
+func (r *Router) Locate(key string) {
+	if r.Clock.Since(r.locatedAt) < pause {
+		return
+	}
+	r.locatedAt = r.Clock.Now()
+	roster := r.Peers.Roster()
+	linked := r.Peers.Linked()
+	_, known := r.Directory.Lookup(key)
+	question, asked := &wire.Locate{Key: key, Known: known}, make(map[plan.Site]bool)
+	for i := range linked {
+		id := linked[(i+int(r.locatedAt/1e6))%len(linked)] // not the same ones each time
+		site := roster.SiteOf(id)
+		if r.Peers.Alive(id) && (!asked[site] || site == roster.SiteOf(r.Self)) {
+			asked[site] = true
+			r.Out.Send(id, wire.Client, question)
+		}
+	}
+	if !known || key == r.sought {
+		others := slices.DeleteFunc(roster.In(roster.SiteOf(r.Self)).Without(r.Self), linked.Has)
+		for range min(strangersAsked, len(others)) {
+			r.turn++
+			r.Out.Send(others[(r.turn+int(r.Self))%len(others)], wire.Client, question)
+		}
+	}
+	r.sought = key
+}

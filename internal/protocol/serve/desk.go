@@ -1,0 +1,456 @@
+// Package serve takes the requests that reach one copy of a group, and sees each one through by
+// whichever path the group's plan gives it: here, by way of another copy, or by asking a majority.
+//
+// A Desk holds a call until it has an answer, and starts it again whenever the way ahead changes.
+// That is always safe, because reads have no effect and commands take effect once. It is why a
+// client sees a switch, a split or an election only as a short delay.
+package serve
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/strain"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+const (
+	// A call that has got nowhere for this long is started again, and then ever more seldom.
+	patience = 600 * time.Millisecond
+	// A call is dropped after this long. By then its sender has sent it again, or given up.
+	lifetime = 5 * time.Second
+	maxCalls = 20_000
+	maxHops  = 4
+	// A call is not passed on while so many bytes wait to go the same way. Here it is sent only once,
+	// and holds up none of the acknowledgements that share the lane.
+	maxQueued = 2 << 20
+)
+
+// A Call is a request in a desk's hands.
+type Call struct {
+	From      plan.NodeID
+	Request   *wire.Request
+	Footprint kv.Footprint
+	Arrived   clock.Instant
+	Held      time.Duration // how long it has waited behind other requests for its keys
+
+	desk      *Desk // nil once answered or dropped
+	listed    *Desk // the desk whose list it is on
+	round     int   // rises each time it is started
+	validFrom int   // what it waited for in rounds before this one is void
+	retries   int
+	retryAt   clock.Instant
+	hurry     bool // it is known to have got nowhere, and is not merely late
+	blocked   bool // it waits for room on a lane, or for a slow copy
+	sent      int  // how often it has been passed on or proposed
+
+	renewedAt  clock.Instant // when its sender last sent it again
+	parkedAt   clock.Instant // zero unless it waits for a lock
+	missedAt   clock.Instant // since when the prepare that it asks about has not been in hand
+	underTruce bool          // a truce held it when it was last started
+	unproven   *wire.Proof   // it is being answered firsthand, with no lease
+	nextHop    plan.NodeID
+	forwarded  uint64
+	superseded []uint64 // forwarded in earlier rounds, whose answers would be as good
+	probes     []uint64
+	relyOn     plan.Nodes // the voters that have been probed, if they are a bare majority
+}
+
+// NewCall returns the call for a request that has just arrived.
+func NewCall(from plan.NodeID, request *wire.Request, now clock.Instant) *Call {
+	return &Call{From: from, Request: request, Footprint: request.Body.Footprint(), Arrived: now}
+}
+
+// Env is what a desk needs of its node.
+type Env interface {
+	// Stir asks for Tick to be called soon.
+	Stir()
+	// Redispatch takes back a call whose keys are no longer all in this group.
+	Redispatch(*Call)
+	// Evaluate runs work, perhaps twice, on some spans as they are now, and passes its reply to done.
+	Evaluate(spans []keys.Span, effort Effort, work func(Store) (wire.Reply, error), done func(wire.Reply))
+	// Obey carries out an order at the leader.
+	Obey(wire.Body) wire.Reply
+	// Recover finishes a transaction whose lock has been held for too long.
+	Recover(*group.Vote)
+	// Await passes done the sum of the votes on some keys, once they have been cast. It may give up.
+	Await(id group.RequestID, on keys.Set, done func(group.Outcome))
+	// Served is told of each call that has been answered.
+	Served(*Call, *wire.Reply)
+}
+
+// A Desk serves one replica.
+type Desk struct {
+	node    *replica.Node
+	replica *replica.Replica
+	env     Env
+
+	calls     []*Call // includes some that have ended, until the next tick
+	reads     reads
+	writes    writes
+	truces    truces
+	recent    recent
+	firsthand firsthand
+	pursuits  map[group.RequestID]*pursuit
+	sweep     strain.Sweep
+
+	appliedAt clock.Instant // when the replica last applied an entry
+}
+
+// NewDesk returns the desk of a replica.
+func NewDesk(node *replica.Node, r *replica.Replica, env Env) *Desk {
+	return &Desk{node: node, replica: r, env: env, recent: recent{above: r.State().LastWrite}}
+}
+
+// Take accepts a call whose keys are all in the group.
+func (d *Desk) Take(c *Call) {
+	if d.writes.repeats(c) {
+		return
+	}
+	c.desk = d
+	if c.sent == 0 && len(d.calls) >= maxCalls && c.OpensWork() {
+		d.turnAway(c)
+		return
+	}
+	if d.start(c); c.desk == d && c.listed != d {
+		c.listed = d
+		d.calls = append(d.calls, c)
+		d.env.Stir()
+	}
+}
+
+// Stake returns how many times later than others a call may be before an overloaded node refuses it.
+// Refusing a prepare wastes the work of the other groups too.
+func (c *Call) Stake() time.Duration {
+	if _, prepares := requestOf(c).(*group.Prepare); prepares {
+		return 2
+	}
+	return 1
+}
+
+// OpensWork reports whether a call starts something new. The others finish what has been started,
+// so turning them away would only keep the load from falling.
+func (c *Call) OpensWork() bool {
+	if c.Footprint.All.Touches(keys.System) {
+		return false
+	}
+	switch c.Request.Body.(type) {
+	case *wire.Read, *wire.Recount:
+		return true
+	}
+	_, contends := ageOf(requestOf(c))
+	return contends
+}
+
+// Calls returns about how many calls are waiting.
+func (d *Desk) Calls() int { return len(d.calls) }
+
+func (d *Desk) start(c *Call) {
+	d.abandonRound(c)
+	c.retryAt, c.hurry = d.node.Clock.Now().Add(patience<<min(c.retries/2, 2)), false
+	if !d.holds(c) || d.relay(c) {
+		return
+	}
+	switch body := c.Request.Body.(type) {
+	case *wire.Propose:
+		d.writes.enter(c)
+		d.write(c, body.Request)
+	case *wire.Read, *wire.Confirm, *wire.Canvass:
+		if isFirsthand(body) {
+			d.readFirsthand(c)
+		} else {
+			d.readLatest(c)
+		}
+	case *wire.Await:
+		d.awaitVote(c, body)
+	case *wire.Vouch:
+		d.vouch(c, body.Proof)
+	case *wire.Truce:
+		d.noteTruce(c, body)
+	case *wire.Recount, *wire.Replay:
+		d.readPast(c)
+	default:
+		if d.replica.Leads() {
+			d.finish(c, d.env.Obey(body))
+		} else {
+			d.forwardToLeader(c)
+		}
+	}
+}
+
+// retry starts a call that is overdue again. A plain read goes on with what it was waiting for as well:
+// that is enough to answer it, and comes before the newer entries that the next round will wait for.
+func (d *Desk) retry(c *Call) {
+	validFrom := c.validFrom
+	c.retries++
+	if d.start(c); c.desk == d && isRead(c) && !isFirsthand(c.Request.Body) {
+		c.validFrom = validFrom
+	}
+}
+
+// holds reports whether the call's keys are all in the group, and hands the call back if not.
+func (d *Desk) holds(c *Call) bool {
+	if d.replica.State().Holds(c.Footprint.All) {
+		return true
+	}
+	d.drop(c)
+	d.env.Redispatch(c)
+	return false
+}
+
+func (d *Desk) abandonRound(c *Call) {
+	c.round, c.unproven = c.round+1, nil
+	c.validFrom = c.round
+	d.writes.unpark(c, d.node.Clock.Now())
+	if c.forwarded != 0 {
+		c.superseded = append(c.superseded, c.forwarded)
+	}
+	for _, probe := range c.probes {
+		d.node.Out.Cancel(probe)
+	}
+	c.nextHop, c.forwarded, c.probes, c.relyOn, c.blocked = 0, 0, nil, nil, false
+}
+
+func (d *Desk) drop(c *Call) {
+	d.abandonRound(c)
+	for _, call := range c.superseded {
+		d.node.Out.Cancel(call)
+	}
+	d.writes.leave(c)
+	c.desk, c.superseded = nil, nil
+}
+
+func (d *Desk) finish(c *Call, reply wire.Reply) {
+	switch {
+	case c.desk != d:
+	case mustSpread(c, &reply):
+		d.spread(c, reply)
+	default:
+		d.answer(c, reply)
+	}
+}
+
+func (d *Desk) answer(c *Call, reply wire.Reply) {
+	d.drop(c)
+	if reply.Disposition == wire.Served {
+		d.env.Served(c, &reply)
+	}
+	d.node.Out.Reply(c.From, c.Request.Call, reply)
+}
+
+// turnAway answers Busy. The call must not have been sent anywhere, so that it has had no effect.
+func (d *Desk) turnAway(c *Call) { d.finish(c, wire.Reply{Disposition: wire.Busy}) }
+
+// forward passes a call to another copy, and relays the answer.
+func (d *Desk) forward(c *Call, to plan.NodeID) {
+	if c.blocked = d.node.Out.Queued(to, wire.Client) > maxQueued; c.blocked {
+		if c.sent == 0 && c.OpensWork() && d.node.Clock.Since(c.Arrived) > 2*patience {
+			d.turnAway(c) // or it would be sent only to arrive after its deadline
+		}
+		return
+	}
+	request := *c.Request
+	request.Hops++
+	c.sent++
+	c.nextHop = to
+	round := c.round
+	c.forwarded = d.node.Out.Call(to, request, func(reply *wire.Reply) {
+		if c.round != round {
+			if reply.Disposition == wire.Served {
+				d.finish(c, *reply)
+			}
+			return
+		}
+		c.forwarded = 0
+		switch {
+		case reply.Disposition == wire.Busy && (c.sent == 1 || requestOf(c) == nil && c.OpensWork()):
+			d.finish(c, *reply)
+		case reply.Disposition == wire.Busy:
+		case reply.Disposition != wire.Moved:
+			d.finish(c, *reply)
+		case c.retries > 0:
+			// This copy is out of date, and has had time to catch up. Let the sender look elsewhere.
+			d.finish(c, *reply)
+		default:
+			d.retrySoon(c)
+		}
+	})
+}
+
+func (d *Desk) retrySoon(c *Call) {
+	c.retryAt, c.hurry = min(c.retryAt, d.node.Clock.Now().Add(replica.Soon)), true
+}
+
+// mayForward reports whether a call may be passed to a node. One that has just come from there is
+// kept: the two copies disagree about who leads, and will not for long.
+func (d *Desk) mayForward(c *Call, to plan.NodeID) bool {
+	bounces := to == c.From && c.Request.Hops > 0 && c.retries == 0
+	return to != 0 && to != d.node.Self && !bounces && c.Request.Hops < maxHops && !d.node.Peers.Suspect(to)
+}
+
+// relay passes a call to another voter if this copy has long had no leader, and reports whether it did.
+// There may be one that only this site cannot reach, and then no entry that a call waits for would come.
+func (d *Desk) relay(c *Call) bool {
+	if c.Request.Hops > 0 || !d.replica.Orphaned() || isRead(c) && c.retries == 0 && d.replica.Reads() {
+		return false
+	}
+	voters := slices.DeleteFunc(slices.Clone(d.replica.State().Plan.Voters), func(id plan.NodeID) bool {
+		return !d.mayForward(c, id)
+	})
+	to := d.node.Peers.Nearest(voters, d.node.Peers.Well)
+	if to == 0 {
+		return false
+	}
+	if c.retries > 1 {
+		to = voters[c.retries%len(voters)]
+	}
+	if _, waits := idOf(c); waits {
+		d.writes.enter(c)
+	}
+	d.forward(c, to)
+	return true
+}
+
+// forwardToLeader passes a call on if there is anywhere to pass it, and otherwise keeps it.
+func (d *Desk) forwardToLeader(c *Call) {
+	to := d.replica.LikelyLeader()
+	if to == 0 && c.retries > 0 && c.Request.Hops == 0 {
+		// There may be a leader that only this copy cannot reach.
+		to = d.node.Peers.Nearest(d.replica.State().Plan.Voters, func(id plan.NodeID) bool {
+			return d.mayForward(c, id)
+		})
+	}
+	if d.mayForward(c, to) {
+		d.forward(c, to)
+	}
+}
+
+// Applied must follow each entry that the replica applies.
+func (d *Desk) Applied(e *replica.Entry) {
+	d.appliedAt = d.node.Clock.Now()
+	if d.isReadFirsthand() {
+		d.recent.note(d.replica.State(), e)
+	} else {
+		d.recent.forget(d.replica.State())
+	}
+	if request, ok := e.Command.(group.Request); ok {
+		d.writeApplied(request, e.Footprint)
+	}
+	d.readsApplied(e)
+	switch e.Command.(type) {
+	case nil: // a term's first entry: a leader can now answer sooner than the way that these have gone
+		d.each(func(c *Call) {
+			if isFirsthand(c.Request.Body) && d.replica.FirstToKnow() {
+				d.start(c)
+			}
+		})
+	case *group.Split:
+		d.each(func(c *Call) { d.holds(c) })
+	case *group.Thaw:
+		d.each(d.start)
+	}
+}
+
+// LeaderChanged starts again the calls that were meant for the old leader.
+func (d *Desk) LeaderChanged() {
+	d.each(func(c *Call) {
+		switch c.Request.Body.(type) {
+		case *wire.Read, *wire.Confirm, *wire.Canvass:
+			// Were every copy on a read's way to send it again, each change would multiply it.
+			astray := c.Request.Hops == 0 && c.nextHop != d.replica.Leader()
+			if isFirsthand(c.Request.Body) && (c.forwarded == 0 || astray) {
+				d.start(c)
+			}
+		case *wire.Vouch:
+		default:
+			if c.forwarded == 0 || c.nextHop != d.replica.LikelyLeader() {
+				d.start(c)
+			}
+		}
+	})
+}
+
+// Close hands back every call. The replica is about to go.
+func (d *Desk) Close() {
+	d.pursuits = nil
+	d.each(func(c *Call) {
+		d.drop(c)
+		d.env.Redispatch(c)
+	})
+}
+
+func (d *Desk) each(visit func(*Call)) {
+	for _, c := range d.calls {
+		if c.desk == d {
+			visit(c)
+		}
+	}
+}
+
+// Tick looks after calls and locks that are overdue. It reports whether there are any to look after.
+func (d *Desk) Tick() bool {
+	now := d.node.Clock.Now()
+	if !d.sweep.Due(now, len(d.calls)+len(d.replica.State().Locks())) {
+		return true
+	}
+	d.each(func(c *Call) {
+		switch {
+		case now.Sub(max(c.Arrived, c.renewedAt)) > lifetime:
+			d.drop(c)
+		case c.blocked:
+			d.start(c)
+		case now >= c.retryAt && c.parkedAt != 0 && isRead(c):
+			d.resume(c) // it has waited long enough for the lock, and the state is still current
+		case now >= c.retryAt && (c.hurry || d.node.Strain.MayRetry(c.Request.Size())):
+			d.retry(c)
+		case c.forwarded != 0 && d.node.Peers.Suspect(c.nextHop):
+			d.start(c)
+		case slices.ContainsFunc(c.relyOn, d.node.Peers.Suspect):
+			d.start(c)
+		}
+	})
+	d.calls = slices.DeleteFunc(d.calls, func(c *Call) bool {
+		if c.desk != d && c.listed == d {
+			c.listed = nil
+		}
+		return c.desk != d
+	})
+	d.reads.sweep()
+	d.tendTruces()
+	freed := keys.NewSet(d.writes.freed...)
+	d.writes.freed = nil
+	d.wake(freed)
+	d.forgetPursuits()
+	d.prove()
+	if d.replica.Leads() {
+		d.chaseLocks()
+	}
+	return d.busy()
+}
+
+func (d *Desk) busy() bool {
+	locks := d.replica.Leads() && len(d.replica.State().Locks()) > 0
+	return locks || len(d.calls) > 0 || len(d.truces.byReader) > 0 || len(d.pursuits) > 0 || d.isReadFirsthand()
+}
+
+// A waiter is a call in one round. It is void once the call has ended or been started again.
+type waiter struct {
+	*Call
+	round int
+	since clock.Instant
+}
+
+func (d *Desk) waiter(c *Call) waiter { return waiter{c, c.round, d.node.Clock.Now()} }
+
+func (w waiter) void() bool { return w.round < w.validFrom }
+
+func isRead(c *Call) bool {
+	_, reads := c.Request.Body.(*wire.Read)
+	return reads
+}

@@ -1,0 +1,121 @@
+package serve
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// lightKeys is how many single keys a read may have and still be made on the node's loop.
+const lightKeys = 16
+
+// An Effort says where a read is to be made.
+type Effort uint8
+
+// The efforts.
+const (
+	Light  Effort = iota // on the node's loop if the store's cache has its keys, and otherwise off it
+	Urgent               // on the loop: its keys are being written, so are in memory, and will not be still for long
+	Heavy                // off the loop
+)
+
+func effortOf(c *Call, spans []keys.Span) Effort {
+	switch {
+	case len(spans) > lightKeys || slices.ContainsFunc(spans, func(s keys.Span) bool { return !s.IsPoint() }):
+		return Heavy
+	case c.Held > 0 || isFirsthand(c.Request.Body):
+		return Urgent
+	}
+	return Light
+}
+
+// A Store is the node's versions of keys.
+type Store interface {
+	kv.Reader
+	Changed(span keys.Span, after, upTo kv.Revision) (bool, error)
+}
+
+func (d *Desk) evaluate(c *Call, work func(Store) (wire.Reply, error)) {
+	d.evaluateOn(c, c.Footprint.All, work)
+}
+
+// evaluateOn answers a call with the result of work that reads some spans.
+func (d *Desk) evaluateOn(c *Call, spans []keys.Span, work func(Store) (wire.Reply, error)) {
+	effort := effortOf(c, spans)
+	leader, unproven := d.replica.Leader(), c.unproven
+	if effort == Heavy {
+		d.abandonRound(c)
+		c.retryAt = c.Arrived.Add(2 * lifetime) // doing it again would only be slower
+	}
+	from, request := c.From, c.Request.Call
+	d.env.Evaluate(spans, effort, work, func(reply wire.Reply) {
+		reply.Leader, reply.Unproven = leader, unproven
+		if c.desk == d {
+			d.finish(c, reply)
+		} else {
+			d.node.Out.Reply(from, request, reply) // right when it was read, so still right
+		}
+	})
+}
+
+func status(s group.Status) wire.Reply { return wire.Reply{Outcome: group.Outcome{Status: s}} }
+
+// answered turns an answer that is too large into a reply. Any other error is the disk's.
+func answered(reply wire.Reply, err error) (wire.Reply, error) {
+	if errors.Is(err, kv.ErrTooLarge) {
+		return wire.Reply{Failure: kv.TooLarge}, nil
+	}
+	return reply, err
+}
+
+func read(txn *kv.Txn, at, header kv.Revision) func(Store) (wire.Reply, error) {
+	return func(store Store) (wire.Reply, error) {
+		verdicts, err := kv.Check(store, txn, at)
+		if err != nil {
+			return wire.Reply{}, err
+		}
+		answers, err := kv.EvaluateAll(store, txn, at)
+		outcome := group.Outcome{Status: group.Done, Revision: header, Verdicts: verdicts}
+		return answered(wire.Reply{Outcome: outcome, Floor: at, Answers: answers}, err)
+	}
+}
+
+func replay(body *wire.Replay) func(Store) (wire.Reply, error) {
+	return func(store Store) (wire.Reply, error) {
+		rev := body.Outcome.Revision
+		answers, err := kv.Evaluate(store, body.Txn, body.Outcome.Verdicts, rev-1, rev)
+		return answered(wire.Reply{Answers: answers}, err)
+	}
+}
+
+// confirm answers whether any key has changed since it was seen.
+func (d *Desk) confirm(c *Call, body *wire.Confirm) {
+	state := d.replica.State()
+	upTo := state.LastWrite
+	doubts := d.recent.doubts(body, upTo)
+	if len(doubts) == 0 {
+		d.finish(c, d.survey(c, group.Done))
+		return
+	}
+	reply := d.survey(c, group.Refused)
+	spans := make([]keys.Span, len(doubts))
+	for i, piece := range doubts {
+		if spans[i] = piece.Span; piece.At < state.Horizon { // the evidence may have been collected
+			d.finish(c, reply)
+			return
+		}
+	}
+	d.evaluateOn(c, spans, func(store Store) (wire.Reply, error) {
+		for _, piece := range doubts {
+			if changed, err := store.Changed(piece.Span, piece.At, upTo); changed || err != nil {
+				return reply, err
+			}
+		}
+		reply.Outcome.Status, reply.Commits = group.Done, nil
+		return reply, nil
+	})
+}

@@ -1,0 +1,141 @@
+package serve
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// To any other copy, a write may or may not have taken effect for as long as it is in flight, and on
+// busy keys one always is. A leader that makes no direct entries knows the very instant. So a read
+// that cannot find its keys still asks the leaders, and they give up direct entries while it does.
+
+// indirectFor outlasts the gap between two rounds of a read.
+const indirectFor = 250 * time.Millisecond
+
+func isFirsthand(body wire.Body) bool {
+	switch b := body.(type) {
+	case *wire.Read:
+		return b.Firsthand
+	case *wire.Confirm:
+		return b.Firsthand
+	case *wire.Canvass:
+		return b.Firsthand
+	}
+	return false
+}
+
+// firsthand is what a leader keeps for those reads.
+type firsthand struct {
+	// The keys that have been read since freshAt, and for a while before. Their writes are not direct.
+	fresh, older keys.Set
+	freshAt      clock.Instant
+	readAt       clock.Instant
+
+	provedAt clock.Instant
+}
+
+func (f *firsthand) note(set keys.Set, now clock.Instant) {
+	if now.Sub(f.readAt) > indirectFor {
+		f.fresh = nil
+	}
+	if f.readAt = now; now.Sub(f.freshAt) > indirectFor {
+		f.older, f.fresh, f.freshAt = f.fresh, nil, now
+	}
+	if len(set.Without(f.fresh)) > 0 {
+		f.fresh = keys.NewSet(slices.Concat(f.fresh, set)...)
+	}
+	if len(f.fresh) > maxListed {
+		f.fresh = keys.Set{f.fresh.Bounds()}
+	}
+}
+
+func (d *Desk) isReadFirsthand() bool {
+	return d.firsthand.readAt != 0 && d.node.Clock.Since(d.firsthand.readAt) < indirectFor
+}
+
+// hides reports whether a call's entry must not be direct, because that would reveal a write of keys
+// that are read firsthand: its own, or an earlier one's.
+func (d *Desk) hides(c *Call) bool {
+	reveals := func(set keys.Set) bool { return set.Overlaps(c.Footprint.All) || d.replica.Writing(set) }
+	return d.isReadFirsthand() && (reveals(d.firsthand.fresh) || reveals(d.firsthand.older))
+}
+
+// listener returns the copy that may learn of a call's entry before the leader does, or zero.
+func (d *Desk) listener(c *Call) plan.NodeID {
+	if d.hides(c) {
+		return 0
+	}
+	return c.From
+}
+
+// readFirsthand reads at the leader. One with no lease answers at once all the same, since most
+// answers only start another round. The reader has the few that it relies on vouched for.
+func (d *Desk) readFirsthand(c *Call) {
+	r := d.replica
+	if !r.FirstToKnow() || !(r.Leads() || r.Reads()) {
+		if leader := r.Leader(); c.retries == 0 && d.mayForward(c, leader) {
+			d.forward(c, leader)
+		} else {
+			d.readLatest(c) // the keys can often be read while there is no leader
+		}
+		return
+	}
+	d.firsthand.note(c.Footprint.All, d.node.Clock.Now())
+	if !r.Reads() {
+		c.unproven = &wire.Proof{Group: r.State().ID, Start: r.State().Span.Start, Entry: r.Promise()}
+		d.prove()
+		d.env.Stir()
+	}
+	if barrier := r.Barrier(c.Footprint.All); barrier != nil {
+		d.await(c, barrier.Position, func() { d.evaluateLatest(c) })
+	} else {
+		d.evaluateLatest(c)
+	}
+}
+
+// coming lists the locks that are in flight, so that a reader can ask about them before they land.
+func (d *Desk) coming(set keys.Set) (locks []wire.Lock) {
+	for e := range d.replica.Preparing(set) {
+		if prepare := e.Command.(*group.Prepare); prepare.Others == nil && e.Footprint.Writes.Overlaps(set) {
+			locks = append(locks, wire.Lock{Request: prepare.ID(), Everywhere: prepare.Everywhere})
+		}
+	}
+	slices.SortFunc(locks, func(a, b wire.Lock) int { return a.Request.Compare(b.Request) })
+	return locks[:min(len(locks), maxListed)]
+}
+
+// prove makes the entry that has been given as a proof, if no other has become it. Many reads share one.
+func (d *Desk) prove() {
+	f, r := &d.firsthand, d.replica
+	if r.Leads() && r.Owes() && d.node.Clock.Since(f.provedAt) >= replica.Soon/2 {
+		f.provedAt = d.node.Clock.Now()
+		r.Propose(&group.Advance{}, kv.Footprint{})
+	}
+}
+
+// vouch answers whether a proof is stable. Any copy can tell. It waits out a failover, after which the
+// new leader has usually kept the entry.
+func (d *Desk) vouch(c *Call, proof wire.Proof) {
+	r := d.replica
+	if r.State().ID != proof.Group || c.retries > 1 {
+		d.finish(c, status(group.Refused)) // reading again is quicker than finding out
+		return
+	}
+	entry := proof.Entry
+	d.await(c, entry, func() {
+		applied := r.State().Applied
+		if applied.Term == entry.Term || (applied.Index > entry.Index && r.Log().At(entry.Index) == entry) {
+			d.finish(c, status(group.Done))
+		} else {
+			d.finish(c, status(group.Refused))
+		}
+	})
+}

@@ -1,0 +1,196 @@
+package serve
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+)
+
+// Writers that want the same keys queue at the leader, outside the log, oldest first. A transaction
+// joins all its queues within one crossing of the ocean, so they nearly always agree on the order.
+// Where they do not, there may be a deadlock, and the older transaction breaks it by having the
+// younger one finished. None of this bears on safety: the log checks every lock again.
+
+const (
+	// A lock that has outlived its coordinator's round trips by this much is taken for abandoned. A
+	// wrong guess costs the transaction one attempt, and it gets more time on the next.
+	abandonedAfter = 450 * time.Millisecond
+	neglectedAfter = 2500 * time.Millisecond // if the coordinator is known to be alive
+	// A prepare that has waited this long for a younger one's lock suspects a deadlock.
+	woundAfter = 100 * time.Millisecond
+	// No prepare joins a queue of this many in which one has waited this long. A failure alone can make
+	// the wait as long, but on keys that can carry their load it does not make the queue so.
+	shedBehind = 32
+	shedAfter  = 2500 * time.Millisecond
+	// A prepare that is overdue waits no longer than this. Each takes a round of its own to get its locks,
+	// so those that gather in a long outage would hold up fresh ones for as long again.
+	overdueWaits = 250 * time.Millisecond
+)
+
+// giveWay deals with a call that may not be proposed now, and reports whether it was one.
+func (d *Desk) giveWay(c *Call, age group.Age) bool {
+	prepare, prepares := requestOf(c).(*group.Prepare)
+	if prepares && d.replica.State().Doomed(d.node.Store, prepare) {
+		for _, other := range d.writes.byID[prepare.ID()] {
+			if requestOf(other) == nil || other == c { // other leaders that await the vote hear too
+				d.finish(other, status(group.Refuted))
+			}
+		}
+		if c.Held > 0 && len(c.Footprint.All) > 1 {
+			d.wakeSoon(c.Footprint.All) // it has left more queues than the one that is moving
+		}
+		return true
+	}
+	var queued bool
+	if prepares && !d.isReady(c) {
+		ahead, longest := d.queueAhead(c, age)
+		queued = ahead > 0
+		// A queue that has not moved at all shows a leader that was cut off, and not too much work.
+		if ahead >= shedBehind && longest > shedAfter && c.sent == 0 && d.node.Clock.Since(d.appliedAt) < shedAfter {
+			d.turnAway(c)
+			return true
+		}
+	}
+	c.underTruce = d.heldByTruce(c)
+	if !queued && !c.underTruce && !d.locked(c) {
+		return false
+	}
+	if prepares && d.shedIfOverdue(c, prepare) {
+		return true
+	}
+	d.writes.park(c, d.node.Clock.Now())
+	if prepares {
+		d.pursue(prepare.ID(), c.Footprint.All, prepare.Everywhere)
+	}
+	return true
+}
+
+// shedIfOverdue votes against a prepare that has waited too long, and reports whether it did. If not, it
+// has the call looked at again in time.
+func (d *Desk) shedIfOverdue(c *Call, prepare *group.Prepare) bool {
+	age := time.Duration(d.node.Clock.Reading()-prepare.Age.Born) * time.Microsecond
+	if left := max(group.Overdue-age, overdueWaits-d.node.Clock.Since(c.Arrived)); left > 0 {
+		c.retryAt = min(c.retryAt, d.node.Clock.Now().Add(left))
+		return false
+	}
+	c.sent++
+	d.replica.Propose(&group.Refuse{Request: prepare.ID(), Keys: c.Footprint.All}, kv.Footprint{All: c.Footprint.All})
+	d.wakeSoon(c.Footprint.All)
+	return true
+}
+
+// locked reports whether an entry proposed now for a call would meet others' locks, and if so starts
+// to find out when they can go.
+func (d *Desk) locked(c *Call) bool {
+	var holders []group.Vote
+	id := requestOf(c).ID()
+	for _, lock := range d.replica.State().LocksAgainst(c.Footprint) {
+		if lock.Request != id && !d.resolving(lock.Request) {
+			holders = append(holders, *lock)
+		}
+	}
+	for e := range d.replica.Preparing(c.Footprint.All) {
+		p := e.Command.(*group.Prepare)
+		if p.Others == nil && p.ID() != id && group.Conflict(e.Footprint, c.Footprint) && !d.resolving(p.ID()) {
+			holders = append(holders, group.Vote{Request: p.ID(), Keys: e.Footprint.All, Everywhere: p.Everywhere})
+		}
+	}
+	slices.SortFunc(holders, func(a, b group.Vote) int { return compareVotes(&a, &b) })
+	for _, holder := range holders {
+		d.pursue(holder.Request, holder.Keys, holder.Everywhere)
+	}
+	return len(holders) > 0
+}
+
+func compareVotes(a, b *group.Vote) int {
+	return cmp.Or(a.Request.Compare(b.Request), cmp.Compare(a.Keys[0].Start, b.Keys[0].Start))
+}
+
+// wakeSoon is wake at the next tick, for a cause that comes in crowds.
+func (d *Desk) wakeSoon(set keys.Set) {
+	if d.isWanted(set) {
+		d.writes.freed = append(d.writes.freed, set...)
+	}
+}
+
+func (d *Desk) resolving(id group.RequestID) bool {
+	for e := range d.replica.InFlight(id) {
+		if _, ok := e.Command.(*group.Resolve); ok {
+			return true
+		}
+	}
+	return false
+}
+
+// queueAhead returns how many older writers wait for a call's keys, and the longest that one has. For
+// a call that has joined the queue already, it stops at the first.
+func (d *Desk) queueAhead(c *Call, age group.Age) (ahead int, longest time.Duration) {
+	for other := range d.writes.parked.Overlapping(c.Footprint.All) {
+		theirs, contends := ageOf(requestOf(other))
+		if !contends || theirs.Compare(age) >= 0 || !group.Conflict(other.Footprint, c.Footprint) {
+			continue
+		}
+		if c.Held > 0 {
+			return 1, 0
+		}
+		ahead, longest = ahead+1, max(longest, d.node.Clock.Since(other.Arrived))
+	}
+	return ahead, longest
+}
+
+// chaseLocks has transactions finished that are abandoned, or may be in a deadlock.
+func (d *Desk) chaseLocks() {
+	n := d.node
+	for _, lock := range d.replica.State().Locks() {
+		if d.resolving(lock.Request) {
+			continue
+		}
+		if d.holdsUpOlder(lock) {
+			d.env.Recover(lock)
+			continue
+		}
+		age := time.Duration(n.Clock.Reading()-lock.Revision) * time.Microsecond
+		if age < abandonedAfter {
+			continue // any node may coordinate, and watching them all would grow with the cluster
+		}
+		allowed, id := abandonedAfter, lock.Request
+		if !n.Peers.Inquire(id.Node) {
+			allowed = 2 * abandonedAfter
+		}
+		began := time.Duration(n.Clock.Reading()-lock.Age.Born) * time.Microsecond
+		if n.Peers.Alive(id.Node) && !n.Peers.Rebooted(id.Node, began) {
+			allowed = neglectedAfter
+		}
+		if age > allowed+time.Duration(min(lock.Attempt/2, 8))*abandonedAfter {
+			d.env.Recover(lock)
+		}
+	}
+}
+
+func (d *Desk) holdsUpOlder(lock *group.Vote) bool {
+	held := kv.Footprint{All: lock.Keys, Writes: lock.Writes()}
+	for c := range d.writes.parked.Overlapping(lock.Keys) {
+		prepare, ok := requestOf(c).(*group.Prepare)
+		if ok && prepare.Age.Compare(lock.Age) < 0 && group.Conflict(c.Footprint, held) &&
+			d.node.Clock.Since(c.Arrived) > woundAfter {
+			return true
+		}
+	}
+	return false
+}
+
+// isReady reports whether a call would take effect as soon as it is proposed, and so take no lock.
+// It then delays nobody by going first.
+func (d *Desk) isReady(c *Call) bool {
+	switch request := requestOf(c).(type) {
+	case *group.Write:
+		return true
+	case *group.Prepare:
+		return d.lastVote(request, c.Footprint.All) != request
+	}
+	return false
+}

@@ -1,0 +1,260 @@
+package serve
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// writes is the calls that wait for a command's outcome.
+type writes struct {
+	byID   map[group.RequestID][]*Call
+	parked keys.Index[*Call] // behind a lock: reads at any copy, and writes at the leader
+	freed  []keys.Span       // whose queues are to be woken at the next tick
+}
+
+func requestOf(c *Call) group.Request {
+	if propose, ok := c.Request.Body.(*wire.Propose); ok {
+		return propose.Request
+	}
+	return nil
+}
+
+// idOf returns the request whose outcome a call waits for, if it is such a call.
+func idOf(c *Call) (group.RequestID, bool) {
+	switch body := c.Request.Body.(type) {
+	case *wire.Propose:
+		return body.Request.ID(), true
+	case *wire.Await:
+		return body.Request, true
+	}
+	return group.RequestID{}, false
+}
+
+func (w *writes) enter(c *Call) {
+	if w.byID == nil {
+		w.byID = make(map[group.RequestID][]*Call)
+	}
+	if id, _ := idOf(c); !slices.Contains(w.byID[id], c) {
+		w.byID[id] = append(w.byID[id], c)
+	}
+}
+
+// repeats reports whether a call is a router's second sending of one that is still in hand, and if so
+// has the first answer it. Passing both on would double the load on a way that is already slow.
+func (w *writes) repeats(c *Call) bool {
+	request := requestOf(c)
+	if request == nil || c.Request.Hops > 0 || c.sent > 0 {
+		return false
+	}
+	for _, first := range w.byID[request.ID()] {
+		_, contends := ageOf(request)
+		same := reflect.TypeOf(requestOf(first)) == reflect.TypeOf(request) &&
+			slices.Equal(first.Footprint.All, c.Footprint.All)
+		if contends && same && first.From == c.From && first.Request.Hops == 0 && first.Request.Call < c.Request.Call {
+			first.Request, first.renewedAt = c.Request, c.Arrived
+			return true
+		}
+	}
+	return false
+}
+
+func (w *writes) leave(c *Call) {
+	id, waits := idOf(c)
+	if !waits {
+		return
+	}
+	calls := w.byID[id]
+	switch i := slices.Index(calls, c); {
+	case i < 0:
+	case len(calls) == 1:
+		delete(w.byID, id)
+	default:
+		w.byID[id] = slices.Concat(calls[:i], calls[i+1:]) // somebody may be ranging over calls
+	}
+}
+
+func (w *writes) park(c *Call, now clock.Instant) {
+	if c.parkedAt == 0 {
+		c.parkedAt = now
+		w.parked.Add(c.Footprint.All, c)
+	}
+}
+
+func (w *writes) unpark(c *Call, now clock.Instant) {
+	if c.parkedAt != 0 {
+		c.Held += now.Sub(c.parkedAt)
+		c.parkedAt = 0
+		w.parked.Remove(c.Footprint.All, c)
+	}
+}
+
+// ageOf returns a request's age, if it is one that locks can hold up.
+func ageOf(request group.Request) (group.Age, bool) {
+	switch r := request.(type) {
+	case *group.Write:
+		return r.Age, true
+	case *group.Prepare:
+		return r.Age, true
+	}
+	return group.Age{}, false
+}
+
+func (d *Desk) write(c *Call, request group.Request) {
+	r := d.replica
+	if d.answerIfDecided(c, request) {
+		return
+	}
+	if !r.Leads() {
+		d.forwardToLeader(c)
+		return
+	}
+	if r.Stopped() {
+		return
+	}
+	for e := range r.InFlight(request.ID()) {
+		if decides(e, request, c.Footprint.All) {
+			c.sent++
+			return
+		}
+	}
+	if age, contends := ageOf(request); contends {
+		if r.Overloaded() && c.sent == 0 {
+			d.turnAway(c)
+			return
+		}
+		if d.pace(c) {
+			return
+		}
+		if d.giveWay(c, age) {
+			return
+		}
+	}
+	c.sent++
+	if prepare, ok := request.(*group.Prepare); ok {
+		if d.hides(c) || d.isWanted(c.Footprint.All) {
+			d.pursue(prepare.ID(), c.Footprint.All, prepare.Everywhere)
+		}
+		request = d.lastVote(prepare, c.Footprint.All)
+	}
+	if _, unlocks := request.(*group.Resolve); !unlocks {
+		r.ProposeFor(d.listener(c), request, c.Footprint)
+		return
+	}
+	r.Propose(request, c.Footprint)
+	d.wake(c.Footprint.All) // they will follow it in the log, so they need not wait for it to be stable
+}
+
+// pace holds back or refuses a large write for the sake of the slowest copy, and reports whether it
+// did. A bulk load goes as fast as it is answered, which a majority alone would make faster than the
+// far sites can follow. They could then neither read nor move, so the load would never spread.
+func (d *Desk) pace(c *Call) bool {
+	const bulkBytes, longest = 64 << 10, time.Second
+	size := c.Request.Size()
+	bulk := size >= bulkBytes && len(c.Footprint.All) > 1 // one large value is no sign of a load
+	if !bulk || !d.replica.Outruns() || d.node.Strain.MayOutrun(size) {
+		return false
+	}
+	if c.sent == 0 && d.node.Clock.Since(c.Arrived) > longest {
+		d.turnAway(c)
+	} else {
+		c.blocked = true
+	}
+	return true
+}
+
+func (d *Desk) answerIfDecided(c *Call, request group.Request) bool {
+	state := d.replica.State()
+	outcome, decided := state.Outcome(request, c.Footprint.All)
+	if _, fromSender := ageOf(request); fromSender && state.Dismissed(request.ID()) {
+		d.drop(c)
+		return true
+	}
+	if decided {
+		d.finish(c, wire.Reply{Outcome: outcome})
+	}
+	return decided
+}
+
+// decides reports whether an entry for the same request makes it pointless to propose this one.
+func decides(e *replica.Entry, request group.Request, on keys.Set) bool {
+	if len(on.Without(e.Footprint.All)) > 0 {
+		return false
+	}
+	_, refusal := e.Command.(*group.Refuse)
+	_, contends := ageOf(request)
+	return reflect.TypeOf(e.Command) == reflect.TypeOf(request) || (refusal && contends)
+}
+
+// parkedOn returns the parked calls that want any of the keys: reads first, and then the oldest.
+func (d *Desk) parkedOn(set keys.Set) []*Call {
+	return slices.Compact(slices.SortedFunc(d.writes.parked.Overlapping(set), func(a, b *Call) int {
+		ageA, _ := ageOf(requestOf(a))
+		ageB, _ := ageOf(requestOf(b))
+		return cmp.Or(ageA.Compare(ageB), cmp.Compare(a.From, b.From), cmp.Compare(a.Request.Call, b.Request.Call))
+	}))
+}
+
+// wake carries on with the calls that wait for any of the keys, and first with those that take no lock.
+// Most of a long queue is still behind its head, and is passed over: starting each again would take
+// time that grows with the square of its length.
+func (d *Desk) wake(set keys.Set) {
+	if len(set) == 0 {
+		return
+	}
+	var heads []*Call
+	parked := d.parkedOn(set)
+	for _, c := range parked {
+		if c.parkedAt != 0 && (requestOf(c) == nil || d.isReady(c)) {
+			d.resume(c)
+		}
+	}
+	for _, c := range parked {
+		prepare, prepares := requestOf(c).(*group.Prepare)
+		if c.parkedAt == 0 || !prepares || d.isReady(c) {
+			continue
+		}
+		ahead := func(head *Call) bool { return head.parkedAt != 0 && group.Conflict(head.Footprint, c.Footprint) }
+		if slices.ContainsFunc(heads, ahead) && !d.replica.State().Doomed(d.node.Store, prepare) {
+			continue
+		}
+		if d.resume(c); c.parkedAt != 0 {
+			heads = append(heads, c)
+		}
+	}
+}
+
+// writeApplied answers the calls that an entry has decided. Any copy does so, not only the leader.
+func (d *Desk) writeApplied(applied group.Request, footprint kv.Footprint) {
+	for _, c := range d.writes.byID[applied.ID()] {
+		switch request := requestOf(c); {
+		case c.desk != d:
+		case request == nil:
+			d.start(c)
+		case !d.answerIfDecided(c, request) && d.replica.Leads():
+			d.start(c) // it met a lock
+		}
+	}
+	d.settle(applied.ID())
+	if _, plain := applied.(*group.Write); !plain {
+		d.wake(footprint.All)
+	} else {
+		d.wakeSoon(footprint.Writes) // it has freed nothing, but may have doomed some
+	}
+}
+
+// isWanted reports whether any call waits for some of the keys.
+func (d *Desk) isWanted(set keys.Set) bool {
+	for range d.writes.parked.Overlapping(set) {
+		return true
+	}
+	return false
+}

@@ -1,0 +1,181 @@
+package snapshot
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+)
+
+// A Snapshot is a state on its way in, its sender, and the leader that it is sent for.
+type Snapshot struct {
+	From, Leader plan.NodeID
+	Term         uint64
+	State        *group.State
+}
+
+// An Installer makes room for snapshots among a node's copies.
+type Installer interface {
+	// Wants reports whether the snapshot could be installed as things stand.
+	Wants(Snapshot) bool
+	// Vacate takes the copies that a wanted snapshot replaces out of service, and returns what the
+	// store must do besides taking its keys. It returns false if that must wait.
+	Vacate(Snapshot) (mvcc.Change, bool)
+	// Installed reports that the store has done so, durably.
+	Installed(Snapshot)
+}
+
+// A Receiver takes in the snapshots that are sent to a node.
+type Receiver struct {
+	Config
+	installer Installer
+	transfers []*incoming
+}
+
+type incoming struct {
+	Snapshot
+	id       uint64
+	importer *mvcc.Importer
+	chunks   map[uint64]*wire.Chunk // at most a window of them
+	stored   uint64
+	complete bool
+	working  bool // the importer is in use off the loop
+	heardAt  clock.Instant
+	toldAt   clock.Instant
+}
+
+// NewReceiver returns a receiver.
+func NewReceiver(config Config, installer Installer) *Receiver {
+	return &Receiver{Config: config, installer: installer}
+}
+
+// Offer takes up a snapshot, or turns it down.
+func (r *Receiver) Offer(from plan.NodeID, offer *wire.Offer) {
+	t := &incoming{Snapshot: Snapshot{from, offer.Leader, offer.Term, new(group.State)}, id: offer.Transfer}
+	if codec.Unmarshal(offer.State, t.State) != nil {
+		return
+	}
+	for _, old := range slices.Clone(r.transfers) {
+		// A transfer that is getting on is worth finishing, even if its sender no longer leads.
+		givenUp := old.From == from || old.stored < window/4 || r.Clock.Since(old.heardAt) > stallTimeout/4
+		if old.State.ID == t.State.ID && !old.working && !old.complete && givenUp {
+			r.end(old)
+		}
+	}
+	overlaps := func(other *incoming) bool { return other.State.Span.Overlaps(t.State.Span) }
+	if !r.installer.Wants(t.Snapshot) || len(r.transfers) >= maxIncoming || slices.ContainsFunc(r.transfers, overlaps) {
+		r.report(t, true)
+		return
+	}
+	var err error
+	if t.importer, err = r.Store.Import(t.State.Span); err != nil {
+		r.Fail(err)
+		return
+	}
+	t.chunks, t.heardAt = make(map[uint64]*wire.Chunk), r.Clock.Now()
+	r.transfers = append(r.transfers, t)
+	r.report(t, false)
+}
+
+func (r *Receiver) report(t *incoming, over bool) {
+	t.toldAt = r.Clock.Now()
+	r.Out.Send(t.From, wire.Client, &wire.Receipt{Transfer: t.id, Stored: t.stored, Over: over})
+}
+
+// Chunk takes in a piece of a snapshot.
+func (r *Receiver) Chunk(from plan.NodeID, chunk *wire.Chunk) {
+	for _, t := range r.transfers {
+		if t.id == chunk.Transfer && t.From == from && chunk.Seq-t.stored < window {
+			t.chunks[chunk.Seq], t.heardAt = chunk, r.Clock.Now()
+			r.pump(t)
+			return
+		}
+	}
+	r.Out.Send(from, wire.Client, &wire.Receipt{Transfer: chunk.Transfer, Over: true})
+}
+
+func (r *Receiver) pump(t *incoming) {
+	chunk := t.chunks[t.stored]
+	switch {
+	case t.working:
+	case t.complete:
+		r.install(t)
+	case chunk != nil:
+		r.work(t, func() error { return t.importer.Add(chunk.Data) }, func() {
+			delete(t.chunks, t.stored)
+			t.stored, t.complete = t.stored+1, chunk.Last
+			r.report(t, false)
+			r.pump(t)
+		})
+	}
+}
+
+func (r *Receiver) install(t *incoming) {
+	if !r.installer.Wants(t.Snapshot) {
+		r.end(t)
+		return
+	}
+	change, ready := r.installer.Vacate(t.Snapshot)
+	if !ready {
+		return
+	}
+	var err error
+	t.working = true
+	r.Go(func() { err = t.importer.Install(change) }, func() {
+		if err != nil {
+			r.Fail(err) // the copies that it replaces are out of service, and only a restart brings them back
+			return
+		}
+		r.installer.Installed(t.Snapshot)
+		r.forget(t)
+	})
+}
+
+func (r *Receiver) work(t *incoming, work func() error, done func()) {
+	var err error
+	t.working = true
+	r.Go(func() { err = work() }, func() {
+		t.working = false
+		switch {
+		case errors.Is(err, mvcc.ErrBadImport):
+			r.end(t)
+		case err != nil:
+			r.Fail(err)
+		default:
+			done()
+		}
+	})
+}
+
+func (r *Receiver) end(t *incoming) {
+	t.importer.Abort()
+	r.forget(t)
+}
+
+func (r *Receiver) forget(t *incoming) {
+	r.transfers = slices.DeleteFunc(r.transfers, func(other *incoming) bool { return other == t })
+	r.report(t, true)
+}
+
+// Tick moves transfers along, and drops those that have stalled.
+func (r *Receiver) Tick() {
+	for _, t := range slices.Clone(r.transfers) {
+		limit := 8 * stallTimeout
+		if t.stored == 0 || len(t.chunks) > 0 { // it never began, or a chunk has been lost
+			limit = 2 * stallTimeout
+		}
+		if t.complete && r.Clock.Since(t.toldAt) > stallTimeout/4 {
+			r.report(t, false)
+		}
+		if !t.working && !t.complete && r.Clock.Since(t.heardAt) > limit {
+			r.end(t)
+		} else {
+			r.pump(t)
+		}
+	}
+}

@@ -1,0 +1,190 @@
+package txn
+
+import (
+	"errors"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// A transaction across groups has committed exactly when every one of its keys has a stable vote
+// for it. Its revision is the highest that any vote asked for, and its branches follow from their
+// verdicts. Nobody decides that, so the client can be answered as soon as the votes are in, and
+// anybody can work it out again by collecting them, forcing a refusal wherever one is missing.
+
+const (
+	// maxRecoveries bounds the abandoned transactions that one node is finishing at a time.
+	maxRecoveries = 4096
+	// A node that is cut off for longer than this leaves its transactions to others.
+	finishWithin = time.Minute
+	// A transaction of this size may be slow without being in anybody's way.
+	bulkBytes = 64 << 10
+)
+
+// poll collects votes on keys, and calls done with the outcome: Done if the transaction has
+// committed, and otherwise the refusal that stopped it.
+func (c *Coordinator) poll(job *route.Job, done func(group.Outcome, error)) {
+	c.collect(job, group.Outcome{Status: group.Done}, done)
+}
+
+// collect adds votes to a sum, until they are all in or one shows the outcome by itself.
+func (c *Coordinator) collect(job *route.Job, sum group.Outcome, done func(group.Outcome, error)) {
+	job.Each = func(_ keys.Span, reply *wire.Reply) {
+		vote := reply.Outcome
+		if vote.Status != group.Prepared {
+			job.Cancel()
+			done(vote, nil)
+			return
+		}
+		sum = sum.With(vote)
+	}
+	job.Done = func(err error) { done(sum, err) }
+	c.Router.Start(job)
+}
+
+// Await collects the votes on some keys as they are cast, for the leader of other keys. It calls done
+// with their sum, or with the outcome if one of them shows it, unless it gives up.
+func (c *Coordinator) Await(id group.RequestID, on keys.Set, done func(group.Outcome)) {
+	job := &route.Job{Keys: on, Origin: c.Self, Deadline: c.Clock.Now().Add(Timeout / 2)}
+	job.Body = func(span keys.Span) wire.Body { return &wire.Await{Request: id, Keys: on.Within(span)} }
+	c.collect(job, group.Outcome{Status: group.Prepared}, func(sum group.Outcome, err error) {
+		if err == nil && sum.Status != 0 {
+			done(sum)
+		}
+	})
+}
+
+// commit makes one attempt at a transaction across groups.
+func (c *Coordinator) commit(op *operation) {
+	id, all := c.tickets.issue(), op.footprint.All
+	job := &route.Job{Keys: all, Origin: op.origin, Deadline: op.deadline, Yields: true}
+	job.Body = func(span keys.Span) wire.Body {
+		return &wire.Propose{Request: &group.Prepare{
+			Ticket: c.tickets.ticket(id), Age: op.age, Attempt: uint8(min(op.attempts, 255)),
+			Txn: op.txn.Clip(span), Everywhere: all,
+		}}
+	}
+	c.poll(job, func(outcome group.Outcome, err error) {
+		busy := errors.Is(err, route.ErrBusy)
+		if busy { // one group will never vote, so the attempt cannot commit
+			outcome = group.Outcome{Status: group.Refused}
+		} else if err != nil {
+			c.giveUp(id, all)
+			if len(op.footprint.Writes) == 0 {
+				c.fail(op, harmless(err))
+			} else {
+				c.fail(op, doubtful(job, err))
+			}
+			return
+		}
+		c.resolve(id, all, outcome, func(err error) {
+			if err == nil {
+				c.tickets.close(id)
+			} else {
+				c.giveUp(id, all)
+			}
+		})
+		switch {
+		case busy:
+			c.fail(op, kv.ErrOverloaded)
+		case outcome.Status == group.Done:
+			c.answer(op, id, outcome)
+		case outcome.Status == group.Refuted:
+			c.refuted(op)
+		case len(op.footprint.Writes) > 0 && op.size < bulkBytes && c.Clock.Since(op.began) > group.Overdue:
+			c.fail(op, kv.ErrOverloaded)
+		default:
+			c.retry(op, c.commit)
+		}
+	})
+}
+
+// giveUp ends an attempt that may have left locks. Leaders are patient with the locks of a live node,
+// so one that was only paused or cut off for a while must finish the job itself when it is back.
+func (c *Coordinator) giveUp(id group.RequestID, all keys.Set) {
+	c.tickets.abandon(id)
+	until := c.Clock.Now().Add(finishWithin)
+	var finish func()
+	finish = func() {
+		if c.Peers.Connected() {
+			c.Recover(&group.Vote{Request: id, Everywhere: all}, func() {})
+		} else if c.Clock.Now() < until {
+			c.after(100*time.Millisecond, finish)
+		}
+	}
+	finish()
+}
+
+// refuted ends a transaction that a group has found to take Else, which writes nothing. If that
+// reads, it is run as a read, in which the comparisons may turn out to hold after all.
+func (c *Coordinator) refuted(op *operation) {
+	if len(op.txn.Else) == 0 {
+		c.end(op, kv.Result{Revision: c.Clock.Newest()}, nil)
+		return
+	}
+	reading := *op
+	reading.txn = &kv.Txn{If: op.txn.If, Else: op.txn.Else}
+	reading.footprint, reading.size = reading.txn.Footprint(), 0
+	reading.firsthand = true // the keys have just changed, and the client has waited already
+	reading.done = func(result kv.Result, err error) {
+		if err == nil && result.Succeeded {
+			c.retry(op, c.commit)
+		} else {
+			c.end(op, result, err)
+		}
+	}
+	c.open++
+	c.runHere(&reading)
+}
+
+// resolve tells every group the outcome, which releases the locks.
+func (c *Coordinator) resolve(id group.RequestID, all keys.Set, outcome group.Outcome, done func(error)) {
+	if outcome.Status != group.Done {
+		outcome = group.Outcome{}
+	}
+	c.Router.Start(&route.Job{
+		Keys: all, Origin: c.Self, Deadline: c.Clock.Now().Add(Timeout / 2),
+		Body: func(span keys.Span) wire.Body {
+			return &wire.Propose{Request: &group.Resolve{
+				Request: id, Keys: all.Within(span), Revision: outcome.Revision, Verdicts: outcome.Verdicts,
+			}}
+		},
+		Each: func(keys.Span, *wire.Reply) {},
+		Done: done,
+	})
+}
+
+// Recover finishes the transaction that a vote belongs to, unless this node is already doing so.
+// If it gets every group to resolve it, it calls resolved.
+func (c *Coordinator) Recover(vote *group.Vote, resolved func()) {
+	id, all := vote.Request, vote.Everywhere
+	if c.recovering[id] || len(c.recovering) >= maxRecoveries || len(all) == 0 || !c.Peers.Connected() {
+		return
+	}
+	c.recovering[id] = true
+	finish := func(outcome group.Outcome, err error) {
+		if err != nil {
+			delete(c.recovering, id)
+			return
+		}
+		c.resolve(id, all, outcome, func(err error) {
+			delete(c.recovering, id)
+			if err == nil {
+				resolved()
+			}
+		})
+	}
+	if vote.Status == group.Done {
+		finish(vote.Outcome, nil)
+		return
+	}
+	job := &route.Job{Keys: all, Origin: c.Self, Deadline: c.Clock.Now().Add(Timeout / 2)}
+	job.Body = func(span keys.Span) wire.Body {
+		return &wire.Propose{Request: &group.Refuse{Request: id, Keys: all.Within(span)}}
+	}
+	c.poll(job, finish)
+}

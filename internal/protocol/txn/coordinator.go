@@ -1,0 +1,219 @@
+// Package txn runs clients' transactions, whichever groups hold their keys.
+//
+// A transaction in one group is one log entry, or one read. Across groups, a write is one round of
+// votes whose outcome is a function of the votes alone (commit.go), and a read is checked instead
+// of locked (survey.go). A coordinator keeps nothing on disk: if it dies, whoever meets its locks
+// can finish the job.
+//
+// Every error but kv.ErrUnknown means that nothing was changed.
+package txn
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
+)
+
+const (
+	// Timeout is how long a transaction is tried for.
+	Timeout = 8 * time.Second
+
+	// These leave room for a busy node to ride out a two-second stall without turning anyone away.
+	maxOpen      = 24_000
+	maxOpenBytes = 256 << 20
+)
+
+// Config is what a coordinator needs of its node.
+type Config struct {
+	Self   plan.NodeID
+	Clock  *clock.Clock
+	Peers  *liveness.Peers
+	Out    *outbox.Outbox
+	Router *route.Router
+	Rand   *rand.Rand
+}
+
+// A Coordinator is used from one goroutine.
+type Coordinator struct {
+	Config
+	tickets     tickets
+	lastBorn    kv.Revision
+	open        int
+	openBytes   int
+	timers      []timer
+	recovering  map[group.RequestID]bool
+	overlapping int // the reads whose rounds may overlap
+}
+
+type timer struct {
+	at  clock.Instant
+	run func()
+}
+
+// New returns a coordinator, which refuses everything until Begin.
+func New(config Config) *Coordinator {
+	return &Coordinator{Config: config, recovering: make(map[group.RequestID]bool)}
+}
+
+// Begin gives the coordinator a number that no earlier boot of its node has had.
+func (c *Coordinator) Begin(boot plan.Session) { c.tickets = tickets{node: c.Self, boot: boot} }
+
+// Open returns how many transactions are under way.
+func (c *Coordinator) Open() int { return c.open }
+
+// An operation is one client's transaction, through all its attempts.
+type operation struct {
+	txn       *kv.Txn
+	footprint kv.Footprint
+	origin    plan.NodeID
+	began     clock.Instant
+	deadline  clock.Instant
+	age       group.Age
+	attempts  int
+	committed bool // only its answers are still to be read
+	mayMove   bool // it is a read that could still be delegated
+	firsthand bool // it is a read whose keys are so busy that it asks their leaders
+	size      int
+	done      func(kv.Result, error)
+}
+
+// Submit runs a transaction, and calls done once.
+func (c *Coordinator) Submit(txn *kv.Txn, done func(kv.Result, error)) {
+	op := c.admit(txn, c.Self, done)
+	if op == nil {
+		return
+	}
+	if historic := txn.Historic(); len(historic) > 0 {
+		c.readHistory(op, historic)
+	} else {
+		c.run(op)
+	}
+}
+
+// admit returns a new operation, or fails it and returns nil.
+func (c *Coordinator) admit(txn *kv.Txn, origin plan.NodeID, done func(kv.Result, error)) *operation {
+	footprint := txn.Footprint()
+	// The cluster's own records are exempt, or an operator could not mend what is wrong.
+	exempt := footprint.All.Touches(keys.System)
+	switch {
+	case c.tickets.boot == 0 || !(exempt || c.Peers.Connected()):
+		done(kv.Result{}, kv.ErrUnavailable)
+		return nil
+	case exempt:
+	case c.open >= maxOpen || c.openBytes >= maxOpenBytes:
+		done(kv.Result{}, kv.ErrOverloaded)
+		return nil
+	}
+	op := &operation{
+		txn: txn, footprint: footprint, origin: origin, began: c.Clock.Now(), deadline: c.Clock.Now().Add(Timeout),
+		age: c.nextAge(), size: txn.Size(), done: done,
+	}
+	c.open++
+	c.openBytes += op.size
+	return op
+}
+
+func (c *Coordinator) nextAge() group.Age {
+	c.lastBorn = max(c.lastBorn+1, c.Clock.Reading())
+	return group.Age{Born: c.lastBorn, Node: c.Self}
+}
+
+func (c *Coordinator) run(op *operation) {
+	switch {
+	case len(op.footprint.All) == 0:
+		c.conclude(op, nil, nil, c.Clock.Newest())
+	case len(op.footprint.Writes) == 0:
+		c.read(op)
+	case c.Router.Scattered(op.footprint.All):
+		c.commit(op)
+	default:
+		c.write(op)
+	}
+}
+
+// runHere is run for a transaction that may hold given answers, which do not travel.
+func (c *Coordinator) runHere(op *operation) {
+	if len(op.footprint.All) > 0 && len(op.footprint.Writes) == 0 {
+		c.readHere(op)
+	} else {
+		c.run(op)
+	}
+}
+
+// retry starts another attempt at an operation whose last one is known to have had no effect.
+func (c *Coordinator) retry(op *operation, attempt func(*operation)) {
+	op.attempts++
+	switch {
+	case c.Clock.Now() > op.deadline:
+		c.fail(op, kv.ErrOverloaded)
+	case op.attempts <= 2:
+		attempt(op)
+	default:
+		backoff := time.Duration(c.Rand.Int64N(int64(min(op.attempts, 10)) * int64(10*time.Millisecond)))
+		c.after(backoff, func() { attempt(op) })
+	}
+}
+
+// conclude ends an operation whose verdicts and answers are all in.
+func (c *Coordinator) conclude(op *operation, verdicts kv.Verdicts, answers []kv.Answers, rev kv.Revision) {
+	if failure := kv.Decide(op.txn, verdicts).Failure; failure != 0 {
+		c.fail(op, failure.Err())
+		return
+	}
+	c.end(op, kv.Assemble(op.txn, verdicts, answers, rev), nil)
+}
+
+func (c *Coordinator) fail(op *operation, err error) { c.end(op, kv.Result{}, err) }
+
+func (c *Coordinator) end(op *operation, result kv.Result, err error) {
+	c.open--
+	c.openBytes -= op.size
+	op.done(result, err)
+}
+
+// harmless turns the failure of a job that changes nothing into a client's error.
+func harmless(err error) error {
+	switch {
+	case errors.Is(err, route.ErrBusy):
+		return kv.ErrOverloaded
+	case errors.Is(err, route.ErrTimeout):
+		return kv.ErrUnavailable
+	}
+	return err
+}
+
+// doubtful turns the failure of a job that may have changed something into a client's error.
+func doubtful(job *route.Job, err error) error {
+	if errors.Is(err, route.ErrTimeout) && job.Sent() {
+		return kv.ErrUnknown
+	}
+	return harmless(err)
+}
+
+func (c *Coordinator) after(d time.Duration, run func()) {
+	c.timers = append(c.timers, timer{c.Clock.Now().Add(d), run})
+}
+
+// Tick runs what has been put off.
+func (c *Coordinator) Tick() {
+	var due []timer
+	c.timers = slices.DeleteFunc(c.timers, func(t timer) bool {
+		if t.at <= c.Clock.Now() {
+			due = append(due, t)
+		}
+		return t.at <= c.Clock.Now()
+	})
+	for _, t := range due {
+		t.run()
+	}
+}

@@ -1,0 +1,248 @@
+package txn
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+const (
+	maxAnswerBytes = 256 << 20
+	// A node that has been asked to coordinate a read gets this long.
+	delegateFor = 1200 * time.Millisecond
+	// Word of a write reaches every node within this time, unless something has failed.
+	gossipWithin = 400 * time.Millisecond
+	// A suspected node's groups have new leaders within this time, and word of their writes has spread.
+	takeoverWithin = 1100 * time.Millisecond
+)
+
+// parts is the replies to a job, in key order.
+type parts []part
+
+type part struct {
+	span  keys.Span
+	reply *wire.Reply
+}
+
+func (p part) refused() bool { return p.reply.Outcome.Status == group.Refused }
+
+func compareParts(a, b part) int { return strings.Compare(a.span.Start, b.span.Start) }
+
+func (p parts) answers() []kv.Answers {
+	answers := make([]kv.Answers, len(p))
+	for i := range p {
+		answers[i] = p[i].reply.Answers
+	}
+	return answers
+}
+
+// gather collects the replies to requests that change nothing.
+func (c *Coordinator) gather(op *operation, set keys.Set, body func(keys.Span) wire.Body, done func(parts, error)) {
+	var got parts
+	size := 0
+	job := &route.Job{Keys: set, Origin: op.origin, Deadline: op.deadline, Yields: !op.committed, Body: body}
+	job.Each = func(span keys.Span, reply *wire.Reply) {
+		got = append(got, part{span, reply})
+		failure := reply.Failure
+		if size += reply.Size(); size > maxAnswerBytes {
+			failure = kv.TooLarge
+		}
+		if failure != 0 {
+			job.Cancel()
+			done(nil, failure.Err())
+		}
+	}
+	job.Done = func(err error) {
+		slices.SortFunc(got, compareParts)
+		done(got, harmless(err))
+	}
+	c.Router.Start(job)
+}
+
+// read runs a transaction that writes nothing.
+func (c *Coordinator) read(op *operation) {
+	if to := c.delegateFor(op); to != 0 {
+		c.delegate(op, to)
+	} else {
+		op.mayMove = true
+		c.readHere(op)
+	}
+}
+
+// delegateFor returns a node from which both rounds of a read across groups would be local, if
+// they would not be from here. The ocean is then crossed once, not twice.
+func (c *Coordinator) delegateFor(op *operation) plan.NodeID {
+	const most = 32
+	set := op.footprint.All
+	if op.origin != c.Self || (len(set) == 1 && set[0].IsPoint()) {
+		return 0
+	}
+	groups := c.Router.Groups(set, most)
+	if len(groups) < 2 || len(groups) == most {
+		return 0
+	}
+	roster := c.Peers.Roster()
+	readsAll := func(id plan.NodeID) bool {
+		site := roster.SiteOf(id)
+		there := func(id plan.NodeID) bool { return roster.SiteOf(id) == site }
+		return !slices.ContainsFunc(groups, func(d plan.Descriptor) bool { return !slices.ContainsFunc(d.Readers, there) })
+	}
+	if readsAll(c.Self) {
+		return 0
+	}
+	return c.Peers.Nearest(groups[0].Readers, func(id plan.NodeID) bool {
+		return c.Peers.Alive(id) && c.Peers.Well(id) && readsAll(id)
+	})
+}
+
+// delegate has another node make a read. If that is late, the read is made here as well, and the
+// first answer counts: the other may only be waiting out a failover, and be nearly done.
+func (c *Coordinator) delegate(op *operation, to plan.NodeID) {
+	var call uint64
+	var ended, readingHere bool
+	op.mayMove = false
+	end := func(result kv.Result, err error) {
+		if !ended {
+			ended = true
+			c.Out.Cancel(call)
+			c.end(op, result, err)
+		}
+	}
+	readHere := func() {
+		if !ended && !readingHere {
+			readingHere = true
+			here := *op
+			here.size, here.done = 0, end
+			c.open++
+			c.readHere(&here)
+		}
+	}
+	body := &wire.Delegate{Txn: op.txn, Age: op.age, Firsthand: op.firsthand}
+	call = c.Out.Call(to, wire.Request{Origin: c.Self, Body: body}, func(reply *wire.Reply) {
+		if reply.Result == nil {
+			readHere()
+		} else {
+			end(*reply.Result, nil)
+		}
+	})
+	since, nonce := c.Clock.Now(), c.Peers.Nonce(to)
+	var watch func()
+	watch = func() {
+		well := c.Peers.Alive(to) && !c.Peers.Ailing(to) && c.Peers.Nonce(to) == nonce
+		if !ended && well && c.Clock.Since(since) < delegateFor {
+			c.after(delegateFor/12, watch)
+		} else {
+			readHere()
+		}
+	}
+	c.after(delegateFor/12, watch)
+}
+
+// Delegated coordinates a read for another node.
+func (c *Coordinator) Delegated(from plan.NodeID, call uint64, body *wire.Delegate) {
+	op := c.admit(body.Txn, from, func(result kv.Result, err error) {
+		if err != nil {
+			c.Out.Reply(from, call, wire.Reply{Disposition: wire.Busy})
+		} else {
+			c.Out.Reply(from, call, wire.Reply{Result: &result})
+		}
+	})
+	switch {
+	case op == nil:
+	case len(op.footprint.All) == 0 || len(op.footprint.Writes) > 0:
+		c.fail(op, kv.ErrUnavailable)
+	default:
+		op.firsthand, op.age.Born = body.Firsthand, min(op.age.Born, body.Age.Born)
+		c.readHere(op)
+	}
+}
+
+// readHistory makes an operation's reads at earlier revisions, and then runs the rest. What they
+// return cannot change, so it does not matter when they are made.
+func (c *Coordinator) readHistory(op *operation, historic []*kv.Op) {
+	waiting := len(historic)
+	var failed error
+	for _, read := range historic {
+		c.recount(op, *read, func(answer kv.Answer, err error) {
+			*read = kv.Op{Kind: kv.OpGiven, Given: &answer}
+			switch {
+			case errors.Is(err, kv.ErrCompacted):
+				read.Failure = kv.Compacted
+			case errors.Is(err, kv.ErrFuture):
+				read.Failure = kv.Future
+			case err != nil:
+				failed = err
+			}
+			if waiting--; waiting > 0 {
+				return
+			}
+			if failed != nil {
+				c.fail(op, failed)
+				return
+			}
+			op.footprint = op.txn.Footprint()
+			c.runHere(op)
+		})
+	}
+}
+
+func (c *Coordinator) recount(op *operation, read kv.Op, done func(kv.Answer, error)) {
+	at, set := read.Query.Revision, keys.Set{read.Span}
+	nothing := read.Span.Empty()
+	if nothing { // some group must still say whether the revision has been compacted
+		read = kv.Op{Span: keys.Point(keys.Users.Start)}
+		set = keys.Set{read.Span}
+	}
+	txn := &kv.Txn{Then: []kv.Op{read}}
+	body := func(span keys.Span) wire.Body { return &wire.Recount{Txn: txn.Clip(span), At: at} }
+	c.onceKnown(op, at, func(err error) {
+		if err != nil {
+			done(kv.Answer{}, err)
+			return
+		}
+		c.gather(op, set, body, func(got parts, err error) {
+			if err != nil || nothing {
+				done(kv.Answer{}, err)
+				return
+			}
+			done(kv.Assemble(txn, nil, got.answers(), at).Ops[0].Answer, nil)
+		})
+	})
+}
+
+// onceKnown calls done without an error if the store has reached a revision. A client may have been
+// given it by another node only a moment ago, so a revision is in the future only if it stays unheard
+// of by a node that would have heard.
+func (c *Coordinator) onceKnown(op *operation, rev kv.Revision, done func(error)) {
+	until := c.Clock.Now().Add(gossipWithin)
+	var check func()
+	check = func() {
+		switch now := c.Clock.Now(); {
+		case rev <= c.Clock.Newest():
+			done(nil)
+		case len(c.Peers.Roster().Members) <= 1:
+			done(kv.ErrFuture)
+		case now > op.deadline || !c.Peers.Connected():
+			done(kv.ErrUnavailable)
+		case now > until && !slices.ContainsFunc(c.Peers.Linked(), c.mayHaveNews):
+			done(kv.ErrFuture)
+		default:
+			c.after(0, check)
+		}
+	}
+	check()
+}
+
+// mayHaveNews reports whether a peer has fallen silent so lately that its last writes may not have
+// been passed on by those who take over from it.
+func (c *Coordinator) mayHaveNews(id plan.NodeID) bool {
+	return !c.Peers.Fresh(id) && c.Peers.DownFor(id) < takeoverWithin
+}

@@ -1,0 +1,126 @@
+package txn
+
+import (
+	"errors"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// write runs a transaction whose keys are believed to be in one group.
+func (c *Coordinator) write(op *operation) {
+	id := c.tickets.issue()
+	var outcome group.Outcome
+	job := &route.Job{Keys: op.footprint.All, Origin: op.origin, Deadline: op.deadline, Whole: true, Yields: true}
+	job.Body = func(keys.Span) wire.Body {
+		return &wire.Propose{Request: &group.Write{Ticket: c.tickets.ticket(id), Age: op.age, Txn: op.txn}}
+	}
+	job.Each = func(_ keys.Span, reply *wire.Reply) { outcome = reply.Outcome }
+	job.Done = func(err error) {
+		if errors.Is(err, route.ErrScattered) {
+			c.fence(op, id)
+		} else {
+			c.wrote(op, id, outcome, doubtful(job, err))
+		}
+	}
+	c.Router.Start(job)
+}
+
+// fence settles the fate of a write whose group has split under it. It may have been applied just
+// before, or may yet be after a merge. Either would go through the group that holds its first key.
+func (c *Coordinator) fence(op *operation, id group.RequestID) {
+	first := keys.Set{keys.Point(op.footprint.All[0].Start)}
+	var outcome group.Outcome
+	c.Router.Start(&route.Job{
+		Keys: first, Origin: op.origin, Deadline: op.deadline,
+		Body: func(keys.Span) wire.Body { return &wire.Propose{Request: &group.Refuse{Request: id, Keys: first}} },
+		Each: func(_ keys.Span, reply *wire.Reply) { outcome = reply.Outcome },
+		Done: func(err error) {
+			if err != nil {
+				err = kv.ErrUnknown
+			}
+			c.wrote(op, id, outcome, err)
+		},
+	})
+}
+
+func (c *Coordinator) wrote(op *operation, id group.RequestID, outcome group.Outcome, err error) {
+	c.tickets.close(id)
+	switch {
+	case err != nil:
+		c.fail(op, err)
+	case outcome.Status == group.Done:
+		c.answer(op, id, outcome)
+	default:
+		c.retry(op, c.run)
+	}
+}
+
+// answer ends an operation that has committed. What it returns, if anything, is read from the
+// snapshot just below its revision.
+func (c *Coordinator) answer(op *operation, id group.RequestID, outcome group.Outcome) {
+	decision := kv.Decide(op.txn, outcome.Verdicts)
+	if decision.Writes {
+		c.Clock.Saw(outcome.Revision)
+	}
+	conclude := func(answers []kv.Answers) {
+		c.conclude(op, outcome.Verdicts, answers, min(outcome.Revision, c.Clock.Newest()))
+	}
+	if !decision.NeedsAnswers || decision.Failure != 0 {
+		conclude(nil)
+		return
+	}
+	body := func(span keys.Span) wire.Body {
+		return &wire.Replay{Txn: op.txn.Clip(span), Request: id, Outcome: outcome}
+	}
+	op.committed = true
+	op.deadline = max(op.deadline, c.Clock.Now().Add(Timeout/4))
+	c.gather(op, op.footprint.All, body, func(parts parts, err error) {
+		switch {
+		case err == nil:
+			conclude(parts.answers())
+		case decision.Writes:
+			c.fail(op, kv.ErrUnknown) // it took effect, and no other error may say so
+		case errors.Is(err, kv.ErrCompacted):
+			c.retry(op, c.run)
+		default:
+			c.fail(op, err)
+		}
+	})
+}
+
+// Compact gives up the history of all groups below a revision.
+func (c *Coordinator) Compact(rev kv.Revision, done func(kv.Revision, error)) {
+	op := c.admit(&kv.Txn{}, c.Self, func(_ kv.Result, err error) { done(c.Clock.Newest(), err) })
+	if op == nil {
+		return
+	}
+	c.onceKnown(op, rev, func(err error) {
+		if err != nil {
+			c.fail(op, err)
+			return
+		}
+		id := c.tickets.issue()
+		result := kv.ErrCompacted
+		job := &route.Job{Keys: keys.Set{keys.Users}, Origin: c.Self, Deadline: op.deadline}
+		job.Body = func(span keys.Span) wire.Body {
+			return &wire.Propose{Request: &group.Compact{Request: id, Keys: keys.Set{span}, Revision: rev}}
+		}
+		job.Each = func(_ keys.Span, reply *wire.Reply) {
+			if reply.Outcome.Status == group.Done {
+				result = nil
+			}
+		}
+		job.Done = func(err error) {
+			c.tickets.close(id)
+			if err != nil {
+				result = doubtful(job, err)
+			}
+			c.fail(op, result)
+		}
+		c.Router.Start(job)
+	})
+}

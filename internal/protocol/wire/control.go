@@ -1,0 +1,186 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/gauge"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/place"
+)
+
+// The messages between controllers. They are all advice: losing one, or believing a stale one,
+// can only make a group slower.
+type (
+	// Vitals tells a peer what the sender has measured, and how loaded it is.
+	Vitals struct {
+		Reading gauge.Reading
+		Load    place.Load
+	}
+
+	// Traffic tells a group's leader about the requests that entered through the sender's copy.
+	Traffic struct {
+		Group   plan.GroupID
+		Site    plan.Site // where their clients are
+		Report  observe.Report
+		Relayed bool // it first went to a copy that no longer leads
+	}
+
+	// Shed asks a group's leader to relieve the sender: by moving its copy to another node, by
+	// passing the leadership if that node has a copy already, or, if To is zero, by splitting.
+	Shed struct {
+		Group  plan.GroupID
+		To     plan.NodeID
+		Alone  bool // the other sites have no reason to move their copies too
+		Urgent bool // the sender's loop is saturated, and To's is not
+	}
+
+	// A Legacy is what a leader knew of some keys, for whoever leads them next.
+	Legacy struct {
+		Span    keys.Span
+		Traffic observe.Traffic
+		Ledger  decide.Ledger
+		Moves   place.Moves
+		Switch  *Switch // the last one
+	}
+)
+
+// Code implements codec.Value.
+func (m *Vitals) Code(c *codec.Coder) {
+	m.Reading.Code(c)
+	m.Load.Code(c)
+}
+
+// Code implements codec.Value.
+func (m *Traffic) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Group)
+	codec.String(c, &m.Site)
+	m.Report.Code(c)
+	codec.Bool(c, &m.Relayed)
+}
+
+// Code implements codec.Value.
+func (m *Shed) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Group)
+	codec.Uint(c, &m.To)
+	codec.Bool(c, &m.Alone)
+	codec.Bool(c, &m.Urgent)
+}
+
+// Code implements codec.Value.
+func (m *Legacy) Code(c *codec.Coder) {
+	m.Span.Code(c)
+	m.Traffic.Code(c)
+	m.Ledger.Code(c)
+	codec.Values(c, &m.Moves)
+	codec.Optional(c, &m.Switch)
+}
+
+// A Switch is the record of a change of plan. Waits are means, in milliseconds, and zero if unknown.
+type Switch struct {
+	Began            int64 // microseconds since 1970
+	Group            plan.GroupID
+	Span             keys.Span
+	From, To, Reason string
+	Took             time.Duration // zero until it is done
+	Delay            time.Duration // how much longer than usual the unluckiest request waited meanwhile
+	Usual            time.Duration // the longest wait that either plan explains
+	Trip             time.Duration // between the old leader's site and the new one's
+
+	PredictedBefore, PredictedAfter float64
+	MeasuredBefore, MeasuredAfter   float64
+
+	// Forecast is the wait that was predicted, before the switch, for each kind of operation from each
+	// site. PredictedAfter is its mean over the traffic that was expected, and PredictedAlike over
+	// the traffic that came, of which MeasuredAfter is the mean.
+	Forecast       model.Flows
+	PredictedAlike float64
+}
+
+// Code implements codec.Value.
+func (s *Switch) Code(c *codec.Coder) {
+	codec.Int(c, &s.Began)
+	codec.Uint(c, &s.Group)
+	s.Span.Code(c)
+	for _, text := range []*string{&s.From, &s.To, &s.Reason} {
+		codec.String(c, text)
+	}
+	for _, d := range []*time.Duration{&s.Took, &s.Delay, &s.Usual, &s.Trip} {
+		codec.Int(c, d)
+	}
+	for _, wait := range []*float64{&s.PredictedBefore, &s.PredictedAfter, &s.MeasuredBefore, &s.MeasuredAfter} {
+		codec.Float(c, wait)
+	}
+	observe.CodeFlows(c, &s.Forecast)
+	codec.Float(c, &s.PredictedAlike)
+}
+
+// Waits is the controller's summary of a group.
+type Waits struct {
+	Predicted, Measured float64       // recent means in milliseconds; zero without traffic
+	Rate                float64       // of the operations that those are the means of, each second
+	IdleFor             time.Duration // zero while it has traffic
+}
+
+// Code implements codec.Value.
+func (w *Waits) Code(c *codec.Coder) {
+	codec.Float(c, &w.Predicted)
+	codec.Float(c, &w.Measured)
+	codec.Float(c, &w.Rate)
+	codec.Int(c, &w.IdleFor)
+}
+
+// An Explanation says why a group has the plan that it has.
+type Explanation struct {
+	Plan    string
+	Verdict string
+	Sites   []SiteTraffic
+	Options []Option // the best plan under each protocol
+	Last    *Switch
+}
+
+// SiteTraffic is what one site asks of a group each second, and the mean waits in milliseconds.
+type SiteTraffic struct {
+	Site                          plan.Site
+	Reads, Writes                 float64
+	PredictedRead, MeasuredRead   float64
+	PredictedWrite, MeasuredWrite float64
+	Queue                         float64 // what load adds to the time for an entry to be synced there
+}
+
+// An Option is a plan that the group could have.
+type Option struct {
+	Plan      string
+	Predicted float64
+	Allowed   bool // by the policy
+}
+
+// Code implements codec.Value.
+func (e *Explanation) Code(c *codec.Coder) {
+	codec.String(c, &e.Plan)
+	codec.String(c, &e.Verdict)
+	codec.Values(c, &e.Sites)
+	codec.Values(c, &e.Options)
+	codec.Optional(c, &e.Last)
+}
+
+// Code implements codec.Value.
+func (t *SiteTraffic) Code(c *codec.Coder) {
+	codec.String(c, &t.Site)
+	for _, number := range []*float64{
+		&t.Reads, &t.Writes, &t.PredictedRead, &t.MeasuredRead, &t.PredictedWrite, &t.MeasuredWrite, &t.Queue,
+	} {
+		codec.Float(c, number)
+	}
+}
+
+// Code implements codec.Value.
+func (o *Option) Code(c *codec.Coder) {
+	codec.String(c, &o.Plan)
+	codec.Float(c, &o.Predicted)
+	codec.Bool(c, &o.Allowed)
+}

@@ -1,0 +1,185 @@
+package wire
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
+)
+
+// The messages between the copies of one group.
+type (
+	// Raft is the fields of a Raft message that this store uses. The packet says from and to whom.
+	Raft struct {
+		Group                                    plan.GroupID
+		Type                                     uint8
+		Term, LogTerm, Index, Commit, RejectHint uint64
+		Reject                                   bool
+		Context                                  []byte
+		Entries                                  []*raftpb.Entry
+	}
+	// A Notice says how far a group's log is committed and stable. Both are lasting facts, so any
+	// copy may pass them on.
+	Notice struct {
+		Group     plan.GroupID
+		Leads     uint64 // the term in which the sender leads, or zero
+		Committed group.Position
+		Stable    uint64
+		Keep      uint64     // from a leader: no copy needs the entries up to this one
+		Readers   plan.Nodes // from a leader, for a copy too far behind to know them from its log
+		Ask       bool       // the sender wants a notice from whoever leads, or knows more
+	}
+	// An Echo says that the sender has durably acknowledged the log of the leader of Term up to Index.
+	Echo struct {
+		Group       plan.GroupID
+		Term, Index uint64
+	}
+	// Handover invites a voter to take over from the leader of Term, once it has entry Last.
+	Handover struct {
+		Group      plan.GroupID
+		Term, Last uint64
+		Until      kv.Revision // a reading of the clock, after which the leader will have given up
+	}
+	// Release asks a reader to stop for good, so that writes need not wait for it. Sent back with
+	// Done set, it promises that the reader added in epoch Since, and any before it, have stopped.
+	Release struct {
+		Group plan.GroupID
+		Since plan.Epoch
+		Done  bool
+	}
+	// Missing tells a leader that the sender has no copy of the group, or none that its log can mend.
+	Missing struct{ Group plan.GroupID }
+
+	// Supply asks a copy to send a snapshot in its leader's place, to a node of its own site.
+	Supply struct {
+		Group plan.GroupID
+		To    plan.NodeID
+		Term  uint64 // the sender's, as leader
+	}
+	// An Offer opens the transfer of a snapshot.
+	Offer struct {
+		Transfer uint64
+		Leader   plan.NodeID // to tell once it is installed
+		Term     uint64      // in which that leads
+		State    []byte      // a group.State
+	}
+	// A Chunk is the next piece of a snapshot.
+	Chunk struct {
+		Transfer, Seq uint64
+		Data          []byte
+		Last          bool
+	}
+	// A Receipt says how many chunks the receiver has stored, or that the transfer is over.
+	Receipt struct {
+		Transfer, Stored uint64
+		Over             bool
+	}
+)
+
+// ToGroup is implemented by the messages that are for one copy of a group.
+type ToGroup interface {
+	Message
+	GroupID() plan.GroupID
+}
+
+// GroupID implements ToGroup.
+func (m *Raft) GroupID() plan.GroupID { return m.Group }
+
+// GroupID implements ToGroup.
+func (m *Notice) GroupID() plan.GroupID { return m.Group }
+
+// GroupID implements ToGroup.
+func (m *Echo) GroupID() plan.GroupID { return m.Group }
+
+// GroupID implements ToGroup.
+func (m *Handover) GroupID() plan.GroupID { return m.Group }
+
+// GroupID implements ToGroup.
+func (m *Release) GroupID() plan.GroupID { return m.Group }
+
+// GroupID implements ToGroup.
+func (m *Missing) GroupID() plan.GroupID { return m.Group }
+
+// Code implements codec.Value.
+func (m *Raft) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Group)
+	codec.Uint(c, &m.Type)
+	codec.Uint(c, &m.Term)
+	codec.Uint(c, &m.LogTerm)
+	codec.Uint(c, &m.Index)
+	codec.Uint(c, &m.Commit)
+	codec.Uint(c, &m.RejectHint)
+	codec.Bool(c, &m.Reject)
+	codec.Bytes(c, &m.Context)
+	raftlog.CodeEntries(c, &m.Entries)
+	c.Require(len(m.Entries) == 0 || m.Entries[0].GetIndex() == m.Index+1)
+}
+
+// Code implements codec.Value.
+func (m *Notice) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Group)
+	codec.Uint(c, &m.Leads)
+	m.Committed.Code(c)
+	codec.Uint(c, &m.Stable)
+	codec.Uint(c, &m.Keep)
+	m.Readers.Code(c)
+	codec.Bool(c, &m.Ask)
+}
+
+// Code implements codec.Value.
+func (m *Echo) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Group)
+	codec.Uint(c, &m.Term)
+	codec.Uint(c, &m.Index)
+}
+
+// Code implements codec.Value.
+func (m *Handover) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Group)
+	codec.Uint(c, &m.Term)
+	codec.Uint(c, &m.Last)
+	codec.Int(c, &m.Until)
+}
+
+// Code implements codec.Value.
+func (m *Release) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Group)
+	codec.Uint(c, &m.Since)
+	codec.Bool(c, &m.Done)
+}
+
+// Code implements codec.Value.
+func (m *Missing) Code(c *codec.Coder) { codec.Uint(c, &m.Group) }
+
+// Code implements codec.Value.
+func (m *Supply) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Group)
+	codec.Uint(c, &m.To)
+	codec.Uint(c, &m.Term)
+}
+
+// Code implements codec.Value.
+func (m *Offer) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Transfer)
+	codec.Uint(c, &m.Leader)
+	codec.Uint(c, &m.Term)
+	codec.Bytes(c, &m.State)
+}
+
+// Code implements codec.Value.
+func (m *Chunk) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Transfer)
+	codec.Uint(c, &m.Seq)
+	codec.Bytes(c, &m.Data)
+	codec.Bool(c, &m.Last)
+}
+
+// Code implements codec.Value.
+func (m *Receipt) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Transfer)
+	codec.Uint(c, &m.Stored)
+	codec.Bool(c, &m.Over)
+}

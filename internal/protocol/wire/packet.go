@@ -1,0 +1,67 @@
+// Package wire is the messages that nodes send each other.
+//
+// Any message may be lost, delayed or overtaken. None is modified once sent.
+package wire
+
+import (
+	"reflect"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+// Version changes whenever the encoding of a message does.
+const Version = 3
+
+// A Lane is a separate queue and connection between two nodes, so that urgent messages never wait
+// behind large ones.
+type Lane uint8
+
+// The lanes, most urgent first.
+const (
+	Control Lane = iota // heartbeats and elections
+	Client              // requests, replies and acknowledgements
+	Log                 // entries for voters and readers, which clients wait for
+	Bulk                // entries for standbys, and snapshots; yields to the others
+	Lanes   = 4
+)
+
+// A Message is one of the types of this package.
+type Message interface{ codec.Value }
+
+// A Packet is all that one node had for another on one lane in one turn.
+type Packet struct {
+	Boot     Boot
+	Mark     uint64      // how many times the sender has synced its log, in all its boots
+	Reading  kv.Revision // of the sender's clock
+	Newest   kv.Revision // the newest write that the sender knows of
+	Messages []Message
+}
+
+// A Boot is one run of a node's process.
+type Boot struct {
+	Nonce uint32
+	Start uint64 // the mark that it found on its disk
+}
+
+// Code implements codec.Value.
+func (p *Packet) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Boot.Nonce)
+	codec.Uint(c, &p.Boot.Start)
+	codec.Uint(c, &p.Mark)
+	codec.Int(c, &p.Reading)
+	codec.Int(c, &p.Newest)
+	codec.Slice(c, &p.Messages, messages.Code)
+}
+
+// messages codes any message. A type's position is its tag on the wire, so add at the end.
+var messages = codec.NewUnion[Message](
+	reflect.TypeFor[Recall](), reflect.TypeFor[Heartbeat](), reflect.TypeFor[Roster](),
+	reflect.TypeFor[Locate](), reflect.TypeFor[Located](),
+	reflect.TypeFor[Raft](), reflect.TypeFor[Notice](), reflect.TypeFor[Handover](),
+	reflect.TypeFor[Release](), reflect.TypeFor[Missing](),
+	reflect.TypeFor[Offer](), reflect.TypeFor[Chunk](), reflect.TypeFor[Receipt](),
+	reflect.TypeFor[Request](), reflect.TypeFor[Reply](), reflect.TypeFor[Echo](),
+	reflect.TypeFor[Vitals](), reflect.TypeFor[Traffic](), reflect.TypeFor[Shed](), reflect.TypeFor[Legacy](),
+	reflect.TypeFor[Supply](),
+)

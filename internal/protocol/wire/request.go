@@ -1,0 +1,257 @@
+package wire
+
+import (
+	"reflect"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+)
+
+// A Request asks for a Reply. It is addressed by its keys: whichever copy on the receiving node
+// holds them all takes it, and if none does, the sender is corrected.
+type Request struct {
+	Call   uint64
+	Origin plan.NodeID // the node that the client called
+	Width  uint16      // how many groups the client's transaction is spread over
+	Hops   uint8       // how often a copy has passed it on
+	Epoch  plan.Epoch  // of the descriptor that Origin went by; zero if it went by none
+	Body   Body
+}
+
+// A Body is what a request asks for.
+type Body interface {
+	codec.Value
+	Footprint() kv.Footprint
+}
+
+// The bodies of requests.
+type (
+	// Propose asks for the outcome of a command.
+	Propose struct{ Request group.Request }
+
+	// Read evaluates a transaction that writes nothing, linearizably.
+	Read struct {
+		Txn       *kv.Txn
+		Firsthand bool // only the leader is to answer, which need not wait for writes in flight
+	}
+	// Confirm asks, linearizably, whether Keys are as they were Seen, and what locks they are under.
+	Confirm struct {
+		Keys      keys.Set
+		Seen      []Piece
+		Firsthand bool
+	}
+	// Canvass asks, linearizably, for the vote on Keys, without forcing one.
+	Canvass struct {
+		Request   group.RequestID
+		Keys      keys.Set
+		Firsthand bool
+	}
+	// Await asks for the vote on Keys, once there is one.
+	Await struct {
+		Request group.RequestID
+		Keys    keys.Set
+	}
+	// Vouch asks whether a Proof is stable, once that is known.
+	Vouch struct{ Proof Proof }
+	// Truce asks a leader to keep the writers that were born after From off Keys, for a while.
+	Truce struct {
+		Reader group.Age
+		Keys   keys.Set
+		From   kv.Revision // zero ends the reader's truce
+		Alone  bool        // the keys are all in this group, whose own writes need not stop
+	}
+	// Recount evaluates a transaction that writes nothing at an earlier revision.
+	Recount struct {
+		Txn *kv.Txn
+		At  kv.Revision
+	}
+	// Replay asks what a transaction returns that has been committed with this outcome.
+	Replay struct {
+		Txn     *kv.Txn
+		Request group.RequestID
+		Outcome group.Outcome
+	}
+	// Delegate asks a node to coordinate a read across groups, because it is nearer to them.
+	Delegate struct {
+		Txn       *kv.Txn
+		Age       group.Age
+		Firsthand bool
+	}
+	// Probe asks a voter for the newest entry in its log that concerns Keys.
+	Probe struct {
+		Group plan.GroupID
+		Keys  keys.Set
+	}
+
+	// Inspect asks the leader of the group that holds Key for its GroupStatus.
+	Inspect struct {
+		Key     string
+		Explain bool
+	}
+	// Split asks that a group start at Key.
+	Split struct{ Key string }
+	// Merge asks that no group start at Key.
+	Merge struct{ Key string }
+	// Absorb tells the left neighbour of a frozen group, which holds Key, to merge or decline it.
+	Absorb struct {
+		Key      string
+		Right    plan.Descriptor
+		FrozenAt group.Position // zero if some copy may lack that entry, so that it must be declined
+	}
+)
+
+// A Piece is a span as it is at a revision.
+type Piece struct {
+	Span keys.Span
+	At   kv.Revision
+}
+
+// A Lock is a group's vote for a transaction that may change keys which are being read.
+type Lock struct {
+	Request    group.RequestID
+	Revision   kv.Revision // the least that it may take
+	Keys       keys.Set    // that the vote is on
+	Writes     keys.Set
+	Everywhere keys.Set
+}
+
+// A Proof is an entry that a leader has yet to make. If it becomes stable, the leader has not been deposed now.
+type Proof struct {
+	Group plan.GroupID
+	Start string // of the group's span
+	Entry group.Position
+}
+
+// A Commit is a transaction across groups that has been resolved.
+type Commit struct {
+	Request  group.RequestID
+	Revision kv.Revision
+}
+
+var bodies = codec.NewUnion[Body](
+	reflect.TypeFor[Propose](), reflect.TypeFor[Read](), reflect.TypeFor[Confirm](),
+	reflect.TypeFor[Recount](), reflect.TypeFor[Replay](), reflect.TypeFor[Delegate](),
+	reflect.TypeFor[Probe](), reflect.TypeFor[Inspect](), reflect.TypeFor[Split](),
+	reflect.TypeFor[Merge](), reflect.TypeFor[Absorb](), reflect.TypeFor[Canvass](),
+	reflect.TypeFor[Truce](), reflect.TypeFor[Vouch](), reflect.TypeFor[Await](),
+)
+
+// Disposition says whether a request was dealt with.
+type Disposition uint8
+
+// The dispositions.
+const (
+	Served Disposition = iota
+	Moved              // the node has no copy that holds the keys; see Groups
+	Busy               // this sending of it has been dropped, and has had no effect
+	Later              // it has been taken in hand; ask again to learn whether it is done
+)
+
+// A Reply answers a Request.
+type Reply struct {
+	Call        uint64
+	Disposition Disposition
+	Failure     kv.Failure
+	// Outcome answers Propose and Canvass, whose Status is zero if there is no vote yet. Read and
+	// Confirm have their header Revision here. A Read is Refused if it meets Locks, and a Confirm if
+	// something has changed. The orders are Done or Refused.
+	Outcome group.Outcome
+	Floor   kv.Revision // Read and Confirm: the group's floor, or zero if there were too many Locks to list
+	Locks   []Lock
+	Commits []Commit    // Read and Confirm, if Refused: the latest on these keys, which may be locks elsewhere
+	Coming  []Lock      // if Firsthand: the locks that are in flight, with only their Request and Everywhere
+	Leader  plan.NodeID // Read and Confirm: as far as the copy that answered knows
+	// Unproven is set by a leader that answers Firsthand with no lease. What it says has happened
+	// has, but that nothing more has is so only if this entry becomes stable.
+	Unproven *Proof
+	Answers  kv.Answers
+	Applied  group.Position    // Probe: the voter's, which the asker need then not wait to hear is stable
+	Newest   group.Position    // Probe
+	Groups   []plan.Descriptor // Moved
+	Result   *kv.Result        // Delegate
+	Status   *GroupStatus      // Inspect
+}
+
+// GroupStatus is a group as its leader sees it.
+type GroupStatus struct {
+	Descriptor  plan.Descriptor
+	Plan        plan.Plan
+	Leader      plan.NodeID
+	Switching   bool // the plan has not reached its goal
+	Locks       int
+	Usage       Usage
+	Waits       Waits
+	Explanation *Explanation // if it was asked for
+}
+
+// Usage is about how much a group holds.
+type Usage struct{ LiveBytes, LiveKeys, TotalBytes int64 }
+
+func only(key string) kv.Footprint { return kv.Footprint{All: keys.Set{keys.Point(key)}} }
+
+// Footprint implements Body.
+func (b *Propose) Footprint() kv.Footprint { return b.Request.Footprint() }
+
+// Footprint implements Body.
+func (b *Read) Footprint() kv.Footprint { return b.Txn.Footprint() }
+
+// Footprint implements Body.
+func (b *Confirm) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
+
+// Footprint implements Body.
+func (b *Canvass) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
+
+// Footprint implements Body.
+func (b *Await) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
+
+// Footprint implements Body.
+func (b *Vouch) Footprint() kv.Footprint { return only(b.Proof.Start) }
+
+// Footprint implements Body.
+func (b *Truce) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
+
+// Footprint implements Body.
+func (b *Recount) Footprint() kv.Footprint { return b.Txn.Footprint() }
+
+// Footprint implements Body. Replaying writes nothing.
+func (b *Replay) Footprint() kv.Footprint { return kv.Footprint{All: b.Txn.Footprint().All} }
+
+// Footprint implements Body.
+func (b *Delegate) Footprint() kv.Footprint { return b.Txn.Footprint() }
+
+// Footprint implements Body.
+func (b *Probe) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
+
+// Footprint implements Body.
+func (b *Inspect) Footprint() kv.Footprint { return only(b.Key) }
+
+// Footprint implements Body.
+func (b *Split) Footprint() kv.Footprint { return only(b.Key) }
+
+// Footprint implements Body.
+func (b *Merge) Footprint() kv.Footprint { return only(b.Key) }
+
+// Footprint implements Body.
+func (b *Absorb) Footprint() kv.Footprint { return only(b.Key) }
+
+// Size returns about how many bytes of values the request carries.
+func (m *Request) Size() int {
+	if propose, ok := m.Body.(*Propose); ok {
+		return group.Size(propose.Request)
+	}
+	return 0
+}
+
+// Size returns about how many bytes of records the reply carries.
+func (m *Reply) Size() int {
+	size := 0
+	for _, answer := range m.Answers {
+		for _, record := range answer.Records {
+			size += len(record.Key) + len(record.Value) + 32
+		}
+	}
+	return size
+}

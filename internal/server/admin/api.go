@@ -1,0 +1,152 @@
+package admin
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// A Key is a client's key or prefix, Go-quoted without the quotes, so that any bytes fit in JSON.
+type Key string
+
+// Quote spells a client's key.
+func Quote(key string) Key { return Key(keys.Quote(key)) }
+
+// Bytes is the inverse of Quote. Quotation marks need no escape.
+func (k Key) Bytes() (string, error) {
+	var key strings.Builder
+	for rest := string(k); rest != ""; {
+		if !strings.HasPrefix(rest, `\`) {
+			key.WriteByte(rest[0])
+			rest = rest[1:]
+			continue
+		}
+		value, multibyte, tail, err := strconv.UnquoteChar(rest, '"')
+		if err != nil {
+			return "", bad(`%s has a bad escape; write a backslash as \\ and any byte as \xNN`, k)
+		}
+		if multibyte {
+			key.WriteRune(value)
+		} else {
+			key.WriteByte(byte(value))
+		}
+		rest = tail
+	}
+	return key.String(), nil
+}
+
+// Bound spells the start or end of a span of users' keys. Both ends of the key space are empty.
+func Bound(key string) Key { return Quote(keys.Bare(key)) }
+
+// A Group is one of the groups that hold users' keys.
+type Group struct {
+	ID         plan.GroupID `json:"id"`
+	Start      Key          `json:"start"`
+	End        Key          `json:"end"`
+	Epoch      plan.Epoch   `json:"epoch"`
+	Protocol   string       `json:"protocol"` // the one it is heading for, while it is switching
+	Leader     plan.Site    `json:"leader"`
+	Voters     []plan.Site  `json:"voters"`
+	Readers    []plan.Site  `json:"readers"`
+	Switches   uint64       `json:"switches"`
+	Copies     []plan.Site  `json:"copies"`
+	Nodes      []string     `json:"nodes"` // of the copies, in the same order
+	LeaderNode string       `json:"leader_node"`
+	Switching  bool         `json:"switching"`
+	Keys       int64        `json:"keys"` // as last measured, like Bytes
+	Bytes      int64        `json:"bytes"`
+	Predicted  float64      `json:"predicted_ms"` // the recent mean wait, like Measured; zero without traffic
+	Measured   float64      `json:"measured_ms"`
+}
+
+// Status is one node's view of itself and its cluster.
+type Status struct {
+	Cluster  string      `json:"cluster"`
+	ID       plan.NodeID `json:"id"`
+	Name     string      `json:"name"`
+	Site     plan.Site   `json:"site"`
+	Serving  bool        `json:"serving"`
+	Problem  string      `json:"problem,omitempty"` // why it is not serving
+	Revision kv.Revision `json:"revision"`          // the newest that it knows of
+	Copies   int         `json:"copies"`
+	Leaders  int         `json:"leaders"`
+	Requests int         `json:"requests"` // in flight
+	Sites    []Site      `json:"sites"`
+}
+
+// A Site is a site as one node sees it.
+type Site struct {
+	Name  plan.Site `json:"name"`
+	Nodes int       `json:"nodes"`
+	Down  int       `json:"down"`
+	RTT   float64   `json:"rtt_ms"` // to its nearest node that is up
+}
+
+// A Node is a member of the cluster.
+type Node struct {
+	ID       plan.NodeID `json:"id"`
+	Name     string      `json:"name"`
+	Site     plan.Site   `json:"site"`
+	Peer     string      `json:"peer"`
+	Client   string      `json:"client"`
+	Admin    string      `json:"admin"`
+	Standing string      `json:"standing"` // active, draining or removed
+	Health   string      `json:"health"`   // up, slow-disk, flapping, down, or unknown to the node asked
+	RTT      float64     `json:"rtt_ms"`   // from the node asked
+	// These count the system group too, and are left out if the groups cannot be listed.
+	Copies  *int `json:"copies,omitempty"`
+	Leaders *int `json:"leaders,omitempty"`
+}
+
+// A Policy is what has been set on one prefix. What is left out is inherited from shorter prefixes.
+type Policy struct {
+	Prefix    Key         `json:"prefix"`
+	Survive   string      `json:"survive,omitempty"`
+	Protocols []string    `json:"protocols,omitempty"`
+	Sites     []plan.Site `json:"sites,omitempty"`
+	Pin       string      `json:"pin,omitempty"`
+	PinLeader plan.Site   `json:"pin_leader,omitempty"`
+}
+
+// The bodies of changes.
+type (
+	// PinRequest fixes the protocol of a prefix, and perhaps its leader's site.
+	PinRequest struct {
+		Prefix   Key       `json:"prefix"`
+		Protocol string    `json:"protocol"`
+		Leader   plan.Site `json:"leader"`
+	}
+	// PolicyRequest changes the fields of a prefix's policy that it gives. An empty one is inherited.
+	PolicyRequest struct {
+		Prefix    Key          `json:"prefix"`
+		Survive   *string      `json:"survive,omitempty"`
+		Protocols *[]string    `json:"protocols,omitempty"`
+		Sites     *[]plan.Site `json:"sites,omitempty"`
+	}
+	// PrefixRequest names a prefix.
+	PrefixRequest struct {
+		Prefix Key `json:"prefix"`
+	}
+	// KeyRequest names a key.
+	KeyRequest struct {
+		Key Key `json:"key"`
+	}
+	// HoldRequest keeps a revision readable for a while. The same ID renews it, or with no time ends it.
+	HoldRequest struct {
+		ID       uint64      `json:"id"`
+		Revision kv.Revision `json:"revision"`
+		Seconds  uint16      `json:"seconds"`
+	}
+	// AdvanceRequest has a cluster carry on from a revision that another one reached.
+	AdvanceRequest struct {
+		Revision kv.Revision `json:"revision"`
+	}
+	// NodeRequest names a node.
+	NodeRequest struct {
+		Name  string `json:"name"`
+		Force bool   `json:"force,omitempty"` // even if groups or policies suffer for it
+	}
+)

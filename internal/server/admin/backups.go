@@ -1,0 +1,41 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
+)
+
+// hold keeps a revision readable while a backup is made of it.
+func hold(ctx context.Context, l *loop.Loop, request HoldRequest) error {
+	now, err := loop.Read(ctx, l, (*host.Host).Reading)
+	if err != nil {
+		return err
+	}
+	until := now + clock.Revisions(time.Duration(request.Seconds)*time.Second)
+	held := roster.Hold{ID: request.ID, Revision: request.Revision, Until: until}
+	return membership.Registry{Node: l}.SetHold(ctx, held, now)
+}
+
+// advance makes every later write take a revision above the one given, whatever the clocks say, and
+// gives up the history below it. The compaction is what makes that durable in each group.
+func advance(ctx context.Context, l *loop.Loop, request AdvanceRequest) error {
+	if request.Revision < 1 || request.Revision >= clock.MaxReading {
+		return bad("revision: use one from 1 to %d", clock.MaxReading-1)
+	}
+	_, err := loop.Ask(ctx, l, func(h *host.Host, done func(kv.Revision, error)) {
+		h.Assume(request.Revision)
+		h.Compact(request.Revision, done)
+	})
+	if errors.Is(err, kv.ErrCompacted) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,122 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+)
+
+// list returns the groups that hold the keys of span.
+func list(ctx context.Context, l *loop.Loop, span keys.Span) ([]wire.GroupStatus, error) {
+	inspect := func(ctx context.Context, key string) (wire.GroupStatus, error) {
+		return loop.Ask(ctx, l, func(h *host.Host, done func(wire.GroupStatus, error)) { h.Inspect(key, done) })
+	}
+	known, err := loop.Read(ctx, l, func(h *host.Host) []plan.Descriptor { return h.Directory(span) })
+	if err != nil {
+		return nil, err
+	}
+	var hints []string
+	for _, d := range known {
+		if d.Span.Start > span.Start {
+			hints = append(hints, d.Span.Start)
+		}
+	}
+	return census(ctx, inspect, span, hints)
+}
+
+func groups(ctx context.Context, l *loop.Loop) ([]Group, error) {
+	found, err := list(ctx, l, keys.Users)
+	if err != nil {
+		return nil, err
+	}
+	groups := make([]Group, len(found))
+	for i, g := range found {
+		groups[i] = describe(g, l.Roster())
+	}
+	return groups, nil
+}
+
+func describe(g wire.GroupStatus, r *roster.Roster) Group {
+	leader := memberOf(r, g.Leader)
+	// The leader's site comes first, and the rest by name.
+	members := func(ids plan.Nodes) (sites []plan.Site, names []string) {
+		all := make([]roster.Member, len(ids))
+		for i, id := range ids {
+			all[i] = memberOf(r, id)
+		}
+		slices.SortFunc(all, func(a, b roster.Member) int {
+			return cmp.Or(cmp.Compare(siteOrder(a, leader), siteOrder(b, leader)), cmp.Compare(a.Name, b.Name))
+		})
+		sites, names = make([]plan.Site, len(all)), make([]string, len(all))
+		for i, m := range all {
+			sites[i], names[i] = m.Site, m.Name
+		}
+		return sites, names
+	}
+	group := Group{
+		ID:         g.Descriptor.Group,
+		Start:      Bound(g.Descriptor.Span.Start),
+		End:        Bound(g.Descriptor.Span.End),
+		Epoch:      g.Descriptor.Epoch,
+		Protocol:   g.Plan.Goal.Protocol.String(),
+		Leader:     leader.Site,
+		LeaderNode: leader.Name,
+		Switches:   g.Plan.Switches,
+		Switching:  g.Switching,
+		Keys:       g.Usage.LiveKeys,
+		Bytes:      g.Usage.LiveBytes,
+		Predicted:  g.Waits.Predicted,
+		Measured:   g.Waits.Measured,
+	}
+	group.Voters, _ = members(g.Plan.Voters)
+	group.Readers, _ = members(g.Plan.ReaderNodes())
+	group.Copies, group.Nodes = members(g.Plan.Copies)
+	return group
+}
+
+func siteOrder(m, leader roster.Member) plan.Site {
+	if m.Site == leader.Site {
+		return ""
+	}
+	return m.Site
+}
+
+// memberOf makes do when a group has heard of a node before this node's roster has.
+func memberOf(r *roster.Roster, id plan.NodeID) roster.Member {
+	if m, found := r.Member(id); found {
+		return m
+	}
+	return roster.Member{ID: id, Name: fmt.Sprintf("#%d", id), Site: "?"}
+}
+
+func split(ctx context.Context, l *loop.Loop, request KeyRequest) error {
+	key, err := request.key()
+	if err != nil {
+		return err
+	}
+	return l.Do(ctx, func(h *host.Host, done func(error)) { h.Split(key, done) })
+}
+
+func merge(ctx context.Context, l *loop.Loop, request KeyRequest) error {
+	key, err := request.key()
+	if err != nil {
+		return err
+	}
+	return l.Do(ctx, func(h *host.Host, done func(error)) { h.Merge(key, done) })
+}
+
+func (r KeyRequest) key() (string, error) {
+	key, err := r.Key.Bytes()
+	if err == nil && key == "" {
+		err = bad("key: give one")
+	}
+	return keys.User(key), err
+}

@@ -1,0 +1,206 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
+)
+
+// The states of health.
+const (
+	up      = "up"
+	down    = "down"
+	unknown = "unknown"
+	// These two are up, but neither lead nor read.
+	slowDisk = "slow-disk"
+	flapping = "flapping"
+)
+
+// Removed is the standing of a node that is gone, and whose copies have not all been replaced.
+const Removed = "removed"
+
+// countPatience is how long a listing of nodes waits for the groups, which it can do without.
+const countPatience = 5 * time.Second
+
+var everything = keys.Span{Start: keys.System.Start, End: keys.Users.End}
+
+// members describes the nodes in r, as l's node sees them.
+func members(l *loop.Loop, r *roster.Roster) []Node {
+	present := membership.Present(r)
+	nodes := make([]Node, len(present))
+	byID := map[plan.NodeID]*Node{}
+	for i, m := range present {
+		nodes[i] = Node{
+			ID: m.ID, Name: m.Name, Site: m.Site, Peer: m.Peer, Client: m.Client, Admin: m.Admin,
+			Standing: "active", Health: unknown,
+		}
+		if m.Standing == roster.Draining {
+			nodes[i].Standing = "draining"
+		}
+		if m.ID == l.Self() {
+			nodes[i].Health = health(host.PeerStatus{Alive: true, Slow: l.Status().SlowDisk})
+		}
+		byID[m.ID] = &nodes[i]
+	}
+	for _, peer := range l.Status().Peers {
+		n := byID[peer.ID]
+		if n == nil || peer.ID == l.Self() {
+			continue
+		}
+		if n.Health = health(peer); peer.Alive {
+			n.RTT = float64(peer.RTT.Microseconds()) / 1000
+		}
+	}
+	return nodes
+}
+
+func health(peer host.PeerStatus) string {
+	switch {
+	case !peer.Alive:
+		return down
+	case peer.Slow:
+		return slowDisk
+	case peer.Flapping:
+		return flapping
+	}
+	return up
+}
+
+// status needs no other node, so it answers when nothing else does.
+func (s *server) status(_ context.Context, l *loop.Loop) (Status, error) {
+	r, hosted := l.Roster(), l.Status()
+	self := memberOf(r, l.Self())
+	status := Status{
+		Cluster: fmt.Sprintf("%016x", s.Cluster()), ID: self.ID, Name: self.Name, Site: self.Site, Serving: true,
+		Revision: hosted.Newest, Copies: hosted.Copies, Leaders: hosted.Leaders, Requests: hosted.Requests,
+	}
+	if err := s.Ready(); err != nil {
+		status.Serving, status.Problem = false, err.Error()
+	}
+	for _, n := range members(l, r) {
+		if len(status.Sites) == 0 || status.Sites[len(status.Sites)-1].Name != n.Site {
+			status.Sites = append(status.Sites, Site{Name: n.Site})
+		}
+		site := &status.Sites[len(status.Sites)-1]
+		site.Nodes++
+		if n.Health == down {
+			site.Down++
+		}
+		if n.RTT > 0 && (site.RTT == 0 || n.RTT < site.RTT) {
+			site.RTT = n.RTT
+		}
+	}
+	return status, nil
+}
+
+// nodes goes on listing a removed node while any group has a copy on it. Such a group may be a voter
+// short, and for the system group nothing else shows that.
+func nodes(ctx context.Context, l *loop.Loop) ([]Node, error) {
+	r := freshRoster(ctx, l)
+	nodes := members(l, r)
+	ctx, cancel := context.WithTimeout(ctx, countPatience)
+	defer cancel()
+	groups, err := list(ctx, l, everything)
+	if err != nil {
+		return nodes, nil
+	}
+	copies, leaders := map[plan.NodeID]int{}, map[plan.NodeID]int{}
+	for _, g := range groups {
+		leaders[g.Leader]++
+		for _, id := range g.Plan.Copies {
+			copies[id]++
+		}
+	}
+	for _, m := range r.Members {
+		if m.Standing == roster.Removed && copies[m.ID] > 0 {
+			nodes = append(nodes, Node{ID: m.ID, Name: m.Name, Site: m.Site, Standing: Removed, Health: down})
+		}
+	}
+	for i, n := range nodes {
+		nodes[i].Copies, nodes[i].Leaders = new(copies[n.ID]), new(leaders[n.ID])
+	}
+	return nodes, nil
+}
+
+func find(ctx context.Context, l *loop.Loop, name string) (roster.Member, error) {
+	m, found := membership.Named(freshRoster(ctx, l), name)
+	if !found {
+		return m, bad("no node is named %q; `shapeshift nodes` lists them", name)
+	}
+	return m, nil
+}
+
+func setStanding(ctx context.Context, l *loop.Loop, request NodeRequest, standing roster.Standing) error {
+	m, err := find(ctx, l, request.Name)
+	if err != nil {
+		return err
+	}
+	return membership.Registry{Node: l}.SetStanding(ctx, m.ID, standing, request.Force)
+}
+
+// drain returns once the wish is recorded: moving a node's copies may take hours.
+func drain(ctx context.Context, l *loop.Loop, request NodeRequest) error {
+	return setStanding(ctx, l, request, roster.Draining)
+}
+
+func undrain(ctx context.Context, l *loop.Loop, request NodeRequest) error {
+	return setStanding(ctx, l, request, roster.Active)
+}
+
+// remove cannot be undone, so it first makes sure that every group can carry on without the node.
+func remove(ctx context.Context, l *loop.Loop, request NodeRequest) error {
+	m, err := find(ctx, l, request.Name)
+	if err != nil {
+		return err
+	}
+	if m.ID == l.Self() {
+		return bad("a node cannot remove itself; give another node's address with --admin")
+	}
+	if !request.Force {
+		groups, err := list(ctx, l, everything)
+		if err != nil {
+			return fmt.Errorf("cannot tell whether %s is needed: %w", m.Name, err)
+		}
+		if err := checkNotNeeded(m, groups, members(l, l.Roster())); err != nil {
+			return err
+		}
+	}
+	return membership.Registry{Node: l}.SetStanding(ctx, m.ID, roster.Removed, request.Force)
+}
+
+// checkNotNeeded lets a running node go once it is empty, and a dead one if no majority depends on it.
+func checkNotNeeded(m roster.Member, groups []wire.GroupStatus, nodes []Node) error {
+	usable := map[plan.NodeID]bool{}
+	for _, n := range nodes {
+		usable[n.ID] = n.Health != down
+	}
+	hasMajority := func(ids plan.Nodes) bool {
+		count := 0
+		for _, id := range ids {
+			if usable[id] {
+				count++
+			}
+		}
+		return count >= ids.Majority()
+	}
+	for _, g := range groups {
+		switch {
+		case !g.Plan.Copies.Has(m.ID):
+		case usable[m.ID]:
+			return membership.Refusal(fmt.Sprintf(
+				"%s still has copies; drain it, and wait until `shapeshift nodes` shows none", m.Name))
+		case !hasMajority(g.Plan.Voters) || !hasMajority(g.Plan.Copies):
+			return membership.Refusal(fmt.Sprintf(
+				"group %d has no majority without %s; bring nodes back first", g.Descriptor.Group, m.Name))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,164 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
+)
+
+const (
+	pollInterval = 25 * time.Millisecond
+	// refreshPatience is how long a listing waits for the system group before it uses the node's copy.
+	refreshPatience = 2 * time.Second
+)
+
+// freshRoster returns the newest roster if that can be had, and otherwise the node's own.
+func freshRoster(ctx context.Context, l *loop.Loop) *roster.Roster {
+	ctx, cancel := context.WithTimeout(ctx, refreshPatience)
+	defer cancel()
+	_, _ = membership.Registry{Node: l}.Refresh(ctx)
+	return l.Roster()
+}
+
+func policies(ctx context.Context, l *loop.Loop) ([]Policy, error) {
+	return describePolicies(freshRoster(ctx, l)), nil
+}
+
+func describePolicies(r *roster.Roster) []Policy {
+	all := []Policy{}
+	for _, p := range r.Policies {
+		listed := Policy{
+			Prefix: Quote(p.Prefix), Survive: p.Survive.String(), Sites: p.Sites,
+			Pin: p.Pin.String(), PinLeader: p.PinLeader,
+		}
+		for _, protocol := range p.Protocols {
+			listed.Protocols = append(listed.Protocols, protocol.String())
+		}
+		all = append(all, listed)
+	}
+	return all
+}
+
+// editPolicy returns all the policies as they then are.
+func editPolicy(ctx context.Context, l *loop.Loop, quoted Key, edit func(*policy.Policy)) ([]Policy, error) {
+	prefix, err := quoted.Bytes()
+	if err != nil {
+		return nil, err
+	}
+	if len(prefix) > policy.MaxPrefix {
+		return nil, bad("prefix: use at most %d bytes", policy.MaxPrefix)
+	}
+	r, err := membership.Registry{Node: l}.EditPolicy(ctx, prefix, edit)
+	if err != nil {
+		return nil, err
+	}
+	return describePolicies(r), nil
+}
+
+func setPolicy(ctx context.Context, l *loop.Loop, request PolicyRequest) ([]Policy, error) {
+	var given policy.Policy
+	var err error
+	if request.Survive == nil && request.Protocols == nil && request.Sites == nil {
+		return nil, bad("nothing to set; give survive, protocols or sites")
+	}
+	if request.Survive != nil && *request.Survive != "" {
+		if given.Survive, err = policy.ParseSurvive(*request.Survive); err != nil {
+			return nil, bad("survive: %v", err)
+		}
+	}
+	if request.Protocols != nil {
+		if given.Protocols, err = policy.ParseProtocols(strings.Join(*request.Protocols, ",")); err != nil {
+			return nil, bad("protocols: %v", err)
+		}
+	}
+	return editPolicy(ctx, l, request.Prefix, func(p *policy.Policy) {
+		if request.Survive != nil {
+			p.Survive = given.Survive
+		}
+		if request.Protocols != nil {
+			p.Protocols = given.Protocols
+		}
+		if request.Sites != nil {
+			p.Sites = slices.Compact(slices.Sorted(slices.Values(*request.Sites)))
+		}
+	})
+}
+
+func removePolicy(ctx context.Context, l *loop.Loop, request PrefixRequest) ([]Policy, error) {
+	return editPolicy(ctx, l, request.Prefix, func(p *policy.Policy) { *p = policy.Policy{} })
+}
+
+func unpin(ctx context.Context, l *loop.Loop, request PrefixRequest) ([]Policy, error) {
+	return editPolicy(ctx, l, request.Prefix, func(p *policy.Policy) { p.Pin, p.PinLeader = 0, "" })
+}
+
+// pin only writes the policy. Each group's leader acts on it when the roster reaches it.
+func pin(ctx context.Context, l *loop.Loop, request PinRequest) ([]Policy, error) {
+	protocol, err := plan.ParseProtocol(request.Protocol)
+	if err != nil {
+		return nil, bad("protocol: %v", err)
+	}
+	all, err := editPolicy(ctx, l, request.Prefix, func(p *policy.Policy) {
+		p.Pin, p.PinLeader = protocol, request.Leader
+	})
+	if err != nil {
+		return nil, err
+	}
+	prefix, _ := request.Prefix.Bytes()
+	return all, awaitPin(ctx, l, keys.Prefix(keys.User(prefix)))
+}
+
+// awaitPin waits until the groups in span obey the newest policies, which may include a later pin.
+func awaitPin(ctx context.Context, l *loop.Loop, span keys.Span) error {
+	var obstacle error
+	for {
+		groups, err := list(ctx, l, span)
+		if err == nil {
+			if err = checkPinned(groups, l.Roster()); err == nil {
+				return nil
+			}
+		}
+		if obstacle == nil || ctx.Err() == nil {
+			obstacle = err
+		}
+		select {
+		case <-time.After(pollInterval + time.Duration(len(groups))*100*time.Microsecond):
+		case <-l.Stopped():
+			return fmt.Errorf("the pin is set, but %w; watch it with `shapeshift groups`", l.Err())
+		case <-ctx.Done():
+			return fmt.Errorf("the pin is set, but after %v %v; see if `shapeshift nodes` has any down: %w",
+				patience, obstacle, ctx.Err())
+		}
+	}
+}
+
+func checkPinned(groups []wire.GroupStatus, r *roster.Roster) error {
+	bounds := r.Policies.Bounds()
+	for _, g := range groups {
+		id, span := g.Descriptor.Group, g.Descriptor.Span
+		p := r.Policies.For(span.Start)
+		next, _ := slices.BinarySearch(bounds, span.Start+"\x00")
+		switch {
+		case next < len(bounds) && span.Contains(bounds[next]):
+			return fmt.Errorf("group %d has not split at %q", id, keys.Bare(bounds[next]))
+		case p.Pin == 0:
+		case g.Plan.Goal.Protocol != p.Pin:
+			return fmt.Errorf("group %d is still under %v", id, g.Plan.Goal.Protocol)
+		case p.PinLeader != "" && r.SiteOf(g.Leader) != p.PinLeader:
+			return fmt.Errorf("group %d is still led from %s", id, r.SiteOf(g.Leader))
+		case g.Switching:
+			return fmt.Errorf("group %d is still switching", id)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,164 @@
+// Package admin is a node's HTTP API for operators, and its client.
+//
+// Any node can answer for the whole cluster. Reads are GETs; changes are POSTs of JSON, which return
+// once done. A failure is one line of plain text.
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/server/dashboard"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/server/overview"
+)
+
+const (
+	maxBodyBytes = 1 << 20
+	// patience bounds every call, including the wait for a pin's switches.
+	patience = time.Minute
+)
+
+// Config is what the API is made from.
+type Config struct {
+	// Running returns the node's loop, or why it has none just now.
+	Running func() (*loop.Loop, error)
+	// Ready returns why the node does not serve clients, or nil if it does.
+	Ready func() error
+	// Cluster returns the ID of the node's cluster.
+	Cluster  func() uint64
+	Metrics  prometheus.Gatherer
+	Recorder *overview.Recorder
+	// Hosts lists the names, other than localhost, by which the API may be called without TLS.
+	Hosts []string
+}
+
+type server struct{ Config }
+
+// Handler returns the API.
+func Handler(config Config) http.Handler {
+	s := &server{Config: config}
+	api := http.NewServeMux()
+	api.Handle("GET /{$}", dashboard.Handler())
+	api.Handle("GET "+dashboard.Assets, dashboard.Handler())
+	api.HandleFunc("GET /api/overview", s.overview)
+	api.Handle("GET /api/status", get(s, s.status))
+	api.Handle("GET /api/groups", get(s, groups))
+	api.Handle("GET /api/switches", get(s, switches))
+	api.HandleFunc("GET /api/explain", s.explain)
+	api.Handle("POST /api/split", post(s, split))
+	api.Handle("POST /api/merge", post(s, merge))
+	api.Handle("POST /api/pin", exchange(s, pin))
+	api.Handle("POST /api/unpin", exchange(s, unpin))
+	api.Handle("GET /api/policies", get(s, policies))
+	api.Handle("POST /api/policies/set", exchange(s, setPolicy))
+	api.Handle("POST /api/policies/remove", exchange(s, removePolicy))
+	api.Handle("POST /api/hold", post(s, hold))
+	api.Handle("POST /api/advance", post(s, advance))
+	api.Handle("GET /api/nodes", get(s, nodes))
+	api.Handle("POST /api/nodes/drain", post(s, drain))
+	api.Handle("POST /api/nodes/undrain", post(s, undrain))
+	api.Handle("POST /api/nodes/remove", post(s, remove))
+	api.HandleFunc("/debug/pprof/", pprof.Index)
+	api.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	api.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	api.HandleFunc("/debug/pprof/trace", pprof.Trace)
+
+	// Probes and scrapers call a node by names that it cannot know, and can change nothing.
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", s.readyz)
+	mux.Handle("GET /metrics", promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{}))
+	mux.Handle("/", Guard(config.Hosts, adminsOnly(api)))
+	return mux
+}
+
+func (s *server) readyz(w http.ResponseWriter, _ *http.Request) {
+	if err := s.Ready(); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "ok")
+}
+
+// overview leaves out the frames up to the time given as "after", which the caller has already.
+func (s *server) overview(w http.ResponseWriter, r *http.Request) {
+	after, _ := strconv.ParseInt(r.URL.Query().Get("after"), 10, 64)
+	s.serve(w, r, func(context.Context, *loop.Loop) (any, error) { return s.Recorder.View(after), nil })
+}
+
+// A badRequest is the caller's mistake.
+type badRequest struct{ error }
+
+func bad(format string, args ...any) error { return badRequest{fmt.Errorf(format, args...)} }
+
+// get serves a read.
+func get[T any](s *server, read func(context.Context, *loop.Loop) (T, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s.serve(w, r, func(ctx context.Context, l *loop.Loop) (any, error) { return read(ctx, l) })
+	})
+}
+
+// post serves a change that has no answer.
+func post[T any](s *server, change func(context.Context, *loop.Loop, T) error) http.Handler {
+	return exchange(s, func(ctx context.Context, l *loop.Loop, request T) (struct{}, error) {
+		return struct{}{}, change(ctx, l, request)
+	})
+}
+
+// exchange serves a change that has one.
+func exchange[T, A any](s *server, change func(context.Context, *loop.Loop, T) (A, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var request T
+		decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodyBytes))
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(&request); err != nil {
+			http.Error(w, "the body is not the JSON that this call takes: "+err.Error(), http.StatusBadRequest)
+			return
+		}
+		s.serve(w, r, func(ctx context.Context, l *loop.Loop) (any, error) { return change(ctx, l, request) })
+	})
+}
+
+func (s *server) serve(
+	w http.ResponseWriter, r *http.Request, call func(context.Context, *loop.Loop) (any, error),
+) {
+	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	defer cancel()
+	var answer any
+	l, err := s.Running()
+	if err == nil {
+		answer, err = call(ctx, l)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), statusOf(err))
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(answer) // it fails only if the caller has gone
+}
+
+func statusOf(err error) int {
+	switch {
+	case errors.As(err, new(badRequest)), errors.Is(err, host.ErrBadBound):
+		return http.StatusBadRequest
+	case errors.As(err, new(membership.Refusal)):
+		return http.StatusConflict
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, kv.ErrUnknown):
+		return http.StatusGatewayTimeout
+	default:
+		return http.StatusServiceUnavailable
+	}
+}

@@ -1,0 +1,178 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+)
+
+const (
+	attemptPatience = 30 * time.Second
+	callPatience    = 2 * time.Minute // for all the attempts at one request
+	retryPause      = 100 * time.Millisecond
+	readers         = 8 // groups read at once
+)
+
+// A cluster is a way to reach a cluster that outlasts the loss of any of its nodes.
+type cluster struct {
+	status  admin.Status // of the node that was named
+	nodes   []node       // that one first, and then the rest of its site
+	current atomic.Int64 // counts the changes of node
+}
+
+type node struct {
+	admin admin.Client
+	conn  *grpc.ClientConn
+	kv    pb.KVClient
+}
+
+func connect(ctx context.Context, named admin.Client) (*cluster, error) {
+	c := new(cluster)
+	var members []admin.Node
+	if err := named.Get(ctx, "/api/status", &c.status); err != nil {
+		return nil, err
+	}
+	if !c.status.Serving {
+		return nil, fmt.Errorf("%s: %s; give another --admin", c.status.Name, c.status.Problem)
+	}
+	if err := named.Get(ctx, "/api/nodes", &members); err != nil {
+		return nil, err
+	}
+	members = slices.DeleteFunc(members, func(m admin.Node) bool { return m.Standing == admin.Removed })
+	distance := func(m admin.Node) int {
+		return slices.Index([]bool{m.ID == c.status.ID, m.Site == c.status.Site, true}, true)
+	}
+	slices.SortStableFunc(members, func(a, b admin.Node) int { return distance(a) - distance(b) })
+	security := insecure.NewCredentials()
+	if named.TLS != nil {
+		security = credentials.NewTLS(named.TLS)
+	}
+	for _, m := range members {
+		conn, err := grpc.NewClient(m.Client, grpc.WithTransportCredentials(security),
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+		if err != nil {
+			c.close()
+			return nil, fmt.Errorf("the client address of %s: %w", m.Name, err)
+		}
+		n := node{admin.Client{Addr: m.Admin, TLS: named.TLS}, conn, pb.NewKVClient(conn)}
+		if m.ID == c.status.ID {
+			n.admin = named
+		}
+		c.nodes = append(c.nodes, n)
+	}
+	return c, nil
+}
+
+func (c *cluster) close() {
+	for _, n := range c.nodes {
+		n.conn.Close()
+	}
+}
+
+// call makes a request that is safe to repeat, going on to the next node whenever one fails it.
+func (c *cluster) call(ctx context.Context, request func(context.Context, node) error) error {
+	compacted := 0
+	for began := time.Now(); ; time.Sleep(retryPause) {
+		turn := c.current.Load()
+		attempt, cancel := context.WithTimeout(ctx, attemptPatience)
+		err := request(attempt, c.nodes[turn%int64(len(c.nodes))])
+		cancel()
+		switch {
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case errors.Is(err, rpctypes.ErrGRPCCompacted): // a new copy has less history than the others
+			if compacted++; compacted >= 2*len(c.nodes) {
+				return err
+			}
+		case !passing(err):
+			return err
+		case time.Since(began) > callPatience:
+			return fmt.Errorf("no node has served a request in %v; see `shapeshift nodes`: %w", callPatience, err)
+		}
+		c.current.CompareAndSwap(turn, turn+1)
+	}
+}
+
+// passing reports whether an error may go away. Those of the admin API have the code Unknown.
+func passing(err error) bool {
+	switch status.Code(err) {
+	case codes.Unavailable, codes.DeadlineExceeded, codes.Unknown:
+		return true
+	}
+	// A node that was cut off may not have heard of the revision yet.
+	return errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || errors.Is(err, rpctypes.ErrGRPCFutureRev)
+}
+
+func (c *cluster) get(ctx context.Context, path string, answer any) error {
+	return c.call(ctx, func(ctx context.Context, n node) error { return n.admin.Get(ctx, path, answer) })
+}
+
+func (c *cluster) post(ctx context.Context, path string, request any) error {
+	return c.call(ctx, func(ctx context.Context, n node) error { return n.admin.Post(ctx, path, request) })
+}
+
+func (c *cluster) read(ctx context.Context, r *pb.RangeRequest) (response *pb.RangeResponse, err error) {
+	err = c.call(ctx, func(ctx context.Context, n node) (err error) {
+		response, err = n.kv.Range(ctx, r)
+		return err
+	})
+	return response, err
+}
+
+func (c *cluster) txn(ctx context.Context, r *pb.TxnRequest) (response *pb.TxnResponse, err error) {
+	err = c.call(ctx, func(ctx context.Context, n node) (err error) {
+		response, err = n.kv.Txn(ctx, r)
+		return err
+	})
+	return response, err
+}
+
+// A span is a range of keys, as etcd's API writes it.
+type span struct{ start, end []byte }
+
+// spans cuts the keys where the groups are cut now, and says about how much they hold. Every read
+// counts the whole of its range, so a range should stay in one group; but any cuts would be right.
+func (c *cluster) spans(ctx context.Context) (spans []span, size Size, err error) {
+	var groups []admin.Group
+	if err := c.get(ctx, "/api/groups", &groups); err != nil {
+		return nil, size, err
+	}
+	const unbounded = "\x00" // both the first key and, as an end, none
+	start := unbounded
+	for _, g := range groups {
+		size.Keys, size.Bytes = size.Keys+g.Keys, size.Bytes+g.Bytes
+		cut, err := g.Start.Bytes()
+		if err != nil {
+			return nil, size, err
+		}
+		if cut > start {
+			spans, start = append(spans, span{[]byte(start), []byte(cut)}), cut
+		}
+	}
+	return append(spans, span{[]byte(start), []byte(unbounded)}), size, nil
+}
+
+// forEach visits a few spans at a time, and stops at the first error.
+func forEach(ctx context.Context, spans []span, visit func(context.Context, span) error) error {
+	visits, ctx := errgroup.WithContext(ctx)
+	visits.SetLimit(readers)
+	for _, s := range spans {
+		visits.Go(func() error { return visit(ctx, s) })
+	}
+	return visits.Wait()
+}

@@ -1,0 +1,201 @@
+// Package backup copies a live cluster's keys to a file, and loads such a file into a new cluster.
+// It is a client of the store: it uses the admin API and etcd's, and touches no node's disk.
+//
+// A backup is the keys and values at one revision, which is at or above that of every write that
+// was acknowledged before it began, together with the policies. It keeps no history,
+// and no key's own revision or version. A restored cluster's revisions are above the old one's.
+package backup
+
+import (
+	"bufio"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+)
+
+// A file is the line magic, and then blocks: the manifest as JSON, any number of pages in no order,
+// and an empty block. A block is its length, its bytes, and a checksum. Each checksum continues the
+// one before, so a block that is lost, repeated or moved is noticed as surely as a changed byte.
+const (
+	magicPrefix = "shapeshift backup "
+	magic       = magicPrefix + "1\n"
+	maxBlock    = 320 << 20 // more than the store's largest answer
+)
+
+// ErrDamaged reports a file that is not a whole backup, just as it was written.
+var ErrDamaged = errors.New("the backup is damaged")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// A Manifest says what a backup is of.
+type Manifest struct {
+	Cluster  string         `json:"cluster"`
+	Time     time.Time      `json:"time"`
+	Revision int64          `json:"revision"`
+	Policies []admin.Policy `json:"policies"`
+}
+
+// A Summary describes a whole backup.
+type Summary struct {
+	Manifest
+	Size
+}
+
+// Size is an amount of data.
+type Size struct{ Keys, Bytes int64 }
+
+func (s Size) String() string { return fmt.Sprintf("%d keys, %.1f MB", s.Keys, float64(s.Bytes)/1e6) }
+
+func (s *Size) add(p page) {
+	s.Keys += int64(len(p))
+	s.Bytes += int64(p.bytes())
+}
+
+type record struct{ key, value []byte }
+
+// A page is some records, in key order.
+type page []record
+
+func (p *page) Code(c *codec.Coder) {
+	codec.Slice(c, p, func(c *codec.Coder, r *record) {
+		codec.Bytes(c, &r.key)
+		codec.Bytes(c, &r.value)
+	})
+}
+
+func (p page) bytes() (n int) {
+	for _, r := range p {
+		n += len(r.key) + len(r.value)
+	}
+	return n
+}
+
+type writer struct {
+	out *bufio.Writer // remembers its first error
+	sum uint32
+}
+
+func newWriter(out io.Writer, m Manifest) (*writer, error) {
+	manifest, err := json.Marshal(m)
+	if err != nil {
+		return nil, err
+	}
+	w := &writer{out: bufio.NewWriter(out)}
+	w.out.WriteString(magic)
+	return w, w.block(manifest)
+}
+
+func (w *writer) block(data []byte) error {
+	length := binary.BigEndian.AppendUint32(nil, uint32(len(data)))
+	w.sum = crc32.Update(crc32.Update(w.sum, castagnoli, length), castagnoli, data)
+	w.out.Write(length)
+	w.out.Write(data)
+	w.out.Write(binary.BigEndian.AppendUint32(nil, w.sum))
+	return w.out.Flush()
+}
+
+func (w *writer) page(p page) error { return w.block(codec.Marshal(&p)) }
+
+func (w *writer) end() error { return w.block(nil) }
+
+type reader struct {
+	in     *bufio.Reader
+	sum    uint32
+	offset int64 // of the next block
+}
+
+// scan reads a whole file, and passes each page on once it has been checked.
+func scan(in io.Reader, each func(page) error) (s Summary, err error) {
+	r := &reader{in: bufio.NewReader(in)}
+	if s.Manifest, err = r.manifest(); err != nil {
+		return s, err
+	}
+	for {
+		data, err := r.block()
+		if err != nil {
+			return s, err
+		}
+		if len(data) == 0 {
+			return s, r.end()
+		}
+		var p page
+		if codec.Unmarshal(data, &p) != nil {
+			return s, r.damaged("a page cannot be read")
+		}
+		s.add(p)
+		if err := each(p); err != nil {
+			return s, err
+		}
+	}
+}
+
+func (r *reader) manifest() (m Manifest, err error) {
+	line, err := r.take(len(magic))
+	switch {
+	case err != nil:
+		return m, err
+	case string(line[:len(magicPrefix)]) != magicPrefix:
+		return m, errors.New("this is not a backup; give a file that `shapeshift backup` wrote")
+	case string(line) != magic:
+		return m, errors.New("the backup has another format; restore it with the version that wrote it")
+	}
+	r.offset = int64(len(magic))
+	data, err := r.block()
+	if err == nil && json.Unmarshal(data, &m) != nil {
+		err = r.damaged("its manifest cannot be read")
+	}
+	return m, err
+}
+
+func (r *reader) block() ([]byte, error) {
+	header, err := r.take(4)
+	if err != nil {
+		return nil, err
+	}
+	length := binary.BigEndian.Uint32(header)
+	if length > maxBlock {
+		return nil, r.damaged("a length is wrong")
+	}
+	rest, err := r.take(int(length) + 4)
+	if err != nil {
+		return nil, err
+	}
+	data := rest[:length]
+	r.sum = crc32.Update(crc32.Update(r.sum, castagnoli, header), castagnoli, data)
+	if r.sum != binary.BigEndian.Uint32(rest[length:]) {
+		return nil, r.damaged("a checksum is wrong")
+	}
+	r.offset += int64(len(header) + len(rest))
+	return data, nil
+}
+
+// take allocates only as the bytes turn out to exist.
+func (r *reader) take(n int) ([]byte, error) {
+	data, err := io.ReadAll(io.LimitReader(r.in, int64(n)))
+	if err == nil && len(data) < n {
+		err = r.damaged("it ends too soon")
+	}
+	return data, err
+}
+
+func (r *reader) end() error {
+	switch _, err := r.in.ReadByte(); err {
+	case io.EOF:
+		return nil
+	case nil:
+		return r.damaged("something follows its end")
+	default:
+		return err
+	}
+}
+
+func (r *reader) damaged(how string) error {
+	return fmt.Errorf("%w after byte %d: %s; use another copy", ErrDamaged, r.offset, how)
+}

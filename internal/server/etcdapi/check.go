@@ -1,0 +1,168 @@
+package etcdapi
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+)
+
+// The checks below give etcd's errors, and of several the one that etcd would give.
+
+const (
+	// maxOps is etcd's limit on each list of a transaction. A nested one gets what its parent leaves.
+	maxOps = 128
+	// maxTree bounds the comparisons and operations of a whole tree, where etcd allows millions.
+	// Each delete is compared with each earlier write, while other requests wait.
+	maxTree = 2048
+)
+
+func checkKey(key []byte) error {
+	if len(key) == 0 {
+		return rpctypes.ErrGRPCEmptyKey
+	}
+	return nil
+}
+
+func checkRange(r *pb.RangeRequest) error {
+	switch {
+	case len(r.GetKey()) == 0:
+		return rpctypes.ErrGRPCEmptyKey
+	case r.SortOrder < pb.RangeRequest_NONE || r.SortOrder > pb.RangeRequest_DESCEND,
+		r.SortTarget < pb.RangeRequest_KEY || r.SortTarget > pb.RangeRequest_VALUE:
+		return rpctypes.ErrGRPCInvalidSortOption
+	}
+	return nil
+}
+
+func checkPut(r *pb.PutRequest) error {
+	switch {
+	case len(r.GetKey()) == 0:
+		return rpctypes.ErrGRPCEmptyKey
+	case r.IgnoreValue && len(r.Value) > 0:
+		return rpctypes.ErrGRPCValueProvided
+	case r.IgnoreLease && r.Lease != 0:
+		return rpctypes.ErrGRPCLeaseProvided
+	}
+	return nil
+}
+
+// A census is what checking a transaction finds out about its whole tree.
+type census struct{ size, writes int }
+
+func checkTxn(r *pb.TxnRequest) (census, error) {
+	var c census
+	if err := c.checkTxn(r, maxOps); err != nil {
+		return c, err
+	}
+	if c.size > maxTree {
+		return c, rpctypes.ErrGRPCTooManyOps
+	}
+	if c.writes < 2 {
+		return c, nil
+	}
+	_, inSuccess := writesOf(r.Success)
+	_, inFailure := writesOf(r.Failure)
+	return c, cmp.Or(inSuccess, inFailure)
+}
+
+func (c *census) checkTxn(r *pb.TxnRequest, allowed int) error {
+	allowed -= max(len(r.GetCompare()), len(r.GetSuccess()), len(r.GetFailure()))
+	if allowed < 0 {
+		return rpctypes.ErrGRPCTooManyOps
+	}
+	c.size += len(r.GetCompare())
+	for _, compare := range r.GetCompare() {
+		if err := checkKey(compare.GetKey()); err != nil {
+			return err
+		}
+	}
+	for _, branch := range [][]*pb.RequestOp{r.GetSuccess(), r.GetFailure()} {
+		for _, op := range branch {
+			if err := c.checkOp(op, allowed); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *census) checkOp(op *pb.RequestOp, allowed int) error {
+	c.size++
+	switch op := op.GetRequest().(type) {
+	case *pb.RequestOp_RequestRange:
+		return checkRange(op.RequestRange)
+	case *pb.RequestOp_RequestPut:
+		c.writes++
+		return checkPut(op.RequestPut)
+	case *pb.RequestOp_RequestDeleteRange:
+		c.writes++
+		return checkKey(op.RequestDeleteRange.GetKey())
+	case *pb.RequestOp_RequestTxn:
+		return c.checkTxn(op.RequestTxn, allowed)
+	default:
+		return rpctypes.ErrGRPCKeyNotFound
+	}
+}
+
+// writes are the keys that a branch may put, and the spans that it may delete.
+type writes struct {
+	puts    map[string]bool
+	deletes []keys.Span
+}
+
+// writesOf fails if a branch may put a key twice, or both put and delete it. Like etcd, it lets two
+// overlaps pass: with a delete that runs to the end of the keys, and between a nested put and a
+// delete in a later nested transaction. Package kv gives both their meaning in order.
+func writesOf(branch []*pb.RequestOp) (writes, error) {
+	w := writes{puts: make(map[string]bool)}
+	for _, op := range branch {
+		if r := op.GetRequestDeleteRange(); len(r.GetRangeEnd()) > 0 {
+			w.deletes = append(w.deletes, keys.Span{Start: string(r.Key), End: string(r.RangeEnd)})
+		} else if r != nil {
+			w.deletes = append(w.deletes, keys.Point(string(r.Key)))
+		}
+	}
+	for _, op := range branch {
+		if nested := op.GetRequestTxn(); nested != nil {
+			if err := w.addTxn(nested); err != nil {
+				return w, err
+			}
+		}
+	}
+	for _, op := range branch {
+		if r := op.GetRequestPut(); r != nil && !w.addPut(string(r.Key)) {
+			return w, rpctypes.ErrGRPCDuplicateKey
+		}
+	}
+	return w, nil
+}
+
+func (w *writes) addTxn(r *pb.TxnRequest) error {
+	success, inSuccess := writesOf(r.Success)
+	failure, inFailure := writesOf(r.Failure)
+	if err := cmp.Or(inSuccess, inFailure); err != nil {
+		return err
+	}
+	// Only one of the branches runs, so they may put the same key.
+	maps.Copy(success.puts, failure.puts)
+	for key := range success.puts {
+		if !w.addPut(key) {
+			return rpctypes.ErrGRPCDuplicateKey
+		}
+	}
+	w.deletes = append(append(w.deletes, success.deletes...), failure.deletes...)
+	return nil
+}
+
+func (w *writes) addPut(key string) (first bool) {
+	if w.puts[key] || slices.ContainsFunc(w.deletes, func(s keys.Span) bool { return s.Contains(key) }) {
+		return false
+	}
+	w.puts[key] = true
+	return true
+}

@@ -1,0 +1,56 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+// refusals are the errors after which nothing has changed. Clients know them by their exact text.
+var refusals = []struct{ ours, etcds error }{
+	{kv.ErrCompacted, rpctypes.ErrGRPCCompacted},
+	{kv.ErrFuture, rpctypes.ErrGRPCFutureRev},
+	{kv.ErrNoSuchKey, rpctypes.ErrGRPCKeyNotFound},
+	{kv.ErrNoSuchLease, rpctypes.ErrGRPCLeaseNotFound},
+	{kv.ErrOverloaded, rpctypes.ErrGRPCRequestTooManyRequests},
+	{kv.ErrUnavailable, rpctypes.ErrGRPCNoLeader},
+}
+
+var (
+	errStreamSorted   = status.Error(codes.Unimplemented, "RangeStream does not support custom sort orders")
+	errStreamFiltered = status.Error(codes.Unimplemented, "RangeStream does not support revision filters")
+
+	errReadTooLarge = status.Error(codes.ResourceExhausted, "shapeshift: "+kv.ErrTooLarge.Error())
+	// The size of an answer is found out only after the writes have been decided.
+	errWriteTooLarge = status.Error(codes.Unavailable,
+		"shapeshift: the answer is too large, and the writes may have been applied: ask for less")
+)
+
+// writeError takes any error that it does not know to mean that the outcome is unknown.
+func writeError(err error) error {
+	for _, refusal := range refusals {
+		if errors.Is(err, refusal.ours) {
+			return refusal.etcds
+		}
+	}
+	if errors.Is(err, kv.ErrTooLarge) {
+		return errWriteTooLarge
+	}
+	return rpctypes.ErrGRPCTimeout
+}
+
+func readError(err error) error {
+	switch {
+	case errors.Is(err, kv.ErrTooLarge):
+		return errReadTooLarge
+	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+		return status.FromContextError(err).Err()
+	default:
+		return writeError(err)
+	}
+}

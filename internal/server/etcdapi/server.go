@@ -1,0 +1,118 @@
+// Package etcdapi serves etcd's v3 gRPC API. It is the only package that knows etcd's types.
+//
+// It checks a request as etcd does, turns it into a kv.Txn, and turns the result or the error back.
+// It keeps no data. Every error that it returns tells "not applied" from "outcome unknown".
+// docs/etcd.md lists the differences from etcd.
+package etcdapi
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+)
+
+// A Backend is the store. Its methods are called concurrently, and return when ctx ends.
+// Only the errors of package kv can say that a write was not applied.
+type Backend interface {
+	// Do runs t, which it may keep and modify.
+	Do(ctx context.Context, t *kv.Txn) (kv.Result, error)
+	// Compact ends reads below rev, and returns the newest revision.
+	Compact(ctx context.Context, rev kv.Revision) (kv.Revision, error)
+	// Status describes this node, without asking any other.
+	Status(ctx context.Context) (Status, error)
+}
+
+// Status is what a node knows of itself.
+type Status struct {
+	Roster    *roster.Roster
+	Newest    kv.Revision
+	DiskBytes int64
+	Serving   bool
+}
+
+// DefaultMaxRequestBytes is etcd's default limit on the size of a write.
+const DefaultMaxRequestBytes = 1536 << 10
+
+// Options are a node's identity and limits.
+type Options struct {
+	Cluster         uint64
+	Self            plan.NodeID
+	MaxRequestBytes int  // zero for the default
+	TLS             bool // the members' URLs start with https
+}
+
+func (o Options) maxRequestBytes() int { return cmp.Or(o.MaxRequestBytes, DefaultMaxRequestBytes) }
+
+// NewServer returns a server of etcd's services, and of gRPC's own health and reflection services.
+// A client may watch the node's health for ever, so a graceful stop needs a time limit.
+func NewServer(backend Backend, opts Options, extra ...grpc.ServerOption) *grpc.Server {
+	d := &door{Backend: backend}
+	server := grpc.NewServer(append(append(settings(opts), grpc.InTapHandle(d.admit)), extra...)...)
+	register(server, service{backend: d, opts: opts})
+	return server
+}
+
+func settings(opts Options) []grpc.ServerOption {
+	const (
+		// Windows that grow by themselves are measured with pings, which cost a quarter of the CPU
+		// of a lightly loaded server.
+		window = 4 << 20
+		// A write that is a little too large is read, so that it gets etcd's error and not gRPC's.
+		slack = 512 << 10
+	)
+	return []grpc.ServerOption{
+		// A worker's stack has already grown to what a request needs. Past these, each gets a new goroutine.
+		grpc.NumStreamWorkers(128),
+		grpc.StaticStreamWindowSize(window),
+		grpc.StaticConnWindowSize(window),
+		grpc.MaxRecvMsgSize(opts.maxRequestBytes() + slack),
+		grpc.MaxSendMsgSize(math.MaxInt32),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{
+			MinTime:             5 * time.Second,
+			PermitWithoutStream: true,
+		}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * time.Hour, Timeout: 20 * time.Second}),
+	}
+}
+
+func register(server *grpc.Server, s service) {
+	pb.RegisterKVServer(server, &kvService{service: s})
+	server.RegisterService(only(pb.Maintenance_ServiceDesc, noMaintenance, "Status", "Alarm"),
+		&maintenanceService{service: s})
+	server.RegisterService(only(pb.Cluster_ServiceDesc, noMembership, "MemberList"),
+		&clusterService{service: s})
+	server.RegisterService(only(pb.Watch_ServiceDesc, noWatch), nil)
+	server.RegisterService(only(pb.Lease_ServiceDesc, noLease), nil)
+	server.RegisterService(only(pb.Auth_ServiceDesc, noAuth), nil)
+	healthpb.RegisterHealthServer(server, &healthService{service: s})
+	registerReflection(server)
+}
+
+// service is what all the services share.
+type service struct {
+	backend Backend
+	opts    Options
+}
+
+// term stands in for etcd's Raft term. Here each group has its own, and none is the cluster's.
+const term = 1
+
+func (s *service) fill(h *pb.ResponseHeader, rev kv.Revision) *pb.ResponseHeader {
+	h.ClusterId, h.MemberId = s.opts.Cluster, uint64(s.opts.Self)
+	h.Revision, h.RaftTerm = int64(rev), term
+	return h
+}
+
+func (s *service) header(rev kv.Revision) *pb.ResponseHeader {
+	return s.fill(new(pb.ResponseHeader), rev)
+}

@@ -1,0 +1,136 @@
+package etcdapi
+
+import (
+	"context"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/api/v3/version"
+	"google.golang.org/grpc/codes"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+)
+
+type maintenanceService struct {
+	service
+	pb.UnimplementedMaintenanceServer
+}
+
+// Status names this node as the leader whenever it serves: no other node is a better one to call.
+// The version is that of the API, by which clients decide what they may ask.
+func (s *maintenanceService) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
+	node, err := s.backend.Status(ctx)
+	if err != nil {
+		return nil, readError(err)
+	}
+	response := &pb.StatusResponse{
+		Header:        s.header(node.Newest),
+		Version:       version.Version,
+		RaftTerm:      term,
+		DbSize:        max(node.DiskBytes, 1), // etcdctl divides by it
+		DbSizeInUse:   max(node.DiskBytes, 1),
+		DowngradeInfo: &pb.DowngradeInfo{},
+	}
+	if node.Serving {
+		response.Leader = uint64(s.opts.Self)
+	} else {
+		response.Errors = []string{rpctypes.ErrNoLeader.Error()}
+	}
+	return response, nil
+}
+
+// Alarm lists no alarms. `etcdctl endpoint health` asks for them.
+func (s *maintenanceService) Alarm(ctx context.Context, r *pb.AlarmRequest) (*pb.AlarmResponse, error) {
+	if r.Action == pb.AlarmRequest_ACTIVATE {
+		return nil, unimplemented("alarms cannot be raised")
+	}
+	node, err := s.backend.Status(ctx)
+	if err != nil {
+		return nil, readError(err)
+	}
+	return &pb.AlarmResponse{Header: s.header(node.Newest)}, nil
+}
+
+type clusterService struct {
+	service
+	pb.UnimplementedClusterServer
+}
+
+// MemberList answers from this node's roster, which may be a moment behind.
+func (s *clusterService) MemberList(
+	ctx context.Context, _ *pb.MemberListRequest,
+) (*pb.MemberListResponse, error) {
+	node, err := s.backend.Status(ctx)
+	if err != nil {
+		return nil, readError(err)
+	}
+	if node.Roster == nil {
+		return nil, rpctypes.ErrGRPCNoLeader
+	}
+	scheme := "http://"
+	if s.opts.TLS {
+		scheme = "https://"
+	}
+	response := &pb.MemberListResponse{Header: s.header(node.Newest)}
+	for _, m := range node.Roster.Members {
+		if m.Standing != roster.Removed {
+			response.Members = append(response.Members, &pb.Member{
+				ID:         uint64(m.ID),
+				Name:       m.Name,
+				PeerURLs:   []string{scheme + m.Peer},
+				ClientURLs: []string{scheme + m.Client},
+			})
+		}
+	}
+	return response, nil
+}
+
+const healthInterval = 250 * time.Millisecond
+
+// healthService knows one service, the whole node, whose name is empty.
+type healthService struct {
+	service
+	healthpb.UnimplementedHealthServer
+}
+
+func (s *healthService) health(ctx context.Context, name string) *healthpb.HealthCheckResponse {
+	if name != "" {
+		return &healthpb.HealthCheckResponse{Status: healthpb.HealthCheckResponse_SERVICE_UNKNOWN}
+	}
+	if node, err := s.backend.Status(ctx); err != nil || !node.Serving {
+		return &healthpb.HealthCheckResponse{Status: healthpb.HealthCheckResponse_NOT_SERVING}
+	}
+	return &healthpb.HealthCheckResponse{Status: healthpb.HealthCheckResponse_SERVING}
+}
+
+func (s *healthService) Check(
+	ctx context.Context, r *healthpb.HealthCheckRequest,
+) (*healthpb.HealthCheckResponse, error) {
+	if r.Service != "" {
+		return nil, status.Error(codes.NotFound, "unknown service")
+	}
+	return s.health(ctx, ""), nil
+}
+
+func (s *healthService) Watch(r *healthpb.HealthCheckRequest, stream healthpb.Health_WatchServer) error {
+	ctx := stream.Context()
+	ticker := time.NewTicker(healthInterval)
+	defer ticker.Stop()
+	sent := healthpb.HealthCheckResponse_UNKNOWN
+	for {
+		if now := s.health(ctx, r.Service); now.Status != sent {
+			sent = now.Status
+			if err := stream.Send(now); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return readError(ctx.Err())
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package etcdapi
+
+import (
+	"cmp"
+	"errors"
+	"math"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+const (
+	chunkBytes = 1 << 20 // a message ends with the record that takes it past this
+	pageBytes  = 8 << 20 // pages grow while they are smaller than this
+	firstPage  = 16      // records
+)
+
+// RangeStream sends a range in messages that merge into the response of Range.
+//
+// It first tries one read, because a read at a revision can cost a wide-area write. Only a range
+// too large for that is read in pages, all at one revision.
+func (s *kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
+	if err := checkRangeStream(r); err != nil {
+		return err
+	}
+	result, err := s.backend.Do(stream.Context(), single(rangeOp(r)))
+	if errors.Is(err, kv.ErrTooLarge) {
+		return s.streamPages(r, stream)
+	}
+	if err != nil {
+		return readError(err)
+	}
+	a := result.Ops[0].Answer
+	return sendChunks(stream, a.Records, &pb.RangeResponse{
+		Header: s.header(result.Revision), Count: a.Count, More: a.More,
+	})
+}
+
+func checkRangeStream(r *pb.RangeRequest) error {
+	switch err := checkRange(r); {
+	case err != nil:
+		return err
+	case r.SortTarget != pb.RangeRequest_KEY || r.SortOrder == pb.RangeRequest_DESCEND:
+		return errStreamSorted
+	case filters(r):
+		return errStreamFiltered
+	}
+	return nil
+}
+
+func (s *kvService) streamPages(r *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
+	read := func(span keys.Span, q kv.Query) (kv.Result, error) {
+		return s.backend.Do(stream.Context(), single(kv.Op{Kind: kv.OpRange, Span: span, Query: &q}))
+	}
+	span, q := spanOf(r.Key, r.RangeEnd), queryOf(r)
+	// The header of a read of the whole span is at or above every write that the span has had.
+	latest, err := read(span, kv.Query{Revision: q.Revision, CountOnly: true})
+	if err != nil {
+		return readError(err)
+	}
+	q.Revision = cmp.Or(q.Revision, latest.Revision)
+	wanted, sent := cmp.Or(q.Limit, math.MaxInt64), int64(0)
+	for q.Limit = firstPage; ; {
+		q.Limit = min(q.Limit, wanted-sent)
+		result, err := read(span, q)
+		if errors.Is(err, kv.ErrTooLarge) && q.Limit > 1 {
+			q.Limit /= 2
+			continue
+		}
+		if err != nil {
+			return readError(err)
+		}
+		page := result.Ops[0].Answer
+		if !page.More || sent+q.Limit == wanted {
+			return sendChunks(stream, page.Records, &pb.RangeResponse{
+				Header: s.header(latest.Revision), Count: sent + page.Count, More: page.More,
+			})
+		}
+		if err := sendChunks(stream, page.Records, new(pb.RangeResponse)); err != nil {
+			return err
+		}
+		sent += q.Limit
+		span.Start = keys.Point(page.Records[len(page.Records)-1].Key).End
+		if prefixOf(page.Records, pageBytes) == len(page.Records) {
+			q.Limit *= 2
+		}
+	}
+}
+
+// sendChunks sends records, the last of them in the message last.
+func sendChunks(stream pb.KV_RangeStreamServer, records []kv.Record, last *pb.RangeResponse) error {
+	for {
+		n := prefixOf(records, chunkBytes)
+		if n == len(records) {
+			last.Kvs = keyValues(records)
+			return stream.Send(&pb.RangeStreamResponse{RangeResponse: last})
+		}
+		chunk := &pb.RangeResponse{Kvs: keyValues(records[:n])}
+		if err := stream.Send(&pb.RangeStreamResponse{RangeResponse: chunk}); err != nil {
+			return err
+		}
+		records = records[n:]
+	}
+}
+
+// prefixOf returns how many records it takes to reach about size bytes.
+func prefixOf(records []kv.Record, size int) (n int) {
+	const overhead = 32
+	for ; n < len(records) && size > 0; n++ {
+		size -= overhead + len(records[n].Key) + len(records[n].Value)
+	}
+	return n
+}

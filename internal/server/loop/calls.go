@@ -1,0 +1,130 @@
+package loop
+
+import (
+	"context"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+)
+
+type outcome[T any] struct {
+	value T
+	err   error
+}
+
+// A request carries one transaction to the host and its outcome back. It is used again, closure and
+// channel too, unless its caller gave up: the host may still finish that one.
+type request struct {
+	txn    *kv.Txn
+	at     clock.Instant
+	finish func(kv.Result, error)
+	reply  chan outcome[kv.Result]
+}
+
+func (l *Loop) newRequest() any {
+	r := &request{reply: make(chan outcome[kv.Result], 1)}
+	r.finish = replyTo(l, r.reply)
+	return r
+}
+
+func replyTo[T any](l *Loop, reply chan<- outcome[T]) func(T, error) {
+	return func(value T, err error) {
+		if l.Err() == nil {
+			reply <- outcome[T]{value, err}
+		}
+	}
+}
+
+// Txn runs a transaction. If ctx ends first it returns ctx's error, and the outcome is unknown.
+func (l *Loop) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
+	if l.Err() != nil {
+		return kv.Result{}, kv.ErrUnavailable
+	}
+	r := l.spare.Get().(*request)
+	r.txn, r.at = t, now()
+	select {
+	case l.requests <- r:
+		l.nudge()
+	default:
+		l.release(r)
+		return kv.Result{}, kv.ErrOverloaded
+	}
+	o, answered := await(ctx, l, r.reply)
+	if answered {
+		l.release(r)
+	}
+	return o.value, o.err
+}
+
+func (l *Loop) release(r *request) {
+	r.txn = nil
+	l.spare.Put(r)
+}
+
+func await[T any](ctx context.Context, l *Loop, reply <-chan outcome[T]) (o outcome[T], answered bool) {
+	select {
+	case o = <-reply:
+		return o, true
+	case <-ctx.Done():
+		return outcome[T]{err: ctx.Err()}, false
+	case <-l.stopped:
+		if len(reply) > 0 {
+			return <-reply, true
+		}
+		return outcome[T]{err: kv.ErrUnknown}, false
+	}
+}
+
+// Ask calls start in a turn, and waits until the host calls done, in that turn or a later one.
+func Ask[T any](ctx context.Context, l *Loop, start func(h *host.Host, done func(T, error))) (T, error) {
+	reply := make(chan outcome[T], 1)
+	var none T
+	select {
+	case l.tasks <- func(h *host.Host) { start(h, replyTo(l, reply)) }:
+		l.nudge()
+	case <-ctx.Done():
+		return none, ctx.Err()
+	case <-l.stopped:
+		return none, kv.ErrUnavailable
+	}
+	o, _ := await(ctx, l, reply)
+	return o.value, o.err
+}
+
+// Read returns what get returns in a turn.
+func Read[T any](ctx context.Context, l *Loop, get func(*host.Host) T) (T, error) {
+	return Ask(ctx, l, func(h *host.Host, done func(T, error)) { done(get(h), nil) })
+}
+
+// Do is Ask for a call that has no result.
+func (l *Loop) Do(ctx context.Context, start func(h *host.Host, done func(error))) error {
+	_, err := Ask(ctx, l, func(h *host.Host, done func(struct{}, error)) {
+		start(h, func(err error) { done(struct{}{}, err) })
+	})
+	return err
+}
+
+// Self returns the node's ID.
+func (l *Loop) Self() plan.NodeID { return l.config.Host.Self }
+
+// Status returns a recent status of the host, without waiting for a turn. It must not be modified.
+func (l *Loop) Status() *host.Status { return l.status.Load() }
+
+// Roster returns the newest roster that the host has.
+func (l *Loop) Roster() *roster.Roster { return l.roster.Load() }
+
+// SetRoster gives the host a roster, unless it has a newer one.
+func (l *Loop) SetRoster(r *roster.Roster) {
+	if r.Revision <= l.Roster().Revision {
+		return
+	}
+	// The only error is that the loop has stopped.
+	_ = l.Do(context.Background(), func(h *host.Host, done func(error)) {
+		l.adopt(r)
+		h.SetRoster(r)
+		done(nil)
+	})
+}

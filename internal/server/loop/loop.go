@@ -1,0 +1,247 @@
+// Package loop runs a host: it is the goroutines, clocks and queues around that pure state machine.
+//
+// One goroutine owns the host and takes turns. A turn counts the inputs that are waiting, then reads
+// the clocks, then feeds the host exactly those inputs, so every input arrived before the instant by
+// which leases are judged. Each kind of input has its own bounded inbox, and only clients' requests
+// are rationed, so no flood of them can delay a heartbeat or a log sync by more than one turn.
+package loop
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
+)
+
+const (
+	maxWaitingRequests = 8192 // beyond this a request is refused
+	requestsPerTurn    = 256  // a few milliseconds of work
+	maxWaitingTasks    = 1024
+	statusInterval     = 100 * time.Millisecond
+)
+
+// maxWaitingPackets bounds each lane's inbox. Beyond it the lane's connections stop being read.
+var maxWaitingPackets = [wire.Lanes]int{wire.Control: 2048, wire.Client: 512, wire.Log: 128, wire.Bulk: 16}
+
+// ErrStopped is the reason for a loop that was told to stop.
+var ErrStopped = errors.New("the node is stopping")
+
+// A Network carries packets to other nodes, as host.Env describes.
+type Network interface {
+	Send(to plan.NodeID, lane wire.Lane, p *wire.Packet)
+	Queued(to plan.NodeID, lane wire.Lane) int
+}
+
+// A Log makes batches durable, one at a time.
+type Log interface{ Write(wal.Batch) error }
+
+// Config is what a loop is made from.
+type Config struct {
+	Host    host.Config // without its Env
+	Network Network
+	Log     Log
+	Adopt   func(*roster.Roster) // is told of each newer roster, in order; must not block
+	Metrics *Metrics
+}
+
+type delivery struct {
+	from   plan.NodeID
+	packet *wire.Packet
+}
+
+// A Loop is a running host. Its methods are safe for concurrent use.
+type Loop struct {
+	config Config
+
+	// The inboxes. Whoever adds to one then calls nudge.
+	packets  [wire.Lanes]chan delivery
+	requests chan *request
+	tasks    chan func(*host.Host)
+	wake     chan struct{}
+
+	roster atomic.Pointer[roster.Roster]
+	status atomic.Pointer[host.Status]
+	spare  sync.Pool // of *request
+
+	// Owned by the loop's goroutine.
+	host     *host.Host
+	writer   *writer
+	workers  *workers
+	statusAt clock.Instant
+	worked   time.Duration // in turns since then
+
+	reason  atomic.Pointer[error] // once set, nothing more leaves the host
+	stopped chan struct{}         // closed after the last turn
+	running sync.WaitGroup
+}
+
+// Start makes a host and starts taking turns.
+func Start(config Config) (*Loop, error) {
+	l := &Loop{
+		config:   config,
+		requests: make(chan *request, maxWaitingRequests),
+		tasks:    make(chan func(*host.Host), maxWaitingTasks),
+		wake:     make(chan struct{}, 1),
+		stopped:  make(chan struct{}),
+		writer:   newWriter(config.Log, config.Metrics),
+		workers:  newWorkers(),
+	}
+	for lane := range l.packets {
+		l.packets[lane] = make(chan delivery, maxWaitingPackets[lane])
+	}
+	l.spare.New = l.newRequest
+	l.roster.Store(config.Host.Roster)
+	l.status.Store(new(host.Status))
+
+	config.Host.Env = env{l, config.Network}
+	var err error
+	if l.host, err = host.New(config.Host, now(), time.Now()); err != nil {
+		return nil, err
+	}
+	l.running.Go(func() { l.writer.run(l) })
+	for range workerCount {
+		l.running.Go(func() { l.workers.run(l) })
+	}
+	l.running.Go(l.run)
+	return l, nil
+}
+
+func (l *Loop) run() {
+	defer close(l.stopped)
+	ticker := time.NewTicker(host.TickInterval)
+	defer ticker.Stop()
+	for l.Err() == nil {
+		if more := l.turn(); more {
+			continue
+		}
+		select {
+		case <-l.wake:
+		case <-ticker.C:
+		}
+	}
+}
+
+// turn reports whether another is wanted at once.
+func (l *Loop) turn() bool {
+	var packets [wire.Lanes]int
+	for lane, inbox := range l.packets {
+		packets[lane] = len(inbox)
+	}
+	synced, finished := l.writer.synced.Swap(false), len(l.workers.finished)
+	tasks, requests := len(l.tasks), len(l.requests)
+
+	began := now()
+	l.host.Advance(began, time.Now())
+	if synced {
+		l.host.Persisted()
+	}
+	for lane, inbox := range l.packets {
+		for range packets[lane] {
+			d := <-inbox
+			l.host.Receive(d.from, d.packet)
+		}
+	}
+	for range finished {
+		l.workers.finishOne()
+	}
+	for range tasks {
+		(<-l.tasks)(l.host)
+	}
+	for range min(requests, requestsPerTurn) {
+		r := <-l.requests
+		l.host.SubmitLate(r.txn, began.Sub(r.at), r.finish)
+	}
+	more := l.host.Flush()
+	l.writer.endTurn(synced)
+
+	if began.Sub(l.statusAt) >= statusInterval {
+		l.publish(began)
+	}
+	took := now().Sub(began)
+	l.worked += took
+	l.config.Metrics.noteTurn(took)
+	return more || requests > requestsPerTurn
+}
+
+func (l *Loop) publish(at clock.Instant) {
+	status := l.host.Status()
+	l.status.Store(&status)
+	l.host.Worked(min(l.worked.Seconds()/at.Sub(l.statusAt).Seconds(), 1))
+	l.statusAt, l.worked = at, 0
+	l.config.Metrics.noteQueues(l)
+}
+
+func (l *Loop) nudge() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Halt ends the turns, without waiting. The first reason given is the one that Err returns.
+func (l *Loop) Halt(reason error) {
+	l.reason.CompareAndSwap(nil, &reason)
+	l.nudge()
+}
+
+// Stop ends the turns, and returns once nothing uses the log or the store.
+func (l *Loop) Stop() {
+	l.Halt(ErrStopped)
+	l.running.Wait()
+}
+
+// Stopped is closed once the host has taken its last turn.
+func (l *Loop) Stopped() <-chan struct{} { return l.stopped }
+
+// Err returns why the loop is stopping, or nil if it is not.
+func (l *Loop) Err() error {
+	if reason := l.reason.Load(); reason != nil {
+		return *reason
+	}
+	return nil
+}
+
+// Deliver hands the host a packet. It waits while the lane's inbox is full.
+func (l *Loop) Deliver(from plan.NodeID, lane wire.Lane, p *wire.Packet) {
+	select {
+	case l.packets[lane] <- delivery{from, p}:
+		l.nudge()
+	case <-l.stopped:
+	}
+}
+
+func (l *Loop) adopt(r *roster.Roster) {
+	if r.Revision > l.Roster().Revision {
+		l.roster.Store(r)
+		l.config.Adopt(r)
+	}
+}
+
+// env is the host's view of its loop.
+type env struct {
+	loop *Loop
+	Network
+}
+
+func (e env) Send(to plan.NodeID, lane wire.Lane, p *wire.Packet) {
+	if e.loop.Err() == nil {
+		e.Network.Send(to, lane, p)
+	}
+}
+
+func (e env) Persist(batch wal.Batch) {
+	if e.loop.Err() == nil {
+		e.loop.writer.begin(batch)
+	}
+}
+
+func (e env) Go(work, done func())   { e.loop.workers.add(job{work, done}) }
+func (e env) Adopt(r *roster.Roster) { e.loop.adopt(r) }
+func (e env) Fail(err error)         { e.loop.Halt(err) }

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/server/overview"
+)
+
+// A call between nodes goes outside the host, on a connection of its own. Its first byte is its topic.
+const (
+	aboutMembership byte = iota
+	aboutOverview
+)
+
+func (l *life) caller(topic byte) membership.Caller {
+	return func(ctx context.Context, address string, request []byte) ([]byte, error) {
+		return l.peers.Call(ctx, address, append([]byte{topic}, request...))
+	}
+}
+
+func (l *life) answer(ctx context.Context, call []byte) ([]byte, error) {
+	switch {
+	case len(call) > 0 && call[0] == aboutMembership:
+		reception := membership.Reception{Cluster: l.cluster.Load()}
+		if running, err := l.running(); err == nil {
+			reception.Node, reception.Call = running, l.caller(aboutMembership)
+		}
+		return reception.Answer(ctx, call[1:])
+	case len(call) > 0 && call[0] == aboutOverview:
+		return l.answerOverview(ctx, call[1:])
+	default:
+		return nil, errors.New("this node knows no such call")
+	}
+}
+
+// A glimpseRequest asks a node of a cluster for its part of an overview.
+type glimpseRequest struct {
+	Cluster uint64
+	Last    time.Duration
+}
+
+// Code implements codec.Value.
+func (r *glimpseRequest) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Cluster)
+	codec.Int(c, &r.Last)
+}
+
+func (l *life) answerOverview(ctx context.Context, data []byte) ([]byte, error) {
+	var request glimpseRequest
+	if err := codec.Unmarshal(data, &request); err != nil {
+		return nil, err
+	}
+	running, err := l.running()
+	if err != nil {
+		return nil, err
+	}
+	if request.Cluster != l.clusterID() {
+		return nil, errors.New("this node is in another cluster")
+	}
+	glimpse, err := overview.Glance(ctx, running, &l.metrics.meter, request.Last)
+	if err != nil {
+		return nil, err
+	}
+	return codec.Marshal(glimpse), nil
+}
+
+func (p *process) newRecorder(ctx context.Context) *overview.Recorder {
+	members := func() []roster.Member {
+		running, err := p.life.Load().running()
+		if err != nil {
+			return nil
+		}
+		return membership.Present(running.Roster())
+	}
+	return overview.NewRecorder(ctx, overview.Config{Node: p.Name, Members: members, Ask: p.askForGlimpse})
+}
+
+func (p *process) askForGlimpse(
+	ctx context.Context, m roster.Member, last time.Duration,
+) (*overview.Glimpse, error) {
+	l := p.life.Load()
+	running, err := l.running()
+	if err != nil {
+		return nil, err
+	}
+	if m.ID == running.Self() {
+		return overview.Glance(ctx, running, &p.metrics.meter, last)
+	}
+	response, err := l.caller(aboutOverview)(ctx, m.Peer, codec.Marshal(&glimpseRequest{l.clusterID(), last}))
+	if err != nil {
+		return nil, err
+	}
+	glimpse := new(overview.Glimpse)
+	return glimpse, codec.Unmarshal(response, glimpse)
+}

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/server/etcdapi"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+)
+
+func (l *life) serveClients(running *loop.Loop, listener net.Listener) *grpc.Server {
+	options := etcdapi.Options{
+		Cluster: l.cluster.Load(), Self: l.self.ID, MaxRequestBytes: l.MaxRequestBytes, TLS: l.credentials != nil,
+	}
+	var settings []grpc.ServerOption
+	if l.credentials != nil {
+		settings = append(settings, grpc.Creds(credentials.NewTLS(l.credentials.ClientListener())))
+	}
+	server := etcdapi.NewServer(backend{l, running}, options, settings...)
+	go func() {
+		if err := server.Serve(socket.Listener(listener)); err != nil && !l.leaving.Load() {
+			running.Halt(err)
+		}
+	}()
+	return server
+}
+
+// backend is the store as etcd's API sees it.
+type backend struct {
+	life *life
+	loop *loop.Loop
+}
+
+func (b backend) Do(ctx context.Context, t *kv.Txn) (kv.Result, error) {
+	op, began := operationOf(t), time.Now()
+	result, err := b.loop.Txn(ctx, t)
+	b.life.metrics.noteRequest(op, err, time.Since(began))
+	return result, err
+}
+
+func (b backend) Compact(ctx context.Context, rev kv.Revision) (kv.Revision, error) {
+	began := time.Now()
+	newest, err := loop.Ask(ctx, b.loop, func(h *host.Host, done func(kv.Revision, error)) { h.Compact(rev, done) })
+	b.life.metrics.noteRequest(opCompact, err, time.Since(began))
+	return newest, err
+}
+
+// Status takes a turn, so that its revision is at least that of any answer that the node has given.
+func (b backend) Status(ctx context.Context) (etcdapi.Status, error) {
+	status, err := loop.Read(ctx, b.loop, (*host.Host).Status)
+	return etcdapi.Status{
+		Roster:    b.loop.Roster(),
+		Newest:    status.Newest,
+		DiskBytes: b.life.store.DiskBytes(),
+		Serving:   b.life.ready() == nil,
+	}, err
+}

@@ -1,0 +1,154 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/server/hugepages"
+)
+
+// The defaults that depend on nothing else.
+const (
+	DefaultData      = "shapeshift-data"
+	DefaultClient    = "127.0.0.1:2379"
+	DefaultPeer      = "127.0.0.1:2380" // used only with Join
+	DefaultAdmin     = "127.0.0.1:2381"
+	DefaultSite      = "local"
+	DefaultCacheMiB  = 512
+	DefaultRetention = 5 * time.Minute
+)
+
+// Config is a node's settings. Each field is the flag of the same name.
+type Config struct {
+	Name, Site string // if empty: the data directory's, else the machine's name and DefaultSite
+	Data       string
+
+	ListenClient, ListenPeer, ListenAdmin string // an empty peer or admin address is not listened on
+	AdvertiseClient, AdvertisePeer        string
+	AdminHosts                            []string
+	Join                                  []string
+	PeerProxy                             string
+
+	Certs    string
+	Insecure bool
+
+	Protocols, Survive string // the default policy, if this node founds a cluster
+
+	CacheMiB        int
+	Retention       time.Duration
+	MaxRequestBytes int
+
+	NoQueueTerms, NoMerging bool
+
+	Logger *slog.Logger
+}
+
+// check finds the mistakes that can be seen without touching the disk or the network.
+func (c *Config) check() error {
+	switch {
+	case c.Data == "":
+		return errors.New("--data is empty; give a directory")
+	case c.ListenClient == "":
+		return errors.New("--listen-client is empty; give HOST:PORT")
+	case c.CacheMiB < 1:
+		return errors.New("--cache-mib must be at least 1")
+	case c.Retention < time.Second:
+		return errors.New("--retention must be at least 1s")
+	case c.MaxRequestBytes < 1 || c.MaxRequestBytes > 16<<20:
+		return fmt.Errorf("--max-request-bytes must be from 1 to %d", 16<<20)
+	case c.AdvertisePeer != "" && c.ListenPeer == "":
+		return errors.New("--advertise-peer needs --listen-peer")
+	case strings.ContainsAny(c.Site, ", \t\n"):
+		return errors.New("--site must have no commas or spaces")
+	}
+	for _, flag := range []struct {
+		name      string
+		addresses []string
+	}{
+		{"advertise-client", []string{c.AdvertiseClient}},
+		{"advertise-peer", []string{c.AdvertisePeer}},
+		{"peer-proxy", []string{c.PeerProxy}},
+		{"join", c.Join},
+	} {
+		for _, address := range flag.addresses {
+			_, _, err := net.SplitHostPort(address)
+			if address != "" && (err != nil || strings.Contains(address, "/")) {
+				return fmt.Errorf("--%s %q is not an address; give HOST:PORT", flag.name, address)
+			}
+		}
+	}
+	_, err := c.defaultPolicy()
+	return err
+}
+
+func (c *Config) defaultPolicy() (p policy.Policy, err error) {
+	if p.Protocols, err = policy.ParseProtocols(c.Protocols); err != nil {
+		return p, fmt.Errorf("--protocols: %w", err)
+	}
+	if c.Survive == "" {
+		return p, nil
+	}
+	if p.Survive, err = policy.ParseSurvive(c.Survive); err != nil {
+		return p, fmt.Errorf("--survive: %w", err)
+	}
+	return p, nil
+}
+
+func (c *Config) site() plan.Site { return plan.Site(c.Site) }
+
+// listen binds the address of a flag, and replaces it with the one that it got, so that binding it
+// again gives the same port.
+func (c *Config) listen(flag string, address *string) (net.Listener, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", *address)
+	if err != nil {
+		return nil, fmt.Errorf("--%s %q is not an address (%w); give HOST:PORT", flag, *address, err)
+	}
+	if !resolved.IP.IsLoopback() && c.Certs == "" && !c.Insecure {
+		return nil, fmt.Errorf("--%s %s is open to other machines; give --certs DIR (see `shapeshift certs`), "+
+			"or --insecure", flag, *address)
+	}
+	listener, err := net.ListenTCP("tcp", resolved)
+	if err != nil {
+		return nil, fmt.Errorf("%w; stop what is using that address, or give another with --%s", err, flag)
+	}
+	host, _, _ := net.SplitHostPort(*address)
+	*address = net.JoinHostPort(host, fmt.Sprint(listener.Addr().(*net.TCPAddr).Port))
+	return listener, nil
+}
+
+// reachable turns an address that is listened on into one that others can dial, by a name if need be.
+func reachable(address, name string) string {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || host != "" && !net.ParseIP(host).IsUnspecified() {
+		return address
+	}
+	return net.JoinHostPort(name, port)
+}
+
+func hostname() string {
+	if name, err := os.Hostname(); err == nil && name != "" {
+		return name
+	}
+	return "localhost"
+}
+
+// TuneCollector sets the process's garbage collector for a node, unless the environment has. Most of
+// a node's heap dies within a round trip, so it is let grow to 2.5 times, but only up to a limit that
+// keeps the whole process, with its default cache, under 2 GB.
+func TuneCollector(c Config) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(150)
+	}
+	hugepages.Use((768 + c.CacheMiB) << 20)
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(1024+c.CacheMiB) << 20)
+	}
+}

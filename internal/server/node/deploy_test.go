@@ -1,0 +1,54 @@
+package node_test
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"go.yaml.in/yaml/v3"
+)
+
+var (
+	selector = regexp.MustCompile(`(shapeshift_\w+)(?:\{(\w+)=~?"([^"]*)"\})?`)
+)
+
+func TestAlertsUseRealMetrics(t *testing.T) {
+	t.Parallel()
+	text, err := os.ReadFile("../../../deploy/alerts.yaml")
+	must(t, err)
+	var file struct {
+		Groups []struct {
+			Rules []struct{ Alert, Expr string }
+		}
+	}
+	must(t, yaml.Unmarshal(text, &file))
+	metrics := fetch(t, start(t, t.TempDir()).serving().admin, "/metrics")
+	checked := 0
+	for _, rule := range file.Groups[0].Rules {
+		for _, found := range selector.FindAllStringSubmatch(rule.Expr, -1) {
+			name, label, values := found[1], found[2], found[3]
+			for value := range strings.SplitSeq(values, "|") {
+				series := `(?m)^` + name + `[ {]`
+				if label != "" {
+					series += `.*\b` + label + `="` + value + `"`
+				}
+				if checked++; !regexp.MustCompile(series).MatchString(metrics) {
+					t.Errorf("%s: nothing in /metrics matches %s", rule.Alert, series)
+				}
+			}
+		}
+	}
+	if checked == 0 {
+		t.Error("the alerts name no metric")
+	}
+}
+
+func TestTheExampleSettingsStartANode(t *testing.T) {
+	t.Parallel()
+	keys := filepath.Join(t.TempDir(), "certs")
+	mustCLI(t, "certs", "--dir", keys, "--node", "genoa-1")
+	start(t, t.TempDir(), "--config", "../../../deploy/node.yaml", "--certs", keys,
+		"--listen-peer", "127.0.0.1:0", "--join", "", "--log-format", "text").serving()
+}

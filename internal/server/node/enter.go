@@ -1,0 +1,192 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
+)
+
+const (
+	// knockPatience is longer than a member waits before it dials a dead peer again.
+	knockPatience   = 1200 * time.Millisecond
+	inquiryPatience = 2 * time.Second
+	inquiryPause    = 200 * time.Millisecond
+)
+
+// enter gives the life an ID that it may use, and returns the roster to start from.
+func (l *life) enter(ctx context.Context) (*roster.Roster, error) {
+	identity, err := l.dir.Identity(l.Name, l.site())
+	if err != nil {
+		return nil, err
+	}
+	l.cluster.Store(identity.Cluster)
+	given := slices.DeleteFunc(slices.Clone(l.Join), func(a string) bool { return a == "" || a == l.self.Peer })
+	if identity.ID == 0 {
+		return l.enterEmpty(ctx, given)
+	}
+	saved, err := l.dir.Roster()
+	if err != nil {
+		saved = new(roster.Roster)
+	}
+	fellows := membership.Addresses(saved, l.self)
+	if len(given)+len(fellows) == 0 {
+		given = l.awaitKnock(ctx)
+	}
+	unlisted := slices.DeleteFunc(slices.Clone(given), func(a string) bool { return slices.Contains(fellows, a) })
+	if saved, err = l.catchUp(ctx, saved, unlisted); err != nil {
+		return nil, err
+	}
+
+	why := l.dir.Retired()
+	switch m, listed := saved.Member(identity.ID); {
+	case why != "":
+	case !listed:
+		return nil, fmt.Errorf("in %s, %w; restore it, or start with --join", l.Data, datadir.ErrNoRoster)
+	case m.Standing == roster.Removed:
+		why = errReplaced.Error()
+	case l.self.Peer == "" && len(fellows) > 0:
+		return nil, fmt.Errorf("%s belongs to a cluster of several nodes; give --listen-peer", l.Data)
+	default:
+		l.self.ID = identity.ID
+		return saved, nil
+	}
+	return l.rejoin(ctx, identity, why, append(membership.Addresses(saved, l.self), unlisted...))
+}
+
+// enterEmpty joins a cluster if it is told of one or hears of one, and otherwise founds one.
+func (l *life) enterEmpty(ctx context.Context, given []string) (*roster.Roster, error) {
+	if len(l.Join) > 0 && len(given) == 0 {
+		return nil, errors.New("--join names only this node; give other nodes, or leave it out to found a cluster")
+	}
+	if len(given) == 0 {
+		given = l.awaitKnock(ctx)
+	}
+	switch {
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case len(given) == 0:
+		return l.found()
+	}
+	l.Logger.Info("joining", "through", given)
+	return l.join(ctx, datadir.Identity{}, given)
+}
+
+// awaitKnock returns the address of a member that expects a node here, if one calls soon. That is
+// how a founder whose disk was lost, started just as it first was, avoids founding a second cluster.
+func (l *life) awaitKnock(ctx context.Context) []string {
+	if l.self.Peer == "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, knockPatience)
+	defer cancel()
+	for {
+		select {
+		case knock := <-l.knocks:
+			if ours := l.cluster.Load(); ours == 0 || ours == knock.Cluster {
+				return []string{knock.Peer.Peer}
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// catchUp asks addresses that the saved roster does not know for a newer one. A node whose roster
+// has no other member would need nobody's word to start, so it waits until each has answered.
+func (l *life) catchUp(ctx context.Context, saved *roster.Roster, addresses []string) (*roster.Roster, error) {
+	alone := len(membership.Addresses(saved, l.self)) == 0
+	for round := 0; ctx.Err() == nil; round++ {
+		asking, cancel := context.WithTimeout(ctx, inquiryPatience)
+		inquiry := l.caller(aboutMembership).Inquire(asking, l.cluster.Load(), addresses)
+		cancel()
+		switch {
+		case inquiry.Roster != nil && inquiry.Roster.Revision > saved.Revision:
+			return inquiry.Roster, nil
+		case inquiry.Foreign != "":
+			return nil, fmt.Errorf("%s belongs to cluster %s, and the node at %s to another; correct --join, "+
+				"or give an empty --data", l.Data, clusterName(l.cluster.Load()), inquiry.Foreign)
+		case inquiry.Silent == "" || !alone:
+			return saved, nil
+		case round == 0:
+			l.Logger.Warn("waiting to hear whether this disk is old", "from", inquiry.Silent,
+				"hint", "if this is the only node, start it without --join")
+		}
+		time.Sleep(inquiryPause)
+	}
+	return nil, ctx.Err()
+}
+
+func (l *life) rejoin(
+	ctx context.Context, former datadir.Identity, why string, addresses []string,
+) (*roster.Roster, error) {
+	if len(addresses) == 0 || l.self.Peer == "" {
+		return nil, fmt.Errorf("%s cannot be used: %s; restore it, or give --join to rebuild it from other nodes",
+			l.Data, why)
+	}
+	l.Logger.Warn("asking for a new ID", "id", former.ID, "because", why)
+	known, err := l.join(ctx, former, addresses)
+	if err == nil {
+		l.Logger.Info("set the old data aside", "in", l.dir.Previous())
+	}
+	return known, err
+}
+
+// join changes nothing on the disk until the cluster has admitted the node.
+func (l *life) join(ctx context.Context, former datadir.Identity, addresses []string) (*roster.Roster, error) {
+	applicant := membership.Applicant{
+		Member: l.self, Cluster: former.Cluster, Former: former.ID,
+		Call: l.caller(aboutMembership), Logger: l.Logger,
+	}
+	admission, err := applicant.Join(ctx, addresses)
+	if err != nil {
+		return nil, err
+	}
+	return admission.Roster, l.begin(admission, (*mvcc.Store).Flush)
+}
+
+func (l *life) found() (*roster.Roster, error) {
+	defaults, err := l.defaultPolicy()
+	if err != nil {
+		return nil, err
+	}
+	first := membership.Founding(l.self, defaults)
+	admission := membership.Admission{Cluster: rand.Uint64() | 1, ID: first.Members[0].ID, Roster: first}
+	l.Logger.Info("founding a cluster", "cluster", clusterName(admission.Cluster))
+	return first, l.begin(admission, func(store *mvcc.Store) error { return host.Found(store, admission.ID) })
+}
+
+// begin makes the files of a new ID, with an empty log and whatever fill puts in the store.
+func (l *life) begin(admission membership.Admission, fill func(*mvcc.Store) error) error {
+	identity := datadir.Identity{Cluster: admission.Cluster, ID: admission.ID, Name: l.Name, Site: l.site()}
+	err := l.dir.Begin(identity, admission.Roster, func(paths datadir.Paths) error {
+		log, err := wal.Open(vfs.Default, paths.Log, func([]byte) error { return nil })
+		if err != nil {
+			return err
+		}
+		defer log.Close()
+		store, err := mvcc.Open(paths.Store, l.storeOptions())
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		return fill(store)
+	})
+	if err != nil {
+		return diskError(l.Data, err)
+	}
+	l.self.ID = admission.ID
+	l.cluster.Store(admission.Cluster)
+	return nil
+}

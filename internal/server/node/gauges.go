@@ -1,0 +1,135 @@
+package node
+
+import (
+	"math"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/network/transport"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+)
+
+// gauges collects what the current life's parts count for themselves, when it is asked.
+type gauges func() *life
+
+// Describe implements prometheus.Collector. It describes nothing, as the series vary with the life.
+func (gauges) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (current gauges) Collect(out chan<- prometheus.Metric) {
+	s, l := scrape(out), current()
+	serving := 0.0
+	if l.ready() == nil {
+		serving = 1
+	}
+	s.add("serving", "Whether this node serves clients.", serving, nil)
+	running, err := l.running()
+	if err != nil {
+		return
+	}
+	left := math.Inf(1)
+	if l.credentials != nil {
+		left = time.Until(l.credentials.Expiry()).Seconds()
+	}
+	s.add("certificate_remaining_seconds", "Time until this node's certificate, if any, runs out.", left, nil)
+	s.host(running.Status(), running.Roster())
+	s.traffic(l.peers.Stats(), running.Roster())
+	s.store(l.store.Metrics())
+}
+
+type scrape chan<- prometheus.Metric
+
+func (s scrape) add(name, help string, value float64, labels prometheus.Labels) {
+	kind := prometheus.GaugeValue
+	if strings.HasSuffix(name, "_total") {
+		kind = prometheus.CounterValue
+	}
+	description := prometheus.NewDesc("shapeshift_"+name, help, nil, labels)
+	if metric, err := prometheus.NewConstMetric(description, kind, value); err == nil {
+		s <- metric
+	}
+}
+
+func (s scrape) host(status *host.Status, r *roster.Roster) {
+	s.add("copies", "Groups of which this node has a copy.", float64(status.Copies), nil)
+	s.add("leaderless_copies", "Copies on this node that know of no leader.", float64(status.Leaderless), nil)
+	s.add("reading_copies", "Copies on this node that answer reads by themselves.", float64(status.Readers), nil)
+	slow := 0.0
+	if status.SlowDisk {
+		slow = 1
+	}
+	s.add("slow_disk", "Whether this node has stopped leading and reading, as its disk is slow.", slow, nil)
+	s.add("locks", "Transactions that hold locks in this node's copies.", float64(status.Locks), nil)
+	s.add("log_memory_bytes", "Log entries kept in memory.", float64(status.LogBytes), nil)
+	s.add("requests_in_flight", "Requests that this node is working on.", float64(status.Requests), nil)
+	s.add("snapshots_installed_total", "Copies that have arrived as snapshots.", float64(status.Snapshots), nil)
+	const upkeep = "What this node has sent to keep track of nodes and groups."
+	s.add("upkeep_sent_total", upkeep, float64(status.Heartbeats), prometheus.Labels{"kind": "heartbeat"})
+	s.add("upkeep_sent_total", upkeep, float64(status.Descriptors), prometheus.Labels{"kind": "descriptor"})
+	for _, protocol := range plan.Protocols {
+		s.add("groups", "Groups that this node leads; the sum over all nodes is the cluster's.",
+			float64(status.ByProtocol[protocol]), prometheus.Labels{"protocol": protocol.String()})
+	}
+	for _, site := range r.Sites() {
+		counts := map[bool]float64{}
+		for _, peer := range status.Peers {
+			if r.SiteOf(peer.ID) == site {
+				counts[peer.Alive]++
+			}
+		}
+		const help = "Nodes with which this one exchanges heartbeats."
+		s.add("peers", help, counts[true], prometheus.Labels{"site": string(site), "state": "up"})
+		s.add("peers", help, counts[false], prometheus.Labels{"site": string(site), "state": "down"})
+	}
+}
+
+func (s scrape) traffic(peers []transport.PeerStats, r *roster.Roster) {
+	for _, site := range r.Sites() {
+		var sum transport.LaneStats
+		var nearest, connections float64
+		for _, peer := range peers {
+			if peer.Site != site {
+				continue
+			}
+			if rtt := peer.BaseRTT.Seconds(); rtt > 0 && (nearest == 0 || rtt < nearest) {
+				nearest = rtt
+			}
+			for _, lane := range peer.Lanes {
+				sum.Sent += lane.Sent
+				sum.Received += lane.Received
+				sum.Dropped += lane.Dropped
+				sum.Queued += lane.Queued
+				if lane.Connected {
+					connections++
+				}
+			}
+		}
+		labels := prometheus.Labels{"site": string(site)}
+		s.add("peer_connections", "Connections that this node has dialled to a site.", connections, labels)
+		s.add("peer_sent_bytes_total", "Bytes sent to a site's nodes.", float64(sum.Sent), labels)
+		s.add("peer_received_bytes_total", "Bytes received from a site's nodes.", float64(sum.Received), labels)
+		s.add("peer_dropped_packets_total", "Packets for a site, never sent.", float64(sum.Dropped), labels)
+		s.add("peer_queued_bytes", "Bytes waiting to be sent to a site's nodes.", float64(sum.Queued), labels)
+		s.add("peer_round_trip_seconds", "The least recent round trip to a site.", nearest, labels)
+	}
+}
+
+func (s scrape) store(m mvcc.Metrics) {
+	s.add("store_disk_bytes", "Size of the store's files.", float64(m.DiskBytes), nil)
+	s.add("store_compaction_debt_bytes", "Bytes that compaction must rewrite to catch up.",
+		float64(m.CompactionDebtBytes), nil)
+	s.add("store_written_bytes_total", "Bytes written by flushes and compactions.", float64(m.WrittenBytes), nil)
+	s.add("store_stalled_seconds_total", "Time for which writes waited for flushes.", m.StallTime.Seconds(), nil)
+	const help = "Look-ups in the store's caches."
+	for cache, counts := range map[string][2]int64{
+		"keys": {m.KeyHits, m.KeyMisses}, "blocks": {m.BlockHits, m.BlockMisses},
+	} {
+		s.add("store_cache_total", help, float64(counts[0]), prometheus.Labels{"cache": cache, "result": "hit"})
+		s.add("store_cache_total", help, float64(counts[1]), prometheus.Labels{"cache": cache, "result": "miss"})
+	}
+}

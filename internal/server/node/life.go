@@ -1,0 +1,295 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/network/transport"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
+)
+
+const (
+	leavePatience   = 5 * time.Second // for other nodes to take over leaders and reads
+	requestPatience = 3 * time.Second // then, for requests in flight
+	// linger lets the requests that other nodes sent before they heard of the handover be passed on.
+	linger = 300 * time.Millisecond
+)
+
+var (
+	errRetired  = errors.New("this node's ID has been retired")
+	errReplaced = errors.New("the cluster has removed or replaced this node")
+)
+
+// A life is a process's time under one ID.
+type life struct {
+	*process
+	self    roster.Member // its ID is set by enter
+	cluster atomic.Uint64 // zero until known
+	peers   *transport.Transport
+	knocks  chan transport.Refusal // from members that expect a node at this address
+	adopted chan struct{}          // there is a roster to save
+
+	store   *mvcc.Store               // set before loop
+	loop    atomic.Pointer[loop.Loop] // nil until the host runs
+	leaving atomic.Bool
+}
+
+// live returns errRetired if another life should follow.
+func (p *process) live(ctx context.Context) error {
+	l := &life{process: p, knocks: make(chan transport.Refusal, 16), adopted: make(chan struct{}, 1)}
+	clients, err := p.listen("listen-client", &p.ListenClient)
+	if err != nil {
+		return err
+	}
+	defer clients.Close()
+	if err := l.startTransport(); err != nil {
+		return err
+	}
+	defer l.peers.Close()
+	l.self = roster.Member{
+		Name:   p.Name,
+		Site:   p.site(),
+		Peer:   cmp.Or(p.AdvertisePeer, reachable(p.ListenPeer, hostname())),
+		Client: cmp.Or(p.AdvertiseClient, reachable(p.ListenClient, hostname())),
+	}
+	clientHost, _, _ := net.SplitHostPort(p.AdvertiseClient) // backups use the two addresses together
+	l.self.Admin = reachable(p.ListenAdmin, cmp.Or(clientHost, hostname()))
+	if err := membership.Validate(l.self); err != nil {
+		return err
+	}
+	p.life.Store(l)
+	defer p.life.Store(nil)
+
+	known, err := l.enter(ctx)
+	if err != nil {
+		return err
+	}
+	err = l.run(ctx, known, clients)
+	if !errors.Is(err, host.ErrRolledBack) && !errors.Is(err, errReplaced) {
+		return err
+	}
+	if err := p.dir.Retire(err.Error()); err != nil {
+		return diskError(p.Data, err)
+	}
+	return errRetired
+}
+
+func (l *life) startTransport() error {
+	config := transport.Config{
+		Listener: newDeafListener(),
+		Proxy:    l.PeerProxy,
+		Deliver:  l.deliver,
+		Answer:   l.answer,
+		Refused:  l.refused,
+		Logger:   l.Logger,
+	}
+	if l.ListenPeer != "" {
+		var err error
+		if config.Listener, err = l.listen("listen-peer", &l.ListenPeer); err != nil {
+			return err
+		}
+	}
+	if l.credentials != nil {
+		config.ServerTLS, config.ClientTLS = l.credentials.PeerListener(), l.credentials.Dialer()
+	}
+	l.peers = transport.Start(config)
+	return nil
+}
+
+func (l *life) deliver(from plan.NodeID, lane wire.Lane, packets []*wire.Packet) {
+	if running := l.loop.Load(); running != nil {
+		for _, packet := range packets {
+			running.Deliver(from, lane, packet)
+		}
+	}
+}
+
+func (l *life) refused(r transport.Refusal) {
+	switch running := l.loop.Load(); {
+	case r.Inbound && r.Reason == transport.NoIdentity:
+		select {
+		case l.knocks <- r:
+		default:
+		}
+	case !r.Inbound && r.Reason == transport.Removed && running != nil:
+		running.Halt(errReplaced)
+	}
+}
+
+// run opens the files, and serves until ctx ends or the loop stops.
+func (l *life) run(ctx context.Context, known *roster.Roster, clients net.Listener) error {
+	var err error
+	paths := l.dir.Paths()
+	if l.store, err = mvcc.Open(paths.Store, l.storeOptions()); err != nil {
+		return err
+	}
+	defer l.store.Close()
+	var recovery host.Recovery
+	log, err := wal.Open(vfs.Default, paths.Log, recovery.Replay)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+
+	l.peers.SetIdentity(l.cluster.Load(), l.self)
+	l.peers.SetRoster(known)
+	running, err := loop.Start(loop.Config{
+		Host: host.Config{
+			Self:      l.self.ID,
+			Roster:    known,
+			Store:     l.store,
+			Recovery:  &recovery,
+			Rand:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+			Logger:    l.Logger,
+			Retention: l.Retention,
+			Control:   control.Settings{NoQueueTerms: l.NoQueueTerms, NoMerging: l.NoMerging},
+		},
+		Network: l.peers,
+		Log:     log,
+		Adopt:   l.adopt,
+		Metrics: l.metrics.loop,
+	})
+	if err != nil {
+		return err
+	}
+	l.loop.Store(running)
+	l.Logger.Info("started", "id", l.self.ID, "site", l.Site, "cluster", clusterName(l.cluster.Load()),
+		"client", l.ListenClient, "peer", l.ListenPeer, "admin", l.ListenAdmin, "data", l.Data, "version", Version())
+	return l.serve(ctx, running, clients)
+}
+
+func (l *life) storeOptions() mvcc.Options {
+	return mvcc.Options{CacheBytes: int64(l.CacheMiB) << 20, Logger: l.Logger}
+}
+
+func (l *life) serve(ctx context.Context, running *loop.Loop, clients net.Listener) error {
+	server := l.serveClients(running, clients)
+	chores := l.startChores(running)
+	select {
+	case <-running.Stopped():
+	case <-ctx.Done():
+		l.Logger.Info("stopping")
+	}
+	l.leaving.Store(true)
+	idle := make(chan struct{})
+	go func() {
+		server.GracefulStop()
+		close(idle)
+	}()
+	l.leave(running)
+	select {
+	case <-idle:
+	case <-time.After(requestPatience):
+	}
+	// The log has everything, but the next start is quicker the less of it there is to replay.
+	_ = running.Do(context.Background(), func(h *host.Host, done func(error)) {
+		h.SaveStates()
+		done(nil)
+	})
+	running.Stop()
+	server.Stop()
+	chores.Wait()
+	if err := running.Err(); !errors.Is(err, loop.ErrStopped) {
+		return err
+	}
+	return l.store.Flush()
+}
+
+// leave hands over what other nodes wait on. It returns at once if the loop has stopped.
+func (l *life) leave(running *loop.Loop) {
+	if len(membership.Present(running.Roster())) == 1 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), leavePatience)
+	defer cancel()
+	err := running.Do(ctx, func(h *host.Host, done func(error)) {
+		h.Leave()
+		done(nil)
+	})
+	for left := false; !left && err == nil; time.Sleep(host.TickInterval) {
+		left, err = loop.Read(ctx, running, (*host.Host).Left)
+	}
+	switch {
+	case err == nil:
+		time.Sleep(linger)
+	case ctx.Err() != nil:
+		l.Logger.Warn("stopping before other nodes have taken over", "waited", leavePatience)
+	}
+}
+
+// The next three may be called with no life.
+
+func (l *life) running() (*loop.Loop, error) {
+	if l == nil || l.loop.Load() == nil {
+		return nil, errStarting
+	}
+	running := l.loop.Load()
+	return running, running.Err()
+}
+
+func (l *life) ready() error {
+	running, err := l.running()
+	switch {
+	case err != nil:
+		return err
+	case l.leaving.Load():
+		return loop.ErrStopped
+	case membership.Unrecorded(running.Roster()):
+		return errStarting
+	case !running.Status().Serving:
+		return errors.New("the node has not heard from a majority of the sites")
+	}
+	return nil
+}
+
+func (l *life) clusterID() uint64 {
+	if l == nil {
+		return 0
+	}
+	return l.cluster.Load()
+}
+
+func clusterName(id uint64) string { return fmt.Sprintf("%016x", id) }
+
+func diskError(path string, err error) error {
+	return fmt.Errorf("cannot write to %s; check its disk and free space, then restart the node: %w", path, err)
+}
+
+// A deafListener stands in for the peer listener of a node that has none.
+type deafListener struct {
+	closed context.Context
+	close  context.CancelFunc
+}
+
+func newDeafListener() net.Listener {
+	closed, close := context.WithCancel(context.Background())
+	return deafListener{closed, close}
+}
+
+func (d deafListener) Accept() (net.Conn, error) {
+	<-d.closed.Done()
+	return nil, net.ErrClosed
+}
+
+func (d deafListener) Close() error {
+	d.close()
+	return nil
+}
+
+func (d deafListener) Addr() net.Addr { return new(net.TCPAddr) }

@@ -1,0 +1,116 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+	"github.com/shapeshift-kv/shapeshift/internal/server/overview"
+)
+
+// An operation is a kind of request, as a label.
+type operation int
+
+const (
+	opRange operation = iota
+	opPut
+	opDelete
+	opTxn
+	opCompact
+)
+
+var operationNames = [...]string{"range", "put", "delete", "txn", "compact"}
+
+func operationOf(t *kv.Txn) operation {
+	if len(t.If) > 0 || len(t.Else) > 0 || len(t.Then) != 1 {
+		return opTxn
+	}
+	switch t.Then[0].Kind {
+	case kv.OpRange:
+		return opRange
+	case kv.OpPut:
+		return opPut
+	case kv.OpDelete:
+		return opDelete
+	default:
+		return opTxn
+	}
+}
+
+// An outcome is how a request ended, as a label.
+type outcome int
+
+const (
+	succeeded outcome = iota
+	rejected          // the request's own fault
+	overloaded
+	unavailable
+	unknown
+)
+
+var outcomeNames = [...]string{"ok", "rejected", "overloaded", "unavailable", "unknown"}
+
+func outcomeOf(err error) outcome {
+	switch {
+	case err == nil:
+		return succeeded
+	case errors.Is(err, kv.ErrOverloaded):
+		return overloaded
+	case errors.Is(err, kv.ErrUnavailable):
+		return unavailable
+	case errors.Is(err, kv.ErrUnknown), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+		return unknown
+	default:
+		return rejected
+	}
+}
+
+// metrics is all that a process exports. No label's values grow with the keys, groups or nodes.
+type metrics struct {
+	registry *prometheus.Registry
+	loop     *loop.Metrics
+	meter    overview.Meter // finer than the histograms, for the dashboard
+	// Looked up once, to keep the labels' hashing off each request.
+	requests [len(operationNames)][len(outcomeNames)]prometheus.Counter
+	waits    [len(operationNames)]prometheus.Observer
+}
+
+func newMetrics(current func() *life) *metrics {
+	requests := prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "shapeshift_requests_total",
+		Help: "Clients' requests to this node, by how they ended.",
+	}, []string{"op", "outcome"})
+	waits := prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "shapeshift_request_seconds",
+		Help:    "Time from a client's request reaching this node to its answer.",
+		Buckets: prometheus.ExponentialBuckets(125e-6, 2, 17),
+	}, []string{"op"})
+
+	m := &metrics{registry: prometheus.NewRegistry()}
+	m.registry.MustRegister(requests, waits, gauges(current),
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.loop = loop.NewMetrics(m.registry)
+	for op, opName := range operationNames {
+		m.waits[op] = waits.WithLabelValues(opName)
+		for ending, endingName := range outcomeNames {
+			m.requests[op][ending] = requests.WithLabelValues(opName, endingName)
+		}
+	}
+	return m
+}
+
+func (m *metrics) noteRequest(op operation, err error, took time.Duration) {
+	ending := outcomeOf(err)
+	m.requests[op][ending].Inc()
+	m.waits[op].Observe(took.Seconds())
+	if ending == succeeded || ending == rejected {
+		m.meter.Answered(took)
+	} else {
+		m.meter.Failed()
+	}
+}

@@ -1,0 +1,141 @@
+// Package node assembles one node: its files, its sockets, and the loop that runs its host.
+//
+// A process has one data directory and one admin server, and one life after another. A life is the
+// time that it spends under one ID. It ends when the node is stopped, when its storage fails, or when
+// its ID is retired because its disk turned out to be old; the next life then joins under a new ID.
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
+)
+
+// stopPatience bounds a whole shutdown, which a stuck disk would otherwise hold up for ever.
+const stopPatience = 12 * time.Second
+
+var errStarting = errors.New("the node is starting, or waiting to join its cluster")
+
+// A process is what outlasts the lives.
+type process struct {
+	Config
+	dir         *datadir.Dir
+	credentials *certs.Credentials // nil without TLS
+	metrics     *metrics
+	life        atomic.Pointer[life] // nil between lives
+}
+
+// Run runs a node until ctx ends, and then stops it gracefully. An error is one line for the operator.
+func Run(ctx context.Context, config Config) error {
+	if len(config.Join) > 0 {
+		config.ListenPeer = cmp.Or(config.ListenPeer, DefaultPeer)
+	}
+	if err := config.check(); err != nil {
+		return err
+	}
+	p := &process{Config: config}
+	p.metrics = newMetrics(p.life.Load)
+	ended := make(chan error, 1)
+	go func() { ended <- p.run(ctx) }()
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-ended:
+		return err
+	case <-time.After(stopPatience):
+		return fmt.Errorf("gave up a graceful stop after %v; check the disk of %s", stopPatience, p.Data)
+	}
+}
+
+func (p *process) run(ctx context.Context) error {
+	var err error
+	if p.dir, err = datadir.Open(p.Data); err != nil {
+		return err
+	}
+	defer p.dir.Close()
+	if err := p.identify(); err != nil {
+		return err
+	}
+	if p.ListenAdmin != "" {
+		server, err := p.serveAdmin(ctx)
+		if err != nil {
+			return err
+		}
+		defer server.Close()
+	}
+	for lives := 0; ; lives++ {
+		switch err := p.live(ctx); {
+		case ctx.Err() != nil && (err == nil || errors.Is(err, ctx.Err()) || errors.Is(err, errRetired)):
+			p.Logger.Info("stopped")
+			return nil
+		case errors.Is(err, membership.ErrRemoved) && lives > 0:
+			// Not a failure: a supervisor should not start it again.
+			p.Logger.Warn("stopped: " + err.Error())
+			return nil
+		case !errors.Is(err, errRetired):
+			return err
+		}
+	}
+}
+
+// identify settles the node's name and site, and loads the certificate of that name.
+func (p *process) identify() error {
+	identity, err := p.dir.Identity(p.Name, p.site())
+	if err != nil {
+		return err
+	}
+	p.Name = cmp.Or(p.Name, identity.Name, hostname())
+	p.Site = cmp.Or(p.Site, string(identity.Site), DefaultSite)
+	p.Logger = p.Logger.With("node", p.Name)
+	if p.Certs != "" {
+		p.credentials, err = certs.Load(certs.In(p.Certs, p.Name), certs.Node)
+	}
+	return err
+}
+
+func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
+	listener, err := p.listen("listen-admin", &p.ListenAdmin)
+	if err != nil {
+		return nil, err
+	}
+	if p.credentials != nil {
+		listener = tls.NewListener(listener, p.credentials.AdminListener())
+	}
+	hosts := append([]string{hostname()}, p.AdminHosts...)
+	for _, address := range []string{p.ListenAdmin, p.AdvertiseClient, p.AdvertisePeer} {
+		if host, _, _ := net.SplitHostPort(address); host != "" {
+			hosts = append(hosts, host)
+		}
+	}
+	server := &http.Server{
+		Handler: admin.Handler(admin.Config{
+			Running:  func() (*loop.Loop, error) { return p.life.Load().running() },
+			Ready:    func() error { return p.life.Load().ready() },
+			Cluster:  func() uint64 { return p.life.Load().clusterID() },
+			Metrics:  p.metrics.registry,
+			Recorder: p.newRecorder(ctx),
+			Hosts:    hosts,
+		}),
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),
+	}
+	go server.Serve(listener) // until Close
+	return server, nil
+}

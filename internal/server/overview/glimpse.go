@@ -1,0 +1,121 @@
+package overview
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+)
+
+const (
+	copiesPerTurn      = 64 // so that a node with thousands never holds up its clients
+	maxGlimpseSwitches = 1024
+)
+
+// A Glimpse is what one node says of itself.
+type Glimpse struct {
+	Node     plan.NodeID
+	At       time.Duration // by its own monotonic clock
+	Serving  bool
+	Waits    Totals
+	Trips    []Trip
+	Groups   []Group       // of users' keys, that it leads
+	Switches []wire.Switch // the latest that it has completed
+}
+
+// A Trip is the round trip to the nearest node of a site that is heard from.
+type Trip struct {
+	To  plan.Site
+	RTT time.Duration
+}
+
+// A Group is a group as its leader sees it.
+type Group struct {
+	Span     keys.Span
+	Epoch    plan.Epoch
+	Protocol plan.Protocol
+	Keys     int64
+	Waits    wire.Waits
+}
+
+// origin is the zero of Glimpse.At.
+var origin = time.Now()
+
+// Glance returns a glimpse of the node that runs l, with the switches that ended in the last while.
+func Glance(ctx context.Context, l *loop.Loop, meter *Meter, last time.Duration) (*Glimpse, error) {
+	status := l.Status()
+	g := &Glimpse{
+		Node: l.Self(), At: time.Since(origin), Serving: status.Serving, Waits: meter.Read(), Trips: trips(status),
+	}
+	for from := keys.Users.Start; from != ""; {
+		led, err := loop.Read(ctx, l, func(h *host.Host) (led []wire.GroupStatus) {
+			led, from = h.Led(from, copiesPerTurn)
+			return led
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range led {
+			d := s.Descriptor
+			g.Groups = append(g.Groups, Group{d.Span, d.Epoch, s.Plan.Goal.Protocol, s.Usage.LiveKeys, s.Waits})
+		}
+	}
+	switches, err := loop.Read(ctx, l, (*host.Host).Switches)
+	since := time.Now().Add(-last)
+	switches = slices.DeleteFunc(switches, func(s wire.Switch) bool {
+		return s.Group == plan.SystemGroup || endOf(s).Before(since)
+	})
+	g.Switches = newest(switches, maxGlimpseSwitches)
+	return g, err
+}
+
+func trips(status *host.Status) []Trip {
+	var found []Trip
+	for _, peer := range status.Peers {
+		if !peer.Alive || peer.RTT == 0 {
+			continue
+		}
+		site := status.Roster.SiteOf(peer.ID)
+		if i := slices.IndexFunc(found, func(t Trip) bool { return t.To == site }); i >= 0 {
+			found[i].RTT = min(found[i].RTT, peer.RTT)
+		} else {
+			found = append(found, Trip{site, peer.RTT})
+		}
+	}
+	return found
+}
+
+// newest returns the end of a list, of at most limit items.
+func newest[T any](list []T, limit int) []T { return list[max(len(list)-limit, 0):] }
+
+// Code implements codec.Value.
+func (g *Glimpse) Code(c *codec.Coder) {
+	codec.Uint(c, &g.Node)
+	codec.Int(c, &g.At)
+	codec.Bool(c, &g.Serving)
+	g.Waits.Code(c)
+	codec.Values(c, &g.Trips)
+	codec.Values(c, &g.Groups)
+	codec.Values(c, &g.Switches)
+}
+
+// Code implements codec.Value.
+func (t *Trip) Code(c *codec.Coder) {
+	codec.String(c, &t.To)
+	codec.Int(c, &t.RTT)
+}
+
+// Code implements codec.Value.
+func (g *Group) Code(c *codec.Coder) {
+	g.Span.Code(c)
+	codec.Uint(c, &g.Epoch)
+	codec.Uint(c, &g.Protocol)
+	codec.Int(c, &g.Keys)
+	g.Waits.Code(c)
+}

@@ -1,0 +1,106 @@
+package datadir
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+)
+
+// Format changes whenever the layout of the directory or the encoding of a file in it does.
+const Format = 2
+
+// ErrNoRoster reports that the saved roster is missing or damaged. Other nodes have it too.
+var ErrNoRoster = errors.New("the saved list of members is missing or damaged")
+
+// An Identity says whose files these are. It never changes.
+type Identity struct {
+	Cluster uint64      `json:"cluster,string"`
+	ID      plan.NodeID `json:"id"`
+	Name    string      `json:"name"`
+	Site    plan.Site   `json:"site"`
+}
+
+type identityFile struct {
+	Format int `json:"format"`
+	Identity
+	Checksum uint32 `json:"checksum"` // a damaged ID could be another node's
+}
+
+func (id Identity) checksum() uint32 {
+	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%d %d %q %q", id.Cluster, id.ID, id.Name, id.Site))
+}
+
+// Identity returns the directory's identity, or the zero one if it has never had any. An empty name
+// or site matches whatever the directory has.
+func (d *Dir) Identity(name string, site plan.Site) (Identity, error) {
+	if !exists(d.at(currentName)) && !exists(d.Previous()) {
+		return Identity{}, nil
+	}
+	path := d.at(currentName, identityName)
+	text, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Identity{}, fmt.Errorf("%w; run the node as the user who owns %s", err, d.path)
+	}
+	var file identityFile
+	err = json.Unmarshal(text, &file)
+	switch {
+	case file.Format > Format:
+		err = fmt.Errorf("%s has format %d and this build reads up to %d; run a newer shapeshift",
+			d.path, file.Format, Format)
+	case err == nil && file.Format > 0 && file.Format < Format:
+		err = fmt.Errorf("%s has format %d and this build reads only %d; back it up with the build that "+
+			"wrote it, and restore that into a new cluster", d.path, file.Format, Format)
+	case err != nil || file.Format != Format || file.Checksum != file.checksum():
+		err = fmt.Errorf("%s is missing or damaged; restore it, or move %s away and start with --join",
+			path, d.path)
+	case name != "" && name != file.Name:
+		err = fmt.Errorf("%s belongs to node %s, not %s; give --name %s, or another --data",
+			d.path, file.Name, name, file.Name)
+	case site != "" && site != file.Site:
+		err = fmt.Errorf("%s belongs to a node in site %s, not %s; give --site %s, or another --data",
+			d.path, file.Site, site, file.Site)
+	default:
+		return file.Identity, nil
+	}
+	return Identity{}, err
+}
+
+func writeIdentity(path string, id Identity) error {
+	text, err := json.MarshalIndent(identityFile{Format, id, id.checksum()}, "", "  ")
+	if err != nil {
+		return err
+	}
+	return writeFile(path, append(text, '\n'))
+}
+
+// Roster returns the roster last saved.
+func (d *Dir) Roster() (*roster.Roster, error) {
+	data, err := os.ReadFile(d.at(currentName, rosterName))
+	if err != nil || len(data) < crc32.Size {
+		return nil, ErrNoRoster
+	}
+	sum, body := binary.BigEndian.Uint32(data), data[crc32.Size:]
+	r := new(roster.Roster)
+	if sum != crc32.ChecksumIEEE(body) || codec.Unmarshal(body, r) != nil {
+		return nil, ErrNoRoster
+	}
+	return r, nil
+}
+
+// SaveRoster keeps the roster for the next start. It must not be called concurrently, or with Begin.
+func (d *Dir) SaveRoster(r *roster.Roster) error {
+	return writeRoster(d.at(currentName, rosterName), r)
+}
+
+func writeRoster(path string, r *roster.Roster) error {
+	body := codec.Marshal(r)
+	return writeFile(path, append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body)), body...))
+}

@@ -1,0 +1,156 @@
+package mvcc
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+// A read that misses the cache may have to wait for the disk, and the loop must not. So the loop tries
+// it on Warm, and if that fails has another goroutine make it on a Lookup.
+
+// ErrCold means that the cache cannot answer a read. It does not stop the store.
+var ErrCold = errors.New("not in the cache")
+
+// Warm is the store as far as its cache can answer. It is for the loop, and never visits Pebble.
+type Warm struct{ store *Store }
+
+var _ kv.Reader = Warm{}
+
+// Warm returns a reader that fails with ErrCold where the store itself would go to Pebble.
+func (s *Store) Warm() Warm { return Warm{s} }
+
+// Get implements kv.Reader.
+func (w Warm) Get(key string, at kv.Revision) (kv.Record, bool, error) { return w.get(key, at, true) }
+
+// Head implements kv.Reader.
+func (w Warm) Head(key string, at kv.Revision) (kv.Record, bool, error) { return w.get(key, at, false) }
+
+func (w Warm) get(key string, at kv.Revision, withValue bool) (kv.Record, bool, error) {
+	s := w.store
+	if err := s.health.err(); err != nil {
+		return kv.Record{}, false, err
+	}
+	r := s.live()
+	if newest, cached := s.cache.newest(key); cached && newest.rev <= at {
+		if record, found, complete := s.fromCache(r, key, newest, at, withValue); complete {
+			s.cache.hits.Add(1)
+			return record, found, nil
+		}
+	}
+	s.cache.misses.Add(1)
+	return kv.Record{}, false, ErrCold
+}
+
+// Scan implements kv.Reader.
+func (Warm) Scan(keys.Span, kv.Revision, visitor) error { return ErrCold }
+
+// Changed is as for a Store.
+func (w Warm) Changed(span keys.Span, after, upTo kv.Revision) (bool, error) {
+	s := w.store
+	if err := s.health.err(); err != nil {
+		return false, err
+	}
+	if r := s.live(); span.IsPoint() {
+		switch newest, cached := s.cache.newest(span.Start); {
+		case !cached:
+		case newest.rev <= after && !r.deletions.hides(span.Start, after, upTo):
+			return false, nil
+		case newest.rev > after && newest.rev <= upTo:
+			return true, nil
+		}
+	}
+	return false, ErrCold
+}
+
+// A Lookup is a View of a few keys, which is cheap enough to take for every read that misses the
+// cache, and which keeps for the cache what it finds. It may lack the latest writes of other keys.
+type Lookup struct {
+	View
+	asOf  moment
+	found []finding
+}
+
+// A finding is a key's newest version, and its value if that was read and is worth caching.
+type finding struct {
+	key      string
+	newest   version
+	value    []byte
+	hasValue bool
+}
+
+// pinnedRows is Pebble as an iterator found it. Unlike a snapshot, that takes none of Pebble's locks.
+type pinnedRows struct{ *pebble.Iterator }
+
+func (p pinnedRows) NewIter(o *pebble.IterOptions) (*pebble.Iterator, error) {
+	return p.Clone(pebble.CloneOptions{IterOptions: o})
+}
+
+// Lookup pins the present versions of some single keys. It is for the loop, which then has any
+// goroutine read and Close it, and afterwards calls Finish.
+func (s *Store) Lookup(points []keys.Span) *Lookup {
+	l := &Lookup{View: View{store: s}}
+	_ = s.health.do(func() error { // an error stops the store, so every read returns it
+		for _, point := range points {
+			if err := s.backlog.settleKey(point.Start); err != nil {
+				return err
+			}
+		}
+		l.asOf, l.reader.deletions = s.now(), s.overlay.Load().deletions
+		it, err := s.db.NewIter(pointOptions)
+		if err == nil {
+			l.pin(pinnedRows{it})
+		}
+		return err
+	})
+	return l
+}
+
+// Get implements kv.Reader.
+func (l *Lookup) Get(key string, at kv.Revision) (kv.Record, bool, error) {
+	return l.get(key, at, true)
+}
+
+// Head implements kv.Reader.
+func (l *Lookup) Head(key string, at kv.Revision) (kv.Record, bool, error) {
+	return l.get(key, at, false)
+}
+
+func (l *Lookup) get(key string, at kv.Revision, withValue bool) (r kv.Record, exists bool, err error) {
+	err = l.store.health.do(func() error {
+		c := cursor{Iterator: l.pinned.(pinnedRows).Iterator}
+		newest, err := c.find(key, latest)
+		v := newest
+		if err == nil && v.rev > at {
+			v, err = c.find(key, at)
+		}
+		if exists = l.reader.exists(key, v, at); exists && err == nil {
+			if r = v.record(key); withValue {
+				r.Value, err = c.value()
+			}
+		}
+		if err == nil {
+			hasValue := exists && withValue && v == newest
+			l.found = append(l.found, finding{key, newest, r.Value, hasValue})
+		}
+		return err
+	})
+	return r, exists, err
+}
+
+// Finish caches what was found, if it is sure to be the newest still. The values that were read must
+// not have been modified yet.
+func (l *Lookup) Finish() {
+	s := l.store
+	for _, f := range l.found {
+		if !s.unchangedSince(l.asOf, f.key) {
+			continue
+		}
+		if s.cache.setNewest(f.key, f.newest); f.hasValue {
+			s.cache.setValue(f.key, f.newest.rev, f.value)
+		}
+	}
+}

@@ -1,0 +1,192 @@
+package mvcc
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+// Usage measures a span. Bytes are those of keys and values, before any encoding.
+type Usage struct {
+	LiveBytes  int64  // of the newest version of each key that exists
+	LiveKeys   int64  // the keys that exist
+	TotalBytes int64  // of all the versions and tombstones that are kept
+	Middle     string // a key that roughly halves the live bytes, or "" if none does; never the span's start
+}
+
+// Collect drops from span whatever no read at or above horizon can see, and measures the rest. A
+// horizon of zero only measures. Writes may go on meanwhile, if they are above the horizon.
+//
+// Whatever hides a version is dropped after that version, so no reader and no crash ever finds a
+// deleted key alive again.
+func (s *Store) Collect(span keys.Span, horizon kv.Revision) (Usage, error) {
+	var usage Usage
+	err := s.settled(func() (err error) {
+		usage, err = s.collect(span, horizon)
+		return err
+	})
+	return usage, err
+}
+
+func (s *Store) collect(span keys.Span, horizon kv.Revision) (Usage, error) {
+	r := reader{rows: s.db, deletions: s.overlay.Load().deletions}
+	spent := r.deletions.within(span, 0, horizon)
+	if len(spent) > 0 {
+		s.purges.Add(1)
+		defer s.purges.Add(-1)
+	}
+	rows, err := r.open(span)
+	if err != nil {
+		return Usage{}, err
+	}
+	c := collector{store: s, deletions: r.deletions, horizon: horizon, batch: s.db.NewBatch()}
+	for rows.First(); rows.Valid() && err == nil; {
+		err = c.collectKey(&rows)
+	}
+	if err := commit(c.batch, rows.close(err)); err != nil {
+		return Usage{}, err
+	}
+	// Until compaction removes them, reads step over dropped rows one by one. While the deletions
+	// stand, they need not.
+	if c.purged > s.tuning.purgeKeys {
+		purged := keys.Span{Start: spent[0].span.Start, End: spent[len(spent)-1].span.End}
+		if err := s.compact(purged); err != nil {
+			return Usage{}, err
+		}
+	}
+	c.usage.Middle = c.middle.key(c.usage.LiveBytes)
+	return c.usage, s.dropDeletions(span, horizon, spent)
+}
+
+// compact pushes all the rows of span down to the last level that has any.
+func (s *Store) compact(span keys.Span) error {
+	lower, upper := bounds(tableVersions, span)
+	// Pebble picks that level before it starts, and its own compactions may meanwhile go deeper.
+	for range 2 {
+		if err := s.db.Compact(s.health.running, lower, upper, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) dropDeletions(span keys.Span, horizon kv.Revision, spent []deletion) error {
+	if len(spent) == 0 {
+		return nil
+	}
+	b := s.db.NewBatch()
+	var err error
+	for _, d := range spent {
+		lower, upper, suffix := d.row()
+		err = errors.Join(err, b.RangeKeyUnset(lower, upper, suffix, nil))
+	}
+	if err := commit(b, err); err != nil {
+		return err
+	}
+	// The cache may still hold versions that only these deletions hide.
+	s.editDeletions([]keys.Span{span}, func(all deletions) deletions { return all.without(span, horizon) })
+	return nil
+}
+
+type collector struct {
+	store     *Store
+	deletions deletions
+	horizon   kv.Revision
+	batch     *pebble.Batch
+	usage     Usage
+	middle    middleFinder
+	purged    int // the keys whose last versions lay under deletions
+
+	prefix []byte // of the key in hand
+	last   []byte // the tombstone to drop after its other rows, if any
+}
+
+// collectKey deals with all the rows of the key that rows is at, and moves past them.
+func (c *collector) collectKey(rows *cursor) error {
+	prefix, newest := rows.row()
+	c.prefix, c.last = append(c.prefix[:0], prefix...), c.last[:0]
+	key := keyOf(prefix)
+	if newest.put && !c.deletions.hides(key, newest.rev, latest) {
+		c.middle.note(key, c.usage.LiveBytes)
+		c.usage.LiveKeys++
+		c.usage.LiveBytes += int64(len(key) + rows.valueLength())
+	}
+	passed := false // the newest version at or below the horizon
+	for ; rows.Valid() && bytes.HasPrefix(rows.Key(), c.prefix); rows.Next() {
+		_, v := rows.row()
+		switch {
+		case v.rev > c.horizon, !passed && v.put && !c.deletions.hides(key, v.rev, c.horizon):
+			c.usage.TotalBytes += int64(len(key) + rows.valueLength())
+		case !passed && !v.put:
+			c.last = append(c.last, rows.Key()...)
+		default:
+			if !passed {
+				c.purged++
+			}
+			if err := c.drop(rows.Key(), rows.valueLength()); err != nil {
+				return err
+			}
+		}
+		passed = v.rev <= c.horizon
+	}
+	if len(c.last) > 0 && rows.Error() == nil {
+		return c.drop(c.last, 0)
+	}
+	return c.store.health.err()
+}
+
+func (c *collector) drop(row []byte, valueBytes int) error {
+	if int(c.batch.Count()) >= c.store.tuning.collectRows {
+		c.store.pacer.note(c.batch)
+		if err := c.batch.Commit(pebble.NoSync); err != nil {
+			return err
+		}
+		c.batch.Reset()
+	}
+	// The size lets Pebble compact first where that frees the most.
+	return c.batch.DeleteSized(row, uint32(valueBytes), nil)
+}
+
+// A middleFinder finds a key near the middle of a total that is not known until the end. It keeps a
+// bounded sample of evenly spaced keys, and thins it out as the total grows.
+type middleFinder struct {
+	marks  []mark
+	stride int64 // the least bytes between marks
+}
+
+type mark struct {
+	key    string
+	before int64 // the bytes of all earlier keys; positive
+}
+
+const maxMarks = 128
+
+func (m *middleFinder) note(key string, before int64) {
+	if before == 0 || len(m.marks) > 0 && before-m.marks[len(m.marks)-1].before < m.stride {
+		return
+	}
+	m.marks = append(m.marks, mark{key, before})
+	if len(m.marks) < maxMarks {
+		return
+	}
+	all := m.marks
+	m.marks, m.stride = nil, 2*before/maxMarks+1
+	for _, old := range all {
+		m.note(old.key, old.before)
+	}
+}
+
+func (m *middleFinder) key(total int64) string {
+	best, leastError := "", int64(0)
+	for _, candidate := range m.marks {
+		miss := max(2*candidate.before-total, total-2*candidate.before)
+		if best == "" || miss < leastError {
+			best, leastError = candidate.key, miss
+		}
+	}
+	return best
+}

@@ -1,0 +1,134 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+// A chunk is one piece of an export. Its form owes nothing to the layout on disk.
+type chunk struct {
+	number    uint64 // from zero, so that a chunk that is lost or repeated is noticed
+	last      bool
+	deletions []deletion // by span, then oldest first; two spans are the same or disjoint
+	versions  []exported // by key, then newest first
+}
+
+type exported struct {
+	kv.Record
+	tombstone bool
+}
+
+func (v exported) appendRow(buf []byte) []byte {
+	if v.tombstone {
+		return appendRow(buf, v.Key, version{rev: v.Modified})
+	}
+	return appendRow(buf, v.Key, versionOf(v.Record))
+}
+
+// itemBytes is the most that a version or a deletion adds to a chunk besides its keys and value.
+const itemBytes = 40
+
+func (k *chunk) Code(c *codec.Coder) {
+	codec.Uint(c, &k.number)
+	codec.Bool(c, &k.last)
+	codec.Slice(c, &k.deletions, func(c *codec.Coder, d *deletion) {
+		d.span.Code(c)
+		codec.Int(c, &d.rev)
+		c.Require(d.rev > 0 && !d.span.Empty())
+	})
+	codec.Slice(c, &k.versions, func(c *codec.Coder, v *exported) {
+		codec.String(c, &v.Key)
+		codec.Int(c, &v.Modified)
+		codec.Bool(c, &v.tombstone)
+		c.Require(v.Modified > 0)
+		if !v.tombstone {
+			codec.Int(c, &v.Created)
+			codec.Int(c, &v.Version)
+			codec.Bytes(c, &v.Value)
+		}
+	})
+}
+
+// An Exporter turns a span of a view into chunks for an Importer. It needs no closing, but the view
+// must stay open while it is used.
+type Exporter struct {
+	view          *View
+	span          keys.Span
+	horizon, upTo kv.Revision
+
+	number    uint64     // of the next chunk
+	deletions []deletion // not yet sent
+	resume    []byte     // the first row not yet dealt with
+}
+
+// Export returns an exporter of what reads of span at revisions from horizon to upTo can see.
+func (v *View) Export(span keys.Span, horizon, upTo kv.Revision) *Exporter {
+	e := &Exporter{view: v, span: span, horizon: min(horizon, upTo), upTo: upTo}
+	e.resume, _ = bounds(tableVersions, span)
+	if v.pinned != nil {
+		e.deletions = v.reader.deletions.within(span, e.horizon, upTo)
+	}
+	return e
+}
+
+// Next returns the next chunk, which exceeds maxBytes by at most one version. Every chunk must be
+// given to the importer, in order, the one that comes with done included.
+func (e *Exporter) Next(maxBytes int) (data []byte, done bool, err error) {
+	k := chunk{number: e.number}
+	size := 0
+	for len(e.deletions) > 0 && size < max(maxBytes, 1) {
+		d := e.deletions[0]
+		k.deletions, e.deletions = append(k.deletions, d), e.deletions[1:]
+		size += itemBytes + len(d.span.Start) + len(d.span.End)
+	}
+	err = e.view.store.health.do(func() error {
+		c, err := e.view.reader.open(e.span)
+		if err != nil {
+			return err
+		}
+		for c.SeekGE(e.resume); c.skipTo(e.upTo) && size < max(maxBytes, 1); {
+			v, wanted, err := e.take(&c)
+			if err != nil {
+				return c.close(err)
+			}
+			if wanted {
+				k.versions = append(k.versions, v)
+				size += itemBytes + len(v.Key) + len(v.Value)
+			}
+		}
+		if c.Valid() {
+			e.resume = append(e.resume[:0], c.Key()...)
+		}
+		k.last = !c.Valid() && len(e.deletions) == 0
+		return c.close(nil)
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	e.number++
+	return codec.Append(make([]byte, 0, size+itemBytes), &k), k.last, nil
+}
+
+// take reads the version that c is at, and moves to the next one that may be wanted.
+func (e *Exporter) take(c *cursor) (out exported, wanted bool, err error) {
+	prefix, v := c.row()
+	key := keyOf(prefix)
+	out = exported{Record: v.record(key), tombstone: !v.put}
+	wanted = v.rev > e.horizon || e.view.reader.exists(key, v, e.horizon)
+	if wanted {
+		if out.Value, err = c.value(); err != nil {
+			return exported{}, false, err
+		}
+	}
+	if v.rev <= e.horizon {
+		c.NextPrefix()
+		return out, wanted, nil
+	}
+	c.buf = append(c.buf[:0], c.Key()[:len(prefix)+8]...) // a tombstone may lie under a put's revision
+	for c.Next() && bytes.HasPrefix(c.Key(), c.buf) {
+	}
+	return out, wanted, nil
+}

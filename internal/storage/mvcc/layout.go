@@ -1,0 +1,164 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// A Pebble key is a prefix, and for a version also a suffix:
+//
+//	prefix  table (1), the key with each 00 written as 00 ff, then 00 00
+//	suffix  the revision's complement (8), the kind (1), created (8), number (8), then 01
+//
+// No prefix begins another, so plain byte order sorts by key and then newest first, and the last
+// byte tells whether there is a suffix. A Pebble value is the version's value and nothing else, so
+// that it can lie in a blob file which Head, Changed and Collect never open.
+const suffixBytes = 26
+
+// The kinds of version. A put hides a tombstone of its own revision, whichever was written first.
+const (
+	kindPut = iota
+	kindTombstone
+)
+
+// The tables.
+const (
+	tableDeletions = 'd' // Pebble range keys, one for each span deleted at a revision
+	tableFence     = 'f' // one empty row: see tableSet.ingest
+	tableStates    = 's' // one row for each group
+	tableVersions  = 'v'
+)
+
+var comparer = &pebble.Comparer{
+	Name:                 "shapeshift.versions.1",
+	Compare:              bytes.Compare,
+	Equal:                bytes.Equal,
+	ComparePointSuffixes: bytes.Compare,
+	CompareRangeSuffixes: bytes.Compare,
+	AbbreviatedKey:       pebble.DefaultComparer.AbbreviatedKey,
+	FormatKey:            pebble.DefaultComparer.FormatKey,
+	Split:                prefixLength,
+	Separator:            func(dst, a, _ []byte) []byte { return append(dst, a...) },
+	Successor: func(dst, a []byte) []byte {
+		if len(a) == 0 {
+			return append(dst, 0, 0)
+		}
+		return append(dst, a...)
+	},
+	ImmediateSuccessor: func(dst, prefix []byte) []byte {
+		return append(append(dst, prefix[:len(prefix)-1]...), 0xff, 0, 0)
+	},
+}
+
+func prefixLength(row []byte) int {
+	if len(row) < suffixBytes || row[len(row)-1] == 0 {
+		return len(row)
+	}
+	return len(row) - suffixBytes
+}
+
+func appendPrefix(buf []byte, table byte, key string) []byte {
+	buf = append(buf, table)
+	for i := strings.IndexByte(key, 0); i >= 0; i = strings.IndexByte(key, 0) {
+		buf = append(append(buf, key[:i]...), 0, 0xff)
+		key = key[i+1:]
+	}
+	return append(append(buf, key...), 0, 0)
+}
+
+// A version is a put or a tombstone, without its key and value. The zero version is none.
+type version struct {
+	rev     kv.Revision
+	created kv.Revision
+	number  int64 // kv.Record.Version
+	put     bool
+}
+
+func versionOf(r kv.Record) version {
+	return version{rev: r.Modified, created: r.Created, number: r.Version, put: true}
+}
+
+func (v version) record(key string) kv.Record {
+	return kv.Record{Key: key, Created: v.created, Modified: v.rev, Version: v.number}
+}
+
+// seekTo returns the version whose suffix sorts before all those at or below rev, and after the rest.
+func seekTo(rev kv.Revision) version { return version{rev: max(rev, 0), put: true} }
+
+func appendSuffix(buf []byte, v version) []byte {
+	kind := byte(kindTombstone)
+	if v.put {
+		kind = kindPut
+	}
+	buf = append(binary.BigEndian.AppendUint64(buf, ^uint64(v.rev)), kind)
+	buf = binary.BigEndian.AppendUint64(buf, uint64(v.created))
+	return append(binary.BigEndian.AppendUint64(buf, uint64(v.number)), 1)
+}
+
+func appendRow(buf []byte, key string, v version) []byte {
+	return appendSuffix(appendPrefix(buf, tableVersions, key), v)
+}
+
+// keyOf undoes appendPrefix.
+func keyOf(prefix []byte) string {
+	return strings.ReplaceAll(string(prefix[1:len(prefix)-2]), "\x00\xff", "\x00")
+}
+
+func parseSuffix(suffix []byte) version {
+	return version{
+		rev:     kv.Revision(^binary.BigEndian.Uint64(suffix)),
+		put:     suffix[8] == kindPut,
+		created: kv.Revision(binary.BigEndian.Uint64(suffix[9:])),
+		number:  int64(binary.BigEndian.Uint64(suffix[17:])),
+	}
+}
+
+func parseRow(row []byte) (prefix []byte, v version) {
+	split := len(row) - suffixBytes
+	return row[:split], parseSuffix(row[split:])
+}
+
+// revisionsProperty names the range of revisions that Pebble notes for each block and table.
+const revisionsProperty = "shapeshift.revisions"
+
+type revisionMapper struct{}
+
+func (revisionMapper) MapPointKey(key sstable.InternalKey, _ []byte) (sstable.BlockInterval, error) {
+	if prefixLength(key.UserKey) == len(key.UserKey) {
+		return sstable.BlockInterval{}, nil
+	}
+	_, v := parseRow(key.UserKey)
+	return sstable.BlockInterval{Lower: uint64(v.rev), Upper: uint64(v.rev) + 1}, nil
+}
+
+func (revisionMapper) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) {
+	return sstable.BlockInterval{}, nil
+}
+
+func newRevisionCollector() pebble.BlockPropertyCollector {
+	return sstable.NewBlockIntervalCollector(revisionsProperty, revisionMapper{}, nil)
+}
+
+// bounds returns the Pebble keys between which a table keeps span.
+func bounds(table byte, span keys.Span) (lower, upper []byte) {
+	return appendPrefix(nil, table, span.Start), appendPrefix(nil, table, span.End)
+}
+
+func tableBounds(table byte) (lower, upper []byte) {
+	return appendPrefix(nil, table, ""), appendPrefix(nil, table+1, "")
+}
+
+func stateRow(group plan.GroupID) []byte {
+	return appendPrefix(nil, tableStates, string(binary.BigEndian.AppendUint64(nil, uint64(group))))
+}
+
+// clone copies a value. An empty one is nil, as it is on the wire.
+func clone(value []byte) []byte { return append([]byte(nil), value...) }

@@ -1,0 +1,187 @@
+package mvcc
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+var _ kv.Writer = (*Store)(nil)
+
+// live returns a reader of the store's present contents, with which the cache then agrees.
+func (s *Store) live() reader {
+	o := s.overlay.Load()
+	if s.cache.generation != o.generation {
+		s.cache.catchUp(o)
+	}
+	return reader{rows: s.db, deletions: o.deletions}
+}
+
+// Get implements kv.Reader.
+func (s *Store) Get(key string, at kv.Revision) (kv.Record, bool, error) { return s.get(key, at, true) }
+
+// Head implements kv.Reader.
+func (s *Store) Head(key string, at kv.Revision) (kv.Record, bool, error) {
+	return s.get(key, at, false)
+}
+
+func (s *Store) get(key string, at kv.Revision, withValue bool) (kv.Record, bool, error) {
+	if err := s.health.err(); err != nil {
+		return kv.Record{}, false, err
+	}
+	r := s.live()
+	newest, cached := s.cache.newest(key)
+	if cached && newest.rev <= at {
+		if record, found, complete := s.fromCache(r, key, newest, at, withValue); complete {
+			s.cache.hits.Add(1)
+			return record, found, nil
+		}
+	}
+	if err := s.backlog.settleKey(key); err != nil {
+		return kv.Record{}, false, s.health.fail(err)
+	}
+	if cached && newest.rev > at {
+		record, found, err := r.get(key, at, withValue)
+		return record, found, s.health.fail(err)
+	}
+	s.cache.misses.Add(1)
+	record, found, err := s.fetch(r, key, at, withValue)
+	return record, found, s.health.fail(err)
+}
+
+// fromCache answers a read at or above the key's newest version, unless it lacks the value.
+func (s *Store) fromCache(
+	r reader, key string, newest version, at kv.Revision, withValue bool,
+) (record kv.Record, found, complete bool) {
+	if !r.exists(key, newest, at) {
+		return kv.Record{}, false, true
+	}
+	record, complete = newest.record(key), true
+	if withValue {
+		record.Value, complete = s.cache.value(key, newest.rev)
+	}
+	return record, true, complete
+}
+
+// fetch answers a read from Pebble, and caches the key's newest version on the way.
+func (s *Store) fetch(r reader, key string, at kv.Revision, withValue bool) (kv.Record, bool, error) {
+	c, err := r.openPoints()
+	if err != nil {
+		return kv.Record{}, false, err
+	}
+	c.buf = s.row
+	v, err := c.find(key, latest)
+	if err != nil {
+		return kv.Record{}, false, c.close(err)
+	}
+	s.cache.setNewest(key, v)
+	if v.rev > at {
+		if err := c.close(nil); err != nil {
+			return kv.Record{}, false, err
+		}
+		return r.get(key, at, withValue)
+	}
+	if !r.exists(key, v, at) {
+		return kv.Record{}, false, c.close(nil)
+	}
+	record := v.record(key)
+	if withValue {
+		if record.Value, err = c.value(); err == nil {
+			s.cache.setValue(key, v.rev, record.Value)
+		}
+	}
+	return record, true, c.close(err)
+}
+
+// Scan implements kv.Reader.
+func (s *Store) Scan(span keys.Span, at kv.Revision, visit visitor) error {
+	if !span.IsPoint() {
+		return s.settled(func() error { return s.live().scan(span, at, visit) })
+	}
+	head, found, err := s.Head(span.Start, at)
+	if found && err == nil {
+		visit(head, func() ([]byte, error) {
+			record, _, err := s.Get(span.Start, at)
+			return record.Value, err
+		})
+	}
+	return err
+}
+
+// Changed reports whether any key in span was put or deleted at a revision r with after < r <= upTo.
+// Like a read, it needs after to be at or above the horizon of every Collect of span.
+func (s *Store) Changed(span keys.Span, after, upTo kv.Revision) (changed bool, err error) {
+	err = s.health.do(func() error {
+		r := s.live()
+		if span.IsPoint() {
+			v, cached := s.cache.newest(span.Start)
+			if cached && v.rev <= after && !r.deletions.hides(span.Start, after, upTo) {
+				return nil
+			}
+		}
+		if err := s.backlog.settle(); err != nil {
+			return err
+		}
+		changed, err = r.changed(span, after, upTo)
+		return err
+	})
+	return changed, err
+}
+
+// Put implements kv.Writer. It keeps no reference to r.
+func (s *Store) Put(r kv.Record) error {
+	if err := s.health.err(); err != nil {
+		return err
+	}
+	return s.health.fail(s.write(r.Key, versionOf(r), r.Value))
+}
+
+func (s *Store) write(key string, v version, value []byte) error {
+	s.cache.wrote(key, v, value)
+	s.row = appendRow(s.row[:0], key, v)
+	return s.backlog.add(key, s.row, value)
+}
+
+// Delete implements kv.Writer. A put at rev itself stays visible, whether it came before or after.
+func (s *Store) Delete(span keys.Span, rev kv.Revision) error {
+	if span.Empty() || rev <= 0 {
+		return s.health.err()
+	}
+	if span.IsPoint() {
+		if _, found, err := s.Head(span.Start, rev-1); !found || err != nil {
+			return err
+		}
+		return s.health.fail(s.write(span.Start, version{rev: rev}, nil))
+	}
+	return s.settled(func() error { return s.deleteSpan(deletion{span, rev}) })
+}
+
+// deleteSpan gives a few keys tombstones of their own, and otherwise records the deletion itself.
+func (s *Store) deleteSpan(d deletion) error {
+	r := s.live()
+	// Amid a purge, the first key may lie behind millions of dropped rows.
+	if s.purges.Load() == 0 || len(r.deletions.overlapping(d.span)) == 0 {
+		found, all, err := r.few(d.span, d.rev-1, s.tuning.fewKeys)
+		for _, key := range found {
+			err = cmp.Or(err, s.write(key, version{rev: d.rev}, nil))
+		}
+		if all || err != nil {
+			return err
+		}
+	}
+	s.editDeletions(nil, func(all deletions) deletions { return all.with(d) })
+	lower, upper, suffix := d.row()
+	return s.db.RangeKeySet(lower, upper, suffix, nil, pebble.NoSync)
+}
+
+// commit applies b unless filling it failed, and releases it.
+func commit(b *pebble.Batch, err error) error {
+	if err == nil {
+		err = b.Commit(pebble.NoSync)
+	}
+	return errors.Join(err, b.Close())
+}

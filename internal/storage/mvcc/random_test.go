@@ -1,0 +1,324 @@
+package mvcc
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+var seeds = flag.Int("seeds", 12, "how many seeds TestAgainstModel runs")
+
+var everything = keys.Span{Start: "", End: "\xff\xff\xff\xff"}
+
+// TestAgainstModel does everything that can be done to a store, in random order and with crashes,
+// and compares every answer with a model's.
+func TestAgainstModel(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := &world{t: t, rng: rand.New(rand.NewPCG(uint64(seed), 0)), fs: vfs.NewCrashableMem()}
+			w.model, w.rev = newModel(), 1
+			w.open()
+			defer func() { must(t, w.store.Close()) }()
+			for range 500 {
+				w.step()
+				w.readCold()
+				w.probe(w.store, w.model, w.horizon)
+				if w.pinned != nil {
+					w.probe(w.pinned.view, w.pinned.model, w.pinned.horizon)
+				}
+			}
+		})
+	}
+}
+
+// A world is a store, its model, and the log from which a node would restore it.
+type world struct {
+	t       *testing.T
+	rng     *rand.Rand
+	fs      *vfs.MemFS
+	store   *Store
+	model   model
+	rev     kv.Revision
+	horizon kv.Revision
+	log     []func() // the writes since the last flush or clearing, which are replayed after a crash
+	pinned  *pinned
+	cold    []*coldRead
+}
+
+type pinned struct {
+	view         *View
+	model        model
+	horizon, rev kv.Revision
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func same(t testing.TB, what string, got, want any) {
+	t.Helper()
+	if !reflect.DeepEqual(got, want) {
+		t.Fatalf("%s:\n got %.400q\nwant %.400q", what, fmt.Sprint(got), fmt.Sprint(want))
+	}
+}
+
+func (w *world) open() {
+	o := Options{FS: w.fs, Small: true}
+	tuning := tuningFor(o)
+	tuning.spillBytes, tuning.tableBytes = w.rng.IntN(2)<<20, 1+w.rng.IntN(8<<10)
+	tuning.newestBytes, tuning.valueBytes = 1<<(8+w.rng.IntN(6)), 1<<(8+w.rng.IntN(10))
+	tuning.purgeKeys = w.rng.IntN(8)
+	var err error
+	w.store, err = open("data/store", o, tuning)
+	must(w.t, err)
+}
+
+// key favours the bytes that the layout must escape.
+func (w *world) key() string {
+	key := make([]byte, w.rng.IntN(4))
+	for i := range key {
+		key[i] = "\x00\x01a\xff"[w.rng.IntN(4)]
+	}
+	return string(key)
+}
+
+func (w *world) span() keys.Span {
+	a, b := w.key(), w.key()
+	if a == b || w.rng.IntN(4) == 0 {
+		return keys.Point(a)
+	}
+	return keys.Span{Start: min(a, b), End: max(a, b)}
+}
+
+func (w *world) revisionFrom(least, most kv.Revision) kv.Revision {
+	return least + kv.Revision(w.rng.Int64N(int64(most-least+1)))
+}
+
+func (w *world) value() []byte {
+	sizes := []int{0, 1, 20, 20, 300, separateBytes - 1, separateBytes, 5000}
+	return clone(bytes.Repeat([]byte{byte(w.rng.Uint32())}, sizes[w.rng.IntN(len(sizes))]))
+}
+
+func (w *world) step() {
+	switch n := w.rng.IntN(100); {
+	case n < 60:
+		w.rev += kv.Revision(1 + w.rng.IntN(2))
+		w.put()
+	case n < 72:
+		w.rev++
+		span, rev := w.span(), w.rev
+		w.write(func() { must(w.t, w.store.Delete(span, rev)) })
+		w.model.delete(span, rev)
+		if w.rng.IntN(2) == 0 {
+			w.put()
+		}
+	case n < 76:
+		w.replay(w.rng.IntN(len(w.log) + 1)) // under later versions, and a warm cache
+		w.getAll()
+	case n < 81:
+		w.collect()
+	case n < 85:
+		w.pin()
+	case n < 89:
+		w.install()
+	case n < 91:
+		change := w.change(w.span())
+		must(w.t, w.store.Save(change))
+		w.model.save(change)
+		w.checkpoint()
+	case n < 95:
+		must(w.t, w.store.Flush())
+	case n < 96:
+		lower, upper := []byte{0, 0, 0}, []byte{0xff, 0, 0}
+		must(w.t, w.store.db.Compact(w.t.Context(), lower, upper, false))
+	default:
+		w.crash()
+	}
+}
+
+func (w *world) write(apply func()) {
+	apply()
+	w.log = append(w.log, apply)
+}
+
+func (w *world) replay(writes int) {
+	for _, apply := range w.log[:writes] {
+		apply()
+	}
+}
+
+// getAll reads every key through the cache.
+func (w *world) getAll() {
+	for _, key := range w.model.keysIn(everything) {
+		want, _ := w.model.get(key, w.rev)
+		got, _, err := w.store.Get(key, w.rev)
+		must(w.t, err)
+		same(w.t, fmt.Sprintf("%q", key), got, want)
+	}
+}
+
+func (w *world) checkpoint() {
+	must(w.t, w.store.Flush())
+	w.log = nil
+}
+
+// put writes a key as a transaction does: from what is just below its revision.
+func (w *world) put() {
+	want := kv.Record{Key: w.key(), Value: w.value(), Created: w.rev, Modified: w.rev, Version: 1}
+	if previous, ok := w.model.get(want.Key, w.rev-1); ok {
+		want.Created, want.Version = previous.Created, previous.Version+1
+	}
+	w.model.add(exported{Record: want})
+	w.write(func() {
+		previous, _, err := w.store.Head(want.Key, want.Modified-1)
+		must(w.t, err)
+		same(w.t, "the version below a put", previous.Version, want.Version-1)
+		must(w.t, w.store.Put(want))
+	})
+}
+
+func (w *world) collect() {
+	w.checkpoint() // nothing at or below the horizon is ever replayed
+	w.horizon = w.revisionFrom(w.horizon, w.rev)
+	span := w.span()
+	got, err := w.store.Collect(span, w.horizon)
+	must(w.t, err)
+	var want Usage
+	live := w.model.scan(span, latest)
+	for _, r := range live {
+		want.LiveKeys++
+		want.LiveBytes += int64(len(r.Key) + len(r.Value))
+	}
+	same(w.t, "live keys", got.LiveKeys, want.LiveKeys)
+	same(w.t, "live bytes", got.LiveBytes, want.LiveBytes)
+	if w.horizon == w.rev {
+		same(w.t, "total bytes with no history", got.TotalBytes, want.LiveBytes)
+	}
+	if got.Middle != "" && (!span.Contains(got.Middle) || got.Middle <= live[0].Key) {
+		w.t.Fatalf("%q cannot be the middle of %v", got.Middle, span)
+	}
+}
+
+func (w *world) pin() {
+	if w.pinned != nil {
+		w.pinned.view.Close()
+	}
+	w.pinned = &pinned{w.store.View(), w.model.clone(), w.horizon, w.rev}
+}
+
+func (w *world) change(clear ...keys.Span) Change {
+	return Change{
+		Clear:  clear,
+		Forget: []plan.GroupID{plan.GroupID(w.rng.IntN(4) << 8)},
+		States: map[plan.GroupID][]byte{plan.GroupID(w.rng.IntN(4) << 8): w.value()},
+	}
+}
+
+// install puts back part of the pinned view, as if it were another node's snapshot.
+func (w *world) install() {
+	from := w.pinned
+	if from == nil {
+		return
+	}
+	span, horizon := w.span(), w.revisionFrom(from.horizon, from.rev)
+	upTo := w.revisionFrom(horizon, from.rev)
+	importer, err := w.store.Import(span)
+	must(w.t, err)
+	for _, chunk := range export(w.t, from.view.Export(span, horizon, upTo), w.rng.IntN(4000)) {
+		must(w.t, importer.Add(chunk))
+		clear(chunk)
+	}
+	if w.rng.IntN(5) == 0 {
+		importer.Abort()
+		return
+	}
+	change := w.change(w.span(), span)
+	must(w.t, importer.Install(change))
+	w.model.save(change)
+	w.model.adopt(from.model, span, upTo)
+	w.horizon, w.log = max(w.horizon, horizon), nil
+	if w.rng.IntN(2) == 0 {
+		w.crash()
+	}
+}
+
+func export(t testing.TB, e *Exporter, maxBytes int) (chunks [][]byte) {
+	for {
+		chunk, done, err := e.Next(maxBytes)
+		must(t, err)
+		if chunks = append(chunks, chunk); done {
+			return chunks
+		}
+	}
+}
+
+func (w *world) crash() {
+	rng := rand.New(rand.NewPCG(w.rng.Uint64(), 0))
+	w.fs = w.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * w.rng.IntN(3), RNG: rng})
+	must(w.t, w.store.Close())
+	w.pinned, w.cold = nil, nil
+	w.open()
+	w.replay(len(w.log))
+	states, err := w.store.States()
+	must(w.t, err)
+	same(w.t, "states", states, w.model.states)
+	same(w.t, "everything", scan(w.t, w.store, everything, latest), w.model.scan(everything, latest))
+}
+
+type probed interface {
+	kv.Reader
+	Changed(span keys.Span, after, upTo kv.Revision) (bool, error)
+}
+
+func (w *world) probe(r probed, m model, horizon kv.Revision) {
+	at := min(w.revisionFrom(horizon, 2*w.rev-horizon), w.rev)
+	for range 3 {
+		key := w.key()
+		want, exists := m.get(key, at)
+		read := r.Get
+		if w.rng.IntN(2) == 0 {
+			read, want.Value = r.Head, nil
+		}
+		got, found, err := read(key, at)
+		must(w.t, err)
+		same(w.t, fmt.Sprintf("%q at %d", key, at), []any{got, found}, []any{want, exists})
+		clear(got.Value) // it is the caller's
+	}
+	span := w.span()
+	same(w.t, fmt.Sprintf("%v at %d", span, at), scan(w.t, r, span, at), m.scan(span, at))
+	for _, after := range []kv.Revision{w.revisionFrom(horizon, at), max(horizon, at-2)} {
+		changed, err := r.Changed(span, after, at)
+		must(w.t, err)
+		same(w.t, fmt.Sprintf("change of %v in (%d, %d]", span, after, at), changed, m.changed(span, after, at))
+	}
+}
+
+func scan(t testing.TB, r kv.Reader, span keys.Span, at kv.Revision) (records []kv.Record) {
+	t.Helper()
+	must(t, r.Scan(span, at, func(record kv.Record, value func() ([]byte, error)) bool {
+		first, err := value()
+		must(t, err)
+		record.Value, err = value()
+		must(t, err)
+		if !slices.Equal(first, record.Value) {
+			t.Fatalf("the value of %q changed between two fetches", record.Key)
+		}
+		records = append(records, record)
+		return true
+	}))
+	return records
+}

@@ -1,0 +1,214 @@
+package mvcc
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+const latest kv.Revision = math.MaxInt64
+
+// A reader reads rows through the deletions that lie over them. The deletions must have been taken
+// before the rows are: Collect drops a deletion only after the rows that it hides.
+type reader struct {
+	rows      rows
+	deletions deletions
+}
+
+// rows is Pebble, as it is or as it was.
+type rows interface {
+	NewIter(*pebble.IterOptions) (*pebble.Iterator, error)
+	Close() error
+}
+
+// A cursor is an iterator over the table of versions.
+type cursor struct {
+	*pebble.Iterator
+	buf []byte
+}
+
+// open returns a cursor that is confined to span.
+func (r reader) open(span keys.Span) (cursor, error) { return r.openFrom(span, 0) }
+
+// openFrom returns a cursor that skips whole blocks of rows below floor. Any such row that it does
+// meet must be ignored: the block that says it was collected may have been skipped.
+func (r reader) openFrom(span keys.Span, floor kv.Revision) (cursor, error) {
+	var o pebble.IterOptions
+	span.End = max(span.Start, span.End)
+	o.LowerBound, o.UpperBound = bounds(tableVersions, span)
+	if floor > 0 {
+		filter := sstable.NewBlockIntervalFilter(revisionsProperty, uint64(floor), math.MaxUint64, nil)
+		o.PointKeyFilters = []pebble.BlockPropertyFilter{filter}
+	}
+	it, err := r.rows.NewIter(&o)
+	return cursor{Iterator: it}, err
+}
+
+// Most keys that are written for the first time are absent, so the last level's filters pay too.
+var pointOptions = &pebble.IterOptions{UseL6Filters: true}
+
+// openPoints returns a cursor for find.
+func (r reader) openPoints() (cursor, error) {
+	it, err := r.rows.NewIter(pointOptions)
+	return cursor{Iterator: it}, err
+}
+
+// close releases c, and returns err or else any error that ended its iteration.
+func (c *cursor) close(err error) error { return cmp.Or(err, c.Close()) }
+
+// find moves to the newest version of key at or below at, if there is one.
+func (c *cursor) find(key string, at kv.Revision) (version, error) {
+	c.buf = appendRow(c.buf[:0], key, seekTo(at))
+	if !c.SeekPrefixGE(c.buf) {
+		return version{}, c.Error()
+	}
+	_, v := c.row()
+	return v, nil
+}
+
+// row returns what c is at. The prefix lasts until c moves.
+func (c *cursor) row() (prefix []byte, v version) { return parseRow(c.Key()) }
+
+// value returns a copy of the value that c is at.
+func (c *cursor) value() ([]byte, error) {
+	value, err := c.ValueAndErr()
+	return clone(value), err
+}
+
+// valueLength returns the length of that value, without fetching it.
+func (c *cursor) valueLength() int {
+	value := c.LazyValue()
+	return value.Len()
+}
+
+// skipTo moves c forward until it is at a version at or below at, and reports whether there is one.
+func (c *cursor) skipTo(at kv.Revision) bool {
+	for c.Valid() && c.seekWithinKey(at) {
+	}
+	return c.Valid()
+}
+
+// seekWithinKey moves c past the versions of its key above at, and reports whether it was at one.
+func (c *cursor) seekWithinKey(at kv.Revision) bool {
+	prefix, v := c.row()
+	if v.rev <= max(at, 0) {
+		return false
+	}
+	c.buf = appendSuffix(append(c.buf[:0], prefix...), seekTo(at))
+	c.SeekGE(c.buf)
+	return true
+}
+
+func (r reader) get(key string, at kv.Revision, withValue bool) (kv.Record, bool, error) {
+	c, err := r.openPoints()
+	if err != nil {
+		return kv.Record{}, false, err
+	}
+	v, err := c.find(key, at)
+	if err != nil || !r.exists(key, v, at) {
+		return kv.Record{}, false, c.close(err)
+	}
+	record := v.record(key)
+	if withValue {
+		record.Value, err = c.value()
+	}
+	return record, true, c.close(err)
+}
+
+// exists reports whether key exists at a revision, given its newest version at or below that.
+func (r reader) exists(key string, v version, at kv.Revision) bool {
+	return v.put && !r.deletions.hides(key, v.rev, at)
+}
+
+type visitor = func(r kv.Record, value func() ([]byte, error)) bool
+
+func (r reader) scan(span keys.Span, at kv.Revision, visit visitor) error {
+	for part, floor := range r.deletions.floors(span, at) {
+		if more, err := r.scanFrom(part, floor, at, visit); !more || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// scanFrom scans a span in which every version below floor is deleted, and no other.
+func (r reader) scanFrom(span keys.Span, floor, at kv.Revision, visit visitor) (more bool, err error) {
+	c, err := r.openFrom(span, floor)
+	if err != nil {
+		return false, err
+	}
+	var valueErr error // ends the scan, whatever visit makes of it
+	value := func() ([]byte, error) {
+		value, err := c.value()
+		valueErr = cmp.Or(valueErr, err)
+		return value, err
+	}
+	for c.First(); c.skipTo(at); c.NextPrefix() {
+		prefix, v := c.row()
+		if v.put && v.rev >= floor && (!visit(v.record(keyOf(prefix)), value) || valueErr != nil) {
+			return false, c.close(valueErr)
+		}
+	}
+	return true, c.close(nil)
+}
+
+func (r reader) changed(span keys.Span, after, upTo kv.Revision) (bool, error) {
+	if after >= upTo {
+		return false, nil
+	}
+	c, err := r.openFrom(span, after+1)
+	if err != nil {
+		return false, err
+	}
+	for c.First(); c.skipTo(upTo); c.NextPrefix() {
+		if _, v := c.row(); v.rev > after {
+			return true, c.close(nil)
+		}
+	}
+	if err := c.close(nil); err != nil {
+		return false, err
+	}
+	// A deletion counts only if it removed a key, so that the answer does not depend on how Delete
+	// chose to record it. Nothing was put since after, so only the earliest of a fragment can have.
+	found := false
+	for _, f := range r.deletions.overlapping(span) {
+		if len(f.between(after, upTo)) == 0 {
+			continue
+		}
+		err := r.scan(f.span.Intersect(span), after, func(kv.Record, func() ([]byte, error)) bool {
+			found = true
+			return false
+		})
+		if found || err != nil {
+			return found, err
+		}
+	}
+	return false, nil
+}
+
+// few returns the keys of span that exist at a revision, unless it has rows of more than limit keys.
+func (r reader) few(span keys.Span, at kv.Revision, limit int) (found []string, all bool, err error) {
+	c, err := r.open(span)
+	if err != nil {
+		return nil, false, err
+	}
+	for c.First(); c.Valid(); limit-- {
+		if limit == 0 {
+			return nil, false, c.close(nil)
+		}
+		if c.seekWithinKey(at) {
+			continue
+		}
+		prefix, v := c.row()
+		if key := keyOf(prefix); r.exists(key, v, at) {
+			found = append(found, key)
+		}
+		c.NextPrefix()
+	}
+	return found, true, c.close(nil)
+}

@@ -1,0 +1,241 @@
+// Package mvcc keeps the versions of all of a node's keys, and each group's saved state, in one Pebble
+// database. Every read names a revision, and sees the newest version of each key at or below it.
+//
+// The store has no log of its own. Writes become durable in the order made, at the latest by Flush,
+// so a crash leaves some prefix of them. The node then replays its log from each group's saved state,
+// over data that may already hold later versions. That is sound because a write is named by its key
+// and revision, and looks only at what lies below that revision: repeating it changes nothing.
+//
+// Get, Head, Scan, Changed, Put, Delete, Save and Close belong to one goroutine, the node's loop. The
+// other methods may be called from any. The first error of the disk, wherever it is met, stops the
+// store: every later call returns it.
+package mvcc
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/durable"
+)
+
+// Options configures a store. The zero value is for a real disk.
+type Options struct {
+	FS         vfs.FS
+	CacheBytes int64 // for blocks and hot keys together; writes not yet flushed come on top
+	Logger     *slog.Logger
+	Small      bool // quick to open, and flushes only when asked or beyond 32 MB: for simulation
+}
+
+// A Store holds versions and saved states.
+type Store struct {
+	db      *pebble.DB
+	options *pebble.Options
+	tuning  tuning
+	health  health
+	stalls  stalls
+	pacer   pacer
+
+	overlay atomic.Pointer[overlay]
+	editing sync.Mutex // held while the next overlay is derived; never during I/O
+
+	backlog backlog
+	cache   cache  // the loop's
+	row     []byte // the loop's scratch space
+
+	expected    []string // the loop's: keys to prefetch
+	prefetching bool
+
+	views     sync.Map      // the set of open *View
+	imports   atomic.Uint64 // numbers the tables of imports
+	purges    atomic.Int32  // the Collects that are dropping rows under deletions
+	ingesting sync.Mutex    // held by the one Install that is handing tables to Pebble
+	closed    bool
+}
+
+// An overlay is what a reader needs besides Pebble. It is never modified.
+type overlay struct {
+	deletions  deletions
+	generation uint64      // counts the spans whose keys may have changed unknown to the cache
+	replaced   []keys.Span // the last few of them
+}
+
+// Open opens or creates the store in dir.
+func Open(dir string, o Options) (*Store, error) { return open(dir, o, tuningFor(o)) }
+
+func open(dir string, o Options, t tuning) (*Store, error) {
+	o.FS = cmp.Or(o.FS, vfs.Default)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	s := &Store{tuning: t}
+	s.health.dir = dir
+	s.health.running, s.health.stop = context.WithCancelCause(context.Background())
+	s.cache.newests, s.cache.values = newRing(t.newestBytes, 64, t.hash), newRing(t.valueBytes, 256, t.hash)
+	s.options = s.pebbleOptions(o)
+	if o.Small {
+		s.pacer.hurry() // for good: a simulation has no real time to spend
+	}
+
+	err := durable.MkdirAll(o.FS, dir)
+	if err == nil {
+		s.db, err = pebble.Open(dir, s.options)
+	}
+	if err != nil {
+		return nil, explain(dir, err)
+	}
+	s.backlog.db, s.backlog.pacer, s.backlog.hash = s.db, &s.pacer, t.hash
+	if !o.Small {
+		s.backlog.wake = make(chan struct{}, 1)
+		go s.drainBacklog()
+	}
+	deleted, err := loadDeletions(s.db)
+	s.overlay.Store(&overlay{deletions: deleted})
+	if err = cmp.Or(err, o.FS.RemoveAll(s.importDir())); err != nil {
+		return nil, errors.Join(s.health.fail(err), s.Close()) // the first report of damage is the plain one
+	}
+	return s, nil
+}
+
+// Close releases the store and its views, once the calls in progress have returned. It does not
+// flush: what is not yet durable is lost, as in a crash.
+func (s *Store) Close() error {
+	if s.closed {
+		return nil
+	}
+	s.closed = true
+	s.pacer.hurry()
+	s.health.stop(ErrClosed)
+	s.health.users.Lock() // for good
+	for v := range s.views.Range {
+		v.(*View).release()
+	}
+	return s.db.Close()
+}
+
+// Err returns the error that stopped the store, if any. It may have come from work in the background.
+func (s *Store) Err() error { return s.health.err() }
+
+// Flush returns once all earlier writes are durable.
+func (s *Store) Flush() error {
+	defer s.pacer.hurry()()
+	return s.FlushGently()
+}
+
+// FlushGently is Flush for a caller that can wait some seconds, so that the log's syncs need not.
+func (s *Store) FlushGently() error { return s.health.do(s.flush) }
+
+func (s *Store) flush() error {
+	if err := s.backlog.settle(); err != nil {
+		return err
+	}
+	flushed, err := s.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-s.health.running.Done(): // Pebble would retry for ever
+		return s.health.err()
+	}
+}
+
+// editDeletions publishes the next overlay.
+func (s *Store) editDeletions(replaced []keys.Span, edit func(deletions) deletions) {
+	s.editing.Lock()
+	defer s.editing.Unlock()
+	next := *s.overlay.Load()
+	next.deletions = edit(next.deletions)
+	next.generation += uint64(len(replaced))
+	next.replaced = slices.Concat(next.replaced[max(len(next.replaced)-maxPurges, 0):], replaced)
+	s.overlay.Store(&next)
+}
+
+// A Change alters which groups the store holds. Its parts take effect together, in this order.
+type Change struct {
+	Clear  []keys.Span // every version in these is dropped
+	Forget []plan.GroupID
+	States map[plan.GroupID][]byte
+}
+
+func (c Change) cleared() keys.Set { return keys.NewSet(slices.Clone(c.Clear)...) }
+
+// groups returns the groups whose states change, in order.
+func (c Change) groups() []plan.GroupID {
+	groups := slices.AppendSeq(slices.Clone(c.Forget), maps.Keys(c.States))
+	slices.Sort(groups)
+	return slices.Compact(groups)
+}
+
+func (c Change) addTo(b *pebble.Batch) (err error) {
+	for _, span := range c.cleared() {
+		lower, upper := bounds(tableVersions, span)
+		err = errors.Join(err, b.DeleteRange(lower, upper, nil))
+		lower, upper = bounds(tableDeletions, span)
+		err = errors.Join(err, b.RangeKeyDelete(lower, upper, nil))
+	}
+	for _, group := range c.groups() {
+		if state, ok := c.States[group]; ok {
+			err = errors.Join(err, b.Set(stateRow(group), state, nil))
+		} else {
+			err = errors.Join(err, b.Delete(stateRow(group), nil))
+		}
+	}
+	return err
+}
+
+// Save makes a change atomically. It becomes durable as any other write does.
+func (s *Store) Save(c Change) error {
+	return s.settled(func() error {
+		b := s.db.NewBatch()
+		if err := commit(b, c.addTo(b)); err != nil {
+			return err
+		}
+		s.replaced(c.cleared(), nil)
+		return nil
+	})
+}
+
+// replaced brings the overlay up to date, after Pebble has cleared some keys and added deletions.
+func (s *Store) replaced(cleared keys.Set, added []deletion) {
+	if len(cleared) == 0 {
+		return
+	}
+	s.editDeletions(cleared, func(all deletions) deletions {
+		for _, span := range cleared {
+			all = all.without(span, latest)
+		}
+		for _, d := range added {
+			all = all.with(d)
+		}
+		return all
+	})
+}
+
+// States returns each group's saved state.
+func (s *Store) States() (map[plan.GroupID][]byte, error) {
+	states := map[plan.GroupID][]byte{}
+	return states, s.health.do(func() error {
+		lower, upper := tableBounds(tableStates)
+		it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+		if err != nil {
+			return err
+		}
+		for ok := it.First(); ok && err == nil; ok = it.Next() {
+			var state []byte
+			state, err = it.ValueAndErr()
+			states[plan.GroupID(binary.BigEndian.Uint64([]byte(keyOf(it.Key()))))] = clone(state)
+		}
+		return cmp.Or(err, it.Close())
+	})
+}
