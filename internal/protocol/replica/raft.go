@@ -229,7 +229,7 @@ func (r *Replica) noteRole(soft *raft.SoftState, oldTerm uint64) (changed bool) 
 	}
 	r.election.campaigning = soft.RaftState == raft.StatePreCandidate
 	r.election.standing = r.election.campaigning || soft.RaftState == raft.StateCandidate
-	led := r.lead != nil
+	led := r.lead != nil && r.log.At(r.log.Header().Commit).Term == oldTerm
 	switch leads := soft.RaftState == raft.StateLeader; {
 	case leads && r.lead == nil:
 		r.lead = r.newLeadership()
@@ -242,6 +242,7 @@ func (r *Replica) noteRole(soft *raft.SoftState, oldTerm uint64) (changed bool) 
 	if led && leader == 0 && r.log.Header().Vote == 0 && !r.node.Peers.Shaken() {
 		// It has been deposed by a candidate that is behind, or long since gave up. Nobody else will stand.
 		// But if peers have just fallen silent, it may be this node that was missed, and is being replaced.
+		// And one that had committed nothing waits its turn, or two rivals could depose each other for ever.
 		r.election.campaignAt = r.node.Clock.Now()
 	}
 	return changed

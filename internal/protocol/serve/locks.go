@@ -157,6 +157,9 @@ func (d *Desk) chaseLocks() {
 		if age < abandonedAfter {
 			continue // any node may coordinate, and watching them all would grow with the cluster
 		}
+		if d.isWanted(lock.Keys) {
+			d.pursue(lock.Request, lock.Keys, lock.Everywhere) // a writer has seen to that already, but not a read
+		}
 		allowed, id := abandonedAfter, lock.Request
 		if !n.Peers.Inquire(id.Node) {
 			allowed = 2 * abandonedAfter
