@@ -32,7 +32,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | --- | --- |
 | [contention](contention.md) | Reads across groups take no locks, and writers queue by age. |
 | [failover](failover.md) | How a failover was cut to under 0.7 s, without suspecting anybody sooner. |
-| [bounds](bounds.md) | How the tail on contended keys was cut towards 2 s, and what is left. |
+| [bounds](bounds.md) | How the tail on contended keys was cut, in two passes, and what is left. |
 | [overload](overload.md) | A busy node finishes work before it starts more, and refuses by lateness. |
 | [ailing](ailing.md) | A node judges its own disk; slow, flapping and half-deaf nodes are routed around. |
 

@@ -2,6 +2,7 @@
 
 [contention.md](contention.md) stopped hot keys from collapsing, and left a tail: at the default rate of `shapeshift chaos`,
 some requests were still more than 2 s late, with or without a fault. This is where that time went, and what removed most of it.
+It took two passes. [The second](#the-second-pass) has the present design of truces, the present numbers, and what is left.
 
 Unless said otherwise, numbers are on virtual time, from eight seeds of 30 s at 400 tasks a second (85,000 to 100,000 requests):
 
@@ -76,7 +77,7 @@ On real processes: `shapeshift chaos` at its defaults, on virtual machines of ei
 
 The counts of the fourth row include 21 errors, such as "too many requests", which is why a queue must now be long, as well as old, to turn anyone away.
 
-## What is left
+## What was left after the first pass
 
 **Switches alone now keep the bound, with half a second to spare. Faults do not always**, on these keys: each of the last three
 runs had one late request. No key that others were not writing was delayed by more than 1.53 s. The causes that are known:
@@ -124,7 +125,7 @@ retrying, that was half of all the CPU time. It now passes over those that are s
 
 Rejected on paper, since each needs either a bound on how far clocks differ or a wait in every write: commit wait as in Spanner,
 and holding back only the *answers* of writers that a read has left out. Ordering blind writes by Skeen's algorithm would drain
-a backlog in two rounds, where locks take one for each link of the longest chain. It is the next thing to try.
+a backlog in two rounds, where locks take one for each link of the longest chain.
 
 ## Wrong guesses
 
@@ -133,3 +134,62 @@ a backlog in two rounds, where locks take one for each link of the longest chain
   77 to 96 transfers under the light load, and 107 to 166 under the heavy one.
 - *The first version was right, since 300 seeds passed.* It had two ways to give a stale answer, one found by a seed and one by
   the model check, each within minutes. See [bugs.md](bugs.md) and [model-check.md](model-check.md).
+
+## The second pass
+
+Every request over 1.2 s was traced, on real processes and in the simulation, with the life of each call at each copy. The late ones
+had nearly all begun *before* the fault, and were 0.4 to 1.2 s old when it came. So the sum had to shrink in all three of its terms.
+Much of the time went on plain waste and on bugs, which no tuning would have found: [failover.md](failover.md) and [bugs.md](bugs.md).
+
+Designs were compared on a harsher variant of `failing-400`, which is not kept: a whole site fails every 8 s, and groups also split and merge.
+
+**A truce older than 1.1 s did nothing but delay.** Writers then left it at the rate at which they had come, each 1.1 s late, so
+the keys were as busy as ever, and a writer that met a failover next had no time left. Writers now leave in **convoys**, twice a second,
+at the same readings of the clock in every group. The quiet between two serves every read, and no writer waits for more than one
+or two. A read that is 1.1 s old stops the convoys of much younger writers, and keeps its truce through a failover.
+
+**Reads waited for nothing.** Each one-key part of a wider read sat out a lock for 300 ms, though the survey needs none to go.
+A read that was tried again gave up the entry that it had nearly got, for newer ones. Answers were fetched only after the proof.
+
+**A backlog is shed, not drained.** A transaction that is 2.5 s old and still queues for a lock is turned away, safe to retry. In 38 cuts
+of two sites, a request sent as the cut ended then took at most 2.1 s; before, 3 of 13 cuts made it over 3 s. It is not always enough:
+a later cut, on a saturated machine, made it 4.4 s. Skeen's ordering was not built. It would change when a transaction takes effect, on which the survey's proof rests.
+
+Requests over their median by 1 s, 1.5 s, 1.75 s and 2 s:
+
+| | seeds | requests | 1 s | 1.5 s | 1.75 s | 2 s | mean wait, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 1 to 30 | 499,000 | 2,949 | 197 | 53 | **16** | 307 |
+| after | 1 to 30 | 501,000 | 788 | 32 | 9 | **2** | 271 |
+| after | 31 to 90 | 1,002,000 | 1,355 | 32 | 0 | **0** | 269 |
+| the same, but no read stops a convoy | 31 to 90 | 1,004,000 | 1,312 | 51 | 11 | 2 | 269 |
+
+On `failing-400` itself, with 24 seeds, the slowest request fell from 2.23 s to 1.88 s, its median included, and a put's p99 from 1,115 ms to 849.
+Goodput on hot accounts was as before with 50 of them, and a tenth better with 10. With 10, a few transfers are now late or turned away while
+the accounts do not exist yet, since a comparison with an absent key cannot be refuted early.
+
+Here is every run of `shapeshift chaos` at the default rate in this pass, but for the one of cuts alone. Each had a virtual machine of eight
+cores, and none gave a wrong answer. All but the last rows were builds with tracing, and some had only the harder kinds of fault.
+
+| build | runs | requests | late | worst |
+| --- | --- | --- | --- | --- |
+| before | 3 of 4 min | 373,000 | 4 | 2.41 s |
+| convoys and shorter failovers, uncommitted; broke promise 4 | 2 of 6 min | 362,000 | 0 | 1.85 s |
+| with that mended; from here a slow disk excuses nobody | 4 of 6 or 8 min | 847,000 | 1 | 2.20 s |
+| with shedding, on machines that were saturated | 3 of 12 min | 1,072,000 | 33 | 4.21 s |
+| with a slow leader's handover mended; disk faults alone | 2 of 5 min | 307,000 | 0 | 1.59 s |
+| the same, untraced, and interrupted for the next build | 2 of 2 min | 82,000 | 0 | 1.63 s |
+FINAL
+
+### What lost
+
+| idea | result |
+| --- | --- |
+| No truce: leaders make nothing stable for 200 ms in every 500 | 157 over 1.5 s in 166,000, eight times as many as with truces. Each burst brought new locks to ask about |
+| The same only for old reads, beside convoys | 78 in 333,000, against 18 |
+| Old reads stop older writers too | 86 in 266,000, against 56 |
+| Truces from 0, 400, 600 or 1,000 ms; writers exempt from 700 or 1,600 ms; four times the rounds | nothing beyond the noise, or worse |
+
+### What is left
+
+LEFT

@@ -105,6 +105,7 @@ Timed seeds alone catch numbers 15 to 19.
 - **A saturated node is slow to give groups away**, and none is moved while two sites refuse work. See [cpu.md](cpu.md).
 - **Some requests for hot keys are still over 2 s late around a fault.** See [bounds.md](bounds.md).
 - **A pin waits while a node that it names rests**, for up to 27 s after that node has flapped. The keys are served meanwhile.
+  A merge can wait 20 s too, while its left neighbour still has a spare copy on such a node (seed 120324, one in 7,600 timed seeds).
 
 ## Found after the simulation's long run
 
@@ -242,6 +243,11 @@ The tests are in `lab/sim`. Each script failed before its fix.
   A group now freezes once it has done what it can. `TestAMergeDoesNotWaitForARestingNode`.
 - **A copy that was removed and added again could wait for ever for a snapshot.** The leader remembered that it had once had the log.
   Seed 495; no test but the seeds.
+- **A site that could not reach a group's leader, though both reached most sites, waited 2 s for each read, and some requests failed.** Found by the audit.
+  Its copy waited for entries that could not come. One that has long had no leader now passes its calls to another voter.
+  `TestASiteThatCannotReachTheLeaderIsServedThroughAThird`.
+- **A copy with a split in its tail that was never committed refused snapshots for good.** It was waiting to hear where those keys were, and
+  another search always used up its turn to ask. An offered snapshot now tells it. Seed 210447; no test but the seeds.
 - **A node that had just been cut off called an acknowledged revision "future"**, which no client tries again. Found by the audit.
   `TestANodeThatIsCutOffCallsNoRevisionFuture`.
 

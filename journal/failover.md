@@ -30,6 +30,9 @@ From the fault until a group is stable again, on virtual time with the five regi
 | cut | 790, 858 | 656, 741 | 776, 831 | 562, 629 |
 | cut in one direction | 869, 1,126 | 696, 817 | 1,039, 1,132 | 544, 636 |
 
+A calm check, and a weak one: Harbourline at a fifth of its rate on one virtual machine of eight cores, twice before and twice after, had no
+eviction in any run, and 132 and 114 terms before against 129 and 116 after. A cluster that stalls was not measured, beyond the tests of overload.
+
 ## What went wrong on the way
 
 - The early pre-vote at first made one-way cuts *worse*, up to 1.56 s. A leader that could not hear went on sending entries, and each ended a campaign.
@@ -37,3 +40,5 @@ From the fault until a group is stable again, on virtual time with the five regi
   `shapeshift chaos` caught that in its first run, before it was committed.
 - Asking for votes only after a sync (see [bugs.md](bugs.md)) let a candidate with a slow disk start each campaign before the last had left,
   and keep the others waiting for 5 s. Seed 636 caught it.
+- Ignoring a leader that is being replaced also ignored one whose disk was slow, and with it its invitation to take over. Its groups
+  crawled for 2.7 s. Only a leader that is out of touch is ignored now.
