@@ -169,7 +169,7 @@ Goodput on hot accounts was as before with 50 of them, and a tenth better with 1
 the accounts do not exist yet, since a comparison with an absent key cannot be refuted early.
 
 Here is every run of `shapeshift chaos` at the default rate in this pass, but for the one of cuts alone. Each had a virtual machine of eight
-cores, and none gave a wrong answer. All but the last rows were builds with tracing, and some had only the harder kinds of fault.
+cores, and none gave a wrong answer. All but the last four rows were builds with tracing, and some had only the harder kinds of fault.
 
 | build | runs | requests | late | worst |
 | --- | --- | --- | --- | --- |
@@ -179,7 +179,9 @@ cores, and none gave a wrong answer. All but the last rows were builds with trac
 | with shedding, on machines that were saturated | 3 of 12 min | 1,072,000 | 33 | 4.21 s |
 | with a slow leader's handover mended; disk faults alone | 2 of 5 min | 307,000 | 0 | 1.59 s |
 | the same, untraced, and interrupted for the next build | 2 of 2 min | 82,000 | 0 | 1.63 s |
-FINAL
+| with old reads stopping convoys, all faults, on a host that was short of processors | 21 min | 618,000 | 98 | 6.54 s |
+| the same on another such machine, which **collapsed** after 10 minutes | 16 min of 21 | 414,000 | 58,000 | timed out |
+| final but for one line; cuts and losses of sites alone | 4 min | 117,000 | 1 | 2.02 s |
 
 ### What lost
 
@@ -192,4 +194,15 @@ FINAL
 
 ### What is left
 
-LEFT
+**The bound is ten times better kept in the simulation, and is still not kept on real processes. No hour has passed.**
+
+1. *With processors to spare*, about one request in a million is late: it was slow already, and then met a failover.
+2. *On a busy machine it is far worse.* The load needs five or six of these eight cores, and the host took away a tenth and more of the last two long runs' time.
+   One had 98 late, 96 of them in two clusters that were not traced. The other became overloaded after a `kill-all`, and stayed so for five minutes,
+   until a rebuild timed out and ended the run. It also refused a minority late, 33 times. Its answers were right. **Whether the host alone kept it
+   down, or the store's own work did, is not known**, and no older build ran beside it. Suspects: the rounds of reads, which do not slow down
+   when a node is strained; truces that are now renewed through a stall; and the entries that each resigned session costs. Start there, with
+   `shapeshift chaos` on four cores.
+
+In the simulation, all of 7,763 timed seeds from 300,001 pass on the final build, and 5,000 seeds of all kinds from 350,001 on the commit before.
+All 24 planted bugs were caught at about that commit.

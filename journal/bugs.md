@@ -103,6 +103,7 @@ Timed seeds alone catch numbers 15 to 19.
 ## Open
 
 - **A saturated node is slow to give groups away**, and none is moved while two sites refuse work. See [cpu.md](cpu.md).
+- **A run of `shapeshift chaos` on a starved machine stayed overloaded for five minutes.** The cause is not known. See [bounds.md](bounds.md).
 - **Some requests for hot keys are still over 2 s late around a fault.** See [bounds.md](bounds.md).
 - **A pin waits while a node that it names rests**, for up to 27 s after that node has flapped. The keys are served meanwhile.
   A merge can wait 20 s too, while its left neighbour still has a spare copy on such a node (seed 120324, one in 7,600 timed seeds).

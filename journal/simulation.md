@@ -139,6 +139,7 @@ d9c6550) and a node that never caught up (45186), which the first 10,000 did not
 fresh seeds with `-first` after any change to the protocol.
 
 The planted bugs, at 315fac0. Seeds are tried from 1, so the seed is also how many it took. One bug is beyond the seeds, and has a script.
+Two more have been planted since: `outstay-short-grant`, which a seed catches, and `campaign-before-sync`, which has a script.
 
 | bug | first seed | what failed |
 | --- | --- | --- |
