@@ -102,7 +102,8 @@ Timed seeds alone catch numbers 15 to 19.
 
 ## Open
 
-- **A saturated node is slow to give groups away**, and none is moved while two sites refuse work. See [cpu.md](cpu.md).
+- **1,000 starved processes collapsed**, each watching ever more of the others. See [scale.md](scale.md#1000-processes).
+- **Placement does not count bytes.** A bulk load filled two small disks of a hundred. See [placement.md](placement.md#at-100-nodes).
 - **A run of `shapeshift chaos` on a starved machine stayed overloaded for five minutes.** The cause is not known. See [bounds.md](bounds.md).
 - **Some requests for hot keys are still over 2 s late around a fault.** See [bounds.md](bounds.md).
 - **A pin waits while a node that it names rests**, for up to 27 s after that node has flapped. The keys are served meanwhile.
@@ -225,6 +226,11 @@ Timed seeds alone catch numbers 15 to 19.
 - **Each new leader flooded a thin link.** Singapore's reads took up to 6.5 s whenever a group split or changed leader. Traffic that
   yields had kept the link full with no queue, so it looked free, and the backlog went on the quick lane.
   `gauge.TestALinkThatHasHadALongQueueIsRememberedAsThin`.
+- **A site behind a full link kept it full for good.** Its copies lost their leaders, so each node asked where they were 50 times a second, and
+  every answer had up to 256 descriptors. Its clients were never served again. Such an answer now has one.
+  `TestACopyThatHasLostItsLeaderIsToldOfItsOwnGroupOnly`.
+- **Nodes with no copy stopped hearing who reads**, for a few commits, when we cut the directory's traffic. Found in review.
+  `TestANodeWithNoCopyHearsWhoReads`.
 
 ## Found by tracing late requests
 

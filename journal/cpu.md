@@ -129,5 +129,4 @@ The bare prototype needed about 75 µs for a read and 255 µs for a write. Over 
 the cost for each operation says little. What limits the full rate is the night, when every copy's loop applies every write: they were
 mostly 80 to 98% busy in all five sites, before prefetching. The next step is to take applying off the loop, or to give a node more than one.
 
-A node that is already saturated is also slow to give groups away, because the newcomers must catch up from it. A load of writes that starts at once,
-on groups that all sit on one node, can stay there for as long as it lasts.
+A node that is already saturated was also slow to give groups away. [Placement](placement.md#the-third-round-a-node-that-is-saturated) has what was done about that.

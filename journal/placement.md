@@ -122,10 +122,17 @@ site that has room, without asking the ledger. That moves no data.
 
 The second ("Spill leaders from a saturated site to the nearest that has room") lost all the same. A loop with short turns
 looks 85% busy with no queue at all, so leaders fled a site that was well, came back and fled again: 351 switches of 120 groups
-in one steady night. Every busy cluster would have paid that. The length of a turn would be a better sign, and was not tried.
+in one steady night. We blame the charge, though that night was not run without it. The length of a turn would be a better sign, and was not tried.
 
 It is better not to be saturated. A node that leads over 512 groups which have never switched now **scatters** them among the sites
 that are about as central. At 12,000 operations a second that took the failures from 15,928 to none.
+
+### At 100 nodes
+
+It did not save [the night](scale.md#100-machines), and may have harmed the load. Where a machine is starved, its loop is busy
+whatever it holds: one node gave away all but 4 copies, and every move was more work for the rest. During the load, which saturates
+each node in turn, copies piled up until two disks were full. The next steps are to count bytes, and to give no node much more than
+the mean. The first round's rule was not run on the same machines.
 
 ### Tried only on paper
 

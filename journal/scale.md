@@ -1,12 +1,14 @@
 # Scale
 
 The aim is 100 nodes, 40 million shipments in 2 TB and 150,000 operations a second, with a design that holds at 1,000 nodes.
-**With 40 million rows in 63 GB, 100 nodes held the day and the closure, but not the night.**
+**With 40 million rows in 63 GB, 100 small machines held the day and the closure, but not the night, in either of two rounds.
+1,000 processes served once, and collapsed once.**
 Everything here was measured; what is extrapolated is in [the sizing guide](../docs/sizing.md).
 
 All runs were on virtual machines, joined by a software tunnel that added the delays of `five-regions.yaml`. Under load the
 tunnel took about one core of each machine, and a local read took 3 to 5 ms. The machines' speeds differed by up to twice.
-Each figure is from one run. [Benchmarking](../docs/bench.md#large-clusters) has the commands.
+A machine's own speed changed by as much within the hour.
+Each figure is from one run, and from the first round unless it names a commit. [Benchmarking](../docs/bench.md#large-clusters) has the commands.
 
 ## What a node costs as the cluster grows
 
@@ -19,11 +21,17 @@ Memory at 15 nodes is left out, since with the default settings a process takes 
 - **Heartbeats and memory level off**: from 100 to 250 nodes, −16% and +3%.
 - **Connections do not (+34%).** A node forwards a request to whichever node of its site has the key, so it ends up with three
   connections to each of them. A relay would bound that, at the price of a hop on most reads. The count includes
-  those opened while groups spread, which close after five idle minutes.
+  those opened while groups spread, which then closed after five idle minutes, and now do after 20 s.
 - **Nor does directory traffic (+90%)**, since here every node's clients use every group. It is small: while all the
   groups switched, it was 48 descriptors a second at 100 nodes and 75 at 250.
 
-Nothing failed in these runs. At 250 nodes one read took 3.4 s.
+Nothing failed in these runs, but at 250 nodes one read took 3.4 s. We blamed the search for a key, wrongly. The simulation, which a throwaway script ran with 250
+nodes, had the same stalls, and a trace showed a [bug in the directory](bugs.md#found-in-large-clusters). There the slowest operation went
+from 2.8 s, with two failures, to 0.53 s and none. With 1,000 simulated nodes it was 0.85 s.
+
+Telling nobody of a change of readers would have levelled off the directory's traffic ("Take in a descriptor key by key, tell only
+of changes of route, and pace a storm of switches"). It was undone: a read across groups is sent to where they are all read, so it
+must know. Only changes of voters now go untold. The relay was not built, and the figure above was not measured again.
 
 `test/faults/membership_test.go` kills a majority of the system group's copies. Requests go on, and a group switches protocol.
 
@@ -37,8 +45,20 @@ of those had left `rowaa` 30 s into the night. No answer was wrong. But:
 - Reads averaged 48 ms in the first half of the day and 9 ms in the second, and the slowest took 5 s.
 - One batch of the load waited 40 s, while the groups were still spreading.
 
-The causes were not traced. We suspect the search for a key whose holders have all moved: it asks the nodes of a site four at
-a time, which is slow when there are 200.
+**At e84cbf2 the same test collapsed.** The processes formed a cluster and made 900 groups within 80 s, and an idle one used 6% of a core.
+But reads took 100 to 500 ms from the start, and after 30 s nearly everything failed. No answer was wrong. The hosts took a fifth of
+each machine and the tunnel a third, which left a process a tenth of a core. That is no excuse for what followed:
+
+| the median node | idle | 50 s into the load |
+| --- | --- | --- |
+| peers watched | 23 | about 250 |
+| connections dialled | 105 | 2,543 |
+| heartbeats a second | 258 | 893 |
+
+A node watches any other whose answer is late, and tries the group's copies abroad if that one seems down. Each peer watched costs
+six connections. So when all are late, everyone comes to watch everyone, which makes them later still. Inquiries about locks are
+limited to eight for just that reason, and these need a limit too. **That is not mended.** Closing idle links sooner may have
+made it worse than in the first round; we could not run it again to see. The simulation cannot show it, as nothing there costs time.
 
 ## 10,000 groups on 15 nodes
 
@@ -52,8 +72,20 @@ a time, which is slow when there are 200.
 | A restart with 3,233 copies, until serving | | 1.6 s |
 
 Idle copies are now dormant, and a group that sees little more than one request a second borrows the trend of its node's other
-groups (`decide/trend.go`). Faster switching has its price: the three nodes that lead everything had their loops 95% busy.
-At 30,000 operations a second an earlier build collapsed, and that was not run again.
+groups (`decide/trend.go`).
+
+The 4.0 s was overload: three nodes led everything. The second round repeated that night, of 12,000 operations a second:
+
+| build | Rotterdam's loops by day | switched | failed, of 0.8 to 1.3 million | slowest operation |
+| --- | --- | --- | --- | --- |
+| 24cbe79 | 28% busy | 99% at 32 s | 0 | 0.65 s |
+| bbfc3cc, on the same machines, grown slow | 55% | | 15,928, in four sites | 10 s |
+| about f2f2853, which [scatters leaders](placement.md#when-a-whole-site-is-saturated), as slow | 33% | 91% at 36 s, 99% at 48 s | 0 | **1.18 s** |
+
+We took the second row for a regression, until the two builds cost the same side by side. A node now also has at most 128 switches
+under way, which was not measured by itself. **30 s is still missed**: a group with one write a second needs 15 s to show anything,
+and starts again if its leader moves. An idle node used 5 to 13% of a core on these machines, before and after, and its loop 2%.
+At 15,000 operations a second the slow machines were overloaded, and at 21,000 the quick ones. Neither was run with scattering.
 
 ## Large data
 
@@ -72,6 +104,10 @@ copies, and later 23 to 26. Nothing failed. CPU ended between 21% below the mean
 old nodes. Leaders were not even: the new nodes had 7 and 9, the old ones one each. An earlier run, from three nodes to six,
 left 16 to 26 copies and 4 to 17 leaders on each.
 
+Gifts now favour the copies that leave the leaders even. In the second round two joined three under 24,000 operations a second, mostly
+writes. Within 8 s all five had 20 to 27 copies and loops 84 to 95% busy, and nothing failed. Leaders were even only at times
+(12 to 15 each, and at worst 2 to 12), because that build moved them between sites. On the sketch they end within 20%.
+
 ## 100 machines
 
 `harbourline.yaml --rows-scale 80` at the full rate, on 100 machines of 3 cores: 63 GB in each site, in 700 groups.
@@ -80,6 +116,7 @@ left 16 to 26 copies and 4 to 17 leaders on each.
 | --- | --- | --- | --- | --- | --- | --- |
 | first run | | | | | 106 | 85,384 |
 | after fewer acknowledgements, sweeps and moves | 11.1 | 14.5 | **307** | 40.3 | **76.4** | **45,871** |
+| at e84cbf2 | 23.6 | 24.2 | **424** | 75.7 | **112** | **90,752** |
 | reference | | | | | 21.0 | |
 
 No answer was wrong, and the accounts' total held. Nearly all the failures were at night, when the machines ran out of CPU:
@@ -88,13 +125,32 @@ the overload, which cannot have helped. Twice the rate was not tried, nor were l
 The machines are not the whole reason: with a million rows and a later build, they held more than twice the night's rate (below).
 That build fetches keys ahead of the loop and moves less. It was not run with 40 million.
 
-**Losing a site.** Rotterdam's 20 nodes were killed for 30 s at the closure's peak. The other four sites had no failures, means
-of 14 to 15 ms and p99s of 169 to 206 ms (436 in the worst two seconds). Their slowest operation took 1.2 s. Rotterdam's own clients
-failed until 5 to 7 s after the restart. The generators saw no wrong answer, but the rows were not all read back.
+**The second round was worse.** No answer was wrong, but the accounts' total was not read. An operation cost 853 µs. The hosts took
+a tenth of the machines' time, and over a quarter of one in ten. At night Rotterdam's median loop was 89% busy, yet one that we profiled ran for 38% of
+the time, a third of that in Pebble for keys that were not cached. How much of the loss is theirs we cannot say, for two faults were ours:
 
-**`saturate.yaml`** at its full rate missed badly. The flood's mean was 131 to 340 ms in four sites, against a reference of 56, and
-Singapore's clients were not served even before the flood: 741,193 operations failed. The cause was not found. The cap was
-imitated by giving each node a fixed share of each link, which is harsher than one shared link.
+- **Placement is blind to bytes.** The load is work, so it moved copies: nodes ended with 8 to 63. Two filled their 8 GB disks and
+  stopped, and the day began with 98. The day and the closure then took 560 snapshots, and the night 580.
+- **A starved loop is busy whatever it holds.** One gave away all but 4 of its copies. See [placement](placement.md#at-100-nodes).
+
+Twice the rate was again not tried, since the rate itself was not held.
+
+**Losing a site.** Rotterdam's 20 nodes were killed for 25 s at the closure's peak, at e84cbf2. Afterwards each generator read back the rows
+that it had written, 508,797 in all, and none was wrong. Genoa, Newark and Singapore had no failures, p99s of 183 to 226 ms, and a slowest
+operation of 1.6 s. Long Beach, a node short, refused 10,573 operations, nearly all just before the kill.
+Rotterdam's own clients failed until 6 s after the restart. The first round was alike, with a slowest operation of 1.2 s.
+
+**`saturate.yaml`.** In the first round Singapore's clients were not served even before the flood, and 741,193 operations failed.
+Twenty nodes behind links with real queues showed [two bugs](bugs.md#found-in-large-clusters) that the lab's links had not:
+
+| | flood's mean, ms (reference 56) | failed in Singapore |
+| --- | --- | --- |
+| 20 nodes, 6% of the rate and of the link | 463 | 29,948, and it never recovered |
+| about the same, at a44e9d0 | **66** | 0 |
+| 97 nodes, full rate, 40 million rows, at e84cbf2 | **343** | 0, with a mean of 145 ms |
+
+The last still misses, for the night's reason: 97,733 operations were refused in the flood, nearly all in Long Beach and Newark.
+Each of Singapore's four links had 150 Mbit/s to itself there, since we could not make them share one.
 
 ### 25, 50 and 100 machines
 
@@ -108,7 +164,8 @@ imitated by giving each node a fixed share of each link, which is harsher than o
 
 The last two columns are all at 1,300 operations a second for each node. An operation cost 915, 924 and 946 µs.
 So 100 nodes held 81% of four times what 25 did, though 25 might have held more. One node in Rotterdam had the busiest loop
-at every step sampled, from 71% to 99%, and yet led the most groups until the last: 44 of 800. Placement should have relieved it.
+at every step sampled, from 71% to 99%, and yet led the most groups until the last: 44 of 800. Placement should have relieved it,
+and [now tries to](placement.md#the-third-round-a-node-that-is-saturated). The ladder was not run again.
 
 `ladder.yaml`, which has the day's mix, found no limit: 100,000, 200,000 and 400,000 operations a second without a failure.
 One step lower, the median and busiest nodes used 0.8 and 0.9 cores at all three sizes.
