@@ -276,7 +276,7 @@ The tests are in `lab/sim`. Each script failed before its fix.
   Each story now gets two cores; its limit, load and seed are as they were.
 - **`chaos.TestShortRun` was late by 0.6 s in both fresh runs on two cores, and kept every limit in both runs by itself.** Its ten
   nodes need a core and a half, and `go test` was compiling the next packages beside it. On a small machine a package with a turn
-  now waits until that has ended (`lab/labtest/calm.go`). The test is as it was, and passed in the next fresh run. This and the
+  now waits until that has ended (`lab/labtest/calm.go`). The test is as it was, and passed in the next three fresh runs. This and the
   last stay on record as misses: the tests got a calmer machine, and the store does not keep its time limits on a starved one.
 - **A capped link of the lab sometimes hid 40 KB more queue than it should.** `wan.TestBackPressure` failed 15 times in 240 on busy
   cores. The proxy answered a CONNECT before it shrank its buffer. With that turned round it failed once in 1,300, for no known reason.
