@@ -9,6 +9,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -153,5 +154,28 @@ func TestASiteThatCannotReachTheLeaderIsServedThroughAThird(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAReadOfThePastDoesNotWaitLongForANeglectedLock(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.move(0, 1, 2, 3)
+	s.cutAt(2)
+	s.expect(5*time.Second, s.settled)
+	// The coordinator stays alive, but the leader never hears the outcome from it.
+	s.network.censor(func(_ *machine, message wire.Message) bool {
+		request, isRequest := message.(*wire.Request)
+		return isRequest && is[*wire.Propose](request.Body) && is[*group.Resolve](request.Body.(*wire.Propose).Request)
+	})
+	write := s.clients.workload.blank()
+	write.then = []step{s.clients.workload.put(write, 0), s.clients.workload.put(write, 3)}
+	s.clients.send(s.byID[3].process, write, func() {})
+	s.expect(bound, s.clients.idle)
+
+	read := s.clients.workload.blank()
+	read.then, read.at = []step{s.clients.workload.get(0)}, write.result.Revision
+	s.clients.send(s.byID[2].process, read, func() {})
+	if s.expect(bound, s.clients.idle); read.err != nil {
+		t.Error(read)
 	}
 }
