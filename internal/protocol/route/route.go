@@ -123,6 +123,9 @@ type Config struct {
 // New returns a router with an empty directory.
 func New(config Config) *Router { return &Router{Config: config} }
 
+// Parts returns about how many parts await a reply.
+func (r *Router) Parts() int { return len(r.parts) }
+
 // Start sends a job on its way.
 func (r *Router) Start(job *Job) { r.dispatch(job, job.Keys.Bounds(), history{}) }
 

@@ -194,6 +194,14 @@ func (d *Desk) retry(c *Call) {
 	}
 }
 
+// reroute starts a read again because there may be a quicker way, if the node can afford that. Each may
+// become a message to every voter. Thousands at every election would make the node late enough for the next.
+func (d *Desk) reroute(c *Call) {
+	if d.node.Strain.MayRetry(0) {
+		d.start(c)
+	}
+}
+
 // holds reports whether the call's keys are all in the group, and hands the call back if not.
 func (d *Desk) holds(c *Call) bool {
 	if d.replica.State().Holds(c.Footprint.All) {
@@ -347,7 +355,7 @@ func (d *Desk) Applied(e *replica.Entry) {
 	case nil: // a term's first entry: a leader can now answer sooner than the way that these have gone
 		d.each(func(c *Call) {
 			if isFirsthand(c.Request.Body) && d.replica.FirstToKnow() {
-				d.start(c)
+				d.reroute(c)
 			}
 		})
 	case *group.Split:
@@ -364,8 +372,9 @@ func (d *Desk) LeaderChanged() {
 		case *wire.Read, *wire.Confirm, *wire.Canvass:
 			// Were every copy on a read's way to send it again, each change would multiply it.
 			astray := c.Request.Hops == 0 && c.nextHop != d.replica.Leader()
-			if isFirsthand(c.Request.Body) && (c.forwarded == 0 || astray) {
-				d.start(c)
+			noBetter := d.replica.Leader() == 0 && len(c.probes) > 0
+			if isFirsthand(c.Request.Body) && (c.forwarded == 0 || astray) && !noBetter {
+				d.reroute(c)
 			}
 		case *wire.Vouch:
 		default:
@@ -412,7 +421,7 @@ func (d *Desk) Tick() bool {
 		case c.forwarded != 0 && d.node.Peers.Suspect(c.nextHop):
 			d.start(c)
 		case slices.ContainsFunc(c.relyOn, d.node.Peers.Suspect):
-			d.start(c)
+			d.reroute(c)
 		}
 	})
 	d.calls = slices.DeleteFunc(d.calls, func(c *Call) bool {

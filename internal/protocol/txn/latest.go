@@ -20,6 +20,8 @@ const (
 	roundsAtLeast = 10 * time.Millisecond
 	// All of a node's reads together begin no more than one in this time, unless they have none under way.
 	roundCost = 2 * time.Millisecond
+	// Nor does a read begin a second while its node awaits this many answers. They are not coming quickly.
+	crowdedParts = 512
 
 	// A read asks for a truce once its client has waited this long, and again this often, unless no round
 	// has ended for this long.
@@ -136,6 +138,8 @@ func (r *reading) due() bool {
 		return false
 	case r.rounds == 0 && !r.overlaps:
 		return true
+	case r.rounds > 0 && r.Router.Parts() > crowdedParts:
+		return false
 	case !r.overlaps || r.rounds >= keptRounds || (r.rounds > 0 && apart < time.Duration(r.overlapping)*roundCost):
 		return false
 	}
