@@ -194,15 +194,13 @@ cores, and none gave a wrong answer. All but the last four rows were builds with
 
 ### What is left
 
-**The bound is ten times better kept in the simulation, and is still not kept on real processes. No hour has passed.**
+**The bound is ten times better kept in the simulation.** [long-runs.md](long-runs.md) has the later runs on real processes. At this point:
 
 1. *With processors to spare*, about one request in a million is late: it was slow already, and then met a failover.
 2. *On a busy machine it is far worse.* The load needs five or six of these eight cores, and the host took away a tenth and more of the last two long runs' time.
    One had 98 late, 96 of them in two clusters that were not traced. The other became overloaded after a `kill-all`, and stayed so for five minutes,
-   until a rebuild timed out and ended the run. It also refused a minority late, 33 times. Its answers were right. **Whether the host alone kept it
-   down, or the store's own work did, is not known**, and no older build ran beside it. Suspects: the rounds of reads, which do not slow down
-   when a node is strained; truces that are now renewed through a stall; and the entries that each resigned session costs. Start there, with
-   `shapeshift chaos` on four cores.
+   until a rebuild timed out and ended the run. It also refused a minority late, 33 times. Its answers were right. The store's own reads
+   kept it down, and that has been mended since: see [overload.md](overload.md#a-storm-of-reads).
 
 In the simulation, all of 7,763 timed seeds from 300,001 pass on the final build, and 5,000 seeds of all kinds from 350,001 on the commit before.
 All 24 planted bugs were caught at about that commit.

@@ -104,7 +104,6 @@ Timed seeds alone catch numbers 15 to 19.
 
 - **1,000 starved processes collapsed**, each watching ever more of the others. See [scale.md](scale.md#1000-processes).
 - **Placement does not count bytes.** A bulk load filled two small disks of a hundred. See [placement.md](placement.md#at-100-nodes).
-- **A run of `shapeshift chaos` on a starved machine stayed overloaded for five minutes.** The cause is not known. See [bounds.md](bounds.md).
 - **Some requests for hot keys are still over 2 s late around a fault.** See [bounds.md](bounds.md).
 - **A pin waits while a node that it names rests**, for up to 27 s after that node has flapped. The keys are served meanwhile.
   A merge can wait 20 s too, while its left neighbour still has a spare copy on such a node (seed 120324, one in 7,600 timed seeds).
@@ -257,6 +256,15 @@ The tests are in `lab/sim`. Each script failed before its fix.
   another search always used up its turn to ask. An offered snapshot now tells it. Seed 210447; no test but the seeds.
 - **A node that had just been cut off called an acknowledged revision "future"**, which no client tries again. Found by the audit.
   `TestANodeThatIsCutOffCallsNoRevisionFuture`.
+
+## Found in the closing runs
+
+- **Two candidates deposed each other for ever.** A deposed leader stood again at once, and so did its rival, each just after the other
+  had won. Seed 4271 never recovered. Only a leader that has committed something now skips the random wait. No test but the seeds.
+- **A read at a revision waited 2.7 s for a lock whose coordinator had given up.** Only writers had a leader collect the other votes.
+  Seed 4522. `TestAReadOfThePastDoesNotWaitLongForANeglectedLock`.
+- **A starved cluster stayed down after it got its processors back.** See [overload.md](overload.md#a-storm-of-reads), which has the recipe. No test.
+- **Cold groups never merged while leaders kept changing.** See [splitting.md](splitting.md). `control.TestColdGroupsMergeAlthoughTheirLeadersKeepChanging`.
 
 ## Found by tests that failed now and then
 

@@ -55,6 +55,26 @@ Three more showed only on repeating the run:
 - The first throttle gave its allowance period by period. Requests that came in bursts used a third of it, which then counted
   as all that could be served, and it closed for good on an idle node. It is now a token bucket, and has a test for that.
 
+## A storm of reads
+
+A run of `shapeshift chaos` on a machine that had lost much of its CPU stayed down for five minutes. To tell the machine from the
+store, we ran `chaos --faults none` on seven cores, held the nodes to one core for 12 s and two for 30 (`taskset -a -p`), and let them go.
+One run of each build, of 90 s:
+
+| build | requests that failed | after the cores came back |
+| --- | --- | --- |
+| 24cbe79, before [shorter failovers](failover.md) | 9,595 | well in 10 s |
+| 9011fe7, with them | 23,414 | **still down when the run ended, 30 s later** |
+| reads are started again within the ration for retries | 7,552 | well in 6 s |
+| **and no rounds overlap while a node awaits 512 answers** | **911** | it was serving on two cores already |
+
+So it was the store, and the shorter failover had made it worse. A read of busy keys had up to twelve rounds under way, each
+asking about every lock in its way, and thousands of those calls gathered at leaderless copies. Every change of term started them all again,
+each as a message to every voter. That made the turn long enough for the node to be suspected, and so brought the next election.
+
+A squeeze of 15 s showed nothing: both builds were well in 5 s. Stopping the overlap when rounds were *slow*, and not when they were
+many, halved the unknown outcomes but left a tail of 5 to 8 s. The simulation cannot show any of this, since work takes it no time.
+
 ## What set it off
 
 Probably not load at all: see huge pages in [cpu.md](cpu.md).
