@@ -360,6 +360,17 @@ func failing(rate int, lasts time.Duration) func(*crowd) *Failure {
 	}
 }
 
+// bridging cuts only the link between the first two sites, while groups switch.
+func bridging(rate int, lasts time.Duration) func(*crowd) *Failure {
+	return func(c *crowd) *Failure {
+		c.after(3*time.Second, func() {
+			mend := c.network.disturb(&linkFault{lanes: allLanes, loss: 1}, func(from, to int) bool { return from+to == 1 })
+			c.after(lasts/2, mend)
+		})
+		return switching(rate, lasts)(c)
+	}
+}
+
 // TestHotKeysHoldNobodyUp has the rate that shapeshift chaos has by default, and a lighter one, at which
 // the median that a wait is measured from is lower.
 func TestHotKeysHoldNobodyUp(t *testing.T) {
@@ -404,6 +415,7 @@ func BenchmarkContention(b *testing.B) {
 		run(fmt.Sprint("switching-", rate), switching(rate, lasts))
 		run(fmt.Sprint("crashing-", rate), crashing(rate, lasts))
 		run(fmt.Sprint("failing-", rate), failing(rate, lasts))
+		run(fmt.Sprint("bridging-", rate), bridging(rate, lasts))
 	}
 	for _, size := range []int{120, 50, 10} {
 		for _, rate := range []int{25, 200} {
