@@ -264,6 +264,11 @@ The tests are in `lab/sim`. Each script failed before its fix.
 - **A read at a revision waited 2.7 s for a lock whose coordinator had given up.** Only writers had a leader collect the other votes.
   Seed 4522. `TestAReadOfThePastDoesNotWaitLongForANeglectedLock`.
 - **A starved cluster stayed down after it got its processors back.** See [overload.md](overload.md#a-storm-of-reads), which has the recipe. No test.
+- **With one link cut, a site waited 8 s or failed if a group's lead then passed to the other end of it.** Found by the audit. Its copy had every
+  entry of the old leader's, so it never asked anything, and never heard of the handover. It therefore did not relay, and reads of busy keys waited
+  for an entry that could not come. A copy with calls in hand now asks a quiet leader whether it still leads. In `BenchmarkContention/bridging-400`,
+  of 410,000 requests on 32 seeds, 121 were late and 13 failed; now 4 are late, the slowest takes 2.56 s, and none fails.
+  `TestACopyFindsOutThatTheLeadHasPassedBeyondItsReach`.
 - **Cold groups never merged while leaders kept changing.** See [splitting.md](splitting.md). `control.TestColdGroupsMergeAlthoughTheirLeadersKeepChanging`.
 
 ## Found by tests that failed now and then

@@ -179,3 +179,19 @@ func TestAReadOfThePastDoesNotWaitLongForANeglectedLock(t *testing.T) {
 		t.Error(read)
 	}
 }
+
+func TestACopyFindsOutThatTheLeadHasPassedBeyondItsReach(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.quorum(3, 1, 2)
+	s.network.disturb(&linkFault{lanes: allLanes, loss: 1}, func(from, to int) bool { return from+to == 1 })
+	s.sleep(3 * time.Second)
+	all := plan.Nodes{1, 2, 3}
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Copies: all, Voters: all})
+	s.sleep(2 * time.Second)
+	s.slowest(2*time.Second, 1)
+	for _, r := range s.byID[1].process.host.Replicas() {
+		if r.State().Span.Contains(keyName(0)) && r.Leader() == 3 {
+			t.Error("node 1 still takes node 3 for the leader")
+		}
+	}
+}

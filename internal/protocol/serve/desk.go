@@ -439,6 +439,8 @@ func (d *Desk) Tick() bool {
 	d.prove()
 	if d.replica.Leads() {
 		d.chaseLocks()
+	} else if len(d.calls) > 0 {
+		d.replica.CheckLeader()
 	}
 	return d.busy()
 }
