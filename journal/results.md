@@ -6,7 +6,57 @@
 not hold half the rate: in three shortened runs (`--time-scale 0.14`) its mean was 1893, 3410 and 2265 ms, and at least
 363,115 operations failed in each. [cpu.md](cpu.md) has the steps from there. It was not run at full length.
 
-## Harbourline's day
+Against dfd7bb1, alternately on one machine of 32 cores, at `--rate-scale 0.5 --time-scale 0.2`:
+
+| seed | `baseline`: mean, ms | failed, of 2.9 million | dfd7bb1: mean, ms | failed | CPU that the host withheld, s |
+| --- | --- | --- | --- | --- | --- |
+| 1 | did not end in 200 s | | 33.1 | 0 | 359 and 168 |
+| 2 | 2,405 | 681,761 | 28.3 | 0 | 83 and 12 |
+| 3 | 2,414 | 684,913 | 27.4 | 0 | 6 and 14 |
+
+## The latest figures
+
+At 9011fe7, `shapeshift bench workloads/harbourline.yaml --rate-scale 0.5`, full length, fsync on, 15 nodes and the generator on 32 cores.
+Nothing failed and no answer was wrong. Two later commits change how reads are retried around faults, and were not timed.
+**The host was noisy**: it withheld 120, 139 and 247 s of CPU from the three switching runs, and 1,348 and 287 s from `rowaa`'s two,
+against 18 to 45 s in most of the earlier runs below.
+
+| | mean, switching | mean, `rowaa` | p99, switching | p99, `rowaa` |
+| --- | --- | --- | --- | --- |
+| day | 7.48, 7.62, 8.01 | 11.3, 7.99 | 157, 157, 157 | 167, 159 |
+| port closure | 9.60, 10.0, 10.3 | 12.3, 9.93 | 198, 198, 200 | 204, 200 |
+| night | 80.4, 80.4, 80.6 | 126, 120 | 247, 249, 251 | 281, 255 |
+| morning | 15.8, 15.4, 15.9 | 18.0, 16.6 | 177, 175, 179 | 218, 210 |
+| **whole run** | **24.2, 24.4, 24.7** | **35.9, 32.6** | 198, 200, 200 | 241, 226 |
+
+| aim | measured | |
+| --- | --- | --- |
+| a mean of 1.10 times the reference of 21.2 | 1.14 to 1.16 | **missed** by 0.9 to 1.4 ms |
+| 25% below the best fixed protocol | 25% in the fairer pair, whose `rowaa` had the noisier host; 21 to 23% on a quiet one | **not shown** |
+| below the best static plan for each group, 30.9; p99 no worse than `rowaa`'s | yes, in every phase | met |
+| the full rate, with no failure and within 1.25 times that mean | 55.1 ms, and 10,997 of 14.6 million refused, all at night (one run at half length) | **missed** |
+| local reads by day: p50 under 1 ms, p99 under 5 | 1.37 to 1.58, and 6.9 to 9.3, with held reads and 0.5 ms of the generator's lateness; 0.94 and 4.7 at a tenth of the rate | **missed** |
+| a tenth of etcd's wait | 23.4 against 242.8, below | met at a tenth of the rate |
+| under 2 GB a node | 1.8 GB; 399 µs of CPU and 1,230 bytes between sites an operation, and 214 µs at the full rate | met |
+
+**The [third round](cpu.md#the-third-round) did not move the mean at half rate**, as far as runs on different hosts can tell, and that page
+has the profile. What it moved is the full rate: from 92 ms and 0.34% refused to 55 ms and 0.08%, and the morning there from 189 ms to 26.
+The night at half rate settles at 87 to 88 ms where its plans allow 75. About one of those is a flaw of the model: the accounts' groups are near a
+tie between plans, and choose differently, so a transfer reads from the slowest reader and then writes to the slowest writer (195 ms, against about 175).
+
+### etcd
+
+At c9f6d65, both on the same 14 cores, one run each. etcd is five members behind the same delays, with its leader in the best site.
+
+| `--rate-scale`, `--time-scale` | ours: mean, ms | failed | etcd: mean, ms | failed |
+| --- | --- | --- | --- | --- |
+| 0.1, 1 | **23.4** | 0 | **242.8** | 0 |
+| 0.3, 0.2 | 41.1 | 0 | 282.2 | 0 |
+| 0.4, 0.2 | 96.1, beside other work | 0 | 336.6 | 681 |
+
+So on 14 cores etcd holds 0.3 of the rate and we hold 0.4, the highest tried. The tenfold gain needs processors to spare: at 0.3 it is sevenfold.
+
+## Harbourline's day, earlier
 
 At 26aa882, `--rate-scale 0.5`, full durations, default policy, fsync on. Fifteen nodes, the delaying network and the
 generator shared a virtual machine of 32 cores that ran nothing else. Seeds 1 to 3, alternately with `--protocols rowaa`. Each run
