@@ -1,7 +1,7 @@
 # Auditing the promises from outside
 
 `lab/history`, `lab/chaos` and `test/switching` were written from the requirements and `docs/` alone, without reading the
-store, its design or its models. [docs/chaos.md](../docs/chaos.md) says how to run them.
+store, its design or its models. [docs/chaos.md](../docs/chaos.md) says how to run them. The latest audit is [the one with a second checker](#with-a-second-recorder-and-checker).
 
 ## What is promised
 
@@ -202,6 +202,83 @@ to 29: `chaos --seed 43 --duration 4m --faults flap,kill-site,kill-all,pause-nod
 28 faults, three of them flaps, and 123,584 operations. All eleven rows were kept: 87,420 checks for lost writes, 111,584 for a
 serial order, 2,573 refusals, and 105,517 delays, the worst 1.89 s.
 
+## With a second recorder and checker
+
+The audits above all used `chaos` and `lab/history`. A fourth auditor listed the promises again, and wrote a recorder and a checker from
+the documents alone, without reading those two or the store. They are not in the repository. New to the list: `Compact` removes only
+what was asked, an acknowledged revision is never "future", and *any* link may fail, not only all of a site's.
+
+**Load.** About 650 requests a second, at random times, to all 15 nodes, each sent once. Three fifths are for keys that nobody else is
+writing. The rest contend for some 60 keys, each written two or three times a second or less: puts, deletes, compare-and-swap, transactions
+and scans across groups, transfers, and reads at a revision. Five prefixes are pinned, moved, split or merged about once a second between them, and
+two are left to the controller. Compactions and backups go on too. At the end every node reads every key, and then the rewritten keys are all written once more.
+
+**The checker** rejected all 14 doctored copies of each of two real histories, each by the row expected: a stale read, half a transaction, a lost
+insert, a lost update, a phantom, a refused write seen, a write applied twice, an old snapshot, a minority that answers, and so on.
+
+- **One machine**, 14 cores: 18 faults in shuffled rounds, aimed at leaders. `kill -9` of a node, a site and all; SIGTERM; pauses of a node and
+  a site; cuts of 1|4 and 2|3, and each way alone; empty and old disks at a node and a whole site; an old disk while all were down. Drains excuse nothing.
+- **Separate machines**, 15 of two cores, tunnelled and of uneven speed as before: 21 faults and four clock steps of an hour. Power lost at a node, at
+  a site (frozen first, then machine by machine), and three times at all: once with two sites' clocks wrong, and once with every disk slowed.
+  A slow disk, an old disk, a paused site, a lossy node, and a machine destroyed and replaced. Cuts of 1|4 and 2|3 and each way alone; a node
+  deaf to three sites, one that nobody hears, and one cut from its own site; and **three cuts of the link between two sites**, one of them one way.
+  The last run had two more of those. A probe that is no part of the store timed the cuts.
+
+Each cell is the number checked, and all were kept unless it says otherwise. A delay is a wait less the median for its kind and site.
+
+| promise | one machine, 5bb3eb5, 36 faults | separate, 5bb3eb5 | separate, 855efc2 |
+| --- | --- | --- | --- |
+| requests sent | 314,092 | 395,108 | 426,537 |
+| no acknowledged write is lost | 379,036 | 453,001 | 484,711 |
+| each key is linearizable | 889,106 | 1,095,711 | 1,177,768 |
+| strictly serializable | 296,695 | 374,501 | 404,978 |
+| transfers keep their total | 2,269 | 2,946 | 3,137 |
+| no read goes back | 797,774 | 983,091 | 1,056,301 |
+| "not applied" is never seen | 4,629 | 4,943 | 5,110 |
+| a write is applied at most once | 719,800 | 887,812 | 956,040 |
+| one rising revision a write | 903,790 | 1,113,349 | 1,201,954 |
+| a revision is a snapshot | 60,267 | 71,841 | 79,788 |
+| an acknowledged revision is not "future" | 7,870 | 9,662 | 10,518 |
+| "compacted" only after a `Compact` | 415 | 660 | 714 |
+| no lock is left (writes of 100 keys) | 65 | 66 | 66 |
+| a backup is exact | 6 | 8 | 8 |
+| a minority refuses within 2 s | 3,476; last answer at 1.21 s | 4,467; at 1.34 s | 4,581; at 1.42 s |
+| a switch delays at most 2 s, with no error | 139,193 | 206,911 | 214,430 |
+| within 2 s around a fault: unshared keys | 87,435; worst 1.04 s | 100,370; worst 1.30 s | 115,450, **36 broken**; worst 4.03 s |
+| within 2 s around a fault: contended keys | 53,485; worst 1.52 s | 62,627, **3 broken**; worst 3.07 s | 71,486; worst 1.97 s |
+
+855efc2 is the last change to the server, and was not run on one machine. The checker let a request fail in a fault's first 2 s, but none did in these
+runs, except at the nodes struck. The earlier runs, all of them:
+
+| commit | where | requests | what was missed |
+| --- | --- | --- | --- |
+| f2f2853 | one machine, on six cores that other work shared | 35,831 | 31 late, 3 of them on unshared keys, worst 3.39 s; 1 false "future" |
+| 84acd68 | the same cores | 117,810 | 2 false "future" |
+| 84acd68 | separate, with 14 of the faults | 258,170 | **one link cut: 109 late, 30 failed**; 3 refusals came 0.4 s late, and as "unknown"; 1 false "future" |
+| 7752d41 | one machine | 454,194 | nothing |
+| e84cbf2 | one machine, `--survive two-sites`: two sites cut, killed or wiped at once, and delays judged | 170,683 | nothing |
+| e84cbf2 | one machine, at **six times the rate** | 972,561 | 918 late, nearly all scans of hot keys, worst 7.7 s, and 3.9 s with no fault; 337 failed, most or all as "too many requests". Porcupine gave up on 83 keys |
+| 295e0f9 | one machine; separate | 462,370; 410,399 | nothing; worst 1.80 s |
+| 9011fe7 | one machine; the same under `two-sites` | 316,481; 78,941 | nothing |
+| 9011fe7 | separate | 422,564 | **one link cut: 13 late, 8 failed** after 8 s, all on contended keys |
+
+**No run gave a wrong value or lost a write.** Every old disk that was looked at had been noticed, and every empty one was filled. The audit found four
+bugs that were then mended: a node just cut off called an acknowledged revision "future"; a node that nobody heard served again for a moment; a
+site that could not reach a leader was not served, though both reached the other three; and, once that was mended, neither was a site that missed the lead passing to such a node.
+The lab cannot cut one link, which is why `chaos` never saw the last two. The last of them passed one run and failed the next under the same faults, so **one clean run says little** about such cuts.
+
+**Promise 5 is still not kept while one link is cut.** At 855efc2, four such cuts were within the bound. In the fifth, between Genoa and Newark,
+Newark led a group, and 5 s into the cut it was pinned to `quorum` with Genoa as leader. That pin waited until the link was mended. Meanwhile 32 reads of
+single keys took just over 2 s, and four reads across groups, from Genoa, up to 4.1 s. None failed. The cause was not traced. At 5bb3eb5 the three late
+requests were contended reads across groups, also with one link cut. No other kind of fault broke a bound at this rate from 295e0f9 on.
+
+**Documents that were untrue.** [promises.md](../docs/promises.md) and the README limited the known gap to contended keys, and to one request in a million unless processors were short. They now
+also name the cut of one link, and keys that are too hot. Nothing else that was tried disagreed with the documents.
+
+**Not checked:** full, failing, stuck or corrupt disks; flapping; TLS; drifting monotonic clocks; `add` and `remove`; retention; overload of a whole node; large
+values or data; and runs of over 12 minutes. Delays were not judged at the nodes struck, during a loss of all power, or during a cut of two sites under the default policy.
+Requests for changes were not judged: 3 to 5% failed, in the two runs examined all of them during a fault.
+
 ## Reviews of changes to tests
 
 - "Await each group's rebuilt copies, not a moment when none is switching" was **weaker** than what it replaced: it counted
@@ -219,3 +296,11 @@ serial order, 2,573 refusals, and 105,517 delays, the worst 1.89 s.
 - Closing the recorder's connection to a destroyed machine, before the new node starts, is **as strict**. The requests on it become
   "unknown", as they would have anyway, and the new node is checked sooner. The first command was not kept, so this judges the
   method; done again, it closed that one connection alone.
+- From 24cbe79 to 855efc2, **no limit, timing, load or seed of a fault test was loosened.** `lab/sim` only gained scripts and planted bugs.
+  - "Let no request fail for a drain, and hold the clients of a slow disk to the bound too" is **stricter**, and has a test of its own.
+  - "Make the back-pressure test catch again what it had stopped catching" is **stricter** than both earlier forms. Of five bugs put into the
+    proxy, the first form caught three, the second two, and this one those three and a fourth. None caught a stream that ignores its window.
+  - "Give each story of faults two cores", "Have the heavy test packages queue in order..." and "On a small machine, start a cluster's tests only
+    once the compiler is done" check **the same things to the same limits, but on a calmer machine**, and the first and last each followed a failure.
+    So they mend nothing in the store: those misses stand, in [bugs.md](bugs.md), as what a starved machine does. The second also lets two
+    packages run at once on 8 to 15 cores, and lets one go ahead after seven minutes, which is harsher.

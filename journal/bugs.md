@@ -105,6 +105,7 @@ Timed seeds alone catch numbers 15 to 19.
 - **1,000 starved processes collapsed**, each watching ever more of the others. See [scale.md](scale.md#1000-processes).
 - **Placement does not count bytes.** A bulk load filled two small disks of a hundred. See [placement.md](placement.md#at-100-nodes).
 - **Some requests for hot keys are still over 2 s late around a fault.** See [bounds.md](bounds.md).
+- **With one link cut, reads took 2 to 4.1 s while a pin asked for the lead to cross it.** Not traced. See [audit.md](audit.md#with-a-second-recorder-and-checker).
 - **A pin waits while a node that it names rests**, for up to 27 s after that node has flapped. The keys are served meanwhile.
   A merge can wait 20 s too, while its left neighbour still has a spare copy on such a node (seed 120324, one in 7,600 timed seeds).
 
