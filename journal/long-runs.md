@@ -2,8 +2,27 @@
 
     shapeshift chaos --duration 1h --seed 1
 
-**No run has yet lasted the hour.** The first attempt was ended after 31 minutes by a bug that it found. The second was
-interrupted after 23, for lack of time, and checked as far as it had got. Here is every run of more than a few minutes.
+**Two runs have lasted the hour. Neither gave a wrong answer or lost a write, and both broke the 2 s bound.** The longest to keep
+every promise lasted 35 minutes. Each of these had an 8-core virtual machine to itself, of which the default load takes five or six.
+
+| commit | seed | lasted | faults | requests | held to 2 s | late or failed | worst | worst on unshared keys | CPU that the host withheld |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 24cbe79 | 1 | **1 hour** | 390 | 1,777,890 | 1,537,254 | 10,604 | 9.5 s | 7.8 s | not recorded |
+| before dfd7bb1 | 1 | 7 min, interrupted | 56 | 219,974 | 188,434 | 0 | 1.80 s | 1.11 s | up to 5%, in samples |
+| dfd7bb1 | 1 | 20 min, interrupted | 136 | 603,549 | 520,265 | 4 | 3.60 s | 1.09 s | 43% in one sample, 40 s after those |
+| 295e0f9 | 1 | 8 min, interrupted | 58 | 229,100 | 197,471 | 0 | 1.85 s | 0.92 s | not looked at |
+| 9011fe7 | 1 | **1 hour** | 388 | 1,770,964 | 1,528,367 | 568 | 7.1 s | 2.7 s | 3.6%, and 27% at most |
+| 5bb3eb5 | 2 | **35 min** | 240 | 1,039,643 | 901,226 | **0** | 1.84 s | 1.07 s | 0.5%, and 13% at most |
+
+The first hour showed that [cold groups were not merging](splitting.md); they now level off at about 300. Its worst quarter of an hour was slow for every
+request, and then passed, which looks like the host. The second hour's late requests were not traced. It ran before the
+[storm of reads](overload.md#a-storm-of-reads) was mended. The last run had that cure, but also a quieter host and another seed, so it does not show
+which of them mattered. **No hour has been run since that cure.**
+
+## Earlier runs
+
+The first attempt at the hour was ended after 31 minutes by a bug that it found. The second was
+interrupted after 23, for lack of time, and checked as far as it had got.
 
 Each had an 8-core virtual machine to itself: five regions, three nodes a site, the default rate and forced changes. All but
 the first two had all twenty kinds of fault. The recorder never stalled for 50 ms.
@@ -23,7 +42,7 @@ with status 1. In the last three that was 15 requests in 1.9 million, all around
 [bounds.md](bounds.md) is about those. The three early ends were bugs, and are in [bugs.md](bugs.md).
 
 A clean run proves less than it seems to. 31d9d7e and 81165d1 each had a way to a wrong answer that these runs never met, and that the
-simulation later found. The changes to the server after aaf7fce have had no long run.
+simulation later found.
 
 Checking is cheap: the history of 14 minutes took 6.4 s and 0.9 GB, so an hour's should take about half a minute and 4 GB.
 At 81165d1 each node held about 1 GB, though there was hardly any data.
