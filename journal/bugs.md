@@ -108,6 +108,7 @@ Timed seeds alone catch numbers 15 to 19.
 - **With one link cut, reads took 2 to 4.1 s while a pin asked for the lead to cross it.** Not traced. See [audit.md](audit.md#with-a-second-recorder-and-checker).
 - **A pin waits while a node that it names rests**, for up to 27 s after that node has flapped. The keys are served meanwhile.
   A merge can wait 20 s too, while its left neighbour still has a spare copy on such a node (seed 120324, one in 7,600 timed seeds).
+  At 855efc2, seed 3354 is the one of the first 10,000 that fails: a merge was not done after 12 s. It was not traced, and may be the same.
 
 ## Found after the simulation's long run
 
