@@ -1,11 +1,15 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // unhindered is more than a write takes in a script's cluster, by way of another site's copy.
@@ -42,6 +46,57 @@ func (s *script) plan() *plan.Plan {
 	}
 	s.t.Fatal("the group has no leader")
 	return nil
+}
+
+// flap has a node fall silent often enough to earn the longest rest.
+func (s *script) flap(id plan.NodeID) {
+	for range 4 {
+		s.byID[id].process.pause.until = s.now + time.Second
+		s.sleep(2500 * time.Millisecond)
+	}
+}
+
+// slowDownThrice earns a node's disk the longest rest.
+func (s *script) slowDownThrice(id plan.NodeID) {
+	for _, rest := range []time.Duration{5 * time.Second, 11 * time.Second, time.Second} {
+		s.byID[id].capped = 450 * time.Millisecond
+		s.sleep(2 * time.Second)
+		s.byID[id].capped = 0
+		s.sleep(rest)
+	}
+}
+
+// pinTo pins every key, and returns what the operator would still be waiting for.
+func (s *script) pinTo(protocol plan.Protocol, leader plan.Site) (obstacle func() error) {
+	s.publish(func(next *roster.Roster) {
+		next.Policies = next.Policies.With(policy.Policy{Pin: protocol, PinLeader: leader})
+	})
+	return func() error {
+		var led []wire.GroupStatus
+		if m, _ := s.leaderOf(keyName(0)); m != nil {
+			led, _ = m.process.host.Led(keyName(0), 1)
+		}
+		if len(led) == 1 && led[0].InForce && led[0].Plan.Goal.Protocol == protocol && s.roster.SiteOf(led[0].Leader) == leader {
+			return nil
+		}
+		return fmt.Errorf("the pin is not in force: %v", led)
+	}
+}
+
+func TestAPinDoesNotWaitOutALongRest(t *testing.T) {
+	for name, ail := range map[string]func(*script, plan.NodeID){"flapping": (*script).flap, "slow": (*script).slowDownThrice} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, 1, 1, 1)
+			s.quorum(1, 2, 3)
+			s.control()
+			ail(s, 3)
+			s.expect(3*time.Second, s.pinTo(plan.Rowaa, "B"))
+			if _, reads := s.plan().Reader(3); reads {
+				t.Error("a pin that does not name its site has ended a node's rest")
+			}
+			s.expect(7*time.Second, s.pinTo(plan.Owner, "C"))
+		})
+	}
 }
 
 func TestASlowDiskIsRoutedAroundUntilItIsWell(t *testing.T) {

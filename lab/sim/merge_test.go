@@ -70,12 +70,30 @@ func TestAMergeDoesNotWaitForARestingNode(t *testing.T) {
 	s := newScript(t, 1, 1, 1)
 	s.quorum(1, 2, 3)
 	s.cutAt(2)
-	for range 4 {
-		s.byID[3].process.pause.until = s.now + time.Second
-		s.sleep(2500 * time.Millisecond)
-	}
+	s.flap(3)
 	all := plan.Nodes{1, 2, 3}
 	s.aim(keyName(2), plan.Layout{Protocol: plan.Rowaa, Leader: 3, Copies: all, Voters: all, Readers: all})
 	s.sleep(time.Second)
+	s.order(func(done func(error)) { s.byID[1].process.host.Merge(keyName(2), done) })
+}
+
+func TestAMergeDoesNotWaitForADiskThatIsQuickAgain(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.quorum(1, 2, 3)
+	s.cutAt(2)
+	s.slowDownThrice(3)
+	s.order(func(done func(error)) { s.byID[1].process.host.Merge(keyName(2), done) })
+	if !s.byID[3].process.host.Status().SlowDisk {
+		t.Error("the disk's rest was over")
+	}
+}
+
+func TestAMergeDoesNotWaitLongForANeighboursSpareCopy(t *testing.T) {
+	s := newScript(t, 1, 1, 2)
+	s.quorum(1, 2, 3)
+	s.cutAt(2)
+	voters := plan.Nodes{1, 2, 3}
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Copies: voters.With(4), Voters: voters})
+	s.sleep(2 * time.Second)
 	s.order(func(done func(error)) { s.byID[1].process.host.Merge(keyName(2), done) })
 }

@@ -19,26 +19,32 @@ const (
 	freezeTimeout = 400 * time.Millisecond
 	// A group whose merge has been declined serves for this long before it is frozen again.
 	thawedFor = time.Second
+	// A neighbour that is moving a copy gets this long to finish. It may be waiting for a node that rests.
+	moveTakes = 3 * time.Second
 )
 
 // merge is a leader's notes on merging its group into the left neighbour.
 type merge struct {
-	wantedAt clock.Instant // when that was last asked for
-	thawedAt clock.Instant
-	epoch    plan.Epoch // in which the group is frozen; the rest is about that freeze
-	since    clock.Instant
-	offering bool
-	declined bool
+	wantedAt    clock.Instant // when that was last asked for,
+	wantedSince clock.Instant // and since when it has been, with no break
+	thawedAt    clock.Instant
+	epoch       plan.Epoch // in which the group is frozen; the rest is about that freeze
+	since       clock.Instant
+	offering    bool
+	declined    bool
 }
 
 // mergeLeft takes a step towards a merge: first onto the nodes of the left neighbour, then the freeze.
 func (c *localCopy) mergeLeft() {
 	h, before := c.host, keyBefore(c.state().Span.Start)
+	if c.merge.wantedAt == 0 || h.node.Clock.Since(c.merge.wantedAt) > moveTakes {
+		c.merge.wantedSince = h.node.Clock.Now()
+	}
 	c.merge.wantedAt = h.node.Clock.Now()
 	left, known := h.router.Directory.Lookup(before)
 	goal := c.replica.Goal()
 	switch {
-	case !known || h.midMove(left.Copies, goal.Copies):
+	case !known || h.midMove(left.Copies, goal.Copies) && h.node.Clock.Since(c.merge.wantedSince) < moveTakes:
 		h.router.Locate(before)
 	case !slices.Equal(goal.Copies, left.Copies):
 		c.replica.SetGoal(h.moveOnto(goal, left.Copies))
@@ -48,7 +54,7 @@ func (c *localCopy) mergeLeft() {
 }
 
 // midMove reports whether a neighbour has a second copy in some site where this group has not.
-// Following it there would give this group the same two for good.
+// Following it there would make a copy that is about to be dropped.
 func (h *Host) midMove(theirs, ours plan.Nodes) bool {
 	roster := h.node.Peers.Roster()
 	count := func(nodes plan.Nodes, site plan.Site) int {
@@ -98,7 +104,7 @@ func (c *localCopy) driveMerge() bool {
 		return false
 	}
 	if m.epoch != epoch {
-		*m = merge{wantedAt: m.wantedAt, epoch: epoch, since: h.node.Clock.Now()}
+		*m = merge{wantedAt: m.wantedAt, wantedSince: m.wantedSince, epoch: epoch, since: h.node.Clock.Now()}
 	}
 	if m.declined {
 		if c.replica.Thaw(epoch) {
@@ -110,7 +116,9 @@ func (c *localCopy) driveMerge() bool {
 	offer := &wire.Absorb{Key: keyBefore(state.Span.Start), Right: state.Descriptor()}
 	offer.Right.Epoch = epoch
 	lacks := func(id plan.NodeID) bool { return !state.Frozen() || !c.replica.Holds(id, state.FrozenAt.Index) }
-	hopeless := func(id plan.NodeID) bool { return lacks(id) && (h.node.Peers.Suspect(id) || h.node.Peers.Slow(id)) }
+	hopeless := func(id plan.NodeID) bool {
+		return lacks(id) && (h.node.Peers.Suspect(id) || h.node.Peers.StillSlow(id))
+	}
 	if !slices.ContainsFunc(state.Plan.Copies, lacks) {
 		offer.FrozenAt = state.FrozenAt
 	} else if h.node.Clock.Since(m.since) < freezeTimeout && !slices.ContainsFunc(state.Plan.Copies, hopeless) {

@@ -128,9 +128,10 @@ func (h *Host) Directory(span keys.Span) []plan.Descriptor {
 
 func (c *localCopy) status() *wire.GroupStatus {
 	state := c.state()
+	rebuilding := slices.ContainsFunc(state.Plan.Copies, c.host.departing)
 	return &wire.GroupStatus{
 		Descriptor: state.Descriptor(), Plan: *state.Plan, Leader: c.host.node.Self,
-		Switching: c.replica.Switching() || slices.ContainsFunc(state.Plan.Copies, c.host.departing),
-		Locks:     len(state.Locks()), Usage: c.usage(), Waits: c.host.controller.Waits(state.ID),
+		Switching: c.replica.Switching() || rebuilding, InForce: c.replica.InForce() && !rebuilding,
+		Usage: c.usage(), Waits: c.host.controller.Waits(state.ID),
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 )
 
 // A node can be alive and still not worth waiting for: its disk is slow, it keeps falling silent, or
@@ -31,6 +32,8 @@ const (
 	firstRest, longestRest = time.Second, 27 * time.Second
 	restGrowth             = 3
 	forgiveAfter           = 30 * time.Second
+	// An operator who pins a leader to its site has it back after this, until it fails again.
+	pardonedRest = restGrowth * firstRest
 
 	// The requests that a failure holds up get this long after it is suspected, before any group stops of
 	// its own accord. However many nodes fall, there is then a spell in which groups may.
@@ -39,19 +42,44 @@ const (
 
 // A rest is the time for which a node must be well before it is relied on again.
 type rest struct {
-	length time.Duration
-	until  clock.Instant
+	length   time.Duration
+	remitted time.Duration // of that length
+	until    clock.Instant
 }
 
 func (r *rest) begin(now clock.Instant, least time.Duration) {
 	if now.Sub(r.until) > forgiveAfter {
 		r.length = 0
 	}
-	r.length = min(max(restGrowth*r.length, least), longestRest)
+	r.length, r.remitted = min(max(restGrowth*r.length, least), longestRest), 0
 	r.restart(now)
 }
 
-func (r *rest) restart(now clock.Instant) { r.until = now.Add(r.length) }
+func (r *rest) restart(now clock.Instant) { r.until = now.Add(r.length - r.remitted) }
+
+// pardon shortens this rest, but not the next.
+func (r *rest) pardon() {
+	remitted := max(r.length-pardonedRest, 0)
+	r.until, r.remitted = r.until.Add(r.remitted-remitted), remitted
+}
+
+// pardonPinned shortens the rests in each site that a new pin names as a leader's.
+func (p *Peers) pardonPinned(before, after policy.Table) {
+	for _, pin := range after {
+		known := func(old policy.Policy) bool { return old.Prefix == pin.Prefix && old.PinLeader == pin.PinLeader }
+		if pin.PinLeader == "" || slices.ContainsFunc(before, known) {
+			continue
+		}
+		if pin.PinLeader == p.home {
+			p.disk.rest.pardon()
+		}
+		for _, peer := range p.all {
+			if peer.site == pin.PinLeader {
+				peer.rest.pardon()
+			}
+		}
+	}
+}
 
 // A disk is what a node knows of its own.
 type disk struct {
@@ -204,6 +232,14 @@ func (p *Peers) Slow(id plan.NodeID) bool {
 	}
 	peer := p.byID[id]
 	return peer != nil && peer.slow && peer.since != 0
+}
+
+// StillSlow reports whether a node is Slow, and not just resting its disk: its last syncs were long.
+func (p *Peers) StillSlow(id plan.NodeID) bool {
+	if id == p.self {
+		return p.disk.slow && p.disk.lately >= slowSync/2
+	}
+	return p.Slow(id) && p.byID[id].sync >= slowSync/2
 }
 
 // Flapping reports whether a node is back from falling silent, and not for the first time of late.

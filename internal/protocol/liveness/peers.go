@@ -119,11 +119,13 @@ func New(self plan.NodeID, boot wire.Boot, c *clock.Clock, remembered []Mark) *P
 
 // SetRoster tells which nodes are in which sites.
 func (p *Peers) SetRoster(r *roster.Roster) {
+	before := p.roster
 	p.roster, p.sites = r, r.Sites()
 	p.home, p.witnesses = r.SiteOf(p.self), witnessesOf(p.self, r)
 	for _, peer := range p.all {
 		peer.site = r.SiteOf(peer.id)
 	}
+	p.pardonPinned(before.Policies, r.Policies)
 }
 
 // Roster returns the roster in use.

@@ -79,6 +79,17 @@ func (r *Replica) canCutAt(key string) bool {
 // Switching reports whether a leader has yet to carry out all that has been asked of it.
 func (r *Replica) Switching() bool { return r.hasOrders() || !r.state.Plan.Reached(r.node.Self) }
 
+// InForce reports whether a leader has carried that out, but for any readers on nodes that are resting.
+func (r *Replica) InForce() bool {
+	p := *r.state.Plan
+	absent := func(id plan.NodeID) bool {
+		_, reads := p.Reader(id)
+		return !reads && r.node.Peers.Resting(id)
+	}
+	p.Goal.Readers = slices.DeleteFunc(slices.Clone(p.Goal.Readers), absent)
+	return !r.hasOrders() && p.Reached(r.node.Self)
+}
+
 func (r *Replica) hasOrders() bool {
 	return !r.canReshape() || r.lead.wishes.goal != nil || len(r.lead.wishes.cuts) > 0 || r.state.Frozen()
 }
@@ -100,7 +111,7 @@ func (r *Replica) canReshape() bool {
 // the group thawed, unless both have the same copies. It reports whether the freeze was proposed.
 func (r *Replica) Freeze() bool {
 	p := r.state.Plan
-	lagging := func(id plan.NodeID) bool { return !r.condition(id).CaughtUp || r.node.Peers.Slow(id) }
+	lagging := func(id plan.NodeID) bool { return !r.condition(id).CaughtUp || r.node.Peers.StillSlow(id) }
 	hasLeft := r.state.Span.Start > keys.Users.Start
 	if !r.atRest() || r.node.Peers.Shaken() || !hasLeft || slices.ContainsFunc(p.Copies, lagging) {
 		return false

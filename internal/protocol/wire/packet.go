@@ -11,7 +11,7 @@ import (
 )
 
 // Version changes whenever the encoding of a message does.
-const Version = 3
+const Version = 4
 
 // A Lane is a separate queue and connection between two nodes, so that urgent messages never wait
 // behind large ones.

@@ -181,7 +181,7 @@ type GroupStatus struct {
 	Plan        plan.Plan
 	Leader      plan.NodeID
 	Switching   bool // the plan has not reached its goal
-	Locks       int
+	InForce     bool // it has, or lacks only readers on nodes that are resting
 	Usage       Usage
 	Waits       Waits
 	Explanation *Explanation // if it was asked for

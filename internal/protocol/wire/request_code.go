@@ -42,7 +42,7 @@ func (s *GroupStatus) Code(c *codec.Coder) {
 	s.Plan.Code(c)
 	codec.Uint(c, &s.Leader)
 	codec.Bool(c, &s.Switching)
-	codec.Int(c, &s.Locks)
+	codec.Bool(c, &s.InForce)
 	codec.Int(c, &s.Usage.LiveBytes)
 	codec.Int(c, &s.Usage.LiveKeys)
 	codec.Int(c, &s.Usage.TotalBytes)

@@ -156,7 +156,7 @@ func checkPinned(groups []wire.GroupStatus, r *roster.Roster) error {
 			return fmt.Errorf("group %d is still under %v", id, g.Plan.Goal.Protocol)
 		case p.PinLeader != "" && r.SiteOf(g.Leader) != p.PinLeader:
 			return fmt.Errorf("group %d is still led from %s", id, r.SiteOf(g.Leader))
-		case g.Switching:
+		case !g.InForce:
 			return fmt.Errorf("group %d is still switching", id)
 		}
 	}
