@@ -48,6 +48,9 @@ func (c *Clock) Since(t Instant) time.Duration { return c.now.Sub(t) }
 // Reading returns the time as a revision.
 func (c *Clock) Reading() kv.Revision { return c.offset + Revisions(time.Duration(c.now)) }
 
+// Age returns the time that has passed since a reading, which may be another node's.
+func (c *Clock) Age(reading kv.Revision) time.Duration { return Duration(c.Reading() - reading) }
+
 // Hear moves the clock forward to another's reading.
 func (c *Clock) Hear(reading kv.Revision) {
 	if reading > c.Reading() && reading < MaxReading {
@@ -77,3 +80,6 @@ func (c *Clock) Stamp(lead time.Duration) kv.Revision {
 
 // Revisions returns how far readings move in d.
 func Revisions(d time.Duration) kv.Revision { return kv.Revision(d.Microseconds()) }
+
+// Duration is the inverse of Revisions.
+func Duration(readings kv.Revision) time.Duration { return time.Duration(readings) * time.Microsecond }

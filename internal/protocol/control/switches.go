@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -135,7 +136,7 @@ func inherit(record *wire.Switch) *trial {
 }
 
 func (c *Controller) finish(t *trial) {
-	t.Took = max(time.Duration(int64(c.Clock.Reading())-t.Began)*time.Microsecond, time.Millisecond)
+	t.Took = max(c.Clock.Age(kv.Revision(t.Began)), time.Millisecond)
 	t.ended = c.Clock.Now()
 	log := &c.switches
 	if len(log.done) == maxSwitches {
@@ -160,7 +161,7 @@ func (c *Controller) followUp(h *Held, at *situation, step []observe.Counts) {
 		s.busy = true
 		if t.Took == 0 && c.reached(h, at) && c.gauge.World.Describe(at.choice) == t.To {
 			c.finish(t)
-		} else if t.Took == 0 && int64(c.Clock.Reading())-t.Began > moveLife.Microseconds() {
+		} else if t.Took == 0 && c.Clock.Age(kv.Revision(t.Began)) > moveLife {
 			s.last = nil
 		}
 	case t.ended != 0:

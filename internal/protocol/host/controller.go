@@ -77,7 +77,7 @@ func (c controlCopy) Unwritten() time.Duration {
 	if c.state().LastWrite == 0 {
 		return 0
 	}
-	return time.Duration(c.host.node.Clock.Reading()-c.state().LastWrite) * time.Microsecond
+	return c.host.node.Clock.Age(c.state().LastWrite)
 }
 
 // Plan returns the applied plan with the newest goal, so that no order is given twice.

@@ -233,7 +233,7 @@ func (h *Host) Receive(from plan.NodeID, packet *wire.Packet) {
 
 // lateness returns how much longer a packet has taken than its distance explains.
 func (h *Host) lateness(from plan.NodeID, packet *wire.Packet) time.Duration {
-	took := time.Duration(h.node.Clock.Reading()-packet.Reading) * time.Microsecond
+	took := h.node.Clock.Age(packet.Reading)
 	return max(took-h.node.Peers.RTT(from)/2, 0)
 }
 

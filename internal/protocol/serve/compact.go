@@ -18,20 +18,25 @@ func mustSpread(c *Call, reply *wire.Reply) bool {
 
 // spread gives a reply once every live copy has applied the call's command.
 func (d *Desk) spread(c *Call, reply wire.Reply) {
-	if len(c.probes) > 0 {
+	if c.asking() {
 		return
 	}
-	request := *c.Request
-	request.Hops = maxHops // a copy cannot pass it on, and so answers from its own state
-	answered := 0
+	waiting := 0
 	for _, id := range d.replica.State().Plan.Copies {
 		if id != d.node.Self && !d.node.Peers.Alive(id) {
 			continue
 		}
-		c.probes = append(c.probes, d.node.Out.Call(id, request, func(*wire.Reply) {
-			if answered++; answered == len(c.probes) {
+		waiting++
+		c.ask(d.node.Out, id, forOneCopy(*c.Request), func(*wire.Reply) {
+			if waiting--; waiting == 0 {
 				d.answer(c, reply)
 			}
-		}))
+		})
 	}
+}
+
+// forOneCopy returns a request that may go no further, so that a copy answers it from its own state.
+func forOneCopy(request wire.Request) wire.Request {
+	request.Hops = maxHops
+	return request
 }

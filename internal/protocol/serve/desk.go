@@ -12,7 +12,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
@@ -31,41 +30,6 @@ const (
 	// and holds up none of the acknowledgements that share the lane.
 	maxQueued = 2 << 20
 )
-
-// A Call is a request in a desk's hands.
-type Call struct {
-	From      plan.NodeID
-	Request   *wire.Request
-	Footprint kv.Footprint
-	Arrived   clock.Instant
-	Held      time.Duration // how long it has waited behind other requests for its keys
-
-	desk      *Desk // nil once answered or dropped
-	listed    *Desk // the desk whose list it is on
-	round     int   // rises each time it is started
-	validFrom int   // what it waited for in rounds before this one is void
-	retries   int
-	retryAt   clock.Instant
-	hurry     bool // it is known to have got nowhere, and is not merely late
-	blocked   bool // it waits for room on a lane, or for a slow copy
-	sent      int  // how often it has been passed on or proposed
-
-	renewedAt  clock.Instant // when its sender last sent it again
-	parkedAt   clock.Instant // zero unless it waits for a lock
-	missedAt   clock.Instant // since when the prepare that it asks about has not been in hand
-	underTruce bool          // a truce held it when it was last started
-	unproven   *wire.Proof   // it is being answered firsthand, with no lease
-	nextHop    plan.NodeID
-	forwarded  uint64
-	superseded []uint64 // forwarded in earlier rounds, whose answers would be as good
-	probes     []uint64
-	relyOn     plan.Nodes // the voters that have been probed, if they are a bare majority
-}
-
-// NewCall returns the call for a request that has just arrived.
-func NewCall(from plan.NodeID, request *wire.Request, now clock.Instant) *Call {
-	return &Call{From: from, Request: request, Footprint: request.Body.Footprint(), Arrived: now}
-}
 
 // Env is what a desk needs of its node.
 type Env interface {
@@ -123,29 +87,6 @@ func (d *Desk) Take(c *Call) {
 		d.calls = append(d.calls, c)
 		d.env.Stir()
 	}
-}
-
-// Stake returns how many times later than others a call may be before an overloaded node refuses it.
-// Refusing a prepare wastes the work of the other groups too.
-func (c *Call) Stake() time.Duration {
-	if _, prepares := requestOf(c).(*group.Prepare); prepares {
-		return 2
-	}
-	return 1
-}
-
-// OpensWork reports whether a call starts something new. The others finish what has been started,
-// so turning them away would only keep the load from falling.
-func (c *Call) OpensWork() bool {
-	if c.Footprint.All.Touches(keys.System) {
-		return false
-	}
-	switch c.Request.Body.(type) {
-	case *wire.Read, *wire.Recount:
-		return true
-	}
-	_, contends := ageOf(requestOf(c))
-	return contends
 }
 
 // Calls returns about how many calls are waiting.
@@ -216,13 +157,8 @@ func (d *Desk) abandonRound(c *Call) {
 	c.round, c.unproven = c.round+1, nil
 	c.validFrom = c.round
 	d.writes.unpark(c, d.node.Clock.Now())
-	if c.forwarded != 0 {
-		c.superseded = append(c.superseded, c.forwarded)
-	}
-	for _, probe := range c.probes {
-		d.node.Out.Cancel(probe)
-	}
-	c.nextHop, c.forwarded, c.probes, c.relyOn, c.blocked = 0, 0, nil, nil, false
+	c.supersede()
+	c.withdraw(d.node.Out)
 }
 
 func (d *Desk) drop(c *Call) {
@@ -372,7 +308,7 @@ func (d *Desk) LeaderChanged() {
 		case *wire.Read, *wire.Confirm, *wire.Canvass:
 			// Were every copy on a read's way to send it again, each change would multiply it.
 			astray := c.Request.Hops == 0 && c.nextHop != d.replica.Leader()
-			noBetter := d.replica.Leader() == 0 && len(c.probes) > 0
+			noBetter := d.replica.Leader() == 0 && c.asking()
 			if isFirsthand(c.Request.Body) && (c.forwarded == 0 || astray) && !noBetter {
 				d.reroute(c)
 			}
@@ -460,8 +396,3 @@ type waiter struct {
 func (d *Desk) waiter(c *Call) waiter { return waiter{c, c.round, d.node.Clock.Now()} }
 
 func (w waiter) void() bool { return w.round < w.validFrom }
-
-func isRead(c *Call) bool {
-	_, reads := c.Request.Body.(*wire.Read)
-	return reads
-}

@@ -72,7 +72,7 @@ func (d *Desk) giveWay(c *Call, age group.Age) bool {
 // shedIfOverdue votes against a prepare that has waited too long, and reports whether it did. If not, it
 // has the call looked at again in time.
 func (d *Desk) shedIfOverdue(c *Call, prepare *group.Prepare) bool {
-	age := time.Duration(d.node.Clock.Reading()-prepare.Age.Born) * time.Microsecond
+	age := d.node.Clock.Age(prepare.Age.Born)
 	if left := max(group.Overdue-age, overdueWaits-d.node.Clock.Since(c.Arrived)); left > 0 {
 		c.retryAt = min(c.retryAt, d.node.Clock.Now().Add(left))
 		return false
@@ -153,7 +153,7 @@ func (d *Desk) chaseLocks() {
 			d.env.Recover(lock)
 			continue
 		}
-		age := time.Duration(n.Clock.Reading()-lock.Revision) * time.Microsecond
+		age := n.Clock.Age(lock.Revision)
 		if age < abandonedAfter {
 			continue // any node may coordinate, and watching them all would grow with the cluster
 		}
@@ -164,7 +164,7 @@ func (d *Desk) chaseLocks() {
 		if !n.Peers.Inquire(id.Node) {
 			allowed = 2 * abandonedAfter
 		}
-		began := time.Duration(n.Clock.Reading()-lock.Age.Born) * time.Microsecond
+		began := n.Clock.Age(lock.Age.Born)
 		if n.Peers.Alive(id.Node) && !n.Peers.Rebooted(id.Node, began) {
 			allowed = neglectedAfter
 		}

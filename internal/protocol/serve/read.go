@@ -105,14 +105,14 @@ func (d *Desk) readQuorum(c *Call) {
 		if id == d.node.Self {
 			continue
 		}
-		c.probes = append(c.probes, d.node.Out.Call(id, probe, func(reply *wire.Reply) {
+		c.ask(d.node.Out, id, probe, func(reply *wire.Reply) {
 			if reply.Disposition == wire.Served {
 				d.replica.Learn(reply.Applied)
 				d.await(c, reply.Newest, func() { d.countAnswer(c, p, id) })
 			} else if c.forwarded == 0 {
 				d.retrySoon(c)
 			}
-		}))
+		})
 	}
 	if asked.Has(d.node.Self) {
 		d.await(c, d.replica.Probe(c.Footprint.All), func() { d.countAnswer(c, p, d.node.Self) })

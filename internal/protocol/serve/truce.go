@@ -112,14 +112,14 @@ func (d *Desk) tendTruces() {
 
 // presses reports whether a read is so short of time that it stops even a writer that is exempt.
 func presses(reader, writer group.Age, now kv.Revision) bool {
-	read, waited := time.Duration(now-reader.Born)*time.Microsecond, time.Duration(now-writer.Born)*time.Microsecond
+	read, waited := clock.Duration(now-reader.Born), clock.Duration(now-writer.Born)
 	return read > pressesAfter && read < group.Overdue && waited < min(read-pressesBy, yieldsUntil)
 }
 
 // exempt reports whether a writer passes the truces of reads that have time, at a reading of the clock.
 func exempt(age group.Age, now kv.Revision) bool {
-	waited := time.Duration(now-age.Born) * time.Microsecond
-	sinceConvoy := time.Duration(now) * time.Microsecond % convoyEvery
+	waited := clock.Duration(now - age.Born)
+	sinceConvoy := clock.Duration(now) % convoyEvery
 	return waited > exemptAfter || sinceConvoy < convoyLasts && waited-sinceConvoy > convoyGathers
 }
 

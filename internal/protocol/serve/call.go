@@ -1,0 +1,116 @@
+package serve
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// A Call is a request in a desk's hands.
+type Call struct {
+	From      plan.NodeID
+	Request   *wire.Request
+	Footprint kv.Footprint
+	Arrived   clock.Instant
+	Held      time.Duration // how long it has waited behind other requests for its keys
+
+	desk     *Desk       // nil once answered or dropped
+	listed   *Desk       // the desk whose list it is on
+	unproven *wire.Proof // it is being answered firsthand, with no lease
+
+	rounds
+	onward
+	fanOut
+	queueing
+}
+
+// rounds is when a call has been started, and when it will be again.
+type rounds struct {
+	round     int // rises each time it is started
+	validFrom int // what it waited for in rounds before this one is void
+	retries   int
+	retryAt   clock.Instant
+	hurry     bool          // it is known to have got nowhere, and is not merely late
+	renewedAt clock.Instant // when its sender last sent it again
+}
+
+// onward is where a call has been passed on to.
+type onward struct {
+	sent       int  // how often it has been passed on or proposed
+	blocked    bool // it waits for room on a lane, or for a slow copy
+	nextHop    plan.NodeID
+	forwarded  uint64
+	superseded []uint64 // forwarded in earlier rounds, whose answers would be as good
+}
+
+func (o *onward) supersede() {
+	if o.forwarded != 0 {
+		o.superseded = append(o.superseded, o.forwarded)
+	}
+	o.nextHop, o.forwarded, o.blocked = 0, 0, false
+}
+
+// fanOut is the questions that a call has put to several copies in this round.
+type fanOut struct {
+	questions []uint64
+	relyOn    plan.Nodes // those asked, if every one of them must answer
+}
+
+func (f *fanOut) ask(out *outbox.Outbox, to plan.NodeID, question wire.Request, answered func(*wire.Reply)) {
+	f.questions = append(f.questions, out.Call(to, question, answered))
+}
+
+func (f *fanOut) asking() bool { return len(f.questions) > 0 }
+
+func (f *fanOut) withdraw(out *outbox.Outbox) {
+	for _, question := range f.questions {
+		out.Cancel(question)
+	}
+	*f = fanOut{}
+}
+
+// queueing is how a call stands among others that want its keys.
+type queueing struct {
+	parkedAt   clock.Instant // zero unless it waits for a lock
+	missedAt   clock.Instant // since when the prepare that it asks about has not been in hand
+	underTruce bool          // a truce held it when it was last started
+}
+
+// NewCall returns the call for a request that has just arrived.
+func NewCall(from plan.NodeID, request *wire.Request, now clock.Instant) *Call {
+	return &Call{From: from, Request: request, Footprint: request.Body.Footprint(), Arrived: now}
+}
+
+// Stake returns how many times later than others a call may be before an overloaded node refuses it.
+// Refusing a prepare wastes the work of the other groups too.
+func (c *Call) Stake() time.Duration {
+	if _, prepares := requestOf(c).(*group.Prepare); prepares {
+		return 2
+	}
+	return 1
+}
+
+// OpensWork reports whether a call starts something new. The others finish what has been started,
+// so turning them away would only keep the load from falling.
+func (c *Call) OpensWork() bool {
+	if c.Footprint.All.Touches(keys.System) {
+		return false
+	}
+	switch c.Request.Body.(type) {
+	case *wire.Read, *wire.Recount:
+		return true
+	}
+	_, contends := ageOf(requestOf(c))
+	return contends
+}
+
+func isRead(c *Call) bool {
+	_, reads := c.Request.Body.(*wire.Read)
+	return reads
+}
