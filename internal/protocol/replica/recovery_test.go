@@ -85,6 +85,23 @@ func (l *lone) said() []wire.Message {
 	return sent
 }
 
+// receive takes in a message, and all that follows from it.
+func (l *lone) receive(r *Replica, from plan.NodeID, m *wire.Raft) {
+	r.Receive(from, m)
+	l.flush(r)
+	l.said()
+	l.flush(r)
+}
+
+// elect has the copy win the term after the heir's.
+func (l *lone) elect(r *Replica) {
+	l.Strain, l.LinkFull = strain.New(l.Clock), func(plan.NodeID) bool { return false }
+	l.Distance = func(_, _ plan.NodeID) time.Duration { return 0 }
+	l.Peers.SetRoster(&roster.Roster{Members: []roster.Member{{ID: 1}, {ID: 2}, {ID: 3}}})
+	r.step(2, raftMessage(raftpb.MsgTimeoutNow, heirsTerm))
+	l.receive(r, 3, raftMessage(raftpb.MsgVoteResp, heirsTerm+1))
+}
+
 // appendAtBirth returns the heir's first append.
 func appendAtBirth(commands ...group.Command) *wire.Raft {
 	m := &wire.Raft{Group: loneGroup, Type: uint8(raftpb.MsgApp), Term: heirsTerm, LogTerm: 1, Index: 1}
@@ -157,25 +174,15 @@ func TestWordOfALaterTermDoesNotHideAnEarlierCommit(t *testing.T) {
 // The leader before may still answer reads, and would be vouched for if it won a later term.
 func TestANewLeaderRevealsNothingBeforeItHasCommittedAnEntry(t *testing.T) {
 	l := newLone(t)
-	l.Strain, l.LinkFull = strain.New(l.Clock), func(plan.NodeID) bool { return false }
-	l.Distance = func(_, _ plan.NodeID) time.Duration { return 0 }
-	l.Peers.SetRoster(&roster.Roster{Members: []roster.Member{{ID: 1}, {ID: 2}, {ID: 3}}})
 	r := l.open()
-	receive := func(from plan.NodeID, m *wire.Raft) {
-		r.Receive(from, m)
-		l.flush(r)
-		l.said()
-		l.flush(r)
-	}
 	inherited := appendAtBirth(nil, &group.Advance{})
 	inherited.Commit = 3
-	receive(2, inherited)
-	r.step(2, raftMessage(raftpb.MsgTimeoutNow, heirsTerm))
-	receive(3, raftMessage(raftpb.MsgVoteResp, heirsTerm+1))
+	l.receive(r, 2, inherited)
+	l.elect(r)
 	if !r.Leads() || r.Log().Header().Stable > group.Birth.Index {
 		t.Fatalf("it leads: %v, and its log has the header %+v", r.Leads(), r.Log().Header())
 	}
-	receive(3, &wire.Raft{Type: uint8(raftpb.MsgAppResp), Term: heirsTerm + 1, Index: 4})
+	l.receive(r, 3, &wire.Raft{Type: uint8(raftpb.MsgAppResp), Term: heirsTerm + 1, Index: 4})
 	if applied := r.State().Applied; applied.Index != 4 {
 		t.Errorf("it has applied only %v", applied)
 	}
