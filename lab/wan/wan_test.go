@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -298,5 +299,36 @@ func TestBusyStreamsShareALinkEqually(t *testing.T) {
 		if fair := rate / float64(len(streams)); share < 0.98*fair || share > 1.02*fair {
 			t.Fatalf("shares of a second are %v, want %v each", got, fair)
 		}
+	}
+}
+
+// A relay counts each delay from the kernel's stamp. A read of many writes has only one, which must be the last's.
+func TestNoWriteArrivesEarlyThoughTheRelayReadsLate(t *testing.T) {
+	const writes = 2000
+	network := start(t, topology.Uniform(rtt, "a", "b"))
+	client, server := pair(t, network, "a", "b")
+	go func() {
+		for range writes / 50 {
+			for _, r := range network.relays {
+				r.mu.Lock()
+			}
+			for range 50 {
+				binary.Write(client, binary.BigEndian, now())
+				nap(100 * time.Microsecond)
+			}
+			for _, r := range network.relays {
+				r.mu.Unlock()
+			}
+			time.Sleep(time.Millisecond)
+		}
+	}()
+	quickest := never
+	for range writes {
+		var sent instant
+		check(t, binary.Read(server, binary.BigEndian, &sent))
+		quickest = min(quickest, now()-sent)
+	}
+	if t.Logf("the quickest took %v", quickest); quickest < rtt/2 {
+		t.Errorf("that is less than %v", rtt/2)
 	}
 }
