@@ -371,6 +371,19 @@ func bridging(rate int, lasts time.Duration) func(*crowd) *Failure {
 	}
 }
 
+// severing cuts one link after another, for seven seconds in every ten, while groups switch.
+func severing(rate int, lasts time.Duration) func(*crowd) *Failure {
+	const down = 7 * time.Second
+	return func(c *crowd) *Failure {
+		n := &nemesis{operator: c.operator, clients: c.clients}
+		for at := time.Second; at < lasts-down; at += 10 * time.Second {
+			ends := shuffled(c.world, c.machines)
+			c.after(at, func() { c.after(down, n.cutLink(ends[0], ends[1])) })
+		}
+		return switching(rate, lasts)(c)
+	}
+}
+
 // TestHotKeysHoldNobodyUp has the rate that shapeshift chaos has by default, and a lighter one, at which
 // the median that a wait is measured from is lower.
 func TestHotKeysHoldNobodyUp(t *testing.T) {
@@ -416,6 +429,7 @@ func BenchmarkContention(b *testing.B) {
 		run(fmt.Sprint("crashing-", rate), crashing(rate, lasts))
 		run(fmt.Sprint("failing-", rate), failing(rate, lasts))
 		run(fmt.Sprint("bridging-", rate), bridging(rate, lasts))
+		run(fmt.Sprint("severing-", rate), severing(rate, lasts))
 	}
 	for _, size := range []int{120, 50, 10} {
 		for _, rate := range []int{25, 200} {

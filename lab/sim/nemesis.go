@@ -52,9 +52,12 @@ func (n *nemesis) over() error {
 // play returns once the last fault has ended.
 func (n *nemesis) play() {
 	for range n.scenario.rounds {
-		if n.scenario.timed {
+		switch {
+		case n.scenario.cutLinks:
+			n.cutLinks()
+		case n.scenario.timed:
 			n.failOnce()
-		} else {
+		default:
 			n.rest()
 			n.storm()
 		}

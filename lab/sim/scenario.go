@@ -17,7 +17,8 @@ type scenario struct {
 	rounds int
 
 	// A timed run has one failure at a time, and no other trouble, so the two-second bound applies.
-	timed bool
+	timed    bool
+	cutLinks bool // and that failure is of links
 	// In a sturdy run every group has three voters or more, so disks can be lost.
 	sturdy     bool
 	controlled bool // the controller is on
@@ -72,9 +73,14 @@ func newScenario(w *world) *scenario {
 	s.timed = !alone && w.chance(0.2)
 	s.sturdy = !alone && (s.timed || s.controlled || w.chance(0.6))
 	if s.timed {
-		s.keys, s.clientsPerNode, s.pause = 12, 1, 400*time.Millisecond
+		s.time()
 	}
 	return s
+}
+
+// time makes a run a timed one, whose keys are not so busy as to be late by themselves.
+func (s *scenario) time() {
+	s.timed, s.keys, s.clientsPerNode, s.pause = true, 12, 1, 400*time.Millisecond
 }
 
 func (s *scenario) String() string {

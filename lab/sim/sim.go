@@ -7,6 +7,7 @@
 //
 //	go test ./lab/sim -run Seeds -seeds 10000     many seeds
 //	go test ./lab/sim -run Seeds -seed 17 -trace  one of them, told in full
+//	go test ./lab/sim -run CutLinks -seeds 1000   seeds in which single links are cut; the same flags
 //	go run ./lab/sim/plant                        known bugs, to show that the checks catch them
 //
 // The files fall into three parts:
@@ -14,10 +15,10 @@
 //   - What is simulated: time and chance (world), the shape that a seed draws (scenario), the machines
 //     (cluster), a node's loop and disk (process), and the links (network).
 //   - What is done to it: requests (clients, workload, operation), switches, splits and merges (operator),
-//     and faults (nemesis, faults).
+//     and faults (nemesis, faults, links).
 //   - What judges it: each applied entry (witness), each answer (history, order), and the end (recovery).
 //
-// The tests other than TestSeeds are scripts, each for a story that seeds seldom or never tell.
+// The tests other than TestSeeds and TestCutLinks are scripts, each for a story that seeds seldom or never tell.
 package sim
 
 import (
@@ -66,9 +67,20 @@ const (
 )
 
 // Run plays one seed. If trace is not nil, it is told all that happens.
-func Run(seed uint64, trace io.Writer) (report Report) {
+func Run(seed uint64, trace io.Writer) Report {
+	w := newWorld(seed, trace)
+	return run(seed, w, newScenario(w))
+}
+
+// RunCutLinks is Run for a seed whose faults are cuts of single links.
+func RunCutLinks(seed uint64, trace io.Writer) Report {
 	w := newWorld(seed, trace)
 	s := newScenario(w)
+	s.withCutLinks(w)
+	return run(seed, w, s)
+}
+
+func run(seed uint64, w *world, s *scenario) (report Report) {
 	w.tracef("seed %d: %v", seed, s)
 	c := newCluster(w, s)
 	clients := newClients(c)

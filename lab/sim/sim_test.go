@@ -2,7 +2,9 @@ package sim
 
 import (
 	"bufio"
+	"cmp"
 	"flag"
+	"io"
 	"maps"
 	"os"
 	"runtime"
@@ -44,24 +46,29 @@ func share() uint64 {
 }
 
 func TestSeeds(t *testing.T) {
-	first, count := *firstFlag, *seedsFlag
-	if count == 0 {
-		count = share() / 5 * uint64(len(failures)) // so that a new kind of failure crowds out no other
-	}
+	playSeeds(t, Run, share()/5*uint64(len(failures))) // so that a new kind of failure crowds out no other
+}
+
+func TestCutLinks(t *testing.T) { playSeeds(t, RunCutLinks, share()/8) }
+
+type player func(seed uint64, trace io.Writer) Report
+
+func playSeeds(t *testing.T, play player, usual uint64) {
+	first, count := *firstFlag, cmp.Or(*seedsFlag, usual)
 	if *seedFlag != 0 {
 		first, count = *seedFlag, 1
 	}
 	if *traceFlag {
 		out := bufio.NewWriter(os.Stdout)
 		defer out.Flush()
-		summarize(t, []Report{Run(first, out)})
+		summarize(t, []Report{play(first, out)})
 		return
 	}
-	summarize(t, runMany(first, count))
+	summarize(t, runMany(play, first, count))
 }
 
 // runMany runs seeds side by side, and returns their reports in order.
-func runMany(first, count uint64) []Report {
+func runMany(play player, first, count uint64) []Report {
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	reports := make([]Report, count)
 	var taken atomic.Uint64
@@ -77,7 +84,7 @@ func runMany(first, count uint64) []Report {
 				if *timedFlag && !newScenario(newWorld(first+i, nil)).timed {
 					continue
 				}
-				if reports[i] = Run(first+i, nil); reports[i].Failure != nil {
+				if reports[i] = play(first+i, nil); reports[i].Failure != nil {
 					failed.Add(1)
 				}
 			}
@@ -111,7 +118,7 @@ func summarize(t *testing.T, reports []Report) {
 
 func TestASeedReplaysExactly(t *testing.T) {
 	count := max(*seedsFlag, share()/20)
-	once, again := runMany(*firstFlag, count), runMany(*firstFlag, count)
+	once, again := runMany(Run, *firstFlag, count), runMany(Run, *firstFlag, count)
 	for i := range min(len(once), len(again)) {
 		if once[i].Fingerprint != again[i].Fingerprint {
 			t.Errorf("seed %d ran differently the second time", once[i].Seed)
