@@ -33,6 +33,8 @@ func labCommand() *cobra.Command {
 		labVerb(dir, "cut SITE[,SITE]", "Cut those sites off from the others"),
 		labVerb(dir, "cut-out SITE[,SITE]", "Lose only what those sites send to the others"),
 		labVerb(dir, "cut-in SITE[,SITE]", "Lose only what the others send to those sites"),
+		labVerb(dir, "cut-link SITE,SITE", "Cut only the link between two sites"),
+		labVerb(dir, "cut-way FROM,TO", "Lose only what one site sends to another"),
 		labVerb(dir, "heal", "End every cut"),
 	)
 	return lab

@@ -42,6 +42,18 @@ func TestShortRun(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes a minute and a half")
 	}
+	checkRun(t, 80*time.Second, "kill-site", "kill-all", "pause-node", "cut-one", "cut-minority", "wipe-node", "rollback")
+}
+
+// TestCutLinks has no fault that excuses anybody, so delays are judged in all five sites throughout.
+func TestCutLinks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes most of a minute")
+	}
+	checkRun(t, 30*time.Second, "cut-link", "cut-way", "cut-two-links")
+}
+
+func checkRun(t *testing.T, lasts time.Duration, faults ...string) {
 	lab := labtest.Start(t, cluster.Options{NodesPerSite: 2})
 	if err := lab.WaitSettled(t.Context()); err != nil {
 		t.Fatal(err)
@@ -49,14 +61,12 @@ func TestShortRun(t *testing.T) {
 	c := Config{
 		History:  filepath.Join(t.TempDir(), "history.json.gz"),
 		Prefix:   "chaos/",
-		Duration: 80 * time.Second,
+		Duration: lasts,
 		Rate:     100,
 		Seed:     1,
 		Changes:  true,
-		Faults: []string{
-			"kill-site", "kill-all", "pause-node", "cut-one", "cut-minority", "wipe-node", "rollback",
-		},
-		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Faults:   faults,
+		Logger:   slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
 	if err := Run(t.Context(), lab, c); err != nil {
 		t.Error(err)

@@ -85,7 +85,7 @@ var faultKinds = []faultKind{
 // FaultNames lists the kinds of fault.
 func FaultNames() []string {
 	var names []string
-	for _, kind := range slices.Concat(faultKinds, ailments) {
+	for _, kind := range slices.Concat(faultKinds, ailments, linkCuts) {
 		names = append(names, kind.name)
 	}
 	return names
@@ -108,12 +108,12 @@ func (in *injector) run(ctx context.Context, names []string, until time.Time) er
 	}
 }
 
-// round returns the kinds of fault in a random order, with the named ailments dealt in among them.
+// round returns the kinds of fault in a random order, with the named ailments and cuts of links dealt in.
 func (in *injector) round(names []string) (kinds []faultKind) {
 	for _, i := range in.Perm(len(faultKinds)) {
 		kinds = append(kinds, faultKinds[i])
 	}
-	for _, kind := range ailments {
+	for _, kind := range slices.Concat(ailments, linkCuts) {
 		if slices.Contains(names, kind.name) {
 			kinds = slices.Insert(kinds, in.IntN(len(kinds)+1), kind)
 		}

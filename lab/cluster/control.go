@@ -19,7 +19,8 @@ const socketName = "lab.sock"
 // Command is a request from another process to a running lab.
 type Command struct {
 	// Verb is kill, stop, start, pause, resume, wipe, save-disk, rollback, wait, add, cut, cut-out,
-	// cut-in or heal. A cut-out loses only what the sites send, and a cut-in only what they receive.
+	// cut-in, cut-link, cut-way or heal. A cut-out loses only what the sites send, and a cut-in only what
+	// they receive. A cut-link parts two sites, and a cut-way loses only what the first sends to the second.
 	Verb string `json:"verb"`
 	// Target is a node or a site. For cuts it is a list of sites, separated by commas.
 	Target string `json:"target,omitempty"`
@@ -148,6 +149,14 @@ func (c *controlServer) execute(ctx context.Context, command Command) (string, e
 		return "", l.CutOneWay(sites, l.otherSites(sites))
 	case "cut-in":
 		return "", l.CutOneWay(l.otherSites(sites), sites)
+	case "cut-link", "cut-way":
+		if len(sites) != 2 || sites[0] == sites[1] {
+			return "", fmt.Errorf("%s needs two sites, separated by a comma", command.Verb)
+		}
+		if command.Verb == "cut-way" {
+			return "", l.CutOneWay(sites[:1], sites[1:])
+		}
+		return "", l.CutLink(sites[0], sites[1])
 	case "heal":
 		l.Heal()
 		return "", nil

@@ -146,6 +146,14 @@ func (l *Lab) Cut(sites ...string) error {
 	return l.CutOneWay(others, sites)
 }
 
+// CutLink silences all traffic between two sites, which both still reach the others.
+func (l *Lab) CutLink(a, b string) error {
+	if err := l.CutOneWay([]string{a}, []string{b}); err != nil {
+		return err
+	}
+	return l.CutOneWay([]string{b}, []string{a})
+}
+
 // CutOneWay silences what the sites in from send to those in to. Data still flows the other way on
 // connections that exist, but no new one can be made between them.
 func (l *Lab) CutOneWay(from, to []string) error {
