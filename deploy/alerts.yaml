@@ -80,3 +80,10 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has more to send to {{ $labels.site }} than the link takes."
+
+      - alert: LinkCut
+        expr: shapeshift_detours > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} reaches {{ $labels.site }} only through other nodes. Check the network between them."

@@ -31,7 +31,7 @@ var folders = []struct {
 		{"control/cut", "control/decide", "control/gauge", "control/place", "raftlog"},
 		{"wire"},
 		{"control", "lease", "liveness", "outbox"},
-		{"replica", "route", "snapshot"},
+		{"detour", "replica", "route", "snapshot"},
 		{"serve", "txn"},
 		{"host"},
 	}},

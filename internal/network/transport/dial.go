@@ -97,7 +97,7 @@ func (l *link) race(ctx context.Context, troubled bool) (*conn, error) {
 		case err := <-lost:
 			return nil, err
 		case <-hedge.C:
-			if l.queue.expire(now() - staleUnconnected); l.queue.bytes.Load() > 0 {
+			if l.queue.expire(now() - staleUnconnected); l.queue.bytes.Load() > 0 || l.standsBy() {
 				attempts.Go(func() { attempt(briefDial) })
 			}
 			hedge.Reset(hedgeEvery)

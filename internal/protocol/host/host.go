@@ -200,9 +200,16 @@ func (h *Host) Persisted() {
 	h.copies.wakeAll() // those that lead must name their own readers afresh
 }
 
-// Receive takes in a packet from another node.
-func (h *Host) Receive(from plan.NodeID, packet *wire.Packet) {
+// Receive takes in a packet from another node, which may have passed it on for a third.
+func (h *Host) Receive(last plan.NodeID, packet *wire.Packet) {
+	from := h.pulse.ways.Sender(last, packet)
 	if h.failed || from == h.node.Self {
+		return
+	}
+	if from == 0 {
+		if h.pulse.begun() {
+			h.pulse.ways.Pass(packet)
+		}
 		return
 	}
 	admitted, err := h.pulse.admit(from, packet)
@@ -216,7 +223,7 @@ func (h *Host) Receive(from plan.NodeID, packet *wire.Packet) {
 	for _, message := range packet.Messages {
 		switch m := message.(type) {
 		case *wire.Heartbeat:
-			if h.pulse.hear(from, m) {
+			if h.pulse.hear(from, m, packet.Detour) {
 				h.copies.wakeSharedWith(from)
 			}
 		case *wire.Roster:

@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/detour"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
@@ -26,7 +27,7 @@ const (
 // A pulse is a node's dealings with other nodes as such: heartbeats, and what rides on them.
 type pulse struct {
 	node    *replica.Node
-	network outbox.Network
+	ways    *detour.Map
 	boot    wire.Boot
 	session plan.Session // the first of this boot; zero until probation is over and the log has synced
 	unfit   bool         // it has resigned its sessions until it is well
@@ -58,8 +59,9 @@ func newPulse(n *replica.Node, network outbox.Network) (*pulse, error) {
 			return nil, fmt.Errorf("the log's record of other nodes: %w", err)
 		}
 	}
-	p := &pulse{node: n, network: network, boot: wire.Boot{Nonce: n.Rand.Uint32() | 1, Start: n.Logs.Mark()}}
+	p := &pulse{node: n, boot: wire.Boot{Nonce: n.Rand.Uint32() | 1, Start: n.Logs.Mark()}}
 	n.Peers = liveness.New(n.Self, p.boot, n.Clock, remembered.Marks)
+	p.ways = detour.New(n.Self, n.Clock, n.Peers.Roster, network)
 	n.Leases = lease.New(n.Self, n.Clock, remembered.Refusals)
 	n.Out = outbox.New(n.Self, p, p.header, n.Rand.Uint64N(1<<40))
 	return p, nil
@@ -84,12 +86,12 @@ func (p *pulse) Send(to plan.NodeID, lane wire.Lane, packet *wire.Packet) {
 		})
 	}
 	if len(packet.Messages) > 0 {
-		p.network.Send(to, lane, packet)
+		p.ways.Send(to, lane, packet)
 	}
 }
 
 // Queued implements outbox.Network.
-func (p *pulse) Queued(to plan.NodeID, lane wire.Lane) int { return p.network.Queued(to, lane) }
+func (p *pulse) Queued(to plan.NodeID, lane wire.Lane) int { return p.ways.Queued(to, lane) }
 
 // admit reports whether a packet may be acted on.
 func (p *pulse) admit(from plan.NodeID, packet *wire.Packet) (bool, error) {
@@ -114,8 +116,11 @@ func (p *pulse) admit(from plan.NodeID, packet *wire.Packet) (bool, error) {
 }
 
 // hear takes in a heartbeat, and reports whether the sender's sessions have changed.
-func (p *pulse) hear(from plan.NodeID, heartbeat *wire.Heartbeat) bool {
+func (p *pulse) hear(from plan.NodeID, heartbeat *wire.Heartbeat, way *wire.Detour) bool {
 	n := p.node
+	if p.ways.Hear(from, heartbeat, way); way != nil {
+		n.Peers.Detoured(from)
+	}
 	answers := n.Peers.Hear(from, heartbeat)
 	if roster := n.Peers.Roster(); heartbeat.Roster < roster.Revision && p.pushes < rosterPushes {
 		p.pushes++
@@ -186,9 +191,11 @@ func (p *pulse) beat(idle bool) {
 		return
 	}
 	p.beatAt, p.pushes = now.Add(liveness.Interval-TickInterval/2), 0
+	p.ways.Beat(n.Peers.Watched)
 	for _, id := range n.Peers.Linked() {
 		heartbeat := n.Peers.Heartbeat(id)
 		heartbeat.Ready, heartbeat.Lease = p.begun(), n.Leases.For(id)
+		p.ways.Escort(id, heartbeat, p.header)
 		n.Out.Send(id, wire.Control, heartbeat)
 		p.counts.Heartbeats++
 	}

@@ -38,6 +38,7 @@ type PeerStatus struct {
 	Alive          bool
 	Slow, Flapping bool
 	RTT            time.Duration
+	Via            plan.NodeID // the node through which it is reached, while the link to it is cut
 }
 
 // Serving reports whether the node takes clients' requests.
@@ -53,6 +54,7 @@ func (h *Host) Status() Status {
 	for _, id := range n.Peers.Linked() {
 		s.Peers = append(s.Peers, PeerStatus{
 			ID: id, Alive: n.Peers.Alive(id), Slow: n.Peers.Slow(id), Flapping: n.Peers.Flapping(id), RTT: n.Peers.RTT(id),
+			Via: h.pulse.ways.Via(id),
 		})
 	}
 	return s

@@ -52,6 +52,7 @@ type peer struct {
 	asked    clock.Instant // the Sent of its last heartbeat, on its clock
 	echo     clock.Instant
 	rtt      time.Duration
+	detoured bool // since that was last measured
 
 	nonce     uint32
 	metAt     clock.Instant // when that boot was first heard from, unless it was before this node booted
@@ -154,6 +155,9 @@ func (p *Peers) Watch(id plan.NodeID) {
 	}
 }
 
+// Watched reports whether this node is asking another for heartbeats.
+func (p *Peers) Watched(id plan.NodeID) bool { return p.clock.Now() < p.peer(id).watchedUntil }
+
 // Advance must be called at the start of each turn. A node that has been paused has heard nothing
 // for a while, and must not blame its peers for that.
 func (p *Peers) Advance() {
@@ -226,13 +230,16 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat) bool {
 // does not make a node look far away.
 func (p *Peers) measure(peer *peer, sample time.Duration) {
 	sample = max(sample, time.Microsecond)
-	if peer.rtt == 0 || sample < peer.rtt {
-		peer.rtt = sample
+	if peer.rtt == 0 || sample < peer.rtt || peer.detoured {
+		peer.rtt, peer.detoured = sample, false
 	} else {
 		peer.rtt += min(sample-peer.rtt, peer.rtt+time.Millisecond) / 32
 	}
 	p.distance[peer.site] = peer.rtt
 }
+
+// Detoured notes that a node's heartbeats come through a third, so that a longer round trip is no accident.
+func (p *Peers) Detoured(id plan.NodeID) { p.peer(id).detoured = true }
 
 func (p *Peers) silentFor(peer *peer) time.Duration {
 	stuck := p.clock.Since(peer.synced) - stuckFor - diskMargin*p.usualSync

@@ -61,7 +61,6 @@ type election struct {
 	invitation wire.Handover
 
 	progressAt clock.Instant // when the tail last began, shrank or was asked about
-	checkedAt  clock.Instant // when the leader was last asked whether it still leads
 }
 
 // Leader returns the node that requests should go to, or zero if there is none for now.
@@ -149,16 +148,6 @@ func (r *Replica) tickFollower() time.Duration {
 		return Seldom
 	}
 	return 0
-}
-
-// CheckLeader asks the leader whether it still is one, if nothing has come from it for a while. A copy
-// that cannot be reached by its successor would otherwise never hear of the handover.
-func (r *Replica) CheckLeader() {
-	e := &r.election
-	if r.lead == nil && e.leader != 0 && r.node.Clock.Since(max(e.progressAt, e.checkedAt)) > askAfter/2 {
-		e.checkedAt = r.node.Clock.Now()
-		r.node.Out.Send(e.leader, wire.Control, r.notice(true))
-	}
 }
 
 // inUse reports whether this copy votes in a group that has been written to of late.

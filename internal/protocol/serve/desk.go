@@ -95,7 +95,7 @@ func (d *Desk) Calls() int { return len(d.calls) }
 func (d *Desk) start(c *Call) {
 	d.abandonRound(c)
 	c.retryAt, c.hurry = d.node.Clock.Now().Add(patience<<min(c.retries/2, 2)), false
-	if !d.holds(c) || d.relay(c) {
+	if !d.holds(c) {
 		return
 	}
 	switch body := c.Request.Body.(type) {
@@ -238,39 +238,9 @@ func (d *Desk) mayForward(c *Call, to plan.NodeID) bool {
 	return to != 0 && to != d.node.Self && !bounces && c.Request.Hops < maxHops && !d.node.Peers.Suspect(to)
 }
 
-// relay passes a call to another voter if this copy has long had no leader, and reports whether it did.
-// There may be one that only this site cannot reach, and then no entry that a call waits for would come.
-func (d *Desk) relay(c *Call) bool {
-	if c.Request.Hops > 0 || !d.replica.Orphaned() || isRead(c) && c.retries == 0 && d.replica.Reads() {
-		return false
-	}
-	voters := slices.DeleteFunc(slices.Clone(d.replica.State().Plan.Voters), func(id plan.NodeID) bool {
-		return !d.mayForward(c, id)
-	})
-	to := d.node.Peers.Nearest(voters, d.node.Peers.Well)
-	if to == 0 {
-		return false
-	}
-	if c.retries > 1 {
-		to = voters[c.retries%len(voters)]
-	}
-	if _, waits := idOf(c); waits {
-		d.writes.enter(c)
-	}
-	d.forward(c, to)
-	return true
-}
-
 // forwardToLeader passes a call on if there is anywhere to pass it, and otherwise keeps it.
 func (d *Desk) forwardToLeader(c *Call) {
-	to := d.replica.LikelyLeader()
-	if to == 0 && c.retries > 0 && c.Request.Hops == 0 {
-		// There may be a leader that only this copy cannot reach.
-		to = d.node.Peers.Nearest(d.replica.State().Plan.Voters, func(id plan.NodeID) bool {
-			return d.mayForward(c, id)
-		})
-	}
-	if d.mayForward(c, to) {
+	if to := d.replica.LikelyLeader(); d.mayForward(c, to) {
 		d.forward(c, to)
 	}
 }
@@ -375,8 +345,6 @@ func (d *Desk) Tick() bool {
 	d.prove()
 	if d.replica.Leads() {
 		d.chaseLocks()
-	} else if len(d.calls) > 0 {
-		d.replica.CheckLeader()
 	}
 	return d.busy()
 }

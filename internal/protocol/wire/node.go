@@ -25,6 +25,7 @@ type (
 		Sync      time.Duration // how long its syncs have taken of late
 		Slow      bool          // which is far longer than others' do
 		Stranded  bool          // it has stopped reaching a majority of the sites
+		Missed    bool          // the receiver's heartbeats have stopped reaching it directly
 		Roster    kv.Revision
 		Lease     Lease
 	}
@@ -75,6 +76,7 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Int(c, &m.Sync)
 	codec.Bool(c, &m.Slow)
 	codec.Bool(c, &m.Stranded)
+	codec.Bool(c, &m.Missed)
 	codec.Int(c, &m.Roster)
 	codec.Uint(c, &m.Lease.Oldest)
 	codec.Uint(c, &m.Lease.Current)

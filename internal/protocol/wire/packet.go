@@ -8,6 +8,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
 // Version changes whenever the encoding of a message does.
@@ -35,7 +36,25 @@ type Packet struct {
 	Mark     uint64      // how many times the sender has synced its log, in all its boots
 	Reading  kv.Revision // of the sender's clock
 	Newest   kv.Revision // the newest write that the sender knows of
+	Detour   *Detour     // nil if it goes directly
 	Messages []Message
+}
+
+// A Detour is a packet's way through a third node, which passes it on unchanged.
+type Detour struct {
+	From, Via, To plan.NodeID
+	Lane          Lane
+	Searching     bool // the sender knows no way that works, and is trying several
+}
+
+// Code implements codec.Value.
+func (d *Detour) Code(c *codec.Coder) {
+	codec.Uint(c, &d.From)
+	codec.Uint(c, &d.Via)
+	codec.Uint(c, &d.To)
+	codec.Uint(c, &d.Lane)
+	codec.Bool(c, &d.Searching)
+	c.Require(d.Lane < Lanes && d.Via != d.To)
 }
 
 // A Boot is one run of a node's process.
@@ -51,6 +70,7 @@ func (p *Packet) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Mark)
 	codec.Int(c, &p.Reading)
 	codec.Int(c, &p.Newest)
+	codec.Optional(c, &p.Detour)
 	codec.Slice(c, &p.Messages, messages.Code)
 }
 

@@ -76,12 +76,17 @@ func (s scrape) host(status *host.Status, r *roster.Roster) {
 			float64(status.ByProtocol[protocol]), prometheus.Labels{"protocol": protocol.String()})
 	}
 	for _, site := range r.Sites() {
-		counts := map[bool]float64{}
+		counts, detours := map[bool]float64{}, 0.0
 		for _, peer := range status.Peers {
-			if r.SiteOf(peer.ID) == site {
-				counts[peer.Alive]++
+			if r.SiteOf(peer.ID) != site {
+				continue
+			}
+			if counts[peer.Alive]++; peer.Alive && peer.Via != 0 {
+				detours++
 			}
 		}
+		s.add("detours", "Peers that are reached only through a third node.", detours,
+			prometheus.Labels{"site": string(site)})
 		const help = "Nodes with which this one exchanges heartbeats."
 		s.add("peers", help, counts[true], prometheus.Labels{"site": string(site), "state": "up"})
 		s.add("peers", help, counts[false], prometheus.Labels{"site": string(site), "state": "down"})

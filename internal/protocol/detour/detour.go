@@ -1,0 +1,158 @@
+// Package detour carries packets round a cut link, by way of a third node that reaches both ends.
+//
+// The protocol above assumes that two nodes which can both reach a majority can reach each other. This
+// package makes that true, so to all the rest a cut link is a short silence, and then a longer way.
+//
+// Heartbeats always go directly, whichever way the rest goes, and each says whether the last ones came
+// that way. When they fail in either direction the link is cut, and a node searches: it sends its
+// heartbeat through one node of each site. The first to arrive shows the other end which way to answer.
+// So nothing else leaves the direct way on a guess, and a node that has died costs only the search.
+//
+// Safety does not depend on any of it. A packet keeps its sender's header, so one that has made a detour
+// is merely late. Only heartbeats are ever sent twice, and no packet passes through two other nodes.
+package detour
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+const (
+	// A direction has failed when it has brought no heartbeat for this long: two have been missed.
+	silence = 225 * time.Millisecond
+	// A stranger gets this long to be dialled and to answer.
+	firstAnswerWithin = time.Second
+	// A detour outlasts its cut by up to this, so that the other lanes can connect.
+	linger = time.Second
+
+	// Searches cost most when many nodes are late for want of a processor, and are then of no use.
+	searchesPerBeat = 4
+	longestRest     = time.Second // between two searches for one node
+)
+
+// A link is what a node knows of its direct way to another. It exists while heartbeats are sent there.
+type link struct {
+	id   plan.NodeID
+	site plan.Site
+
+	sentAt     clock.Instant // the last heartbeat to it
+	dueAt      clock.Instant // when the next one from it, directly, is overdue
+	proven     bool          // one has come directly
+	reachedAt  clock.Instant // the last one from it, by any way
+	missedAt   clock.Instant // it last said that ours do not come directly
+	cutAt      clock.Instant // zero while it is whole
+	searchedAt clock.Instant
+	searching  bool // in this beat
+
+	via      plan.NodeID // zero for the direct way
+	viaAt    clock.Instant
+	viaUntil clock.Instant
+}
+
+func (l *link) silent(now clock.Instant) bool { return now > l.dueAt }
+
+func (l *link) cut(now clock.Instant) bool {
+	return l.silent(now) || l.missedAt != 0 && now.Sub(l.missedAt) < silence
+}
+
+// whole reports whether the link is known to work both ways. A new one is neither whole nor cut.
+func (l *link) whole(now clock.Instant) bool { return l.proven && !l.cut(now) }
+
+// A Map is one node's ways to the others. It is an outbox.Network.
+type Map struct {
+	self    plan.NodeID
+	clock   *clock.Clock
+	roster  func() *roster.Roster
+	network outbox.Network
+
+	byID  map[plan.NodeID]*link
+	links []*link // in the order in which they were made
+	// bySite is the way to each site that has a detour and no whole link. It serves for strangers, and for
+	// nodes whose own way has yet to be found.
+	bySite  map[plan.Site]plan.NodeID
+	detours bool // some link may have one
+
+	thirds plan.Nodes // through which this beat's searches go
+	beats  int
+	beatAt clock.Instant
+}
+
+// New returns a map in which every way is direct.
+func New(self plan.NodeID, c *clock.Clock, roster func() *roster.Roster, network outbox.Network) *Map {
+	return &Map{
+		self: self, clock: c, roster: roster, network: network,
+		byID: make(map[plan.NodeID]*link), bySite: make(map[plan.Site]plan.NodeID),
+	}
+}
+
+// Via returns the node through which packets for another go, or zero if they go directly.
+func (m *Map) Via(to plan.NodeID) plan.NodeID {
+	if !m.detours {
+		return 0
+	}
+	if l := m.byID[to]; l != nil && l.via != 0 {
+		return l.via
+	}
+	if via := m.bySite[m.roster().SiteOf(to)]; via != to {
+		return via
+	}
+	return 0
+}
+
+// Send implements outbox.Network.
+func (m *Map) Send(to plan.NodeID, lane wire.Lane, packet *wire.Packet) {
+	if via := m.Via(to); via != 0 {
+		m.sendBy(wire.Detour{From: m.self, Via: via, To: to, Lane: lane}, *packet)
+	} else {
+		m.network.Send(to, lane, packet)
+	}
+}
+
+func (m *Map) sendBy(d wire.Detour, packet wire.Packet) {
+	packet.Detour = &d
+	m.network.Send(d.Via, d.Lane, &packet)
+}
+
+// Queued implements outbox.Network. What waits at a third node is not seen, and is bounded by its lanes.
+func (m *Map) Queued(to plan.NodeID, lane wire.Lane) int {
+	return m.network.Queued(cmp.Or(m.Via(to), to), lane)
+}
+
+// Sender returns whose a packet is, given the node that it has just come from. That is zero if it is not
+// for this node, or is from one that has been removed and that the network would have kept out.
+func (m *Map) Sender(last plan.NodeID, packet *wire.Packet) plan.NodeID {
+	d := packet.Detour
+	if d == nil {
+		return last
+	}
+	if sender, _ := m.roster().Member(d.From); d.To != m.self || sender.Standing == roster.Removed {
+		return 0
+	}
+	return d.From
+}
+
+// Pass sends on a packet that was to go through this node, unless there is reason to think it in vain.
+// Otherwise every node that is asked would go on dialling every node of a site that is down.
+func (m *Map) Pass(packet *wire.Packet) {
+	d, now := packet.Detour, m.clock.Now()
+	if d == nil || d.Via != m.self {
+		return
+	}
+	if l := m.byID[d.To]; l != nil && l.cut(now) {
+		return
+	} else if site := m.roster().SiteOf(d.To); l == nil && !m.reaches(site) {
+		return
+	}
+	m.network.Send(d.To, d.Lane, packet)
+}
+
+func (m *Map) reaches(site plan.Site) bool {
+	return slices.ContainsFunc(m.links, func(l *link) bool { return l.site == site && l.whole(m.clock.Now()) })
+}

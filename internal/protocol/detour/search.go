@@ -1,0 +1,152 @@
+package detour
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// This file is how heartbeats find out that a link is cut, the way round it, and that it is mended.
+
+// Beat must come before each round of heartbeats. watched reports whether a node owes this one any.
+func (m *Map) Beat(watched func(plan.NodeID) bool) {
+	now := m.clock.Now()
+	paused := now.Sub(m.beatAt) > silence
+	m.links = slices.DeleteFunc(m.links, func(l *link) bool {
+		dropped := l.sentAt < m.beatAt
+		if dropped {
+			delete(m.byID, l.id)
+		}
+		return dropped
+	})
+	m.beatAt = now
+	var due []*link
+	for _, l := range m.links {
+		if paused && l.cutAt == 0 { // it is this node that has not been listening
+			l.dueAt = max(l.dueAt, now.Add(silence))
+		}
+		if m.tend(l); m.isLost(l) && (l.via != 0 || watched(l.id)) && m.hasRested(l) {
+			due = append(due, l)
+		}
+	}
+	slices.SortStableFunc(due, func(a, b *link) int { return cmp.Compare(a.searchedAt, b.searchedAt) })
+	for _, l := range due[:min(len(due), searchesPerBeat)] {
+		l.searching, l.searchedAt = true, now
+	}
+	if len(due) > 0 {
+		m.chooseThirds()
+	}
+	m.chart()
+}
+
+// tend notes when a link was cut, and ends its detour once it has been whole for as long, or for long enough.
+func (m *Map) tend(l *link) {
+	now := m.clock.Now()
+	switch l.searching = false; {
+	case l.cut(now):
+		l.cutAt = cmp.Or(l.cutAt, now)
+		l.viaUntil = now.Add(min(now.Sub(l.cutAt), linger))
+	case now > l.viaUntil:
+		l.cutAt, l.via = 0, 0
+	}
+}
+
+// isLost reports whether a link is cut, and has no detour that is known to work.
+func (m *Map) isLost(l *link) bool {
+	now := m.clock.Now()
+	third := m.byID[l.via]
+	return l.cut(now) && (l.via == 0 || now.Sub(l.reachedAt) > silence || third != nil && third.cut(now))
+}
+
+// hasRested spaces out the searches for a node that has not been heard for long, and is probably down.
+func (m *Map) hasRested(l *link) bool {
+	return m.clock.Since(l.searchedAt) >= min(m.clock.Since(max(l.cutAt, l.reachedAt))/8, longestRest)
+}
+
+// chooseThirds picks one node of each site to which the link is whole, and not the same ones each time.
+func (m *Map) chooseThirds() {
+	m.beats++
+	m.thirds = m.thirds[:0]
+	bySite := make(map[plan.Site]plan.Nodes)
+	for _, l := range m.links {
+		if l.whole(m.clock.Now()) {
+			bySite[l.site] = append(bySite[l.site], l.id)
+		}
+	}
+	for _, nodes := range bySite {
+		m.thirds = append(m.thirds, nodes[(m.beats+int(m.self))%len(nodes)])
+	}
+	slices.Sort(m.thirds)
+}
+
+// chart brings bySite up to date.
+func (m *Map) chart() {
+	clear(m.bySite)
+	m.detours = false
+	for _, l := range m.links {
+		if l.via == 0 {
+			continue
+		}
+		if m.detours = true; !m.isLost(l) && !m.reaches(l.site) {
+			m.bySite[l.site] = l.via
+		}
+	}
+}
+
+// Escort completes a heartbeat that is about to be sent like any other message, and sends it by the other
+// ways that it must take as well.
+func (m *Map) Escort(to plan.NodeID, heartbeat *wire.Heartbeat, header func() wire.Packet) {
+	l, via := m.link(to), m.Via(to)
+	l.sentAt, heartbeat.Missed = m.clock.Now(), l.silent(m.clock.Now())
+	if via == 0 && !l.searching {
+		return
+	}
+	packet := header()
+	packet.Messages = []wire.Message{heartbeat}
+	if via != 0 {
+		m.network.Send(to, wire.Control, &packet)
+	}
+	if l.searching {
+		for _, third := range m.thirds {
+			m.sendBy(wire.Detour{From: m.self, Via: third, To: to, Lane: wire.Control, Searching: true}, packet)
+		}
+	}
+}
+
+func (m *Map) link(id plan.NodeID) *link {
+	l := m.byID[id]
+	if l == nil {
+		now := m.clock.Now()
+		l = &link{id: id, sentAt: now, dueAt: now.Add(firstAnswerWithin)}
+		m.byID[id], m.links = l, append(m.links, l)
+	}
+	l.site = m.roster().SiteOf(id)
+	return l
+}
+
+// Hear takes in a heartbeat, and the detour by which it came, if any.
+func (m *Map) Hear(from plan.NodeID, heartbeat *wire.Heartbeat, d *wire.Detour) {
+	if m.byID[from] == nil && !heartbeat.Wanted {
+		return
+	}
+	l, now := m.link(from), m.clock.Now()
+	if l.reachedAt = now; heartbeat.Missed {
+		l.missedAt = now
+	}
+	if d == nil {
+		l.dueAt, l.proven = now.Add(silence), true
+		return
+	}
+	// The two ends need not use the same third. One is given up only when there is word against it.
+	third := m.byID[l.via]
+	failed := d.Searching && now.Sub(l.viaAt) > silence || third != nil && third.cut(now)
+	if l.cut(now) && (l.via == 0 || failed) {
+		l.via = d.Via
+		m.chart()
+	}
+	if d.Via == l.via {
+		l.viaAt = now
+	}
+}
