@@ -22,8 +22,12 @@ func (w *world) tracePacket(from plan.NodeID, arrow string, to plan.NodeID, pack
 	if arrow == "<-" {
 		from, to = to, from
 	}
+	var way string
+	if d := packet.Detour; d != nil {
+		way = fmt.Sprintf("(n%d to n%d) ", d.From, d.To)
+	}
 	for _, message := range packet.Messages {
-		w.tracef("n%d %s n%d %s", from, arrow, to, describe(message))
+		w.tracef("n%d %s n%d %s%s", from, arrow, to, way, describe(message))
 	}
 }
 

@@ -5,8 +5,9 @@
 //
 // Heartbeats always go directly, whichever way the rest goes, and each says whether the last ones came
 // that way. When they fail in either direction the link is cut, and a node searches: it sends its
-// heartbeat through one node of each site. The first to arrive shows the other end which way to answer.
-// So nothing else leaves the direct way on a guess, and a node that has died costs only the search.
+// heartbeat through one node of each site. The first to arrive shows the other end which way to answer,
+// and each end goes on searching until the other says that its way works. So nothing else leaves the direct
+// way unless the other end is there, and a node that has died costs only the search.
 //
 // Safety does not depend on any of it. A packet keeps its sender's header, so one that has made a detour
 // is merely late. Only heartbeats are ever sent twice, and no packet passes through two other nodes.
@@ -29,6 +30,8 @@ const (
 	silence = 225 * time.Millisecond
 	// A stranger gets this long to be dialled and to answer.
 	firstAnswerWithin = time.Second
+	// A new detour gets this long to be confirmed: its round trip, and two waits for a heartbeat.
+	trial = 500 * time.Millisecond
 	// A detour outlasts its cut by up to this, so that the other lanes can connect.
 	linger = time.Second
 
@@ -42,25 +45,28 @@ type link struct {
 	id   plan.NodeID
 	site plan.Site
 
-	sentAt     clock.Instant // the last heartbeat to it
-	dueAt      clock.Instant // when the next one from it, directly, is overdue
-	proven     bool          // one has come directly
-	reachedAt  clock.Instant // the last one from it, by any way
-	missedAt   clock.Instant // it last said that ours do not come directly
-	cutAt      clock.Instant // zero while it is whole
+	sentAt   clock.Instant // the last heartbeat to it
+	dueAt    clock.Instant // when the next one from it, directly, is overdue
+	proven   bool          // one has come directly
+	missedAt clock.Instant // it last said that ours do not come directly
+	cutAt    clock.Instant // zero once it has been whole for long enough
+
+	// The two ends need not use the same third.
+	via         plan.NodeID   // zero for the direct way
+	chosenAt    clock.Instant // of via
+	confirmedAt clock.Instant // it last said that our detour works, unless it has since said otherwise
+	detouredAt  clock.Instant // its own last brought a heartbeat
+	viaUntil    clock.Instant
+
 	searchedAt clock.Instant
 	searching  bool // in this beat
-
-	via      plan.NodeID // zero for the direct way
-	viaAt    clock.Instant
-	viaUntil clock.Instant
 }
+
+func recent(at, now clock.Instant) bool { return at != 0 && now.Sub(at) < silence }
 
 func (l *link) silent(now clock.Instant) bool { return now > l.dueAt }
 
-func (l *link) cut(now clock.Instant) bool {
-	return l.silent(now) || l.missedAt != 0 && now.Sub(l.missedAt) < silence
-}
+func (l *link) cut(now clock.Instant) bool { return l.silent(now) || recent(l.missedAt, now) }
 
 // whole reports whether the link is known to work both ways. A new one is neither whole nor cut.
 func (l *link) whole(now clock.Instant) bool { return l.proven && !l.cut(now) }
@@ -141,16 +147,19 @@ func (m *Map) Sender(last plan.NodeID, packet *wire.Packet) plan.NodeID {
 // Pass sends on a packet that was to go through this node, unless there is reason to think it in vain.
 // Otherwise every node that is asked would go on dialling every node of a site that is down.
 func (m *Map) Pass(packet *wire.Packet) {
-	d, now := packet.Detour, m.clock.Now()
+	d := packet.Detour
 	if d == nil || d.Via != m.self {
 		return
 	}
-	if l := m.byID[d.To]; l != nil && l.cut(now) {
-		return
-	} else if site := m.roster().SiteOf(d.To); l == nil && !m.reaches(site) {
+	if stranger := m.byID[d.To] == nil; m.isCut(d.To) || stranger && !m.reaches(m.roster().SiteOf(d.To)) {
 		return
 	}
 	m.network.Send(d.To, d.Lane, packet)
+}
+
+func (m *Map) isCut(id plan.NodeID) bool {
+	l := m.byID[id]
+	return l != nil && l.cut(m.clock.Now())
 }
 
 func (m *Map) reaches(site plan.Site) bool {

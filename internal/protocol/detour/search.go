@@ -53,16 +53,16 @@ func (m *Map) tend(l *link) {
 	}
 }
 
-// isLost reports whether a link is cut, and has no detour that is known to work.
+// isLost reports whether a link is cut, and has no detour that is known to work. That the other end is
+// heard from shows nothing, since a cut may be of one direction only.
 func (m *Map) isLost(l *link) bool {
 	now := m.clock.Now()
-	third := m.byID[l.via]
-	return l.cut(now) && (l.via == 0 || now.Sub(l.reachedAt) > silence || third != nil && third.cut(now))
+	return l.cut(now) && (l.via == 0 || !recent(l.confirmedAt, now) || m.isCut(l.via))
 }
 
-// hasRested spaces out the searches for a node that has not been heard for long, and is probably down.
+// hasRested spaces out the searches for a node that has long been lost, and is probably down.
 func (m *Map) hasRested(l *link) bool {
-	return m.clock.Since(l.searchedAt) >= min(m.clock.Since(max(l.cutAt, l.reachedAt))/8, longestRest)
+	return m.clock.Since(l.searchedAt) >= min(m.clock.Since(max(l.cutAt, l.detouredAt))/8, longestRest)
 }
 
 // chooseThirds picks one node of each site to which the link is whole, and not the same ones each time.
@@ -89,7 +89,8 @@ func (m *Map) chart() {
 		if l.via == 0 {
 			continue
 		}
-		if m.detours = true; !m.isLost(l) && !m.reaches(l.site) {
+		promising := !m.isLost(l) || m.clock.Since(l.chosenAt) < trial
+		if m.detours = true; promising && !m.reaches(l.site) {
 			m.bySite[l.site] = l.via
 		}
 	}
@@ -98,8 +99,8 @@ func (m *Map) chart() {
 // Escort completes a heartbeat that is about to be sent like any other message, and sends it by the other
 // ways that it must take as well.
 func (m *Map) Escort(to plan.NodeID, heartbeat *wire.Heartbeat, header func() wire.Packet) {
-	l, via := m.link(to), m.Via(to)
-	l.sentAt, heartbeat.Missed = m.clock.Now(), l.silent(m.clock.Now())
+	l, via, now := m.link(to), m.Via(to), m.clock.Now()
+	l.sentAt, heartbeat.Missed, heartbeat.Detoured = now, l.silent(now), recent(l.detouredAt, now)
 	if via == 0 && !l.searching {
 		return
 	}
@@ -132,21 +133,22 @@ func (m *Map) Hear(from plan.NodeID, heartbeat *wire.Heartbeat, d *wire.Detour) 
 		return
 	}
 	l, now := m.link(from), m.clock.Now()
-	if l.reachedAt = now; heartbeat.Missed {
+	if heartbeat.Missed {
 		l.missedAt = now
+	}
+	if l.confirmedAt = 0; heartbeat.Detoured {
+		l.confirmedAt = now
 	}
 	if d == nil {
 		l.dueAt, l.proven = now.Add(silence), true
 		return
 	}
-	// The two ends need not use the same third. One is given up only when there is word against it.
-	third := m.byID[l.via]
-	failed := d.Searching && now.Sub(l.viaAt) > silence || third != nil && third.cut(now)
-	if l.cut(now) && (l.via == 0 || failed) {
-		l.via = d.Via
-		m.chart()
+	if !d.Searching {
+		l.detouredAt = now
 	}
-	if d.Via == l.via {
-		l.viaAt = now
+	hadItsChance := l.via == 0 || now.Sub(l.chosenAt) > trial || m.isCut(l.via)
+	if m.isLost(l) && hadItsChance && d.Via != l.via && !m.isCut(d.Via) {
+		l.via, l.chosenAt = d.Via, now
+		m.chart()
 	}
 }

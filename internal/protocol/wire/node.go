@@ -25,7 +25,8 @@ type (
 		Sync      time.Duration // how long its syncs have taken of late
 		Slow      bool          // which is far longer than others' do
 		Stranded  bool          // it has stopped reaching a majority of the sites
-		Missed    bool          // the receiver's heartbeats have stopped reaching it directly
+		Missed    bool          // the receiver's heartbeats have stopped reaching it directly,
+		Detoured  bool          // and they do come by the receiver's detour
 		Roster    kv.Revision
 		Lease     Lease
 	}
@@ -77,6 +78,7 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Bool(c, &m.Slow)
 	codec.Bool(c, &m.Stranded)
 	codec.Bool(c, &m.Missed)
+	codec.Bool(c, &m.Detoured)
 	codec.Int(c, &m.Roster)
 	codec.Uint(c, &m.Lease.Oldest)
 	codec.Uint(c, &m.Lease.Current)

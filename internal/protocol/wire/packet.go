@@ -44,7 +44,7 @@ type Packet struct {
 type Detour struct {
 	From, Via, To plan.NodeID
 	Lane          Lane
-	Searching     bool // the sender knows no way that works, and is trying several
+	Searching     bool // this is one of several ways tried, and not the one that the sender uses
 }
 
 // Code implements codec.Value.
