@@ -57,6 +57,7 @@ type link struct {
 	confirmedAt clock.Instant // it last said that our detour works, unless it has since said otherwise
 	detouredAt  clock.Instant // its own last brought a heartbeat
 	viaUntil    clock.Instant
+	inUse       plan.NodeID // via, or the third that serves for its site
 
 	searchedAt clock.Instant
 	searching  bool // in this beat
@@ -71,11 +72,20 @@ func (l *link) cut(now clock.Instant) bool { return l.silent(now) || recent(l.mi
 // whole reports whether the link is known to work both ways. A new one is neither whole nor cut.
 func (l *link) whole(now clock.Instant) bool { return l.proven && !l.cut(now) }
 
+// Peers is what a map needs of the node's view of the others.
+type Peers interface {
+	Roster() *roster.Roster
+	// Watched reports whether a node is being asked for heartbeats, so that its silence means something.
+	Watched(plan.NodeID) bool
+	// Reroute is told that packets for a node go through another third from now on.
+	Reroute(plan.NodeID)
+}
+
 // A Map is one node's ways to the others. It is an outbox.Network.
 type Map struct {
 	self    plan.NodeID
 	clock   *clock.Clock
-	roster  func() *roster.Roster
+	peers   Peers
 	network outbox.Network
 
 	byID  map[plan.NodeID]*link
@@ -85,18 +95,20 @@ type Map struct {
 	bySite  map[plan.Site]plan.NodeID
 	detours bool // some link may have one
 
-	thirds plan.Nodes // through which this beat's searches go
-	beats  int
+	thirds []*link // through which this beat's searches go
+	turn   int     // counts the choices of those
 	beatAt clock.Instant
 }
 
 // New returns a map in which every way is direct.
-func New(self plan.NodeID, c *clock.Clock, roster func() *roster.Roster, network outbox.Network) *Map {
+func New(self plan.NodeID, c *clock.Clock, peers Peers, network outbox.Network) *Map {
 	return &Map{
-		self: self, clock: c, roster: roster, network: network,
+		self: self, clock: c, peers: peers, network: network,
 		byID: make(map[plan.NodeID]*link), bySite: make(map[plan.Site]plan.NodeID),
 	}
 }
+
+func (m *Map) siteOf(id plan.NodeID) plan.Site { return m.peers.Roster().SiteOf(id) }
 
 // Via returns the node through which packets for another go, or zero if they go directly.
 func (m *Map) Via(to plan.NodeID) plan.NodeID {
@@ -106,7 +118,7 @@ func (m *Map) Via(to plan.NodeID) plan.NodeID {
 	if l := m.byID[to]; l != nil && l.via != 0 {
 		return l.via
 	}
-	if via := m.bySite[m.roster().SiteOf(to)]; via != to {
+	if via := m.bySite[m.siteOf(to)]; via != to {
 		return via
 	}
 	return 0
@@ -131,15 +143,18 @@ func (m *Map) Queued(to plan.NodeID, lane wire.Lane) int {
 	return m.network.Queued(cmp.Or(m.Via(to), to), lane)
 }
 
-// Sender returns whose a packet is, given the node that it has just come from. That is zero if it is not
+// Receive returns whose a packet is, given the node that it has just come from. That is zero if it is not
 // for this node, or is from one that has been removed and that the network would have kept out.
-func (m *Map) Sender(last plan.NodeID, packet *wire.Packet) plan.NodeID {
+func (m *Map) Receive(last plan.NodeID, packet *wire.Packet) plan.NodeID {
 	d := packet.Detour
 	if d == nil {
 		return last
 	}
-	if sender, _ := m.roster().Member(d.From); d.To != m.self || sender.Standing == roster.Removed {
+	if sender, _ := m.peers.Roster().Member(d.From); d.To != m.self || sender.Standing == roster.Removed {
 		return 0
+	}
+	if l := m.byID[d.From]; l != nil {
+		m.follow(l, d.Via) // so that an answer to this very packet gets through
 	}
 	return d.From
 }
@@ -148,10 +163,10 @@ func (m *Map) Sender(last plan.NodeID, packet *wire.Packet) plan.NodeID {
 // Otherwise every node that is asked would go on dialling every node of a site that is down.
 func (m *Map) Pass(packet *wire.Packet) {
 	d := packet.Detour
-	if d == nil || d.Via != m.self {
+	if d == nil || d.Via != m.self || m.isCut(d.From) { // the way must work in both directions
 		return
 	}
-	if stranger := m.byID[d.To] == nil; m.isCut(d.To) || stranger && !m.reaches(m.roster().SiteOf(d.To)) {
+	if stranger := m.byID[d.To] == nil; m.isCut(d.To) || stranger && !m.reaches(m.siteOf(d.To)) {
 		return
 	}
 	m.network.Send(d.To, d.Lane, packet)

@@ -24,6 +24,9 @@ type rig struct {
 
 func (r *rig) Send(plan.NodeID, wire.Lane, *wire.Packet) { r.sent++ }
 func (r *rig) Queued(plan.NodeID, wire.Lane) int         { return 0 }
+func (r *rig) Roster() *roster.Roster                    { return r.members }
+func (r *rig) Watched(plan.NodeID) bool                  { return true }
+func (r *rig) Reroute(plan.NodeID)                       {}
 
 func siteOf(id plan.NodeID) int { return int(id-1) / perSite }
 
@@ -32,7 +35,7 @@ func newRig() *rig {
 	for id := plan.NodeID(1); id <= sites*perSite; id++ {
 		r.members.Members = append(r.members.Members, roster.Member{ID: id, Site: plan.Site(fmt.Sprint(siteOf(id)))})
 	}
-	r.Map = New(1, new(clock.Clock), func() *roster.Roster { return r.members }, r)
+	r.Map = New(1, new(clock.Clock), r, r)
 	r.run(time.Second, func(plan.NodeID) bool { return true })
 	return r
 }
@@ -43,7 +46,7 @@ func (r *rig) run(lasts time.Duration, heard func(plan.NodeID) bool) int {
 	before := r.sent
 	for range lasts / interval {
 		r.clock.Advance(r.clock.Now().Add(interval), time.Time{})
-		r.Beat(func(plan.NodeID) bool { return true })
+		r.Beat()
 		for id := plan.NodeID(2); id <= sites*perSite; id++ {
 			if int(id-1)%perSite >= perSite/2 {
 				continue
@@ -96,7 +99,7 @@ func TestNothingIsPassedOnToASiteThatIsDown(t *testing.T) {
 func TestARemovedNodeCannotComeInThroughAThird(t *testing.T) {
 	r := newRig()
 	r.members.Members[20].Standing = roster.Removed
-	if from := r.Sender(41, &wire.Packet{Detour: &wire.Detour{From: 21, Via: 41, To: 1}}); from != 0 {
+	if from := r.Receive(41, &wire.Packet{Detour: &wire.Detour{From: 21, Via: 41, To: 1}}); from != 0 {
 		t.Errorf("a packet of node %d was let in", from)
 	}
 }

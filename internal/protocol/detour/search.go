@@ -2,6 +2,7 @@ package detour
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -10,8 +11,8 @@ import (
 
 // This file is how heartbeats find out that a link is cut, the way round it, and that it is mended.
 
-// Beat must come before each round of heartbeats. watched reports whether a node owes this one any.
-func (m *Map) Beat(watched func(plan.NodeID) bool) {
+// Beat must come before each round of heartbeats.
+func (m *Map) Beat() {
 	now := m.clock.Now()
 	paused := now.Sub(m.beatAt) > silence
 	m.links = slices.DeleteFunc(m.links, func(l *link) bool {
@@ -27,7 +28,7 @@ func (m *Map) Beat(watched func(plan.NodeID) bool) {
 		if paused && l.cutAt == 0 { // it is this node that has not been listening
 			l.dueAt = max(l.dueAt, now.Add(silence))
 		}
-		if m.tend(l); m.isLost(l) && (l.via != 0 || watched(l.id)) && m.hasRested(l) {
+		if m.tend(l); m.isLost(l) && (l.via != 0 || m.peers.Watched(l.id)) && m.hasRested(l) {
 			due = append(due, l)
 		}
 	}
@@ -67,21 +68,27 @@ func (m *Map) hasRested(l *link) bool {
 
 // chooseThirds picks one node of each site to which the link is whole, and not the same ones each time.
 func (m *Map) chooseThirds() {
-	m.beats++
+	m.turn++
 	m.thirds = m.thirds[:0]
-	bySite := make(map[plan.Site]plan.Nodes)
+	bySite := make(map[plan.Site][]*link)
 	for _, l := range m.links {
 		if l.whole(m.clock.Now()) {
-			bySite[l.site] = append(bySite[l.site], l.id)
+			bySite[l.site] = append(bySite[l.site], l)
 		}
 	}
-	for _, nodes := range bySite {
-		m.thirds = append(m.thirds, nodes[(m.beats+int(m.self))%len(nodes)])
+	for _, site := range slices.Sorted(maps.Keys(bySite)) {
+		m.thirds = append(m.thirds, bySite[site][(m.turn+int(m.self))%len(bySite[site])])
 	}
-	slices.Sort(m.thirds)
 }
 
-// chart brings bySite up to date.
+// mayHelp reports whether a third is worth trying for a link. One in the site of either end is the quickest
+// to pass a search on, but has usually lost the same link without yet knowing. So the others go first.
+func (m *Map) mayHelp(third, l *link) bool {
+	home := m.siteOf(m.self)
+	return l.site == home || third.site != home && third.site != l.site || m.clock.Since(l.cutAt) > trial
+}
+
+// chart brings bySite up to date, and tells of the nodes whose way has changed.
 func (m *Map) chart() {
 	clear(m.bySite)
 	m.detours = false
@@ -93,6 +100,13 @@ func (m *Map) chart() {
 		if m.detours = true; promising && !m.reaches(l.site) {
 			m.bySite[l.site] = l.via
 		}
+	}
+	for _, l := range m.links {
+		via := m.Via(l.id)
+		if via != 0 && via != l.inUse {
+			m.peers.Reroute(l.id)
+		}
+		l.inUse = via
 	}
 }
 
@@ -109,9 +123,9 @@ func (m *Map) Escort(to plan.NodeID, heartbeat *wire.Heartbeat, header func() wi
 	if via != 0 {
 		m.network.Send(to, wire.Control, &packet)
 	}
-	if l.searching {
-		for _, third := range m.thirds {
-			m.sendBy(wire.Detour{From: m.self, Via: third, To: to, Lane: wire.Control, Searching: true}, packet)
+	for _, third := range m.thirds {
+		if l.searching && m.mayHelp(third, l) {
+			m.sendBy(wire.Detour{From: m.self, Via: third.id, To: to, Lane: wire.Control, Searching: true}, packet)
 		}
 	}
 }
@@ -123,7 +137,7 @@ func (m *Map) link(id plan.NodeID) *link {
 		l = &link{id: id, sentAt: now, dueAt: now.Add(firstAnswerWithin)}
 		m.byID[id], m.links = l, append(m.links, l)
 	}
-	l.site = m.roster().SiteOf(id)
+	l.site = m.siteOf(id)
 	return l
 }
 
@@ -146,9 +160,14 @@ func (m *Map) Hear(from plan.NodeID, heartbeat *wire.Heartbeat, d *wire.Detour) 
 	if !d.Searching {
 		l.detouredAt = now
 	}
-	hadItsChance := l.via == 0 || now.Sub(l.chosenAt) > trial || m.isCut(l.via)
-	if m.isLost(l) && hadItsChance && d.Via != l.via && !m.isCut(d.Via) {
-		l.via, l.chosenAt = d.Via, now
+	m.follow(l, d.Via)
+}
+
+// follow takes the third through which a packet has come for the way back, if one is needed.
+func (m *Map) follow(l *link, third plan.NodeID) {
+	hadItsChance := l.via == 0 || m.clock.Since(l.chosenAt) > trial || m.isCut(l.via)
+	if m.isLost(l) && hadItsChance && third != l.via && !m.isCut(third) {
+		l.via, l.chosenAt = third, m.clock.Now()
 		m.chart()
 	}
 }

@@ -202,7 +202,7 @@ func (h *Host) Persisted() {
 
 // Receive takes in a packet from another node, which may have passed it on for a third.
 func (h *Host) Receive(last plan.NodeID, packet *wire.Packet) {
-	from := h.pulse.ways.Sender(last, packet)
+	from := h.pulse.ways.Receive(last, packet)
 	if h.failed || from == h.node.Self {
 		return
 	}

@@ -61,7 +61,7 @@ func newPulse(n *replica.Node, network outbox.Network) (*pulse, error) {
 	}
 	p := &pulse{node: n, boot: wire.Boot{Nonce: n.Rand.Uint32() | 1, Start: n.Logs.Mark()}}
 	n.Peers = liveness.New(n.Self, p.boot, n.Clock, remembered.Marks)
-	p.ways = detour.New(n.Self, n.Clock, n.Peers.Roster, network)
+	p.ways = detour.New(n.Self, n.Clock, n.Peers, network)
 	n.Leases = lease.New(n.Self, n.Clock, remembered.Refusals)
 	n.Out = outbox.New(n.Self, p, p.header, n.Rand.Uint64N(1<<40))
 	return p, nil
@@ -191,7 +191,7 @@ func (p *pulse) beat(idle bool) {
 		return
 	}
 	p.beatAt, p.pushes = now.Add(liveness.Interval-TickInterval/2), 0
-	p.ways.Beat(n.Peers.Watched)
+	p.ways.Beat()
 	for _, id := range n.Peers.Linked() {
 		heartbeat := n.Peers.Heartbeat(id)
 		heartbeat.Ready, heartbeat.Lease = p.begun(), n.Leases.For(id)

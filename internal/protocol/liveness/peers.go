@@ -54,6 +54,8 @@ type peer struct {
 	rtt      time.Duration
 	detoured bool // since that was last measured
 
+	reroutedAt clock.Instant // what was sent to it before then went by a way that had failed
+
 	nonce     uint32
 	metAt     clock.Instant // when that boot was first heard from, unless it was before this node booted
 	mark      uint64
@@ -240,6 +242,19 @@ func (p *Peers) measure(peer *peer, sample time.Duration) {
 
 // Detoured notes that a node's heartbeats come through a third, so that a longer round trip is no accident.
 func (p *Peers) Detoured(id plan.NodeID) { p.peer(id).detoured = true }
+
+// Reroute notes that packets for a node now go another way, because the last had failed.
+func (p *Peers) Reroute(id plan.NodeID) {
+	peer := p.peer(id)
+	peer.reroutedAt, peer.news = p.clock.Now(), true
+}
+
+// Lost reports whether there is no use in waiting for an answer to what was sent to a node at an instant.
+// A detour is often found before the node is suspected, and nothing else would then tell of the loss.
+func (p *Peers) Lost(id plan.NodeID, sentAt clock.Instant) bool {
+	peer := p.byID[id]
+	return peer != nil && sentAt < peer.reroutedAt || p.Suspect(id)
+}
 
 func (p *Peers) silentFor(peer *peer) time.Duration {
 	stuck := p.clock.Since(peer.synced) - stuckFor - diskMargin*p.usualSync

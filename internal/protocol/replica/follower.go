@@ -78,6 +78,7 @@ type follower struct {
 
 	yieldUntil   clock.Instant
 	signpostedAt clock.Instant
+	tendedAt     clock.Instant
 	progressAt   clock.Instant
 	nudgeAfter   time.Duration
 
@@ -91,7 +92,8 @@ func (l *leadership) enlist(copies plan.Nodes, node *Node) {
 	for _, id := range copies {
 		if id != node.Self && l.find(id) == nil {
 			node.Peers.Watch(id)
-			l.followers = append(l.followers, &follower{id: id, probing: true, progressAt: node.Clock.Now()})
+			now := node.Clock.Now()
+			l.followers = append(l.followers, &follower{id: id, probing: true, tendedAt: now, progressAt: now})
 		}
 	}
 }
@@ -305,7 +307,10 @@ func (r *Replica) tend(f *follower) bool {
 		r.giveUpOn(f)
 		return false
 	}
-	f.tell = true
+	if r.node.Peers.Lost(f.id, f.tendedAt) {
+		f.told, f.nudgeAfter, f.progressAt = 0, 0, 0
+	}
+	f.tell, f.tendedAt = true, r.node.Clock.Now()
 	if f.match >= r.tail.last() && !f.missing {
 		return false
 	}

@@ -302,7 +302,7 @@ func (r *Router) Tick() {
 		case p.over || job.over:
 		case now > job.Deadline || (!r.Peers.Connected() && keys.Users.Contains(p.span.Start)):
 			job.finish(ErrTimeout)
-		case p.to != 0 && (r.Peers.Suspect(p.to) || (p.nonce != 0 && r.Peers.Nonce(p.to) != p.nonce)):
+		case p.to != 0 && (r.Peers.Lost(p.to, p.sentAt) || (p.nonce != 0 && r.Peers.Nonce(p.to) != p.nonce)):
 			r.retry(p)
 		case p.to != 0 && p.well && r.Peers.Ailing(p.to):
 			r.retry(p)

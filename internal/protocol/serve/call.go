@@ -35,6 +35,7 @@ type rounds struct {
 	round     int // rises each time it is started
 	validFrom int // what it waited for in rounds before this one is void
 	retries   int
+	startedAt clock.Instant // this round
 	retryAt   clock.Instant
 	hurry     bool          // it is known to have got nowhere, and is not merely late
 	renewedAt clock.Instant // when its sender last sent it again

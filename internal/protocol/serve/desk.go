@@ -94,7 +94,8 @@ func (d *Desk) Calls() int { return len(d.calls) }
 
 func (d *Desk) start(c *Call) {
 	d.abandonRound(c)
-	c.retryAt, c.hurry = d.node.Clock.Now().Add(patience<<min(c.retries/2, 2)), false
+	c.startedAt = d.node.Clock.Now()
+	c.retryAt, c.hurry = c.startedAt.Add(patience<<min(c.retries/2, 2)), false
 	if !d.holds(c) {
 		return
 	}
@@ -315,6 +316,7 @@ func (d *Desk) Tick() bool {
 		return true
 	}
 	d.each(func(c *Call) {
+		lost := func(id plan.NodeID) bool { return d.node.Peers.Lost(id, c.startedAt) }
 		switch {
 		case now.Sub(max(c.Arrived, c.renewedAt)) > lifetime:
 			d.drop(c)
@@ -324,9 +326,9 @@ func (d *Desk) Tick() bool {
 			d.resume(c) // it has waited long enough for the lock, and the state is still current
 		case now >= c.retryAt && (c.hurry || d.node.Strain.MayRetry(c.Request.Size())):
 			d.retry(c)
-		case c.forwarded != 0 && d.node.Peers.Suspect(c.nextHop):
+		case c.forwarded != 0 && lost(c.nextHop):
 			d.start(c)
-		case slices.ContainsFunc(c.relyOn, d.node.Peers.Suspect):
+		case slices.ContainsFunc(c.relyOn, lost):
 			d.reroute(c)
 		}
 	})

@@ -137,7 +137,7 @@ func (c *Coordinator) delegate(op *operation, to plan.NodeID) {
 	var watch func()
 	watch = func() {
 		well := c.Peers.Alive(to) && !c.Peers.Ailing(to) && c.Peers.Nonce(to) == nonce
-		if !ended && well && c.Clock.Since(since) < delegateFor {
+		if !ended && well && !c.Peers.Lost(to, since) && c.Clock.Since(since) < delegateFor {
 			c.after(delegateFor/12, watch)
 		} else {
 			readHere()
