@@ -177,10 +177,22 @@ func TestIdleLinkClosesAndReopens(t *testing.T) {
 
 func TestTheLanesOfAFailoverOpenWithTheHeartbeats(t *testing.T) {
 	a, b := startPair(t)
+	a.SetPartners(plan.Nodes{2})
 	sendUntilHeard(t, a, b, wire.Control, 1)
 	for _, lane := range []wire.Lane{wire.Client, wire.Log} {
 		eventually(t, "the lane is connected", a.peer(2).links[lane].connected.Load)
 	}
+}
+
+func TestHeartbeatsOpenNoOtherLaneUntilAGroupIsShared(t *testing.T) {
+	a, b := startPair(t)
+	sendUntilHeard(t, a, b, wire.Control, 1)
+	log := a.peer(2).links[wire.Log]
+	if log.running.Load() {
+		t.Error("a lane stands by for a node that is only watched")
+	}
+	a.SetPartners(plan.Nodes{2})
+	eventually(t, "the lane is connected", log.connected.Load)
 }
 
 func TestClaimedSizeAllocatesLittle(t *testing.T) {

@@ -13,6 +13,8 @@ const (
 	// The packet that reopens a link waits two round trips, or three with TLS. That is nothing inside a
 	// site, and the links to a node that shares a group stand by for as long as it does.
 	idleAfter = 20 * time.Second
+	// In a large site each node forwards to each other seldom, but for ever. Those links wait so many times longer.
+	forwardingPatience = 6
 
 	// How long a packet may wait for a connection, and for its turn on one. By then its sender
 	// has given up on it or sent it again.
@@ -62,9 +64,19 @@ func (l *link) rouse() {
 }
 
 // standsBy reports whether the link should be connected although it has nothing to send. Nodes that
-// exchange heartbeats may need these lanes at any moment, and most of all straight after an election.
+// share a group may need these lanes at any moment, and most of all straight after an election.
 func (l *link) standsBy() bool {
-	return (l.lane == wire.Client || l.lane == wire.Log) && l.peer.links[wire.Control].connected.Load()
+	needed := l.peer.partner.Load() && (l.lane == wire.Client || l.lane == wire.Log)
+	return needed && l.peer.links[wire.Control].connected.Load()
+}
+
+// idleAfter returns how long the link may go unused before it closes.
+func (l *link) idleAfter() time.Duration {
+	id := l.transport.identity.Load()
+	if l.lane == wire.Client && id != nil && id.self.Site == l.peer.member.Load().Site {
+		return forwardingPatience * l.transport.idleAfter
+	}
+	return l.transport.idleAfter
 }
 
 func (l *link) run() {
@@ -103,7 +115,7 @@ func (l *link) serve(ctx context.Context) {
 
 // await reports whether the link was woken before it had been idle for too long.
 func (l *link) await(ctx context.Context) bool {
-	idle := time.NewTimer(l.transport.idleAfter)
+	idle := time.NewTimer(l.idleAfter())
 	defer idle.Stop()
 	select {
 	case <-l.wake:

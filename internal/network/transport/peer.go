@@ -21,6 +21,7 @@ type peer struct {
 	ctx      context.Context               // ends when it is removed, or the transport closes
 	cancel   context.CancelFunc
 	removed  atomic.Bool
+	partner  atomic.Bool // it shares a group with this node
 	links    [wire.Lanes]*link
 	received [wire.Lanes]atomic.Int64
 

@@ -68,7 +68,7 @@ func (l *link) transmit(ctx context.Context, c *conn) error {
 }
 
 func (tx *transmitter) writeQueue(ctx context.Context) error {
-	idle := time.NewTicker(tx.transport.idleAfter)
+	idle := time.NewTicker(tx.idleAfter())
 	defer idle.Stop()
 	tx.queue.expire(now() - staleUnconnected)
 	for used := false; ; {

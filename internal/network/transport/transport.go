@@ -1,10 +1,10 @@
 // Package transport carries packets between nodes, over TCP or mutual TLS.
 //
 // Each peer and lane has a link: a bounded queue, and a connection that is dialled when there is
-// something to send and closed when long idle; but Client and Log stay open for as long as Control
-// does. Packets flow one way on a connection. The other way come acknowledgements, which are never
-// used to resend. They show that the path is alive, measure its delay, and drive the window by which
-// the Bulk lane yields to the others.
+// something to send and closed when long idle; but to a partner, Client and Log stay open for as
+// long as Control does. Packets flow one way on a connection. The other way come acknowledgements,
+// which are never used to resend. They show that the path is alive, measure its delay, and drive the
+// window by which the Bulk lane yields to the others.
 //
 // A packet arrives whole and at most once, and only at the node that it was meant for. It may be
 // lost. A lane keeps its packets in order, except across a change of connection.
@@ -115,6 +115,15 @@ func (t *Transport) SetRoster(r *roster.Roster) {
 	}
 	t.roster = r
 	t.peers.Store(&peers)
+}
+
+// SetPartners says which nodes share groups with this one.
+func (t *Transport) SetPartners(partners plan.Nodes) {
+	for id, p := range *t.peers.Load() {
+		if is := partners.Has(id); p.partner.Swap(is) != is && is {
+			p.links[wire.Control].rouseSiblings()
+		}
+	}
 }
 
 // Send encodes a packet into its lane's queue, and never blocks. It drops the packet if the peer is

@@ -355,9 +355,16 @@ func (h *Host) tick() {
 // watch keeps heartbeats going with the nodes that this one shares groups with.
 func (h *Host) watch() {
 	h.node.Peers.WatchSites()
+	var partners plan.Nodes
 	for _, c := range h.copies.ordered {
 		c.watchPeers()
+		for _, id := range c.state().Plan.Copies {
+			if !partners.Has(id) {
+				partners = partners.With(id)
+			}
+		}
 	}
+	h.pulse.partners = partners
 }
 
 // quorate reports whether most copies of one of this node's groups have confirmed its boot, or, if

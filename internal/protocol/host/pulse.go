@@ -33,6 +33,7 @@ type pulse struct {
 	unfit   bool         // it has resigned its sessions until it is well
 
 	beatAt, watchAt clock.Instant
+	partners        plan.Nodes // those that it shared groups with at the last watch; never modified
 	pushes          int
 	counts          Counts
 

@@ -21,6 +21,7 @@ type Status struct {
 	Requests int // that its clients are waiting for
 	LogBytes int // in memory
 	Peers    []PeerStatus
+	Partners plan.Nodes // the nodes that it shares groups with
 	Census
 	Counts
 }
@@ -50,6 +51,7 @@ func (h *Host) Status() Status {
 	s := Status{
 		Serving: h.Serving(), Newest: n.Clock.Newest(), Roster: n.Peers.Roster(), Census: h.copies.census(),
 		Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(), Counts: h.pulse.counts, SlowDisk: n.Peers.Slow(n.Self),
+		Partners: h.pulse.partners,
 	}
 	for _, id := range n.Peers.Linked() {
 		s.Peers = append(s.Peers, PeerStatus{

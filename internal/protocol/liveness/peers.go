@@ -86,10 +86,13 @@ type Peers struct {
 	home      plan.Site
 	witnesses [][]plan.NodeID // for each site, its nodes in the order in which to watch them
 
-	byID      map[plan.NodeID]*peer
-	all       []*peer                      // in order of ID
-	inquiries [mostInquiries]clock.Instant // when each ends
-	distance  map[plan.Site]time.Duration
+	byID     map[plan.NodeID]*peer
+	all      []*peer // in order of ID
+	distance map[plan.Site]time.Duration
+
+	// Each is a ration.
+	inquiries                  [mostInquiries]place
+	awaitedNear, awaitedAbroad [mostAwaited]place
 
 	disk      disk
 	usualSync time.Duration

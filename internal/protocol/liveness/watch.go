@@ -14,8 +14,9 @@ import (
 
 const (
 	witnessesPerSite = 2
-	// mostInquiries bounds the nodes that are watched only because something of theirs is late.
-	mostInquiries = 8
+	// These bound the nodes that are watched for a late lock or read, and those watched for a late answer:
+	// of this site, and again of all the others.
+	mostInquiries, mostAwaited = 8, 16
 
 	// A node of this site that has a request is watched once it has been quiet for longer than a
 	// write takes. It is near, so it then gets less time than a stranger for its first heartbeat.
@@ -67,6 +68,51 @@ func (p *Peers) WatchSites() {
 	}
 }
 
+// A ration is the places for nodes that are watched only because something of theirs is late. When
+// many are late it is seldom their fault, and watching them all would make them later still.
+type ration []place
+
+type place struct {
+	holder *peer
+	until  clock.Instant
+}
+
+// first returns the place that is free first.
+func (r ration) first() *place {
+	first := &r[0]
+	for i := range r {
+		if r[i].until < first.until {
+			first = &r[i]
+		}
+	}
+	return first
+}
+
+// visit watches a node for a while if it is not watched yet, and reports false if there is no place for it.
+func (p *Peers) visit(peer *peer, places ration) bool {
+	now := p.clock.Now()
+	if now < peer.watchedUntil {
+		return true
+	}
+	free := places.first()
+	if now < free.until {
+		return false
+	}
+	p.Watch(peer.id)
+	*free = place{peer, peer.watchedUntil}
+	return true
+}
+
+// prolong renews the watch of a node that has a place. A gap in its heartbeats would look like a failure.
+func (p *Peers) prolong(peer *peer, places ration) {
+	for i := range places {
+		if places[i].holder == peer && p.clock.Now() < places[i].until {
+			p.Watch(peer.id)
+			places[i].until = peer.watchedUntil
+		}
+	}
+}
+
 // Await is called again and again for a node that has had a request since an instant. A node sends
 // requests to its whole site, so it exchanges heartbeats only with those whose answers have stopped.
 func (p *Peers) Await(id plan.NodeID, since clock.Instant) {
@@ -75,29 +121,24 @@ func (p *Peers) Await(id plan.NodeID, since clock.Instant) {
 	}
 	switch peer := p.peer(id); {
 	case peer.site != p.home:
-		p.Watch(id)
+		p.prolong(peer, p.awaitedAbroad[:])
+		p.visit(peer, p.awaitedAbroad[:])
 	case p.clock.Since(max(since, peer.synced)) > quietFor:
-		if peer.since == 0 {
+		p.prolong(peer, p.awaitedNear[:])
+		if stranger := peer.since == 0; p.visit(peer, p.awaitedNear[:]) && stranger {
 			peer.since = p.clock.Now().Add(nearAnswerWithin - firstAnswerWithin)
 		}
-		p.Watch(id)
 	}
 }
 
+// AllLate reports whether this node awaits as many of its site as it may, while heartbeats at large are
+// late too. Then another copy is unlikely to answer sooner, and asking it costs more connections.
+func (p *Peers) AllLate() bool {
+	return p.jitter >= punctual && p.clock.Now() < ration(p.awaitedNear[:]).first().until
+}
+
 // Inquire is Watch for a node with which this one may have no other dealings. It reports false, and
-// does nothing, if there are too many of those. When so many are late, it is seldom their fault.
+// does nothing, if there are too many of those. It prolongs no watch, so that each does end.
 func (p *Peers) Inquire(id plan.NodeID) bool {
-	now := p.clock.Now()
-	if id == p.self {
-		return true
-	}
-	if peer := p.peer(id); now >= max(peer.watchedUntil, peer.wantedUntil) {
-		oldest := slices.Index(p.inquiries[:], slices.Min(p.inquiries[:]))
-		if now < p.inquiries[oldest] {
-			return false
-		}
-		p.inquiries[oldest] = now.Add(watchFor)
-		p.Watch(id) // and not again while that lasts, so that it does end
-	}
-	return true
+	return id == p.self || p.clock.Now() < p.peer(id).wantedUntil || p.visit(p.peer(id), p.inquiries[:])
 }

@@ -65,3 +65,27 @@ func TestANodeOfTheSiteIsWatchedOnlyOnceItsAnswersStop(t *testing.T) {
 		t.Error("the node is not suspected within a second of its last packet")
 	}
 }
+
+func TestANodeWatchesFewOthersThoughEveryAnswerIsLate(t *testing.T) {
+	var c clock.Clock
+	c.Advance(clock.Instant(time.Hour), time.Time{})
+	p, r := New(1, wire.Boot{Nonce: 1}, &c, nil), fiveRows(200)
+	p.SetRoster(r)
+	asked := c.Now()
+	for range 3 * watchFor / Interval {
+		c.Advance(c.Now().Add(Interval), time.Time{})
+		for _, m := range r.Members {
+			p.Await(m.ID, asked)
+			p.Inquire(m.ID)
+		}
+		if watched := len(p.Linked()); watched > 2*mostAwaited+mostInquiries {
+			t.Fatalf("it watches %d nodes", watched)
+		}
+	}
+	if p.AllLate() {
+		t.Error("it takes much of its site being down for an overload, although its own turns are punctual")
+	}
+	if p.noteJitter(2 * punctual); !p.AllLate() {
+		t.Error("it would still try other copies")
+	}
+}

@@ -307,7 +307,7 @@ func (r *Router) Tick() {
 		case p.to != 0 && p.well && r.Peers.Ailing(p.to):
 			r.retry(p)
 		case now >= p.retryAt && (p.to == 0 || r.Strain.MayRetry(p.size)):
-			if p.to != 0 && p.history.tries%2 == 1 {
+			if p.to != 0 && p.history.tries%2 == 1 && !r.Peers.AllLate() {
 				p.history.avoid = plan.Nodes{p.to} // it may be cut off from the rest of its group
 			}
 			r.retry(p)

@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
@@ -22,6 +24,7 @@ func (l *life) startChores(running *loop.Loop) *sync.WaitGroup {
 	chores := new(sync.WaitGroup)
 	chores.Go(func() { l.saveRosters(running) })
 	chores.Go(func() { l.tend(running) })
+	chores.Go(func() { l.passPartners(running) })
 	return chores
 }
 
@@ -53,6 +56,24 @@ func (l *life) saveRosters(running *loop.Loop) {
 		case <-l.adopted:
 		case <-running.Stopped():
 			last = true
+		}
+	}
+}
+
+// passPartners tells the transport whose links to keep ready. It waits for nothing, as tend may.
+func (l *life) passPartners(running *loop.Loop) {
+	ticker := time.NewTicker(choreInterval)
+	defer ticker.Stop()
+	var passed plan.Nodes
+	for {
+		select {
+		case <-ticker.C:
+		case <-running.Stopped():
+			return
+		}
+		if partners := running.Status().Partners; !slices.Equal(partners, passed) {
+			l.peers.SetPartners(partners)
+			passed = partners
 		}
 	}
 }
