@@ -28,6 +28,7 @@ type localCopy struct {
 	effort  uint64 // the entries that it has applied, a large one counting as several
 	merge   merge
 	errands []errand // at most one for each copy
+	heldUp  bool     // it is among the prefetcher's
 
 	saved     group.Position // of the state that the store was last given
 	announced plan.Descriptor
@@ -139,18 +140,6 @@ func (c *localCopy) Stir() {
 func (c *localCopy) LeaderChanged() {
 	if c.desk != nil {
 		c.desk.LeaderChanged()
-	}
-}
-
-// Appended implements replica.Owner.
-func (c *localCopy) Appended(e *replica.Entry) {
-	if _, resolves := e.Command.(*group.Resolve); resolves {
-		return // its keys came with the prepare
-	}
-	for _, span := range e.Footprint.All {
-		if span.IsPoint() {
-			c.host.store.Expect(span.Start)
-		}
 	}
 }
 

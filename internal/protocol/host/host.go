@@ -107,6 +107,7 @@ type Host struct {
 	intake      intake
 	readers     readPool
 	cold        coldReads
+	prefetcher  prefetcher
 	early       earlyMail
 	discarding  []keys.Span // of copies that are gone, but still in the store
 
@@ -292,9 +293,7 @@ func (h *Host) Flush() bool {
 		h.node.Peers.SyncBegan()
 		h.env.Persist(batch)
 	}
-	if prefetch := h.store.Prefetch(); prefetch != nil {
-		h.background(prefetch.Run, prefetch.Finish)
-	}
+	h.prefetcher.start(h)
 	h.cold.start(h)
 	h.node.Out.Flush()
 	waiting := h.intake.endTurn()
@@ -342,6 +341,7 @@ func (h *Host) tick() {
 	if h.pulse.mindSelf() {
 		h.copies.wakeAll()
 	}
+	h.prefetcher.release()
 	h.router.Tick()
 	h.coordinator.Tick()
 	h.copies.tick()

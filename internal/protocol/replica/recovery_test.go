@@ -50,6 +50,7 @@ func (l *lone) Send(_ plan.NodeID, _ wire.Lane, p *wire.Packet) {
 func (*lone) Queued(plan.NodeID, wire.Lane) int   { return 0 }
 func (*lone) Stir()                               {}
 func (*lone) Applied(*Entry)                      {}
+func (*lone) Defers(*Entry) bool                  { return false }
 func (*lone) Appended(*Entry)                     {}
 func (*lone) LeaderChanged()                      {}
 func (*lone) Born(*group.State, plan.NodeID)      {}

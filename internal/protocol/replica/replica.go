@@ -73,6 +73,9 @@ type Owner interface {
 	Stir()
 	// Appended follows each entry that comes into the log, and may or may not be applied later.
 	Appended(e *Entry)
+	// Defers reports whether a follower had better apply a stable entry a little later. If so, the
+	// owner must have it flushed again. It affects only speed.
+	Defers(e *Entry) bool
 	// Applied follows each entry. If the entry reshapes the group, the state must be saved.
 	Applied(e *Entry)
 	// LeaderChanged follows a change in what Leader returns, or in the term.
@@ -238,7 +241,7 @@ func (r *Replica) Conclude(frozenAt group.Position) (bool, error) {
 	}
 	for more := true; more && r.state.FrozenAt != frozenAt; {
 		var err error
-		if more, err = r.apply(); err != nil {
+		if more, err = r.apply(false); err != nil {
 			return false, err
 		}
 	}
@@ -257,7 +260,7 @@ func (r *Replica) Flush() (more bool, err error) {
 	if r.lead != nil {
 		r.advanceStable()
 	}
-	if more, err = r.apply(); err != nil || r.closed {
+	if more, err = r.apply(r.lead == nil); err != nil || r.closed {
 		return false, err
 	}
 	if r.lead != nil && r.lead.restless {
@@ -280,12 +283,15 @@ func (r *Replica) Tick() time.Duration {
 }
 
 // apply applies the stable entries, within a budget.
-func (r *Replica) apply() (more bool, err error) {
+func (r *Replica) apply(mayDefer bool) (more bool, err error) {
 	for range applyBudget {
 		if r.closed || r.state.Applied.Index >= min(r.log.Header().Stable, r.committed) {
 			return false, nil
 		}
 		e := r.tail.first()
+		if mayDefer && r.owner.Defers(e) {
+			return false, nil
+		}
 		var right *group.State
 		if merge, ok := e.Command.(*group.Merge); ok {
 			if right = r.owner.Surrender(merge); right == nil {

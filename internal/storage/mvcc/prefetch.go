@@ -2,8 +2,13 @@ package mvcc
 
 import "slices"
 
-// maxExpected bounds the keys that wait to be prefetched. The others are looked up when they are used.
-const maxExpected = 4096
+const (
+	// maxExpected bounds the keys that wait to be prefetched. The others are looked up when they are used.
+	maxExpected = 16384
+	// A prefetch is short, since none of its keys is cached until it ends, and the longer it takes the more
+	// of them may have changed. A few run at once, for a disk that has to be waited for.
+	keysPerPrefetch, maxPrefetches = 128, 4
+)
 
 // Even a blind write needs its key's last version, and finding one that the cache lacks costs the loop
 // more than all the rest of applying an entry. But an entry is known a round trip before it is applied,
@@ -12,10 +17,13 @@ const maxExpected = 4096
 // Expect notes that a key is likely to be used soon. It is for the loop.
 func (s *Store) Expect(key string) {
 	s.live()
-	if _, cached := s.cache.newest(key); !cached && len(s.expected) < maxExpected {
-		s.expected = append(s.expected, key)
+	if _, cached := s.cache.newest(key); !cached && len(s.fetching) < maxExpected && !s.fetching[key] {
+		s.expected, s.fetching[key] = append(s.expected, key), true
 	}
 }
+
+// Fetching reports whether a key is expected, and its prefetch has yet to finish. It is for the loop.
+func (s *Store) Fetching(key string) bool { return s.fetching[key] }
 
 // A Prefetch brings the expected keys' newest versions into the cache. It affects only speed.
 type Prefetch struct {
@@ -36,14 +44,15 @@ func (s *Store) unchangedSince(m moment, key string) bool {
 	return s.cache.generation == m.generation && *s.backlog.slot(key) <= m.settled
 }
 
-// Prefetch returns the next prefetch, or nil if there is nothing to fetch or one is under way. It is
+// Prefetch returns the next prefetch, or nil if there is nothing to fetch or enough are under way. It is
 // for the loop, which must have Run called on any goroutine, and then call Finish.
 func (s *Store) Prefetch() *Prefetch {
-	if s.prefetching || len(s.expected) == 0 {
+	n := min(len(s.expected), keysPerPrefetch)
+	if n == 0 || s.prefetches == maxPrefetches || s.prefetches > 0 && n < keysPerPrefetch {
 		return nil
 	}
-	p := &Prefetch{store: s, keys: s.expected}
-	s.prefetching, s.expected = true, nil
+	p := &Prefetch{store: s, keys: s.expected[:n:n]}
+	s.prefetches, s.expected = s.prefetches+1, s.expected[n:]
 	return p
 }
 
@@ -71,7 +80,10 @@ func (p *Prefetch) Run() {
 // Finish caches those of the versions that are sure to be the newest still.
 func (p *Prefetch) Finish() {
 	s := p.store
-	s.prefetching = false
+	s.prefetches--
+	for _, key := range p.keys {
+		delete(s.fetching, key)
+	}
 	for i, v := range p.newest {
 		if key := p.keys[i]; s.unchangedSince(p.asOf, key) {
 			s.cache.setNewest(key, v)

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,5 +39,38 @@ func TestAPrefetchNeverCachesWhatHasSinceChanged(t *testing.T) {
 			t.Errorf("after %s: revision %d, %d misses, %v", name, record.Modified, misses, err)
 		}
 		s.Close()
+	}
+}
+
+func TestEveryExpectedKeyIsFetchedOnceInShortPrefetches(t *testing.T) {
+	s, err := Open("store", Options{FS: vfs.NewMem(), Small: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	const count = 10*keysPerPrefetch + 7
+	for i := range 2 * count {
+		s.Expect(keys.User(fmt.Sprint(i % count)))
+	}
+	fetched := 0
+	for len(s.fetching) > 0 {
+		var started []*Prefetch
+		for p := s.Prefetch(); p != nil; p = s.Prefetch() {
+			started = append(started, p)
+		}
+		if len(started) == 0 || len(started) > maxPrefetches {
+			t.Fatalf("%d prefetches began, with %d keys to go", len(started), len(s.fetching))
+		}
+		for _, p := range started {
+			p.Run()
+			if !s.Fetching(p.keys[0]) {
+				t.Error("a key is said to be fetched before it is cached")
+			}
+			p.Finish()
+			fetched += len(p.keys)
+		}
+	}
+	if fetched != count {
+		t.Errorf("%d keys were fetched, of %d", fetched, count)
 	}
 }

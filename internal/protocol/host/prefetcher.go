@@ -1,0 +1,66 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+)
+
+// prefetchPatience is the longest that an entry is kept for its keys, from when it came.
+const prefetchPatience = 250 * time.Millisecond
+
+// A prefetcher has the keys of entries looked up off the loop, before they are applied.
+//
+// A node that has fallen behind gets entries that are stable already. If it applied those at once, its
+// loop would look up every key itself, just when it had the least time. So they wait for their keys.
+type prefetcher struct {
+	heldUp []*localCopy // those whose next entry does
+}
+
+// start ends each turn.
+func (p *prefetcher) start(h *Host) {
+	for prefetch := h.store.Prefetch(); prefetch != nil; prefetch = h.store.Prefetch() {
+		h.background(prefetch.Run, func() {
+			prefetch.Finish()
+			p.release()
+		})
+	}
+}
+
+// release has the copies that are held up try again.
+func (p *prefetcher) release() {
+	for _, c := range p.heldUp {
+		if c.heldUp = false; !c.gone {
+			c.Stir()
+		}
+	}
+	p.heldUp = nil
+}
+
+// Appended implements replica.Owner.
+func (c *localCopy) Appended(e *replica.Entry) {
+	if _, resolves := e.Command.(*group.Resolve); resolves {
+		return // its keys came with the prepare
+	}
+	for _, span := range e.Footprint.All {
+		if span.IsPoint() {
+			c.host.store.Expect(span.Start)
+		}
+	}
+}
+
+// Defers implements replica.Owner.
+func (c *localCopy) Defers(e *replica.Entry) bool {
+	h := c.host
+	fetching := func(span keys.Span) bool { return h.store.Fetching(span.Start) }
+	if h.node.Clock.Since(e.At) > prefetchPatience || !slices.ContainsFunc(e.Footprint.All, fetching) {
+		return false
+	}
+	if !c.heldUp {
+		c.heldUp, h.prefetcher.heldUp = true, append(h.prefetcher.heldUp, c)
+	}
+	return true
+}
