@@ -40,6 +40,7 @@ const (
 type balancer struct {
 	weighed    clock.Instant
 	total      place.Load
+	disk       place.Disk
 	busy       float64       // the share of the time that the loop is, averaged as the work is
 	settled    float64       // the total work when it last changed by much,
 	changed    clock.Instant // and when that was
@@ -52,6 +53,7 @@ type balancer struct {
 
 type loadReport struct {
 	place.Load
+	disk place.Disk
 	busy float64
 	at   clock.Instant
 }
@@ -66,7 +68,7 @@ func (b *balancer) hear(now clock.Instant, from plan.NodeID, vitals *wire.Vitals
 	if b.neighbours == nil {
 		b.neighbours = make(map[plan.NodeID]loadReport)
 	}
-	b.neighbours[from] = loadReport{vitals.Load, vitals.Reading.Busy, now}
+	b.neighbours[from] = loadReport{vitals.Load, vitals.Disk, vitals.Reading.Busy, now}
 }
 
 // balance asks the leaders of this node's groups to move or split what it has too much of.
@@ -82,7 +84,8 @@ func (c *Controller) balance(own place.Load, nodes plan.Nodes) {
 	}
 	halved := c.halveCrowded(meanWork)
 	giver := place.Giver{Node: c.Self, Load: own, Budget: budget, Giving: len(b.gifts) > 0 || urgent}
-	giver.Busy = c.meter.Busy() > 0.5
+	giver.Busy, giver.Steady = c.meter.Busy() > 0.5, now.Sub(b.changed)
+	giver.Disk = b.disk.After(own.Bytes - b.total.Bytes)
 	unsettled := false
 	giver.Holdings = func() (holdings []place.Holding) {
 		holdings, unsettled = c.holdings(halved)
@@ -127,7 +130,7 @@ func (c *Controller) neighbourhood(nodes plan.Nodes) (neighbours []place.Neighbo
 	work := b.total.Work
 	for _, node := range nodes {
 		if report, ok := b.neighbours[node]; ok && c.health.ailing[node] == nil {
-			neighbours = append(neighbours, place.Neighbour{Node: node, Load: report.Load})
+			neighbours = append(neighbours, place.Neighbour{Node: node, Load: report.Load, Disk: report.disk})
 			work += report.Work
 			urgent = urgent || b.busy > pressed && report.busy < b.busy-room
 		}
@@ -174,12 +177,13 @@ func (c *Controller) settleGifts(own *place.Load, neighbours []place.Neighbour) 
 		// The receiver counts a copy as soon as it has one, but its work only by degrees.
 		promised := place.Load{Work: share * g.Load.Work}
 		if g.done == 0 {
-			promised.Copies, promised.Leaders = g.Load.Copies, g.Load.Leaders
+			promised.Copies, promised.Leaders, promised.Bytes = g.Load.Copies, g.Load.Leaders, g.Load.Bytes
 			*own = own.Plus(-1, g.Load)
 			budget -= g.Bytes
 		}
 		if i := slices.IndexFunc(neighbours, func(n place.Neighbour) bool { return n.Node == g.To }); i >= 0 {
 			neighbours[i].Load = neighbours[i].Load.Plus(1, promised)
+			neighbours[i].Disk = neighbours[i].Disk.After(promised.Bytes)
 		}
 	}
 	b.gifts = kept
@@ -231,7 +235,7 @@ func (c *Controller) holdings(except []plan.GroupID) (holdings []place.Holding, 
 				unsettled = true
 			default:
 				holdings = append(holdings, place.Holding{
-					Group: h.Group(), Copies: p.Copies, Bytes: h.Usage().TotalBytes,
+					Group: h.Group(), Copies: p.Copies,
 					Load: c.balancer.relief(h.work.load), Leading: c.balancer.relief(h.work.leading),
 					Recent: h.moved && c.Clock.Since(h.added) < tenure,
 				})

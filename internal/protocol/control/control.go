@@ -184,6 +184,11 @@ func (c *Controller) Remove(group plan.GroupID) {
 // Meter returns where to note how the node's disk and loop are doing.
 func (c *Controller) Meter() *gauge.Meter { return &c.meter }
 
+// SetFreeDisk notes how many more bytes the node's disk has room for.
+func (c *Controller) SetFreeDisk(bytes int64) {
+	c.balancer.disk = place.Disk{Known: true, Free: float64(bytes)}
+}
+
 // Distance returns the round trip between the sites of two nodes, over empty links.
 func (c *Controller) Distance(a, b plan.NodeID) time.Duration {
 	world, roster := c.gauge.World, c.Roster
@@ -281,7 +286,7 @@ func (c *Controller) shareVitals(linked plan.Nodes) {
 			c.meter.Trip(c.Roster.SiteOf(peer), c.Peers.RTT(peer))
 		}
 	}
-	vitals := &wire.Vitals{Reading: c.meter.Read(), Load: c.weigh()}
+	vitals := &wire.Vitals{Reading: c.meter.Read(), Load: c.weigh(), Disk: c.balancer.disk}
 	c.gauge.Hear(c.Clock.Now(), c.Self, c.site, vitals.Reading)
 	neighbours := c.places.Neighbours(c.Self)
 	for _, neighbour := range neighbours {

@@ -300,12 +300,14 @@ func (c sketchCopy) Plan() *plan.Plan         { return c.g.plan }
 func (c sketchCopy) Leader() plan.NodeID      { return c.g.leader }
 func (c sketchCopy) Unwritten() time.Duration { return c.g.unwritten }
 
-func (c sketchCopy) Applied() uint64   { return c.g.applied + 1 }
-func (c sketchCopy) Usage() wire.Usage { return wire.Usage{LiveBytes: c.g.bytes} }
-func (c sketchCopy) Middle() string    { return c.g.span.Start + "m" }
-func (c sketchCopy) Steerable() bool   { return c.g.leader == c.n.id }
-func (c sketchCopy) Switching() bool   { return !c.g.plan.Reached(c.g.leader) || len(c.g.cuts) > 0 }
-func (c sketchCopy) Split(key string)  { c.g.cuts = append(c.g.cuts, key) }
+func (c sketchCopy) Applied() uint64 { return c.g.applied + 1 }
+func (c sketchCopy) Usage() wire.Usage {
+	return wire.Usage{LiveBytes: c.g.bytes, TotalBytes: c.g.bytes}
+}
+func (c sketchCopy) Middle() string   { return c.g.span.Start + "m" }
+func (c sketchCopy) Steerable() bool  { return c.g.leader == c.n.id }
+func (c sketchCopy) Switching() bool  { return !c.g.plan.Reached(c.g.leader) || len(c.g.cuts) > 0 }
+func (c sketchCopy) Split(key string) { c.g.cuts = append(c.g.cuts, key) }
 
 func (c sketchCopy) Lag(id plan.NodeID) (time.Duration, bool) {
 	return c.n.rtt(c.n.id, id), c.n.condition(c.g, id).CaughtUp

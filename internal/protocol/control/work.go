@@ -58,8 +58,9 @@ func (c *Controller) weigh() place.Load {
 	for _, share := range c.shares {
 		for _, h := range share {
 			w := &h.work
-			if h.dormant {
-				b.total = b.total.Plus(1, place.Load{Copies: w.load.Copies, Leaders: w.load.Leaders})
+			bytes := float64(h.Usage().TotalBytes)
+			if w.load.Bytes = bytes; h.dormant {
+				b.total = b.total.Plus(1, place.Load{Copies: w.load.Copies, Leaders: w.load.Leaders, Bytes: bytes})
 				continue
 			}
 			applied := h.Applied()
@@ -72,7 +73,7 @@ func (c *Controller) weigh() place.Load {
 			if h.Leader() == c.Self {
 				w.leading = place.Load{Copies: leaderShare, Leaders: 1, Work: pressure * leadingWork * w.entries}
 			}
-			w.load = w.leading.Plus(1, place.Load{Copies: 1, Work: pressure * (w.reads + entryWork*w.entries)})
+			w.load = w.leading.Plus(1, place.Load{Copies: 1, Work: pressure * (w.reads + entryWork*w.entries), Bytes: bytes})
 			b.total = b.total.Plus(1, w.load)
 		}
 	}

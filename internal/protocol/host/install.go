@@ -119,6 +119,7 @@ func (in *installer) Installed(s snapshot.Snapshot) {
 		h.fail(err)
 		return
 	}
+	c.size.written += s.Bytes // until it is measured, or it would seem to cost nothing to pass on
 	c.replica.Acknowledge(s.Leader, s.Term, applied)
 	h.pulse.counts.Snapshots++
 	h.node.Logger.Debug("installed a snapshot", "group", s.State.ID, "index", applied.Index, "from", s.From)

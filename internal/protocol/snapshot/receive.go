@@ -17,6 +17,7 @@ type Snapshot struct {
 	From, Leader plan.NodeID
 	Term         uint64
 	State        *group.State
+	Bytes        int64 // that have been stored so far
 }
 
 // An Installer makes room for snapshots among a node's copies.
@@ -56,7 +57,8 @@ func NewReceiver(config Config, installer Installer) *Receiver {
 
 // Offer takes up a snapshot, or turns it down.
 func (r *Receiver) Offer(from plan.NodeID, offer *wire.Offer) {
-	t := &incoming{Snapshot: Snapshot{from, offer.Leader, offer.Term, new(group.State)}, id: offer.Transfer}
+	t := &incoming{Snapshot: Snapshot{From: from, Leader: offer.Leader, Term: offer.Term}, id: offer.Transfer}
+	t.State = new(group.State)
 	if codec.Unmarshal(offer.State, t.State) != nil {
 		return
 	}
@@ -109,6 +111,7 @@ func (r *Receiver) pump(t *incoming) {
 		r.work(t, func() error { return t.importer.Add(chunk.Data) }, func() {
 			delete(t.chunks, t.stored)
 			t.stored, t.complete = t.stored+1, chunk.Last
+			t.Bytes += int64(len(chunk.Data))
 			r.report(t, false)
 			r.pump(t)
 		})

@@ -20,6 +20,7 @@ type (
 	Vitals struct {
 		Reading gauge.Reading
 		Load    place.Load
+		Disk    place.Disk
 	}
 
 	// Traffic tells a group's leader about the requests that entered through the sender's copy.
@@ -53,6 +54,7 @@ type (
 func (m *Vitals) Code(c *codec.Coder) {
 	m.Reading.Code(c)
 	m.Load.Code(c)
+	m.Disk.Code(c)
 }
 
 // Code implements codec.Value.

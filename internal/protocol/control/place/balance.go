@@ -3,6 +3,7 @@ package place
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -13,6 +14,7 @@ type Load struct {
 	Copies  float64 // a leader counts as more than one
 	Leaders float64
 	Work    float64 // each second, in units of a local read
+	Bytes   float64
 }
 
 // Idle reports whether the copies have so little work that only their number matters.
@@ -20,7 +22,11 @@ func (l Load) Idle() bool { return l.Work < idleWork*l.Copies }
 
 // Plus returns l and some multiple of other.
 func (l Load) Plus(times float64, other Load) Load {
-	return Load{l.Copies + times*other.Copies, l.Leaders + times*other.Leaders, l.Work + times*other.Work}
+	l.Copies += times * other.Copies
+	l.Leaders += times * other.Leaders
+	l.Work += times * other.Work
+	l.Bytes += times * other.Bytes
+	return l
 }
 
 // Code implements codec.Value.
@@ -28,13 +34,13 @@ func (l *Load) Code(c *codec.Coder) {
 	codec.Float(c, &l.Copies)
 	codec.Float(c, &l.Leaders)
 	codec.Float(c, &l.Work)
+	codec.Float(c, &l.Bytes)
 }
 
 // A Holding is a copy that its node could give up.
 type Holding struct {
 	Group   plan.GroupID
 	Copies  plan.Nodes // all the group's
-	Bytes   int64
 	Load    Load
 	Leading Load // the part of Load that passes with the leadership; zero unless this copy leads
 	Recent  bool // it has only just been moved here
@@ -44,6 +50,8 @@ type Holding struct {
 type Giver struct {
 	Node     plan.NodeID
 	Load     Load
+	Disk     Disk
+	Steady   time.Duration    // for how long its work has been about as it is
 	Holdings func() []Holding // called only if there is something to even out
 	Budget   int64            // the bytes that it may yet give away
 	Busy     bool             // it has no time to spare for what can wait
@@ -54,6 +62,7 @@ type Giver struct {
 type Neighbour struct {
 	Node plan.NodeID
 	Load Load
+	Disk Disk
 }
 
 // A Gift is a copy that a node should give to a neighbour, or only its leadership, if the
@@ -91,7 +100,8 @@ const (
 // gives no more than its own excess, so nodes that act on the same old figures do not overshoot.
 //
 // Work is evened out with the busiest copies. Then their number is, with the idlest, since that is
-// what fills disks and tonight's work will be elsewhere. Neither is made up for with the other.
+// where tonight's work will be; and then their bytes, if those are far out. None is made up for with
+// another, and bulk.go keeps each from undoing the others.
 func (m *Map) Shed(giver Giver, neighbours []Neighbour) []Gift {
 	s := &shedding{Map: m, Giver: giver, neighbours: slices.Clone(neighbours), mean: giver.Load}
 	for _, n := range neighbours {
@@ -106,6 +116,7 @@ func (m *Map) Shed(giver Giver, neighbours []Neighbour) []Gift {
 		s.gifts[i].ForWork = true
 	}
 	s.evenCopies()
+	s.evenBytes()
 	return s.gifts
 }
 
@@ -124,7 +135,8 @@ func (s *shedding) evenWork() {
 	typical := s.Load.Work / max(s.Load.Copies, 1)
 	s.even(work, leastGap, -1, func(g Gift, to Load) bool {
 		gap := s.Load.Work - to.Work
-		return g.Load.Work > max(typical/2, gap/mostMoves) && gap > gapPerMiB*float64(g.Bytes>>20)
+		worthwhile := g.Load.Work > max(typical/2, gap/mostMoves) && gap > gapPerMiB*float64(g.Bytes>>20)
+		return worthwhile && s.pays(g) && s.spares(g)
 	})
 }
 
@@ -134,16 +146,18 @@ func (s *shedding) evenCopies() {
 	if s.Busy {
 		least = (overrun - 1) * s.mean.Copies
 	}
-	// The receiver must not be left with a reason to give work back.
-	light := func(g Gift, to Load) bool {
-		gap := to.Work - s.Load.Work + 2*g.Load.Work
-		return g.Load.Work < idleWork || gap < max(leastGap, s.tolerance()*s.mean.Work)
-	}
+	light := func(g Gift, to Load) bool { return s.light(g, to) && to.Bytes+g.Load.Bytes <= s.Load.Bytes+fewBytes }
 	// Of the copies that would do, the first to go are those that leave the leaders even too.
 	spare := func(to Load) bool { return s.Load.Leaders > s.mean.Leaders+0.5 && s.Load.Leaders > to.Leaders+1 }
 	s.even(copies, least, +1, func(g Gift, to Load) bool { return light(g, to) && g.Load.Leaders > 0 && spare(to) })
 	s.even(copies, least, +1, func(g Gift, to Load) bool { return light(g, to) && g.Load.Leaders == 0 })
 	s.even(copies, least, +1, light)
+}
+
+// light reports whether a gift leaves its receiver with no reason to give work back.
+func (s *shedding) light(g Gift, to Load) bool {
+	gap := to.Work - s.Load.Work + 2*g.Load.Work
+	return g.Load.Work < idleWork || gap < max(leastGap, s.tolerance()*s.mean.Work)
 }
 
 func (s *shedding) steady() bool { return s.Load.Idle() || s.Load.Copies >= fineGrained }
@@ -181,10 +195,9 @@ func (s *shedding) even(measure func(Load) float64, least float64, order int, he
 				break
 			}
 			gift, ok := s.gift(s.Node, h, n.Node)
-			weight, affordable := measure(gift.Load), gift.Bytes <= s.Budget || s.Budget == MoveBudget
-			if ok && weight <= 0.7*gap && weight <= 2*(own-keep) && affordable && helps(gift, n.Load) {
-				s.gifts, s.Budget = append(s.gifts, gift), s.Budget-gift.Bytes
-				s.Load, s.neighbours[i].Load = s.Load.Plus(-1, gift.Load), n.Load.Plus(1, gift.Load)
+			weight := measure(gift.Load)
+			if ok && weight <= 0.7*gap && weight <= 2*(own-keep) && s.fits(gift, n) && helps(gift, n.Load) {
+				s.give(gift, &s.neighbours[i])
 				return true
 			}
 		}
@@ -192,11 +205,17 @@ func (s *shedding) even(measure func(Load) float64, least float64, order int, he
 	})
 }
 
+func (s *shedding) give(g Gift, to *Neighbour) {
+	s.gifts, s.Budget = append(s.gifts, g), s.Budget-g.Bytes
+	s.Load, s.Disk = s.Load.Plus(-1, g.Load), s.Disk.After(-g.Load.Bytes)
+	to.Load, to.Disk = to.Load.Plus(1, g.Load), to.Disk.After(g.Load.Bytes)
+}
+
 func (m *Map) gift(self plan.NodeID, h Holding, to plan.NodeID) (Gift, bool) {
 	if h.Copies.Has(to) {
 		return Gift{Group: h.Group, To: to, Load: h.Leading, Bytes: leastMove}, h.Leading.Copies > 0
 	}
 	marker := m.marker(h.Copies)
-	gift := Gift{Group: h.Group, To: to, Load: h.Load, Bytes: max(h.Bytes, leastMove)}
+	gift := Gift{Group: h.Group, To: to, Load: h.Load, Bytes: max(int64(h.Load.Bytes), leastMove)}
 	return gift, marker == self || m.near(marker, to, h.Group) || !m.near(marker, self, h.Group)
 }

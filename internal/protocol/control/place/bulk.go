@@ -1,0 +1,96 @@
+package place
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+)
+
+// This file is what the bulk of copies means for moving them. Work comes and goes, and a starved
+// loop is busy whatever it holds, but bytes stay where they were put and are dear to move.
+
+const (
+	// No node is given more than this many times the mean, in bytes or copies, or gives for the sake of
+	// work until it has less than the second. One with more than the third gives bytes away.
+	ceiling, floor, heavy = 1.2, 0.75, 1.35
+	// Differences of so few are never in the way.
+	fewBytes, fewCopies = 256 << 20, 3
+	// A copy that does this share of its node's work may go however little that node has left.
+	hot = 1.0 / 8
+
+	// Moving this many bytes is worth a node's whole work, and moving fewer a share of it. Work that has
+	// lasted is likely to last, and is worth the second for each second that it has.
+	leastWorth, worthPerSecond = 1 << 30, 8 << 20
+)
+
+// A Disk is the room that a node has left. The zero value is for one that has not said, and has plenty.
+type Disk struct {
+	Known bool
+	Free  float64 // bytes
+}
+
+// Code implements codec.Value.
+func (d *Disk) Code(c *codec.Coder) {
+	codec.Bool(c, &d.Known)
+	codec.Float(c, &d.Free)
+}
+
+// After returns the disk as it will be with some more bytes.
+func (d Disk) After(bytes float64) Disk { return Disk{d.Known, d.Free - bytes} }
+
+// History and compaction take about half as much again as the copies do. A node that lacks
+// that room takes nothing more, and one that lacks half of it gives what it can.
+func (d Disk) roomy(l Load) bool   { return !d.Known || d.Free > l.Bytes/2 }
+func (d Disk) cramped(l Load) bool { return d.Known && d.Free < l.Bytes/4 }
+
+// fits reports whether the giver's budget and the receiver have room for a gift.
+func (s *shedding) fits(g Gift, to Neighbour) bool {
+	if g.Bytes > s.Budget && s.Budget != MoveBudget {
+		return false
+	}
+	if g.Load.Copies < 1 { // only the leadership
+		return true
+	}
+	after := to.Load.Plus(1, g.Load)
+	share := after.Copies <= ceiling*s.mean.Copies+fewCopies && after.Bytes <= ceiling*s.mean.Bytes+fewBytes
+	return to.Disk.After(g.Load.Bytes).roomy(after) && (share || s.Disk.cramped(s.Load))
+}
+
+// pays reports whether the work that a gift takes away is worth its snapshots.
+func (s *shedding) pays(g Gift) bool {
+	worth := max(leastWorth, worthPerSecond*s.Steady.Seconds())
+	return g.Load.Bytes*s.Load.Work <= worth*g.Load.Work
+}
+
+// spares reports whether the giver is left with its share of copies, as far as work allows.
+func (s *shedding) spares(g Gift) bool {
+	left := s.Load.Copies - g.Load.Copies
+	return g.Load.Copies < 1 || left >= floor*s.mean.Copies-fewCopies || g.Load.Work >= hot*s.Load.Work
+}
+
+// evenBytes gives away the largest copies, for as long as the node has far too many bytes.
+func (s *shedding) evenBytes() {
+	excess := func() bool { return s.Disk.cramped(s.Load) || !s.Busy && s.Load.Bytes > heavy*s.mean.Bytes+fewBytes }
+	if !excess() {
+		return
+	}
+	if s.left == nil {
+		s.left = s.Holdings()
+	}
+	slices.SortStableFunc(s.left, func(a, b Holding) int { return cmp.Compare(b.Load.Bytes, a.Load.Bytes) })
+	for _, h := range s.left {
+		if !excess() || h.Load.Bytes < leastMove {
+			return
+		}
+		slices.SortStableFunc(s.neighbours, func(a, b Neighbour) int { return cmp.Compare(a.Load.Bytes, b.Load.Bytes) })
+		for i, n := range s.neighbours {
+			gift, ok := s.gift(s.Node, h, n.Node)
+			welcome := s.Disk.cramped(s.Load) || s.light(gift, n.Load)
+			if ok && gift.Load.Bytes > 0 && welcome && s.fits(gift, n) {
+				s.give(gift, &s.neighbours[i])
+				break
+			}
+		}
+	}
+}
