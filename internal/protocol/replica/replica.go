@@ -73,8 +73,8 @@ type Owner interface {
 	Stir()
 	// Appended follows each entry that comes into the log, and may or may not be applied later.
 	Appended(e *Entry)
-	// Defers reports whether a follower had better apply a stable entry a little later. If so, the
-	// owner must have it flushed again. It affects only speed.
+	// Defers reports whether a stable entry had better be applied a little later. If so, the owner
+	// must have the replica flushed again. It affects only speed.
 	Defers(e *Entry) bool
 	// Applied follows each entry. If the entry reshapes the group, the state must be saved.
 	Applied(e *Entry)
@@ -260,7 +260,7 @@ func (r *Replica) Flush() (more bool, err error) {
 	if r.lead != nil {
 		r.advanceStable()
 	}
-	if more, err = r.apply(r.lead == nil); err != nil || r.closed {
+	if more, err = r.apply(true); err != nil || r.closed {
 		return false, err
 	}
 	if r.lead != nil && r.lead.restless {

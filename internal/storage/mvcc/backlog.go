@@ -80,8 +80,11 @@ func (b *backlog) settle() error {
 }
 
 // settleKey is settle for a reader of one key, and seldom has anything to do.
-func (b *backlog) settleKey(key string) error {
-	if *b.slot(key) > b.settled.Load() {
+func (b *backlog) settleKey(key string) error { return b.settleUpTo(*b.slot(key)) }
+
+// settleUpTo returns once Pebble has the batch of that number.
+func (b *backlog) settleUpTo(number uint64) error {
+	if number > b.settled.Load() {
 		return b.settle()
 	}
 	return nil

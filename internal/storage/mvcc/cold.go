@@ -74,6 +74,17 @@ type Lookup struct {
 	found []finding
 }
 
+// A moment counts the changes that Pebble is sure to have had, for whatever is read from it afterwards.
+type moment struct{ settled, generation uint64 }
+
+func (s *Store) now() moment { return moment{s.backlog.settled.Load(), s.overlay.Load().generation} }
+
+// unchangedSince reports whether a key's newest version is sure to be what it was. It is for the loop.
+func (s *Store) unchangedSince(m moment, key string) bool {
+	s.live()
+	return s.cache.generation == m.generation && *s.backlog.slot(key) <= m.settled
+}
+
 // A finding is a key's newest version, and its value if that was read and is worth caching.
 type finding struct {
 	key      string

@@ -142,6 +142,7 @@ func (s *Store) Put(r kv.Record) error {
 
 func (s *Store) write(key string, v version, value []byte) error {
 	s.cache.wrote(key, v, value)
+	s.expected.wrote(key)
 	s.row = appendRow(s.row[:0], key, v)
 	return s.backlog.add(key, s.row, value)
 }

@@ -5,8 +5,7 @@ import "slices"
 const (
 	// maxExpected bounds the keys that wait to be prefetched. The others are looked up when they are used.
 	maxExpected = 16384
-	// A prefetch is short, since none of its keys is cached until it ends, and the longer it takes the more
-	// of them may have changed. A few run at once, for a disk that has to be waited for.
+	// When more keys wait than this, they are shared among a few prefetches, for a disk that has to be waited for.
 	keysPerPrefetch, maxPrefetches = 128, 4
 )
 
@@ -14,45 +13,63 @@ const (
 // more than all the rest of applying an entry. But an entry is known a round trip before it is applied,
 // which is time enough to look its keys up elsewhere.
 
-// Expect notes that a key is likely to be used soon. It is for the loop.
-func (s *Store) Expect(key string) {
-	s.live()
-	if _, cached := s.cache.newest(key); !cached && len(s.fetching) < maxExpected && !s.fetching[key] {
-		s.expected, s.fetching[key] = append(s.expected, key), true
+// expectations are the keys to be prefetched. They are the loop's.
+type expectations struct {
+	waiting    []string        // for a prefetch
+	unwritten  map[string]bool // those and the keys of the prefetches under way: false once a key has been written
+	prefetches int
+}
+
+func (e *expectations) wrote(key string) {
+	if e.unwritten[key] {
+		e.unwritten[key] = false
 	}
 }
 
-// Fetching reports whether a key is expected, and its prefetch has yet to finish. It is for the loop.
-func (s *Store) Fetching(key string) bool { return s.fetching[key] }
+// Expect notes that a key is likely to be used soon. It is for the loop.
+func (s *Store) Expect(key string) {
+	s.live()
+	e := &s.expected
+	if _, cached := s.cache.newest(key); cached || len(e.unwritten) >= maxExpected {
+		return
+	}
+	if _, already := e.unwritten[key]; !already {
+		e.waiting, e.unwritten[key] = append(e.waiting, key), true
+	}
+}
+
+// Fetching reports whether a prefetch is yet to bring a key. It is for the loop.
+func (s *Store) Fetching(key string) bool { return s.expected.unwritten[key] }
 
 // A Prefetch brings the expected keys' newest versions into the cache. It affects only speed.
 type Prefetch struct {
-	store  *Store
-	keys   []string
-	newest []version // of the first keys
-	asOf   moment
-}
-
-// A moment counts the changes that Pebble is sure to have had, for whatever is read from it afterwards.
-type moment struct{ settled, generation uint64 }
-
-func (s *Store) now() moment { return moment{s.backlog.settled.Load(), s.overlay.Load().generation} }
-
-// unchangedSince reports whether a key's newest version is sure to be what it was. It is for the loop.
-func (s *Store) unchangedSince(m moment, key string) bool {
-	s.live()
-	return s.cache.generation == m.generation && *s.backlog.slot(key) <= m.settled
+	store      *Store
+	keys       []string
+	newest     []version // of the first keys
+	needs      uint64    // the last batch of the backlog that may hold one of them
+	generation uint64
 }
 
 // Prefetch returns the next prefetch, or nil if there is nothing to fetch or enough are under way. It is
 // for the loop, which must have Run called on any goroutine, and then call Finish.
+//
+// Those begun in one turn take all the keys, since a loop that has fallen behind takes few turns.
 func (s *Store) Prefetch() *Prefetch {
-	n := min(len(s.expected), keysPerPrefetch)
-	if n == 0 || s.prefetches == maxPrefetches || s.prefetches > 0 && n < keysPerPrefetch {
+	e := &s.expected
+	n, free := len(e.waiting), maxPrefetches-e.prefetches
+	if n == 0 || free == 0 || e.prefetches > 0 && n < keysPerPrefetch {
 		return nil
 	}
-	p := &Prefetch{store: s, keys: s.expected[:n:n]}
-	s.prefetches, s.expected = s.prefetches+1, s.expected[n:]
+	n /= min(max(n/keysPerPrefetch, 1), free)
+	p := &Prefetch{store: s, keys: e.waiting[:0:n]}
+	for _, key := range e.waiting[:n] {
+		if e.unwritten[key] {
+			p.keys, p.needs = append(p.keys, key), max(p.needs, *s.backlog.slot(key))
+		} else {
+			delete(e.unwritten, key) // the loop could not wait for it
+		}
+	}
+	e.prefetches, e.waiting = e.prefetches+1, e.waiting[n:]
 	return p
 }
 
@@ -60,8 +77,11 @@ func (s *Store) Prefetch() *Prefetch {
 func (p *Prefetch) Run() {
 	s := p.store
 	slices.Sort(p.keys)
-	p.asOf = s.now()
+	p.generation = s.overlay.Load().generation
 	_ = s.health.do(func() error {
+		if err := s.backlog.settleUpTo(p.needs); err != nil {
+			return err
+		}
 		c, err := reader{rows: s.db}.openPoints()
 		if err != nil {
 			return err
@@ -79,14 +99,13 @@ func (p *Prefetch) Run() {
 
 // Finish caches those of the versions that are sure to be the newest still.
 func (p *Prefetch) Finish() {
-	s := p.store
-	s.prefetches--
-	for _, key := range p.keys {
-		delete(s.fetching, key)
-	}
-	for i, v := range p.newest {
-		if key := p.keys[i]; s.unchangedSince(p.asOf, key) {
-			s.cache.setNewest(key, v)
+	s, e := p.store, &p.store.expected
+	s.live()
+	e.prefetches--
+	for i, key := range p.keys {
+		if i < len(p.newest) && e.unwritten[key] && s.cache.generation == p.generation {
+			s.cache.setNewest(key, p.newest[i])
 		}
+		delete(e.unwritten, key)
 	}
 }

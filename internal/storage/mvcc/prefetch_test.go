@@ -42,35 +42,38 @@ func TestAPrefetchNeverCachesWhatHasSinceChanged(t *testing.T) {
 	}
 }
 
-func TestEveryExpectedKeyIsFetchedOnceInShortPrefetches(t *testing.T) {
-	s, err := Open("store", Options{FS: vfs.NewMem(), Small: true})
+// A loop that has fallen behind takes long turns, in each of which it expects and writes very many keys.
+func TestOneTurnsPrefetchesBringAllItsKeysWhateverElseIsWritten(t *testing.T) {
+	s, err := Open("store", Options{FS: vfs.NewMem()})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer s.Close()
-	const count = 10*keysPerPrefetch + 7
-	for i := range 2 * count {
-		s.Expect(keys.User(fmt.Sprint(i % count)))
-	}
-	fetched := 0
-	for len(s.fetching) > 0 {
-		var started []*Prefetch
-		for p := s.Prefetch(); p != nil; p = s.Prefetch() {
-			started = append(started, p)
-		}
-		if len(started) == 0 || len(started) > maxPrefetches {
-			t.Fatalf("%d prefetches began, with %d keys to go", len(started), len(s.fetching))
-		}
-		for _, p := range started {
-			p.Run()
-			if !s.Fetching(p.keys[0]) {
-				t.Error("a key is said to be fetched before it is cached")
+	const count = 5000
+	key := func(i int) string { return keys.User(fmt.Sprint(i)) }
+	put := func(from int) {
+		for i := range count {
+			if err := s.Put(kv.Record{Key: key(from + i), Modified: 1, Created: 1, Version: 1}); err != nil {
+				t.Fatal(err)
 			}
-			p.Finish()
-			fetched += len(p.keys)
 		}
 	}
-	if fetched != count {
-		t.Errorf("%d keys were fetched, of %d", fetched, count)
+	put(0) // the last of which Pebble has not been given yet
+	for i := range 2 * count {
+		s.Expect(key(i % count))
+	}
+	var started []*Prefetch
+	for p := s.Prefetch(); p != nil; p = s.Prefetch() {
+		p.Run()
+		started = append(started, p)
+	}
+	put(count)
+	for _, p := range started {
+		p.Finish()
+	}
+	for i := range count {
+		if _, found, err := s.Warm().Head(key(i), 9); err != nil || !found || s.Fetching(key(i)) {
+			t.Fatalf("key %d: found is %v, %v", i, found, err)
+		}
 	}
 }

@@ -54,10 +54,7 @@ type Store struct {
 	cache   cache  // the loop's
 	row     []byte // the loop's scratch space
 
-	// These too are the loop's.
-	expected   []string        // the keys that wait for a prefetch
-	fetching   map[string]bool // those, and the keys of the prefetches under way
-	prefetches int
+	expected expectations
 
 	views     sync.Map      // the set of open *View
 	imports   atomic.Uint64 // numbers the tables of imports
@@ -79,7 +76,7 @@ func Open(dir string, o Options) (*Store, error) { return open(dir, o, tuningFor
 func open(dir string, o Options, t tuning) (*Store, error) {
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	s := &Store{tuning: t, fetching: make(map[string]bool)}
+	s := &Store{tuning: t, expected: expectations{unwritten: make(map[string]bool)}}
 	s.health.dir = dir
 	s.health.running, s.health.stop = context.WithCancelCause(context.Background())
 	s.cache.newests, s.cache.values = newRing(t.newestBytes, 64, t.hash), newRing(t.valueBytes, 256, t.hash)
