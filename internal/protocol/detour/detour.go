@@ -26,8 +26,8 @@ import (
 )
 
 const (
-	// A direction has failed when it has brought no heartbeat for this long: two have been missed.
-	silence = 225 * time.Millisecond
+	// What a heartbeat says is believed for this long, unless the next says otherwise.
+	believedFor = 225 * time.Millisecond
 	// A stranger gets this long to be dialled and to answer.
 	firstAnswerWithin = time.Second
 	// A new detour gets this long to be confirmed: its round trip, and two waits for a heartbeat.
@@ -48,7 +48,7 @@ type link struct {
 	sentAt   clock.Instant // the last heartbeat to it
 	dueAt    clock.Instant // when the next one from it, directly, is overdue
 	proven   bool          // one has come directly
-	missedAt clock.Instant // it last said that ours do not come directly
+	missedAt clock.Instant // it last said that ours do not come directly, unless it has since said otherwise
 	cutAt    clock.Instant // zero once it has been whole for long enough
 
 	// The two ends need not use the same third.
@@ -60,10 +60,11 @@ type link struct {
 	inUse       plan.NodeID // via, or the third that serves for its site
 
 	searchedAt clock.Instant
-	searching  bool // in this beat
+	searching  bool // its next heartbeat is to be a search
+	rerouted   bool // since its last
 }
 
-func recent(at, now clock.Instant) bool { return at != 0 && now.Sub(at) < silence }
+func recent(at, now clock.Instant) bool { return at != 0 && now.Sub(at) < believedFor }
 
 func (l *link) silent(now clock.Instant) bool { return now > l.dueAt }
 
@@ -77,6 +78,8 @@ type Peers interface {
 	Roster() *roster.Roster
 	// Watched reports whether a node is being asked for heartbeats, so that its silence means something.
 	Watched(plan.NodeID) bool
+	// Overdue returns how long a direction may bring no heartbeat before it is taken to have failed.
+	Overdue() time.Duration
 	// Reroute is told that packets for a node go through another third from now on.
 	Reroute(plan.NodeID)
 }
@@ -95,9 +98,10 @@ type Map struct {
 	bySite  map[plan.Site]plan.NodeID
 	detours bool // some link may have one
 
-	thirds []*link // through which this beat's searches go
-	turn   int     // counts the choices of those
-	beatAt clock.Instant
+	searches int     // in this beat
+	thirds   []*link // through which they go
+	turn     int     // counts the choices of those
+	beatAt   clock.Instant
 }
 
 // New returns a map in which every way is direct.

@@ -26,6 +26,7 @@ func (r *rig) Send(plan.NodeID, wire.Lane, *wire.Packet) { r.sent++ }
 func (r *rig) Queued(plan.NodeID, wire.Lane) int         { return 0 }
 func (r *rig) Roster() *roster.Roster                    { return r.members }
 func (r *rig) Watched(plan.NodeID) bool                  { return true }
+func (r *rig) Overdue() time.Duration                    { return 175 * time.Millisecond }
 func (r *rig) Reroute(plan.NodeID)                       {}
 
 func siteOf(id plan.NodeID) int { return int(id-1) / perSite }

@@ -14,7 +14,7 @@ import (
 // Beat must come before each round of heartbeats.
 func (m *Map) Beat() {
 	now := m.clock.Now()
-	paused := now.Sub(m.beatAt) > silence
+	paused := now.Sub(m.beatAt) > m.peers.Overdue()
 	m.links = slices.DeleteFunc(m.links, func(l *link) bool {
 		dropped := l.sentAt < m.beatAt
 		if dropped {
@@ -22,30 +22,51 @@ func (m *Map) Beat() {
 		}
 		return dropped
 	})
-	m.beatAt = now
+	m.beatAt, m.searches = now, 0
 	var due []*link
 	for _, l := range m.links {
 		if paused && l.cutAt == 0 { // it is this node that has not been listening
-			l.dueAt = max(l.dueAt, now.Add(silence))
+			l.dueAt = max(l.dueAt, now.Add(m.peers.Overdue()))
 		}
 		if m.tend(l); m.isLost(l) && (l.via != 0 || m.peers.Watched(l.id)) && m.hasRested(l) {
 			due = append(due, l)
 		}
 	}
 	slices.SortStableFunc(due, func(a, b *link) int { return cmp.Compare(a.searchedAt, b.searchedAt) })
-	for _, l := range due[:min(len(due), searchesPerBeat)] {
-		l.searching, l.searchedAt = true, now
-	}
-	if len(due) > 0 {
-		m.chooseThirds()
+	for _, l := range due {
+		m.search(l)
 	}
 	m.chart()
+}
+
+// Pressing returns the nodes that should be sent a heartbeat ahead of the next beat: the link to them has
+// just been cut, or has a new detour. That is often the difference between a delay and a suspicion.
+func (m *Map) Pressing() (nodes plan.Nodes) {
+	for _, l := range m.links {
+		if l.cutAt == 0 && m.isLost(l) && m.peers.Watched(l.id) {
+			m.tend(l)
+			m.search(l)
+		}
+		if l.searching || l.rerouted {
+			nodes = append(nodes, l.id)
+		}
+	}
+	return nodes
+}
+
+// search has a link's next heartbeat go by many ways, if this beat has room for that.
+func (m *Map) search(l *link) {
+	if m.searches < searchesPerBeat {
+		l.searching, l.searchedAt = true, m.clock.Now()
+		m.searches++
+		m.chooseThirds()
+	}
 }
 
 // tend notes when a link was cut, and ends its detour once it has been whole for as long, or for long enough.
 func (m *Map) tend(l *link) {
 	now := m.clock.Now()
-	switch l.searching = false; {
+	switch {
 	case l.cut(now):
 		l.cutAt = cmp.Or(l.cutAt, now)
 		l.viaUntil = now.Add(min(now.Sub(l.cutAt), linger))
@@ -104,6 +125,7 @@ func (m *Map) chart() {
 	for _, l := range m.links {
 		via := m.Via(l.id)
 		if via != 0 && via != l.inUse {
+			l.rerouted = true
 			m.peers.Reroute(l.id)
 		}
 		l.inUse = via
@@ -115,7 +137,8 @@ func (m *Map) chart() {
 func (m *Map) Escort(to plan.NodeID, heartbeat *wire.Heartbeat, header func() wire.Packet) {
 	l, via, now := m.link(to), m.Via(to), m.clock.Now()
 	l.sentAt, heartbeat.Missed, heartbeat.Detoured = now, l.silent(now), recent(l.detouredAt, now)
-	if via == 0 && !l.searching {
+	searching := l.searching
+	if l.searching, l.rerouted = false, false; via == 0 && !searching {
 		return
 	}
 	packet := header()
@@ -124,7 +147,7 @@ func (m *Map) Escort(to plan.NodeID, heartbeat *wire.Heartbeat, header func() wi
 		m.network.Send(to, wire.Control, &packet)
 	}
 	for _, third := range m.thirds {
-		if l.searching && m.mayHelp(third, l) {
+		if searching && m.mayHelp(third, l) {
 			m.sendBy(wire.Detour{From: m.self, Via: third.id, To: to, Lane: wire.Control, Searching: true}, packet)
 		}
 	}
@@ -147,14 +170,14 @@ func (m *Map) Hear(from plan.NodeID, heartbeat *wire.Heartbeat, d *wire.Detour) 
 		return
 	}
 	l, now := m.link(from), m.clock.Now()
-	if heartbeat.Missed {
+	if l.missedAt = 0; heartbeat.Missed {
 		l.missedAt = now
 	}
 	if l.confirmedAt = 0; heartbeat.Detoured {
 		l.confirmedAt = now
 	}
 	if d == nil {
-		l.dueAt, l.proven = now.Add(silence), true
+		l.dueAt, l.proven = now.Add(m.peers.Overdue()), true
 		return
 	}
 	if !d.Searching {

@@ -323,6 +323,7 @@ func (h *Host) tick() {
 	if h.pulse.dueToWatch() {
 		h.watch()
 	}
+	h.pulse.mindLinks()
 	if h.node.Peers.OnProbation() {
 		h.node.Peers.Acquit(h.quorate)
 	}

@@ -194,17 +194,32 @@ func (p *pulse) beat(idle bool) {
 	p.beatAt, p.pushes = now.Add(liveness.Interval-TickInterval/2), 0
 	p.ways.Beat()
 	for _, id := range n.Peers.Linked() {
-		heartbeat := n.Peers.Heartbeat(id)
-		heartbeat.Ready, heartbeat.Lease = p.begun(), n.Leases.For(id)
-		p.ways.Escort(id, heartbeat, p.header)
-		n.Out.Send(id, wire.Control, heartbeat)
-		p.counts.Heartbeats++
+		p.sendHeartbeat(id)
 	}
 	if !n.Peers.OnProbation() {
 		refusals := n.Leases.Refusals()
 		n.Logs.SetMemo(codec.Marshal(&memo{n.Peers.Marks(), refusals}))
 		n.Logs.AfterSync(func() { n.Leases.Saved(refusals) })
 	}
+}
+
+// mindLinks sends the heartbeats that look for a detour, or confirm one, and cannot wait for the next beat.
+func (p *pulse) mindLinks() {
+	if p.node.Clock.Now() >= p.beatAt {
+		return
+	}
+	for _, id := range p.ways.Pressing() {
+		p.sendHeartbeat(id)
+	}
+}
+
+func (p *pulse) sendHeartbeat(to plan.NodeID) {
+	n := p.node
+	heartbeat := n.Peers.Heartbeat(to)
+	heartbeat.Ready, heartbeat.Lease = p.begun(), n.Leases.For(to)
+	p.ways.Escort(to, heartbeat, p.header)
+	n.Out.Send(to, wire.Control, heartbeat)
+	p.counts.Heartbeats++
 }
 
 // wrote notes that a client of this node has been given a new revision.

@@ -174,16 +174,20 @@ func (p *Peers) noteFall(fallen *peer) {
 	if fallen.leaving || p.clock.Now() >= fallen.watchedUntil {
 		return
 	}
-	if p.shakenAt == 0 || p.clock.Since(p.shakenAt) > shakenFor+steadyFor {
-		p.shakenAt = p.clock.Now()
-	}
+	p.shake()
 	if !fallen.slow && p.few(func(peer *peer) bool { return !p.Fresh(peer.id) && peer.alive || peer == fallen }) {
 		fallen.fallen = true
 		fallen.rest.begin(p.clock.Now(), firstRest)
 	}
 }
 
-// Shaken reports whether some peer has only just failed. Requests that it has held up have little time
+func (p *Peers) shake() {
+	if p.shakenAt == 0 || p.clock.Since(p.shakenAt) > shakenFor+steadyFor {
+		p.shakenAt = p.clock.Now()
+	}
+}
+
+// Shaken reports whether some peer or link has only just failed. Requests that it has held up have little time
 // left, and may need any group next.
 func (p *Peers) Shaken() bool { return p.shakenAt != 0 && p.clock.Since(p.shakenAt) < shakenFor }
 

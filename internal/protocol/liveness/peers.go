@@ -215,7 +215,9 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat) bool {
 		}
 	}
 	if h.Sent > peer.asked {
-		p.noteJitter(now.Sub(peer.heard) - Interval)
+		if !peer.detoured {
+			p.noteJitter(now.Sub(peer.heard) - Interval)
+		}
 		peer.news = peer.news || peer.leaving != h.Leaving || peer.slow != h.Slow || peer.stranded != h.Stranded
 		peer.sync, peer.slow, peer.stranded = h.Sync, h.Slow, h.Stranded
 		peer.heard, peer.asked, peer.ready, peer.leaving = now, h.Sent, h.Ready, h.Leaving
@@ -250,6 +252,7 @@ func (p *Peers) Detoured(id plan.NodeID) { p.peer(id).detoured = true }
 func (p *Peers) Reroute(id plan.NodeID) {
 	peer := p.peer(id)
 	peer.reroutedAt, peer.news = p.clock.Now(), true
+	p.shake()
 }
 
 // Lost reports whether there is no use in waiting for an answer to what was sent to a node at an instant.

@@ -32,6 +32,9 @@ func (p *Peers) LeaseTerm(id plan.NodeID) time.Duration {
 	return max(p.RTT(id)+2*Interval+termMargin+2*p.jitter, leastTerm)
 }
 
+// Overdue returns how long after one heartbeat the next is later than any has been of late.
+func (p *Peers) Overdue() time.Duration { return min(Interval+punctual+p.jitter, suspectAfter) }
+
 // noteJitter takes in a delay, unless it is so long as to be a failure.
 func (p *Peers) noteJitter(late time.Duration) {
 	if late < suspectAfter-Interval {
