@@ -29,18 +29,23 @@ func (s *script) swallow(match func(any) bool) (count *int) {
 	return count
 }
 
+// speakFor delivers messages from a node that is down.
+func (s *script) speakFor(from, to plan.NodeID, messages ...wire.Message) {
+	p, packet := s.byID[to].process, &wire.Packet{Boot: wire.Boot{Nonce: 2, Start: math.MaxUint32}, Messages: messages}
+	p.input(func() { p.host.Receive(from, packet) })
+}
+
 // pileUp gives node 3 reads of a busy key that it cannot finish. They come from node 4, which it takes down.
 // It returns the count of the requests that they cause.
 func (s *script) pileUp(reads int) (caused *int) {
 	s.crash(s.byID[4])
 	caused = s.swallow(func(body any) bool { return is[*wire.Confirm](body) || is[*wire.Probe](body) })
 	confirm := &wire.Confirm{Keys: keys.Set{keys.Point(keyName(0))}, Firsthand: true}
-	packet := &wire.Packet{Boot: wire.Boot{Nonce: 2, Start: math.MaxUint32}}
+	var requests []wire.Message
 	for call := range uint64(reads) {
-		packet.Messages = append(packet.Messages, &wire.Request{Call: 1 + call, Origin: 4, Body: confirm})
+		requests = append(requests, &wire.Request{Call: 1 + call, Origin: 4, Body: confirm})
 	}
-	p := s.byID[3].process
-	p.input(func() { p.host.Receive(4, packet) })
+	s.speakFor(4, 3, requests...)
 	if s.sleep(100 * time.Millisecond); *caused < reads {
 		s.t.Fatalf("only %d of %d reads were passed on", *caused, reads)
 	}
@@ -89,18 +94,10 @@ func TestATermWithNoLeaderStartsNoWaitingReadAgain(t *testing.T) {
 func TestACrowdedNodeOverlapsNoRounds(t *testing.T) {
 	const reads, groups = 300, 2
 	s := newScript(t, 1, 1, 1, 1)
-	s.quorum(1, 2, 3)
-	s.cutAt(2)
-	all := plan.Nodes{1, 2, 3}
-	s.aim(keyName(2), plan.Layout{Protocol: plan.Quorum, Leader: 2, Copies: all, Voters: all})
-	s.sleep(2 * time.Second)
+	s.twoLeaders()
 	// The reads meet this write's locks, and so go on to rounds that may overlap.
-	s.swallow(func(body any) bool {
-		return is[*wire.Propose](body) && is[*group.Resolve](body.(*wire.Propose).Request)
-	})
-	write := s.clients.workload.blank()
-	write.then = []step{s.clients.workload.put(write, 0), s.clients.workload.put(write, 3)}
-	s.clients.send(s.byID[4].process, write, func() {})
+	s.swallow(proposes[*group.Resolve])
+	s.startPuts(4, 0, 3)
 	s.expect(bound, s.clients.idle)
 
 	confirmations := s.swallow(is[*wire.Confirm])

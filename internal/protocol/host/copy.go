@@ -143,6 +143,9 @@ func (c *localCopy) LeaderChanged() {
 	}
 }
 
+// Pressed implements replica.Owner.
+func (c *localCopy) Pressed() bool { return c.desk != nil && c.desk.Pressed() }
+
 // Applied implements replica.Owner.
 func (c *localCopy) Applied(e *replica.Entry) {
 	c.size.written += int64(e.Size)

@@ -97,10 +97,14 @@ func (h *Host) moveOnto(goal plan.Layout, copies plan.Nodes) plan.Layout {
 // driveMerge sees a frozen group merged or thawed, and reports whether it is still waiting for that.
 // Only the left neighbour's log can say which, since only it knows whether it has taken the keys.
 // A freeze that a failure holds up is declined meanwhile, so that the thaw can follow it at once.
+// While there is no leader to see to that, every copy does.
 func (c *localCopy) driveMerge() bool {
 	h, state, m := c.host, c.state(), &c.merge
-	epoch := c.replica.FreezesIn()
-	if epoch == 0 || !c.replica.Leads() {
+	epoch, leads := c.replica.FreezesIn(), c.replica.Leads()
+	if epoch == 0 {
+		return false
+	}
+	if !leads && (c.replica.Leader() != 0 || !slices.ContainsFunc(state.Plan.Copies, h.node.Peers.Suspect)) {
 		return false
 	}
 	if m.epoch != epoch {
@@ -115,7 +119,9 @@ func (c *localCopy) driveMerge() bool {
 	}
 	offer := &wire.Absorb{Key: keyBefore(state.Span.Start), Right: state.Descriptor()}
 	offer.Right.Epoch = epoch
-	lacks := func(id plan.NodeID) bool { return !state.Frozen() || !c.replica.Holds(id, state.FrozenAt.Index) }
+	lacks := func(id plan.NodeID) bool {
+		return !leads || !state.Frozen() || !c.replica.Holds(id, state.FrozenAt.Index)
+	}
 	hopeless := func(id plan.NodeID) bool {
 		return lacks(id) && (h.node.Peers.Suspect(id) || h.node.Peers.StillSlow(id))
 	}

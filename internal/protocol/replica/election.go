@@ -53,6 +53,7 @@ type election struct {
 	attempts    int
 	splitIn     uint64      // the last term in which it was the better of two candidates
 	unsynced    int         // requests for votes that wait for the disk; no other campaign begins meanwhile
+	favoured    plan.Nodes  // the candidates that it waits for, having voted for them or stood aside
 	doubted     plan.NodeID // the last leader, if it was given up for its silence
 
 	signpost   plan.Nodes // where a leader last told this copy to send reads, for being far behind
@@ -89,7 +90,9 @@ func (r *Replica) noteLeader(leader plan.NodeID, newTerm bool) {
 		e.termAt = r.node.Clock.Now()
 		// Somebody is being elected. A candidate needs one round to win; the others hear of it later.
 		patience := r.electionRound()
-		if r.log.Header().Vote != r.node.Self {
+		e.favoured = nil
+		if vote := r.log.Header().Vote; vote != r.node.Self {
+			e.favour(vote)
 			patience += patience / 2
 		}
 		e.campaignAt = r.node.Clock.Now().Add(patience)
@@ -118,6 +121,9 @@ func (r *Replica) tickFollower() time.Duration {
 		r.forgetLeader()
 	}
 	if e.leader == 0 {
+		if r.waitsInVain() {
+			e.campaignAt = now
+		}
 		if now >= e.campaignAt && e.unsynced == 0 {
 			r.campaign()
 		}
@@ -148,6 +154,20 @@ func (r *Replica) tickFollower() time.Duration {
 		return Seldom
 	}
 	return 0
+}
+
+func (e *election) favour(candidate plan.NodeID) {
+	if candidate != 0 {
+		e.favoured = e.favoured.With(candidate)
+	}
+}
+
+// waitsInVain reports whether all the candidates that this copy waits for are failing.
+func (r *Replica) waitsInVain() bool {
+	mayWin := func(id plan.NodeID) bool {
+		return !r.node.Peers.Suspect(id) && !r.node.Peers.Fading(id, r.preVoteTakes())
+	}
+	return len(r.election.favoured) > 0 && !slices.ContainsFunc(r.election.favoured, mayWin)
 }
 
 // inUse reports whether this copy votes in a group that has been written to of late.
@@ -219,7 +239,7 @@ func (r *Replica) Stand() {
 func (r *Replica) campaign() {
 	e := &r.election
 	e.attempts++
-	e.yielded = false
+	e.yielded, e.favoured = false, nil
 	backoff := time.Duration(min(max(e.attempts-8, 0), 8)) * 100 * time.Millisecond
 	e.campaignAt = r.node.Clock.Now().Add(r.electionRound() + backoff)
 	for _, id := range r.Newest().Copies {
@@ -304,11 +324,15 @@ func (r *Replica) considerCandidate(from plan.NodeID, m *wire.Raft) bool {
 		}
 		r.forgetLeader()
 	}
+	if r.node.Peers.OutOfTouch(from) {
+		return true // it may never hear the answers, so this copy does not stand aside
+	}
 	better := r.outdoneBy(from, m)
 	equalLogs := last == group.Position{Term: m.LogTerm, Index: m.Index}
 	if m.Term > r.Term() && e.attempts < politeAttempts && (better || (equalLogs && !e.campaigning)) {
 		e.attempts++
 		e.yielded = true
+		e.favour(from)
 		e.campaignAt = r.node.Clock.Now().Add(2 * r.electionRound())
 	}
 	return true
@@ -331,6 +355,7 @@ func (r *Replica) noteRival(from plan.NodeID, m *wire.Raft) {
 	switch e := &r.election; {
 	case !e.standing || m.Term != r.Term():
 	case r.outdoneBy(from, m):
+		e.favour(from)
 		e.campaignAt = r.node.Clock.Now().Add(3 * r.electionRound())
 	case !e.campaigning && e.attempts < politeAttempts:
 		e.splitIn = m.Term

@@ -52,6 +52,8 @@ type leadership struct {
 	heir       plan.NodeID // while handing over
 	handoverAt clock.Instant
 	stayUntil  clock.Instant // it hands over before this only to leave
+
+	deferredSince, deferredAt clock.Instant // it has been ready to stop the group from the one to the other
 }
 
 func (r *Replica) newLeadership() *leadership {

@@ -48,6 +48,7 @@ func (l *lone) Send(_ plan.NodeID, _ wire.Lane, p *wire.Packet) {
 	l.sent = append(l.sent, p.Messages...)
 }
 func (*lone) Queued(plan.NodeID, wire.Lane) int   { return 0 }
+func (*lone) Pressed() bool                       { return false }
 func (*lone) Stir()                               {}
 func (*lone) Applied(*Entry)                      {}
 func (*lone) Defers(*Entry) bool                  { return false }

@@ -90,6 +90,8 @@ type Owner interface {
 	Surrender(*group.Merge) *group.State
 	// NeedsSnapshot says, again and again, that a copy cannot catch up from the log.
 	NeedsSnapshot(to plan.NodeID)
+	// Pressed reports whether some request is short of time, and could ill afford a stop.
+	Pressed() bool
 }
 
 // A Replica is used from one goroutine. Its methods only queue work, which Flush carries out.

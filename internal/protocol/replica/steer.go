@@ -23,6 +23,8 @@ const (
 	handoverRest = 2 * time.Second
 	// Requests that have waited out a failover get this long to finish, before a handover stops them again.
 	stayAfterFailover = 1200 * time.Millisecond
+	// A handover or a freeze waits this long for a moment at which no request is short of time.
+	longestDeferral = 2 * time.Second
 )
 
 // wishes are the changes that have been asked of a leader and not yet logged. They end with its term.
@@ -113,7 +115,7 @@ func (r *Replica) Freeze() bool {
 	p := r.state.Plan
 	lagging := func(id plan.NodeID) bool { return !r.condition(id).CaughtUp || r.node.Peers.StillSlow(id) }
 	hasLeft := r.state.Span.Start > keys.Users.Start
-	if !r.atRest() || r.node.Peers.Shaken() || !hasLeft || slices.ContainsFunc(p.Copies, lagging) {
+	if !r.atRest() || r.node.Peers.Shaken() || !hasLeft || slices.ContainsFunc(p.Copies, lagging) || r.defersStop() {
 		return false
 	}
 	r.reshape(&group.Freeze{})
@@ -215,7 +217,18 @@ func (r *Replica) abdicate() bool {
 func (r *Replica) mayHandOver() bool {
 	l, now := r.lead, r.node.Clock.Now()
 	rested := l.handoverAt == 0 || now.Sub(l.handoverAt) > handoverRest
-	return rested && (now >= l.stayUntil && !r.node.Peers.Shaken() || !r.node.Peers.Well(r.node.Self))
+	return rested && (now >= l.stayUntil && !r.node.Peers.Shaken() && !r.defersStop() || !r.node.Peers.Well(r.node.Self))
+}
+
+// defersStop reports whether a leader that is ready to stop its group of its own accord should wait.
+// The slowest requests are those that meet one stop after another.
+func (r *Replica) defersStop() bool {
+	l, now := r.lead, r.node.Clock.Now()
+	if now.Sub(l.deferredAt) > Seldom {
+		l.deferredSince = now
+	}
+	l.deferredAt = now
+	return now.Sub(l.deferredSince) < longestDeferral && r.owner.Pressed()
 }
 
 // cut makes the last of the wished splits, so that the others stay with this group.

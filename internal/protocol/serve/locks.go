@@ -22,6 +22,8 @@ const (
 	neglectedAfter = 2500 * time.Millisecond // if the coordinator is known to be alive
 	// A prepare that has waited this long for a younger one's lock suspects a deadlock.
 	woundAfter = 100 * time.Millisecond
+	// A plain write is in no deadlock, but once it is this old it has no time to wait for a younger one.
+	plainWoundsAfter = 700 * time.Millisecond
 	// No prepare joins a queue of this many in which one has waited this long. A failure alone can make
 	// the wait as long, but on keys that can carry their load it does not make the queue so.
 	shedBehind = 32
@@ -177,8 +179,11 @@ func (d *Desk) chaseLocks() {
 func (d *Desk) holdsUpOlder(lock *group.Vote) bool {
 	held := kv.Footprint{All: lock.Keys, Writes: lock.Writes()}
 	for c := range d.writes.parked.Overlapping(lock.Keys) {
-		prepare, ok := requestOf(c).(*group.Prepare)
-		if ok && prepare.Age.Compare(lock.Age) < 0 && group.Conflict(c.Footprint, held) &&
+		age, contends := ageOf(requestOf(c))
+		if _, plain := requestOf(c).(*group.Write); plain && d.node.Clock.Age(age.Born) < plainWoundsAfter {
+			continue
+		}
+		if contends && age.Compare(lock.Age) < 0 && group.Conflict(c.Footprint, held) &&
 			d.node.Clock.Since(c.Arrived) > woundAfter {
 			return true
 		}

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -32,6 +33,8 @@ const (
 	// A read of this age, which has usually sat out a failover, stops convoys too: the writers that are
 	// younger by this much, and still have time themselves. One that is overdue has no more to lose.
 	pressesAfter, pressesBy, yieldsUntil = 1100 * time.Millisecond, 400 * time.Millisecond, 1300 * time.Millisecond
+	// A request of this age should not be stopped by a handover or a freeze as well.
+	pressedAfter = 500 * time.Millisecond
 
 	maxTruces = 4096
 )
@@ -146,4 +149,21 @@ func (d *Desk) endTruce(reader group.Age) {
 		}
 	}
 	d.wake(keys.NewSet(freed...))
+}
+
+// Pressed reports whether some read or writer of busy keys has used up much of its time.
+func (d *Desk) Pressed() bool {
+	pressed := func(age group.Age) bool {
+		waited := d.node.Clock.Age(age.Born)
+		return waited > pressedAfter && waited < group.Overdue
+	}
+	for reader := range d.truces.byReader {
+		if pressed(reader) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(d.calls, func(c *Call) bool {
+		age, contends := ageOf(requestOf(c))
+		return contends && c.desk == d && c.parkedAt != 0 && pressed(age)
+	})
 }

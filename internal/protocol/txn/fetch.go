@@ -20,11 +20,14 @@ func (r *reading) finish(found *finding) {
 	var read parts
 	var header kv.Revision
 	var failed error
-	waiting := 2
+	waiting, hedged := 2, false
 	done := func(err error) {
 		failed = cmp.Or(failed, err)
 		switch waiting--; {
 		case waiting > 0:
+		case failed != nil && hedged:
+			r.op.done = func(kv.Result, error) {} // the other attempt will answer
+			r.fail(r.op, failed)
 		case errors.Is(failed, errDeposed) || errors.Is(failed, kv.ErrCompacted):
 			r.retry(r.op, r.readHere)
 		case failed != nil:
@@ -39,6 +42,21 @@ func (r *reading) finish(found *finding) {
 		read, header = got, at
 		done(err)
 	})
+	inDoubt := func(p part) bool { return p.reply.Unproven != nil && r.Peers.OutOfTouch(p.reply.Leader) }
+	var watch func()
+	watch = func() {
+		if waiting == 0 {
+			return
+		}
+		if hedged = slices.ContainsFunc(found.evidence, inDoubt) && r.Router.Parts() <= crowdedParts; hedged {
+			r.hedge(r.op) // its proof may be lost with it, and that will be known only after the failover
+		} else {
+			r.after(watchEvery, watch)
+		}
+	}
+	if waiting > 0 && r.op.firsthand {
+		r.after(2*watchEvery, watch)
+	}
 }
 
 // vouch has each leader that answered without a lease prove that it still led.

@@ -58,25 +58,64 @@ type reading struct {
 
 // readHere reads the latest state of any keys, as of one instant.
 func (c *Coordinator) readHere(op *operation) {
-	began := c.Clock.Now()
-	body := func(span keys.Span) wire.Body { return &wire.Read{Txn: op.txn.Clip(span), Firsthand: op.firsthand} }
-	c.gather(op, op.footprint.All, body, func(got parts, err error) {
+	began, firsthand := c.Clock.Now(), op.firsthand
+	var r *reading // most reads need none
+	body := func(span keys.Span) wire.Body { return &wire.Read{Txn: op.txn.Clip(span), Firsthand: firsthand} }
+	job := c.gathering(op, op.footprint.All, body, func(got parts, err error) {
+		enough := len(got) == 1 && !got[0].refused() && got[0].reply.Unproven == nil
+		if r != nil && (err != nil || enough) {
+			r.stop()
+		}
 		switch {
 		case err != nil:
 			c.fail(op, err)
-		case len(got) == 1 && !got[0].refused() && got[0].reply.Unproven == nil:
+		case enough:
 			c.concludeRead(op, got, 0)
+		case r != nil:
+			r.endFirstRound(got)
 		default:
-			r := &reading{Coordinator: c, op: op, survey: survey{all: op.footprint.All}, first: got, began: began}
-			first := r.survey.begin()
-			for _, p := range got {
-				r.see(first, p)
-			}
-			r.survey.end(first)
-			r.endedAt = c.Clock.Now()
-			r.proceed()
+			c.newReading(op, began).endFirstRound(got)
 		}
 	})
+	if c.Router.Scattered(op.footprint.All) {
+		// A read that is known to be of busy keys does not let a slow first round put off its truce.
+		foundBusy := func() {
+			op.firsthand, r = true, c.newReading(op, began)
+			r.awaitFirstRound()
+		}
+		collect := job.Each
+		job.Each = func(span keys.Span, reply *wire.Reply) {
+			if r == nil && len(reply.Locks) > 0 {
+				foundBusy()
+			}
+			collect(span, reply)
+		}
+		if firsthand {
+			foundBusy()
+		}
+	}
+	c.Router.Start(job)
+}
+
+func (c *Coordinator) newReading(op *operation, began clock.Instant) *reading {
+	return &reading{Coordinator: c, op: op, survey: survey{all: op.footprint.All}, began: began, endedAt: began}
+}
+
+func (r *reading) awaitFirstRound() {
+	if r.first == nil && !r.stopped {
+		r.seekTruce()
+		r.after(0, r.awaitFirstRound)
+	}
+}
+
+func (r *reading) endFirstRound(got parts) {
+	first := r.survey.begin()
+	for _, p := range got {
+		r.see(first, p)
+	}
+	r.survey.end(first)
+	r.first, r.endedAt = got, r.Clock.Now()
+	r.proceed()
 }
 
 func (r *reading) see(in *round, p part) {

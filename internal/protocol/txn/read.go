@@ -18,6 +18,8 @@ const (
 	maxAnswerBytes = 256 << 20
 	// A node that has been asked to coordinate a read gets this long.
 	delegateFor = 1200 * time.Millisecond
+	// A read that depends on one node looks this often whether that is well.
+	watchEvery = 100 * time.Millisecond
 	// Word of a write reaches every node within this time, unless something has failed.
 	gossipWithin = 400 * time.Millisecond
 	// A suspected node's groups have new leaders within this time, and word of their writes has spread.
@@ -46,6 +48,13 @@ func (p parts) answers() []kv.Answers {
 
 // gather collects the replies to requests that change nothing.
 func (c *Coordinator) gather(op *operation, set keys.Set, body func(keys.Span) wire.Body, done func(parts, error)) {
+	c.Router.Start(c.gathering(op, set, body, done))
+}
+
+// gathering returns the job that gather starts.
+func (c *Coordinator) gathering(
+	op *operation, set keys.Set, body func(keys.Span) wire.Body, done func(parts, error),
+) *route.Job {
 	var got parts
 	size := 0
 	job := &route.Job{Keys: set, Origin: op.origin, Deadline: op.deadline, Yields: !op.committed, Body: body}
@@ -64,7 +73,7 @@ func (c *Coordinator) gather(op *operation, set keys.Set, body func(keys.Span) w
 		slices.SortFunc(got, compareParts)
 		done(got, harmless(err))
 	}
-	c.Router.Start(job)
+	return job
 }
 
 // read runs a transaction that writes nothing.
@@ -138,12 +147,29 @@ func (c *Coordinator) delegate(op *operation, to plan.NodeID) {
 	watch = func() {
 		well := c.Peers.Alive(to) && !c.Peers.Ailing(to) && c.Peers.Nonce(to) == nonce
 		if !ended && well && !c.Peers.Lost(to, since) && c.Clock.Since(since) < delegateFor {
-			c.after(delegateFor/12, watch)
+			c.after(watchEvery, watch)
 		} else {
+			// It has no time left to find out whether its keys are busy.
+			op.firsthand = op.firsthand || c.Router.Parts() <= crowdedParts
 			readHere()
 		}
 	}
-	c.after(delegateFor/12, watch)
+	c.after(watchEvery, watch)
+}
+
+// hedge begins a second attempt at a read. The first of the two to end answers the client.
+func (c *Coordinator) hedge(op *operation) {
+	answer, answered := op.done, false
+	op.done = func(result kv.Result, err error) {
+		if !answered {
+			answered = true
+			answer(result, err)
+		}
+	}
+	second := *op
+	second.size = 0
+	c.open++
+	c.readHere(&second)
 }
 
 // Delegated coordinates a read for another node.

@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// These are the ways in which a request that was short of time used to lose more: see journal/bounds.md.
+
+// start sends an operation, and does not wait for it.
+func (s *script) start(through plan.NodeID, steps func(*operation) []step) *operation {
+	o := s.clients.workload.blank()
+	o.then = steps(o)
+	s.clients.send(s.byID[through].process, o, func() {})
+	return o
+}
+
+func (s *script) startPuts(through plan.NodeID, keys ...int) *operation {
+	return s.start(through, func(o *operation) (puts []step) {
+		for _, key := range keys {
+			puts = append(puts, s.clients.workload.put(o, key))
+		}
+		return puts
+	})
+}
+
+// twoLeaders has nodes 1 and 2 lead the keys below 2 and the rest, under quorum.
+func (s *script) twoLeaders() {
+	s.quorum(1, 2, 3)
+	s.cutAt(2)
+	all := plan.Nodes{1, 2, 3}
+	s.aim(keyName(2), plan.Layout{Protocol: plan.Quorum, Leader: 2, Copies: all, Voters: all})
+	s.sleep(2 * time.Second)
+}
+
+func proposes[T any](body any) bool {
+	propose, ok := body.(*wire.Propose)
+	return ok && is[T](propose.Request)
+}
+
+func TestNobodyStandsAsideForAnHeirThatHasGoneDeaf(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	var votedAt time.Duration
+	s.onRaft(func(to plan.NodeID, kind raftpb.MessageType, _ *wire.Raft) {
+		if kind == raftpb.MsgVoteResp && to != 2 && votedAt == 0 {
+			votedAt = s.now
+		}
+	})
+	var deafAt time.Duration
+	s.invite(func() {
+		s.after(30*time.Millisecond, func() {
+			s.network.disturb(&linkFault{lanes: allLanes, loss: 1}, func(from, to int) bool { return to == 1 && from != to })
+			deafAt, votedAt = s.now, 0
+		})
+	})
+	s.put(3, 0, bound)
+	if took := votedAt - deafAt; took > 500*time.Millisecond {
+		t.Errorf("another was elected only after %v", took)
+	}
+}
+
+func TestAnOldWriteDoesNotWaitForAYoungerOnesLock(t *testing.T) {
+	s := newScript(t, 1, 1, 1, 1)
+	s.twoLeaders()
+	// The write is lost on its way, and is sent again once the transaction has its lock.
+	arrive := s.network.censor(func(_ *machine, message wire.Message) bool {
+		request, ok := message.(*wire.Request)
+		return ok && proposes[*group.Write](request.Body)
+	})
+	old := s.startPuts(3, 0)
+	s.sleep(400 * time.Millisecond)
+	arrive()
+	// Its other group neither votes nor refuses, as if it were waiting in a queue there.
+	s.network.censor(func(to *machine, message wire.Message) bool {
+		request, ok := message.(*wire.Request)
+		return ok && to.disk.id == 2 && (proposes[*group.Prepare](request.Body) || is[*wire.Await](request.Body))
+	})
+	s.startPuts(3, 0, 3)
+	if s.sleep(time.Second); old.endedAt == 0 || old.err != nil {
+		t.Error(old)
+	}
+}
+
+func TestAHandoverWaitsForAnOldReadButNotForLong(t *testing.T) {
+	s := newScript(t, 1, 1, 1, 1)
+	s.quorum(1, 2, 3)
+	s.crash(s.byID[4]) // the test speaks for it
+	var call uint64
+	press := func(lasts time.Duration) (leader plan.NodeID) {
+		for end := s.now + lasts; s.now < end; s.sleep(100 * time.Millisecond) {
+			born := clock.Revisions(time.Duration(epoch.Add(s.now - time.Second).UnixNano()))
+			truce := &wire.Truce{Reader: group.Age{Born: born, Node: 4}, Keys: keys.Set{keys.Point(keyName(0))}, From: born}
+			call++
+			s.speakFor(4, 1, &wire.Request{Call: call, Origin: 4, Body: truce})
+		}
+		m, _ := s.leaderOf(keyName(0))
+		return m.disk.id
+	}
+	press(2 * time.Second)
+	all := plan.Nodes{1, 2, 3}
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Copies: all, Voters: all})
+	if first, later := press(time.Second), press(2*time.Second); first != 1 || later != 2 {
+		t.Errorf("node %d led after a second, and node %d after three", first, later)
+	}
+}
+
+func TestAFreezeIsDeclinedBeforeItsGroupHasANewLeader(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.twoLeaders()
+	s.network.censor(func(_ *machine, message wire.Message) bool {
+		m, ok := message.(*wire.Raft)
+		return ok && raftpb.MessageType(m.Type) == raftpb.MsgVote
+	})
+	declined := false
+	s.tripwire = tripwire{cue: is[*group.Freeze], trip: func(*machine) {
+		s.after(0, func() { s.crash(s.byID[2]) })
+		s.tripwire = tripwire{cue: is[*group.Decline], trip: func(*machine) { declined = true }}
+	}}
+	p := s.byID[1].process
+	p.input(func() { p.host.Merge(keyName(2), func(error) {}) })
+	if s.sleep(time.Second); !declined {
+		t.Error("the left neighbour has not been asked to decline")
+	}
+}
