@@ -33,6 +33,8 @@ const (
 	// A read of this age, which has usually sat out a failover, stops convoys too: the writers that are
 	// younger by this much, and still have time themselves. One that is overdue has no more to lose.
 	pressesAfter, pressesBy, yieldsUntil = 1100 * time.Millisecond, 400 * time.Millisecond, 1300 * time.Millisecond
+	// A read that is starved stops every writer, however old, but for so long in each such period.
+	reliefEvery, reliefLasts = 1500 * time.Millisecond, 500 * time.Millisecond
 	// A request of this age should not be stopped by a handover or a freeze as well.
 	pressedAfter = 500 * time.Millisecond
 
@@ -84,9 +86,10 @@ func (t *truces) expire(now clock.Instant) []keys.Span {
 
 // hold reports whether a writer of some keys must wait, at a reading of the clock.
 func (t *truces) hold(writes keys.Set, age group.Age, prepares bool, now kv.Revision) bool {
-	passes := exempt(age, now)
+	passes, relief := exempt(age, now), clock.Duration(now)%reliefEvery < reliefLasts
 	for asked := range t.byKeys.Overlapping(writes) {
-		if age.Born > asked.From && (prepares || !asked.Alone) && (!passes || presses(asked.Reader, age, now)) {
+		stops := !passes || presses(asked.Reader, age, now) || asked.Starved && !relief
+		if age.Born > asked.From && (prepares || !asked.Alone) && stops {
 			return true
 		}
 	}

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"testing"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -48,5 +49,14 @@ func TestATruceLapsesUnlessItIsRenewed(t *testing.T) {
 	}
 	if all.end(renewed.Reader); holds(wanted) {
 		t.Error("a truce outlived its end")
+	}
+}
+
+func TestAStarvedReadStopsOldWritersButNotAllTheTime(t *testing.T) {
+	var all truces
+	all.begin(&wire.Truce{Keys: wanted, From: 1, Starved: true}, 1)
+	holdsAt := func(now time.Duration) bool { return all.hold(wanted, group.Age{Born: 2}, true, clock.Revisions(now)) }
+	if late := 10 * reliefEvery; holdsAt(late) || !holdsAt(late+reliefLasts) {
+		t.Error("an old writer should pass during the relief, and only then")
 	}
 }

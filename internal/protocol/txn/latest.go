@@ -28,9 +28,11 @@ const (
 	truceAfter   = 150 * time.Millisecond
 	truceEvery   = 150 * time.Millisecond
 	stalledAfter = 1200 * time.Millisecond
+	// On keys that are overloaded all writers are old enough to pass a truce, until the read says that it starves.
+	starvedAfter = 1500 * time.Millisecond
 	// If even that has not helped by now, it joins the queues for locks, in which nobody starves.
 	// A stall counts for no more than a slow round, since it says nothing about the keys.
-	locksAfter, longestRound = 3 * time.Second, 400 * time.Millisecond
+	locksAfter, longestRound = 5 * time.Second, 400 * time.Millisecond
 )
 
 // A reading is a transaction that writes nothing, on its way through the rounds of a survey. The
@@ -296,11 +298,11 @@ func (r *reading) canvass(in *round, x *suspect, done func(*route.Job, error)) {
 
 // truce asks the leaders to hold back the writers that are born after a revision. Zero ends that.
 func (r *reading) truce(from kv.Revision) {
-	all, alone := r.survey.all, len(r.survey.latest) == 1
+	all, alone, starved := r.survey.all, len(r.survey.latest) == 1, r.tried > starvedAfter
 	r.Router.Start(&route.Job{
 		Keys: all, Origin: r.op.origin, Deadline: r.Clock.Now().Add(2 * truceEvery),
 		Body: func(span keys.Span) wire.Body {
-			return &wire.Truce{Reader: r.op.age, Keys: all.Within(span), From: from, Alone: alone}
+			return &wire.Truce{Reader: r.op.age, Keys: all.Within(span), From: from, Alone: alone, Starved: starved}
 		},
 		Each: func(keys.Span, *wire.Reply) {},
 		Done: func(error) {},

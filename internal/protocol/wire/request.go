@@ -58,10 +58,11 @@ type (
 	Vouch struct{ Proof Proof }
 	// Truce asks a leader to keep the writers that were born after From off Keys, for a while.
 	Truce struct {
-		Reader group.Age
-		Keys   keys.Set
-		From   kv.Revision // zero ends the reader's truce
-		Alone  bool        // the keys are all in this group, whose own writes need not stop
+		Reader  group.Age
+		Keys    keys.Set
+		From    kv.Revision // zero ends the reader's truce
+		Alone   bool        // the keys are all in this group, whose own writes need not stop
+		Starved bool        // the read has failed for so long that it stops old writers too
 	}
 	// Recount evaluates a transaction that writes nothing at an earlier revision.
 	Recount struct {

@@ -123,6 +123,7 @@ func (b *Truce) Code(c *codec.Coder) {
 	b.Keys.Code(c)
 	codec.Int(c, &b.From)
 	codec.Bool(c, &b.Alone)
+	codec.Bool(c, &b.Starved)
 }
 
 // Code implements codec.Value.
