@@ -14,9 +14,10 @@ import (
 	"os"
 	"runtime"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/shapeshift-kv/shapeshift/lab/topology"
 )
@@ -259,25 +260,30 @@ func TestBackPressure(t *testing.T) {
 	deaf, _ := pair(t, network, "a", "b")
 	fill(t, deaf)
 	capped, _ := pair(t, network, "a", "thin")
-	// Linux sizes the sender's own buffer in segments, but how many depends on what it remembers of
-	// earlier connections. So the segments are checked apart, and the buffer is fixed.
-	if size := segmentSize(t, capped); size > 1460 && runtime.GOOS == "linux" {
+	if runtime.GOOS != "linux" {
+		fill(t, capped)
+		return
+	}
+	// Linux sizes the sender's own buffer in segments, but how many depends on what it remembers of earlier
+	// connections, and it may overrun it by a packet. So the segments are checked, and that buffer is left out.
+	segment := func(fd int) (int, error) { return unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_MAXSEG) }
+	if size := askSocket(t, capped, segment); size > 1460 {
 		t.Errorf("segments of %d bytes behind a cap", size)
 	}
-	check(t, capped.(interface{ SetWriteBuffer(int) error }).SetWriteBuffer(128<<10))
-	if hidden := fill(t, capped); hidden > 288<<10 && runtime.GOOS == "linux" {
-		t.Errorf("buffers hide %d bytes of queue behind a cap", hidden)
+	check(t, capped.(*net.TCPConn).SetWriteBuffer(128<<10))
+	written := fill(t, capped)
+	unsent := askSocket(t, capped, func(fd int) (int, error) { return unix.IoctlGetInt(fd, unix.TIOCOUTQ) })
+	if hidden := written - unsent; hidden > 40<<10 {
+		t.Errorf("the proxy hides %d bytes of queue behind a cap", hidden)
 	}
 }
 
-func segmentSize(t *testing.T, conn net.Conn) (size int) {
-	raw, err := conn.(syscall.Conn).SyscallConn()
+func askSocket(t *testing.T, conn net.Conn, ask func(fd int) (int, error)) (answer int) {
+	raw, err := conn.(*net.TCPConn).SyscallConn()
 	check(t, err)
-	check(t, raw.Control(func(fd uintptr) {
-		size, err = syscall.GetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG)
-	}))
+	check(t, raw.Control(func(fd uintptr) { answer, err = ask(int(fd)) }))
 	check(t, err)
-	return size
+	return answer
 }
 
 func TestBusyStreamsShareALinkEqually(t *testing.T) {
