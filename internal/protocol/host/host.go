@@ -48,6 +48,10 @@ const TickInterval = replica.Soon
 // maxRounds bounds how often one Flush goes back for work that its own work has made.
 const maxRounds = 8
 
+// Applying is the longest part of a busy turn, and nothing that is ready beforehand depends on it. From
+// this many entries, sending that first saves more waiting than a second round of packets costs.
+const worthHastening = 4
+
 // ErrRolledBack means that the node's disk is older than one that its peers have heard from. It may
 // have forgotten promises, so it must never take part under its present ID again.
 var ErrRolledBack = errors.New("this node's disk is an older copy than the cluster has seen")
@@ -288,6 +292,13 @@ func (h *Host) Flush() bool {
 		return false
 	}
 	h.pulse.beat(h.coordinator.Open() == 0)
+	h.emit()
+	waiting := h.intake.endTurn()
+	return h.copies.resume() || waiting || more
+}
+
+// emit sets going all that is ready for the disk, the workers and the network.
+func (h *Host) emit() {
 	if batch, ok := h.node.Logs.Next(h.node.Peers.OnProbation()); ok {
 		h.persistedAt = h.node.Clock.Now()
 		h.node.Peers.SyncBegan()
@@ -296,8 +307,6 @@ func (h *Host) Flush() bool {
 	h.prefetcher.start(h)
 	h.cold.start(h)
 	h.node.Out.Flush()
-	waiting := h.intake.endTurn()
-	return h.copies.resume() || waiting || more
 }
 
 // work does one round of what is queued, and reports whether it found any.
@@ -307,6 +316,9 @@ func (h *Host) work() bool {
 		if h.pulse.begun() {
 			h.deliver(h.node.Self, message, 0)
 		}
+	}
+	if h.copies.hasten() >= worthHastening && !h.failed {
+		h.emit()
 	}
 	flushed, err := h.copies.flush()
 	if err != nil {

@@ -154,6 +154,16 @@ func (s *shelf) tick() {
 	}
 }
 
+// hasten hastens the copies that have been stirred, and returns about how many entries they have to apply.
+func (s *shelf) hasten() (due int) {
+	for _, c := range s.stirred {
+		if !c.gone {
+			due += c.replica.Hasten()
+		}
+	}
+	return due
+}
+
 // flush flushes the copies that have been stirred, and reports whether there were any.
 func (s *shelf) flush() (bool, error) {
 	stirred := s.stirred

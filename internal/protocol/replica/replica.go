@@ -250,6 +250,18 @@ func (r *Replica) Conclude(frozenAt group.Position) (bool, error) {
 	return r.state.FrozenAt == frozenAt, nil
 }
 
+// Hasten does the part of Flush that other nodes and the disk wait for: logging and sending entries.
+// It returns about how many entries Flush will apply.
+func (r *Replica) Hasten() int {
+	r.carryOut()
+	r.countEchoes()
+	due := r.log.Header().Stable
+	if r.lead != nil {
+		due = r.committed
+	}
+	return int(max(due, r.state.Applied.Index) - r.state.Applied.Index)
+}
+
 // Flush does the work that has been queued. It reports whether some is left for another turn.
 func (r *Replica) Flush() (more bool, err error) {
 	r.carryOut()
