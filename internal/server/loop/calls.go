@@ -47,7 +47,7 @@ func (l *Loop) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
 	r.txn, r.at = t, now()
 	select {
 	case l.requests <- r:
-		l.nudge()
+		l.Drive()
 	default:
 		l.release(r)
 		return kv.Result{}, kv.ErrOverloaded

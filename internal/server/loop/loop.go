@@ -65,6 +65,8 @@ type Loop struct {
 	requests chan *request
 	tasks    chan func(*host.Host)
 	wake     chan struct{}
+	turning  sync.Mutex
+	pending  atomic.Bool
 
 	roster atomic.Pointer[roster.Roster]
 	status atomic.Pointer[host.Status]
@@ -118,7 +120,11 @@ func (l *Loop) run() {
 	ticker := time.NewTicker(host.TickInterval)
 	defer ticker.Stop()
 	for l.Err() == nil {
-		if more := l.turn(); more {
+		l.turning.Lock()
+		l.pending.Store(false)
+		more := l.turn()
+		l.turning.Unlock()
+		if more || l.pending.Load() {
 			continue
 		}
 		select {
@@ -178,6 +184,19 @@ func (l *Loop) publish(at clock.Instant) {
 	l.config.Metrics.noteQueues(l)
 }
 
+func (l *Loop) Drive() {
+	l.pending.Store(true)
+	if !l.turning.TryLock() {
+		return
+	}
+	l.pending.Store(false)
+	more := l.Err() == nil && l.turn()
+	l.turning.Unlock()
+	if more || l.pending.Load() {
+		l.nudge()
+	}
+}
+
 func (l *Loop) nudge() {
 	select {
 	case l.wake <- struct{}{}:
@@ -212,7 +231,12 @@ func (l *Loop) Err() error {
 func (l *Loop) Deliver(from plan.NodeID, lane wire.Lane, p *wire.Packet) {
 	select {
 	case l.packets[lane] <- delivery{from, p}:
-		l.nudge()
+		return
+	default:
+	}
+	l.nudge()
+	select {
+	case l.packets[lane] <- delivery{from, p}:
 	case <-l.stopped:
 	}
 }
