@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"math"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,8 +33,6 @@ type link struct {
 	running   atomic.Bool
 	connected atomic.Bool
 	sent      atomic.Int64
-	writing   sync.Mutex
-	parked    *transmitter
 
 	// Guarded by peer.mu.
 	flight flight // of the current connection
@@ -54,21 +51,7 @@ func (l *link) send(packet *wire.Packet) {
 		l.queue.dropped.Add(1)
 		return
 	}
-	if at := now(); l.queue.push(packet, at) {
-		if l.lane != wire.Bulk && l.queue.bytes.Load() < 8<<10 && l.writing.TryLock() {
-			tx := l.parked
-			ok := tx != nil && at >= tx.lingerUntil
-			if ok {
-				if s := l.queue.pop(); s != nil {
-					tx.used = true
-					tx.writeSegment(context.Background(), s)
-				}
-			}
-			l.writing.Unlock()
-			if ok {
-				return
-			}
-		}
+	if l.queue.push(packet, now()) {
 		l.rouse()
 	}
 }

@@ -32,11 +32,9 @@ const (
 // A transmitter is a link's use of one connection: one goroutine writes, and one reads acknowledgements.
 type transmitter struct {
 	*link
-	conn        *conn
-	acked       chan struct{} // the window may have opened
-	used        bool
-	lingerUntil time.Duration
-	timer       *time.Timer // for the writer's pauses
+	conn  *conn
+	acked chan struct{} // the window may have opened
+	timer *time.Timer   // for the writer's pauses
 }
 
 // transmit sends until the connection fails, or returns nil once it is idle.
@@ -73,39 +71,22 @@ func (tx *transmitter) writeQueue(ctx context.Context) error {
 	idle := time.NewTicker(tx.idleAfter())
 	defer idle.Stop()
 	tx.queue.expire(now() - staleUnconnected)
-	tx.writing.Lock()
-	defer tx.writing.Unlock()
-	for {
-		if wait := tx.lingerUntil - now(); wait > 0 && tx.queue.bytes.Load() > 0 {
-			if err := tx.pause(ctx, wait, nil); err != nil {
-				return err
-			}
-		}
+	for used := false; ; {
 		s := tx.queue.pop()
 		if s == nil {
-			tx.parked = tx
-			tx.writing.Unlock()
-			var tick bool
 			select {
 			case <-tx.wake:
 			case <-idle.C:
-				tick = true
-			case <-ctx.Done():
-			}
-			tx.writing.Lock()
-			tx.parked = nil
-			if ctx.Err() != nil {
-				return ctx.Err()
-			}
-			if tick {
-				if !tx.used && !tx.standsBy() {
+				if !used && !tx.standsBy() {
 					return nil
 				}
-				tx.used = false
+				used = false
+			case <-ctx.Done():
+				return ctx.Err()
 			}
 			continue
 		}
-		tx.used = true
+		used = true
 		if err := tx.writeSegment(ctx, s); err != nil {
 			return err
 		}
@@ -133,7 +114,7 @@ func (tx *transmitter) writeSegment(ctx context.Context, s *segment) error {
 	trickle := len(s.data) < smallChunk || (tx.lane != wire.Bulk && len(s.data) < smallWrite)
 	s.recycle()
 	if linger := tx.linger(); linger > 0 && trickle {
-		tx.lingerUntil = now() + linger
+		return tx.pause(ctx, linger, nil)
 	}
 	return nil
 }

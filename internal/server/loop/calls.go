@@ -47,7 +47,7 @@ func (l *Loop) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
 	r.txn, r.at = t, now()
 	select {
 	case l.requests <- r:
-		l.Drive()
+		l.nudge()
 	default:
 		l.release(r)
 		return kv.Result{}, kv.ErrOverloaded

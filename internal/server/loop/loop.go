@@ -65,8 +65,6 @@ type Loop struct {
 	requests chan *request
 	tasks    chan func(*host.Host)
 	wake     chan struct{}
-	turning  sync.Mutex
-	pending  atomic.Bool
 
 	roster atomic.Pointer[roster.Roster]
 	status atomic.Pointer[host.Status]
@@ -120,11 +118,7 @@ func (l *Loop) run() {
 	ticker := time.NewTicker(host.TickInterval)
 	defer ticker.Stop()
 	for l.Err() == nil {
-		l.turning.Lock()
-		l.pending.Store(false)
-		more := l.turn()
-		l.turning.Unlock()
-		if more || l.pending.Load() {
+		if more := l.turn(); more {
 			continue
 		}
 		select {
@@ -184,19 +178,6 @@ func (l *Loop) publish(at clock.Instant) {
 	l.config.Metrics.noteQueues(l)
 }
 
-func (l *Loop) Drive() {
-	l.pending.Store(true)
-	if !l.turning.TryLock() {
-		return
-	}
-	l.pending.Store(false)
-	more := l.Err() == nil && l.turn()
-	l.turning.Unlock()
-	if more || l.pending.Load() {
-		l.nudge()
-	}
-}
-
 func (l *Loop) nudge() {
 	select {
 	case l.wake <- struct{}{}:
@@ -231,12 +212,7 @@ func (l *Loop) Err() error {
 func (l *Loop) Deliver(from plan.NodeID, lane wire.Lane, p *wire.Packet) {
 	select {
 	case l.packets[lane] <- delivery{from, p}:
-		return
-	default:
-	}
-	l.nudge()
-	select {
-	case l.packets[lane] <- delivery{from, p}:
+		l.nudge()
 	case <-l.stopped:
 	}
 }

@@ -72,7 +72,7 @@ func (w *writer) run(l *Loop) {
 			return
 		}
 		w.synced.Store(true)
+		l.nudge()
 		w.metrics.noteSync(time.Since(began), len(batch.Data))
-		l.Drive()
 	}
 }

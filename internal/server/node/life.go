@@ -117,7 +117,6 @@ func (l *life) deliver(from plan.NodeID, lane wire.Lane, packets []*wire.Packet)
 		for _, packet := range packets {
 			running.Deliver(from, lane, packet)
 		}
-		running.Drive()
 	}
 }
 
