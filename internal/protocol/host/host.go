@@ -255,10 +255,6 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 		h.receiveRequest(from, m, late)
 	case *wire.Reply:
 		h.node.Out.Deliver(m)
-	case *wire.Relayed:
-		if m.Leader != h.node.Self {
-			h.receiveForGroup(m.Leader, &m.Raft)
-		}
 	case wire.ToGroup:
 		h.receiveForGroup(from, m)
 	case *wire.Locate:

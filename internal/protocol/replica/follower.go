@@ -76,12 +76,6 @@ type follower struct {
 	missing   bool         // its node says that it has no copy
 	proven    bool         // it has caught up at least once in this term
 
-	sent        uint64    // the last entry that was sent to it directly
-	relay       *follower // its neighbour, if it has one
-	due         bool      // its held appends go at the end of the turn, once its relay has been sent them
-	relayUntil  clock.Instant
-	directUntil clock.Instant
-
 	yieldUntil   clock.Instant
 	signpostedAt clock.Instant
 	tendedAt     clock.Instant
@@ -136,7 +130,7 @@ func (r *Replica) acknowledged(f *follower, m *wire.Raft) {
 	f.missing = false
 	f.progressAt, f.nudgeAfter = r.node.Clock.Now(), 0
 	if m.Reject {
-		f.probing, f.directUntil = true, r.node.Clock.Now().Add(directFor)
+		f.probing = true
 		return
 	}
 	f.match = max(f.match, m.Index)
@@ -213,9 +207,7 @@ func (r *Replica) sendAppend(f *follower, m *wire.Raft) {
 		return
 	}
 	if size := f.hold(m); size > batchBytes || len(m.Entries) == 0 || m.Index < f.awaited || r.hasRole(f) {
-		if f.due = r.relayFor(f) != nil; !f.due {
-			r.sendHeld(f)
-		}
+		r.sendHeld(f)
 	}
 }
 
@@ -257,10 +249,7 @@ func (r *Replica) giveUpOn(f *follower) {
 func (r *Replica) sendHeld(f *follower) {
 	lane, sent := r.laneTo(f), 0
 	for ; sent < len(f.held) && r.node.Out.Queued(f.id, lane) < laneLimits[lane]; sent++ {
-		if m := f.held[sent]; !r.sendByRelay(f, m) {
-			r.node.Out.SendLarge(f.id, lane, m, sizeOf(m))
-			f.sent = m.Index + uint64(len(m.Entries))
-		}
+		r.node.Out.SendLarge(f.id, lane, f.held[sent], sizeOf(f.held[sent]))
 		f.tell = true
 	}
 	clear(f.held[:sent])
@@ -277,10 +266,6 @@ func (r *Replica) announce() {
 	l.commit.update(header.Commit, r.tail.last(), now)
 	var notice *wire.Notice
 	for _, f := range l.followers {
-		if f.due {
-			f.due = false
-			r.sendHeld(f)
-		}
 		if f.lag.since == 0 {
 			f.progressAt = now
 		}
@@ -336,7 +321,6 @@ func (r *Replica) tend(f *follower) bool {
 	if r.node.Clock.Since(f.progressAt) > r.node.Peers.RTT(f.id)+max(f.nudgeAfter, minNudge) {
 		// An answer to a heartbeat is what makes Raft find out where a copy's log ends.
 		f.progressAt, f.probing = r.node.Clock.Now(), true
-		f.directUntil = f.progressAt.Add(directFor)
 		f.nudgeAfter = min(2*max(f.nudgeAfter, minNudge), maxNudge)
 		r.step(f.id, raftMessage(raftpb.MsgHeartbeatResp, r.Term()))
 	}

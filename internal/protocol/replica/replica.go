@@ -208,8 +208,6 @@ func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
 	switch m := message.(type) {
 	case *wire.Raft:
 		r.receiveRaft(from, m)
-	case *wire.Relay:
-		r.relay(from, m)
 	case *wire.Notice:
 		r.receiveNotice(from, m)
 	case *wire.Echo:

@@ -21,18 +21,6 @@ type (
 		Context                                  []byte
 		Entries                                  []*raftpb.Entry
 	}
-	// Relay asks a copy to send another its entries from After to Last, in the name of the leader of Term.
-	Relay struct {
-		Group               plan.GroupID
-		To                  plan.NodeID
-		Term, After, Commit uint64
-		Last                group.Position
-	}
-	// Relayed is the append that it then sends.
-	Relayed struct {
-		Leader plan.NodeID
-		Raft
-	}
 	// A Notice says how far a group's log is committed and stable. Both are lasting facts, so any
 	// copy may pass them on.
 	Notice struct {
@@ -194,25 +182,4 @@ func (m *Receipt) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Transfer)
 	codec.Uint(c, &m.Stored)
 	codec.Bool(c, &m.Over)
-}
-
-// GroupID implements ToGroup.
-func (m *Relay) GroupID() plan.GroupID { return m.Group }
-
-// Code implements codec.Value.
-func (m *Relay) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Group)
-	codec.Uint(c, &m.To)
-	codec.Uint(c, &m.Term)
-	codec.Uint(c, &m.After)
-	codec.Uint(c, &m.Commit)
-	m.Last.Code(c)
-	c.Require(m.After < m.Last.Index && m.Last.Term != 0)
-}
-
-// Code implements codec.Value.
-func (m *Relayed) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Leader)
-	m.Raft.Code(c)
-	c.Require(raftpb.MessageType(m.Type) == raftpb.MsgApp)
 }
