@@ -22,7 +22,9 @@ const (
 	yieldAfter, yieldFor = 250 * time.Millisecond, 3 * time.Second
 
 	// A standby's entries are sent early once there are this many bytes of them.
-	batchBytes = 64 << 10
+	batchBytes = 256 << 10
+	// Otherwise they are sent on a grid of this step, which all of a node's groups share.
+	batchEvery = 100 * time.Millisecond
 
 	signpostLasts = 600 * time.Millisecond
 
@@ -68,13 +70,14 @@ type follower struct {
 	lag   lag
 	told  uint64 // the stable index last announced to it
 
-	held      []*wire.Raft // appends waiting for room on the lane; bounded by Raft's window
-	lastBytes int          // the size of the last of them
-	awaited   uint64       // the last entry that its own site waits for
-	tell      bool         // it is due a notice, if there is news
-	probing   bool         // the next append matters even if it is empty
-	missing   bool         // its node says that it has no copy
-	proven    bool         // it has caught up at least once in this term
+	held      []*wire.Raft  // appends waiting for room on the lane; bounded by Raft's window
+	sendAt    clock.Instant // when a standby is next sent them
+	lastBytes int           // the size of the last of them
+	awaited   uint64        // the last entry that its own site waits for
+	tell      bool          // it is due a notice, if there is news
+	probing   bool          // the next append matters even if it is empty
+	missing   bool          // its node says that it has no copy
+	proven    bool          // it has caught up at least once in this term
 
 	yieldUntil   clock.Instant
 	signpostedAt clock.Instant
@@ -314,7 +317,11 @@ func (r *Replica) tend(f *follower) bool {
 	if f.match >= r.tail.last() && !f.missing {
 		return false
 	}
-	if r.sendHeld(f); len(f.held) > 0 {
+	if now := r.node.Clock.Now(); now >= f.sendAt || r.hasRole(f) {
+		f.sendAt = now.Add(batchEvery - time.Duration(now)%batchEvery)
+		r.sendHeld(f)
+	}
+	if len(f.held) > 0 {
 		f.progressAt = r.node.Clock.Now()
 		return true
 	}
