@@ -73,7 +73,6 @@ type follower struct {
 	held      []*wire.Raft  // appends waiting for room on the lane; bounded by Raft's window
 	sendAt    clock.Instant // when a standby is next sent them
 	lastBytes int           // the size of the last of them
-	awaited   uint64        // the last entry that its own site waits for
 	tell      bool          // it is due a notice, if there is news
 	probing   bool          // the next append matters even if it is empty
 	missing   bool          // its node says that it has no copy
@@ -209,7 +208,7 @@ func (r *Replica) sendAppend(f *follower, m *wire.Raft) {
 		r.giveUpOn(f)
 		return
 	}
-	if size := f.hold(m); size > batchBytes || len(m.Entries) == 0 || m.Index < f.awaited || r.hasRole(f) {
+	if size := f.hold(m); size > batchBytes || len(m.Entries) == 0 || r.hasRole(f) {
 		r.sendHeld(f)
 	}
 }
@@ -237,7 +236,7 @@ func sizeOf(m *wire.Raft) (size int) {
 }
 
 // hasRole reports whether anything may wait for a copy. One that is a mere standby gets its entries
-// once a tick, or along with one of its own site's, which spares it most of its packets and syncs.
+// in batches, which spares it most of its packets and syncs. The leader answers its own writes.
 func (r *Replica) hasRole(f *follower) bool {
 	p := r.state.Plan
 	_, reads := p.Reader(f.id)
