@@ -22,9 +22,7 @@ const (
 	yieldAfter, yieldFor = 250 * time.Millisecond, 3 * time.Second
 
 	// A standby's entries are sent early once there are this many bytes of them.
-	batchBytes = 256 << 10
-	// Otherwise they are sent on a grid of this step, which all of a node's groups share.
-	batchEvery = 100 * time.Millisecond
+	batchBytes = 64 << 10
 
 	signpostLasts = 600 * time.Millisecond
 
@@ -70,13 +68,13 @@ type follower struct {
 	lag   lag
 	told  uint64 // the stable index last announced to it
 
-	held      []*wire.Raft  // appends waiting for room on the lane; bounded by Raft's window
-	sendAt    clock.Instant // when a standby is next sent them
-	lastBytes int           // the size of the last of them
-	tell      bool          // it is due a notice, if there is news
-	probing   bool          // the next append matters even if it is empty
-	missing   bool          // its node says that it has no copy
-	proven    bool          // it has caught up at least once in this term
+	held      []*wire.Raft // appends waiting for room on the lane; bounded by Raft's window
+	lastBytes int          // the size of the last of them
+	awaited   uint64       // the last entry that its own site waits for
+	tell      bool         // it is due a notice, if there is news
+	probing   bool         // the next append matters even if it is empty
+	missing   bool         // its node says that it has no copy
+	proven    bool         // it has caught up at least once in this term
 
 	yieldUntil   clock.Instant
 	signpostedAt clock.Instant
@@ -208,7 +206,7 @@ func (r *Replica) sendAppend(f *follower, m *wire.Raft) {
 		r.giveUpOn(f)
 		return
 	}
-	if size := f.hold(m); size > batchBytes || len(m.Entries) == 0 || r.hasRole(f) {
+	if size := f.hold(m); size > batchBytes || len(m.Entries) == 0 || m.Index < f.awaited || r.hasRole(f) {
 		r.sendHeld(f)
 	}
 }
@@ -236,7 +234,7 @@ func sizeOf(m *wire.Raft) (size int) {
 }
 
 // hasRole reports whether anything may wait for a copy. One that is a mere standby gets its entries
-// in batches, which spares it most of its packets and syncs. The leader answers its own writes.
+// once a tick, or along with one of its own site's, which spares it most of its packets and syncs.
 func (r *Replica) hasRole(f *follower) bool {
 	p := r.state.Plan
 	_, reads := p.Reader(f.id)
@@ -316,11 +314,7 @@ func (r *Replica) tend(f *follower) bool {
 	if f.match >= r.tail.last() && !f.missing {
 		return false
 	}
-	if now := r.node.Clock.Now(); now >= f.sendAt || r.hasRole(f) {
-		f.sendAt = now.Add(batchEvery - time.Duration(now)%batchEvery)
-		r.sendHeld(f)
-	}
-	if len(f.held) > 0 {
+	if r.sendHeld(f); len(f.held) > 0 {
 		f.progressAt = r.node.Clock.Now()
 		return true
 	}

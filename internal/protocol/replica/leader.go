@@ -91,6 +91,7 @@ func (r *Replica) ProposeFor(waiter plan.NodeID, command group.Command, footprin
 	content := group.Entry{Stamp: r.node.Clock.Stamp(r.lead.pace), Command: command}
 	if roster := r.node.Peers.Roster(); r.follower(waiter) != nil && roster.SiteOf(waiter) != roster.SiteOf(r.node.Self) {
 		content.Direct = waiter
+		r.follower(waiter).awaited = r.tail.last() + 1
 	}
 	size := 96
 	if request, ok := command.(group.Request); ok {
