@@ -28,6 +28,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/durable"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/heap"
 )
 
 // Options configures a store. The zero value is for a real disk.
@@ -41,6 +42,7 @@ type Options struct {
 // A Store holds versions and saved states.
 type Store struct {
 	db      *pebble.DB
+	heap    *heap.Heap
 	options *pebble.Options
 	tuning  tuning
 	health  health
@@ -86,6 +88,9 @@ func open(dir string, o Options, t tuning) (*Store, error) {
 	}
 
 	err := durable.MkdirAll(o.FS, dir)
+	if err == nil && !o.Small {
+		s.heap, err = heap.Open(o.FS, o.FS.PathJoin(dir, "values.heap")) // Pebble syncs the directory
+	}
 	if err == nil {
 		s.db, err = pebble.Open(dir, s.options)
 	}
@@ -117,6 +122,9 @@ func (s *Store) Close() error {
 	s.health.users.Lock() // for good
 	for v := range s.views.Range {
 		v.(*View).release()
+	}
+	if s.heap != nil {
+		defer s.heap.Close()
 	}
 	return s.db.Close()
 }
