@@ -23,7 +23,7 @@ var folders = []struct {
 	layers [][]string
 }{
 	{"base", [][]string{{"codec"}, {"keys"}, {"kv", "plan"}, {"clock", "policy"}, {"roster"}}},
-	{"storage", [][]string{{"durable", "heap"}, {"datadir", "mvcc", "wal"}}},
+	{"storage", [][]string{{"durable"}, {"datadir", "mvcc", "wal"}}},
 	{"protocol", [][]string{
 		{"control/model", "directory", "group", "strain"},
 		{"control/observe"},

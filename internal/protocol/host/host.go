@@ -137,7 +137,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	h := &Host{env: config.Env, store: config.Store, witness: config.Witness}
 	h.node = replica.Node{
 		Self: config.Self, Clock: new(clock.Clock), Logs: config.Recovery, Store: config.Store,
-		Rand: config.Rand, Logger: config.Logger, Pointing: config.Store.Pointing,
+		Rand: config.Rand, Logger: config.Logger,
 	}
 	n := &h.node
 	n.Clock.Advance(now, wall)

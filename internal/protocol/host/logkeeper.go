@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
-	"github.com/shapeshift-kv/shapeshift/internal/storage/heap"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
@@ -26,10 +25,6 @@ type logKeeper struct {
 
 	favoured      catchUp
 	checkpointing bool
-
-	collecting bool
-	garbage    heap.Blocks // to be freed once no older view can read it
-	viewed     func() bool
 }
 
 func newLogKeeper(h *Host, config Config) *logKeeper {
@@ -45,10 +40,6 @@ func (k *logKeeper) tick() {
 	if !k.checkpointing && logs.SegmentBytes() > k.segmentBytes {
 		k.checkpoint()
 	}
-	if k.viewed != nil && !k.viewed() {
-		k.host.store.Heap().Free(k.garbage)
-		k.collecting, k.garbage, k.viewed = false, nil, nil
-	}
 	if logs.Bytes() > k.logBytes {
 		k.shed()
 	}
@@ -61,10 +52,6 @@ func (k *logKeeper) checkpoint() {
 	k.checkpointing = true
 	h.SaveStates()
 	logs.Rotate()
-	var unlogged heap.Blocks
-	if !k.collecting {
-		unlogged = logs.Unlogged()
-	}
 	var err error
 	logs.AfterSync(func() {
 		h.background(func() { err = h.store.FlushGently() }, func() {
@@ -73,28 +60,8 @@ func (k *logKeeper) checkpoint() {
 				return
 			}
 			logs.Retire()
-			logs.AfterSync(func() {
-				k.checkpointing = false
-				k.collect(unlogged)
-			})
+			logs.AfterSync(func() { k.checkpointing = false })
 		})
-	})
-}
-
-// collect frees those of some blocks that no version points to. No segment may point to any of them.
-func (k *logKeeper) collect(blocks heap.Blocks) {
-	if !slices.Contains(blocks, true) {
-		return
-	}
-	k.collecting = true
-	h := k.host
-	var err error
-	h.background(func() { err = h.store.Mark(blocks) }, func() {
-		if err != nil {
-			h.fail(err)
-			return
-		}
-		k.garbage, k.viewed = blocks, h.store.Viewed()
 	})
 }
 

@@ -17,11 +17,10 @@ type batch struct {
 
 // A record is one log's changes in a batch.
 type record struct {
-	Group    plan.GroupID
-	Header   Header
-	Restart  group.Position // if set, the log was emptied to go on from here, before Entries were added
-	Entries  []*raftpb.Entry
-	Pointers []pointer
+	Group   plan.GroupID
+	Header  Header
+	Restart group.Position // if set, the log was emptied to go on from here, before Entries were added
+	Entries []*raftpb.Entry
 }
 
 func (b *batch) Code(c *codec.Coder) {
@@ -39,10 +38,6 @@ func (r *record) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Header.Removed)
 	r.Restart.Code(c)
 	CodeEntries(c, &r.Entries)
-	codec.Values(c, &r.Pointers)
-	for _, p := range r.Pointers {
-		c.Require(int(p.Entry) < len(r.Entries))
-	}
 }
 
 // size is a generous guess at the length of the record's encoding.

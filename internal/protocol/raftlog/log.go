@@ -12,7 +12,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
-	"github.com/shapeshift-kv/shapeshift/internal/storage/heap"
 )
 
 // entryOverhead is about what an entry takes in memory besides its data.
@@ -76,9 +75,6 @@ func (l *Log) splice(entries []*raftpb.Entry) {
 func (l *Log) account(entries []*raftpb.Entry, sign int) {
 	for _, e := range entries {
 		size := sign * (len(e.Data) + entryOverhead)
-		if sign < 0 && len(e.Data) >= heap.MinBytes {
-			delete(l.writer.placed, e)
-		}
 		l.bytes += size
 		l.writer.bytes += size
 	}

@@ -5,12 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
-	"github.com/shapeshift-kv/shapeshift/internal/storage/heap"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
 )
 
@@ -25,10 +22,6 @@ type Writer struct {
 	mark    uint64 // of the last batch that is durable
 	memo    []byte // the newest one replayed
 	segment int    // bytes written since the last rotation
-
-	heap   *heap.Heap // nil if large entries are logged like any other
-	placed map[*raftpb.Entry]placement
-	syncs  uint64
 
 	next      batch
 	after     []func() // to call once next is durable
@@ -49,9 +42,6 @@ func (w *Writer) Replay(data []byte) error {
 	if err := codec.Unmarshal(data, &b); err != nil {
 		return fmt.Errorf("log batch after mark %d: %w", w.mark, err)
 	}
-	if err := w.fill(&b); err != nil {
-		return err
-	}
 	w.mark = b.Mark
 	w.segment += len(data)
 	if b.Memo != nil {
@@ -70,10 +60,6 @@ func (w *Writer) Replay(data []byte) error {
 			l.restart(group.Position{Index: first - 1}) // the entries before were in a retired segment
 		}
 		l.splice(r.Entries)
-		for _, p := range r.Pointers {
-			w.placed[r.Entries[p.Entry]] = placement{Place: p.Place}
-			w.segment += int(p.Length)
-		}
 	}
 	return nil
 }
@@ -204,9 +190,7 @@ func (w *Writer) Next(probation bool) (wal.Batch, bool) {
 		w.next.Mark++
 	}
 	size := len(w.next.Memo) + 32
-	var items []heap.Item
 	for _, r := range w.next.Records {
-		items = w.hollow(r, items)
 		l := w.logs[r.Group]
 		r.Header, l.pending = l.header, nil
 		size += r.size()
@@ -216,9 +200,6 @@ func (w *Writer) Next(probation bool) (wal.Batch, bool) {
 		w.spare = data
 	}
 	out := wal.Batch{Data: data, Rotate: w.rotate, Retire: w.retire}
-	if len(items) > 0 {
-		out.Beside = func() error { return w.heap.Write(items) }
-	}
 	if !w.rotate {
 		w.segment += len(out.Data)
 	}
@@ -231,7 +212,6 @@ func (w *Writer) Next(probation bool) (wal.Batch, bool) {
 // Synced reports that the batch from Next is durable.
 func (w *Writer) Synced() {
 	after := w.busyAfter
-	w.syncs++
 	w.busy, w.mark, w.busyAfter = false, w.busyMark, nil
 	for _, f := range after {
 		f()

@@ -38,7 +38,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/strain"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
-	"github.com/shapeshift-kv/shapeshift/internal/storage/heap"
 )
 
 const (
@@ -60,10 +59,8 @@ type Node struct {
 	Logs   *raftlog.Writer
 	Strain *strain.Governor
 	Store  kv.Writer
-	// Pointing returns the store as an entry that lies in the heap must be applied to it.
-	Pointing func(heap.Item) kv.Writer
-	Rand     *rand.Rand
-	Logger   *slog.Logger
+	Rand   *rand.Rand
+	Logger *slog.Logger
 	// LinkFull reports whether traffic to a node is queueing on the way. It affects only speed.
 	LinkFull func(plan.NodeID) bool
 	// Distance returns the round trip between any two nodes. It too affects only speed.
@@ -338,11 +335,7 @@ func (r *Replica) applyEntry(e *Entry, right *group.State) error {
 	case *group.Merge:
 		r.state.Absorb(right)
 	default:
-		store := r.node.Store
-		if item, placed := r.log.InHeap(e.Index); placed {
-			store = r.node.Pointing(item)
-		}
-		return r.state.Apply(store, e.Entry, e.Footprint)
+		return r.state.Apply(r.node.Store, e.Entry, e.Footprint)
 	}
 	return nil
 }

@@ -141,7 +141,6 @@ func (l *life) run(ctx context.Context, known *roster.Roster, clients net.Listen
 	}
 	defer l.store.Close()
 	var recovery host.Recovery
-	recovery.UseHeap(l.store.Heap())
 	log, err := wal.Open(vfs.Default, paths.Log, recovery.Replay)
 	if err != nil {
 		return err

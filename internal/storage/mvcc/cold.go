@@ -132,7 +132,7 @@ func (l *Lookup) Head(key string, at kv.Revision) (kv.Record, bool, error) {
 
 func (l *Lookup) get(key string, at kv.Revision, withValue bool) (r kv.Record, exists bool, err error) {
 	err = l.store.health.do(func() error {
-		c := cursor{Iterator: l.pinned.(pinnedRows).Iterator, heap: l.store.heap}
+		c := cursor{Iterator: l.pinned.(pinnedRows).Iterator}
 		newest, err := c.find(key, latest)
 		v := newest
 		if err == nil && v.rev > at {

@@ -33,7 +33,7 @@ func (s *Store) Collect(span keys.Span, horizon kv.Revision) (Usage, error) {
 }
 
 func (s *Store) collect(span keys.Span, horizon kv.Revision) (Usage, error) {
-	r := reader{rows: s.db, heap: s.heap, deletions: s.overlay.Load().deletions}
+	r := reader{rows: s.db, deletions: s.overlay.Load().deletions}
 	spent := r.deletions.within(span, 0, horizon)
 	if len(spent) > 0 {
 		s.purges.Add(1)
@@ -127,7 +127,7 @@ func (c *collector) collectKey(rows *cursor) error {
 			if !passed {
 				c.purged++
 			}
-			if err := c.drop(rows.Key(), rows.storedLength()); err != nil {
+			if err := c.drop(rows.Key(), rows.valueLength()); err != nil {
 				return err
 			}
 		}

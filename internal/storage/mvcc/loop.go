@@ -18,7 +18,7 @@ func (s *Store) live() reader {
 	if s.cache.generation != o.generation {
 		s.cache.catchUp(o)
 	}
-	return reader{rows: s.db, heap: s.heap, deletions: o.deletions}
+	return reader{rows: s.db, deletions: o.deletions}
 }
 
 // Get implements kv.Reader.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/storage/heap"
 )
 
 const latest kv.Revision = math.MaxInt64
@@ -19,7 +18,6 @@ const latest kv.Revision = math.MaxInt64
 type reader struct {
 	rows      rows
 	deletions deletions
-	heap      *heap.Heap
 }
 
 // rows is Pebble, as it is or as it was.
@@ -31,8 +29,7 @@ type rows interface {
 // A cursor is an iterator over the table of versions.
 type cursor struct {
 	*pebble.Iterator
-	buf  []byte
-	heap *heap.Heap
+	buf []byte
 }
 
 // open returns a cursor that is confined to span.
@@ -49,7 +46,7 @@ func (r reader) openFrom(span keys.Span, floor kv.Revision) (cursor, error) {
 		o.PointKeyFilters = []pebble.BlockPropertyFilter{filter}
 	}
 	it, err := r.rows.NewIter(&o)
-	return cursor{Iterator: it, heap: r.heap}, err
+	return cursor{Iterator: it}, err
 }
 
 // Most keys that are written for the first time are absent, so the last level's filters pay too.
@@ -58,7 +55,7 @@ var pointOptions = &pebble.IterOptions{UseL6Filters: true}
 // openPoints returns a cursor for find.
 func (r reader) openPoints() (cursor, error) {
 	it, err := r.rows.NewIter(pointOptions)
-	return cursor{Iterator: it, heap: r.heap}, err
+	return cursor{Iterator: it}, err
 }
 
 // close releases c, and returns err or else any error that ended its iteration.
@@ -80,21 +77,11 @@ func (c *cursor) row() (prefix []byte, v version) { return parseRow(c.Key()) }
 // value returns a copy of the value that c is at.
 func (c *cursor) value() ([]byte, error) {
 	value, err := c.ValueAndErr()
-	if place, points := c.heap.Follow(value); points {
-		return c.heap.Read(place)
-	}
 	return clone(value), err
 }
 
 // valueLength returns the length of that value, without fetching it.
 func (c *cursor) valueLength() int {
-	if place, points, _ := c.pointer(); points {
-		return int(place.Length)
-	}
-	return c.storedLength()
-}
-
-func (c *cursor) storedLength() int {
 	value := c.LazyValue()
 	return value.Len()
 }

@@ -28,7 +28,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/durable"
-	"github.com/shapeshift-kv/shapeshift/internal/storage/heap"
 )
 
 // Options configures a store. The zero value is for a real disk.
@@ -42,7 +41,6 @@ type Options struct {
 // A Store holds versions and saved states.
 type Store struct {
 	db      *pebble.DB
-	heap    *heap.Heap
 	options *pebble.Options
 	tuning  tuning
 	health  health
@@ -88,9 +86,6 @@ func open(dir string, o Options, t tuning) (*Store, error) {
 	}
 
 	err := durable.MkdirAll(o.FS, dir)
-	if err == nil && !o.Small {
-		s.heap, err = heap.Open(o.FS, o.FS.PathJoin(dir, "values.heap")) // Pebble syncs the directory
-	}
 	if err == nil {
 		s.db, err = pebble.Open(dir, s.options)
 	}
@@ -122,9 +117,6 @@ func (s *Store) Close() error {
 	s.health.users.Lock() // for good
 	for v := range s.views.Range {
 		v.(*View).release()
-	}
-	if s.heap != nil {
-		defer s.heap.Close()
 	}
 	return s.db.Close()
 }

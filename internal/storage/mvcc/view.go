@@ -33,7 +33,7 @@ func (s *Store) View() *View {
 }
 
 func (v *View) pin(pinned rows) {
-	v.pinned, v.reader.rows, v.reader.heap = pinned, pinned, v.store.heap
+	v.pinned, v.reader.rows = pinned, pinned
 	v.store.views.Store(v, nil)
 }
 

@@ -16,9 +16,6 @@ import (
 // ErrDamaged reports that a batch which had been made durable cannot be read back.
 var ErrDamaged = errors.New("the log is damaged")
 
-// ErrTorn, from a replay, says that what was written beside a batch is not whole.
-var ErrTorn = errors.New("the batch is torn")
-
 const readBytes = 1 << 20
 
 // recover replays the log, and leaves it ready to be written after its last whole batch.
@@ -38,11 +35,8 @@ func (l *Log) recover(replay func([]byte) error) error {
 		}
 		var err error
 		ends[i], err = l.replaySegment(s, func(batch []byte) error {
-			err := replay(batch)
-			if err == nil {
-				lastBytes = headerBytes + int64(len(batch))
-			}
-			return err
+			lastBytes = headerBytes + int64(len(batch))
+			return replay(batch)
 		})
 		if err != nil {
 			return err
@@ -125,9 +119,7 @@ func (l *Log) replaySegment(s segment, replay func([]byte) error) (end int64, er
 		if !whole {
 			break
 		}
-		if err := replay(batch); errors.Is(err, ErrTorn) {
-			break
-		} else if err != nil {
+		if err := replay(batch); err != nil {
 			return 0, fmt.Errorf("replaying %s at byte %d: %w", l.pathOf(s.name()), end, err)
 		}
 		end += headerBytes + int64(len(batch))

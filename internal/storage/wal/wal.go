@@ -40,8 +40,6 @@ type Batch struct {
 	Data   []byte
 	Rotate bool // start a new segment with this batch
 	Retire bool // once this batch is durable, drop all the segments before the one that holds it
-	// Beside, if set, makes something else durable at the same time, without which the batch is torn.
-	Beside func() error
 }
 
 // A Log appends batches. It is for one goroutine at a time.
@@ -91,7 +89,10 @@ func (l *Log) write(b Batch) error {
 			return err
 		}
 	}
-	if err := l.commit(b); err != nil {
+	if err := l.appendFrame(b.Data); err != nil {
+		return err
+	}
+	if err := l.file.SyncData(); err != nil {
 		return err
 	}
 	l.next++
@@ -99,18 +100,6 @@ func (l *Log) write(b Batch) error {
 		return l.retire()
 	}
 	return nil
-}
-
-func (l *Log) commit(b Batch) (err error) {
-	if b.Beside != nil {
-		done := make(chan error)
-		go func() { done <- b.Beside() }()
-		defer func() { err = errors.Join(err, <-done) }()
-	}
-	if err := l.appendFrame(b.Data); err != nil {
-		return err
-	}
-	return l.file.SyncData()
 }
 
 func (l *Log) appendFrame(data []byte) error {
