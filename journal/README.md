@@ -44,7 +44,9 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [log-storage](log-storage.md) | All of a node's logs share one flat file, and not Pebble. |
 | [versions](versions.md) | How versions are laid out in Pebble, cached and collected. |
 | [cold-reads](cold-reads.md) | A read that misses the cache leaves the loop, so it holds up no other. |
-| [large-values](large-values.md) | Flushes are paced, so documents do not delay small writes; why a value is still written twice. |
+| [large-values](large-values.md) | Flushes are paced, so documents do not delay small writes; where the bytes go. |
+| [value-once](value-once.md) | A heap that writes a large value once halves the disk's bytes, but was not finished and is left out. |
+| [ocean-relay](ocean-relay.md) | Standbys are fed directly: a relay saves only ocean bytes, and later batches cost waiting. |
 | [transport](transport.md) | Our own framing over TCP, in lanes, with bulk traffic yielding. |
 | [cpu](cpu.md) | Where the CPU goes, and which savings were real. |
 | [dashboard](dashboard.md) | Any node gathers the cluster's picture, and only while somebody watches. |

@@ -65,12 +65,9 @@ By the disk's own counter. The kernel's count for each process said ten, probabl
 The first three are from the first 40 s of overwrites, which flatters the second. Separation made no difference to the waits on
 a disk with no cap. The 0.4 that is left over is mostly the log's last page, which each sync writes again.
 
-**A value is still written twice.** The third row is a build that cut every batch of the log to 2 KB, so it is the most that could be
-saved: two fifths of the bytes, under a third in steady state, and some 4% of the CPU, which is within the noise. The small writes'
-median did not move. To have it, the store would have to point into the log's files. Those could then no longer be written over,
-which is what keeps a sync out of the file system's journal ([log-storage.md](log-storage.md)), and they would need a collector,
-an export and a recovery of their own, beside Pebble's. Pebble cannot adopt a blob file that it did not write. Harbourline writes
-documents at 4 MB/s for each site, so we left it.
+**A value is still written twice.** The third row is a build that cut every batch of the log to 2 KB. From it we estimated a saving of
+under a third of the bytes in steady state, and some 4% of the CPU, at the price of a log whose files could not be reused. That was too
+gloomy: [a working version](value-once.md) saved half of the bytes, and up to a twelfth of the CPU. It was not finished.
 
 ## The failures with 10 KB values
 
@@ -97,11 +94,9 @@ Sixteen seconds of `harbourline.yaml`'s night at a tenth of the rate, counting e
 | reports of traffic, and heartbeats | 0.6% |
 
 Four fifths is values, and nothing was sent twice: a put's entry crossed four times, once to each other site. Standbys
-already get theirs in batches. Nothing was cut. Two savings are left, and neither was built:
+get theirs in batches, though at night those are small. Nothing was cut. Two savings are left:
 
 - **Not sending a value back**, 13%. The writer's copy would have to rebuild the entry byte for byte from a request that it may
-  have dropped since, and ask again if it cannot. That is a second way into the log, for no less waiting.
-- **Relaying.** Rotterdam would pass entries on to Genoa, or Newark to Long Beach. By arithmetic, a leader in Europe or America
-  would then cross an ocean with each entry twice and not three times, and the second site would have it 2.5 to 5 ms later.
-  The bytes into each site, and their sum, would not change, so it would not help a thin link. It saves money where
-  ocean miles are dearer. It costs a site's writes a dependence on its neighbour, since at night every standby waits for entries.
+  have dropped since, and ask again if it cannot. That is a second way into the log, for no less waiting. It was not built.
+- **Relaying.** Rotterdam would pass entries on to Genoa, or Newark to Long Beach. That was [built and measured](ocean-relay.md):
+  a quarter fewer bytes cross oceans, and the waits, the CPU and the bytes into each site stay as they are.
