@@ -271,6 +271,7 @@ The lab cannot cut one link, which is why `chaos` never saw the last two. The la
 Newark led a group, and 5 s into the cut it was pinned to `quorum` with Genoa as leader. That pin waited until the link was mended. Meanwhile 32 reads of
 single keys took just over 2 s, and four reads across groups, from Genoa, up to 4.1 s. None failed. The cause was not traced. At 5bb3eb5 the three late
 requests were contended reads across groups, also with one link cut. No other kind of fault broke a bound at this rate from 295e0f9 on.
+[Detours](cut-links.md) came later.
 
 **Documents that were untrue.** [promises.md](../docs/promises.md) and the README limited the known gap to contended keys, and to one request in a million unless processors were short. They now
 also name the cut of one link, and keys that are too hot. Nothing else that was tried disagreed with the documents.

@@ -105,7 +105,7 @@ Timed seeds alone catch numbers 15 to 19.
 - **1,000 starved processes collapsed**, each watching ever more of the others. See [scale.md](scale.md#1000-processes).
 - **Placement does not count bytes.** A bulk load filled two small disks of a hundred. See [placement.md](placement.md#at-100-nodes).
 - **Some requests for hot keys are still over 2 s late around a fault.** See [bounds.md](bounds.md).
-- **With one link cut, reads took 2 to 4.1 s while a pin asked for the lead to cross it.** Not traced. See [audit.md](audit.md#with-a-second-recorder-and-checker).
+- **So are some while links are cut**: 11 in 405,000, and seed 650 of `TestCutLinks`. See [cut-links.md](cut-links.md#what-is-left).
 - **A pin waits while a node that it names rests**, for up to 27 s after that node has flapped. The keys are served meanwhile.
   A merge can wait 20 s too, while its left neighbour still has a spare copy on such a node (seed 120324, one in 7,600 timed seeds).
   At 855efc2, seed 3354 is the one of the first 10,000 that fails: a merge was not done after 12 s. It was not traced, and may be the same.
@@ -270,7 +270,9 @@ The tests are in `lab/sim`. Each script failed before its fix.
   entry of the old leader's, so it never asked anything, and never heard of the handover. It therefore did not relay, and reads of busy keys waited
   for an entry that could not come. A copy with calls in hand now asks a quiet leader whether it still leads. In `BenchmarkContention/bridging-400`,
   of 410,000 requests on 32 seeds, 121 were late and 13 failed; now 4 are late, the slowest takes 2.56 s, and none fails.
-  `TestACopyFindsOutThatTheLeadHasPassedBeyondItsReach`.
+  `TestACopyFindsOutThatTheLeadHasPassedBeyondItsReach`. Detours have since replaced that mend.
+- **With one link cut, reads took 2 to 4.1 s, and a pin waited for the link.** Found by the audit. Requests had a way round, when another voter was
+  fit to take them, and entries had none. Now every packet has: see [cut-links.md](cut-links.md). `TestASwitchCrossesACutLink`, and `TestCutLinks` in `lab/sim` and `lab/chaos`.
 - **Cold groups never merged while leaders kept changing.** See [splitting.md](splitting.md). `control.TestColdGroupsMergeAlthoughTheirLeadersKeepChanging`.
 
 ## Found by tests that failed now and then
