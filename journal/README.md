@@ -32,7 +32,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | --- | --- |
 | [contention](contention.md) | Reads across groups take no locks, and writers queue by age. |
 | [failover](failover.md) | How a failover was cut to under 0.7 s, without suspecting anybody sooner. |
-| [bounds](bounds.md) | How the tail on contended keys was cut, in two passes, and what is left. |
+| [bounds](bounds.md) | How the tail on contended keys was cut, in three passes, and what is left. |
 | [overload](overload.md) | A busy node finishes work before it starts more, and refuses by lateness. |
 | [cut-links](cut-links.md) | Packets go round a cut link through a third node, so the protocol need not know of one. |
 | [ailing](ailing.md) | A node judges its own disk; slow, flapping and half-deaf nodes are routed around. |

@@ -63,6 +63,14 @@ any node. Writes of unshared keys took at most 1.03 s in the five seconds of the
 - A disk with syncs of 2 s is suspected between any two of them, so it was also taken for flapping, and rested for 27 s after
   it was mended. A node that has said why it is late is not charged again.
 
+## Pins and merges
+
+Both used to wait out a node's whole rest. A merge only needs the node's disk to be quick for one entry, so it now asks about that.
+
+A pin that does not name the node's site is in force without it: `rowaa` means every site that is available. One that names the site as
+the leader's is an operator's word against ours, and cuts the rests there to 3 s of good behaviour. The next fall costs the full rest again, and a
+pin that is already set pardons nobody. Letting a pin override the rest altogether was rejected on paper: each fall would cost a failover.
+
 ## Not covered
 
 Only the log's syncs are timed. A disk that is slow to read stalls the loop, and is routed around only if that makes the node

@@ -305,3 +305,15 @@ Requests for changes were not judged: 3 to 5% failed, in the two runs examined a
     once the compiler is done" check **the same things to the same limits, but on a calmer machine**, and the first and last each followed a failure.
     So they mend nothing in the store: those misses stand, in [bugs.md](bugs.md), as what a starved machine does. The second also lets two
     packages run at once on 8 to 15 cores, and lets one go ahead after seven minutes, which is harsher.
+- "Count a relayed write's delay from when it was sent, and run more relays", reviewed by someone who did not write it: **the lab delivers nothing
+  earlier than the topology says, and no check became weaker.**
+  - A read has one stamp, that of its last bytes, and the clock is read after the wait has been worked out. Both err towards late. Bytes behind a cap
+    get no credit, nor any from before a heal.
+  - No test would have noticed an early delivery, so there is now one. Of 60,000 writes that a relay was made to read up to 5 ms late and more, the quickest took
+    20.16 ms of 20. With 1 ms of false credit it fails, and no other test of the package does.
+  - The one exception: the stamps are of the wall clock, so a step forward can make one read on each connection up to 10 ms early. The lab steps no clock.
+  - Fault tests keep their limits, loads and seeds, and cuts are as they were. They did get a little easier: a slow request makes a few dozen crossings
+    at most, so it gains 1 or 2% of the 2 s. That time was the instrument's, and the change followed no failure of theirs.
+- "Leave the sender's own buffer out of the test of back-pressure" was reviewed by someone else. The old check was wrong, but the new one was **weaker** in one case:
+  its limit of 40 KB passed a doubled receive buffer, which hides 31,856 bytes. The reviewer's six planted bugs are all caught at 28 KB. The limit is now 30, which is
+  still below that one, since sound code took just over 28 KB once in 4,689 runs. Neither form catches a stream that books its link without waiting its turn.

@@ -2,7 +2,7 @@
 
 [contention.md](contention.md) stopped hot keys from collapsing, and left a tail: at the default rate of `shapeshift chaos`,
 some requests were still more than 2 s late, with or without a fault. This is where that time went, and what removed most of it.
-It took two passes. [The second](#the-second-pass) has the present design of truces, the present numbers, and what is left.
+It took three passes. [The second](#the-second-pass) has the design of truces, and [the third](#the-third-pass) the present numbers, and what is left.
 
 Unless said otherwise, numbers are on virtual time, from eight seeds of 30 s at 400 tasks a second (85,000 to 100,000 requests):
 
@@ -204,3 +204,71 @@ cores, and none gave a wrong answer. All but the last four rows were builds with
 
 In the simulation, all of 7,763 timed seeds from 300,001 pass on the final build, and 5,000 seeds of all kinds from 350,001 on the commit before.
 All 24 planted bugs were caught at about that commit.
+
+## The third pass
+
+The slowest requests were traced again, on real processes and on the harsher variant. A profile of `chaos` put under a quarter of its CPU
+in the loops, and most in sockets and the scheduler, so there was no work of the protocol's to save. **The margin is now wider with no fault, and on keys that are
+overloaded. Around a fault it is only a little wider, and a run of `chaos` on the result still broke the bound.**
+
+What the slowest waited for, and what was done:
+
+- **Their truce.** A read asked for one only after its first round, which a failover holds up. One whose delegate had died began from nothing. A read
+  that is known to be of busy keys now asks at once. One whose proof is held up by a failure is tried again beside it.
+- **One voluntary stop after another**: a freeze, a handover and a freeze again made one read late half a second *after* its fault had ended. A leader now puts those off
+  while a request in its hands is 0.5 s old, for at most 2 s. So a switch of busy keys can take that much longer to finish.
+- **Three bugs**: a deaf heir, a younger transaction's lock, and a freeze with no leader. See [bugs.md](bugs.md#found-in-a-third-pass-at-the-bound).
+  In 120 handovers whose heir went deaf, the longest stall fell from 2,368 ms to 1,158, and the median from 1,075 to 877.
+
+Requests over their median by 1 s, 1.25 s, 1.5 s and 2 s, on virtual time:
+
+| | seeds | requests | 1 s | 1.25 s | 1.5 s | 2 s | worst, ms | mean wait, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| faults, before | 1 to 48 | 801,000 | 1,338 | 260 | 51 | 0 | 1,987 | 273 |
+| faults, after | the same, which were traced | 800,000 | 910 | 139 | 21 | 0 | 1,797 | 276 |
+| faults, before | 101 to 148 | 800,000 | 1,183 | 213 | 26 | 0 | 1,786 | 272 |
+| **faults, after** | **the same, never looked at** | 801,000 | 1,029 | 174 | 22 | 0 | 1,775 | 272 |
+| switches alone, before | 201 to 212 | 118,000 | 26 | 1 | 0 | 0 | 1,330 | 262 |
+| switches alone, after | the same | 119,000 | 6 | 0 | 0 | 0 | 1,193 | 250 |
+
+The first two rows flatter it: they are of the seeds that the changes were made for, and detours came in between. The fair comparison is the next two,
+and its gain is not much more than the noise. The changes were measured in batches, so the second attempt beside a proof has no number of its own.
+
+### Can a read across groups have a bounded number of rounds?
+
+Not without stopping writers. A strict read needs one instant at which it knows every group. Leaders could hold their keys still for it, but that takes a round trip of
+each group's time, and a busy shelf has nine scans a second. A snapshot at a revision is bounded, and not strict. So the bound is on time, and is bought from the writers.
+
+At three times the rate, writers queue for over a second, so all are old enough to pass any truce. Reads failed for 3 s, and then joined those same queues for locks.
+A read whose rounds have failed for 1.5 s now says that it *starves*. That stops writers of any age, but for half a second in every one and a half. Locks remain, from 5 s.
+Six seeds of 15 s at 1,200 tasks a second, with switches and no faults, and 111,000 requests:
+
+| | late | worst, over its median | failed, nearly all as "too many requests" |
+| --- | --- | --- | --- |
+| before | 769 | 7.5 s | 853 |
+| locks after 1.2 s | 770 | 7.5 s | 1,190 |
+| a read of 1.1 s stops all writers between convoys; locks after 3 s | 179 | 7.5 s | 724 |
+| a read of 1.1 s stops them for 1 s in 1.5; no locks | 94 | 2.8 s | 618 |
+| **the same from 1.5 s of failed rounds; locks after 5 s** | **148** | **2.9 s** | **441** |
+
+The fourth row would also strike after every failover, when old writers have no time to spare. The mean wait rose from 618 ms to 636. Such keys are still late, and this was not run on real processes.
+
+### What lost
+
+| idea | result |
+| --- | --- |
+| A new leader starts truces first, then plain writes, then prepares by age; and a read gives up its delegate at the first doubt | 186 over 1.25 s, against 171 |
+| Reads stop convoys from 0.8 s | 140 against 139, and two were late |
+
+### What is left
+
+All of 751 fresh timed seeds pass, the slowest at 1.42 s. `shapeshift chaos --seed 1` ran once before these changes and once after, on six cores of a shared machine:
+
+| | lasted | requests | worst away from faults | around faults |
+| --- | --- | --- | --- | --- |
+| before, with tracing | 3 min | 92,000 | 1.45 s | none late; 1.83 s |
+| after, with cuts of links among the faults | 3.5 min | 106,000 | 0.91 s | **2 late; 2.46 s** |
+
+The worst was a scan of two groups led from Singapore, whose writers were already waiting up to 1.6 s. It was 0.9 s old when Singapore was cut off. The failover took 0.75 s.
+Then the writers that had gathered, all too old for a truce to hold, went through their locks in turn for 0.8 s, and every waiting scan ended 0.15 to 0.3 s later.
+**That backlog is what remains.** The read and the writers have both used up their time, and one of them must go second. Ordering blind writes without locks would shorten it. That has not been built.

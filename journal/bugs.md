@@ -104,11 +104,8 @@ Timed seeds alone catch numbers 15 to 19.
 
 - **1,000 starved processes collapsed**, each watching ever more of the others. See [scale.md](scale.md#1000-processes).
 - **Placement does not count bytes.** A bulk load filled two small disks of a hundred. See [placement.md](placement.md#at-100-nodes).
-- **Some requests for hot keys are still over 2 s late around a fault.** See [bounds.md](bounds.md).
+- **Some requests for hot keys are still over 2 s late around a fault.** See [bounds.md](bounds.md#the-third-pass).
 - **So are some while links are cut**: 11 in 405,000, and seed 650 of `TestCutLinks`. See [cut-links.md](cut-links.md#what-is-left).
-- **A pin waits while a node that it names rests**, for up to 27 s after that node has flapped. The keys are served meanwhile.
-  A merge can wait 20 s too, while its left neighbour still has a spare copy on such a node (seed 120324, one in 7,600 timed seeds).
-  At 855efc2, seed 3354 is the one of the first 10,000 that fails: a merge was not done after 12 s. It was not traced, and may be the same.
 
 ## Found after the simulation's long run
 
@@ -262,10 +259,12 @@ The tests are in `lab/sim`. Each script failed before its fix.
 ## Found in the closing runs
 
 - **Two candidates deposed each other for ever.** A deposed leader stood again at once, and so did its rival, each just after the other
-  had won. Seed 4271 never recovered. Only a leader that has committed something now skips the random wait. No test but the seeds.
+  had won. Seed 4271 never recovered. Only a leader that has committed something now skips the random wait.
+  `replica.TestOnlyALeaderThatHasCommittedStandsAgainAtOnce`.
 - **A read at a revision waited 2.7 s for a lock whose coordinator had given up.** Only writers had a leader collect the other votes.
   Seed 4522. `TestAReadOfThePastDoesNotWaitLongForANeglectedLock`.
-- **A starved cluster stayed down after it got its processors back.** See [overload.md](overload.md#a-storm-of-reads), which has the recipe. No test.
+- **A starved cluster stayed down after it got its processors back.** See [overload.md](overload.md#a-storm-of-reads), which has the recipe.
+  `lab/sim/storm_test.go` counts the messages, with a test for each of the cure's three parts.
 - **With one link cut, a site waited 8 s or failed if a group's lead then passed to the other end of it.** Found by the audit. Its copy had every
   entry of the old leader's, so it never asked anything, and never heard of the handover. It therefore did not relay, and reads of busy keys waited
   for an entry that could not come. A copy with calls in hand now asks a quiet leader whether it still leads. In `BenchmarkContention/bridging-400`,
@@ -296,6 +295,27 @@ The tests are in `lab/sim`. Each script failed before its fix.
   now waits until that has ended (`lab/labtest/calm.go`). The test is as it was, and passed in the next three fresh runs. This and the
   last stay on record as misses: the tests got a calmer machine, and the store does not keep its time limits on a starved one.
 - **A capped link of the lab sometimes hid 40 KB more queue than it should.** `wan.TestBackPressure` failed 15 times in 240 on busy
-  cores. The proxy answered a CONNECT before it shrank its buffer. With that turned round it failed once in 1,300, for no known reason.
+  cores. The proxy answered a CONNECT before it shrank its buffer. With that turned round it failed once in 1,300, and that was
+  the test's fault. It counted the sender's own buffer, which Linux overruns by one packet of 30 KB if an acknowledgement frees a little room just
+  before the writer would block. In 15 such cases of 4,689, the sender held 268 to 278 KB of its 256, and the proxy its usual 15 to 25.
+  The test now counts only what the proxy has taken, and passed 7,500 times in a row on busy cores, where the old one failed 16 times in 6,000.
+  That was with a limit of 40 KB, which [a review](audit.md#reviews-of-changes-to-tests) has since lowered.
 - **A damaged table was once reported in several lines.** `TestADamagedFileStopsOnlyItsNode` wants one. By reading, not by
   reproducing it: damage met while the store opens was reported with Pebble's joined error, and not its plain first report. `Open` now uses the latter.
+
+## Found in a third pass at the bound
+
+Each test was seen to fail without its fix. They are in `lab/sim`.
+
+- **A merge waited 27 s for a disk that was quick again.** Seed 3354. The disk had been slow three times in a minute, so it rested for that long,
+  and no group with a copy on it would freeze. We had guessed that this was the next bug, and it was not. A freeze now asks how long the disk's
+  last syncs took. `TestAMergeDoesNotWaitForADiskThatIsQuickAgain`.
+- **A merge waited for as long as its left neighbour had a spare copy**, which is 20 s if that is on a node that flaps. Seed 120324, which was
+  not run again. After 3 s the group now follows its neighbour as it is. `TestAMergeDoesNotWaitLongForANeighboursSpareCopy`.
+- **A pin waited up to 27 s for a node that was resting.** See [ailing.md](ailing.md#pins-and-merges). `TestAPinDoesNotWaitOutALongRest`.
+- **An heir that went deaf in a handover stopped its group for up to 2.4 s**, whether its keys were contended or not. The voters had voted for it,
+  and stood aside each time that it asked again. Nobody now stands aside for a node that is out of touch, or goes on waiting for candidates that
+  are all failing. `TestNobodyStandsAsideForAnHeirThatHasGoneDeaf`.
+- **A plain write that had sat out a failover then waited a second for a younger transaction's lock.** `TestAnOldWriteDoesNotWaitForAYoungerOnesLock`.
+- **A group that was frozen when its leader failed stayed so for 0.35 s after the failover.** Only the new leader asked the neighbour to decline.
+  `TestAFreezeIsDeclinedBeforeItsGroupHasANewLeader`.

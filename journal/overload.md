@@ -73,7 +73,8 @@ asking about every lock in its way, and thousands of those calls gathered at lea
 each as a message to every voter. That made the turn long enough for the node to be suspected, and so brought the next election.
 
 A squeeze of 15 s showed nothing: both builds were well in 5 s. Stopping the overlap when rounds were *slow*, and not when they were
-many, halved the unknown outcomes but left a tail of 5 to 8 s. The simulation cannot show any of this, since work takes it no time.
+many, halved the unknown outcomes but left a tail of 5 to 8 s. The simulation cannot show the collapse, since work takes it no time,
+so `lab/sim/storm_test.go` counts messages. Without the cure, one handover made 10,000 waiting reads send 20,000 requests.
 
 ## What set it off
 

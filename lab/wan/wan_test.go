@@ -273,7 +273,7 @@ func TestBackPressure(t *testing.T) {
 	check(t, capped.(*net.TCPConn).SetWriteBuffer(128<<10))
 	written := fill(t, capped)
 	unsent := askSocket(t, capped, func(fd int) (int, error) { return unix.IoctlGetInt(fd, unix.TIOCOUTQ) })
-	if hidden := written - unsent; hidden > 40<<10 {
+	if hidden := written - unsent; hidden > 30<<10 {
 		t.Errorf("the proxy hides %d bytes of queue behind a cap", hidden)
 	}
 }
