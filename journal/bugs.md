@@ -102,8 +102,9 @@ Timed seeds alone catch numbers 15 to 19.
 
 ## Open
 
-- **1,000 starved processes collapsed**, each watching ever more of the others. See [scale.md](scale.md#1000-processes).
-- **Placement does not count bytes.** A bulk load filled two small disks of a hundred. See [placement.md](placement.md#at-100-nodes).
+- **A large cluster that is starved of CPU can collapse.** 255 processes with a third of a core each lost their leaders at night.
+  See [scale.md](scale.md#100-255-and-1000-processes).
+- **`bench --groups` waits for minutes in a cluster of one site.** It seems to take several copies in a site for a move under way.
 - **Some requests for hot keys are still over 2 s late around a fault.** See [bounds.md](bounds.md#the-third-pass).
 - **So are some while links are cut**: 11 in 405,000, and seed 650 of `TestCutLinks`. See [cut-links.md](cut-links.md#what-is-left).
 
@@ -229,6 +230,11 @@ Timed seeds alone catch numbers 15 to 19.
   `TestACopyThatHasLostItsLeaderIsToldOfItsOwnGroupOnly`.
 - **Nodes with no copy stopped hearing who reads**, for a few commits, when we cut the directory's traffic. Found in review.
   `TestANodeWithNoCopyHearsWhoReads`.
+- **1,000 starved processes came to watch each other**, with 2,500 connections a node, since nothing bounded the watches for late answers.
+  `liveness.TestANodeWatchesFewOthersThoughEveryAnswerIsLate`, `transport.TestHeartbeatsOpenNoOtherLaneUntilAGroupIsShared`.
+- **A bulk load filled two disks of a hundred, and starved nodes churned large groups.** Placement did not count bytes. The tests in `control/bulk_test.go`.
+- **A node that had fallen behind looked up every key on its loop**, and fell further behind. Its entries were applied before their prefetch.
+  `host.TestAnEntryWaitsForItsKeysButNotForLong`, `mvcc.TestOneTurnsPrefetchesBringAllItsKeysWhateverElseIsWritten`.
 
 ## Found by tracing late requests
 

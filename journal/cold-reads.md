@@ -69,6 +69,6 @@ faults, by 0.3 and 0.4 s, which is [the known gap](bounds.md).
 
 ## What is left on the loop
 
-- Applying a write whose key the [prefetch](cpu.md#the-second-round) has not yet found, and a comparison of values. Prefetches
-  run one at a time. At 3,000 cold puts a second, from the disk, the loop was 25 to 35% busy, as it was from memory.
+- Applying a write whose key the [prefetch](cpu.md#the-second-round) has not yet found, after [waiting 250 ms for it](scale.md#why-the-prefetch-missed),
+  and a comparison of values. At 3,000 cold puts a second, from the disk, the loop was 25 to 35% busy, as it was from memory.
 - The other keys of an urgent read, which may be cold.

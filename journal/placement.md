@@ -131,8 +131,33 @@ that are about as central. At 12,000 operations a second that took the failures 
 
 It did not save [the night](scale.md#100-machines), and may have harmed the load. Where a machine is starved, its loop is busy
 whatever it holds: one node gave away all but 4 copies, and every move was more work for the rest. During the load, which saturates
-each node in turn, copies piled up until two disks were full. The next steps are to count bytes, and to give no node much more than
-the mean. The first round's rule was not run on the same machines.
+each node in turn, copies piled up until two disks were full. The first round's rule was not run on the same machines.
+
+### Bytes
+
+`place/bulk.go` has four rules against that. None tells apart differences under 256 MiB or three copies, so a small cluster hardly meets them.
+
+- **No node is given more than 1.2 times the mean** of its neighbourhood, in bytes or in copies, and none gives for work's sake below 0.75 of the mean, unless the copy is hot.
+- **A move must pay for its size.** Moving 1 GiB is worth a node's whole work, so a group of 100 MB must do a tenth of it. Work that has lasted will probably last, so the
+  allowance is 8 MiB for each second that it has, if that is more. A slow machine is still relieved, but in minutes. A fixed price for each MiB lost on paper: any that stills a night
+  at 100 nodes would also stop the moves that 15 need.
+- **A node with 1.35 times the mean gives its largest copies away**, when it is not busy.
+- **A node reports its free disk.** It takes nothing unless half of what it holds is still free, and gives when less than a quarter is. A share of the disk would be the wrong
+  measure, since a large shared disk can be 90% full with room to spare.
+
+A copy that had just arrived also counted as empty until it was measured, so seemed free to pass on. It now starts with its snapshot's size.
+
+| | before | after |
+| --- | --- | --- |
+| The sketch: 50 nodes, 350 groups of 100 MB, and a seventh of the loops starved for 100 s | 770 snapshots; 20 to 43 copies | **none**; 30 to 41 |
+| The sketch: a bulk load of those | 982 snapshots; 25 to 46 copies | 679; 30 to 42 |
+| `harbourline.yaml` on 15 nodes, `--rate-scale 0.35 --time-scale 0.25`, twice each in turn | 26.7 and 28.5 ms; 86 and 130 snapshots | 26.8 and 27.1; 72 and 84 |
+| 100 nodes, after loading 63 GB, with a mean of 35 copies | 8 to 63 copies; two disks of 8 GB full | 9 to 45; 1.5 to 5.3 GB |
+| 100 nodes, snapshots while playing | about 1,140 in 260 s | **732 in 180 s** |
+
+So the ceiling holds, but **real nodes made snapshots as fast as before**, which the sketch did not foretell. Some were the evening out of that load, which had ended seconds earlier; we have no record of the rest.
+A node was left with 9 copies, presumably because a group that is being loaded is always hot. Copies that only follow another site's move are not checked against any of these rules, and are
+put right afterwards. Nor are those rebuilt after a loss.
 
 ### Tried only on paper
 

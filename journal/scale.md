@@ -1,8 +1,9 @@
 # Scale
 
 The aim is 100 nodes, 40 million shipments in 2 TB and 150,000 operations a second, with a design that holds at 1,000 nodes.
-**With 40 million rows in 63 GB, 100 small machines held the day and the closure, but not the night, in either of two rounds.
-1,000 processes served once, and collapsed once.**
+**With 40 million rows in 63 GB, 100 nodes now hold the whole day at the full rate, at about 1.5 times the reference wait. They do not
+hold twice the rate. 1,000 processes serve and switch, but a cluster that is starved of CPU can still collapse.**
+[The third round](#the-third-round) has the latest figures; the rest is how we got there.
 Everything here was measured; what is extrapolated is in [the sizing guide](../docs/sizing.md).
 
 All runs were on virtual machines, joined by a software tunnel that added the delays of `five-regions.yaml`. Under load the
@@ -57,8 +58,7 @@ each machine and the tunnel a third, which left a process a tenth of a core. Tha
 
 A node watches any other whose answer is late, and tries the group's copies abroad if that one seems down. Each peer watched costs
 six connections. So when all are late, everyone comes to watch everyone, which makes them later still. Inquiries about locks are
-limited to eight for just that reason, and these need a limit too. **That is not mended.** Closing idle links sooner may have
-made it worse than in the first round; we could not run it again to see. The simulation cannot show it, as nothing there costs time.
+limited to eight for just that reason, and these [now have a limit too](#fewer-watches-and-fewer-connections). The simulation cannot show it, as nothing there costs time.
 
 ## 10,000 groups on 15 nodes
 
@@ -169,6 +169,97 @@ and [now tries to](placement.md#the-third-round-a-node-that-is-saturated). The l
 
 `ladder.yaml`, which has the day's mix, found no limit: 100,000, 200,000 and 400,000 operations a second without a failure.
 One step lower, the median and busiest nodes used 0.8 and 0.9 cores at all three sizes.
+
+## The third round
+
+All at 37dc33d, after the two changes below and [one to placement](placement.md#bytes). The machines were larger, and shared: 50 of 6 cores,
+each with two nodes and a generator. Nine generators in ten called only their own machine's nodes, which spares a request one trip through the
+tunnel, so the waits do not compare exactly with the earlier rounds'. Steal time was 0 to 5% on the 25 machines whose record we have.
+
+**We lost the reports of most of these runs.** They were gathered on one machine, whose copy failed, and we gave it up before we had looked.
+What is left of the runs with 100 nodes and with 1,000 is a line of progress for every 10 s, summed over the generators, and their exit statuses.
+So the means are estimates from a fifth of the seconds, and there are no p99s. The ladders of 20 and 100 nodes were lost altogether.
+
+### 100 nodes
+
+`harbourline.yaml --rows-scale 80`, loaded in 150 s into about 690 groups. The range of the samples, in ms, leaving out the ramps:
+
+| | day | closure | night | morning | whole run | failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| full rate, `--time-scale 0.6` | 9 to 15 | 12 to 17 | **100 to 114** | 10 to 11 | **about 32** | **none**, of 17 million |
+| twice the rate, `--time-scale 0.2` | 12 | 17 | 159, then 556 | 355 in its ramp | over 100 | 126,801, of 12 million |
+
+The reference is 21.0, so **the target of 1.25 times that is missed**. Twice the rate is held by day and in the closure, at 300,000 operations a
+second, and not at night. Every answer was checked, but **the verdict on the first run was among what we lost**, and so was the accounts' total.
+In the second, 49 generators found no wrong answer, and we stopped the one that reads that total. We cannot say how much of the night's gain is from the code,
+and how much from the machines.
+
+**Losing a site.** Rotterdam was killed for 20 s at the closure's peak. Ten seconds in, the other sites were serving their 119,000 operations a second
+at a mean of 12 ms, as before. Ten seconds after the restart all five were, at 15 ms. 469,231 operations had failed by then; Rotterdam's own clients
+sent 600,000 while it was down. All 50 generators read back the rows that they had written, and none was wrong.
+For the stall and the p99 there is only [the second round](#100-machines).
+
+**`saturate.yaml`**, at `--time-scale 0.32` and with links as before: the flood's two samples were 100 and 88 ms, against 343 in the second round and a reference
+of 56, so 1.5 times that is **still missed**. Nothing had failed by 60 s of the 64. A few operations then took 5 s, and one generator had to be stopped.
+
+**50 nodes** on the night's mix held 50,000 operations a second. At 65,000, 0.3% failed, and at 155,000, 7.6%. At 50,000 the median node used 0.96 cores and the
+busiest 1.52, and their loops were 40 and 89% busy. That is **less than the first round's 80,000**. The limit was again a node in Rotterdam, with 44 of the 400
+leaders. The steps were shorter and steeper, which leaves placement less time; its new bounds may also have held that node back. We do not know which.
+
+### 100, 255 and 1,000 processes
+
+`footprint.yaml`, with a third of a core for each process. The median node, 20 to 30 s into the day:
+
+| | 100 | 255 | change | 1,000, with a tenth of the load each |
+| --- | --- | --- | --- | --- |
+| peers watched | 22 | 20 | | 21 |
+| heartbeats a second | 243 | 223 | −8% | |
+| memory, MB | 143 | 155 | +8% | |
+| connections dialled | 69 | 96 | **+39%** | 262 |
+| descriptors a second | 3.9 | 6.5 | **+67%** | |
+
+Connections are now about 50, and one for each other node of the site. That is far fewer than before, but it does not level off, and will not without a relay.
+
+**1,000 processes** served 9,300 operations a second by day, at 15 to 20 ms, and 3,900 at night, at 103 to 173. Nothing failed and no answer was wrong.
+All but 7 of 1,000 groups had left `rowaa` 20 s into the night. A process used 7 to 8% of a core, and the most that any watched was 39.
+
+**The 255 collapsed at night**, with ten times the load for each process. The 100, with that same load, did not: none failed, and the night's mean was 171 ms.
+Half of the 255 no longer answered a survey. Of the rest, the median had a loop 69 to 81% busy on 19% of a core, 85 peers, 400 connections,
+and most of its copies without a leader. It sent 800 descriptors a second, as many as heartbeats. So the watching was bounded, as meant, but a node that has
+lost its leaders still asks 50 times a second where they are, of every peer in its site. We suspect that next. **It is not mended**, and the run was
+stopped before its answers were judged.
+
+### Adding nodes again
+
+Two joined three in one site, on one machine, under a light 2,000 operations a second on 61 groups. Nothing failed. After 45 s, with the clients spread too, copies were within 11% of
+the mean, CPU within 11% and loops within 9%. Leaders were 10 to 15, or 18% under the mean to **23% over**.
+
+### Fewer watches and fewer connections
+
+- A node watches at most 16 of its own site for late answers, and 16 abroad. When the first 16 are taken and heartbeats at large are late too, it stops trying other
+  copies merely because an answer is slow. Both are needed: with punctual heartbeats, many silent nodes are really down, and going abroad is right.
+- Any heartbeat used to open the lanes for requests and logs as well, in case of an election. Now only a shared group does. A node that is only watched costs one connection, not three.
+- A link that forwards requests inside a site closes after two idle minutes, not 20 s. At 1,000 nodes each is used every 10 to 20 s, so by arithmetic a sixth to a third
+  of them closed in each period, and each reopening delayed an answer. Whether that fed the collapse was not measured.
+
+Nothing bounds how many nodes may watch one slow node.
+
+### Why the prefetch missed
+
+Of ten loops profiled in the second round, five spent under 5% of their time in Pebble, and two a fifth and a third. The prefetch works until a node falls behind. Then
+its entries come already stable and are applied in the same turn, so the loop looks up every key, and the prefetch does it again. And a prefetch dropped any key that shared one of 4,096
+slots with a recent write, which in a long turn is many.
+
+Now an entry waits up to 250 ms for its keys, and a key is dropped only if it was itself written. The night alone, on 15 nodes with `--cache-mib 64`, five loops profiled in each run:
+
+| | rate | the worst loop's time in Pebble | mean, ms | p99 |
+| --- | --- | --- | --- | --- |
+| before | 0.45 | 18% | 142 | 963 |
+| followers wait; four prefetches of 128 keys at once | 0.45 | **50%** | 130 | 502 |
+| **all wait; a turn's prefetches take all its keys** | 0.5 | **3%** | 107 | 363 |
+
+The second ("Let a follower's entry wait for the prefetch of its keys, and keep prefetches short") was a wrong guess. A prefetch ends only in a later turn, so it could fetch 512 keys a turn, and a
+loop that is behind takes few turns. The waits prove less than the profiles: the first two runs had 4 million rows and began before all were loaded, so reported some as missing, and the last had 3 million.
 
 ## What broke on the way
 
