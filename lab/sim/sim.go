@@ -61,6 +61,7 @@ const (
 	WrongAnswer Check = "a wrong answer"
 	NoOrder     Check = "no serial order agrees with real time"
 	OldDisk     Check = "a node acted on an old disk"
+	Fragile     Check = "a group gave up a vote that it needs to survive a loss"
 	Minority    Check = "a minority did not refuse"
 	TooSlow     Check = "a delay of more than two seconds"
 	Stuck       Check = "the cluster did not recover"

@@ -23,6 +23,7 @@ type witness struct {
 	digests  map[entryID]digest
 	prepared map[group.RequestID]int // the operation of each attempt across groups
 	lockedAt map[lockID]time.Duration
+	sturdy   bool // no group may go from three voters to fewer
 }
 
 // A version is what a key held from a revision on.
@@ -74,6 +75,7 @@ func newWitness(w *world, s *scenario) *witness {
 	}
 	return &witness{
 		w, versions, make(map[entryID]digest), make(map[group.RequestID]int), make(map[lockID]time.Duration),
+		s.sturdy,
 	}
 }
 
@@ -83,6 +85,9 @@ func (w *witness) applied(p *process, state *group.State, e *replica.Entry) {
 	}
 	if p.machine.disk.old {
 		return // all that it replays was seen before
+	}
+	if plan := state.Plan; w.sturdy && len(plan.Outgoing) >= 3 && len(plan.Voters) < 3 {
+		w.fail(Fragile, "group %d is going from the voters %v to %v", state.ID, plan.Outgoing, plan.Voters)
 	}
 	// A frozen group's keys may have moved on in its neighbour, so it is no witness of them.
 	if _, seen := w.digests[entryID{state.ID, e.Index}]; !seen && !state.Frozen() {

@@ -47,7 +47,7 @@ func (c *localCopy) mergeLeft() {
 	case !known || h.midMove(left.Copies, goal.Copies) && h.node.Clock.Since(c.merge.wantedSince) < moveTakes:
 		h.router.Locate(before)
 	case !slices.Equal(goal.Copies, left.Copies):
-		c.replica.SetGoal(h.moveOnto(goal, left.Copies))
+		c.replica.SetGoal(moveOnto(goal, left.Copies, h.node.Peers.Roster().SiteOf))
 	case c.merge.thawedAt == 0 || h.node.Clock.Since(c.merge.thawedAt) > thawedFor:
 		c.replica.Freeze()
 	}
@@ -66,20 +66,27 @@ func (h *Host) midMove(theirs, ours plan.Nodes) bool {
 	})
 }
 
-// moveOnto returns a layout with the same roles in each site, on other nodes.
-func (h *Host) moveOnto(goal plan.Layout, copies plan.Nodes) plan.Layout {
-	roster := h.node.Peers.Roster()
-	free := slices.DeleteFunc(slices.Clone(copies), goal.Copies.Has)
+// moveOnto returns a layout with the same roles in each site, on other nodes. No two voters become one,
+// which would leave the group less able to survive a loss than its policy says.
+func moveOnto(goal plan.Layout, copies plan.Nodes, siteOf func(plan.NodeID) plan.Site) plan.Layout {
 	twins := make(map[plan.NodeID]plan.NodeID)
-	for _, id := range goal.Copies {
-		sameSite := func(other plan.NodeID) bool { return roster.SiteOf(other) == roster.SiteOf(id) }
-		if copies.Has(id) {
+	var unvoting plan.Nodes // the new copies that no voter has for a twin
+	for _, id := range copies {
+		if goal.Copies.Has(id) {
 			twins[id] = id
-		} else if i := slices.IndexFunc(free, sameSite); i >= 0 {
-			twins[id] = free[i]
-			free = slices.Delete(free, i, i+1)
-		} else if i := slices.IndexFunc(copies, sameSite); i >= 0 {
-			twins[id] = copies[i] // this group was already on its way there
+		}
+		if !goal.Voters.Has(id) {
+			unvoting = unvoting.With(id)
+		}
+	}
+	for _, id := range slices.Concat(goal.Voters, goal.Readers) {
+		candidates := copies
+		if goal.Voters.Has(id) {
+			candidates = unvoting
+		}
+		sameSite := func(other plan.NodeID) bool { return siteOf(other) == siteOf(id) }
+		if i := slices.IndexFunc(candidates, sameSite); i >= 0 && twins[id] == 0 {
+			twins[id], unvoting = candidates[i], unvoting.Without(candidates[i])
 		}
 	}
 	move := func(nodes plan.Nodes) (moved plan.Nodes) {
