@@ -23,7 +23,7 @@ type witness struct {
 	digests  map[entryID]digest
 	prepared map[group.RequestID]int // the operation of each attempt across groups
 	lockedAt map[lockID]time.Duration
-	sturdy   bool // no group may go from three voters to fewer
+	sturdy   bool // every group starts with three voters or more
 }
 
 // A version is what a key held from a revision on.
@@ -86,15 +86,22 @@ func (w *witness) applied(p *process, state *group.State, e *replica.Entry) {
 	if p.machine.disk.old {
 		return // all that it replays was seen before
 	}
-	if plan := state.Plan; w.sturdy && len(plan.Outgoing) >= 3 && len(plan.Voters) < 3 {
-		w.fail(Fragile, "group %d is going from the voters %v to %v", state.ID, plan.Outgoing, plan.Voters)
-	}
+	w.countVotes(p, state)
 	// A frozen group's keys may have moved on in its neighbour, so it is no witness of them.
 	if _, seen := w.digests[entryID{state.ID, e.Index}]; !seen && !state.Frozen() {
 		w.record(p, state, e.Command)
 		w.timeLocks(state, e)
 	}
 	w.compare(p, state)
+}
+
+// countVotes fails if a group falls below three voters by any but those whose disks are gone for good.
+func (w *witness) countVotes(p *process, state *group.State) {
+	from, to := state.Plan.Outgoing, state.Plan.Voters
+	wasted := func(id plan.NodeID) bool { return !to.Has(id) && !p.retired(id) }
+	if w.sturdy && len(from) >= 3 && len(to) < 3 && slices.ContainsFunc(from, wasted) {
+		w.fail(Fragile, "group %d is going from the voters %v to %v", state.ID, from, to)
+	}
 }
 
 // look returns what a copy holds of each of its keys. A key that is locked for writing is left
