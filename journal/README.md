@@ -42,6 +42,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | file | what it decided |
 | --- | --- |
 | [event-loop](event-loop.md) | One goroutine takes the host's turns; who waits at each bound; how syncs are spaced. |
+| [turn-order](turn-order.md) | A turn syncs and sends before it applies; ten other changes were measured in pairs, and lost. |
 | [log-storage](log-storage.md) | All of a node's logs share one flat file, and not Pebble. |
 | [versions](versions.md) | How versions are laid out in Pebble, cached and collected. |
 | [cold-reads](cold-reads.md) | A read that misses the cache leaves the loop, so it holds up no other. |

@@ -122,6 +122,8 @@ cache misses in maps and the key cache 22%, spread over all of those.
 Two designs are left. *Placing copies in columns*, so that a node shares its groups with one node of each other site, would
 leave a third of the busy links. *Resolving several transactions in one entry* would remove a sixth of the night's entries.
 
+A fourth round, on the order of work within a turn, is in [turn-order.md](turn-order.md).
+
 ## What is left
 
 The bare prototype needed about 75 µs for a read and 255 µs for a write. Over the day a node uses about 410 µs an operation at half rate and
