@@ -316,4 +316,4 @@ Requests for changes were not judged: 3 to 5% failed, in the two runs examined a
     at most, so it gains 1 or 2% of the 2 s. That time was the instrument's, and the change followed no failure of theirs.
 - "Leave the sender's own buffer out of the test of back-pressure" was reviewed by someone else. The old check was wrong, but the new one was **weaker** in one case:
   its limit of 40 KB passed a doubled receive buffer, which hides 31,856 bytes. The reviewer's six planted bugs are all caught at 28 KB. The limit is now 30, which is
-  still below that one, since sound code took just over 28 KB once in 4,689 runs. Neither form catches a stream that books its link without waiting its turn.
+  still below that one, since sound code took just over 28 KB once in 4,689 runs. The reviewer has confirmed that. Neither form catches a stream that books its link without waiting its turn.
