@@ -33,7 +33,8 @@ The rest of the machine was busy. Cells are the mean wait of a put in the settle
 | no spacing of syncs | 74.2, 75.9 · 66.2, 66.0 | −6 to +3% | no |
 | syncs 3 ms apart, not 1 | 66.1, 68.2 · 78.7, 80.6 | −4 to −5% | no |
 
-The first row gains nothing on a calm machine, and up to 5 ms on a crowded one. It costs a second round of packets, so a turn does it only when
+The first row gains nothing on a calm machine, and up to 5 ms on a crowded one. (Its first three pairs were of a prototype, and in the second and third the other
+build had unrelated changes too.) It costs a second round of packets, so a turn does it only when
 it has four entries or more to apply. It needs no new argument for safety: to the others it is a turn that applied nothing, and then another.
 
 The last six rows say that the batching is at a flat optimum. We had expected that at least one of those waits was too long.
