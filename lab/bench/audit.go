@@ -64,7 +64,8 @@ func (b *Bench) auditWritten(v *verdict) {
 				if !judge.Written(row) {
 					continue
 				}
-				if count++; !yield(batch{t, row, 1}) {
+				count++
+				if !yield(batch{t, row, 1}) {
 					return
 				}
 			}

@@ -137,7 +137,8 @@ func (b *Bench) Close() {
 func (b *Bench) Force(phase string) error {
 	index := -1
 	if phase != "" {
-		if index = b.cfg.Workload.PhaseNamed(phase); index < 0 {
+		index = b.cfg.Workload.PhaseNamed(phase)
+		if index < 0 {
 			return fmt.Errorf("the workload has no phase %q", phase)
 		}
 	}

@@ -182,7 +182,8 @@ func (p *play) finish(o outcome, err error) {
 		err = errTooLate
 	}
 	if err != nil {
-		if o.failed = asWrong(err) == nil; o.failed && p.ctx.Err() != nil {
+		o.failed = asWrong(err) == nil
+		if o.failed && p.ctx.Err() != nil {
 			return // abandoned by us, not failed by the store
 		}
 		p.verdict.note(err)

@@ -169,7 +169,8 @@ func note(op *history.Op, step clientv3.Op, answer *pb.ResponseOp, swap bool) {
 	case step.IsGet():
 		found = answer.GetResponseRange().GetKvs()
 	case step.IsDelete():
-		if found = answer.GetResponseDeleteRange().GetPrevKvs(); len(found) == 0 {
+		found = answer.GetResponseDeleteRange().GetPrevKvs()
+		if len(found) == 0 {
 			vain := func(w history.Write) bool { return w.Key == key }
 			op.Writes = slices.DeleteFunc(slices.Clone(op.Writes), vain)
 		}

@@ -38,7 +38,8 @@ var mix = []struct {
 func (t *task) run() {
 	pick := t.IntN(100)
 	for _, kind := range mix {
-		if pick -= kind.share; pick < 0 {
+		pick -= kind.share
+		if pick < 0 {
 			kind.run(t)
 			return
 		}

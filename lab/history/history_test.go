@@ -222,7 +222,8 @@ func TestFiles(t *testing.T) {
 	if err != nil || len(h.Ops) != 2 || h.Ops[1].Recorder != 1 || !h.FaultsUnknown {
 		t.Fatalf("got %+v and %v", h, err)
 	}
-	if h.Ops[1].Recorder = 0; !reflect.DeepEqual(h.Ops, want) {
+	h.Ops[1].Recorder = 0
+	if !reflect.DeepEqual(h.Ops, want) {
 		t.Errorf("got %v", h.Ops)
 	}
 	if err := os.Truncate(paths[0], 40); err != nil {

@@ -34,7 +34,8 @@ func (fs findings) add(cause, summary string, op *Op, by time.Duration) {
 		f = new(finding)
 		fs[cause] = f
 	}
-	if f.count++; f.op == nil || by > f.by {
+	f.count++
+	if f.op == nil || by > f.by {
 		f.summary, f.op, f.by = summary, op, by
 	}
 }

@@ -97,7 +97,8 @@ func (h *Histogram) Stats() Stats {
 func (h *Histogram) quantile(q float64) float64 {
 	rank := int64(math.Ceil(q * float64(h.count)))
 	for bucket, n := range h.buckets {
-		if rank -= int64(n); rank <= 0 && bucket != bucketOf(h.max) {
+		rank -= int64(n)
+		if rank <= 0 && bucket != bucketOf(h.max) {
 			return millis(middleOf(bucket))
 		}
 	}
@@ -135,7 +136,8 @@ func (h *Histogram) UnmarshalJSON(data []byte) error {
 	*h = Histogram{failures: in.Failures, sum: in.Sum, max: in.Max}
 	bucket := 0
 	for pairs := in.Buckets; len(pairs) > 0; pairs = pairs[2:] {
-		if bucket += int(pairs[0]); bucket >= maxBuckets || len(pairs) < 2 {
+		bucket += int(pairs[0])
+		if bucket >= maxBuckets || len(pairs) < 2 {
 			return errors.New("a histogram is corrupt")
 		}
 		h.grow(bucket + 1)

@@ -41,7 +41,8 @@ func example(site string) *Run {
 	}
 	for second := range 20 {
 		var waits Histogram
-		if waits.Add(10 * time.Millisecond); second >= 10 && second < 13 {
+		waits.Add(10 * time.Millisecond)
+		if second >= 10 && second < 13 {
 			waits.Add(190 * time.Millisecond)
 		}
 		r.Seconds = append(r.Seconds, Second{Second: second, Site: site, Waits: waits})

@@ -77,7 +77,8 @@ func writeStreams(w io.Writer, s *Summary) {
 		for _, stream := range p.Streams {
 			second, worst := "-", Row{Name: "-"}
 			for _, site := range stream.Halves[1].Sites {
-				if second = Millis(stream.Halves[1].Mean); site.Mean >= worst.Mean {
+				second = Millis(stream.Halves[1].Mean)
+				if site.Mean >= worst.Mean {
 					worst = Row{site.Name + " " + Millis(site.Mean), site.Stats}
 				}
 			}

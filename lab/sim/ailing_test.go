@@ -127,10 +127,12 @@ func TestASlowDiskLosesItsVoteAndThenItsCopy(t *testing.T) {
 	s.control()
 	victim := s.plan().Voters.Without(1)[0]
 	s.byID[victim].capped = 450 * time.Millisecond
-	if s.slowest(4*time.Second, 1); s.plan().Votes(victim) || len(s.plan().Voters) < 3 {
+	s.slowest(4*time.Second, 1)
+	if s.plan().Votes(victim) || len(s.plan().Voters) < 3 {
 		t.Errorf("node %d is slow, and the plan is %s", victim, describePlan(s.plan()))
 	}
-	if s.slowest(25*time.Second, 1); s.plan().Copies.Has(victim) || len(s.plan().Copies) != 5 {
+	s.slowest(25*time.Second, 1)
+	if s.plan().Copies.Has(victim) || len(s.plan().Copies) != 5 {
 		t.Errorf("node %d has long been slow, and the plan is %s", victim, describePlan(s.plan()))
 	}
 }

@@ -65,7 +65,8 @@ func TestARemovedNodesRequestsAreForgotten(t *testing.T) {
 	s.enrol(s.byID[4])
 	s.boot(s.byID[4], false)
 	s.clients.stopped = true
-	if checkRecovery(s.operator, s.clients); s.failure != nil {
+	checkRecovery(s.operator, s.clients)
+	if s.failure != nil {
 		t.Fatal(s.failure)
 	}
 }

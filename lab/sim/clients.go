@@ -163,7 +163,8 @@ func (c *clients) judge(m *machine, o *operation) {
 	if !slices.ContainsFunc(c.excused, overlaps) {
 		c.counts["operation held to the bound"]++
 		failed := o.err != nil && !errors.Is(o.err, kv.ErrCompacted) && !errors.Is(o.err, kv.ErrFuture)
-		if c.longest = max(c.longest, o.endedAt-o.sentAt); c.longest > bound || failed {
+		c.longest = max(c.longest, o.endedAt-o.sentAt)
+		if c.longest > bound || failed {
 			c.fail(TooSlow, "%v", o)
 		}
 	}

@@ -317,7 +317,8 @@ func crowds(t testing.TB, seeds uint64, script func(*crowd) *Failure) *tally {
 			failure := script(c)
 			mu.Lock()
 			defer mu.Unlock()
-			if total.merge(c.tally); failure != nil {
+			total.merge(c.tally)
+			if failure != nil {
 				t.Errorf("seed %d: %v", seed, failure)
 			}
 		})

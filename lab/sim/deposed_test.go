@@ -35,7 +35,8 @@ func TestADeposedLeadersAnswerIsNotPassedOn(t *testing.T) {
 	pending := errors.New("the read has no answer")
 	s.tripwire.cue = func(happening any) bool {
 		if reply, ok := happening.(*wire.Reply); ok && reply.Call == call && reply.Result != nil {
-			if pending = nil; !bytes.Equal(reply.Result.Ops[0].Records[0].Value, newest) {
+			pending = nil
+			if !bytes.Equal(reply.Result.Ops[0].Records[0].Value, newest) {
 				t.Error("the read missed an acknowledged write")
 			}
 		}

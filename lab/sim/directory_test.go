@@ -38,7 +38,8 @@ func TestACopyThatHasLostItsLeaderIsToldOfItsOwnGroupOnly(t *testing.T) {
 	answers := 0
 	s.network.censor(func(to *machine, m wire.Message) bool {
 		if located, ok := m.(*wire.Located); ok && to == s.byID[3] {
-			if answers++; len(located.Groups) > 1 {
+			answers++
+			if len(located.Groups) > 1 {
 				t.Errorf("it was told of %d groups", len(located.Groups))
 			}
 		}
@@ -46,7 +47,8 @@ func TestACopyThatHasLostItsLeaderIsToldOfItsOwnGroupOnly(t *testing.T) {
 		return ofGroup && to == s.byID[3]
 	})
 	s.crash(s.byID[1])
-	if s.sleep(5 * time.Second); answers < 40 {
+	s.sleep(5 * time.Second)
+	if answers < 40 {
 		t.Errorf("it had only %d answers, so it cannot have been searching", answers)
 	}
 }

@@ -28,7 +28,8 @@ func (s *script) invite(meanwhile func()) {
 	}
 	all := plan.Nodes{1, 2, 3}
 	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Copies: all, Voters: all})
-	if s.sleep(200 * time.Millisecond); !invited {
+	s.sleep(200 * time.Millisecond)
+	if !invited {
 		s.t.Fatal("there was no handover")
 	}
 }
@@ -106,7 +107,8 @@ func TestANodeThatIsCutOffCallsNoRevisionFuture(t *testing.T) {
 	o := s.clients.workload.blank()
 	o.then, o.at = []step{s.clients.workload.get(0)}, s.clients.history[0].result.Revision
 	s.clients.send(s.byID[3].process, o, func() {})
-	if s.expect(bound, s.clients.idle); !errors.Is(o.err, kv.ErrUnavailable) {
+	s.expect(bound, s.clients.idle)
+	if !errors.Is(o.err, kv.ErrUnavailable) {
 		t.Error(o)
 	}
 }
@@ -124,7 +126,8 @@ func TestTheLastRevisionOfALostLeaderIsNotFuture(t *testing.T) {
 	read := s.clients.workload.blank()
 	read.then, read.at = []step{s.clients.workload.get(0)}, write.result.Revision
 	s.clients.send(s.byID[3].process, read, func() {})
-	if s.expect(bound, s.clients.idle); read.err != nil {
+	s.expect(bound, s.clients.idle)
+	if read.err != nil {
 		t.Error(read)
 	}
 }
@@ -149,7 +152,8 @@ func TestASiteThatCannotReachTheLeaderIsServedThroughAThird(t *testing.T) {
 				o := s.clients.workload.blank()
 				o.then = []step{s.clients.workload.get(0)}
 				s.clients.send(s.byID[through].process, o, func() {})
-				if s.expect(limit, s.clients.idle); o.err != nil {
+				s.expect(limit, s.clients.idle)
+				if o.err != nil {
 					t.Fatal(o)
 				}
 			}
@@ -175,7 +179,8 @@ func TestAReadOfThePastDoesNotWaitLongForANeglectedLock(t *testing.T) {
 	read := s.clients.workload.blank()
 	read.then, read.at = []step{s.clients.workload.get(0)}, write.result.Revision
 	s.clients.send(s.byID[2].process, read, func() {})
-	if s.expect(bound, s.clients.idle); read.err != nil {
+	s.expect(bound, s.clients.idle)
+	if read.err != nil {
 		t.Error(read)
 	}
 }

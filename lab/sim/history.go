@@ -226,7 +226,8 @@ func (c *checker) liveDuring(o *operation, chain []version) (first, last int) {
 		if writer.start > o.end {
 			break
 		}
-		if last = i + 1; writer.end < o.start {
+		last = i + 1
+		if writer.end < o.start {
 			first = last
 		}
 	}

@@ -31,7 +31,8 @@ func (n *nemesis) cutLinks() {
 	}
 	n.ambush(n.reshape(), cut)
 	n.sleep(1500 * time.Millisecond)
-	if n.tripwire.cue = nil; n.await(time.Second, n.over) && ends == nil {
+	n.tripwire.cue = nil
+	if n.await(time.Second, n.over) && ends == nil {
 		cut(pick(n.world, n.machines...))
 	}
 	n.reshapeFor(3 * time.Second)
@@ -74,7 +75,8 @@ func (n *nemesis) across(m *machine) []*machine {
 func (n *nemesis) cutLink(a, b *machine) (mend func()) {
 	near, far := []*machine{a}, []*machine{b}
 	if reach := n.IntN(5); a.site != b.site && reach > 0 {
-		if far = n.siteOf(b); reach > 1 {
+		far = n.siteOf(b)
+		if reach > 1 {
 			near = n.siteOf(a)
 		}
 	}

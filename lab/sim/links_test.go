@@ -36,7 +36,8 @@ func (s *script) get(through plan.NodeID, key int, limit time.Duration) {
 	o := s.clients.workload.blank()
 	o.then = []step{s.clients.workload.get(key)}
 	s.clients.send(s.byID[through].process, o, func() {})
-	if s.expect(limit, s.clients.idle); o.err != nil {
+	s.expect(limit, s.clients.idle)
+	if o.err != nil {
 		s.t.Fatal(o)
 	}
 }
@@ -57,7 +58,8 @@ func TestASwitchCrossesACutLink(t *testing.T) {
 	s.expect(0, s.inPlace)
 
 	mend()
-	if s.sleep(2 * time.Second); s.detours() > 0 {
+	s.sleep(2 * time.Second)
+	if s.detours() > 0 {
 		t.Errorf("%d detours have outlasted the cut", s.detours())
 	}
 }
@@ -82,7 +84,8 @@ func TestNobodyMakesADetourToANodeThatIsDown(t *testing.T) {
 	s.move(0, 1, 3, 5)
 	s.crash(s.byID[3])
 	for range 50 {
-		if s.sleep(100 * time.Millisecond); s.detours() > 0 {
+		s.sleep(100 * time.Millisecond)
+		if s.detours() > 0 {
 			t.Fatalf("there are %d", s.detours())
 		}
 	}

@@ -39,7 +39,8 @@ func TestAConfirmationThatWaitsOutAMergeSeesTheRightHalfsWrites(t *testing.T) {
 		}
 	}}
 	s.order(func(done func(error)) { leader.host.Merge(keyName(3), done) })
-	if s.sleep(time.Second); verdict != group.Refused {
+	s.sleep(time.Second)
+	if verdict != group.Refused {
 		t.Errorf("the key has changed, but the verdict is %d", verdict)
 	}
 }

@@ -84,7 +84,8 @@ func TestAnOldWriteDoesNotWaitForAYoungerOnesLock(t *testing.T) {
 		return ok && to.disk.id == 2 && (proposes[*group.Prepare](request.Body) || is[*wire.Await](request.Body))
 	})
 	s.startPuts(3, 0, 3)
-	if s.sleep(time.Second); old.endedAt == 0 || old.err != nil {
+	s.sleep(time.Second)
+	if old.endedAt == 0 || old.err != nil {
 		t.Error(old)
 	}
 }
@@ -126,7 +127,8 @@ func TestAFreezeIsDeclinedBeforeItsGroupHasANewLeader(t *testing.T) {
 	}}
 	p := s.byID[1].process
 	p.input(func() { p.host.Merge(keyName(2), func(error) {}) })
-	if s.sleep(time.Second); !declined {
+	s.sleep(time.Second)
+	if !declined {
 		t.Error("the left neighbour has not been asked to decline")
 	}
 }

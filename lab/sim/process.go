@@ -186,7 +186,8 @@ func (p *process) turn() {
 	}
 	p.due, p.midTurn = false, false
 	more := p.host.Flush()
-	if p.busyTurns++; !more {
+	p.busyTurns++
+	if !more {
 		p.busyTurns = 0
 	}
 	if p.busyTurns > maxBusyTurns {

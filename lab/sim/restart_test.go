@@ -78,7 +78,8 @@ func TestARollingRestartDelaysNobodyByASecond(t *testing.T) {
 	const usual = 150 * time.Millisecond
 	for seed := *firstFlag; seed < *firstFlag+max(*seedsFlag, share()/200, 1); seed++ {
 		o := restartInTurn(t, seed)
-		if t.Logf("seed %d: %v", seed, o.endedAt-o.sentAt); o.endedAt-o.sentAt > usual+time.Second {
+		t.Logf("seed %d: %v", seed, o.endedAt-o.sentAt)
+		if o.endedAt-o.sentAt > usual+time.Second {
 			t.Errorf("seed %d: %v", seed, o)
 		}
 	}

@@ -55,7 +55,8 @@ func newScenario(w *world) *scenario {
 		s.sites = make([]int, pick(w, 3, 3, 5))
 		second := pick(w, 0, 0.3, 0.8)
 		for i := range s.sites {
-			if s.sites[i] = 1; w.chance(second) {
+			s.sites[i] = 1
+			if w.chance(second) {
 				s.sites[i] = 2
 			}
 		}

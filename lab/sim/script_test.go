@@ -27,7 +27,8 @@ func newScript(t *testing.T, sites ...int) *script {
 	for from := range sites {
 		scene.rtt = append(scene.rtt, make([]time.Duration, len(sites)))
 		for to := range sites {
-			if scene.rtt[from][to] = 40 * time.Millisecond; from == to {
+			scene.rtt[from][to] = 40 * time.Millisecond
+			if from == to {
 				scene.rtt[from][to] = time.Millisecond
 			}
 		}
@@ -75,7 +76,8 @@ func (s *script) put(through plan.NodeID, key int, limit time.Duration) {
 	o := s.clients.workload.blank()
 	o.then = []step{s.clients.workload.put(o, key)}
 	s.clients.send(s.byID[through].process, o, func() {})
-	if s.expect(limit, s.clients.idle); o.err != nil {
+	s.expect(limit, s.clients.idle)
+	if o.err != nil {
 		s.t.Fatal(o)
 	}
 }

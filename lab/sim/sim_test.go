@@ -84,7 +84,8 @@ func runMany(play player, first, count uint64) []Report {
 				if *timedFlag && !newScenario(newWorld(first+i, nil)).timed {
 					continue
 				}
-				if reports[i] = play(first+i, nil); reports[i].Failure != nil {
+				reports[i] = play(first+i, nil)
+				if reports[i].Failure != nil {
 					failed.Add(1)
 				}
 			}
@@ -105,7 +106,8 @@ func summarize(t *testing.T, reports []Report) {
 		for what, n := range r.Counts {
 			counts[what] += n
 		}
-		if elapsed += r.Elapsed; r.Delay > slowest.Delay {
+		elapsed += r.Elapsed
+		if r.Delay > slowest.Delay {
 			slowest = r
 		}
 	}

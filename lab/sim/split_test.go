@@ -134,7 +134,8 @@ func TestAWriteFindsASecondGroupThatItsNodeHasNotHeardOf(t *testing.T) {
 	o := s.clients.workload.blank()
 	o.then = []step{s.clients.workload.put(o, 0), s.clients.workload.put(o, 3)}
 	s.clients.send(s.byID[2].process, o, func() {})
-	if s.expect(bound, s.clients.idle); o.err != nil {
+	s.expect(bound, s.clients.idle)
+	if o.err != nil {
 		t.Fatal(o)
 	}
 }

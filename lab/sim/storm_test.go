@@ -46,7 +46,8 @@ func (s *script) pileUp(reads int) (caused *int) {
 		requests = append(requests, &wire.Request{Call: 1 + call, Origin: 4, Body: confirm})
 	}
 	s.speakFor(4, 3, requests...)
-	if s.sleep(100 * time.Millisecond); *caused < reads {
+	s.sleep(100 * time.Millisecond)
+	if *caused < reads {
 		s.t.Fatalf("only %d of %d reads were passed on", *caused, reads)
 	}
 	*caused = 0
@@ -106,7 +107,8 @@ func TestACrowdedNodeOverlapsNoRounds(t *testing.T) {
 		read.then = []step{s.clients.workload.get(0), s.clients.workload.get(3)}
 		s.clients.send(s.byID[4].process, read, func() {})
 	}
-	if s.sleep(900 * time.Millisecond); *confirmations != reads*groups {
+	s.sleep(900 * time.Millisecond)
+	if *confirmations != reads*groups {
 		t.Errorf("%d reads of %d groups sent %d confirmations before any was answered", reads, groups, *confirmations)
 	}
 }

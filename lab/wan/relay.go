@@ -56,7 +56,8 @@ func (r *relay) run() {
 		events := r.poller.wait(deadline)
 		began := now()
 		var stopping bool
-		if deadline, stopping = r.round(events, scratch); stopping {
+		deadline, stopping = r.round(events, scratch)
+		if stopping {
 			return
 		}
 		if rest := began + beat - now(); rest > 0 {

@@ -121,7 +121,8 @@ func fill(t *testing.T, conn net.Conn) (total int) {
 	for block := make([]byte, 64<<10); total < 16*window; {
 		conn.SetWriteDeadline(time.Now().Add(quiet))
 		n, err := conn.Write(block)
-		if total += n; err != nil {
+		total += n
+		if err != nil {
 			return total
 		}
 	}
@@ -334,7 +335,8 @@ func TestNoWriteArrivesEarlyThoughTheRelayReadsLate(t *testing.T) {
 		check(t, binary.Read(server, binary.BigEndian, &sent))
 		quickest = min(quickest, now()-sent)
 	}
-	if t.Logf("the quickest took %v", quickest); quickest < rtt/2 {
+	t.Logf("the quickest took %v", quickest)
+	if quickest < rtt/2 {
 		t.Errorf("that is less than %v", rtt/2)
 	}
 }

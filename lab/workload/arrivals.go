@@ -103,7 +103,8 @@ func (a *Arrivals) Next(horizon time.Duration) (Arrival, bool) {
 		end = min(end, horizon)
 		gap := a.rng.ExpFloat64() / ceiling * float64(time.Second) // infinite in a silent phase
 		if !(gap < float64(end-a.now)) {
-			if a.now = end; end == p.End() {
+			a.now = end
+			if end == p.End() {
 				a.phase++
 			}
 			continue
@@ -125,7 +126,8 @@ func thin(point, blend float64, before, current *flowMix) *Flow {
 	if point < blend*current.rate {
 		return current.pick(point / blend)
 	}
-	if point -= blend * current.rate; point < (1-blend)*before.rate {
+	point -= blend * current.rate
+	if point < (1-blend)*before.rate {
 		return before.pick(point / (1 - blend))
 	}
 	return nil

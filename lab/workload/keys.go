@@ -127,7 +127,8 @@ func (p permutation) at(i int) int {
 		for round := range uint64(4) {
 			left, right = right, left^(mix(p.seed+round<<32+right)&mask)
 		}
-		if x = left<<p.halfBits | right; x < p.n {
+		x = left<<p.halfBits | right
+		if x < p.n {
 			return int(x)
 		}
 	}

@@ -149,7 +149,8 @@ func TestChooserKeepsToItsSlice(t *testing.T) {
 		}
 	}
 	rows := w.NewChooser(w.Phases[1].Streams[1], 0, 1).Draw(nil, rng)
-	if slices.Sort(rows); len(slices.Compact(rows)) != 30 {
+	slices.Sort(rows)
+	if len(slices.Compact(rows)) != 30 {
 		t.Errorf("a transfer among %v", rows)
 	}
 }

@@ -65,7 +65,8 @@ func TestTheLeadersDiskIsSlowForAWhile(t *testing.T) {
 		}
 	}
 	slices.Sort(waits)
-	if t.Logf("inserts took %v", waits); len(waits) == 0 || waits[len(waits)*3/4] > slowSync {
+	t.Logf("inserts took %v", waits)
+	if len(waits) == 0 || waits[len(waits)*3/4] > slowSync {
 		t.Error("they still wait for the disk")
 	}
 }

@@ -29,7 +29,8 @@ func (s *story) systemHolders(groups []chaos.Group) (holders []string) {
 }
 
 func TestGroupsServeAndSwitchWhileTheSystemGroupIsDown(t *testing.T) {
-	if t.Parallel(); testing.Short() {
+	t.Parallel()
+	if testing.Short() {
 		t.Skip("takes up to a minute")
 	}
 	s := &story{T: t, lab: labtest.Start(t, cluster.Options{NodesPerSite: 2})}
@@ -81,7 +82,8 @@ func TestGroupsServeAndSwitchWhileTheSystemGroupIsDown(t *testing.T) {
 		return err
 	}))
 	got, err := dial(t, s.running()[0]).Get(t.Context(), key)
-	if must(t, err); string(got.Kvs[0].Value) != fmt.Sprint(writes) {
+	must(t, err)
+	if string(got.Kvs[0].Value) != fmt.Sprint(writes) {
 		t.Errorf("read %s after %d writes", got.Kvs[0].Value, writes)
 	}
 }

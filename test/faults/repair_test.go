@@ -149,7 +149,8 @@ func TestARollingRestartFailsNothingAndDelaysLittle(t *testing.T) {
 	for _, op := range elsewhere {
 		all := latencies[op.Kind+op.Site]
 		delay := op.Latency() - all[len(all)/2]
-		if longest = max(longest, delay); op.Outcome != history.OK || delay > time.Second {
+		longest = max(longest, delay)
+		if op.Outcome != history.OK || delay > time.Second {
 			t.Errorf("delayed by %v: %.200v", delay, &op)
 		}
 	}

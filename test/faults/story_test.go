@@ -191,7 +191,8 @@ func (s *story) unlocked() error {
 			return err
 		}
 		metrics, err := io.ReadAll(response.Body)
-		if response.Body.Close(); err != nil || !strings.Contains(string(metrics), "\nshapeshift_locks 0\n") {
+		response.Body.Close()
+		if err != nil || !strings.Contains(string(metrics), "\nshapeshift_locks 0\n") {
 			return errors.Join(err, fmt.Errorf("%s holds locks", n.Name))
 		}
 	}

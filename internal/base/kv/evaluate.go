@@ -101,7 +101,8 @@ func (e *evaluator) fetchValues(records []Record) (err error) {
 		if records[i], _, err = e.get(records[i].Key, true); err != nil {
 			return err
 		}
-		if room -= records[i].size(); room < 0 {
+		room -= records[i].size()
+		if room < 0 {
 			return ErrTooLarge
 		}
 	}

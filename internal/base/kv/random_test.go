@@ -95,7 +95,8 @@ func forEachTxn(t *testing.T, test func(g generator, txn *kv.Txn, a, b *kvtest.M
 		g := generator{Rand: rand.New(rand.NewPCG(seed, 0))}
 		var a, b kvtest.Memory
 		for g.now = 10; g.now < 110; g.now++ {
-			if test(g, g.txn(2), &a, &b); t.Failed() {
+			test(g, g.txn(2), &a, &b)
+			if t.Failed() {
 				t.Fatalf("seed %d, revision %d", seed, g.now)
 			}
 		}

@@ -84,7 +84,8 @@ func TestAnyLayoutIsReachedFromAnyOther(t *testing.T) {
 	layout := func() Layout {
 		l := Layout{Protocol: Protocols[random.IntN(len(Protocols))], Leader: 1 + NodeID(random.IntN(7))}
 		l.Copies = some(Nodes{1, 2, 3, 4, 5, 6, 7}, l.Leader)
-		if l.Voters = some(l.Copies, l.Leader); l.Protocol != Quorum {
+		l.Voters = some(l.Copies, l.Leader)
+		if l.Protocol != Quorum {
 			l.Readers = some(l.Copies, l.Leader)
 		}
 		return l
@@ -107,7 +108,8 @@ func TestAMoveThatIsOvertakenLeavesNoSiteWithMostOfTheCopies(t *testing.T) {
 	p := settled(Layout{Quorum, 1, Nodes{1, 2, 3, 4}, Nodes{1, 2, 3}, nil})
 	p.Goal = Layout{Quorum, 1, Nodes{1, 2, 5}, Nodes{1, 2, 5}, nil}
 	for !p.Reached(1) {
-		if p = Next(p, 1, condition).Plan; len(p.Copies) > 4 {
+		p = Next(p, 1, condition).Plan
+		if len(p.Copies) > 4 {
 			t.Fatalf("the copies are %v", p.Copies)
 		}
 	}

@@ -40,7 +40,8 @@ type Authority struct {
 // OpenAuthority loads the authority in dir, or makes one if there is none, and reports which.
 func OpenAuthority(dir string) (a *Authority, created bool, err error) {
 	files := In(dir, authorityName)
-	if created = !exists(files.Cert) && !exists(files.Key); created {
+	created = !exists(files.Cert) && !exists(files.Key)
+	if created {
 		if err := os.MkdirAll(dir, 0o700); err != nil {
 			return nil, false, err
 		}

@@ -86,7 +86,8 @@ func (t *transfer) call(trap, fd uintptr) syscall.Errno {
 		if errno == 0 {
 			t.done += n
 		}
-		if t.errno = errno; errno != unix.EINTR {
+		t.errno = errno
+		if errno != unix.EINTR {
 			return errno
 		}
 	}

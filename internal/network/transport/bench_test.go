@@ -38,7 +38,8 @@ func (p *probe) take(lane wire.Lane) (p50, p99 time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	delays := p.delays[lane]
-	if p.delays[lane] = nil; len(delays) == 0 {
+	p.delays[lane] = nil
+	if len(delays) == 0 {
 		return 0, 0
 	}
 	slices.Sort(delays)

@@ -54,7 +54,8 @@ func (l *link) connect(ctx context.Context, troubled bool) *conn {
 		if !sleep(ctx, backoff) {
 			return nil
 		}
-		if l.queue.expire(now() - staleUnconnected); l.queue.bytes.Load() == 0 {
+		l.queue.expire(now() - staleUnconnected)
+		if l.queue.bytes.Load() == 0 {
 			return nil
 		}
 	}
@@ -97,7 +98,8 @@ func (l *link) race(ctx context.Context, troubled bool) (*conn, error) {
 		case err := <-lost:
 			return nil, err
 		case <-hedge.C:
-			if l.queue.expire(now() - staleUnconnected); l.queue.bytes.Load() > 0 || l.standsBy() {
+			l.queue.expire(now() - staleUnconnected)
+			if l.queue.bytes.Load() > 0 || l.standsBy() {
 				attempts.Go(func() { attempt(briefDial) })
 			}
 			hedge.Reset(hedgeEvery)

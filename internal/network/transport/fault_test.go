@@ -53,7 +53,8 @@ func TestRefusals(t *testing.T) {
 		eventually(t, "the dialler is refused", func() bool {
 			a.Send(2, wire.Client, numbered(1, 0))
 			for len(b.arrivals) > 0 {
-				if <-b.arrivals; reason != Removed {
+				<-b.arrivals
+				if reason != Removed {
 					t.Fatalf("delivered, although %v", reason)
 				}
 			}

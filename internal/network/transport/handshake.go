@@ -131,7 +131,8 @@ func (t *Transport) judge(h *hello) (*peer, verdict) {
 	case h.Expected != id.self.ID:
 		v.Reason = WrongNode
 	default:
-		if p = t.learn(h.From); p == nil {
+		p = t.learn(h.From)
+		if p == nil {
 			v.Reason = Crowded
 		}
 	}

@@ -101,7 +101,8 @@ func (q *queue) popLocked() *segment {
 	if s == nil {
 		return nil
 	}
-	if q.head = s.next; q.head == nil {
+	q.head = s.next
+	if q.head == nil {
 		q.tail = nil
 	}
 	return s

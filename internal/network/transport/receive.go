@@ -195,7 +195,8 @@ func (a *acker) tick() {
 	if busy || a.acked < a.read {
 		a.send(ackLate)
 	}
-	if a.armed = busy; busy {
+	a.armed = busy
+	if busy {
 		a.timer.Reset(lateAckAfter)
 	}
 }

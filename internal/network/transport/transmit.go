@@ -156,7 +156,8 @@ func (tx *transmitter) tryAdmit(want int) (n int, wait time.Duration) {
 	defer tx.peer.mu.Unlock()
 	at := now()
 	if tx.window != nil {
-		if want, wait = tx.window.admit(at, want, tx.flight.outstanding(), tx.peer.base.min()); want == 0 {
+		want, wait = tx.window.admit(at, want, tx.flight.outstanding(), tx.peer.base.min())
+		if want == 0 {
 			return 0, wait
 		}
 	}

@@ -209,7 +209,8 @@ func (c *Controller) halveCrowded(meanWork float64) (halved []plan.GroupID) {
 			if given || h.Leader() == 0 || c.inTransit(h.Plan()) {
 				continue
 			}
-			if w.crowded++; time.Duration(w.crowded)*roundsPerVitals*round >= workMemory {
+			w.crowded++
+			if time.Duration(w.crowded)*roundsPerVitals*round >= workMemory {
 				w.halve()
 				c.Env.Send(h.Leader(), &wire.Shed{Group: h.Group()})
 				halved = append(halved, h.Group())
@@ -252,7 +253,8 @@ func (c *Controller) inTransit(p *plan.Plan) bool {
 		if c.places.Site(node) != site {
 			continue
 		}
-		if copies++; !p.Goal.Copies.Has(node) {
+		copies++
+		if !p.Goal.Copies.Has(node) {
 			return true
 		}
 		if p.Goal.Voters.Has(node) {

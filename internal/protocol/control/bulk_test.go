@@ -55,7 +55,8 @@ func TestStarvedNodesDoNotChurnLargeGroups(t *testing.T) {
 		}
 	})
 	least, most := s.copiesHeld()
-	if t.Logf("%d to %d copies, after %d snapshots", least, most, s.snapshot); least < 22 || s.snapshot > 50 {
+	t.Logf("%d to %d copies, after %d snapshots", least, most, s.snapshot)
+	if least < 22 || s.snapshot > 50 {
 		t.Error("a night has moved too much")
 	}
 }
@@ -101,7 +102,8 @@ func TestABulkLoadGivesNoNodeMuchMoreThanTheMean(t *testing.T) {
 		heaviest = max(heaviest, n.bytes()/largeGroup)
 	}
 	least, most := s.copiesHeld()
-	if t.Logf("%d to %d copies, after %d snapshots", least, most, s.snapshot); heaviest > 44 {
+	t.Logf("%d to %d copies, after %d snapshots", least, most, s.snapshot)
+	if heaviest > 44 {
 		t.Errorf("a node has the bytes of %d groups, and the mean is 35", heaviest)
 	}
 }
@@ -110,7 +112,8 @@ func TestBytesAreEvenedOutAndThenNothingMoves(t *testing.T) {
 	s := spreadOut(t)
 	heavy := s.node(s.roster.In("newark")[0])
 	for _, g := range s.groups {
-		if g.bytes = largeGroup / 5; g.plan.Copies.Has(heavy.id) {
+		g.bytes = largeGroup / 5
+		if g.plan.Copies.Has(heavy.id) {
 			g.bytes = largeGroup
 		}
 	}
@@ -125,7 +128,8 @@ func TestBytesAreEvenedOutAndThenNothingMoves(t *testing.T) {
 		}
 	}
 	s.snapshot = 0
-	if s.run(30*time.Second, nil); s.snapshot > 0 {
+	s.run(30*time.Second, nil)
+	if s.snapshot > 0 {
 		t.Errorf("%d more copies were made", s.snapshot)
 	}
 }
@@ -142,7 +146,8 @@ func TestASmallDiskIsNotFilled(t *testing.T) {
 		t.Errorf("it has %d MiB on a disk of %d", held>>20, disk>>20)
 	}
 	s.snapshot = 0
-	if s.run(30*time.Second, func() { small.SetFreeDisk(disk - small.bytes()) }); s.snapshot > 0 {
+	s.run(30*time.Second, func() { small.SetFreeDisk(disk - small.bytes()) })
+	if s.snapshot > 0 {
 		t.Errorf("%d more copies were made", s.snapshot)
 	}
 }

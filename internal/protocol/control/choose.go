@@ -87,7 +87,8 @@ func conform(at *situation) (model.Choice, string) {
 	case choice.Leader < 0 || !m.Bounds.Sites.Has(choice.Leader):
 		reason = "the leader's site may hold no copy"
 	case failed && !m.Bounds.Available.Has(choice.Leader) && m.Bounds.Sites.Has(m.Demand.Home):
-		if choice.Leader = m.Demand.Home; choice.Protocol == plan.Subset {
+		choice.Leader = m.Demand.Home
+		if choice.Protocol == plan.Subset {
 			choice.Readers |= model.Only(choice.Leader)
 		}
 		return choice, "the leader failed"
@@ -133,7 +134,8 @@ func (c *Controller) decide(
 		Hindrance: func(to model.Choice) string { return c.hindrance(at, to) },
 		Trends:    &c.trends,
 	})
-	if s.standing = standing; !ahead || standing.Obstacle != "" {
+	s.standing = standing
+	if !ahead || standing.Obstacle != "" {
 		return at.choice, ""
 	}
 	if to := standing.Choice.Leader; to != at.choice.Leader {

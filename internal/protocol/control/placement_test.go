@@ -168,7 +168,8 @@ func TestNewNodesGetTheirShareAndThenNothingMoves(t *testing.T) {
 	clear(s.sent)
 	s.snapshot = 0
 	s.run(10*time.Second, nil)
-	if delete(s.sent, "*wire.Vitals"); len(s.sent) > 0 || s.snapshot > 0 {
+	delete(s.sent, "*wire.Vitals")
+	if len(s.sent) > 0 || s.snapshot > 0 {
 		t.Errorf("idle groups sent %v, and made %d copies", s.sent, s.snapshot)
 	}
 }
@@ -202,7 +203,8 @@ func TestANodeHasFewPeersInALargeCluster(t *testing.T) {
 		}
 		most = max(most, len(plan.NewNodes(peers...)))
 	}
-	if t.Logf("%d peers at most, after %d snapshots", most, s.snapshot); most > 36 {
+	t.Logf("%d peers at most, after %d snapshots", most, s.snapshot)
+	if most > 36 {
 		t.Errorf("a node shares groups with %d others", most)
 	}
 }
@@ -231,7 +233,8 @@ func TestColdGroupsMergeAlthoughTheirLeadersKeepChanging(t *testing.T) {
 			g.unwritten = time.Duration(round) * time.Minute
 		}
 		s.setPolicies(policy.Policy{Pin: plan.Owner, PinLeader: []plan.Site{"genoa", "newark"}[round%2]})
-		if s.run(time.Minute, nil); round < 9 && len(s.groups) < 6 {
+		s.run(time.Minute, nil)
+		if round < 9 && len(s.groups) < 6 {
 			t.Fatalf("merged early: %v", s)
 		}
 	}
@@ -251,7 +254,8 @@ func TestASwitchDoesNotWaitForACopyThatLags(t *testing.T) {
 	}
 	singapore.lagging = false
 	s.run(2*time.Second, nil)
-	if s.expectSettled(); len(g.plan.Voters) != 5 {
+	s.expectSettled()
+	if len(g.plan.Voters) != 5 {
 		t.Errorf("once it has caught up, the voters are in %s", s.sites(g.plan.Voters))
 	}
 }
@@ -259,7 +263,8 @@ func TestASwitchDoesNotWaitForACopyThatLags(t *testing.T) {
 func TestALargeGroupIsSplit(t *testing.T) {
 	s := newSketch(t, uniform(1), 1)
 	s.groups[0].bytes = largestGroup + 1
-	if s.run(3*time.Second, nil); len(s.groups) != 2 {
+	s.run(3*time.Second, nil)
+	if len(s.groups) != 2 {
 		t.Errorf("the groups are %v", s)
 	}
 }
@@ -285,7 +290,8 @@ func TestASiteThatComesBackKeepsItsCopiesWhereTheyWere(t *testing.T) {
 		s.node(id).died = 0
 		s.run(3*time.Second, witness)
 	}
-	if s.run(10*time.Second, nil); s.snapshot > 0 {
+	s.run(10*time.Second, nil)
+	if s.snapshot > 0 {
 		t.Errorf("%d copies were rebuilt", s.snapshot)
 	}
 }

@@ -59,7 +59,8 @@ func (c *Controller) weigh() place.Load {
 		for _, h := range share {
 			w := &h.work
 			bytes := float64(h.Usage().TotalBytes)
-			if w.load.Bytes = bytes; h.dormant {
+			w.load.Bytes = bytes
+			if h.dormant {
 				b.total = b.total.Plus(1, place.Load{Copies: w.load.Copies, Leaders: w.load.Leaders, Bytes: bytes})
 				continue
 			}

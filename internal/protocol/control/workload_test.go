@@ -59,7 +59,8 @@ func (s *sketch) request(site int, write bool, bytes int, all ...string) time.Du
 		if sample := n.held[g.id].Finish(n.id, op, wait); sample != nil {
 			sample.Describe(chosen[i], bytes)
 		}
-		if slowest = max(slowest, wait); write {
+		slowest = max(slowest, wait)
+		if write {
 			g.applied++
 		} else {
 			n.held[g.id].Read()

@@ -91,7 +91,8 @@ func TestNothingIsPassedOnToASiteThatIsDown(t *testing.T) {
 	r.run(time.Second, func(id plan.NodeID) bool { return siteOf(id) != 1 })
 	for to, want := range map[plan.NodeID]int{21: 0, 40: 0, 41: 1, 60: 1} {
 		r.sent = 0
-		if r.Pass(&wire.Packet{Detour: &wire.Detour{From: 81, Via: 1, To: to}}); r.sent != want {
+		r.Pass(&wire.Packet{Detour: &wire.Detour{From: 81, Via: 1, To: to}})
+		if r.sent != want {
 			t.Errorf("%d packets were passed on to node %d", r.sent, to)
 		}
 	}

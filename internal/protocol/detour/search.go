@@ -28,7 +28,8 @@ func (m *Map) Beat() {
 		if paused && l.cutAt == 0 { // it is this node that has not been listening
 			l.dueAt = max(l.dueAt, now.Add(m.peers.Overdue()))
 		}
-		if m.tend(l); m.isLost(l) && (l.via != 0 || m.peers.Watched(l.id)) && m.hasRested(l) {
+		m.tend(l)
+		if m.isLost(l) && (l.via != 0 || m.peers.Watched(l.id)) && m.hasRested(l) {
 			due = append(due, l)
 		}
 	}
@@ -118,7 +119,8 @@ func (m *Map) chart() {
 			continue
 		}
 		promising := !m.isLost(l) || m.clock.Since(l.chosenAt) < trial
-		if m.detours = true; promising && !m.reaches(l.site) {
+		m.detours = true
+		if promising && !m.reaches(l.site) {
 			m.bySite[l.site] = l.via
 		}
 	}
@@ -138,7 +140,8 @@ func (m *Map) Escort(to plan.NodeID, heartbeat *wire.Heartbeat, header func() wi
 	l, via, now := m.link(to), m.Via(to), m.clock.Now()
 	l.sentAt, heartbeat.Missed, heartbeat.Detoured = now, l.silent(now), recent(l.detouredAt, now)
 	searching := l.searching
-	if l.searching, l.rerouted = false, false; via == 0 && !searching {
+	l.searching, l.rerouted = false, false
+	if via == 0 && !searching {
 		return
 	}
 	packet := header()
@@ -170,10 +173,12 @@ func (m *Map) Hear(from plan.NodeID, heartbeat *wire.Heartbeat, d *wire.Detour) 
 		return
 	}
 	l, now := m.link(from), m.clock.Now()
-	if l.missedAt = 0; heartbeat.Missed {
+	l.missedAt = 0
+	if heartbeat.Missed {
 		l.missedAt = now
 	}
-	if l.confirmedAt = 0; heartbeat.Detoured {
+	l.confirmedAt = 0
+	if heartbeat.Detoured {
 		l.confirmedAt = now
 	}
 	if d == nil {

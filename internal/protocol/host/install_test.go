@@ -67,10 +67,12 @@ func TestARightCopyOutlivesTheLeftOneThatASnapshotReplaces(t *testing.T) {
 	}
 	movedAway := newRight.Descriptor()
 	movedAway.Copies = plan.Nodes{2}
-	if h.learn([]plan.Descriptor{movedAway}); h.copies.byID[right.ID] == nil {
+	h.learn([]plan.Descriptor{movedAway})
+	if h.copies.byID[right.ID] == nil {
 		t.Error("the old right copy was discarded")
 	}
-	if h.installer.Installed(first); !h.installer.Wants(second) {
+	h.installer.Installed(first)
+	if !h.installer.Wants(second) {
 		t.Error("the old right copy is still kept")
 	}
 }

@@ -136,7 +136,8 @@ func (k *logKeeper) favour() *localCopy {
 		return k.favoured.leader
 	}
 	for delivery := range h.sender.Deliveries() {
-		if k.favoured = (catchUp{h.copies.byID[delivery.Group], delivery}); k.promising(k.favoured) {
+		k.favoured = (catchUp{h.copies.byID[delivery.Group], delivery})
+		if k.promising(k.favoured) {
 			return k.favoured.leader
 		}
 	}

@@ -20,7 +20,8 @@ func (c *localCopy) announce() {
 	h, now := c.host, c.state().Descriptor()
 	h.router.Directory.Learn(now)
 	before := c.announced
-	if c.announced = now; routesAlike(before, now) {
+	c.announced = now
+	if routesAlike(before, now) {
 		return
 	}
 	c.rerouted = now.Epoch

@@ -33,7 +33,8 @@ func (p *prefetcher) start(h *Host) {
 // release has the copies that are held up try again.
 func (p *prefetcher) release() {
 	for _, c := range p.heldUp {
-		if c.heldUp = false; !c.gone {
+		c.heldUp = false
+		if !c.gone {
 			c.Stir()
 		}
 	}

@@ -43,7 +43,8 @@ func TestAnEntryWaitsForItsKeysButNotForLong(t *testing.T) {
 	}
 
 	e = arrive("b")
-	if h.Advance(e.At.Add(prefetchPatience+1), time.Unix(2, 0)); c.Defers(e) {
+	h.Advance(e.At.Add(prefetchPatience+1), time.Unix(2, 0))
+	if c.Defers(e) {
 		t.Error("the entry waits for a prefetch that is stuck")
 	}
 }

@@ -119,7 +119,8 @@ func (p *pulse) admit(from plan.NodeID, packet *wire.Packet) (bool, error) {
 // hear takes in a heartbeat, and reports whether the sender's sessions have changed.
 func (p *pulse) hear(from plan.NodeID, heartbeat *wire.Heartbeat, way *wire.Detour) bool {
 	n := p.node
-	if p.ways.Hear(from, heartbeat, way); way != nil {
+	p.ways.Hear(from, heartbeat, way)
+	if way != nil {
 		n.Peers.Detoured(from)
 	}
 	answers := n.Peers.Hear(from, heartbeat)
@@ -153,7 +154,8 @@ func (p *pulse) mindSelf() bool {
 	if unfit == p.unfit {
 		return judged
 	}
-	if p.unfit = unfit; unfit {
+	p.unfit = unfit
+	if unfit {
 		n.Leases.Resign()
 	} else {
 		n.Leases.Resume()

@@ -193,7 +193,8 @@ func (s *shelf) flush() (bool, error) {
 // only a busy node gathers, and that takes turns all the time.
 func (s *shelf) stirGathered() {
 	s.gathering = slices.DeleteFunc(s.gathering, func(c *localCopy) bool {
-		if c.gathering = !c.gone && c.replica.Gathering(); !c.gathering {
+		c.gathering = !c.gone && c.replica.Gathering()
+		if !c.gathering {
 			s.queue(c)
 		}
 		return !c.gathering

@@ -195,7 +195,8 @@ func (p *Peers) Shaken() bool { return p.shakenAt != 0 && p.clock.Since(p.shaken
 func (p *Peers) tendRests() {
 	now := p.clock.Now()
 	for _, peer := range p.all {
-		if peer.fallen = peer.fallen && !peer.alive && peer.since != 0; peer.fallen {
+		peer.fallen = peer.fallen && !peer.alive && peer.since != 0
+		if peer.fallen {
 			peer.rest.restart(now)
 		}
 	}

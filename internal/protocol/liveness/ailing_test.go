@@ -36,7 +36,8 @@ func (o *observer) turn(took time.Duration, silent ...plan.NodeID) {
 	o.Advance()
 	o.mark++
 	for id := plan.NodeID(2); id <= 5; id++ {
-		if o.Watch(id); !slices.Contains(silent, id) {
+		o.Watch(id)
+		if !slices.Contains(silent, id) {
 			o.Admit(id, &wire.Packet{Boot: wire.Boot{Nonce: 1}, Mark: o.mark})
 			o.Hear(id, &wire.Heartbeat{Sent: o.clock.Now(), Echo: o.clock.Now(), EchoNonce: 1, Ready: true})
 		}
@@ -60,7 +61,8 @@ func TestOnlyTheDiskCanMakeADiskSlow(t *testing.T) {
 		"slow syncs": {func(o *observer, _ int) { o.pass(300 * time.Millisecond) }, true},
 		"long turns": {func(o *observer, _ int) { o.turn(time.Second); o.turn(time.Second) }, false},
 		"odd hiccups": {func(o *observer, i int) {
-			if o.pass(25 * time.Millisecond); i%50 == 0 {
+			o.pass(25 * time.Millisecond)
+			if i%50 == 0 {
 				o.pass(375 * time.Millisecond)
 			}
 		}, false},
@@ -96,7 +98,8 @@ func TestOnlyAFewCanFlap(t *testing.T) {
 		if o.Flapping(2) != test.flapping {
 			t.Errorf("%s: flapping = %v", name, o.Flapping(2))
 		}
-		if o.pass(longestRest); !o.Well(2) || o.Resting(2) {
+		o.pass(longestRest)
+		if !o.Well(2) || o.Resting(2) {
 			t.Errorf("%s: not forgiven", name)
 		}
 	}

@@ -46,7 +46,8 @@ func (p *pair) beat(from, to plan.NodeID) *wire.Recall {
 func (p *pair) run(d time.Duration, speaks, hears, syncs bool) {
 	for range d / Interval {
 		p.clock.Advance(p.clock.Now().Add(Interval), time.Time{})
-		if p.marks[1]++; syncs {
+		p.marks[1]++
+		if syncs {
 			p.marks[2]++
 		}
 		if hears {
@@ -63,13 +64,16 @@ func TestEachWayOfFailingIsSuspectedWithinASecond(t *testing.T) {
 		"silent": {false, true, true}, "deaf": {true, false, true}, "stuck disk": {true, true, false},
 	} {
 		p := newPair()
-		if p.run(300*time.Millisecond, works[0], works[1], works[2]); !p.nodes[1].Alive(2) {
+		p.run(300*time.Millisecond, works[0], works[1], works[2])
+		if !p.nodes[1].Alive(2) {
 			t.Errorf("%s: suspected after a hiccup", name)
 		}
-		if p.run(700*time.Millisecond, works[0], works[1], works[2]); !p.nodes[1].Suspect(2) {
+		p.run(700*time.Millisecond, works[0], works[1], works[2])
+		if !p.nodes[1].Suspect(2) {
 			t.Errorf("%s: not suspected", name)
 		}
-		if p.run(300*time.Millisecond, true, true, true); !p.nodes[1].Alive(2) {
+		p.run(300*time.Millisecond, true, true, true)
+		if !p.nodes[1].Alive(2) {
 			t.Errorf("%s: not forgiven", name)
 		}
 	}

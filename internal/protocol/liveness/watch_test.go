@@ -85,7 +85,8 @@ func TestANodeWatchesFewOthersThoughEveryAnswerIsLate(t *testing.T) {
 	if p.AllLate() {
 		t.Error("it takes much of its site being down for an overload, although its own turns are punctual")
 	}
-	if p.noteJitter(2 * punctual); !p.AllLate() {
+	p.noteJitter(2 * punctual)
+	if !p.AllLate() {
 		t.Error("it would still try other copies")
 	}
 }

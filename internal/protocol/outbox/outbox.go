@@ -75,7 +75,8 @@ func (o *Outbox) SendLarge(to plan.NodeID, lane wire.Lane, m wire.Message, size 
 		o.used = append(o.used, q)
 	}
 	q.messages = append(q.messages, m)
-	if q.bytes += size; q.bytes > maxPacket {
+	q.bytes += size
+	if q.bytes > maxPacket {
 		packet := o.header()
 		o.post(q, &packet)
 	}

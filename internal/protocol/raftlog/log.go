@@ -131,7 +131,8 @@ func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	entries := l.entries[lo-l.base.Index-1 : hi-l.base.Index-1]
 	var size uint64
 	for i, e := range entries {
-		if size += uint64(len(e.Data)); size > maxSize && i > 0 {
+		size += uint64(len(e.Data))
+		if size > maxSize && i > 0 {
 			entries = entries[:i]
 			break
 		}

@@ -74,7 +74,8 @@ func TestWhatWasSyncedComesBack(t *testing.T) {
 			case 5: // a checkpoint, whose flush may not finish
 				l.Saved(applied.Index)
 				w.Rotate()
-				if d.sync(w); random.IntN(2) == 0 {
+				d.sync(w)
+				if random.IntN(2) == 0 {
 					d.flushed = applied
 					w.Retire()
 					d.sync(w)

@@ -210,7 +210,8 @@ func (r *Replica) evictSuspects() {
 
 func (r *Replica) forgetLeader() {
 	e := &r.election
-	if e.doubted = 0; r.node.Peers.OutOfTouch(e.leader) {
+	e.doubted = 0
+	if r.node.Peers.OutOfTouch(e.leader) {
 		e.doubted = e.leader
 	}
 	_ = r.raft.ForgetLeader()
@@ -265,7 +266,8 @@ func (r *Replica) Orphaned() bool { return r.election.leader == 0 && r.election.
 func (r *Replica) solicit(to plan.NodeID, m *wire.Raft) {
 	e := &r.election
 	send := func() {
-		if e.unsynced--; !r.closed && e.standing && r.Term() == m.Term {
+		e.unsynced--
+		if !r.closed && e.standing && r.Term() == m.Term {
 			e.campaignAt = max(e.campaignAt, r.node.Clock.Now().Add(r.electionRound()))
 			r.node.Out.Send(to, wire.Control, m)
 		}

@@ -314,7 +314,8 @@ func (r *Replica) tend(f *follower) bool {
 	if f.match >= r.tail.last() && !f.missing {
 		return false
 	}
-	if r.sendHeld(f); len(f.held) > 0 {
+	r.sendHeld(f)
+	if len(f.held) > 0 {
 		f.progressAt = r.node.Clock.Now()
 		return true
 	}

@@ -118,7 +118,8 @@ func TestANodeThatNeverHadACopyVotesOnceInATerm(t *testing.T) {
 	l := newLone(t)
 	granted := func(candidate plan.NodeID, term uint64) bool {
 		ReceiveAbsent(&l.Node, candidate, &wire.Raft{Group: loneGroup, Type: uint8(raftpb.MsgVote), Term: term})
-		if l.Out.Flush(); len(l.sent) > 0 {
+		l.Out.Flush()
+		if len(l.sent) > 0 {
 			t.Fatal("a vote left before it was durable")
 		}
 		return slices.ContainsFunc(l.said(), func(m wire.Message) bool { return !m.(*wire.Raft).Reject })
@@ -128,7 +129,8 @@ func TestANodeThatNeverHadACopyVotesOnceInATerm(t *testing.T) {
 	}
 	l.open().Close()
 	l.Logs.Close(loneGroup, 0)
-	if l.said(); granted(2, 5) {
+	l.said()
+	if granted(2, 5) {
 		t.Error("it voted after giving up a copy, whose entries a leader may have counted on")
 	}
 }
@@ -155,7 +157,8 @@ func TestAnHeirThatNeverTakesOverIsGivenUp(t *testing.T) {
 	if said := l.said(); len(said) != 1 || !said[0].(*wire.Notice).Ask {
 		t.Fatalf("it should have asked after its leader, but said %+v", said)
 	}
-	if r.Receive(2, &wire.Missing{Group: loneGroup}); r.Leader() != 0 {
+	r.Receive(2, &wire.Missing{Group: loneGroup})
+	if r.Leader() != 0 {
 		t.Error("it follows a node that has no copy")
 	}
 }
@@ -168,7 +171,8 @@ func TestWordOfALaterTermDoesNotHideAnEarlierCommit(t *testing.T) {
 	l.said()
 	r.Learn(group.Position{Term: 5, Index: 20})
 	r.Learn(group.Position{Term: heirsTerm, Index: 3})
-	if l.flush(r); !r.State().Frozen() {
+	l.flush(r)
+	if !r.State().Frozen() {
 		t.Errorf("it has applied only %v", r.State().Applied)
 	}
 }

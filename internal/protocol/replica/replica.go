@@ -308,7 +308,8 @@ func (r *Replica) apply(mayDefer bool) (more bool, err error) {
 		}
 		var right *group.State
 		if merge, ok := e.Command.(*group.Merge); ok {
-			if right = r.owner.Surrender(merge); right == nil {
+			right = r.owner.Surrender(merge)
+			if right == nil {
 				return false, nil // until the next tick
 			}
 		}

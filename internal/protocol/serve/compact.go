@@ -28,7 +28,8 @@ func (d *Desk) spread(c *Call, reply wire.Reply) {
 		}
 		waiting++
 		c.ask(d.node.Out, id, forOneCopy(*c.Request), func(*wire.Reply) {
-			if waiting--; waiting == 0 {
+			waiting--
+			if waiting == 0 {
 				d.answer(c, reply)
 			}
 		})

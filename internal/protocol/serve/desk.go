@@ -82,7 +82,8 @@ func (d *Desk) Take(c *Call) {
 		d.turnAway(c)
 		return
 	}
-	if d.start(c); c.desk == d && c.listed != d {
+	d.start(c)
+	if c.desk == d && c.listed != d {
 		c.listed = d
 		d.calls = append(d.calls, c)
 		d.env.Stir()
@@ -131,7 +132,8 @@ func (d *Desk) start(c *Call) {
 func (d *Desk) retry(c *Call) {
 	validFrom := c.validFrom
 	c.retries++
-	if d.start(c); c.desk == d && isRead(c) && !isFirsthand(c.Request.Body) {
+	d.start(c)
+	if c.desk == d && isRead(c) && !isFirsthand(c.Request.Body) {
 		c.validFrom = validFrom
 	}
 }
@@ -194,7 +196,8 @@ func (d *Desk) turnAway(c *Call) { d.finish(c, wire.Reply{Disposition: wire.Busy
 
 // forward passes a call to another copy, and relays the answer.
 func (d *Desk) forward(c *Call, to plan.NodeID) {
-	if c.blocked = d.node.Out.Queued(to, wire.Client) > maxQueued; c.blocked {
+	c.blocked = d.node.Out.Queued(to, wire.Client) > maxQueued
+	if c.blocked {
 		if c.sent == 0 && c.OpensWork() && d.node.Clock.Since(c.Arrived) > 2*patience {
 			d.turnAway(c) // or it would be sent only to arrive after its deadline
 		}

@@ -104,7 +104,8 @@ func (d *Desk) confirm(c *Call, body *wire.Confirm) {
 	reply := d.survey(c, group.Refused)
 	spans := make([]keys.Span, len(doubts))
 	for i, piece := range doubts {
-		if spans[i] = piece.Span; piece.At < state.Horizon { // the evidence may have been collected
+		spans[i] = piece.Span
+		if piece.At < state.Horizon { // the evidence may have been collected
 			d.finish(c, reply)
 			return
 		}

@@ -46,7 +46,8 @@ func (f *firsthand) note(set keys.Set, now clock.Instant) {
 	if now.Sub(f.readAt) > indirectFor {
 		f.fresh = nil
 	}
-	if f.readAt = now; now.Sub(f.freshAt) > indirectFor {
+	f.readAt = now
+	if now.Sub(f.freshAt) > indirectFor {
 		f.older, f.fresh, f.freshAt = f.fresh, nil, now
 	}
 	if len(set.Without(f.fresh)) > 0 {

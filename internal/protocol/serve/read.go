@@ -143,7 +143,8 @@ func (d *Desk) countAnswer(c *Call, p *poll, from plan.NodeID) {
 		return
 	}
 	wasQuorum := p.quorum()
-	if p.answered = p.answered.With(from); !wasQuorum && p.quorum() {
+	p.answered = p.answered.With(from)
+	if !wasQuorum && p.quorum() {
 		d.evaluateLatest(c)
 	}
 }
@@ -250,7 +251,8 @@ func (d *Desk) survey(c *Call, verdict group.Status) wire.Reply {
 	}
 	locks := state.LocksAgainst(c.Footprint)
 	slices.SortFunc(locks, compareVotes)
-	if locks = slices.Compact(locks); len(locks) > maxListed {
+	locks = slices.Compact(locks)
+	if len(locks) > maxListed {
 		return reply
 	}
 	reply.Floor, reply.Outcome.Revision = state.Revision, d.replica.Header(c.Footprint.All)

@@ -56,7 +56,8 @@ func (t *truces) begin(asked *wire.Truce, now clock.Instant) {
 	if t.byReader == nil {
 		t.byReader = make(map[group.Age]*truce)
 	}
-	if t.end(asked.Reader); len(t.byReader) < maxTruces {
+	t.end(asked.Reader)
+	if len(t.byReader) < maxTruces {
 		t.byReader[asked.Reader] = &truce{asked, now}
 		t.byKeys.Add(asked.Keys, t.byReader[asked.Reader])
 	}

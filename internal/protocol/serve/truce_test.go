@@ -47,7 +47,8 @@ func TestATruceLapsesUnlessItIsRenewed(t *testing.T) {
 	if freed := all.expire(start.Add(truceLapses + 1)); len(freed) != 1 || holds(unwanted) || !holds(wanted) {
 		t.Errorf("the keys freed were %v", freed)
 	}
-	if all.end(renewed.Reader); holds(wanted) {
+	all.end(renewed.Reader)
+	if holds(wanted) {
 		t.Error("a truce outlived its end")
 	}
 }

@@ -226,7 +226,8 @@ func (d *Desk) wake(set keys.Set) {
 		if slices.ContainsFunc(heads, ahead) && !d.replica.State().Doomed(d.node.Store, prepare) {
 			continue
 		}
-		if d.resume(c); c.parkedAt != 0 {
+		d.resume(c)
+		if c.parkedAt != 0 {
 			heads = append(heads, c)
 		}
 	}

@@ -57,7 +57,8 @@ func (l *Line[T]) Serve() bool {
 // Drop removes the head, at no cost to the turn.
 func (l *Line[T]) Drop() {
 	l.waiting[l.head] = waiter[T]{}
-	if l.head++; l.head >= l.Len() {
+	l.head++
+	if l.head >= l.Len() {
 		kept := copy(l.waiting, l.waiting[l.head:])
 		clear(l.waiting[kept:])
 		l.waiting, l.head = l.waiting[:kept], 0

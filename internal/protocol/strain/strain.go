@@ -65,7 +65,8 @@ func (g *Governor) Worked(share float64) {
 	late := 4*g.begunLate > g.begun
 	g.begun, g.begunLate = 0, 0
 	g.refusingFor = max(g.refusingFor-1, 0)
-	if g.badReports++; share < saturated || !late {
+	g.badReports++
+	if share < saturated || !late {
 		g.badReports = 0
 	}
 	if g.badReports > grace {

@@ -53,7 +53,8 @@ func TestRetriesAreRationed(t *testing.T) {
 	if n := count(); n != retryBurst {
 		t.Errorf("a burst of %d retries, want %d", n, retryBurst)
 	}
-	if pass(time.Second); count() != retriesPerSecond {
+	pass(time.Second)
+	if count() != retriesPerSecond {
 		t.Error("the allowance did not grow back at its rate")
 	}
 }

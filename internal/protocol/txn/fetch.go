@@ -23,7 +23,8 @@ func (r *reading) finish(found *finding) {
 	waiting, hedged := 2, false
 	done := func(err error) {
 		failed = cmp.Or(failed, err)
-		switch waiting--; {
+		waiting--
+		switch {
 		case waiting > 0:
 		case failed != nil && hedged:
 			r.op.done = func(kv.Result, error) {} // the other attempt will answer
@@ -48,7 +49,8 @@ func (r *reading) finish(found *finding) {
 		if waiting == 0 {
 			return
 		}
-		if hedged = slices.ContainsFunc(found.evidence, inDoubt) && r.Router.Parts() <= crowdedParts; hedged {
+		hedged = slices.ContainsFunc(found.evidence, inDoubt) && r.Router.Parts() <= crowdedParts
+		if hedged {
 			r.hedge(r.op) // its proof may be lost with it, and that will be known only after the failover
 		} else {
 			r.after(watchEvery, watch)
@@ -66,7 +68,8 @@ func (r *reading) vouch(found *finding, vouched func(error)) {
 	waiting, deposed := 1, false
 	done := func(err error) {
 		failed = cmp.Or(failed, err)
-		switch waiting--; {
+		waiting--
+		switch {
 		case waiting > 0:
 		case failed == nil && deposed:
 			vouched(errDeposed)
@@ -103,7 +106,8 @@ func (r *reading) fetch(found *finding, done func(read parts, header kv.Revision
 		for _, seen := range found.state.within(p.span) {
 			header = max(header, r.survey.header(seen.part, found.round))
 			for _, piece := range r.survey.pieces(seen.part, found.round) {
-				if piece.Span = piece.Span.Intersect(p.span); r.survey.all.Touches(piece.Span) {
+				piece.Span = piece.Span.Intersect(p.span)
+				if r.survey.all.Touches(piece.Span) {
 					pieces = append(pieces, piece)
 				}
 			}
@@ -133,10 +137,12 @@ func (r *reading) recountPieces(pieces []wire.Piece, done func(parts, error)) {
 			if size > maxAnswerBytes {
 				err = kv.ErrTooLarge
 			}
-			if failed = cmp.Or(failed, err); failed == nil {
+			failed = cmp.Or(failed, err)
+			if failed == nil {
 				all = append(all, got...)
 			}
-			if waiting--; waiting == 0 {
+			waiting--
+			if waiting == 0 {
 				done(all, failed)
 			}
 		})

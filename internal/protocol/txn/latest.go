@@ -237,7 +237,8 @@ func (r *reading) confirm() {
 	waiting := 1 + len(suspects)
 	done := func(job *route.Job, err error) {
 		r.jobs = slices.DeleteFunc(r.jobs, func(other *route.Job) bool { return other == job })
-		if waiting--; waiting == 0 {
+		waiting--
+		if waiting == 0 {
 			r.rounds--
 		}
 		if err != nil && !r.stopped {
@@ -256,7 +257,8 @@ func (r *reading) confirm() {
 		return confirm
 	}
 	job.Each = func(span keys.Span, reply *wire.Reply) {
-		if r.see(this, part{span, reply}); r.news {
+		r.see(this, part{span, reply})
+		if r.news {
 			r.proceed()
 		}
 	}

@@ -61,7 +61,8 @@ func (c *Coordinator) gathering(
 	job.Each = func(span keys.Span, reply *wire.Reply) {
 		got = append(got, part{span, reply})
 		failure := reply.Failure
-		if size += reply.Size(); size > maxAnswerBytes {
+		size += reply.Size()
+		if size > maxAnswerBytes {
 			failure = kv.TooLarge
 		}
 		if failure != 0 {
@@ -207,7 +208,8 @@ func (c *Coordinator) readHistory(op *operation, historic []*kv.Op) {
 			case err != nil:
 				failed = err
 			}
-			if waiting--; waiting > 0 {
+			waiting--
+			if waiting > 0 {
 				return
 			}
 			if failed != nil {

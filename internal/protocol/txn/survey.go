@@ -191,7 +191,8 @@ func (s *survey) count(x *suspect, on keys.Set, vote group.Outcome) bool {
 	switch vote.Status {
 	case group.Prepared:
 		x.revision = max(x.revision, vote.Revision)
-		if x.unheard = x.unheard.Without(on); len(x.unheard) > 0 {
+		x.unheard = x.unheard.Without(on)
+		if len(x.unheard) > 0 {
 			return false
 		}
 	case group.Done:

@@ -129,7 +129,8 @@ func TestSurvey(t *testing.T) {
 				if played.vote != nil {
 					canvass(s, r, played.vote)
 				}
-				if found = answer(s, r, played.got...); (found != nil) != (i == len(test.rounds)-1) {
+				found = answer(s, r, played.got...)
+				if (found != nil) != (i == len(test.rounds)-1) {
 					t.Fatalf("round %d: found %v", i+1, found)
 				}
 			}
@@ -177,10 +178,12 @@ func TestALaterCanvassMakesARoundGood(t *testing.T) {
 	if answer(s, third, still(left, outside), still(right)) != nil {
 		t.Fatal("the lock had not been canvassed")
 	}
-	if canvass(s, second, noVoteYet); s.find() != nil {
+	canvass(s, second, noVoteYet)
+	if s.find() != nil {
 		t.Fatal("that canvass may have been answered before the round began")
 	}
-	if canvass(s, fourth, noVoteYet); s.find() == nil {
+	canvass(s, fourth, noVoteYet)
+	if s.find() == nil {
 		t.Error("the vote was lacking after the round began")
 	}
 }

@@ -45,7 +45,8 @@ func TestGuard(t *testing.T) {
 		for name, value := range c.headers {
 			request.Header.Set(name, value)
 		}
-		if handler.ServeHTTP(response, request); response.Code != c.want {
+		handler.ServeHTTP(response, request)
+		if response.Code != c.want {
 			t.Errorf("%s: got %d %s, want %d", c.name, response.Code, response.Body, c.want)
 		}
 	}

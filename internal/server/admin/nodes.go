@@ -55,7 +55,8 @@ func members(l *loop.Loop, r *roster.Roster) []Node {
 		if n == nil || peer.ID == l.Self() {
 			continue
 		}
-		if n.Health = health(peer); peer.Alive {
+		n.Health = health(peer)
+		if peer.Alive {
 			n.RTT = float64(peer.RTT.Microseconds()) / 1000
 		}
 	}

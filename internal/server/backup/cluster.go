@@ -96,7 +96,8 @@ func (c *cluster) call(ctx context.Context, request func(context.Context, node) 
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
 		case errors.Is(err, rpctypes.ErrGRPCCompacted): // a new copy has less history than the others
-			if compacted++; compacted >= 2*len(c.nodes) {
+			compacted++
+			if compacted >= 2*len(c.nodes) {
 				return err
 			}
 		case !passing(err):

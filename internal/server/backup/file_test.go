@@ -53,7 +53,8 @@ func TestEveryDamageIsNoticed(t *testing.T) {
 		}
 		for bit := range 8 {
 			flipped := slices.Clone(file)
-			if flipped[i] ^= 1 << bit; sound(flipped) {
+			flipped[i] ^= 1 << bit
+			if sound(flipped) {
 				t.Errorf("a flip of bit %d of byte %d went unnoticed", bit, i)
 			}
 		}

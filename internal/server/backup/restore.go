@@ -164,7 +164,8 @@ func (c *cluster) load(ctx context.Context, in io.Reader, total Size, progress P
 func (p page) firstBatch() page {
 	n, size := 1, p[:1].bytes()
 	for ; n < min(len(p), batchRecords); n++ {
-		if size += p[n : n+1].bytes(); size > batchBytes {
+		size += p[n : n+1].bytes()
+		if size > batchBytes {
 			break
 		}
 	}

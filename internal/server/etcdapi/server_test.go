@@ -253,7 +253,8 @@ func TestALongStreamIsOneSnapshot(t *testing.T) {
 				proto.Merge(got, part.RangeResponse)
 			}
 		}
-		if got.Header = want.Header; !errors.Is(err, io.EOF) || !proto.Equal(got, want) {
+		got.Header = want.Header
+		if !errors.Is(err, io.EOF) || !proto.Equal(got, want) {
 			t.Errorf("limit %d: got %d of %d records, %v; want %d of %d",
 				limit, len(got.Kvs), got.Count, err, len(want.Kvs), want.Count)
 		}

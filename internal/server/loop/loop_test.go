@@ -125,7 +125,8 @@ func TestMoreJobsThanWorkers(t *testing.T) {
 		left := jobs
 		for range jobs {
 			l.workers.add(job{func() { worked.Add(1) }, func() {
-				if left--; left == 0 {
+				left--
+				if left == 0 {
 					done(worked.Load(), nil)
 				}
 			}})

@@ -137,7 +137,8 @@ func TestTLS(t *testing.T) {
 	} {
 		response, err := monitor.Get("https://" + b.admin + path)
 		must(t, err)
-		if response.Body.Close(); response.StatusCode != want {
+		response.Body.Close()
+		if response.StatusCode != want {
 			t.Errorf("a monitor gets %s for %s, want %d", response.Status, path, want)
 		}
 	}

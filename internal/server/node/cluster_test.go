@@ -139,7 +139,8 @@ func TestDrainAndRemove(t *testing.T) {
 	settled(t, a.admin, "a", "b", "e")
 	dial(t, e.client, nil).expect("key", "value")
 	d = start(t, filepath.Join(dir, "d"), "--listen-peer", d.peer)
-	if d.wait(); !strings.Contains(d.log(), "has been removed") {
+	d.wait()
+	if !strings.Contains(d.log(), "has been removed") {
 		t.Fatal("it did not say why it stopped")
 	}
 }

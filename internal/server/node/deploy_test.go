@@ -34,7 +34,8 @@ func TestAlertsUseRealMetrics(t *testing.T) {
 				if label != "" {
 					series += `.*\b` + label + `="` + value + `"`
 				}
-				if checked++; !regexp.MustCompile(series).MatchString(metrics) {
+				checked++
+				if !regexp.MustCompile(series).MatchString(metrics) {
 					t.Errorf("%s: nothing in /metrics matches %s", rule.Alert, series)
 				}
 			}

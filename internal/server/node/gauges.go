@@ -81,7 +81,8 @@ func (s scrape) host(status *host.Status, r *roster.Roster) {
 			if r.SiteOf(peer.ID) != site {
 				continue
 			}
-			if counts[peer.Alive]++; peer.Alive && peer.Via != 0 {
+			counts[peer.Alive]++
+			if peer.Alive && peer.Via != 0 {
 				detours++
 			}
 		}

@@ -196,7 +196,8 @@ func settled(t *testing.T, address string, names ...string) {
 	eventually(t, func() error {
 		groups := read[[]admin.Group](t, address, "/api/groups")
 		for _, g := range groups {
-			if slices.Sort(g.Nodes); g.Switching || !slices.Equal(g.Nodes, names) {
+			slices.Sort(g.Nodes)
+			if g.Switching || !slices.Equal(g.Nodes, names) {
 				return fmt.Errorf("not settled on %v: %+v", names, g)
 			}
 		}

@@ -81,7 +81,8 @@ func bandOf(claims []claim) Band {
 	for _, c := range claims {
 		stripe := c.stripe()
 		stripe.Start = start
-		if weights[stripe] += 1 + c.Waits.Rate; weights[stripe] > weights[b.Stripe] {
+		weights[stripe] += 1 + c.Waits.Rate
+		if weights[stripe] > weights[b.Stripe] {
 			b.Stripe = stripe
 		}
 		if c.leader != "" {

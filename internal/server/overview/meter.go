@@ -119,7 +119,8 @@ func (f *flow) waits() Waits {
 
 // round drops the digits that would only lengthen the JSON, and the values that it cannot hold.
 func round(x float64) float64 {
-	if x = math.Round(x*1000) / 1000; math.IsNaN(x) || math.IsInf(x, 0) {
+	x = math.Round(x*1000) / 1000
+	if math.IsNaN(x) || math.IsInf(x, 0) {
 		return 0
 	}
 	return x

@@ -73,7 +73,8 @@ func (t *Throttle) adjust(elapsed float64) {
 	case t.refused > max(tolerated*(t.served+t.refused), elapsed):
 		t.allowance, t.good, t.calm = max(t.lately*(1+tolerated/2), leastAllowance), 0, 0
 	case t.held == 0:
-		if t.calm += int(min(elapsed, openAfter)); t.calm >= openAfter {
+		t.calm += int(min(elapsed, openAfter))
+		if t.calm >= openAfter {
 			t.allowance = 0
 		}
 	case t.served > 0: // requests that are let in and never end are no reason to let in more

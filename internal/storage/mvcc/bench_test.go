@@ -93,7 +93,8 @@ func (d *driver) write(t table, row int) {
 	}
 	d.put += int64(len(key) + t.bytes)
 	// A node flushes whenever its log has filled a segment.
-	if d.dirty += len(key) + t.bytes + 100; d.dirty > 64<<20 {
+	d.dirty += len(key) + t.bytes + 100
+	if d.dirty > 64<<20 {
 		d.dirty = 0
 		select {
 		case d.flush <- struct{}{}:
@@ -145,7 +146,8 @@ func (d *driver) collect(period kv.Revision, tables ...table) (stop func()) {
 func processUsage() (cpu time.Duration, peakBytes int64) {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	if peakBytes = int64(usage.Maxrss); runtime.GOOS != "darwin" {
+	peakBytes = int64(usage.Maxrss)
+	if runtime.GOOS != "darwin" {
 		peakBytes <<= 10
 	}
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), peakBytes

@@ -138,8 +138,10 @@ func (l *Lookup) get(key string, at kv.Revision, withValue bool) (r kv.Record, e
 		if err == nil && v.rev > at {
 			v, err = c.find(key, at)
 		}
-		if exists = l.reader.exists(key, v, at); exists && err == nil {
-			if r = v.record(key); withValue {
+		exists = l.reader.exists(key, v, at)
+		if exists && err == nil {
+			r = v.record(key)
+			if withValue {
 				r.Value, err = c.value()
 			}
 		}
@@ -160,7 +162,8 @@ func (l *Lookup) Finish() {
 		if !s.unchangedSince(l.asOf, f.key) {
 			continue
 		}
-		if s.cache.setNewest(f.key, f.newest); f.hasValue {
+		s.cache.setNewest(f.key, f.newest)
+		if f.hasValue {
 			s.cache.setValue(f.key, f.newest.rev, f.value)
 		}
 	}

@@ -260,7 +260,8 @@ func export(t testing.TB, e *Exporter, maxBytes int) (chunks [][]byte) {
 	for {
 		chunk, done, err := e.Next(maxBytes)
 		must(t, err)
-		if chunks = append(chunks, chunk); done {
+		chunks = append(chunks, chunk)
+		if done {
 			return chunks
 		}
 	}

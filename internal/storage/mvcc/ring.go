@@ -57,7 +57,8 @@ func (r *ring) forget(span keys.Span) {
 	for len(r.purges) > 0 && r.purges[0].before <= r.oldest {
 		r.purges = r.purges[1:]
 	}
-	if r.purges = append(r.purges, purge{span, r.next}); len(r.purges) > maxPurges {
+	r.purges = append(r.purges, purge{span, r.next})
+	if len(r.purges) > maxPurges {
 		r.reset()
 	}
 }

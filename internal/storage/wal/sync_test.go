@@ -57,7 +57,8 @@ func TestABatchReplayedAfterAFailedSyncIsOnTheDisk(t *testing.T) {
 	l, _, err := open(cache, dir)
 	must(t, err)
 	must(t, l.Write(Batch{Data: want[0]}))
-	if cache.failing = true; l.Write(Batch{Data: want[1]}) == nil {
+	cache.failing = true
+	if l.Write(Batch{Data: want[1]}) == nil {
 		t.Fatal("the sync did not fail")
 	}
 	must(t, l.Close())

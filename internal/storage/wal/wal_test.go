@@ -77,7 +77,8 @@ func TestFailuresAndCrashes(t *testing.T) {
 		for range 40 {
 			fuse := rng.IntN(60)
 			l, got, err := open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
-				if fuse--; fuse == -1 {
+				fuse--
+				if fuse == -1 {
 					return errorfs.ErrInjected
 				}
 				return nil
@@ -121,7 +122,8 @@ func writeUntilFailure(t *testing.T, l *Log, rng *rand.Rand, known history) (his
 			}
 			return known, &b
 		}
-		if known = known.with(b); b.Retire {
+		known = known.with(b)
+		if b.Retire {
 			known = known.retired()
 		}
 	}

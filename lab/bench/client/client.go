@@ -91,7 +91,8 @@ func (s *Site) send(deadline time.Time, call Call, write bool) error {
 			return err
 		}
 		err := errNoNode
-		if last = s.pick(last); last != nil {
+		last = s.pick(last)
+		if last != nil {
 			if err = call(KV{last, unary.Options{Deadline: deadline, ReadOnly: !write}}); err == nil {
 				return nil
 			}

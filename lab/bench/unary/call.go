@@ -103,7 +103,8 @@ func (c *Conn) open(method string, k *call) {
 	k.id = c.nextID
 	c.calls[k.id] = k
 	c.sweepBy(k.deadline)
-	if c.nextID += 2; c.nextID >= math.MaxInt32 {
+	c.nextID += 2
+	if c.nextID >= math.MaxInt32 {
 		c.retire()
 	}
 	c.headers.Reset()

@@ -56,7 +56,8 @@ func (r *reader) apply(frame http2.Frame) error {
 	k := r.calls[frame.Header().StreamID] // nil if we have given up on it
 	switch f := frame.(type) {
 	case *http2.DataFrame:
-		if r.consumed += f.Length; r.consumed > receiveWindow/4 {
+		r.consumed += f.Length
+		if r.consumed > receiveWindow/4 {
 			r.wrote(r.framer.WriteWindowUpdate(0, r.consumed))
 			r.consumed = 0
 		}

@@ -104,7 +104,8 @@ func TestACallThatArrivedIsNeverReportedUnsent(t *testing.T) {
 		c, server, e := start(t)
 		held := make(chan error)
 		go func() { held <- put(c, "hold", 1, time.Minute) }()
-		if <-e.arrived; graceful {
+		<-e.arrived
+		if graceful {
 			go server.GracefulStop()
 		} else {
 			server.Stop()

@@ -156,7 +156,8 @@ func (w *Watcher) readSwitches(_ *node, body io.Reader) error {
 	defer w.mu.Unlock()
 	for _, s := range switches {
 		// A later poll replaces an earlier, since the wait after a switch is measured some time after it.
-		if s.At = s.Time.Sub(w.start).Seconds(); s.At >= 0 {
+		s.At = s.Time.Sub(w.start).Seconds()
+		if s.At >= 0 {
 			w.switches[switchID{s.Group, s.Time.UnixNano()}] = s
 		}
 	}

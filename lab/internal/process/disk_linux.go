@@ -77,7 +77,8 @@ func (d *Disk) spawn(start func() error, exited <-chan struct{}) error {
 		}
 		defer unix.Close(listener)
 		err = start()
-		if started <- err; err == nil {
+		started <- err
+		if err == nil {
 			d.serve(listener, exited)
 		}
 	}()

@@ -83,7 +83,8 @@ func TestBoundariesAreFoundExactly(t *testing.T) {
 		}, []string{"t/l", "t/n", "t/r", "t/s"}},
 		{"a tenth of the reads are from abroad", 400, func(s source, _ int) observe.Sample {
 			sample := observe.Sample{Site: s.site()}
-			if sample.Key = row("t/"+string(sample.Site), s.skewed(100_000)); s.IntN(10) == 0 {
+			sample.Key = row("t/"+string(sample.Site), s.skewed(100_000))
+			if s.IntN(10) == 0 {
 				sample.Site = s.site()
 			}
 			return sample
@@ -108,7 +109,8 @@ func TestBoundariesAreFoundExactly(t *testing.T) {
 				exact++
 			}
 		}
-		if t.Logf("%s: exact in %d of 100 searches", test.name, exact); exact < 90 {
+		t.Logf("%s: exact in %d of 100 searches", test.name, exact)
+		if exact < 90 {
 			t.Fail()
 		}
 	}

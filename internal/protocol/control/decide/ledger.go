@@ -110,7 +110,8 @@ func (l *Ledger) Record(step Step) (Standing, bool) {
 		*l = l.Restart()
 		l.current = step.Current
 	}
-	if l.Doubt.Left -= step.Elapsed.Seconds(); l.Doubt.Left <= 0 {
+	l.Doubt.Left -= step.Elapsed.Seconds()
+	if l.Doubt.Left <= 0 {
 		l.Doubt = Doubt{}
 	}
 	sites := len(step.Counts)
@@ -125,7 +126,8 @@ func (l *Ledger) Record(step Step) (Standing, bool) {
 	for _, choice := range step.Model.Choices() {
 		step.Model.Predict(choice, other)
 		account := l.leadOf(choice)
-		if account.add(step, present, other); account.credit > 0 {
+		account.add(step, present, other)
+		if account.credit > 0 {
 			leads = append(leads, account)
 			if account.cleared && account.credit < account.highest/2 {
 				l.Doubt.renew()

@@ -54,7 +54,8 @@ func (t *Trends) from(current model.Choice) (trend, bool) {
 		if s.from != current {
 			continue
 		}
-		if all += s.count; s.count > commonest.count {
+		all += s.count
+		if s.count > commonest.count {
 			commonest = s
 		}
 	}

@@ -45,7 +45,8 @@ func TestATrendHastensTheGroupsThatShareItAndNoOthers(t *testing.T) {
 	const night, day = 400, 100
 	each := make([]model.Mix, night+day)
 	for i := range each {
-		if each[i] = (model.Mix{Reads: 0.05, Writes: 0.25}); i >= night {
+		each[i] = (model.Mix{Reads: 0.05, Writes: 0.25})
+		if i >= night {
 			each[i] = model.Mix{Reads: 0.3, Writes: 0.01}
 		}
 	}

@@ -139,7 +139,8 @@ func (g *Gauge) Update(now clock.Instant, queues bool) {
 		q, behind := g.queues(site)
 		g.World.Queues[site] = q
 		links, backlogs, disks = append(links, q.Link), append(backlogs, q.Backlog), append(disks, q.Disk)
-		if behind += q.Disk; behind > swampedAbove {
+		behind += q.Disk
+		if behind > swampedAbove {
 			swamped |= model.Only(site)
 		} else if behind < recoveredBelow {
 			swamped &^= model.Only(site)
@@ -162,13 +163,15 @@ func (g *Gauge) Update(now clock.Instant, queues bool) {
 		}
 	}
 	g.updateThin(now)
-	if g.updated = now; !queues {
+	g.updated = now
+	if !queues {
 		clear(g.World.Queues)
 		g.usualDisk = 0
 		return
 	}
 	// If most sites are behind, the fault is not theirs, and there is nobody to turn to.
-	if g.Swamped = swamped; 2*swamped.Len() >= len(g.World.Names) {
+	g.Swamped = swamped
+	if 2*swamped.Len() >= len(g.World.Names) {
 		g.Swamped = 0
 	}
 }

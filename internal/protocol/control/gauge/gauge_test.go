@@ -77,11 +77,13 @@ func TestAQueueCountsForDecisionsOnlyOnceItHasLasted(t *testing.T) {
 		}
 	}
 	heeded := func(after time.Duration) bool { return g.Lasting(after).Queues[4].Backlog > 0 }
-	if pass(4, 200*time.Millisecond); !heeded(3*time.Second) || heeded(5*time.Second) {
+	pass(4, 200*time.Millisecond)
+	if !heeded(3*time.Second) || heeded(5*time.Second) {
 		t.Errorf("after 4 s, the queue has stood out for %v", g.queuedFor)
 	}
 	pass(1, 0)
-	if pass(2, 200*time.Millisecond); heeded(3*time.Second) || g.World.Queues[4].Backlog == 0 {
+	pass(2, 200*time.Millisecond)
+	if heeded(3*time.Second) || g.World.Queues[4].Backlog == 0 {
 		t.Errorf("after a break, the queue has stood out for %v, and the world is %+v", g.queuedFor, g.World)
 	}
 }

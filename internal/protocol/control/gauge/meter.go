@@ -74,7 +74,8 @@ func (m *Meter) Read() Reading {
 		p := &m.paths[i]
 		// A queue counts once it has lasted three readings. Less is a hiccup, over before any switch.
 		now := median(p.backlogs)
-		if p.Backlog = -1; len(p.backlogs) > 0 {
+		p.Backlog = -1
+		if len(p.backlogs) > 0 {
 			p.Backlog = min(now, p.before[0], p.before[1])
 		}
 		p.before = [2]float64{now, p.before[0]}

@@ -68,7 +68,8 @@ func TestRatesAreExactAndSurviveASplit(t *testing.T) {
 	left.Absorb(now, right)
 	expect(left, 0, model.Mix{Reads: 5000, Writes: 500})
 
-	if traffic.Step(now.Add(time.Minute), world); !traffic.Idle() || traffic.Samples != nil {
+	traffic.Step(now.Add(time.Minute), world)
+	if !traffic.Idle() || traffic.Samples != nil {
 		t.Error("an idle group keeps its samples")
 	}
 }

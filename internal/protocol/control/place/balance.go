@@ -174,7 +174,8 @@ func (s *shedding) tolerance() float64 {
 func (s *shedding) even(measure func(Load) float64, least float64, order int, helps func(Gift, Load) bool) {
 	poorer := func(a, b Neighbour) int { return cmp.Compare(measure(a.Load), measure(b.Load)) }
 	mean, widest := measure(s.mean), measure(s.Load)-measure(slices.MinFunc(s.neighbours, poorer).Load)
-	if least = max(least, s.tolerance()*mean); widest <= least {
+	least = max(least, s.tolerance()*mean)
+	if widest <= least {
 		return
 	}
 	// A node that is not above its neighbours' mean still owes its share to one far below it.
