@@ -73,3 +73,6 @@ No request failed, and no answer was wrong.
 - A node that wakes from a long pause finds searches waiting, and takes detours for 0.1 to 0.2 s.
 - The third's queues are bounded, but the sender does not see them. Detours were not tried at full load, over a thin link, or on separate machines.
 - There is never more than one third. A node that is deaf to most sites now serves through the rest, where it used to refuse.
+- One run of 130 s under the other faults (seed 14: cuts of sites, kills and pauses) had 88 contended requests late at ca4782c, the worst 4.67 s, across a pause and
+  a cut. The code before detours had 20, the worst 4.43 s, and one more violation away from any fault. So that miss is older, but one run of each on a busy machine
+  does not show whether detours add to it.
