@@ -95,11 +95,12 @@ func (w *witness) applied(p *process, state *group.State, e *replica.Entry) {
 	w.compare(p, state)
 }
 
-// countVotes fails if a group falls below three voters by any but those whose disks are gone for good.
+// countVotes fails if a change leaves a group with under three voters, and with fewer than it had. A voter
+// whose disk is gone for good does not count.
 func (w *witness) countVotes(p *process, state *group.State) {
 	from, to := state.Plan.Outgoing, state.Plan.Voters
-	wasted := func(id plan.NodeID) bool { return !to.Has(id) && !p.retired(id) }
-	if w.sturdy && len(from) >= 3 && len(to) < 3 && slices.ContainsFunc(from, wasted) {
+	sound := func(voters plan.Nodes) int { return len(slices.DeleteFunc(slices.Clone(voters), p.retired)) }
+	if w.sturdy && len(to) < 3 && sound(to) < sound(from) {
 		w.fail(Fragile, "group %d is going from the voters %v to %v", state.ID, from, to)
 	}
 }

@@ -173,6 +173,8 @@ func (a *arrangement) staff(site, wanted int) {
 		} else if i := slices.IndexFunc(leaving, a.member); i >= 0 { // it has nowhere to go
 			staying = append(staying, leaving[i])
 			leaving = slices.Delete(leaving, i, i+1)
+		} else if node := a.lingerer(site, staying); node != 0 {
+			staying = append(staying, node)
 		} else {
 			break
 		}
@@ -190,6 +192,17 @@ func (a *arrangement) staff(site, wanted int) {
 	slices.SortStableFunc(serving, a.byMerit)
 	a.serving[site] = serving
 	a.layout.Copies = slices.Concat(a.layout.Copies, staying, serving)
+}
+
+// lingerer returns a voter of a site that the goal has left out, or zero. If its replacement has been removed
+// and there is no other, it is better kept, even while it is down, than that the site should have no vote.
+func (a *arrangement) lingerer(site int, taken []plan.NodeID) plan.NodeID {
+	for _, node := range a.group.Plan.Voters {
+		if a.Site(node) == site && a.member(node) && !slices.Contains(taken, node) {
+			return node
+		}
+	}
+	return 0
 }
 
 // established reports whether a copy can take on roles without delay.
