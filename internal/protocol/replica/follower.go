@@ -309,6 +309,10 @@ func (r *Replica) tend(f *follower) bool {
 	}
 	if r.node.Peers.Lost(f.id, f.tendedAt) {
 		f.told, f.nudgeAfter, f.progressAt = 0, 0, 0
+		// It would take a round trip of the longer way to say what it has missed.
+		if f.match > 0 && f.match >= r.log.Base().Index {
+			r.resend(f, f.match)
+		}
 	}
 	f.tell, f.tendedAt = true, r.node.Clock.Now()
 	if f.match >= r.tail.last() && !f.missing {

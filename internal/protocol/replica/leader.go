@@ -164,13 +164,19 @@ func (r *Replica) submitProposals() {
 // copy that missed the old leader's last entries would take a round trip to say so.
 func (r *Replica) reachBack() {
 	r.lead.reachedBack = true
-	from := r.state.Applied.Index
 	for _, f := range r.lead.followers {
-		if next := r.next(f.id); f.match == 0 && next > from+1 && r.tail.bytes < repeatBytes {
-			rejection := raftMessage(raftpb.MsgAppResp, r.Term())
-			rejection.Reject, rejection.Index, rejection.RejectHint = true, next-1, from
-			r.step(f.id, rejection)
+		if f.match == 0 && r.tail.bytes < repeatBytes {
+			r.resend(f, r.state.Applied.Index)
 		}
+	}
+}
+
+// resend has Raft send a copy the entries after an index again, as if the copy had said that it lacks them.
+func (r *Replica) resend(f *follower, after uint64) {
+	if next := r.next(f.id); next > after+1 {
+		rejection := raftMessage(raftpb.MsgAppResp, r.Term())
+		rejection.Reject, rejection.Index, rejection.RejectHint = true, next-1, after
+		r.step(f.id, rejection)
 	}
 }
 
