@@ -106,7 +106,7 @@ Timed seeds alone catch numbers 15 to 19.
   See [scale.md](scale.md#100-255-and-1000-processes).
 - **`bench --groups` waits for minutes in a cluster of one site.** It seems to take several copies in a site for a move under way.
 - **Some requests for hot keys are still over 2 s late around a fault.** See [bounds.md](bounds.md#the-third-pass).
-- **So are some while links are cut**: 11 in 405,000, and seed 650 of `TestCutLinks`. See [cut-links.md](cut-links.md#what-is-left).
+- **So are some while links are cut**: 11 in 405,000, and one seed in 2,000 of `TestCutLinks` (1007, at 8234305). See [cut-links.md](cut-links.md#what-is-left).
 
 ## Found after the simulation's long run
 
@@ -332,5 +332,13 @@ Each test was seen to fail without its fix. They are in `lab/sim`.
   nodes, and each voter passes its vote to a twin in the same site. A voter that was leaving, where the newcomer was a standby already, got the site's
   first copy for a twin, and that voted too. So three voters became two, and in this seed one of those two had lost its disk. Nothing acknowledged was lost, but the
   group would have needed a restore. It takes several voters in one site, so not Harbourline's layout. No two voters now share a twin:
-  `host.TestMovingOntoANeighbourKeepsEveryVote`. Every seed now also fails as soon as a group falls below three voters. As first written that check failed 20 of
-  3,000 seeds; the five that we traced had only dropped the vote of a disk that was gone for good. It now allows that, and all 20 pass.
+  `host.TestMovingOntoANeighbourKeepsEveryVote`.
+- **A group could drop a voter that was only down, and be left with two.** Seed 9367, by a check that the last bug led to. Its goal named a replacement, which
+  was then removed, and the site had no other node that was well. Placement looked only at the goal, and gave up the site. It now keeps the old voter:
+  `place.TestAVoterThatIsDownIsKeptIfItsReplacementIsRemoved`.
+- **After a detour was found, a leader waited to be told which entries had been lost**, for a round trip of the longer way. Seed 449 of `TestCutLinks`, 2.21 s.
+  It now sends them at once. This has no test of its own, and the late seeds went only from 2 in 2,000 to 1, which shows nothing.
+
+That check fails a seed when a change leaves a group with under three voters, and fewer sound ones than before. It took three tries, each
+[reviewed](audit.md#reviews-of-changes-to-tests). The first counted disks that were gone for good, and failed 20 of 3,000 seeds. The second took the swap of one
+sound voter for another for a loss, in 2 of 10,000. The third still catches both bugs. At 8234305, seeds 1 to 10,000 pass.

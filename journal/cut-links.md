@@ -69,7 +69,8 @@ No request failed, and no answer was wrong.
 
 - **Contended keys are still sometimes late**: 11 in 405,000. Eight came with two links cut, two with one, and the worst was 2.5 s old when its cut began. Most
   came long after the detour was found. The likely cause is that locks are held for longer, when 20 ms has become 175; they were not traced. See [bounds.md](bounds.md).
-- Seed 650 fails: a read of three keys took 2.69 s, from a node with two links cut, through a split and a handover.
+- One or two seeds in 2,000 fail, a different one after each change, and each time by a read across groups. Seed 650 took 2.69 s, from a node with two links cut,
+  through a split and a handover. At 8234305 it is seed 1007, with 2.26 s, which was not traced.
 - A node that wakes from a long pause finds searches waiting, and takes detours for 0.1 to 0.2 s.
 - The third's queues are bounded, but the sender does not see them. Detours were not tried at full load, over a thin link, or on separate machines.
 - There is never more than one third. A node that is deaf to most sites now serves through the rest, where it used to refuse.
