@@ -1,7 +1,7 @@
 # Auditing the promises from outside
 
 `lab/history`, `lab/chaos` and `test/switching` were written from the requirements and `docs/` alone, without reading the
-store, its design or its models. [docs/chaos.md](../docs/chaos.md) says how to run them. The latest audit is [the one with a second checker](#with-a-second-recorder-and-checker).
+store, its design or its models. [docs/chaos.md](../docs/chaos.md) says how to run them. The latest audit is [the one with detours](#with-detours).
 
 ## What is promised
 
@@ -280,6 +280,63 @@ also name the cut of one link, and keys that are too hot. Nothing else that was 
 values or data; and runs of over 12 minutes. Delays were not judged at the nodes struck, during a loss of all power, or during a cut of two sites under the default policy.
 Requests for changes were not judged: 3 to 5% failed, in the two runs examined all of them during a fault.
 
+## With detours
+
+A fifth auditor listed the promises again, read through the second recorder and checker, and used them, still without reading the store. New to the list:
+**a cut link excuses nobody**, switches go on across it, `shapeshift_detours` shows it, and traffic is direct again once it is mended.
+The load, the machines and the warning about tunnels are as above. Each run was made once.
+
+- **Cut links**, for 12 or 15 s: one, both ways or one way; two; three of one site's four; and, on separate machines, four that left only Singapore between two pairs of sites.
+  Two busy prefixes were led from the two ends, and each was pinned to the other end and back *during* the cut. That is what broke the bound last time.
+  At both ends no request may fail, even in the first 2 s.
+- **One machine**, 16 cores: those, among the faults of the last audit, in shuffled rounds. The faults aim at leaders, so the same seed struck other sites in the second run.
+- **Separate machines**: those ten cuts, four clock steps of an hour, and 20 other faults. Power lost at a node, a site, and three times at all (once with wrong clocks,
+  once with slow disks); a slow disk, an old disk, a paused site, a lossy node, and a destroyed machine. One site and two were cut off, both ways and one way. So was a single
+  node, for up to 22 s. A node deaf to three sites, and one cut from its own site, had to serve.
+
+The checker rejected all 17 doctored copies of one real history. Three are new: a late, a refused and a stale answer at the end of a cut link.
+Each cell is the number checked, and all were kept unless it says otherwise. **8234305 is the last change to the server.**
+
+| promise | one machine, 7a952f3 | separate, 7a952f3 | one machine, 8234305 | separate, 8234305 |
+| --- | --- | --- | --- | --- |
+| faults; cuts of links among them | 46; 15 | 30; 10 | 36; 12 | 30; 10 |
+| requests sent | 491,295 | 494,350 | 372,625 | 490,457 |
+| no acknowledged write is lost | 548,191 | 548,146 | 435,031 | 546,121 |
+| each key is linearizable | 1,343,668 | 1,339,815 | 1,034,834 | 1,337,589 |
+| strictly serializable | 469,959 | 468,687 | 357,993 | 464,650 |
+| transfers keep their total | 3,659 | 3,485 | 2,786 | 3,609 |
+| no read goes back | 1,203,084 | 1,200,030 | 926,747 | 1,199,185 |
+| "not applied" is never seen | 5,622 | 6,707 | 3,708 | 6,432 |
+| a write is applied at most once | 1,098,024 | 1,090,374 | 849,156 | 1,089,332 |
+| one rising revision a write | 1,379,240 | 1,375,018 | 1,067,493 | 1,370,794 |
+| a revision is a snapshot | 88,436 | 93,999 | 71,169 | 92,242 |
+| an acknowledged revision is not "future" | 11,868 | 12,044 | 9,202 | 12,152 |
+| "compacted" only after a `Compact` | 988 | 564 | 602 | 761 |
+| no lock is left (writes of 100 keys) | 67 | 67 | 66 | 67 |
+| a backup is exact | 10 | 10 | 7 | 10 |
+| a minority refuses within 2 s | 3,696; last answer at 1.05 s | 6,502; last answer at 1.27 s | 1,609; last answer at 1.26 s | 6,525; last answer at 1.30 s |
+| a switch delays at most 2 s, with no error | 192,941 | 198,125 | 147,451 | 193,624 |
+| within 2 s around a fault: unshared keys | 163,991; worst 1.34 s | 163,270; worst 1.52 s | 126,116; worst 0.94 s | 163,970; worst 1.50 s |
+| within 2 s around a fault: contended keys | 100,960, **4 broken**; worst 2.37 s | 101,050; worst 1.93 s | 78,118; worst 1.91 s | 100,874; worst 1.75 s |
+| of those two, at the ends of a cut link, with no error | 80,895, **4 broken** | 59,171 | 64,517 | 59,354 |
+| a pin moves the lead across a cut while it lasts | 60 | 40 | 48 | 40 |
+
+**No run gave a wrong answer or lost a write, and both runs at 8234305 kept every promise.** No request failed at a node that had to serve. All 39 cuts of one or two links
+were within the bound, so the last audit's miss did not recur.
+
+**The one miss** was at 7a952f3: four scans of hot keys, from Newark, which were under way when three of its four links were cut. They waited 2.3 to 2.6 s. The cause was not traced, and
+those same three links were not cut again, so nothing shows that 8234305 mends it. The margin on contended keys is 0.09 s, in one run, and the [known gap](../docs/promises.md) stands.
+A delay is still a wait less the median: in each run at 8234305, one whole wait was over 2 s.
+
+Every old disk was noticed, every empty one filled, and no node stopped by itself. In the lab the metric showed each detour 2 s into its cut, and none 4 s after.
+A pin across a cut took up to 6.6 s to return, though its keys were served meanwhile.
+
+**Documents.** [failures.md](../docs/failures.md) said that a node which hears only a minority refuses, and also that it is served through a third. It and promise 4 now say which holds.
+
+**Not checked:** full, failing, stuck or corrupt disks; flapping; TLS; drifting monotonic clocks; `two-sites`; `add` and `remove`; retention; overload and keys that are too hot;
+large values or data; a failure while a link is cut, the third node's included; caps on links; and runs of over 13 minutes. Delays were not judged at the nodes struck
+(cut links and the slow disk apart), during a loss of all power, or during a cut of two sites. Other requests for changes were not judged: 1 to 3% failed.
+
 ## Reviews of changes to tests
 
 - "Await each group's rebuilt copies, not a moment when none is switching" was **weaker** than what it replaced: it counted
@@ -317,3 +374,14 @@ Requests for changes were not judged: 3 to 5% failed, in the two runs examined a
 - "Leave the sender's own buffer out of the test of back-pressure" was reviewed by someone else. The old check was wrong, but the new one was **weaker** in one case:
   its limit of 40 KB passed a doubled receive buffer, which hides 31,856 bytes. The reviewer's six planted bugs are all caught at 28 KB. The limit is now 30, which is
   still below that one, since sound code took just over 28 KB once in 4,689 runs. The reviewer has confirmed that. Neither form catches a stream that books its link without waiting its turn.
+- From 88122b9 to 8234305, **no other limit, timing, load or seed of a fault test was loosened.** `lab/history`'s checks and `test/switching` are as they were.
+  - The old back-pressure check failed 4 times in 800 on sound code. It also missed two of the six planted bugs, which the new one catches.
+  - `lab/sim` gained seeds with cut links, which draw from chance only after the usual scenario has. `TestSeeds` runs as many seeds of the same kinds as before.
+    In `merge_test.go`, `storm_test.go` and `replica/recovery_test.go` the same steps moved into helpers. Any change to the server's messages still makes a seed tell another story.
+  - `TestShortRun` keeps its faults, seed, rate and length. A default `chaos` run has three more kinds of fault, so fewer of each old kind, in another order.
+  - `TestTheLanesOfAFailoverOpenWithTheHeartbeats` now names its partner first, as the lanes no longer open to others. A new test checks that they do not.
+  - The simulation's count of votes is a new check, which was narrowed twice after it failed. Both steps are **sound**, by reading: it now lets pass only a change
+    that leaves as many voters with sound disks as there were. Its first two forms missed a fall from two voters to one, and this one does not.
+  - "Give each assignment that hid in an if or a switch a line of its own" has the same tokens before and after, in all 120 places in tests and the lab.
+  - The second checker used to demand refusals of a node deaf to three sites. It now demands that it serves, with no error and within the bound. Someone else reviewed that,
+    and found the plan **weaker** in two ways, both mended before any run: no long cut-off was left, and no one-way minority that still heard another site.
