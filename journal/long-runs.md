@@ -2,7 +2,7 @@
 
     shapeshift chaos --duration 1h --seed 1
 
-**Two runs have lasted the hour. Neither gave a wrong answer or lost a write, and both broke the 2 s bound.** The longest to keep
+**Three runs have lasted the hour. None gave a wrong answer or lost a write, and all broke the 2 s bound.** The longest to keep
 every promise lasted 35 minutes. Each of these had an 8-core virtual machine to itself, of which the default load takes five or six.
 
 | commit | seed | lasted | faults | requests | held to 2 s | late or failed | worst | worst on unshared keys | CPU that the host withheld |
@@ -13,11 +13,16 @@ every promise lasted 35 minutes. Each of these had an 8-core virtual machine to 
 | 295e0f9 | 1 | 8 min, interrupted | 58 | 229,100 | 197,471 | 0 | 1.85 s | 0.92 s | not looked at |
 | 9011fe7 | 1 | **1 hour** | 388 | 1,770,964 | 1,528,367 | 568 | 7.1 s | 2.7 s | 3.6%, and 27% at most |
 | 5bb3eb5 | 2 | **35 min** | 240 | 1,039,643 | 901,226 | **0** | 1.84 s | 1.07 s | 0.5%, and 13% at most |
+| 7a952f3 | 1 | **1 hour** | 370 | 1,778,978 | 1,580,009 | 234 | 5.7 s | 5.7 s | 4.2%, and 34% at most |
 
 The first hour showed that [cold groups were not merging](splitting.md); they now level off at about 300. Its worst quarter of an hour was slow for every
 request, and then passed, which looks like the host. The second hour's late requests were not traced. It ran before the
-[storm of reads](overload.md#a-storm-of-reads) was mended. The last run had that cure, but also a quieter host and another seed, so it does not show
-which of them mattered. **No hour has been run since that cure.**
+[storm of reads](overload.md#a-storm-of-reads) was mended. The run of 35 minutes had that cure, but also a quieter host and another seed, so it does not show
+which of them mattered.
+
+The third hour had cuts of links among its faults too. Of its 234 late requests, 215 were around one rollback of a node, 47 of them on unshared keys, and the worst
+of six more came just after it. The host took 27% of the CPU in that half minute. That is a suspect and not a cause: it took as much at other times with no such result,
+and the episode **was not traced**. The report names three other faults, with 11 requests for contended keys between them, the worst 2.6 s.
 
 ## Earlier runs
 

@@ -140,6 +140,8 @@ fresh seeds with `-first` after any change to the protocol.
 
 The planted bugs, at 315fac0. Seeds are tried from 1, so the seed is also how many it took. One bug is beyond the seeds, and has a script.
 Two more have been planted since: `outstay-short-grant`, which a seed catches, and `campaign-before-sync`, which has a script.
+At 8234305, 3,000 seeds no longer caught `skip-lease-wait`; we suppose that detours have taken away the half-cut readers that it needs. It now has a
+script too, `TestAWriteWaitsOutTheLeaseOfAnEvictedReader`. The other 23 were caught as before, the slowest by seed 679.
 
 | bug | first seed | what failed |
 | --- | --- | --- |

@@ -7,6 +7,7 @@ type bug struct{ name, file, right, wrong string }
 var scripts = map[string]string{
 	"deposed-leader-answers": "TestADeposedLeadersAnswerIsNotPassedOn",
 	"campaign-before-sync":   "TestNobodyWinsATermThatItCouldForget",
+	"skip-lease-wait":        "TestAWriteWaitsOutTheLeaseOfAnEvictedReader",
 }
 
 var bugs = []bug{
