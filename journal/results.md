@@ -16,6 +16,47 @@ Against dfd7bb1, alternately on one machine of 32 cores, at `--rate-scale 0.5 --
 
 ## The latest figures
 
+At 8234305, fsync on, 15 nodes and the generator on one virtual machine of 32 cores. No answer was wrong in any run. "Withheld" is the
+seconds of CPU that the machine's host took away. Waits are in ms, and these are all the runs that were made.
+
+| `harbourline.yaml` | day | closure | night | morning | **whole run** | p99 | failed | withheld |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| half rate, seed 1 | 8.28 | 10.5 | 83.8 | 15.2 | **25.4** | 204 | 0 | 144 |
+| seed 2 | 7.12 | 9.69 | 83.1 | 14.9 | **24.6** | 200 | 0 | 3 |
+| seed 3 | 7.38 | 10.5 | 92.1 | 18.0 | **27.2** | 222 | 0 | 274 |
+| `--protocols rowaa`, seed 1 | 7.20 | 10.0 | 119 | 15.6 | **32.1** | 228 | 0 | 13 |
+| 88122b9, before this round, two hours earlier and briefly profiled | 7.99 | 10.2 | 85.5 | 16.1 | 25.7 | 202 | 0 | 72 |
+| full rate, half length, seed 1 | 7.87 | 10.7 | 90.8 | 18.6 | **27.2** | 216 | 0 | 1 |
+| full rate, full length, seed 2 | 9.36 | 16.7 | 270 | 21.3 | **66.7** | 518 | 57,094 refused, of 29 million | 1 |
+
+| short runs | ours: mean | failed | the other: mean | failed |
+| --- | --- | --- | --- | --- |
+| against `baseline`, alternately, half rate, `--time-scale 0.14` | 28.0, 30.9, 27.0 | 0 | 54.4, 38.2, 1,771 | 0, 0, 331,825 |
+| against etcd at half rate, its `--time-scale 0.15` | as above | 0 | 276.8 | 0 |
+| against etcd at 0.8 of the rate, `--time-scale 0.15` | 28.6 | 0 | 325.1 | 5,771 |
+| alone at 1.3 times the rate, likewise | 134.7 | 42,984 | | |
+
+**The baseline is far better than we had recorded**, when the host leaves it alone: it collapsed only in its third run, from which 286 s were withheld.
+
+| aim | measured | |
+| --- | --- | --- |
+| a mean of 1.10 times the reference of 21.2 | 1.16 to 1.28 | **missed** by 1.3 to 3.9 ms |
+| 25% below the best fixed protocol | 23% for the calm run, and 21 and 15% for the others | **missed** |
+| below the best static plan for each group, 30.9 | yes | met |
+| the p99 guard: each phase against `rowaa`'s | at night 281, 257 and 330 against 261; the other phases at most 1% above | held in the calm run; **7 and 26% over** at night in the others |
+| the full rate, with no failure and within 1.25 times that mean | held at half length; at full length the first 25 s of night overloaded it, and it then settled near 150 | **missed** |
+| local reads by day: p50 under 1 ms, p99 under 5 | 1.01 to 1.13, and 6.3 to 23, with held reads and the generator's lateness | **missed** |
+| a tenth of etcd's wait | 9.0 to 10.2 times lower in the short runs at half rate, and 11.4 at 0.8 | about met |
+| the highest rate held | ours 0.8, and 1 in one run of two; etcd 0.5, and not 0.8 | |
+| `kill:singapore-1` at the closure's peak | other sites: none failed, the slowest took 1.0 s; 69 failed in Singapore | met |
+| under 2 GB a node | 1.65 GB, 400 µs of CPU and 1,235 bytes between sites an operation; 1.9 GB and 215 µs at the full rate | met |
+
+**[The fourth round](turn-order.md) is not shown to have moved the mean at half rate.** Its calm run is no better than the calm runs below. The night's best seconds are
+lower (82 to 85 ms, where they were 87), but that run had bursts to 100 ms every 5 to 10 s, which were not traced. Flushes of fifteen nodes to one disk are a suspect, and so is
+the new wait for a prefetch. The reason for the misses is the same as before: the machine is full, and [the profile](cpu.md#the-third-round) is flat.
+
+## The round before
+
 At 9011fe7, `shapeshift bench workloads/harbourline.yaml --rate-scale 0.5`, full length, fsync on, 15 nodes and the generator on 32 cores.
 Nothing failed and no answer was wrong. Two later commits change how reads are retried around faults, and were not timed.
 **The host was noisy**: it withheld 120, 139 and 247 s of CPU from the three switching runs, and 1,348 and 287 s from `rowaa`'s two,
