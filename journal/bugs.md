@@ -106,6 +106,9 @@ Timed seeds alone catch numbers 15 to 19.
   See [scale.md](scale.md#100-255-and-1000-processes).
 - **`bench --groups` waits for minutes in a cluster of one site.** It seems to take several copies in a site for a move under way.
 - **Some requests for hot keys are still over 2 s late around a fault.** See [bounds.md](bounds.md#the-third-pass).
+- **`TestGroupsServeAndSwitchWhileTheSystemGroupIsDown` failed once, in eight runs at 8234305 or on the same server code.** Every write was served and the group did switch, but
+  to `owner` at Long Beach, where the test waits for Singapore. For writes from Singapore alone the two tie at 120 ms, since its own acknowledgement completes
+  Long Beach's majority. That is by arithmetic, and was not reproduced. Either a tie should go to the writer's site, or the test needs traffic with no tie. Neither has been changed.
 - **One rollback in an hour of chaos made 215 requests late**, 47 of them on unshared keys, and was not traced. See [long-runs.md](long-runs.md).
 - **Requests for hot keys can also be late while links are cut**: 11 in 405,000, and one seed in 2,000 of `TestCutLinks` (1007, at 8234305). See [cut-links.md](cut-links.md#what-is-left).
 
