@@ -22,7 +22,7 @@ var folders = []struct {
 	name   string
 	layers [][]string
 }{
-	{"base", [][]string{{"codec"}, {"keys"}, {"kv", "plan"}, {"clock", "policy"}, {"roster"}}},
+	{"base", [][]string{{"codec", "invariant"}, {"keys"}, {"kv", "plan"}, {"clock", "policy"}, {"roster"}}},
 	{"storage", [][]string{{"durable"}, {"datadir", "mvcc", "wal"}}},
 	{"protocol", [][]string{
 		{"control/model", "directory", "group", "strain"},
