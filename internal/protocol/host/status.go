@@ -53,6 +53,9 @@ func (h *Host) Status() Status {
 		Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(), Counts: h.pulse.counts, SlowDisk: n.Peers.Slow(n.Self),
 		Partners: h.pulse.partners,
 	}
+	if b := h.blocker(); b.Kind != 0 && s.Copies == 0 {
+		s.Blocked = []Blocked{{Blocker: b}}
+	}
 	for _, id := range n.Peers.Linked() {
 		s.Peers = append(s.Peers, PeerStatus{
 			ID: id, Alive: n.Peers.Alive(id), Slow: n.Peers.Slow(id), Flapping: n.Peers.Flapping(id), RTT: n.Peers.RTT(id),
@@ -68,6 +71,7 @@ type Census struct {
 	ByProtocol                           map[plan.Protocol]int // the groups that it leads; never modified
 	LeadsSystem                          bool
 	Locks                                int
+	Blocked                              []Blocked // never modified
 }
 
 // census looks at every copy, so with very many it does so less often than it is asked.
@@ -93,6 +97,7 @@ func (s *shelf) census() Census {
 			count.Readers++
 		}
 		count.Locks += len(state.Locks())
+		count.noteBlocker(c.blocker(), state.ID)
 	}
 	s.counted, s.countedAt = count, s.clock.Now()
 	return count
@@ -136,6 +141,6 @@ func (c *localCopy) status() *wire.GroupStatus {
 	return &wire.GroupStatus{
 		Descriptor: state.Descriptor(), Plan: *state.Plan, Leader: c.host.node.Self,
 		Switching: c.replica.Switching() || rebuilding, InForce: c.replica.InForce() && !rebuilding,
-		Usage: c.usage(), Waits: c.host.controller.Waits(state.ID),
+		Usage: c.usage(), Waits: c.host.controller.Waits(state.ID), Blocker: c.blocker(),
 	}
 }

@@ -142,3 +142,14 @@ func (p *Peers) AllLate() bool {
 func (p *Peers) Inquire(id plan.NodeID) bool {
 	return id == p.self || p.clock.Now() < p.peer(id).wantedUntil || p.visit(p.peer(id), p.inquiries[:])
 }
+
+// Unconfirmed returns the watched members that have yet to confirm this boot.
+func (p *Peers) Unconfirmed() (nodes plan.Nodes) {
+	for _, peer := range p.all {
+		member, _ := p.roster.Member(peer.id)
+		if !peer.confirmed && peer.watchedUntil != 0 && member.Standing != roster.Removed {
+			nodes = append(nodes, peer.id)
+		}
+	}
+	return nodes
+}

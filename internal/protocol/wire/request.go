@@ -185,6 +185,7 @@ type GroupStatus struct {
 	InForce     bool // it has, or lacks only readers on nodes that are resting
 	Usage       Usage
 	Waits       Waits
+	Blocker     plan.Blocker
 	Explanation *Explanation // if it was asked for
 }
 

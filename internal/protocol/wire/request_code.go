@@ -47,6 +47,7 @@ func (s *GroupStatus) Code(c *codec.Coder) {
 	codec.Int(c, &s.Usage.LiveKeys)
 	codec.Int(c, &s.Usage.TotalBytes)
 	s.Waits.Code(c)
+	s.Blocker.Code(c)
 	codec.Optional(c, &s.Explanation)
 }
 

@@ -60,21 +60,38 @@ type Group struct {
 	Bytes      int64        `json:"bytes"`
 	Predicted  float64      `json:"predicted_ms"` // the recent mean wait, like Measured; zero without traffic
 	Measured   float64      `json:"measured_ms"`
+	Waiting    *Waiting     `json:"waiting,omitempty"`
+}
+
+// Waiting says what a group is waiting for, because it would not be safe to go on without it.
+type Waiting struct {
+	Reason  string      `json:"reason"` // as in the metric shapeshift_waiting_replicas
+	Nodes   []string    `json:"nodes,omitempty"`
+	Sites   []plan.Site `json:"sites,omitempty"`
+	Message string      `json:"message"`
 }
 
 // Status is one node's view of itself and its cluster.
 type Status struct {
-	Cluster  string      `json:"cluster"`
-	ID       plan.NodeID `json:"id"`
-	Name     string      `json:"name"`
-	Site     plan.Site   `json:"site"`
-	Serving  bool        `json:"serving"`
-	Problem  string      `json:"problem,omitempty"` // why it is not serving
-	Revision kv.Revision `json:"revision"`          // the newest that it knows of
-	Copies   int         `json:"copies"`
-	Leaders  int         `json:"leaders"`
-	Requests int         `json:"requests"` // in flight
-	Sites    []Site      `json:"sites"`
+	Cluster  string            `json:"cluster"`
+	ID       plan.NodeID       `json:"id"`
+	Name     string            `json:"name"`
+	Site     plan.Site         `json:"site"`
+	Serving  bool              `json:"serving"`
+	Problem  string            `json:"problem,omitempty"` // why it is not serving
+	Revision kv.Revision       `json:"revision"`          // the newest that it knows of
+	Copies   int               `json:"copies"`
+	Leaders  int               `json:"leaders"`
+	Requests int               `json:"requests"` // in flight
+	Sites    []Site            `json:"sites"`
+	Waiting  []WaitingReplicas `json:"waiting,omitempty"`
+}
+
+// WaitingReplicas counts a node's replicas that are waiting for one and the same thing.
+type WaitingReplicas struct {
+	Waiting
+	Replicas int          `json:"replicas"`
+	First    plan.GroupID `json:"first_group"` // in key order
 }
 
 // A Site is a site as one node sees it.

@@ -75,11 +75,19 @@ func describe(g wire.GroupStatus, r *roster.Roster) Group {
 		Bytes:      g.Usage.LiveBytes,
 		Predicted:  g.Waits.Predicted,
 		Measured:   g.Waits.Measured,
+		Waiting:    describeBlocker(g.Blocker, r),
 	}
 	group.Voters, _ = members(g.Plan.Voters)
 	group.Readers, _ = members(g.Plan.ReaderNodes())
 	group.Copies, group.Nodes = members(g.Plan.Copies)
 	return group
+}
+
+func describeBlocker(b plan.Blocker, r *roster.Roster) *Waiting {
+	if b.Kind == 0 {
+		return nil
+	}
+	return &Waiting{Reason: b.Kind.String(), Nodes: r.Names(b.Nodes), Sites: b.Sites, Message: r.Explain(b)}
 }
 
 func siteOrder(m, leader roster.Member) plan.Site {

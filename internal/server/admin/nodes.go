@@ -86,6 +86,9 @@ func (s *server) status(_ context.Context, l *loop.Loop) (Status, error) {
 	if err := s.Ready(); err != nil {
 		status.Serving, status.Problem = false, err.Error()
 	}
+	for _, b := range hosted.Blocked {
+		status.Waiting = append(status.Waiting, WaitingReplicas{*describeBlocker(b.Blocker, r), b.Groups, b.First})
+	}
 	for _, n := range members(l, r) {
 		if len(status.Sites) == 0 || status.Sites[len(status.Sites)-1].Name != n.Site {
 			status.Sites = append(status.Sites, Site{Name: n.Site})

@@ -71,7 +71,29 @@ func PrintGroups(w io.Writer, groups []Group) error {
 		t.row(g.ID, g.Start, g.End, protocol, g.LeaderNode,
 			some(g.Voters), some(g.Readers), g.Switches, size(g.Bytes))
 	}
-	return t.Flush()
+	if err := t.Flush(); err != nil {
+		return err
+	}
+	printWaiting(w, groups)
+	return nil
+}
+
+// printWaiting writes a line for each thing that some groups are waiting for.
+func printWaiting(w io.Writer, groups []Group) {
+	var messages []string
+	ids := map[string][]string{}
+	for _, g := range groups {
+		if g.Waiting == nil {
+			continue
+		}
+		if ids[g.Waiting.Message] == nil {
+			messages = append(messages, g.Waiting.Message)
+		}
+		ids[g.Waiting.Message] = append(ids[g.Waiting.Message], fmt.Sprint(g.ID))
+	}
+	for _, message := range messages {
+		fmt.Fprintf(w, "\ngroup %s: %s\n", commas(ids[message]), message)
+	}
 }
 
 // PrintNodes prints a table for people.
@@ -111,8 +133,12 @@ func PrintStatus(w io.Writer, s Status) error {
 		state = "is not serving: " + s.Problem
 	}
 	fmt.Fprintf(w, "%s (ID %d, site %s, cluster %s) %s\n", s.Name, s.ID, s.Site, s.Cluster, state)
-	fmt.Fprintf(w, "copies %d, leaders %d, requests in flight %d, revision %d\n\n",
+	fmt.Fprintf(w, "copies %d, leaders %d, requests in flight %d, revision %d\n",
 		s.Copies, s.Leaders, s.Requests, s.Revision)
+	for _, waiting := range s.Waiting {
+		fmt.Fprintf(w, "replicas waiting %d: %s\n", waiting.Replicas, waiting.Message)
+	}
+	fmt.Fprintln(w)
 	t := newTable(w, "SITE", "NODES", "DOWN", "ROUND TRIP")
 	for _, site := range s.Sites {
 		t.row(site.Name, site.Nodes, site.Down, millis(site.RTT))

@@ -30,6 +30,7 @@ func (l *life) startChores(running *loop.Loop) *sync.WaitGroup {
 	chores.Go(func() { l.tend(running) })
 	chores.Go(func() { l.gaugeDisk(running) })
 	chores.Go(func() { l.passPartners(running) })
+	chores.Go(func() { l.logWaits(running) })
 	return chores
 }
 

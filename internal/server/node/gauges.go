@@ -59,6 +59,10 @@ func (s scrape) host(status *host.Status, r *roster.Roster) {
 	s.add("copies", "Groups of which this node has a copy.", float64(status.Copies), nil)
 	s.add("leaderless_copies", "Copies on this node that know of no leader.", float64(status.Leaderless), nil)
 	s.add("reading_copies", "Copies on this node that answer reads by themselves.", float64(status.Readers), nil)
+	for _, kind := range plan.BlockerKinds() {
+		s.add("waiting_replicas", "Replicas on this node that wait, because it is not safe to go on.",
+			float64(sumBlocked(status.Blocked, kind).Groups), prometheus.Labels{"reason": kind.String()})
+	}
 	slow := 0.0
 	if status.SlowDisk {
 		slow = 1

@@ -1,0 +1,70 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+)
+
+// A Blocker is what a replica is waiting for, because it would not be safe to go on without it. It is
+// only ever shown to operators, so nothing may act on one. The zero value waits for nothing.
+type Blocker struct {
+	Kind  BlockerKind
+	Nodes Nodes  // those that it is waiting for
+	Sites []Site // likewise, in order, where any node of a site would do
+}
+
+// A BlockerKind is a reason to wait.
+type BlockerKind uint8
+
+// The reasons to wait.
+const (
+	Probation   BlockerKind = iota + 1 // the node has booted, and too few peers have checked its disk
+	NoMajority                         // too few voters are reachable
+	DiskCheck                          // a voter has restarted, and other voters have yet to check its disk
+	NoLeader                           // enough voters are reachable, but they have elected nobody
+	ReaderLease                        // a reader is unreachable, as are too many of those that could end its lease
+	VoterChange                        // the next change of voters or replicas would leave too few of them
+)
+
+var blockerKinds = [...]struct {
+	name, text string
+	down       bool
+}{
+	Probation:   {"probation", "the node has restarted, and its peers must check that its disk is not old", true},
+	NoMajority:  {"no-majority", "no majority of the voters is reachable", true},
+	DiskCheck:   {"disk-check", "a voter has restarted, and the others must check that its disk is not old", true},
+	NoLeader:    {"no-leader", "no leader has been elected", true},
+	ReaderLease: {"reader-lease", "too few replicas are reachable to end the lease of an unreachable reader", true},
+	VoterChange: {"voter-change", "the voters and replicas cannot be changed safely", false},
+}
+
+// BlockerKinds lists them all.
+func BlockerKinds() (kinds []BlockerKind) {
+	for kind := 1; kind < len(blockerKinds); kind++ {
+		kinds = append(kinds, BlockerKind(kind))
+	}
+	return kinds
+}
+
+// String returns the kind's name in metrics and JSON.
+func (k BlockerKind) String() string { return blockerKinds[k].name }
+
+// Text explains the kind to an operator.
+func (k BlockerKind) Text() string { return blockerKinds[k].text }
+
+// Down reports whether a replica that waits for this reason cannot get writes done meanwhile.
+func (k BlockerKind) Down() bool { return blockerKinds[k].down }
+
+// Equal reports whether the blockers are the same.
+func (b Blocker) Equal(other Blocker) bool {
+	return b.Kind == other.Kind && slices.Equal(b.Nodes, other.Nodes) && slices.Equal(b.Sites, other.Sites)
+}
+
+// Code implements codec.Value.
+func (b *Blocker) Code(c *codec.Coder) {
+	codec.Uint(c, &b.Kind)
+	b.Nodes.Code(c)
+	codec.Slice(c, &b.Sites, codec.String[Site])
+	c.Require(int(b.Kind) < len(blockerKinds))
+}

@@ -1,0 +1,47 @@
+package host
+
+import (
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// Blocked counts a node's replicas that are waiting for one and the same thing.
+type Blocked struct {
+	plan.Blocker
+	Groups int
+	First  plan.GroupID // the first of them in key order
+}
+
+// blocker returns what the replica is waiting for. Of several things, it picks the one to mend first.
+func (c *localCopy) blocker() plan.Blocker {
+	if b := c.host.blocker(); b.Kind != 0 {
+		return b
+	}
+	return c.replica.Blocker()
+}
+
+// blocker returns what the node as a whole is waiting for.
+func (h *Host) blocker() plan.Blocker {
+	if !h.node.Peers.OnProbation() {
+		return plan.Blocker{}
+	}
+	return plan.Blocker{Kind: plan.Probation, Nodes: h.node.Peers.Unconfirmed()}
+}
+
+// noteBlocker counts a replica among those that wait for the same thing. Past a bound, it is counted
+// with the first that waits for the same reason, whichever nodes that one names.
+func (c *Census) noteBlocker(b plan.Blocker, id plan.GroupID) {
+	const most = 32
+	if b.Kind == 0 {
+		return
+	}
+	i := slices.IndexFunc(c.Blocked, func(known Blocked) bool { return known.Equal(b) })
+	if i < 0 && len(c.Blocked) >= most {
+		i = slices.IndexFunc(c.Blocked, func(known Blocked) bool { return known.Kind == b.Kind })
+	}
+	if i < 0 {
+		i, c.Blocked = len(c.Blocked), append(c.Blocked, Blocked{Blocker: b, First: id})
+	}
+	c.Blocked[i].Groups++
+}

@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// Blocker returns what this replica is waiting for, if anything. It changes nothing, and it is cheap
+// while all is well, since it is asked of every replica several times a second.
+func (r *Replica) Blocker() plan.Blocker {
+	p := r.state.Plan
+	switch {
+	case r.lacksMajority(p.Voters) || r.lacksMajority(p.Outgoing):
+		return plan.Blocker{Kind: plan.NoMajority, Nodes: r.suspects(slices.Concat(p.Voters, p.Outgoing))}
+	case r.Leader() == 0:
+		return plan.Blocker{Kind: plan.NoLeader, Nodes: r.suspects(p.Voters)}
+	case r.lead != nil && r.cannotEvictReader():
+		return plan.Blocker{Kind: plan.ReaderLease, Nodes: r.suspects(p.Copies)}
+	}
+	return plan.Blocker{}
+}
+
+func (r *Replica) lacksMajority(voters plan.Nodes) bool {
+	reachable := 0
+	for _, id := range voters {
+		if !r.node.Peers.Suspect(id) {
+			reachable++
+		}
+	}
+	return len(voters) > 0 && reachable < voters.Majority()
+}
+
+// cannotEvictReader reports whether writes would wait for a reader whose lease this leader cannot end.
+func (r *Replica) cannotEvictReader() bool {
+	p := r.state.Plan
+	unreachable := func(reader plan.Reader) bool { return r.node.Peers.Suspect(reader.Node) }
+	return slices.ContainsFunc(p.Readers, unreachable) && !r.couldEvict(p.Copies)
+}
+
+func (r *Replica) suspects(among plan.Nodes) plan.Nodes {
+	return slices.DeleteFunc(plan.NewNodes(among...), func(id plan.NodeID) bool { return !r.node.Peers.Suspect(id) })
+}
