@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -77,6 +78,8 @@ func (s *State) applyRequest(store kv.Writer, request Request, stamp kv.Revision
 	case *Compact:
 		s.Compacted, s.CompactedBy = r.Revision, r.Request
 		s.Revision = max(s.Revision, r.Revision)
+	default:
+		invariant.Failf("group %d has no way to apply a %T", s.ID, r)
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ package group
 
 import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -120,6 +121,9 @@ func (s *State) Apply(store kv.Writer, e Entry, footprint kv.Footprint) error {
 		if command.Right == s.Right {
 			s.Declined = max(s.Declined, command.Epoch)
 		}
+	case nil, *Thaw: // a new leader's first entry, or a thaw of a group that is not frozen
+	default:
+		invariant.Failf("group %d has no way to apply a %T", s.ID, command)
 	}
 	return nil
 }

@@ -137,7 +137,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	h := &Host{env: config.Env, store: config.Store, witness: config.Witness}
 	h.node = replica.Node{
 		Self: config.Self, Clock: new(clock.Clock), Logs: config.Recovery, Store: config.Store,
-		Rand: config.Rand, Logger: config.Logger,
+		Rand: config.Rand, Logger: config.Logger, Fail: h.fail,
 	}
 	n := &h.node
 	n.Clock.Advance(now, wall)
@@ -158,6 +158,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Router: h.router, Rand: n.Rand,
 	})
 	transfers := snapshot.Config{Clock: n.Clock, Out: n.Out, Store: h.store, Go: h.background, Fail: h.fail}
+	transfers.Logger = n.Logger
 	transfers.LinkFull = func(to plan.NodeID) bool { return n.LinkFull(to) }
 	h.sender = snapshot.NewSender(transfers, n.Rand.Uint64N(1<<40))
 	h.installer = &installer{host: h}

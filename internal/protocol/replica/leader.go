@@ -9,6 +9,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -82,37 +83,58 @@ func (r *Replica) Overloaded() bool {
 // Propose appends a command, whose footprint is given, to the log. The replica must lead. The entry
 // will be applied unless the term changes.
 func (r *Replica) Propose(command group.Command, footprint kv.Footprint) group.Position {
-	return r.ProposeFor(0, command, footprint)
+	position, err := r.ProposeFor(0, command, footprint)
+	if err != nil {
+		invariant.Failf("group %d: the leader's own %T does not decode: %v", r.state.ID, command, err)
+	}
+	return position
 }
 
-// ProposeFor is Propose for a command that another copy waits for. If that is in another site, the
-// entry is made direct.
-func (r *Replica) ProposeFor(waiter plan.NodeID, command group.Command, footprint kv.Footprint) group.Position {
+// ProposeFor is Propose for a client's command, which another copy may wait for. If that is in another
+// site, the entry is made direct. A command that would not decode is refused, since it would stop every
+// follower that it reached.
+func (r *Replica) ProposeFor(
+	waiter plan.NodeID, command group.Command, footprint kv.Footprint,
+) (group.Position, error) {
 	content := group.Entry{Stamp: r.node.Clock.Stamp(r.lead.pace), Command: command}
 	if roster := r.node.Peers.Roster(); r.follower(waiter) != nil && roster.SiteOf(waiter) != roster.SiteOf(r.node.Self) {
 		content.Direct = waiter
-		r.follower(waiter).awaited = r.tail.last() + 1
 	}
-	size := 96
-	if request, ok := command.(group.Request); ok {
-		size += group.Size(request)
+	entry := r.encode(&content)
+	decoded, err := decode(entry)
+	if err != nil {
+		return group.Position{}, err
 	}
-	entry := &raftpb.Entry{Data: codec.Append(make([]byte, 0, size), &content)}
+	position := group.Position{Term: r.Term(), Index: r.tail.last() + 1}
+	if content.Direct != 0 {
+		r.follower(waiter).awaited = position.Index
+	}
 	if replan, ok := command.(*group.Replan); ok {
 		r.lead.enlist(replan.Plan.Copies, r.node)
+	}
+	r.lead.proposals = append(r.lead.proposals, entry)
+	r.tail.push(&Entry{
+		Position: position, Entry: decoded, Footprint: footprint, At: r.node.Clock.Now(), Size: len(entry.Data),
+	})
+	r.owner.Stir()
+	return position, nil
+}
+
+// encode returns an entry for Raft. A plan that changes the voters or learners rides in Raft's own kind.
+func (r *Replica) encode(content *group.Entry) *raftpb.Entry {
+	size := 96
+	if request, ok := content.Command.(group.Request); ok {
+		size += group.Size(request)
+	}
+	entry := &raftpb.Entry{Data: codec.Append(make([]byte, 0, size), content)}
+	if replan, ok := content.Command.(*group.Replan); ok {
 		if change := confChange(r.state.Plan, replan.Plan); change != nil {
 			change.Context = entry.Data
 			entry.Type = raftpb.EntryConfChangeV2.Enum()
-			entry.Data, _ = proto.Marshal(change)
+			entry.Data, _ = proto.Marshal(change) // a failure leaves an entry that does not decode
 		}
 	}
-	r.lead.proposals = append(r.lead.proposals, entry)
-	position := group.Position{Term: r.Term(), Index: r.tail.last() + 1}
-	r.tail.push(&Entry{
-		Position: position, Entry: content, Footprint: footprint, At: r.node.Clock.Now(), Size: len(entry.Data),
-	})
-	r.owner.Stir()
-	return position
+	return entry
 }
 
 // Promise returns the position of the leader's next entry, which it will make before it hands over.

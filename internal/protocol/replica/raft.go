@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -88,7 +89,8 @@ func (r *Replica) canMerge(m *wire.Raft) bool {
 		if e.GetType() != raftpb.EntryNormal || !group.IsMerge(e.Data) || e.GetIndex() <= r.state.Applied.Index {
 			continue
 		}
-		if merge, ok := decode(e).Command.(*group.Merge); ok && !r.owner.CanSurrender(merge) {
+		content, _ := decode(e) // one that fails stops the node when it reaches the tail
+		if merge, ok := content.Command.(*group.Merge); ok && !r.owner.CanSurrender(merge) {
 			return false
 		}
 	}
@@ -157,7 +159,10 @@ func (r *Replica) store(m *raftpb.Message) {
 		r.election.progressAt = r.node.Clock.Now()
 	}
 	r.log.Append(m.Entries)
-	r.tail.append(m.Entries, r.node.Clock.Now())
+	if err := r.tail.append(m.Entries, r.node.Clock.Now()); err != nil {
+		r.broken = r.undecodable(err)
+		r.node.Fail(r.broken) // at once, so that the entry is neither synced nor acknowledged
+	}
 	if len(m.Entries) > 0 {
 		for _, e := range r.tail.between(m.Entries[0].GetIndex()-1, r.log.Last().Index) {
 			r.owner.Appended(e)
@@ -166,6 +171,13 @@ func (r *Replica) store(m *raftpb.Message) {
 	if len(m.Responses) > 0 { // a mere rise of the commit index has none, and can wait for the next sync
 		r.node.Logs.AfterSync(func() { r.respond(m.Responses) })
 	}
+}
+
+// undecodable explains why the node stops. Skipping the entry would leave this replica different from those
+// that could read it.
+func (r *Replica) undecodable(err error) error {
+	return fmt.Errorf("group %d: %w; check that every node runs the same version, and if so, this node's memory "+
+		"and disk", r.state.ID, err)
 }
 
 func (r *Replica) respond(responses []*raftpb.Message) {
@@ -188,8 +200,9 @@ func (r *Replica) respond(responses []*raftpb.Message) {
 // takeCommitted takes in committed entries, and makes the changes of voters among them.
 func (r *Replica) takeCommitted(m *raftpb.Message) {
 	for _, e := range m.Entries {
-		if e.GetType() == raftpb.EntryConfChangeV2 {
-			r.raft.ApplyConfChange(decodeConfChange(e))
+		if e.GetType() == raftpb.EntryConfChangeV2 && r.broken == nil {
+			change, _ := decodeConfChange(e) // the tail has decoded it already
+			r.raft.ApplyConfChange(change)
 		}
 		r.committed = max(r.committed, e.GetIndex())
 	}

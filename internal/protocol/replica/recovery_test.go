@@ -40,6 +40,7 @@ func newLone(t *testing.T) *lone {
 		Self: 1, Clock: c, Logs: new(raftlog.Writer), Rand: rand.New(rand.NewPCG(1, 1)), Logger: slog.Default(),
 		Out:   outbox.New(1, l, func() wire.Packet { return wire.Packet{} }, 0),
 		Peers: liveness.New(1, wire.Boot{Nonce: 1}, c, nil), Leases: lease.New(1, c, nil),
+		Fail: func(error) {}, // Flush returns the error too
 	}
 	return l
 }

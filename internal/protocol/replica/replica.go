@@ -61,6 +61,8 @@ type Node struct {
 	Store  kv.Writer
 	Rand   *rand.Rand
 	Logger *slog.Logger
+	// Fail stops the node. Nothing more is sent or persisted.
+	Fail func(error)
 	// LinkFull reports whether traffic to a node is queueing on the way. It affects only speed.
 	LinkFull func(plan.NodeID) bool
 	// Distance returns the round trip between any two nodes. It too affects only speed.
@@ -117,6 +119,7 @@ type Replica struct {
 	election election
 	lead     *leadership // nil unless this copy leads
 	closed   bool
+	broken   error // the tail has an entry that does not decode, so nothing more is applied
 }
 
 // Open returns the replica of a state that the store holds. heir is zero, unless the state has just
@@ -134,7 +137,9 @@ func Open(node *Node, owner Owner, state *group.State, heir plan.NodeID) (*Repli
 	}
 	r := &Replica{node: node, owner: owner, log: l, state: state, committed: state.Applied.Index}
 	r.tail.applied = state.Applied.Index
-	r.tail.append(l.After(state.Applied.Index), node.Clock.Now())
+	if err := r.tail.append(l.After(state.Applied.Index), node.Clock.Now()); err != nil {
+		return nil, r.undecodable(err)
+	}
 	r.raft, err = raft.NewRawNode(raftConfig(node.Self, l, state))
 	if err != nil {
 		return nil, fmt.Errorf("group %d: %w", state.ID, err)
@@ -299,8 +304,8 @@ func (r *Replica) Tick() time.Duration {
 // apply applies the stable entries, within a budget.
 func (r *Replica) apply(mayDefer bool) (more bool, err error) {
 	for range applyBudget {
-		if r.closed || r.state.Applied.Index >= min(r.log.Header().Stable, r.committed) {
-			return false, nil
+		if r.closed || r.broken != nil || r.state.Applied.Index >= min(r.log.Header().Stable, r.committed) {
+			return false, r.broken
 		}
 		e := r.tail.first()
 		if mayDefer && r.owner.Defers(e) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"iter"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -59,40 +61,64 @@ func (t *tail) between(after, upTo uint64) []*Entry {
 	return t.entries[after-t.applied : upTo-t.applied]
 }
 
-// append brings the tail in line with entries that have been added to the log.
-func (t *tail) append(entries []*raftpb.Entry, now clock.Instant) {
+// append brings the tail in line with entries that have been added to the log. If one does not decode,
+// the tail keeps in step with the log but must never be applied.
+func (t *tail) append(entries []*raftpb.Entry, now clock.Instant) (failed error) {
 	for _, e := range entries {
 		position := group.Position{Term: e.GetTerm(), Index: e.GetIndex()}
 		if position.Index <= t.last() {
-			if t.entries[position.Index-t.applied-1].Position == position {
+			if held := t.entries[position.Index-t.applied-1]; held.Position == position {
+				// Raft empties a change of voters that it dislikes, without a word to the proposer.
+				invariant.Check(held.Size == len(e.Data), "Raft logged something other than what was proposed")
 				continue // proposed here, and so decoded already
 			}
 			t.truncate(position.Index)
 		}
-		content := decode(e)
+		content, err := decode(e)
+		if err != nil && failed == nil {
+			failed = fmt.Errorf("entry %d of term %d (%d bytes) does not decode: %w",
+				position.Index, position.Term, len(e.Data), err)
+		}
 		t.push(&Entry{
 			Position: position, Entry: content, Footprint: footprintOf(content.Command), At: now, Size: len(e.Data),
 		})
 	}
+	return failed
 }
 
-// decode treats an entry that makes no sense as an empty one, as every other copy will.
-func decode(e *raftpb.Entry) group.Entry {
-	data := e.Data
-	if e.GetType() == raftpb.EntryConfChangeV2 {
-		data = decodeConfChange(e).Context
+// decode is the only source of the commands that are applied, at the leader too, so that every replica
+// applies the same ones.
+func decode(e *raftpb.Entry) (group.Entry, error) {
+	switch e.GetType() {
+	case raftpb.EntryNormal:
+		if len(e.Data) == 0 {
+			return group.Entry{}, nil // a new leader's first entry
+		}
+		return decodeContent(e.Data)
+	case raftpb.EntryConfChangeV2:
+		change, err := decodeConfChange(e)
+		if err != nil {
+			return group.Entry{}, err
+		}
+		return decodeContent(change.Context)
 	}
+	return group.Entry{}, fmt.Errorf("%w: its type is %v", codec.ErrMalformed, e.GetType())
+}
+
+func decodeContent(data []byte) (group.Entry, error) {
 	var content group.Entry
-	if len(data) == 0 || codec.Unmarshal(data, &content) != nil {
-		return group.Entry{}
+	if err := codec.Unmarshal(data, &content); err != nil {
+		return group.Entry{}, err
 	}
-	return content
+	return content, nil
 }
 
-func decodeConfChange(e *raftpb.Entry) *raftpb.ConfChangeV2 {
+func decodeConfChange(e *raftpb.Entry) (*raftpb.ConfChangeV2, error) {
 	change := new(raftpb.ConfChangeV2)
-	_ = proto.Unmarshal(e.Data, change) // a leader of this cluster wrote it
-	return change
+	if err := proto.Unmarshal(e.Data, change); err != nil {
+		return nil, fmt.Errorf("%w: %w", codec.ErrMalformed, err)
+	}
+	return change, nil
 }
 
 func footprintOf(command group.Command) kv.Footprint {

@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -146,11 +147,21 @@ func (d *Desk) write(c *Call, request group.Request) {
 		request = d.lastVote(prepare, c.Footprint.All)
 	}
 	if _, unlocks := request.(*group.Resolve); !unlocks {
-		r.ProposeFor(d.listener(c), request, c.Footprint)
-		return
+		d.propose(c, d.listener(c), request)
+	} else if d.propose(c, 0, request) {
+		d.wake(c.Footprint.All) // they will follow it in the log, so they need not wait for it to be stable
 	}
-	r.Propose(request, c.Footprint)
-	d.wake(c.Footprint.All) // they will follow it in the log, so they need not wait for it to be stable
+}
+
+// propose logs a call's request, and reports whether it could.
+func (d *Desk) propose(c *Call, waiter plan.NodeID, request group.Request) bool {
+	_, err := d.replica.ProposeFor(waiter, request, c.Footprint)
+	if err != nil {
+		d.node.Logger.Error("refused a request that would not decode from the log; please report this as a bug",
+			"group", d.replica.State().ID, "origin", c.Request.Origin, "err", err)
+		d.turnAway(c)
+	}
+	return err == nil
 }
 
 // pace holds back or refuses a large write for the sake of the slowest copy, and reports whether it

@@ -59,7 +59,9 @@ func NewReceiver(config Config, installer Installer) *Receiver {
 func (r *Receiver) Offer(from plan.NodeID, offer *wire.Offer) {
 	t := &incoming{Snapshot: Snapshot{From: from, Leader: offer.Leader, Term: offer.Term}, id: offer.Transfer}
 	t.State = new(group.State)
-	if codec.Unmarshal(offer.State, t.State) != nil {
+	if err := codec.Unmarshal(offer.State, t.State); err != nil {
+		r.Logger.Error("refused a snapshot whose state does not decode", "from", from, "err", err)
+		r.report(t, true)
 		return
 	}
 	for _, old := range slices.Clone(r.transfers) {
@@ -146,6 +148,7 @@ func (r *Receiver) work(t *incoming, work func() error, done func()) {
 		t.working = false
 		switch {
 		case errors.Is(err, mvcc.ErrBadImport):
+			r.Logger.Error("dropped a malformed snapshot", "group", t.State.ID, "from", t.From, "err", err)
 			r.end(t)
 		case err != nil:
 			r.Fail(err)

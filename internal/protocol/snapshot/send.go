@@ -6,6 +6,7 @@ package snapshot
 
 import (
 	"iter"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -41,9 +42,10 @@ const (
 
 // Config is what both ends need of their node.
 type Config struct {
-	Clock *clock.Clock
-	Out   *outbox.Outbox
-	Store *mvcc.Store
+	Clock  *clock.Clock
+	Out    *outbox.Outbox
+	Store  *mvcc.Store
+	Logger *slog.Logger
 	// Go runs work off the node's loop, and then done on it.
 	Go   func(work, done func())
 	Fail func(error)

@@ -10,8 +10,10 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
 
 func call(ctx context.Context, s *kvService, request proto.Message) (proto.Message, error) {
@@ -87,6 +89,21 @@ func FuzzRequest(f *testing.F) {
 			t.Errorf("got %v, and the revision went from %d to %d", err, before, backend.Newest())
 		}
 	})
+}
+
+// Nesting is the one way for a client to come near a bound of the codec.
+func TestTheDeepestTransactionThatIsAcceptedDecodes(t *testing.T) {
+	deepest := txnWith(&pb.PutRequest{Key: []byte("a")})
+	for {
+		if _, err := checkTxn(txnWith(deepest)); err != nil {
+			break
+		}
+		deepest = txnWith(deepest)
+	}
+	entry := codec.Marshal(&group.Entry{Command: &group.Write{Txn: txnOf(deepest)}})
+	if err := codec.Unmarshal(entry, new(group.Entry)); err != nil {
+		t.Error(err)
+	}
 }
 
 func BenchmarkRequest(b *testing.B) {
