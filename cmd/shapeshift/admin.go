@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -18,7 +19,7 @@ func lookingCommands() []*cobra.Command {
 	return []*cobra.Command{
 		readCommand("status", "Show a node, and the sites as it sees them", "/api/status", admin.PrintStatus),
 		readCommand("nodes", "List the nodes", "/api/nodes", admin.PrintNodes),
-		readCommand("groups", "List the groups and their plans", "/api/groups", admin.PrintGroups),
+		groupsCommand(),
 		explainCommand(),
 	}
 }
@@ -86,6 +87,30 @@ func readCommand[T any](use, short, path string, table func(io.Writer, T) error)
 			return err
 		}
 		return show(answer)
+	})
+}
+
+// groupsCommand leaves out the system group unless it is asked for, or is in trouble. Scripts expect
+// the JSON to be of users' keys alone, so then it only warns.
+func groupsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "groups", Short: "List the groups and their plans, and what any of them wait for", Args: cobra.NoArgs,
+	}
+	system := command.Flags().Bool("system", false, "list the system group too, which holds the members and policies")
+	show := withOutput(command, admin.PrintGroups)
+	return withClient(command, func(ctx context.Context, client admin.Client, _ []string) error {
+		var groups []admin.Group
+		if err := client.Get(ctx, "/api/groups?system=true", &groups); err != nil {
+			return err
+		}
+		asJSON, _ := command.Flags().GetBool("json")
+		if len(groups) > 0 && groups[0].System && !*system && (asJSON || groups[0].Waiting == nil) {
+			for _, line := range admin.Troubles(groups[:1]) {
+				fmt.Fprintln(command.ErrOrStderr(), line)
+			}
+			groups = groups[1:]
+		}
+		return show(groups)
 	})
 }
 

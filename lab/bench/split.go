@@ -56,7 +56,9 @@ func (b *Bench) Split(ctx context.Context, groups int) error {
 
 // awaitSpread returns once no group has moved for a few seconds, or it has waited long enough.
 func awaitSpread(ctx context.Context, node admin.Client) error {
-	moving := func(g admin.Group) bool { return g.Switching || len(g.Copies) != len(slices.Compact(g.Copies)) }
+	moving := func(g admin.Group) bool {
+		return g.Switching || g.Down || len(g.Copies) != len(slices.Compact(g.Copies))
+	}
 	for calm, deadline := 0, time.Now().Add(spreadPatience); calm < 6 && time.Now().Before(deadline); calm++ {
 		time.Sleep(time.Second)
 		var groups []admin.Group

@@ -28,12 +28,18 @@ type Group struct {
 	Copies    []string `json:"copies"`
 	Nodes     []string `json:"nodes"`
 	Switching bool     `json:"switching"`
+	Down      bool     `json:"down"`
 }
 
-// Groups lists the groups in key order.
+// Groups lists the groups in key order. It fails if any is down.
 func (a Admin) Groups(ctx context.Context) ([]Group, error) {
 	var groups []Group
 	err := a.Get(ctx, "groups", &groups)
+	for _, g := range groups {
+		if g.Down {
+			return nil, fmt.Errorf("group %d is down", g.ID)
+		}
+	}
 	return groups, err
 }
 

@@ -110,6 +110,7 @@ func (l *Lab) checkSettled(ctx context.Context, n *node) error {
 		ID        uint64   `json:"id"`
 		Copies    []string `json:"copies"`
 		Switching bool     `json:"switching"`
+		Down      bool     `json:"down"`
 	}
 	if err := json.Unmarshal(body, &groups); err != nil {
 		return fmt.Errorf("/api/groups: %w", err)
@@ -123,8 +124,8 @@ func (l *Lab) checkSettled(ctx context.Context, n *node) error {
 				return fmt.Errorf("group %d has no copy in %s", group.ID, site)
 			}
 		}
-		if group.Switching {
-			return fmt.Errorf("group %d is switching", group.ID)
+		if group.Switching || group.Down {
+			return fmt.Errorf("group %d is switching, or down", group.ID)
 		}
 	}
 	return nil

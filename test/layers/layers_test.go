@@ -38,8 +38,9 @@ var folders = []struct {
 	{"network", [][]string{{"certs", "socket"}, {"transport"}}},
 	{"server", [][]string{
 		{"hugepages", "throttle"},
-		{"dashboard", "etcdapi", "loop", "membership"},
-		{"overview"},
+		{"dashboard", "etcdapi", "loop"},
+		{"census"},
+		{"membership", "overview"},
 		{"admin"},
 		{"backup", "node"},
 	}},

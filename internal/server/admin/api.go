@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"cmp"
+	"fmt"
 	"strconv"
 	"strings"
 
@@ -41,7 +43,42 @@ func (k Key) Bytes() (string, error) {
 // Bound spells the start or end of a span of users' keys. Both ends of the key space are empty.
 func Bound(key string) Key { return Quote(keys.Bare(key)) }
 
-// A Group is one of the groups that hold users' keys.
+// A Range is the users' keys from Start up to, and not including, End.
+type Range struct {
+	Start Key `json:"start"`
+	End   Key `json:"end"`
+}
+
+// Ranges spells a set of users' keys.
+func Ranges(set keys.Set) (ranges []Range) {
+	for _, span := range set {
+		ranges = append(ranges, Range{Bound(span.Start), Bound(span.End)})
+	}
+	return ranges
+}
+
+// Span is the inverse of Ranges.
+func (r Range) Span() (keys.Span, error) {
+	start, startErr := r.Start.Bytes()
+	end, endErr := r.End.Bytes()
+	span := keys.Span{Start: keys.User(start), End: keys.User(end)}
+	if end == "" {
+		span.End = keys.Users.End
+	}
+	return span, cmp.Or(startErr, endErr)
+}
+
+func (r Range) String() string {
+	switch r.End {
+	case r.Start + `\x00`:
+		return fmt.Sprintf(`the key "%s"`, r.Start)
+	case "":
+		return fmt.Sprintf(`the keys from "%s" on`, r.Start)
+	}
+	return fmt.Sprintf(`the keys from "%s" up to "%s"`, r.Start, r.End)
+}
+
+// A Group is a range of keys with one Raft log.
 type Group struct {
 	ID         plan.GroupID `json:"id"`
 	Start      Key          `json:"start"`
@@ -60,7 +97,13 @@ type Group struct {
 	Bytes      int64        `json:"bytes"`
 	Predicted  float64      `json:"predicted_ms"` // the recent mean wait, like Measured; zero without traffic
 	Measured   float64      `json:"measured_ms"`
-	Waiting    *Waiting     `json:"waiting,omitempty"`
+	VoterNodes []string     `json:"voter_nodes"`      // in the same order as Voters
+	System     bool         `json:"system,omitempty"` // it holds the members and policies, and no user's key
+	// A group that is down commits no writes and has no leader. The rest of it is as last known.
+	Down bool `json:"down"`
+	// InDoubt is the keys that are locked by transactions whose outcome depends on a group that is down.
+	InDoubt []Range  `json:"in_doubt,omitempty"`
+	Waiting *Waiting `json:"waiting,omitempty"`
 }
 
 // Waiting says what a group is waiting for, because it would not be safe to go on without it.
@@ -116,6 +159,8 @@ type Node struct {
 	// These count the system group too, and are left out if the groups cannot be listed.
 	Copies  *int `json:"copies,omitempty"`
 	Leaders *int `json:"leaders,omitempty"`
+	// AwaitedBy is the groups that are down, and waiting for this node.
+	AwaitedBy []plan.GroupID `json:"awaited_by,omitempty"`
 }
 
 // A Policy is what has been set on one prefix. What is left out is inherited from shorter prefixes.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -11,41 +12,32 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 )
 
-// list returns the groups that hold the keys of span.
-func list(ctx context.Context, l *loop.Loop, span keys.Span) ([]wire.GroupStatus, error) {
-	inspect := func(ctx context.Context, key string) (wire.GroupStatus, error) {
-		return loop.Ask(ctx, l, func(h *host.Host, done func(wire.GroupStatus, error)) { h.Inspect(key, done) })
+// groups lists the system group too, first, if the query has system=true.
+func (s *server) groups(w http.ResponseWriter, r *http.Request) {
+	span := keys.Users
+	if r.URL.Query().Get("system") == "true" {
+		span = census.Everything
 	}
-	known, err := loop.Read(ctx, l, func(h *host.Host) []plan.Descriptor { return h.Directory(span) })
-	if err != nil {
-		return nil, err
-	}
-	var hints []string
-	for _, d := range known {
-		if d.Span.Start > span.Start {
-			hints = append(hints, d.Span.Start)
+	s.serve(w, r, func(ctx context.Context, l *loop.Loop) (any, error) {
+		found, err := s.Census(l).Groups(ctx, span)
+		groups := make([]Group, len(found))
+		for i, g := range found {
+			groups[i] = describe(g.GroupStatus, l.Roster())
+			groups[i].Down, groups[i].InDoubt = g.Down, Ranges(g.InDoubt)
 		}
-	}
-	return census(ctx, inspect, span, hints)
-}
-
-func groups(ctx context.Context, l *loop.Loop) ([]Group, error) {
-	found, err := list(ctx, l, keys.Users)
-	if err != nil {
-		return nil, err
-	}
-	groups := make([]Group, len(found))
-	for i, g := range found {
-		groups[i] = describe(g, l.Roster())
-	}
-	return groups, nil
+		return groups, err
+	})
 }
 
 func describe(g wire.GroupStatus, r *roster.Roster) Group {
-	leader := memberOf(r, g.Leader)
+	var leader roster.Member
+	if g.Leader != 0 {
+		leader = memberOf(r, g.Leader)
+	}
 	// The leader's site comes first, and the rest by name.
 	members := func(ids plan.Nodes) (sites []plan.Site, names []string) {
 		all := make([]roster.Member, len(ids))
@@ -77,7 +69,8 @@ func describe(g wire.GroupStatus, r *roster.Roster) Group {
 		Measured:   g.Waits.Measured,
 		Waiting:    describeBlocker(g.Blocker, r),
 	}
-	group.Voters, _ = members(g.Plan.Voters)
+	group.System = g.Descriptor.Span.Start < keys.Users.Start
+	group.Voters, group.VoterNodes = members(g.Plan.Voters)
 	group.Readers, _ = members(g.Plan.ReaderNodes())
 	group.Copies, group.Nodes = members(g.Plan.Copies)
 	return group

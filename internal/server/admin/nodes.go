@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
 )
@@ -28,9 +28,7 @@ const (
 const Removed = "removed"
 
 // countPatience is how long a listing of nodes waits for the groups, which it can do without.
-const countPatience = 5 * time.Second
-
-var everything = keys.Span{Start: keys.System.Start, End: keys.Users.End}
+const countPatience = 8 * time.Second
 
 // members describes the nodes in r, as l's node sees them.
 func members(l *loop.Loop, r *roster.Roster) []Node {
@@ -87,7 +85,9 @@ func (s *server) status(_ context.Context, l *loop.Loop) (Status, error) {
 		status.Serving, status.Problem = false, err.Error()
 	}
 	for _, b := range hosted.Blocked {
-		status.Waiting = append(status.Waiting, WaitingReplicas{*describeBlocker(b.Blocker, r), b.Groups, b.First})
+		if b.Groups > 0 {
+			status.Waiting = append(status.Waiting, WaitingReplicas{*describeBlocker(b.Blocker, r), b.Groups, b.First})
+		}
 	}
 	for _, n := range members(l, r) {
 		if len(status.Sites) == 0 || status.Sites[len(status.Sites)-1].Name != n.Site {
@@ -107,20 +107,28 @@ func (s *server) status(_ context.Context, l *loop.Loop) (Status, error) {
 
 // nodes goes on listing a removed node while any group has a copy on it. Such a group may be a voter
 // short, and for the system group nothing else shows that.
-func nodes(ctx context.Context, l *loop.Loop) ([]Node, error) {
-	r := freshRoster(ctx, l)
-	nodes := members(l, r)
+func (s *server) nodes(ctx context.Context, l *loop.Loop) ([]Node, error) {
 	ctx, cancel := context.WithTimeout(ctx, countPatience)
 	defer cancel()
-	groups, err := list(ctx, l, everything)
+	fresh := make(chan *roster.Roster, 1)
+	go func() { fresh <- freshRoster(ctx, l) }() // in an outage both wait, so let them wait together
+	groups, err := s.Census(l).Groups(ctx, census.Everything)
+	r := <-fresh
+	nodes := members(l, r)
 	if err != nil {
 		return nodes, nil
 	}
 	copies, leaders := map[plan.NodeID]int{}, map[plan.NodeID]int{}
+	awaitedBy := map[plan.NodeID][]plan.GroupID{}
 	for _, g := range groups {
 		leaders[g.Leader]++
 		for _, id := range g.Plan.Copies {
 			copies[id]++
+		}
+		for _, id := range g.Blocker.Nodes {
+			if g.Down {
+				awaitedBy[id] = append(awaitedBy[id], g.Descriptor.Group)
+			}
 		}
 	}
 	for _, m := range r.Members {
@@ -130,6 +138,7 @@ func nodes(ctx context.Context, l *loop.Loop) ([]Node, error) {
 	}
 	for i, n := range nodes {
 		nodes[i].Copies, nodes[i].Leaders = new(copies[n.ID]), new(leaders[n.ID])
+		nodes[i].AwaitedBy = awaitedBy[n.ID]
 	}
 	return nodes, nil
 }
@@ -169,7 +178,7 @@ func remove(ctx context.Context, l *loop.Loop, request NodeRequest) error {
 		return bad("a node cannot remove itself; give another node's address with --admin")
 	}
 	if !request.Force {
-		groups, err := list(ctx, l, everything)
+		groups, err := census.Leaders(ctx, l, census.Everything)
 		if err != nil {
 			return fmt.Errorf("cannot tell whether %s is needed: %w", m.Name, err)
 		}

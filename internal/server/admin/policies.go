@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
 )
@@ -122,7 +123,7 @@ func pin(ctx context.Context, l *loop.Loop, request PinRequest) ([]Policy, error
 func awaitPin(ctx context.Context, l *loop.Loop, span keys.Span) error {
 	var obstacle error
 	for {
-		groups, err := list(ctx, l, span)
+		groups, err := census.Leaders(ctx, l, span)
 		if err == nil {
 			if err = checkPinned(groups, l.Roster()); err == nil {
 				return nil

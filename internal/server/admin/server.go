@@ -19,6 +19,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/dashboard"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
@@ -38,7 +39,9 @@ type Config struct {
 	// Ready returns why the node does not serve clients, or nil if it does.
 	Ready func() error
 	// Cluster returns the ID of the node's cluster.
-	Cluster  func() uint64
+	Cluster func() uint64
+	// Census returns the means to list the groups through the node's loop.
+	Census   func(*loop.Loop) census.Node
 	Metrics  prometheus.Gatherer
 	Recorder *overview.Recorder
 	// Hosts lists the names, other than localhost, by which the API may be called without TLS.
@@ -55,7 +58,7 @@ func Handler(config Config) http.Handler {
 	api.Handle("GET "+dashboard.Assets, dashboard.Handler())
 	api.HandleFunc("GET /api/overview", s.overview)
 	api.Handle("GET /api/status", get(s, s.status))
-	api.Handle("GET /api/groups", get(s, groups))
+	api.HandleFunc("GET /api/groups", s.groups)
 	api.Handle("GET /api/switches", get(s, switches))
 	api.HandleFunc("GET /api/explain", s.explain)
 	api.Handle("POST /api/split", post(s, split))
@@ -67,7 +70,7 @@ func Handler(config Config) http.Handler {
 	api.Handle("POST /api/policies/remove", exchange(s, removePolicy))
 	api.Handle("POST /api/hold", post(s, hold))
 	api.Handle("POST /api/advance", post(s, advance))
-	api.Handle("GET /api/nodes", get(s, nodes))
+	api.Handle("GET /api/nodes", get(s, s.nodes))
 	api.Handle("POST /api/nodes/drain", post(s, drain))
 	api.Handle("POST /api/nodes/undrain", post(s, undrain))
 	api.Handle("POST /api/nodes/remove", post(s, remove))

@@ -54,7 +54,7 @@ func size(bytes int64) string {
 	return fmt.Sprintf("%.1f %s", amount, unit)
 }
 
-// PrintGroups prints a table for people.
+// PrintGroups prints a table for people, and under it what any of the groups are waiting for.
 func PrintGroups(w io.Writer, groups []Group) error {
 	t := newTable(w, "GROUP", "START", "END", "PROTOCOL", "LEADER", "VOTERS", "READERS", "SWITCHES", "SIZE")
 	for _, g := range groups {
@@ -64,36 +64,73 @@ func PrintGroups(w io.Writer, groups []Group) error {
 			}
 			return commas(sites)
 		}
-		protocol := g.Protocol
+		start, protocol, leader := g.Start, g.Protocol, g.LeaderNode
+		if g.System {
+			start = "(system)"
+		}
 		if g.Switching {
 			protocol += " (switching)"
 		}
-		t.row(g.ID, g.Start, g.End, protocol, g.LeaderNode,
-			some(g.Voters), some(g.Readers), g.Switches, size(g.Bytes))
+		if g.Down {
+			leader = "DOWN"
+		}
+		t.row(g.ID, start, g.End, protocol, leader, some(g.Voters), some(g.Readers), g.Switches, size(g.Bytes))
 	}
 	if err := t.Flush(); err != nil {
 		return err
 	}
-	printWaiting(w, groups)
+	for _, line := range Troubles(groups) {
+		fmt.Fprintf(w, "\n%s\n", line)
+	}
 	return nil
 }
 
-// printWaiting writes a line for each thing that some groups are waiting for.
-func printWaiting(w io.Writer, groups []Group) {
-	var messages []string
-	ids := map[string][]string{}
+// Troubles says in sentences which of the groups are down or waiting, and for what.
+func Troubles(groups []Group) []string {
+	var states, locked []string
+	ids := map[string][]plan.GroupID{}
 	for _, g := range groups {
+		if len(g.InDoubt) > 0 {
+			locked = append(locked, fmt.Sprintf("Group %d has keys locked by transactions that involve a group "+
+				"which is down: %v%s.", g.ID, g.InDoubt[0], andMore(len(g.InDoubt)-1)))
+		}
 		if g.Waiting == nil {
 			continue
 		}
-		if ids[g.Waiting.Message] == nil {
-			messages = append(messages, g.Waiting.Message)
+		state := "Waiting: %s. Affects"
+		if g.Down {
+			state = "DOWN: %s. Affects"
 		}
-		ids[g.Waiting.Message] = append(ids[g.Waiting.Message], fmt.Sprint(g.ID))
+		if state = fmt.Sprintf(state, g.Waiting.Message); ids[state] == nil {
+			states = append(states, state)
+		}
+		ids[state] = append(ids[state], g.ID)
 	}
-	for _, message := range messages {
-		fmt.Fprintf(w, "\ngroup %s: %s\n", commas(ids[message]), message)
+	for i, state := range states {
+		states[i] = fmt.Sprintf("%s %s.", state, nameGroups(ids[state]))
 	}
+	return append(states, locked...)
+}
+
+// nameGroups names the first few of some groups.
+func nameGroups(ids []plan.GroupID) string {
+	const most = 20
+	var names []string
+	for _, id := range ids[:min(len(ids), most)] {
+		if id == plan.SystemGroup {
+			names = append(names, "the system group")
+		} else {
+			names = append(names, fmt.Sprint("group ", id))
+		}
+	}
+	return strings.Join(names, ", ") + andMore(len(ids)-most)
+}
+
+func andMore(n int) string {
+	if n <= 0 {
+		return ""
+	}
+	return fmt.Sprintf(", and %d more", n)
 }
 
 // PrintNodes prints a table for people.
@@ -110,7 +147,15 @@ func PrintNodes(w io.Writer, nodes []Node) error {
 		t.row(n.Name, n.Site, n.ID, n.Standing, n.Health, millis(n.RTT), count(n.Copies), count(n.Leaders),
 			n.Client, n.Peer)
 	}
-	return t.Flush()
+	if err := t.Flush(); err != nil {
+		return err
+	}
+	for _, n := range nodes {
+		if len(n.AwaitedBy) > 0 {
+			fmt.Fprintf(w, "\nDOWN, and waiting for %s: %s.\n", n.Name, nameGroups(n.AwaitedBy))
+		}
+	}
+	return nil
 }
 
 // PrintPolicies prints a table for people.
@@ -136,7 +181,7 @@ func PrintStatus(w io.Writer, s Status) error {
 	fmt.Fprintf(w, "copies %d, leaders %d, requests in flight %d, revision %d\n",
 		s.Copies, s.Leaders, s.Requests, s.Revision)
 	for _, waiting := range s.Waiting {
-		fmt.Fprintf(w, "replicas waiting %d: %s\n", waiting.Replicas, waiting.Message)
+		fmt.Fprintf(w, "%s%s: %s\n", nameGroups([]plan.GroupID{waiting.First}), andMore(waiting.Replicas-1), waiting.Message)
 	}
 	fmt.Fprintln(w)
 	t := newTable(w, "SITE", "NODES", "DOWN", "ROUND TRIP")

@@ -7,6 +7,8 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/server/census"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/server/overview"
 )
@@ -15,10 +17,14 @@ import (
 const (
 	aboutMembership byte = iota
 	aboutOverview
+	aboutCensus
 )
 
 func (l *life) caller(topic byte) membership.Caller {
 	return func(ctx context.Context, address string, request []byte) ([]byte, error) {
+		if l == nil {
+			return nil, errStarting
+		}
 		return l.peers.Call(ctx, address, append([]byte{topic}, request...))
 	}
 }
@@ -33,9 +39,19 @@ func (l *life) answer(ctx context.Context, call []byte) ([]byte, error) {
 		return reception.Answer(ctx, call[1:])
 	case len(call) > 0 && call[0] == aboutOverview:
 		return l.answerOverview(ctx, call[1:])
+	case len(call) > 0 && call[0] == aboutCensus:
+		running, err := l.running()
+		if err != nil {
+			return nil, err
+		}
+		return l.census(running).Answer(ctx, call[1:])
 	default:
 		return nil, errors.New("this node knows no such call")
 	}
+}
+
+func (l *life) census(running *loop.Loop) census.Node {
+	return census.Node{Loop: running, Cluster: l.clusterID(), Call: l.caller(aboutCensus)}
 }
 
 // A glimpseRequest asks a node of a cluster for its part of an overview.

@@ -197,7 +197,7 @@ func settled(t *testing.T, address string, names ...string) {
 		groups := read[[]admin.Group](t, address, "/api/groups")
 		for _, g := range groups {
 			slices.Sort(g.Nodes)
-			if g.Switching || !slices.Equal(g.Nodes, names) {
+			if g.Switching || g.Down || !slices.Equal(g.Nodes, names) {
 				return fmt.Errorf("not settled on %v: %+v", names, g)
 			}
 		}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
@@ -128,6 +129,7 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 			Running:  func() (*loop.Loop, error) { return p.life.Load().running() },
 			Ready:    func() error { return p.life.Load().ready() },
 			Cluster:  func() uint64 { return p.life.Load().clusterID() },
+			Census:   func(running *loop.Loop) census.Node { return p.life.Load().census(running) },
 			Metrics:  p.metrics.registry,
 			Recorder: p.newRecorder(ctx),
 			Hosts:    hosts,

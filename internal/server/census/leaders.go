@@ -1,0 +1,137 @@
+package census
+
+import (
+	"context"
+	"fmt"
+	"math/big"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+)
+
+// parallelProbes covers 10,000 groups in twenty round trips, without crowding out clients.
+const parallelProbes = 512
+
+// An inspector returns the status of the group that holds a key.
+type inspector func(ctx context.Context, key string) (wire.GroupStatus, error)
+
+// Leaders is Groups for a caller that has no use for a partial answer: it fails if any group is down.
+func Leaders(ctx context.Context, l *loop.Loop, span keys.Span) ([]wire.GroupStatus, error) {
+	found, err := askLeaders(ctx, l, span, time.Minute) // the host gives up sooner
+	if err != nil {
+		return nil, err
+	}
+	if i := slices.IndexFunc(found, isDown); i >= 0 {
+		return nil, fmt.Errorf("group %d is down: %s", found[i].Descriptor.Group, l.Roster().Explain(found[i].Blocker))
+	}
+	return found, nil
+}
+
+// askLeaders gives each leader so long to answer. If one does not, it returns what it has, and an error.
+func askLeaders(ctx context.Context, l *loop.Loop, span keys.Span, timeout time.Duration) ([]wire.GroupStatus, error) {
+	inspect := func(ctx context.Context, key string) (wire.GroupStatus, error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return loop.Ask(ctx, l, func(h *host.Host, done func(wire.GroupStatus, error)) { h.Inspect(key, done) })
+	}
+	known, err := loop.Read(ctx, l, func(h *host.Host) []plan.Descriptor { return h.Directory(span) })
+	if err != nil {
+		return nil, err
+	}
+	var hints []string
+	for _, d := range known {
+		if d.Span.Start > span.Start {
+			hints = append(hints, d.Span.Start)
+		}
+	}
+	return cover(ctx, inspect, span, hints)
+}
+
+// cover returns, in order, groups that cover span and do not overlap, or with an error some of them.
+// No node has a list of them all, so it asks about keys, starting with the hints, until the answers
+// cover the span. Asking for one group after another would take a round trip for each.
+func cover(ctx context.Context, inspect inspector, span keys.Span, hints []string) ([]wire.GroupStatus, error) {
+	var found []wire.GroupStatus
+	for probes := append(hints, span.Start); len(probes) > 0; probes = probesFor(found, span) {
+		answers := make([]wire.GroupStatus, len(probes))
+		round, ctx := errgroup.WithContext(ctx)
+		round.SetLimit(parallelProbes)
+		for i, key := range probes {
+			round.Go(func() (err error) {
+				if err = ctx.Err(); err == nil {
+					answers[i], err = inspect(ctx, key)
+				}
+				if err != nil {
+					return fmt.Errorf("the group that holds %q does not answer: %w", keys.Bare(key), err)
+				}
+				return nil
+			})
+		}
+		err := round.Wait()
+		answers = slices.DeleteFunc(answers, func(g wire.GroupStatus) bool { return g.Descriptor.Span.Empty() })
+		if found = latest(append(found, answers...)); err != nil {
+			return found, err
+		}
+	}
+	return found, nil
+}
+
+func latest(groups []wire.GroupStatus) []wire.GroupStatus {
+	return plan.Latest(groups, func(g wire.GroupStatus) (keys.Span, plan.Epoch) {
+		return g.Descriptor.Span, g.Descriptor.Epoch
+	})
+}
+
+func spansOf(groups []wire.GroupStatus) keys.Set {
+	spans := make([]keys.Span, len(groups))
+	for i, g := range groups {
+		spans[i] = g.Descriptor.Span
+	}
+	return keys.NewSet(spans...)
+}
+
+// probesFor picks keys in the gaps that found leaves. A gap's first key is sure to shrink it, and
+// one in its middle may cut it in two, which doubles the pace.
+func probesFor(found []wire.GroupStatus, span keys.Span) []string {
+	var probes []string
+	for _, gap := range (keys.Set{span}).Without(spansOf(found)) {
+		probes = append(probes, gap.Start)
+		for _, key := range []string{middle(gap), nearEnd(gap)} {
+			if gap.Contains(key) {
+				probes = append(probes, key)
+			}
+		}
+	}
+	return probes
+}
+
+// middle reads the bounds as fractions in base 256, and returns their mean.
+func middle(span keys.Span) string {
+	width := max(len(span.Start), len(span.End)) + 1
+	number := func(key string) *big.Int {
+		digits := make([]byte, width)
+		copy(digits, key)
+		return new(big.Int).SetBytes(digits)
+	}
+	sum := new(big.Int).Add(number(span.Start), number(span.End))
+	return string(sum.Rsh(sum, 1).FillBytes(make([]byte, width)))
+}
+
+// nearEnd returns a key just before the span's end. The last group before an empty stretch of the
+// key space holds every middle, until it is found.
+func nearEnd(span keys.Span) string {
+	key := []byte(span.End)
+	last := len(key) - 1
+	if key[last] == 0 {
+		return string(key[:last])
+	}
+	key[last]--
+	return string(key) + "\xff\xff\xff\xff"
+}
