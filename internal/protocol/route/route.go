@@ -34,7 +34,7 @@ const (
 // The ways in which a job can fail.
 var (
 	ErrTimeout   = errors.New("no answer in time")
-	ErrBusy      = errors.New("turned away, with no effect")
+	ErrBusy      = errors.New("a group has turned the request away")
 	ErrScattered = errors.New("the keys are not all in one group")
 )
 
@@ -53,14 +53,16 @@ type Job struct {
 	// Done is called once, unless the job is cancelled.
 	Done func(error)
 
-	inFlight int
-	waiting  []keys.Span // for room in the window
-	sent     int
-	over     bool
+	inFlight  int
+	waiting   []keys.Span // for room in the window
+	unrefused int         // the requests that have been sent, less those that were answered Busy
+	over      bool
 }
 
-// Sent reports whether any request has left, so that the job may have had an effect.
-func (j *Job) Sent() bool { return j.sent > 0 }
+// MayTakeEffect reports whether any request has left that was not itself answered Busy. No error says
+// that a job has had no effect; only this does. It is counted over the whole job, where each request leaves
+// and where each reply arrives, so it does not depend on how parts are cut, put off or sent again.
+func (j *Job) MayTakeEffect() bool { return j.unrefused > 0 }
 
 // Cancel ends the job without calling Done.
 func (j *Job) Cancel() { j.over = true }
@@ -85,15 +87,14 @@ type part struct {
 	size    int
 	sentAt  clock.Instant
 	retryAt clock.Instant
-	refused bool // it is known to have had no effect
 	over    bool
 }
 
-// history is what a part passes on to the parts that it is cut into.
+// history is what a part passes on to the parts that it is cut into. It affects only speed.
 type history struct {
-	tries      int
-	unanswered bool       // an earlier sending may have had an effect
-	avoid      plan.Nodes // have said that they do not hold it, or have not answered
+	tries int
+	sent  int
+	avoid plan.Nodes // have said that they do not hold it, or have not answered
 }
 
 // A Router is used from one goroutine.
@@ -187,18 +188,22 @@ func (r *Router) dispatch(job *Job, span keys.Span, h history) {
 func (r *Router) send(p *part, group plan.Descriptor) {
 	to := r.choose(group, p.history.avoid)
 	if to == 0 {
-		p.refused, p.history.avoid, p.retryAt = true, nil, r.Clock.Now().Add(pause)
+		p.history.avoid, p.retryAt = nil, r.Clock.Now().Add(pause)
 		r.Locate(p.span.Start)
 		return
 	}
 	p.to, p.nonce, p.well, p.sentAt = to, r.Peers.Nonce(to), !r.Peers.Ailing(to), r.Clock.Now()
 	r.Peers.Await(to, p.sentAt)
 	p.retryAt = r.Clock.Now().Add(patience << min(p.history.tries/2, 2))
-	p.job.sent++
+	p.history.sent++
+	p.job.unrefused++
 	request := wire.Request{Origin: p.job.Origin, Width: uint16(p.job.inFlight), Body: p.job.Body(p.span)}
 	request.Epoch, p.size = group.Epoch, request.Size()
 	tries := p.history.tries
 	p.call = r.Out.Call(to, request, func(reply *wire.Reply) {
+		if reply.Disposition == wire.Busy {
+			p.job.unrefused--
+		}
 		if tries == p.history.tries || reply.Disposition == wire.Served {
 			r.receive(p, reply)
 		}
@@ -246,8 +251,7 @@ func (r *Router) receive(p *part, reply *wire.Reply) {
 		}
 		r.retry(p)
 	case wire.Busy:
-		p.refused = true
-		if job.Yields && !p.history.unanswered {
+		if job.Yields && p.history.sent == 1 { // otherwise an earlier sending may be nearly done
 			job.finish(ErrBusy)
 		}
 		p.retryAt = r.Clock.Now().Add(5 * pause)
@@ -268,7 +272,6 @@ func (r *Router) proceed(job *Job) {
 }
 
 func (r *Router) retry(p *part) {
-	p.history.unanswered = p.history.unanswered || !p.refused
 	p.history.tries++
 	if group, known := r.Directory.Lookup(p.span.Start); p.to != 0 && known && group.Span.Covers(p.span) {
 		p.earlier, p.to = append(p.earlier, p.call), 0

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -192,7 +193,10 @@ func (d *Desk) answer(c *Call, reply wire.Reply) {
 }
 
 // turnAway answers Busy. The call must not have been sent anywhere, so that it has had no effect.
-func (d *Desk) turnAway(c *Call) { d.finish(c, wire.Reply{Disposition: wire.Busy}) }
+func (d *Desk) turnAway(c *Call) {
+	invariant.Check(c.sent == 0, "a request that may take effect is not answered Busy")
+	d.finish(c, wire.Reply{Disposition: wire.Busy})
+}
 
 // forward passes a call to another copy, and relays the answer.
 func (d *Desk) forward(c *Call, to plan.NodeID) {

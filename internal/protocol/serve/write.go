@@ -185,7 +185,7 @@ func (d *Desk) pace(c *Call) bool {
 func (d *Desk) answerIfDecided(c *Call, request group.Request) bool {
 	state := d.replica.State()
 	outcome, decided := state.Outcome(request, c.Footprint.All)
-	if _, fromSender := ageOf(request); fromSender && state.Dismissed(request.ID()) {
+	if asksOwnOutcome(c, request) && state.Dismissed(request.ID()) {
 		d.drop(c)
 		return true
 	}
@@ -193,6 +193,13 @@ func (d *Desk) answerIfDecided(c *Call, request group.Request) bool {
 		d.finish(c, wire.Reply{Outcome: outcome})
 	}
 	return decided
+}
+
+// asksOwnOutcome reports whether a request is from the coordinator, which will tell its client the answer.
+func asksOwnOutcome(c *Call, request group.Request) bool {
+	_, contends := ageOf(request)
+	_, fences := request.(*group.Refuse)
+	return contends || fences && c.Request.Origin == request.ID().Node
 }
 
 // decides reports whether an entry for the same request makes it pointless to propose this one.

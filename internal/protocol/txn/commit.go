@@ -15,6 +15,8 @@ import (
 // for it. Its revision is the highest that any vote asked for, and its branches follow from their
 // verdicts. Nobody decides that, so the client can be answered as soon as the votes are in, and
 // anybody can work it out again by collecting them, forcing a refusal wherever one is missing.
+//
+// Not even its coordinator may abort it in any other way: every outcome that is resolved comes from poll.
 
 const (
 	// maxRecoveries bounds the abandoned transactions that one node is finishing at a time.
@@ -69,38 +71,76 @@ func (c *Coordinator) commit(op *operation) {
 		}}
 	}
 	c.poll(job, func(outcome group.Outcome, err error) {
-		busy := errors.Is(err, route.ErrBusy)
-		if busy { // one group will never vote, so the attempt cannot commit
-			outcome = group.Outcome{Status: group.Refused}
-		} else if err != nil {
-			c.giveUp(id, all)
-			if len(op.footprint.Writes) == 0 {
-				c.fail(op, harmless(err))
-			} else {
-				c.fail(op, doubtful(job, err))
-			}
-			return
-		}
-		c.resolve(id, all, outcome, func(err error) {
-			if err == nil {
-				c.tickets.close(id)
-			} else {
-				c.giveUp(id, all)
-			}
-		})
 		switch {
-		case busy:
-			c.fail(op, kv.ErrOverloaded)
-		case outcome.Status == group.Done:
-			c.answer(op, id, outcome)
-		case outcome.Status == group.Refuted:
-			c.refuted(op)
-		case len(op.footprint.Writes) > 0 && op.size < bulkBytes && c.Clock.Since(op.began) > group.Overdue:
-			c.fail(op, kv.ErrOverloaded)
+		case errors.Is(err, route.ErrBusy):
+			c.withdraw(op, id)
+		case err != nil:
+			c.undecided(op, id, doubtful(job, err))
 		default:
-			c.retry(op, c.commit)
+			c.decided(op, id, outcome, c.overdue(op))
 		}
 	})
+}
+
+// overdue returns ErrOverloaded for a transaction that has waited too long to be worth another attempt.
+func (c *Coordinator) overdue(op *operation) error {
+	if len(op.footprint.Writes) > 0 && op.size < bulkBytes && c.Clock.Since(op.began) > group.Overdue {
+		return kv.ErrOverloaded
+	}
+	return nil
+}
+
+// withdraw ends an attempt whose prepare some group has turned away. That is no vote, so the coordinator
+// asks for refusals as anybody else would. If every group turns out to have voted, the attempt has committed.
+func (c *Coordinator) withdraw(op *operation, id group.RequestID) {
+	c.poll(c.refusals(id, op.footprint.All), func(outcome group.Outcome, err error) {
+		if err != nil {
+			c.undecided(op, id, kv.ErrUnknown)
+		} else {
+			c.decided(op, id, outcome, kv.ErrOverloaded)
+		}
+	})
+}
+
+// refusals returns a job that gets the vote on every key, by logging a refusal wherever there is none yet.
+func (c *Coordinator) refusals(id group.RequestID, all keys.Set) *route.Job {
+	job := &route.Job{Keys: all, Origin: c.Self, Deadline: c.Clock.Now().Add(Timeout / 2)}
+	job.Body = func(span keys.Span) wire.Body {
+		return &wire.Propose{Request: &group.Refuse{Request: id, Keys: all.Within(span)}}
+	}
+	return job
+}
+
+// decided ends an attempt whose votes have shown its outcome. If that is a refusal, the operation fails
+// with ifRefused, or is tried again if that is nil.
+func (c *Coordinator) decided(op *operation, id group.RequestID, outcome group.Outcome, ifRefused error) {
+	all := op.footprint.All
+	c.resolve(id, all, outcome, func(err error) {
+		if err == nil {
+			c.tickets.close(id)
+		} else {
+			c.giveUp(id, all)
+		}
+	})
+	switch {
+	case outcome.Status == group.Done:
+		c.answer(op, id, outcome)
+	case outcome.Status == group.Refuted:
+		c.refuted(op)
+	case ifRefused != nil:
+		c.fail(op, ifRefused)
+	default:
+		c.retry(op, c.commit)
+	}
+}
+
+// undecided fails an operation whose votes could not be collected.
+func (c *Coordinator) undecided(op *operation, id group.RequestID, err error) {
+	c.giveUp(id, op.footprint.All)
+	if len(op.footprint.Writes) == 0 {
+		err = kv.ErrUnavailable
+	}
+	c.fail(op, err)
 }
 
 // giveUp ends an attempt that may have left locks. Leaders are patient with the locks of a live node,
@@ -182,9 +222,5 @@ func (c *Coordinator) Recover(vote *group.Vote, resolved func()) {
 		finish(vote.Outcome, nil)
 		return
 	}
-	job := &route.Job{Keys: all, Origin: c.Self, Deadline: c.Clock.Now().Add(Timeout / 2)}
-	job.Body = func(span keys.Span) wire.Body {
-		return &wire.Propose{Request: &group.Refuse{Request: id, Keys: all.Within(span)}}
-	}
-	c.poll(job, finish)
+	c.poll(c.refusals(id, all), finish)
 }

@@ -194,7 +194,7 @@ func harmless(err error) error {
 
 // doubtful turns the failure of a job that may have changed something into a client's error.
 func doubtful(job *route.Job, err error) error {
-	if errors.Is(err, route.ErrTimeout) && job.Sent() {
+	if err != nil && job.MayTakeEffect() {
 		return kv.ErrUnknown
 	}
 	return harmless(err)

@@ -96,7 +96,7 @@ var bugs = []bug{
 	},
 	{
 		"timeout-means-not-applied", "protocol/txn/coordinator.go",
-		"errors.Is(err, route.ErrTimeout) && job.Sent()",
+		"err != nil && job.MayTakeEffect()",
 		"false",
 	},
 	{
