@@ -23,6 +23,7 @@ type cluster struct {
 	network  *network
 	witness  *witness
 	tripwire tripwire
+	tuning   tuning
 }
 
 // A machine outlives the processes that run on it, and the IDs that they have.
@@ -54,6 +55,7 @@ func (d disk) clone() disk {
 
 func newCluster(w *world, s *scenario) *cluster {
 	c := &cluster{world: w, scenario: s, byID: make(map[plan.NodeID]*machine), roster: new(roster.Roster)}
+	c.tuning.restore()
 	for site, nodes := range s.sites {
 		for range nodes {
 			m := &machine{index: len(c.machines), site: site, rate: 1}

@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
@@ -34,6 +35,7 @@ type process struct {
 	host    *host.Host
 	store   *mvcc.Store
 	log     *wal.Log
+	knobs   knobs.Knobs // of this turn
 
 	bootedAt time.Duration
 	uptime   time.Duration // of its monotonic clock, when it booted
@@ -85,10 +87,11 @@ func (p *process) open(founds bool) (err error) {
 		return err
 	}
 	now, wall := p.clocks()
+	p.knobs = p.tuning.knobs
 	p.host, err = host.New(host.Config{
 		Self: p.id, Roster: d.roster, Store: p.store, Recovery: recovery, Env: p,
 		Rand: rand.New(rand.NewPCG(p.Uint64(), 0)), Logger: quiet, Retention: time.Second,
-		SegmentBytes: p.scenario.segmentBytes, LogBytes: p.scenario.logBytes,
+		SegmentBytes: p.scenario.segmentBytes, LogBytes: p.scenario.logBytes, Knobs: &p.knobs,
 		Control: control.Settings{Manual: !p.scenario.controlled},
 		Witness: func(state *group.State, e *replica.Entry) {
 			p.witness.applied(p, state, e)
@@ -173,7 +176,7 @@ func (p *process) turn() {
 	}
 	if !p.midTurn {
 		inputs := p.inbox
-		p.inbox = nil
+		p.inbox, p.knobs = nil, p.tuning.forTurn()
 		p.host.Advance(p.clocks())
 		for _, feed := range inputs {
 			feed()

@@ -20,6 +20,7 @@ const (
 // every transaction was finished.
 func checkRecovery(o *operator, c *clients) bool {
 	o.tracef("** the faults have ended")
+	o.tuning.restore()
 	o.sleep(time.Second)
 	c.stopped = true
 	if !o.await(recoverWithin, c.idle) || !o.await(recoverWithin, o.settled) {

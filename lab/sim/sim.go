@@ -12,8 +12,8 @@
 //
 // The files fall into three parts:
 //
-//   - What is simulated: time and chance (world), the shape that a seed draws (scenario), the machines
-//     (cluster), a node's loop and disk (process), and the links (network).
+//   - What is simulated: time and chance (world), the shape that a seed draws (scenario, knobs), the
+//     machines (cluster), a node's loop and disk (process), and the links (network).
 //   - What is done to it: requests (clients, workload, operation), switches, splits and merges (operator),
 //     and faults (nemesis, faults, links).
 //   - What judges it: each applied entry (witness), each answer (history, order), and the end (recovery).
@@ -82,8 +82,12 @@ func RunCutLinks(seed uint64, trace io.Writer) Report {
 }
 
 func run(seed uint64, w *world, s *scenario) (report Report) {
-	w.tracef("seed %d: %v", seed, s)
 	c := newCluster(w, s)
+	if !s.timed {
+		c.tuning.shrink(seed)
+	}
+	shape := fmt.Sprintf("%v; %v", s, &c.tuning)
+	w.tracef("seed %d: %s", seed, shape)
 	clients := newClients(c)
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -91,7 +95,7 @@ func run(seed uint64, w *world, s *scenario) (report Report) {
 		}
 		c.close()
 		report = Report{
-			Seed: seed, Scenario: s.String(), Failure: w.failure, Fingerprint: c.network.fingerprint,
+			Seed: seed, Scenario: shape, Failure: w.failure, Fingerprint: c.network.fingerprint,
 			Elapsed: w.now, Counts: w.counts, Delay: clients.longest,
 		}
 	}()

@@ -25,7 +25,7 @@ var folders = []struct {
 	{"base", [][]string{{"codec", "invariant"}, {"keys"}, {"kv", "plan"}, {"clock", "policy"}, {"roster"}}},
 	{"storage", [][]string{{"durable"}, {"datadir", "mvcc", "wal"}}},
 	{"protocol", [][]string{
-		{"control/model", "directory", "group", "strain"},
+		{"control/model", "directory", "group", "knobs", "strain"},
 		{"control/observe"},
 		// The parts of the controller whose state travels in messages come below those.
 		{"control/cut", "control/decide", "control/gauge", "control/place", "raftlog"},

@@ -48,7 +48,7 @@ func (h *Host) dispatch(call *serve.Call) {
 }
 
 func (h *Host) redirect(call *serve.Call) {
-	groups := h.router.Directory.Within(call.Footprint.All.Bounds(), maxDescriptors)
+	groups := h.router.Directory.Within(call.Footprint.All.Bounds(), h.node.Knobs.MaxDescriptors)
 	h.node.Out.Reply(call.From, call.Request.Call, wire.Reply{Disposition: wire.Moved, Groups: groups})
 }
 
@@ -64,6 +64,6 @@ func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 		c.replica.Receive(from, message)
 		return
 	}
-	h.early.keep(letter{from, message, h.node.Clock.Now()})
+	h.early.keep(letter{from, message, h.node.Clock.Now()}, h.node.Knobs.MaxEarlyMessages)
 	replica.ReceiveAbsent(&h.node, from, message)
 }

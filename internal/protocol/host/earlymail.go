@@ -10,7 +10,6 @@ import (
 )
 
 const (
-	maxLetters     = 512
 	keepLettersFor = 500 * time.Millisecond
 )
 
@@ -24,8 +23,8 @@ type letter struct {
 	at      clock.Instant
 }
 
-func (e *earlyMail) keep(l letter) {
-	if len(e.letters) < maxLetters {
+func (e *earlyMail) keep(l letter, most int) {
+	if len(e.letters) < most {
 		e.letters = append(e.letters, l)
 	}
 }

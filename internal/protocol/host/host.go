@@ -18,6 +18,7 @@
 package host
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -30,6 +31,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
@@ -87,6 +89,8 @@ type Config struct {
 	// memory for copies that lag. Zero gives the defaults; simulations make them small.
 	SegmentBytes, LogBytes int
 	Control                control.Settings
+	// Knobs is nil for the values of production.
+	Knobs *knobs.Knobs
 	// Witness, if set, is shown each entry as it is applied, and the state that it leaves. It must
 	// change neither.
 	Witness func(*group.State, *replica.Entry)
@@ -137,7 +141,8 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	h := &Host{env: config.Env, store: config.Store, witness: config.Witness}
 	h.node = replica.Node{
 		Self: config.Self, Clock: new(clock.Clock), Logs: config.Recovery, Store: config.Store,
-		Rand: config.Rand, Logger: config.Logger, Fail: h.fail,
+		Knobs: cmp.Or(config.Knobs, new(knobs.Default())),
+		Rand:  config.Rand, Logger: config.Logger, Fail: h.fail,
 	}
 	n := &h.node
 	n.Clock.Advance(now, wall)
@@ -152,13 +157,13 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	n.LinkFull, n.Distance = h.controller.LinkFull, h.controller.Distance
 	h.upkeep = newUpkeep(h, config)
 	h.router = route.New(route.Config{
-		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Strain: n.Strain, Learn: h.learn,
+		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Strain: n.Strain, Knobs: n.Knobs, Learn: h.learn,
 	})
 	h.coordinator = txn.New(txn.Config{
-		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Router: h.router, Rand: n.Rand,
+		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Router: h.router, Rand: n.Rand, Knobs: n.Knobs,
 	})
 	transfers := snapshot.Config{Clock: n.Clock, Out: n.Out, Store: h.store, Go: h.background, Fail: h.fail}
-	transfers.Logger = n.Logger
+	transfers.Logger, transfers.Knobs = n.Logger, n.Knobs
 	transfers.LinkFull = func(to plan.NodeID) bool { return n.LinkFull(to) }
 	h.sender = snapshot.NewSender(transfers, n.Rand.Uint64N(1<<40))
 	h.installer = &installer{host: h}

@@ -26,7 +26,7 @@ func (h *Host) admit(call *serve.Call, late time.Duration) {
 	switch {
 	case !call.OpensWork():
 		h.dispatchNew(call)
-	case line.Join(call, h.node.Clock.Now().Add(-late)):
+	case line.Join(call, h.node.Clock.Now().Add(-late), h.node.Knobs.MaxIntake):
 		h.advance(line)
 	default:
 		h.turnAway(call)

@@ -13,9 +13,6 @@ import (
 // a copy of every group, so routing does not cross the ocean. A change of voters alone changes no
 // route, and nobody is told of it.
 
-// maxDescriptors bounds one answer about where keys are.
-const maxDescriptors = 256
-
 func (c *localCopy) announce() {
 	h, now := c.host, c.state().Descriptor()
 	h.router.Directory.Learn(now)
@@ -65,7 +62,7 @@ func (h *Host) answerLocate(from plan.NodeID, m *wire.Locate) {
 	if m.Alone || m.Known {
 		span = keys.Point(m.Key)
 	}
-	if groups := h.router.Directory.Within(span, maxDescriptors); len(groups) > 0 {
+	if groups := h.router.Directory.Within(span, h.node.Knobs.MaxDescriptors); len(groups) > 0 {
 		h.tell(from, &wire.Located{Groups: groups})
 	}
 }

@@ -10,14 +10,14 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/txn"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
 const (
 	defaultRetention = 5 * time.Minute
 	// minHistory is kept whatever the retention, so that a transaction under way can read its answers.
-	minHistory = 2 * txn.Timeout
+	minHistory = 2 * knobs.DefaultTimeout
 	// A leader measures its group again after it has grown by a quarter, or by this if that is more.
 	minGrowth = 4 << 20
 	// A snapshot leaves out old versions once the group holds this much more than its live data.

@@ -13,7 +13,6 @@ import (
 const (
 	// visitsPerTick copies are looked at in each tick, in turn.
 	visitsPerTick = 16
-	orphansEvery  = 5 * time.Second
 	auditEvery    = 250 * time.Millisecond
 )
 
@@ -66,7 +65,7 @@ func (u *upkeep) audit() {
 // has resolved them.
 func (u *upkeep) forgetOrphans(c *localCopy) {
 	now := u.host.node.Clock.Now()
-	if !c.replica.Leads() || now.Sub(c.size.orphansAt) < orphansEvery {
+	if !c.replica.Leads() || now.Sub(c.size.orphansAt) < u.host.node.Knobs.OrphansEvery {
 		return
 	}
 	c.size.orphansAt = now

@@ -18,8 +18,7 @@ import (
 
 const (
 	// Past these, a leader has more in flight than it can hope to finish in time.
-	maxTailEntries = 20_000
-	maxTailBytes   = 64 << 20
+	maxTailBytes = 64 << 20
 
 	// A reader that answers heartbeats is asked to stop once it is this much later than its round
 	// trip explains, and is evicted if it does not even answer that.
@@ -77,7 +76,7 @@ func (r *Replica) established() bool { return r.lead != nil && r.state.Applied.T
 
 // Overloaded reports whether new work should be turned away.
 func (r *Replica) Overloaded() bool {
-	return len(r.tail.entries) > maxTailEntries || r.tail.bytes > maxTailBytes
+	return len(r.tail.entries) > r.node.Knobs.MaxTailEntries || r.tail.bytes > maxTailBytes
 }
 
 // Propose appends a command, whose footprint is given, to the log. The replica must lead. The entry

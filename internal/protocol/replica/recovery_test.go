@@ -15,6 +15,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
@@ -40,7 +41,8 @@ func newLone(t *testing.T) *lone {
 		Self: 1, Clock: c, Logs: new(raftlog.Writer), Rand: rand.New(rand.NewPCG(1, 1)), Logger: slog.Default(),
 		Out:   outbox.New(1, l, func() wire.Packet { return wire.Packet{} }, 0),
 		Peers: liveness.New(1, wire.Boot{Nonce: 1}, c, nil), Leases: lease.New(1, c, nil),
-		Fail: func(error) {}, // Flush returns the error too
+		Knobs: new(knobs.Default()),
+		Fail:  func(error) {}, // Flush returns the error too
 	}
 	return l
 }

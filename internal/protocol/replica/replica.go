@@ -32,6 +32,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
@@ -44,9 +45,6 @@ const (
 	// Soon and Seldom are what Tick returns while there is something to watch over.
 	Soon   = 25 * time.Millisecond
 	Seldom = 500 * time.Millisecond
-
-	// applyBudget bounds the entries applied in one Flush, so that a backlog holds up nothing else.
-	applyBudget = 256
 )
 
 // A Node is what all of a node's replicas share.
@@ -58,6 +56,7 @@ type Node struct {
 	Leases *lease.Table
 	Logs   *raftlog.Writer
 	Strain *strain.Governor
+	Knobs  *knobs.Knobs
 	Store  kv.Writer
 	Rand   *rand.Rand
 	Logger *slog.Logger
@@ -140,7 +139,7 @@ func Open(node *Node, owner Owner, state *group.State, heir plan.NodeID) (*Repli
 	if err := r.tail.append(l.After(state.Applied.Index), node.Clock.Now()); err != nil {
 		return nil, r.undecodable(err)
 	}
-	r.raft, err = raft.NewRawNode(raftConfig(node.Self, l, state))
+	r.raft, err = raft.NewRawNode(raftConfig(node, l, state))
 	if err != nil {
 		return nil, fmt.Errorf("group %d: %w", state.ID, err)
 	}
@@ -155,9 +154,9 @@ func Open(node *Node, owner Owner, state *group.State, heir plan.NodeID) (*Repli
 
 var quietLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
-func raftConfig(self plan.NodeID, l *raftlog.Log, state *group.State) *raft.Config {
+func raftConfig(node *Node, l *raftlog.Log, state *group.State) *raft.Config {
 	return &raft.Config{
-		ID:                        uint64(self),
+		ID:                        uint64(node.Self),
 		Storage:                   storage{l, confState(state.Plan)},
 		Applied:                   state.Applied.Index,
 		AsyncStorageWrites:        true,
@@ -165,9 +164,9 @@ func raftConfig(self plan.NodeID, l *raftlog.Log, state *group.State) *raft.Conf
 		DisableProposalForwarding: true,
 		ElectionTick:              10, // required, but never reached
 		HeartbeatTick:             1,
-		MaxSizePerMsg:             256 << 10,
+		MaxSizePerMsg:             uint64(node.Knobs.MaxAppendBytes),
 		MaxCommittedSizePerReady:  1 << 30,
-		MaxInflightMsgs:           4096,
+		MaxInflightMsgs:           node.Knobs.MaxInflightAppends,
 		MaxInflightBytes:          8 << 20, // about 50 MB/s for one group across an ocean
 		Logger:                    quietLogger,
 	}
@@ -303,7 +302,7 @@ func (r *Replica) Tick() time.Duration {
 
 // apply applies the stable entries, within a budget.
 func (r *Replica) apply(mayDefer bool) (more bool, err error) {
-	for range applyBudget {
+	for range r.node.Knobs.ApplyBudget {
 		if r.closed || r.broken != nil || r.state.Applied.Index >= min(r.log.Header().Stable, r.committed) {
 			return false, r.broken
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/directory"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/strain"
@@ -20,13 +21,8 @@ import (
 )
 
 const (
-	// A part that has had no answer for this long is sent again, and then ever more seldom. The copy
-	// that has it retries by itself, so this is only for messages that were lost.
-	patience = 900 * time.Millisecond
 	// pause is the wait before asking again when there is no better place to ask.
 	pause = 20 * time.Millisecond
-	// window bounds one job's parts in flight.
-	window = 256
 	// strangersAsked is how many nodes a search asks besides this one's peers.
 	strangersAsked = 4
 )
@@ -117,6 +113,7 @@ type Config struct {
 	Peers  *liveness.Peers
 	Out    *outbox.Outbox
 	Strain *strain.Governor
+	Knobs  *knobs.Knobs
 	// Learn is given the descriptors that corrections bring, and must put them in the Directory.
 	Learn func([]plan.Descriptor)
 }
@@ -160,7 +157,7 @@ func (r *Router) dispatch(job *Job, span keys.Span, h history) {
 	for rest := job.Keys.Within(span); len(rest) > 0; {
 		d, known := r.Directory.Lookup(rest[0].Start)
 		next := keys.Span{Start: rest[0].Start, End: span.End}
-		if job.inFlight+len(cuts) >= window {
+		if job.inFlight+len(cuts) >= r.Knobs.Window {
 			job.waiting = append(job.waiting, next)
 			break
 		}
@@ -194,7 +191,7 @@ func (r *Router) send(p *part, group plan.Descriptor) {
 	}
 	p.to, p.nonce, p.well, p.sentAt = to, r.Peers.Nonce(to), !r.Peers.Ailing(to), r.Clock.Now()
 	r.Peers.Await(to, p.sentAt)
-	p.retryAt = r.Clock.Now().Add(patience << min(p.history.tries/2, 2))
+	p.retryAt = r.Clock.Now().Add(r.Knobs.ResendAfter << min(p.history.tries/2, 2))
 	p.history.sent++
 	p.job.unrefused++
 	request := wire.Request{Origin: p.job.Origin, Width: uint16(p.job.inFlight), Body: p.job.Body(p.span)}
@@ -261,7 +258,7 @@ func (r *Router) receive(p *part, reply *wire.Reply) {
 }
 
 func (r *Router) proceed(job *Job) {
-	for !job.over && len(job.waiting) > 0 && job.inFlight <= window/2 {
+	for !job.over && len(job.waiting) > 0 && job.inFlight <= r.Knobs.Window/2 {
 		span := job.waiting[0]
 		job.waiting = job.waiting[1:]
 		r.dispatch(job, span, history{})

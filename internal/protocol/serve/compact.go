@@ -1,6 +1,8 @@
 package serve
 
 import (
+	"math"
+
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -38,6 +40,6 @@ func (d *Desk) spread(c *Call, reply wire.Reply) {
 
 // forOneCopy returns a request that may go no further, so that a copy answers it from its own state.
 func forOneCopy(request wire.Request) wire.Request {
-	request.Hops = maxHops
+	request.Hops = math.MaxUint8
 	return request
 }

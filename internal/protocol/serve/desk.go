@@ -8,7 +8,6 @@ package serve
 
 import (
 	"slices"
-	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
@@ -21,12 +20,6 @@ import (
 )
 
 const (
-	// A call that has got nowhere for this long is started again, and then ever more seldom.
-	patience = 600 * time.Millisecond
-	// A call is dropped after this long. By then its sender has sent it again, or given up.
-	lifetime = 5 * time.Second
-	maxCalls = 20_000
-	maxHops  = 4
 	// A call is not passed on while so many bytes wait to go the same way. Here it is sent only once,
 	// and holds up none of the acknowledgements that share the lane.
 	maxQueued = 2 << 20
@@ -79,7 +72,7 @@ func (d *Desk) Take(c *Call) {
 		return
 	}
 	c.desk = d
-	if c.sent == 0 && len(d.calls) >= maxCalls && c.OpensWork() {
+	if c.sent == 0 && len(d.calls) >= d.node.Knobs.MaxCalls && c.OpensWork() {
 		d.turnAway(c)
 		return
 	}
@@ -97,7 +90,7 @@ func (d *Desk) Calls() int { return len(d.calls) }
 func (d *Desk) start(c *Call) {
 	d.abandonRound(c)
 	c.startedAt = d.node.Clock.Now()
-	c.retryAt, c.hurry = c.startedAt.Add(patience<<min(c.retries/2, 2)), false
+	c.retryAt, c.hurry = c.startedAt.Add(d.node.Knobs.RestartAfter<<min(c.retries/2, 2)), false
 	if !d.holds(c) {
 		return
 	}
@@ -202,7 +195,7 @@ func (d *Desk) turnAway(c *Call) {
 func (d *Desk) forward(c *Call, to plan.NodeID) {
 	c.blocked = d.node.Out.Queued(to, wire.Client) > maxQueued
 	if c.blocked {
-		if c.sent == 0 && c.OpensWork() && d.node.Clock.Since(c.Arrived) > 2*patience {
+		if c.sent == 0 && c.OpensWork() && d.node.Clock.Since(c.Arrived) > 2*d.node.Knobs.RestartAfter {
 			d.turnAway(c) // or it would be sent only to arrive after its deadline
 		}
 		return
@@ -243,7 +236,8 @@ func (d *Desk) retrySoon(c *Call) {
 // kept: the two copies disagree about who leads, and will not for long.
 func (d *Desk) mayForward(c *Call, to plan.NodeID) bool {
 	bounces := to == c.From && c.Request.Hops > 0 && c.retries == 0
-	return to != 0 && to != d.node.Self && !bounces && c.Request.Hops < maxHops && !d.node.Peers.Suspect(to)
+	spent := int(c.Request.Hops) >= d.node.Knobs.MaxHops
+	return to != 0 && to != d.node.Self && !bounces && !spent && !d.node.Peers.Suspect(to)
 }
 
 // forwardToLeader passes a call on if there is anywhere to pass it, and otherwise keeps it.
@@ -258,6 +252,7 @@ func (d *Desk) Applied(e *replica.Entry) {
 	d.appliedAt = d.node.Clock.Now()
 	if d.isReadFirsthand() {
 		d.recent.note(d.replica.State(), e)
+		d.recent.trim(d.node.Knobs.MaxRecent)
 	} else {
 		d.recent.forget(d.replica.State())
 	}
@@ -325,7 +320,7 @@ func (d *Desk) Tick() bool {
 	d.each(func(c *Call) {
 		lost := func(id plan.NodeID) bool { return d.node.Peers.Lost(id, c.startedAt) }
 		switch {
-		case now.Sub(max(c.Arrived, c.renewedAt)) > lifetime:
+		case now.Sub(max(c.Arrived, c.renewedAt)) > d.node.Knobs.CallLifetime:
 			d.drop(c)
 		case c.blocked:
 			d.start(c)

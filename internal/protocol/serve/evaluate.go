@@ -49,7 +49,7 @@ func (d *Desk) evaluateOn(c *Call, spans []keys.Span, work func(Store) (wire.Rep
 	leader, unproven := d.replica.Leader(), c.unproven
 	if effort == Heavy {
 		d.abandonRound(c)
-		c.retryAt = c.Arrived.Add(2 * lifetime) // doing it again would only be slower
+		c.retryAt = c.Arrived.Add(2 * d.node.Knobs.CallLifetime) // doing it again would only be slower
 	}
 	from, request := c.From, c.Request.Call
 	d.env.Evaluate(spans, effort, work, func(reply wire.Reply) {

@@ -53,7 +53,8 @@ func (f *firsthand) note(set keys.Set, now clock.Instant) {
 	if len(set.Without(f.fresh)) > 0 {
 		f.fresh = keys.NewSet(slices.Concat(f.fresh, set)...)
 	}
-	if len(f.fresh) > maxListed {
+	const maxFresh = 64
+	if len(f.fresh) > maxFresh {
 		f.fresh = keys.Set{f.fresh.Bounds()}
 	}
 }
@@ -110,7 +111,7 @@ func (d *Desk) coming(set keys.Set) (locks []wire.Lock) {
 		}
 	}
 	slices.SortFunc(locks, func(a, b wire.Lock) int { return a.Request.Compare(b.Request) })
-	return locks[:min(len(locks), maxListed)]
+	return locks[:min(len(locks), d.node.Knobs.MaxListedLocks)]
 }
 
 // prove makes the entry that has been given as a proof, if no other has become it. Many reads share one.

@@ -16,18 +16,8 @@ import (
 // younger one finished. None of this bears on safety: the log checks every lock again.
 
 const (
-	// A lock that has outlived its coordinator's round trips by this much is taken for abandoned. A
-	// wrong guess costs the transaction one attempt, and it gets more time on the next.
-	abandonedAfter = 450 * time.Millisecond
-	neglectedAfter = 2500 * time.Millisecond // if the coordinator is known to be alive
-	// A prepare that has waited this long for a younger one's lock suspects a deadlock.
-	woundAfter = 100 * time.Millisecond
 	// A plain write is in no deadlock, but once it is this old it has no time to wait for a younger one.
 	plainWoundsAfter = 700 * time.Millisecond
-	// No prepare joins a queue of this many in which one has waited this long. A failure alone can make
-	// the wait as long, but on keys that can carry their load it does not make the queue so.
-	shedBehind = 32
-	shedAfter  = 2500 * time.Millisecond
 	// A prepare that is overdue waits no longer than this. Each takes a round of its own to get its locks,
 	// so those that gather in a long outage would hold up fresh ones for as long again.
 	overdueWaits = 250 * time.Millisecond
@@ -51,8 +41,9 @@ func (d *Desk) giveWay(c *Call, age group.Age) bool {
 	if prepares && !d.isReady(c) {
 		ahead, longest := d.queueAhead(c, age)
 		queued = ahead > 0
+		k := d.node.Knobs
 		// A queue that has not moved at all shows a leader that was cut off, and not too much work.
-		if ahead >= shedBehind && longest > shedAfter && c.sent == 0 && d.node.Clock.Since(d.appliedAt) < shedAfter {
+		if ahead >= k.ShedBehind && longest > k.ShedAfter && c.sent == 0 && d.node.Clock.Since(d.appliedAt) < k.ShedAfter {
 			d.turnAway(c)
 			return true
 		}
@@ -156,21 +147,21 @@ func (d *Desk) chaseLocks() {
 			continue
 		}
 		age := n.Clock.Age(lock.Revision)
-		if age < abandonedAfter {
+		if age < n.Knobs.AbandonedAfter {
 			continue // any node may coordinate, and watching them all would grow with the cluster
 		}
 		if d.isWanted(lock.Keys) {
 			d.pursue(lock.Request, lock.Keys, lock.Everywhere) // a writer has seen to that already, but not a read
 		}
-		allowed, id := abandonedAfter, lock.Request
+		allowed, id := n.Knobs.AbandonedAfter, lock.Request
 		if !n.Peers.Inquire(id.Node) {
-			allowed = 2 * abandonedAfter
+			allowed = 2 * n.Knobs.AbandonedAfter
 		}
 		began := n.Clock.Age(lock.Age.Born)
 		if n.Peers.Alive(id.Node) && !n.Peers.Rebooted(id.Node, began) {
-			allowed = neglectedAfter
+			allowed = n.Knobs.NeglectedAfter
 		}
-		if age > allowed+time.Duration(min(lock.Attempt/2, 8))*abandonedAfter {
+		if age > allowed+time.Duration(min(lock.Attempt/2, 8))*n.Knobs.AbandonedAfter {
 			d.env.Recover(lock)
 		}
 	}
@@ -184,7 +175,7 @@ func (d *Desk) holdsUpOlder(lock *group.Vote) bool {
 			continue
 		}
 		if contends && age.Compare(lock.Age) < 0 && group.Conflict(c.Footprint, held) &&
-			d.node.Clock.Since(c.Arrived) > woundAfter {
+			d.node.Clock.Since(c.Arrived) > d.node.Knobs.WoundAfter {
 			return true
 		}
 	}

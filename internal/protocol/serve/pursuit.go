@@ -3,7 +3,6 @@ package serve
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -16,12 +15,6 @@ import (
 // votes alone decide, so a leader whose keys are wanted asks the other groups for theirs itself. It
 // then unlocks as soon as they are in, and if its own is the last, takes no lock at all.
 
-const (
-	maxPursuits = 1024
-	// A prepare that is this much later than the question about its vote is taken for lost.
-	lostAfter = 300 * time.Millisecond
-)
-
 // A pursuit is what a leader has heard of the other groups' votes on a transaction.
 type pursuit struct {
 	own    keys.Set
@@ -31,7 +24,7 @@ type pursuit struct {
 
 // pursue starts to collect the votes on a transaction's other keys, unless that has been done.
 func (d *Desk) pursue(id group.RequestID, own, everywhere keys.Set) {
-	if d.pursuits[id] != nil || len(d.pursuits) >= maxPursuits {
+	if d.pursuits[id] != nil || len(d.pursuits) >= d.node.Knobs.MaxPursuits {
 		return
 	}
 	others := everywhere.Without(own)
@@ -90,7 +83,7 @@ func (d *Desk) lastVote(prepare *group.Prepare, own keys.Set) *group.Prepare {
 
 func (d *Desk) forgetPursuits() {
 	maps.DeleteFunc(d.pursuits, func(_ group.RequestID, p *pursuit) bool {
-		return d.node.Clock.Since(p.since) > lifetime
+		return d.node.Clock.Since(p.since) > d.node.Knobs.CallLifetime
 	})
 }
 
@@ -112,7 +105,7 @@ func (d *Desk) awaitVote(c *Call, body *wire.Await) {
 // refuseIfLost votes against a transaction whose locks are wanted elsewhere, if its prepare does not come.
 // A coordinator that is alive would send it again, but only after a wait that all those others would share.
 func (d *Desk) refuseIfLost(c *Call, body *wire.Await) {
-	now := d.node.Clock.Now()
+	now, lostAfter := d.node.Clock.Now(), d.node.Knobs.LostAfter
 	for range d.replica.InFlight(body.Request) {
 		return
 	}

@@ -3,7 +3,6 @@ package serve
 import (
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -11,12 +10,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
-)
-
-const (
-	// A read of one key waits this long for a lock to go, and then lets its coordinator look into it.
-	lockPatience = 300 * time.Millisecond
-	maxListed    = 64 // locks in one reply
 )
 
 // reads is the reads that are waiting for this copy.
@@ -223,15 +216,15 @@ func (d *Desk) evaluateLatest(c *Call) {
 	if !d.holds(c) || state.Frozen() { // a frozen group's keys may already belong to its neighbour
 		return
 	}
-	set := c.Footprint.All
+	set, wait := c.Footprint.All, d.node.Knobs.LockWait
 	switch body := c.Request.Body.(type) {
 	case *wire.Read:
 		switch oneKey := len(set) == 1 && set[0].IsPoint() && c.Request.Width <= 1; {
 		case len(state.LocksAgainst(c.Footprint)) == 0:
 			d.evaluate(c, read(body.Txn, state.Revision, d.replica.Header(set)))
-		case oneKey && c.Held < lockPatience && !body.Firsthand: // many keys might never all be free at once
+		case oneKey && c.Held < wait && !body.Firsthand: // many keys might never all be free at once
 			d.writes.park(c, d.node.Clock.Now())
-			c.retryAt = min(c.retryAt, d.node.Clock.Now().Add(lockPatience-c.Held))
+			c.retryAt = min(c.retryAt, d.node.Clock.Now().Add(wait-c.Held))
 		default:
 			d.finish(c, d.survey(c, group.Refused))
 		}
@@ -252,7 +245,7 @@ func (d *Desk) survey(c *Call, verdict group.Status) wire.Reply {
 	locks := state.LocksAgainst(c.Footprint)
 	slices.SortFunc(locks, compareVotes)
 	locks = slices.Compact(locks)
-	if len(locks) > maxListed {
+	if len(locks) > d.node.Knobs.MaxListedLocks {
 		return reply
 	}
 	reply.Floor, reply.Outcome.Revision = state.Revision, d.replica.Header(c.Footprint.All)

@@ -8,8 +8,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-const maxRecent = 64
-
 // recent is the keys that the last few entries may have changed. It is kept while a group is read
 // firsthand, so that each of those many rounds need not scan the store.
 type recent struct {
@@ -44,11 +42,13 @@ func (r *recent) note(state *group.State, e *replica.Entry) {
 	}
 }
 
-func (r *recent) add(c change) {
-	if len(r.changes) == maxRecent {
+func (r *recent) add(c change) { r.changes = append(r.changes, c) }
+
+// trim forgets all but the newest changes.
+func (r *recent) trim(kept int) {
+	for len(r.changes) > kept {
 		r.above, r.changes = max(r.above, r.changes[0].revision), r.changes[1:]
 	}
-	r.changes = append(r.changes, c)
 }
 
 // doubts returns the spans in which the store must be searched for versions later than those seen.

@@ -72,7 +72,8 @@ func (r *Receiver) Offer(from plan.NodeID, offer *wire.Offer) {
 		}
 	}
 	overlaps := func(other *incoming) bool { return other.State.Span.Overlaps(t.State.Span) }
-	if !r.installer.Wants(t.Snapshot) || len(r.transfers) >= maxIncoming || slices.ContainsFunc(r.transfers, overlaps) {
+	full := len(r.transfers) >= r.Knobs.MaxSnapshots
+	if !r.installer.Wants(t.Snapshot) || full || slices.ContainsFunc(r.transfers, overlaps) {
 		r.report(t, true)
 		return
 	}

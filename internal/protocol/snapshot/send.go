@@ -15,21 +15,19 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
 const (
-	chunkBytes = 256 << 10
-	window     = 32 // chunks; about 50 MB/s across an ocean
+	window = 32 // chunks; about 50 MB/s across an ocean
 	// A chunk is read only when the lane has room, so snapshots take what other traffic leaves.
 	laneLimit = 512 << 10
 	// All of a node's snapshots together are sent no faster than this, to spare its live traffic.
 	bytesPerSecond = 64 << 20
 	burst          = 40 * time.Millisecond
-
-	maxOutgoing, maxIncoming = 6, 6
 
 	// A lane that has not once been empty for this long is on a full link, whatever heartbeats say.
 	fullAfter = 1500 * time.Millisecond
@@ -45,6 +43,7 @@ type Config struct {
 	Clock  *clock.Clock
 	Out    *outbox.Outbox
 	Store  *mvcc.Store
+	Knobs  *knobs.Knobs
 	Logger *slog.Logger
 	// Go runs work off the node's loop, and then done on it.
 	Go   func(work, done func())
@@ -110,7 +109,8 @@ func (s *Sender) HasRoom(id plan.GroupID, to plan.NodeID) bool {
 			}
 		}
 	}
-	place := active < maxOutgoing && toSame < maxOutgoing/2 // one slow node must not take every place
+	most := s.Knobs.MaxSnapshots
+	place := active < most && toSame < most/2 // one slow node must not take every place
 	return s.turns.take(errand{id, to}, place, s.Clock.Now())
 }
 
@@ -123,7 +123,7 @@ func (s *Sender) Sending(id plan.GroupID) bool {
 func (s *Sender) Deliveries() iter.Seq[Delivery] {
 	return func(yield func(Delivery) bool) {
 		for _, t := range s.transfers {
-			if t.accepted && !yield(Delivery{t.group, t.index, t.to, int64(t.sent) * chunkBytes}) {
+			if t.accepted && !yield(Delivery{t.group, t.index, t.to, int64(t.sent) * int64(s.Knobs.ChunkBytes)}) {
 				return
 			}
 		}
@@ -188,7 +188,8 @@ func (s *Sender) pump(t *outgoing) {
 	chunk := &wire.Chunk{Transfer: t.id, Seq: t.sent}
 	var err error
 	t.reading = true
-	s.Go(func() { chunk.Data, chunk.Last, err = t.exporter.Next(chunkBytes) }, func() {
+	size := s.Knobs.ChunkBytes
+	s.Go(func() { chunk.Data, chunk.Last, err = t.exporter.Next(size) }, func() {
 		t.reading = false
 		if err != nil {
 			s.Fail(err)

@@ -6,10 +6,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 )
 
-const (
-	servedPerTurn = 128    // a few milliseconds of work
-	longestLine   = 32_768 // about a second of it
-)
+const servedPerTurn = 128 // a few milliseconds of work
 
 // A Line is new work in order of arrival, of which only so much is served in one turn. The zero
 // value is empty.
@@ -24,9 +21,9 @@ type waiter[T any] struct {
 	due  clock.Instant
 }
 
-// Join adds work that was due at some instant, and reports whether there was room.
-func (l *Line[T]) Join(work T, due clock.Instant) bool {
-	if l.Len() >= longestLine {
+// Join adds work that was due at some instant, and reports whether there was room in a line of at most longest.
+func (l *Line[T]) Join(work T, due clock.Instant, longest int) bool {
+	if l.Len() >= longest {
 		return false
 	}
 	l.waiting = append(l.waiting, waiter[T]{work, due})

@@ -60,8 +60,9 @@ func TestRetriesAreRationed(t *testing.T) {
 }
 
 func TestALineServesInOrderAndOnlySoMuchInATurn(t *testing.T) {
+	const longestLine = 32_768
 	var line Line[int]
-	for i := 0; line.Join(i, 0); i++ {
+	for i := 0; line.Join(i, 0, longestLine); i++ {
 	}
 	if line.Len() != longestLine {
 		t.Fatalf("the line took %d", line.Len())

@@ -19,8 +19,6 @@ import (
 // Not even its coordinator may abort it in any other way: every outcome that is resolved comes from poll.
 
 const (
-	// maxRecoveries bounds the abandoned transactions that one node is finishing at a time.
-	maxRecoveries = 4096
 	// A node that is cut off for longer than this leaves its transactions to others.
 	finishWithin = time.Minute
 	// A transaction of this size may be slow without being in anybody's way.
@@ -51,7 +49,7 @@ func (c *Coordinator) collect(job *route.Job, sum group.Outcome, done func(group
 // Await collects the votes on some keys as they are cast, for the leader of other keys. It calls done
 // with their sum, or with the outcome if one of them shows it, unless it gives up.
 func (c *Coordinator) Await(id group.RequestID, on keys.Set, done func(group.Outcome)) {
-	job := &route.Job{Keys: on, Origin: c.Self, Deadline: c.Clock.Now().Add(Timeout / 2)}
+	job := &route.Job{Keys: on, Origin: c.Self, Deadline: c.Clock.Now().Add(c.Knobs.Timeout / 2)}
 	job.Body = func(span keys.Span) wire.Body { return &wire.Await{Request: id, Keys: on.Within(span)} }
 	c.collect(job, group.Outcome{Status: group.Prepared}, func(sum group.Outcome, err error) {
 		if err == nil && sum.Status != 0 {
@@ -104,7 +102,7 @@ func (c *Coordinator) withdraw(op *operation, id group.RequestID) {
 
 // refusals returns a job that gets the vote on every key, by logging a refusal wherever there is none yet.
 func (c *Coordinator) refusals(id group.RequestID, all keys.Set) *route.Job {
-	job := &route.Job{Keys: all, Origin: c.Self, Deadline: c.Clock.Now().Add(Timeout / 2)}
+	job := &route.Job{Keys: all, Origin: c.Self, Deadline: c.Clock.Now().Add(c.Knobs.Timeout / 2)}
 	job.Body = func(span keys.Span) wire.Body {
 		return &wire.Propose{Request: &group.Refuse{Request: id, Keys: all.Within(span)}}
 	}
@@ -187,7 +185,7 @@ func (c *Coordinator) resolve(id group.RequestID, all keys.Set, outcome group.Ou
 		outcome = group.Outcome{}
 	}
 	c.Router.Start(&route.Job{
-		Keys: all, Origin: c.Self, Deadline: c.Clock.Now().Add(Timeout / 2),
+		Keys: all, Origin: c.Self, Deadline: c.Clock.Now().Add(c.Knobs.Timeout / 2),
 		Body: func(span keys.Span) wire.Body {
 			return &wire.Propose{Request: &group.Resolve{
 				Request: id, Keys: all.Within(span), Revision: outcome.Revision, Verdicts: outcome.Verdicts,
@@ -202,7 +200,7 @@ func (c *Coordinator) resolve(id group.RequestID, all keys.Set, outcome group.Ou
 // If it gets every group to resolve it, it calls resolved.
 func (c *Coordinator) Recover(vote *group.Vote, resolved func()) {
 	id, all := vote.Request, vote.Everywhere
-	if c.recovering[id] || len(c.recovering) >= maxRecoveries || len(all) == 0 || !c.Peers.Connected() {
+	if c.recovering[id] || len(c.recovering) >= c.Knobs.MaxRecoveries || len(all) == 0 || !c.Peers.Connected() {
 		return
 	}
 	c.recovering[id] = true

@@ -19,17 +19,14 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 )
 
 const (
-	// Timeout is how long a transaction is tried for.
-	Timeout = 8 * time.Second
-
-	// These leave room for a busy node to ride out a two-second stall without turning anyone away.
-	maxOpen      = 24_000
+	// This leaves room for a busy node to ride out a two-second stall without turning anyone away.
 	maxOpenBytes = 256 << 20
 )
 
@@ -41,6 +38,7 @@ type Config struct {
 	Out    *outbox.Outbox
 	Router *route.Router
 	Rand   *rand.Rand
+	Knobs  *knobs.Knobs
 }
 
 // A Coordinator is used from one goroutine.
@@ -110,13 +108,13 @@ func (c *Coordinator) admit(txn *kv.Txn, origin plan.NodeID, done func(kv.Result
 		done(kv.Result{}, kv.ErrUnavailable)
 		return nil
 	case exempt:
-	case c.open >= maxOpen || c.openBytes >= maxOpenBytes:
+	case c.open >= c.Knobs.MaxOpen || c.openBytes >= maxOpenBytes:
 		done(kv.Result{}, kv.ErrOverloaded)
 		return nil
 	}
 	op := &operation{
-		txn: txn, footprint: footprint, origin: origin, began: c.Clock.Now(), deadline: c.Clock.Now().Add(Timeout),
-		age: c.nextAge(), size: txn.Size(), done: done,
+		txn: txn, footprint: footprint, origin: origin, age: c.nextAge(), size: txn.Size(), done: done,
+		began: c.Clock.Now(), deadline: c.Clock.Now().Add(c.Knobs.Timeout),
 	}
 	c.open++
 	c.openBytes += op.size

@@ -30,9 +30,8 @@ const (
 	stalledAfter = 1200 * time.Millisecond
 	// On keys that are overloaded all writers are old enough to pass a truce, until the read says that it starves.
 	starvedAfter = 1500 * time.Millisecond
-	// If even that has not helped by now, it joins the queues for locks, in which nobody starves.
 	// A stall counts for no more than a slow round, since it says nothing about the keys.
-	locksAfter, longestRound = 5 * time.Second, 400 * time.Millisecond
+	longestRound = 400 * time.Millisecond
 )
 
 // A reading is a transaction that writes nothing, on its way through the rounds of a survey. The
@@ -100,7 +99,8 @@ func (c *Coordinator) readHere(op *operation) {
 }
 
 func (c *Coordinator) newReading(op *operation, began clock.Instant) *reading {
-	return &reading{Coordinator: c, op: op, survey: survey{all: op.footprint.All}, began: began, endedAt: began}
+	s := survey{all: op.footprint.All, kept: c.Knobs.KeptRounds}
+	return &reading{Coordinator: c, op: op, survey: s, began: began, endedAt: began}
 }
 
 func (r *reading) awaitFirstRound() {
@@ -137,7 +137,7 @@ func (r *reading) proceed() {
 		r.finish(found)
 		return
 	}
-	if r.tried > locksAfter && len(r.survey.ended) == keptRounds {
+	if r.tried > r.Knobs.LocksAfter && len(r.survey.ended) == r.survey.kept {
 		r.stop()
 		r.op.age = r.nextAge() // or it would be overdue before it had begun
 		r.commit(r.op)
@@ -181,7 +181,7 @@ func (r *reading) due() bool {
 		return true
 	case r.rounds > 0 && r.Router.Parts() > crowdedParts:
 		return false
-	case !r.overlaps || r.rounds >= keptRounds || (r.rounds > 0 && apart < time.Duration(r.overlapping)*roundCost):
+	case !r.overlaps || r.rounds >= r.survey.kept || (r.rounds > 0 && apart < time.Duration(r.overlapping)*roundCost):
 		return false
 	}
 	return r.news || r.Clock.Since(r.roundAt) >= roundsApart

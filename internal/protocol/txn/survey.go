@@ -26,12 +26,10 @@ type survey struct {
 	begun     int       // the number of the newest round
 	latest    sightings // of all the keys; empty until the first round has ended
 	ended     []*round  // the last few, which a canvass may yet make good
+	kept      int       // how many those are
 	suspects  []*suspect
 	byRequest map[group.RequestID]*suspect
 }
-
-// keptRounds covers the rounds that can end while one canvass crosses an ocean and comes back.
-const keptRounds = 12
 
 // A round asks every group whether the keys are as they were last seen.
 type round struct {
@@ -142,7 +140,7 @@ func (s *survey) end(r *round) {
 	if !slices.EqualFunc(s.latest, r.got, func(a, b sighting) bool { return a.span == b.span }) {
 		s.latest = r.got // groups have split or merged
 	}
-	s.ended = append(s.ended[max(len(s.ended)-keptRounds+1, 0):], r)
+	s.ended = append(s.ended[max(len(s.ended)-s.kept+1, 0):], r)
 }
 
 func (s *survey) suspect(id group.RequestID, everywhere keys.Set) *suspect {

@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -143,7 +144,9 @@ func TestSurvey(t *testing.T) {
 	}
 }
 
-func newSurvey() *survey { return &survey{all: keys.Set{{Start: "a", End: "x"}}} }
+func newSurvey() *survey {
+	return &survey{all: keys.Set{{Start: "a", End: "x"}}, kept: knobs.Default().KeptRounds}
+}
 
 func answer(s *survey, r *round, got ...part) *finding {
 	for _, p := range got {

@@ -77,7 +77,7 @@ func (c *Coordinator) answer(op *operation, id group.RequestID, outcome group.Ou
 		return &wire.Replay{Txn: op.txn.Clip(span), Request: id, Outcome: outcome}
 	}
 	op.committed = true
-	op.deadline = max(op.deadline, c.Clock.Now().Add(Timeout/4))
+	op.deadline = max(op.deadline, c.Clock.Now().Add(c.Knobs.Timeout/4))
 	c.gather(op, op.footprint.All, body, func(parts parts, err error) {
 		switch {
 		case err == nil:

@@ -100,6 +100,11 @@ var bugs = []bug{
 		"false",
 	},
 	{
+		"abort-on-busy", "protocol/txn/commit.go",
+		"c.withdraw(op, id)",
+		"c.decided(op, id, group.Outcome{Status: group.Refused}, kv.ErrOverloaded)",
+	},
+	{
 		"snapshot-above-floor", "protocol/serve/read.go",
 		"case at > state.Revision && !state.LockedBy(own, c.Footprint.All):",
 		"case false:",

@@ -1,0 +1,134 @@
+// Package knobs holds those bounds and timeouts of the protocol that tests vary.
+//
+// Production always runs with Default. A small cluster never fills a window of 256 or a queue of 20,000,
+// so the code behind such a bound would go untested; each seed of the simulation draws its own small
+// values instead (lab/sim/knobs.go). No value here may bear on safety: a bad one costs time, never a
+// right answer. Values that safety does rest on, such as a lease's term, are constants in their packages.
+package knobs
+
+import "time"
+
+// Knobs are read each time they are needed, so the goroutine that runs a host may change them between turns.
+type Knobs struct {
+	// Admission control.
+
+	// MaxOpen bounds the transactions that a node coordinates at once. It leaves room for a busy node
+	// to ride out a two-second stall without turning anyone away.
+	MaxOpen int
+	// MaxIntake bounds the reads, and the writes, that wait for a node's loop: about a second of work.
+	MaxIntake int
+	// MaxCalls bounds the requests that wait at one replica.
+	MaxCalls int
+	// MaxTailEntries bounds the entries that a leader has proposed and not yet applied.
+	MaxTailEntries int
+	// No prepare joins a queue of ShedBehind in which one has waited for ShedAfter. A failure alone can
+	// make the wait as long, but on keys that can carry their load it does not make the queue so.
+	ShedBehind int
+	ShedAfter  time.Duration
+
+	// Routing.
+
+	// Window bounds one job's parts in flight. It is at least 2.
+	Window int
+	// A part that has had no answer for ResendAfter is sent again, and then ever more seldom. The replica
+	// that has it retries by itself, so this is only for messages that were lost.
+	ResendAfter time.Duration
+	// A request that has got nowhere at a replica for RestartAfter is started again, and then ever more seldom.
+	RestartAfter time.Duration
+	// A replica drops a request after CallLifetime. By then its sender has sent it again, or given up.
+	CallLifetime time.Duration
+	// MaxHops bounds how often replicas pass a request on.
+	MaxHops int
+	// MaxDescriptors bounds one answer about where keys are.
+	MaxDescriptors int
+
+	// Transactions.
+
+	// Timeout is how long a transaction is tried for.
+	Timeout time.Duration
+	// A lock that has outlived its coordinator's round trips by AbandonedAfter is taken for abandoned, or by
+	// NeglectedAfter if the coordinator is known to be alive. A wrong guess costs the transaction one
+	// attempt, and it gets more time on the next.
+	AbandonedAfter, NeglectedAfter time.Duration
+	// A prepare that has waited WoundAfter for a younger one's lock suspects a deadlock.
+	WoundAfter time.Duration
+	// A prepare that is LostAfter later than the question about its vote is taken for lost.
+	LostAfter time.Duration
+	// MaxRecoveries bounds the abandoned transactions that one node is finishing at a time.
+	MaxRecoveries int
+	// MaxPursuits bounds the transactions whose other votes one leader is collecting.
+	MaxPursuits int
+	// OrphansEvery is how often a leader drops the votes of coordinators that are gone.
+	OrphansEvery time.Duration
+
+	// Reads.
+
+	// A read of one key waits LockWait for a lock to go, and then lets its coordinator look into it.
+	LockWait time.Duration
+	// MaxListedLocks bounds the locks in one reply.
+	MaxListedLocks int
+	// MaxRecent bounds the latest changes that a leader remembers for the rounds of a read.
+	MaxRecent int
+	// KeptRounds covers the rounds of a read that can end while one canvass crosses an ocean and comes back.
+	KeptRounds int
+	// A read whose rounds have failed for LocksAfter joins the queues for locks, in which nobody starves.
+	LocksAfter time.Duration
+
+	// Replication.
+
+	// ApplyBudget bounds the entries that a replica applies in one turn, so that a backlog holds up nothing else.
+	ApplyBudget int
+	// MaxAppendBytes bounds the entries in one message, and MaxInflightAppends the messages that a
+	// follower has not acknowledged. A replica reads these two only when it is opened.
+	MaxAppendBytes, MaxInflightAppends int
+	// MaxEarlyMessages bounds the messages that are kept for groups which a node does not have yet.
+	MaxEarlyMessages int
+	// ChunkBytes is the size of one piece of a snapshot.
+	ChunkBytes int
+	// MaxSnapshots bounds the snapshots that a node sends at once, and those that it receives. It is at least 2.
+	MaxSnapshots int
+}
+
+// DefaultTimeout is the Timeout of production. Old versions are kept for longer than this in any case.
+const DefaultTimeout = 8 * time.Second
+
+// Default returns the values of production.
+func Default() Knobs {
+	return Knobs{
+		MaxOpen:        24_000,
+		MaxIntake:      32_768,
+		MaxCalls:       20_000,
+		MaxTailEntries: 20_000,
+		ShedBehind:     32,
+		ShedAfter:      2500 * time.Millisecond,
+
+		Window:         256,
+		ResendAfter:    900 * time.Millisecond,
+		RestartAfter:   600 * time.Millisecond,
+		CallLifetime:   5 * time.Second,
+		MaxHops:        4,
+		MaxDescriptors: 256,
+
+		Timeout:        DefaultTimeout,
+		AbandonedAfter: 450 * time.Millisecond,
+		NeglectedAfter: 2500 * time.Millisecond,
+		WoundAfter:     100 * time.Millisecond,
+		LostAfter:      300 * time.Millisecond,
+		MaxRecoveries:  4096,
+		MaxPursuits:    1024,
+		OrphansEvery:   5 * time.Second,
+
+		LockWait:       300 * time.Millisecond,
+		MaxListedLocks: 64,
+		MaxRecent:      64,
+		KeptRounds:     12,
+		LocksAfter:     5 * time.Second,
+
+		ApplyBudget:        256,
+		MaxAppendBytes:     256 << 10,
+		MaxInflightAppends: 4096,
+		MaxEarlyMessages:   512,
+		ChunkBytes:         256 << 10,
+		MaxSnapshots:       6,
+	}
+}

@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"strings"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
+)
+
+// A tuning is the bounds and timeouts that a cluster's nodes run with. A seed's cluster is too small to
+// reach production's, so most seeds shrink some of them for as long as the faults last. Those that judge
+// the two-second bound do not, and every seed must recover with production's.
+type tuning struct {
+	knobs    knobs.Knobs
+	refusing float64 // the share of turns in which a node has no room for new requests
+	// dice are apart from the world's, so that a new knob changes no seed's scenario.
+	dice *world
+}
+
+// shrink draws a seed's own values. Each seed leaves most alone, or it would get no work done.
+func (t *tuning) shrink(seed uint64) {
+	const ms = time.Millisecond
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 1))}
+	k, share := &t.knobs, pick(w, 0, 0.15, 0.3, 0.6)
+	count := func(share float64, knob *int, among ...int) {
+		if w.chance(share) {
+			*knob = pick(w, among...)
+		}
+	}
+	wait := func(knob *time.Duration, least time.Duration) {
+		if w.chance(share) {
+			*knob = w.between(least, w.between(least, *knob))
+		}
+	}
+
+	// These refuse work, and so hide what the others would show.
+	count(share/3, &k.MaxOpen, 2, 8)
+	count(share/3, &k.MaxIntake, 1, 2)
+	count(share/3, &k.MaxCalls, 2, 8)
+	count(share/3, &k.MaxTailEntries, 1, 4)
+	count(share, &k.ShedBehind, 1, 2)
+	wait(&k.ShedAfter, 20*ms)
+	if t.dice = w; w.chance(1.5 * share) {
+		t.refusing = pick(w, 0.02, 0.1, 0.3)
+	}
+
+	count(2*share, &k.Window, 2, 2, 3)
+	wait(&k.ResendAfter, 30*ms)
+	wait(&k.RestartAfter, 60*ms)
+	wait(&k.CallLifetime, 300*ms)
+	count(share, &k.MaxHops, 1, 2)
+	count(share, &k.MaxDescriptors, 1, 2)
+
+	wait(&k.Timeout, time.Second)
+	wait(&k.AbandonedAfter, 20*ms)
+	wait(&k.NeglectedAfter, 50*ms)
+	wait(&k.WoundAfter, 0)
+	wait(&k.LostAfter, 10*ms)
+	count(share, &k.MaxRecoveries, 1, 2)
+	count(share, &k.MaxPursuits, 0, 1)
+	wait(&k.OrphansEvery, 50*ms)
+
+	wait(&k.LockWait, 0)
+	count(share, &k.MaxListedLocks, 0, 1, 2)
+	count(share, &k.MaxRecent, 1, 2)
+	count(share, &k.KeptRounds, 1, 2, 3)
+	if w.chance(share) {
+		k.LocksAfter = w.between(0, 500*ms)
+	}
+
+	count(share, &k.ApplyBudget, 1, 2, 8)
+	count(share, &k.MaxAppendBytes, 1, 1<<10)
+	count(share, &k.MaxInflightAppends, 4, 16)
+	count(share, &k.MaxEarlyMessages, 0, 2)
+	count(share, &k.ChunkBytes, 256, 4<<10)
+	count(share, &k.MaxSnapshots, 2)
+}
+
+// restore brings back production's values.
+func (t *tuning) restore() { *t = tuning{knobs: knobs.Default()} }
+
+// forTurn returns the knobs for one turn of a node. A refusal is injected by leaving no room in the
+// node's intake, so that it comes from the code that would give it in production.
+func (t *tuning) forTurn() knobs.Knobs {
+	k := t.knobs
+	if t.refusing > 0 && t.dice.chance(t.refusing) {
+		k.MaxIntake = 0
+	}
+	return k
+}
+
+// String lists what differs from production.
+func (t *tuning) String() string {
+	differences := []string{fmt.Sprint("refusing ", t.refusing)}
+	drawn, usual := reflect.ValueOf(t.knobs), reflect.ValueOf(knobs.Default())
+	for i := range drawn.NumField() {
+		if !drawn.Field(i).Equal(usual.Field(i)) {
+			differences = append(differences, fmt.Sprint(drawn.Type().Field(i).Name, " ", drawn.Field(i)))
+		}
+	}
+	return strings.Join(differences, ", ")
+}
