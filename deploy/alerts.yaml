@@ -32,18 +32,18 @@ groups:
           summary: "{{ $labels.instance }} has copies with no leader. Their keys may be unavailable."
 
       - alert: GroupsWaiting
-        expr: sum by (reason) (shapeshift_waiting_replicas{reason!="voter-change"}) > 0
+        expr: sum by (reason) (shapeshift_waiting_replicas{reason!~"voter-change|few-voters"}) > 0
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} replicas cannot serve ({{ $labels.reason }}). `shapeshift groups` names the nodes that they wait for."
 
       - alert: VoterChangeWaiting
-        expr: sum(shapeshift_waiting_replicas{reason="voter-change"}) > 0
+        expr: sum(shapeshift_waiting_replicas{reason=~"voter-change|few-voters"}) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} groups serve, but cannot safely change their voters. `shapeshift groups` names what they wait for."
+          summary: "{{ $value }} groups serve, but have too few voters or cannot safely change them. `shapeshift groups` names what they wait for."
 
       - alert: RequestsFailing
         expr: >

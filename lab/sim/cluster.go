@@ -31,6 +31,7 @@ type machine struct {
 	index, site int
 	disk        disk
 	process     *process // nil while it is down
+	boots       int
 
 	rate      float64       // of its monotonic clock
 	wallError time.Duration // of its wall clock

@@ -17,7 +17,7 @@ var (
 	troubles = []fault{
 		crash, crash, powerCut, pauseProcess, isolate, isolate, cutOneWay, cutSomeLinks, blockLane,
 		losePackets, delayPackets, stickDisk, slowDisk, stepClock, leave, wipe, rollBack, overload,
-		loseOneKind, loseOneKind, capDisk, flap,
+		loseOneKind, loseOneKind, capDisk, flap, wrongMount, wrongMount, decommission,
 	}
 )
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 )
@@ -44,6 +43,12 @@ func (o *operator) reshape() string {
 	if o.scenario.controlled && o.chance(0.1) {
 		o.drain()
 	}
+	if o.scenario.controlled && !o.scenario.timed && o.chance(0.4) {
+		return o.setPolicy()
+	}
+	if o.scenario.sturdy && !o.scenario.timed && o.chance(0.1) {
+		return o.aimTooLow()
+	}
 	if o.scenario.controlled && o.chance(0.6) {
 		return o.pin()
 	}
@@ -53,7 +58,8 @@ func (o *operator) reshape() string {
 // pin sets or lifts a policy on one key or on all, for the controller to carry out.
 func (o *operator) pin() string {
 	key := keyName(o.IntN(o.scenario.keys))
-	p := policy.Policy{Prefix: pick(o.world, "", keys.Bare(key))}
+	p := o.roster.Policies.Get(pick(o.world, "", keys.Bare(key)))
+	p.Pin, p.PinLeader = 0, ""
 	if o.chance(0.7) {
 		p.Pin = pick(o.world, plan.Protocols...)
 		p.PinLeader = pick(o.world, "", o.roster.SiteOf(pick(o.world, o.machines...).disk.id))
@@ -82,14 +88,20 @@ func (o *operator) drain() {
 	})
 }
 
-// publish changes the roster, and tells one node.
-func (o *operator) publish(change func(*roster.Roster)) {
+// publish changes the roster, and tells one node. It reports false if the change is refused.
+func (o *operator) publish(change func(*roster.Roster)) bool {
+	before := o.roster
 	next := o.nextRoster()
-	change(next)
+	if change(next); !o.acceptable(next) {
+		o.note("refused change", "of the roster")
+		o.roster = before
+		return false
+	}
 	if p := pick(o.world, o.machines...).process; p != nil {
 		p.Adopt(next)
 		p.input(func() { p.host.SetRoster(next) })
 	}
+	return true
 }
 
 func (o *operator) switchGroup() string {
@@ -214,6 +226,7 @@ func (o *operator) repair() {
 			})
 		}
 	}
+	o.raiseAims()
 	o.after(500*time.Millisecond, o.repair)
 }
 

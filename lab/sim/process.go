@@ -68,6 +68,7 @@ func (c *cluster) boot(m *machine, founds bool) {
 		return
 	}
 	m.process = p
+	m.boots++
 	p.tick()
 	p.chores()
 }
@@ -92,7 +93,9 @@ func (p *process) open(founds bool) (err error) {
 		Self: p.id, Roster: d.roster, Store: p.store, Recovery: recovery, Env: p,
 		Rand: rand.New(rand.NewPCG(p.Uint64(), 0)), Logger: quiet, Retention: time.Second,
 		SegmentBytes: p.scenario.segmentBytes, LogBytes: p.scenario.logBytes, Knobs: &p.knobs,
-		Control: control.Settings{Manual: !p.scenario.controlled},
+		Control:   control.Settings{Manual: !p.scenario.controlled},
+		AnyLayout: !p.scenario.sturdy && !p.scenario.controlled,
+		Proposed:  p.checkChange,
 		Witness: func(state *group.State, e *replica.Entry) {
 			p.witness.applied(p, state, e)
 			p.tripwire.touch(p.machine, e.Command)

@@ -32,6 +32,9 @@ func checkRecovery(o *operator, c *clients) bool {
 			return err
 		}
 		for p, r := range o.copies() {
+			if err := p.obeysPolicy(r); err != nil {
+				return err
+			}
 			if len(r.State().Orphans()) > 0 {
 				return fmt.Errorf("a copy on node %d keeps votes that nobody needs: %s", p.id, describeCopy(r))
 			}

@@ -25,6 +25,7 @@ const (
 	NoLeader                           // enough voters are reachable, but they have elected nobody
 	ReaderLease                        // a reader is unreachable, as are too many of those that could end its lease
 	VoterChange                        // the next change of voters or replicas would leave too few of them
+	FewVoters                          // the group has fewer voters, or voting sites, than its policy needs
 )
 
 var blockerKinds = [...]struct {
@@ -36,7 +37,8 @@ var blockerKinds = [...]struct {
 	DiskCheck:   {"disk-check", "a voter has restarted, and the others must check that its disk is not old", true},
 	NoLeader:    {"no-leader", "no leader has been elected", true},
 	ReaderLease: {"reader-lease", "too few replicas are reachable to end the lease of an unreachable reader", true},
-	VoterChange: {"voter-change", "the voters and replicas cannot be changed safely", false},
+	VoterChange: {"voter-change", "the next change of voters or replicas would leave too few that hold the data", false},
+	FewVoters:   {"few-voters", "the group has fewer voters or voting sites than its policy needs", false},
 }
 
 // BlockerKinds lists them all.

@@ -14,8 +14,8 @@ func TestALeaderNeverRemovesItself(t *testing.T) {
 		}
 		return Condition{Alive: true, CaughtUp: true, Session: 1}
 	}
-	step := Next(p, 1, well)
-	for ; step.Plan != nil; step = Next(step.Plan, 1, well) {
+	step := Next(p, 1, Need{}, well)
+	for ; step.Plan != nil; step = Next(step.Plan, 1, Need{}, well) {
 		if !step.Plan.Copies.Has(1) {
 			t.Fatalf("node 1 leads, and logs %+v", *step.Plan)
 		}

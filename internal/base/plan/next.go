@@ -7,40 +7,47 @@ type Condition struct {
 	Site     Site
 	Alive    bool    // it answers heartbeats, and is not shutting down
 	CaughtUp bool    // it is alive, and its copy keeps up with the log
+	Lagging  bool    // it is alive and has caught up before, but is behind for now
+	Removed  bool    // it is gone for good
 	Resting  bool    // it has been slow or silent of late, so it should not lead
 	Session  Session // the session in which it would read; zero if it should not be waited for
 	Dropped  bool    // it is a reader of the plan, and writes have stopped waiting for it or should
 }
 
+// Holds reports whether the node can be counted on now for the group's data.
+func (c Condition) Holds() bool { return c.member() && (c.CaughtUp || c.Lagging) }
+
+func (c Condition) member() bool { return !c.Removed }
+
 // A Step is the next thing that a leader should do to reach its goal. At most one field is set.
 type Step struct {
 	Plan     *Plan  // log this
 	Handover NodeID // or let this voter lead
+	Held     bool   // or wait, since the rule forbids the change of voters or copies that is due
 }
 
 // Next returns the step that takes p towards its goal, if one can be taken now.
 //
-// Every plan on the way is as safe and as available as the two ends: only copies that have caught
-// up vote or read, voters change through a joint configuration, and a copy is removed only once it
-// does neither.
-func Next(p *Plan, leader NodeID, condition func(NodeID) Condition) Step {
+// Only copies that have caught up read, voters change through a joint configuration, and a copy is
+// removed only once it does neither. Whatever the goal, no step breaks the rule of Need.Permits.
+func Next(p *Plan, leader NodeID, need Need, condition func(NodeID) Condition) Step {
 	next := *p
 	next.Epoch++
 	next.Readers = nextReaders(p, leader, condition)
 	if !slices.Equal(next.Readers, p.Readers) {
 		// Readers go first, so that a new leader can read from the moment that it is elected.
 		if len(p.Outgoing) == 0 || Heir(p, leader, condition) == 0 {
-			changeMembers(&next, leader, condition)
+			changeMembers(&next, leader, need, condition)
 		}
 		return Step{Plan: &next}
 	}
 	if heir := Heir(p, leader, condition); heir != 0 {
 		return Step{Handover: heir}
 	}
-	if changeMembers(&next, leader, condition) {
-		return Step{Plan: &next}
+	if changed, held := changeMembers(&next, leader, need, condition); !changed {
+		return Step{Held: held}
 	}
-	return Step{}
+	return Step{Plan: &next}
 }
 
 // Reached reports whether a group led by leader is laid out as its goal says.
@@ -90,33 +97,42 @@ func Heir(p *Plan, leader NodeID, condition func(NodeID) Condition) NodeID {
 	return 0
 }
 
-// changeMembers makes one change to the voters or copies of p, and reports whether it found one.
-func changeMembers(p *Plan, leader NodeID, condition func(NodeID) Condition) bool {
-	if len(p.Outgoing) > 0 {
-		if !p.Voters.Has(leader) {
+// changeMembers makes one change to the voters or copies of p, if it finds one that the rule permits.
+// It also reports whether the rule forbade any.
+func changeMembers(p *Plan, leader NodeID, need Need, condition func(NodeID) Condition) (changed, held bool) {
+	try := func(voters, outgoing, copies Nodes) bool {
+		next := *p
+		next.Voters, next.Outgoing, next.Copies = voters, outgoing, copies
+		if !need.Permits(p, &next, condition) {
+			held = true
 			return false
 		}
-		p.Outgoing = nil
+		*p = next
 		return true
 	}
-	if !slices.Equal(p.Voters, p.Goal.Voters) && readyToVote(p, condition) {
-		p.Outgoing, p.Voters = p.Voters, p.Goal.Voters
-		return true
+	switch {
+	case len(p.Outgoing) > 0:
+		changed = p.Voters.Has(leader) && try(p.Voters, nil, p.Copies)
+	case !slices.Equal(p.Voters, p.Goal.Voters) && try(p.Goal.Voters, p.Voters, p.Copies):
+		changed = true
+	default:
+		changed = changeCopies(p, leader, condition, func(copies Nodes) bool { return try(p.Voters, nil, copies) })
 	}
-	return changeCopies(p, leader, condition)
+	return changed, held
 }
 
-// changeCopies adds or removes one copy, and reports whether it did.
+// changeCopies tries to add or remove one copy, and reports whether it did.
 //
 // It takes half of all the copies, standbys too, to be rid of a silent reader. So that the loss of a
-// site leaves that many, no copy is added beside a dead one, or as a site's third, if one can go first.
-func changeCopies(p *Plan, leader NodeID, condition func(NodeID) Condition) bool {
+// site leaves that many, a dead one goes as soon as it may,
+// and none is added as a site's third if one can go first.
+func changeCopies(p *Plan, leader NodeID, condition func(NodeID) Condition, try func(Nodes) bool) bool {
 	drop := func(fits func(NodeID) bool) bool {
 		for _, id := range p.Copies {
 			_, reads := p.Reader(id)
 			// A leader that was elected just before it lost its vote must hand over first.
-			if !p.Goal.Copies.Has(id) && !p.Voters.Has(id) && !reads && id != leader && fits(id) {
-				p.Copies = p.Copies.Without(id)
+			idle := !p.Goal.Copies.Has(id) && !p.Voters.Has(id) && !reads && id != leader
+			if idle && fits(id) && try(p.Copies.Without(id)) {
 				return true
 			}
 		}
@@ -125,34 +141,14 @@ func changeCopies(p *Plan, leader NodeID, condition func(NodeID) Condition) bool
 	if drop(func(id NodeID) bool { return !condition(id).Alive }) {
 		return true
 	}
-	complete := true
 	for _, id := range p.Goal.Copies {
-		c := condition(id)
-		if c.Alive && !p.Copies.Has(id) {
+		if c := condition(id); c.Alive && !p.Copies.Has(id) {
 			mates := slices.DeleteFunc(slices.Clone(p.Copies), func(n NodeID) bool { return condition(n).Site != c.Site })
 			lagging := func(n NodeID) bool { return mates.Has(n) && !condition(n).CaughtUp }
-			if len(mates) < 2 || !drop(lagging) && !drop(mates.Has) {
-				p.Copies = p.Copies.With(id)
-			}
-			return true
-		}
-		complete = complete && (c.CaughtUp || (!c.Alive && p.Copies.Has(id)))
-	}
-	return complete && drop(func(NodeID) bool { return true })
-}
-
-// readyToVote reports whether the goal's voters could commit at once, newcomers included.
-func readyToVote(p *Plan, condition func(NodeID) Condition) bool {
-	ready := 0
-	for _, id := range p.Goal.Voters {
-		switch {
-		case p.Copies.Has(id) && condition(id).CaughtUp:
-			ready++
-		case !p.Voters.Has(id):
-			return false
+			return len(mates) > 1 && (drop(lagging) || drop(mates.Has)) || try(p.Copies.With(id))
 		}
 	}
-	return ready >= p.Goal.Voters.Majority()
+	return drop(func(NodeID) bool { return true })
 }
 
 // Aim returns a copy of p, in the same epoch, with another goal. A change of protocol is always a

@@ -21,7 +21,7 @@ func settled(l Layout) *Plan {
 // walk takes steps until there are none, and describes each.
 func walk(t *testing.T, p *Plan, leader NodeID, condition func(NodeID) Condition) (*Plan, NodeID, []string) {
 	var steps []string
-	for step := Next(p, leader, condition); step != (Step{}); step = Next(p, leader, condition) {
+	for step := Next(p, leader, Need{}, condition); step != (Step{}); step = Next(p, leader, Need{}, condition) {
 		if len(steps) > 30 {
 			t.Fatalf("no end to the steps:\n%s", strings.Join(steps, "\n"))
 		}
@@ -108,7 +108,7 @@ func TestAMoveThatIsOvertakenLeavesNoSiteWithMostOfTheCopies(t *testing.T) {
 	p := settled(Layout{Quorum, 1, Nodes{1, 2, 3, 4}, Nodes{1, 2, 3}, nil})
 	p.Goal = Layout{Quorum, 1, Nodes{1, 2, 5}, Nodes{1, 2, 5}, nil}
 	for !p.Reached(1) {
-		p = Next(p, 1, condition).Plan
+		p = Next(p, 1, Need{}, condition).Plan
 		if len(p.Copies) > 4 {
 			t.Fatalf("the copies are %v", p.Copies)
 		}

@@ -47,16 +47,59 @@ func (p Policy) check(nodes map[plan.Site]int) error {
 			nodeCount += nodes[site]
 		}
 	}
-	switch {
-	case p.Survive == SurviveNode && nodeCount < 3:
-		return fmt.Errorf("survive: node needs 3 nodes, and %d may hold copies: add nodes", nodeCount)
-	case p.Survive == SurviveSite && siteCount < 3:
-		return fmt.Errorf("survive: site needs 3 sites, and %d may hold copies: add sites, or use node", siteCount)
-	case p.Survive == SurviveTwoSites && siteCount < 5:
-		return fmt.Errorf("survive: two-sites needs 5 sites, and %d may hold copies: add sites, or use site",
-			siteCount)
-	case p.Survive == 0 && len(p.Sites) > 0 && siteCount < min(3, len(known)):
+	switch need := p.Need(nodes); {
+	case siteCount >= need.Sites && nodeCount >= need.Voters:
+		return nil
+	case p.Survive == 0:
 		return fmt.Errorf("sites: %d cannot survive the loss of one: name more, or set survive to node", siteCount)
+	case p.Survive == SurviveNode:
+		return fmt.Errorf("survive: node needs %d nodes, and %d may hold copies: add nodes", need.Voters, nodeCount)
+	default:
+		return fmt.Errorf("survive: %v needs %d sites, and %d may hold copies: add sites, or use %v",
+			p.Survive, need.Sites, siteCount, p.Survive-1)
 	}
-	return nil
+}
+
+// Need returns what the policy asks of a group's voters, in a cluster with so many nodes in each site.
+// Check accepts a policy by this, placement aims at it, and no group takes a step away from it.
+func (p Policy) Need(nodes map[plan.Site]int) plan.Need {
+	switch p.Survive {
+	case SurviveNode:
+		return plan.Need{Voters: 3, Sites: 1}
+	case SurviveSite:
+		return plan.Need{Voters: 3, Sites: 3}
+	case SurviveTwoSites:
+		return plan.Need{Voters: 5, Sites: 5}
+	}
+	// The default is to survive a site, or as much as a smaller cluster can.
+	sites, fewest := 0, 3
+	for _, n := range nodes {
+		if n > 0 {
+			sites, fewest = sites+1, min(fewest, n)
+		}
+	}
+	switch sites {
+	case 0:
+		return plan.Need{}
+	case 1:
+		return plan.Need{Voters: fewest, Sites: 1}
+	case 2: // they get equal votes, so that neither alone can acknowledge a write
+		return plan.Need{Voters: 2 * min(fewest, 2), Sites: 2}
+	}
+	return plan.Need{Voters: 3, Sites: 3}
+}
+
+// Need returns the most that is asked for any key of a span. A group holds the keys of several
+// policies until it has split, and again after a merge.
+func (t Table) Need(span keys.Span, nodes map[plan.Site]int) plan.Need {
+	need := t.For(span.Start).Need(nodes)
+	for _, p := range t {
+		prefix := keys.Prefix(keys.User(p.Prefix))
+		for _, edge := range []string{prefix.Start, prefix.End} {
+			if span.Contains(edge) {
+				need = need.Max(t.For(edge).Need(nodes))
+			}
+		}
+	}
+	return need
 }

@@ -106,6 +106,17 @@ func (r *Roster) Sites() []plan.Site {
 	return sites
 }
 
+// Census counts the active members of each site. Policies are judged by these counts.
+func (r *Roster) Census() map[plan.Site]int {
+	nodes := make(map[plan.Site]int)
+	for _, m := range r.Members {
+		if m.Standing == Active {
+			nodes[m.Site]++
+		}
+	}
+	return nodes
+}
+
 // In returns the members of a site that have not been removed.
 func (r *Roster) In(site plan.Site) plan.Nodes {
 	var nodes plan.Nodes

@@ -191,7 +191,8 @@ func (s *sketch) step(g *sketchGroup) {
 	for _, id := range g.plan.Goal.Copies {
 		s.node(g.leader).Watch(id)
 	}
-	step := plan.Next(g.plan, g.leader, func(id plan.NodeID) plan.Condition { return s.condition(g, id) })
+	need := s.roster.Policies.Need(g.span, s.roster.Census())
+	step := plan.Next(g.plan, g.leader, need, func(id plan.NodeID) plan.Condition { return s.condition(g, id) })
 	switch {
 	case step.Plan != nil:
 		s.replan(g, step.Plan)

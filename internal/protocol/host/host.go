@@ -91,6 +91,10 @@ type Config struct {
 	Control                control.Settings
 	// Knobs is nil for the values of production.
 	Knobs *knobs.Knobs
+	// AnyLayout lets goals have fewer voters than the policies need, so that simulations can try those.
+	AnyLayout bool
+	// Proposed, if set, is shown each change of plan or span as this node's leader proposes it.
+	Proposed func(*group.State, group.Command)
 	// Witness, if set, is shown each entry as it is applied, and the state that it leaves. It must
 	// change neither.
 	Witness func(*group.State, *replica.Entry)
@@ -155,6 +159,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	h.copies = newShelf(n.Clock)
 	h.controller = newController(h, config)
 	n.LinkFull, n.Distance = h.controller.LinkFull, h.controller.Distance
+	n.Need, n.Proposed = h.needs(config), config.Proposed
 	h.upkeep = newUpkeep(h, config)
 	h.router = route.New(route.Config{
 		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Strain: n.Strain, Knobs: n.Knobs, Learn: h.learn,

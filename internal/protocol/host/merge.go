@@ -124,7 +124,7 @@ func (c *localCopy) driveMerge() bool {
 		}
 		return true
 	}
-	offer := &wire.Absorb{Key: keyBefore(state.Span.Start), Right: state.Descriptor()}
+	offer := &wire.Absorb{Key: keyBefore(state.Span.Start), Right: state.Descriptor(), Voters: state.Plan.Voters}
 	offer.Right.Epoch = epoch
 	lacks := func(id plan.NodeID) bool {
 		return !leads || !state.Frozen() || !c.replica.Holds(id, state.FrozenAt.Index)

@@ -22,6 +22,9 @@ const (
 // ErrBadBound is returned for a key at which no group may start or end.
 var ErrBadBound = errors.New("a group can be split or merged only at a key of 1 to 256 bytes")
 
+// ErrWeakerNeighbour is returned for a merge that could leave keys with too few voters.
+var ErrWeakerNeighbour = errors.New("the policy of its left neighbour survives less than its own: change that first")
+
 // Inspect asks the leader of the group that holds key about it. Keys here include their namespace.
 func (h *Host) Inspect(key string, done func(wire.GroupStatus, error)) {
 	h.inspect(&wire.Inspect{Key: key}, done)
@@ -56,6 +59,8 @@ func (h *Host) Merge(key string, done func(error)) {
 			done(err)
 		case start <= keys.Users.Start:
 			done(errors.New("the first group has no left neighbour: name a key of the second"))
+		case h.weakerBefore(status.Descriptor.Span):
+			done(ErrWeakerNeighbour)
 		default:
 			h.order(&wire.Merge{Key: start}, orderTimeout, func(_ *wire.Reply, err error) { done(err) })
 		}

@@ -138,9 +138,13 @@ func (h *Host) Directory(span keys.Span) []plan.Descriptor {
 func (c *localCopy) status() *wire.GroupStatus {
 	state := c.state()
 	rebuilding := slices.ContainsFunc(state.Plan.Copies, c.host.departing)
-	return &wire.GroupStatus{
-		Descriptor: state.Descriptor(), Plan: *state.Plan, Leader: c.host.node.Self,
+	status := &wire.GroupStatus{
+		Descriptor: state.Descriptor(), Plan: *state.Plan, Leader: c.host.node.Self, Live: c.replica.Live(),
 		Switching: c.replica.Switching() || rebuilding, InForce: c.replica.InForce() && !rebuilding,
 		Usage: c.usage(), Waits: c.host.controller.Waits(state.ID), Blocker: c.blocker(),
 	}
+	if newest := c.replica.Newest(); newest != state.Plan {
+		status.Pending = newest
+	}
+	return status
 }

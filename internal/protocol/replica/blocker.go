@@ -17,6 +17,10 @@ func (r *Replica) Blocker() plan.Blocker {
 		return plan.Blocker{Kind: plan.NoLeader, Nodes: r.suspects(p.Voters)}
 	case r.lead != nil && r.cannotEvictReader():
 		return plan.Blocker{Kind: plan.ReaderLease, Nodes: r.suspects(p.Copies)}
+	case r.lead != nil && r.lead.held:
+		return r.awaited(plan.VoterChange)
+	case r.lead != nil && !r.node.Need(r.state.Span).MetBy(p.Voters, r.standing):
+		return r.awaited(plan.FewVoters)
 	}
 	return plan.Blocker{}
 }

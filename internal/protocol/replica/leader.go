@@ -46,6 +46,7 @@ type leadership struct {
 
 	reshaped  bool // every copy should hear at once of what has just been applied
 	restless  bool // steer may have something to do
+	held      bool // when it last looked, the rule forbade its next step
 	steeredAt clock.Instant
 	wishes    wishes
 

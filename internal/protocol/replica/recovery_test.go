@@ -43,6 +43,7 @@ func newLone(t *testing.T) *lone {
 		Peers: liveness.New(1, wire.Boot{Nonce: 1}, c, nil), Leases: lease.New(1, c, nil),
 		Knobs: new(knobs.Default()),
 		Fail:  func(error) {}, // Flush returns the error too
+		Need:  func(keys.Span) plan.Need { return plan.Need{} },
 	}
 	return l
 }

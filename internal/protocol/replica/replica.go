@@ -29,6 +29,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -66,6 +67,10 @@ type Node struct {
 	LinkFull func(plan.NodeID) bool
 	// Distance returns the round trip between any two nodes. It too affects only speed.
 	Distance func(a, b plan.NodeID) time.Duration
+	// Need returns what the policies ask of the voters of a span.
+	Need func(keys.Span) plan.Need
+	// Proposed, if set, is shown each change of plan or span, for a simulation to check.
+	Proposed func(*group.State, group.Command)
 }
 
 // An Owner is told what happens to a replica.

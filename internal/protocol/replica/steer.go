@@ -101,7 +101,7 @@ func (r *Replica) hasOrders() bool {
 func (r *Replica) atRest() bool {
 	p := r.state.Plan
 	return !r.hasOrders() && len(p.Outgoing) == 0 && slices.Equal(p.Copies, p.Goal.Copies) &&
-		plan.Next(p, r.node.Self, r.condition) == plan.Step{}
+		plan.Next(p, r.node.Self, r.node.Need(r.state.Span), r.condition) == plan.Step{}
 }
 
 // canReshape reports whether the applied plan and span are the last in the log, for good.
@@ -165,7 +165,8 @@ func (r *Replica) Absorb(offer *wire.Absorb) (declined bool) {
 	case s.Declined >= right.Epoch:
 		return true
 	case s.Frozen() || reshaping[*group.Merge](&r.tail) || reshaping[*group.Decline](&r.tail):
-	case offer.FrozenAt.Index == 0 || !slices.Equal(s.Plan.Copies, right.Copies) || !r.established():
+	case offer.FrozenAt.Index == 0 || !slices.Equal(s.Plan.Copies, right.Copies) || !r.established() ||
+		!r.node.Need(right.Span).KeptBy(offer.Voters, s.Plan.Voters, r.standing):
 		// The neighbour is stopped until it hears, so this does not wait its turn among the reshapes.
 		r.reshape(&group.Decline{Right: right.Group, Epoch: right.Epoch})
 	case r.canReshape():
@@ -174,7 +175,15 @@ func (r *Replica) Absorb(offer *wire.Absorb) (declined bool) {
 	return false
 }
 
-func (r *Replica) reshape(command group.Command) { r.Propose(command, footprintOf(command)) }
+func (r *Replica) reshape(command group.Command) {
+	if replan, ok := command.(*group.Replan); ok {
+		r.checkRule(replan.Plan)
+	}
+	if r.node.Proposed != nil {
+		r.node.Proposed(r.state, command)
+	}
+	r.Propose(command, footprintOf(command))
+}
 
 // steer takes the next step towards the goal, or failing that makes the next split.
 func (r *Replica) steer() {
@@ -188,7 +197,8 @@ func (r *Replica) steer() {
 		p = p.Aim(*goal, l.wishes.isSwitch)
 	}
 	l.wishes.goal, l.wishes.isSwitch = nil, false
-	step := plan.Next(p, r.node.Self, r.condition)
+	step := plan.Next(p, r.node.Self, r.node.Need(r.state.Span), r.condition)
+	l.held = step.Held
 	switch {
 	case step.Plan != nil:
 		r.reshape(&group.Replan{Plan: step.Plan})
@@ -262,10 +272,8 @@ func (r *Replica) handOver(heir plan.NodeID) {
 func (r *Replica) condition(id plan.NodeID) plan.Condition {
 	peers, p := r.node.Peers, r.state.Plan
 	peers.Watch(id)
-	c := plan.Condition{Alive: peers.Alive(id) && !peers.Leaving(id), Session: r.node.Leases.Session(id)}
-	c.Site = peers.Roster().SiteOf(id)
-	_, keepsUp := r.Lag(id)
-	c.CaughtUp, c.Resting = c.Alive && keepsUp, peers.Resting(id)
+	c := r.standing(id)
+	c.Session, c.Resting = r.node.Leases.Session(id), peers.Resting(id)
 	if f := r.follower(id); c.Resting || (f != nil && r.node.Clock.Now() < f.shunUntil) {
 		c.Session = 0
 	}

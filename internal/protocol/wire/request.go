@@ -1,6 +1,9 @@
 package wire
 
 import (
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"reflect"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
@@ -100,6 +103,7 @@ type (
 	Absorb struct {
 		Key      string
 		Right    plan.Descriptor
+		Voters   plan.Nodes     // of Right
 		FrozenAt group.Position // zero if some copy may lack that entry, so that it must be declined
 	}
 )
@@ -180,13 +184,25 @@ type Reply struct {
 type GroupStatus struct {
 	Descriptor  plan.Descriptor
 	Plan        plan.Plan
+	Pending     *plan.Plan // a later one, if the leader's log has one that is not yet applied
 	Leader      plan.NodeID
-	Switching   bool // the plan has not reached its goal
-	InForce     bool // it has, or lacks only readers on nodes that are resting
+	Live        plan.Nodes // the replicas that the leader hears from, and knows to hold the data
+	Switching   bool       // the plan has not reached its goal
+	InForce     bool       // it has, or lacks only readers on nodes that are resting
 	Usage       Usage
 	Waits       Waits
 	Blocker     plan.Blocker
 	Explanation *Explanation // if it was asked for
+}
+
+// Spares reports whether the group is shown to work without a node, and without those that a roster has
+// removed. Its leader must have lost touch with that node, or it could still give it a vote.
+func (s *GroupStatus) Spares(node plan.NodeID, r *roster.Roster) bool {
+	live := slices.DeleteFunc(slices.Clone(s.Live), func(id plan.NodeID) bool {
+		m, _ := r.Member(id)
+		return m.Standing == roster.Removed
+	})
+	return !s.Live.Has(node) && s.Plan.Works(live) && (s.Pending == nil || s.Pending.Works(live))
 }
 
 // Usage is about how much a group holds.

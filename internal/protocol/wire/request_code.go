@@ -40,7 +40,9 @@ func (m *Reply) Code(c *codec.Coder) {
 func (s *GroupStatus) Code(c *codec.Coder) {
 	s.Descriptor.Code(c)
 	s.Plan.Code(c)
+	codec.Optional(c, &s.Pending)
 	codec.Uint(c, &s.Leader)
+	s.Live.Code(c)
 	codec.Bool(c, &s.Switching)
 	codec.Bool(c, &s.InForce)
 	codec.Int(c, &s.Usage.LiveBytes)
@@ -169,5 +171,6 @@ func (b *Merge) Code(c *codec.Coder) { codec.String(c, &b.Key) }
 func (b *Absorb) Code(c *codec.Coder) {
 	codec.String(c, &b.Key)
 	b.Right.Code(c)
+	b.Voters.Code(c)
 	b.FrozenAt.Code(c)
 }

@@ -155,7 +155,7 @@ func (s *server) serve(
 
 func statusOf(err error) int {
 	switch {
-	case errors.As(err, new(badRequest)), errors.Is(err, host.ErrBadBound):
+	case errors.As(err, new(badRequest)), errors.Is(err, host.ErrBadBound), errors.Is(err, host.ErrWeakerNeighbour):
 		return http.StatusBadRequest
 	case errors.As(err, new(membership.Refusal)):
 		return http.StatusConflict

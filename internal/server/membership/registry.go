@@ -182,8 +182,8 @@ func (g Registry) EditPolicy(
 			return nil, nil
 		}
 		// Policies that were out of reach already must not stand in the way of taking one back.
-		err := policy.Check(r.Policies.With(p), census(r, 0))
-		if before := policy.Check(r.Policies, census(r, 0)); isNew(err, before) {
+		err := policy.Check(r.Policies.With(p), r.Census())
+		if before := policy.Check(r.Policies, r.Census()); isNew(err, before) {
 			return nil, Refusal(err.Error())
 		}
 		if p.Same(policy.Policy{}) {
@@ -195,17 +195,6 @@ func (g Registry) EditPolicy(
 
 func isNew(err, before error) bool {
 	return err != nil && (before == nil || before.Error() != err.Error())
-}
-
-// census counts the active members of each site, leaving one out.
-func census(r *roster.Roster, without plan.NodeID) map[plan.Site]int {
-	nodes := map[plan.Site]int{}
-	for _, m := range r.Members {
-		if m.Standing == roster.Active && m.ID != without {
-			nodes[m.Site]++
-		}
-	}
-	return nodes
 }
 
 // Named returns the member of that name which has not been removed.
@@ -253,12 +242,18 @@ func (g Registry) SetStanding(ctx context.Context, id plan.NodeID, standing rost
 }
 
 func checkSpare(r *roster.Roster, m roster.Member, force bool) error {
-	rest := census(r, m.ID)
+	rest := r.Census()
+	if m.Standing == roster.Active {
+		rest[m.Site]--
+	}
+	if rest[m.Site] == 0 {
+		delete(rest, m.Site)
+	}
 	if len(rest) == 0 {
 		return refuse("%s is the last active node; add another first", m.Name)
 	}
 	err := policy.Check(r.Policies, rest)
-	if !force && isNew(err, policy.Check(r.Policies, census(r, 0))) {
+	if !force && isNew(err, policy.Check(r.Policies, r.Census())) {
 		return refuse("without %s, %v", m.Name, err)
 	}
 	return nil

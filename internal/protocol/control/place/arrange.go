@@ -89,6 +89,7 @@ type arrangement struct {
 	*Map
 	group   *Group
 	choice  model.Choice
+	need    plan.Need
 	sites   model.Sites
 	serving [][]plan.NodeID // for each site, the copies that may take roles, best first
 	layout  plan.Layout
@@ -99,8 +100,11 @@ type arrangement struct {
 // A copy moves in two stages. The newcomer first joins as a standby, and takes over the roles of
 // the old copy only once it has caught up. So no site is without its reader meanwhile, and no
 // switch waits for a snapshot. Given its own result as the goal, Arrange returns that again.
+//
+// While nodes are down, the layout may have fewer voters than the policy needs. That is safe, since
+// plan.Next will not take a group there.
 func (m *Map) Arrange(g *Group, c model.Choice, world *model.World, swamped model.Sites) plan.Layout {
-	a := arrangement{Map: m, group: g, choice: c, sites: m.Permitted(g.Policy)}
+	a := arrangement{Map: m, group: g, choice: c, need: g.Policy.Need(m.nodes), sites: m.Permitted(g.Policy)}
 	a.layout.Protocol = c.Protocol
 	a.serving = make([][]plan.NodeID, len(m.Sites))
 	wanted := a.wanted()
@@ -128,12 +132,14 @@ func (a *arrangement) local() bool {
 }
 
 // votesPerSite is how many copies vote in each site, when all sites do. Two sites get equal votes,
-// so that neither alone can acknowledge a write.
+// so that neither alone can acknowledge a write, unless the policy asks only for a number of voters.
 func (a *arrangement) votesPerSite() int {
-	switch a.sites.Len() {
-	case 1:
+	switch sites := a.sites.Len(); {
+	case sites == 1:
 		return fewestCopies
-	case 2:
+	case sites == 2 && a.need.Sites == 1:
+		return a.need.Voters - 1
+	case sites == 2:
 		return min(2, a.shortestRow(a.sites))
 	}
 	return 1
@@ -173,8 +179,6 @@ func (a *arrangement) staff(site, wanted int) {
 		} else if i := slices.IndexFunc(leaving, a.member); i >= 0 { // it has nowhere to go
 			staying = append(staying, leaving[i])
 			leaving = slices.Delete(leaving, i, i+1)
-		} else if node := a.lingerer(site, staying); node != 0 {
-			staying = append(staying, node)
 		} else {
 			break
 		}
@@ -192,17 +196,6 @@ func (a *arrangement) staff(site, wanted int) {
 	slices.SortStableFunc(serving, a.byMerit)
 	a.serving[site] = serving
 	a.layout.Copies = slices.Concat(a.layout.Copies, staying, serving)
-}
-
-// lingerer returns a voter of a site that the goal has left out, or zero. If its replacement has been removed
-// and there is no other, it is better kept, even while it is down, than that the site should have no vote.
-func (a *arrangement) lingerer(site int, taken []plan.NodeID) plan.NodeID {
-	for _, node := range a.group.Plan.Voters {
-		if a.Site(node) == site && a.member(node) && !slices.Contains(taken, node) {
-			return node
-		}
-	}
-	return 0
 }
 
 // established reports whether a copy can take on roles without delay.
@@ -286,21 +279,14 @@ func (a *arrangement) voting(site, n int) []plan.NodeID {
 
 func (a *arrangement) allVoters() plan.Nodes {
 	voters := []plan.NodeID{a.layout.Leader}
-	var absent []plan.NodeID
 	for site := range a.sites.All() {
 		for _, node := range a.voting(site, a.votesPerSite()) {
-			if a.holdsUp(node) && a.sites.Len() > 2 {
-				absent = append(absent, node)
-			} else {
+			if !a.holdsUp(node) || a.sites.Len() <= 2 {
 				voters = append(voters, node)
 			}
 		}
 	}
-	set := plan.NewNodes(voters...)
-	for ; len(set) < a.fewestVoters() && len(absent) > 0; absent = absent[1:] {
-		set = set.With(absent[0])
-	}
-	return set
+	return plan.NewNodes(voters...)
 }
 
 // holdsUp reports whether making a copy a voter would keep the other changes of voters waiting.
@@ -312,13 +298,6 @@ func (a *arrangement) holdsUp(node plan.NodeID) bool {
 	}
 	leftOut := p.Goal.Protocol == a.choice.Protocol && p.Goal.Copies.Has(node) && !p.Goal.Voters.Has(node)
 	return condition >= Down || a.group.Stalled || leftOut
-}
-
-func (a *arrangement) fewestVoters() int {
-	if a.group.Policy.Survive == policy.SurviveTwoSites {
-		return 5
-	}
-	return 3
 }
 
 // nearestVoters returns the leader and its nearest healthy backups, which are in different sites
@@ -344,13 +323,13 @@ func (a *arrangement) nearestVoters(world *model.World, swamped model.Sites) pla
 	var backups []plan.NodeID
 	for site := range a.sites.All() {
 		if site != home {
-			backups = append(backups, a.voting(site, 1)...)
+			backups = append(backups, a.voting(site, a.votesPerSite())...)
 		} else if a.local() {
 			backups = append(backups, a.voting(site, fewestCopies)[1:]...)
 		}
 	}
 	slices.SortStableFunc(backups, func(x, y plan.NodeID) int { return cmp.Compare(distance(x), distance(y)) })
-	return plan.NewNodes(append(backups[:min(len(backups), a.fewestVoters()-1)], leader)...)
+	return plan.NewNodes(append(backups[:min(len(backups), a.need.Voters-1)], leader)...)
 }
 
 // readers keeps a site that is down, since the leader drops and takes back such a reader by itself.

@@ -23,6 +23,7 @@ type Map struct {
 	Sites []plan.Site // in order; a site's number is its index
 	rows  [][]plan.NodeID
 	seats map[plan.NodeID]seat
+	nodes map[plan.Site]int // how many are active
 }
 
 type seat struct {
@@ -35,6 +36,7 @@ type seat struct {
 func NewMap(r *roster.Roster) *Map {
 	sites := r.Sites()
 	m := &Map{Sites: sites[:min(len(sites), model.MaxSites)], seats: make(map[plan.NodeID]seat)}
+	m.nodes = r.Census()
 	for _, member := range r.Members {
 		m.seats[member.ID] = seat{site: slices.Index(m.Sites, member.Site), rank: -1, standing: member.Standing}
 	}

@@ -1,0 +1,147 @@
+package plan
+
+import (
+	"maps"
+	"slices"
+)
+
+// This file is the one rule for changes of a group's voters and replicas. Next takes no step that
+// breaks it, so a goal may come from anywhere and be ever so wrong: the group then waits.
+//
+//   - No step leaves fewer voters, or fewer voting sites, than the policy needs. A group that has too
+//     few already, as in a new cluster, may only hold what it has or improve on it.
+//   - No replica votes before it holds the data, and none is dropped before its replacement does.
+//   - No node is removed, or has its name taken over, unless every group works without it.
+
+// A Need is the least that a policy asks of a group's voters. The zero value asks for nothing.
+type Need struct {
+	Voters int
+	// Sites is how many sites they must be in. No majority of them may be in a minority of so many
+	// sites, or those sites alone could acknowledge a write.
+	Sites int
+}
+
+// Max returns a need that is met only when both are.
+func (n Need) Max(other Need) Need {
+	return Need{Voters: max(n.Voters, other.Voters), Sites: max(n.Sites, other.Sites)}
+}
+
+// Permits reports whether a group may go from one plan to the next.
+//
+// The end of a joint configuration is always permitted. It was judged when it began, and Raft has no
+// other way out of it.
+func (n Need) Permits(from, to *Plan, condition func(NodeID) Condition) bool {
+	if !slices.Equal(from.Voters, to.Voters) {
+		if !readyToVote(from, to.Voters, condition) || !n.KeptBy(from.Voters, to.Voters, condition) {
+			return false
+		}
+	}
+	for _, id := range from.Copies {
+		if to.Copies.Has(id) {
+			continue
+		}
+		if to.Votes(id) || !replaced(id, to, condition) || !n.keptAmong(from.Copies, to.Copies, condition) {
+			return false
+		}
+	}
+	return true
+}
+
+// KeptBy reports whether keys may pass from one set of voters to another, by a change of voters or a merge.
+func (n Need) KeptBy(from, to Nodes, condition func(NodeID) Condition) bool {
+	spread := min(n.Sites/2+1, sitesInMajority(from, condition))
+	return n.keptAmong(from, to, condition) && sitesInMajority(to, condition) >= spread
+}
+
+// MetBy reports whether there are enough voters, in enough sites, counting those that may come back.
+func (n Need) MetBy(voters Nodes, condition func(NodeID) Condition) bool {
+	met := count(voters, condition, Condition.member)
+	return met.Voters >= n.Voters && met.Sites >= n.Sites
+}
+
+// keptAmong counts twice. Nodes that are down count the first time, so that a group does not give up a
+// vote just because its voter is away. They do not the second time, so that they stand in for no other.
+func (n Need) keptAmong(from, to Nodes, condition func(NodeID) Condition) bool {
+	unknown := func(id NodeID) bool { return condition(id).Site == "" }
+	if n.Sites > 0 && slices.ContainsFunc(slices.Concat(from, to), unknown) {
+		return false // the leader's roster is too old to judge by
+	}
+	for _, counts := range []func(Condition) bool{Condition.member, Condition.Holds} {
+		before, after := count(from, condition, counts), count(to, condition, counts)
+		if after.Voters < min(n.Voters, before.Voters) || after.Sites < min(n.Sites, before.Sites) {
+			return false
+		}
+	}
+	return true
+}
+
+// count returns the greatest need that is met by those of the nodes that count.
+func count(nodes Nodes, condition func(NodeID) Condition, counts func(Condition) bool) (met Need) {
+	sites := make([]Site, 0, 8)
+	for _, id := range nodes {
+		if c := condition(id); counts(c) {
+			met.Voters++
+			if !slices.Contains(sites, c.Site) {
+				sites = append(sites, c.Site)
+			}
+		}
+	}
+	met.Sites = len(sites)
+	return met
+}
+
+// sitesInMajority returns the fewest sites that hold a majority of the voters between them.
+func sitesInMajority(voters Nodes, condition func(NodeID) Condition) int {
+	votes := make(map[Site]int)
+	for _, id := range voters {
+		votes[condition(id).Site]++
+	}
+	bySite, sites := slices.Sorted(maps.Values(votes)), 0
+	for sum := 0; sum < voters.Majority(); sites++ {
+		sum += bySite[len(bySite)-1-sites]
+	}
+	return sites
+}
+
+// readyToVote reports whether some voters could commit at once, and every newcomer holds the data.
+func readyToVote(p *Plan, voters Nodes, condition func(NodeID) Condition) bool {
+	ready := 0
+	for _, id := range voters {
+		switch {
+		case p.Copies.Has(id) && condition(id).CaughtUp:
+			ready++
+		case !p.Voters.Has(id):
+			return false
+		}
+	}
+	return ready >= voters.Majority()
+}
+
+// replaced reports whether p, which has dropped a replica, has as many that are caught up as its goal
+// wants in that replica's site. If the goal has left the site, all sites are counted.
+//
+// There is one exception. A learner that is down or has not caught up may make room for a site's third
+// replica. A site with three could take with it the half of the replicas that can end a reader's lease.
+func replaced(dropped NodeID, p *Plan, condition func(NodeID) Condition) bool {
+	gone := condition(dropped)
+	replaces := func(c Condition) bool { return c.Site == gone.Site }
+	due := func(id NodeID) bool { return replaces(condition(id)) && !p.Copies.Has(id) }
+	switch {
+	case !gone.Holds() && count(p.Copies, condition, replaces).Voters > 0 && slices.ContainsFunc(p.Goal.Copies, due):
+		return true
+	case count(p.Goal.Copies, condition, replaces).Voters == 0:
+		replaces = func(Condition) bool { return true }
+	}
+	ready := func(c Condition) bool { return replaces(c) && c.CaughtUp }
+	return count(p.Copies, condition, ready).Voters >= count(p.Goal.Copies, condition, replaces).Voters
+}
+
+// Works reports whether the group can commit writes with only the live replicas. They must be a
+// majority of the voters, old and new, and enough of all the replicas to end a reader's lease.
+func (p *Plan) Works(live Nodes) bool {
+	among := func(nodes Nodes) int {
+		return len(slices.DeleteFunc(slices.Clone(nodes), func(id NodeID) bool { return !live.Has(id) }))
+	}
+	return among(p.Voters) >= p.Voters.Majority() && among(p.Copies) >= p.Copies.Half() &&
+		(len(p.Outgoing) == 0 || among(p.Outgoing) >= p.Outgoing.Majority())
+}

@@ -1,0 +1,30 @@
+package host
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+)
+
+// needs returns a function that says what the newest roster's policies ask of the voters of a span.
+// Every leader asks that often, so the members are counted only once for each roster.
+func (h *Host) needs(config Config) func(keys.Span) plan.Need {
+	if config.AnyLayout {
+		return func(keys.Span) plan.Need { return plan.Need{} }
+	}
+	var counted *roster.Roster
+	var nodes map[plan.Site]int
+	return func(span keys.Span) plan.Need {
+		if r := h.node.Peers.Roster(); r != counted {
+			counted, nodes = r, r.Census()
+		}
+		return counted.Policies.Need(span, nodes)
+	}
+}
+
+// weakerBefore reports whether the keys just before a span need less of their voters than its own.
+// The left neighbour has the last word on a merge. This spares the group many futile freezes.
+func (h *Host) weakerBefore(span keys.Span) bool {
+	left := h.node.Need(keys.Point(keyBefore(span.Start)))
+	return left.Max(h.node.Need(span)) != left
+}

@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+)
+
+// governed starts a cluster whose groups are placed by the controller, under a policy.
+func governed(t *testing.T, p policy.Policy, sites ...int) *script {
+	s := newScript(t, sites...)
+	s.scenario.controlled = true
+	for _, m := range s.machines {
+		s.crash(m)
+		s.boot(m, false)
+	}
+	s.govern(p)
+	s.expect(10*time.Second, s.settled)
+	return s
+}
+
+// govern tells every node of a policy, and gives the controller time to act on it.
+func (s *script) govern(p policy.Policy) {
+	s.tell(func(next *roster.Roster) { next.Policies = next.Policies.With(p) })
+	s.sleep(5 * time.Second)
+}
+
+func (s *script) tell(change func(*roster.Roster)) {
+	next := s.nextRoster()
+	change(next)
+	for _, m := range s.machines {
+		if m.disk.roster = next; m.process != nil {
+			p := m.process
+			p.input(func() { p.host.SetRoster(next) })
+		}
+	}
+}
+
+func (s *script) expectVoters(key int, want ...plan.NodeID) {
+	s.t.Helper()
+	s.expect(10*time.Second, func() error {
+		for _, r := range s.leaders() {
+			if p := r.State().Plan; r.State().Span.Contains(keyName(key)) && !slices.Equal(p.Voters, want) {
+				return fmt.Errorf("the voters are %v, want %v", p.Voters, want)
+			}
+		}
+		return nil
+	})
+}
+
+func TestAPolicyThatNamesSitesWhichAreDownWaitsForThem(t *testing.T) {
+	for _, away := range []plan.Nodes{{4, 5}, {5}} {
+		s := governed(t, policy.Policy{Survive: policy.SurviveSite, Sites: []plan.Site{"A", "B", "C"}}, 1, 1, 1, 1, 1)
+		for _, id := range away {
+			s.crash(s.byID[id])
+		}
+		s.sleep(2 * time.Second)
+		s.govern(policy.Policy{Survive: policy.SurviveSite, Sites: []plan.Site{"C", "D", "E"}})
+		s.expectVoters(0, 1, 2, 3)
+		s.put(3, 0, bound)
+
+		leader := s.leaders()[keys.Users.Start]
+		if b := leader.Blocker(); b.Kind != plan.VoterChange || len(b.Sites) != len(away) || !slices.Contains(b.Sites, "E") {
+			t.Errorf("while %v are away, the group says: %s", away, s.roster.Explain(b))
+		}
+		for _, id := range away {
+			s.boot(s.byID[id], false)
+		}
+		s.expectVoters(0, 3, 4, 5)
+		s.expect(10*time.Second, s.settled)
+	}
+}
+
+func TestThreeNodesInTwoSitesSurviveANode(t *testing.T) {
+	for _, p := range []policy.Policy{{Pin: plan.Rowaa}, {Pin: plan.Owner, PinLeader: "A"}, {Pin: plan.Owner, PinLeader: "B"}} {
+		p.Survive, p.Sites = policy.SurviveNode, []plan.Site{"A", "B"}
+		s := governed(t, p, 2, 1, 1, 1)
+		s.expectVoters(0, 1, 2, 3)
+		s.crash(s.byID[3])
+		s.put(1, 0, bound)
+	}
+}
+
+func TestAMergeDoesNotPutKeysUnderTooFewSites(t *testing.T) {
+	s := governed(t, policy.Policy{Survive: policy.SurviveNode, Pin: plan.Owner, PinLeader: "A"}, 3, 1, 1)
+	s.govern(policy.Policy{Prefix: keys.Bare(keyName(2)), Survive: policy.SurviveSite})
+	s.expect(10*time.Second, s.settled)
+	s.expectVoters(0, 1, 2, 3)
+
+	first := s.byID[1].process
+	first.input(func() { first.host.Merge(keyName(2), func(error) {}) })
+	for range 500 {
+		s.sleep(10 * time.Millisecond)
+		for _, r := range s.leaders() {
+			if state := r.State(); state.Span.Contains(keyName(2)) && slices.Equal(state.Plan.Voters, plan.Nodes{1, 2, 3}) {
+				t.Fatalf("keys that must survive a site have the voters %v, all in one", state.Plan.Voters)
+			}
+		}
+	}
+	if s.failure != nil {
+		t.Fatal(s.failure)
+	}
+}
+
+func TestAVoterThatIsDownIsKeptIfItsReplacementIsRemoved(t *testing.T) {
+	s := governed(t, policy.Policy{Pin: plan.Quorum, PinLeader: "A"}, 1, 1, 2)
+	old := s.leaders()[keys.Users.Start].State().Plan.Voters[2]
+	spare := 3 + 4 - old
+	s.crash(s.byID[old])
+	s.crash(s.byID[spare])
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Copies: plan.Nodes{1, 2, spare}, Voters: plan.Nodes{1, 2, spare}})
+	s.tell(func(next *roster.Roster) { next.Members[spare-1].Standing = roster.Removed })
+	s.sleep(30 * time.Second)
+	s.expectVoters(0, 1, 2, old)
+}

@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+)
+
+// This file checks the rule for changes of voters and replicas. It shares no code with the rule, and
+// it looks at what the nodes really hold, where a leader has to go by what it has heard.
+
+// A strength is a number of voters, and of the sites that they are in.
+type strength struct{ voters, sites int }
+
+// strengthOf leaves out the nodes that a roster has removed.
+func strengthOf(nodes plan.Nodes, r *roster.Roster) (t strength) {
+	sites := make(map[plan.Site]bool)
+	for _, id := range nodes {
+		if m, known := r.Member(id); known && m.Standing != roster.Removed {
+			t.voters, sites[m.Site] = t.voters+1, true
+		}
+	}
+	t.sites = len(sites)
+	return t
+}
+
+// least returns what a roster's policies ask for the keys of a span. It knows only the clusters that
+// seeds make, which have one site or at least three.
+func (c *cluster) least(span keys.Span, r *roster.Roster) (t strength) {
+	if !c.scenario.sturdy && !c.scenario.controlled {
+		return t
+	}
+	names := []string{span.Start}
+	for key := range c.scenario.keys {
+		names = append(names, keyName(key))
+	}
+	for _, name := range names {
+		switch survive := r.Policies.For(name).Survive; {
+		case !span.Contains(name):
+		case survive == policy.SurviveTwoSites:
+			return strength{5, 5}
+		case survive == policy.SurviveSite || survive == 0 && len(c.scenario.sites) >= 3:
+			t = strength{3, 3}
+		case t.voters == 0 && len(c.machines) >= 3:
+			t = strength{3, 1}
+		}
+	}
+	return t
+}
+
+// checkChange judges a change as its leader proposes it, by the roster that the leader has.
+func (p *process) checkChange(state *group.State, command group.Command) {
+	switch c := command.(type) {
+	case *group.Replan:
+		p.checkVoters(state.ID, state.Span, state.Plan.Voters, c.Plan.Voters)
+		p.checkReplicas(state, c.Plan)
+	case *group.Merge:
+		for _, r := range p.host.Replicas() {
+			if right := r.State(); right.ID == c.Right && right.FrozenAt == c.FrozenAt {
+				p.checkVoters(right.ID, right.Span, right.Plan.Voters, state.Plan.Voters)
+			}
+		}
+	}
+}
+
+func (p *process) checkVoters(id plan.GroupID, span keys.Span, from, to plan.Nodes) {
+	r := p.machine.disk.roster
+	need, had, has := p.least(span, r), strengthOf(from, r), strengthOf(to, r)
+	if has.voters < min(need.voters, had.voters) || has.sites < min(need.sites, had.sites) {
+		p.fail(Fragile, "group %d needs %+v, and is going from the voters %v to %v", id, need, from, to)
+	}
+}
+
+func (p *process) checkReplicas(state *group.State, next *plan.Plan) {
+	empty := func(id plan.NodeID) bool { return p.lacks(id, state) }
+	for _, id := range next.Voters {
+		if !state.Plan.Votes(id) && empty(id) {
+			p.fail(Fragile, "group %d gives a vote to node %d, which does not have its data", state.ID, id)
+		}
+	}
+	for _, id := range state.Plan.Copies {
+		elsewhere := func(other plan.NodeID) bool { return p.byID[other].site != p.byID[id].site }
+		wanted := slices.DeleteFunc(slices.Clone(next.Goal.Copies), elsewhere)
+		left := slices.DeleteFunc(slices.Clone(next.Copies), elsewhere)
+		makesRoom := len(left) > 0 && slices.ContainsFunc(wanted, func(n plan.NodeID) bool { return !left.Has(n) })
+		if len(wanted) == 0 {
+			wanted, left = next.Goal.Copies, slices.Clone(next.Copies)
+		}
+		if !next.Copies.Has(id) && !makesRoom && len(slices.DeleteFunc(left, empty)) < len(wanted) {
+			p.fail(Fragile, "group %d drops node %d before %v have its data", state.ID, id, wanted)
+		}
+	}
+}
+
+// lacks reports whether a node is known to be without a group's data. One that has restarted lately is
+// not judged: it may have yet to replay a split, and the leader may be going by its earlier word.
+func (c *cluster) lacks(id plan.NodeID, state *group.State) bool {
+	p := c.byID[id].process
+	if p == nil || p.id != id || p.machine.boots > 1 && c.now-p.bootedAt < 3*time.Second {
+		return false
+	}
+	return !slices.ContainsFunc(p.host.Replicas(), func(r *replica.Replica) bool { return r.State().ID == state.ID })
+}
+
+// obeysPolicy returns how a group that the controller has had time to arrange falls short of its policy.
+func (p *process) obeysPolicy(r *replica.Replica) error {
+	known, state := p.machine.disk.roster, r.State()
+	if !r.Leads() || !p.scenario.controlled {
+		return nil
+	}
+	need, has := p.least(state.Span, known), strengthOf(state.Plan.Voters, known)
+	forbidden := func(id plan.NodeID) bool {
+		m, _ := known.Member(id)
+		return m.Standing != roster.Active || !known.Policies.For(state.Span.Start).Permits(m.Site)
+	}
+	if has.voters < need.voters || has.sites < need.sites || slices.ContainsFunc(state.Plan.Copies, forbidden) {
+		return fmt.Errorf("a group does not obey the policy %+v: %s", known.Policies.For(state.Span.Start), describeCopy(r))
+	}
+	return nil
+}
