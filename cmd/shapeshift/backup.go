@@ -21,19 +21,25 @@ func backupCommand() *cobra.Command {
 		Short: "Save a snapshot of a live cluster's keys and policies",
 		Long: "Save a snapshot of a live cluster's keys and policies. It holds every write that was\n" +
 			"acknowledged before it began, and all or none of each transaction. FILE appears only\n" +
-			"once it is whole.",
+			"once it has been written to its end.\n\n" +
+			"While groups are down it saves all the other keys, names those left out, and exits with\n" +
+			"status 3. Such a partial backup never replaces an existing FILE: it goes to FILE.partial.",
 		Args: oneArgument,
 	}
 	return withClient(command, func(ctx context.Context, client admin.Client, args []string) error {
 		var summary backup.Summary
-		err := writeWhole(args[0], func(out io.Writer) (err error) {
+		path := args[0]
+		err := writeWhole(&path, func(out io.Writer) (err error) {
 			summary, err = backup.Save(ctx, client, out, showProgress(command.ErrOrStderr()))
+			if _, missing := os.Lstat(path); missing == nil && len(summary.Omissions) > 0 {
+				path += ".partial" // the older backup may be the last that has those keys
+			}
 			return err
 		})
-		if err == nil {
-			showSummary(command.OutOrStdout(), "saved", summary)
+		if err != nil {
+			return err
 		}
-		return err
+		return showSummary(command.OutOrStdout(), "saved", path, summary)
 	})
 }
 
@@ -43,7 +49,8 @@ func restoreCommand() *cobra.Command {
 		Short: "Load a backup into a new, empty cluster",
 		Long: "Load a backup into a new, empty cluster. The whole file is checked before anything\n" +
 			"changes. Keep clients away until it is done. Every key gets version 1, and a new\n" +
-			"revision above the old cluster's, whatever the new cluster's clocks say.",
+			"revision above the old cluster's, whatever the new cluster's clocks say.\n\n" +
+			"If the backup is partial, the keys that it lacks are named, and the exit status is 3.",
 		Args: oneArgument,
 	}
 	check := command.Flags().Bool("check", false, "only check the file, which needs no cluster")
@@ -62,24 +69,25 @@ func restoreCommand() *cobra.Command {
 		} else {
 			summary, err = backup.Restore(ctx, client, file, !*noPolicies, progress)
 		}
-		if err == nil {
-			showSummary(command.OutOrStdout(), verb, summary)
+		if err != nil {
+			return err
 		}
-		return err
+		return showSummary(command.OutOrStdout(), verb, args[0], summary)
 	})
 }
 
 // writeWhole makes a file durably and all at once, so that a failure leaves any older one as it was.
-func writeWhole(path string, write func(io.Writer) error) error {
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is not a plain file; give another name", path)
+// write may change the path to another in the same directory.
+func writeWhole(path *string, write func(io.Writer) error) error {
+	if info, err := os.Lstat(*path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a plain file; give another name", *path)
 	}
-	dir, err := os.Open(filepath.Dir(path))
+	dir, err := os.Open(filepath.Dir(*path))
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
-	file, err := os.CreateTemp(dir.Name(), filepath.Base(path)+".*.partial")
+	file, err := os.CreateTemp(dir.Name(), filepath.Base(*path)+".*.tmp")
 	if err != nil {
 		return err
 	}
@@ -91,7 +99,7 @@ func writeWhole(path string, write func(io.Writer) error) error {
 	if err := errors.Join(file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(file.Name(), path); err != nil {
+	if err := os.Rename(file.Name(), *path); err != nil {
 		return err
 	}
 	return dir.Sync()
@@ -113,7 +121,15 @@ func showProgress(out io.Writer) backup.Progress {
 	}
 }
 
-func showSummary(out io.Writer, verb string, s backup.Summary) {
+// showSummary returns errPartial if the backup lacks any keys.
+func showSummary(out io.Writer, verb, path string, s backup.Summary) error {
 	fmt.Fprintf(out, "%s %v, of cluster %s at revision %d (%s)\n",
 		verb, s.Size, s.Cluster, s.Revision, s.Time.Format(time.RFC3339))
+	if len(s.Omissions) == 0 {
+		return nil
+	}
+	for _, omission := range s.Omissions {
+		fmt.Fprintf(out, "MISSING %v: %s\n", omission.Range, omission.Why)
+	}
+	return fmt.Errorf("%s is %w: it lacks the keys marked MISSING, which could not be read", path, errPartial)
 }

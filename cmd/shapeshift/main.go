@@ -18,6 +18,9 @@ import (
 // errLogged is a failure that has been reported already.
 var errLogged = errors.New("see the log")
 
+// errPartial is a backup that is sound, but lacks some keys. Scripts can tell it by its exit status.
+var errPartial = errors.New("a PARTIAL backup")
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := rootCommand().ExecuteContext(ctx)
@@ -27,6 +30,9 @@ func main() {
 	}
 	if !errors.Is(err, errLogged) {
 		fmt.Fprintln(os.Stderr, "shapeshift:", err)
+	}
+	if errors.Is(err, errPartial) {
+		os.Exit(3)
 	}
 	os.Exit(1)
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 )
 
@@ -48,7 +50,8 @@ func connect(ctx context.Context, named admin.Client) (*cluster, error) {
 		return nil, err
 	}
 	if !c.status.Serving {
-		return nil, fmt.Errorf("%s: %s; give another --admin", c.status.Name, c.status.Problem)
+		return nil, fmt.Errorf("%s: %s; give another --admin, or see `shapeshift groups` for what is down",
+			c.status.Name, c.status.Problem)
 	}
 	if err := named.Get(ctx, "/api/nodes", &members); err != nil {
 		return nil, err
@@ -143,33 +146,57 @@ func (c *cluster) txn(ctx context.Context, r *pb.TxnRequest) (response *pb.TxnRe
 	return response, err
 }
 
-// A span is a range of keys, as etcd's API writes it.
-type span struct{ start, end []byte }
-
-// spans cuts the keys where the groups are cut now, and says about how much they hold. Every read
-// counts the whole of its range, so a range should stay in one group; but any cuts would be right.
-func (c *cluster) spans(ctx context.Context) (spans []span, size Size, err error) {
-	var groups []admin.Group
-	if err := c.get(ctx, "/api/groups", &groups); err != nil {
-		return nil, size, err
-	}
+// bounds writes a span of users' keys as etcd's API does.
+func bounds(s keys.Span) (key, end []byte) {
 	const unbounded = "\x00" // both the first key and, as an end, none
-	start := unbounded
+	return []byte(cmp.Or(keys.Bare(s.Start), unbounded)), []byte(cmp.Or(keys.Bare(s.End), unbounded))
+}
+
+// groups lists them all, the system group first. It takes only the word of a node that serves, because
+// to one that is cut off every group is down.
+func (c *cluster) groups(ctx context.Context) (groups []admin.Group, err error) {
+	err = c.call(ctx, func(ctx context.Context, n node) error {
+		var status admin.Status
+		groups = nil
+		err := errors.Join(n.admin.Get(ctx, "/api/groups?system=true", &groups), n.admin.Get(ctx, "/api/status", &status))
+		if err == nil && !status.Serving {
+			err = fmt.Errorf("%s: %s", status.Name, status.Problem)
+		}
+		return err
+	})
+	return groups, err
+}
+
+// spans cuts the keys where the groups are cut now, and says about how much they hold.
+func (c *cluster) spans(ctx context.Context) ([]keys.Span, Size, error) {
+	groups, err := c.groups(ctx)
+	if err != nil {
+		return nil, Size{}, err
+	}
+	return spansOf(groups)
+}
+
+// spansOf is spans for a given list. Every read counts the whole of its range, so a range should stay
+// in one group; but any cuts would be right.
+func spansOf(groups []admin.Group) (spans []keys.Span, size Size, err error) {
+	start := keys.User("\x00") // no key is empty
 	for _, g := range groups {
-		size.Keys, size.Bytes = size.Keys+g.Keys, size.Bytes+g.Bytes
-		cut, err := g.Start.Bytes()
+		if !g.System && !g.Down {
+			size.Keys, size.Bytes = size.Keys+g.Keys, size.Bytes+g.Bytes
+		}
+		bare, err := g.Start.Bytes()
 		if err != nil {
 			return nil, size, err
 		}
-		if cut > start {
-			spans, start = append(spans, span{[]byte(start), []byte(cut)}), cut
+		if cut := keys.User(bare); cut > start {
+			spans, start = append(spans, keys.Span{Start: start, End: cut}), cut
 		}
 	}
-	return append(spans, span{[]byte(start), []byte(unbounded)}), size, nil
+	return append(spans, keys.Span{Start: start, End: keys.Users.End}), size, nil
 }
 
 // forEach visits a few spans at a time, and stops at the first error.
-func forEach(ctx context.Context, spans []span, visit func(context.Context, span) error) error {
+func forEach(ctx context.Context, spans []keys.Span, visit func(context.Context, keys.Span) error) error {
 	visits, ctx := errgroup.WithContext(ctx)
 	visits.SetLimit(readers)
 	for _, s := range spans {

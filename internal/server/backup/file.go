@@ -4,6 +4,9 @@
 // A backup is the keys and values at one revision, which is at or above that of every write that
 // was acknowledged before it began, together with the policies. It keeps no history,
 // and no key's own revision or version. A restored cluster's revisions are above the old one's.
+//
+// While groups are down a backup is partial. It lists the ranges of keys that it lacks, and is that
+// same snapshot of all the others.
 package backup
 
 import (
@@ -23,10 +26,15 @@ import (
 // A file is the line magic, and then blocks: the manifest as JSON, any number of pages in no order,
 // and an empty block. A block is its length, its bytes, and a checksum. Each checksum continues the
 // one before, so a block that is lost, repeated or moved is noticed as surely as a changed byte.
+//
+// A partial backup has one more block before the empty one: the byte omissionsMark, and its omissions
+// as JSON. No page starts with that byte, so a version that knows of no omissions refuses the file.
 const (
 	magicPrefix = "shapeshift backup "
 	magic       = magicPrefix + "1\n"
 	maxBlock    = 320 << 20 // more than the store's largest answer
+
+	omissionsMark = 0
 )
 
 // ErrDamaged reports a file that is not a whole backup, just as it was written.
@@ -42,10 +50,11 @@ type Manifest struct {
 	Policies []admin.Policy `json:"policies"`
 }
 
-// A Summary describes a whole backup.
+// A Summary describes a backup that has been read or written to its end.
 type Summary struct {
 	Manifest
 	Size
+	Omissions []Omission // none, unless it is partial
 }
 
 // Size is an amount of data.
@@ -103,7 +112,18 @@ func (w *writer) block(data []byte) error {
 
 func (w *writer) page(p page) error { return w.block(codec.Marshal(&p)) }
 
-func (w *writer) end() error { return w.block(nil) }
+func (w *writer) end(omissions ...Omission) error {
+	if len(omissions) > 0 {
+		list, err := json.Marshal(omissions)
+		if err != nil {
+			return err
+		}
+		if err := w.block(append([]byte{omissionsMark}, list...)); err != nil {
+			return err
+		}
+	}
+	return w.block(nil)
+}
 
 type reader struct {
 	in     *bufio.Reader
@@ -124,6 +144,12 @@ func scan(in io.Reader, each func(page) error) (s Summary, err error) {
 		}
 		if len(data) == 0 {
 			return s, r.end()
+		}
+		if data[0] == omissionsMark {
+			if json.Unmarshal(data[1:], &s.Omissions) != nil {
+				return s, r.damaged("its list of missing keys cannot be read")
+			}
+			continue
 		}
 		var p page
 		if codec.Unmarshal(data, &p) != nil {

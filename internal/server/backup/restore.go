@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 )
@@ -98,7 +99,7 @@ func (c *cluster) hideHistory(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	newest, err := c.revision(ctx, spans)
+	newest, err := (&reach{cluster: c}).revision(ctx, spans)
 	if err != nil {
 		return err
 	}
@@ -111,15 +112,16 @@ func (c *cluster) count(ctx context.Context, most int64) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	var keys atomic.Int64
-	err = forEach(ctx, spans, func(ctx context.Context, s span) error {
-		response, err := c.read(ctx, &pb.RangeRequest{Key: s.start, RangeEnd: s.end, CountOnly: true})
-		if keys.Add(response.GetCount()) > most {
+	var found atomic.Int64
+	err = forEach(ctx, spans, func(ctx context.Context, s keys.Span) error {
+		key, end := bounds(s)
+		response, err := c.read(ctx, &pb.RangeRequest{Key: key, RangeEnd: end, CountOnly: true})
+		if found.Add(response.GetCount()) > most {
 			return ErrNotEmpty
 		}
 		return err
 	})
-	return keys.Load(), err
+	return found.Load(), err
 }
 
 func setPolicies(ctx context.Context, to admin.Client, policies []admin.Policy) error {

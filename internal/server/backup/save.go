@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 )
 
@@ -32,73 +33,102 @@ const (
 // or zero if there is none.
 type Progress func(stage string, done, total Size)
 
-// Save writes a backup of the cluster that a node belongs to.
+// Save writes a backup of the cluster that a node belongs to. If groups are down it saves all the other
+// keys, and returns no error: the caller must look at the summary's omissions.
 func Save(ctx context.Context, named admin.Client, out io.Writer, progress Progress) (s Summary, err error) {
 	c, err := connect(ctx, named)
 	if err != nil {
 		return s, err
 	}
 	defer c.close()
-	release, err := c.hold(ctx)
+	r := &reach{cluster: c}
+	groups, err := r.look(ctx)
+	if err != nil {
+		return s, err
+	}
+	spans, total, err := spansOf(groups)
+	if err != nil {
+		return s, err
+	}
+	systemDown := slices.ContainsFunc(groups, func(g admin.Group) bool { return g.System && g.Down })
+	release, err := c.hold(ctx, systemDown)
 	if err != nil {
 		return s, err
 	}
 	defer release()
 
 	s.Cluster, s.Time = c.status.Cluster, time.Now().UTC()
-	spans, total, err := c.spans(ctx)
-	if err != nil {
-		return s, err
-	}
-	if s.Revision, err = c.revision(ctx, spans); err != nil {
+	if s.Revision, err = r.revision(ctx, spans); err != nil {
 		return s, err
 	}
 	if err := c.get(ctx, "/api/policies", &s.Policies); err != nil {
 		return s, err
 	}
+	err = r.save(ctx, spans, out, &s, func() { progress("saving", s.Size, total) })
+	switch {
+	case !errors.Is(err, rpctypes.ErrGRPCCompacted):
+		return s, err
+	case systemDown:
+		return s, fmt.Errorf("revision %d was given up during the backup; while the system group is down it cannot "+
+			"be kept beyond the nodes' --retention, so raise that or bring the group back", s.Revision)
+	}
+	return s, fmt.Errorf("revision %d was compacted during the backup; run it again while no client calls Compact",
+		s.Revision)
+}
+
+// save writes the file that s describes, and adds to s what the file turns out to hold and to lack.
+func (r *reach) save(ctx context.Context, spans []keys.Span, out io.Writer, s *Summary, wrote func()) error {
 	file, err := newWriter(out, s.Manifest)
 	if err != nil {
-		return s, err
+		return err
 	}
 	var mu sync.Mutex
 	write := func(p page) error {
 		mu.Lock()
 		defer mu.Unlock()
 		s.add(p)
-		progress("saving", s.Size, total)
+		wrote()
 		return file.page(p)
 	}
-	err = forEach(ctx, spans, func(ctx context.Context, keys span) error {
-		return c.readPages(ctx, keys, s.Revision, write)
+	err = forEach(ctx, spans, func(ctx context.Context, span keys.Span) error {
+		return r.readPages(ctx, span, s.Revision, write)
 	})
-	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
-		err = fmt.Errorf("revision %d was compacted during the backup; run it again while no client calls Compact",
-			s.Revision)
-	}
 	if err != nil {
-		return s, err
+		return err
 	}
-	return s, file.end()
+	if s.Omissions = r.omissions; len(r.within(keys.Users)) == 0 {
+		return fmt.Errorf("no key can be read: %s", s.Omissions[0].Why)
+	}
+	return file.end(s.Omissions...)
 }
 
 // hold keeps the versions from now on readable beyond the nodes' retention, until release is called.
-// If it lapses the backup may fail, but cannot be wrong.
-func (c *cluster) hold(ctx context.Context) (release func(), err error) {
+// If it lapses the backup may fail, but cannot be wrong. So while the system group, which records
+// holds, is down, the backup goes ahead without one, and takes it if the group comes back.
+func (c *cluster) hold(ctx context.Context, systemDown bool) (release func(), err error) {
 	id := rand.Uint64()
 	set := func(ctx context.Context, d time.Duration) error {
 		request := admin.HoldRequest{ID: id, Revision: c.status.Revision, Seconds: uint16(d.Seconds())}
 		return c.post(ctx, "/api/hold", request)
 	}
-	if err := set(ctx, holdFor); err != nil {
-		return nil, err
+	held := false
+	if !systemDown {
+		if err := set(ctx, holdFor); err != nil {
+			return nil, err
+		}
+		held = true
 	}
 	holding, stop := context.WithCancel(ctx)
 	var renewer sync.WaitGroup
 	renewer.Go(func() {
 		for {
+			pause := renewEvery
+			if !held {
+				pause = stalledAfter
+			}
 			select {
-			case <-time.After(renewEvery):
-				_ = set(holding, holdFor)
+			case <-time.After(pause):
+				held = set(holding, holdFor) == nil || held
 			case <-holding.Done():
 				return
 			}
@@ -109,49 +139,71 @@ func (c *cluster) hold(ctx context.Context) (release func(), err error) {
 		renewer.Wait()
 		ctx, cancel := context.WithTimeout(context.Background(), releasePatience)
 		defer cancel()
-		_ = set(ctx, 0)
+		if held {
+			_ = set(ctx, 0)
+		}
 	}, nil
 }
 
-// revision returns one that is at or above every write acknowledged so far. No one node knows that,
-// but the header of a read is at or above every write to the keys that it read.
-func (c *cluster) revision(ctx context.Context, spans []span) (int64, error) {
+// revision returns one that is at or above every write acknowledged so far, of the keys in reach. No one
+// node knows that, but the header of a read is at or above every write to the keys that it read.
+func (r *reach) revision(ctx context.Context, spans []keys.Span) (int64, error) {
 	var mu sync.Mutex
-	newest := int64(c.status.Revision)
-	err := forEach(ctx, spans, func(ctx context.Context, s span) error {
+	newest := int64(r.cluster.status.Revision)
+	read := func(ctx context.Context, n node, key, end []byte) error {
 		// This fails at the first key, and so reads the span without going through it.
 		never := &pb.Compare{
-			Key: s.start, RangeEnd: s.end,
+			Key: key, RangeEnd: end,
 			Target: pb.Compare_VERSION, Result: pb.Compare_LESS, TargetUnion: &pb.Compare_Version{},
 		}
-		response, err := c.txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{never}})
+		response, err := n.kv.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{never}})
 		mu.Lock()
 		defer mu.Unlock()
 		newest = max(newest, response.GetHeader().GetRevision())
 		return err
+	}
+	err := forEach(ctx, spans, func(ctx context.Context, s keys.Span) error {
+		for {
+			part, err := r.readFirst(ctx, s, read)
+			if err != nil || part.Empty() {
+				return err
+			}
+			s.Start = part.End
+		}
 	})
 	return newest, err
 }
 
-func (c *cluster) readPages(ctx context.Context, s span, revision int64, each func(page) error) error {
-	request := &pb.RangeRequest{Key: s.start, RangeEnd: s.end, Revision: revision, Limit: firstPage}
-	for {
-		response, err := c.read(ctx, request)
-		if status.Code(err) == codes.ResourceExhausted && request.Limit > 1 {
-			request.Limit = max(1, request.Limit/8)
+func (r *reach) readPages(ctx context.Context, s keys.Span, revision int64, each func(page) error) error {
+	limit := int64(firstPage)
+	for !s.Empty() {
+		var response *pb.RangeResponse
+		part, err := r.readFirst(ctx, s, func(ctx context.Context, n node, key, end []byte) (err error) {
+			response, err = n.kv.Range(ctx, &pb.RangeRequest{Key: key, RangeEnd: end, Revision: revision, Limit: limit})
+			return err
+		})
+		if status.Code(err) == codes.ResourceExhausted && limit > 1 {
+			limit = max(1, limit/8)
 			continue
 		}
-		if err != nil || len(response.Kvs) == 0 {
+		if err != nil || part.Empty() {
 			return err
+		}
+		s.Start = part.End
+		if len(response.Kvs) == 0 {
+			continue
 		}
 		p := make(page, len(response.Kvs))
 		for i, found := range response.Kvs {
 			p[i] = record{found.Key, found.Value}
 		}
-		if err := each(p); err != nil || !response.More {
+		if err := each(p); err != nil {
 			return err
 		}
-		request.Key = slices.Concat(p[len(p)-1].key, []byte{0})
-		request.Limit = min(maxPage, 1+pageBytes*int64(len(p))/int64(p.bytes()))
+		if response.More {
+			s.Start = keys.User(string(p[len(p)-1].key) + "\x00")
+		}
+		limit = min(maxPage, 1+pageBytes*int64(len(p))/int64(p.bytes()))
 	}
+	return nil
 }

@@ -23,6 +23,7 @@ type Glimpse struct {
 	Node     plan.NodeID
 	At       time.Duration // by its own monotonic clock
 	Serving  bool
+	Waiting  int // its replicas that wait, because it is not safe to go on
 	Waits    Totals
 	Trips    []Trip
 	Groups   []Group       // of users' keys, that it leads
@@ -53,6 +54,9 @@ func Glance(ctx context.Context, l *loop.Loop, meter *Meter, last time.Duration)
 	g := &Glimpse{
 		Node: l.Self(), At: time.Since(origin), Serving: status.Serving, Waits: meter.Read(), Trips: trips(status),
 	}
+	for _, blocked := range status.Blocked {
+		g.Waiting += blocked.Groups
+	}
 	for from := keys.Users.Start; from != ""; {
 		led, err := loop.Read(ctx, l, func(h *host.Host) (led []wire.GroupStatus) {
 			led, from = h.Led(from, copiesPerTurn)
@@ -62,6 +66,9 @@ func Glance(ctx context.Context, l *loop.Loop, meter *Meter, last time.Duration)
 			return nil, err
 		}
 		for _, s := range led {
+			if s.Blocker.Kind.Down() {
+				continue
+			}
 			d := s.Descriptor
 			g.Groups = append(g.Groups, Group{d.Span, d.Epoch, s.Plan.Goal.Protocol, s.Usage.LiveKeys, s.Waits})
 		}
@@ -99,6 +106,7 @@ func (g *Glimpse) Code(c *codec.Coder) {
 	codec.Uint(c, &g.Node)
 	codec.Int(c, &g.At)
 	codec.Bool(c, &g.Serving)
+	codec.Int(c, &g.Waiting)
 	g.Waits.Code(c)
 	codec.Values(c, &g.Trips)
 	codec.Values(c, &g.Groups)

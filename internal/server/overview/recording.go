@@ -64,7 +64,7 @@ func (r *recording) hear(now time.Time, g *Glimpse) {
 func (r *recording) advance(now time.Time, members []roster.Member) {
 	maps.DeleteFunc(r.sources, func(_ plan.NodeID, s *source) bool { return now.Sub(s.heard) > r.interval+grace })
 	view := r.latest
-	view.Sites, view.Protocols = nil, map[string]int{}
+	view.Sites, view.Protocols, view.Waiting = nil, map[string]int{}, 0
 	var all, local flow
 	var claims []claim
 	for i, m := range members {
@@ -79,6 +79,7 @@ func (r *recording) advance(now time.Time, members []roster.Member) {
 			local.add(&s.flow)
 			site.Waits = local.waits()
 			site.include(s.Glimpse)
+			view.Waiting += s.Waiting
 			for _, g := range s.Groups {
 				claims = append(claims, claim{g, m.Site})
 			}

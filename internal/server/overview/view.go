@@ -15,6 +15,7 @@ type View struct {
 	Interval  float64        `json:"interval_s"`
 	Sites     []Site         `json:"sites"`
 	Protocols map[string]int `json:"protocols"` // how many groups have each
+	Waiting   int            `json:"waiting"`   // replicas, on the nodes heard from; /api/groups says for what
 	Bands     []Band         `json:"bands"`
 	Shifts    []Shift        `json:"shifts"` // oldest first, like Frames
 	Frames    []Frame        `json:"frames"`

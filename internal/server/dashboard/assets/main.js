@@ -7,6 +7,7 @@ import { explain } from "./explain.js";
 import { clock, count, plural, rate, sum, wait } from "./format.js";
 import { drawKeySpace, wireKeySpace } from "./keyspace.js";
 import { drawModel } from "./model.js";
+import { watchOutages } from "./outages.js";
 import { drawShifts } from "./shifts.js";
 import { drawSites } from "./sites.js";
 import { drawWaits } from "./waits.js";
@@ -105,6 +106,7 @@ for (;;) {
     if (!document.hidden) {
       if (view.frames.at(-1)?.time !== drawnUpTo) draw();
       explain(chosenKey ?? busiestKey);
+      watchOutages(view);
     }
   } catch (error) {
     complain(error);

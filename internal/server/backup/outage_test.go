@@ -1,0 +1,136 @@
+package backup_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/lab/cluster"
+	"github.com/shapeshift-kv/shapeshift/lab/labtest"
+	"github.com/shapeshift-kv/shapeshift/lab/topology"
+)
+
+// startOutage returns a cluster whose first group and system group have lost their majorities, while
+// transactions were writing to the first group and to live/, whose replicas are all in site c. It also
+// returns a backup from before that, and the nodes that were killed.
+func startOutage(t *testing.T) (s store, earlier string, killed []string) {
+	lab := labtest.Start(t, cluster.Options{
+		Topology: topology.Uniform(10*time.Millisecond, "a", "b", "c"), NodesPerSite: 3,
+		NodeFlags: []string{"--no-merging"}, MaxProcs: 2,
+	})
+	last := lab.Nodes()[8]
+	client, err := clientv3.New(clientv3.Config{Endpoints: []string{last.Client}, Logger: zap.NewNop()})
+	must(t, err)
+	t.Cleanup(func() { client.Close() })
+	s = store{t, lab, admin.Client{Addr: last.Admin}, client}
+	s.succeeds("policy", "set", "--prefix", "live/", "--survive", "node", "--sites", "c")
+	s.fill("dead/", "lost")
+	s.fill("live/", "kept")
+	earlier = filepath.Join(t.TempDir(), "backup")
+	s.succeeds("backup", earlier)
+
+	var groups []admin.Group
+	labtest.Eventually(t, patience, "live/ has moved to site c, and no group is switching", func() bool {
+		must(t, s.admin.Get(t.Context(), "/api/groups?system=true", &groups))
+		moved := func(g admin.Group) bool { return g.Start == "live/" && fmt.Sprint(g.Voters) == "[c c c]" }
+		return slices.ContainsFunc(groups, moved) && !slices.ContainsFunc(groups, func(g admin.Group) bool {
+			return g.Switching
+		})
+	})
+	writing, stop := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stop()
+	var acknowledged atomic.Int64
+	for i := range 8 {
+		writers.Go(func() { s.count(writing, fmt.Sprint("dead/pair", i), fmt.Sprint("live/pair", i), &acknowledged) })
+	}
+	labtest.Eventually(t, patience, "some writes are done", func() bool { return acknowledged.Load() > 3 })
+	for _, name := range slices.Concat(groups[0].Nodes, groups[1].Nodes) {
+		if name[0] != 'c' && !slices.Contains(killed, name) {
+			must(t, lab.Kill(name))
+			killed = append(killed, name)
+		}
+	}
+	return s, earlier, killed
+}
+
+func (s store) prints(want []string, args ...string) {
+	s.t.Helper()
+	output, err := s.cli(args...)
+	for _, text := range want {
+		if err != nil || !strings.Contains(output, text) {
+			s.t.Errorf("%v printed %q (%v), want %q in it", args, output, err, text)
+		}
+	}
+}
+
+func (s store) isPartial(args ...string) {
+	s.t.Helper()
+	output, err := s.cli(args...)
+	exit := new(exec.ExitError)
+	if !errors.As(err, &exit) || exit.ExitCode() != 3 || !strings.Contains(output, "PARTIAL") ||
+		!strings.Contains(output, `MISSING the keys from "" up to "live/"`) {
+		s.t.Fatalf("%v printed %q (%v), want exit status 3 and the missing keys", args, output, err)
+	}
+	s.t.Log(output)
+}
+
+func TestOperatorsSeeAndSaveWhatIsLeftInAnOutage(t *testing.T) {
+	t.Parallel()
+	s, file, killed := startOutage(t)
+	s.prints(append(killed, "DOWN", "no majority", "the system group", "group 2"), "groups")
+	s.prints([]string{"DOWN, and waiting for " + killed[0] + ": the system group"}, "nodes")
+	output, err := exec.Command(labtest.Binary(t), "groups", "--json", "--admin", s.admin.Addr).Output()
+	var groups []admin.Group
+	must(t, errors.Join(err, json.Unmarshal(output, &groups)))
+	if first, live := groups[0], groups[1]; !first.Down || first.Waiting.Reason != "no-majority" ||
+		len(first.Waiting.Nodes) != 2 || len(first.Voters) != 3 || first.End != "live/" || live.Down {
+		t.Errorf("the groups are %s", output)
+	}
+	labtest.Eventually(t, patience, "a log says what is being waited for", func() bool {
+		return slices.ContainsFunc(s.lab.Nodes(), func(n cluster.Node) bool {
+			log, _ := os.ReadFile(n.Log)
+			return strings.Contains(string(log), "no majority of the voters is reachable; waiting for a-")
+		})
+	})
+
+	s.isPartial("backup", file)
+	s.succeeds("restore", "--check", file) // the whole backup is still there
+	s.isPartial("restore", "--check", file+".partial")
+	target := start(t, "a")
+	target.isPartial("restore", "--no-policies", file+".partial")
+
+	// Once the outage is over, every key that the backup has is as the source has it.
+	must(t, errors.Join(s.lab.Start(cluster.All), s.lab.WaitReady(t.Context(), cluster.All)))
+	labtest.Eventually(t, patience, "all the keys can be read again", func() bool {
+		_, err := s.kv.Get(t.Context(), "", clientv3.WithFromKey(), clientv3.WithCountOnly())
+		return err == nil
+	})
+	saved, source, kept := target.contents(0), s.contents(0), 0
+	for key, value := range saved {
+		if value == "kept" {
+			kept++
+		}
+		if source[key] != value || !strings.HasPrefix(key, "live/") {
+			t.Errorf("the backup has %s = %q, and the source has %q", key, value, source[key])
+		}
+	}
+	if kept != 500 {
+		t.Errorf("the backup has %d of the 500 keys that were within reach", kept)
+	}
+}
