@@ -152,6 +152,9 @@ func (c *clients) judge(m *machine, o *operation) {
 	if errors.Is(o.err, kv.ErrCompacted) && o.at >= c.compacted && c.now-c.workload.firstGiven(o.at) < keptFor {
 		c.fail(WrongAnswer, "%v, although nobody asked for that", o)
 	}
+	if errors.Is(o.err, kv.ErrFuture) {
+		c.fail(WrongAnswer, "%v, although a client had been given that revision", o)
+	}
 	if !c.scenario.timed {
 		return
 	}
@@ -162,7 +165,7 @@ func (c *clients) judge(m *machine, o *operation) {
 	overlaps := func(p period) bool { return p.machine == m && p.from <= o.endedAt && o.sentAt < p.to }
 	if !slices.ContainsFunc(c.excused, overlaps) {
 		c.counts["operation held to the bound"]++
-		failed := o.err != nil && !errors.Is(o.err, kv.ErrCompacted) && !errors.Is(o.err, kv.ErrFuture)
+		failed := o.err != nil && !errors.Is(o.err, kv.ErrCompacted)
 		c.longest = max(c.longest, o.endedAt-o.sentAt)
 		if c.longest > bound || failed {
 			c.fail(TooSlow, "%v", o)

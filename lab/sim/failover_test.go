@@ -113,6 +113,20 @@ func TestANodeThatIsCutOffCallsNoRevisionFuture(t *testing.T) {
 	}
 }
 
+func TestARevisionThatOnlyFailedNodesKnowIsNotFuture(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.move(0, 3)
+	s.network.disturb(&linkFault{lanes: allLanes, loss: 1}, func(from, to int) bool { return from == 2 || to == 2 })
+	s.put(3, 0, bound)
+	s.sleep(3 * time.Second)
+	o := s.clients.workload.blank()
+	o.then, o.at = []step{s.clients.workload.get(0)}, s.clients.history[0].result.Revision
+	s.clients.send(s.byID[1].process, o, func() {})
+	if s.expect(10*time.Second, s.clients.idle); !errors.Is(o.err, kv.ErrUnavailable) {
+		t.Error(o)
+	}
+}
+
 func TestTheLastRevisionOfALostLeaderIsNotFuture(t *testing.T) {
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)

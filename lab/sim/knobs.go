@@ -55,6 +55,8 @@ func (t *tuning) shrink(seed uint64) {
 	count(share, &k.MaxDescriptors, 1, 2)
 
 	wait(&k.Timeout, time.Second)
+	count(share/3, &k.MaxWidth, 3, 6)
+	count(2*share, &k.VoteWindow, 2, 2, 3)
 	wait(&k.AbandonedAfter, 20*ms)
 	wait(&k.NeglectedAfter, 50*ms)
 	wait(&k.WoundAfter, 0)

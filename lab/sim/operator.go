@@ -170,9 +170,7 @@ func (o *operator) insist() {
 
 // layout returns a random layout, on the given copies if there are any.
 func (o *operator) layout(protocol plan.Protocol, copies plan.Nodes) plan.Layout {
-	// The bound holds only while a majority of the voters is left, so no site may have two of four.
-	lopsided := o.scenario.timed && len(o.scenario.sites) > 1 && len(copies) > len(o.scenario.sites)
-	if len(copies) == 0 || lopsided || (o.scenario.sturdy && len(copies) < 3) {
+	if len(copies) == 0 || (o.scenario.sturdy && len(copies) < 3) {
 		copies = o.place()
 	}
 	mixed := shuffled(o.world, copies)

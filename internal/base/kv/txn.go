@@ -148,7 +148,10 @@ var (
 	ErrTooLarge    = errors.New("the answer is too large: ask for less, with a limit")
 	ErrOverloaded  = errors.New("too many requests; not applied")
 	ErrUnavailable = errors.New("no majority can be reached; not applied")
-	ErrUnknown     = errors.New("timed out; the outcome is unknown")
+	ErrLocked      = errors.New("a key is locked by an earlier transaction, which cannot finish " +
+		"while another of its groups is down (see `shapeshift groups`); not applied")
+	ErrTooWide = errors.New("the transaction spans too many groups: divide its ranges; not applied")
+	ErrUnknown = errors.New("timed out; the outcome is unknown")
 )
 
 // A Failure is an error that can be sent between nodes. Zero is none.
@@ -161,6 +164,7 @@ const (
 	NoSuchKey
 	NoSuchLease
 	TooLarge
+	Locked
 )
 
 var failures = map[Failure]error{
@@ -169,6 +173,7 @@ var failures = map[Failure]error{
 	NoSuchKey:   ErrNoSuchKey,
 	NoSuchLease: ErrNoSuchLease,
 	TooLarge:    ErrTooLarge,
+	Locked:      ErrLocked,
 }
 
 // Err returns the failure's error, or nil for none.

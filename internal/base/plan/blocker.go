@@ -7,7 +7,7 @@ import (
 )
 
 // A Blocker is what a replica is waiting for, because it would not be safe to go on without it. It is
-// only ever shown to operators, so nothing may act on one. The zero value waits for nothing.
+// shown to operators, and is only a hint: no safety may rest on one. The zero value waits for nothing.
 type Blocker struct {
 	Kind  BlockerKind
 	Nodes Nodes  // those that it is waiting for

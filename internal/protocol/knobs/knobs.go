@@ -46,6 +46,9 @@ type Knobs struct {
 
 	// Timeout is how long a transaction is tried for.
 	Timeout time.Duration
+	// MaxWidth bounds the groups of a transaction that writes. Its locks last until its last vote is in, so
+	// it asks for VoteWindow of them at once, which is all of them unless groups have just split.
+	MaxWidth, VoteWindow int
 	// A lock that has outlived its coordinator's round trips by AbandonedAfter is taken for abandoned, or by
 	// NeglectedAfter if the coordinator is known to be alive. A wrong guess costs the transaction one
 	// attempt, and it gets more time on the next.
@@ -110,6 +113,8 @@ func Default() Knobs {
 		MaxDescriptors: 256,
 
 		Timeout:        DefaultTimeout,
+		MaxWidth:       5000,
+		VoteWindow:     8192,
 		AbandonedAfter: 450 * time.Millisecond,
 		NeglectedAfter: 2500 * time.Millisecond,
 		WoundAfter:     100 * time.Millisecond,

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -101,6 +102,7 @@ type Peers struct {
 	started   clock.Instant
 	lastTurn  clock.Instant
 	shakenAt  clock.Instant
+	suspicion kv.Revision // see rumour.go
 	probation bool
 	leaving   bool
 	connected bool
@@ -200,7 +202,7 @@ func (p *Peers) Heartbeat(to plan.NodeID) *wire.Heartbeat {
 	return &wire.Heartbeat{
 		Sent: now, Echo: peer.asked, EchoNonce: peer.nonce, Held: now.Sub(peer.heard),
 		Wanted: now < peer.watchedUntil, Leaving: p.leaving, Roster: p.roster.Revision,
-		Sync: p.disk.lately.Truncate(time.Millisecond), Slow: p.disk.slow, Stranded: p.stranded,
+		Sync: p.disk.lately.Truncate(time.Millisecond), Slow: p.disk.slow, Stranded: p.stranded, Suspicion: p.rumour(),
 	}
 }
 
@@ -208,6 +210,7 @@ func (p *Peers) Heartbeat(to plan.NodeID) *wire.Heartbeat {
 // answers this boot of the node.
 func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat) bool {
 	peer, now := p.peer(from), p.clock.Now()
+	p.suspicion = max(p.suspicion, h.Suspicion)
 	if h.Wanted {
 		peer.wantedUntil = now.Add(time.Second)
 		if peer.since == 0 {
@@ -405,6 +408,9 @@ func (p *Peers) Changes() plan.Nodes {
 	var changed plan.Nodes
 	for _, peer := range p.all {
 		alive := p.Alive(peer.id)
+		if !alive && p.clock.Now() < peer.watchedUntil && p.Suspect(peer.id) {
+			p.suspicion = p.clock.Reading()
+		}
 		if alive != peer.alive {
 			peer.alive, peer.aliveChanged, peer.news = alive, p.clock.Now(), true
 			if !alive {

@@ -5,6 +5,7 @@
 package route
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -41,6 +42,7 @@ type Job struct {
 	Deadline clock.Instant
 	Whole    bool // fail with ErrScattered, rather than be cut into parts
 	Yields   bool // fail with ErrBusy if a group is overloaded, rather than keep trying
+	Window   int  // bounds its parts in flight; zero for the usual
 
 	// Body returns the request for the keys within a span.
 	Body func(keys.Span) wire.Body
@@ -147,6 +149,8 @@ func (r *Router) Groups(set keys.Set, limit int) []plan.Descriptor {
 	return groups
 }
 
+func (r *Router) window(job *Job) int { return cmp.Or(job.Window, r.Knobs.Window) }
+
 // dispatch cuts what a job wants of span into parts, and sends them.
 func (r *Router) dispatch(job *Job, span keys.Span, h history) {
 	type cut struct {
@@ -157,7 +161,7 @@ func (r *Router) dispatch(job *Job, span keys.Span, h history) {
 	for rest := job.Keys.Within(span); len(rest) > 0; {
 		d, known := r.Directory.Lookup(rest[0].Start)
 		next := keys.Span{Start: rest[0].Start, End: span.End}
-		if job.inFlight+len(cuts) >= r.Knobs.Window {
+		if job.inFlight+len(cuts) >= r.window(job) {
 			job.waiting = append(job.waiting, next)
 			break
 		}
@@ -258,7 +262,7 @@ func (r *Router) receive(p *part, reply *wire.Reply) {
 }
 
 func (r *Router) proceed(job *Job) {
-	for !job.over && len(job.waiting) > 0 && job.inFlight <= r.Knobs.Window/2 {
+	for !job.over && len(job.waiting) > 0 && job.inFlight <= r.window(job)/2 {
 		span := job.waiting[0]
 		job.waiting = job.waiting[1:]
 		r.dispatch(job, span, history{})

@@ -104,7 +104,7 @@ func (c *Call) OpensWork() bool {
 		return false
 	}
 	switch c.Request.Body.(type) {
-	case *wire.Read, *wire.Recount:
+	case *wire.Read, *wire.Recount, *wire.Ping:
 		return true
 	}
 	_, contends := ageOf(requestOf(c))

@@ -106,6 +106,8 @@ func (d *Desk) start(c *Call) {
 		}
 	case *wire.Await:
 		d.awaitVote(c, body)
+	case *wire.Ping:
+		d.ping(c)
 	case *wire.Vouch:
 		d.vouch(c, body.Proof)
 	case *wire.Truce:
@@ -118,6 +120,18 @@ func (d *Desk) start(c *Call) {
 		} else {
 			d.forwardToLeader(c)
 		}
+	}
+}
+
+// ping answers from what this replica knows of the others, if it can.
+func (d *Desk) ping(c *Call) {
+	if !d.replica.Blocker().Kind.Down() {
+		d.finish(c, wire.Reply{})
+		return
+	}
+	d.forwardToLeader(c) // it may be only this replica that is out of touch
+	if c.forwarded == 0 {
+		c.blocked = true
 	}
 }
 

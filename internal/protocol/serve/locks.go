@@ -21,6 +21,8 @@ const (
 	// A prepare that is overdue waits no longer than this. Each takes a round of its own to get its locks,
 	// so those that gather in a long outage would hold up fresh ones for as long again.
 	overdueWaits = 250 * time.Millisecond
+	// A request waits this long even for a stale lock, which a jump of the clock can make of any.
+	staleLockWait = time.Second
 )
 
 // giveWay deals with a call that may not be proposed now, and reports whether it was one.
@@ -52,6 +54,10 @@ func (d *Desk) giveWay(c *Call, age group.Age) bool {
 	if !queued && !c.underTruce && !d.locked(c) {
 		return false
 	}
+	if d.isStuck(c) {
+		d.refuse(c)
+		return true
+	}
 	if prepares && d.shedIfOverdue(c, prepare) {
 		return true
 	}
@@ -70,10 +76,29 @@ func (d *Desk) shedIfOverdue(c *Call, prepare *group.Prepare) bool {
 		c.retryAt = min(c.retryAt, d.node.Clock.Now().Add(left))
 		return false
 	}
-	c.sent++
-	d.replica.Propose(&group.Refuse{Request: prepare.ID(), Keys: c.Footprint.All}, kv.Footprint{All: c.Footprint.All})
-	d.wakeSoon(c.Footprint.All)
+	d.refuse(c)
 	return true
+}
+
+// refuse logs that a write or a prepare will never take effect.
+func (d *Desk) refuse(c *Call) {
+	on := c.Footprint.All
+	c.sent++
+	d.replica.Propose(&group.Refuse{Request: requestOf(c).ID(), Keys: on}, kv.Footprint{All: on})
+	d.wakeSoon(on)
+}
+
+// meetsStaleLock reports whether a call wants keys whose lock has outlasted its coordinator's attempt. Recovery
+// would have cleared it long ago, if all the transaction's groups could be reached.
+func (d *Desk) meetsStaleLock(c *Call) bool {
+	return slices.ContainsFunc(d.replica.State().LocksAgainst(c.Footprint), func(lock *group.Vote) bool {
+		return d.node.Clock.Age(lock.Revision) > d.node.Knobs.Timeout
+	})
+}
+
+// isStuck reports whether a call should fail with kv.Locked.
+func (d *Desk) isStuck(c *Call) bool {
+	return d.node.Clock.Since(c.Arrived) > staleLockWait && d.meetsStaleLock(c)
 }
 
 // locked reports whether an entry proposed now for a call would meet others' locks, and if so starts

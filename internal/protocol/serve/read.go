@@ -222,6 +222,10 @@ func (d *Desk) evaluateLatest(c *Call) {
 		switch oneKey := len(set) == 1 && set[0].IsPoint() && c.Request.Width <= 1; {
 		case len(state.LocksAgainst(c.Footprint)) == 0:
 			d.evaluate(c, read(body.Txn, state.Revision, d.replica.Header(set)))
+		case d.isStuck(c):
+			d.finish(c, wire.Reply{Failure: kv.Locked})
+		case d.meetsStaleLock(c): // the coordinator could not find out how it was voted on either
+			d.writes.park(c, d.node.Clock.Now())
 		case oneKey && c.Held < wait && !body.Firsthand: // many keys might never all be free at once
 			d.writes.park(c, d.node.Clock.Now())
 			c.retryAt = min(c.retryAt, d.node.Clock.Now().Add(wait-c.Held))
@@ -313,6 +317,10 @@ func (d *Desk) readPast(c *Call) {
 	case at < state.Horizon:
 		d.forwardToLeader(c)
 	case slices.ContainsFunc(state.LocksAgainst(c.Footprint), inTheWay):
+		if own == (group.RequestID{}) && d.isStuck(c) {
+			d.finish(c, wire.Reply{Failure: kv.Locked})
+			return
+		}
 		d.writes.park(c, d.node.Clock.Now())
 		if c.retries > 0 {
 			d.forwardToLeader(c)

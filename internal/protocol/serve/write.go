@@ -189,10 +189,15 @@ func (d *Desk) answerIfDecided(c *Call, request group.Request) bool {
 		d.drop(c)
 		return true
 	}
-	if decided {
-		d.finish(c, wire.Reply{Outcome: outcome})
+	if !decided {
+		return false
 	}
-	return decided
+	reply := wire.Reply{Outcome: outcome}
+	if outcome.Status == group.Refused && d.meetsStaleLock(c) {
+		reply.Failure = kv.Locked
+	}
+	d.finish(c, reply)
+	return true
 }
 
 // asksOwnOutcome reports whether a request is from the coordinator, which will tell its client the answer.

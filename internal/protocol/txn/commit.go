@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -25,41 +26,51 @@ const (
 	bulkBytes = 64 << 10
 )
 
+// A tally is what the votes show.
+type tally struct {
+	group.Outcome
+	reason kv.Failure // of a refusal, if another attempt would fare no better
+}
+
 // poll collects votes on keys, and calls done with the outcome: Done if the transaction has
 // committed, and otherwise the refusal that stopped it.
-func (c *Coordinator) poll(job *route.Job, done func(group.Outcome, error)) {
+func (c *Coordinator) poll(job *route.Job, done func(tally, error)) {
+	job.Window = c.Knobs.VoteWindow
 	c.collect(job, group.Outcome{Status: group.Done}, done)
 }
 
 // collect adds votes to a sum, until they are all in or one shows the outcome by itself.
-func (c *Coordinator) collect(job *route.Job, sum group.Outcome, done func(group.Outcome, error)) {
+func (c *Coordinator) collect(job *route.Job, sum group.Outcome, done func(tally, error)) {
 	job.Each = func(_ keys.Span, reply *wire.Reply) {
 		vote := reply.Outcome
 		if vote.Status != group.Prepared {
 			job.Cancel()
-			done(vote, nil)
+			done(tally{vote, reply.Failure}, nil)
 			return
 		}
 		sum = sum.With(vote)
 	}
-	job.Done = func(err error) { done(sum, err) }
+	job.Done = func(err error) { done(tally{Outcome: sum}, err) }
 	c.Router.Start(job)
 }
 
 // Await collects the votes on some keys as they are cast, for the leader of other keys. It calls done
 // with their sum, or with the outcome if one of them shows it, unless it gives up.
 func (c *Coordinator) Await(id group.RequestID, on keys.Set, done func(group.Outcome)) {
+	if c.tooWideToCanvass(on) {
+		return
+	}
 	job := &route.Job{Keys: on, Origin: c.Self, Deadline: c.Clock.Now().Add(c.Knobs.Timeout / 2)}
 	job.Body = func(span keys.Span) wire.Body { return &wire.Await{Request: id, Keys: on.Within(span)} }
-	c.collect(job, group.Outcome{Status: group.Prepared}, func(sum group.Outcome, err error) {
+	c.collect(job, group.Outcome{Status: group.Prepared}, func(sum tally, err error) {
 		if err == nil && sum.Status != 0 {
-			done(sum)
+			done(sum.Outcome)
 		}
 	})
 }
 
-// commit makes one attempt at a transaction across groups.
-func (c *Coordinator) commit(op *operation) {
+// prepare asks every group for its vote on a new attempt.
+func (c *Coordinator) prepare(op *operation) {
 	id, all := c.tickets.issue(), op.footprint.All
 	job := &route.Job{Keys: all, Origin: op.origin, Deadline: op.deadline, Yields: true}
 	job.Body = func(span keys.Span) wire.Body {
@@ -68,14 +79,14 @@ func (c *Coordinator) commit(op *operation) {
 			Txn: op.txn.Clip(span), Everywhere: all,
 		}}
 	}
-	c.poll(job, func(outcome group.Outcome, err error) {
+	c.poll(job, func(votes tally, err error) {
 		switch {
 		case errors.Is(err, route.ErrBusy):
 			c.withdraw(op, id)
 		case err != nil:
 			c.undecided(op, id, doubtful(job, err))
 		default:
-			c.decided(op, id, outcome, c.overdue(op))
+			c.decided(op, id, votes.Outcome, cmp.Or(votes.reason.Err(), c.overdue(op)))
 		}
 	})
 }
@@ -91,11 +102,11 @@ func (c *Coordinator) overdue(op *operation) error {
 // withdraw ends an attempt whose prepare some group has turned away. That is no vote, so the coordinator
 // asks for refusals as anybody else would. If every group turns out to have voted, the attempt has committed.
 func (c *Coordinator) withdraw(op *operation, id group.RequestID) {
-	c.poll(c.refusals(id, op.footprint.All), func(outcome group.Outcome, err error) {
+	c.poll(c.refusals(id, op.footprint.All), func(votes tally, err error) {
 		if err != nil {
 			c.undecided(op, id, kv.ErrUnknown)
 		} else {
-			c.decided(op, id, outcome, kv.ErrOverloaded)
+			c.decided(op, id, votes.Outcome, kv.ErrOverloaded)
 		}
 	})
 }
@@ -185,7 +196,7 @@ func (c *Coordinator) resolve(id group.RequestID, all keys.Set, outcome group.Ou
 		outcome = group.Outcome{}
 	}
 	c.Router.Start(&route.Job{
-		Keys: all, Origin: c.Self, Deadline: c.Clock.Now().Add(c.Knobs.Timeout / 2),
+		Keys: all, Origin: c.Self, Deadline: c.Clock.Now().Add(c.Knobs.Timeout / 2), Window: c.Knobs.VoteWindow,
 		Body: func(span keys.Span) wire.Body {
 			return &wire.Propose{Request: &group.Resolve{
 				Request: id, Keys: all.Within(span), Revision: outcome.Revision, Verdicts: outcome.Verdicts,
@@ -200,24 +211,32 @@ func (c *Coordinator) resolve(id group.RequestID, all keys.Set, outcome group.Ou
 // If it gets every group to resolve it, it calls resolved.
 func (c *Coordinator) Recover(vote *group.Vote, resolved func()) {
 	id, all := vote.Request, vote.Everywhere
+	if vote.Status == group.Done && c.recovered[id] { // or each of its groups would go round all the others
+		resolved()
+		return
+	}
 	if c.recovering[id] || len(c.recovering) >= c.Knobs.MaxRecoveries || len(all) == 0 || !c.Peers.Connected() {
 		return
 	}
 	c.recovering[id] = true
-	finish := func(outcome group.Outcome, err error) {
+	finish := func(votes tally, err error) {
 		if err != nil {
 			delete(c.recovering, id)
 			return
 		}
-		c.resolve(id, all, outcome, func(err error) {
+		c.resolve(id, all, votes.Outcome, func(err error) {
 			delete(c.recovering, id)
 			if err == nil {
+				if len(c.recovered) >= c.Knobs.MaxRecoveries {
+					clear(c.recovered)
+				}
+				c.recovered[id] = true
 				resolved()
 			}
 		})
 	}
 	if vote.Status == group.Done {
-		finish(vote.Outcome, nil)
+		finish(tally{Outcome: vote.Outcome}, nil)
 		return
 	}
 	c.poll(c.refusals(id, all), finish)

@@ -50,6 +50,8 @@ type Coordinator struct {
 	openBytes   int
 	timers      []timer
 	recovering  map[group.RequestID]bool
+	recovered   map[group.RequestID]bool // some that every group has lately resolved
+	inquiry     inquiry
 	overlapping int // the reads whose rounds may overlap
 }
 
@@ -60,7 +62,9 @@ type timer struct {
 
 // New returns a coordinator, which refuses everything until Begin.
 func New(config Config) *Coordinator {
-	return &Coordinator{Config: config, recovering: make(map[group.RequestID]bool)}
+	return &Coordinator{
+		Config: config, recovering: make(map[group.RequestID]bool), recovered: make(map[group.RequestID]bool),
+	}
 }
 
 // Begin gives the coordinator a number that no earlier boot of its node has had.

@@ -232,7 +232,10 @@ func (r *reading) stop() {
 // confirm begins a round: it asks every group what has changed, and canvasses the suspects' votes.
 func (r *reading) confirm() {
 	s, firsthand := &r.survey, r.op.firsthand
-	this, suspects := s.begin(), s.inTheWay()
+	this := s.begin()
+	suspects := slices.DeleteFunc(slices.Clone(s.inTheWay()), func(x *suspect) bool {
+		return r.tooWideToCanvass(x.unheard)
+	})
 	r.rounds, r.news, r.roundAt = r.rounds+1, false, r.Clock.Now()
 	waiting := 1 + len(suspects)
 	done := func(job *route.Job, err error) {

@@ -20,10 +20,6 @@ const (
 	delegateFor = 1200 * time.Millisecond
 	// A read that depends on one node looks this often whether that is well.
 	watchEvery = 100 * time.Millisecond
-	// Word of a write reaches every node within this time, unless something has failed.
-	gossipWithin = 400 * time.Millisecond
-	// A suspected node's groups have new leaders within this time, and word of their writes has spread.
-	takeoverWithin = 1100 * time.Millisecond
 )
 
 // parts is the replies to a job, in key order.
@@ -244,33 +240,4 @@ func (c *Coordinator) recount(op *operation, read kv.Op, done func(kv.Answer, er
 			done(kv.Assemble(txn, nil, got.answers(), at).Ops[0].Answer, nil)
 		})
 	})
-}
-
-// onceKnown calls done without an error if the store has reached a revision. A client may have been
-// given it by another node only a moment ago, so a revision is in the future only if it stays unheard
-// of by a node that would have heard.
-func (c *Coordinator) onceKnown(op *operation, rev kv.Revision, done func(error)) {
-	until := c.Clock.Now().Add(gossipWithin)
-	var check func()
-	check = func() {
-		switch now := c.Clock.Now(); {
-		case rev <= c.Clock.Newest():
-			done(nil)
-		case len(c.Peers.Roster().Members) <= 1:
-			done(kv.ErrFuture)
-		case now > op.deadline || !c.Peers.Connected():
-			done(kv.ErrUnavailable)
-		case now > until && !slices.ContainsFunc(c.Peers.Linked(), c.mayHaveNews):
-			done(kv.ErrFuture)
-		default:
-			c.after(0, check)
-		}
-	}
-	check()
-}
-
-// mayHaveNews reports whether a peer has fallen silent so lately that its last writes may not have
-// been passed on by those who take over from it.
-func (c *Coordinator) mayHaveNews(id plan.NodeID) bool {
-	return !c.Peers.Fresh(id) && c.Peers.DownFor(id) < takeoverWithin
 }

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -14,16 +15,17 @@ import (
 func (c *Coordinator) write(op *operation) {
 	id := c.tickets.issue()
 	var outcome group.Outcome
+	var reason kv.Failure // of a refusal
 	job := &route.Job{Keys: op.footprint.All, Origin: op.origin, Deadline: op.deadline, Whole: true, Yields: true}
 	job.Body = func(keys.Span) wire.Body {
 		return &wire.Propose{Request: &group.Write{Ticket: c.tickets.ticket(id), Age: op.age, Txn: op.txn}}
 	}
-	job.Each = func(_ keys.Span, reply *wire.Reply) { outcome = reply.Outcome }
+	job.Each = func(_ keys.Span, reply *wire.Reply) { outcome, reason = reply.Outcome, reply.Failure }
 	job.Done = func(err error) {
 		if errors.Is(err, route.ErrScattered) {
 			c.fence(op, id)
 		} else {
-			c.wrote(op, id, outcome, doubtful(job, err))
+			c.wrote(op, id, outcome, cmp.Or(doubtful(job, err), reason.Err()))
 		}
 	}
 	c.Router.Start(job)

@@ -27,6 +27,7 @@ type (
 		Stranded  bool          // it has stopped reaching a majority of the sites
 		Missed    bool          // the receiver's heartbeats have stopped reaching it directly,
 		Detoured  bool          // and they do come by the receiver's detour
+		Suspicion kv.Revision   // when any node last suspected another, unless that was long ago
 		Roster    kv.Revision
 		Lease     Lease
 	}
@@ -79,6 +80,7 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Bool(c, &m.Stranded)
 	codec.Bool(c, &m.Missed)
 	codec.Bool(c, &m.Detoured)
+	codec.Int(c, &m.Suspicion)
 	codec.Int(c, &m.Roster)
 	codec.Uint(c, &m.Lease.Oldest)
 	codec.Uint(c, &m.Lease.Current)

@@ -57,6 +57,8 @@ type (
 		Request group.RequestID
 		Keys    keys.Set
 	}
+	// Ping is answered once the group that holds Keys seems able to commit a write.
+	Ping struct{ Keys keys.Set }
 	// Vouch asks whether a Proof is stable, once that is known.
 	Vouch struct{ Proof Proof }
 	// Truce asks a leader to keep the writers that were born after From off Keys, for a while.
@@ -142,6 +144,7 @@ var bodies = codec.NewUnion[Body](
 	reflect.TypeFor[Probe](), reflect.TypeFor[Inspect](), reflect.TypeFor[Split](),
 	reflect.TypeFor[Merge](), reflect.TypeFor[Absorb](), reflect.TypeFor[Canvass](),
 	reflect.TypeFor[Truce](), reflect.TypeFor[Vouch](), reflect.TypeFor[Await](),
+	reflect.TypeFor[Ping](),
 )
 
 // Disposition says whether a request was dealt with.
@@ -224,6 +227,9 @@ func (b *Canvass) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
 
 // Footprint implements Body.
 func (b *Await) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
+
+// Footprint implements Body.
+func (b *Ping) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
 
 // Footprint implements Body.
 func (b *Vouch) Footprint() kv.Footprint { return only(b.Proof.Start) }

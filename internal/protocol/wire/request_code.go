@@ -70,6 +70,9 @@ func (b *Read) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
+func (b *Ping) Code(c *codec.Coder) { b.Keys.Code(c) }
+
+// Code implements codec.Value.
 func (b *Confirm) Code(c *codec.Coder) {
 	b.Keys.Code(c)
 	codec.Values(c, &b.Seen)

@@ -19,6 +19,8 @@ var refusals = []struct{ ours, etcds error }{
 	{kv.ErrNoSuchLease, rpctypes.ErrGRPCLeaseNotFound},
 	{kv.ErrOverloaded, rpctypes.ErrGRPCRequestTooManyRequests},
 	{kv.ErrUnavailable, rpctypes.ErrGRPCNoLeader},
+	{kv.ErrLocked, status.Error(codes.FailedPrecondition, "shapeshift: "+kv.ErrLocked.Error())},
+	{kv.ErrTooWide, status.Error(codes.InvalidArgument, "shapeshift: "+kv.ErrTooWide.Error())},
 }
 
 var (

@@ -61,7 +61,7 @@ func outcomeOf(err error) outcome {
 		return succeeded
 	case errors.Is(err, kv.ErrOverloaded):
 		return overloaded
-	case errors.Is(err, kv.ErrUnavailable):
+	case errors.Is(err, kv.ErrUnavailable), errors.Is(err, kv.ErrLocked):
 		return unavailable
 	case errors.Is(err, kv.ErrUnknown), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return unknown

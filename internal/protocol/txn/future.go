@@ -1,0 +1,73 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// No client tries a "future revision" again, so that error must never be given for a revision that the
+// store has handed out. Silence cannot show that: the only nodes that know of it may be down or cut off.
+// It takes a linearizable read of every group, whose replies bring the newest revision that each has applied.
+
+// gossipWithin is how soon word of a write reaches every node, unless something has failed. Waiting for
+// that is much cheaper than asking.
+const gossipWithin = 400 * time.Millisecond
+
+// An inquiry is the rounds in which a node asks every group. All its doubtful requests share one at a time.
+type inquiry struct {
+	running         bool
+	begun, answered int // the numbers of the last round to begin, and of the last that every group answered
+	// A transaction may have been acknowledged while it still holds locks. In the round that was last
+	// answered, none of those could have had a higher revision than this.
+	unresolved kv.Revision
+}
+
+// onceKnown calls done without an error if the store may have reached a revision, and with kv.ErrFuture if
+// it certainly had not when the operation began.
+func (c *Coordinator) onceKnown(op *operation, rev kv.Revision, done func(error)) {
+	askAt, before := c.Clock.Now(), c.inquiry.begun
+	if len(c.Peers.Roster().Members) > 1 {
+		askAt = askAt.Add(gossipWithin)
+	}
+	var check func()
+	check = func() {
+		switch now := c.Clock.Now(); {
+		case rev <= max(c.Clock.Newest(), c.inquiry.unresolved):
+			done(nil)
+		case c.inquiry.answered > before:
+			done(kv.ErrFuture)
+		case now > op.deadline || !c.Peers.Connected():
+			done(kv.ErrUnavailable)
+		default:
+			if now >= askAt && !c.inquiry.running {
+				c.inquire()
+			}
+			c.after(0, check)
+		}
+	}
+	check()
+}
+
+func (c *Coordinator) inquire() {
+	q, all, locked := &c.inquiry, keys.NewSet(keys.System, keys.Users), false
+	q.running, q.begun = true, q.begun+1
+	c.Router.Start(&route.Job{
+		Keys: all, Origin: c.Self, Deadline: c.Clock.Now().Add(c.Knobs.Timeout),
+		Body: func(span keys.Span) wire.Body { return &wire.Confirm{Keys: all.Within(span)} },
+		Each: func(_ keys.Span, reply *wire.Reply) { locked = locked || len(reply.Locks) > 0 || reply.Floor == 0 },
+		Done: func(err error) {
+			if q.running = false; err != nil {
+				return
+			}
+			q.answered, q.unresolved = q.begun, 0
+			if locked { // the replies have brought this clock up to those that stamped the votes
+				q.unresolved = c.Clock.Reading() + 2*clock.Revisions(clock.MaxLead)
+			}
+		},
+	})
+}

@@ -1,0 +1,75 @@
+package txn
+
+import (
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// Once one group has voted for a transaction, its keys stay locked until the others' votes are known, however
+// long those groups are down. So no attempt is begun that is unlikely to finish. These checks affect only
+// availability, and while every node is up they send nothing.
+
+const (
+	// Every vote lists all the keys of its transaction. This bounds those lists together.
+	maxListedBytes = 64 << 20
+	// Nobody but its coordinator collects the votes of a transaction over more groups than this, unless it is
+	// abandoned. If each of its groups had a waiter that did, the work would grow with the square of their number.
+	maxCanvassed = 256
+)
+
+// commit makes one attempt at a transaction across groups, once those are known to be up and not too many.
+func (c *Coordinator) commit(op *operation) {
+	all := op.footprint.All
+	groups := c.Router.Groups(all, c.Knobs.MaxWidth+1)
+	if groups != nil && c.fits(all, len(groups)) && !c.anyInDoubt(groups) {
+		c.prepare(op)
+		return
+	}
+	width := 0
+	c.Router.Start(&route.Job{
+		Keys: all, Origin: op.origin, Deadline: op.deadline, Yields: true,
+		Body: func(span keys.Span) wire.Body { return &wire.Ping{Keys: all.Within(span)} },
+		Each: func(keys.Span, *wire.Reply) { width++ },
+		Done: func(err error) {
+			// The pings have corrected the directory, which may have known nothing of some merges.
+			if known := c.Router.Groups(all, width); known != nil {
+				width = len(known)
+			}
+			switch {
+			case err != nil:
+				c.fail(op, harmless(err))
+			case !c.fits(all, width):
+				c.fail(op, kv.ErrTooWide)
+			default:
+				c.prepare(op)
+			}
+		},
+	})
+}
+
+// fits reports whether all the votes on some keys can be asked for at once.
+func (c *Coordinator) fits(all keys.Set, groups int) bool {
+	listed := 0
+	for _, span := range all {
+		listed += len(span.Start) + len(span.End) + 32
+	}
+	return groups <= c.Knobs.MaxWidth && groups*listed <= maxListedBytes
+}
+
+// anyInDoubt reports whether one of some groups may be down. A node watches few others, so when it
+// hears of a failure anywhere it trusts only the groups whose replicas it can vouch for itself.
+func (c *Coordinator) anyInDoubt(groups []plan.Descriptor) bool {
+	unheard := func(id plan.NodeID) bool { return !c.Peers.Alive(id) }
+	return c.Peers.AnySuspected() &&
+		slices.ContainsFunc(groups, func(d plan.Descriptor) bool { return slices.ContainsFunc(d.Copies, unheard) })
+}
+
+// tooWideToCanvass reports whether whoever meets a lock on some keys had better just wait for it to go.
+func (c *Coordinator) tooWideToCanvass(on keys.Set) bool {
+	return len(c.Router.Groups(on, maxCanvassed+1)) > maxCanvassed
+}
