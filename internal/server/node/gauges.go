@@ -135,6 +135,7 @@ func (s scrape) store(m mvcc.Metrics) {
 		float64(m.CompactionDebtBytes), nil)
 	s.add("store_written_bytes_total", "Bytes written by flushes and compactions.", float64(m.WrittenBytes), nil)
 	s.add("store_stalled_seconds_total", "Time for which writes waited for flushes.", m.StallTime.Seconds(), nil)
+	s.add("store_skipped_steps_total", "Steps that scans have taken over deleted keys.", float64(m.SkippedSteps), nil)
 	const help = "Look-ups in the store's caches."
 	for cache, counts := range map[string][2]int64{
 		"keys": {m.KeyHits, m.KeyMisses}, "blocks": {m.BlockHits, m.BlockMisses},

@@ -110,7 +110,7 @@ func (s *Store) Lookup(points []keys.Span) *Lookup {
 				return err
 			}
 		}
-		l.asOf, l.reader.deletions = s.now(), s.overlay.Load().deletions
+		l.asOf, l.reader = s.now(), s.present()
 		it, err := s.db.NewIter(pointOptions)
 		if err == nil {
 			l.pin(pinnedRows{it})

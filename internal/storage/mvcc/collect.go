@@ -33,12 +33,7 @@ func (s *Store) Collect(span keys.Span, horizon kv.Revision) (Usage, error) {
 }
 
 func (s *Store) collect(span keys.Span, horizon kv.Revision) (Usage, error) {
-	r := reader{rows: s.db, deletions: s.overlay.Load().deletions}
-	spent := r.deletions.within(span, 0, horizon)
-	if len(spent) > 0 {
-		s.purges.Add(1)
-		defer s.purges.Add(-1)
-	}
+	r := s.present()
 	rows, err := r.open(span)
 	if err != nil {
 		return Usage{}, err
@@ -53,13 +48,12 @@ func (s *Store) collect(span keys.Span, horizon kv.Revision) (Usage, error) {
 	// Until compaction removes them, reads step over dropped rows one by one. While the deletions
 	// stand, they need not.
 	if c.purged > s.tuning.purgeKeys {
-		purged := keys.Span{Start: spent[0].span.Start, End: spent[len(spent)-1].span.End}
-		if err := s.compact(purged); err != nil {
+		if err := s.compact(c.purgedSpan); err != nil {
 			return Usage{}, err
 		}
 	}
 	c.usage.Middle = c.middle.key(c.usage.LiveBytes)
-	return c.usage, s.dropDeletions(span, horizon, spent)
+	return c.usage, s.dropDeletions(span, horizon)
 }
 
 // compact pushes all the rows of span down to the last level that has any.
@@ -74,32 +68,25 @@ func (s *Store) compact(span keys.Span) error {
 	return nil
 }
 
-func (s *Store) dropDeletions(span keys.Span, horizon kv.Revision, spent []deletion) error {
-	if len(spent) == 0 {
-		return nil
+func (s *Store) dropDeletions(span keys.Span, horizon kv.Revision) error {
+	for range s.overlay.Load().deletions.overlapping(span, 0, horizon) {
+		// The cache may still hold versions that only these deletions hide.
+		s.editOverlay([]keys.Span{span}, func(all *deletions) *deletions { return all })
+		return errors.Join(s.isolate(span, horizon), s.editEach(span, horizon, (*edit).drop))
 	}
-	b := s.db.NewBatch()
-	var err error
-	for _, d := range spent {
-		lower, upper, suffix := d.row()
-		err = errors.Join(err, b.RangeKeyUnset(lower, upper, suffix, nil))
-	}
-	if err := commit(b, err); err != nil {
-		return err
-	}
-	// The cache may still hold versions that only these deletions hide.
-	s.editDeletions([]keys.Span{span}, func(all deletions) deletions { return all.without(span, horizon) })
 	return nil
 }
 
 type collector struct {
 	store     *Store
-	deletions deletions
+	deletions *deletions
 	horizon   kv.Revision
 	batch     *pebble.Batch
 	usage     Usage
 	middle    middleFinder
-	purged    int // the keys whose last versions lay under deletions
+
+	purged     int       // the keys whose last versions lay under deletions,
+	purgedSpan keys.Span // from the first to the last
 
 	prefix []byte // of the key in hand
 	last   []byte // the tombstone to drop after its other rows, if any
@@ -125,7 +112,7 @@ func (c *collector) collectKey(rows *cursor) error {
 			c.last = append(c.last, rows.Key()...)
 		default:
 			if !passed {
-				c.purged++
+				c.notePurged(key)
 			}
 			if err := c.drop(rows.Key(), rows.valueLength()); err != nil {
 				return err
@@ -137,6 +124,13 @@ func (c *collector) collectKey(rows *cursor) error {
 		return c.drop(c.last, 0)
 	}
 	return c.store.health.err()
+}
+
+func (c *collector) notePurged(key string) {
+	if c.purged == 0 {
+		c.purgedSpan.Start = key
+	}
+	c.purged, c.purgedSpan.End = c.purged+1, keys.Point(key).End
 }
 
 func (c *collector) drop(row []byte, valueBytes int) error {

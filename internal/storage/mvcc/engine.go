@@ -26,7 +26,8 @@ type tuning struct {
 	blockBytes  int64 // Pebble's cache
 	newestBytes int64 // the cache of newest versions
 	valueBytes  int64 // the cache of their values
-	fewKeys     int   // the most keys that Delete looks at before it records the span instead
+	fewKeys     int   // the most keys that Delete gives tombstones; with more, it records the span instead
+	gapSteps    int   // a scan that takes more steps than this from one key to the next leaves a gap
 	spillBytes  int   // an import larger than this is written to tables, and not held in memory
 	tableBytes  int   // the size of those tables
 	purgeKeys   int   // a Collect that drops more keys than this from under deletions compacts them away
@@ -38,14 +39,16 @@ func tuningFor(o Options) tuning {
 	if o.Small {
 		return tuning{
 			blockBytes: 1 << 20, newestBytes: 4 << 10, valueBytes: 16 << 10,
-			fewKeys: 4, spillBytes: 64 << 10, tableBytes: 256 << 10, purgeKeys: 16, collectRows: 4,
+			gapSteps: seekSteps + 4, fewKeys: 4,
+			spillBytes: 64 << 10, tableBytes: 256 << 10, purgeKeys: 16, collectRows: 4,
 			hash: xxhash.Sum64String, // what is cached decides what a node does, and a simulation must replay
 		}
 	}
 	total := cmp.Or(o.CacheBytes, defaultCacheBytes)
 	return tuning{
 		blockBytes: total / 4, newestBytes: total / 4, valueBytes: total / 2,
-		fewKeys: 64, spillBytes: 256 << 10, tableBytes: 64 << 20, purgeKeys: 50_000, collectRows: 128,
+		gapSteps: 128, fewKeys: 64,
+		spillBytes: 256 << 10, tableBytes: 64 << 20, purgeKeys: 50_000, collectRows: 128,
 		hash: secretHasher(),
 	}
 }
@@ -153,6 +156,7 @@ type Metrics struct {
 	Stalls              int64
 	StallTime           time.Duration
 	KeyHits, KeyMisses  int64 // of the cache of newest versions
+	SkippedSteps        int64 // that scans have taken over deleted keys
 	BlockHits           int64
 	BlockMisses         int64
 }
@@ -180,6 +184,7 @@ func (s *Store) Metrics() Metrics {
 		StallTime:           time.Duration(s.stalls.nanoseconds.Load()),
 		KeyHits:             s.cache.hits.Load(),
 		KeyMisses:           s.cache.misses.Load(),
+		SkippedSteps:        s.skipped.Load(),
 		BlockHits:           m.BlockCache.Hits,
 		BlockMisses:         m.BlockCache.Misses,
 	}

@@ -12,7 +12,7 @@ import (
 type chunk struct {
 	number    uint64 // from zero, so that a chunk that is lost or repeated is noticed
 	last      bool
-	deletions []deletion // by span, then oldest first; two spans are the same or disjoint
+	deletions []deletion // by start, then newest first
 	versions  []exported // by key, then newest first
 }
 
@@ -68,9 +68,6 @@ type Exporter struct {
 func (v *View) Export(span keys.Span, horizon, upTo kv.Revision) *Exporter {
 	e := &Exporter{view: v, span: span, horizon: min(horizon, upTo), upTo: upTo}
 	e.resume, _ = bounds(tableVersions, span)
-	if v.pinned != nil {
-		e.deletions = v.reader.deletions.within(span, e.horizon, upTo)
-	}
 	return e
 }
 
@@ -78,6 +75,9 @@ func (v *View) Export(span keys.Span, horizon, upTo kv.Revision) *Exporter {
 // given to the importer, in order, the one that comes with done included.
 func (e *Exporter) Next(maxBytes int) (data []byte, done bool, err error) {
 	k := chunk{number: e.number}
+	if e.number == 0 {
+		e.deletions = e.view.reader.deletions.within(e.span, e.horizon, e.upTo)
+	}
 	size := 0
 	for len(e.deletions) > 0 && size < max(maxBytes, 1) {
 		d := e.deletions[0]

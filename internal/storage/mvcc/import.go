@@ -75,7 +75,7 @@ func (i *Importer) accept(k *chunk) bool {
 	i.complete = k.last
 	for _, d := range k.deletions {
 		last := len(i.deletions) - 1
-		if last >= 0 && !d.follows(i.deletions[last]) || !i.span.Covers(d.span) {
+		if last >= 0 && compareDeletions(d, i.deletions[last]) <= 0 || !i.span.Covers(d.span) {
 			return false
 		}
 		i.deletions = append(i.deletions, d)
@@ -87,10 +87,6 @@ func (i *Importer) accept(k *chunk) bool {
 		i.previous.Key, i.previous.Modified = v.Key, v.Modified
 	}
 	return true
-}
-
-func (d deletion) follows(previous deletion) bool {
-	return d.span == previous.span && d.rev > previous.rev || d.span.Start >= previous.span.End
 }
 
 func (v exported) follows(previous exported) bool {
@@ -127,6 +123,13 @@ func (i *Importer) Install(c Change) error {
 	defer i.Abort()
 	defer i.store.pacer.hurry()()
 	return i.store.settled(func() (err error) {
+		if err := i.store.prepareToClear(cleared); err != nil {
+			return err
+		}
+		var added *deletions
+		for _, d := range i.deletions {
+			added, _ = added.with(d)
+		}
 		if i.tables == nil {
 			err = i.commit(c)
 		} else {
@@ -135,7 +138,7 @@ func (i *Importer) Install(c Change) error {
 		if err != nil {
 			return err
 		}
-		i.store.replaced(cleared, i.deletions)
+		i.store.replaced(cleared, i.span, added)
 		return i.store.flush()
 	})
 }
@@ -145,8 +148,7 @@ func (i *Importer) commit(c Change) error {
 	b := i.store.db.NewBatch()
 	err := c.addTo(b)
 	for _, d := range i.deletions {
-		lower, upper, suffix := d.row()
-		err = errors.Join(err, b.RangeKeySet(lower, upper, suffix, nil, nil))
+		err = errors.Join(err, b.Set(d.row(), []byte(d.span.End), nil))
 	}
 	for _, v := range i.held {
 		err = errors.Join(err, b.Set(v.appendRow(nil), v.Value, nil))

@@ -31,7 +31,7 @@ const (
 
 // The tables.
 const (
-	tableDeletions = 'd' // Pebble range keys, one for each span deleted at a revision
+	tableDeletions = 'd' // one row for each span deleted at a revision, under its start
 	tableFence     = 'f' // one empty row: see tableSet.ingest
 	tableStates    = 's' // one row for each group
 	tableVersions  = 'v'

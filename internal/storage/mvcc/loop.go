@@ -18,7 +18,7 @@ func (s *Store) live() reader {
 	if s.cache.generation != o.generation {
 		s.cache.catchUp(o)
 	}
-	return reader{rows: s.db, deletions: o.deletions}
+	return reader{store: s, rows: s.db, deletions: o.deletions, current: true}
 }
 
 // Get implements kv.Reader.
@@ -137,7 +137,9 @@ func (s *Store) Put(r kv.Record) error {
 	if err := s.health.err(); err != nil {
 		return err
 	}
-	return s.health.fail(s.write(r.Key, versionOf(r), r.Value))
+	err := s.write(r.Key, versionOf(r), r.Value)
+	s.gaps.forgetKey(r.Key)
+	return s.health.fail(err)
 }
 
 func (s *Store) write(key string, v version, value []byte) error {
@@ -163,20 +165,17 @@ func (s *Store) Delete(span keys.Span, rev kv.Revision) error {
 
 // deleteSpan gives a few keys tombstones of their own, and otherwise records the deletion itself.
 func (s *Store) deleteSpan(d deletion) error {
-	r := s.live()
-	// Amid a purge, the first key may lie behind millions of dropped rows.
-	if s.purges.Load() == 0 || len(r.deletions.overlapping(d.span)) == 0 {
-		found, all, err := r.few(d.span, d.rev-1, s.tuning.fewKeys)
-		for _, key := range found {
-			err = cmp.Or(err, s.write(key, version{rev: d.rev}, nil))
-		}
-		if all || err != nil {
-			return err
-		}
+	found, all, err := s.live().few(d.span, d.rev-1)
+	if err != nil {
+		return err
 	}
-	s.editDeletions(nil, func(all deletions) deletions { return all.with(d) })
-	lower, upper, suffix := d.row()
-	return s.db.RangeKeySet(lower, upper, suffix, nil, pebble.NoSync)
+	if !all {
+		return s.editDeletions(func(e *edit) { e.add(d) })
+	}
+	for _, key := range found {
+		err = cmp.Or(err, s.write(key, version{rev: d.rev}, nil))
+	}
+	return err
 }
 
 // commit applies b unless filling it failed, and releases it.

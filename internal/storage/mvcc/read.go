@@ -16,8 +16,16 @@ const latest kv.Revision = math.MaxInt64
 // A reader reads rows through the deletions that lie over them. The deletions must have been taken
 // before the rows are: Collect drops a deletion only after the rows that it hides.
 type reader struct {
+	store     *Store
 	rows      rows
-	deletions deletions
+	deletions *deletions
+	gaps      gaps
+	current   bool // it is the loop's, so no key is put while it is in use
+}
+
+// present returns a reader of what Pebble holds now.
+func (s *Store) present() reader {
+	return reader{store: s, rows: s.db, deletions: s.overlay.Load().deletions}
 }
 
 // rows is Pebble, as it is or as it was.
@@ -33,16 +41,16 @@ type cursor struct {
 }
 
 // open returns a cursor that is confined to span.
-func (r reader) open(span keys.Span) (cursor, error) { return r.openFrom(span, 0) }
+func (r reader) open(span keys.Span) (cursor, error) { return r.openBetween(span, 0, latest) }
 
-// openFrom returns a cursor that skips whole blocks of rows below floor. Any such row that it does
-// meet must be ignored: the block that says it was collected may have been skipped.
-func (r reader) openFrom(span keys.Span, floor kv.Revision) (cursor, error) {
+// openBetween returns a cursor that skips whole blocks of rows below floor or above ceiling. Any such row
+// that it does meet must be ignored: the block that says it was collected may have been skipped.
+func (r reader) openBetween(span keys.Span, floor, ceiling kv.Revision) (cursor, error) {
 	var o pebble.IterOptions
 	span.End = max(span.Start, span.End)
 	o.LowerBound, o.UpperBound = bounds(tableVersions, span)
-	if floor > 0 {
-		filter := sstable.NewBlockIntervalFilter(revisionsProperty, uint64(floor), math.MaxUint64, nil)
+	if floor > 0 || ceiling < latest {
+		filter := sstable.NewBlockIntervalFilter(revisionsProperty, uint64(floor), uint64(max(ceiling, 0))+1, nil)
 		o.PointKeyFilters = []pebble.BlockPropertyFilter{filter}
 	}
 	it, err := r.rows.NewIter(&o)
@@ -125,43 +133,11 @@ func (r reader) exists(key string, v version, at kv.Revision) bool {
 	return v.put && !r.deletions.hides(key, v.rev, at)
 }
 
-type visitor = func(r kv.Record, value func() ([]byte, error)) bool
-
-func (r reader) scan(span keys.Span, at kv.Revision, visit visitor) error {
-	for part, floor := range r.deletions.floors(span, at) {
-		if more, err := r.scanFrom(part, floor, at, visit); !more || err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// scanFrom scans a span in which every version below floor is deleted, and no other.
-func (r reader) scanFrom(span keys.Span, floor, at kv.Revision, visit visitor) (more bool, err error) {
-	c, err := r.openFrom(span, floor)
-	if err != nil {
-		return false, err
-	}
-	var valueErr error // ends the scan, whatever visit makes of it
-	value := func() ([]byte, error) {
-		value, err := c.value()
-		valueErr = cmp.Or(valueErr, err)
-		return value, err
-	}
-	for c.First(); c.skipTo(at); c.NextPrefix() {
-		prefix, v := c.row()
-		if v.put && v.rev >= floor && (!visit(v.record(keyOf(prefix)), value) || valueErr != nil) {
-			return false, c.close(valueErr)
-		}
-	}
-	return true, c.close(nil)
-}
-
 func (r reader) changed(span keys.Span, after, upTo kv.Revision) (bool, error) {
 	if after >= upTo {
 		return false, nil
 	}
-	c, err := r.openFrom(span, after+1)
+	c, err := r.openBetween(span, after+1, latest)
 	if err != nil {
 		return false, err
 	}
@@ -173,14 +149,14 @@ func (r reader) changed(span keys.Span, after, upTo kv.Revision) (bool, error) {
 	if err := c.close(nil); err != nil {
 		return false, err
 	}
-	// A deletion counts only if it removed a key, so that the answer does not depend on how Delete
-	// chose to record it. Nothing was put since after, so only the earliest of a fragment can have.
+	// A deletion counts only if it removed a key, so that the answer does not depend on how Delete chose
+	// to record it. Nothing was put since after, so it did if a key under it existed then.
 	found := false
-	for _, f := range r.deletions.overlapping(span) {
-		if len(f.between(after, upTo)) == 0 {
+	for part, floor := range r.deletions.floors(span, upTo) {
+		if floor <= after {
 			continue
 		}
-		err := r.scan(f.span.Intersect(span), after, func(kv.Record, func() ([]byte, error)) bool {
+		err := r.scan(part, after, func(kv.Record, func() ([]byte, error)) bool {
 			found = true
 			return false
 		})
@@ -189,26 +165,4 @@ func (r reader) changed(span keys.Span, after, upTo kv.Revision) (bool, error) {
 		}
 	}
 	return false, nil
-}
-
-// few returns the keys of span that exist at a revision, unless it has rows of more than limit keys.
-func (r reader) few(span keys.Span, at kv.Revision, limit int) (found []string, all bool, err error) {
-	c, err := r.open(span)
-	if err != nil {
-		return nil, false, err
-	}
-	for c.First(); c.Valid(); limit-- {
-		if limit == 0 {
-			return nil, false, c.close(nil)
-		}
-		if c.seekWithinKey(at) {
-			continue
-		}
-		prefix, v := c.row()
-		if key := keyOf(prefix); r.exists(key, v, at) {
-			found = append(found, key)
-		}
-		c.NextPrefix()
-	}
-	return found, true, c.close(nil)
 }

@@ -48,7 +48,8 @@ type Store struct {
 	pacer   pacer
 
 	overlay atomic.Pointer[overlay]
-	editing sync.Mutex // held while the next overlay is derived; never during I/O
+	editing sync.Mutex // held while the next overlay is derived; never while waiting for the disk
+	gaps    gapCache
 
 	backlog backlog
 	cache   cache  // the loop's
@@ -58,14 +59,14 @@ type Store struct {
 
 	views     sync.Map      // the set of open *View
 	imports   atomic.Uint64 // numbers the tables of imports
-	purges    atomic.Int32  // the Collects that are dropping rows under deletions
+	skipped   atomic.Int64  // the steps of scans that found no key
 	ingesting sync.Mutex    // held by the one Install that is handing tables to Pebble
 	closed    bool
 }
 
 // An overlay is what a reader needs besides Pebble. It is never modified.
 type overlay struct {
-	deletions  deletions
+	deletions  *deletions
 	generation uint64      // counts the spans whose keys may have changed unknown to the cache
 	replaced   []keys.Span // the last few of them
 }
@@ -149,8 +150,8 @@ func (s *Store) flush() error {
 	}
 }
 
-// editDeletions publishes the next overlay.
-func (s *Store) editDeletions(replaced []keys.Span, edit func(deletions) deletions) {
+// editOverlay publishes the next overlay.
+func (s *Store) editOverlay(replaced []keys.Span, edit func(*deletions) *deletions) {
 	s.editing.Lock()
 	defer s.editing.Unlock()
 	next := *s.overlay.Load()
@@ -181,7 +182,7 @@ func (c Change) addTo(b *pebble.Batch) (err error) {
 		lower, upper := bounds(tableVersions, span)
 		err = errors.Join(err, b.DeleteRange(lower, upper, nil))
 		lower, upper = bounds(tableDeletions, span)
-		err = errors.Join(err, b.RangeKeyDelete(lower, upper, nil))
+		err = errors.Join(err, b.DeleteRange(lower, upper, nil))
 	}
 	for _, group := range c.groups() {
 		if state, ok := c.States[group]; ok {
@@ -196,29 +197,44 @@ func (c Change) addTo(b *pebble.Batch) (err error) {
 // Save makes a change atomically. It becomes durable as any other write does.
 func (s *Store) Save(c Change) error {
 	return s.settled(func() error {
+		if err := s.prepareToClear(c.cleared()); err != nil {
+			return err
+		}
 		b := s.db.NewBatch()
 		if err := commit(b, c.addTo(b)); err != nil {
 			return err
 		}
-		s.replaced(c.cleared(), nil)
+		s.replaced(c.cleared(), keys.Span{}, nil)
 		return nil
 	})
 }
 
-// replaced brings the overlay up to date, after Pebble has cleared some keys and added deletions.
-func (s *Store) replaced(cleared keys.Set, added []deletion) {
+// prepareToClear makes sure that the deletions of some keys are just those whose rows sort among them.
+func (s *Store) prepareToClear(cleared keys.Set) (err error) {
+	for _, span := range cleared {
+		err = errors.Join(err, s.isolate(span, latest))
+	}
+	return err
+}
+
+// replaced brings what is in memory up to date, after Pebble has cleared some keys, and has been given
+// the deletions of a span among them.
+func (s *Store) replaced(cleared keys.Set, imported keys.Span, added *deletions) {
 	if len(cleared) == 0 {
 		return
 	}
-	s.editDeletions(cleared, func(all deletions) deletions {
+	s.editOverlay(cleared, func(all *deletions) *deletions {
 		for _, span := range cleared {
-			all = all.without(span, latest)
+			all = all.replacing(span, nil)
 		}
-		for _, d := range added {
-			all = all.with(d)
+		if added != nil {
+			all = all.replacing(imported, added)
 		}
 		return all
 	})
+	for _, span := range cleared {
+		s.gaps.forget(span)
+	}
 }
 
 // States returns each group's saved state.

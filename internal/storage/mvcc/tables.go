@@ -117,11 +117,10 @@ func (t *tableSet) ingest(c Change, span keys.Span, added []deletion) error {
 // writeChange fills the table of everything but versions. Each kind of row must be added in order.
 func writeChange(w *sstable.Writer, c Change, added []deletion, fence []byte) (err error) {
 	for _, span := range c.cleared() {
-		err = errors.Join(err, w.RangeKeyDelete(bounds(tableDeletions, span)))
-		for ; len(added) > 0 && span.Covers(added[0].span); added = added[1:] {
-			lower, upper, suffix := added[0].row()
-			err = errors.Join(err, w.RangeKeySet(lower, upper, suffix, nil))
-		}
+		err = errors.Join(err, w.DeleteRange(bounds(tableDeletions, span)))
+	}
+	for _, d := range added {
+		err = errors.Join(err, w.Set(d.row(), []byte(d.span.End)))
 	}
 	err = errors.Join(err, w.Set(fence, nil))
 	for _, group := range c.groups() {

@@ -27,8 +27,9 @@ func (s *Store) View() *View {
 	if s.health.fail(s.backlog.settle()) != nil {
 		return v
 	}
-	v.reader.deletions = s.overlay.Load().deletions
+	v.reader = s.present()
 	v.pin(s.db.NewSnapshot())
+	v.reader.gaps = s.gaps.snapshot() // after the rows, so that every put among those has been cut out
 	return v
 }
 
