@@ -47,6 +47,7 @@ type disk struct {
 	id     plan.NodeID
 	roster *roster.Roster
 	old    bool // it is a copy that has been put back
+	unseen bool // likewise, but other nodes may be unable to tell
 }
 
 func (d disk) clone() disk {

@@ -71,6 +71,7 @@ func (n *nemesis) rest() {
 		return
 	}
 	n.await(recoverWithin, n.allServe)
+	n.forgiveUnseen()
 	if m := pick(n.world, n.machines...); n.backup == nil {
 		n.backup = &backup{machine: m, disk: m.disk.clone()}
 	}

@@ -237,7 +237,7 @@ func (o *operator) canLose(machines ...*machine) bool {
 		return len(voters) > 0 && len(left) < voters.Majority()
 	}
 	for _, m := range o.machines {
-		if m.process == nil || m.disk.old {
+		if m.process == nil || m.disk.old || m.disk.unseen {
 			return false // its plans cannot be seen
 		}
 	}

@@ -268,7 +268,7 @@ func (p *process) Adopt(r *roster.Roster) {
 // Fail implements host.Env. A node that finds its disk old comes back under a new ID.
 func (p *process) Fail(err error) {
 	m := p.machine
-	if !errors.Is(err, host.ErrRolledBack) || !m.disk.old {
+	if !errors.Is(err, host.ErrRolledBack) || !m.disk.old && !m.disk.unseen {
 		p.fail(Crashed, "node %d stopped: %v", p.id, err)
 		return
 	}

@@ -34,7 +34,7 @@ func missSplit(t *testing.T, sites ...int) *script {
 	s.quorum(1, 2, 3)
 	s.put(1, 3, bound) // on all three disks
 	s.sleep(time.Second)
-	s.crash(s.byID[3])
+	reconnect := s.sever(3) // after a restart it would wait for node 2, in case its disk were old
 	for range 20 {
 		s.put(1, 0, bound)
 	}
@@ -57,7 +57,7 @@ func missSplit(t *testing.T, sites ...int) *script {
 		var state group.State
 		return ok && codec.Unmarshal(offer.State, &state) == nil && state.ID == right
 	})
-	s.boot(s.byID[3], false)
+	reconnect()
 	s.sleep(3 * time.Second)
 	return s
 }

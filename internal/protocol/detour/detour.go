@@ -137,6 +137,15 @@ func (m *Map) Send(to plan.NodeID, lane wire.Lane, packet *wire.Packet) {
 	}
 }
 
+// Return sends a packet back by the way that one from that node has just come, which is nil if it was direct.
+func (m *Map) Return(to plan.NodeID, came *wire.Detour, packet wire.Packet) {
+	if came == nil {
+		m.network.Send(to, wire.Control, &packet)
+	} else {
+		m.sendBy(wire.Detour{From: m.self, Via: came.Via, To: to, Lane: wire.Control, Searching: true}, packet)
+	}
+}
+
 func (m *Map) sendBy(d wire.Detour, packet wire.Packet) {
 	packet.Detour = &d
 	m.network.Send(d.Via, d.Lane, &packet)

@@ -10,6 +10,7 @@
 package group
 
 import (
+	"cmp"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -26,6 +27,11 @@ var Birth = Position{Term: 1, Index: 1}
 // Passed reports whether a copy that has applied up to p has nothing more to learn from the log
 // that ends at other. After an entry of a later term, no more of that log can ever be committed.
 func (p Position) Passed(other Position) bool { return p.Index >= other.Index || p.Term > other.Term }
+
+// Compare orders the ends of two logs as Raft's elections do: by term, and then by length.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
+}
 
 // Code implements codec.Value.
 func (p *Position) Code(c *codec.Coder) {

@@ -38,10 +38,10 @@ type localCopy struct {
 }
 
 // open puts a copy on the shelf. heir is zero unless the state has just been born of a split.
-func (h *Host) open(state *group.State, heir plan.NodeID) (*localCopy, error) {
+func (h *Host) open(state *group.State, heir plan.NodeID, check replica.RollbackCheck) (*localCopy, error) {
 	c := &localCopy{host: h, saved: state.Applied}
 	var err error
-	if c.replica, err = replica.Open(&h.node, c, state, heir); err != nil {
+	if c.replica, err = replica.Open(&h.node, c, state, heir, check); err != nil {
 		return nil, err
 	}
 	c.desk = serve.NewDesk(&h.node, c.replica, c)
@@ -70,7 +70,7 @@ func (h *Host) recover() error {
 		if err := codec.Unmarshal(states[id], state); err != nil {
 			return fmt.Errorf("the saved state of group %d: %w", id, err)
 		}
-		if _, err := h.open(state, 0); err != nil {
+		if _, err := h.open(state, 0, h.newRollbackCheck()); err != nil {
 			return err
 		}
 	}
@@ -176,8 +176,13 @@ func (c *localCopy) Applied(e *replica.Entry) {
 
 // Born implements replica.Owner.
 func (c *localCopy) Born(right *group.State, heir plan.NodeID) {
+	// A split that comes after all that this copy can have forgotten makes a group that is new to it.
+	var check replica.RollbackCheck
+	if !c.replica.RollbackCheck().Passed() {
+		check = replica.NewRollbackCheck()
+	}
 	var err error
-	if c.born, err = c.host.open(right, heir); err != nil {
+	if c.born, err = c.host.open(right, heir, check); err != nil {
 		c.host.fail(err)
 	} else if c.replica.Leads() && c.host.node.Peers.Suspect(heir) {
 		c.born.replica.Stand() // its keys have waited out one election already

@@ -15,7 +15,7 @@ func (h *Host) receiveRequest(from plan.NodeID, request *wire.Request, late time
 		h.coordinator.Delegated(from, request.Call, body)
 	case *wire.Probe:
 		reply := wire.Reply{Disposition: wire.Moved}
-		if c := h.copies.byID[body.Group]; c != nil {
+		if c := h.copies.byID[body.Group]; c != nil && c.replica.Trusted() {
 			reply = wire.Reply{Newest: c.replica.Probe(body.Keys), Applied: c.state().Applied}
 		}
 		h.node.Out.Reply(from, request.Call, reply)
@@ -65,5 +65,5 @@ func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 		return
 	}
 	h.early.keep(letter{from, message, h.node.Clock.Now()}, h.node.Knobs.MaxEarlyMessages)
-	replica.ReceiveAbsent(&h.node, from, message)
+	replica.ReceiveAbsent(&h.node, from, message, h.diskTrusted)
 }

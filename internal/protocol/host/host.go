@@ -125,6 +125,7 @@ type Host struct {
 
 	tickAt      clock.Instant
 	persistedAt clock.Instant // when the last batch was given to Env.Persist
+	diskTrusted bool          // nothing that an old disk could have forgotten is left to find out
 	failed      bool
 }
 
@@ -347,9 +348,7 @@ func (h *Host) tick() {
 		h.watch()
 	}
 	h.pulse.mindLinks()
-	if h.node.Peers.OnProbation() {
-		h.node.Peers.Acquit(h.quorate)
-	}
+	h.checkDisk()
 	for _, id := range h.node.Peers.Changes() {
 		h.copies.wakeSharedWith(id)
 		if id != h.node.Self {
@@ -389,25 +388,6 @@ func (h *Host) watch() {
 		}
 	}
 	h.pulse.partners = partners
-}
-
-// quorate reports whether most copies of one of this node's groups have confirmed its boot, or, if
-// it has no groups, whether anybody has.
-func (h *Host) quorate() bool {
-	confirmed := func(nodes plan.Nodes) (count int) {
-		for _, id := range nodes {
-			if h.node.Peers.Confirmed(id) {
-				count++
-			}
-		}
-		return count
-	}
-	for _, c := range h.copies.ordered {
-		if copies := c.state().Plan.Copies; confirmed(copies) >= copies.Majority() {
-			return true
-		}
-	}
-	return len(h.copies.ordered) == 0 && confirmed(h.node.Peers.Linked()) > 0
 }
 
 // SetRoster gives the host a roster, which it uses and passes on if it is newer than its own.

@@ -6,6 +6,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
@@ -23,6 +24,7 @@ type installation struct {
 	// would bring those back, perhaps with a merge in their logs that they have acknowledged.
 	rights []plan.GroupID
 	change mvcc.Change
+	check  replica.RollbackCheck // that of the copy which it replaces, if any
 }
 
 // awaits reports whether a copy that is off the shelf for an installation may go on to merge c.
@@ -79,10 +81,13 @@ func (in *installer) Vacate(s snapshot.Snapshot) (mvcc.Change, bool) {
 	displaced, _ := in.displaced(s)
 	change := mvcc.Change{States: map[plan.GroupID][]byte{s.State.ID: codec.Marshal(s.State)}}
 	spans, rights := []keys.Span{s.State.Span}, []plan.GroupID{s.State.Right}
+	check := h.newRollbackCheck()
 	for _, c := range displaced {
 		spans, rights = append(spans, c.state().Span), append(rights, c.state().Right)
 		if id := c.state().ID; id != s.State.ID {
 			change.Forget = append(change.Forget, id)
+		} else {
+			check = c.replica.RollbackCheck()
 		}
 	}
 	cleared := keys.NewSet(spans...)
@@ -100,7 +105,7 @@ func (in *installer) Vacate(s snapshot.Snapshot) (mvcc.Change, bool) {
 	for _, c := range displaced {
 		c.desk.Close()
 	}
-	in.underWay = append(in.underWay, installation{s.State.ID, rights, change})
+	in.underWay = append(in.underWay, installation{s.State.ID, rights, change, check})
 	return change, true
 }
 
@@ -111,10 +116,11 @@ func (in *installer) Installed(s snapshot.Snapshot) {
 	for _, id := range in.underWay[i].change.Forget {
 		h.node.Logs.Close(id, s.State.Plan.Epoch)
 	}
+	check := in.underWay[i].check
 	in.underWay = slices.Delete(in.underWay, i, i+1)
 	h.early.take(s.State.ID) // they were answered, and their answers are out of date
 	applied := s.State.Applied
-	c, err := h.open(s.State, 0)
+	c, err := h.open(s.State, 0, check)
 	if err != nil {
 		h.fail(err)
 		return

@@ -105,7 +105,10 @@ func (p *pulse) admit(from plan.NodeID, packet *wire.Packet) (bool, error) {
 	}
 	rebooted, recall := n.Peers.Admit(from, packet)
 	if recall != nil {
-		n.Out.Send(from, wire.Control, recall)
+		// Its heartbeats are ignored, so the detour that was last used for it is never corrected.
+		answer := p.header()
+		answer.Messages = []wire.Message{recall}
+		p.ways.Return(from, packet.Detour, answer)
 		return false, nil
 	}
 	if rebooted {

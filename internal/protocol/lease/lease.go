@@ -40,6 +40,10 @@ type peer struct {
 	// Its own sessions, as it reports them.
 	oldest, current plan.Session
 
+	// Whether this boot has had its refusals, and whether it is waiting for this node's.
+	consulted, wantsRefusals bool
+	vetted                   bool // this boot has refused the sessions of it that an earlier one may have
+
 	// This node as its grantor. ended <= durable <= refused.
 	asked        clock.Instant // its newest ask, on its clock
 	term         time.Duration // of the grant for that ask
@@ -75,15 +79,17 @@ type Table struct {
 	evicting plan.Nodes
 	ending   plan.Nodes // the holders with a refused session that has yet to end here
 	released map[plan.GroupID]plan.Epoch
-	unsaved  bool // there are new refusals
-	urgent   bool // there is news that should not wait for the next heartbeat
+	// recovering is true until every peer has told this boot what it refuses.
+	recovering bool
+	unsaved    bool // there are new refusals
+	urgent     bool // there is news that should not wait for the next heartbeat
 }
 
 // New returns the table of a node that has just booted. It holds nothing, and assumes that it made
 // grants to everybody just before it died.
 func New(self plan.NodeID, c *clock.Clock, refusals []wire.Holder) *Table {
 	t := &Table{
-		self: self, clock: c, booted: c.Now(),
+		self: self, clock: c, booted: c.Now(), recovering: true,
 		peers:    make(map[plan.NodeID]*peer),
 		released: make(map[plan.GroupID]plan.Epoch),
 	}
@@ -216,10 +222,11 @@ func (t *Table) Rebooted(id plan.NodeID) { t.peer(id).asked = 0 }
 // Hear takes in a heartbeat. answers says that it was meant for this boot, and term for how long the
 // sender's lease is to be renewed, if at all. It reports whether the sender's sessions have changed.
 func (t *Table) Hear(from plan.NodeID, h *wire.Heartbeat, answers bool, term time.Duration) bool {
-	if t.current == 0 {
+	p, l := t.peer(from), &h.Lease
+	p.wantsRefusals = l.WantsRefusals
+	if t.recovering && !t.recoverRefusals(from, l, answers) || t.current == 0 {
 		return false
 	}
-	p, l := t.peer(from), &h.Lease
 	for _, holder := range l.Evict {
 		t.refuse(holder)
 	}
@@ -246,13 +253,38 @@ func (t *Table) Hear(from plan.NodeID, h *wire.Heartbeat, answers bool, term tim
 	return changed
 }
 
+// recoverRefusals reports whether a peer may be granted leases by a node whose disk may be an old one.
+//
+// Such a node could renew a session that it has helped to end. Others helped too, so it first adopts
+// every peer's refusals. If it has to begin before all have answered, it refuses each session that is
+// older than its boot, and the holder starts another.
+func (t *Table) recoverRefusals(from plan.NodeID, l *wire.Lease, answers bool) bool {
+	p := t.peer(from)
+	for _, holder := range l.Refusals {
+		t.refuse(holder)
+	}
+	p.consulted = p.consulted || answers
+	if answers && t.current != 0 && !p.vetted {
+		p.vetted = true
+		t.refuse(wire.Holder{Node: from, Session: l.Current})
+	}
+	return p.vetted
+}
+
+// RefusalsRecovered says that every peer has answered this boot's heartbeats.
+func (t *Table) RefusalsRecovered() { t.recovering = false }
+
 // For returns the lease part of a heartbeat to a peer.
 func (t *Table) For(to plan.NodeID) wire.Lease {
-	if t.current == 0 {
-		return wire.Lease{}
-	}
 	p := t.peer(to)
-	l := wire.Lease{Oldest: t.oldest, Current: t.current, Granted: p.asked, Term: p.term, Refused: p.refused}
+	l := wire.Lease{WantsRefusals: t.recovering && !p.consulted}
+	if p.wantsRefusals {
+		l.Refusals = t.Refusals()
+	}
+	if t.current == 0 {
+		return l
+	}
+	l.Oldest, l.Current, l.Granted, l.Term, l.Refused = t.oldest, t.current, p.asked, p.term, p.refused
 	for _, id := range t.evicting {
 		if holder := t.peer(id); t.clock.Now() < holder.evictUntil {
 			l.Evict = append(l.Evict, wire.Holder{Node: id, Session: holder.evict})

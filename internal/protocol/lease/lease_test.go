@@ -49,6 +49,7 @@ func (c *cluster) boot(id plan.NodeID) {
 	n := c.nodes[id]
 	n.mark++
 	n.Table = New(id, n.clock, n.disk)
+	n.RefusalsRecovered() // its disk is its own, and nothing is forgotten
 	n.Begin(n.mark)
 }
 
@@ -129,6 +130,37 @@ func TestALapsedLeaseIsRenewedButAnEndedSessionIsNot(t *testing.T) {
 	expect("back after eviction", false, true)
 	if next := leader.Session(5); next <= session || !reader.Holds(next, c.copies) {
 		t.Errorf("the reader has no lease in a new session (%d after %d)", next, session)
+	}
+}
+
+func TestANodeThatForgotARefusalDoesNotRenewTheSession(t *testing.T) {
+	for name, away := range map[string]plan.NodeID{"it learns from its peers": 0, "the other refuser is away": 1} {
+		c := newCluster(3, rand.New(rand.NewPCG(1, 1)))
+		leader, forgetful, reader := c.nodes[1], c.nodes[2], c.nodes[3]
+		session := reader.Session(3)
+		for range 12 {
+			leader.Evict(3, session)
+			c.round(3)
+		}
+		if !leader.Ended(3, session, c.copies) {
+			t.Fatalf("%s: the session has not ended", name)
+		}
+		forgetful.Table = New(2, forgetful.clock, nil)
+		if away == 0 {
+			c.round(3)
+			c.round(3)
+			forgetful.RefusalsRecovered()
+		}
+		forgetful.Begin(forgetful.mark)
+		for range 10 {
+			c.round(1)
+			if reader.Holds(session, c.copies) {
+				t.Fatalf("%s: the session is held again", name)
+			}
+		}
+		if next := reader.Session(3); !reader.Holds(next, c.copies) {
+			t.Errorf("%s: the reader has no lease in a new session", name)
+		}
 	}
 }
 

@@ -15,7 +15,8 @@ import (
 // from a lower mark than a peer remembers is on an old disk: that peer ignores it and tells it so.
 //
 // A booting node is on probation, and takes no part in any group, until its peers have confirmed
-// it. What stays undetected is a rollback that none of the peers who answer in time has witnessed.
+// it. A rollback that none of those who answer in time has witnessed is not detected, so replicas and
+// leases do not rely on this alone.
 
 // probationFor is how long a booting node waits for all its peers, before settling for most.
 const probationFor = 1500 * time.Millisecond
@@ -56,6 +57,7 @@ func (p *Peers) Admit(from plan.NodeID, packet *wire.Packet) (rebooted bool, rec
 		peer.nonce, peer.asked, peer.ready, peer.leaving = packet.Boot.Nonce, 0, false, false
 		peer.news, peer.metAt, rebooted = true, p.clock.Now(), true
 	}
+	peer.empty = false
 	if packet.Mark > peer.mark {
 		peer.mark, peer.synced = packet.Mark, p.clock.Now()
 	}
@@ -75,20 +77,25 @@ func (p *Peers) Confirmed(id plan.NodeID) bool {
 	return id == p.self || (p.byID[id] != nil && p.byID[id].confirmed)
 }
 
+// NoteEmpty records that a node's machine is running without a usable disk.
+func (p *Peers) NoteEmpty(id plan.NodeID) { p.peer(id).empty = true }
+
+// DiskLost reports whether there is no use in waiting to hear what a node's disk holds.
+func (p *Peers) DiskLost(id plan.NodeID) bool {
+	member, _ := p.roster.Member(id)
+	return member.Standing == roster.Removed || p.byID[id] != nil && p.byID[id].empty
+}
+
 // Acquit ends probation if every watched node has confirmed this boot. After a while it is enough
 // that a majority of the sites have, and that quorate, which asks the same of some group, agrees.
 func (p *Peers) Acquit(quorate func() bool) {
-	all := true
 	sites := map[plan.Site]bool{p.roster.SiteOf(p.self): true}
 	for _, peer := range p.all {
-		member, _ := p.roster.Member(peer.id)
 		if peer.confirmed {
 			sites[peer.site] = true
-		} else if peer.watchedUntil != 0 && member.Standing != roster.Removed {
-			all = false
 		}
 	}
-	if all || (p.clock.Since(p.started) > probationFor && p.majorityOfSites(sites) && quorate()) {
+	if len(p.Unconfirmed()) == 0 || (p.clock.Since(p.started) > probationFor && p.majorityOfSites(sites) && quorate()) {
 		p.probation = false
 	}
 }

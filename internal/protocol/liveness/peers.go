@@ -61,6 +61,7 @@ type peer struct {
 	metAt     clock.Instant // when that boot was first heard from, unless it was before this node booted
 	mark      uint64
 	confirmed bool // it has found nothing wrong with this boot of ours
+	empty     bool // its machine has been found without a usable disk, since it was last heard from
 	ready     bool
 	leaving   bool
 
@@ -366,6 +367,9 @@ func (p *Peers) Rebooted(id plan.NodeID, within time.Duration) bool {
 	peer := p.byID[id]
 	return peer != nil && peer.metAt != 0 && p.clock.Since(peer.metAt) < within
 }
+
+// Boot returns this run of the node's own process.
+func (p *Peers) Boot() wire.Boot { return p.boot }
 
 // Nonce tells a node's boots apart. It is zero until the node has been heard from.
 func (p *Peers) Nonce(id plan.NodeID) uint32 {

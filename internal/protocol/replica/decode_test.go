@@ -36,7 +36,7 @@ func TestAnEntryThatDoesNotDecodeStopsAFollower(t *testing.T) {
 			if !errors.Is(err, codec.ErrMalformed) || !strings.Contains(err.Error(), "group 7: entry 3") {
 				t.Fatalf("the node should stop and name the entry, but got %v", err)
 			}
-			if _, err := Open(&l.Node, l, r.State(), 0); !errors.Is(err, codec.ErrMalformed) {
+			if _, err := Open(&l.Node, l, r.State(), 0, RollbackCheck{}); !errors.Is(err, codec.ErrMalformed) {
 				t.Errorf("a log that holds the entry was opened with %v", err)
 			}
 		})

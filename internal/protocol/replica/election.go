@@ -228,6 +228,9 @@ func (r *Replica) StepDown() {
 
 // Stand has a voter ask for votes at once, with no pre-vote.
 func (r *Replica) Stand() {
+	if !r.Trusted() {
+		return
+	}
 	if r.election.standing {
 		r.follow(hearsay, r.Term(), 0) // Raft takes that order only as a follower
 	}
@@ -250,7 +253,7 @@ func (r *Replica) campaign() {
 	}
 	unfit := r.node.Peers.Slow(r.node.Self) && e.attempts <= politeAttempts
 	switch {
-	case unfit || r.node.Peers.Leaving(r.node.Self):
+	case unfit || !r.Trusted() || r.node.Peers.Leaving(r.node.Self):
 	case e.splitIn == r.Term() && e.standing && !e.campaigning:
 		r.Stand()
 	default:
@@ -316,7 +319,7 @@ func (r *Replica) considerCandidate(from plan.NodeID, m *wire.Raft) bool {
 		return false // one whose disk is stuck can still win, and would only have to be deposed again
 	}
 	last := r.log.Last()
-	asGood := cmp.Or(cmp.Compare(last.Term, m.LogTerm), cmp.Compare(last.Index, m.Index)) >= 0
+	asGood := last.Compare(group.Position{Term: m.LogTerm, Index: m.Index}) >= 0
 	if peers := r.node.Peers; peers.Resting(from) && !peers.Resting(r.node.Self) && asGood && e.attempts < 2 {
 		return false // this copy has one go first
 	}
@@ -342,10 +345,8 @@ func (r *Replica) considerCandidate(from plan.NodeID, m *wire.Raft) bool {
 
 // outdoneBy reports whether the sender of a request for a vote is a better candidate than this copy.
 func (r *Replica) outdoneBy(from plan.NodeID, m *wire.Raft) bool {
-	last := r.log.Last()
 	return cmp.Or(
-		cmp.Compare(m.LogTerm, last.Term),
-		cmp.Compare(m.Index, last.Index),
+		group.Position{Term: m.LogTerm, Index: m.Index}.Compare(r.log.Last()),
 		cmp.Compare(r.preference(from), r.preference(r.node.Self)),
 	) > 0
 }

@@ -45,14 +45,16 @@ func (r *Replica) receiveRaft(from plan.NodeID, m *wire.Raft) {
 	switch raftpb.MessageType(m.Type) {
 	case raftpb.MsgVote:
 		r.noteRival(from, m)
-		r.step(from, m)
+		if r.mayVoteFor(m) {
+			r.step(from, m)
+		}
 	case raftpb.MsgAppResp:
 		r.step(from, m)
 		if f := r.follower(from); f != nil && m.Term == r.Term() {
 			r.acknowledged(f, m)
 		}
 	case raftpb.MsgPreVote:
-		if r.considerCandidate(from, m) {
+		if r.mayVoteFor(m) && r.considerCandidate(from, m) {
 			r.step(from, m)
 		}
 	case raftpb.MsgPreVoteResp:
@@ -186,6 +188,9 @@ func (r *Replica) respond(responses []*raftpb.Message) {
 	}
 	r.owner.Stir()
 	for _, m := range responses {
+		if r.withholds(m) {
+			continue
+		}
 		if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
 			r.echo(m.GetTerm(), m.GetIndex())
 		}

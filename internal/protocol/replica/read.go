@@ -19,7 +19,7 @@ import (
 func (r *Replica) Reads() bool {
 	me, ok := r.state.Plan.Reader(r.node.Self)
 	leases := r.node.Leases
-	if !ok || leases.Released(r.state.ID, me.Since) || !leases.Holds(me.Session, r.state.Plan.Copies) {
+	if !ok || !r.Trusted() || leases.Released(r.state.ID, me.Since) || !leases.Holds(me.Session, r.state.Plan.Copies) {
 		return false
 	}
 	for _, p := range r.tail.plans() {
@@ -76,7 +76,8 @@ func (r *Replica) Writing(set keys.Set) bool { return r.tail.newestWrite(set, ma
 func (r *Replica) Remaining(e *Entry) time.Duration { return r.window - r.node.Clock.Since(e.At) }
 
 // Probe answers a quorum read: whoever has passed the position returned has applied every entry of
-// this log that concerns set, or that changes who should have been asked.
+// this log that concerns set, or that changes who should have been asked. It means nothing unless
+// the replica is Trusted.
 func (r *Replica) Probe(set keys.Set) group.Position {
 	newest := r.state.Applied
 	if e := r.tail.newestWrite(set, math.MaxUint64); e != nil {

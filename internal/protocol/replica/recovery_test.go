@@ -67,7 +67,7 @@ func (*lone) NeedsSnapshot(plan.NodeID)           {}
 func (l *lone) open() *Replica {
 	state := group.New(loneGroup, keys.Users, plan.Quorum, 2)
 	state.Plan.Copies, state.Plan.Voters = plan.Nodes{1, 2, 3}, plan.Nodes{1, 2, 3}
-	r, err := Open(&l.Node, l, state, 2)
+	r, err := Open(&l.Node, l, state, 2, RollbackCheck{})
 	if err != nil {
 		l.t.Fatal(err)
 	}
@@ -121,7 +121,7 @@ func appendAtBirth(commands ...group.Command) *wire.Raft {
 func TestANodeThatNeverHadACopyVotesOnceInATerm(t *testing.T) {
 	l := newLone(t)
 	granted := func(candidate plan.NodeID, term uint64) bool {
-		ReceiveAbsent(&l.Node, candidate, &wire.Raft{Group: loneGroup, Type: uint8(raftpb.MsgVote), Term: term})
+		ReceiveAbsent(&l.Node, candidate, &wire.Raft{Group: loneGroup, Type: uint8(raftpb.MsgVote), Term: term}, true)
 		l.Out.Flush()
 		if len(l.sent) > 0 {
 			t.Fatal("a vote left before it was durable")

@@ -13,8 +13,8 @@
 // again when a copy makes no progress, so a group with nothing to do sends nothing.
 //
 // The rule is applied in leader.go and, for other copies' writes, in direct.go; read.go has what a reader
-// may conclude. follower.go feeds the other copies, election.go finds a leader, and steer.go takes the
-// steps of switches, splits and merges.
+// may conclude. follower.go feeds the other copies, election.go finds a leader, steer.go takes the
+// steps of switches, splits and merges, and rollback.go decides when a copy that has restarted may count again.
 package replica
 
 import (
@@ -121,25 +121,26 @@ type Replica struct {
 
 	echoes   echoes
 	election election
+	check    RollbackCheck
 	lead     *leadership // nil unless this copy leads
 	closed   bool
 	broken   error // the tail has an entry that does not decode, so nothing more is applied
 }
 
 // Open returns the replica of a state that the store holds. heir is zero, unless the state has just
-// been born of a split.
-func Open(node *Node, owner Owner, state *group.State, heir plan.NodeID) (*Replica, error) {
+// been born of a split. check is how far this boot of the node has come in checking the replica.
+func Open(node *Node, owner Owner, state *group.State, heir plan.NodeID, check RollbackCheck) (*Replica, error) {
 	isNew := node.Logs.Header(state.ID).Term <= group.Birth.Term
 	l, err := node.Logs.Open(state.ID, state.Applied)
 	if err != nil {
 		return nil, err
 	}
-	inherits := isNew && heir == node.Self
+	inherits := isNew && heir == node.Self && check.Passed() // or it may have led that term before
 	if header := l.Header(); header.Term < heirsTerm && !inherits {
 		header.Term = heirsTerm
 		l.SetHeader(header)
 	}
-	r := &Replica{node: node, owner: owner, log: l, state: state, committed: state.Applied.Index}
+	r := &Replica{node: node, owner: owner, log: l, state: state, committed: state.Applied.Index, check: check}
 	r.tail.applied = state.Applied.Index
 	if err := r.tail.append(l.After(state.Applied.Index), node.Clock.Now()); err != nil {
 		return nil, r.undecodable(err)
@@ -151,7 +152,7 @@ func Open(node *Node, owner Owner, state *group.State, heir plan.NodeID) (*Repli
 	r.election.progressAt, r.election.campaignAt = node.Clock.Now(), node.Clock.Now().Add(r.electionRound())
 	if inherits {
 		r.inherit()
-	} else if isNew && heir != 0 {
+	} else if isNew && heir != 0 && heir != node.Self {
 		r.follow(heir, heirsTerm, 0)
 	}
 	return r, nil
@@ -214,7 +215,14 @@ func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
 		return
 	}
 	r.owner.Stir()
+	if !r.Trusted() {
+		r.askForReport(from)
+	}
 	switch m := message.(type) {
+	case *wire.LogQuery:
+		r.answerLogQuery(from, m)
+	case *wire.LogReport:
+		r.receiveLogReport(from, m)
 	case *wire.Raft:
 		r.receiveRaft(from, m)
 	case *wire.Notice:
@@ -277,6 +285,7 @@ func (r *Replica) Flush() (more bool, err error) {
 	if r.lead != nil && !r.lead.reachedBack {
 		r.reachBack()
 	}
+	r.advanceCheck()
 	r.countEchoes()
 	r.adoptCommit()
 	r.acceptInvitation()
@@ -302,7 +311,12 @@ func (r *Replica) Tick() time.Duration {
 	if r.lead != nil {
 		return r.tickLeader()
 	}
-	return r.tickFollower()
+	if r.Trusted() {
+		return r.tickFollower()
+	}
+	r.tickCheck()
+	r.tickFollower()
+	return Soon
 }
 
 // apply applies the stable entries, within a budget.
@@ -327,6 +341,7 @@ func (r *Replica) apply(mayDefer bool) (more bool, err error) {
 		if err := r.applyEntry(e, right); err != nil {
 			return false, fmt.Errorf("group %d: applying entry %d: %w", r.state.ID, e.Index, err)
 		}
+		r.advanceCheck()
 		r.node.Clock.Saw(r.state.LastWrite)
 		r.election.progressAt = r.node.Clock.Now()
 		r.window += (min(r.node.Clock.Since(e.At), time.Second) - r.window) / 8

@@ -107,7 +107,7 @@ func (d *Desk) readQuorum(c *Call) {
 			}
 		})
 	}
-	if asked.Has(d.node.Self) {
+	if asked.Has(d.node.Self) && d.replica.Trusted() {
 		d.await(c, d.replica.Probe(c.Footprint.All), func() { d.countAnswer(c, p, d.node.Self) })
 	}
 }
@@ -117,7 +117,8 @@ func (d *Desk) votersToAsk(c *Call, p *plan.Plan) plan.Nodes {
 	var nearest plan.Nodes
 	for len(nearest) < p.Voters.Majority() {
 		id := d.node.Peers.Nearest(p.Voters, func(id plan.NodeID) bool {
-			return !nearest.Has(id) && d.node.Peers.Fresh(id) && d.node.Peers.Well(id)
+			able := id != d.node.Self || d.replica.Trusted()
+			return able && !nearest.Has(id) && d.node.Peers.Fresh(id) && d.node.Peers.Well(id)
 		})
 		if id == 0 || c.retries > 0 || len(p.Outgoing) > 0 {
 			return plan.NewNodes(slices.Concat(p.Voters, p.Outgoing)...)

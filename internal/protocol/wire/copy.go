@@ -52,6 +52,23 @@ type (
 	}
 	// Missing tells a leader that the sender has no copy of the group, or none that its log can mend.
 	Missing struct{ Group plan.GroupID }
+	// A LogQuery comes from a replica that has restarted, and must find out what it may have forgotten.
+	LogQuery struct {
+		Group plan.GroupID
+		Nonce uint32 // the sender's boot
+	}
+	// A LogReport answers a LogQuery.
+	LogReport struct {
+		Group   plan.GroupID
+		Nonce   uint32 // that of the query
+		Term    uint64
+		Last    group.Position // the end of the sender's log
+		Trusted bool           // the sender has forgotten no committed entry itself
+		Leads   bool
+		// The last plan that the sender knows to be committed.
+		Epoch            plan.Epoch
+		Voters, Outgoing plan.Nodes
+	}
 
 	// Supply asks a copy to send a snapshot in its leader's place, to a node of its own site.
 	Supply struct {
@@ -103,6 +120,12 @@ func (m *Release) GroupID() plan.GroupID { return m.Group }
 // GroupID implements ToGroup.
 func (m *Missing) GroupID() plan.GroupID { return m.Group }
 
+// GroupID implements ToGroup.
+func (m *LogQuery) GroupID() plan.GroupID { return m.Group }
+
+// GroupID implements ToGroup.
+func (m *LogReport) GroupID() plan.GroupID { return m.Group }
+
 // Code implements codec.Value.
 func (m *Raft) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Group)
@@ -153,6 +176,25 @@ func (m *Release) Code(c *codec.Coder) {
 
 // Code implements codec.Value.
 func (m *Missing) Code(c *codec.Coder) { codec.Uint(c, &m.Group) }
+
+// Code implements codec.Value.
+func (m *LogQuery) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Group)
+	codec.Uint(c, &m.Nonce)
+}
+
+// Code implements codec.Value.
+func (m *LogReport) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Group)
+	codec.Uint(c, &m.Nonce)
+	codec.Uint(c, &m.Term)
+	m.Last.Code(c)
+	codec.Bool(c, &m.Trusted)
+	codec.Bool(c, &m.Leads)
+	codec.Uint(c, &m.Epoch)
+	m.Voters.Code(c)
+	m.Outgoing.Code(c)
+}
 
 // Code implements codec.Value.
 func (m *Supply) Code(c *codec.Coder) {

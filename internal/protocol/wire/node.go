@@ -41,6 +41,9 @@ type (
 		Refused plan.Session
 		Evict   []Holder // asks the receiver never to renew these sessions
 		Ended   []Holder // the sender never will, and its last grants to them have run out
+		// A node that has restarted may have forgotten sessions that it refused, so it asks for others' refusals.
+		WantsRefusals bool
+		Refusals      []Holder
 	}
 	// A Holder is a node's sessions up to and including one.
 	Holder struct {
@@ -89,6 +92,8 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Lease.Refused)
 	codec.Values(c, &m.Lease.Evict)
 	codec.Values(c, &m.Lease.Ended)
+	codec.Bool(c, &m.Lease.WantsRefusals)
+	codec.Values(c, &m.Lease.Refusals)
 }
 
 // Code implements codec.Value.

@@ -12,7 +12,7 @@ import (
 )
 
 // Version changes whenever the encoding of a message does.
-const Version = 4
+const Version = 5
 
 // A Lane is a separate queue and connection between two nodes, so that urgent messages never wait
 // behind large ones.
@@ -83,5 +83,5 @@ var messages = codec.NewUnion[Message](
 	reflect.TypeFor[Offer](), reflect.TypeFor[Chunk](), reflect.TypeFor[Receipt](),
 	reflect.TypeFor[Request](), reflect.TypeFor[Reply](), reflect.TypeFor[Echo](),
 	reflect.TypeFor[Vitals](), reflect.TypeFor[Traffic](), reflect.TypeFor[Shed](), reflect.TypeFor[Legacy](),
-	reflect.TypeFor[Supply](),
+	reflect.TypeFor[Supply](), reflect.TypeFor[LogQuery](), reflect.TypeFor[LogReport](),
 )

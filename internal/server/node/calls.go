@@ -18,6 +18,7 @@ const (
 	aboutMembership byte = iota
 	aboutOverview
 	aboutCensus
+	aboutEmptyDisk
 )
 
 func (l *life) caller(topic byte) membership.Caller {
@@ -45,6 +46,8 @@ func (l *life) answer(ctx context.Context, call []byte) ([]byte, error) {
 			return nil, err
 		}
 		return l.census(running).Answer(ctx, call[1:])
+	case len(call) > 0 && call[0] == aboutEmptyDisk:
+		return l.answerEmpty()
 	default:
 		return nil, errors.New("this node knows no such call")
 	}

@@ -31,6 +31,7 @@ func (l *life) startChores(running *loop.Loop) *sync.WaitGroup {
 	chores.Go(func() { l.gaugeDisk(running) })
 	chores.Go(func() { l.passPartners(running) })
 	chores.Go(func() { l.logWaits(running) })
+	chores.Go(func() { l.excuseEmpty(running) })
 	return chores
 }
 

@@ -149,6 +149,8 @@ func (l *life) join(ctx context.Context, former datadir.Identity, addresses []st
 		Member: l.self, Cluster: former.Cluster, Former: former.ID,
 		Call: l.caller(aboutMembership), Logger: l.Logger,
 	}
+	l.applying.Store(true)
+	defer l.applying.Store(false)
 	admission, err := applicant.Join(ctx, addresses)
 	if err != nil {
 		return nil, err

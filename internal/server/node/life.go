@@ -48,6 +48,8 @@ type life struct {
 	store   *mvcc.Store               // set before loop
 	loop    atomic.Pointer[loop.Loop] // nil until the host runs
 	leaving atomic.Bool
+	// applying is true while the node asks for an ID, having no disk that it may use.
+	applying atomic.Bool
 }
 
 // live returns errRetired if another life should follow.

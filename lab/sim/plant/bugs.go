@@ -7,6 +7,8 @@ type bug struct{ name, file, right, wrong string }
 var scripts = map[string]string{
 	"deposed-leader-answers": "TestADeposedLeadersAnswerIsNotPassedOn",
 	"campaign-before-sync":   "TestNobodyWinsATermThatItCouldForget",
+	"vote-below-floor":       "TestAnOldDiskElectsNobodyWhoLacksWhatItAcknowledged",
+	"forget-refusals":        "TestAnOldDiskRenewsNoLeaseThatItHelpedToEnd",
 	"skip-lease-wait":        "TestAWriteWaitsOutTheLeaseOfAnEvictedReader",
 }
 
@@ -142,5 +144,20 @@ var bugs = []bug{
 		"no-rollback-check", "protocol/liveness/marks.go",
 		"if packet.Boot.Start < peer.mark {",
 		"if false {",
+	},
+	{
+		"trust-restarted-voter", "protocol/replica/rollback.go",
+		"!vouched && len(r.unheard(voters)) > 0",
+		"!vouched && false",
+	},
+	{
+		"vote-below-floor", "protocol/replica/rollback.go",
+		"last.Compare(c.floor) >= 0)",
+		"last.Term >= 0)",
+	},
+	{
+		"forget-refusals", "protocol/lease/lease.go",
+		"t.refuse(wire.Holder{Node: from, Session: l.Current})",
+		"_ = l",
 	},
 }

@@ -1,0 +1,67 @@
+package host
+
+import (
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+)
+
+// A node that boots may be on an old copy of its disk. There are two defences against that.
+//
+// The first detects it: during probation, peers compare the disk with what they remember of it, and a
+// node that they find old never takes part again. But probation must end while a site is away, and that
+// site may be the only one that knows. So the second makes an old disk harmless: each replica recovers
+// what it may have promised from its group's other voters, and the lease table does likewise.
+
+// checkDisk ends probation, and then the checks of new replicas, once enough peers have been heard.
+func (h *Host) checkDisk() {
+	peers := h.node.Peers
+	if peers.OnProbation() {
+		peers.Acquit(h.quorate)
+	}
+	if h.diskTrusted || peers.OnProbation() || len(peers.Unconfirmed()) > 0 {
+		return
+	}
+	h.node.Leases.RefusalsRecovered()
+	// With every peer's word, the disk can lack only the last moments before a crash. Any group that was
+	// made in those is found by the replica that it split from.
+	h.diskTrusted = len(h.installer.underWay) == 0 && !slices.ContainsFunc(h.copies.ordered, func(c *localCopy) bool {
+		return !c.replica.RollbackCheck().Passed()
+	})
+}
+
+// DiskTrusted reports whether every peer has accepted this boot, and every replica has passed its check.
+func (h *Host) DiskTrusted() bool { return h.diskTrusted }
+
+// newRollbackCheck returns the check for a replica of a group that this boot has had no dealings with.
+func (h *Host) newRollbackCheck() replica.RollbackCheck {
+	if h.diskTrusted {
+		return replica.RollbackCheck{}
+	}
+	return replica.NewRollbackCheck()
+}
+
+// ExcuseEmpty tells the host that a member's machine is running without a usable disk. Until that
+// member is heard from, no replica waits for it to report. It could not be removed from the roster
+// otherwise, if the system group is among those that wait.
+func (h *Host) ExcuseEmpty(id plan.NodeID) { h.node.Peers.NoteEmpty(id) }
+
+// quorate reports whether most copies of one of this node's groups have confirmed its boot, or, if
+// it has no groups, whether anybody has.
+func (h *Host) quorate() bool {
+	confirmed := func(nodes plan.Nodes) (count int) {
+		for _, id := range nodes {
+			if h.node.Peers.Confirmed(id) {
+				count++
+			}
+		}
+		return count
+	}
+	for _, c := range h.copies.ordered {
+		if copies := c.state().Plan.Copies; confirmed(copies) >= copies.Majority() {
+			return true
+		}
+	}
+	return len(h.copies.ordered) == 0 && confirmed(h.node.Peers.Linked()) > 0
+}

@@ -1,0 +1,253 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// A node that has restarted may be running on an older copy of its disk, and have forgotten entries
+// that it acknowledged and votes that it cast. Its peers usually notice (see package liveness), but
+// those that could may be away. So every replica that has restarted assumes the worst, and finds out
+// from the other voters the most that it can have promised. This is the recovery protocol of
+// Viewstamped Replication, for a replica that has lost an unknown part of its log.
+//
+// It has heard enough when either
+//
+//   - every other voter has reported, since any majority that it was part of has one of them; or
+//   - half of the voters have, all of them past their own checks, and one of them leads in the
+//     highest term that any has seen. Those meet every majority, and a leader that is away has then
+//     been deposed, so it can make no use of acknowledgements that were forgotten.
+//
+// Nobody waits for a voter whose disk is known to be lost. Otherwise the replica waits for as long
+// as it takes, and says for whom. No minority of old or empty disks can then lose a committed entry.
+
+// A RollbackCheck is how far a replica has come in that protocol. The zero value has passed it.
+type RollbackCheck struct {
+	stage checkStage
+
+	reports []logReport // at most one from each node
+	asked   plan.Nodes  // since askedAt
+	askedAt clock.Instant
+
+	// floor is the end of the best log reported. No entry that this replica helped to commit is after it.
+	floor group.Position
+	// votedUpTo is the highest term in which it may have voted. It outlasts the check.
+	votedUpTo uint64
+	// withheld is the newest acknowledgement that it would have sent, had it heard enough.
+	withheld *raftpb.Message
+}
+
+type checkStage uint8
+
+// The stages, last first.
+const (
+	checkPassed     checkStage = iota
+	checkApplying              // its log has reached the floor, so only groups that split off from it are in doubt
+	checkCatchingUp            // it acknowledges entries, and votes for candidates that have reached the floor
+	checkAsking                // it takes entries in, but counts towards no majority
+)
+
+type logReport struct {
+	from plan.NodeID
+	*wire.LogReport
+}
+
+// NewRollbackCheck returns a check that has yet to begin.
+func NewRollbackCheck() RollbackCheck { return RollbackCheck{stage: checkAsking} }
+
+// Passed reports whether the replica has applied all that it can have forgotten.
+func (c RollbackCheck) Passed() bool { return c.stage == checkPassed }
+
+// RollbackCheck returns the replica's check, for one that replaces it to carry on with.
+func (r *Replica) RollbackCheck() RollbackCheck {
+	c := r.check
+	c.withheld = nil
+	return c
+}
+
+// Trusted reports whether the log holds every committed entry that this replica has ever acknowledged.
+func (r *Replica) Trusted() bool { return r.check.stage <= checkApplying }
+
+// mayVoteFor reports whether a request for a vote or a pre-vote may be given to Raft.
+func (r *Replica) mayVoteFor(m *wire.Raft) bool {
+	c, last := &r.check, group.Position{Term: m.LogTerm, Index: m.Index}
+	return m.Term > c.votedUpTo && (r.Trusted() || c.stage == checkCatchingUp && last.Compare(c.floor) >= 0)
+}
+
+// withholds keeps back an acknowledgement that could count for a leader which this replica has helped
+// to depose, and reports whether it did.
+func (r *Replica) withholds(m *raftpb.Message) bool {
+	if r.check.stage != checkAsking || m.GetType() != raftpb.MsgAppResp || m.GetReject() {
+		return false
+	}
+	r.check.withheld = m
+	return true
+}
+
+// tickCheck asks the voters again. Their reports go on mattering until there is a leader to catch up from.
+func (r *Replica) tickCheck() {
+	c := &r.check
+	if r.node.Clock.Since(c.askedAt) > askAfter {
+		c.asked, c.askedAt = nil, r.node.Clock.Now()
+	}
+	r.weighReports()
+	for _, id := range r.checkedPlan().all() {
+		r.node.Peers.Watch(id)
+		if r.node.Peers.Alive(id) {
+			r.askForReport(id)
+		}
+	}
+}
+
+// askForReport is also called for any node that sends this replica a message, as the voters that an
+// old disk names may all have been replaced.
+func (r *Replica) askForReport(id plan.NodeID) {
+	c := &r.check
+	wanted := c.stage == checkAsking || c.stage == checkCatchingUp && r.Leader() == 0
+	if wanted && id != r.node.Self && !c.asked.Has(id) {
+		c.asked = c.asked.With(id)
+		r.node.Out.Send(id, wire.Control, &wire.LogQuery{Group: r.state.ID, Nonce: r.node.Peers.Boot().Nonce})
+	}
+}
+
+func (r *Replica) answerLogQuery(from plan.NodeID, query *wire.LogQuery) {
+	r.drain()
+	p := r.committedPlan()
+	r.node.Out.Send(from, wire.Control, &wire.LogReport{
+		Group: r.state.ID, Nonce: query.Nonce, Term: r.Term(), Last: r.log.Last(),
+		Trusted: r.Trusted(), Leads: r.lead != nil, Epoch: p.Epoch, Voters: p.Voters, Outgoing: p.Outgoing,
+	})
+}
+
+// committedPlan returns the last plan that this replica knows to be committed. A leader proposes a
+// plan only when it has applied the one before, so only the newest can be in doubt.
+func (r *Replica) committedPlan() *plan.Plan {
+	committed, before := r.state.Plan, r.state.Plan
+	for index, p := range r.tail.plans() {
+		committed = before
+		if index <= r.log.Header().Commit {
+			committed = p
+		}
+		before = p
+	}
+	return committed
+}
+
+func (r *Replica) receiveLogReport(from plan.NodeID, m *wire.LogReport) {
+	c := &r.check
+	if r.Trusted() || m.Nonce != r.node.Peers.Boot().Nonce {
+		return
+	}
+	c.reports = slices.DeleteFunc(c.reports, func(old logReport) bool { return old.from == from })
+	c.reports = append(c.reports, logReport{from, m})
+	r.weighReports()
+}
+
+// voterSets are the voters of a plan: one set, or two while they are changing.
+type voterSets [2]plan.Nodes
+
+func (v voterSets) all() plan.Nodes { return plan.NewNodes(slices.Concat(v[0], v[1])...) }
+
+// checkedPlan returns the voters of the latest committed plan that this replica has heard of.
+func (r *Replica) checkedPlan() voterSets {
+	own := r.committedPlan()
+	epoch, voters := own.Epoch, voterSets{own.Voters, own.Outgoing}
+	for _, report := range r.check.reports {
+		if report.Epoch > epoch {
+			epoch, voters = report.Epoch, voterSets{report.Voters, report.Outgoing}
+		}
+	}
+	return voters
+}
+
+// unheard returns the voters that have not reported, and whose disks may still be sound.
+func (r *Replica) unheard(voters plan.Nodes) plan.Nodes {
+	return slices.DeleteFunc(slices.Clone(voters), func(id plan.NodeID) bool {
+		reported := slices.ContainsFunc(r.check.reports, func(report logReport) bool { return report.from == id })
+		return reported || id == r.node.Self || r.node.Peers.DiskLost(id)
+	})
+}
+
+// weighReports sets the floor, if the reports are enough. Only those of voters count: a learner can
+// hold an entry that no voter has, and no candidate could then be elected.
+func (r *Replica) weighReports() {
+	c, sets := &r.check, r.checkedPlan()
+	var floor group.Position
+	var term, ledTerm uint64
+	var trusted plan.Nodes
+	voters := sets.all()
+	for _, report := range c.reports {
+		if !voters.Has(report.from) && !report.Leads || r.node.Peers.DiskLost(report.from) {
+			continue
+		}
+		term = max(term, report.Term)
+		if report.Last.Compare(floor) > 0 {
+			floor = report.Last
+		}
+		if report.Leads {
+			ledTerm = max(ledTerm, report.Term)
+		}
+		if report.Trusted {
+			trusted = trusted.With(report.from)
+		}
+	}
+	meetsEveryMajority := func(set plan.Nodes) bool {
+		return len(slices.DeleteFunc(slices.Clone(trusted), func(id plan.NodeID) bool { return !set.Has(id) })) >= set.Half()
+	}
+	vouched := ledTerm == term && term > 0 && meetsEveryMajority(sets[0]) && meetsEveryMajority(sets[1])
+	if r.Trusted() || !vouched && len(r.unheard(voters)) > 0 {
+		return
+	}
+	c.floor = floor
+	if c.stage == checkAsking {
+		r.rejoin(term)
+	}
+	r.advanceCheck()
+}
+
+// rejoin has the replica count again, from the highest term in which it can have taken part.
+func (r *Replica) rejoin(term uint64) {
+	c := &r.check
+	invariant.Check(r.lead == nil && !r.election.standing, "a replica stood for election before its rollback check")
+	if term > r.Term() {
+		r.step(r.node.Self, raftMessage(raftpb.MsgAppResp, term)) // a later term, with no leader
+	}
+	withheld := c.withheld
+	c.stage, c.votedUpTo, c.withheld = checkCatchingUp, term, nil
+	r.election.attempts, r.election.campaignAt = 0, r.node.Clock.Now()
+	if withheld != nil && withheld.GetTerm() == r.Term() {
+		r.respond([]*raftpb.Message{withheld})
+	}
+}
+
+// advanceCheck follows the log and the applied state up to the floor.
+func (r *Replica) advanceCheck() {
+	c := &r.check
+	if c.stage == checkCatchingUp && r.log.Last().Compare(c.floor) >= 0 {
+		*c = RollbackCheck{stage: checkApplying, floor: c.floor, votedUpTo: c.votedUpTo}
+	}
+	if c.stage == checkApplying && r.state.Applied.Passed(c.floor) {
+		*c = RollbackCheck{votedUpTo: c.votedUpTo}
+	}
+}
+
+// checkAwaits returns the voters that a replica which is not trusted is waiting for: those that have
+// not reported, or else those whose logs it has yet to catch up with.
+func (r *Replica) checkAwaits() (nodes plan.Nodes) {
+	if r.check.stage == checkAsking {
+		return r.unheard(r.checkedPlan().all())
+	}
+	for _, report := range r.check.reports {
+		if report.Last == r.check.floor {
+			nodes = nodes.With(report.from)
+		}
+	}
+	return nodes
+}

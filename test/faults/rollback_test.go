@@ -1,0 +1,81 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/shapeshift-kv/shapeshift/lab/cluster"
+)
+
+const cargo = "loaded"
+
+func (s *story) nodeIn(site string) cluster.Node {
+	nodes := s.lab.Nodes()
+	return nodes[slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.Site == site })]
+}
+
+// readCargo reads the owned shelf's one key in a site, and fails the test if the answer is wrong.
+func (s *story) readCargo(site string) error {
+	ctx, cancel := context.WithTimeout(s.Context(), seconds)
+	defer cancel()
+	got, err := dial(s.T, s.nodeIn(site)).Get(ctx, keys.Shelf(owned))
+	if err == nil && (len(got.Kvs) != 1 || string(got.Kvs[0].Value) != cargo) {
+		s.Fatalf("an acknowledged write is lost: %s answers %v", site, got.Kvs)
+	}
+	return err
+}
+
+// Only Rotterdam and Genoa have the write. Genoa forgets it, and Rotterdam is the last to come back.
+func TestAnOldDiskWaitsForTheOnlyNodeThatKnowsBetter(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, cluster.Options{NodesPerSite: 1})
+	client := dial(t, s.nodeIn(owner))
+	must(t, s.lab.Cut(owner, "genoa"))
+	must(t, s.lab.SaveDisk("genoa"))
+	_, err := client.Put(t.Context(), keys.Shelf(owned), cargo)
+	must(t, err)
+	must(t, on(s.lab.Kill, s.lab.Sites()...)())
+	must(t, s.lab.Rollback("genoa"))
+	s.lab.Heal()
+	must(t, on(s.lab.Start, "genoa", "newark", "longbeach", "singapore")())
+
+	must(t, s.await("groups says who is waited for", patience, func() error {
+		_ = s.readCargo("newark") // it may refuse, but must not be wrong
+		var groups []struct {
+			Start   string
+			Waiting struct {
+				Reason string
+				Nodes  []string
+			}
+		}
+		err := admin(s.nodeIn("newark")).Get(t.Context(), "groups", &groups)
+		for _, g := range groups {
+			awaitsOwner := g.Waiting.Reason == "disk-check" && slices.Equal(g.Waiting.Nodes, []string{s.nodeIn(owner).Name})
+			if g.Start == keys.Shelf(owned) && awaitsOwner {
+				return nil
+			}
+		}
+		return fmt.Errorf("the groups are %+v (%v)", groups, err)
+	}))
+	must(t, s.lab.Start(owner))
+	for _, site := range s.lab.Sites() {
+		must(t, s.await(site+" reads the write", patience, func() error { return s.readCargo(site) }))
+	}
+}
+
+// Every voter has restarted, and would wait for the one that can never answer.
+func TestAPowerCutThatCostsOneDiskNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, cluster.Options{NodesPerSite: 1})
+	_, err := dial(t, s.nodeIn(owner)).Put(t.Context(), keys.Shelf(owned), cargo)
+	must(t, err)
+	must(t, on(s.lab.Kill, s.lab.Sites()...)())
+	must(t, s.lab.Wipe("genoa"))
+	must(t, on(s.lab.Start, s.lab.Sites()...)())
+	for _, site := range s.lab.Sites() {
+		must(t, s.await(site+" reads the write", patience, func() error { return s.readCargo(site) }))
+	}
+	must(t, s.await("every group is whole", patience, s.whole))
+}
