@@ -26,9 +26,18 @@ func (h *Host) checkDisk() {
 	h.node.Leases.RefusalsRecovered()
 	// With every peer's word, the disk can lack only the last moments before a crash. Any group that was
 	// made in those is found by the replica that it split from.
-	h.diskTrusted = len(h.installer.underWay) == 0 && !slices.ContainsFunc(h.copies.ordered, func(c *localCopy) bool {
-		return !c.replica.RollbackCheck().Passed()
-	})
+	h.diskTrusted = len(h.installer.underWay) == 0 && !slices.ContainsFunc(h.copies.ordered, (*localCopy).unchecked)
+}
+
+// unchecked reports whether the replica has yet to pass its rollback check. That of a group which has
+// been merged away never will, as nobody is left to report to it.
+func (c *localCopy) unchecked() bool {
+	if c.replica.RollbackCheck().Passed() {
+		return false
+	}
+	state := c.state()
+	now, known := c.host.router.Directory.Lookup(state.Span.Start)
+	return !known || now.Group == state.ID || now.Epoch <= state.Plan.Epoch
 }
 
 // DiskTrusted reports whether every peer has accepted this boot, and every replica has passed its check.
