@@ -77,3 +77,15 @@ func TestCheckNamesTheField(t *testing.T) {
 		}
 	}
 }
+
+func TestASpanNeedsTheMostThatAnyOfItsKeysDoes(t *testing.T) {
+	nodes := map[plan.Site]int{"x": 3, "y": 1, "z": 1}
+	policies := table(Policy{Prefix: "a", Survive: SurviveNode}, Policy{Prefix: "am", Survive: SurviveTwoSites})
+	for bounds, want := range map[[2]string]plan.Need{
+		{"a", "am"}: {Voters: 3, Sites: 1}, {"an", "c"}: {Voters: 3, Sites: 3}, {"a", "b"}: {Voters: 5, Sites: 5},
+	} {
+		if got := policies.Need(keys.Span{Start: keys.User(bounds[0]), End: keys.User(bounds[1])}, nodes); got != want {
+			t.Errorf("the keys %q need %+v, want %+v", bounds, got, want)
+		}
+	}
+}

@@ -8,7 +8,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
@@ -169,7 +168,7 @@ func undrain(ctx context.Context, l *loop.Loop, request NodeRequest) error {
 }
 
 // remove cannot be undone, so it first makes sure that every group can carry on without the node.
-func remove(ctx context.Context, l *loop.Loop, request NodeRequest) error {
+func (s *server) remove(ctx context.Context, l *loop.Loop, request NodeRequest) error {
 	m, err := find(ctx, l, request.Name)
 	if err != nil {
 		return err
@@ -177,43 +176,8 @@ func remove(ctx context.Context, l *loop.Loop, request NodeRequest) error {
 	if m.ID == l.Self() {
 		return bad("a node cannot remove itself; give another node's address with --admin")
 	}
-	if !request.Force {
-		groups, err := census.Leaders(ctx, l, census.Everything)
-		if err != nil {
-			return fmt.Errorf("cannot tell whether %s is needed: %w", m.Name, err)
-		}
-		if err := checkNotNeeded(m, groups, members(l, l.Roster())); err != nil {
-			return err
-		}
+	if request.Force {
+		return membership.Registry{Node: l}.SetStanding(ctx, m.ID, roster.Removed, true)
 	}
-	return membership.Registry{Node: l}.SetStanding(ctx, m.ID, roster.Removed, request.Force)
-}
-
-// checkNotNeeded lets a running node go once it is empty, and a dead one if no majority depends on it.
-func checkNotNeeded(m roster.Member, groups []wire.GroupStatus, nodes []Node) error {
-	usable := map[plan.NodeID]bool{}
-	for _, n := range nodes {
-		usable[n.ID] = n.Health != down
-	}
-	hasMajority := func(ids plan.Nodes) bool {
-		count := 0
-		for _, id := range ids {
-			if usable[id] {
-				count++
-			}
-		}
-		return count >= ids.Majority()
-	}
-	for _, g := range groups {
-		switch {
-		case !g.Plan.Copies.Has(m.ID):
-		case usable[m.ID]:
-			return membership.Refusal(fmt.Sprintf(
-				"%s still has copies; drain it, and wait until `shapeshift nodes` shows none", m.Name))
-		case !hasMajority(g.Plan.Voters) || !hasMajority(g.Plan.Copies):
-			return membership.Refusal(fmt.Sprintf(
-				"group %d has no majority without %s; bring nodes back first", g.Descriptor.Group, m.Name))
-		}
-	}
-	return nil
+	return membership.Registry{Node: l}.Remove(ctx, m, s.Census(l).Groups)
 }

@@ -73,7 +73,7 @@ func Handler(config Config) http.Handler {
 	api.Handle("GET /api/nodes", get(s, s.nodes))
 	api.Handle("POST /api/nodes/drain", post(s, drain))
 	api.Handle("POST /api/nodes/undrain", post(s, undrain))
-	api.Handle("POST /api/nodes/remove", post(s, remove))
+	api.Handle("POST /api/nodes/remove", post(s, s.remove))
 	api.HandleFunc("/debug/pprof/", pprof.Index)
 	api.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	api.HandleFunc("/debug/pprof/symbol", pprof.Symbol)

@@ -47,7 +47,8 @@ func Validate(m roster.Member) error {
 	return nil
 }
 
-// admit gives a node a new ID, and in the same transaction removes any member of the same name.
+// admit gives a node a new ID, and in the same transaction removes any member of the same name,
+// once no group needs that one.
 // Asking again with the same token gives the same ID.
 func (r Reception) admit(ctx context.Context, q question) (plan.NodeID, error) {
 	g, m := Registry{r.Node}, q.Member
@@ -78,6 +79,13 @@ func (r Reception) admit(ctx context.Context, q question) (plan.NodeID, error) {
 					return 0, cmp.Or(err, refusal)
 				}
 				continue
+			}
+			if old.Standing != roster.Removed {
+				spared, err := g.mayRemove(ctx, old, r.Census)
+				if err != nil {
+					return 0, err
+				}
+				conditions = append(conditions, spared...)
 			}
 			if old.Standing == roster.Draining {
 				m.Standing = roster.Draining

@@ -40,6 +40,7 @@ const (
 	refused              // for good
 	noCluster            // the node asked is waiting to join one itself
 	otherCluster         // the node asked is in another
+	needed               // some group needs the ID that has the name now
 )
 
 // An Admission is a cluster's answer to a node that asks to join.
@@ -70,6 +71,7 @@ type Reception struct {
 	Cluster uint64 // zero if it has none
 	Node    Node   // nil while it is not running
 	Call    Caller
+	Census  Census
 }
 
 // Answer serves another node's call. An error tells the caller to try again.
@@ -98,6 +100,8 @@ func (r Reception) Answer(ctx context.Context, request []byte) ([]byte, error) {
 	}
 	if errors.As(err, new(Refusal)) {
 		a.Verdict, a.Problem = refused, err.Error()
+	} else if errors.As(err, new(Needed)) {
+		a.Verdict, a.Problem = needed, err.Error()
 	} else if err != nil {
 		return nil, err
 	}

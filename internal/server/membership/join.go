@@ -15,9 +15,10 @@ const (
 	// hedge is how long one address has before the next is tried as well.
 	hedge = 500 * time.Millisecond
 	// retry is the mean pause after an address fails.
-	retry       = 100 * time.Millisecond
-	maxCalls    = 8
-	reportEvery = 5 * time.Second
+	retry        = 100 * time.Millisecond
+	maxCalls     = 8
+	reportEvery  = 5 * time.Second
+	explainEvery = time.Minute
 )
 
 // An Applicant is a node that wants a new ID.
@@ -45,6 +46,7 @@ func (p Applicant) Join(ctx context.Context, addresses []string) (Admission, err
 	attempts := make(chan attempt, len(addresses))
 	next := time.NewTimer(0)
 	defer next.Stop()
+	var explained time.Time
 	for reported := time.Now(); ; {
 		select {
 		case <-ctx.Done():
@@ -66,6 +68,14 @@ func (p Applicant) Join(ctx context.Context, addresses []string) (Admission, err
 				return tried.Admission, nil
 			case tried.Verdict == refused:
 				return Admission{}, Refusal(tried.Problem)
+			case tried.Verdict == needed:
+				if time.Since(explained) >= explainEvery {
+					p.Logger.Warn("waiting to take over this node's name, since its old disk may be needed",
+						"because", tried.Problem,
+						"hint", "if that disk still exists, restart with it; if a majority is gone for good, see `shapeshift recover`")
+					explained = time.Now()
+				}
+				reported = time.Now()
 			case tried.err == nil:
 				tried.err = errors.New(tried.Problem)
 			}

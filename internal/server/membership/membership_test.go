@@ -20,6 +20,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 )
 
 const cluster = 42
@@ -37,6 +38,8 @@ type fakeNode struct {
 	running  map[string]plan.NodeID // by address
 	lossRate float64                // of answers
 }
+
+func noGroups(context.Context, keys.Span) ([]census.Group, error) { return nil, nil }
 
 func found(t *testing.T, defaults policy.Policy) (*fakeNode, Registry) {
 	n := &fakeNode{
@@ -124,9 +127,9 @@ func (n *fakeNode) call(ctx context.Context, address string, request []byte) ([]
 	case "starting":
 		return Reception{Cluster: cluster}.Answer(ctx, request)
 	case "foreign":
-		return Reception{cluster + 1, n, n.call}.Answer(ctx, request)
+		return Reception{cluster + 1, n, n.call, noGroups}.Answer(ctx, request)
 	}
-	return Reception{cluster, fellow{n, n.running[address]}, n.call}.Answer(ctx, request)
+	return Reception{cluster, fellow{n, n.running[address]}, n.call, noGroups}.Answer(ctx, request)
 }
 
 func (n *fakeNode) join(m roster.Member, former plan.NodeID, addresses ...string) (Admission, error) {
@@ -354,8 +357,8 @@ func TestARejoinThatOvertakesItselfIsNotTakenForARemoval(t *testing.T) {
 	n, _ := found(t, policy.Policy{})
 	q := question{Token: 7, Member: member("a"), Former: n.mustJoin(member("a"), 0)}
 	var first plan.NodeID
-	twin := sync.OnceFunc(func() { first, _ = Reception{cluster, n, n.call}.admit(t.Context(), q) })
-	second, err := Reception{cluster, overtaken{n, twin}, n.call}.admit(t.Context(), q)
+	twin := sync.OnceFunc(func() { first, _ = Reception{cluster, n, n.call, noGroups}.admit(t.Context(), q) })
+	second, err := Reception{cluster, overtaken{n, twin}, n.call, noGroups}.admit(t.Context(), q)
 	if err != nil || second != first {
 		t.Errorf("got ID %d and %v, after ID %d", second, err, first)
 	}

@@ -219,29 +219,31 @@ func Present(r *roster.Roster) []roster.Member {
 	return members
 }
 
-// SetStanding drains a member, takes that back, or removes it for good. Unless forced, it refuses to
-// leave too few members for the policies.
+// SetStanding drains a member, or takes that back. Unless forced, it refuses to leave too few members for
+// the policies. It can also remove one, but only Remove first asks whether the groups can do without it.
 func (g Registry) SetStanding(ctx context.Context, id plan.NodeID, standing roster.Standing, force bool) error {
-	_, err := g.update(ctx, func(r *roster.Roster) ([]kv.Op, error) {
-		m, found := r.Member(id)
-		switch {
-		case found && m.Standing == standing:
-			return nil, nil
-		case !found || m.Standing == roster.Removed:
-			return nil, refuse("node %d is no longer a member", id)
-		}
-		if standing != roster.Active {
-			if err := checkSpare(r, m, force); err != nil {
-				return nil, err
-			}
-		}
-		m.Standing = standing
-		return []kv.Op{putMember(m)}, nil
-	})
+	_, err := g.update(ctx, func(r *roster.Roster) ([]kv.Op, error) { return changeStanding(r, id, standing, force) })
 	return err
 }
 
-func checkSpare(r *roster.Roster, m roster.Member, force bool) error {
+func changeStanding(r *roster.Roster, id plan.NodeID, standing roster.Standing, force bool) ([]kv.Op, error) {
+	m, found := r.Member(id)
+	switch {
+	case found && m.Standing == standing:
+		return nil, nil
+	case !found || m.Standing == roster.Removed:
+		return nil, refuse("node %d is no longer a member", id)
+	}
+	if standing != roster.Active {
+		if err := checkPolicies(r, m, force); err != nil {
+			return nil, err
+		}
+	}
+	m.Standing = standing
+	return []kv.Op{putMember(m)}, nil
+}
+
+func checkPolicies(r *roster.Roster, m roster.Member, force bool) error {
 	rest := r.Census()
 	if m.Standing == roster.Active {
 		rest[m.Site]--

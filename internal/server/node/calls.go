@@ -36,6 +36,7 @@ func (l *life) answer(ctx context.Context, call []byte) ([]byte, error) {
 		reception := membership.Reception{Cluster: l.cluster.Load()}
 		if running, err := l.running(); err == nil {
 			reception.Node, reception.Call = running, l.caller(aboutMembership)
+			reception.Census = l.census(running).Groups
 		}
 		return reception.Answer(ctx, call[1:])
 	case len(call) > 0 && call[0] == aboutOverview:

@@ -124,6 +124,33 @@ var bugs = []bug{
 		"if !d.holds(c) {",
 	},
 
+	// Changes of voters and replicas.
+	{
+		"follow-any-goal", "base/plan/rule.go",
+		"return n.keptAmong(from, to, condition) && sitesInMajority(to, condition) >= spread",
+		"return spread >= 0",
+	},
+	{
+		"vote-without-data", "base/plan/rule.go",
+		"if !readyToVote(from, to.Voters, condition) || !n.KeptBy(",
+		"if !n.KeptBy(",
+	},
+	{
+		"drop-before-replacement", "base/plan/rule.go",
+		"to.Votes(id) || !replaced(id, to, condition)",
+		"to.Votes(id)",
+	},
+	{
+		"two-voters-on-three-nodes", "protocol/control/place/arrange.go",
+		"case sites == 2 && a.need.Sites == 1:",
+		"case false:",
+	},
+	{
+		"take-over-a-needed-name", "protocol/wire/request.go",
+		"s.Plan.Works(live) && (s.Pending == nil || s.Pending.Works(live))",
+		"len(live) >= 0",
+	},
+
 	// Disks.
 	{
 		"campaign-before-sync", "protocol/replica/election.go",
