@@ -10,7 +10,7 @@ listen-admin: 0.0.0.0:2381
 advertise-client: genoa-1.example.com:2379
 advertise-peer: genoa-1.example.com:2380
 
-# The same on every node, and naming the first one. Leave it out only for that node's very first start.
+# A few nodes in different sites. It is the same on every node, for life; `shapeshift init` founds the cluster.
 join: [genoa-1.example.com:2380, rotterdam-1.example.com:2380, newark-1.example.com:2380]
 
 cache-mib: 4096

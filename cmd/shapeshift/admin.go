@@ -31,6 +31,7 @@ func changingCommands() []*cobra.Command {
 		prefixCommand("unpin", "Let the controller choose a prefix's plans again", "/api/unpin"),
 		keyCommand("split KEY", "Split a group, so that one starts at KEY", "/api/split"),
 		keyCommand("merge KEY", "Merge the group that holds KEY into the one before it", "/api/merge"),
+		siteCommand(),
 		memberCommand("drain NODE", "Start moving a node's copies to other nodes", "/api/nodes/drain"),
 		memberCommand("undrain NODE", "Let a drained node hold copies again", "/api/nodes/undrain"),
 		memberCommand("remove NODE", "Take out a drained or dead node for good", "/api/nodes/remove"),

@@ -54,7 +54,7 @@ func rootCommand() *cobra.Command {
 		root.AddCommand(commands...)
 	}
 	section("Try it:", demoCommand(), labCommand(), benchCommand(), chaosCommand())
-	section("Run it:", nodeCommand(), certsCommand(), backupCommand(), restoreCommand())
+	section("Run it:", nodeCommand(), initCommand(), certsCommand(), backupCommand(), restoreCommand())
 	section("Look at a cluster:", lookingCommands()...)
 	section("Change a cluster:", changingCommands()...)
 	return root

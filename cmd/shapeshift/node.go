@@ -21,12 +21,14 @@ func nodeCommand() *cobra.Command {
 		Use:   "node",
 		Short: "Run one node",
 		Long: "Run one node. With no flags it is a store of one node on " + node.DefaultClient + ".\n\n" +
-			"A node with an empty data directory joins the --join nodes, or with none founds a cluster.\n" +
+			"Start every node of a cluster with --join, and keep its flags for life. A node with an empty\n" +
+			"data directory waits to be let in by those nodes; `shapeshift init` founds the cluster, once.\n\n" +
 			"Each flag can also be set in the environment (SHAPESHIFT_LISTEN_PEER) or in the --config file\n" +
 			"(listen-peer: ...). Flags come first, then the environment, then the file.",
-		Example: "  shapeshift node --name a --site genoa --data a --listen-peer 127.0.0.1:2380\n" +
-			"  shapeshift node --name b --site newark --data b --join 127.0.0.1:2380 \\\n" +
-			"    --listen-client 127.0.0.1:3379 --listen-peer 127.0.0.1:3380 --listen-admin 127.0.0.1:3381",
+		Example: "  shapeshift node --name a --site genoa --data a --join 127.0.0.1:2380,127.0.0.1:3380\n" +
+			"  shapeshift node --name b --site newark --data b --join 127.0.0.1:2380,127.0.0.1:3380 \\\n" +
+			"    --listen-client 127.0.0.1:3379 --listen-peer 127.0.0.1:3380 --listen-admin 127.0.0.1:3381\n" +
+			"  shapeshift init --sites genoa,newark",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if err := setFromEnvironment(command.Flags()); err != nil {
@@ -39,7 +41,7 @@ func nodeCommand() *cobra.Command {
 				return err
 			}
 			node.TuneCollector(c)
-			if err = node.Run(command.Context(), c); err != nil && logForm == "json" {
+			if err = node.Run(heedSignals(command.Context(), c.Logger), c); err != nil && logForm == "json" {
 				c.Logger.Error("stopped: " + err.Error())
 				return errLogged
 			}
@@ -66,7 +68,7 @@ func addNodeFlags(f *pflag.FlagSet, c *node.Config) {
 	f.StringVar(&c.ListenAdmin, "listen-admin", node.DefaultAdmin, "the address for the admin API and metrics")
 	f.StringVar(&c.AdvertiseClient, "advertise-client", "", "the address that clients should dial, if it differs")
 	f.StringVar(&c.AdvertisePeer, "advertise-peer", "", "the address that other nodes should dial, if it differs")
-	f.StringSliceVar(&c.Join, "join", nil, "peer addresses of some other nodes of the cluster")
+	f.StringSliceVar(&c.Join, "join", nil, "peer addresses of a few nodes of the cluster, in different sites")
 	f.StringVar(&c.PeerProxy, "peer-proxy", "", "an HTTP CONNECT proxy through which to reach other sites")
 	f.StringVar(&c.Certs, "certs", "", "use TLS everywhere, with ca.crt, NAME.crt and NAME.key from this directory")
 	f.BoolVar(&c.Insecure, "insecure", false, "allow listening beyond loopback without TLS")

@@ -12,6 +12,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 )
 
 const pollInterval = 50 * time.Millisecond
@@ -21,7 +24,7 @@ var adminClient = &http.Client{
 	Transport: &http.Transport{DisableKeepAlives: true},
 }
 
-// boot brings up every node: the founder alone if there is no cluster yet, then the rest together.
+// boot brings up every node, and founds the cluster if there is none yet.
 func (l *Lab) boot(ctx context.Context) error {
 	l.mu.Lock()
 	was := *l.layout
@@ -30,15 +33,18 @@ func (l *Lab) boot(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 
+	if err := l.Start(All); err != nil {
+		return err
+	}
 	if !was.Founded {
-		if err := l.bringUp(ctx, was.Seats[0].Name); err != nil {
+		if err := l.found(ctx); err != nil {
 			return err
 		}
 		if err := l.remember(func() { l.layout.Founded = true }); err != nil {
 			return err
 		}
 	}
-	if err := l.bringUp(ctx, All); err != nil {
+	if err := l.WaitReady(ctx, All); err != nil {
 		return err
 	}
 	if !was.Settled {
@@ -49,11 +55,37 @@ func (l *Lab) boot(ctx context.Context) error {
 	return l.remember(func() { l.layout.Settled, l.published = true, true })
 }
 
-func (l *Lab) bringUp(ctx context.Context, target string) error {
-	if err := l.Start(target); err != nil {
+// found runs init on the first node, as an operator would.
+func (l *Lab) found(ctx context.Context) error {
+	nodes, err := l.find(All)
+	if err != nil {
 		return err
 	}
-	return l.WaitReady(ctx, target)
+	first := admin.Client{Addr: nodes[0].Admin}
+	var request admin.InitRequest
+	for _, site := range l.topology.Sites {
+		request.Sites = append(request.Sites, plan.Site(site))
+	}
+	// Init waits for the other nodes, so one that has crashed must end the wait.
+	var crash error
+	err = l.poll(ctx, nodes[0], pollInterval, func() error {
+		for _, n := range nodes {
+			if crash = l.checkUp(n); crash != nil {
+				return nil
+			}
+		}
+		if _, err := get(ctx, first.Addr, "/readyz"); err != nil {
+			return first.Post(ctx, "/api/init", request)
+		}
+		// An earlier run was stopped in the middle of this.
+		for _, site := range request.Sites {
+			if err := first.Post(ctx, "/api/sites/add", admin.SiteRequest{Site: site}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return cmp.Or(crash, err)
 }
 
 // remember makes a change, and brings the lab's files up to date with it.

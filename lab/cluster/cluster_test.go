@@ -68,10 +68,10 @@ func wantStarts(t *testing.T, lab *Lab, name, want string) {
 
 func TestOnlyTheFirstStartFounds(t *testing.T) {
 	lab := startLab(t, Options{Dir: t.TempDir(), Topology: threeSites, NodesPerSite: 2, Protocols: "owner"})
-	wantStarts(t, lab, "a-1", "founded:owner")
+	wantStarts(t, lab, "a-1", "joined founded:owner")
 	wantStarts(t, lab, "c-2", "joined")
 	do(t, lab, "kill a", "start a", "wait a")
-	wantStarts(t, lab, "a-1", "founded:owner joined")
+	wantStarts(t, lab, "a-1", "joined founded:owner joined")
 	do(t, lab, "wipe a-1", "start a", "wait a")
 	wantStarts(t, lab, "a-1", "joined")
 	wantStarts(t, lab, "a-2", "joined joined")
@@ -141,7 +141,7 @@ func TestResume(t *testing.T) {
 	if after := second.Nodes(); !slices.EqualFunc(before, after, sameSeat) {
 		t.Errorf("resumed %v as %v", before, after)
 	}
-	wantStarts(t, second, "a-1", "founded: joined")
+	wantStarts(t, second, "a-1", "joined founded: joined")
 }
 
 func TestCrashIsReported(t *testing.T) {
@@ -191,5 +191,5 @@ func TestNodesDieWithTheLab(t *testing.T) {
 			conn.Close()
 		}
 	}
-	wantStarts(t, startLab(t, Options{Dir: dir}), "a-1", "founded: joined")
+	wantStarts(t, startLab(t, Options{Dir: dir}), "a-1", "joined founded: joined")
 }

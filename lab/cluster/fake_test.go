@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"net/http"
@@ -30,7 +31,8 @@ func TestMain(m *testing.M) {
 
 var threeSites = topology.Uniform(2*time.Millisecond, "a", "b", "c")
 
-// fakeNode records how it was started, as a line of the file "starts", and claims to serve.
+// fakeNode records how it was started, as a line of the file "starts", and claims to serve once
+// some node of its lab has been sent init.
 func fakeNode(args []string) error {
 	flags := flag.NewFlagSet("node", flag.ExitOnError)
 	data, admin := flags.String("data", "", ""), flags.String("listen-admin", "", "")
@@ -43,20 +45,29 @@ func fakeNode(args []string) error {
 	if err := flags.Parse(args); err != nil {
 		return err
 	}
-	start := "joined\n"
+	record := func(line string) error {
+		path := filepath.Join(*data, "starts")
+		earlier, _ := os.ReadFile(path)
+		return os.WriteFile(path, append(earlier, line+"\n"...), 0o644)
+	}
 	if *join == "" {
-		start = "founded:" + *protocols + "\n"
+		return errors.New("started without --join")
 	}
-	if err := os.MkdirAll(*data, 0o755); err != nil {
-		return err
-	}
-	path := filepath.Join(*data, "starts")
-	earlier, _ := os.ReadFile(path)
-	if err := os.WriteFile(path, append(earlier, start...), 0o644); err != nil {
+	if err := errors.Join(os.MkdirAll(*data, 0o755), record("joined")); err != nil {
 		return err
 	}
 
-	http.HandleFunc("/readyz", func(http.ResponseWriter, *http.Request) {})
+	founded := filepath.Join(*data, "..", "founded")
+	http.HandleFunc("/api/init", func(w http.ResponseWriter, _ *http.Request) {
+		if errors.Join(record("founded:"+*protocols), os.WriteFile(founded, nil, 0o644)) == nil {
+			fmt.Fprintln(w, "{}")
+		}
+	})
+	http.HandleFunc("/readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if _, err := os.Stat(founded); err != nil {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	})
 	http.HandleFunc("/api/groups", func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode([]map[string]any{{"id": 1, "copies": strings.Split(*copies, ",")}})
 	})

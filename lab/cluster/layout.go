@@ -24,8 +24,7 @@ type layout struct {
 	Protocols    string             `json:"protocols,omitempty"`
 	Survive      string             `json:"survive,omitempty"`
 	Seats        []seat             `json:"nodes"` // the first is the founder
-	// Founded is set once the founder has served. From then on no node starts without --join, so
-	// that a wiped founder cannot found a second cluster.
+	// Founded is set once init has been run.
 	Founded bool `json:"founded"`
 	// Settled is set once the groups have spread to every site.
 	Settled bool `json:"settled"`
@@ -126,18 +125,22 @@ func (l *layout) addSeat(site string, pool *ports.Pool) (seat, error) {
 }
 
 // joinAddresses picks the peers that a node asks to let it in: the oldest other nodes of each site,
-// so that it finds its way whichever sites are down. The founder comes first.
+// so that it finds its way whichever sites are down. The founder comes first. Nodes that are added after
+// it are left out, so that its flags never change, and one that has no other names itself.
 func (l *layout) joinAddresses(self seat) []string {
 	const several = 4
 	sites := len(l.Topology.Sites)
 	perSite := (several + sites - 1) / sites
 	taken := map[string]int{}
 	var addrs []string
-	for _, s := range l.Seats {
+	for _, s := range l.Seats[:max(sites*l.NodesPerSite, slices.Index(l.Seats, self))] {
 		if s != self && taken[s.Site] < perSite {
 			taken[s.Site]++
 			addrs = append(addrs, s.Peer)
 		}
+	}
+	if len(addrs) == 0 {
+		return []string{self.Peer}
 	}
 	return addrs
 }

@@ -89,16 +89,12 @@ func (l *Lab) argsLocked(n *node) []string {
 		"node", "--name", n.Name, "--site", n.Site, "--data", n.data,
 		"--listen-client", n.Client, "--listen-peer", n.Peer, "--listen-admin", n.Admin,
 		"--peer-proxy", l.network.Proxy(n.Site), "--insecure",
+		"--join", strings.Join(l.layout.joinAddresses(n.seat), ","),
 	}
-	join := l.layout.joinAddresses(n.seat)
-	founds := n == l.nodes[0] && !l.layout.Founded || len(join) == 0
-	if !founds {
-		args = append(args, "--join", strings.Join(join, ","))
-	}
-	if founds && l.layout.Protocols != "" {
+	if l.layout.Protocols != "" {
 		args = append(args, "--protocols", l.layout.Protocols)
 	}
-	if founds && l.layout.Survive != "" {
+	if l.layout.Survive != "" {
 		args = append(args, "--survive", l.layout.Survive)
 	}
 	return append(args, l.opts.NodeFlags...)

@@ -20,6 +20,11 @@ type Client struct {
 	TLS  *tls.Config // nil for none
 }
 
+// Unavailable is a node's answer that it cannot do what was asked just now.
+type Unavailable string
+
+func (u Unavailable) Error() string { return string(u) }
+
 // Get fills answer from a read, such as "/api/groups".
 func (c Client) Get(ctx context.Context, path string, answer any) error {
 	return c.call(ctx, http.MethodGet, path, nil, answer)
@@ -70,6 +75,9 @@ func (c Client) call(ctx context.Context, method, path string, body []byte, answ
 		line, _, _ := strings.Cut(string(text), "\n")
 		if c.TLS == nil && strings.Contains(line, "HTTPS server") {
 			return fmt.Errorf("%s uses TLS; give --certs", c.Addr)
+		}
+		if response.StatusCode == http.StatusServiceUnavailable {
+			return Unavailable(line)
 		}
 		return errors.New(line)
 	}

@@ -40,6 +40,8 @@ type Config struct {
 	Ready func() error
 	// Cluster returns the ID of the node's cluster.
 	Cluster func() uint64
+	// Init founds a cluster, if the node is waiting for one.
+	Init func(context.Context, InitRequest) (Founded, error)
 	// Census returns the means to list the groups through the node's loop.
 	Census   func(*loop.Loop) census.Node
 	Metrics  prometheus.Gatherer
@@ -61,6 +63,8 @@ func Handler(config Config) http.Handler {
 	api.HandleFunc("GET /api/groups", s.groups)
 	api.Handle("GET /api/switches", get(s, switches))
 	api.HandleFunc("GET /api/explain", s.explain)
+	api.HandleFunc("POST /api/init", s.initialize)
+	api.Handle("POST /api/sites/add", post(s, addSite))
 	api.Handle("POST /api/split", post(s, split))
 	api.Handle("POST /api/merge", post(s, merge))
 	api.Handle("POST /api/pin", exchange(s, pin))
@@ -125,14 +129,21 @@ func post[T any](s *server, change func(context.Context, *loop.Loop, T) error) h
 func exchange[T, A any](s *server, change func(context.Context, *loop.Loop, T) (A, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var request T
-		decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodyBytes))
-		decoder.DisallowUnknownFields()
-		if err := decoder.Decode(&request); err != nil {
-			http.Error(w, "the body is not the JSON that this call takes: "+err.Error(), http.StatusBadRequest)
-			return
+		if decode(w, r, &request) {
+			s.serve(w, r, func(ctx context.Context, l *loop.Loop) (any, error) { return change(ctx, l, request) })
 		}
-		s.serve(w, r, func(ctx context.Context, l *loop.Loop) (any, error) { return change(ctx, l, request) })
 	})
+}
+
+// decode fills request from the body, or else answers the caller and reports false.
+func decode(w http.ResponseWriter, r *http.Request, request any) bool {
+	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodyBytes))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(request)
+	if err != nil {
+		http.Error(w, "the body is not the JSON that this call takes: "+err.Error(), http.StatusBadRequest)
+	}
+	return err == nil
 }
 
 func (s *server) serve(
@@ -145,6 +156,10 @@ func (s *server) serve(
 	if err == nil {
 		answer, err = call(ctx, l)
 	}
+	respond(w, answer, err)
+}
+
+func respond(w http.ResponseWriter, answer any, err error) {
 	if err != nil {
 		http.Error(w, err.Error(), statusOf(err))
 		return

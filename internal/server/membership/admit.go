@@ -55,6 +55,9 @@ func (r Reception) admit(ctx context.Context, q question) (plan.NodeID, error) {
 	if err := Validate(m); err != nil {
 		return 0, err
 	}
+	if err := g.checkSite(ctx, m.Site); err != nil {
+		return 0, err
+	}
 	for {
 		var held claim
 		heldAt, err := g.get(ctx, namePrefix+m.Name, &held)

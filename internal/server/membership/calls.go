@@ -41,6 +41,7 @@ const (
 	noCluster            // the node asked is waiting to join one itself
 	otherCluster         // the node asked is in another
 	needed               // some group needs the ID that has the name now
+	undeclared           // the applicant's site is new, and no operator has asked for it
 )
 
 // An Admission is a cluster's answer to a node that asks to join.
@@ -53,13 +54,15 @@ type Admission struct {
 type answer struct {
 	Verdict   verdict
 	Problem   string
-	Admission // to a call for the roster alone, ID is that of the node asked
+	NewSite   bool // the applicant's site had no member
+	Admission      // to a call for the roster alone, ID is that of the node asked
 }
 
 // Code implements codec.Value.
 func (a *answer) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Verdict)
 	codec.String(c, &a.Problem)
+	codec.Bool(c, &a.NewSite)
 	codec.Uint(c, &a.Cluster)
 	codec.Uint(c, &a.ID)
 	codec.Optional(c, &a.Roster)
@@ -86,7 +89,7 @@ func (r Reception) Answer(ctx context.Context, request []byte) ([]byte, error) {
 	var err error
 	switch {
 	case r.Cluster == 0:
-		a.Verdict, a.Problem = noCluster, "it has not joined a cluster itself"
+		a.Verdict, a.Problem = noCluster, "it has no cluster either; if this is a new one, run `shapeshift init`"
 	case q.Cluster != 0 && q.Cluster != r.Cluster:
 		a.Verdict, a.Problem = otherCluster, fmt.Sprintf("it is in another cluster, %016x", r.Cluster)
 	case r.Node == nil:
@@ -94,6 +97,7 @@ func (r Reception) Answer(ctx context.Context, request []byte) ([]byte, error) {
 	case q.Token == 0:
 		a.ID, a.Roster = r.Node.Self(), r.Node.Roster()
 	default:
+		a.NewSite = !hasHad(r.Node.Roster(), q.Member.Site)
 		if a.ID, err = r.admit(ctx, q); err == nil {
 			a.Roster, err = Registry{r.Node}.Refresh(ctx)
 		}
@@ -102,6 +106,8 @@ func (r Reception) Answer(ctx context.Context, request []byte) ([]byte, error) {
 		a.Verdict, a.Problem = refused, err.Error()
 	} else if errors.As(err, new(Needed)) {
 		a.Verdict, a.Problem = needed, err.Error()
+	} else if errors.As(err, new(unknownSite)) {
+		a.Verdict, a.Problem = undeclared, err.Error()
 	} else if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -28,6 +29,8 @@ type Applicant struct {
 	Former  plan.NodeID // the ID on its disk, or zero
 	Call    Caller
 	Logger  *slog.Logger
+	// HeldUp, if set, is told why a cluster that has been reached does not admit the applicant yet.
+	HeldUp func(why string)
 }
 
 type attempt struct {
@@ -46,8 +49,8 @@ func (p Applicant) Join(ctx context.Context, addresses []string) (Admission, err
 	attempts := make(chan attempt, len(addresses))
 	next := time.NewTimer(0)
 	defer next.Stop()
-	var explained time.Time
-	for reported := time.Now(); ; {
+	waiting := joinLog{Applicant: p, reportedAt: time.Now()}
+	for {
 		select {
 		case <-ctx.Done():
 			return Admission{}, ctx.Err()
@@ -65,27 +68,54 @@ func (p Applicant) Join(ctx context.Context, addresses []string) (Admission, err
 		case tried := <-attempts:
 			switch {
 			case tried.err == nil && tried.Verdict == granted:
+				if tried.NewSite {
+					p.Logger.Warn("this node is the first in its site, which will now hold replicas and vote",
+						"site", p.Member.Site, "sites", tried.Roster.Sites())
+				}
 				return tried.Admission, nil
 			case tried.Verdict == refused:
 				return Admission{}, Refusal(tried.Problem)
-			case tried.Verdict == needed:
-				if time.Since(explained) >= explainEvery {
-					p.Logger.Warn("waiting to take over this node's name, since its old disk may be needed",
-						"because", tried.Problem,
-						"hint", "if that disk still exists, restart with it; if a majority is gone for good, see `shapeshift recover`")
-					explained = time.Now()
-				}
-				reported = time.Now()
-			case tried.err == nil:
-				tried.err = errors.New(tried.Problem)
 			}
-			if time.Since(reported) >= reportEvery {
-				p.Logger.Warn("cannot join yet; still trying", "through", tried.address, "err", tried.err)
-				reported = time.Now()
-			}
+			waiting.report(tried)
 			idle = append(idle, tried.address)
 			next.Reset(rand.N(2 * retry))
 		}
+	}
+}
+
+// A joinLog tells the operator, now and then, why an applicant is still waiting.
+type joinLog struct {
+	Applicant
+	reportedAt, explainedAt time.Time
+	undeclaredAt            time.Time // when its site was first refused
+}
+
+func (l *joinLog) report(tried attempt) {
+	now := time.Now()
+	if tried.Verdict != needed && tried.Verdict != undeclared {
+		if now.Sub(l.reportedAt) >= reportEvery {
+			l.Logger.Warn("cannot join yet; still trying",
+				"through", tried.address, "err", cmp.Or(tried.err, errors.New(tried.Problem)))
+			l.reportedAt = now
+		}
+		return
+	}
+	l.reportedAt = now
+	if l.HeldUp != nil {
+		l.HeldUp(tried.Problem)
+	}
+	switch {
+	case now.Sub(l.explainedAt) < explainEvery:
+	case tried.Verdict == needed:
+		l.Logger.Warn("waiting to take over this node's name, since its old disk may be needed",
+			"because", tried.Problem,
+			"hint", "if that disk still exists, restart with it; if a majority is gone for good, see `shapeshift recover`")
+		l.explainedAt = now
+	case l.undeclaredAt.IsZero():
+		l.undeclaredAt = now
+	case now.Sub(l.undeclaredAt) >= time.Second: // a new cluster records its sites just after it first serves
+		l.Logger.Warn("waiting to join: " + tried.Problem)
+		l.explainedAt = now
 	}
 }
 

@@ -75,7 +75,7 @@ func TestMistakesGetOneLine(t *testing.T) {
 
 	start(t, data, "--name", "b").fails("give --name a")
 	start(t, data, "--site", "newark").fails("give --site genoa")
-	stranger := startMember(t, other, "stranger")
+	stranger := startFounder(t, other, "stranger")
 	start(t, data, "--listen-peer", "127.0.0.1:0", "--join", stranger.peer).fails("to another")
 
 	// With no other node to rebuild from, a node that has lost a part must not pretend to be whole.
@@ -113,7 +113,7 @@ func TestTLS(t *testing.T) {
 	dir := t.TempDir()
 	keys := filepath.Join(dir, "certs")
 	mustCLI(t, "certs", "--dir", keys, "--node", "a,b", "--admin", "admin", "--client", "app", "--monitor", "eye")
-	a := startMember(t, dir, "a", "--certs", keys)
+	a := startFounder(t, dir, "a", "--certs", keys)
 	b := startMember(t, dir, "b", "--certs", keys, "--join", a.peer)
 	start(t, t.TempDir(), "--name", "app", "--certs", keys).fails("app")
 

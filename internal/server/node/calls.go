@@ -18,6 +18,7 @@ const (
 	aboutMembership byte = iota
 	aboutOverview
 	aboutCensus
+	aboutFounding
 	aboutEmptyDisk
 )
 
@@ -49,6 +50,11 @@ func (l *life) answer(ctx context.Context, call []byte) ([]byte, error) {
 		return l.census(running).Answer(ctx, call[1:])
 	case len(call) > 0 && call[0] == aboutEmptyDisk:
 		return l.answerEmpty()
+	case len(call) > 0 && call[0] == aboutFounding:
+		if !l.identified.Load() {
+			return nil, errStarting
+		}
+		return l.newcomer.Answer(l.applicant, l.clusterID(), call[1:])
 	default:
 		return nil, errors.New("this node knows no such call")
 	}

@@ -32,7 +32,11 @@ func threeSites(t *testing.T) (*cluster.Lab, []cluster.Node) {
 
 // threeByHand is threeSites without a lab, for tests that choose the nodes' flags.
 func threeByHand(t *testing.T, dir string) (a, b, c *process) {
-	a = startMember(t, dir, "a")
+	return growFrom(t, dir, startFounder(t, dir, "a"))
+}
+
+func growFrom(t *testing.T, dir string, founder *process) (a, b, c *process) {
+	a = founder
 	b = startMember(t, dir, "b", "--join", a.peer)
 	c = startMember(t, dir, "c", "--join", b.peer)
 	settled(t, a.admin, "a", "b", "c")
@@ -69,15 +73,15 @@ func TestLostAndOldDisksRejoin(t *testing.T) {
 	}
 }
 
-func TestFounderWithoutJoinFindsItsCluster(t *testing.T) {
+func TestAFounderThatNamesOnlyItselfFindsItsCluster(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	data, early := filepath.Join(dir, "a"), filepath.Join(dir, "early")
-	a := startMember(t, dir, "a")
+	a := startFounder(t, dir, "a")
 	dial(t, a.client, nil).put("key", "old")
 	a.end(syscall.SIGTERM)
 	must(t, os.CopyFS(early, os.DirFS(data)))
-	a, b, _ := threeByHand(t, dir)
+	a, b, _ := growFrom(t, dir, startMember(t, dir, "a", "--join", "127.0.0.1:0"))
 
 	// The second disk is from when the founder was alone, and needed nobody's word to serve.
 	for _, disk := range []string{t.TempDir(), early} {
@@ -85,7 +89,7 @@ func TestFounderWithoutJoinFindsItsCluster(t *testing.T) {
 		a.end(syscall.SIGKILL)
 		must(t, os.RemoveAll(data))
 		must(t, os.Rename(disk, data))
-		a = startMember(t, dir, "a", "--listen-peer", a.peer)
+		a = startMember(t, dir, "a", "--listen-peer", a.peer, "--join", a.peer)
 		dial(t, a.client, nil).expect("key", disk)
 		settled(t, b.admin, "a", "b", "c")
 	}

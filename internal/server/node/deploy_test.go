@@ -50,6 +50,8 @@ func TestTheExampleSettingsStartANode(t *testing.T) {
 	t.Parallel()
 	keys := filepath.Join(t.TempDir(), "certs")
 	mustCLI(t, "certs", "--dir", keys, "--node", "genoa-1")
-	start(t, t.TempDir(), "--config", "../../../deploy/node.yaml", "--certs", keys,
-		"--listen-peer", "127.0.0.1:0", "--join", "", "--log-format", "text").serving()
+	p := start(t, t.TempDir(), "--config", "../../../deploy/node.yaml", "--certs", keys,
+		"--listen-peer", "127.0.0.1:0", "--join", "127.0.0.1:0", "--log-format", "text").waiting()
+	mustCLI(t, "init", "--admin", p.admin, "--certs", keys, "--as", "genoa-1")
+	p.serving()
 }

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/network/transport"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
@@ -25,24 +25,41 @@ const (
 	inquiryPause    = 200 * time.Millisecond
 )
 
+// errNoJoin refuses a node that others could join, but that has nobody to ask whether they have. With
+// an empty or an old disk it would serve by itself, beside the cluster that it had been a part of.
+var errNoJoin = errors.New("--listen-peer needs --join; name a few of the cluster's nodes, and if it is a new " +
+	"cluster run `shapeshift init`. A store of one node needs neither")
+
 // enter gives the life an ID that it may use, and returns the roster to start from.
 func (l *life) enter(ctx context.Context) (*roster.Roster, error) {
 	identity, err := l.dir.Identity(l.Name, l.site())
 	if err != nil {
 		return nil, err
 	}
-	l.cluster.Store(identity.Cluster)
-	given := slices.DeleteFunc(slices.Clone(l.Join), func(a string) bool { return a == "" || a == l.self.Peer })
-	if identity.ID == 0 {
-		return l.enterEmpty(ctx, given)
+	given := slices.DeleteFunc(slices.Clone(l.Join), func(a string) bool { return a == l.givenPeer || a == l.self.Peer })
+	for _, address := range given {
+		l.newcomer.Learn(address)
 	}
+	l.applicant = l.self
+	l.cluster.Store(identity.Cluster)
+	l.identified.Store(true)
+
 	saved, err := l.dir.Roster()
 	if err != nil {
 		saved = new(roster.Roster)
 	}
 	fellows := membership.Addresses(saved, l.self)
-	if len(given)+len(fellows) == 0 {
-		given = l.awaitKnock(ctx)
+	switch {
+	case len(l.Join)+len(fellows) == 0 && l.self.Peer != "":
+		return nil, errNoJoin
+	case identity.ID == 0 && len(l.Join) == 0:
+		return l.found()
+	case identity.ID == 0:
+		return l.awaitCluster(ctx)
+	case len(fellows) == 0:
+		if given = l.newcomer.Others(ctx, l.caller(aboutFounding), given); len(given) == 0 {
+			given = l.awaitKnock(ctx)
+		}
 	}
 	unlisted := slices.DeleteFunc(slices.Clone(given), func(a string) bool { return slices.Contains(fellows, a) })
 	if saved, err = l.catchUp(ctx, saved, unlisted); err != nil {
@@ -65,42 +82,35 @@ func (l *life) enter(ctx context.Context) (*roster.Roster, error) {
 	return l.rejoin(ctx, identity, why, append(membership.Addresses(saved, l.self), unlisted...))
 }
 
-// enterEmpty joins a cluster if it is told of one or hears of one, and otherwise founds one.
-func (l *life) enterEmpty(ctx context.Context, given []string) (*roster.Roster, error) {
-	if len(l.Join) > 0 && len(given) == 0 {
-		return nil, errors.New("--join names only this node; give other nodes, or leave it out to found a cluster")
-	}
-	if len(given) == 0 {
-		given = l.awaitKnock(ctx)
-	}
-	switch {
-	case ctx.Err() != nil:
-		return nil, ctx.Err()
-	case len(given) == 0:
-		return l.found()
-	}
-	l.Logger.Info("joining", "through", given)
-	return l.join(ctx, datadir.Identity{}, given)
+// A knock is a call from a member that expects a node at this address, while this node has no ID.
+// It is all that can tell of the cluster if --join names no other node that has its disk.
+type knock struct {
+	transport.Refusal
+	at time.Time
 }
 
-// awaitKnock returns the address of a member that expects a node here, if one calls soon. That is
-// how a founder whose disk was lost, started just as it first was, avoids founding a second cluster.
-func (l *life) awaitKnock(ctx context.Context) []string {
-	if l.self.Peer == "" {
-		return nil
+func (l *life) knocked(r transport.Refusal) {
+	if ours := l.clusterID(); ours != 0 && ours != r.Cluster {
+		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, knockPatience)
-	defer cancel()
-	for {
-		select {
-		case knock := <-l.knocks:
-			if ours := l.cluster.Load(); ours == 0 || ours == knock.Cluster {
-				return []string{knock.Peer.Peer}
-			}
-		case <-ctx.Done():
-			return nil
+	l.knock.Store(&knock{r, time.Now()})
+	// A node that has been told of others does not follow, as the caller may be in a cluster that it has left.
+	if l.followsKnocks.Load() {
+		l.newcomer.Learn(r.Peer.Peer)
+	}
+}
+
+// awaitKnock returns the address of a member that knocks, if one does soon.
+func (l *life) awaitKnock(ctx context.Context) []string {
+	for ; l.self.Peer != "" && ctx.Err() == nil; time.Sleep(host.TickInterval) {
+		if k := l.knock.Load(); k != nil && k.Cluster == l.clusterID() {
+			return []string{k.Peer.Peer}
+		}
+		if time.Since(l.began) > knockPatience {
+			break
 		}
 	}
+	return nil
 }
 
 // catchUp asks addresses that the saved roster does not know for a newer one. A node whose roster
@@ -121,8 +131,9 @@ func (l *life) catchUp(ctx context.Context, saved *roster.Roster, addresses []st
 			return saved, nil
 		case round == 0:
 			l.Logger.Warn("waiting to hear whether this disk is old", "from", inquiry.Silent,
-				"hint", "if this is the only node, start it without --join")
+				"hint", "if this is the only node, start it without --join and --listen-peer")
 		}
+		addresses = l.newcomer.Others(ctx, l.caller(aboutFounding), addresses)
 		time.Sleep(inquiryPause)
 	}
 	return nil, ctx.Err()
@@ -148,25 +159,16 @@ func (l *life) join(ctx context.Context, former datadir.Identity, addresses []st
 	applicant := membership.Applicant{
 		Member: l.self, Cluster: former.Cluster, Former: former.ID,
 		Call: l.caller(aboutMembership), Logger: l.Logger,
+		HeldUp: func(why string) { l.heldUp.Store(&why) },
 	}
 	l.applying.Store(true)
 	defer l.applying.Store(false)
+	defer l.heldUp.Store(nil)
 	admission, err := applicant.Join(ctx, addresses)
 	if err != nil {
 		return nil, err
 	}
 	return admission.Roster, l.begin(admission, (*mvcc.Store).Flush)
-}
-
-func (l *life) found() (*roster.Roster, error) {
-	defaults, err := l.defaultPolicy()
-	if err != nil {
-		return nil, err
-	}
-	first := membership.Founding(l.self, defaults)
-	admission := membership.Admission{Cluster: rand.Uint64() | 1, ID: first.Members[0].ID, Roster: first}
-	l.Logger.Info("founding a cluster", "cluster", clusterName(admission.Cluster))
-	return first, l.begin(admission, func(store *mvcc.Store) error { return host.Found(store, admission.ID) })
 }
 
 // begin makes the files of a new ID, with an empty log and whatever fill puts in the store.

@@ -66,11 +66,46 @@ func start(t *testing.T, data string, flags ...string) *process {
 	return startCommand(t, exec.Command(labtest.Binary(t), append(args, flags...)...))
 }
 
-// startMember runs a node that is a site of its own, and waits until it serves.
-func startMember(t *testing.T, dir, name string, flags ...string) *process {
+// startNode runs a node that is a site of its own.
+func startNode(t *testing.T, dir, name string, flags ...string) *process {
 	t.Helper()
 	own := []string{"--name", name, "--site", name, "--listen-peer", "127.0.0.1:0"}
-	return start(t, filepath.Join(dir, name), append(own, flags...)...).serving()
+	return start(t, filepath.Join(dir, name), append(own, flags...)...)
+}
+
+// startMember is startNode, and waits until the node serves.
+func startMember(t *testing.T, dir, name string, flags ...string) *process {
+	t.Helper()
+	return startNode(t, dir, name, flags...).serving()
+}
+
+// startFounder founds a cluster on a node whose --join names only itself. Its flags go to init as well.
+func startFounder(t *testing.T, dir, name string, flags ...string) *process {
+	t.Helper()
+	p := startNode(t, dir, name, append(flags, "--join", "127.0.0.1:0")...).waiting()
+	mustCLI(t, append([]string{"init", "--admin", p.admin}, flags...)...)
+	return p.serving()
+}
+
+var waitingLine = regexp.MustCompile(`msg="waiting to join a cluster.* peer=(\S+) admin=(\S+)`)
+
+// waiting returns once a node with an empty disk is looking for its cluster.
+func (p *process) waiting() *process {
+	p.t.Helper()
+	p.logs("waiting to join a cluster")
+	found := waitingLine.FindStringSubmatch(p.log())
+	p.peer, p.admin = found[1], found[2]
+	return p
+}
+
+func (p *process) logs(text string) {
+	p.t.Helper()
+	eventually(p.t, func() error {
+		if !strings.Contains(p.log(), text) {
+			return fmt.Errorf("%v has not logged %q", p.command.Args[1:], text)
+		}
+		return nil
+	})
 }
 
 func startCommand(t *testing.T, command *exec.Cmd) *process {

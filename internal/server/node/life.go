@@ -42,8 +42,18 @@ type life struct {
 	self    roster.Member // its ID is set by enter
 	cluster atomic.Uint64 // zero until known
 	peers   *transport.Transport
-	knocks  chan transport.Refusal // from members that expect a node at this address
-	adopted chan struct{}          // there is a roster to save
+	adopted chan struct{} // there is a roster to save
+
+	// These serve the search for a cluster: see enter.go and found.go.
+	began         time.Time
+	applicant     roster.Member // self, without an ID; set before identified
+	identified    atomic.Bool   // applicant is set, and so is cluster if the disk has one
+	newcomer      *membership.Newcomer
+	knock         atomic.Pointer[knock] // the latest
+	followsKnocks atomic.Bool
+	mayFound      chan struct{} // closed by init
+	founded       atomic.Bool
+	heldUp        atomic.Pointer[string] // why the cluster has not let the node in
 
 	store   *mvcc.Store               // set before loop
 	loop    atomic.Pointer[loop.Loop] // nil until the host runs
@@ -54,7 +64,10 @@ type life struct {
 
 // live returns errRetired if another life should follow.
 func (p *process) live(ctx context.Context) error {
-	l := &life{process: p, knocks: make(chan transport.Refusal, 16), adopted: make(chan struct{}, 1)}
+	l := &life{
+		process: p, adopted: make(chan struct{}, 1),
+		began: time.Now(), newcomer: membership.NewNewcomer(), mayFound: make(chan struct{}),
+	}
 	clients, err := p.listen("listen-client", &p.ListenClient)
 	if err != nil {
 		return err
@@ -125,10 +138,7 @@ func (l *life) deliver(from plan.NodeID, lane wire.Lane, packets []*wire.Packet)
 func (l *life) refused(r transport.Refusal) {
 	switch running := l.loop.Load(); {
 	case r.Inbound && r.Reason == transport.NoIdentity:
-		select {
-		case l.knocks <- r:
-		default:
-		}
+		l.knocked(r)
 	case !r.Inbound && r.Reason == transport.Removed && running != nil:
 		running.Halt(errReplaced)
 	}
@@ -186,7 +196,7 @@ func (l *life) serve(ctx context.Context, running *loop.Loop, clients net.Listen
 	select {
 	case <-running.Stopped():
 	case <-ctx.Done():
-		l.Logger.Info("stopping")
+		l.Logger.Info("stopping", "because", context.Cause(ctx))
 	}
 	l.leaving.Store(true)
 	idle := make(chan struct{})
@@ -238,11 +248,16 @@ func (l *life) leave(running *loop.Loop) {
 // The next three may be called with no life.
 
 func (l *life) running() (*loop.Loop, error) {
-	if l == nil || l.loop.Load() == nil {
+	if l == nil {
 		return nil, errStarting
 	}
-	running := l.loop.Load()
-	return running, running.Err()
+	if running := l.loop.Load(); running != nil {
+		return running, running.Err()
+	}
+	if why := l.heldUp.Load(); why != nil {
+		return nil, errors.New("the node is waiting to join its cluster: " + *why)
+	}
+	return nil, errStarting
 }
 
 func (l *life) ready() error {

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,11 +29,12 @@ import (
 // stopPatience bounds a whole shutdown, which a stuck disk would otherwise hold up for ever.
 const stopPatience = 12 * time.Second
 
-var errStarting = errors.New("the node is starting, or waiting to join its cluster")
+var errStarting = errors.New("the node is starting, or waiting to join its cluster; a new one needs `shapeshift init`")
 
 // A process is what outlasts the lives.
 type process struct {
 	Config
+	givenPeer   string // ListenPeer, before its port was picked
 	dir         *datadir.Dir
 	credentials *certs.Credentials // nil without TLS
 	metrics     *metrics
@@ -41,13 +43,14 @@ type process struct {
 
 // Run runs a node until ctx ends, and then stops it gracefully. An error is one line for the operator.
 func Run(ctx context.Context, config Config) error {
+	config.Join = slices.DeleteFunc(slices.Clone(config.Join), func(a string) bool { return a == "" })
 	if len(config.Join) > 0 {
 		config.ListenPeer = cmp.Or(config.ListenPeer, DefaultPeer)
 	}
 	if err := config.check(); err != nil {
 		return err
 	}
-	p := &process{Config: config}
+	p := &process{Config: config, givenPeer: config.ListenPeer}
 	p.metrics = newMetrics(p.life.Load)
 	ended := make(chan error, 1)
 	go func() { ended <- p.run(ctx) }()
@@ -126,9 +129,12 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 	}
 	server := &http.Server{
 		Handler: admin.Handler(admin.Config{
-			Running:  func() (*loop.Loop, error) { return p.life.Load().running() },
-			Ready:    func() error { return p.life.Load().ready() },
-			Cluster:  func() uint64 { return p.life.Load().clusterID() },
+			Running: func() (*loop.Loop, error) { return p.life.Load().running() },
+			Ready:   func() error { return p.life.Load().ready() },
+			Cluster: func() uint64 { return p.life.Load().clusterID() },
+			Init: func(ctx context.Context, r admin.InitRequest) (admin.Founded, error) {
+				return p.life.Load().initialize(ctx, r)
+			},
 			Census:   func(running *loop.Loop) census.Node { return p.life.Load().census(running) },
 			Metrics:  p.metrics.registry,
 			Recorder: p.newRecorder(ctx),

@@ -1,0 +1,64 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+)
+
+func initCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Found a cluster, once, from nodes that were all started with --join",
+		Long: "Found a cluster, once, from nodes that were all started with --join. Run it on any one of\n" +
+			"them. It refuses unless every --join address answers that it has no cluster, and waits a\n" +
+			"while for nodes that are still starting.",
+		Example: "  shapeshift init --admin genoa-1.example.com:2381 --sites genoa,rotterdam,newark",
+		Args:    cobra.NoArgs,
+	}
+	var request admin.InitRequest
+	flags := command.Flags()
+	sites := flags.StringSlice("sites", nil, "all the cluster's sites (default: any that joins within ten minutes)")
+	flags.BoolVar(&request.Force, "force", false, "even if some --join addresses do not answer")
+	wait := flags.Duration("wait", 30*time.Second, "how long to wait for nodes to answer")
+	show := withOutput(command, admin.PrintFounded)
+	return withClient(command, func(ctx context.Context, client admin.Client, _ []string) error {
+		for _, site := range *sites {
+			request.Sites = append(request.Sites, plan.Site(site))
+		}
+		began, told := time.Now(), ""
+		for {
+			var founded admin.Founded
+			err := client.Exchange(ctx, "/api/init", request, &founded)
+			switch passing := errors.As(err, new(admin.Unavailable)) || errors.Is(err, syscall.ECONNREFUSED); {
+			case err == nil:
+				return show(founded)
+			case !passing || time.Since(began) >= *wait:
+				return err
+			case time.Since(began) > 2*time.Second && err.Error() != told:
+				told = err.Error()
+				fmt.Fprintln(command.ErrOrStderr(), "waiting:", told)
+			}
+			time.Sleep(rand.N(400 * time.Millisecond)) // at random, so that of two at once, one gets ahead
+		}
+	})
+}
+
+func siteCommand() *cobra.Command {
+	add := &cobra.Command{
+		Use: "add SITE", Short: "Let nodes join a new site, which will hold replicas and vote", Args: oneArgument,
+	}
+	command := parentCommand("site", "Add a site to the cluster")
+	command.AddCommand(changeCommand(add, "/api/sites/add", func(args []string) any {
+		return admin.SiteRequest{Site: plan.Site(args[0])}
+	}))
+	return command
+}

@@ -1,0 +1,61 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
+)
+
+// An InitRequest has a node that is waiting for a cluster found one.
+type InitRequest struct {
+	Sites []plan.Site `json:"sites,omitempty"` // all that the cluster is to have; if none, any for a while
+	Force bool        `json:"force,omitempty"` // even if some --join addresses do not answer
+}
+
+// Founded describes a new cluster.
+type Founded struct {
+	Cluster      string               `json:"cluster"`
+	Nodes        map[string]plan.Site `json:"nodes"` // those that the founder has asked, and itself
+	AnySiteUntil time.Time            `json:"any_site_until,omitzero"`
+}
+
+// A SiteRequest names a site.
+type SiteRequest struct {
+	Site plan.Site `json:"site"`
+}
+
+// initialize is the one change that is made while the node has no loop.
+func (s *server) initialize(w http.ResponseWriter, r *http.Request) {
+	var request InitRequest
+	if decode(w, r, &request) {
+		answer, err := s.Init(r.Context(), request)
+		respond(w, answer, err)
+	}
+}
+
+func addSite(ctx context.Context, l *loop.Loop, request SiteRequest) error {
+	return membership.Registry{Node: l}.DeclareSites(ctx, []plan.Site{request.Site}, time.Time{})
+}
+
+// PrintFounded prints a summary and a table for people.
+func PrintFounded(w io.Writer, f Founded) error {
+	fmt.Fprintf(w, "Founded cluster %s. These nodes, and any others that name them in --join, now join it:\n\n", f.Cluster)
+	t := newTable(w, "NAME", "SITE")
+	for _, name := range slices.Sorted(maps.Keys(f.Nodes)) {
+		t.row(name, f.Nodes[name])
+	}
+	err := t.Flush()
+	if !f.AnySiteUntil.IsZero() {
+		fmt.Fprintf(w, "\nUntil %s a node of ANY site may join, and its site will vote, so check their spelling in\n"+
+			"`shapeshift nodes`. After that a new site needs `shapeshift site add`.\n", f.AnySiteUntil.Format(time.RFC3339))
+	}
+	return err
+}

@@ -1,0 +1,152 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+)
+
+// awaitCluster returns once the node has joined a cluster, or has founded one because init said so.
+func (l *life) awaitCluster(ctx context.Context) (*roster.Roster, error) {
+	given, _ := l.newcomer.Addresses()
+	l.Logger.Info("waiting to join a cluster, or for `shapeshift init` to found one",
+		"join", given, "peer", l.ListenPeer, "admin", l.ListenAdmin)
+	go func() {
+		if len(l.newcomer.Others(ctx, l.caller(aboutFounding), given)) == 0 {
+			l.Logger.Warn("--join names only this node; name others too, or it cannot tell a lost disk from a new cluster")
+			l.followsKnocks.Store(true)
+		}
+	}()
+	for {
+		addresses, grown := l.newcomer.Addresses()
+		joining, interrupt := context.WithCancel(ctx)
+		go func() {
+			select {
+			case <-grown:
+			case <-l.mayFound:
+			case <-joining.Done():
+			}
+			interrupt()
+		}()
+		known, err := l.join(joining, datadir.Identity{}, addresses)
+		interrupt()
+		if !errors.Is(err, context.Canceled) || ctx.Err() != nil {
+			return known, err
+		}
+		select {
+		case <-l.mayFound:
+			return l.found()
+		default:
+		}
+	}
+}
+
+// found makes a cluster, or a store, whose only member is this node.
+func (l *life) found() (*roster.Roster, error) {
+	defaults, err := l.defaultPolicy()
+	if err != nil {
+		return nil, err
+	}
+	first := membership.Founding(l.self, defaults)
+	admission := membership.Admission{Cluster: rand.Uint64() | 1, ID: first.Members[0].ID, Roster: first}
+	l.Logger.Info("founding a cluster", "cluster", clusterName(admission.Cluster))
+	l.founded.Store(true)
+	return first, l.begin(admission, func(store *mvcc.Store) error { return host.Found(store, admission.ID) })
+}
+
+// initialize carries out `shapeshift init`. It may be called with no life.
+func (l *life) initialize(ctx context.Context, request admin.InitRequest) (answer admin.Founded, err error) {
+	if l == nil || !l.identified.Load() {
+		return answer, errStarting
+	}
+	others, err := l.claim(ctx, request)
+	if err != nil {
+		return answer, err
+	}
+	close(l.mayFound) // only one claim ever succeeds
+
+	// From here on the cluster exists, so its sites are recorded even if the caller has gone.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
+	defer cancel()
+	for ; l.ready() != nil; time.Sleep(host.TickInterval) {
+		if ctx.Err() != nil {
+			return answer, fmt.Errorf("the new cluster does not serve yet: %w", l.ready())
+		}
+	}
+	if !l.founded.Load() {
+		return answer, l.checkEmpty()
+	}
+	answer = admin.Founded{Cluster: clusterName(l.clusterID()), Nodes: map[string]plan.Site{}}
+	for _, m := range append(others, l.applicant) {
+		answer.Nodes[m.Name] = m.Site
+	}
+	if len(request.Sites) == 0 {
+		answer.AnySiteUntil = time.Now().Add(membership.FoundingPeriod).UTC().Truncate(time.Second)
+	}
+	err = membership.Registry{Node: l.loop.Load()}.DeclareSites(ctx, request.Sites, answer.AnySiteUntil)
+	if err != nil {
+		err = membership.Refusal(fmt.Sprintf("the cluster has been founded, but its sites were not recorded (%v); "+
+			"give each with `shapeshift site add`", err))
+	}
+	return answer, err
+}
+
+// claim makes sure that there is no cluster, and that no other node is about to found one.
+func (l *life) claim(ctx context.Context, request admin.InitRequest) ([]roster.Member, error) {
+	if err := l.checkEmpty(); err != nil {
+		return nil, err
+	}
+	others, err := l.newcomer.Claim(ctx, l.caller(aboutFounding), l.applicant, request.Force)
+	if err != nil {
+		return nil, err
+	}
+	if len(others) == 0 { // then only a knock can tell of a cluster
+		time.Sleep(knockPatience - time.Since(l.began))
+	}
+	if knock := l.knock.Load(); knock != nil && time.Since(knock.at) < 2*knockPatience {
+		err = membership.Refusal(fmt.Sprintf("there is a cluster already: %s, at %s, is in cluster %s, and expects "+
+			"a member at this node's address", knock.Peer.Name, knock.Peer.Peer, clusterName(knock.Cluster)))
+	}
+	if err = cmp.Or(err, checkSites(request.Sites, append(others, l.applicant))); err != nil {
+		l.newcomer.Abandon()
+	}
+	return others, err
+}
+
+func (l *life) checkEmpty() error {
+	if cluster := l.clusterID(); cluster != 0 {
+		return membership.Refusal(fmt.Sprintf("there is a cluster already: %s is in cluster %s, and init is run only once",
+			l.Name, clusterName(cluster)))
+	}
+	if len(l.Join) == 0 {
+		return membership.Refusal(l.Name + " is a store of one node; start a cluster's nodes with --join")
+	}
+	return nil
+}
+
+// checkSites finds a mistyped site before the cluster exists, if the operator has listed the sites.
+func checkSites(sites []plan.Site, nodes []roster.Member) error {
+	for _, site := range sites {
+		if err := membership.ValidateSite(site); err != nil {
+			return err
+		}
+	}
+	for _, m := range nodes {
+		if len(sites) > 0 && !slices.Contains(sites, m.Site) {
+			return membership.Refusal(fmt.Sprintf("%s is in site %q, which --sites leaves out", m.Name, m.Site))
+		}
+	}
+	return nil
+}
