@@ -77,6 +77,8 @@ func addNodeFlags(f *pflag.FlagSet, c *node.Config) {
 	f.StringVar(&c.Protocols, "protocols", "", "when founding: those allowed, from rowaa,quorum,owner,subset")
 	f.StringVar(&c.Survive, "survive", "", "when founding: the loss to survive: node, site or two-sites")
 	f.IntVar(&c.CacheMiB, "cache-mib", node.DefaultCacheMiB, "memory for caching the store")
+	f.IntVar(&c.MemoryMiB, "memory-mib", 0,
+		fmt.Sprintf("the most memory to use, the cache included (default: %d more than the cache)", node.DefaultWorkingMiB))
 	f.DurationVar(&c.Retention, "retention", node.DefaultRetention, "how long old versions stay readable")
 	f.IntVar(&c.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "the largest write accepted")
 	f.BoolVar(&c.NoMerging, "no-merging", false, "leave idle neighbouring groups apart")

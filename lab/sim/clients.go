@@ -123,7 +123,7 @@ func (c *clients) send(p *process, o *operation, done func()) {
 		waited = c.between(250*time.Millisecond, time.Second)
 	}
 	p.input(func() {
-		p.host.SubmitLate(o.txn(), waited, func(result kv.Result, err error) {
+		p.host.SubmitLate(nil, o.txn(), waited, func(result kv.Result, err error) {
 			if o.endedAt != 0 {
 				c.fail(WrongAnswer, "a second answer to %v", o)
 			}

@@ -51,7 +51,7 @@ type linkFault struct {
 	over   bool
 }
 
-var allLanes = [wire.Lanes]bool{true, true, true, true}
+var allLanes = [wire.Lanes]bool{true, true, true, true, true}
 
 func newNetwork(w *world, s *scenario, machines []*machine) *network {
 	n := &network{world: w, links: make([][]link, len(machines))}

@@ -37,7 +37,7 @@ var folders = []struct {
 	}},
 	{"network", [][]string{{"certs", "socket"}, {"transport"}}},
 	{"server", [][]string{
-		{"hugepages", "throttle"},
+		{"answers", "hugepages", "throttle"},
 		{"dashboard", "etcdapi", "loop"},
 		{"census"},
 		{"membership", "overview"},

@@ -18,6 +18,10 @@ var (
 	Users  = Span{"\x02", "\x03"}
 )
 
+// MaxBytes bounds the length of a client's key. Unlike a value, a key is copied into indexes, locks and
+// samples of traffic, and is read by every scan that passes it.
+const MaxBytes = 8 << 10
+
 // User returns the key under which a client's key is kept.
 func User(key string) string { return Users.Start + key }
 

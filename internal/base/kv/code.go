@@ -7,6 +7,7 @@ func (t *Txn) Code(c *codec.Coder) {
 	codec.Values(c, &t.If)
 	codec.Values(c, &t.Then)
 	codec.Values(c, &t.Else)
+	codec.Int(c, &t.Room)
 }
 
 // Code implements codec.Value.
@@ -56,7 +57,7 @@ func (q *Query) Code(c *codec.Coder) {
 	codec.Int(c, &q.Revision)
 	codec.Int(c, &q.Limit)
 	codec.Uint(c, &q.SortBy)
-	codeFlags(c, &q.Descending, &q.KeysOnly, &q.CountOnly)
+	codeFlags(c, &q.Descending, &q.KeysOnly, &q.CountOnly, &q.Uncounted)
 	codec.Int(c, &q.MinModified)
 	codec.Int(c, &q.MaxModified)
 	codec.Int(c, &q.MinCreated)

@@ -11,6 +11,9 @@ type Decision struct {
 // Decide takes the combined verdicts of all groups. It looks at no span and no value, so it gives
 // the same for t and for every clip of t.
 func Decide(t *Txn, v Verdicts) Decision {
+	if v.at(0).has(tooCostly) {
+		return Decision{Failure: TooCostly}
+	}
 	var d Decision
 	d.Succeeded = follow(t, v, func(s step) {
 		if d.Failure == 0 {

@@ -16,7 +16,7 @@ func Apply(w Writer, t *Txn, v Verdicts, rev Revision) error {
 	}
 	d := draft{snapshot: w, at: rev - 1, rev: rev}
 	follow(t, v, d.add)
-	for _, span := range d.deleted {
+	for _, span := range keys.NewSet(slices.Clone(d.deleted)...) { // no key is visited twice
 		if err := w.Delete(span, rev); err != nil {
 			return err
 		}

@@ -1,17 +1,18 @@
 package kv
 
-import "github.com/shapeshift-kv/shapeshift/internal/base/keys"
+import (
+	"errors"
 
-// maxAnswerBytes bounds the records of one evaluation, so that they fit in a packet.
-const maxAnswerBytes = 48 << 20
-
-// size returns about what r takes in memory, which is more than it takes when coded.
-func (r *Record) size() int { return 64 + len(r.Key) + len(r.Value) }
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+)
 
 // Evaluate answers the operations of the branches that the combined verdicts choose. Each sees
 // the snapshot at, and the earlier writes of t with the revision rev.
 func Evaluate(r Reader, t *Txn, v Verdicts, at, rev Revision) (Answers, error) {
-	e := evaluator{draft: draft{snapshot: r, at: at, rev: rev}, room: maxAnswerBytes}
+	e := evaluator{draft: draft{snapshot: r, at: at, rev: rev}, room: t.groupRoom()}
+	if Decide(t, v).Writes {
+		e.room = MaxGroupAnswer + rehearsalSlack // it is too late to refuse
+	}
 	answers := make(Answers, t.countOps())
 	var err error
 	follow(t, v, func(s step) {
@@ -29,7 +30,7 @@ func Evaluate(r Reader, t *Txn, v Verdicts, at, rev Revision) (Answers, error) {
 // EvaluateAll answers the reads of every branch of t, which must have no writes. It serves a group
 // that cannot know which branches are taken.
 func EvaluateAll(r Reader, t *Txn, at Revision) (Answers, error) {
-	e := evaluator{draft: draft{snapshot: r, at: at}, room: maxAnswerBytes}
+	e := evaluator{draft: draft{snapshot: r, at: at}, room: t.groupRoom()}
 	answers := make(Answers, t.countOps())
 	var err error
 	position := 0
@@ -85,7 +86,7 @@ func (e *evaluator) answerRange(span keys.Span, q *Query) (Answer, error) {
 	// Values are then fetched afterwards, unless it is they that are sorted.
 	late := q.needsValues() && q.Limit > 0 && !q.inKeyOrder() && q.SortBy != TargetValue
 	s := selection{query: q, values: q.needsValues() && !late, room: e.room}
-	if err := e.scan(span, s.offer); err != nil {
+	if err := e.scan(span, s.offer); err != nil && !errors.Is(err, errEnough) {
 		return Answer{}, err
 	}
 	q.Arrange(&s.Answer)
@@ -109,6 +110,9 @@ func (e *evaluator) fetchValues(records []Record) (err error) {
 	return nil
 }
 
+// errEnough ends a scan that has found all that its query wants.
+var errEnough = errors.New("enough")
+
 // A selection gathers a query's answer from records in key order. It holds at most twice the
 // records of the limit, and about twice the bytes that there is room for.
 type selection struct {
@@ -121,11 +125,18 @@ type selection struct {
 func (s *selection) offer(r Record, value func() ([]byte, error)) (err error) {
 	q := s.query
 	s.Count++
+	if q.CountOnly && q.Uncounted && q.Limit > 0 && s.Count > q.Limit {
+		s.More = true
+		return errEnough
+	}
 	if !q.admits(&r) {
 		return nil
 	}
 	if q.inKeyOrder() && q.Limit > 0 && int64(len(s.Records)) == q.Limit {
 		s.More = true
+		if q.Uncounted {
+			return errEnough
+		}
 		return nil
 	}
 	if s.values {
@@ -146,11 +157,4 @@ func (s *selection) offer(r Record, value func() ([]byte, error)) (err error) {
 		return ErrTooLarge
 	}
 	return nil
-}
-
-func sizeOf(records []Record) (size int) {
-	for i := range records {
-		size += records[i].size()
-	}
-	return size
 }

@@ -24,6 +24,12 @@ func (op *Op) query() *Query {
 	}
 }
 
+// Pages reports whether q, which may be nil, asks for a limited number of a span's first records.
+func (q *Query) Pages() bool { return q != nil && q.Limit > 0 && q.inKeyOrder() && !q.CountOnly }
+
+// Filters reports whether q leaves out records by their revisions.
+func (q *Query) Filters() bool { return q.MinModified|q.MaxModified|q.MinCreated|q.MaxCreated != 0 }
+
 func (q *Query) inKeyOrder() bool { return q.SortBy == TargetKey && !q.Descending }
 
 // needsValues is true also where the values only serve to merge the answers of groups.

@@ -105,7 +105,7 @@ func (t *Txn) Clip(to keys.Span) *Txn {
 func cuts(to, span keys.Span) bool { return !span.Empty() && !to.Covers(span) }
 
 func (t *Txn) clip(to keys.Span) *Txn {
-	part := &Txn{If: slices.Clone(t.If), Then: clipOps(t.Then, to), Else: clipOps(t.Else, to)}
+	part := &Txn{If: slices.Clone(t.If), Then: clipOps(t.Then, to), Else: clipOps(t.Else, to), Room: t.Room}
 	for i := range part.If {
 		if cmp := &part.If[i]; cuts(to, cmp.Span) {
 			cmp.Span, cmp.Partial = cmp.Span.Intersect(to), true

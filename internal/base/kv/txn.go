@@ -42,6 +42,10 @@ type Txn struct {
 	If   []Compare
 	Then []Op
 	Else []Op
+
+	// Room, in the outermost transaction, bounds the size of the records in its answer. A transaction that
+	// needs more, and has changed nothing, fails with TooLarge. Zero leaves only the store's own limits.
+	Room int
 }
 
 // A Compare holds if it holds for every key in Span.
@@ -112,6 +116,7 @@ type Query struct {
 	SortBy                   Target
 	Descending               bool
 	KeysOnly, CountOnly      bool
+	Uncounted                bool     // in key order: stop at the Limit, so that with More the Count is too low
 	MinModified, MaxModified Revision // zero for no bound
 	MinCreated, MaxCreated   Revision
 }
@@ -145,7 +150,8 @@ var (
 	ErrFuture      = errors.New("the revision is in the future")
 	ErrNoSuchKey   = errors.New("no such key")
 	ErrNoSuchLease = errors.New("no such lease")
-	ErrTooLarge    = errors.New("the answer is too large: ask for less, with a limit")
+	ErrTooLarge    = errors.New("the answer is too large, and nothing was changed: ask for less, with a limit")
+	ErrTooCostly   = errors.New("the transaction compares too many keys or values; not applied")
 	ErrOverloaded  = errors.New("too many requests; not applied")
 	ErrUnavailable = errors.New("no majority can be reached; not applied")
 	ErrLocked      = errors.New("a key is locked by an earlier transaction, which cannot finish " +
@@ -165,6 +171,7 @@ const (
 	NoSuchLease
 	TooLarge
 	Locked
+	TooCostly
 )
 
 var failures = map[Failure]error{
@@ -174,6 +181,7 @@ var failures = map[Failure]error{
 	NoSuchLease: ErrNoSuchLease,
 	TooLarge:    ErrTooLarge,
 	Locked:      ErrLocked,
+	TooCostly:   ErrTooCostly,
 }
 
 // Err returns the failure's error, or nil for none.

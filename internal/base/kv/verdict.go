@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-
-	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 )
 
 // Verdicts say what a snapshot holds, as far as that decides what a transaction does. There is a
@@ -21,6 +19,7 @@ const (
 	present   verdict = 1 << iota // the span has a key
 	refuted                       // comparison: it is false, whatever other groups find
 	uncounted                     // delete: present does not tell how many keys it removes
+	tooCostly                     // in the first byte only: CheckEntry gave up, so the transaction fails
 )
 
 func (v verdict) has(finding verdict) bool { return v&finding != 0 }
@@ -70,87 +69,6 @@ func Outdated(r Reader, t *Txn, at Revision) bool {
 		record, found, err := r.Head(c.Span.Start, at)
 		return err == nil && found && int64(record.Modified) > c.Number
 	})
-}
-
-// Check gives the verdicts on t at a revision. It reads nothing for plain puts and ranges.
-func Check(r Reader, t *Txn, at Revision) (Verdicts, error) {
-	var verdicts Verdicts
-	var failed error
-	add := func(v verdict, err error) {
-		verdicts = append(verdicts, byte(v))
-		failed = cmp.Or(failed, err)
-	}
-	t.visit(func(c *Compare) {
-		add(checkCompare(r, c, at))
-	}, func(op *Op) {
-		if op.hasVerdict() {
-			add(checkWrite(r, t, op, at))
-		}
-	})
-	if failed != nil {
-		return nil, failed
-	}
-	return verdicts, nil
-}
-
-func checkCompare(r Reader, c *Compare, at Revision) (verdict, error) {
-	var found verdict
-	err := each(r, c.Span, at, c.Target == TargetValue, func(record Record) bool {
-		found |= present
-		if !c.holdsFor(record) {
-			found |= refuted
-		}
-		return !found.has(refuted)
-	})
-	if found == 0 && !c.Partial && !c.holdsForNone() {
-		found = refuted
-	}
-	return found, err
-}
-
-func checkWrite(r Reader, t *Txn, op *Op, at Revision) (verdict, error) {
-	var found verdict
-	err := each(r, op.Span, at, false, func(Record) bool {
-		found = present
-		return false
-	})
-	oneKey := op.Span.IsPoint() && !op.Partial
-	if op.Kind == OpDelete && (found.has(present) && !oneKey || t.writesBefore(op)) {
-		found |= uncounted
-	}
-	return found, err
-}
-
-// writesBefore reports whether an earlier operation, of any branch, writes some of op's keys.
-func (t *Txn) writesBefore(op *Op) (overlaps bool) {
-	reached := false
-	t.visit(nil, func(earlier *Op) {
-		reached = reached || earlier == op
-		overlaps = overlaps || !reached && earlier.writes() && earlier.Span.Overlaps(op.Span)
-	})
-	return overlaps
-}
-
-// each visits the records of span in key order, until visit returns false.
-func each(r Reader, span keys.Span, at Revision, values bool, visit func(Record) bool) error {
-	if span.Empty() {
-		return nil
-	}
-	if span.IsPoint() {
-		record, found, err := lookUp(r, span.Start, at, values)
-		if found && err == nil {
-			visit(record)
-		}
-		return err
-	}
-	var failed error
-	err := r.Scan(span, at, func(record Record, value func() ([]byte, error)) bool {
-		if values {
-			record.Value, failed = value()
-		}
-		return failed == nil && visit(record)
-	})
-	return cmp.Or(err, failed)
 }
 
 func lookUp(r Reader, key string, at Revision, value bool) (Record, bool, error) {

@@ -20,13 +20,13 @@ const (
 	segmentSpan = 100 * time.Millisecond
 )
 
-// queueBounds is how many bytes each lane may hold for one peer before Send drops. Client's leaves
-// room for small replies behind one very large answer.
+// queueBounds is how many bytes each lane may hold for one peer before Send drops.
 var queueBounds = [wire.Lanes]int64{
 	wire.Control: 4 << 20,
 	wire.Client:  128 << 20,
 	wire.Log:     32 << 20,
 	wire.Bulk:    32 << 20,
+	wire.Large:   128 << 20,
 }
 
 // A segment is a run of whole frames, which are written or dropped together.

@@ -36,6 +36,7 @@ var ackEvery = [wire.Lanes]time.Duration{
 	wire.Client:  250 * time.Millisecond,
 	wire.Log:     250 * time.Millisecond,
 	wire.Bulk:    0,
+	wire.Large:   250 * time.Millisecond,
 }
 
 func (t *Transport) listen() {

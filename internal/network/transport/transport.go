@@ -128,7 +128,7 @@ func (t *Transport) SetPartners(partners plan.Nodes) {
 
 // Send encodes a packet into its lane's queue, and never blocks. It drops the packet if the peer is
 // unknown or removed, or if the queue already holds its bound: 4 MiB for Control, 128 MiB for
-// Client, and 32 MiB each for Log and Bulk. A queued packet is dropped later if it waits a second
+// Client and Large, and 32 MiB each for Log and Bulk. A queued packet is dropped later if it waits a second
 // for a connection or, except on Bulk, three seconds for its turn.
 func (t *Transport) Send(to plan.NodeID, lane wire.Lane, packet *wire.Packet) {
 	if p := t.peer(to); p != nil {

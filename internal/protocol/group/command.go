@@ -172,13 +172,21 @@ func (m *Compact) Footprint() kv.Footprint { return kv.Footprint{All: m.Keys} }
 
 // Size returns about how many bytes of keys and values a request carries.
 func Size(request Request) int {
-	switch r := request.(type) {
-	case *Write:
-		return r.Txn.Size()
-	case *Prepare:
-		return r.Txn.Size()
+	if txn := TxnOf(request); txn != nil {
+		return txn.Size()
 	}
 	return 0
+}
+
+// TxnOf returns the transaction that a command carries, or nil.
+func TxnOf(command Command) *kv.Txn {
+	switch c := command.(type) {
+	case *Write:
+		return c.Txn
+	case *Prepare:
+		return c.Txn
+	}
+	return nil
 }
 
 // Reshapes reports whether a command changes the group's plan or span, or may lead to that. A
@@ -197,6 +205,10 @@ type Entry struct {
 	Stamp   kv.Revision // the least revision that the command may take
 	Direct  plan.NodeID // if set, the copy that is to learn straight from the others that the entry is stable
 	Command Command     // nil in a new leader's first entry
+
+	// Checked is not in the log. A replica may set it to what kv.CheckEntry gives for the command's
+	// transaction in the state just before this entry, so that Apply need not scan.
+	Checked kv.Verdicts
 }
 
 // Code implements codec.Value.

@@ -62,15 +62,15 @@ func (s *State) Outcome(request Request, on keys.Set) (Outcome, bool) {
 	return outcome, decided
 }
 
-func (s *State) applyRequest(store kv.Writer, request Request, stamp kv.Revision, f kv.Footprint) error {
+func (s *State) applyRequest(store kv.Writer, request Request, e Entry, f kv.Footprint) error {
 	if _, decided := s.Outcome(request, f.All); decided {
 		return nil
 	}
 	switch r := request.(type) {
 	case *Write:
-		return s.write(store, r, stamp, f)
+		return s.write(store, r, e, f)
 	case *Prepare:
-		return s.prepare(store, r, stamp, f)
+		return s.prepare(store, r, e, f)
 	case *Refuse:
 		s.ledger.refuse(r.Request, r.Keys)
 	case *Resolve:
@@ -84,21 +84,29 @@ func (s *State) applyRequest(store kv.Writer, request Request, stamp kv.Revision
 	return nil
 }
 
-func (s *State) write(store kv.Writer, w *Write, stamp kv.Revision, f kv.Footprint) error {
+// check returns the verdicts on an entry's transaction.
+func (s *State) check(store kv.Reader, txn *kv.Txn, e Entry) (kv.Verdicts, error) {
+	if e.Checked != nil {
+		return e.Checked, nil
+	}
+	return kv.CheckEntry(store, txn, s.Revision)
+}
+
+func (s *State) write(store kv.Writer, w *Write, e Entry, f kv.Footprint) error {
 	s.ledger.note(w.Ticket)
 	if len(s.LocksAgainst(f)) > 0 {
 		return nil
 	}
-	verdicts, err := kv.Check(store, w.Txn, s.Revision)
+	verdicts, err := s.check(store, w.Txn, e)
 	if err != nil {
 		return err
 	}
-	rev := max(stamp, s.Revision+1)
+	rev := max(e.Stamp, s.Revision+1)
 	s.ledger.record(w.ID(), Outcome{Status: Done, Revision: rev, Verdicts: verdicts})
 	return s.commit(store, w.Txn, verdicts, rev)
 }
 
-func (s *State) prepare(store kv.Writer, p *Prepare, stamp kv.Revision, f kv.Footprint) error {
+func (s *State) prepare(store kv.Writer, p *Prepare, e Entry, f kv.Footprint) error {
 	s.ledger.note(p.Ticket)
 	if slices.ContainsFunc(s.ledger.votesOn(p.ID()), func(v *Vote) bool { return v.Keys.Overlaps(f.All) }) {
 		// Some of these keys voted before a merge. That is too rare to be worth piecing together.
@@ -108,7 +116,7 @@ func (s *State) prepare(store kv.Writer, p *Prepare, stamp kv.Revision, f kv.Foo
 	if len(s.LocksAgainst(f)) > 0 {
 		return nil
 	}
-	verdicts, err := kv.Check(store, p.Txn, s.Revision)
+	verdicts, err := s.check(store, p.Txn, e)
 	if err != nil {
 		return err
 	}
@@ -117,7 +125,7 @@ func (s *State) prepare(store kv.Writer, p *Prepare, stamp kv.Revision, f kv.Foo
 		// Taking no lock for a transaction that has already lost keeps hot keys moving.
 		vote.Outcome = Outcome{Status: Refuted, Revision: s.Revision}
 	} else {
-		vote.Outcome = Outcome{Status: Prepared, Revision: max(stamp, s.Revision+1), Verdicts: verdicts}
+		vote.Outcome = Outcome{Status: Prepared, Revision: max(e.Stamp, s.Revision+1), Verdicts: verdicts}
 		vote.Everywhere, vote.Age, vote.Attempt = p.Everywhere, p.Age, p.Attempt
 		vote.txn, vote.writes = p.Txn, f.Writes
 	}

@@ -111,7 +111,7 @@ func (s *State) Apply(store kv.Writer, e Entry, footprint kv.Footprint) error {
 		if !s.Holds(footprint.All) {
 			return nil
 		}
-		return s.applyRequest(store, command, e.Stamp, footprint)
+		return s.applyRequest(store, command, e, footprint)
 	case *Forget:
 		s.ledger.forget(command.Request)
 	case *Dismiss:

@@ -7,16 +7,18 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 )
 
 // Submit runs a client's transaction, and calls done once, in this turn or a later one.
-func (h *Host) Submit(t *kv.Txn, done func(kv.Result, error)) {
+// If the caller, which may be nil, leaves meanwhile, the transaction's reads are given up.
+func (h *Host) Submit(caller route.Caller, t *kv.Txn, done func(kv.Result, error)) {
 	if h.coordinator.Open() > 0 {
-		h.coordinator.Submit(t, done)
+		h.coordinator.Submit(caller, t, done)
 		return
 	}
 	before := h.node.Clock.Newest()
-	h.coordinator.Submit(t, func(result kv.Result, err error) {
+	h.coordinator.Submit(caller, t, func(result kv.Result, err error) {
 		if result.Revision > before {
 			h.pulse.wrote()
 		}
@@ -25,14 +27,14 @@ func (h *Host) Submit(t *kv.Txn, done func(kv.Result, error)) {
 }
 
 // SubmitLate is Submit for a transaction that has had to wait for a turn.
-func (h *Host) SubmitLate(t *kv.Txn, waited time.Duration, done func(kv.Result, error)) {
+func (h *Host) SubmitLate(caller route.Caller, t *kv.Txn, waited time.Duration, done func(kv.Result, error)) {
 	if h.node.Strain.Refuses(waited) && !t.Footprint().All.Touches(keys.System) {
 		h.node.Strain.Refused()
 		done(kv.Result{}, kv.ErrOverloaded)
 		return
 	}
 	h.node.Strain.Began(waited)
-	h.Submit(t, done)
+	h.Submit(caller, t, done)
 }
 
 // Compact gives up the history below a revision, and passes done the newest one.

@@ -30,6 +30,8 @@ type localCopy struct {
 	errands []errand // at most one for each copy
 	heldUp  bool     // it is among the prefetcher's
 
+	checking *replica.Entry // the next to apply, while its comparisons are made off the loop
+
 	saved     group.Position // of the state that the store was last given
 	announced plan.Descriptor
 	rerouted  plan.Epoch // a request sent by an older descriptor than this could have gone astray

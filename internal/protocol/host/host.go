@@ -119,6 +119,7 @@ type Host struct {
 	intake      intake
 	readers     readPool
 	cold        coldReads
+	checks      checks
 	prefetcher  prefetcher
 	early       earlyMail
 	discarding  []keys.Span // of copies that are gone, but still in the store
@@ -126,6 +127,7 @@ type Host struct {
 	tickAt      clock.Instant
 	persistedAt clock.Instant // when the last batch was given to Env.Persist
 	diskTrusted bool          // nothing that an old disk could have forgotten is left to find out
+	stepsLeft   int           // of what this turn may read on the loop
 	failed      bool
 }
 
@@ -200,6 +202,7 @@ func (h *Host) background(work, done func()) {
 func (h *Host) Advance(now clock.Instant, wall time.Time) {
 	h.node.Clock.Advance(now, wall)
 	h.node.Peers.Advance()
+	h.stepsLeft, h.checks.enabled = stepsPerTurn, true
 }
 
 // Persisted reports that the batch last given to Env.Persist is durable.
@@ -265,6 +268,8 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 	switch m := message.(type) {
 	case *wire.Request:
 		h.receiveRequest(from, m, late)
+	case *wire.Withdraw:
+		h.withdraw(from, m)
 	case *wire.Reply:
 		h.node.Out.Deliver(m)
 	case wire.ToGroup:
@@ -365,6 +370,7 @@ func (h *Host) tick() {
 		h.copies.wakeAll()
 	}
 	h.prefetcher.release()
+	h.readers.next(h)
 	h.router.Tick()
 	h.coordinator.Tick()
 	h.copies.tick()

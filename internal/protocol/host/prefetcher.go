@@ -54,7 +54,9 @@ func (c *localCopy) Appended(e *replica.Entry) {
 }
 
 // Defers implements replica.Owner.
-func (c *localCopy) Defers(e *replica.Entry) bool {
+func (c *localCopy) Defers(e *replica.Entry) bool { return c.awaitsKeys(e) || c.awaitsCheck(e) }
+
+func (c *localCopy) awaitsKeys(e *replica.Entry) bool {
 	h := c.host
 	fetching := func(span keys.Span) bool { return h.store.Fetching(span.Start) }
 	if h.node.Clock.Since(e.At) > prefetchPatience || !slices.ContainsFunc(e.Footprint.All, fetching) {

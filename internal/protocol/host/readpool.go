@@ -2,82 +2,187 @@ package host
 
 import (
 	"errors"
+	"math"
+	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
 const (
-	maxRunningReads = 8
+	// A read is short if it takes no more of the store's steps than this: 2 ms, or 2 MiB.
+	shortReadSteps = 1 << 13
+	maxShortReads  = 8 // running at once
+	maxLongReads   = 3 // likewise. Each may hold kv.MaxGroupAnswer, or twice that to sort it
+	// maxWaitingReads bounds each of the two queues.
 	maxWaitingReads = 4096
+	// No large answer is begun for another node while so many bytes of earlier ones have yet to leave.
+	maxUnsentAnswers = 32 << 20
 )
 
 type readWork = func(serve.Store) (wire.Reply, error)
 
 // A readPool makes the reads that may be large, off the loop, each from the store as it was when asked.
+//
+// Nobody knows beforehand how long a scan will take. So each is first tried with a small allowance, and if
+// that runs out it starts again in a queue of its own. Short reads thus never wait behind long ones, and
+// only a few answers at a time can be large.
 type readPool struct {
-	running int
-	waiting []heavyRead
+	short, long readQueue
+	answered    plan.Nodes // the peers to which large answers may still be queued
 }
+
+type readQueue struct{ waiting, running []*heavyRead }
 
 type heavyRead struct {
-	view *mvcc.View
-	work readWork
-	done func(wire.Reply)
+	call      *serve.Call
+	view      *mvcc.View
+	work      readWork
+	done      func(wire.Reply)
+	withdrawn bool
 }
 
-func (p *readPool) run(h *Host, work readWork, done func(wire.Reply)) {
-	if len(p.waiting) >= maxWaitingReads {
-		done(wire.Reply{Disposition: wire.Busy})
-		return
-	}
-	p.waiting = append(p.waiting, heavyRead{h.store.View(), work, done})
+func (r *heavyRead) large() bool {
+	txn := r.call.Request.Reads()
+	return txn != nil && txn.Large()
+}
+
+func (p *readPool) run(h *Host, call *serve.Call, work readWork, done func(wire.Reply)) {
+	p.short.add(&heavyRead{call: call, view: h.store.View(), work: work, done: done})
 	p.next(h)
 }
 
-func (p *readPool) next(h *Host) {
-	if p.running == maxRunningReads || len(p.waiting) == 0 {
+func (q *readQueue) add(read *heavyRead) {
+	if len(q.waiting) >= maxWaitingReads {
+		read.view.Close()
+		read.done(wire.Reply{Disposition: wire.Busy})
 		return
 	}
-	read := p.waiting[0]
-	p.waiting[0] = heavyRead{}
-	p.waiting = p.waiting[1:]
-	p.running++
-	var reply wire.Reply
-	var err error
-	h.background(func() {
-		defer read.view.Close()
-		reply, err = read.work(read.view)
-	}, func() {
-		p.running--
-		if err != nil {
-			h.fail(err)
+	q.waiting = append(q.waiting, read)
+}
+
+// next starts as many reads as there is room for.
+func (p *readPool) next(h *Host) {
+	for len(p.short.running) < maxShortReads && len(p.short.waiting) > 0 {
+		p.start(h, &p.short, 0, shortReadSteps)
+	}
+	for len(p.long.running) < maxLongReads && len(p.long.waiting) > 0 {
+		congested := p.unsent(h) > maxUnsentAnswers
+		i := slices.IndexFunc(p.long.waiting, func(r *heavyRead) bool {
+			return !congested || !r.large() || r.call.From == h.node.Self
+		})
+		if i < 0 {
 			return
 		}
-		read.done(reply)
+		p.start(h, &p.long, i, math.MaxInt)
+	}
+}
+
+// unsent returns the bytes of large answers that wait to leave this node.
+func (p *readPool) unsent(h *Host) (bytes int) {
+	for _, id := range p.answered {
+		queued := h.node.Out.Queued(id, wire.Large)
+		if bytes += queued; queued == 0 {
+			p.answered = p.answered.Without(id)
+		}
+	}
+	return bytes
+}
+
+// start takes a read from a queue, and has a worker make it within so many steps.
+func (p *readPool) start(h *Host, q *readQueue, i, steps int) {
+	read := q.waiting[i]
+	q.waiting = slices.Delete(q.waiting, i, i+1)
+	if h.node.Clock.Since(read.call.Arrived) > h.node.Knobs.Timeout { // its coordinator has given up, or died
+		read.view.Close()
+		return
+	}
+	q.running = append(q.running, read)
+	read.view.Allow(steps)
+	var reply wire.Reply
+	var err error
+	h.background(func() { reply, err = read.work(read.view) }, func() {
+		q.running = slices.DeleteFunc(q.running, func(r *heavyRead) bool { return r == read })
+		p.finish(h, read, reply, err)
 		p.next(h)
 	})
 }
 
+func (p *readPool) finish(h *Host, read *heavyRead, reply wire.Reply, err error) {
+	cutShort := errors.Is(err, mvcc.ErrCutShort)
+	if cutShort && !read.withdrawn {
+		p.long.add(read)
+		return
+	}
+	read.view.Close()
+	switch {
+	case err != nil && !cutShort:
+		h.fail(err)
+	case !read.withdrawn:
+		read.done(reply)
+		if read.large() && read.call.From != h.node.Self {
+			p.answered = p.answered.With(read.call.From)
+		}
+	}
+}
+
+// withdraw stops the work for a request that its sender no longer waits for.
+func (h *Host) withdraw(from plan.NodeID, m *wire.Withdraw) {
+	if c := h.copies.holding(keys.Set{keys.Point(m.Key)}); c != nil {
+		c.desk.Withdraw(from, m.Call)
+	}
+	h.readers.short.withdraw(from, m.Call)
+	h.readers.long.withdraw(from, m.Call)
+}
+
+func (q *readQueue) withdraw(from plan.NodeID, call uint64) {
+	meant := func(r *heavyRead) bool { return r.call.Request.Call == call && r.call.From == from }
+	for _, read := range q.running {
+		if meant(read) {
+			read.withdrawn = true
+			read.view.Stop()
+		}
+	}
+	q.waiting = slices.DeleteFunc(q.waiting, func(read *heavyRead) bool {
+		if meant(read) {
+			read.view.Close()
+		}
+		return meant(read)
+	})
+}
+
 // Evaluate implements serve.Env.
-func (c *localCopy) Evaluate(spans []keys.Span, effort serve.Effort, work readWork, done func(wire.Reply)) {
+func (c *localCopy) Evaluate(
+	call *serve.Call, spans []keys.Span, effort serve.Effort, work readWork, done func(wire.Reply),
+) {
 	h := c.host
 	var store serve.Store = h.store.Warm()
-	switch effort {
-	case serve.Heavy:
-		h.readers.run(h, work, done)
+	switch {
+	case effort == serve.Heavy || h.stepsLeft < 0: // a few keys can have a lot of bytes
+		h.readers.run(h, call, work, done)
 		return
-	case serve.Urgent:
+	case effort == serve.Urgent:
 		store = h.store
 	}
 	switch reply, err := work(store); {
 	case err == nil:
+		h.stepsLeft -= bytesRead(&reply) / mvcc.BytesPerStep
 		done(reply)
 	case errors.Is(err, mvcc.ErrCold):
 		h.cold.add(h, spans, work, done)
 	default:
 		h.fail(err)
 	}
+}
+
+// bytesRead returns about how much was read to make a reply.
+func bytesRead(reply *wire.Reply) int {
+	if reply.Failure == kv.TooLarge {
+		return kv.SmallAnswer
+	}
+	return reply.Size()
 }

@@ -41,7 +41,14 @@ type Outbox struct {
 	local  []wire.Message
 
 	lastCall uint64
-	waiting  map[uint64]func(*wire.Reply)
+	waiting  map[uint64]call
+}
+
+// A call is a request that awaits its reply.
+type call struct {
+	done  func(*wire.Reply)
+	to    plan.NodeID
+	scans string // where the request has a range scanned, if it does; no client's key is empty
 }
 
 // New returns an outbox whose packets start with what header returns. firstCall must be random, so
@@ -53,7 +60,7 @@ func New(self plan.NodeID, network Network, header func() wire.Packet, firstCall
 		header:   header,
 		queues:   make(map[address]*queue),
 		lastCall: firstCall,
-		waiting:  make(map[uint64]func(*wire.Reply)),
+		waiting:  make(map[uint64]call),
 	}
 }
 
@@ -125,23 +132,36 @@ func (o *Outbox) post(q *queue, packet *wire.Packet) {
 func (o *Outbox) Call(to plan.NodeID, request wire.Request, done func(*wire.Reply)) uint64 {
 	o.lastCall++
 	request.Call = o.lastCall
-	o.waiting[request.Call] = done
+	waiting := call{done: done, to: to}
+	if txn := request.Reads(); txn != nil {
+		waiting.scans = txn.FirstRange().Start
+	}
+	o.waiting[request.Call] = waiting
 	o.SendLarge(to, wire.Client, &request, request.Size())
 	return request.Call
 }
 
-// Cancel stops waiting for a reply.
-func (o *Outbox) Cancel(call uint64) { delete(o.waiting, call) }
+// Cancel stops waiting for a reply, and withdraws the request if it scans.
+func (o *Outbox) Cancel(call uint64) {
+	if waiting := o.waiting[call]; waiting.scans != "" {
+		o.Send(waiting.to, wire.Client, &wire.Withdraw{Call: call, Key: waiting.scans})
+	}
+	delete(o.waiting, call)
+}
 
 // Reply answers a request.
 func (o *Outbox) Reply(to plan.NodeID, call uint64, reply wire.Reply) {
 	reply.Call = call
-	o.SendLarge(to, wire.Client, &reply, reply.Size())
+	lane, size := wire.Client, reply.Size()
+	if size >= maxPacket {
+		lane = wire.Large
+	}
+	o.SendLarge(to, lane, &reply, size)
 }
 
 // Deliver passes a reply to whoever waits for it.
 func (o *Outbox) Deliver(reply *wire.Reply) {
-	if done := o.waiting[reply.Call]; done != nil {
+	if done := o.waiting[reply.Call].done; done != nil {
 		delete(o.waiting, reply.Call)
 		done(reply)
 	}

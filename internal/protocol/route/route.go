@@ -35,14 +35,18 @@ var (
 	ErrScattered = errors.New("the keys are not all in one group")
 )
 
+// A Caller is whoever waits for a job. Like the clock, it is an input: Err is not nil once it has left.
+type Caller interface{ Err() error }
+
 // A Job asks something of every group that holds some of Keys.
 type Job struct {
 	Keys     keys.Set // not empty
 	Origin   plan.NodeID
 	Deadline clock.Instant
-	Whole    bool // fail with ErrScattered, rather than be cut into parts
-	Yields   bool // fail with ErrBusy if a group is overloaded, rather than keep trying
-	Window   int  // bounds its parts in flight; zero for the usual
+	Whole    bool   // fail with ErrScattered, rather than be cut into parts
+	Yields   bool   // fail with ErrBusy if a group is overloaded, rather than keep trying
+	Window   int    // bounds its parts in flight; zero for the usual
+	Caller   Caller // if it is not nil and has left, the job fails with ErrTimeout
 
 	// Body returns the request for the keys within a span.
 	Body func(keys.Span) wire.Body
@@ -195,11 +199,11 @@ func (r *Router) send(p *part, group plan.Descriptor) {
 	}
 	p.to, p.nonce, p.well, p.sentAt = to, r.Peers.Nonce(to), !r.Peers.Ailing(to), r.Clock.Now()
 	r.Peers.Await(to, p.sentAt)
-	p.retryAt = r.Clock.Now().Add(r.Knobs.ResendAfter << min(p.history.tries/2, 2))
 	p.history.sent++
 	p.job.unrefused++
 	request := wire.Request{Origin: p.job.Origin, Width: uint16(p.job.inFlight), Body: p.job.Body(p.span)}
 	request.Epoch, p.size = group.Epoch, request.Size()
+	p.retryAt = r.Clock.Now().Add(request.Patience(r.Knobs.ResendAfter) << min(p.history.tries/2, 2))
 	tries := p.history.tries
 	p.call = r.Out.Call(to, request, func(reply *wire.Reply) {
 		if reply.Disposition == wire.Busy {
@@ -304,6 +308,8 @@ func (r *Router) Tick() {
 		}
 		switch job := p.job; {
 		case p.over || job.over:
+		case job.Caller != nil && job.Caller.Err() != nil:
+			job.finish(ErrTimeout)
 		case now > job.Deadline || (!r.Peers.Connected() && keys.Users.Contains(p.span.Start)):
 			job.finish(ErrTimeout)
 		case p.to != 0 && (r.Peers.Lost(p.to, p.sentAt) || (p.nonce != 0 && r.Peers.Nonce(p.to) != p.nonce)):

@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
@@ -32,7 +33,9 @@ type Env interface {
 	// Redispatch takes back a call whose keys are no longer all in this group.
 	Redispatch(*Call)
 	// Evaluate runs work, perhaps twice, on some spans as they are now, and passes its reply to done.
-	Evaluate(spans []keys.Span, effort Effort, work func(Store) (wire.Reply, error), done func(wire.Reply))
+	Evaluate(c *Call, spans []keys.Span, effort Effort, work func(Store) (wire.Reply, error), done func(wire.Reply))
+	// Cheap reports whether a transaction's comparisons can be seen, at once, to take little work now.
+	Cheap(*kv.Txn) bool
 	// Obey carries out an order at the leader.
 	Obey(wire.Body) wire.Reply
 	// Recover finishes a transaction whose lock has been held for too long.
@@ -84,13 +87,23 @@ func (d *Desk) Take(c *Call) {
 	}
 }
 
+// Withdraw drops a read that its sender no longer waits for, and so withdraws it from any replica that
+// it has been passed on to.
+func (d *Desk) Withdraw(from plan.NodeID, call uint64) {
+	for _, c := range d.calls {
+		if c.desk == d && c.Request.Call == call && c.From == from {
+			d.drop(c)
+		}
+	}
+}
+
 // Calls returns about how many calls are waiting.
 func (d *Desk) Calls() int { return len(d.calls) }
 
 func (d *Desk) start(c *Call) {
 	d.abandonRound(c)
 	c.startedAt = d.node.Clock.Now()
-	c.retryAt, c.hurry = c.startedAt.Add(d.node.Knobs.RestartAfter<<min(c.retries/2, 2)), false
+	c.retryAt, c.hurry = c.startedAt.Add(c.Request.Patience(d.node.Knobs.RestartAfter)<<min(c.retries/2, 2)), false
 	if !d.holds(c) {
 		return
 	}

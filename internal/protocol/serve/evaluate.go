@@ -24,8 +24,10 @@ const (
 )
 
 func effortOf(c *Call, spans []keys.Span) Effort {
-	switch {
+	switch txn := c.Request.Reads(); {
 	case len(spans) > lightKeys || slices.ContainsFunc(spans, func(s keys.Span) bool { return !s.IsPoint() }):
+		return Heavy
+	case txn != nil && (txn.Large() || txn.MayBeCostly()):
 		return Heavy
 	case c.Held > 0 || isFirsthand(c.Request.Body):
 		return Urgent
@@ -52,7 +54,7 @@ func (d *Desk) evaluateOn(c *Call, spans []keys.Span, work func(Store) (wire.Rep
 		c.retryAt = c.Arrived.Add(2 * d.node.Knobs.CallLifetime) // doing it again would only be slower
 	}
 	from, request := c.From, c.Request.Call
-	d.env.Evaluate(spans, effort, work, func(reply wire.Reply) {
+	d.env.Evaluate(c, spans, effort, work, func(reply wire.Reply) {
 		reply.Leader, reply.Unproven = leader, unproven
 		if c.desk == d {
 			d.finish(c, reply)

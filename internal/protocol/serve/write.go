@@ -20,6 +20,7 @@ type writes struct {
 	byID   map[group.RequestID][]*Call
 	parked keys.Index[*Call] // behind a lock: reads at any copy, and writes at the leader
 	freed  []keys.Span       // whose queues are to be woken at the next tick
+	costly group.Position    // of the last entry proposed here whose comparisons were not cheap
 }
 
 func requestOf(c *Call) group.Request {
@@ -135,7 +136,7 @@ func (d *Desk) write(c *Call, request group.Request) {
 		if d.pace(c) {
 			return
 		}
-		if d.giveWay(c, age) {
+		if d.giveWay(c, age) || d.paceCostly(c, group.TxnOf(request)) {
 			return
 		}
 	}
@@ -168,18 +169,39 @@ func (d *Desk) propose(c *Call, waiter plan.NodeID, request group.Request) bool 
 // did. A bulk load goes as fast as it is answered, which a majority alone would make faster than the
 // far sites can follow. They could then neither read nor move, so the load would never spread.
 func (d *Desk) pace(c *Call) bool {
-	const bulkBytes, longest = 64 << 10, time.Second
+	const bulkBytes = 64 << 10
 	size := c.Request.Size()
 	bulk := size >= bulkBytes && len(c.Footprint.All) > 1 // one large value is no sign of a load
 	if !bulk || !d.replica.Outruns() || d.node.Strain.MayOutrun(size) {
 		return false
 	}
+	d.holdBack(c)
+	return true
+}
+
+// paceCostly keeps the log to one unapplied entry that is costly to check, and reports whether it held
+// a call back for that. Entries are applied in order, so every write to the group waits for the scans
+// ahead of it. If it reports false, the call must be proposed at once.
+func (d *Desk) paceCostly(c *Call, txn *kv.Txn) bool {
+	if !txn.MayBeCostly() || d.env.Cheap(txn) {
+		return false
+	}
+	if !d.replica.State().Applied.Passed(d.writes.costly) {
+		d.holdBack(c)
+		return true
+	}
+	d.writes.costly = d.replica.Promise()
+	return false
+}
+
+// holdBack has a write tried again at the next tick, or refuses it if it has waited for long.
+func (d *Desk) holdBack(c *Call) {
+	const longest = time.Second
 	if c.sent == 0 && d.node.Clock.Since(c.Arrived) > longest {
 		d.turnAway(c)
 	} else {
 		c.blocked = true
 	}
-	return true
 }
 
 func (d *Desk) answerIfDecided(c *Call, request group.Request) bool {

@@ -175,9 +175,9 @@ func (c *Coordinator) refuted(op *operation) {
 		c.end(op, kv.Result{Revision: c.Clock.Newest()}, nil)
 		return
 	}
-	reading := *op
-	reading.txn = &kv.Txn{If: op.txn.If, Else: op.txn.Else}
-	reading.footprint, reading.size = reading.txn.Footprint(), 0
+	reading := c.fork(op)
+	reading.txn = &kv.Txn{If: op.txn.If, Else: op.txn.Else, Room: op.txn.Room}
+	reading.footprint = reading.txn.Footprint()
 	reading.firsthand = true // the keys have just changed, and the client has waited already
 	reading.done = func(result kv.Result, err error) {
 		if err == nil && result.Succeeded {
@@ -186,8 +186,7 @@ func (c *Coordinator) refuted(op *operation) {
 			c.end(op, result, err)
 		}
 	}
-	c.open++
-	c.runHere(&reading)
+	c.runHere(reading)
 }
 
 // resolve tells every group the outcome, which releases the locks.

@@ -48,6 +48,7 @@ type Coordinator struct {
 	lastBorn    kv.Revision
 	open        int
 	openBytes   int
+	heldBytes   int // of the operations that are not Large
 	timers      []timer
 	recovering  map[group.RequestID]bool
 	recovered   map[group.RequestID]bool // some that every group has lately resolved
@@ -85,17 +86,30 @@ type operation struct {
 	committed bool // only its answers are still to be read
 	mayMove   bool // it is a read that could still be delegated
 	firsthand bool // it is a read whose keys are so busy that it asks their leaders
+	changed   bool // it has committed, and written something
 	size      int
+	held      int // the size of the answers that it has gathered so far
+	given     int // the part of those that is from earlier revisions, and is kept from one attempt to the next
+	caller    route.Caller
 	done      func(kv.Result, error)
 }
 
 // Submit runs a transaction, and calls done once.
-func (c *Coordinator) Submit(txn *kv.Txn, done func(kv.Result, error)) {
+func (c *Coordinator) Submit(caller route.Caller, txn *kv.Txn, done func(kv.Result, error)) {
 	op := c.admit(txn, c.Self, done)
 	if op == nil {
 		return
 	}
-	if historic := txn.Historic(); len(historic) > 0 {
+	op.caller = caller
+	if isPage(txn) {
+		c.page(op, firstWidth(txn.Then[0].Query))
+	} else {
+		c.start(op)
+	}
+}
+
+func (c *Coordinator) start(op *operation) {
+	if historic := op.txn.Historic(); len(historic) > 0 {
 		c.readHistory(op, historic)
 	} else {
 		c.run(op)
@@ -123,6 +137,14 @@ func (c *Coordinator) admit(txn *kv.Txn, origin plan.NodeID, done func(kv.Result
 	c.open++
 	c.openBytes += op.size
 	return op
+}
+
+// fork opens a second operation on the same client's behalf, which holds no memory yet.
+func (c *Coordinator) fork(op *operation) *operation {
+	forked := *op
+	forked.size, forked.held, forked.given = 0, 0, 0
+	c.open++
+	return &forked
 }
 
 func (c *Coordinator) nextAge() group.Age {
@@ -155,6 +177,7 @@ func (c *Coordinator) runHere(op *operation) {
 // retry starts another attempt at an operation whose last one is known to have had no effect.
 func (c *Coordinator) retry(op *operation, attempt func(*operation)) {
 	op.attempts++
+	c.setHeld(op, op.given)
 	switch {
 	case c.Clock.Now() > op.deadline:
 		c.fail(op, kv.ErrOverloaded)
@@ -180,6 +203,7 @@ func (c *Coordinator) fail(op *operation, err error) { c.end(op, kv.Result{}, er
 func (c *Coordinator) end(op *operation, result kv.Result, err error) {
 	c.open--
 	c.openBytes -= op.size
+	c.setHeld(op, 0)
 	op.done(result, err)
 }
 

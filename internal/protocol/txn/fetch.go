@@ -103,6 +103,7 @@ func (r *reading) fetch(found *finding, done func(read parts, header kv.Revision
 			read = append(read, p)
 			continue
 		}
+		r.setHeld(r.op, r.op.held-p.reply.Size()) // it is about to be read again
 		for _, seen := range found.state.within(p.span) {
 			header = max(header, r.survey.header(seen.part, found.round))
 			for _, piece := range r.survey.pieces(seen.part, found.round) {
@@ -123,7 +124,7 @@ func (r *reading) fetch(found *finding, done func(read parts, header kv.Revision
 func (r *reading) recountPieces(pieces []wire.Piece, done func(parts, error)) {
 	var all parts
 	var failed error
-	waiting, size := len(pieces), 0
+	waiting := len(pieces)
 	if waiting == 0 {
 		done(nil, nil)
 	}
@@ -132,10 +133,6 @@ func (r *reading) recountPieces(pieces []wire.Piece, done func(parts, error)) {
 		r.gather(r.op, r.survey.all.Within(piece.Span), body, func(got parts, err error) {
 			for _, p := range got {
 				p.reply.Outcome.Revision = 0 // a floor may be ahead of every write
-				size += p.reply.Size()
-			}
-			if size > maxAnswerBytes {
-				err = kv.ErrTooLarge
 			}
 			failed = cmp.Or(failed, err)
 			if failed == nil {

@@ -139,6 +139,7 @@ func (r *reading) proceed() {
 	}
 	if r.tried > r.Knobs.LocksAfter && len(r.survey.ended) == r.survey.kept {
 		r.stop()
+		r.setHeld(r.op, r.op.given)
 		r.op.age = r.nextAge() // or it would be overdue before it had begun
 		r.commit(r.op)
 		return

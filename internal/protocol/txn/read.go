@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	maxAnswerBytes = 256 << 20
 	// A node that has been asked to coordinate a read gets this long.
 	delegateFor = 1200 * time.Millisecond
 	// A read that depends on one node looks this often whether that is well.
@@ -52,13 +51,16 @@ func (c *Coordinator) gathering(
 	op *operation, set keys.Set, body func(keys.Span) wire.Body, done func(parts, error),
 ) *route.Job {
 	var got parts
-	size := 0
-	job := &route.Job{Keys: set, Origin: op.origin, Deadline: op.deadline, Yields: !op.committed, Body: body}
+	job := &route.Job{
+		Keys: set, Origin: op.origin, Deadline: op.deadline, Yields: !op.committed, Caller: op.caller, Body: body,
+	}
+	if op.txn.Large() {
+		job.Window = min(largeWindow, c.Knobs.Window)
+	}
 	job.Each = func(span keys.Span, reply *wire.Reply) {
 		got = append(got, part{span, reply})
 		failure := reply.Failure
-		size += reply.Size()
-		if size > maxAnswerBytes {
+		if failure == 0 && !c.hold(op, reply.Size()) {
 			failure = kv.TooLarge
 		}
 		if failure != 0 {
@@ -75,7 +77,9 @@ func (c *Coordinator) gathering(
 
 // read runs a transaction that writes nothing.
 func (c *Coordinator) read(op *operation) {
-	if to := c.delegateFor(op); to != 0 {
+	if op.txn.Large() { // only this node has set memory aside for it
+		c.readHere(op)
+	} else if to := c.delegateFor(op); to != 0 {
 		c.delegate(op, to)
 	} else {
 		op.mayMove = true
@@ -125,10 +129,9 @@ func (c *Coordinator) delegate(op *operation, to plan.NodeID) {
 	readHere := func() {
 		if !ended && !readingHere {
 			readingHere = true
-			here := *op
-			here.size, here.done = 0, end
-			c.open++
-			c.readHere(&here)
+			here := c.fork(op)
+			here.done = end
+			c.readHere(here)
 		}
 	}
 	body := &wire.Delegate{Txn: op.txn, Age: op.age, Firsthand: op.firsthand}
@@ -163,10 +166,7 @@ func (c *Coordinator) hedge(op *operation) {
 			answer(result, err)
 		}
 	}
-	second := *op
-	second.size = 0
-	c.open++
-	c.readHere(&second)
+	c.readHere(c.fork(op))
 }
 
 // Delegated coordinates a read for another node.
@@ -212,7 +212,7 @@ func (c *Coordinator) readHistory(op *operation, historic []*kv.Op) {
 				c.fail(op, failed)
 				return
 			}
-			op.footprint = op.txn.Footprint()
+			op.footprint, op.given = op.txn.Footprint(), op.held
 			c.runHere(op)
 		})
 	}
@@ -225,7 +225,7 @@ func (c *Coordinator) recount(op *operation, read kv.Op, done func(kv.Answer, er
 		read = kv.Op{Span: keys.Point(keys.Users.Start)}
 		set = keys.Set{read.Span}
 	}
-	txn := &kv.Txn{Then: []kv.Op{read}}
+	txn := &kv.Txn{Then: []kv.Op{read}, Room: op.txn.Room}
 	body := func(span keys.Span) wire.Body { return &wire.Recount{Txn: txn.Clip(span), At: at} }
 	c.onceKnown(op, at, func(err error) {
 		if err != nil {

@@ -78,7 +78,7 @@ func (c *Coordinator) answer(op *operation, id group.RequestID, outcome group.Ou
 	body := func(span keys.Span) wire.Body {
 		return &wire.Replay{Txn: op.txn.Clip(span), Request: id, Outcome: outcome}
 	}
-	op.committed = true
+	op.committed, op.changed = true, decision.Writes
 	op.deadline = max(op.deadline, c.Clock.Now().Add(c.Knobs.Timeout/4))
 	c.gather(op, op.footprint.All, body, func(parts parts, err error) {
 		switch {

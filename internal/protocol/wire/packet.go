@@ -24,7 +24,8 @@ const (
 	Client              // requests, replies and acknowledgements
 	Log                 // entries for voters and readers, which clients wait for
 	Bulk                // entries for standbys, and snapshots; yields to the others
-	Lanes   = 4
+	Large               // replies of a megabyte or more, which would hold up all else on Client
+	Lanes   = 5
 )
 
 // A Message is one of the types of this package.
@@ -83,5 +84,5 @@ var messages = codec.NewUnion[Message](
 	reflect.TypeFor[Offer](), reflect.TypeFor[Chunk](), reflect.TypeFor[Receipt](),
 	reflect.TypeFor[Request](), reflect.TypeFor[Reply](), reflect.TypeFor[Echo](),
 	reflect.TypeFor[Vitals](), reflect.TypeFor[Traffic](), reflect.TypeFor[Shed](), reflect.TypeFor[Legacy](),
-	reflect.TypeFor[Supply](), reflect.TypeFor[LogQuery](), reflect.TypeFor[LogReport](),
+	reflect.TypeFor[Supply](), reflect.TypeFor[LogQuery](), reflect.TypeFor[LogReport](), reflect.TypeFor[Withdraw](),
 )

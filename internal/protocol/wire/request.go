@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"reflect"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -22,6 +23,12 @@ type Request struct {
 	Hops   uint8       // how often a copy has passed it on
 	Epoch  plan.Epoch  // of the descriptor that Origin went by; zero if it went by none
 	Body   Body
+}
+
+// Withdraw says that nobody waits any more for a request that scans, so its receiver may stop.
+type Withdraw struct {
+	Call uint64
+	Key  string // one of the request's
 }
 
 // A Body is what a request asks for.
@@ -269,13 +276,27 @@ func (m *Request) Size() int {
 	return 0
 }
 
-// Size returns about how many bytes of records the reply carries.
-func (m *Reply) Size() int {
-	size := 0
-	for _, answer := range m.Answers {
-		for _, record := range answer.Records {
-			size += len(record.Key) + len(record.Value) + 32
-		}
+// Reads returns the transaction whose answers the request asks a replica for, or nil.
+func (m *Request) Reads() *kv.Txn {
+	switch body := m.Body.(type) {
+	case *Read:
+		return body.Txn
+	case *Recount:
+		return body.Txn
+	case *Replay:
+		return body.Txn
 	}
-	return size
+	return nil
 }
+
+// Patience returns how long to wait for the reply, given what is usual. A large answer takes a while to
+// cross, and asking again meanwhile would only have it sent twice.
+func (m *Request) Patience(usual time.Duration) time.Duration {
+	if txn := m.Reads(); txn != nil && txn.Large() {
+		return 4 * usual
+	}
+	return usual
+}
+
+// Size returns about how much memory the reply's records take.
+func (m *Reply) Size() int { return m.Answers.Size() + m.Result.Size() }

@@ -17,6 +17,12 @@ func (m *Request) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
+func (m *Withdraw) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Call)
+	codec.String(c, &m.Key)
+}
+
+// Code implements codec.Value.
 func (m *Reply) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Call)
 	codec.Uint(c, &m.Disposition)

@@ -43,6 +43,8 @@ func checkPut(r *pb.PutRequest) error {
 	switch {
 	case len(r.GetKey()) == 0:
 		return rpctypes.ErrGRPCEmptyKey
+	case len(r.Key) > keys.MaxBytes:
+		return errKeyTooLong
 	case r.IgnoreValue && len(r.Value) > 0:
 		return rpctypes.ErrGRPCValueProvided
 	case r.IgnoreLease && r.Lease != 0:

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 )
 
@@ -21,16 +22,18 @@ var refusals = []struct{ ours, etcds error }{
 	{kv.ErrUnavailable, rpctypes.ErrGRPCNoLeader},
 	{kv.ErrLocked, status.Error(codes.FailedPrecondition, "shapeshift: "+kv.ErrLocked.Error())},
 	{kv.ErrTooWide, status.Error(codes.InvalidArgument, "shapeshift: "+kv.ErrTooWide.Error())},
+	{kv.ErrTooLarge, errTooLarge},
+	{kv.ErrTooCostly, status.Error(codes.ResourceExhausted, "shapeshift: "+kv.ErrTooCostly.Error())},
 }
 
 var (
 	errStreamSorted   = status.Error(codes.Unimplemented, "RangeStream does not support custom sort orders")
 	errStreamFiltered = status.Error(codes.Unimplemented, "RangeStream does not support revision filters")
 
-	errReadTooLarge = status.Error(codes.ResourceExhausted, "shapeshift: "+kv.ErrTooLarge.Error())
-	// The size of an answer is found out only after the writes have been decided.
-	errWriteTooLarge = status.Error(codes.Unavailable,
-		"shapeshift: the answer is too large, and the writes may have been applied: ask for less")
+	errTooLarge   = status.Error(codes.ResourceExhausted, "shapeshift: "+kv.ErrTooLarge.Error())
+	errKeyTooLong = status.Errorf(codes.InvalidArgument, "shapeshift: a key may have at most %d bytes", keys.MaxBytes)
+	errUnread     = status.Error(codes.Unavailable,
+		"shapeshift: too many answers are waiting for their clients to read them; the writes may have been applied")
 )
 
 // writeError takes any error that it does not know to mean that the outcome is unknown.
@@ -40,19 +43,15 @@ func writeError(err error) error {
 			return refusal.etcds
 		}
 	}
-	if errors.Is(err, kv.ErrTooLarge) {
-		return errWriteTooLarge
+	if errors.Is(err, errAnswerDropped) {
+		return errUnread
 	}
 	return rpctypes.ErrGRPCTimeout
 }
 
 func readError(err error) error {
-	switch {
-	case errors.Is(err, kv.ErrTooLarge):
-		return errReadTooLarge
-	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
 		return status.FromContextError(err).Err()
-	default:
-		return writeError(err)
 	}
+	return writeError(err)
 }

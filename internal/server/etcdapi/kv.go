@@ -8,30 +8,40 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/server/answers"
 )
 
 type kvService struct {
 	service
 	pb.UnimplementedKVServer
+	bookmarks bookmarks
 }
 
-func (s *kvService) read(ctx context.Context, t *kv.Txn) (kv.Result, error) {
-	result, err := s.backend.Do(ctx, t)
+// read and write return a hold that must be attached to the response.
+func (s *kvService) read(ctx context.Context, txn func() *kv.Txn) (kv.Result, *answers.Hold, error) {
+	result, hold, err := s.run(ctx, query{txn: txn})
 	if err != nil {
-		return result, readError(err)
+		return result, nil, readError(err)
 	}
-	return result, nil
+	return result, hold, nil
 }
 
-func (s *kvService) write(ctx context.Context, request proto.Message, t *kv.Txn) (kv.Result, error) {
-	if proto.Size(request) > s.opts.maxRequestBytes() {
-		return kv.Result{}, rpctypes.ErrGRPCRequestTooLarge
+func (s *kvService) write(ctx context.Context, r proto.Message, txn func() *kv.Txn) (kv.Result, *answers.Hold, error) {
+	if proto.Size(r) > s.opts.maxRequestBytes() {
+		return kv.Result{}, nil, rpctypes.ErrGRPCRequestTooLarge
 	}
-	result, err := s.backend.Do(ctx, t)
+	result, hold, err := s.run(ctx, query{txn: txn, writes: true})
 	if err != nil {
-		return result, writeError(err)
+		return result, nil, writeError(err)
 	}
-	return result, nil
+	return result, hold, nil
+}
+
+func (s *kvService) readRange(ctx context.Context, r *pb.RangeRequest) (kv.Result, *answers.Hold, error) {
+	if isPage(r) {
+		return s.readPage(ctx, r)
+	}
+	return s.read(ctx, func() *kv.Txn { return single(rangeOp(r)) })
 }
 
 // Range ignores the serializable flag: no read is ever stale.
@@ -39,12 +49,13 @@ func (s *kvService) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeRes
 	if err := checkRange(r); err != nil {
 		return nil, err
 	}
-	result, err := s.read(ctx, single(rangeOp(r)))
+	result, hold, err := s.readRange(ctx, r)
 	if err != nil {
 		return nil, err
 	}
 	reply := newRangeReply(r, result.Ops[0].Answer)
 	reply.response.Header = s.fill(&reply.header, result.Revision)
+	hold.Attach(&reply.response)
 	return &reply.response, nil
 }
 
@@ -52,7 +63,7 @@ func (s *kvService) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse,
 	if err := checkPut(r); err != nil {
 		return nil, err
 	}
-	result, err := s.write(ctx, r, single(putOp(r)))
+	result, hold, err := s.write(ctx, r, func() *kv.Txn { return single(putOp(r)) })
 	if err != nil {
 		return nil, err
 	}
@@ -62,6 +73,7 @@ func (s *kvService) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse,
 	})
 	reply.response.Header = s.fill(&reply.header, result.Revision)
 	reply.response.PrevKv = replaced(r, result.Ops[0].Answer)
+	hold.Attach(&reply.response)
 	return &reply.response, nil
 }
 
@@ -69,11 +81,13 @@ func (s *kvService) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (
 	if err := checkKey(r.Key); err != nil {
 		return nil, err
 	}
-	result, err := s.write(ctx, r, single(deleteOp(r)))
+	result, hold, err := s.write(ctx, r, func() *kv.Txn { return single(deleteOp(r)) })
 	if err != nil {
 		return nil, err
 	}
-	return deleteResponse(s.header(result.Revision), result.Ops[0].Answer), nil
+	response := deleteResponse(s.header(result.Revision), result.Ops[0].Answer)
+	hold.Attach(response)
+	return response, nil
 }
 
 func (s *kvService) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
@@ -82,16 +96,18 @@ func (s *kvService) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse,
 		return nil, err
 	}
 	var result kv.Result
-	if tree.writes > 0 {
-		result, err = s.write(ctx, r, txnOf(r))
+	var hold *answers.Hold
+	if txn := func() *kv.Txn { return txnOf(r) }; tree.writes > 0 {
+		result, hold, err = s.write(ctx, r, txn)
 	} else {
-		result, err = s.read(ctx, txnOf(r))
+		result, hold, err = s.read(ctx, txn)
 	}
 	if err != nil {
 		return nil, err
 	}
 	response := txnResponse(r, &result)
 	s.fill(response.Header, result.Revision)
+	hold.Attach(response)
 	return response, nil
 }
 

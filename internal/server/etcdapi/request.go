@@ -12,7 +12,10 @@ import (
 // The functions below take requests that have been checked.
 
 // spanOf reads etcd's range: no end means one key, and an end of one zero byte means no end.
+//
+// A bound that is longer than any key can be is cut short, which leaves every key on the same side of it.
 func spanOf(key, end []byte) keys.Span {
+	key, end = key[:min(len(key), keys.MaxBytes+1)], end[:min(len(end), keys.MaxBytes+1)]
 	next := keys.Users.Start + string(key) + "\x00"
 	start := next[:len(next)-1]
 	switch string(end) {

@@ -75,7 +75,7 @@ func FuzzRequest(f *testing.F) {
 			}
 			return backend.Store.Do(ctx, txn)
 		}
-		s := &kvService{service: service{backend: backend}}
+		s := serviceOf(backend)
 		for _, key := range []string{"a", "b", "c"} {
 			s.Put(t.Context(), &pb.PutRequest{Key: []byte(key), Value: []byte(key)})
 		}
@@ -113,7 +113,7 @@ func BenchmarkRequest(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			result, backend := kv.Result{Ops: []kv.OpResult{{Answer: answer}}}, newBackend()
 			backend.do = func(context.Context, *kv.Txn) (kv.Result, error) { return result, nil }
-			s, ctx := &kvService{service: service{backend: backend}}, b.Context()
+			s, ctx := serviceOf(backend), b.Context()
 			b.ReportAllocs()
 			for b.Loop() {
 				call(ctx, s, request)

@@ -19,6 +19,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/server/answers"
 )
 
 // A Backend is the store. Its methods are called concurrently, and return when ctx ends.
@@ -43,12 +44,18 @@ type Status struct {
 // DefaultMaxRequestBytes is etcd's default limit on the size of a write.
 const DefaultMaxRequestBytes = 1536 << 10
 
+// DefaultAnswerBytes is the memory for answers that a node has with the default settings.
+const DefaultAnswerBytes = 512 << 20
+
 // Options are a node's identity and limits.
 type Options struct {
 	Cluster         uint64
 	Self            plan.NodeID
 	MaxRequestBytes int  // zero for the default
 	TLS             bool // the members' URLs start with https
+	// Memory is the budget for answers, or nil for one of DefaultAnswerBytes. To tell connections apart, it
+	// needs the server to serve its Listener.
+	Memory *answers.Budget
 }
 
 func (o Options) maxRequestBytes() int { return cmp.Or(o.MaxRequestBytes, DefaultMaxRequestBytes) }
@@ -56,6 +63,9 @@ func (o Options) maxRequestBytes() int { return cmp.Or(o.MaxRequestBytes, Defaul
 // NewServer returns a server of etcd's services, and of gRPC's own health and reflection services.
 // A client may watch the node's health for ever, so a graceful stop needs a time limit.
 func NewServer(backend Backend, opts Options, extra ...grpc.ServerOption) *grpc.Server {
+	if opts.Memory == nil {
+		opts.Memory = answers.NewBudget(DefaultAnswerBytes)
+	}
 	d := &door{Backend: backend}
 	server := grpc.NewServer(append(append(settings(opts), grpc.InTapHandle(d.admit)), extra...)...)
 	register(server, service{backend: d, opts: opts})
@@ -69,6 +79,8 @@ func settings(opts Options) []grpc.ServerOption {
 		window = 4 << 20
 		// A write that is a little too large is read, so that it gets etcd's error and not gRPC's.
 		slack = 512 << 10
+		// This bounds the small answers that a connection can leave unread. It is more than a node will work on.
+		streams = 1 << 15
 	)
 	return []grpc.ServerOption{
 		// A worker's stack has already grown to what a request needs. Past these, each gets a new goroutine.
@@ -77,6 +89,8 @@ func settings(opts Options) []grpc.ServerOption {
 		grpc.StaticConnWindowSize(window),
 		grpc.MaxRecvMsgSize(opts.maxRequestBytes() + slack),
 		grpc.MaxSendMsgSize(math.MaxInt32),
+		grpc.MaxConcurrentStreams(streams),
+		grpc.ForceServerCodecV2(opts.Memory.Codec()),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{
 			MinTime:             5 * time.Second,
 			PermitWithoutStream: true,

@@ -26,6 +26,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv/kvtest"
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/server/answers"
 )
 
 // The meaning of requests is tested against real etcd, in test/etcd.
@@ -50,6 +51,10 @@ func (b *fakeBackend) Status(context.Context) (Status, error) {
 		{ID: 3, Name: "newark-1", Standing: roster.Draining},
 	}
 	return Status{Roster: &roster.Roster{Members: members}, Newest: b.Newest(), Serving: !b.cutOff.Load()}, nil
+}
+
+func serviceOf(backend Backend) *kvService {
+	return &kvService{service: service{backend: backend, opts: Options{Memory: answers.NewBudget(DefaultAnswerBytes)}}}
 }
 
 func serve(t *testing.T, backend Backend) *clientv3.Client {
@@ -81,11 +86,11 @@ func TestErrorsTellWhetherAWriteWasApplied(t *testing.T) {
 		{from: errors.New("the disk is on fire"), write: rpctypes.ErrGRPCTimeout},
 		{context.Canceled, rpctypes.ErrGRPCTimeout, canceled},
 		{context.DeadlineExceeded, rpctypes.ErrGRPCTimeout, late},
-		{kv.ErrTooLarge, errWriteTooLarge, errReadTooLarge},
+		{from: kv.ErrTooLarge, write: errTooLarge},
 	} {
 		backend := newBackend()
 		backend.do = func(context.Context, *kv.Txn) (kv.Result, error) { return kv.Result{}, test.from }
-		s := &kvService{service: service{backend: backend}}
+		s := serviceOf(backend)
 		put, get := &pb.PutRequest{Key: []byte("a")}, &pb.RangeRequest{Key: []byte("a")}
 		writes := []proto.Message{put, &pb.DeleteRangeRequest{Key: []byte("a")}, txnWith(txnWith(put))}
 		for _, request := range writes {
@@ -119,7 +124,7 @@ func TestTheDeepestTransactionCanBeSent(t *testing.T) {
 	for range maxOps {
 		deepest = txnWith(deepest)
 	}
-	s := &kvService{service: service{backend: newBackend()}}
+	s := serviceOf(newBackend())
 	if _, err := s.Txn(t.Context(), deepest); err != nil {
 		t.Error(err)
 	}
@@ -227,7 +232,7 @@ func TestReflectionDescribesKV(t *testing.T) {
 
 func TestALongStreamIsOneSnapshot(t *testing.T) {
 	backend, ctx := newBackend(), t.Context()
-	s := &kvService{service: service{backend: backend}}
+	s := serviceOf(backend)
 	for i := range 100 {
 		s.Put(ctx, &pb.PutRequest{Key: fmt.Appendf(nil, "k%03d", i), Value: make([]byte, 200<<10)})
 	}
@@ -239,7 +244,7 @@ func TestALongStreamIsOneSnapshot(t *testing.T) {
 		crowded := newBackend()
 		crowded.do = func(ctx context.Context, t *kv.Txn) (kv.Result, error) {
 			result, err := backend.Do(ctx, t)
-			if err == nil && len(result.Ops[0].Records) > 12 {
+			if errors.Is(err, kv.ErrTooLarge) || err == nil && len(result.Ops[0].Records) > 12 {
 				return kv.Result{}, kv.ErrTooLarge
 			}
 			s.Put(ctx, &pb.PutRequest{Key: []byte("k099")})

@@ -9,11 +9,12 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/server/answers"
 )
 
 const (
 	chunkBytes = 1 << 20 // a message ends with the record that takes it past this
-	pageBytes  = 8 << 20 // pages grow while they are smaller than this
+	pageBytes  = 8 << 20 // the most that is read at once, unless one record is larger
 	firstPage  = 16      // records
 )
 
@@ -25,7 +26,8 @@ func (s *kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServ
 	if err := checkRangeStream(r); err != nil {
 		return err
 	}
-	result, err := s.backend.Do(stream.Context(), single(rangeOp(r)))
+	whole := func() *kv.Txn { return single(rangeOp(r)) }
+	result, hold, err := s.run(stream.Context(), query{txn: whole, most: pageBytes})
 	if errors.Is(err, kv.ErrTooLarge) {
 		return s.streamPages(r, stream)
 	}
@@ -33,7 +35,7 @@ func (s *kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServ
 		return readError(err)
 	}
 	a := result.Ops[0].Answer
-	return sendChunks(stream, a.Records, &pb.RangeResponse{
+	return sendChunks(stream, a.Records, hold, &pb.RangeResponse{
 		Header: s.header(result.Revision), Count: a.Count, More: a.More,
 	})
 }
@@ -51,12 +53,16 @@ func checkRangeStream(r *pb.RangeRequest) error {
 }
 
 func (s *kvService) streamPages(r *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
-	read := func(span keys.Span, q kv.Query) (kv.Result, error) {
-		return s.backend.Do(stream.Context(), single(kv.Op{Kind: kv.OpRange, Span: span, Query: &q}))
+	read := func(span keys.Span, q kv.Query) (kv.Result, *answers.Hold, error) {
+		page := query{txn: func() *kv.Txn { return single(kv.Op{Kind: kv.OpRange, Span: span, Query: &q}) }}
+		if q.Limit > 1 {
+			page.most = pageBytes
+		}
+		return s.run(stream.Context(), page)
 	}
 	span, q := spanOf(r.Key, r.RangeEnd), queryOf(r)
 	// The header of a read of the whole span is at or above every write that the span has had.
-	latest, err := read(span, kv.Query{Revision: q.Revision, CountOnly: true})
+	latest, _, err := read(span, kv.Query{Revision: q.Revision, CountOnly: true})
 	if err != nil {
 		return readError(err)
 	}
@@ -64,7 +70,8 @@ func (s *kvService) streamPages(r *pb.RangeRequest, stream pb.KV_RangeStreamServ
 	wanted, sent := cmp.Or(q.Limit, math.MaxInt64), int64(0)
 	for q.Limit = firstPage; ; {
 		q.Limit = min(q.Limit, wanted-sent)
-		result, err := read(span, q)
+		q.Uncounted = q.Limit < wanted-sent // only the last page's count is used
+		result, hold, err := read(span, q)
 		if errors.Is(err, kv.ErrTooLarge) && q.Limit > 1 {
 			q.Limit /= 2
 			continue
@@ -74,31 +81,35 @@ func (s *kvService) streamPages(r *pb.RangeRequest, stream pb.KV_RangeStreamServ
 		}
 		page := result.Ops[0].Answer
 		if !page.More || sent+q.Limit == wanted {
-			return sendChunks(stream, page.Records, &pb.RangeResponse{
+			return sendChunks(stream, page.Records, hold, &pb.RangeResponse{
 				Header: s.header(latest.Revision), Count: sent + page.Count, More: page.More,
 			})
 		}
-		if err := sendChunks(stream, page.Records, new(pb.RangeResponse)); err != nil {
+		if err := sendChunks(stream, page.Records, hold, new(pb.RangeResponse)); err != nil {
 			return err
 		}
 		sent += q.Limit
 		span.Start = keys.Point(page.Records[len(page.Records)-1].Key).End
-		if prefixOf(page.Records, pageBytes) == len(page.Records) {
+		if result.Size() < pageBytes/3 {
 			q.Limit *= 2
 		}
 	}
 }
 
-// sendChunks sends records, the last of them in the message last.
-func sendChunks(stream pb.KV_RangeStreamServer, records []kv.Record, last *pb.RangeResponse) error {
+// sendChunks sends records, the last of them in the message last. It takes over their hold.
+func sendChunks(stream pb.KV_RangeStreamServer, records []kv.Record, hold *answers.Hold, last *pb.RangeResponse) error {
+	hold.Ready(kv.Answers{{Records: records}}.Size())
 	for {
 		n := prefixOf(records, chunkBytes)
 		if n == len(records) {
 			last.Kvs = keyValues(records)
-			return stream.Send(&pb.RangeStreamResponse{RangeResponse: last})
+			response := &pb.RangeStreamResponse{RangeResponse: last}
+			hold.Attach(response)
+			return stream.Send(response)
 		}
 		chunk := &pb.RangeResponse{Kvs: keyValues(records[:n])}
 		if err := stream.Send(&pb.RangeStreamResponse{RangeResponse: chunk}); err != nil {
+			hold.Release()
 			return err
 		}
 		records = records[n:]

@@ -18,6 +18,7 @@ type outcome[T any] struct {
 // A request carries one transaction to the host and its outcome back. It is used again, closure and
 // channel too, unless its caller gave up: the host may still finish that one.
 type request struct {
+	caller context.Context
 	txn    *kv.Txn
 	at     clock.Instant
 	finish func(kv.Result, error)
@@ -44,7 +45,7 @@ func (l *Loop) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
 		return kv.Result{}, kv.ErrUnavailable
 	}
 	r := l.spare.Get().(*request)
-	r.txn, r.at = t, now()
+	r.caller, r.txn, r.at = ctx, t, now()
 	select {
 	case l.requests <- r:
 		l.nudge()
@@ -60,7 +61,7 @@ func (l *Loop) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
 }
 
 func (l *Loop) release(r *request) {
-	r.txn = nil
+	r.caller, r.txn = nil, nil
 	l.spare.Put(r)
 }
 

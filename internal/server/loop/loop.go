@@ -28,7 +28,9 @@ const (
 )
 
 // maxWaitingPackets bounds each lane's inbox. Beyond it the lane's connections stop being read.
-var maxWaitingPackets = [wire.Lanes]int{wire.Control: 2048, wire.Client: 512, wire.Log: 128, wire.Bulk: 16}
+var maxWaitingPackets = [wire.Lanes]int{
+	wire.Control: 2048, wire.Client: 512, wire.Log: 128, wire.Bulk: 16, wire.Large: 2,
+}
 
 // ErrStopped is the reason for a loop that was told to stop.
 var ErrStopped = errors.New("the node is stopping")
@@ -156,7 +158,7 @@ func (l *Loop) turn() bool {
 	}
 	for range min(requests, requestsPerTurn) {
 		r := <-l.requests
-		l.host.SubmitLate(r.txn, began.Sub(r.at), r.finish)
+		l.host.SubmitLate(r.caller, r.txn, began.Sub(r.at), r.finish)
 	}
 	more := l.host.Flush()
 	l.writer.endTurn(synced)

@@ -18,6 +18,7 @@ import (
 func (l *life) serveClients(running *loop.Loop, listener net.Listener) *grpc.Server {
 	options := etcdapi.Options{
 		Cluster: l.cluster.Load(), Self: l.self.ID, MaxRequestBytes: l.MaxRequestBytes, TLS: l.credentials != nil,
+		Memory: l.answers,
 	}
 	var settings []grpc.ServerOption
 	if l.credentials != nil {
@@ -25,7 +26,7 @@ func (l *life) serveClients(running *loop.Loop, listener net.Listener) *grpc.Ser
 	}
 	server := etcdapi.NewServer(backend{l, running}, options, settings...)
 	go func() {
-		if err := server.Serve(socket.Listener(listener)); err != nil && !l.leaving.Load() {
+		if err := server.Serve(l.answers.Listener(socket.Listener(listener))); err != nil && !l.leaving.Load() {
 			running.Halt(err)
 		}
 	}()

@@ -6,24 +6,24 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"runtime/debug"
 	"strings"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
-	"github.com/shapeshift-kv/shapeshift/internal/server/hugepages"
 )
 
 // The defaults that depend on nothing else.
 const (
-	DefaultData      = "shapeshift-data"
-	DefaultClient    = "127.0.0.1:2379"
-	DefaultPeer      = "127.0.0.1:2380" // used only with Join
-	DefaultAdmin     = "127.0.0.1:2381"
-	DefaultSite      = "local"
-	DefaultCacheMiB  = 512
-	DefaultRetention = 5 * time.Minute
+	DefaultData     = "shapeshift-data"
+	DefaultClient   = "127.0.0.1:2379"
+	DefaultPeer     = "127.0.0.1:2380" // used only with Join
+	DefaultAdmin    = "127.0.0.1:2381"
+	DefaultSite     = "local"
+	DefaultCacheMiB = 512
+	// DefaultWorkingMiB is the memory that a node may use besides its cache, unless it is given a limit.
+	DefaultWorkingMiB = 1536
+	DefaultRetention  = 5 * time.Minute
 )
 
 // Config is a node's settings. Each field is the flag of the same name.
@@ -43,6 +43,7 @@ type Config struct {
 	Protocols, Survive string // the default policy, if this node founds a cluster
 
 	CacheMiB        int
+	MemoryMiB       int // zero for the cache and DefaultWorkingMiB
 	Retention       time.Duration
 	MaxRequestBytes int
 
@@ -60,6 +61,8 @@ func (c *Config) check() error {
 		return errors.New("--listen-client is empty; give HOST:PORT")
 	case c.CacheMiB < 1:
 		return errors.New("--cache-mib must be at least 1")
+	case c.MemoryMiB != 0 && c.MemoryMiB < c.CacheMiB+leastWorkingMiB:
+		return fmt.Errorf("--memory-mib must be at least %d more than --cache-mib, which is %d", leastWorkingMiB, c.CacheMiB)
 	case c.Retention < time.Second:
 		return errors.New("--retention must be at least 1s")
 	case c.MaxRequestBytes < 1 || c.MaxRequestBytes > 16<<20:
@@ -138,17 +141,4 @@ func hostname() string {
 		return name
 	}
 	return "localhost"
-}
-
-// TuneCollector sets the process's garbage collector for a node, unless the environment has. Most of
-// a node's heap dies within a round trip, so it is let grow to 2.5 times, but only up to a limit that
-// keeps the whole process, with its default cache, under 2 GB.
-func TuneCollector(c Config) {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(150)
-	}
-	hugepages.Use((768 + c.CacheMiB) << 20)
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(1024+c.CacheMiB) << 20)
-	}
 }

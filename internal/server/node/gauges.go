@@ -37,6 +37,10 @@ func (current gauges) Collect(out chan<- prometheus.Metric) {
 		left = time.Until(l.credentials.Expiry()).Seconds()
 	}
 	s.add("certificate_remaining_seconds", "Time until this node's certificate, if any, runs out.", left, nil)
+	held, waiting := l.answers.Usage()
+	s.add("memory_limit_bytes", "The most memory that this node is to use.", float64(l.memoryBytes()), nil)
+	s.add("answer_memory_bytes", "Memory held for answers that clients have yet to take.", float64(held), nil)
+	s.add("answers_waiting", "Requests that wait for memory for a large answer.", float64(waiting), nil)
 	s.host(running.Status(), running.Roster())
 	s.traffic(l.peers.Stats(), running.Roster())
 	s.store(l.store.Metrics())

@@ -33,6 +33,7 @@ type tuning struct {
 	purgeKeys   int   // a Collect that drops more keys than this from under deletions compacts them away
 	collectRows int   // the rows that Collect drops in one batch, behind which a Put may have to wait
 	hash        hasher
+	replayable  bool // nothing that depends on when Pebble compacted may show
 }
 
 func tuningFor(o Options) tuning {
@@ -42,6 +43,8 @@ func tuningFor(o Options) tuning {
 			gapSteps: seekSteps + 4, fewKeys: 4,
 			spillBytes: 64 << 10, tableBytes: 256 << 10, purgeKeys: 16, collectRows: 4,
 			hash: xxhash.Sum64String, // what is cached decides what a node does, and a simulation must replay
+
+			replayable: true,
 		}
 	}
 	total := cmp.Or(o.CacheBytes, defaultCacheBytes)

@@ -20,7 +20,8 @@ type reader struct {
 	rows      rows
 	deletions *deletions
 	gaps      gaps
-	current   bool // it is the loop's, so no key is put while it is in use
+	current   bool   // it is the loop's, so no key is put while it is in use
+	meter     *meter // nil if nothing limits the reads
 }
 
 // present returns a reader of what Pebble holds now.
@@ -142,7 +143,7 @@ func (r reader) changed(span keys.Span, after, upTo kv.Revision) (bool, error) {
 		return false, err
 	}
 	for c.First(); c.skipTo(upTo); c.NextPrefix() {
-		if _, v := c.row(); v.rev > after {
+		if prefix, v := c.row(); v.rev > after || !r.meter.step(len(prefix)) {
 			return true, c.close(nil)
 		}
 	}

@@ -119,7 +119,8 @@ func (w *walker) walk(span keys.Span) (ending, error) {
 func (w *walker) pass(steps int) bool {
 	w.run.steps += steps
 	w.skipped += int64(steps)
-	return !w.patient && w.run.steps > w.store.tuning.gapSteps
+	brief := w.current && w.meter != nil // it may not take the time to find where a gap ends
+	return !w.patient && !brief && w.run.steps > w.store.tuning.gapSteps
 }
 
 // walkPart walks a span in which every version below floor is deleted, and no other.
@@ -135,6 +136,7 @@ func (w *walker) walkPart(span keys.Span, floor kv.Revision) (ending, error) {
 	var valueErr error // ends the scan, whatever visit makes of it
 	value := func() ([]byte, error) {
 		value, err := c.value()
+		w.meter.read(len(value))
 		valueErr = cmp.Or(valueErr, err)
 		return value, err
 	}
@@ -147,9 +149,11 @@ func (w *walker) walkPart(span keys.Span, floor kv.Revision) (ending, error) {
 	for c.Valid() {
 		prefix, v := c.row()
 		switch {
+		case !w.meter.step(len(prefix)):
+			return stopped, c.close(nil)
 		case v.put && v.rev >= floor && (v.rev <= w.at || w.searching):
 			if !w.found(v.record(keyOf(prefix)), value) || valueErr != nil {
-				return stopped, c.close(valueErr)
+				return stopped, w.meter.close(&c, valueErr)
 			}
 		case w.pass(1):
 			return weary, c.close(nil)
@@ -163,7 +167,10 @@ func (w *walker) walkPart(span keys.Span, floor kv.Revision) (ending, error) {
 		}
 		c.NextPrefix()
 	}
-	return finished, c.close(nil)
+	if err := w.meter.close(&c, nil); err != nil || w.meter.spent() {
+		return stopped, err
+	}
+	return finished, nil
 }
 
 func (w *walker) found(r kv.Record, value func() ([]byte, error)) (more bool) {

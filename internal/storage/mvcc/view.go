@@ -13,6 +13,7 @@ type View struct {
 	store  *Store
 	pinned io.Closer // the reader's rows; nil if the store had already failed
 	reader reader
+	meter  meter
 }
 
 var _ kv.Reader = (*View)(nil)
@@ -66,12 +67,13 @@ func (v *View) get(key string, at kv.Revision, withValue bool) (r kv.Record, fou
 		r, found, err = v.reader.get(key, at, withValue)
 		return err
 	})
-	return r, found, err
+	v.reader.meter.read(seekSteps*BytesPerStep + len(r.Value))
+	return r, found, v.reader.meter.result(err)
 }
 
 // Scan implements kv.Reader.
 func (v *View) Scan(span keys.Span, at kv.Revision, visit visitor) error {
-	return v.store.health.do(func() error { return v.reader.scan(span, at, visit) })
+	return v.reader.meter.result(v.store.health.do(func() error { return v.reader.scan(span, at, visit) }))
 }
 
 // Changed is as for a Store.
@@ -80,5 +82,5 @@ func (v *View) Changed(span keys.Span, after, upTo kv.Revision) (changed bool, e
 		changed, err = v.reader.changed(span, after, upTo)
 		return err
 	})
-	return changed, err
+	return changed, v.reader.meter.result(err)
 }

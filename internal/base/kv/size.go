@@ -1,0 +1,129 @@
+package kv
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+)
+
+// The sizes of answers are those of their records in memory, which is more than they take when coded.
+const (
+	// SmallAnswer is the Room that a client's request gets without any memory being set aside for it.
+	// It holds the largest value that is accepted by default.
+	SmallAnswer = 2 << 20
+	// MaxGroupAnswer bounds what one group answers, so that it fits in a packet.
+	MaxGroupAnswer = 48 << 20
+	// MaxAnswer bounds what all groups answer together.
+	MaxAnswer = 256 << 20
+
+	// rehearsalSlack is how much an answer may grow between a Rehearsal and the write itself.
+	rehearsalSlack = 8 << 20
+	// fewRecords fit in MaxGroupAnswer even if each has the largest value that is accepted by default.
+	fewRecords = 30
+
+	recordOverhead = 64
+)
+
+func (r *Record) size() int { return recordOverhead + len(r.Key) + len(r.Value) }
+
+func sizeOf(records []Record) (size int) {
+	for i := range records {
+		size += records[i].size()
+	}
+	return size
+}
+
+// Size returns the size of all the records.
+func (a Answers) Size() (size int) {
+	for i := range a {
+		size += sizeOf(a[i].Records)
+	}
+	return size
+}
+
+// Size returns the size of all the records. r may be nil.
+func (r *Result) Size() (size int) {
+	for i := 0; r != nil && i < len(r.Ops); i++ {
+		size += sizeOf(r.Ops[i].Records) + r.Ops[i].Txn.Size()
+	}
+	return size
+}
+
+// Large reports whether memory has been set aside for t's answer.
+func (t *Txn) Large() bool { return t.Room > SmallAnswer }
+
+func (t *Txn) groupRoom() int { return min(cmp.Or(t.Room, MaxGroupAnswer), MaxGroupAnswer) }
+
+// FirstRange returns the first span of t that has more than one key, or an empty one.
+func (t *Txn) FirstRange() (first keys.Span) {
+	note := func(span keys.Span) {
+		if first.Empty() && !span.Empty() && !span.IsPoint() {
+			first = span
+		}
+	}
+	t.visit(func(c *Compare) { note(c.Span) }, func(op *Op) { note(op.Span) })
+	return first
+}
+
+// Rehearsal returns a read whose answer is at least as large as that of t would be now, if t took a
+// branch that writes. The size of an answer is known only after the writes have been made, so a write that
+// might return too much must first be rehearsed, if it is to be refused with nothing changed.
+//
+// It returns nil if such a branch returns only a few records. It fails with ErrTooLarge if t would read
+// back too much of what it puts itself, which no read beforehand can show.
+func (t *Txn) Rehearsal() (*Txn, error) {
+	var records int64
+	t.visitWritingBranches(func(op *Op) { records += min(op.mostRecords(), fewRecords+1) })
+	if records <= fewRecords {
+		return nil, nil
+	}
+	rehearsal, readBack := &Txn{Room: t.Room}, 0
+	var puts []*Op
+	t.visitWritingBranches(func(op *Op) {
+		if op.mostRecords() > 0 {
+			rehearsal.Then = append(rehearsal.Then, Op{Kind: OpRange, Span: op.Span, Query: op.Query})
+			readBack += sizeWithin(puts, op.Span)
+		}
+		if op.Kind == OpPut {
+			puts = append(puts, op)
+		}
+	})
+	if readBack > rehearsalSlack/2 {
+		return nil, ErrTooLarge
+	}
+	return rehearsal, nil
+}
+
+func sizeWithin(puts []*Op, span keys.Span) (size int) {
+	for _, put := range puts {
+		if span.Contains(put.Span.Start) {
+			size += recordOverhead + len(put.Span.Start) + len(put.Value)
+		}
+	}
+	return size
+}
+
+// visitWritingBranches shows the operations of Then if any of them writes, and likewise those of Else.
+func (t *Txn) visitWritingBranches(visit func(*Op)) {
+	for _, branch := range [...][]Op{t.Then, t.Else} {
+		writes := false
+		visitOps(branch, nil, func(op *Op) { writes = writes || op.writes() })
+		if writes {
+			visitOps(branch, nil, visit)
+		}
+	}
+}
+
+// mostRecords returns how many records op may return after its transaction has committed. Reads at an
+// earlier revision are made before that.
+func (op *Op) mostRecords() int64 {
+	q := op.query()
+	switch {
+	case op.Span.Empty() || op.Kind != OpRange && !op.Previous || q.CountOnly || q.Revision > 0:
+		return 0
+	case op.Span.IsPoint():
+		return 1
+	}
+	return cmp.Or(q.Limit, math.MaxInt64)
+}

@@ -1,0 +1,234 @@
+// Package answers is the memory budget for a node's answers to its clients, from before they are read
+// until gRPC has written them to the socket.
+//
+// An answer's size is not known until it has been read. So a small one is read first and counted
+// afterwards, and a large one waits for a reservation and is then read. The two have separate pools, so
+// that small answers never wait behind large ones. One connection may take about half of each, and a
+// connection that does not take its answers while others wait for the memory is closed.
+package answers
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// An answer takes up to this many times its size while it is built: as records, as protocol buffers,
+	// and encoded.
+	copies = 3
+	// A connection can always have this much, whatever the others hold. Its socket's buffers take more.
+	ownBytes = 256 << 10
+	// A reservation is refused after this long, or if so many others wait.
+	longestWait = 30 * time.Second
+	maxWaiting  = 4096
+)
+
+// ErrFull means that no memory became free in time.
+var ErrFull = errors.New("no memory for the answer")
+
+// A Budget is safe for concurrent use.
+type Budget struct {
+	mu        sync.Mutex
+	limits    [pools]int
+	used      [pools]int
+	waiting   []*waiter            // in order of arrival
+	debtors   map[*Connection]bool // those that hold anything
+	evictedAt time.Time            // when the debtors were last looked through
+	// stranger stands for every connection that did not come through Listener.
+	stranger Connection
+
+	attached sync.Map // from a response to its *Hold, until it is encoded
+}
+
+// The pools.
+const (
+	small = iota
+	large
+	pools
+)
+
+// NewBudget returns a budget of so many bytes.
+func NewBudget(bytes int) *Budget {
+	return &Budget{limits: [pools]int{small: bytes / 6, large: bytes - bytes/6}, debtors: make(map[*Connection]bool)}
+}
+
+// Largest returns the size of the largest answer that can be reserved for. It leaves room for some others.
+func (b *Budget) Largest() int { return (b.limits[small] + b.limits[large]) / (copies + 1) }
+
+// Usage returns the bytes that are held, and how many requests wait for some.
+func (b *Budget) Usage() (bytes, waiting int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.used[small] + b.used[large], len(b.waiting)
+}
+
+// A Hold is the memory of one answer. It must be released, or passed to Attach. Nil holds nothing.
+type Hold struct {
+	budget  *Budget
+	conn    *Connection
+	pool    int
+	bytes   int
+	readyAt time.Time // since when it has waited only for the client; zero until then
+}
+
+type waiter struct {
+	hold    *Hold
+	granted chan struct{}
+}
+
+// Charge counts an answer that has been read without a reservation. It reports false if there is no room
+// now, and the answer must then be dropped.
+func (b *Budget) Charge(ctx context.Context, size int) (*Hold, bool) {
+	h := &Hold{budget: b, conn: b.connectionOf(ctx), bytes: size}
+	if b.takeAny(h) {
+		return h, true
+	}
+	if b.evictFor(h, time.Now()); b.takeAny(h) {
+		return h, true
+	}
+	return nil, false
+}
+
+func (b *Budget) takeAny(h *Hold) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for h.pool = range pools {
+		if b.take(h) {
+			return true
+		}
+	}
+	return false
+}
+
+// Reserve waits for room to build an answer of up to size bytes, which is at most Largest.
+func (b *Budget) Reserve(ctx context.Context, size int) (*Hold, error) {
+	h := &Hold{budget: b, conn: b.connectionOf(ctx), pool: large, bytes: copies * size}
+	w := &waiter{hold: h, granted: make(chan struct{})}
+	b.mu.Lock()
+	taken := b.take(h)
+	full := !taken && h.conn.waiting >= maxWaiting/2 || len(b.waiting) >= maxWaiting
+	if !taken && !full {
+		b.waiting, h.conn.waiting = append(b.waiting, w), h.conn.waiting+1
+	}
+	b.mu.Unlock()
+	switch {
+	case taken:
+		return h, nil
+	case full:
+		return nil, ErrFull
+	}
+	if err := b.await(ctx, w); err != nil {
+		return nil, err
+	}
+	return h, nil
+}
+
+func (b *Budget) await(ctx context.Context, w *waiter) (err error) {
+	check := time.NewTicker(stuckAfter / 4)
+	defer check.Stop()
+	for began := time.Now(); err == nil; {
+		select {
+		case <-w.granted:
+			return nil
+		case <-ctx.Done():
+			err = ctx.Err()
+		case now := <-check.C:
+			b.evictFor(w.hold, now)
+			if now.Sub(began) > longestWait {
+				err = ErrFull
+			}
+		}
+	}
+	b.mu.Lock()
+	if i := slices.Index(b.waiting, w); i >= 0 {
+		b.waiting, w.hold.conn.waiting = slices.Delete(b.waiting, i, i+1), w.hold.conn.waiting-1
+	}
+	b.mu.Unlock()
+	w.hold.Release() // it may have been granted meanwhile
+	return err
+}
+
+// withinShare reports whether a hold's connection may have it. One that holds nothing may have any.
+func (b *Budget) withinShare(h *Hold) bool {
+	held := h.conn.held[h.pool]
+	return held == 0 || held+h.bytes <= b.limits[h.pool]/2
+}
+
+// take grants a hold if there is room. The caller has the lock, as for all that follow.
+func (b *Budget) take(h *Hold) bool {
+	fits := b.used[h.pool]+h.bytes <= b.limits[h.pool] && b.withinShare(h)
+	if h.conn.closed || !fits && h.conn.held[h.pool]+h.bytes > ownBytes {
+		return false
+	}
+	if h.conn.holds == nil {
+		h.conn.holds = make(map[*Hold]bool)
+	}
+	h.conn.holds[h], b.debtors[h.conn] = true, true
+	b.add(h, h.bytes)
+	return true
+}
+
+func (b *Budget) add(h *Hold, bytes int) {
+	b.used[h.pool] += bytes
+	h.conn.held[h.pool] += bytes
+}
+
+// grant gives what is free to the first waiters that it is enough for. The connections that hold nothing
+// come first, so that one with a long queue of requests cannot keep the others out.
+func (b *Budget) grant() {
+	for _, onlyIdle := range [...]bool{true, false} {
+		b.waiting = slices.DeleteFunc(b.waiting, func(w *waiter) bool {
+			conn := w.hold.conn
+			if onlyIdle && (conn.held[large] > 0 || conn.waiting > 1) || !b.take(w.hold) {
+				return false
+			}
+			conn.waiting--
+			close(w.granted)
+			return true
+		})
+	}
+}
+
+func (b *Budget) release(h *Hold) {
+	if !h.conn.holds[h] {
+		return
+	}
+	b.add(h, -h.bytes)
+	delete(h.conn.holds, h)
+	if len(h.conn.holds) == 0 {
+		delete(b.debtors, h.conn)
+	}
+}
+
+// Release gives the memory back. It may be repeated.
+func (h *Hold) Release() {
+	if h == nil {
+		return
+	}
+	b := h.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.release(h)
+	b.grant()
+}
+
+// Ready says that the answer now takes so many bytes, and waits only for its client to take it.
+func (h *Hold) Ready(bytes int) {
+	if h == nil {
+		return
+	}
+	b := h.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if h.conn.holds[h] {
+		b.add(h, bytes-h.bytes)
+		h.bytes, h.readyAt = bytes, time.Now()
+	}
+	if h.conn.closed {
+		b.release(h)
+	}
+	b.grant()
+}

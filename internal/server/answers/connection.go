@@ -1,0 +1,129 @@
+package answers
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/peer"
+)
+
+const (
+	// A connection is stuck if it has had an answer to take for stuckAfter, and has not taken progressBytes
+	// in that time. However much else it takes, it is stuck on an answer that has waited for neglectedAfter.
+	stuckAfter     = time.Second
+	progressBytes  = 256 << 10
+	neglectedAfter = 20 * time.Second
+)
+
+// A Connection is a client's connection, with its account.
+type Connection struct {
+	net.Conn
+	budget *Budget
+
+	written      atomic.Int64
+	progressedAt atomic.Pointer[time.Time] // when written last passed a multiple of progressBytes
+
+	// Guarded by the budget's lock.
+	holds   map[*Hold]bool
+	held    [pools]int
+	waiting int
+	closed  bool
+}
+
+// Listener returns l, with an account for each connection that it accepts.
+func (b *Budget) Listener(l net.Listener) net.Listener { return listener{l, b} }
+
+type listener struct {
+	net.Listener
+	budget *Budget
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &Connection{Conn: c, budget: l.budget}, nil
+}
+
+// An address leads from a request's context back to its connection, at no cost to the requests that do not ask.
+type address struct {
+	net.Addr
+	conn *Connection
+}
+
+// RemoteAddr implements net.Conn.
+func (c *Connection) RemoteAddr() net.Addr { return address{c.Conn.RemoteAddr(), c} }
+
+// ConnectionOf returns the connection of a request, or nil if that did not come through a Listener.
+func ConnectionOf(ctx context.Context) *Connection {
+	if p, ok := peer.FromContext(ctx); ok {
+		if a, ok := p.Addr.(address); ok {
+			return a.conn
+		}
+	}
+	return nil
+}
+
+func (b *Budget) connectionOf(ctx context.Context) *Connection {
+	if c := ConnectionOf(ctx); c != nil {
+		return c
+	}
+	return &b.stranger
+}
+
+// Write implements net.Conn.
+func (c *Connection) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	if total := c.written.Add(int64(n)); total/progressBytes != (total-int64(n))/progressBytes {
+		c.progressedAt.Store(new(time.Now()))
+	}
+	return n, err
+}
+
+// Close implements net.Conn. gRPC drops the answers of a closed connection without freeing them all, so
+// they are released here. Those still being built are released by their handlers.
+func (c *Connection) Close() error {
+	b := c.budget
+	b.mu.Lock()
+	c.closed = true
+	for h := range c.holds {
+		if !h.readyAt.IsZero() {
+			b.release(h)
+		}
+	}
+	b.grant()
+	b.mu.Unlock()
+	return c.Conn.Close()
+}
+
+func (c *Connection) stuck(now time.Time) bool {
+	progressedAt := c.progressedAt.Load()
+	stalled := progressedAt == nil || now.Sub(*progressedAt) > stuckAfter
+	for h := range c.holds {
+		if waited := now.Sub(h.readyAt); !h.readyAt.IsZero() && (stalled && waited > stuckAfter || waited > neglectedAfter) {
+			return true
+		}
+	}
+	return false
+}
+
+// evictFor closes the other connections that are stuck, if it is they that keep a hold waiting.
+func (b *Budget) evictFor(h *Hold, now time.Time) {
+	var stuck []*Connection
+	b.mu.Lock()
+	if b.withinShare(h) && now.Sub(b.evictedAt) >= stuckAfter/8 {
+		b.evictedAt = now
+		for c := range b.debtors {
+			if c != h.conn && c != &b.stranger && c.stuck(now) {
+				stuck = append(stuck, c)
+			}
+		}
+	}
+	b.mu.Unlock()
+	for _, c := range stuck {
+		_ = c.Close() // its client sees the connection break, which is all that could be reported
+	}
+}

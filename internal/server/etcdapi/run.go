@@ -1,0 +1,88 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/server/answers"
+)
+
+// Answers up to this size are not counted against memory. The bound on streams is enough for them.
+const triflingBytes = 4 << 10
+
+// rooms are the sizes of answer that are tried in turn, before the largest that the budget allows. An
+// attempt stops as soon as it runs out of room, so those that fail cost a fraction of the last.
+var rooms = [...]int{kv.SmallAnswer, 8 << 20, kv.MaxGroupAnswer, kv.MaxAnswer}
+
+// errAnswerDropped means that a transaction may have written, but there was no memory to keep its answer.
+var errAnswerDropped = errors.New("the answer was dropped")
+
+// A query is a transaction that may have to be run more than once, until its answer has room.
+type query struct {
+	txn    func() *kv.Txn // makes it afresh, since the backend may modify it
+	writes bool
+	most   int // if not zero, the largest room to try
+}
+
+// run returns a query's result, and the hold on its memory, which may be nil.
+func (s *service) run(ctx context.Context, q query) (result kv.Result, hold *answers.Hold, err error) {
+	result, hold, err = s.attempt(ctx, q, rooms[0], nil)
+	for _, room := range rooms[1:] {
+		if !errors.Is(err, kv.ErrTooLarge) || q.most != 0 && room > q.most {
+			break
+		}
+		last := room >= s.opts.Memory.Largest()
+		room = min(room, s.opts.Memory.Largest())
+		if hold, err = s.opts.Memory.Reserve(ctx, room); errors.Is(err, answers.ErrFull) {
+			err = kv.ErrOverloaded
+		}
+		if err == nil {
+			result, hold, err = s.attempt(ctx, q, room, hold)
+		}
+		if last {
+			break
+		}
+	}
+	return result, hold, err
+}
+
+// attempt runs a query once. It takes over the reservation, if there is one. After kv.ErrTooLarge nothing
+// has changed, so the query may be tried again.
+func (s *service) attempt(
+	ctx context.Context, q query, room int, reserved *answers.Hold,
+) (result kv.Result, hold *answers.Hold, err error) {
+	txn := q.txn()
+	txn.Room = room
+	if q.writes {
+		err = s.rehearse(ctx, txn)
+	}
+	if err == nil {
+		result, err = s.backend.Do(ctx, txn)
+	}
+	size := result.Size()
+	switch {
+	case err != nil || size <= triflingBytes:
+		reserved.Release()
+		return result, nil, err
+	case reserved != nil:
+		return result, reserved, nil
+	}
+	hold, fits := s.opts.Memory.Charge(ctx, size)
+	switch {
+	case fits:
+		return result, hold, nil
+	case q.writes:
+		return kv.Result{}, nil, errAnswerDropped
+	}
+	return kv.Result{}, nil, kv.ErrTooLarge
+}
+
+// rehearse finds out whether a write's answer will have room, while it can still be refused.
+func (s *service) rehearse(ctx context.Context, txn *kv.Txn) error {
+	rehearsal, err := txn.Rehearsal()
+	if rehearsal != nil {
+		_, err = s.backend.Do(ctx, rehearsal)
+	}
+	return err
+}

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"os"
+	"runtime/debug"
+
+	"github.com/shapeshift-kv/shapeshift/internal/server/hugepages"
+)
+
+// A node's memory is its cache and its working memory. A third of the latter is for answers to clients.
+// The rest is for the log, the requests and scans under way, and the garbage between two collections.
+const (
+	leastWorkingMiB = 1024
+	// outsideHeapMiB is what Go's collector does not see: the program, and Pebble's memtables and blocks.
+	outsideHeapMiB = 512
+)
+
+func (c *Config) workingMiB() int {
+	if c.MemoryMiB == 0 {
+		return DefaultWorkingMiB
+	}
+	return max(c.MemoryMiB-c.CacheMiB, leastWorkingMiB) // check refuses less
+}
+
+func (c *Config) memoryBytes() int { return (c.CacheMiB + c.workingMiB()) << 20 }
+func (c *Config) answerBytes() int { return c.workingMiB() << 20 / 3 }
+
+// TuneCollector sets the process's garbage collector for a node, unless the environment has. Most of
+// a node's heap dies within a round trip, so it is let grow to 2.5 times, but only as far as keeps the
+// whole process within its memory limit.
+func TuneCollector(c Config) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(150)
+	}
+	heap := c.memoryBytes() - outsideHeapMiB<<20
+	hugepages.Use(min(heap-256<<20, (768+c.CacheMiB)<<20))
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(heap))
+	}
+}

@@ -1,0 +1,139 @@
+package limits
+
+import (
+	"context"
+	"flag"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+)
+
+var (
+	keysFlag  = flag.Int("keys", 1_000_000, "how many keys BenchmarkHostileClients loads")
+	sitesFlag = flag.Int("sites", 1, "how many sites it runs, from 1 to 3")
+)
+
+// An attack is what a hostile client does. It returns how many of its requests were refused.
+type attack struct {
+	name string
+	run  func(ctx context.Context) (refused int64)
+}
+
+// BenchmarkHostileClients reports the longest that a quiet client waits, and the nodes' peak memory, while
+// another sends the costliest requests. With several sites the large values are served from abroad.
+//
+//	go test ./test/limits -run XXX -bench . -benchtime 1x -sites 3
+func BenchmarkHostileClients(b *testing.B) {
+	s := start(b, 40*time.Millisecond, []string{"genoa", "newark", "rotterdam"}[:*sitesFlag]...)
+	s.split([]byte("c"))
+	s.split([]byte("z"))
+	s.fill("big", 40, 1<<20)
+	s.fill("many", *keysFlag, 16)
+	s.fill("dead", *keysFlag/2, 16)
+	s.each(*keysFlag/2, 128, func(i int) *pb.RequestOp {
+		request := &pb.DeleteRangeRequest{Key: key("dead", i)}
+		return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: request}}
+	})
+	if *sitesFlag > 1 {
+		s.post("/api/pin", admin.PinRequest{Prefix: "b", Protocol: "owner", Leader: "newark"})
+	}
+	for _, a := range s.attacks() {
+		b.Run(a.name, func(b *testing.B) {
+			ctx, stop := context.WithCancel(b.Context())
+			longest := s.probe(ctx)
+			refused := a.run(ctx)
+			stop()
+			b.ReportMetric(float64(refused), "refused")
+			b.ReportMetric(float64(longest().Milliseconds()), "longest-wait-ms")
+			b.ReportMetric(s.peakMiB(), "peak-MiB")
+		})
+	}
+}
+
+func (s *store) attacks() []attack {
+	txns := func(n int, r *pb.TxnRequest) func(context.Context) int64 {
+		return flood(n, func(ctx context.Context) error { _, err := s.Txn(ctx, r); return err })
+	}
+	ranges := func(n int, r *pb.RangeRequest) func(context.Context) int64 {
+		return flood(n, func(ctx context.Context) error { _, err := s.Range(ctx, r); return err })
+	}
+	paging := func(atRevision bool) func(context.Context) int64 {
+		return func(ctx context.Context) int64 {
+			var revision int64
+			if response, err := s.Put(ctx, &pb.PutRequest{Key: []byte("mark")}); atRevision && err == nil {
+				revision = response.Header.Revision
+			}
+			s.page("many", *keysFlag, 1000, revision, s)
+			return 0
+		}
+	}
+	count := all("many")
+	count.CountOnly = true
+	return []attack{
+		{"none", func(context.Context) int64 { time.Sleep(2 * time.Second); return 0 }},
+		{"paging-at-a-revision", paging(true)},
+		{"paging-at-the-latest", paging(false)},
+		{"100-counts", ranges(100, count)},
+		{"100-reads-of-40MB", ranges(100, all("big"))},
+		{"2000-reads-of-1MB", ranges(2000, &pb.RangeRequest{Key: key("big", 0)})},
+		{"100-unread-of-40MB", func(ctx context.Context) int64 {
+			s.ignore(ctx, 0, all("big"), 100)
+			time.Sleep(5 * time.Second)
+			return 0
+		}},
+		{"128-comparisons", txns(1, compareAll("many", 128, []byte("mark")))},
+		{"128-comparisons-of-tombstones", txns(1, compareAll("dead", 128, []byte("mark")))},
+		{"100-times-128-comparisons", txns(100, compareAll("many", 128, []byte("mark")))},
+		{"100-times-128-of-tombstones", txns(100, compareAll("dead", 128, []byte("mark")))},
+	}
+}
+
+func flood(n int, send func(context.Context) error) func(context.Context) int64 {
+	return func(ctx context.Context) int64 {
+		var refused atomic.Int64
+		var senders sync.WaitGroup
+		for range n {
+			senders.Go(func() {
+				if send(ctx) != nil {
+					refused.Add(1)
+				}
+			})
+		}
+		senders.Wait()
+		return refused.Load()
+	}
+}
+
+// probe puts, gets and scans keys in each of the three groups until ctx ends. The function that it returns
+// then gives the longest that any of those took.
+func (s *store) probe(ctx context.Context) func() time.Duration {
+	client, prefixes := pb.NewKVClient(s.dial(0)), []string{"by", "probe", "z"}
+	longest := make([]time.Duration, len(prefixes))
+	var probes sync.WaitGroup
+	for i, prefix := range prefixes {
+		timed := func(send func() error) {
+			began := time.Now()
+			for send() != nil { // a refusal counts for as long as it lasts
+				time.Sleep(10 * time.Millisecond)
+			}
+			longest[i] = max(longest[i], time.Since(began))
+		}
+		probes.Go(func() {
+			for patient := context.WithoutCancel(ctx); ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+				timed(func() error { _, err := client.Put(patient, &pb.PutRequest{Key: key(prefix, 0)}); return err })
+				timed(func() error { _, err := client.Range(patient, &pb.RangeRequest{Key: key(prefix, 0)}); return err })
+				timed(func() error { _, err := client.Range(patient, all(prefix)); return err })
+			}
+		})
+	}
+	return func() time.Duration {
+		probes.Wait()
+		return slices.Max(longest)
+	}
+}

@@ -1,0 +1,174 @@
+package limits
+
+import (
+	"bytes"
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/shapeshift-kv/shapeshift/lab/labtest"
+)
+
+// defaultMemoryMiB is the limit of a node that is given none.
+const defaultMemoryMiB = 2048
+
+func expectRefusal(t *testing.T, err error, code codes.Code, text string) {
+	t.Helper()
+	if status.Code(err) != code || !strings.Contains(err.Error(), text) {
+		t.Errorf("got %v, want %v: %s", err, code, text)
+	}
+}
+
+func TestACostlyTransactionIsRefusedInEveryGroup(t *testing.T) {
+	s := startAlone(t)
+	s.split([]byte("z"))
+	s.fill("many", 40_000, 8)
+	s.fill("some", 5_000, 8)
+	s.fill("big", 40, 1<<20)
+	keepValues := new(pb.TxnRequest)
+	for i := range 40 {
+		op := put(key("big", i), nil)
+		op.GetRequestPut().IgnoreValue = true
+		keepValues.Success = append(keepValues.Success, op)
+	}
+	keepValues.Success = append(keepValues.Success, put(key("z", 0), nil))
+	for _, request := range []*pb.TxnRequest{
+		compareAll("many", 128, key("own", 0)), compareAll("many", 128, key("z", 0)), keepValues,
+	} {
+		_, err := s.Txn(t.Context(), request)
+		expectRefusal(t, err, codes.ResourceExhausted, "too many keys or values")
+	}
+	if written := s.count(all("own")) + s.count(all("z")); written > 0 {
+		t.Errorf("%d keys were written", written)
+	}
+
+	onlyReads := compareAll("many", 128, nil)
+	onlyReads.Success = nil
+	for _, request := range []*pb.TxnRequest{
+		compareAll("some", 128, key("own", 0)), compareAll("many", 1, key("z", 0)), onlyReads,
+	} {
+		if response, err := s.Txn(t.Context(), request); !response.GetSucceeded() {
+			t.Errorf("a transaction within the budget gave %v, %v", response, err)
+		}
+	}
+}
+
+func TestAWriteWhoseAnswerIsTooLargeChangesNothing(t *testing.T) {
+	s := startAlone(t)
+	s.fill("big", 60, 1<<20)
+	big := all("big")
+	_, err := s.DeleteRange(t.Context(), &pb.DeleteRangeRequest{Key: big.Key, RangeEnd: big.RangeEnd, PrevKv: true})
+	expectRefusal(t, err, codes.ResourceExhausted, "too large")
+	if left := s.count(big); left != 60 {
+		t.Fatalf("%d of 60 keys are left", left)
+	}
+
+	nested := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: big}}}}
+	_, err = s.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{
+		put(key("own", 0), nil), {Request: &pb.RequestOp_RequestTxn{RequestTxn: nested}},
+	}})
+	expectRefusal(t, err, codes.ResourceExhausted, "too large")
+	if s.count(all("own")) > 0 {
+		t.Error("the put beside the range was applied")
+	}
+
+	half, err := s.DeleteRange(t.Context(), &pb.DeleteRangeRequest{Key: big.Key, RangeEnd: key("big", 30), PrevKv: true})
+	if len(half.GetPrevKvs()) != 30 {
+		t.Errorf("deleting half gave %d records, and %v", len(half.GetPrevKvs()), err)
+	}
+}
+
+func TestKeysHaveALimit(t *testing.T) {
+	s := startAlone(t)
+	longest := bytes.Repeat([]byte("k"), 8<<10)
+	_, err := s.Put(t.Context(), &pb.PutRequest{Key: longest})
+	s.must(err)
+	tooLong := bytes.Repeat([]byte("k"), 700<<10)
+	_, err = s.Put(t.Context(), &pb.PutRequest{Key: tooLong})
+	expectRefusal(t, err, codes.InvalidArgument, "at most 8192 bytes")
+	below := s.count(&pb.RangeRequest{Key: longest, RangeEnd: tooLong})
+	above := s.count(&pb.RangeRequest{Key: tooLong, RangeEnd: []byte("l")})
+	if below != 1 || above != 0 {
+		t.Errorf("a long bound has %d keys below it and %d above, want 1 and 0", below, above)
+	}
+}
+
+func TestUnreadAnswersStayWithinMemory(t *testing.T) {
+	s := startAlone(t)
+	s.fill("big", 40, 1<<20)
+	for range 4 {
+		s.ignore(t.Context(), 0, all("big"), 20)
+		s.ignore(t.Context(), 0, &pb.RangeRequest{Key: key("big", 0)}, 200)
+	}
+	// Other clients are still served, whatever their answers' size.
+	var readers errgroup.Group
+	for range 4 {
+		readers.Go(func() error {
+			_, err := s.Range(t.Context(), &pb.RangeRequest{Key: key("big", 1)})
+			if err == nil {
+				_, err = s.Range(t.Context(), all("big"))
+			}
+			return err
+		})
+	}
+	s.must(readers.Wait())
+	if peak := s.peakMiB(); peak > defaultMemoryMiB {
+		t.Errorf("the node took %.0f MiB", peak)
+	}
+}
+
+func TestScansEndWhenTheirClientLeaves(t *testing.T) {
+	const scans = 1000
+	s := startAlone(t)
+	s.fill("many", 200_000, 8)
+	count := all("many")
+	count.CountOnly = true
+	each := s.cpu(func() {
+		for range 10 {
+			s.count(count)
+		}
+	}) / 10
+
+	ctx, leave := context.WithCancel(t.Context())
+	s.ignore(ctx, 0, count, scans)
+	labtest.Eventually(t, time.Minute, "the scans are queued", func() bool {
+		return s.metric(0, "shapeshift_requests_in_flight") >= scans/2
+	})
+	leave()
+	// Scans are served in order, so this one ends after all those that were left.
+	if after := s.cpu(func() { s.count(count) }); after > each*scans/8 {
+		t.Errorf("the node made about %.0f more scans", after/each)
+	}
+}
+
+func TestPagingIsLinear(t *testing.T) {
+	const n, limit = 200_000, 500
+	s := startAlone(t)
+	for i := n / 2; i < n; i += n / 40 { // one large group, and twenty small ones
+		s.split(key("many", i))
+	}
+	s.fill("many", n, 8)
+	first, err := s.Range(t.Context(), &pb.RangeRequest{Key: key("many", n-1)})
+	s.must(err)
+	pass := s.cpu(func() { s.page("many", n, n, 0, s) })
+
+	other := pb.NewKVClient(s.dial(0))
+	for name, page := range map[string]func(){
+		"at a revision":      func() { s.page("many", n, limit, first.Header.Revision, s) },
+		"at the latest":      func() { s.page("many", n, limit, 0, s) },
+		"on two connections": func() { s.page("many", n, limit, 0, s, other) },
+	} {
+		// Counting the rest for each page would take about a hundred passes.
+		if took := s.cpu(page); took > 20*pass {
+			t.Errorf("paging %s cost as much as reading it all %.0f times", name, took/pass)
+		} else {
+			t.Logf("paging %s cost %.1f passes", name, took/pass)
+		}
+	}
+}
