@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -81,18 +82,37 @@ func wrongMount(n *nemesis, victims []*machine, lasts time.Duration) {
 }
 
 func (n *nemesis) mountWrongly(m *machine, lasts time.Duration, tookOver func()) {
-	if m.disk.old {
-		return
+	if slices.ContainsFunc(n.machines, func(other *machine) bool { return other.disk.old || other.disk.unseen }) {
+		return // an old disk and an empty one could be a majority, and nothing is promised then
 	}
 	n.note("wrong mount", "n%d for %v", m.disk.id, lasts)
 	n.crash(m)
 	n.until(lasts, func() { n.boot(m, false) })
+	n.showEmpty(m, m.boots)
 	n.whenSpared(m, n.now+lasts, func() {
 		n.note("takeover", "of n%d", m.disk.id)
 		n.enrol(m)
 		n.backup = nil // the newcomer has not witnessed it
 		n.boot(m, false)
 		tookOver()
+	})
+}
+
+// showEmpty lets the nodes that wait for a machine's disk find that it has none, until it boots again.
+func (o *operator) showEmpty(m *machine, boots int) {
+	o.after(500*time.Millisecond, func() {
+		if m.boots != boots {
+			return
+		}
+		id := m.disk.id
+		awaits := func(b host.Blocked) bool { return b.Kind == plan.DiskCheck && b.Nodes.Has(id) }
+		for _, other := range o.machines {
+			if p := other.process; p != nil && slices.ContainsFunc(p.host.Status().Blocked, awaits) {
+				o.counts["empty disk excused"]++
+				p.input(func() { p.host.ExcuseEmpty(id) })
+			}
+		}
+		o.showEmpty(m, boots)
 	})
 }
 

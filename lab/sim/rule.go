@@ -106,7 +106,10 @@ func (c *cluster) lacks(id plan.NodeID, state *group.State) bool {
 	if p == nil || p.id != id || p.machine.boots > 1 && c.now-p.bootedAt < 3*time.Second {
 		return false
 	}
-	return !slices.ContainsFunc(p.host.Replicas(), func(r *replica.Replica) bool { return r.State().ID == state.ID })
+	saved, _ := p.store.States() // a replica that a snapshot is replacing is only there
+	_, onDisk := saved[state.ID]
+	same := func(r *replica.Replica) bool { return r.State().ID == state.ID }
+	return !onDisk && !slices.ContainsFunc(p.host.Replicas(), same)
 }
 
 // obeysPolicy returns how a group that the controller has had time to arrange falls short of its policy.

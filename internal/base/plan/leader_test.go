@@ -10,9 +10,9 @@ func TestALeaderNeverRemovesItself(t *testing.T) {
 	}
 	well := func(id NodeID) Condition {
 		if id == 1 {
-			return Condition{Alive: true, CaughtUp: true} // with no session, so that it does not read
+			return Condition{Site: "a", Alive: true, CaughtUp: true} // with no session, so that it does not read
 		}
-		return Condition{Alive: true, CaughtUp: true, Session: 1}
+		return Condition{Site: "a", Alive: true, CaughtUp: true, Session: 1}
 	}
 	step := Next(p, 1, Need{}, well)
 	for ; step.Plan != nil; step = Next(step.Plan, 1, Need{}, well) {

@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-func well(NodeID) Condition { return Condition{Alive: true, CaughtUp: true, Session: 1} }
+func well(NodeID) Condition { return Condition{Site: "a", Alive: true, CaughtUp: true, Session: 1} }
 
 func settled(l Layout) *Plan {
 	p := &Plan{Epoch: 1, Copies: l.Copies, Voters: l.Voters, Goal: l}
@@ -63,7 +63,7 @@ func TestAnOwnerMovesAcrossTheWorld(t *testing.T) {
 func TestRowaaDropsAReaderAndTakesItBack(t *testing.T) {
 	p, _, _ := walk(t, settled(Layout{Rowaa, 1, five, five, five}), 1, func(id NodeID) Condition {
 		if id == 4 {
-			return Condition{Dropped: true}
+			return Condition{Site: "a", Dropped: true}
 		}
 		return well(id)
 	})

@@ -40,7 +40,8 @@ func (n Need) Permits(from, to *Plan, condition func(NodeID) Condition) bool {
 		if to.Copies.Has(id) {
 			continue
 		}
-		if to.Votes(id) || !replaced(id, to, condition) || !n.keptAmong(from.Copies, to.Copies, condition) {
+		worse, _ := n.compare(from.Copies, to.Copies, condition)
+		if worse || to.Votes(id) || !replaced(id, to, condition) {
 			return false
 		}
 	}
@@ -49,8 +50,12 @@ func (n Need) Permits(from, to *Plan, condition func(NodeID) Condition) bool {
 
 // KeptBy reports whether keys may pass from one set of voters to another, by a change of voters or a merge.
 func (n Need) KeptBy(from, to Nodes, condition func(NodeID) Condition) bool {
-	spread := min(n.Sites/2+1, sitesInMajority(from, condition))
-	return n.keptAmong(from, to, condition) && sitesInMajority(to, condition) >= spread
+	worse, better := n.compare(from, to, condition)
+	if worse || sitesInMajority(to, condition) < min(n.Sites/2+1, sitesInMajority(from, condition)) {
+		return false
+	}
+	// A group that would be no less short afterwards may move votes within their sites, and no more.
+	return better || n.MetBy(to, condition) || maps.Equal(bySite(from, condition), bySite(to, condition))
 }
 
 // MetBy reports whether there are enough voters, in enough sites, counting those that may come back.
@@ -59,20 +64,30 @@ func (n Need) MetBy(voters Nodes, condition func(NodeID) Condition) bool {
 	return met.Voters >= n.Voters && met.Sites >= n.Sites
 }
 
-// keptAmong counts twice. Nodes that are down count the first time, so that a group does not give up a
-// vote just because its voter is away. They do not the second time, so that they stand in for no other.
-func (n Need) keptAmong(from, to Nodes, condition func(NodeID) Condition) bool {
-	unknown := func(id NodeID) bool { return condition(id).Site == "" }
-	if n.Sites > 0 && slices.ContainsFunc(slices.Concat(from, to), unknown) {
-		return false // the leader's roster is too old to judge by
-	}
+// compare reports whether one set of nodes is further from the need than another in any way, and whether
+// it is nearer in any. It counts twice. Nodes that are down count the first time, so that a group gives up
+// no vote just because its voter is away. The second time they do not, so that they stand in for no other.
+func (n Need) compare(from, to Nodes, condition func(NodeID) Condition) (worse, better bool) {
 	for _, counts := range []func(Condition) bool{Condition.member, Condition.Holds} {
 		before, after := count(from, condition, counts), count(to, condition, counts)
-		if after.Voters < min(n.Voters, before.Voters) || after.Sites < min(n.Sites, before.Sites) {
-			return false
-		}
+		voters := min(after.Voters, n.Voters) - min(before.Voters, n.Voters)
+		sites := min(after.Sites, n.Sites) - min(before.Sites, n.Sites)
+		worse, better = worse || voters < 0 || sites < 0, better || voters > 0 || sites > 0
 	}
-	return true
+	return worse || unknown(from, condition) || unknown(to, condition), better
+}
+
+// unknown reports whether the leader's roster is too old to say where all of some nodes are.
+func unknown(nodes Nodes, condition func(NodeID) Condition) bool {
+	return slices.ContainsFunc(nodes, func(id NodeID) bool { return condition(id).Site == "" })
+}
+
+func bySite(nodes Nodes, condition func(NodeID) Condition) map[Site]int {
+	counts := make(map[Site]int)
+	for _, id := range nodes {
+		counts[condition(id).Site]++
+	}
+	return counts
 }
 
 // count returns the greatest need that is met by those of the nodes that count.
@@ -92,13 +107,9 @@ func count(nodes Nodes, condition func(NodeID) Condition, counts func(Condition)
 
 // sitesInMajority returns the fewest sites that hold a majority of the voters between them.
 func sitesInMajority(voters Nodes, condition func(NodeID) Condition) int {
-	votes := make(map[Site]int)
-	for _, id := range voters {
-		votes[condition(id).Site]++
-	}
-	bySite, sites := slices.Sorted(maps.Values(votes)), 0
+	votes, sites := slices.Sorted(maps.Values(bySite(voters, condition))), 0
 	for sum := 0; sum < voters.Majority(); sites++ {
-		sum += bySite[len(bySite)-1-sites]
+		sum += votes[len(votes)-1-sites]
 	}
 	return sites
 }
@@ -127,6 +138,8 @@ func replaced(dropped NodeID, p *Plan, condition func(NodeID) Condition) bool {
 	replaces := func(c Condition) bool { return c.Site == gone.Site }
 	due := func(id NodeID) bool { return replaces(condition(id)) && !p.Copies.Has(id) }
 	switch {
+	case unknown(p.Goal.Copies, condition):
+		return false
 	case !gone.Holds() && count(p.Copies, condition, replaces).Voters > 0 && slices.ContainsFunc(p.Goal.Copies, due):
 		return true
 	case count(p.Goal.Copies, condition, replaces).Voters == 0:

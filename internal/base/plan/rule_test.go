@@ -45,14 +45,18 @@ func TestChangesOfVoters(t *testing.T) {
 		{"too few for a node", aNode, "a1 a2 b1", "a1 b1", false},
 		{"a majority in one site", aSite, "a1 b1 c1", "a1 a2 a3 b1 c1", false},
 		{"a voter that is down may come back", aSite, "a1 b1 c1-", "a1 b1", false},
-		{"one that is removed will not", aSite, "a1 b1 c1!", "a1 b1", true},
+		{"one that is removed goes when it is replaced", aSite, "a1 b1 c1!", "a1 b1 c2", true},
+		{"and not before", aSite, "a1 b1 c1!", "a1 b1", false},
+		{"two that are removed are replaced in turn", twoSites, "a1 b1 c1 d1! e1!", "a1 b1 c1 d2", true},
+		{"a group that is short makes no sideways step", aSite, "a1 b1 c1!", "c2 d1", false},
 		{"one that is down stands in for no other", aSite, "a1 b1 c1 d1- e1", "a1 b1 d1", false},
 		{"a newcomer without the data", aSite, "a1 b1 c1", "a1 b1 c1 d1?", false},
 		{"a newcomer that lags", aSite, "a1 b1 c1-", "a1 b1 d1~", false},
 		{"a new cluster grows", aSite, "a1", "a1 b1", true},
 		{"and does not shrink", aSite, "a1 b1", "b1", false},
-		{"below a raised policy, it may hold", twoSites, "a1 b1 c1", "a1 b1 d1", true},
-		{"but not get worse", twoSites, "a1 b1 c1 d1", "a1 b1 c1", false},
+		{"below a raised policy, a node can be drained", twoSites, "a1 b1 c1", "a1 b1 c2", true},
+		{"or a vote repaired", twoSites, "a1 b1 c1-", "a1 b1 d1", true},
+		{"but none given up", twoSites, "a1 b1 c1 d1", "a1 b1 c1", false},
 	} {
 		c := cast{}
 		from := &Plan{Voters: c.nodes(test.from), Copies: c.nodes(test.from + " " + test.to)}

@@ -80,6 +80,7 @@ type follower struct {
 	signpostedAt clock.Instant
 	tendedAt     clock.Instant
 	progressAt   clock.Instant
+	queriedAt    clock.Instant // its rollback check last asked about the log then
 	nudgeAfter   time.Duration
 
 	chasedAt  clock.Instant // when it was first asked to stop reading

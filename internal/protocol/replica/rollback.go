@@ -118,6 +118,9 @@ func (r *Replica) askForReport(id plan.NodeID) {
 }
 
 func (r *Replica) answerLogQuery(from plan.NodeID, query *wire.LogQuery) {
+	if f := r.follower(from); f != nil {
+		f.queriedAt = r.node.Clock.Now()
+	}
 	r.drain()
 	p := r.committedPlan()
 	r.node.Out.Send(from, wire.Control, &wire.LogReport{

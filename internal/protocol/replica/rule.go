@@ -30,10 +30,13 @@ func (r *Replica) checkRule(next *plan.Plan) {
 	}
 }
 
-// Live returns the replicas that this leader can count on for the group's data, itself included.
+// Live returns the replicas that this leader can count on for the group's data, itself included. One that
+// is still asking about its own disk acknowledges nothing, whatever it did before it restarted.
 func (r *Replica) Live() plan.Nodes {
 	return slices.DeleteFunc(slices.Clone(r.state.Plan.Copies), func(id plan.NodeID) bool {
-		return !r.standing(id).Holds()
+		f := r.follower(id)
+		asking := f != nil && f.queriedAt != 0 && r.node.Clock.Since(f.queriedAt) < 2*askAfter
+		return asking || !r.standing(id).Holds()
 	})
 }
 

@@ -127,8 +127,8 @@ var bugs = []bug{
 	// Changes of voters and replicas.
 	{
 		"follow-any-goal", "base/plan/rule.go",
-		"return n.keptAmong(from, to, condition) && sitesInMajority(to, condition) >= spread",
-		"return spread >= 0",
+		"|| !n.KeptBy(from.Voters, to.Voters, condition) {",
+		"{",
 	},
 	{
 		"vote-without-data", "base/plan/rule.go",
