@@ -32,7 +32,7 @@ groups:
           summary: "{{ $labels.instance }} has copies with no leader. Their keys may be unavailable."
 
       - alert: GroupsWaiting
-        expr: sum by (reason) (shapeshift_waiting_replicas{reason!~"voter-change|few-voters"}) > 0
+        expr: sum by (reason) (shapeshift_waiting_replicas{reason!~"voter-change|few-voters|dispute"}) > 0
         for: 1m
         labels: {severity: page}
         annotations:
@@ -44,6 +44,18 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} groups serve, but have too few voters or cannot safely change them. `shapeshift groups` names what they wait for."
+
+      - alert: ReplicaDiffered
+        expr: increase(shapeshift_quarantines_total[1h]) > 0 or on (instance) shapeshift_waiting_replicas{reason="rebuild"} > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A replica on {{ $labels.instance }} differed from the majority, and may have given wrong answers. It is rebuilt, but the cause is not mended."
+
+      - alert: ReplicasDisagree
+        expr: sum(shapeshift_waiting_replicas{reason="dispute"}) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Replicas differ, no majority says which is right, and all still serve. `shapeshift groups` names them."
 
       - alert: RequestsFailing
         expr: >

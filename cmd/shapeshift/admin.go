@@ -21,6 +21,7 @@ func lookingCommands() []*cobra.Command {
 		readCommand("nodes", "List the nodes", "/api/nodes", admin.PrintNodes),
 		groupsCommand(),
 		explainCommand(),
+		checkCommand(),
 	}
 }
 

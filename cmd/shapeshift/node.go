@@ -80,6 +80,8 @@ func addNodeFlags(f *pflag.FlagSet, c *node.Config) {
 	f.IntVar(&c.MemoryMiB, "memory-mib", 0,
 		fmt.Sprintf("the most memory to use, the cache included (default: %d more than the cache)", node.DefaultWorkingMiB))
 	f.DurationVar(&c.Retention, "retention", node.DefaultRetention, "how long old versions stay readable")
+	f.DurationVar(&c.CheckInterval, "check-interval", node.DefaultCheckInterval,
+		"how often each group's replicas compare checksums, if their size allows; 0 for never")
 	f.IntVar(&c.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "the largest write accepted")
 	f.BoolVar(&c.NoMerging, "no-merging", false, "leave idle neighbouring groups apart")
 	f.BoolVar(&c.NoQueueTerms, "no-queue-terms", false, "predict waits from distances alone (for experiments)")

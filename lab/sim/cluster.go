@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,6 +24,7 @@ type cluster struct {
 	network  *network
 	witness  *witness
 	tripwire tripwire
+	checks   checks
 	tuning   tuning
 }
 
@@ -39,6 +41,8 @@ type machine struct {
 	capped    time.Duration // about what each use takes besides
 	stuckTill time.Duration // its disk does nothing before this
 	busyTill  time.Duration // its loop is saturated until then
+
+	evidence map[string]*strings.Builder // the contents of replicas that were found to differ, by file name
 }
 
 // A disk is all that a machine keeps across a crash.
@@ -72,6 +76,7 @@ func newCluster(w *world, s *scenario) *cluster {
 		m.disk.roster = c.roster
 	}
 	c.network, c.witness = newNetwork(w, s, c.machines), newWitness(w, s)
+	c.checks.forged = make(map[entryID]bool)
 	return c
 }
 

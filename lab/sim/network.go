@@ -109,6 +109,7 @@ func (n *network) send(from *process, to *machine, id plan.NodeID, lane wire.Lan
 			n.fail(Crashed, "node %d cannot decode a packet from node %d: %v", id, sender, err)
 			return
 		}
+		p.checks.forge(from.machine, to, received)
 		for _, c := range n.censors {
 			received.Messages = slices.DeleteFunc(received.Messages, func(m wire.Message) bool {
 				return !c.over && c.loses(to, m)

@@ -228,11 +228,12 @@ func (o *operator) repair() {
 	o.after(500*time.Millisecond, o.repair)
 }
 
-// canLose reports whether every group would keep a majority without the disks of some machines.
+// canLose reports whether every group would keep a majority without the disks of some machines. One
+// whose checksums are forged may have its replicas quarantined at any moment, so it counts as lost too.
 func (o *operator) canLose(machines ...*machine) bool {
 	fatal := func(voters plan.Nodes) bool {
 		left := slices.DeleteFunc(slices.Clone(voters), func(id plan.NodeID) bool {
-			return slices.Contains(machines, o.byID[id])
+			return slices.Contains(machines, o.byID[id]) || o.byID[id] == o.checks.framed
 		})
 		return len(voters) > 0 && len(left) < voters.Majority()
 	}

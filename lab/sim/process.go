@@ -93,11 +93,15 @@ func (p *process) open(founds bool) (err error) {
 		Self: p.id, Roster: d.roster, Store: p.store, Recovery: recovery, Env: p,
 		Rand: rand.New(rand.NewPCG(p.Uint64(), 0)), Logger: quiet, Retention: time.Second,
 		SegmentBytes: p.scenario.segmentBytes, LogBytes: p.scenario.logBytes, Knobs: &p.knobs,
-		Control:   control.Settings{Manual: !p.scenario.controlled},
-		AnyLayout: !p.scenario.sturdy && !p.scenario.controlled,
-		Proposed:  p.checkChange,
+		Control:       control.Settings{Manual: !p.scenario.controlled},
+		AnyLayout:     !p.scenario.sturdy && !p.scenario.controlled,
+		Proposed:      p.checkChange,
+		CheckInterval: p.checks.interval, Evidence: p.machine.keepEvidence,
 		Witness: func(state *group.State, e *replica.Entry) {
 			p.witness.applied(p, state, e)
+			if compare, ok := e.Command.(*group.Compare); ok {
+				p.judgeSums(state, compare)
+			}
 			p.tripwire.touch(p.machine, e.Command)
 		},
 	}, now, wall)

@@ -21,12 +21,16 @@ const (
 func checkRecovery(o *operator, c *clients) bool {
 	o.tracef("** the faults have ended")
 	o.tuning.restore()
+	o.endChecks()
 	o.sleep(time.Second)
 	c.stopped = true
 	if !o.await(recoverWithin, c.idle) || !o.await(recoverWithin, o.settled) {
 		return false
 	}
 	serveEveryKey(c)
+	if !o.checkEveryGroup(recoverWithin) {
+		return false
+	}
 	return o.await(recoverWithin, func() error {
 		if err := o.settled(); err != nil {
 			return err
@@ -134,6 +138,8 @@ func (c *cluster) settled() error {
 		switch {
 		case leader == nil || leader.State().ID != state.ID || !leader.State().Plan.Copies.Has(p.id):
 			problem = "is left over"
+		case state.Quarantined:
+			problem = "is quarantined"
 		case state.Applied != leader.Log().Last():
 			problem = "lags"
 		case r.Leader() != state.Plan.Goal.Leader:

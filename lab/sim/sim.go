@@ -16,7 +16,8 @@
 //     machines (cluster), a node's loop and disk (process), and the links (network).
 //   - What is done to it: requests (clients, workload, operation), switches, splits and merges (operator),
 //     and faults (nemesis, faults, links).
-//   - What judges it: each applied entry (witness), each answer (history, order), and the end (recovery).
+//   - What judges it: each applied entry (witness), the replicas' own comparisons (checksums), each answer
+//     (history, order), and the end (recovery).
 //
 // The tests other than TestSeeds and TestCutLinks are scripts, each for a story that seeds seldom or never tell.
 package sim
@@ -88,6 +89,7 @@ func run(seed uint64, w *world, s *scenario) (report Report) {
 	}
 	shape := fmt.Sprintf("%v; %v", s, &c.tuning)
 	w.tracef("seed %d: %s", seed, shape)
+	c.checks.draw(seed, c)
 	clients := newClients(c)
 	defer func() {
 		if cause := recover(); cause != nil {

@@ -177,9 +177,7 @@ func (w *witness) timeLocks(state *group.State, e *replica.Entry) {
 
 // compare checks a copy's keys and state against the first that was at the same entry.
 func (w *witness) compare(p *process, state *group.State) {
-	shared := *state
-	shared.Horizon = 0
-	mine := digest{by: p.id, revision: state.Revision, state: crc32.ChecksumIEEE(codec.Marshal(&shared))}
+	mine := digest{by: p.id, revision: state.Revision, state: crc32.ChecksumIEEE(state.Replicated())}
 	w.look(p, state, func(_ int, v version) {
 		mine.data = crc32.Update(mine.data, crc32.IEEETable, codec.Marshal(&v.record))
 	})

@@ -26,7 +26,7 @@ var folders = []struct {
 	{"storage", [][]string{{"durable"}, {"datadir", "mvcc", "wal"}}},
 	{"protocol", [][]string{
 		{"control/model", "directory", "group", "knobs", "strain"},
-		{"control/observe"},
+		{"checksum", "control/observe"},
 		// The parts of the controller whose state travels in messages come below those.
 		{"control/cut", "control/decide", "control/gauge", "control/place", "raftlog"},
 		{"wire"},

@@ -26,6 +26,8 @@ const (
 	ReaderLease                        // a reader is unreachable, as are too many of those that could end its lease
 	VoterChange                        // the next change of voters or replicas would leave too few of them
 	FewVoters                          // the group has fewer voters, or voting sites, than its policy needs
+	Rebuild                            // the replica is quarantined, until a snapshot from another replaces its state
+	Dispute                            // checksums differ, and no majority of the replicas agrees
 )
 
 var blockerKinds = [...]struct {
@@ -39,6 +41,8 @@ var blockerKinds = [...]struct {
 	ReaderLease: {"reader-lease", "too few replicas are reachable to end the lease of an unreachable reader", true},
 	VoterChange: {"voter-change", "the next change of voters or replicas would leave too few that hold the data", false},
 	FewVoters:   {"few-voters", "the group has fewer voters or voting sites than its policy needs", false},
+	Rebuild:     {"rebuild", "a replica differs from the majority, and is out of use until another rebuilds it", true},
+	Dispute:     {"dispute", "replicas differ, and no majority says which is right", false},
 }
 
 // BlockerKinds lists them all.

@@ -238,6 +238,7 @@ var Commands = codec.NewUnion[Command](
 	reflect.TypeFor[Advance](), reflect.TypeFor[Replan](), reflect.TypeFor[Split](),
 	reflect.TypeFor[Freeze](), reflect.TypeFor[Thaw](), reflect.TypeFor[Merge](),
 	reflect.TypeFor[Decline](), reflect.TypeFor[Dismiss](),
+	reflect.TypeFor[Check](), reflect.TypeFor[Compare](),
 )
 
 // Code implements codec.Value.

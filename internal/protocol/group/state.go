@@ -51,9 +51,13 @@ type State struct {
 	Compacted   kv.Revision // reads below this are refused
 	CompactedBy RequestID
 
-	// Horizon is the one field that differs between copies: this copy's store may have dropped
-	// what only reads below it could see. It is saved here so that it is saved with the data.
-	Horizon kv.Revision
+	// Two fields differ between copies, and are here so that they are saved with the data. This copy's
+	// store may have dropped what only reads below Horizon could see. Quarantined says that this copy
+	// was outvoted in a comparison of checksums. Only its replacement by a snapshot ends that.
+	Horizon     kv.Revision
+	Quarantined bool
+
+	Comparison Comparison
 
 	Right    plan.GroupID // the group that starts at Span.End, if it could be merged into this one
 	Declined plan.Epoch   // Right will never be merged as frozen in this epoch, or an earlier one
@@ -127,7 +131,9 @@ func (s *State) Apply(store kv.Writer, e Entry, footprint kv.Footprint) error {
 		if command.Right == s.Right {
 			s.Declined = max(s.Declined, command.Epoch)
 		}
-	case nil, *Thaw: // a new leader's first entry, or a thaw of a group that is not frozen
+	case *Compare:
+		s.compare(command)
+	case nil, *Thaw, *Check: // a new leader's first entry, a thaw of a group that is not frozen, or a marker
 	default:
 		invariant.Failf("group %d has no way to apply a %T", s.ID, command)
 	}
@@ -160,6 +166,7 @@ func (s *State) Absorb(right *State) {
 	s.Revision = max(s.Revision, right.Revision)
 	s.LastWrite = max(s.LastWrite, right.LastWrite)
 	s.Horizon = max(s.Horizon, right.Horizon)
+	s.Quarantined, s.Comparison = s.Quarantined || right.Quarantined, s.Comparison.merged(right.Comparison)
 	if right.Compacted > s.Compacted {
 		s.Compacted, s.CompactedBy = right.Compacted, right.CompactedBy
 	}
@@ -177,6 +184,8 @@ func (s *State) Code(c *codec.Coder) {
 	codec.Int(c, &s.Compacted)
 	s.CompactedBy.Code(c)
 	codec.Int(c, &s.Horizon)
+	codec.Bool(c, &s.Quarantined)
+	s.Comparison.Code(c)
 	codec.Uint(c, &s.Right)
 	codec.Uint(c, &s.Declined)
 	s.FrozenAt.Code(c)

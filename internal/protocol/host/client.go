@@ -63,7 +63,7 @@ func (h *Host) Left() bool {
 	for _, c := range h.copies.ordered {
 		leader := c.replica.Leader()
 		needed := leader == h.node.Self || leader == 0 || c.replica.HandingOver() || c.desk.Calls() > 0
-		if needed && slices.ContainsFunc(c.state().Plan.Voters, couldTakeOver) {
+		if needed && !c.state().Quarantined && slices.ContainsFunc(c.state().Plan.Voters, couldTakeOver) {
 			return false
 		}
 	}

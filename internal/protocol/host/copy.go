@@ -32,6 +32,9 @@ type localCopy struct {
 
 	checking *replica.Entry // the next to apply, while its comparisons are made off the loop
 
+	checks     checkNotes
+	quarantine quarantine
+
 	saved     group.Position // of the state that the store was last given
 	announced plan.Descriptor
 	rerouted  plan.Epoch // a request sent by an older descriptor than this could have gone astray
@@ -55,6 +58,7 @@ func (h *Host) open(state *group.State, heir plan.NodeID, check replica.Rollback
 	}
 	c.watchPeers()
 	c.announce()
+	c.mindQuarantine()
 	for _, letter := range h.early.take(state.ID) {
 		c.replica.Receive(letter.from, letter.message)
 	}
@@ -108,6 +112,10 @@ func (c *localCopy) flush() (more bool, err error) {
 // tick returns when the copy wants another, or zero.
 func (c *localCopy) tick() time.Duration {
 	next := c.replica.Tick()
+	if c.state().Quarantined {
+		c.tendQuarantine()
+		return next
+	}
 	if c.replica.Orphaned() {
 		c.host.router.Locate(c.state().Span.Start)
 	}
@@ -170,6 +178,8 @@ func (c *localCopy) Applied(e *replica.Entry) {
 		c.watchPeers()
 		c.announce()
 	}
+	c.checkApplied(e)
+	c.mindQuarantine() // before the desk can answer from this state
 	c.desk.Applied(e)
 	if absorbed != nil {
 		absorbed.desk.Close() // its calls come to this desk, which must know of the merge by then

@@ -10,6 +10,7 @@
 //   - Requests come from clients (client.go), operators (orders.go) and other nodes (dispatch.go, intake.go).
 //   - Copies come by snapshot (install.go, supply.go), go (discard.go, merge.go), and are told of (news.go).
 //   - The pulse has the heartbeats; upkeep, the logKeeper and the sweeper bound what is stored.
+//   - Replicas compare checksums (checker.go, hashing.go), and one that differs is rebuilt (quarantine.go).
 //
 // Invariants:
 //   - No two copies on the shelf overlap, and none that another node counts on is given up.
@@ -85,6 +86,10 @@ type Config struct {
 	Logger   *slog.Logger
 	// Retention is how long a version stays readable after it has been replaced.
 	Retention time.Duration
+	// CheckInterval is how often the replicas of each group are compared. Zero means only on request.
+	CheckInterval time.Duration
+	// Evidence keeps the contents of replicas that have been found to differ.
+	Evidence EvidenceKeeper
 	// SegmentBytes is how much log is written between checkpoints, and LogBytes how much is kept in
 	// memory for copies that lag. Zero gives the defaults; simulations make them small.
 	SegmentBytes, LogBytes int
@@ -123,6 +128,11 @@ type Host struct {
 	prefetcher  prefetcher
 	early       earlyMail
 	discarding  []keys.Span // of copies that are gone, but still in the store
+
+	checker         checker
+	hashes          hashQueue
+	evidence        EvidenceKeeper
+	keepingEvidence bool
 
 	tickAt      clock.Instant
 	persistedAt clock.Instant // when the last batch was given to Env.Persist
@@ -176,6 +186,8 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	h.sender = snapshot.NewSender(transfers, n.Rand.Uint64N(1<<40))
 	h.installer = &installer{host: h}
 	h.receiver = snapshot.NewReceiver(transfers, h.installer)
+	h.checker.host, h.hashes.host, h.evidence = h, h, config.Evidence
+	h.SetCheckInterval(config.CheckInterval)
 	if err := h.recover(); err != nil {
 		return nil, err
 	}
@@ -280,6 +292,8 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 		h.learn(m.Groups)
 	case *wire.Supply:
 		h.supply(from, m)
+	case *wire.Checksum:
+		h.checker.receive(from, m)
 	case *wire.Offer:
 		h.receiver.Offer(from, m)
 	case *wire.Chunk:
@@ -377,6 +391,8 @@ func (h *Host) tick() {
 	h.sender.Tick()
 	h.receiver.Tick()
 	h.upkeep.tick()
+	h.checker.tick()
+	h.hashes.tick()
 	h.controller.Tick()
 	h.early.expire(h.node.Clock.Now())
 }

@@ -22,9 +22,10 @@ type installation struct {
 	group plan.GroupID
 	// rights are the right neighbours of the snapshot, and of the copies that it replaces: a crash
 	// would bring those back, perhaps with a merge in their logs that they have acknowledged.
-	rights []plan.GroupID
-	change mvcc.Change
-	check  replica.RollbackCheck // that of the copy which it replaces, if any
+	rights   []plan.GroupID
+	change   mvcc.Change
+	check    replica.RollbackCheck // that of the copy which it replaces, if any
+	rebuilds bool                  // it replaces a quarantined replica
 }
 
 // awaits reports whether a copy that is off the shelf for an installation may go on to merge c.
@@ -59,9 +60,14 @@ func (in *installer) Wants(s snapshot.Snapshot) bool {
 	if !state.Plan.Copies.Has(h.node.Self) || state.Plan.Epoch <= h.node.Logs.Header(state.ID).Removed {
 		return false
 	}
-	if c := h.copies.byID[state.ID]; c != nil {
+	c := h.copies.byID[state.ID]
+	rebuilds := c != nil && c.state().Quarantined
+	if rebuilds && !c.mayRebuildFrom(state) {
+		return false
+	}
+	if c != nil {
 		log := c.replica.Log()
-		if log.At(state.Applied.Index) == state.Applied || log.Header().Commit >= state.Applied.Index {
+		if !rebuilds && (log.At(state.Applied.Index) == state.Applied || log.Header().Commit >= state.Applied.Index) {
 			c.replica.Acknowledge(s.Leader, s.Term, state.Applied)
 			return false
 		}
@@ -105,7 +111,8 @@ func (in *installer) Vacate(s snapshot.Snapshot) (mvcc.Change, bool) {
 	for _, c := range displaced {
 		c.desk.Close()
 	}
-	in.underWay = append(in.underWay, installation{s.State.ID, rights, change, check})
+	rebuilds := slices.ContainsFunc(displaced, func(c *localCopy) bool { return c.state().Quarantined })
+	in.underWay = append(in.underWay, installation{s.State.ID, rights, change, check, rebuilds})
 	return change, true
 }
 
@@ -116,7 +123,7 @@ func (in *installer) Installed(s snapshot.Snapshot) {
 	for _, id := range in.underWay[i].change.Forget {
 		h.node.Logs.Close(id, s.State.Plan.Epoch)
 	}
-	check := in.underWay[i].check
+	check, rebuilt := in.underWay[i].check, in.underWay[i].rebuilds
 	in.underWay = slices.Delete(in.underWay, i, i+1)
 	h.early.take(s.State.ID) // they were answered, and their answers are out of date
 	applied := s.State.Applied
@@ -127,6 +134,10 @@ func (in *installer) Installed(s snapshot.Snapshot) {
 	}
 	c.size.written += s.Bytes // until it is measured, or it would seem to cost nothing to pass on
 	c.replica.Acknowledge(s.Leader, s.Term, applied)
+	if rebuilt {
+		h.node.Logger.Info("rebuilt a replica that differed, and it serves again", "group", s.State.ID,
+			"from", h.node.Peers.Roster().Names(plan.Nodes{s.From}))
+	}
 	h.pulse.counts.Snapshots++
 	h.node.Logger.Debug("installed a snapshot", "group", s.State.ID, "index", applied.Index, "from", s.From)
 }

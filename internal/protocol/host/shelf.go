@@ -53,13 +53,15 @@ func (s *shelf) overlapping(span keys.Span) []*localCopy {
 	return slices.Clone(s.ordered[from:to])
 }
 
-// holding returns the copy that has all of set, or nil.
+// holding returns the copy that has all of set and may serve it, or nil.
 func (s *shelf) holding(set keys.Set) *localCopy {
 	if len(set) == 0 {
 		return nil
 	}
-	if i := s.after(set[0].Start); i < len(s.ordered) && s.ordered[i].state().Holds(set) {
-		return s.ordered[i]
+	if i := s.after(set[0].Start); i < len(s.ordered) {
+		if c := s.ordered[i]; c.state().Holds(set) && !c.state().Quarantined {
+			return c
+		}
 	}
 	return nil
 }

@@ -31,6 +31,11 @@ type Counts struct {
 	Heartbeats  int // sent
 	Descriptors int // sent, unasked or in answer to a search
 	Snapshots   int // installed
+
+	// The consistency checks that it has led, by their results.
+	ChecksAgreed, ChecksIncomplete, ChecksMismatched int
+	Hashed                                           int // bytes, for any leader's checks
+	Quarantines                                      int // of its own replicas
 }
 
 // PeerStatus is what a node knows of one that it exchanges heartbeats with.
@@ -84,6 +89,7 @@ func (s *shelf) census() Census {
 	for _, c := range s.ordered {
 		state := c.state()
 		switch {
+		case state.Quarantined:
 		case c.replica.Leader() == 0:
 			count.Leaderless++
 		case !c.replica.Leads():
@@ -141,7 +147,7 @@ func (c *localCopy) status() *wire.GroupStatus {
 	status := &wire.GroupStatus{
 		Descriptor: state.Descriptor(), Plan: *state.Plan, Leader: c.host.node.Self, Live: c.replica.Live(),
 		Switching: c.replica.Switching() || rebuilding, InForce: c.replica.InForce() && !rebuilding,
-		Usage: c.usage(), Waits: c.host.controller.Waits(state.ID), Blocker: c.blocker(),
+		Usage: c.usage(), Waits: c.host.controller.Waits(state.ID), Comparison: state.Comparison, Blocker: c.blocker(),
 	}
 	if newest := c.replica.Newest(); newest != state.Plan {
 		status.Pending = newest

@@ -77,15 +77,19 @@ func (c *localCopy) beingSent() bool {
 
 // supply runs a leader's errand. The receiver will tell that leader that their logs match at the last
 // entry applied here. That is sure only if the leader made the entry: it may since have been deposed.
+// A quarantined replica's own request is in no leader's name, and is left to the leader if there is one.
 func (h *Host) supply(leader plan.NodeID, m *wire.Supply) {
-	c := h.copies.byID[m.Group]
-	if c != nil && c.state().Applied.Term == m.Term && c.replica.Term() == m.Term && c.state().Plan.Copies.Has(m.To) {
+	switch c := h.copies.byID[m.Group]; {
+	case c == nil || !c.state().Plan.Copies.Has(m.To):
+	case m.Term == 0 && c.replica.Leader() == 0:
+		c.sendSnapshot(m.To, 0)
+	case c.state().Applied.Term == m.Term && c.replica.Term() == m.Term:
 		c.sendSnapshot(m.To, leader)
 	}
 }
 
 func (c *localCopy) sendSnapshot(to, leader plan.NodeID) {
-	if h := c.host; h.sender.HasRoom(c.state().ID, to) {
+	if h := c.host; !c.state().Quarantined && h.sender.HasRoom(c.state().ID, to) {
 		state := *c.state()
 		state.Horizon = h.upkeep.sweeper.snapshotHorizon(c, to)
 		h.sender.Send(to, leader, c.replica.Term(), &state)

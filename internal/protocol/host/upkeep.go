@@ -42,7 +42,7 @@ func (u *upkeep) tick() {
 		c := h.copies.ordered[u.cursor]
 		u.forgetOrphans(c)
 		u.logs.forgo(c)
-		if u.sweeper.idle() {
+		if u.sweeper.idle() && !c.state().Quarantined {
 			u.sweeper.sweepIfDue(c)
 		}
 	}

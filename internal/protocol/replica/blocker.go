@@ -11,6 +11,8 @@ import (
 func (r *Replica) Blocker() plan.Blocker {
 	p := r.state.Plan
 	switch {
+	case r.state.Quarantined:
+		return plan.Blocker{Kind: plan.Rebuild}
 	case r.lacksMajority(p.Voters) || r.lacksMajority(p.Outgoing):
 		return plan.Blocker{Kind: plan.NoMajority, Nodes: r.suspects(slices.Concat(p.Voters, p.Outgoing))}
 	case r.check.stage == checkAsking || !r.Trusted() && r.Leader() == 0:
@@ -19,6 +21,8 @@ func (r *Replica) Blocker() plan.Blocker {
 		return plan.Blocker{Kind: plan.NoLeader, Nodes: r.suspects(p.Voters)}
 	case r.lead != nil && r.cannotEvictReader():
 		return plan.Blocker{Kind: plan.ReaderLease, Nodes: r.suspects(p.Copies)}
+	case len(r.state.Comparison.Disputed) > 0:
+		return plan.Blocker{Kind: plan.Dispute, Nodes: r.state.Comparison.Disputed}
 	case r.lead != nil && r.lead.held:
 		return r.awaited(plan.VoterChange)
 	case r.lead != nil && !r.node.Need(r.state.Span).MetBy(p.Voters, r.standing):

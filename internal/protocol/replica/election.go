@@ -228,7 +228,7 @@ func (r *Replica) StepDown() {
 
 // Stand has a voter ask for votes at once, with no pre-vote.
 func (r *Replica) Stand() {
-	if !r.Trusted() {
+	if !r.Trusted() || r.state.Quarantined {
 		return
 	}
 	if r.election.standing {

@@ -111,7 +111,9 @@ func (r *Replica) follow(leader plan.NodeID, term, commit uint64) {
 func (r *Replica) Acknowledge(leader plan.NodeID, term uint64, entry group.Position) {
 	m := raftMessage(raftpb.MsgApp, term)
 	m.LogTerm, m.Index, m.Commit = entry.Term, entry.Index, entry.Index
-	r.Receive(leader, m)
+	if leader != 0 { // a snapshot that rebuilds a quarantined replica may come in no leader's name
+		r.Receive(leader, m)
+	}
 	r.Learn(entry)
 }
 

@@ -17,9 +17,12 @@ import (
 // the tail. It needs a lease under each of them, because the first entry that it lacks may come
 // after any one, and only that plan's copies need have ended its session.
 func (r *Replica) Reads() bool {
+	if !r.Trusted() || r.state.Quarantined {
+		return false
+	}
 	me, ok := r.state.Plan.Reader(r.node.Self)
 	leases := r.node.Leases
-	if !ok || !r.Trusted() || leases.Released(r.state.ID, me.Since) || !leases.Holds(me.Session, r.state.Plan.Copies) {
+	if !ok || leases.Released(r.state.ID, me.Since) || !leases.Holds(me.Session, r.state.Plan.Copies) {
 		return false
 	}
 	for _, p := range r.tail.plans() {

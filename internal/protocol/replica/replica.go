@@ -130,6 +130,9 @@ type Replica struct {
 // Open returns the replica of a state that the store holds. heir is zero, unless the state has just
 // been born of a split. check is how far this boot of the node has come in checking the replica.
 func Open(node *Node, owner Owner, state *group.State, heir plan.NodeID, check RollbackCheck) (*Replica, error) {
+	if state.Quarantined {
+		heir = 0
+	}
 	isNew := node.Logs.Header(state.ID).Term <= group.Birth.Term
 	l, err := node.Logs.Open(state.ID, state.Applied)
 	if err != nil {
@@ -215,6 +218,10 @@ func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
 		return
 	}
 	r.owner.Stir()
+	if r.state.Quarantined {
+		r.receiveQuarantined(from, message)
+		return
+	}
 	if !r.Trusted() {
 		r.askForReport(from)
 	}
@@ -295,6 +302,9 @@ func (r *Replica) Flush() (more bool, err error) {
 	if more, err = r.apply(true); err != nil || r.closed {
 		return false, err
 	}
+	if r.state.Quarantined {
+		r.withdraw()
+	}
 	if r.lead != nil && r.lead.restless {
 		r.steer()
 	}
@@ -308,6 +318,10 @@ func (r *Replica) Flush() (more bool, err error) {
 // Tick looks after timeouts. It returns when it wants to be called again, or zero for not until
 // the replica is stirred or one of its copies' nodes changes.
 func (r *Replica) Tick() time.Duration {
+	if r.state.Quarantined {
+		r.tickQuarantined()
+		return Seldom
+	}
 	if r.lead != nil {
 		return r.tickLeader()
 	}
@@ -359,6 +373,9 @@ func (r *Replica) applyEntry(e *Entry, right *group.State) error {
 		r.owner.Born(r.state.Split(command), command.Heir)
 	case *group.Merge:
 		r.state.Absorb(right)
+	case *group.Compare:
+		r.judgeSelf(command)
+		return r.state.Apply(r.node.Store, e.Entry, e.Footprint)
 	default:
 		return r.state.Apply(r.node.Store, e.Entry, e.Footprint)
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
-// A Snapshot is a state on its way in, its sender, and the leader that it is sent for.
+// A Snapshot is a state on its way in, its sender, and the leader that it is sent for, if any.
 type Snapshot struct {
 	From, Leader plan.NodeID
 	Term         uint64

@@ -70,7 +70,8 @@ type (
 		Voters, Outgoing plan.Nodes
 	}
 
-	// Supply asks a copy to send a snapshot in its leader's place, to a node of its own site.
+	// Supply asks a copy to send a snapshot in its leader's place, to a node of its own site. With no
+	// Term it comes from a quarantined replica, which asks for itself in case the group has no leader.
 	Supply struct {
 		Group plan.GroupID
 		To    plan.NodeID

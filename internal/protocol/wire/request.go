@@ -103,6 +103,8 @@ type (
 	Inspect struct {
 		Key     string
 		Explain bool
+		// CheckSince, if set, asks for a consistency check too, unless one has begun since that time.
+		CheckSince kv.Revision
 	}
 	// Split asks that a group start at Key.
 	Split struct{ Key string }
@@ -201,6 +203,7 @@ type GroupStatus struct {
 	InForce     bool       // it has, or lacks only readers on nodes that are resting
 	Usage       Usage
 	Waits       Waits
+	Comparison  group.Comparison
 	Blocker     plan.Blocker
 	Explanation *Explanation // if it was asked for
 }

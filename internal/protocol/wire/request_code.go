@@ -55,6 +55,7 @@ func (s *GroupStatus) Code(c *codec.Coder) {
 	codec.Int(c, &s.Usage.LiveKeys)
 	codec.Int(c, &s.Usage.TotalBytes)
 	s.Waits.Code(c)
+	s.Comparison.Code(c)
 	s.Blocker.Code(c)
 	codec.Optional(c, &s.Explanation)
 }
@@ -168,6 +169,7 @@ func (b *Probe) Code(c *codec.Coder) {
 func (b *Inspect) Code(c *codec.Coder) {
 	codec.String(c, &b.Key)
 	codec.Bool(c, &b.Explain)
+	codec.Int(c, &b.CheckSince)
 }
 
 // Code implements codec.Value.

@@ -104,6 +104,7 @@ type Group struct {
 	// InDoubt is the keys that are locked by transactions whose outcome depends on a group that is down.
 	InDoubt []Range  `json:"in_doubt,omitempty"`
 	Waiting *Waiting `json:"waiting,omitempty"`
+	Checked *Checked `json:"checked,omitempty"` // left out until its replicas have been compared
 }
 
 // Waiting says what a group is waiting for, because it would not be safe to go on without it.
@@ -161,6 +162,8 @@ type Node struct {
 	Leaders *int `json:"leaders,omitempty"`
 	// AwaitedBy is the groups that are down, and waiting for this node.
 	AwaitedBy []plan.GroupID `json:"awaited_by,omitempty"`
+	// DiffersIn is the groups in which its replica has differed from others, and has not agreed since.
+	DiffersIn []plan.GroupID `json:"differs_in,omitempty"`
 }
 
 // A Policy is what has been set on one prefix. What is left out is inherited from shorter prefixes.

@@ -68,6 +68,7 @@ func describe(g wire.GroupStatus, r *roster.Roster) Group {
 		Predicted:  g.Waits.Predicted,
 		Measured:   g.Waits.Measured,
 		Waiting:    describeBlocker(g.Blocker, r),
+		Checked:    describeChecks(g, r),
 	}
 	group.System = g.Descriptor.Span.Start < keys.Users.Start
 	group.Voters, group.VoterNodes = members(g.Plan.Voters)

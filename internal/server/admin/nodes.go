@@ -135,9 +135,10 @@ func (s *server) nodes(ctx context.Context, l *loop.Loop) ([]Node, error) {
 			nodes = append(nodes, Node{ID: m.ID, Name: m.Name, Site: m.Site, Standing: Removed, Health: down})
 		}
 	}
+	differsIn := differing(groups)
 	for i, n := range nodes {
 		nodes[i].Copies, nodes[i].Leaders = new(copies[n.ID]), new(leaders[n.ID])
-		nodes[i].AwaitedBy = awaitedBy[n.ID]
+		nodes[i].AwaitedBy, nodes[i].DiffersIn = awaitedBy[n.ID], differsIn[n.ID]
 	}
 	return nodes, nil
 }

@@ -65,6 +65,7 @@ func Handler(config Config) http.Handler {
 	api.HandleFunc("GET /api/explain", s.explain)
 	api.HandleFunc("POST /api/init", s.initialize)
 	api.Handle("POST /api/sites/add", post(s, addSite))
+	api.Handle("POST /api/check", exchange(s, s.check))
 	api.Handle("POST /api/split", post(s, split))
 	api.Handle("POST /api/merge", post(s, merge))
 	api.Handle("POST /api/pin", exchange(s, pin))

@@ -109,7 +109,7 @@ func Troubles(groups []Group) []string {
 	for i, state := range states {
 		states[i] = fmt.Sprintf("%s %s.", state, nameGroups(ids[state]))
 	}
-	return append(states, locked...)
+	return slices.Concat(states, differences(groups), locked)
 }
 
 // nameGroups names the first few of some groups.
@@ -153,6 +153,10 @@ func PrintNodes(w io.Writer, nodes []Node) error {
 	for _, n := range nodes {
 		if len(n.AwaitedBy) > 0 {
 			fmt.Fprintf(w, "\nDOWN, and waiting for %s: %s.\n", n.Name, nameGroups(n.AwaitedBy))
+		}
+		if len(n.DiffersIn) > 0 {
+			fmt.Fprintf(w, "\nDIFFERS: when last compared, %s did not agree with the other replicas of %s.\n",
+				n.Name, nameGroups(n.DiffersIn))
 		}
 	}
 	return nil

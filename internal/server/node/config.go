@@ -24,6 +24,8 @@ const (
 	// DefaultWorkingMiB is the memory that a node may use besides its cache, unless it is given a limit.
 	DefaultWorkingMiB = 1536
 	DefaultRetention  = 5 * time.Minute
+
+	DefaultCheckInterval = 5 * time.Minute
 )
 
 // Config is a node's settings. Each field is the flag of the same name.
@@ -45,6 +47,7 @@ type Config struct {
 	CacheMiB        int
 	MemoryMiB       int // zero for the cache and DefaultWorkingMiB
 	Retention       time.Duration
+	CheckInterval   time.Duration
 	MaxRequestBytes int
 
 	NoQueueTerms, NoMerging bool
@@ -65,6 +68,8 @@ func (c *Config) check() error {
 		return fmt.Errorf("--memory-mib must be at least %d more than --cache-mib, which is %d", leastWorkingMiB, c.CacheMiB)
 	case c.Retention < time.Second:
 		return errors.New("--retention must be at least 1s")
+	case c.CheckInterval != 0 && c.CheckInterval < time.Second:
+		return errors.New("--check-interval must be at least 1s, or 0 for never")
 	case c.MaxRequestBytes < 1 || c.MaxRequestBytes > 16<<20:
 		return fmt.Errorf("--max-request-bytes must be from 1 to %d", 16<<20)
 	case c.AdvertisePeer != "" && c.ListenPeer == "":

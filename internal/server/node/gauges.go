@@ -42,6 +42,7 @@ func (current gauges) Collect(out chan<- prometheus.Metric) {
 	s.add("answer_memory_bytes", "Memory held for answers that clients have yet to take.", float64(held), nil)
 	s.add("answers_waiting", "Requests that wait for memory for a large answer.", float64(waiting), nil)
 	s.host(running.Status(), running.Roster())
+	s.checks(running.Status().Counts)
 	s.traffic(l.peers.Stats(), running.Roster())
 	s.store(l.store.Metrics())
 }
@@ -100,6 +101,16 @@ func (s scrape) host(status *host.Status, r *roster.Roster) {
 		s.add("peers", help, counts[true], prometheus.Labels{"site": string(site), "state": "up"})
 		s.add("peers", help, counts[false], prometheus.Labels{"site": string(site), "state": "down"})
 	}
+}
+
+func (s scrape) checks(c host.Counts) {
+	const help = "Comparisons of replicas' checksums that this node has led."
+	s.add("checks_total", help, float64(c.ChecksAgreed), prometheus.Labels{"result": "agreed"})
+	s.add("checks_total", help, float64(c.ChecksIncomplete), prometheus.Labels{"result": "incomplete"})
+	s.add("checks_total", help, float64(c.ChecksMismatched), prometheus.Labels{"result": "mismatch"})
+	s.add("checked_bytes_total", "About how much this node has read to work out checksums.", float64(c.Hashed), nil)
+	s.add("quarantines_total", "Replicas on this node that were taken out of use for differing from the majority.",
+		float64(c.Quarantines), nil)
 }
 
 func (s scrape) traffic(peers []transport.PeerStats, r *roster.Roster) {

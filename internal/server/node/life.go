@@ -173,6 +173,9 @@ func (l *life) run(ctx context.Context, known *roster.Roster, clients net.Listen
 			Logger:    l.Logger,
 			Retention: l.Retention,
 			Control:   control.Settings{NoQueueTerms: l.NoQueueTerms, NoMerging: l.NoMerging},
+
+			CheckInterval: l.CheckInterval,
+			Evidence:      l.dir.KeepEvidence,
 		},
 		Network: l.peers,
 		Log:     log,

@@ -4,6 +4,7 @@
 //	current/    identity.json, roster, log/ and store/ of the node's present ID
 //	next/       a new current/ being made
 //	previous/   the current/ of the ID before, kept for an operator
+//	evidence/   the contents of replicas whose checksums differed, likewise
 //
 // An identity and its files come and go together, by renaming a directory, so no crash can pair an
 // ID with another ID's log. A current/ with a part missing is therefore never a half-made one: it

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+)
+
+func checkCommand() *cobra.Command {
+	var prefix string
+	command := &cobra.Command{
+		Use:   "check",
+		Short: "Compare the replicas' checksums now",
+		Long: "Compare the checksums of every group's replicas now, as the nodes do by themselves in the background,\n" +
+			"and wait for the result. A replica that differs from the majority stops serving, and is rebuilt.\n" +
+			"The command fails unless all the replicas of all the groups took part and agreed.",
+		Example: "  shapeshift check --prefix ship/genoa/",
+		Args:    cobra.NoArgs,
+	}
+	command.Flags().StringVar(&prefix, "prefix", "", `only the groups with keys that start so; \xNN for any byte`)
+	show := withOutput(command, admin.PrintCheck)
+	return withClient(command, func(ctx context.Context, client admin.Client, _ []string) error {
+		shownAt := time.Now()
+		report, err := client.Check(ctx, admin.Key(prefix), func(r admin.CheckReport) {
+			if time.Since(shownAt) > 5*time.Second {
+				shownAt = time.Now()
+				command.PrintErrf("checked %d of %d groups\n", len(r.Groups)-r.Pending, len(r.Groups))
+			}
+		})
+		if err != nil {
+			return err
+		}
+		if err := show(report); err != nil || report.Failed() == 0 {
+			return err
+		}
+		return fmt.Errorf("%d of %d groups did not pass the check", report.Failed(), len(report.Groups))
+	})
+}

@@ -1,0 +1,141 @@
+package group
+
+import (
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// A consistency check is two entries. The first gives every replica the same point in the log at which to
+// take a checksum. The second records the checksums, so every replica draws the same conclusion from them,
+// and draws it again after a restart.
+type (
+	// Check has each replica send Leader the checksum of its state and keys as of this entry.
+	Check struct {
+		Leader plan.NodeID
+		At     kv.Revision // a reading of the leader's clock
+	}
+	// Compare ends a check.
+	Compare struct {
+		At       kv.Revision // that of the Check
+		Span     keys.Span   // that was hashed
+		Replicas plan.Nodes  // all that the group had, whether they answered or not
+		Sums     []Sum
+	}
+)
+
+// A Sum is one replica's checksum.
+type Sum struct {
+	Node  plan.NodeID
+	Value uint64
+}
+
+// A Comparison is what the checks so far have found. A replica stays in Outvoted or Disputed until a later
+// check clears it, or it is removed.
+type Comparison struct {
+	At       kv.Revision // when the last check began; zero if there has been none
+	Compared plan.Nodes  // the replicas that took part in it
+	Outvoted plan.Nodes  // they differed from a majority of the replicas
+	Disputed plan.Nodes  // they differed among themselves, with no majority to say who is right
+}
+
+// Troubled reports whether some replica has been found to differ, and has not been cleared.
+func (c Comparison) Troubled() bool { return len(c.Outvoted)+len(c.Disputed) > 0 }
+
+// Mismatch reports whether any two of the checksums differ.
+func (c *Compare) Mismatch() bool {
+	return slices.ContainsFunc(c.Sums, func(s Sum) bool { return s.Value != c.Sums[0].Value })
+}
+
+// Judge returns what this check alone shows. It takes a majority of all the replicas to outvote one, and not
+// of those that answered. Learners count, as their data is as good as a voter's.
+func (c *Compare) Judge() Comparison {
+	result := Comparison{At: c.At, Compared: c.nodes(func(Sum) bool { return true })}
+	for _, candidate := range c.Sums {
+		agreeing := c.nodes(func(s Sum) bool { return s.Value == candidate.Value })
+		if len(agreeing) >= c.Replicas.Majority() {
+			result.Outvoted = c.nodes(func(s Sum) bool { return s.Value != candidate.Value })
+			return result
+		}
+	}
+	if c.Mismatch() {
+		result.Disputed = result.Compared
+	}
+	return result
+}
+
+func (c *Compare) nodes(fits func(Sum) bool) (nodes plan.Nodes) {
+	for _, sum := range c.Sums {
+		if fits(sum) {
+			nodes = nodes.With(sum.Node)
+		}
+	}
+	return nodes
+}
+
+// Heeds reports whether a Compare has any effect on the state. After a split, the keys that differed may be
+// in either half. Both are then still due a check, which will tell.
+func (s *State) Heeds(c *Compare) bool { return !s.Frozen() && s.Span == c.Span }
+
+func (s *State) compare(c *Compare) {
+	if !s.Heeds(c) {
+		return
+	}
+	next := c.Judge()
+	conclusive := len(next.Disputed) == 0 && len(next.Compared) >= c.Replicas.Majority()
+	uncleared := func(nodes plan.Nodes) plan.Nodes {
+		return slices.DeleteFunc(slices.Clone(nodes), func(id plan.NodeID) bool {
+			return !s.Plan.Copies.Has(id) || conclusive && next.Compared.Has(id)
+		})
+	}
+	next.Outvoted = union(next.Outvoted, uncleared(s.Comparison.Outvoted))
+	next.Disputed = union(next.Disputed, uncleared(s.Comparison.Disputed))
+	s.Comparison = next
+}
+
+// merged returns what is known of two groups together.
+func (c Comparison) merged(other Comparison) Comparison {
+	return Comparison{
+		At:       min(c.At, other.At),
+		Compared: slices.DeleteFunc(slices.Clone(c.Compared), func(id plan.NodeID) bool { return !other.Compared.Has(id) }),
+		Outvoted: union(c.Outvoted, other.Outvoted),
+		Disputed: union(c.Disputed, other.Disputed),
+	}
+}
+
+func union(a, b plan.Nodes) plan.Nodes { return plan.NewNodes(slices.Concat(a, b)...) }
+
+// Replicated returns the encoding of all in the state that must be the same on every replica.
+func (s *State) Replicated() []byte {
+	shared := *s
+	shared.Horizon, shared.Quarantined = 0, false
+	return codec.Marshal(&shared)
+}
+
+// Code implements codec.Value.
+func (k *Check) Code(c *codec.Coder) {
+	codec.Uint(c, &k.Leader)
+	codec.Int(c, &k.At)
+}
+
+// Code implements codec.Value.
+func (c *Compare) Code(coder *codec.Coder) {
+	codec.Int(coder, &c.At)
+	c.Span.Code(coder)
+	c.Replicas.Code(coder)
+	codec.Slice(coder, &c.Sums, func(coder *codec.Coder, s *Sum) {
+		codec.Uint(coder, &s.Node)
+		codec.Uint(coder, &s.Value)
+	})
+}
+
+// Code implements codec.Value.
+func (c *Comparison) Code(coder *codec.Coder) {
+	codec.Int(coder, &c.At)
+	c.Compared.Code(coder)
+	c.Outvoted.Code(coder)
+	c.Disputed.Code(coder)
+}

@@ -1,0 +1,67 @@
+package group
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// compareOf reads one checksum for each replica, from node 1 on. A dash is a replica that did not answer.
+func compareOf(sums string) *Compare {
+	c := &Compare{Span: keys.Users}
+	for i, sum := range sums {
+		c.Replicas = c.Replicas.With(plan.NodeID(i + 1))
+		if sum != '-' {
+			c.Sums = append(c.Sums, Sum{plan.NodeID(i + 1), uint64(sum)})
+		}
+	}
+	return c
+}
+
+func TestWhatChecksumsShow(t *testing.T) {
+	for _, c := range []struct {
+		checks []string
+		want   string // the outvoted, and the disputed
+	}{
+		{[]string{"aaa"}, "[] []"},
+		{[]string{"a--"}, "[] []"},
+		{[]string{"baa"}, "[1] []"},
+		{[]string{"abaca"}, "[2 4] []"},
+		{[]string{"ab"}, "[] [1 2]"},
+		{[]string{"abc"}, "[] [1 2 3]"},
+		{[]string{"aabb"}, "[] [1 2 3 4]"},
+		{[]string{"aab--"}, "[] [1 2 3]"}, // most of those that answered are no majority
+		{[]string{"aab", "aa-"}, "[3] []"},
+		{[]string{"aab", "--a"}, "[3] []"},
+		{[]string{"aab", "a-a"}, "[] []"},
+		{[]string{"ab-", "a-a"}, "[] [2]"},
+		{[]string{"ab-", "aba"}, "[2] []"},
+	} {
+		s := New(plan.FirstGroup, keys.Users, plan.Quorum, 1)
+		for _, sums := range c.checks {
+			s.Plan.Copies = compareOf(sums).Replicas
+			if err := s.Apply(nil, Entry{Command: compareOf(sums)}, kv.Footprint{}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if got := fmt.Sprint(s.Comparison.Outvoted, s.Comparison.Disputed); got != c.want {
+			t.Errorf("%v: got %s, want %s", c.checks, got, c.want)
+		}
+	}
+}
+
+func TestQuarantineFollowsTheKeys(t *testing.T) {
+	left := New(plan.FirstGroup, keys.Users, plan.Quorum, 1)
+	left.Quarantined = true
+	right := left.Split(&Split{Key: keys.User("m"), Right: 3})
+	if !right.Quarantined || left.Heeds(compareOf("aab")) {
+		t.Error("both halves should be quarantined, and neither should heed a check of the whole")
+	}
+	left.Quarantined = false
+	if left.Absorb(right); !left.Quarantined {
+		t.Error("a merge has ended the quarantine")
+	}
+}

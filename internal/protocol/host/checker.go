@@ -1,0 +1,203 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// This file is the leader's part in a consistency check. hashing.go is every replica's, and quarantine.go is
+// what becomes of one that differs.
+
+const (
+	// checkRate is how many bytes a second a node's periodic checks have hashed, on all replicas together.
+	// So it is also about what the average node hashes. It stretches the interval on a large cluster.
+	checkRate = 4 << 20
+	// checkGap is the least time between a node's periodic checks, however small its groups. Each check
+	// wakes a group that would otherwise send nothing.
+	checkGap = 250 * time.Millisecond
+	// checkSilence is how long a leader waits for a replica that says nothing.
+	checkSilence = 5 * time.Second
+	// checkRetry is the wait before a group is tried again, when its check came to nothing.
+	checkRetry = time.Second
+	// recheckAfter takes the place of a longer interval in a group whose replicas have differed. A node also
+	// waits this long after it boots, when it has better things to do.
+	recheckAfter = time.Minute
+)
+
+// A checker checks the groups that its node leads, one at a time, the most overdue first. The time of a
+// group's last check is in its replicated state, so the schedule outlasts restarts and changes of leader.
+type checker struct {
+	host     *Host
+	interval time.Duration // zero if groups are checked only on request
+
+	round     *checkRound // nil between checks
+	restUntil clock.Instant
+	requested bool // an operator may be waiting for some group
+}
+
+// checkNotes is a replica's notes on the checking of its group.
+type checkNotes struct {
+	wantedSince kv.Revision // an operator wants a check that began no earlier
+	triedAt     clock.Instant
+	disputed    bool // the last mismatch had no majority
+}
+
+// A checkRound is one check, from its first entry until its second is proposed.
+type checkRound struct {
+	leader  *localCopy
+	entry   group.Position
+	compare group.Compare
+	awaited []awaitedSum
+	bytes   int64
+}
+
+type awaitedSum struct {
+	node    plan.NodeID
+	heardAt clock.Instant
+}
+
+// SetCheckInterval sets how often the replicas of each group are compared. Zero means only on request.
+func (h *Host) SetCheckInterval(interval time.Duration) {
+	h.checker.interval, h.checker.restUntil = interval, h.node.Clock.Now().Add(min(interval, recheckAfter))
+}
+
+// Check is Inspect, and also has the group checked soon, unless a check of it has begun since a reading of
+// the clock. The caller asks again until the status shows one.
+func (h *Host) Check(key string, since kv.Revision, done func(wire.GroupStatus, error)) {
+	h.inspect(&wire.Inspect{Key: key, CheckSince: since}, done)
+}
+
+func (k *checker) request(c *localCopy, since kv.Revision) {
+	if since > c.state().Comparison.At {
+		c.checks.wantedSince, k.requested = max(c.checks.wantedSince, since), true
+	}
+}
+
+func (k *checker) tick() {
+	if k.round != nil {
+		k.conclude()
+	}
+	now := k.host.node.Clock.Now()
+	periodic := k.interval > 0 && now >= k.restUntil
+	if k.round != nil || !periodic && !k.requested {
+		return
+	}
+	if c := k.next(periodic); c != nil {
+		k.start(c)
+	} else {
+		k.requested, k.restUntil = false, max(k.restUntil, now.Add(min(k.interval, checkRetry)))
+	}
+}
+
+// next returns a group that an operator is waiting for, or else the most overdue one, or nil.
+func (k *checker) next(periodic bool) (next *localCopy) {
+	var most time.Duration
+	for _, c := range k.host.copies.ordered {
+		if !c.replica.Leads() || c.state().Frozen() || k.host.node.Clock.Since(c.checks.triedAt) < checkRetry {
+			continue
+		}
+		wanted, overdue := c.checks.wantedSince > c.state().Comparison.At, k.overdue(c.state())
+		switch {
+		case !wanted && (!periodic || overdue <= most):
+		case c.replica.Blocker().Kind.Down(): // the entry would only wait in the log
+		case wanted:
+			return c
+		default:
+			next, most = c, overdue
+		}
+	}
+	return next
+}
+
+func (k *checker) overdue(state *group.State) time.Duration {
+	if len(state.Plan.Copies) == 1 {
+		return 0
+	}
+	interval := k.interval
+	if state.Comparison.Troubled() {
+		interval = min(interval, recheckAfter)
+	}
+	// A check in the future was timed by a clock that has since been put right.
+	return k.host.node.Clock.Age(state.Comparison.At).Abs() - interval
+}
+
+func (k *checker) start(c *localCopy) {
+	n := &k.host.node
+	check := &group.Check{Leader: n.Self, At: n.Clock.Reading()}
+	k.round = &checkRound{leader: c, entry: c.replica.Propose(check, kv.Footprint{})}
+	k.round.compare.At, k.round.awaited = check.At, []awaitedSum{{n.Self, n.Clock.Now()}}
+	for _, id := range c.replica.Newest().Copies.Without(n.Self) {
+		k.round.awaited = append(k.round.awaited, awaitedSum{id, n.Clock.Now()})
+	}
+}
+
+// checkApplied follows each entry of a consistency check, on every replica.
+func (c *localCopy) checkApplied(e *replica.Entry) {
+	h, state := c.host, c.state()
+	switch command := e.Command.(type) {
+	case *group.Check:
+		if round := h.checker.round; round != nil && round.leader == c && round.entry == e.Position {
+			round.compare.Span, round.compare.Replicas = state.Span, state.Plan.Copies
+		}
+		h.hashes.add(state, command)
+	case *group.Compare:
+		h.hashes.cancel(state.ID)
+		if command.Mismatch() && state.Heeds(command) && h.pulse.begun() {
+			c.reportMismatch(command)
+		}
+	}
+}
+
+func (k *checker) receive(from plan.NodeID, m *wire.Checksum) {
+	round := k.round
+	if round == nil || round.leader.state().ID != m.Group || round.entry != m.Entry {
+		return
+	}
+	i := slices.IndexFunc(round.awaited, func(a awaitedSum) bool { return a.node == from })
+	switch {
+	case i < 0:
+		return
+	case m.Progress == wire.Hashing:
+		round.awaited[i].heardAt = k.host.node.Clock.Now()
+		return
+	case m.Progress == wire.Hashed:
+		round.compare.Sums = append(round.compare.Sums, group.Sum{Node: from, Value: m.Sum})
+		round.bytes += m.Bytes
+	}
+	round.awaited = slices.Delete(round.awaited, i, i+1)
+}
+
+// conclude logs the checksums, once no more are to be expected.
+func (k *checker) conclude() {
+	h, round := k.host, k.round
+	c, now := round.leader, h.node.Clock.Now()
+	round.awaited = slices.DeleteFunc(round.awaited, func(a awaitedSum) bool {
+		return now.Sub(a.heardAt) > checkSilence || h.node.Peers.Suspect(a.node)
+	})
+	leads := !c.gone && c.replica.Leads()
+	if leads && len(round.awaited) > 0 {
+		return
+	}
+	k.round, c.checks.triedAt = nil, now
+	k.restUntil = now.Add(max(checkGap, time.Duration(float64(round.bytes)/checkRate*float64(time.Second))))
+	compare, counts := &round.compare, &h.pulse.counts
+	if !leads || len(compare.Sums) == 0 || compare.Span.Empty() {
+		return
+	}
+	c.replica.Propose(compare, kv.Footprint{})
+	switch {
+	case compare.Mismatch():
+		counts.ChecksMismatched++
+	case len(compare.Sums) < len(compare.Replicas):
+		counts.ChecksIncomplete++
+	default:
+		counts.ChecksAgreed++
+	}
+}

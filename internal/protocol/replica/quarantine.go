@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// A replica is quarantined when it applies a comparison of checksums in which it was outvoted. To the rest of
+// its group it is then as if it had crashed: it does not lead, read, vote or acknowledge.
+//
+// Only its applied state is in doubt. Its term, its vote and its log are what it has promised to others, and
+// it keeps them all, so that a snapshot can replace the state with no change of voters. Meanwhile it still
+// applies what it learns to be stable, since a split or a merge in its tail decides which groups the node
+// belongs to. Whatever comes of those is quarantined too.
+
+// Quarantined reports whether the replica's state differs from the majority's, and must not be used.
+func (r *Replica) Quarantined() bool { return r.state.Quarantined }
+
+func (r *Replica) judgeSelf(c *group.Compare) {
+	if r.state.Heeds(c) && c.Judge().Outvoted.Has(r.node.Self) {
+		r.state.Quarantined = true
+	}
+}
+
+// withdraw ends a quarantined replica's part in the current term. A leader first sends all that it has held
+// back, because the snapshot that replaces its state must come from a replica that has applied as much.
+func (r *Replica) withdraw() {
+	if r.lead != nil {
+		r.drain()
+		for _, f := range r.lead.followers {
+			r.sendHeld(f)
+		}
+		r.StepDown()
+	}
+	if r.election.leader != 0 {
+		r.forgetLeader()
+	}
+}
+
+// tickQuarantined keeps the others from waiting for this replica, as a leader, a follower or a reader. The
+// messages follow any entries that it sent as leader down the same lane.
+func (r *Replica) tickQuarantined() {
+	r.withdraw()
+	me, reads := r.state.Plan.Reader(r.node.Self)
+	if reads {
+		r.node.Leases.Release(r.state.ID, me.Since)
+	}
+	for _, id := range r.Newest().Copies.Without(r.node.Self) {
+		if r.node.Peers.Suspect(id) {
+			continue
+		}
+		r.node.Out.Send(id, wire.Log, r.notice(false))
+		r.node.Out.Send(id, wire.Log, &wire.Missing{Group: r.state.ID})
+		if reads {
+			r.node.Out.Send(id, wire.Log, &wire.Release{Group: r.state.ID, Since: me.Since, Done: true})
+		}
+	}
+}
+
+// receiveQuarantined answers as a node with no replica would, except that it never votes, and that it
+// tells a voter which has restarted where its log ends.
+func (r *Replica) receiveQuarantined(from plan.NodeID, message wire.ToGroup) {
+	missing := false
+	switch m := message.(type) {
+	case *wire.LogQuery:
+		r.answerLogQuery(from, m)
+	case *wire.Notice:
+		r.learn(m.Committed, m.Stable)
+		missing = m.Ask
+	case *wire.Raft:
+		missing = raftpb.MessageType(m.Type) == raftpb.MsgApp
+	}
+	if missing {
+		r.node.Out.Send(from, wire.Control, &wire.Missing{Group: r.state.ID})
+	}
+}

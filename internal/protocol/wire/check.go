@@ -1,0 +1,36 @@
+package wire
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+)
+
+// A Checksum tells the leader that logged a group.Check how a replica is getting on with it.
+type Checksum struct {
+	Group    plan.GroupID
+	Entry    group.Position // of the Check
+	Progress Progress
+	Sum      uint64 // once Hashed
+	Bytes    int64  // hashed so far
+}
+
+// Progress is how far a replica has got with a checksum.
+type Progress uint8
+
+// The stages of a checksum.
+const (
+	Hashing Progress = iota
+	Hashed
+	Skipped // the replica takes no part in this check
+)
+
+// Code implements codec.Value.
+func (m *Checksum) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Group)
+	m.Entry.Code(c)
+	codec.Uint(c, &m.Progress)
+	codec.Uint(c, &m.Sum)
+	codec.Int(c, &m.Bytes)
+	c.Require(m.Progress <= Skipped)
+}

@@ -1,0 +1,204 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/server/census"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+)
+
+// parallelChecks bounds the leaders that are being asked for a check at one time.
+const parallelChecks = 512
+
+// Checked is what the comparisons of a group's replicas have found. The lists name nodes.
+type Checked struct {
+	Revision kv.Revision `json:"revision"`         // the cluster's clock when the last one began
+	Time     time.Time   `json:"time"`             // the same, as a time
+	Missed   []string    `json:"missed,omitempty"` // took no part in it
+	// Outvoted differed from the majority. They are out of use until rebuilt, and listed until they agree.
+	Outvoted []string `json:"outvoted,omitempty"`
+	Disputed []string `json:"disputed,omitempty"` // differ, with no majority to say who is right
+}
+
+func (c *Checked) differs() bool { return c != nil && len(c.Outvoted)+len(c.Disputed) > 0 }
+
+// CheckRequest has the groups with keys under a prefix checked. That can take hours, so the call returns at
+// once, and is repeated with the Since of its answer until no group is pending.
+type CheckRequest struct {
+	Prefix Key         `json:"prefix"` // if empty, the system group is checked too
+	Since  kv.Revision `json:"since,omitempty"`
+}
+
+// A CheckReport is how far a CheckRequest has got.
+type CheckReport struct {
+	Since   kv.Revision `json:"since"`
+	Pending int         `json:"pending"` // groups that are not down, and have not been checked since
+	Groups  []Group     `json:"groups"`
+}
+
+func describeChecks(g wire.GroupStatus, r *roster.Roster) *Checked {
+	found := g.Comparison
+	if found.At == 0 && !found.Troubled() {
+		return nil
+	}
+	return &Checked{
+		Revision: found.At, Time: time.UnixMicro(int64(found.At)).UTC(),
+		Missed:   r.Names(slices.DeleteFunc(slices.Clone(g.Plan.Copies), found.Compared.Has)),
+		Outvoted: r.Names(found.Outvoted), Disputed: r.Names(found.Disputed),
+	}
+}
+
+// differing returns the groups in which each node's replica has been found to differ.
+func differing(groups []census.Group) map[plan.NodeID][]plan.GroupID {
+	byNode := map[plan.NodeID][]plan.GroupID{}
+	for _, g := range groups {
+		for _, id := range plan.NewNodes(slices.Concat(g.Comparison.Outvoted, g.Comparison.Disputed)...) {
+			byNode[id] = append(byNode[id], g.Descriptor.Group)
+		}
+	}
+	return byNode
+}
+
+func (s *server) check(ctx context.Context, l *loop.Loop, request CheckRequest) (CheckReport, error) {
+	report, span := CheckReport{Since: request.Since}, census.Everything
+	prefix, err := request.Prefix.Bytes()
+	if prefix != "" {
+		span = keys.Prefix(keys.User(prefix))
+	}
+	if err == nil && report.Since == 0 {
+		report.Since, err = loop.Read(ctx, l, (*host.Host).Reading)
+	}
+	if err != nil {
+		return report, err
+	}
+	groups, err := s.Census(l).Groups(ctx, span)
+	var asking errgroup.Group
+	asking.SetLimit(parallelChecks)
+	for _, g := range groups {
+		described := describe(g.GroupStatus, l.Roster())
+		described.Down = g.Down
+		report.Groups = append(report.Groups, described)
+		if g.Down || g.Comparison.At >= report.Since {
+			continue
+		}
+		report.Pending++
+		asking.Go(func() error {
+			_, err := loop.Ask(ctx, l, func(h *host.Host, done func(wire.GroupStatus, error)) {
+				h.Check(g.Descriptor.Span.Start, report.Since, done)
+			})
+			return err
+		})
+	}
+	_ = asking.Wait() // a leader that has not heard is asked again by the next call
+	return report, err
+}
+
+// Check has the groups under a prefix checked, and waits until that is done. It shows progress the reports
+// on the way. A replica that differed is reported even if it has been rebuilt and cleared meanwhile.
+func (c Client) Check(ctx context.Context, prefix Key, progress func(CheckReport)) (CheckReport, error) {
+	request, found := CheckRequest{Prefix: prefix}, map[plan.GroupID]*Checked{}
+	for pause := 250 * time.Millisecond; ; pause = min(pause*5/4, 10*time.Second) {
+		var report CheckReport
+		if err := c.Exchange(ctx, "/api/check", request, &report); err != nil {
+			return report, err
+		}
+		request.Since = report.Since
+		for i, g := range report.Groups {
+			if g.Checked.differs() && g.Checked.Revision >= report.Since {
+				found[g.ID] = g.Checked
+			} else if found[g.ID] != nil {
+				report.Groups[i].Checked = found[g.ID]
+			}
+		}
+		if report.Pending == 0 {
+			return report, nil
+		}
+		progress(report)
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return report, ctx.Err()
+		}
+	}
+}
+
+// finding says what keeps a group from having passed a check, or "" if it has.
+func (r CheckReport) finding(g Group) string {
+	switch {
+	case g.Checked.differs():
+		return g.Checked.difference()
+	case g.Checked == nil || g.Checked.Revision < r.Since:
+		return "Not checked, for being down"
+	case len(g.Checked.Missed) > 0:
+		return "No checksum came from " + strings.Join(g.Checked.Missed, ", ") + ", and the rest agree"
+	}
+	return ""
+}
+
+func (c *Checked) difference() string {
+	if len(c.Disputed) > 0 {
+		return "DIFFERS: the replicas on " + strings.Join(c.Disputed, ", ") +
+			" do not all agree, and no majority says which is right"
+	}
+	return "DIFFERS: the replica on " + strings.Join(c.Outvoted, ", ") +
+		" differed from the majority, and is out of use until it has been rebuilt"
+}
+
+// Failed returns how many groups did not have all their replicas agree.
+func (r CheckReport) Failed() (count int) {
+	for _, g := range r.Groups {
+		if r.finding(g) != "" {
+			count++
+		}
+	}
+	return count
+}
+
+// PrintCheck prints a summary for people.
+func PrintCheck(w io.Writer, r CheckReport) error {
+	_, err := fmt.Fprintf(w, "All replicas agree in %d of %d groups.\n", len(r.Groups)-r.Failed(), len(r.Groups))
+	for _, line := range byFinding(r.Groups, r.finding) {
+		fmt.Fprintf(w, "\n%s\n", line)
+	}
+	return err
+}
+
+// differences says in sentences which of the groups have replicas that were outvoted. A dispute is among
+// the things that a group waits for.
+func differences(groups []Group) []string {
+	return byFinding(groups, func(g Group) string {
+		if g.Checked == nil || len(g.Checked.Outvoted) == 0 {
+			return ""
+		}
+		return (&Checked{Outvoted: g.Checked.Outvoted}).difference()
+	})
+}
+
+// byFinding returns a sentence for each thing that is said of some of the groups.
+func byFinding(groups []Group, finding func(Group) string) (lines []string) {
+	ids := map[string][]plan.GroupID{}
+	for _, g := range groups {
+		text := finding(g)
+		if text != "" && ids[text] == nil {
+			lines = append(lines, text)
+		}
+		ids[text] = append(ids[text], g.ID)
+	}
+	for i, text := range lines {
+		lines[i] = fmt.Sprintf("%s. Affects %s.", text, nameGroups(ids[text]))
+	}
+	return lines
+}

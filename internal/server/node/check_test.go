@@ -1,0 +1,96 @@
+package node_test
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+)
+
+// alter changes a value in a stopped node's store. Pebble's own checksums cover the new value, as they would
+// one that bad memory or a bug had produced.
+func alter(t *testing.T, data, key, value string) {
+	t.Helper()
+	store, err := mvcc.Open(filepath.Join(data, "current", "store"), mvcc.Options{CacheBytes: 1 << 20})
+	must(t, err)
+	defer store.Close()
+	record, found, err := store.Get(keys.User(key), math.MaxInt64)
+	if err != nil || !found {
+		t.Fatalf("%s is not in the store: %v", key, err)
+	}
+	record.Value = []byte(value)
+	must(t, store.Put(record))
+	must(t, store.Flush())
+}
+
+// withAlteredNode returns a cluster in which c holds a wrong value, and every node reads its own replica.
+func withAlteredNode(t *testing.T, dir string) (a, c *process) {
+	a, _, c = threeByHand(t, dir)
+	mustCLI(t, "pin", "--admin", a.admin, "--prefix", "", "--protocol", "rowaa", "--leader", "a")
+	dial(t, c.client, nil).put("key", "sound")
+	c.end(syscall.SIGTERM)
+	alter(t, filepath.Join(dir, "c"), "key", "altered")
+	c = start(t, filepath.Join(dir, "c"), "--listen-peer", c.peer, "--join", a.peer).serving()
+	settled(t, a.admin, "a", "b", "c")
+	return a, c
+}
+
+func expectLogged(t *testing.T, p *process, text string) {
+	t.Helper()
+	eventually(t, func() error {
+		if !strings.Contains(p.log(), text) {
+			return fmt.Errorf("the log does not say %q", text)
+		}
+		return nil
+	})
+}
+
+func TestAnAlteredStoreIsFoundInTheBackground(t *testing.T) {
+	t.Setenv("SHAPESHIFT_CHECK_INTERVAL", "1s")
+	_, c := withAlteredNode(t, t.TempDir())
+	expectLogged(t, c, "replica differs from the majority")
+	dial(t, c.client, nil).expect("key", "sound")
+	expectLogged(t, c, "rebuilt a replica")
+}
+
+func TestCheckFindsAnAlteredStore(t *testing.T) {
+	t.Setenv("SHAPESHIFT_CHECK_INTERVAL", "0")
+	dir := t.TempDir()
+	a, c := withAlteredNode(t, dir)
+	dial(t, c.client, nil).expect("key", "altered")
+
+	refusedCLI(t, "the replica on c differed", "check", "--admin", a.admin)
+	expectLogged(t, c, "replica differs from the majority")
+	dial(t, c.client, nil).expect("key", "sound")
+	for _, command := range []string{"groups", "nodes"} {
+		if output := mustCLI(t, command, "--admin", a.admin); !strings.Contains(output, "DIFFERS") {
+			t.Errorf("%s does not tell of it:\n%s", command, output)
+		}
+	}
+	eventually(t, func() error {
+		if !regexp.MustCompile(`(?m)^shapeshift_quarantines_total 1$`).MatchString(fetch(t, c.admin, "/metrics")) {
+			return fmt.Errorf("the metrics do not tell of it")
+		}
+		return nil
+	})
+
+	expectLogged(t, c, "rebuilt a replica")
+	settled(t, a.admin, "a", "b", "c")
+	if output := mustCLI(t, "check", "--admin", c.admin); !strings.Contains(output, "agree in 2 of 2 groups") {
+		t.Errorf("after the rebuilding, check says:\n%s", output)
+	}
+	files, _ := filepath.Glob(filepath.Join(dir, "c", "evidence", "*"))
+	if len(files) != 1 {
+		t.Fatalf("the evidence is %v", files)
+	}
+	if text, _ := os.ReadFile(files[0]); !strings.Contains(string(text), `"YWx0ZXJlZA=="`) { // "altered"
+		t.Errorf("the evidence lacks the altered value:\n%s", text)
+	}
+}

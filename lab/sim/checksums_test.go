@@ -1,0 +1,244 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// fragile is a key that the witness does not watch, so that only the checksums can find its damage.
+var fragile = keys.User("a-fragile")
+
+// newCheckedScript returns a script in which the nodes, each in its own site, hold fragile under a layout.
+func newCheckedScript(t *testing.T, layout plan.Layout) *script {
+	s := newScript(t, slices.Repeat([]int{1}, len(layout.Copies))...)
+	s.checks.damaged = true
+	s.aim(fragile, layout)
+	s.sleep(time.Second)
+	s.expect(5*time.Second, s.settled)
+	s.do(1, kv.Op{Kind: kv.OpPut, Span: keys.Point(fragile), Value: []byte("sound")})
+	s.expect(5*time.Second, s.settled)
+	return s
+}
+
+func everyoneReads(leader plan.NodeID, all ...plan.NodeID) plan.Layout {
+	return plan.Layout{Protocol: plan.Rowaa, Leader: leader, Copies: all, Voters: all, Readers: all}
+}
+
+// do runs an operation outside the history that is checked.
+func (s *script) do(through plan.NodeID, op kv.Op) (answer kv.Answer) {
+	s.t.Helper()
+	p, outcome := s.byID[through].process, errors.New("there is no answer")
+	p.input(func() {
+		p.host.Submit(nil, &kv.Txn{Then: []kv.Op{op}}, func(result kv.Result, err error) {
+			if outcome = err; err == nil {
+				answer = result.Ops[0].Answer
+			}
+		})
+	})
+	s.expect(bound, func() error { return outcome })
+	return answer
+}
+
+// expectValue reads a range, since the store caches single keys and damage does not reach the cache.
+func (s *script) expectValue(through plan.NodeID, want string) {
+	s.t.Helper()
+	if got := s.do(through, kv.Op{Span: keys.Prefix(fragile)}).Records; string(got[0].Value) != want {
+		s.t.Fatalf("node %d reads %q, not %q", through, got[0].Value, want)
+	}
+}
+
+// damage changes the value of fragile in a node's store, and nothing else.
+func (s *script) damage(id plan.NodeID) {
+	s.t.Helper()
+	store := s.byID[id].process.store
+	record, _, err := store.Get(fragile, s.fragileReplica(id).State().Revision)
+	record.Value = fmt.Append(nil, "damaged ", id)
+	if err := errors.Join(err, store.Put(record)); err != nil {
+		s.t.Fatal(err)
+	}
+	s.byID[id].process.host.SaveStates() // or a restart would replay the put, and so mend it
+	s.byID[id].process.flushStore()
+}
+
+func (s *script) fragileReplica(id plan.NodeID) *replica.Replica {
+	for p, r := range s.copies() {
+		if p.id == id && r.State().Span.Contains(fragile) {
+			return r
+		}
+	}
+	return nil
+}
+
+func (s *script) checkPeriodically() {
+	s.checks.interval = time.Second
+	for _, m := range s.machines {
+		if p := m.process; p != nil {
+			p.input(func() { p.host.SetCheckInterval(s.checks.interval) })
+		}
+	}
+}
+
+// quarantine has a damaged node found out, and keeps snapshots from it until mend is called.
+func (s *script) quarantine(id plan.NodeID) (mend func()) {
+	s.t.Helper()
+	mend = s.network.censor(func(to *machine, m wire.Message) bool { return to == s.byID[id] && is[*wire.Offer](m) })
+	s.checkPeriodically()
+	s.expect(5*time.Second, func() error {
+		if !s.fragileReplica(id).Quarantined() {
+			return fmt.Errorf("node %d is not quarantined", id)
+		}
+		return nil
+	})
+	s.endChecks()
+	return mend
+}
+
+func (s *script) expectRebuilt(id plan.NodeID) {
+	s.t.Helper()
+	if !s.checkEveryGroup(10 * time.Second) {
+		s.t.Fatal(s.failure)
+	}
+	s.expect(5*time.Second, s.settled)
+	s.expectValue(id, "sound")
+}
+
+func TestADamagedReplicaStopsServingAndIsRebuilt(t *testing.T) {
+	for name, victim := range map[string]plan.NodeID{"the leader": 1, "a follower": 3} {
+		t.Run(name, func(t *testing.T) {
+			s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
+			s.damage(victim)
+			s.expectValue(victim, fmt.Sprint("damaged ", victim))
+			mend := s.quarantine(victim)
+			s.expectValue(victim, "sound")
+			s.put(victim, 0, bound)
+
+			s.crash(s.byID[victim])
+			s.boot(s.byID[victim], false)
+			s.expect(5*time.Second, s.allServe)
+			if !s.fragileReplica(victim).Quarantined() {
+				t.Fatal("a restart ended the quarantine")
+			}
+			s.expectValue(victim, "sound")
+
+			mend()
+			s.expectRebuilt(victim)
+			s.expectEvidence(victim, 2)
+		})
+	}
+}
+
+// expectEvidence checks that two nodes have written out the same entry, and that just one line differs.
+func (s *script) expectEvidence(damaged, sound plan.NodeID) {
+	s.t.Helper()
+	for name, file := range s.byID[sound].evidence {
+		if other := s.byID[damaged].evidence[name]; other != nil {
+			theirs := strings.Split(other.String(), "\n")
+			differing := slices.DeleteFunc(strings.Split(file.String(), "\n"), func(line string) bool {
+				return slices.Contains(theirs, line)
+			})
+			if len(differing) != 1 || !strings.Contains(differing[0], keys.Bare(fragile)) {
+				s.t.Errorf("the evidence differs in %q", differing)
+			}
+			return
+		}
+	}
+	s.t.Error("the nodes have kept no evidence of the same entry")
+}
+
+// The group has no leader without the quarantined replica, which must be rebuilt before it may vote.
+func TestAQuarantinedReplicaDoesNotVoteAndNeedsNoLeader(t *testing.T) {
+	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
+	s.damage(3)
+	mend := s.quarantine(3)
+	s.sleep(time.Second)
+	s.crash(s.byID[1])
+	s.sleep(3 * time.Second)
+	if s.fragileReplica(2).Leads() {
+		t.Fatal("node 2 was elected with the vote of a quarantined replica")
+	}
+	mend()
+	s.sleep(5 * time.Second)
+	s.expectValue(3, "sound")
+	s.put(3, 0, bound)
+}
+
+// Only the leader and the damaged replica have a write, so the rebuilding must not cost the latter its log.
+func TestARebuiltReplicaKeepsTheEntriesThatItAcknowledged(t *testing.T) {
+	all := plan.Nodes{1, 2, 3}
+	s := newCheckedScript(t, plan.Layout{Protocol: plan.Quorum, Leader: 1, Copies: all, Voters: all})
+	s.damage(3)
+	// Node 3 does not hear that the comparison is stable, and node 2 gets no entry after it.
+	compared := func() bool { return s.fragileReplica(1).State().Comparison.Troubled() }
+	unaware := s.network.censor(func(to *machine, m wire.Message) bool {
+		raft, isRaft := m.(*wire.Raft)
+		appends := isRaft && raftpb.MessageType(raft.Type) == raftpb.MsgApp
+		return compared() && (to == s.byID[3] && is[*wire.Notice](m) || to == s.byID[2] && appends)
+	})
+	s.checkPeriodically()
+	for !compared() && s.now < time.Minute {
+		s.sleep(time.Millisecond)
+	}
+	s.endChecks()
+	s.do(1, kv.Op{Kind: kv.OpPut, Span: keys.Point(fragile + "2"), Value: []byte("acknowledged")})
+	s.crash(s.byID[1])
+	if s.fragileReplica(3).Quarantined() || s.fragileReplica(2).Log().Last() == s.fragileReplica(3).Log().Last() {
+		t.Fatal("the script has not left the write with node 3 alone")
+	}
+	// Neither of the two may be elected until node 3 has been rebuilt.
+	elections := s.network.censor(func(_ *machine, m wire.Message) bool { return is[*wire.Raft](m) })
+	unaware()
+	s.expect(10*time.Second, func() error {
+		if s.byID[3].process.host.Status().Quarantines == 0 || s.fragileReplica(3) == nil ||
+			s.fragileReplica(3).Quarantined() {
+			return errors.New("node 3 has not been rebuilt")
+		}
+		return nil
+	})
+	elections()
+	s.sleep(3 * time.Second)
+	s.expectValue(3, "sound")
+	if got := s.do(2, kv.Op{Span: keys.Point(fragile + "2")}).Records; len(got) != 1 {
+		t.Error("an acknowledged write is lost")
+	}
+}
+
+func TestLearnersOutvoteADamagedSoleVoter(t *testing.T) {
+	one := plan.Nodes{1}
+	s := newCheckedScript(t, plan.Layout{Protocol: plan.Owner, Leader: 1, Copies: plan.Nodes{1, 2, 3}, Voters: one, Readers: one})
+	s.damage(1)
+	s.quarantine(1)()
+	s.expectRebuilt(1)
+}
+
+func TestWithNoMajorityNoReplicaIsReplaced(t *testing.T) {
+	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
+	s.damage(2)
+	s.crash(s.byID[3])
+	s.checkPeriodically()
+	s.sleep(5 * time.Second)
+	for _, id := range []plan.NodeID{1, 2} {
+		blocker, status := s.fragileReplica(id).Blocker(), s.byID[id].process.host.Status()
+		if blocker.Kind != plan.Dispute || !slices.Equal(blocker.Nodes, plan.Nodes{1, 2}) || status.Quarantines > 0 {
+			t.Fatalf("node %d waits for %+v, after %d quarantines", id, blocker, status.Quarantines)
+		}
+		if files := len(s.byID[id].evidence); files != 1 {
+			t.Errorf("node %d has %d files of evidence", id, files)
+		}
+	}
+	s.expectEvidence(2, 1)
+
+	s.boot(s.byID[3], false) // which settles it
+	s.expectRebuilt(2)
+}
