@@ -62,13 +62,13 @@ func (o *operator) raiseAims() {
 	}
 }
 
-// lopsided reports whether one of several sites has a majority of some voters.
+// lopsided reports whether one of several sites has two of some voters, where there are sites enough to do without that.
 func (o *operator) lopsided(voters plan.Nodes) bool {
 	votes := make([]int, len(o.scenario.sites))
 	for _, id := range voters {
 		votes[o.byID[id].site]++
 	}
-	return o.scenario.sturdy && len(votes) > 1 && slices.Max(votes) >= voters.Majority()
+	return o.scenario.sturdy && len(votes) > 2 && slices.Max(votes) > 1
 }
 
 // wrongMount boots machines before their disks are mounted. Each asks to take over its own name, until

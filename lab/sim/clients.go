@@ -12,8 +12,10 @@ import (
 const (
 	// bound is the longest delay that docs/promises.md allows a switch or a single failure to cause.
 	bound = 2 * time.Second
-	// keptFor is the least time for which a revision stays readable after it was the newest.
-	keptFor = 3 * time.Second
+	// retention is the shortest that a node accepts, so that runs of a minute collect old versions.
+	retention = 16 * time.Second
+	// keptFor is how long a revision must stay readable after it was the newest: the retention, by the fastest clock.
+	keptFor = retention * 1000 / 1024
 )
 
 // clients is the clients of every node, and the record of what they sent and got back.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -397,14 +398,23 @@ func TestHotKeysHoldNobodyUp(t *testing.T) {
 	for name, script := range scripts {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			total := crowds(t, 1, script)
-			for kind, waits := range total.waits {
-				if _, over := late(waits); over > 0 || total.failed[kind] > 0 {
-					t.Errorf("%s: %d were late, and %d failed", kind, over, total.failed[kind])
-				}
-			}
+			crowds(t, cmp.Or(*seedsFlag, max(share()/250, 1)), func(c *crowd) *Failure {
+				return cmp.Or(script(c), c.tally.judge())
+			})
 		})
 	}
+}
+
+// judge fails one seed's tally if any request in it was late or failed.
+func (t *tally) judge() *Failure {
+	for _, kind := range slices.Sorted(maps.Keys(t.waits)) {
+		waits := t.waits[kind]
+		if median, over := late(waits); over > 0 || t.failed[kind] > 0 {
+			return failure(TooSlow, "%s: %d of %d were late, and %d failed; the median took %v, and the slowest %v",
+				kind, over, len(waits), t.failed[kind], median, slices.Max(waits))
+		}
+	}
+	return nil
 }
 
 func TestGoodputLevelsOff(t *testing.T) {

@@ -109,6 +109,9 @@ func (o *operator) switchGroup() string {
 	var copies plan.Nodes
 	if _, goal := o.leaderOf(key); o.chance(0.65) && !slices.ContainsFunc(goal.Copies, o.retired) {
 		copies = goal.Copies
+		if o.scenario.timed && len(copies) == len(o.scenario.sites) && o.chance(0.2) {
+			copies = copies.With(pick(o.world, o.machines...).disk.id) // as in the middle of a move
+		}
 	}
 	o.aim(key, o.layout(pick(o.world, plan.Protocols...), copies))
 	return key

@@ -91,7 +91,7 @@ func (p *process) open(founds bool) (err error) {
 	p.knobs = p.tuning.knobs
 	p.host, err = host.New(host.Config{
 		Self: p.id, Roster: d.roster, Store: p.store, Recovery: recovery, Env: p,
-		Rand: rand.New(rand.NewPCG(p.Uint64(), 0)), Logger: quiet, Retention: time.Second,
+		Rand: rand.New(rand.NewPCG(p.Uint64(), 0)), Logger: quiet, Retention: retention,
 		SegmentBytes: p.scenario.segmentBytes, LogBytes: p.scenario.logBytes, Knobs: &p.knobs,
 		Control:       control.Settings{Manual: !p.scenario.controlled},
 		AnyLayout:     !p.scenario.sturdy && !p.scenario.controlled,

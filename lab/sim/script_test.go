@@ -198,3 +198,20 @@ func TestACoordinatorThatWasCutOffClearsItsLocks(t *testing.T) {
 	s.sleep(100 * time.Millisecond)
 	s.put(2, 0, bound/2)
 }
+
+func TestASiteIsNotGivenTwoOfFourVotes(t *testing.T) {
+	s := newScript(t, 2, 1, 1)
+	s.move(0, 3, 1, 4)
+	s.scenario.sturdy = true // from their next boot, the nodes heed the default policy
+	for _, m := range s.machines {
+		s.crash(m)
+		s.boot(m, false)
+	}
+	s.expect(10*time.Second, s.settled)
+	all := plan.Nodes{1, 2, 3, 4}
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Rowaa, Leader: 3, Copies: all, Voters: all, Readers: all})
+	s.sleep(2 * time.Second)
+	s.crash(s.byID[1])
+	s.crash(s.byID[2])
+	s.put(4, 0, bound)
+}

@@ -17,7 +17,7 @@ import (
 type Need struct {
 	Voters int
 	// Sites is how many sites they must be in. No majority of them may be in a minority of so many
-	// sites, or those sites alone could acknowledge a write.
+	// sites, or those sites alone could acknowledge a write. From three, no site is given a second vote.
 	Sites int
 }
 
@@ -50,6 +50,10 @@ func (n Need) Permits(from, to *Plan, condition func(NodeID) Condition) bool {
 
 // KeptBy reports whether keys may pass from one set of voters to another, by a change of voters or a merge.
 func (n Need) KeptBy(from, to Nodes, condition func(NodeID) Condition) bool {
+	// A site with two of four votes is no majority, but its loss leaves none either.
+	if n.Sites >= 3 && sharesASite(to, condition) && !sharesASite(from, condition) {
+		return false
+	}
 	worse, better := n.compare(from, to, condition)
 	if worse || sitesInMajority(to, condition) < min(n.Sites/2+1, sitesInMajority(from, condition)) {
 		return false
@@ -103,6 +107,12 @@ func count(nodes Nodes, condition func(NodeID) Condition, counts func(Condition)
 	}
 	met.Sites = len(sites)
 	return met
+}
+
+// sharesASite reports whether two of the voters are in one site.
+func sharesASite(voters Nodes, condition func(NodeID) Condition) bool {
+	members := count(voters, condition, Condition.member)
+	return members.Sites < members.Voters
 }
 
 // sitesInMajority returns the fewest sites that hold a majority of the voters between them.

@@ -111,6 +111,16 @@ var bugs = []bug{
 		"case at > state.Revision && !state.LockedBy(own, c.Footprint.All):",
 		"case false:",
 	},
+	{
+		"collect-early", "protocol/host/sweeper.go",
+		"w.newestAgo(w.retention)",
+		"w.newestAgo(w.retention * 3 / 4)",
+	},
+	{
+		"future-by-silence", "protocol/txn/future.go",
+		"case c.inquiry.answered > before:",
+		"case c.inquiry.answered > before || now > askAt.Add(time.Second):",
+	},
 
 	// Splits and merges.
 	{
