@@ -29,6 +29,8 @@ func labCommand() *cobra.Command {
 		labVerb(dir, "wipe NODE_OR_SITE", "Kill, and delete the data; `lab start` brings it back empty"),
 		labVerb(dir, "save-disk NODE_OR_SITE", "Copy the data, for a later rollback"),
 		labVerb(dir, "rollback NODE_OR_SITE", "Kill, and put back the saved data; `lab start` brings it back"),
+		labVerb(dir, "unmount NODE_OR_SITE", "Kill, and hide the data; `lab start` brings it back empty"),
+		labVerb(dir, "mount NODE_OR_SITE", "Kill, and undo an unmount; `lab start` brings it back"),
 		labVerb(dir, "add SITE", "Add a node, and print its name once it serves"),
 		labVerb(dir, "cut SITE[,SITE]", "Cut those sites off from the others"),
 		labVerb(dir, "cut-out SITE[,SITE]", "Lose only what those sites send to the others"),

@@ -80,6 +80,14 @@ func TestOnlyTheFirstStartFounds(t *testing.T) {
 	}
 }
 
+func TestAVolumeOutlastsAWrongMount(t *testing.T) {
+	lab := startLab(t, Options{Dir: t.TempDir(), Topology: threeSites, NodesPerSite: 1})
+	do(t, lab, "kill b", "start b", "wait b", "unmount b", "start b", "wait b", "unmount b")
+	wantStarts(t, lab, "b-1", "joined")
+	do(t, lab, "mount b", "mount b", "start b", "wait b")
+	wantStarts(t, lab, "b-1", "joined joined joined")
+}
+
 func TestFileFollowsTheNodes(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), strings.Repeat("too-long-for-a-socket-", 6))
 	lab := startLab(t, Options{Dir: dir, Topology: threeSites, NodesPerSite: 1})

@@ -7,6 +7,9 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/lab/internal/process"
 )
 
 // All is the target that means every node.
@@ -20,6 +23,10 @@ func (l *Lab) Stop(target string) error { return l.act("stop", target, l.stop) }
 
 // Start starts the target's processes. It does not wait for them to serve; WaitReady does.
 func (l *Lab) Start(target string) error { return l.act("start", target, l.start) }
+
+// StartFenced starts a target that its cluster has given up for lost, and returns once it has exited
+// by itself. It is an error if it runs on, or ends by anything but a refusal to go on.
+func (l *Lab) StartFenced(target string) error { return l.act("start", target, l.startFenced) }
 
 // Pause freezes the target with SIGSTOP. Its connections stay open.
 func (l *Lab) Pause(target string) error {
@@ -40,6 +47,14 @@ func (l *Lab) SaveDisk(target string) error { return l.act("save-disk", target, 
 
 // Rollback kills the target and puts back the data that SaveDisk copied. It stays down until Start.
 func (l *Lab) Rollback(target string) error { return l.act("rollback", target, l.rollback) }
+
+// Unmount kills the target and hides its data, as if its volume were not mounted. It stays down until
+// Start, and then finds an empty directory.
+func (l *Lab) Unmount(target string) error { return l.act("unmount", target, l.unmount) }
+
+// Mount kills the target, deletes whatever it has written since Unmount, and gives it its data back.
+// It stays down until Start.
+func (l *Lab) Mount(target string) error { return l.act("mount", target, l.mount) }
 
 func (l *Lab) act(verb, target string, action func(*node) error) error {
 	nodes, err := l.find(target)
@@ -70,6 +85,28 @@ func (l *Lab) find(target string) ([]*node, error) {
 			target, l.nodes[0].Name, strings.Join(l.topology.Sites, ", "))
 	}
 	return found, nil
+}
+
+func (l *Lab) startFenced(n *node) error {
+	if err := l.start(n); err != nil {
+		return err
+	}
+	p := l.expectEnd(n)
+	if p == nil {
+		return l.checkUp(n)
+	}
+	select {
+	case <-p.Exited():
+	case <-time.After(stopsWithin):
+		return errors.Join(fmt.Errorf("%s runs on although it was fenced", n.Name), l.kill(n))
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	n.process = nil
+	if last := process.Tail(n.data+logSuffix, 1); p.Status().ExitCode() != 1 || !strings.Contains(last, "recover") {
+		return fmt.Errorf("%s ended (%v) without saying that it was fenced: %s", n.Name, p.Status(), last)
+	}
+	return l.publishLocked()
 }
 
 func (l *Lab) wipe(n *node) error {
@@ -104,6 +141,26 @@ func (l *Lab) rollback(n *node) error {
 		return err
 	}
 	return os.CopyFS(n.data, os.DirFS(saved))
+}
+
+func (l *Lab) unmount(n *node) error {
+	if _, err := os.Stat(n.data + volumeSuffix); err == nil {
+		return nil
+	}
+	if err := l.kill(n); err != nil {
+		return err
+	}
+	return os.Rename(n.data, n.data+volumeSuffix)
+}
+
+func (l *Lab) mount(n *node) error {
+	if _, err := os.Stat(n.data + volumeSuffix); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err := l.wipe(n); err != nil {
+		return err
+	}
+	return os.Rename(n.data+volumeSuffix, n.data)
 }
 
 // AddNode starts one more node in a site, and returns once it serves.

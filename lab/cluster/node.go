@@ -12,10 +12,11 @@ import (
 )
 
 const (
-	logSuffix   = ".log"
-	savedSuffix = ".saved"
-	stopGrace   = 15 * time.Second
-	crashLines  = 60
+	logSuffix    = ".log"
+	savedSuffix  = ".saved"
+	volumeSuffix = ".volume"
+	stopGrace    = 15 * time.Second
+	crashLines   = 60
 )
 
 // node is one seat, and the process that fills it.
