@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/shapeshift-kv/shapeshift/lab/history"
 )
 
 const adminTimeout = 20 * time.Second
@@ -28,7 +31,48 @@ type Group struct {
 	Copies    []string `json:"copies"`
 	Nodes     []string `json:"nodes"`
 	Switching bool     `json:"switching"`
-	Down      bool     `json:"down"`
+	Down      bool     `json:"down"` // it did not answer, and the rest is as last known
+}
+
+// keys returns the group's span. The keys of a run are printable, so they need no unquoting.
+func (g Group) keys() history.Span {
+	return history.Span{Start: g.Start, End: cmp.Or(g.End, everything.End)}
+}
+
+func (g Group) within(s history.Span) bool { return s.Start <= g.Start && g.keys().End <= s.End }
+
+// A member is what the admin API says about a node.
+type member struct {
+	Name     string `json:"name"`
+	Standing string `json:"standing"`
+	Copies   *int   `json:"copies"` // nil if the groups could not be listed
+}
+
+// removed is the standing of a node that is gone, and on which some group still counts.
+const removed = "removed"
+
+func (a Admin) members(ctx context.Context) (members []member, err error) {
+	err = a.Get(ctx, "nodes", &members)
+	return members, err
+}
+
+// groupsOf lists the groups that hold some keys. It leaves out those that are down, and then also fails.
+func (a Admin) groupsOf(ctx context.Context, keys history.Span) (groups []Group, err error) {
+	var all []Group
+	err = a.Get(ctx, "groups", &all)
+	for _, g := range all {
+		switch {
+		case g.Start >= keys.End || g.keys().End <= keys.Start:
+		case g.Down:
+			err = fmt.Errorf("a group is down: %+v", g)
+		default:
+			groups = append(groups, g)
+		}
+	}
+	if err == nil && groups == nil {
+		err = fmt.Errorf("no group is listed for %v", keys)
+	}
+	return groups, err
 }
 
 // Groups lists the groups in key order. It fails if any is down.
@@ -45,6 +89,8 @@ func (a Admin) Groups(ctx context.Context) ([]Group, error) {
 
 // Get decodes the answer at a path of the API.
 func (a Admin) Get(ctx context.Context, path string, into any) error {
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
 	answer, err := a.call(ctx, http.MethodGet, path, nil)
 	if err != nil {
 		return err
@@ -54,16 +100,24 @@ func (a Admin) Get(ctx context.Context, path string, into any) error {
 
 // Post asks for a change, such as a pin or a split, and returns once it is done.
 func (a Admin) Post(ctx context.Context, verb string, arguments map[string]string) error {
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	return a.Exchange(ctx, verb, arguments, nil)
+}
+
+// Exchange is Post with any body, for as long as the context allows. It decodes the answer unless into is nil.
+func (a Admin) Exchange(ctx context.Context, verb string, arguments, into any) error {
 	body, err := json.Marshal(arguments)
 	if err == nil {
-		_, err = a.call(ctx, http.MethodPost, verb, body)
+		body, err = a.call(ctx, http.MethodPost, verb, body)
 	}
-	return err
+	if err != nil || into == nil {
+		return err
+	}
+	return json.Unmarshal(body, into)
 }
 
 func (a Admin) call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
-	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+string(a)+"/api/"+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

@@ -3,7 +3,6 @@ package chaos
 import (
 	"context"
 	"errors"
-	"fmt"
 	"strings"
 	"syscall"
 	"time"
@@ -72,39 +71,36 @@ func (in *injector) flap(ctx context.Context, f history.Fault) error {
 // drain empties a node into the rest of its site, and takes it back. That is recorded as a change
 // and not as a fault, so no request may fail or be late for it.
 func (in *injector) drain(ctx context.Context, f history.Fault) error {
-	nodes := in.lab.Nodes()
-	if len(nodes) < 2*len(in.lab.Sites()) {
+	if !in.hasSpareNodes() {
 		return nil
 	}
-	node := nodes[in.IntN(len(nodes))]
+	node := in.node(in.aNode(f).Nodes[0])
 	in.logger.Info(f.Name, "target", node.Name)
-	change := history.Change{Name: f.Name, Detail: node.Name, Start: in.recorder.Now()}
-	err := Drain(ctx, node)
-	err = errors.Join(err, Admin(node.Admin).Post(ctx, "nodes/undrain", map[string]string{"name": node.Name}))
-	change.End = in.recorder.Now()
-	if err != nil {
-		change.Error = err.Error()
-	}
-	in.recorder.Change(change)
-	return err
+	undrain := newOrder("nodes/undrain", map[string]string{"name": node.Name})
+	undrain.Name = "undrain"
+	via := Admin(node.Admin)
+	return errors.Join(in.insist(ctx, via, drainOrder(node)), in.insist(ctx, via, undrain))
 }
 
 // Drain returns once a node has been drained of its copies.
 func Drain(ctx context.Context, node cluster.Node) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
-	via := Admin(node.Admin)
-	if err := via.Post(ctx, "nodes/drain", map[string]string{"name": node.Name}); err != nil {
+	if err := Admin(node.Admin).Post(ctx, "nodes/drain", map[string]string{"name": node.Name}); err != nil {
 		return err
 	}
 	for {
-		var status struct{ Copies int }
-		err := via.Get(ctx, "status", &status)
-		if err == nil && status.Copies == 0 {
-			return nil
-		}
-		if !sleep(ctx, 200*time.Millisecond) {
-			return errors.Join(fmt.Errorf("%s still has %d copies", node.Name, status.Copies), err)
+		if err := drained(ctx, node); err == nil || !sleep(ctx, lookPause) {
+			return err
 		}
 	}
+}
+
+func drained(ctx context.Context, node cluster.Node) error {
+	var status struct{ Copies int }
+	err := Admin(node.Admin).Get(ctx, "status", &status)
+	if err == nil && status.Copies > 0 {
+		return unmet("%s still has %d copies", node.Name, status.Copies)
+	}
+	return err
 }

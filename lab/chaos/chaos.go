@@ -23,14 +23,15 @@ const DefaultRate = 400
 
 // Config describes a run.
 type Config struct {
-	History  string // the file to record in
-	Prefix   string // of every key; none may exist yet
-	Duration time.Duration
-	Rate     float64 // tasks a second, over all nodes; a task is up to three requests
-	Seed     uint64  // fixes the faults, changes and tasks, but not how they interleave
-	Changes  bool    // force switches, leader moves, splits and merges
-	Faults   []string
-	Logger   *slog.Logger
+	History   string // the file to record in
+	Prefix    string // of every key; none may exist yet
+	Duration  time.Duration
+	Rate      float64 // tasks a second, over all nodes; a task is up to three requests
+	Seed      uint64  // fixes the faults, changes and tasks, but not how they interleave
+	Changes   bool    // force switches, leader moves, splits and merges
+	Faults    []string
+	EachFault bool // go on past the duration until every kind in Faults has had a turn
+	Logger    *slog.Logger
 }
 
 // Validate reports the first thing that is wrong with c.
@@ -52,34 +53,42 @@ func Run(ctx context.Context, lab *cluster.Lab, c Config) error {
 	if len(c.Faults) > 0 && len(lab.Sites()) < 3 {
 		return errors.New("faults need a topology of at least three sites")
 	}
-	return record(ctx, lab.Nodes(), c, false, func(recorder *history.Recorder) error {
+	return record(ctx, lab.Nodes(), c, false, func(s *session) error {
 		if len(c.Faults) == 0 {
 			sleep(ctx, c.Duration)
 			return nil
 		}
-		in := &injector{Rand: rand.New(rand.NewPCG(c.Seed, 2000)), lab: lab, recorder: recorder, logger: c.Logger}
-		return in.run(ctx, c.Faults, time.Now().Add(c.Duration))
+		in := &injector{Rand: rand.New(rand.NewPCG(c.Seed, 2000)), session: s, lab: lab, logger: c.Logger}
+		return in.run(ctx, c)
 	})
 }
 
 // Script records a lab for as long as a script takes. That applies the faults, and must record them.
 func Script(ctx context.Context, lab *cluster.Lab, c Config, script func(*history.Recorder) error) error {
-	return record(ctx, lab.Nodes(), c, false, script)
+	return record(ctx, lab.Nodes(), c, false, func(s *session) error { return script(s.recorder) })
 }
 
 // Record records a cluster to which faults are applied by other means.
 func Record(ctx context.Context, nodes []cluster.Node, c Config) error {
-	return record(ctx, nodes, c, true, func(*history.Recorder) error {
+	c.Faults = nil
+	return record(ctx, nodes, c, true, func(*session) error {
 		sleep(ctx, c.Duration)
 		return nil
 	})
+}
+
+// A session is what goes on throughout a run.
+type session struct {
+	recorder *history.Recorder
+	load     *Load
+	changers []*changer // idle unless changes are forced
 }
 
 // record keeps up the load while meanwhile runs, and then makes the final reads, even if the
 // context is done.
 func record(
 	ctx context.Context, nodes []cluster.Node, c Config, faultsUnknown bool,
-	meanwhile func(*history.Recorder) error,
+	meanwhile func(*session) error,
 ) error {
 	if err := c.Validate(); err != nil {
 		return err
@@ -94,13 +103,21 @@ func record(
 	}
 	defer load.Close()
 
+	s := &session{recorder: recorder, load: load, changers: newChangers(load, c.Seed)}
+	c.Changes = c.Changes && len(load.admins) > 0
+	recorder.Plan(history.Plan{
+		Load: true, Changes: c.Changes, Faults: c.Faults, CutOff: slices.ContainsFunc(c.Faults, cutsOff),
+	})
 	loading, stop := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	running.Go(func() { load.Run(loading, c.Rate, c.Seed) })
+	running.Go(load.writeInVain)
 	if c.Changes {
-		running.Go(func() { load.ForceChanges(loading, c.Seed) })
+		for _, changer := range s.changers {
+			running.Go(func() { changer.run(loading) })
+		}
 	}
-	err = meanwhile(recorder)
+	err = meanwhile(s)
 	stop()
 	running.Wait()
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"path/filepath"
+	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,6 +26,7 @@ func TestOutcomes(t *testing.T) {
 		rpctypes.ErrNoLeader:        history.NotApplied,
 		rpctypes.ErrTooManyRequests: history.NotApplied,
 		rpctypes.ErrCompacted:       history.NotApplied,
+		rpctypes.ErrFutureRev:       history.NotApplied,
 		rpctypes.ErrTimeout:         history.Unknown,
 		context.DeadlineExceeded:    history.Unknown,
 
@@ -53,20 +56,60 @@ func TestCutLinks(t *testing.T) {
 	checkRun(t, 30*time.Second, "cut-link", "cut-way", "cut-two-links")
 }
 
+// TestWrongDisks has the faults in which a store can be tempted to give up data that still exists.
+func TestWrongDisks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes most of a minute")
+	}
+	t.Parallel() // on a small machine, only with the tests against etcd
+	checkRunOn(t, 1, time.Second, "move-sites", "power-cut-rollback")
+}
+
+// TestOperators has more of what operators do during faults, in labs that run side by side.
+func TestOperators(t *testing.T) {
+	if testing.Short() || !roomy() {
+		t.Skip("takes a minute on eight cores, and three on fewer")
+	}
+	t.Parallel()
+	for _, lab := range []struct {
+		nodesPerSite int
+		faults       []string
+	}{
+		{1, []string{"wrong-mounts", "power-cut-empty"}},
+		{2, []string{"change-policy", "retire-node", "remove-node", "replace-node"}},
+	} {
+		t.Run(strings.Join(lab.faults, ","), func(t *testing.T) {
+			t.Parallel()
+			checkRunOn(t, lab.nodesPerSite, time.Second, lab.faults...)
+		})
+	}
+}
+
+// roomy reports whether the machine can run several labs at once and keep their time limits.
+func roomy() bool { return runtime.GOMAXPROCS(0) >= 8 }
+
 func checkRun(t *testing.T, lasts time.Duration, faults ...string) {
-	lab := labtest.Start(t, cluster.Options{NodesPerSite: 2})
+	if roomy() {
+		t.Parallel()
+	}
+	checkRunOn(t, 2, lasts, faults...)
+}
+
+func checkRunOn(t *testing.T, nodesPerSite int, lasts time.Duration, faults ...string) {
+	lab := labtest.Start(t, cluster.Options{NodesPerSite: nodesPerSite})
 	if err := lab.WaitSettled(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 	c := Config{
-		History:  filepath.Join(t.TempDir(), "history.json.gz"),
-		Prefix:   "chaos/",
-		Duration: lasts,
-		Rate:     100,
-		Seed:     1,
-		Changes:  true,
-		Faults:   faults,
-		Logger:   slog.New(slog.NewTextHandler(t.Output(), nil)),
+		History:   filepath.Join(t.TempDir(), "history.json.gz"),
+		Prefix:    "chaos/",
+		Duration:  lasts,
+		Rate:      100,
+		Seed:      1,
+		Changes:   true,
+		Faults:    faults,
+		EachFault: true,
+		Logger:    slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
 	if err := Run(t.Context(), lab, c); err != nil {
 		t.Error(err)
@@ -79,5 +122,8 @@ func checkRun(t *testing.T, lasts time.Duration, faults ...string) {
 	t.Logf("\n%v", report)
 	if failed := report.Failed(); failed != nil {
 		t.Errorf("not kept: %q", failed)
+	}
+	if report.Unused != nil {
+		t.Errorf("the run never came to %q", report.Unused)
 	}
 }

@@ -1,9 +1,11 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -65,6 +67,8 @@ type Request struct {
 	Serializable bool  // set etcd's flag, which must change nothing
 	Alone        bool  // as in history.Op
 	Swap         bool  // have puts return the value that they replace, as deletes always do
+
+	Timeout time.Duration // by default, requestTimeout
 }
 
 // Do sends a request, and returns its record.
@@ -74,7 +78,7 @@ func (c *Client) Do(r Request) *history.Op {
 		At: r.At, Alone: r.Alone, If: r.If, Spans: r.Scans, Writes: r.Writes,
 	}
 	steps := r.steps()
-	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(r.Timeout, requestTimeout))
 	defer cancel()
 
 	op.Call = c.recorder.Now()
@@ -83,7 +87,7 @@ func (c *Client) Do(r Request) *history.Op {
 
 	op.Outcome = outcome(err)
 	if err != nil {
-		op.Error = err.Error()
+		op.Error, op.Gets, op.Rejected = err.Error(), r.Gets, blamesRequest(err)
 	} else {
 		op.Revision, op.Declined = answer.GetHeader().GetRevision(), !answer.Succeeded
 		if op.Declined {
@@ -194,16 +198,26 @@ func outcome(err error) history.Outcome {
 	if err == nil {
 		return history.OK
 	}
-	if errors.Is(err, rpctypes.ErrNoLeader) || errors.Is(err, rpctypes.ErrTooManyRequests) {
+	if errors.Is(err, rpctypes.ErrNoLeader) || errors.Is(err, rpctypes.ErrTooManyRequests) || isDefinite(err) {
 		return history.NotApplied
 	}
+	return history.Unknown
+}
+
+// blamesRequest reports whether an error says that the request itself was wrong. A key that is locked
+// while a group is down has such a code too, but only so that clients do not retry at once.
+func blamesRequest(err error) bool {
+	return isDefinite(err) && !strings.Contains(err.Error(), "a key is locked by an earlier transaction")
+}
+
+func isDefinite(err error) bool {
 	code := status.Code(err)
 	if known := (rpctypes.EtcdError{}); errors.As(err, &known) {
 		code = known.Code()
 	}
 	switch code {
 	case codes.InvalidArgument, codes.OutOfRange, codes.NotFound, codes.FailedPrecondition, codes.Unimplemented:
-		return history.NotApplied
+		return true
 	}
-	return history.Unknown
+	return false
 }

@@ -2,12 +2,11 @@ package chaos
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
-	"strings"
+	"sync"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/lab/cluster"
@@ -23,14 +22,14 @@ const (
 	calm = history.Bound + 500*time.Millisecond
 )
 
-// An injector applies faults to a lab, one at a time. It lets the cluster recover from each before
+// An injector applies faults to a lab, one kind at a time. It lets the cluster recover from each before
 // the next, which keeps it within the fault model of docs/promises.md.
 type injector struct {
 	*rand.Rand
-	lab      *cluster.Lab
-	recorder *history.Recorder
-	logger   *slog.Logger
-	saved    []string // the nodes that have a saved disk
+	*session
+	lab    *cluster.Lab
+	logger *slog.Logger
+	saved  []string // the nodes that have a saved disk
 }
 
 type faultKind struct {
@@ -59,18 +58,18 @@ var faultKinds = []faultKind{
 		return in.strike(ctx, in.someSites(f, 1), in.hold(), in.lab.Pause, in.lab.Resume)
 	}},
 	{"cut-one", func(in *injector, ctx context.Context, f history.Fault) error {
-		return in.cut(ctx, in.someSites(f, 1), true, true)
+		return in.inflict(ctx, in.cutOff(in.someSites(f, 1), true, true))
 	}},
 	{"cut-minority", func(in *injector, ctx context.Context, f history.Fault) error {
 		f = in.someSites(f, (len(in.lab.Sites())-1)/2)
 		f.Severe = len(f.Sites) > 1 // a group with three voters may have two of them there
-		return in.cut(ctx, f, true, true)
+		return in.inflict(ctx, in.cutOff(f, true, true))
 	}},
 	{"cut-out", func(in *injector, ctx context.Context, f history.Fault) error {
-		return in.cut(ctx, in.someSites(f, 1), true, false)
+		return in.inflict(ctx, in.cutOff(in.someSites(f, 1), true, false))
 	}},
 	{"cut-in", func(in *injector, ctx context.Context, f history.Fault) error {
-		return in.cut(ctx, in.someSites(f, 1), false, true)
+		return in.inflict(ctx, in.cutOff(in.someSites(f, 1), false, true))
 	}},
 	{"wipe-node", func(in *injector, ctx context.Context, f history.Fault) error {
 		return in.destroy(ctx, in.aNode(f), in.lab.Wipe)
@@ -85,22 +84,34 @@ var faultKinds = []faultKind{
 // FaultNames lists the kinds of fault.
 func FaultNames() []string {
 	var names []string
-	for _, kind := range slices.Concat(faultKinds, ailments, linkCuts) {
+	for _, kind := range slices.Concat(faultKinds, ailments, linkCuts, operations, disasters) {
 		names = append(names, kind.name)
 	}
 	return names
 }
 
-// run injects the named faults in shuffled rounds until a time, and finishes the one in hand.
-func (in *injector) run(ctx context.Context, names []string, until time.Time) error {
+// cutsOff reports whether a kind of fault always cuts off a minority, and so tests the promise about those.
+func cutsOff(name string) bool {
+	return slices.Contains([]string{"cut-one", "cut-minority", "cut-out", "cut-in"}, name)
+}
+
+// run injects the configured faults in shuffled rounds until the time is up, and finishes the one in
+// hand. It then goes on to those that it still owes: a cut of a minority, or else one of each kind.
+func (in *injector) run(ctx context.Context, c Config) error {
+	until := time.Now().Add(c.Duration)
+	owed := slices.DeleteFunc(slices.Clone(c.Faults), func(name string) bool { return !c.EachFault && !cutsOff(name) })
 	for {
-		for _, kind := range in.round(names) {
-			if !slices.Contains(names, kind.name) {
+		for _, kind := range in.round(c.Faults) {
+			skip := time.Now().After(until) && len(owed) > 0 && !slices.Contains(owed, kind.name)
+			if skip || !slices.Contains(c.Faults, kind.name) {
 				continue
 			}
-			if !sleep(ctx, calm) || time.Now().After(until) {
+			if !in.rest(ctx) || time.Now().After(until) && len(owed) == 0 {
 				return nil
 			}
+			owed = slices.DeleteFunc(owed, func(name string) bool {
+				return name == kind.name || !c.EachFault && cutsOff(kind.name)
+			})
 			if err := kind.inject(in, ctx, history.Fault{Name: kind.name}); err != nil && ctx.Err() == nil {
 				return fmt.Errorf("after %s: %w", kind.name, err)
 			}
@@ -108,12 +119,23 @@ func (in *injector) run(ctx context.Context, names []string, until time.Time) er
 	}
 }
 
-// round returns the kinds of fault in a random order, with the named ailments and cuts of links dealt in.
+// rest lets the calm pass, and the changes that the last fault held up finish. Otherwise a change
+// that hung would always have some fault to excuse it. It reports whether the context outlasted that.
+func (in *injector) rest(ctx context.Context) bool {
+	var waiting sync.WaitGroup
+	for _, c := range in.changers {
+		waiting.Go(c.awaitIdle)
+	}
+	defer waiting.Wait()
+	return sleep(ctx, calm)
+}
+
+// round returns the kinds of fault in a random order, with the named ones of the other families dealt in.
 func (in *injector) round(names []string) (kinds []faultKind) {
 	for _, i := range in.Perm(len(faultKinds)) {
 		kinds = append(kinds, faultKinds[i])
 	}
-	for _, kind := range slices.Concat(ailments, linkCuts) {
+	for _, kind := range slices.Concat(ailments, linkCuts, operations, disasters) {
 		if slices.Contains(names, kind.name) {
 			kinds = slices.Insert(kinds, in.IntN(len(kinds)+1), kind)
 		}
@@ -151,35 +173,12 @@ func (in *injector) anyHold() time.Duration {
 	return in.hold()
 }
 
-// strike applies a fault to its targets, undoes it, waits until all nodes serve, and records it.
-func (in *injector) strike(
-	ctx context.Context, f history.Fault, hold time.Duration, apply, undo func(target string) error,
-) (err error) {
-	targets := slices.Concat(f.Sites, f.Nodes)
-	in.logger.Info(f.Name, "target", strings.Join(targets, ","), "for", hold.Round(time.Millisecond))
-	f.Start = in.recorder.Now()
-	for _, target := range targets {
-		err = errors.Join(err, apply(target))
-	}
-	sleep(ctx, hold)
-	f.End = in.recorder.Now()
-	for _, target := range targets {
-		err = errors.Join(err, undo(target))
-	}
-	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
-	defer cancel()
-	err = errors.Join(err, in.lab.WaitReady(ctx, cluster.All))
-	f.Recovered = in.recorder.Now()
-	in.recorder.Fault(f)
-	return err
-}
-
-// cut loses what the fault's sites send to the others, or what they receive from them, or both.
-func (in *injector) cut(ctx context.Context, f history.Fault, outgoing, incoming bool) error {
+// cutOff loses what the fault's sites send to the others, or what they receive from them, or both.
+func (in *injector) cutOff(f history.Fault, outgoing, incoming bool) outage {
 	f.CutOff = true
 	isCut := func(site string) bool { return slices.Contains(f.Sites, site) }
 	rest := slices.DeleteFunc(slices.Clone(in.lab.Sites()), isCut)
-	apply := func(string) error {
+	apply := func() error {
 		switch {
 		case outgoing && incoming:
 			return in.lab.Cut(f.Sites...)
@@ -188,7 +187,7 @@ func (in *injector) cut(ctx context.Context, f history.Fault, outgoing, incoming
 		}
 		return in.lab.CutOneWay(rest, f.Sites)
 	}
-	return in.strike(ctx, f, in.hold(), apply, func(string) error { in.lab.Heal(); return nil })
+	return outage{Fault: f, hold: in.hold(), apply: apply, undo: in.heal}
 }
 
 // destroy loses disks, and waits until their copies are rebuilt.
@@ -196,32 +195,37 @@ func (in *injector) destroy(ctx context.Context, f history.Fault, lose func(targ
 	if err := in.strike(ctx, f, in.anyHold(), lose, in.lab.Start); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
-	defer cancel()
-	sleep(ctx, calm) // until the loss shows in the list of groups
 	return in.awaitCopies(ctx)
 }
 
-// awaitCopies waits until each group has been seen at rest with a copy in every site. Under forced
-// changes they need never all be so at once.
+// awaitCopies waits until each group has been seen at rest with a copy in every site, and none counts
+// on a node that was removed. Under forced changes the groups need never all be at rest at once.
 func (in *injector) awaitCopies(ctx context.Context) error {
+	sleep(ctx, calm) // until a loss shows in the list of groups
 	whole := map[uint64]bool{}
-	for {
-		groups, err := Admin(in.lab.Nodes()[0].Admin).Groups(ctx)
-		for _, g := range groups {
-			lacks := func(site string) bool { return !slices.Contains(g.Copies, site) }
-			whole[g.ID] = whole[g.ID] || !g.Switching && !slices.ContainsFunc(in.lab.Sites(), lacks)
-			if !whole[g.ID] {
-				err = fmt.Errorf("a group is still %+v", g)
+	groups := eachGroup(everything, func(g Group) error {
+		whole[g.ID] = whole[g.ID] || !g.Switching && sameSet(g.Copies, in.lab.Sites())
+		if !whole[g.ID] {
+			return unmet("a group is still %+v", g)
+		}
+		return nil
+	})
+	err := in.load.await(ctx, in.adminOutside(nil), func(ctx context.Context, via Admin) error {
+		if err := groups(ctx, via); err != nil {
+			return err
+		}
+		members, err := via.members(ctx)
+		for _, m := range members { // only this listing counts the system group
+			if m.Standing == removed || m.Copies == nil {
+				return unmet("some group may still count on the old %s", m.Name)
 			}
 		}
-		if err == nil && len(groups) > 0 {
-			return nil
-		}
-		if !sleep(ctx, 500*time.Millisecond) {
-			return fmt.Errorf("the copies were not rebuilt in %v: %w", recoveryLimit, err)
-		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("the copies were not rebuilt in %v: %w", recoveryLimit, err)
 	}
+	return nil
 }
 
 // rollBack puts back a disk that was saved seconds ago, in the node's current run, or one that was

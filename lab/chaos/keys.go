@@ -3,6 +3,7 @@ package chaos
 import (
 	"fmt"
 	"time"
+	"unicode"
 
 	"github.com/shapeshift-kv/shapeshift/lab/history"
 )
@@ -40,9 +41,25 @@ func (k Keys) register(shelf, era, n int) string { return fmt.Sprintf("%sr%02d",
 
 func (k Keys) receipt(shelf, era int, value string) string { return k.era(shelf, era) + "w" + value }
 
+// inside returns an unused key that is in a span and on a shelf, or "" if it finds none.
+func (k Keys) inside(s history.Span, value string) string {
+	for shelf := range Shelves {
+		key := max(s.Start, k.Shelf(shelf)) + "!" + value
+		if key < min(s.End, under(k.Shelf(shelf)).End) {
+			return key
+		}
+	}
+	return ""
+}
+
 // under returns the keys that begin with prefix, whose last byte must not be 0xff.
 func under(prefix string) history.Span {
 	end := []byte(prefix)
 	end[len(end)-1]++
 	return history.Span{Start: prefix, End: string(end)}
 }
+
+func only(key string) history.Span { return history.Span{Start: key, End: key + "\x00"} }
+
+// everything holds any key that the admin API can spell.
+var everything = history.Span{End: string(unicode.MaxRune)}

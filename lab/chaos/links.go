@@ -32,6 +32,5 @@ var linkCuts = []faultKind{
 // cutLinks holds a cut for long enough that several changes begin and end during it.
 func (in *injector) cutLinks(ctx context.Context, f history.Fault, cut func() error) error {
 	f.Serving = true
-	apply := func(string) error { return cut() }
-	return in.strike(ctx, f, 2*in.hold(), apply, func(string) error { in.lab.Heal(); return nil })
+	return in.inflict(ctx, outage{Fault: f, hold: 2 * in.hold(), apply: cut, undo: in.heal})
 }

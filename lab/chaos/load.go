@@ -22,6 +22,7 @@ type Load struct {
 	Clients  []*Client
 	recorder *history.Recorder
 	sites    []string
+	admins   []Admin
 	began    time.Time
 	name     string // makes values unique among recorders
 	values   atomic.Int64
@@ -50,6 +51,9 @@ func NewLoad(nodes []cluster.Node, prefix string, recorder *history.Recorder) (*
 			return nil, err
 		}
 		l.Clients = append(l.Clients, client)
+		if node.Admin != "" {
+			l.admins = append(l.admins, Admin(node.Admin))
+		}
 	}
 	return l, nil
 }
@@ -86,6 +90,17 @@ func (l *Load) Run(ctx context.Context, rate float64, seed uint64) {
 		})
 	}
 	running.Wait()
+}
+
+// writeInVain sends a write whose condition cannot hold. The load's own writes are declined only by
+// chance, so without it a short run might have nothing that must never be seen.
+func (l *Load) writeInVain() {
+	value := l.Value()
+	key := l.Keys.receipt(0, l.era(), value)
+	l.Clients[0].Do(Request{
+		Kind: "compare-and-swap", If: []history.Read{{Key: key, Revision: 1}},
+		Writes: []history.Write{{Key: key, Value: value}}, Alone: true,
+	})
 }
 
 // ReadEverything makes the final reads, from every site, trying until the context is done.

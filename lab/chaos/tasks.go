@@ -3,9 +3,13 @@ package chaos
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/lab/history"
 )
+
+// oldestSnapshot is well within the five minutes for which nodes keep old revisions by default.
+const oldestSnapshot = 4 * time.Minute
 
 // A task is a request or two by one client.
 type task struct {
@@ -190,7 +194,7 @@ func (t *task) insert() {
 func (t *task) readSnapshot() {
 	back := int64(t.IntN(2) * t.IntN(len(t.recent)))
 	write := t.recent[max(t.writes.Load()-back, 0)%int64(len(t.recent))].Load()
-	if write == nil {
+	if write == nil || t.recorder.Now().Sub(write.Call) > oldestSnapshot {
 		return
 	}
 	r := Request{Kind: "snapshot", At: write.Revision - t.Int64N(2)}

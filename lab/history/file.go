@@ -18,6 +18,7 @@ type line struct {
 	Fault  *Fault  `json:"fault,omitempty"`
 	Change *Change `json:"change,omitempty"`
 	Stall  *Stall  `json:"stall,omitempty"`
+	Plan   *Plan   `json:"plan,omitempty"`
 	End    *ending `json:"end,omitempty"`
 }
 
@@ -68,6 +69,9 @@ func (r *Recorder) Fault(fault Fault) { r.lines <- line{Fault: &fault} }
 
 // Change records a change that is over.
 func (r *Recorder) Change(change Change) { r.lines <- line{Change: &change} }
+
+// Plan records what the run sets out to do.
+func (r *Recorder) Plan(plan Plan) { r.lines <- line{Plan: &plan} }
 
 // Close ends the file, once every operation has returned. It notes whether there may have been
 // faults that the recorder was not told of.
@@ -145,6 +149,8 @@ func (h *History) load(recorder int, path string) error {
 			h.Changes = append(h.Changes, *l.Change)
 		case l.Stall != nil:
 			h.Stalls = append(h.Stalls, *l.Stall)
+		case l.Plan != nil:
+			h.Plans = append(h.Plans, *l.Plan)
 		case l.End != nil:
 			h.FaultsUnknown = h.FaultsUnknown || l.End.FaultsUnknown
 			return nil

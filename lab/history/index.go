@@ -165,6 +165,9 @@ func (x *index) addAbsences(id opID) {
 	for _, read := range op.Reads {
 		found[read.Key] = true
 	}
+	for _, key := range op.unjudged {
+		found[key] = true
+	}
 	for _, span := range op.Spans {
 		from, to := x.within(span)
 		for _, c := range x.chains[from:to] {

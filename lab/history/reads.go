@@ -172,6 +172,16 @@ func (h *History) checkConditions(v *Verdict) {
 	}
 }
 
+// checkRejections checks that no request was blamed for an error. Each is valid, and reads at no
+// revision but those of recent, acknowledged writes, so no fault excuses that.
+func (h *History) checkRejections(v *Verdict) {
+	for i := range h.Ops {
+		if op := &h.Ops[i]; op.Rejected {
+			v.violate("a valid request was rejected", op.String())
+		}
+	}
+}
+
 func (h *History) checkTotals(v *Verdict) {
 	for i := range h.Ops {
 		op := &h.Ops[i]

@@ -25,6 +25,7 @@ const (
 	Errors
 	Revisions
 	Snapshots
+	Changes
 	promiseCount
 )
 
@@ -41,6 +42,7 @@ func (p Promise) String() string {
 		Errors:          "  \"not applied\" is never seen",
 		Revisions:       "  one rising revision a write",
 		Snapshots:       "  a revision is a snapshot",
+		Changes:         "  a change is carried out",
 	}[p]
 }
 
@@ -52,6 +54,7 @@ type Verdict struct {
 	Checked    int // operations, or for promises about single keys, reads and writes of keys
 	Violations int
 	Undecided  int      // what should have been checked and could not be; this too fails the history
+	Skipped    bool     // the run should have tested it, and did not, which also fails
 	Examples   []string // evidence for the first few violations
 	Note       string
 }
@@ -67,10 +70,19 @@ func (v *Verdict) example(summary string, evidence ...string) {
 	}
 }
 
+func (v *Verdict) note(format string, args ...any) {
+	if v.Note != "" {
+		v.Note += "; "
+	}
+	v.Note += fmt.Sprintf(format, args...)
+}
+
 func (v *Verdict) result() string {
 	switch {
 	case v.Violations > 0:
 		return fmt.Sprintf("BROKEN %d times", v.Violations)
+	case v.Skipped:
+		return "NOT TESTED"
 	case v.Undecided > 0:
 		return fmt.Sprintf("UNDECIDED %d times", v.Undecided)
 	case v.Checked == 0:
@@ -84,7 +96,8 @@ type Report struct {
 	Verdicts [promiseCount]Verdict
 	Outcomes map[Outcome]int
 	Faults   map[string]int // by name
-	Changes  map[string]int // those that were carried out, by name
+	Changes  map[string]int // by name, except for those that failed
+	Unused   []string       // the kinds of fault that were asked for, and never applied
 	Stalls   string
 }
 
@@ -100,10 +113,23 @@ func Check(h *History) *Report {
 	for _, change := range h.Changes {
 		if change.Error == "" {
 			r.Changes[change.Name]++
+		} else {
+			r.Changes["that failed"]++
 		}
 	}
 	r.Stalls = h.stallsDuring(0, never)
 
+	r.checkAnswersAcrossLosses(h)
+	h.checkRejections(&r.Verdicts[Errors])
+	h.checkMinorities(&r.Verdicts[Minorities])
+	h.checkDelays(&r.Verdicts[SwitchDelay], &r.Verdicts[Recovery])
+	h.checkChanges(&r.Verdicts[Changes])
+	r.checkCoverage(h)
+	return r
+}
+
+// checkAnswers makes the checks that are about what was read, and not about how long it took.
+func (r *Report) checkAnswers(h *History) {
 	x := newIndex(h, r)
 	x.checkRevisions(&r.Verdicts[Revisions])
 	x.checkFreshness(&r.Verdicts[NoGoingBack], &r.Verdicts[Durability])
@@ -113,16 +139,13 @@ func Check(h *History) *Report {
 	x.checkLinearizable(&r.Verdicts[Linearizability])
 	h.checkConditions(&r.Verdicts[Serializability])
 	h.checkTotals(&r.Verdicts[Totals])
-	h.checkMinorities(&r.Verdicts[Minorities])
-	h.checkDelays(&r.Verdicts[SwitchDelay], &r.Verdicts[Recovery])
-	return r
 }
 
-// Failed returns the promises that were broken, or could not be decided.
+// Failed returns the promises that were broken, could not be decided, or should have been tested.
 func (r *Report) Failed() []Promise {
 	var failed []Promise
 	for p, v := range r.Verdicts {
-		if v.Violations+v.Undecided > 0 {
+		if v.Violations+v.Undecided > 0 || v.Skipped {
 			failed = append(failed, Promise(p))
 		}
 	}
@@ -132,8 +155,11 @@ func (r *Report) Failed() []Promise {
 // String gives a table of the promises, and then the evidence against any of them.
 func (r *Report) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "Operations: %s\nFaults:     %s\nChanges:    %s\nRecorder:   %s\n\n",
-		tally(r.Outcomes), tally(r.Faults), tally(r.Changes), r.Stalls)
+	fmt.Fprintf(&b, "Operations: %s\nFaults:     %s\n", tally(r.Outcomes), tally(r.Faults))
+	if r.Unused != nil {
+		fmt.Fprintf(&b, "Not used:   %s\n", strings.Join(r.Unused, ", "))
+	}
+	fmt.Fprintf(&b, "Changes:    %s\nRecorder:   %s\n\n", tally(r.Changes), r.Stalls)
 	r.writeTable(&b)
 	for _, p := range r.Failed() {
 		fmt.Fprintf(&b, "\n%s:\n", strings.TrimSpace(p.String()))

@@ -100,7 +100,7 @@ func (h *History) checkMinorities(v *Verdict) {
 		from, until := f.Start.Add(Bound+h.Uncertainty), f.End.Add(-h.Uncertainty)
 		for i := range h.Ops {
 			op := &h.Ops[i]
-			if op.Call < f.Start || op.Call > until || !f.struck(op) {
+			if op.Call < f.Start || op.Call > until || !f.struck(op.Site, op.Node) {
 				continue
 			}
 			answered := op.Outcome == OK && op.Return < until
@@ -127,7 +127,7 @@ func (h *History) checkMinorities(v *Verdict) {
 	found.report(h, v)
 }
 
-// checkDelays checks the requests to nodes that no fault had put out of service, while every group
+// checkDelays checks the requests to nodes that no fault had put out of service, for keys whose groups
 // had a majority. A request's delay is its latency less the median for its kind and site, and must
 // be within the bound. It may fail only if it began within the bound of a fault's start.
 func (h *History) checkDelays(switching, recovery *Verdict) {
@@ -135,18 +135,21 @@ func (h *History) checkDelays(switching, recovery *Verdict) {
 		recovery.Note = "the faults were not recorded"
 		return
 	}
-	usual := h.medians()
+	usual, spared, inSevere := h.medians(), h.sparedOps(), 0
 	found := map[*Verdict]findings{switching: {}, recovery: {}}
 	longest, longestAlone := map[*Verdict]time.Duration{}, map[*Verdict]time.Duration{}
 	for i := range h.Ops {
 		op := &h.Ops[i]
-		excused, mayFail := h.excuses(op)
-		if excused || op.Kind == Final {
+		excused, mayFail := h.excuses(op, spared)
+		if excused || op.Kind == Final || op.Kind == Probe {
 			continue
 		}
 		v, cause := switching, fmt.Sprint(op.Call/Time(10*time.Second))
 		if fault := h.faultDuring(op); fault != nil {
 			v, cause = recovery, fault.String()
+			if fault.Severe {
+				inSevere++
+			}
 		}
 		v.Checked++
 		delay := op.Latency() - usual[class{op.Kind, op.Site}]
@@ -167,28 +170,42 @@ func (h *History) checkDelays(switching, recovery *Verdict) {
 			v.Note = fmt.Sprintf("longest delay %v", round(longest[v]))
 		}
 		if alone, some := longestAlone[v]; some {
-			v.Note += fmt.Sprintf("; %v on unshared keys", round(alone))
+			v.note("%v on unshared keys", round(alone))
 		}
 		fs.report(h, v)
+	}
+	if inSevere > 0 {
+		recovery.note("%d while other groups may have been down", inSevere)
 	}
 }
 
 // excuses reports whether nothing is promised for an operation, and whether it is allowed to fail.
 // What a fault struck gets the same 2 s to come back that the others got to do without it.
-func (h *History) excuses(op *Op) (excused, mayFail bool) {
+func (h *History) excuses(op *Op, spared map[*Fault]map[*Op]bool) (excused, mayFail bool) {
 	for i := range h.Faults {
 		f := &h.Faults[i]
-		start := f.Start.Add(-h.Uncertainty)
-		if op.overlaps(start, f.Recovered.Add(Bound+h.Uncertainty)) && (f.Severe || f.struck(op) && !f.Serving) {
+		if h.during(f, op.Call, op.Return) && (f.Severe && !spared[f][op] || f.silenced(op.Site, op.Node)) {
 			return true, true
 		}
-		mayFail = mayFail || op.overlaps(start, f.Start.Add(Bound+h.Uncertainty))
+		mayFail = mayFail || h.atOnset(f, op.Call, op.Return)
 	}
 	return false, mayFail
 }
 
+// during reports whether a stretch of time overlaps a fault, or the bound after it.
+func (h *History) during(f *Fault, start, end Time) bool {
+	return end >= f.Start.Add(-h.Uncertainty) && start <= f.Recovered.Add(Bound+h.Uncertainty)
+}
+
+// atOnset reports whether a stretch of time overlaps the bound after a fault's start.
+func (h *History) atOnset(f *Fault, start, end Time) bool {
+	return end >= f.Start.Add(-h.Uncertainty) && start <= f.Start.Add(Bound+h.Uncertainty)
+}
+
 type class struct{ kind, site string }
 
+// medians returns the usual latency of each class of request. It is at most the bound, as a store
+// that was always slow would otherwise never be late.
 func (h *History) medians() map[class]time.Duration {
 	latencies := map[class][]time.Duration{}
 	for i := range h.Ops {
@@ -200,7 +217,7 @@ func (h *History) medians() map[class]time.Duration {
 	medians := map[class]time.Duration{}
 	for c, all := range latencies {
 		slices.Sort(all)
-		medians[c] = all[(len(all)-1)/2]
+		medians[c] = min(all[(len(all)-1)/2], Bound)
 	}
 	return medians
 }

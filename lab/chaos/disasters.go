@@ -1,0 +1,134 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/lab/cluster"
+	"github.com/shapeshift-kv/shapeshift/lab/history"
+)
+
+// disasters bring nodes back with the wrong disks, at moments when nobody who is present can tell.
+// The store may wait until somebody can. It must not answer wrongly, or give up data that still exists.
+var disasters = []faultKind{
+	{"wrong-mount", func(in *injector, ctx context.Context, f history.Fault) error {
+		return in.mountWrongly(ctx, in.aNode(f))
+	}},
+	{"wrong-mounts", func(in *injector, ctx context.Context, f history.Fault) error {
+		return in.withOwnedGroup(ctx, func(g ownedGroup) error {
+			f.Severe = true
+			for _, i := range in.Perm(len(g.voters))[:2] {
+				f.Nodes = append(f.Nodes, g.voters[i].Name)
+			}
+			return in.mountWrongly(ctx, f)
+		})
+	}},
+	{"power-cut-rollback", func(in *injector, ctx context.Context, f history.Fault) error {
+		return in.withOwnedGroup(ctx, func(g ownedGroup) error { return in.rollBackUnseen(ctx, f, g) })
+	}},
+	{"power-cut-empty", (*injector).returnEmptyAndFirst},
+	{"recover-group", (*injector).recoverGroup},
+	{"recover-cluster", (*injector).recoverCluster},
+}
+
+// An ownedGroup has three voters, so that any two are a majority.
+type ownedGroup struct {
+	shelf  int
+	voters []cluster.Node // the leader first
+}
+
+// withOwnedGroup pins a shelf to an owner, and acts on the group that holds its newest receipts.
+func (in *injector) withOwnedGroup(ctx context.Context, act func(ownedGroup) error) error {
+	c, err := in.reserve(ctx, "owner", in.shuffledSites()[0])
+	defer c.busy.Unlock()
+	if err != nil {
+		return err
+	}
+	owned := ownedGroup{shelf: c.shelf}
+	newest := only(c.Keys.receipt(c.shelf, c.era(), ""))
+	err = in.load.await(ctx, in.adminOutside(nil), eachGroup(newest, func(g Group) error {
+		if g.Switching || len(g.Voters) != 3 || len(g.Copies) != len(in.lab.Sites()) {
+			return unmet("a group is still %+v", g)
+		}
+		owned.voters = nil
+		for _, site := range g.Voters {
+			owned.voters = append(owned.voters, in.node(g.Nodes[slices.Index(g.Copies, site)]))
+		}
+		return nil
+	}))
+	if err != nil {
+		return err
+	}
+	return act(owned)
+}
+
+// mountWrongly boots nodes once before their volumes are mounted, and then again as they should be.
+func (in *injector) mountWrongly(ctx context.Context, f history.Fault) error {
+	o := newOutage(f, in.hold(), in.lab.Unmount, in.lab.Mount)
+	start := onEach(f.Nodes, in.lab.Start)
+	o.apply, o.undo = inTurn(o.apply, start), inTurn(o.undo, start)
+	if err := in.inflict(ctx, o); err != nil {
+		return err
+	}
+	return in.awaitCopies(ctx)
+}
+
+// writeBehindACut cuts a group's leader and one more voter off from the rest, and has them
+// acknowledge a write that nobody else has. That is possible for a moment, until they notice.
+func (in *injector) writeBehindACut(g ownedGroup, meanwhile func() error) error {
+	if err := errors.Join(in.lab.Cut(g.voters[0].Site, g.voters[1].Site), meanwhile()); err != nil {
+		return err
+	}
+	value := in.load.Value()
+	receipt := history.Write{Key: in.load.Keys.receipt(g.shelf, in.load.era(), value), Value: value}
+	at := slices.IndexFunc(in.load.Clients, func(c *Client) bool { return c.Node.Name == g.voters[0].Name })
+	op := in.load.Clients[at].Do(Request{Kind: "insert", Writes: []history.Write{receipt}, Alone: true})
+	if op.Outcome != history.OK {
+		in.logger.Warn("the write behind the cut came too late, so this fault may show less", "err", op.Error)
+	}
+	return nil
+}
+
+// rollBackUnseen cuts the power to every node, and brings a voter back with a disk that lacks its
+// last acknowledgements. All the nodes that could tell come back late, the leader among them.
+func (in *injector) rollBackUnseen(ctx context.Context, f history.Fault, g ownedGroup) error {
+	leader, forgetful := g.voters[0], g.voters[1]
+	early := []string{forgetful.Name}
+	for _, site := range in.lab.Sites() {
+		if site != leader.Site && site != forgetful.Site {
+			early = append(early, site)
+		}
+	}
+	in.saved = append(in.saved, forgetful.Name)
+	return in.cutPower(ctx, f, inTurn(
+		func() error { return in.writeBehindACut(g, func() error { return in.lab.SaveDisk(forgetful.Name) }) },
+		onEach([]string{cluster.All}, in.lab.Kill),
+		onEach([]string{forgetful.Name}, in.lab.Rollback),
+		in.heal,
+		onEach(early, in.lab.Start),
+	))
+}
+
+// returnEmptyAndFirst cuts the power to every node, and brings the one through which the cluster
+// was founded back before the others, with an empty disk.
+func (in *injector) returnEmptyAndFirst(ctx context.Context, f history.Fault) error {
+	first := []string{in.lab.Nodes()[0].Name}
+	kill := onEach([]string{cluster.All}, in.lab.Kill)
+	return in.cutPower(ctx, f, inTurn(kill, onEach(first, in.lab.Wipe), onEach(first, in.lab.Start)))
+}
+
+// cutPower gives the nodes that apply has started time to go wrong, and then starts the rest.
+func (in *injector) cutPower(ctx context.Context, f history.Fault, apply func() error) error {
+	f.Sites, f.Severe = in.lab.Sites(), true
+	// An early node may serve until a late one tells it that its disk is old, so all are awaited twice.
+	undo := func() error {
+		ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
+		defer cancel()
+		return errors.Join(in.lab.Start(cluster.All), in.lab.WaitReady(ctx, cluster.All))
+	}
+	if err := in.inflict(ctx, outage{Fault: f, hold: shortestHold + in.hold(), apply: apply, undo: undo}); err != nil {
+		return err
+	}
+	return in.awaitCopies(ctx)
+}

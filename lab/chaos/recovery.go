@@ -1,0 +1,93 @@
+package chaos
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/lab/history"
+)
+
+// A recoveryReport is what `shapeshift recover` says that it may have lost.
+type recoveryReport struct {
+	Spans []struct {
+		System     bool
+		Start, End string
+		MayLose    bool  `json:"may_lose"`
+		KeptUpTo   int64 `json:"kept_up_to"`
+	}
+	Transactions []struct {
+		Revision        int64
+		WithoutEffectOn []struct {
+			Start string
+			End   *string // nil for a single key
+		} `json:"without_effect_on"`
+	}
+}
+
+func (r *recoveryReport) tails() (tails []history.Tail) {
+	for _, s := range r.Spans {
+		if s.MayLose && !s.System {
+			tails = append(tails, history.Tail{Span: Group{Start: s.Start, End: s.End}.keys(), Above: s.KeptUpTo})
+		}
+	}
+	for _, t := range r.Transactions {
+		for _, keys := range t.WithoutEffectOn {
+			span := only(keys.Start)
+			if keys.End != nil {
+				span = Group{Start: keys.Start, End: *keys.End}.keys()
+			}
+			tails = append(tails, history.Tail{Span: span, Above: t.Revision - 1})
+		}
+	}
+	return tails
+}
+
+// recoverGroup loses two of a group's three voters for good.
+func (in *injector) recoverGroup(ctx context.Context, f history.Fault) error {
+	return in.withOwnedGroup(ctx, func(g ownedGroup) error {
+		f.Nodes = []string{g.voters[0].Name, g.voters[1].Name}
+		return in.recoverFrom(ctx, f, g)
+	})
+}
+
+// recoverCluster loses a majority of the sites for good, and with them the system group.
+func (in *injector) recoverCluster(ctx context.Context, f history.Fault) error {
+	return in.withOwnedGroup(ctx, func(g ownedGroup) error {
+		f.Sites = []string{g.voters[0].Site, g.voters[1].Site}
+		for _, site := range in.shuffledSites() {
+			if 2*len(f.Sites) <= len(in.lab.Sites()) && !slices.Contains(f.Sites, site) {
+				f.Sites = append(f.Sites, site)
+			}
+		}
+		return in.recoverFrom(ctx, f, g)
+	})
+}
+
+// recoverFrom kills a fault's targets when they alone have a write, and recovers without them. They
+// then return with their disks after all, and must stop. Lastly they are emptied, and join again.
+func (in *injector) recoverFrom(ctx context.Context, f history.Fault, g ownedGroup) error {
+	lost := slices.Concat(f.Sites, f.Nodes)
+	f.Severe, f.Loss = true, new(history.Loss)
+	o := outage{Fault: f}
+	o.apply = inTurn(
+		func() error { return in.writeBehindACut(g, func() error { return nil }) },
+		onEach(lost, in.lab.Kill),
+		in.heal,
+		func() error {
+			f.Loss.Since = in.recorder.Now()
+			sleep(ctx, calm)
+			var report recoveryReport
+			order := newOrder("recover", map[string]any{"lost": lost, "apply": true})
+			order.answer = &report
+			err := in.insist(ctx, in.adminOutside(in.lostSites(o)), order)
+			f.Loss.Tails = report.tails()
+			sleep(ctx, calm) // so that the survivors take writes that the lost nodes could undo
+			return err
+		},
+	)
+	o.undo = inTurn(allAtOnce(lost, in.lab.StartFenced), onEach(lost, in.lab.Wipe), onEach(lost, in.lab.Start))
+	if err := in.inflict(ctx, o); err != nil {
+		return err
+	}
+	return in.awaitCopies(ctx)
+}
