@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 )
 
@@ -144,7 +145,8 @@ func (l *Ledger) Record(step Step) (Standing, bool) {
 		return Standing{}, false
 	}
 	alike := max(1-1.5*step.Model.Demand.Rates.Distance(l.chosenFor), 0)
-	return l.judge(l.staying(l.foremost(step.Model, alike), step.Model), step, alike), true
+	best := l.nearWriters(l.foremost(step.Model, alike), step.Model)
+	return l.judge(l.staying(best, step.Model), step, alike), true
 }
 
 // foremost returns the lead to judge. alike is 1 if the traffic is as it was at the last switch,
@@ -178,15 +180,36 @@ func (l *Ledger) foremost(m *model.Model, alike float64) *lead {
 	return best
 }
 
+// nearWriters returns the lead that makes an owner of the site with most of the writes, if best is
+// another owner and no better, and otherwise best. A writer's nearest backup ties with its own site,
+// since a write makes one round trip between the two either way, and noise in the measured latencies
+// would decide. The writer's site is the better: its requests need no forwarding, and its reads are local.
+func (l *Ledger) nearWriters(best *lead, m *model.Model) *lead {
+	if best.choice.Protocol != plan.Owner {
+		return best
+	}
+	total := m.Demand.Rates.Total()
+	home := slices.IndexFunc(m.Demand.Rates, func(site model.Mix) bool { return 2*site.Writes > total.Writes+total.Shared })
+	return l.ifAsGood(model.Choice{Protocol: plan.Owner, Leader: home}, best, m)
+}
+
+// ifAsGood returns the lead of a choice if it has one and is within the model's error of best, and otherwise best.
+func (l *Ledger) ifAsGood(choice model.Choice, best *lead, m *model.Model) *lead {
+	i := slices.IndexFunc(l.leads, func(a lead) bool { return a.choice == choice })
+	if i >= 0 && m.Mean(choice) < m.Mean(best.choice)*(1+3*margin) {
+		return &l.leads[i]
+	}
+	return best
+}
+
 // staying returns the lead with best's subset of readers under the present leader, if that is about as
 // good, and otherwise best. Moving a leader holds writes, which shows in the tail if not in the mean.
 func (l *Ledger) staying(best *lead, m *model.Model) *lead {
 	stay := model.Choice{Protocol: best.choice.Protocol, Leader: l.current.Leader, Readers: best.choice.Readers}
-	i := slices.IndexFunc(l.leads, func(a lead) bool { return a.choice == stay })
-	if i >= 0 && stay.Readers.Has(stay.Leader) && m.Mean(stay) < m.Mean(best.choice)*(1+3*margin) {
-		return &l.leads[i]
+	if !stay.Readers.Has(stay.Leader) {
+		return best
 	}
-	return best
+	return l.ifAsGood(stay, best, m)
 }
 
 // Restart returns a ledger with no credits, for when the plan or the keys have changed for some

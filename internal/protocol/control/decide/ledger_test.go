@@ -161,3 +161,29 @@ func TestLastingChangesAreFollowed(t *testing.T) {
 		}
 	}
 }
+
+// Singapore's writes take 120 ms whether it or Long Beach owns the group, but for noise in the measurements.
+func TestATieBetweenOwnersGoesToTheWritersSite(t *testing.T) {
+	want := model.Choice{Protocol: plan.Owner, Leader: modeltest.Singapore}
+	rates := modeltest.From(modeltest.Singapore, model.Mix{Writes: 8})
+	for seed := range uint64(50) {
+		random, world := rand.New(rand.NewPCG(seed, 3)), modeltest.FiveRegions()
+		for from := range world.RTT {
+			for to := range world.RTT[from] {
+				world.RTT[from][to] += 2 * random.Float64()
+			}
+		}
+		first := model.Choice{Protocol: plan.Rowaa, Leader: int(seed % 5)}
+		step := Step{
+			Model:   model.New(world, modeltest.Bounds(), model.Demand{Rates: rates, Home: first.Leader}),
+			Current: first, Counts: rates, Elapsed: time.Second, Cost: func(model.Choice) float64 { return 0 },
+		}
+		decide, chosen := ledgerRule(), first
+		for i := 0; i < 60 && chosen == first; i++ {
+			chosen = decide(step)
+		}
+		if chosen != want {
+			t.Errorf("seed %d: chose %s", seed, world.Describe(chosen))
+		}
+	}
+}
