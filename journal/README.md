@@ -15,6 +15,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [commit-across-groups](commit-across-groups.md) | A transaction has committed once all its votes are stable: one round, and no logged decision. |
 | [revisions](revisions.md) | A revision is a clock reading with a floor in each group, and there is no sequencer. |
 | [membership](membership.md) | An ID is never used with other files than those that made its promises. |
+| [old-disks](old-disks.md) | A restarted voter recovers what it may have forgotten from the others, or waits for them. |
 | [backup](backup.md) | A backup is an ordinary client that reads at one revision, which the roster holds for it. |
 
 ## Choosing plans

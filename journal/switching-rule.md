@@ -117,3 +117,10 @@ The before and after on real nodes were on machines too unlike in noise to be co
 
 Demand is counted when requests arrive, not when they finish. Otherwise a leader's move, which holds
 writes and not reads, would look like a burst of reads just after each switch. That one is reasoning.
+
+## A tie between owners
+
+A test that had only Singapore write, and expected it to become the owner, failed now and then with Long Beach as the owner. The two
+tie at 120 ms: a write makes one round trip between them whichever leads, so a millisecond of noise in the measured latencies chose.
+The site with most of the writes now wins whenever it is within 3% of the best owner, as its requests then need no forwarding.
+With 2 ms of noise, the old rule chose otherwise for 2 seeds of 50 in `TestATieBetweenOwnersGoesToTheWritersSite`, and the new one for none.

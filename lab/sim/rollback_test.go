@@ -27,8 +27,8 @@ func (s *script) sever(nodes ...plan.NodeID) func() {
 	return s.network.disturb(&linkFault{lanes: allLanes, loss: 1}, func(from, to int) bool { return side(from) != side(to) })
 }
 
-// loseWrite has a write acknowledged by some nodes alone, and cuts the power of all at that instant.
-// The disks of some are then replaced by copies from just before the write.
+// loseWrite has a write acknowledged by some nodes alone, which crash at that instant. The disks of
+// some are then replaced by copies from just before the write.
 func (s *script) loseWrite(acknowledgers []plan.NodeID, old ...plan.NodeID) {
 	mend := s.sever(acknowledgers...)
 	copies := map[plan.NodeID]disk{}
@@ -39,8 +39,8 @@ func (s *script) loseWrite(acknowledgers []plan.NodeID, old ...plan.NodeID) {
 	o.then = []step{s.clients.workload.put(o, 0)}
 	s.clients.send(s.byID[acknowledgers[0]].process, o, func() {
 		s.after(0, func() {
-			for _, m := range s.machines {
-				s.crash(m)
+			for _, id := range acknowledgers {
+				s.crash(s.byID[id])
 			}
 		})
 	})
@@ -88,6 +88,7 @@ func TestAnOldDiskThatNobodyPresentCanCheckIsWaitedOut(t *testing.T) {
 			s := newScript(t, slices.Repeat([]int{1}, len(story.voters))...)
 			s.ownedBy(story.voters...)
 			s.loseWrite(story.acknowledgers, story.old...)
+			s.crash(s.byID[3])
 			s.bootAll(plan.Nodes(story.voters).Without(story.away)...)
 			s.sleep(4 * time.Second)
 			if o := s.tryGet(3); o.err == nil {
@@ -113,7 +114,7 @@ func TestAnOldDiskElectsNobodyWhoLacksWhatItAcknowledged(t *testing.T) {
 	s.ownedBy(1, 2, 3)
 	s.loseWrite([]plan.NodeID{2, 1}, 1)
 	mend := s.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 2 && is[*wire.Raft](m) })
-	s.bootAll(1, 2, 3)
+	s.bootAll(1, 2)
 	s.sleep(3 * time.Second)
 	mend()
 	s.sleep(3 * time.Second)
@@ -129,6 +130,8 @@ func TestAnOldDiskRenewsNoLeaseThatItHelpedToEnd(t *testing.T) {
 	s.move(0, 1, 2, 3)
 	s.put(1, 0, bound)
 	mend := s.sever(3)
+	reader := s.byID[3].process
+	reader.pause.until = s.now + 2*time.Second // or it would notice the cut, and end its session itself
 	s.sleep(100 * time.Millisecond)
 	old := s.byID[2].disk.clone()
 	s.put(1, 0, bound)
@@ -138,6 +141,7 @@ func TestAnOldDiskRenewsNoLeaseThatItHelpedToEnd(t *testing.T) {
 	s.byID[2].disk.unseen = true
 	mend()
 	s.bootAll(2)
+	s.sleep(reader.pause.until - s.now)
 	for range 40 {
 		s.sleep(100 * time.Millisecond)
 		s.start(3, func(*operation) []step { return []step{s.clients.workload.get(0)} })

@@ -18,8 +18,8 @@ import (
 // it. A rollback that none of those who answer in time has witnessed is not detected, so replicas and
 // leases do not rely on this alone.
 
-// probationFor is how long a booting node waits for all its peers, before settling for most.
-const probationFor = 1500 * time.Millisecond
+// ProbationFor is how long a booting node waits for all its peers, before settling for most.
+const ProbationFor = 1500 * time.Millisecond
 
 // A Mark is what a node remembers of another's disk.
 type Mark struct {
@@ -95,7 +95,7 @@ func (p *Peers) Acquit(quorate func() bool) {
 			sites[peer.site] = true
 		}
 	}
-	if len(p.Unconfirmed()) == 0 || (p.clock.Since(p.started) > probationFor && p.majorityOfSites(sites) && quorate()) {
+	if len(p.Unconfirmed()) == 0 || (p.clock.Since(p.started) > ProbationFor && p.majorityOfSites(sites) && quorate()) {
 		p.probation = false
 	}
 }

@@ -47,6 +47,7 @@ type election struct {
 
 	termAt      clock.Instant // when this copy entered the term
 	campaignAt  clock.Instant // while there is no leader
+	solicitedAt clock.Instant // when it last asked for votes
 	standing    bool          // for pre-votes or for votes
 	campaigning bool          // asking for pre-votes
 	yielded     bool          // and has heard from a better candidate
@@ -272,6 +273,7 @@ func (r *Replica) solicit(to plan.NodeID, m *wire.Raft) {
 		e.unsynced--
 		if !r.closed && e.standing && r.Term() == m.Term {
 			e.campaignAt = max(e.campaignAt, r.node.Clock.Now().Add(r.electionRound()))
+			e.solicitedAt = r.node.Clock.Now()
 			r.node.Out.Send(to, wire.Control, m)
 		}
 	}

@@ -68,7 +68,9 @@ func (r *Replica) receiveRaft(from plan.NodeID, m *wire.Raft) {
 			r.node.Out.Send(from, wire.Control, &wire.Missing{Group: r.state.ID})
 		}
 	case raftpb.MsgVoteResp:
-		r.step(from, m)
+		if m.Reject || r.node.Clock.Since(r.election.solicitedAt) < votesLast {
+			r.step(from, m)
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -27,6 +28,11 @@ import (
 //
 // Nobody waits for a voter whose disk is known to be lost. Otherwise the replica waits for as long
 // as it takes, and says for whom. No minority of old or empty disks can then lose a committed entry.
+
+// votesLast is how long a candidate counts votes. A voter could otherwise vote, restart from an old disk
+// and pass its check while the candidate is paused, and the candidate then win on the forgotten vote.
+// A boot that the candidate has not checked itself is on probation for longer, whatever the clocks' drift.
+const votesLast = liveness.ProbationFor * 9 / 10
 
 // A RollbackCheck is how far a replica has come in that protocol. The zero value has passed it.
 type RollbackCheck struct {

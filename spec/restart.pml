@@ -1,0 +1,173 @@
+/*
+ * How a voter that has restarted, perhaps from an old disk that nobody notices, comes to count again.
+ *
+ * The voters run Raft. Each leader appends one entry, so a log is the set of its entries' terms, and the
+ * greater of two such sets, as numbers, is the better log. Candidates keep the votes, and leaders the
+ * acknowledgements, that they were given before the giver forgot them. Reports are gathered one by one.
+ *
+ * No term may have two leaders, and every later leader must hold each committed entry.
+ */
+
+#include "rules.pml"
+
+mtype = {
+	hear_before_counting, /* A restarted voter neither votes nor acknowledges until it has heard enough: */
+	hear_every_voter,     /* every other voter, */
+	hear_half,            /* or half of the voters, */
+	hear_leader,          /* among them the leader of the highest term. */
+	half_are_trusted,     /* Only those that have caught up since their own restarts count towards that half. */
+	adopt_highest_term,   /* It then moves to the highest term reported, */
+	no_vote_in_that_term, /* in which it may have voted already, */
+	vote_above_floor,     /* and votes for no log that is worse than the best reported. */
+	votes_expire          /* A candidacy ends sooner than a probation that the candidate has no part in. */
+}
+
+/* Bounds: NODES (at most 5), TERMS, and OLD: the first so many nodes restart once, each from an old
+ * disk. That is an empty one, unless IMAGES is 1. Unless ANY is 1, each term has one candidate. */
+
+#define ALL          (only(NODES) - 1)
+#define size(nodes)  (count(nodes) + has(nodes, 4))
+#define quorum(some) (2 * size(some) > NODES)
+
+#define TRUSTED     0
+#define CATCHING_UP 1
+#define ASKING      2
+
+typedef Disk { byte term; bool voted; byte log }
+
+typedef Voter {
+	Disk disk;
+	bool leads;
+	byte backers; /* those whose votes it has as a candidate, or whose acknowledgements as a leader */
+	byte stage, floor, voted_up_to;
+	byte reported, trusted, highest, led /* while it is asking */
+}
+
+Voter v[NODES];
+Disk  image[OLD];
+byte  restarted;
+byte  first_log[TERMS + 1]; /* of each term's leader */
+byte  committed; /* the terms whose leaders have committed their own entries */
+
+#define me        v[_pid]
+#define counts(x) implies(keeps(hear_before_counting), x.stage != ASKING)
+
+inline enter(x, later) {
+	if
+	:: later > x.disk.term -> x.disk.term = later; x.disk.voted = false; x.leads = false; x.backers = 0
+	:: else
+	fi
+}
+
+inline catch_up() {
+	if
+	:: me.stage == CATCHING_UP && me.disk.log >= me.floor -> me.stage = TRUSTED; me.floor = 0
+	:: else
+	fi
+}
+
+inline vote(c) {
+	d_step {
+		c < NODES && c != _pid && v[c].backers != 0 && !v[c].leads && counts(me) &&
+		(v[c].disk.term > me.disk.term || v[c].disk.term == me.disk.term && !me.disk.voted) &&
+		v[c].disk.log >= me.disk.log &&
+		implies(keeps(no_vote_in_that_term), v[c].disk.term > me.voted_up_to) &&
+		implies(keeps(vote_above_floor), v[c].disk.log >= me.floor);
+		printf("%d votes for %d in term %d\n", _pid, c, v[c].disk.term);
+		enter(me, v[c].disk.term);
+		me.disk.voted = true;
+		v[c].backers = v[c].backers | only(_pid)
+	}
+}
+
+inline follow(l) {
+	d_step {
+		l < NODES && l != _pid && v[l].leads && v[l].disk.term >= me.disk.term && counts(me);
+		printf("%d acknowledges %d in term %d\n", _pid, l, v[l].disk.term);
+		enter(me, v[l].disk.term);
+		me.disk.log = v[l].disk.log;
+		me.backers = 0;
+		v[l].backers = v[l].backers | only(_pid);
+		catch_up()
+	}
+}
+
+inline ask(o) {
+	d_step {
+		o < NODES && o != _pid && me.stage == ASKING && !has(me.reported, o);
+		printf("%d reports to %d\n", o, _pid);
+		me.reported = me.reported | only(o);
+		me.trusted = me.trusted | (implies(keeps(half_are_trusted), v[o].stage == TRUSTED) -> only(o) : 0);
+		me.floor = max(me.floor, v[o].disk.log);
+		me.highest = max(me.highest, v[o].disk.term);
+		me.led = (v[o].leads -> max(me.led, v[o].disk.term) : me.led)
+	}
+}
+
+#define heard_all (keeps(hear_every_voter) -> size(me.reported) == NODES - 1 : quorum(me.reported | only(_pid)))
+#define vouched \
+	(implies(keeps(hear_half), 2 * size(me.trusted) >= NODES) && \
+	 implies(keeps(hear_leader), me.led != 0 && me.led == me.highest))
+
+active [NODES] proctype Node() {
+	byte i;
+	do
+	:: d_step {
+		me.stage == TRUSTED && me.disk.term < TERMS && (ANY || _pid == NODES - 1 - me.disk.term);
+		enter(me, me.disk.term + 1);
+		me.disk.voted = true;
+		me.backers = only(_pid)
+	}
+	:: d_step {
+		!me.leads && quorum(me.backers);
+		printf("%d leads term %d\n", _pid, me.disk.term);
+		assert(first_log[me.disk.term] == 0);
+		me.disk.log = me.disk.log | only(me.disk.term);
+		first_log[me.disk.term] = me.disk.log;
+		me.leads = true;
+		me.backers = only(_pid);
+		assert((committed & (only(me.disk.term) - 1) & ~me.disk.log) == 0)
+	}
+	:: d_step {
+		me.leads && quorum(me.backers);
+		printf("%d commits in term %d\n", _pid, me.disk.term);
+		committed = committed | only(me.disk.term);
+		for (i : 1 .. TERMS) {
+			assert(i <= me.disk.term || first_log[i] == 0 || (me.disk.log & ~first_log[i]) == 0)
+		}
+		i = 0
+	}
+	:: vote(0) :: vote(1) :: vote(2) :: vote(3) :: vote(4)
+	:: follow(0) :: follow(1) :: follow(2) :: follow(3) :: follow(4)
+	:: ask(0) :: ask(1) :: ask(2) :: ask(3) :: ask(4)
+	:: d_step {
+		me.stage == ASKING && (heard_all || vouched);
+		printf("%d has heard enough\n", _pid);
+		i = (keeps(adopt_highest_term) -> me.highest : 0);
+		enter(me, i);
+		me.stage = CATCHING_UP;
+		me.voted_up_to = me.highest;
+		i = 0; me.reported = 0; me.trusted = 0; me.highest = 0; me.led = 0;
+		catch_up()
+	}
+	:: d_step {
+		_pid < OLD && IMAGES && !has(restarted, _pid);
+		image[_pid].term = me.disk.term; image[_pid].voted = me.disk.voted; image[_pid].log = me.disk.log
+	}
+	:: d_step {
+		_pid < OLD && !has(restarted, _pid);
+		printf("%d restarts from an old disk\n", _pid);
+		restarted = restarted | only(_pid);
+		for (i : 0 .. NODES - 1) {
+			if
+			:: keeps(votes_expire) && !v[i].leads -> v[i].backers = v[i].backers & ~only(_pid)
+			:: else
+			fi
+		}
+		i = 0;
+		me.disk.term = image[_pid].term; me.disk.voted = image[_pid].voted; me.disk.log = image[_pid].log;
+		image[_pid].term = 0; image[_pid].voted = false; image[_pid].log = 0;
+		me.leads = false; me.backers = 0; me.stage = ASKING
+	}
+	od
+}
