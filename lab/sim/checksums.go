@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -93,7 +94,7 @@ func (c *cluster) endChecks() {
 }
 
 // checkEveryGroup does what `shapeshift check` does, until all the replicas of every group have agreed.
-func (c *cluster) checkEveryGroup(limit time.Duration) bool {
+func (c *cluster) checkEveryGroup(limit time.Duration, trusted plan.NodeID) bool {
 	var since kv.Revision
 	for p := range c.copies() {
 		since = max(since, p.host.Reading())
@@ -105,7 +106,8 @@ func (c *cluster) checkEveryGroup(limit time.Duration) bool {
 			agreed := found.At >= since && slices.Equal(found.Compared, state.Plan.Copies) && !found.Troubled()
 			if leaders[state.Span.Start] == r && !agreed {
 				obstacle = fmt.Errorf("the last check found %+v: %s", found, describeCopy(r))
-				p.input(func() { p.host.Check(state.Span.Start, max(since, found.At+1), func(wire.GroupStatus, error) {}) })
+				order := wire.CheckOrder{Since: max(since, found.At+1), Trusted: trusted}
+				p.input(func() { p.host.Check(state.Span.Start, order, func(wire.GroupStatus, error) {}) })
 			}
 		}
 		return cmp.Or(obstacle, c.inPlace())

@@ -107,7 +107,7 @@ func (s *script) quarantine(id plan.NodeID) (mend func()) {
 
 func (s *script) expectRebuilt(id plan.NodeID) {
 	s.t.Helper()
-	if !s.checkEveryGroup(10 * time.Second) {
+	if !s.checkEveryGroup(10*time.Second, 0) {
 		s.t.Fatal(s.failure)
 	}
 	s.expect(5*time.Second, s.settled)
@@ -224,6 +224,10 @@ func TestLearnersOutvoteADamagedSoleVoter(t *testing.T) {
 
 func TestWithNoMajorityNoReplicaIsReplaced(t *testing.T) {
 	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
+	s.scenario.logBytes = 1 << 20 // so that node 3 will catch up from the leader's log
+	s.crash(s.byID[1])
+	s.boot(s.byID[1], false)
+	s.expect(10*time.Second, s.settled)
 	s.damage(2)
 	s.crash(s.byID[3])
 	s.checkPeriodically()
@@ -241,4 +245,32 @@ func TestWithNoMajorityNoReplicaIsReplaced(t *testing.T) {
 
 	s.boot(s.byID[3], false) // which settles it
 	s.expectRebuilt(2)
+}
+
+// A new replica agrees with whichever sent its snapshot. Here that is the damaged one.
+func TestAReplicaMadeDuringADisputeDoesNotSettleIt(t *testing.T) {
+	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
+	s.damage(1)
+	s.crash(s.byID[3])
+	s.checkPeriodically()
+	s.sleep(3 * time.Second)
+	for range 10 { // more log than is kept for node 3
+		s.put(1, 0, bound)
+	}
+	s.boot(s.byID[3], false)
+	s.sleep(10 * time.Second)
+	if s.byID[3].process.host.Status().Snapshots == 0 {
+		t.Fatal("the script has not had node 3 catch up by snapshot")
+	}
+	if found := s.fragileReplica(2).State().Comparison; len(found.Disputed) != 3 || len(found.Outvoted) > 0 {
+		t.Fatalf("the checks have found %+v", found)
+	}
+	s.expectValue(2, "sound")
+
+	s.endChecks()
+	if !s.checkEveryGroup(15*time.Second, 2) {
+		t.Fatal(s.failure)
+	}
+	s.expectRebuilt(1)
+	s.expectRebuilt(3)
 }

@@ -28,7 +28,7 @@ func checkRecovery(o *operator, c *clients) bool {
 		return false
 	}
 	serveEveryKey(c)
-	if !o.checkEveryGroup(recoverWithin) {
+	if !o.checkEveryGroup(recoverWithin, 0) {
 		return false
 	}
 	return o.await(recoverWithin, func() error {

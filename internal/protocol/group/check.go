@@ -24,6 +24,7 @@ type (
 		Span     keys.Span   // that was hashed
 		Replicas plan.Nodes  // all that the group had, whether they answered or not
 		Sums     []Sum
+		Trusted  plan.NodeID // if set, an operator's word on who is right, should there be no majority
 	}
 )
 
@@ -31,6 +32,9 @@ type (
 type Sum struct {
 	Node  plan.NodeID
 	Value uint64
+	// Secondhand says that the replica came from a snapshot during a dispute. It agrees with the snapshot's
+	// sender whether that is right or wrong, so it counts towards no majority.
+	Secondhand bool
 }
 
 // A Comparison is what the checks so far have found. A replica stays in Outvoted or Disputed until a later
@@ -38,7 +42,7 @@ type Sum struct {
 type Comparison struct {
 	At       kv.Revision // when the last check began; zero if there has been none
 	Compared plan.Nodes  // the replicas that took part in it
-	Outvoted plan.Nodes  // they differed from a majority of the replicas
+	Outvoted plan.Nodes  // they differed from a majority of the replicas, or from one that was trusted
 	Disputed plan.Nodes  // they differed among themselves, with no majority to say who is right
 }
 
@@ -54,17 +58,25 @@ func (c *Compare) Mismatch() bool {
 // of those that answered. Learners count, as their data is as good as a voter's.
 func (c *Compare) Judge() Comparison {
 	result := Comparison{At: c.At, Compared: c.nodes(func(Sum) bool { return true })}
-	for _, candidate := range c.Sums {
-		agreeing := c.nodes(func(s Sum) bool { return s.Value == candidate.Value })
-		if len(agreeing) >= c.Replicas.Majority() {
-			result.Outvoted = c.nodes(func(s Sum) bool { return s.Value != candidate.Value })
-			return result
-		}
-	}
-	if c.Mismatch() {
+	if right, known := c.rightSum(); known {
+		result.Outvoted = c.nodes(func(s Sum) bool { return s.Value != right })
+	} else if c.Mismatch() {
 		result.Disputed = result.Compared
 	}
 	return result
+}
+
+func (c *Compare) rightSum() (value uint64, known bool) {
+	for _, candidate := range c.Sums {
+		agreeing := c.nodes(func(s Sum) bool { return s.Value == candidate.Value && !s.Secondhand })
+		if len(agreeing) >= c.Replicas.Majority() {
+			return candidate.Value, true
+		}
+		if candidate.Node == c.Trusted {
+			value, known = candidate.Value, true
+		}
+	}
+	return value, known
 }
 
 func (c *Compare) nodes(fits func(Sum) bool) (nodes plan.Nodes) {
@@ -93,7 +105,7 @@ func (s *State) compare(c *Compare) {
 	}
 	next.Outvoted = union(next.Outvoted, uncleared(s.Comparison.Outvoted))
 	next.Disputed = union(next.Disputed, uncleared(s.Comparison.Disputed))
-	s.Comparison = next
+	s.Comparison, s.Secondhand = next, s.Secondhand && len(next.Disputed) > 0
 }
 
 // merged returns what is known of two groups together.
@@ -111,7 +123,7 @@ func union(a, b plan.Nodes) plan.Nodes { return plan.NewNodes(slices.Concat(a, b
 // Replicated returns the encoding of all in the state that must be the same on every replica.
 func (s *State) Replicated() []byte {
 	shared := *s
-	shared.Horizon, shared.Quarantined = 0, false
+	shared.Horizon, shared.Quarantined, shared.Secondhand = 0, false, false
 	return codec.Marshal(&shared)
 }
 
@@ -129,7 +141,9 @@ func (c *Compare) Code(coder *codec.Coder) {
 	codec.Slice(coder, &c.Sums, func(coder *codec.Coder, s *Sum) {
 		codec.Uint(coder, &s.Node)
 		codec.Uint(coder, &s.Value)
+		codec.Bool(coder, &s.Secondhand)
 	})
+	codec.Uint(coder, &c.Trusted)
 }
 
 // Code implements codec.Value.

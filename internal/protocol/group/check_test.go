@@ -3,6 +3,7 @@ package group
 import (
 	"fmt"
 	"testing"
+	"unicode"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -10,12 +11,18 @@ import (
 )
 
 // compareOf reads one checksum for each replica, from node 1 on. A dash is a replica that did not answer.
+// A capital is the same checksum from a secondhand replica, and a ! follows the one that is trusted.
 func compareOf(sums string) *Compare {
 	c := &Compare{Span: keys.Users}
-	for i, sum := range sums {
-		c.Replicas = c.Replicas.With(plan.NodeID(i + 1))
+	for _, sum := range sums {
+		last := plan.NodeID(len(c.Replicas))
+		if sum == '!' {
+			c.Trusted = last
+			continue
+		}
+		c.Replicas = c.Replicas.With(last + 1)
 		if sum != '-' {
-			c.Sums = append(c.Sums, Sum{plan.NodeID(i + 1), uint64(sum)})
+			c.Sums = append(c.Sums, Sum{last + 1, uint64(unicode.ToLower(sum)), unicode.IsUpper(sum)})
 		}
 	}
 	return c
@@ -34,6 +41,10 @@ func TestWhatChecksumsShow(t *testing.T) {
 		{[]string{"abc"}, "[] [1 2 3]"},
 		{[]string{"aabb"}, "[] [1 2 3 4]"},
 		{[]string{"aab--"}, "[] [1 2 3]"}, // most of those that answered are no majority
+		{[]string{"abA"}, "[] [1 2 3]"},
+		{[]string{"ab!A"}, "[1 3] []"},
+		{[]string{"b!aa"}, "[1] []"}, // trust overrules no majority
+		{[]string{"ab-!"}, "[] [1 2]"},
 		{[]string{"aab", "aa-"}, "[3] []"},
 		{[]string{"aab", "--a"}, "[3] []"},
 		{[]string{"aab", "a-a"}, "[] []"},

@@ -51,11 +51,10 @@ type State struct {
 	Compacted   kv.Revision // reads below this are refused
 	CompactedBy RequestID
 
-	// Two fields differ between copies, and are here so that they are saved with the data. This copy's
-	// store may have dropped what only reads below Horizon could see. Quarantined says that this copy
-	// was outvoted in a comparison of checksums. Only its replacement by a snapshot ends that.
-	Horizon     kv.Revision
-	Quarantined bool
+	// These three differ between copies, and are here so that they are saved with the data.
+	Horizon     kv.Revision // this copy's store may have dropped what only reads below it could see
+	Quarantined bool        // it was outvoted in a comparison of checksums; only a snapshot ends that
+	Secondhand  bool        // it came from a snapshot during a dispute, which has not been settled since
 
 	Comparison Comparison
 
@@ -166,7 +165,8 @@ func (s *State) Absorb(right *State) {
 	s.Revision = max(s.Revision, right.Revision)
 	s.LastWrite = max(s.LastWrite, right.LastWrite)
 	s.Horizon = max(s.Horizon, right.Horizon)
-	s.Quarantined, s.Comparison = s.Quarantined || right.Quarantined, s.Comparison.merged(right.Comparison)
+	s.Quarantined, s.Secondhand = s.Quarantined || right.Quarantined, s.Secondhand || right.Secondhand
+	s.Comparison = s.Comparison.merged(right.Comparison)
 	if right.Compacted > s.Compacted {
 		s.Compacted, s.CompactedBy = right.Compacted, right.CompactedBy
 	}
@@ -185,6 +185,7 @@ func (s *State) Code(c *codec.Coder) {
 	s.CompactedBy.Code(c)
 	codec.Int(c, &s.Horizon)
 	codec.Bool(c, &s.Quarantined)
+	codec.Bool(c, &s.Secondhand)
 	s.Comparison.Code(c)
 	codec.Uint(c, &s.Right)
 	codec.Uint(c, &s.Declined)

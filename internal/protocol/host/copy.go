@@ -32,8 +32,8 @@ type localCopy struct {
 
 	checking *replica.Entry // the next to apply, while its comparisons are made off the loop
 
-	checks     checkNotes
-	quarantine quarantine
+	consistency consistencyNotes
+	quarantine  quarantine
 
 	saved     group.Position // of the state that the store was last given
 	announced plan.Descriptor
@@ -178,7 +178,7 @@ func (c *localCopy) Applied(e *replica.Entry) {
 		c.watchPeers()
 		c.announce()
 	}
-	c.checkApplied(e)
+	c.consistencyApplied(e)
 	c.mindQuarantine() // before the desk can answer from this state
 	c.desk.Applied(e)
 	if absorbed != nil {

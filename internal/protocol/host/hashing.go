@@ -12,7 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
-// This file is every replica's part in a consistency check. checker.go is the leader's.
+// This file is every replica's part in a consistency check. consistency.go is the leader's.
 
 const (
 	// hashRate is the most bytes a second that a node hashes, for all leaders together. A node whose loop
@@ -56,7 +56,7 @@ func (q *hashQueue) add(state *group.State, check *group.Check) {
 		q.report(job, wire.Skipped)
 		return
 	}
-	job.view, job.reportedAt = h.store.View(), h.node.Clock.Now()
+	job.view, job.reportedAt, job.report.Secondhand = h.store.View(), h.node.Clock.Now(), state.Secondhand
 	job.hasher = checksum.Of(state, job.view).Hasher()
 	q.jobs = append(q.jobs, job)
 	q.step()

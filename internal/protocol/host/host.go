@@ -10,7 +10,7 @@
 //   - Requests come from clients (client.go), operators (orders.go) and other nodes (dispatch.go, intake.go).
 //   - Copies come by snapshot (install.go, supply.go), go (discard.go, merge.go), and are told of (news.go).
 //   - The pulse has the heartbeats; upkeep, the logKeeper and the sweeper bound what is stored.
-//   - Replicas compare checksums (checker.go, hashing.go), and one that differs is rebuilt (quarantine.go).
+//   - Replicas compare checksums (consistency.go, hashing.go), and one that differs is rebuilt (quarantine.go).
 //
 // Invariants:
 //   - No two copies on the shelf overlap, and none that another node counts on is given up.
@@ -129,7 +129,7 @@ type Host struct {
 	early       earlyMail
 	discarding  []keys.Span // of copies that are gone, but still in the store
 
-	checker         checker
+	consistency     consistencyChecker
 	hashes          hashQueue
 	evidence        EvidenceKeeper
 	keepingEvidence bool
@@ -186,7 +186,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	h.sender = snapshot.NewSender(transfers, n.Rand.Uint64N(1<<40))
 	h.installer = &installer{host: h}
 	h.receiver = snapshot.NewReceiver(transfers, h.installer)
-	h.checker.host, h.hashes.host, h.evidence = h, h, config.Evidence
+	h.consistency.host, h.hashes.host, h.evidence = h, h, config.Evidence
 	h.SetCheckInterval(config.CheckInterval)
 	if err := h.recover(); err != nil {
 		return nil, err
@@ -293,7 +293,7 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 	case *wire.Supply:
 		h.supply(from, m)
 	case *wire.Checksum:
-		h.checker.receive(from, m)
+		h.consistency.receive(from, m)
 	case *wire.Offer:
 		h.receiver.Offer(from, m)
 	case *wire.Chunk:
@@ -391,7 +391,7 @@ func (h *Host) tick() {
 	h.sender.Tick()
 	h.receiver.Tick()
 	h.upkeep.tick()
-	h.checker.tick()
+	h.consistency.tick()
 	h.hashes.tick()
 	h.controller.Tick()
 	h.early.expire(h.node.Clock.Now())

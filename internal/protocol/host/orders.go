@@ -93,7 +93,7 @@ func (c *localCopy) Obey(body wire.Body) wire.Reply {
 	done := wire.Reply{Outcome: group.Outcome{Status: group.Done}}
 	switch order := body.(type) {
 	case *wire.Inspect:
-		c.host.checker.request(c, order.CheckSince)
+		c.host.consistency.request(c, order.Check)
 		status := c.status()
 		if order.Explain {
 			status.Explanation = c.host.controller.Explain(state.ID)

@@ -77,13 +77,13 @@ func (c *localCopy) reportMismatch(compare *group.Compare) {
 			"keys", state.Span, "nodes", roster.Names(result.Outvoted), "checksums", c.spell(compare.Sums))
 	} else {
 		h.node.Logger.Error("replicas differ, and no majority says which is right, so all go on serving; "+
-			"see `shapeshift check`", "group", state.ID, "keys", state.Span, "checksums", c.spell(compare.Sums))
+			"see `shapeshift check --help`", "group", state.ID, "keys", state.Span, "checksums", c.spell(compare.Sums))
 	}
 	// A dispute is found again at every check until it is settled, and one file of it is enough.
-	if !c.checks.disputed || len(result.Disputed) == 0 {
+	if !c.consistency.disputed || len(result.Disputed) == 0 {
 		c.keepEvidence()
 	}
-	c.checks.disputed = len(result.Disputed) > 0
+	c.consistency.disputed = len(result.Disputed) > 0
 }
 
 func (c *localCopy) spell(sums []group.Sum) (spelt []string) {

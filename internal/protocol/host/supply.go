@@ -92,6 +92,7 @@ func (c *localCopy) sendSnapshot(to, leader plan.NodeID) {
 	if h := c.host; !c.state().Quarantined && h.sender.HasRoom(c.state().ID, to) {
 		state := *c.state()
 		state.Horizon = h.upkeep.sweeper.snapshotHorizon(c, to)
+		state.Secondhand = len(state.Comparison.Disputed) > 0
 		h.sender.Send(to, leader, c.replica.Term(), &state)
 	}
 }

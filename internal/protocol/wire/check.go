@@ -2,17 +2,32 @@ package wire
 
 import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
 
 // A Checksum tells the leader that logged a group.Check how a replica is getting on with it.
 type Checksum struct {
-	Group    plan.GroupID
-	Entry    group.Position // of the Check
-	Progress Progress
-	Sum      uint64 // once Hashed
-	Bytes    int64  // hashed so far
+	Group      plan.GroupID
+	Entry      group.Position // of the Check
+	Progress   Progress
+	Sum        uint64 // once Hashed
+	Bytes      int64  // hashed so far
+	Secondhand bool   // as in group.Sum
+}
+
+// A CheckOrder asks a leader for a consistency check, unless one has begun Since a reading of the clock.
+// The zero value asks for none.
+type CheckOrder struct {
+	Since   kv.Revision
+	Trusted plan.NodeID // as in group.Compare
+}
+
+// Code implements codec.Value.
+func (o *CheckOrder) Code(c *codec.Coder) {
+	codec.Int(c, &o.Since)
+	codec.Uint(c, &o.Trusted)
 }
 
 // Progress is how far a replica has got with a checksum.
@@ -32,5 +47,6 @@ func (m *Checksum) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Progress)
 	codec.Uint(c, &m.Sum)
 	codec.Int(c, &m.Bytes)
+	codec.Bool(c, &m.Secondhand)
 	c.Require(m.Progress <= Skipped)
 }

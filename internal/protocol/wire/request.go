@@ -103,8 +103,7 @@ type (
 	Inspect struct {
 		Key     string
 		Explain bool
-		// CheckSince, if set, asks for a consistency check too, unless one has begun since that time.
-		CheckSince kv.Revision
+		Check   CheckOrder
 	}
 	// Split asks that a group start at Key.
 	Split struct{ Key string }

@@ -169,7 +169,7 @@ func (b *Probe) Code(c *codec.Coder) {
 func (b *Inspect) Code(c *codec.Coder) {
 	codec.String(c, &b.Key)
 	codec.Bool(c, &b.Explain)
-	codec.Int(c, &b.CheckSince)
+	b.Check.Code(c)
 }
 
 // Code implements codec.Value.

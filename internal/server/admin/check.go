@@ -40,6 +40,8 @@ func (c *Checked) differs() bool { return c != nil && len(c.Outvoted)+len(c.Disp
 type CheckRequest struct {
 	Prefix Key         `json:"prefix"` // if empty, the system group is checked too
 	Since  kv.Revision `json:"since,omitempty"`
+	// Trust names the node whose replicas are right, in those groups that are known to have no majority.
+	Trust string `json:"trust,omitempty"`
 }
 
 // A CheckReport is how far a CheckRequest has got.
@@ -72,18 +74,34 @@ func differing(groups []census.Group) map[plan.NodeID][]plan.GroupID {
 	return byNode
 }
 
-func (s *server) check(ctx context.Context, l *loop.Loop, request CheckRequest) (CheckReport, error) {
-	report, span := CheckReport{Since: request.Since}, census.Everything
-	prefix, err := request.Prefix.Bytes()
-	if prefix != "" {
+// order returns what the request asks of the leaders, and of which keys.
+func (r CheckRequest) order(ctx context.Context, l *loop.Loop) (order wire.CheckOrder, span keys.Span, err error) {
+	prefix, err := r.Prefix.Bytes()
+	if err != nil {
+		return order, span, err
+	}
+	if span = census.Everything; prefix != "" {
 		span = keys.Prefix(keys.User(prefix))
 	}
-	if err == nil && report.Since == 0 {
-		report.Since, err = loop.Read(ctx, l, (*host.Host).Reading)
+	if r.Trust != "" {
+		trusted, err := find(ctx, l, r.Trust)
+		if err != nil {
+			return order, span, err
+		}
+		order.Trusted = trusted.ID
 	}
+	if order.Since = r.Since; order.Since == 0 {
+		order.Since, err = loop.Read(ctx, l, (*host.Host).Reading)
+	}
+	return order, span, err
+}
+
+func (s *server) check(ctx context.Context, l *loop.Loop, request CheckRequest) (CheckReport, error) {
+	order, span, err := request.order(ctx, l)
 	if err != nil {
-		return report, err
+		return CheckReport{}, err
 	}
+	report := CheckReport{Since: order.Since}
 	groups, err := s.Census(l).Groups(ctx, span)
 	var asking errgroup.Group
 	asking.SetLimit(parallelChecks)
@@ -97,7 +115,7 @@ func (s *server) check(ctx context.Context, l *loop.Loop, request CheckRequest) 
 		report.Pending++
 		asking.Go(func() error {
 			_, err := loop.Ask(ctx, l, func(h *host.Host, done func(wire.GroupStatus, error)) {
-				h.Check(g.Descriptor.Span.Start, report.Since, done)
+				h.Check(g.Descriptor.Span.Start, order, done)
 			})
 			return err
 		})
@@ -108,8 +126,8 @@ func (s *server) check(ctx context.Context, l *loop.Loop, request CheckRequest) 
 
 // Check has the groups under a prefix checked, and waits until that is done. It shows progress the reports
 // on the way. A replica that differed is reported even if it has been rebuilt and cleared meanwhile.
-func (c Client) Check(ctx context.Context, prefix Key, progress func(CheckReport)) (CheckReport, error) {
-	request, found := CheckRequest{Prefix: prefix}, map[plan.GroupID]*Checked{}
+func (c Client) Check(ctx context.Context, request CheckRequest, progress func(CheckReport)) (CheckReport, error) {
+	found := map[plan.GroupID]*Checked{}
 	for pause := 250 * time.Millisecond; ; pause = min(pause*5/4, 10*time.Second) {
 		var report CheckReport
 		if err := c.Exchange(ctx, "/api/check", request, &report); err != nil {
@@ -154,7 +172,7 @@ func (c *Checked) difference() string {
 			" do not all agree, and no majority says which is right"
 	}
 	return "DIFFERS: the replica on " + strings.Join(c.Outvoted, ", ") +
-		" differed from the majority, and is out of use until it has been rebuilt"
+		" differed from the rest, and was taken out of use to be rebuilt"
 }
 
 // Failed returns how many groups did not have all their replicas agree.

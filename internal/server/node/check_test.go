@@ -94,3 +94,30 @@ func TestCheckFindsAnAlteredStore(t *testing.T) {
 		t.Errorf("the evidence lacks the altered value:\n%s", text)
 	}
 }
+
+func TestAnOperatorSettlesADispute(t *testing.T) {
+	t.Setenv("SHAPESHIFT_CHECK_INTERVAL", "0")
+	dir := t.TempDir()
+	a, b, c := threeByHand(t, dir)
+	mustCLI(t, "pin", "--admin", a.admin, "--prefix", "", "--protocol", "rowaa", "--leader", "a")
+	dial(t, a.client, nil).put("key", "sound")
+	spoil := func(name string, p *process) *process {
+		dial(t, p.client, nil).expect("key", "sound")
+		p.end(syscall.SIGTERM)
+		alter(t, filepath.Join(dir, name), "key", "altered on "+name)
+		p = start(t, filepath.Join(dir, name), "--listen-peer", p.peer, "--join", a.peer).serving()
+		settled(t, a.admin, "a", "b", "c")
+		return p
+	}
+	b, c = spoil("b", b), spoil("c", c)
+
+	refusedCLI(t, "no majority says which is right", "check", "--admin", a.admin)
+	expectLogged(t, b, "no majority says which is right")
+	dial(t, b.client, nil).expect("key", "altered on b")
+
+	refusedCLI(t, "the replica on b, c differed", "check", "--admin", a.admin, "--trust", "a")
+	for _, p := range []*process{b, c} {
+		expectLogged(t, p, "rebuilt a replica")
+		dial(t, p.client, nil).expect("key", "sound")
+	}
+}

@@ -31,9 +31,9 @@ const (
 	recheckAfter = time.Minute
 )
 
-// A checker checks the groups that its node leads, one at a time, the most overdue first. The time of a
+// A consistencyChecker checks the groups that its node leads, one at a time, the most overdue first. The time of a
 // group's last check is in its replicated state, so the schedule outlasts restarts and changes of leader.
-type checker struct {
+type consistencyChecker struct {
 	host     *Host
 	interval time.Duration // zero if groups are checked only on request
 
@@ -42,11 +42,11 @@ type checker struct {
 	requested bool // an operator may be waiting for some group
 }
 
-// checkNotes is a replica's notes on the checking of its group.
-type checkNotes struct {
-	wantedSince kv.Revision // an operator wants a check that began no earlier
-	triedAt     clock.Instant
-	disputed    bool // the last mismatch had no majority
+// consistencyNotes is a replica's notes on the checking of its group.
+type consistencyNotes struct {
+	order    wire.CheckOrder // the last from an operator
+	triedAt  clock.Instant
+	disputed bool // the last mismatch had no majority
 }
 
 // A checkRound is one check, from its first entry until its second is proposed.
@@ -65,22 +65,25 @@ type awaitedSum struct {
 
 // SetCheckInterval sets how often the replicas of each group are compared. Zero means only on request.
 func (h *Host) SetCheckInterval(interval time.Duration) {
-	h.checker.interval, h.checker.restUntil = interval, h.node.Clock.Now().Add(min(interval, recheckAfter))
+	h.consistency.interval, h.consistency.restUntil = interval, h.node.Clock.Now().Add(min(interval, recheckAfter))
 }
 
-// Check is Inspect, and also has the group checked soon, unless a check of it has begun since a reading of
-// the clock. The caller asks again until the status shows one.
-func (h *Host) Check(key string, since kv.Revision, done func(wire.GroupStatus, error)) {
-	h.inspect(&wire.Inspect{Key: key, CheckSince: since}, done)
+// Check is Inspect, and also has the group checked soon. The caller asks again until the status shows that.
+func (h *Host) Check(key string, order wire.CheckOrder, done func(wire.GroupStatus, error)) {
+	h.inspect(&wire.Inspect{Key: key, Check: order}, done)
 }
 
-func (k *checker) request(c *localCopy, since kv.Revision) {
-	if since > c.state().Comparison.At {
-		c.checks.wantedSince, k.requested = max(c.checks.wantedSince, since), true
+func (k *consistencyChecker) request(c *localCopy, order wire.CheckOrder) {
+	if order.Since > max(c.state().Comparison.At, c.consistency.order.Since) {
+		c.consistency.order = order
 	}
+	k.requested = k.requested || c.checkWanted()
 }
 
-func (k *checker) tick() {
+// checkWanted reports whether an operator's order has yet to be carried out.
+func (c *localCopy) checkWanted() bool { return c.consistency.order.Since > c.state().Comparison.At }
+
+func (k *consistencyChecker) tick() {
 	if k.round != nil {
 		k.conclude()
 	}
@@ -97,13 +100,13 @@ func (k *checker) tick() {
 }
 
 // next returns a group that an operator is waiting for, or else the most overdue one, or nil.
-func (k *checker) next(periodic bool) (next *localCopy) {
+func (k *consistencyChecker) next(periodic bool) (next *localCopy) {
 	var most time.Duration
 	for _, c := range k.host.copies.ordered {
-		if !c.replica.Leads() || c.state().Frozen() || k.host.node.Clock.Since(c.checks.triedAt) < checkRetry {
+		if !c.replica.Leads() || c.state().Frozen() || k.host.node.Clock.Since(c.consistency.triedAt) < checkRetry {
 			continue
 		}
-		wanted, overdue := c.checks.wantedSince > c.state().Comparison.At, k.overdue(c.state())
+		wanted, overdue := c.checkWanted(), k.overdue(c.state())
 		switch {
 		case !wanted && (!periodic || overdue <= most):
 		case c.replica.Blocker().Kind.Down(): // the entry would only wait in the log
@@ -116,7 +119,7 @@ func (k *checker) next(periodic bool) (next *localCopy) {
 	return next
 }
 
-func (k *checker) overdue(state *group.State) time.Duration {
+func (k *consistencyChecker) overdue(state *group.State) time.Duration {
 	if len(state.Plan.Copies) == 1 {
 		return 0
 	}
@@ -128,22 +131,26 @@ func (k *checker) overdue(state *group.State) time.Duration {
 	return k.host.node.Clock.Age(state.Comparison.At).Abs() - interval
 }
 
-func (k *checker) start(c *localCopy) {
+func (k *consistencyChecker) start(c *localCopy) {
 	n := &k.host.node
 	check := &group.Check{Leader: n.Self, At: n.Clock.Reading()}
 	k.round = &checkRound{leader: c, entry: c.replica.Propose(check, kv.Footprint{})}
 	k.round.compare.At, k.round.awaited = check.At, []awaitedSum{{n.Self, n.Clock.Now()}}
+	// An operator's trust is for the dispute of that moment, and not for one that a later check may find.
+	if order := c.consistency.order; c.checkWanted() && len(c.state().Comparison.Disputed) > 0 {
+		k.round.compare.Trusted = order.Trusted
+	}
 	for _, id := range c.replica.Newest().Copies.Without(n.Self) {
 		k.round.awaited = append(k.round.awaited, awaitedSum{id, n.Clock.Now()})
 	}
 }
 
-// checkApplied follows each entry of a consistency check, on every replica.
-func (c *localCopy) checkApplied(e *replica.Entry) {
+// consistencyApplied follows each entry of a consistency check, on every replica.
+func (c *localCopy) consistencyApplied(e *replica.Entry) {
 	h, state := c.host, c.state()
 	switch command := e.Command.(type) {
 	case *group.Check:
-		if round := h.checker.round; round != nil && round.leader == c && round.entry == e.Position {
+		if round := h.consistency.round; round != nil && round.leader == c && round.entry == e.Position {
 			round.compare.Span, round.compare.Replicas = state.Span, state.Plan.Copies
 		}
 		h.hashes.add(state, command)
@@ -155,7 +162,7 @@ func (c *localCopy) checkApplied(e *replica.Entry) {
 	}
 }
 
-func (k *checker) receive(from plan.NodeID, m *wire.Checksum) {
+func (k *consistencyChecker) receive(from plan.NodeID, m *wire.Checksum) {
 	round := k.round
 	if round == nil || round.leader.state().ID != m.Group || round.entry != m.Entry {
 		return
@@ -168,14 +175,14 @@ func (k *checker) receive(from plan.NodeID, m *wire.Checksum) {
 		round.awaited[i].heardAt = k.host.node.Clock.Now()
 		return
 	case m.Progress == wire.Hashed:
-		round.compare.Sums = append(round.compare.Sums, group.Sum{Node: from, Value: m.Sum})
+		round.compare.Sums = append(round.compare.Sums, group.Sum{Node: from, Value: m.Sum, Secondhand: m.Secondhand})
 		round.bytes += m.Bytes
 	}
 	round.awaited = slices.Delete(round.awaited, i, i+1)
 }
 
 // conclude logs the checksums, once no more are to be expected.
-func (k *checker) conclude() {
+func (k *consistencyChecker) conclude() {
 	h, round := k.host, k.round
 	c, now := round.leader, h.node.Clock.Now()
 	round.awaited = slices.DeleteFunc(round.awaited, func(a awaitedSum) bool {
@@ -185,7 +192,7 @@ func (k *checker) conclude() {
 	if leads && len(round.awaited) > 0 {
 		return
 	}
-	k.round, c.checks.triedAt = nil, now
+	k.round, c.consistency.triedAt = nil, now
 	k.restUntil = now.Add(max(checkGap, time.Duration(float64(round.bytes)/checkRate*float64(time.Second))))
 	compare, counts := &round.compare, &h.pulse.counts
 	if !leads || len(compare.Sums) == 0 || compare.Span.Empty() {
