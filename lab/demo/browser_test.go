@@ -2,18 +2,22 @@ package demo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/lab/cluster"
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
+	"github.com/shapeshift-kv/shapeshift/lab/topology"
 )
 
 // A page is a tab of headless Chromium. Whatever it writes to its console fails the test, and that
@@ -147,4 +151,21 @@ func TestDashboard(t *testing.T) {
 	}
 	s.checkEnd()
 	s.await("0 were wrong")
+}
+
+func TestTheDashboardNamesGroupsThatAreDown(t *testing.T) {
+	p := openBrowser(t)
+	lab := labtest.Start(t, cluster.Options{Topology: topology.Uniform(time.Millisecond, "a", "b", "c"), MaxProcs: 2})
+	p.do(chromedp.Navigate("http://" + lab.Nodes()[2].Admin + "/"))
+	p.awaitSitesUp(3)
+	if err := errors.Join(lab.Kill("a"), lab.Kill("b")); err != nil {
+		t.Fatal(err)
+	}
+	p.awaitText("outages", "waiting for a-1, b-1the system group")
+	p.awaitText("outages", "group 2, from the first key to the last")
+	p.awaitText("explain", "It is down: no majority")
+	if err := lab.Start(cluster.All); err != nil {
+		t.Fatal(err)
+	}
+	p.await(`document.getElementById("outages").hidden`)
 }

@@ -90,14 +90,28 @@ func (s *server) explain(w http.ResponseWriter, r *http.Request) {
 		if err != nil {
 			return nil, err
 		}
-		status, err := loop.Ask(ctx, l, func(h *host.Host, done func(wire.GroupStatus, error)) {
-			h.Explain(keys.User(key), done)
-		})
-		if err != nil {
-			return nil, err
-		}
-		return describeExplanation(describe(status, l.Roster()), status.Explanation), nil
+		return s.explainKey(ctx, l, keys.User(key))
 	})
+}
+
+// explainKey asks the leader. If that is slow to answer it looks whether the group is down, and says why.
+func (s *server) explainKey(ctx context.Context, l *loop.Loop, key string) (Explanation, error) {
+	ask := func(ctx context.Context) (Explanation, error) {
+		status, err := loop.Ask(ctx, l, func(h *host.Host, done func(wire.GroupStatus, error)) { h.Explain(key, done) })
+		return describeExplanation(describe(status, l.Roster()), status.Explanation), err
+	}
+	soon, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if e, err := ask(soon); err == nil && e.Group.Waiting == nil {
+		return e, nil
+	}
+	found, err := s.Census(l).Groups(ctx, keys.Point(key))
+	if err != nil || !found[0].Down {
+		return ask(ctx)
+	}
+	e := describeExplanation(describe(found[0].GroupStatus, l.Roster()), nil)
+	e.Group.Down, e.Plan, e.Verdict = true, e.Group.Protocol, "it is down: "+e.Group.Waiting.Message
+	return e, nil
 }
 
 func describeExplanation(group Group, from *wire.Explanation) Explanation {

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -19,6 +20,7 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/backup"
 	"github.com/shapeshift-kv/shapeshift/lab/cluster"
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 	"github.com/shapeshift-kv/shapeshift/lab/topology"
@@ -132,5 +134,26 @@ func TestOperatorsSeeAndSaveWhatIsLeftInAnOutage(t *testing.T) {
 	}
 	if kept != 500 {
 		t.Errorf("the backup has %d of the 500 keys that were within reach", kept)
+	}
+}
+
+func TestAGroupThatGoesDownDuringABackupIsLeftOut(t *testing.T) {
+	t.Parallel()
+	s := start(t, "a b c d e")
+	s.succeeds("policy", "set", "--prefix", "dead/", "--sites", "b,c,d")
+	s.succeeds("pin", "--prefix", "dead/", "--protocol", "owner", "--leader", "b")
+	s.fill("dead/", "lost")
+	s.fill("live/", "kept")
+
+	// No group's second page is asked for until its first has been written.
+	var file bytes.Buffer
+	kill := sync.OnceValue(func() error { return errors.Join(s.lab.Kill("b"), s.lab.Kill("c")) })
+	summary, err := backup.Save(t.Context(), s.admin, &file, func(string, backup.Size, backup.Size) { _ = kill() })
+	must(t, errors.Join(err, kill()))
+	if o := summary.Omissions; len(o) != 1 || o[0].Range != (admin.Range{Start: "dead/", End: "dead0"}) {
+		t.Errorf("left out %+v", o)
+	}
+	if kept := bytes.Count(file.Bytes(), []byte("kept")); kept != 500 {
+		t.Errorf("the backup has %d of the 500 keys that stayed within reach", kept)
 	}
 }

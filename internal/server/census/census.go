@@ -164,7 +164,7 @@ func compareReplicas(a, b *wire.ReplicaStatus) int {
 // combine takes the leaders' word for their keys, and fills the gaps between them from known.
 func combine(span keys.Span, led, known []wire.GroupStatus) []Group {
 	led = latest(led)
-	gaps := keys.Set{span}.Without(spansOf(led))
+	gaps := spansOf(known).Without(spansOf(led))
 	groups := make([]Group, 0, len(led))
 	for _, g := range led {
 		groups = append(groups, Group{GroupStatus: g})
@@ -174,8 +174,9 @@ func combine(span keys.Span, led, known []wire.GroupStatus) []Group {
 			g.Leader = 0
 		}
 		for _, part := range gaps.Within(g.Descriptor.Span) {
-			g.Descriptor.Span = part
-			groups = append(groups, Group{GroupStatus: g, Down: isDown(g)})
+			if g.Descriptor.Span = part; part.Overlaps(span) {
+				groups = append(groups, Group{GroupStatus: g, Down: isDown(g)})
+			}
 		}
 	}
 	slices.SortFunc(groups, func(a, b Group) int {

@@ -58,8 +58,8 @@ function describe(explanation) {
   const some = (sites) => (sites.length === group.copies.length ? "all" : sites.join(", ") || "none");
   return [
     html("div", {},
-      html("h3", {}, swatch(protocolColour(group.protocol)), `${group.protocol}, led from ${group.leader}`,
-        faint(`group ${group.id}`)),
+      html("h3", {}, swatch(protocolColour(group.protocol)),
+        group.down ? `${group.protocol}, down` : `${group.protocol}, led from ${group.leader}`, faint(`group ${group.id}`)),
       html("code", {}, describeSpan(group.start, group.end)),
       html("p", {}, faint("voters "), some(group.voters), faint(" · readers "), some(group.readers))),
     verdict !== "" && html("p", {}, sentence(verdict)),
