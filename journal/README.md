@@ -16,6 +16,8 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [revisions](revisions.md) | A revision is a clock reading with a floor in each group, and there is no sequencer. |
 | [membership](membership.md) | An ID is never used with other files than those that made its promises. |
 | [old-disks](old-disks.md) | A restarted voter recovers what it may have forgotten from the others, or waits for them. |
+| [founding](founding.md) | Only `init` founds a cluster, once every node that it can find says it has none; a new site is asked for. |
+| [outages](outages.md) | Replicas say what they wait for, and listings and backups go on without the groups that are down. |
 | [backup](backup.md) | A backup is an ordinary client that reads at one revision, which the roster holds for it. |
 
 ## Choosing plans

@@ -54,6 +54,8 @@ been rolled back, nobody is accepted, and nothing is touched.
 
 ## The founder
 
+This was not enough, and has been replaced: see [founding](founding.md).
+
 The founder is started without `--join`, and its unit file will say so for ever. Two of its disks are dangerous:
 
 - **An empty one** would found a second cluster on the first one's address.
