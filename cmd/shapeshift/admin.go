@@ -36,6 +36,7 @@ func changingCommands() []*cobra.Command {
 		memberCommand("drain NODE", "Start moving a node's copies to other nodes", "/api/nodes/drain"),
 		memberCommand("undrain NODE", "Let a drained node hold copies again", "/api/nodes/undrain"),
 		memberCommand("remove NODE", "Take out a drained or dead node for good", "/api/nodes/remove"),
+		recoverCommand(),
 	}
 }
 

@@ -23,6 +23,8 @@ type cluster struct {
 	roster   *roster.Roster           // the newest; it stands in for the system group's records
 	network  *network
 	witness  *witness
+	loss     *loss // nil unless the run has a disaster
+	onClose  []func()
 	tripwire tripwire
 	checks   checks
 	tuning   tuning
@@ -51,6 +53,7 @@ type disk struct {
 	id     plan.NodeID
 	roster *roster.Roster
 	old    bool // it is a copy that has been put back
+	lost   bool // to a disaster: nothing boots from it, and a recovery fences it
 	unseen bool // likewise, but other nodes may be unable to tell
 }
 
@@ -103,14 +106,14 @@ func (c *cluster) enrol(m *machine) {
 
 // retired reports whether an ID belongs to a disk that has been lost.
 func (c *cluster) retired(id plan.NodeID) bool {
-	return c.byID[id].disk.id != id || c.byID[id].disk.old
+	return c.byID[id].disk.id != id || c.byID[id].disk.old || c.byID[id].disk.lost
 }
 
 // copies yields every copy on every running node.
 func (c *cluster) copies() iter.Seq2[*process, *replica.Replica] {
 	return func(yield func(*process, *replica.Replica) bool) {
 		for _, m := range c.machines {
-			if p := m.process; p != nil && !m.disk.old {
+			if p := m.process; p != nil && !m.disk.old && !m.disk.lost {
 				for _, r := range p.host.Replicas() {
 					if !yield(p, r) {
 						return
@@ -122,6 +125,9 @@ func (c *cluster) copies() iter.Seq2[*process, *replica.Replica] {
 }
 
 func (c *cluster) close() {
+	for _, stop := range c.onClose {
+		stop()
+	}
 	if c.trace != nil {
 		for p, r := range c.copies() {
 			c.tracef("n%d ends with %s", p.id, describeCopy(r))

@@ -44,6 +44,7 @@ func checkHistory(history []*operation, versions [][]version, complete bool) *Fa
 		switch {
 		case wrote && o.err != nil && !o.unknown():
 			failed = failure(WrongWrite, "%v, and yet it took effect at %d", o, revision)
+		case o.excused:
 		case !complete && len(o.txn().Footprint().Writes) > 0 && !o.simple():
 		case wrote:
 			failed = c.checkWrite(o, revision)

@@ -51,6 +51,10 @@ func (n *nemesis) over() error {
 
 // play returns once the last fault has ended.
 func (n *nemesis) play() {
+	if n.scenario.disaster {
+		n.disaster()
+		return
+	}
 	for range n.scenario.rounds {
 		switch {
 		case n.scenario.cutLinks:

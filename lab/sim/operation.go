@@ -31,6 +31,7 @@ type operation struct {
 	sentAt, endedAt time.Duration
 	result          kv.Result
 	err             error
+	excused         bool // a recovery has lost something that it saw or did
 }
 
 // A condition holds if the key was last put at a revision, or for zero, if it does not exist.

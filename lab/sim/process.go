@@ -57,9 +57,12 @@ type pause struct {
 
 // boot starts a process on a machine that has none.
 func (c *cluster) boot(m *machine, founds bool) {
-	if m.process != nil {
-		return
+	if m.process == nil && !m.disk.lost {
+		c.start(m, founds)
 	}
+}
+
+func (c *cluster) start(m *machine, founds bool) {
 	p := &process{cluster: c, machine: m, id: m.disk.id, bootedAt: c.now, uptime: c.between(1, time.Hour)}
 	c.tracef("n%d boots in site %d", p.id, m.site)
 	if err := p.open(founds); err != nil {
@@ -98,6 +101,9 @@ func (p *process) open(founds bool) (err error) {
 		Proposed:      p.checkChange,
 		CheckInterval: p.checks.interval, Evidence: p.machine.keepEvidence,
 		Witness: func(state *group.State, e *replica.Entry) {
+			if p.loss != nil && p.loss.intercepts(p, state, e) {
+				return
+			}
 			p.witness.applied(p, state, e)
 			if compare, ok := e.Command.(*group.Compare); ok {
 				p.judgeSums(state, compare)
@@ -264,7 +270,7 @@ func (p *process) onDisk(usual time.Duration, work, done func()) {
 
 // Adopt implements host.Env.
 func (p *process) Adopt(r *roster.Roster) {
-	if d := &p.machine.disk; r.Revision > d.roster.Revision {
+	if d := &p.machine.disk; r.Supersedes(d.roster) {
 		d.roster = r
 	}
 }

@@ -34,7 +34,7 @@ func strengthOf(nodes plan.Nodes, r *roster.Roster) (t strength) {
 // least returns what a roster's policies ask for the keys of a span. It knows only the clusters that
 // seeds make, which have one site or at least three.
 func (c *cluster) least(span keys.Span, r *roster.Roster) (t strength) {
-	if !c.scenario.sturdy && !c.scenario.controlled {
+	if !c.scenario.sturdy && !c.scenario.controlled || c.shrunken(r) {
 		return t
 	}
 	names := []string{span.Start}

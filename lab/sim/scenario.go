@@ -19,6 +19,7 @@ type scenario struct {
 	// A timed run has one failure at a time, and no other trouble, so the two-second bound applies.
 	timed    bool
 	cutLinks bool // and that failure is of links
+	disaster bool // machines are lost for good, and an operator recovers the rest
 	// In a sturdy run every group has three voters or more, so disks can be lost.
 	sturdy     bool
 	controlled bool // the controller is on

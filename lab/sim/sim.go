@@ -8,6 +8,7 @@
 //	go test ./lab/sim -run Seeds -seeds 10000     many seeds
 //	go test ./lab/sim -run Seeds -seed 17 -trace  one of them, told in full
 //	go test ./lab/sim -run CutLinks -seeds 1000   seeds in which single links are cut; the same flags
+//	go test ./lab/sim -run Disasters -seeds 1000  seeds that lose a majority, and recover; likewise
 //	go run ./lab/sim/plant                        known bugs, to show that the checks catch them
 //
 // The files fall into three parts:
@@ -15,11 +16,12 @@
 //   - What is simulated: time and chance (world), the shape that a seed draws (scenario, knobs), the
 //     machines (cluster), a node's loop and disk (process), and the links (network).
 //   - What is done to it: requests (clients, workload, operation), switches, splits and merges (operator),
-//     and faults (nemesis, faults, links).
+//     and faults (nemesis, faults, links, disaster).
 //   - What judges it: each applied entry (witness), the replicas' own comparisons (checksums), each answer
-//     (history, order), and the end (recovery).
+//     (history, order), what a recovery loses (loss), and the end (recovery).
 //
-// The tests other than TestSeeds and TestCutLinks are scripts, each for a story that seeds seldom or never tell.
+// The tests other than TestSeeds, TestCutLinks and TestDisasters are scripts, each for a story that seeds
+// seldom or never tell.
 package sim
 
 import (
@@ -65,6 +67,7 @@ const (
 	Fragile     Check = "a group gave up a vote that it needs to survive a loss"
 	Minority    Check = "a minority did not refuse"
 	TooSlow     Check = "a delay of more than two seconds"
+	Unannounced Check = "a recovery lost more than it had to, or than it said"
 	Stuck       Check = "the cluster did not recover"
 )
 
@@ -82,6 +85,14 @@ func RunCutLinks(seed uint64, trace io.Writer) Report {
 	return run(seed, w, s)
 }
 
+// RunDisaster is Run for a seed in which machines are lost for good, and an operator recovers the rest.
+func RunDisaster(seed uint64, trace io.Writer) Report {
+	w := newWorld(seed, trace)
+	s := newScenario(w)
+	s.withDisaster(w)
+	return run(seed, w, s)
+}
+
 func run(seed uint64, w *world, s *scenario) (report Report) {
 	c := newCluster(w, s)
 	if !s.timed {
@@ -91,6 +102,9 @@ func run(seed uint64, w *world, s *scenario) (report Report) {
 	w.tracef("seed %d: %s", seed, shape)
 	c.checks.draw(seed, c)
 	clients := newClients(c)
+	if s.disaster {
+		c.loss = newLoss(clients)
+	}
 	defer func() {
 		if cause := recover(); cause != nil {
 			w.fail(Crashed, "%v\n%s", cause, debug.Stack())
@@ -107,7 +121,10 @@ func run(seed uint64, w *world, s *scenario) (report Report) {
 	clients.start()
 	newNemesis(operator, clients).play()
 	complete := checkRecovery(operator, clients)
-	if w.failure == nil || w.failure.Check == Stuck || w.failure.Check == TooSlow {
+	if s.disaster && w.failure == nil {
+		w.failure = c.loss.check()
+	}
+	if w.failure == nil || !s.disaster && w.failure.Check == Stuck || w.failure.Check == TooSlow {
 		// A wrong answer matters more than a slow one, so look for it even then.
 		if failure := checkHistory(clients.history, c.witness.versions, complete); failure != nil {
 			failure.At, w.failure = w.now, failure

@@ -51,6 +51,8 @@ func TestSeeds(t *testing.T) {
 
 func TestCutLinks(t *testing.T) { playSeeds(t, RunCutLinks, share()/8) }
 
+func TestDisasters(t *testing.T) { playSeeds(t, RunDisaster, share()/5) }
+
 type player func(seed uint64, trace io.Writer) Report
 
 func playSeeds(t *testing.T, play player, usual uint64) {

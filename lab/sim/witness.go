@@ -32,6 +32,8 @@ type version struct {
 	revision kv.Revision
 	exists   bool
 	record   kv.Record
+	group    plan.GroupID // whose entry made it
+	entry    group.Position
 }
 
 func (v version) same(other version) bool {
@@ -100,7 +102,7 @@ func (w *witness) applied(p *process, state *group.State, e *replica.Entry) {
 func (w *witness) countVotes(p *process, state *group.State) {
 	from, to := state.Plan.Outgoing, state.Plan.Voters
 	sound := func(voters plan.Nodes) int { return len(slices.DeleteFunc(slices.Clone(voters), p.retired)) }
-	if w.sturdy && len(to) < 3 && sound(to) < sound(from) {
+	if w.sturdy && len(to) < 3 && sound(to) < sound(from) && !p.shrunken(p.machine.disk.roster) {
 		w.fail(Fragile, "group %d is going from the voters %v to %v", state.ID, from, to)
 	}
 }
@@ -125,34 +127,43 @@ func (w *witness) record(p *process, state *group.State, command group.Command) 
 	if state.Horizon > 0 {
 		w.counts["entry after a collection"]++
 	}
-	var writer int
-	revision := state.Revision
 	switch c := command.(type) {
-	case *group.Write:
-		writer = operationOf(c.Txn)
 	case *group.Prepare:
-		w.prepared[c.ID()] = operationOf(c.Txn)
 		if c.Others != nil {
 			w.counts["last vote"]++
-			outcome, _ := state.Outcome(c, c.Footprint().All)
-			writer, revision = w.prepared[c.ID()], outcome.Revision
 		}
-	case *group.Resolve:
-		writer, revision = w.prepared[c.Request], c.Revision
 	case *group.Refuse, *group.Split, *group.Merge, *group.Thaw, *group.Replan:
 		w.counts[fmt.Sprintf("%T entry", c)[len("*group."):]]++
 	}
+	writer, revision := w.writerOf(state, command)
 	w.look(p, state, func(key int, v version) {
 		last := w.versions[key][len(w.versions[key])-1]
 		if v.same(last) {
 			return
 		}
-		v.writer, v.revision = writer, revision
+		v.writer, v.revision, v.group, v.entry = writer, revision, state.ID, state.Applied
 		if writer == 0 || revision <= last.revision {
 			w.fail(WrongWrite, "on node %d, key %c went from %v to %v", p.id, 'a'+key, last, v)
 		}
 		w.versions[key] = append(w.versions[key], v)
 	})
+}
+
+// writerOf returns the operation whose versions a command has just made, if any, and their revision.
+func (w *witness) writerOf(state *group.State, command group.Command) (writer int, revision kv.Revision) {
+	switch c := command.(type) {
+	case *group.Write:
+		return operationOf(c.Txn), state.Revision
+	case *group.Prepare:
+		w.prepared[c.ID()] = operationOf(c.Txn)
+		if c.Others != nil {
+			outcome, _ := state.Outcome(c, c.Footprint().All)
+			return w.prepared[c.ID()], outcome.Revision
+		}
+	case *group.Resolve:
+		return w.prepared[c.Request], c.Revision
+	}
+	return 0, state.Revision
 }
 
 // timeLocks counts the locks, and how long they are held.

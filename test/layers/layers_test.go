@@ -31,7 +31,7 @@ var folders = []struct {
 		{"control/cut", "control/decide", "control/gauge", "control/place", "raftlog"},
 		{"wire"},
 		{"control", "lease", "liveness", "outbox"},
-		{"detour", "replica", "route", "snapshot"},
+		{"detour", "recovery", "replica", "route", "snapshot"},
 		{"serve", "txn"},
 		{"host"},
 	}},

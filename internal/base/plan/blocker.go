@@ -28,6 +28,7 @@ const (
 	FewVoters                          // the group has fewer voters, or voting sites, than its policy needs
 	Rebuild                            // the replica is quarantined, until a snapshot from another replaces its state
 	Dispute                            // checksums differ, and no majority of the replicas agrees
+	Recovery                           // a recovery has sealed the replica, and has yet to replace it
 )
 
 var blockerKinds = [...]struct {
@@ -43,6 +44,7 @@ var blockerKinds = [...]struct {
 	FewVoters:   {"few-voters", "the group has fewer voters or voting sites than its policy needs", false},
 	Rebuild:     {"rebuild", "a replica differs from the majority, and is out of use until another rebuilds it", true},
 	Dispute:     {"dispute", "replicas differ, and no majority says which is right", false},
+	Recovery:    {"recovery", "a recovery has sealed the replica; if `shapeshift recover` has stopped, run it again", true},
 }
 
 // BlockerKinds lists them all.

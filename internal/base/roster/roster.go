@@ -65,6 +65,7 @@ type Roster struct {
 	Members  []Member    // in order of ID, removed ones too
 	Policies policy.Table
 	Holds    []Hold
+	Fenced   plan.Nodes // those that a recovery has given up; all are Removed
 }
 
 // Unheld lowers a horizon to the oldest revision that is held at a reading of the clock.
@@ -151,4 +152,5 @@ func (r *Roster) Code(c *codec.Coder) {
 	codec.Values(c, &r.Members)
 	codec.Values(c, &r.Policies)
 	codec.Values(c, &r.Holds)
+	r.Fenced.Code(c)
 }

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	maxRequest  = 64 << 10
+	maxRequest  = 4 << 20
 	maxResponse = 16 << 20
 	callLimit   = time.Minute
 )
@@ -27,7 +27,7 @@ func (b *callBody) Code(c *codec.Coder) {
 	codec.Bool(c, &b.Failed)
 }
 
-// Call sends a request of under 64 KiB to the Answer of the node at a peer address, and returns its
+// Call sends a request of under 4 MiB to the Answer of the node at a peer address, and returns its
 // response or the text of its error. Neither node needs an identity. It uses a connection of its own,
 // through the proxy if there is one, and gives up after a minute at most.
 func (t *Transport) Call(ctx context.Context, address string, request []byte) ([]byte, error) {

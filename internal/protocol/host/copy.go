@@ -8,6 +8,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -31,6 +32,7 @@ type localCopy struct {
 	heldUp  bool     // it is among the prefetcher's
 
 	checking *replica.Entry // the next to apply, while its comparisons are made off the loop
+	sealedAt kv.Revision    // its floor when a recovery sealed it, or zero if none has
 
 	consistency consistencyNotes
 	quarantine  quarantine
@@ -50,6 +52,7 @@ func (h *Host) open(state *group.State, heir plan.NodeID, check replica.Rollback
 		return nil, err
 	}
 	c.desk = serve.NewDesk(&h.node, c.replica, c)
+	c.noteSeal()
 	c.held = h.controller.Add(controlCopy{c})
 	h.copies.add(c)
 	h.node.Clock.Saw(state.LastWrite)
@@ -95,6 +98,9 @@ func (h *Host) recover() error {
 
 func (c *localCopy) state() *group.State { return c.replica.State() }
 
+// inService reports whether the replica's state may be used, and is not merely waiting to be replaced.
+func (c *localCopy) inService() bool { return !c.state().Quarantined && c.sealedAt == 0 }
+
 func (c *localCopy) watchPeers() {
 	for _, id := range c.state().Plan.Copies {
 		c.host.node.Peers.Watch(id)
@@ -103,6 +109,7 @@ func (c *localCopy) watchPeers() {
 
 func (c *localCopy) flush() (more bool, err error) {
 	more, err = c.replica.Flush()
+	c.noteSeal() // word of a new era may have come before the recovery's own seal
 	if state := c.state(); err == nil && !c.gone && !state.Plan.Copies.Has(c.host.node.Self) {
 		c.host.discardIfObsolete(c, state.Descriptor())
 	}

@@ -27,6 +27,9 @@ func (h *Host) discardIfObsolete(c *localCopy, news plan.Descriptor) {
 // twice, so word of the right half proves that split stable.
 func (c *localCopy) owesSplit(span keys.Span) bool {
 	h := c.host
+	if c.sealedAt != 0 {
+		return false // it applies nothing more, and the recovery has seen to those keys
+	}
 	for position, split := range c.replica.Splits() {
 		if span.Contains(split.Key) {
 			continue

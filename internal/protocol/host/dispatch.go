@@ -15,7 +15,7 @@ func (h *Host) receiveRequest(from plan.NodeID, request *wire.Request, late time
 		h.coordinator.Delegated(from, request.Call, body)
 	case *wire.Probe:
 		reply := wire.Reply{Disposition: wire.Moved}
-		if c := h.copies.byID[body.Group]; c != nil && c.replica.Trusted() && !c.state().Quarantined {
+		if c := h.copies.byID[body.Group]; c != nil && c.replica.Trusted() && c.inService() {
 			reply = wire.Reply{Newest: c.replica.Probe(body.Keys), Applied: c.state().Applied}
 		}
 		h.node.Out.Reply(from, request.Call, reply)

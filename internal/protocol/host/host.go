@@ -101,7 +101,7 @@ type Config struct {
 	// Proposed, if set, is shown each change of plan or span as this node's leader proposes it.
 	Proposed func(*group.State, group.Command)
 	// Witness, if set, is shown each entry as it is applied, and the state that it leaves. It must
-	// change neither.
+	// change neither. What a recovery does outside the log is shown as entries with no position.
 	Witness func(*group.State, *replica.Entry)
 }
 
@@ -234,6 +234,9 @@ func (h *Host) Persisted() {
 
 // Receive takes in a packet from another node, which may have passed it on for a third.
 func (h *Host) Receive(last plan.NodeID, packet *wire.Packet) {
+	if known := h.node.Peers.Roster(); known.Shuns(last) || packet.Detour != nil && known.Shuns(packet.Detour.From) {
+		return
+	}
 	from := h.pulse.ways.Receive(last, packet)
 	if h.failed || from == h.node.Self {
 		return
@@ -416,7 +419,7 @@ func (h *Host) watch() {
 func (h *Host) SetRoster(r *roster.Roster) { h.setRoster(r) }
 
 func (h *Host) setRoster(r *roster.Roster) bool {
-	if r.Revision <= h.node.Peers.Roster().Revision {
+	if !r.Supersedes(h.node.Peers.Roster()) {
 		return false
 	}
 	h.node.Peers.SetRoster(r)

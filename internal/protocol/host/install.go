@@ -6,6 +6,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
@@ -60,6 +61,9 @@ func (in *installer) Wants(s snapshot.Snapshot) bool {
 	if !state.Plan.Copies.Has(h.node.Self) || state.Plan.Epoch <= h.node.Logs.Header(state.ID).Removed {
 		return false
 	}
+	if group.Era(state.Applied.Term) < group.Era(h.node.Logs.Header(state.ID).Term) {
+		return false // it is from before a recovery
+	}
 	c := h.copies.byID[state.ID]
 	rebuilds := c != nil && c.state().Quarantined
 	if rebuilds && !c.mayRebuildFrom(state) {
@@ -98,9 +102,7 @@ func (in *installer) Vacate(s snapshot.Snapshot) (mvcc.Change, bool) {
 	}
 	cleared := keys.NewSet(spans...)
 	change.Clear = cleared
-	clashes := func(other installation) bool { return cleared.Overlaps(other.change.Clear) }
-	busy := cleared.Touches(h.upkeep.sweeper.sweeping) || slices.ContainsFunc(h.discarding, cleared.Touches)
-	if busy || slices.ContainsFunc(in.underWay, clashes) {
+	if in.busy(cleared) {
 		return mvcc.Change{}, false
 	}
 	// Should the node die before the snapshot is in, these copies must come back as they were.
@@ -114,6 +116,14 @@ func (in *installer) Vacate(s snapshot.Snapshot) (mvcc.Change, bool) {
 	rebuilds := slices.ContainsFunc(displaced, func(c *localCopy) bool { return c.state().Quarantined })
 	in.underWay = append(in.underWay, installation{s.State.ID, rights, change, check, rebuilds})
 	return change, true
+}
+
+// busy reports whether any of the keys are being swept, dropped or replaced.
+func (in *installer) busy(set keys.Set) bool {
+	h := in.host
+	clashes := func(other installation) bool { return set.Overlaps(other.change.Clear) }
+	return set.Touches(h.upkeep.sweeper.sweeping) || slices.ContainsFunc(h.discarding, set.Touches) ||
+		slices.ContainsFunc(in.underWay, clashes)
 }
 
 // Installed implements snapshot.Installer.

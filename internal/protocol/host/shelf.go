@@ -59,7 +59,7 @@ func (s *shelf) holding(set keys.Set) *localCopy {
 		return nil
 	}
 	if i := s.after(set[0].Start); i < len(s.ordered) {
-		if c := s.ordered[i]; c.state().Holds(set) && !c.state().Quarantined {
+		if c := s.ordered[i]; c.state().Holds(set) && c.inService() {
 			return c
 		}
 	}

@@ -42,7 +42,7 @@ func (u *upkeep) tick() {
 		c := h.copies.ordered[u.cursor]
 		u.forgetOrphans(c)
 		u.logs.forgo(c)
-		if u.sweeper.idle() && !c.state().Quarantined {
+		if u.sweeper.idle() && c.inService() {
 			u.sweeper.sweepIfDue(c)
 		}
 	}

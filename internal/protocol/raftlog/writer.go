@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
@@ -115,6 +116,17 @@ func (w *Writer) Header(id plan.GroupID) Header {
 		return l.header
 	}
 	return Header{}
+}
+
+// Headers yields, in order, those of all the groups that the node has ever had dealings with.
+func (w *Writer) Headers() iter.Seq2[plan.GroupID, Header] {
+	return func(yield func(plan.GroupID, Header) bool) {
+		for _, id := range slices.Sorted(maps.Keys(w.logs)) {
+			if !yield(id, w.logs[id].header) {
+				return
+			}
+		}
+	}
 }
 
 // SetHeader changes the header of a group that the node has no copy of.

@@ -11,6 +11,8 @@ import (
 func (r *Replica) Blocker() plan.Blocker {
 	p := r.state.Plan
 	switch {
+	case r.Sealed():
+		return plan.Blocker{Kind: plan.Recovery}
 	case r.state.Quarantined:
 		return plan.Blocker{Kind: plan.Rebuild}
 	case r.lacksMajority(p.Voters) || r.lacksMajority(p.Outgoing):

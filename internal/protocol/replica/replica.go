@@ -214,6 +214,10 @@ func (r *Replica) Newest() *plan.Plan {
 
 // Receive takes in a message from another copy.
 func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
+	if r.Sealed() {
+		r.receiveSealed(from, message)
+		return
+	}
 	if r.shuns(from) {
 		return
 	}
@@ -289,6 +293,9 @@ func (r *Replica) Hasten() int {
 // Flush does the work that has been queued. It reports whether some is left for another turn.
 func (r *Replica) Flush() (more bool, err error) {
 	r.carryOut()
+	if r.Sealed() {
+		return false, nil
+	}
 	if r.lead != nil && !r.lead.reachedBack {
 		r.reachBack()
 	}
@@ -318,6 +325,9 @@ func (r *Replica) Flush() (more bool, err error) {
 // Tick looks after timeouts. It returns when it wants to be called again, or zero for not until
 // the replica is stirred or one of its copies' nodes changes.
 func (r *Replica) Tick() time.Duration {
+	if r.Sealed() {
+		return 0
+	}
 	if r.state.Quarantined {
 		r.tickQuarantined()
 		return Seldom

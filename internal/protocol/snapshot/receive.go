@@ -6,6 +6,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -53,6 +54,14 @@ type incoming struct {
 // NewReceiver returns a receiver.
 func NewReceiver(config Config, installer Installer) *Receiver {
 	return &Receiver{Config: config, installer: installer}
+}
+
+// Spans returns those of the snapshots that are on their way in.
+func (r *Receiver) Spans() (spans []keys.Span) {
+	for _, t := range r.transfers {
+		spans = append(spans, t.State.Span)
+	}
+	return spans
 }
 
 // Offer takes up a snapshot, or turns it down.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/dashboard"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
@@ -43,7 +44,9 @@ type Config struct {
 	// Init founds a cluster, if the node is waiting for one.
 	Init func(context.Context, InitRequest) (Founded, error)
 	// Census returns the means to list the groups through the node's loop.
-	Census   func(*loop.Loop) census.Node
+	Census func(*loop.Loop) census.Node
+	// Recover runs a recovery from this node.
+	Recover  func(context.Context, recovery.Options) (*recovery.Result, error)
 	Metrics  prometheus.Gatherer
 	Recorder *overview.Recorder
 	// Hosts lists the names, other than localhost, by which the API may be called without TLS.
@@ -79,6 +82,7 @@ func Handler(config Config) http.Handler {
 	api.Handle("POST /api/nodes/drain", post(s, drain))
 	api.Handle("POST /api/nodes/undrain", post(s, undrain))
 	api.Handle("POST /api/nodes/remove", post(s, s.remove))
+	api.Handle("POST /api/recover", exchange(s, s.recover))
 	api.HandleFunc("/debug/pprof/", pprof.Index)
 	api.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	api.HandleFunc("/debug/pprof/symbol", pprof.Symbol)

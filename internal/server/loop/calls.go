@@ -119,7 +119,7 @@ func (l *Loop) Roster() *roster.Roster { return l.roster.Load() }
 
 // SetRoster gives the host a roster, unless it has a newer one.
 func (l *Loop) SetRoster(r *roster.Roster) {
-	if r.Revision <= l.Roster().Revision {
+	if !r.Supersedes(l.Roster()) {
 		return
 	}
 	// The only error is that the loop has stopped.

@@ -220,7 +220,7 @@ func (l *Loop) Deliver(from plan.NodeID, lane wire.Lane, p *wire.Packet) {
 }
 
 func (l *Loop) adopt(r *roster.Roster) {
-	if r.Revision > l.Roster().Revision {
+	if r.Supersedes(l.Roster()) {
 		l.roster.Store(r)
 		l.config.Adopt(r)
 	}

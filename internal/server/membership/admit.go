@@ -158,7 +158,7 @@ func (g Registry) Move(ctx context.Context, m roster.Member) error {
 
 // get fills v from a record, and returns its revision, or zero if there is none.
 func (g Registry) get(ctx context.Context, key string, v codec.Value) (kv.Revision, error) {
-	if Unrecorded(g.Node.Roster()) {
+	if known := g.Node.Roster(); Unrecorded(known) || len(known.Fenced) > 0 { // the records may lag the roster
 		if _, err := g.Refresh(ctx); err != nil {
 			return 0, err
 		}

@@ -28,6 +28,7 @@ import (
 var (
 	records      = keys.System.Start + "roster/"
 	stampKey     = records + "stamp"
+	fencedKey    = records + "fenced"
 	memberPrefix = records + "member/"
 	namePrefix   = records + "name/"
 	policyPrefix = records + "policy/"
@@ -81,7 +82,7 @@ func (g Registry) Refresh(ctx context.Context) (*roster.Roster, error) {
 		}
 	}
 	result, err := g.Node.Txn(ctx, &kv.Txn{
-		If:   []kv.Compare{modifiedAt(stampKey, known.Revision)},
+		If:   unchanged(known),
 		Else: []kv.Op{{Kind: kv.OpRange, Span: keys.Prefix(records)}},
 	})
 	if err != nil {
@@ -91,8 +92,16 @@ func (g Registry) Refresh(ctx context.Context) (*roster.Roster, error) {
 		return known, nil
 	}
 	r, err := assemble(result.Ops[0].Records)
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
+	case ahead(known, r):
+		if _, err := g.commit(ctx, []kv.Compare{modifiedAt(stampKey, r.Revision)}, restoration(known, r)); err != nil {
+			return nil, err
+		}
+		return g.Refresh(ctx)
+	case r.Revision == 0:
+		return nil, errors.New("the system group has no record of the members")
 	}
 	g.Node.SetRoster(r)
 	return r, nil
@@ -116,6 +125,8 @@ func assemble(all []kv.Record) (*roster.Roster, error) {
 		switch {
 		case record.Key == stampKey:
 			r.Revision = record.Modified
+		case record.Key == fencedKey:
+			err = codec.Unmarshal(record.Value, &r.Fenced)
 		case strings.HasPrefix(record.Key, memberPrefix):
 			var m roster.Member
 			err = codec.Unmarshal(record.Value, &m)
@@ -132,9 +143,6 @@ func assemble(all []kv.Record) (*roster.Roster, error) {
 		if err != nil {
 			return nil, fmt.Errorf("the record %q: %w", record.Key, err)
 		}
-	}
-	if r.Revision == 0 {
-		return nil, errors.New("the system group has no record of the members")
 	}
 	return r, nil
 }

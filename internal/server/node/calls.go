@@ -20,6 +20,7 @@ const (
 	aboutCensus
 	aboutFounding
 	aboutEmptyDisk
+	aboutRecovery
 )
 
 func (l *life) caller(topic byte) membership.Caller {
@@ -55,6 +56,8 @@ func (l *life) answer(ctx context.Context, call []byte) ([]byte, error) {
 			return nil, errStarting
 		}
 		return l.newcomer.Answer(l.applicant, l.clusterID(), call[1:])
+	case len(call) > 0 && call[0] == aboutRecovery:
+		return l.answerRecovery(ctx, call[1:])
 	default:
 		return nil, errors.New("this node knows no such call")
 	}

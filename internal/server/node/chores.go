@@ -53,8 +53,10 @@ func (l *life) saveRosters(running *loop.Loop) {
 			}
 			if err := l.dir.SaveRoster(r); err != nil {
 				running.Halt(diskError(l.Data, err))
+				return
 			}
 			saved = r
+			l.saved.Store(r)
 		}
 		if last {
 			return

@@ -122,7 +122,7 @@ func (l *life) catchUp(ctx context.Context, saved *roster.Roster, addresses []st
 		inquiry := l.caller(aboutMembership).Inquire(asking, l.cluster.Load(), addresses)
 		cancel()
 		switch {
-		case inquiry.Roster != nil && inquiry.Roster.Revision > saved.Revision:
+		case inquiry.Roster != nil && inquiry.Roster.Supersedes(saved):
 			return inquiry.Roster, nil
 		case inquiry.Foreign != "":
 			return nil, fmt.Errorf("%s belongs to cluster %s, and the node at %s to another; correct --join, "+

@@ -57,8 +57,9 @@ type life struct {
 	heldUp        atomic.Pointer[string] // why the cluster has not let the node in
 
 	answers *answers.Budget
-	store   *mvcc.Store               // set before loop
-	loop    atomic.Pointer[loop.Loop] // nil until the host runs
+	store   *mvcc.Store                   // set before loop
+	loop    atomic.Pointer[loop.Loop]     // nil until the host runs
+	saved   atomic.Pointer[roster.Roster] // the last that is known to be on the disk
 	leaving atomic.Bool
 	// applying is true while the node asks for an ID, having no disk that it may use.
 	applying atomic.Bool

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
@@ -135,7 +136,10 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 			Init: func(ctx context.Context, r admin.InitRequest) (admin.Founded, error) {
 				return p.life.Load().initialize(ctx, r)
 			},
-			Census:   func(running *loop.Loop) census.Node { return p.life.Load().census(running) },
+			Census: func(running *loop.Loop) census.Node { return p.life.Load().census(running) },
+			Recover: func(ctx context.Context, options recovery.Options) (*recovery.Result, error) {
+				return p.life.Load().recover(ctx, options)
+			},
 			Metrics:  p.metrics.registry,
 			Recorder: p.newRecorder(ctx),
 			Hosts:    hosts,

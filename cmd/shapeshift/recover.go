@@ -1,0 +1,83 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+)
+
+func recoverCommand() *cobra.Command {
+	var request admin.RecoverRequest
+	command := &cobra.Command{
+		Use:   "recover",
+		Short: "Bring back the groups whose majority is gone for good; may lose writes",
+		Long: "Bring back the groups whose majority is gone for good, from the best surviving replicas.\n\n" +
+			"It first shows what it would do and what may be lost. The lost nodes are removed for good, so make\n" +
+			"sure that they are down, and not merely cut off: they could otherwise go on serving their own clients.\n" +
+			"If it is interrupted, run it again.",
+		Example: "  shapeshift recover --admin genoa-1:2381\n" +
+			"  shapeshift recover --admin genoa-1:2381 --lost newark,rotterdam,singapore --yes",
+		Args: cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&request.Lost, "lost", nil, "the nodes or sites that are gone (default: all that do not answer)")
+	flags.BoolVar(&request.AllowEmpty, "allow-empty", false, "bring back empty the keys that no survivor has")
+	flags.BoolVar(&request.Apply, "yes", false, "go ahead without asking")
+	show := withOutput(command, admin.PrintRecovery)
+	return withClient(command, func(ctx context.Context, client admin.Client, _ []string) error {
+		for {
+			var answer admin.Recovery
+			if err := client.Exchange(ctx, "/api/recover", request, &answer); err != nil {
+				return err
+			}
+			if err := show(answer); err != nil {
+				return err
+			}
+			if answer.Applied && answer.LeftDown() > 0 {
+				return errors.New("some keys are still down, as no survivor has them; --allow-empty brings them back empty")
+			}
+			if answer.Applied || answer.Idle() || !confirmRecovery(ctx, command, answer) {
+				return nil
+			}
+			// Naming the nodes makes sure that none is given up which the operator has not seen in the plan.
+			request.Lost, request.Apply = answer.Lost, true
+		}
+	})
+}
+
+// confirmRecovery asks whether to go ahead if there is a person to ask, and otherwise says how to.
+func confirmRecovery(ctx context.Context, command *cobra.Command, plan admin.Recovery) bool {
+	out := command.ErrOrStderr()
+	if asJSON, _ := command.Flags().GetBool("json"); asJSON || !term.IsTerminal(int(os.Stdin.Fd())) {
+		flags := "--yes"
+		if len(plan.Lost) > 0 {
+			flags = fmt.Sprintf("--lost %s --yes", strings.Join(plan.Lost, ","))
+		}
+		fmt.Fprintln(out, "\nNothing has been changed. To go ahead, run it again with", flags)
+		return false
+	}
+	fmt.Fprint(out, "\nThis cannot be undone. Type yes to go ahead: ")
+	typed := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(os.Stdin).ReadString('\n')
+		typed <- strings.TrimSpace(line)
+	}()
+	select {
+	case line := <-typed:
+		if line == "yes" {
+			fmt.Fprintln(out, "Recovering, which takes about 15 seconds.")
+			return true
+		}
+	case <-ctx.Done():
+	}
+	fmt.Fprintln(out, "Nothing has been changed.")
+	return false
+}

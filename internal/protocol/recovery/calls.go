@@ -1,0 +1,188 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+)
+
+const (
+	// A member is silent if it has not answered this many brief calls, which are a second apart.
+	musterCalls, musterTimeout = 3, 2 * time.Second
+	// callTimeout leaves time for a survivor to flush its store.
+	callTimeout = 15 * time.Second
+)
+
+// muster finds out who survives, and surveys them. It refuses unless the silent members are exactly
+// the ones that the operator has named.
+func (r *run) muster() (*survey, error) {
+	tries := make(map[plan.NodeID]int)
+	for {
+		var calls []*Call
+		again := false
+		for _, m := range r.Roster.Members {
+			if m.Standing != roster.Removed && !r.Survivors.Has(m.ID) && tries[m.ID] < musterCalls {
+				calls = append(calls, &Call{To: m, Request: Request{From: everything.End}, Timeout: musterTimeout})
+				again = again || tries[m.ID] > 0
+				tries[m.ID]++
+			}
+		}
+		if len(calls) == 0 {
+			break
+		}
+		if again {
+			if err := r.Sleep(time.Second); err != nil {
+				return nil, err
+			}
+		}
+		r.Call(calls)
+		for _, call := range calls {
+			if err := r.enlist(call); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if err := r.checkLost(); err != nil {
+		return nil, err
+	}
+	s, err := r.survey()
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range r.Roster.Fenced { // an earlier run may have been interrupted between two survivors
+		if slices.ContainsFunc(s.reports, func(report *Report) bool { return !report.Roster.Fenced.Has(id) }) {
+			r.Lost = r.Lost.With(id)
+		}
+	}
+	return s, nil
+}
+
+// enlist takes in the answer to a muster. Another survivor's roster may be newer, and name more members.
+func (r *run) enlist(call *Call) error {
+	switch {
+	case errors.Is(call.Err, ErrSilent):
+	case call.Err != nil:
+		return fmt.Errorf("%s answers, but cannot take part: %w", call.To.Name, call.Err)
+	case !r.Roster.Fenced.Has(call.To.ID):
+		r.Survivors, r.Roster = r.Survivors.With(call.To.ID), roster.Merge(r.Roster, call.Report.Roster)
+	}
+	return nil
+}
+
+func (r *run) checkLost() error {
+	for _, name := range r.Named {
+		if !slices.ContainsFunc(r.Roster.Members, func(m roster.Member) bool { return isCalled(m, name) }) {
+			return Refusal(fmt.Sprintf("no node or site is named %q", name))
+		}
+	}
+	for _, m := range r.Roster.Members {
+		named := slices.ContainsFunc(r.Named, func(name string) bool { return isCalled(m, name) })
+		switch survives := r.Survivors.Has(m.ID); {
+		case m.Standing == roster.Removed:
+		case survives && named:
+			return Refusal(fmt.Sprintf("%s still answers, so it is not lost; stop it, or leave it out of --lost", m.Name))
+		case survives:
+		case !named && len(r.Named) > 0:
+			return Refusal(fmt.Sprintf("%s does not answer; start it, or add it to --lost", m.Name))
+		default:
+			r.Lost = r.Lost.With(m.ID)
+		}
+	}
+	return nil
+}
+
+func isCalled(m roster.Member, name string) bool { return m.Name == name || string(m.Site) == name }
+
+// survey asks every member that is not lost for its replicas, and fails unless all of them answer.
+func (r *run) survey() (*survey, error) {
+	r.Survivors = nil
+	var calls []*Call
+	for _, m := range r.Roster.Members {
+		if m.Standing != roster.Removed && !r.Lost.Has(m.ID) {
+			r.Survivors, calls = append(r.Survivors, m.ID), append(calls, r.call(m.ID, Request{}))
+		}
+	}
+	if len(calls) == 0 {
+		return nil, Refusal("no node survives")
+	}
+	reports := make(map[plan.NodeID]*Report)
+	for len(calls) > 0 {
+		if err := r.callAll(calls); err != nil {
+			return nil, err
+		}
+		var rest []*Call
+		for _, call := range calls {
+			if first := reports[call.To.ID]; first != nil {
+				first.Replicas = append(first.Replicas, call.Report.Replicas...)
+			} else {
+				reports[call.To.ID] = call.Report
+			}
+			if call.Report.Next != "" {
+				rest = append(rest, r.call(call.To.ID, Request{From: call.Report.Next}))
+			}
+		}
+		calls = rest
+	}
+	return r.collate(reports)
+}
+
+func (r *run) collate(reports map[plan.NodeID]*Report) (*survey, error) {
+	var ordered []*Report
+	for _, id := range r.Survivors {
+		ordered, r.Roster = append(ordered, reports[id]), roster.Merge(r.Roster, reports[id].Roster)
+	}
+	for _, m := range r.Roster.Members {
+		if takesPart := m.Standing != roster.Removed && !r.Lost.Has(m.ID); takesPart != r.Survivors.Has(m.ID) {
+			return nil, fmt.Errorf("%s has just joined or been removed", m.Name)
+		}
+	}
+	s := newSurvey(ordered)
+	if r.fenced && r.since == 0 {
+		r.since = s.reading
+	}
+	return s, nil
+}
+
+func (r *run) call(to plan.NodeID, request Request) *Call {
+	m, _ := r.Roster.Member(to)
+	return &Call{To: m, Request: request, Timeout: callTimeout}
+}
+
+func (r *run) name(id plan.NodeID) string {
+	m, _ := r.Roster.Member(id)
+	return m.Name
+}
+
+// callAll returns the first failure.
+func (r *run) callAll(calls []*Call) error {
+	r.Call(calls)
+	for _, call := range calls {
+		if call.Err != nil {
+			return fmt.Errorf("%s: %w", call.To.Name, call.Err)
+		}
+	}
+	return nil
+}
+
+// send gives each node its orders, some at a time.
+func send[T any](r *run, orders map[plan.NodeID][]T, request func([]T) Request) error {
+	for from := 0; ; from += maxOrders {
+		var calls []*Call
+		for _, id := range slices.Sorted(maps.Keys(orders)) {
+			if all := orders[id]; from < len(all) {
+				calls = append(calls, r.call(id, request(all[from:min(from+maxOrders, len(all))])))
+			}
+		}
+		if len(calls) == 0 {
+			return nil
+		}
+		if err := r.callAll(calls); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,209 @@
+package recovery
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+)
+
+// A Request is one step for one survivor, which answers once the step is durable. At most one field
+// is set. With none of the others, it asks for a Report of the replicas that end after From.
+type Request struct {
+	From    string
+	Fence   *roster.Roster // to be merged with the node's own
+	Seal    []Seal
+	Exhaust []Exhaust
+	Force   []Force
+}
+
+// Code implements codec.Value.
+func (r *Request) Code(c *codec.Coder) {
+	codec.String(c, &r.From)
+	codec.Optional(c, &r.Fence)
+	codec.Values(c, &r.Seal)
+	codec.Values(c, &r.Exhaust)
+	codec.Values(c, &r.Force)
+}
+
+// A Seal takes a node out of a group, whether or not it has a replica, by raising its term.
+type Seal struct {
+	Group plan.GroupID
+	Term  uint64
+}
+
+// Code implements codec.Value.
+func (s *Seal) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Group)
+	codec.Uint(c, &s.Term)
+}
+
+// An Exhaust has a sealed replica apply all of its log, if that still ends at Last.
+type Exhaust struct {
+	Group     plan.GroupID
+	Last      group.Position
+	Committed uint64 // some survivor knows the log to be committed up to here
+}
+
+// Code implements codec.Value.
+func (e *Exhaust) Code(c *codec.Coder) {
+	codec.Uint(c, &e.Group)
+	e.Last.Code(c)
+	codec.Uint(c, &e.Committed)
+}
+
+// A Force turns a sealed and exhausted replica into groups of which its node is the only voter. The
+// node refuses if the replica has changed, so of two recoveries at once only one takes effect.
+type Force struct {
+	Source  plan.GroupID   // zero to make one group with no keys
+	Applied group.Position // of the source; without one, Term is the node's own in the new group
+
+	// The new groups start from these, which are beyond any that the lost voters could have reached.
+	Start group.Position
+	Epoch plan.Epoch
+	Floor kv.Revision
+
+	Parts []Part // the source's other keys are dropped, as newer replicas have them
+}
+
+// Code implements codec.Value.
+func (f *Force) Code(c *codec.Coder) {
+	codec.Uint(c, &f.Source)
+	f.Applied.Code(c)
+	f.Start.Code(c)
+	codec.Uint(c, &f.Epoch)
+	codec.Int(c, &f.Floor)
+	codec.Values(c, &f.Parts)
+	c.Require(len(f.Parts) > 0)
+}
+
+// A Part is one of the groups that a Force makes.
+type Part struct {
+	Group, Right plan.GroupID
+	Span         keys.Span
+	Learners     plan.Nodes // the other survivors that had these keys
+	Commits      []Vote     // the transactions on these keys that are known to have committed
+}
+
+// Code implements codec.Value.
+func (p *Part) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Group)
+	codec.Uint(c, &p.Right)
+	p.Span.Code(c)
+	p.Learners.Code(c)
+	codec.Values(c, &p.Commits)
+	c.Require(!p.Span.Empty())
+}
+
+// A Report is what one node has.
+type Report struct {
+	Node     plan.NodeID
+	Ready    bool // it is past probation, and so may be changed
+	Roster   *roster.Roster
+	Reading  kv.Revision // no revision that the node has heard of is higher
+	Epoch    plan.Epoch  // nor any epoch
+	Arriving []keys.Span // snapshots that are on their way in
+	Absent   []Absent
+	Replicas []Replica
+	Next     string // where to go on from, if not all the replicas fitted
+}
+
+// Code implements codec.Value.
+func (r *Report) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Node)
+	codec.Bool(c, &r.Ready)
+	codec.Required(c, &r.Roster)
+	codec.Int(c, &r.Reading)
+	codec.Uint(c, &r.Epoch)
+	codec.Values(c, &r.Arriving)
+	codec.Values(c, &r.Absent)
+	codec.Values(c, &r.Replicas)
+	codec.String(c, &r.Next)
+}
+
+// Absent is what a node remembers of a group of which it has no replica.
+type Absent struct {
+	Group   plan.GroupID
+	Term    uint64
+	Dropped bool // it once had one, and so will not vote
+}
+
+// Code implements codec.Value.
+func (a *Absent) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Group)
+	codec.Uint(c, &a.Term)
+	codec.Bool(c, &a.Dropped)
+}
+
+// A Replica describes one. Its span, epoch and votes are as of Applied.
+type Replica struct {
+	Node         plan.NodeID
+	Group, Right plan.GroupID
+	Span         keys.Span
+	Epoch        plan.Epoch
+	Frozen       bool
+	Declined     plan.Epoch
+	Quarantined  bool // its checksum has been outvoted
+	Leads        bool // and has applied an entry of its own term
+
+	Term               uint64
+	Applied, Committed group.Position
+	Terms              []group.Position // the last unapplied entry of each term
+	Plans              []plan.Plan      // the applied one, and then those that are not
+	InForce            int              // which of them is the last that is committed
+
+	// Revision is the group's floor as of the last entry that is known to be in its true log. Any write
+	// that the replica lacks has a higher revision.
+	Revision kv.Revision
+	Votes    []Vote
+}
+
+// Last returns the end of the replica's log.
+func (r *Replica) Last() group.Position {
+	if len(r.Terms) == 0 {
+		return r.Applied
+	}
+	return r.Terms[len(r.Terms)-1]
+}
+
+// Code implements codec.Value.
+func (r *Replica) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Node)
+	codec.Uint(c, &r.Group)
+	codec.Uint(c, &r.Right)
+	r.Span.Code(c)
+	codec.Uint(c, &r.Epoch)
+	codec.Bool(c, &r.Frozen)
+	codec.Uint(c, &r.Declined)
+	codec.Bool(c, &r.Quarantined)
+	codec.Bool(c, &r.Leads)
+	codec.Uint(c, &r.Term)
+	r.Applied.Code(c)
+	r.Committed.Code(c)
+	codec.Values(c, &r.Terms)
+	codec.Values(c, &r.Plans)
+	codec.Int(c, &r.InForce)
+	codec.Int(c, &r.Revision)
+	codec.Values(c, &r.Votes)
+	c.Require(0 <= r.InForce && r.InForce < len(r.Plans))
+}
+
+// A Vote is a group's record of a transaction across groups, without the values.
+type Vote struct {
+	Request group.RequestID
+	Keys    keys.Set
+	group.Outcome
+	Everywhere keys.Set    // empty in a refusal
+	Born       kv.Revision // when its client sent it
+}
+
+// Code implements codec.Value.
+func (v *Vote) Code(c *codec.Coder) {
+	v.Request.Code(c)
+	v.Keys.Code(c)
+	v.Outcome.Code(c)
+	v.Everywhere.Code(c)
+	codec.Int(c, &v.Born)
+}

@@ -1,0 +1,288 @@
+// Package recovery brings back the groups whose majority is gone for good, from the replicas that survive.
+//
+// It is the one operation that may lose acknowledged writes, so only an operator starts it. Run talks to
+// every survivor directly, outside Raft and the system group, and takes these steps:
+//
+//  1. Fence. The lost nodes are removed in each survivor's roster, durably. Run then waits until their
+//     leases have run out, and until the transactions that had their votes have ended.
+//  2. Seal. The survivors leave each group that cannot carry on, so that their logs stand still.
+//  3. Exhaust. The best replica applies all of its log.
+//  4. Force. That replica becomes the only voter of a group in a new era, with the outcomes of the
+//     transactions that it had missed. The other survivors are sent its snapshot, as learners.
+//
+// The controller then repairs each group to its policy. Every member either takes part or is fenced.
+//
+// The package does no I/O: Run reaches the world through a Cluster, so the simulation runs it too.
+// survey.go and layout.go choose the replicas, settle.go the transactions' fates, and steps.go the next step.
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
+)
+
+const (
+	// quiesce outlasts any lease that a survivor granted to a lost node, and any attempt at a transaction
+	// that had a lost node's vote. The groups that have kept their majority settle meanwhile.
+	quiesce = lease.MaxTerm + knobs.DefaultTimeout
+
+	// betweenSurveys is the pause while there is nothing to do but wait.
+	betweenSurveys = 400 * time.Millisecond
+	// A group is sealed only once this many surveys in a row call for it. One survey is not an instant,
+	// and can catch a working group in the middle of a split or a move.
+	confirmations = 3
+	// After this many surveys, Run goes ahead although something is unsettled. That may be waiting for it.
+	longestWait = 12
+	// A group that has a majority is rebuilt too if it has no leader in this many. Its voters may all be
+	// waiting for a snapshot, which only a leader sends.
+	longestElection = 30
+	// It gives up after this many in all.
+	mostSurveys = 80
+
+	// maxOrders bounds the orders in one request.
+	maxOrders = 256
+)
+
+// A Cluster is the world as Run sees it.
+type Cluster interface {
+	// Call makes all the calls at once, and fills in how each has ended.
+	Call(calls []*Call)
+	// Sleep returns an error if Run should stop.
+	Sleep(time.Duration) error
+	// Announce is told what is about to be forced, since Run may never return.
+	Announce(*Result)
+}
+
+// A Call is a request to a member.
+type Call struct {
+	To      roster.Member
+	Request Request
+	Timeout time.Duration
+	Report  *Report // set if the request asked for one
+	Err     error   // wraps ErrSilent unless that very node has answered
+}
+
+// ErrSilent means that a node did not answer.
+var ErrSilent = errors.New("no answer")
+
+// A Refusal says why a recovery must not go ahead.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+// Options is what the operator has asked for.
+type Options struct {
+	Named      []string // the nodes or sites that are lost; if there are none, every member that is silent is
+	AllowEmpty bool     // keys that no survivor has may come back empty
+	Apply      bool     // otherwise nothing is changed
+}
+
+// A Result is what a recovery has done, or would do.
+type Result struct {
+	Roster          *roster.Roster
+	Lost, Survivors plan.Nodes
+	Spans           []Span // in order
+	Transactions    []Transaction
+}
+
+// A Span is some keys whose group cannot carry on.
+type Span struct {
+	Keys    keys.Span
+	Group   plan.GroupID
+	From    plan.NodeID // the survivor with the best replica, or zero if none has any
+	Voter   bool        // that replica was one
+	Damaged bool        // its checksum had been outvoted, but there is no other
+	// Unless Complete, the writes to these keys that have a revision above Revision may be lost.
+	Complete bool
+	Revision kv.Revision
+	Left     bool // it has no replica, and is left down
+}
+
+// A run is one recovery.
+type run struct {
+	Cluster
+	Options
+	Result
+	known commits
+
+	fenced     bool        // by this run, which is how it knows that every survivor's fence is durable
+	since      kv.Revision // when that was
+	quiesced   bool
+	last       *decision
+	agreed     int // surveys in a row that have had the same decision
+	waited     int
+	leaderless map[plan.GroupID]int // for how many surveys in a row
+}
+
+// Run recovers the cluster of which a survivor has the given roster. If it fails, the result has what
+// was done so far, and running it again finishes the job.
+func Run(cluster Cluster, known *roster.Roster, options Options) (*Result, error) {
+	r := &run{Cluster: cluster, Options: options, Result: Result{Roster: known}, known: make(commits)}
+	s, err := r.muster()
+	if err != nil {
+		return nil, err
+	}
+	r.known.learn(s)
+	d := decide(s, r.AllowEmpty)
+	if !r.Apply || len(r.Lost) == 0 && len(d.forced) == 0 {
+		caught, _ := settle(d.pieces, r.known, s.reading)
+		r.record(d, d.pieces, caught)
+		return &r.Result, nil
+	}
+	for surveys := 0; ; surveys++ {
+		if err == nil {
+			if err = r.step(s); err == nil {
+				return &r.Result, nil
+			}
+		}
+		if surveys == mostSurveys {
+			return &r.Result, fmt.Errorf("the recovery has not finished: %w; run it again", err)
+		}
+		if !errors.Is(err, errProgress) {
+			if stopped := r.Sleep(betweenSurveys); stopped != nil {
+				return &r.Result, fmt.Errorf("the recovery was stopped (%w): %w; run it again", stopped, err)
+			}
+		}
+		s, err = r.survey()
+	}
+}
+
+// errProgress means that a step has been taken, and that the next needs a new survey.
+var errProgress = errors.New("it is still under way")
+
+// step takes the next step. It returns nil if none is left.
+func (r *run) step(s *survey) error {
+	r.known.learn(s)
+	if done, err := r.fence(s); !done {
+		return cmp.Or(err, errProgress)
+	}
+	r.findStuck(s)
+	d := decide(s, r.AllowEmpty)
+	if r.agreed++; !d.agrees(r.last) {
+		r.agreed = 1
+	}
+	r.last = d
+	if i := slices.IndexFunc(s.reports, func(report *Report) bool { return !report.Ready }); i >= 0 {
+		return fmt.Errorf("%s has not heard from the other survivors", r.name(s.reports[i].Node))
+	}
+	if len(d.forced) == 0 {
+		return r.conclude(d)
+	}
+	if !r.quiesced {
+		r.quiesced, r.last = true, nil
+		return cmp.Or(r.Sleep(quiesce), errProgress)
+	}
+	if seals := d.seals(); len(seals) > 0 {
+		if r.agreed < confirmations {
+			return errors.New("the groups are still changing")
+		}
+		return cmp.Or(r.seal(seals), errProgress)
+	}
+	if orders := d.exhausts(); len(orders) > 0 {
+		return cmp.Or(send(r, orders, func(some []Exhaust) Request { return Request{Exhaust: some} }), errProgress)
+	}
+	if p := d.unsettled(); p != nil && r.waited < longestWait {
+		r.waited++
+		return fmt.Errorf("group %d has not settled", p.id)
+	}
+	return cmp.Or(r.force(d), errProgress)
+}
+
+func (r *run) findStuck(s *survey) {
+	counts := make(map[plan.GroupID]int)
+	for id, g := range s.groups {
+		if !g.led() && g.sealedOn() == 0 {
+			counts[id] = r.leaderless[id] + 1
+			g.stuck = counts[id] > longestElection
+		}
+	}
+	r.leaderless = counts
+}
+
+// conclude waits until every group that has a replica has a leader.
+func (r *run) conclude(d *decision) error {
+	if p := d.unsettled(); p != nil {
+		return fmt.Errorf("group %d has no leader yet", p.id)
+	}
+	if r.agreed < confirmations && slices.ContainsFunc(d.pieces, func(p *piece) bool { return !p.working }) {
+		return errors.New("some keys have no replica")
+	}
+	caught, _ := settle(d.pieces, r.known, r.since)
+	r.record(d, d.pieces, caught)
+	return nil
+}
+
+// fence reports whether every survivor has fenced every other node that anything still counts on.
+func (r *run) fence(s *survey) (done bool, err error) {
+	r.Roster = r.Roster.Fence(slices.Concat(r.Lost, s.named()))
+	behind := func(report *Report) bool { return !report.Roster.Fences(r.Roster.Fenced) }
+	if r.fenced && !slices.ContainsFunc(s.reports, behind) {
+		return true, nil
+	}
+	var calls []*Call
+	for _, id := range r.Survivors {
+		calls = append(calls, r.call(id, Request{Fence: r.Roster}))
+	}
+	err = r.callAll(calls)
+	r.fenced, r.quiesced, r.since = err == nil, false, 0
+	return false, err
+}
+
+func (r *run) seal(seals []Seal) error {
+	orders := make(map[plan.NodeID][]Seal)
+	for _, id := range r.Survivors {
+		orders[id] = seals
+	}
+	return send(r, orders, func(some []Seal) Request { return Request{Seal: some} })
+}
+
+func (r *run) force(d *decision) error {
+	caught, owed := settle(d.pieces, r.known, r.since)
+	r.record(d, d.forced, caught)
+	r.Announce(&r.Result)
+	orders := make(map[plan.NodeID][]Force)
+	for _, f := range d.forcings(owed) {
+		if !f.trims() {
+			orders[f.node] = append(orders[f.node], f.Force)
+		} else if err := r.callAll([]*Call{r.call(f.node, Request{Force: []Force{f.Force}})}); err != nil {
+			return err
+		}
+	}
+	return send(r, orders, func(some []Force) Request { return Request{Force: some} })
+}
+
+// record adds to the result. What an earlier survey found stays, since it may have been carried out.
+func (r *run) record(d *decision, pieces []*piece, caught []Transaction) {
+	for _, p := range pieces {
+		if p.working {
+			continue
+		}
+		span := Span{Keys: p.span, Group: p.id, Complete: p.complete, Revision: p.revision()}
+		if p.source != nil {
+			span.From, span.Voter = p.source.Node, p.source.Plans[p.source.InForce].Votes(p.source.Node)
+			span.Damaged = p.source.Quarantined
+		}
+		span.Left = !slices.Contains(d.forced, p)
+		r.Spans = append(slices.DeleteFunc(r.Spans, func(old Span) bool { return p.span.Covers(old.Keys) }), span)
+	}
+	slices.SortStableFunc(r.Spans, func(a, b Span) int { return cmp.Compare(a.Keys.Start, b.Keys.Start) })
+	byID := make(map[group.RequestID]Transaction)
+	for _, t := range slices.Concat(r.Transactions, caught) {
+		if old, listed := byID[t.ID]; !listed || old.Fate == Committed {
+			byID[t.ID] = t
+		}
+	}
+	r.Transactions = slices.SortedFunc(maps.Values(byID), func(a, b Transaction) int { return a.ID.Compare(b.ID) })
+}

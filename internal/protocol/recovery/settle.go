@@ -1,0 +1,151 @@
+package recovery
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+)
+
+// A transaction across groups has committed exactly when every group has voted for it, and anyone who
+// meets one of its locks finishes it by that rule. The rule keeps working after a recovery, with one
+// exception: a group that has lost its vote would refuse a transaction that has committed elsewhere.
+// So those outcomes are written into the new groups before they serve, and the rest is left to the rule.
+
+// A Fate is what becomes of a transaction across groups.
+type Fate string
+
+// The fates.
+const (
+	// Committed means in all its groups.
+	Committed Fate = "committed"
+	// RolledBack means in all its groups, although its client may have been told that it committed.
+	RolledBack Fate = "rolled-back"
+	// Partial means that it has committed, and that its writes to some keys are lost.
+	Partial Fate = "partial"
+	// InDoubt means that it is rolled back where it still held locks. It may have committed in the other
+	// groups, which forget a transaction once all have resolved it.
+	InDoubt Fate = "in-doubt"
+)
+
+// A Transaction is one that the loss has caught halfway.
+type Transaction struct {
+	ID       group.RequestID
+	Fate     Fate
+	Revision kv.Revision // that it committed at; if it did not, the least that it could have
+	Keys     keys.Set    // all that it used
+	Without  keys.Set    // those of them on which it has no effect
+}
+
+// commits remembers the transactions that any survivor has known to be committed. That is a lasting
+// fact, which an old replica may be the last to hold, and only for a while.
+type commits map[group.RequestID]Vote
+
+func (known commits) learn(s *survey) {
+	for _, r := range s.replicas() {
+		for _, vote := range r.Votes {
+			// An unapplied Resolve tells the outcome too, but does not name the other keys.
+			if vote.Status == group.Done && len(known[vote.Request].Everywhere) == 0 {
+				known[vote.Request] = vote
+			}
+		}
+	}
+}
+
+// A tally is the votes of the pieces on one transaction.
+type tally struct {
+	Vote                  // any that names all its keys
+	locked, done keys.Set // the keys with such votes
+	refused      bool     // a piece that has lost nothing has refused it
+	pending      bool     // such a piece still has it locked, so no group can have forgotten that it committed
+}
+
+// tallies goes through the votes that the pieces will have.
+func tallies(pieces []*piece, known commits) map[group.RequestID]*tally {
+	all := make(map[group.RequestID]*tally)
+	for id, vote := range known {
+		all[id] = &tally{Vote: vote}
+	}
+	for _, p := range pieces {
+		if p.source == nil {
+			continue
+		}
+		for _, vote := range p.source.Votes {
+			if own := vote.Keys.Within(p.span); len(own) > 0 {
+				if all[vote.Request] == nil {
+					all[vote.Request] = &tally{Vote: Vote{Request: vote.Request}}
+				}
+				all[vote.Request].add(vote, own, p.complete)
+			}
+		}
+	}
+	return all
+}
+
+func (t *tally) add(vote Vote, own keys.Set, complete bool) {
+	if len(vote.Everywhere) > 0 {
+		t.Everywhere, t.Born = vote.Everywhere, vote.Born
+	}
+	switch {
+	case vote.Status == group.Done && len(vote.Everywhere) > 0:
+		t.done = keys.NewSet(slices.Concat(t.done, own)...)
+	case vote.Status == group.Prepared && (t.Status != group.Done || vote.Revision <= t.Revision):
+		t.locked, t.pending = keys.NewSet(slices.Concat(t.locked, own)...), t.pending || complete
+		t.Revision = max(t.Revision, vote.Revision)
+	case vote.Status == group.Refused || vote.Status == group.Refuted:
+		t.refused = t.refused || complete
+	}
+}
+
+// settle returns the transactions that the loss has caught, and the outcomes that each piece must be
+// given. Those that were sent after since cannot have had a vote from a lost node, and are left out.
+func settle(pieces []*piece, known commits, since kv.Revision) (caught []Transaction, owed map[*piece][]Vote) {
+	all, owed := tallies(pieces, known), make(map[*piece][]Vote)
+	for _, id := range slices.SortedFunc(maps.Keys(all), group.RequestID.Compare) {
+		t := all[id]
+		forced := slices.DeleteFunc(overlapping(pieces, t.Everywhere), func(p *piece) bool { return p.working })
+		found := Transaction{ID: id, Fate: Committed, Revision: t.Revision, Keys: t.Everywhere}
+		switch {
+		case len(forced) == 0:
+			continue
+		case t.Status == group.Done:
+			if found.Without = t.concede(forced, owed); len(found.Without) > 0 {
+				found.Fate = Partial
+			} else if len(t.locked) == 0 {
+				continue
+			}
+		case len(t.locked) == 0 || t.refused || t.Born > since:
+			continue
+		case !slices.ContainsFunc(forced, func(p *piece) bool { return !p.complete }):
+			continue
+		case len(t.Everywhere.Without(t.locked)) == 0:
+		case t.pending:
+			found.Fate, found.Without = RolledBack, t.Everywhere
+		default:
+			found.Fate, found.Without = InDoubt, t.locked
+		}
+		caught = append(caught, found)
+	}
+	return caught, owed
+}
+
+// concede notes which pieces must be told that the transaction has committed, and returns the keys whose
+// part of it is lost. A piece with no vote has either lost it, or has applied the transaction and
+// forgotten it. Its floor tells which, since any later vote would have asked for a higher revision.
+func (t *tally) concede(forced []*piece, owed map[*piece][]Vote) (lost keys.Set) {
+	for _, p := range forced {
+		unresolved := t.Everywhere.Within(p.span).Without(t.done)
+		missing := unresolved.Without(t.locked)
+		if t.Revision > p.revision() && !p.complete {
+			lost = append(lost, missing...)
+		} else {
+			unresolved = unresolved.Without(missing)
+		}
+		if len(unresolved) > 0 {
+			owed[p] = append(owed[p], Vote{Request: t.Request, Outcome: t.Outcome, Everywhere: t.Everywhere})
+		}
+	}
+	return keys.NewSet(lost...)
+}

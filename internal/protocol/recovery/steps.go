@@ -1,0 +1,164 @@
+package recovery
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+)
+
+// This file works out the next step from a survey alone. Nothing else records how far a recovery has
+// got, which is why it can be interrupted and run again.
+
+// The lost voters may have got further than any survivor knows, but not by this much.
+const (
+	epochLeap = 1_000_000
+	indexLeap = 1 << 32
+	clockLeap = 4 * clock.MaxLead
+)
+
+// A decision is what a survey calls for.
+type decision struct {
+	*survey
+	pieces []*piece
+	forced []*piece // those to be rebuilt
+}
+
+// decide leaves the users' keys that no survivor has, unless they may come back empty. The system
+// group always may, since every survivor's roster has its records.
+func decide(s *survey, allowEmpty bool) *decision {
+	d := &decision{survey: s, pieces: s.layOut()}
+	for _, p := range d.pieces {
+		if !p.working && (p.source != nil || allowEmpty || p.span == keys.System) {
+			d.forced = append(d.forced, p)
+		}
+	}
+	return d
+}
+
+// agrees reports whether two decisions would rebuild the same spans.
+func (d *decision) agrees(other *decision) bool {
+	return other != nil && slices.EqualFunc(d.forced, other.forced, func(a, b *piece) bool { return a.span == b.span })
+}
+
+// host returns the survivor on which a piece is rebuilt.
+func (d *decision) host(p *piece) plan.NodeID {
+	if p.source == nil {
+		return d.survivors[0]
+	}
+	return p.source.Node
+}
+
+// seals returns those that some survivor lacks. Survivors with no replica need them too: two that
+// had yet to apply the split that made a group could otherwise start it again between them.
+func (d *decision) seals() (seals []Seal) {
+	var ids []plan.GroupID
+	for _, p := range d.forced {
+		if ids = append(ids, p.id); p.source != nil {
+			ids = append(ids, p.source.Group)
+		}
+	}
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		if g := d.group(id); g.sealedOn() < len(d.survivors) {
+			seals = append(seals, Seal{Group: id, Term: g.sealTerm()})
+		}
+	}
+	return seals
+}
+
+// exhausts returns, by node, the logs that are still to be applied. The best replica of each group goes
+// first, as a merge in its log may leave nothing for the others to contribute.
+func (d *decision) exhausts() map[plan.NodeID][]Exhaust {
+	orders := make(map[plan.NodeID][]Exhaust)
+	for _, p := range d.forced {
+		if p.source == nil {
+			continue
+		}
+		g := d.groups[p.source.Group]
+		r := g.replicas[0]
+		if len(r.Terms) == 0 {
+			r = p.source
+		}
+		order := Exhaust{Group: r.Group, Last: r.Last(), Committed: r.Committed.Index}
+		if r.holds(g.committed) {
+			order.Committed = g.committed.Index
+		}
+		if len(r.Terms) > 0 && !slices.Contains(orders[r.Node], order) {
+			orders[r.Node] = append(orders[r.Node], order)
+		}
+	}
+	return orders
+}
+
+// unsettled returns a piece for which a later survey would be better, or nil: a working group that has
+// yet to apply its log, a snapshot on its way, or a merge that a working neighbour has yet to decline.
+func (d *decision) unsettled() *piece {
+	for i, p := range d.pieces {
+		switch {
+		case p.working:
+			if !d.groups[p.id].led() {
+				return p
+			}
+		case !slices.Contains(d.forced, p):
+		case d.arriving(p.span):
+			return p
+		case p.source != nil && p.source.Frozen && d.pieces[i-1].working:
+			if left := d.pieces[i-1].source; left.Right == p.source.Group && left.Declined < p.source.Epoch {
+				return p
+			}
+		}
+	}
+	return nil
+}
+
+// A forcing is a Force, and the node that is to carry it out.
+type forcing struct {
+	Force
+	node   plan.NodeID
+	source *Replica
+}
+
+// trims reports whether the source has keys for which some other replica is newer.
+func (f *forcing) trims() bool { return f.source != nil && f.Parts[0].Span != f.source.Span }
+
+// forcings returns those that trim their sources first, the oldest of them first. They must be carried
+// out in that order: a new group's snapshot replaces any older replica that it overlaps.
+func (d *decision) forcings(owed map[*piece][]Vote) (all []*forcing) {
+	bySource := make(map[*Replica]*forcing)
+	for _, p := range d.forced {
+		f := bySource[p.source]
+		if f == nil || p.source == nil {
+			f = d.newForcing(p)
+			all, bySource[p.source] = append(all, f), f
+		}
+		f.Parts = append(f.Parts, Part{
+			Group: p.id, Right: p.right, Span: p.span, Learners: p.holders.Without(f.node), Commits: owed[p],
+		})
+	}
+	age := func(f *forcing) plan.Epoch {
+		if f.trims() {
+			return f.source.Epoch
+		}
+		return f.Epoch
+	}
+	slices.SortStableFunc(all, func(a, b *forcing) int { return cmp.Compare(age(a), age(b)) })
+	return all
+}
+
+func (d *decision) newForcing(p *piece) *forcing {
+	f := &forcing{node: d.host(p), source: p.source, Force: Force{
+		Start: group.Position{Term: group.NextEra(d.term), Index: d.index + indexLeap},
+		Epoch: (d.epoch/epochLeap + 2) * epochLeap,
+		Floor: d.reading + clock.Revisions(clockLeap),
+	}}
+	if p.source == nil {
+		f.Applied.Term = d.group(p.id).terms[f.node]
+	} else {
+		f.Source, f.Applied = p.source.Group, p.source.Applied
+	}
+	return f
+}

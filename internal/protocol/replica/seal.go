@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// A recovery seals the surviving replicas of a group before it compares them, so that their logs
+// stand still. A seal is nothing but a term from a later era than the log's last entry. It is
+// therefore durable, it deposes the old leader, and it ends when a snapshot of the new era arrives.
+
+// Sealed reports whether the replica has been taken out of its group. It then neither votes,
+// acknowledges nor campaigns, and must not be asked to serve.
+func (r *Replica) Sealed() bool {
+	era := group.Era(r.Term())
+	return era > 0 && era > group.Era(r.log.Last().Term)
+}
+
+// Seal moves the replica to the first term of an era, unless it has passed that term.
+func (r *Replica) Seal(term uint64) {
+	if term > r.Term() {
+		r.step(hearsay, raftMessage(raftpb.MsgForgetLeader, term)) // a later term, with no leader
+	}
+}
+
+// Unapplied returns the entries of the log that have not been applied. They must not be changed.
+func (r *Replica) Unapplied() []*Entry { return r.tail.entries }
+
+// receiveSealed asks a leader of the new era for a snapshot, and ignores all else.
+func (r *Replica) receiveSealed(from plan.NodeID, message wire.ToGroup) {
+	if m, ok := message.(*wire.Raft); ok && raftpb.MessageType(m.Type) == raftpb.MsgApp && m.Term >= r.Term() {
+		r.node.Out.Send(from, wire.Control, &wire.Missing{Group: r.state.ID})
+	}
+}
+
+// Exhaust applies the whole log of a sealed replica, which is known to be committed up to an index.
+// Any later entry may have been committed too, and acknowledged, by voters that are now lost.
+//
+// Changes of span or plan after that index are skipped. They may never have been committed, and
+// nothing in this log depends on them: an entry that did would have brought word of their commit.
+func (r *Replica) Exhaust(committed uint64) error {
+	r.drain()
+	for len(r.tail.entries) > 0 && r.broken == nil {
+		e := r.tail.first()
+		if _, thaws := e.Command.(*group.Thaw); e.Index > committed && group.Reshapes(e.Command) && !thaws {
+			e = &Entry{Position: e.Position}
+		}
+		var right *group.State
+		if merge, ok := e.Command.(*group.Merge); ok {
+			if right = r.owner.Surrender(merge); right == nil {
+				e = &Entry{Position: e.Position} // the neighbour's keys are recovered by themselves
+			}
+		}
+		r.tail.pop()
+		r.state.Applied = e.Position
+		if err := r.applyEntry(e, right); err != nil {
+			return err
+		}
+		r.owner.Applied(e)
+	}
+	return r.broken
+}

@@ -1,0 +1,216 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
+)
+
+// A RecoverRequest brings back the groups whose majority is gone for good, or only shows how it would.
+type RecoverRequest struct {
+	Lost       []string `json:"lost,omitempty"` // nodes or sites; by default every member that does not answer
+	AllowEmpty bool     `json:"allow_empty,omitempty"`
+	Apply      bool     `json:"apply,omitempty"`
+}
+
+// A Recovery is what `shapeshift recover` has done, or would do.
+type Recovery struct {
+	Applied      bool                `json:"applied"`
+	Lost         []string            `json:"lost"`
+	Survivors    []string            `json:"survivors"`
+	Spans        []RecoveredSpan     `json:"spans"`
+	Transactions []CaughtTransaction `json:"transactions"`
+}
+
+// A RecoveredSpan is some keys whose group cannot carry on by itself.
+type RecoveredSpan struct {
+	Group   plan.GroupID `json:"group"`
+	System  bool         `json:"system,omitempty"`
+	Start   Key          `json:"start"`
+	End     Key          `json:"end"`
+	From    string       `json:"from"`              // the node with the best replica; empty if no survivor has one
+	Role    string       `json:"role,omitempty"`    // of that replica: voter or learner
+	Damaged bool         `json:"damaged,omitempty"` // it had failed a check of checksums
+	// If MayLose, writes to these keys with a revision above KeptUpTo may be lost.
+	MayLose  bool        `json:"may_lose"`
+	KeptUpTo kv.Revision `json:"kept_up_to"`
+	LeftDown bool        `json:"left_down,omitempty"` // it has no replica, and may not come back empty
+}
+
+// A CaughtTransaction is one across groups that the loss has caught halfway.
+type CaughtTransaction struct {
+	ID              string        `json:"id"`
+	Fate            recovery.Fate `json:"fate"` // committed, rolled-back, partial or in-doubt
+	Revision        kv.Revision   `json:"revision"`
+	Keys            []KeyRange    `json:"keys"`
+	WithoutEffectOn []KeyRange    `json:"without_effect_on"`
+}
+
+// A KeyRange is the keys from Start up to End, or just Start if it has no End.
+type KeyRange struct {
+	Start Key  `json:"start"`
+	End   *Key `json:"end,omitempty"`
+}
+
+func (s *server) recover(ctx context.Context, _ *loop.Loop, request RecoverRequest) (Recovery, error) {
+	result, err := s.Recover(ctx, recovery.Options{Named: request.Lost, AllowEmpty: request.AllowEmpty, Apply: request.Apply})
+	if errors.As(err, new(recovery.Refusal)) {
+		err = membership.Refusal(err.Error())
+	}
+	if err != nil {
+		return Recovery{}, err
+	}
+	names := func(ids plan.Nodes) []string {
+		found := []string{}
+		for _, id := range ids {
+			found = append(found, memberOf(result.Roster, id).Name)
+		}
+		slices.Sort(found)
+		return found
+	}
+	r := Recovery{
+		Applied: request.Apply, Lost: names(result.Lost), Survivors: names(result.Survivors),
+		Spans: []RecoveredSpan{}, Transactions: []CaughtTransaction{},
+	}
+	for _, span := range result.Spans {
+		r.Spans = append(r.Spans, recoveredSpan(span, memberOf(result.Roster, span.From).Name))
+	}
+	for _, t := range result.Transactions {
+		r.Transactions = append(r.Transactions, CaughtTransaction{
+			ID: fmt.Sprintf("%d.%d.%d", t.ID.Node, t.ID.Boot, t.ID.Seq), Fate: t.Fate, Revision: t.Revision,
+			Keys: keyRanges(t.Keys), WithoutEffectOn: keyRanges(t.Without),
+		})
+	}
+	return r, nil
+}
+
+func recoveredSpan(span recovery.Span, from string) RecoveredSpan {
+	described := RecoveredSpan{
+		Group: span.Group, System: span.Keys == keys.System, Start: Bound(span.Keys.Start), End: Bound(span.Keys.End),
+		MayLose: !span.Complete, KeptUpTo: span.Revision, LeftDown: span.Left, Damaged: span.Damaged,
+	}
+	switch {
+	case span.Voter:
+		described.From, described.Role = from, "voter"
+	case span.From != 0:
+		described.From, described.Role = from, "learner"
+	}
+	return described
+}
+
+func keyRanges(set keys.Set) []KeyRange {
+	ranges := make([]KeyRange, len(set))
+	for i, span := range set {
+		if ranges[i].Start = Bound(span.Start); !span.IsPoint() {
+			ranges[i].End = new(Bound(span.End))
+		}
+	}
+	return ranges
+}
+
+// Idle reports whether there is nothing to fence and nothing to rebuild.
+func (r Recovery) Idle() bool {
+	return len(r.Lost) == 0 && !slices.ContainsFunc(r.Spans, func(s RecoveredSpan) bool { return !s.LeftDown })
+}
+
+// LeftDown counts the spans that stay down, for want of any replica.
+func (r Recovery) LeftDown() int {
+	return len(slices.DeleteFunc(slices.Clone(r.Spans), func(s RecoveredSpan) bool { return !s.LeftDown }))
+}
+
+// PrintRecovery prints a plan or its outcome for people.
+func PrintRecovery(w io.Writer, r Recovery) error {
+	if len(r.Lost)+len(r.Spans) == 0 {
+		_, err := fmt.Fprintln(w, "Every node answers and every group has a majority, so there is nothing to recover.")
+		return err
+	}
+	removed, rebuilt := "Would be removed for good:", "These groups would be rebuilt:"
+	if r.Applied {
+		removed, rebuilt = "Removed for good:", "These groups were rebuilt:"
+	}
+	if len(r.Lost) > 0 {
+		fmt.Fprintln(w, removed, strings.Join(r.Lost, ", "))
+	}
+	fmt.Fprintln(w, "Survivors:", strings.Join(r.Survivors, ", "))
+	if len(r.Spans) == 0 {
+		_, err := fmt.Fprintln(w, "\nEvery group keeps its majority. None has to be rebuilt.")
+		return err
+	}
+	fmt.Fprintf(w, "\n%s\n", rebuilt)
+	t := newTable(w, "GROUP", "START", "END", "FROM", "WHAT MAY BE LOST")
+	for _, span := range r.Spans {
+		start, from := span.Start, ""
+		if span.System {
+			start = "(system)"
+		}
+		if span.From != "" {
+			from = fmt.Sprintf("%s (%s)", span.From, span.Role)
+		}
+		t.row(span.Group, start, span.End, from, span.loss())
+	}
+	return errors.Join(t.Flush(), printCaught(w, r.Transactions))
+}
+
+func (s RecoveredSpan) loss() string {
+	switch {
+	case s.Damaged:
+		return "ANYTHING: the only replica left had failed a check of checksums"
+	case !s.MayLose:
+		return "nothing"
+	case s.System:
+		return "changes of members and policies that no survivor has heard of"
+	case s.LeftDown:
+		return "EVERYTHING: no survivor has it, so it stays down without --allow-empty"
+	case s.From == "":
+		return "EVERYTHING: no survivor has it, so it comes back empty"
+	case s.KeptUpTo <= 1:
+		return "any write: the replica has none"
+	}
+	at := time.UnixMicro(int64(s.KeptUpTo)).UTC().Format("2006-01-02 15:04:05.000 MST")
+	return fmt.Sprintf("writes after revision %d (about %s)", s.KeptUpTo, at)
+}
+
+func printCaught(w io.Writer, all []CaughtTransaction) error {
+	broken := slices.DeleteFunc(slices.Clone(all), func(t CaughtTransaction) bool { return t.Fate == recovery.Committed })
+	if len(all) == 0 {
+		return nil
+	}
+	fmt.Fprintf(w, "\nTransactions across groups that were caught halfway: %d, of which %d commit in full.\n",
+		len(all), len(all)-len(broken))
+	if len(broken) == 0 {
+		return nil
+	}
+	t := newTable(w, "TRANSACTION", "FATE", "REVISION", "KEYS", "WITHOUT EFFECT ON")
+	for _, caught := range broken {
+		t.row(caught.ID, caught.Fate, caught.Revision, someKeys(caught.Keys), someKeys(caught.WithoutEffectOn))
+	}
+	return t.Flush()
+}
+
+// someKeys spells the first few ranges. The JSON has them all.
+func someKeys(ranges []KeyRange) string {
+	const most = 4
+	var texts []string
+	for _, r := range ranges[:min(len(ranges), most)] {
+		if r.End == nil {
+			texts = append(texts, string(r.Start))
+		} else {
+			texts = append(texts, fmt.Sprintf("%s..%s", r.Start, *r.End))
+		}
+	}
+	if len(ranges) > most {
+		texts = append(texts, fmt.Sprintf("and %d more", len(ranges)-most))
+	}
+	return strings.Join(texts, " ")
+}

@@ -1,0 +1,256 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+)
+
+// A recovery may lose writes, so the witness's versions must be cut back to what each new group holds.
+// This file does that, and checks that the loss is no more than it had to be, or than was announced:
+//
+//   - No version is lost that a survivor had, applied or in its log.
+//   - Each one that is lost is above the revision announced for its key, or its transaction was named.
+//   - A transaction that is left in part was named, unless no survivor had any record of it.
+//   - The new groups start above every revision and epoch that the old ones reached.
+//
+// The history is then checked as in any run, but for the operations that can have seen what was lost.
+
+// A loss is what a run's recoveries have said and done.
+type loss struct {
+	clients *clients
+	spans   []recovery.Span
+	named   map[int]recovery.Fate // by operation
+
+	keys      []keyLoss
+	unlogged  map[plan.NodeID][]version // the writes that each node may have applied outside the protocol
+	recorded  map[int]bool              // the operations that a survivor knew to have committed, when it was forced
+	lastEpoch []plan.Epoch              // of each key, before the recovery
+}
+
+// A keyLoss is what has become of one key.
+type keyLoss struct {
+	forcedAt time.Duration
+	lost     []version
+	since    time.Duration // when the first write was sent that was lost, or was applied only by the recovery
+}
+
+func newLoss(c *clients) *loss {
+	return &loss{
+		clients: c, named: make(map[int]recovery.Fate), keys: make([]keyLoss, c.scenario.keys),
+		unlogged: make(map[plan.NodeID][]version), recorded: make(map[int]bool),
+		lastEpoch: make([]plan.Epoch, c.scenario.keys),
+	}
+}
+
+func (l *loss) announced(result *recovery.Result) {
+	l.spans = append(l.spans, result.Spans...)
+	for _, t := range result.Transactions {
+		if id := l.clients.witness.prepared[t.ID]; t.Fate != recovery.Committed {
+			l.named[id] = t.Fate
+		}
+		l.clients.counts["transaction settled as "+string(t.Fate)]++
+	}
+	for _, r := range l.clients.copies() {
+		for vote := range r.State().Votes() {
+			if vote.Status == group.Done {
+				l.recorded[l.clients.witness.prepared[vote.Request]] = true
+			}
+		}
+	}
+}
+
+// intercepts deals with the entries that the witness must not take for a group's true history.
+func (l *loss) intercepts(p *process, state *group.State, e *replica.Entry) bool {
+	sealed := func(r *replica.Replica) bool { return r.State() == state && r.Sealed() }
+	switch {
+	case p.machine.disk.lost:
+	case e.Index == 0 && e.Command == nil:
+		l.forced(p, state)
+	case e.Index == 0 || p.host != nil && slices.ContainsFunc(p.host.Replicas(), sealed):
+		if writer, revision := p.witness.writerOf(state, e.Command); writer != 0 && revision != 0 {
+			l.unlogged[p.id] = append(l.unlogged[p.id], version{writer: writer, revision: revision})
+		}
+	default:
+		for key := range l.keys {
+			if state.Span.Contains(keyName(key)) && l.keys[key].forcedAt == 0 {
+				l.lastEpoch[key] = max(l.lastEpoch[key], state.Plan.Epoch)
+			}
+		}
+		return false
+	}
+	return true
+}
+
+// forced makes the versions of each key those that a new group starts with.
+func (l *loss) forced(p *process, state *group.State) {
+	p.note("forced group", "on n%d: %s", p.id, describeState(state))
+	for key, chain := range p.witness.versions {
+		if !state.Span.Contains(keyName(key)) {
+			continue
+		}
+		k, kept := &l.keys[key], chain[:1:1]
+		k.forcedAt = p.now
+		if last := chain[len(chain)-1]; state.Revision < last.revision || state.Plan.Epoch <= l.lastEpoch[key] {
+			p.fail(Unannounced, "key %c had reached %v in epoch %d, and starts again at revision %d in epoch %d",
+				'a'+key, last, l.lastEpoch[key], state.Revision, state.Plan.Epoch)
+		}
+		for _, v := range chain[1:] {
+			if held, made := madeAt(p, key, v.revision); v.revision <= state.Horizon || made && held.same(v) {
+				kept = append(kept, v)
+				continue
+			}
+			l.checkNotHeld(key, v)
+			k.lost = append(k.lost, v)
+			l.disturb(k, v)
+		}
+		p.witness.versions[key] = l.withUnlogged(p, key, kept, state.Horizon)
+	}
+}
+
+// withUnlogged adds the versions that no replica had applied before the recovery did.
+func (l *loss) withUnlogged(p *process, key int, chain []version, horizon kv.Revision) []version {
+	for _, v := range l.unlogged[p.id] {
+		held, made := madeAt(p, key, v.revision)
+		known := slices.ContainsFunc(chain, func(other version) bool { return other.revision == v.revision })
+		if made && !known && v.revision > horizon && l.operation(v.writer).writes(key) {
+			v.exists, v.record = held.exists, held.record
+			chain = append(chain, v)
+			p.counts["version from an unapplied log"]++
+			l.disturb(&l.keys[key], v)
+		}
+	}
+	slices.SortStableFunc(chain, func(a, b version) int { return cmp.Compare(a.revision, b.revision) })
+	return chain
+}
+
+func (l *loss) disturb(k *keyLoss, v version) {
+	if sent := l.operation(v.writer).sentAt; k.since == 0 || sent < k.since {
+		k.since = sent
+	}
+}
+
+// madeAt returns what a node's store holds of a key at a revision, and whether that revision changed it.
+func madeAt(p *process, key int, revision kv.Revision) (v version, made bool) {
+	var before version
+	var err, errBefore error
+	v.record, v.exists, err = p.store.Get(keyName(key), revision)
+	before.record, before.exists, errBefore = p.store.Get(keyName(key), revision-1)
+	if err = cmp.Or(err, errBefore); err != nil {
+		p.fail(Crashed, "node %d: %v", p.id, err)
+	}
+	return v, !v.same(before)
+}
+
+func (l *loss) checkNotHeld(key int, v version) {
+	for p, r := range l.clients.copies() {
+		state := r.State()
+		if !state.Span.Contains(keyName(key)) || state.Quarantined {
+			continue
+		}
+		held, made := madeAt(p, key, v.revision)
+		applied := made && v.exists && held.same(v)
+		if applied || state.ID == v.group && r.Log().At(v.entry.Index) == v.entry {
+			p.fail(Unannounced, "key %c has lost %v, which node %d has in %s", 'a'+key, v, p.id, describeCopy(r))
+		}
+	}
+}
+
+func (l *loss) operation(id int) *operation {
+	history := l.clients.history
+	return history[slices.IndexFunc(history, func(o *operation) bool { return o.id == id })]
+}
+
+func (o *operation) writes(key int) bool {
+	return slices.ContainsFunc(slices.Concat(o.then, o.els), func(s step) bool { return s.kind != kv.OpRange && s.covers(key) })
+}
+
+// flagged reports whether every announcement about a key said that a write at a revision may be lost.
+func (l *loss) flagged(key int, revision kv.Revision) bool {
+	flagged := false
+	for _, span := range l.spans {
+		if span.Keys.Contains(keyName(key)) {
+			if span.Complete || revision <= span.Revision {
+				return false
+			}
+			flagged = true
+		}
+	}
+	return flagged
+}
+
+// check judges what was lost, and marks the operations that the history's check must leave out.
+func (l *loss) check() *Failure {
+	versions := l.clients.witness.versions
+	for key, k := range l.keys {
+		for _, v := range k.lost {
+			if slices.ContainsFunc(versions[key], func(kept version) bool { return kept.writer == v.writer }) {
+				continue // its transaction was still prepared, and has committed again
+			}
+			l.clients.counts["version lost"]++
+			if !l.flagged(key, v.revision) && l.named[v.writer] == "" {
+				return failure(Unannounced, "key %c has lost %v, and the recovery said %+v", 'a'+key, v, l.spans)
+			}
+		}
+	}
+	for _, o := range l.clients.history {
+		if o.excused = (o.answered() || o.unknown()) && l.excuses(o); o.excused {
+			l.clients.counts["operation caught in the loss"]++
+			if failed := l.checkExcused(o); failed != nil {
+				return failed
+			}
+		}
+	}
+	return nil
+}
+
+// excuses reports whether an operation can have seen a version that is lost, or have had a vote that is.
+func (l *loss) excuses(o *operation) bool {
+	for key, k := range l.keys {
+		if o.sentAt >= k.forcedAt || !o.touches(key, true) && !o.touches(key, false) {
+			continue
+		}
+		mayVote := !o.simple() && len(o.txn().Footprint().Writes) > 0
+		if k.since != 0 && (o.end == never || o.endedAt >= k.since) || l.named[o.id] != "" ||
+			mayVote && (o.unknown() || o.answered() && l.flagged(key, o.result.Revision)) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkExcused checks that each of an operation's puts is there, or else that its absence was announced.
+func (l *loss) checkExcused(o *operation) *Failure {
+	if !o.answered() && len(o.els) > 0 {
+		return nil // there is no telling which branch it took
+	}
+	var present, missing []int
+	for key, chain := range l.clients.witness.versions {
+		puts := func(s step) bool { return s.kind == kv.OpPut && s.covers(key) }
+		if slices.ContainsFunc(chain, func(v version) bool { return v.writer == o.id }) {
+			present = append(present, key)
+		} else if slices.ContainsFunc(o.branch(!o.answered() || o.result.Succeeded), puts) {
+			missing = append(missing, key)
+		}
+	}
+	fate := l.named[o.id]
+	for _, key := range missing {
+		if o.answered() && fate == "" && !l.flagged(key, o.result.Revision) {
+			return failure(Unannounced, "%v is missing from key %c, and the recovery said %+v", o, 'a'+key, l.spans)
+		}
+	}
+	switch {
+	case len(present) == 0 || len(missing) == 0 || fate == recovery.Partial || fate == recovery.InDoubt:
+	case fate == "" && !l.recorded[o.id]:
+		l.clients.counts["transaction left in part, and forgotten by all"]++
+	default:
+		return failure(Unannounced, "%v is in the keys %v and not in %v, and was announced as %q", o, present, missing, fate)
+	}
+	return nil
+}
