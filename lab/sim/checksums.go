@@ -26,6 +26,7 @@ const forgery = 0x5a5a5a5a5a5a5a5a
 type checks struct {
 	interval time.Duration // zero for none until the end, as their entries would hide faults of idle groups
 	framed   *machine      // nil if no checksums are forged
+	forging  bool          // only while the faults last, since a cluster cannot settle meanwhile
 	forged   map[entryID]bool
 	damaged  bool // a script has damaged a replica, so that mismatches are to be expected
 }
@@ -49,7 +50,7 @@ func (k *checks) forge(from, to *machine, packet *wire.Packet) {
 		}
 		id := entryID{m.Group, m.Entry.Index}
 		if _, decided := k.forged[id]; !decided {
-			k.forged[id] = k.framed != nil && len(k.forged)%3 == 0
+			k.forged[id] = k.forging && k.framed != nil && len(k.forged)%3 == 0
 		}
 		if k.forged[id] && (from == k.framed || to == k.framed) {
 			m.Sum ^= forgery

@@ -54,8 +54,11 @@ func (s *script) do(through plan.NodeID, op kv.Op) (answer kv.Answer) {
 // expectValue reads a range, since the store caches single keys and damage does not reach the cache.
 func (s *script) expectValue(through plan.NodeID, want string) {
 	s.t.Helper()
-	if got := s.do(through, kv.Op{Span: keys.Prefix(fragile)}).Records; string(got[0].Value) != want {
-		s.t.Fatalf("node %d reads %q, not %q", through, got[0].Value, want)
+	latest := s.do(through, kv.Op{Span: keys.Prefix(fragile)}).Records[0]
+	// Any replica may answer a read of the past, with no lease and no word from the others.
+	past := s.do(through, kv.Op{Span: keys.Prefix(fragile), Query: &kv.Query{Revision: latest.Modified}}).Records[0]
+	if string(latest.Value) != want || string(past.Value) != want {
+		s.t.Fatalf("node %d reads %q, and %q at a revision, not %q", through, latest.Value, past.Value, want)
 	}
 }
 

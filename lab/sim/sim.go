@@ -119,6 +119,7 @@ func run(seed uint64, w *world, s *scenario) (report Report) {
 	operator := &operator{cluster: c}
 	operator.found()
 	clients.start()
+	c.checks.forging = true
 	newNemesis(operator, clients).play()
 	complete := checkRecovery(operator, clients)
 	if s.disaster && w.failure == nil {

@@ -287,5 +287,5 @@ func restart(state *group.State, order recovery.Force, part recovery.Part, self 
 	state.Revision = max(state.Revision, order.Floor)
 	state.LastWrite = state.Revision // so that no answer has a lower revision than a lost write had
 	state.Declined, state.FrozenAt, state.SplitAt = 0, group.Position{}, group.Position{}
-	state.Quarantined, state.Comparison = false, group.Comparison{}
+	state.Quarantined, state.Secondhand, state.Comparison = false, false, group.Comparison{}
 }

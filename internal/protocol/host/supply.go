@@ -82,6 +82,7 @@ func (h *Host) supply(leader plan.NodeID, m *wire.Supply) {
 	switch c := h.copies.byID[m.Group]; {
 	case c == nil || !c.state().Plan.Copies.Has(m.To):
 	case m.Term == 0 && c.replica.Leader() == 0:
+		c.replica.HurryApply()
 		c.sendSnapshot(m.To, 0)
 	case c.state().Applied.Term == m.Term && c.replica.Term() == m.Term:
 		c.sendSnapshot(m.To, leader)

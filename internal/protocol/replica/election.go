@@ -61,6 +61,7 @@ type election struct {
 	signpostAt clock.Instant
 
 	invitation wire.Handover
+	wantedUpTo uint64 // the entries that a quarantined replica is waiting for this one to apply
 
 	progressAt clock.Instant // when the tail last began, shrank or was asked about
 }
@@ -438,10 +439,11 @@ func (r *Replica) adoptCommit() {
 	if r.lead != nil || upTo <= commit {
 		return
 	}
-	// Telling Raft ends any campaign, which is worth it only if the voters may have changed.
+	// Telling Raft ends any campaign, which is worth it only if the voters may have changed, or if a
+	// quarantined voter can be rebuilt only from a state that has these entries.
 	e := &r.election
 	newVoters := slices.ContainsFunc(r.tail.reshapes, func(e *Entry) bool { return commit < e.Index && e.Index <= upTo })
-	if e.standing && !newVoters {
+	if e.standing && !newVoters && upTo > e.wantedUpTo {
 		return
 	}
 	leader := e.leader

@@ -60,6 +60,13 @@ func (r *Replica) tickQuarantined() {
 	}
 }
 
+// HurryApply has a replica apply all that it knows to be stable, for the sake of a quarantined one that wants
+// a snapshot. A candidate would otherwise put that off until an election that may need the other's vote.
+func (r *Replica) HurryApply() {
+	r.election.wantedUpTo = r.log.Header().Stable
+	r.owner.Stir()
+}
+
 // receiveQuarantined answers as a node with no replica would, except that it never votes, and that it
 // tells a voter which has restarted where its log ends.
 func (r *Replica) receiveQuarantined(from plan.NodeID, message wire.ToGroup) {

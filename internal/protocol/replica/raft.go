@@ -54,7 +54,11 @@ func (r *Replica) receiveRaft(from plan.NodeID, m *wire.Raft) {
 			r.acknowledged(f, m)
 		}
 	case raftpb.MsgPreVote:
-		if r.mayVoteFor(m) && r.considerCandidate(from, m) {
+		if m.Term <= r.check.votedUpTo {
+			// Only a refusal tells the candidate to ask for a later term, in which this replica may vote.
+			refusal := &wire.Raft{Group: r.state.ID, Type: uint8(raftpb.MsgPreVoteResp), Term: r.Term(), Reject: true}
+			r.node.Out.Send(from, wire.Control, refusal)
+		} else if r.mayVoteFor(m) && r.considerCandidate(from, m) {
 			r.step(from, m)
 		}
 	case raftpb.MsgPreVoteResp:
