@@ -18,6 +18,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [old-disks](old-disks.md) | A restarted voter recovers what it may have forgotten from the others, or waits for them. |
 | [founding](founding.md) | Only `init` founds a cluster, once every node that it can find says it has none; a new site is asked for. |
 | [outages](outages.md) | Replicas say what they wait for, and listings and backups go on without the groups that are down. |
+| [checksums](checksums.md) | Replicas compare checksums through their log, and one that differs has its state replaced but keeps its log. |
 | [backup](backup.md) | A backup is an ordinary client that reads at one revision, which the roster holds for it. |
 
 ## Choosing plans
