@@ -339,7 +339,7 @@ Each test was seen to fail without its fix. They are in `lab/sim`.
   `host.TestMovingOntoANeighbourKeepsEveryVote`.
 - **A group could drop a voter that was only down, and be left with two.** Seed 9367, by a check that the last bug led to. Its goal named a replacement, which
   was then removed, and the site had no other node that was well. Placement looked only at the goal, and gave up the site. It now keeps the old voter:
-  `place.TestAVoterThatIsDownIsKeptIfItsReplacementIsRemoved`.
+  `sim.TestAVoterThatIsDownIsKeptIfItsReplacementIsRemoved`. [The rule](changing-voters.md) has since taken that over.
 - **After a detour was found, a leader waited to be told which entries had been lost**, for a round trip of the longer way. Seed 449 of `TestCutLinks`, 2.21 s.
   It now sends them at once. This has no test of its own, and the late seeds went only from 2 in 2,000 to 1, which shows nothing.
 

@@ -160,6 +160,7 @@ func (o *operator) whenSpared(m *machine, deadline time.Duration, remove func())
 				return !g.Spares(id, o.roster) || m.process != nil && g.Plan.Copies.Has(id)
 			}
 			if wanted() && !slices.ContainsFunc(groups, needs) {
+				o.checkRemoval(id, groups)
 				remove()
 			}
 		})

@@ -114,7 +114,8 @@ func TestAVoterThatIsDownIsKeptIfItsReplacementIsRemoved(t *testing.T) {
 	spare := 3 + 4 - old
 	s.crash(s.byID[old])
 	s.crash(s.byID[spare])
-	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Copies: plan.Nodes{1, 2, spare}, Voters: plan.Nodes{1, 2, spare}})
+	next := plan.Nodes{1, 2, spare}
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Copies: next, Voters: next})
 	s.tell(func(next *roster.Roster) { next.Members[spare-1].Standing = roster.Removed })
 	s.sleep(30 * time.Second)
 	s.expectVoters(0, 1, 2, old)

@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // This file checks the rule for changes of voters and replicas. It shares no code with the rule, and
@@ -110,6 +111,17 @@ func (c *cluster) lacks(id plan.NodeID, state *group.State) bool {
 	_, onDisk := saved[state.ID]
 	same := func(r *replica.Replica) bool { return r.State().ID == state.ID }
 	return !onDisk && !slices.ContainsFunc(p.host.Replicas(), same)
+}
+
+// checkRemoval judges the removal of an ID by the disks that would be left.
+func (c *cluster) checkRemoval(id plan.NodeID, groups []wire.GroupStatus) {
+	for _, g := range groups {
+		for _, voters := range []plan.Nodes{g.Plan.Voters, g.Plan.Outgoing} {
+			if voters.Has(id) && strengthOf(voters.Without(id), c.roster).voters < voters.Majority() {
+				c.fail(Fragile, "node %d is removed, and group %d has no majority of %v left", id, g.Descriptor.Group, voters)
+			}
+		}
+	}
 }
 
 // obeysPolicy returns how a group that the controller has had time to arrange falls short of its policy.
