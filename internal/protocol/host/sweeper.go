@@ -20,7 +20,7 @@ const (
 	minHistory = 2 * knobs.DefaultTimeout
 	// A leader measures its group again after it has grown by a quarter, or by this if that is more.
 	minGrowth = 4 << 20
-	// A snapshot leaves out old versions once the group holds this much more than its live data.
+	// A snapshot never leaves out old versions unless the group holds this much more than its live data.
 	maxHistoryInSnapshot = 8 << 20
 	busiestRest          = 12 // more lengths of a sweep, on a node whose loop never rests
 )
@@ -83,15 +83,26 @@ func horizonAt(state *group.State, wanted kv.Revision) kv.Revision {
 	return max(state.Horizon, min(wanted, state.Settled()))
 }
 
-// snapshotHorizon returns where the history in a snapshot should start. After a flood of writes the
-// old versions can outweigh the data many times, and a copy that lags needs the data first. That
-// goes for held versions too: their holder can read them from another copy.
+// Retains implements serve.Env. It goes by the clock, which a node that has just joined knows too.
+func (c *localCopy) Retains(rev kv.Revision) bool {
+	n := &c.host.node
+	// A revision is stamped ahead of the clock, so it may look a little younger than it is.
+	expired := n.Clock.Reading() - clock.Revisions(c.host.upkeep.sweeper.retention-2*clock.MaxLead)
+	return rev >= n.Peers.Roster().Unheld(expired, n.Clock.Reading())
+}
+
+// snapshotHorizon returns where the history in a snapshot should start. Normally it has all of it, or
+// moving the replicas in turn would lose revisions that are retained or held.
+//
+// But under a flood of writes the old versions can outweigh the data many times, and a replica could never
+// catch up. So once a snapshot has proved too slow, the next has only what transactions under way may
+// want. The receiver passes older reads to the replicas that still have them (serve/history.go).
 func (w *sweeper) snapshotHorizon(c *localCopy, to plan.NodeID) kv.Revision {
-	s := c.size
-	if s.usage.TotalBytes+s.written-s.usage.LiveBytes < maxHistoryInSnapshot {
+	s, sender := c.size, w.host.sender
+	switch {
+	case s.usage.TotalBytes+s.written-s.usage.LiveBytes < maxHistoryInSnapshot || !sender.Outrun(c.state().ID, to):
 		return c.state().Horizon
-	}
-	if w.host.sender.Crowded(to) { // it will take longer than any transaction that could want them
+	case sender.Crowded(to): // it will take longer than any transaction that could want them
 		return horizonAt(c.state(), w.newestAgo(0))
 	}
 	return horizonAt(c.state(), w.newestAgo(minHistory/4))

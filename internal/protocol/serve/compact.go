@@ -43,3 +43,5 @@ func forOneCopy(request wire.Request) wire.Request {
 	request.Hops = math.MaxUint8
 	return request
 }
+
+func isForOneCopy(request *wire.Request) bool { return request.Hops == math.MaxUint8 }

@@ -42,6 +42,8 @@ type Env interface {
 	Recover(*group.Vote)
 	// Await passes done the sum of the votes on some keys, once they have been cast. It may give up.
 	Await(id group.RequestID, on keys.Set, done func(group.Outcome))
+	// Retains reports whether a revision is within the retention, or is held for a backup.
+	Retains(kv.Revision) bool
 	// Served is told of each call that has been answered.
 	Served(*Call, *wire.Reply)
 }

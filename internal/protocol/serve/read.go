@@ -313,10 +313,8 @@ func (d *Desk) readPast(c *Call) {
 	}
 	inTheWay := func(lock *group.Vote) bool { return lock.Revision <= at && lock.Request != own }
 	switch {
-	case at < state.Horizon && (d.replica.Leads() || c.Request.Hops > 0):
-		d.finish(c, wire.Reply{Failure: kv.Compacted})
 	case at < state.Horizon:
-		d.forwardToLeader(c)
+		d.readElsewhere(c, at)
 	case slices.ContainsFunc(state.LocksAgainst(c.Footprint), inTheWay):
 		if own == (group.RequestID{}) && d.isStuck(c) {
 			d.finish(c, wire.Reply{Failure: kv.Locked})

@@ -61,6 +61,8 @@ type Sender struct {
 	transfers []*outgoing   // those under way or resting
 	// When a transfer to each node was last abandoned on a full link. The next yields from its start.
 	crowded map[plan.NodeID]clock.Instant
+	// When a transfer was last abandoned, or sent in full. If another is wanted, the log did not reach back to it.
+	spent map[errand]clock.Instant
 }
 
 // A Delivery is a group's state as of an entry, on its way to a node.
@@ -92,7 +94,10 @@ type outgoing struct {
 
 // NewSender returns a sender. firstID must be random, to tell its transfers from an earlier boot's.
 func NewSender(config Config, firstID uint64) *Sender {
-	return &Sender{Config: config, last: firstID, crowded: make(map[plan.NodeID]clock.Instant)}
+	return &Sender{
+		Config: config, last: firstID,
+		crowded: make(map[plan.NodeID]clock.Instant), spent: make(map[errand]clock.Instant),
+	}
 }
 
 // HasRoom reports whether Send may start a transfer now. If not, it should be asked again at each tick.
@@ -135,6 +140,7 @@ func (s *Sender) Abandon(id plan.GroupID, before uint64) {
 	for _, t := range s.transfers {
 		if t.group == id && t.index < before && !t.over {
 			t.over, t.heardAt = true, s.Clock.Now()
+			s.spent[errand{id, t.to}] = t.heardAt
 			if t.lane == wire.Bulk {
 				s.crowded[t.to] = t.heardAt
 			}
@@ -144,6 +150,10 @@ func (s *Sender) Abandon(id plan.GroupID, before uint64) {
 
 // Crowded reports whether a snapshot for a node has just been abandoned on a full link.
 func (s *Sender) Crowded(to plan.NodeID) bool { return s.crowded[to] != 0 }
+
+// Outrun reports whether a replica that needs a snapshot has only just been sent one, which the group's
+// writes must then have left behind.
+func (s *Sender) Outrun(id plan.GroupID, to plan.NodeID) bool { return s.spent[errand{id, to}] != 0 }
 
 // Send offers a copy the state, which must be the one that the store holds now, with the history
 // from its Horizon on. The leader of that term must have the state's last entry in its log.
@@ -163,6 +173,9 @@ func (s *Sender) Receive(from plan.NodeID, receipt *wire.Receipt) {
 		if t.id == receipt.Transfer && t.to == from && !t.over {
 			t.accepted, t.stored, t.heardAt = true, max(t.stored, receipt.Stored), s.Clock.Now()
 			t.over = receipt.Over
+			if t.complete && t.stored == t.sent {
+				s.spent[errand{t.group, t.to}] = t.heardAt
+			}
 			s.pump(t)
 		}
 	}
@@ -206,6 +219,7 @@ func (s *Sender) pump(t *outgoing) {
 func (s *Sender) Tick() {
 	s.turns.tick(s.Clock.Now())
 	maps.DeleteFunc(s.crowded, func(_ plan.NodeID, at clock.Instant) bool { return s.Clock.Since(at) > stallTimeout })
+	maps.DeleteFunc(s.spent, func(_ errand, at clock.Instant) bool { return s.Clock.Since(at) > 2*stallTimeout })
 	for _, t := range s.transfers {
 		limit := offerTimeout
 		if t.accepted {

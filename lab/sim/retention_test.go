@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// overwrite gives a key far more history than data, all of it older than any transaction under way.
+// It returns the first of its revisions.
+func (s *script) overwrite(key int) kv.Revision {
+	s.put(1, key, bound)
+	first := s.clients.workload.modified[key]
+	for range 10 {
+		s.write(1, key, 1<<20)
+		s.expect(bound, s.clients.idle)
+	}
+	s.sleep(5 * time.Second)
+	return first
+}
+
+// startReadAt sends a read of a key at a revision, and does not wait.
+func (s *script) startReadAt(through plan.NodeID, key int, at kv.Revision) *operation {
+	o := s.clients.workload.blank()
+	o.then, o.at = []step{s.clients.workload.get(key)}, at
+	s.clients.send(s.byID[through].process, o, func() {})
+	return o
+}
+
+func (s *script) expectVersion(o *operation) {
+	s.t.Helper()
+	s.expect(2*bound, s.clients.idle)
+	if o.err != nil || len(o.result.Ops[0].Records) != 1 || o.result.Ops[0].Records[0].Modified != o.at {
+		s.t.Fatal(o)
+	}
+}
+
+func (s *script) horizonOf(id plan.NodeID) (horizon kv.Revision) {
+	for _, r := range s.byID[id].process.host.Replicas() {
+		horizon = max(horizon, r.State().Horizon)
+	}
+	return horizon
+}
+
+func TestAReplicaRebuiltBySnapshotLeadsWithTheHistory(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.move(0, 1, 2, 3)
+	s.crash(s.byID[3])
+	first := s.overwrite(0)
+	s.boot(s.byID[3], false)
+	s.move(0, 3, 1, 2)
+	s.expectVersion(s.startReadAt(3, 0, first))
+}
+
+func TestHistorySurvivesTheMovingOfEveryReplica(t *testing.T) {
+	s := newScript(t, 2, 2, 2)
+	s.move(0, 1, 3, 5)
+	first := s.overwrite(0)
+	s.move(0, 2, 4, 6)
+	s.cutAt(1)
+	s.expectVersion(s.startReadAt(4, 0, first))
+}
+
+// withShortHistory returns a cluster that is led by node 3, which lacks the revision that is also returned.
+func withShortHistory(t *testing.T) (*script, kv.Revision) {
+	s := newScript(t, 1, 1, 1)
+	s.quorum(1, 2, 3)
+	s.crash(s.byID[3])
+	first := s.overwrite(0)
+	outrun := false
+	s.network.censor(func(to *machine, m wire.Message) bool {
+		if chunk, ok := m.(*wire.Chunk); ok && chunk.Seq == 1 && !outrun {
+			outrun = true
+			for range 12 { // more log than is kept behind a snapshot
+				s.write(1, 1, 200<<10)
+			}
+		}
+		return false
+	})
+	s.boot(s.byID[3], false)
+	s.move(0, 3, 1, 2)
+	if s.horizonOf(3) <= first {
+		t.Fatal("node 3 was sent all the history, although its first snapshot was of no use")
+	}
+	return s, first
+}
+
+func TestALeaderWithShortHistoryAsksTheOtherReplicas(t *testing.T) {
+	s, first := withShortHistory(t)
+	s.expectVersion(s.startReadAt(3, 0, first))
+
+	s.sleep(time.Minute)
+	expired := s.startReadAt(3, 0, first)
+	s.expect(bound, s.clients.idle)
+	if !errors.Is(expired.err, kv.ErrCompacted) {
+		t.Errorf("long after the retention: %v", expired)
+	}
+}
+
+func TestARetainedRevisionWaitsForTheReplicaThatHasIt(t *testing.T) {
+	s, first := withShortHistory(t)
+	s.move(0, 3, 1)
+	s.move(0, 3, 1, 2) // node 2 is now a copy of node 3
+	if s.horizonOf(2) <= first {
+		t.Fatal("node 2 still has the history")
+	}
+	s.crash(s.byID[1])
+	read := s.startReadAt(3, 0, first)
+	s.sleep(1500 * time.Millisecond)
+	s.boot(s.byID[1], false)
+	s.expectVersion(read)
+}
