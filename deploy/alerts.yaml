@@ -1,5 +1,5 @@
 # Example Prometheus rules, for a job named shapeshift. The thresholds are a place to start.
-# docs/failures.md says what to do about each. Watch the disks' free space with your usual exporter.
+# docs/failures.md says what to do about each.
 groups:
   - name: shapeshift
     rules:
@@ -32,7 +32,7 @@ groups:
           summary: "{{ $labels.instance }} has copies with no leader. Their keys may be unavailable."
 
       - alert: GroupsWaiting
-        expr: sum by (reason) (shapeshift_waiting_replicas{reason!~"voter-change|few-voters|dispute"}) > 0
+        expr: sum by (reason) (shapeshift_waiting_replicas{reason!~"voter-change|few-voters|dispute|disk-full"}) > 0
         for: 1m
         labels: {severity: page}
         annotations:
@@ -79,6 +79,20 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} takes over 100 ms to sync its log. Check its disk."
+
+      - alert: DiskFull
+        expr: shapeshift_disk_full == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, so its groups refuse puts. Add a node to its site, make room, or delete and compact."
+
+      - alert: DiskFillingUp
+        expr: predict_linear(shapeshift_disk_free_bytes[1h], 24 * 3600) < shapeshift_disk_reserve_bytes
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "At this rate the disk of {{ $labels.instance }} will be full within a day."
 
       - alert: StoreStalling
         expr: rate(shapeshift_store_stalled_seconds_total[5m]) > 0.01

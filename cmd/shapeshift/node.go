@@ -79,6 +79,7 @@ func addNodeFlags(f *pflag.FlagSet, c *node.Config) {
 	f.IntVar(&c.CacheMiB, "cache-mib", node.DefaultCacheMiB, "memory for caching the store")
 	f.IntVar(&c.MemoryMiB, "memory-mib", 0,
 		fmt.Sprintf("the most memory to use, the cache included (default: %d more than the cache)", node.DefaultWorkingMiB))
+	f.IntVar(&c.MaxDiskMiB, "max-disk-mib", 0, "the disk space that the node may use (default: the whole disk)")
 	f.DurationVar(&c.Retention, "retention", node.DefaultRetention, "how long old versions stay readable")
 	f.DurationVar(&c.CheckInterval, "check-interval", node.DefaultCheckInterval,
 		"how often each group's replicas compare checksums, if their size allows; 0 for never")

@@ -40,6 +40,12 @@ func (t *Txn) ElseOnlyReads() bool {
 	return !writes
 }
 
+// Has reports whether any branch of t has an operation of that kind on some key.
+func (t *Txn) Has(kind OpKind) (found bool) {
+	t.visit(nil, func(op *Op) { found = found || op.Kind == kind && !op.Span.Empty() })
+	return found
+}
+
 // A Footprint is the keys that a transaction may touch, whichever branches it takes.
 // Writes lies within All, and either may be empty.
 type Footprint struct{ All, Writes keys.Set }

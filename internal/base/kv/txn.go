@@ -157,6 +157,7 @@ var (
 	ErrLocked      = errors.New("a key is locked by an earlier transaction, which cannot finish " +
 		"while another of its groups is down (see `shapeshift groups`); not applied")
 	ErrTooWide = errors.New("the transaction spans too many groups: divide its ranges; not applied")
+	ErrNoSpace = errors.New("the disk of a replica is nearly full; not applied")
 	ErrUnknown = errors.New("timed out; the outcome is unknown")
 )
 
@@ -172,6 +173,7 @@ const (
 	TooLarge
 	Locked
 	TooCostly
+	NoSpace
 )
 
 var failures = map[Failure]error{
@@ -182,6 +184,7 @@ var failures = map[Failure]error{
 	TooLarge:    ErrTooLarge,
 	Locked:      ErrLocked,
 	TooCostly:   ErrTooCostly,
+	NoSpace:     ErrNoSpace,
 }
 
 // Err returns the failure's error, or nil for none.

@@ -29,6 +29,7 @@ const (
 	Rebuild                            // the replica is quarantined, until a snapshot from another replaces its state
 	Dispute                            // checksums differ, and no majority of the replicas agrees
 	Recovery                           // a recovery has sealed the replica, and has yet to replace it
+	DiskFull                           // the disk of a replica is nearly full, so puts are refused
 )
 
 var blockerKinds = [...]struct {
@@ -45,6 +46,7 @@ var blockerKinds = [...]struct {
 	Rebuild:     {"rebuild", "a replica differs from the majority, and is out of use until another rebuilds it", true},
 	Dispute:     {"dispute", "replicas differ, and no majority says which is right", false},
 	Recovery:    {"recovery", "a recovery has sealed the replica; if `shapeshift recover` has stopped, run it again", true},
+	DiskFull:    {"disk-full", "puts are refused, as the disk of a replica is nearly full", false},
 }
 
 // BlockerKinds lists them all.

@@ -75,6 +75,7 @@ type Peers interface {
 	DownFor(plan.NodeID) time.Duration
 	Leaving(plan.NodeID) bool
 	Ailing(plan.NodeID) bool
+	Cramped(plan.NodeID) bool
 	RTT(plan.NodeID) time.Duration
 }
 
@@ -184,7 +185,7 @@ func (c *Controller) Remove(group plan.GroupID) {
 // Meter returns where to note how the node's disk and loop are doing.
 func (c *Controller) Meter() *gauge.Meter { return &c.meter }
 
-// SetFreeDisk notes how many more bytes the node's disk has room for.
+// SetFreeDisk notes how many more bytes the node's disk has room for, besides its reserve.
 func (c *Controller) SetFreeDisk(bytes int64) {
 	c.balancer.disk = place.Disk{Known: true, Free: float64(bytes)}
 }

@@ -107,5 +107,8 @@ func (h *health) condition(leader Copy, node plan.NodeID) place.Condition {
 	if _, caughtUp := leader.Lag(node); caughtUp {
 		return place.Ready
 	}
+	if h.peers.Cramped(node) && !leader.Plan().Voters.Has(node) {
+		return place.Lost // it has no room to catch up, or to take a new copy
+	}
 	return place.Behind
 }

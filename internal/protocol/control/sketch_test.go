@@ -253,6 +253,7 @@ func (n *sketchNode) Linked() plan.Nodes {
 
 func (n *sketchNode) Alive(id plan.NodeID) bool { return n.node(id).died == 0 }
 func (n *sketchNode) Leaving(plan.NodeID) bool  { return false }
+func (n *sketchNode) Cramped(plan.NodeID) bool  { return false }
 func (n *sketchNode) Ailing(plan.NodeID) bool   { return false }
 
 func (n *sketchNode) RTT(id plan.NodeID) time.Duration {

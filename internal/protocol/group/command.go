@@ -94,6 +94,9 @@ type (
 	Refuse struct {
 		Request RequestID
 		Keys    keys.Set
+		// Ticket is set if the request's own coordinator asks. A group that turns all its writes away
+		// would otherwise never learn which refusals it may forget.
+		Ticket *Ticket
 	}
 	// Resolve ends a transaction: with a Revision it commits, and without one it aborts.
 	Resolve struct {
@@ -262,6 +265,7 @@ func (p *Prepare) Code(c *codec.Coder) {
 func (r *Refuse) Code(c *codec.Coder) {
 	r.Request.Code(c)
 	r.Keys.Code(c)
+	codec.Optional(c, &r.Ticket)
 }
 
 // Code implements codec.Value.

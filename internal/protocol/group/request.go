@@ -72,6 +72,9 @@ func (s *State) applyRequest(store kv.Writer, request Request, e Entry, f kv.Foo
 	case *Prepare:
 		return s.prepare(store, r, e, f)
 	case *Refuse:
+		if r.Ticket != nil {
+			s.ledger.note(*r.Ticket)
+		}
 		s.ledger.refuse(r.Request, r.Keys)
 	case *Resolve:
 		return s.resolve(store, r)

@@ -35,9 +35,6 @@ func (h *Host) Worked(share float64) {
 	h.controller.Meter().Refusing(h.node.Strain.Overloaded())
 }
 
-// SetFreeDisk tells the host how many more bytes its disk has room for.
-func (h *Host) SetFreeDisk(bytes int64) { h.controller.SetFreeDisk(bytes) }
-
 // controlEnv is the controller's view of its host.
 type controlEnv struct{ *Host }
 

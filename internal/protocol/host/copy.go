@@ -165,7 +165,7 @@ func (c *localCopy) Pressed() bool { return c.desk != nil && c.desk.Pressed() }
 
 // Applied implements replica.Owner.
 func (c *localCopy) Applied(e *replica.Entry) {
-	c.size.written += int64(e.Size)
+	save := c.size.note(e)
 	c.effort += uint64(1 + e.Size/bytesPerEffort)
 	h, born, absorbed := c.host, c.born, c.absorbed
 	c.born, c.absorbed = nil, nil
@@ -180,6 +180,8 @@ func (c *localCopy) Applied(e *replica.Entry) {
 		c.size = c.size.add(absorbed.size)
 		h.save(mvcc.Change{Forget: []plan.GroupID{absorbed.state().ID}}, c)
 		h.node.Logs.Close(absorbed.state().ID, c.state().Plan.Epoch)
+	case save:
+		h.save(mvcc.Change{}, c)
 	}
 	if group.Reshapes(e.Command) {
 		c.watchPeers()

@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
+// DefaultSegmentBytes is how much log is written between checkpoints.
+const DefaultSegmentBytes = 128 << 20
+
 const (
-	defaultSegmentBytes = 128 << 20
-	defaultLogBytes     = 192 << 20
+	defaultLogBytes = 192 << 20
 	// minSpared bytes of log are kept behind a snapshot that is on its way, however short memory is.
 	minSpared = 256 << 10
 	// A log is worth its bytes unless they are this many more than a snapshot's. A key takes about
@@ -23,21 +26,22 @@ type logKeeper struct {
 	host                   *Host
 	segmentBytes, logBytes int
 
-	favoured      catchUp
-	checkpointing bool
+	favoured       catchUp
+	checkpointing  bool
+	checkpointedAt clock.Instant
 }
 
 func newLogKeeper(h *Host, config Config) *logKeeper {
 	return &logKeeper{
 		host:         h,
-		segmentBytes: cmp.Or(config.SegmentBytes, defaultSegmentBytes),
+		segmentBytes: cmp.Or(config.SegmentBytes, DefaultSegmentBytes),
 		logBytes:     cmp.Or(config.LogBytes, defaultLogBytes),
 	}
 }
 
 func (k *logKeeper) tick() {
 	logs := k.host.node.Logs
-	if !k.checkpointing && logs.SegmentBytes() > k.segmentBytes {
+	if !k.checkpointing && (logs.SegmentBytes() > k.segmentBytes || k.shortOfSpace()) {
 		k.checkpoint()
 	}
 	if logs.Bytes() > k.logBytes {
@@ -49,7 +53,7 @@ func (k *logKeeper) tick() {
 // the old segments can go only once it has flushed every state.
 func (k *logKeeper) checkpoint() {
 	h, logs := k.host, k.host.node.Logs
-	k.checkpointing = true
+	k.checkpointing, k.checkpointedAt = true, h.node.Clock.Now()
 	h.SaveStates()
 	logs.Rotate()
 	var err error

@@ -16,6 +16,8 @@ import (
 type Status struct {
 	Serving  bool // it is past probation, and reaches a majority of the sites
 	SlowDisk bool
+	FullDisk bool
+	Space    Space
 	Newest   kv.Revision
 	Roster   *roster.Roster
 	Requests int // that its clients are waiting for
@@ -43,6 +45,7 @@ type PeerStatus struct {
 	ID             plan.NodeID
 	Alive          bool
 	Slow, Flapping bool
+	Full           bool // its disk is nearly full
 	RTT            time.Duration
 	Via            plan.NodeID // the node through which it is reached, while the link to it is cut
 }
@@ -56,7 +59,7 @@ func (h *Host) Status() Status {
 	s := Status{
 		Serving: h.Serving(), Newest: n.Clock.Newest(), Roster: n.Peers.Roster(), Census: h.copies.census(),
 		Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(), Counts: h.pulse.counts, SlowDisk: n.Peers.Slow(n.Self),
-		Partners: h.pulse.partners,
+		Partners: h.pulse.partners, FullDisk: n.Peers.Full(n.Self), Space: n.Peers.Space(),
 	}
 	if b := h.blocker(); b.Kind != 0 && s.Copies == 0 {
 		s.Blocked = []Blocked{{Blocker: b}}
@@ -64,7 +67,7 @@ func (h *Host) Status() Status {
 	for _, id := range n.Peers.Linked() {
 		s.Peers = append(s.Peers, PeerStatus{
 			ID: id, Alive: n.Peers.Alive(id), Slow: n.Peers.Slow(id), Flapping: n.Peers.Flapping(id), RTT: n.Peers.RTT(id),
-			Via: h.pulse.ways.Via(id),
+			Via: h.pulse.ways.Via(id), Full: n.Peers.Full(id),
 		})
 	}
 	return s

@@ -94,6 +94,6 @@ func (c *localCopy) sendSnapshot(to, leader plan.NodeID) {
 		state := *c.state()
 		state.Horizon = h.upkeep.sweeper.snapshotHorizon(c, to)
 		state.Secondhand = len(state.Comparison.Disputed) > 0
-		h.sender.Send(to, leader, c.replica.Term(), &state)
+		h.sender.Send(to, leader, c.replica.Term(), &state, c.usage().TotalBytes)
 	}
 }

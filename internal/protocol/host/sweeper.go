@@ -108,16 +108,26 @@ func (w *sweeper) snapshotHorizon(c *localCopy, to plan.NodeID) kv.Revision {
 	return horizonAt(c.state(), w.newestAgo(minHistory/4))
 }
 
+// worthwhile reports whether a group may have enough garbage to pay for a sweep, which reads all of it.
+func (w *sweeper) worthwhile(s *size) bool {
+	n := &w.host.node
+	switch idle, garbage := n.Clock.Since(s.sweptAt), s.garbage+s.written; {
+	case n.Peers.Full(n.Self) && (s.deleted || garbage > 0), garbage > s.usage.TotalBytes/16:
+		return idle > w.retention/4
+	case s.deleted:
+		return idle > w.retention
+	default:
+		return idle > 10*w.retention
+	}
+}
+
 func (w *sweeper) sweepIfDue(c *localCopy) {
 	h, state, s := w.host, c.state(), &c.size
 	compacted := min(state.Compacted, w.newestAgo(minHistory))
 	expired := h.node.Peers.Roster().Unheld(w.newestAgo(w.retention), h.Reading())
 	horizon := horizonAt(state, max(expired, compacted))
-	// A sweep reads the whole group, so it waits until there may be enough garbage to pay for it.
-	idle := h.node.Clock.Since(s.sweptAt)
-	worthwhile := (s.garbage+s.written > s.usage.TotalBytes/16 && idle > w.retention/4) || idle > 10*w.retention
 	collect := horizon > state.Horizon && state.LastWrite > state.Horizon &&
-		(worthwhile || s.sweptAt == 0 || compacted > state.Horizon)
+		(w.worthwhile(s) || s.sweptAt == 0 || compacted > state.Horizon)
 	// Every copy needs its size once, to know what moving it would cost. The leader must keep up, to split it.
 	measure := !s.measured || c.replica.Leads() && s.written > max(minGrowth, s.usage.TotalBytes/4)
 	if !collect && !measure {
@@ -131,7 +141,10 @@ func (w *sweeper) sweepIfDue(c *localCopy) {
 	} else {
 		horizon = 0
 	}
-	s.written = 0
+	if s.deleted {
+		s.garbage = max(s.garbage, s.usage.TotalBytes+s.written) // until the sweep has measured it
+	}
+	s.written, s.deleted = 0, false
 	w.sweep(c, horizon)
 }
 

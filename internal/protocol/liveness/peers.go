@@ -67,6 +67,8 @@ type peer struct {
 
 	sync     time.Duration // how long its syncs take, as it says
 	slow     bool
+	full     bool
+	cramped  bool
 	stranded bool
 	rest     rest
 	fallen   bool // its rest begins when it is back
@@ -96,9 +98,12 @@ type Peers struct {
 	inquiries                  [mostInquiries]place
 	awaitedNear, awaitedAbroad [mostAwaited]place
 
-	disk      disk
-	usualSync time.Duration
-	jitter    time.Duration // the most by which a heartbeat has been late, fading
+	space        Space
+	crampedUntil clock.Instant
+	full         bool
+	disk         disk
+	usualSync    time.Duration
+	jitter       time.Duration // the most by which a heartbeat has been late, fading
 
 	started   clock.Instant
 	lastTurn  clock.Instant
@@ -203,7 +208,8 @@ func (p *Peers) Heartbeat(to plan.NodeID) *wire.Heartbeat {
 	return &wire.Heartbeat{
 		Sent: now, Echo: peer.asked, EchoNonce: peer.nonce, Held: now.Sub(peer.heard),
 		Wanted: now < peer.watchedUntil, Leaving: p.leaving, Roster: p.roster.Revision,
-		Sync: p.disk.lately.Truncate(time.Millisecond), Slow: p.disk.slow, Stranded: p.stranded, Suspicion: p.rumour(),
+		Sync: p.disk.lately.Truncate(time.Millisecond), Slow: p.disk.slow, Stranded: p.stranded,
+		Full: p.full, Cramped: p.Cramped(p.self), Suspicion: p.rumour(),
 	}
 }
 
@@ -224,6 +230,7 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat) bool {
 		}
 		peer.news = peer.news || peer.leaving != h.Leaving || peer.slow != h.Slow || peer.stranded != h.Stranded
 		peer.sync, peer.slow, peer.stranded = h.Sync, h.Slow, h.Stranded
+		peer.full, peer.cramped = h.Full, h.Cramped
 		peer.heard, peer.asked, peer.ready, peer.leaving = now, h.Sent, h.Ready, h.Leaving
 	}
 	if h.EchoNonce != p.boot.Nonce || h.Echo == 0 {

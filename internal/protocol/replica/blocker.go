@@ -25,6 +25,8 @@ func (r *Replica) Blocker() plan.Blocker {
 		return plan.Blocker{Kind: plan.ReaderLease, Nodes: r.suspects(p.Copies)}
 	case len(r.state.Comparison.Disputed) > 0:
 		return plan.Blocker{Kind: plan.Dispute, Nodes: r.state.Comparison.Disputed}
+	case r.lead != nil && r.state.ID != plan.SystemGroup && len(r.FullReplicas()) > 0:
+		return plan.Blocker{Kind: plan.DiskFull, Nodes: r.FullReplicas()}
 	case r.lead != nil && r.lead.held:
 		return r.awaited(plan.VoterChange)
 	case r.lead != nil && !r.node.Need(r.state.Span).MetBy(p.Voters, r.standing):

@@ -74,6 +74,7 @@ type follower struct {
 	tell      bool         // it is due a notice, if there is news
 	probing   bool         // the next append matters even if it is empty
 	missing   bool         // its node says that it has no copy
+	declined  bool         // it has said so since it last took an entry
 	proven    bool         // it has caught up at least once in this term
 
 	yieldUntil   clock.Instant
@@ -134,6 +135,7 @@ func (r *Replica) acknowledged(f *follower, m *wire.Raft) {
 		f.probing = true
 		return
 	}
+	f.declined = f.declined && m.Index <= f.match
 	f.match = max(f.match, m.Index)
 	f.proven = f.proven || (f.lag.since != 0 && f.match >= f.lag.target) || f.match >= r.tail.last()
 }

@@ -66,7 +66,7 @@ func (r *Replica) receiveRaft(from plan.NodeID, m *wire.Raft) {
 			r.step(from, m)
 		}
 	case raftpb.MsgApp:
-		if r.canMerge(m) {
+		if r.canMerge(m) && r.hasRoomFor(m) {
 			r.step(from, pastCommit(m, r.log.Header().Commit))
 		} else {
 			r.node.Out.Send(from, wire.Control, &wire.Missing{Group: r.state.ID})

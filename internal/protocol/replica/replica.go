@@ -248,7 +248,7 @@ func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
 		}
 	case *wire.Missing:
 		if f := r.follower(from); f != nil {
-			f.missing = true
+			f.missing, f.declined = true, true
 		} else if from == r.election.leader {
 			r.forgetLeader()
 		}

@@ -257,7 +257,7 @@ func (r *Router) receive(p *part, reply *wire.Reply) {
 		r.retry(p)
 	case wire.Busy:
 		if job.Yields && p.history.sent == 1 { // otherwise an earlier sending may be nearly done
-			job.finish(ErrBusy)
+			job.finish(errors.Join(ErrBusy, reply.Failure.Err()))
 		}
 		p.retryAt = r.Clock.Now().Add(5 * pause)
 	default:

@@ -129,8 +129,7 @@ func (d *Desk) write(c *Call, request group.Request) {
 		}
 	}
 	if age, contends := ageOf(request); contends {
-		if r.Overloaded() && c.sent == 0 {
-			d.turnAway(c)
+		if c.sent == 0 && d.refuses(c, request) {
 			return
 		}
 		if d.pace(c) {
@@ -152,6 +151,20 @@ func (d *Desk) write(c *Call, request group.Request) {
 	} else if d.propose(c, 0, request) {
 		d.wake(c.Footprint.All) // they will follow it in the log, so they need not wait for it to be stable
 	}
+}
+
+// refuses turns away a new write that the group has no time or no room for, and reports whether it did.
+// Deletes need no room, and the cluster's own records are exempt, or an operator could not add any.
+func (d *Desk) refuses(c *Call, request group.Request) bool {
+	switch {
+	case len(d.replica.FullReplicas()) > 0 && c.OpensWork() && group.TxnOf(request).Has(kv.OpPut):
+		d.finish(c, wire.Reply{Disposition: wire.Busy, Failure: kv.NoSpace})
+	case d.replica.Overloaded():
+		d.turnAway(c)
+	default:
+		return false
+	}
+	return true
 }
 
 // propose logs a call's request, and reports whether it could.

@@ -25,6 +25,8 @@ type Snapshot struct {
 type Installer interface {
 	// Wants reports whether the snapshot could be installed as things stand.
 	Wants(Snapshot) bool
+	// Fits reports whether the disk has room for a snapshot of so many bytes, besides those promised to others.
+	Fits(s Snapshot, bytes, promised int64) bool
 	// Vacate takes the copies that a wanted snapshot replaces out of service, and returns what the
 	// store must do besides taking its keys. It returns false if that must wait.
 	Vacate(Snapshot) (mvcc.Change, bool)
@@ -42,6 +44,7 @@ type Receiver struct {
 type incoming struct {
 	Snapshot
 	id       uint64
+	size     int64 // as offered
 	importer *mvcc.Importer
 	chunks   map[uint64]*wire.Chunk // at most a window of them
 	stored   uint64
@@ -81,8 +84,9 @@ func (r *Receiver) Offer(from plan.NodeID, offer *wire.Offer) {
 		}
 	}
 	overlaps := func(other *incoming) bool { return other.State.Span.Overlaps(t.State.Span) }
-	full := len(r.transfers) >= r.Knobs.MaxSnapshots
-	if !r.installer.Wants(t.Snapshot) || full || slices.ContainsFunc(r.transfers, overlaps) {
+	t.size = offer.Bytes
+	busy := len(r.transfers) >= r.Knobs.MaxSnapshots || slices.ContainsFunc(r.transfers, overlaps)
+	if !r.installer.Wants(t.Snapshot) || busy || !r.installer.Fits(t.Snapshot, t.size, r.promised()) {
 		r.report(t, true)
 		return
 	}
@@ -94,6 +98,15 @@ func (r *Receiver) Offer(from plan.NodeID, offer *wire.Offer) {
 	t.chunks, t.heardAt = make(map[uint64]*wire.Chunk), r.Clock.Now()
 	r.transfers = append(r.transfers, t)
 	r.report(t, false)
+}
+
+// promised returns the room that the snapshots under way need. What they have stored counts too, since
+// a quota is not charged for that until they are installed.
+func (r *Receiver) promised() (bytes int64) {
+	for _, t := range r.transfers {
+		bytes += max(t.size, t.Bytes)
+	}
+	return bytes
 }
 
 func (r *Receiver) report(t *incoming, over bool) {

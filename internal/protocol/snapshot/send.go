@@ -157,13 +157,14 @@ func (s *Sender) Outrun(id plan.GroupID, to plan.NodeID) bool { return s.spent[e
 
 // Send offers a copy the state, which must be the one that the store holds now, with the history
 // from its Horizon on. The leader of that term must have the state's last entry in its log.
-func (s *Sender) Send(to, leader plan.NodeID, term uint64, state *group.State) {
+// bytes is about how large it all is.
+func (s *Sender) Send(to, leader plan.NodeID, term uint64, state *group.State, bytes int64) {
 	s.last++
 	t := &outgoing{id: s.last, group: state.ID, to: to, lane: wire.Log, view: s.Store.View(), heardAt: s.Clock.Now()}
 	t.index, t.drainedAt = state.Applied.Index, t.heardAt
 	t.exporter = t.view.Export(state.Span, state.Horizon, state.Revision)
 	s.transfers = append(s.transfers, t)
-	offer := &wire.Offer{Transfer: t.id, Leader: leader, Term: term, State: codec.Marshal(state)}
+	offer := &wire.Offer{Transfer: t.id, Leader: leader, Term: term, State: codec.Marshal(state), Bytes: bytes}
 	s.Out.Send(to, wire.Client, offer)
 }
 

@@ -82,7 +82,7 @@ func (c *Coordinator) prepare(op *operation) {
 	c.poll(job, func(votes tally, err error) {
 		switch {
 		case errors.Is(err, route.ErrBusy):
-			c.withdraw(op, id)
+			c.withdraw(op, id, harmless(err))
 		case err != nil:
 			c.undecided(op, id, doubtful(job, err))
 		default:
@@ -101,21 +101,21 @@ func (c *Coordinator) overdue(op *operation) error {
 
 // withdraw ends an attempt whose prepare some group has turned away. That is no vote, so the coordinator
 // asks for refusals as anybody else would. If every group turns out to have voted, the attempt has committed.
-func (c *Coordinator) withdraw(op *operation, id group.RequestID) {
-	c.poll(c.refusals(id, op.footprint.All), func(votes tally, err error) {
+func (c *Coordinator) withdraw(op *operation, id group.RequestID, why error) {
+	c.poll(c.refusals(id, op.footprint.All, new(c.tickets.ticket(id))), func(votes tally, err error) {
 		if err != nil {
 			c.undecided(op, id, kv.ErrUnknown)
 		} else {
-			c.decided(op, id, votes.Outcome, kv.ErrOverloaded)
+			c.decided(op, id, votes.Outcome, why)
 		}
 	})
 }
 
 // refusals returns a job that gets the vote on every key, by logging a refusal wherever there is none yet.
-func (c *Coordinator) refusals(id group.RequestID, all keys.Set) *route.Job {
+func (c *Coordinator) refusals(id group.RequestID, all keys.Set, own *group.Ticket) *route.Job {
 	job := &route.Job{Keys: all, Origin: c.Self, Deadline: c.Clock.Now().Add(c.Knobs.Timeout / 2)}
 	job.Body = func(span keys.Span) wire.Body {
-		return &wire.Propose{Request: &group.Refuse{Request: id, Keys: all.Within(span)}}
+		return &wire.Propose{Request: &group.Refuse{Request: id, Keys: all.Within(span), Ticket: own}}
 	}
 	return job
 }
@@ -238,5 +238,5 @@ func (c *Coordinator) Recover(vote *group.Vote, resolved func()) {
 		finish(tally{Outcome: vote.Outcome}, nil)
 		return
 	}
-	c.poll(c.refusals(id, all), finish)
+	c.poll(c.refusals(id, all, nil), finish)
 }

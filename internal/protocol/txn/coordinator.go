@@ -210,6 +210,8 @@ func (c *Coordinator) end(op *operation, result kv.Result, err error) {
 // harmless turns the failure of a job that changes nothing into a client's error.
 func harmless(err error) error {
 	switch {
+	case errors.Is(err, kv.ErrNoSpace):
+		return kv.ErrNoSpace
 	case errors.Is(err, route.ErrBusy):
 		return kv.ErrOverloaded
 	case errors.Is(err, route.ErrTimeout):

@@ -83,6 +83,7 @@ type (
 		Leader   plan.NodeID // to tell once it is installed
 		Term     uint64      // in which that leads
 		State    []byte      // a group.State
+		Bytes    int64       // about how much room it needs
 	}
 	// A Chunk is the next piece of a snapshot.
 	Chunk struct {
@@ -210,6 +211,7 @@ func (m *Offer) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Leader)
 	codec.Uint(c, &m.Term)
 	codec.Bytes(c, &m.State)
+	codec.Int(c, &m.Bytes)
 }
 
 // Code implements codec.Value.

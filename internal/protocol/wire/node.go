@@ -24,6 +24,8 @@ type (
 		Leaving   bool          // it is shutting down
 		Sync      time.Duration // how long its syncs have taken of late
 		Slow      bool          // which is far longer than others' do
+		Full      bool          // its disk is nearly full
+		Cramped   bool          // it has no room for more replicas
 		Stranded  bool          // it has stopped reaching a majority of the sites
 		Missed    bool          // the receiver's heartbeats have stopped reaching it directly,
 		Detoured  bool          // and they do come by the receiver's detour
@@ -80,6 +82,8 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Bool(c, &m.Leaving)
 	codec.Int(c, &m.Sync)
 	codec.Bool(c, &m.Slow)
+	codec.Bool(c, &m.Full)
+	codec.Bool(c, &m.Cramped)
 	codec.Bool(c, &m.Stranded)
 	codec.Bool(c, &m.Missed)
 	codec.Bool(c, &m.Detoured)

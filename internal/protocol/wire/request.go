@@ -162,7 +162,7 @@ type Disposition uint8
 const (
 	Served Disposition = iota
 	Moved              // the node has no copy that holds the keys; see Groups
-	Busy               // this sending of it has been dropped, and has had no effect
+	Busy               // this sending of it has been dropped, and has had no effect; a Failure may say why
 	Later              // it has been taken in hand; ask again to learn whether it is done
 )
 

@@ -21,6 +21,8 @@ const (
 	// These two are up, but neither lead nor read.
 	slowDisk = "slow-disk"
 	flapping = "flapping"
+	// This one is up, but its groups refuse puts.
+	fullDisk = "disk-full"
 )
 
 // Removed is the standing of a node that is gone, and whose copies have not all been replaced.
@@ -43,7 +45,7 @@ func members(l *loop.Loop, r *roster.Roster) []Node {
 			nodes[i].Standing = "draining"
 		}
 		if m.ID == l.Self() {
-			nodes[i].Health = health(host.PeerStatus{Alive: true, Slow: l.Status().SlowDisk})
+			nodes[i].Health = health(host.PeerStatus{Alive: true, Slow: l.Status().SlowDisk, Full: l.Status().FullDisk})
 		}
 		byID[m.ID] = &nodes[i]
 	}
@@ -64,6 +66,8 @@ func health(peer host.PeerStatus) string {
 	switch {
 	case !peer.Alive:
 		return down
+	case peer.Full:
+		return fullDisk
 	case peer.Slow:
 		return slowDisk
 	case peer.Flapping:

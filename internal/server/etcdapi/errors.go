@@ -18,6 +18,7 @@ var refusals = []struct{ ours, etcds error }{
 	{kv.ErrFuture, rpctypes.ErrGRPCFutureRev},
 	{kv.ErrNoSuchKey, rpctypes.ErrGRPCKeyNotFound},
 	{kv.ErrNoSuchLease, rpctypes.ErrGRPCLeaseNotFound},
+	{kv.ErrNoSpace, rpctypes.ErrGRPCNoSpace},
 	{kv.ErrOverloaded, rpctypes.ErrGRPCRequestTooManyRequests},
 	{kv.ErrUnavailable, rpctypes.ErrGRPCNoLeader},
 	{kv.ErrLocked, status.Error(codes.FailedPrecondition, "shapeshift: "+kv.ErrLocked.Error())},

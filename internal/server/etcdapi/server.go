@@ -35,10 +35,12 @@ type Backend interface {
 
 // Status is what a node knows of itself.
 type Status struct {
-	Roster    *roster.Roster
-	Newest    kv.Revision
-	DiskBytes int64
-	Serving   bool
+	Roster     *roster.Roster
+	Newest     kv.Revision
+	DiskBytes  int64
+	QuotaBytes int64      // zero if there is none
+	Full       plan.Nodes // the nodes, of this one and its peers, whose disks are nearly full
+	Serving    bool
 }
 
 // DefaultMaxRequestBytes is etcd's default limit on the size of a write.

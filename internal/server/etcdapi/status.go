@@ -32,6 +32,7 @@ func (s *maintenanceService) Status(ctx context.Context, _ *pb.StatusRequest) (*
 		RaftTerm:      term,
 		DbSize:        max(node.DiskBytes, 1), // etcdctl divides by it
 		DbSizeInUse:   max(node.DiskBytes, 1),
+		DbSizeQuota:   node.QuotaBytes,
 		DowngradeInfo: &pb.DowngradeInfo{},
 	}
 	if node.Serving {
@@ -39,10 +40,20 @@ func (s *maintenanceService) Status(ctx context.Context, _ *pb.StatusRequest) (*
 	} else {
 		response.Errors = []string{rpctypes.ErrNoLeader.Error()}
 	}
+	for _, alarm := range alarms(node) {
+		response.Errors = append(response.Errors, alarm.String())
+	}
 	return response, nil
 }
 
-// Alarm lists no alarms. `etcdctl endpoint health` asks for them.
+func alarms(node Status) (alarms []*pb.AlarmMember) {
+	for _, id := range node.Full {
+		alarms = append(alarms, &pb.AlarmMember{MemberID: uint64(id), Alarm: pb.AlarmType_NOSPACE})
+	}
+	return alarms
+}
+
+// Alarm lists the full disks that this node knows of. An alarm ends by itself, so disarming does nothing.
 func (s *maintenanceService) Alarm(ctx context.Context, r *pb.AlarmRequest) (*pb.AlarmResponse, error) {
 	if r.Action == pb.AlarmRequest_ACTIVATE {
 		return nil, unimplemented("alarms cannot be raised")
@@ -51,7 +62,11 @@ func (s *maintenanceService) Alarm(ctx context.Context, r *pb.AlarmRequest) (*pb
 	if err != nil {
 		return nil, readError(err)
 	}
-	return &pb.AlarmResponse{Header: s.header(node.Newest)}, nil
+	response := &pb.AlarmResponse{Header: s.header(node.Newest)}
+	if r.Action == pb.AlarmRequest_GET {
+		response.Alarms = alarms(node)
+	}
+	return response, nil
 }
 
 type clusterService struct {

@@ -6,11 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
 )
@@ -20,7 +17,6 @@ const (
 	// refreshInterval bounds how long a change goes unheard of if its author dies before spreading it.
 	refreshInterval = 2 * time.Second
 	chorePatience   = 5 * time.Second
-	gaugeInterval   = time.Second
 )
 
 // startChores starts the goroutines that end with the loop.
@@ -83,26 +79,6 @@ func (l *life) passPartners(running *loop.Loop) {
 		if partners := running.Status().Partners; !slices.Equal(partners, passed) {
 			l.peers.SetPartners(partners)
 			passed = partners
-		}
-	}
-}
-
-// gaugeDisk tells the host how much room its disk has, if the system says.
-func (l *life) gaugeDisk(running *loop.Loop) {
-	ticker := time.NewTicker(gaugeInterval)
-	defer ticker.Stop()
-	for {
-		if usage, err := vfs.Default.GetDiskUsage(l.Data); err == nil {
-			// The only error is that the loop has stopped.
-			_ = running.Do(context.Background(), func(h *host.Host, done func(error)) {
-				h.SetFreeDisk(int64(usage.AvailBytes))
-				done(nil)
-			})
-		}
-		select {
-		case <-ticker.C:
-		case <-running.Stopped():
-			return
 		}
 	}
 }

@@ -57,9 +57,11 @@ func (b backend) Compact(ctx context.Context, rev kv.Revision) (kv.Revision, err
 func (b backend) Status(ctx context.Context) (etcdapi.Status, error) {
 	status, err := loop.Read(ctx, b.loop, (*host.Host).Status)
 	return etcdapi.Status{
-		Roster:    b.loop.Roster(),
-		Newest:    status.Newest,
-		DiskBytes: b.life.store.DiskBytes(),
-		Serving:   b.life.ready() == nil,
+		Roster:     b.loop.Roster(),
+		Newest:     status.Newest,
+		DiskBytes:  b.life.store.DiskBytes(),
+		QuotaBytes: int64(b.life.MaxDiskMiB) << 20,
+		Full:       fullNodes(b.loop.Self(), status),
+		Serving:    b.life.ready() == nil,
 	}, err
 }

@@ -46,6 +46,7 @@ type Config struct {
 
 	CacheMiB        int
 	MemoryMiB       int // zero for the cache and DefaultWorkingMiB
+	MaxDiskMiB      int // zero for no quota
 	Retention       time.Duration
 	CheckInterval   time.Duration
 	MaxRequestBytes int
@@ -66,6 +67,8 @@ func (c *Config) check() error {
 		return errors.New("--cache-mib must be at least 1")
 	case c.MemoryMiB != 0 && c.MemoryMiB < c.CacheMiB+leastWorkingMiB:
 		return fmt.Errorf("--memory-mib must be at least %d more than --cache-mib, which is %d", leastWorkingMiB, c.CacheMiB)
+	case c.MaxDiskMiB != 0 && c.MaxDiskMiB < minDiskMiB:
+		return fmt.Errorf("--max-disk-mib must be at least %d, or 0 for the whole disk", minDiskMiB)
 	case c.Retention < time.Second:
 		return errors.New("--retention must be at least 1s")
 	case c.CheckInterval != 0 && c.CheckInterval < time.Second:

@@ -73,6 +73,13 @@ func (s scrape) host(status *host.Status, r *roster.Roster) {
 		slow = 1
 	}
 	s.add("slow_disk", "Whether this node has stopped leading and reading, as its disk is slow.", slow, nil)
+	full := 0.0
+	if status.FullDisk {
+		full = 1
+	}
+	s.add("disk_full", "Whether this node's groups refuse puts, as its disk is nearly full.", full, nil)
+	s.add("disk_free_bytes", "Room left on the disk or in the quota.", float64(status.Space.Free), nil)
+	s.add("disk_reserve_bytes", "The room below which the disk counts as full.", float64(status.Space.Reserve()), nil)
 	s.add("locks", "Transactions that hold locks in this node's copies.", float64(status.Locks), nil)
 	s.add("log_memory_bytes", "Log entries kept in memory.", float64(status.LogBytes), nil)
 	s.add("requests_in_flight", "Requests that this node is working on.", float64(status.Requests), nil)

@@ -161,6 +161,7 @@ func (l *life) run(ctx context.Context, known *roster.Roster, clients net.Listen
 		return err
 	}
 	defer log.Close()
+	log.MaxSpareBytes = 2 * l.segmentBytes()
 
 	l.peers.SetIdentity(l.cluster.Load(), l.self)
 	l.peers.SetRoster(known)
@@ -177,6 +178,7 @@ func (l *life) run(ctx context.Context, known *roster.Roster, clients net.Listen
 
 			CheckInterval: l.CheckInterval,
 			Evidence:      l.dir.KeepEvidence,
+			SegmentBytes:  int(l.segmentBytes()),
 		},
 		Network: l.peers,
 		Log:     log,
@@ -193,7 +195,7 @@ func (l *life) run(ctx context.Context, known *roster.Roster, clients net.Listen
 }
 
 func (l *life) storeOptions() mvcc.Options {
-	return mvcc.Options{CacheBytes: int64(l.CacheMiB) << 20, Logger: l.Logger}
+	return mvcc.Options{CacheBytes: int64(l.CacheMiB) << 20, DiskBytes: l.diskBytes(), Logger: l.Logger}
 }
 
 func (l *life) serve(ctx context.Context, running *loop.Loop, clients net.Listener) error {

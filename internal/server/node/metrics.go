@@ -51,14 +51,17 @@ const (
 	overloaded
 	unavailable
 	unknown
+	noSpace
 )
 
-var outcomeNames = [...]string{"ok", "rejected", "overloaded", "unavailable", "unknown"}
+var outcomeNames = [...]string{"ok", "rejected", "overloaded", "unavailable", "unknown", "no-space"}
 
 func outcomeOf(err error) outcome {
 	switch {
 	case err == nil:
 		return succeeded
+	case errors.Is(err, kv.ErrNoSpace):
+		return noSpace
 	case errors.Is(err, kv.ErrOverloaded):
 		return overloaded
 	case errors.Is(err, kv.ErrUnavailable), errors.Is(err, kv.ErrLocked):

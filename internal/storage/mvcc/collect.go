@@ -46,10 +46,12 @@ func (s *Store) collect(span keys.Span, horizon kv.Revision) (Usage, error) {
 		return Usage{}, err
 	}
 	// Until compaction removes them, reads step over dropped rows one by one. While the deletions
-	// stand, they need not.
-	if c.purged > s.tuning.purgeKeys {
-		if err := s.compact(c.purgedSpan); err != nil {
-			return Usage{}, err
+	// stand, they need not. Nor is their room free until then.
+	if c.purged > s.tuning.purgeKeys || s.frugal.Load() {
+		for _, piece := range c.middle.cut(c.dropped, s.tuning.levelBytes) {
+			if err := s.compact(piece); err != nil {
+				return Usage{}, err
+			}
 		}
 	}
 	c.usage.Middle = c.middle.key(c.usage.LiveBytes)
@@ -85,8 +87,8 @@ type collector struct {
 	usage     Usage
 	middle    middleFinder
 
-	purged     int       // the keys whose last versions lay under deletions,
-	purgedSpan keys.Span // from the first to the last
+	purged  int       // the keys whose last versions lay under deletions
+	dropped keys.Span // from the first key that has lost a row to the last
 
 	prefix []byte // of the key in hand
 	last   []byte // the tombstone to drop after its other rows, if any
@@ -112,28 +114,25 @@ func (c *collector) collectKey(rows *cursor) error {
 			c.last = append(c.last, rows.Key()...)
 		default:
 			if !passed {
-				c.notePurged(key)
+				c.purged++
 			}
-			if err := c.drop(rows.Key(), rows.valueLength()); err != nil {
+			if err := c.drop(key, rows.Key(), rows.valueLength()); err != nil {
 				return err
 			}
 		}
 		passed = v.rev <= c.horizon
 	}
 	if len(c.last) > 0 && rows.Error() == nil {
-		return c.drop(c.last, 0)
+		return c.drop(key, c.last, 0)
 	}
 	return c.store.health.err()
 }
 
-func (c *collector) notePurged(key string) {
-	if c.purged == 0 {
-		c.purgedSpan.Start = key
+func (c *collector) drop(key string, row []byte, valueBytes int) error {
+	if c.dropped.Empty() {
+		c.dropped.Start = key
 	}
-	c.purged, c.purgedSpan.End = c.purged+1, keys.Point(key).End
-}
-
-func (c *collector) drop(row []byte, valueBytes int) error {
+	c.dropped.End = keys.Point(key).End
 	if int(c.batch.Count()) >= c.store.tuning.collectRows {
 		c.store.pacer.note(c.batch)
 		if err := c.batch.Commit(pebble.NoSync); err != nil {
@@ -183,4 +182,19 @@ func (m *middleFinder) key(total int64) string {
 		}
 	}
 	return best
+}
+
+// cut divides span into pieces of about so many bytes. A compaction needs room for all that it keeps.
+func (m *middleFinder) cut(span keys.Span, bytes int64) (pieces []keys.Span) {
+	var done int64
+	for _, next := range m.marks {
+		if next.key > span.Start && next.key < span.End && next.before-done >= bytes {
+			pieces = append(pieces, keys.Span{Start: span.Start, End: next.key})
+			span.Start, done = next.key, next.before
+		}
+	}
+	if span.Empty() {
+		return pieces
+	}
+	return append(pieces, span)
 }

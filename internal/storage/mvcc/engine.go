@@ -17,6 +17,7 @@ import (
 const (
 	defaultCacheBytes = 512 << 20
 	memtableBytes     = 64 << 20
+	maxLevelBytes     = 256 << 20
 	// Writes stall when this many memtables' worth are waiting to be flushed.
 	maxMemtables = 5
 )
@@ -32,6 +33,7 @@ type tuning struct {
 	tableBytes  int   // the size of those tables
 	purgeKeys   int   // a Collect that drops more keys than this from under deletions compacts them away
 	collectRows int   // the rows that Collect drops in one batch, behind which a Put may have to wait
+	levelBytes  int64 // the first level of tables, and so about the most room that a compaction needs
 	hash        hasher
 	replayable  bool // nothing that depends on when Pebble compacted may show
 }
@@ -42,7 +44,8 @@ func tuningFor(o Options) tuning {
 			blockBytes: 1 << 20, newestBytes: 4 << 10, valueBytes: 16 << 10,
 			gapSteps: seekSteps + 4, fewKeys: 4,
 			spillBytes: 64 << 10, tableBytes: 256 << 10, purgeKeys: 16, collectRows: 4,
-			hash: xxhash.Sum64String, // what is cached decides what a node does, and a simulation must replay
+			levelBytes: maxLevelBytes,
+			hash:       xxhash.Sum64String, // what is cached decides what a node does, and a simulation must replay
 
 			replayable: true,
 		}
@@ -52,7 +55,7 @@ func tuningFor(o Options) tuning {
 		blockBytes: total / 4, newestBytes: total / 4, valueBytes: total / 2,
 		gapSteps: 128, fewKeys: 64,
 		spillBytes: 256 << 10, tableBytes: 64 << 20, purgeKeys: 50_000, collectRows: 128,
-		hash: secretHasher(),
+		levelBytes: min(cmp.Or(o.DiskBytes/32, maxLevelBytes), maxLevelBytes), hash: secretHasher(),
 	}
 }
 
@@ -67,7 +70,7 @@ func secretHasher() hasher {
 
 // pebbleOptions configures Pebble. journal/versions.md has the measurements behind it.
 func (s *Store) pebbleOptions(o Options) *pebble.Options {
-	logger, separation := pebbleLogger{o.Logger, &s.health}, new(separation)
+	logger, separation := pebbleLogger{o.Logger, &s.health}, &separation{frugal: &s.frugal}
 	p := &pebble.Options{
 		FS:                      blobGuard{o.FS, logger, &s.pacer},
 		Comparer:                comparer,
@@ -92,10 +95,10 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 		L0CompactionThreshold:       4,
 		// A stall would stop the node's heartbeats too. Slower reads are the lesser evil.
 		L0StopWritesThreshold:      1000,
-		LBaseMaxBytes:              256 << 20,
+		LBaseMaxBytes:              s.tuning.levelBytes,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 	}
-	p.TargetFileSizes[0] = 8 << 20
+	p.TargetFileSizes[0] = s.tuning.levelBytes / 32
 	p.Levels[0] = pebble.LevelOptions{
 		BlockSize:      8 << 10,
 		IndexBlockSize: 256 << 10,
@@ -195,3 +198,6 @@ func (s *Store) Metrics() Metrics {
 
 // DiskBytes returns the size of the store's files.
 func (s *Store) DiskBytes() int64 { return s.Metrics().DiskBytes }
+
+// UnflushedBytes returns about how much the next flush will add to them.
+func (s *Store) UnflushedBytes() int64 { return s.pacer.filled.Load() - s.pacer.flushed.Load() }

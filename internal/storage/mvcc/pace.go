@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 // A pacer spreads out the writing of values. Pebble would write a memtable's as fast as the disk takes
 // them, and the log's syncs, which clients wait for, would queue behind them.
 type pacer struct {
+	most int64 // if set, a lower limit than mostUnflushed: the log grows until the flush ends, and a small disk cannot wait
+
 	filled   atomic.Int64 // bytes given to memtables
 	flushing atomic.Int64 // filled, when the last flush began
 	flushed  atomic.Int64 // the same, for the last that ended
@@ -42,7 +45,7 @@ func (p *pacer) flushBegan(pebble.FlushInfo) { p.flushing.Store(p.filled.Load())
 func (p *pacer) flushEnded(pebble.FlushInfo) { p.flushed.Store(p.flushing.Load()) }
 
 func (p *pacer) hurried() bool {
-	return p.hurries.Load() > 0 || p.filled.Load()-p.flushed.Load() > mostUnflushed
+	return p.hurries.Load() > 0 || p.filled.Load()-p.flushed.Load() > min(cmp.Or(p.most, mostUnflushed), mostUnflushed)
 }
 
 // hurry ends all pacing until done is called.

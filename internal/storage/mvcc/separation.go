@@ -21,7 +21,8 @@ const (
 // are separated already. Every later compaction would then copy them, and every lookup step over
 // them. So the first compaction of such a table is made to separate all that it reads.
 type separation struct {
-	mixed atomic.Int32 // the compactions under way that read an ingested table
+	mixed  atomic.Int32 // the compactions under way that read an ingested table
+	frugal *atomic.Bool
 }
 
 func (s *separation) compactionBegan(c pebble.CompactionInfo) {
@@ -55,6 +56,9 @@ func (s *separation) policy() pebble.ValueSeparationPolicy {
 		MaxBlobReferenceDepth: 100,
 		RewriteMinimumAge:     15 * time.Second,
 		TargetGarbageRatio:    0.3,
+	}
+	if s.frugal.Load() {
+		p.TargetGarbageRatio = 0.02
 	}
 	if s.mixed.Load() > 0 {
 		p.MaxBlobReferenceDepth = 0

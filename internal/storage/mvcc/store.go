@@ -34,6 +34,7 @@ import (
 type Options struct {
 	FS         vfs.FS
 	CacheBytes int64 // for blocks and hot keys together; writes not yet flushed come on top
+	DiskBytes  int64 // the size of the disk or quota, if known: on a small one, compactions are kept small
 	Logger     *slog.Logger
 	Small      bool // quick to open, and flushes only when asked or beyond 32 MB: for simulation
 }
@@ -46,6 +47,7 @@ type Store struct {
 	health  health
 	stalls  stalls
 	pacer   pacer
+	frugal  atomic.Bool
 
 	overlay atomic.Pointer[overlay]
 	editing sync.Mutex // held while the next overlay is derived; never while waiting for the disk
@@ -81,7 +83,7 @@ func open(dir string, o Options, t tuning) (*Store, error) {
 	s.health.dir = dir
 	s.health.running, s.health.stop = context.WithCancelCause(context.Background())
 	s.cache.newests, s.cache.values = newRing(t.newestBytes, 64, t.hash), newRing(t.valueBytes, 256, t.hash)
-	s.options = s.pebbleOptions(o)
+	s.options, s.pacer.most = s.pebbleOptions(o), o.DiskBytes/64
 	if o.Small {
 		s.pacer.hurry() // for good: a simulation has no real time to spend
 	}
@@ -124,6 +126,9 @@ func (s *Store) Close() error {
 
 // Err returns the error that stopped the store, if any. It may have come from work in the background.
 func (s *Store) Err() error { return s.health.err() }
+
+// SetFrugal has the store spend more time to free space sooner, or stop doing so.
+func (s *Store) SetFrugal(frugal bool) { s.frugal.Store(frugal) }
 
 // Flush returns once all earlier writes are durable.
 func (s *Store) Flush() error {

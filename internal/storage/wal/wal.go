@@ -44,6 +44,10 @@ type Batch struct {
 
 // A Log appends batches. It is for one goroutine at a time.
 type Log struct {
+	// MaxSpareBytes, if set, is the largest retired file that is kept for reuse. A file never shrinks, so
+	// otherwise one burst of writes would keep its room for good.
+	MaxSpareBytes int64
+
 	fs       vfs.FS
 	path     string
 	dir      vfs.File
@@ -168,7 +172,7 @@ func (l *Log) retire() error {
 		oldest := l.segments[0]
 		var err error
 		// A crash in the middle of a rename may leave both names.
-		if len(l.spares) < maxSpares && !slices.Contains(l.spares, oldest.spareName()) {
+		if len(l.spares) < maxSpares && !slices.Contains(l.spares, oldest.spareName()) && l.worthKeeping(oldest) {
 			l.spares = append(l.spares, oldest.spareName())
 			err = l.fs.Rename(l.pathOf(oldest.name()), l.pathOf(oldest.spareName()))
 		} else {
@@ -182,6 +186,11 @@ func (l *Log) retire() error {
 		}
 	}
 	return nil
+}
+
+func (l *Log) worthKeeping(s segment) bool {
+	info, err := l.fs.Stat(l.pathOf(s.name()))
+	return err == nil && (l.MaxSpareBytes == 0 || info.Size() <= l.MaxSpareBytes)
 }
 
 // Close releases the log's files. It writes nothing.

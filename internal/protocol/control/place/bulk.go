@@ -44,6 +44,8 @@ func (d Disk) After(bytes float64) Disk { return Disk{d.Known, d.Free - bytes} }
 func (d Disk) roomy(l Load) bool   { return !d.Known || d.Free > l.Bytes/2 }
 func (d Disk) cramped(l Load) bool { return d.Known && d.Free < l.Bytes/4 }
 
+func (d Disk) full() bool { return d.Known && d.Free < 0 }
+
 // fits reports whether the giver's budget and the receiver have room for a gift.
 func (s *shedding) fits(g Gift, to Neighbour) bool {
 	if g.Bytes > s.Budget && s.Budget != MoveBudget {
@@ -80,7 +82,8 @@ func (s *shedding) evenBytes() {
 	}
 	slices.SortStableFunc(s.left, func(a, b Holding) int { return cmp.Compare(b.Load.Bytes, a.Load.Bytes) })
 	for _, h := range s.left {
-		if !excess() || h.Load.Bytes < leastMove {
+		// A node that is full holds up the writes of every group that it keeps, however small.
+		if !excess() || h.Load.Bytes < leastMove && !s.Disk.full() {
 			return
 		}
 		slices.SortStableFunc(s.neighbours, func(a, b Neighbour) int { return cmp.Compare(a.Load.Bytes, b.Load.Bytes) })

@@ -1,0 +1,97 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+)
+
+// minDiskMiB is the smallest quota whose reserve holds the files that the log and the store always need.
+const minDiskMiB = 64
+
+// diskBytes returns the size of the node's disk, or its quota if that is less. Zero means that it has no
+// quota, and the system does not say.
+func (l *life) diskBytes() int64 { return l.spaceWith(0).Total }
+
+// segmentBytes returns how much log is written between checkpoints. The log keeps up to four segments and
+// the store has one to flush, which must all be a small part of the reserve.
+func (l *life) segmentBytes() int64 {
+	return min(cmp.Or(l.diskBytes()/64, host.DefaultSegmentBytes), host.DefaultSegmentBytes)
+}
+
+// space returns how much room the node has. Writes that are yet to be flushed count as if they had been.
+func (l *life) space() host.Space {
+	var used int64
+	if l.MaxDiskMiB > 0 {
+		used = l.store.DiskBytes() + filesBytes(l.dir.Paths().Log)
+	}
+	s := l.spaceWith(used)
+	s.Free -= l.store.UnflushedBytes()
+	return s
+}
+
+// spaceWith returns the space of a node that has used so much of its quota.
+func (l *life) spaceWith(used int64) host.Space {
+	quota := host.Space{Total: int64(l.MaxDiskMiB) << 20}
+	quota.Free = quota.Total - used
+	usage, err := vfs.Default.GetDiskUsage(l.Data)
+	disk := host.Space{Total: int64(usage.TotalBytes), Free: int64(usage.AvailBytes)}
+	switch {
+	case err != nil || disk.Total == 0:
+		return quota
+	case quota.Total == 0:
+		return disk
+	}
+	return host.Space{Total: min(disk.Total, quota.Total), Free: min(disk.Free, quota.Free)}
+}
+
+// filesBytes returns the size of the files in a directory, leaving out any that go meanwhile.
+func filesBytes(dir string) (total int64) {
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			total += info.Size()
+		}
+	}
+	return total
+}
+
+// gaugeDisk keeps the host told of how much room it has.
+func (l *life) gaugeDisk(running *loop.Loop) {
+	ticker := time.NewTicker(choreInterval)
+	defer ticker.Stop()
+	for {
+		if space := l.space(); space.Total > 0 {
+			// The only error is that the loop has stopped.
+			_ = running.Do(context.Background(), func(h *host.Host, done func(error)) {
+				h.SetSpace(space)
+				done(nil)
+			})
+		}
+		select {
+		case <-ticker.C:
+		case <-running.Stopped():
+			return
+		}
+	}
+}
+
+// fullNodes returns those of this node and its peers whose disks are nearly full.
+func fullNodes(self plan.NodeID, status host.Status) (full plan.Nodes) {
+	if status.FullDisk {
+		full = plan.Nodes{self}
+	}
+	for _, peer := range status.Peers {
+		if peer.Full && peer.Alive {
+			full = full.With(peer.ID)
+		}
+	}
+	return full
+}

@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+)
+
+// The room on a disk of 64 MB, whose reserve is 16.
+const roomy, nearlyFull, exhausted = 60 << 20, 12 << 20, 2 << 20
+
+func (s *script) setFree(id plan.NodeID, free int64) {
+	p := s.byID[id].process
+	p.input(func() { p.host.SetSpace(host.Space{Total: 64 << 20, Free: free}) })
+	s.sleep(200 * time.Millisecond)
+}
+
+// try runs a transaction that puts some keys, and checks its error.
+func (s *script) try(through plan.NodeID, want error, puts ...int) {
+	s.t.Helper()
+	o := s.clients.workload.blank()
+	for _, key := range puts {
+		o.then = append(o.then, s.clients.workload.put(o, key))
+	}
+	s.finish(through, o, want)
+}
+
+func (s *script) finish(through plan.NodeID, o *operation, want error) {
+	s.t.Helper()
+	s.clients.send(s.byID[through].process, o, func() {})
+	s.expect(bound, s.clients.idle)
+	if !errors.Is(o.err, want) {
+		s.t.Fatalf("%v, want %v", o, want)
+	}
+}
+
+func (s *script) onAllKeys(through plan.NodeID, kind kv.OpKind) *operation {
+	s.t.Helper()
+	o := s.clients.workload.blank()
+	o.then = []step{{kind: kind, to: s.scenario.keys, ranged: true}}
+	s.finish(through, o, nil)
+	return o
+}
+
+func (s *script) caughtUp(id plan.NodeID) func() error {
+	return func() error {
+		if leader := s.leaders()[keys.Users.Start]; leader != nil && leader.Holds(id, leader.State().Applied.Index) {
+			return nil
+		}
+		return fmt.Errorf("node %d has not caught up", id)
+	}
+}
+
+func TestAFullFollowerStopsOnlyThePutsThatWouldReachIt(t *testing.T) {
+	s := newScript(t, 1, 1, 2)
+	s.move(0, 1, 2, 3)
+	s.cutAt(2)
+	s.expect(5*time.Second, s.inPlace)
+	s.move(3, 1, 2, 4)
+	s.try(1, nil, 0, 3)
+
+	s.setFree(3, nearlyFull)
+	s.try(2, kv.ErrNoSpace, 1)
+	s.try(3, nil, 3)
+	s.try(2, kv.ErrNoSpace, 1, 2)
+	if found := s.onAllKeys(3, kv.OpRange).result.Ops[0].Count; found != 2 {
+		t.Errorf("there are %d keys, so a put that was refused has been applied", found)
+	}
+	if deleted := s.onAllKeys(3, kv.OpDelete).result.Ops[0].Count; deleted != 2 {
+		t.Errorf("%d keys were deleted", deleted)
+	}
+
+	s.setFree(3, roomy)
+	s.try(2, nil, 1, 2)
+}
+
+func TestRefusedTransactionsLeaveNothingInAFullGroup(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.move(0, 1, 2, 3)
+	s.cutAt(2)
+	s.expect(5*time.Second, s.settled)
+	s.setFree(3, nearlyFull)
+	sizeAfter := func(tries int) int {
+		for range tries {
+			s.try(2, kv.ErrNoSpace, 0, 3)
+		}
+		return len(codec.Marshal(s.leaders()[keys.Users.Start].State()))
+	}
+	if early, late := sizeAfter(5), sizeAfter(40); late > 2*early {
+		t.Errorf("the group's state has grown from %d bytes to %d", early, late)
+	}
+}
+
+func TestAFullNodeThatWasAwayStaysBehindUntilDeletesMakeRoom(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.quorum(1, 2, 3)
+	s.setFree(3, exhausted)
+	s.try(1, kv.ErrNoSpace, 0)
+	s.crash(s.byID[3])
+	s.sleep(time.Second)
+	for key := range 3 {
+		s.write(1, key, 1<<20)
+		s.expect(bound, s.clients.idle)
+	}
+	s.boot(s.byID[3], false)
+	s.setFree(3, exhausted)
+	s.sleep(3 * time.Second)
+	for range 20 {
+		s.try(3, nil, 3)
+	}
+	if s.caughtUp(3)() == nil {
+		t.Fatal("node 3 has taken more than it has room for")
+	}
+	s.onAllKeys(3, kv.OpDelete)
+	s.expect(time.Minute, s.caughtUp(3))
+}
+
+func TestAFullNodeGivesItsReplicasAwayAndTakesNone(t *testing.T) {
+	s := newScript(t, 1, 1, 2)
+	s.move(0, 1, 2, 3)
+	s.put(1, 0, bound)
+	s.scenario.controlled = true
+	for _, m := range s.machines {
+		s.crash(m)
+	}
+	for _, m := range s.machines {
+		s.boot(m, false)
+	}
+	s.sleep(10 * time.Second)
+	copies := func() plan.Nodes { return s.leaders()[keys.Users.Start].State().Plan.Copies }
+	full := plan.NodeID(3)
+	if copies().Has(4) {
+		full = 4
+	}
+	s.setFree(full, nearlyFull)
+	s.try(1, kv.ErrNoSpace, 0)
+	s.sleep(15 * time.Second)
+	for range 30 {
+		s.try(full, nil, 0)
+		s.sleep(time.Second)
+	}
+	if copies().Has(full) {
+		t.Errorf("the replicas are on %v", copies())
+	}
+}
