@@ -79,6 +79,9 @@ func (t *tuning) shrink(seed uint64) {
 	count(share, &k.MaxEarlyMessages, 0, 2)
 	count(share, &k.ChunkBytes, 256, 4<<10)
 	count(share, &k.MaxSnapshots, 2)
+
+	count(share, &k.CheckSteps, 0, 20)
+	count(share, &k.ShortReadSteps, 0, 20)
 }
 
 // restore brings back production's values.

@@ -37,7 +37,7 @@ var folders = []struct {
 	}},
 	{"network", [][]string{{"certs", "socket"}, {"transport"}}},
 	{"server", [][]string{
-		{"answers", "hugepages", "throttle"},
+		{"hugepages", "memory", "throttle"},
 		{"dashboard", "etcdapi", "loop"},
 		{"census"},
 		{"membership", "overview"},

@@ -36,10 +36,7 @@ func BenchmarkHostileClients(b *testing.B) {
 	s.fill("big", 40, 1<<20)
 	s.fill("many", *keysFlag, 16)
 	s.fill("dead", *keysFlag/2, 16)
-	s.each(*keysFlag/2, 128, func(i int) *pb.RequestOp {
-		request := &pb.DeleteRangeRequest{Key: key("dead", i)}
-		return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: request}}
-	})
+	s.each(*keysFlag/2, 128, func(i int) *pb.RequestOp { return remove(key("dead", i)) })
 	if *sitesFlag > 1 {
 		s.post("/api/pin", admin.PinRequest{Prefix: "b", Protocol: "owner", Leader: "newark"})
 	}
@@ -73,6 +70,16 @@ func (s *store) attacks() []attack {
 			return 0
 		}
 	}
+	readBack := &pb.TxnRequest{Success: []*pb.RequestOp{put([]byte("bx"), nil)}}
+	for i := range 15 {
+		get := &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key("big", i)}}
+		readBack.Success = append(readBack.Success, &pb.RequestOp{Request: get})
+	}
+	comparisons := &pb.TxnRequest{Success: []*pb.RequestOp{put([]byte("mark"), nil)}}
+	for range 31 {
+		inner := &pb.TxnRequest{Compare: compareAll("many", 64, nil).Compare}
+		comparisons.Success = append(comparisons.Success, nest(inner))
+	}
 	count := all("many")
 	count.CountOnly = true
 	return []attack{
@@ -91,7 +98,25 @@ func (s *store) attacks() []attack {
 		{"128-comparisons-of-tombstones", txns(1, compareAll("dead", 128, []byte("mark")))},
 		{"100-times-128-comparisons", txns(100, compareAll("many", 128, []byte("mark")))},
 		{"100-times-128-of-tombstones", txns(100, compareAll("dead", 128, []byte("mark")))},
+		{"300-times-1984-comparisons", txns(300, comparisons)},
+		{"300-times-1984-deletes", txns(300, widest(func(i int) *pb.RequestOp { return remove(key("none", i)) }))},
+		{"300-times-1984-puts", txns(300, widest(func(i int) *pb.RequestOp { return put(key("wide", i), nil) }))},
+		{"1000-puts-of-1MB", txns(1000, &pb.TxnRequest{Success: []*pb.RequestOp{put([]byte("mark"), make([]byte, 1<<20))}})},
+		{"300-puts-with-15-reads-of-1MB", txns(300, readBack)},
 	}
+}
+
+// widest returns a transaction of nearly as many operations as are allowed.
+func widest(op func(int) *pb.RequestOp) *pb.TxnRequest {
+	outer := new(pb.TxnRequest)
+	for i := range 31 {
+		inner := new(pb.TxnRequest)
+		for j := range 64 {
+			inner.Success = append(inner.Success, op(64*i+j))
+		}
+		outer.Success = append(outer.Success, nest(inner))
+	}
+	return outer
 }
 
 func flood(n int, send func(context.Context) error) func(context.Context) int64 {

@@ -3,6 +3,7 @@ package limits
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
@@ -70,9 +72,7 @@ func TestAWriteWhoseAnswerIsTooLargeChangesNothing(t *testing.T) {
 	}
 
 	nested := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: big}}}}
-	_, err = s.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{
-		put(key("own", 0), nil), {Request: &pb.RequestOp_RequestTxn{RequestTxn: nested}},
-	}})
+	_, err = s.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{put(key("own", 0), nil), nest(nested)}})
 	expectRefusal(t, err, codes.ResourceExhausted, "too large")
 	if s.count(all("own")) > 0 {
 		t.Error("the put beside the range was applied")
@@ -102,9 +102,11 @@ func TestKeysHaveALimit(t *testing.T) {
 func TestUnreadAnswersStayWithinMemory(t *testing.T) {
 	s := startAlone(t)
 	s.fill("big", 40, 1<<20)
+	ctx, leave := context.WithCancel(t.Context())
+	defer leave()
 	for range 4 {
-		s.ignore(t.Context(), 0, all("big"), 20)
-		s.ignore(t.Context(), 0, &pb.RangeRequest{Key: key("big", 0)}, 200)
+		s.ignore(ctx, 0, all("big"), 20)
+		s.ignore(ctx, 0, &pb.RangeRequest{Key: key("big", 0)}, 200)
 	}
 	// Other clients are still served, whatever their answers' size.
 	var readers errgroup.Group
@@ -119,8 +121,12 @@ func TestUnreadAnswersStayWithinMemory(t *testing.T) {
 	}
 	s.must(readers.Wait())
 	if peak := s.peakMiB(); peak > defaultMemoryMiB {
-		t.Errorf("the node took %.0f MiB", peak)
+		t.Fatalf("the node took %.0f MiB", peak)
 	}
+	leave()
+	labtest.Eventually(t, time.Minute, "all the memory is given back", func() bool {
+		return s.metric(0, "shapeshift_answer_memory_bytes") == 0
+	})
 }
 
 func TestScansEndWhenTheirClientLeaves(t *testing.T) {
@@ -171,4 +177,68 @@ func TestPagingIsLinear(t *testing.T) {
 			t.Logf("paging %s cost %.1f passes", name, took/pass)
 		}
 	}
+}
+
+// A page is first read from only some of its groups. Here they are of all sizes, and many are empty.
+func TestPagesAgreeWithTheWholeRange(t *testing.T) {
+	s, rng := start(t, time.Millisecond, "genoa"), rand.New(rand.NewPCG(1, 2))
+	const groups, apart = 40, 1000
+	for g := range groups {
+		s.split(key("k", g*apart))
+		s.each([]int{0, 0, 1, 30, 600}[rng.IntN(5)], 128, func(i int) *pb.RequestOp { return put(key("k", g*apart+i), nil) })
+	}
+	whole, err := s.Range(t.Context(), all("k"))
+	s.must(err)
+	for range 200 {
+		from := rng.IntN(len(whole.Kvs))
+		request := &pb.RangeRequest{Key: whole.Kvs[from].Key, RangeEnd: all("k").RangeEnd}
+		request.Limit = []int64{1, 300, 600, 601, 2000}[rng.IntN(5)]
+		request.Revision = int64(rng.IntN(2)) * whole.Header.Revision
+		request.MinModRevision = int64(rng.IntN(3)/2) * whole.Kvs[rng.IntN(len(whole.Kvs))].ModRevision
+		want := &pb.RangeResponse{Count: int64(len(whole.Kvs) - from)}
+		for _, record := range whole.Kvs[from:] {
+			if record.ModRevision >= request.MinModRevision {
+				want.Kvs = append(want.Kvs, record)
+			}
+		}
+		if want.More = len(want.Kvs) > int(request.Limit); want.More {
+			want.Kvs = want.Kvs[:request.Limit]
+		}
+		got, err := s.Range(t.Context(), request)
+		s.must(err)
+		if want.Header = got.Header; !proto.Equal(got, want) {
+			t.Fatalf("%v: got %d of %d, more = %v; want %d of %d, more = %v",
+				request, len(got.Kvs), got.Count, got.More, len(want.Kvs), want.Count, want.More)
+		}
+	}
+}
+
+// A few records need no rehearsal, so their size is found out only after the write.
+func TestAWriteGetsAFewLargeRecords(t *testing.T) {
+	s := startAlone(t)
+	s.fill("big", 8, 1<<20)
+	request := new(pb.TxnRequest)
+	for i := range 8 {
+		request.Success = append(request.Success, remove(key("big", i)))
+		request.Success[i].GetRequestDeleteRange().PrevKv = true
+	}
+	response, err := s.Txn(t.Context(), request)
+	if size := proto.Size(response); err != nil || size < 8<<20 {
+		t.Errorf("got %d bytes, and %v", size, err)
+	}
+}
+
+func TestAFloodOfLargeWritesWaitsInItsClient(t *testing.T) {
+	s := startAlone(t)
+	request := &pb.PutRequest{Key: []byte("k"), Value: make([]byte, 1<<20), Lease: 1} // fails, and so fills no disk
+	var writers errgroup.Group
+	for range 500 {
+		writers.Go(func() error {
+			if _, err := s.Put(t.Context(), request); status.Code(err) != codes.NotFound {
+				return err
+			}
+			return nil
+		})
+	}
+	s.must(writers.Wait()) // none overran the bounds that all clients share
 }

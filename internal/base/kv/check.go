@@ -15,7 +15,7 @@ import (
 // replicas, such as tombstones, old versions or time. Changing these numbers changes the meaning of
 // entries, and so needs a new format version.
 const (
-	entryBudget = 32 << 20 // in bytes read: about 120,000 small keys, which take some 30 ms
+	entryBudget = 32 << 20 // in bytes read: about 120,000 small keys, or some tens of milliseconds
 	recordCost  = 256      // for finding a record, besides its key and any value that is fetched
 	compareCost = 8        // for each comparison made with it
 )
@@ -45,6 +45,18 @@ func (t *Txn) MayBeCostly() bool {
 		}
 	})
 	return ranges || values > 2
+}
+
+// KeyWeight returns how many times the work of finding a key it may take to check t against it. It is 1
+// unless t has dozens of comparisons with ranges.
+func (t *Txn) KeyWeight() int {
+	cost := recordCost
+	t.visitProbes(func(p probe) {
+		if p.compare != nil && p.isRange() {
+			cost += compareCost
+		}
+	})
+	return cost / recordCost
 }
 
 // A probe is a look at the store that yields one verdict.
@@ -97,7 +109,8 @@ func check(r Reader, t *Txn, at Revision, budget int) (Verdicts, error) {
 	if err != nil || c.found == nil {
 		return nil, err
 	}
-	t.visitProbes(func(p probe) { c.found[p.position] = byte(t.conclude(&p, c.found.at(p.position))) })
+	ops := t.countOps()
+	t.visitProbes(func(p probe) { c.found[p.position] = byte(t.conclude(&p, c.found.at(p.position), ops)) })
 	return c.found, nil
 }
 
@@ -176,8 +189,8 @@ func (c *checker) scan(span keys.Span, open []probe) ([]probe, error) {
 	return open, cmp.Or(err, failed)
 }
 
-// conclude turns what a probe has found in all its records into its verdict.
-func (t *Txn) conclude(p *probe, found verdict) verdict {
+// conclude turns what a probe has found in all its records into its verdict. t has so many operations.
+func (t *Txn) conclude(p *probe, found verdict, ops int) verdict {
 	if c := p.compare; c != nil {
 		if found == 0 && !c.Partial && !c.holdsForNone() {
 			return refuted
@@ -185,14 +198,19 @@ func (t *Txn) conclude(p *probe, found verdict) verdict {
 		return found
 	}
 	oneKey := p.span.IsPoint() && !p.op.Partial
-	if p.op.Kind == OpDelete && (found.has(present) && !oneKey || t.writesBefore(p.op)) {
+	if p.op.Kind == OpDelete && (found.has(present) && !oneKey || t.writesBefore(p.op, ops)) {
 		found |= uncounted
 	}
 	return found
 }
 
-// writesBefore reports whether an earlier operation, of any branch, writes some of op's keys.
-func (t *Txn) writesBefore(op *Op) (overlaps bool) {
+// writesBefore reports whether an earlier operation, of any branch, may write some of op's keys. Asking that of
+// each delete takes time that grows with the square of the tree, so of a large one it is simply assumed.
+func (t *Txn) writesBefore(op *Op, ops int) (overlaps bool) {
+	const mostCompared = 256
+	if ops > mostCompared {
+		return true
+	}
 	reached := false
 	t.visit(nil, func(earlier *Op) {
 		reached = reached || earlier == op

@@ -10,8 +10,8 @@ import (
 // the snapshot at, and the earlier writes of t with the revision rev.
 func Evaluate(r Reader, t *Txn, v Verdicts, at, rev Revision) (Answers, error) {
 	e := evaluator{draft: draft{snapshot: r, at: at, rev: rev}, room: t.groupRoom()}
-	if Decide(t, v).Writes {
-		e.room = MaxGroupAnswer + rehearsalSlack // it is too late to refuse
+	if t.Room == 0 {
+		e.room += rehearsalSlack
 	}
 	answers := make(Answers, t.countOps())
 	var err error

@@ -9,12 +9,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
-// What the loop may spend on reads whose cost depends on what is stored, in the store's steps of about
-// 0.2 µs. All beyond it goes to the workers.
-const (
-	stepsPerTurn  = 1 << 16
-	stepsPerCheck = 1 << 12 // a check that needs more is not cheap
-)
+// stepsPerTurn is what the loop may spend on reads whose cost depends on what is stored, in the store's steps
+// of about 0.2 µs. All beyond it goes to the workers.
+const stepsPerTurn = 1 << 16
 
 // maxRunningChecks leaves most of the workers to others, however many groups have a costly entry.
 const maxRunningChecks = 4
@@ -36,9 +33,10 @@ func (c *localCopy) tryCheck(txn *kv.Txn) kv.Verdicts {
 	if h.stepsLeft < 0 {
 		return nil
 	}
-	brief := h.store.Brief(stepsPerCheck)
+	steps, weight := h.node.Knobs.CheckSteps, txn.KeyWeight()
+	brief := h.store.Brief(steps / weight)
 	verdicts, err := kv.CheckEntry(brief, txn, c.state().Revision)
-	h.stepsLeft -= stepsPerCheck - brief.Left()
+	h.stepsLeft -= steps - weight*brief.Left()
 	if err != nil && !errors.Is(err, mvcc.ErrCutShort) {
 		h.fail(err)
 	}
@@ -46,7 +44,10 @@ func (c *localCopy) tryCheck(txn *kv.Txn) kv.Verdicts {
 }
 
 // Cheap implements serve.Env.
-func (c *localCopy) Cheap(txn *kv.Txn) bool { return c.tryCheck(txn) != nil }
+func (c *localCopy) Cheap(txn *kv.Txn) (cheap, tried bool) {
+	tried = c.host.stepsLeft >= 0
+	return c.tryCheck(txn) != nil, tried
+}
 
 // awaitsCheck reports whether the next entry to apply must wait for a worker to check its transaction.
 func (c *localCopy) awaitsCheck(e *replica.Entry) bool {

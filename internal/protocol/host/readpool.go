@@ -14,10 +14,8 @@ import (
 )
 
 const (
-	// A read is short if it takes no more of the store's steps than this: 2 ms, or 2 MiB.
-	shortReadSteps = 1 << 13
-	maxShortReads  = 8 // running at once
-	maxLongReads   = 3 // likewise. Each may hold kv.MaxGroupAnswer, or twice that to sort it
+	maxShortReads = 8 // running at once
+	maxLongReads  = 3 // likewise. Each may hold kv.MaxGroupAnswer, or twice that to sort it
 	// maxWaitingReads bounds each of the two queues.
 	maxWaitingReads = 4096
 	// No large answer is begun for another node while so many bytes of earlier ones have yet to leave.
@@ -51,6 +49,13 @@ func (r *heavyRead) large() bool {
 	return txn != nil && txn.Large()
 }
 
+func (r *heavyRead) keyWeight() int {
+	if txn := r.call.Request.Reads(); txn != nil {
+		return txn.KeyWeight()
+	}
+	return 1
+}
+
 func (p *readPool) run(h *Host, call *serve.Call, work readWork, done func(wire.Reply)) {
 	p.short.add(&heavyRead{call: call, view: h.store.View(), work: work, done: done})
 	p.next(h)
@@ -68,7 +73,7 @@ func (q *readQueue) add(read *heavyRead) {
 // next starts as many reads as there is room for.
 func (p *readPool) next(h *Host) {
 	for len(p.short.running) < maxShortReads && len(p.short.waiting) > 0 {
-		p.start(h, &p.short, 0, shortReadSteps)
+		p.start(h, &p.short, 0, h.node.Knobs.ShortReadSteps/p.short.waiting[0].keyWeight())
 	}
 	for len(p.long.running) < maxLongReads && len(p.long.waiting) > 0 {
 		congested := p.unsent(h) > maxUnsentAnswers

@@ -77,6 +77,13 @@ type Knobs struct {
 	// A read whose rounds have failed for LocksAfter joins the queues for locks, in which nobody starves.
 	LocksAfter time.Duration
 
+	// Scans. Their work is counted in the store's steps, of about 0.2 µs or 256 bytes each.
+
+	// An entry whose comparisons take more than CheckSteps is costly, and is checked off the loop.
+	CheckSteps int
+	// A read that takes more than ShortReadSteps is long, and starts again in a queue of its own.
+	ShortReadSteps int
+
 	// Replication.
 
 	// ApplyBudget bounds the entries that a replica applies in one turn, so that a backlog holds up nothing else.
@@ -128,6 +135,9 @@ func Default() Knobs {
 		MaxRecent:      64,
 		KeptRounds:     12,
 		LocksAfter:     5 * time.Second,
+
+		CheckSteps:     1 << 12,
+		ShortReadSteps: 1 << 13,
 
 		ApplyBudget:        256,
 		MaxAppendBytes:     256 << 10,

@@ -22,6 +22,7 @@ type Call struct {
 
 	desk     *Desk       // nil once answered or dropped
 	listed   *Desk       // the desk whose list it is on
+	outgrown bool        // it is a replay whose answers need more than their Room
 	unproven *wire.Proof // it is being answered firsthand, with no lease
 
 	rounds
@@ -80,6 +81,7 @@ func (f *fanOut) withdraw(out *outbox.Outbox) {
 type queueing struct {
 	parkedAt   clock.Instant // zero unless it waits for a lock
 	missedAt   clock.Instant // since when the prepare that it asks about has not been in hand
+	costly     bool          // its comparisons have been tried, and were not cheap
 	underTruce bool          // a truce held it when it was last started
 }
 

@@ -34,8 +34,9 @@ type Env interface {
 	Redispatch(*Call)
 	// Evaluate runs work, perhaps twice, on some spans as they are now, and passes its reply to done.
 	Evaluate(c *Call, spans []keys.Span, effort Effort, work func(Store) (wire.Reply, error), done func(wire.Reply))
-	// Cheap reports whether a transaction's comparisons can be seen, at once, to take little work now.
-	Cheap(*kv.Txn) bool
+	// Cheap reports whether a transaction's comparisons take little work now. A node that is short of time
+	// does not try them, and says that they do not.
+	Cheap(*kv.Txn) (cheap, tried bool)
 	// Obey carries out an order at the leader.
 	Obey(wire.Body) wire.Reply
 	// Recover finishes a transaction whose lock has been held for too long.

@@ -27,7 +27,7 @@ func effortOf(c *Call, spans []keys.Span) Effort {
 	switch txn := c.Request.Reads(); {
 	case len(spans) > lightKeys || slices.ContainsFunc(spans, func(s keys.Span) bool { return !s.IsPoint() }):
 		return Heavy
-	case txn != nil && (txn.Large() || txn.MayBeCostly()):
+	case c.outgrown || txn != nil && (txn.Large() || txn.MayBeCostly()):
 		return Heavy
 	case c.Held > 0 || isFirsthand(c.Request.Body):
 		return Urgent
@@ -53,15 +53,26 @@ func (d *Desk) evaluateOn(c *Call, spans []keys.Span, work func(Store) (wire.Rep
 		d.abandonRound(c)
 		c.retryAt = c.Arrived.Add(2 * d.node.Knobs.CallLifetime) // doing it again would only be slower
 	}
-	from, request := c.From, c.Request.Call
+	from, request, outgrown := c.From, c.Request.Call, c.outgrown
 	d.env.Evaluate(c, spans, effort, work, func(reply wire.Reply) {
 		reply.Leader, reply.Unproven = leader, unproven
-		if c.desk == d {
+		switch {
+		case !outgrown && outgrows(c.Request, &reply):
+			if c.outgrown = true; c.desk == d { // if not, its sender will ask again
+				d.start(c)
+			}
+		case c.desk == d:
 			d.finish(c, reply)
-		} else {
+		default:
 			d.node.Out.Reply(from, request, reply) // right when it was read, so still right
 		}
 	})
+}
+
+// outgrows reports whether a reply shows that a request is a replay which must be made again with more room.
+func outgrows(request *wire.Request, reply *wire.Reply) bool {
+	body, replays := request.Body.(*wire.Replay)
+	return replays && reply.Failure == kv.TooLarge && kv.Decide(body.Txn, body.Outcome.Verdicts).Writes
 }
 
 func status(s group.Status) wire.Reply { return wire.Reply{Outcome: group.Outcome{Status: s}} }
@@ -86,10 +97,16 @@ func read(txn *kv.Txn, at, header kv.Revision) func(Store) (wire.Reply, error) {
 	}
 }
 
-func replay(body *wire.Replay) func(Store) (wire.Reply, error) {
+// replay reads the answers of a transaction that has committed. If it has written, it is too late to refuse,
+// so once they have outgrown its Room they are read again without that bound.
+func replay(body *wire.Replay, outgrown bool) func(Store) (wire.Reply, error) {
+	txn := body.Txn
+	if outgrown {
+		txn = &kv.Txn{If: txn.If, Then: txn.Then, Else: txn.Else}
+	}
 	return func(store Store) (wire.Reply, error) {
 		rev := body.Outcome.Revision
-		answers, err := kv.Evaluate(store, body.Txn, body.Outcome.Verdicts, rev-1, rev)
+		answers, err := kv.Evaluate(store, txn, body.Outcome.Verdicts, rev-1, rev)
 		return answered(wire.Reply{Answers: answers}, err)
 	}
 }

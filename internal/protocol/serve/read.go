@@ -309,7 +309,7 @@ func (d *Desk) readPast(c *Call) {
 			return
 		}
 	case *wire.Replay:
-		at, own, work = body.Outcome.Revision-1, body.Request, replay(body)
+		at, own, work = body.Outcome.Revision-1, body.Request, replay(body, c.outgrown)
 	}
 	inTheWay := func(lock *group.Vote) bool { return lock.Revision <= at && lock.Request != own }
 	switch {

@@ -192,12 +192,26 @@ func (d *Desk) pace(c *Call) bool {
 	return true
 }
 
+// maxCostlyWaiting is about as many costly entries as can be applied, one after another, in a second.
+const maxCostlyWaiting = 8
+
 // paceCostly keeps the log to one unapplied entry that is costly to check, and reports whether it held
 // a call back for that. Entries are applied in order, so every write to the group waits for the scans
 // ahead of it. If it reports false, the call must be proposed at once.
 func (d *Desk) paceCostly(c *Call, txn *kv.Txn) bool {
-	if !txn.MayBeCostly() || d.env.Cheap(txn) {
+	if !txn.MayBeCostly() {
 		return false
+	}
+	if !c.costly {
+		cheap, tried := d.env.Cheap(txn)
+		if cheap {
+			return false
+		}
+		if tried && c.sent == 0 && d.costlyWaiting() >= maxCostlyWaiting {
+			d.turnAway(c)
+			return true
+		}
+		c.costly = tried
 	}
 	if !d.replica.State().Applied.Passed(d.writes.costly) {
 		d.holdBack(c)
@@ -205,6 +219,16 @@ func (d *Desk) paceCostly(c *Call, txn *kv.Txn) bool {
 	}
 	d.writes.costly = d.replica.Promise()
 	return false
+}
+
+// costlyWaiting returns how many calls paceCostly is holding back.
+func (d *Desk) costlyWaiting() (n int) {
+	d.each(func(c *Call) {
+		if c.costly && c.blocked {
+			n++
+		}
+	})
+	return n
 }
 
 // holdBack has a write tried again at the next tick, or refuses it if it has waited for long.

@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	pageBytes = 16 << 20
-	firstPage = 64 // records, before their size is known
-	maxPage   = 1 << 17
+	pageBytes = 4 << 20 // a node builds several such answers at once for one connection
+	firstPage = 64      // records, before their size is known
+	maxPage   = 1 << 15
 
 	holdFor         = 10 * time.Minute
 	renewEvery      = holdFor / 5

@@ -17,7 +17,7 @@ const (
 	// maxOps is etcd's limit on each list of a transaction. A nested one gets what its parent leaves.
 	maxOps = 128
 	// maxTree bounds the comparisons and operations of a whole tree, where etcd allows millions.
-	// Each delete is compared with each earlier write, while other requests wait.
+	// A tree is applied in one piece, while other requests wait.
 	maxTree = 2048
 )
 
@@ -167,4 +167,30 @@ func (w *writes) addPut(key string) (first bool) {
 	}
 	w.puts[key] = true
 	return true
+}
+
+// opWeight is about how many bytes of a value cost a node's loop as much as one more operation does.
+const opWeight = 512
+
+// weigh returns about what a request will cost, in bytes. Comparisons and operations are small, but not cheap.
+func weigh(request any) (weight int) {
+	switch r := request.(type) {
+	case *pb.PutRequest:
+		return len(r.GetKey()) + len(r.GetValue())
+	case *pb.RangeRequest:
+		return len(r.GetKey()) + len(r.GetRangeEnd())
+	case *pb.DeleteRangeRequest:
+		return len(r.GetKey()) + len(r.GetRangeEnd())
+	case *pb.TxnRequest:
+		for _, c := range r.GetCompare() {
+			weight += opWeight + len(c.GetKey()) + len(c.GetRangeEnd()) + len(c.GetValue())
+		}
+		for _, branch := range [...][]*pb.RequestOp{r.GetSuccess(), r.GetFailure()} {
+			for _, op := range branch { // all but one of these are nil
+				weight += opWeight + weigh(op.GetRequestPut()) + weigh(op.GetRequestRange()) +
+					weigh(op.GetRequestDeleteRange()) + weigh(op.GetRequestTxn())
+			}
+		}
+	}
+	return weight
 }

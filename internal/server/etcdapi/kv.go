@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/server/answers"
+	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 )
 
 type kvService struct {
@@ -18,7 +18,7 @@ type kvService struct {
 }
 
 // read and write return a hold that must be attached to the response.
-func (s *kvService) read(ctx context.Context, txn func() *kv.Txn) (kv.Result, *answers.Hold, error) {
+func (s *kvService) read(ctx context.Context, txn func() *kv.Txn) (kv.Result, *memory.Hold, error) {
 	result, hold, err := s.run(ctx, query{txn: txn})
 	if err != nil {
 		return result, nil, readError(err)
@@ -26,7 +26,7 @@ func (s *kvService) read(ctx context.Context, txn func() *kv.Txn) (kv.Result, *a
 	return result, hold, nil
 }
 
-func (s *kvService) write(ctx context.Context, r proto.Message, txn func() *kv.Txn) (kv.Result, *answers.Hold, error) {
+func (s *kvService) write(ctx context.Context, r proto.Message, txn func() *kv.Txn) (kv.Result, *memory.Hold, error) {
 	if proto.Size(r) > s.opts.maxRequestBytes() {
 		return kv.Result{}, nil, rpctypes.ErrGRPCRequestTooLarge
 	}
@@ -37,7 +37,7 @@ func (s *kvService) write(ctx context.Context, r proto.Message, txn func() *kv.T
 	return result, hold, nil
 }
 
-func (s *kvService) readRange(ctx context.Context, r *pb.RangeRequest) (kv.Result, *answers.Hold, error) {
+func (s *kvService) readRange(ctx context.Context, r *pb.RangeRequest) (kv.Result, *memory.Hold, error) {
 	if isPage(r) {
 		return s.readPage(ctx, r)
 	}
@@ -96,7 +96,7 @@ func (s *kvService) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse,
 		return nil, err
 	}
 	var result kv.Result
-	var hold *answers.Hold
+	var hold *memory.Hold
 	if txn := func() *kv.Txn { return txnOf(r) }; tree.writes > 0 {
 		result, hold, err = s.write(ctx, r, txn)
 	} else {

@@ -10,15 +10,16 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/server/answers"
+	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 )
 
 // Every page of a range reports how many keys the rest of it has, so counting them afresh makes paging
 // quadratic. Instead the node keeps a bookmark after each page, and the next takes its count from there.
 //
 // At a fixed revision that count is exact. At the latest it misses what has been written to the rest of the
-// range since that was counted. So there a bookmark serves only the connection that made it, for a short
-// while, and the range is counted again each time that it has halved, which costs two passes in all.
+// range since that was counted. So there a bookmark serves only the very next page or the connection that
+// made it, for a short while, and the range is counted again each time that it has halved, which costs two
+// passes in all.
 const (
 	// cheapCount is how many keys can be counted for every page: about 2 ms of work.
 	cheapCount   = 10_000
@@ -33,9 +34,9 @@ const (
 type bookmark struct {
 	rest     keys.Span // from the page's last key
 	revision kv.Revision
-	conn     *answers.Connection // nil at a fixed revision
-	count    int64               // of the keys in rest
-	counted  int64               // what the count was when the whole range was last counted
+	conn     *memory.Connection // nil at a fixed revision
+	count    int64              // of the keys in rest
+	counted  int64              // what the count was when the whole range was last counted
 	at       time.Time
 }
 
@@ -52,7 +53,8 @@ func (b *bookmarks) take(page bookmark) (nearest bookmark, found bool) {
 	best := -1
 	for i := range b.all {
 		m := &b.all[i]
-		same := m.revision == page.revision && m.conn == page.conn && m.rest.End == page.rest.End
+		follows := keys.Span{Start: m.rest.Start, End: page.rest.Start}.IsPoint()
+		same := m.revision == page.revision && m.rest.End == page.rest.End && (m.conn == page.conn || follows)
 		fresh := m.revision != 0 || page.at.Sub(m.at) < latestFor
 		if same && fresh && m.rest.Start <= page.rest.Start && (best < 0 || m.rest.Start > b.all[best].rest.Start) {
 			best = i
@@ -85,10 +87,10 @@ func isPage(r *pb.RangeRequest) bool {
 }
 
 // readPage reads a page, and counts the rest of its range only if no bookmark tells how much that is.
-func (s *kvService) readPage(ctx context.Context, r *pb.RangeRequest) (kv.Result, *answers.Hold, error) {
+func (s *kvService) readPage(ctx context.Context, r *pb.RangeRequest) (kv.Result, *memory.Hold, error) {
 	page := bookmark{rest: spanOf(r.Key, r.RangeEnd), revision: queryOf(r).Revision, at: time.Now()}
 	if page.revision == 0 {
-		page.conn = answers.ConnectionOf(ctx)
+		page.conn = memory.ConnectionOf(ctx)
 	}
 	known := s.recallCount(ctx, &page, r.Limit)
 	result, hold, err := s.read(ctx, func() *kv.Txn {

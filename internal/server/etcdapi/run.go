@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/server/answers"
+	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 )
 
 // Answers up to this size are not counted against memory. The bound on streams is enough for them.
@@ -26,7 +26,7 @@ type query struct {
 }
 
 // run returns a query's result, and the hold on its memory, which may be nil.
-func (s *service) run(ctx context.Context, q query) (result kv.Result, hold *answers.Hold, err error) {
+func (s *service) run(ctx context.Context, q query) (result kv.Result, hold *memory.Hold, err error) {
 	result, hold, err = s.attempt(ctx, q, rooms[0], nil)
 	for _, room := range rooms[1:] {
 		if !errors.Is(err, kv.ErrTooLarge) || q.most != 0 && room > q.most {
@@ -34,7 +34,7 @@ func (s *service) run(ctx context.Context, q query) (result kv.Result, hold *ans
 		}
 		last := room >= s.opts.Memory.Largest()
 		room = min(room, s.opts.Memory.Largest())
-		if hold, err = s.opts.Memory.Reserve(ctx, room); errors.Is(err, answers.ErrFull) {
+		if hold, err = s.opts.Memory.Reserve(ctx, room); errors.Is(err, memory.ErrFull) {
 			err = kv.ErrOverloaded
 		}
 		if err == nil {
@@ -50,8 +50,8 @@ func (s *service) run(ctx context.Context, q query) (result kv.Result, hold *ans
 // attempt runs a query once. It takes over the reservation, if there is one. After kv.ErrTooLarge nothing
 // has changed, so the query may be tried again.
 func (s *service) attempt(
-	ctx context.Context, q query, room int, reserved *answers.Hold,
-) (result kv.Result, hold *answers.Hold, err error) {
+	ctx context.Context, q query, room int, reserved *memory.Hold,
+) (result kv.Result, hold *memory.Hold, err error) {
 	txn := q.txn()
 	txn.Room = room
 	if q.writes {

@@ -19,7 +19,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
-	"github.com/shapeshift-kv/shapeshift/internal/server/answers"
+	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 )
 
 // A Backend is the store. Its methods are called concurrently, and return when ctx ends.
@@ -57,7 +57,7 @@ type Options struct {
 	TLS             bool // the members' URLs start with https
 	// Memory is the budget for answers, or nil for one of DefaultAnswerBytes. To tell connections apart, it
 	// needs the server to serve its Listener.
-	Memory *answers.Budget
+	Memory *memory.Budget
 }
 
 func (o Options) maxRequestBytes() int { return cmp.Or(o.MaxRequestBytes, DefaultMaxRequestBytes) }
@@ -66,7 +66,7 @@ func (o Options) maxRequestBytes() int { return cmp.Or(o.MaxRequestBytes, Defaul
 // A client may watch the node's health for ever, so a graceful stop needs a time limit.
 func NewServer(backend Backend, opts Options, extra ...grpc.ServerOption) *grpc.Server {
 	if opts.Memory == nil {
-		opts.Memory = answers.NewBudget(DefaultAnswerBytes)
+		opts.Memory = memory.NewBudget(DefaultAnswerBytes)
 	}
 	d := &door{Backend: backend}
 	server := grpc.NewServer(append(append(settings(opts), grpc.InTapHandle(d.admit)), extra...)...)
@@ -81,17 +81,15 @@ func settings(opts Options) []grpc.ServerOption {
 		window = 4 << 20
 		// A write that is a little too large is read, so that it gets etcd's error and not gRPC's.
 		slack = 512 << 10
-		// This bounds the small answers that a connection can leave unread. It is more than a node will work on.
-		streams = 1 << 15
 	)
 	return []grpc.ServerOption{
 		// A worker's stack has already grown to what a request needs. Past these, each gets a new goroutine.
 		grpc.NumStreamWorkers(128),
-		grpc.StaticStreamWindowSize(window),
+		grpc.StaticStreamWindowSize(memory.StreamWindow),
 		grpc.StaticConnWindowSize(window),
 		grpc.MaxRecvMsgSize(opts.maxRequestBytes() + slack),
 		grpc.MaxSendMsgSize(math.MaxInt32),
-		grpc.MaxConcurrentStreams(streams),
+		grpc.MaxConcurrentStreams(memory.MaxStreams),
 		grpc.ForceServerCodecV2(opts.Memory.Codec()),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{
 			MinTime:             5 * time.Second,
@@ -102,7 +100,7 @@ func settings(opts Options) []grpc.ServerOption {
 }
 
 func register(server *grpc.Server, s service) {
-	pb.RegisterKVServer(server, &kvService{service: s})
+	server.RegisterService(memory.Admitting(pb.KV_ServiceDesc, weigh), &kvService{service: s})
 	server.RegisterService(only(pb.Maintenance_ServiceDesc, noMaintenance, "Status", "Alarm"),
 		&maintenanceService{service: s})
 	server.RegisterService(only(pb.Cluster_ServiceDesc, noMembership, "MemberList"),

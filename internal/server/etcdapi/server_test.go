@@ -26,7 +26,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv/kvtest"
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
-	"github.com/shapeshift-kv/shapeshift/internal/server/answers"
+	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 )
 
 // The meaning of requests is tested against real etcd, in test/etcd.
@@ -54,7 +54,7 @@ func (b *fakeBackend) Status(context.Context) (Status, error) {
 }
 
 func serviceOf(backend Backend) *kvService {
-	return &kvService{service: service{backend: backend, opts: Options{Memory: answers.NewBudget(DefaultAnswerBytes)}}}
+	return &kvService{service: service{backend: backend, opts: Options{Memory: memory.NewBudget(DefaultAnswerBytes)}}}
 }
 
 func serve(t *testing.T, backend Backend) *clientv3.Client {

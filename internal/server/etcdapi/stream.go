@@ -9,7 +9,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/server/answers"
+	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 )
 
 const (
@@ -53,7 +53,7 @@ func checkRangeStream(r *pb.RangeRequest) error {
 }
 
 func (s *kvService) streamPages(r *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
-	read := func(span keys.Span, q kv.Query) (kv.Result, *answers.Hold, error) {
+	read := func(span keys.Span, q kv.Query) (kv.Result, *memory.Hold, error) {
 		page := query{txn: func() *kv.Txn { return single(kv.Op{Kind: kv.OpRange, Span: span, Query: &q}) }}
 		if q.Limit > 1 {
 			page.most = pageBytes
@@ -97,7 +97,7 @@ func (s *kvService) streamPages(r *pb.RangeRequest, stream pb.KV_RangeStreamServ
 }
 
 // sendChunks sends records, the last of them in the message last. It takes over their hold.
-func sendChunks(stream pb.KV_RangeStreamServer, records []kv.Record, hold *answers.Hold, last *pb.RangeResponse) error {
+func sendChunks(stream pb.KV_RangeStreamServer, records []kv.Record, hold *memory.Hold, last *pb.RangeResponse) error {
 	hold.Ready(kv.Answers{{Records: records}}.Size())
 	for {
 		n := prefixOf(records, chunkBytes)

@@ -18,9 +18,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
-	"github.com/shapeshift-kv/shapeshift/internal/server/answers"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
 )
@@ -56,7 +56,7 @@ type life struct {
 	founded       atomic.Bool
 	heldUp        atomic.Pointer[string] // why the cluster has not let the node in
 
-	answers *answers.Budget
+	answers *memory.Budget
 	store   *mvcc.Store                   // set before loop
 	loop    atomic.Pointer[loop.Loop]     // nil until the host runs
 	saved   atomic.Pointer[roster.Roster] // the last that is known to be on the disk
@@ -68,7 +68,7 @@ type life struct {
 // live returns errRetired if another life should follow.
 func (p *process) live(ctx context.Context) error {
 	l := &life{
-		process: p, adopted: make(chan struct{}, 1), answers: answers.NewBudget(p.answerBytes()),
+		process: p, adopted: make(chan struct{}, 1), answers: memory.NewBudget(p.answerBytes()),
 		began: time.Now(), newcomer: membership.NewNewcomer(), mayFound: make(chan struct{}),
 	}
 	clients, err := p.listen("listen-client", &p.ListenClient)

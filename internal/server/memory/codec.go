@@ -1,4 +1,4 @@
-package answers
+package memory
 
 import (
 	"google.golang.org/grpc/encoding"

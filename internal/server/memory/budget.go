@@ -1,11 +1,11 @@
-// Package answers is the memory budget for a node's answers to its clients, from before they are read
-// until gRPC has written them to the socket.
+// Package memory bounds what clients can make a node hold: their requests (request.go), and their answers,
+// from before those are read until gRPC has written them to the socket.
 //
 // An answer's size is not known until it has been read. So a small one is read first and counted
 // afterwards, and a large one waits for a reservation and is then read. The two have separate pools, so
 // that small answers never wait behind large ones. One connection may take about half of each, and a
 // connection that does not take its answers while others wait for the memory is closed.
-package answers
+package memory
 
 import (
 	"context"
@@ -29,7 +29,7 @@ const (
 // ErrFull means that no memory became free in time.
 var ErrFull = errors.New("no memory for the answer")
 
-// A Budget is safe for concurrent use.
+// A Budget is the memory for answers. It is safe for concurrent use.
 type Budget struct {
 	mu        sync.Mutex
 	limits    [pools]int

@@ -1,4 +1,4 @@
-package answers
+package memory
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/peer"
 )
 
@@ -21,6 +22,9 @@ const (
 type Connection struct {
 	net.Conn
 	budget *Budget
+
+	receiving chan struct{}       // has a token for each request that is being received, or waits for heavy
+	heavy     *semaphore.Weighted // the weight of the heavy requests under way
 
 	written      atomic.Int64
 	progressedAt atomic.Pointer[time.Time] // when written last passed a multiple of progressBytes
@@ -45,7 +49,9 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Connection{Conn: c, budget: l.budget}, nil
+	return &Connection{
+		Conn: c, budget: l.budget, receiving: make(chan struct{}, maxReceiving), heavy: semaphore.NewWeighted(maxWeight),
+	}, nil
 }
 
 // An address leads from a request's context back to its connection, at no cost to the requests that do not ask.

@@ -1,0 +1,86 @@
+package memory
+
+import (
+	"context"
+	"errors"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc/peer"
+)
+
+const mib = 1 << 20
+
+// connect returns a connection, and the context of its requests.
+func connect(t *testing.T, b *Budget) (*Connection, context.Context) {
+	ours, _ := net.Pipe()
+	c := &Connection{Conn: ours, budget: b}
+	return c, peer.NewContext(t.Context(), &peer.Peer{Addr: c.RemoteAddr()})
+}
+
+func reserve(ctx context.Context, t *testing.T, b *Budget, size int) *Hold {
+	t.Helper()
+	h, err := b.Reserve(ctx, size)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return h
+}
+
+func TestOneConnectionLeavesRoomForAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget(512 * mib)
+		greedy, greedyCtx := connect(t, b)
+		_, otherCtx := connect(t, b)
+		reserve(greedyCtx, t, b, 48*mib).Ready(144 * mib)
+		if _, err := b.Reserve(greedyCtx, 48*mib); !errors.Is(err, ErrFull) || greedy.closed {
+			t.Errorf("beyond its share it got %v; closed: %v", err, greedy.closed)
+		}
+		began := time.Now()
+		if reserve(otherCtx, t, b, 48*mib); time.Since(began) > 0 {
+			t.Error("the other connection had to wait")
+		}
+	})
+}
+
+func TestOnlyAConnectionThatTakesNothingIsClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget(512 * mib)
+		stuck, stuckCtx := connect(t, b)
+		building, buildingCtx := connect(t, b)
+		_, waitingCtx := connect(t, b)
+		reserve(stuckCtx, t, b, 60*mib).Ready(180 * mib)
+		first := reserve(buildingCtx, t, b, 60*mib)
+
+		began := time.Now()
+		second := reserve(waitingCtx, t, b, 60*mib)
+		if waited := time.Since(began); waited > 2*stuckAfter || !stuck.closed || building.closed {
+			t.Errorf("waited %v; closed the stuck one: %v, and the other: %v", waited, stuck.closed, building.closed)
+		}
+		first.Release()
+		second.Release()
+		second.Release()
+		if held, waiting := b.Usage(); held != 0 || waiting != 0 {
+			t.Errorf("%d bytes are still held, and %d wait", held, waiting)
+		}
+	})
+}
+
+func TestAWaiterThatLeavesHoldsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget(512 * mib)
+		_, ctx := connect(t, b)
+		h := reserve(ctx, t, b, b.Largest())
+		hurried, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		if _, err := b.Reserve(hurried, 8*mib); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("got %v", err)
+		}
+		h.Release()
+		if held, waiting := b.Usage(); held != 0 || waiting != 0 {
+			t.Errorf("%d bytes are still held, and %d wait", held, waiting)
+		}
+	})
+}
