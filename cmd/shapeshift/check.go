@@ -24,7 +24,7 @@ func checkCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	flags := command.Flags()
-	flags.StringVar((*string)(&request.Prefix), "prefix", "", `only the groups with keys that start so; \xNN for any byte`)
+	flags.StringVar((*string)(&request.Prefix), "prefix", "", `only the groups with such keys; \xNN for any byte`)
 	flags.StringVar(&request.Trust, "trust", "", "the node to rebuild from, in groups where no majority agreed")
 	show := withOutput(command, admin.PrintCheck)
 	return withClient(command, func(ctx context.Context, client admin.Client, _ []string) error {

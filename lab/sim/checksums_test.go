@@ -218,8 +218,8 @@ func TestARebuiltReplicaKeepsTheEntriesThatItAcknowledged(t *testing.T) {
 }
 
 func TestLearnersOutvoteADamagedSoleVoter(t *testing.T) {
-	one := plan.Nodes{1}
-	s := newCheckedScript(t, plan.Layout{Protocol: plan.Owner, Leader: 1, Copies: plan.Nodes{1, 2, 3}, Voters: one, Readers: one})
+	one, all := plan.Nodes{1}, plan.Nodes{1, 2, 3}
+	s := newCheckedScript(t, plan.Layout{Protocol: plan.Owner, Leader: 1, Copies: all, Voters: one, Readers: one})
 	s.damage(1)
 	s.quarantine(1)()
 	s.expectRebuilt(1)

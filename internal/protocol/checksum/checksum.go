@@ -122,7 +122,8 @@ func (c Contents) Dump(w io.Writer) error {
 	encoder := json.NewEncoder(w)
 	failed := encoder.Encode(header{fmt.Sprintf("%d of term %d", c.applied.Index, c.applied.Term), c.state})
 	err := c.scan(c.keys, func(r *kv.Record) bool {
-		failed = cmp.Or(failed, encoder.Encode(line{keys.Quote(keys.Bare(r.Key)), r.Created, r.Modified, r.Version, r.Value}))
+		key := keys.Quote(keys.Bare(r.Key))
+		failed = cmp.Or(failed, encoder.Encode(line{key, r.Created, r.Modified, r.Version, r.Value}))
 		return failed == nil
 	})
 	return cmp.Or(err, failed)

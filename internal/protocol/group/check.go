@@ -110,9 +110,10 @@ func (s *State) compare(c *Compare) {
 
 // merged returns what is known of two groups together.
 func (c Comparison) merged(other Comparison) Comparison {
+	missed := func(id plan.NodeID) bool { return !other.Compared.Has(id) }
 	return Comparison{
 		At:       min(c.At, other.At),
-		Compared: slices.DeleteFunc(slices.Clone(c.Compared), func(id plan.NodeID) bool { return !other.Compared.Has(id) }),
+		Compared: slices.DeleteFunc(slices.Clone(c.Compared), missed),
 		Outvoted: union(c.Outvoted, other.Outvoted),
 		Disputed: union(c.Disputed, other.Disputed),
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/checksum"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -40,7 +41,7 @@ func (c *localCopy) mindQuarantine() {
 	h.pulse.counts.Quarantines++
 	h.node.Logger.Error("this node's replica differs from the majority, so it has stopped serving and voting "+
 		"until it is rebuilt from the others; check this machine's memory and disk",
-		"group", state.ID, "keys", state.Span, "entry", state.Applied.Index)
+		"group", state.ID, "start", keys.Bare(state.Span.Start), "entry", state.Applied.Index)
 	h.sender.Abandon(state.ID, state.Applied.Index+1)
 	c.desk.Close()
 	h.copies.wake(c, 0)
@@ -74,10 +75,12 @@ func (c *localCopy) reportMismatch(compare *group.Compare) {
 	roster := h.node.Peers.Roster()
 	if len(result.Disputed) == 0 {
 		h.node.Logger.Warn("some replicas differ from the majority, and will be rebuilt", "group", state.ID,
-			"keys", state.Span, "nodes", roster.Names(result.Outvoted), "checksums", c.spell(compare.Sums))
+			"start", keys.Bare(state.Span.Start), "nodes", roster.Names(result.Outvoted),
+			"checksums", c.spell(compare.Sums))
 	} else {
 		h.node.Logger.Error("replicas differ, and no majority says which is right, so all go on serving; "+
-			"see `shapeshift check --help`", "group", state.ID, "keys", state.Span, "checksums", c.spell(compare.Sums))
+			"see `shapeshift check --help`",
+			"group", state.ID, "start", keys.Bare(state.Span.Start), "checksums", c.spell(compare.Sums))
 	}
 	// A dispute is found again at every check until it is settled, and one file of it is enough.
 	if !c.consistency.disputed || len(result.Disputed) == 0 {

@@ -16,11 +16,11 @@ import (
 
 // spoilers each make an entry into one that no leader of this version could have written.
 var spoilers = map[string]func(*raftpb.Entry){
-	"cut short":                     func(e *raftpb.Entry) { e.Data = e.Data[:len(e.Data)-1] },
-	"an unknown command":            func(e *raftpb.Entry) { e.Data = []byte{0, 0, 127} },
-	"an unknown type":               func(e *raftpb.Entry) { e.Type = raftpb.EntryConfChange.Enum() },
-	"a garbled change of voters":    func(e *raftpb.Entry) { e.Type, e.Data = raftpb.EntryConfChangeV2.Enum(), []byte{255} },
-	"a change of voters, unplanned": func(e *raftpb.Entry) { e.Type, e.Data = raftpb.EntryConfChangeV2.Enum(), nil },
+	"cut short":           func(e *raftpb.Entry) { e.Data = e.Data[:len(e.Data)-1] },
+	"an unknown command":  func(e *raftpb.Entry) { e.Data = []byte{0, 0, 127} },
+	"an unknown type":     func(e *raftpb.Entry) { e.Type = raftpb.EntryConfChange.Enum() },
+	"garbled voters":      func(e *raftpb.Entry) { e.Type, e.Data = raftpb.EntryConfChangeV2.Enum(), []byte{255} },
+	"voters with no plan": func(e *raftpb.Entry) { e.Type, e.Data = raftpb.EntryConfChangeV2.Enum(), nil },
 }
 
 func TestAnEntryThatDoesNotDecodeStopsAFollower(t *testing.T) {
@@ -68,7 +68,7 @@ func TestALeaderLogsNoRequestThatDoesNotDecode(t *testing.T) {
 	}
 	l.receive(r, 3, &wire.Raft{Type: uint8(raftpb.MsgAppResp), Term: heirsTerm + 1, Index: last.Index})
 	if r.Log().Last() != last || r.State().Applied != last {
-		t.Errorf("the log ends at %v and is applied to %v, and both should be %v", r.Log().Last(), r.State().Applied, last)
+		t.Errorf("the log ends at %v and is applied to %v, not %v", r.Log().Last(), r.State().Applied, last)
 	}
 }
 

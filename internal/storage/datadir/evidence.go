@@ -64,7 +64,7 @@ type boundedWriter struct {
 
 func (w *boundedWriter) Write(data []byte) (int, error) {
 	if w.room -= int64(len(data)); w.room < 0 {
-		return 0, fmt.Errorf("no room for %s; move the files beside it elsewhere, or free some of the disk", w.file.Name())
+		return 0, fmt.Errorf("no room for %s; move the files beside it, or free some of the disk", w.file.Name())
 	}
 	return w.file.Write(data)
 }
