@@ -42,3 +42,10 @@ eviction in any run, and 132 and 114 terms before against 129 and 116 after. A c
   and keep the others waiting for 5 s. Seed 636 caught it.
 - Ignoring a leader that is being replaced also ignored one whose disk was slow, and with it its invitation to take over. Its groups
   crawled for 2.7 s. Only a leader that is out of touch is ignored now.
+
+## A false alarm that was not
+
+A voter that has begun a pre-vote because its leader fell silent drops the answers if that leader is heard again. It went on doing so
+after the term had moved on, when the old leader's return meant nothing, and so wasted a round in each of two elections. One seed in
+4,000 then took 2.12 s for a write, around a handover to a node that was being paused again and again. The doubt now lasts for its own
+term only, and that seed's longest delay is 1.76 s.

@@ -55,7 +55,8 @@ type election struct {
 	splitIn     uint64      // the last term in which it was the better of two candidates
 	unsynced    int         // requests for votes that wait for the disk; no other campaign begins meanwhile
 	favoured    plan.Nodes  // the candidates that it waits for, having voted for them or stood aside
-	doubted     plan.NodeID // the last leader, if it was given up for its silence
+	doubted     plan.NodeID // the last leader, if it was given up for its silence,
+	doubtedIn   uint64      // and the term in which it led
 
 	signpost   plan.Nodes // where a leader last told this copy to send reads, for being far behind
 	signpostAt clock.Instant
@@ -187,10 +188,11 @@ func (r *Replica) preVoteTakes() time.Duration {
 	return rtts[voters.Majority()-1]
 }
 
-// falseAlarm reports whether the leader whose silence began this campaign has been heard from again.
+// falseAlarm reports whether the leader whose silence began this campaign has been heard from again,
+// and may still lead. Once the term has moved on, the campaign is needed whoever is heard from.
 func (r *Replica) falseAlarm() bool {
 	e := &r.election
-	return e.doubted != 0 && e.attempts <= 1 && r.node.Peers.Fresh(e.doubted)
+	return e.doubted != 0 && e.doubtedIn == r.Term() && e.attempts <= 1 && r.node.Peers.Fresh(e.doubted)
 }
 
 // shuns reports whether a node is a leader that is being replaced. One that can send but not hear would
@@ -214,7 +216,7 @@ func (r *Replica) forgetLeader() {
 	e := &r.election
 	e.doubted = 0
 	if r.node.Peers.OutOfTouch(e.leader) {
-		e.doubted = e.leader
+		e.doubted, e.doubtedIn = e.leader, r.Term()
 	}
 	_ = r.raft.ForgetLeader()
 	r.election.campaignAt = r.node.Clock.Now()

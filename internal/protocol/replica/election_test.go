@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -36,5 +37,46 @@ func TestOnlyALeaderThatHasCommittedStandsAgainAtOnce(t *testing.T) {
 		if !committed && !standsWithin(time.Second) {
 			t.Error("it never stood again")
 		}
+	}
+}
+
+func TestAReturningLeaderCallsOffOnlyTheCampaignOfItsOwnTerm(t *testing.T) {
+	for _, termMoved := range []bool{false, true} {
+		l := newLone(t)
+		r := l.open()
+		hear := func() {
+			l.Peers.Admit(2, &wire.Packet{Boot: wire.Boot{Nonce: 2}, Mark: uint64(l.Clock.Now())})
+			l.Peers.Hear(2, &wire.Heartbeat{Sent: l.Clock.Now(), Echo: l.Clock.Now(), EchoNonce: 1, Ready: true})
+		}
+		hear()
+		l.Clock.Advance(l.Clock.Now().Add(time.Second), time.Time{})
+		r.forgetLeader()
+		if termMoved {
+			l.receive(r, 3, raftMessage(raftpb.MsgAppResp, heirsTerm+1))
+		}
+		hear()
+		before := r.Term()
+		r.campaign()
+		l.flush(r)
+		l.said()
+		l.receive(r, 3, raftMessage(raftpb.MsgPreVoteResp, before+1))
+		if stood := r.Term() > before; stood != termMoved {
+			t.Errorf("the term had moved on: %v, and it stood: %v", termMoved, stood)
+		}
+	}
+}
+
+// The vote may have been forgotten meanwhile, by a voter that has restarted from an old disk.
+func TestAPausedCandidateDoesNotWinOnOldVotes(t *testing.T) {
+	l := newLone(t)
+	r := l.open()
+	l.receive(r, 2, appendAtBirth(nil))
+	r.Stand()
+	l.flush(r)
+	l.said()
+	l.Clock.Advance(l.Clock.Now().Add(liveness.ProbationFor), time.Time{})
+	l.receive(r, 3, raftMessage(raftpb.MsgVoteResp, heirsTerm+1))
+	if !r.election.standing || r.Leads() {
+		t.Errorf("it is a candidate: %v, and leads: %v", r.election.standing, r.Leads())
 	}
 }
