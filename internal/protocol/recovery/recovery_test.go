@@ -1,0 +1,264 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+)
+
+// In these tests nodes 1 and 2 survive, and 3, 4 and 5 are lost.
+var (
+	all      = plan.Nodes{1, 2, 3, 4, 5}
+	mostLost = plan.Plan{Copies: all, Voters: all}
+	mostLeft = plan.Plan{Copies: all, Voters: plan.Nodes{1, 2, 3}}
+)
+
+// span reads "a-m". Either end may be left out.
+func span(text string) keys.Span {
+	start, end, _ := strings.Cut(text, "-")
+	if end == "" {
+		return keys.Span{Start: keys.User(start), End: keys.Users.End}
+	}
+	return keys.Span{Start: keys.User(start), End: keys.User(end)}
+}
+
+func at(term, index uint64) group.Position { return group.Position{Term: term, Index: index} }
+
+// replica returns one that has applied entry 10 of term 2, as changed by some edits.
+func replica(node plan.NodeID, id plan.GroupID, keys string, epoch plan.Epoch, edits ...func(*Replica)) Replica {
+	r := Replica{
+		Node: node, Group: id, Span: span(keys), Epoch: epoch, Term: 2, Applied: at(2, 10), Committed: at(2, 10),
+		Plans: []plan.Plan{mostLost}, Revision: 100,
+	}
+	for _, edit := range edits {
+		edit(&r)
+	}
+	return r
+}
+
+func under(plans ...plan.Plan) func(*Replica)       { return func(r *Replica) { r.Plans = plans } }
+func logging(ends ...group.Position) func(*Replica) { return func(r *Replica) { r.Terms = ends } }
+func before(right plan.GroupID) func(*Replica)      { return func(r *Replica) { r.Right = right } }
+func voting(votes ...Vote) func(*Replica)           { return func(r *Replica) { r.Votes = votes } }
+
+func applied(p group.Position) func(*Replica) {
+	return func(r *Replica) { r.Applied, r.Committed = p, p }
+}
+
+func reportsOf(replicas ...Replica) []*Report {
+	reports := []*Report{{Node: 1, Ready: true}, {Node: 2, Ready: true}}
+	for _, r := range replicas {
+		reports[r.Node-1].Replicas = append(reports[r.Node-1].Replicas, r)
+	}
+	return reports
+}
+
+// describe lists the pieces of the users' keys.
+func describe(pieces []*piece) string {
+	var texts []string
+	for _, p := range pieces[1:] {
+		text := fmt.Sprintf("%s-%s g%d", keys.Bare(p.span.Start), keys.Bare(p.span.End), p.id)
+		switch {
+		case p.working:
+			text += " works"
+		case p.source == nil:
+			text += " has no replica"
+		case p.complete:
+			text += fmt.Sprintf(" whole from n%d", p.source.Node)
+		default:
+			text += fmt.Sprintf(" from n%d", p.source.Node)
+		}
+		texts = append(texts, text)
+	}
+	return strings.Join(texts, ", ")
+}
+
+func TestEachKeyComesFromItsBestReplica(t *testing.T) {
+	learners := under(plan.Plan{Copies: all, Voters: plan.Nodes{2, 3, 4}})
+	joint := plan.Plan{Copies: all, Voters: plan.Nodes{3, 4, 5}, Outgoing: mostLeft.Voters}
+	lostReader := mostLeft
+	lostReader.Readers = []plan.Reader{{Node: 3}}
+	for name, test := range map[string]struct {
+		replicas []Replica
+		want     string
+	}{
+		"a majority survives": {
+			[]Replica{replica(1, 2, "-", 1, under(mostLeft)), replica(2, 2, "-", 1, under(mostLeft))},
+			"- g2 works",
+		},
+		"but too few replicas to end a lost reader's lease": {
+			[]Replica{replica(1, 2, "-", 1, under(lostReader), logging(at(2, 11))), replica(2, 2, "-", 1, under(lostReader))},
+			"- g2 whole from n1",
+		},
+		"but not of the voters that it is changing to": {
+			[]Replica{replica(1, 2, "-", 1, under(mostLeft)), replica(2, 2, "-", 1, under(mostLeft, joint), logging(at(2, 11)))},
+			"- g2 from n2",
+		},
+		"a learner is ahead of a voter": {
+			[]Replica{replica(1, 2, "-", 1, learners, logging(at(2, 12))), replica(2, 2, "-", 1, learners)},
+			"- g2 from n1",
+		},
+		"a later term beats a longer log": {
+			[]Replica{replica(1, 2, "-", 1, logging(at(2, 50))), replica(2, 2, "-", 1, logging(at(3, 11)))},
+			"- g2 from n2",
+		},
+		"but not an entry that was committed over it": {
+			[]Replica{replica(1, 2, "-", 1, applied(at(2, 11))), replica(2, 2, "-", 1, logging(at(3, 11)))},
+			"- g2 from n1",
+		},
+		"a damaged replica is the last resort": {
+			[]Replica{replica(1, 2, "-", 1), replica(2, 2, "-", 1, applied(at(2, 20)), func(r *Replica) { r.Quarantined = true })},
+			"- g2 from n1",
+		},
+		"only one has applied a split": {
+			[]Replica{replica(1, 2, "-m", 2, applied(at(2, 11))), replica(1, 7, "m-", 2), replica(2, 2, "-", 1)},
+			"-m g2 from n1, m- g7 from n1",
+		},
+		"and it lacks the right half": {
+			[]Replica{replica(1, 2, "-m", 2, applied(at(2, 11)), before(7)), replica(2, 2, "-", 1)},
+			"-m g2 from n1, m- g7 from n2",
+		},
+		"only one has applied a merge": {
+			[]Replica{replica(1, 2, "-m", 2), replica(1, 7, "m-", 3), replica(2, 2, "-", 4, applied(at(2, 11)))},
+			"- g2 from n2",
+		},
+		"nobody has some keys": {
+			[]Replica{replica(1, 2, "-f", 2, before(6)), replica(2, 7, "m-", 2, under(mostLeft))},
+			"-f g2 from n1, f-m g6 has no replica, m- g7 works",
+		},
+	} {
+		if got := describe(newSurvey(reportsOf(test.replicas...)).layOut()); got != test.want {
+			t.Errorf("%s: got %q, want %q", name, got, test.want)
+		}
+	}
+}
+
+func TestAVoterThatHasDroppedItsReplicaDoesNotCount(t *testing.T) {
+	reports := reportsOf(replica(1, 2, "-", 1, under(mostLeft)))
+	reports[1].Absent = []Absent{{Group: 2, Term: 2, Dropped: true}}
+	if got := describe(newSurvey(reports).layOut()); got != "- g2 from n1" {
+		t.Error(got)
+	}
+}
+
+func TestAnInterruptedSealIsCarriedThrough(t *testing.T) {
+	reports := reportsOf(replica(1, 2, "-", 1, under(mostLeft)))
+	reports[1].Absent = []Absent{{Group: 2, Term: group.NextEra(2)}}
+	if seals := decide(newSurvey(reports), false).seals(); !slices.Contains(seals, Seal{2, group.NextEra(2)}) {
+		t.Errorf("the seals are %v", seals)
+	}
+}
+
+func TestAnOldReplicaIsForcedBeforeOneThatWouldReplaceIt(t *testing.T) {
+	reports := reportsOf(replica(1, 2, "-m", 2, applied(at(2, 11)), before(7)), replica(2, 2, "-", 1))
+	reports[0].Epoch, reports[1].Reading = 1_500_000, 5000
+	first := decide(newSurvey(reports), false).forcings(nil)[0]
+	if first.node != 2 || first.Parts[0].Group != 7 || first.Parts[0].Span != span("m-") {
+		t.Errorf("the first is %+v", first)
+	}
+	if first.Epoch < 1_500_000+epochLeap || first.Floor <= 5000 || group.Era(first.Start.Term) == 0 {
+		t.Errorf("%+v does not leap far enough", first.Force)
+	}
+}
+
+func TestATransactionIsKeptWholeOrNamed(t *testing.T) {
+	a, n := keys.Set{keys.Point(keys.User("a"))}, keys.Set{keys.Point(keys.User("n"))}
+	vote := func(status group.Status, on keys.Set, revision kv.Revision) func(*Replica) {
+		return voting(Vote{Keys: on, Outcome: group.Outcome{Status: status, Revision: revision}, Everywhere: slices.Concat(a, n)})
+	}
+	none := voting()
+	// Key a is in a group that works. Key n is in one that may have lost what is above revision 100.
+	for name, test := range map[string]struct {
+		working, forced func(*Replica)
+		want            Fate
+		conceded        bool
+	}{
+		"prepared in both":               {vote(group.Prepared, a, 150), vote(group.Prepared, n, 150), Committed, false},
+		"the resolution is lost":         {vote(group.Done, a, 150), vote(group.Prepared, n, 120), Committed, true},
+		"the vote is lost":               {vote(group.Prepared, a, 150), none, RolledBack, false},
+		"the vote is lost, too late":     {vote(group.Done, a, 150), none, Partial, true},
+		"a deposed leader's vote":        {vote(group.Done, a, 150), vote(group.Prepared, n, 170), Partial, true},
+		"applied, and forgotten":         {vote(group.Done, a, 90), none, "", false},
+		"refused":                        {vote(group.Refused, a, 0), vote(group.Prepared, n, 150), "", false},
+		"the other group has no records": {none, vote(group.Prepared, n, 150), InDoubt, false},
+	} {
+		s := newSurvey(reportsOf(replica(1, 2, "-m", 2, under(mostLeft), test.working), replica(1, 7, "m-", 2, test.forced)))
+		known := make(commits)
+		known.learn(s)
+		caught, owed := settle(s.layOut(), known, 1000)
+		var got Fate
+		if len(caught) > 0 {
+			got = caught[0].Fate
+		}
+		if got != test.want || len(owed) > 0 != test.conceded {
+			t.Errorf("%s: got %+v, and the outcomes %v to concede", name, caught, owed)
+		}
+	}
+}
+
+// A stillCluster answers surveys, always alike, and takes note of anything else.
+type stillCluster struct {
+	reports []*Report
+	changes int
+}
+
+func (c *stillCluster) Sleep(time.Duration) error { return nil }
+func (c *stillCluster) Announce(*Result)          {}
+
+func (c *stillCluster) Call(calls []*Call) {
+	for _, call := range calls {
+		switch r := call.Request; {
+		case int(call.To.ID) > len(c.reports):
+			call.Err = ErrSilent
+		case r.Fence != nil || len(r.Seal)+len(r.Exhaust)+len(r.Force) > 0:
+			c.changes++
+		default:
+			call.Report = c.reports[call.To.ID-1]
+		}
+	}
+}
+
+func newStillCluster() (*stillCluster, *roster.Roster) {
+	known := &roster.Roster{Revision: 5}
+	for _, id := range all {
+		known.Members = append(known.Members, roster.Member{ID: id, Name: fmt.Sprint("n", id), Site: plan.Site(rune('A' + id/3))})
+	}
+	c := &stillCluster{reports: reportsOf(replica(1, 2, "-", 1))}
+	c.reports[0].Roster, c.reports[1].Roster = known, known
+	return c, known
+}
+
+func TestNothingChangesUnlessTheSilentNodesAreTheLostOnes(t *testing.T) {
+	for named, want := range map[string]string{
+		"B,n2":  "n2 still answers",
+		"n3,n4": "n5 does not answer",
+		"B,n9":  `no node or site is named "n9"`,
+	} {
+		c, known := newStillCluster()
+		_, err := Run(c, known, Options{Named: strings.Split(named, ","), Apply: true})
+		if !errors.As(err, new(Refusal)) || !strings.Contains(err.Error(), want) || c.changes > 0 {
+			t.Errorf("--lost %s made %d changes, and ended with %v", named, c.changes, err)
+		}
+	}
+	c, known := newStillCluster()
+	if result, err := Run(c, known, Options{}); err != nil || c.changes > 0 || !slices.Equal(result.Lost, all[2:]) {
+		t.Errorf("showing the plan made %d changes, and gave %+v, %v", c.changes, result, err)
+	}
+}
+
+func TestAFenceThatReachedOnlySomeSurvivorsIsFinished(t *testing.T) {
+	c, known := newStillCluster()
+	c.reports[1].Roster = known.Fence(all[2:])
+	if result, err := Run(c, known, Options{}); err != nil || !slices.Equal(result.Lost, all[2:]) {
+		t.Errorf("got %+v, %v", result, err)
+	}
+}
