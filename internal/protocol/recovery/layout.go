@@ -24,6 +24,7 @@ type piece struct {
 	holders   plan.Nodes // the survivors that have any version of them
 
 	working  bool // its group carries on by itself, and is left alone
+	left     bool // it has no replica, and may not come back empty
 	complete bool // the survivors have every write that was acknowledged
 }
 

@@ -138,7 +138,7 @@ func Run(cluster Cluster, known *roster.Roster, options Options) (*Result, error
 	d := decide(s, r.AllowEmpty)
 	if !r.Apply || len(r.Lost) == 0 && len(d.forced) == 0 {
 		caught, _ := settle(d.pieces, r.known, s.reading)
-		r.record(d, d.pieces, caught)
+		r.record(d.pieces, caught)
 		return &r.Result, nil
 	}
 	for surveys := 0; ; surveys++ {
@@ -220,7 +220,7 @@ func (r *run) conclude(d *decision) error {
 		return errors.New("some keys have no replica")
 	}
 	caught, _ := settle(d.pieces, r.known, r.since)
-	r.record(d, d.pieces, caught)
+	r.record(d.pieces, caught)
 	return nil
 }
 
@@ -250,7 +250,7 @@ func (r *run) seal(seals []Seal) error {
 
 func (r *run) force(d *decision) error {
 	caught, owed := settle(d.pieces, r.known, r.since)
-	r.record(d, d.forced, caught)
+	r.record(d.forced, caught)
 	r.Announce(&r.Result)
 	orders := make(map[plan.NodeID][]Force)
 	for _, f := range d.forcings(owed) {
@@ -264,19 +264,17 @@ func (r *run) force(d *decision) error {
 }
 
 // record adds to the result. What an earlier survey found stays, since it may have been carried out.
-func (r *run) record(d *decision, pieces []*piece, caught []Transaction) {
+func (r *run) record(pieces []*piece, caught []Transaction) {
+	var spans []Span
+	var covered keys.Set
 	for _, p := range pieces {
-		if p.working {
-			continue
+		if !p.working {
+			spans, covered = append(spans, p.describe()), append(covered, p.span)
 		}
-		span := Span{Keys: p.span, Group: p.id, Complete: p.complete, Revision: p.revision()}
-		if p.source != nil {
-			span.From, span.Voter = p.source.Node, p.source.Plans[p.source.InForce].Votes(p.source.Node)
-			span.Damaged = p.source.Quarantined
-		}
-		span.Left = !slices.Contains(d.forced, p)
-		r.Spans = append(slices.DeleteFunc(r.Spans, func(old Span) bool { return p.span.Covers(old.Keys) }), span)
 	}
+	covered = keys.NewSet(covered...)
+	superseded := func(old Span) bool { return len(keys.Set{old.Keys}.Without(covered)) == 0 }
+	r.Spans = append(slices.DeleteFunc(r.Spans, superseded), spans...)
 	slices.SortStableFunc(r.Spans, func(a, b Span) int { return cmp.Compare(a.Keys.Start, b.Keys.Start) })
 	byID := make(map[group.RequestID]Transaction)
 	for _, t := range slices.Concat(r.Transactions, caught) {
@@ -285,4 +283,12 @@ func (r *run) record(d *decision, pieces []*piece, caught []Transaction) {
 		}
 	}
 	r.Transactions = slices.SortedFunc(maps.Values(byID), func(a, b Transaction) int { return a.ID.Compare(b.ID) })
+}
+
+func (p *piece) describe() Span {
+	span := Span{Keys: p.span, Group: p.id, Complete: p.complete, Revision: p.revision(), Left: p.left}
+	if r := p.source; r != nil {
+		span.From, span.Voter, span.Damaged = r.Node, r.Plans[r.InForce].Votes(r.Node), r.Quarantined
+	}
+	return span
 }

@@ -32,7 +32,7 @@ type decision struct {
 func decide(s *survey, allowEmpty bool) *decision {
 	d := &decision{survey: s, pieces: s.layOut()}
 	for _, p := range d.pieces {
-		if !p.working && (p.source != nil || allowEmpty || p.span == keys.System) {
+		if p.left = p.source == nil && !allowEmpty && p.span != keys.System; !p.working && !p.left {
 			d.forced = append(d.forced, p)
 		}
 	}
@@ -73,7 +73,7 @@ func (d *decision) seals() (seals []Seal) {
 // exhausts returns, by node, the logs that are still to be applied. The best replica of each group goes
 // first, as a merge in its log may leave nothing for the others to contribute.
 func (d *decision) exhausts() map[plan.NodeID][]Exhaust {
-	orders := make(map[plan.NodeID][]Exhaust)
+	orders, ordered := make(map[plan.NodeID][]Exhaust), make(map[*Replica]bool)
 	for _, p := range d.forced {
 		if p.source == nil {
 			continue
@@ -87,8 +87,8 @@ func (d *decision) exhausts() map[plan.NodeID][]Exhaust {
 		if r.holds(g.committed) {
 			order.Committed = g.committed.Index
 		}
-		if len(r.Terms) > 0 && !slices.Contains(orders[r.Node], order) {
-			orders[r.Node] = append(orders[r.Node], order)
+		if len(r.Terms) > 0 && !ordered[r] {
+			orders[r.Node], ordered[r] = append(orders[r.Node], order), true
 		}
 	}
 	return orders
@@ -103,7 +103,7 @@ func (d *decision) unsettled() *piece {
 			if !d.groups[p.id].led() {
 				return p
 			}
-		case !slices.Contains(d.forced, p):
+		case p.left:
 		case d.arriving(p.span):
 			return p
 		case p.source != nil && p.source.Frozen && d.pieces[i-1].working:

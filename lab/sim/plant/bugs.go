@@ -197,4 +197,46 @@ var bugs = []bug{
 		"t.refuse(wire.Holder{Node: from, Session: l.Current})",
 		"_ = l",
 	},
+
+	// Recovery from the loss of a majority. Only the seeds with a disaster reach these.
+	{
+		"recover-from-any-replica", "protocol/recovery/survey.go",
+		"cmp.Compare(behind(a), behind(b)), b.Last().Compare(a.Last()),",
+		"0*behind(a),",
+	},
+	{
+		"recover-without-the-log", "protocol/replica/seal.go",
+		"group.Reshapes(e.Command) && !thaws {",
+		"!thaws {",
+	},
+	{
+		"recover-newest-first", "protocol/recovery/steps.go",
+		"return f.source != nil && f.Parts[0].Span != f.source.Span",
+		"return false",
+	},
+	{
+		"recover-concedes-nothing", "protocol/recovery/settle.go",
+		"if len(unresolved) > 0 {",
+		"if false {",
+	},
+	{
+		"recover-hides-rollbacks", "protocol/recovery/settle.go",
+		"case len(t.Everywhere.Without(t.locked)) == 0:",
+		"case true:",
+	},
+	{
+		"recover-keeps-the-floor", "protocol/host/recovery.go",
+		"state.Revision = max(state.Revision, order.Floor)",
+		"_ = order.Floor",
+	},
+	{
+		"recover-heeds-the-lost", "base/roster/fence.go",
+		"return !listed || m.Standing == Removed",
+		"return !listed && m.ID != 0",
+	},
+	{
+		"recover-without-waiting", "protocol/recovery/recovery.go",
+		"r.Sleep(quiesce)",
+		"r.Sleep(0)",
+	},
 }

@@ -59,9 +59,12 @@ func (b bug) hunt(root string, seeds int) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	script := scripts[b.name]
+	script, player := scripts[b.name], "TestSeeds"
+	if strings.HasPrefix(b.name, "recover-") {
+		player = "TestDisasters"
+	}
 	test := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=1h", "./lab/sim",
-		"-run", cmp.Or(script, "TestSeeds"), "-failures", "1", "-seeds", fmt.Sprint(seeds))
+		"-run", cmp.Or(script, player), "-failures", "1", "-seeds", fmt.Sprint(seeds))
 	test.Dir = root
 	output, err := test.CombinedOutput()
 	switch {
