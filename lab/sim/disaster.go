@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -29,7 +30,7 @@ func (s *scenario) withDisaster(w *world) {
 	if len(s.sites) == 1 {
 		s.sites[0] = max(s.sites[0], 3)
 	}
-	s.cutting = pick(w, 0.4, 0.9)
+	s.cutting, s.ambushed = pick(w, 0.4, 0.9), w.chance(0.5)
 }
 
 func (n *nemesis) disaster() {
@@ -152,6 +153,11 @@ func (s *session) start(after time.Duration, script func()) {
 	var stop func()
 	s.resume, stop = iter.Pull(func(yield func(struct{}) bool) {
 		s.yield = yield
+		defer func() {
+			if cause := recover(); cause != nil { // or its stack would be lost
+				s.fail(Crashed, "%v\n%s", cause, debug.Stack())
+			}
+		}()
 		script()
 	})
 	s.onClose = append(s.onClose, stop)
@@ -234,6 +240,10 @@ func (s *session) deliver(call *recovery.Call, end func(*recovery.Report, error)
 	}
 	if changes {
 		s.tracef("** n%d is told %+v", p.id, request)
+		if s.scenario.ambushed && s.chance(0.1) {
+			delay := s.between(0, pick(s.world, 3*time.Millisecond, 300*time.Millisecond))
+			s.until(delay, func() { crash(s.nemesis, []*machine{p.machine}, time.Second) })
+		}
 	}
 	p.onDeath = append(p.onDeath, func() { s.after(0, func() { end(nil, recovery.ErrSilent) }) })
 	p.input(func() {

@@ -18,6 +18,7 @@ import (
 //   - No version is lost that a survivor had, applied or in its log.
 //   - Each one that is lost is above the revision announced for its key, or its transaction was named.
 //   - A transaction that is left in part was named, unless no survivor had any record of it.
+//     One that was said to commit in full has.
 //   - The new groups start above every revision and epoch that the old ones reached.
 //
 // The history is then checked as in any run, but for the operations that can have seen what was lost.
@@ -27,6 +28,7 @@ type loss struct {
 	clients *clients
 	spans   []recovery.Span
 	named   map[int]recovery.Fate // by operation
+	whole   map[int]bool          // the operations that were said to commit in full
 
 	keys      []keyLoss
 	unlogged  map[plan.NodeID][]version // the writes that each node may have applied outside the protocol
@@ -45,7 +47,7 @@ func newLoss(c *clients) *loss {
 	return &loss{
 		clients: c, named: make(map[int]recovery.Fate), keys: make([]keyLoss, c.scenario.keys),
 		unlogged: make(map[plan.NodeID][]version), recorded: make(map[int]bool),
-		lastEpoch: make([]plan.Epoch, c.scenario.keys),
+		whole: make(map[int]bool), lastEpoch: make([]plan.Epoch, c.scenario.keys),
 	}
 }
 
@@ -54,6 +56,8 @@ func (l *loss) announced(result *recovery.Result) {
 	for _, t := range result.Transactions {
 		if id := l.clients.witness.prepared[t.ID]; t.Fate != recovery.Committed {
 			l.named[id] = t.Fate
+		} else {
+			l.whole[id] = true
 		}
 		l.clients.counts["transaction settled as "+string(t.Fate)]++
 	}
@@ -68,12 +72,12 @@ func (l *loss) announced(result *recovery.Result) {
 
 // intercepts deals with the entries that the witness must not take for a group's true history.
 func (l *loss) intercepts(p *process, state *group.State, e *replica.Entry) bool {
-	sealed := func(r *replica.Replica) bool { return r.State() == state && r.Sealed() }
+	sealed := group.Era(p.logs.Header(state.ID).Term) > group.Era(e.Term)
 	switch {
 	case p.machine.disk.lost:
 	case e.Index == 0 && e.Command == nil:
 		l.forced(p, state)
-	case e.Index == 0 || p.host != nil && slices.ContainsFunc(p.host.Replicas(), sealed):
+	case e.Index == 0 || sealed:
 		if writer, revision := p.witness.writerOf(state, e.Command); writer != 0 && revision != 0 {
 			l.unlogged[p.id] = append(l.unlogged[p.id], version{writer: writer, revision: revision})
 		}
@@ -246,6 +250,8 @@ func (l *loss) checkExcused(o *operation) *Failure {
 		}
 	}
 	switch {
+	case l.whole[o.id] && fate == "" && len(missing) > 0:
+		return failure(Unannounced, "%v was said to commit in full, and is not in the keys %v", o, missing)
 	case len(present) == 0 || len(missing) == 0 || fate == recovery.Partial || fate == recovery.InDoubt:
 	case fate == "" && !l.recorded[o.id]:
 		l.clients.counts["transaction left in part, and forgotten by all"]++

@@ -35,7 +35,8 @@ type process struct {
 	host    *host.Host
 	store   *mvcc.Store
 	log     *wal.Log
-	knobs   knobs.Knobs // of this turn
+	logs    *host.Recovery // what the host keeps of that file
+	knobs   knobs.Knobs    // of this turn
 
 	bootedAt time.Duration
 	uptime   time.Duration // of its monotonic clock, when it booted
@@ -87,6 +88,7 @@ func (p *process) open(founds bool) (err error) {
 		}
 	}
 	recovery := new(host.Recovery)
+	p.logs = recovery
 	if p.log, err = wal.Open(d.fs, "log", recovery.Replay); err != nil {
 		return err
 	}

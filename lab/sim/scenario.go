@@ -20,6 +20,7 @@ type scenario struct {
 	timed    bool
 	cutLinks bool // and that failure is of links
 	disaster bool // machines are lost for good, and an operator recovers the rest
+	ambushed bool // and survivors crash in the middle of its steps
 	// In a sturdy run every group has three voters or more, so disks can be lost.
 	sturdy     bool
 	controlled bool // the controller is on

@@ -98,11 +98,12 @@ func (w *witness) applied(p *process, state *group.State, e *replica.Entry) {
 }
 
 // countVotes fails if a change leaves a group with under three voters, and with fewer than it had. A voter
-// whose disk is gone for good does not count.
+// whose disk is gone for good does not count. After a recovery, what is needed depends on how many nodes the
+// leader knew to be left, so only checkChange can judge.
 func (w *witness) countVotes(p *process, state *group.State) {
 	from, to := state.Plan.Outgoing, state.Plan.Voters
 	sound := func(voters plan.Nodes) int { return len(slices.DeleteFunc(slices.Clone(voters), p.retired)) }
-	if w.sturdy && len(to) < 3 && sound(to) < sound(from) && !p.shrunken(p.machine.disk.roster) {
+	if w.sturdy && len(to) < 3 && sound(to) < sound(from) && len(p.machine.disk.roster.Fenced) == 0 {
 		w.fail(Fragile, "group %d is going from the voters %v to %v", state.ID, from, to)
 	}
 }

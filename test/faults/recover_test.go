@@ -90,7 +90,7 @@ func (s *story) put(through cluster.Node, key, value string) int64 {
 // allowRemoved lets the nodes that a recovery has removed end by themselves.
 func allowRemoved(t *testing.T) func(cluster.Crash) {
 	return func(crash cluster.Crash) {
-		if !strings.Contains(crash.Log, "has been removed from its cluster") {
+		if !strings.Contains(crash.Log, "removed from its cluster by a recovery") {
 			t.Error(crash)
 		}
 	}

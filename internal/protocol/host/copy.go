@@ -31,8 +31,9 @@ type localCopy struct {
 	errands []errand // at most one for each copy
 	heldUp  bool     // it is among the prefetcher's
 
-	checking *replica.Entry // the next to apply, while its comparisons are made off the loop
-	sealedAt kv.Revision    // its floor when a recovery sealed it, or zero if none has
+	checking    *replica.Entry // the next to apply, while its comparisons are made off the loop
+	sealed      bool           // by a recovery
+	exhaustedAt kv.Revision    // its floor before that had it apply entries which may never have been committed
 
 	consistency consistencyNotes
 	quarantine  quarantine
@@ -99,7 +100,7 @@ func (h *Host) recover() error {
 func (c *localCopy) state() *group.State { return c.replica.State() }
 
 // inService reports whether the replica's state may be used, and is not merely waiting to be replaced.
-func (c *localCopy) inService() bool { return !c.state().Quarantined && c.sealedAt == 0 }
+func (c *localCopy) inService() bool { return !c.state().Quarantined && !c.sealed }
 
 func (c *localCopy) watchPeers() {
 	for _, id := range c.state().Plan.Copies {

@@ -27,8 +27,8 @@ func (h *Host) discardIfObsolete(c *localCopy, news plan.Descriptor) {
 // twice, so word of the right half proves that split stable.
 func (c *localCopy) owesSplit(span keys.Span) bool {
 	h := c.host
-	if c.sealedAt != 0 {
-		return false // it applies nothing more, and the recovery has seen to those keys
+	if c.sealed {
+		return false // it learns of no more entries, and the recovery has seen to those keys
 	}
 	for position, split := range c.replica.Splits() {
 		if span.Contains(split.Key) {

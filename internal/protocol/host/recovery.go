@@ -1,8 +1,10 @@
 package host
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
@@ -86,19 +88,24 @@ func (c *localCopy) describe() recovery.Replica {
 	r, state := c.replica, c.state()
 	described := recovery.Replica{
 		Node: c.host.node.Self, Group: state.ID, Right: state.Right, Span: state.Span, Epoch: state.Plan.Epoch,
-		Frozen: state.Frozen(), Declined: state.Declined, Quarantined: state.Quarantined, Leads: r.FirstToKnow(),
+		Declined: state.Declined, Quarantined: state.Quarantined, Leads: r.FirstToKnow(),
 		Term: r.Term(), Applied: state.Applied, Committed: r.Log().At(max(r.Log().Header().Commit, state.Applied.Index)),
-		Plans: []plan.Plan{*state.Plan}, Revision: state.Revision,
-	}
-	if c.sealedAt != 0 {
-		described.Revision = c.sealedAt
+		Plans: []plan.Plan{*state.Plan}, Revision: cmp.Or(c.exhaustedAt, state.Revision), Floor: state.Revision,
 	}
 	for v := range state.Votes() {
 		described.Votes = append(described.Votes, recovery.Vote{
 			Request: v.Request, Keys: v.Keys, Outcome: v.Outcome, Everywhere: v.Everywhere, Born: v.Age.Born,
 		})
 	}
-	for _, e := range r.Unapplied() {
+	if state.Frozen() {
+		described.FrozenIn = state.Plan.Epoch
+	}
+	describeTail(&described, r.Unapplied())
+	return described
+}
+
+func describeTail(described *recovery.Replica, entries []*replica.Entry) {
+	for _, e := range entries {
 		if n := len(described.Terms); n > 0 && described.Terms[n-1].Term == e.Term {
 			described.Terms = described.Terms[:n-1]
 		}
@@ -109,6 +116,15 @@ func (c *localCopy) describe() recovery.Replica {
 				described.InForce = len(described.Plans)
 			}
 			described.Plans = append(described.Plans, *command.Plan)
+		case *group.Freeze:
+			described.FrozenIn = math.MaxUint64 // no neighbour is taken to have declined this one
+		case *group.Thaw:
+			described.FrozenIn = 0
+		case *group.Prepare:
+			described.Votes = append(described.Votes, recovery.Vote{
+				Request: command.ID(), Keys: e.Footprint.All, Outcome: group.Outcome{Status: group.Prepared, Revision: e.Stamp},
+				Everywhere: command.Everywhere, Born: command.Age.Born,
+			})
 		case *group.Resolve:
 			if command.Revision != 0 {
 				outcome := group.Outcome{Status: group.Done, Revision: command.Revision, Verdicts: command.Verdicts}
@@ -116,7 +132,6 @@ func (c *localCopy) describe() recovery.Replica {
 			}
 		}
 	}
-	return described
 }
 
 func (h *Host) seal(seal recovery.Seal) {
@@ -132,20 +147,21 @@ func (h *Host) seal(seal recovery.Seal) {
 
 // noteSeal takes a replica out of service once it is sealed. Its calls are sent elsewhere, and it gets no more.
 func (c *localCopy) noteSeal() {
-	if c.sealedAt != 0 || !c.replica.Sealed() {
+	if c.sealed || !c.replica.Sealed() {
 		return
 	}
 	old := c.desk
-	c.sealedAt, c.desk = c.state().Revision, serve.NewDesk(&c.host.node, c.replica, c)
+	c.sealed, c.desk = true, serve.NewDesk(&c.host.node, c.replica, c)
 	old.Close()
 }
 
 func (h *Host) exhaust(orders []recovery.Exhaust) error {
 	for _, order := range orders {
 		c := h.copies.byID[order.Group]
-		if c == nil || c.sealedAt == 0 || c.replica.Log().Last() != order.Last {
+		if c == nil || !c.sealed || c.replica.Log().Last() != order.Last {
 			return errReplicaChanged
 		}
+		c.exhaustedAt = cmp.Or(c.exhaustedAt, c.state().Revision)
 		if err := c.replica.Exhaust(order.Committed); err != nil {
 			h.fail(fmt.Errorf("group %d: %w", order.Group, err))
 			return err
@@ -237,7 +253,7 @@ func (h *Host) sourceOf(order recovery.Force) (*localCopy, *group.State, error) 
 	case order.Source == 0 && h.node.Logs.Header(first.Group).Term == order.Applied.Term &&
 		len(h.copies.overlapping(first.Span)) == 0:
 		source = group.New(first.Group, first.Span, plan.Quorum, h.node.Self)
-	case c != nil && c.sealedAt != 0 && c.state().Applied == order.Applied && len(c.replica.Unapplied()) == 0:
+	case c != nil && c.sealed && c.state().Applied == order.Applied && len(c.replica.Unapplied()) == 0:
 		source = c.state()
 	default:
 		return nil, nil, errReplicaChanged
@@ -283,9 +299,12 @@ func restart(state *group.State, order recovery.Force, part recovery.Part, self 
 	state.Plan = &plan.Plan{
 		Epoch: order.Epoch, Copies: copies, Voters: plan.Nodes{self}, Goal: goal, Switches: old.Switches,
 	}
+	if state.Right != part.Right {
+		state.Declined = 0
+	}
 	state.ID, state.Right, state.Applied = part.Group, part.Right, order.Start
 	state.Revision = max(state.Revision, order.Floor)
 	state.LastWrite = state.Revision // so that no answer has a lower revision than a lost write had
-	state.Declined, state.FrozenAt, state.SplitAt = 0, group.Position{}, group.Position{}
+	state.FrozenAt, state.SplitAt = group.Position{}, group.Position{}
 	state.Quarantined, state.Secondhand, state.Comparison = false, false, group.Comparison{}
 }

@@ -47,15 +47,15 @@ func (s *survey) layOut() []*piece {
 	}
 	var laid []*piece
 	for _, p := range pieces {
-		if p.source != nil {
-			s.judge(p, keys.NewSet(slices.Clone(won[p.source.Group])...))
-		}
 		var left *piece
 		if len(laid) > 0 {
 			left = laid[len(laid)-1]
 		}
-		if left != nil && left.working && left.source == p.source {
+		if left != nil && left.working && left.span.Covers(p.span) {
 			continue // the replicas of a working group may be on either side of a merge
+		}
+		if p.source != nil {
+			s.judge(p, left, keys.NewSet(slices.Clone(won[p.source.Group])...))
 		}
 		p.id = name(p, left)
 		if left != nil && left.span.End != keys.System.End {
@@ -87,7 +87,7 @@ func (s *survey) cut() (pieces []*piece) {
 			next.span.End, next.holders = min(next.span.End, r.Span.End), next.holders.With(r.Node)
 		}
 		if len(covering) > 0 {
-			newest := slices.MaxFunc(covering, func(a, b *Replica) int { return cmp.Compare(a.Epoch, b.Epoch) })
+			newest := slices.MaxFunc(covering, compareAges)
 			next.source = s.groups[newest.Group].bestFor(from)
 		}
 		if n := len(pieces); n > 0 && next.source != nil && pieces[n-1].source == next.source {
@@ -101,16 +101,33 @@ func (s *survey) cut() (pieces []*piece) {
 	return pieces
 }
 
+// compareAges puts the older of two overlapping replicas first. Two groups have the same epoch only if one has
+// been made to apply a freeze that was never committed, and the other has split off from it.
+func compareAges(a, b *Replica) int {
+	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Span.Start, b.Span.Start))
+}
+
 // judge decides whether a piece's group can be left alone, given all the keys for which it is the newest.
 // If those are not its own, a split or merge is known to some survivors only, and cannot reach the rest.
-func (s *survey) judge(p *piece, won keys.Set) {
+func (s *survey) judge(p, left *piece, won keys.Set) {
 	g := s.groups[p.source.Group]
-	newest, majority := g.newest(), s.keepsMajority(g)
+	newest, majority := g.newest(), s.keepsMajority(g) && !mayBeMerged(g, left)
 	whole := len(won) == 1 && won[0] == newest.Span
 	if p.working = majority && whole && s.canEvict(g) && g.sealedOn() == 0 && !g.stuck; p.working {
 		p.source, p.span = newest, newest.Span
 	}
 	p.complete = p.working || majority && newest.Span.Covers(p.span) && p.span.Start == newest.Span.Start
+}
+
+// mayBeMerged reports whether a group's keys may have passed to its left neighbour, in a part of that
+// one's log which is lost. Its own log would show only the freeze, however many of its voters survive.
+// Once it is sealed, the neighbour may have been rebuilt already, and no longer show its loss.
+func mayBeMerged(g *remains, left *piece) bool {
+	frozen := g.replicas[0]
+	if frozen.FrozenIn == 0 || left.complete && g.sealedOn() == 0 {
+		return false
+	}
+	return left.source == nil || left.source.Right != frozen.Group || left.source.Declined < frozen.FrozenIn
 }
 
 // name returns the ID of a piece's group. A group keeps its first key for life, and its left neighbour

@@ -137,13 +137,13 @@ func (a *Absent) Code(c *codec.Coder) {
 	codec.Bool(c, &a.Dropped)
 }
 
-// A Replica describes one. Its span, epoch and votes are as of Applied.
+// A Replica describes one. Its span and epoch are as of Applied.
 type Replica struct {
 	Node         plan.NodeID
 	Group, Right plan.GroupID
 	Span         keys.Span
 	Epoch        plan.Epoch
-	Frozen       bool
+	FrozenIn     plan.Epoch // zero unless it is frozen, or will be at the end of its log
 	Declined     plan.Epoch
 	Quarantined  bool // its checksum has been outvoted
 	Leads        bool // and has applied an entry of its own term
@@ -157,7 +157,8 @@ type Replica struct {
 	// Revision is the group's floor as of the last entry that is known to be in its true log. Any write
 	// that the replica lacks has a higher revision.
 	Revision kv.Revision
-	Votes    []Vote
+	Floor    kv.Revision // as of Applied, which is later once the replica has been exhausted
+	Votes    []Vote      // including what unapplied entries would make of them
 }
 
 // Last returns the end of the replica's log.
@@ -175,7 +176,7 @@ func (r *Replica) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Right)
 	r.Span.Code(c)
 	codec.Uint(c, &r.Epoch)
-	codec.Bool(c, &r.Frozen)
+	codec.Uint(c, &r.FrozenIn)
 	codec.Uint(c, &r.Declined)
 	codec.Bool(c, &r.Quarantined)
 	codec.Bool(c, &r.Leads)
@@ -186,6 +187,7 @@ func (r *Replica) Code(c *codec.Coder) {
 	codec.Values(c, &r.Plans)
 	codec.Int(c, &r.InForce)
 	codec.Int(c, &r.Revision)
+	codec.Int(c, &r.Floor)
 	codec.Values(c, &r.Votes)
 	c.Require(0 <= r.InForce && r.InForce < len(r.Plans))
 }

@@ -48,6 +48,7 @@ func replica(node plan.NodeID, id plan.GroupID, keys string, epoch plan.Epoch, e
 func under(plans ...plan.Plan) func(*Replica)       { return func(r *Replica) { r.Plans = plans } }
 func logging(ends ...group.Position) func(*Replica) { return func(r *Replica) { r.Terms = ends } }
 func before(right plan.GroupID) func(*Replica)      { return func(r *Replica) { r.Right = right } }
+func frozenIn(epoch plan.Epoch) func(*Replica)      { return func(r *Replica) { r.FrozenIn = epoch } }
 func voting(votes ...Vote) func(*Replica)           { return func(r *Replica) { r.Votes = votes } }
 
 func applied(p group.Position) func(*Replica) {
@@ -130,6 +131,10 @@ func TestEachKeyComesFromItsBestReplica(t *testing.T) {
 		"only one has applied a merge": {
 			[]Replica{replica(1, 2, "-m", 2), replica(1, 7, "m-", 3), replica(2, 2, "-", 4, applied(at(2, 11)))},
 			"- g2 from n2",
+		},
+		"a merge may be in the lost part of a neighbour's log": {
+			[]Replica{replica(1, 2, "-m", 2, before(7)), replica(1, 7, "m-", 3, under(mostLeft), frozenIn(3))},
+			"-m g2 from n1, m- g7 from n1",
 		},
 		"nobody has some keys": {
 			[]Replica{replica(1, 2, "-f", 2, before(6)), replica(2, 7, "m-", 2, under(mostLeft))},

@@ -121,7 +121,7 @@ func settle(pieces []*piece, known commits, since kv.Revision) (caught []Transac
 		case !slices.ContainsFunc(forced, func(p *piece) bool { return !p.complete }):
 			continue
 		case len(t.Everywhere.Without(t.locked)) == 0:
-		case t.pending:
+		case t.pending || !t.mayBeForgotten(pieces):
 			found.Fate, found.Without = RolledBack, t.Everywhere
 		default:
 			found.Fate, found.Without = InDoubt, t.locked
@@ -148,4 +148,11 @@ func (t *tally) concede(forced []*piece, owed map[*piece][]Vote) (lost keys.Set)
 		}
 	}
 	return keys.NewSet(lost...)
+}
+
+// mayBeForgotten reports whether some piece that has no vote on the transaction could have applied it.
+func (t *tally) mayBeForgotten(pieces []*piece) bool {
+	return slices.ContainsFunc(overlapping(pieces, t.Everywhere.Without(t.locked)), func(p *piece) bool {
+		return p.working || p.source != nil && (p.source.Floor >= t.Revision || len(p.source.Terms) > 0)
+	})
 }

@@ -106,8 +106,8 @@ func (d *decision) unsettled() *piece {
 		case p.left:
 		case d.arriving(p.span):
 			return p
-		case p.source != nil && p.source.Frozen && d.pieces[i-1].working:
-			if left := d.pieces[i-1].source; left.Right == p.source.Group && left.Declined < p.source.Epoch {
+		case p.source != nil && p.source.FrozenIn != 0 && d.pieces[i-1].working:
+			if left := d.pieces[i-1].source; left.Right == p.source.Group && left.Declined < p.source.FrozenIn {
 				return p
 			}
 		}

@@ -72,7 +72,7 @@ func (s *survey) add(r *Replica) {
 		g.committed = r.Committed
 	}
 	s.term, s.index = max(s.term, r.Term), max(s.index, r.Last().Index)
-	s.epoch, s.reading = max(s.epoch, r.Epoch), max(s.reading, r.Revision)
+	s.epoch, s.reading = max(s.epoch, r.Epoch), max(s.reading, r.Floor)
 }
 
 // replicas returns every replica, in a fixed order.

@@ -294,7 +294,7 @@ func (r *Replica) Hasten() int {
 func (r *Replica) Flush() (more bool, err error) {
 	r.carryOut()
 	if r.Sealed() {
-		return false, nil
+		return r.apply(true) // after a restart, its splits must make again the groups whose logs the node has
 	}
 	if r.lead != nil && !r.lead.reachedBack {
 		r.reachBack()

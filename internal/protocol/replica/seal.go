@@ -39,19 +39,28 @@ func (r *Replica) receiveSealed(from plan.NodeID, message wire.ToGroup) {
 // Exhaust applies the whole log of a sealed replica, which is known to be committed up to an index.
 // Any later entry may have been committed too, and acknowledged, by voters that are now lost.
 //
-// Changes of span or plan after that index are skipped. They may never have been committed, and
+// Splits, merges and plans after that index are skipped. They may never have been committed, and
 // nothing in this log depends on them: an entry that did would have brought word of their commit.
+// A freeze is never skipped, since the left neighbour's log may have the merge that depends on it.
 func (r *Replica) Exhaust(committed uint64) error {
 	r.drain()
+	if committed > r.state.Applied.Index {
+		// A restart must get as far, or it would lose the logs of the groups that splits are about to make.
+		r.learn(r.log.At(committed), committed)
+		r.adoptCommit()
+	}
 	for len(r.tail.entries) > 0 && r.broken == nil {
 		e := r.tail.first()
-		if _, thaws := e.Command.(*group.Thaw); e.Index > committed && group.Reshapes(e.Command) && !thaws {
-			e = &Entry{Position: e.Position}
-		}
 		var right *group.State
-		if merge, ok := e.Command.(*group.Merge); ok {
+		if merge, ok := e.Command.(*group.Merge); ok && e.Index <= committed {
 			if right = r.owner.Surrender(merge); right == nil {
-				e = &Entry{Position: e.Position} // the neighbour's keys are recovered by themselves
+				committed = e.Index - 1 // the neighbour's keys must be recovered by themselves
+			}
+		}
+		switch e.Command.(type) {
+		case *group.Split, *group.Merge, *group.Replan:
+			if e.Index > committed {
+				e = &Entry{Position: e.Position}
 			}
 		}
 		r.tail.pop()

@@ -175,7 +175,7 @@ func (s RecoveredSpan) loss() string {
 	case s.From == "":
 		return "EVERYTHING: no survivor has it, so it comes back empty"
 	case s.KeptUpTo <= 1:
-		return "any write: the replica has none"
+		return "any write (the replica has seen none)"
 	}
 	at := time.UnixMicro(int64(s.KeptUpTo)).UTC().Format("2006-01-02 15:04:05.000 MST")
 	return fmt.Sprintf("writes after revision %d (about %s)", s.KeptUpTo, at)

@@ -109,6 +109,8 @@ func (r Reception) admit(ctx context.Context, q question) (plan.NodeID, error) {
 // checkReplaceable calls the name's holder, since this node may have no other dealings with it.
 func (r Reception) checkReplaceable(ctx context.Context, old roster.Member, q question) error {
 	switch {
+	case old.Standing == roster.Removed && r.Node.Roster().Fenced.Has(q.Former):
+		return ErrFenced
 	case old.Standing == roster.Removed && q.Former != 0:
 		return ErrRemoved
 	case old.Standing == roster.Removed || old.ID == q.Former || old.Peer == q.Member.Peer:
@@ -125,6 +127,10 @@ func (r Reception) checkReplaceable(ctx context.Context, old roster.Member, q qu
 
 // ErrRemoved is the refusal of a node that an operator has removed.
 const ErrRemoved = Refusal("this node has been removed from its cluster; to add it again, empty its data directory")
+
+// ErrFenced is the refusal of a node that a recovery has given up for lost.
+const ErrFenced = Refusal("this node has been removed from its cluster by a recovery, and may hold writes that the " +
+	"cluster has lost; to add it again, move its data directory aside")
 
 // Moved reports whether the roster has other addresses for a member than its own.
 func Moved(r *roster.Roster, m roster.Member) bool {

@@ -89,7 +89,7 @@ func (p *process) run(ctx context.Context) error {
 		case ctx.Err() != nil && (err == nil || errors.Is(err, ctx.Err()) || errors.Is(err, errRetired)):
 			p.Logger.Info("stopped")
 			return nil
-		case errors.Is(err, membership.ErrRemoved) && lives > 0:
+		case lives > 0 && (errors.Is(err, membership.ErrRemoved) || errors.Is(err, membership.ErrFenced)):
 			// Not a failure: a supervisor should not start it again.
 			p.Logger.Warn("stopped: " + err.Error())
 			return nil

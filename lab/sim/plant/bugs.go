@@ -206,13 +206,8 @@ var bugs = []bug{
 	},
 	{
 		"recover-without-the-log", "protocol/replica/seal.go",
-		"group.Reshapes(e.Command) && !thaws {",
-		"!thaws {",
-	},
-	{
-		"recover-newest-first", "protocol/recovery/steps.go",
-		"return f.source != nil && f.Parts[0].Span != f.source.Span",
-		"return false",
+		"case *group.Split, *group.Merge, *group.Replan:",
+		"default:",
 	},
 	{
 		"recover-concedes-nothing", "protocol/recovery/settle.go",
