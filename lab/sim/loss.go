@@ -33,6 +33,7 @@ type loss struct {
 	keys      []keyLoss
 	unlogged  map[plan.NodeID][]version // the writes that each node may have applied outside the protocol
 	recorded  map[int]bool              // the operations that a survivor knew to have committed, when it was forced
+	revived   map[int]bool              // those with an entry that no replica had applied before the recovery did
 	lastEpoch []plan.Epoch              // of each key, before the recovery
 }
 
@@ -47,7 +48,7 @@ func newLoss(c *clients) *loss {
 	return &loss{
 		clients: c, named: make(map[int]recovery.Fate), keys: make([]keyLoss, c.scenario.keys),
 		unlogged: make(map[plan.NodeID][]version), recorded: make(map[int]bool),
-		whole: make(map[int]bool), lastEpoch: make([]plan.Epoch, c.scenario.keys),
+		revived: make(map[int]bool), whole: make(map[int]bool), lastEpoch: make([]plan.Epoch, c.scenario.keys),
 	}
 }
 
@@ -78,6 +79,9 @@ func (l *loss) intercepts(p *process, state *group.State, e *replica.Entry) bool
 	case e.Index == 0 && e.Command == nil:
 		l.forced(p, state)
 	case e.Index == 0 || sealed:
+		if txn := group.TxnOf(e.Command); txn != nil && p.witness.digests[entryID{state.ID, e.Index}].term != e.Term {
+			l.revived[operationOf(txn)] = true
+		}
 		if writer, revision := p.witness.writerOf(state, e.Command); writer != 0 && revision != 0 {
 			l.unlogged[p.id] = append(l.unlogged[p.id], version{writer: writer, revision: revision})
 		}
@@ -204,6 +208,9 @@ func (l *loss) check() *Failure {
 		}
 	}
 	for _, o := range l.clients.history {
+		if l.revived[o.id] && o.err != nil && !o.unknown() {
+			o.err, o.end = kv.ErrUnknown, never // it was refused in a part of the log that is lost
+		}
 		if o.excused = (o.answered() || o.unknown()) && l.excuses(o); o.excused {
 			l.clients.counts["operation caught in the loss"]++
 			if failed := l.checkExcused(o); failed != nil {

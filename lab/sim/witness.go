@@ -66,6 +66,7 @@ type lockID struct {
 
 type digest struct {
 	by          plan.NodeID
+	term        uint64
 	revision    kv.Revision
 	state, data uint32
 }
@@ -189,7 +190,7 @@ func (w *witness) timeLocks(state *group.State, e *replica.Entry) {
 
 // compare checks a copy's keys and state against the first that was at the same entry.
 func (w *witness) compare(p *process, state *group.State) {
-	mine := digest{by: p.id, revision: state.Revision, state: crc32.ChecksumIEEE(state.Replicated())}
+	mine := digest{by: p.id, term: state.Applied.Term, revision: state.Revision, state: crc32.ChecksumIEEE(state.Replicated())}
 	w.look(p, state, func(_ int, v version) {
 		mine.data = crc32.Update(mine.data, crc32.IEEETable, codec.Marshal(&v.record))
 	})
