@@ -122,6 +122,17 @@ func (n *Newcomer) Others(ctx context.Context, call Caller, addresses []string) 
 	return slices.DeleteFunc(slices.Clone(addresses), func(a string) bool { return answers[a].Nonce == n.nonce })
 }
 
+// AllEmpty reports whether the nodes at some addresses all answer that they have no cluster.
+func (n *Newcomer) AllEmpty(ctx context.Context, call Caller, addresses []string) bool {
+	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
+	defer cancel()
+	answers := call.greet(ctx, greeting{Nonce: n.nonce}, addresses)
+	return !slices.ContainsFunc(addresses, func(address string) bool {
+		a, answered := answers[address]
+		return !answered || a.Cluster != 0
+	})
+}
+
 // Claim returns no error if this node may found a cluster, and then no other that it has asked may. It
 // also returns those others. An error other than a Refusal may pass. If forced, it does not insist
 // on an answer from every address.

@@ -94,10 +94,14 @@ func (l *life) knocked(r transport.Refusal) {
 		return
 	}
 	l.knock.Store(&knock{r, time.Now()})
-	// A node that has been told of others does not follow, as the caller may be in a cluster that it has left.
-	if l.followsKnocks.Load() {
-		l.newcomer.Learn(r.Peer.Peer)
+}
+
+// recentKnock returns the latest knock, unless the members have stopped calling.
+func (l *life) recentKnock() *knock {
+	if k := l.knock.Load(); k != nil && time.Since(k.at) < 2*knockPatience {
+		return k
 	}
+	return nil
 }
 
 // awaitKnock returns the address of a member that knocks, if one does soon.

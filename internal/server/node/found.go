@@ -23,12 +23,9 @@ func (l *life) awaitCluster(ctx context.Context) (*roster.Roster, error) {
 	given, _ := l.newcomer.Addresses()
 	l.Logger.Info("waiting to join a cluster, or for `shapeshift init` to found one",
 		"join", given, "peer", l.ListenPeer, "admin", l.ListenAdmin)
-	go func() {
-		if len(l.newcomer.Others(ctx, l.caller(aboutFounding), given)) == 0 {
-			l.Logger.Warn("--join names only this node; name others too, or it cannot tell a lost disk from a new cluster")
-			l.followsKnocks.Store(true)
-		}
-	}()
+	listening, stop := context.WithCancel(ctx)
+	defer stop()
+	go l.followKnocks(listening, given)
 	for {
 		addresses, grown := l.newcomer.Addresses()
 		joining, interrupt := context.WithCancel(ctx)
@@ -49,6 +46,19 @@ func (l *life) awaitCluster(ctx context.Context) (*roster.Roster, error) {
 		case <-l.mayFound:
 			return l.found()
 		default:
+		}
+	}
+}
+
+// followKnocks has the node ask a member that knocks to let it in, if no --join node has a disk either.
+// While one of those is silent it does not follow, as the caller may be in a cluster that this machine has left.
+func (l *life) followKnocks(ctx context.Context, given []string) {
+	if len(l.newcomer.Others(ctx, l.caller(aboutFounding), given)) == 0 && ctx.Err() == nil {
+		l.Logger.Warn("--join names only this node; name others too, or it cannot tell a lost disk from a new cluster")
+	}
+	for ; ctx.Err() == nil; time.Sleep(inquiryPause) {
+		if k := l.recentKnock(); k != nil && l.newcomer.AllEmpty(ctx, l.caller(aboutFounding), given) {
+			l.newcomer.Learn(k.Peer.Peer)
 		}
 	}
 }
@@ -112,10 +122,9 @@ func (l *life) claim(ctx context.Context, request admin.InitRequest) ([]roster.M
 	if err != nil {
 		return nil, err
 	}
-	if len(others) == 0 { // then only a knock can tell of a cluster
-		time.Sleep(knockPatience - time.Since(l.began))
-	}
-	if knock := l.knock.Load(); knock != nil && time.Since(knock.at) < 2*knockPatience {
+	// All the nodes that were asked may have lost their disks, and then only a knock can tell of the cluster.
+	time.Sleep(knockPatience - time.Since(l.began))
+	if knock := l.recentKnock(); knock != nil {
 		err = membership.Refusal(fmt.Sprintf("there is a cluster already: %s, at %s, is in cluster %s, and expects "+
 			"a member at this node's address", knock.Peer.Name, knock.Peer.Peer, clusterName(knock.Cluster)))
 	}

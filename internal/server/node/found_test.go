@@ -16,7 +16,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
-// A fleet is nodes a, b and c, which have the same --join, and keep their flags for life.
+// A fleet is some nodes, which have the same --join, and keep their flags for life.
 type fleet struct {
 	t     *testing.T
 	dir   string
@@ -26,9 +26,9 @@ type fleet struct {
 var fleetPorts atomic.Int32
 
 // newFleet takes ports below those that the system hands out, so that none is taken while its node is down.
-func newFleet(t *testing.T) fleet {
+func newFleet(t *testing.T, names ...string) fleet {
 	f := fleet{t, t.TempDir(), map[string]string{}}
-	for _, name := range []string{"a", "b", "c"} {
+	for _, name := range names {
 		for f.peers[name] == "" {
 			address := fmt.Sprint("127.0.0.1:", 10000+(os.Getpid()*40+int(fleetPorts.Add(1)))%8000)
 			if listener, err := net.Listen("tcp", address); err == nil {
@@ -48,7 +48,7 @@ func (f fleet) start(name string) *process {
 
 func TestAFounderWithAnEmptyDiskFoundsNoSecondCluster(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t)
+	f := newFleet(t, "a", "b", "c")
 	a, b := f.start("a").waiting(), f.start("b").waiting()
 	refusedCLI(t, "no answer from "+f.peers["c"], "init", "--admin", a.admin, "--wait", "0")
 	c := f.start("c")
@@ -92,7 +92,7 @@ func TestANodeThatOthersCouldJoinNeedsJoin(t *testing.T) {
 
 func TestOfSeveralInitsAtOnceOneSucceeds(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t)
+	f := newFleet(t, "a", "b", "c")
 	nodes := []*process{f.start("a").waiting(), f.start("b").waiting(), f.start("c").waiting()}
 	var inits sync.WaitGroup
 	var founded atomic.Int32

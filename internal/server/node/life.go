@@ -46,15 +46,14 @@ type life struct {
 	adopted chan struct{} // there is a roster to save
 
 	// These serve the search for a cluster: see enter.go and found.go.
-	began         time.Time
-	applicant     roster.Member // self, without an ID; set before identified
-	identified    atomic.Bool   // applicant is set, and so is cluster if the disk has one
-	newcomer      *membership.Newcomer
-	knock         atomic.Pointer[knock] // the latest
-	followsKnocks atomic.Bool
-	mayFound      chan struct{} // closed by init
-	founded       atomic.Bool
-	heldUp        atomic.Pointer[string] // why the cluster has not let the node in
+	began      time.Time
+	applicant  roster.Member // self, without an ID; set before identified
+	identified atomic.Bool   // applicant is set, and so is cluster if the disk has one
+	newcomer   *membership.Newcomer
+	knock      atomic.Pointer[knock] // the latest
+	mayFound   chan struct{}         // closed by init
+	founded    atomic.Bool
+	heldUp     atomic.Pointer[string] // why the cluster has not let the node in
 
 	answers *memory.Budget
 	store   *mvcc.Store                   // set before loop
