@@ -47,7 +47,12 @@ func (p Policy) check(nodes map[plan.Site]int) error {
 			nodeCount += nodes[site]
 		}
 	}
+	lone := slices.IndexFunc(known, func(site plan.Site) bool { return nodes[site] == 1 })
 	switch need := p.Need(nodes); {
+	case p.Survive == SurviveNode && len(known) == 2 && lone >= 0:
+		// Nodes serve only with a majority of the sites, and the system group gives two sites equal votes.
+		return fmt.Errorf("survive: a cluster of two sites stops without the only node in %q: add a node there, "+
+			"or a third site", known[lone])
 	case siteCount >= need.Sites && nodeCount >= need.Voters:
 		return nil
 	case p.Survive == 0:

@@ -65,6 +65,8 @@ func TestCheckNamesTheField(t *testing.T) {
 		{Policy{Survive: SurviveSite}, three, ""},
 		{Policy{Survive: SurviveNode, Sites: []plan.Site{"z"}}, three, ""},
 		{Policy{Survive: SurviveNode, Sites: []plan.Site{"x"}}, three, "survive:"},
+		{Policy{Survive: SurviveNode}, map[plan.Site]int{"x": 3, "y": 1}, `the only node in "y"`},
+		{Policy{Survive: SurviveNode}, map[plan.Site]int{"x": 2, "y": 2}, ""},
 		{Policy{Survive: SurviveTwoSites}, three, "survive:"},
 		{Policy{Sites: []plan.Site{"z"}}, three, "sites:"},
 		{Policy{Sites: []plan.Site{"x", "y", "w"}}, three, "sites:"},
