@@ -8,7 +8,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -105,9 +104,8 @@ func (o *operator) showEmpty(m *machine, boots int) {
 			return
 		}
 		id := m.disk.id
-		awaits := func(b host.Blocked) bool { return b.Kind == plan.DiskCheck && b.Nodes.Has(id) }
 		for _, other := range o.machines {
-			if p := other.process; p != nil && slices.ContainsFunc(p.host.Status().Blocked, awaits) {
+			if p := other.process; p != nil && p.host.Status().Awaited.Has(id) {
 				o.counts["empty disk excused"]++
 				p.input(func() { p.host.ExcuseEmpty(id) })
 			}

@@ -15,7 +15,7 @@ import (
 // A RequestID names one attempt at a request, so that it takes effect once however often it is sent.
 type RequestID struct {
 	Node plan.NodeID
-	Boot plan.Session // the first session of the process that made it
+	Boot plan.Session // the incarnation of the process that made it, which rises with each boot
 	Seq  uint64
 }
 

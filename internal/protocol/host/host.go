@@ -227,7 +227,7 @@ func (h *Host) Persisted() {
 		return
 	}
 	if !hadBegun {
-		h.coordinator.Begin(h.pulse.session)
+		h.coordinator.Begin(h.incarnation())
 	}
 	h.copies.wakeAll() // those that lead must name their own readers afresh
 }

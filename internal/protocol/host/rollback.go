@@ -40,6 +40,17 @@ func (c *localCopy) unchecked() bool {
 	return !known || now.Group == state.ID || now.Epoch <= state.Plan.Epoch
 }
 
+// incarnation returns the number that this boot puts in the IDs of its requests. Groups take a request
+// with a known ID for a repeat, and answer it without applying it.
+//
+// The first session rises from boot to boot, unless the disk is put back to before a boot that no peer
+// remembers. The low bits, which count quarter seconds for three days, tell those two boots apart. If they
+// come out lower, groups refuse this node's writes until it restarts, which costs only time.
+func (h *Host) incarnation() plan.Session {
+	const timeBits, tickBits = 20, 18
+	return h.pulse.session<<timeBits | plan.Session(h.node.Clock.Reading()>>tickBits)%(1<<timeBits)
+}
+
 // DiskTrusted reports whether every peer has accepted this boot, and every replica has passed its check.
 func (h *Host) DiskTrusted() bool { return h.diskTrusted }
 
@@ -52,9 +63,24 @@ func (h *Host) newRollbackCheck() replica.RollbackCheck {
 }
 
 // ExcuseEmpty tells the host that a member's machine is running without a usable disk. Until that
-// member is heard from, no replica waits for it to report. It could not be removed from the roster
-// otherwise, if the system group is among those that wait.
+// member is heard from, nothing waits for its word on this node's disk. It could not be removed from
+// the roster otherwise, since that needs every group to be up.
 func (h *Host) ExcuseEmpty(id plan.NodeID) { h.node.Peers.NoteEmpty(id) }
+
+// witnessesAwaited returns the members whose word on this node's disk is still wanted: by probation, by a
+// replica's check, or before the node may vote in a group that it lacks.
+func (h *Host) witnessesAwaited(blocked []Blocked) plan.Nodes {
+	var awaited []plan.NodeID
+	if !h.diskTrusted {
+		awaited = h.node.Peers.Unconfirmed()
+	}
+	for _, b := range blocked {
+		if b.Kind == plan.DiskCheck {
+			awaited = append(awaited, b.Nodes...)
+		}
+	}
+	return plan.NewNodes(awaited...)
+}
 
 // quorate reports whether most copies of one of this node's groups have confirmed its boot, or, if
 // it has no groups, whether anybody has.

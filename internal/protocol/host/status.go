@@ -24,6 +24,7 @@ type Status struct {
 	LogBytes int // in memory
 	Peers    []PeerStatus
 	Partners plan.Nodes // the nodes that it shares groups with
+	Awaited  plan.Nodes // those whose word on its disk it is waiting for
 	Census
 	Counts
 }
@@ -61,6 +62,7 @@ func (h *Host) Status() Status {
 		Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(), Counts: h.pulse.counts, SlowDisk: n.Peers.Slow(n.Self),
 		Partners: h.pulse.partners, FullDisk: n.Peers.Full(n.Self), Space: n.Peers.Space(),
 	}
+	s.Awaited = h.witnessesAwaited(s.Blocked)
 	if b := h.blocker(); b.Kind != 0 && s.Copies == 0 {
 		s.Blocked = []Blocked{{Blocker: b}}
 	}

@@ -143,11 +143,10 @@ func (p *Peers) Inquire(id plan.NodeID) bool {
 	return id == p.self || p.clock.Now() < p.peer(id).wantedUntil || p.visit(p.peer(id), p.inquiries[:])
 }
 
-// Unconfirmed returns the watched members that have yet to confirm this boot.
+// Unconfirmed returns the watched members that have yet to confirm this boot, and still could.
 func (p *Peers) Unconfirmed() (nodes plan.Nodes) {
 	for _, peer := range p.all {
-		member, _ := p.roster.Member(peer.id)
-		if !peer.confirmed && peer.watchedUntil != 0 && member.Standing != roster.Removed {
+		if !peer.confirmed && peer.watchedUntil != 0 && !p.DiskLost(peer.id) {
 			nodes = append(nodes, peer.id)
 		}
 	}

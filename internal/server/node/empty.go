@@ -28,7 +28,7 @@ func (l *life) answerEmpty() ([]byte, error) {
 	return []byte(l.Name), nil
 }
 
-// excuseEmpty tells the host which of the voters that it is waiting for have come back without their disks.
+// excuseEmpty tells the host which of the members that it is waiting for have come back without their disks.
 func (l *life) excuseEmpty(running *loop.Loop) {
 	ticker := time.NewTicker(emptyCheckInterval)
 	defer ticker.Stop()
@@ -38,14 +38,8 @@ func (l *life) excuseEmpty(running *loop.Loop) {
 		case <-running.Stopped():
 			return
 		}
-		var awaited []plan.NodeID
-		for _, blocked := range running.Status().Blocked {
-			if blocked.Kind == plan.DiskCheck {
-				awaited = append(awaited, blocked.Nodes...)
-			}
-		}
 		var calls sync.WaitGroup
-		for _, id := range plan.NewNodes(awaited...) {
+		for _, id := range running.Status().Awaited {
 			calls.Go(func() { l.excuseIfEmpty(running, id) })
 		}
 		calls.Wait()
@@ -59,7 +53,7 @@ func (l *life) excuseIfEmpty(running *loop.Loop, id plan.NodeID) {
 	if name, err := l.caller(aboutEmptyDisk)(ctx, m.Peer, nil); err != nil || string(name) != m.Name {
 		return
 	}
-	l.Logger.Warn("a voter has come back without its data, so nobody waits for it to check this disk", "voter", m.Name)
+	l.Logger.Warn("a member has come back without its data, so nobody waits for it to check this disk", "member", m.Name)
 	// The only errors are that the loop has stopped or is busy, and the next round tries again.
 	_ = running.Do(ctx, func(h *host.Host, done func(error)) {
 		h.ExcuseEmpty(id)
