@@ -79,6 +79,10 @@ Three more seeds failed by a fault in the check, which took a replica for empty 
 4,000 further seeds had 15,678 changes of policy, 12,649 goals with too few voters, 5,516 wrong mounts, 1,230 takeovers and 69
 removals, and no broken rule. One failed the two-second bound, at 2.12 s, in repeated elections with no change of members.
 
+A later seed found an older bug. A node that had been paused for 40 s took a waiting heartbeat, which had come by a detour, for
+a round trip of that length, and put off its next election for 80 s. One sample now raises the estimate to a second at most:
+`liveness.TestAHeartbeatThatWaitedOutAPauseIsNotTakenForALongDetour`.
+
 Five planted bugs are each caught within 54 seeds. `take-over-a-needed-name` had not been caught when we stopped it after several minutes, as
 it showed only if a group was then stuck. Each removal is now judged as it happens.
 

@@ -247,10 +247,15 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat) bool {
 // measure follows a falling round trip at once and a rising one slowly, so that one late heartbeat
 // does not make a node look far away.
 func (p *Peers) measure(peer *peer, sample time.Duration) {
-	sample = max(sample, time.Microsecond)
-	if peer.rtt == 0 || sample < peer.rtt || peer.detoured {
+	// No route is longer than this. One sample that is must have waited out a pause, and taken at its
+	// word it would put off this node's elections for twice as long as the pause lasted.
+	const longestRoute = time.Second
+	switch sample = max(sample, time.Microsecond); {
+	case sample < peer.rtt:
 		peer.rtt, peer.detoured = sample, false
-	} else {
+	case peer.rtt == 0 || peer.detoured:
+		peer.rtt, peer.detoured = min(sample, max(peer.rtt, longestRoute)), false
+	default:
 		peer.rtt += min(sample-peer.rtt, peer.rtt+time.Millisecond) / 32
 	}
 	p.distance[peer.site] = peer.rtt

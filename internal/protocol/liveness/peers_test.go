@@ -92,3 +92,13 @@ func TestAnOldDiskIsRecalledAndNeverConfirmed(t *testing.T) {
 		}
 	}
 }
+
+func TestAHeartbeatThatWaitedOutAPauseIsNotTakenForALongDetour(t *testing.T) {
+	p := New(1, wire.Boot{Nonce: 1}, new(clock.Clock), nil)
+	p.measure(p.peer(2), 100*time.Millisecond)
+	p.Detoured(2)
+	p.measure(p.peer(2), 40*time.Second)
+	if rtt := p.RTT(2); rtt > time.Second {
+		t.Errorf("the round trip is taken to be %v", rtt)
+	}
+}
