@@ -114,6 +114,7 @@ func TestAVoterThatIsDownIsKeptIfItsReplacementIsRemoved(t *testing.T) {
 	spare := 3 + 4 - old
 	s.crash(s.byID[old])
 	s.crash(s.byID[spare])
+	s.sleep(2 * time.Second) // or the controller would choose the old voter again
 	next := plan.Nodes{1, 2, spare}
 	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Copies: next, Voters: next})
 	s.tell(func(next *roster.Roster) { next.Members[spare-1].Standing = roster.Removed })
