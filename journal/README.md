@@ -13,6 +13,8 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [three-hops](three-hops.md) | Acknowledgements also go to the writer's copy, which saves a write one crossing. |
 | [transaction-steps](transaction-steps.md) | Each group judges its share of every comparison, which is enough for etcd's exact meaning. |
 | [commit-across-groups](commit-across-groups.md) | A transaction has committed once all its votes are stable: one round, and no logged decision. |
+| [aborts](aborts.md) | Only a logged refusal aborts a transaction, and "not applied" rests on that or on one counter. |
+| [preflight](preflight.md) | No transaction takes locks if one of its groups is down, or if it has too many. |
 | [revisions](revisions.md) | A revision is a clock reading with a floor in each group, and there is no sequencer. |
 | [membership](membership.md) | An ID is never used with other files than those that made its promises. |
 | [old-disks](old-disks.md) | A restarted voter recovers what it may have forgotten from the others, or waits for them. |
@@ -64,6 +66,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | --- | --- |
 | [model-check](model-check.md) | The holes that the Spin models found in the design. |
 | [simulation](simulation.md) | How the production code runs on virtual time, and what that cannot see. |
+| [knobs](knobs.md) | Seeds draw their own small bounds and timeouts; four checks that had been weakened, and what they showed. |
 | [audit](audit.md) | Each promise checked from outside, under faults, with the results. |
 | [long-runs](long-runs.md) | Every long run of `shapeshift chaos`, and how it ended. |
 | [repair](repair.md) | How disks are broken from outside, and how long repairs take. |

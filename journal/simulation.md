@@ -52,7 +52,7 @@ is no regression test.
   already have merged them and written on (seeds 338 and 728). It now takes no versions from one.
 - Forced layouts sometimes gave one site two of four voters, and that site was then destroyed or
   failed under the bound (seeds 239, 449 and 26627). No promise covers that. Such layouts remain, but
-  not in timed seeds, and no disk is lost that a majority needs.
+  not in timed seeds, and no disk is lost that a majority needs. [They have since been put back](knobs.md).
 - Coding each copy's whole state after each entry took 35% of the time, and one seed took 90 s. With
   contended transactions a state holds many votes. The state is now compared
   at every sixteenth entry, at each reshape and at the end; the keys are still compared at every one.
