@@ -18,6 +18,7 @@ import (
 // A delete over 256 groups. Its first replies are lost, one group splits, and one busy node refuses a resent prepare.
 func TestAWideTransactionIsSeenAndThenAborted(t *testing.T) {
 	s := newScript(t, 2, 1, 1)
+	s.tuning.knobs.VoteWindow = 256 // so that the split leaves one half waiting for room
 	s.move(0, 1, 3, 4)
 	for key := range 4 {
 		s.put(1, key, bound)

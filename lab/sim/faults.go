@@ -133,23 +133,6 @@ func loseOneKind(n *nemesis, victims []*machine, lasts time.Duration) {
 	}))
 }
 
-// splitUnderCommits has the victims coordinate wide writes, and lose most replies, while groups split and merge.
-// Each prepare is then sent several times, and cut in several ways.
-func splitUnderCommits(n *nemesis, victims []*machine, lasts time.Duration) {
-	n.note("splits under commits", "%v for %v", ids(victims), 2*lasts)
-	n.until(2*lasts, n.network.censor(func(to *machine, m wire.Message) bool {
-		return slices.Contains(victims, to) && is[*wire.Reply](m) && n.chance(0.7)
-	}))
-	for at := time.Duration(0); at < 2*lasts; at += 400 * time.Millisecond {
-		n.until(at, func() {
-			if p := pick(n.world, victims...).process; p != nil && !p.leaving {
-				n.clients.send(p, n.clients.workload.writeAll(), func() {})
-			}
-			pick(n.world, n.split, n.merge)()
-		})
-	}
-}
-
 func losePackets(n *nemesis, victims []*machine, lasts time.Duration) {
 	loss := pick(n.world, 0.02, 0.1, 0.4)
 	n.note("loss", "%v for %v", loss, 2*lasts)

@@ -16,6 +16,7 @@ import (
 type tuning struct {
 	knobs    knobs.Knobs
 	refusing float64 // the share of turns in which a node has no room for new requests
+	surges   int     // faults that make that a half for now
 	// dice are apart from the world's, so that a new knob changes no seed's scenario.
 	dice *world
 }
@@ -43,7 +44,7 @@ func (t *tuning) shrink(seed uint64) {
 	count(share/3, &k.MaxTailEntries, 1, 4)
 	count(share, &k.ShedBehind, 1, 2)
 	wait(&k.ShedAfter, 20*ms)
-	if t.dice = w; w.chance(1.5 * share) {
+	if t.dice = w; w.chance(2 * share) {
 		t.refusing = pick(w, 0.02, 0.1, 0.3)
 	}
 
@@ -56,7 +57,7 @@ func (t *tuning) shrink(seed uint64) {
 
 	wait(&k.Timeout, time.Second)
 	count(share/3, &k.MaxWidth, 3, 6)
-	count(2*share, &k.VoteWindow, 2, 2, 3)
+	count(3*share, &k.VoteWindow, 2, 2, 3)
 	wait(&k.AbandonedAfter, 20*ms)
 	wait(&k.NeglectedAfter, 50*ms)
 	wait(&k.WoundAfter, 0)
@@ -85,13 +86,13 @@ func (t *tuning) shrink(seed uint64) {
 }
 
 // restore brings back production's values.
-func (t *tuning) restore() { *t = tuning{knobs: knobs.Default()} }
+func (t *tuning) restore() { t.knobs, t.refusing = knobs.Default(), 0 }
 
 // forTurn returns the knobs for one turn of a node. A refusal is injected by leaving no room in the
 // node's intake, so that it comes from the code that would give it in production.
-func (t *tuning) forTurn() knobs.Knobs {
+func (t *tuning) forTurn(w *world) knobs.Knobs {
 	k := t.knobs
-	if t.refusing > 0 && t.dice.chance(t.refusing) {
+	if t.refusing > 0 && t.dice.chance(t.refusing) || t.surges > 0 && w.chance(0.5) {
 		k.MaxIntake = 0
 	}
 	return k

@@ -140,7 +140,10 @@ func (o *operator) aim(key string, goal plan.Layout) {
 }
 
 func (o *operator) split() string {
-	key := keyName(o.IntN(o.scenario.keys)) + pick(o.world, "", "", "+")
+	return o.splitAt(keyName(o.IntN(o.scenario.keys)) + pick(o.world, "", "", "+"))
+}
+
+func (o *operator) splitAt(key string) string {
 	if p := pick(o.world, o.machines...).process; p != nil {
 		o.tracef("** n%d is asked to split at %q", p.id, key)
 		p.input(func() { p.host.Split(key, func(error) {}) })

@@ -191,7 +191,7 @@ func (p *process) turn() {
 	}
 	if !p.midTurn {
 		inputs := p.inbox
-		p.inbox, p.knobs = nil, p.tuning.forTurn()
+		p.inbox, p.knobs = nil, p.tuning.forTurn(p.world)
 		p.host.Advance(p.clocks())
 		for _, feed := range inputs {
 			feed()

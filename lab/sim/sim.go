@@ -16,7 +16,7 @@
 //   - What is simulated: time and chance (world), the shape that a seed draws (scenario, knobs), the
 //     machines (cluster), a node's loop and disk (process), and the links (network).
 //   - What is done to it: requests (clients, workload, operation), switches, splits and merges (operator),
-//     policies, removals and wrong mounts (admin), and faults (nemesis, faults, links, disaster).
+//     policies, removals and wrong mounts (admin), and faults (nemesis, faults, commits, links, disaster).
 //   - What judges it: each applied entry (witness), the replicas' own comparisons (checksums), each answer
 //     (history, order), each change of members (rule), what a recovery loses (loss), and the end (recovery).
 //

@@ -23,6 +23,7 @@ type witness struct {
 	digests  map[entryID]digest
 	prepared map[group.RequestID]int // the operation of each attempt across groups
 	lockedAt map[lockID]time.Duration
+	ballots  map[group.RequestID]*ballot
 	sturdy   bool // every group starts with three voters or more
 }
 
@@ -78,7 +79,7 @@ func newWitness(w *world, s *scenario) *witness {
 	}
 	return &witness{
 		w, versions, make(map[entryID]digest), make(map[group.RequestID]int), make(map[lockID]time.Duration),
-		s.sturdy,
+		make(map[group.RequestID]*ballot), s.sturdy,
 	}
 }
 
@@ -168,12 +169,17 @@ func (w *witness) writerOf(state *group.State, command group.Command) (writer in
 	return 0, state.Revision
 }
 
-// timeLocks counts the locks, and how long they are held.
+// timeLocks counts the locks and how long they are held, and judges how they end.
 func (w *witness) timeLocks(state *group.State, e *replica.Entry) {
 	switch c := e.Command.(type) {
 	case *group.Prepare:
 		if state.LockedBy(c.ID(), e.Footprint.All) {
 			w.lockedAt[lockID{state.ID, c.ID()}] = w.now
+			if w.ballots[c.ID()] == nil {
+				w.ballots[c.ID()] = &ballot{missing: c.Everywhere}
+			}
+			w.ballots[c.ID()].missing = w.ballots[c.ID()].missing.Without(e.Footprint.All)
+			w.judgeBallot(c.ID())
 		}
 	case *group.Resolve:
 		id := lockID{state.ID, c.Request}
@@ -183,8 +189,24 @@ func (w *witness) timeLocks(state *group.State, e *replica.Entry) {
 			w.counts["lock ms"] += int((w.now - since).Milliseconds())
 			if c.Revision == 0 {
 				w.counts["lock given up"]++
+				w.ballots[c.Request].aborted = true
+				w.judgeBallot(c.Request)
 			}
 		}
+	}
+}
+
+// A ballot is the votes on an attempt across groups.
+type ballot struct {
+	missing keys.Set // the keys that have no vote for it
+	aborted bool     // some group has given up its lock
+}
+
+// judgeBallot fails if an attempt has every vote, and so has committed, and yet has been aborted. Anybody who
+// had collected the votes meanwhile would have applied it, so this does not wait for somebody to do so.
+func (w *witness) judgeBallot(id group.RequestID) {
+	if b := w.ballots[id]; b.aborted && len(b.missing) == 0 {
+		w.fail(WrongWrite, "op %d was aborted, although every group had voted for it", w.prepared[id])
 	}
 }
 

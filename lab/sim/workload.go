@@ -145,15 +145,6 @@ func (l *workload) readMany(o *operation) {
 	}
 }
 
-// writeAll puts every key.
-func (l *workload) writeAll() *operation {
-	o := l.blank()
-	for key := range l.scenario.keys {
-		o.then = append(o.then, l.put(o, key))
-	}
-	return o
-}
-
 func (l *workload) writeMany(o *operation) {
 	for _, key := range l.someKeys() {
 		if l.chance(0.3) {

@@ -103,7 +103,7 @@ var bugs = []bug{
 	},
 	{
 		"abort-on-busy", "protocol/txn/commit.go",
-		"c.withdraw(op, id)",
+		"c.withdraw(op, id, harmless(err))",
 		"c.decided(op, id, group.Outcome{Status: group.Refused}, kv.ErrOverloaded)",
 	},
 	{
