@@ -83,8 +83,15 @@ func (d *Desk) shedIfOverdue(c *Call, prepare *group.Prepare) bool {
 // refuse logs that a write or a prepare will never take effect.
 func (d *Desk) refuse(c *Call) {
 	on := c.Footprint.All
+	refusal := &group.Refuse{Request: requestOf(c).ID(), Keys: on}
+	switch request := requestOf(c).(type) { // the ticket lets the group forget its sender's earlier refusals
+	case *group.Write:
+		refusal.Ticket = &request.Ticket
+	case *group.Prepare:
+		refusal.Ticket = &request.Ticket
+	}
 	c.sent++
-	d.replica.Propose(&group.Refuse{Request: requestOf(c).ID(), Keys: on}, kv.Footprint{All: on})
+	d.replica.Propose(refusal, kv.Footprint{All: on})
 	d.wakeSoon(on)
 }
 
