@@ -99,6 +99,7 @@ func (l *loss) intercepts(p *process, state *group.State, e *replica.Entry) bool
 // forced makes the versions of each key those that a new group starts with.
 func (l *loss) forced(p *process, state *group.State) {
 	p.note("forced group", "on n%d: %s", p.id, describeState(state))
+	p.witness.loseVotes(state)
 	for key, chain := range p.witness.versions {
 		if !state.Span.Contains(keyName(key)) {
 			continue

@@ -176,7 +176,7 @@ func (w *witness) timeLocks(state *group.State, e *replica.Entry) {
 		if state.LockedBy(c.ID(), e.Footprint.All) {
 			w.lockedAt[lockID{state.ID, c.ID()}] = w.now
 			if w.ballots[c.ID()] == nil {
-				w.ballots[c.ID()] = &ballot{missing: c.Everywhere}
+				w.ballots[c.ID()] = &ballot{all: c.Everywhere, missing: c.Everywhere}
 			}
 			w.ballots[c.ID()].missing = w.ballots[c.ID()].missing.Without(e.Footprint.All)
 			w.judgeBallot(c.ID())
@@ -198,8 +198,18 @@ func (w *witness) timeLocks(state *group.State, e *replica.Entry) {
 
 // A ballot is the votes on an attempt across groups.
 type ballot struct {
+	all     keys.Set
 	missing keys.Set // the keys that have no vote for it
 	aborted bool     // some group has given up its lock
+}
+
+// loseVotes notes that a recovery has rebuilt a group from a replica that may lack some of its votes.
+func (w *witness) loseVotes(state *group.State) {
+	for id, b := range w.ballots {
+		if own := b.all.Within(state.Span); !state.LockedBy(id, own) {
+			b.missing = keys.NewSet(slices.Concat(b.missing, own)...)
+		}
+	}
 }
 
 // judgeBallot fails if an attempt has every vote, and so has committed, and yet has been aborted. Anybody who
