@@ -52,6 +52,9 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [turn-order](turn-order.md) | A turn syncs and sends before it applies; ten other changes were measured in pairs, and lost. |
 | [log-storage](log-storage.md) | All of a node's logs share one flat file, and not Pebble. |
 | [versions](versions.md) | How versions are laid out in Pebble, cached and collected. |
+| [range-deletes](range-deletes.md) | Each range deletion is stored once, and scans remember and jump runs of deleted keys. |
+| [retention](retention.md) | Snapshots carry history unless the writes outrun them, and a replica that lacks it asks the others. |
+| [full-disks](full-disks.md) | A node keeps a reserve; its groups' leaders refuse puts, and it gives its replicas away. |
 | [cold-reads](cold-reads.md) | A read that misses the cache leaves the loop, so it holds up no other. |
 | [large-values](large-values.md) | Flushes are paced, so documents do not delay small writes; where the bytes go. |
 | [value-once](value-once.md) | A heap that writes a large value once halves the disk's bytes, but was not finished and is left out. |

@@ -28,7 +28,7 @@ Only the last was built. A hold runs out after ten minutes unless renewed, so a 
 does not fill the disks. Nothing safe rests on it: a read below a copy's horizon is refused, never wrong.
 With the hold switched off, the test that stalls a backup fails with "compacted", as it should.
 
-Snapshots ignore holds. Hours of a hot group's history would slow the rebuilding of a copy, and that
+*[Since changed](retention.md):* Snapshots ignore holds. Hours of a hot group's history would slow the rebuilding of a copy, and that
 matters more than a backup. The backup tries the other nodes when one lacks its revision, and fails only
 if every copy of some group has been replaced since it began.
 

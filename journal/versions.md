@@ -54,6 +54,8 @@ cache (26.6 against 27.6). A 16 MB memtable was worse than 64 MB (35.0 against 2
 
 ## Deleting a span
 
+*The range keys described here proved quadratic for a queue, and [were replaced](range-deletes.md).*
+
 `Delete` gives up to 64 keys tombstones of their own. Beyond that it records the span and revision, as a
 Pebble range key in a table that no read visits, and in an immutable tree in memory that every read
 consults. Pebble does the splitting that clearing or importing part of a span needs.

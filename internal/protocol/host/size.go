@@ -20,6 +20,7 @@ type size struct {
 	garbage   int64 // written before then, and since old versions were last collected
 	deleted   bool  // since it was last measured; the size of a delete says nothing of the garbage that it makes
 	scans     int   // the entries with ranges that it has applied
+	reclaimed bool  // its last sweep was on a full disk, and so left no dropped version taking room
 	sweptAt   clock.Instant
 	orphansAt clock.Instant
 }

@@ -130,9 +130,11 @@ func (w *sweeper) sweepIfDue(c *localCopy) {
 		(w.worthwhile(s) || s.sweptAt == 0 || compacted > state.Horizon)
 	// Every copy needs its size once, to know what moving it would cost. The leader must keep up, to split it.
 	measure := !s.measured || c.replica.Leads() && s.written > max(minGrowth, s.usage.TotalBytes/4)
-	if !collect && !measure {
+	full := h.node.Peers.Full(h.node.Self)
+	if !collect && !measure && (!full || s.reclaimed) {
 		return
 	}
+	s.reclaimed = full
 	s.garbage += s.written
 	if collect {
 		// The state goes first: after a crash, the log is replayed from it over what the sweep leaves.

@@ -19,7 +19,8 @@ type Usage struct {
 }
 
 // Collect drops from span whatever no read at or above horizon can see, and measures the rest. A
-// horizon of zero only measures. Writes may go on meanwhile, if they are above the horizon.
+// horizon of zero only measures. Writes may go on meanwhile, if they are above the horizon. A frugal
+// store compacts the span too.
 //
 // Whatever hides a version is dropped after that version, so no reader and no crash ever finds a
 // deleted key alive again.
@@ -47,7 +48,11 @@ func (s *Store) collect(span keys.Span, horizon kv.Revision) (Usage, error) {
 	}
 	// Until compaction removes them, reads step over dropped rows one by one. While the deletions
 	// stand, they need not. Nor is their room free until then.
-	if c.purged > s.tuning.purgeKeys || s.frugal.Load() {
+	frugal := s.frugal.Load()
+	if frugal {
+		c.dropped = span // what earlier calls dropped may not have been compacted either
+	}
+	if c.purged > s.tuning.purgeKeys || frugal {
 		for _, piece := range c.middle.cut(c.dropped, s.tuning.levelBytes) {
 			if err := s.compact(piece); err != nil {
 				return Usage{}, err

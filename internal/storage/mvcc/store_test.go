@@ -354,3 +354,19 @@ func FuzzImport(f *testing.F) {
 		same(t, "the keys outside", scan(t, store, everything, latest), outside)
 	})
 }
+
+func TestAFrugalStoreFreesWhatWasCollectedEarlier(t *testing.T) {
+	store := openSmall(t, vfs.NewMem())
+	fill(t, store, "k", 10, 1, 100_000)
+	must(t, store.Flush())
+	must(t, store.Delete(keys.Prefix("k"), 2))
+	_, err := store.Collect(everything, 2)
+	must(t, err)
+
+	store.SetFrugal(true)
+	_, err = store.Collect(everything, 0)
+	must(t, err)
+	if live := store.db.Metrics().BlobFiles.LiveSize; live > 0 {
+		t.Errorf("the deleted values still take %d bytes", live)
+	}
+}

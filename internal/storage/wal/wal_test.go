@@ -216,3 +216,16 @@ func TestReusedFilesOnARealDisk(t *testing.T) {
 		t.Errorf("want a segment and a spare, got %v and %v", names, err)
 	}
 }
+
+func TestAnOutsizeSegmentIsNotKeptAsASpare(t *testing.T) {
+	fs := vfs.NewMem()
+	l, _, err := open(fs, "log")
+	must(t, err)
+	l.MaxSpareBytes = 1000
+	must(t, l.Write(Batch{Data: make([]byte, 2000)}))
+	must(t, l.Write(Batch{Data: []byte{1}, Rotate: true, Retire: true}))
+	must(t, l.Close())
+	if names, err := fs.List("log"); err != nil || len(names) != 1 {
+		t.Errorf("want one segment, got %v and %v", names, err)
+	}
+}
