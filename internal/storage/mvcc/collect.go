@@ -34,33 +34,41 @@ func (s *Store) Collect(span keys.Span, horizon kv.Revision) (Usage, error) {
 }
 
 func (s *Store) collect(span keys.Span, horizon kv.Revision) (Usage, error) {
-	r := s.present()
-	rows, err := r.open(span)
-	if err != nil {
-		return Usage{}, err
-	}
-	c := collector{store: s, deletions: r.deletions, horizon: horizon, batch: s.db.NewBatch()}
-	for rows.First(); rows.Valid() && err == nil; {
-		err = c.collectKey(&rows)
-	}
-	if err := commit(c.batch, rows.close(err)); err != nil {
-		return Usage{}, err
-	}
-	// Until compaction removes them, reads step over dropped rows one by one. While the deletions
-	// stand, they need not. Nor is their room free until then.
-	frugal := s.frugal.Load()
-	if frugal {
-		c.dropped = span // what earlier calls dropped may not have been compacted either
-	}
-	if c.purged > s.tuning.purgeKeys || frugal {
-		for _, piece := range c.middle.cut(c.dropped, s.tuning.levelBytes) {
-			if err := s.compact(piece); err != nil {
-				return Usage{}, err
-			}
+	c := collector{reader: s.present(), horizon: horizon}
+	frugal := s.frugal.Load() // for the whole span, even if its first piece frees enough
+	for rest := span; !rest.Empty(); {
+		piece, err := c.collectPiece(rest)
+		frugal = frugal || s.frugal.Load()
+		// Until compaction removes them, reads step over dropped rows one by one. While the deletions stand,
+		// they need not. Nor is their room free until then, even if it was an earlier call that dropped them.
+		if err == nil && (c.purged > s.tuning.purgeKeys || frugal) {
+			err = s.compact(piece)
 		}
+		if err != nil {
+			return Usage{}, err
+		}
+		rest.Start = piece.End
 	}
 	c.usage.Middle = c.middle.key(c.usage.LiveBytes)
 	return c.usage, s.dropDeletions(span, horizon)
+}
+
+// collectPiece collects the first part of span, and returns that part. Dropping a row takes room until it
+// is compacted, and so does compacting, so a nearly full disk can afford only a part at a time.
+func (c *collector) collectPiece(span keys.Span) (keys.Span, error) {
+	rows, err := c.open(span)
+	if err != nil {
+		return span, err
+	}
+	c.batch, c.purged, c.pieceBytes = c.store.db.NewBatch(), 0, 0
+	for rows.First(); rows.Valid() && err == nil; err = c.collectKey(&rows) {
+		if c.pieceBytes >= c.store.tuning.pieceBytes {
+			prefix, _ := rows.row()
+			span.End = keyOf(prefix)
+			break
+		}
+	}
+	return span, commit(c.batch, rows.close(err))
 }
 
 // compact pushes all the rows of span down to the last level that has any.
@@ -85,15 +93,15 @@ func (s *Store) dropDeletions(span keys.Span, horizon kv.Revision) error {
 }
 
 type collector struct {
-	store     *Store
-	deletions *deletions
-	horizon   kv.Revision
-	batch     *pebble.Batch
-	usage     Usage
-	middle    middleFinder
+	reader
+	horizon kv.Revision
+	usage   Usage
+	middle  middleFinder
 
-	purged  int       // the keys whose last versions lay under deletions
-	dropped keys.Span // from the first key that has lost a row to the last
+	// These are of the piece in hand.
+	batch      *pebble.Batch
+	pieceBytes int64 // of the rows seen, with the values that a compaction would copy
+	purged     int   // the keys whose last versions lay under deletions
 
 	prefix []byte // of the key in hand
 	last   []byte // the tombstone to drop after its other rows, if any
@@ -112,6 +120,7 @@ func (c *collector) collectKey(rows *cursor) error {
 	passed := false // the newest version at or below the horizon
 	for ; rows.Valid() && bytes.HasPrefix(rows.Key(), c.prefix); rows.Next() {
 		_, v := rows.row()
+		c.pieceBytes += int64(len(rows.Key()) + min(rows.valueLength(), separateBytes))
 		switch {
 		case v.rev > c.horizon, !passed && v.put && !c.deletions.hides(key, v.rev, c.horizon):
 			c.usage.TotalBytes += int64(len(key) + rows.valueLength())
@@ -121,23 +130,19 @@ func (c *collector) collectKey(rows *cursor) error {
 			if !passed {
 				c.purged++
 			}
-			if err := c.drop(key, rows.Key(), rows.valueLength()); err != nil {
+			if err := c.drop(rows.Key(), rows.valueLength()); err != nil {
 				return err
 			}
 		}
 		passed = v.rev <= c.horizon
 	}
 	if len(c.last) > 0 && rows.Error() == nil {
-		return c.drop(key, c.last, 0)
+		return c.drop(c.last, 0)
 	}
 	return c.store.health.err()
 }
 
-func (c *collector) drop(key string, row []byte, valueBytes int) error {
-	if c.dropped.Empty() {
-		c.dropped.Start = key
-	}
-	c.dropped.End = keys.Point(key).End
+func (c *collector) drop(row []byte, valueBytes int) error {
 	if int(c.batch.Count()) >= c.store.tuning.collectRows {
 		c.store.pacer.note(c.batch)
 		if err := c.batch.Commit(pebble.NoSync); err != nil {
@@ -187,19 +192,4 @@ func (m *middleFinder) key(total int64) string {
 		}
 	}
 	return best
-}
-
-// cut divides span into pieces of about so many bytes. A compaction needs room for all that it keeps.
-func (m *middleFinder) cut(span keys.Span, bytes int64) (pieces []keys.Span) {
-	var done int64
-	for _, next := range m.marks {
-		if next.key > span.Start && next.key < span.End && next.before-done >= bytes {
-			pieces = append(pieces, keys.Span{Start: span.Start, End: next.key})
-			span.Start, done = next.key, next.before
-		}
-	}
-	if span.Empty() {
-		return pieces
-	}
-	return append(pieces, span)
 }

@@ -34,6 +34,7 @@ type tuning struct {
 	purgeKeys   int   // a Collect that drops more keys than this from under deletions compacts them away
 	collectRows int   // the rows that Collect drops in one batch, behind which a Put may have to wait
 	levelBytes  int64 // the first level of tables, and so about the most room that a compaction needs
+	pieceBytes  int64 // the rows that Collect goes through between compactions
 	hash        hasher
 	replayable  bool // nothing that depends on when Pebble compacted may show
 }
@@ -44,18 +45,19 @@ func tuningFor(o Options) tuning {
 			blockBytes: 1 << 20, newestBytes: 4 << 10, valueBytes: 16 << 10,
 			gapSteps: seekSteps + 4, fewKeys: 4,
 			spillBytes: 64 << 10, tableBytes: 256 << 10, purgeKeys: 16, collectRows: 4,
-			levelBytes: maxLevelBytes,
-			hash:       xxhash.Sum64String, // what is cached decides what a node does, and a simulation must replay
+			levelBytes: maxLevelBytes, pieceBytes: 16 << 10,
+			hash: xxhash.Sum64String, // what is cached decides what a node does, and a simulation must replay
 
 			replayable: true,
 		}
 	}
 	total := cmp.Or(o.CacheBytes, defaultCacheBytes)
+	level := min(cmp.Or(o.DiskBytes/32, maxLevelBytes), maxLevelBytes)
 	return tuning{
 		blockBytes: total / 4, newestBytes: total / 4, valueBytes: total / 2,
 		gapSteps: 128, fewKeys: 64,
 		spillBytes: 256 << 10, tableBytes: 64 << 20, purgeKeys: 50_000, collectRows: 128,
-		levelBytes: min(cmp.Or(o.DiskBytes/32, maxLevelBytes), maxLevelBytes), hash: secretHasher(),
+		levelBytes: level, pieceBytes: level, hash: secretHasher(),
 	}
 }
 

@@ -82,6 +82,7 @@ func (w *world) open() {
 	tuning.spillBytes, tuning.tableBytes = w.rng.IntN(2)<<20, 1+w.rng.IntN(8<<10)
 	tuning.newestBytes, tuning.valueBytes = 1<<(8+w.rng.IntN(6)), 1<<(8+w.rng.IntN(10))
 	tuning.purgeKeys = w.rng.IntN(8)
+	tuning.pieceBytes = 1 << w.rng.IntN(14)
 	tuning.gapSteps = w.rng.IntN(3 * seekSteps)
 	var err error
 	w.store, err = open("data/store", o, tuning)

@@ -1,0 +1,47 @@
+# Nearly full disks
+
+A node whose disk filled used to stop. As every site holds all the data, the others would soon have followed, leaving nobody to
+take a delete. Now a node keeps a reserve, and says in its heartbeats when it is down to it. The leaders of its groups refuse puts,
+and it gives its replicas to its neighbours. Reads and deletes go on, and puts resume by themselves.
+
+## Who refuses
+
+A follower's disk is filled by writes that arrive elsewhere, so refusing its own clients would achieve nothing.
+
+| Option | |
+| --- | --- |
+| One alarm for the cluster, as in etcd | One small disk among a hundred stops all writes. |
+| Treat a full node as down, and stop feeding it | It then misses the deletes that would free it. Once most voters are full, which is the usual case, no delete can commit. |
+| **Each leader refuses puts while a replica that it feeds is full** | The full replica stays current, so deletes reach it. Moving it away ends the refusals. |
+
+Only the last was built. The refusal is an ordinary "busy" with a reason, so it is reported as not applied by the same argument.
+A transaction across groups is withdrawn by logged refusals. A group that applies no writes would never have learnt that it could forget
+those, so the coordinator's now carry its ticket (`TestRefusedTransactionsLeaveNothingInAFullGroup`).
+
+Leaders cannot hold back what was written while a node was away. So with half its reserve gone, a replica declines puts that were
+committed without it, and its group carries on. A snapshot states its size. A new replica must fit above the reserve. One that
+replaces the node's own may have half of what is free, since after deletes that is how the node gets smaller.
+
+## On a real small disk
+
+One node on a tmpfs of 256 MB, whose reserve is 64, filled as fast as 8 or 16 clients could.
+
+| | what we saw | what we changed |
+| --- | --- | --- |
+| Values of 500 KB | Puts stopped at 120 MB of data. With every key deleted, 107 MB was still in use. | The log had grown while a paced flush ran, and kept those files as spares. On a small disk flushes are not paced, and outsize spares go. Puts then stopped at 192 MB. |
+| Values of 150 bytes, all deleted | **Freeing them took all but 4 MB of the disk.** Each dropped row is a Pebble tombstone until it is compacted, and compacting copies it. | Collection goes piece by piece, and compacts each. The least free was then 56 MB. With 8-byte values on 128 MB, it was 26 of 32. |
+
+We had guessed that the danger was in the filling, and sized the log's segments and Pebble's levels by the disk for that. It was in the emptying.
+
+Puts resumed 17 s after a delete and a `Compact`, of which 16 is the history that is kept for transactions under way. A kill while full lost nothing.
+In three sites, a follower on a tmpfs of 200 MB stopped the puts at 156 MB. They resumed 3.4 s after a second node was started in its site,
+and the full node fell to 20 MB.
+
+`TestAFollowersQuotaRefusesPutsUntilDeletesFreeIt` does the like with `--max-disk-mib`, and `lab/sim/space_test.go` has the protocol's cases.
+
+## What is left
+
+- No file holds the reserve, so another program can take it. The node then stops, as before.
+- With one node in a site, every group has a replica there, so a full one stops all puts until an operator acts.
+- The reserve of 2 GiB on a large disk is an estimate from the sizes of the log, the memtables and the compactions. No large disk was filled.
+- Seeds and `chaos` do not make disks nearly full.
