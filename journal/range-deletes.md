@@ -59,7 +59,7 @@ to pieces. A real node did 50,000 rounds of the queue at an even 1.9 ms a delete
   that have ranges, and no more than that are replayed over their own future.
 - **Tiny gaps** were noted between those later keys, and cost more to jump than to step over. They are no longer kept.
 - **A delete's entry is small,** and sweeps were paid for in bytes written. So the garbage of a large delete waited ten
-  retentions. A replica that has applied a delete is now swept within one.
+  retentions. A replica that has applied a delete is now swept within one (`TestASmallDeleteOfLargeValuesIsCollectedInTime`).
 
 ## What is left
 

@@ -114,3 +114,16 @@ func TestARetainedRevisionWaitsForTheReplicaThatHasIt(t *testing.T) {
 	s.boot(s.byID[1], false)
 	s.expectVersion(read)
 }
+
+func TestASmallDeleteOfLargeValuesIsCollectedInTime(t *testing.T) {
+	s := newScript(t, 1)
+	s.write(1, 0, 1<<20)
+	s.sleep(25 * time.Second) // so that the put has been swept already
+	o := s.clients.workload.blank()
+	o.then = []step{{kind: kv.OpDelete, to: 1}}
+	s.clients.send(s.byID[1].process, o, func() {})
+	s.sleep(45 * time.Second)
+	if o.err != nil || s.horizonOf(1) < o.result.Revision {
+		t.Errorf("nearly three retentions after %v, the horizon is %d", o, s.horizonOf(1))
+	}
+}
