@@ -44,6 +44,7 @@ func TestAReturningLeaderCallsOffOnlyTheCampaignOfItsOwnTerm(t *testing.T) {
 	for _, termMoved := range []bool{false, true} {
 		l := newLone(t)
 		r := l.open()
+		l.flush(r)
 		hear := func() {
 			l.Peers.Admit(2, &wire.Packet{Boot: wire.Boot{Nonce: 2}, Mark: uint64(l.Clock.Now())})
 			l.Peers.Hear(2, &wire.Heartbeat{Sent: l.Clock.Now(), Echo: l.Clock.Now(), EchoNonce: 1, Ready: true})
