@@ -15,7 +15,7 @@ import (
 )
 
 // Format changes whenever the layout of the directory or the encoding of a file in it does.
-const Format = 2
+const Format = 3
 
 // ErrNoRoster reports that the saved roster is missing or damaged. Other nodes have it too.
 var ErrNoRoster = errors.New("the saved list of members is missing or damaged")
