@@ -84,7 +84,7 @@ func (r Reception) admit(ctx context.Context, q question) (plan.NodeID, error) {
 				continue
 			}
 			if old.Standing != roster.Removed {
-				spared, err := g.mayRemove(ctx, old, r.Census)
+				spared, err := r.mayReplace(ctx, old, q)
 				if err != nil {
 					return 0, err
 				}
@@ -106,7 +106,7 @@ func (r Reception) admit(ctx context.Context, q question) (plan.NodeID, error) {
 	}
 }
 
-// checkReplaceable calls the name's holder, since this node may have no other dealings with it.
+// checkReplaceable refuses at once a request that no waiting would mend.
 func (r Reception) checkReplaceable(ctx context.Context, old roster.Member, q question) error {
 	switch {
 	case old.Standing == roster.Removed && r.Node.Roster().Fenced.Has(q.Former):
@@ -116,6 +116,21 @@ func (r Reception) checkReplaceable(ctx context.Context, old roster.Member, q qu
 	case old.Standing == roster.Removed || old.ID == q.Former || old.Peer == q.Member.Peer:
 		return nil
 	}
+	return r.checkGone(ctx, old)
+}
+
+// mayReplace returns the conditions on which the name's holder may be removed. Finding them can take
+// seconds, in which an applicant with an empty disk may have made way for the holder at its own address.
+func (r Reception) mayReplace(ctx context.Context, old roster.Member, q question) ([]kv.Compare, error) {
+	spared, err := Registry{r.Node}.mayRemove(ctx, old, r.Census)
+	if err != nil || old.ID == q.Former || old.Peer != q.Member.Peer {
+		return spared, err
+	}
+	return spared, r.checkGone(ctx, old)
+}
+
+// checkGone calls the name's holder, since this node may have no other dealings with it.
+func (r Reception) checkGone(ctx context.Context, old roster.Member) error {
 	ctx, cancel := context.WithTimeout(ctx, holderPatience)
 	defer cancel()
 	if a, _ := r.Call.ask(ctx, old.Peer, question{Cluster: r.Cluster}); a.ID == old.ID || r.Node.Self() == old.ID {

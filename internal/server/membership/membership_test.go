@@ -216,7 +216,8 @@ func TestSameName(t *testing.T) {
 	_, err := n.join(elsewhere, 0)
 	wantRefusal(t, err, "is running at b:1")
 
-	// Nothing else can be running at the applicant's own address.
+	// The holder has made way for an applicant at its own address.
+	delete(n.running, "b:1")
 	second := n.mustJoin(member("b"), 0)
 	if second == first || n.standing(first) != roster.Removed {
 		t.Fatalf("%d did not replace %d", second, first)

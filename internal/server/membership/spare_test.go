@@ -59,6 +59,21 @@ func TestAnIDIsKeptWhileAGroupNeedsIt(t *testing.T) {
 	})
 }
 
+// An applicant with an empty disk may be gone by the time that the groups can spare its name's holder.
+func TestANodeThatIsBackWithItsDiskIsNotReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTrio(t)
+		remounted := func(ctx context.Context, span keys.Span) ([]census.Group, error) {
+			c.running[member("a").Peer] = c.a
+			return c.hears(c.b, c.c)(ctx, span)
+		}
+		wantRefusal(t, c.takeOver(c, "a", remounted), "is running")
+		if c.standing(c.a) != roster.Active {
+			t.Error("it was removed")
+		}
+	})
+}
+
 // A raced node has something else happen just before its first write.
 type raced struct {
 	*fakeNode
