@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -120,4 +121,19 @@ func TestAVoterThatIsDownIsKeptIfItsReplacementIsRemoved(t *testing.T) {
 	s.tell(func(next *roster.Roster) { next.Members[spare-1].Standing = roster.Removed })
 	s.sleep(30 * time.Second)
 	s.expectVoters(0, 1, 2, old)
+}
+
+func TestAMergeLetsAGroupSpreadItsVotersFirst(t *testing.T) {
+	s := governed(t, policy.Policy{Survive: policy.SurviveSite}, 2, 2, 2)
+	narrow := policy.Policy{Prefix: keys.Bare(keyName(2)), Survive: policy.SurviveNode, Sites: []plan.Site{"A", "B"}}
+	narrow.Pin = plan.Quorum
+	s.govern(narrow)
+	s.expectVoters(2, 1, 2, 3, 4)
+	// The merge arrives before the new policy has had any effect, and cannot keep two votes in a site.
+	merged := errors.New("the groups have not merged")
+	first := s.byID[1].process
+	first.input(func() { first.host.Merge(keyName(2), func(err error) { merged = err }) })
+	s.sleep(time.Second)
+	s.tell(func(next *roster.Roster) { next.Policies = next.Policies.With(policy.Policy{Prefix: narrow.Prefix}) })
+	s.expect(15*time.Second, func() error { return merged })
 }

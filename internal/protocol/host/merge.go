@@ -37,20 +37,32 @@ type merge struct {
 // mergeLeft takes a step towards a merge: first onto the nodes of the left neighbour, then the freeze.
 func (c *localCopy) mergeLeft() {
 	h, before := c.host, keyBefore(c.state().Span.Start)
+	left, known := h.router.Directory.Lookup(before)
+	goal := c.replica.Goal()
+	moved := moveOnto(goal, left.Copies, h.node.Peers.Roster().SiteOf)
+	if known && !slices.Equal(goal.Copies, left.Copies) && !c.mayAimAt(moved) {
+		// The controller leaves a merging group alone. This one needs it first, or news of its neighbour.
+		h.router.Locate(before)
+		return
+	}
 	if c.merge.wantedAt == 0 || h.node.Clock.Since(c.merge.wantedAt) > moveTakes {
 		c.merge.wantedSince = h.node.Clock.Now()
 	}
 	c.merge.wantedAt = h.node.Clock.Now()
-	left, known := h.router.Directory.Lookup(before)
-	goal := c.replica.Goal()
 	switch {
 	case !known || h.midMove(left.Copies, goal.Copies) && h.node.Clock.Since(c.merge.wantedSince) < moveTakes:
 		h.router.Locate(before)
 	case !slices.Equal(goal.Copies, left.Copies):
-		c.replica.SetGoal(moveOnto(goal, left.Copies, h.node.Peers.Roster().SiteOf))
+		c.replica.SetGoal(moved)
 	case c.merge.thawedAt == 0 || h.node.Clock.Since(c.merge.thawedAt) > thawedFor:
 		c.replica.Freeze()
 	}
+}
+
+// mayAimAt reports whether a layout is one that the group could reach without falling short of its policy.
+func (c *localCopy) mayAimAt(l plan.Layout) bool {
+	site := func(id plan.NodeID) plan.Condition { return plan.Condition{Site: c.host.node.Peers.Roster().SiteOf(id)} }
+	return l.Valid() && c.host.node.Need(c.state().Span).MetBy(l.Voters, site)
 }
 
 // midMove reports whether a neighbour has a second copy in some site where this group has not.
