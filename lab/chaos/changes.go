@@ -87,6 +87,7 @@ func (c *changer) change(ctx context.Context, via Admin) {
 
 func (c *changer) pin(ctx context.Context, via Admin, protocol, leader string) error {
 	o := newOrder("pin", map[string]string{"prefix": c.Keys.Shelf(c.shelf), "protocol": protocol, "leader": leader})
+	o.Leader = leader
 	switch c.protocol {
 	case "":
 	case protocol:

@@ -53,7 +53,7 @@ func Run(ctx context.Context, lab *cluster.Lab, c Config) error {
 	if len(c.Faults) > 0 && len(lab.Sites()) < 3 {
 		return errors.New("faults need a topology of at least three sites")
 	}
-	return record(ctx, lab.Nodes(), c, false, func(s *session) error {
+	err := record(ctx, lab.Nodes(), c, false, func(s *session) error {
 		if len(c.Faults) == 0 {
 			sleep(ctx, c.Duration)
 			return nil
@@ -61,6 +61,44 @@ func Run(ctx context.Context, lab *cluster.Lab, c Config) error {
 		in := &injector{Rand: rand.New(rand.NewPCG(c.Seed, 2000)), session: s, lab: lab, logger: c.Logger}
 		return in.run(ctx, c)
 	})
+	if err != nil {
+		return err
+	}
+	c.Logger.Info("comparing the replicas")
+	return compareReplicas(context.WithoutCancel(ctx), Admin(lab.Nodes()[0].Admin))
+}
+
+// compareReplicas has every group compare its replicas' checksums. Clients read only some replicas, so
+// one that has gone wrong need not show in their history.
+func compareReplicas(ctx context.Context, via Admin) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
+	defer cancel()
+	for since := int64(0); ; {
+		var report struct {
+			Since   int64
+			Pending int
+			Groups  []struct {
+				ID      uint64
+				Down    bool
+				Checked struct{ Outvoted, Disputed []string }
+			}
+		}
+		if err := via.Exchange(ctx, "check", map[string]int64{"since": since}, &report); err != nil {
+			return fmt.Errorf("the replicas could not be compared: %w", err)
+		}
+		for _, g := range report.Groups {
+			if differ := slices.Concat(g.Checked.Outvoted, g.Checked.Disputed); len(differ) > 0 {
+				return fmt.Errorf("the replicas of group %d differ on %s", g.ID, strings.Join(differ, ", "))
+			}
+			if g.Down {
+				report.Pending++
+			}
+		}
+		if since = report.Since; report.Pending == 0 {
+			return nil
+		}
+		sleep(ctx, lookPause)
+	}
 }
 
 // Script records a lab for as long as a script takes. That applies the faults, and must record them.

@@ -68,7 +68,7 @@ func TestWrongDisks(t *testing.T) {
 // TestOperators has more of what operators do during faults, in labs that run side by side.
 func TestOperators(t *testing.T) {
 	if testing.Short() || !roomy() {
-		t.Skip("takes a minute on eight cores, and three on fewer")
+		t.Skip("takes a minute and a half on eight cores, and four on fewer")
 	}
 	t.Parallel()
 	for _, lab := range []struct {
@@ -76,6 +76,7 @@ func TestOperators(t *testing.T) {
 		faults       []string
 	}{
 		{1, []string{"wrong-mounts", "power-cut-empty"}},
+		{1, []string{"recover-group", "recover-cluster"}},
 		{2, []string{"change-policy", "retire-node", "remove-node", "replace-node"}},
 	} {
 		t.Run(strings.Join(lab.faults, ","), func(t *testing.T) {

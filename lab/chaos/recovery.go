@@ -72,9 +72,10 @@ func (in *injector) recoverFrom(ctx context.Context, f history.Fault, g ownedGro
 	o.apply = inTurn(
 		func() error { return in.writeBehindACut(g, func() error { return nil }) },
 		onEach(lost, in.lab.Kill),
-		in.heal,
 		func() error {
 			f.Loss.Since = in.recorder.Now()
+			in.lab.Sever()
+			in.lab.Heal()
 			sleep(ctx, calm)
 			var report recoveryReport
 			order := newOrder("recover", map[string]any{"lost": lost, "apply": true})

@@ -103,8 +103,8 @@ func (l *Lab) startFenced(n *node) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	n.process = nil
-	if last := process.Tail(n.data+logSuffix, 1); p.Status().ExitCode() != 1 || !strings.Contains(last, "recover") {
-		return fmt.Errorf("%s ended (%v) without saying that it was fenced: %s", n.Name, p.Status(), last)
+	if last := process.Tail(n.data+logSuffix, 1); !strings.Contains(last, "removed from its cluster") {
+		return fmt.Errorf("%s ended (%v) without saying that it was removed: %s", n.Name, p.Status(), last)
 	}
 	return l.publishLocked()
 }
@@ -221,6 +221,10 @@ func (l *Lab) CutOneWay(from, to []string) error {
 	l.network.Cut(from, to)
 	return nil
 }
+
+// Sever closes the connections that cross a cut. Otherwise what a node sent into the cut arrives at
+// the heal, even if the node has been killed.
+func (l *Lab) Sever() { l.network.Sever() }
 
 // Heal ends every cut.
 func (l *Lab) Heal() {

@@ -4,11 +4,17 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
-// ChangeLimit is how long a change may take, not counting the time in which a fault was in force.
-const ChangeLimit = 10 * time.Second
+const (
+	// ChangeLimit is how long a change may take, not counting the time in which a fault was in force.
+	ChangeLimit = 10 * time.Second
+	// longestQuarantine is how long docs/failures.md says that a node which keeps failing may be kept from
+	// leading. A new pin cuts that short, but one that was waiting when the node failed does not.
+	longestQuarantine = 27 * time.Second
+)
 
 // checkChanges checks that each change was carried out, soon, and was in force when the store said so.
 func (h *History) checkChanges(v *Verdict) {
@@ -26,7 +32,7 @@ func (h *History) checkChanges(v *Verdict) {
 		switch {
 		case c.Unsafe != "":
 			v.violate("a change put data at risk", c.String())
-		case took > ChangeLimit && (!c.Gradual || c.Error != ""):
+		case took > h.limit(c) && (!c.Gradual || c.Error != ""):
 			v.violate(fmt.Sprintf("a change hung for %v with no fault in force", round(took)), c.String())
 		case c.Unmet != "" && !nearFault: // a fault may move a leader straight after it was pinned
 			v.violate("a change was reported as done, and was not in force", c.String())
@@ -40,6 +46,18 @@ func (h *History) checkChanges(v *Verdict) {
 	if v.Checked > 0 {
 		v.note("longest %v, not counting faults", round(longest))
 	}
+}
+
+func (h *History) limit(c *Change) time.Duration {
+	failedSince := func(f Fault) bool {
+		inSite := func(node string) bool { return strings.HasPrefix(node, c.Leader+"-") } // as a lab names them
+		return f.Recovered >= c.Start && f.Start <= c.End &&
+			(slices.Contains(f.Sites, c.Leader) || slices.ContainsFunc(f.Nodes, inSite))
+	}
+	if c.Leader != "" && slices.ContainsFunc(h.Faults, failedSince) {
+		return ChangeLimit + longestQuarantine
+	}
+	return ChangeLimit
 }
 
 // excusesFailure reports whether a change was allowed to fail. It is when a request would be, and

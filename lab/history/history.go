@@ -222,7 +222,8 @@ type Change struct {
 	Site   string `json:"site,omitempty"` // of the node that was asked
 	Node   string `json:"node,omitempty"`
 	// Switched is the keys whose protocol it was seen to change, if any.
-	Switched Span `json:"switched,omitzero"`
+	Switched Span   `json:"switched,omitzero"`
+	Leader   string `json:"leader,omitempty"` // the site that a pin names, if any
 	// Gradual says that it moves data, which may take longer than ChangeLimit.
 	Gradual bool `json:"gradual,omitempty"`
 

@@ -40,6 +40,8 @@ func TestChanges(t *testing.T) {
 		"times out in a fault":            {change("east", 9_000, 39_000, failed), false},
 		"hangs with no fault":             {change("east", 50_000, 61_000, done), true},
 		"hangs on after a fault":          {change("east", 30_000, 60_000, failed), true},
+		"waits for a site that failed":    {change("east", 9_000, 70_000, Change{Leader: "west"}), false},
+		"waits for a site that did not":   {change("east", 9_000, 70_000, Change{Leader: "east"}), true},
 		"is done and not in force":        {change("east", 1_000, 2_000, unmet), true},
 		"is undone by a fault":            {change("east", 9_000, 42_000, unmet), false},
 		"moves data for long":             {change("east", 50_000, 90_000, Change{Gradual: true}), false},

@@ -155,6 +155,17 @@ func (r *relay) noticeCuts() {
 	r.poller.interrupt()
 }
 
+// sever closes the tunnels that are cut in either direction.
+func (r *relay) sever() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, t := range slices.Clone(r.schedule) {
+		if t.streams[0].cut || t.streams[1].cut {
+			r.remove(t)
+		}
+	}
+}
+
 func (r *relay) applyCuts(t *tunnel) {
 	at := now()
 	for side := range t.streams {

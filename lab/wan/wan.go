@@ -143,6 +143,13 @@ func (n *Network) Cut(from, to []string) {
 	}
 }
 
+// Sever closes the connections that cross a cut, so that what the cut has held back never arrives.
+func (n *Network) Sever() {
+	for _, r := range n.relays {
+		r.sever()
+	}
+}
+
 // Heal ends every cut. Connections carry on where they stopped.
 func (n *Network) Heal() {
 	n.mu.Lock()

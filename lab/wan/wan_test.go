@@ -211,6 +211,20 @@ func TestCutIsSilentAndHealLosesNothing(t *testing.T) {
 	})
 }
 
+func TestSeverLosesWhatACutHeldBack(t *testing.T) {
+	network := start(t, topology.Uniform(rtt, "a", "b", "c"))
+	client, server := pair(t, network, "a", "b")
+	other, otherServer := pair(t, network, "a", "c")
+	network.Cut([]string{"a"}, []string{"b"})
+	fmt.Fprint(client, "held")
+	network.Sever()
+	network.Heal()
+	if got, _ := io.ReadAll(server); len(got) > 0 {
+		t.Errorf("got %q", got)
+	}
+	transfer(t, other, otherServer, random(1000))
+}
+
 func TestStreamsSurviveFlapping(t *testing.T) {
 	topo := topology.Uniform(2*time.Millisecond, "a", "b", "c")
 	topo.Mbit = map[string]float64{"c": 400}

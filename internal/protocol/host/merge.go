@@ -61,7 +61,9 @@ func (c *localCopy) mergeLeft() {
 
 // mayAimAt reports whether a layout is one that the group could reach without falling short of its policy.
 func (c *localCopy) mayAimAt(l plan.Layout) bool {
-	site := func(id plan.NodeID) plan.Condition { return plan.Condition{Site: c.host.node.Peers.Roster().SiteOf(id)} }
+	site := func(id plan.NodeID) plan.Condition {
+		return plan.Condition{Site: c.host.node.Peers.Roster().SiteOf(id)}
+	}
 	return l.Valid() && c.host.node.Need(c.state().Span).MetBy(l.Voters, site)
 }
 
