@@ -39,7 +39,8 @@ lists that only meet further on.
 We expected to delete the listening for members that dial. But a script that gives every node `--join FIRST` gives the
 first node only its own address, and a cluster of one has no other to give. With a lost disk such a node has nobody to ask,
 and would wait for ever. So it follows a member that knocks, as before. Any node refuses `init` if a member has knocked in the
-last 2.4 s. A knock no longer stands between an empty disk and a second cluster.
+last 2.4 s. A knock no longer stands between an empty disk and a second cluster, unless every `--join` node has lost its disk.
+[A review](review-of-restarts.md) found that those must follow a knock too.
 
 What is left:
 

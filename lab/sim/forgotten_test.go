@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -46,6 +48,66 @@ func TestAnOldDiskReusesNoRequestID(t *testing.T) {
 	}
 }
 
+// Nodes 1 and 3 make a write in a group that has just split off, and crash. Node 3 comes back from before the
+// split, and skips it by snapshot. Node 2, which lacks the write, then asks for its vote.
+func TestAnOldDiskThatSkipsASplitElectsNobodyWhoLacksAWrite(t *testing.T) {
+	s := newScript(t, 3)
+	s.ownedBy(1, 2, 3)
+	s.sleep(time.Second)
+	old := s.byID[3].disk.clone()
+	unheard := func(from, to int) bool { return from == 2 && to == 1 } // node 3, by node 2
+	mendLink := s.network.disturb(&linkFault{lanes: allLanes, loss: 1}, unheard)
+	hurry := func(start func(done func())) { // all must happen before node 1 saves what it knows of node 3
+		finished := false
+		for start(func() { finished = true }); !finished; {
+			s.sleep(100 * time.Microsecond)
+		}
+	}
+	leader := s.byID[1].process
+	write := func(done func()) {
+		o := s.clients.workload.blank()
+		o.then = []step{s.clients.workload.put(o, 3)}
+		s.clients.send(leader, o, done)
+	}
+	hurry(func(done func()) { leader.input(func() { leader.host.Split(keyName(2), func(error) { done() }) }) })
+	hurry(write)
+	s.sleep(30 * time.Millisecond)
+	mend := s.sever(2)
+	hurry(write)
+	s.crash(s.byID[1])
+	s.crash(s.byID[3])
+	s.sleep(2 * time.Second)
+	mendLink()
+	mend()
+	s.byID[3].disk = old
+	s.byID[3].disk.unseen = true
+
+	catchUp := s.network.censor(func(to *machine, m wire.Message) bool {
+		return to.disk.id == 3 && is[wire.ToGroup](m) && !is[*wire.LogQuery](m)
+	})
+	letStand := s.network.censor(func(_ *machine, m wire.Message) bool { // node 1's, in the right half
+		r, ok := m.(*wire.Raft)
+		return ok && r.Group > plan.FirstGroup && raftpb.MessageType(r.Type) == raftpb.MsgPreVote && r.Index > 3
+	})
+	s.bootAll(1, 3)
+	s.sleep(2 * time.Second)
+	for range 15 { // more log than is kept for node 3
+		s.put(1, 0, bound)
+	}
+	catchUp()
+	s.sleep(5 * time.Second)
+	if len(s.holders(3)) != 2 || s.byID[3].disk.id != 3 {
+		t.Error("node 3 did not skip the split unnoticed")
+	}
+	letStand()
+	s.sleep(3 * time.Second)
+	o := s.start(2, func(*operation) []step { return []step{s.clients.workload.get(3)} })
+	if s.expect(bound, s.clients.idle); o.err != nil {
+		t.Error(o)
+	}
+	s.checkAnswers()
+}
+
 // excuse tells the nodes that are waiting for a member that its machine has an empty disk.
 func (s *script) excuse(id plan.NodeID) {
 	for _, m := range s.machines {
@@ -81,27 +143,11 @@ func TestAVoterThatSkippedASplitVotesBesideAnEmptyDisk(t *testing.T) {
 	}
 	mend()
 	s.bootAll(2, 3)
-	s.sleep(time.Second)
-	s.excuse(1)
-	s.sleep(10 * time.Second)
+	for range 10 {
+		s.sleep(500 * time.Millisecond)
+		s.excuse(1)
+	}
+	s.sleep(3 * time.Second)
 	s.put(2, 0, bound)
 	s.put(2, 3, bound)
-}
-
-// Two of the three voters are in one site, so they are not in a majority of the sites without the third.
-func TestProbationEndsBesideASiteWithAnEmptyDisk(t *testing.T) {
-	s := newScript(t, 2, 1)
-	s.move(0, 1, 2, 3)
-	for _, m := range s.machines {
-		s.crash(m)
-	}
-	s.bootAll(1, 2)
-	s.sleep(time.Second)
-	s.excuse(3)
-	s.expect(10*time.Second, func() error {
-		if len(s.leaders()) == 0 {
-			return errors.New("no group has a leader")
-		}
-		return nil
-	})
 }

@@ -98,7 +98,7 @@ func TestASiteIsLostWhileItHasTwoOfFourCopies(t *testing.T) {
 func TestAVoterThatSkippedASplitStillVotes(t *testing.T) {
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
-	s.crash(s.byID[3])
+	reconnect := s.sever(3) // after a restart it would wait for node 1, in case its disk were old
 	s.cutAt(2)
 	for range 10 { // more log than is kept for node 3
 		s.put(1, 0, bound)
@@ -108,7 +108,7 @@ func TestAVoterThatSkippedASplitStillVotes(t *testing.T) {
 		return ok && about.GroupID() > plan.FirstGroup && to.disk.id == 3
 	}
 	mend := s.network.censor(rightHalf)
-	s.boot(s.byID[3], false)
+	reconnect()
 	s.expect(5*time.Second, func() error {
 		replicas := s.byID[3].process.host.Replicas()
 		if len(replicas) != 1 || replicas[0].State().Span.End != keyName(2) {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -65,5 +64,5 @@ func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 		return
 	}
 	h.early.keep(letter{from, message, h.node.Clock.Now()}, h.node.Knobs.MaxEarlyMessages)
-	replica.ReceiveAbsent(&h.node, from, message, h.diskTrusted)
+	h.absent.Receive(&h.node, from, message, h.diskTrusted)
 }

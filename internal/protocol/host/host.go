@@ -127,6 +127,7 @@ type Host struct {
 	checks      checks
 	prefetcher  prefetcher
 	early       earlyMail
+	absent      replica.Absent
 	discarding  []keys.Span // of copies that are gone, but still in the store
 
 	consistency     consistencyChecker
@@ -137,6 +138,7 @@ type Host struct {
 	tickAt      clock.Instant
 	persistedAt clock.Instant // when the last batch was given to Env.Persist
 	diskTrusted bool          // nothing that an old disk could have forgotten is left to find out
+	doubted     keys.Set      // the keys that it had at boot, until they are accounted for
 	stepsLeft   int           // of what this turn may read on the loop
 	failed      bool
 }
@@ -191,6 +193,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	if err := h.recover(); err != nil {
 		return nil, err
 	}
+	h.doubted = h.copies.spans()
 	h.watch()
 	return h, nil
 }
@@ -398,6 +401,7 @@ func (h *Host) tick() {
 	h.hashes.tick()
 	h.controller.Tick()
 	h.early.expire(h.node.Clock.Now())
+	h.absent.Expire(h.node.Clock.Now())
 }
 
 // watch keeps heartbeats going with the nodes that this one shares groups with.

@@ -3,6 +3,7 @@ package host
 import (
 	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 )
@@ -25,19 +26,34 @@ func (h *Host) checkDisk() {
 	}
 	h.node.Leases.RefusalsRecovered()
 	// With every peer's word, the disk can lack only the last moments before a crash. Any group that was
-	// made in those is found by the replica that it split from.
-	h.diskTrusted = len(h.installer.underWay) == 0 && !slices.ContainsFunc(h.copies.ordered, (*localCopy).unchecked)
+	// made in those has split from one that the disk does have.
+	unchecked := func(c *localCopy) bool { return !c.replica.RollbackCheck().Passed() }
+	h.diskTrusted = len(h.installer.underWay) == 0 && !slices.ContainsFunc(h.copies.ordered, unchecked) && h.accountForKeys()
 }
 
-// unchecked reports whether the replica has yet to pass its rollback check. That of a group which has
-// been merged away never will, as nobody is left to report to it.
-func (c *localCopy) unchecked() bool {
-	if c.replica.RollbackCheck().Passed() {
-		return false
+// accountForKeys reports whether each key that the node had at boot is in one of its replicas, or in a group
+// that it is no part of. A snapshot can skip a split, and the node may then have forgotten the other half.
+func (h *Host) accountForKeys() bool {
+	h.doubted = h.doubted.Without(h.copies.spans())
+	for len(h.doubted) > 0 {
+		key := h.doubted[0].Start
+		d, known := h.router.Directory.Lookup(key)
+		if !known || d.Copies.Has(h.node.Self) {
+			h.router.Locate(key)
+			return false
+		}
+		h.doubted = h.doubted.Without(keys.Set{d.Span})
 	}
-	state := c.state()
-	now, known := c.host.router.Directory.Lookup(state.Span.Start)
-	return !known || now.Group == state.ID || now.Epoch <= state.Plan.Epoch
+	return true
+}
+
+// spans returns the keys of all the copies.
+func (s *shelf) spans() keys.Set {
+	spans := make([]keys.Span, len(s.ordered))
+	for i, c := range s.ordered {
+		spans[i] = c.state().Span
+	}
+	return keys.NewSet(spans...)
 }
 
 // incarnation returns the number that this boot puts in the IDs of its requests. Groups take a request
@@ -63,17 +79,14 @@ func (h *Host) newRollbackCheck() replica.RollbackCheck {
 }
 
 // ExcuseEmpty tells the host that a member's machine is running without a usable disk. Until that
-// member is heard from, nothing waits for its word on this node's disk. It could not be removed from
+// member is heard from, no rollback check waits for it to report. It could not be removed from
 // the roster otherwise, since that needs every group to be up.
 func (h *Host) ExcuseEmpty(id plan.NodeID) { h.node.Peers.NoteEmpty(id) }
 
-// witnessesAwaited returns the members whose word on this node's disk is still wanted: by probation, by a
-// replica's check, or before the node may vote in a group that it lacks.
+// witnessesAwaited returns the voters whose reports are wanted by a replica's check, or before the node may
+// vote in a group that it lacks.
 func (h *Host) witnessesAwaited(blocked []Blocked) plan.Nodes {
-	var awaited []plan.NodeID
-	if !h.diskTrusted {
-		awaited = h.node.Peers.Unconfirmed()
-	}
+	awaited := h.absent.Awaited(&h.node)
 	for _, b := range blocked {
 		if b.Kind == plan.DiskCheck {
 			awaited = append(awaited, b.Nodes...)

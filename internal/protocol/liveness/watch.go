@@ -143,10 +143,11 @@ func (p *Peers) Inquire(id plan.NodeID) bool {
 	return id == p.self || p.clock.Now() < p.peer(id).wantedUntil || p.visit(p.peer(id), p.inquiries[:])
 }
 
-// Unconfirmed returns the watched members that have yet to confirm this boot, and still could.
+// Unconfirmed returns the watched members that have yet to confirm this boot.
 func (p *Peers) Unconfirmed() (nodes plan.Nodes) {
 	for _, peer := range p.all {
-		if !peer.confirmed && peer.watchedUntil != 0 && !p.DiskLost(peer.id) {
+		member, _ := p.roster.Member(peer.id)
+		if !peer.confirmed && peer.watchedUntil != 0 && member.Standing != roster.Removed {
 			nodes = append(nodes, peer.id)
 		}
 	}

@@ -121,7 +121,7 @@ func appendAtBirth(commands ...group.Command) *wire.Raft {
 func TestANodeThatNeverHadACopyVotesOnceInATerm(t *testing.T) {
 	l := newLone(t)
 	granted := func(candidate plan.NodeID, term uint64) bool {
-		ReceiveAbsent(&l.Node, candidate, &wire.Raft{Group: loneGroup, Type: uint8(raftpb.MsgVote), Term: term}, true)
+		new(Absent).Receive(&l.Node, candidate, &wire.Raft{Group: loneGroup, Type: uint8(raftpb.MsgVote), Term: term}, true)
 		l.Out.Flush()
 		if len(l.sent) > 0 {
 			t.Fatal("a vote left before it was durable")

@@ -83,8 +83,13 @@ func (r *Replica) Trusted() bool { return r.check.stage <= checkApplying }
 
 // mayVoteFor reports whether a request for a vote or a pre-vote may be given to Raft.
 func (r *Replica) mayVoteFor(m *wire.Raft) bool {
-	c, last := &r.check, group.Position{Term: m.LogTerm, Index: m.Index}
-	return m.Term > c.votedUpTo && (r.Trusted() || c.stage == checkCatchingUp && last.Compare(c.floor) >= 0)
+	return m.Term > r.check.votedUpTo && (r.Trusted() || r.check.accepts(m))
+}
+
+// accepts reports whether the floor is known, and a candidate's log has reached it.
+func (c *RollbackCheck) accepts(m *wire.Raft) bool {
+	last := group.Position{Term: m.LogTerm, Index: m.Index}
+	return c.stage == checkCatchingUp && last.Compare(c.floor) >= 0
 }
 
 // withholds keeps back an acknowledgement that could count for a leader which this replica has helped
@@ -150,13 +155,15 @@ func (r *Replica) committedPlan() *plan.Plan {
 }
 
 func (r *Replica) receiveLogReport(from plan.NodeID, m *wire.LogReport) {
-	c := &r.check
-	if r.Trusted() || m.Nonce != r.node.Peers.Boot().Nonce {
-		return
+	if !r.Trusted() && m.Nonce == r.node.Peers.Boot().Nonce {
+		r.check.record(from, m)
+		r.weighReports()
 	}
+}
+
+func (c *RollbackCheck) record(from plan.NodeID, m *wire.LogReport) {
 	c.reports = slices.DeleteFunc(c.reports, func(old logReport) bool { return old.from == from })
 	c.reports = append(c.reports, logReport{from, m})
-	r.weighReports()
 }
 
 // voterSets are the voters of a plan: one set, or two while they are changing.
@@ -165,10 +172,12 @@ type voterSets [2]plan.Nodes
 func (v voterSets) all() plan.Nodes { return plan.NewNodes(slices.Concat(v[0], v[1])...) }
 
 // checkedPlan returns the voters of the latest committed plan that this replica has heard of.
-func (r *Replica) checkedPlan() voterSets {
-	own := r.committedPlan()
+func (r *Replica) checkedPlan() voterSets { return r.check.latestVoters(r.committedPlan()) }
+
+// latestVoters returns the voters of a plan, or of the latest that has been reported if that is later.
+func (c *RollbackCheck) latestVoters(own *plan.Plan) voterSets {
 	epoch, voters := own.Epoch, voterSets{own.Voters, own.Outgoing}
-	for _, report := range r.check.reports {
+	for _, report := range c.reports {
 		if report.Epoch > epoch {
 			epoch, voters = report.Epoch, voterSets{report.Voters, report.Outgoing}
 		}
@@ -177,23 +186,34 @@ func (r *Replica) checkedPlan() voterSets {
 }
 
 // unheard returns the voters that have not reported, and whose disks may still be sound.
-func (r *Replica) unheard(voters plan.Nodes) plan.Nodes {
+func (c *RollbackCheck) unheard(node *Node, voters plan.Nodes) plan.Nodes {
 	return slices.DeleteFunc(slices.Clone(voters), func(id plan.NodeID) bool {
-		reported := slices.ContainsFunc(r.check.reports, func(report logReport) bool { return report.from == id })
-		return reported || id == r.node.Self || r.node.Peers.DiskLost(id)
+		reported := slices.ContainsFunc(c.reports, func(report logReport) bool { return report.from == id })
+		return reported || id == node.Self || node.Peers.DiskLost(id)
 	})
 }
 
-// weighReports sets the floor, if the reports are enough. Only those of voters count: a learner can
-// hold an entry that no voter has, and no candidate could then be elected.
+// weighReports sets the floor, if the reports are enough.
 func (r *Replica) weighReports() {
-	c, sets := &r.check, r.checkedPlan()
-	var floor group.Position
-	var term, ledTerm uint64
+	floor, term, enough := r.check.weigh(r.node, r.checkedPlan())
+	if r.Trusted() || !enough {
+		return
+	}
+	r.check.floor = floor
+	if r.check.stage == checkAsking {
+		r.rejoin(term)
+	}
+	r.advanceCheck()
+}
+
+// weigh returns the best log and the highest term reported, and whether enough voters have reported. Only
+// voters count: a learner can hold an entry that no voter has, and no candidate could then be elected.
+func (c *RollbackCheck) weigh(node *Node, sets voterSets) (floor group.Position, term uint64, enough bool) {
+	var ledTerm uint64
 	var trusted plan.Nodes
 	voters := sets.all()
 	for _, report := range c.reports {
-		if !voters.Has(report.from) && !report.Leads || r.node.Peers.DiskLost(report.from) {
+		if !voters.Has(report.from) && !report.Leads || node.Peers.DiskLost(report.from) {
 			continue
 		}
 		term = max(term, report.Term)
@@ -211,14 +231,7 @@ func (r *Replica) weighReports() {
 		return len(slices.DeleteFunc(slices.Clone(trusted), func(id plan.NodeID) bool { return !set.Has(id) })) >= set.Half()
 	}
 	vouched := ledTerm == term && term > 0 && meetsEveryMajority(sets[0]) && meetsEveryMajority(sets[1])
-	if r.Trusted() || !vouched && len(r.unheard(voters)) > 0 {
-		return
-	}
-	c.floor = floor
-	if c.stage == checkAsking {
-		r.rejoin(term)
-	}
-	r.advanceCheck()
+	return floor, term, vouched || len(c.unheard(node, voters)) == 0
 }
 
 // rejoin has the replica count again, from the highest term in which it can have taken part.
@@ -251,7 +264,7 @@ func (r *Replica) advanceCheck() {
 // not reported, or else those whose logs it has yet to catch up with.
 func (r *Replica) checkAwaits() (nodes plan.Nodes) {
 	if r.check.stage == checkAsking {
-		return r.unheard(r.checkedPlan().all())
+		return r.check.unheard(r.node, r.checkedPlan().all())
 	}
 	for _, report := range r.check.reports {
 		if report.Last == r.check.floor {

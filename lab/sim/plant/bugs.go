@@ -184,13 +184,13 @@ var bugs = []bug{
 	},
 	{
 		"trust-restarted-voter", "protocol/replica/rollback.go",
-		"!vouched && len(r.unheard(voters)) > 0",
-		"!vouched && false",
+		"vouched || len(c.unheard(node, voters)) == 0",
+		"vouched || true",
 	},
 	{
 		"vote-below-floor", "protocol/replica/rollback.go",
-		"last.Compare(c.floor) >= 0)",
-		"last.Term >= 0)",
+		"&& last.Compare(c.floor) >= 0",
+		"&& last.Term >= 0",
 	},
 	{
 		"forget-refusals", "protocol/lease/lease.go",
