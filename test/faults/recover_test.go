@@ -181,12 +181,7 @@ func (s *story) bringBackFenced(sites []string, key string) {
 			}
 		})
 	}
-	err := s.await("the fenced nodes have stopped", patience, func() error {
-		if running := s.running(); slices.ContainsFunc(running, func(n cluster.Node) bool { return slices.Contains(sites, n.Site) }) {
-			return fmt.Errorf("these are running: %v", running)
-		}
-		return nil
-	})
+	err := s.awaitStopped(sites)
 	cancel()
 	asking.Wait()
 	must(s.T, err)
@@ -195,6 +190,43 @@ func (s *story) bringBackFenced(sites []string, key string) {
 			s.Errorf("the data of the fenced node in %s is gone (%v)", site, err)
 		}
 	}
+}
+
+func (s *story) awaitStopped(sites []string) error {
+	return s.await("the fenced nodes have stopped", patience, func() error {
+		for _, n := range s.running() {
+			if slices.Contains(sites, n.Site) {
+				return fmt.Errorf("%s is running", n.Name)
+			}
+		}
+		return nil
+	})
+}
+
+// A majority that was only cut off cannot be fenced until it is heard from. It must stop then, and stay stopped.
+func TestRecoverFencesAMajorityThatWasOnlyCutOff(t *testing.T) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("takes up to a minute")
+	}
+	opts := cluster.Options{Topology: labtest.Topology(t, "three-coasts"), OnCrash: allowRemoved(t)}
+	s := &story{T: t, lab: labtest.Start(t, opts)}
+	must(t, s.lab.WaitSettled(t.Context()))
+	kept, lost := s.node("sydney-1"), []string{"virginia", "ohio"}
+	s.put(kept, "key", "before")
+	must(t, s.lab.Cut(lost...))
+	_, err := s.recover(kept, "--yes", "--lost", strings.Join(lost, ","))
+	must(t, err)
+	s.put(kept, "key", "after")
+	s.put(s.node("ohio-1"), "key", "theirs")
+	theirs := map[string]string{"prefix": "theirs/", "survive": "site"} // which gives them the newer roster
+	must(t, admin(s.node("ohio-1")).Post(t.Context(), "policies/set", theirs))
+
+	s.lab.Heal()
+	must(t, s.awaitStopped(lost))
+	s.expectValue("key", "after")
+	must(t, s.lab.Cut(lost...))
+	s.bringBackFenced(lost, "key")
 }
 
 func TestRecoverFromOneNodeThatLacksSomeGroups(t *testing.T) {

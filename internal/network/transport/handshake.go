@@ -54,7 +54,7 @@ type verdict struct {
 func (v *verdict) Code(c *codec.Coder) {
 	codec.Uint(c, &v.Reason)
 	codec.Uint(c, &v.Cluster)
-	c.Require(v.Reason <= Crowded)
+	c.Require(v.Reason <= Fenced)
 }
 
 // A Reason is why a listener refused a dialler.
@@ -68,6 +68,7 @@ const (
 	Removed   // the listener's roster says that the dialler has been removed
 	WrongNode // the listener is not the node that the dialler expected
 	Crowded   // the listener knows too many nodes that are not in its roster
+	Fenced    // takes the place of Removed, if a recovery has given the dialler up for lost
 )
 
 var explanations = [...]string{
@@ -77,10 +78,11 @@ var explanations = [...]string{
 	Removed:      "the dialling node was removed from the cluster: it can rejoin with an empty data directory",
 	WrongNode:    "another node now has the address dialled: if that lasts, check --advertise-peer",
 	Crowded:      "too many unknown nodes have dialled: check who can reach the peer address",
+	Fenced:       "the dialling node was given up for lost by a recovery, and may never take part again",
 }
 
 func (r Reason) String() string {
-	if r == 0 || r > Crowded {
+	if r == 0 || r > Fenced {
 		return "no reason"
 	}
 	return explanations[r]
@@ -126,6 +128,8 @@ func (t *Transport) judge(h *hello) (*peer, verdict) {
 	switch {
 	case h.Cluster != id.cluster:
 		v.Reason = WrongCluster
+	case t.fences(h.From.ID):
+		v.Reason = Fenced
 	case p != nil && p.removed.Load():
 		v.Reason = Removed
 	case h.Expected != id.self.ID:
@@ -137,6 +141,12 @@ func (t *Transport) judge(h *hello) (*peer, verdict) {
 		}
 	}
 	return p, v
+}
+
+func (t *Transport) fences(id plan.NodeID) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.roster.Fenced.Has(id)
 }
 
 func writeGreeting(w io.Writer, v codec.Value) error {

@@ -61,6 +61,10 @@ func (l *life) enter(ctx context.Context) (*roster.Roster, error) {
 			given = l.awaitKnock(ctx)
 		}
 	}
+	if l.dir.Retired() == membership.ErrFenced.Error() {
+		// It must not ask for a new ID, which the other lost nodes might give it.
+		return nil, membership.ErrFenced
+	}
 	unlisted := slices.DeleteFunc(slices.Clone(given), func(a string) bool { return slices.Contains(fellows, a) })
 	if saved, err = l.catchUp(ctx, saved, unlisted); err != nil {
 		return nil, err

@@ -98,7 +98,7 @@ func (p *process) live(ctx context.Context) error {
 		return err
 	}
 	err = l.run(ctx, known, clients)
-	if !errors.Is(err, host.ErrRolledBack) && !errors.Is(err, errReplaced) {
+	if !errors.Is(err, host.ErrRolledBack) && !errors.Is(err, errReplaced) && !errors.Is(err, membership.ErrFenced) {
 		return err
 	}
 	if err := p.dir.Retire(err.Error()); err != nil {
@@ -143,6 +143,8 @@ func (l *life) refused(r transport.Refusal) {
 		l.knocked(r)
 	case !r.Inbound && r.Reason == transport.Removed && running != nil:
 		running.Halt(errReplaced)
+	case !r.Inbound && r.Reason == transport.Fenced && running != nil:
+		running.Halt(membership.ErrFenced)
 	}
 }
 
