@@ -42,7 +42,7 @@ func recoverCommand() *cobra.Command {
 				return err
 			}
 			if answer.Applied && answer.LeftDown() > 0 {
-				return errors.New("some keys are still down, as no survivor has them; --allow-empty brings them back empty")
+				return errors.New("keys that no survivor has are still down; --allow-empty brings them back empty")
 			}
 			if answer.Applied || answer.Idle() || !confirmRecovery(ctx, command, answer) {
 				return nil

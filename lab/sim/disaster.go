@@ -308,6 +308,13 @@ func (n *nemesis) haunt(doomed []*machine) {
 	}
 	n.reshapeFor(6 * time.Second)
 	for _, m := range doomed {
+		if p := m.process; p != nil {
+			for _, peer := range p.host.Status().Peers {
+				if peer.Alive && !n.byID[peer.ID].disk.lost {
+					n.fail(OldDisk, "node %d answers node %d, which it has fenced", peer.ID, p.id)
+				}
+			}
+		}
 		n.crash(m)
 	}
 	for _, m := range n.survivors() {

@@ -177,7 +177,8 @@ func (l *loss) operation(id int) *operation {
 }
 
 func (o *operation) writes(key int) bool {
-	return slices.ContainsFunc(slices.Concat(o.then, o.els), func(s step) bool { return s.kind != kv.OpRange && s.covers(key) })
+	changes := func(s step) bool { return s.kind != kv.OpRange && s.covers(key) }
+	return slices.ContainsFunc(slices.Concat(o.then, o.els), changes)
 }
 
 // flagged reports whether every announcement about a key said that a write at a revision may be lost.
@@ -264,7 +265,7 @@ func (l *loss) checkExcused(o *operation) *Failure {
 	case fate == "" && !l.recorded[o.id]:
 		l.clients.counts["transaction left in part, and forgotten by all"]++
 	default:
-		return failure(Unannounced, "%v is in the keys %v and not in %v, and was announced as %q", o, present, missing, fate)
+		return failure(Unannounced, "%v is in the keys %v but not %v, with the fate %q", o, present, missing, fate)
 	}
 	return nil
 }

@@ -50,7 +50,8 @@ func (s *State) Concede(store kv.Writer, id RequestID, everywhere keys.Set, outc
 			s.ledger.unlock(vote, Outcome{Status: Refused}) // a deposed leader's, and not the vote that counted
 		}
 	}
-	if err := s.resolve(store, &Resolve{Request: id, Revision: outcome.Revision, Verdicts: outcome.Verdicts}); err != nil {
+	commit := &Resolve{Request: id, Revision: outcome.Revision, Verdicts: outcome.Verdicts}
+	if err := s.resolve(store, commit); err != nil {
 		return err
 	}
 	sender := s.ledger.sender(id.Node)

@@ -121,8 +121,9 @@ func describeTail(described *recovery.Replica, entries []*replica.Entry) {
 		case *group.Thaw:
 			described.FrozenIn = 0
 		case *group.Prepare:
+			outcome := group.Outcome{Status: group.Prepared, Revision: e.Stamp}
 			described.Votes = append(described.Votes, recovery.Vote{
-				Request: command.ID(), Keys: e.Footprint.All, Outcome: group.Outcome{Status: group.Prepared, Revision: e.Stamp},
+				Request: command.ID(), Keys: e.Footprint.All, Outcome: outcome,
 				Everywhere: command.Everywhere, Born: command.Age.Born,
 			})
 		case *group.Resolve:

@@ -64,7 +64,8 @@ type KeyRange struct {
 }
 
 func (s *server) recover(ctx context.Context, _ *loop.Loop, request RecoverRequest) (Recovery, error) {
-	result, err := s.Recover(ctx, recovery.Options{Named: request.Lost, AllowEmpty: request.AllowEmpty, Apply: request.Apply})
+	options := recovery.Options{Named: request.Lost, AllowEmpty: request.AllowEmpty, Apply: request.Apply}
+	result, err := s.Recover(ctx, options)
 	if errors.As(err, new(recovery.Refusal)) {
 		err = membership.Refusal(err.Error())
 	}
@@ -141,6 +142,9 @@ func PrintRecovery(w io.Writer, r Recovery) error {
 	}
 	if len(r.Lost) > 0 {
 		fmt.Fprintln(w, removed, strings.Join(r.Lost, ", "))
+	}
+	if len(r.Lost) > 0 && !r.Applied {
+		fmt.Fprintln(w, "Make sure that those are off. Any that are only cut off may go on serving their own clients.")
 	}
 	fmt.Fprintln(w, "Survivors:", strings.Join(r.Survivors, ", "))
 	if len(r.Spans) == 0 {

@@ -64,7 +64,9 @@ func (l *life) assist(ctx context.Context, request *recovery.Request) (*recovery
 	if err != nil {
 		return nil, err
 	}
-	report, err := loop.Ask(ctx, running, func(h *host.Host, done func(*recovery.Report, error)) { h.Assist(request, done) })
+	report, err := loop.Ask(ctx, running, func(h *host.Host, done func(*recovery.Report, error)) {
+		h.Assist(request, done)
+	})
 	for err == nil && request.Fence != nil {
 		if saved := l.saved.Load(); saved != nil && saved.Fences(request.Fence.Fenced) {
 			break

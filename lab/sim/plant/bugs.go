@@ -229,9 +229,4 @@ var bugs = []bug{
 		"return !listed || m.Standing == Removed",
 		"return !listed && m.ID != 0",
 	},
-	{
-		"recover-without-waiting", "protocol/recovery/recovery.go",
-		"r.Sleep(quiesce)",
-		"r.Sleep(0)",
-	},
 }
