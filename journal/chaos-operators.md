@@ -82,3 +82,8 @@ The lab of that time gave the founder `--join` once it had served, which hid the
 
 One finding was the harness's own. After `power-cut-rollback` the old disk served until a late node told it otherwise, and had by then
 been counted as recovered.
+
+## With those mended
+
+One round of every kind of fault (`--each-fault --seed 7 --rate 150`, fifteen nodes, on a shared machine) kept every row: 90,030 requests,
+320 changes, a longest delay of 1.28 s, and three writes excused by two recoveries. No run of an hour has been made with the new faults.
