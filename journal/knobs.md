@@ -38,12 +38,13 @@ Nothing that safety rests on is a knob, so any wrong answer under any draw is a 
 | The witness also fails any abort of a transaction that has every vote, whether or not somebody has applied it | 0 of 1,000 |
 | The fault splits the very keys that are being written | 0 of 1,500 |
 | The same, with that fault, a window of 2 and refusals forced on every untimed seed | 1 of 200 |
-| **The fault picks a coordinator with no replica of the keys, and has nodes refuse just as it sends again** | 3 of 1,000; the first is seed 18 |
+| **The fault picks a coordinator with no replica of the keys, and has nodes refuse just as it sends again** | 3 of 1,000. A few commits later the first was seed 860 |
 
 Most coordinators in a small cluster have a replica of their own, whose replies cannot be lost, and steady refusals end a
 transaction before all its groups have voted. So small bounds make the code reachable, but a bug that needs four things at
 once still needs a fault that brings them together. That fault (`lab/sim/commits.go`) was written with this bug in mind, which
-says little about the next one. The small values have found no new bug so far, in some 6,000 seeds.
+says little about the next one. The small values have found no new bug so far: not in some 5,000 seeds, nor in 1,500 more that shrank
+half or nine tenths of them under a heavier mix of transactions.
 
 ## The checks that had been weakened
 
