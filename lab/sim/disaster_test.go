@@ -149,3 +149,13 @@ func TestASealedReplicaStillReplaysItsSplitsAfterACrash(t *testing.T) {
 		t.Errorf("%v is lost", lost)
 	}
 }
+
+func TestADisasterReplaysExactly(t *testing.T) {
+	count := max(*seedsFlag, share()/50, 1)
+	once, again := runMany(RunDisaster, *firstFlag, count), runMany(RunDisaster, *firstFlag, count)
+	for i := range min(len(once), len(again)) {
+		if once[i].Fingerprint != again[i].Fingerprint {
+			t.Errorf("seed %d ran differently the second time", once[i].Seed)
+		}
+	}
+}
