@@ -22,7 +22,7 @@ func Apply(w Writer, t *Txn, v Verdicts, rev Revision) error {
 		}
 	}
 	for _, p := range d.puts {
-		record, err := d.resolve(p)
+		record, err := d.resolve(p, true)
 		if err != nil {
 			return err
 		}
@@ -88,8 +88,9 @@ func (d *draft) hides(key string) bool {
 	return slices.ContainsFunc(d.deleted, func(span keys.Span) bool { return span.Contains(key) })
 }
 
-func (d *draft) resolve(p put) (Record, error) {
-	old, exists, err := lookUp(d.snapshot, p.key, d.at, p.keepValue)
+// resolve returns the record that a put makes. Unless value is set, it may come without its value.
+func (d *draft) resolve(p put, value bool) (Record, error) {
+	old, exists, err := lookUp(d.snapshot, p.key, d.at, p.keepValue && value)
 	record := Record{Key: p.key, Value: p.value, Created: d.rev, Modified: d.rev, Version: p.times}
 	if p.keepValue {
 		record.Value = old.Value
@@ -104,7 +105,7 @@ func (d *draft) resolve(p put) (Record, error) {
 // get returns one record. Unless value is set, it may come without its value.
 func (d *draft) get(key string, value bool) (Record, bool, error) {
 	if i, found := d.search(key); found {
-		record, err := d.resolve(d.puts[i])
+		record, err := d.resolve(d.puts[i], value)
 		return record, true, err
 	}
 	if d.hides(key) {
@@ -140,11 +141,13 @@ func (d draft) scan(span keys.Span, visit visitor) error {
 }
 
 func (d *draft) visitPut(p put, visit visitor) error {
-	record, err := d.resolve(p)
+	record, err := d.resolve(p, false)
 	if err != nil {
 		return err
 	}
-	value := record.Value
 	record.Value = nil
-	return visit(record, func() ([]byte, error) { return value, nil })
+	return visit(record, func() ([]byte, error) {
+		whole, err := d.resolve(p, true)
+		return whole.Value, err
+	})
 }

@@ -67,18 +67,21 @@ func (e *evaluator) answer(span keys.Span, q *Query) (a Answer, err error) {
 	return a, err
 }
 
+// answerPoint fetches a value only if it will be in the answer, since nothing else counts against the room.
 func (e *evaluator) answerPoint(key string, q *Query) (Answer, error) {
-	record, found, err := e.get(key, q.needsValues())
+	record, found, err := e.get(key, q.needsValues() && !q.Filters())
 	if !found || err != nil {
 		return Answer{}, err
 	}
-	if !q.admits(&record) {
+	switch {
+	case !q.admits(&record):
 		return Answer{Count: 1}, nil
-	}
-	if !q.needsValues() {
+	case !q.needsValues():
 		record.Value = nil
+	case q.Filters():
+		record, _, err = e.get(key, true)
 	}
-	return Answer{Records: []Record{record}, Count: 1}, nil
+	return Answer{Records: []Record{record}, Count: 1}, err
 }
 
 func (e *evaluator) answerRange(span keys.Span, q *Query) (Answer, error) {

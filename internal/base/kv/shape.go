@@ -81,6 +81,18 @@ func (t *Txn) Size() int {
 	return size
 }
 
+// SharedSize returns about how many bytes every clip of t may repeat: the tree itself, and the values that
+// ranges are compared with.
+func (t *Txn) SharedSize() (size int) {
+	const perNode = 64
+	t.visit(func(cmp *Compare) {
+		if size += perNode; !cmp.Span.IsPoint() {
+			size += len(cmp.Value)
+		}
+	}, func(*Op) { size += perNode })
+	return size
+}
+
 // Historic returns the reads at a given revision, in any branch. Evaluation ignores their revision,
 // so the coordinator must make each by itself, and turn it into an OpGiven.
 func (t *Txn) Historic() []*Op {

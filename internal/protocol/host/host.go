@@ -390,7 +390,7 @@ func (h *Host) tick() {
 		h.copies.wakeAll()
 	}
 	h.prefetcher.release()
-	h.readers.next(h)
+	h.readers.tick(h)
 	h.router.Tick()
 	h.coordinator.Tick()
 	h.copies.tick()

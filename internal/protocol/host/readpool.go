@@ -16,6 +16,8 @@ import (
 const (
 	maxShortReads = 8 // running at once
 	maxLongReads  = 3 // likewise. Each may hold kv.MaxGroupAnswer, or twice that to sort it
+	// The last place for a long read is given out for this many times a short one's allowance: about 0.2 s.
+	boundedTurn = 128
 	// maxWaitingReads bounds each of the two queues.
 	maxWaitingReads = 4096
 	// No large answer is begun for another node while so many bytes of earlier ones have yet to leave.
@@ -29,8 +31,12 @@ type readWork = func(serve.Store) (wire.Reply, error)
 // Nobody knows beforehand how long a scan will take. So each is first tried with a small allowance, and if
 // that runs out it starts again in a queue of its own. Short reads thus never wait behind long ones, and
 // only a few answers at a time can be large.
+//
+// One request can have minutes of work for each of many groups. So the last place for a long read has an
+// allowance too, and goes to the newest that waits. A read that overruns it waits for one of the others.
 type readPool struct {
 	short, long readQueue
+	unbounded   int        // how many reads are running with no allowance
 	answered    plan.Nodes // the peers to which large answers may still be queued
 }
 
@@ -42,6 +48,7 @@ type heavyRead struct {
 	work      readWork
 	done      func(wire.Reply)
 	withdrawn bool
+	bounded   bool // it has been given the last place for a long read, and may not have that again
 }
 
 func (r *heavyRead) large() bool {
@@ -54,6 +61,17 @@ func (r *heavyRead) keyWeight() int {
 		return txn.KeyWeight()
 	}
 	return 1
+}
+
+// overdue reports whether the read's coordinator has given up, or died.
+func (r *heavyRead) overdue(h *Host) bool {
+	return h.node.Clock.Since(r.call.Arrived) > h.node.Knobs.Timeout
+}
+
+// stop ends a read that is running. It gets no answer.
+func (r *heavyRead) stop() {
+	r.withdrawn = true
+	r.view.Stop()
 }
 
 func (p *readPool) run(h *Host, call *serve.Call, work readWork, done func(wire.Reply)) {
@@ -75,15 +93,45 @@ func (p *readPool) next(h *Host) {
 	for len(p.short.running) < maxShortReads && len(p.short.waiting) > 0 {
 		p.start(h, &p.short, 0, h.node.Knobs.ShortReadSteps/p.short.waiting[0].keyWeight())
 	}
-	for len(p.long.running) < maxLongReads && len(p.long.waiting) > 0 {
-		congested := p.unsent(h) > maxUnsentAnswers
-		i := slices.IndexFunc(p.long.waiting, func(r *heavyRead) bool {
-			return !congested || !r.large() || r.call.From == h.node.Self
-		})
-		if i < 0 {
-			return
+	for len(p.long.running) < maxLongReads && len(p.long.waiting) > 0 && p.startLong(h) {
+	}
+}
+
+// startLong takes a read from the queue of long ones, and reports whether there was one that could start.
+func (p *readPool) startLong(h *Host) bool {
+	congested := p.unsent(h) > maxUnsentAnswers
+	mayStart := func(r *heavyRead) bool { return !congested || !r.large() || r.call.From == h.node.Self }
+	if p.unbounded < maxLongReads-1 {
+		i := slices.IndexFunc(p.long.waiting, mayStart)
+		if i >= 0 {
+			p.start(h, &p.long, i, math.MaxInt)
 		}
-		p.start(h, &p.long, i, math.MaxInt)
+		return i >= 0
+	}
+	for i, read := range slices.Backward(p.long.waiting) {
+		if !read.bounded && mayStart(read) {
+			read.bounded = true
+			p.start(h, &p.long, i, boundedTurn*h.node.Knobs.ShortReadSteps/read.keyWeight())
+			return true
+		}
+	}
+	return false
+}
+
+// tick stops the reads that nobody waits for. Word of that may have been lost, or their sender may have died.
+func (p *readPool) tick(h *Host) {
+	for _, read := range p.long.running {
+		if read.overdue(h) {
+			read.stop()
+		}
+	}
+	p.next(h)
+}
+
+// StopReads cuts short the long reads that workers are making, so that a node can shut down without them.
+func (h *Host) StopReads() {
+	for _, read := range h.readers.long.running {
+		read.stop()
 	}
 }
 
@@ -102,16 +150,22 @@ func (p *readPool) unsent(h *Host) (bytes int) {
 func (p *readPool) start(h *Host, q *readQueue, i, steps int) {
 	read := q.waiting[i]
 	q.waiting = slices.Delete(q.waiting, i, i+1)
-	if h.node.Clock.Since(read.call.Arrived) > h.node.Knobs.Timeout { // its coordinator has given up, or died
+	if read.overdue(h) {
 		read.view.Close()
 		return
 	}
 	q.running = append(q.running, read)
 	read.view.Allow(steps)
+	if steps == math.MaxInt {
+		p.unbounded++
+	}
 	var reply wire.Reply
 	var err error
 	h.background(func() { reply, err = read.work(read.view) }, func() {
 		q.running = slices.DeleteFunc(q.running, func(r *heavyRead) bool { return r == read })
+		if steps == math.MaxInt {
+			p.unbounded--
+		}
 		p.finish(h, read, reply, err)
 		p.next(h)
 	})
@@ -148,8 +202,7 @@ func (q *readQueue) withdraw(from plan.NodeID, call uint64) {
 	meant := func(r *heavyRead) bool { return r.call.Request.Call == call && r.call.From == from }
 	for _, read := range q.running {
 		if meant(read) {
-			read.withdrawn = true
-			read.view.Stop()
+			read.stop()
 		}
 	}
 	q.waiting = slices.DeleteFunc(q.waiting, func(read *heavyRead) bool {

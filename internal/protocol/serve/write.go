@@ -139,7 +139,6 @@ func (d *Desk) write(c *Call, request group.Request) {
 			return
 		}
 	}
-	c.sent++
 	if prepare, ok := request.(*group.Prepare); ok {
 		if d.hides(c) || d.isWanted(c.Footprint.All) {
 			d.pursue(prepare.ID(), c.Footprint.All, prepare.Everywhere)
@@ -170,12 +169,18 @@ func (d *Desk) refuses(c *Call, request group.Request) bool {
 // propose logs a call's request, and reports whether it could.
 func (d *Desk) propose(c *Call, waiter plan.NodeID, request group.Request) bool {
 	_, err := d.replica.ProposeFor(waiter, request, c.Footprint)
-	if err != nil {
-		d.node.Logger.Error("refused a request that would not decode from the log; please report this as a bug",
-			"group", d.replica.State().ID, "origin", c.Request.Origin, "err", err)
-		d.turnAway(c)
+	if err == nil {
+		c.sent++
+		return true
 	}
-	return err == nil
+	d.node.Logger.Error("refused a request that would not decode from the log; please report this as a bug",
+		"group", d.replica.State().ID, "origin", c.Request.Origin, "err", err)
+	if c.sent == 0 {
+		d.turnAway(c)
+	} else {
+		d.drop(c) // it has been passed on before, so nothing can be said of its outcome
+	}
+	return false
 }
 
 // pace holds back or refuses a large write for the sake of the slowest copy, and reports whether it

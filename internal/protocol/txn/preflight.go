@@ -15,7 +15,7 @@ import (
 // availability, and while every node is up they send nothing.
 
 const (
-	// Every vote lists all the keys of its transaction. This bounds those lists together.
+	// Every vote lists all the keys of its transaction, and repeats some more of it. This bounds all that together.
 	maxListedBytes = 64 << 20
 	// Nobody but its coordinator collects the votes of a transaction over more groups than this, unless it is
 	// abandoned. If each of its groups had a waiter that did, the work would grow with the square of their number.
@@ -26,7 +26,7 @@ const (
 func (c *Coordinator) commit(op *operation) {
 	all := op.footprint.All
 	groups := c.Router.Groups(all, c.Knobs.MaxWidth+1)
-	if groups != nil && c.fits(all, len(groups)) && !c.anyInDoubt(groups) {
+	if groups != nil && c.fits(op, len(groups)) && !c.anyInDoubt(groups) {
 		c.prepare(op)
 		return
 	}
@@ -43,7 +43,7 @@ func (c *Coordinator) commit(op *operation) {
 			switch {
 			case err != nil:
 				c.fail(op, harmless(err))
-			case !c.fits(all, width):
+			case !c.fits(op, width):
 				c.fail(op, kv.ErrTooWide)
 			default:
 				c.prepare(op)
@@ -52,10 +52,10 @@ func (c *Coordinator) commit(op *operation) {
 	})
 }
 
-// fits reports whether all the votes on some keys can be asked for at once.
-func (c *Coordinator) fits(all keys.Set, groups int) bool {
-	listed := 0
-	for _, span := range all {
+// fits reports whether all the votes on an operation can be asked for at once.
+func (c *Coordinator) fits(op *operation, groups int) bool {
+	listed := op.txn.SharedSize()
+	for _, span := range op.footprint.All {
 		listed += len(span.Start) + len(span.End) + 32
 	}
 	return groups <= c.Knobs.MaxWidth && groups*listed <= maxListedBytes

@@ -24,7 +24,7 @@ const (
 	// cheapCount is how many keys can be counted for every page: about 2 ms of work.
 	cheapCount   = 10_000
 	maxBookmarks = 256
-	// A bookmark at the latest revision must be used within this time.
+	// A count at the latest revision is used for no longer than this, however many bookmarks hand it on.
 	latestFor = 10 * time.Second
 	// A client that spreads its pages over several nodes comes back to each some pages further on.
 	pagesSkipped = 64
@@ -37,7 +37,7 @@ type bookmark struct {
 	conn     *memory.Connection // nil at a fixed revision
 	count    int64              // of the keys in rest
 	counted  int64              // what the count was when the whole range was last counted
-	at       time.Time
+	at       time.Time          // and when that was
 }
 
 // bookmarks are safe for concurrent use.
@@ -108,8 +108,10 @@ func (s *kvService) readPage(ctx context.Context, r *pb.RangeRequest) (kv.Result
 	} else {
 		page.counted = a.Count
 	}
-	page.rest.Start, page.count, page.at = a.Records[got-1].Key, a.Count-got+1, time.Now()
-	if page.count > cheapCount && (page.revision != 0 || page.count > page.counted/2) {
+	// A page that ends where it began would find its own bookmark when it is repeated. That is not paging.
+	advanced := a.Records[got-1].Key > page.rest.Start
+	page.rest.Start, page.count = a.Records[got-1].Key, a.Count-got+1
+	if page.count > cheapCount && (page.revision != 0 || advanced && page.count > page.counted/2) {
 		s.bookmarks.put(page)
 	}
 	return result, hold, nil
@@ -136,5 +138,6 @@ func (s *kvService) recallCount(ctx context.Context, page *bookmark, limit int64
 		}
 		page.count -= result.Ops[0].Count
 	}
+	page.at = mark.at
 	return true
 }

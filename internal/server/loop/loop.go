@@ -117,6 +117,7 @@ func Start(config Config) (*Loop, error) {
 
 func (l *Loop) run() {
 	defer close(l.stopped)
+	defer l.host.StopReads()
 	ticker := time.NewTicker(host.TickInterval)
 	defer ticker.Stop()
 	for l.Err() == nil {
