@@ -114,6 +114,13 @@ groups:
         annotations:
           summary: "The event loop of {{ $labels.instance }} is over 80% busy. Add a node to its site."
 
+      - alert: AnswersWaitForMemory
+        expr: shapeshift_answers_waiting > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Large reads wait for memory on {{ $labels.instance }}. Have clients page, or raise --memory-mib."
+
       - alert: LinkFull
         expr: shapeshift_peer_queued_bytes > 16e6
         for: 10m

@@ -15,14 +15,15 @@ import (
 )
 
 var (
-	keysFlag  = flag.Int("keys", 1_000_000, "how many keys BenchmarkHostileClients loads")
-	sitesFlag = flag.Int("sites", 1, "how many sites it runs, from 1 to 3")
+	keysFlag   = flag.Int("keys", 1_000_000, "how many keys BenchmarkHostileClients loads")
+	memoryFlag = flag.String("memory-mib", "0", "the nodes' memory limit")
+	sitesFlag  = flag.Int("sites", 1, "how many sites it runs, from 1 to 3")
 )
 
-// An attack is what a hostile client does. It returns how many of its requests were refused.
+// An attack is what a hostile client does. It returns how many of its requests failed.
 type attack struct {
 	name string
-	run  func(ctx context.Context) (refused int64)
+	run  func(ctx context.Context) (failed int64)
 }
 
 // BenchmarkHostileClients reports the longest that a quiet client waits, and the nodes' peak memory, while
@@ -30,7 +31,7 @@ type attack struct {
 //
 //	go test ./test/limits -run XXX -bench . -benchtime 1x -sites 3
 func BenchmarkHostileClients(b *testing.B) {
-	s := start(b, 40*time.Millisecond, []string{"genoa", "newark", "rotterdam"}[:*sitesFlag]...)
+	s := start(b, 40*time.Millisecond, []string{"genoa", "newark", "rotterdam"}[:*sitesFlag], "--memory-mib", *memoryFlag)
 	s.split([]byte("c"))
 	s.split([]byte("z"))
 	s.fill("big", 40, 1<<20)
@@ -42,11 +43,13 @@ func BenchmarkHostileClients(b *testing.B) {
 	}
 	for _, a := range s.attacks() {
 		b.Run(a.name, func(b *testing.B) {
+			time.Sleep(2 * time.Second) // for the node's throttles to open again
+			b.ResetTimer()
 			ctx, stop := context.WithCancel(b.Context())
 			longest := s.probe(ctx)
-			refused := a.run(ctx)
+			failed := a.run(ctx)
 			stop()
-			b.ReportMetric(float64(refused), "refused")
+			b.ReportMetric(float64(failed), "failed")
 			b.ReportMetric(float64(longest().Milliseconds()), "longest-wait-ms")
 			b.ReportMetric(s.peakMiB(), "peak-MiB")
 		})
@@ -54,12 +57,9 @@ func BenchmarkHostileClients(b *testing.B) {
 }
 
 func (s *store) attacks() []attack {
-	txns := func(n int, r *pb.TxnRequest) func(context.Context) int64 {
-		return flood(n, func(ctx context.Context) error { _, err := s.Txn(ctx, r); return err })
-	}
-	ranges := func(n int, r *pb.RangeRequest) func(context.Context) int64 {
-		return flood(n, func(ctx context.Context) error { _, err := s.Range(ctx, r); return err })
-	}
+	txns := func(n int, r *pb.TxnRequest) func(context.Context) int64 { return s.flood(1, n, sendTxn(r)) }
+	ranges := func(n int, r *pb.RangeRequest) func(context.Context) int64 { return s.flood(1, n, sendRange(r)) }
+	megabyte := &pb.TxnRequest{Success: []*pb.RequestOp{put([]byte("mark"), make([]byte, 1<<20))}}
 	paging := func(atRevision bool) func(context.Context) int64 {
 		return func(ctx context.Context) int64 {
 			var revision int64
@@ -72,8 +72,8 @@ func (s *store) attacks() []attack {
 	}
 	readBack := &pb.TxnRequest{Success: []*pb.RequestOp{put([]byte("bx"), nil)}}
 	for i := range 15 {
-		get := &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key("big", i)}}
-		readBack.Success = append(readBack.Success, &pb.RequestOp{Request: get})
+		read := &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key("big", i)}}
+		readBack.Success = append(readBack.Success, &pb.RequestOp{Request: read})
 	}
 	comparisons := &pb.TxnRequest{Success: []*pb.RequestOp{put([]byte("mark"), nil)}}
 	for range 31 {
@@ -101,7 +101,11 @@ func (s *store) attacks() []attack {
 		{"300-times-1984-comparisons", txns(300, comparisons)},
 		{"300-times-1984-deletes", txns(300, widest(func(i int) *pb.RequestOp { return remove(key("none", i)) }))},
 		{"300-times-1984-puts", txns(300, widest(func(i int) *pb.RequestOp { return put(key("wide", i), nil) }))},
-		{"1000-puts-of-1MB", txns(1000, &pb.TxnRequest{Success: []*pb.RequestOp{put([]byte("mark"), make([]byte, 1<<20))}})},
+		{"1000-puts-of-1MB", txns(1000, megabyte)},
+		{"the-same-on-20-connections", s.flood(20, 1000, sendTxn(megabyte))},
+		{"100-reads-of-40MB-on-100-connections", s.flood(100, 100, sendRange(all("big")))},
+		{"comparisons-for-5s", s.flood(1, 100, persist(sendTxn(compareAll("many", 128, []byte("mark")))))},
+		{"reads-of-1MB-for-5s", s.flood(1, 3000, persist(sendRange(&pb.RangeRequest{Key: key("big", 0)})))},
 		{"300-puts-with-15-reads-of-1MB", txns(300, readBack)},
 	}
 }
@@ -119,19 +123,45 @@ func widest(op func(int) *pb.RequestOp) *pb.TxnRequest {
 	return outer
 }
 
-func flood(n int, send func(context.Context) error) func(context.Context) int64 {
+// A sender sends one request.
+type sender func(context.Context, pb.KVClient) error
+
+func sendTxn(r *pb.TxnRequest) sender {
+	return func(ctx context.Context, c pb.KVClient) error { _, err := c.Txn(ctx, r); return err }
+}
+
+func sendRange(r *pb.RangeRequest) sender {
+	return func(ctx context.Context, c pb.KVClient) error { _, err := c.Range(ctx, r); return err }
+}
+
+// persist sends again and again for a while, however often it is refused.
+func persist(send sender) sender {
+	return func(ctx context.Context, c pb.KVClient) (err error) {
+		for began := time.Now(); time.Since(began) < 5*time.Second; time.Sleep(5 * time.Millisecond) {
+			err = send(ctx, c)
+		}
+		return err
+	}
+}
+
+// flood returns an attack that sends n requests at once, over so many connections.
+func (s *store) flood(connections, n int, send sender) func(context.Context) int64 {
 	return func(ctx context.Context) int64 {
-		var refused atomic.Int64
+		clients := make([]pb.KVClient, connections)
+		for i := range clients {
+			clients[i] = pb.NewKVClient(s.dial(0))
+		}
+		var failed atomic.Int64
 		var senders sync.WaitGroup
-		for range n {
+		for i := range n {
 			senders.Go(func() {
-				if send(ctx) != nil {
-					refused.Add(1)
+				if send(ctx, clients[i%connections]) != nil {
+					failed.Add(1)
 				}
 			})
 		}
 		senders.Wait()
-		return refused.Load()
+		return failed.Load()
 	}
 }
 

@@ -181,7 +181,7 @@ func TestPagingIsLinear(t *testing.T) {
 
 // A page is first read from only some of its groups. Here they are of all sizes, and many are empty.
 func TestPagesAgreeWithTheWholeRange(t *testing.T) {
-	s, rng := start(t, time.Millisecond, "genoa"), rand.New(rand.NewPCG(1, 2))
+	s, rng := start(t, time.Millisecond, []string{"genoa"}), rand.New(rand.NewPCG(1, 2))
 	const groups, apart = 40, 1000
 	for g := range groups {
 		s.split(key("k", g*apart))

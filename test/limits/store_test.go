@@ -34,9 +34,9 @@ type store struct {
 	nodes []cluster.Node
 }
 
-func start(tb testing.TB, delay time.Duration, sites ...string) *store {
+func start(tb testing.TB, delay time.Duration, sites []string, flags ...string) *store {
 	lab := labtest.Start(tb, cluster.Options{
-		Topology: topology.Uniform(delay, sites...), NodeFlags: []string{"--no-merging"}, MaxProcs: 4,
+		Topology: topology.Uniform(delay, sites...), NodeFlags: append(flags, "--no-merging"), MaxProcs: 4,
 	})
 	s := &store{tb: tb, nodes: lab.Nodes()}
 	s.KVClient = pb.NewKVClient(s.dial(0))
@@ -47,7 +47,7 @@ func startAlone(t *testing.T) *store {
 	if labtest.Race() {
 		t.Skip("the race detector multiplies the memory and time that these tests count")
 	}
-	return start(t, time.Millisecond, "genoa")
+	return start(t, time.Millisecond, []string{"genoa"})
 }
 
 func (s *store) must(err error) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
@@ -100,7 +101,8 @@ func settings(opts Options) []grpc.ServerOption {
 }
 
 func register(server *grpc.Server, s service) {
-	server.RegisterService(memory.Admitting(pb.KV_ServiceDesc, weigh), &kvService{service: s})
+	admitting := memory.Admitting(pb.KV_ServiceDesc, weigh, rpctypes.ErrGRPCRequestTooManyRequests)
+	server.RegisterService(admitting, &kvService{service: s})
 	server.RegisterService(only(pb.Maintenance_ServiceDesc, noMaintenance, "Status", "Alarm"),
 		&maintenanceService{service: s})
 	server.RegisterService(only(pb.Cluster_ServiceDesc, noMembership, "MemberList"),

@@ -23,8 +23,8 @@ type Connection struct {
 	net.Conn
 	budget *Budget
 
-	receiving chan struct{}       // has a token for each request that is being received, or waits for heavy
-	heavy     *semaphore.Weighted // the weight of the heavy requests under way
+	slots chan struct{}       // has a token for each request that is being received, or waits for heavy
+	heavy *semaphore.Weighted // the weight of the heavy requests under way
 
 	written      atomic.Int64
 	progressedAt atomic.Pointer[time.Time] // when written last passed a multiple of progressBytes
@@ -50,7 +50,8 @@ func (l listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	return &Connection{
-		Conn: c, budget: l.budget, receiving: make(chan struct{}, maxReceiving), heavy: semaphore.NewWeighted(maxWeight),
+		Conn: c, budget: l.budget,
+		slots: make(chan struct{}, ownSlots), heavy: semaphore.NewWeighted(connectionWeight),
 	}, nil
 }
 

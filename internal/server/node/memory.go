@@ -3,6 +3,7 @@ package node
 import (
 	"os"
 	"runtime/debug"
+	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/server/hugepages"
 )
@@ -11,8 +12,8 @@ import (
 // The rest is for the log, the requests and scans under way, and the garbage between two collections.
 const (
 	leastWorkingMiB = 1024
-	// outsideHeapMiB is what Go's collector does not see: the program, and Pebble's memtables and blocks.
-	outsideHeapMiB = 512
+	programMiB      = 64
+	memtablesMiB    = 320
 )
 
 func (c *Config) workingMiB() int {
@@ -25,6 +26,16 @@ func (c *Config) workingMiB() int {
 func (c *Config) memoryBytes() int { return (c.CacheMiB + c.workingMiB()) << 20 }
 func (c *Config) answerBytes() int { return c.workingMiB() << 20 / 3 }
 
+// outsideHeapMiB returns what Go's collector does not see. With cgo, Pebble has C allocate its memtables and
+// its cache of blocks, which is a quarter of the whole cache.
+func (c *Config) outsideHeapMiB() int {
+	info, ok := debug.ReadBuildInfo()
+	if ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "0"}) {
+		return programMiB
+	}
+	return programMiB + memtablesMiB + c.CacheMiB/4
+}
+
 // TuneCollector sets the process's garbage collector for a node, unless the environment has. Most of
 // a node's heap dies within a round trip, so it is let grow to 2.5 times, but only as far as keeps the
 // whole process within its memory limit.
@@ -32,7 +43,7 @@ func TuneCollector(c Config) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(150)
 	}
-	heap := c.memoryBytes() - outsideHeapMiB<<20
+	heap := c.memoryBytes() - c.outsideHeapMiB()<<20
 	hugepages.Use(min(heap-256<<20, (768+c.CacheMiB)<<20))
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(heap))

@@ -1,0 +1,91 @@
+# What one client can cost the others
+
+The work that a log entry may ask of a replica has one budget, which is the same on every replica, and whatever is not short is
+done off the loop. Answers have one budget of memory, held until gRPC has written them. A connection's heavy requests wait in the
+client. Under seventeen kinds of hostile traffic, a second client waited at most 0.6 s where it had waited up to 25 s, and no node passed its limit.
+
+## The problem
+
+All of these showed on 15a2309, and each test in `test/limits` named here fails there.
+
+| how it showed | cause | test |
+| --- | --- | --- |
+| One `Txn` with 128 comparisons over a million keys stopped the node for 25 s | Every replica scanned each range on its loop, once for each comparison | `TestACostlyTransactionIsRefusedInEveryGroup` |
+| Clients that did not read took a node to 4,454 MiB | Answers were counted nowhere, and gRPC queues them without limit | `TestUnreadAnswersStayWithinMemory` |
+| After a client had left, its scans kept the next one from being answered at all | Nothing told the coordinator or the replica | `TestScansEndWhenTheirClientLeaves` |
+| A delete with 60 MB of `prev_kv` deleted the keys, and reported a timeout | An answer's size is known only after the write | `TestAWriteWhoseAnswerIsTooLargeChangesNothing` |
+| A key of 700 KB was accepted | Keys had no limit but that of a request | `TestKeysHaveALimit` |
+
+## Comparisons
+
+A budget alone is not enough. It must give the same verdict on every replica, so it can count only the records that exist, and
+never the tombstones between them, which each replica collects in its own time. 128 comparisons over 500,000 deleted keys cost
+nothing by that count, and stopped the old code for 15 s.
+
+| option | why not, or why |
+| --- | --- |
+| The leader evaluates under a latch, and logs the verdicts | Followers would scan nothing, and the budget could count tombstones. But writes that overlap a range would go one to a round trip. Not built |
+| Always check ranges on a worker | A group would apply one range delete in each turn of a busy loop. Not built |
+| **A budget in records, one pass for all ranges, and a worker if it is not short** | Changes no rule of the protocol. Where a check is made cannot change its verdicts |
+
+`kv.CheckEntry` has the budget. Running out of it is a verdict like any other, so it reaches every group of the transaction by the
+usual votes, and none writes. The loop tries a check with an allowance of the store's *steps*, which do count tombstones. If that runs out, a worker
+makes the check and only that group waits. A leader tries it too before proposing, and keeps one costly entry in its log at a time, since
+every later write to the group waits behind it.
+
+## Answers
+
+Nobody knows an answer's size before reading it. Counting answers as they arrive, and refusing those that do not fit, would have
+failed most of 100 large reads that can all be served in turn. So a request first gets 2 MiB of *room*, with no reservation. If that is too little it waits for
+8 MiB, then 48, then the most, and reads again. All 100 reads of 40 MB now succeed. The price is a round trip for each step.
+
+- **gRPC says nothing when a unary answer has gone,** except by freeing its buffer. So a codec encodes counted answers into a buffer that releases their memory.
+- **A client that does not read would keep that memory for ever.** It gets half at most, and is closed when another waits.
+- **A write cannot be tried again with more room.** One that may return over 30 records is *rehearsed* as a read first. Measuring it in the
+  entry would have been exact, but no group knows the sum over the others, and every replica would have read the values.
+- **Short scans waited behind long ones:** 24 s, behind 100 counts. Each now starts with a small allowance, and moves to a second queue if that runs out.
+- **Replies of a megabyte have their own lane** between nodes. That was by reasoning: 48 MB at 25 MB/s would hold up requests and acknowledgements for 2 s.
+
+## Wrong guesses
+
+We took the work to be done once each single request was bounded. Then we sent floods of the widest ones, over 300,000 keys:
+
+| one client sends at once | the other waited | because |
+| --- | --- | --- |
+| 300 transactions of 1,984 comparisons | 29 s | the loop's allowance counted keys, and not the comparisons made with each |
+| 300 of 1,984 deletes | 15 s | each delete was compared with each earlier write |
+| 1,000 puts of 1 MB | 3.4 s | all were received and run together |
+| the same over 20 connections, once each connection had a bound | 2.2 s, and 1,760 MiB of a limit of 1,536 | the bounds added up |
+
+So requests are now received a few at a time, by connection and by node, and weighed. That needed gRPC's window for each stream to be cut from 4 MiB to 64 KiB,
+so a larger request takes one more round trip to its node. Refusals of costly transactions also tighten the throttle that all clients share, which is
+our reading of why 96 of 100 cheap requests were refused right after one flood. They no longer count there. A guaranteed trickle through that throttle for each connection was built too, and removed, as the other client had waited only 0.3 s without it.
+
+## Results
+
+    go test ./test/limits -run XXX -bench . -benchtime 1x -sites 3
+
+A million keys, 500,000 tombstones and 40 values of 1 MB, with a second client that puts, gets and scans in the same groups and in another.
+Its longest wait, in ms, from one run each on a busy shared machine. The three sites are 40 ms apart, and the large values are served from abroad.
+
+| the first client sends | before, one node | one node | three sites |
+| --- | --- | --- | --- |
+| nothing | 7 | 28 | 44 |
+| one `Txn` of 128 comparisons | 25,583 | 55 | 44 |
+| the same over tombstones | 14,825 | 264 | 46 |
+| 100 of the first at once | not run | 134 | 211 |
+| 100 counts | 24,481 | 85 | 110 |
+| 100 reads of 40 MB | 10,519 | 53 | 387 |
+| the same, unread | 5,990 | 28 | 448 |
+| the four floods above, at worst | not run | 298 | 582 |
+| peak memory, MiB, of a limit of 2,048 | 2,566 | 1,750 | 1,787 |
+
+Small puts and gets took 107 to 115 and 62 to 65 µs of the node's processor time, against 104 to 110 and 58 to 59 before. The runs were not paired,
+and the builds differed in other ways too, so a cost of a few percent is possible.
+
+## What is left
+
+- **The first scan across a run of tombstones holds up that group's writes** for as long as it takes: 0.26 s for 500,000. Some two million would pass a second.
+- **Long scans share one queue.** Behind 100 counts of a million keys, ten waited out their 8 s and got `no leader`. Another client's long scan would wait likewise.
+- **A write of 30 records or fewer is not rehearsed.** Of 300 at once that each returned 15 MB, 264 failed. Those whose answers found no memory had been applied, and were told that they might have been.
+- **The limit on memory is a sum of budgets, and not a fence.** Each connection may still have 8,192 requests open, with 64 KiB of each received.
