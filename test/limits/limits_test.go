@@ -185,7 +185,8 @@ func TestPagesAgreeWithTheWholeRange(t *testing.T) {
 	const groups, apart = 40, 1000
 	for g := range groups {
 		s.split(key("k", g*apart))
-		s.each([]int{0, 0, 1, 30, 600}[rng.IntN(5)], 128, func(i int) *pb.RequestOp { return put(key("k", g*apart+i), nil) })
+		size := []int{0, 0, 1, 30, 600}[rng.IntN(5)]
+		s.each(size, 128, func(i int) *pb.RequestOp { return put(key("k", g*apart+i), nil) })
 	}
 	whole, err := s.Range(t.Context(), all("k"))
 	s.must(err)

@@ -159,7 +159,8 @@ func (c checker) sweep(waiting []probe) (_ Verdicts, err error) {
 		for len(waiting) > 0 && waiting[0].span.Start == stretch.Start {
 			open, waiting = append(open, waiting[0]), waiting[1:]
 		}
-		stretch.End = slices.MinFunc(open, func(a, b probe) int { return strings.Compare(a.span.End, b.span.End) }).span.End
+		soonest := slices.MinFunc(open, func(a, b probe) int { return strings.Compare(a.span.End, b.span.End) })
+		stretch.End = soonest.span.End
 		if len(waiting) > 0 {
 			stretch.End = min(stretch.End, waiting[0].span.Start)
 		}

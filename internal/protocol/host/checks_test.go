@@ -30,7 +30,8 @@ func TestTombstonesMoveACheckOffTheLoopButLeaveItsVerdicts(t *testing.T) {
 		h.Advance(2, time.Unix(2, 0))
 
 		c := h.copies.ordered[0]
-		e := &replica.Entry{Position: group.Position{Term: 1, Index: 2}, Entry: group.Entry{Command: &group.Write{Txn: txn}}}
+		e := &replica.Entry{Position: group.Position{Term: 1, Index: 2}}
+		e.Command = &group.Write{Txn: txn}
 		deferred = c.Defers(e)
 		for _, job := range env.jobs {
 			job()

@@ -110,7 +110,8 @@ func (c *Connection) stuck(now time.Time) bool {
 	progressedAt := c.progressedAt.Load()
 	stalled := progressedAt == nil || now.Sub(*progressedAt) > stuckAfter
 	for h := range c.holds {
-		if waited := now.Sub(h.readyAt); !h.readyAt.IsZero() && (stalled && waited > stuckAfter || waited > neglectedAfter) {
+		waited := now.Sub(h.readyAt)
+		if !h.readyAt.IsZero() && (stalled && waited > stuckAfter || waited > neglectedAfter) {
 			return true
 		}
 	}
