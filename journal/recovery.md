@@ -71,3 +71,16 @@ transactions across three groups, 30 were caught halfway, and all 486 that remai
 | By reading; 1,700 seeds had missed it. | A frozen group with a surviving majority was left alone, although its neighbour had merged it in the lost part of its log. Later writes to its keys were lost with no word. | `TestAFrozenGroupMayHaveBeenMergedByANeighbourThatIsLost` |
 | By reading. | A fenced node asked its old fellows for a new ID, which the other lost nodes could have given it. | `TestRecoverFencesAMajorityThatWasOnlyCutOff` |
 | On a real cluster, the plan named 13 transactions as in doubt, and all then committed. | It did not count votes that were logged but not yet applied. | none; it only affects what the plan shows |
+
+## Lost nodes that come back together
+
+An independent audit gave up on three sites, and then brought them back in two ways that the fence did not stop.
+
+- **Resumed from a pause, with no cut.** For a quarter of a second, until a survivor's refusal arrived, they served the groups of which
+  they were a majority: stale reads, and three acknowledged writes lost. A node that has been paused for over 5 s now takes no part in
+  any group until every peer has answered it, or 1.5 s have passed (`TestVotersThatWakeTogetherLeaveTimeToBeRefused`).
+- **Restarted behind a cut.** They checked each other's disks, found nothing wrong, and served for as long as the cut lasted. When all of a
+  group's voters have restarted, they now wait for its learners too (`TestVotersThatHaveAllRestartedWaitForTheirLearners`). That costs
+  little: after a power cut from which a site does not return, the system group was waiting for that site already.
+
+Nodes that keep running behind a cut still cannot be fenced. They are a majority, and cannot tell this from an ordinary partition.

@@ -212,3 +212,54 @@ func TestAnOldDiskBehindStaleDetoursIsTold(t *testing.T) {
 		}
 	}
 }
+
+// ownedWithLearners has nodes 1 to 3 vote, and cuts them off from the learners 4 and 5. To the voters,
+// that is how it looks just after a recovery has carried on from those two.
+func ownedWithLearners(t *testing.T) (s *script, mend func()) {
+	s = newScript(t, 1, 1, 1, 1, 1)
+	voters := plan.Nodes{1, 2, 3}
+	s.aim(keyName(0), plan.Layout{
+		Protocol: plan.Owner, Leader: 1, Copies: plan.Nodes{1, 2, 3, 4, 5}, Voters: voters, Readers: plan.Nodes{1},
+	})
+	s.sleep(time.Second)
+	s.put(1, 0, bound)
+	return s, s.sever(4, 5)
+}
+
+func TestVotersThatHaveAllRestartedWaitForTheirLearners(t *testing.T) {
+	s, mend := ownedWithLearners(t)
+	for _, m := range s.machines[:3] {
+		s.crash(m)
+	}
+	s.bootAll(1, 2, 3)
+	s.sleep(5 * time.Second)
+	if o := s.tryGet(1); o.err == nil {
+		t.Errorf("answered although the group may have been recovered without these voters: %v", o)
+	}
+	want := plan.Blocker{Kind: plan.DiskCheck, Nodes: plan.Nodes{4, 5}}
+	if blocked := s.byID[1].process.host.Status().Blocked; len(blocked) != 1 || !blocked[0].Equal(want) {
+		t.Errorf("node 1 says that it waits for %v", blocked)
+	}
+	mend()
+	s.put(1, 0, bound)
+}
+
+func TestVotersThatWakeTogetherLeaveTimeToBeRefused(t *testing.T) {
+	s, _ := ownedWithLearners(t)
+	for _, m := range s.machines[:3] {
+		m.process.pause.until = s.now + 9*time.Second
+	}
+	s.sleep(9 * time.Second)
+	for range 10 {
+		s.startPuts(1, 1)
+		s.start(1, func(*operation) []step { return []step{s.clients.workload.get(0)} })
+		s.sleep(100 * time.Millisecond)
+	}
+	for _, o := range s.clients.history[1:] {
+		if o.endedAt != 0 && o.err == nil {
+			t.Fatalf("answered within a second of waking: %v", o)
+		}
+	}
+	s.sleep(time.Second)
+	s.put(1, 0, bound)
+}

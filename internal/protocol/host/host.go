@@ -269,7 +269,7 @@ func (h *Host) Receive(last plan.NodeID, packet *wire.Packet) {
 				h.env.Adopt(&m.Roster)
 			}
 		default:
-			if h.pulse.begun() && !h.failed {
+			if h.pulse.active() && !h.failed {
 				h.deliver(from, message, late)
 			}
 		}

@@ -75,6 +75,9 @@ func (p *pulse) header() wire.Packet {
 
 func (p *pulse) begun() bool { return p.session != 0 }
 
+// active reports whether the node takes part in its groups.
+func (p *pulse) active() bool { return p.begun() && !p.node.Peers.Resuming() }
+
 // Send implements outbox.Network. Until the node has begun, nothing about any group gets out.
 func (p *pulse) Send(to plan.NodeID, lane wire.Lane, packet *wire.Packet) {
 	if !p.begun() {
@@ -131,7 +134,7 @@ func (p *pulse) hear(from plan.NodeID, heartbeat *wire.Heartbeat, way *wire.Deto
 		p.pushes++
 		n.Out.Send(from, wire.Client, &wire.Roster{Roster: *roster})
 	}
-	return n.Leases.Hear(from, heartbeat, answers, n.Peers.LeaseTerm(from))
+	return !n.Peers.Resuming() && n.Leases.Hear(from, heartbeat, answers, n.Peers.LeaseTerm(from))
 }
 
 // synced follows each sync of the log, and reports whether a session has started with this one.
@@ -221,7 +224,7 @@ func (p *pulse) mindLinks() {
 func (p *pulse) sendHeartbeat(to plan.NodeID) {
 	n := p.node
 	heartbeat := n.Peers.Heartbeat(to)
-	heartbeat.Ready, heartbeat.Lease = p.begun(), n.Leases.For(to)
+	heartbeat.Ready, heartbeat.Lease = p.active(), n.Leases.For(to)
 	p.ways.Escort(to, heartbeat, p.header)
 	n.Out.Send(to, wire.Control, heartbeat)
 	p.counts.Heartbeats++

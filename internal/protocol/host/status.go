@@ -52,7 +52,7 @@ type PeerStatus struct {
 }
 
 // Serving reports whether the node takes clients' requests.
-func (h *Host) Serving() bool { return h.pulse.begun() && h.node.Peers.Connected() }
+func (h *Host) Serving() bool { return h.pulse.active() && h.node.Peers.Connected() }
 
 // Status returns a summary. On a node with very many copies, their census may be a second or so old.
 func (h *Host) Status() Status {

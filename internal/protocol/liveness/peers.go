@@ -108,7 +108,8 @@ type Peers struct {
 	started   clock.Instant
 	lastTurn  clock.Instant
 	shakenAt  clock.Instant
-	suspicion kv.Revision // see rumour.go
+	resumedAt clock.Instant // see resume.go
+	suspicion kv.Revision   // see rumour.go
 	probation bool
 	leaving   bool
 	connected bool
@@ -178,6 +179,7 @@ func (p *Peers) Advance() {
 	p.lastTurn = p.clock.Now()
 	p.disk.advance(gap, p.usualSync)
 	p.fadeJitter(gap)
+	p.noteGap(gap)
 	if gap < Interval {
 		return
 	}

@@ -26,6 +26,9 @@ import (
 //     highest term that any has seen. Those meet every majority, and a leader that is away has then
 //     been deposed, so it can make no use of acknowledgements that were forgotten.
 //
+// If every voter has restarted, the learners' nodes must have accepted this boot as well. A recovery may
+// have carried on from a learner, and the voters that it gave up on must not serve among themselves.
+//
 // Nobody waits for a voter whose disk is known to be lost. Otherwise the replica waits for as long
 // as it takes, and says for whom. No minority of old or empty disks can then lose a committed entry.
 
@@ -196,7 +199,7 @@ func (c *RollbackCheck) unheard(node *Node, voters plan.Nodes) plan.Nodes {
 // weighReports sets the floor, if the reports are enough.
 func (r *Replica) weighReports() {
 	floor, term, enough := r.check.weigh(r.node, r.checkedPlan())
-	if r.Trusted() || !enough {
+	if r.Trusted() || !enough || len(r.unheardLearners()) > 0 {
 		return
 	}
 	r.check.floor = floor
@@ -204,6 +207,17 @@ func (r *Replica) weighReports() {
 		r.rejoin(term)
 	}
 	r.advanceCheck()
+}
+
+// unheardLearners returns the learners that must still accept this boot, which none must once a voter is trusted.
+func (r *Replica) unheardLearners() plan.Nodes {
+	voters, peers := r.checkedPlan().all(), r.node.Peers
+	if slices.ContainsFunc(r.check.reports, func(report logReport) bool { return report.Trusted && voters.Has(report.from) }) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(r.state.Plan.Copies), func(id plan.NodeID) bool {
+		return voters.Has(id) || peers.Confirmed(id) || peers.DiskLost(id)
+	})
 }
 
 // weigh returns the best log and the highest term reported, and whether enough voters have reported. Only
@@ -260,11 +274,11 @@ func (r *Replica) advanceCheck() {
 	}
 }
 
-// checkAwaits returns the voters that a replica which is not trusted is waiting for: those that have
+// checkAwaits returns the nodes that a replica which is not trusted is waiting for: those that have
 // not reported, or else those whose logs it has yet to catch up with.
 func (r *Replica) checkAwaits() (nodes plan.Nodes) {
 	if r.check.stage == checkAsking {
-		return r.check.unheard(r.node, r.checkedPlan().all())
+		return plan.NewNodes(append(r.check.unheard(r.node, r.checkedPlan().all()), r.unheardLearners()...)...)
 	}
 	for _, report := range r.check.reports {
 		if report.Last == r.check.floor {
