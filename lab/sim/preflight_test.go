@@ -3,12 +3,15 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -187,5 +190,24 @@ func TestATransactionThatIsTooWideTakesNoLock(t *testing.T) {
 	wide := s.startDeleteAll(2)
 	if s.expect(bound, s.clients.idle); !errors.Is(wide.err, kv.ErrTooWide) || *prepares > 0 {
 		t.Errorf("%v, after %d prepares", wide, *prepares)
+	}
+}
+
+func TestReadsAtARevisionShareOneWindow(t *testing.T) {
+	const groups, reads = 100, 128
+	s := newScript(t, 1, 1, 1, 1)
+	s.move(0, 1, 2, 3)
+	s.put(1, 0, bound)
+	s.widen(groups)
+	all := kv.Op{Kind: kv.OpRange, Span: keys.Users}
+	s.do(4, all) // node 4 has no replica, so all that it asks crosses the network
+	all.Query = &kv.Query{Revision: s.clients.workload.modified[0]}
+	asked, p := s.swallow(is[*wire.Recount]), s.byID[4].process
+	p.input(func() {
+		p.host.Submit(nil, &kv.Txn{Then: slices.Repeat([]kv.Op{all}, reads)}, func(kv.Result, error) {})
+	})
+	s.sleep(500 * time.Millisecond)
+	if window := knobs.Default().Window; *asked == 0 || *asked > window {
+		t.Errorf("%d requests were sent at once, and the window is %d", *asked, window)
 	}
 }

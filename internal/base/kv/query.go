@@ -109,16 +109,67 @@ func (q *Query) merge(parts []Answers, position int) Answer {
 		return parts[0][position]
 	}
 	var all Answer
+	r, total := runs{query: q}, 0
 	for _, part := range parts {
-		if position < len(part) {
-			all.Records = append(all.Records, part[position].Records...)
-			all.Count += part[position].Count
-			all.More = all.More || part[position].More
+		if position >= len(part) {
+			continue
+		}
+		a := &part[position]
+		all.Count, all.More, total = all.Count+a.Count, all.More || a.More, total+len(a.Records)
+		if len(a.Records) > 0 {
+			r.rest = append(r.rest, a.Records)
 		}
 	}
-	q.Arrange(&all)
+	if q.Limit > 0 && int64(total) > q.Limit {
+		total, all.More = int(q.Limit), true
+	}
+	all.Records = r.first(total)
 	for i := 0; dropValues && i < len(all.Records); i++ {
 		all.Records[i].Value = nil
 	}
 	return all
+}
+
+// runs are the records of several groups, each already in a query's order. They are merged on a node's loop,
+// which sorting a million records afresh would hold for seconds.
+type runs struct {
+	query *Query
+	rest  [][]Record // none is empty; in key order, or else a heap by their first records
+}
+
+// first returns the first n records of all the runs, which must have so many.
+func (r runs) first(n int) []Record {
+	records := slices.Grow([]Record(nil), n)
+	if r.query.inKeyOrder() {
+		for _, run := range r.rest {
+			records = append(records, run[:min(len(run), n-len(records))]...)
+		}
+		return records
+	}
+	for i := len(r.rest)/2 - 1; i >= 0; i-- {
+		r.sink(i)
+	}
+	for len(records) < n {
+		records, r.rest[0] = append(records, r.rest[0][0]), r.rest[0][1:]
+		if last := len(r.rest) - 1; len(r.rest[0]) == 0 {
+			r.rest[0] = r.rest[last]
+			r.rest = r.rest[:last]
+		}
+		r.sink(0)
+	}
+	return records
+}
+
+// sink moves a run down the heap until neither of its children comes before it.
+func (r runs) sink(i int) {
+	before := func(a, b int) bool { return r.query.compare(r.rest[a][0], r.rest[b][0]) < 0 }
+	for child := 2*i + 1; child < len(r.rest); i, child = child, 2*child+1 {
+		if child+1 < len(r.rest) && before(child+1, child) {
+			child++
+		}
+		if !before(child, i) {
+			return
+		}
+		r.rest[i], r.rest[child] = r.rest[child], r.rest[i]
+	}
 }

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -191,10 +192,11 @@ func (c *Coordinator) Delegated(from plan.NodeID, call uint64, body *wire.Delega
 // readHistory makes an operation's reads at earlier revisions, and then runs the rest. What they
 // return cannot change, so it does not matter when they are made.
 func (c *Coordinator) readHistory(op *operation, historic []*kv.Op) {
-	waiting := len(historic)
+	// They share one window, or thousands of them would each ask hundreds of groups in one turn.
+	waiting, window := len(historic), max(c.Knobs.Window/len(historic), 2)
 	var failed error
 	for _, read := range historic {
-		c.recount(op, *read, func(answer kv.Answer, err error) {
+		c.recount(op, *read, window, func(answer kv.Answer, err error) {
 			*read = kv.Op{Kind: kv.OpGiven, Given: &answer}
 			switch {
 			case errors.Is(err, kv.ErrCompacted):
@@ -218,7 +220,7 @@ func (c *Coordinator) readHistory(op *operation, historic []*kv.Op) {
 	}
 }
 
-func (c *Coordinator) recount(op *operation, read kv.Op, done func(kv.Answer, error)) {
+func (c *Coordinator) recount(op *operation, read kv.Op, window int, done func(kv.Answer, error)) {
 	at, set := read.Query.Revision, keys.Set{read.Span}
 	nothing := read.Span.Empty()
 	if nothing { // some group must still say whether the revision has been compacted
@@ -232,12 +234,14 @@ func (c *Coordinator) recount(op *operation, read kv.Op, done func(kv.Answer, er
 			done(kv.Answer{}, err)
 			return
 		}
-		c.gather(op, set, body, func(got parts, err error) {
+		job := c.gathering(op, set, body, func(got parts, err error) {
 			if err != nil || nothing {
 				done(kv.Answer{}, err)
 				return
 			}
 			done(kv.Assemble(txn, nil, got.answers(), at).Ops[0].Answer, nil)
 		})
+		job.Window = min(cmp.Or(job.Window, window), window)
+		c.Router.Start(job)
 	})
 }

@@ -35,10 +35,12 @@ func (r reader) scan(span keys.Span, at kv.Revision, visit visitor) error {
 }
 
 // few returns the keys of span that exist at a revision, unless there are many or they are hard to find.
+// A long key counts as several.
 func (r reader) few(span keys.Span, at kv.Revision) (found []string, all bool, err error) {
+	weight := 0
 	w := walker{reader: r, at: at, visit: func(record kv.Record, _ func() ([]byte, error)) bool {
-		found = append(found, record.Key)
-		return len(found) <= r.store.tuning.fewKeys
+		found, weight = append(found, record.Key), weight+1+len(record.Key)/BytesPerStep
+		return weight <= r.store.tuning.fewKeys
 	}}
 	w.takeGaps()
 	end, err := w.walk(span)
