@@ -43,7 +43,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [bounds](bounds.md) | How the tail on contended keys was cut, in three passes, and what is left. |
 | [overload](overload.md) | A busy node finishes work before it starts more, and refuses by lateness. |
 | [limits](limits.md) | An entry's work and an answer's memory each have one budget, so no client stalls the rest. |
-| [paging](paging.md) | A node remembers how much of a range is left, so paging is linear and its counts stay exact at a revision. |
+| [paging](paging.md) | Nodes and replicas remember how much of a range is left, so paging is linear and its counts stay exact. |
 | [cut-links](cut-links.md) | Packets go round a cut link through a third node, so the protocol need not know of one. |
 | [ailing](ailing.md) | A node judges its own disk; slow, flapping and half-deaf nodes are routed around. |
 

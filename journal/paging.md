@@ -1,24 +1,28 @@
 # Paging in linear time, with etcd's counts
 
-Each page of a range reports how many keys the whole rest has, so counting them made paging quadratic. A node now keeps a bookmark after
-each page, and asks only the first groups for records. A million keys in pages of 1,000 took 104 s, and now take 2.4 s. At a fixed revision the counts are still exact.
+Each page of a range reports how many keys the whole rest has, so counting them made paging quadratic. Counts are now remembered and
+corrected, and only the first groups are asked for records. A million keys in pages of 1,000 took 104 s, and then 2.4 s with bookmarks. Every count is exact.
 
 ## The problem
 
 On 15a2309 a page asked every group of its range for a full page of records and for its count. Paging through 200,000 keys cost as much
-processor time as reading them all 42 times. It now costs 1.3 to 1.9 times. `TestPagingIsLinear` counts that, and checks every count on the way.
+processor time as reading them all 42 times. It now costs 1.2 times at a revision, and 2.4 at the latest. `TestPagingIsLinear` counts that, and checks every count on the way.
 
 ## Options
 
 | | linear | `count` | |
 | --- | --- | --- | --- |
 | Stop at the limit, and count no further | yes | wrong | Kubernetes gives it to its users as `remainingItemCount` |
-| Each replica remembers its count, and the keys written since | in the keys, but every page still asks every group | exact | Not built: 40,000 pages over 10,000 groups is still quadratic |
-| **The client's node remembers what was left** | yes | exact at a revision | Chosen |
+| **Each replica remembers its count, and the keys written since** | in the keys, but every page still asks every group | exact | Chosen at the latest revision |
+| **The client's node remembers what was left** | yes | exact only at a revision | Chosen at a revision |
 
-No design is both linear and exact at the latest revision, since any group may have changed between two pages. There we give up the least
-that we could. A first page is exact, and so are the last 10,000 keys. In between, the count is carried forward for the next page or the same connection, and made afresh
-whenever the rest has halved, which is two passes in all. The keys and `more` are always exact.
+We first used the node's bookmarks at the latest revision too, at 1.3 to 1.9 passes, and documented that a later page's count could miss
+10 s of writes. A review then found that an ordinary poll could be taken for a later page, and get a stale count for ever. That was mended,
+but it showed the trade for what it was: a wrong answer, from a store that promises none. So those bookmarks went, and replicas remember
+instead. A count at the latest is the old one, less the keys passed, corrected by counting the keys written since at both revisions.
+`TestEveryPageCountsTheWritesBeforeIt` puts and deletes between pages, and failed on the first design.
+
+The price is one small request to every remaining group for each page. Over thousands of groups, page at a revision.
 
 A bookmark that matched only the very next key would never be hit by etcd's client, which sends its pages to each node in turn. So
 the nearest bookmark before the page is taken, and the few pages in between are counted.

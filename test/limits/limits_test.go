@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -175,6 +176,38 @@ func TestPagingIsLinear(t *testing.T) {
 			t.Errorf("paging %s cost as much as reading it all %.0f times", name, took/pass)
 		} else {
 			t.Logf("paging %s cost %.1f passes", name, took/pass)
+		}
+	}
+}
+
+func TestEveryPageCountsTheWritesBeforeIt(t *testing.T) {
+	const n, limit = 60_000, 250
+	s, rng := startAlone(t), rand.New(rand.NewPCG(3, 4))
+	s.split(key("many", n/2))
+	s.fill("many", n, 8)
+	present := slices.Repeat([]bool{true}, n)
+	for from := 0; from < n/2; from += limit {
+		// A key in each group is put or deleted by one transaction, and sometimes a range goes too.
+		write := new(pb.TxnRequest)
+		for _, i := range []int{rng.IntN(n / 2), n/2 + rng.IntN(n/2)} {
+			op := remove(key("many", i))
+			if present[i] = rng.IntN(2) == 0; present[i] {
+				op = put(key("many", i), nil)
+			}
+			write.Success = append(write.Success, op)
+		}
+		_, err := s.Txn(t.Context(), write)
+		s.must(err)
+		if i := rng.IntN(4 * n); i+100 < n {
+			_, err = s.DeleteRange(t.Context(), &pb.DeleteRangeRequest{Key: key("many", i), RangeEnd: key("many", i+100)})
+			s.must(err)
+			clear(present[i : i+100])
+		}
+		got, err := s.Range(t.Context(), &pb.RangeRequest{Key: key("many", from), RangeEnd: all("many").RangeEnd, Limit: limit})
+		s.must(err)
+		want := len(slices.DeleteFunc(slices.Clone(present[from:]), func(is bool) bool { return !is }))
+		if got.Count != int64(want) || len(got.Kvs) != limit || !got.More {
+			t.Fatalf("from key %d: got %d of %d, want %d of %d", from, len(got.Kvs), got.Count, limit, want)
 		}
 	}
 }

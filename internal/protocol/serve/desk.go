@@ -60,6 +60,7 @@ type Desk struct {
 	writes    writes
 	truces    truces
 	recent    recent
+	counts    counts
 	firsthand firsthand
 	pursuits  map[group.RequestID]*pursuit
 	sweep     strain.Sweep
@@ -280,6 +281,7 @@ func (d *Desk) forwardToLeader(c *Call) {
 // Applied must follow each entry that the replica applies.
 func (d *Desk) Applied(e *replica.Entry) {
 	d.appliedAt = d.node.Clock.Now()
+	d.counts.note(e)
 	if d.isReadFirsthand() {
 		d.recent.note(d.replica.State(), e)
 		d.recent.trim(d.node.Knobs.MaxRecent)

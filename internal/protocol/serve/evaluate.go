@@ -42,11 +42,12 @@ type Store interface {
 }
 
 func (d *Desk) evaluate(c *Call, work func(Store) (wire.Reply, error)) {
-	d.evaluateOn(c, c.Footprint.All, work)
+	d.evaluateOn(c, c.Footprint.All, work, nil)
 }
 
-// evaluateOn answers a call with the result of work that reads some spans.
-func (d *Desk) evaluateOn(c *Call, spans []keys.Span, work func(Store) (wire.Reply, error)) {
+// evaluateOn answers a call with the result of work that reads some spans. If seen is not nil, it is
+// shown the result first.
+func (d *Desk) evaluateOn(c *Call, spans []keys.Span, work func(Store) (wire.Reply, error), seen func(wire.Reply)) {
 	effort := effortOf(c, spans)
 	leader, unproven := d.replica.Leader(), c.unproven
 	if effort == Heavy {
@@ -55,6 +56,9 @@ func (d *Desk) evaluateOn(c *Call, spans []keys.Span, work func(Store) (wire.Rep
 	}
 	from, request, outgrown := c.From, c.Request.Call, c.outgrown
 	d.env.Evaluate(c, spans, effort, work, func(reply wire.Reply) {
+		if seen != nil {
+			seen(reply)
+		}
 		reply.Leader, reply.Unproven = leader, unproven
 		switch {
 		case !outgrown && outgrows(c.Request, &reply):
@@ -137,5 +141,5 @@ func (d *Desk) confirm(c *Call, body *wire.Confirm) {
 		}
 		reply.Outcome.Status, reply.Commits = group.Done, nil
 		return reply, nil
-	})
+	}, nil)
 }

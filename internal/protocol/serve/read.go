@@ -222,7 +222,7 @@ func (d *Desk) evaluateLatest(c *Call) {
 	case *wire.Read:
 		switch oneKey := len(set) == 1 && set[0].IsPoint() && c.Request.Width <= 1; {
 		case len(state.LocksAgainst(c.Footprint)) == 0:
-			d.evaluate(c, read(body.Txn, state.Revision, d.replica.Header(set)))
+			d.readApplied(c, body.Txn)
 		case d.isStuck(c):
 			d.finish(c, wire.Reply{Failure: kv.Locked})
 		case d.meetsStaleLock(c): // the coordinator could not find out how it was voted on either

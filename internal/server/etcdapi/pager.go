@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -13,19 +12,13 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 )
 
-// Every page of a range reports how many keys the rest of it has, so counting them afresh makes paging
-// quadratic. Instead the node keeps a bookmark after each page, and the next takes its count from there.
-//
-// At a fixed revision that count is exact. At the latest it misses what has been written to the rest of the
-// range since that was counted. So there a bookmark serves only the very next page or the connection that
-// made it, for a short while, and the range is counted again each time that it has halved, which costs two
-// passes in all.
+// Every page of a range reports how many keys the rest of it has, which means asking every group of the
+// rest. At a fixed revision that number cannot change, so the node keeps a bookmark after each page, and the
+// next takes its count from there. At the latest revision the groups must be asked, and remember their own counts.
 const (
 	// cheapCount is how many keys can be counted for every page: about 2 ms of work.
 	cheapCount   = 10_000
 	maxBookmarks = 256
-	// A count at the latest revision is used for no longer than this, however many bookmarks hand it on.
-	latestFor = 10 * time.Second
 	// A client that spreads its pages over several nodes comes back to each some pages further on.
 	pagesSkipped = 64
 )
@@ -34,10 +27,7 @@ const (
 type bookmark struct {
 	rest     keys.Span // from the page's last key
 	revision kv.Revision
-	conn     *memory.Connection // nil at a fixed revision
-	count    int64              // of the keys in rest
-	counted  int64              // what the count was when the whole range was last counted
-	at       time.Time          // and when that was
+	count    int64 // of the keys in rest
 }
 
 // bookmarks are safe for concurrent use.
@@ -53,10 +43,8 @@ func (b *bookmarks) take(page bookmark) (nearest bookmark, found bool) {
 	best := -1
 	for i := range b.all {
 		m := &b.all[i]
-		follows := keys.Span{Start: m.rest.Start, End: page.rest.Start}.IsPoint()
-		same := m.revision == page.revision && m.rest.End == page.rest.End && (m.conn == page.conn || follows)
-		fresh := m.revision != 0 || page.at.Sub(m.at) < latestFor
-		if same && fresh && m.rest.Start <= page.rest.Start && (best < 0 || m.rest.Start > b.all[best].rest.Start) {
+		same := m.revision == page.revision && m.rest.End == page.rest.End
+		if same && m.rest.Start <= page.rest.Start && (best < 0 || m.rest.Start > b.all[best].rest.Start) {
 			best = i
 		}
 	}
@@ -88,10 +76,7 @@ func isPage(r *pb.RangeRequest) bool {
 
 // readPage reads a page, and counts the rest of its range only if no bookmark tells how much that is.
 func (s *kvService) readPage(ctx context.Context, r *pb.RangeRequest) (kv.Result, *memory.Hold, error) {
-	page := bookmark{rest: spanOf(r.Key, r.RangeEnd), revision: queryOf(r).Revision, at: time.Now()}
-	if page.revision == 0 {
-		page.conn = memory.ConnectionOf(ctx)
-	}
+	page := bookmark{rest: spanOf(r.Key, r.RangeEnd), revision: queryOf(r).Revision}
 	known := s.recallCount(ctx, &page, r.Limit)
 	result, hold, err := s.read(ctx, func() *kv.Txn {
 		op := rangeOp(r)
@@ -104,26 +89,22 @@ func (s *kvService) readPage(ctx context.Context, r *pb.RangeRequest) (kv.Result
 	a := &result.Ops[0].Answer
 	got := int64(len(a.Records))
 	if known {
-		a.Count = max(page.count, got+1)
-	} else {
-		page.counted = a.Count
+		a.Count = page.count
 	}
-	// A page that ends where it began would find its own bookmark when it is repeated. That is not paging.
-	advanced := a.Records[got-1].Key > page.rest.Start
 	page.rest.Start, page.count = a.Records[got-1].Key, a.Count-got+1
-	if page.count > cheapCount && (page.revision != 0 || advanced && page.count > page.counted/2) {
+	if page.count > cheapCount && page.revision != 0 {
 		s.bookmarks.put(page)
 	}
 	return result, hold, nil
 }
 
-// recallCount sets the counts of a page from a bookmark, and reports whether it could.
+// recallCount sets the count of a page from a bookmark, and reports whether it could.
 func (s *kvService) recallCount(ctx context.Context, page *bookmark, limit int64) bool {
 	mark, found := s.bookmarks.take(*page)
 	if !found {
 		return false
 	}
-	page.count, page.counted = mark.count, mark.counted
+	page.count = mark.count
 	switch skipped := (keys.Span{Start: mark.rest.Start, End: page.rest.Start}); {
 	case skipped.Empty():
 	case skipped.IsPoint():
@@ -138,6 +119,5 @@ func (s *kvService) recallCount(ctx context.Context, page *bookmark, limit int64
 		}
 		page.count -= result.Ops[0].Count
 	}
-	page.at = mark.at
 	return true
 }

@@ -1,0 +1,135 @@
+package serve
+
+import (
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// Every page of a range reports how many keys the rest of it has, so counting them afresh makes paging
+// quadratic. A replica therefore remembers its last few large counts, and the keys written since. The next
+// count of that range, or of its end, is the old one corrected for the keys passed and the keys written.
+// It is exact. A count that is forgotten costs only time.
+const (
+	maxCounts       = 4
+	maxWritesPassed = 1024 // for each count
+	cheapCount      = 1000 // so many keys are counted again
+)
+
+// A count is how many keys a span had at a revision.
+type count struct {
+	span    keys.Span
+	at      kv.Revision
+	keys    int64       // zero while they are being counted
+	written []keys.Span // every key of the span that may have a later version is among these
+}
+
+// counts is the oldest first.
+type counts []*count
+
+// note follows each entry that is applied. A transaction's writes are noted with its locks, and no
+// count is made or used while there are locks on its keys.
+func (cs *counts) note(e *replica.Entry) {
+	switch e.Command.(type) {
+	case *group.Split, *group.Merge:
+		*cs = nil
+	}
+	*cs = slices.DeleteFunc(*cs, func(c *count) bool {
+		c.written = append(c.written, e.Footprint.Writes.Within(c.span)...)
+		return len(c.written) > maxWritesPassed
+	})
+}
+
+// nearest returns the count from which that of a span is quickest to make, or nil.
+func (cs counts) nearest(span keys.Span, horizon kv.Revision) (nearest *count) {
+	for _, c := range cs {
+		usable := c.keys > 0 && c.at >= horizon && c.span.End == span.End && c.span.Start <= span.Start
+		if usable && (nearest == nil || c.span.Start >= nearest.span.Start) {
+			nearest = c
+		}
+	}
+	return nearest
+}
+
+func (cs *counts) drop(c *count) {
+	*cs = slices.DeleteFunc(*cs, func(other *count) bool { return other == c })
+}
+
+// countingOp returns the position of the operation that makes a read a page or a count, or -1.
+func countingOp(txn *kv.Txn) int {
+	if len(txn.If) > 0 || len(txn.Else) > 0 || slices.ContainsFunc(txn.Then, func(op kv.Op) bool { return op.Kind != kv.OpRange }) {
+		return -1
+	}
+	return slices.IndexFunc(txn.Then, func(op kv.Op) bool {
+		q := op.Query
+		counts := q != nil && !q.Uncounted && (q.CountOnly || q.Pages() && !q.Filters())
+		return counts && !op.Span.Empty() && !op.Span.IsPoint()
+	})
+}
+
+// readApplied answers a read from the applied state, in which no key of it is locked.
+func (d *Desk) readApplied(c *Call, txn *kv.Txn) {
+	state, header := d.replica.State(), d.replica.Header(c.Footprint.All)
+	i := countingOp(txn)
+	if i < 0 {
+		d.evaluate(c, read(txn, state.Revision, header))
+		return
+	}
+	fresh := &count{span: txn.Then[i].Span, at: state.Revision}
+	work, old := read(txn, fresh.at, header), d.counts.nearest(fresh.span, state.Horizon)
+	if old != nil {
+		work = readCounted(txn, i, *old, fresh.at, header)
+	}
+	d.counts = append(d.counts[max(len(d.counts)+1-maxCounts, 0):], fresh)
+	d.evaluateOn(c, c.Footprint.All, work, func(reply wire.Reply) {
+		if i >= len(reply.Answers) || reply.Answers[i].Count <= cheapCount {
+			d.counts.drop(fresh)
+			return
+		}
+		fresh.keys = reply.Answers[i].Count
+		d.counts.drop(old)
+	})
+}
+
+// readCounted is read, but for the count of one operation, which it works out from an older one.
+func readCounted(txn *kv.Txn, i int, old count, at, header kv.Revision) func(Store) (wire.Reply, error) {
+	span, q := txn.Then[i].Span, *txn.Then[i].Query
+	written := keys.NewSet(slices.Clone(old.written)...).Within(span)
+	passed := keys.Set{{Start: old.span.Start, End: span.Start}}
+
+	uncounted := &kv.Txn{Then: slices.Clone(txn.Then), Room: txn.Room}
+	q.Uncounted, uncounted.Then[i].Query = true, &q
+	if q.CountOnly {
+		uncounted.Then[i].Span = keys.Span{}
+	}
+	return func(store Store) (wire.Reply, error) {
+		reply, err := read(uncounted, at, header)(store)
+		if err != nil || reply.Failure != 0 {
+			return reply, err
+		}
+		before, err := countKeys(store, slices.Concat(passed, written), old.at)
+		if err != nil {
+			return wire.Reply{}, err
+		}
+		now, err := countKeys(store, written, at)
+		reply.Answers[i].Count = old.keys - before + now
+		return reply, err
+	}
+}
+
+// countKeys returns how many keys some spans, which do not overlap, have at a revision.
+func countKeys(store Store, spans []keys.Span, at kv.Revision) (n int64, err error) {
+	txn, q := new(kv.Txn), &kv.Query{CountOnly: true}
+	for _, span := range spans {
+		txn.Then = append(txn.Then, kv.Op{Kind: kv.OpRange, Span: span, Query: q})
+	}
+	answers, err := kv.EvaluateAll(store, txn, at)
+	for _, a := range answers {
+		n += a.Count
+	}
+	return n, err
+}
