@@ -128,7 +128,9 @@ func (l *loss) withUnlogged(p *process, key int, chain []version, horizon kv.Rev
 	for _, v := range l.unlogged[p.id] {
 		held, made := madeAt(p, key, v.revision)
 		known := slices.ContainsFunc(chain, func(other version) bool { return other.revision == v.revision })
-		if made && !known && v.revision > horizon && l.operation(v.writer).writes(key) {
+		// Below the horizon the version before may be gone, but a put still shows by its own revision.
+		made = made && v.revision > horizon || held.exists && held.record.Modified == v.revision
+		if made && !known && l.operation(v.writer).writes(key) {
 			v.exists, v.record = held.exists, held.record
 			chain = append(chain, v)
 			p.counts["version from an unapplied log"]++
