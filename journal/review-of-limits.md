@@ -28,5 +28,5 @@ otherwise take it in turn. A read of over a million keys in one group can still 
 The times are of one run each, on one node of a shared machine. A read across groups still sends its whole tree to each, and the
 empty answers that come back are not counted: 1,984 ranges over 300 groups raised the peak by 220 MB.
 
-A `count` at the latest revision, on the later pages of a range with over 10,000 keys, can still miss 10 s of writes.
+A `count` on the later pages of a range could still miss 10 s of writes. It has since been [made exact](paging.md).
 That is not linearizable. A client that needs it exact must page at a revision.
