@@ -27,7 +27,7 @@ something else. So the next fault waits for the changes that the last one held u
 is in force. The limit is 10 s. Most runs' longest was 2.5 to 5.7 s.
 
 One pin took 9.5 s. It had named a site that was then cut off, and a node that keeps failing is kept from leading for 3, 9 or 27 s.
-That is documented, so such a pin, and no other change, gets 27 s more.
+That is documented, so such a pin, and no other change, gets 27 s more. ([Since narrowed](test-changes.md) to a site that has failed more than once.)
 
 ## Which keys keep a majority?
 

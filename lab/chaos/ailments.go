@@ -56,6 +56,7 @@ func (in *injector) failDisk(ctx context.Context, f history.Fault, cause syscall
 
 // flap pauses a node again and again, each time for about as long as it takes to be given up on.
 func (in *injector) flap(ctx context.Context, f history.Fault) error {
+	f.Repeated = true
 	apply := func(target string) (err error) {
 		for range 5 {
 			err = errors.Join(err, in.lab.Pause(target))

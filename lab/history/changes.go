@@ -14,6 +14,8 @@ const (
 	// longestQuarantine is how long docs/failures.md says that a node which keeps failing may be kept from
 	// leading. A new pin cuts that short, but one that was waiting when the node failed does not.
 	longestQuarantine = 27 * time.Second
+	// failuresRemembered is how long one failure can lengthen the quarantine after the next.
+	failuresRemembered = longestQuarantine + 30*time.Second
 )
 
 // checkChanges checks that each change was carried out, soon, and was in force when the store said so.
@@ -48,14 +50,21 @@ func (h *History) checkChanges(v *Verdict) {
 	}
 }
 
+// limit returns how long a change may take. A pin gets longer if the site that it names failed while it
+// waited, and had failed shortly before as well. One failure alone keeps a node from leading for seconds.
 func (h *History) limit(c *Change) time.Duration {
-	failedSince := func(f Fault) bool {
-		inSite := func(node string) bool { return strings.HasPrefix(node, c.Leader+"-") } // as a lab names them
-		return f.Recovered >= c.Start && f.Start <= c.End &&
-			(slices.Contains(f.Sites, c.Leader) || slices.ContainsFunc(f.Nodes, inSite))
-	}
-	if c.Leader != "" && slices.ContainsFunc(h.Faults, failedSince) {
-		return ChangeLimit + longestQuarantine
+	inSite := func(node string) bool { return strings.HasPrefix(node, c.Leader+"-") } // as a lab names them
+	struck := func(f Fault) bool { return slices.Contains(f.Sites, c.Leader) || slices.ContainsFunc(f.Nodes, inSite) }
+	for _, f := range h.Faults {
+		if c.Leader == "" || !struck(f) || f.Recovered < c.Start || f.Start > c.End {
+			continue
+		}
+		precedes := func(earlier Fault) bool {
+			return struck(earlier) && earlier.Start < f.Start && f.Start.Sub(earlier.Recovered) < failuresRemembered
+		}
+		if f.Repeated || slices.ContainsFunc(h.Faults, precedes) {
+			return ChangeLimit + longestQuarantine
+		}
 	}
 	return ChangeLimit
 }

@@ -197,6 +197,8 @@ type Fault struct {
 	Loss *Loss `json:"loss,omitempty"`
 	// Serving says that what it struck must go on serving its clients, like the rest.
 	Serving bool `json:"serving,omitempty"`
+	// Repeated says that its peers may have seen what it struck fail again and again.
+	Repeated bool `json:"repeated,omitempty"`
 
 	Start     Time `json:"start"`     // just before it was applied
 	End       Time `json:"end"`       // just before it was undone

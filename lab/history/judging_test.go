@@ -40,8 +40,6 @@ func TestChanges(t *testing.T) {
 		"times out in a fault":            {change("east", 9_000, 39_000, failed), false},
 		"hangs with no fault":             {change("east", 50_000, 61_000, done), true},
 		"hangs on after a fault":          {change("east", 30_000, 60_000, failed), true},
-		"waits for a site that failed":    {change("east", 9_000, 70_000, Change{Leader: "west"}), false},
-		"waits for a site that did not":   {change("east", 9_000, 70_000, Change{Leader: "east"}), true},
 		"is done and not in force":        {change("east", 1_000, 2_000, unmet), true},
 		"is undone by a fault":            {change("east", 9_000, 42_000, unmet), false},
 		"moves data for long":             {change("east", 50_000, 90_000, Change{Gradual: true}), false},
@@ -50,6 +48,38 @@ func TestChanges(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := &History{Faults: []Fault{westCut()}, Changes: []Change{c.change}}
+			if c.broken {
+				expect(t, h, Changes)
+			} else {
+				expect(t, h)
+			}
+		})
+	}
+}
+
+func TestAPinMayWaitOnlyForASiteThatKeepsFailing(t *testing.T) {
+	const start = 100_000
+	kill := func(node string, at int) Fault {
+		return Fault{Name: "kill", Nodes: []string{node}, Start: ms(at), End: ms(at + 1_000), Recovered: ms(at + 2_000)}
+	}
+	last, flap := kill("west-1", start), kill("west-1", start)
+	flap.Repeated = true
+	for name, c := range map[string]struct {
+		faults []Fault
+		took   int
+		broken bool
+	}{
+		"it failed once":           {[]Fault{last}, 30_000, true},
+		"it failed twice":          {[]Fault{kill("west-1", start-20_000), last}, 30_000, false},
+		"it flapped":               {[]Fault{flap}, 30_000, false},
+		"the wait outlasts that":   {[]Fault{flap}, 45_000, true},
+		"it also failed long ago":  {[]Fault{kill("west-1", start-70_000), last}, 30_000, true},
+		"another site failed too":  {[]Fault{kill("east-1", start-20_000), last}, 30_000, true},
+		"it failed before the pin": {[]Fault{kill("west-1", start-20_000), kill("west-1", start-10_000)}, 30_000, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pin := Change{Name: "pin", Site: "east", Node: "east-1", Leader: "west", Start: ms(start), End: ms(start + c.took)}
+			h := &History{Faults: c.faults, Changes: []Change{pin}}
 			if c.broken {
 				expect(t, h, Changes)
 			} else {
