@@ -98,7 +98,27 @@ func TestASiteIsLostWhileItHasTwoOfFourCopies(t *testing.T) {
 func TestAVoterThatSkippedASplitStillVotes(t *testing.T) {
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
-	reconnect := s.sever(3) // after a restart it would wait for node 1, in case its disk were old
+	s.skipSplitAndLoseLeader(s.sever(3))
+	s.put(2, 3, bound)
+}
+
+// After a restart, node 3 cannot tell whether it never had the right half or has forgotten it.
+func TestARestartedVoterThatSkippedASplitWaitsOnlyForTheVoterThatIsDown(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.move(0, 1, 2, 3)
+	s.crash(s.byID[3])
+	s.skipSplitAndLoseLeader(func() { s.boot(s.byID[3], false) })
+	s.sleep(10 * time.Second)
+	if s.leaders()[keyName(2)] != nil {
+		t.Error("the right half has a leader, by the vote of a node whose disk may be old")
+	}
+	s.boot(s.byID[1], false)
+	s.sleep(bound)
+	s.put(2, 3, bound)
+}
+
+// skipSplitAndLoseLeader splits while node 3 is away, has it catch up with the left half alone, and crashes node 1.
+func (s *script) skipSplitAndLoseLeader(comeBack func()) {
 	s.cutAt(2)
 	for range 10 { // more log than is kept for node 3
 		s.put(1, 0, bound)
@@ -108,7 +128,7 @@ func TestAVoterThatSkippedASplitStillVotes(t *testing.T) {
 		return ok && about.GroupID() > plan.FirstGroup && to.disk.id == 3
 	}
 	mend := s.network.censor(rightHalf)
-	reconnect()
+	comeBack()
 	s.expect(5*time.Second, func() error {
 		replicas := s.byID[3].process.host.Replicas()
 		if len(replicas) != 1 || replicas[0].State().Span.End != keyName(2) {
@@ -118,7 +138,6 @@ func TestAVoterThatSkippedASplitStillVotes(t *testing.T) {
 	})
 	s.crash(s.byID[1])
 	mend()
-	s.put(2, 3, bound)
 }
 
 func TestACopyThatMissedItsRemovalGoes(t *testing.T) {
