@@ -1,0 +1,76 @@
+# A review of the changes to tests
+
+**Summary.** When a fault test fails, the system is what must change. So somebody who had made none of them read every change to a
+test or checker since 15a2309, and every later loosening of a new one. None hides a wrong answer or a lost write. One limit was looser
+than its reason, and is narrowed. Two scripts were changed because the store now waits where it used to serve; they still catch their bugs,
+and the wait has a script of its own. Each seed now does less of each older thing, but all 41 planted bugs are caught.
+
+## Weaker
+
+**A pin's 27 s.** `chaos` gave a pin 27 s more if any fault struck the site that it named. The reason given was the rest of a node that
+*keeps* failing, but one failure costs a rest of 1 to 3 s. No run had failed without the allowance. It now needs a node that flapped, or an
+earlier fault in that site within 57 s (`TestAPinMayWaitOnlyForASiteThatKeepsFailing`). A run of 11 faults and 94 changes kept the narrower limit.
+
+**A cut in place of a restart,** in `missSplit` and `TestAVoterThatSkippedASplitStillVotes`. As they were, four of those six scripts fail: with one of three
+voters down and another restarted, the group stops. That is [a cost that was chosen](old-disks.md), and the promises say so. To see whether the scripts
+still pin their bugs, the fixes were taken out:
+
+| taken out | scripts that fail at 15a2309 | and now |
+| --- | --- | --- |
+| A replica stays for a split in its log, though it was removed | 2 | the same 2 |
+| The same, though it is offered a snapshot | 1 | the same 1 |
+| Both, and applying the last split before a snapshot | 4 | the same 4 |
+| A node with no replica votes | not run | `TestAVoterThatSkippedASplitStillVotes`, and one more |
+
+The restart is back as `TestARestartedVoterThatSkippedASplitWaitsOnlyForTheVoterThatIsDown`. It requires the wait, and a write once that voter returns.
+
+**Thinner seeds.** A seed draws from 27 faults where it drew from 22, sets policies in place of some pins, and has requests refused.
+The number of seeds has not grown. In the first 400:
+
+| | 15a2309 | 738c1f6 |
+| --- | --- | --- |
+| operations answered | 297,556 | 256,470 |
+| crashes | 1,913 | 1,314 |
+| empty disks, and old ones | 149 | 107, and 50 that few nodes can notice |
+| pins | 4,372 | 2,501 |
+| last votes | 1,239 | 559 |
+| steps of switches and moves | 51,646 | 51,673 |
+
+That followed no failure. Making it up would take about a quarter more seeds, and the tests are already too long for two cores, so it is left.
+Seeds 1,401 to 1,720 were run once, and passed. The planted bugs of 15a2309 are found about as soon as they were: the slowest by seed 160.
+
+## As strict, or stricter
+
+| change | why |
+| --- | --- |
+| The simulation's retention is 16 s, not 1 | Nodes had always raised it to 16. |
+| `canLose` counts forged checksums and unseen old disks as lost; forging starts after founding | These limit only the new faults, to the minority that is promised. |
+| Seeds draw small bounds and refusals | Timed seeds do not, and no check on answers depends on them. |
+| Refused rosters are skipped, and forbidden goals replaced | A goal is replaced only if it breaks the policy and its leader says that it is blocked. |
+| `countVotes`, `least` and the history's check excuse things after a recovery | Only seeds with a disaster, where the loss is checked against what was announced. |
+| A refused write may appear after a recovery (seed 3462) | That check was wrong: no survivor can know of the refusal. The promises now say so. |
+| `lacks` also looks in the store | A replica that a snapshot is replacing does have the data. |
+| `TestProbationEndsBesideASiteWithAnEmptyDisk` was deleted | So was [the behaviour](review-of-restarts.md), which 15a2309 never had. |
+| The lease tests call `RefusalsRecovered` | Their disks forget nothing. A new test and a planted bug cover one that does. |
+| `TestAVoterThatIsDownIsKeptIfItsReplacementIsRemoved` is a script | It fails with the rule for voters taken out. |
+| `chaos` waits 180 s for a change, not 20 | A timeout used to be ignored. Now 10 s with no fault in force fails the run. |
+| `chaos` retries a drain | Each attempt is recorded and judged. |
+| `chaos` reads no revision older than 4 minutes | "Compacted" is now never excused. It picks among the last 1,024 writes, so the cap seldom applies. |
+| `TestSameName` stops the holder first | A holder that answers is now kept, which `TestANodeThatIsBackWithItsDiskIsNotReplaced` checks. |
+| Node tests found clusters by `init`; the census's tests moved; a write that is too large has a new error | The interface changed, and the assertions did not otherwise. |
+| `awaitSpread`, `settled` and the lab wait for groups that are down | The listing used to fail for those. |
+| `TestAgainstModel` draws two more sizes | Nothing was taken away. |
+
+## The checks that were to be restored
+
+| check | how we know that it is |
+| --- | --- |
+| Two replicas in one site, in timed seeds | The exclusion is gone. With a site allowed two votes, a script fails, and so does one timed seed in 249. As it is, over 1,000 timed seeds passed. |
+| "Future" for an acknowledged revision | `future-by-silence` is caught by seed 262. |
+| Old revisions, for the whole retention | `collect-early` is caught by seed 44. |
+| Hot keys | Four seeds, each judged alone. All passed. |
+| Failed changes, untested rows, and cuts of two sites in `chaos` | Each has a test of the checker. The run above judged 94 changes, 25 switches, and 1,849 requests in such cuts. |
+| Production's bounds | `abort-on-busy` is caught, but only by seed 860 of the usual 1,400. |
+
+One failure is unexplained. On b56d422, timed seed 3999 had a write take 2.12 s, through four elections. It passes now, but any change
+makes a seed tell another story, so that shows nothing.
