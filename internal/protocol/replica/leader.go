@@ -110,6 +110,10 @@ func (r *Replica) ProposeFor(
 		r.follower(waiter).awaited = position.Index
 	}
 	if replan, ok := command.(*group.Replan); ok {
+		// A replica that is added again has discarded all that it acknowledged before it was dropped.
+		r.lead.followers = slices.DeleteFunc(r.lead.followers, func(f *follower) bool {
+			return replan.Plan.Copies.Has(f.id) && !r.state.Plan.Copies.Has(f.id)
+		})
 		r.lead.enlist(replan.Plan.Copies, r.node)
 	}
 	r.lead.proposals = append(r.lead.proposals, entry)

@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -195,5 +196,19 @@ func TestANewLeaderRevealsNothingBeforeItHasCommittedAnEntry(t *testing.T) {
 	l.receive(r, 3, &wire.Raft{Type: uint8(raftpb.MsgAppResp), Term: heirsTerm + 1, Index: 4})
 	if applied := r.State().Applied; applied.Index != 4 {
 		t.Errorf("it has applied only %v", applied)
+	}
+}
+
+func TestAReplicaThatIsAddedAgainMustCatchUpAgain(t *testing.T) {
+	l := newLone(t)
+	r := l.open()
+	l.elect(r)
+	r.lead.enlist(plan.Nodes{4}, &l.Node) // as a leader remembers one that it has dropped, and has yet to tell
+	r.follower(4).match, r.follower(4).proven = r.Log().Last().Index, true
+	next := *r.state.Plan
+	next.Epoch, next.Copies = next.Epoch+1, next.Copies.With(4)
+	r.Propose(&group.Replan{Plan: &next}, kv.Footprint{})
+	if f := r.follower(4); f.proven || f.match > 0 {
+		t.Errorf("it is taken to hold the log up to %d, which it has discarded", f.match)
 	}
 }
