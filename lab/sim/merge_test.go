@@ -98,3 +98,17 @@ func TestAMergeDoesNotWaitLongForANeighboursSpareCopy(t *testing.T) {
 	s.sleep(2 * time.Second)
 	s.order(func(done func(error)) { s.byID[1].process.host.Merge(keyName(2), done) })
 }
+
+// The coordinator's word is lost. The left group works the outcome out for itself, and then absorbs the right.
+func TestAMergedGroupUnlocksTheSecondPartOfACommittedTransaction(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.move(0, 1, 2, 3)
+	s.cutAt(2)
+	s.expect(5*time.Second, s.settled)
+	s.swallow(proposes[*group.Resolve])
+	s.startPuts(3, 0, 3)
+	s.expect(bound, s.clients.idle)
+	s.put(1, 0, bound)
+	s.order(func(done func(error)) { s.byID[1].process.host.Merge(keyName(3), done) })
+	s.put(1, 3, 400*time.Millisecond)
+}

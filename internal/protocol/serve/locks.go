@@ -174,7 +174,8 @@ func (d *Desk) chaseLocks() {
 		if d.resolving(lock.Request) {
 			continue
 		}
-		if d.holdsUpOlder(lock) {
+		// After a merge the group can hold one part of a transaction locked, and know its outcome from another.
+		if decided := !d.replica.State().LockedBy(lock.Request, lock.Keys); decided || d.holdsUpOlder(lock) {
 			d.env.Recover(lock)
 			continue
 		}
