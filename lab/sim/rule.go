@@ -61,7 +61,10 @@ func (p *process) checkChange(state *group.State, command group.Command) {
 	switch c := command.(type) {
 	case *group.Replan:
 		p.checkVoters(state.ID, state.Span, state.Plan.Voters, c.Plan.Voters)
-		p.checkReplicas(state, c.Plan)
+		// A leader that has been deposed unawares knows nothing of the replicas, and can never commit this.
+		if state.Applied.Term >= p.witness.terms[state.ID] {
+			p.checkReplicas(state, c.Plan)
+		}
 	case *group.Merge:
 		for _, r := range p.host.Replicas() {
 			if right := r.State(); right.ID == c.Right && right.FrozenAt == c.FrozenAt {

@@ -21,6 +21,7 @@ type witness struct {
 	*world
 	versions [][]version // of each key, oldest first; the first is its absence at the start
 	digests  map[entryID]digest
+	terms    map[plan.GroupID]uint64 // the highest in which an entry has been applied
 	prepared map[group.RequestID]int // the operation of each attempt across groups
 	lockedAt map[lockID]time.Duration
 	ballots  map[group.RequestID]*ballot
@@ -78,8 +79,8 @@ func newWitness(w *world, s *scenario) *witness {
 		versions[key] = []version{{}}
 	}
 	return &witness{
-		w, versions, make(map[entryID]digest), make(map[group.RequestID]int), make(map[lockID]time.Duration),
-		make(map[group.RequestID]*ballot), s.sturdy,
+		w, versions, make(map[entryID]digest), make(map[plan.GroupID]uint64), make(map[group.RequestID]int),
+		make(map[lockID]time.Duration), make(map[group.RequestID]*ballot), s.sturdy,
 	}
 }
 
@@ -226,6 +227,7 @@ func (w *witness) compare(p *process, state *group.State) {
 	w.look(p, state, func(_ int, v version) {
 		mine.data = crc32.Update(mine.data, crc32.IEEETable, codec.Marshal(&v.record))
 	})
+	w.terms[state.ID] = max(w.terms[state.ID], state.Applied.Term)
 	id := entryID{state.ID, state.Applied.Index}
 	switch first, seen := w.digests[id]; {
 	case !seen:
