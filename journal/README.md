@@ -81,6 +81,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [long-runs](long-runs.md) | Every long run of `shapeshift chaos`, and how it ended. |
 | [repair](repair.md) | How disks are broken from outside, and how long repairs take. |
 | [first-use](first-use.md) | What following the guides as a new user found. |
+| [outside-review](outside-review.md) | The 17 defects that fresh eyes found, where each is told, and what fixing them cost. |
 | [bugs](bugs.md) | Every bug: how it showed, its cause, and the test that now catches it. |
 | [delaying-network](delaying-network.md) | The lab's delays come from a proxy for each site, which needs no privileges. |
 | [benchmark](benchmark.md) | How the load is paced, and every answer checked in 8 bytes a row. |

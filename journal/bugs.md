@@ -1,6 +1,7 @@
 # Every bug found
 
-How each showed, its cause, and what catches it now. Add new ones at the end.
+How each showed, its cause, and what catches it now. Add new ones at the end. Those that
+[an outside review](outside-review.md) found are listed there.
 
 ## Found by the simulation
 

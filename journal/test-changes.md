@@ -36,7 +36,7 @@ The number of seeds has not grown. In the first 400:
 | last votes | 1,239 | 559 |
 | steps of switches and moves | 51,646 | 51,673 |
 
-That followed no failure. Making it up would take about a quarter more seeds, and the tests are already too long for two cores, so it is left.
+That followed no failure. Making it up takes about a quarter more seeds, and `TestSeeds` has since been given those.
 Seeds 1,401 to 1,720 were run once, and passed. The planted bugs of 15a2309 are found about as soon as they were: the slowest by seed 160.
 
 ## As strict, or stricter
