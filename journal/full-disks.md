@@ -22,6 +22,19 @@ Leaders cannot hold back what was written while a node was away. So with half it
 committed without it, and its group carries on. A snapshot states its size. A new replica must fit above the reserve. One that
 replaces the node's own may have half of what is free, since after deletes that is how the node gets smaller.
 
+## A put that is sent twice
+
+With one disk full and switches every 2 s, a few puts in each switch hung for 8 s and ended with an unknown outcome. Each had been passed
+to the old leader and then to the new. One "busy" does not prove that such a put has had no effect, so the replica that passed it on
+kept the answer to itself and tried again, as did the router after a second sending. That suits overload, which passes. A disk stays full.
+
+Now the replica reports that the put was turned away but is in doubt, and the coordinator has a refusal logged, as it does after a split.
+The client gets "no space" if the refusal comes first in the log, and its success if the put did. So ["not applied"](aborts.md) still
+rests on the log, at the cost of one small entry for each put that was sent twice.
+
+`TestAPutThatMeetsAHandoverIsToldThatADiskIsFull` had 6 of its 900 puts time out before. `TestAPutThatIsSentAgainIsToldThatADiskIsFull`
+has the router's case, and `TestAPutThatWasRefusedForSpaceIsNotAppliedLater` delivers the first sending late.
+
 ## On a real small disk
 
 One node on a tmpfs of 256 MB, whose reserve is 64, filled as fast as 8 or 16 clients could.

@@ -10,7 +10,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // The room on a disk of 64 MB, whose reserve is 16.
@@ -148,5 +150,74 @@ func TestAFullNodeGivesItsReplicasAwayAndTakesNone(t *testing.T) {
 	}
 	if copies().Has(full) {
 		t.Errorf("the replicas are on %v", copies())
+	}
+}
+
+// Puts go through every node while the leader changes. Some were on their way to the old leader, and
+// are passed on a second time.
+func TestAPutThatMeetsAHandoverIsToldThatADiskIsFull(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.move(0, 1, 2, 3)
+	s.setFree(3, nearlyFull)
+	all := plan.Nodes{1, 2, 3}
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Rowaa, Leader: 2, Copies: all, Voters: all, Readers: all})
+	var puts []*operation
+	for range 300 {
+		for _, through := range all {
+			puts = append(puts, s.startPuts(through, 0))
+		}
+		s.sleep(10 * time.Millisecond)
+	}
+	if leader, _ := s.leaderOf(keyName(0)); leader != s.byID[2] {
+		t.Fatal("there has been no handover")
+	}
+	s.expect(10*time.Second, s.clients.idle)
+	for _, o := range puts {
+		if o.endedAt-o.sentAt > bound || o.err != nil && !errors.Is(o.err, kv.ErrNoSpace) {
+			t.Error(o)
+		}
+	}
+	s.onAllKeys(1, kv.OpRange)
+	if f := checkHistory(s.clients.history, s.witness.versions, true); f != nil {
+		t.Error(f)
+	}
+}
+
+// The put is first sent to a replica that has just crashed, and then to another.
+func TestAPutThatIsSentAgainIsToldThatADiskIsFull(t *testing.T) {
+	s := newScript(t, 2, 1, 1)
+	s.move(0, 3, 1, 4)
+	s.try(2, nil, 1)
+	s.setFree(4, nearlyFull)
+	s.crash(s.byID[1])
+	s.try(2, kv.ErrNoSpace, 0)
+}
+
+// The first sending of a put is held up on its way to the leader. It arrives when the second has been
+// turned away and there is room again, so only a refusal in the log can stop it.
+func TestAPutThatWasRefusedForSpaceIsNotAppliedLater(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.move(0, 1, 2, 3)
+	s.setFree(3, nearlyFull)
+	var first *wire.Request
+	release := false
+	s.network.censor(func(to *machine, m wire.Message) bool {
+		request, ok := m.(*wire.Request)
+		switch {
+		case !ok || to.disk.id != 1 || !proposes[*group.Write](request.Body):
+		case first == nil:
+			first = request
+			return true
+		case release:
+			*request, release = *first, false // it takes the place of another, which will be sent again
+		}
+		return false
+	})
+	s.try(2, kv.ErrNoSpace, 0)
+	s.setFree(3, roomy)
+	release = true
+	s.try(2, nil, 1)
+	if s.onAllKeys(1, kv.OpRange).result.Ops[0].Count != 1 {
+		t.Error("a put that was refused has been applied")
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/directory"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
@@ -44,7 +45,7 @@ type Job struct {
 	Origin   plan.NodeID
 	Deadline clock.Instant
 	Whole    bool   // fail with ErrScattered, rather than be cut into parts
-	Yields   bool   // fail with ErrBusy if a group is overloaded, rather than keep trying
+	Yields   bool   // fail with ErrBusy if a group is overloaded or full, rather than keep trying
 	Window   int    // bounds its parts in flight; zero for the usual
 	Caller   Caller // if it is not nil and has left, the job fails with ErrTimeout
 
@@ -255,8 +256,9 @@ func (r *Router) receive(p *part, reply *wire.Reply) {
 			p.history.avoid = p.history.avoid.With(from)
 		}
 		r.retry(p)
-	case wire.Busy:
-		if job.Yields && p.history.sent == 1 { // otherwise an earlier sending may be nearly done
+	case wire.Busy, wire.Doubtful:
+		// An earlier sending may be nearly done, which is worth waiting for unless a disk is full.
+		if job.Yields && (p.history.sent == 1 || reply.Failure == kv.NoSpace) {
 			job.finish(errors.Join(ErrBusy, reply.Failure.Err()))
 		}
 		p.retryAt = r.Clock.Now().Add(5 * pause)

@@ -247,6 +247,9 @@ func (d *Desk) forward(c *Call, to plan.NodeID) {
 		switch {
 		case reply.Disposition == wire.Busy && (c.sent == 1 || requestOf(c) == nil && c.OpensWork()):
 			d.finish(c, *reply)
+		case reply.Disposition == wire.Busy && reply.Failure == kv.NoSpace:
+			// Overload passes, and is waited out. A disk stays full, so the coordinator must settle this.
+			d.finish(c, wire.Reply{Disposition: wire.Doubtful, Failure: reply.Failure})
 		case reply.Disposition == wire.Busy:
 		case reply.Disposition != wire.Moved:
 			d.finish(c, *reply)

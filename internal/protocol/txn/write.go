@@ -22,27 +22,34 @@ func (c *Coordinator) write(op *operation) {
 	}
 	job.Each = func(_ keys.Span, reply *wire.Reply) { outcome, reason = reply.Outcome, reply.Failure }
 	job.Done = func(err error) {
-		if errors.Is(err, route.ErrScattered) {
-			c.fence(op, id)
-		} else {
+		switch {
+		case errors.Is(err, route.ErrScattered):
+			c.fence(op, id, nil)
+		case errors.Is(err, kv.ErrNoSpace) && job.MayTakeEffect():
+			c.fence(op, id, kv.ErrNoSpace)
+		default:
 			c.wrote(op, id, outcome, cmp.Or(doubtful(job, err), reason.Err()))
 		}
 	}
 	c.Router.Start(job)
 }
 
-// fence settles the fate of a write whose group has split under it. It may have been applied just
-// before, or may yet be after a merge. Either would go through the group that holds its first key.
-func (c *Coordinator) fence(op *operation, id group.RequestID) {
+// fence settles the fate of a write whose group has split under it, or has had no space for one of its
+// several sendings. It may have been applied already, or may yet be. Either would go through the group that
+// holds its first key. If it is refused, the operation fails with ifRefused, or is tried again if that is nil.
+func (c *Coordinator) fence(op *operation, id group.RequestID, ifRefused error) {
 	first := keys.Set{keys.Point(op.footprint.All[0].Start)}
+	refuse := &group.Refuse{Request: id, Keys: first, Ticket: new(c.tickets.ticket(id))}
 	var outcome group.Outcome
 	c.Router.Start(&route.Job{
 		Keys: first, Origin: op.origin, Deadline: op.deadline,
-		Body: func(keys.Span) wire.Body { return &wire.Propose{Request: &group.Refuse{Request: id, Keys: first}} },
+		Body: func(keys.Span) wire.Body { return &wire.Propose{Request: refuse} },
 		Each: func(_ keys.Span, reply *wire.Reply) { outcome = reply.Outcome },
 		Done: func(err error) {
 			if err != nil {
 				err = kv.ErrUnknown
+			} else if outcome.Status != group.Done {
+				err = ifRefused
 			}
 			c.wrote(op, id, outcome, err)
 		},

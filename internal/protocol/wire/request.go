@@ -160,10 +160,11 @@ type Disposition uint8
 
 // The dispositions.
 const (
-	Served Disposition = iota
-	Moved              // the node has no copy that holds the keys; see Groups
-	Busy               // this sending of it has been dropped, and has had no effect; a Failure may say why
-	Later              // it has been taken in hand; ask again to learn whether it is done
+	Served   Disposition = iota
+	Moved                // the node has no copy that holds the keys; see Groups
+	Busy                 // this sending of it has been dropped, and has had no effect; a Failure may say why
+	Later                // it has been taken in hand; ask again to learn whether it is done
+	Doubtful             // it was last turned away for the Failure, but had been passed on before and may yet take effect
 )
 
 // A Reply answers a Request.
