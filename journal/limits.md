@@ -83,8 +83,27 @@ Its longest wait, in ms, from one run each on a busy shared machine. The three s
 Small puts and gets took 107 to 115 and 62 to 65 µs of the node's processor time, against 104 to 110 and 58 to 59 before. The runs were not paired,
 and the builds differed in other ways too, so a cost of a few percent is possible.
 
+## Large writes from another site
+
+The floods of writes above were not aimed at a leader in another site. When they were, 300 puts of 1.4 MB held up other clients for 6 s, in other groups too.
+A lab with no cap on its links did not show it. With the sender's site capped at 300 Mbit/s, it did.
+
+A replica forwards nothing while 2 MiB wait on the lane to the leader. The flood's group refilled that lane at every tick, so the requests behind
+it, however small, seldom found room. The allowance for a connection does not prevent this backlog, because a request stops counting after 0.5 s.
+
+| | longest wait on unshared keys | of a 100 KB put in another group | the flood took |
+| --- | --- | --- | --- |
+| before | 8.4 s | 7.0 s | 13.1 s |
+| A request over 32 KiB takes the lane for large replies, unless the usual one is nearly empty | 0.37 s | 5.6 s | 12.1 s |
+| **And a request's own size counts towards the 2 MiB, so smaller ones fit first** | 0.29 s | under 1.3 s, the least that the probe reports | 12.8 s |
+
+Those are one run each, on five sites. Always using the second lane would be simpler, but a lone large put would then often wait for it to connect.
+`TestAFloodOfLargePutsFromAnotherSiteHoldsUpNoSmallerOne`, in the simulation, fails without the second change, and worse without both.
+
 ## What is left
 
+- **Large writes that cross a full link are not served fairly.** Another client's put can wait behind a flood of ones that are no larger, and be refused.
+  If its node has no replica of the group in its site, so can any put over 32 KiB.
 - **The first scan across a run of tombstones holds up that group's writes** for as long as it takes: 0.26 s for 500,000. Some two million would pass a second.
 - **Long scans share one queue.** Behind 100 counts of a million keys, ten waited out their 8 s and got `no leader`. Another client's long scan would wait likewise.
 - **A write of 30 records or fewer is not rehearsed.** Of 300 at once that each returned 15 MB, 264 failed. Those whose answers found no memory had been applied, and were told that they might have been.

@@ -38,6 +38,9 @@ type link struct {
 	delay  time.Duration
 	lastAt [wire.Lanes]time.Duration
 	faults []*linkFault
+
+	rate      float64 // of each lane, in bytes a second; zero for no limit
+	drainedAt [wire.Lanes]time.Duration
 }
 
 // A linkFault lasts until it is over. One may be on many links.
@@ -99,7 +102,7 @@ func (n *network) send(from *process, to *machine, id plan.NodeID, lane wire.Lan
 		}
 	}
 	sender := from.id
-	n.carry(&n.links[from.machine.index][to.index], lane, func() {
+	n.transmit(&n.links[from.machine.index][to.index], lane, len(data), func() {
 		p := to.process
 		if p == nil || p.id != id {
 			return
@@ -122,6 +125,16 @@ func (n *network) send(from *process, to *machine, id plan.NodeID, lane wire.Lan
 	})
 }
 
+// transmit carries a packet once it and those ahead of it have been written.
+func (n *network) transmit(l *link, lane wire.Lane, bytes int, arrive func()) {
+	if l.rate == 0 {
+		n.carry(l, lane, arrive)
+		return
+	}
+	l.drainedAt[lane] = max(l.drainedAt[lane], n.now) + time.Duration(float64(bytes)/l.rate*float64(time.Second))
+	n.after(l.drainedAt[lane]-n.now, func() { n.carry(l, lane, arrive) })
+}
+
 func (n *network) carry(l *link, lane wire.Lane, arrive func()) {
 	var jitter time.Duration
 	for _, fault := range l.faults {
@@ -141,10 +154,11 @@ func (n *network) carry(l *link, lane wire.Lane, arrive func()) {
 }
 
 func (n *network) queued(from, to *machine, lane wire.Lane) int {
-	for _, fault := range n.links[from.index][to.index].faults {
+	l := &n.links[from.index][to.index]
+	for _, fault := range l.faults {
 		if fault.clogs && !fault.over && fault.lanes[lane] {
 			return 16 << 20
 		}
 	}
-	return 0
+	return int(max(l.drainedAt[lane]-n.now, 0).Seconds() * l.rate)
 }

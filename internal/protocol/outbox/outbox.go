@@ -7,8 +7,12 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// maxPacket is about the size past which a turn's messages for one lane go in several packets.
-const maxPacket = 1 << 20
+const (
+	// maxPacket is about the size past which a turn's messages for one lane go in several packets.
+	maxPacket = 1 << 20
+	// A request of more than this many bytes is large, and so is a queue of them.
+	largeRequest = 32 << 10
+)
 
 // A Network carries packets. It may drop them.
 type Network interface {
@@ -137,8 +141,19 @@ func (o *Outbox) Call(to plan.NodeID, request wire.Request, done func(*wire.Repl
 		waiting.scans = txn.FirstRange().Start
 	}
 	o.waiting[request.Call] = waiting
-	o.SendLarge(to, wire.Client, &request, request.Size())
+	size := request.Size()
+	o.SendLarge(to, o.LaneFor(to, size), &request, size)
 	return request.Call
+}
+
+// LaneFor returns the lane that a request of so many bytes would take now. A large one takes Client only
+// while that is nearly empty, so small requests never queue behind more than one. It prefers Client because
+// Large may first have to connect, and may be full of replies.
+func (o *Outbox) LaneFor(to plan.NodeID, size int) wire.Lane {
+	if size > largeRequest && to != o.self && o.Queued(to, wire.Client) > largeRequest {
+		return wire.Large
+	}
+	return wire.Client
 }
 
 // Cancel stops waiting for a reply, and withdraws the request if it scans.

@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	// A call is not passed on while so many bytes wait to go the same way. Here it is sent only once,
-	// and holds up none of the acknowledgements that share the lane.
+	// A call is not passed on if that would leave more than so many bytes waiting to go the same way. Here
+	// it is sent only once, and holds up none of the acknowledgements that share the lane. Its own size
+	// counts, so as a queue drains the smaller calls fit first, and a flood of large ones cannot shut them out.
 	maxQueued = 2 << 20
 )
 
@@ -224,7 +225,8 @@ func (d *Desk) turnAway(c *Call) {
 
 // forward passes a call to another copy, and relays the answer.
 func (d *Desk) forward(c *Call, to plan.NodeID) {
-	c.blocked = d.node.Out.Queued(to, wire.Client) > maxQueued
+	size := c.Request.Size()
+	c.blocked = d.node.Out.Queued(to, d.node.Out.LaneFor(to, size)) > max(maxQueued-size, 0)
 	if c.blocked {
 		if c.sent == 0 && c.OpensWork() && d.node.Clock.Since(c.Arrived) > 2*d.node.Knobs.RestartAfter {
 			d.turnAway(c) // or it would be sent only to arrive after its deadline

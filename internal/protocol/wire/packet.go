@@ -24,7 +24,7 @@ const (
 	Client              // requests, replies and acknowledgements
 	Log                 // entries for voters and readers, which clients wait for
 	Bulk                // entries for standbys, and snapshots; yields to the others
-	Large               // replies of a megabyte or more, which would hold up all else on Client
+	Large               // large replies, and the large requests that would hold up all else on Client
 	Lanes   = 5
 )
 
