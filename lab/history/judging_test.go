@@ -62,8 +62,8 @@ func TestAPinMayWaitOnlyForASiteThatKeepsFailing(t *testing.T) {
 	kill := func(node string, at int) Fault {
 		return Fault{Name: "kill", Nodes: []string{node}, Start: ms(at), End: ms(at + 1_000), Recovered: ms(at + 2_000)}
 	}
-	last, flap := kill("west-1", start), kill("west-1", start)
-	flap.Repeated = true
+	last, flap, elsewhere := kill("west-1", start), kill("west-1", start), kill("east-2", start)
+	flap.Repeated, elsewhere.Repeated = true, true
 	for name, c := range map[string]struct {
 		faults []Fault
 		took   int
@@ -75,6 +75,7 @@ func TestAPinMayWaitOnlyForASiteThatKeepsFailing(t *testing.T) {
 		"the wait outlasts that":   {[]Fault{flap}, 45_000, true},
 		"it also failed long ago":  {[]Fault{kill("west-1", start-70_000), last}, 30_000, true},
 		"another site failed too":  {[]Fault{kill("east-1", start-20_000), last}, 30_000, true},
+		"another site flapped":     {[]Fault{elsewhere}, 30_000, true},
 		"it failed before the pin": {[]Fault{kill("west-1", start-20_000), kill("west-1", start-10_000)}, 30_000, true},
 	} {
 		t.Run(name, func(t *testing.T) {
