@@ -83,4 +83,8 @@ An independent audit gave up on three sites, and then brought them back in two w
   group's voters have restarted, they now wait for its learners too (`TestVotersThatHaveAllRestartedWaitForTheirLearners`). That costs
   little: after a power cut from which a site does not return, the system group was waiting for that site already.
 
+A review found that the first of these had a bug of its own. A waking node ignored all of a heartbeat's lease part, and so confirmed a peer's boot
+without telling it which sessions it refuses; nor did it adopt refusals after its own boot. An old disk could then have renewed a lease that it had helped to end.
+Refusals are now exchanged regardless (`TestANodeThatHasJustWokenStillTellsABootWhatItRefuses`, which checks the heartbeat; no stale read was seen).
+
 Nodes that keep running behind a cut still cannot be fenced. They are a majority, and cannot tell this from an ordinary partition.

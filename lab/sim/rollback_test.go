@@ -263,3 +263,34 @@ func TestVotersThatWakeTogetherLeaveTimeToBeRefused(t *testing.T) {
 	s.sleep(time.Second)
 	s.put(1, 0, bound)
 }
+
+// A node that boots takes each peer's first answer for all that the peer refuses. Were that left out, an
+// old disk could renew a lease that it had helped to end.
+func TestANodeThatHasJustWokenStillTellsABootWhatItRefuses(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.move(0, 1, 2, 3)
+	earlierBoots := map[uint32]bool{0: true}
+	var answer *wire.Heartbeat
+	var booted bool
+	s.network.censor(func(_ *machine, m wire.Message) bool {
+		switch h, ok := m.(*wire.Heartbeat); {
+		case ok && !booted:
+			earlierBoots[h.EchoNonce] = true
+		case ok && answer == nil && !earlierBoots[h.EchoNonce]:
+			answer = h
+		}
+		return false
+	})
+	s.sleep(time.Second)
+	s.crash(s.byID[3])
+	s.put(1, 0, bound) // which ends node 3's lease
+	s.byID[1].process.pause.until = s.now + 6*time.Second
+	s.crash(s.byID[2])
+	s.sleep(6 * time.Second)
+	booted = true
+	s.bootAll(2)
+	s.sleep(time.Second)
+	if answer == nil || len(answer.Lease.Refusals) == 0 {
+		t.Errorf("node 1 answered the boot without the session that it refuses: %+v", answer)
+	}
+}

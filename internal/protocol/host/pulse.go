@@ -134,7 +134,12 @@ func (p *pulse) hear(from plan.NodeID, heartbeat *wire.Heartbeat, way *wire.Deto
 		p.pushes++
 		n.Out.Send(from, wire.Client, &wire.Roster{Roster: *roster})
 	}
-	return !n.Peers.Resuming() && n.Leases.Hear(from, heartbeat, answers, n.Peers.LeaseTerm(from))
+	if n.Peers.Resuming() {
+		// It neither grants nor holds leases yet. But this heartbeat, or the answer to it, may confirm a boot.
+		n.Leases.HearRefusals(from, heartbeat, answers)
+		return false
+	}
+	return n.Leases.Hear(from, heartbeat, answers, n.Peers.LeaseTerm(from))
 }
 
 // synced follows each sync of the log, and reports whether a session has started with this one.

@@ -223,8 +223,7 @@ func (t *Table) Rebooted(id plan.NodeID) { t.peer(id).asked = 0 }
 // sender's lease is to be renewed, if at all. It reports whether the sender's sessions have changed.
 func (t *Table) Hear(from plan.NodeID, h *wire.Heartbeat, answers bool, term time.Duration) bool {
 	p, l := t.peer(from), &h.Lease
-	p.wantsRefusals = l.WantsRefusals
-	if t.recovering && !t.recoverRefusals(from, l, answers) || t.current == 0 {
+	if t.HearRefusals(from, h, answers); t.recovering && !p.vetted || t.current == 0 {
 		return false
 	}
 	for _, holder := range l.Evict {
@@ -253,12 +252,21 @@ func (t *Table) Hear(from plan.NodeID, h *wire.Heartbeat, answers bool, term tim
 	return changed
 }
 
-// recoverRefusals reports whether a peer may be granted leases by a node whose disk may be an old one.
+// HearRefusals is the part of Hear that must follow every heartbeat, since a node that has booted takes a
+// peer's first answer for all that the peer refuses.
+func (t *Table) HearRefusals(from plan.NodeID, h *wire.Heartbeat, answers bool) {
+	t.peer(from).wantsRefusals = h.Lease.WantsRefusals
+	if t.recovering {
+		t.recoverRefusals(from, &h.Lease, answers)
+	}
+}
+
+// recoverRefusals vets a peer, so that it may be granted leases by a node whose disk may be an old one.
 //
 // Such a node could renew a session that it has helped to end. Others helped too, so it first adopts
 // every peer's refusals. If it has to begin before all have answered, it refuses each session that is
 // older than its boot, and the holder starts another.
-func (t *Table) recoverRefusals(from plan.NodeID, l *wire.Lease, answers bool) bool {
+func (t *Table) recoverRefusals(from plan.NodeID, l *wire.Lease, answers bool) {
 	p := t.peer(from)
 	for _, holder := range l.Refusals {
 		t.refuse(holder)
@@ -268,7 +276,6 @@ func (t *Table) recoverRefusals(from plan.NodeID, l *wire.Lease, answers bool) b
 		p.vetted = true
 		t.refuse(wire.Holder{Node: from, Session: l.Current})
 	}
-	return p.vetted
 }
 
 // RefusalsRecovered says that every peer has answered this boot's heartbeats.
