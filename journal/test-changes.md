@@ -72,3 +72,13 @@ Seeds 1,401 to 1,720 were run once, and passed. The planted bugs of 15a2309 are 
 | Hot keys | Four seeds, each judged alone. All passed. |
 | Failed changes, untested rows, and cuts of two sites in `chaos` | Each has a test of the checker. The run above judged 94 changes, 25 switches, and 1,849 requests in such cuts. |
 | Production's bounds | `abort-on-busy` is caught, but only by seed 860 of the usual 1,400. |
+
+## A second review
+
+Somebody else again checked the first reviewer's own changes, and one that came later.
+
+| change | verdict |
+| --- | --- |
+| The replicas of a deposed leader's proposal are not judged (seeds 4312 and 8012) | As strict. A leader proposes a plan only after applying an entry of its own term, so the exception needs a later term to have committed already. In 600 seeds it skipped 120 proposals, and none was ever applied. The three planted bugs of the rule are caught by seeds 5, 1 and 1. |
+| Two cases of `TestChanges` became `TestAPinMayWaitOnlyForASiteThatKeepsFailing` | The checker is stricter, but its test had lost a case: it passed with a fault in *any* site excusing the pin. That case is back, as "another site flapped". |
+| The body of `TestAVoterThatSkippedASplitStillVotes` became a helper | As strict: the same steps, limits and assertions, in the same order. |
