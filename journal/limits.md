@@ -100,8 +100,29 @@ it, however small, seldom found room. The allowance for a connection does not pr
 Those are one run each, on five sites. Always using the second lane would be simpler, but a lone large put would then often wait for it to connect.
 `TestAFloodOfLargePutsFromAnotherSiteHoldsUpNoSmallerOne`, in the simulation, fails without the second change, and worse without both.
 
+## Many wide requests at once
+
+One delete over 2,000 groups held nobody up, but ten at once did, and so did 100 pages that count over them. Each is a few bytes at the
+door, and thousands of messages in queues that everybody shares. So a coordinator now admits requests over 64 groups or more by their width:
+2,048 groups in all, or one request alone. The rest wait in order, holding no lock, and after 4 s are refused as not applied.
+Those refusals do not tighten the shared throttle. `TestWideRequestsTakeTurnsAndNarrowOnesDoNot` counts what is sent at once.
+
+| five sites, real processes on a busy machine, one run each | longest wait on another client's own keys | wide requests served |
+| --- | --- | --- |
+| 10 deletes at once, before | 4.6 s | 8 of 30 |
+| now | 0.29 s | 20 of 30 |
+| 100 pages at once, before | 1.3 s | 9 in 15 s |
+| now | 0.38 s | 14 in 15 s |
+
+- **We first weighed a read by its window of 256,** and let every request stop counting after 2 s. Others still waited 3 s. A read's
+  work grows with all its groups, and faster than they do: `survey.see` copies its list for each reply. Now a slow request stops counting only while
+  some node is suspected, when it may be waiting for a group that is down.
+- **Then no page was served at all,** because its second attempt went to the back of the queue. Its attempts now share one permit.
+
 ## What is left
 
+- **Wide requests share one queue at each node,** so a flood of them delays another client's wide request, or has it refused. Floods sent
+  to several nodes add up, and a read is not counted until its node has learnt of its groups. Neither of those was measured.
 - **Large writes that cross a full link are not served fairly.** Another client's put can wait behind a flood of ones that are no larger, and be refused.
   If its node has no replica of the group in its site, so can any put over 32 KiB.
 - **The first scan across a run of tombstones holds up that group's writes** for as long as it takes: 0.26 s for 500,000. Some two million would pass a second.

@@ -83,6 +83,9 @@ func (t *tuning) shrink(seed uint64) {
 
 	count(share, &k.CheckSteps, 0, 20)
 	count(share, &k.ShortReadSteps, 0, 20)
+
+	count(share/3, &k.WideFrom, 2, 3)
+	count(2*share, &k.MaxWideParts, 1, 8)
 }
 
 // restore brings back production's values.

@@ -181,6 +181,53 @@ func TestADeleteOverThousandsOfGroupsSucceedsAndStallsNobody(t *testing.T) {
 	}
 }
 
+func TestWideRequestsTakeTurnsAndNarrowOnesDoNot(t *testing.T) {
+	const groups = 300
+	for name, flood := range map[string]struct {
+		op    kv.Op
+		count int
+	}{
+		"deletes": {kv.Op{Kind: kv.OpDelete}, 20},
+		"pages":   {kv.Op{Kind: kv.OpRange, Query: &kv.Query{Limit: 1}}, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, 1, 1, 1, 1)
+			s.move(0, 1, 2, 3)
+			s.widen(groups)
+			flood.op.Span = keys.Span{Start: fmt.Sprint(keyName(0), 10000), End: fmt.Sprint(keyName(0), 10000+groups)}
+			s.do(4, kv.Op{Kind: kv.OpRange, Span: keys.Users}) // node 4 has no replica, and learns the groups
+			asked, served, refused, p := 0, 0, 0, s.byID[4].process
+			s.network.censor(func(_ *machine, m wire.Message) bool {
+				if request, ok := m.(*wire.Request); ok && request.Origin == 4 {
+					asked++
+				}
+				return false
+			})
+			p.input(func() {
+				for range flood.count {
+					p.host.Submit(nil, &kv.Txn{Then: []kv.Op{flood.op}}, func(_ kv.Result, err error) {
+						if err == nil {
+							served++
+						} else if errors.Is(err, kv.ErrOverloaded) {
+							refused++
+						}
+					})
+				}
+			})
+			s.sleep(100 * time.Millisecond) // less than a round trip
+			if most := knobs.Default().MaxWideParts; asked < groups || asked > most {
+				t.Errorf("%d requests were sent at once, and the bound is %d", asked, most)
+			}
+			s.put(4, 0, time.Second)
+			s.sleep(knobs.DefaultTimeout)
+			if served < 10 || served+refused != flood.count {
+				t.Errorf("of %d, %d were served and %d refused", flood.count, served, refused)
+			}
+			s.do(4, flood.op)
+		})
+	}
+}
+
 func TestATransactionThatIsTooWideTakesNoLock(t *testing.T) {
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)

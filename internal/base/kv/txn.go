@@ -19,6 +19,7 @@ package kv
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 )
@@ -159,6 +160,9 @@ var (
 	ErrTooWide = errors.New("the transaction spans too many groups: divide its ranges; not applied")
 	ErrNoSpace = errors.New("the disk of a replica is nearly full; not applied")
 	ErrUnknown = errors.New("timed out; the outcome is unknown")
+
+	// ErrTooManyWide is an ErrOverloaded that says nothing of the room for narrow requests.
+	ErrTooManyWide = fmt.Errorf("requests over many groups take turns: %w", ErrOverloaded)
 )
 
 // A Failure is an error that can be sent between nodes. Zero is none.

@@ -25,6 +25,9 @@ type Knobs struct {
 	// make the wait as long, but on keys that can carry their load it does not make the queue so.
 	ShedBehind int
 	ShedAfter  time.Duration
+	// A request over WideFrom groups or more is wide. Those that one node runs at once span at most
+	// MaxWideParts groups between them, unless there is only one.
+	WideFrom, MaxWideParts int
 
 	// Routing.
 
@@ -111,6 +114,8 @@ func Default() Knobs {
 		MaxTailEntries: 20_000,
 		ShedBehind:     32,
 		ShedAfter:      2500 * time.Millisecond,
+		WideFrom:       64,
+		MaxWideParts:   2048,
 
 		Window:         256,
 		ResendAfter:    900 * time.Millisecond,

@@ -124,7 +124,10 @@ func (c *Coordinator) refusals(id group.RequestID, all keys.Set, own *group.Tick
 // with ifRefused, or is tried again if that is nil.
 func (c *Coordinator) decided(op *operation, id group.RequestID, outcome group.Outcome, ifRefused error) {
 	all := op.footprint.All
+	permit := op.permit
+	permit.hold()
 	c.resolve(id, all, outcome, func(err error) {
+		permit.release()
 		if err == nil {
 			c.tickets.close(id)
 		} else {

@@ -54,6 +54,8 @@ type Coordinator struct {
 	recovered   map[group.RequestID]bool // some that every group has lately resolved
 	inquiry     inquiry
 	overlapping int // the reads whose rounds may overlap
+	permits     []*permit
+	wideWaiting []wideWaiter
 }
 
 type timer struct {
@@ -90,6 +92,7 @@ type operation struct {
 	size      int
 	held      int // the size of the answers that it has gathered so far
 	given     int // the part of those that is from earlier revisions, and is kept from one attempt to the next
+	permit    *permit
 	caller    route.Caller
 	done      func(kv.Result, error)
 }
@@ -109,6 +112,9 @@ func (c *Coordinator) Submit(caller route.Caller, txn *kv.Txn, done func(kv.Resu
 }
 
 func (c *Coordinator) start(op *operation) {
+	if len(op.footprint.Writes) == 0 && !c.admitWidth(op, c.readWidth(op), c.start) {
+		return
+	}
 	if historic := op.txn.Historic(); len(historic) > 0 {
 		c.readHistory(op, historic)
 	} else {
@@ -143,6 +149,7 @@ func (c *Coordinator) admit(txn *kv.Txn, origin plan.NodeID, done func(kv.Result
 func (c *Coordinator) fork(op *operation) *operation {
 	forked := *op
 	forked.size, forked.held, forked.given = 0, 0, 0
+	forked.permit.hold()
 	c.open++
 	return &forked
 }
@@ -204,6 +211,7 @@ func (c *Coordinator) end(op *operation, result kv.Result, err error) {
 	c.open--
 	c.openBytes -= op.size
 	c.setHeld(op, 0)
+	op.permit.release()
 	op.done(result, err)
 }
 
@@ -244,4 +252,5 @@ func (c *Coordinator) Tick() {
 	for _, t := range due {
 		t.run()
 	}
+	c.admitWaiting()
 }

@@ -36,6 +36,10 @@ func (c *Coordinator) page(op *operation, width int) {
 		c.start(op)
 		return
 	}
+	// Every attempt that counts visits all the groups. They share a permit, or the second would queue again.
+	if !q.Uncounted && !c.admitWidth(op, c.readWidth(op), func(op *operation) { c.page(op, width) }) {
+		return
+	}
 	rest := keys.Span{Start: first[len(first)-1].Span.End, End: read.Span.End}
 	read.Span.End = rest.Start
 	attempt := c.fork(op)

@@ -26,6 +26,9 @@ const (
 func (c *Coordinator) commit(op *operation) {
 	all := op.footprint.All
 	groups := c.Router.Groups(all, c.Knobs.MaxWidth+1)
+	if !c.admitWidth(op, len(groups), c.commit) {
+		return
+	}
 	if groups != nil && c.fits(op, len(groups)) && !c.anyInDoubt(groups) {
 		c.prepare(op)
 		return
@@ -45,7 +48,7 @@ func (c *Coordinator) commit(op *operation) {
 				c.fail(op, harmless(err))
 			case !c.fits(op, width):
 				c.fail(op, kv.ErrTooWide)
-			default:
+			case c.admitWidth(op, width, c.commit):
 				c.prepare(op)
 			}
 		},

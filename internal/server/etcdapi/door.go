@@ -45,8 +45,9 @@ func (d *door) admit(ctx context.Context, call *tap.Info) (context.Context, erro
 func (d *door) Do(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
 	result, err := d.Backend.Do(ctx, txn)
 	method, _ := grpc.Method(ctx)
-	// Costly transactions are rationed by each group, so their refusal does not show that the node is overloaded.
-	refused := errors.Is(err, kv.ErrOverloaded) && !txn.MayBeCostly()
+	// Costly transactions are rationed by each group, and wide ones by their coordinator, so their refusal
+	// does not show that the node is overloaded.
+	refused := errors.Is(err, kv.ErrOverloaded) && !errors.Is(err, kv.ErrTooManyWide) && !txn.MayBeCostly()
 	if t := d.throttle(method); t != nil && (refused || err == nil) {
 		t.Ended(refused)
 	}
