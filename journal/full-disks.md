@@ -57,4 +57,5 @@ and the full node fell to 20 MB.
 - No file holds the reserve, so another program can take it. The node then stops, as before.
 - With one node in a site, every group has a replica there, so a full one stops all puts until an operator acts.
 - The reserve of 2 GiB on a large disk is an estimate from the sizes of the log, the memtables and the compactions. No large disk was filled.
-- Seeds and `chaos` do not make disks nearly full.
+- `chaos` and the timed seeds do not make disks nearly full. One untimed seed in four may: 2,000 seeds did so 2,080 times, refused
+  23,976 operations for it, and passed. So only scripts hold the refusal to the two-second bound.

@@ -148,6 +148,9 @@ func (c *clients) judge(m *machine, o *operation) {
 	if errors.Is(o.err, kv.ErrOverloaded) {
 		c.counts["operation refused as busy"]++
 	}
+	if errors.Is(o.err, kv.ErrNoSpace) {
+		c.counts["operation refused for lack of space"]++
+	}
 	if o.err == nil && m.disk.old {
 		c.fail(OldDisk, "%v", o)
 	}

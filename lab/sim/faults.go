@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -178,6 +179,18 @@ func capDisk(n *nemesis, victims []*machine, lasts time.Duration) {
 	for _, m := range victims {
 		m.capped = each
 		n.until(2*lasts, func() { m.capped = 0 })
+	}
+}
+
+// fillDisk leaves the victims with no more than their reserve, so that their groups refuse puts.
+func fillDisk(n *nemesis, victims []*machine, lasts time.Duration) {
+	space := host.Space{Total: 64 << 20, Free: pick[int64](n.world, 12<<20, 2<<20)}
+	n.note("full disk", "%v with %d bytes free for %v", ids(victims), space.Free, lasts)
+	for _, m := range victims {
+		if p := m.process; p != nil {
+			p.input(func() { p.host.SetSpace(space) })
+			n.until(lasts, func() { p.input(func() { p.host.SetSpace(host.Space{}) }) })
+		}
 	}
 }
 

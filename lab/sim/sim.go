@@ -120,7 +120,11 @@ func run(seed uint64, w *world, s *scenario) (report Report) {
 	operator.found()
 	clients.start()
 	c.checks.forging = true
-	newNemesis(operator, clients).play()
+	nemesis := newNemesis(operator, clients)
+	if seed%4 == 0 { // not drawn, so that the other seeds play as they would without it
+		nemesis.faults = append(nemesis.faults, fillDisk, fillDisk)
+	}
+	nemesis.play()
 	complete := checkRecovery(operator, clients)
 	if s.disaster && w.failure == nil {
 		w.failure = c.loss.check()
