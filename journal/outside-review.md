@@ -44,6 +44,9 @@ counted the lock as undecided.
 Of 1,500 seeds that cut links, one had a scan of contended keys take 2.5 s, in round after round of confirming that nothing had changed. That is
 [the known gap](bounds.md), and is not fixed. Of 1,500 seeds with a recovery, one raised a false alarm in the check.
 
+After those and the audit's fixes, on bd0e177, seeds 1 to 20,000 all pass (the longest bounded delay was 1.82 s), as do the first 1,500
+that cut links and the first 1,500 with a recovery. Every change moves what a seed does, so that does not show the late scan to be gone.
+
 `TestSeeds` now plays about 1,800 seeds, where it played 1,400, so that the new faults do not crowd out the old.
 
 ## What it cost the main job

@@ -48,7 +48,7 @@ func (l *Lab) boot(ctx context.Context) error {
 		return err
 	}
 	if !was.Settled {
-		if err := l.WaitSettled(ctx); err != nil {
+		if err := l.awaitGroups(ctx, true); err != nil {
 			return err
 		}
 	}
@@ -120,27 +120,33 @@ func (l *Lab) WaitReady(ctx context.Context, target string) error {
 }
 
 // WaitSettled waits until every group has a copy in every site, and none is switching.
-func (l *Lab) WaitSettled(ctx context.Context) error {
+func (l *Lab) WaitSettled(ctx context.Context) error { return l.awaitGroups(ctx, false) }
+
+// awaitGroups is WaitSettled. In a new cluster it also waits for the system group, and until every site has
+// its vote: one whose node was slow to join is left out for a second or two, and no switch is shown meanwhile.
+func (l *Lab) awaitGroups(ctx context.Context, isNew bool) error {
 	nodes, err := l.find(All)
 	if err != nil {
 		return err
 	}
 	for _, n := range nodes {
 		if p, paused := l.processOf(n); p != nil && !paused {
-			return l.poll(ctx, n, pollInterval, func() error { return l.checkSettled(ctx, n) })
+			return l.poll(ctx, n, pollInterval, func() error { return l.checkSettled(ctx, n, isNew) })
 		}
 	}
 	return errors.New("no node is running; start one")
 }
 
-func (l *Lab) checkSettled(ctx context.Context, n *node) error {
-	body, err := get(ctx, n.Admin, "/api/groups")
+func (l *Lab) checkSettled(ctx context.Context, n *node, isNew bool) error {
+	body, err := get(ctx, n.Admin, fmt.Sprint("/api/groups?system=", isNew))
 	if err != nil {
 		return err
 	}
 	var groups []struct {
 		ID        uint64   `json:"id"`
+		Protocol  string   `json:"protocol"`
 		Copies    []string `json:"copies"`
+		Voters    []string `json:"voters"`
 		Switching bool     `json:"switching"`
 		Down      bool     `json:"down"`
 	}
@@ -151,9 +157,13 @@ func (l *Lab) checkSettled(ctx context.Context, n *node) error {
 		return errors.New("there are no groups")
 	}
 	for _, group := range groups {
+		allVote := isNew && (group.Protocol == "rowaa" || group.Protocol == "quorum")
 		for _, site := range l.topology.Sites {
 			if !slices.Contains(group.Copies, site) {
 				return fmt.Errorf("group %d has no copy in %s", group.ID, site)
+			}
+			if allVote && !slices.Contains(group.Voters, site) {
+				return fmt.Errorf("group %d has no voter in %s", group.ID, site)
 			}
 		}
 		if group.Switching || group.Down {
