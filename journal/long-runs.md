@@ -51,3 +51,8 @@ simulation later found.
 
 Checking is cheap: the history of 14 minutes took 6.4 s and 0.9 GB, so an hour's should take about half a minute and 4 GB.
 At 81165d1 each node held about 1 GB, though there was hardly any data.
+
+## With operators
+
+Eight minutes on c21ce1b at the default rate, with seed 20270105, on a 32-core machine that had other work: 38 faults, 112 switches under requests, two
+recoveries, and 249,212 operations. Every row was kept. The longest delay was 1.6 s, and 1.3 s on unshared keys. The recoveries lost three writes, which they had announced.

@@ -82,3 +82,6 @@ Somebody else again checked the first reviewer's own changes, and one that came 
 | The replicas of a deposed leader's proposal are not judged (seeds 4312 and 8012) | As strict. A leader proposes a plan only after applying an entry of its own term, so the exception needs a later term to have committed already. In 600 seeds it skipped 120 proposals, and none was ever applied. The three planted bugs of the rule are caught by seeds 5, 1 and 1. |
 | Two cases of `TestChanges` became `TestAPinMayWaitOnlyForASiteThatKeepsFailing` | The checker is stricter, but its test had lost a case: it passed with a fault in *any* site excusing the pin. That case is back, as "another site flapped". |
 | The body of `TestAVoterThatSkippedASplitStillVotes` became a helper | As strict: the same steps, limits and assertions, in the same order. |
+
+**A new lab waits for every site's vote** before a test begins ([why](founding.md#a-lab-was-ready-before-every-site-voted)). A reader who had not made
+that change found no test weakened, and no promise hidden. The drawing of two more bounds, and full disks in a quarter of the untimed seeds, only add to what seeds do.
