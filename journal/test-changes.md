@@ -85,3 +85,5 @@ Somebody else again checked the first reviewer's own changes, and one that came 
 
 **A new lab waits for every site's vote** before a test begins ([why](founding.md#a-lab-was-ready-before-every-site-voted)). A reader who had not made
 that change found no test weakened, and no promise hidden. The drawing of two more bounds, and full disks in a quarter of the untimed seeds, only add to what seeds do.
+A later reader found that those full disks displace some 7% of the other faults in untimed seeds, which the larger number of seeds makes up for.
+That number was rounded down too soon, to 54 from 56 under the race detector, and is now 72 there and 1,800 otherwise.

@@ -46,7 +46,7 @@ func share() uint64 {
 }
 
 func TestSeeds(t *testing.T) {
-	playSeeds(t, Run, share()/15*uint64(len(troubles))) // so that a new kind of fault crowds out no other
+	playSeeds(t, Run, share()*uint64(len(troubles))/15) // so that a new kind of fault crowds out no other
 }
 
 func TestCutLinks(t *testing.T) { playSeeds(t, RunCutLinks, share()/8) }
