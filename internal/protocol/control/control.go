@@ -206,6 +206,11 @@ func (c *Controller) LinkFull(to plan.NodeID) bool {
 	return ends.Len() == 2 && (ends&(c.gauge.Full|c.gauge.Thin) != 0 || c.places.SitesOf(plan.Nodes{to})&c.gauge.Swamped != 0)
 }
 
+// ThinUplink reports whether a node's site is known to be able to send only so much to other sites.
+func (c *Controller) ThinUplink(node plan.NodeID) bool {
+	return c.places.SitesOf(plan.Nodes{node})&c.gauge.Thin != 0
+}
+
 // Receive takes in a message from another controller, or from this one.
 func (c *Controller) Receive(from plan.NodeID, message wire.Message) {
 	switch m := message.(type) {

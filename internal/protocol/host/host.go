@@ -173,7 +173,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	n.Peers.SetRoster(config.Roster)
 	h.copies = newShelf(n.Clock)
 	h.controller = newController(h, config)
-	n.LinkFull, n.Distance = h.controller.LinkFull, h.controller.Distance
+	n.LinkFull, n.ThinUplink, n.Distance = h.controller.LinkFull, h.controller.ThinUplink, h.controller.Distance
 	n.Need, n.Proposed = h.needs(config), config.Proposed
 	h.upkeep = newUpkeep(h, config)
 	h.router = route.New(route.Config{

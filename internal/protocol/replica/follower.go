@@ -173,6 +173,14 @@ func (r *Replica) Holds(id plan.NodeID, index uint64) bool {
 	return f != nil && f.match >= index
 }
 
+// SetBackground has a leader feed some replicas with only the bandwidth that other traffic leaves, for the
+// rest of its term. It affects only speed.
+func (r *Replica) SetBackground(nodes plan.Nodes) {
+	if r.lead != nil {
+		r.lead.background = nodes
+	}
+}
+
 // laneTo returns the lane for a copy's entries. A standby gets the quick one too: its site's writes
 // end when it has them, and it may be wanted as a reader at any moment. But a copy that falls behind
 // on a full link yields to other traffic until it has caught up, and a standby is the first to.
@@ -181,6 +189,8 @@ func (r *Replica) laneTo(f *follower) wire.Lane {
 	_, reads := p.Reader(f.id)
 	late := f.lag.at(now) - r.lead.commit.at(now)
 	switch {
+	case r.lead.background.Has(f.id):
+		return wire.Bulk
 	case !reads && !f.proven && r.node.LinkFull(f.id):
 		return wire.Bulk // a new leader does not yet know how far behind it is
 	case (reads || p.Votes(f.id)) && late < stragglerAfter:

@@ -40,6 +40,7 @@ type leadership struct {
 	reachedBack bool            // its first append has been sent again from further back
 	promised    uint64          // the index of an entry that a read is waiting to see stable
 	commit      lag
+	background  plan.Nodes // the replicas that get only the bandwidth that other traffic leaves
 	// pace is about how long a write takes. Revisions are stamped that far ahead, so that a write
 	// which a reader has not heard of yet will take a revision above the header of that reader's reads.
 	pace time.Duration

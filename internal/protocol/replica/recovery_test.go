@@ -103,6 +103,7 @@ func (l *lone) receive(r *Replica, from plan.NodeID, m *wire.Raft) {
 // elect has the copy win the term after the heir's.
 func (l *lone) elect(r *Replica) {
 	l.Strain, l.LinkFull = strain.New(l.Clock), func(plan.NodeID) bool { return false }
+	l.ThinUplink = l.LinkFull
 	l.Distance = func(_, _ plan.NodeID) time.Duration { return 0 }
 	l.Peers.SetRoster(&roster.Roster{Members: []roster.Member{{ID: 1}, {ID: 2}, {ID: 3}}})
 	r.step(2, raftMessage(raftpb.MsgTimeoutNow, heirsTerm))

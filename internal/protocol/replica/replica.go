@@ -65,6 +65,9 @@ type Node struct {
 	Fail func(error)
 	// LinkFull reports whether traffic to a node is queueing on the way. It affects only speed.
 	LinkFull func(plan.NodeID) bool
+	// ThinUplink reports whether a node's site is known to be able to send only so much to other sites. It
+	// too affects only speed.
+	ThinUplink func(plan.NodeID) bool
 	// Distance returns the round trip between any two nodes. It too affects only speed.
 	Distance func(a, b plan.NodeID) time.Duration
 	// Need returns what the policies ask of the voters of a span.
