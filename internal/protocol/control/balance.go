@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/place"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/reserve"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -53,9 +54,11 @@ type balancer struct {
 
 type loadReport struct {
 	place.Load
-	disk place.Disk
-	busy float64
-	at   clock.Instant
+	disk  place.Disk
+	busy  float64
+	offer reserve.Claim // what is left of it
+	price float64
+	at    clock.Instant
 }
 
 type gift struct {
@@ -68,7 +71,7 @@ func (b *balancer) hear(now clock.Instant, from plan.NodeID, vitals *wire.Vitals
 	if b.neighbours == nil {
 		b.neighbours = make(map[plan.NodeID]loadReport)
 	}
-	b.neighbours[from] = loadReport{vitals.Load, vitals.Disk, vitals.Reading.Busy, now}
+	b.neighbours[from] = loadReport{vitals.Load, vitals.Disk, vitals.Reading.Busy, vitals.Offer, vitals.Price, now}
 }
 
 // balance asks the leaders of this node's groups to move or split what it has too much of.

@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/place"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/reserve"
 )
 
 // This file chooses a group's protocol and leader. Placement then finds the nodes.
@@ -21,8 +22,6 @@ const (
 	// A group heeds a queue once it has lasted for a time between these, which is the group's own.
 	// So a few groups leave a crowded site first, and if that is enough the others stay.
 	soonestHeed, latestHeed = 2 * time.Second, 16 * time.Second
-	// reservationLife is how long a site's reports take to show a leader that was sent there.
-	reservationLife = 3 * time.Second
 )
 
 // A situation is a group as the rules see it at one moment.
@@ -122,39 +121,38 @@ func (c *Controller) decide(
 	if to, spills := c.spill(h, at); spills {
 		return to, "its leader's node was saturated"
 	}
-	if c.gauge.Overloaded {
-		at.model.Bounds.Leaders = model.Only(at.choice.Leader)
-	}
 	standing, ahead := s.ledger.Record(decide.Step{
 		Model:     at.model,
 		Current:   at.choice,
 		Counts:    counts,
 		Elapsed:   elapsed,
 		Cost:      func(to model.Choice) float64 { return c.switches.cost(at.model, at.choice, to) },
-		Hindrance: func(to model.Choice) string { return c.hindrance(at, to) },
+		Barred:    func(to model.Choice) bool { return c.refused(h, at, to) },
+		Hindrance: func(to model.Choice) string { return c.hindrance(h, at, to) },
 		Trends:    &c.trends,
 	})
 	s.standing = standing
-	if !ahead || standing.Obstacle != "" {
+	if !ahead {
 		return at.choice, ""
 	}
-	if to := standing.Choice.Leader; to != at.choice.Leader {
-		// A node in every other site sees the same figures, and is likely to be doing the same.
-		c.reserved[to] += at.model.Demand.Load * float64(len(c.reserved)-1)
+	if standing.Obstacle != "" {
+		if standing.Saving >= aheadSaving { // so that the answer is here by the time that it wins
+			c.reserve(h, c.claimsOf(h, at, standing.Choice))
+		}
+		return at.choice, ""
 	}
+	c.take(h, c.claimsOf(h, at, standing.Choice))
 	return standing.Choice, fmt.Sprintf("it would have saved %.0f%% of the waiting in the last %.1f s",
 		100*standing.Saving, standing.Age.Seconds())
 }
 
 // hindrance says why a switch that has been earned must wait, if it must.
-func (c *Controller) hindrance(at *situation, to model.Choice) string {
-	const slight = 0.05 // of a node's time
-	m, sent := at.model, c.reserved[to.Leader]
+func (c *Controller) hindrance(h *Held, at *situation, to model.Choice) string {
 	switch {
 	case c.gauge.Overloaded && at.burdens(to):
 		return "the cluster is overloaded, and more readers would be more work"
-	case to.Leader != at.choice.Leader && sent > slight && sent+m.World.Queues[to.Leader].Busy > 1:
-		return "its site has yet to show how it copes with the leaders that were just sent there"
+	case c.reserve(h, c.claimsOf(h, at, to)) != reserve.Granted:
+		return "it has yet to be granted the room that it needs there"
 	}
 	return ""
 }

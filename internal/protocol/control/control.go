@@ -5,12 +5,13 @@
 // its peers have measured. The controller only ever names a goal; the replica walks there safely, so
 // nothing here can cost a right answer.
 //
-// The rules are in the packages below this one (gauge, cut, decide, place) and in model. This one
+// The rules are in the packages below this one (gauge, cut, decide, place, reserve) and in model. This one
 // holds the state that they work on, and decides when each runs. It is a pure state machine, to be
 // called from one goroutine.
 //
 // Every copy is Held, and reports its traffic. A leader takes a look at its group (steer.go), in which
 // it may split or merge it (split.go), switch it (choose.go, switches.go) or move its copies (moves.go).
+// A switch first reserves what it would add to other nodes and to links (reservations.go).
 // Each node asks for the moves that would even out its own load (balance.go).
 package control
 
@@ -26,6 +27,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/gauge"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/place"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/reserve"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -119,7 +121,8 @@ type Controller struct {
 	balancer balancer
 	switches switchLog
 	trends   decide.Trends
-	reserved []float64 // for each site, the load that has lately been sent there, which it has yet to report
+
+	reservations reservations
 
 	ticks     uint64
 	nextTick  clock.Instant
@@ -138,6 +141,7 @@ func New(config Config) *Controller {
 		legacies: make(map[string]*legacy),
 		switches: switchLog{stallTrips: firstStallTrips},
 	}
+	c.reservations.unsent = make(map[plan.NodeID][]reserve.Request)
 	c.SetRoster(config.Roster)
 	return c
 }
@@ -148,7 +152,7 @@ func (c *Controller) SetRoster(r *roster.Roster) {
 	c.site = r.SiteOf(c.Self)
 	if !slices.Equal(c.places.Sites, c.gauge.World.Names) {
 		c.gauge.SetSites(c.places.Sites)
-		c.reserved, c.trends = make([]float64, len(c.places.Sites)), decide.Trends{}
+		c.trends = decide.Trends{}
 	}
 	c.changes++
 }
@@ -224,6 +228,10 @@ func (c *Controller) Receive(from plan.NodeID, message wire.Message) {
 			h.stir()
 			c.relieve(h, from, m)
 		}
+	case *wire.Reserve:
+		c.grant(from, m)
+	case *wire.Reserved:
+		c.hearReplies(from, m)
 	case *wire.Legacy:
 		c.keep(&legacy{Legacy: *m, passed: true})
 	}
@@ -262,6 +270,7 @@ func (c *Controller) Tick() {
 			c.visit(h)
 		}
 	}
+	c.sendRequests()
 	c.ticks++
 }
 
@@ -280,9 +289,6 @@ func (c *Controller) startRound() {
 	if c.gauge.Swamped != swamped {
 		c.changes++
 	}
-	for site := range c.reserved {
-		c.reserved[site] *= 1 - round.Seconds()/reservationLife.Seconds()
-	}
 }
 
 // shareVitals tells the node's peers how it is, and gives away what it has too much of.
@@ -293,6 +299,7 @@ func (c *Controller) shareVitals(linked plan.Nodes) {
 		}
 	}
 	vitals := &wire.Vitals{Reading: c.meter.Read(), Load: c.weigh(), Disk: c.balancer.disk}
+	vitals.Offer, vitals.Price = c.offer(len(linked)), c.balancer.price()
 	c.gauge.Hear(c.Clock.Now(), c.Self, c.site, vitals.Reading)
 	neighbours := c.places.Neighbours(c.Self)
 	for _, neighbour := range neighbours {

@@ -2,10 +2,12 @@ package control
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/place"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/reserve"
 )
 
 // Leaders gather in the most central site. When they fill a node, and its own site has no room, some
@@ -19,6 +21,8 @@ const (
 	spillPerPulse = 0.025
 	// A group spills only if that costs it no more than this share of its wait.
 	spillCost = 0.25
+	// spillPatience is how long a group that was chosen to spill goes on asking for room.
+	spillPatience = 2 * time.Second
 
 	// A node that leads so many groups, and this many times what a node of another site does, scatters
 	// some in each pulse, and no more than a share of them at once. That site must be about as central.
@@ -46,27 +50,34 @@ func (b *balancer) rationScatter(neighbours []place.Neighbour) {
 
 // spill returns the group's choice under another leader, if it should have one.
 func (c *Controller) spill(h *Held, at *situation) (model.Choice, bool) {
-	m, from := at.model, at.choice
-	if c.balancer.spill <= 0 || m.Demand.Load == 0 || h.Switching() || c.inTransit(h.Plan()) {
+	s, m, from := h.steered, at.model, at.choice
+	chosen := s.spilled != 0 && c.Clock.Since(s.spilled) < spillPatience
+	if !chosen && c.balancer.spill <= 0 || m.Demand.Load == 0 || h.Switching() || c.inTransit(h.Plan()) {
 		return from, false
 	}
-	var roomy model.Sites
-	for _, node := range h.Plan().Copies {
-		report, heard := c.balancer.neighbours[node]
-		if site := c.places.Site(node); heard && site >= 0 && report.busy+c.reserved[site]+m.Demand.Load < pressed {
-			roomy |= model.Only(site)
-		}
-	}
-	for _, site := range m.World.Nearest(nil, from.Leader, roomy&m.Bounds.Leaders)[1:] {
+	for _, site := range m.World.Nearest(nil, from.Leader, m.Bounds.Leaders)[1:] {
 		to := model.Choice{Protocol: from.Protocol, Leader: site}
 		if to.Protocol == plan.Subset {
 			to.Readers = from.Readers | model.Only(site)
 		}
-		if slices.Contains(m.Choices(), to) && m.Mean(to) <= (1+spillCost)*m.Mean(from) {
-			c.balancer.spill -= m.Demand.Load
-			c.reserved[site] += 2 * m.Demand.Load // a loop with less to batch does the same work less cheaply
-			return to, true
+		report, heard := c.balancer.neighbours[c.replicaIn(h, site)]
+		if !heard || report.busy >= cpuLimit || !slices.Contains(m.Choices(), to) || m.Mean(to) > (1+spillCost)*m.Mean(from) {
+			continue
 		}
+		added := c.claimsOf(h, at, to)
+		status := c.reserve(h, added)
+		if status == reserve.Refused {
+			continue
+		}
+		if !chosen {
+			s.spilled = c.Clock.Now()
+			c.balancer.spill -= m.Demand.Load
+		}
+		if status == reserve.Pending {
+			break
+		}
+		c.take(h, added)
+		return to, true
 	}
 	return from, false
 }
@@ -104,6 +115,11 @@ func (c *Controller) scatter(h *Held, at *situation) (model.Choice, bool) {
 		h.steered.busy = true // so that it does not fall dormant before its turn
 		return from, false
 	}
+	added := c.claimsOf(h, at, to)
+	if c.reserve(h, added) != reserve.Granted {
+		return from, false
+	}
+	c.take(h, added)
 	c.balancer.scatter--
 	return to, true
 }

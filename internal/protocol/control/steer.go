@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/place"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/reserve"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -43,8 +44,10 @@ type steered struct {
 	active  clock.Instant // when it last had traffic
 
 	ledger   decide.Ledger
-	standing decide.Standing // of the best other plan, at the last step
-	last     *trial          // the last switch
+	standing decide.Standing                // of the best other plan, at the last step
+	last     *trial                         // the last switch
+	tickets  map[plan.NodeID]reserve.Ticket // for the room that it has asked for
+	spilled  clock.Instant                  // when it was chosen to relieve its node
 
 	summary  wire.Waits
 	summedAt clock.Instant

@@ -14,6 +14,11 @@ const (
 	leadingWork = 3   // sending it to the others, besides
 	leaderShare = 0.5 // of a copy, that leading counts as when there is no traffic
 
+	// A transaction that is counted once has two entries in each of two groups, at least.
+	sharedEntries = 4
+	// leastPrice is the share of a loop that a unit of work is taken to need when nothing more is known.
+	leastPrice = 1e-6
+
 	workMemory = 2 * time.Second
 
 	// Work counts for more on a loop that is busier than comfortable, and double for each further share.
@@ -87,6 +92,24 @@ func (c *Controller) weigh() place.Load {
 // leadingShare returns the share of its node's time that leading a group takes.
 func (c *Controller) leadingShare(h *Held) float64 {
 	return c.meter.Busy() * h.work.leading.Work / max(c.balancer.total.Work, crowdingWork)
+}
+
+// price returns the share of the node's loop that a unit of work has been taking.
+func (b *balancer) price() float64 { return b.busy / max(b.total.Work/b.pressure(), crowdingWork) }
+
+// leadingWork returns the work that a choice would add to its leader's node, which has a replica already:
+// that of leading, and the reads that would newly come to it. It goes by the traffic that is expected,
+// since a change of plan mostly comes with a change of traffic, and the averages lag.
+func (at *situation) leadingWork(h *Held, to model.Choice) float64 {
+	m := at.model
+	all := m.Demand.Rates.Total()
+	work := leadingWork * max(all.Writes+sharedEntries*all.Shared, h.work.entries)
+	if readers := m.Readers(to); readers != 0 {
+		for site := range (m.Bounds.Sites &^ readers).All() {
+			work += m.Demand.Rates[site].Reads / float64(readers.Len())
+		}
+	}
+	return work
 }
 
 // burdens reports whether the readers that a choice adds would be more work than they save. Each

@@ -40,7 +40,8 @@ type controlEnv struct{ *Host }
 
 func (e controlEnv) Send(to plan.NodeID, m wire.Message) {
 	lane := wire.Client
-	if _, small := m.(*wire.Vitals); small {
+	switch m.(type) {
+	case *wire.Vitals, *wire.Reserve, *wire.Reserved:
 		lane = wire.Control // news of a full link must get over it
 	}
 	e.node.Out.Send(to, lane, m)

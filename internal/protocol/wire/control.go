@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/place"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/reserve"
 )
 
 // The messages between controllers. They are all advice: losing one, or believing a stale one,
@@ -21,6 +22,8 @@ type (
 		Reading gauge.Reading
 		Load    place.Load
 		Disk    place.Disk
+		Offer   reserve.Claim // what the peer may send it without asking first, until the next Vitals
+		Price   float64       // the share of its loop that a unit of work takes
 	}
 
 	// Traffic tells a group's leader about the requests that entered through the sender's copy.
@@ -40,6 +43,15 @@ type (
 		Urgent bool // the sender's loop is saturated, and To's is not
 	}
 
+	// Reserve asks the node that holds some groups' replicas for room, or says that they have taken it.
+	Reserve struct {
+		Requests []reserve.Request
+		Shared   bool // it tells what another node of the receiver's site has granted of their links
+	}
+
+	// Reserved answers a Reserve.
+	Reserved struct{ Replies []reserve.Reply }
+
 	// A Legacy is what a leader knew of some keys, for whoever leads them next.
 	Legacy struct {
 		Span    keys.Span
@@ -55,6 +67,8 @@ func (m *Vitals) Code(c *codec.Coder) {
 	m.Reading.Code(c)
 	m.Load.Code(c)
 	m.Disk.Code(c)
+	m.Offer.Code(c)
+	codec.Float(c, &m.Price)
 }
 
 // Code implements codec.Value.
@@ -72,6 +86,15 @@ func (m *Shed) Code(c *codec.Coder) {
 	codec.Bool(c, &m.Alone)
 	codec.Bool(c, &m.Urgent)
 }
+
+// Code implements codec.Value.
+func (m *Reserve) Code(c *codec.Coder) {
+	codec.Values(c, &m.Requests)
+	codec.Bool(c, &m.Shared)
+}
+
+// Code implements codec.Value.
+func (m *Reserved) Code(c *codec.Coder) { codec.Values(c, &m.Replies) }
 
 // Code implements codec.Value.
 func (m *Legacy) Code(c *codec.Coder) {

@@ -90,6 +90,9 @@ type Step struct {
 	Elapsed time.Duration
 	Cost    func(to model.Choice) float64 // the waiting that a switch would cause
 	Trends  *Trends                       // of the node's groups; may be nil
+	// Barred reports whether a plan is out of the question for now. It earns no credit meanwhile, so
+	// the next best can win. It may be nil.
+	Barred func(model.Choice) bool
 	// Hindrance says why a switch cannot be made just now, if it cannot. It may be nil.
 	Hindrance func(to model.Choice) string
 }
@@ -125,6 +128,9 @@ func (l *Ledger) Record(step Step) (Standing, bool) {
 
 	var leads []lead
 	for _, choice := range step.Model.Choices() {
+		if step.Barred != nil && step.Barred(choice) {
+			continue
+		}
 		step.Model.Predict(choice, other)
 		account := l.leadOf(choice)
 		account.add(step, present, other)

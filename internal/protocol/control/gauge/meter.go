@@ -64,6 +64,9 @@ func (m *Meter) Worked(share float64) { m.busy += (share - m.busy) / 8 }
 // Refusing notes whether the node has lately had to turn work away.
 func (m *Meter) Refusing(refusing bool) { m.refusing = refusing }
 
+// IsRefusing reports whether the node has lately had to turn work away.
+func (m *Meter) IsRefusing() bool { return m.refusing }
+
 // Busy returns the share of the time that the node works.
 func (m *Meter) Busy() float64 { return m.busy }
 
