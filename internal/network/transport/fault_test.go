@@ -249,3 +249,22 @@ func FuzzDialler(f *testing.F) {
 		tx.readAcks()
 	})
 }
+
+// On a thin link a queue of entries can be seconds long. Were its head dropped, the follower would reject
+// all the rest, which would be sent again and wait as long.
+func TestOldEntriesAreSentButOldRequestsAreNot(t *testing.T) {
+	for lane, kept := range map[wire.Lane]bool{wire.Client: false, wire.Log: true, wire.Bulk: true} {
+		l := newLink(nil, &peer{}, lane)
+		l.queue.push(numbered(1, 0), now()-2*staleConnected)
+		near, far := net.Pipe()
+		go io.Copy(io.Discard, far)
+		tx := &transmitter{link: l, conn: &conn{Conn: near}, timer: time.NewTimer(time.Hour)}
+		if err := tx.writeSegment(t.Context(), l.queue.pop()); err != nil {
+			t.Fatal(err)
+		}
+		near.Close()
+		if sent := l.sent.Load() > 0; sent != kept {
+			t.Errorf("lane %v: sent is %v", lane, sent)
+		}
+	}
+}

@@ -94,7 +94,7 @@ func (tx *transmitter) writeQueue(ctx context.Context) error {
 }
 
 func (tx *transmitter) writeSegment(ctx context.Context, s *segment) error {
-	if tx.lane != wire.Bulk && now()-s.born > staleConnected {
+	if tx.expires() && now()-s.born > staleConnected {
 		tx.queue.discard(s, len(s.data))
 		return nil
 	}
@@ -118,6 +118,10 @@ func (tx *transmitter) writeSegment(ctx context.Context, s *segment) error {
 	}
 	return nil
 }
+
+// expires reports whether the lane drops packets that have waited for long. The lanes that carry entries and
+// snapshots do not. A gap there makes useless all that follows it, which is then sent again and waits as long.
+func (tx *transmitter) expires() bool { return tx.lane != wire.Log && tx.lane != wire.Bulk }
 
 // linger returns how long to gather packets after a small write.
 func (tx *transmitter) linger() time.Duration {
