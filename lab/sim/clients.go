@@ -124,13 +124,11 @@ func (c *clients) send(p *process, o *operation, done func()) {
 	if c.now < p.machine.busyTill {
 		waited = c.between(250*time.Millisecond, time.Second)
 	}
-	p.input(func() {
-		p.host.SubmitLate(nil, o.txn(), waited, func(result kv.Result, err error) {
-			if o.endedAt != 0 {
-				c.fail(WrongAnswer, "a second answer to %v", o)
-			}
-			end(result, err)
-		})
+	p.submit(o.txn(), waited, func(result kv.Result, err error) {
+		if o.endedAt != 0 {
+			c.fail(WrongAnswer, "a second answer to %v", o)
+		}
+		end(result, err)
 	})
 }
 

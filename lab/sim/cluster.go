@@ -43,6 +43,7 @@ type machine struct {
 	capped    time.Duration // about what each use takes besides
 	stuckTill time.Duration // its disk does nothing before this
 	busyTill  time.Duration // its loop is saturated until then
+	slowdown  float64       // multiplies what its work costs
 
 	evidence map[string]*strings.Builder // the contents of replicas that were found to differ, by file name
 }
@@ -67,7 +68,7 @@ func newCluster(w *world, s *scenario) *cluster {
 	c.tuning.restore()
 	for site, nodes := range s.sites {
 		for range nodes {
-			m := &machine{index: len(c.machines), site: site, rate: 1}
+			m := &machine{index: len(c.machines), site: site, rate: 1, slowdown: 1}
 			if s.drift {
 				m.rate, m.wallError = pick(w, 0.976, 1, 1.024), w.between(-time.Second, time.Second)
 			}
@@ -98,7 +99,7 @@ func (c *cluster) enrol(m *machine) {
 	}
 	id := plan.NodeID(len(next.Members) + 1)
 	next.Members = append(next.Members, roster.Member{
-		ID: id, Name: fmt.Sprint("machine-", m.index), Site: plan.Site(rune('A' + m.site)),
+		ID: id, Name: fmt.Sprint("machine-", m.index), Site: c.scenario.siteName(m.site),
 	})
 	c.byID[id] = m
 	m.disk = disk{fs: vfs.NewCrashableMem(), id: id, roster: next}

@@ -14,6 +14,7 @@ import (
 type network struct {
 	*world
 	links       [][]link // by the index of the sending machine, and then the receiving one
+	capacity    capacity
 	fingerprint uint64
 	chatterAt   time.Duration // when the last message about any group was sent
 	chatter     wire.Message
@@ -41,6 +42,8 @@ type link struct {
 
 	rate      float64 // of each lane, in bytes a second; zero for no limit
 	drainedAt [wire.Lanes]time.Duration
+
+	connections [wire.Lanes]*connection // nil inside a site
 }
 
 // A linkFault lasts until it is over. One may be on many links.
@@ -58,9 +61,18 @@ var allLanes = [wire.Lanes]bool{true, true, true, true, true}
 
 func newNetwork(w *world, s *scenario, machines []*machine) *network {
 	n := &network{world: w, links: make([][]link, len(machines))}
+	n.capacity = capacity{in: make([]pipe, len(s.sites)), out: make([]pipe, len(s.sites)), discipline: Fair, scale: 1}
 	for i, from := range machines {
-		for _, to := range machines {
-			n.links[i] = append(n.links[i], link{delay: s.rtt[from.site][to.site] / 2})
+		n.links[i] = make([]link, len(machines))
+		for j, to := range machines {
+			l := &n.links[i][j]
+			l.delay = s.rtt[from.site][to.site] / 2
+			pipes := [2]*pipe{&n.capacity.out[from.site], &n.capacity.in[to.site]}
+			for lane := range l.connections {
+				if from.site != to.site {
+					l.connections[lane] = &connection{network: n, link: l, lane: wire.Lane(lane), pipes: pipes}
+				}
+			}
 		}
 	}
 	return n
@@ -102,7 +114,8 @@ func (n *network) send(from *process, to *machine, id plan.NodeID, lane wire.Lan
 		}
 	}
 	sender := from.id
-	n.transmit(&n.links[from.machine.index][to.index], lane, len(data), func() {
+	from.spend(packetCost(packet, len(data)))
+	n.transmit(from, &n.links[from.machine.index][to.index], lane, len(data), func() {
 		p := to.process
 		if p == nil || p.id != id {
 			return
@@ -118,7 +131,8 @@ func (n *network) send(from *process, to *machine, id plan.NodeID, lane wire.Lan
 				return !c.over && c.loses(to, m)
 			})
 		}
-		p.input(func() {
+		p.deliver(lane, func() {
+			p.spend(packetCost(received, len(data)))
 			n.tracePacket(sender, "<-", id, received)
 			p.host.Receive(sender, received)
 		})
@@ -126,7 +140,11 @@ func (n *network) send(from *process, to *machine, id plan.NodeID, lane wire.Lan
 }
 
 // transmit carries a packet once it and those ahead of it have been written.
-func (n *network) transmit(l *link, lane wire.Lane, bytes int, arrive func()) {
+func (n *network) transmit(from *process, l *link, lane wire.Lane, bytes int, arrive func()) {
+	if c := l.connections[lane]; c.capped() {
+		c.push(from, bytes, arrive)
+		return
+	}
 	if l.rate == 0 {
 		n.carry(l, lane, arrive)
 		return
@@ -159,6 +177,9 @@ func (n *network) queued(from, to *machine, lane wire.Lane) int {
 		if fault.clogs && !fault.over && fault.lanes[lane] {
 			return 16 << 20
 		}
+	}
+	if c := l.connections[lane]; c.capped() {
+		return c.queued()
 	}
 	return int(max(l.drainedAt[lane]-n.now, 0).Seconds() * l.rate)
 }

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
@@ -41,6 +43,7 @@ type process struct {
 	bootedAt time.Duration
 	uptime   time.Duration // of its monotonic clock, when it booted
 
+	cpu       cpu
 	inbox     []func()
 	due       bool // a turn is on the agenda
 	midTurn   bool // it was paused between taking its inputs and Flush
@@ -79,7 +82,11 @@ func (c *cluster) start(m *machine, founds bool) {
 
 func (p *process) open(founds bool) (err error) {
 	d := p.machine.disk
-	if p.store, err = mvcc.Open("store", mvcc.Options{FS: d.fs, Small: true, Logger: quiet}); err != nil {
+	options, keep := mvcc.Options{FS: d.fs, Small: true, Logger: quiet}, retention
+	if p.scenario.fullSize {
+		options.FS, options.CacheBytes, keep = vfs.NewMem(), 128<<20, 5*time.Minute
+	}
+	if p.store, err = mvcc.Open("store", options); err != nil {
 		return err
 	}
 	if founds {
@@ -96,24 +103,28 @@ func (p *process) open(founds bool) (err error) {
 	p.knobs = p.tuning.knobs
 	p.host, err = host.New(host.Config{
 		Self: p.id, Roster: d.roster, Store: p.store, Recovery: recovery, Env: p,
-		Rand: rand.New(rand.NewPCG(p.Uint64(), 0)), Logger: quiet, Retention: retention,
+		Rand: rand.New(rand.NewPCG(p.Uint64(), 0)), Logger: quiet, Retention: keep,
 		SegmentBytes: p.scenario.segmentBytes, LogBytes: p.scenario.logBytes, Knobs: &p.knobs,
 		Control:       control.Settings{Manual: !p.scenario.controlled},
 		AnyLayout:     !p.scenario.sturdy && !p.scenario.controlled,
 		Proposed:      p.checkChange,
 		CheckInterval: p.checks.interval, Evidence: p.machine.keepEvidence,
-		Witness: func(state *group.State, e *replica.Entry) {
-			if p.loss != nil && p.loss.intercepts(p, state, e) {
-				return
-			}
-			p.witness.applied(p, state, e)
-			if compare, ok := e.Command.(*group.Compare); ok {
-				p.judgeSums(state, compare)
-			}
-			p.tripwire.touch(p.machine, e.Command)
-		},
+		Witness: p.applied,
 	}, now, wall)
 	return err
+}
+
+// applied is shown each entry that the node applies.
+func (p *process) applied(state *group.State, e *replica.Entry) {
+	p.spend(entryCost + time.Duration(len(e.Footprint.Writes))*keyCost)
+	if p.loss != nil && p.loss.intercepts(p, state, e) {
+		return
+	}
+	p.witness.applied(p, state, e)
+	if compare, ok := e.Command.(*group.Compare); ok {
+		p.judgeSums(state, compare)
+	}
+	p.tripwire.touch(p.machine, e.Command)
 }
 
 // crash ends a machine's process, and drops whatever it had not synced.
@@ -153,18 +164,22 @@ func (p *process) tick() {
 }
 
 func (p *process) chores() {
+	const every = 100 * time.Millisecond
 	share := 0.1
+	if p.costly() {
+		share = p.workedSince().Seconds() / every.Seconds()
+	}
 	if p.now < p.machine.busyTill {
 		share = 1
 	}
 	if p.dead {
 		return
 	}
-	if p.chance(0.003) {
+	if !p.scenario.fullSize && p.chance(0.003) {
 		p.flushStore()
 	}
 	p.inbox = append(p.inbox, func() { p.host.Worked(share) })
-	p.after(100*time.Millisecond, p.chores)
+	p.after(every, p.chores)
 }
 
 // input has the next turn call f.
@@ -185,12 +200,12 @@ func (p *process) turn() {
 	if p.dead {
 		return
 	}
-	if p.now < p.pause.until {
-		p.after(p.pause.until-p.now, p.turn)
+	if until := max(p.pause.until, p.cpu.busyUntil); p.now < until {
+		p.after(until-p.now, p.turn)
 		return
 	}
 	if !p.midTurn {
-		inputs := p.inbox
+		inputs := p.cpu.ration(p.inbox)
 		p.inbox, p.knobs = nil, p.tuning.forTurn(p.world)
 		p.host.Advance(p.clocks())
 		for _, feed := range inputs {
@@ -201,17 +216,21 @@ func (p *process) turn() {
 			p.after(0, p.turn)
 			return
 		}
+		if p.midTurn = p.pay(); p.midTurn {
+			p.after(p.cpu.busyUntil-p.now, p.turn)
+			return
+		}
 	}
 	p.due, p.midTurn = false, false
 	more := p.host.Flush()
 	p.busyTurns++
-	if !more {
+	if p.pay() && p.scenario.fullSize || !more { // a node that is saturated always has more to do
 		p.busyTurns = 0
 	}
 	if p.busyTurns > maxBusyTurns {
 		p.fail(Stuck, "node %d never runs out of work", p.id)
 	}
-	if more || len(p.inbox) > 0 {
+	if more || len(p.inbox)+p.cpu.waiting() > 0 {
 		p.wake()
 	}
 }
@@ -247,7 +266,11 @@ func (p *process) Queued(to plan.NodeID, lane wire.Lane) int {
 // Persist implements host.Env.
 func (p *process) Persist(batch wal.Batch) {
 	p.tripwire.touch(p.machine, batch)
+	p.spend(bytesCost(len(batch.Data)))
 	p.onDisk(time.Millisecond, func() {
+		if p.scenario.fullSize {
+			return
+		}
 		if err := p.log.Write(batch); err != nil {
 			p.fail(Crashed, "node %d: %v", p.id, err)
 		}
@@ -256,6 +279,10 @@ func (p *process) Persist(batch wal.Batch) {
 
 // Go implements host.Env.
 func (p *process) Go(work, done func()) {
+	if p.scenario.fullSize {
+		p.onDisk(100*time.Microsecond, work, done)
+		return
+	}
 	p.onDisk(pick[time.Duration](p.world, 1, 1, 1, 20)*time.Millisecond, work, done)
 }
 

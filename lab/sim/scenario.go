@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
 // A scenario is what a seed fixes before it starts. Each seed leaves out many things, because a
@@ -12,6 +13,7 @@ import (
 type scenario struct {
 	sites []int             // how many nodes each has
 	rtt   [][]time.Duration // between sites
+	names []string          // of the sites; nil for letters
 	keys  int
 	// rounds of faults. Old versions are kept for a quarter of a minute, so only a long run collects any.
 	rounds int
@@ -26,6 +28,12 @@ type scenario struct {
 	controlled bool // the controller is on
 	drift      bool
 	cutting    float64 // the share of the operator's changes that are splits and merges
+
+	// A run at full size plays a workload file. Its nodes have production's caches and quick disks, and
+	// its answers are judged by bench's oracle, as there are too many keys for the witness. No node may
+	// crash: to save time, their disks keep nothing across that.
+	fullSize bool
+	cpuCost  float64 // multiplies the costs in cpu.go; with zero, work takes no time
 
 	segmentBytes, logBytes int
 	largeValues            bool
@@ -84,6 +92,13 @@ func newScenario(w *world) *scenario {
 // time makes a run a timed one, whose keys are not so busy as to be late by themselves.
 func (s *scenario) time() {
 	s.timed, s.keys, s.clientsPerNode, s.pause = true, 12, 1, 400*time.Millisecond
+}
+
+func (s *scenario) siteName(site int) plan.Site {
+	if s.names != nil {
+		return plan.Site(s.names[site])
+	}
+	return plan.Site(rune('A' + site))
 }
 
 func (s *scenario) String() string {

@@ -28,6 +28,10 @@ var (
 )
 
 func TestMain(m *testing.M) {
+	if flag.Parse(); *workloadFlag != "" { // it is one thread, and has no time limit to keep
+		m.Run()
+		return
+	}
 	labtest.Yield()
 	labtest.Main(m)
 }

@@ -92,6 +92,10 @@ func (w *witness) applied(p *process, state *group.State, e *replica.Entry) {
 		return // all that it replays was seen before
 	}
 	w.countVotes(p, state)
+	if p.scenario.fullSize {
+		w.terms[state.ID] = max(w.terms[state.ID], state.Applied.Term)
+		return
+	}
 	// A frozen group's keys may have moved on in its neighbour, so it is no witness of them.
 	if _, seen := w.digests[entryID{state.ID, e.Index}]; !seen && !state.Frozen() {
 		w.record(p, state, e.Command)

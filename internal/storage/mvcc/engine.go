@@ -40,7 +40,7 @@ type tuning struct {
 }
 
 func tuningFor(o Options) tuning {
-	if o.Small {
+	if o.Small && o.CacheBytes == 0 {
 		return tuning{
 			blockBytes: 1 << 20, newestBytes: 4 << 10, valueBytes: 16 << 10,
 			gapSteps: seekSteps + 4, fewKeys: 4,
@@ -53,12 +53,16 @@ func tuningFor(o Options) tuning {
 	}
 	total := cmp.Or(o.CacheBytes, defaultCacheBytes)
 	level := min(cmp.Or(o.DiskBytes/32, maxLevelBytes), maxLevelBytes)
-	return tuning{
+	t := tuning{
 		blockBytes: total / 4, newestBytes: total / 4, valueBytes: total / 2,
 		gapSteps: 128, fewKeys: 64,
 		spillBytes: 256 << 10, tableBytes: 64 << 20, purgeKeys: 50_000, collectRows: 128,
 		levelBytes: level, pieceBytes: level, hash: secretHasher(),
 	}
+	if o.Small {
+		t.hash, t.replayable = xxhash.Sum64String, true
+	}
+	return t
 }
 
 // A hasher places keys in the caches.
@@ -109,7 +113,9 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 	p.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	p.Experimental.ValueSeparationPolicy = separation.policy
 	if o.Small {
-		p.CacheSize = s.tuning.blockBytes
+		if o.CacheBytes == 0 {
+			p.CacheSize = s.tuning.blockBytes
+		}
 		p.DisableTableStats = true
 		p.Experimental.FileCacheShards = 1
 		p.MaxOpenFiles = 100

@@ -36,7 +36,9 @@ type Options struct {
 	CacheBytes int64 // for blocks and hot keys together; writes not yet flushed come on top
 	DiskBytes  int64 // the size of the disk or quota, if known: on a small one, compactions are kept small
 	Logger     *slog.Logger
-	Small      bool // quick to open, and flushes only when asked or beyond 32 MB: for simulation
+	// Small is for simulation: the store is quick to open, replays exactly, and flushes only when asked or
+	// beyond 32 MB. Its caches and batches are tiny too, unless CacheBytes is given.
+	Small bool
 }
 
 // A Store holds versions and saved states.

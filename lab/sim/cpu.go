@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// This file makes a node's work take time, in the scenarios that ask for that. A turn then has two halves,
+// taking in its inputs and Flush, and after each the node does nothing until the work in it has been paid for.
+
+// What each piece of work costs the loop of a node with a core to itself.
+const (
+	requestCost = 5 * time.Microsecond // for a client's request
+	messageCost = 2 * time.Microsecond // for a message, sent or received
+	entryCost   = 4 * time.Microsecond // for an entry applied
+	keyCost     = 2 * time.Microsecond // for each key that a request names, or that an entry writes
+	kiBCost     = time.Microsecond     // for a KiB sent, received or logged
+)
+
+// These are the values of package loop.
+const (
+	maxWaitingRequests = 8192
+	requestsPerTurn    = 256
+)
+
+var packetsPerTurn = [wire.Lanes]int{wire.Control: 2048, wire.Client: 512, wire.Log: 128, wire.Bulk: 16, wire.Large: 2}
+
+// A cpu is the work that a process has done, and the inputs that wait for it.
+type cpu struct {
+	owed      time.Duration // for the present half of a turn
+	busyUntil time.Duration
+	worked    time.Duration // in all, until then
+	reported  time.Duration // how much of that the host has been told of
+	packets   [wire.Lanes][]func()
+	requests  []func()
+}
+
+// costly reports whether work takes time.
+func (p *process) costly() bool { return p.scenario.cpuCost > 0 }
+
+// spend charges the process for some work.
+func (p *process) spend(cost time.Duration) {
+	p.cpu.owed += time.Duration(float64(cost) * p.scenario.cpuCost * p.machine.slowdown)
+}
+
+func packetCost(packet *wire.Packet, bytes int) time.Duration {
+	return time.Duration(len(packet.Messages))*messageCost + bytesCost(bytes)
+}
+
+func bytesCost(bytes int) time.Duration { return time.Duration(bytes) * kiBCost >> 10 }
+
+// pay ends a half of a turn, and reports whether that will take any time.
+func (p *process) pay() bool {
+	p.cpu.busyUntil, p.cpu.worked, p.cpu.owed = p.now+p.cpu.owed, p.cpu.worked+p.cpu.owed, 0
+	return p.cpu.busyUntil > p.now
+}
+
+// workedSince returns how long the process has been at work since it last asked.
+func (p *process) workedSince() time.Duration {
+	worked := p.cpu.worked - max(p.cpu.busyUntil-p.now, 0) - p.cpu.reported
+	p.cpu.reported += worked
+	return worked
+}
+
+// deliver has a turn call f, which takes in a packet.
+func (p *process) deliver(lane wire.Lane, f func()) {
+	if !p.costly() {
+		p.input(f)
+		return
+	}
+	p.cpu.packets[lane] = append(p.cpu.packets[lane], f)
+	p.wake()
+}
+
+// submit has a turn start a client's transaction, which has already waited for some time.
+func (p *process) submit(t *kv.Txn, waited time.Duration, done func(kv.Result, error)) {
+	if !p.costly() {
+		p.input(func() { p.host.SubmitLate(nil, t, waited, done) })
+		return
+	}
+	if len(p.cpu.requests) >= maxWaitingRequests {
+		done(kv.Result{}, kv.ErrOverloaded)
+		return
+	}
+	since := p.now - waited
+	p.cpu.requests = append(p.cpu.requests, func() {
+		p.spend(requestCost + time.Duration(len(t.Then))*keyCost)
+		p.host.SubmitLate(nil, t, p.now-since, done)
+	})
+	p.wake()
+}
+
+// ration adds to a turn's inputs as many packets and requests as the real loop would take.
+func (c *cpu) ration(inputs []func()) []func() {
+	take := func(queue *[]func(), most int) {
+		n := min(len(*queue), most)
+		inputs = append(inputs, (*queue)[:n]...)
+		clear((*queue)[:n])
+		*queue = (*queue)[n:]
+	}
+	for lane := range c.packets {
+		take(&c.packets[lane], packetsPerTurn[lane])
+	}
+	take(&c.requests, requestsPerTurn)
+	return inputs
+}
+
+// waiting counts the packets and requests that no turn has taken yet.
+func (c *cpu) waiting() int {
+	n := len(c.requests)
+	for _, queue := range c.packets {
+		n += len(queue)
+	}
+	return n
+}

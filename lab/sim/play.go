@@ -1,0 +1,232 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"runtime/debug"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/lab/bench/oracle"
+	spec "github.com/shapeshift-kv/shapeshift/lab/workload"
+)
+
+// PlayOptions says how to play a workload file. Only Workload is required.
+type PlayOptions struct {
+	Workload     *spec.Workload
+	NodesPerSite int
+	Seed         uint64
+	Discipline   Discipline
+	// CPU multiplies what work costs: with 1 a node is as busy as a real one would be at the workload's
+	// full rate, whatever its scale. With 0 work takes no time.
+	CPU float64
+	// Slow lists times at which some nodes' work costs more still.
+	Slow []Slowdown
+	// FreeLoad lifts the caps while the rows load.
+	FreeLoad bool
+
+	Out   io.Writer     // for a line on each stretch of time, and the summary
+	Every time.Duration // the length of a stretch; a whole number of seconds
+	Plans bool          // list the plans of each table's groups as they change
+	Trace io.Writer     // for every packet, from TraceFrom on
+	// TraceFrom and Until are counted from the start of the first phase. With Until, the run ends early.
+	TraceFrom, Until time.Duration
+}
+
+// A Slowdown makes the work of a site's nodes, or of all if Site is empty, cost Factor times as much.
+// It lasts from From to To after the start of the first phase, or while the rows load if To is zero.
+type Slowdown struct {
+	Site     string
+	Factor   float64
+	From, To time.Duration
+}
+
+// A Tally sums up some operations. One that failed counts as 10 s.
+type Tally struct {
+	Operations, Failed int
+	Total, Longest     time.Duration
+}
+
+func (t *Tally) add(other Tally) {
+	t.Operations, t.Failed = t.Operations+other.Operations, t.Failed+other.Failed
+	t.Total, t.Longest = t.Total+other.Total, max(t.Longest, other.Longest)
+}
+
+// Mean returns the mean latency.
+func (t Tally) Mean() time.Duration { return t.Total / time.Duration(max(t.Operations, 1)) }
+
+func sum(tallies []Tally) (all Tally) {
+	for _, t := range tallies {
+		all.add(t)
+	}
+	return all
+}
+
+// A Playback is what came of playing a workload. An operation counts at the time when it was due.
+type Playback struct {
+	Failure  *Failure // nil unless a node crashed, an answer was wrong or the rows could not be loaded
+	LoadTime time.Duration
+	All      Tally
+	Seconds  [][]Tally          // by second, and then by site
+	Phases   [][]Tally          // by phase, and then by site
+	Streams  []map[string]Tally // by phase, and then by the stream's label
+	Counts   map[string]int
+}
+
+// A playing is a workload that is being played.
+type playing struct {
+	*traffic
+	PlayOptions
+	Playback
+	began time.Duration // the first phase
+}
+
+// Play loads a workload's rows into a simulated cluster whose controller is on, and plays its phases.
+// The same options always give the same result.
+func Play(o PlayOptions) (result Playback) {
+	o.NodesPerSite, o.Discipline = cmp.Or(o.NodesPerSite, 3), cmp.Or(o.Discipline, Fair)
+	o.Out, o.Every = cmp.Or(o.Out, io.Discard), cmp.Or(o.Every, 5*time.Second)
+	o.Until = min(cmp.Or(o.Until, o.Workload.Duration()), o.Workload.Duration())
+	c := newCluster(newWorld(o.Seed, nil), o.scenario())
+	c.network.capacity.discipline, c.network.capacity.scale = o.Discipline, o.Workload.Scale.Rate
+	p := &playing{PlayOptions: o, traffic: &traffic{
+		cluster: c, workload: o.Workload, oracle: oracle.New(o.Workload.Tables, true),
+		nodes: make([][]*machine, len(o.Workload.Sites)),
+	}}
+	for _, m := range c.machines {
+		p.nodes[m.site] = append(p.nodes[m.site], m)
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			c.fail(Crashed, "%v\n%s", cause, debug.Stack())
+		}
+		c.close()
+		p.Failure, p.Counts = c.failure, c.counts
+		p.summarize()
+		result = p.Playback
+	}()
+	if p.found() && p.loadRows() {
+		p.playPhases()
+	}
+	return result
+}
+
+func (o PlayOptions) scenario() *scenario {
+	w := o.Workload
+	s := &scenario{names: w.Sites, sturdy: true, controlled: true, fullSize: true, cpuCost: o.CPU / w.Scale.Rate}
+	for _, from := range w.Sites {
+		var row []time.Duration
+		for _, to := range w.Sites {
+			row = append(row, max(w.Topology.RTT(from, to), 200*time.Microsecond))
+		}
+		s.sites, s.rtt = append(s.sites, o.NodesPerSite), append(s.rtt, row)
+	}
+	return s
+}
+
+// found starts the cluster, and waits until it has spread to every site.
+func (p *playing) found() bool {
+	for _, m := range p.machines {
+		p.boot(m, m.index == 0)
+	}
+	return p.await(recoverWithin, func() error {
+		for _, r := range p.leaders() {
+			if len(r.State().Plan.Copies) < len(p.nodes) {
+				return fmt.Errorf("a group has not spread: %s", describeCopy(r))
+			}
+		}
+		return p.inPlace()
+	})
+}
+
+func (p *playing) setCaps() {
+	for site, name := range p.Workload.Sites {
+		rate := p.Workload.Topology.Mbit[name] * p.Workload.Scale.Rate * 1e6 / 8
+		p.network.capacity.limit(site, rate, rate)
+	}
+}
+
+func (p *playing) slowDown(site string, factor float64) {
+	for _, m := range p.machines {
+		if site == "" || site == p.Workload.Sites[m.site] {
+			m.slowdown = factor
+		}
+	}
+}
+
+func (p *playing) loadRows() bool {
+	if !p.FreeLoad {
+		p.setCaps()
+	}
+	for _, s := range p.Slow {
+		if s.To == 0 {
+			p.slowDown(s.Site, s.Factor)
+		}
+	}
+	defer p.slowDown("", 1)
+	total, began, view := 0, p.now, newView(p)
+	for _, table := range p.Workload.Tables {
+		total += table.Rows()
+	}
+	for site := range p.nodes {
+		p.load(site)
+	}
+	for before, movedAt := 0, p.now; p.loaded < total && p.failure == nil; before = p.loaded {
+		p.sleep(100 * time.Millisecond)
+		if p.LoadTime = p.now - began; p.LoadTime%p.Every == 0 {
+			fmt.Fprintf(p.Out, "%4.0fs loaded %d of %d rows%s\n", p.LoadTime.Seconds(), p.loaded, total, view.look())
+		}
+		if p.loaded > before {
+			movedAt = p.now
+		} else if p.now-movedAt > batchPatience {
+			p.fail(Stuck, "loading has stalled at %d of %d rows", p.loaded, total)
+		}
+	}
+	return p.failure == nil
+}
+
+func (p *playing) playPhases() {
+	p.setCaps()
+	p.began = p.now
+	for range p.Workload.Duration()/time.Second + 1 {
+		p.Seconds = append(p.Seconds, make([]Tally, len(p.nodes)))
+	}
+	for range p.Workload.Phases {
+		p.Phases, p.Streams = append(p.Phases, make([]Tally, len(p.nodes))), append(p.Streams, make(map[string]Tally))
+	}
+	for _, s := range p.Slow {
+		if s.To > 0 {
+			p.after(s.From, func() { p.slowDown(s.Site, s.Factor) })
+			p.after(s.To, func() { p.slowDown(s.Site, 1) })
+		}
+	}
+	p.after(p.TraceFrom, func() { p.trace = p.Trace })
+	p.play(p.Seed, p.record)
+
+	// A line is printed once the last of its operations must have ended.
+	const lag = patience + 20*time.Millisecond
+	p.printHeading()
+	view := newView(p)
+	for from := time.Duration(0); from < p.Until && p.failure == nil; from += p.Every {
+		p.sleep(p.Every)
+		seen := view.look()
+		p.after(lag, func() { p.printStretch(from, seen) })
+	}
+	p.sleep(lag)
+}
+
+func (p *playing) record(a spec.Arrival, latency time.Duration, err error) {
+	if a.Due >= p.Until {
+		return
+	}
+	t := Tally{Operations: 1, Total: latency, Longest: latency}
+	if err != nil || latency > patience {
+		t = Tally{Operations: 1, Failed: 1, Total: patience, Longest: patience}
+		p.counts[fmt.Sprint("failed: ", cmp.Or(err, errTooLate))]++
+	}
+	p.All.add(t)
+	p.Seconds[a.Due/time.Second][a.Flow.Site].add(t)
+	p.Phases[a.Phase][a.Flow.Site].add(t)
+	t.add(p.Streams[a.Phase][a.Flow.Stream.Label])
+	p.Streams[a.Phase][a.Flow.Stream.Label] = t
+}

@@ -1,0 +1,185 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// A view describes the links, loops and plans of a cluster that is playing a workload, stretch by stretch.
+type view struct {
+	*playing
+	at      time.Duration // of the last look
+	carried map[*pipe][wire.Lanes]int
+	worked  map[*process]time.Duration
+	plans   map[string]string // by the table and site of the groups' first keys
+}
+
+func newView(p *playing) *view {
+	v := &view{playing: p, carried: make(map[*pipe][wire.Lanes]int), worked: make(map[*process]time.Duration)}
+	v.look()
+	v.plans = nil
+	return v
+}
+
+// look describes the time since the last look.
+func (v *view) look() string {
+	var b strings.Builder
+	elapsed := (v.now - v.at).Seconds()
+	v.at = v.now
+	for site, name := range v.Workload.Sites {
+		if c := &v.network.capacity; c.in[site].rate > 0 {
+			fmt.Fprintf(&b, " | %.3s in %s out %s", name, v.use(&c.in[site], elapsed), v.use(&c.out[site], elapsed))
+		}
+	}
+	if v.CPU > 0 {
+		b.WriteString(" | cpu")
+		for _, machines := range v.nodes {
+			var most time.Duration
+			for _, m := range machines {
+				if p := m.process; p != nil {
+					most, v.worked[p] = max(most, p.cpu.worked-v.worked[p]), p.cpu.worked
+				}
+			}
+			fmt.Fprintf(&b, " %3.0f", 100*most.Seconds()/elapsed)
+		}
+	}
+	v.describePlans(&b)
+	return b.String()
+}
+
+// use returns the percentage of a pipe that each lane took, and the KB that senders still hold for it.
+func (v *view) use(p *pipe, elapsed float64) string {
+	var shares []string
+	for lane, bytes := range p.carried {
+		shares = append(shares, fmt.Sprintf("%2.0f", 100*float64(bytes-v.carried[p][lane])/p.rate/elapsed))
+	}
+	v.carried[p] = p.carried
+	held := 0
+	for _, links := range v.network.links {
+		for i := range links {
+			for _, c := range links[i].connections {
+				if c != nil && slices.Contains(c.pipes[:], p) {
+					held += c.bytes
+				}
+			}
+		}
+	}
+	return fmt.Sprintf("%s +%-5d", strings.Join(shares, "/"), held>>10)
+}
+
+// describePlans counts the groups by protocol, and lists the plans that have changed.
+func (v *view) describePlans(b *strings.Builder) {
+	leaders := v.leaders()
+	protocols, homes := make(map[string]int), make(map[string]map[string]int)
+	for start, r := range leaders {
+		if start < keys.Users.Start {
+			continue
+		}
+		home := keys.Bare(start)
+		home = home[:max(strings.LastIndex(home, "/"), 0)]
+		if homes[home] == nil {
+			homes[home] = make(map[string]int)
+		}
+		homes[home][v.describePlan(r)]++
+		protocols[r.State().Plan.Goal.Protocol.String()]++
+	}
+	b.WriteString(" | " + listCounts(protocols))
+	before := v.plans
+	v.plans = make(map[string]string)
+	for _, home := range slices.Sorted(maps.Keys(homes)) {
+		if v.plans[home] = listCounts(homes[home]); v.Plans && v.plans[home] != before[home] {
+			fmt.Fprintf(b, "\n%8s%-22s %s", "", home+"/", v.plans[home])
+		}
+	}
+}
+
+// describePlan names a leader's site, and by their initials those of its voters and readers.
+func (v *view) describePlan(r *replica.Replica) string {
+	initials := func(nodes plan.Nodes) (s string) {
+		for _, id := range nodes {
+			s += v.Workload.Sites[v.byID[id].site][:1]
+		}
+		return s
+	}
+	p := r.State().Plan
+	text := fmt.Sprintf("%v@%.3s v=%s r=%s",
+		p.Goal.Protocol, v.roster.SiteOf(r.Leader()), initials(p.Voters), initials(p.ReaderNodes()))
+	if r.Switching() {
+		text += fmt.Sprintf(" (to @%.3s v=%s r=%s)",
+			v.roster.SiteOf(p.Goal.Leader), initials(p.Goal.Voters), initials(p.Goal.Readers))
+	}
+	return text
+}
+
+func listCounts(counts map[string]int) string {
+	var items []string
+	for _, what := range slices.Sorted(maps.Keys(counts)) {
+		items = append(items, fmt.Sprint(counts[what], " ", what))
+	}
+	return strings.Join(items, ", ")
+}
+
+func millis(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }
+
+// columns returns the mean and failures of all sites together, and then the mean of each.
+func columns(bySite []Tally) string {
+	all := sum(bySite)
+	text := fmt.Sprintf("%7.1f %6d |", millis(all.Mean()), all.Failed)
+	for _, t := range bySite {
+		text += fmt.Sprintf(" %6.1f", millis(t.Mean()))
+	}
+	return text
+}
+
+func (p *playing) printHeading() {
+	fmt.Fprintf(p.Out, "%-20s %7s %6s |", "", "mean ms", "failed")
+	for _, name := range p.Workload.Sites {
+		fmt.Fprintf(p.Out, " %6.6s", name)
+	}
+	fmt.Fprintln(p.Out, " | % of each cap by lane (Control/Client/Log/Bulk/Large) +KB unsent")
+}
+
+func (p *playing) printStretch(from time.Duration, seen string) {
+	bySite := make([]Tally, len(p.nodes))
+	for _, second := range p.Seconds[from/time.Second : min(int((from+p.Every)/time.Second), len(p.Seconds))] {
+		for site, t := range second {
+			bySite[site].add(t)
+		}
+	}
+	var phase string
+	for _, candidate := range p.Workload.Phases {
+		if candidate.Start <= from {
+			phase = candidate.Name
+		}
+	}
+	fmt.Fprintf(p.Out, "%4.0fs %-14.14s %s%s\n", from.Seconds(), phase, columns(bySite), seen)
+}
+
+func (p *playing) summarize() {
+	fmt.Fprintln(p.Out)
+	for _, what := range slices.Sorted(maps.Keys(p.Counts)) {
+		fmt.Fprintf(p.Out, "%10d %s\n", p.Counts[what], what)
+	}
+	for i, streams := range p.Streams {
+		for _, label := range slices.Sorted(maps.Keys(streams)) {
+			if t := streams[label]; p.Plans {
+				fmt.Fprintf(p.Out, "%-20.20s %7.1f %6d | %s\n", p.Workload.Phases[i].Name, millis(t.Mean()), t.Failed, label)
+			}
+		}
+	}
+	fmt.Fprintln(p.Out)
+	for i, bySite := range p.Phases {
+		fmt.Fprintf(p.Out, "%-20.20s %s | longest %.0f ms\n",
+			p.Workload.Phases[i].Name, columns(bySite), millis(sum(bySite).Longest))
+	}
+	fmt.Fprintf(p.Out, "%s: loaded in %v; %d operations, %d failed, mean %.1f ms\n",
+		p.Workload.Name, p.LoadTime, p.All.Operations, p.All.Failed, millis(p.All.Mean()))
+}
