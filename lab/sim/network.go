@@ -97,6 +97,7 @@ func (n *network) disturb(fault *linkFault, meant func(from, to int) bool) (mend
 
 func (n *network) send(from *process, to *machine, id plan.NodeID, lane wire.Lane, packet *wire.Packet) {
 	data := codec.Marshal(packet)
+	packet.Hop.Size = len(data)
 	n.fingerprint = (n.fingerprint+uint64(n.now))*0x100000001b3 + uint64(crc32.ChecksumIEEE(data))
 	for _, message := range packet.Messages {
 		switch m := message.(type) {
@@ -120,7 +121,7 @@ func (n *network) send(from *process, to *machine, id plan.NodeID, lane wire.Lan
 		if p == nil || p.id != id {
 			return
 		}
-		received := new(wire.Packet)
+		received := &wire.Packet{Hop: wire.Hop{Size: len(data)}}
 		if err := codec.Unmarshal(data, received); err != nil {
 			n.fail(Crashed, "node %d cannot decode a packet from node %d: %v", id, sender, err)
 			return

@@ -28,7 +28,7 @@ var folders = []struct {
 		{"control/model", "directory", "group", "knobs", "strain"},
 		{"checksum", "control/observe"},
 		// The parts of the controller whose state travels in messages come below those.
-		{"control/cut", "control/decide", "control/gauge", "control/place", "control/reserve", "raftlog"},
+		{"control/capacity", "control/cut", "control/decide", "control/gauge", "control/place", "control/reserve", "raftlog"},
 		{"wire"},
 		{"control", "lease", "liveness", "outbox"},
 		{"detour", "recovery", "replica", "route", "snapshot"},

@@ -75,7 +75,7 @@ func (q *queue) push(packet *wire.Packet, now time.Duration) (first bool) {
 		q.dropped.Add(1)
 		return false
 	}
-	s.data = data
+	s.data, packet.Hop.Size = data, size
 	s.packets++
 	q.bytes.Add(int64(size))
 

@@ -124,14 +124,23 @@ func (t *Transport) receive(c net.Conn, p *peer, lane wire.Lane) error {
 	for {
 		var packets []*wire.Packet
 		for len(packets) == 0 || holdsFrame(r) {
-			packet := new(wire.Packet)
-			if err := readFrame(r, MaxPacket, packet); err != nil {
+			packet, err := readPacket(r)
+			if err != nil {
 				return err
 			}
 			packets = append(packets, packet)
 		}
 		t.config.Deliver(p.id, lane, packets)
 	}
+}
+
+func readPacket(r *bufio.Reader) (*wire.Packet, error) {
+	header, err := r.Peek(headerSize)
+	if err != nil {
+		return nil, err
+	}
+	packet := &wire.Packet{Hop: wire.Hop{Size: headerSize + int(binary.BigEndian.Uint32(header))}}
+	return packet, readFrame(r, MaxPacket, packet)
 }
 
 // holdsFrame reports whether a whole frame can be read without waiting.

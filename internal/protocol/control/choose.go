@@ -30,6 +30,10 @@ type situation struct {
 	model  *model.Model // to choose by: the lasting queues, and the traffic that is expected
 	world  *model.World // with every queue of the moment
 	choice model.Choice // the goal's
+
+	spared   model.Sites  // see links.go; the model's bounds leave them out
+	sparable model.Sites  // those whose links are thin, unless the policy pins the leader there
+	unspared model.Bounds // if none were
 }
 
 // situation reports false if the roster is too old to judge the group by.
@@ -45,15 +49,17 @@ func (c *Controller) situation(h *Held) (*situation, bool) {
 		Stalled:   s.awaiting != 0 && c.Clock.Since(s.awaiting) > votersPatience,
 		Condition: func(node plan.NodeID) place.Condition { return c.health.condition(h, node) },
 	}
-	bounds := c.places.Bounds(&at.group, c.gauge.Swamped)
+	bounds := c.places.Bounds(&at.group, c.swamped())
 	if bounds.Sites == 0 {
 		return nil, false
 	}
 	if bounds.Available == 0 { // the policy has sent it to sites where it has no copy yet
 		bounds.Live, bounds.Available, bounds.Leaders = bounds.Sites, bounds.Sites, bounds.Sites
 	}
+	recent := s.traffic.Recent(c.gauge.World)
 	demand := model.Demand{
-		Rates: s.traffic.Ahead(foresight, observe.Arrivals(s.traffic.Recent(c.gauge.World)), 1),
+		Rates: s.traffic.Ahead(foresight, observe.Arrivals(recent), 1),
+		Sizes: observe.Sizes(recent),
 		Heat:  s.heat,
 		Home:  c.places.Site(c.Self),
 	}
@@ -62,6 +68,8 @@ func (c *Controller) situation(h *Held) (*situation, bool) {
 	}
 	heed := soonestHeed + time.Duration(h.Group()%61)*(latestHeed-soonestHeed)/60
 	at.model = model.New(c.gauge.Lasting(heed), bounds, demand)
+	at.unspared = bounds
+	c.priceLinks(s, at)
 	return at, true
 }
 
@@ -99,6 +107,10 @@ func conform(at *situation) (model.Choice, string) {
 		return choice, ""
 	}
 	choices := m.Choices()
+	if len(choices) == 0 { // the policy comes before the links
+		m.Demand.Present = nil
+		choices = m.Choices()
+	}
 	// Moving the leader costs time, so that is left to be earned in the usual way.
 	stays := func(c model.Choice) bool { return c.Leader == m.Demand.Home }
 	if slices.ContainsFunc(choices, stays) {

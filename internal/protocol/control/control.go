@@ -24,6 +24,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/gauge"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/place"
@@ -64,6 +65,10 @@ type Copy interface {
 	// Lag returns how long a copy takes to acknowledge an entry, or zero if it has them all, and
 	// whether it counts as caught up.
 	Lag(plan.NodeID) (time.Duration, bool)
+	// Owed returns about how many bytes a copy must be sent to catch up.
+	Owed(plan.NodeID) int64
+	// SetBackground names the copies that get only the bandwidth that other traffic leaves.
+	SetBackground(plan.Nodes)
 	SetGoal(plan.Layout)
 	Switch(plan.Layout) // SetGoal, counted as a switch
 	Split(key string)
@@ -88,6 +93,8 @@ type Env interface {
 	InspectBefore(key string, done func(wire.GroupStatus))
 	// Merge starts to merge the group that starts at key into the one before it.
 	Merge(key string)
+	// Measure returns the node's traffic since it was last called.
+	Measure() capacity.Report
 }
 
 // Config is what a Controller is made from.
@@ -110,6 +117,7 @@ type Controller struct {
 	bounds []string // the keys at which policies change
 	meter  gauge.Meter
 	gauge  *gauge.Gauge
+	links  capacity.Learner
 	health health
 	// changes counts the events after which every group's layout must be looked at again.
 	changes uint64
@@ -204,22 +212,12 @@ func (c *Controller) Distance(a, b plan.NodeID) time.Duration {
 	return time.Duration(world.RTT[from][to] * float64(time.Millisecond))
 }
 
-// LinkFull reports whether there is a queue on the way from this node to another, or easily could be.
-func (c *Controller) LinkFull(to plan.NodeID) bool {
-	ends := c.places.SitesOf(plan.Nodes{c.Self, to})
-	return ends.Len() == 2 && (ends&(c.gauge.Full|c.gauge.Thin) != 0 || c.places.SitesOf(plan.Nodes{to})&c.gauge.Swamped != 0)
-}
-
-// ThinUplink reports whether a node's site is known to be able to send only so much to other sites.
-func (c *Controller) ThinUplink(node plan.NodeID) bool {
-	return c.places.SitesOf(plan.Nodes{node})&c.gauge.Thin != 0
-}
-
 // Receive takes in a message from another controller, or from this one.
 func (c *Controller) Receive(from plan.NodeID, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Vitals:
 		c.gauge.Hear(c.Clock.Now(), from, c.Roster.SiteOf(from), m.Reading)
+		c.links.Hear(c.Clock.Now(), from, c.Roster.SiteOf(from), m.Reading.Busy, m.Traffic)
 		c.balancer.hear(c.Clock.Now(), from, m)
 	case *wire.Traffic:
 		c.receiveTraffic(m)
@@ -284,6 +282,7 @@ func (c *Controller) startRound() {
 		c.expireLegacies()
 	}
 	c.trends.Fade(round)
+	c.updateLinks()
 	swamped := c.gauge.Swamped
 	c.gauge.Update(c.Clock.Now(), !c.Settings.NoQueueTerms)
 	if c.gauge.Swamped != swamped {
@@ -300,6 +299,7 @@ func (c *Controller) shareVitals(linked plan.Nodes) {
 	}
 	vitals := &wire.Vitals{Reading: c.meter.Read(), Load: c.weigh(), Disk: c.balancer.disk}
 	vitals.Offer, vitals.Price = c.offer(len(linked)), c.balancer.price()
+	vitals.Traffic = c.reportTraffic(vitals.Reading.Busy)
 	c.gauge.Hear(c.Clock.Now(), c.Self, c.site, vitals.Reading)
 	neighbours := c.places.Neighbours(c.Self)
 	for _, neighbour := range neighbours {

@@ -63,7 +63,7 @@ func (c *Controller) retire(h *Held) {
 func (c *Controller) steering(h *Held) *steered {
 	span, now := h.Span(), c.Clock.Now()
 	if h.steered == nil {
-		h.steered = &steered{span: span, since: now, active: now}
+		h.steered = &steered{span: span, since: now, active: now, spared: c.inheritSparing(h.Plan().Goal)}
 		c.leading++
 	}
 	s := h.steered

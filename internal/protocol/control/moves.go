@@ -42,7 +42,7 @@ func (c *Controller) relieve(h *Held, from plan.NodeID, m *wire.Shed) {
 		goal.Leader = to
 		shifted := *h.Plan()
 		shifted.Goal, at.group.Plan = goal, &shifted
-		h.SetGoal(c.places.Arrange(&at.group, at.choice, c.gauge.World, c.gauge.Swamped))
+		h.SetGoal(c.places.Arrange(&at.group, at.choice, c.gauge.World, c.swamped()|at.spared))
 	}
 }
 

@@ -32,15 +32,30 @@ type reservations struct {
 // claims is what a change would add to each site, by the site's number. Sites past its end get nothing.
 type claims []reserve.Claim
 
-// room returns how many more bytes a second a site's links can carry, by their measurements alone.
-func (c *Controller) room(int) (in, out float64) { return math.Inf(1), math.Inf(1) }
-
 // claimsOf returns what a switch would add to each site.
 func (c *Controller) claimsOf(h *Held, at *situation, to model.Choice) claims {
-	added := make(claims, len(c.places.Sites))
+	added := c.bytesClaimed(at.model, to)
 	if to.Leader != at.choice.Leader && !c.Settings.NoQueueTerms {
 		price := c.balancer.neighbours[c.replicaIn(h, to.Leader)].price
 		added[to.Leader].CPU = min(max(price, leastPrice)*at.leadingWork(h, to), largestClaim)
+	}
+	return added
+}
+
+// bytesClaimed returns what a choice, within a model's bounds, would add to each thin link.
+func (c *Controller) bytesClaimed(m *model.Model, to model.Choice) claims {
+	added := make(claims, len(c.places.Sites))
+	if m.Demand.Present == nil {
+		return added
+	}
+	for site, t := range m.Transfers(to) {
+		link, present := m.World.Links[site], m.Demand.Present[site]
+		if !link.In.Slight(t.In - present.In) {
+			added[site].In = t.In - present.In
+		}
+		if !link.Out.Slight(t.Out - present.Out) {
+			added[site].Out = t.Out - present.Out
+		}
 	}
 	return added
 }
@@ -148,7 +163,8 @@ func (c *Controller) hearReplies(from plan.NodeID, m *wire.Reserved) {
 func (c *Controller) measuredRoom() reserve.Claim {
 	var room reserve.Claim
 	if site := c.places.Site(c.Self); site >= 0 {
-		room.In, room.Out = c.room(site)
+		link := c.gauge.World.Links[site]
+		room.In, room.Out = link.In.Room(), link.Out.Room()
 	}
 	if !c.meter.IsRefusing() {
 		// The slower average lags the quicker by workMemory, so their difference is what a steady rise

@@ -15,6 +15,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/lab/topology"
 )
@@ -280,6 +281,8 @@ func (n *sketchNode) InspectBefore(key string, done func(wire.GroupStatus)) {
 	}
 }
 
+func (n *sketchNode) Measure() capacity.Report { return capacity.Report{} }
+
 func (n *sketchNode) Merge(key string) {
 	i := slices.Index(n.groups, n.groupOf(key))
 	right := n.groups[i]
@@ -314,6 +317,9 @@ func (c sketchCopy) Split(key string) { c.g.cuts = append(c.g.cuts, key) }
 func (c sketchCopy) Lag(id plan.NodeID) (time.Duration, bool) {
 	return c.n.rtt(c.n.id, id), c.n.condition(c.g, id).CaughtUp
 }
+
+func (c sketchCopy) Owed(plan.NodeID) int64   { return 0 }
+func (c sketchCopy) SetBackground(plan.Nodes) {}
 
 func (c sketchCopy) SetGoal(goal plan.Layout) { c.aim(goal, false) }
 func (c sketchCopy) Switch(goal plan.Layout)  { c.aim(goal, true) }

@@ -49,6 +49,8 @@ type steered struct {
 	tickets  map[plan.NodeID]reserve.Ticket // for the room that it has asked for
 	spilled  clock.Instant                  // when it was chosen to relieve its node
 
+	spared sparing
+
 	summary  wire.Waits
 	summedAt clock.Instant
 
@@ -105,12 +107,16 @@ func (c *Controller) steer(h *Held) {
 		return
 	}
 	if total.Arrived.Writes+total.Arrived.Shared > 0 {
-		c.meterLags(h)
+		c.meterLags(h, at)
 	}
 	c.followUp(h, at, step)
 	cutting := c.cut(h, at)
 
-	choice, reason := conform(at)
+	choice, reason := c.mindLinks(h, at)
+	if reason == "" {
+		choice, reason = conform(at)
+	}
+	h.SetBackground(c.background(h, at))
 	if reason == "" && total.Arrived.Sum() > 0 && !h.Switching() && !s.last.unsettled(c.Clock) {
 		s.correct(at, step, elapsed)
 	}
@@ -130,7 +136,7 @@ func (c *Controller) steer(h *Held) {
 		}
 	}
 	c.gather(h, s, at)
-	goal := c.places.Arrange(&at.group, choice, c.gauge.World, c.gauge.Swamped)
+	goal := c.places.Arrange(&at.group, choice, c.gauge.World, c.swamped()|at.spared)
 	c.setGoal(h, at, goal, reason)
 }
 
@@ -162,12 +168,13 @@ func (c *Controller) setGoal(h *Held, at *situation, goal plan.Layout, reason st
 
 // meterLags notes how long the group's entries take to reach each site. A standby that has fallen
 // behind gets only what other traffic leaves, so its lag says nothing of what a reader's would be.
-func (c *Controller) meterLags(h *Held) {
+func (c *Controller) meterLags(h *Held, at *situation) {
 	p := h.Plan()
 	for _, node := range p.Copies {
 		_, reads := p.Reader(node)
 		lag, caughtUp := h.Lag(node)
-		if lag > 0 && (caughtUp || reads || p.Voters.Has(node)) && c.health.well(node) {
+		spared := c.places.SitesOf(plan.Nodes{node})&at.spared != 0
+		if lag > 0 && (caughtUp || reads || p.Voters.Has(node)) && c.health.well(node) && !spared {
 			c.meter.Acked(c.Roster.SiteOf(node), lag)
 		}
 	}

@@ -74,6 +74,15 @@ func (c controlCopy) Split(key string)         { c.replica.Split(key) }
 
 func (c controlCopy) Lag(id plan.NodeID) (time.Duration, bool) { return c.replica.Lag(id) }
 
+func (c controlCopy) SetBackground(nodes plan.Nodes) { c.replica.SetBackground(nodes) }
+
+func (c controlCopy) Owed(id plan.NodeID) int64 {
+	if bytes, fromLog := c.replica.Owed(id); fromLog {
+		return int64(bytes)
+	}
+	return c.usage().LiveBytes
+}
+
 func (c controlCopy) Unwritten() time.Duration {
 	if c.state().LastWrite == 0 {
 		return 0
@@ -111,7 +120,7 @@ func clientOp(call *serve.Call) (observe.Op, bool) {
 	case *wire.Propose:
 		switch body.Request.(type) {
 		case *group.Write, *group.Prepare:
-			op.Write = true
+			op.Write, op.Bytes = true, call.Request.Size()
 		default:
 			return op, false
 		}
@@ -136,6 +145,9 @@ func (c *localCopy) Served(call *serve.Call, reply *wire.Reply) {
 	op, ok := clientOp(call)
 	if !ok {
 		return
+	}
+	if !op.Write {
+		op.Bytes = reply.Size()
 	}
 	sample := c.held.Finish(call.Request.Origin, op, c.host.node.Clock.Since(call.Arrived))
 	if sample == nil {

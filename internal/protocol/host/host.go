@@ -109,6 +109,7 @@ type Config struct {
 type Host struct {
 	node    replica.Node // the clock, peers, leases, logs and outbox
 	env     Env
+	network meteredNetwork
 	store   *mvcc.Store
 	witness func(*group.State, *replica.Entry)
 
@@ -166,8 +167,9 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	n := &h.node
 	n.Clock.Advance(now, wall)
 	n.Strain = strain.New(n.Clock)
+	h.network = meteredNetwork{Network: config.Env, clock: n.Clock}
 	var err error
-	if h.pulse, err = newPulse(n, config.Env); err != nil {
+	if h.pulse, err = newPulse(n, &h.network); err != nil {
 		return nil, err
 	}
 	n.Peers.SetRoster(config.Roster)
@@ -240,6 +242,7 @@ func (h *Host) Receive(last plan.NodeID, packet *wire.Packet) {
 	if known := h.node.Peers.Roster(); known.Shuns(last) || packet.Detour != nil && known.Shuns(packet.Detour.From) {
 		return
 	}
+	h.network.received(last, packet)
 	from := h.pulse.ways.Receive(last, packet)
 	if h.failed || from == h.node.Self {
 		return
@@ -400,6 +403,7 @@ func (h *Host) tick() {
 	h.consistency.tick()
 	h.hashes.tick()
 	h.controller.Tick()
+	h.network.announce(h.node.Logger, h.controller.Link())
 	h.early.expire(h.node.Clock.Now())
 	h.absent.Expire(h.node.Clock.Now())
 }

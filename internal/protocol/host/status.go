@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -25,6 +26,7 @@ type Status struct {
 	Peers    []PeerStatus
 	Partners plan.Nodes // the nodes that it shares groups with
 	Awaited  plan.Nodes // those whose word on its disk it is waiting for
+	Link     model.Link // of its site
 	Census
 	Counts
 }
@@ -60,7 +62,7 @@ func (h *Host) Status() Status {
 	s := Status{
 		Serving: h.Serving(), Newest: n.Clock.Newest(), Roster: n.Peers.Roster(), Census: h.copies.census(),
 		Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(), Counts: h.pulse.counts, SlowDisk: n.Peers.Slow(n.Self),
-		Partners: h.pulse.partners, FullDisk: n.Peers.Full(n.Self), Space: n.Peers.Space(),
+		Partners: h.pulse.partners, FullDisk: n.Peers.Full(n.Self), Space: n.Peers.Space(), Link: h.controller.Link(),
 	}
 	s.Awaited = h.witnessesAwaited(s.Blocked)
 	if b := h.blocker(); b.Kind != 0 && s.Copies == 0 {

@@ -152,6 +152,19 @@ func (r *Replica) Lag(id plan.NodeID) (lag time.Duration, caughtUp bool) {
 	return lag, f.proven && !f.missing && lag <= allowed && r.node.Peers.Alive(id)
 }
 
+// Owed returns about how many bytes of the log a replica has yet to acknowledge, or false if the log
+// cannot bring it up to date.
+func (r *Replica) Owed(id plan.NodeID) (bytes int, fromLog bool) {
+	f, base, last := r.follower(id), r.log.Base().Index, r.log.Last().Index
+	if f == nil || f.match >= last {
+		return 0, true
+	}
+	if f.missing || f.match < base {
+		return 0, false
+	}
+	return int(float64(r.log.Bytes()) * float64(last-f.match) / float64(last-base)), true
+}
+
 // Outruns reports whether this leader is getting far ahead of a copy that is in working order.
 func (r *Replica) Outruns() bool {
 	const aheadBytes = 8 << 20

@@ -6,6 +6,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/gauge"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
@@ -24,6 +25,7 @@ type (
 		Disk    place.Disk
 		Offer   reserve.Claim // what the peer may send it without asking first, until the next Vitals
 		Price   float64       // the share of its loop that a unit of work takes
+		Traffic capacity.Report
 	}
 
 	// Traffic tells a group's leader about the requests that entered through the sender's copy.
@@ -69,6 +71,7 @@ func (m *Vitals) Code(c *codec.Coder) {
 	m.Disk.Code(c)
 	m.Offer.Code(c)
 	codec.Float(c, &m.Price)
+	m.Traffic.Code(c)
 }
 
 // Code implements codec.Value.

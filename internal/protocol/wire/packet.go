@@ -12,7 +12,7 @@ import (
 )
 
 // Version changes whenever the encoding of a message does.
-const Version = 5
+const Version = 6
 
 // A Lane is a separate queue and connection between two nodes, so that urgent messages never wait
 // behind large ones.
@@ -38,7 +38,15 @@ type Packet struct {
 	Reading  kv.Revision // of the sender's clock
 	Newest   kv.Revision // the newest write that the sender knows of
 	Detour   *Detour     // nil if it goes directly
+	Hop      Hop
 	Messages []Message
+}
+
+// A Hop is a packet's way from the last node to the next, by which the capacity of links is learned.
+type Hop struct {
+	Lane Lane
+	Sent int64 // milliseconds on the last node's monotonic clock
+	Size int   // in bytes. It is not encoded: the network sets it on sending, and on receiving
 }
 
 // A Detour is a packet's way through a third node, which passes it on unchanged.
@@ -72,6 +80,9 @@ func (p *Packet) Code(c *codec.Coder) {
 	codec.Int(c, &p.Reading)
 	codec.Int(c, &p.Newest)
 	codec.Optional(c, &p.Detour)
+	codec.Uint(c, &p.Hop.Lane)
+	codec.Int(c, &p.Hop.Sent)
+	c.Require(p.Hop.Lane < Lanes)
 	codec.Slice(c, &p.Messages, messages.Code)
 }
 

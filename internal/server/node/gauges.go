@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/network/transport"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
@@ -42,6 +43,8 @@ func (current gauges) Collect(out chan<- prometheus.Metric) {
 	s.add("answer_memory_bytes", "Memory held for answers that clients have yet to take.", float64(held), nil)
 	s.add("answers_waiting", "Requests that wait for memory for a large answer.", float64(waiting), nil)
 	s.host(running.Status(), running.Roster())
+	s.link("in", running.Status().Link.In)
+	s.link("out", running.Status().Link.Out)
 	s.checks(running.Status().Counts)
 	s.traffic(l.peers.Stats(), running.Roster())
 	s.store(l.store.Metrics())
@@ -108,6 +111,15 @@ func (s scrape) host(status *host.Status, r *roster.Roster) {
 		s.add("peers", help, counts[true], prometheus.Labels{"site": string(site), "state": "up"})
 		s.add("peers", help, counts[false], prometheus.Labels{"site": string(site), "state": "down"})
 	}
+}
+
+func (s scrape) link(direction string, p model.Pipe) {
+	labels := prometheus.Labels{"direction": direction}
+	s.add("link_capacity_bytes", "Bytes a second that this site's link can carry; 0 if it has not been full lately.",
+		p.Capacity, labels)
+	s.add("link_used_bytes", "Bytes a second on that link that clients wait for; 0 likewise.", p.Used, labels)
+	s.add("link_pressure", "Above 0 while that link is nearly full, and rising while that lasts.",
+		float64(p.Pressure), labels)
 }
 
 func (s scrape) checks(c host.Counts) {

@@ -27,10 +27,6 @@ const (
 	swampedAbove, recoveredBelow = 400, 40
 
 	fullAbove = 10
-	// A link that has had so long a queue, which its nodes were not too busy to empty, is thin. That is
-	// remembered, because traffic that yields keeps it full with no queue to show for it.
-	thinAbove, thinBusy = 50, 0.7
-	thinMemory          = 2 * time.Minute
 
 	// The cluster is overloaded while most of its nodes are this busy, and most entries this late;
 	// or while nodes in several sites refuse work.
@@ -83,14 +79,12 @@ type Gauge struct {
 	World   *model.World
 	Swamped model.Sites // sites that answer, but whose copies cannot keep up
 	Full    model.Sites // sites whose link is full, so that even heartbeats queue for it
-	Thin    model.Sites // sites whose link has lately had a long queue, and would again if it were not spared
 	// Overloaded says that the nodes at large have more work than they can do. No plan gets away
 	// from that, and the traffic that they report is only what they have let in.
 	Overloaded bool
 
 	heard     []heard         // in order of node
 	queuedFor []time.Duration // for each site, how long it has had a queue that stands out
-	thinUntil []clock.Instant // for each site
 	usualDisk float64
 	updated   clock.Instant
 }
@@ -106,7 +100,7 @@ func New(sites []plan.Site) *Gauge {
 func (g *Gauge) SetSites(sites []plan.Site) {
 	old := g.World
 	g.World, g.Swamped, g.Full = model.NewWorld(sites), 0, 0
-	g.queuedFor, g.thinUntil, g.Thin = make([]time.Duration, len(sites)), make([]clock.Instant, len(sites)), 0
+	g.queuedFor = make([]time.Duration, len(sites))
 	for a := range sites {
 		for b := range sites {
 			if i, j := old.Index(sites[a]), old.Index(sites[b]); i >= 0 && j >= 0 {
@@ -162,7 +156,6 @@ func (g *Gauge) Update(now clock.Instant, queues bool) {
 			g.queuedFor[site] = 0
 		}
 	}
-	g.updateThin(now)
 	g.updated = now
 	if !queues {
 		clear(g.World.Queues)
@@ -173,18 +166,6 @@ func (g *Gauge) Update(now clock.Instant, queues bool) {
 	g.Swamped = swamped
 	if 2*swamped.Len() >= len(g.World.Names) {
 		g.Swamped = 0
-	}
-}
-
-func (g *Gauge) updateThin(now clock.Instant) {
-	g.Thin = 0
-	for site, q := range g.World.Queues {
-		if q.Link > thinAbove && q.Busy < thinBusy {
-			g.thinUntil[site] = now.Add(thinMemory)
-		}
-		if now < g.thinUntil[site] {
-			g.Thin |= model.Only(site)
-		}
 	}
 }
 

@@ -87,23 +87,3 @@ func TestAQueueCountsForDecisionsOnlyOnceItHasLasted(t *testing.T) {
 		t.Errorf("after a break, the queue has stood out for %v, and the world is %+v", g.queuedFor, g.World)
 	}
 }
-
-func TestALinkThatHasHadALongQueueIsRememberedAsThin(t *testing.T) {
-	for busy, want := range map[float64]model.Sites{0.2: model.Only(4), 0.95: 0} {
-		g, now := New(sites), clock.Instant(0)
-		after := func(d time.Duration, queue float64) model.Sites {
-			now = now.Add(d)
-			for i, name := range sites {
-				g.Hear(now, plan.NodeID(i+1), name, Reading{Busy: busy, Paths: []Path{{To: "e", RTT: 100, Excess: queue}}})
-			}
-			g.Update(now, true)
-			return g.Thin
-		}
-		if after(time.Second, 20) != 0 || after(time.Second, 200) != want || after(thinMemory/2, 0) != want {
-			t.Errorf("with loops %v busy, the thin sites are %b", busy, g.Thin)
-		}
-		if after(thinMemory, 0) != 0 {
-			t.Error("a link is thin for ever")
-		}
-	}
-}

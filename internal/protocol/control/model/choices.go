@@ -9,7 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
-// Choices returns the plans worth comparing, simplest protocol first.
+// Choices returns the plans worth comparing, simplest protocol first. They all fit the links.
 func (m *Model) Choices() []Choice {
 	leaders := m.Bounds.Leaders & m.Bounds.Available
 	choices := make([]Choice, 0, leaders.Len()*18)
@@ -25,7 +25,7 @@ func (m *Model) Choices() []Choice {
 			}
 		}
 	}
-	return choices
+	return slices.DeleteFunc(choices, func(c Choice) bool { return !m.Fits(c) })
 }
 
 // fewSites is the most sites among which every subset of readers is tried.

@@ -106,6 +106,10 @@ func (h Heat) Blend(newer Heat, share float64) Heat {
 // Demand is the traffic on a group.
 type Demand struct {
 	Rates Flows // operations a second; a transaction across n groups counts as 1/n in each
+	Sizes Flows // the bytes of each; may be nil
+	// Present is what the group puts on each link now. It is nil if a plan need not fit the links.
+	Present []Transfer
+
 	Heat  Heat
 	Home  int     // the site that leads the group now
 	Load  float64 // the share of a node's time that leading it takes

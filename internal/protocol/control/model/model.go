@@ -99,21 +99,27 @@ func (m *Model) read(site, leader int, readers Sites, window float64) float64 {
 	if readers == 0 {
 		return m.majority(site) + m.hold(window, window)
 	}
-	nearest, trip := site, 0.0
-	if !readers.Has(site) {
-		nearest, trip = leader, m.World.Trip(site, leader)
-		for reader := range readers.All() {
-			if other := m.World.Trip(site, reader); other < trip {
-				nearest, trip = reader, other
-			}
-		}
-	}
+	nearest, trip := m.nearestReader(site, leader, readers)
 	// While all the writes in flight come from its own site, the leader is the first to know what is
 	// stable. It then holds no read, and a reader asks it if that is quicker than waiting.
 	home := m.Demand.Rates[leader]
 	foreign := min((m.writes-(home.Writes+home.Shared)/1000)*window, 1)
 	asking := min(window, m.World.Trip(nearest, leader))
 	return trip + m.hold(window, foreign*window+(1-foreign)*asking)
+}
+
+// nearestReader returns the reader that serves a site, and the round trip to it.
+func (m *Model) nearestReader(site, leader int, readers Sites) (int, float64) {
+	if readers.Has(site) {
+		return site, 0
+	}
+	nearest, trip := leader, m.World.Trip(site, leader)
+	for reader := range readers.All() {
+		if other := m.World.Trip(site, reader); other < trip {
+			nearest, trip = reader, other
+		}
+	}
+	return nearest, trip
 }
 
 // majority is the wait for a majority of the sites to answer, and for the asker's copy to catch up.

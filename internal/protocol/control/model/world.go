@@ -46,6 +46,7 @@ type World struct {
 	Names  []plan.Site // in order
 	RTT    [][]float64 // over empty links; the diagonal is the trip between two nodes of one site
 	Queues []Queues    // for each site; all zero to predict from distance alone
+	Links  []Link      // for each site
 }
 
 // Queues is the waiting that load adds in one site.
@@ -59,6 +60,7 @@ type Queues struct {
 // NewWorld returns a world with no delays.
 func NewWorld(names []plan.Site) *World {
 	w := &World{Names: names, RTT: make([][]float64, len(names)), Queues: make([]Queues, len(names))}
+	w.Links = make([]Link, len(names))
 	for i := range w.RTT {
 		w.RTT[i] = make([]float64, len(names))
 	}

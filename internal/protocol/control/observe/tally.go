@@ -67,6 +67,17 @@ type Counts struct {
 	// a change of mix just when the group has switched.
 	Arrived, Finished model.Mix
 	Waited            model.Mix // by those that finished, in milliseconds
+	Bytes             model.Mix // of the writes that arrived, and of the answers to the reads that finished
+}
+
+// Sizes returns the mean bytes of each kind of operation.
+func (c Counts) Sizes() model.Mix {
+	const few = 1e-6
+	return model.Mix{
+		Reads:  c.Bytes.Reads / (c.Finished.Reads + few),
+		Writes: c.Bytes.Writes / (c.Arrived.Writes + few),
+		Shared: c.Bytes.Shared / (c.Arrived.Shared + few),
+	}
 }
 
 // Plus returns c and some multiple of other.
@@ -75,6 +86,7 @@ func (c Counts) Plus(times float64, other Counts) Counts {
 		Arrived:  c.Arrived.Plus(times, other.Arrived),
 		Finished: c.Finished.Plus(times, other.Finished),
 		Waited:   c.Waited.Plus(times, other.Waited),
+		Bytes:    c.Bytes.Plus(times, other.Bytes),
 	}
 }
 
@@ -83,6 +95,7 @@ func (c *Counts) Code(coder *codec.Coder) {
 	codeMix(coder, &c.Arrived)
 	codeMix(coder, &c.Finished)
 	codeMix(coder, &c.Waited)
+	codeMix(coder, &c.Bytes)
 }
 
 // A Report is what one copy saw during a window of time.
@@ -106,6 +119,12 @@ func (r *Report) Code(c *codec.Coder) {
 type Op struct {
 	Write  bool
 	Groups int // how many groups the whole request spans
+	Bytes  int // of a write, or of the answer to a read
+}
+
+// bytes returns the operation's bytes, under its kind. They are all this group's.
+func (op Op) bytes() model.Mix {
+	return model.Mix{}.Plus(float64(op.Bytes*max(op.Groups, 1)), op.mix())
 }
 
 func (op Op) mix() model.Mix {
@@ -142,6 +161,9 @@ func NewTally(now clock.Instant) Tally { return Tally{opened: now} }
 func (t *Tally) Arrive(op Op) {
 	t.events++
 	t.counts.Arrived = t.counts.Arrived.Plus(1, op.mix())
+	if op.Write {
+		t.counts.Bytes = t.counts.Bytes.Plus(1, op.bytes())
+	}
 }
 
 // Finish counts an operation's wait. It returns a sample for the caller to Describe, or nil if
@@ -156,6 +178,8 @@ func (t *Tally) Finish(op Op, wait time.Duration, random *rand.Rand) *Sample {
 	r := &t.reads
 	if op.Write {
 		r = &t.writes
+	} else {
+		t.counts.Bytes = t.counts.Bytes.Plus(1, op.bytes())
 	}
 	r.offered++
 	slot := len(r.samples)

@@ -233,7 +233,7 @@ func (c Counts) times(reads, writes float64) Counts {
 	scale := func(m model.Mix) model.Mix {
 		return model.Mix{Reads: m.Reads * reads, Writes: m.Writes * writes, Shared: m.Shared * writes}
 	}
-	return Counts{scale(c.Arrived), scale(c.Finished), scale(c.Waited)}
+	return Counts{scale(c.Arrived), scale(c.Finished), scale(c.Waited), scale(c.Bytes)}
 }
 
 // Mix returns the operations that the sample stands for.
@@ -251,6 +251,15 @@ func Arrivals(counts []Counts) model.Flows {
 		flows[site] = c.Arrived
 	}
 	return flows
+}
+
+// Sizes returns the mean bytes of each site's operations.
+func Sizes(counts []Counts) model.Flows {
+	sizes := make(model.Flows, len(counts))
+	for site, c := range counts {
+		sizes[site] = c.Sizes()
+	}
+	return sizes
 }
 
 // Sum adds up the sites.

@@ -1,0 +1,111 @@
+package capacity
+
+import (
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+)
+
+const (
+	// Traffic between two sites is queueing if it is this many milliseconds late, beyond twice the lateness
+	// inside those sites. That is the nodes' own, since it crosses no link.
+	queueing = 25
+	// A link is full if this share of its bytes are in a queue that is laid to it.
+	blamedShare = 1.0 / 3
+	// Two ends whose shares of queued bytes differ by less than this are told apart by their number of queues.
+	sameShare = 0.1
+)
+
+// An end is one direction of a site's link.
+type end struct {
+	bytes, queued, blamed float64
+	queues                int  // how many of the other sites it has a queue with
+	known                 bool // it has been full before, and is not far from that now
+}
+
+// likelier reports whether e explains a queue between itself and other at least as well as other does.
+func (e *end) likelier(other *end) bool {
+	if e.known != other.known {
+		return e.known
+	}
+	lead := e.queued/e.bytes - other.queued/other.bytes
+	return lead > sameShare || lead >= -sameShare && e.queues >= other.queues
+}
+
+// blame returns the sites whose incoming, and whose outgoing, links are full. A queue between two sites
+// may be at either end. It is laid to one that is known to be thin, or else to the one whose other
+// traffic queues too.
+func (l *Learner) blame(sites []plan.Site) (fullIn, fullOut model.Sites) {
+	flows := l.flows(sites)
+	in, out := make([]end, len(sites)), make([]end, len(sites))
+	var queues [][2]int
+	for from, name := range sites {
+		link := l.Link(name)
+		in[from].known, out[from].known = nearlyFull(link.In), nearlyFull(link.Out)
+		for to, flow := range flows[from] {
+			if from == to {
+				continue
+			}
+			queued := flow.Queue > queueing+2*(flows[from][from].Queue+flows[to][to].Queue)
+			if queued {
+				queues = append(queues, [2]int{from, to})
+			}
+			for _, e := range []*end{&out[from], &in[to]} {
+				e.bytes += flow.Bytes
+				if queued {
+					e.queued, e.queues = e.queued+flow.Bytes, e.queues+1
+				}
+			}
+		}
+	}
+	for _, q := range queues {
+		sender, receiver, bytes := &out[q[0]], &in[q[1]], flows[q[0]][q[1]].Bytes
+		if sender.likelier(receiver) {
+			sender.blamed += bytes
+		}
+		if receiver.likelier(sender) {
+			receiver.blamed += bytes
+		}
+	}
+	return full(in), full(out)
+}
+
+func nearlyFull(p Pipe) bool { return p.Used > p.Capacity/2 }
+
+// flows returns the traffic from each site to each other, as far as it has been reported.
+func (l *Learner) flows(sites []plan.Site) [][]Arrival {
+	flows, reports := make([][]Arrival, len(sites)), make(map[plan.Site]float64)
+	for from := range flows {
+		flows[from] = make([]Arrival, len(sites))
+	}
+	for _, h := range l.heard {
+		reports[h.site]++
+	}
+	for _, h := range l.heard {
+		for _, a := range h.Arrivals {
+			from, to := slices.Index(sites, a.From), slices.Index(sites, h.site)
+			if h.busy {
+				a.Queue = 0
+			}
+			if from >= 0 && to >= 0 {
+				flows[from][to].add(a.Bytes/reports[h.site], a.Queue)
+			}
+		}
+	}
+	return flows
+}
+
+// full returns the ends that are full. If most seem to be, the cause is one that they share, such as a
+// machine that is short of processors.
+func full(ends []end) (sites model.Sites) {
+	for site, e := range ends {
+		if e.blamed > blamedShare*e.bytes {
+			sites |= model.Only(site)
+		}
+	}
+	if 2*sites.Len() > len(ends) {
+		return 0
+	}
+	return sites
+}

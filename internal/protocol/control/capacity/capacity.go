@@ -1,0 +1,113 @@
+// Package capacity learns how much each site can receive from, and send to, all the other sites together.
+//
+// Nobody tells the store, and a link with room to spare shows no sign of its size. But a link that is full
+// shows two: what crosses it queues, and what comes out is its capacity. So each node measures its bytes, and
+// the one-way delay of what it receives (meter.go), and tells its peers. From those reports the nodes of a
+// site work out whether a queue is at their own door, and in which direction (blame.go). If so, the site's
+// rate is its capacity (estimate.go). They publish that, and every other node takes their word.
+//
+// All of it is advice. A wrong estimate can cost time, and is forgotten unless it is seen again.
+package capacity
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+)
+
+const (
+	staleAfter = 2 * time.Second
+	// The delays at a node that is this busy say nothing about the network.
+	tooBusy = 0.9
+)
+
+// A site's link and its two directions are as the model has them.
+type (
+	Link = model.Link
+	Pipe = model.Pipe
+)
+
+// A Learner holds the latest report of each peer, and the estimates for its own site.
+type Learner struct {
+	heard   []heard // in order of node
+	in, out estimate
+	updated clock.Instant
+}
+
+type heard struct {
+	node plan.NodeID
+	site plan.Site
+	at   clock.Instant
+	busy bool
+	Report
+}
+
+// Hear takes in the report of a node, which may be this one, and the share of the time that it works.
+func (l *Learner) Hear(now clock.Instant, node plan.NodeID, site plan.Site, busy float64, r Report) {
+	i, found := slices.BinarySearchFunc(l.heard, node, func(h heard, node plan.NodeID) int {
+		return cmp.Compare(h.node, node)
+	})
+	if !found {
+		l.heard = slices.Insert(l.heard, i, heard{})
+	}
+	l.heard[i] = heard{node, site, now, busy > tooBusy, r}
+}
+
+// Update takes a new look at the link of this node's site, which has so many nodes that are up, and
+// returns what to report of it.
+func (l *Learner) Update(now clock.Instant, sites []plan.Site, home plan.Site, nodes int) Link {
+	l.heard = slices.DeleteFunc(l.heard, func(h heard) bool { return now.Sub(h.at) > staleAfter })
+	elapsed := min(now.Sub(l.updated), staleAfter)
+	l.updated = now
+
+	var in, out Rate
+	mates, busy := 0, false
+	for _, h := range l.heard {
+		if h.site == home {
+			mates, busy = mates+1, busy || h.busy
+		}
+	}
+	for _, h := range l.heard {
+		if h.site == home {
+			scale := max(float64(nodes)/float64(mates), 1) // in a large site, a node hears only some of the others
+			in, out = in.plus(scale, h.In), out.plus(scale, h.Out)
+		}
+	}
+	fullIn, fullOut := l.blame(sites)
+	site := slices.Index(sites, home)
+	queues := func(full model.Sites) bool { return site >= 0 && full.Has(site) && !busy }
+	return Link{In: l.in.update(elapsed, in, queues(fullIn)), Out: l.out.update(elapsed, out, queues(fullOut))}
+}
+
+func (r Rate) plus(times float64, other Rate) Rate {
+	return Rate{r.Foreground + times*other.Foreground, r.Background + times*other.Background}
+}
+
+// Link returns a site's link, as its own nodes see it.
+func (l *Learner) Link(site plan.Site) Link {
+	var in, out []Pipe
+	for _, h := range l.heard {
+		if h.site == site {
+			in, out = append(in, h.Link.In), append(out, h.Link.Out)
+		}
+	}
+	return Link{In: consensus(in), Out: consensus(out)}
+}
+
+// consensus returns the middle one of the estimates. A node that has none may only have restarted.
+func consensus(views []Pipe) Pipe {
+	views = slices.DeleteFunc(views, func(p Pipe) bool { return !p.Known() })
+	if len(views) == 0 {
+		return Pipe{}
+	}
+	slices.SortStableFunc(views, func(a, b Pipe) int { return cmp.Compare(a.Used/a.Capacity, b.Used/b.Capacity) })
+	middle := views[len(views)/2]
+	for _, view := range views {
+		middle.Pressure = max(middle.Pressure, view.Pressure) // the reports differ in age, and relief is urgent
+	}
+	return middle
+}

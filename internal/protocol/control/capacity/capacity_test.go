@@ -1,0 +1,218 @@
+package capacity
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+const (
+	period = 400 * time.Millisecond
+	mb     = 1e6
+)
+
+var sites = []plan.Site{"a", "b", "c", "d", "e"}
+
+// A flow is the megabytes a second that arrive from one site at another, and how late they are.
+type flow struct{ rate, queue, background float64 }
+
+// A cluster has one node in each site, and every node hears every report.
+type cluster struct {
+	now      clock.Instant
+	learners [5]Learner
+	busy     [5]float64
+}
+
+func (c *cluster) run(d time.Duration, traffic func(from, to int) flow) {
+	for range d / period {
+		c.now = c.now.Add(period)
+		for node, site := range sites {
+			var r Report
+			for other := range sites {
+				in, out := traffic(other, node), traffic(node, other)
+				r.arrive(sites[other], in.rate*mb, in.queue)
+				if other != node {
+					r.In = r.In.plus(mb, Rate{in.rate, in.background})
+					r.Out = r.Out.plus(mb, Rate{out.rate, out.background})
+				}
+			}
+			c.learners[node].Hear(c.now, plan.NodeID(node+1), site, c.busy[node], r)
+			r.Link = c.learners[node].Update(c.now, sites, site, 1)
+			var sent Report
+			if err := codec.Unmarshal(codec.Marshal(&r), &sent); err != nil {
+				panic(err)
+			}
+			for i := range c.learners {
+				c.learners[i].Hear(c.now, plan.NodeID(node+1), site, c.busy[node], sent)
+			}
+		}
+	}
+}
+
+// known returns the capacities that the first node has heard of, such as "c in", in megabytes a second.
+func (c *cluster) known() map[string]float64 {
+	known := make(map[string]float64)
+	for _, site := range sites {
+		link := c.learners[0].Link(site)
+		for direction, pipe := range map[string]Pipe{" in": link.In, " out": link.Out} {
+			if pipe.Known() {
+				known[string(site)+direction] = math.Round(pipe.Capacity / mb)
+			}
+		}
+	}
+	return known
+}
+
+func (c *cluster) expect(t *testing.T, want map[string]float64) {
+	t.Helper()
+	got := c.known()
+	for name, capacity := range want {
+		if got[name] != capacity {
+			t.Errorf("the capacities are %v, and should be %v", got, want)
+		}
+	}
+	if len(got) != len(want) {
+		t.Errorf("the capacities are %v, and should be %v", got, want)
+	}
+}
+
+func intoC(queued flow) func(from, to int) flow {
+	return func(from, to int) flow {
+		if to == 2 && from != to {
+			return queued
+		}
+		return flow{rate: 5}
+	}
+}
+
+func TestAQueueIsLaidToTheRightEnd(t *testing.T) {
+	full, clear := flow{rate: 3, queue: 200}, flow{rate: 5}
+	when := func(queues, flows func(from, to int) bool) func(from, to int) flow {
+		return func(from, to int) flow {
+			switch {
+			case from == to || !flows(from, to):
+				return flow{rate: 0.01}
+			case queues(from, to):
+				return full
+			}
+			return clear
+		}
+	}
+	all, fromA := func(_, _ int) bool { return true }, func(from, _ int) bool { return from == 0 }
+	for name, test := range map[string]struct {
+		traffic func(from, to int) flow
+		want    map[string]float64
+	}{
+		"all write, one cannot take it": {
+			when(func(_, to int) bool { return to == 2 }, all), map[string]float64{"c in": 12},
+		},
+		"all write, one cannot send it":  {when(fromA, all), map[string]float64{"a out": 12}},
+		"the only writer cannot send it": {when(fromA, fromA), map[string]float64{"a out": 12}},
+		"two cannot take the only writer's": {
+			when(func(_, to int) bool { return to > 2 }, fromA), map[string]float64{"d in": 3, "e in": 3},
+		},
+		"one is full both ways": {
+			when(func(from, to int) bool { return from == 2 || to == 2 }, all), map[string]float64{"c in": 12, "c out": 12},
+		},
+		"only one pair is slow": {when(func(from, to int) bool { return from == 0 && to == 1 }, all), nil},
+		"everything is late":    {when(all, all), nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var c cluster
+			c.run(2*time.Second, test.traffic)
+			c.expect(t, test.want)
+		})
+	}
+}
+
+func TestASlowNodeIsNotTakenForAFullLink(t *testing.T) {
+	var late, busy cluster
+	late.run(5*time.Second, func(_, to int) flow { return flow{rate: 3, queue: map[bool]float64{true: 200}[to == 2]} })
+	late.expect(t, nil)
+	busy.busy[2] = 0.97
+	busy.run(5*time.Second, intoC(flow{rate: 3, queue: 200}))
+	busy.expect(t, nil)
+}
+
+func TestAQueueAtALowRateIsNoLimit(t *testing.T) {
+	var c cluster
+	c.run(10*time.Second, intoC(flow{rate: 10}))
+	c.run(3*time.Second, intoC(flow{rate: 3, queue: 200}))
+	c.expect(t, nil)
+	c.run(20*time.Second, intoC(flow{rate: 3, queue: 200})) // unless the link has really shrunk
+	c.expect(t, map[string]float64{"c in": 12})
+}
+
+func TestAnEstimateLastsInProportionToItsEvidence(t *testing.T) {
+	var brief, long cluster
+	brief.run(1200*time.Millisecond, intoC(flow{rate: 3, queue: 200}))
+	long.run(1200*time.Millisecond, intoC(flow{rate: 3, queue: 200}))
+	long.run(10*time.Second, intoC(flow{rate: 1, background: 2}))
+	brief.expect(t, map[string]float64{"c in": 12})
+	for _, c := range []*cluster{&brief, &long} {
+		c.run(time.Minute, intoC(flow{rate: 1}))
+	}
+	brief.expect(t, nil)
+	long.expect(t, map[string]float64{"c in": 12})
+}
+
+func TestAnEstimateThatIsExceededIsForgotten(t *testing.T) {
+	var c cluster
+	c.run(10*time.Second, intoC(flow{rate: 3, queue: 200}))
+	c.run(4*time.Second, intoC(flow{rate: 2, background: 4}))
+	c.expect(t, nil)
+}
+
+func TestPressureRisesWhileALinkIsCrowded(t *testing.T) {
+	var c cluster
+	pressure := func() uint8 { return c.learners[0].Link("c").In.Pressure }
+	c.run(4*time.Second, intoC(flow{rate: 3, queue: 200}))
+	if pressure() < 10 {
+		t.Errorf("after seconds of queueing the pressure is %d", pressure())
+	}
+	c.run(time.Second, intoC(flow{rate: 1, background: 2}))
+	if pressure() != 0 {
+		t.Errorf("background traffic makes a pressure of %d", pressure())
+	}
+	c.run(3*time.Second, intoC(flow{rate: 2.9}))
+	if p := pressure(); p == 0 || p > 3 {
+		t.Errorf("with the link nearly full and no queue, the pressure is %d", p)
+	}
+}
+
+func TestTheMeterCountsWhatLeftAndTheQueueThatEveryPacketMet(t *testing.T) {
+	const theirClock = -time.Hour
+	var m Meter
+	now, waiting := clock.Instant(2*time.Hour), 0
+	log, bulk := Path{Peer: 2, Lane: 2}, Path{Peer: 2, Lane: 3, Background: true}
+	read := func() Report {
+		now = now.Add(time.Second)
+		queued := func(p Path) int { return map[Path]int{log: waiting}[p] }
+		return m.Read(now, "a", func(plan.NodeID) plan.Site { return "b" }, queued)
+	}
+	receive := func(p Path, boot uint32, took time.Duration) {
+		m.Received(p, 1000, boot, now.Add(theirClock-took), now)
+	}
+	receive(log, 1, 40*time.Millisecond)
+	read()
+
+	receive(log, 1, 300*time.Millisecond)
+	receive(log, 1, 140*time.Millisecond)
+	receive(bulk, 1, 900*time.Millisecond)
+	m.Sent(log, 5000)
+	waiting = 3000
+	r := read()
+	if r.In != (Rate{2000, 1000}) || r.Out != (Rate{2000, 0}) || r.Arrivals[0] != (Arrival{"b", 2000, 100}) {
+		t.Errorf("the report is %+v", r)
+	}
+
+	waiting = 0
+	receive(log, 2, time.Minute) // the peer has restarted, with another clock
+	if r := read(); r.Out.Foreground != 3000 || r.Arrivals[0].Queue != 0 {
+		t.Errorf("the next report is %+v", r)
+	}
+}

@@ -1,0 +1,198 @@
+package capacity
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// A path's delay without queues is the least seen in the last one or two periods of this length. Two
+// clocks drift apart by a few milliseconds in that time, and a queue is relieved long before.
+const basePeriod = 30 * time.Second
+
+// A Report is what one node has measured since its last, and what it makes of its own site's link.
+type Report struct {
+	In, Out  Rate      // of the node's traffic with other sites
+	Arrivals []Arrival // one for each site that it has heard from, its own included
+	Link     Link
+}
+
+// A Rate is bytes a second, by whether anybody waits for them.
+type Rate struct{ Foreground, Background float64 }
+
+// An Arrival is the foreground traffic that a node gets from one site.
+type Arrival struct {
+	From  plan.Site
+	Bytes float64 // a second
+	Queue float64 // milliseconds for which those bytes queued on their way, on average
+}
+
+// Code implements codec.Value.
+func (r *Report) Code(c *codec.Coder) {
+	for _, rate := range []*Rate{&r.In, &r.Out} {
+		codeWhole(c, &rate.Foreground)
+		codeWhole(c, &rate.Background)
+	}
+	codec.Values(c, &r.Arrivals)
+	for _, pipe := range []*Pipe{&r.Link.In, &r.Link.Out} {
+		codeWhole(c, &pipe.Capacity)
+		codeWhole(c, &pipe.Used)
+		codec.Uint(c, &pipe.Pressure)
+	}
+}
+
+// Code implements codec.Value.
+func (a *Arrival) Code(c *codec.Coder) {
+	codec.String(c, &a.From)
+	codeWhole(c, &a.Bytes)
+	codeWhole(c, &a.Queue)
+}
+
+// codeWhole codes a number that is not negative, without its fraction.
+func codeWhole(c *codec.Coder, v *float64) {
+	whole := uint64(max(*v, 0))
+	codec.Uint(c, &whole)
+	if c.Decoding() {
+		*v = float64(whole)
+	}
+}
+
+// A Path is one connection between this node and another.
+type Path struct {
+	Peer       plan.NodeID
+	Lane       uint8
+	Background bool
+}
+
+// A Meter measures one node's traffic. The zero value is ready.
+type Meter struct {
+	peers  map[plan.NodeID]*peer
+	order  []*peer // the same, in the order first seen
+	readAt clock.Instant
+}
+
+type peer struct {
+	id    plan.NodeID
+	lanes []lane
+
+	// A packet's delay is the receiver's clock less the sender's, so it includes the unknown difference
+	// between the two. Only its excess over the least delay means anything.
+	boot      uint32
+	base      [2]time.Duration // the least delay in this period, and in the one before
+	baseSince clock.Instant    // zero before the first packet
+}
+
+type lane struct {
+	Path
+	accepted int // bytes given to the network since the last report, and those that were queued then
+	received int
+	// The least queueing since the last report. A full link delays every packet, and a busy node only some.
+	least time.Duration
+	timed bool
+}
+
+func (m *Meter) lane(path Path) (*peer, *lane) {
+	p := m.peers[path.Peer]
+	if p == nil {
+		if m.peers == nil {
+			m.peers = make(map[plan.NodeID]*peer)
+		}
+		p = &peer{id: path.Peer}
+		m.peers[path.Peer], m.order = p, append(m.order, p)
+	}
+	for i := range p.lanes {
+		if p.lanes[i].Lane == path.Lane {
+			return p, &p.lanes[i]
+		}
+	}
+	p.lanes = append(p.lanes, lane{Path: path})
+	return p, &p.lanes[len(p.lanes)-1]
+}
+
+// Sent notes that the network has accepted a packet.
+func (m *Meter) Sent(path Path, bytes int) {
+	_, l := m.lane(path)
+	l.accepted += bytes
+}
+
+// Passed notes a packet whose delay cannot be told.
+func (m *Meter) Passed(path Path, bytes int) {
+	_, l := m.lane(path)
+	l.received += bytes
+}
+
+// Received notes a packet that was sent at an instant of the peer's clock, in one of the peer's boots.
+func (m *Meter) Received(path Path, bytes int, boot uint32, sent, now clock.Instant) {
+	p, l := m.lane(path)
+	delay := now.Sub(sent)
+	switch {
+	case p.baseSince == 0 || p.boot != boot || now.Sub(p.baseSince) > 2*basePeriod:
+		p.boot, p.base, p.baseSince = boot, [2]time.Duration{delay, delay}, now
+	case now.Sub(p.baseSince) > basePeriod:
+		p.base, p.baseSince = [2]time.Duration{delay, p.base[0]}, now
+	default:
+		p.base[0] = min(p.base[0], delay)
+	}
+	queue := max(delay-min(p.base[0], p.base[1]), 0)
+	if !l.timed || queue < l.least {
+		l.least, l.timed = queue, true
+	}
+	l.received += bytes
+}
+
+// Read returns what has been measured since it was last called, for a node of the site home. queued
+// returns how many of the bytes accepted for a path have yet to leave.
+func (m *Meter) Read(now clock.Instant, home plan.Site, siteOf func(plan.NodeID) plan.Site, queued func(Path) int) Report {
+	seconds := max(now.Sub(m.readAt), time.Millisecond).Seconds()
+	m.readAt = now
+	var r Report
+	m.order = slices.DeleteFunc(m.order, func(p *peer) bool {
+		site, active := siteOf(p.id), false
+		for i := range p.lanes {
+			l := &p.lanes[i]
+			waiting := min(queued(l.Path), l.accepted)
+			in, out := float64(l.received)/seconds, float64(l.accepted-waiting)/seconds
+			active = active || l.received > 0 || l.accepted > 0
+			if site != home {
+				r.In.add(l.Background, in)
+				r.Out.add(l.Background, out)
+			}
+			if l.timed && !l.Background { // background bytes wait for their turn on purpose
+				r.arrive(site, in, float64(l.least)/float64(time.Millisecond))
+			}
+			*l = lane{Path: l.Path, accepted: waiting}
+		}
+		if !active && now.Sub(p.baseSince) > 2*basePeriod {
+			delete(m.peers, p.id)
+			return true
+		}
+		return false
+	})
+	return r
+}
+
+func (r *Rate) add(background bool, bytes float64) {
+	if background {
+		r.Background += bytes
+	} else {
+		r.Foreground += bytes
+	}
+}
+
+func (r *Report) arrive(from plan.Site, bytes, queue float64) {
+	i := slices.IndexFunc(r.Arrivals, func(a Arrival) bool { return a.From == from })
+	if i < 0 {
+		i, r.Arrivals = len(r.Arrivals), append(r.Arrivals, Arrival{From: from})
+	}
+	r.Arrivals[i].add(bytes, queue)
+}
+
+func (a *Arrival) add(bytes, queue float64) {
+	if bytes > 0 {
+		a.Bytes += bytes
+		a.Queue += (queue - a.Queue) * bytes / a.Bytes
+	}
+}

@@ -1,0 +1,305 @@
+package control
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/place"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/reserve"
+)
+
+// This file keeps a group within the capacity of the links that it uses.
+//
+// A group may spare a site whose link is thin. Its replica there then neither reads nor leads, votes only if
+// there is no other, and gets entries in the background, with the bandwidth that is left. The site's clients
+// are served from elsewhere. Three rules decide, and none waits for the ledger:
+//
+//   - A site whose replica has fallen behind is spared, unless its reads would then cost it more bytes.
+//   - While a link is crowded its bytes have a price, and the group takes the plan that is cheapest with that.
+//   - A site is taken back once its replica has caught up, if that shortens waits and its link has room.
+
+const (
+	// Catching up is priced as if it had to be done in this time, or longer as the pressure on the link rises.
+	catchUpTime = 10 * time.Second
+	// A site is spared for at least the first of these, and for twice as long each time that it soon has to be
+	// again. So bursts do not each fill the link afresh.
+	shortestSparing, longestSparing = time.Second, 8 * time.Second
+	// A change must save this share of the group's cost, or it may only be the noise in its measurements.
+	worthwhile = 0.02
+)
+
+// sparing is which sites a group spares.
+type sparing struct {
+	sites model.Sites
+	until clock.Instant // none is taken back before
+	lasts time.Duration // how long the last sparing was for
+}
+
+func (s *sparing) set(sites model.Sites, now clock.Instant) {
+	if sites&^s.sites != 0 {
+		if s.until == 0 || now.Sub(s.until) > 2*longestSparing {
+			s.lasts = 0
+		}
+		s.lasts = min(max(2*s.lasts, shortestSparing), longestSparing)
+		s.until = now.Add(s.lasts)
+	}
+	s.sites = sites
+}
+
+// inheritSparing returns the sites that the last leader of a group seems to have spared.
+func (c *Controller) inheritSparing(goal plan.Layout) sparing {
+	needed := goal.Readers
+	if goal.Protocol != plan.Rowaa {
+		needed = slices.Concat(needed, goal.Voters)
+	}
+	thin, _ := c.gauge.World.Thin()
+	return sparing{sites: thin &^ c.places.SitesOf(needed)}
+}
+
+// LinkFull reports whether there is a queue on the way from this node to another, or easily could be.
+func (c *Controller) LinkFull(to plan.NodeID) bool {
+	here, there := c.places.SitesOf(plan.Nodes{c.Self}), c.places.SitesOf(plan.Nodes{to})
+	in, out := c.gauge.World.Thin()
+	return (here|there).Len() == 2 && (here&(out|c.gauge.Full) != 0 || there&(in|c.gauge.Full|c.gauge.Swamped) != 0)
+}
+
+// ThinUplink reports whether a node's site is known to be able to send only so much to other sites.
+func (c *Controller) ThinUplink(node plan.NodeID) bool {
+	site := c.places.Site(node)
+	return site >= 0 && c.gauge.World.Links[site].Out.Known()
+}
+
+// Link returns what is known of the link of this node's site.
+func (c *Controller) Link() model.Link {
+	if site := c.places.Site(c.Self); site >= 0 {
+		return c.gauge.World.Links[site]
+	}
+	return model.Link{}
+}
+
+// reportTraffic returns what the node has measured, with what it now makes of its site's link.
+func (c *Controller) reportTraffic(busy float64) capacity.Report {
+	now, report, up := c.Clock.Now(), c.Env.Measure(), 0
+	if site := c.places.Site(c.Self); site >= 0 {
+		for _, node := range c.places.Row(site) {
+			if c.health.ailing[node] == nil || c.Peers.Alive(node) {
+				up++
+			}
+		}
+	}
+	c.links.Hear(now, c.Self, c.site, busy, report)
+	report.Link = c.links.Update(now, c.places.Sites, c.site, up)
+	c.links.Hear(now, c.Self, c.site, busy, report)
+	return report
+}
+
+// updateLinks brings the sites' own word on their links into the world.
+func (c *Controller) updateLinks() {
+	world := c.gauge.World
+	for site, name := range world.Names {
+		link, old := c.links.Link(name), world.Links[site]
+		if c.Settings.NoQueueTerms {
+			link = model.Link{}
+		}
+		if link.In.Known() != old.In.Known() || link.Out.Known() != old.Out.Known() {
+			c.changes++
+		}
+		world.Links[site] = link
+	}
+}
+
+// A variant is a group's plan, with the sites that it spares.
+type variant struct {
+	model.Choice
+	spared model.Sites
+	cost   float64 // milliseconds of latency each second, with the price of its bytes
+}
+
+// priceLinks brings the thin links, if there are any, into a situation.
+func (c *Controller) priceLinks(s *steered, at *situation) {
+	in, out := at.world.Thin()
+	at.sparable = in
+	if pinned := at.world.Index(at.group.Policy.PinLeader); pinned >= 0 {
+		at.sparable &^= model.Only(pinned)
+	}
+	s.spared.sites &= at.sparable
+	at.spare(s.spared.sites)
+	if in|out != 0 && at.choice.Leader >= 0 {
+		at.model.Demand.Present = at.model.Transfers(at.choice)
+	}
+}
+
+// mindLinks applies the three rules, and returns the choice to follow and, if it is new, why. It leaves the
+// situation as it is with the sites that are now spared.
+func (c *Controller) mindLinks(h *Held, at *situation) (model.Choice, string) {
+	s, world := h.steered, at.model.World
+	if at.model.Demand.Present == nil {
+		return at.choice, ""
+	}
+	now := variant{Choice: at.choice, spared: at.spared | c.notWorthFeeding(h, at)&at.sparable}
+	reason := fmt.Sprintf("it spared the thin link of %s", world.List(now.spared))
+	if m := at.sparingOnly(now.spared); now.Readers&now.spared != 0 || now.spared.Has(now.Leader) {
+		if best := cheapest(m, now.spared); best.cost < math.Inf(1) {
+			now = best
+		}
+	}
+	if better, crowded := c.relief(h, at, now); crowded != 0 {
+		now, reason = better, fmt.Sprintf("the link of %s was nearly full", world.List(crowded))
+	} else if c.Clock.Now() >= s.spared.until {
+		now.spared &^= c.takeBack(h, at, now)
+	}
+	s.spared.set(now.spared, c.Clock.Now())
+	at.spare(now.spared)
+	if now.Choice == at.choice {
+		return at.choice, ""
+	}
+	return now.Choice, reason
+}
+
+// notWorthFeeding returns the sites whose replicas are behind, and are cheaper left so.
+func (c *Controller) notWorthFeeding(h *Held, at *situation) (sites model.Sites) {
+	if c.Clock.Since(h.steered.since) < hearing {
+		return 0 // a new leader takes every replica to be behind until it has answered
+	}
+	for site := range (at.unspared.Live &^ c.keepingUp(h, at)).All() {
+		if demand := &at.model.Demand; demand.Fetched(site) <= demand.Logged()+c.catchingUp(h, at, site) {
+			sites |= model.Only(site)
+		}
+	}
+	return sites
+}
+
+// keepingUp returns the sites that have a replica which is not behind.
+func (c *Controller) keepingUp(h *Held, at *situation) model.Sites {
+	behind := func(node plan.NodeID) bool { return at.group.Condition(node) != place.Ready }
+	return c.places.SitesOf(slices.DeleteFunc(slices.Clone(h.Plan().Copies), behind))
+}
+
+// catchingUp returns the bytes a second that it would take for a site's replica to catch up.
+func (c *Controller) catchingUp(h *Held, at *situation, site int) float64 {
+	owed := int64(math.MaxInt64)
+	for _, node := range h.Plan().Copies {
+		if c.places.Site(node) == site {
+			owed = min(owed, h.Owed(node))
+		}
+	}
+	return float64(owed) / (catchUpTime.Seconds() * float64(1+at.model.World.Links[site].In.Pressure))
+}
+
+// relief returns the variant that is cheapest at the prices of the crowded links, and those that it relieves.
+func (c *Controller) relief(h *Held, at *situation, now variant) (variant, model.Sites) {
+	m := at.sparingOnly(now.spared)
+	if m.Toll(now.Choice) == 0 {
+		return now, 0
+	}
+	best := now
+	best.cost = (1 - worthwhile) * costOf(m, now.Choice)
+	consider := func(v variant) {
+		if v.cost < best.cost {
+			best = v
+		}
+	}
+	consider(cheapest(m, now.spared))
+	for site := range at.sparable.All() {
+		if in := m.World.Links[site].In; in.Pressure > 0 {
+			spared := now.spared ^ model.Only(site)
+			other := at.sparingOnly(spared)
+			other.Bounds.Available |= other.Bounds.Live & model.Only(site) // it will be, once it is fed
+			v := cheapest(other, spared)
+			if !spared.Has(site) {
+				v.cost += in.Price() * c.catchingUp(h, at, site)
+			}
+			consider(v)
+		}
+	}
+	var relieved model.Sites
+	before, after := m.Transfers(now.Choice), at.sparingOnly(best.spared).Transfers(best.Choice)
+	for site, link := range m.World.Links {
+		if link.In.Pressure > 0 && after[site].In < before[site].In || link.Out.Pressure > 0 && after[site].Out < before[site].Out {
+			relieved |= model.Only(site)
+		}
+	}
+	return best, relieved // a plan that is merely quicker must earn its place in the usual way
+}
+
+// takeBack returns a site that the group should stop sparing, if there is one.
+func (c *Controller) takeBack(h *Held, at *situation, now variant) model.Sites {
+	ready := now.spared & at.unspared.Live &^ c.notWorthFeeding(h, at)
+	if ready == 0 {
+		return 0
+	}
+	without := cheapest(at.sparingOnly(now.spared), now.spared).cost
+	for site := range ready.All() {
+		spared := now.spared &^ model.Only(site)
+		m := at.sparingOnly(spared)
+		m.Bounds.Available |= model.Only(site)
+		added := c.bytesClaimed(m, now.Choice)
+		wanted := added[site].In == 0 || cheapest(m, spared).cost < (1-worthwhile/10)*without
+		if wanted && m.Fits(now.Choice) && c.reserve(h, added) == reserve.Granted {
+			c.take(h, added)
+			return model.Only(site)
+		}
+	}
+	return 0
+}
+
+// cheapest returns the best variant that fits the links. Its cost is infinite if there is none.
+func cheapest(m *model.Model, spared model.Sites) variant {
+	best := variant{cost: math.Inf(1)}
+	for _, choice := range m.Choices() {
+		cost := costOf(m, choice)
+		if choice.Leader != m.Demand.Home {
+			cost *= 1 + worthwhile
+		}
+		if cost < best.cost {
+			best = variant{choice, spared, cost}
+		}
+	}
+	return best
+}
+
+func costOf(m *model.Model, choice model.Choice) float64 {
+	return m.Demand.Rates.Total().Sum()*m.Mean(choice) + m.Toll(choice)
+}
+
+// sparingOnly returns the group's model as it would be if it spared just these sites.
+func (at *situation) sparingOnly(sites model.Sites) *model.Model {
+	bounds := at.unspared
+	bounds.Live, bounds.Available, bounds.Leaders = bounds.Live&^sites, bounds.Available&^sites, bounds.Leaders&^sites
+	if bounds.Available == 0 {
+		bounds = at.unspared
+	}
+	return model.New(at.model.World, bounds, at.model.Demand)
+}
+
+func (at *situation) spare(sites model.Sites) {
+	if sites != at.spared {
+		at.spared, at.model = sites, at.sparingOnly(sites)
+	}
+}
+
+// background returns the replicas that should get only the bandwidth that is left: those in sites that are
+// spared, and those that have far to catch up over a thin link while their site can do without them.
+func (c *Controller) background(h *Held, at *situation) plan.Nodes {
+	if in, out := at.world.Thin(); in|out|c.gauge.Swamped == 0 {
+		return nil
+	}
+	dispensable := c.notWorthFeeding(h, at) | c.keepingUp(h, at)
+	return slices.DeleteFunc(slices.Clone(h.Plan().Copies), func(node plan.NodeID) bool {
+		site := c.places.SitesOf(plan.Nodes{node})
+		behind := at.group.Condition(node) != place.Ready && c.LinkFull(node) && site&dispensable != 0
+		return site&(at.spared|c.swamped()) == 0 && !behind || site.Has(at.model.Demand.Home)
+	})
+}
+
+// swamped returns the sites that cannot keep up, for some reason other than a link whose capacity is known.
+func (c *Controller) swamped() model.Sites {
+	thin, _ := c.gauge.World.Thin()
+	return c.gauge.Swamped &^ thin
+}

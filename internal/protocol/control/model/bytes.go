@@ -1,0 +1,176 @@
+package model
+
+import (
+	"math"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// This file prices a plan by the bytes that it puts on links. A queue on a link is a cliff: there is next to
+// none at 95% of its capacity, and at 101% it grows without end. So bytes are not turned into latency. They
+// are free while there is room, they are a limit on what may be chosen, and near the cliff they have a price.
+
+const (
+	// Groups come to a link until foreground traffic takes this share of it, and leave above Crowded. The gap
+	// keeps them from coming and going, and the rest is for bursts and for catching up.
+	Admitted, Crowded = 0.8, 0.9
+	// A group that would add less than this share of a link may come until it is crowded.
+	slightShare = 0.01
+
+	// A byte on a crowded link costs this many milliseconds of latency, doubled for each step of pressure. So
+	// the groups that lose least for each byte that they save leave first.
+	firstPrice  = 1.0 / 1000
+	MaxPressure = 12
+
+	// The bytes that go with each operation, besides its keys and values.
+	readRequest, readOverhead, writeOverhead, sharedOverhead = 60, 60, 90, 250
+)
+
+// A Link is what a site can receive from, and send to, all other sites together.
+type Link struct{ In, Out Pipe }
+
+// A Pipe is one direction of a link. Rates are in bytes a second.
+type Pipe struct {
+	Capacity float64 // zero if no limit is known, and then the rest is zero too
+	Used     float64 // by foreground traffic, which is all that somebody waits for
+	Pressure uint8   // zero unless it is crowded; it rises for as long as that lasts
+}
+
+// Known reports whether the pipe has a known limit.
+func (p Pipe) Known() bool { return p.Capacity > 0 }
+
+// Room returns how many more bytes a second may be admitted.
+func (p Pipe) Room() float64 {
+	if !p.Known() {
+		return math.Inf(1)
+	}
+	return Admitted*p.Capacity - p.Used
+}
+
+// Slight reports whether so many more bytes a second are too few to need room.
+func (p Pipe) Slight(bytes float64) bool {
+	return bytes <= 0 || !p.Known() || bytes < slightShare*p.Capacity && p.Pressure == 0
+}
+
+// Price returns the latency that it is worth to keep one byte off the pipe.
+func (p Pipe) Price() float64 {
+	if p.Pressure == 0 {
+		return 0
+	}
+	return math.Ldexp(firstPrice, int(min(p.Pressure, MaxPressure))-1)
+}
+
+// Thin returns the sites that are known to be able to receive, and to send, only so much.
+func (w *World) Thin() (in, out Sites) {
+	for site, link := range w.Links {
+		if link.In.Known() {
+			in |= Only(site)
+		}
+		if link.Out.Known() {
+			out |= Only(site)
+		}
+	}
+	return in, out
+}
+
+// A Transfer is the bytes a second that a group has one site receive and send.
+type Transfer struct{ In, Out float64 }
+
+// Written returns the bytes a second that one site's writes add to the log.
+func (d *Demand) Written(site int) float64 {
+	if site >= len(d.Sizes) {
+		return 0
+	}
+	rates, sizes := d.Rates[site], d.Sizes[site]
+	return rates.Writes*(sizes.Writes+writeOverhead) + rates.Shared*(sizes.Shared+sharedOverhead)
+}
+
+// Logged returns the bytes a second that each replica must be sent.
+func (d *Demand) Logged() (bytes float64) {
+	for site := range d.Sizes {
+		bytes += d.Written(site)
+	}
+	return bytes
+}
+
+// Fetched returns the bytes a second that a site receives if it reads from another.
+func (d *Demand) Fetched(site int) float64 {
+	if site >= len(d.Sizes) {
+		return 0
+	}
+	return d.Rates[site].Reads * (d.Sizes[site].Reads + readOverhead)
+}
+
+// Transfers returns the foreground traffic of each site under a choice.
+func (m *Model) Transfers(c Choice) []Transfer {
+	transfers := make([]Transfer, len(m.World.Names))
+	send := func(from, to int, bytes float64) {
+		if from != to {
+			transfers[from].Out += bytes
+			transfers[to].In += bytes
+		}
+	}
+	readers, voters, logged := m.Readers(c), m.voters(c), m.Demand.Logged()
+	for site := range transfers {
+		send(site, c.Leader, m.Demand.Written(site))
+		switch {
+		case (readers | voters).Has(site):
+			send(c.Leader, site, logged)
+		case m.Bounds.Live.Has(site): // a leader with a thin link has another replica feed its learners
+			transfers[site].In += logged
+		}
+		server := c.Leader
+		if readers != 0 {
+			server, _ = m.nearestReader(site, c.Leader, readers)
+		} else if m.Bounds.Live.Has(site) {
+			server = site // a quorum read takes the value from the site's own replica
+		}
+		send(site, server, m.Demand.Rates[site].Reads*readRequest)
+		send(server, site, m.Demand.Fetched(site))
+	}
+	return transfers
+}
+
+// voters returns the sites whose votes a choice counts on. They are those that are live, unless too few are.
+func (m *Model) voters(c Choice) Sites {
+	want := m.Bounds.Sites.Len()
+	if c.Protocol == plan.Owner || c.Protocol == plan.Subset {
+		want = min(want, m.Bounds.Voters)
+	}
+	var room [2][8]int
+	var voters Sites
+	for _, site := range m.World.Nearest(room[0][:0], c.Leader, m.Bounds.Live) {
+		if voters.Len() < want {
+			voters |= Only(site)
+		}
+	}
+	for _, site := range m.World.Nearest(room[1][:0], c.Leader, m.Bounds.Sites) {
+		if 2*voters.Len() <= want {
+			voters |= Only(site)
+		}
+	}
+	return voters
+}
+
+// Fits reports whether each link has room for what a choice would add to it.
+func (m *Model) Fits(c Choice) bool {
+	if m.Demand.Present == nil {
+		return true
+	}
+	fits := func(p Pipe, added float64) bool { return p.Slight(added) || added <= p.Room() }
+	for site, t := range m.Transfers(c) {
+		link, present := m.World.Links[site], m.Demand.Present[site]
+		if !fits(link.In, t.In-present.In) || !fits(link.Out, t.Out-present.Out) {
+			return false
+		}
+	}
+	return true
+}
+
+// Toll returns what a choice's bytes cost each second, in milliseconds of latency.
+func (m *Model) Toll(c Choice) (toll float64) {
+	for site, t := range m.Transfers(c) {
+		toll += t.In*m.World.Links[site].In.Price() + t.Out*m.World.Links[site].Out.Price()
+	}
+	return toll
+}
