@@ -27,6 +27,7 @@ type benchFlags struct {
 	shard, startAt              string
 	faults                      []string
 	groups                      int
+	loadCores                   float64
 	loadOnly, quiet             bool
 }
 
@@ -63,6 +64,8 @@ func benchCommand() *cobra.Command {
 	flags.Int("nodes-per-site", cluster.DefaultNodesPerSite, "own lab: nodes in each site")
 	flags.String("survive", "", "own lab: the loss to survive: node, site or two-sites (default site)")
 	flags.Int("max-procs", 0, "own lab: each node's GOMAXPROCS")
+	flags.Float64Var(&f.loadCores, "load-cores", 1,
+		"own lab: hold its nodes to this share of the cores while the rows load (Linux only)")
 	flags.StringArray("node-flag", nil, "own lab: a flag for every node, as in --node-flag=--cache-mib=64")
 	flags.StringVar(&f.dir, "dir", "", "own lab: keep its data and logs here")
 	flags.StringArrayVar(&f.faults, "fault", nil,
@@ -115,6 +118,9 @@ func (f *benchFlags) parse(cmd *cobra.Command, path string) (err error) {
 	if !(min(f.scale.Rate, f.scale.Time, f.scale.Rows) > 0) {
 		return errors.New("--rate-scale, --time-scale and --rows-scale must be above 0")
 	}
+	if !(f.loadCores > 0 && f.loadCores <= 1) {
+		return errors.New("--load-cores must be above 0 and at most 1, such as 0.33")
+	}
 	if cfg.Workload, err = workload.Load(path, f.scale); err != nil {
 		return err
 	}
@@ -141,7 +147,7 @@ func (f *benchFlags) parse(cmd *cobra.Command, path string) (err error) {
 	}
 	cfg.Nodes, cfg.Label, f.dir = file.Nodes, cmp.Or(cfg.Label, "cluster"), filepath.Dir(f.clusterFile)
 	return refuseFlags(cmd, "is for bench's own lab; leave it or --cluster out",
-		append([]string{"dir", "node-flag"}, ownLabFlags...)...)
+		append([]string{"dir", "node-flag", "load-cores"}, ownLabFlags...)...)
 }
 
 func refuseFlags(cmd *cobra.Command, why string, names ...string) error {
@@ -180,10 +186,20 @@ func (f *benchFlags) measure(cmd *cobra.Command) (*report.Run, error) {
 			return nil, err
 		}
 	}
-	if err := b.Load(); err != nil || f.loadOnly {
+	if err := f.load(b); err != nil || f.loadOnly {
 		return nil, err
 	}
 	return b.Play(cmd.Context())
+}
+
+func (f *benchFlags) load(b *bench.Bench) error {
+	if f.loadCores == 1 {
+		return b.Load()
+	}
+	if err := bench.HoldToCores(f.config.Nodes, f.loadCores); err != nil {
+		return err
+	}
+	return errors.Join(b.Load(), bench.HoldToCores(f.config.Nodes, 1))
 }
 
 // reportFlags say where a result goes, besides the terminal.

@@ -242,20 +242,27 @@ func (p *play) progress() func() Progress {
 func (p *play) describe() *report.Run {
 	w := p.cfg.Workload
 	run := &report.Run{
-		Label: p.cfg.Label, Workload: w.Name, Seed: p.cfg.Seed, Sites: w.Sites,
+		Label: p.cfg.Label, Workload: w.Name, Seed: p.cfg.Seed, Sites: w.Sites, Phases: Timetable(w),
 		RateScale: w.Scale.Rate, TimeScale: w.Scale.Time, RowsScale: w.Scale.Rows,
 		Started: p.start, LoadSeconds: p.loadTime.Seconds(),
-	}
-	for _, phase := range w.Phases {
-		run.Phases = append(run.Phases, report.Phase{
-			Name: phase.Name, Start: phase.Start.Seconds(), End: phase.End().Seconds(), Ramp: phase.Ramp.Seconds(),
-		})
 	}
 	for _, site := range p.share.Sites {
 		share := report.Share{Site: w.Sites[site], Shard: p.share.Shard + 1, Shards: p.share.Shards}
 		run.Shares = append(run.Shares, share)
 	}
 	return run
+}
+
+// Timetable returns a workload's phases as a report has them.
+func Timetable(w *workload.Workload) []report.Phase {
+	phases := make([]report.Phase, len(w.Phases))
+	for i, p := range w.Phases {
+		phases[i] = report.Phase{Name: p.Name, Start: p.Start.Seconds(), End: p.End().Seconds(), Ramp: p.Ramp.Seconds()}
+		if first := w.Original(i); first < i {
+			phases[i].Repeats = first + 1
+		}
+	}
+	return phases
 }
 
 func (b *Bench) retries() (total int64) {

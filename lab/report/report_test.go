@@ -94,7 +94,8 @@ func TestMergedSummarySurvivesSaving(t *testing.T) {
 
 func TestRecurringPhasesAreAlsoTakenTogether(t *testing.T) {
 	r := example("a")
-	r.Phases = append(r.Phases, Phase{"day", 20, 30, 0}, Phase{"night", 30, 40, 0}, Phase{"end", 40, 50, 0})
+	r.Phases = append(r.Phases,
+		Phase{Name: "day", Start: 20, End: 30}, Phase{Name: "night", Start: 30, End: 40}, Phase{Name: "end", Start: 40, End: 50})
 	r.Cluster.Switches = []Switch{{At: 5}, {At: 15}, {At: 25}, {At: 45}}
 	if s := r.Summarize().Swings; s.Name != "day+night" || s.Switching.MostForOneGroup != 3 {
 		t.Errorf("%s: %+v", s.Name, s.Switching)

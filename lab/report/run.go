@@ -43,6 +43,8 @@ type Phase struct {
 	Start float64 `json:"start_s"`
 	End   float64 `json:"end_s"`
 	Ramp  float64 `json:"ramp_s"`
+	// Repeats is the number, from 1, of the first phase with the same streams, if that is an earlier one.
+	Repeats int `json:"repeats,omitempty"`
 }
 
 // Fault is something that was done to the cluster.

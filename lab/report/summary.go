@@ -19,6 +19,7 @@ type Summary struct {
 	Sites      []Row          `json:"sites"`
 	Ops        []Row          `json:"ops"`
 	Adaptation []Adaptation   `json:"adaptation"`
+	Recovery   []Recovery     `json:"recovery"`
 	Switching  Switching      `json:"switching"`
 	Faults     []FaultEffect  `json:"faults,omitempty"`
 	Cost       Cost           `json:"cost"`
@@ -136,6 +137,7 @@ func (r *Run) Summarize() *Summary {
 			s.Adaptation = append(s.Adaptation, a)
 		}
 	}
+	s.Recovery = Recoveries(r.Phases, s.Series, s.SeriesBySite)
 	for i := range r.Faults {
 		s.Faults = append(s.Faults, r.faultEffect(i, s.Sites))
 	}

@@ -19,6 +19,7 @@ func (r *Run) WriteText(out io.Writer) error {
 	writeStreams(w, s)
 	writeBreakdown(w, s)
 	writeAdaptation(w, s)
+	WriteRecoveries(w, r.Phases, s.Recovery)
 	writeSwitching(w, r, s)
 	writeFaults(w, s)
 	fmt.Fprintf(w, "\nPHASE\t%s\n", statsHeader)
@@ -111,6 +112,26 @@ func writeAdaptation(w io.Writer, s *Summary) {
 	for _, a := range s.Adaptation {
 		fmt.Fprintf(w, "%s\t%.0f s\t%.0f s\t%s\t%.0f s\t%.0f s\n",
 			a.Name, a.Start, a.Ramp, Millis(a.Settled), a.First, a.Adapt)
+	}
+}
+
+// WriteRecoveries prints a table whose columns are divided by tabs.
+func WriteRecoveries(w io.Writer, phases []Phase, recoveries []Recovery) {
+	if len(recoveries) > 0 {
+		fmt.Fprint(w, "\nRECOVERY IN\tat\treference\tfrom 2nd half of\twithin 1.2x or 2 ms after\tslowest site\n")
+	}
+	for _, r := range recoveries {
+		source, after, site := "itself", "NEVER", "-"
+		if r.Repeats > 0 {
+			source = phases[r.Repeats-1].Name
+		}
+		if r.Recovered {
+			after = fmt.Sprintf("%.0f s", r.Seconds)
+		}
+		if r.SlowestSite != "" {
+			site = fmt.Sprintf("%s %.0f s", r.SlowestSite, r.SlowestSiteSeconds)
+		}
+		fmt.Fprintf(w, "%s\t%.0f s\t%s\t%s\t%s\t%s\n", r.Name, r.Start, Millis(r.Reference), source, after, site)
 	}
 }
 

@@ -7,7 +7,9 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/lab/bench"
 	"github.com/shapeshift-kv/shapeshift/lab/bench/oracle"
+	"github.com/shapeshift-kv/shapeshift/lab/report"
 	spec "github.com/shapeshift-kv/shapeshift/lab/workload"
 )
 
@@ -70,6 +72,7 @@ type Playback struct {
 	Seconds  [][]Tally          // by second, and then by site
 	Phases   [][]Tally          // by phase, and then by site
 	Streams  []map[string]Tally // by phase, and then by the stream's label
+	Recovery []report.Recovery
 	Counts   map[string]int
 }
 
@@ -102,6 +105,7 @@ func Play(o PlayOptions) (result Playback) {
 		}
 		c.close()
 		p.Failure, p.Counts = c.failure, c.counts
+		p.Recovery = p.recoveries()
 		p.summarize()
 		result = p.Playback
 	}()
@@ -213,6 +217,21 @@ func (p *playing) playPhases() {
 		p.after(lag, func() { p.printStretch(from, seen) })
 	}
 	p.sleep(lag)
+}
+
+func (p *playing) recoveries() []report.Recovery {
+	var series []report.Point
+	bySite := make(map[string][]report.Point)
+	for second, tallies := range p.Seconds[:min(len(p.Seconds), int(p.Until/time.Second))] {
+		point := func(t Tally) report.Point {
+			return report.Point{Second: second, Stats: report.Stats{Count: int64(t.Operations), Mean: millis(t.Mean())}}
+		}
+		series = append(series, point(sum(tallies)))
+		for site, name := range p.Workload.Sites {
+			bySite[name] = append(bySite[name], point(tallies[site]))
+		}
+	}
+	return report.Recoveries(bench.Timetable(p.Workload), series, bySite)
 }
 
 func (p *playing) record(a spec.Arrival, latency time.Duration, err error) {

@@ -5,12 +5,15 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"text/tabwriter"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/lab/bench"
+	"github.com/shapeshift-kv/shapeshift/lab/report"
 )
 
 // A view describes the links, loops and plans of a cluster that is playing a workload, stretch by stretch.
@@ -175,6 +178,9 @@ func (p *playing) summarize() {
 			}
 		}
 	}
+	table := tabwriter.NewWriter(p.Out, 0, 0, 2, ' ', 0)
+	report.WriteRecoveries(table, bench.Timetable(p.Workload), p.Recovery)
+	_ = table.Flush() // nothing can be done about it
 	fmt.Fprintln(p.Out)
 	for i, bySite := range p.Phases {
 		fmt.Fprintf(p.Out, "%-20.20s %s | longest %.0f ms\n",

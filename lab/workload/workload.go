@@ -6,6 +6,7 @@ package workload
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -76,6 +77,18 @@ func (w *Workload) Duration() time.Duration { return w.Phases[len(w.Phases)-1].E
 // PhaseNamed returns the index of the first phase with that name, or -1.
 func (w *Workload) PhaseNamed(name string) int {
 	return slices.IndexFunc(w.Phases, func(p Phase) bool { return p.Name == name })
+}
+
+// Original returns the index of the first phase that has the same streams as phase i, at the same rates.
+func (w *Workload) Original(i int) int {
+	rates := func(p Phase) map[string]float64 {
+		byLabel := make(map[string]float64)
+		for _, s := range p.Streams {
+			byLabel[s.Label] += s.Rate
+		}
+		return byLabel
+	}
+	return slices.IndexFunc(w.Phases, func(p Phase) bool { return maps.Equal(rates(p), rates(w.Phases[i])) })
 }
 
 // Op is what a client does.
