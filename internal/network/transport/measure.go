@@ -82,6 +82,45 @@ func (b *baseline) min() time.Duration {
 	return least
 }
 
+// The estimate of the clocks' drift is corrected after periods that double in length, since a longer one
+// sees through more noise. Each step is bounded, so that a change of route is not taken for a very fast clock.
+const (
+	firstDriftPeriod, longestDriftPeriod = 16 * time.Second, 64 * time.Second
+	maxCorrection                        = float64(4 * time.Millisecond) // in one period
+)
+
+// A oneWay tells how much of a round trip's queueing was on the way out.
+//
+// A transit is the peer's clock at a byte's arrival less ours at its departure, so it includes the
+// clocks' unknown offset. Its value with empty queues is at most what was seen, and at least that less
+// the queueing of the whole round trip. The estimate is kept between those bounds, which meet
+// whenever the path is idle. The corrections that this takes show how fast the clocks drift apart,
+// and that carries the estimate through the times when both directions have a queue.
+type oneWay struct {
+	empty float64       // the transit with empty queues, in nanoseconds
+	drift float64       // its rate of change
+	at    time.Duration // the last sample; zero before the first
+
+	corrected     float64 // the sum of corrections in this period
+	began, period time.Duration
+}
+
+// observe returns the outbound part of a round trip's queueing. Until it knows better, that is all of it.
+func (o *oneWay) observe(now, transit, queueing time.Duration) time.Duration {
+	least, most := float64(transit-queueing), float64(transit)
+	if o.at == 0 {
+		*o = oneWay{empty: least, at: now, began: now, period: firstDriftPeriod}
+	}
+	expected := o.empty + o.drift*float64(now-o.at)
+	o.empty, o.at = min(max(expected, least), most), now
+	o.corrected += o.empty - expected
+	if age := now - o.began; age >= o.period {
+		o.drift += min(max(o.corrected, -maxCorrection), maxCorrection) / float64(age)
+		o.corrected, o.began, o.period = 0, now, min(2*o.period, longestDriftPeriod)
+	}
+	return time.Duration(most - o.empty)
+}
+
 const (
 	rttPeriod = 100 * time.Millisecond
 	meterLife = 2 * time.Second // a reading older than this says nothing of the present

@@ -25,8 +25,9 @@ type peer struct {
 	links    [wire.Lanes]*link
 	received [wire.Lanes]atomic.Int64
 
-	mu   sync.Mutex // guards base, and each link's meter, window and flight
-	base baseline
+	mu     sync.Mutex // guards base, oneWay, and each link's meter, window and flight
+	base   baseline
+	oneWay oneWay
 }
 
 func newPeer(t *Transport, member roster.Member) *peer {

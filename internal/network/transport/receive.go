@@ -24,8 +24,9 @@ const (
 	readBuffer     = 64 << 10
 
 	// An acknowledgement is the big-endian count of bytes read since the handshake. It is marked late
-	// if it was not sent on reading the last of them, and so says nothing of the round trip.
-	ackSize      = 8
+	// if it was not sent on reading the last of them, and so says nothing of the round trip. The
+	// receiver's monotonic clock follows, in nanoseconds.
+	ackSize      = 16
 	ackLate      = 1 << 63
 	lateAckAfter = 300 * time.Millisecond
 )
@@ -215,6 +216,7 @@ func (a *acker) tick() {
 func (a *acker) send(flags uint64) {
 	a.acked = a.read
 	binary.BigEndian.PutUint64(a.buf[:], a.read|flags)
+	binary.BigEndian.PutUint64(a.buf[8:], uint64(now()))
 	a.conn.Write(a.buf[:])
 }
 

@@ -195,14 +195,14 @@ func (tx *transmitter) readAcks() error {
 		if _, err := io.ReadFull(r, ack[:]); err != nil {
 			return fmt.Errorf("awaiting an acknowledgement: %w", err)
 		}
-		if !tx.acknowledge(binary.BigEndian.Uint64(ack[:])) {
+		if !tx.acknowledge(binary.BigEndian.Uint64(ack[:]), time.Duration(binary.BigEndian.Uint64(ack[8:]))) {
 			return errors.New("the peer acknowledged bytes that were never sent")
 		}
 		signal(tx.acked)
 	}
 }
 
-func (tx *transmitter) acknowledge(ack uint64) bool {
+func (tx *transmitter) acknowledge(ack uint64, peerClock time.Duration) bool {
 	tx.peer.mu.Lock()
 	defer tx.peer.mu.Unlock()
 	at := now()
@@ -214,8 +214,10 @@ func (tx *transmitter) acknowledge(ack uint64) bool {
 		rtt := at - written
 		tx.peer.base.observe(at, rtt)
 		tx.meter.observe(at, rtt)
+		base := tx.peer.base.min()
+		outbound := tx.peer.oneWay.observe(at, peerClock-written, max(rtt-base, 0))
 		if tx.window != nil {
-			tx.window.observe(at, rtt, tx.peer.base.min())
+			tx.window.observe(at, rtt, base, outbound)
 		}
 	}
 	if tx.flight.outstanding() > 0 {

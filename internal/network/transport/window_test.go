@@ -15,6 +15,8 @@ type bottleneck struct {
 	offered  float64       // to Bulk, shared among the flows; zero is endless
 	noise    time.Duration // the mean of a random delay added to each acknowledgement
 	detour   time.Duration // added to every round trip
+	inbound  time.Duration // a queue on the way back
+	drift    float64       // by how much the receivers' clocks are fast
 	flows    []*simulatedFlow
 
 	random    *rand.Rand
@@ -25,6 +27,7 @@ type simulatedFlow struct {
 	rtt       time.Duration
 	window    *window
 	base      baseline
+	oneWay    oneWay
 	waiting   float64
 	inFlight  int
 	acks      []simulatedAck
@@ -32,8 +35,8 @@ type simulatedFlow struct {
 }
 
 type simulatedAck struct {
-	sent, due time.Duration
-	bytes     int
+	sent, arrived, due time.Duration
+	bytes              int
 }
 
 func newBottleneck(capacity float64, flows int, rtts ...time.Duration) *bottleneck {
@@ -85,7 +88,8 @@ func (b *bottleneck) step(f *simulatedFlow) {
 		ack := f.acks[0]
 		f.acks, f.inFlight, f.delivered = f.acks[1:], f.inFlight-ack.bytes, f.delivered+ack.bytes
 		f.base.observe(b.now, b.now-ack.sent)
-		f.window.observe(b.now, b.now-ack.sent, f.base.min())
+		rtt, peerClock := b.now-ack.sent, time.Hour+time.Duration(float64(ack.arrived)*(1+b.drift))
+		f.window.observe(b.now, rtt, f.base.min(), f.oneWay.observe(b.now, peerClock-ack.sent, rtt-f.base.min()))
 	}
 	for b.offered == 0 || f.waiting >= 1000 {
 		want := maxWrite
@@ -97,7 +101,9 @@ func (b *bottleneck) step(f *simulatedFlow) {
 			return
 		}
 		noise := time.Duration(b.random.ExpFloat64() * float64(b.noise))
-		f.acks = append(f.acks, simulatedAck{b.now, b.now + f.rtt + b.detour + b.carry(float64(n)) + noise, n})
+		way := (f.rtt + b.detour) / 2
+		arrived := b.now + way + b.carry(float64(n)) + noise
+		f.acks = append(f.acks, simulatedAck{b.now, arrived, arrived + way + b.inbound, n})
 		f.inFlight, f.waiting = f.inFlight+n, f.waiting-float64(n)
 	}
 }
@@ -156,4 +162,30 @@ func TestBulkFollowsALongerRoute(t *testing.T) {
 	b.detour = 0
 	b.run(t, 5*time.Second)
 	b.run(t, 10*time.Second).require(t, 45e6, 10*ms, 20*ms)
+}
+
+func TestBulkIgnoresAQueueOnTheWayBack(t *testing.T) {
+	for _, drift := range []float64{0, 200e-6, -200e-6} {
+		b := newBottleneck(12e6, 12, 150*ms, 80*ms)
+		b.drift, b.offered = drift, 1e5
+		b.run(t, 60*time.Second)
+		b.offered = 0
+		b.run(t, 15*time.Second)
+		for _, b.inbound = range []time.Duration{8 * ms, 200 * ms, 30 * ms, 0} {
+			b.run(t, 5*time.Second)
+			b.run(t, 40*time.Second).require(t, 0.9*12e6, 10*ms, 20*ms)
+		}
+	}
+}
+
+func TestHundredsOfFlowsYieldOnAThinLink(t *testing.T) {
+	for _, flows := range []int{36, 400} {
+		b := newBottleneck(1.25e6, flows, 150*ms, 80*ms, 20*ms)
+		b.others = 0.9e6
+		b.run(t, 70*time.Second) // 400 first windows are ten seconds of this link
+		b.run(t, 20*time.Second).require(t, 0.85*0.35e6, 15*ms, 40*ms)
+		b.others = 0
+		b.run(t, 10*time.Second)
+		b.run(t, 10*time.Second).require(t, 0.9*1.25e6, 15*ms, 40*ms)
+	}
 }
