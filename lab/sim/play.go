@@ -26,6 +26,9 @@ type PlayOptions struct {
 	Slow []Slowdown
 	// FreeLoad lifts the caps while the rows load.
 	FreeLoad bool
+	// BatchScale shrinks the batches in which they load. Bench's are the same at any scale, so a link
+	// of a tenth has ten times as long a queue of them.
+	BatchScale float64
 
 	Out   io.Writer     // for a line on each stretch of time, and the summary
 	Every time.Duration // the length of a stretch; a whole number of seconds
@@ -173,7 +176,7 @@ func (p *playing) loadRows() bool {
 		total += table.Rows()
 	}
 	for site := range p.nodes {
-		p.load(site)
+		p.load(site, cmp.Or(p.BatchScale, 1))
 	}
 	for before, movedAt := 0, p.now; p.loaded < total && p.failure == nil; before = p.loaded {
 		p.sleep(100 * time.Millisecond)

@@ -29,6 +29,7 @@ func init() {
 	flag.IntVar(&playFlags.NodesPerSite, "nodes", 3, "in each site")
 	flag.Float64Var(&playFlags.CPU, "cpu-cost", 0, "what work costs: 1 is a real node at the full rate, 0 is nothing")
 	flag.BoolVar(&playFlags.FreeLoad, "free-load", false, "lift the caps while the rows load")
+	flag.Float64Var(&playFlags.BatchScale, "batch-scale", 1, "multiply the size of the batches in which they load")
 	flag.BoolVar(&playFlags.Plans, "plans", false, "list plans as they change, and each stream's latency")
 	flag.DurationVar(&playFlags.Every, "every", 5*time.Second, "print a line for each stretch of so many seconds")
 	flag.DurationVar(&playFlags.Until, "until", 0, "stop this long after the start of the first phase")

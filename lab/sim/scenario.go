@@ -34,6 +34,10 @@ type scenario struct {
 	// crash: to save time, their disks keep nothing across that.
 	fullSize bool
 	cpuCost  float64 // multiplies the costs in cpu.go; with zero, work takes no time
+	// A congested run has caps, by site, in bytes a second each way, and values with this much padding.
+	caps       []float64
+	discipline Discipline
+	padding    int
 
 	segmentBytes, logBytes int
 	largeValues            bool
@@ -102,8 +106,13 @@ func (s *scenario) siteName(site int) plan.Site {
 }
 
 func (s *scenario) String() string {
-	return fmt.Sprintf("sites %v, %d keys, timed %v, sturdy %v, controlled %v, drift %v, log %d/%d",
+	text := fmt.Sprintf("sites %v, %d keys, timed %v, sturdy %v, controlled %v, drift %v, log %d/%d",
 		s.sites, s.keys, s.timed, s.sturdy, s.controlled, s.drift, s.segmentBytes, s.logBytes)
+	if s.caps != nil {
+		text += fmt.Sprintf(", caps %v, bloated %v, CPU cost %v, padding %d",
+			s.caps, s.discipline == Bloated, s.cpuCost, s.padding)
+	}
+	return text
 }
 
 // keyName returns the name of a key, by which keys are in the order of their numbers.

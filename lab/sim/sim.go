@@ -9,19 +9,24 @@
 //	go test ./lab/sim -run Seeds -seed 17 -trace  one of them, told in full
 //	go test ./lab/sim -run CutLinks -seeds 1000   seeds in which single links are cut; the same flags
 //	go test ./lab/sim -run Disasters -seeds 1000  seeds that lose a majority, and recover; likewise
+//	go test ./lab/sim -run Congested -seeds 1000  seeds with thin links and slow processors; likewise
 //	go run ./lab/sim/plant                        known bugs, to show that the checks catch them
 //
 // The files fall into three parts:
 //
 //   - What is simulated: time and chance (world), the shape that a seed draws (scenario, knobs), the
-//     machines (cluster), a node's loop and disk (process), and the links (network).
+//     machines (cluster), a node's loop and disk (process, cpu), and the links (network, capacity).
 //   - What is done to it: requests (clients, workload, operation), switches, splits and merges (operator),
-//     policies, removals and wrong mounts (admin), and faults (nemesis, faults, commits, links, disaster).
+//     policies, removals and wrong mounts (admin), and faults (nemesis, faults, commits, links, disaster,
+//     congestion).
 //   - What judges it: each applied entry (witness), the replicas' own comparisons (checksums), each answer
 //     (history, order), each change of members (rule), what a recovery loses (loss), and the end (recovery).
 //
-// The tests other than TestSeeds, TestCutLinks and TestDisasters are scripts, each for a story that seeds
-// seldom or never tell.
+// The tests that take no seeds are scripts, each for a story that seeds seldom or never tell.
+//
+// The same cluster can also play a workload file, as `shapeshift bench` would (play, traffic, view):
+//
+//	go test ./lab/sim -v -run TestPlay -workload thin-hub-filing -plans
 package sim
 
 import (
@@ -93,6 +98,14 @@ func RunDisaster(seed uint64, trace io.Writer) Report {
 	return run(seed, w, s)
 }
 
+// RunCongested is Run for a seed that has thin links and slow processors besides its faults.
+func RunCongested(seed uint64, trace io.Writer) Report {
+	w := newWorld(seed, trace)
+	s := newScenario(w)
+	s.withCongestion(w)
+	return run(seed, w, s)
+}
+
 func run(seed uint64, w *world, s *scenario) (report Report) {
 	c := newCluster(w, s)
 	if !s.timed {
@@ -123,6 +136,9 @@ func run(seed uint64, w *world, s *scenario) (report Report) {
 	nemesis := newNemesis(operator, clients)
 	if seed%4 == 0 { // not drawn, so that the other seeds play as they would without it
 		nemesis.faults = append(nemesis.faults, fillDisk, fillDisk)
+	}
+	if s.caps != nil {
+		nemesis.congest()
 	}
 	nemesis.play()
 	complete := checkRecovery(operator, clients)

@@ -57,6 +57,8 @@ func TestCutLinks(t *testing.T) { playSeeds(t, RunCutLinks, share()/8) }
 
 func TestDisasters(t *testing.T) { playSeeds(t, RunDisaster, share()/5) }
 
+func TestCongested(t *testing.T) { playSeeds(t, RunCongested, share()/25) }
+
 type player func(seed uint64, trace io.Writer) Report
 
 func playSeeds(t *testing.T, play player, usual uint64) {

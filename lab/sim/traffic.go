@@ -186,8 +186,8 @@ func (e *exchange) perform(op spec.Op) {
 	}
 }
 
-// load has a site's clients write its rows.
-func (t *traffic) load(site int) {
+// load has a site's clients write its rows, in batches that are a share of bench's.
+func (t *traffic) load(site int, share float64) {
 	tables, first := t.workload.Tables, 0
 	var next func()
 	next = func() {
@@ -195,7 +195,8 @@ func (t *traffic) load(site int) {
 			return
 		}
 		table := tables[0]
-		rows := make([]spec.Row, min(max(batchBytes/table.Bytes, 1), spec.MaxTxnKeys, table.RowsPerSite-first))
+		size := int(share * float64(min(batchBytes/table.Bytes, spec.MaxTxnKeys)))
+		rows := make([]spec.Row, min(max(size, 1), table.RowsPerSite-first))
 		for i := range rows {
 			rows[i] = table.Row(site, first+i)
 		}

@@ -97,7 +97,7 @@ func (l *workload) revision() kv.Revision {
 func (l *workload) get(key int) step { return step{kind: kv.OpRange, from: key, to: key + 1} }
 
 func (l *workload) put(o *operation, key int) step {
-	padding := pick(l.world, 0, 0, 0, 300)
+	padding := pick(l.world, 0, 0, 0, 300) + l.scenario.padding
 	if l.scenario.largeValues && l.chance(0.1) {
 		padding = 50 << 10 // so that a snapshot takes several chunks
 	}
