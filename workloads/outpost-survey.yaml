@@ -7,6 +7,9 @@
 #   writes: 75% of the link.
 # - both: Perth writes 2.1 MB/s while 9 MB/s are written elsewhere. In: its own writes coming back, and 0.75 MB/s of
 #   remote reads, 57%. Out: 42%.
+#
+# It takes Perth longer than a lull to catch up, but its 50 remote reads a second then add only a tenth to the quiet
+# mean.
 name: outpost-survey
 topology: ../topologies/thin-outpost.yaml
 tables:
@@ -18,9 +21,9 @@ phases:
     streams:
       - {rate: 4000, op: get, table: sample, home: own, skew: 0.8}
       - {rate: 3000, op: get, table: sample, home: other, from: [frankfurt, dublin, virginia], skew: 0.9}
-      - {rate: 500, op: get, table: sample, home: other, from: [perth], skew: 0.9}
       - {rate: 2000, op: get, table: crew, home: any, skew: 0.7}
       - {rate: 40, op: update, table: crew, home: own}
+      - {rate: 50, op: get, table: sample, home: other, from: [perth], skew: 0.9}
       - {rate: 300, op: put, table: sample, home: own, from: [frankfurt, dublin, virginia], skew: 0.3}
       - {rate: 100, op: put, table: sample, home: own, from: [perth], skew: 0.3}
   - name: inflow
@@ -28,9 +31,9 @@ phases:
     streams:
       - {rate: 4000, op: get, table: sample, home: own, skew: 0.8}
       - {rate: 3000, op: get, table: sample, home: other, from: [frankfurt, dublin, virginia], skew: 0.9}
-      - {rate: 500, op: get, table: sample, home: other, from: [perth], skew: 0.9}
       - {rate: 2000, op: get, table: crew, home: any, skew: 0.7}
       - {rate: 40, op: update, table: crew, home: own}
+      - {rate: 500, op: get, table: sample, home: other, from: [perth], skew: 0.9}
       - {rate: 6000, op: put, table: sample, home: own, from: [frankfurt, dublin, virginia], skew: 0.3}
       - {rate: 100, op: put, table: sample, home: own, from: [perth], skew: 0.3}
   - name: quiet-again
@@ -38,9 +41,9 @@ phases:
     streams:
       - {rate: 4000, op: get, table: sample, home: own, skew: 0.8}
       - {rate: 3000, op: get, table: sample, home: other, from: [frankfurt, dublin, virginia], skew: 0.9}
-      - {rate: 500, op: get, table: sample, home: other, from: [perth], skew: 0.9}
       - {rate: 2000, op: get, table: crew, home: any, skew: 0.7}
       - {rate: 40, op: update, table: crew, home: own}
+      - {rate: 50, op: get, table: sample, home: other, from: [perth], skew: 0.9}
       - {rate: 300, op: put, table: sample, home: own, from: [frankfurt, dublin, virginia], skew: 0.3}
       - {rate: 100, op: put, table: sample, home: own, from: [perth], skew: 0.3}
   - name: upload
@@ -48,9 +51,9 @@ phases:
     streams:
       - {rate: 4000, op: get, table: sample, home: own, skew: 0.8}
       - {rate: 3000, op: get, table: sample, home: other, from: [frankfurt, dublin, virginia], skew: 0.9}
-      - {rate: 500, op: get, table: sample, home: other, from: [perth], skew: 0.9}
       - {rate: 2000, op: get, table: crew, home: any, skew: 0.7}
       - {rate: 40, op: update, table: crew, home: own}
+      - {rate: 50, op: get, table: sample, home: other, from: [perth], skew: 0.9}
       - {rate: 300, op: put, table: sample, home: own, from: [frankfurt, dublin, virginia], skew: 0.3}
       - {rate: 2200, op: put, table: sample, home: own, from: [perth], skew: 0.3}
   - name: both
@@ -58,9 +61,9 @@ phases:
     streams:
       - {rate: 4000, op: get, table: sample, home: own, skew: 0.8}
       - {rate: 3000, op: get, table: sample, home: other, from: [frankfurt, dublin, virginia], skew: 0.9}
-      - {rate: 500, op: get, table: sample, home: other, from: [perth], skew: 0.9}
       - {rate: 2000, op: get, table: crew, home: any, skew: 0.7}
       - {rate: 40, op: update, table: crew, home: own}
+      - {rate: 500, op: get, table: sample, home: other, from: [perth], skew: 0.9}
       - {rate: 6000, op: put, table: sample, home: own, from: [frankfurt, dublin, virginia], skew: 0.3}
       - {rate: 1400, op: put, table: sample, home: own, from: [perth], skew: 0.3}
   - name: quiet-at-last
@@ -68,8 +71,8 @@ phases:
     streams:
       - {rate: 4000, op: get, table: sample, home: own, skew: 0.8}
       - {rate: 3000, op: get, table: sample, home: other, from: [frankfurt, dublin, virginia], skew: 0.9}
-      - {rate: 500, op: get, table: sample, home: other, from: [perth], skew: 0.9}
       - {rate: 2000, op: get, table: crew, home: any, skew: 0.7}
       - {rate: 40, op: update, table: crew, home: own}
+      - {rate: 50, op: get, table: sample, home: other, from: [perth], skew: 0.9}
       - {rate: 300, op: put, table: sample, home: own, from: [frankfurt, dublin, virginia], skew: 0.3}
       - {rate: 100, op: put, table: sample, home: own, from: [perth], skew: 0.3}

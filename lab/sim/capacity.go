@@ -27,7 +27,7 @@ const (
 	kernelBytes = 64 << 10             // what a socket holds unsent, which Queued does not show
 	staleAfter  = 3 * time.Second      // a packet that has not reached the socket by then is dropped, except on Log and Bulk
 	bulkTarget  = 5 * time.Millisecond // Bulk holds back while a link has a longer queue
-	bulkTrickle = 4 << 10              // but for so many bytes in each round trip
+	bulkTrickle = 512                  // but for so many bytes a second
 )
 
 var queueBounds = [wire.Lanes]int{
@@ -48,9 +48,6 @@ func (p *pipe) quantum() int { return max(int(p.rate/2500), 256) }
 type capacity struct {
 	in, out    []pipe // by site
 	discipline Discipline
-	// scale is the factor by which rates and caps have been shrunk. Bulk's trickle shrinks with them,
-	// or it alone would fill a small link.
-	scale float64
 }
 
 // limit caps what a site receives and what it sends, in bytes a second. Zero lifts a cap.
@@ -162,8 +159,7 @@ func (c *connection) book() {
 	}
 	c.nextAt = c.leftAt - time.Duration(c.capacity.discipline)
 	if c.lane == wire.Bulk {
-		roundTrip := 2*c.link.delay + c.leftAt - c.now
-		c.trickleAt = c.now + time.Duration(float64(roundTrip)*float64(bytes)/(bulkTrickle*c.capacity.scale))
+		c.trickleAt = c.now + time.Duration(bytes)*time.Second/bulkTrickle
 	}
 
 	c.bytes, c.inSocket = c.bytes-bytes, c.inSocket-bytes

@@ -20,7 +20,7 @@ func newRig(d Discipline) *rig {
 	const rtt = 40 * time.Millisecond
 	s := &scenario{sites: []int{1, 1}, rtt: [][]time.Duration{{0, rtt}, {rtt, 0}}}
 	r := &rig{network: newNetwork(newWorld(1, nil), s, []*machine{{}, {index: 1, site: 1}})}
-	r.capacity.discipline, r.capacity.scale = d, 0.1
+	r.capacity.discipline = d
 	r.capacity.limit(1, 1e6, 0)
 	return r
 }

@@ -61,7 +61,7 @@ var allLanes = [wire.Lanes]bool{true, true, true, true, true}
 
 func newNetwork(w *world, s *scenario, machines []*machine) *network {
 	n := &network{world: w, links: make([][]link, len(machines))}
-	n.capacity = capacity{in: make([]pipe, len(s.sites)), out: make([]pipe, len(s.sites)), discipline: Fair, scale: 1}
+	n.capacity = capacity{in: make([]pipe, len(s.sites)), out: make([]pipe, len(s.sites)), discipline: Fair}
 	for i, from := range machines {
 		n.links[i] = make([]link, len(machines))
 		for j, to := range machines {

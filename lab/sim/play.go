@@ -94,7 +94,7 @@ func Play(o PlayOptions) (result Playback) {
 	o.Out, o.Every = cmp.Or(o.Out, io.Discard), cmp.Or(o.Every, 5*time.Second)
 	o.Until = min(cmp.Or(o.Until, o.Workload.Duration()), o.Workload.Duration())
 	c := newCluster(newWorld(o.Seed, nil), o.scenario())
-	c.network.capacity.discipline, c.network.capacity.scale = o.Discipline, o.Workload.Scale.Rate
+	c.network.capacity.discipline = o.Discipline
 	p := &playing{PlayOptions: o, traffic: &traffic{
 		cluster: c, workload: o.Workload, oracle: oracle.New(o.Workload.Tables, true),
 		nodes: make([][]*machine, len(o.Workload.Sites)),
