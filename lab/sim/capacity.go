@@ -28,6 +28,7 @@ const (
 	staleAfter  = 3 * time.Second      // a packet that has not reached the socket by then is dropped, except on Log and Bulk
 	bulkTarget  = 5 * time.Millisecond // Bulk holds back while a link has a longer queue
 	bulkTrickle = 512                  // but for so many bytes a second
+	pacingSlack = 2 * time.Millisecond // a paced connection that is late may catch up by this much
 )
 
 var queueBounds = [wire.Lanes]int{
@@ -65,6 +66,7 @@ type connection struct {
 	written  int // so many of the packets have reached the socket, at least in part, and cannot be dropped
 	inSocket int // the bytes that are left of those
 
+	pace      float64       // on Bulk, the most bytes a second; zero for no limit
 	pumping   bool          // a call of pump is on the agenda
 	nextAt    time.Duration // it may hand the pipes more from then
 	leftAt    time.Duration // when the last byte that it handed them leaves
@@ -157,7 +159,11 @@ func (c *connection) book() {
 			c.leftAt = max(c.leftAt, p.free)
 		}
 	}
+	paced := max(c.nextAt, c.now-pacingSlack)
 	c.nextAt = c.leftAt - time.Duration(c.capacity.discipline)
+	if c.pace > 0 {
+		c.nextAt = max(c.nextAt, paced+time.Duration(float64(bytes)/c.pace*float64(time.Second)))
+	}
 	if c.lane == wire.Bulk {
 		c.trickleAt = c.now + time.Duration(bytes)*time.Second/bulkTrickle
 	}

@@ -263,6 +263,13 @@ func (p *process) Queued(to plan.NodeID, lane wire.Lane) int {
 	return p.network.queued(p.machine, p.byID[to], lane)
 }
 
+// Pace implements host.Env.
+func (p *process) Pace(to plan.NodeID, bytesPerSecond float64) {
+	if c := p.network.links[p.machine.index][p.byID[to].index].connections[wire.Bulk]; c != nil {
+		c.pace = bytesPerSecond
+	}
+}
+
 // Persist implements host.Env.
 func (p *process) Persist(batch wal.Batch) {
 	p.tripwire.touch(p.machine, batch)

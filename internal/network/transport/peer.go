@@ -21,7 +21,8 @@ type peer struct {
 	ctx      context.Context               // ends when it is removed, or the transport closes
 	cancel   context.CancelFunc
 	removed  atomic.Bool
-	partner  atomic.Bool // it shares a group with this node
+	partner  atomic.Bool  // it shares a group with this node
+	pace     atomic.Int64 // the most bytes a second on Bulk; zero for no limit
 	links    [wire.Lanes]*link
 	received [wire.Lanes]atomic.Int64
 

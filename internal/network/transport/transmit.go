@@ -35,6 +35,7 @@ type transmitter struct {
 	conn  *conn
 	acked chan struct{} // the window may have opened
 	timer *time.Timer   // for the writer's pauses
+	pacer pacer
 }
 
 // transmit sends until the connection fails, or returns nil once it is idle.
@@ -160,10 +161,15 @@ func (tx *transmitter) tryAdmit(want int) (n int, wait time.Duration) {
 	defer tx.peer.mu.Unlock()
 	at := now()
 	if tx.window != nil {
+		pace := float64(tx.peer.pace.Load())
+		if want, wait = tx.pacer.admit(at, want, pace); want == 0 {
+			return 0, wait
+		}
 		want, wait = tx.window.admit(at, want, tx.flight.outstanding(), tx.peer.base.min())
 		if want == 0 {
 			return 0, wait
 		}
+		tx.pacer.wrote(want, pace)
 	}
 	if tx.flight.outstanding() == 0 {
 		tx.expectAck()

@@ -144,6 +144,13 @@ func (t *Transport) Queued(to plan.NodeID, lane wire.Lane) int {
 	return 0
 }
 
+// Pace limits the bytes a second that are written to a peer on the Bulk lane. Zero lifts the limit.
+func (t *Transport) Pace(to plan.NodeID, bytesPerSecond float64) {
+	if p := t.peer(to); p != nil {
+		p.pace.Store(int64(bytesPerSecond))
+	}
+}
+
 // Close closes the listener and every connection, and waits for the callbacks to return.
 func (t *Transport) Close() {
 	t.mu.Lock()

@@ -83,6 +83,19 @@ func (c *Controller) Link() model.Link {
 	return model.Link{}
 }
 
+// Pace returns the most bytes a second that may be sent to a node in the background, or zero for no limit.
+func (c *Controller) Pace(to plan.NodeID) float64 {
+	here, there := c.places.Site(c.Self), c.places.Site(to)
+	if here == there || here < 0 || there < 0 {
+		return 0
+	}
+	out, in := c.gauge.World.Links[here].Out.Pace, c.gauge.World.Links[there].In.Pace
+	if out == 0 || in == 0 {
+		return max(out, in)
+	}
+	return min(out, in)
+}
+
 // reportTraffic returns what the node has measured, with what it now makes of its site's link.
 func (c *Controller) reportTraffic(busy float64) capacity.Report {
 	now, report, up := c.Clock.Now(), c.Env.Measure(), 0
@@ -94,7 +107,7 @@ func (c *Controller) reportTraffic(busy float64) capacity.Report {
 		}
 	}
 	c.links.Hear(now, c.Self, c.site, busy, report)
-	report.Link = c.links.Update(now, c.places.Sites, c.site, up)
+	report.Link = c.links.Update(now, c.places.Sites, c.Self, c.site, up)
 	c.links.Hear(now, c.Self, c.site, busy, report)
 	return report
 }
@@ -168,7 +181,8 @@ func (c *Controller) notWorthFeeding(h *Held, at *situation) (sites model.Sites)
 		return 0 // a new leader takes every replica to be behind until it has answered
 	}
 	for site := range (at.unspared.Live &^ c.keepingUp(h, at)).All() {
-		if demand := &at.model.Demand; demand.Fetched(site) <= demand.Logged()+c.catchingUp(h, at, site) {
+		feeding := at.model.Demand.Logged() + c.catchingUp(h, at, site)
+		if feeding >= at.model.Demand.Fetched(site) && !at.world.Links[site].In.Slight(feeding) {
 			sites |= model.Only(site)
 		}
 	}
@@ -240,7 +254,8 @@ func (c *Controller) takeBack(h *Held, at *situation, now variant) model.Sites {
 		m := at.sparingOnly(spared)
 		m.Bounds.Available |= model.Only(site)
 		added := c.bytesClaimed(m, now.Choice)
-		wanted := added[site].In == 0 || cheapest(m, spared).cost < (1-worthwhile/10)*without
+		added[site].In += c.catchingUp(h, at, site)
+		wanted := m.World.Links[site].In.Slight(added[site].In) || cheapest(m, spared).cost < (1-worthwhile/10)*without
 		if wanted && m.Fits(now.Choice) && c.reserve(h, added) == reserve.Granted {
 			c.take(h, added)
 			return model.Only(site)

@@ -50,12 +50,7 @@ func (c *Controller) bytesClaimed(m *model.Model, to model.Choice) claims {
 	}
 	for site, t := range m.Transfers(to) {
 		link, present := m.World.Links[site], m.Demand.Present[site]
-		if !link.In.Slight(t.In - present.In) {
-			added[site].In = t.In - present.In
-		}
-		if !link.Out.Slight(t.Out - present.Out) {
-			added[site].Out = t.Out - present.Out
-		}
+		added[site].In, added[site].Out = link.In.Claim(t.In-present.In), link.Out.Claim(t.Out-present.Out)
 	}
 	return added
 }

@@ -59,9 +59,16 @@ const worthHastening = 4
 // have forgotten promises, so it must never take part under its present ID again.
 var ErrRolledBack = errors.New("this node's disk is an older copy than the cluster has seen")
 
+// A Network carries a host's packets.
+type Network interface {
+	outbox.Network
+	// Pace limits the bytes a second that are written to a node on the Bulk lane. Zero lifts the limit.
+	Pace(to plan.NodeID, bytesPerSecond float64)
+}
+
 // Env is the world outside a host.
 type Env interface {
-	outbox.Network
+	Network
 	// Persist writes and syncs a batch. Host.Persisted must follow in a later turn.
 	Persist(wal.Batch)
 	// Go runs work on another goroutine, and then done in a later turn.
@@ -176,6 +183,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	h.copies = newShelf(n.Clock)
 	h.controller = newController(h, config)
 	n.LinkFull, n.ThinUplink, n.Distance = h.controller.LinkFull, h.controller.ThinUplink, h.controller.Distance
+	h.network.paceTo = h.controller.Pace
 	n.Need, n.Proposed = h.needs(config), config.Proposed
 	h.upkeep = newUpkeep(h, config)
 	h.router = route.New(route.Config{
@@ -403,6 +411,7 @@ func (h *Host) tick() {
 	h.consistency.tick()
 	h.hashes.tick()
 	h.controller.Tick()
+	h.network.repace()
 	h.network.announce(h.node.Logger, h.controller.Link())
 	h.early.expire(h.node.Clock.Now())
 	h.absent.Expire(h.node.Clock.Now())

@@ -2,20 +2,23 @@ package host
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // A meteredNetwork measures each packet, so that the controller can learn the capacity of links. It is below
 // the detours, and so sees the links that packets really cross.
 type meteredNetwork struct {
-	outbox.Network
+	Network
+	paceTo func(plan.NodeID) float64
+	paced  plan.Nodes // those that have been sent background traffic since the lane was last empty
+
 	clock *clock.Clock
 	meter capacity.Meter
 	known model.Link // as it was last announced
@@ -28,6 +31,10 @@ func pathOf(peer plan.NodeID, lane wire.Lane) capacity.Path {
 // Send implements outbox.Network.
 func (m *meteredNetwork) Send(to plan.NodeID, lane wire.Lane, packet *wire.Packet) {
 	packet.Hop = wire.Hop{Lane: lane, Sent: time.Duration(m.clock.Now()).Milliseconds()}
+	if lane == wire.Bulk && !m.paced.Has(to) {
+		m.paced = m.paced.With(to)
+		m.Pace(to, m.paceTo(to))
+	}
 	m.Network.Send(to, lane, packet)
 	m.meter.Sent(pathOf(to, lane), packet.Hop.Size)
 }
@@ -40,6 +47,14 @@ func (m *meteredNetwork) received(from plan.NodeID, packet *wire.Packet) {
 	}
 	sent := clock.Instant(time.Duration(hop.Sent) * time.Millisecond)
 	m.meter.Received(pathOf(from, hop.Lane), hop.Size, packet.Boot.Nonce, sent, m.clock.Now())
+}
+
+// repace passes on the paces that are now in force.
+func (m *meteredNetwork) repace() {
+	m.paced = slices.DeleteFunc(m.paced, func(to plan.NodeID) bool {
+		m.Pace(to, m.paceTo(to))
+		return m.Queued(to, wire.Bulk) == 0
+	})
 }
 
 // announce logs that a limit on the link of the node's site has been found, or forgotten.

@@ -36,10 +36,7 @@ var maxWaitingPackets = [wire.Lanes]int{
 var ErrStopped = errors.New("the node is stopping")
 
 // A Network carries packets to other nodes, as host.Env describes.
-type Network interface {
-	Send(to plan.NodeID, lane wire.Lane, p *wire.Packet)
-	Queued(to plan.NodeID, lane wire.Lane) int
-}
+type Network = host.Network
 
 // A Log makes batches durable, one at a time.
 type Log interface{ Write(wal.Batch) error }

@@ -30,6 +30,7 @@ var (
 type outside struct{ broken atomic.Bool }
 
 func (*outside) Send(plan.NodeID, wire.Lane, *wire.Packet) {}
+func (*outside) Pace(plan.NodeID, float64)                 {}
 func (*outside) Queued(plan.NodeID, wire.Lane) int         { return 0 }
 
 func (o *outside) Write(wal.Batch) error {

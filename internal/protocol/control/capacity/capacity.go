@@ -4,13 +4,15 @@
 // shows two: what crosses it queues, and what comes out is its capacity. So each node measures its bytes, and
 // the one-way delay of what it receives (meter.go), and tells its peers. From those reports the nodes of a
 // site work out whether a queue is at their own door, and in which direction (blame.go). If so, the site's
-// rate is its capacity (estimate.go). They publish that, and every other node takes their word.
+// rate is its capacity (estimate.go). They publish that, and every other node takes their word. They also
+// publish a pace for background traffic, which keeps that to what the rest leaves.
 //
 // All of it is advice. A wrong estimate can cost time, and is forgotten unless it is seen again.
 package capacity
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -59,7 +61,7 @@ func (l *Learner) Hear(now clock.Instant, node plan.NodeID, site plan.Site, busy
 
 // Update takes a new look at the link of this node's site, which has so many nodes that are up, and
 // returns what to report of it.
-func (l *Learner) Update(now clock.Instant, sites []plan.Site, home plan.Site, nodes int) Link {
+func (l *Learner) Update(now clock.Instant, sites []plan.Site, self plan.NodeID, home plan.Site, nodes int) Link {
 	l.heard = slices.DeleteFunc(l.heard, func(h heard) bool { return now.Sub(h.at) > staleAfter })
 	elapsed := min(now.Sub(l.updated), staleAfter)
 	l.updated = now
@@ -77,6 +79,9 @@ func (l *Learner) Update(now clock.Instant, sites []plan.Site, home plan.Site, n
 			in, out = in.plus(scale, h.In), out.plus(scale, h.Out)
 		}
 	}
+	first := l.linkBefore(home, self)
+	l.in.follow(first.In)
+	l.out.follow(first.Out)
 	fullIn, fullOut := l.blame(sites)
 	site := slices.Index(sites, home)
 	queues := func(full model.Sites) bool { return site >= 0 && full.Has(site) && !busy }
@@ -84,30 +89,22 @@ func (l *Learner) Update(now clock.Instant, sites []plan.Site, home plan.Site, n
 }
 
 func (r Rate) plus(times float64, other Rate) Rate {
-	return Rate{r.Foreground + times*other.Foreground, r.Background + times*other.Background}
+	return Rate{
+		Foreground: r.Foreground + times*other.Foreground,
+		Background: r.Background + times*other.Background,
+		Largest:    max(r.Largest, other.Largest),
+	}
 }
 
-// Link returns a site's link, as its own nodes see it.
-func (l *Learner) Link(site plan.Site) Link {
-	var in, out []Pipe
+// Link returns a site's link. For each direction that is the word of the first of its nodes that knows
+// of a limit, so that there is one pace, and one probe at a time.
+func (l *Learner) Link(site plan.Site) Link { return l.linkBefore(site, math.MaxUint32) }
+
+func (l *Learner) linkBefore(site plan.Site, node plan.NodeID) (link Link) {
 	for _, h := range l.heard {
-		if h.site == site {
-			in, out = append(in, h.Link.In), append(out, h.Link.Out)
+		if h.site == site && h.node < node {
+			link = Link{In: cmp.Or(link.In, h.Link.In), Out: cmp.Or(link.Out, h.Link.Out)}
 		}
 	}
-	return Link{In: consensus(in), Out: consensus(out)}
-}
-
-// consensus returns the middle one of the estimates. A node that has none may only have restarted.
-func consensus(views []Pipe) Pipe {
-	views = slices.DeleteFunc(views, func(p Pipe) bool { return !p.Known() })
-	if len(views) == 0 {
-		return Pipe{}
-	}
-	slices.SortStableFunc(views, func(a, b Pipe) int { return cmp.Compare(a.Used/a.Capacity, b.Used/b.Capacity) })
-	middle := views[len(views)/2]
-	for _, view := range views {
-		middle.Pressure = max(middle.Pressure, view.Pressure) // the reports differ in age, and relief is urgent
-	}
-	return middle
+	return link
 }

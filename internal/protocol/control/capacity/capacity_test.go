@@ -36,12 +36,12 @@ func (c *cluster) run(d time.Duration, traffic func(from, to int) flow) {
 				in, out := traffic(other, node), traffic(node, other)
 				r.arrive(sites[other], in.rate*mb, in.queue)
 				if other != node {
-					r.In = r.In.plus(mb, Rate{in.rate, in.background})
-					r.Out = r.Out.plus(mb, Rate{out.rate, out.background})
+					r.In = r.In.plus(mb, Rate{in.rate, in.background, in.background * mb})
+					r.Out = r.Out.plus(mb, Rate{out.rate, out.background, out.background * mb})
 				}
 			}
 			c.learners[node].Hear(c.now, plan.NodeID(node+1), site, c.busy[node], r)
-			r.Link = c.learners[node].Update(c.now, sites, site, 1)
+			r.Link = c.learners[node].Update(c.now, sites, plan.NodeID(node+1), site, 1)
 			var sent Report
 			if err := codec.Unmarshal(codec.Marshal(&r), &sent); err != nil {
 				panic(err)
@@ -151,7 +151,7 @@ func TestAnEstimateLastsInProportionToItsEvidence(t *testing.T) {
 	var brief, long cluster
 	brief.run(1200*time.Millisecond, intoC(flow{rate: 3, queue: 200}))
 	long.run(1200*time.Millisecond, intoC(flow{rate: 3, queue: 200}))
-	long.run(10*time.Second, intoC(flow{rate: 1, background: 2}))
+	long.run(30*time.Second, intoC(flow{rate: 1, background: 2}))
 	brief.expect(t, map[string]float64{"c in": 12})
 	for _, c := range []*cluster{&brief, &long} {
 		c.run(time.Minute, intoC(flow{rate: 1}))
@@ -184,6 +184,27 @@ func TestPressureRisesWhileALinkIsCrowded(t *testing.T) {
 	}
 }
 
+func TestBackgroundTrafficIsPacedToWhatIsLeft(t *testing.T) {
+	var c cluster
+	c.run(20*time.Second, intoC(flow{rate: 3, queue: 200}))
+	if pace := c.learners[0].Link("c").In.Pace; pace > 0.03*12*mb {
+		t.Errorf("while there is a queue, the pace is %.0f", pace)
+	}
+	var paced, probing int
+	for range 300 {
+		pace := c.learners[0].Link("c").In.Pace / mb
+		if pace == 0 {
+			pace, probing = 2, probing+1
+		} else if total := 4 * (1 + pace); total > 0.9*12 && total < 0.95*12 {
+			paced++
+		}
+		c.run(period, intoC(flow{rate: 1, background: min(pace, 2)}))
+	}
+	if paced < 270 || probing == 0 {
+		t.Errorf("of 300 readings, %d had the link nearly full, and %d were probes", paced, probing)
+	}
+}
+
 func TestTheMeterCountsWhatLeftAndTheQueueThatEveryPacketMet(t *testing.T) {
 	const theirClock = -time.Hour
 	var m Meter
@@ -206,7 +227,7 @@ func TestTheMeterCountsWhatLeftAndTheQueueThatEveryPacketMet(t *testing.T) {
 	m.Sent(log, 5000)
 	waiting = 3000
 	r := read()
-	if r.In != (Rate{2000, 1000}) || r.Out != (Rate{2000, 0}) || r.Arrivals[0] != (Arrival{"b", 2000, 100}) {
+	if r.In != (Rate{2000, 1000, 1000}) || r.Out != (Rate{2000, 0, 0}) || r.Arrivals[0] != (Arrival{"b", 2000, 100}) {
 		t.Errorf("the report is %+v", r)
 	}
 

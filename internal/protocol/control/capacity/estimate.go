@@ -21,13 +21,22 @@ const (
 
 	// Each second for which a link is seen full has its capacity remembered for this many, up to a limit. So
 	// a false alarm is soon over, and a link that has been full for long is spared from the start next time.
-	remembered, longestMemory = 30, 30 * time.Minute
+	remembered, longestMemory = 60, 30 * time.Minute
+	// A node that takes over from the one that spoke for its site remembers for at least this long.
+	takeOver = 10 * time.Second
 
 	// The time constants of the averages: of the foreground's rate, and of everything's.
 	usedMemory, rateMemory = 400 * time.Millisecond, 2 * time.Second
 
 	// The pressure on a link rises by one in each of these times: while it is nearly full, and while it has a queue.
 	slowRise, fastRise = time.Second, 200 * time.Millisecond
+
+	// Background traffic fills a link up to this share, and always gets the second, so that it never times out.
+	filled, leastBackground = 0.93, 0.02
+	// Pacing would hide a capacity that has grown. So when background traffic has been held back for a while, it
+	// is let go for a moment. That is done the more seldom the longer the capacity is to be remembered.
+	probeLasts, leastBetweenProbes, mostBetweenProbes = 2500 * time.Millisecond, 4 * time.Second, time.Minute
+	memoryPerProbe                                    = 10
 )
 
 // An estimate is what a site has learned of one direction of its link.
@@ -37,57 +46,108 @@ type estimate struct {
 	used     float64       // the foreground's rate
 	rate     float64       // everything's, averaged
 	peak     float64       // the greatest of those of late
-	previous float64       // everything's at the last update, if there was a queue then
+	previous float64       // everything's at the last update, if the link may have been full then
 	pressure float64
+
+	heldBack time.Duration // for how long background traffic has been, since the last probe
+	probing  time.Duration // what is left of the probe that is under way
+}
+
+// weight returns what some time counts for in a moving average.
+func weight(elapsed, memory time.Duration) float64 {
+	return -math.Expm1(-elapsed.Seconds() / memory.Seconds())
 }
 
 // update takes in the site's rate over the time elapsed, and whether a queue has been laid to the link.
 func (e *estimate) update(elapsed time.Duration, r Rate, queued bool) Pipe {
-	weight := func(memory time.Duration) float64 { return -math.Expm1(-elapsed.Seconds() / memory.Seconds()) }
-	total := r.Foreground + r.Background
-	if queued && e.capacity > 0 {
-		total = min(total, (1+level)*e.capacity) // a sender counts what it has dropped from its queues too
-	}
-	e.used += (r.Foreground - e.used) * weight(usedMemory)
-	e.rate += (total - e.rate) * weight(rateMemory)
-	fades := peakFades
+	total, fades := r.Foreground+r.Background, peakFades
 	if queued {
 		fades = peakDoubted
+		if e.capacity > 0 {
+			total = min(total, (1+level)*e.capacity) // a sender counts what it has dropped from its queues too
+		}
 	}
-	e.peak = max(e.rate, e.peak*(1-weight(fades)))
+	e.used += (r.Foreground - e.used) * weight(elapsed, usedMemory)
+	e.rate += (total - e.rate) * weight(elapsed, rateMemory)
+	e.peak = max(e.rate, e.peak*(1-weight(elapsed, fades)))
 
-	queued = queued && total > max(leastCapacity, peakShare*e.peak)
-	switch full := queued && math.Abs(total-e.previous) < level*total; {
-	case full && e.capacity == 0:
-		e.capacity, e.left = (total+e.previous)/2, 2*remembered*elapsed
-	case full:
-		e.capacity += (total - e.capacity) * weight(rateMemory)
-		e.left += remembered * elapsed
-	case e.rate > disproved*e.capacity || e.left <= elapsed:
-		e.capacity, e.left = 0, 0
-	case math.Abs(total-e.capacity) < level*total && r.Background > level*total:
-		e.left += remembered * elapsed // background traffic keeps it full, with no queue to show for that
-	default:
-		e.left -= elapsed
-	}
-	e.left, e.previous = min(e.left, longestMemory), 0
-	if queued {
-		e.previous = total
-	}
+	plausible := total > max(leastCapacity, peakShare*e.peak)
+	queued = queued && plausible
+	// Background traffic yields before there is a queue to speak of, so a probe finds the limit without one.
+	probed := plausible && e.probing > 0 && e.probing < probeLasts/2 && r.Background > level*total &&
+		math.Abs(total-e.capacity) < level*total
+	e.learn(elapsed, total, queued || probed)
 	if e.capacity == 0 {
-		e.pressure = 0
+		e.pressure, e.heldBack, e.probing = 0, 0, 0
 		return Pipe{}
 	}
 	pipe := Pipe{Capacity: max(e.capacity, e.rate), Used: e.used}
+	pipe.Pressure, pipe.Pace = e.press(elapsed, pipe, queued), e.pace(elapsed, pipe, r, queued)
+	return pipe
+}
+
+// follow keeps the estimate of a node that stands by in line with that of the one which speaks for the site.
+func (e *estimate) follow(p Pipe) {
+	if p.Known() {
+		e.capacity, e.left = p.Capacity, max(e.left, takeOver)
+	}
+}
+
+// learn takes a rate for the capacity, if it is the second in a row at which the link has seemed full.
+func (e *estimate) learn(elapsed time.Duration, total float64, seemsFull bool) {
+	switch full := seemsFull && math.Abs(total-e.previous) < level*total; {
+	case full && e.capacity == 0:
+		e.capacity, e.left = (total+e.previous)/2, remembered*elapsed
+	case full:
+		e.capacity += (total - e.capacity) * weight(elapsed, rateMemory)
+		e.left = min(e.left+remembered*elapsed, longestMemory)
+	case e.rate > disproved*e.capacity || e.left <= elapsed:
+		e.capacity, e.left = 0, 0
+	default:
+		e.left -= elapsed
+	}
+	e.previous = 0
+	if seemsFull {
+		e.previous = total
+	}
+}
+
+func (e *estimate) press(elapsed time.Duration, p Pipe, queued bool) uint8 {
 	switch {
-	case queued:
+	case queued && (e.probing == 0 || p.Used > model.Admitted*p.Capacity):
 		e.pressure += elapsed.Seconds() / fastRise.Seconds()
-	case pipe.Used > model.Crowded*pipe.Capacity:
+	case p.Used > model.Crowded*p.Capacity:
 		e.pressure += elapsed.Seconds() / slowRise.Seconds()
 	default:
 		e.pressure = 0
 	}
 	e.pressure = min(e.pressure, model.MaxPressure)
-	pipe.Pressure = uint8(math.Ceil(e.pressure))
-	return pipe
+	return uint8(math.Ceil(e.pressure))
+}
+
+// pace returns the rate for each pair of nodes at which background traffic would take just what is left.
+//
+// The transport's own yielding is not enough. It goes by the delay that background bytes meet, and a link that
+// serves connections in turn delays them hardly at all, while one busy foreground connection starves.
+func (e *estimate) pace(elapsed time.Duration, p Pipe, r Rate, queued bool) float64 {
+	left := max(filled*p.Capacity-max(p.Used, r.Foreground), leastBackground*p.Capacity)
+	switch {
+	case queued:
+		left, e.probing = leastBackground*p.Capacity, 0
+	case e.probing > 0:
+		e.probing = max(e.probing-elapsed, 0)
+	case r.Background > left/2:
+		e.heldBack += elapsed
+		if e.heldBack > min(max(e.left/memoryPerProbe, leastBetweenProbes), mostBetweenProbes) {
+			e.heldBack, e.probing = 0, probeLasts
+		}
+	}
+	switch {
+	case e.probing > 0:
+		return 0
+	case r.Background == 0:
+		return left
+	}
+	// The largest flow is one that the last pace held back, and the others scale with it.
+	return max(left*r.Largest/r.Background, 1)
 }

@@ -21,7 +21,10 @@ type Report struct {
 }
 
 // A Rate is bytes a second, by whether anybody waits for them.
-type Rate struct{ Foreground, Background float64 }
+type Rate struct {
+	Foreground, Background float64
+	Largest                float64 // the most background traffic with any one node
+}
 
 // An Arrival is the foreground traffic that a node gets from one site.
 type Arrival struct {
@@ -35,12 +38,14 @@ func (r *Report) Code(c *codec.Coder) {
 	for _, rate := range []*Rate{&r.In, &r.Out} {
 		codeWhole(c, &rate.Foreground)
 		codeWhole(c, &rate.Background)
+		codeWhole(c, &rate.Largest)
 	}
 	codec.Values(c, &r.Arrivals)
 	for _, pipe := range []*Pipe{&r.Link.In, &r.Link.Out} {
 		codeWhole(c, &pipe.Capacity)
 		codeWhole(c, &pipe.Used)
 		codec.Uint(c, &pipe.Pressure)
+		codeWhole(c, &pipe.Pace)
 	}
 }
 
@@ -176,7 +181,7 @@ func (m *Meter) Read(now clock.Instant, home plan.Site, siteOf func(plan.NodeID)
 
 func (r *Rate) add(background bool, bytes float64) {
 	if background {
-		r.Background += bytes
+		r.Background, r.Largest = r.Background+bytes, max(r.Largest, bytes)
 	} else {
 		r.Foreground += bytes
 	}

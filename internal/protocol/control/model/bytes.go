@@ -12,9 +12,12 @@ import (
 
 const (
 	// Groups come to a link until foreground traffic takes this share of it, and leave above Crowded. The gap
-	// keeps them from coming and going, and the rest is for bursts and for catching up.
-	Admitted, Crowded = 0.8, 0.9
-	// A group that would add less than this share of a link may come until it is crowded.
+	// keeps them from coming and going.
+	Admitted, Crowded = 0.85, 0.93
+	// A group claims twice what it would add, but no more than this share of the link besides. So the last of
+	// the room goes to small groups, whose bytes are likely to be worth more.
+	greatestMargin = 0.08
+	// Bytes that take less than this share of a link are not worth sparing it until it is crowded.
 	slightShare = 0.01
 
 	// A byte on a crowded link costs this many milliseconds of latency, doubled for each step of pressure. So
@@ -34,6 +37,8 @@ type Pipe struct {
 	Capacity float64 // zero if no limit is known, and then the rest is zero too
 	Used     float64 // by foreground traffic, which is all that somebody waits for
 	Pressure uint8   // zero unless it is crowded; it rises for as long as that lasts
+	// Pace is the most that one node may send another in the background, or zero for as much as it can.
+	Pace float64
 }
 
 // Known reports whether the pipe has a known limit.
@@ -47,10 +52,16 @@ func (p Pipe) Room() float64 {
 	return Admitted*p.Capacity - p.Used
 }
 
-// Slight reports whether so many more bytes a second are too few to need room.
-func (p Pipe) Slight(bytes float64) bool {
-	return bytes <= 0 || !p.Known() || bytes < slightShare*p.Capacity && p.Pressure == 0
+// Claim returns the room that it takes to add some bytes a second.
+func (p Pipe) Claim(added float64) float64 {
+	if added <= 0 || !p.Known() {
+		return 0
+	}
+	return added + min(added, greatestMargin*p.Capacity)
 }
+
+// Slight reports whether so many bytes a second make no difference to the pipe.
+func (p Pipe) Slight(bytes float64) bool { return bytes < slightShare*p.Capacity && p.Pressure == 0 }
 
 // Price returns the latency that it is worth to keep one byte off the pipe.
 func (p Pipe) Price() float64 {
@@ -157,7 +168,7 @@ func (m *Model) Fits(c Choice) bool {
 	if m.Demand.Present == nil {
 		return true
 	}
-	fits := func(p Pipe, added float64) bool { return p.Slight(added) || added <= p.Room() }
+	fits := func(p Pipe, added float64) bool { return p.Claim(added) <= max(p.Room(), 0) }
 	for site, t := range m.Transfers(c) {
 		link, present := m.World.Links[site], m.Demand.Present[site]
 		if !fits(link.In, t.In-present.In) || !fits(link.Out, t.Out-present.Out) {
