@@ -32,6 +32,8 @@ const (
 	shortestSparing, longestSparing = time.Second, 8 * time.Second
 	// A change must save this share of the group's cost, or it may only be the noise in its measurements.
 	worthwhile = 0.02
+	// Relief cannot wait for a reservation, but a leader whose node is busy counts as this many times dearer.
+	busyLeader = 1.5
 )
 
 // sparing is which sites a group spares.
@@ -158,7 +160,7 @@ func (c *Controller) mindLinks(h *Held, at *situation) (model.Choice, string) {
 	now := variant{Choice: at.choice, spared: at.spared | c.notWorthFeeding(h, at)&at.sparable}
 	reason := fmt.Sprintf("it spared the thin link of %s", world.List(now.spared))
 	if m := at.sparingOnly(now.spared); now.Readers&now.spared != 0 || now.spared.Has(now.Leader) {
-		if best := cheapest(m, now.spared); best.cost < math.Inf(1) {
+		if best := c.cheapest(h, m, now.spared); best.cost < math.Inf(1) {
 			now = best
 		}
 	}
@@ -172,6 +174,7 @@ func (c *Controller) mindLinks(h *Held, at *situation) (model.Choice, string) {
 	if now.Choice == at.choice {
 		return at.choice, ""
 	}
+	c.take(h, c.claimsOf(h, at, now.Choice)) // relief does not wait to be granted
 	return now.Choice, reason
 }
 
@@ -219,13 +222,13 @@ func (c *Controller) relief(h *Held, at *situation, now variant) (variant, model
 			best = v
 		}
 	}
-	consider(cheapest(m, now.spared))
+	consider(c.cheapest(h, m, now.spared))
 	for site := range at.sparable.All() {
 		if in := m.World.Links[site].In; in.Pressure > 0 {
 			spared := now.spared ^ model.Only(site)
 			other := at.sparingOnly(spared)
 			other.Bounds.Available |= other.Bounds.Live & model.Only(site) // it will be, once it is fed
-			v := cheapest(other, spared)
+			v := c.cheapest(h, other, spared)
 			if !spared.Has(site) {
 				v.cost += in.Price() * c.catchingUp(h, at, site)
 			}
@@ -248,14 +251,14 @@ func (c *Controller) takeBack(h *Held, at *situation, now variant) model.Sites {
 	if ready == 0 {
 		return 0
 	}
-	without := cheapest(at.sparingOnly(now.spared), now.spared).cost
+	without := c.cheapest(h, at.sparingOnly(now.spared), now.spared).cost
 	for site := range ready.All() {
 		spared := now.spared &^ model.Only(site)
 		m := at.sparingOnly(spared)
 		m.Bounds.Available |= model.Only(site)
 		added := c.bytesClaimed(m, now.Choice)
 		added[site].In += c.catchingUp(h, at, site)
-		wanted := m.World.Links[site].In.Slight(added[site].In) || cheapest(m, spared).cost < (1-worthwhile/10)*without
+		wanted := m.World.Links[site].In.Slight(added[site].In) || c.cheapest(h, m, spared).cost < (1-worthwhile/10)*without
 		if wanted && m.Fits(now.Choice) && c.reserve(h, added) == reserve.Granted {
 			c.take(h, added)
 			return model.Only(site)
@@ -265,12 +268,15 @@ func (c *Controller) takeBack(h *Held, at *situation, now variant) model.Sites {
 }
 
 // cheapest returns the best variant that fits the links. Its cost is infinite if there is none.
-func cheapest(m *model.Model, spared model.Sites) variant {
+func (c *Controller) cheapest(h *Held, m *model.Model, spared model.Sites) variant {
 	best := variant{cost: math.Inf(1)}
 	for _, choice := range m.Choices() {
 		cost := costOf(m, choice)
 		if choice.Leader != m.Demand.Home {
 			cost *= 1 + worthwhile
+			if c.balancer.neighbours[c.replicaIn(h, choice.Leader)].busy > pressed {
+				cost *= busyLeader
+			}
 		}
 		if cost < best.cost {
 			best = variant{choice, spared, cost}

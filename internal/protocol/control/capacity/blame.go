@@ -85,7 +85,7 @@ func (l *Learner) flows(sites []plan.Site) [][]Arrival {
 	for _, h := range l.heard {
 		for _, a := range h.Arrivals {
 			from, to := slices.Index(sites, a.From), slices.Index(sites, h.site)
-			if h.busy {
+			if h.busy > tooBusy {
 				a.Queue = 0
 			}
 			if from >= 0 && to >= 0 {

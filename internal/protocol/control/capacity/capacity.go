@@ -25,6 +25,9 @@ const (
 	staleAfter = 2 * time.Second
 	// The delays at a node that is this busy say nothing about the network.
 	tooBusy = 0.9
+	// A queue is shared if no connection, and no node among several, has more than these shares of the bytes, and
+	// no node is busier than this.
+	connectionShare, nodeShare, atEase = 0.25, 0.7, 0.7
 )
 
 // A site's link and its two directions are as the model has them.
@@ -44,7 +47,7 @@ type heard struct {
 	node plan.NodeID
 	site plan.Site
 	at   clock.Instant
-	busy bool
+	busy float64
 	Report
 }
 
@@ -56,7 +59,7 @@ func (l *Learner) Hear(now clock.Instant, node plan.NodeID, site plan.Site, busy
 	if !found {
 		l.heard = slices.Insert(l.heard, i, heard{})
 	}
-	l.heard[i] = heard{node, site, now, busy > tooBusy, r}
+	l.heard[i] = heard{node, site, now, busy, r}
 }
 
 // Update takes a new look at the link of this node's site, which has so many nodes that are up, and
@@ -66,26 +69,41 @@ func (l *Learner) Update(now clock.Instant, sites []plan.Site, self plan.NodeID,
 	elapsed := min(now.Sub(l.updated), staleAfter)
 	l.updated = now
 
-	var in, out Rate
-	mates, busy := 0, false
-	for _, h := range l.heard {
-		if h.site == home {
-			mates, busy = mates+1, busy || h.busy
-		}
-	}
-	for _, h := range l.heard {
-		if h.site == home {
-			scale := max(float64(nodes)/float64(mates), 1) // in a large site, a node hears only some of the others
-			in, out = in.plus(scale, h.In), out.plus(scale, h.Out)
-		}
-	}
-	first := l.linkBefore(home, self)
-	l.in.follow(first.In)
-	l.out.follow(first.Out)
+	first, site := l.linkBefore(home, self), slices.Index(sites, home)
 	fullIn, fullOut := l.blame(sites)
-	site := slices.Index(sites, home)
-	queues := func(full model.Sites) bool { return site >= 0 && full.Has(site) && !busy }
-	return Link{In: l.in.update(elapsed, in, queues(fullIn)), Out: l.out.update(elapsed, out, queues(fullOut))}
+	update := func(e *estimate, first Pipe, full model.Sites, direction func(*Report) Rate) Pipe {
+		rate, seen := l.sum(home, nodes, direction)
+		if site < 0 || !full.Has(site) {
+			seen = noQueue
+		}
+		e.follow(first)
+		return e.update(elapsed, rate, seen)
+	}
+	return Link{
+		In:  update(&l.in, first.In, fullIn, func(r *Report) Rate { return r.In }),
+		Out: update(&l.out, first.Out, fullOut, func(r *Report) Rate { return r.Out }),
+	}
+}
+
+// sum returns a site's rate in one direction, and what a queue would be a sign of.
+func (l *Learner) sum(site plan.Site, nodes int, direction func(*Report) Rate) (Rate, sign) {
+	var sum Rate
+	var heard, busiest, largest float64
+	for i := range l.heard {
+		if h := &l.heard[i]; h.site == site {
+			r := direction(&h.Report)
+			sum, heard = sum.plus(1, r), heard+1
+			busiest, largest = max(busiest, h.busy), max(largest, r.Foreground+r.Background)
+		}
+	}
+	sum = Rate{}.plus(max(float64(nodes)/max(heard, 1), 1), sum) // in a large site, a node hears only some of the others
+	switch total := sum.Foreground + sum.Background; {
+	case busiest > tooBusy:
+		return sum, noQueue
+	case busiest > atEase || sum.Busiest > connectionShare*total || nodes > 1 && largest > nodeShare*total:
+		return sum, someQueue
+	}
+	return sum, sharedQueue
 }
 
 func (r Rate) plus(times float64, other Rate) Rate {
@@ -93,6 +111,7 @@ func (r Rate) plus(times float64, other Rate) Rate {
 		Foreground: r.Foreground + times*other.Foreground,
 		Background: r.Background + times*other.Background,
 		Largest:    max(r.Largest, other.Largest),
+		Busiest:    max(r.Busiest, other.Busiest),
 	}
 }
 

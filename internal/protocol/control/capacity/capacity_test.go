@@ -36,8 +36,8 @@ func (c *cluster) run(d time.Duration, traffic func(from, to int) flow) {
 				in, out := traffic(other, node), traffic(node, other)
 				r.arrive(sites[other], in.rate*mb, in.queue)
 				if other != node {
-					r.In = r.In.plus(mb, Rate{in.rate, in.background, in.background * mb})
-					r.Out = r.Out.plus(mb, Rate{out.rate, out.background, out.background * mb})
+					r.In = r.In.plus(mb, Rate{in.rate, in.background, in.background * mb, in.rate * mb})
+					r.Out = r.Out.plus(mb, Rate{out.rate, out.background, out.background * mb, out.rate * mb})
 				}
 			}
 			c.learners[node].Hear(c.now, plan.NodeID(node+1), site, c.busy[node], r)
@@ -160,6 +160,28 @@ func TestAnEstimateLastsInProportionToItsEvidence(t *testing.T) {
 	long.expect(t, map[string]float64{"c in": 12})
 }
 
+func TestALimitOfOneConnectionIsSoonForgottenUnlessItIsFoundAgain(t *testing.T) {
+	fromAToC := func(f flow) func(from, to int) flow {
+		return func(from, to int) flow {
+			if from == 0 && to == 2 {
+				return f
+			}
+			return flow{rate: map[bool]float64{true: 30, false: 0.01}[from == 0]}
+		}
+	}
+	var c cluster
+	for _, want := range []map[string]float64{nil, {"c in": 20}} {
+		c.run(30*time.Second, fromAToC(flow{rate: 20, queue: 200}))
+		c.expect(t, map[string]float64{"c in": 20})
+		c.run(2*time.Second, fromAToC(flow{rate: 19.5}))
+		if crowded := c.learners[0].Link("c").In.Pressure > 0; crowded != (want != nil) {
+			t.Errorf("with no queue, is the link crowded? %v", crowded)
+		}
+		c.run(15*time.Second, fromAToC(flow{rate: 1}))
+		c.expect(t, want)
+	}
+}
+
 func TestAnEstimateThatIsExceededIsForgotten(t *testing.T) {
 	var c cluster
 	c.run(10*time.Second, intoC(flow{rate: 3, queue: 200}))
@@ -227,7 +249,7 @@ func TestTheMeterCountsWhatLeftAndTheQueueThatEveryPacketMet(t *testing.T) {
 	m.Sent(log, 5000)
 	waiting = 3000
 	r := read()
-	if r.In != (Rate{2000, 1000, 1000}) || r.Out != (Rate{2000, 0, 0}) || r.Arrivals[0] != (Arrival{"b", 2000, 100}) {
+	if r.In != (Rate{2000, 1000, 1000, 2000}) || r.Out != (Rate{2000, 0, 0, 2000}) || r.Arrivals[0] != (Arrival{"b", 2000, 100}) {
 		t.Errorf("the report is %+v", r)
 	}
 

@@ -19,11 +19,14 @@ const (
 	// An estimate that has been exceeded by this factor was no limit.
 	disproved = 1.3
 
-	// Each second for which a link is seen full has its capacity remembered for this many, up to a limit. So
-	// a false alarm is soon over, and a link that has been full for long is spared from the start next time.
+	// A queue may be at a limit of one connection or one machine, and then says little of what the site could
+	// carry. Such an estimate moves no group before there is a queue, and is remembered only for a short while.
+	shortMemory = 10 * time.Second
+	// One that is sure is remembered for this many seconds more for each that it was seen, up to a limit. So a
+	// link that has been full for long is spared from the start next time.
 	remembered, longestMemory = 60, 30 * time.Minute
 	// A node that takes over from the one that spoke for its site remembers for at least this long.
-	takeOver = 10 * time.Second
+	takeOver = 3 * time.Second
 
 	// The time constants of the averages: of the foreground's rate, and of everything's.
 	usedMemory, rateMemory = 400 * time.Millisecond, 2 * time.Second
@@ -43,6 +46,8 @@ const (
 type estimate struct {
 	capacity float64       // zero while no limit is known
 	left     time.Duration // until it is forgotten
+	sure     bool          // it has been seen to be shared, or has been found again
+	former   float64       // the last that was forgotten for its age
 	used     float64       // the foreground's rate
 	rate     float64       // everything's, averaged
 	peak     float64       // the greatest of those of late
@@ -58,8 +63,18 @@ func weight(elapsed, memory time.Duration) float64 {
 	return -math.Expm1(-elapsed.Seconds() / memory.Seconds())
 }
 
-// update takes in the site's rate over the time elapsed, and whether a queue has been laid to the link.
-func (e *estimate) update(elapsed time.Duration, r Rate, queued bool) Pipe {
+// A sign is what has been seen of a link's being full.
+type sign uint8
+
+const (
+	noQueue     sign = iota
+	someQueue        // a queue has been laid to it
+	sharedQueue      // which many connections and several nodes share, none of them short of time
+)
+
+// update takes in the site's rate over the time elapsed.
+func (e *estimate) update(elapsed time.Duration, r Rate, seen sign) Pipe {
+	queued := seen != noQueue
 	total, fades := r.Foreground+r.Background, peakFades
 	if queued {
 		fades = peakDoubted
@@ -76,7 +91,7 @@ func (e *estimate) update(elapsed time.Duration, r Rate, queued bool) Pipe {
 	// Background traffic yields before there is a queue to speak of, so a probe finds the limit without one.
 	probed := plausible && e.probing > 0 && e.probing < probeLasts/2 && r.Background > level*total &&
 		math.Abs(total-e.capacity) < level*total
-	e.learn(elapsed, total, queued || probed)
+	e.learn(elapsed, total, queued || probed, seen == sharedQueue)
 	if e.capacity == 0 {
 		e.pressure, e.heldBack, e.probing = 0, 0, 0
 		return Pipe{}
@@ -94,15 +109,23 @@ func (e *estimate) follow(p Pipe) {
 }
 
 // learn takes a rate for the capacity, if it is the second in a row at which the link has seemed full.
-func (e *estimate) learn(elapsed time.Duration, total float64, seemsFull bool) {
+func (e *estimate) learn(elapsed time.Duration, total float64, seemsFull, shared bool) {
 	switch full := seemsFull && math.Abs(total-e.previous) < level*total; {
-	case full && e.capacity == 0:
-		e.capacity, e.left = (total+e.previous)/2, remembered*elapsed
 	case full:
+		if e.capacity == 0 {
+			e.capacity = (total + e.previous) / 2
+			e.sure = math.Abs(e.capacity-e.former) < level*e.capacity/2
+		}
 		e.capacity += (total - e.capacity) * weight(elapsed, rateMemory)
-		e.left = min(e.left+remembered*elapsed, longestMemory)
-	case e.rate > disproved*e.capacity || e.left <= elapsed:
-		e.capacity, e.left = 0, 0
+		e.left, e.sure = max(e.left, shortMemory), e.sure || shared
+		if e.sure {
+			e.left = min(e.left+remembered*elapsed, longestMemory)
+		}
+	case e.capacity == 0:
+	case e.rate > disproved*e.capacity:
+		e.capacity, e.former, e.left, e.sure = 0, 0, 0, false
+	case e.left <= elapsed:
+		e.capacity, e.former, e.left, e.sure = 0, e.capacity, 0, false
 	default:
 		e.left -= elapsed
 	}
@@ -116,7 +139,7 @@ func (e *estimate) press(elapsed time.Duration, p Pipe, queued bool) uint8 {
 	switch {
 	case queued && (e.probing == 0 || p.Used > model.Admitted*p.Capacity):
 		e.pressure += elapsed.Seconds() / fastRise.Seconds()
-	case p.Used > model.Crowded*p.Capacity:
+	case e.sure && p.Used > model.Crowded*p.Capacity && p.Used < (1+level/2)*e.capacity: // or it is being disproved
 		e.pressure += elapsed.Seconds() / slowRise.Seconds()
 	default:
 		e.pressure = 0

@@ -24,6 +24,7 @@ type Report struct {
 type Rate struct {
 	Foreground, Background float64
 	Largest                float64 // the most background traffic with any one node
+	Busiest                float64 // the most of either kind on any one connection
 }
 
 // An Arrival is the foreground traffic that a node gets from one site.
@@ -39,6 +40,7 @@ func (r *Report) Code(c *codec.Coder) {
 		codeWhole(c, &rate.Foreground)
 		codeWhole(c, &rate.Background)
 		codeWhole(c, &rate.Largest)
+		codeWhole(c, &rate.Busiest)
 	}
 	codec.Values(c, &r.Arrivals)
 	for _, pipe := range []*Pipe{&r.Link.In, &r.Link.Out} {
@@ -180,6 +182,7 @@ func (m *Meter) Read(now clock.Instant, home plan.Site, siteOf func(plan.NodeID)
 }
 
 func (r *Rate) add(background bool, bytes float64) {
+	r.Busiest = max(r.Busiest, bytes)
 	if background {
 		r.Background, r.Largest = r.Background+bytes, max(r.Largest, bytes)
 	} else {
