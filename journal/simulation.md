@@ -14,6 +14,7 @@ and `control.Settings.Manual`, which keeps the controller from undoing a forced 
     go test ./lab/sim                                   1,400 seeds, and the scripts
     go test ./lab/sim -run Seeds -v -seeds 10000        add -timed for those held to the 2 s bound
     go test ./lab/sim -run Seeds -seed 17 -trace        every packet, entry, fault and operation
+    go test ./lab/sim -v -run TestPlay -workload NAME   a workload file: see "Links with capacity" below
     go run ./lab/sim/plant                              planted bugs, each caught
 
 ## Decisions
@@ -100,8 +101,8 @@ What was broken was recovery, mostly where splits, merges and snapshots meet. Se
 ## Not covered
 
 The loop, transport and gRPC; membership through the system group (the simulation writes the roster
-itself); disk errors and corruption; torn writes; limits on bandwidth; more than ten nodes, twelve keys
-or a few hundred operations a second; background work that overlaps a turn.
+itself); disk errors and corruption; torn writes; background work that overlaps a turn. Under faults: more than
+ten nodes, twelve keys or a few hundred operations a second.
 
 ## Results
 
@@ -167,3 +168,74 @@ script too, `TestAWriteWaitsOutTheLeaseOfAnEvictedReader`. The other 23 were cau
 | ack-before-sync | 24 | copies disagree |
 | retire-log-before-flush | 1 | a node panicked or stopped |
 | no-rollback-check | 5 | a node acted on an old disk |
+
+## Links with capacity, and work that takes time
+
+**In short.** The store collapsed behind a thin link in two runs of three, and the simulation could not show it. It could have
+run the real transport on a simulated TCP, or a model of the transport's queues. We built the model, in 180 lines. On
+`middle-voter.yaml` it gave a mean of 2,093 ms and 11,018 failures, where real processes gave 2,109 ms and 12,364.
+
+### The problem
+
+A link in the simulation carried any number of bytes, and a node did any amount of work in no time. A collapse needs
+a queue that outlasts somebody's patience, so no seed could have one. The real runs that did took five minutes and 32 cores
+each, differed from one to the next, and had never been traced.
+
+### What is modelled
+
+- **A cap** on each site's incoming and outgoing bytes (`capacity.go`). Each lane between two nodes is a connection, which hands
+  the link 0.4 ms of bytes at a time. One number gives both disciplines: how far ahead of its bytes' departure a connection
+  may hand over more. At 3 ms, as in `lab/wan`, busy connections take turns and a heartbeat hardly waits. At 1 s the link is
+  one bloated queue, and a heartbeat waits that second.
+- **The transport**: its bounds, its dropping of stale packets, and the 64 KB in each socket that `Queued` does not show.
+  Bulk sends only while the link's queue is under 5 ms. The real transport is goroutines and sockets, so running it would have
+  meant simulating those; that was reasoning only. The price is that a change to its rules must be made twice.
+  Left out are slow start, handshakes, acknowledgements' bytes, and connections that are given up for their silence.
+- **Work** (`cpu.go`). Requests, messages, entries, keys and bytes each cost some microseconds. A turn pays for its inputs before
+  `Flush` and for `Flush` before the next turn, takes no more inputs than the real loop would, and `Host.Worked` hears the true share.
+  The costs are guesses, checked once: in the night of `harbourline.yaml` the busiest loop is 69 to 76% busy, and real ones
+  were saturated between 1.5 times and twice that rate. Work off the loop is free.
+- **Workload files** (`play.go`), with the arrivals, retries and oracle of `shapeshift bench`, and production's bounds and
+  retention. The witness is off and the log is not written: Pebble's file system in memory copies a whole file at each sync,
+  which was 70% of the time. So no node can crash during a workload.
+
+Seeds use none of this, except the new family `TestCongested`. Seeds 1 to 24 gave the same counts before and after.
+
+### The collapse
+
+`thin-hub-filing.yaml` at 654249d, at full length with a tenth of the rate and rows, 3 nodes a site. Means are in ms.
+
+| | quiet | near the cap | deadline | telemetry | hub files | quiet again | failed of 685,000 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| best plans, three hops | 10.7 | 30.3 | 42.9 | 42.5 | 11.1 | 10.7 | |
+| fair, seed 1 | 24.9 | 34.1 | 44.9 | 2,354 | 909 | 36.8 | 22,133 |
+| fair, seed 2 | 158 | 102 | 44.9 | 45.1 | 23.0 | 12.1 | 181 |
+| bloated, seed 1 | 27.7 | 32.4 | 81.2 | 140 | 630 | 279 | 28 |
+
+As in the real runs, the outcome turns on the seed, and the worst of it falls on sites with no cap. Seed 1 collapses in
+`telemetry`, the phase whose bytes fit most easily. The hub's outgoing side was 1% used by entries before it, and 73% ten
+seconds in: the hub had been given other sites' writes to send on, and nothing priced that.
+
+The comparison with real processes was at 468d9a8, with a tenth of the rate and rows and half the length, one run each.
+The real lab had four cores, and one while it loaded.
+
+| `middle-voter.yaml`, mean in ms | quiet | creep | quiet again | flood | quiet at last | failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| real | 1,949 | 2,118 | 2,575 | 1,672 | 2,555 | 12,364 |
+| simulated | 1,992 | 2,162 | 2,569 | 1,647 | 2,385 | 11,018 |
+
+That is one collapse, and the 10 s at which an operation fails sets much of its mean. It says little of how well a few ms are modelled.
+
+### What a tenth distorts
+
+Rates and caps shrink together, and nothing else does. At a tenth, heartbeats take 3 to 20% of a link; a value, a
+socket's buffer or a snapshot's chunk holds it ten times as long; and the loaders' 32 batches a site are ten times as long
+a queue (`-batch-scale` undoes that one). So a tenth is harsher than full size, here and in the real lab alike.
+
+### Wrong guesses
+
+- We meant to play `thin-hub-filing.yaml` at a tenth in a minute. It takes two to three on a busy machine, and after the log and
+  Pebble's cache had been dealt with, the profile was the protocol's own. A quarter of the length takes 40 s.
+- Two of the new workloads could not have been recovered from in 15 s by any store. A plan fitted every phase, but the thin
+  site needed half a minute to catch up, and its remote reads meanwhile were more than a fifth of the quiet mean.
+  A workload must leave room for the backlog, as well as for the flow.
