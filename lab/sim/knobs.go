@@ -86,6 +86,10 @@ func (t *tuning) shrink(seed uint64) {
 
 	count(share/3, &k.WideFrom, 2, 3)
 	count(2*share, &k.MaxWideParts, 1, 8)
+
+	if w.chance(2 * share) {
+		k.AssumeThin = w.Uint64()
+	}
 }
 
 // restore brings back production's values.

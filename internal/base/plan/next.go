@@ -12,6 +12,8 @@ type Condition struct {
 	Resting  bool    // it has been slow or silent of late, so it should not lead
 	Session  Session // the session in which it would read; zero if it should not be waited for
 	Dropped  bool    // it is a reader of the plan, and writes have stopped waiting for it or should
+	Thin     bool    // its site can send only so much to the others
+	Queueing bool    // its entries are queueing on the way from the leader
 }
 
 // Holds reports whether the node can be counted on now for the group's data.
@@ -81,10 +83,7 @@ func nextReaders(p *Plan, leader NodeID, condition func(NodeID) Condition) []Rea
 
 // Heir returns the voter to hand over to, or zero.
 func Heir(p *Plan, leader NodeID, condition func(NodeID) Condition) NodeID {
-	canLead := func(id NodeID) bool {
-		c := condition(id)
-		return id != leader && p.Voters.Has(id) && c.CaughtUp && !c.Resting
-	}
+	canLead := func(id NodeID) bool { return id != leader && p.canLead(id, condition(id)) }
 	if canLead(p.Goal.Leader) {
 		return p.Goal.Leader
 	}
@@ -93,6 +92,37 @@ func Heir(p *Plan, leader NodeID, condition func(NodeID) Condition) NodeID {
 	}
 	if i := slices.IndexFunc(p.Voters, canLead); i >= 0 {
 		return p.Voters[i]
+	}
+	return 0
+}
+
+func (p *Plan) canLead(id NodeID, c Condition) bool {
+	return p.Voters.Has(id) && c.CaughtUp && !c.Resting
+}
+
+// Escape returns the voter to hand over to before any step of Next, or zero.
+//
+// A leader that is to leave its site, and whose entries are queueing, goes first, because every other step would
+// wait in the same queue. If the goal's leader is not ready and the leader's own link is thin, any voter with a
+// better link will do. That one can bring the rest up to date and pass the lead on. It has no thin link itself, so
+// the lead cannot go round in circles.
+func Escape(p *Plan, leader NodeID, condition func(NodeID) Condition) NodeID {
+	if p.Goal.Leader == leader {
+		return 0
+	}
+	self, wanted := condition(leader), condition(p.Goal.Leader)
+	queueing := func(id NodeID) bool { return condition(id).Queueing }
+	switch {
+	case wanted.Site == self.Site || !wanted.Alive:
+	case !wanted.Queueing && !slices.ContainsFunc(p.Voters, queueing):
+	case p.canLead(p.Goal.Leader, wanted):
+		return p.Goal.Leader
+	case self.Thin:
+		for _, id := range p.Voters {
+			if c := condition(id); p.canLead(id, c) && !c.Thin {
+				return id
+			}
+		}
 	}
 	return 0
 }

@@ -182,7 +182,9 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	n.Peers.SetRoster(config.Roster)
 	h.copies = newShelf(n.Clock)
 	h.controller = newController(h, config)
-	n.LinkFull, n.ThinUplink, n.Distance = h.controller.LinkFull, h.controller.ThinUplink, h.controller.Distance
+	n.LinkFull, n.Distance = h.controller.LinkFull, h.controller.Distance
+	n.ThinUplink = func(id plan.NodeID) bool { return n.Knobs.AssumeThin>>(id%64)&1 != 0 || h.controller.ThinUplink(id) }
+	n.Out.SetThin(h.controller.LinkFull)
 	h.network.paceTo = h.controller.Pace
 	n.Need, n.Proposed = h.needs(config), config.Proposed
 	h.upkeep = newUpkeep(h, config)
@@ -324,6 +326,7 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 
 // Flush ends a turn. It reports whether work is left, so that another should follow at once.
 func (h *Host) Flush() bool {
+	h.node.Out.Resume(h.node.Clock.Now())
 	h.copies.stirGathered()
 	if h.node.Clock.Now() >= h.tickAt && !h.failed {
 		// Ticks fall on a grid, so that an owner's timer of the same period misses none.

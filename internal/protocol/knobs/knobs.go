@@ -92,8 +92,10 @@ type Knobs struct {
 	// ApplyBudget bounds the entries that a replica applies in one turn, so that a backlog holds up nothing else.
 	ApplyBudget int
 	// MaxAppendBytes bounds the entries in one message, and MaxInflightAppends the messages that a
-	// follower has not acknowledged. A replica reads these two only when it is opened.
+	// follower has not acknowledged.
 	MaxAppendBytes, MaxInflightAppends int
+	// AssumeThin has a bit for each node, by its ID modulo 64, whose uplink is taken to be thin whatever has been measured.
+	AssumeThin uint64
 	// MaxEarlyMessages bounds the messages that are kept for groups which a node does not have yet.
 	MaxEarlyMessages int
 	// ChunkBytes is the size of one piece of a snapshot.

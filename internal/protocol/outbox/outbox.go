@@ -1,8 +1,9 @@
 // Package outbox gathers what a node has to say in one turn into one packet for each peer and lane,
-// and matches replies with the requests that they answer.
+// matches replies with the requests that they answer, and shares each lane among the groups that have log entries for it.
 package outbox
 
 import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -31,6 +32,7 @@ type queue struct {
 	address
 	messages []wire.Message
 	bytes    int // of the large messages alone
+	limiter
 }
 
 // An Outbox is empty between turns. A node's messages to itself take the same path as any other,
@@ -43,6 +45,10 @@ type Outbox struct {
 	queues map[address]*queue
 	used   []*queue
 	local  []wire.Message
+
+	now     clock.Instant
+	thin    func(plan.NodeID) bool
+	watched []*queue // those with entries queued, or waiting to be
 
 	lastCall uint64
 	waiting  map[uint64]call
@@ -63,6 +69,7 @@ func New(self plan.NodeID, network Network, header func() wire.Packet, firstCall
 		network:  network,
 		header:   header,
 		queues:   make(map[address]*queue),
+		thin:     func(plan.NodeID) bool { return false },
 		lastCall: firstCall,
 		waiting:  make(map[uint64]call),
 	}
@@ -77,16 +84,28 @@ func (o *Outbox) SendLarge(to plan.NodeID, lane wire.Lane, m wire.Message, size 
 		o.local = append(o.local, m)
 		return
 	}
+	q := o.queue(to, lane)
+	if size > 0 {
+		q.counted = 0
+	}
+	o.enqueue(q, m, size)
+}
+
+func (o *Outbox) queue(to plan.NodeID, lane wire.Lane) *queue {
 	q := o.queues[address{to, lane}]
 	if q == nil {
 		q = &queue{address: address{to, lane}}
 		o.queues[q.address] = q
 	}
+	return q
+}
+
+func (o *Outbox) enqueue(q *queue, m wire.Message, size int) {
 	if len(q.messages) == 0 {
 		o.used = append(o.used, q)
 	}
 	q.messages = append(q.messages, m)
-	q.bytes += size
+	q.bytes, q.added = q.bytes+size, q.added+size
 	if q.bytes > maxPacket {
 		packet := o.header()
 		o.post(q, &packet)
@@ -101,6 +120,8 @@ func (o *Outbox) Queued(to plan.NodeID, lane wire.Lane) int {
 	}
 	return queued
 }
+
+func (o *Outbox) queued(q *queue) int { return o.network.Queued(q.to, q.lane) + q.bytes }
 
 // TakeLocal returns the messages that the node has sent to itself.
 func (o *Outbox) TakeLocal() []wire.Message {

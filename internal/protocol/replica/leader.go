@@ -25,22 +25,19 @@ const (
 	releaseAfter = 300 * time.Millisecond
 	evictAfter   = 400 * time.Millisecond
 
-	// A new leader sends a tail of up to this size again, rather than wait to hear who needs what.
-	repeatBytes = 16 << 10
-
 	steerEvery = 4*Soon - Soon/2
 )
 
 // leadership is what a replica keeps for one term as leader.
 type leadership struct {
-	followers   []*follower
-	proposals   []*raftpb.Entry // in the tail, but not yet given to Raft
-	gatherTill  clock.Instant   // they wait for more until then
-	proposed    bool            // some have been given, in this term
-	reachedBack bool            // its first append has been sent again from further back
-	promised    uint64          // the index of an entry that a read is waiting to see stable
-	commit      lag
-	background  plan.Nodes // the replicas that get only the bandwidth that other traffic leaves
+	term       uint64
+	followers  []*follower
+	proposals  []*raftpb.Entry // in the tail, but not yet given to Raft
+	gatherTill clock.Instant   // they wait for more until then
+	promised   uint64          // the index of an entry that a read is waiting to see stable
+	commit     lag
+	background plan.Nodes // the replicas that get only the bandwidth that other traffic leaves
+	directed   bool       // the controller has chosen those, in this term
 	// pace is about how long a write takes. Revisions are stamped that far ahead, so that a write
 	// which a reader has not heard of yet will take a revision above the header of that reader's reads.
 	pace time.Duration
@@ -51,23 +48,23 @@ type leadership struct {
 	steeredAt clock.Instant
 	wishes    wishes
 
-	heir       plan.NodeID // while handing over
+	successor  plan.NodeID // the only follower that is fed, while a handover waits for a full link
+	heir       plan.NodeID // once it has been invited
 	handoverAt clock.Instant
 	stayUntil  clock.Instant // it hands over before this only to leave
 
 	deferredSince, deferredAt clock.Instant // it has been ready to stop the group from the one to the other
 }
 
-func (r *Replica) newLeadership() *leadership {
-	l := &leadership{restless: true}
+func (r *Replica) takeLead() {
+	r.lead = &leadership{term: r.Term(), restless: true}
 	if r.election.attempts > 0 {
-		l.stayUntil = r.node.Clock.Now().Add(stayAfterFailover)
+		r.lead.stayUntil = r.node.Clock.Now().Add(stayAfterFailover)
 	}
-	l.enlist(r.state.Plan.Copies, r.node)
+	r.enlist(r.state.Plan.Copies)
 	for _, p := range r.tail.plans() {
-		l.enlist(p.Copies, r.node)
+		r.enlist(p.Copies)
 	}
-	return l
 }
 
 // Leads reports whether this copy leads, and takes proposals.
@@ -108,14 +105,14 @@ func (r *Replica) ProposeFor(
 	}
 	position := group.Position{Term: r.Term(), Index: r.tail.last() + 1}
 	if content.Direct != 0 {
-		r.follower(waiter).awaited = position.Index
+		r.follower(waiter).due = position.Index
 	}
 	if replan, ok := command.(*group.Replan); ok {
 		// A replica that is added again has discarded all that it acknowledged before it was dropped.
 		r.lead.followers = slices.DeleteFunc(r.lead.followers, func(f *follower) bool {
 			return replan.Plan.Copies.Has(f.id) && !r.state.Plan.Copies.Has(f.id)
 		})
-		r.lead.enlist(replan.Plan.Copies, r.node)
+		r.enlist(replan.Plan.Copies)
 	}
 	r.lead.proposals = append(r.lead.proposals, entry)
 	r.tail.push(&Entry{
@@ -173,37 +170,6 @@ func (r *Replica) submitProposals() {
 	}
 	if err := r.raft.Step(m); err != nil {
 		panic("replica: Raft dropped a leader's proposals: " + err.Error())
-	}
-	if !r.lead.proposed || !r.established() && r.tail.bytes < repeatBytes {
-		// Raft sends a new leader's first entry alone, and nothing more until it is answered. But the
-		// writes that have waited out the election are in this batch, and most logs will match.
-		// Later batches go the same way while they are small, each with all that came before it.
-		r.lead.proposed = true
-		for _, f := range r.lead.followers {
-			if f.match == 0 {
-				r.step(f.id, raftMessage(raftpb.MsgHeartbeatResp, r.Term()))
-			}
-		}
-	}
-}
-
-// reachBack has a new leader send all that it has not applied. Raft begins at the end of its log, and a
-// copy that missed the old leader's last entries would take a round trip to say so.
-func (r *Replica) reachBack() {
-	r.lead.reachedBack = true
-	for _, f := range r.lead.followers {
-		if f.match == 0 && r.tail.bytes < repeatBytes {
-			r.resend(f, r.state.Applied.Index)
-		}
-	}
-}
-
-// resend has Raft send a copy the entries after an index again, as if the copy had said that it lacks them.
-func (r *Replica) resend(f *follower, after uint64) {
-	if next := r.next(f.id); next > after+1 {
-		rejection := raftMessage(raftpb.MsgAppResp, r.Term())
-		rejection.Reject, rejection.Index, rejection.RejectHint = true, next-1, after
-		r.step(f.id, rejection)
 	}
 }
 
@@ -270,19 +236,24 @@ func (r *Replica) chaseReaders() {
 		if f == nil {
 			continue
 		}
-		if f.match >= r.tail.last() || r.excused(reader, p) {
+		excused := r.excused(reader, p)
+		release := &wire.Release{Group: r.state.ID, Since: reader.Since}
+		if !excused && r.lead.background.Has(f.id) {
+			r.node.Out.Send(f.id, wire.Control, release)
+		}
+		if f.match >= r.tail.last() || excused {
 			f.chasedAt = 0
 			continue
 		}
 		rtt := r.node.Peers.RTT(f.id)
 		late := f.lag.at(now) - r.lead.commit.at(now) - rtt
-		if late <= releaseAfter {
+		if late <= releaseAfter || r.lead.successor != 0 {
 			f.chasedAt = 0
 		} else if f.match < r.log.Header().Commit {
 			if f.chasedAt == 0 {
 				f.chasedAt = now
 			}
-			r.node.Out.Send(f.id, wire.Control, &wire.Release{Group: r.state.ID, Since: reader.Since})
+			r.node.Out.Send(f.id, wire.Control, release)
 		}
 		unanswered := f.chasedAt != 0 && now.Sub(f.chasedAt) > rtt+evictAfter
 		if (unanswered || r.node.Peers.Suspect(f.id)) && r.couldEvict(p.Copies) {
@@ -304,11 +275,8 @@ func (r *Replica) couldEvict(nodes plan.Nodes) bool {
 
 func (r *Replica) tickLeader() time.Duration {
 	l, p := r.lead, r.state.Plan
-	if l.heir != 0 && (r.node.Clock.Since(l.handoverAt) > invitationLasts || r.node.Peers.Suspect(l.heir)) {
-		l.heir = 0
-		r.owner.LeaderChanged()
-	}
-	busy := len(r.tail.entries) > 0 || l.heir != 0
+	r.expireHandover()
+	busy := len(r.tail.entries) > 0 || l.heir != 0 || l.successor != 0
 	keep := r.state.Applied.Index
 	for _, f := range l.followers {
 		if p.Copies.Has(f.id) {

@@ -29,10 +29,7 @@ func (r *Replica) judgeSelf(c *group.Compare) {
 // back, because the snapshot that replaces its state must come from a replica that has applied as much.
 func (r *Replica) withdraw() {
 	if r.lead != nil {
-		r.drain()
-		for _, f := range r.lead.followers {
-			r.sendHeld(f)
-		}
+		r.flushFollowers()
 		r.StepDown()
 	}
 	if r.election.leader != 0 {

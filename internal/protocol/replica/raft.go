@@ -145,6 +145,7 @@ func (r *Replica) carryOut() {
 		for _, m := range ready.Messages {
 			switch m.GetType() {
 			case raftpb.MsgStorageAppend:
+			case raftpb.MsgApp: // feed.go makes the appends
 			case raftpb.MsgStorageApply:
 				r.takeCommitted(m)
 			default:
@@ -154,6 +155,9 @@ func (r *Replica) carryOut() {
 		if changed {
 			r.owner.LeaderChanged()
 		}
+	}
+	if r.lead != nil {
+		r.feedAll()
 	}
 }
 
@@ -233,10 +237,6 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 		Context: m.Context, Entries: m.Entries,
 	}
 	switch m.GetType() {
-	case raftpb.MsgApp:
-		if f := r.follower(to); f != nil {
-			r.sendAppend(f, out)
-		}
 	case raftpb.MsgAppResp:
 		r.node.Out.Send(to, wire.Client, out)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
@@ -258,7 +258,7 @@ func (r *Replica) noteRole(soft *raft.SoftState, oldTerm uint64) (changed bool) 
 	led := r.lead != nil && r.log.At(r.log.Header().Commit).Term == oldTerm
 	switch leads := soft.RaftState == raft.StateLeader; {
 	case leads && r.lead == nil:
-		r.lead = r.newLeadership()
+		r.takeLead()
 	case !leads:
 		r.lead = nil
 	}

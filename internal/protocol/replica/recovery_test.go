@@ -204,7 +204,7 @@ func TestAReplicaThatIsAddedAgainMustCatchUpAgain(t *testing.T) {
 	l := newLone(t)
 	r := l.open()
 	l.elect(r)
-	r.lead.enlist(plan.Nodes{4}, &l.Node) // as a leader remembers one that it has dropped, and has yet to tell
+	r.enlist(plan.Nodes{4}) // as a leader remembers one that it has dropped, and has yet to tell
 	r.follower(4).match, r.follower(4).proven = r.Log().Last().Index, true
 	next := *r.state.Plan
 	next.Epoch, next.Copies = next.Epoch+1, next.Copies.With(4)

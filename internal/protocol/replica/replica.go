@@ -9,11 +9,11 @@
 //
 //	applied <= stable <= committed, as facts about the group; a copy may know less of each.
 //
-// Raft's clock is never ticked. Elections follow from the liveness of nodes, and entries are sent
-// again when a copy makes no progress, so a group with nothing to do sends nothing.
+// Raft's clock is never ticked. Elections follow from the liveness of nodes, and a follower is asked
+// what it has only when it makes no progress, so a group with nothing to do sends nothing.
 //
 // The rule is applied in leader.go and, for other copies' writes, in direct.go; read.go has what a reader
-// may conclude. follower.go feeds the other copies, election.go finds a leader, steer.go takes the
+// may conclude. feed.go feeds the other copies, election.go finds a leader, steer.go takes the
 // steps of switches, splits and merges, and rollback.go decides when a copy that has restarted may count again.
 package replica
 
@@ -176,10 +176,8 @@ func raftConfig(node *Node, l *raftlog.Log, state *group.State) *raft.Config {
 		DisableProposalForwarding: true,
 		ElectionTick:              10, // required, but never reached
 		HeartbeatTick:             1,
-		MaxSizePerMsg:             uint64(node.Knobs.MaxAppendBytes),
 		MaxCommittedSizePerReady:  1 << 30,
-		MaxInflightMsgs:           node.Knobs.MaxInflightAppends,
-		MaxInflightBytes:          8 << 20, // about 50 MB/s for one group across an ocean
+		MaxInflightMsgs:           1, // its appends are discarded, so it should make as few as it can
 		Logger:                    quietLogger,
 	}
 }
@@ -298,9 +296,6 @@ func (r *Replica) Flush() (more bool, err error) {
 	r.carryOut()
 	if r.Sealed() {
 		return r.apply(true) // after a restart, its splits must make again the groups whose logs the node has
-	}
-	if r.lead != nil && !r.lead.reachedBack {
-		r.reachBack()
 	}
 	r.advanceCheck()
 	r.countEchoes()

@@ -21,6 +21,9 @@ const (
 	dropIdleReaderAfter = 2 * time.Second
 	// handoverRest is the time that a group has to itself after a handover has failed.
 	handoverRest = 2 * time.Second
+	// drainLasts bounds the wait for a full link to carry the heir's entries. With invitationLasts, it is
+	// the longest that a handover holds a write.
+	drainLasts = 800 * time.Millisecond
 	// Requests that have waited out a failover get this long to finish, before a handover stops them again.
 	stayAfterFailover = 1200 * time.Millisecond
 	// A handover or a freeze waits this long for a moment at which no request is short of time.
@@ -81,12 +84,12 @@ func (r *Replica) canCutAt(key string) bool {
 // Switching reports whether a leader has yet to carry out all that has been asked of it.
 func (r *Replica) Switching() bool { return r.hasOrders() || !r.state.Plan.Reached(r.node.Self) }
 
-// InForce reports whether a leader has carried that out, but for any readers on nodes that are resting.
+// InForce reports whether a leader has carried that out, but for any readers that are resting or in the background.
 func (r *Replica) InForce() bool {
 	p := *r.state.Plan
 	absent := func(id plan.NodeID) bool {
 		_, reads := p.Reader(id)
-		return !reads && r.node.Peers.Resting(id)
+		return !reads && (r.node.Peers.Resting(id) || r.lead != nil && r.lead.background.Has(id))
 	}
 	p.Goal.Readers = slices.DeleteFunc(slices.Clone(p.Goal.Readers), absent)
 	return !r.hasOrders() && p.Reached(r.node.Self)
@@ -188,7 +191,11 @@ func (r *Replica) reshape(command group.Command) {
 // steer takes the next step towards the goal, or failing that makes the next split.
 func (r *Replica) steer() {
 	l, p := r.lead, r.state.Plan
-	if r.abdicate() || !r.canReshape() || r.state.Frozen() {
+	if l.successor != 0 && l.heir == 0 {
+		r.handOver(l.successor)
+		return
+	}
+	if r.abdicate() || r.escape() || !r.canReshape() || r.state.Frozen() {
 		return
 	}
 	l.restless = false
@@ -197,7 +204,10 @@ func (r *Replica) steer() {
 		p = p.Aim(*goal, l.wishes.isSwitch)
 	}
 	l.wishes.goal, l.wishes.isSwitch = nil, false
-	step := plan.Next(p, r.node.Self, r.node.Need(r.state.Span), r.condition)
+	var step plan.Step
+	if p == r.state.Plan || plan.Escape(p, r.node.Self, r.condition) == 0 {
+		step = plan.Next(p, r.node.Self, r.node.Need(r.state.Span), r.condition)
+	}
 	l.held = step.Held
 	switch {
 	case step.Plan != nil:
@@ -222,6 +232,23 @@ func (r *Replica) abdicate() bool {
 		r.handOver(heir)
 	}
 	return heir != 0
+}
+
+// escape has a leader behind a full link hand over as soon as it has logged a goal that wants it gone, without
+// waiting for even that entry to commit. It reports whether it did.
+func (r *Replica) escape() bool {
+	p, applied := r.Newest(), r.state.Plan
+	sameVoters := slices.Equal(p.Voters, applied.Voters) && slices.Equal(p.Outgoing, applied.Outgoing)
+	settled := r.Leads() && r.established() && r.lead.wishes.goal == nil && !r.state.Frozen()
+	if !settled || !sameVoters {
+		return false
+	}
+	heir := plan.Escape(p, r.node.Self, r.condition)
+	if heir == 0 || !r.mayHandOver() {
+		return false
+	}
+	r.handOver(heir)
+	return true
 }
 
 func (r *Replica) mayHandOver() bool {
@@ -254,18 +281,51 @@ func (r *Replica) cut() bool {
 	return true
 }
 
-// handOver stops taking proposals, and invites heir to campaign. The invitation follows the last
-// entry down the same lane, which saves the round trip of waiting for that to be acknowledged.
+// handOver passes the lead to heir, in two steps if its entries are queueing on the way. Then the leader first
+// holds back new writes and feeds nobody else, until an invitation would arrive in time.
 func (r *Replica) handOver(heir plan.NodeID) {
+	l := r.lead
+	if !r.queueing(r.follower(heir)) {
+		r.invite(heir)
+	} else if l.restless = true; l.successor == 0 {
+		l.successor, l.handoverAt = heir, r.node.Clock.Now()
+	}
+}
+
+// queueing reports whether a follower is late because of the link to it.
+func (r *Replica) queueing(f *follower) bool {
+	late := f.lag.at(r.node.Clock.Now()) > r.node.Peers.RTT(f.id)+caughtUpWithin
+	return f.lane == wire.Bulk && len(f.inflight) > 0 || (f.waiting || late) && r.node.Out.Slow(f.id, f.lane)
+}
+
+// expireHandover has a leader carry on, if its heir has not taken over in time.
+func (r *Replica) expireHandover() {
+	l := r.lead
+	to, limit := l.successor, drainLasts
+	if l.heir != 0 {
+		to, limit = l.heir, invitationLasts
+	}
+	if to == 0 || r.node.Clock.Since(l.handoverAt) <= limit && !r.node.Peers.Suspect(to) {
+		return
+	}
+	invited := l.heir != 0
+	if l.successor, l.heir = 0, 0; invited {
+		r.owner.LeaderChanged()
+	}
+}
+
+// invite stops taking proposals, and invites heir to campaign. The invitation follows the last
+// entry down the same lane, which saves the round trip of waiting for that to be acknowledged.
+func (r *Replica) invite(heir plan.NodeID) {
 	if r.Owes() {
 		r.Propose(&group.Advance{}, kv.Footprint{})
 	}
-	r.drain()
+	r.flushFollowers()
 	r.announce()
 	r.lead.heir, r.lead.handoverAt = heir, r.node.Clock.Now()
 	invitation := &wire.Handover{Group: r.state.ID, Term: r.Term(), Last: r.tail.last()}
 	invitation.Until = r.node.Clock.Reading() + clock.Revisions(invitationLasts)
-	r.node.Out.Send(heir, r.laneTo(r.follower(heir)), invitation)
+	r.node.Out.Send(heir, wire.Log, invitation)
 	r.owner.LeaderChanged()
 }
 
@@ -274,8 +334,12 @@ func (r *Replica) condition(id plan.NodeID) plan.Condition {
 	peers.Watch(id)
 	c := r.standing(id)
 	c.Session, c.Resting = r.node.Leases.Session(id), peers.Resting(id)
-	if f := r.follower(id); c.Resting || (f != nil && r.node.Clock.Now() < f.shunUntil) {
+	if f := r.follower(id); c.Resting || f != nil && (r.node.Clock.Now() < f.shunUntil || r.lead.background.Has(id)) {
 		c.Session = 0
+	}
+	c.Thin = r.node.ThinUplink(id)
+	if f := r.follower(id); f != nil && f.lane == wire.Log {
+		c.Queueing = r.queueing(f)
 	}
 	if reader, reads := p.Reader(id); reads {
 		c.Dropped = r.excused(reader, p) || peers.DownFor(id) > dropIdleReaderAfter

@@ -27,6 +27,7 @@ type Entry struct {
 	At        clock.Instant // when this copy got it
 	Size      int
 
+	offset  int    // the bytes that the tail had taken in before it
 	earlier *Entry // the one before it for the same request, which may have left the tail
 }
 
@@ -137,7 +138,20 @@ func footprintOf(command group.Command) kv.Footprint {
 	return kv.Footprint{}
 }
 
+// bytesAfter returns the size of the entries after an index.
+func (t *tail) bytesAfter(index uint64) int {
+	after := t.between(index, t.last())
+	if len(after) == 0 {
+		return 0
+	}
+	last := after[len(after)-1]
+	return last.offset + last.Size - after[0].offset
+}
+
 func (t *tail) push(e *Entry) {
+	if n := len(t.entries); n > 0 {
+		e.offset = t.entries[n-1].offset + t.entries[n-1].Size
+	}
 	t.entries = append(t.entries, e)
 	t.bytes += e.Size
 	if e.Direct != 0 {

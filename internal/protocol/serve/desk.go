@@ -354,6 +354,7 @@ func (d *Desk) Tick() bool {
 	if !d.sweep.Due(now, len(d.calls)+len(d.replica.State().Locks())) {
 		return true
 	}
+	d.writes.congested = false
 	d.each(func(c *Call) {
 		lost := func(id plan.NodeID) bool { return d.node.Peers.Lost(id, c.startedAt) }
 		switch {

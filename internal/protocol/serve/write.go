@@ -17,10 +17,11 @@ import (
 
 // writes is the calls that wait for a command's outcome.
 type writes struct {
-	byID   map[group.RequestID][]*Call
-	parked keys.Index[*Call] // behind a lock: reads at any copy, and writes at the leader
-	freed  []keys.Span       // whose queues are to be woken at the next tick
-	costly group.Position    // of the last entry proposed here whose comparisons were not cheap
+	byID      map[group.RequestID][]*Call
+	parked    keys.Index[*Call] // behind a lock: reads at any copy, and writes at the leader
+	freed     []keys.Span       // whose queues are to be woken at the next tick
+	costly    group.Position    // of the last entry proposed here whose comparisons were not cheap
+	congested bool              // a write has been held back for a full link since the last tick
 }
 
 func requestOf(c *Call) group.Request {
@@ -132,7 +133,7 @@ func (d *Desk) write(c *Call, request group.Request) {
 		if c.sent == 0 && d.refuses(c, request) {
 			return
 		}
-		if d.pace(c) {
+		if d.awaitsLink(c) || d.pace(c) {
 			return
 		}
 		if d.giveWay(c, age) || d.paceCostly(c, group.TxnOf(request)) {
@@ -183,6 +184,20 @@ func (d *Desk) propose(c *Call, waiter plan.NodeID, request group.Request) bool 
 	return false
 }
 
+// awaitsLink holds back a new write while the leader's link is full, and reports whether it did. Once logged, a
+// write must cross that link however late it is. Here it costs the link nothing, can follow the lead to another
+// site, and can be refused with no effect. Writes go on in the order that they came.
+func (d *Desk) awaitsLink(c *Call) bool {
+	// longest gives the controller time to relieve the link before anything is refused.
+	const longest = 3 * time.Second
+	if !c.OpensWork() || !d.writes.congested && !d.replica.Congested() {
+		return false
+	}
+	d.writes.congested = true
+	d.holdBack(c, longest)
+	return true
+}
+
 // pace holds back or refuses a large write for the sake of the slowest copy, and reports whether it
 // did. A bulk load goes as fast as it is answered, which a majority alone would make faster than the
 // far sites can follow. They could then neither read nor move, so the load would never spread.
@@ -193,7 +208,7 @@ func (d *Desk) pace(c *Call) bool {
 	if !bulk || !d.replica.Outruns() || d.node.Strain.MayOutrun(size) {
 		return false
 	}
-	d.holdBack(c)
+	d.holdBack(c, time.Second)
 	return true
 }
 
@@ -219,7 +234,7 @@ func (d *Desk) paceCostly(c *Call, txn *kv.Txn) bool {
 		c.costly = tried
 	}
 	if !d.replica.State().Applied.Passed(d.writes.costly) {
-		d.holdBack(c)
+		d.holdBack(c, time.Second)
 		return true
 	}
 	d.writes.costly = d.replica.Promise()
@@ -237,8 +252,7 @@ func (d *Desk) costlyWaiting() (n int) {
 }
 
 // holdBack has a write tried again at the next tick, or refuses it if it has waited for long.
-func (d *Desk) holdBack(c *Call) {
-	const longest = time.Second
+func (d *Desk) holdBack(c *Call, longest time.Duration) {
 	if c.sent == 0 && d.node.Clock.Since(c.Arrived) > longest {
 		d.turnAway(c)
 	} else {

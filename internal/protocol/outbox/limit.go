@@ -1,0 +1,148 @@
+package outbox
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// This file bounds the log entries that wait on a lane, in time and not in bytes. The idea is that of
+// Linux's byte queue limits: queue just enough that the link never idles, and keep the rest where it can
+// still be reordered or cancelled. Here that is the log, so waiting costs no memory.
+
+const (
+	// QueueTime is about how long the entries that are queued on a lane take to leave it.
+	QueueTime = 100 * time.Millisecond
+
+	minLimit, maxLimit = 16 << 10, 8 << 20
+	// A lane starts at firstLimit, or at firstThinLimit if its link is known to be thin.
+	firstLimit, firstThinLimit = 1 << 20, 128 << 10
+	// slowFor is how long a lane counts as slow after its queue last stood for QueueTime.
+	slowFor = 2 * time.Second
+)
+
+// A limiter is one lane's limit, and the senders that wait for it. They take turns, one message each.
+type limiter struct {
+	limit   int
+	waiters []func() // at most one for each of the peer's replicas that this node feeds
+	granted bool     // the waiter that is being called may send one message
+	watched bool     // it is in Outbox.watched
+
+	// counted is the bytes of entries that have been queued since the last large message of another kind. Only
+	// those count against the limit, so a sender that keeps a longer queue of its own cannot shut entries out.
+	counted int
+
+	// The present measurement of how much the lane drains.
+	since         clock.Instant
+	before, added int // the bytes that were queued then, and that have been since
+
+	slowAt clock.Instant // when a measurement last found a standing queue
+}
+
+// SetThin tells the outbox how to know that the way to a node has little capacity.
+func (o *Outbox) SetThin(thin func(plan.NodeID) bool) { o.thin = thin }
+
+// limited returns a lane's queue, with its limit up to date.
+func (o *Outbox) limited(to plan.NodeID, lane wire.Lane) *queue {
+	q := o.queue(to, lane)
+	if q.limit < firstLimit && !o.standing(q) {
+		if !o.thin(to) {
+			q.limit = firstLimit // one stall on a fat link must not slow its next burst
+		} else if q.limit == 0 {
+			q.limit = firstThinLimit
+		}
+	}
+	return q
+}
+
+func (o *Outbox) standing(q *queue) bool { return q.slowAt != 0 && o.now.Sub(q.slowAt) < slowFor }
+
+// Slow reports whether a lane is known to be thin, or has lately had a queue that stood for QueueTime.
+func (o *Outbox) Slow(to plan.NodeID, lane wire.Lane) bool {
+	return o.standing(o.queue(to, lane)) || o.thin(to)
+}
+
+// Share returns about how many bytes of one sender's entries a lane carries in QueueTime.
+func (o *Outbox) Share(to plan.NodeID, lane wire.Lane) int {
+	q := o.limited(to, lane)
+	return q.limit / max(len(q.waiters), 1)
+}
+
+// HasRoom reports whether SendEntries may be called now. If not, the sender should Await its turn.
+func (o *Outbox) HasRoom(to plan.NodeID, lane wire.Lane) bool {
+	q := o.limited(to, lane)
+	return q.granted || len(q.waiters) == 0 && o.belowLimit(q)
+}
+
+func (o *Outbox) belowLimit(q *queue) bool { return min(o.queued(q), q.counted) < q.limit }
+
+// SendEntries queues a message of about size bytes, which count against the lane's limit.
+func (o *Outbox) SendEntries(to plan.NodeID, lane wire.Lane, m wire.Message, size int) {
+	q := o.limited(to, lane)
+	q.granted, q.counted = false, q.counted+size
+	o.watch(q)
+	o.enqueue(q, m, size)
+}
+
+// Await has turn called once, from Resume, when the lane has room for one message from the caller.
+func (o *Outbox) Await(to plan.NodeID, lane wire.Lane, turn func()) {
+	q := o.limited(to, lane)
+	q.waiters = append(q.waiters, turn)
+	o.watch(q)
+}
+
+func (o *Outbox) watch(q *queue) {
+	if !q.watched {
+		q.watched, q.since = true, 0
+		o.watched = append(o.watched, q)
+	}
+}
+
+// Resume adjusts the limits of the lanes that have entries queued, and gives their waiters turns while there
+// is room. It must be called in every turn.
+func (o *Outbox) Resume(now clock.Instant) {
+	o.now = now
+	for _, q := range o.watched {
+		q.measure(now, o.queued(q))
+		for len(q.waiters) > 0 && o.belowLimit(q) {
+			turn := q.waiters[0]
+			q.waiters[0], q.waiters = nil, q.waiters[1:]
+			q.granted = true
+			turn()
+			q.granted = false
+		}
+	}
+	o.watched = slices.DeleteFunc(o.watched, func(q *queue) bool {
+		q.watched = len(q.waiters) > 0 || o.queued(q) > 0
+		return !q.watched
+	})
+}
+
+func (l *limiter) measure(now clock.Instant, queued int) {
+	drained, elapsed := l.before+l.added-queued, now.Sub(l.since)
+	switch {
+	case queued == 0 && len(l.waiters) > 0:
+		l.limit *= 2 // the link has been left idle while there was more to send
+	case l.since == 0:
+	case elapsed < QueueTime:
+		return
+	case drained < l.before:
+		// Some of what was queued QueueTime ago is still there. TCP drains in bursts, so one poor
+		// measurement only halves the queue.
+		l.limit, l.slowAt = max(perQueueTime(drained, elapsed), min(l.limit, queued)/2), now
+	default:
+		l.limit = max(l.limit, perQueueTime(drained, elapsed))
+		if len(l.waiters) > 0 {
+			l.slowAt = now // only the limit keeps the queue short
+		}
+	}
+	l.limit = min(max(l.limit, minLimit), maxLimit)
+	l.since, l.before, l.added = now, queued, 0
+}
+
+func perQueueTime(bytes int, in time.Duration) int {
+	return int(float64(bytes) * float64(QueueTime) / float64(in))
+}

@@ -1,0 +1,220 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// A hub is a script in which node 1 leads four groups from a site that can send only hubRate bytes a second.
+// Nodes 1 to 3 vote, and any others are learners.
+type hub struct {
+	*script
+	all, voters plan.Nodes
+	writing     bool
+
+	// What has arrived anywhere, since the link was capped.
+	once, again int // the bytes of entries, by whether that node had been sent them before
+	offers      int
+}
+
+const hubRate, hubValue = 1e6, 4 << 10
+
+func newHub(t *testing.T, sites ...int) *hub {
+	h := &hub{script: newScript(t, sites...), voters: plan.Nodes{1, 2, 3}}
+	h.scenario.logBytes, h.scenario.segmentBytes = 0, 0 // production's, from the next boot
+	for _, m := range h.machines {
+		h.all = h.all.With(m.disk.id)
+		h.crash(m)
+		h.boot(m, false)
+	}
+	h.expect(10*time.Second, h.settled)
+	h.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Copies: h.all, Voters: h.voters})
+	h.sleep(3 * time.Second)
+	for key := 1; key < 4; key++ {
+		h.cutAt(key)
+	}
+	h.expect(5*time.Second, h.settled)
+	h.network.capacity.limit(0, 0, hubRate)
+	h.count()
+	return h
+}
+
+func (h *hub) count() {
+	type delivery struct {
+		to    *machine
+		group plan.GroupID
+		index uint64
+	}
+	seen := make(map[delivery]bool)
+	h.network.censor(func(to *machine, message wire.Message) bool {
+		switch m := message.(type) {
+		case *wire.Offer:
+			h.offers++
+		case *wire.Raft:
+			for _, e := range m.Entries {
+				if d := (delivery{to, m.Group, e.GetIndex()}); seen[d] {
+					h.again += len(e.Data)
+				} else {
+					seen[d], h.once = true, h.once+len(e.Data)
+				}
+			}
+		}
+		return false
+	})
+}
+
+// flood has the hub's clients write so many bytes a second, to all its groups, until writing is unset.
+func (h *hub) flood(bytesPerSecond float64) {
+	h.writing = true
+	var write func()
+	write = func() {
+		if h.writing {
+			h.write(1, h.IntN(4), hubValue)
+			h.after(time.Duration(hubValue/bytesPerSecond*float64(time.Second)), write)
+		}
+	}
+	write()
+}
+
+// direct plays the controller, which chooses the replicas that are fed in the background.
+func (h *hub) direct(background ...plan.NodeID) {
+	p := h.byID[1].process
+	p.input(func() {
+		for _, r := range p.host.Replicas() {
+			r.SetBackground(background)
+		}
+	})
+}
+
+func (h *hub) eachLeader(visit func(*replica.Replica)) {
+	for key := range 4 {
+		m, _ := h.leaderOf(keyName(key))
+		for _, r := range m.process.host.Replicas() {
+			if r.State().Span.Contains(keyName(key)) {
+				visit(r)
+			}
+		}
+	}
+}
+
+// longest returns the longest that any operation since an instant has taken, and fails if one has.
+func (h *hub) longest(since time.Duration) (longest time.Duration) {
+	h.t.Helper()
+	h.writing = false
+	h.expect(10*time.Second, h.clients.idle)
+	for _, o := range h.clients.history {
+		if o.sentAt < since {
+			continue
+		}
+		if longest = max(longest, o.endedAt-o.sentAt); o.err != nil {
+			h.t.Fatalf("a write at %v failed: %v", o.sentAt, o.err)
+		}
+	}
+	return longest
+}
+
+func TestNoEntryIsSentTwiceOverASlowLinkAsLanesChange(t *testing.T) {
+	for name, c := range map[string]struct {
+		discipline Discipline
+		again      float64
+	}{
+		"fair": {Fair, 0},
+		// Here Bulk stands nearly still, so what is on it when a learner leaves the background is sent again.
+		"bloated": {Bloated / 10, 0.03},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHub(t, 1, 1, 1, 1)
+			h.network.capacity.discipline = c.discipline
+			h.flood(0.45 * hubRate) // the link can carry that to two followers, but not to three
+			for range 3 {
+				h.direct()
+				h.sleep(2 * time.Second)
+				h.direct(4)
+				h.sleep(2 * time.Second)
+			}
+			h.writing = false
+			h.expect(20*time.Second, h.settled)
+			t.Logf("%d bytes of entries were sent once, and %d again", h.once, h.again)
+			if float64(h.again) > c.again*float64(h.once) || h.offers > 0 {
+				t.Errorf("that is too many, or there were snapshots: %d", h.offers)
+			}
+		})
+	}
+}
+
+func TestASiteHandsOverItsLeadersWhileItsLinkIsFull(t *testing.T) {
+	for name, goal := range map[string]plan.Layout{
+		"to a voter":                  {Leader: 2, Voters: plan.Nodes{1, 2, 3}},
+		"to a learner that is behind": {Leader: 4, Voters: plan.Nodes{2, 4, 5}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHub(t, 1, 1, 1, 1, 1)
+			h.tuning.knobs.AssumeThin = 1 << 1
+			h.direct(4, 5)
+			h.flood(0.6 * hubRate) // a fifth more than the link can carry to two voters
+			h.sleep(3 * time.Second)
+			goal.Protocol, goal.Copies = plan.Quorum, h.all
+			for key := range 4 {
+				h.aim(keyName(key), goal)
+			}
+			began := h.now
+			h.expect(time.Second, func() error {
+				for _, r := range h.byID[1].process.host.Replicas() {
+					if r.State().ID != plan.SystemGroup && r.Leader() == 1 {
+						return fmt.Errorf("node 1 still leads group %d", r.State().ID)
+					}
+				}
+				return nil
+			})
+			left := h.now - began
+			h.expect(5*time.Second, h.inPlace)
+			t.Logf("the leaders left in %v, and the goals were reached in %v", left, h.now-began)
+			if h.offers > 0 {
+				t.Errorf("there were %d snapshots", h.offers)
+			}
+		})
+	}
+}
+
+func TestAVoterLeavesTheBackgroundWhenItIsNeeded(t *testing.T) {
+	h := newHub(t, 1, 1, 1, 1)
+	lanes := func(want wire.Lane) {
+		h.eachLeader(func(r *replica.Replica) {
+			if lane := r.LaneTo(3); lane != want {
+				t.Errorf("node 3 is fed on lane %d, and should be on %d", lane, want)
+			}
+		})
+	}
+	h.direct(3, 4)
+	h.flood(0.3 * hubRate)
+	h.sleep(2 * time.Second)
+	lanes(wire.Bulk)
+	// Bulk stands still, as it nearly does on a link that other traffic fills.
+	h.network.disturb(&linkFault{lanes: [wire.Lanes]bool{wire.Bulk: true}, holds: true}, func(_, _ int) bool { return true })
+	h.crash(h.byID[2])
+	h.sleep(2 * time.Second)
+	lanes(wire.Log)
+	if longest := h.longest(0); longest > bound {
+		t.Errorf("a write took %v", longest)
+	}
+}
+
+func TestAReaderInTheBackgroundIsReleasedAtOnce(t *testing.T) {
+	h := newHub(t, 1, 1, 1)
+	h.move(0, 1, 2, 3)
+	h.direct(3)
+	h.sleep(250 * time.Millisecond)
+	for range 2 {
+		if readers := h.leaders()[keyName(0)[:1]].State().Plan.ReaderNodes(); readers.Has(3) {
+			t.Fatalf("the readers are %v", readers)
+		}
+		h.sleep(3 * time.Second)
+	}
+	h.direct()
+	h.expect(time.Second, h.inPlace)
+}
