@@ -20,6 +20,7 @@ type hub struct {
 	// What has arrived anywhere, since the link was capped.
 	once, again int // the bytes of entries, by whether that node had been sent them before
 	offers      int
+	relayed     int // entries
 }
 
 const hubRate, hubValue = 1e6, 4 << 10
@@ -52,6 +53,9 @@ func (h *hub) count() {
 	}
 	seen := make(map[delivery]bool)
 	h.network.censor(func(to *machine, message wire.Message) bool {
+		if m, ok := message.(*wire.Relayed); ok {
+			message, h.relayed = &m.Append, h.relayed+len(m.Append.Entries)
+		}
 		switch m := message.(type) {
 		case *wire.Offer:
 			h.offers++
@@ -217,4 +221,64 @@ func TestAReaderInTheBackgroundIsReleasedAtOnce(t *testing.T) {
 	}
 	h.direct()
 	h.expect(time.Second, h.inPlace)
+}
+
+// Without a relay, these writes would need 1.6 times the link.
+func TestAWriteCrossesAThinUplinkOnlyForTheVoters(t *testing.T) {
+	h := newHub(t, 1, 1, 1, 1, 1)
+	h.tuning.knobs.AssumeThin = 1 << 1
+	h.flood(0.4 * hubRate)
+	keepUp := func() (err error) {
+		h.eachLeader(func(r *replica.Replica) {
+			for _, id := range []plan.NodeID{4, 5} {
+				if lag, caughtUp := r.Lag(id); !caughtUp {
+					err = fmt.Errorf("node %d lags by %v", id, lag)
+				}
+			}
+		})
+		return err
+	}
+	h.sleep(3 * time.Second)
+	h.expect(0, keepUp)
+	crossed := h.network.capacity.out[0].carried[wire.Log]
+	t.Logf("a write crossed the link %.2f times", float64(crossed)/(3*0.4*hubRate))
+	if h.again > 0 || h.relayed == 0 {
+		t.Errorf("%d bytes were sent twice, and %d entries were relayed", h.again, h.relayed)
+	}
+	for _, id := range []plan.NodeID{2, 3} { // either may be the relay
+		h.crash(h.byID[id])
+		h.sleep(2 * time.Second)
+		h.expect(0, keepUp)
+		h.boot(h.byID[id], false)
+		h.sleep(8 * time.Second)
+	}
+}
+
+func TestALearnerIsFedDirectlyIfItsRelayGetsNothingThrough(t *testing.T) {
+	h := newHub(t, 1, 1, 1, 1)
+	h.tuning.knobs.AssumeThin = 1 << 1
+	h.network.censor(func(_ *machine, m wire.Message) bool { return is[*wire.Relayed](m) })
+	h.flood(0.05 * hubRate)
+	h.sleep(time.Second)
+	h.writing = false
+	h.expect(5*time.Second, h.settled)
+	if h.relayed == 0 {
+		t.Error("no relay was tried")
+	}
+}
+
+func TestARelayedAppendFromAnotherBootOfTheLeaderIsIgnored(t *testing.T) {
+	h := newHub(t, 1, 1, 1, 1)
+	h.tuning.knobs.AssumeThin = 1 << 1
+	h.network.censor(func(_ *machine, message wire.Message) bool {
+		if m, ok := message.(*wire.Relayed); ok {
+			m.Nonce += 2
+		}
+		return false
+	})
+	h.put(1, 0, bound)
+	h.sleep(time.Second)
+	if r := h.leaders()[keyName(0)[:1]]; h.relayed == 0 || r.Holds(4, r.State().Applied.Index) {
+		t.Errorf("%d entries were relayed, and node 4 should have taken none", h.relayed)
+	}
 }

@@ -103,6 +103,8 @@ func (n *network) send(from *process, to *machine, id plan.NodeID, lane wire.Lan
 		switch m := message.(type) {
 		case wire.ToGroup, *wire.Request, *wire.Offer:
 			n.chatterAt, n.chatter = n.now, message
+		case *wire.Relayed:
+			n.counts["relayed append"]++
 		case *wire.Reply:
 			if m.Disposition == wire.Busy {
 				n.counts["busy reply"]++

@@ -39,6 +39,8 @@ func describe(thing any) string {
 	case *wire.Raft:
 		return fmt.Sprintf("g%d %v term %d, entry {%d %d} +%d, commit %d, reject %v %d", m.Group,
 			raftpb.MessageType(m.Type), m.Term, m.LogTerm, m.Index, len(m.Entries), m.Commit, m.Reject, m.RejectHint)
+	case *wire.Relayed:
+		return fmt.Sprintf("%s, for n%d", describe(&m.Append), m.Leader)
 	case wire.ToGroup:
 		return fmt.Sprintf("g%d %s", m.GroupID(), fields(m))
 	case *wire.Request:

@@ -51,6 +51,13 @@ func (h *Host) redirect(call *serve.Call) {
 	h.node.Out.Reply(call.From, call.Request.Call, wire.Reply{Disposition: wire.Moved, Groups: groups})
 }
 
+// receiveRelayed takes an append as its leader's, if a packet from that boot of the leader would be admitted.
+func (h *Host) receiveRelayed(m *wire.Relayed) {
+	if peers := h.node.Peers; m.Leader != h.node.Self && peers.Nonce(m.Leader) == m.Nonce && !peers.Roster().Shuns(m.Leader) {
+		h.receiveForGroup(m.Leader, &m.Append)
+	}
+}
+
 func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 	id := message.GroupID()
 	if release, ok := message.(*wire.Release); ok && !release.Done {

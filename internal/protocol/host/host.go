@@ -303,6 +303,8 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 		h.withdraw(from, m)
 	case *wire.Reply:
 		h.node.Out.Deliver(m)
+	case *wire.Relayed:
+		h.receiveRelayed(m)
 	case wire.ToGroup:
 		h.receiveForGroup(from, m)
 	case *wire.Locate:

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -35,6 +36,22 @@ const (
 	// maxBacklog is how long entries may wait for room on the way to a majority, before new writes are held back.
 	maxBacklog = 300 * time.Millisecond
 )
+
+// A route is the way that a follower's entries take.
+type route struct {
+	via  plan.NodeID // the relay, or zero
+	lane wire.Lane   // on which they reach the follower
+}
+
+var direct = route{lane: wire.Log}
+
+// ownLane returns the lane for the small messages that the leader sends a follower itself.
+func (w route) ownLane() wire.Lane {
+	if w.via != 0 {
+		return wire.Log
+	}
+	return w.lane
+}
 
 // SetBackground has a leader feed some replicas with only the bandwidth that other traffic leaves, for the
 // rest of its term. None of them reads meanwhile. It affects only speed.
@@ -120,14 +137,14 @@ func (r *Replica) Congested() bool {
 	backlogged := false
 	keepsUp := func(f *follower) bool {
 		out := r.node.Out
-		if out.Slow(f.id, f.lane) && r.usable(f) {
+		if f.via == 0 && out.Slow(f.id, f.lane) && r.usable(f) {
 			allowed := out.Share(f.id, f.lane) * int(maxBacklog/outbox.QueueTime)
 			if r.tail.bytesAfter(f.sent) > allowed || f.waiting && f.sent < r.tail.applied {
 				backlogged = true
 				return false
 			}
 		}
-		return r.usable(f)
+		return f.via == 0 && r.usable(f)
 	}
 	return r.lead.successor != 0 || !r.majority(r.state.Plan.Voters, keepsUp) && backlogged
 }
@@ -157,29 +174,58 @@ func (r *Replica) flushFollowers() {
 
 // feed sends a follower entries until it has those that are due, or something says to wait.
 func (r *Replica) feed(f *follower) {
-	l, out := r.lead, r.node.Out
-	for f.sent < min(f.due, r.log.Last().Index) && r.mayFeed(f) && r.takeLane(f) && r.windowOpen(f) {
+	for f.sent < min(f.due, r.log.Last().Index) && r.takeRoute(f) && r.mayFeed(f) && r.windowOpen(f) {
+		invariant.Check(r.Term() == r.lead.term, "a leader sends its log only in its own term")
+		send := r.sendAppend
+		if f.via != 0 {
+			send = r.sendOrder
+		}
 		if f.probing && f.lane == wire.Bulk {
 			r.ask(f) // nobody waits for it, so nothing is sent on a guess
 			return
 		}
-		if !out.HasRoom(f.id, f.lane) {
-			r.await(f)
+		entries := send(f)
+		if len(entries) == 0 {
 			return
 		}
-		size := max(out.Share(f.id, f.lane)/2, minAppendBytes)
-		if f.probing && out.Slow(f.id, f.lane) {
-			size = min(size, probeBytes)
-		}
-		m := r.appendAfter(f.sent)
-		var err error
-		m.Entries, err = r.log.Entries(f.sent+1, r.log.Last().Index+1, uint64(min(size, r.node.Knobs.MaxAppendBytes)))
-		invariant.Check(err == nil && r.Term() == l.term, "a leader sends only its own log")
-		size = sizeOf(m)
-		out.SendEntries(f.id, f.lane, m, size)
-		f.noteSent(f.sent+uint64(len(m.Entries)), size)
+		f.noteSent(f.sent+uint64(len(entries)), sizeOf(entries))
 		f.tell = true
 	}
+}
+
+// sendAppend sends a follower its next entries if its lane has room, and returns them.
+func (r *Replica) sendAppend(f *follower) []*raftpb.Entry {
+	out := r.node.Out
+	if !out.HasRoom(f.id, f.lane) {
+		r.await(f)
+		return nil
+	}
+	size := out.Share(f.id, f.lane) / 2
+	if f.probing && out.Slow(f.id, f.lane) {
+		size = min(size, probeBytes)
+	}
+	m := r.appendAfter(f.sent, r.lead.term, r.log.Header().Commit)
+	m.Entries = r.entries(f.sent, r.log.Last().Index, size)
+	out.SendEntries(f.id, f.lane, m, sizeOf(m.Entries))
+	return m.Entries
+}
+
+// sendOrder has a follower's relay pass on the next entries that it has been sent, and returns them.
+func (r *Replica) sendOrder(f *follower) []*raftpb.Entry {
+	by := r.follower(f.via)
+	if by == nil || by.sent <= f.sent {
+		return nil
+	}
+	entries := r.entries(f.sent, by.sent, math.MaxInt)
+	r.order(f, f.sent, f.sent+uint64(len(entries)))
+	return entries
+}
+
+// entries returns the first of the entries after one index and up to another: about size bytes, and at least one.
+func (r *Replica) entries(after, upTo uint64, size int) []*raftpb.Entry {
+	entries, err := r.log.Entries(after+1, upTo+1, uint64(min(max(size, minAppendBytes), r.node.Knobs.MaxAppendBytes)))
+	invariant.Check(err == nil, "only entries that are in the log are sent")
+	return entries
 }
 
 func (r *Replica) mayFeed(f *follower) bool {
@@ -198,10 +244,10 @@ func (r *Replica) windowOpen(f *follower) bool {
 
 // await has a follower fed again when its lane has room.
 func (r *Replica) await(f *follower) {
-	lane := f.lane
+	taken := f.route
 	f.waiting = true
-	r.node.Out.Await(f.id, lane, func() {
-		if f.lane != lane {
+	r.node.Out.Await(f.id, f.lane, func() {
+		if f.route != taken {
 			return
 		}
 		if f.waiting = false; !r.closed && r.follower(f.id) == f {
@@ -211,49 +257,58 @@ func (r *Replica) await(f *follower) {
 	})
 }
 
-// takeLane moves a follower to the lane that it should be on, and reports whether it is on that lane.
+// takeRoute moves a follower to the route that it should have, and reports whether it is on that one.
 //
-// An append that overtook another would be rejected, so the old lane must empty first. But Bulk can take very
-// long over that, and the group may be stopped meanwhile. Then what is on it is sent again, from its start.
-func (r *Replica) takeLane(f *follower) bool {
-	lane, now := r.laneTo(f), r.node.Clock.Now()
-	if lane != f.lane && len(f.inflight) > 0 {
+// An append that overtook another would be rejected, so the old route must empty first. But Bulk or a relay can
+// take very long over that. Then what is on the way is sent again, from its start.
+func (r *Replica) takeRoute(f *follower) bool {
+	wanted, now := route{lane: r.laneTo(f)}, r.node.Clock.Now()
+	if f.relay != 0 && r.mayBeRelayed(f) {
+		wanted.via = f.relay
+	}
+	if wanted != f.route && len(f.inflight) > 0 {
 		f.leavingAt = cmp.Or(f.leavingAt, now)
 		patience := stragglerAfter
-		if r.waitsFor(f) {
-			patience = r.node.Peers.RTT(f.id) + minNudge
+		if r.waitsFor(f) || f.via != 0 && !r.node.Peers.Well(f.via) {
+			patience = r.tripTo(f) + minNudge
 		}
-		if lane == wire.Bulk || now.Sub(f.leavingAt) < patience {
+		if f.route == direct || now.Sub(f.leavingAt) < patience {
 			return false
 		}
-		f.rewind()
+		if f.rewind(); f.via != 0 {
+			r.order(f, r.log.Base().Index, r.log.Base().Index) // this replaces what the relay has yet to send
+		}
 	}
-	f.waiting = f.waiting && lane == f.lane
-	f.lane, f.leavingAt = lane, 0
+	f.waiting = f.waiting && wanted == f.route
+	f.route, f.leavingAt = wanted, 0
 	return true
 }
 
 // appendAfter returns an append with no entries yet.
-func (r *Replica) appendAfter(index uint64) *wire.Raft {
+func (r *Replica) appendAfter(index, term, commit uint64) *wire.Raft {
 	return &wire.Raft{
-		Group: r.state.ID, Type: uint8(raftpb.MsgApp), Term: r.lead.term, Commit: r.log.Header().Commit,
+		Group: r.state.ID, Type: uint8(raftpb.MsgApp), Term: term, Commit: commit,
 		Index: index, LogTerm: r.log.At(index).Term,
 	}
 }
 
-func sizeOf(m *wire.Raft) (size int) {
+func sizeOf(entries []*raftpb.Entry) (size int) {
 	const framing = 8
-	for _, e := range m.Entries {
+	for _, e := range entries {
 		size += len(e.Data) + framing
 	}
 	return size
 }
 
-// ask has a follower say whether it has all that it has been sent. The question follows the entries down the same
-// lane, so however slow that is, the answer is no only if some were lost.
+// ask has a follower say whether it has all that it has been sent. The question follows the entries along the same
+// route, so however slow that is, the answer is no only if some were lost.
 func (r *Replica) ask(f *follower) {
 	index := max(f.sent, r.log.Base().Index)
-	r.node.Out.Send(f.id, f.lane, r.appendAfter(index))
+	if f.via != 0 && len(f.inflight) > 0 {
+		r.order(f, index, index)
+	} else {
+		r.node.Out.Send(f.id, f.ownLane(), r.appendAfter(index, r.lead.term, r.log.Header().Commit))
+	}
 	f.noteAsked(index)
 }
 
@@ -295,14 +350,17 @@ func (r *Replica) tend(f *follower) bool {
 	if f.match >= r.tail.last() && !f.missing {
 		return false
 	}
-	r.takeLane(f)
+	f.relay = r.chooseRelay(f)
+	r.takeRoute(f)
 	r.feed(f)
 	switch {
 	case f.waiting && len(f.inflight) == 0:
 		f.progressAt = now
-	case now.Sub(f.progressAt) > peers.RTT(f.id)+max(f.nudgeAfter, minNudge):
+	case now.Sub(f.progressAt) > r.tripTo(f)+max(f.nudgeAfter, minNudge):
 		f.progressAt, f.nudgeAfter = now, min(2*max(f.nudgeAfter, minNudge), maxNudge)
-		r.ask(f)
+		if r.ask(f); f.via != 0 && len(f.inflight) > 0 && f.nudgeAfter == maxNudge {
+			f.directUntil = now.Add(directFor)
+		}
 	}
 	if r.needsSnapshot(f) {
 		r.owner.NeedsSnapshot(f.id)

@@ -53,14 +53,16 @@ type follower struct {
 	lag  lag
 	told uint64 // the stable index last announced to it
 
-	lane      wire.Lane     // that its entries take now
-	leavingAt clock.Instant // since when it has been waiting for that lane to empty, so as to take the other
-	waiting   bool          // for its turn on the lane
-	due       uint64        // entries up to here are sent at once, and later ones may wait for the next tick
-	tell      bool          // it is due a notice, if there is news
-	missing   bool          // its node says that it has no copy
-	declined  bool          // it has said so since it last took an entry
-	proven    bool          // it has caught up at least once in this term
+	route                     // that its entries take now
+	leavingAt   clock.Instant // since when it has been waiting for that to empty, so as to take another
+	relay       plan.NodeID   // that it is to have whenever no write waits for it
+	directUntil clock.Instant // it has none before this
+	waiting     bool          // for its turn on the lane
+	due         uint64        // entries up to here are sent at once, and later ones may wait for the next tick
+	tell        bool          // it is due a notice, if there is news
+	missing     bool          // its node says that it has no copy
+	declined    bool          // it has said so since it last took an entry
+	proven      bool          // it has caught up at least once in this term
 
 	signpostedAt clock.Instant
 	tendedAt     clock.Instant
@@ -85,7 +87,7 @@ func (r *Replica) enlist(copies plan.Nodes) {
 			continue
 		}
 		r.node.Peers.Watch(id)
-		f := &follower{id: id, lane: wire.Log, tendedAt: now, progressAt: now}
+		f := &follower{id: id, route: direct, tendedAt: now, progressAt: now}
 		if r.tail.bytes < probeBytes && !r.node.LinkFull(id) {
 			f.restart(r.tail.applied)
 		} else {
@@ -131,7 +133,7 @@ func (r *Replica) Lag(id plan.NodeID) (lag time.Duration, caughtUp bool) {
 		return 0, id == r.node.Self
 	}
 	lag = f.lag.at(r.node.Clock.Now())
-	allowed := caughtUpWithin + max(r.node.Peers.RTT(id), r.lead.commit.at(r.node.Clock.Now()))
+	allowed := caughtUpWithin + max(r.tripTo(f), r.lead.commit.at(r.node.Clock.Now()))
 	return lag, f.proven && !f.missing && lag <= allowed && r.node.Peers.Alive(id)
 }
 
@@ -153,7 +155,7 @@ func (r *Replica) Outruns() bool {
 	const aheadBytes = 8 << 20
 	long := r.log.Bytes()+r.tail.bytes > aheadBytes // the log is kept for the slowest copy
 	return slices.ContainsFunc(r.lead.followers, func(f *follower) bool {
-		lag, trip := f.lag.at(r.node.Clock.Now()), r.node.Peers.RTT(f.id)
+		lag, trip := f.lag.at(r.node.Clock.Now()), r.tripTo(f)
 		lost := f.match < r.log.Base().Index && lag > trip+caughtUpWithin // it needs a snapshot
 		behind := lost || long && lag > trip+caughtUpWithin/2
 		return behind && r.state.Plan.Copies.Has(f.id) && r.node.Peers.Alive(f.id) && !r.node.Peers.Ailing(f.id)
@@ -191,7 +193,7 @@ func (r *Replica) announce() {
 			notice = r.notice(false)
 		}
 		f.told = header.Stable
-		r.node.Out.Send(f.id, f.lane, notice)
+		r.node.Out.Send(f.id, f.ownLane(), notice)
 	}
 	l.reshaped = false
 }

@@ -159,6 +159,7 @@ func (r *Replica) carryOut() {
 	if r.lead != nil {
 		r.feedAll()
 	}
+	r.passOn()
 }
 
 // store appends to the log and its tail, and holds back the acknowledgements until that is durable.

@@ -13,7 +13,7 @@
 // what it has only when it makes no progress, so a group with nothing to do sends nothing.
 //
 // The rule is applied in leader.go and, for other copies' writes, in direct.go; read.go has what a reader
-// may conclude. feed.go feeds the other copies, election.go finds a leader, steer.go takes the
+// may conclude. feed.go and relay.go feed the other copies, election.go finds a leader, steer.go takes the
 // steps of switches, splits and merges, and rollback.go decides when a copy that has restarted may count again.
 package replica
 
@@ -121,6 +121,8 @@ type Replica struct {
 	vouched uint64
 	// window is about how long entries stay in the tail.
 	window time.Duration
+
+	deliveries []*delivery // that it is relaying; at most one for each replica
 
 	echoes   echoes
 	election election
@@ -237,6 +239,8 @@ func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
 		r.receiveLogReport(from, m)
 	case *wire.Raft:
 		r.receiveRaft(from, m)
+	case *wire.Relay:
+		r.receiveOrder(from, m)
 	case *wire.Notice:
 		r.receiveNotice(from, m)
 	case *wire.Echo:

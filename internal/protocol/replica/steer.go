@@ -295,7 +295,7 @@ func (r *Replica) handOver(heir plan.NodeID) {
 // queueing reports whether a follower is late because of the link to it.
 func (r *Replica) queueing(f *follower) bool {
 	late := f.lag.at(r.node.Clock.Now()) > r.node.Peers.RTT(f.id)+caughtUpWithin
-	return f.lane == wire.Bulk && len(f.inflight) > 0 || (f.waiting || late) && r.node.Out.Slow(f.id, f.lane)
+	return f.route != direct && len(f.inflight) > 0 || (f.waiting || late) && r.node.Out.Slow(f.id, f.lane)
 }
 
 // expireHandover has a leader carry on, if its heir has not taken over in time.
@@ -338,7 +338,7 @@ func (r *Replica) condition(id plan.NodeID) plan.Condition {
 		c.Session = 0
 	}
 	c.Thin = r.node.ThinUplink(id)
-	if f := r.follower(id); f != nil && f.lane == wire.Log {
+	if f := r.follower(id); f != nil && f.route == direct {
 		c.Queueing = r.queueing(f)
 	}
 	if reader, reads := p.Reader(id); reads {

@@ -21,6 +21,21 @@ type (
 		Context                                  []byte
 		Entries                                  []*raftpb.Entry
 	}
+	// Relay has a follower send another replica its entries after After, up to Last, for the leader of Term.
+	Relay struct {
+		Group               plan.GroupID
+		To                  plan.NodeID
+		Lane                Lane
+		Nonce               uint32 // the leader's boot
+		Term, Commit, After uint64
+		Last                group.Position
+	}
+	// Relayed is an append that it then sends. Package replica says why that is safe.
+	Relayed struct {
+		Leader plan.NodeID
+		Nonce  uint32
+		Append Raft
+	}
 	// A Notice says how far a group's log is committed and stable. Both are lasting facts, so any
 	// copy may pass them on.
 	Notice struct {
@@ -108,6 +123,9 @@ type ToGroup interface {
 func (m *Raft) GroupID() plan.GroupID { return m.Group }
 
 // GroupID implements ToGroup.
+func (m *Relay) GroupID() plan.GroupID { return m.Group }
+
+// GroupID implements ToGroup.
 func (m *Notice) GroupID() plan.GroupID { return m.Group }
 
 // GroupID implements ToGroup.
@@ -141,6 +159,27 @@ func (m *Raft) Code(c *codec.Coder) {
 	codec.Bytes(c, &m.Context)
 	raftlog.CodeEntries(c, &m.Entries)
 	c.Require(len(m.Entries) == 0 || m.Entries[0].GetIndex() == m.Index+1)
+}
+
+// Code implements codec.Value.
+func (m *Relay) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Group)
+	codec.Uint(c, &m.To)
+	codec.Uint(c, &m.Lane)
+	codec.Uint(c, &m.Nonce)
+	codec.Uint(c, &m.Term)
+	codec.Uint(c, &m.Commit)
+	codec.Uint(c, &m.After)
+	m.Last.Code(c)
+	c.Require(m.Lane < Lanes && m.After <= m.Last.Index && m.Last.Term != 0)
+}
+
+// Code implements codec.Value.
+func (m *Relayed) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Leader)
+	codec.Uint(c, &m.Nonce)
+	m.Append.Code(c)
+	c.Require(raftpb.MessageType(m.Append.Type) == raftpb.MsgApp && m.Nonce != 0)
 }
 
 // Code implements codec.Value.

@@ -97,4 +97,5 @@ var messages = codec.NewUnion[Message](
 	reflect.TypeFor[Vitals](), reflect.TypeFor[Traffic](), reflect.TypeFor[Shed](), reflect.TypeFor[Legacy](),
 	reflect.TypeFor[Supply](), reflect.TypeFor[LogQuery](), reflect.TypeFor[LogReport](), reflect.TypeFor[Withdraw](),
 	reflect.TypeFor[Checksum](), reflect.TypeFor[Reserve](), reflect.TypeFor[Reserved](),
+	reflect.TypeFor[Relay](), reflect.TypeFor[Relayed](),
 )
