@@ -26,7 +26,12 @@ require (
 	google.golang.org/protobuf v1.36.12
 )
 
-require golang.org/x/term v0.48.0
+require (
+	github.com/klauspost/reedsolomon v1.15.0
+	golang.org/x/term v0.48.0
+)
+
+require github.com/klauspost/cpuid/v2 v2.4.2 // indirect
 
 require (
 	github.com/DataDog/zstd v1.5.7 // indirect

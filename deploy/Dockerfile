@@ -19,6 +19,6 @@ COPY --from=build --chown=65532:65532 /out/data /var/lib/shapeshift
 USER 65532:65532
 WORKDIR /var/lib/shapeshift
 VOLUME /var/lib/shapeshift
-EXPOSE 2379 2380 2381
+EXPOSE 2379 2380 2380/udp 2381
 ENTRYPOINT ["/shapeshift"]
 CMD ["--help"]

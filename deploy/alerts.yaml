@@ -134,3 +134,10 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} reaches {{ $labels.site }} only through other nodes. Check the network between them."
+
+      - alert: PacketLoss
+        expr: shapeshift_peer_loss_ratio > 0.01
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} loses over 1% of its packets for {{ $labels.site }}. Check the network between them."

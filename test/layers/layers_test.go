@@ -35,7 +35,7 @@ var folders = []struct {
 		{"serve", "txn"},
 		{"host"},
 	}},
-	{"network", [][]string{{"certs", "socket"}, {"transport"}}},
+	{"network", [][]string{{"certs", "fec", "socket"}, {"transport"}}},
 	{"server", [][]string{
 		{"hugepages", "memory", "throttle"},
 		{"dashboard", "etcdapi", "loop"},

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/network/fec"
 	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
 )
 
@@ -31,7 +32,8 @@ const (
 // A conn is a connection, and the socket under it if it uses TLS.
 type conn struct {
 	net.Conn
-	tcp net.Conn
+	tcp  net.Conn
+	path *fec.Path // nil unless the connection is protected from loss
 }
 
 // abort closes at once, and discards what the kernel has not sent, lest it arrive long after.
@@ -117,8 +119,12 @@ func (l *link) dial(ctx context.Context, timeout time.Duration) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 
+	remote := target.Site != id.self.Site
 	h := &hello{Cluster: id.cluster, From: id.self, Expected: target.ID, Lane: l.lane}
-	c, err := t.open(ctx, target.Peer, target.Site != id.self.Site, func(c *conn) error {
+	c, err := t.open(ctx, target.Peer, remote, func(c *conn) error {
+		if remote && t.config.Proxy == "" && t.endpoint != nil {
+			c.path, h.Protected = t.pathTo(target.Site), true
+		}
 		began := now()
 		if err := greet(c, h); err != nil {
 			return err
@@ -167,7 +173,7 @@ func (t *Transport) open(
 	if proxied {
 		first = t.config.Proxy
 	}
-	dialer := net.Dialer{Control: tuneSocket}
+	dialer := net.Dialer{Control: tuneSocket(remote && !proxied)}
 	tcp, err := dialer.DialContext(ctx, "tcp", first)
 	if err != nil {
 		return nil, err

@@ -30,11 +30,12 @@ func (e versionError) Error() string {
 }
 
 type hello struct {
-	Call     bool // a request follows, and the other fields are unset
-	Cluster  uint64
-	From     roster.Member
-	Expected plan.NodeID
-	Lane     wire.Lane
+	Call      bool // a request follows, and the other fields are unset
+	Cluster   uint64
+	From      roster.Member
+	Expected  plan.NodeID
+	Lane      wire.Lane
+	Protected bool // the packets come through package fec
 }
 
 func (h *hello) Code(c *codec.Coder) {
@@ -43,6 +44,7 @@ func (h *hello) Code(c *codec.Coder) {
 	h.From.Code(c)
 	codec.Uint(c, &h.Expected)
 	codec.Uint(c, &h.Lane)
+	codec.Bool(c, &h.Protected)
 	c.Require(h.Lane < wire.Lanes && (h.Call || h.From.ID != 0))
 }
 

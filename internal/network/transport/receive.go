@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/network/fec"
 	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -95,6 +96,11 @@ func (t *Transport) serve(tcp net.Conn) {
 	// From here a dialler that vanishes is found by TCP's keep-alive, which Go's listeners turn on.
 	c.SetDeadline(time.Time{})
 	defer context.AfterFunc(p.ctx, hangUp)()
+	if h.Protected {
+		c = fec.NewReceiver(c, t.endpoint)
+		defer c.Close()
+		defer hangUp() // first, or TLS would wait to say goodbye
+	}
 	if err := t.receive(c, p, h.Lane); errors.Is(err, codec.ErrMalformed) {
 		t.warn("a peer sent a bad packet", "peer", h.From.Name, "address", address, "error", err)
 	}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -10,9 +11,27 @@ import (
 // which behind a full link are seconds of packets that Queued cannot show and staleness cannot drop.
 const maxUnsent = 64 << 10
 
-func tuneSocket(_, _ string, socket syscall.RawConn) error {
-	return socket.Control(func(fd uintptr) {
-		// A kernel without the option only hides more of the queue.
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent)
-	})
+// tuneSocket returns what to do to a socket before it dials. A kernel that refuses an option only works less well.
+func tuneSocket(toAnotherSite bool) func(_, _ string, _ syscall.RawConn) error {
+	return func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent)
+			if toAnotherSite {
+				// CUBIC takes every loss for congestion, which at 2% and 150 ms leaves it about 100 KB/s.
+				_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+			}
+		})
+	}
+}
+
+// countSegments returns how many segments of data a TCP connection has sent, and how many of them were retransmissions.
+func countSegments(c net.Conn) (sent, retransmitted uint32) {
+	if socket, err := c.(syscall.Conn).SyscallConn(); err == nil {
+		socket.Control(func(fd uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				sent, retransmitted = info.Data_segs_out, info.Total_retrans
+			}
+		})
+	}
+	return sent, retransmitted
 }

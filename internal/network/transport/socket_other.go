@@ -2,6 +2,12 @@
 
 package transport
 
-import "syscall"
+import (
+	"net"
+	"syscall"
+)
 
-func tuneSocket(_, _ string, _ syscall.RawConn) error { return nil }
+func tuneSocket(bool) func(_, _ string, _ syscall.RawConn) error { return nil }
+
+// countSegments knows of no loss, so datagrams are never sent.
+func countSegments(net.Conn) (sent, retransmitted uint32) { return 0, 0 }

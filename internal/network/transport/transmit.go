@@ -51,8 +51,14 @@ func (l *link) transmit(ctx context.Context, c *conn) error {
 	l.rouseSiblings()
 
 	ctx, fail := context.WithCancelCause(ctx)
-	context.AfterFunc(ctx, c.abort)
 	tx := &transmitter{link: l, conn: c, acked: make(chan struct{}, 1), timer: time.NewTimer(time.Hour)}
+	if c.path != nil {
+		tx.protect()
+	}
+	context.AfterFunc(ctx, func() {
+		c.abort()
+		c.Close() // which now only releases what is above the socket
+	})
 	defer tx.timer.Stop()
 	deaf := make(chan struct{})
 	go func() {

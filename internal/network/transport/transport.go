@@ -6,6 +6,8 @@
 // which are never used to resend. They show that the path is alive, measure its delay, and drive the
 // window by which the Bulk lane yields to the others.
 //
+// A direct connection to another site goes through package fec, which takes to UDP while the way there loses packets.
+//
 // A packet arrives whole and at most once, and only at the node that it was meant for. It may be
 // lost. A lane keeps its packets in order, except across a change of connection.
 package transport
@@ -24,6 +26,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/network/fec"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -33,7 +36,9 @@ const MaxPacket = 128 << 20
 // Config is what a Transport needs. Its callbacks are called from many goroutines at once.
 type Config struct {
 	Listener net.Listener // plain TCP; closed by Close
-	Proxy    string       // an HTTP CONNECT proxy for other sites and for Call; "" dials directly
+	// Datagrams is a UDP socket with the listener's address and port; closed by Close. It may be nil.
+	Datagrams fec.Socket
+	Proxy     string // an HTTP CONNECT proxy for other sites and for Call; "" dials directly
 
 	ServerTLS, ClientTLS *tls.Config // both or neither
 
@@ -57,6 +62,9 @@ type Transport struct {
 	cancel    context.CancelFunc
 	accepted  chan struct{} // holds a token for each accepted connection that is open
 	idleAfter time.Duration
+	endpoint  *fec.Endpoint // nil without Datagrams
+	paths     sync.Map      // plan.Site -> *fec.Path
+	segments  func(net.Conn) (sent, retransmitted uint32)
 
 	identity atomic.Pointer[identity]
 	peers    atomic.Pointer[map[plan.NodeID]*peer] // replaced under mu, never modified
@@ -81,10 +89,15 @@ func Start(config Config) *Transport {
 		config:    config,
 		accepted:  make(chan struct{}, maxAccepted),
 		idleAfter: idleAfter,
+		segments:  countSegments,
 		roster:    &roster.Roster{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.peers.Store(&map[plan.NodeID]*peer{})
+	if config.Datagrams != nil {
+		t.endpoint = fec.NewEndpoint(config.Datagrams)
+		t.spawn(t.endpoint.Serve)
+	}
 	t.spawn(t.listen)
 	return t
 }
@@ -158,6 +171,9 @@ func (t *Transport) Close() {
 	t.mu.Unlock()
 	t.cancel()
 	t.config.Listener.Close()
+	if t.config.Datagrams != nil {
+		t.config.Datagrams.Close()
+	}
 	t.running.Wait()
 }
 

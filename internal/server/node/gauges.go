@@ -47,6 +47,7 @@ func (current gauges) Collect(out chan<- prometheus.Metric) {
 	s.link("out", running.Status().Link.Out)
 	s.checks(running.Status().Counts)
 	s.traffic(l.peers.Stats(), running.Roster())
+	s.loss(l.peers, running.Roster())
 	s.store(l.store.Metrics())
 }
 
@@ -130,6 +131,16 @@ func (s scrape) checks(c host.Counts) {
 	s.add("checked_bytes_total", "About how much this node has read to work out checksums.", float64(c.Hashed), nil)
 	s.add("quarantines_total", "Replicas on this node that were taken out of use for differing from the majority.",
 		float64(c.Quarantines), nil)
+}
+
+func (s scrape) loss(peers *transport.Transport, r *roster.Roster) {
+	for _, site := range r.Sites() {
+		path, labels := peers.Loss(site), prometheus.Labels{"site": string(site)}
+		s.add("peer_loss_ratio", "The share of recent packets for a site that were lost.", path.Loss, labels)
+		s.add("peer_datagram_bytes_total", "Bytes sent to a site by UDP because of loss, with their parity.",
+			float64(path.Datagrams), labels)
+		s.add("peer_resent_bytes_total", "Bytes sent to a site by UDP, and then again by TCP.", float64(path.Resent), labels)
+	}
 }
 
 func (s scrape) traffic(peers []transport.PeerStats, r *roster.Roster) {

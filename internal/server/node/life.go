@@ -121,6 +121,10 @@ func (l *life) startTransport() error {
 		if config.Listener, err = l.listen("listen-peer", &l.ListenPeer); err != nil {
 			return err
 		}
+		if config.Datagrams, err = transport.ListenDatagrams(config.Listener); err != nil {
+			l.Logger.Warn("cannot listen for UDP on the peer port, so packet loss between sites will cost more time",
+				"error", err)
+		}
 	}
 	if l.credentials != nil {
 		config.ServerTLS, config.ClientTLS = l.credentials.PeerListener(), l.credentials.Dialer()

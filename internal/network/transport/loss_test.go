@@ -1,0 +1,69 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+
+	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
+	"github.com/shapeshift-kv/shapeshift/internal/network/fec"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// A lossySocket drops one datagram in thirty.
+type lossySocket struct {
+	fec.Socket
+	count atomic.Int64
+}
+
+func (s *lossySocket) WriteToUDPAddrPort(p []byte, to netip.AddrPort) (int, error) {
+	if s.count.Add(1)%30 == 0 {
+		return len(p), nil
+	}
+	return s.Socket.WriteToUDPAddrPort(p, to)
+}
+
+func TestALossyPathTakesToDatagramsIfItCan(t *testing.T) {
+	authority, _, err := certs.OpenAuthority(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	files, err := authority.Issue(certs.Request{Role: certs.Node, Name: "node"})
+	credentials, loadErr := certs.Load(files)
+	if err = errors.Join(err, loadErr); err != nil {
+		t.Fatal(err)
+	}
+	withTLS := func(c *Config) { c.ServerTLS, c.ClientTLS = credentials.PeerListener(), credentials.Dialer() }
+	withUDP := func(c *Config) {
+		socket, err := ListenDatagrams(c.Listener)
+		if err != nil {
+			t.Skip("the port is taken for UDP:", err)
+		}
+		c.Datagrams = &lossySocket{Socket: socket}
+	}
+	for _, listens := range []bool{true, false} {
+		options := []func(*Config){withTLS}
+		if listens {
+			options = append(options, withUDP)
+		}
+		a, b := startBlank(t, 1, "", withTLS, withUDP), startBlank(t, 2, "", options...)
+		b.member.Site = "there"
+		introduce(a, b)
+		var polls atomic.Uint32
+		a.segments = func(net.Conn) (sent, retransmitted uint32) { return 100 * polls.Add(1), 3 * polls.Load() }
+
+		var number uint64
+		eventually(t, "datagrams carry the packets, or probes go unanswered", func() bool {
+			number++
+			packet := numbered(number, int(number*997%20_000))
+			a.Send(2, wire.Log, packet)
+			if got := next(t, b.arrivals).packet; string(appendFrame(nil, got)) != string(appendFrame(nil, packet)) {
+				t.Fatalf("wanted packet %d, got %d", number, got.Mark)
+			}
+			sent := a.Loss("there").Datagrams
+			return sent > 1<<20 || !listens && sent > 100
+		})
+	}
+}
