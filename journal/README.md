@@ -71,7 +71,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | file | what it holds |
 | --- | --- |
 | [model-check](model-check.md) | The holes that the Spin models found in the design. |
-| [simulation](simulation.md) | How the production code runs on virtual time, and what that cannot see. |
+| [simulation](simulation.md) | How the production code runs on virtual time, and what that cannot see; links with capacity, and the collapse reproduced. |
 | [knobs](knobs.md) | Seeds draw their own small bounds and timeouts; four checks that had been weakened, and what they showed. |
 | [audit](audit.md) | Each promise checked from outside, under faults, with the results. |
 | [chaos-operators](chaos-operators.md) | `shapeshift chaos` judges changes and the keys that keep a majority, fails what it did not test, and has operators act during faults. |

@@ -200,6 +200,7 @@ each, differed from one to the next, and had never been traced.
   which was 70% of the time. So no node can crash during a workload.
 
 Seeds use none of this, except the new family `TestCongested`. Seeds 1 to 24 gave the same counts before and after.
+The first 300 of the new family passed when it was added: five hours of virtual time, and no finding.
 
 ### The collapse
 
@@ -213,8 +214,8 @@ Seeds use none of this, except the new family `TestCongested`. Seeds 1 to 24 gav
 | bloated, seed 1 | 27.7 | 32.4 | 81.2 | 140 | 630 | 279 | 28 |
 
 As in the real runs, the outcome turns on the seed, and the worst of it falls on sites with no cap. Seed 1 collapses in
-`telemetry`, the phase whose bytes fit most easily. The hub's outgoing side was 1% used by entries before it, and 73% ten
-seconds in: the hub had been given other sites' writes to send on, and nothing priced that.
+`telemetry`, the phase whose bytes fit most easily. The hub's outgoing side was 1% used by entries before it, and 77% in its
+first five seconds, although the hub hardly writes then. So it had taken the lead of other sites' groups.
 
 The comparison with real processes was at 468d9a8, with a tenth of the rate and rows and half the length, one run each.
 The real lab had four cores, and one while it loaded.
