@@ -185,6 +185,21 @@ func TestASiteHandsOverItsLeadersWhileItsLinkIsFull(t *testing.T) {
 	}
 }
 
+func TestAcknowledgementsDoNotQueueBehindRequests(t *testing.T) {
+	h := newHub(t, 1, 1, 1)
+	h.network.capacity.limit(0, hubRate/4, 0)
+	for range 100 { // over three seconds of the link
+		h.write(2, 0, hubValue)
+		h.write(3, 0, hubValue)
+	}
+	h.sleep(200 * time.Millisecond)
+	h.write(1, 1, 0)
+	o := h.clients.history[len(h.clients.history)-1]
+	if h.sleep(250 * time.Millisecond); o.endedAt == 0 || o.err != nil {
+		t.Errorf("the hub's own write is still waiting, or gave %v", o.err)
+	}
+}
+
 func TestAVoterLeavesTheBackgroundWhenItIsNeeded(t *testing.T) {
 	h := newHub(t, 1, 1, 1, 1)
 	lanes := func(want wire.Lane) {

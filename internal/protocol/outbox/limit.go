@@ -65,6 +65,20 @@ func (o *Outbox) Slow(to plan.NodeID, lane wire.Lane) bool {
 	return o.standing(o.queue(to, lane)) || o.thin(to)
 }
 
+// AckLane returns the lane for an acknowledgement. That is Client, where it shares packets with requests, unless
+// those have lately been queueing. A leader that is flooded with requests could then commit nothing, not even
+// the entries that would take it away from the flood.
+func (o *Outbox) AckLane(to plan.NodeID) wire.Lane {
+	q := o.queue(to, wire.Client)
+	if o.network.Queued(to, wire.Client) > minLimit {
+		q.slowAt = o.now
+	}
+	if o.standing(q) {
+		return wire.Control
+	}
+	return wire.Client
+}
+
 // Share returns about how many bytes of one sender's entries a lane carries in QueueTime.
 func (o *Outbox) Share(to plan.NodeID, lane wire.Lane) int {
 	q := o.limited(to, lane)

@@ -63,7 +63,7 @@ func (r *Replica) echo(term, index uint64) {
 	message := &wire.Echo{Group: r.state.ID, Term: term, Index: index}
 	for _, id := range listeners {
 		if id != r.node.Self && !r.outrun().Has(id) {
-			r.node.Out.Send(id, wire.Client, message)
+			r.node.Out.Send(id, r.node.Out.AckLane(id), message)
 		}
 	}
 }

@@ -239,7 +239,7 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 	}
 	switch m.GetType() {
 	case raftpb.MsgAppResp:
-		r.node.Out.Send(to, wire.Client, out)
+		r.node.Out.Send(to, r.node.Out.AckLane(to), out)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		r.solicit(to, out)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
