@@ -170,7 +170,7 @@ func play(t *testing.T, tolerance float64, script func(*rig)) {
 		r.sender = NewSender(tcp, Options{
 			Endpoint: back.to, Path: &r.path, Tolerance: tolerance,
 			RoundTrip: func() time.Duration { return 2 * oneWay },
-			Progress:  func() {},
+			Progress:  func(uint64) {},
 			Segments: func() (sent, again uint32) {
 				r.set(func() { sent, again = r.segments, r.retransmitted })
 				return sent, again

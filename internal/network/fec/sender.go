@@ -40,7 +40,7 @@ type Options struct {
 
 	RoundTrip func() time.Duration                // the least of late
 	Segments  func() (sent, retransmitted uint32) // the connection's totals, which may wrap; or zero if unknown
-	Progress  func()                              // is told when a report shows that more has been received
+	Progress  func(received uint64)               // is told when a report shows that more of the stream has arrived
 }
 
 // A block is data shards that share their parity.
@@ -227,8 +227,11 @@ func (s *Sender) closeBlock(now time.Time) {
 
 // handle takes in a report.
 func (s *Sender) handle(sequence uint64, body []byte, _ netip.AddrPort) {
-	if len(body) == reportSize && s.hear(time.Now(), sequence, parseReport(body)) {
-		s.options.Progress()
+	if len(body) != reportSize {
+		return
+	}
+	if r := parseReport(body); s.hear(time.Now(), sequence, r) {
+		s.options.Progress(r.received)
 	}
 }
 

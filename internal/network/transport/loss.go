@@ -57,13 +57,17 @@ func (tx *transmitter) protect() {
 			defer tx.peer.mu.Unlock()
 			return tx.peer.base.min()
 		},
-		// The acknowledgements still come by TCP, and a few unlucky losses make them look like a black hole.
-		Progress: func() {
-			tx.peer.mu.Lock()
-			defer tx.peer.mu.Unlock()
-			if tx.flight.outstanding() > 0 {
-				tx.expectAck()
-			}
-		},
+		Progress: tx.confirm,
 	})
+}
+
+// confirm notes that datagrams have arrived. The acknowledgements still come by TCP, where a few unlucky
+// losses would look like a black hole.
+func (tx *transmitter) confirm(received uint64) {
+	tx.peer.mu.Lock()
+	defer tx.peer.mu.Unlock()
+	tx.confirmed = int64(received)
+	if tx.flight.outstanding() > 0 {
+		tx.expectAck()
+	}
 }

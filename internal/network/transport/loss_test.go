@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
 	"github.com/shapeshift-kv/shapeshift/internal/network/fec"
@@ -65,5 +66,33 @@ func TestALossyPathTakesToDatagramsIfItCan(t *testing.T) {
 			sent := a.Loss("there").Datagrams
 			return sent > 1<<20 || !listens && sent > 100
 		})
+	}
+}
+
+// A deadlineConn remembers its read deadline.
+type deadlineConn struct {
+	net.Conn
+	deadline time.Time
+}
+
+func (c *deadlineConn) SetReadDeadline(at time.Time) error {
+	c.deadline = at
+	return nil
+}
+
+func TestConfirmedDatagramsAreNoBlackHole(t *testing.T) {
+	a, _ := startPair(t)
+	c := new(deadlineConn)
+	tx := &transmitter{link: newLink(a.Transport, a.peer(2), wire.Log), conn: &conn{Conn: c}}
+	patient := func() bool { return time.Until(c.deadline) > silenceLimit }
+	tx.tryAdmit(100)
+	if tx.confirm(50); patient() {
+		t.Error("bytes that are not confirmed get too long")
+	}
+	if tx.confirm(100); !patient() {
+		t.Error("a late acknowledgement would reset a connection that has delivered everything")
+	}
+	if tx.tryAdmit(100); patient() {
+		t.Error("new bytes get too long")
 	}
 }

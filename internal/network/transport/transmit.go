@@ -19,6 +19,8 @@ const (
 	// A connection is taken for a black hole when bytes are outstanding and nothing has been heard
 	// for this long, plus two round trips. TCP itself would keep trying for minutes, ever more rarely.
 	silenceLimit = time.Second
+	// It gets this long if all those bytes are known to have arrived as datagrams.
+	confirmedSilenceLimit = 10 * time.Second
 
 	// bulkLinger gathers a trickle of Bulk packets into fewer writes. Nobody waits for them.
 	bulkLinger = 2 * time.Millisecond
@@ -35,7 +37,9 @@ type transmitter struct {
 	conn  *conn
 	acked chan struct{} // the window may have opened
 	timer *time.Timer   // for the writer's pauses
-	pacer pacer
+
+	confirmed int64 // bytes, by reports on datagrams; guarded by peer.mu
+	pacer     pacer
 }
 
 // transmit sends until the connection fails, or returns nil once it is idle.
@@ -177,10 +181,11 @@ func (tx *transmitter) tryAdmit(want int) (n int, wait time.Duration) {
 		}
 		tx.pacer.wrote(want, pace)
 	}
-	if tx.flight.outstanding() == 0 {
+	idle := tx.flight.written == max(tx.flight.acked, tx.confirmed)
+	tx.flight.add(at, want)
+	if idle {
 		tx.expectAck()
 	}
-	tx.flight.add(at, want)
 	return want, 0
 }
 
@@ -197,7 +202,11 @@ func (tx *transmitter) pause(ctx context.Context, d time.Duration, early <-chan 
 
 // expectAck arms the black hole detector. The caller holds peer.mu.
 func (tx *transmitter) expectAck() {
-	tx.conn.SetReadDeadline(time.Now().Add(silenceLimit + 2*tx.peer.base.latest))
+	limit := silenceLimit
+	if tx.confirmed >= tx.flight.written {
+		limit = confirmedSilenceLimit
+	}
+	tx.conn.SetReadDeadline(time.Now().Add(limit + 2*tx.peer.base.latest))
 }
 
 func (tx *transmitter) readAcks() error {
