@@ -171,9 +171,9 @@ func play(t *testing.T, tolerance float64, script func(*rig)) {
 			Endpoint: back.to, Path: &r.path, Tolerance: tolerance,
 			RoundTrip: func() time.Duration { return 2 * oneWay },
 			Progress:  func(uint64) {},
-			Segments: func() (sent, again uint32) {
-				r.set(func() { sent, again = r.segments, r.retransmitted })
-				return sent, again
+			TCP: func() (stats TCPStats) {
+				r.set(func() { stats = TCPStats{r.segments, r.retransmitted, 2*oneWay + r.queue} })
+				return stats
 			},
 		})
 		go r.read(NewReceiver(tcp, out.to))
@@ -269,6 +269,26 @@ func TestLossCostsNoRoundTrips(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnlyLossWithoutCongestionOrDatagramsExcusesDelay(t *testing.T) {
+	play(t, 2e-3, func(r *rig) {
+		for i, step := range []struct {
+			change  func()
+			excused bool
+		}{
+			{func() {}, false},
+			{func() { r.loss, r.blocked = 0.02, true }, true},
+			{func() { r.blocked = false }, false},
+			{func() { r.blocked = true }, true},
+			{func() { r.queue = 60 * ms }, false},
+		} {
+			r.set(step.change)
+			if r.send(400, 1000, 3*ms); r.sender.Excused() > 0 != step.excused {
+				r.t.Errorf("after step %d, %v is excused", i, r.sender.Excused())
+			}
+		}
+	})
 }
 
 func TestHeartbeatsAreNeverLateEnoughForDoubt(t *testing.T) {

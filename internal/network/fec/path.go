@@ -106,7 +106,7 @@ func (p *Path) judge(now time.Time) {
 	// One late round trip proves nothing, and chance alone varies a count by about its square root.
 	limit := heavyLoss * p.periodSent
 	congested := over && p.queued > 1 || p.periodLost > limit+3*math.Sqrt(limit)+2
-	if congested && !now.Before(p.resumeAt) {
+	if congested && p.lossy && !now.Before(p.resumeAt) {
 		if now.Sub(p.resumeAt) > longestBackOff {
 			p.backOff = 0
 		}

@@ -20,6 +20,9 @@ const (
 
 	// How often at most the kernel is asked about retransmissions, and a way for datagrams is tried.
 	pollEvery, probeEvery = 200 * time.Millisecond, 200 * time.Millisecond
+	// With fewer segments than this between polls, delayed acknowledgements add up to delayedAck to the kernel's round trip.
+	busySegments = 16
+	delayedAck   = 40 * time.Millisecond
 
 	// The congestion window bounds the unconfirmed bytes. It starts at firstWindow, and doubles in each
 	// round trip that needs it and meets no queue. Congestion ends datagrams, so it never has to shrink.
@@ -31,16 +34,22 @@ const (
 
 // Options describe a Sender's connection.
 type Options struct {
-	Endpoint *Endpoint
+	Endpoint *Endpoint      // with none, the Sender only measures
 	To       netip.AddrPort // the Receiver's Endpoint
 	Path     *Path
 
 	// Tolerance is the acceptable chance that a block cannot be rebuilt, which stalls the stream for a round trip.
 	Tolerance float64
 
-	RoundTrip func() time.Duration                // the least of late
-	Segments  func() (sent, retransmitted uint32) // the connection's totals, which may wrap; or zero if unknown
-	Progress  func(received uint64)               // is told when a report shows that more of the stream has arrived
+	RoundTrip func() time.Duration  // the least of late
+	TCP       func() TCPStats       // zero if unknown
+	Progress  func(received uint64) // is told when a report shows that more of the stream has arrived
+}
+
+// TCPStats is what the kernel knows of a connection.
+type TCPStats struct {
+	Sent, Retransmitted uint32        // total segments, which may wrap
+	RoundTrip           time.Duration // smoothed; unlike the stream's, it leaves out waits for retransmissions
 }
 
 // A block is data shards that share their parity.
@@ -63,10 +72,10 @@ type Sender struct {
 	closeOnce sync.Once
 
 	// writing is taken before mu, and is held from choosing records until they are written.
-	writing                 sync.Mutex
-	records                 []byte
-	polledAt                time.Time
-	segments, retransmitted uint32
+	writing  sync.Mutex
+	records  []byte
+	polledAt time.Time
+	polled   TCPStats
 
 	mu      sync.Mutex
 	offset  uint64   // of the next byte
@@ -276,13 +285,7 @@ func (s *Sender) writeRecord(data []byte) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	now := time.Now()
-	if now.Sub(s.polledAt) >= pollEvery {
-		s.polledAt = now
-		if sent, again := s.options.Segments(); sent != 0 {
-			s.options.Path.notePackets(now, int(sent-s.segments), int(again-s.retransmitted))
-			s.segments, s.retransmitted = sent, again
-		}
-	}
+	s.poll(now)
 
 	s.mu.Lock()
 	s.records = s.records[:0]
@@ -293,13 +296,41 @@ func (s *Sender) writeRecord(data []byte) error {
 		}
 		s.appendResent(len(s.unconfirmed))
 	}
-	if _, wanted := s.options.Path.protection(now); wanted && !s.isClosed() {
+	if _, wanted := s.options.Path.protection(now); wanted && s.options.Endpoint != nil && !s.isClosed() {
 		s.probe(now)
 	}
 	s.records = appendRecord(s.records, s.offset, data)
 	s.offset += uint64(len(data))
 	s.mu.Unlock()
 	return s.flush()
+}
+
+// poll tells the Path what has become of the connection's segments.
+func (s *Sender) poll(now time.Time) {
+	if now.Sub(s.polledAt) < pollEvery {
+		return
+	}
+	s.polledAt = now
+	stats := s.options.TCP()
+	if stats.Sent == 0 {
+		return
+	}
+	sent := int(stats.Sent - s.polled.Sent)
+	s.options.Path.notePackets(now, sent, int(stats.Retransmitted-s.polled.Retransmitted))
+	if s.polled = stats; sent >= busySegments || stats.RoundTrip > s.unqueued()+delayedAck {
+		s.options.Path.noteRoundTrip(stats.RoundTrip > s.unqueued())
+	}
+}
+
+// Excused returns how long bytes written now may wait for retransmissions, if that would be no sign of
+// congestion. It is zero unless the path is lossy, shows no congestion, and yet has no way for datagrams.
+func (s *Sender) Excused() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, wanted := s.options.Path.protection(time.Now()); !wanted || s.works {
+		return 0
+	}
+	return s.options.RoundTrip() * 5 / 2 // two retransmissions
 }
 
 // probe offers a session the first time, and afterwards asks for a report.

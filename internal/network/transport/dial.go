@@ -122,7 +122,7 @@ func (l *link) dial(ctx context.Context, timeout time.Duration) (*conn, error) {
 	remote := target.Site != id.self.Site
 	h := &hello{Cluster: id.cluster, From: id.self, Expected: target.ID, Lane: l.lane}
 	c, err := t.open(ctx, target.Peer, remote, func(c *conn) error {
-		if remote && t.config.Proxy == "" && t.endpoint != nil {
+		if remote && t.config.Proxy == "" {
 			c.path, h.Protected = t.pathTo(target.Site), true
 		}
 		began := now()

@@ -33,6 +33,7 @@ type link struct {
 	running   atomic.Bool
 	connected atomic.Bool
 	sent      atomic.Int64
+	excused   atomic.Uint32 // milliseconds, for wire.Hop
 
 	// Guarded by peer.mu.
 	flight flight // of the current connection
@@ -51,6 +52,7 @@ func (l *link) send(packet *wire.Packet) {
 		l.queue.dropped.Add(1)
 		return
 	}
+	packet.Hop.Excused = l.excused.Load()
 	if l.queue.push(packet, now()) {
 		l.rouse()
 	}

@@ -46,12 +46,12 @@ func (t *Transport) Loss(site plan.Site) fec.Stats { return t.pathTo(site).Stats
 // protect sends all further writes through package fec.
 func (tx *transmitter) protect() {
 	tcp := tx.conn.tcp
-	tx.conn.Conn = fec.NewSender(tx.conn.Conn, fec.Options{
+	tx.protected = fec.NewSender(tx.conn.Conn, fec.Options{
 		Endpoint:  tx.transport.endpoint,
 		To:        tcp.RemoteAddr().(*net.TCPAddr).AddrPort(),
 		Path:      tx.conn.path,
 		Tolerance: stallTolerance[tx.lane],
-		Segments:  func() (uint32, uint32) { return tx.transport.segments(tcp) },
+		TCP:       func() fec.TCPStats { return tx.transport.tcpStats(tcp) },
 		RoundTrip: func() time.Duration {
 			tx.peer.mu.Lock()
 			defer tx.peer.mu.Unlock()
@@ -59,6 +59,17 @@ func (tx *transmitter) protect() {
 		},
 		Progress: tx.confirm,
 	})
+	tx.conn.Conn = tx.protected
+}
+
+// excuse brings up to date how much delay is put down to loss, and returns it. Without this, both the Bulk
+// window and the learning of capacities would take TCP's waits for retransmissions for a full link.
+func (tx *transmitter) excuse() (excused time.Duration) {
+	if tx.protected != nil {
+		excused = tx.protected.Excused()
+	}
+	tx.excused.Store(uint32(excused.Milliseconds()))
+	return excused
 }
 
 // confirm notes that datagrams have arrived. The acknowledgements still come by TCP, where a few unlucky

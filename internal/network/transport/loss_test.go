@@ -53,7 +53,10 @@ func TestALossyPathTakesToDatagramsIfItCan(t *testing.T) {
 		b.member.Site = "there"
 		introduce(a, b)
 		var polls atomic.Uint32
-		a.segments = func(net.Conn) (sent, retransmitted uint32) { return 100 * polls.Add(1), 3 * polls.Load() }
+		a.tcpStats = func(net.Conn) fec.TCPStats {
+			n := polls.Add(1)
+			return fec.TCPStats{Sent: 100 * n, Retransmitted: 3 * n}
+		}
 
 		var number uint64
 		eventually(t, "datagrams carry the packets, or probes go unanswered", func() bool {
@@ -94,5 +97,26 @@ func TestConfirmedDatagramsAreNoBlackHole(t *testing.T) {
 	}
 	if tx.tryAdmit(100); patient() {
 		t.Error("new bytes get too long")
+	}
+}
+
+func TestPacketsSayWhatDelayLossExcuses(t *testing.T) {
+	a, _ := startPair(t)
+	l := newLink(a.Transport, a.peer(2), wire.Log)
+	l.running.Store(true) // so that it does not dial
+	tcp, err := net.Dial("tcp", a.member.Peer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer tcp.Close()
+	a.tcpStats = func(net.Conn) fec.TCPStats { return fec.TCPStats{Sent: 200, Retransmitted: 10} }
+	l.peer.base.observe(now(), 100*ms)
+	tx := &transmitter{link: l, conn: &conn{Conn: scriptedConn{}, tcp: tcp, path: new(fec.Path)}}
+	tx.protect()
+	tx.conn.Write([]byte("x"))
+	tx.acknowledge(0, 0)
+	packet := numbered(1, 0)
+	if l.send(packet); packet.Hop.Excused != 250 {
+		t.Errorf("%d ms are excused", packet.Hop.Excused)
 	}
 }

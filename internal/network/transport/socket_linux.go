@@ -3,8 +3,11 @@ package transport
 import (
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shapeshift-kv/shapeshift/internal/network/fec"
 )
 
 // maxUnsent bounds what the kernel holds unsent for a connection. Left alone it takes megabytes,
@@ -24,14 +27,14 @@ func tuneSocket(toAnotherSite bool) func(_, _ string, _ syscall.RawConn) error {
 	}
 }
 
-// countSegments returns how many segments of data a TCP connection has sent, and how many of them were retransmissions.
-func countSegments(c net.Conn) (sent, retransmitted uint32) {
+func readTCPStats(c net.Conn) (stats fec.TCPStats) {
 	if socket, err := c.(syscall.Conn).SyscallConn(); err == nil {
 		socket.Control(func(fd uintptr) {
 			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				sent, retransmitted = info.Data_segs_out, info.Total_retrans
+				stats.Sent, stats.Retransmitted = info.Data_segs_out, info.Total_retrans
+				stats.RoundTrip = time.Duration(info.Rtt) * time.Microsecond
 			}
 		})
 	}
-	return sent, retransmitted
+	return stats
 }

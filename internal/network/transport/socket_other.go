@@ -5,9 +5,11 @@ package transport
 import (
 	"net"
 	"syscall"
+
+	"github.com/shapeshift-kv/shapeshift/internal/network/fec"
 )
 
 func tuneSocket(bool) func(_, _ string, _ syscall.RawConn) error { return nil }
 
-// countSegments knows of no loss, so datagrams are never sent.
-func countSegments(net.Conn) (sent, retransmitted uint32) { return 0, 0 }
+// readTCPStats knows of no loss, so datagrams are never sent.
+func readTCPStats(net.Conn) fec.TCPStats { return fec.TCPStats{} }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/network/fec"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -38,7 +39,8 @@ type transmitter struct {
 	acked chan struct{} // the window may have opened
 	timer *time.Timer   // for the writer's pauses
 
-	confirmed int64 // bytes, by reports on datagrams; guarded by peer.mu
+	protected *fec.Sender // nil unless conn writes through it
+	confirmed int64       // bytes, by reports on datagrams; guarded by peer.mu
 	pacer     pacer
 }
 
@@ -224,6 +226,7 @@ func (tx *transmitter) readAcks() error {
 }
 
 func (tx *transmitter) acknowledge(ack uint64, peerClock time.Duration) bool {
+	excused := tx.excuse()
 	tx.peer.mu.Lock()
 	defer tx.peer.mu.Unlock()
 	at := now()
@@ -238,7 +241,7 @@ func (tx *transmitter) acknowledge(ack uint64, peerClock time.Duration) bool {
 		base := tx.peer.base.min()
 		outbound := tx.peer.oneWay.observe(at, peerClock-written, max(rtt-base, 0))
 		if tx.window != nil {
-			tx.window.observe(at, rtt, base, outbound)
+			tx.window.observe(at, rtt, base, max(outbound-excused, 0))
 		}
 	}
 	if tx.flight.outstanding() > 0 {

@@ -64,7 +64,7 @@ type Transport struct {
 	idleAfter time.Duration
 	endpoint  *fec.Endpoint // nil without Datagrams
 	paths     sync.Map      // plan.Site -> *fec.Path
-	segments  func(net.Conn) (sent, retransmitted uint32)
+	tcpStats  func(net.Conn) fec.TCPStats
 
 	identity atomic.Pointer[identity]
 	peers    atomic.Pointer[map[plan.NodeID]*peer] // replaced under mu, never modified
@@ -89,7 +89,7 @@ func Start(config Config) *Transport {
 		config:    config,
 		accepted:  make(chan struct{}, maxAccepted),
 		idleAfter: idleAfter,
-		segments:  countSegments,
+		tcpStats:  readTCPStats,
 		roster:    &roster.Roster{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())

@@ -46,7 +46,8 @@ func (m *meteredNetwork) received(from plan.NodeID, packet *wire.Packet) {
 		return
 	}
 	sent := clock.Instant(time.Duration(hop.Sent) * time.Millisecond)
-	m.meter.Received(pathOf(from, hop.Lane), hop.Size, packet.Boot.Nonce, sent, m.clock.Now())
+	excused := time.Duration(hop.Excused) * time.Millisecond
+	m.meter.Received(pathOf(from, hop.Lane), hop.Size, packet.Boot.Nonce, sent, m.clock.Now(), excused)
 }
 
 // repace passes on the paces that are now in force.

@@ -46,7 +46,10 @@ type Packet struct {
 type Hop struct {
 	Lane Lane
 	Sent int64 // milliseconds on the last node's monotonic clock
-	Size int   // in bytes. It is not encoded: the network sets it on sending, and on receiving
+	// Excused is how many milliseconds of delay may be a wait for a retransmission, and so no sign of
+	// a full link. The network sets it, on a path that loses packets without being congested.
+	Excused uint32
+	Size    int // in bytes. It is not encoded: the network sets it on sending, and on receiving
 }
 
 // A Detour is a packet's way through a third node, which passes it on unchanged.
@@ -82,6 +85,7 @@ func (p *Packet) Code(c *codec.Coder) {
 	codec.Optional(c, &p.Detour)
 	codec.Uint(c, &p.Hop.Lane)
 	codec.Int(c, &p.Hop.Sent)
+	codec.Uint(c, &p.Hop.Excused)
 	c.Require(p.Hop.Lane < Lanes)
 	codec.Slice(c, &p.Messages, messages.Code)
 }

@@ -238,7 +238,7 @@ func TestTheMeterCountsWhatLeftAndTheQueueThatEveryPacketMet(t *testing.T) {
 		return m.Read(now, "a", func(plan.NodeID) plan.Site { return "b" }, queued)
 	}
 	receive := func(p Path, boot uint32, took time.Duration) {
-		m.Received(p, 1000, boot, now.Add(theirClock-took), now)
+		m.Received(p, 1000, boot, now.Add(theirClock-took), now, 0)
 	}
 	receive(log, 1, 40*time.Millisecond)
 	read()
@@ -257,5 +257,20 @@ func TestTheMeterCountsWhatLeftAndTheQueueThatEveryPacketMet(t *testing.T) {
 	receive(log, 2, time.Minute) // the peer has restarted, with another clock
 	if r := read(); r.Out.Foreground != 3000 || r.Arrivals[0].Queue != 0 {
 		t.Errorf("the next report is %+v", r)
+	}
+}
+
+func TestAWaitForARetransmissionIsNoQueue(t *testing.T) {
+	var m Meter
+	now := clock.Instant(time.Hour)
+	queue := func(took, excused time.Duration) float64 {
+		now = now.Add(time.Second)
+		m.Received(Path{Peer: 2}, 1000, 1, now.Add(-took), now, excused)
+		return m.Read(now, "a", func(plan.NodeID) plan.Site { return "b" }, func(Path) int { return 0 }).Arrivals[0].Queue
+	}
+	const ms = time.Millisecond
+	queue(75*ms, 300*ms)
+	if lost, full := queue(275*ms, 300*ms), queue(475*ms, 300*ms); lost != 0 || full != 100 {
+		t.Errorf("the queues were %v and %v ms", lost, full)
 	}
 }

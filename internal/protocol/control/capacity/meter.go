@@ -132,7 +132,8 @@ func (m *Meter) Passed(path Path, bytes int) {
 }
 
 // Received notes a packet that was sent at an instant of the peer's clock, in one of the peer's boots.
-func (m *Meter) Received(path Path, bytes int, boot uint32, sent, now clock.Instant) {
+// So much of its delay as is excused does not count as queueing.
+func (m *Meter) Received(path Path, bytes int, boot uint32, sent, now clock.Instant, excused time.Duration) {
 	p, l := m.lane(path)
 	delay := now.Sub(sent)
 	switch {
@@ -143,7 +144,7 @@ func (m *Meter) Received(path Path, bytes int, boot uint32, sent, now clock.Inst
 	default:
 		p.base[0] = min(p.base[0], delay)
 	}
-	queue := max(delay-min(p.base[0], p.base[1]), 0)
+	queue := max(delay-min(p.base[0], p.base[1])-excused, 0)
 	if !l.timed || queue < l.least {
 		l.least, l.timed = queue, true
 	}
