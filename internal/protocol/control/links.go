@@ -39,6 +39,7 @@ const (
 // sparing is which sites a group spares.
 type sparing struct {
 	sites model.Sites
+	taken model.Sites   // those that were taken back while behind, and have yet to catch up
 	until clock.Instant // none is taken back before
 	lasts time.Duration // how long the last sparing was for
 }
@@ -51,7 +52,7 @@ func (s *sparing) set(sites model.Sites, now clock.Instant) {
 		s.lasts = min(max(2*s.lasts, shortestSparing), longestSparing)
 		s.until = now.Add(s.lasts)
 	}
-	s.sites = sites
+	s.sites, s.taken = sites, (s.taken|s.sites)&^sites
 }
 
 // inheritSparing returns the sites that the last leader of a group seems to have spared.
@@ -85,17 +86,32 @@ func (c *Controller) Link() model.Link {
 	return model.Link{}
 }
 
+// Capacity returns the most bytes a second that can reach a node, or zero if no limit is known.
+func (c *Controller) Capacity(to plan.NodeID) float64 {
+	out, in := c.pipesTo(to)
+	return tighter(out.Capacity, in.Capacity)
+}
+
 // Pace returns the most bytes a second that may be sent to a node in the background, or zero for no limit.
 func (c *Controller) Pace(to plan.NodeID) float64 {
-	here, there := c.places.Site(c.Self), c.places.Site(to)
-	if here == there || here < 0 || there < 0 {
-		return 0
+	out, in := c.pipesTo(to)
+	return tighter(out.Pace, in.Pace)
+}
+
+// pipesTo returns the pipes that traffic to a node goes through: out of this site, and into that one.
+func (c *Controller) pipesTo(to plan.NodeID) (out, in model.Pipe) {
+	if here, there := c.places.Site(c.Self), c.places.Site(to); here != there && here >= 0 && there >= 0 {
+		return c.gauge.World.Links[here].Out, c.gauge.World.Links[there].In
 	}
-	out, in := c.gauge.World.Links[here].Out.Pace, c.gauge.World.Links[there].In.Pace
-	if out == 0 || in == 0 {
-		return max(out, in)
+	return out, in
+}
+
+// tighter returns the lower of two limits, of which zero is none.
+func tighter(a, b float64) float64 {
+	if a == 0 || b == 0 {
+		return max(a, b)
 	}
-	return min(out, in)
+	return min(a, b)
 }
 
 // reportTraffic returns what the node has measured, with what it now makes of its site's link.
@@ -170,6 +186,7 @@ func (c *Controller) mindLinks(h *Held, at *situation) (model.Choice, string) {
 		now.spared &^= c.takeBack(h, at, now)
 	}
 	s.spared.set(now.spared, c.Clock.Now())
+	s.spared.taken &^= c.keepingUp(h, at)
 	at.spare(now.spared)
 	if now.Choice == at.choice {
 		return at.choice, ""
@@ -184,7 +201,10 @@ func (c *Controller) notWorthFeeding(h *Held, at *situation) (sites model.Sites)
 		return 0 // a new leader takes every replica to be behind until it has answered
 	}
 	for site := range (at.unspared.Live &^ c.keepingUp(h, at)).All() {
-		feeding := at.model.Demand.Logged() + c.catchingUp(h, at, site)
+		feeding := at.model.Demand.Logged()
+		if !h.steered.spared.taken.Has(site) { // catching up, once begun, is seen through
+			feeding += c.catchingUp(h, at, site)
+		}
 		if feeding >= at.model.Demand.Fetched(site) && !at.world.Links[site].In.Slight(feeding) {
 			sites |= model.Only(site)
 		}

@@ -185,7 +185,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	n.LinkFull, n.Distance = h.controller.LinkFull, h.controller.Distance
 	n.ThinUplink = func(id plan.NodeID) bool { return n.Knobs.AssumeThin>>(id%64)&1 != 0 || h.controller.ThinUplink(id) }
 	n.Out.SetThin(h.controller.LinkFull)
-	h.network.paceTo = h.controller.Pace
+	n.Capacity, h.network.paceTo = h.controller.Capacity, h.controller.Pace
 	n.Need, n.Proposed = h.needs(config), config.Proposed
 	h.upkeep = newUpkeep(h, config)
 	h.router = route.New(route.Config{

@@ -162,6 +162,20 @@ func (r *Replica) Outruns() bool {
 	})
 }
 
+// OutrunsLink reports whether this leader has more to send some replica than that one's link can soon carry.
+func (r *Replica) OutrunsLink() bool {
+	const soon = 250 * time.Millisecond
+	return slices.ContainsFunc(r.lead.followers, func(f *follower) bool {
+		capacity := r.node.Capacity(f.id)
+		if capacity == 0 || !r.state.Plan.Copies.Has(f.id) || !r.node.Peers.Well(f.id) {
+			return false
+		}
+		owed, fromLog := r.Owed(f.id)
+		owed += r.tail.bytesAfter(r.log.Last().Index)
+		return !fromLog || float64(owed) > capacity*(r.tripTo(f)+soon).Seconds()
+	})
+}
+
 // Holds reports whether a copy has told this leader that it has the log up to index.
 func (r *Replica) Holds(id plan.NodeID, index uint64) bool {
 	if id == r.node.Self {

@@ -65,6 +65,8 @@ type Node struct {
 	Fail func(error)
 	// LinkFull reports whether traffic to a node is queueing on the way. It affects only speed.
 	LinkFull func(plan.NodeID) bool
+	// Capacity returns the most bytes a second that can reach a node, or zero if no limit is known.
+	Capacity func(plan.NodeID) float64
 	// ThinUplink reports whether a node's site is known to be able to send only so much to other sites. It
 	// too affects only speed.
 	ThinUplink func(plan.NodeID) bool

@@ -82,6 +82,7 @@ type queueing struct {
 	parkedAt   clock.Instant // zero unless it waits for a lock
 	missedAt   clock.Instant // since when the prepare that it asks about has not been in hand
 	costly     bool          // its comparisons have been tried, and were not cheap
+	addsKeys   *bool         // whether it writes a new key; nil until that has been looked up
 	underTruce bool          // a truce held it when it was last started
 }
 

@@ -204,12 +204,38 @@ func (d *Desk) awaitsLink(c *Call) bool {
 func (d *Desk) pace(c *Call) bool {
 	const bulkBytes = 64 << 10
 	size := c.Request.Size()
-	bulk := size >= bulkBytes && len(c.Footprint.All) > 1 // one large value is no sign of a load
-	if !bulk || !d.replica.Outruns() || d.node.Strain.MayOutrun(size) {
+	if size < bulkBytes || len(c.Footprint.All) == 1 { // one large value is no sign of a load
 		return false
 	}
-	d.holdBack(c, time.Second)
+	switch {
+	case d.replica.OutrunsLink() && d.addsKeys(c):
+		// A replica that misses overwrites has only the data to fetch afterwards, however many they were. New
+		// keys add to that without end, and its site meanwhile reads them over the same link. So an import goes
+		// at the speed of the link, and has only a trickle while that has nothing to spare.
+		const trickle, longest = 128, 3 * time.Second
+		if d.node.Strain.MayOutrun(trickle * size) {
+			return false
+		}
+		d.holdBack(c, longest)
+	case d.replica.Outruns() && !d.node.Strain.MayOutrun(size):
+		d.holdBack(c, time.Second)
+	default:
+		return false
+	}
 	return true
+}
+
+// addsKeys reports whether the first key that a call writes is new. The store is asked only once.
+func (d *Desk) addsKeys(c *Call) bool {
+	if c.addsKeys == nil {
+		adds := false
+		if writes := c.Footprint.Writes; len(writes) > 0 && writes[0].IsPoint() {
+			_, exists, err := d.node.Store.Head(writes[0].Start, d.replica.State().Revision)
+			adds = !exists && err == nil // the store's errors stop the node at the next tick
+		}
+		c.addsKeys = &adds
+	}
+	return *c.addsKeys
 }
 
 // maxCostlyWaiting is about as many costly entries as can be applied, one after another, in a second.
