@@ -301,8 +301,8 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 		h.receiveRequest(from, m, late)
 	case *wire.Withdraw:
 		h.withdraw(from, m)
-	case *wire.Reply:
-		h.node.Out.Deliver(m)
+	case *wire.Reply, *wire.Pending, *wire.Marker:
+		h.node.Out.Receive(from, m, h.node.Clock.Now())
 	case *wire.Relayed:
 		h.receiveRelayed(m)
 	case wire.ToGroup:

@@ -52,13 +52,17 @@ type Outbox struct {
 
 	lastCall uint64
 	waiting  map[uint64]call
+	ways     map[plan.NodeID]*way
 }
 
 // A call is a request that awaits its reply.
 type call struct {
 	done  func(*wire.Reply)
 	to    plan.NodeID
+	lane  wire.Lane
 	scans string // where the request has a range scanned, if it does; no client's key is empty
+
+	pendingAt clock.Instant // when its receiver last said that it was working on it
 }
 
 // New returns an outbox whose packets start with what header returns. firstCall must be random, so
@@ -72,6 +76,7 @@ func New(self plan.NodeID, network Network, header func() wire.Packet, firstCall
 		thin:     func(plan.NodeID) bool { return false },
 		lastCall: firstCall,
 		waiting:  make(map[uint64]call),
+		ways:     make(map[plan.NodeID]*way),
 	}
 }
 
@@ -106,7 +111,7 @@ func (o *Outbox) enqueue(q *queue, m wire.Message, size int) {
 	}
 	q.messages = append(q.messages, m)
 	q.bytes, q.added = q.bytes+size, q.added+size
-	if q.bytes > maxPacket {
+	if q.bytes > maxPacket || q.lane == wire.Client && q.bytes > largeRequest { // so that a slow way is seen to move
 		packet := o.header()
 		o.post(q, &packet)
 	}
@@ -157,13 +162,13 @@ func (o *Outbox) post(q *queue, packet *wire.Packet) {
 func (o *Outbox) Call(to plan.NodeID, request wire.Request, done func(*wire.Reply)) uint64 {
 	o.lastCall++
 	request.Call = o.lastCall
-	waiting := call{done: done, to: to}
+	size := request.Size()
+	waiting := call{done: done, to: to, lane: o.LaneFor(to, size)}
 	if txn := request.Reads(); txn != nil {
 		waiting.scans = txn.FirstRange().Start
 	}
 	o.waiting[request.Call] = waiting
-	size := request.Size()
-	o.SendLarge(to, o.LaneFor(to, size), &request, size)
+	o.SendLarge(to, waiting.lane, &request, size)
 	return request.Call
 }
 
@@ -195,8 +200,8 @@ func (o *Outbox) Reply(to plan.NodeID, call uint64, reply wire.Reply) {
 	o.SendLarge(to, lane, &reply, size)
 }
 
-// Deliver passes a reply to whoever waits for it.
-func (o *Outbox) Deliver(reply *wire.Reply) {
+// deliver passes a reply to whoever waits for it.
+func (o *Outbox) deliver(reply *wire.Reply) {
 	if done := o.waiting[reply.Call].done; done != nil {
 		delete(o.waiting, reply.Call)
 		done(reply)

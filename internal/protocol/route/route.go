@@ -318,8 +318,10 @@ func (r *Router) Tick() {
 			r.retry(p)
 		case p.to != 0 && p.well && r.Peers.Ailing(p.to):
 			r.retry(p)
-		case now >= p.retryAt && (p.to == 0 || r.Strain.MayRetry(p.size)):
-			if p.to != 0 && p.history.tries%2 == 1 && !r.Peers.AllLate() {
+		case p.to == 0 && now >= p.retryAt:
+			r.retry(p)
+		case p.to != 0 && r.Out.Overdue(p.call, now, p.retryAt, r.Peers.RTT(p.to)) && r.Strain.MayRetry(p.size):
+			if p.history.tries%2 == 1 && !r.Peers.AllLate() {
 				p.history.avoid = plan.Nodes{p.to} // it may be cut off from the rest of its group
 			}
 			r.retry(p)

@@ -39,7 +39,8 @@ type rounds struct {
 	startedAt clock.Instant // this round
 	retryAt   clock.Instant
 	hurry     bool          // it is known to have got nowhere, and is not merely late
-	renewedAt clock.Instant // when its sender last sent it again
+	renewedAt clock.Instant // when its sender last sent it again, or would have but for being told to wait
+	toldAt    clock.Instant // when its sender was last told to wait
 }
 
 // onward is where a call has been passed on to.

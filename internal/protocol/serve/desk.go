@@ -15,6 +15,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/strain"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -228,7 +229,7 @@ func (d *Desk) forward(c *Call, to plan.NodeID) {
 	size := c.Request.Size()
 	c.blocked = d.node.Out.Queued(to, d.node.Out.LaneFor(to, size)) > max(maxQueued-size, 0)
 	if c.blocked {
-		if c.sent == 0 && c.OpensWork() && d.node.Clock.Since(c.Arrived) > 2*d.node.Knobs.RestartAfter {
+		if c.sent == 0 && c.OpensWork() && d.node.Clock.Since(c.Arrived) > d.node.Knobs.Timeout/2 {
 			d.turnAway(c) // or it would be sent only to arrive after its deadline
 		}
 		return
@@ -355,23 +356,7 @@ func (d *Desk) Tick() bool {
 		return true
 	}
 	d.writes.congested = false
-	d.each(func(c *Call) {
-		lost := func(id plan.NodeID) bool { return d.node.Peers.Lost(id, c.startedAt) }
-		switch {
-		case now.Sub(max(c.Arrived, c.renewedAt)) > d.node.Knobs.CallLifetime:
-			d.drop(c)
-		case c.blocked:
-			d.start(c)
-		case now >= c.retryAt && c.parkedAt != 0 && isRead(c):
-			d.resume(c) // it has waited long enough for the lock, and the state is still current
-		case now >= c.retryAt && (c.hurry || d.node.Strain.MayRetry(c.Request.Size())):
-			d.retry(c)
-		case c.forwarded != 0 && lost(c.nextHop):
-			d.start(c)
-		case slices.ContainsFunc(c.relyOn, lost):
-			d.reroute(c)
-		}
-	})
+	d.each(d.tend)
 	d.calls = slices.DeleteFunc(d.calls, func(c *Call) bool {
 		if c.desk != d && c.listed == d {
 			c.listed = nil
@@ -389,6 +374,43 @@ func (d *Desk) Tick() bool {
 		d.chaseLocks()
 	}
 	return d.busy()
+}
+
+// tend starts a call again if it has got nowhere, and otherwise keeps its sender from doing so.
+func (d *Desk) tend(c *Call) {
+	now := d.node.Clock.Now()
+	lost := func(id plan.NodeID) bool { return d.node.Peers.Lost(id, c.startedAt) }
+	overdue := now >= c.retryAt
+	if c.forwarded != 0 {
+		overdue = d.node.Out.Overdue(c.forwarded, now, c.retryAt, d.node.Peers.RTT(c.nextHop))
+	}
+	queued := c.forwarded != 0 && now >= c.retryAt && !overdue
+	switch {
+	case now.Sub(max(c.Arrived, c.renewedAt)) > d.node.Knobs.CallLifetime:
+		d.drop(c)
+	case c.blocked:
+		d.start(c)
+	case now >= c.retryAt && c.parkedAt != 0 && isRead(c):
+		d.resume(c) // it has waited long enough for the lock, and the state is still current
+	case overdue && (c.hurry || d.node.Strain.MayRetry(c.Request.Size())):
+		d.retry(c)
+	case c.forwarded != 0 && lost(c.nextHop):
+		d.start(c)
+	case slices.ContainsFunc(c.relyOn, lost):
+		d.reroute(c)
+	case queued && c.retries == 0 && isRead(c):
+		d.readAround(c)
+	}
+	if c.desk == d && now.Sub(max(c.Arrived, c.toldAt)) >= outbox.PendingEvery && (queued || d.waitsItsTurn(c)) {
+		// It is kept for as long as its client may wait, since its sender will not renew it.
+		c.toldAt, c.renewedAt = now, max(c.renewedAt, c.Arrived.Add(d.node.Knobs.Timeout-d.node.Knobs.CallLifetime))
+		d.node.Out.Send(c.From, wire.Client, &wire.Pending{Call: c.Request.Call})
+	}
+}
+
+// waitsItsTurn reports whether a call waits for room, or is a write that has reached its leader, in a group that is up.
+func (d *Desk) waitsItsTurn(c *Call) bool {
+	return (c.blocked || requestOf(c) != nil && d.replica.Leads()) && !d.replica.Blocker().Kind.Down()
 }
 
 func (d *Desk) busy() bool {

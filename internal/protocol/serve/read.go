@@ -57,6 +57,15 @@ func (d *Desk) readLatest(c *Call) {
 	}
 }
 
+// readAround tries a quorum read too, once, for a read that is queued on the way to a reader or back.
+// That moves no values, and a majority may answer without the slow way.
+func (d *Desk) readAround(c *Call) {
+	if _, behind := d.replica.Servers(); !behind && !c.asking() && d.node.Strain.MayRetry(0) {
+		c.retries++
+		d.readQuorum(c)
+	}
+}
+
 func (d *Desk) wasReader(id plan.NodeID) bool {
 	_, reads := d.replica.State().Plan.Reader(id)
 	return reads

@@ -147,7 +147,8 @@ func (c *Coordinator) delegate(op *operation, to plan.NodeID) {
 	var watch func()
 	watch = func() {
 		well := c.Peers.Alive(to) && !c.Peers.Ailing(to) && c.Peers.Nonce(to) == nonce
-		if !ended && well && !c.Peers.Lost(to, since) && c.Clock.Since(since) < delegateFor {
+		overdue := !ended && c.Out.Overdue(call, c.Clock.Now(), since.Add(delegateFor), c.Peers.RTT(to))
+		if !ended && !readingHere && well && !c.Peers.Lost(to, since) && !overdue && c.Clock.Now() < op.deadline {
 			c.after(watchEvery, watch)
 		} else {
 			// It has no time left to find out whether its keys are busy.

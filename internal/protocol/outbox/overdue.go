@@ -1,0 +1,90 @@
+package outbox
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// This file tells a request that is lost from one that is queued. Sending a queued one again would only
+// lengthen the queue. A timeout is put off only on evidence, so a way that has gone silent times out as usual.
+
+const (
+	// PendingEvery is how often a replica says that it is still working on a request.
+	PendingEvery = 300 * time.Millisecond
+	// markEvery is the least time between two markers on one lane.
+	markEvery = 50 * time.Millisecond
+	// A marker is sent this long, and a round trip, before a timeout, so that on a clear way it costs no time.
+	markAhead = 3 * markEvery
+	// A peer that has answered nothing for this long is not merely slow.
+	silentAfter = 500 * time.Millisecond
+)
+
+// A way is what is known of the queues to one peer and back.
+type way struct {
+	answeredAt clock.Instant             // when a reply or a marker last came from it
+	markedAt   [wire.Lanes]clock.Instant // when the last marker was sent
+	cleared    [wire.Lanes]clock.Instant // when the newest marker that has come back was sent
+}
+
+func (o *Outbox) wayTo(id plan.NodeID) *way {
+	w := o.ways[id]
+	if w == nil {
+		w = new(way)
+		o.ways[id] = w
+	}
+	return w
+}
+
+// Overdue reports whether a call whose reply was due at an instant should be sent again. It is not while
+// its receiver says that it is Pending, or while it or its reply may be in a queue that is moving.
+// Call it at every tick, also before that instant. rtt is the usual round trip to the receiver.
+func (o *Outbox) Overdue(number uint64, now, due clock.Instant, rtt time.Duration) bool {
+	ahead := rtt + markAhead
+	if now < due.Add(-ahead) {
+		return false
+	}
+	c, waits := o.waiting[number]
+	if !waits {
+		return now >= due
+	}
+	if c.pendingAt != 0 {
+		due = max(due, c.pendingAt.Add(2*PendingEvery))
+	}
+	// Once a marker from about then has been there and back, any reply that was made in time has come too.
+	w, from := o.wayTo(c.to), due.Add(-ahead)
+	cleared := c.to == o.self || w.cleared[c.lane] >= from
+	if !cleared && now >= from && now.Sub(w.markedAt[c.lane]) >= markEvery {
+		w.markedAt[c.lane] = now
+		o.Send(c.to, c.lane, &wire.Marker{Lane: c.lane, Sent: now})
+	}
+	// Nothing need come back while one large request is on its way out. The caller sees to peers that are down.
+	moving := now.Sub(w.answeredAt) < silentAfter || o.Queued(c.to, c.lane) > largeRequest
+	return now >= due && (cleared || !moving)
+}
+
+// Receive takes in a Reply, a Pending or a Marker.
+func (o *Outbox) Receive(from plan.NodeID, message wire.Message, now clock.Instant) {
+	switch m := message.(type) {
+	case *wire.Reply:
+		o.deliver(m)
+	case *wire.Pending:
+		if c, waits := o.waiting[m.Call]; waits {
+			c.pendingAt = now
+			o.waiting[m.Call] = c
+		}
+	case *wire.Marker:
+		if !m.Returned {
+			o.Send(from, wire.Client, &wire.Marker{Lane: m.Lane, Sent: m.Sent, Returned: true})
+			return
+		}
+		if w := o.wayTo(from); m.Sent <= w.markedAt[m.Lane] { // or it is from an earlier boot
+			w.cleared[m.Lane] = max(w.cleared[m.Lane], m.Sent)
+		}
+	}
+	if from != o.self {
+		o.wayTo(from).answeredAt = now
+	}
+}
