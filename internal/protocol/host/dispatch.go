@@ -26,6 +26,9 @@ func (h *Host) receiveRequest(from plan.NodeID, request *wire.Request, late time
 // dispatchNew is dispatch for a call that has not been at any of this node's desks yet.
 func (h *Host) dispatchNew(call *serve.Call) {
 	c := h.copies.holding(call.Footprint.All)
+	if h.sendElsewhere(call, c) {
+		return
+	}
 	if c == nil {
 		h.redirect(call)
 		return
@@ -65,6 +68,9 @@ func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 		h.node.Leases.Release(id, release.Since)
 		h.node.Out.Send(from, wire.Control, &wire.Release{Group: id, Since: release.Since, Done: true})
 		return
+	}
+	if notice, ok := message.(*wire.Notice); ok && notice.Signpost != nil {
+		h.noteSignpost(from, notice)
 	}
 	if c := h.copies.byID[id]; c != nil {
 		c.replica.Receive(from, message)

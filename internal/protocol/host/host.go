@@ -135,6 +135,7 @@ type Host struct {
 	checks      checks
 	prefetcher  prefetcher
 	early       earlyMail
+	signposts   signposts
 	absent      replica.Absent
 	discarding  []keys.Span // of copies that are gone, but still in the store
 
@@ -165,7 +166,7 @@ func Found(store *mvcc.Store, self plan.NodeID) error {
 
 // New returns the host of a node that has just booted, with all that its log says is stable applied.
 func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
-	h := &Host{env: config.Env, store: config.Store, witness: config.Witness}
+	h := &Host{env: config.Env, store: config.Store, witness: config.Witness, signposts: make(signposts)}
 	h.node = replica.Node{
 		Self: config.Self, Clock: new(clock.Clock), Logs: config.Recovery, Store: config.Store,
 		Knobs: cmp.Or(config.Knobs, new(knobs.Default())),
@@ -419,6 +420,7 @@ func (h *Host) tick() {
 	h.network.repace()
 	h.network.announce(h.node.Logger, h.controller.Link())
 	h.early.expire(h.node.Clock.Now())
+	h.signposts.expire(h.node.Clock.Now())
 	h.absent.Expire(h.node.Clock.Now())
 }
 

@@ -239,6 +239,9 @@ func (r *Replica) Stand() {
 		r.follow(hearsay, r.Term(), 0) // Raft takes that order only as a follower
 	}
 	r.step(cmp.Or(r.election.leader, hearsay), raftMessage(raftpb.MsgTimeoutNow, r.Term()))
+	if r.raft.BasicStatus().Lead == uint64(hearsay) {
+		_ = r.raft.ForgetLeader() // it would not stand, and requests must not be sent to a leader that is no node
+	}
 }
 
 // campaign stands for election, if this copy votes. In any case it asks the others what they know.
@@ -409,8 +412,8 @@ func (r *Replica) receiveNotice(from plan.NodeID, n *wire.Notice) {
 		if n.Leads != r.Term() || from != r.election.leader {
 			r.follow(from, n.Leads, 0)
 		}
-		if n.Readers != nil {
-			r.election.signpost, r.election.signpostAt = n.Readers, r.node.Clock.Now()
+		if n.Signpost != nil {
+			r.election.signpost, r.election.signpostAt = n.Signpost.Readers.With(from), r.node.Clock.Now()
 		}
 		r.log.Trim(min(n.Keep, r.state.Applied.Index))
 	} else if from == r.election.leader {

@@ -7,6 +7,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -79,5 +82,21 @@ func TestAPausedCandidateDoesNotWinOnOldVotes(t *testing.T) {
 	l.receive(r, 3, raftMessage(raftpb.MsgVoteResp, heirsTerm+1))
 	if !r.election.standing || r.Leads() {
 		t.Errorf("it is a candidate: %v, and leads: %v", r.election.standing, r.Leads())
+	}
+}
+
+func TestAReplicaThatCannotStandNamesNoLeader(t *testing.T) {
+	l := newLone(t)
+	state := group.New(loneGroup, keys.Users, plan.Quorum, 2)
+	state.Plan.Copies = plan.Nodes{1, 2}
+	r, err := Open(&l.Node, l, state, 0, RollbackCheck{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.election.standing = true // it was a candidate until it lost its vote
+	r.Stand()
+	l.flush(r)
+	if r.Leader() != 0 {
+		t.Errorf("requests would go to node %d", r.Leader())
 	}
 }

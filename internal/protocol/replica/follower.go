@@ -15,7 +15,8 @@ const (
 	// A replica that lags by more than this is far behind.
 	stragglerAfter = time.Second
 
-	signpostLasts = 600 * time.Millisecond
+	// SignpostLasts is how long a replica counts as far behind, once its leader has said so.
+	SignpostLasts = 600 * time.Millisecond
 
 	// A reader that had to be released is not taken back for this long, and then for ever longer.
 	minShun, maxShun = time.Second, 16 * time.Second
@@ -216,13 +217,13 @@ func (r *Replica) announce() {
 // takes its site's requests, and its own log would send them to the wrong place.
 func (r *Replica) signpost(f *follower) {
 	now := r.node.Clock.Now()
-	if f.lag.at(now) < stragglerAfter/2 || now.Sub(f.signpostedAt) < signpostLasts/4 || r.node.Peers.Suspect(f.id) {
+	if f.lag.at(now) < stragglerAfter/2 || now.Sub(f.signpostedAt) < SignpostLasts/4 || r.node.Peers.Suspect(f.id) {
 		return
 	}
 	f.signpostedAt = now
 	notice := r.notice(false)
-	notice.Readers = r.state.Plan.ReaderNodes().With(r.node.Self)
-	r.node.Out.Send(f.id, wire.Client, notice)
+	notice.Signpost = new(r.state.Descriptor())
+	r.node.Out.Send(f.id, r.node.Out.AckLane(f.id), notice)
 }
 
 // ShedLog lets go of the applied entries that are kept for copies which lag. They will need snapshots.

@@ -36,7 +36,7 @@ func (r *Replica) Reads() bool {
 // Servers returns the copies that a read could be passed to. behind says that this one is too far
 // behind to finish a quorum read.
 func (r *Replica) Servers() (servers plan.Nodes, behind bool) {
-	if e := &r.election; e.signpost != nil && r.node.Clock.Since(e.signpostAt) < signpostLasts {
+	if e := &r.election; e.signpost != nil && r.node.Clock.Since(e.signpostAt) < SignpostLasts {
 		return e.signpost, true
 	}
 	newest := r.Newest()

@@ -58,11 +58,11 @@ type Job struct {
 
 	inFlight  int
 	waiting   []keys.Span // for room in the window
-	unrefused int         // the requests that have been sent, less those that were answered Busy
+	unrefused int         // the requests that have been sent, less those that were answered Busy or Elsewhere
 	over      bool
 }
 
-// MayTakeEffect reports whether any request has left that was not itself answered Busy. No error says
+// MayTakeEffect reports whether any request has left that was not itself turned away. No error says
 // that a job has had no effect; only this does. It is counted over the whole job, where each request leaves
 // and where each reply arrives, so it does not depend on how parts are cut, put off or sent again.
 func (j *Job) MayTakeEffect() bool { return j.unrefused > 0 }
@@ -198,6 +198,10 @@ func (r *Router) send(p *part, group plan.Descriptor) {
 		r.Locate(p.span.Start)
 		return
 	}
+	r.sendTo(p, group, to)
+}
+
+func (r *Router) sendTo(p *part, group plan.Descriptor, to plan.NodeID) {
 	p.to, p.nonce, p.well, p.sentAt = to, r.Peers.Nonce(to), !r.Peers.Ailing(to), r.Clock.Now()
 	r.Peers.Await(to, p.sentAt)
 	p.history.sent++
@@ -207,7 +211,7 @@ func (r *Router) send(p *part, group plan.Descriptor) {
 	p.retryAt = r.Clock.Now().Add(request.Patience(r.Knobs.ResendAfter) << min(p.history.tries/2, 2))
 	tries := p.history.tries
 	p.call = r.Out.Call(to, request, func(reply *wire.Reply) {
-		if reply.Disposition == wire.Busy {
+		if reply.Disposition == wire.Busy || reply.Disposition == wire.Elsewhere {
 			p.job.unrefused--
 		}
 		if tries == p.history.tries || reply.Disposition == wire.Served {
@@ -256,6 +260,15 @@ func (r *Router) receive(p *part, reply *wire.Reply) {
 			p.history.avoid = p.history.avoid.With(from)
 		}
 		r.retry(p)
+	case wire.Elsewhere:
+		p.history.sent--
+		r.Learn(reply.Groups)
+		if group, _ := r.Directory.Lookup(p.span.Start); r.mayFollow(p, reply.Leader) {
+			r.sendTo(p, group, reply.Leader)
+		} else {
+			p.history.avoid = p.history.avoid.With(from)
+			r.retry(p)
+		}
 	case wire.Busy, wire.Doubtful:
 		// An earlier sending may be nearly done, which is worth waiting for unless a disk is full.
 		if job.Yields && (p.history.sent == 1 || reply.Failure == kv.NoSpace) {
@@ -265,6 +278,13 @@ func (r *Router) receive(p *part, reply *wire.Reply) {
 	default:
 		p.retryAt = r.Clock.Now().Add(pause)
 	}
+}
+
+// mayFollow reports whether a part may go where a node of this site has directed it. That must be in another
+// site, which directs it no further.
+func (r *Router) mayFollow(p *part, to plan.NodeID) bool {
+	roster := r.Peers.Roster()
+	return roster.SiteOf(to) != roster.SiteOf(r.Self) && !p.history.avoid.Has(to) && r.Peers.Usable(to)
 }
 
 func (r *Router) proceed(job *Job) {

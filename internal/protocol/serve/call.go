@@ -119,3 +119,12 @@ func isRead(c *Call) bool {
 	_, reads := c.Request.Body.(*wire.Read)
 	return reads
 }
+
+// AnyReaderServes reports whether a call can be answered as soon by any reader as by the leader.
+func (c *Call) AnyReaderServes() bool {
+	switch c.Request.Body.(type) {
+	case *wire.Read, *wire.Confirm, *wire.Canvass, *wire.Recount:
+		return !isFirsthand(c.Request.Body)
+	}
+	return false
+}

@@ -43,9 +43,9 @@ type (
 		Leads     uint64 // the term in which the sender leads, or zero
 		Committed group.Position
 		Stable    uint64
-		Keep      uint64     // from a leader: no copy needs the entries up to this one
-		Readers   plan.Nodes // from a leader, for a copy too far behind to know them from its log
-		Ask       bool       // the sender wants a notice from whoever leads, or knows more
+		Keep      uint64           // from a leader: no copy needs the entries up to this one
+		Signpost  *plan.Descriptor // from a leader, for a copy too far behind to know it from its log
+		Ask       bool             // the sender wants a notice from whoever leads, or knows more
 	}
 	// An Echo says that the sender has durably acknowledged the log of the leader of Term up to Index.
 	Echo struct {
@@ -189,7 +189,7 @@ func (m *Notice) Code(c *codec.Coder) {
 	m.Committed.Code(c)
 	codec.Uint(c, &m.Stable)
 	codec.Uint(c, &m.Keep)
-	m.Readers.Code(c)
+	codec.Optional(c, &m.Signpost)
 	codec.Bool(c, &m.Ask)
 }
 

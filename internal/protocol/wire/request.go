@@ -160,11 +160,12 @@ type Disposition uint8
 
 // The dispositions.
 const (
-	Served   Disposition = iota
-	Moved                // the node has no copy that holds the keys; see Groups
-	Busy                 // this sending of it has been dropped, and has had no effect; a Failure may say why
-	Later                // it has been taken in hand; ask again to learn whether it is done
-	Doubtful             // it was last turned away for the Failure, but had been passed on before and may yet take effect
+	Served    Disposition = iota
+	Moved                 // the node has no copy that holds the keys; see Groups
+	Busy                  // this sending of it has been dropped, and has had no effect; a Failure may say why
+	Later                 // it has been taken in hand; ask again to learn whether it is done
+	Doubtful              // it was last turned away for the Failure, but had been passed on before and may yet take effect
+	Elsewhere             // the node is far behind on these keys, and has done nothing with it; send it to Leader
 )
 
 // A Reply answers a Request.
