@@ -33,6 +33,7 @@ type sketch struct {
 	mail     []letter
 	sent     map[string]int // by type of message
 	snapshot int            // how many copies have been added
+	switched int            // how many switches have been ordered
 }
 
 const (
@@ -327,6 +328,9 @@ func (c sketchCopy) Switch(goal plan.Layout)  { c.aim(goal, true) }
 func (c sketchCopy) aim(goal plan.Layout, isSwitch bool) {
 	if !goal.Valid() {
 		c.n.t.Fatalf("invalid goal %+v", goal)
+	}
+	if isSwitch {
+		c.n.switched++
 	}
 	c.g.plan = c.g.plan.Aim(goal, isSwitch)
 	c.g.plan.Epoch++

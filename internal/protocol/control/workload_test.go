@@ -1,6 +1,7 @@
 package control
 
 import (
+	"flag"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -66,7 +67,44 @@ func (s *sketch) request(site int, write bool, bytes int, all ...string) time.Du
 			n.held[g.id].Read()
 		}
 	}
+	if !write && len(groups) > 1 {
+		return s.readAcross(site, groups, slowest)
+	}
 	return slowest
+}
+
+// readAcross returns the wait of a read across groups, given that of one round from its own site. It takes two
+// rounds, so it is handed to the nearest site that reads all the groups, if there is one.
+func (s *sketch) readAcross(site int, groups []*sketchGroup, round time.Duration) time.Duration {
+	wait := time.Duration(-1)
+	for _, reader := range groups[0].plan.Readers {
+		there := func(r plan.Reader) bool { return s.node(r.Node).site == s.node(reader.Node).site }
+		if slices.ContainsFunc(groups, func(g *sketchGroup) bool { return !slices.ContainsFunc(g.plan.Readers, there) }) {
+			continue
+		}
+		trip := s.topology.RTT(s.topology.Sites[site], s.topology.Sites[s.node(reader.Node).site])
+		if wait < 0 || trip < wait {
+			wait = trip
+		}
+	}
+	if wait < 0 {
+		return 2 * round
+	}
+	return wait
+}
+
+// divide cuts each table into so many groups for each site's rows, as if it were that much larger.
+func (s *sketch) divide(w *workload.Workload, groupsPerSite int) {
+	for _, table := range w.Tables {
+		groups := groupsPerSite * len(w.Sites)
+		for i := range groups {
+			key := keyOf(table, workload.Row(i*table.Rows()/groups))
+			if g := s.groupOf(key); g.span.Start != key {
+				s.split(g, key)
+			}
+		}
+	}
+	s.run(20*time.Second, nil)
 }
 
 func keyOf(table *workload.Table, row workload.Row) string {
@@ -86,6 +124,17 @@ func (s *sketch) load(w *workload.Workload) {
 			s.run(sketchTick, nil)
 		}
 	}
+}
+
+// perform returns the wait of one of a stream's operations.
+func (s *sketch) perform(site int, stream *workload.Stream, keys []string) (wait time.Duration) {
+	if stream.Op != workload.Put && stream.Op != workload.Batch {
+		wait += s.request(site, false, stream.Table.Bytes, keys...)
+	}
+	if stream.Op != workload.Get && stream.Op != workload.Multiget && stream.Op != workload.Scan {
+		wait += s.request(site, true, stream.Table.Bytes, keys...)
+	}
+	return wait
 }
 
 // A score is the mean waits of a run, in milliseconds, by the name of the phase.
@@ -112,12 +161,7 @@ func (s *sketch) play(w *workload.Workload, ended func(phase int)) score {
 				for _, row := range rows {
 					touched = append(touched, keyOf(stream.Table, row))
 				}
-				if stream.Op != workload.Put && stream.Op != workload.Batch {
-					sum += s.request(a.Flow.Site, false, stream.Table.Bytes, touched...)
-				}
-				if stream.Op != workload.Get && stream.Op != workload.Multiget && stream.Op != workload.Scan {
-					sum += s.request(a.Flow.Site, true, stream.Table.Bytes, touched...)
-				}
+				sum += s.perform(a.Flow.Site, stream, touched)
 				count++
 			}
 		})
@@ -256,6 +300,8 @@ func TestAHotSliceIsCutOutAndSpread(t *testing.T) {
 	}
 }
 
+var groupsPerSite = flag.Int("groups", 0, "BenchmarkWorkloads first cuts each site's rows of each table into so many groups")
+
 // BenchmarkWorkloads reports the mean waits that the controller's decisions alone would give.
 func BenchmarkWorkloads(b *testing.B) {
 	files, _ := filepath.Glob("../../../workloads/*.yaml")
@@ -267,11 +313,16 @@ func BenchmarkWorkloads(b *testing.B) {
 			}
 			for b.Loop() {
 				s := newSketch(b, w.Topology, 3)
+				if *groupsPerSite > 0 {
+					s.divide(w, *groupsPerSite)
+				}
 				s.load(w)
+				before := s.switched
 				for phase, mean := range s.play(w, nil) {
 					b.ReportMetric(mean, "ms/"+phase)
 				}
 				b.ReportMetric(float64(len(s.groups)), "groups")
+				b.ReportMetric(float64(s.switched-before), "switches")
 			}
 		})
 	}
