@@ -46,6 +46,7 @@ type letter struct {
 	due      clock.Instant
 	from, to plan.NodeID
 	packet   []byte
+	do       func() // in place of a packet
 }
 
 type sketchNode struct {
@@ -162,6 +163,10 @@ func (s *sketch) deliver(l letter) {
 		s.mail = append(s.mail, l)
 		return
 	}
+	if l.do != nil {
+		l.do()
+		return
+	}
 	var p wire.Packet
 	if err := codec.Unmarshal(l.packet, &p); err != nil {
 		s.t.Fatal(err)
@@ -272,7 +277,7 @@ func (n *sketchNode) DownFor(id plan.NodeID) time.Duration {
 func (n *sketchNode) Send(to plan.NodeID, m wire.Message) {
 	n.sent[fmt.Sprintf("%T", m)]++
 	packet := codec.Marshal(&wire.Packet{Messages: []wire.Message{m}})
-	n.mail = append(n.mail, letter{n.clock.Now().Add(n.rtt(n.id, to) / 2), n.id, to, packet})
+	n.mail = append(n.mail, letter{n.clock.Now().Add(n.rtt(n.id, to) / 2), n.id, to, packet, nil})
 }
 
 func (n *sketchNode) InspectBefore(key string, done func(wire.GroupStatus)) {
@@ -283,6 +288,19 @@ func (n *sketchNode) InspectBefore(key string, done func(wire.GroupStatus)) {
 }
 
 func (n *sketchNode) Measure() capacity.Report { return capacity.Report{} }
+func (n *sketchNode) Consult(key string, done func(wire.GroupStatus)) {
+	g := n.groupOf(key)
+	way := n.rtt(n.id, g.leader) / 2
+	n.after(way, func() {
+		status := wire.GroupStatus{Plan: *g.plan, Profile: n.node(g.leader).Profile(g.id)}
+		status.Descriptor.Group = g.id
+		n.after(way, func() { done(status) })
+	})
+}
+
+func (s *sketch) after(d time.Duration, do func()) {
+	s.mail = append(s.mail, letter{due: s.clock.Now().Add(d), do: do})
+}
 
 func (n *sketchNode) Merge(key string) {
 	i := slices.Index(n.groups, n.groupOf(key))

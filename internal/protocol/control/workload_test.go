@@ -55,6 +55,9 @@ func (s *sketch) request(site int, write bool, bytes int, all ...string) time.Du
 	for i, g := range groups {
 		local := slices.IndexFunc(g.plan.Copies, func(id plan.NodeID) bool { return s.node(id).site == site })
 		n, op := s.node(g.plan.Copies[local]), observe.Op{Write: write, Groups: len(groups)}
+		if others := len(groups) - 1; others > 0 {
+			op.Partner = chosen[(i+1+s.random.IntN(others))%len(groups)]
+		}
 		wait := s.wait(g, n.id, write)
 		n.held[g.id].Arrive(n.id, op)
 		if sample := n.held[g.id].Finish(n.id, op, wait); sample != nil {

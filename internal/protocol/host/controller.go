@@ -55,6 +55,14 @@ func (e controlEnv) InspectBefore(key string, done func(wire.GroupStatus)) {
 	})
 }
 
+func (e controlEnv) Consult(key string, done func(wire.GroupStatus)) {
+	e.inspect(&wire.Inspect{Key: key, Profile: true}, func(status wire.GroupStatus, err error) {
+		if err == nil {
+			done(status)
+		}
+	})
+}
+
 func (e controlEnv) Merge(key string) {
 	e.order(&wire.Merge{Key: key}, orderTimeout, func(*wire.Reply, error) {})
 }
@@ -114,7 +122,7 @@ func (c controlCopy) Steerable() bool {
 // clientOp returns what a call is to its group's traffic, unless it is part of the store's own
 // bookkeeping, or has been counted already by the copy that passed it on.
 func clientOp(call *serve.Call) (observe.Op, bool) {
-	op := observe.Op{Groups: int(call.Request.Width)}
+	op := observe.Op{Groups: int(call.Request.Width), Partner: call.Request.Partner}
 	switch body := call.Request.Body.(type) {
 	case *wire.Read:
 	case *wire.Propose:

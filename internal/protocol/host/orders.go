@@ -98,6 +98,9 @@ func (c *localCopy) Obey(body wire.Body) wire.Reply {
 		if order.Explain {
 			status.Explanation = c.host.controller.Explain(state.ID)
 		}
+		if order.Profile {
+			status.Profile = c.host.controller.Profile(state.ID)
+		}
 		return wire.Reply{Status: status}
 	case *wire.Split:
 		if state.Span.Start == order.Key && !state.Frozen() {

@@ -27,6 +27,8 @@ const (
 	pause = 20 * time.Millisecond
 	// strangersAsked is how many nodes a search asks besides this one's peers.
 	strangersAsked = 4
+	// longestPartner is the bytes of a key that are enough to tell its group, unless an operator has cut deeper.
+	longestPartner = 256
 )
 
 // The ways in which a job can fail.
@@ -81,6 +83,7 @@ func (j *Job) finish(err error) {
 type part struct {
 	job     *Job
 	span    keys.Span
+	partner string // see wire.Request
 	history history
 	to      plan.NodeID // zero while it is not in flight
 	nonce   uint32
@@ -111,6 +114,7 @@ type Router struct {
 	locatedAt clock.Instant
 	sought    string // the key of the last search
 	turn      int    // counts the strangers asked
+	pairing   int    // counts the spans that have been cut into parts
 }
 
 // Config is what a router needs of its node.
@@ -184,8 +188,13 @@ func (r *Router) dispatch(job *Job, span keys.Span, h history) {
 		return
 	}
 	job.inFlight += len(cuts)
-	for _, c := range cuts {
+	r.pairing++
+	for i, c := range cuts {
 		p := &part{job: job, span: c.span, history: h}
+		if others := len(cuts) - 1; others > 0 { // in turn, so that over many jobs a group hears of all the others
+			key := cuts[(i+1+r.pairing%others)%len(cuts)].span.Start
+			p.partner = key[:min(len(key), longestPartner)]
+		}
 		r.parts = append(r.parts, p)
 		r.send(p, c.group)
 	}
@@ -207,7 +216,7 @@ func (r *Router) sendTo(p *part, group plan.Descriptor, to plan.NodeID) {
 	p.history.sent++
 	p.job.unrefused++
 	request := wire.Request{Origin: p.job.Origin, Width: uint16(p.job.inFlight), Body: p.job.Body(p.span)}
-	request.Epoch, p.size = group.Epoch, request.Size()
+	request.Epoch, request.Partner, p.size = group.Epoch, p.partner, request.Size()
 	p.retryAt = r.Clock.Now().Add(request.Patience(r.Knobs.ResendAfter) << min(p.history.tries/2, 2))
 	tries := p.history.tries
 	p.call = r.Out.Call(to, request, func(reply *wire.Reply) {

@@ -59,6 +59,7 @@ type (
 		Span    keys.Span
 		Traffic observe.Traffic
 		Ledger  decide.Ledger
+		Cohort  decide.Cohort
 		Moves   place.Moves
 		Switch  *Switch // the last one
 	}
@@ -104,6 +105,7 @@ func (m *Legacy) Code(c *codec.Coder) {
 	m.Span.Code(c)
 	m.Traffic.Code(c)
 	m.Ledger.Code(c)
+	m.Cohort.Code(c)
 	codec.Values(c, &m.Moves)
 	codec.Optional(c, &m.Switch)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
 
@@ -22,7 +23,9 @@ type Request struct {
 	Width  uint16      // how many groups the client's transaction is spread over
 	Hops   uint8       // how often a copy has passed it on
 	Epoch  plan.Epoch  // of the descriptor that Origin went by; zero if it went by none
-	Body   Body
+	// Partner is a key in one of the transaction's other groups, if it has any. It may be cut short.
+	Partner string
+	Body    Body
 }
 
 // Withdraw says that nobody waits any more for a request that scans, so its receiver may stop.
@@ -103,6 +106,7 @@ type (
 	Inspect struct {
 		Key     string
 		Explain bool
+		Profile bool
 		Check   CheckOrder
 	}
 	// Split asks that a group start at Key.
@@ -206,7 +210,8 @@ type GroupStatus struct {
 	Waits       Waits
 	Comparison  group.Comparison
 	Blocker     plan.Blocker
-	Explanation *Explanation // if it was asked for
+	Explanation *Explanation    // if it was asked for
+	Profile     *decide.Profile // likewise
 }
 
 // Spares reports whether the group is shown to work without a node, and without those that a roster has

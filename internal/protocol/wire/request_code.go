@@ -12,6 +12,7 @@ func (m *Request) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Width)
 	codec.Uint(c, &m.Hops)
 	codec.Uint(c, &m.Epoch)
+	codec.String(c, &m.Partner)
 	bodies.Code(c, &m.Body)
 	c.Require(m.Body != nil)
 }
@@ -58,6 +59,7 @@ func (s *GroupStatus) Code(c *codec.Coder) {
 	s.Comparison.Code(c)
 	s.Blocker.Code(c)
 	codec.Optional(c, &s.Explanation)
+	codec.Optional(c, &s.Profile)
 }
 
 // Code implements codec.Value.
@@ -169,6 +171,7 @@ func (b *Probe) Code(c *codec.Coder) {
 func (b *Inspect) Code(c *codec.Coder) {
 	codec.String(c, &b.Key)
 	codec.Bool(c, &b.Explain)
+	codec.Bool(c, &b.Profile)
 	b.Check.Code(c)
 }
 

@@ -87,6 +87,7 @@ type Step struct {
 	Model   *model.Model
 	Current model.Choice
 	Counts  model.Flows
+	Present model.Flows // the waits as things are; nil if they are the Model's under Current
 	Elapsed time.Duration
 	Cost    func(to model.Choice) float64 // the waiting that a switch would cause
 	Trends  *Trends                       // of the node's groups; may be nil
@@ -120,7 +121,9 @@ func (l *Ledger) Record(step Step) (Standing, bool) {
 	}
 	sites := len(step.Counts)
 	present, other := make(model.Flows, sites), make(model.Flows, sites)
-	step.Model.Predict(step.Current, present)
+	if copy(present, step.Present) == 0 {
+		step.Model.Predict(step.Current, present)
+	}
 	if l.excursion.credit > 0 && l.previous.Leader < sites {
 		step.Model.Predict(l.previous, other)
 		l.excursion.add(step, other, present)

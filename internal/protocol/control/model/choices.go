@@ -28,6 +28,12 @@ func (m *Model) Choices() []Choice {
 	return slices.DeleteFunc(choices, func(c Choice) bool { return !m.Fits(c) })
 }
 
+// Permits reports whether a plan is within the bounds, be it among the Choices or not.
+func (m *Model) Permits(c Choice) bool {
+	b := m.Bounds
+	return slices.Contains(b.Protocols, c.Protocol) && (b.Leaders & b.Available).Has(c.Leader) && c.Readers&^b.Available == 0
+}
+
 // fewSites is the most sites among which every subset of readers is tried.
 const fewSites = 5
 

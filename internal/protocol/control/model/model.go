@@ -14,18 +14,16 @@ type Model struct {
 	Demand Demand
 
 	writes  float64    // a millisecond
-	meeting int        // the site that is expected to lead the groups which share transactions with this one
+	weights Flows      // of each wait in the mean
+	sharing *sharing   // nil to price the group by itself
 	paths   []*pathSet // by leader; each is worked out when first needed
 }
 
 // New returns the model of a group. Some site must be available.
 func New(world *World, bounds Bounds, demand Demand) *Model {
 	total := demand.Rates.Total()
-	m := &Model{World: world, Bounds: bounds, Demand: demand, meeting: demand.Home}
+	m := &Model{World: world, Bounds: bounds, Demand: demand, weights: demand.Rates}
 	m.writes, m.paths = (total.Writes+total.Shared)/1000, make([]*pathSet, len(world.Names))
-	if total.Shared > 0 {
-		m.meeting = m.meetingPlace()
-	}
 	return m
 }
 
@@ -36,12 +34,12 @@ func (m *Model) Predict(c Choice, waits Flows) {
 	for site := range waits {
 		write := m.write(site, c.Leader, c.Protocol, readers)
 		wait := Mix{Reads: m.read(site, c.Leader, readers, window), Writes: write, Shared: write}
-		if m.Demand.Rates[site].Shared > 0 && c.Leader != m.meeting { // it waits for its slowest group
-			wait.Shared = max(write, m.write(site, m.meeting, c.Protocol, readers&^Only(c.Leader)))
-		}
 		local := processing(m.World.Queues[site].Busy)
 		wait = wait.Plus(1, m.Demand.Extra).Plus(local, Mix{1, 1, 1})
 		waits[site] = Mix{max(wait.Reads, 0), max(wait.Writes, 0), max(wait.Shared, 0)}
+		if m.sharing != nil {
+			waits[site] = m.slowest(site, readers, waits[site])
+		}
 	}
 }
 
@@ -49,7 +47,7 @@ func (m *Model) Predict(c Choice, waits Flows) {
 func (m *Model) Mean(c Choice) float64 {
 	waits := make(Flows, len(m.Demand.Rates))
 	m.Predict(c, waits)
-	return m.Demand.Rates.Mean(waits)
+	return m.weights.Mean(waits)
 }
 
 // Readers returns the sites that read by themselves under a choice.
@@ -141,30 +139,4 @@ func (m *Model) hold(window, limit float64) float64 {
 		return 0
 	}
 	return m.Demand.Heat.Reads * (limit + math.Exp(-rate*(window-limit))*math.Expm1(-rate*limit)/rate)
-}
-
-// meetingPlace returns the best leader for the group's shared transactions. The other groups in
-// them see nearly the same traffic, so they reach the same answer without a word, provided that
-// near ties go the same way for all: to the more central site, and then to the first.
-func (m *Model) meetingPlace() int {
-	const tie, centralTie = 1.15, 1.015 // the first allows for chance in a few dozen transactions
-
-	waits, least := make([]float64, len(m.World.Names)), math.Inf(1)
-	for leader := range m.Bounds.Available.All() {
-		for site, rates := range m.Demand.Rates {
-			waits[leader] += rates.Shared * (m.World.Trip(site, leader)/2 + m.stable(site, leader, plan.Owner, 0))
-		}
-		least = min(least, waits[leader])
-	}
-	meeting, shortest := m.Demand.Home, math.Inf(1)
-	for leader := range m.Bounds.Available.All() {
-		distance := 0.0
-		for _, rtt := range m.World.RTT[leader] {
-			distance += rtt
-		}
-		if waits[leader] <= least*tie && distance*centralTie < shortest {
-			meeting, shortest = leader, distance
-		}
-	}
-	return meeting
 }

@@ -83,23 +83,6 @@ func TestReadsOfAKeyThatIsAlwaysBeingWrittenAreHeld(t *testing.T) {
 	}
 }
 
-func TestGroupsThatShareTransactionsMeetWhereNoSiteIsCentral(t *testing.T) {
-	w := modeltest.FiveRegions()
-	for a := range w.RTT {
-		for b := range w.RTT {
-			w.RTT[a][b] = 70 * float64(min((a-b+5)%5, (b-a+5)%5))
-		}
-	}
-	for home := range 5 {
-		rates := modeltest.Everywhere(model.Mix{Shared: 100})
-		rates[home].Shared += 3 // chance
-		got, _ := best(w, modeltest.Bounds(plan.Owner), model.Demand{Rates: rates, Home: home})
-		if got != "owner@genoa" {
-			t.Errorf("a group at %s goes to %s", w.Names[home], got)
-		}
-	}
-}
-
 func TestNoOtherSubsetBeatsTheChoices(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 200 {

@@ -66,8 +66,9 @@ type Counts struct {
 	// Arrived is the demand. Finished is not: it bunches up after a stall, which would look like
 	// a change of mix just when the group has switched.
 	Arrived, Finished model.Mix
-	Waited            model.Mix // by those that finished, in milliseconds
-	Bytes             model.Mix // of the writes that arrived, and of the answers to the reads that finished
+	Waited            model.Mix    // by those that finished, in milliseconds
+	Bytes             model.Mix    // of the writes that arrived, and of the answers to the reads that finished
+	Spread            model.Spread // of those that arrived
 }
 
 // Sizes returns the mean bytes of each kind of operation.
@@ -87,6 +88,7 @@ func (c Counts) Plus(times float64, other Counts) Counts {
 		Finished: c.Finished.Plus(times, other.Finished),
 		Waited:   c.Waited.Plus(times, other.Waited),
 		Bytes:    c.Bytes.Plus(times, other.Bytes),
+		Spread:   c.Spread.Plus(times, other.Spread),
 	}
 }
 
@@ -96,6 +98,9 @@ func (c *Counts) Code(coder *codec.Coder) {
 	codeMix(coder, &c.Finished)
 	codeMix(coder, &c.Waited)
 	codeMix(coder, &c.Bytes)
+	codeAmount(coder, &c.Spread.Reads)
+	codeAmount(coder, &c.Spread.ReadParts)
+	codeAmount(coder, &c.Spread.WriteParts)
 }
 
 // A Report is what one copy saw during a window of time.
@@ -104,6 +109,7 @@ type Report struct {
 	Counts  Counts
 	Longest time.Duration // the longest wait
 	Samples []Sample      // their Site is left for the receiver to fill in
+	Partner string        // a key in another group, of the last request that spanned several
 }
 
 // Code implements codec.Value.
@@ -112,14 +118,16 @@ func (r *Report) Code(c *codec.Coder) {
 	r.Counts.Code(c)
 	codec.Int(c, &r.Longest)
 	codec.Values(c, &r.Samples)
+	codec.String(c, &r.Partner)
 	c.Require(r.Window > 0 && len(r.Samples) <= 2*samplesPerKind)
 }
 
 // An Op is one group's part of a request.
 type Op struct {
-	Write  bool
-	Groups int // how many groups the whole request spans
-	Bytes  int // of a write, or of the answer to a read
+	Write   bool
+	Groups  int    // how many groups the whole request spans
+	Bytes   int    // of a write, or of the answer to a read
+	Partner string // a key in one of the other groups
 }
 
 // bytes returns the operation's bytes, under its kind. They are all this group's.
@@ -138,11 +146,20 @@ func (op Op) mix() model.Mix {
 	return model.Mix{Writes: share}
 }
 
+// spread returns what a request across groups adds to a Spread.
+func (op Op) spread() model.Spread {
+	if op.Write {
+		return model.Spread{WriteParts: 1}
+	}
+	return model.Spread{Reads: op.mix().Reads, ReadParts: 1}
+}
+
 // A Tally gathers one copy's next report on one site's requests.
 type Tally struct {
 	events  int // arrivals and finishes
 	counts  Counts
 	longest time.Duration
+	partner string
 	reads   reservoir
 	writes  reservoir
 	opened  clock.Instant // when it was last reported or found empty
@@ -163,6 +180,9 @@ func (t *Tally) Arrive(op Op) {
 	t.counts.Arrived = t.counts.Arrived.Plus(1, op.mix())
 	if op.Write {
 		t.counts.Bytes = t.counts.Bytes.Plus(1, op.bytes())
+	}
+	if op.Groups > 1 {
+		t.counts.Spread, t.partner = t.counts.Spread.Plus(1, op.spread()), op.Partner
 	}
 }
 
@@ -210,7 +230,7 @@ func (t *Tally) Close(now clock.Instant) (Report, bool) {
 	if window <= 0 || t.events < 2*busyCount && window < slowWindow {
 		return Report{}, false
 	}
-	report := Report{Window: window, Counts: t.counts, Longest: t.longest}
+	report := Report{Window: window, Counts: t.counts, Longest: t.longest, Partner: t.partner}
 	report.Samples = append(t.reads.weighed(), t.writes.weighed()...)
 	*t = Tally{opened: now}
 	return report, true

@@ -2,6 +2,7 @@ package observe
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -37,6 +38,9 @@ type Traffic struct {
 	longest time.Duration
 	fresh   int // samples added since Fresh was reset
 	latest  int // and since the last step
+
+	partner string  // drawn from the reports since it was last taken
+	parts   float64 // the requests across groups in those reports
 }
 
 // SiteRates is what happens in one site each second.
@@ -67,11 +71,16 @@ func (t *Traffic) Code(c *codec.Coder) {
 }
 
 // Add takes in a report from site. What it says of keys outside span, from before a split, is left out.
-func (t *Traffic) Add(now clock.Instant, site plan.Site, r Report, span keys.Span) {
+func (t *Traffic) Add(now clock.Instant, site plan.Site, r Report, span keys.Span, random *rand.Rand) {
 	if t.Idle() {
 		t.stepped = now
 	}
 	t.heard, t.longest = now, max(t.longest, r.Longest)
+	if parts := r.Counts.Spread.ReadParts + r.Counts.Spread.WriteParts; r.Partner != "" {
+		if t.parts += parts; random.Float64()*t.parts <= parts {
+			t.partner = r.Partner
+		}
+	}
 	if len(t.pending) < maxPending {
 		counts := r.Counts.times(shareWithin(r.Samples, span))
 		t.pending = append(t.pending, pending{site, counts, now, now.Add(min(r.Window, 2*slowWindow))})
@@ -110,6 +119,14 @@ func (t *Traffic) TakeLongest() time.Duration {
 	longest := t.longest
 	t.longest = 0
 	return longest
+}
+
+// TakePartner returns a key in another group, drawn evenly from the requests across groups that have been
+// reported since it was last called, or "" if there were none.
+func (t *Traffic) TakePartner() string {
+	partner := t.partner
+	t.partner, t.parts = "", 0
+	return partner
 }
 
 // Step returns what happened in each of the world's sites since the last step, and how long that was.
@@ -233,7 +250,8 @@ func (c Counts) times(reads, writes float64) Counts {
 	scale := func(m model.Mix) model.Mix {
 		return model.Mix{Reads: m.Reads * reads, Writes: m.Writes * writes, Shared: m.Shared * writes}
 	}
-	return Counts{scale(c.Arrived), scale(c.Finished), scale(c.Waited), scale(c.Bytes)}
+	spread := c.Spread.Times(model.Mix{Reads: reads, Shared: writes})
+	return Counts{scale(c.Arrived), scale(c.Finished), scale(c.Waited), scale(c.Bytes), spread}
 }
 
 // Mix returns the operations that the sample stands for.
@@ -260,6 +278,33 @@ func Sizes(counts []Counts) model.Flows {
 		sizes[site] = c.Sizes()
 	}
 	return sizes
+}
+
+// Spreads returns the part of that demand which spans groups.
+func Spreads(counts []Counts) []model.Spread {
+	spreads := make([]model.Spread, len(counts))
+	for site, c := range counts {
+		spreads[site] = c.Spread
+	}
+	return spreads
+}
+
+// An Average is recent rates, which fade as those of Traffic do. The zero value has seen nothing.
+type Average struct{ rates []Counts }
+
+// Add takes in a step, and returns the rates.
+func (a *Average) Add(step []Counts, elapsed time.Duration) []Counts {
+	keep := 0.0
+	if len(a.rates) == len(step) {
+		fade, _ := turnover(Arrivals(a.rates), Arrivals(step), elapsed.Seconds())
+		keep = math.Exp(-fade)
+	} else {
+		a.rates = make([]Counts, len(step))
+	}
+	for site, counts := range step {
+		a.rates[site] = Counts{}.Plus(keep, a.rates[site]).Plus((1-keep)/elapsed.Seconds(), counts)
+	}
+	return a.rates
 }
 
 // Sum adds up the sites.
