@@ -127,21 +127,24 @@ func conform(at *situation) (model.Choice, string) {
 
 // decide shows the ledger a step, and returns the choice to follow and, if it is new, why.
 func (c *Controller) decide(
-	h *Held, at *situation, counts []observe.Counts, elapsed time.Duration,
+	h *Held, at *situation, counts model.Flows, elapsed time.Duration,
 ) (model.Choice, string) {
 	s := h.steered
 	if to, spills := c.spill(h, at); spills {
 		return to, "its leader's node was saturated"
 	}
-	standing, ahead, joint := c.record(h, decide.Step{
-		Model:     at.model,
+	recent := s.traffic.Recent(at.world)
+	standing, ahead := s.ledger.Record(decide.Step{
+		Model:     s.partners.price(at, recent, counts, elapsed),
 		Current:   at.choice,
+		Counts:    counts,
+		Grains:    observe.Grains(recent),
 		Elapsed:   elapsed,
 		Cost:      func(to model.Choice) float64 { return c.switches.cost(at.model, at.choice, to) },
 		Barred:    func(to model.Choice) bool { return c.refused(h, at, to) },
 		Hindrance: func(to model.Choice) string { return c.hindrance(h, at, to) },
 		Trends:    &c.trends,
-	}, counts)
+	})
 	s.standing = standing
 	if !ahead {
 		return at.choice, ""
@@ -153,9 +156,6 @@ func (c *Controller) decide(
 		return at.choice, ""
 	}
 	c.take(h, c.claimsOf(h, at, standing.Choice))
-	if joint {
-		return standing.Choice, "it is better for the groups that share its requests, taken together"
-	}
 	return standing.Choice, fmt.Sprintf("it would have saved %.0f%% of the waiting in the last %.1f s",
 		100*standing.Saving, standing.Age.Seconds())
 }

@@ -91,7 +91,7 @@ type Env interface {
 	Send(to plan.NodeID, m wire.Message)
 	// InspectBefore asks after the group that ends at key. It may never call done.
 	InspectBefore(key string, done func(wire.GroupStatus))
-	// Consult asks after the group that holds key, with its Profile. It may never call done.
+	// Consult asks after the group that holds key, and for what it tells its partners. It may never call done.
 	Consult(key string, done func(wire.GroupStatus))
 	// Merge starts to merge the group that starts at key into the one before it.
 	Merge(key string)
@@ -244,7 +244,8 @@ func (c *Controller) receiveTraffic(m *wire.Traffic) {
 	case h == nil || h.Leader() == 0:
 	case h.Leader() == c.Self:
 		h.stir()
-		c.steering(h).traffic.Add(c.Clock.Now(), m.Site, m.Report, h.Span(), c.Rand)
+		c.steering(h).traffic.Add(c.Clock.Now(), m.Site, m.Report, h.Span())
+		h.steered.traffic.Offer(m.Report, c.Rand)
 	case !m.Relayed:
 		relayed := *m
 		relayed.Relayed = true

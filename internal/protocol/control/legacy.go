@@ -52,7 +52,7 @@ func (c *Controller) retire(h *Held) {
 	h.steered = nil
 	c.leading--
 	l := wire.Legacy{Span: s.span, Traffic: s.traffic.Within(s.span), Ledger: s.ledger.Memory(), Moves: s.moves}
-	l.Cohort = s.cohort.Memory()
+	l.Partners = s.partners.Partners
 	if s.last != nil {
 		record := *s.last.Switch
 		l.Switch = &record
@@ -74,7 +74,7 @@ func (c *Controller) steering(h *Held) *steered {
 		s.span.End, s.moves = l.Span.End, slices.Clone(l.Moves)
 		s.halved = l.split
 		if s.last == nil {
-			s.ledger, s.cohort = l.Ledger, l.Cohort
+			s.ledger, s.partners.Partners = l.Ledger, l.Partners
 			s.last = inherit(l.Switch)
 		}
 	}
@@ -86,7 +86,7 @@ func (c *Controller) steering(h *Held) *steered {
 		rest := keys.Span{Start: span.End, End: s.span.End}
 		s.ledger = s.ledger.Restart() // its credits were earned on other keys too
 		// The moves stay with the left half, or every group cut from this one would go the same way.
-		right := wire.Legacy{Span: rest, Traffic: s.traffic.Within(rest), Ledger: s.ledger, Cohort: s.cohort.Memory()}
+		right := wire.Legacy{Span: rest, Traffic: s.traffic.Within(rest), Ledger: s.ledger, Partners: s.partners.Partners}
 		c.keep(&legacy{Legacy: right, split: true})
 		s.traffic, s.cutAt, s.halved = s.traffic.Within(span), now, true
 	}

@@ -1,76 +1,79 @@
 package control
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// This file keeps a group in touch with its partners, the groups that share its requests. decide.Cohort says
-// what for.
+// This file keeps a group in touch with its partners, the groups that share its requests. decide/cohort.go
+// says what for.
 
-// Profile returns what the partners of a group that this node leads need to know of it.
-func (c *Controller) Profile(group plan.GroupID) *decide.Profile {
+const (
+	// leastShared is the share of its traffic that must span groups before a group minds its partners.
+	leastShared = 0.01
+	// A group consults one partner at each look, or this often while it is settled or gets no answer.
+	consultEvery = time.Second
+)
+
+// A partnership is a group's dealings with its partners. The zero value is that of a group with none.
+type partnership struct {
+	decide.Cohort
+	shares   bool // enough of its traffic spans groups
+	asked    clock.Instant
+	awaiting bool
+}
+
+// Partner returns what a group that this node leads tells its partners, or nil.
+func (c *Controller) Partner(group plan.GroupID) *decide.Partner {
 	h := c.held[group]
 	if h == nil || h.Leader() != c.Self {
 		return nil
 	}
-	return new(c.steering(h).cohort.Profile.Memory())
+	choice := c.places.Choice(h.Plan().Goal)
+	if choice.Leader < 0 {
+		return nil
+	}
+	return &decide.Partner{Group: group, Plan: choice, Preferred: cmp.Or(c.steering(h).partners.Preferred, choice)}
 }
 
-// consult asks after one of the group's partners, if it has any that matter.
-func (c *Controller) consult(h *Held, step []observe.Counts, elapsed time.Duration) {
-	s := h.steered
-	s.cohort.Observe(step, elapsed, c.Clock.Reading())
-	key := s.traffic.TakePartner()
-	if !decide.Shares(observe.Sum(s.traffic.Recent(c.gauge.World))) {
-		s.cohort.Partners = nil
+// consult asks after one of the group's partners, if it has any that matter and it is time to.
+func (c *Controller) consult(h *Held, at *situation) {
+	s, now := h.steered, c.Clock.Now()
+	p, key, total := &s.partners, s.traffic.TakePartner(), observe.Sum(s.traffic.Recent(at.world))
+	shares := total.SharedReads+total.Arrived.Shared > leastShared*total.Arrived.Sum()
+	if !shares || s.traffic.Changed() { // or what its partners have said was of other traffic
+		*p = partnership{}
+	}
+	if p.shares = shares; !shares {
 		return
 	}
-	s.busy = true
-	if key == "" || s.span.Contains(key) || s.asked != 0 && c.Clock.Since(s.asked) < time.Second {
+	settled := p.Settled(at.choice)
+	s.busy = s.busy || !settled
+	early := (settled || p.awaiting) && now.Sub(p.asked) < consultEvery
+	if key == "" || s.span.Contains(key) || early {
 		return
 	}
-	s.asked = c.Clock.Now()
+	p.asked, p.awaiting = now, true
 	c.Env.Consult(key, func(status wire.GroupStatus) {
-		s.asked = 0
-		choice, policies := c.places.Choice(status.Plan.Goal), c.Roster.Policies
-		if status.Profile != nil && choice.Leader >= 0 && status.Descriptor.Group != h.Group() {
-			s.cohort.Meet(decide.Partner{
-				Profile: *status.Profile, Group: status.Descriptor.Group, Choice: choice, Heard: c.Clock.Reading(),
-				Bound: policies.For(key).Prefix != policies.For(s.span.Start).Prefix,
-			})
+		if p.asked == now && status.Partner != nil {
+			p.awaiting = false
+			p.Meet(*status.Partner)
 		}
 	})
 }
 
-// record shows a step to the group's ledgers. It returns the standing of the plan that is nearest to winning,
-// and whether that is a plan for its partners as well.
-func (c *Controller) record(h *Held, step decide.Step, counts []observe.Counts) (_ decide.Standing, ahead, joint bool) {
-	s := h.steered
-	step.Counts = observe.Arrivals(counts)
-	if len(s.cohort.Partners) == 0 {
-		standing, ahead := s.ledger.Record(step)
-		return standing, ahead, false
+// price takes in a step, and returns the model by which the group's ledger is to judge it.
+func (p *partnership) price(at *situation, recent []observe.Counts, counts model.Flows, elapsed time.Duration) *model.Model {
+	if !p.shares {
+		return at.model
 	}
-	together, jointAhead := s.cohort.Record(step, counts, c.Clock.Reading())
-	if jointAhead && together.Obstacle == "" {
-		s.ledger = s.ledger.Restart()
-		return together, true, true
-	}
-	recent := s.traffic.Recent(c.gauge.World)
-	step.Model = step.Model.Among(s.cohort.Plans(), observe.Arrivals(recent), observe.Spreads(recent), true)
-	step.Counts = slices.Clone(step.Counts)
-	for site := range counts {
-		step.Counts[site] = counts[site].Spread.InFull(step.Counts[site])
-	}
-	alone, ahead := s.ledger.Record(step)
-	if jointAhead && (!ahead || alone.Obstacle != "" && alone.Saving < together.Saving) {
-		return together, true, true
-	}
-	return alone, ahead, false
+	p.Prefer(at.model, counts, elapsed)
+	return p.Price(at.model, observe.SharedReads(recent))
 }

@@ -71,6 +71,7 @@ type sketchGroup struct {
 	bytes     int64
 	next      clock.Instant // when it may take another step
 	stalled   clock.Instant // until when its writes are held
+	linked    clock.Instant // when its nodes last watched each other
 }
 
 func newSketch(t testing.TB, top *topology.Topology, nodesPerSite int, policies ...policy.Policy) *sketch {
@@ -198,6 +199,14 @@ func (s *sketch) step(g *sketchGroup) {
 	for _, id := range g.plan.Goal.Copies {
 		s.node(g.leader).Watch(id)
 	}
+	if g.linked == 0 || now.Sub(g.linked) > 3*time.Second { // all the nodes of a group exchange heartbeats, and so know their distances
+		g.linked = now
+		for i, id := range g.plan.Copies {
+			for _, other := range g.plan.Copies[:i] {
+				s.node(id).Watch(other)
+			}
+		}
+	}
 	need := s.roster.Policies.Need(g.span, s.roster.Census())
 	step := plan.Next(g.plan, g.leader, need, func(id plan.NodeID) plan.Condition { return s.condition(g, id) })
 	switch {
@@ -213,7 +222,7 @@ func (s *sketch) step(g *sketchGroup) {
 
 func (s *sketch) replan(g *sketchGroup, next *plan.Plan) {
 	before := g.plan.Copies
-	g.plan = next
+	g.plan, g.linked = next, 0
 	for _, id := range next.Copies {
 		if !before.Has(id) {
 			g.added[id] = s.clock.Now()
@@ -292,8 +301,7 @@ func (n *sketchNode) Consult(key string, done func(wire.GroupStatus)) {
 	g := n.groupOf(key)
 	way := n.rtt(n.id, g.leader) / 2
 	n.after(way, func() {
-		status := wire.GroupStatus{Plan: *g.plan, Profile: n.node(g.leader).Profile(g.id)}
-		status.Descriptor.Group = g.id
+		status := wire.GroupStatus{Partner: n.node(g.leader).Partner(g.id)}
 		n.after(way, func() { done(status) })
 	})
 }
@@ -302,9 +310,14 @@ func (s *sketch) after(d time.Duration, do func()) {
 	s.mail = append(s.mail, letter{due: s.clock.Now().Add(d), do: do})
 }
 
-func (n *sketchNode) Merge(key string) {
+func (n *sketchNode) Merge(key string) { n.after(0, func() { n.merge(key) }) }
+
+func (n *sketchNode) merge(key string) {
 	i := slices.Index(n.groups, n.groupOf(key))
 	right := n.groups[i]
+	if right.span.Start != key {
+		return
+	}
 	n.groups[i-1].span.End = right.span.End
 	n.groups = slices.Delete(n.groups, i, i+1)
 	for _, id := range right.plan.Copies {

@@ -43,9 +43,8 @@ type steered struct {
 	extra   model.Mix     // the model's correction
 	active  clock.Instant // when it last had traffic
 
+	partners partnership
 	ledger   decide.Ledger
-	cohort   decide.Cohort
-	asked    clock.Instant                  // when it consulted a partner that has yet to answer
 	standing decide.Standing                // of the best other plan, at the last step
 	last     *trial                         // the last switch
 	tickets  map[plan.NodeID]reserve.Ticket // for the room that it has asked for
@@ -98,9 +97,6 @@ func (c *Controller) steer(h *Held) {
 	}
 	total := observe.Sum(step)
 	s.busy = total.Arrived.Sum() > busyRate*elapsed.Seconds() || h.Switching()
-	if elapsed > 0 {
-		c.consult(h, step, elapsed)
-	}
 	if p := h.Plan(); slices.Equal(p.Voters, p.Goal.Voters) {
 		s.awaiting = 0
 	} else if s.awaiting == 0 {
@@ -115,6 +111,7 @@ func (c *Controller) steer(h *Held) {
 		c.meterLags(h, at)
 	}
 	c.followUp(h, at, step)
+	c.consult(h, at)
 	cutting := c.cut(h, at)
 
 	choice, reason := c.mindLinks(h, at)
@@ -132,7 +129,8 @@ func (c *Controller) steer(h *Held) {
 		s.halved = false
 		choice, reason = c.decide(h, at, s.inherited(at), inheritedFor)
 	case total.Arrived.Sum() > 0 && now.Sub(s.since) >= hearing:
-		choice, reason = c.decide(h, at, s.expected(step, elapsed), elapsed)
+		expected := s.traffic.Ahead(foresight, observe.Arrivals(step), elapsed.Seconds())
+		choice, reason = c.decide(h, at, expected, elapsed)
 	}
 	if reason == "" && !cutting && c.places.Site(c.Self) == choice.Leader {
 		if to, scatters := c.scatter(h, at); scatters {
@@ -146,20 +144,12 @@ func (c *Controller) steer(h *Held) {
 
 // inherited returns the traffic that a half of a split has seen before it was born, as a step. That
 // was enough to place the cut, and is mostly enough to choose a plan without waiting for more.
-func (s *steered) inherited(at *situation) []observe.Counts {
-	counts := s.traffic.Recent(at.world)
-	seconds := min(inheritedFor.Seconds(), float64(len(s.traffic.Samples))/max(observe.Sum(counts).Arrived.Sum(), 1))
-	for site := range counts {
-		counts[site] = observe.Counts{}.Plus(seconds, counts[site])
-	}
-	return counts
-}
-
-// expected returns a step as it will be once a plan that is chosen now is in force.
-func (s *steered) expected(step []observe.Counts, elapsed time.Duration) []observe.Counts {
-	counts := make([]observe.Counts, len(step))
-	for site, mix := range s.traffic.Ahead(foresight, observe.Arrivals(step), elapsed.Seconds()) {
-		counts[site] = observe.Counts{Arrived: mix, Spread: step[site].Spread.Times(mix.Over(step[site].Arrived))}
+func (s *steered) inherited(at *situation) model.Flows {
+	rates := at.model.Demand.Rates
+	seconds := min(inheritedFor.Seconds(), float64(len(s.traffic.Samples))/max(rates.Total().Sum(), 1))
+	counts := make(model.Flows, len(rates))
+	for site, mix := range rates {
+		counts[site] = model.Mix{}.Plus(seconds, mix)
 	}
 	return counts
 }

@@ -101,8 +101,9 @@ func (c *Controller) begin(h *Held, at *situation, to model.Choice, reason strin
 		record.Trip = time.Duration(world.Trip(at.choice.Leader, to.Leader) * float64(time.Millisecond))
 		record.Usual = max(record.Usual, longestWait(at.model, at.choice))
 	}
-	// In a quiet group, the lead that won is fresher evidence than the recent rates.
-	if won := s.standing; won.Choice == to && won.Obstacle == "" && won.Count < observe.RecentCount {
+	// In a quiet group, the lead that won is fresher evidence than the recent rates, unless it has partners' charges in it.
+	won := s.standing
+	if won.Choice == to && won.Obstacle == "" && won.Count < observe.RecentCount && len(s.partners.Partners) == 0 {
 		record.PredictedBefore, record.PredictedAfter = won.Before, won.After
 	}
 	s.last = &trial{Switch: record}

@@ -56,7 +56,7 @@ func (e controlEnv) InspectBefore(key string, done func(wire.GroupStatus)) {
 }
 
 func (e controlEnv) Consult(key string, done func(wire.GroupStatus)) {
-	e.inspect(&wire.Inspect{Key: key, Profile: true}, func(status wire.GroupStatus, err error) {
+	e.inspect(&wire.Inspect{Key: key, Partner: true}, func(status wire.GroupStatus, err error) {
 		if err == nil {
 			done(status)
 		}

@@ -98,8 +98,8 @@ func (c *localCopy) Obey(body wire.Body) wire.Reply {
 		if order.Explain {
 			status.Explanation = c.host.controller.Explain(state.ID)
 		}
-		if order.Profile {
-			status.Profile = c.host.controller.Profile(state.ID)
+		if order.Partner {
+			status.Partner = c.host.controller.Partner(state.ID)
 		}
 		return wire.Reply{Status: status}
 	case *wire.Split:

@@ -56,12 +56,12 @@ type (
 
 	// A Legacy is what a leader knew of some keys, for whoever leads them next.
 	Legacy struct {
-		Span    keys.Span
-		Traffic observe.Traffic
-		Ledger  decide.Ledger
-		Cohort  decide.Cohort
-		Moves   place.Moves
-		Switch  *Switch // the last one
+		Span     keys.Span
+		Traffic  observe.Traffic
+		Ledger   decide.Ledger
+		Partners []decide.Partner
+		Moves    place.Moves
+		Switch   *Switch // the last one
 	}
 )
 
@@ -105,7 +105,7 @@ func (m *Legacy) Code(c *codec.Coder) {
 	m.Span.Code(c)
 	m.Traffic.Code(c)
 	m.Ledger.Code(c)
-	m.Cohort.Code(c)
+	codec.Values(c, &m.Partners)
 	codec.Values(c, &m.Moves)
 	codec.Optional(c, &m.Switch)
 }

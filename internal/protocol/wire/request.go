@@ -106,7 +106,7 @@ type (
 	Inspect struct {
 		Key     string
 		Explain bool
-		Profile bool
+		Partner bool
 		Check   CheckOrder
 	}
 	// Split asks that a group start at Key.
@@ -211,7 +211,7 @@ type GroupStatus struct {
 	Comparison  group.Comparison
 	Blocker     plan.Blocker
 	Explanation *Explanation    // if it was asked for
-	Profile     *decide.Profile // likewise
+	Partner     *decide.Partner // likewise
 }
 
 // Spares reports whether the group is shown to work without a node, and without those that a roster has

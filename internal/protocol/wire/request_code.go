@@ -59,7 +59,7 @@ func (s *GroupStatus) Code(c *codec.Coder) {
 	s.Comparison.Code(c)
 	s.Blocker.Code(c)
 	codec.Optional(c, &s.Explanation)
-	codec.Optional(c, &s.Profile)
+	codec.Optional(c, &s.Partner)
 }
 
 // Code implements codec.Value.
@@ -171,7 +171,7 @@ func (b *Probe) Code(c *codec.Coder) {
 func (b *Inspect) Code(c *codec.Coder) {
 	codec.String(c, &b.Key)
 	codec.Bool(c, &b.Explain)
-	codec.Bool(c, &b.Profile)
+	codec.Bool(c, &b.Partner)
 	b.Check.Code(c)
 }
 

@@ -1,8 +1,6 @@
 package decide
 
 import (
-	"slices"
-
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
@@ -25,31 +23,10 @@ func (l *Ledger) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
-func (p *Profile) Code(c *codec.Coder) {
-	codec.Values(c, &p.Usage)
-	codec.Int(c, &p.Agreed)
-	p.Ledger.Code(c)
-}
-
-// Code implements codec.Value.
 func (p *Partner) Code(c *codec.Coder) {
-	p.Profile.Code(c)
 	codec.Uint(c, &p.Group)
-	codeChoice(c, &p.Choice)
-	codec.Bool(c, &p.Bound)
-	codec.Int(c, &p.Heard)
-}
-
-// Code implements codec.Value.
-func (h *Cohort) Code(c *codec.Coder) {
-	h.Profile.Code(c)
-	codec.Values(c, &h.Partners)
-	c.Require(len(h.Partners) <= mostPartners)
-}
-
-// Memory returns what Code would keep of the cohort.
-func (h *Cohort) Memory() Cohort {
-	return Cohort{Profile: h.Profile.Memory(), Partners: slices.Clone(h.Partners)}
+	codeChoice(c, &p.Plan)
+	codeChoice(c, &p.Preferred)
 }
 
 func codeChoice(c *codec.Coder, choice *model.Choice) {

@@ -5,187 +5,83 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
 )
 
+// A request across groups waits for the slowest, so a group pays for differing from its partners, the groups that
+// share its requests. If it paid only for differing from their present plans, none could be the first to leave a plan
+// that had become bad for all. So it also pays for differing from the plans that they would prefer. When they all prefer
+// a new one, the two nearly cancel, and it moves much as it would alone. When only chance favours a plan, they hold it back.
 const (
-	// A group knows so many partners, the last that it has asked, and forgets one after this long.
-	mostPartners, partnerLife = 8, 10 * time.Second
-	// usageMemory is the seconds that a group's traffic is averaged over for its partners. It is short, since
-	// they average over groups as well.
-	usageMemory = 0.5
-	// leastShared is the share of its requests that a group must share before its partners matter.
-	leastShared = 0.02
-
-	// A joint switch is taken to reach every partner in spreading, and is not followed after openFor.
-	spreading, openFor = 2 * time.Second, 6 * time.Second
-	// A group follows one unless it seems to cost this share more. Its own estimate is noisy, and is no
-	// better than that of the group which began it.
-	tolerance = 0.05
+	mostPartners = 8 // the last answers that it goes by
+	// The preferred plans have this weight, and the present ones the rest. With more, groups would draw each
+	// other into following swings that none would follow alone.
+	preferredWeight = 0.4
+	// preferenceMemory is the seconds of traffic that a preference is for. It is short, and so noisy, but
+	// it is only one vote among several.
+	preferenceMemory = 0.5
 )
 
-// A Profile is what a group tells those that share its requests.
-type Profile struct {
-	Usage  []observe.Counts // each second, by site; only the arrivals
-	Agreed kv.Revision      // when the last joint switch that it took part in began
-	Ledger Ledger           // the joint one, without its leads
-}
-
-// A Partner is a group that has shared a request with this one.
+// A Partner is what a group tells those that share its requests.
 type Partner struct {
-	Profile
-	Group  plan.GroupID
-	Choice model.Choice
-	Bound  bool // it has another policy, and so may be unable to take the same plans
-	Heard  kv.Revision
+	Group     plan.GroupID
+	Plan      model.Choice
+	Preferred model.Choice // the best for its latest traffic, if its partners were to take that too
 }
 
-// A Cohort is a group, and a sample of its partners, in which each is about as frequent as it is in the group's
-// requests. The zero value has none.
+// A Cohort is what a group knows of its partners. The zero value has none.
 type Cohort struct {
-	Profile
-	Partners []Partner // oldest first
-	pooled   observe.Average
+	// Partners is the latest answers, oldest first. A group is in it about as often as in this one's requests.
+	// It is replaced rather than modified, so it may be shared.
+	Partners  []Partner
+	Preferred model.Choice // this group's own; zero until it has seen a step
+	lately    model.Flows  // the rates that it is for
 }
 
-// Observe takes in the group's own traffic.
-func (c *Cohort) Observe(step []observe.Counts, elapsed time.Duration, now kv.Revision) {
-	keep := math.Exp(-elapsed.Seconds() / usageMemory)
-	usage := make([]observe.Counts, len(step)) // partners on this node may hold the old one
-	for site, counts := range step {
-		if len(c.Usage) == len(step) {
-			usage[site] = usage[site].Plus(keep, c.Usage[site])
-		}
-		usage[site] = usage[site].Plus((1-keep)/elapsed.Seconds(), observe.Counts{Arrived: counts.Arrived, Spread: counts.Spread})
-	}
-	c.Usage = usage
-	c.Partners = slices.DeleteFunc(c.Partners, func(p Partner) bool {
-		return clock.Duration(now-p.Heard) > partnerLife || len(p.Usage) != len(step) || p.Choice.Leader >= len(step)
-	})
-}
-
-// Shares reports whether enough of some traffic spans groups for the others to matter.
-func Shares(traffic observe.Counts) bool {
-	spread := traffic.Spread
-	return spread.ReadParts+spread.WriteParts > leastShared*spread.InFull(traffic.Arrived).Sum()
-}
-
-// Meet takes in news of a partner.
+// Meet takes in a partner's answer.
 func (c *Cohort) Meet(p Partner) {
+	c.Partners = append(slices.Clone(c.Partners[max(len(c.Partners)+1-mostPartners, 0):]), p)
 	for i := range c.Partners {
 		if c.Partners[i].Group == p.Group {
-			heard := c.Partners[i].Heard
-			c.Partners[i], c.Partners[i].Heard = p, heard
+			c.Partners[i] = p
 		}
 	}
-	c.Partners = append(c.Partners[max(len(c.Partners)+1-mostPartners, 0):], p)
 }
 
-// Memory returns what partners, and the group's next leader, need of the profile.
-func (p *Profile) Memory() Profile { return Profile{p.Usage, p.Agreed, p.Ledger.Memory()} }
-
-// Plans returns the partners' plans. Those that have yet to hear of a joint switch are taken to have made it.
-func (c *Cohort) Plans() []model.Choice {
-	plans := make([]model.Choice, len(c.Partners))
-	for i, p := range c.Partners {
-		plans[i] = p.Choice
-		if p.Agreed < c.Agreed && clock.Duration(p.Heard-c.Agreed) < spreading && c.Ledger.current.Protocol != 0 {
-			plans[i] = c.Ledger.current
-		}
-	}
-	return plans
+// Settled reports whether a group knows its partners, and is content with its plan.
+func (c *Cohort) Settled(current model.Choice) bool {
+	return len(c.Partners) == mostPartners && c.Preferred == current
 }
 
-// Record enters a step of the group's own traffic in the joint ledger, along with its partners' for as long. It
-// returns the standing of the best plan for them all. If that has no obstacle, the caller should switch to it.
-func (c *Cohort) Record(step Step, own []observe.Counts, now kv.Revision) (Standing, bool) {
-	if slices.ContainsFunc(c.Partners, func(p Partner) bool { return p.Bound }) {
-		return Standing{}, false
+// Prefer takes in a step of the group's traffic, and brings its preference up to date.
+func (c *Cohort) Prefer(m *model.Model, counts model.Flows, elapsed time.Duration) {
+	keep := math.Exp(-elapsed.Seconds() / preferenceMemory)
+	if len(c.lately) != len(counts) {
+		c.lately, keep = make(model.Flows, len(counts)), 0
 	}
-	step = c.pool(step, own)
-	if standing, follows := c.follow(step, now); follows {
-		return standing, true
-	}
-	standing, ahead := c.Ledger.Record(step)
-	if ahead && standing.Obstacle == "" {
-		c.Agreed = max(now, c.Agreed+1)
-	}
-	return standing, ahead
-}
-
-// pool turns a step of the group into one of the whole cohort.
-func (c *Cohort) pool(step Step, own []observe.Counts) Step {
-	m, plans, seconds := step.Model, c.Plans(), step.Elapsed.Seconds()
-	sum, waited, waits := make([]observe.Counts, len(own)), make(model.Flows, len(own)), make(model.Flows, len(own))
-	add := func(choice model.Choice, others []model.Choice, times float64, counts []observe.Counts) {
-		m.Among(others, observe.Arrivals(counts), observe.Spreads(counts), false).Predict(choice, waits)
-		for site := range sum {
-			sum[site] = sum[site].Plus(times, counts[site])
-			waited[site] = waited[site].Plus(times, counts[site].Arrived.Times(waits[site]))
-		}
-	}
-	add(step.Current, plans, 1, own)
-	groups := 1.0
-	for i, p := range c.Partners {
-		same := func(other Partner) bool { return other.Group == p.Group }
-		if slices.IndexFunc(c.Partners, same) != i {
-			continue
-		}
-		groups++
-		others := slices.Clone(plans)
-		for j := range others {
-			if same(c.Partners[j]) {
-				others[j] = step.Current
-			}
-		}
-		add(plans[i], others, seconds, p.Usage)
-	}
-
-	rates := c.pooled.Add(sum, step.Elapsed)
-	step.Counts, step.Present = observe.Arrivals(sum), waited
-	for site, counts := range step.Counts {
-		step.Present[site] = waited[site].Over(counts)
+	for site := range counts {
+		c.lately[site] = model.Mix{}.Plus(keep, c.lately[site]).Plus((1-keep)/elapsed.Seconds(), counts[site])
 	}
 	demand := m.Demand
-	demand.Rates = make(model.Flows, len(rates))
-	for site := range rates {
-		demand.Rates[site] = model.Mix{}.Plus(1/groups, rates[site].Arrived)
-	}
-	step.Model = model.New(m.World, m.Bounds, demand).Among(nil, observe.Arrivals(rates), observe.Spreads(rates), false)
-	cost := step.Cost
-	step.Cost, step.Trends = func(to model.Choice) float64 { return groups * cost(to) }, nil
-	return step
+	demand.Rates = c.lately
+	c.Preferred, _, _ = model.New(m.World, m.Bounds, demand).Best(m.Choices())
 }
 
-// follow joins the newest joint switch that the partners have made, if that suits the cohort as this group sees it.
-func (c *Cohort) follow(step Step, now kv.Revision) (Standing, bool) {
-	var newest *Partner
-	before := step.Counts.Mean(step.Present)
-	after, waits := 0.0, make(model.Flows, len(step.Counts))
-	for i := range c.Partners {
-		p := &c.Partners[i]
-		news := p.Agreed > c.Agreed && clock.Duration(now-p.Agreed) < openFor && p.Choice == p.Ledger.current
-		if !news || newest != nil && p.Agreed <= newest.Agreed || !step.Model.Permits(p.Choice) || step.Barred != nil && step.Barred(p.Choice) {
-			continue
-		}
-		step.Model.Predict(p.Choice, waits)
-		if mean := step.Counts.Mean(waits); mean <= before*(1+tolerance) {
-			newest, after = p, mean
-		}
+// Price returns a model that charges for differing from the partners. sharedReads is the share of each
+// site's reads that span groups.
+func (c *Cohort) Price(m *model.Model, sharedReads []float64) *model.Model {
+	if len(c.Partners) == 0 {
+		return m
 	}
-	if newest == nil {
-		return Standing{}, false
+	plans := make([]model.Partner, 0, 2*mostPartners)
+	for i, p := range c.Partners {
+		// The newer, the more. They add up to 1 only once there are enough, since the first few after a change of
+		// traffic are from partners that have yet to notice it.
+		weight := float64(2*(i+1)) / (mostPartners * (mostPartners + 1))
+		plans = append(plans,
+			model.Partner{Choice: p.Plan, Weight: weight * (1 - preferredWeight)},
+			model.Partner{Choice: p.Preferred, Weight: weight * preferredWeight})
 	}
-	standing := Standing{Choice: newest.Choice, Before: before, After: after}
-	if step.Hindrance != nil {
-		standing.Obstacle = step.Hindrance(newest.Choice)
-	}
-	if standing.Obstacle == "" {
-		c.Agreed, c.Ledger = newest.Agreed, newest.Ledger
-	}
-	return standing, true
+	return m.Among(plans, sharedReads)
 }

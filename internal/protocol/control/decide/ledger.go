@@ -87,7 +87,7 @@ type Step struct {
 	Model   *model.Model
 	Current model.Choice
 	Counts  model.Flows
-	Present model.Flows // the waits as things are; nil if they are the Model's under Current
+	Grains  model.Flows // how much each operation counts for; nil if each is a whole one
 	Elapsed time.Duration
 	Cost    func(to model.Choice) float64 // the waiting that a switch would cause
 	Trends  *Trends                       // of the node's groups; may be nil
@@ -121,9 +121,7 @@ func (l *Ledger) Record(step Step) (Standing, bool) {
 	}
 	sites := len(step.Counts)
 	present, other := make(model.Flows, sites), make(model.Flows, sites)
-	if copy(present, step.Present) == 0 {
-		step.Model.Predict(step.Current, present)
-	}
+	step.Model.Predict(step.Current, present)
 	if l.excursion.credit > 0 && l.previous.Leader < sites {
 		step.Model.Predict(l.previous, other)
 		l.excursion.add(step, other, present)
@@ -240,8 +238,10 @@ func (a *lead) add(step Step, from, to model.Flows) {
 	for site, counts := range step.Counts {
 		saved := from[site].Plus(-1, to[site])
 		a.credit += counts.Dot(saved)
-		a.variance += counts.Reads*saved.Reads*saved.Reads + counts.Writes*saved.Writes*saved.Writes +
-			counts.Shared*saved.Shared*saved.Shared
+		if step.Grains != nil {
+			counts = counts.Times(step.Grains[site])
+		}
+		a.variance += counts.Dot(saved.Times(saved))
 	}
 	a.credit -= margin*waited + leastSaving*count
 	a.waited += waited

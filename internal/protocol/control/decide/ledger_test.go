@@ -187,3 +187,24 @@ func TestATieBetweenOwnersGoesToTheWritersSite(t *testing.T) {
 		}
 	}
 }
+
+// A group that has an eighth of each of 40 requests has as much evidence as one that has 40 of its own.
+func TestPartsOfRequestsAreWholeEvidence(t *testing.T) {
+	steps := func(grain float64) int {
+		counts := modeltest.Everywhere(model.Mix{Reads: 0.3 * grain, Shared: 0.7 * grain})
+		first := model.Choice{Protocol: plan.Rowaa, Leader: modeltest.Rotterdam}
+		step := Step{
+			Model:   model.New(modeltest.FiveRegions(), all, model.Demand{Rates: counts, Home: first.Leader}),
+			Current: first, Counts: counts, Elapsed: time.Second, Cost: func(model.Choice) float64 { return 0 },
+			Grains: modeltest.Everywhere(model.Mix{Reads: 5 * grain, Shared: 5 * grain}),
+		}
+		decide, n := ledgerRule(), 1
+		for n < 10000 && decide(step) == first {
+			n++
+		}
+		return n
+	}
+	if whole, parts := steps(1), steps(0.125); parts != whole {
+		t.Errorf("it took %d steps, against %d for whole requests", parts, whole)
+	}
+}

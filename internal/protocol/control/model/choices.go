@@ -28,17 +28,11 @@ func (m *Model) Choices() []Choice {
 	return slices.DeleteFunc(choices, func(c Choice) bool { return !m.Fits(c) })
 }
 
-// Permits reports whether a plan is within the bounds, be it among the Choices or not.
-func (m *Model) Permits(c Choice) bool {
-	b := m.Bounds
-	return slices.Contains(b.Protocols, c.Protocol) && (b.Leaders & b.Available).Has(c.Leader) && c.Readers&^b.Available == 0
-}
-
 // fewSites is the most sites among which every subset of readers is tried.
 const fewSites = 5
 
 // subsets appends the subsets of readers for one leader, smallest first. Among many sites it tries
-// only the leader's nearest few, which cost the writes least, and the few that read the most.
+// only the leader's nearest few, which cost the writes least, the few that read the most, and any one.
 func (m *Model) subsets(choices []Choice, leader int) []Choice {
 	others := m.Bounds.Available &^ Only(leader)
 	first := len(choices)
@@ -62,6 +56,7 @@ func (m *Model) subsets(choices []Choice, leader int) []Choice {
 			near, busy = near|Only(nearest[i]), busy|Only(busiest[i])
 			add(near)
 			add(busy)
+			add(Only(nearest[i]))
 		}
 	}
 	if len(choices) == first && len(m.Bounds.Protocols) == 1 { // too few sites for a proper subset

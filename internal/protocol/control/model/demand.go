@@ -49,11 +49,6 @@ func (m Mix) Times(by Mix) Mix {
 	return Mix{m.Reads * by.Reads, m.Writes * by.Writes, m.Shared * by.Shared}
 }
 
-// Over divides each kind by its own count. It gives zero where that is zero.
-func (m Mix) Over(counts Mix) Mix {
-	return Mix{share(m.Reads, counts.Reads), share(m.Writes, counts.Writes), share(m.Shared, counts.Shared)}
-}
-
 // Flows is a Mix for each site.
 type Flows []Mix
 

@@ -14,7 +14,6 @@ type Model struct {
 	Demand Demand
 
 	writes  float64    // a millisecond
-	weights Flows      // of each wait in the mean
 	sharing *sharing   // nil to price the group by itself
 	paths   []*pathSet // by leader; each is worked out when first needed
 }
@@ -22,7 +21,7 @@ type Model struct {
 // New returns the model of a group. Some site must be available.
 func New(world *World, bounds Bounds, demand Demand) *Model {
 	total := demand.Rates.Total()
-	m := &Model{World: world, Bounds: bounds, Demand: demand, weights: demand.Rates}
+	m := &Model{World: world, Bounds: bounds, Demand: demand}
 	m.writes, m.paths = (total.Writes+total.Shared)/1000, make([]*pathSet, len(world.Names))
 	return m
 }
@@ -38,7 +37,7 @@ func (m *Model) Predict(c Choice, waits Flows) {
 		wait = wait.Plus(1, m.Demand.Extra).Plus(local, Mix{1, 1, 1})
 		waits[site] = Mix{max(wait.Reads, 0), max(wait.Writes, 0), max(wait.Shared, 0)}
 		if m.sharing != nil {
-			waits[site] = m.slowest(site, readers, waits[site])
+			waits[site] = waits[site].Plus(1, m.discord(site, readers, waits[site]))
 		}
 	}
 }
@@ -47,7 +46,7 @@ func (m *Model) Predict(c Choice, waits Flows) {
 func (m *Model) Mean(c Choice) float64 {
 	waits := make(Flows, len(m.Demand.Rates))
 	m.Predict(c, waits)
-	return m.weights.Mean(waits)
+	return m.Demand.Rates.Mean(waits)
 }
 
 // Readers returns the sites that read by themselves under a choice.

@@ -47,8 +47,8 @@ func TestRatesAreExactAndSurviveASplit(t *testing.T) {
 	var traffic Traffic
 	now := clock.Instant(1)
 	for range 50 {
-		traffic.Add(now, "a", report(t, 1000, random), everything, rand.New(rand.NewPCG(1, 1)))
-		traffic.Add(now.Add(window/3), "b", report(t, 100, random), everything, rand.New(rand.NewPCG(1, 1)))
+		traffic.Add(now, "a", report(t, 1000, random), everything)
+		traffic.Add(now.Add(window/3), "b", report(t, 100, random), everything)
 		now = now.Add(window)
 		traffic.Step(now, world)
 	}
@@ -93,7 +93,7 @@ func TestARampIsCarriedOnAndAStepIsNot(t *testing.T) {
 			arrived := model.Mix{Reads: 1000, Writes: writes(time.Duration(now).Seconds())}
 			counts := Counts{}.Plus(window.Seconds(), Counts{Arrived: arrived})
 			traffic.Step(now, world)
-			traffic.Add(now, "a", Report{Window: window, Counts: counts}, everything, rand.New(rand.NewPCG(1, 1)))
+			traffic.Add(now, "a", Report{Window: window, Counts: counts}, everything)
 			present := Arrivals(traffic.Recent(world))
 			most = max(most, traffic.Ahead(time.Second, present, 1)[0].Writes-present[0].Writes)
 		}

@@ -66,9 +66,10 @@ type Counts struct {
 	// Arrived is the demand. Finished is not: it bunches up after a stall, which would look like
 	// a change of mix just when the group has switched.
 	Arrived, Finished model.Mix
-	Waited            model.Mix    // by those that finished, in milliseconds
-	Bytes             model.Mix    // of the writes that arrived, and of the answers to the reads that finished
-	Spread            model.Spread // of those that arrived
+	Waited            model.Mix // by those that finished, in milliseconds
+	Bytes             model.Mix // of the writes that arrived, and of the answers to the reads that finished
+	SharedReads       float64   // those among the reads that arrived which span groups
+	Squares           model.Mix // of the shares that the arrivals counted for: the variance of Arrived, by chance
 }
 
 // Sizes returns the mean bytes of each kind of operation.
@@ -81,14 +82,26 @@ func (c Counts) Sizes() model.Mix {
 	}
 }
 
+// Grain returns how much of each kind one operation has counted for: 1, or 1/n if they span n groups. The finer it
+// is, the more operations are behind a count, and the less it owes to chance.
+func (c Counts) Grain() model.Mix {
+	const few = 0.01 // keeps the grain coarse where rounding would decide it
+	return model.Mix{
+		Reads:  (c.Squares.Reads + few) / (c.Arrived.Reads + few),
+		Writes: 1,
+		Shared: (c.Squares.Shared + few) / (c.Arrived.Shared + few),
+	}
+}
+
 // Plus returns c and some multiple of other.
 func (c Counts) Plus(times float64, other Counts) Counts {
 	return Counts{
-		Arrived:  c.Arrived.Plus(times, other.Arrived),
-		Finished: c.Finished.Plus(times, other.Finished),
-		Waited:   c.Waited.Plus(times, other.Waited),
-		Bytes:    c.Bytes.Plus(times, other.Bytes),
-		Spread:   c.Spread.Plus(times, other.Spread),
+		Arrived:     c.Arrived.Plus(times, other.Arrived),
+		Finished:    c.Finished.Plus(times, other.Finished),
+		Waited:      c.Waited.Plus(times, other.Waited),
+		Bytes:       c.Bytes.Plus(times, other.Bytes),
+		SharedReads: c.SharedReads + times*other.SharedReads,
+		Squares:     c.Squares.Plus(times, other.Squares),
 	}
 }
 
@@ -98,9 +111,8 @@ func (c *Counts) Code(coder *codec.Coder) {
 	codeMix(coder, &c.Finished)
 	codeMix(coder, &c.Waited)
 	codeMix(coder, &c.Bytes)
-	codeAmount(coder, &c.Spread.Reads)
-	codeAmount(coder, &c.Spread.ReadParts)
-	codeAmount(coder, &c.Spread.WriteParts)
+	codeAmount(coder, &c.SharedReads)
+	codeMix(coder, &c.Squares)
 }
 
 // A Report is what one copy saw during a window of time.
@@ -109,7 +121,7 @@ type Report struct {
 	Counts  Counts
 	Longest time.Duration // the longest wait
 	Samples []Sample      // their Site is left for the receiver to fill in
-	Partner string        // a key in another group, of the last request that spanned several
+	Partner string        // a key in another group, from the last request that spanned several
 }
 
 // Code implements codec.Value.
@@ -146,14 +158,6 @@ func (op Op) mix() model.Mix {
 	return model.Mix{Writes: share}
 }
 
-// spread returns what a request across groups adds to a Spread.
-func (op Op) spread() model.Spread {
-	if op.Write {
-		return model.Spread{WriteParts: 1}
-	}
-	return model.Spread{Reads: op.mix().Reads, ReadParts: 1}
-}
-
 // A Tally gathers one copy's next report on one site's requests.
 type Tally struct {
 	events  int // arrivals and finishes
@@ -178,11 +182,13 @@ func NewTally(now clock.Instant) Tally { return Tally{opened: now} }
 func (t *Tally) Arrive(op Op) {
 	t.events++
 	t.counts.Arrived = t.counts.Arrived.Plus(1, op.mix())
+	t.counts.Squares = t.counts.Squares.Plus(op.mix().Sum(), op.mix())
 	if op.Write {
 		t.counts.Bytes = t.counts.Bytes.Plus(1, op.bytes())
 	}
 	if op.Groups > 1 {
-		t.counts.Spread, t.partner = t.counts.Spread.Plus(1, op.spread()), op.Partner
+		t.counts.SharedReads += op.mix().Reads
+		t.partner = op.Partner
 	}
 }
 

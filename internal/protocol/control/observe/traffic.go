@@ -39,8 +39,10 @@ type Traffic struct {
 	fresh   int // samples added since Fresh was reset
 	latest  int // and since the last step
 
+	changed bool // the last step was plainly unlike the traffic before it
+
 	partner string  // drawn from the reports since it was last taken
-	parts   float64 // the requests across groups in those reports
+	shared  float64 // the requests across groups in those reports
 }
 
 // SiteRates is what happens in one site each second.
@@ -71,16 +73,11 @@ func (t *Traffic) Code(c *codec.Coder) {
 }
 
 // Add takes in a report from site. What it says of keys outside span, from before a split, is left out.
-func (t *Traffic) Add(now clock.Instant, site plan.Site, r Report, span keys.Span, random *rand.Rand) {
+func (t *Traffic) Add(now clock.Instant, site plan.Site, r Report, span keys.Span) {
 	if t.Idle() {
 		t.stepped = now
 	}
 	t.heard, t.longest = now, max(t.longest, r.Longest)
-	if parts := r.Counts.Spread.ReadParts + r.Counts.Spread.WriteParts; r.Partner != "" {
-		if t.parts += parts; random.Float64()*t.parts <= parts {
-			t.partner = r.Partner
-		}
-	}
 	if len(t.pending) < maxPending {
 		counts := r.Counts.times(shareWithin(r.Samples, span))
 		t.pending = append(t.pending, pending{site, counts, now, now.Add(min(r.Window, 2*slowWindow))})
@@ -96,6 +93,26 @@ func (t *Traffic) Add(now clock.Instant, site plan.Site, r Report, span keys.Spa
 			t.latest++
 		}
 	}
+}
+
+// Offer enters a report's partner in the draw for TakePartner.
+func (t *Traffic) Offer(r Report, random *rand.Rand) {
+	if r.Partner == "" {
+		return
+	}
+	shared := r.Counts.SharedReads + r.Counts.Arrived.Shared
+	t.shared += shared
+	if random.Float64()*t.shared <= shared {
+		t.partner = r.Partner
+	}
+}
+
+// TakePartner returns a key in another group, drawn evenly from the requests across groups that have been
+// offered since it was last called, or "" if there were none.
+func (t *Traffic) TakePartner() string {
+	partner := t.partner
+	t.partner, t.shared = "", 0
+	return partner
 }
 
 // Keep forgets all but the newest samples.
@@ -121,14 +138,6 @@ func (t *Traffic) TakeLongest() time.Duration {
 	return longest
 }
 
-// TakePartner returns a key in another group, drawn evenly from the requests across groups that have been
-// reported since it was last called, or "" if there were none.
-func (t *Traffic) TakePartner() string {
-	partner := t.partner
-	t.partner, t.parts = "", 0
-	return partner
-}
-
 // Step returns what happened in each of the world's sites since the last step, and how long that was.
 func (t *Traffic) Step(now clock.Instant, world *model.World) ([]Counts, time.Duration) {
 	elapsed := now.Sub(t.stepped)
@@ -149,6 +158,7 @@ func (t *Traffic) Step(now clock.Instant, world *model.World) ([]Counts, time.Du
 	} else if elapsed > 0 {
 		seconds := elapsed.Seconds()
 		fade, changed := turnover(Arrivals(t.Recent(world)), Arrivals(step), seconds)
+		t.changed = changed
 		if changed { // the boundaries of the new traffic would be lost among the samples of the old
 			t.Samples = slices.Delete(t.Samples, 0, max(len(t.Samples)-t.latest, 0))
 			t.fresh = len(t.Samples)
@@ -163,6 +173,9 @@ func (t *Traffic) Step(now clock.Instant, world *model.World) ([]Counts, time.Du
 	t.latest = 0
 	return step, elapsed
 }
+
+// Changed reports whether the last step was plainly unlike the traffic before it.
+func (t *Traffic) Changed() bool { return t.changed }
 
 // turnover returns by how many powers of e a step should fade the rates before it, and
 // whether the traffic has plainly changed.
@@ -250,8 +263,7 @@ func (c Counts) times(reads, writes float64) Counts {
 	scale := func(m model.Mix) model.Mix {
 		return model.Mix{Reads: m.Reads * reads, Writes: m.Writes * writes, Shared: m.Shared * writes}
 	}
-	spread := c.Spread.Times(model.Mix{Reads: reads, Shared: writes})
-	return Counts{scale(c.Arrived), scale(c.Finished), scale(c.Waited), scale(c.Bytes), spread}
+	return Counts{scale(c.Arrived), scale(c.Finished), scale(c.Waited), scale(c.Bytes), c.SharedReads * reads, scale(c.Squares)}
 }
 
 // Mix returns the operations that the sample stands for.
@@ -280,31 +292,24 @@ func Sizes(counts []Counts) model.Flows {
 	return sizes
 }
 
-// Spreads returns the part of that demand which spans groups.
-func Spreads(counts []Counts) []model.Spread {
-	spreads := make([]model.Spread, len(counts))
+// Grains returns the grain of each site's counts.
+func Grains(counts []Counts) model.Flows {
+	grains := make(model.Flows, len(counts))
 	for site, c := range counts {
-		spreads[site] = c.Spread
+		grains[site] = c.Grain()
 	}
-	return spreads
+	return grains
 }
 
-// An Average is recent rates, which fade as those of Traffic do. The zero value has seen nothing.
-type Average struct{ rates []Counts }
-
-// Add takes in a step, and returns the rates.
-func (a *Average) Add(step []Counts, elapsed time.Duration) []Counts {
-	keep := 0.0
-	if len(a.rates) == len(step) {
-		fade, _ := turnover(Arrivals(a.rates), Arrivals(step), elapsed.Seconds())
-		keep = math.Exp(-fade)
-	} else {
-		a.rates = make([]Counts, len(step))
+// SharedReads returns the share of each site's reads that span groups.
+func SharedReads(counts []Counts) []float64 {
+	shares := make([]float64, len(counts))
+	for site, c := range counts {
+		if c.Arrived.Reads > 0 {
+			shares[site] = min(c.SharedReads/c.Arrived.Reads, 1)
+		}
 	}
-	for site, counts := range step {
-		a.rates[site] = Counts{}.Plus(keep, a.rates[site]).Plus((1-keep)/elapsed.Seconds(), counts)
-	}
-	return a.rates
+	return shares
 }
 
 // Sum adds up the sites.
