@@ -20,13 +20,15 @@ import (
 // there is no other, and gets entries in the background, with the bandwidth that is left. The site's clients
 // are served from elsewhere. Three rules decide, and none waits for the ledger:
 //
-//   - A site whose replica has fallen behind is spared, unless its reads would then cost it more bytes.
+//   - A site whose replica has fallen behind is spared, unless it can soon catch up and that saves bytes.
 //   - While a link is crowded its bytes have a price, and the group takes the plan that is cheapest with that.
 //   - A site is taken back once its replica has caught up, if that shortens waits and its link has room.
 
 const (
-	// Catching up is priced as if it had to be done in this time, or longer as the pressure on the link rises.
-	catchUpTime = 10 * time.Second
+	// A replica catches up in the foreground if that takes its link no longer than this.
+	briefly = 300 * time.Millisecond
+	// Otherwise it does so only to relieve a crowded link of its site's reads, and if that pays within this time.
+	catchUpTime = time.Minute
 	// A site is spared for at least the first of these, and for twice as long each time that it soon has to be
 	// again. So bursts do not each fill the link afresh.
 	shortestSparing, longestSparing = time.Second, 8 * time.Second
@@ -38,10 +40,10 @@ const (
 
 // sparing is which sites a group spares.
 type sparing struct {
-	sites model.Sites
-	taken model.Sites   // those that were taken back while behind, and have yet to catch up
-	until clock.Instant // none is taken back before
-	lasts time.Duration // how long the last sparing was for
+	sites   model.Sites
+	rescued model.Sites   // those that were taken back for their reads' sake, and have yet to catch up
+	until   clock.Instant // none is taken back before
+	lasts   time.Duration // how long the last sparing was for
 }
 
 func (s *sparing) set(sites model.Sites, now clock.Instant) {
@@ -52,7 +54,7 @@ func (s *sparing) set(sites model.Sites, now clock.Instant) {
 		s.lasts = min(max(2*s.lasts, shortestSparing), longestSparing)
 		s.until = now.Add(s.lasts)
 	}
-	s.sites, s.taken = sites, (s.taken|s.sites)&^sites
+	s.sites = sites
 }
 
 // inheritSparing returns the sites that the last leader of a group seems to have spared.
@@ -163,6 +165,7 @@ func (c *Controller) priceLinks(s *steered, at *situation) {
 	at.spare(s.spared.sites)
 	if in|out != 0 && at.choice.Leader >= 0 {
 		at.model.Demand.Present = at.model.Transfers(at.choice)
+		at.model.Foresee()
 	}
 }
 
@@ -181,12 +184,13 @@ func (c *Controller) mindLinks(h *Held, at *situation) (model.Choice, string) {
 		}
 	}
 	if better, crowded := c.relief(h, at, now); crowded != 0 {
+		s.spared.rescued |= now.spared &^ better.spared
 		now, reason = better, fmt.Sprintf("the link of %s was nearly full", world.List(crowded))
 	} else if c.Clock.Now() >= s.spared.until {
 		now.spared &^= c.takeBack(h, at, now)
 	}
 	s.spared.set(now.spared, c.Clock.Now())
-	s.spared.taken &^= c.keepingUp(h, at)
+	s.spared.rescued &^= now.spared | c.keepingUp(h, at)
 	at.spare(now.spared)
 	if now.Choice == at.choice {
 		return at.choice, ""
@@ -201,11 +205,10 @@ func (c *Controller) notWorthFeeding(h *Held, at *situation) (sites model.Sites)
 		return 0 // a new leader takes every replica to be behind until it has answered
 	}
 	for site := range (at.unspared.Live &^ c.keepingUp(h, at)).All() {
-		feeding := at.model.Demand.Logged()
-		if !h.steered.spared.taken.Has(site) { // catching up, once begun, is seen through
-			feeding += c.catchingUp(h, at, site)
-		}
-		if feeding >= at.model.Demand.Fetched(site) && !at.world.Links[site].In.Slight(feeding) {
+		node, owed := c.nearestToCatchingUp(h, site)
+		soon := float64(owed) <= briefly.Seconds()*c.Capacity(node) || h.steered.spared.rescued.Has(site)
+		logged := at.model.Demand.Logged()
+		if pays := logged < at.model.Demand.Fetched(site) || at.world.Links[site].In.Slight(logged); !pays || !soon {
 			sites |= model.Only(site)
 		}
 	}
@@ -218,15 +221,20 @@ func (c *Controller) keepingUp(h *Held, at *situation) model.Sites {
 	return c.places.SitesOf(slices.DeleteFunc(slices.Clone(h.Plan().Copies), behind))
 }
 
-// catchingUp returns the bytes a second that it would take for a site's replica to catch up.
-func (c *Controller) catchingUp(h *Held, at *situation, site int) float64 {
-	owed := int64(math.MaxInt64)
+// nearestToCatchingUp returns the replica in a site that is owed the fewest bytes, and how many.
+func (c *Controller) nearestToCatchingUp(h *Held, site int) (nearest plan.NodeID, least int64) {
 	for _, node := range h.Plan().Copies {
-		if c.places.Site(node) == site {
-			owed = min(owed, h.Owed(node))
+		if c.places.Site(node) == site && (nearest == 0 || h.Owed(node) < least) {
+			nearest, least = node, h.Owed(node)
 		}
 	}
-	return float64(owed) / (catchUpTime.Seconds() * float64(1+at.model.World.Links[site].In.Pressure))
+	return nearest, least
+}
+
+// catchingUp returns the bytes a second that it would take for a site's replica to catch up.
+func (c *Controller) catchingUp(h *Held, site int) float64 {
+	_, owed := c.nearestToCatchingUp(h, site)
+	return float64(owed) / catchUpTime.Seconds()
 }
 
 // relief returns the variant that is cheapest at the prices of the crowded links, and those that it relieves.
@@ -250,7 +258,7 @@ func (c *Controller) relief(h *Held, at *situation, now variant) (variant, model
 			other.Bounds.Available |= other.Bounds.Live & model.Only(site) // it will be, once it is fed
 			v := c.cheapest(h, other, spared)
 			if !spared.Has(site) {
-				v.cost += in.Price() * c.catchingUp(h, at, site)
+				v.cost += in.Price() * c.catchingUp(h, site)
 			}
 			consider(v)
 		}
@@ -277,7 +285,8 @@ func (c *Controller) takeBack(h *Held, at *situation, now variant) model.Sites {
 		m := at.sparingOnly(spared)
 		m.Bounds.Available |= model.Only(site)
 		added := c.bytesClaimed(m, now.Choice)
-		added[site].In += c.catchingUp(h, at, site)
+		_, owed := c.nearestToCatchingUp(h, site)
+		added[site].In += float64(owed) // as if it were sent in a second
 		wanted := m.World.Links[site].In.Slight(added[site].In) || c.cheapest(h, m, spared).cost < (1-worthwhile/10)*without
 		if wanted && m.Fits(now.Choice) && c.reserve(h, added) == reserve.Granted {
 			c.take(h, added)

@@ -32,7 +32,7 @@ const (
 	usedMemory, rateMemory = 400 * time.Millisecond, 2 * time.Second
 
 	// The pressure on a link rises by one in each of these times: while it is nearly full, and while it has a queue.
-	slowRise, fastRise = time.Second, 200 * time.Millisecond
+	slowRise, fastRise = time.Second, 70 * time.Millisecond
 
 	// Background traffic fills a link up to this share, and always gets the second, so that it never times out.
 	filled, leastBackground = 0.93, 0.02

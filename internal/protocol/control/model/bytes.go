@@ -2,6 +2,7 @@ package model
 
 import (
 	"math"
+	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
@@ -176,6 +177,20 @@ func (m *Model) Fits(c Choice) bool {
 		}
 	}
 	return true
+}
+
+// Foresee takes a link for crowded if the group's present traffic would fill it alone. The link's own site
+// will say so too, but only once a queue has built. The model's world must be its own to change.
+func (m *Model) Foresee() {
+	links := slices.Clone(m.World.Links)
+	for site, t := range m.Demand.Present {
+		for pipe, bytes := range map[*Pipe]float64{&links[site].In: t.In, &links[site].Out: t.Out} {
+			if pipe.Known() && bytes > pipe.Capacity {
+				pipe.Pressure = MaxPressure
+			}
+		}
+	}
+	m.World.Links = links
 }
 
 // Toll returns what a choice's bytes cost each second, in milliseconds of latency.
