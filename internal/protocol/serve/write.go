@@ -133,7 +133,7 @@ func (d *Desk) write(c *Call, request group.Request) {
 		if c.sent == 0 && d.refuses(c, request) {
 			return
 		}
-		if d.awaitsLink(c) || d.pace(c) {
+		if d.awaitsLink(c) || d.paceImport(c) || d.pace(c) {
 			return
 		}
 		if d.giveWay(c, age) || d.paceCostly(c, group.TxnOf(request)) {
@@ -207,32 +207,36 @@ func (d *Desk) pace(c *Call) bool {
 	if size < bulkBytes || len(c.Footprint.All) == 1 { // one large value is no sign of a load
 		return false
 	}
-	switch {
-	case d.replica.OutrunsLink() && d.addsKeys(c):
-		// A replica that misses overwrites has only the data to fetch afterwards, however many they were. New
-		// keys add to that without end, and its site meanwhile reads them over the same link. So an import goes
-		// at the speed of the link, and has only a trickle while that has nothing to spare.
-		const trickle, longest = 128, 3 * time.Second
-		if d.node.Strain.MayOutrun(trickle * size) {
-			return false
-		}
-		d.holdBack(c, longest)
-	case d.replica.Outruns() && !d.node.Strain.MayOutrun(size):
-		d.holdBack(c, time.Second)
-	default:
+	if !d.replica.Outruns() || d.node.Strain.MayOutrun(size) {
 		return false
 	}
+	d.holdBack(c, time.Second)
+	return true
+}
+
+// paceImport holds back a batch of new keys while some replica's link cannot follow, and reports whether it did.
+// A replica that misses overwrites has only the data to fetch afterwards, however many they were. New keys add
+// to that without end, and its site meanwhile reads them over the same link.
+//
+// Half of the batches that have waited their time go ahead, and half are refused. So an import is slowed to
+// the speed of any reasonable link, but no batch is shut out for long, even by a replica that is stuck.
+func (d *Desk) paceImport(c *Call) bool {
+	const importBytes, longest = 16 << 10, 3 * time.Second
+	if len(c.Footprint.Writes) < 2 || c.Request.Size() < importBytes || !d.replica.OutrunsLink() || !d.addsKeys(c) {
+		return false
+	}
+	if d.node.Clock.Since(c.Arrived) > longest && (c.sent > 0 || d.node.Rand.IntN(2) == 0) {
+		return false
+	}
+	d.holdBack(c, longest)
 	return true
 }
 
 // addsKeys reports whether the first key that a call writes is new. The store is asked only once.
 func (d *Desk) addsKeys(c *Call) bool {
 	if c.addsKeys == nil {
-		adds := false
-		if writes := c.Footprint.Writes; len(writes) > 0 && writes[0].IsPoint() {
-			_, exists, err := d.node.Store.Head(writes[0].Start, d.replica.State().Revision)
-			adds = !exists && err == nil // the store's errors stop the node at the next tick
-		}
+		_, exists, err := d.node.Store.Head(c.Footprint.Writes[0].Start, d.replica.State().Revision)
+		adds := !exists && err == nil // the store's errors stop the node at the next tick
 		c.addsKeys = &adds
 	}
 	return *c.addsKeys
