@@ -252,13 +252,13 @@ func (c *Controller) relief(h *Held, at *situation, now variant) (variant, model
 	}
 	consider(c.cheapest(h, m, now.spared))
 	for site := range at.sparable.All() {
-		if in := m.World.Links[site].In; in.Pressure > 0 {
+		if link := m.World.Links[site]; link.In.Pressure+link.Out.Pressure > 0 {
 			spared := now.spared ^ model.Only(site)
 			other := at.sparingOnly(spared)
 			other.Bounds.Available |= other.Bounds.Live & model.Only(site) // it will be, once it is fed
 			v := c.cheapest(h, other, spared)
 			if !spared.Has(site) {
-				v.cost += in.Price() * c.catchingUp(h, site)
+				v.cost += max(link.In.Price(), link.Out.Price()) * c.catchingUp(h, site)
 			}
 			consider(v)
 		}
