@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -151,6 +153,32 @@ func TestNoEntryIsSentTwiceOverASlowLinkAsLanesChange(t *testing.T) {
 	}
 }
 
+func TestALeaderAdmitsOnlyWhatItsLinkCanCarry(t *testing.T) {
+	h := newHub(t, 1, 1, 1)
+	h.flood(1.5 * hubRate) // three times what fits
+	h.sleep(5 * time.Second)
+	from, backlog := h.now, 0
+	for range 100 {
+		h.sleep(100 * time.Millisecond)
+		unapplied := 0
+		h.eachLeader(func(r *replica.Replica) { unapplied += len(r.Unapplied()) * hubValue })
+		backlog = max(backlog, unapplied)
+	}
+	written := 0
+	for _, o := range h.clients.history {
+		if o.endedAt > from && o.err == nil {
+			written += hubValue
+		} else if o.err != nil && !errors.Is(o.err, kv.ErrOverloaded) {
+			t.Fatalf("a write was not simply refused: %v", o.err)
+		}
+	}
+	goodput, waits := float64(written)/10/(hubRate/2), float64(backlog)/(hubRate/2)
+	t.Logf("goodput was %.2f of what fits, with at most %.2f s of it in the log; %d bytes went twice", goodput, waits, h.again)
+	if goodput < 0.9 || waits > 1 || h.again > 0 {
+		t.Error("it should be over 0.9, with under a second, and none")
+	}
+}
+
 func TestASiteHandsOverItsLeadersWhileItsLinkIsFull(t *testing.T) {
 	for name, goal := range map[string]plan.Layout{
 		"to a voter":                  {Leader: 2, Voters: plan.Nodes{1, 2, 3}},
@@ -177,9 +205,12 @@ func TestASiteHandsOverItsLeadersWhileItsLinkIsFull(t *testing.T) {
 			})
 			left := h.now - began
 			h.expect(5*time.Second, h.inPlace)
-			t.Logf("the leaders left in %v, and the goals were reached in %v", left, h.now-began)
-			if h.offers > 0 {
-				t.Errorf("there were %d snapshots", h.offers)
+			reached := h.now - began
+			h.sleep(2 * time.Second)
+			longest := h.longest(began)
+			t.Logf("the leaders left in %v, the goals were reached in %v, and the longest write took %v", left, reached, longest)
+			if h.expect(10*time.Second, h.settled); longest > bound || h.offers > 0 {
+				t.Errorf("that is too long, or there were snapshots: %d", h.offers)
 			}
 		})
 	}
@@ -197,6 +228,29 @@ func TestAcknowledgementsDoNotQueueBehindRequests(t *testing.T) {
 	o := h.clients.history[len(h.clients.history)-1]
 	if h.sleep(250 * time.Millisecond); o.endedAt == 0 || o.err != nil {
 		t.Errorf("the hub's own write is still waiting, or gave %v", o.err)
+	}
+}
+
+func TestWritesThatWaitForAThinLinkFollowTheLead(t *testing.T) {
+	h := newHub(t, 1, 1, 1)
+	h.network.capacity.limit(0, hubRate/2, 0)
+	began, writing := h.now, true
+	var write func()
+	write = func() { // twice what the link can take in
+		if writing {
+			h.write(2, 0, hubValue)
+			h.after(4*time.Millisecond, write)
+		}
+	}
+	write()
+	h.sleep(2 * time.Second)
+	writing = false
+	h.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Copies: h.all, Voters: h.voters})
+	h.longest(began)
+	h.sleep(3 * time.Second)
+	crossed := float64(h.network.capacity.in[0].carried[wire.Client]) / (500 * hubValue)
+	if t.Logf("%.2f of the writes crossed the thin link as requests", crossed); crossed > 0.75 {
+		t.Error("only about half should have, before the lead moved")
 	}
 }
 

@@ -9,9 +9,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// This file bounds the log entries that wait on a lane, in time and not in bytes. The idea is that of
-// Linux's byte queue limits: queue just enough that the link never idles, and keep the rest where it can
-// still be reordered or cancelled. Here that is the log, so waiting costs no memory.
+// This file bounds the log entries and writes that wait on a lane, in time and not in bytes. The idea is
+// that of Linux's byte queue limits: queue just enough that the link never idles, and keep the rest where it can
+// still be reordered, cancelled or sent elsewhere. That is the log for an entry, and the desk for a write.
 
 const (
 	// QueueTime is about how long the entries that are queued on a lane take to leave it.
@@ -27,12 +27,12 @@ const (
 // A limiter is one lane's limit, and the senders that wait for it. They take turns, one message each.
 type limiter struct {
 	limit   int
-	waiters []func() // at most one for each of the peer's replicas that this node feeds
+	waiters []func() // one for each follower or write that waits
 	granted bool     // the waiter that is being called may send one message
 	watched bool     // it is in Outbox.watched
 
-	// counted is the bytes of entries that have been queued since the last large message of another kind. Only
-	// those count against the limit, so a sender that keeps a longer queue of its own cannot shut entries out.
+	// counted is what counts against the limit, if less than the whole queue. Each byte of another kind makes room
+	// for one more, so a sender that keeps a longer queue of its own gets half of the lane and not all of it.
 	counted int
 
 	// The present measurement of how much the lane drains.
@@ -85,20 +85,29 @@ func (o *Outbox) Share(to plan.NodeID, lane wire.Lane) int {
 	return q.limit / max(len(q.waiters), 1)
 }
 
-// HasRoom reports whether SendEntries may be called now. If not, the sender should Await its turn.
+// HasRoom reports whether SendLimited may be called now. If not, the sender should Await its turn.
 func (o *Outbox) HasRoom(to plan.NodeID, lane wire.Lane) bool {
 	q := o.limited(to, lane)
 	return q.granted || len(q.waiters) == 0 && o.belowLimit(q)
 }
 
-func (o *Outbox) belowLimit(q *queue) bool { return min(o.queued(q), q.counted) < q.limit }
+func (o *Outbox) belowLimit(q *queue) bool {
+	q.counted = min(q.counted, o.queued(q))
+	return q.counted < q.limit
+}
 
-// SendEntries queues a message of about size bytes, which count against the lane's limit.
-func (o *Outbox) SendEntries(to plan.NodeID, lane wire.Lane, m wire.Message, size int) {
+// SendLimited queues a message of about size bytes, which count against the lane's limit.
+func (o *Outbox) SendLimited(to plan.NodeID, lane wire.Lane, m wire.Message, size int) {
 	q := o.limited(to, lane)
 	q.granted, q.counted = false, q.counted+size
 	o.watch(q)
 	o.enqueue(q, m, size)
+}
+
+// MayForward reports whether a write of so many bytes may be passed to a node now. If not, the caller should
+// Await its turn on Client. Large ones are not limited here, because a smaller one must be able to overtake them.
+func (o *Outbox) MayForward(to plan.NodeID, size int) bool {
+	return size > largeRequest || o.HasRoom(to, wire.Client)
 }
 
 // Await has turn called once, from Resume, when the lane has room for one message from the caller.

@@ -52,7 +52,7 @@ func (l *link) offer(bytes int) *int {
 				return
 			}
 			size := min(bytes, l.Share(2, wire.Log)/2, 256<<10)
-			l.SendEntries(2, wire.Log, &wire.Chunk{Seq: uint64(size)}, size)
+			l.SendLimited(2, wire.Log, &wire.Chunk{Seq: uint64(size)}, size)
 			bytes -= size
 		}
 	}

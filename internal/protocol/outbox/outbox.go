@@ -90,9 +90,7 @@ func (o *Outbox) SendLarge(to plan.NodeID, lane wire.Lane, m wire.Message, size 
 		return
 	}
 	q := o.queue(to, lane)
-	if size > 0 {
-		q.counted = 0
-	}
+	q.counted = max(q.counted-size, 0)
 	o.enqueue(q, m, size)
 }
 
@@ -168,7 +166,11 @@ func (o *Outbox) Call(to plan.NodeID, request wire.Request, done func(*wire.Repl
 		waiting.scans = txn.FirstRange().Start
 	}
 	o.waiting[request.Call] = waiting
-	o.SendLarge(to, waiting.lane, &request, size)
+	if _, writes := request.Body.(*wire.Propose); writes && to != o.self && size <= largeRequest {
+		o.SendLimited(to, waiting.lane, &request, size)
+	} else {
+		o.SendLarge(to, waiting.lane, &request, size)
+	}
 	return request.Call
 }
 

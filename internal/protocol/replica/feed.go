@@ -206,7 +206,7 @@ func (r *Replica) sendAppend(f *follower) []*raftpb.Entry {
 	}
 	m := r.appendAfter(f.sent, r.lead.term, r.log.Header().Commit)
 	m.Entries = r.entries(f.sent, r.log.Last().Index, size)
-	out.SendEntries(f.id, f.lane, m, sizeOf(m.Entries))
+	out.SendLimited(f.id, f.lane, m, sizeOf(m.Entries))
 	return m.Entries
 }
 

@@ -127,7 +127,7 @@ func (r *Replica) deliver(d *delivery) bool {
 		}
 		m := relayed()
 		m.Append.Entries = r.entries(d.After, d.Last.Index, out.Share(d.To, d.Lane)/2)
-		out.SendEntries(d.To, d.Lane, m, sizeOf(m.Append.Entries))
+		out.SendLimited(d.To, d.Lane, m, sizeOf(m.Append.Entries))
 		d.After += uint64(len(m.Append.Entries))
 	}
 	if d.asks {
