@@ -103,3 +103,34 @@ func TestALostRequestIsSentAgainOnTime(t *testing.T) {
 		t.Errorf("the put took %v, and gave %v", took, put.err)
 	}
 }
+
+// For 20 s, a site asks for three times the replies that its link can carry. Its own replica gets no entries.
+func TestASiteThatAsksForTooMuchStillGetsWhatItsLinkCanCarry(t *testing.T) {
+	const size, rate, seconds = 10 << 10, 500 << 10, 20
+	s := newScript(t, 1, 1, 1, 1)
+	s.own(0, 1, 2, 3, 4)
+	s.tuning.knobs.AssumeThin = 1 << 4
+	entries := &linkFault{holds: true}
+	entries.lanes[wire.Log], entries.lanes[wire.Bulk] = true, true
+	s.network.disturb(entries, func(_, to int) bool { return to == 3 })
+	s.write(1, 0, size)
+	s.sleep(2 * time.Second)
+	s.network.links[0][3].rate = rate
+	for range seconds * 3 * rate / size {
+		s.read(4, 0)
+		s.sleep(time.Second * size / (3 * rate))
+	}
+	if queued := s.network.queued(s.byID[1], s.byID[4], wire.Client); queued > rate/2 {
+		t.Errorf("%d KB of replies are queued", queued>>10)
+	}
+	s.expect(20*time.Second, s.clients.idle)
+	served := 0
+	for _, o := range s.clients.history {
+		if o.err == nil {
+			served++
+		}
+	}
+	if t.Logf("%d reads were served", served); served < seconds*rate/size {
+		t.Fail()
+	}
+}

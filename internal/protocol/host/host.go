@@ -183,9 +183,9 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	n.Peers.SetRoster(config.Roster)
 	h.copies = newShelf(n.Clock)
 	h.controller = newController(h, config)
-	n.LinkFull, n.Distance = h.controller.LinkFull, h.controller.Distance
-	n.ThinUplink = func(id plan.NodeID) bool { return n.Knobs.AssumeThin>>(id%64)&1 != 0 || h.controller.ThinUplink(id) }
-	n.Out.SetThin(h.controller.LinkFull)
+	n.LinkFull, n.ThinUplink, n.Distance = h.linkFull, h.thinUplink, h.controller.Distance
+	n.Out.SetRoundTrips(n.Peers.RTT)
+	n.Out.SetThin(h.linkFull)
 	n.Capacity, h.network.paceTo = h.controller.Capacity, h.controller.Pace
 	n.Need, n.Proposed = h.needs(config), config.Proposed
 	h.upkeep = newUpkeep(h, config)
@@ -209,6 +209,19 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	h.doubted = h.copies.spans()
 	h.watch()
 	return h, nil
+}
+
+func (h *Host) assumedThin(id plan.NodeID) bool { return h.node.Knobs.AssumeThin>>(id%64)&1 != 0 }
+
+func (h *Host) thinUplink(id plan.NodeID) bool {
+	return h.assumedThin(id) || h.controller.ThinUplink(id)
+}
+
+func (h *Host) linkFull(to plan.NodeID) bool {
+	if self, roster := h.node.Self, h.node.Peers.Roster(); h.assumedThin(self) || h.assumedThin(to) {
+		return roster.SiteOf(self) != roster.SiteOf(to)
+	}
+	return h.controller.LinkFull(to)
 }
 
 func (h *Host) fail(err error) {

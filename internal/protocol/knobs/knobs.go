@@ -94,7 +94,7 @@ type Knobs struct {
 	// MaxAppendBytes bounds the entries in one message, and MaxInflightAppends the messages that a
 	// follower has not acknowledged.
 	MaxAppendBytes, MaxInflightAppends int
-	// AssumeThin has a bit for each node, by its ID modulo 64, whose uplink is taken to be thin whatever has been measured.
+	// AssumeThin has a bit for each node, by its ID modulo 64, whose link is taken to be thin whatever has been measured.
 	AssumeThin uint64
 	// MaxEarlyMessages bounds the messages that are kept for groups which a node does not have yet.
 	MaxEarlyMessages int

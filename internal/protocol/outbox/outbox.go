@@ -3,6 +3,8 @@
 package outbox
 
 import (
+	"time"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -53,6 +55,8 @@ type Outbox struct {
 	lastCall uint64
 	waiting  map[uint64]call
 	ways     map[plan.NodeID]*way
+	holding  []address // the windows for which calls wait
+	rtt      func(plan.NodeID) time.Duration
 }
 
 // A call is a request that awaits its reply.
@@ -60,9 +64,14 @@ type call struct {
 	done  func(*wire.Reply)
 	to    plan.NodeID
 	lane  wire.Lane
+	size  int
 	scans string // where the request has a range scanned, if it does; no client's key is empty
 
 	pendingAt clock.Instant // when its receiver last said that it was working on it
+
+	windowed bool          // it counts against a window
+	unsent   *wire.Request // while it waits for that
+	heldAt   clock.Instant
 }
 
 // New returns an outbox whose packets start with what header returns. firstCall must be random, so
@@ -74,6 +83,7 @@ func New(self plan.NodeID, network Network, header func() wire.Packet, firstCall
 		header:   header,
 		queues:   make(map[address]*queue),
 		thin:     func(plan.NodeID) bool { return false },
+		rtt:      func(plan.NodeID) time.Duration { return 0 },
 		lastCall: firstCall,
 		waiting:  make(map[uint64]call),
 		ways:     make(map[plan.NodeID]*way),
@@ -135,6 +145,7 @@ func (o *Outbox) TakeLocal() []wire.Message {
 
 // Flush hands everything to the network.
 func (o *Outbox) Flush() {
+	o.release()
 	if len(o.used) == 0 {
 		return
 	}
@@ -161,24 +172,33 @@ func (o *Outbox) Call(to plan.NodeID, request wire.Request, done func(*wire.Repl
 	o.lastCall++
 	request.Call = o.lastCall
 	size := request.Size()
-	waiting := call{done: done, to: to, lane: o.LaneFor(to, size)}
+	waiting := call{done: done, to: to, lane: o.LaneFor(to, size), size: size}
 	if txn := request.Reads(); txn != nil {
 		waiting.scans = txn.FirstRange().Start
 	}
-	o.waiting[request.Call] = waiting
-	if _, writes := request.Body.(*wire.Propose); writes && to != o.self && size <= largeRequest {
-		o.SendLimited(to, waiting.lane, &request, size)
+	if waiting.windowed = to != o.self && o.thin(to) && request.OpensWork(); waiting.windowed {
+		o.hold(&waiting, &request)
 	} else {
-		o.SendLarge(to, waiting.lane, &request, size)
+		o.transmit(&waiting, &request)
 	}
+	o.waiting[request.Call] = waiting
 	return request.Call
+}
+
+func (o *Outbox) transmit(c *call, request *wire.Request) {
+	if _, writes := request.Body.(*wire.Propose); writes && c.to != o.self && c.size <= largeRequest {
+		o.SendLimited(c.to, c.lane, request, c.size)
+	} else {
+		o.SendLarge(c.to, c.lane, request, c.size)
+	}
 }
 
 // LaneFor returns the lane that a request of so many bytes would take now. A large one takes Client only
 // while that is nearly empty, so small requests never queue behind more than one. It prefers Client because
 // Large may first have to connect, and may be full of replies.
 func (o *Outbox) LaneFor(to plan.NodeID, size int) wire.Lane {
-	if size > largeRequest && to != o.self && o.Queued(to, wire.Client) > largeRequest {
+	if size > largeRequest && to != o.self &&
+		o.Queued(to, wire.Client)+o.wayTo(to).windows[wire.Client].heldBytes > largeRequest {
 		return wire.Large
 	}
 	return wire.Client
@@ -186,10 +206,11 @@ func (o *Outbox) LaneFor(to plan.NodeID, size int) wire.Lane {
 
 // Cancel stops waiting for a reply, and withdraws the request if it scans.
 func (o *Outbox) Cancel(call uint64) {
-	if waiting := o.waiting[call]; waiting.scans != "" {
+	waiting := o.waiting[call]
+	if waiting.scans != "" && waiting.unsent == nil {
 		o.Send(waiting.to, wire.Client, &wire.Withdraw{Call: call, Key: waiting.scans})
 	}
-	delete(o.waiting, call)
+	o.forget(call, &waiting)
 }
 
 // Reply answers a request.
@@ -204,8 +225,8 @@ func (o *Outbox) Reply(to plan.NodeID, call uint64, reply wire.Reply) {
 
 // deliver passes a reply to whoever waits for it.
 func (o *Outbox) deliver(reply *wire.Reply) {
-	if done := o.waiting[reply.Call].done; done != nil {
-		delete(o.waiting, reply.Call)
-		done(reply)
+	if waiting, waits := o.waiting[reply.Call]; waits {
+		o.forget(reply.Call, &waiting)
+		waiting.done(reply)
 	}
 }

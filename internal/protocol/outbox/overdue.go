@@ -27,12 +27,14 @@ type way struct {
 	answeredAt clock.Instant             // when a reply or a marker last came from it
 	markedAt   [wire.Lanes]clock.Instant // when the last marker was sent
 	cleared    [wire.Lanes]clock.Instant // when the newest marker that has come back was sent
+	windows    [wire.Lanes]window
 }
 
 func (o *Outbox) wayTo(id plan.NodeID) *way {
 	w := o.ways[id]
 	if w == nil {
 		w = new(way)
+		w.windows[wire.Client].limit, w.windows[wire.Large].limit = roomyWindow, roomyWindow
 		o.ways[id] = w
 	}
 	return w
@@ -40,9 +42,9 @@ func (o *Outbox) wayTo(id plan.NodeID) *way {
 
 // Overdue reports whether a call whose reply was due at an instant should be sent again. It is not while
 // its receiver says that it is Pending, or while it or its reply may be in a queue that is moving.
-// Call it at every tick, also before that instant. rtt is the usual round trip to the receiver.
-func (o *Outbox) Overdue(number uint64, now, due clock.Instant, rtt time.Duration) bool {
-	ahead := rtt + markAhead
+// Call it at every tick, also before that instant.
+func (o *Outbox) Overdue(number uint64, to plan.NodeID, due clock.Instant) bool {
+	now, ahead := o.now, o.rtt(to)+markAhead
 	if now < due.Add(-ahead) {
 		return false
 	}
@@ -55,10 +57,9 @@ func (o *Outbox) Overdue(number uint64, now, due clock.Instant, rtt time.Duratio
 	}
 	// Once a marker from about then has been there and back, any reply that was made in time has come too.
 	w, from := o.wayTo(c.to), due.Add(-ahead)
-	cleared := c.to == o.self || w.cleared[c.lane] >= from
+	cleared := c.to == o.self || w.cleared[c.lane] >= from && c.unsent == nil
 	if !cleared && now >= from && now.Sub(w.markedAt[c.lane]) >= markEvery {
-		w.markedAt[c.lane] = now
-		o.Send(c.to, c.lane, &wire.Marker{Lane: c.lane, Sent: now})
+		o.mark(address{c.to, c.lane}, now)
 	}
 	// Nothing need come back while one large request is on its way out. The caller sees to peers that are down.
 	moving := now.Sub(w.answeredAt) < silentAfter || o.Queued(c.to, c.lane) > largeRequest
@@ -77,11 +78,12 @@ func (o *Outbox) Receive(from plan.NodeID, message wire.Message, now clock.Insta
 		}
 	case *wire.Marker:
 		if !m.Returned {
-			o.Send(from, wire.Client, &wire.Marker{Lane: m.Lane, Sent: m.Sent, Returned: true})
+			o.Send(from, wire.Client, &wire.Marker{Lane: m.Lane, Sent: m.Sent, Behind: m.Behind, Returned: true})
 			return
 		}
-		if w := o.wayTo(from); m.Sent <= w.markedAt[m.Lane] { // or it is from an earlier boot
-			w.cleared[m.Lane] = max(w.cleared[m.Lane], m.Sent)
+		if w := o.wayTo(from); w.cleared[m.Lane] < m.Sent && m.Sent <= w.markedAt[m.Lane] { // not from an earlier boot
+			w.cleared[m.Lane] = m.Sent
+			w.windows[m.Lane].resize(m.Behind, now.Sub(m.Sent), o.rtt(from))
 		}
 	}
 	if from != o.self {

@@ -309,6 +309,10 @@ func (r *Router) proceed(job *Job) {
 
 func (r *Router) retry(p *part) {
 	p.history.tries++
+	if p.to != 0 && r.Out.Recall(p.call) {
+		p.history.sent--
+		p.job.unrefused--
+	}
 	if group, known := r.Directory.Lookup(p.span.Start); p.to != 0 && known && group.Span.Covers(p.span) {
 		p.earlier, p.to = append(p.earlier, p.call), 0
 		r.send(p, group)
@@ -349,7 +353,7 @@ func (r *Router) Tick() {
 			r.retry(p)
 		case p.to == 0 && now >= p.retryAt:
 			r.retry(p)
-		case p.to != 0 && r.Out.Overdue(p.call, now, p.retryAt, r.Peers.RTT(p.to)) && r.Strain.MayRetry(p.size):
+		case p.to != 0 && r.Out.Overdue(p.call, p.to, p.retryAt) && r.Strain.MayRetry(p.size):
 			if p.history.tries%2 == 1 && !r.Peers.AllLate() {
 				p.history.avoid = plan.Nodes{p.to} // it may be cut off from the rest of its group
 			}

@@ -53,8 +53,12 @@ type onward struct {
 	superseded []uint64 // forwarded in earlier rounds, whose answers would be as good
 }
 
-func (o *onward) supersede() {
-	if o.forwarded != 0 {
+func (o *onward) supersede(out *outbox.Outbox) {
+	switch {
+	case o.forwarded == 0:
+	case out.Recall(o.forwarded):
+		o.sent--
+	default:
 		o.superseded = append(o.superseded, o.forwarded)
 	}
 	o.nextHop, o.forwarded, o.blocked = 0, 0, false

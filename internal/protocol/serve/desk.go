@@ -187,7 +187,7 @@ func (d *Desk) abandonRound(c *Call) {
 	c.round, c.unproven = c.round+1, nil
 	c.validFrom = c.round
 	d.writes.unpark(c, d.node.Clock.Now())
-	c.supersede()
+	c.supersede(d.node.Out)
 	c.withdraw(d.node.Out)
 }
 
@@ -402,7 +402,7 @@ func (d *Desk) tend(c *Call) {
 	lost := func(id plan.NodeID) bool { return d.node.Peers.Lost(id, c.startedAt) }
 	overdue := now >= c.retryAt
 	if c.forwarded != 0 {
-		overdue = d.node.Out.Overdue(c.forwarded, now, c.retryAt, d.node.Peers.RTT(c.nextHop))
+		overdue = d.node.Out.Overdue(c.forwarded, c.nextHop, c.retryAt)
 	}
 	queued := c.forwarded != 0 && now >= c.retryAt && !overdue
 	switch {

@@ -147,7 +147,7 @@ func (c *Coordinator) delegate(op *operation, to plan.NodeID) {
 	var watch func()
 	watch = func() {
 		well := c.Peers.Alive(to) && !c.Peers.Ailing(to) && c.Peers.Nonce(to) == nonce
-		overdue := !ended && c.Out.Overdue(call, c.Clock.Now(), since.Add(delegateFor), c.Peers.RTT(to))
+		overdue := !ended && c.Out.Overdue(call, to, since.Add(delegateFor))
 		if !ended && !readingHere && well && !c.Peers.Lost(to, since) && !overdue && c.Clock.Now() < op.deadline {
 			c.after(watchEvery, watch)
 		} else {

@@ -3,22 +3,42 @@ package wire
 import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
 
 // A Marker follows requests down their lane, and is returned at once behind the replies that have been made.
 type Marker struct {
 	Lane     Lane
 	Sent     clock.Instant // by the clock of the node that first sent it
+	Behind   int           // how many requests that node then had in flight
 	Returned bool
 }
 
 // Pending says that a request has arrived, and that sending it again would not have it answered sooner.
 type Pending struct{ Call uint64 }
 
+// OpensWork reports whether a request starts a client's work, rather than finish some or keep the cluster going.
+func (m *Request) OpensWork() bool {
+	switch body := m.Body.(type) {
+	case *Read, *Recount, *Delegate:
+	case *Propose:
+		switch body.Request.(type) {
+		case *group.Write, *group.Prepare:
+		default:
+			return false
+		}
+	default:
+		return false
+	}
+	return !m.Body.Footprint().All.Touches(keys.System)
+}
+
 // Code implements codec.Value.
 func (m *Marker) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Lane)
 	codec.Int(c, &m.Sent)
+	codec.Int(c, &m.Behind)
 	codec.Bool(c, &m.Returned)
 	c.Require(m.Lane < Lanes)
 }
