@@ -1,6 +1,6 @@
 # Bursts of 2 to 6 s at a central cap among seven sites: too short for a controller that takes its time, and with
 # lulls that invite it to undo what it did. Istanbul carries 6.25 MB/s each way.
-# - lull: 0.6 MB/s are written in all. Any plan fits.
+# - lull: 0.6 MB/s are written in all. Every site can follow every write.
 # - burst: the others write 12 MB/s.
 # - auction: Istanbul writes 3 MB/s, which six copies would make 18.
 #

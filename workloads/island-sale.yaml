@@ -1,6 +1,7 @@
 # A thin site that reads far more than its link could carry, so that giving up its replicas is the collapse and not
 # the cure. Kingston carries 6.25 MB/s each way.
-# - quiet: its reads of the catalogue would be 3.2 MB/s if they were remote. Any plan fits.
+# - quiet: its reads of the catalogue would be 3.2 MB/s if they were remote, and of its own stock 4. So it must be
+#   reading one of them locally by the end of the load. It can follow all the writes, which are 1.3 MB/s.
 # - sale: they would be 24 MB/s. It must follow the catalogue, whose writes are 1.2 MB/s, and read it locally.
 # - sale-and-clicks: the others also write 10 MB/s of clicks. It must lag in those, and in nothing else: 1.2 MB/s of
 #   catalogue, and 0.2 MB/s of remote reads of clicks.

@@ -1,5 +1,6 @@
 # A cap at a far site, overrun inwards, then outwards, then both ways at once. Perth's link carries 5 MB/s each way.
-# - quiet: 0.45 MB/s of writes come in, and three copies of Perth's own are 0.45 MB/s out. Any plan fits.
+# - quiet: 0.45 MB/s of writes come in, and three copies of Perth's own are 0.45 MB/s out. Every site can follow
+#   every write.
 # - inflow: the others write 9 MB/s. Perth must stop following their samples, and read them remotely: 500 x 1.5 KB =
 #   0.75 MB/s.
 # - upload: Perth writes 3.3 MB/s. One copy out fits, and the two that a leader there sends its voters do not, so

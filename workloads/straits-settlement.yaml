@@ -1,5 +1,5 @@
 # Two caps among six sites, with transactions across both. Valletta carries 10 MB/s each way, and Jeddah 3.75.
-# - quiet: 0.5 MB/s of orders are written in all. Any plan fits.
+# - quiet: 0.5 MB/s of orders are written in all. Every site can follow every write.
 # - between: the wide sites write 6 MB/s, which Valletta can follow and Jeddah cannot. Jeddah reads remotely: 10
 #   scans x 20 KB = 0.2 MB/s.
 # - settlement: they write 12 MB/s, which neither can follow, and transactions surge. With all leaders and voters at

@@ -1,7 +1,7 @@
 # Values of 50 and 500 KB share a thin link with small ones that must not wait behind them. One frame holds
 # Burbank's 15 MB/s for 33 ms. Operations are few, so a store that counts them and not their bytes sees no surge at
 # all.
-# - quiet: 3 MB/s are written elsewhere. Any plan fits.
+# - quiet: 3 MB/s are written elsewhere. Every site can follow every write.
 # - render: 40 frames and 200 stills a second are 30 MB/s. Burbank must lag in those groups, and read remotely: 4
 #   frames and 8 stills, 2.4 MB/s.
 # - deliver: Burbank writes 20 frames a second, 10 MB/s. They fit once, so they must be led elsewhere or relayed. If
