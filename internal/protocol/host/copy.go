@@ -26,6 +26,7 @@ type localCopy struct {
 	held    *control.Held
 	schedule
 	size    size
+	inflow  inflow
 	effort  uint64 // the entries that it has applied, a large one counting as several
 	merge   merge
 	errands []errand // at most one for each copy
@@ -167,6 +168,7 @@ func (c *localCopy) Pressed() bool { return c.desk != nil && c.desk.Pressed() }
 // Applied implements replica.Owner.
 func (c *localCopy) Applied(e *replica.Entry) {
 	save := c.size.note(e)
+	c.inflow.bytes += e.Size
 	c.effort += uint64(1 + e.Size/bytesPerEffort)
 	h, born, absorbed := c.host, c.born, c.absorbed
 	c.born, c.absorbed = nil, nil

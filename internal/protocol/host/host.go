@@ -333,6 +333,8 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 		h.receiver.Offer(from, m)
 	case *wire.Chunk:
 		h.receiver.Chunk(from, m)
+	case *wire.TransferQuery:
+		h.receiver.Query(from, m)
 	case *wire.Receipt:
 		h.sender.Receive(from, m)
 	default:
@@ -433,7 +435,7 @@ func (h *Host) tick() {
 	h.network.repace()
 	h.network.announce(h.node.Logger, h.controller.Link())
 	h.early.expire(h.node.Clock.Now())
-	h.signposts.expire(h.node.Clock.Now())
+	h.signposts.tick(h.node.Clock.Now())
 	h.absent.Expire(h.node.Clock.Now())
 }
 

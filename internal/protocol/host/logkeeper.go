@@ -16,9 +16,10 @@ const (
 	defaultLogBytes = 192 << 20
 	// minSpared bytes of log are kept behind a snapshot that is on its way, however short memory is.
 	minSpared = 256 << 10
-	// A log is worth its bytes unless they are this many more than a snapshot's. A key takes about
-	// entryExcess more in a log than its size says.
-	minForgone, entryExcess = 4 << 20, 200
+	// A log is worth its bytes unless they are this many more than a snapshot's, or fewer over a thin link.
+	minForgone, minForgoneThin = 4 << 20, 512 << 10
+	// A key takes about entryExcess more in a log than its size says.
+	entryExcess = 200
 )
 
 // A logKeeper bounds the log file, and the logs in memory that are kept for copies which lag.
@@ -86,7 +87,13 @@ func (k *logKeeper) shed() {
 		return
 	}
 	longest := slices.Clone(k.host.copies.ordered)
-	slices.SortStableFunc(longest, func(a, b *localCopy) int { return b.replica.Log().Bytes() - a.replica.Log().Bytes() })
+	weight := func(c *localCopy) int {
+		if c.replica.Leads() {
+			return c.replica.Log().Bytes() / 4 // a follower's log is needed only if the lead changes
+		}
+		return c.replica.Log().Bytes()
+	}
+	slices.SortStableFunc(longest, func(a, b *localCopy) int { return weight(b) - weight(a) })
 	for _, c := range longest {
 		if others() < k.logBytes*3/4 {
 			return
@@ -106,8 +113,12 @@ func (k *logKeeper) shed() {
 func (k *logKeeper) forgo(c *localCopy) {
 	log, usage := c.replica.Log(), c.size.usage
 	overwritten := c.size.measured && usage.TotalBytes > usage.LiveBytes*5/4 // or else the log is the data
-	if int64(log.Bytes()) < minForgone || !c.replica.Leads() || !overwritten {
+	if int64(log.Bytes()) < minForgoneThin || !overwritten || !c.replica.Leads() && !k.host.sender.Sending(c.state().ID) {
 		return
+	}
+	margin := int64(minForgone)
+	if slices.ContainsFunc(c.state().Plan.Copies, k.host.node.LinkFull) {
+		margin = minForgoneThin
 	}
 	size := usage.LiveBytes + usage.LiveKeys*entryExcess
 	from, saved := log.Base().Index, size // what the log saves sending
@@ -119,9 +130,13 @@ func (k *logKeeper) forgo(c *localCopy) {
 	}
 	last := log.Last().Index
 	owed := float64(log.Bytes()) * float64(last-from) / float64(last-log.Base().Index)
-	if int64(owed) > saved+max(size/8, minForgone) && !slices.ContainsFunc(c.errands, c.pending) {
-		c.replica.ForgoLog()
-		k.host.sender.Abandon(c.state().ID, log.Base().Index)
+	if int64(owed) > saved+max(size/8, margin) && !c.leftToOthers() {
+		useless := from + 1
+		if c.replica.Leads() {
+			c.replica.ForgoLog()
+			useless = log.Base().Index
+		}
+		k.host.sender.Abandon(c.state().ID, useless)
 	}
 }
 

@@ -1,8 +1,6 @@
 package host
 
 import (
-	"maps"
-
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
@@ -21,15 +19,24 @@ type signpost struct {
 	leader plan.NodeID
 	term   uint64
 	at     clock.Instant
+	reads  float64 // that have been sent elsewhere, fading with each tick
 }
 
-func (s signposts) expire(now clock.Instant) {
-	maps.DeleteFunc(s, func(_ plan.GroupID, post signpost) bool { return now.Sub(post.at) > replica.SignpostLasts })
+func (s signposts) tick(now clock.Instant) {
+	for id, post := range s {
+		post.reads *= 0.99
+		if s[id] = post; now.Sub(post.at) > replica.SignpostLasts {
+			delete(s, id)
+		}
+	}
 }
+
+// Demand implements snapshot.Installer.
+func (in *installer) Demand(id plan.GroupID) float64 { return in.host.signposts[id].reads }
 
 func (h *Host) noteSignpost(from plan.NodeID, notice *wire.Notice) {
-	if notice.Leads >= h.signposts[notice.Group].term {
-		h.signposts[notice.Group] = signpost{from, notice.Leads, h.node.Clock.Now()}
+	if post := h.signposts[notice.Group]; notice.Leads >= post.term {
+		h.signposts[notice.Group] = signpost{from, notice.Leads, h.node.Clock.Now(), post.reads}
 		h.router.Directory.Learn(*notice.Signpost)
 	}
 }
@@ -45,7 +52,8 @@ func (h *Host) sendElsewhere(call *serve.Call, local *localCopy) bool {
 		return false
 	}
 	group, _ := h.router.Directory.Lookup(bounds.Start)
-	leader := h.signposts[group.Group].leader
+	post := h.signposts[group.Group]
+	leader := post.leader
 	if leader == 0 || !h.node.Peers.Well(leader) {
 		return false
 	}
@@ -55,6 +63,8 @@ func (h *Host) sendElsewhere(call *serve.Call, local *localCopy) bool {
 	}
 	reply := wire.Reply{Disposition: wire.Elsewhere, Leader: leader}
 	if call.AnyReaderServes() {
+		post.reads++
+		h.signposts[group.Group] = post
 		reply.Leader = h.node.Peers.Nearest(group.Readers.With(leader), func(id plan.NodeID) bool {
 			return id != h.node.Self && h.node.Peers.Well(id)
 		})

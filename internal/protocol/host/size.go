@@ -2,6 +2,7 @@ package host
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -63,4 +64,17 @@ func (s *size) note(e *replica.Entry) (save bool) {
 func (c *localCopy) usage() wire.Usage {
 	u := c.size.usage
 	return wire.Usage{LiveBytes: u.LiveBytes, LiveKeys: u.LiveKeys, TotalBytes: u.TotalBytes + c.size.written}
+}
+
+// inflow measures how fast a group is being written to.
+type inflow struct {
+	rate  float64 // bytes a second
+	bytes int
+	since clock.Instant
+}
+
+func (f *inflow) measure(now clock.Instant) {
+	if elapsed := now.Sub(f.since); elapsed >= time.Second {
+		*f = inflow{rate: float64(f.bytes) / elapsed.Seconds(), since: now}
+	}
 }

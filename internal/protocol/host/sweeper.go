@@ -2,6 +2,7 @@ package host
 
 import (
 	"cmp"
+	"slices"
 	"sort"
 	"time"
 
@@ -21,8 +22,9 @@ const (
 	// A leader measures its group again after it has grown by a quarter, or by this if that is more.
 	minGrowth = 4 << 20
 	// A snapshot never leaves out old versions unless the group holds this much more than its live data.
-	maxHistoryInSnapshot = 8 << 20
-	busiestRest          = 12 // more lengths of a sweep, on a node whose loop never rests
+	maxHistoryInSnapshot, maxHistoryOnThinLink = 8 << 20, 1 << 20
+
+	busiestRest = 12 // more lengths of a sweep, on a node whose loop never rests
 )
 
 // A sweeper goes through one copy at a time, to measure it and to drop the versions that are too old.
@@ -95,17 +97,24 @@ func (c *localCopy) Retains(rev kv.Revision) bool {
 // moving the replicas in turn would lose revisions that are retained or held.
 //
 // But under a flood of writes the old versions can outweigh the data many times, and a replica could never
-// catch up. So once a snapshot has proved too slow, the next has only what transactions under way may
-// want. The receiver passes older reads to the replicas that still have them (serve/history.go).
+// catch up. So once a snapshot has proved too slow, the next has only what transactions under way may want.
+// Over a thin link it has none, and nor has the first for a learner, provided that the sender has it all and
+// no replica is being moved. The receiver passes older reads to the replicas that have them (serve/history.go).
 func (w *sweeper) snapshotHorizon(c *localCopy, to plan.NodeID) kv.Revision {
-	s, sender := c.size, w.host.sender
-	switch {
-	case s.usage.TotalBytes+s.written-s.usage.LiveBytes < maxHistoryInSnapshot || !sender.Outrun(c.state().ID, to):
-		return c.state().Horizon
-	case sender.Crowded(to): // it will take longer than any transaction that could want them
+	s, p, outrun := c.size, c.state().Plan, w.host.sender.Outrun(c.state().ID, to)
+	learner := !p.Votes(to) && !p.Goal.Voters.Has(to) && slices.Equal(p.Copies, p.Goal.Copies)
+	switch history := s.usage.TotalBytes + s.written - s.usage.LiveBytes; {
+	case history >= maxHistoryOnThinLink && w.host.node.LinkFull(to) && (outrun || learner && !c.lacksHistory()):
 		return horizonAt(c.state(), w.newestAgo(0))
+	case history >= maxHistoryInSnapshot && outrun:
+		return horizonAt(c.state(), w.newestAgo(minHistory/4))
 	}
-	return horizonAt(c.state(), w.newestAgo(minHistory/4))
+	return c.state().Horizon
+}
+
+// lacksHistory reports whether a replica has come from a snapshot without some versions that are still retained.
+func (c *localCopy) lacksHistory() bool {
+	return c.state().Horizon > c.state().Compacted && c.Retains(c.state().Horizon-1)
 }
 
 // worthwhile reports whether a group may have enough garbage to pay for a sweep, which reads all of it.

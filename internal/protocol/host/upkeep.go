@@ -41,6 +41,7 @@ func (u *upkeep) tick() {
 		u.cursor = (u.cursor + 1) % len(h.copies.ordered)
 		c := h.copies.ordered[u.cursor]
 		u.forgetOrphans(c)
+		c.inflow.measure(h.node.Clock.Now())
 		u.logs.forgo(c)
 		if u.sweeper.idle() && c.inService() {
 			u.sweeper.sweepIfDue(c)

@@ -176,7 +176,7 @@ func (o *Outbox) Call(to plan.NodeID, request wire.Request, done func(*wire.Repl
 	if txn := request.Reads(); txn != nil {
 		waiting.scans = txn.FirstRange().Start
 	}
-	if waiting.windowed = to != o.self && o.thin(to) && request.OpensWork(); waiting.windowed {
+	if waiting.windowed = o.hasWindow(to, waiting.lane) && request.OpensWork(); waiting.windowed {
 		o.hold(&waiting, &request)
 	} else {
 		o.transmit(&waiting, &request)

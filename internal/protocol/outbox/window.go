@@ -45,6 +45,13 @@ func (w *window) resize(ahead int, took, rtt time.Duration) {
 // SetRoundTrips tells the outbox how to know the usual round trip to a node.
 func (o *Outbox) SetRoundTrips(rtt func(plan.NodeID) time.Duration) { o.rtt = rtt }
 
+// hasWindow reports whether a way is thin, or was and is still overloaded. A window that works hides the queue by
+// which the link's capacity is known.
+func (o *Outbox) hasWindow(to plan.NodeID, lane wire.Lane) bool {
+	w := o.ways[to]
+	return to != o.self && (o.thin(to) || w != nil && len(w.windows[lane].held) > 0)
+}
+
 func (o *Outbox) windowOf(c *call) *window { return &o.wayTo(c.to).windows[c.lane] }
 
 // hold queues a call behind those that wait for its window. Flush sends it, in this same turn if there is room.

@@ -25,6 +25,8 @@ type Snapshot struct {
 type Installer interface {
 	// Wants reports whether the snapshot could be installed as things stand.
 	Wants(Snapshot) bool
+	// Demand returns about how many of its site's reads of a group this node has lately had to send elsewhere.
+	Demand(plan.GroupID) float64
 	// Fits reports whether the disk has room for a snapshot of so many bytes, besides those promised to others.
 	Fits(s Snapshot, bytes, promised int64) bool
 	// Vacate takes the copies that a wanted snapshot replaces out of service, and returns what the
@@ -39,19 +41,32 @@ type Receiver struct {
 	Config
 	installer Installer
 	transfers []*incoming
+	next      candidate
+}
+
+// overlapBytes may be yet to come over a thin link when the next snapshot begins, so that the link stays busy.
+const overlapBytes = 1 << 20
+
+// A candidate is the most wanted of the snapshots that have lately been told to wait.
+type candidate struct {
+	group     plan.GroupID
+	worth     float64
+	offeredAt clock.Instant
 }
 
 type incoming struct {
 	Snapshot
-	id       uint64
-	size     int64 // as offered
-	importer *mvcc.Importer
-	chunks   map[uint64]*wire.Chunk // at most a window of them
-	stored   uint64
-	complete bool
-	working  bool // the importer is in use off the loop
-	heardAt  clock.Instant
-	toldAt   clock.Instant
+	id        uint64
+	size      int64 // as offered
+	importer  *mvcc.Importer
+	chunks    map[uint64]*wire.Chunk // at most a window of them
+	stored    uint64
+	complete  bool
+	cancelled bool
+	working   bool // the importer is in use off the loop
+	heardAt   clock.Instant
+
+	thin, background bool // as offered
 }
 
 // NewReceiver returns a receiver.
@@ -78,16 +93,20 @@ func (r *Receiver) Offer(from plan.NodeID, offer *wire.Offer) {
 	}
 	for _, old := range slices.Clone(r.transfers) {
 		// A transfer that is getting on is worth finishing, even if its sender no longer leads.
-		givenUp := old.From == from || old.stored < window/4 || r.Clock.Since(old.heardAt) > stallTimeout/4
+		givenUp := old.From == from || old.stored < window/4 || r.Clock.Since(old.heardAt) > 2*askEvery
 		if old.State.ID == t.State.ID && !old.working && !old.complete && givenUp {
 			r.end(old)
 		}
 	}
 	overlaps := func(other *incoming) bool { return other.State.Span.Overlaps(t.State.Span) }
-	t.size = offer.Bytes
+	t.size, t.thin, t.background = offer.Bytes, offer.Thin, offer.Background
 	busy := len(r.transfers) >= r.Knobs.MaxSnapshots || slices.ContainsFunc(r.transfers, overlaps)
 	if !r.installer.Wants(t.Snapshot) || busy || !r.installer.Fits(t.Snapshot, t.size, r.promised()) {
 		r.report(t, true)
+		return
+	}
+	if t.thin && r.awaitsTurn(t) {
+		r.Out.Send(from, wire.Client, &wire.Receipt{Transfer: t.id, Over: true, Busy: true})
 		return
 	}
 	var err error
@@ -109,21 +128,65 @@ func (r *Receiver) promised() (bytes int64) {
 	return bytes
 }
 
+// awaitsTurn reports whether a snapshot over a thin link should wait for others. One at a time, each is of use
+// as soon as can be, and is least likely to be outrun. Those that the site reads most for their size go first.
+func (r *Receiver) awaitsTurn(t *incoming) bool {
+	var toCome int64
+	for _, other := range r.transfers {
+		if other.thin && (t.background || !other.background) && !other.complete {
+			toCome += max(other.size-other.Bytes, minChunkBytes)
+		}
+	}
+	if r.next.group == t.State.ID || r.Clock.Since(r.next.offeredAt) > 2*busyRest {
+		r.next = candidate{}
+	}
+	worth := r.installer.Demand(t.State.ID) / float64(max(t.size, 1))
+	if toCome < overlapBytes && (!t.background || 2*worth >= r.next.worth) {
+		return false
+	}
+	if worth > r.next.worth {
+		r.next = candidate{t.State.ID, worth, r.Clock.Now()}
+	}
+	return true
+}
+
 func (r *Receiver) report(t *incoming, over bool) {
-	t.toldAt = r.Clock.Now()
-	r.Out.Send(t.From, wire.Client, &wire.Receipt{Transfer: t.id, Stored: t.stored, Over: over})
+	r.Out.Send(t.From, r.Out.AckLane(t.From), &wire.Receipt{Transfer: t.id, Stored: t.stored, Over: over})
+}
+
+// find returns a transfer. If there is none, it tells the sender.
+func (r *Receiver) find(from plan.NodeID, id uint64) *incoming {
+	for _, t := range r.transfers {
+		if t.id == id && t.From == from {
+			return t
+		}
+	}
+	r.Out.Send(from, wire.Client, &wire.Receipt{Transfer: id, Over: true})
+	return nil
 }
 
 // Chunk takes in a piece of a snapshot.
 func (r *Receiver) Chunk(from plan.NodeID, chunk *wire.Chunk) {
-	for _, t := range r.transfers {
-		if t.id == chunk.Transfer && t.From == from && chunk.Seq-t.stored < window {
-			t.chunks[chunk.Seq], t.heardAt = chunk, r.Clock.Now()
-			r.pump(t)
-			return
-		}
+	if t := r.find(from, chunk.Transfer); t != nil && chunk.Seq-t.stored < window {
+		t.chunks[chunk.Seq], t.heardAt = chunk, r.Clock.Now()
+		r.pump(t)
 	}
-	r.Out.Send(from, wire.Client, &wire.Receipt{Transfer: chunk.Transfer, Over: true})
+}
+
+// Query takes in what a sender says of its transfer.
+func (r *Receiver) Query(from plan.NodeID, m *wire.TransferQuery) {
+	switch t := r.find(from, m.Transfer); {
+	case t == nil:
+	case m.Over:
+		t.cancelled = true // Tick ends it, once the importer is free
+	default:
+		t.heardAt = r.Clock.Now()
+		receipt := &wire.Receipt{Transfer: t.id, Stored: t.stored, Round: m.Round}
+		for seq := t.stored; seq < min(m.Sent, t.stored+window); seq++ {
+			receipt.Lost = receipt.Lost || t.chunks[seq] == nil
+		}
+		r.Out.Send(from, wire.Control, receipt)
+	}
 }
 
 func (r *Receiver) pump(t *incoming) {
@@ -191,17 +254,10 @@ func (r *Receiver) forget(t *incoming) {
 	r.report(t, true)
 }
 
-// Tick moves transfers along, and drops those that have stalled.
+// Tick moves transfers along, and drops those whose senders have fallen silent.
 func (r *Receiver) Tick() {
 	for _, t := range slices.Clone(r.transfers) {
-		limit := 8 * stallTimeout
-		if t.stored == 0 || len(t.chunks) > 0 { // it never began, or a chunk has been lost
-			limit = 2 * stallTimeout
-		}
-		if t.complete && r.Clock.Since(t.toldAt) > stallTimeout/4 {
-			r.report(t, false)
-		}
-		if !t.working && !t.complete && r.Clock.Since(t.heardAt) > limit {
+		if !t.working && !t.complete && (t.cancelled || r.Clock.Since(t.heardAt) > stallTimeout) {
 			r.end(t)
 		} else {
 			r.pump(t)

@@ -1,13 +1,12 @@
 // Package snapshot streams a group's stable state to a copy that cannot catch up from the log.
 //
-// A transfer is an Offer, and then chunks within a window of the receiver's receipts. Nothing is
-// sent twice: a transfer that stalls is dropped, and the leader asks for another.
+// A transfer is an Offer, and then chunks within a window of the receiver's receipts. It goes on, however
+// slowly, for as long as both ends answer each other. Chunks are sent again only when they are known to be lost.
 package snapshot
 
 import (
 	"iter"
 	"log/slog"
-	"maps"
 	"slices"
 	"time"
 
@@ -23,19 +22,22 @@ import (
 
 const (
 	window = 32 // chunks; about 50 MB/s across an ocean
-	// A chunk is read only when the lane has room, so snapshots take what other traffic leaves.
+	// A chunk is sent only when the lane has room, so snapshots take what other traffic leaves.
 	laneLimit = 512 << 10
+	// Over a thin link chunks take turns with entries, and are as small as this so as not to hold those up.
+	minChunkBytes = 16 << 10
 	// All of a node's snapshots together are sent no faster than this, to spare its live traffic.
 	bytesPerSecond = 64 << 20
 	burst          = 40 * time.Millisecond
 
-	// A lane that has not once been empty for this long is on a full link, whatever heartbeats say.
-	fullAfter = 1500 * time.Millisecond
-
+	// The sender asks how a transfer stands this often, and either end gives up after stallTimeout of silence.
+	askEvery     = time.Second
 	offerTimeout = 700 * time.Millisecond
 	stallTimeout = 4 * time.Second
 	// rest is the wait before the same copy is sent another, by when its answer to the last is in.
 	rest = 200 * time.Millisecond
+	// busyRest is the wait for a receiver that is finishing other snapshots over a thin link first.
+	busyRest = 700 * time.Millisecond
 )
 
 // Config is what both ends need of their node.
@@ -48,7 +50,7 @@ type Config struct {
 	// Go runs work off the node's loop, and then done on it.
 	Go   func(work, done func())
 	Fail func(error)
-	// LinkFull reports whether traffic to a node is queueing on the way.
+	// LinkFull reports whether the way to a node has a known capacity.
 	LinkFull func(plan.NodeID) bool
 }
 
@@ -56,13 +58,19 @@ type Config struct {
 type Sender struct {
 	Config
 	turns     turns
+	setbacks  setbacks
 	last      uint64
 	paidUntil clock.Instant // when what has been sent would be finished at bytesPerSecond
 	transfers []*outgoing   // those under way or resting
-	// When a transfer to each node was last abandoned on a full link. The next yields from its start.
-	crowded map[plan.NodeID]clock.Instant
-	// When a transfer was last abandoned, or sent in full. If another is wanted, the log did not reach back to it.
-	spent map[errand]clock.Instant
+}
+
+// A Need is a replica's need of a snapshot, as it stands now.
+type Need struct {
+	Group plan.GroupID
+	To    plan.NodeID
+	Lane  wire.Lane
+	Keep  uint64  // the leader's log begins after this entry, so an older snapshot is of no use
+	Rate  float64 // the bytes a second that are being written to the group
 }
 
 // A Delivery is a group's state as of an entry, on its way to a node.
@@ -70,65 +78,82 @@ type Delivery struct {
 	Group plan.GroupID
 	Index uint64
 	To    plan.NodeID
-	Bytes int64 // about how many have been sent
+	Bytes int64 // that have been stored
 }
 
 type outgoing struct {
+	Need
 	id    uint64
-	group plan.GroupID
 	index uint64
-	to    plan.NodeID
-	lane  wire.Lane
 
 	view     *mvcc.View // nil once over
 	exporter *mvcc.Exporter
 	reading  bool // a chunk is being read, so the view must stay open
+	waiting  bool // for its turn on the lane
 	accepted bool
-	complete bool
+	complete bool // the last chunk has been read
 	over     bool
 
-	sent, stored uint64
-	heardAt      clock.Instant
-	drainedAt    clock.Instant // when its lane was last seen empty
+	stored, sent uint64
+	unstored     []*wire.Chunk // from stored on; at most a window of them
+	bytes        int64         // of those that have been stored
+	round        uint64        // rises each time that it goes back to the first of unstored
+
+	beganAt, heardAt, askedAt, restUntil clock.Instant
 }
 
 // NewSender returns a sender. firstID must be random, to tell its transfers from an earlier boot's.
 func NewSender(config Config, firstID uint64) *Sender {
-	return &Sender{
-		Config: config, last: firstID,
-		crowded: make(map[plan.NodeID]clock.Instant), spent: make(map[errand]clock.Instant),
-	}
+	return &Sender{Config: config, last: firstID, setbacks: make(setbacks)}
 }
 
-// HasRoom reports whether Send may start a transfer now. If not, it should be asked again at each tick.
-func (s *Sender) HasRoom(id plan.GroupID, to plan.NodeID) bool {
+// Wants takes in a need, and reports whether Send may start a transfer for it now. It should be called at
+// each tick for as long as the need lasts, since it also keeps a transfer that is under way up to date.
+func (s *Sender) Wants(need Need) bool {
 	active, toSame := 0, 0
 	for _, t := range s.transfers {
-		if t.group == id && t.to == to {
+		if t.Group == need.Group && t.To == need.To {
+			s.update(t, need)
 			return false
 		}
-		if !t.over {
+		if !t.over && t.Lane == need.Lane { // those in the background are slow, and must keep no other waiting
 			active++
-			if t.to == to {
+			if t.To == need.To {
 				toSame++
 			}
 		}
 	}
+	e := errand{need.Group, need.To}
+	if need.Lane == wire.Bulk && s.setbacks[e].persists(need.Rate) {
+		return false
+	}
 	most := s.Knobs.MaxSnapshots
 	place := active < most && toSame < most/2 // one slow node must not take every place
-	return s.turns.take(errand{id, to}, place, s.Clock.Now())
+	return s.turns.take(e, place, s.Clock.Now())
 }
+
+func (s *Sender) update(t *outgoing, need Need) {
+	if t.Lane == wire.Bulk && need.Lane != wire.Bulk {
+		t.rewind() // it is wanted now, and what is on Bulk may be very long in coming
+	}
+	t.waiting = t.waiting && t.Lane == need.Lane
+	if t.Need = need; t.index < need.Keep && t.accepted && !t.complete {
+		s.abandon(t)
+	}
+}
+
+func (t *outgoing) rewind() { t.sent, t.round = t.stored, t.round+1 }
 
 // Sending reports whether a snapshot of a group is on its way, or has only just arrived.
 func (s *Sender) Sending(id plan.GroupID) bool {
-	return slices.ContainsFunc(s.transfers, func(t *outgoing) bool { return t.group == id && t.accepted })
+	return slices.ContainsFunc(s.transfers, func(t *outgoing) bool { return t.Group == id && t.accepted })
 }
 
 // Deliveries yields the snapshots for which Sending is true, oldest first.
 func (s *Sender) Deliveries() iter.Seq[Delivery] {
 	return func(yield func(Delivery) bool) {
 		for _, t := range s.transfers {
-			if t.accepted && !yield(Delivery{t.group, t.index, t.to, int64(t.sent) * int64(s.Knobs.ChunkBytes)}) {
+			if t.accepted && !yield(Delivery{t.Group, t.index, t.To, t.bytes}) {
 				return
 			}
 		}
@@ -138,103 +163,170 @@ func (s *Sender) Deliveries() iter.Seq[Delivery] {
 // Abandon gives up the snapshots of a group from before an entry.
 func (s *Sender) Abandon(id plan.GroupID, before uint64) {
 	for _, t := range s.transfers {
-		if t.group == id && t.index < before && !t.over {
-			t.over, t.heardAt = true, s.Clock.Now()
-			s.spent[errand{id, t.to}] = t.heardAt
-			if t.lane == wire.Bulk {
-				s.crowded[t.to] = t.heardAt
-			}
+		if t.Group == id && t.index < before {
+			s.abandon(t)
 		}
 	}
 }
 
-// Crowded reports whether a snapshot for a node has just been abandoned on a full link.
-func (s *Sender) Crowded(to plan.NodeID) bool { return s.crowded[to] != 0 }
+func (s *Sender) abandon(t *outgoing) {
+	if !t.over {
+		got := float64(t.bytes) / max(s.Clock.Since(t.beganAt), time.Millisecond).Seconds()
+		s.setbacks[errand{t.Group, t.To}] = setback{at: s.Clock.Now(), outrunAbove: max(got, t.Rate/2)}
+		s.cancel(t)
+	}
+}
+
+// cancel ends a transfer, and frees its place at the receiver.
+func (s *Sender) cancel(t *outgoing) {
+	s.Out.Send(t.To, wire.Control, &wire.TransferQuery{Transfer: t.id, Over: true})
+	t.accepted = false
+	s.end(t, rest)
+}
+
+func (s *Sender) end(t *outgoing, rest time.Duration) {
+	t.over, t.unstored, t.restUntil = true, nil, s.Clock.Now().Add(rest)
+}
 
 // Outrun reports whether a replica that needs a snapshot has only just been sent one, which the group's
 // writes must then have left behind.
-func (s *Sender) Outrun(id plan.GroupID, to plan.NodeID) bool { return s.spent[errand{id, to}] != 0 }
+func (s *Sender) Outrun(id plan.GroupID, to plan.NodeID) bool {
+	return s.setbacks[errand{id, to}].at != 0
+}
 
 // Send offers a copy the state, which must be the one that the store holds now, with the history
 // from its Horizon on. The leader of that term must have the state's last entry in its log.
 // bytes is about how large it all is.
-func (s *Sender) Send(to, leader plan.NodeID, term uint64, state *group.State, bytes int64) {
+func (s *Sender) Send(need Need, leader plan.NodeID, term uint64, state *group.State, bytes int64) {
 	s.last++
-	t := &outgoing{id: s.last, group: state.ID, to: to, lane: wire.Log, view: s.Store.View(), heardAt: s.Clock.Now()}
-	t.index, t.drainedAt = state.Applied.Index, t.heardAt
+	t := &outgoing{Need: need, id: s.last, index: state.Applied.Index, view: s.Store.View()}
+	t.beganAt, t.heardAt, t.askedAt = s.Clock.Now(), s.Clock.Now(), s.Clock.Now()
 	t.exporter = t.view.Export(state.Span, state.Horizon, state.Revision)
 	s.transfers = append(s.transfers, t)
-	offer := &wire.Offer{Transfer: t.id, Leader: leader, Term: term, State: codec.Marshal(state), Bytes: bytes}
-	s.Out.Send(to, wire.Client, offer)
+	s.Out.Send(t.To, wire.Client, &wire.Offer{
+		Transfer: t.id, Leader: leader, Term: term, State: codec.Marshal(state), Bytes: bytes,
+		Thin: s.LinkFull(t.To), Background: t.Lane == wire.Bulk,
+	})
 }
 
 // Receive takes in a receipt.
 func (s *Sender) Receive(from plan.NodeID, receipt *wire.Receipt) {
-	for _, t := range s.transfers {
-		if t.id == receipt.Transfer && t.to == from && !t.over {
-			t.accepted, t.stored, t.heardAt = true, max(t.stored, receipt.Stored), s.Clock.Now()
-			t.over = receipt.Over
-			if t.complete && t.stored == t.sent {
-				s.spent[errand{t.group, t.to}] = t.heardAt
-			}
-			s.pump(t)
+	i := slices.IndexFunc(s.transfers, func(t *outgoing) bool { return t.id == receipt.Transfer && t.To == from })
+	if i < 0 || s.transfers[i].over {
+		if !receipt.Over {
+			s.Out.Send(from, wire.Control, &wire.TransferQuery{Transfer: receipt.Transfer, Over: true})
 		}
+		return
 	}
+	t := s.transfers[i]
+	t.accepted, t.heardAt = t.accepted || !receipt.Busy, s.Clock.Now()
+	for t.stored < receipt.Stored && len(t.unstored) > 0 {
+		t.bytes += int64(len(t.unstored[0].Data))
+		t.unstored[0], t.unstored, t.stored = nil, t.unstored[1:], t.stored+1
+	}
+	t.sent = max(t.sent, t.stored)
+	if t.complete && len(t.unstored) == 0 {
+		s.setbacks[errand{t.Group, t.To}] = setback{at: t.heardAt}
+	}
+	switch {
+	case receipt.Busy:
+		s.end(t, busyRest)
+	case receipt.Over:
+		s.end(t, rest)
+	case receipt.Lost && receipt.Round == t.round:
+		t.rewind()
+	}
+	s.pump(t)
 }
 
+// pump sends the chunks that there is room for, and keeps one more read.
 func (s *Sender) pump(t *outgoing) {
 	if t.over && !t.reading && t.view != nil {
 		t.view.Close()
 		t.view = nil
 	}
-	if t.over || t.reading || t.complete || !t.accepted || t.sent >= t.stored+window {
+	if t.over || !t.accepted {
 		return
 	}
-	if s.Out.Queued(t.to, t.lane) == 0 {
-		t.drainedAt = s.Clock.Now()
+	read := t.stored + uint64(len(t.unstored))
+	for t.sent < read && s.transmit(t, t.unstored[t.sent-t.stored]) {
+		t.sent++
 	}
-	if s.LinkFull(t.to) || s.Crowded(t.to) || s.Clock.Since(t.drainedAt) > fullAfter {
-		t.lane = wire.Bulk // for good: it may be this transfer that fills it
-	}
-	if s.Out.Queued(t.to, t.lane) > laneLimit || s.paidUntil.Sub(s.Clock.Now()) > burst {
+	if t.sent < read || t.reading || t.complete || len(t.unstored) >= window {
 		return
 	}
-	chunk := &wire.Chunk{Transfer: t.id, Seq: t.sent}
+	size := s.Knobs.ChunkBytes
+	if s.thin(t) {
+		size = min(size, max(s.Out.Share(t.To, t.Lane)/2, minChunkBytes))
+	}
+	chunk := &wire.Chunk{Transfer: t.id, Seq: read}
 	var err error
 	t.reading = true
-	size := s.Knobs.ChunkBytes
 	s.Go(func() { chunk.Data, chunk.Last, err = t.exporter.Next(size) }, func() {
 		t.reading = false
 		if err != nil {
 			s.Fail(err)
 			return
 		}
-		t.sent, t.complete = t.sent+1, chunk.Last
-		s.paidUntil = max(s.paidUntil, s.Clock.Now()).Add(time.Duration(len(chunk.Data)) * time.Second / bytesPerSecond)
-		s.Out.SendLarge(t.to, t.lane, chunk, len(chunk.Data))
+		t.unstored, t.complete = append(t.unstored, chunk), chunk.Last
 		s.pump(t)
 	})
 }
 
-// Tick moves transfers along, and drops those that have stalled.
+func (s *Sender) thin(t *outgoing) bool { return t.Lane == wire.Bulk || s.LinkFull(t.To) }
+
+// transmit sends a chunk if there is room, and reports whether there was.
+func (s *Sender) transmit(t *outgoing, chunk *wire.Chunk) bool {
+	switch size := len(chunk.Data); {
+	case s.paidUntil.Sub(s.Clock.Now()) > burst || t.waiting:
+		return false
+	case !s.thin(t):
+		if s.Out.Queued(t.To, t.Lane) > laneLimit {
+			return false
+		}
+		s.Out.SendLarge(t.To, t.Lane, chunk, size)
+	case s.Out.HasRoom(t.To, t.Lane):
+		s.Out.SendLimited(t.To, t.Lane, chunk, size)
+	default:
+		t.waiting = true
+		s.Out.Await(t.To, t.Lane, func() {
+			t.waiting = false
+			s.pump(t)
+		})
+		return false
+	}
+	s.paidUntil = max(s.paidUntil, s.Clock.Now()).Add(time.Duration(len(chunk.Data)) * time.Second / bytesPerSecond)
+	return true
+}
+
+// Tick moves transfers along, and drops those whose receivers have fallen silent.
 func (s *Sender) Tick() {
-	s.turns.tick(s.Clock.Now())
-	maps.DeleteFunc(s.crowded, func(_ plan.NodeID, at clock.Instant) bool { return s.Clock.Since(at) > stallTimeout })
-	maps.DeleteFunc(s.spent, func(_ errand, at clock.Instant) bool { return s.Clock.Since(at) > 2*stallTimeout })
+	now := s.Clock.Now()
+	s.turns.tick(now)
+	s.setbacks.expire(now)
 	for _, t := range s.transfers {
-		limit := offerTimeout
-		if t.accepted {
-			limit = stallTimeout
+		limit := stallTimeout
+		if !t.accepted && !s.thin(t) {
+			limit = offerTimeout
 		}
-		if t.accepted && !t.over && s.Out.Queued(t.to, t.lane) > 0 {
-			limit *= 8 // the lane is yielding to other traffic
-		}
-		if !t.over && s.Clock.Since(t.heardAt) > limit {
-			t.over, t.heardAt = true, s.Clock.Now()
+		switch {
+		case t.over:
+		case now.Sub(t.heardAt) > limit:
+			s.cancel(t)
+		case t.accepted && now.Sub(t.askedAt) >= askEvery:
+			s.ask(t)
 		}
 		s.pump(t)
 	}
-	s.transfers = slices.DeleteFunc(s.transfers, func(t *outgoing) bool {
-		return t.view == nil && s.Clock.Since(t.heardAt) > rest
-	})
+	s.transfers = slices.DeleteFunc(s.transfers, func(t *outgoing) bool { return t.view == nil && now > t.restUntil })
+}
+
+// ask keeps both ends from timing out, and finds out about losses. That question follows the chunks down
+// their lane, so however slow it is, the receiver lacks some only if they were lost.
+func (s *Sender) ask(t *outgoing) {
+	t.askedAt = s.Clock.Now()
+	s.Out.Send(t.To, wire.Control, &wire.TransferQuery{Transfer: t.id})
+	if t.sent > t.stored {
+		s.Out.Send(t.To, t.Lane, &wire.TransferQuery{Transfer: t.id, Sent: t.sent, Round: t.round})
+	}
 }

@@ -85,20 +85,25 @@ type (
 		Voters, Outgoing plan.Nodes
 	}
 
-	// Supply asks a copy to send a snapshot in its leader's place, to a node of its own site. With no
+	// Supply asks a copy to send a snapshot in its leader's place. With no
 	// Term it comes from a quarantined replica, which asks for itself in case the group has no leader.
 	Supply struct {
-		Group plan.GroupID
-		To    plan.NodeID
-		Term  uint64 // the sender's, as leader
+		Group      plan.GroupID
+		To         plan.NodeID
+		Term       uint64 // the sender's, as leader
+		Keep       uint64 // its log begins after this entry
+		Background bool
+		Taken      bool // this is the answer of a copy that is sending it, or waiting for its turn to
 	}
 	// An Offer opens the transfer of a snapshot.
 	Offer struct {
-		Transfer uint64
-		Leader   plan.NodeID // to tell once it is installed
-		Term     uint64      // in which that leads
-		State    []byte      // a group.State
-		Bytes    int64       // about how much room it needs
+		Transfer   uint64
+		Leader     plan.NodeID // to tell once it is installed
+		Term       uint64      // in which that leads
+		State      []byte      // a group.State
+		Bytes      int64       // about how much room it needs
+		Thin       bool        // it will cross a link with a known capacity
+		Background bool        // it will take only the bandwidth that is left
 	}
 	// A Chunk is the next piece of a snapshot.
 	Chunk struct {
@@ -110,6 +115,16 @@ type (
 	Receipt struct {
 		Transfer, Stored uint64
 		Over             bool
+		Busy             bool   // it has been turned down only because others go first
+		Lost             bool   // some of the chunks that came before a TransferQuery are missing
+		Round            uint64 // of that TransferQuery
+	}
+	// A TransferQuery asks for a Receipt, or says that the sender has given up.
+	TransferQuery struct {
+		Transfer uint64
+		Sent     uint64 // the chunks that have gone ahead of it on its lane
+		Round    uint64 // how often the sender has gone back to send chunks again
+		Over     bool
 	}
 )
 
@@ -242,6 +257,9 @@ func (m *Supply) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Group)
 	codec.Uint(c, &m.To)
 	codec.Uint(c, &m.Term)
+	codec.Uint(c, &m.Keep)
+	codec.Bool(c, &m.Background)
+	codec.Bool(c, &m.Taken)
 }
 
 // Code implements codec.Value.
@@ -251,6 +269,8 @@ func (m *Offer) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Term)
 	codec.Bytes(c, &m.State)
 	codec.Int(c, &m.Bytes)
+	codec.Bool(c, &m.Thin)
+	codec.Bool(c, &m.Background)
 }
 
 // Code implements codec.Value.
@@ -265,5 +285,16 @@ func (m *Chunk) Code(c *codec.Coder) {
 func (m *Receipt) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Transfer)
 	codec.Uint(c, &m.Stored)
+	codec.Bool(c, &m.Over)
+	codec.Bool(c, &m.Busy)
+	codec.Bool(c, &m.Lost)
+	codec.Uint(c, &m.Round)
+}
+
+// Code implements codec.Value.
+func (m *TransferQuery) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Transfer)
+	codec.Uint(c, &m.Sent)
+	codec.Uint(c, &m.Round)
 	codec.Bool(c, &m.Over)
 }

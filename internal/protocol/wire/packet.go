@@ -102,5 +102,5 @@ var messages = codec.NewUnion[Message](
 	reflect.TypeFor[Supply](), reflect.TypeFor[LogQuery](), reflect.TypeFor[LogReport](), reflect.TypeFor[Withdraw](),
 	reflect.TypeFor[Checksum](), reflect.TypeFor[Reserve](), reflect.TypeFor[Reserved](),
 	reflect.TypeFor[Relay](), reflect.TypeFor[Relayed](),
-	reflect.TypeFor[Marker](), reflect.TypeFor[Pending](),
+	reflect.TypeFor[Marker](), reflect.TypeFor[Pending](), reflect.TypeFor[TransferQuery](),
 )

@@ -1,0 +1,147 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// An outpost is node 4, which is alone in a site that can receive outpostRate. It has missed the writing of some
+// groups, each of outpostRows rows that have been written three times. Nodes 1 to 3 vote, and node 1 leads.
+type outpost struct {
+	*script
+	bytes    int            // of the chunks that have reached it
+	begun    int            // the transfers of which a chunk has
+	finished []plan.GroupID // in order
+	lose     func(*wire.Chunk) bool
+}
+
+const outpostRate, outpostRows, outpostValue = 1e6, 256, 16 << 10
+
+func newOutpost(t *testing.T, groups int) *outpost {
+	o := &outpost{script: newScript(t, 1, 1, 1, 1), lose: func(*wire.Chunk) bool { return false }}
+	o.own(0, 1, 2, 3, 4)
+	for key := 1; key < groups; key++ {
+		o.cutAt(key)
+	}
+	o.expect(5*time.Second, o.settled)
+	o.crash(o.byID[4])
+	for i := range 3 * outpostRows {
+		for key := range groups {
+			o.writeRow(key, i%outpostRows)
+		}
+		o.sleep(5 * time.Millisecond)
+	}
+	o.sleep(5 * time.Second)
+	o.tuning.knobs.AssumeThin = 1 << 4
+	o.network.capacity.limit(3, outpostRate, 0)
+	groupOf := make(map[uint64]plan.GroupID)
+	o.network.censor(func(_ *machine, message wire.Message) bool {
+		switch m := message.(type) {
+		case *wire.Offer:
+			state := new(group.State)
+			_ = codec.Unmarshal(m.State, state)
+			groupOf[m.Transfer] = state.ID
+		case *wire.Chunk:
+			if o.bytes += len(m.Data); m.Seq == 0 {
+				o.begun++
+			}
+			if m.Last {
+				o.finished = append(o.finished, groupOf[m.Transfer])
+			}
+			return o.lose(m)
+		}
+		return false
+	})
+	o.boot(o.byID[4], false)
+	return o
+}
+
+func (o *outpost) writeRow(key, row int) {
+	put := kv.Op{Kind: kv.OpPut, Span: keys.Point(fmt.Sprint(keyName(key), row)), Value: make([]byte, outpostValue)}
+	p := o.byID[1].process
+	p.input(func() { p.host.Submit(nil, &kv.Txn{Then: []kv.Op{put}}, func(kv.Result, error) {}) })
+}
+
+func (o *outpost) caughtUp() error {
+	behind := func(r *replica.Replica) bool {
+		_, caughtUp := r.Lag(4)
+		return !caughtUp
+	}
+	if slices.ContainsFunc(o.byID[1].process.host.Replicas(), func(r *replica.Replica) bool {
+		return r.State().ID != plan.SystemGroup && behind(r)
+	}) {
+		return errors.New("node 4 has not caught up")
+	}
+	return nil
+}
+
+// expectCost waits for the outpost to catch up, on no more than so many times a group's live data.
+func (o *outpost) expectCost(limit time.Duration, most float64) {
+	o.t.Helper()
+	began := o.now
+	o.expect(limit, o.caughtUp)
+	cost := float64(o.bytes) / (outpostRows * outpostValue)
+	if o.t.Logf("%v, %d transfers, %.2f times a group's data", o.now-began, o.begun, cost); cost > most {
+		o.t.Fail()
+	}
+}
+
+func TestSnapshotsCrossAThinLinkInTurnWithoutHistoryAndMostReadFirst(t *testing.T) {
+	o := newOutpost(t, 4)
+	for range 200 {
+		o.read(4, 2)
+		o.sleep(50 * time.Millisecond)
+	}
+	wanted := o.leaders()[keyName(2)].State().ID
+	if !slices.Contains(o.finished, wanted) {
+		t.Errorf("after 10 s, in which two fit, it has %v and not %v", o.finished, wanted)
+	}
+	o.expectCost(2*time.Minute, 4.1)
+}
+
+func TestASnapshotOutlastsAStallAndALoss(t *testing.T) {
+	o := newOutpost(t, 1)
+	o.sleep(3 * time.Second)
+	stall := &linkFault{holds: true}
+	stall.lanes[wire.Log], stall.lanes[wire.Bulk] = true, true
+	mend := o.network.disturb(stall, func(_, to int) bool { return to == 3 })
+	o.sleep(time.Minute)
+	lost := false
+	o.lose = func(*wire.Chunk) bool {
+		first := !lost
+		lost = true
+		return first
+	}
+	mend()
+	o.expectCost(time.Minute, 1.5)
+	if !lost || o.begun != 1 {
+		t.Error("the transfer did not carry on from where it was")
+	}
+}
+
+func TestNoSnapshotIsSentWhileTheWritesOutrunIt(t *testing.T) {
+	o := newOutpost(t, 1)
+	for i := range 6000 { // three times the link, for 30 s
+		o.writeRow(0, i%outpostRows)
+		o.sleep(5 * time.Millisecond)
+	}
+	o.expectCost(8*time.Second, 1.7)
+}
+
+func TestALeaderWithAThinUplinkHasAnotherSiteSendTheSnapshot(t *testing.T) {
+	o := newOutpost(t, 1)
+	o.tuning.knobs.AssumeThin |= 1 << 1
+	o.network.capacity.limit(0, 0, outpostRate/20)
+	o.expectCost(10*time.Second, 1.1)
+}
