@@ -189,7 +189,9 @@ func TestASiteHandsOverItsLeadersWhileItsLinkIsFull(t *testing.T) {
 			h.tuning.knobs.AssumeThin = 1 << 1
 			h.direct(4, 5)
 			h.flood(0.6 * hubRate) // a fifth more than the link can carry to two voters
+			mend := h.network.censor(func(_ *machine, m wire.Message) bool { return is[*wire.Relayed](m) })
 			h.sleep(3 * time.Second)
+			mend() // the learners are now far behind
 			goal.Protocol, goal.Copies = plan.Quorum, h.all
 			for key := range 4 {
 				h.aim(keyName(key), goal)
@@ -213,6 +215,21 @@ func TestASiteHandsOverItsLeadersWhileItsLinkIsFull(t *testing.T) {
 				t.Errorf("that is too long, or there were snapshots: %d", h.offers)
 			}
 		})
+	}
+}
+
+func TestANewLeaderKeepsTheLogForAReplicaThatItHasYetToHearFrom(t *testing.T) {
+	h := newHub(t, 1, 1, 1, 1)
+	mend := h.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 4 && is[*wire.Raft](m) })
+	h.flood(0.1 * hubRate)
+	h.sleep(time.Second)
+	h.longest(0)
+	h.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Copies: h.all, Voters: h.voters})
+	h.sleep(500 * time.Millisecond)
+	h.eachLeader((*replica.Replica).ForgoLog)
+	mend()
+	if h.expect(10*time.Second, h.settled); h.offers > 0 {
+		t.Errorf("there were %d snapshots", h.offers)
 	}
 }
 

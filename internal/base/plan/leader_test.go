@@ -24,3 +24,31 @@ func TestALeaderNeverRemovesItself(t *testing.T) {
 		t.Errorf("it hands over to %d", step.Handover)
 	}
 }
+
+func TestALeaderBehindAFullLinkLeavesFirst(t *testing.T) {
+	all := Nodes{1, 2, 3, 4}
+	for name, c := range map[string]struct {
+		wanted                  NodeID
+		thin, queueing, lagging Nodes
+		heir                    NodeID
+	}{
+		"not if nothing is queueing":       {wanted: 4, thin: Nodes{1}},
+		"not if it is to stay":             {wanted: 1, thin: Nodes{1}, queueing: all},
+		"for the goal's leader":            {wanted: 3, queueing: all, heir: 3},
+		"for any voter if that one lags":   {wanted: 3, thin: Nodes{1}, queueing: all, lagging: Nodes{3}, heir: 2},
+		"or if it has no vote":             {wanted: 4, thin: Nodes{1, 2}, queueing: all, heir: 3},
+		"but not for one that is thin":     {wanted: 4, thin: Nodes{1, 2, 3}, queueing: all},
+		"nor if its own link may be clear": {wanted: 4, queueing: all},
+	} {
+		p := &Plan{Copies: all, Voters: Nodes{1, 2, 3}, Goal: Layout{Leader: c.wanted}}
+		heir := Escape(p, 1, func(id NodeID) Condition {
+			return Condition{
+				Site: Site(rune('a' + id)), Alive: true, CaughtUp: !c.lagging.Has(id),
+				Thin: c.thin.Has(id), Queueing: c.queueing.Has(id),
+			}
+		})
+		if heir != c.heir {
+			t.Errorf("%s: it hands over to %d", name, heir)
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package replica
+
+import "testing"
+
+// streaming returns a flow whose follower has entry 10, with the appends up to 20, 30 and 40 in flight.
+func streaming() *flow {
+	f := new(flow)
+	f.restart(10)
+	f.noteAcknowledged(10)
+	for last := uint64(20); last <= 40; last += 10 {
+		f.noteSent(last, 100)
+	}
+	return f
+}
+
+func TestOneLostAppendRestartsAFlowOnce(t *testing.T) {
+	f := streaming()
+	if !f.noteRejected(20, 10) || f.sent != 10 || f.bytes != 0 {
+		t.Fatalf("after the first rejection: %+v", f)
+	}
+	f.noteSent(30, 200)
+	if f.noteRejected(30, 10) || f.sent != 30 {
+		t.Fatalf("the rejection of the next append was taken for news: %+v", f)
+	}
+	if f.noteAcknowledged(30); f.probing || f.bytes != 0 || f.noteRejected(20, 10) {
+		t.Errorf("after the second sending was acknowledged: %+v", f)
+	}
+}
+
+func TestAFlowSkipsWhatAFollowerTurnsOutToHave(t *testing.T) {
+	f := streaming()
+	f.rewind()
+	f.noteSent(20, 100)
+	if f.noteAcknowledged(40); f.sent != 40 || f.probing || len(f.inflight) > 0 {
+		t.Errorf("%+v", f)
+	}
+}
+
+// Otherwise a flow would be stuck once the log had been trimmed past its lost probe.
+func TestTheAnswerToAQuestionEndsAProbeThatWasLost(t *testing.T) {
+	f := new(flow)
+	f.restart(10)
+	f.noteSent(20, 100)
+	f.noteAsked(20)
+	if !f.noteRejected(20, 5) || f.sent != 5 {
+		t.Errorf("%+v", f)
+	}
+}
