@@ -251,6 +251,7 @@ func TestAcknowledgementsDoNotQueueBehindRequests(t *testing.T) {
 func TestWritesThatWaitForAThinLinkFollowTheLead(t *testing.T) {
 	h := newHub(t, 1, 1, 1)
 	h.network.capacity.limit(0, hubRate/2, 0)
+	h.tuning.knobs.AssumeThin = 1 << 2
 	began, writing := h.now, true
 	var write func()
 	write = func() { // twice what the link can take in

@@ -9,9 +9,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// This file bounds the log entries and writes that wait on a lane, in time and not in bytes. The idea is
-// that of Linux's byte queue limits: queue just enough that the link never idles, and keep the rest where it can
-// still be reordered, cancelled or sent elsewhere. That is the log for an entry, and the desk for a write.
+// This file bounds the log entries that wait on a lane, in time and not in bytes. The idea is that of
+// Linux's byte queue limits: queue just enough that the link never idles, and keep the rest where it can
+// still be reordered or cancelled. Here that is the log, so waiting costs no memory.
 
 const (
 	// QueueTime is about how long the entries that are queued on a lane take to leave it.
@@ -27,7 +27,7 @@ const (
 // A limiter is one lane's limit, and the senders that wait for it. They take turns, one message each.
 type limiter struct {
 	limit   int
-	waiters []func() // one for each follower or write that waits
+	waiters []func() // one for each follower that waits
 	granted bool     // the waiter that is being called may send one message
 	watched bool     // it is in Outbox.watched
 
@@ -102,12 +102,6 @@ func (o *Outbox) SendLimited(to plan.NodeID, lane wire.Lane, m wire.Message, siz
 	q.granted, q.counted = false, q.counted+size
 	o.watch(q)
 	o.enqueue(q, m, size)
-}
-
-// MayForward reports whether a write of so many bytes may be passed to a node now. If not, the caller should
-// Await its turn on Client. Large ones are not limited here, because a smaller one must be able to overtake them.
-func (o *Outbox) MayForward(to plan.NodeID, size int) bool {
-	return size > largeRequest || o.HasRoom(to, wire.Client)
 }
 
 // Await has turn called once, from Resume, when the lane has room for one message from the caller.

@@ -179,18 +179,10 @@ func (o *Outbox) Call(to plan.NodeID, request wire.Request, done func(*wire.Repl
 	if waiting.windowed = o.hasWindow(to, waiting.lane) && request.OpensWork(); waiting.windowed {
 		o.hold(&waiting, &request)
 	} else {
-		o.transmit(&waiting, &request)
+		o.SendLarge(to, waiting.lane, &request, size)
 	}
 	o.waiting[request.Call] = waiting
 	return request.Call
-}
-
-func (o *Outbox) transmit(c *call, request *wire.Request) {
-	if _, writes := request.Body.(*wire.Propose); writes && c.to != o.self && c.size <= largeRequest {
-		o.SendLimited(c.to, c.lane, request, c.size)
-	} else {
-		o.SendLarge(c.to, c.lane, request, c.size)
-	}
 }
 
 // LaneFor returns the lane that a request of so many bytes would take now. A large one takes Client only

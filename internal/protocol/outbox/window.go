@@ -102,7 +102,7 @@ func (o *Outbox) releaseFirst(a address, w *window) bool {
 	case waited > markEvery:
 		c.pendingAt = o.now // its timeout starts afresh
 	}
-	o.transmit(&c, c.unsent)
+	o.SendLarge(c.to, c.lane, c.unsent, c.size)
 	w.inFlight, w.bytes, w.heldBytes = w.inFlight+1, w.bytes+c.size, w.heldBytes-c.size
 	c.unsent = nil
 	o.waiting[w.held[0]] = c

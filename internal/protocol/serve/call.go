@@ -45,9 +45,8 @@ type rounds struct {
 
 // onward is where a call has been passed on to.
 type onward struct {
-	sent       int         // how often it has been passed on or proposed
-	blocked    bool        // it waits for room on a lane, or for a slow copy
-	inLineFor  plan.NodeID // it has a place among the writes that wait for room on the way there
+	sent       int  // how often it has been passed on or proposed
+	blocked    bool // it waits for room on a lane, or for a slow copy
 	nextHop    plan.NodeID
 	forwarded  uint64
 	superseded []uint64 // forwarded in earlier rounds, whose answers would be as good

@@ -227,7 +227,7 @@ func (d *Desk) turnAway(c *Call) {
 // forward passes a call to another copy, and relays the answer.
 func (d *Desk) forward(c *Call, to plan.NodeID) {
 	size := c.Request.Size()
-	c.blocked = d.node.Out.Queued(to, d.node.Out.LaneFor(to, size)) > max(maxQueued-size, 0) || d.awaitsTurn(c, to, size)
+	c.blocked = d.node.Out.Queued(to, d.node.Out.LaneFor(to, size)) > max(maxQueued-size, 0)
 	if c.blocked {
 		if c.sent == 0 && c.OpensWork() && d.node.Clock.Since(c.Arrived) > d.node.Knobs.Timeout/2 {
 			d.turnAway(c) // or it would be sent only to arrive after its deadline
@@ -263,26 +263,6 @@ func (d *Desk) forward(c *Call, to plan.NodeID) {
 			d.retrySoon(c)
 		}
 	})
-}
-
-// awaitsTurn keeps a new write in line while the way to a node is full, and reports whether it did. In the
-// transport's queue it would hold up reads, and could not follow the lead if that moved.
-func (d *Desk) awaitsTurn(c *Call, to plan.NodeID, size int) bool {
-	if requestOf(c) == nil || !c.OpensWork() || d.node.Out.MayForward(to, size) {
-		return false
-	}
-	if c.inLineFor != to {
-		c.inLineFor = to
-		d.node.Out.Await(to, wire.Client, func() {
-			if c.inLineFor != to {
-				return
-			}
-			if c.inLineFor = 0; c.desk != nil && c.blocked {
-				c.desk.start(c)
-			}
-		})
-	}
-	return true
 }
 
 func (d *Desk) retrySoon(c *Call) {

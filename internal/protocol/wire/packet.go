@@ -22,8 +22,8 @@ type Lane uint8
 const (
 	Control Lane = iota // heartbeats and elections
 	Client              // requests, replies and acknowledgements
-	Log                 // entries for voters and readers, which clients wait for
-	Bulk                // entries for standbys, and snapshots; yields to the others
+	Log                 // entries, which clients wait for
+	Bulk                // entries for replicas in the background, and snapshots; yields to the others
 	Large               // large replies, and the large requests that would hold up all else on Client
 	Lanes   = 5
 )
