@@ -44,6 +44,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [overload](overload.md) | A busy node finishes work before it starts more, and refuses by lateness. |
 | [limits](limits.md) | An entry's work and an answer's memory each have one budget, so no client stalls the rest. |
 | [paging](paging.md) | Nodes and replicas remember how much of a range is left, so paging is linear and its counts stay exact. |
+| [feeding-followers](feeding-followers.md) | A leader makes each append when its lane has room, admits what its link carries, and can leave a full one. |
 | [cut-links](cut-links.md) | Packets go round a cut link through a third node, so the protocol need not know of one. |
 | [ailing](ailing.md) | A node judges its own disk; slow, flapping and half-deaf nodes are routed around. |
 
@@ -61,7 +62,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [cold-reads](cold-reads.md) | A read that misses the cache leaves the loop, so it holds up no other. |
 | [large-values](large-values.md) | Flushes are paced, so documents do not delay small writes; where the bytes go. |
 | [value-once](value-once.md) | A heap that writes a large value once halves the disk's bytes, but was not finished and is left out. |
-| [ocean-relay](ocean-relay.md) | Standbys are fed directly: a relay saves only ocean bytes, and later batches cost waiting. |
+| [ocean-relay](ocean-relay.md) | Entries are relayed only from behind a thin uplink: elsewhere that shortens no wait, and later batches cost some. |
 | [transport](transport.md) | Our own framing over TCP, in lanes, with bulk traffic yielding. |
 | [cpu](cpu.md) | Where the CPU goes, and which savings were real. |
 | [dashboard](dashboard.md) | Any node gathers the cluster's picture, and only while somebody watches. |

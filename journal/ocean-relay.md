@@ -2,7 +2,8 @@
 
 Every entry goes from the leader to four other sites, and at night two of them are standbys across an ocean. We had
 [estimated](large-values.md#what-crosses-between-sites) what a relay would save. Then we built it, and two kinds of later batch.
-**None was kept.**
+**None was kept then.** The relay came back [for thin uplinks](#the-relay-again-for-thin-uplinks), where it halves the bytes that
+decide whether a plan fits.
 
 ## The options
 
@@ -62,3 +63,29 @@ at the leader's site, where it should help, nor with Rotterdam as Genoa's relay.
 the batch, so a batch is about five entries whatever the timer says. That is why *late* changes nothing. *Later* does make them nine
 times as large, and saves a standby a fifth of its CPU. But the writes of two sites go back to four hops, which adds 4 ms to the
 night's mean, and the busiest node is the leader, which gains nothing.
+
+## The relay again, for thin uplinks
+
+A site that can send only so much cannot lead a busy group if each write leaves it four times. So when the leader's site is known
+to have a thin uplink, it sends entries only to the voters and readers in the foreground. One of those, in a site that is not thin,
+passes them on to the learners and to the voters in the background. In five simulated sites with three voters, a write of 4 KB
+then crosses the link **2.14 times** and not four, framing, orders and notices included (`TestAWriteCrossesAThinUplinkOnlyForTheVoters`).
+Elsewhere nothing is relayed, for the reasons above.
+
+We could have relayed to the second voter too, so that a write crossed once. But then one node's failure would stop the group's writes
+until it was noticed. Moving the lead away gets the same bytes without that, so it was not built.
+
+It differs from the first version in three ways.
+
+- **The relay has a queue**, of two indexes for each replica, and takes turns on its lane like a leader. The first version dropped
+  what did not fit, and so could not feed a site whose own link is thin.
+- **Nudges go through it**, behind the entries. A slow relay is therefore not taken for a loss. One that gets nothing through for
+  about 2.5 s is left out for 10. That is also what happens if it lacks the log, having caught up by snapshot.
+- **The receiver checks the leader's boot.** Our objection was that one node speaks in another's name. An append now carries the
+  leader's boot, and is ignored unless that is the boot which the receiver has itself last admitted, and the leader has not been
+  removed. So whatever would be refused from the leader is refused from the relay. `replica/relay.go` has the whole argument. One
+  thing is lost: the receiver does not learn the leader's count of syncs from these packets. It does from notices and heartbeats,
+  and [nothing rests on that count alone](old-disks.md).
+
+About half of the simulation's seeds now take some uplinks to be thin, at random. Seeds 1 to 700 pass, with 12,625 relayed appends.
+The relay is not in the Spin models, and has not been through `shapeshift chaos`. Snapshots are not relayed.
