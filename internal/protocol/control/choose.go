@@ -69,7 +69,7 @@ func (c *Controller) situation(h *Held) (*situation, bool) {
 	heed := soonestHeed + time.Duration(h.Group()%61)*(latestHeed-soonestHeed)/60
 	at.model = model.New(c.gauge.Lasting(heed), bounds, demand)
 	at.unspared = bounds
-	c.priceLinks(s, at)
+	c.priceLinks(h, at)
 	return at, true
 }
 

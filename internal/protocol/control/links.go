@@ -27,8 +27,8 @@ import (
 const (
 	// A replica catches up in the foreground if that takes its link no longer than this.
 	briefly = 300 * time.Millisecond
-	// Otherwise it does so only to relieve a crowded link of its site's reads, and if that pays within this time.
-	catchUpTime = time.Minute
+	// Otherwise it does so only while its site's reads wait this long, and if that pays within the second time.
+	starving, catchUpTime = time.Second, time.Minute
 	// A site is spared for at least the first of these, and for twice as long each time that it soon has to be
 	// again. So bursts do not each fill the link afresh.
 	shortestSparing, longestSparing = time.Second, 8 * time.Second
@@ -155,9 +155,13 @@ type variant struct {
 }
 
 // priceLinks brings the thin links, if there are any, into a situation.
-func (c *Controller) priceLinks(s *steered, at *situation) {
+func (c *Controller) priceLinks(h *Held, at *situation) {
+	s := h.steered
 	in, out := at.world.Thin()
 	at.sparable = in
+	if s.spared.sites&^in != 0 {
+		at.sparable |= s.spared.sites &^ c.keepingUp(h, at) // it may only be the sparing that has hidden the limit
+	}
 	if pinned := at.world.Index(at.group.Policy.PinLeader); pinned >= 0 {
 		at.sparable &^= model.Only(pinned)
 	}
@@ -252,7 +256,8 @@ func (c *Controller) relief(h *Held, at *situation, now variant) (variant, model
 	}
 	consider(c.cheapest(h, m, now.spared))
 	for site := range at.sparable.All() {
-		if link := m.World.Links[site]; link.In.Pressure+link.Out.Pressure > 0 {
+		link := m.World.Links[site]
+		if link.In.Pressure+link.Out.Pressure > 0 && (!now.spared.Has(site) || c.starves(h, site)) {
 			spared := now.spared ^ model.Only(site)
 			other := at.sparingOnly(spared)
 			other.Bounds.Available |= other.Bounds.Live & model.Only(site) // it will be, once it is fed
@@ -271,6 +276,13 @@ func (c *Controller) relief(h *Held, at *situation, now variant) (variant, model
 		}
 	}
 	return best, relieved // a plan that is merely quicker must earn its place in the usual way
+}
+
+// starves reports whether a site's reads of a group wait so long that its link plainly cannot carry them. Short of
+// that, catching up in the foreground would itself be what they wait for.
+func (c *Controller) starves(h *Held, site int) bool {
+	counts := h.steered.traffic.Recent(c.gauge.World)[site]
+	return counts.Waited.Reads > float64(starving.Milliseconds())*counts.Finished.Reads
 }
 
 // takeBack returns a site that the group should stop sparing, if there is one.
@@ -337,7 +349,7 @@ func (at *situation) spare(sites model.Sites) {
 // background returns the replicas that should get only the bandwidth that is left: those in sites that are
 // spared, and those that have far to catch up over a thin link while their site can do without them.
 func (c *Controller) background(h *Held, at *situation) plan.Nodes {
-	if in, out := at.world.Thin(); in|out|c.gauge.Swamped == 0 {
+	if in, out := at.world.Thin(); in|out|at.spared|c.gauge.Swamped == 0 {
 		return nil
 	}
 	dispensable := c.notWorthFeeding(h, at) | c.keepingUp(h, at)

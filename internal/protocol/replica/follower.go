@@ -6,6 +6,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -168,6 +169,9 @@ func (r *Replica) OutrunsLink() bool {
 	const soon = 250 * time.Millisecond
 	return slices.ContainsFunc(r.lead.followers, func(f *follower) bool {
 		capacity := r.node.Capacity(f.id)
+		if out := r.node.Out; capacity == 0 && out.Slow(f.id, f.lane) { // it takes a second or two to learn
+			capacity = float64(out.Share(f.id, f.lane)) / outbox.QueueTime.Seconds()
+		}
 		if capacity == 0 || !r.state.Plan.Copies.Has(f.id) || !r.node.Peers.Well(f.id) {
 			return false
 		}

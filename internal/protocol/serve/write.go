@@ -2,6 +2,7 @@ package serve
 
 import (
 	"cmp"
+	"hash/crc32"
 	"reflect"
 	"slices"
 	"time"
@@ -218,14 +219,16 @@ func (d *Desk) pace(c *Call) bool {
 // A replica that misses overwrites has only the data to fetch afterwards, however many they were. New keys add
 // to that without end, and its site meanwhile reads them over the same link.
 //
-// Half of the batches that have waited their time go ahead, and half are refused. So an import is slowed to
-// the speed of any reasonable link, but no batch is shut out for long, even by a replica that is stuck.
+// A batch that is refused comes back as a new request, at the end of the line, and could lose for ever. So each
+// has a few seconds of every period, chosen by its first key, in which it goes ahead whatever the link does.
 func (d *Desk) paceImport(c *Call) bool {
-	const importBytes, longest = 16 << 10, 3 * time.Second
-	if len(c.Footprint.Writes) < 2 || c.Request.Size() < importBytes || !d.replica.OutrunsLink() || !d.addsKeys(c) {
+	const importBytes, longest, period = 16 << 10, 3 * time.Second, 45 * time.Second
+	writes := c.Footprint.Writes
+	if c.sent > 0 || len(writes) < 2 || c.Request.Size() < importBytes || !d.replica.OutrunsLink() || !d.addsKeys(c) {
 		return false
 	}
-	if d.node.Clock.Since(c.Arrived) > longest && (c.sent > 0 || d.node.Rand.IntN(2) == 0) {
+	offset := time.Duration(crc32.ChecksumIEEE([]byte(writes[0].Start))) * time.Millisecond
+	if (clock.Duration(d.node.Clock.Reading())+offset)%period < longest {
 		return false
 	}
 	d.holdBack(c, longest)

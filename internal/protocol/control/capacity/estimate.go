@@ -90,7 +90,7 @@ func (e *estimate) update(elapsed time.Duration, r Rate, seen sign) Pipe {
 	queued = queued && plausible
 	// Background traffic yields before there is a queue to speak of, so a probe finds the limit without one.
 	probed := plausible && e.probing > 0 && e.probing < probeLasts/2 && r.Background > level*total &&
-		math.Abs(total-e.capacity) < level*total
+		total > (1-level)*e.capacity && total < disproved*e.capacity
 	e.learn(elapsed, total, queued || probed, seen == sharedQueue)
 	if e.capacity == 0 {
 		e.pressure, e.heldBack, e.probing = 0, 0, 0
@@ -160,7 +160,7 @@ func (e *estimate) pace(elapsed time.Duration, p Pipe, r Rate, queued bool) floa
 	case e.probing > 0:
 		e.probing = max(e.probing-elapsed, 0)
 	case r.Background > left/2:
-		e.heldBack += elapsed
+		e.heldBack, e.left = e.heldBack+elapsed, max(e.left, shortMemory) // pacing hides the queue that would show it
 		if e.heldBack > min(max(e.left/memoryPerProbe, leastBetweenProbes), mostBetweenProbes) {
 			e.heldBack, e.probing = 0, probeLasts
 		}
