@@ -200,7 +200,7 @@ each, differed from one to the next, and had never been traced.
   which was 70% of the time. So no node can crash during a workload.
 
 Seeds use none of this, except the new family `TestCongested`. Seeds 1 to 24 gave the same counts before and after.
-The first 300 of the new family passed when it was added: five hours of virtual time, and no finding.
+Of the new family, seeds 1 to 300 passed at 71a0225 and 301 to 700 at 1dc13ec: eleven hours of virtual time, and no finding.
 
 ### The collapse
 
@@ -226,6 +226,26 @@ The real lab had four cores, and one while it loaded.
 | simulated | 1,992 | 2,162 | 2,569 | 1,647 | 2,385 | 11,018 |
 
 That is one collapse, and the 10 s at which an operation fails sets much of its mean. It says little of how well a few ms are modelled.
+
+### What the new workloads found
+
+Six more were written without a look at the cure ([workloads/README.md](../workloads/README.md)). They were played at a fifth of the
+rate, rows and batch size, with seed 1, as the cure came in. These are the operations that failed. The first two files
+were changed after the first column, for the last of the wrong guesses below.
+
+| | ac93050: capacity is learned | dd77e76: followers are fed as lanes drain | 6ca7436: no resending | c4ea573: snapshots take turns |
+| --- | --- | --- | --- | --- |
+| `outpost-survey` | 24,006 | 6,211 | 0 | 0 |
+| `middle-voter` | 74,393 | 2,786 | 0 | 0 |
+| `exchange-bursts` | did not load | did not load | 0 | 0 |
+| `studio-dailies` | 136 | 5,430 | 19 | 63 |
+| `straits-settlement` | 29,065 | 40,479 | 0 | 11,658 |
+| `island-sale` | 151,795 | 72,593 | 120,060 | 63,867 |
+
+At first the Client lane filled every thin link, with far more bytes than the clients had asked for. At c4ea573 two causes were left.
+Offers of snapshots, which carry a group's whole state, took up to 53% of Jeddah's link in `straits-settlement`; `-bytes` was added to find that.
+In the other two, the load leaves the thin site behind in rows that it reads more of than its link can carry, and catching up then gets only one
+connection's share.
 
 ### What a tenth distorts
 

@@ -19,6 +19,7 @@ type network struct {
 	chatterAt   time.Duration // when the last message about any group was sent
 	chatter     wire.Message
 	censors     []*censor
+	tap         func(from, to *machine, packet *wire.Packet) // if set, is shown all that is sent
 }
 
 // A censor loses some messages, and lets the rest of their packets through.
@@ -115,6 +116,9 @@ func (n *network) send(from *process, to *machine, id plan.NodeID, lane wire.Lan
 				n.chatterAt, n.chatter = n.now, message
 			}
 		}
+	}
+	if n.tap != nil {
+		n.tap(from.machine, to, packet)
 	}
 	sender := from.id
 	from.spend(packetCost(packet, len(data)))

@@ -33,6 +33,7 @@ type PlayOptions struct {
 	Out   io.Writer     // for a line on each stretch of time, and the summary
 	Every time.Duration // the length of a stretch; a whole number of seconds
 	Plans bool          // list the plans of each table's groups as they change
+	Bytes bool          // list the kinds of message that were sent over each capped link
 	Trace io.Writer     // for every packet, from TraceFrom on
 	// TraceFrom and Until are counted from the start of the first phase. With Until, the run ends early.
 	TraceFrom, Until time.Duration

@@ -31,6 +31,7 @@ func init() {
 	flag.BoolVar(&playFlags.FreeLoad, "free-load", false, "lift the caps while the rows load")
 	flag.Float64Var(&playFlags.BatchScale, "batch-scale", 1, "multiply the size of the batches in which they load")
 	flag.BoolVar(&playFlags.Plans, "plans", false, "list plans as they change, and each stream's latency")
+	flag.BoolVar(&playFlags.Bytes, "bytes", false, "list the kinds of message that were sent over each capped link")
 	flag.DurationVar(&playFlags.Every, "every", 5*time.Second, "print a line for each stretch of so many seconds")
 	flag.DurationVar(&playFlags.Until, "until", 0, "stop this long after the start of the first phase")
 	flag.DurationVar(&playFlags.TraceFrom, "trace-from", 0, "with -trace, start this long after it")

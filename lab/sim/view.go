@@ -8,6 +8,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
@@ -22,11 +23,15 @@ type view struct {
 	at      time.Duration // of the last look
 	carried map[*pipe][wire.Lanes]int
 	worked  map[*process]time.Duration
-	plans   map[string]string // by the table and site of the groups' first keys
+	plans   map[string]string        // by the table and site of the groups' first keys
+	offered map[*pipe]map[string]int // bytes since the last look, by the kind of message
 }
 
 func newView(p *playing) *view {
 	v := &view{playing: p, carried: make(map[*pipe][wire.Lanes]int), worked: make(map[*process]time.Duration)}
+	if v.offered = make(map[*pipe]map[string]int); v.Bytes {
+		v.network.tap = v.weigh
+	}
 	v.look()
 	v.plans = nil
 	return v
@@ -55,6 +60,7 @@ func (v *view) look() string {
 		}
 	}
 	v.describePlans(&b)
+	v.describeBytes(&b, elapsed)
 	return b.String()
 }
 
@@ -76,6 +82,43 @@ func (v *view) use(p *pipe, elapsed float64) string {
 		}
 	}
 	return fmt.Sprintf("%s +%-5d", strings.Join(shares, "/"), held>>10)
+}
+
+// weigh counts a packet's messages against the capped links that they are to cross.
+func (v *view) weigh(from, to *machine, packet *wire.Packet) {
+	for _, p := range []*pipe{&v.network.capacity.out[from.site], &v.network.capacity.in[to.site]} {
+		if p.rate == 0 || from.site == to.site {
+			continue
+		}
+		if v.offered[p] == nil {
+			v.offered[p] = make(map[string]int)
+		}
+		for _, m := range packet.Messages {
+			kind := name(m)
+			if request, ok := m.(*wire.Request); ok {
+				kind = name(request.Body)
+			}
+			v.offered[p][kind] += len(codec.Marshal(m))
+		}
+	}
+}
+
+// describeBytes lists the kinds of message that asked for at least 1% of a link.
+func (v *view) describeBytes(b *strings.Builder, elapsed float64) {
+	for site, name := range v.Workload.Sites {
+		for i, p := range []*pipe{&v.network.capacity.in[site], &v.network.capacity.out[site]} {
+			percents := make(map[string]int)
+			for kind, bytes := range v.offered[p] {
+				if percent := int(100 * float64(bytes) / p.rate / elapsed); percent > 0 {
+					percents[kind] = percent
+				}
+			}
+			if len(percents) > 0 {
+				fmt.Fprintf(b, "\n%8s%-22s %s", "", "% "+[]string{"into ", "out of "}[i]+name, listCounts(percents))
+			}
+		}
+	}
+	clear(v.offered)
 }
 
 // describePlans counts the groups by protocol, and lists the plans that have changed.
