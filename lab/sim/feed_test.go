@@ -173,7 +173,8 @@ func TestALeaderAdmitsOnlyWhatItsLinkCanCarry(t *testing.T) {
 		}
 	}
 	goodput, waits := float64(written)/10/(hubRate/2), float64(backlog)/(hubRate/2)
-	t.Logf("goodput was %.2f of what fits, with at most %.2f s of it in the log; %d bytes went twice", goodput, waits, h.again)
+	t.Logf("goodput was %.2f of what fits, with at most %.2f s of it in the log; %d bytes went twice",
+		goodput, waits, h.again)
 	if goodput < 0.9 || waits > 1 || h.again > 0 {
 		t.Error("it should be over 0.9, with under a second, and none")
 	}
@@ -210,7 +211,8 @@ func TestASiteHandsOverItsLeadersWhileItsLinkIsFull(t *testing.T) {
 			reached := h.now - began
 			h.sleep(2 * time.Second)
 			longest := h.longest(began)
-			t.Logf("the leaders left in %v, the goals were reached in %v, and the longest write took %v", left, reached, longest)
+			t.Logf("the leaders left in %v, the goals were reached in %v, and the longest write took %v",
+				left, reached, longest)
 			if h.expect(10*time.Second, h.settled); longest > bound || h.offers > 0 {
 				t.Errorf("that is too long, or there were snapshots: %d", h.offers)
 			}
@@ -286,7 +288,8 @@ func TestAVoterLeavesTheBackgroundWhenItIsNeeded(t *testing.T) {
 	h.sleep(2 * time.Second)
 	lanes(wire.Bulk)
 	// Bulk stands still, as it nearly does on a link that other traffic fills.
-	h.network.disturb(&linkFault{lanes: [wire.Lanes]bool{wire.Bulk: true}, holds: true}, func(_, _ int) bool { return true })
+	stall := &linkFault{lanes: [wire.Lanes]bool{wire.Bulk: true}, holds: true}
+	h.network.disturb(stall, func(_, _ int) bool { return true })
 	h.crash(h.byID[2])
 	h.sleep(2 * time.Second)
 	lanes(wire.Log)

@@ -1,5 +1,6 @@
 // Package outbox gathers what a node has to say in one turn into one packet for each peer and lane,
-// matches replies with the requests that they answer, and shares each lane among the groups that have log entries for it.
+// matches replies with the requests that they answer, and shares each lane among the groups that have
+// log entries for it.
 package outbox
 
 import (
