@@ -87,5 +87,5 @@ It differs from the first version in three ways.
   thing is lost: the receiver does not learn the leader's count of syncs from these packets. It does from notices and heartbeats,
   and [nothing rests on that count alone](old-disks.md).
 
-Over a third of the simulation's seeds now take some uplinks to be thin, at random. Seeds 1 to 700 pass, with 12,625 relayed appends.
+Over a third of the simulation's seeds now take some uplinks to be thin, at random. Seeds 1 to 1,600 pass, with 33,571 relayed appends.
 The relay is not in the Spin models, and has not been through `shapeshift chaos`. Snapshots are not relayed.
