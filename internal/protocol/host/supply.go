@@ -127,7 +127,7 @@ func (c *localCopy) sendSnapshot(order *wire.Supply, leader plan.NodeID) {
 		return
 	}
 	state, bytes := *c.state(), c.usage().TotalBytes
-	if state.Horizon = h.upkeep.sweeper.snapshotHorizon(c, order.To); state.Horizon > c.state().Horizon {
+	if state.Horizon = h.upkeep.sweeper.snapshotHorizon(c, order.To, order.Background); state.Horizon > c.state().Horizon {
 		bytes = min(bytes, c.size.usage.LiveBytes+c.size.written)
 	}
 	state.Secondhand = len(state.Comparison.Disputed) > 0

@@ -98,13 +98,14 @@ func (c *localCopy) Retains(rev kv.Revision) bool {
 //
 // But under a flood of writes the old versions can outweigh the data many times, and a replica could never
 // catch up. So once a snapshot has proved too slow, the next has only what transactions under way may want.
-// Over a thin link it has none, and nor has the first for a learner, provided that the sender has it all and
-// no replica is being moved. The receiver passes older reads to the replicas that have them (serve/history.go).
-func (w *sweeper) snapshotHorizon(c *localCopy, to plan.NodeID) kv.Revision {
+// Over a thin link it has none, and nor has the first for a replica that the group can do without, provided that
+// the sender has it all and no replica is being moved. The receiver passes older reads to the replicas that
+// have them (serve/history.go).
+func (w *sweeper) snapshotHorizon(c *localCopy, to plan.NodeID, background bool) kv.Revision {
 	s, p, outrun := c.size, c.state().Plan, w.host.sender.Outrun(c.state().ID, to)
-	learner := !p.Votes(to) && !p.Goal.Voters.Has(to) && slices.Equal(p.Copies, p.Goal.Copies)
+	othersKeepIt := background && slices.Equal(p.Copies, p.Goal.Copies) && !c.lacksHistory()
 	switch history := s.usage.TotalBytes + s.written - s.usage.LiveBytes; {
-	case history >= maxHistoryOnThinLink && w.host.node.LinkFull(to) && (outrun || learner && !c.lacksHistory()):
+	case history >= maxHistoryOnThinLink && w.host.node.LinkFull(to) && (outrun || othersKeepIt):
 		return horizonAt(c.state(), w.newestAgo(0))
 	case history >= maxHistoryInSnapshot && outrun:
 		return horizonAt(c.state(), w.newestAgo(minHistory/4))
