@@ -45,6 +45,8 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [limits](limits.md) | An entry's work and an answer's memory each have one budget, so no client stalls the rest. |
 | [paging](paging.md) | Nodes and replicas remember how much of a range is left, so paging is linear and its counts stay exact. |
 | [feeding-followers](feeding-followers.md) | A leader makes each append when its lane has room, admits what its link carries, and can leave a full one. |
+| [retries](retries.md) | A request that is only queued is not sent again; over a thin link it waits at its origin; a lagging site goes straight to the leader. |
+| [catching-up](catching-up.md) | Over a thin link, snapshots go one at a time, resume after losses, and leave out history that others keep. |
 | [cut-links](cut-links.md) | Packets go round a cut link through a third node, so the protocol need not know of one. |
 | [ailing](ailing.md) | A node judges its own disk; slow, flapping and half-deaf nodes are routed around. |
 

@@ -347,3 +347,10 @@ Each test was seen to fail without its fix. They are in `lab/sim`.
 That check fails a seed when a change leaves a group with under three voters, and fewer sound ones than before. It took three tries, each
 [reviewed](audit.md#reviews-of-changes-to-tests). The first counted disks that were gone for good, and failed 20 of 3,000 seeds. The second took the swap of one
 sound voter for another for a loss, in 2 of 10,000. The third still catches both bugs. At 8234305, seeds 1 to 10,000 pass.
+
+## Found behind thin links
+
+- **A load stalled for good when a site with a thin link led.** The transport dropped entries that had waited for 3 s, and so made useless all those behind them.
+  See [retries.md](retries.md#the-load-that-stalled-for-good). `transport.TestOldEntriesAreSentButOldRequestsAreNot`.
+- **Requests could be sent to a leader that was no node.** Seed 750. A replica that was told to stand, and that Raft would not let, went on naming the stand-in
+  that had given the order. `replica.TestAReplicaThatCannotStandNamesNoLeader`.

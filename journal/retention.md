@@ -35,4 +35,4 @@ nothing for one retention. A split copies the horizon, and a merge takes the hig
 - A revision is still lost early if every replica of its group is outrun within one retention. That takes a flood of
   overwrites, during which they all fall behind or all move.
 - Under such a flood, catching up or moving takes one wasted snapshot more. Behind a thin link, the history now crosses it too.
-  Neither cost was measured.
+  Neither cost was measured then; [catching-up](catching-up.md#history) has since taken most history off thin links.

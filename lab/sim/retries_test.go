@@ -134,3 +134,28 @@ func TestASiteThatAsksForTooMuchStillGetsWhatItsLinkCanCarry(t *testing.T) {
 		t.Fail()
 	}
 }
+
+// Each of these takes longer to cross than a request is waited for, and nothing comes back meanwhile.
+func TestALargeWriteCrossesAThinLinkOnce(t *testing.T) {
+	const size, count = 500 << 10, 6
+	s := newScript(t, 1, 1, 1)
+	s.own(0, 1, 2, 3)
+	s.tuning.knobs.AssumeThin = 1 << 3
+	s.network.capacity.limit(2, 0, 300<<10)
+	s.network.links[0][1].rate, s.network.links[0][2].rate = 3<<20, 3<<20
+	crossed := 0
+	s.network.censor(func(to *machine, message wire.Message) bool {
+		if m, ok := message.(*wire.Request); ok && to.index < 2 && m.Size() > size {
+			crossed++
+		}
+		return false
+	})
+	for range count {
+		s.write(3, 0, size)
+		s.expect(20*time.Second, s.clients.idle)
+		s.sleep(4 * time.Second)
+	}
+	if crossed != count {
+		t.Errorf("%d writes crossed %d times", count, crossed)
+	}
+}

@@ -69,10 +69,11 @@ type call struct {
 	scans string // where the request has a range scanned, if it does; no client's key is empty
 
 	pendingAt clock.Instant // when its receiver last said that it was working on it
+	excused   bool          // it has been given more time for a marker that was late
+	madeAt    clock.Instant
 
 	windowed bool          // it counts against a window
 	unsent   *wire.Request // while it waits for that
-	heldAt   clock.Instant
 }
 
 // New returns an outbox whose packets start with what header returns. firstCall must be random, so
@@ -173,7 +174,7 @@ func (o *Outbox) Call(to plan.NodeID, request wire.Request, done func(*wire.Repl
 	o.lastCall++
 	request.Call = o.lastCall
 	size := request.Size()
-	waiting := call{done: done, to: to, lane: o.LaneFor(to, size), size: size}
+	waiting := call{done: done, to: to, lane: o.LaneFor(to, size), size: size, madeAt: o.now}
 	if txn := request.Reads(); txn != nil {
 		waiting.scans = txn.FirstRange().Start
 	}

@@ -19,7 +19,7 @@ const (
 	// A marker is sent this long, and a round trip, before a timeout, so that on a clear way it costs no time.
 	markAhead = 3 * markEvery
 	// A peer that has answered nothing for this long is not merely slow.
-	silentAfter = 500 * time.Millisecond
+	silentAfter, silentAfterThin = 500 * time.Millisecond, 3 * time.Second
 )
 
 // A way is what is known of the queues to one peer and back.
@@ -27,6 +27,7 @@ type way struct {
 	answeredAt clock.Instant             // when a reply or a marker last came from it
 	markedAt   [wire.Lanes]clock.Instant // when the last marker was sent
 	cleared    [wire.Lanes]clock.Instant // when the newest marker that has come back was sent
+	lateAt     [wire.Lanes]clock.Instant // when one last came back that had been in a queue
 	windows    [wire.Lanes]window
 }
 
@@ -61,9 +62,23 @@ func (o *Outbox) Overdue(number uint64, to plan.NodeID, due clock.Instant) bool 
 	if !cleared && now >= from && now.Sub(w.markedAt[c.lane]) >= markEvery {
 		o.mark(address{c.to, c.lane}, now)
 	}
-	// Nothing need come back while one large request is on its way out. The caller sees to peers that are down.
-	moving := now.Sub(w.answeredAt) < silentAfter || o.Queued(c.to, c.lane) > largeRequest
-	return now >= due && (cleared || !moving)
+	if now < due || !cleared {
+		return now >= due && !o.moving(&c)
+	}
+	if w.lateAt[c.lane] > from && !c.excused { // markers may have caught up with it, so it has only just arrived
+		c.pendingAt, c.excused = w.lateAt[c.lane], true
+		o.waiting[number] = c
+		return false
+	}
+	return true
+}
+
+// moving reports whether a call's way is slow rather than dead. Nothing need come back while one large request
+// is on its way out. The caller sees to peers that are down.
+func (o *Outbox) moving(c *call) bool {
+	silence := o.now.Sub(o.wayTo(c.to).answeredAt)
+	return silence < silentAfter || o.Queued(c.to, c.lane) > largeRequest ||
+		o.thin(c.to) && min(silence, o.now.Sub(c.madeAt)) < silentAfterThin
 }
 
 // Receive takes in a Reply, a Pending or a Marker.
@@ -82,7 +97,9 @@ func (o *Outbox) Receive(from plan.NodeID, message wire.Message, now clock.Insta
 			return
 		}
 		if w := o.wayTo(from); w.cleared[m.Lane] < m.Sent && m.Sent <= w.markedAt[m.Lane] { // not from an earlier boot
-			w.cleared[m.Lane] = m.Sent
+			if w.cleared[m.Lane] = m.Sent; now.Sub(m.Sent) > o.rtt(from)+markAhead {
+				w.lateAt[m.Lane] = now
+			}
 			w.windows[m.Lane].resize(m.Behind, now.Sub(m.Sent), o.rtt(from))
 		}
 	}

@@ -60,7 +60,7 @@ func (o *Outbox) hold(c *call, request *wire.Request) {
 	if len(w.held) == 0 {
 		o.holding = append(o.holding, address{c.to, c.lane})
 	}
-	c.unsent, c.heldAt = request, o.now
+	c.unsent = request
 	w.held, w.heldBytes = append(w.held, request.Call), w.heldBytes+c.size
 }
 
@@ -93,7 +93,7 @@ func (o *Outbox) releaseFirst(a address, w *window) bool {
 	}
 	// A few large requests can fill the way out before any marker is back.
 	full := w.inFlight >= w.limit || min(w.bytes, o.Queued(a.to, a.lane)) > firstThinLimit
-	switch waited := o.now.Sub(c.heldAt); {
+	switch waited := o.now.Sub(c.madeAt); {
 	case waited > longestHold:
 		o.Reply(o.self, w.held[0], wire.Reply{Disposition: wire.Busy})
 		return true
