@@ -41,7 +41,7 @@ Other changes to thin links landed between the two runs of the first two rows. T
 | --- | --- | --- |
 | over any thin link, unless replicas are moving | 42 s | 2 failed: every replica was rebuilt in turn, and a retained revision was called compacted |
 | only for a learner, and only from a replica that has it all | about 85 s: the hub stays a voter, which the group does without | passed |
-| **only for a replica in the background, and only from one that has it all** | 42 s | SEEDS |
+| **only for a replica in the background, and only from one that has it all** | 42 s | passed |
 
 Less than 1 MB of history is always sent. The seeds seldom have so much, so they were run with that limit at zero. A leader that lacks history has another replica
 send its snapshots, so that the lack does not spread.

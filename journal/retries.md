@@ -67,9 +67,9 @@ them, and each request found its way by a chain of corrections. A signpost now c
 lacks the group too. Such a node does not give requests to its replica at all. It tells its site's router where to go, which costs a hop within the site.
 The replica that is reached counts the request under the client's site, so the right leader hears of that traffic.
 
-After two minutes without entries, two splits and three changes of leader, with 40 ms between sites:
+After two minutes without entries, two splits and three changes of leader:
 
-| | before | round trips now |
+| | before, with round trips of 40 ms | round trips now |
 | --- | --- | --- |
 | a read of one key, of two, or of the past | 155 to 217 ms | 1 |
 | a put, or a transfer across groups | 193 to 319 ms | 2, one of them the commit |
