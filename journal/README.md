@@ -30,6 +30,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | file | what it decided |
 | --- | --- |
 | [model](model.md) | Which terms price a plan, and how near their predictions come. |
+| [shared-transactions](shared-transactions.md) | Groups that share requests pay for differing from each other; how far each workload is from its limit, and why. |
 | [switching-rule](switching-rule.md) | A plan must earn its switch in a ledger, so lasting changes are followed and swings are not. |
 | [splitting](splitting.md) | Groups are cut where samples show that the mix of traffic changes. |
 | [placement](placement.md) | A node that holds too much gives it to its neighbours, and there is no master. |

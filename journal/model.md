@@ -19,7 +19,7 @@ prediction from distance is several times too low.
 | the log's queue | how long voters and readers take to acknowledge, less the round trip |
 | the disk | sync times |
 | the node | how busy its loop is, with this group added if it would move there |
-| a transaction waits for its slowest group | see below |
+| a request across groups waits for the slowest, and a read takes two rounds unless one site reads them all | the plans of a sample of those groups |
 | a correction | measured less predicted, for reads and for writes |
 
 ## Decisions
@@ -39,13 +39,13 @@ that a stall is not carried into later predictions.
 **Holds are estimated from samples, not measured.** Measured holds depend on the plan, and may be zero
 under the present one. The estimate runs low when samples are sparse.
 
-**Groups that share transactions agree without talking.** Where no site is central, each would pick a
-different leader at no cost to itself, and their transactions would wait for the worst. Each assumes that
-the others are led from the best site for the shared traffic, with near ties broken alike everywhere.
+**Groups that share requests pay for differing from each other.** At first they were to agree without talking: each
+assumed that the others were led from the best site for the shared writes. That settled neither readers nor reads, and with
+many groups chance broke the ties. They now ask each other: see [shared-transactions.md](shared-transactions.md).
 
 **Every subset of readers is tried**, up to five sites. While a write took four hops, only a leader's nearest
 few could be best. With acknowledgements going straight to the writer that no longer holds. With more sites
-it tries the nearest few and the busiest few, which may miss the best.
+it tries the nearest few, the busiest few and every pair. That may miss the best, but trying them all gained 1% at most.
 
 ## What the three-hop write changed
 
@@ -86,6 +86,8 @@ The reference assumes four hops and instant switches, and counts held reads (mos
 `hot-accounts` loses most in its first seconds: its last table loads too quickly to be cut, and its groups are quiet.
 
 The sketch also gives 19.5 for `clearing-house` (reference 18.8) and 14.3 for `caravan` (11.1).
+
+Later figures, against a reference with three hops, are in [shared-transactions.md](shared-transactions.md).
 
 ## Predicted against measured
 

@@ -49,11 +49,11 @@ func TestGroupsThatShareRequestsSitOutSwingsTogether(t *testing.T) {
       {rate: %d, op: multiget, table: acct, home: any, keys: 3},
       {rate: %d, op: batch,    table: acct, home: any, keys: 3}]}`, writes, seconds, 20*(100-writes), 20*writes)
 	}
-	phases := phase(30, 35) + strings.Repeat(phase(4, 38)+phase(4, 52), 10)
-	for _, groupsPerSite := range []int{1, 14} {
-		t.Run(fmt.Sprint(groupsPerSite), func(t *testing.T) {
+	for _, test := range []struct{ groupsPerSite, low, high int }{{1, 38, 52}, {14, 38, 52}, {1, 30, 60}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			t.Parallel()
-			s, w := accounts(t, "five-regions", groupsPerSite, phases)
+			phases := phase(30, 35) + strings.Repeat(phase(4, test.low)+phase(4, test.high), 10)
+			s, w := accounts(t, "five-regions", test.groupsPerSite, phases)
 			var before int
 			s.play(w, func(phase int) {
 				if phase == 0 {

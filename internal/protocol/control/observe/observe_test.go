@@ -106,3 +106,30 @@ func TestARampIsCarriedOnAndAStepIsNot(t *testing.T) {
 		t.Errorf("a step of 1000 is carried on as %.0f", got)
 	}
 }
+
+// Forty requests show a change as plainly when each counts for an eighth as when each is whole.
+func TestAChangeShowsInPartsOfRequests(t *testing.T) {
+	random, world := rand.New(rand.NewPCG(1, 1)), model.NewWorld([]plan.Site{"a", "b"})
+	var traffic Traffic
+	now := clock.Instant(1)
+	step := func(site plan.Site) {
+		tally := NewTally(now)
+		for range 40 {
+			tally.Arrive(Op{Groups: 8, Partner: "p"})
+		}
+		sent, _ := tally.Close(now.Add(window))
+		traffic.Add(now, site, sent, everything)
+		traffic.Offer(sent, random)
+		now = now.Add(window)
+		traffic.Step(now, world)
+	}
+	for range 50 {
+		step("a")
+	}
+	if partner := traffic.TakePartner(); traffic.Changed() || partner != "p" {
+		t.Errorf("steady traffic has changed: %v; its partner is %q", traffic.Changed(), partner)
+	}
+	if step("b"); !traffic.Changed() {
+		t.Error("the traffic moved to another site unnoticed")
+	}
+}

@@ -93,6 +93,15 @@ func (c Counts) Grain() model.Mix {
 	}
 }
 
+// evidence returns how many whole operations would be as sure a sample as the arrivals.
+func (c Counts) evidence() float64 {
+	arrived := c.Arrived.Sum()
+	if arrived == 0 {
+		return 0
+	}
+	return arrived * arrived / c.Arrived.Dot(c.Grain())
+}
+
 // Plus returns c and some multiple of other.
 func (c Counts) Plus(times float64, other Counts) Counts {
 	return Counts{

@@ -157,7 +157,7 @@ func (t *Traffic) Step(now clock.Instant, world *model.World) ([]Counts, time.Du
 		*t = Traffic{}
 	} else if elapsed > 0 {
 		seconds := elapsed.Seconds()
-		fade, changed := turnover(Arrivals(t.Recent(world)), Arrivals(step), seconds)
+		fade, changed := turnover(t.Recent(world), step, seconds)
 		t.changed = changed
 		if changed { // the boundaries of the new traffic would be lost among the samples of the old
 			t.Samples = slices.Delete(t.Samples, 0, max(len(t.Samples)-t.latest, 0))
@@ -179,12 +179,12 @@ func (t *Traffic) Changed() bool { return t.changed }
 
 // turnover returns by how many powers of e a step should fade the rates before it, and
 // whether the traffic has plainly changed.
-func turnover(rates, step model.Flows, seconds float64) (float64, bool) {
-	count := step.Total().Sum()
-	if count > 0 && step.Distance(rates) > 0.2+2/math.Sqrt(count) {
+func turnover(rates, step []Counts, seconds float64) (float64, bool) {
+	count := Sum(step).evidence()
+	if count > 0 && Arrivals(step).Distance(Arrivals(rates)) > 0.2+2/math.Sqrt(count) {
 		return max(2, seconds/shortestRecent), true
 	}
-	count = max(count, rates.Total().Sum()*seconds) // so that traffic which has stopped is forgotten too
+	count = max(count, Sum(rates).evidence()*seconds) // so that traffic which has stopped is forgotten too
 	return min(max(count/RecentCount, seconds/longestRecent), seconds/shortestRecent), false
 }
 
