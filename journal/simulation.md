@@ -172,7 +172,7 @@ script too, `TestAWriteWaitsOutTheLeaseOfAnEvictedReader`. The other 23 were cau
 ## Links with capacity, and work that takes time
 
 **In short.** The store collapsed behind a thin link in two runs of three, and the simulation could not show it. It could have
-run the real transport on a simulated TCP, or a model of the transport's queues. We built the model, in 180 lines. On
+run the real transport on a simulated TCP, or a model of the transport's queues. We built the model, in 200 lines. On
 `middle-voter.yaml` it gave a mean of 2,093 ms and 11,018 failures, where real processes gave 2,109 ms and 12,364.
 
 ### The problem
@@ -187,7 +187,7 @@ each, differed from one to the next, and had never been traced.
   the link 0.4 ms of bytes at a time. One number gives both disciplines: how far ahead of its bytes' departure a connection
   may hand over more. At 3 ms, as in `lab/wan`, busy connections take turns and a heartbeat hardly waits. At 1 s the link is
   one bloated queue, and a heartbeat waits that second.
-- **The transport**: its bounds, its dropping of stale packets, and the 64 KB in each socket that `Queued` does not show.
+- **The transport**: its bounds, its pacing of Bulk, its dropping of stale packets, and the 64 KB in each socket that `Queued` does not show.
   Bulk sends only while the link's queue is under 5 ms. The real transport is goroutines and sockets, so running it would have
   meant simulating those; that was reasoning only. The price is that a change to its rules must be made twice.
   Left out are slow start, handshakes, acknowledgements' bytes, and connections that are given up for their silence.
@@ -201,6 +201,9 @@ each, differed from one to the next, and had never been traced.
 
 Seeds use none of this, except the new family `TestCongested`. Seeds 1 to 24 gave the same counts before and after.
 Of the new family, seeds 1 to 300 passed at 71a0225 and 301 to 700 at 1dc13ec: eleven hours of virtual time, and no finding.
+Of 701 to 850 at 1d8e755, seed 826 left a replica behind for good, and the fault was the model's. When a cap was lifted, a paced
+connection sent 265 KB in one write, and then waited 85 s to pay for it. The real pacer writes 4 ms of bytes at a time and notices
+a raised pace within 100 ms. The model now does too, and the seed passes with its limits as they were.
 
 ### The collapse
 

@@ -23,12 +23,14 @@ const (
 
 // These are the values of package transport.
 const (
-	frameHeader = 4
-	kernelBytes = 64 << 10             // what a socket holds unsent, which Queued does not show
-	staleAfter  = 3 * time.Second      // a packet that has not reached the socket by then is dropped, except on Log and Bulk
-	bulkTarget  = 5 * time.Millisecond // Bulk holds back while a link has a longer queue
-	bulkTrickle = 512                  // but for so many bytes a second
-	pacingSlack = 2 * time.Millisecond // a paced connection that is late may catch up by this much
+	frameHeader  = 4
+	kernelBytes  = 64 << 10             // what a socket holds unsent, which Queued does not show
+	staleAfter   = 3 * time.Second      // a packet that has not reached the socket by then is dropped, except on Log and Bulk
+	bulkTarget   = 5 * time.Millisecond // Bulk holds back while a link has a longer queue
+	bulkTrickle  = 512                  // but for so many bytes a second
+	pacedWrite   = 4 * time.Millisecond // a paced connection writes this long's worth at a time, and at least leastPaced
+	leastPaced   = 1 << 10
+	longestPause = 100 * time.Millisecond // it looks this often whether its pace has been raised
 )
 
 var queueBounds = [wire.Lanes]int{
@@ -66,7 +68,9 @@ type connection struct {
 	written  int // so many of the packets have reached the socket, at least in part, and cannot be dropped
 	inSocket int // the bytes that are left of those
 
-	pace      float64       // on Bulk, the most bytes a second; zero for no limit
+	pace      float64 // on Bulk, the most bytes a second; zero for no limit
+	owed      float64 // the bytes that it has written ahead of that
+	paidAt    time.Duration
 	pumping   bool          // a call of pump is on the agenda
 	nextAt    time.Duration // it may hand the pipes more from then
 	leftAt    time.Duration // when the last byte that it handed them leaves
@@ -135,6 +139,12 @@ func (c *connection) wait() time.Duration {
 	if c.lane != wire.Bulk || c.now < c.nextAt {
 		return c.nextAt - c.now
 	}
+	if c.pace > 0 {
+		c.owed, c.paidAt = max(c.owed-c.pace*(c.now-c.paidAt).Seconds(), -c.pacedBytes()), c.now
+		if c.owed > 0 {
+			return min(time.Duration(c.owed/c.pace*float64(time.Second))+1, longestPause)
+		}
+	}
 	excess := max(c.pipes[0].free, c.pipes[1].free) - c.now - bulkTarget
 	if excess <= 0 {
 		return 0
@@ -142,6 +152,8 @@ func (c *connection) wait() time.Duration {
 	// Chance decides which of the connections that are holding back is the first to see room.
 	return min(excess+c.between(0, bulkTarget), c.trickleAt-c.now)
 }
+
+func (c *connection) pacedBytes() float64 { return max(c.pace*pacedWrite.Seconds(), leastPaced) }
 
 // book hands the pipes one quantum, and sends off the packets that end in it.
 func (c *connection) book() {
@@ -151,6 +163,10 @@ func (c *connection) book() {
 			bytes = min(bytes, p.quantum())
 		}
 	}
+	if c.pace > 0 {
+		bytes = min(bytes, int(c.pacedBytes()))
+		c.owed += float64(bytes)
+	}
 	c.leftAt = max(c.leftAt, c.now)
 	for _, p := range c.pipes {
 		if p.rate > 0 {
@@ -159,11 +175,7 @@ func (c *connection) book() {
 			c.leftAt = max(c.leftAt, p.free)
 		}
 	}
-	paced := max(c.nextAt, c.now-pacingSlack)
 	c.nextAt = c.leftAt - time.Duration(c.capacity.discipline)
-	if c.pace > 0 {
-		c.nextAt = max(c.nextAt, paced+time.Duration(float64(bytes)/c.pace*float64(time.Second)))
-	}
 	if c.lane == wire.Bulk {
 		c.trickleAt = c.now + time.Duration(bytes)*time.Second/bulkTrickle
 	}

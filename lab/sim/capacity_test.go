@@ -86,3 +86,17 @@ func TestRequestsQueueAtASlowNode(t *testing.T) {
 		t.Errorf("the mean went from %v to %v (%v)", before, after, slow.Failure)
 	}
 }
+
+func TestARaisedPaceTakesEffectAtOnce(t *testing.T) {
+	r := newRig(Fair)
+	bulk := r.links[0][1].connections[wire.Bulk]
+	bulk.pace = 100
+	r.offer(wire.Bulk, 100)
+	r.sleep(time.Second)
+	within(t, "what arrived at first", r.arrived[wire.Bulk], 0, 2000)
+	r.capacity.limit(1, 0, 0)
+	r.sleep(5 * time.Second)
+	bulk.pace = 0
+	r.sleep(200 * time.Millisecond)
+	within(t, "what is still queued", bulk.queued(), 0, 0)
+}
