@@ -161,6 +161,11 @@ func (c *Controller) SetRoster(r *roster.Roster) {
 	c.Roster, c.places, c.bounds = r, place.NewMap(r), r.Policies.Bounds()
 	c.site = r.SiteOf(c.Self)
 	if !slices.Equal(c.places.Sites, c.gauge.World.Names) {
+		for _, h := range c.held {
+			if h.steered != nil {
+				h.steered.spared.renumber(c.gauge.World.Names, c.places.Sites)
+			}
+		}
 		c.gauge.SetSites(c.places.Sites)
 		c.trends = decide.Trends{}
 	}

@@ -57,6 +57,19 @@ func (s *sparing) set(sites model.Sites, now clock.Instant) {
 	s.sites = sites
 }
 
+// renumber follows a change in the list of sites.
+func (s *sparing) renumber(before, after []plan.Site) {
+	for _, set := range []*model.Sites{&s.sites, &s.rescued} {
+		var renumbered model.Sites
+		for site := range set.All() {
+			if i := slices.Index(after, before[site]); i >= 0 {
+				renumbered |= model.Only(i)
+			}
+		}
+		*set = renumbered
+	}
+}
+
 // inheritSparing returns the sites that the last leader of a group seems to have spared.
 func (c *Controller) inheritSparing(goal plan.Layout) sparing {
 	needed := goal.Readers
