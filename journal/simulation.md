@@ -250,6 +250,14 @@ Offers of snapshots, which carry a group's whole state, took up to 53% of Jeddah
 In the other two, the load leaves the thin site behind in rows that it reads more of than its link can carry, and catching up then gets only one
 connection's share.
 
+Three were played again at 358f074, and failed nothing: `island-sale`, `studio-dailies` and `outpost-survey`. But in the last, Perth
+still read its own rows remotely 35 s after the final surge, so the quiet mean stayed at 36.6 ms against 8.6.
+
+A short form of `thin-hub-filing.yaml` was written as a test, with limits chosen before the cure: no failure, each phase within twice the
+best plans, a quiet level within 1.4 times them, and back to it within 15 s. It fails at 654249d under both disciplines. At 358f074 it
+fails no operation and recovers in time, but misses its means: 27.6 ms against a limit of 22.2 while the hub files, on a fair link,
+and 204 against 21.4 in the first quiet phase on a bloated one. There the hub catches up on the Log lane, which keeps the queue a second deep.
+
 ### What a tenth distorts
 
 Rates and caps shrink together, and nothing else does. At a tenth, heartbeats take 3 to 20% of a link; a value, a
