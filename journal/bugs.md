@@ -354,3 +354,14 @@ sound voter for another for a loss, in 2 of 10,000. The third still catches both
   See [retries.md](retries.md#the-load-that-stalled-for-good). `transport.TestOldEntriesAreSentButOldRequestsAreNot`.
 - **Requests could be sent to a leader that was no node.** Seed 750. A replica that was told to stand, and that Raft would not let, went on naming the stand-in
   that had given the order. `replica.TestAReplicaThatCannotStandNamesNoLeader`.
+
+## Found by reading the code that feeds followers
+
+The tests are in `lab/sim/feed_test.go`, and the times are virtual. Neither bug gave a wrong answer.
+
+- **A voter's return stopped writes for 4.9 s.** While it was down, a voter in the background had stood in for it. The leader put that one
+  back on Bulk as soon as the first answered heartbeats, ten seconds of entries behind, so the majority had to wait for one or the other. A voter
+  now replaces another only once it is no longer late, and the longest write takes 0.14 s. `TestAVoterStaysInTheForegroundUntilAnotherHasCaughtUp`.
+- **A leader never forgot a replica that had been dropped while it was down.** It keeps the record until it has sent a notice, and had come to
+  send those only behind entries, which a dropped replica no longer gets. So it told that node several times a second, for the rest of the term,
+  that it was far behind. `TestALeaderForgetsAReplicaThatWasDroppedWhileItWasDown`.

@@ -372,3 +372,50 @@ func TestARelayedAppendFromAnotherBootOfTheLeaderIsIgnored(t *testing.T) {
 		t.Errorf("%d entries were relayed, and node 4 should have taken none", h.relayed)
 	}
 }
+
+// Node 2 has been away, and node 3 has stood in for it. Node 2 is no substitute until it has caught up.
+func TestAVoterStaysInTheForegroundUntilAnotherHasCaughtUp(t *testing.T) {
+	h := newHub(t, 1, 1, 1)
+	h.direct(3)
+	h.flood(0.3 * hubRate)
+	h.crash(h.byID[2])
+	h.sleep(10 * time.Second)
+	stall := &linkFault{lanes: [wire.Lanes]bool{wire.Bulk: true}, holds: true}
+	h.network.disturb(stall, func(_, _ int) bool { return true })
+	began := h.now
+	h.boot(h.byID[2], false)
+	h.sleep(15 * time.Second)
+	h.eachLeader(func(r *replica.Replica) {
+		if r.LaneTo(3) != wire.Bulk {
+			t.Error("node 3 has not gone back into the background")
+		}
+	})
+	longest := h.longest(began)
+	if t.Logf("the longest write took %v", longest); longest > bound {
+		t.Error("that is too long")
+	}
+}
+
+func TestALeaderForgetsAReplicaThatWasDroppedWhileItWasDown(t *testing.T) {
+	h := newHub(t, 1, 1, 1, 1)
+	h.flood(0.05 * hubRate)
+	h.crash(h.byID[4])
+	h.sleep(time.Second)
+	for key := range 4 {
+		h.aim(keyName(key), plan.Layout{Protocol: plan.Quorum, Leader: 1, Copies: h.voters, Voters: h.voters})
+	}
+	h.sleep(3 * time.Second)
+	h.boot(h.byID[4], false)
+	h.sleep(5 * time.Second)
+	notices := 0
+	h.network.censor(func(to *machine, m wire.Message) bool {
+		if to.disk.id == 4 && is[*wire.Notice](m) {
+			notices++
+		}
+		return false
+	})
+	h.sleep(5 * time.Second)
+	if kept := len(h.byID[4].process.host.Replicas()); notices > 0 || kept > 0 {
+		t.Errorf("node 4 keeps %d replicas, and has been sent %d more notices", kept, notices)
+	}
+}

@@ -104,7 +104,11 @@ func (r *Replica) waitsFor(f *follower) bool {
 			return true
 		}
 	}
-	foreground := func(other *follower) bool { return !l.background.Has(other.id) && r.usable(other) }
+	// A voter that has been away is no substitute for this one until it has caught up.
+	foreground := func(other *follower) bool {
+		behind := other.match < f.match && other.lag.at(r.node.Clock.Now()) > r.tripTo(other)+caughtUpWithin
+		return !l.background.Has(other.id) && r.usable(other) && !behind
+	}
 	return p.Voters.Has(f.id) && !r.majority(p.Voters, foreground) ||
 		p.Outgoing.Has(f.id) && !r.majority(p.Outgoing, foreground)
 }

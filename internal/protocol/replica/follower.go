@@ -203,7 +203,8 @@ func (r *Replica) announce() {
 		r.signpost(f)
 		// Only a copy that serves reads is in a hurry to know.
 		_, reads := r.state.Plan.Reader(f.id)
-		tell := f.tell || reads || f.sent >= header.Stable && (l.reshaped || len(r.state.Plan.Readers) == 0)
+		dropped := !r.Newest().Copies.Has(f.id) // it is fed no more, and its record is kept only until it is told
+		tell := f.tell || reads || dropped || f.sent >= header.Stable && (l.reshaped || len(r.state.Plan.Readers) == 0)
 		f.tell = false
 		if !tell || f.told >= header.Stable || r.node.Peers.Suspect(f.id) {
 			continue
