@@ -25,6 +25,8 @@ type wire struct {
 	random   *rand.Rand
 	back     *rand.Rand // for the way back, so that the order of goroutines changes no draw
 	loss     float64
+	burst    float64 // the chance that the packet after a lost one is lost too
+	lostLast bool
 	blocked  bool          // for datagrams
 	hostile  bool          // datagrams are also repeated, reordered and altered
 	queue    time.Duration // added to every packet on the way out
@@ -53,7 +55,12 @@ func (w *wire) carries(size int) bool {
 		}
 		w.free = w.free.Add(time.Duration(float64(size) / w.capacity * float64(time.Second)))
 	}
-	return w.random.Float64() >= w.loss
+	chance := w.loss
+	if w.lostLast {
+		chance = max(chance, w.burst)
+	}
+	w.lostLast = w.random.Float64() < chance
+	return !w.lostLast
 }
 
 // A stream stands in for TCP: a segment that is lost comes a round trip and a quarter later, and holds up the rest.
@@ -237,7 +244,8 @@ func (r *rig) send(count, size int, every time.Duration) (o outcome) {
 	slices.Sort(delays)
 	o.p99, o.most = delays[count*99/100], delays[count-1]
 	r.set(func() { o.cost = float64(r.sent) / float64(written) })
-	r.t.Logf("mean %v, p99 %v, most %v, cost %.2f; %+v", o.mean.Round(1e5), o.p99.Round(1e5), o.most.Round(1e5), o.cost, r.path.Stats())
+	r.t.Logf("mean %v, p99 %v, most %v, cost %.2f; %+v",
+		o.mean.Round(1e5), o.p99.Round(1e5), o.most.Round(1e5), o.cost, r.path.Stats())
 	return o
 }
 
@@ -269,6 +277,17 @@ func TestLossCostsNoRoundTrips(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestShortBurstsOfLossAreMostlyRepaired(t *testing.T) {
+	play(t, 2e-3, func(r *rig) {
+		r.set(func() { r.loss, r.burst, r.blocked = 0.01, 0.5, true })
+		alone := r.send(10_000, 1000, 3*ms)
+		r.set(func() { r.blocked = false })
+		if o := r.send(10_000, 1000, 3*ms); o.mean > alone.mean/2 {
+			r.t.Error("parity was of little use")
+		}
+	})
 }
 
 func TestOnlyLossWithoutCongestionOrDatagramsExcusesDelay(t *testing.T) {
@@ -368,7 +387,8 @@ func TestAnyShardsAsManyAsTheDataRebuildABlock(t *testing.T) {
 // FuzzReceiver gives a Receiver any records, and any datagram that a peer with the key might send.
 func FuzzReceiver(f *testing.F) {
 	offered := append(appendRecord(nil, 0, []byte("ab")), make([]byte, 1+len(offer{}))...)
-	f.Add(appendRecord(offered, 2, []byte("c")), append(label{index: 1, data: 1, parity: 1}.append(nil), newShard(3, []byte("d"))...))
+	parity := append(label{index: 1, data: 1, parity: 1}.append(nil), newShard(3, []byte("d"))...)
+	f.Add(appendRecord(offered, 2, []byte("c")), parity)
 	f.Fuzz(func(_ *testing.T, records, body []byte) {
 		client, server := net.Pipe()
 		go func() {
