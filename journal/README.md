@@ -67,6 +67,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [value-once](value-once.md) | A heap that writes a large value once halves the disk's bytes, but was not finished and is left out. |
 | [ocean-relay](ocean-relay.md) | Entries are relayed only from behind a thin uplink: elsewhere that shortens no wait, and later batches cost some. |
 | [transport](transport.md) | Our own framing over TCP, in lanes, with bulk traffic yielding. |
+| [packet-loss](packet-loss.md) | A lossy path that is not congested gets UDP with parity, since any retransmission is too late. |
 | [cpu](cpu.md) | Where the CPU goes, and which savings were real. |
 | [dashboard](dashboard.md) | Any node gathers the cluster's picture, and only while somebody watches. |
 

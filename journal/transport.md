@@ -66,9 +66,23 @@ What went wrong on the way there:
   oscillated at 4 MB/s of 50. Steps now follow the measured round trip.
 
 Known limits. Finding a link's capacity overshoots: a sudden flood queues 60 to 80 ms for a moment, and a sudden
-rise in other traffic queued 140 ms and took under 2 s to clear. Delay is measured on the round trip, so a queue
-in the other direction slows Bulk too, and so does a receiver that is steadily more than 5 ms behind. On a real
+rise in other traffic queued 140 ms and took under 2 s to clear. A receiver that is steadily more than 5 ms
+behind slows Bulk too. On a real
 long link, Linux's default `tcp_wmem` of 4 MB should cap one connection near 25 MB/s at 150 ms; that is unmeasured.
+
+### One-way delay, and a lower floor
+
+The window first steered by the round trip, so a queue in the other direction starved it. Now an acknowledgement carries the receiver's
+clock. The clocks' offset is unknown, but each sample bounds it: the way out had no less queue than none, and no more than the whole round trip had.
+The estimate is kept between those bounds, and the corrections that this takes give the clocks' drift. LEDBAT's least delay of the last minutes
+would instead be out by 12 ms for each minute at 200 ppm. In virtual time, 12 flows keep all of 12 MB/s with a mean queue of about 6 ms, beside a reverse queue of
+8 to 200 ms and with that drift either way. We first judged drift every 5 s, and took 0.25 ms of noise for 50 ppm.
+
+The floor was 4 KB a round trip, which for 36 flows is most of a 10 Mbit/s link, or more. It is now 512 bytes a second. With 0.35 MB/s spare on such a link, 36 and 400 flows
+keep a queue of about 10 ms, and take over 85% of the link within 10 s of its being free. The rule that accepts a longer route then took a crowded link's level queue for one, and
+let it creep up to 60 ms; it now needs the window to have shrunk sixteenfold in vain. A new connection still starts with 32 KB, so 400 that start at once on that link queue 11 s, and take a minute to settle.
+
+On a path that loses packets, TCP's stalls look like a queue: see [packet loss](packet-loss.md).
 
 ## Noticing a cut, and coming back
 
