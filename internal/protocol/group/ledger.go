@@ -70,18 +70,25 @@ func (s *sender) closed(id RequestID) bool {
 	return id.Boot < s.boot || (id.Boot == s.boot && id.Seq < s.floor)
 }
 
+// searchBack is slices.BinarySearchFunc for a target that is likely to be near the end. Most requests are
+// recent, and each step of a search through older ones misses the processor's cache.
+func searchBack[E, T any](sorted []E, target T, compare func(E, T) int) (int, bool) {
+	from := len(sorted)
+	for step := 1; from > 0 && compare(sorted[from-1], target) >= 0; step *= 2 {
+		from = max(from-step, 0)
+	}
+	i, found := slices.BinarySearchFunc(sorted[from:], target, compare)
+	return from + i, found
+}
+
 func (s *sender) findWrite(seq uint64) (int, bool) {
-	return slices.BinarySearchFunc(s.writes, seq, func(w written, seq uint64) int { return cmp.Compare(w.seq, seq) })
+	return searchBack(s.writes, seq, func(w written, seq uint64) int { return cmp.Compare(w.seq, seq) })
 }
 
 // votesBefore returns how many of the votes are on requests before the given one.
 func (s *sender) votesBefore(boot plan.Session, seq uint64) int {
 	compare := func(v *Vote, id RequestID) int { return v.Request.Compare(id) }
-	id, n := RequestID{s.node, boot, seq}, len(s.votes)
-	if n == 0 || compare(s.votes[n-1], id) < 0 {
-		return n // most requests are new, and each step of a search misses the processor's cache
-	}
-	i, _ := slices.BinarySearchFunc(s.votes, id, compare)
+	i, _ := searchBack(s.votes, RequestID{s.node, boot, seq}, compare)
 	return i
 }
 

@@ -334,7 +334,7 @@ func (r *Router) end(p *part) {
 // Tick sends again what is overdue, and fails what is out of time.
 func (r *Router) Tick() {
 	now := r.Clock.Now()
-	if !r.sweep.Due(now, len(r.parts)) {
+	if !r.sweep.Due(r.Strain, len(r.parts)) {
 		return
 	}
 	for _, p := range r.parts {

@@ -351,8 +351,7 @@ func (d *Desk) each(visit func(*Call)) {
 
 // Tick looks after calls and locks that are overdue. It reports whether there are any to look after.
 func (d *Desk) Tick() bool {
-	now := d.node.Clock.Now()
-	if !d.sweep.Due(now, len(d.calls)+len(d.replica.State().Locks())) {
+	if !d.sweep.Due(d.node.Strain, len(d.calls)+len(d.replica.State().Locks())) {
 		return true
 	}
 	d.writes.congested = false

@@ -171,7 +171,9 @@ func (d *Desk) queueAhead(c *Call, age group.Age) (ahead int, longest time.Durat
 func (d *Desk) chaseLocks() {
 	n := d.node
 	for _, lock := range d.replica.State().Locks() {
-		if d.resolving(lock.Request) {
+		age := n.Clock.Age(lock.Revision)
+		// Nearly all locks are young and in nobody's way, and a busy leader has thousands.
+		if age < n.Knobs.AbandonedAfter && !d.isWanted(lock.Keys) || d.resolving(lock.Request) {
 			continue
 		}
 		// After a merge the group can hold one part of a transaction locked, and know its outcome from another.
@@ -179,7 +181,6 @@ func (d *Desk) chaseLocks() {
 			d.env.Recover(lock)
 			continue
 		}
-		age := n.Clock.Age(lock.Revision)
 		if age < n.Knobs.AbandonedAfter {
 			continue // any node may coordinate, and watching them all would grow with the cluster
 		}

@@ -31,6 +31,9 @@ const (
 
 	// Looking through a queue for what is overdue takes about a twentieth of this for each item.
 	sweepCost = 10 * time.Microsecond
+	// A saturated node has many long queues, whose searches add up just when it has no time for them.
+	// It makes them so many times rarer, as long as that leaves no longer a pause than this.
+	saturatedSweeps, saturatedPause = 8, 150 * time.Millisecond
 )
 
 // A Governor belongs to one node's loop.
@@ -88,6 +91,9 @@ func (g *Governor) Refused() {
 // Overloaded reports whether the node has lately had to refuse work.
 func (g *Governor) Overloaded() bool { return g.refusingFor > 0 }
 
+// Saturated reports whether the node's loop has next to no idle time.
+func (g *Governor) Saturated() bool { return g.busy > saturated }
+
 // Gather returns how long a leader should let proposals gather. A message about one entry costs
 // every copy nearly as much as one about ten, and a busy node loses more than that in its queues.
 func (g *Governor) Gather() time.Duration {
@@ -124,10 +130,15 @@ func (g *Governor) MayRetry(bytes int) bool {
 type Sweep struct{ at clock.Instant }
 
 // Due reports whether a queue of that length should be searched now.
-func (s *Sweep) Due(now clock.Instant, length int) bool {
+func (s *Sweep) Due(g *Governor, length int) bool {
+	now := g.clock.Now()
 	if now < s.at {
 		return false
 	}
-	s.at = now.Add(time.Duration(length) * sweepCost)
+	pause := time.Duration(length) * sweepCost
+	if g.Saturated() {
+		pause = max(pause, min(saturatedSweeps*pause, saturatedPause))
+	}
+	s.at = now.Add(pause)
 	return true
 }

@@ -80,3 +80,22 @@ func TestALineServesInOrderAndOnlySoMuchInATurn(t *testing.T) {
 		}
 	}
 }
+
+func TestASaturatedNodeSearchesItsQueuesLessOften(t *testing.T) {
+	searches := func(busy float64) (n int) {
+		g, pass := newGovernor()
+		for range 20 {
+			g.Worked(busy)
+		}
+		var sweep Sweep
+		for range 40 {
+			if pass(25 * time.Millisecond); sweep.Due(g, 2000) {
+				n++
+			}
+		}
+		return n
+	}
+	if calm, saturated := searches(0.5), searches(1); calm != 40 || saturated != 7 {
+		t.Errorf("%d searches in a second when calm, and %d when saturated", calm, saturated)
+	}
+}
