@@ -35,6 +35,10 @@ func (p *Peers) LeaseTerm(id plan.NodeID) time.Duration {
 // Overdue returns how long after one heartbeat the next is later than any has been of late.
 func (p *Peers) Overdue() time.Duration { return min(Interval+punctual+p.jitter, suspectAfter) }
 
+// Lateness returns the most by which a heartbeat has been late, of late. On a saturated node that is
+// about the length of a turn, which any other message may have to wait too.
+func (p *Peers) Lateness() time.Duration { return p.jitter }
+
 // noteJitter takes in a delay, unless it is so long as to be a failure.
 func (p *Peers) noteJitter(late time.Duration) {
 	if late < suspectAfter-Interval {

@@ -45,6 +45,7 @@ type election struct {
 	leader plan.NodeID
 	nonce  uint32 // the leader's boot; another boot of that node does not lead
 
+	invited     bool          // the term began while the last leader was still followed, as it does in a handover
 	termAt      clock.Instant // when this copy entered the term
 	campaignAt  clock.Instant // while there is no leader
 	solicitedAt clock.Instant // when it last asked for votes
@@ -90,9 +91,9 @@ func (r *Replica) noteLeader(leader plan.NodeID, newTerm bool) {
 		e.nonce, e.attempts = r.node.Peers.Nonce(leader), 0
 	}
 	if newTerm {
-		e.termAt = r.node.Clock.Now()
+		e.termAt, e.invited = r.node.Clock.Now(), e.leader != 0 && leader == 0
 		// Somebody is being elected. A candidate needs one round to win; the others hear of it later.
-		patience := r.electionRound()
+		patience := r.votingRound()
 		e.favoured = nil
 		if vote := r.log.Header().Vote; vote != r.node.Self {
 			e.favour(vote)
@@ -109,6 +110,18 @@ func (r *Replica) electionRound() time.Duration {
 		return 0
 	}
 	return r.farthestVoter() + 50*time.Millisecond + time.Duration(r.node.Rand.Int64N(int64(100*time.Millisecond)))
+}
+
+// votingRound returns how long to wait for the votes of the present term. An heir has no rival, so if
+// its votes are late the nodes are busy, and starting again would only lose the turns spent so far.
+func (r *Replica) votingRound() time.Duration {
+	const turns = 4 // for a voter to hear the request and to sync its vote, and for the heir to count it and lead
+
+	round := r.electionRound()
+	if r.election.invited {
+		round += turns * r.node.Peers.Lateness()
+	}
+	return round
 }
 
 func (r *Replica) farthestVoter() time.Duration {
@@ -278,7 +291,7 @@ func (r *Replica) solicit(to plan.NodeID, m *wire.Raft) {
 	send := func() {
 		e.unsynced--
 		if !r.closed && e.standing && r.Term() == m.Term {
-			e.campaignAt = max(e.campaignAt, r.node.Clock.Now().Add(r.electionRound()))
+			e.campaignAt = max(e.campaignAt, r.node.Clock.Now().Add(r.votingRound()))
 			e.solicitedAt = r.node.Clock.Now()
 			r.node.Out.Send(to, wire.Control, m)
 		}

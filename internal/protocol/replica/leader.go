@@ -65,6 +65,13 @@ func (r *Replica) takeLead() {
 	for _, p := range r.tail.plans() {
 		r.enlist(p.Copies)
 	}
+	if r.election.invited {
+		// Its first entries may be long on their way, over connections that have been idle. Voters who
+		// heard nothing meanwhile would take the election to have failed, and start another.
+		for _, f := range r.lead.followers {
+			r.node.Out.Send(f.id, wire.Control, r.notice(false))
+		}
+	}
 }
 
 // Leads reports whether this copy leads, and takes proposals.

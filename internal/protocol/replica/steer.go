@@ -258,14 +258,15 @@ func (r *Replica) mayHandOver() bool {
 }
 
 // defersStop reports whether a leader that is ready to stop its group of its own accord should wait.
-// The slowest requests are those that meet one stop after another.
+// The slowest requests are those that meet one stop after another. On a saturated node no good moment comes,
+// and it is the handover that will relieve them.
 func (r *Replica) defersStop() bool {
 	l, now := r.lead, r.node.Clock.Now()
 	if now.Sub(l.deferredAt) > Seldom {
 		l.deferredSince = now
 	}
 	l.deferredAt = now
-	return now.Sub(l.deferredSince) < longestDeferral && r.owner.Pressed()
+	return now.Sub(l.deferredSince) < longestDeferral && !r.node.Strain.Saturated() && r.owner.Pressed()
 }
 
 // cut makes the last of the wished splits, so that the others stay with this group.

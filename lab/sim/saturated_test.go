@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// saturate has every node's loop take turns of about some length, from now on.
+func (s *script) saturate(turn time.Duration) {
+	for _, m := range s.machines {
+		var stall func()
+		stall = func() {
+			length := s.between(turn/2, 3*turn/2)
+			m.process.pause.until = s.now + length
+			s.after(length+time.Millisecond, stall)
+		}
+		stall()
+	}
+}
+
+// serving returns the node that leads the first group and has applied an entry of its own term, and that term.
+func (s *script) serving() (leader plan.NodeID, term uint64) {
+	for p, r := range s.copies() {
+		if r.State().Span.Contains(keyName(0)) && r.Leads() && r.State().Applied.Term == r.Term() && r.Term() > term {
+			leader, term = p.id, r.Term()
+		}
+	}
+	return leader, term
+}
+
+func TestAHandoverBetweenSaturatedNodesTakesOneElection(t *testing.T) {
+	const handovers, turn = 20, 120 * time.Millisecond
+	all := plan.Nodes{1, 2, 3}
+	s := newScript(t, 1, 1, 1)
+	s.quorum(all...)
+	s.saturate(turn)
+	s.sleep(3 * time.Second)
+	_, first := s.serving()
+	var longest time.Duration
+	for i := range handovers {
+		heir := all[(i+1)%len(all)]
+		s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: heir, Copies: all, Voters: all})
+		served := s.now
+		for range 500 {
+			s.sleep(10 * time.Millisecond)
+			if leader, _ := s.serving(); leader != 0 {
+				served = s.now
+			}
+			longest = max(longest, s.now-served)
+		}
+	}
+	_, last := s.serving()
+	t.Logf("%d handovers took %d terms, and stopped the group for at most %v", handovers, last-first, longest)
+	if last-first != handovers || longest > bound {
+		t.Fail()
+	}
+}
+
+func TestAnHeirWhoseFirstEntriesAreSlowIsNotDeposed(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.invite(func() {
+		for _, to := range []plan.NodeID{1, 3} {
+			s.network.links[s.byID[2].index][s.byID[to].index].lastAt[wire.Log] = s.now + 900*time.Millisecond
+		}
+	})
+	s.onRaft(func(_ plan.NodeID, kind raftpb.MessageType, _ *wire.Raft) {
+		if kind == raftpb.MsgPreVote {
+			t.Error("a voter gave up on the heir")
+		}
+	})
+	s.put(3, 0, bound)
+}
+
+func TestASaturatedLeaderDoesNotWaitForAQuietMoment(t *testing.T) {
+	all := plan.Nodes{1, 2, 3}
+	s := newScript(t, 1, 1, 1, 1)
+	s.quorum(all...)
+	s.crash(s.byID[4]) // the test speaks for it, as a reader that is short of time
+	leader := s.byID[1].process
+	for i := range uint64(300) {
+		if i == 200 {
+			s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Copies: all, Voters: all})
+		}
+		if i%10 == 0 {
+			born := clock.Revisions(time.Duration(epoch.Add(s.now - time.Second).UnixNano()))
+			truce := &wire.Truce{Reader: group.Age{Born: born, Node: 4}, Keys: keys.Set{keys.Point(keyName(0))}, From: born}
+			s.speakFor(4, 1, &wire.Request{Call: 1 + i, Origin: 4, Body: truce})
+		}
+		leader.input(func() {
+			for range 8 { // these outweigh the simulation's own report
+				leader.host.Worked(1)
+			}
+		})
+		s.sleep(10 * time.Millisecond)
+	}
+	if id, _ := s.serving(); id != 2 {
+		t.Errorf("node %d leads after a second", id)
+	}
+}
