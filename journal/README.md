@@ -33,6 +33,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [shared-transactions](shared-transactions.md) | Groups that share requests pay for differing from each other; how far each workload is from its limit, and why. |
 | [switching-rule](switching-rule.md) | A plan must earn its switch in a ledger, so lasting changes are followed and swings are not. |
 | [splitting](splitting.md) | Groups are cut where samples show that the mix of traffic changes. |
+| [reservations](reservations.md) | A leader asks a site for room before it moves there, and a handover survives slow turns. |
 | [placement](placement.md) | A node that holds too much gives it to its neighbours, and there is no master. |
 
 ## Staying quick under strain

@@ -124,6 +124,9 @@ The second ("Spill leaders from a saturated site to the nearest that has room") 
 looks 85% busy with no queue at all, so leaders fled a site that was well, came back and fled again: 351 switches of 120 groups
 in one steady night. We blame the charge, though that night was not run without it. The length of a turn would be a better sign, and was not tried.
 
+Leaders now [reserve room](reservations.md) before they move, which is what stops them coming back. So a node spills earlier, when it
+expects to be full, and no longer waits for its neighbours to take replicas. A neighbour has room if its *utilization* is 20 points lower.
+
 It is better not to be saturated. A node that leads over 512 groups which have never switched now **scatters** them among the sites
 that are about as central. At 12,000 operations a second that took the failures from 15,928 to none.
 

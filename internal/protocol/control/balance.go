@@ -27,7 +27,7 @@ const (
 	infancy         = 10 * time.Second
 	// Work is moved once the node's has not changed by this share for a while, or its loop is this busy.
 	shift, pressed = 0.2, 0.8
-	// A pressed node is relieved at any cost by a neighbour whose loop is less busy by this much.
+	// A pressed node is relieved at any cost by a neighbour whose utilization is less by this much.
 	room = 0.2
 	// A copy that has been moved here is not lightly moved again for this long.
 	tenure = 30 * time.Second
@@ -39,17 +39,18 @@ const (
 
 // A balancer evens out the load of its node and that node's neighbours.
 type balancer struct {
-	weighed    clock.Instant
-	total      place.Load
-	disk       place.Disk
-	busy       float64       // the share of the time that the loop is, averaged as the work is
-	settled    float64       // the total work when it last changed by much,
-	changed    clock.Instant // and when that was
-	neighbours map[plan.NodeID]loadReport
-	gifts      []gift
-	spill      float64       // the share of its time that it may yet give to other sites
-	scatter    int           // and the quiet groups
-	uneven     clock.Instant // since when there has been something to give away
+	weighed     clock.Instant
+	total       place.Load
+	leadingWork float64 // the part of its work that is due to leading
+	disk        place.Disk
+	busy        float64       // the share of the time that the loop is, averaged as the work is
+	settled     float64       // the total work when it last changed by much,
+	changed     clock.Instant // and when that was
+	neighbours  map[plan.NodeID]loadReport
+	gifts       []gift
+	spill       float64       // the share of its time that it may yet give to other sites
+	scatter     int           // and the quiet groups
+	uneven      clock.Instant // since when there has been something to give away
 }
 
 type loadReport struct {
@@ -79,7 +80,7 @@ func (c *Controller) balance(own place.Load, nodes plan.Nodes) {
 	b, now := &c.balancer, c.Clock.Now()
 	neighbours, meanWork, urgent := c.neighbourhood(nodes)
 	budget := c.settleGifts(&own, neighbours)
-	b.rationSpill(c.meter.Busy(), urgent)
+	c.rationSpill()
 	b.rationScatter(neighbours)
 	if len(neighbours) == 0 || c.gauge.Overloaded && !urgent { // a move is work, and no neighbour has room
 		b.uneven = 0
@@ -135,7 +136,7 @@ func (c *Controller) neighbourhood(nodes plan.Nodes) (neighbours []place.Neighbo
 		if report, ok := b.neighbours[node]; ok && c.health.ailing[node] == nil {
 			neighbours = append(neighbours, place.Neighbour{Node: node, Load: report.Load, Disk: report.disk})
 			work += report.Work
-			urgent = urgent || b.busy > pressed && report.busy < b.busy-room
+			urgent = urgent || b.busy > pressed && utilization(report.busy) < utilization(b.busy)-room
 		}
 	}
 	return neighbours, work / float64(len(neighbours)+1), urgent
@@ -183,6 +184,9 @@ func (c *Controller) settleGifts(own *place.Load, neighbours []place.Neighbour) 
 			promised.Copies, promised.Leaders, promised.Bytes = g.Load.Copies, g.Load.Leaders, g.Load.Bytes
 			*own = own.Plus(-1, g.Load)
 			budget -= g.Bytes
+			// Or leaders from other sites would be granted the room that this is about to take.
+			claim := reserve.Claim{CPU: b.neighbours[g.To].price * g.Load.Work / min(b.pressure(), 2) / b.pressure()}
+			c.request(g.To, reserve.Request{Group: g.Group, Claim: claim, Taken: true})
 		}
 		if i := slices.IndexFunc(neighbours, func(n place.Neighbour) bool { return n.Node == g.To }); i >= 0 {
 			neighbours[i].Load = neighbours[i].Load.Plus(1, promised)

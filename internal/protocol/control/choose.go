@@ -150,8 +150,8 @@ func (c *Controller) decide(
 		return at.choice, ""
 	}
 	if standing.Obstacle != "" {
-		if standing.Saving >= aheadSaving { // so that the answer is here by the time that it wins
-			c.reserve(h, c.claimsOf(h, at, standing.Choice))
+		if standing.Saving >= greatSaving { // so that the answer is here by the time that it wins
+			c.reserveSwitch(h, at, standing.Choice)
 		}
 		return at.choice, ""
 	}
@@ -165,7 +165,7 @@ func (c *Controller) hindrance(h *Held, at *situation, to model.Choice) string {
 	switch {
 	case c.gauge.Overloaded && at.burdens(to):
 		return "the cluster is overloaded, and more readers would be more work"
-	case c.reserve(h, c.claimsOf(h, at, to)) != reserve.Granted:
+	case c.reserveSwitch(h, at, to) != reserve.Granted:
 		return "it has yet to be granted the room that it needs there"
 	}
 	return ""

@@ -15,12 +15,11 @@ import (
 // Only changes that can wait come here. Failover, policies and evacuation do not.
 
 const (
-	// cpuLimit is the share of its loop up to which a node takes on leaders.
-	cpuLimit = 0.9
+	// cpuLimit is the utilization up to which a node takes on leaders. A switch that saves less than
+	// greatSaving of the latency must leave cpuSpare of that free, for those that need it more.
+	cpuLimit, cpuSpare, greatSaving = 0.9, 0.12, 0.1
 	// largestClaim bounds a group's claim of a loop, so that even the busiest can move to an idle node.
 	largestClaim = 0.4
-	// aheadSaving is the share of the latency that a plan must be saving to be asked for before it has won.
-	aheadSaving = 0.1
 )
 
 // reservations is a node's part in them.
@@ -82,6 +81,19 @@ func (c *Controller) eachClaim(h *Held, added claims, visit func(plan.NodeID, re
 // reserve asks for whatever the group has not been granted yet, and returns the worst status of its claims.
 // Call it at each look for as long as the change is wanted, and then take, if it is made.
 func (c *Controller) reserve(h *Held, added claims) reserve.Status {
+	return c.reserveLeaving(h, added, 0)
+}
+
+// reserveSwitch is reserve for a switch that is wanted for its latency.
+func (c *Controller) reserveSwitch(h *Held, at *situation, to model.Choice) reserve.Status {
+	spare := cpuSpare
+	if at.model.Mean(to) < (1-greatSaving)*at.model.Mean(at.choice) {
+		spare = 0
+	}
+	return c.reserveLeaving(h, c.claimsOf(h, at, to), spare)
+}
+
+func (c *Controller) reserveLeaving(h *Held, added claims, spare float64) reserve.Status {
 	s, now, worst := h.steered, c.Clock.Now(), reserve.Granted
 	c.eachClaim(h, added, func(node plan.NodeID, claim reserve.Claim) {
 		if claim.Fits(c.balancer.neighbours[node].offer) {
@@ -92,7 +104,7 @@ func (c *Controller) reserve(h *Held, added claims) reserve.Status {
 		}
 		ticket := s.tickets[node]
 		if ticket.Ask(now, claim) {
-			c.request(node, reserve.Request{Group: h.Group(), Claim: claim})
+			c.request(node, reserve.Request{Group: h.Group(), Claim: claim, Spare: spare})
 		}
 		s.tickets[node], worst = ticket, max(worst, ticket.Status(now, claim))
 	})
@@ -106,9 +118,16 @@ func (c *Controller) take(h *Held, added claims) {
 			report.offer = report.offer.Plus(-1, claim)
 			c.balancer.neighbours[node] = report
 		}
+	})
+	h.steered.tickets, h.steered.taken = nil, added
+	c.renew(h)
+}
+
+// renew keeps what a group has taken from lapsing, while its leader has yet to move.
+func (c *Controller) renew(h *Held) {
+	c.eachClaim(h, h.steered.taken, func(node plan.NodeID, claim reserve.Claim) {
 		c.request(node, reserve.Request{Group: h.Group(), Claim: claim, Taken: true})
 	})
-	h.steered.tickets = nil
 }
 
 // refused reports whether a site has lately said that it has no room for a switch.
@@ -162,10 +181,10 @@ func (c *Controller) measuredRoom() reserve.Claim {
 		room.In, room.Out = link.In.Room(), link.Out.Room()
 	}
 	if !c.meter.IsRefusing() {
-		// The slower average lags the quicker by workMemory, so their difference is what a steady rise
-		// will add in that time. At nightfall every replica's work is rising, whoever leads.
-		busy := c.meter.Busy()
-		room.CPU = cpuLimit - busy - max(busy-c.balancer.busy, 0)
+		room.CPU = cpuLimit - max(c.expectedUse(), utilization(c.balancer.busy)) // a dip is not room
+	}
+	if c.gauge.Overloaded { // the requests that others are refusing would be work here too
+		room.CPU -= cpuSpare
 	}
 	return room
 }
@@ -173,7 +192,9 @@ func (c *Controller) measuredRoom() reserve.Claim {
 // offer returns what each of some peers may take without asking, until this node's next report. So
 // slight claims cost no round trip, and all of them together cannot fill the node or its site's links.
 func (c *Controller) offer(peers int) reserve.Claim {
-	offer := c.reservations.book.Room(c.Clock.Now(), c.measuredRoom()).Times(0.5 / float64(max(peers, 1)))
+	room := c.reservations.book.Room(c.Clock.Now(), c.measuredRoom())
+	room.CPU -= cpuSpare
+	offer := room.Times(0.5 / float64(max(peers, 1)))
 	if site := c.places.Site(c.Self); site >= 0 {
 		sharers := float64(max(len(c.places.Row(site)), 1))
 		offer.In, offer.Out = offer.In/sharers, offer.Out/sharers

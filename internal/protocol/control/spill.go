@@ -10,16 +10,16 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/reserve"
 )
 
-// Leaders gather in the most central site. When they fill a node, and its own site has no room, some
-// spill over to the nearest site that has. That moves no data, and does not wait for the ledger: a quiet
-// group would need a minute to show what its node knows at once.
+// Leaders gather in the most central site, and a node's other work may rise after they have come. When it is
+// about to be full, some spill over to the nearest site that grants them room. That moves no data, so it is far
+// quicker than giving replicas to a neighbour. It does not wait for the ledger: a quiet group would need a
+// minute to show what its node knows at once.
 
 const (
-	// A loop with short turns looks nearly this busy long before it has too much to do.
-	saturated = 0.98
-	// spillPerPulse is the share of its time that a saturated node gives away in each pulse.
-	spillPerPulse = 0.025
-	// A group spills only if that costs it no more than this share of its wait.
+	// A node spills once its loop is busy for spillFrom of the time, and its utilization is expected to
+	// reach saturated. In each pulse it then gives away spillGain of what that is over cpuLimit.
+	spillFrom, saturated, spillGain = 0.87, 0.96, 0.5
+	// A group spills only if that costs it no more than this share of its wait, or its node refuses work.
 	spillCost = 0.25
 	// spillPatience is how long a group that was chosen to spill goes on asking for room.
 	spillPatience = 2 * time.Second
@@ -33,9 +33,11 @@ const (
 
 // rationSpill sets how much leading may spill before the next pulse. What a large group overdraws is
 // made up for first.
-func (b *balancer) rationSpill(busyNow float64, siteHasRoom bool) {
-	b.spill = min(b.spill, 0) + spillPerPulse
-	if busyNow < saturated || b.busy < pressed || siteHasRoom {
+func (c *Controller) rationSpill() {
+	b := &c.balancer
+	use := c.expectedUse()
+	b.spill = min(b.spill, 0) + spillGain*(max(use, saturated)-cpuLimit)
+	if c.meter.Busy() < spillFrom || use < saturated {
 		b.spill = min(b.spill, 0)
 	}
 }
@@ -52,7 +54,8 @@ func (b *balancer) rationScatter(neighbours []place.Neighbour) {
 func (c *Controller) spill(h *Held, at *situation) (model.Choice, bool) {
 	s, m, from := h.steered, at.model, at.choice
 	chosen := s.spilled != 0 && c.Clock.Since(s.spilled) < spillPatience
-	if !chosen && c.balancer.spill <= 0 || m.Demand.Load == 0 || h.Switching() || c.inTransit(h.Plan()) {
+	slight := 2*h.work.leading.Work*float64(c.leading) < c.balancer.leadingWork // beside the node's other groups
+	if !chosen && (c.balancer.spill <= 0 || slight) || m.Demand.Load == 0 || h.Switching() || c.inTransit(h.Plan()) {
 		return from, false
 	}
 	for _, site := range m.World.Nearest(nil, from.Leader, m.Bounds.Leaders)[1:] {
@@ -61,7 +64,10 @@ func (c *Controller) spill(h *Held, at *situation) (model.Choice, bool) {
 			to.Readers = from.Readers | model.Only(site)
 		}
 		report, heard := c.balancer.neighbours[c.replicaIn(h, site)]
-		if !heard || report.busy >= cpuLimit || !slices.Contains(m.Choices(), to) || m.Mean(to) > (1+spillCost)*m.Mean(from) {
+		if !heard || utilization(report.busy) >= cpuLimit || !slices.Contains(m.Choices(), to) {
+			continue
+		}
+		if !c.meter.IsRefusing() && m.Mean(to) > (1+spillCost)*m.Mean(from) {
 			continue
 		}
 		added := c.claimsOf(h, at, to)

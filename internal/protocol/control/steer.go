@@ -48,6 +48,7 @@ type steered struct {
 	standing decide.Standing                // of the best other plan, at the last step
 	last     *trial                         // the last switch
 	tickets  map[plan.NodeID]reserve.Ticket // for the room that it has asked for
+	taken    claims                         // by its last change
 	spilled  clock.Instant                  // when it was chosen to relieve its node
 
 	spared sparing

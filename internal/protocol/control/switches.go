@@ -160,6 +160,9 @@ func (c *Controller) followUp(h *Held, at *situation, step []observe.Counts) {
 	case t.unsettled(c.Clock):
 		t.Delay = max(t.Delay, longest-t.Usual)
 		s.busy = true
+		if at.choice.Leader != at.model.Demand.Home {
+			c.renew(h)
+		}
 		if t.Took == 0 && c.reached(h, at) && c.gauge.World.Describe(at.choice) == t.To {
 			c.finish(t)
 		} else if t.Took == 0 && c.Clock.Age(kv.Revision(t.Began)) > moveLife {

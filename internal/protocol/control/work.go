@@ -57,7 +57,7 @@ func (c *Controller) weigh() place.Load {
 	b := &c.balancer
 	seconds := max(c.Clock.Since(b.weighed), time.Millisecond).Seconds()
 	keep := math.Exp(-seconds / workMemory.Seconds())
-	b.weighed, b.total = c.Clock.Now(), place.Load{}
+	b.weighed, b.total, b.leadingWork = c.Clock.Now(), place.Load{}, 0
 	b.busy = keep*b.busy + (1-keep)*c.meter.Busy()
 	pressure := b.pressure()
 	for _, share := range c.shares {
@@ -80,7 +80,7 @@ func (c *Controller) weigh() place.Load {
 				w.leading = place.Load{Copies: leaderShare, Leaders: 1, Work: pressure * leadingWork * w.entries}
 			}
 			w.load = w.leading.Plus(1, place.Load{Copies: 1, Work: pressure * (w.reads + entryWork*w.entries), Bytes: bytes})
-			b.total = b.total.Plus(1, w.load)
+			b.total, b.leadingWork = b.total.Plus(1, w.load), b.leadingWork+w.leading.Work
 		}
 	}
 	if math.Abs(b.total.Work-b.settled) > shift*b.settled && len(b.gifts) == 0 {
@@ -94,8 +94,22 @@ func (c *Controller) leadingShare(h *Held) float64 {
 	return c.meter.Busy() * h.work.leading.Work / max(c.balancer.total.Work, crowdingWork)
 }
 
-// price returns the share of the node's loop that a unit of work has been taking.
-func (b *balancer) price() float64 { return b.busy / max(b.total.Work/b.pressure(), crowdingWork) }
+// utilization returns the share of its capacity that a loop uses, when it is busy for some share of the time.
+// A loop with time to spare spends it on small batches: one that is 70% busy can do twice the work.
+func utilization(busy float64) float64 { return busy * busy }
+
+// expectedUse returns the node's utilization as it will soon be. The slower average lags the quicker by
+// workMemory, so their difference is what a steady rise adds in that time. When writes are rising, so is
+// every replica's work, whoever leads.
+func (c *Controller) expectedUse() float64 {
+	use := utilization(c.meter.Busy())
+	return use + max(use-utilization(c.balancer.busy), 0)
+}
+
+// price returns the share of the node's capacity that a unit of work has been taking.
+func (b *balancer) price() float64 {
+	return utilization(b.busy) / max(b.total.Work/b.pressure(), crowdingWork)
+}
 
 // leadingWork returns the work that a choice would add to its leader's node, which has a replica already:
 // that of leading, and the reads that would newly come to it. It goes by the traffic that is expected,

@@ -62,7 +62,8 @@ func (c Claim) Fits(room Claim) bool {
 type Request struct {
 	Group plan.GroupID
 	Claim Claim
-	Taken bool // the load is on its way, so it is to be counted and needs no answer
+	Taken bool    // the load is on its way, so it is to be counted and needs no answer
+	Spare float64 // the CPU that must still be free afterwards, for a change that is worth little
 }
 
 // Code implements codec.Value.
@@ -70,6 +71,7 @@ func (r *Request) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Group)
 	r.Claim.Code(c)
 	codec.Bool(c, &r.Taken)
+	codec.Float(c, &r.Spare)
 }
 
 // A Reply answers a Request.
@@ -120,15 +122,16 @@ func (b *Book) Decide(now clock.Instant, requests []Request, measured Claim) []R
 	})
 	room, replies := b.Room(now, measured), make([]Reply, len(requests))
 	for i, r := range requests {
+		usable := room.Plus(-1, Claim{CPU: r.Spare})
 		switch {
 		case last[r.Group] != i:
 		case len(b.grants) == maxGrants:
 			replies[i] = Reply{Group: r.Group}
-		case r.Taken || r.Claim.Fits(room):
+		case r.Taken || r.Claim.Fits(usable):
 			b.grants, room = append(b.grants, grant{r.Group, r.Claim, now}), room.Plus(-1, r.Claim)
 			replies[i] = Reply{Group: r.Group, Granted: true, Claim: r.Claim}
 		default:
-			replies[i] = Reply{Group: r.Group, Claim: room}
+			replies[i] = Reply{Group: r.Group, Claim: usable}
 		}
 	}
 	return replies

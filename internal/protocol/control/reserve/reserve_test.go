@@ -32,7 +32,7 @@ func TestGrantsAreCountedUntilMeasurementsCouldShowThem(t *testing.T) {
 		{2300, 2, Claim{CPU: 0.25}, false, true}, // over half has faded
 		{6000, 6, Claim{CPU: 0.5, Out: 1000}, false, true},
 	} {
-		reply := book.Decide(at(step.ms), []Request{{step.group, step.claim, step.taken}}, measured)[0]
+		reply := book.Decide(at(step.ms), []Request{{step.group, step.claim, step.taken, 0}}, measured)[0]
 		if reply.Granted != step.granted {
 			t.Errorf("step %d: %+v", i, reply)
 		}
@@ -42,9 +42,9 @@ func TestGrantsAreCountedUntilMeasurementsCouldShowThem(t *testing.T) {
 func TestRequestsInOneMessageShareTheRoom(t *testing.T) {
 	var book Book
 	claim := Claim{CPU: 0.2}
-	requests := []Request{{1, claim, false}, {1, claim, true}, {2, claim, false}, {3, claim, false}}
+	requests := []Request{{1, claim, false, 0}, {1, claim, true, 0}, {4, claim, false, 0.15}, {2, claim, false, 0}, {3, claim, false, 0}}
 	replies := book.Decide(at(0), requests, Claim{CPU: 0.5})
-	if !replies[1].Granted || !replies[2].Granted || replies[3].Granted {
+	if !replies[1].Granted || replies[2].Granted || !replies[3].Granted || replies[4].Granted {
 		t.Errorf("%+v", replies)
 	}
 }
