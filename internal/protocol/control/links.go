@@ -27,8 +27,8 @@ import (
 const (
 	// A replica catches up in the foreground if that takes its link no longer than this.
 	briefly = 300 * time.Millisecond
-	// Otherwise it does so only while its site's reads wait this long, and if that pays within the second time.
-	starving, catchUpTime = time.Second, time.Minute
+	// Otherwise it does so only if its site's reads do not fit the link, and if that pays within this time.
+	catchUpTime = time.Minute
 	// A site is spared for at least the first of these, and for twice as long each time that it soon has to be
 	// again. So bursts do not each fill the link afresh.
 	shortestSparing, longestSparing = time.Second, 8 * time.Second
@@ -139,6 +139,7 @@ func (c *Controller) reportTraffic(busy float64) capacity.Report {
 			}
 		}
 	}
+	report.Planned = c.planned()
 	c.links.Hear(now, c.Self, c.site, busy, report)
 	report.Link = c.links.Update(now, c.places.Sites, c.Self, c.site, up)
 	c.links.Hear(now, c.Self, c.site, busy, report)
@@ -184,6 +185,7 @@ func (c *Controller) priceLinks(h *Held, at *situation) {
 		at.model.Demand.Present = at.model.Transfers(at.choice)
 		at.model.Foresee()
 	}
+	s.transfers = at.model.Demand.Present
 }
 
 // mindLinks applies the three rules, and returns the choice to follow and, if it is new, why. It leaves the
@@ -270,7 +272,7 @@ func (c *Controller) relief(h *Held, at *situation, now variant) (variant, model
 	consider(c.cheapest(h, m, now.spared))
 	for site := range at.sparable.All() {
 		link := m.World.Links[site]
-		if link.In.Pressure+link.Out.Pressure > 0 && (!now.spared.Has(site) || c.starves(h, site)) {
+		if link.In.Pressure+link.Out.Pressure > 0 && (!now.spared.Has(site) || c.starves(site)) {
 			spared := now.spared ^ model.Only(site)
 			other := at.sparingOnly(spared)
 			other.Bounds.Available |= other.Bounds.Live & model.Only(site) // it will be, once it is fed
@@ -291,11 +293,28 @@ func (c *Controller) relief(h *Held, at *situation, now variant) (variant, model
 	return best, relieved // a plan that is merely quicker must earn its place in the usual way
 }
 
-// starves reports whether a site's reads of a group wait so long that its link plainly cannot carry them. Short of
-// that, catching up in the foreground would itself be what they wait for.
-func (c *Controller) starves(h *Held, site int) bool {
-	counts := h.steered.traffic.Recent(c.gauge.World)[site]
-	return counts.Waited.Reads > float64(starving.Milliseconds())*counts.Finished.Reads
+// starves reports whether the plans in force ask more of a site's link than it can carry. Short of that its queue
+// will pass, and catching up in the foreground would itself be what the site's reads wait for.
+func (c *Controller) starves(site int) bool {
+	planned := c.links.Planned(c.places.Sites[site], c.places.Nodes())
+	return planned > model.Admitted*c.gauge.World.Links[site].In.Capacity
+}
+
+// planned returns what the groups that this node leads mean to send into each site whose link is thin.
+func (c *Controller) planned() (planned []capacity.Planned) {
+	thin, _ := c.gauge.World.Thin()
+	for site := range thin.All() {
+		sum := capacity.Planned{To: c.places.Sites[site]}
+		for _, share := range c.shares {
+			for _, h := range share {
+				if h.steered != nil && site < len(h.steered.transfers) {
+					sum.Bytes += h.steered.transfers[site].In
+				}
+			}
+		}
+		planned = append(planned, sum)
+	}
+	return planned
 }
 
 // takeBack returns a site that the group should stop sparing, if there is one.

@@ -51,7 +51,8 @@ type steered struct {
 	taken    claims                         // by its last change
 	spilled  clock.Instant                  // when it was chosen to relieve its node
 
-	spared sparing
+	spared    sparing
+	transfers []model.Transfer // what its plan puts on each link; nil unless some are thin
 
 	summary  wire.Waits
 	summedAt clock.Instant

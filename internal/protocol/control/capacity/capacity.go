@@ -115,6 +115,18 @@ func (r Rate) plus(times float64, other Rate) Rate {
 	}
 }
 
+// Planned returns the bytes a second that all of a cluster's nodes mean to send a site.
+func (l *Learner) Planned(site plan.Site, nodes int) (bytes float64) {
+	for _, h := range l.heard {
+		for _, p := range h.Planned {
+			if p.To == site {
+				bytes += p.Bytes
+			}
+		}
+	}
+	return bytes * max(float64(nodes)/float64(max(len(l.heard), 1)), 1)
+}
+
 // Link returns a site's link. For each direction that is the word of the first of its nodes that knows
 // of a limit, so that there is one pace, and one probe at a time.
 func (l *Learner) Link(site plan.Site) Link { return l.linkBefore(site, math.MaxUint32) }

@@ -17,7 +17,20 @@ const basePeriod = 30 * time.Second
 type Report struct {
 	In, Out  Rate      // of the node's traffic with other sites
 	Arrivals []Arrival // one for each site that it has heard from, its own included
+	Planned  []Planned // one for each site that can receive only so much
 	Link     Link
+}
+
+// Planned is the bytes a second that the groups which a node leads would send a site, if its link had no limit.
+type Planned struct {
+	To    plan.Site
+	Bytes float64
+}
+
+// Code implements codec.Value.
+func (p *Planned) Code(c *codec.Coder) {
+	codec.String(c, &p.To)
+	codeWhole(c, &p.Bytes)
 }
 
 // A Rate is bytes a second, by whether anybody waits for them.
@@ -43,6 +56,7 @@ func (r *Report) Code(c *codec.Coder) {
 		codeWhole(c, &rate.Busiest)
 	}
 	codec.Values(c, &r.Arrivals)
+	codec.Values(c, &r.Planned)
 	for _, pipe := range []*Pipe{&r.Link.In, &r.Link.Out} {
 		codeWhole(c, &pipe.Capacity)
 		codeWhole(c, &pipe.Used)

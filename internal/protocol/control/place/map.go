@@ -95,6 +95,14 @@ func (m *Map) member(node plan.NodeID) bool {
 	return known && s.standing != roster.Removed
 }
 
+// Nodes returns how many nodes are active.
+func (m *Map) Nodes() (n int) {
+	for _, row := range m.rows {
+		n += len(row)
+	}
+	return n
+}
+
 // Row returns the active nodes of a site.
 func (m *Map) Row(site int) []plan.NodeID { return m.rows[site] }
 
