@@ -185,7 +185,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	h.controller = newController(h, config)
 	n.LinkFull, n.ThinUplink, n.Distance = h.linkFull, h.thinUplink, h.controller.Distance
 	n.Out.SetRoundTrips(n.Peers.RTT)
-	n.Out.SetThin(h.linkFull)
+	n.Out.SetThin(h.linkFull, h.controller.Capacity)
 	n.Capacity, h.network.paceTo = h.controller.Capacity, h.controller.Pace
 	n.Need, n.Proposed = h.needs(config), config.Proposed
 	h.upkeep = newUpkeep(h, config)

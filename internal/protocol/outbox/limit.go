@@ -42,8 +42,11 @@ type limiter struct {
 	slowAt clock.Instant // when a measurement last found a standing queue
 }
 
-// SetThin tells the outbox how to know that the way to a node has little capacity.
-func (o *Outbox) SetThin(thin func(plan.NodeID) bool) { o.thin = thin }
+// SetThin tells the outbox how to know that the way to a node has little capacity, and how many bytes a second that
+// is. The capacity is zero if it is not known.
+func (o *Outbox) SetThin(thin func(plan.NodeID) bool, capacity func(plan.NodeID) float64) {
+	o.thin, o.capacity = thin, capacity
+}
 
 // limited returns a lane's queue, with its limit up to date.
 func (o *Outbox) limited(to plan.NodeID, lane wire.Lane) *queue {
@@ -54,6 +57,10 @@ func (o *Outbox) limited(to plan.NodeID, lane wire.Lane) *queue {
 		} else if q.limit == 0 {
 			q.limit = firstThinLimit
 		}
+	}
+	// A deep buffer on the way swallows a burst at once, and makes the lane seem quicker than its link.
+	if capacity := o.capacity(to); capacity > 0 {
+		q.limit = min(q.limit, max(int(capacity*QueueTime.Seconds()), minLimit))
 	}
 	return q
 }
@@ -113,6 +120,9 @@ func (o *Outbox) Await(to plan.NodeID, lane wire.Lane, turn func()) {
 
 func (o *Outbox) watch(q *queue) {
 	if !q.watched {
+		if o.now.Sub(q.since) > QueueTime {
+			q.limit = min(q.limit, firstLimit) // as with TCP's window, what is not in use must be earned again
+		}
 		q.watched, q.since = true, 0
 		o.watched = append(o.watched, q)
 	}

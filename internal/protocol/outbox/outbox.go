@@ -49,9 +49,10 @@ type Outbox struct {
 	used   []*queue
 	local  []wire.Message
 
-	now     clock.Instant
-	thin    func(plan.NodeID) bool
-	watched []*queue // those with entries queued, or waiting to be
+	now      clock.Instant
+	thin     func(plan.NodeID) bool
+	capacity func(plan.NodeID) float64
+	watched  []*queue // those with entries queued, or waiting to be
 
 	lastCall uint64
 	waiting  map[uint64]call
@@ -85,6 +86,7 @@ func New(self plan.NodeID, network Network, header func() wire.Packet, firstCall
 		header:   header,
 		queues:   make(map[address]*queue),
 		thin:     func(plan.NodeID) bool { return false },
+		capacity: func(plan.NodeID) float64 { return 0 },
 		rtt:      func(plan.NodeID) time.Duration { return 0 },
 		lastCall: firstCall,
 		waiting:  make(map[uint64]call),
