@@ -27,6 +27,10 @@ const (
 	minAppendBytes = 2 << 10
 	// maxInflightBytes allows about 50 MB/s for one group across an ocean.
 	maxInflightBytes = 8 << 20
+	// The window of a learner, or of a follower that is behind, starts at this and grows by what it acknowledges, as in
+	// TCP's slow start. Its backlog would otherwise go in one burst, which a deep buffer swallows before anybody
+	// knows that the link is thin.
+	firstInflightBytes = 256 << 10
 	// probeBytes may be sent on a guess about where a follower's log ends.
 	probeBytes = 16 << 10
 
@@ -204,7 +208,7 @@ func (r *Replica) sendAppend(f *follower) []*raftpb.Entry {
 		r.await(f)
 		return nil
 	}
-	size := out.Share(f.id, f.lane) / 2
+	size := min(out.Share(f.id, f.lane)/2, r.windowOf(f)-f.bytes)
 	if f.probing && out.Slow(f.id, f.lane) {
 		size = min(size, probeBytes)
 	}
@@ -243,7 +247,15 @@ func (r *Replica) windowOpen(f *follower) bool {
 	if f.probing && (f.bytes >= probeBytes || f.asked && f.lane == wire.Bulk) {
 		return false
 	}
-	return f.bytes < maxInflightBytes && len(f.inflight) < r.node.Knobs.MaxInflightAppends
+	return f.bytes < r.windowOf(f) && len(f.inflight) < r.node.Knobs.MaxInflightAppends
+}
+
+// windowOf returns how many bytes a follower may have in flight.
+func (r *Replica) windowOf(f *follower) int {
+	if r.hasRole(f) && f.sent >= r.tail.applied {
+		return maxInflightBytes
+	}
+	return min(firstInflightBytes+f.earned, maxInflightBytes)
 }
 
 // await has a follower fed again when its lane has room.
@@ -333,7 +345,9 @@ func (r *Replica) acknowledged(f *follower, m *wire.Raft) {
 	if m.Index > f.match {
 		f.declined, f.progressAt, f.nudgeAfter = false, r.node.Clock.Now(), 0
 	}
-	f.noteAcknowledged(m.Index)
+	if f.noteAcknowledged(m.Index); f.match >= r.tail.last() {
+		f.earned = 0
+	}
 	f.proven = f.proven || (f.lag.since != 0 && f.match >= f.lag.target) || f.match >= r.tail.last()
 }
 

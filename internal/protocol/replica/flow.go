@@ -15,6 +15,7 @@ type flow struct {
 
 	inflight []unacknowledged // bounded by Knobs.MaxInflightAppends
 	bytes    int              // their sum
+	earned   int              // the bytes acknowledged since the follower last had the whole log
 }
 
 type unacknowledged struct {
@@ -53,7 +54,7 @@ func (f *flow) noteAcknowledged(index uint64) {
 	f.probing = f.probing && index < f.probeFrom
 	done := 0
 	for ; done < len(f.inflight) && f.inflight[done].last <= index; done++ {
-		f.bytes -= f.inflight[done].bytes
+		f.bytes, f.earned = f.bytes-f.inflight[done].bytes, f.earned+f.inflight[done].bytes
 	}
 	f.inflight = f.inflight[done:]
 }
