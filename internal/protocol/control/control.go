@@ -282,7 +282,7 @@ func (c *Controller) Tick() {
 
 func (c *Controller) startRound() {
 	linked := c.Peers.Linked()
-	if c.health.update(linked, c.places) {
+	if c.health.update(linked, c.places, c.gauge.World.Crowded()) {
 		c.changes++
 	}
 	if c.ticks/ticksPerRound%roundsPerVitals == 0 {

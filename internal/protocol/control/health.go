@@ -7,6 +7,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/place"
 )
 
@@ -45,8 +46,8 @@ func newHealth(self plan.NodeID, peers Peers, c *clock.Clock) health {
 	}
 }
 
-// update reports whether the condition of some node has changed.
-func (h *health) update(linked plan.Nodes, places *place.Map) bool {
+// update reports whether the condition of some node has changed. crowded is the sites whose links are.
+func (h *health) update(linked plan.Nodes, places *place.Map, crowded model.Sites) bool {
 	now, changed := h.clock.Now(), false
 	for _, node := range linked {
 		a := h.ailing[node]
@@ -68,6 +69,9 @@ func (h *health) update(linked plan.Nodes, places *place.Map) bool {
 			a.last, a.condition = now, place.Down
 			if h.siteIsDown(node, linked, places) {
 				a.since = now // or when its site came back, the first nodes up would be given the others' copies
+			}
+			if places.SitesOf(plan.Nodes{node})&crowded != 0 && h.peers.Alive(node) {
+				a.since = now // its heartbeats may only be queueing, and a new replica would join the same queue
 			}
 			if now.Sub(a.since) >= lostAfter {
 				a.condition = place.Lost

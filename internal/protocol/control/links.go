@@ -223,6 +223,7 @@ func (c *Controller) notWorthFeeding(h *Held, at *situation) (sites model.Sites)
 	if c.Clock.Since(h.steered.since) < hearing {
 		return 0 // a new leader takes every replica to be behind until it has answered
 	}
+	sites = at.unspared.Sites &^ at.unspared.Live // they will be behind when they are back
 	for site := range (at.unspared.Live &^ c.keepingUp(h, at)).All() {
 		node, owed := c.nearestToCatchingUp(h, site)
 		soon := float64(owed) <= briefly.Seconds()*c.Capacity(node) || h.steered.spared.rescued.Has(site)
@@ -272,7 +273,7 @@ func (c *Controller) relief(h *Held, at *situation, now variant) (variant, model
 	consider(c.cheapest(h, m, now.spared))
 	for site := range at.sparable.All() {
 		link := m.World.Links[site]
-		if link.In.Pressure+link.Out.Pressure > 0 && (!now.spared.Has(site) || c.starves(site)) {
+		if m.World.Crowded().Has(site) && (!now.spared.Has(site) || c.starves(site)) {
 			spared := now.spared ^ model.Only(site)
 			other := at.sparingOnly(spared)
 			other.Bounds.Available |= other.Bounds.Live & model.Only(site) // it will be, once it is fed

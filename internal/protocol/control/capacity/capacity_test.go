@@ -196,7 +196,7 @@ func TestPressureRisesWhileALinkIsCrowded(t *testing.T) {
 	if pressure() < 10 {
 		t.Errorf("after seconds of queueing the pressure is %d", pressure())
 	}
-	c.run(time.Second, intoC(flow{rate: 1, background: 2}))
+	c.run(1600*time.Millisecond, intoC(flow{rate: 1, background: 2}))
 	if pressure() != 0 {
 		t.Errorf("background traffic makes a pressure of %d", pressure())
 	}

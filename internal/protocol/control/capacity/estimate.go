@@ -142,7 +142,7 @@ func (e *estimate) press(elapsed time.Duration, p Pipe, queued bool) uint8 {
 	case e.sure && p.Used > model.Crowded*p.Capacity && p.Used < (1+level/2)*e.capacity: // or it is being disproved
 		e.pressure += elapsed.Seconds() / slowRise.Seconds()
 	default:
-		e.pressure = 0
+		e.pressure = max(e.pressure-elapsed.Seconds()/fastRise.Seconds(), 0)
 	}
 	e.pressure = min(e.pressure, model.MaxPressure)
 	return uint8(math.Ceil(e.pressure))

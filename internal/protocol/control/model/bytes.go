@@ -85,6 +85,16 @@ func (w *World) Thin() (in, out Sites) {
 	return in, out
 }
 
+// Crowded returns the sites whose links are crowded, in either direction.
+func (w *World) Crowded() (sites Sites) {
+	for site, link := range w.Links {
+		if link.In.Pressure > 0 || link.Out.Pressure > 0 {
+			sites |= Only(site)
+		}
+	}
+	return sites
+}
+
 // A Transfer is the bytes a second that a group has one site receive and send.
 type Transfer struct{ In, Out float64 }
 
