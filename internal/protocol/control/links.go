@@ -20,13 +20,13 @@ import (
 // there is no other, and gets entries in the background, with the bandwidth that is left. The site's clients
 // are served from elsewhere. Three rules decide, and none waits for the ledger:
 //
-//   - A site whose replica has fallen behind is spared, unless it can soon catch up and that saves bytes.
+//   - A site whose replica has fallen behind is spared, unless it can soon catch up and its link can bear that.
 //   - While a link is crowded its bytes have a price, and the group takes the plan that is cheapest with that.
 //   - A site is taken back once its replica has caught up, if that shortens waits and its link has room.
 
 const (
 	// A replica catches up in the foreground if that takes its link no longer than this.
-	briefly = 300 * time.Millisecond
+	briefly = 500 * time.Millisecond
 	// Otherwise it does so only if its site's reads do not fit the link, and if that pays within this time.
 	catchUpTime = time.Minute
 	// A site is spared for at least the first of these, and for twice as long each time that it soon has to be
@@ -228,7 +228,7 @@ func (c *Controller) notWorthFeeding(h *Held, at *situation) (sites model.Sites)
 		node, owed := c.nearestToCatchingUp(h, site)
 		soon := float64(owed) <= briefly.Seconds()*c.Capacity(node) || h.steered.spared.rescued.Has(site)
 		logged := at.model.Demand.Logged()
-		if pays := logged < at.model.Demand.Fetched(site) || at.world.Links[site].In.Slight(logged); !pays || !soon {
+		if pays := logged < at.model.Demand.Fetched(site) || at.world.Links[site].In.Pressure == 0; !pays || !soon {
 			sites |= model.Only(site)
 		}
 	}

@@ -139,17 +139,17 @@ func (r *Replica) Lag(id plan.NodeID) (lag time.Duration, caughtUp bool) {
 	return lag, f.proven && !f.missing && lag <= allowed && r.node.Peers.Alive(id)
 }
 
-// Owed returns about how many bytes of the log a replica has yet to acknowledge, or false if the log
-// cannot bring it up to date.
+// Owed returns about how many bytes of the log a replica has yet to be sent, or false if the log cannot bring
+// it up to date.
 func (r *Replica) Owed(id plan.NodeID) (bytes int, fromLog bool) {
 	f, base, last := r.follower(id), r.log.Base().Index, r.log.Last().Index
-	if f == nil || f.match >= last {
+	switch {
+	case f != nil && r.needsSnapshot(f):
+		return 0, false
+	case f == nil || f.sent >= last:
 		return 0, true
 	}
-	if f.missing || f.match < base {
-		return 0, false
-	}
-	return int(float64(r.log.Bytes()) * float64(last-f.match) / float64(last-base)), true
+	return int(float64(r.log.Bytes()) * float64(last-f.sent) / float64(last-base)), true
 }
 
 // Outruns reports whether this leader is getting far ahead of a copy that is in working order.
@@ -172,11 +172,11 @@ func (r *Replica) OutrunsLink() bool {
 		if out := r.node.Out; capacity == 0 && out.Slow(f.id, f.lane) { // it takes a second or two to learn
 			capacity = float64(out.Share(f.id, f.lane)) / outbox.QueueTime.Seconds()
 		}
-		if capacity == 0 || !r.state.Plan.Copies.Has(f.id) || !r.node.Peers.Well(f.id) {
+		if capacity == 0 || !r.state.Plan.Copies.Has(f.id) || r.node.Peers.DownFor(f.id) > stragglerAfter {
 			return false
 		}
 		owed, fromLog := r.Owed(f.id)
-		owed += r.tail.bytesAfter(r.log.Last().Index)
+		owed += f.bytes + r.tail.bytesAfter(r.log.Last().Index)
 		return !fromLog || float64(owed) > capacity*(r.tripTo(f)+soon).Seconds()
 	})
 }
