@@ -145,3 +145,32 @@ func TestALeaderWithAThinUplinkHasAnotherSiteSendTheSnapshot(t *testing.T) {
 	o.network.capacity.limit(0, 0, outpostRate/20)
 	o.expectCost(10*time.Second, 1.1)
 }
+
+// Only the leader's large packets reach the outpost, as if the other paths dropped those of full size.
+func TestASupplierThatCannotDeliverIsReplaced(t *testing.T) {
+	for _, after := range []time.Duration{0, 3 * time.Second} {
+		t.Run(fmt.Sprint("after ", after), func(t *testing.T) {
+			o := newOutpost(t, 1)
+			o.tuning.knobs.AssumeThin |= 1 << 1
+			o.sleep(after)
+			hole := &linkFault{loss: 1}
+			hole.lanes[wire.Log], hole.lanes[wire.Bulk] = true, true
+			o.network.disturb(hole, func(from, to int) bool { return from != 0 && to == 3 })
+			o.expectCost(40*time.Second, 2)
+		})
+	}
+}
+
+// A full link leaves a snapshot in the background 2% of its capacity. The next leader needs the outpost's vote.
+func TestAVoterDoesNotWaitForAnOldLeadersSnapshotInTheBackground(t *testing.T) {
+	o := newOutpost(t, 1)
+	o.sleep(2 * time.Second)
+	o.network.capacity.limit(3, 0, 0)
+	o.network.links[0][3].rate = outpostRate / 50
+	all := plan.Nodes{1, 2, 3, 4}
+	for _, voters := range []plan.Nodes{all[:3], all[1:]} {
+		o.aim(keyName(0), plan.Layout{Protocol: plan.Owner, Leader: 2, Readers: plan.Nodes{2}, Copies: all, Voters: voters})
+		o.sleep(time.Second)
+	}
+	o.expect(15*time.Second, o.inPlace)
+}

@@ -111,7 +111,7 @@ func (h *Host) supply(leader plan.NodeID, m *wire.Supply) {
 		c.sendSnapshot(m, 0)
 	case c.state().Applied.Term == m.Term && c.replica.Term() == m.Term && !c.state().Quarantined:
 		c.sendSnapshot(m, leader)
-		if m.Background || h.sender.Sending(m.Group) {
+		if (m.Background || h.sender.Sending(m.Group)) && !h.sender.Stuck(m.Group, m.To) {
 			h.node.Out.Send(leader, h.node.Out.AckLane(leader), &wire.Supply{Group: m.Group, To: m.To, Taken: true})
 		}
 	}

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
@@ -65,8 +66,27 @@ type incoming struct {
 	cancelled bool
 	working   bool // the importer is in use off the loop
 	heardAt   clock.Instant
+	fedAt     clock.Instant // when a chunk last came
+	urgedAt   clock.Instant // when another sender first offered to send it in the foreground
 
 	thin, background bool // as offered
+	yields           bool // it is in the background now
+}
+
+// urgedFor is how long another sender must have been offering a snapshot in the foreground before that replaces one
+// in the background. A new leader's first offers come before it has been told which replicas it can do without.
+const urgedFor = 2 * time.Second
+
+// givesWay reports whether a transfer should be dropped for a new offer of its group. One that is getting on is
+// worth finishing, even if its sender no longer leads. But that sender will never learn that it has become urgent.
+func (t *incoming) givesWay(from plan.NodeID, offer *wire.Offer, now clock.Instant) bool {
+	if offer.Background || !t.yields {
+		t.urgedAt = 0
+	} else if t.urgedAt == 0 {
+		t.urgedAt = now
+	}
+	gettingOn := t.stored >= window/4 && now.Sub(t.fedAt) <= 2*askEvery
+	return t.From == from || !gettingOn || t.urgedAt != 0 && now.Sub(t.urgedAt) >= urgedFor
 }
 
 // NewReceiver returns a receiver.
@@ -92,9 +112,7 @@ func (r *Receiver) Offer(from plan.NodeID, offer *wire.Offer) {
 		return
 	}
 	for _, old := range slices.Clone(r.transfers) {
-		// A transfer that is getting on is worth finishing, even if its sender no longer leads.
-		givenUp := old.From == from || old.stored < window/4 || r.Clock.Since(old.heardAt) > 2*askEvery
-		if old.State.ID == t.State.ID && !old.working && !old.complete && givenUp {
+		if old.State.ID == t.State.ID && old.givesWay(from, offer, r.Clock.Now()) && !old.working && !old.complete {
 			r.end(old)
 		}
 	}
@@ -168,7 +186,7 @@ func (r *Receiver) find(from plan.NodeID, id uint64) *incoming {
 // Chunk takes in a piece of a snapshot.
 func (r *Receiver) Chunk(from plan.NodeID, chunk *wire.Chunk) {
 	if t := r.find(from, chunk.Transfer); t != nil && chunk.Seq-t.stored < window {
-		t.chunks[chunk.Seq], t.heardAt = chunk, r.Clock.Now()
+		t.chunks[chunk.Seq], t.heardAt, t.fedAt = chunk, r.Clock.Now(), r.Clock.Now()
 		r.pump(t)
 	}
 }
@@ -180,7 +198,7 @@ func (r *Receiver) Query(from plan.NodeID, m *wire.TransferQuery) {
 	case m.Over:
 		t.cancelled = true // Tick ends it, once the importer is free
 	default:
-		t.heardAt = r.Clock.Now()
+		t.heardAt, t.yields = r.Clock.Now(), m.Background
 		receipt := &wire.Receipt{Transfer: t.id, Stored: t.stored, Round: m.Round}
 		for seq := t.stored; seq < min(m.Sent, t.stored+window); seq++ {
 			receipt.Lost = receipt.Lost || t.chunks[seq] == nil

@@ -34,6 +34,8 @@ const (
 	askEvery     = time.Second
 	offerTimeout = 700 * time.Millisecond
 	stallTimeout = 4 * time.Second
+	// A transfer is stuck if none of its chunks has been stored for this long, though both ends answer.
+	stuckAfter = 15 * time.Second
 	// rest is the wait before the same copy is sent another, by when its answer to the last is in.
 	rest = 200 * time.Millisecond
 	// busyRest is the wait for a receiver that is finishing other snapshots over a thin link first.
@@ -99,7 +101,7 @@ type outgoing struct {
 	bytes        int64         // of those that have been stored
 	round        uint64        // rises each time that it goes back to the first of unstored
 
-	beganAt, heardAt, askedAt, restUntil clock.Instant
+	beganAt, heardAt, askedAt, movedAt, restUntil clock.Instant
 }
 
 // NewSender returns a sender. firstID must be random, to tell its transfers from an earlier boot's.
@@ -147,6 +149,13 @@ func (t *outgoing) rewind() { t.sent, t.round = t.stored, t.round+1 }
 // Sending reports whether a snapshot of a group is on its way, or has only just arrived.
 func (s *Sender) Sending(id plan.GroupID) bool {
 	return slices.ContainsFunc(s.transfers, func(t *outgoing) bool { return t.Group == id && t.accepted })
+}
+
+// Stuck reports whether a snapshot of a group has long been getting nowhere, so that another replica should try.
+func (s *Sender) Stuck(id plan.GroupID, to plan.NodeID) bool {
+	return slices.ContainsFunc(s.transfers, func(t *outgoing) bool {
+		return t.Group == id && t.To == to && s.Clock.Since(t.movedAt) > stuckAfter
+	})
 }
 
 // Deliveries yields the snapshots for which Sending is true, oldest first.
@@ -200,7 +209,8 @@ func (s *Sender) Outrun(id plan.GroupID, to plan.NodeID) bool {
 func (s *Sender) Send(need Need, leader plan.NodeID, term uint64, state *group.State, bytes int64) {
 	s.last++
 	t := &outgoing{Need: need, id: s.last, index: state.Applied.Index, view: s.Store.View()}
-	t.beganAt, t.heardAt, t.askedAt = s.Clock.Now(), s.Clock.Now(), s.Clock.Now()
+	now := s.Clock.Now()
+	t.beganAt, t.heardAt, t.askedAt, t.movedAt = now, now, now, now
 	t.exporter = t.view.Export(state.Span, state.Horizon, state.Revision)
 	s.transfers = append(s.transfers, t)
 	s.Out.Send(t.To, wire.Client, &wire.Offer{
@@ -221,7 +231,7 @@ func (s *Sender) Receive(from plan.NodeID, receipt *wire.Receipt) {
 	t := s.transfers[i]
 	t.accepted, t.heardAt = t.accepted || !receipt.Busy, s.Clock.Now()
 	for t.stored < receipt.Stored && len(t.unstored) > 0 {
-		t.bytes += int64(len(t.unstored[0].Data))
+		t.bytes, t.movedAt = t.bytes+int64(len(t.unstored[0].Data)), t.heardAt
 		t.unstored[0], t.unstored, t.stored = nil, t.unstored[1:], t.stored+1
 	}
 	t.sent = max(t.sent, t.stored)
@@ -325,8 +335,9 @@ func (s *Sender) Tick() {
 // their lane, so however slow it is, the receiver lacks some only if they were lost.
 func (s *Sender) ask(t *outgoing) {
 	t.askedAt = s.Clock.Now()
-	s.Out.Send(t.To, wire.Control, &wire.TransferQuery{Transfer: t.id})
+	background := t.Lane == wire.Bulk
+	s.Out.Send(t.To, wire.Control, &wire.TransferQuery{Transfer: t.id, Background: background})
 	if t.sent > t.stored {
-		s.Out.Send(t.To, t.Lane, &wire.TransferQuery{Transfer: t.id, Sent: t.sent, Round: t.round})
+		s.Out.Send(t.To, t.Lane, &wire.TransferQuery{Transfer: t.id, Sent: t.sent, Round: t.round, Background: background})
 	}
 }

@@ -121,10 +121,11 @@ type (
 	}
 	// A TransferQuery asks for a Receipt, or says that the sender has given up.
 	TransferQuery struct {
-		Transfer uint64
-		Sent     uint64 // the chunks that have gone ahead of it on its lane
-		Round    uint64 // how often the sender has gone back to send chunks again
-		Over     bool
+		Transfer   uint64
+		Sent       uint64 // the chunks that have gone ahead of it on its lane
+		Round      uint64 // how often the sender has gone back to send chunks again
+		Over       bool
+		Background bool // the transfer now takes only the bandwidth that is left
 	}
 )
 
@@ -297,4 +298,5 @@ func (m *TransferQuery) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Sent)
 	codec.Uint(c, &m.Round)
 	codec.Bool(c, &m.Over)
+	codec.Bool(c, &m.Background)
 }
