@@ -113,6 +113,46 @@ func TestANodeThatIsCutOffCallsNoRevisionFuture(t *testing.T) {
 	}
 }
 
+// A read that meets the locks of a committed transaction reports its revision, even if it changes no key.
+func TestTheRevisionOfATransactionThatWroteNothingIsNotFutureAfterARestart(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.move(0, 1, 2, 3)
+	s.cutAt(2)
+	s.expect(5*time.Second, s.settled)
+	mend := s.network.censor(func(_ *machine, m wire.Message) bool {
+		request, ok := m.(*wire.Request)
+		if !ok {
+			return false
+		}
+		propose, ok := request.Body.(*wire.Propose)
+		return ok && is[*group.Resolve](propose.Request)
+	})
+	across := func(kind kv.OpKind) *operation {
+		o := s.start(2, func(*operation) []step { return []step{{kind: kind, from: 0, to: 4, ranged: true}} })
+		s.expect(bound, s.clients.idle)
+		return o
+	}
+	deleted, read := across(kv.OpDelete), across(kv.OpRange)
+	if read.result.Revision <= deleted.result.Revision {
+		t.Fatalf("the read did not meet the locks:\n%v\n%v", deleted, read)
+	}
+	mend()
+	s.sleep(2 * time.Second)
+	for _, m := range s.machines {
+		s.crash(m)
+	}
+	for _, m := range s.machines {
+		s.boot(m, false)
+	}
+	s.expect(10*time.Second, s.settled)
+	o := s.clients.workload.blank()
+	o.then, o.at = []step{s.clients.workload.get(0)}, read.result.Revision
+	s.clients.send(s.byID[3].process, o, func() {})
+	if s.expect(bound, s.clients.idle); o.err != nil {
+		t.Error(o)
+	}
+}
+
 func TestARevisionThatOnlyFailedNodesKnowIsNotFuture(t *testing.T) {
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 3)

@@ -22,9 +22,9 @@ const gossipWithin = 400 * time.Millisecond
 type inquiry struct {
 	running         bool
 	begun, answered int // the numbers of the last round to begin, and of the last that every group answered
-	// A transaction may have been acknowledged while it still holds locks. In the round that was last
-	// answered, none of those could have had a higher revision than this.
-	unresolved kv.Revision
+	// A client may have been given the revision of a transaction that still holds locks, or that changed no key.
+	// In the round that was last answered, none of those could have had a higher revision than this.
+	unwritten kv.Revision
 }
 
 // onceKnown calls done without an error if the store may have reached a revision, and with kv.ErrFuture if
@@ -37,7 +37,7 @@ func (c *Coordinator) onceKnown(op *operation, rev kv.Revision, done func(error)
 	var check func()
 	check = func() {
 		switch now := c.Clock.Now(); {
-		case rev <= max(c.Clock.Newest(), c.inquiry.unresolved):
+		case rev <= max(c.Clock.Newest(), c.inquiry.unwritten):
 			done(nil)
 		case c.inquiry.answered > before:
 			done(kv.ErrFuture)
@@ -55,18 +55,21 @@ func (c *Coordinator) onceKnown(op *operation, rev kv.Revision, done func(error)
 
 func (c *Coordinator) inquire() {
 	q, all, locked := &c.inquiry, keys.NewSet(keys.System, keys.Users), false
+	var floor kv.Revision
 	q.running, q.begun = true, q.begun+1
 	c.Router.Start(&route.Job{
 		Keys: all, Origin: c.Self, Deadline: c.Clock.Now().Add(c.Knobs.Timeout),
 		Body: func(span keys.Span) wire.Body { return &wire.Confirm{Keys: all.Within(span)} },
-		Each: func(_ keys.Span, reply *wire.Reply) { locked = locked || len(reply.Locks) > 0 || reply.Floor == 0 },
+		Each: func(_ keys.Span, reply *wire.Reply) {
+			locked, floor = locked || len(reply.Locks) > 0 || reply.Floor == 0, max(floor, reply.Floor)
+		},
 		Done: func(err error) {
 			if q.running = false; err != nil {
 				return
 			}
-			q.answered, q.unresolved = q.begun, 0
+			q.answered, q.unwritten = q.begun, floor
 			if locked { // the replies have brought this clock up to those that stamped the votes
-				q.unresolved = c.Clock.Reading() + 2*clock.Revisions(clock.MaxLead)
+				q.unwritten = max(floor, c.Clock.Reading()+2*clock.Revisions(clock.MaxLead))
 			}
 		},
 	})
