@@ -365,3 +365,22 @@ The tests are in `lab/sim/feed_test.go`, and the times are virtual. Neither bug 
 - **A leader never forgot a replica that had been dropped while it was down.** It keeps the record until it has sent a notice, and had come to
   send those only behind entries, which a dropped replica no longer gets. So it told that node several times a second, for the rest of the term,
   that it was far behind. `TestALeaderForgetsAReplicaThatWasDroppedWhileItWasDown`.
+
+## Found by reading the code for retries, snapshots, datagrams and sparing
+
+Each test was seen to fail without its fix. Times are virtual.
+
+- **Removing a site crashed the leaders that were sparing it,** if any other link was thin. A group kept those sites by their numbers, which follow the order of
+  the names, and the last was then past the end. `control.TestASiteIsRemovedWhileItIsSpared`.
+- **A replica never caught up if its supplier's chunks were all lost,** as on one path that drops packets of full size. The supplier went on saying that it had taken
+  the errand, and its questions on Control made the transfer look alive to the receiver. Both now go by chunks, and the leader takes over after about 20 s.
+  `sim.TestASupplierThatCannotDeliverIsReplaced`.
+- **A group waited for an old leader's snapshot in the background,** however much the new one needed that voter. At the 2% that a full link leaves, 2 MB take
+  100 s. It now gives way to 2 s of offers in the foreground. `sim.TestAVoterDoesNotWaitForAnOldLeadersSnapshotInTheBackground`.
+- **A revision that a client had been given was called "future" after a restart.** This is older than the rest. A read had taken it from the locks of a transaction
+  across groups that changed no key, so only the nodes' memory had it. Each group's floor now counts too. The price is that no revision is refused which is below that
+  of a write that changed nothing. `sim.TestTheRevisionOfATransactionThatWroteNothingIsNotFutureAfterARestart`.
+
+The last came from seed 477 of 730 that were run with a window of one request, refusal after 150 ms, thin links in every seed, no history in any snapshot, and an audit
+of the windows' counts. They found no leak and no false Busy. Thirty-nine called a revision compacted, as they must once every replica has been rebuilt without history.
+400 random sequences of thin links, lags, pins and changes of sites found no pin overridden; `control.TestSparingNeverOverridesAPolicy` runs eight.
