@@ -380,7 +380,9 @@ Each test was seen to fail without its fix. Times are virtual.
 - **A revision that a client had been given was called "future" after a restart.** This is older than the rest. A read had taken it from the locks of a transaction
   across groups that changed no key, so only the nodes' memory had it. Each group's floor now counts too. The price is that no revision is refused which is below that
   of a write that changed nothing. `sim.TestTheRevisionOfATransactionThatWroteNothingIsNotFutureAfterARestart`.
+- **A record far past the stream's end blocked its connection's reader for good,** even once the connection was closed. Only a faulty peer would send one. It is now
+  malformed. `fec.FuzzReceiver` found it in two seconds, and keeps it as a seed.
 
-The last came from seed 477 of 730 that were run with a window of one request, refusal after 150 ms, thin links in every seed, no history in any snapshot, and an audit
+The false "future" came from seed 477 of 730 that were run with a window of one request, refusal after 150 ms, thin links in every seed, no history in any snapshot, and an audit
 of the windows' counts. They found no leak and no false Busy. Thirty-nine called a revision compacted, as they must once every replica has been rebuilt without history.
 400 random sequences of thin links, lags, pins and changes of sites found no pin overridden; `control.TestSparingNeverOverridesAPolicy` runs eight.

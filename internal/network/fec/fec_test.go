@@ -389,6 +389,7 @@ func FuzzReceiver(f *testing.F) {
 	offered := append(appendRecord(nil, 0, []byte("ab")), make([]byte, 1+len(offer{}))...)
 	parity := append(label{index: 1, data: 1, parity: 1}.append(nil), newShard(3, []byte("d"))...)
 	f.Add(appendRecord(offered, 2, []byte("c")), parity)
+	f.Add(appendRecord(make([]byte, 1+len(offer{})), 2*receiveWindow, []byte("there will never be room")), []byte{})
 	f.Fuzz(func(_ *testing.T, records, body []byte) {
 		client, server := net.Pipe()
 		go func() {

@@ -152,20 +152,31 @@ func (r *Receiver) pump() error {
 		if _, err := io.ReadFull(r.records, data); err != nil {
 			return err
 		}
-		for !r.place(offset, data) {
-			select {
-			case <-r.roomy:
-			case <-r.closed:
-				return net.ErrClosed
-			}
+		if err := r.place(offset, data); err != nil {
+			return err
 		}
 	}
 }
 
-func (r *Receiver) place(offset uint64, data []byte) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.placeLocked(offset, data)
+// place waits until there is room for a record. A Sender fills every gap before it sends one that may have to
+// wait, so if there is nothing to read meanwhile, the room would never come.
+func (r *Receiver) place(offset uint64, data []byte) error {
+	for {
+		r.mu.Lock()
+		placed, drained := r.placeLocked(offset, data), r.read == r.received
+		r.mu.Unlock()
+		switch {
+		case placed:
+			return nil
+		case drained:
+			return errBadRecord
+		}
+		select {
+		case <-r.roomy:
+		case <-r.closed:
+			return net.ErrClosed
+		}
+	}
 }
 
 // placeLocked takes in a piece of the stream, unless there is no room for it yet.
