@@ -357,7 +357,7 @@ sound voter for another for a loss, in 2 of 10,000. The third still catches both
 
 ## Found by reading the code that feeds followers
 
-The tests are in `lab/sim/feed_test.go`, and the times are virtual. Neither bug gave a wrong answer.
+The tests are in `lab/sim/feed_test.go`, and the times are virtual. None of the bugs gave a wrong answer.
 
 - **A voter's return stopped writes for 4.9 s.** While it was down, a voter in the background had stood in for it. The leader put that one
   back on Bulk as soon as the first answered heartbeats, ten seconds of entries behind, so the majority had to wait for one or the other. A voter
@@ -365,6 +365,13 @@ The tests are in `lab/sim/feed_test.go`, and the times are virtual. Neither bug 
 - **A leader never forgot a replica that had been dropped while it was down.** It keeps the record until it has sent a notice, and had come to
   send those only behind entries, which a dropped replica no longer gets. So it told that node several times a second, for the rest of the term,
   that it was far behind. `TestALeaderForgetsAReplicaThatWasDroppedWhileItWasDown`.
+- **A damaged sole voter behind a full link stopped its group for good.** It applied the comparison that outvoted it and stepped down, with no room
+  on its lanes to send that entry. No learner could then apply as much, so none could rebuild it. A lost packet or a crash would always have done the same.
+  That entry now becomes stable only when a replica that it does not outvote holds it. `TestADamagedSoleVoterBehindAFullLinkIsRebuilt`.
+
+**Not fixed: a voter in the background may be any distance behind, and a failure can make it needed.** Writes then wait until it has caught up.
+With three voters, writes of 0.29 MB/s and a link of 1 MB/s, the first write after the leader's crash ended in 1.2, 2.0 and 4.9 s when that voter was
+1, 5 and 15 s behind. Bounding its backlog would mean refusing writes, or crowding out its site's reads, while nothing has failed.
 
 ## Found by reading the code for retries, snapshots, datagrams and sparing
 

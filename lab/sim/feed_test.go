@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
@@ -418,4 +419,23 @@ func TestALeaderForgetsAReplicaThatWasDroppedWhileItWasDown(t *testing.T) {
 	if kept := len(h.byID[4].process.host.Replicas()); notices > 0 || kept > 0 {
 		t.Errorf("node 4 keeps %d replicas, and has been sent %d more notices", kept, notices)
 	}
+}
+
+// Only a learner that has the entry by which the voter was outvoted can rebuild it, and nobody else can lead.
+func TestADamagedSoleVoterBehindAFullLinkIsRebuilt(t *testing.T) {
+	h := newHub(t, 1, 1, 1)
+	h.checks.damaged = true
+	for key := range 4 {
+		h.aim(keyName(key), plan.Layout{Protocol: plan.Quorum, Leader: 1, Copies: h.all, Voters: plan.Nodes{1}})
+	}
+	h.do(1, kv.Op{Kind: kv.OpPut, Span: keys.Point(fragile), Value: []byte("sound")})
+	h.sleep(time.Second)
+	h.expect(5*time.Second, h.settled)
+	h.damage(1)
+	for range 1000 { // eight seconds of the link, for another group
+		h.write(1, 1, hubValue)
+	}
+	h.quarantine(1)()
+	h.sleep(15 * time.Second)
+	h.expectRebuilt(1)
 }

@@ -197,7 +197,7 @@ func (r *Replica) advanceStable() {
 		}
 		inForce = next
 	}
-	r.setStable(max(stable, r.acknowledgedBy(inForce, header.Commit)))
+	r.setStable(r.rebuildable(max(stable, r.acknowledgedBy(inForce, header.Commit))))
 }
 
 // acknowledgedBy returns how far, up to an index, no reader of p is waited for.

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -25,8 +27,25 @@ func (r *Replica) judgeSelf(c *group.Compare) {
 	}
 }
 
-// withdraw ends a quarantined replica's part in the current term. A leader first sends all that it has held
-// back, because the snapshot that replaces its state must come from a replica that has applied as much.
+// rebuildable returns how far, up to an index, a leader may call its log stable without stopping its group for good.
+// The snapshot that replaces its state must come from a replica that has applied as much, and a quarantined replica
+// feeds nobody. So a comparison that outvotes the leader waits until a replica that it does not outvote holds it.
+func (r *Replica) rebuildable(upTo uint64) uint64 {
+	for _, e := range r.tail.between(r.log.Header().Stable, upTo) {
+		c, compares := e.Command.(*group.Compare)
+		if !compares {
+			continue
+		}
+		outvoted := c.Judge().Outvoted
+		couldSupply := func(f *follower) bool { return f.match >= e.Index && !outvoted.Has(f.id) }
+		if outvoted.Has(r.node.Self) && !slices.ContainsFunc(r.lead.followers, couldSupply) {
+			return e.Index - 1
+		}
+	}
+	return upTo
+}
+
+// withdraw ends a quarantined replica's part in the current term. A leader first sends what it has room for.
 func (r *Replica) withdraw() {
 	if r.lead != nil {
 		r.flushFollowers()
