@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
@@ -89,6 +90,7 @@ func (n *nemesis) storm() {
 	gap := pick(n.world, 100*time.Millisecond, 300*time.Millisecond, time.Second, 2*time.Second)
 	for end := n.now + n.between(3*time.Second, 8*time.Second); n.now < end && n.failure == nil; {
 		key := n.reshape()
+		n.chooseBackground(0.3)
 		if n.active < 3 && n.chance(rate) {
 			strike := pick(n.world, n.faults...)
 			lasts := n.between(0, pick[time.Duration](n.world, 1, 3, 3, 6)*time.Second)
@@ -100,6 +102,24 @@ func (n *nemesis) storm() {
 		n.sleep(n.between(0, gap))
 	}
 	n.tripwire.cue = nil
+	n.chooseBackground(0)
+}
+
+// chooseBackground has every leader feed about this share of its replicas in the background, which should affect
+// only speed. It acts in the seeds that assume thin links, and has dice of its own so as to change no others.
+func (n *nemesis) chooseBackground(share float64) {
+	if n.tuning.knobs.AssumeThin == 0 {
+		return
+	}
+	for p, r := range n.copies() {
+		foreground := func(plan.NodeID) bool { return !n.tuning.dice.chance(share) }
+		background := slices.DeleteFunc(slices.Clone(r.State().Plan.Copies), foreground)
+		p.input(func() {
+			if slices.Contains(p.host.Replicas(), r) {
+				r.SetBackground(background)
+			}
+		})
+	}
 }
 
 // failOnce fails one node or site in the middle of a change, in a cluster that is otherwise well.
