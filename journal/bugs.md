@@ -373,6 +373,9 @@ The tests are in `lab/sim/feed_test.go`, and the times are virtual. None of the 
 With three voters, writes of 0.29 MB/s and a link of 1 MB/s, the first write after the leader's crash ended in 1.2, 2.0 and 4.9 s when that voter was
 1, 5 and 15 s behind. Bounding its backlog would mean refusing writes, or crowding out its site's reads, while nothing has failed.
 
+**The simulation took a backup for witnessed that was not.** Seed 1481 failed as "a node acted on an old disk". The copy was taken of a node that was
+recalled 60 ms later for an earlier rollback, and so no peer ever heard from a later state of that disk. No peer can notice such a copy, which is the
+case that `rollBackUnseen` tries. A backup is now dropped if its node has been replaced during the second that should witness it.
 ## Found by reading the code for retries, snapshots, datagrams and sparing
 
 Each test was seen to fail without its fix. Times are virtual.

@@ -81,7 +81,11 @@ func (n *nemesis) rest() {
 		n.backup = &backup{machine: m, disk: m.disk.clone()}
 	}
 	n.sleep(time.Second)
-	n.backup.witnessed = true
+	if b := n.backup; b.machine.disk.id == b.disk.id {
+		b.witnessed = true
+	} else {
+		n.backup = nil // its node was found to be on an old disk meanwhile, and stopped before anybody heard more of it
+	}
 }
 
 // storm is a few seconds of changes to groups, and of faults that overlap with them and each other.
