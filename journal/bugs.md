@@ -395,4 +395,6 @@ Each test was seen to fail without its fix. Times are virtual.
 
 The false "future" came from seed 477 of 730 that were run with a window of one request, refusal after 150 ms, thin links in every seed, no history in any snapshot, and an audit
 of the windows' counts. They found no leak and no false Busy. Thirty-nine called a revision compacted, as they must once every replica has been rebuilt without history.
+With the real rule for history, but no least size, 1 of 500 more did so (seed 2076), and 60 congested seeds passed. That is [the known limit](catching-up.md#what-is-left):
+a replica that lacks history passes the lack on when no better one keeps up.
 400 random sequences of thin links, lags, pins and changes of sites found no pin overridden; `control.TestSparingNeverOverridesAPolicy` runs eight.
