@@ -32,6 +32,8 @@ type localCopy struct {
 	errands []errand // at most one for each copy
 	heldUp  bool     // it is among the prefetcher's
 
+	declinedSnapshot bool // once, when it had just been born of a split
+
 	checking    *replica.Entry // the next to apply, while its comparisons are made off the loop
 	sealed      bool           // by a recovery
 	exhaustedAt kv.Revision    // its floor before that had it apply entries which may never have been committed

@@ -75,6 +75,13 @@ func (in *installer) Wants(s snapshot.Snapshot) bool {
 			c.replica.Acknowledge(s.Leader, s.Term, state.Applied)
 			return false
 		}
+		if !rebuilds && log.Last() == group.Birth && !c.declinedSnapshot {
+			// The leader was told that there was no replica here, and since then a split has made one, with all
+			// the data. The log will usually do. If not, the leader offers again.
+			c.declinedSnapshot = true
+			c.replica.Acknowledge(s.Leader, s.Term, group.Birth)
+			return false
+		}
 		if split := state.SplitAt; split.Index > c.state().Applied.Index && log.At(split.Index) == split {
 			// This copy may be one of the majority that holds the keys which the split took away.
 			c.replica.Learn(split)
