@@ -87,10 +87,11 @@ func (c *Controller) LinkFull(to plan.NodeID) bool {
 	return (here|there).Len() == 2 && (here&(out|c.gauge.Full) != 0 || there&(in|c.gauge.Full|c.gauge.Swamped) != 0)
 }
 
-// ThinUplink reports whether a node's site is known to be able to send only so much to other sites.
+// ThinUplink reports whether a node's site may be able to send only so much to other sites. A link that is thin
+// one way is likely to be so the other way too, and relaying for nothing costs little.
 func (c *Controller) ThinUplink(node plan.NodeID) bool {
 	site := c.places.Site(node)
-	return site >= 0 && c.gauge.World.Links[site].Out.Known()
+	return site >= 0 && c.gauge.World.Links[site] != model.Link{}
 }
 
 // Link returns what is known of the link of this node's site.
