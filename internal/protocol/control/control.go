@@ -82,6 +82,7 @@ type Peers interface {
 	DownFor(plan.NodeID) time.Duration
 	Leaving(plan.NodeID) bool
 	Ailing(plan.NodeID) bool
+	Pardon(plan.NodeID) // shortens the time for which it is not relied on after a silence
 	Cramped(plan.NodeID) bool
 	RTT(plan.NodeID) time.Duration
 }
@@ -282,6 +283,12 @@ func (c *Controller) Tick() {
 
 func (c *Controller) startRound() {
 	linked := c.Peers.Linked()
+	in, out := c.gauge.World.Thin()
+	for _, node := range linked {
+		if c.places.SitesOf(plan.Nodes{node})&(in|out) != 0 {
+			c.Peers.Pardon(node)
+		}
+	}
 	if c.health.update(linked, c.places, c.gauge.World.Crowded()) {
 		c.changes++
 	}

@@ -269,6 +269,7 @@ func (n *sketchNode) Linked() plan.Nodes {
 
 func (n *sketchNode) Alive(id plan.NodeID) bool { return n.node(id).died == 0 }
 func (n *sketchNode) Leaving(plan.NodeID) bool  { return false }
+func (n *sketchNode) Pardon(plan.NodeID)        {}
 func (n *sketchNode) Cramped(plan.NodeID) bool  { return false }
 func (n *sketchNode) Ailing(plan.NodeID) bool   { return false }
 

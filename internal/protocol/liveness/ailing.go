@@ -63,6 +63,13 @@ func (r *rest) pardon() {
 	r.until, r.remitted = r.until.Add(r.remitted-remitted), remitted
 }
 
+// Pardon shortens a node's rest, because its silences may have been a queue on its site's link.
+func (p *Peers) Pardon(id plan.NodeID) {
+	if peer := p.byID[id]; peer != nil {
+		peer.rest.pardon()
+	}
+}
+
 // pardonPinned shortens the rests in each site that a new pin names as a leader's.
 func (p *Peers) pardonPinned(before, after policy.Table) {
 	for _, pin := range after {

@@ -245,11 +245,11 @@ func TestTheMeterCountsWhatLeftAndTheQueueThatEveryPacketMet(t *testing.T) {
 
 	receive(log, 1, 300*time.Millisecond)
 	receive(log, 1, 140*time.Millisecond)
-	receive(bulk, 1, 900*time.Millisecond)
+	receive(bulk, 1, 840*time.Millisecond) // it was on its way for two reports
 	m.Sent(log, 5000)
 	waiting = 3000
 	r := read()
-	if r.In != (Rate{2000, 1000, 1000, 2000}) || r.Out != (Rate{2000, 0, 0, 2000}) || r.Arrivals[0] != (Arrival{"b", 2000, 100}) {
+	if r.In != (Rate{2000, 500, 500, 2000}) || r.Out != (Rate{2000, 0, 0, 2000}) || r.Arrivals[0] != (Arrival{"b", 2000, 100}) {
 		t.Errorf("the report is %+v", r)
 	}
 

@@ -9,6 +9,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
+// Period is about how often a node reports.
+const Period = 400 * time.Millisecond
+
 // A path's delay without queues is the least seen in the last one or two periods of this length. Two
 // clocks drift apart by a few milliseconds in that time, and a queue is relieved long before.
 const basePeriod = 30 * time.Second
@@ -108,8 +111,9 @@ type peer struct {
 
 type lane struct {
 	Path
-	accepted int // bytes given to the network since the last report, and those that were queued then
-	received int
+	accepted  int // bytes given to the network since the last report, and those that were queued then
+	received  int
+	arrivedAt clock.Instant
 	// The least queueing since the last report. A full link delays every packet, and a busy node only some.
 	least time.Duration
 	timed bool
@@ -162,7 +166,11 @@ func (m *Meter) Received(path Path, bytes int, boot uint32, sent, now clock.Inst
 	if !l.timed || queue < l.least {
 		l.least, l.timed = queue, true
 	}
-	l.received += bytes
+	// A large packet on a thin link is on its way for longer than a report covers, and only that part counts.
+	if took := min(queue, now.Sub(l.arrivedAt)); took > Period {
+		bytes = int(float64(bytes) * Period.Seconds() / took.Seconds())
+	}
+	l.received, l.arrivedAt = l.received+bytes, now
 }
 
 // Read returns what has been measured since it was last called, for a node of the site home. queued
@@ -185,7 +193,7 @@ func (m *Meter) Read(now clock.Instant, home plan.Site, siteOf func(plan.NodeID)
 			if l.timed && !l.Background { // background bytes wait for their turn on purpose
 				r.arrive(site, in, float64(l.least)/float64(time.Millisecond))
 			}
-			*l = lane{Path: l.Path, accepted: waiting}
+			*l = lane{Path: l.Path, accepted: waiting, arrivedAt: l.arrivedAt}
 		}
 		if !active && now.Sub(p.baseSince) > 2*basePeriod {
 			delete(m.peers, p.id)
