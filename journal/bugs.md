@@ -398,3 +398,17 @@ of the windows' counts. They found no leak and no false Busy. Thirty-nine called
 With the real rule for history, but no least size, 1 of 500 more did so (seed 2076), and 60 congested seeds passed. That is [the known limit](catching-up.md#what-is-left):
 a replica that lacks history passes the lack on when no better one keeps up.
 400 random sequences of thin links, lags, pins and changes of sites found no pin overridden; `control.TestSparingNeverOverridesAPolicy` runs eight.
+
+## A replaced node behind a thin link seemed never to catch up
+
+An audit wiped or rolled back the hub of `thin-hub`, at 20 Mbit/s, during or after a flood of overwrites. A minute after all load had ended, groups of 3 to 4 MiB were still
+waiting for its new replica. We suspected a split, an idle leader and a stalled Bulk lane. The metrics showed otherwise: in about 95 s the hub took in 150 MB and the link
+was busy. The snapshots carried the whole flood as history, which the reported size leaves out, and a fault could make one start again.
+
+- **Replacing a removed node counted as moving a replica,** and a move [keeps history](catching-up.md#history). A removed node has none to lose, so it no longer counts.
+  `sim.TestAReplacedNodeBehindAThinLinkIsSentNoHistory`: 3.0 times the live data before, and 1.0 now.
+- **A snapshot that began before the link was known to be thin kept its history to the end.** A node with a new disk has forgotten its link, so its first snapshots can all be
+  such. One now starts again without history, if less than half has been sent and the rest is over twice the live data.
+  `sim.TestASnapshotDropsItsHistoryOnceTheLinkIsKnownToBeThin`: 3.1 times before, and 1.25 now.
+
+A replica that is really being moved, or whose supplier itself lacks some history, is still sent all that the supplier has.

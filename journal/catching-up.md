@@ -44,7 +44,7 @@ Other changes to thin links landed between the two runs of the first two rows. T
 | **only for a replica in the background, and only from one that has it all** | 42 s | passed |
 
 Less than 1 MB of history is always sent. The seeds seldom have so much, so they were run with that limit at zero. A leader that lacks history has another replica
-send its snapshots, so that the lack does not spread.
+send its snapshots, so that the lack does not spread. Replacing a removed node is [no move](bugs.md#a-replaced-node-behind-a-thin-link-seemed-never-to-catch-up).
 
 ## What is left
 

@@ -75,13 +75,13 @@ func (o *outpost) writeRow(key, row int) {
 
 func (o *outpost) caughtUp() error {
 	behind := func(r *replica.Replica) bool {
-		_, caughtUp := r.Lag(4)
+		_, caughtUp := r.Lag(o.machines[3].disk.id)
 		return !caughtUp
 	}
 	if slices.ContainsFunc(o.byID[1].process.host.Replicas(), func(r *replica.Replica) bool {
 		return r.State().ID != plan.SystemGroup && behind(r)
 	}) {
-		return errors.New("node 4 has not caught up")
+		return errors.New("the outpost has not caught up")
 	}
 	return nil
 }
@@ -173,4 +173,35 @@ func TestAVoterDoesNotWaitForAnOldLeadersSnapshotInTheBackground(t *testing.T) {
 		o.sleep(time.Second)
 	}
 	o.expect(15*time.Second, o.inPlace)
+}
+
+// The outpost has lost its disk, and comes back as node 5. Its old ID stays in the plan until the new one has caught up.
+func TestAReplacedNodeBehindAThinLinkIsSentNoHistory(t *testing.T) {
+	o := newOutpost(t, 1)
+	m := o.byID[4]
+	o.crash(m)
+	o.enrol(m)
+	o.tuning.knobs.AssumeThin = 1 << 5
+	o.boot(m, false)
+	o.sleep(time.Second)
+	o.aim(keyName(0), plan.Layout{
+		Protocol: plan.Owner, Leader: 1, Readers: plan.Nodes{1}, Voters: plan.Nodes{1, 2, 3}, Copies: plan.Nodes{1, 2, 3, 5},
+	})
+	o.expectCost(time.Minute, 1.1)
+}
+
+func TestASnapshotDropsItsHistoryOnceTheLinkIsKnownToBeThin(t *testing.T) {
+	o := newOutpost(t, 1)
+	o.crash(o.byID[4])
+	o.tuning.knobs.AssumeThin = 0
+	o.sleep(5 * time.Second)
+	o.boot(o.byID[4], false)
+	o.expect(5*time.Second, func() error {
+		if o.begun == 0 {
+			return errors.New("no snapshot has begun")
+		}
+		return nil
+	})
+	o.tuning.knobs.AssumeThin = 1 << 4
+	o.expectCost(time.Minute, 2)
 }

@@ -123,11 +123,13 @@ func (c *localCopy) sendSnapshot(order *wire.Supply, leader plan.NodeID) {
 	if order.Background && (leader == h.node.Self || h.node.LinkFull(order.To)) { // the thin link may be the leader's
 		need.Lane = wire.Bulk
 	}
+	horizon := h.upkeep.sweeper.snapshotHorizon(c, order.To, order.Background)
+	need.Lean, need.Live = horizon > c.state().Horizon, c.size.usage.LiveBytes
 	if c.state().Quarantined || !h.sender.Wants(need) {
 		return
 	}
 	state, bytes := *c.state(), c.usage().TotalBytes
-	if state.Horizon = h.upkeep.sweeper.snapshotHorizon(c, order.To, order.Background); state.Horizon > c.state().Horizon {
+	if state.Horizon = horizon; need.Lean {
 		bytes = min(bytes, c.size.usage.LiveBytes+c.size.written)
 	}
 	state.Secondhand = len(state.Comparison.Disputed) > 0

@@ -102,8 +102,8 @@ func (c *localCopy) Retains(rev kv.Revision) bool {
 // the sender has it all and no replica is being moved. The receiver passes older reads to the replicas that
 // have them (serve/history.go).
 func (w *sweeper) snapshotHorizon(c *localCopy, to plan.NodeID, background bool) kv.Revision {
-	s, p, outrun := c.size, c.state().Plan, w.host.sender.Outrun(c.state().ID, to)
-	othersKeepIt := background && slices.Equal(p.Copies, p.Goal.Copies) && !c.lacksHistory()
+	s, outrun := c.size, w.host.sender.Outrun(c.state().ID, to)
+	othersKeepIt := background && !c.moving() && !c.lacksHistory()
 	switch history := s.usage.TotalBytes + s.written - s.usage.LiveBytes; {
 	case history >= maxHistoryOnThinLink && w.host.node.LinkFull(to) && (outrun || othersKeepIt):
 		return horizonAt(c.state(), w.newestAgo(0))
@@ -111,6 +111,13 @@ func (w *sweeper) snapshotHorizon(c *localCopy, to plan.NodeID, background bool)
 		return horizonAt(c.state(), w.newestAgo(minHistory/4))
 	}
 	return c.state().Horizon
+}
+
+// moving reports whether the group means to give up a replica that may have history. One on a node that has been
+// removed has none, so replacing it loses nothing.
+func (c *localCopy) moving() bool {
+	p := c.state().Plan
+	return slices.ContainsFunc(p.Copies, func(id plan.NodeID) bool { return !p.Goal.Copies.Has(id) && !c.host.departing(id) })
 }
 
 // lacksHistory reports whether a replica has come from a snapshot without some versions that are still retained.

@@ -73,6 +73,8 @@ type Need struct {
 	Lane  wire.Lane
 	Keep  uint64  // the leader's log begins after this entry, so an older snapshot is of no use
 	Rate  float64 // the bytes a second that are being written to the group
+	Lean  bool    // a snapshot that began now would leave out history
+	Live  int64   // about how many bytes the group has without any
 }
 
 // A Delivery is a group's state as of an entry, on its way to a node.
@@ -87,6 +89,7 @@ type outgoing struct {
 	Need
 	id    uint64
 	index uint64
+	whole int64 // about how large it is, if it has all the history; or else zero
 
 	view     *mvcc.View // nil once over
 	exporter *mvcc.Exporter
@@ -141,6 +144,8 @@ func (s *Sender) update(t *outgoing, need Need) {
 	t.waiting = t.waiting && t.Lane == need.Lane
 	if t.Need = need; t.index < need.Keep && t.accepted && !t.complete {
 		s.abandon(t)
+	} else if need.Lean && !t.over && t.whole-t.bytes > max(t.bytes, 2*need.Live, overlapBytes) {
+		s.cancel(t) // it began before the link was known to be thin, and starting again is much quicker
 	}
 }
 
@@ -211,6 +216,9 @@ func (s *Sender) Send(need Need, leader plan.NodeID, term uint64, state *group.S
 	t := &outgoing{Need: need, id: s.last, index: state.Applied.Index, view: s.Store.View()}
 	now := s.Clock.Now()
 	t.beganAt, t.heardAt, t.askedAt, t.movedAt = now, now, now, now
+	if !need.Lean {
+		t.whole = bytes
+	}
 	t.exporter = t.view.Export(state.Span, state.Horizon, state.Revision)
 	s.transfers = append(s.transfers, t)
 	s.Out.Send(t.To, wire.Client, &wire.Offer{
