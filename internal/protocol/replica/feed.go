@@ -368,7 +368,6 @@ func (r *Replica) tend(f *follower) bool {
 	if f.match >= r.tail.last() && !f.missing {
 		return false
 	}
-	f.surplus = r.isSurplus(f)
 	f.relay = r.chooseRelay(f)
 	r.takeRoute(f)
 	r.feed(f)

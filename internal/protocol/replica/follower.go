@@ -59,7 +59,6 @@ type follower struct {
 	leavingAt   clock.Instant // since when it has been waiting for that to empty, so as to take another
 	relay       plan.NodeID   // that it is to have whenever no write waits for it
 	directUntil clock.Instant // it has none before this
-	surplus     bool          // it votes, but writes do not wait for it
 	waiting     bool          // for its turn on the lane
 	due         uint64        // entries up to here are sent at once, and later ones may wait for the next tick
 	tell        bool          // it is due a notice, if there is news

@@ -51,24 +51,7 @@ func (r *Replica) chooseRelay(f *follower) (best plan.NodeID) {
 }
 
 // mayBeRelayed reports whether no write waits for a follower.
-func (r *Replica) mayBeRelayed(f *follower) bool {
-	return !r.hasRole(f) || f.surplus || r.laneTo(f) == wire.Bulk
-}
-
-// isSurplus reports whether a voter's entries are worth keeping off a thin uplink, because voters that are about
-// as near, and are fed directly, make a majority without it. Should one of those fail, it is fed directly again.
-func (r *Replica) isSurplus(f *follower) bool {
-	p, peers, now := r.Newest(), r.node.Peers, r.node.Clock.Now()
-	if _, reads := p.Reader(f.id); reads || len(p.Outgoing) > 0 || !r.node.ThinUplink(r.node.Self) || r.waitsFor(f) {
-		return false
-	}
-	return r.majority(p.Voters, func(other *follower) bool {
-		_, reads := p.Reader(other.id)
-		near := reads || f.surplus || peers.RTT(other.id) <= peers.RTT(f.id)
-		abreast := other.lag.at(now) <= f.lag.at(now)+caughtUpWithin
-		return other != f && !other.surplus && other.route == direct && near && abreast && r.usable(other)
-	})
-}
+func (r *Replica) mayBeRelayed(f *follower) bool { return !r.hasRole(f) || r.laneTo(f) == wire.Bulk }
 
 // tripTo returns how long it takes to send a follower an entry and hear that it has it.
 func (r *Replica) tripTo(f *follower) time.Duration {

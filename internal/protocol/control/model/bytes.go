@@ -132,14 +132,13 @@ func (m *Model) Transfers(c Choice) []Transfer {
 			transfers[to].In += bytes
 		}
 	}
-	readers, logged := m.Readers(c), m.Demand.Logged()
-	direct := m.fedDirectly(c, readers)
+	readers, voters, logged := m.Readers(c), m.voters(c), m.Demand.Logged()
 	for site := range transfers {
 		send(site, c.Leader, m.Demand.Written(site))
 		switch {
-		case direct.Has(site):
+		case (readers | voters).Has(site):
 			send(c.Leader, site, logged)
-		case m.Bounds.Live.Has(site): // a leader with a thin link has another replica feed the rest
+		case m.Bounds.Live.Has(site): // a leader with a thin link has another replica feed its learners
 			transfers[site].In += logged
 		}
 		server := c.Leader
@@ -154,23 +153,25 @@ func (m *Model) Transfers(c Choice) []Transfer {
 	return transfers
 }
 
-// fedDirectly returns the sites that a leader with a thin uplink sends its entries to: the readers, and the
-// nearest voters that make a majority. Those are sites that are live, unless too few are.
-func (m *Model) fedDirectly(c Choice, readers Sites) Sites {
-	voters := m.Bounds.Sites.Len()
+// voters returns the sites whose votes a choice counts on. They are those that are live, unless too few are.
+func (m *Model) voters(c Choice) Sites {
+	want := m.Bounds.Sites.Len()
 	if c.Protocol == plan.Owner || c.Protocol == plan.Subset {
-		voters = min(voters, m.Bounds.Voters)
+		want = min(want, m.Bounds.Voters)
 	}
-	var room [8]int
-	var majority Sites
-	for _, among := range []Sites{m.Bounds.Live, m.Bounds.Sites} {
-		for _, site := range m.World.Nearest(room[:0], c.Leader, among) {
-			if 2*majority.Len() <= voters {
-				majority |= Only(site)
-			}
+	var room [2][8]int
+	var voters Sites
+	for _, site := range m.World.Nearest(room[0][:0], c.Leader, m.Bounds.Live) {
+		if voters.Len() < want {
+			voters |= Only(site)
 		}
 	}
-	return majority | readers
+	for _, site := range m.World.Nearest(room[1][:0], c.Leader, m.Bounds.Sites) {
+		if 2*voters.Len() <= want {
+			voters |= Only(site)
+		}
+	}
+	return voters
 }
 
 // Fits reports whether each link has room for what a choice would add to it.
