@@ -412,3 +412,10 @@ was busy. The snapshots carried the whole flood as history, which the reported s
   `sim.TestASnapshotDropsItsHistoryOnceTheLinkIsKnownToBeThin`: 3.1 times before, and 1.25 now.
 
 A replica that is really being moved, or whose supplier itself lacks some history, is still sent all that the supplier has.
+
+## `check` blamed replicas that were added after the comparison
+
+On an idle cluster with two nodes in each site, `check` sometimes said that no checksum had come from a running node. No message was lost. The report compares those that took
+part with the group's replicas *now*, and the balancer had moved one since. On ten local nodes, just after 20 splits, two of ten runs failed, and every node that they named had
+been given its replica during the run. A group in which a replica took no part is now checked a second time. It can still fail if it moves again meanwhile, or if the new replica is still
+waiting for its snapshot. `admin.TestAGroupIsCheckedOnceMoreIfAReplicaTookNoPart`.

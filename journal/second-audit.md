@@ -76,7 +76,7 @@ whether the controller chooses well, and Harbourline's size and rate.
 13. **100 connections that each read 40 MB stalled one other connection for 1.5 to 2.9 s,** in three tries of four. **Open, and not traced.** Other connections to that node were
     served meanwhile. All shared one client machine, so the cause may be its link.
 14. **`check` is slow over many groups:** it had not finished after 60 s with some 300 or 2,000, nearly empty. Once in each pass it also failed because a running node sent
-    no checksum, and that was not traced. It found no difference that had not been planted. **Open.**
+    no checksum, probably for [a reason found later](bugs.md#check-blamed-replicas-that-were-added-after-the-comparison). It found no difference that had not been planted. **The slowness is open.**
 
 ## The audit's own mistakes
 

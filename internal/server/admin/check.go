@@ -42,6 +42,8 @@ type CheckRequest struct {
 	Since  kv.Revision `json:"since,omitempty"`
 	// Trust names the node whose replicas are right, in those groups that are known to have no majority.
 	Trust string `json:"trust,omitempty"`
+	// Again has a later Since for each group that is to be checked a second time.
+	Again map[plan.GroupID]kv.Revision `json:"again,omitempty"`
 }
 
 // A CheckReport is how far a CheckRequest has got.
@@ -109,7 +111,8 @@ func (s *server) check(ctx context.Context, l *loop.Loop, request CheckRequest) 
 		described := describe(g.GroupStatus, l.Roster())
 		described.Down = g.Down
 		report.Groups = append(report.Groups, described)
-		if g.Down || g.Comparison.At >= report.Since {
+		order := order
+		if order.Since = max(order.Since, request.Again[g.Descriptor.Group]); g.Down || g.Comparison.At >= order.Since {
 			continue
 		}
 		report.Pending++
@@ -126,8 +129,10 @@ func (s *server) check(ctx context.Context, l *loop.Loop, request CheckRequest) 
 
 // Check has the groups under a prefix checked, and waits until that is done. It shows progress the reports
 // on the way. A replica that differed is reported even if it has been rebuilt and cleared meanwhile.
+// A group is checked a second time if a replica took no part, since that one may have been added afterwards.
 func (c Client) Check(ctx context.Context, request CheckRequest, progress func(CheckReport)) (CheckReport, error) {
 	found := map[plan.GroupID]*Checked{}
+	request.Again = map[plan.GroupID]kv.Revision{}
 	for pause := 250 * time.Millisecond; ; pause = min(pause*5/4, 10*time.Second) {
 		var report CheckReport
 		if err := c.Exchange(ctx, "/api/check", request, &report); err != nil {
@@ -139,6 +144,9 @@ func (c Client) Check(ctx context.Context, request CheckRequest, progress func(C
 				found[g.ID] = g.Checked
 			} else if found[g.ID] != nil {
 				report.Groups[i].Checked = found[g.ID]
+			} else if c := g.Checked; c != nil && c.Revision >= report.Since && len(c.Missed) > 0 && request.Again[g.ID] == 0 {
+				request.Again[g.ID] = c.Revision + 1
+				report.Pending++
 			}
 		}
 		if report.Pending == 0 {
