@@ -14,7 +14,7 @@ import (
 )
 
 // nightfall has every site write to every group, of which each site leads a fifth, and returns how
-// busy the busiest node ever was. Leading them all would take 1.15 times a node's capacity.
+// busy the busiest node ever was. Leading them all would take 1.2 times a node's capacity.
 func nightfall(s *sketch, groups int) (busiest float64) {
 	s.cutInto(groups)
 	play := func(d time.Duration, night bool) {
@@ -28,7 +28,7 @@ func nightfall(s *sketch, groups int) (busiest float64) {
 				s.request(site, true, 100, s.groups[n].span.Start+"a")
 			}
 			for _, n := range s.nodes {
-				use := 0.45 + 0.7*float64(n.leading)/float64(len(s.groups))
+				use := 0.4 + 0.8*float64(n.leading)/float64(len(s.groups))
 				n.Meter().Worked(min(math.Sqrt(use), 1))
 				if night {
 					busiest = max(busiest, use)
@@ -44,7 +44,7 @@ func nightfall(s *sketch, groups int) (busiest float64) {
 func TestLeadersGatherNoFurtherThanASiteCanCarry(t *testing.T) {
 	for _, groups := range []int{20, 500} {
 		s := newSketch(t, fiveRegions(t), 1)
-		if busiest := nightfall(s, groups); busiest > 0.95 || busiest < 0.7 {
+		if busiest := nightfall(s, groups); busiest > 0.95 || busiest < 0.75 {
 			t.Errorf("with %d groups, the busiest node had work for %.0f%% of its time", groups, 100*busiest)
 		}
 		for _, g := range s.groups[1:] { // those that were refused have taken the next best plan
