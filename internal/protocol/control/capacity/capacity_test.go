@@ -151,7 +151,7 @@ func TestAnEstimateLastsInProportionToItsEvidence(t *testing.T) {
 	var brief, long cluster
 	brief.run(1200*time.Millisecond, intoC(flow{rate: 3, queue: 200}))
 	long.run(1200*time.Millisecond, intoC(flow{rate: 3, queue: 200}))
-	long.run(30*time.Second, intoC(flow{rate: 1, background: 2}))
+	long.run(10*time.Second, intoC(flow{rate: 1, background: 2}))
 	brief.expect(t, map[string]float64{"c in": 12})
 	for _, c := range []*cluster{&brief, &long} {
 		c.run(time.Minute, intoC(flow{rate: 1}))
@@ -196,7 +196,7 @@ func TestPressureRisesWhileALinkIsCrowded(t *testing.T) {
 	if pressure() < 10 {
 		t.Errorf("after seconds of queueing the pressure is %d", pressure())
 	}
-	c.run(1600*time.Millisecond, intoC(flow{rate: 1, background: 2}))
+	c.run(1200*time.Millisecond, intoC(flow{rate: 1, background: 2}))
 	if pressure() != 0 {
 		t.Errorf("background traffic makes a pressure of %d", pressure())
 	}
