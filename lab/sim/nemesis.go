@@ -81,7 +81,7 @@ func (n *nemesis) rest() {
 		n.backup = &backup{machine: m, disk: m.disk.clone()}
 	}
 	n.sleep(time.Second)
-	if b := n.backup; b.machine.disk.id == b.disk.id {
+	if b := n.backup; b.witnessed || b.machine.disk.id == b.disk.id {
 		b.witnessed = true
 	} else {
 		n.backup = nil // its node was found to be on an old disk meanwhile, and stopped before anybody heard more of it
