@@ -87,3 +87,52 @@ Somebody else again checked the first reviewer's own changes, and one that came 
 that change found no test weakened, and no promise hidden. The drawing of two more bounds, and full disks in a quarter of the untimed seeds, only add to what seeds do.
 A later reader found that those full disks displace some 7% of the other faults in untimed seeds, which the larger number of seeds makes up for.
 That number was rounded down too soon, to 54 from 56 under the race detector, and is now 72 there and 1,800 otherwise.
+
+## The changes that came with thin links
+
+Somebody who had made none of them read every change to a test, checker or fault model since 654249d, and every later change to a new one.
+None hides a wrong answer or a lost write. Four were looser than they needed to be, and are narrowed. Two workloads were made easier, and still are.
+Nothing changed in `lab/chaos`, `lab/history`, `.ci` or bench's checking of answers. The runs below are simulated, at c46af44 unless another commit is named.
+
+### Weaker
+
+| change | what was done |
+| --- | --- |
+| The nightfall of `TestLeadersGatherNoFurtherThanASiteCanCarry` fell from 1.2 to 1.15 times a node's capacity, and its lower limit from 0.75 to 0.7 | Both are restored, and it passes. Its load is now in utilization, as the controller's is. |
+| `TestAnEstimateLastsInProportionToItsEvidence` gave 30 s of evidence, not 10 | Restored, and it passes. |
+| `TestPressureRisesWhileALinkIsCrowded` waited 1.6 s for the pressure to go, not 1 | Pressure now falls gradually by design, so 1 s fails. It waits 1.2 s. |
+| The simulation dropped any backup whose node had been replaced (seed 1481) | It keeps one that had been witnessed before that. Seeds 1 to 600 pass, and meet neither case. |
+
+**Seed 1481 was the test's fault.** Its trace was read on the tree where it failed. The disk was copied 60 ms before its node was recalled, and no peer
+remembered a later state of it. Besides, the copy had an ID that had since been removed. A real transport refuses such a node, and the simulated
+network does not. No client got an answer from it. So the seeds say nothing of a removed node that comes back; only tests of real nodes can.
+
+**Two workloads were eased** by 468d9a8, just after the store had collapsed on them. The thin site's reads of others' rows fell from 500 a second to 50
+in `outpost-survey`, and from 400 to 150 in `middle-voter`. The reason given was that no store could catch up within 15 s. That holds for the first,
+with 135 MB to fetch at 5 MB/s. It is not shown for the second, with 100 MB at 7.5 MB/s. Nor does it cover `upload`, which is a surge and was eased too.
+With so few reads, "recovered" no longer means that the site has caught up. No test plays these files, and they are **not restored**. With seed 1:
+
+| | scale | failed | mean of `upload`, ms | back at the quiet level after each surge |
+| --- | --- | --- | --- | --- |
+| `outpost-survey` as it is | 0.1 | 101 | 549 | at once; never |
+| as first written | 0.1 | 4,244 | 1,483 | never; never |
+| as first written | 0.2 | 0 | 169 | never; never |
+| `middle-voter` as first written | 0.1 | 0 | | at once; 20 s |
+
+### As strict
+
+| change | why |
+| --- | --- |
+| The model of pacing, after congested seed 826 failed | The model was wrong. It now has the arithmetic and the three constants of `transport/pacer.go`, and no limit moved. It paces only connections that cross a cap, so it cannot show the harm of a pace that was set for a link with none. |
+| Seeds draw `AssumeThin`, and put replicas in the background | Whether a seed is timed is drawn first, and with other dice, so as many are timed as before. But no timed seed has either: the two-second bound is not tried with a relay or a voter in the background. |
+| `TestGroupsThatShareTransactionsMeetWhereNoSiteIsCentral` was deleted | So was its mechanism. The same ring is in `TestGroupsThatShareRequestsSuitThemHoweverManyTheyAre`, which fails if partners say nothing: 147.5 ms against a limit of 141.1. |
+| `TestALinkThatHasHadALongQueueIsRememberedAsThin` was deleted | So was `Gauge.Thin`. Package `capacity` tests the same three things: a queue is remembered, a busy node is no thin link, and an estimate expires. |
+| The controller's sketch | A read across groups now costs two rounds or a trip, a merge takes effect a moment later, and a group's nodes know their distances, as real ones do. No older limit moved. |
+| `window_test.go` | Round trips and limits are as they were. The old cases put all their noise on the way out, where the window now looks. |
+| `TestAThinHubDoesNotCollapse` | It is byte for byte what was written before the cure, and passes at 6c986bb. It has one seed, which the cure was developed against. |
+| The simulation's costs of work, and runs at full size | Older seeds have no costs, and keep the witness. |
+
+### Open
+
+Seed 67 of `TestCutLinks` failed once, on a tree between two commits: [a read across groups took 2.135 s](reservations.md#not-known). It now passes,
+with a longest delay of 1.501 s, but nothing was aimed at it. Other changes moved the seed's timing, so **the miss should be taken to be still there**.
