@@ -90,7 +90,7 @@ That number was rounded down too soon, to 54 from 56 under the race detector, an
 
 ## The changes that came with thin links
 
-Somebody who had made none of them read every change to a test, checker or fault model since 654249d, and every later change to a new one.
+Somebody who had made none of them read every change to a test, checker or fault model from 654249d to d1b28c8, and every later change to a new one.
 None hides a wrong answer or a lost write. Four were looser than they needed to be, and are narrowed. Two workloads were made easier, and still are.
 Nothing changed in `lab/chaos`, `lab/history`, `.ci` or bench's checking of answers. The runs below are simulated, at c46af44 unless another commit is named.
 
@@ -105,7 +105,7 @@ Nothing changed in `lab/chaos`, `lab/history`, `.ci` or bench's checking of answ
 
 **Seed 1481 was the test's fault.** Its trace was read on the tree where it failed. The disk was copied 60 ms before its node was recalled, and no peer
 remembered a later state of it. Besides, the copy had an ID that had since been removed. A real transport refuses such a node, and the simulated
-network does not. No client got an answer from it. So the seeds say nothing of a removed node that comes back; only tests of real nodes can.
+network does not. It refused all five requests that it got. So the seeds say nothing of a removed node that comes back; only tests of real nodes can.
 
 **Two workloads were eased** by 468d9a8, just after the store had collapsed on them. The thin site's reads of others' rows fell from 500 a second to 50
 in `outpost-survey`, and from 400 to 150 in `middle-voter`. The reason given was that no store could catch up within 15 s. That holds for the first,
