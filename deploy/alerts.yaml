@@ -122,11 +122,11 @@ groups:
           summary: "Large reads wait for memory on {{ $labels.instance }}. Have clients page, or raise --memory-mib."
 
       - alert: LinkFull
-        expr: shapeshift_peer_queued_bytes > 16e6
+        expr: shapeshift_link_pressure > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} has more to send to {{ $labels.site }} than the link takes."
+          summary: "The link of {{ $labels.instance }}'s site is nearly full ({{ $labels.direction }}), and no plan relieves it."
 
       - alert: LinkCut
         expr: shapeshift_detours > 0

@@ -30,6 +30,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | file | what it decided |
 | --- | --- |
 | [model](model.md) | Which terms price a plan, and how near their predictions come. |
+| [link-capacity](link-capacity.md) | A site learns its link's capacity from its own queue; plans are priced in bytes, and a group may spare a thin site. |
 | [shared-transactions](shared-transactions.md) | Groups that share requests pay for differing from each other; how far each workload is from its limit, and why. |
 | [switching-rule](switching-rule.md) | A plan must earn its switch in a ledger, so lasting changes are followed and swings are not. |
 | [splitting](splitting.md) | Groups are cut where samples show that the mix of traffic changes. |
@@ -93,4 +94,5 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [delaying-network](delaying-network.md) | The lab's delays come from a proxy for each site, which needs no privileges. |
 | [benchmark](benchmark.md) | How the load is paced, and every answer checked in 8 bytes a row. |
 | [results](results.md) | What each workload costs, beside the fixed protocols and etcd. |
+| [thin-links](thin-links.md) | Every run behind capped links, with packet loss, and at twice the night's rate. |
 | [scale](scale.md) | What many nodes, many groups and large data cost, and what broke. |

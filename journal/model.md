@@ -27,7 +27,8 @@ prediction from distance is several times too low.
 **Queues are measured, not derived.** We meant to use the textbook wait, from utilisation and capacity.
 But a kilobyte takes 50 µs on a 150 Mbit link, so at 95% that wait is half a millisecond, and at 101%
 it grows without bound. What matters is the cliff, and nobody tells the store a link's capacity. So the
-model uses the backlog itself. The formula is kept only for a node's loop.
+model uses the backlog itself. The formula is kept only for a node's loop. (That proved too little: the store now
+[learns the capacity](link-capacity.md), and keeps plans within it.)
 
 **A queue is laid at the right door.** A node sees only paths. What it sees on all its paths is its own
 site's, and what all the others see on their way to one site is that site's.

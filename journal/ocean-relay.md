@@ -72,9 +72,6 @@ passes them on to the learners and to the voters in the background. In five simu
 then crosses the link **2.14 times** and not four, framing, orders and notices included (`TestAWriteCrossesAThinUplinkOnlyForTheVoters`).
 Elsewhere nothing is relayed, for the reasons above.
 
-We could have relayed to the second voter too, so that a write crossed once. But then one node's failure would stop the group's writes
-until it was noticed. Moving the lead away gets the same bytes without that, so it was not built.
-
 It differs from the first version in three ways.
 
 - **The relay has a queue**, of two indexes for each replica, and takes turns on its lane like a leader. The first version dropped
@@ -89,3 +86,14 @@ It differs from the first version in three ways.
 
 Over a third of the simulation's seeds now take some uplinks to be thin, at random. Seeds 1 to 1,600 pass, with 33,571 relayed appends.
 The relay is not in the Spin models, and has not been through `shapeshift chaos`. Snapshots are not relayed.
+
+## Once
+
+We also relayed to every voter beyond the nearest majority, so that under `owner` a write left its site once, and taught the model
+so. It is in the history, as "replica: relay to the voters that a write does not wait for". Groups then kept their lead behind the thin
+uplink, where their writers are. In the simulation `outpost-survey.yaml` recovered from its last surge, which it otherwise does not,
+and with one seed its mean fell from 56 ms to 41.
+
+With the other seed it failed 425 operations. The other sites' reads depend on that uplink too. At 90% of it a reader is late and is
+dropped, its reads then cross the link, and the queue never drains. One node's failure would also stop the group's writes until it
+was noticed. Moving the lead away gets a write across once with neither risk, so that is what a group does.

@@ -271,3 +271,5 @@ a queue (`-batch-scale` undoes that one). So a tenth is harsher than full size, 
 - Two of the new workloads could not have been recovered from in 15 s by any store. A plan fitted every phase, but the thin
   site needed half a minute to catch up, and its remote reads meanwhile were more than a fifth of the quiet mean.
   A workload must leave room for the backlog, as well as for the flow.
+That was the store's fault, and [was cured](link-capacity.md#what-failed). The test is `lab/sim/collapse_test.go`, and has passed under both
+disciplines since 1c68b7b, with its limits as they were.

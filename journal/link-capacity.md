@@ -1,0 +1,105 @@
+# Learning what a link can carry
+
+**In short.** Behind a link of 200 Mbit/s the store collapsed in two runs of three, although some plan fitted the link. It knew of
+a link only by its backlog, which comes too late and says nothing of which plan would fit. An operator could state each capacity, or
+the store could go on reacting to queues, or it could learn the capacity and price plans in bytes. We chose to learn: a site takes the
+rate at which its link queues to be its capacity. A group may then *spare* a thin site, whose replica gives up its roles and gets only
+the bandwidth that is left. `thin-hub-filing.yaml` went from up to 565,661 failed operations to none. [thin-links.md](thin-links.md) has every run.
+
+Unless a line says otherwise, its numbers are from [the simulation](simulation.md#links-with-capacity-and-work-that-takes-time), at a
+tenth or a fifth of the rate, with the caps scaled alike.
+
+## What fed on itself
+
+At 654249d the real lab did not even finish loading `thin-hub-filing.yaml`, and the simulation failed 22,133 of 685,000 operations.
+There was no one cause. Each of these alone keeps a full link full:
+
+| what happened | why it lasted | cure |
+| --- | --- | --- |
+| Late requests were sent again. | Up to 2.5 times the clients' bytes crossed the link, so they were later still. | [retries](retries.md) |
+| Entries that had queued for 3 s were dropped. | The follower rejected what came after, and all of it was sent again. | [feeding-followers](feeding-followers.md) |
+| A replica fell behind, and its site read remotely. | The reads took the bandwidth that catching up needed. | this entry, and [catching-up](catching-up.md) |
+| The hub is central, so it looked like the best leader whenever its queue was short. | Every group moved there at once, and the handover back had to cross the queue. | this entry, and [reservations](reservations.md) |
+
+The last is why most failures were at sites with no cap: their groups were being led from behind the thin link.
+
+## The options
+
+**Have the operator say.** It is exact while it is true. But the brief allows no tuning, links are shared with other traffic, and a
+backup route is thinner than the usual one. It was not built.
+
+**React to the backlog**, as before. A queue is a cliff: there is none at 95% of the capacity, and at 101% it has no bound. So a plan's
+predicted latency was best just after its own queue had drained, and the controller went back and forth. Its numbers are those above.
+
+**Learn it.** A link with room shows nothing of its size, but a full one shows a queue, and what comes out of it is the capacity.
+Probing ahead of need would fill production links on purpose, so the first surge pays for the lesson: about a second of queue.
+
+## The design
+
+`control/capacity` learns, `model/bytes.go` prices, and `control/links.go` decides.
+
+1. **Measure.** Each packet carries its sender's clock. The least one-way delay of the last minute is the path's own, and the excess is
+   queue. A report has the *least* excess in its 400 ms, since a full link delays every packet and a busy node only some.
+2. **Find the end.** A queue between two sites may be at either. It is laid to the end whose other traffic queues too. If most
+   sites seem full, the cause is one that they share, and nothing is learned.
+3. **Estimate.** Two level readings with a queue give a capacity, for that direction. It is *sure* if many connections and several nodes
+   shared the queue, and is then remembered for up to half an hour. Otherwise it lasts 10 s.
+4. **Price.** The model counts the bytes that a plan puts on each link: writes to the leader, entries to each replica, and remote reads.
+   A plan that would take a link past 85% cannot be chosen. Past 93%, or with a queue, bytes have a price, which doubles for as long as
+   that lasts. So groups leave in order of the latency that they lose for each byte saved, with no one in charge of the order.
+5. **Spare.** A spared replica neither reads nor leads, and votes only if there is no other. It is taken back once it has caught up, if
+   that lowers latency and the site grants the bytes.
+6. **Pace.** The site publishes a rate for background traffic: its capacity less the foreground. Now and then it lets go for 2.5 s, to
+   see whether the link has grown.
+7. **Pace imports.** Batches of new keys wait for a thin site. Overwrites do not, because a snapshot bounds what they leave to fetch.
+
+## What failed
+
+**Yielding by delay is not enough.** The Bulk lane already backed off when its own bytes queued, as LEDBAT does. But a link that serves
+connections in turn hardly delays a modest one. Catching up took half of the link, while one busy connection's replies waited for
+seconds. Hence the explicit pace.
+
+**Pacing then hid the queue** that would have confirmed the estimate. The estimate lapsed, a whole backlog went into the foreground, and
+the link was found again the hard way. Being held back now counts as evidence.
+
+**False capacities.** On 15 machines with no cap at all, a bulk load met the limits of single connections and machines, and sites
+"learned" 120 to 230 Mbit/s. Those moved groups at nightfall. That is why an estimate can be unsure.
+
+**Senders counted what they had dropped**, and so measured 160 Mbit/s on a link of 25. And one large packet, counted when it
+arrived, doubled an estimate.
+
+**Judging starvation by latency fed on itself.** A site whose reads waited long was allowed to catch up in the foreground. Behind a deep
+first-come queue, that catching up was what the reads waited for. Leaders now publish the bytes that their plans *would* send, which no
+queue inflates.
+
+**A site that seemed down got everything.** Behind a deep queue heartbeats come in bursts. The nodes counted as degraded, were neither
+spared nor waited for, and were sent their backlog in the foreground. For half a minute afterwards they also counted as flapping.
+
+**Loading.** A load that runs at the majority's speed leaves the thin site with nothing. It then reads everything over the link that it
+needs for catching up, and three workloads of six never recovered. We tried to let batches through at a trickle, and one batch lost the
+draw for two minutes. A chance of one in two was no cure either. Each batch now has 3 s in every 45, chosen by its first key, in which
+it goes ahead regardless.
+
+## What is not solved
+
+`outpost-survey.yaml` does not return to its quiet level. Perth writes at 66% of its link, so its group's lead moves away. The rate is
+overestimated just then, the entries seem not to fit on their way back, and Perth is spared. Its own reads now take 35% of the link, which
+leaves less than the writes add. When the surge ends it is a whole snapshot behind, and shares the link with every other group's.
+We measured two other designs, and kept neither:
+
+| at a fifth of the rate | mean, ms | last quiet phase, ms | failed |
+| --- | --- | --- | --- |
+| as it is, seeds 1 and 2 | 57, 56 | 36, 35 | 0, 0 |
+| let the fleeing group ignore whether its entries fit, seed 1 | 61 | | 0 |
+| keep the lead in Perth, and [send each entry once](ocean-relay.md#once), seeds 1 and 2 | 102, 41 | 9, 9 | 425, 0 |
+
+A slow site is better than a failed operation. The next thing to try is to give the background's bandwidth to one group at a time, in
+order of the reads that it would save, as snapshots already are.
+
+## Wrong guesses
+
+- We expected the cure to be mostly in the model. It was mostly in what was sent twice: with capacities learned and nothing else changed,
+  the six new workloads still failed 279,000 operations, and two did not load.
+- We expected the receiver's rate to be easy to read. Nearly every rule in `estimate.go` is there because some reading was false.
+- We thought that a thin link would be the rare case of a slow site. It is the reverse that matters: a busy node or a single connection
+  looks like a thin link, and a cluster with no caps must lose nothing by this. [thin-links.md](thin-links.md) has that check.
