@@ -49,3 +49,34 @@ func TestAThinHubDoesNotCollapse(t *testing.T) {
 		})
 	}
 }
+
+// Perth is 250 ms from the rest, and writes two thirds of what its link carries. Its leader must leave through a
+// full link, to an heir whose lag it learns only a round trip late.
+func TestAFarLeaderLeavesBeforeAnythingFails(t *testing.T) {
+	t.Parallel()
+	w := loadWorkload(t, "outpost-survey", spec.Scale{Rate: 0.1, Time: 0.5, Rows: 0.1})
+	quiet, upload := w.Phases[0], w.Phases[3]
+	upload.Start = quiet.End()
+	w.Phases = append(w.Phases[:1], upload)
+	expectNoFailures(t, PlayOptions{Workload: w, Seed: 2, BatchScale: 0.1})
+}
+
+// The island reads more of its own rows than its link could fetch, so it must have them when the load ends.
+func TestAnImportDoesNotLeaveAThinSiteBehind(t *testing.T) {
+	t.Parallel()
+	w := loadWorkload(t, "island-sale", spec.Scale{Rate: 0.1, Time: 0.5, Rows: 0.1})
+	w.Phases = w.Phases[:1]
+	expectNoFailures(t, PlayOptions{Workload: w, Seed: 1, BatchScale: 0.1})
+}
+
+func expectNoFailures(t *testing.T, o PlayOptions) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("it takes ten seconds")
+	}
+	var out strings.Builder
+	o.Out = &out
+	if run := Play(o); run.Failure != nil || run.All.Failed > 0 {
+		t.Errorf("%d operations failed, and the run with %v:\n%s", run.All.Failed, run.Failure, out.String())
+	}
+}

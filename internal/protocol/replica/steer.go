@@ -299,7 +299,7 @@ func (r *Replica) queueing(f *follower) bool {
 	return f.route != direct && len(f.inflight) > 0 || (f.waiting || late) && r.node.Out.Slow(f.id, f.lane)
 }
 
-// expireHandover has a leader carry on, if its heir has not taken over in time.
+// expireHandover ends the wait for a link to empty, and has a leader carry on if its heir has not taken over in time.
 func (r *Replica) expireHandover() {
 	l := r.lead
 	to, limit := l.successor, drainLasts
@@ -309,7 +309,12 @@ func (r *Replica) expireHandover() {
 	if to == 0 || r.node.Clock.Since(l.handoverAt) <= limit && !r.node.Peers.Suspect(to) {
 		return
 	}
-	invited := l.heir != 0
+	invited, f := l.heir != 0, r.follower(to)
+	if !invited && f != nil && f.route == direct && f.sent >= r.tail.last() && r.usable(f) && r.Leads() {
+		// The queue is all but empty. The heir may still seem late, since lag is known only a round trip after.
+		r.invite(to)
+		return
+	}
 	if l.successor, l.heir = 0, 0; invited {
 		r.owner.LeaderChanged()
 	}
