@@ -80,7 +80,62 @@ needs for catching up, and three workloads of six never recovered. We tried to l
 draw for two minutes. A chance of one in two was no cure either. Each batch now has 3 s in every 45, chosen by its first key, in which
 it goes ahead regardless.
 
+**A handover that never came.** A leader behind a full link waits up to 0.8 s for its heir to stop being late, and used to give up
+if it had not. But lag is known only a round trip afterwards. With Perth 250 ms away the queue had emptied, the heir still seemed late,
+and the flood was let in again, every 2 s for the whole surge: up to 4,517 operations failed at a tenth of the scale. A reviewer found it by
+playing a smaller scale than we had. The leader now invites its heir when the time is up, and four seeds fail nothing.
+
+## False capacities
+
+**With no caps, on separate machines, a bulk load takes 50 to 70 s where 654249d takes 30 to 32 s.** The day that follows is about as quick as before,
+and nothing fails. The cause is the pacing of imports, which thin links cannot do without. This is **not mended**.
+
+We used one set of 15 virtual machines of 6 cores and five generators of 4, with the delays of `five-regions.yaml` and no caps. Their traffic goes through
+tunnels that use their cores, and their speeds may differ by a factor of two. The workload is `harbourline.yaml` with all its rows, at half the rate and a quarter of
+the length. Each run had a fresh cluster, and the day began within 3 s of the last site's load. Every run is here, in order. No operation failed, and no answer was
+wrong, as far as each generator can tell from what it saw itself. Means are in milliseconds.
+
+| build | seed | load, s | day | closure | night | morning | all | capacities learned, Mbit/s | the last lapsed, s into the run |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 7938d69 | 1 | 56 | 11.7 | 13.7 | 87.2 | 21.4 | 29.0 | in 141, 164, 213, 331, 155; out 303 | 13 |
+| 654249d | 1 | 32 | 13.7 | 16.6 | 87.4 | 22.1 | 30.9 | | |
+| 7938d69 | 2 | 50 | 15.8 | 15.8 | 90.6 | 24.2 | 32.0 | in 128, 162, 437; out 124, 95, 466 | 21 |
+| 654249d | 2 | 30 | 13.9 | 15.4 | 88.5 | 22.2 | 30.7 | | |
+| 7938d69 | 2 | 70 | 14.8 | 14.0 | 88.7 | 23.7 | 30.6 | in 148, 153, 312; out 95, 191, 124, 44, 237 | 32 |
+| c46af44 | 2 | 54 | 14.5 | 14.7 | 87.1 | 21.7 | 30.2 | in 7, 5, 344, 209, 426; out 123, 86 | 16 |
+| c46af44, imports not paced | 2 | 36 | 23.6 | 17.1 | 90.3 | 22.2 | 34.4 | in 195, 354, 779; out 12, 142, 91 | 52 |
+
+Every capacity was learned during the load, and none afterwards. The two of 5 and 7 Mbit/s were learned in its first two seconds.
+
+`serve.paceImport` asks `Replica.OutrunsLink`, which goes by a learned capacity or, if there is none, by a guess from any lane that is `Slow`.
+Either one slows the load. With the guess alone, the load nearly stops in the table of 49 KB rows, at about one batch in 2 s for a site.
+We switched off each part in turn. The loads are of 7938d69, once each, so differences of 10 s may be noise. The last column is of c46af44 in the simulation:
+`island-sale` at a fifth, its first 20 s, one figure for each seed from 1.
+
+| variant | load without caps, s | failed behind a real cap |
+| --- | --- | --- |
+| as it is | 56, 50, 70 | 0, 0, 0, 0, 0, 0 |
+| imports not paced | 33 | 3,569; 3,169; 2,927; 3,929 |
+| capacities ignored | 37 | |
+| no guess | 46 | 0, 0, 0, 0, 0, 0 |
+| no guess, and capacities ignored | 26 | |
+| no guess, and no wait for a replica that needs a snapshot | 37 | |
+| no guess, and background traffic not paced | 37 | |
+| no guess, and 2 s of backlog allowed in place of 0.25 s | 52 | 3,000; 0; 3,139; 0; 0; 24 |
+
+The row at 26 s keeps the lanes' limits and the learner's slow start, so those are not the cause.
+
+Dropping the guess is the only change that seems harmless, but it is no clear gain, so it stays. Without it `island-sale`'s worst mean rose from 92 to 309 ms,
+and `studio-dailies` loaded in 28 s in place of 14. Five other capped workloads, with one seed each, did as well or slightly better.
+The start of `island-sale` is fragile either way: 7938d69 failed 877 (in 40 s), 0 and 146 operations with the guess, and 0, 42 and 0 without.
+
+A cure must probably tell a machine's limit from a link's. An import that is paced to a false capacity seldom sends enough to disprove it. We did not try
+pacing only by estimates that are sure, nor letting an import probe for more.
+
 ## What is not solved
+
+The first surge, before any capacity is known, can attract a leader into the thin site. With `outpost-survey.yaml` at a tenth of the rate (4 Mbit/s)
+and a hundredth of the rows, whose load teaches nothing, the lead came in and took 5 s to leave, and 105 of 34,572 operations failed.
 
 `outpost-survey.yaml` does not return to its quiet level. Perth writes at 66% of its link, so its group's lead moves away. The rate is
 overestimated just then, the entries seem not to fit on their way back, and Perth is spared. Its own reads now take 35% of the link, which
@@ -99,7 +154,7 @@ order of the reads that it would save, as snapshots already are.
 ## Wrong guesses
 
 - We expected the cure to be mostly in the model. It was mostly in what was sent twice: with capacities learned and nothing else changed,
-  the six new workloads still failed 279,000 operations, and two did not load.
+  five of the six new workloads still failed 279,000 operations, and the sixth did not load.
 - We expected the receiver's rate to be easy to read. Nearly every rule in `estimate.go` is there because some reading was false.
 - We thought that a thin link would be the rare case of a slow site. It is the reverse that matters: a busy node or a single connection
   looks like a thin link, and a cluster with no caps must lose nothing by this. [thin-links.md](thin-links.md) has that check.

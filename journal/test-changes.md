@@ -91,7 +91,7 @@ That number was rounded down too soon, to 54 from 56 under the race detector, an
 ## The changes that came with thin links
 
 Somebody who had made none of them read every change to a test, checker or fault model from 654249d to d1b28c8, and every later change to a new one.
-None hides a wrong answer or a lost write. Four were looser than they needed to be, and are narrowed. Two workloads were made easier, and still are.
+None hides a wrong answer or a lost write. Four were looser than they needed to be, and are narrowed. Two workloads were made easier, and one still is.
 Nothing changed in `lab/chaos`, `lab/history`, `.ci` or bench's checking of answers. The runs below are simulated, at c46af44 unless another commit is named.
 
 ### Weaker
@@ -110,7 +110,8 @@ network does not. It refused all five requests that it got. So the seeds say not
 **Two workloads were eased** by 468d9a8, just after the store had collapsed on them. The thin site's reads of others' rows fell from 500 a second to 50
 in `outpost-survey`, and from 400 to 150 in `middle-voter`. The reason given was that no store could catch up within 15 s. That holds for the first,
 with 135 MB to fetch at 5 MB/s. It is not shown for the second, with 100 MB at 7.5 MB/s. Nor does it cover `upload`, which is a surge and was eased too.
-With so few reads, "recovered" no longer means that the site has caught up. No test plays these files, and they are **not restored**. With seed 1:
+With so few reads, "recovered" no longer means that the site has caught up. `middle-voter` and the surge of `outpost-survey` have since been
+restored, and the failures below were [a bug, now fixed](link-capacity.md#what-failed). The quiet phases of `outpost-survey` stay eased. Before that, with seed 1:
 
 | | scale | failed | mean of `upload`, ms | back at the quiet level after each surge |
 | --- | --- | --- | --- | --- |

@@ -6,8 +6,6 @@
 # - flood: 12.8 MB/s. In both, the plan that fits has the ends lead and read their own rows, while Dakar lags in
 #   those groups and reads them remotely: 0.8 MB/s in. It leads its own rows: 2 x 0.4 MB/s out, the ends' writes to
 #   them (half of the batches, 0.8 MB/s in and 1.6 out) and their reads of them (1 MB/s out).
-#
-# While Dakar catches up in a lull, its 150 remote reads a second add a tenth to the quiet mean.
 name: middle-voter
 topology: ../topologies/thin-middle.yaml
 tables:
@@ -19,7 +17,7 @@ phases:
     streams:
       - {rate: 6000, op: get, table: booking, home: own, skew: 0.7}
       - {rate: 1000, op: get, table: booking, home: other, from: [lisbon, recife], skew: 0.9}
-      - {rate: 150, op: get, table: booking, home: other, from: [dakar], skew: 0.9}
+      - {rate: 400, op: get, table: booking, home: other, from: [dakar], skew: 0.9}
       - {rate: 400, op: put, table: booking, home: own, from: [lisbon, recife], skew: 0.4}
       - {rate: 10, op: batch, table: booking, home: other, from: [lisbon, recife], keys: 8}
       - {rate: 200, op: update, table: booking, home: own, from: [dakar]}
@@ -40,7 +38,7 @@ phases:
     streams:
       - {rate: 6000, op: get, table: booking, home: own, skew: 0.7}
       - {rate: 1000, op: get, table: booking, home: other, from: [lisbon, recife], skew: 0.9}
-      - {rate: 150, op: get, table: booking, home: other, from: [dakar], skew: 0.9}
+      - {rate: 400, op: get, table: booking, home: other, from: [dakar], skew: 0.9}
       - {rate: 400, op: put, table: booking, home: own, from: [lisbon, recife], skew: 0.4}
       - {rate: 10, op: batch, table: booking, home: other, from: [lisbon, recife], keys: 8}
       - {rate: 200, op: update, table: booking, home: own, from: [dakar]}
@@ -60,7 +58,7 @@ phases:
     streams:
       - {rate: 6000, op: get, table: booking, home: own, skew: 0.7}
       - {rate: 1000, op: get, table: booking, home: other, from: [lisbon, recife], skew: 0.9}
-      - {rate: 150, op: get, table: booking, home: other, from: [dakar], skew: 0.9}
+      - {rate: 400, op: get, table: booking, home: other, from: [dakar], skew: 0.9}
       - {rate: 400, op: put, table: booking, home: own, from: [lisbon, recife], skew: 0.4}
       - {rate: 10, op: batch, table: booking, home: other, from: [lisbon, recife], keys: 8}
       - {rate: 200, op: update, table: booking, home: own, from: [dakar]}

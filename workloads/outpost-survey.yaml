@@ -54,7 +54,7 @@ phases:
       - {rate: 3000, op: get, table: sample, home: other, from: [frankfurt, dublin, virginia], skew: 0.9}
       - {rate: 2000, op: get, table: crew, home: any, skew: 0.7}
       - {rate: 40, op: update, table: crew, home: own}
-      - {rate: 50, op: get, table: sample, home: other, from: [perth], skew: 0.9}
+      - {rate: 500, op: get, table: sample, home: other, from: [perth], skew: 0.9}
       - {rate: 300, op: put, table: sample, home: own, from: [frankfurt, dublin, virginia], skew: 0.3}
       - {rate: 2200, op: put, table: sample, home: own, from: [perth], skew: 0.3}
   - name: both
