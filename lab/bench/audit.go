@@ -16,7 +16,7 @@ const (
 	auditReaders  = 32
 
 	// Another process, or a write whose outcome was unknown, may change rows for a while after the end.
-	auditPatience = 3 * report.FailedWait
+	auditTimeout = 3 * report.FailedLatency
 )
 
 // tally is what one pass over a table adds up to.
@@ -84,7 +84,7 @@ func (b *Bench) auditWritten(v *verdict) {
 // nothing of the store but linearizable ranges, and no answer has to hold the whole table.
 func checkTotal(t *workload.Table, pass func() (tally, error)) error {
 	last, err := pass()
-	for deadline := time.Now().Add(auditPatience); err == nil; {
+	for deadline := time.Now().Add(auditTimeout); err == nil; {
 		var next tally
 		switch next, err = pass(); {
 		case err != nil:
@@ -133,7 +133,7 @@ func (b *Bench) readPage(page batch, reader *atomic.Int32) (*exchange, error) {
 	for {
 		turn := reader.Load()
 		e := &exchange{oracle: b.oracle, site: b.clients[b.share.Sites[turn]]}
-		e.begin(page.table, page.rows(), time.Now().Add(report.FailedWait))
+		e.begin(page.table, page.rows(), time.Now().Add(report.FailedLatency))
 		err := e.readRange()
 		if err == nil || asWrong(err) != nil || int(turn) == len(b.share.Sites)-1 {
 			return e, err

@@ -113,7 +113,7 @@ func dialSite(ctx context.Context, site string, nodes []cluster.Node) (*client.S
 		return nil, fmt.Errorf("the cluster has no node in %s; give it the sites of the workload's topology", site)
 	}
 	clients := client.Dial(ctx, addresses)
-	for deadline := time.Now().Add(report.FailedWait); !clients.Reachable(); time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(report.FailedLatency); !clients.Reachable(); time.Sleep(time.Millisecond) {
 		if ctx.Err() != nil || time.Now().After(deadline) {
 			clients.Close()
 			silence := fmt.Errorf("no node of %s answers at %v; is the cluster up?", site, addresses)

@@ -22,8 +22,8 @@ const (
 	loadersPerSite = 32
 
 	// The store may be splitting groups or shedding load, so a batch gets far longer than an operation.
-	batchPatience = 2 * time.Minute
-	reloadPause   = 100 * time.Millisecond
+	batchTimeout = 2 * time.Minute
+	reloadPause  = 100 * time.Millisecond
 )
 
 // batch is a run of consecutive rows of one site.
@@ -104,7 +104,7 @@ func (b *Bench) ownBatches(site int) iter.Seq[batch] {
 // could do harm, and that would show as a changed total.
 func (b *Bench) loadBatch(site int, batch batch) error {
 	e := exchange{oracle: b.oracle, site: b.clients[site]}
-	e.begin(batch.table, batch.rows(), time.Now().Add(batchPatience))
+	e.begin(batch.table, batch.rows(), time.Now().Add(batchTimeout))
 	_, err := e.write(false)
 	for errors.Is(err, client.ErrUnknownOutcome) && time.Now().Before(e.deadline) {
 		time.Sleep(reloadPause)

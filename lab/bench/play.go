@@ -163,13 +163,13 @@ func (p *play) newWorker(site int) func(workload.Arrival) {
 	var rows []workload.Row
 	return func(a workload.Arrival) {
 		o := outcome{Arrival: a, sent: p.now()}
-		if o.sent-a.Due >= report.FailedWait {
+		if o.sent-a.Due >= report.FailedLatency {
 			p.finish(o, errNoRoom)
 			return
 		}
 		source.Seed(a.Seed, uint64(a.Due))
 		rows = a.Flow.Keys.Draw(rows, rng)
-		e.begin(a.Flow.Stream.Table, rows, p.start.Add(a.Due+report.FailedWait))
+		e.begin(a.Flow.Stream.Table, rows, p.start.Add(a.Due+report.FailedLatency))
 		var err error
 		o.conflicts, err = e.perform(a.Flow.Stream.Op, 1+rng.Int32N(maxPayment))
 		p.finish(o, err)
@@ -178,7 +178,7 @@ func (p *play) newWorker(site int) func(workload.Arrival) {
 
 func (p *play) finish(o outcome, err error) {
 	o.ended = p.now()
-	if err == nil && o.ended-o.Due > report.FailedWait {
+	if err == nil && o.ended-o.Due > report.FailedLatency {
 		err = errTooLate
 	}
 	if err != nil {

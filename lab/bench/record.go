@@ -55,7 +55,7 @@ func (r *recorder) record(o outcome) {
 		cell = &report.Histogram{}
 		r.cells[key] = cell
 	}
-	for _, h := range [...]*report.Histogram{cell, &r.second(o.Due).Waits, &r.recent} {
+	for _, h := range [...]*report.Histogram{cell, &r.second(o.Due).Latencies, &r.recent} {
 		if o.failed {
 			h.AddFailure()
 		} else {
@@ -96,7 +96,7 @@ func (r *recorder) addTo(run *report.Run) {
 	for key, waits := range r.cells {
 		cells = append(cells, report.Cell{
 			Phase: key.phase, Half: key.half, Site: r.site,
-			Op: string(key.stream.Op), Stream: key.stream.Label, Waits: *waits,
+			Op: string(key.stream.Op), Stream: key.stream.Label, Latencies: *waits,
 		})
 	}
 	slices.SortFunc(cells, func(a, b report.Cell) int {

@@ -17,8 +17,8 @@ const (
 	splitsInFlight = 256
 	// Groups are born on their parents' nodes. Until there are so many for each node, they are given
 	// time to spread, as they would while real data grew.
-	groupsPerNode  = 6
-	spreadPatience = 2 * time.Minute
+	groupsPerNode = 6
+	spreadTimeout = 2 * time.Minute
 )
 
 // Split divides the tables into about so many groups, of equal size. That lets a little data stand for a
@@ -57,9 +57,9 @@ func (b *Bench) Split(ctx context.Context, groups int) error {
 // awaitSpread returns once no group has moved for a few seconds, or it has waited long enough.
 func awaitSpread(ctx context.Context, node admin.Client) error {
 	moving := func(g admin.Group) bool {
-		return g.Switching || g.Down || len(g.Copies) != len(slices.Compact(g.Copies))
+		return g.Switching || g.Down || len(g.Replicas) != len(slices.Compact(g.Replicas))
 	}
-	for calm, deadline := 0, time.Now().Add(spreadPatience); calm < 6 && time.Now().Before(deadline); calm++ {
+	for calm, deadline := 0, time.Now().Add(spreadTimeout); calm < 6 && time.Now().Before(deadline); calm++ {
 		time.Sleep(time.Second)
 		var groups []admin.Group
 		if err := node.Get(ctx, "/api/groups", &groups); err != nil {

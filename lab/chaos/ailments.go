@@ -98,10 +98,10 @@ func Drain(ctx context.Context, node cluster.Node) error {
 }
 
 func drained(ctx context.Context, node cluster.Node) error {
-	var status struct{ Copies int }
+	var status struct{ Replicas int }
 	err := Admin(node.Admin).Get(ctx, "status", &status)
-	if err == nil && status.Copies > 0 {
-		return unmet("%s still has %d copies", node.Name, status.Copies)
+	if err == nil && status.Replicas > 0 {
+		return unmet("%s still has %d copies", node.Name, status.Replicas)
 	}
 	return err
 }

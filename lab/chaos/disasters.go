@@ -48,12 +48,12 @@ func (in *injector) withOwnedGroup(ctx context.Context, act func(ownedGroup) err
 	owned := ownedGroup{shelf: c.shelf}
 	newest := only(c.Keys.receipt(c.shelf, c.era(), ""))
 	err = in.load.await(ctx, in.adminOutside(nil), eachGroup(newest, func(g Group) error {
-		if g.Switching || len(g.Voters) != 3 || len(g.Copies) != len(in.lab.Sites()) {
+		if g.Switching || len(g.Voters) != 3 || len(g.Replicas) != len(in.lab.Sites()) {
 			return unmet("a group is still %+v", g)
 		}
 		owned.voters = nil
 		for _, site := range g.Voters {
-			owned.voters = append(owned.voters, in.node(g.Nodes[slices.Index(g.Copies, site)]))
+			owned.voters = append(owned.voters, in.node(g.Nodes[slices.Index(g.Replicas, site)]))
 		}
 		return nil
 	}))
@@ -71,7 +71,7 @@ func (in *injector) mountWrongly(ctx context.Context, f history.Fault) error {
 	if err := in.inflict(ctx, o); err != nil {
 		return err
 	}
-	return in.awaitCopies(ctx)
+	return in.awaitReplicas(ctx)
 }
 
 // writeBehindACut cuts a group's leader and one more voter off from the rest, and has them
@@ -130,5 +130,5 @@ func (in *injector) cutPower(ctx context.Context, f history.Fault, apply func() 
 	if err := in.inflict(ctx, outage{Fault: f, hold: shortestHold + in.hold(), apply: apply, undo: undo}); err != nil {
 		return err
 	}
-	return in.awaitCopies(ctx)
+	return in.awaitReplicas(ctx)
 }

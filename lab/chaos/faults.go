@@ -195,16 +195,16 @@ func (in *injector) destroy(ctx context.Context, f history.Fault, lose func(targ
 	if err := in.strike(ctx, f, in.anyHold(), lose, in.lab.Start); err != nil {
 		return err
 	}
-	return in.awaitCopies(ctx)
+	return in.awaitReplicas(ctx)
 }
 
-// awaitCopies waits until each group has been seen at rest with a copy in every site, and none counts
+// awaitReplicas waits until each group has been seen at rest with a copy in every site, and none counts
 // on a node that was removed. Under forced changes the groups need never all be at rest at once.
-func (in *injector) awaitCopies(ctx context.Context) error {
+func (in *injector) awaitReplicas(ctx context.Context) error {
 	sleep(ctx, calm) // until a loss shows in the list of groups
 	whole := map[uint64]bool{}
 	groups := eachGroup(everything, func(g Group) error {
-		whole[g.ID] = whole[g.ID] || !g.Switching && sameSet(g.Copies, in.lab.Sites())
+		whole[g.ID] = whole[g.ID] || !g.Switching && sameSet(g.Replicas, in.lab.Sites())
 		if !whole[g.ID] {
 			return unmet("a group is still %+v", g)
 		}
@@ -216,7 +216,7 @@ func (in *injector) awaitCopies(ctx context.Context) error {
 		}
 		members, err := via.members(ctx)
 		for _, m := range members { // only this listing counts the system group
-			if m.Standing == removed || m.Copies == nil {
+			if m.Standing == removed || m.Replicas == nil {
 				return unmet("some group may still count on the old %s", m.Name)
 			}
 		}

@@ -54,7 +54,7 @@ func (in *injector) setPolicy(ctx context.Context, via Admin, c *changer, from, 
 		if err := checkVotingSites(g, min(votingSites[from.Survive], votingSites[to.Survive])); err != nil {
 			return err
 		}
-		if g.Switching || !sameSet(g.Copies, sites) || checkVotingSites(g, votingSites[to.Survive]) != nil {
+		if g.Switching || !sameSet(g.Replicas, sites) || checkVotingSites(g, votingSites[to.Survive]) != nil {
 			return unmet("a group is still %+v", g)
 		}
 		return nil
@@ -187,7 +187,7 @@ func (in *injector) moveSites(ctx context.Context, f history.Fault) error {
 	if err := in.setPolicy(ctx, in.adminOutside(nil), c, to, policy{}); err != nil {
 		return err
 	}
-	return in.awaitCopies(ctx)
+	return in.awaitReplicas(ctx)
 }
 
 // nodeAndSite picks a node, and a site other than its own.
@@ -255,7 +255,7 @@ func (in *injector) loseNodeAndSite(ctx context.Context, f history.Fault, operat
 	if err := in.strike(ctx, first, 0, lose, in.lab.Start); err != nil {
 		return err
 	}
-	return in.awaitCopies(ctx)
+	return in.awaitReplicas(ctx)
 }
 
 // drainOrder is obeyed once the node has no replica, and no group has been short of voters for it.

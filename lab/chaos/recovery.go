@@ -90,5 +90,5 @@ func (in *injector) recoverFrom(ctx context.Context, f history.Fault, g ownedGro
 	if err := in.inflict(ctx, o); err != nil {
 		return err
 	}
-	return in.awaitCopies(ctx)
+	return in.awaitReplicas(ctx)
 }

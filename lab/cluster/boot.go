@@ -145,7 +145,7 @@ func (l *Lab) checkSettled(ctx context.Context, n *node, isNew bool) error {
 	var groups []struct {
 		ID        uint64   `json:"id"`
 		Protocol  string   `json:"protocol"`
-		Copies    []string `json:"copies"`
+		Replicas  []string `json:"copies"`
 		Voters    []string `json:"voters"`
 		Switching bool     `json:"switching"`
 		Down      bool     `json:"down"`
@@ -159,7 +159,7 @@ func (l *Lab) checkSettled(ctx context.Context, n *node, isNew bool) error {
 	for _, group := range groups {
 		allVote := isNew && (group.Protocol == "rowaa" || group.Protocol == "quorum")
 		for _, site := range l.topology.Sites {
-			if !slices.Contains(group.Copies, site) {
+			if !slices.Contains(group.Replicas, site) {
 				return fmt.Errorf("group %d has no copy in %s", group.ID, site)
 			}
 			if allVote && !slices.Contains(group.Voters, site) {

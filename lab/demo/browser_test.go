@@ -63,7 +63,7 @@ func openBrowser(t *testing.T) page {
 
 func (p page) do(steps ...chromedp.Action[chromedp.Void]) {
 	p.t.Helper()
-	ctx, cancel := context.WithTimeout(p.ctx, patience)
+	ctx, cancel := context.WithTimeout(p.ctx, timeout)
 	defer cancel()
 	if err := chromedp.Do(ctx, steps...); err != nil {
 		p.t.Fatal(err)
@@ -72,7 +72,7 @@ func (p page) do(steps ...chromedp.Action[chromedp.Void]) {
 
 func (p page) await(condition string) {
 	p.t.Helper()
-	labtest.Eventually(p.t, patience, condition, func() bool {
+	labtest.Eventually(p.t, timeout, condition, func() bool {
 		holds, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool]("Boolean("+condition+")"))
 		return err == nil && holds
 	})

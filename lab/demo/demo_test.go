@@ -20,7 +20,7 @@ import (
 
 func TestMain(m *testing.M) { labtest.Main(m) }
 
-const patience = 90 * time.Second
+const timeout = 90 * time.Second
 
 // A show is `shapeshift demo`, running in an empty directory that is also its temporary one.
 type show struct {
@@ -85,7 +85,7 @@ func start(t *testing.T, flags ...string) *show {
 
 func (s *show) await(pattern string) (match []string) {
 	s.t.Helper()
-	labtest.Eventually(s.t, patience, pattern, func() bool {
+	labtest.Eventually(s.t, timeout, pattern, func() bool {
 		match = regexp.MustCompile(pattern).FindStringSubmatch(s.printed())
 		return match != nil
 	})
@@ -97,7 +97,7 @@ func (s *show) checkEnd() {
 	s.t.Helper()
 	select {
 	case <-s.ended:
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		s.t.Fatal("the demo does not end")
 	}
 	if !s.process.ProcessState.Success() {
@@ -122,7 +122,7 @@ func TestADayEndsWithTheWaitsByPhase(t *testing.T) {
 
 func TestInterruptWhileStarting(t *testing.T) {
 	s := launch(t)
-	labtest.Eventually(t, patience, "the first node", func() bool {
+	labtest.Eventually(t, timeout, "the first node", func() bool {
 		logs, _ := filepath.Glob(filepath.Join(s.dir, "*", "*.log"))
 		return len(logs) > 0
 	})

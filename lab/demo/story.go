@@ -227,6 +227,6 @@ func (s *story) endDay(run *report.Run) {
 	_ = table.Flush() // nobody is listening
 	fmt.Fprintf(s.out, "\nEvery answer was checked, and %d were wrong.\n", summary.Wrong)
 	if summary.Failures > 0 {
-		fmt.Fprintf(s.out, "An operation that failed, as in a site that is cut off, counts as %v.\n", report.FailedWait)
+		fmt.Fprintf(s.out, "An operation that failed, as in a site that is cut off, counts as %v.\n", report.FailedLatency)
 	}
 }

@@ -105,9 +105,9 @@ func Binary(t testing.TB) string {
 }
 
 // Eventually waits for a condition, and ends the test if it does not hold within the time given.
-func Eventually(t testing.TB, patience time.Duration, what string, holds func() bool) {
+func Eventually(t testing.TB, timeout time.Duration, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !holds(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("gave up waiting: ", what)
 		}

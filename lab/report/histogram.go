@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// FailedWait is how long an operation may go unanswered, and what a failed one counts as.
-const FailedWait = 10 * time.Second
+// FailedLatency is how long an operation may go unanswered, and what a failed one counts as.
+const FailedLatency = 10 * time.Second
 
 // Waits are kept in microseconds, in 64 buckets for each power of two, so a quantile is within 0.8%.
 const (
@@ -37,8 +37,8 @@ func middleOf(bucket int) float64 {
 }
 
 // Add records one wait.
-func (h *Histogram) Add(wait time.Duration) {
-	micros := max(wait+time.Microsecond/2, 0).Microseconds()
+func (h *Histogram) Add(latency time.Duration) {
+	micros := max(latency+time.Microsecond/2, 0).Microseconds()
 	bucket := bucketOf(micros)
 	h.grow(bucket + 1)
 	h.buckets[bucket]++
@@ -49,7 +49,7 @@ func (h *Histogram) Add(wait time.Duration) {
 
 // AddFailure records an operation that got no answer.
 func (h *Histogram) AddFailure() {
-	h.Add(FailedWait)
+	h.Add(FailedLatency)
 	h.failures++
 }
 

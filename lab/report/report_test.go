@@ -14,19 +14,19 @@ import (
 func TestQuantilesAreWithinOnePercent(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	var (
-		halves [2]Histogram
-		waits  []float64
+		halves    [2]Histogram
+		latencies []float64
 	)
 	for i := range 100_000 {
 		micros := math.Floor(math.Exp(rng.Float64() * 16))
-		waits = append(waits, micros/1000)
+		latencies = append(latencies, micros/1000)
 		halves[i%2].Add(time.Duration(micros) * time.Microsecond)
 	}
-	slices.Sort(waits)
+	slices.Sort(latencies)
 	halves[0].Merge(&halves[1])
 	s := halves[0].Stats()
 	for rank, got := range map[int]float64{50_000: s.P50, 99_000: s.P99, 99_900: s.P999, 100_000: s.Max} {
-		if want := waits[rank-1]; math.Abs(got-want) > want/100 {
+		if want := latencies[rank-1]; math.Abs(got-want) > want/100 {
 			t.Errorf("wait number %d is %g, not %g", rank, got, want)
 		}
 	}
@@ -40,21 +40,21 @@ func example(site string) *Run {
 		Shares: []Share{{site, 1, 1}},
 	}
 	for second := range 20 {
-		var waits Histogram
-		waits.Add(10 * time.Millisecond)
+		var latencies Histogram
+		latencies.Add(10 * time.Millisecond)
 		if second >= 10 && second < 13 {
-			waits.Add(190 * time.Millisecond)
+			latencies.Add(190 * time.Millisecond)
 		}
-		r.Seconds = append(r.Seconds, Second{Second: second, Site: site, Waits: waits})
-		r.Cells = append(r.Cells, Cell{second / 10, 1 + second%10/5, site, "get", "get t own", waits})
+		r.Seconds = append(r.Seconds, Second{Second: second, Site: site, Latencies: latencies})
+		r.Cells = append(r.Cells, Cell{second / 10, 1 + second%10/5, site, "get", "get t own", latencies})
 	}
 	return r
 }
 
 func TestMergedSummarySurvivesSaving(t *testing.T) {
 	a, b := example("a"), example("b")
-	b.Cells[0].Waits = Histogram{}
-	b.Cells[0].Waits.AddFailure()
+	b.Cells[0].Latencies = Histogram{}
+	b.Cells[0].Latencies.AddFailure()
 	a.Cluster.Switches = []Switch{
 		{At: 11, Start: "a", End: "m", Delay: 40, PredictedAfter: 11, PredictedAlike: 10, MeasuredAfter: 10},
 		{At: 12, Start: "m"},

@@ -132,20 +132,20 @@ type Census struct {
 
 // Cell holds the waits of one stream, from one site, in one half of a phase.
 type Cell struct {
-	Phase  int       `json:"phase"`
-	Half   int       `json:"half"` // 1 or 2
-	Site   string    `json:"site"`
-	Op     string    `json:"op"`
-	Stream string    `json:"stream"`
-	Waits  Histogram `json:"waits"`
+	Phase     int       `json:"phase"`
+	Half      int       `json:"half"` // 1 or 2
+	Site      string    `json:"site"`
+	Op        string    `json:"op"`
+	Stream    string    `json:"stream"`
+	Latencies Histogram `json:"waits"`
 }
 
 // Second holds the waits of one site in one second.
 type Second struct {
-	Second int       `json:"second"`
-	Site   string    `json:"site"`
-	Stall  float64   `json:"stall_ms"` // the longest time, starting now, with work due and no answer at all
-	Waits  Histogram `json:"waits"`
+	Second    int       `json:"second"`
+	Site      string    `json:"site"`
+	Stall     float64   `json:"stall_ms"` // the longest time, starting now, with work due and no answer at all
+	Latencies Histogram `json:"waits"`
 }
 
 // Err says why the run's figures must not be used, if there is a reason. Failed operations are not one.

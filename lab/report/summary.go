@@ -198,7 +198,7 @@ func (r *Run) series(site string) []Point {
 			for len(seconds) <= s.Second {
 				seconds = append(seconds, Histogram{})
 			}
-			seconds[s.Second].Merge(&s.Waits)
+			seconds[s.Second].Merge(&s.Latencies)
 		}
 	}
 	points := make([]Point, len(seconds))
@@ -220,17 +220,17 @@ func (r *Run) faultEffect(i int, sites []Row) FaultEffect {
 	effect.Until = min(effect.Until, r.Phases[len(r.Phases)-1].End)
 	for _, site := range sites {
 		var (
-			waits Histogram
-			stall float64
+			latencies Histogram
+			stall     float64
 		)
 		for j := range r.Seconds {
 			s := &r.Seconds[j]
 			if s.Site == site.Name && from <= float64(s.Second) && float64(s.Second) < effect.Until {
-				waits.Merge(&s.Waits)
+				latencies.Merge(&s.Latencies)
 				stall = max(stall, s.Stall)
 			}
 		}
-		effect.Sites = append(effect.Sites, SiteEffect{Row{site.Name, waits.Stats()}, stall})
+		effect.Sites = append(effect.Sites, SiteEffect{Row{site.Name, latencies.Stats()}, stall})
 	}
 	return effect
 }
@@ -259,7 +259,7 @@ func byStream(c *Cell) string { return c.Stream }
 func (cs cells) stats() Stats {
 	var all Histogram
 	for _, c := range cs {
-		all.Merge(&c.Waits)
+		all.Merge(&c.Latencies)
 	}
 	return all.Stats()
 }

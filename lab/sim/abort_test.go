@@ -8,7 +8,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -18,7 +18,7 @@ import (
 // A delete over 256 groups. Its first replies are lost, one group splits, and one busy node refuses a resent prepare.
 func TestAWideTransactionIsSeenAndThenAborted(t *testing.T) {
 	s := newScript(t, 2, 1, 1)
-	s.tuning.knobs.VoteWindow = 256 // so that the split leaves one half waiting for room
+	s.tuning.knobs.PrepareWindow = 256 // so that the split leaves one half waiting for room
 	s.move(0, 1, 3, 4)
 	for key := range 4 {
 		s.put(1, key, bound)
@@ -39,18 +39,18 @@ func TestAWideTransactionIsSeenAndThenAborted(t *testing.T) {
 		case *wire.Request:
 			if p, ok := m.Body.(*wire.Propose); ok && m.Hops == 0 && is[*group.Prepare](p.Request) {
 				if start := p.Request.Footprint().All[0].Start; start == keyName(0) {
-					first = m.Call
+					first = m.ID
 				} else if start == keyName(2) && resent == 0 {
-					resent = m.Call
+					resent = m.ID
 				}
 			}
 		case *wire.Reply:
-			if to.disk.id == 2 && resent != 0 && m.Call == resent {
-				*m = wire.Reply{Call: m.Call, Disposition: wire.Busy} // as admission control would
+			if to.disk.id == 2 && resent != 0 && m.ID == resent {
+				*m = wire.Reply{ID: m.ID, Disposition: wire.Busy} // as admission control would
 			}
 			// Replies to node 2 are lost for 1.5 s, but for the second from the first group.
 			since := s.now - began
-			return to.disk.id == 2 && since < 1500*time.Millisecond && !(m.Call == first && since > 800*time.Millisecond)
+			return to.disk.id == 2 && since < 1500*time.Millisecond && !(m.ID == first && since > 800*time.Millisecond)
 		}
 		return false
 	})
@@ -78,14 +78,14 @@ func TestARemovedCoordinatorIsNotToldThatItsWriteWasRefused(t *testing.T) {
 	hear := s.network.censor(func(to *machine, m wire.Message) bool {
 		return to.disk.id == 2 && (is[*wire.Reply](m) || is[*wire.Located](m))
 	})
-	s.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 2 && is[*wire.Roster](m) })
+	s.network.censor(func(to *machine, m wire.Message) bool { return to.disk.id == 2 && is[*wire.Membership](m) })
 	attempts := s.swallow(proposes[*group.Prepare])
 	write := s.startPuts(2, 0, 3)
 	s.sleep(200 * time.Millisecond)
 	s.cutAt(2)
-	next := s.nextRoster()
-	next.Members[1].Standing = roster.Removed
-	s.byID[1].process.input(func() { s.byID[1].process.host.SetRoster(next) })
+	next := s.nextMembership()
+	next.Members[1].Standing = membership.Removed
+	s.byID[1].process.input(func() { s.byID[1].process.host.SetMembership(next) })
 	s.expect(6*time.Second, func() error {
 		if !s.leaders()[keys.Users.Start].State().Dismissed(group.RequestID{Node: 2}) {
 			return errors.New("node 2 has not been dismissed")

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -16,7 +16,7 @@ import (
 
 // acceptable reports whether the admin API would allow a roster. It is also refused if it has shrunk
 // the cluster to where the default policy no longer survives anything.
-func (o *operator) acceptable(r *roster.Roster) bool {
+func (o *operator) acceptable(r *membership.View) bool {
 	nodes := r.Census()
 	need := policy.Policy{}.Need(nodes)
 	whole := need.Voters >= min(3, len(o.machines)) && need.Sites >= min(3, len(o.scenario.sites))
@@ -26,13 +26,13 @@ func (o *operator) acceptable(r *roster.Roster) bool {
 // setPolicy changes what one key or all must survive, and which sites may hold them.
 func (o *operator) setPolicy() string {
 	key := keyName(o.IntN(o.scenario.keys))
-	p := o.roster.Policies.Get(pick(o.world, "", "", keys.Bare(key)))
+	p := o.members.Policies.Get(pick(o.world, "", "", keys.Bare(key)))
 	p.Survive = pick(o.world, 0, policy.SurviveNode, policy.SurviveNode, policy.SurviveSite, policy.SurviveTwoSites)
 	p.Sites = nil
-	if sites := shuffled(o.world, o.roster.Sites()); o.chance(0.7) {
+	if sites := shuffled(o.world, o.members.Sites()); o.chance(0.7) {
 		p.Sites = slices.Sorted(slices.Values(sites[:min(len(sites), pick(o.world, 1, 2, 2, 3, 3, 3, 4))]))
 	}
-	if o.publish(func(next *roster.Roster) { next.Policies = next.Policies.With(p) }) {
+	if o.publish(func(next *membership.View) { next.Policies = next.Policies.With(p) }) {
 		o.note("policy", "%+v", p)
 	}
 	return key
@@ -43,8 +43,8 @@ func (o *operator) aimTooLow() string {
 	key := keyName(o.IntN(o.scenario.keys))
 	few := shuffled(o.world, o.place())
 	few = few[:min(len(few), 1+o.IntN(2))]
-	goal := plan.Layout{Protocol: plan.Quorum, Leader: few[0], Copies: plan.NewNodes(few...)}
-	goal.Voters = goal.Copies
+	goal := plan.Layout{Protocol: plan.Quorum, Leader: few[0], Replicas: plan.NewNodes(few...)}
+	goal.Voters = goal.Replicas
 	o.counts["goal with too few voters"]++
 	o.aim(key, goal)
 	return key
@@ -52,8 +52,8 @@ func (o *operator) aimTooLow() string {
 
 // raiseAims replaces, sooner or later, the goals that the rule will never let a group reach.
 func (o *operator) raiseAims() {
-	for _, r := range o.copies() {
-		need, has := o.least(r.State().Span, o.roster), strengthOf(r.Goal().Voters, o.roster)
+	for _, r := range o.replicas() {
+		need, has := o.least(r.State().Span, o.members), strengthOf(r.Goal().Voters, o.members)
 		short := has.voters < need.voters || has.sites < need.sites || o.lopsided(r.Goal().Voters)
 		if r.Leads() && !o.scenario.controlled && short && r.Blocker().Kind != 0 && o.chance(0.3) {
 			o.aim(r.State().Span.Start, o.layout(r.Goal().Protocol, nil))
@@ -118,10 +118,10 @@ func (o *operator) showEmpty(m *machine, boots int) {
 // successor joins with an empty disk, and gets no replicas until the fault ends.
 func decommission(n *nemesis, victims []*machine, lasts time.Duration) {
 	m := victims[0]
-	stand := func(standing roster.Standing) bool {
-		return n.publish(func(next *roster.Roster) { next.Members[m.disk.id-1].Standing = standing })
+	stand := func(standing membership.Standing) bool {
+		return n.publish(func(next *membership.View) { next.Members[m.disk.id-1].Standing = standing })
 	}
-	if !n.scenario.controlled || m.disk.old || !stand(roster.Draining) {
+	if !n.scenario.controlled || m.disk.old || !stand(membership.Draining) {
 		return
 	}
 	n.note("decommission", "n%d for %v", m.disk.id, 3*lasts)
@@ -130,14 +130,14 @@ func decommission(n *nemesis, victims []*machine, lasts time.Duration) {
 	}
 	n.until(3*lasts, func() {
 		n.boot(m, false)
-		stand(roster.Active)
+		stand(membership.Active)
 	})
 	n.whenSpared(m, n.now+3*lasts, func() {
 		n.note("removal", "of n%d", m.disk.id)
-		standing := n.roster.Members[m.disk.id-1].Standing
+		standing := n.members.Members[m.disk.id-1].Standing
 		n.crash(m)
 		n.enrol(m)
-		n.roster.Members[m.disk.id-1].Standing, n.backup = standing, nil
+		n.members.Members[m.disk.id-1].Standing, n.backup = standing, nil
 		n.boot(m, false)
 	})
 }
@@ -155,7 +155,7 @@ func (o *operator) whenSpared(m *machine, deadline time.Duration, remove func())
 		o.after(400*time.Millisecond, try)
 		o.census(pick(o.world, o.machines...).process, keys.System.Start, nil, func(groups []wire.GroupStatus) {
 			needs := func(g wire.GroupStatus) bool {
-				return !g.Spares(id, o.roster) || m.process != nil && g.Plan.Copies.Has(id)
+				return !g.Spares(id, o.members) || m.process != nil && g.Plan.Replicas.Has(id)
 			}
 			if wanted() && !slices.ContainsFunc(groups, needs) {
 				o.checkRemoval(id, groups)

@@ -31,7 +31,7 @@ func TestASiteThatIsFarBehindServesInOneRoundTrip(t *testing.T) {
 	for key, voters := range []plan.Nodes{{3, 1, 5}, {6, 2, 4}, {2, 4, 6}} {
 		s.aim(keyName(key), plan.Layout{
 			Protocol: plan.Owner, Leader: voters[0], Readers: voters[:1],
-			Voters: plan.NewNodes(voters...), Copies: plan.NewNodes(voters...).With(7),
+			Voters: plan.NewNodes(voters...), Replicas: plan.NewNodes(voters...).With(7),
 		})
 	}
 	s.sleep(2 * time.Minute)

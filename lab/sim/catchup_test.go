@@ -20,7 +20,7 @@ func (s *script) write(through plan.NodeID, key, size int) {
 	s.clients.send(s.byID[through].process, o, func() {})
 }
 
-func TestACopyCatchesUpAlthoughItsGroupOutwritesTheLogBudget(t *testing.T) {
+func TestAReplicaCatchesUpAlthoughItsGroupOutwritesTheLogBudget(t *testing.T) {
 	s := newScript(t, 1, 1, 1)
 	s.quorum(1, 2, 3)
 	s.crash(s.byID[3])
@@ -82,7 +82,7 @@ func TestANodeThatMissedManySplitsCatchesUp(t *testing.T) {
 	// The old group leaves node 1 and comes back, which puts it behind others in the order of ticks.
 	for _, id := range []plan.NodeID{2, 1} {
 		all := plan.Nodes{1, 2, 3}
-		s.aim(keyName(0), plan.Layout{Protocol: plan.Rowaa, Leader: id, Copies: all, Voters: all, Readers: all})
+		s.aim(keyName(0), plan.Layout{Protocol: plan.Rowaa, Leader: id, Replicas: all, Voters: all, Readers: all})
 		s.sleep(3 * time.Second)
 	}
 	s.network.links[0][2].delay, s.network.links[2][0].delay = 75*time.Millisecond, 75*time.Millisecond

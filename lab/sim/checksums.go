@@ -69,7 +69,7 @@ func (c *cluster) judgeSums(state *group.State, compare *group.Compare) {
 		}
 	}
 	c.counts["comparison of checksums applied"]++
-	if state.Quarantined {
+	if state.Diverged {
 		c.counts["replica quarantined"]++
 	}
 }
@@ -97,16 +97,16 @@ func (c *cluster) endChecks() {
 // checkEveryGroup does what `shapeshift check` does, until all the replicas of every group have agreed.
 func (c *cluster) checkEveryGroup(limit time.Duration, trusted plan.NodeID) bool {
 	var since kv.Revision
-	for p := range c.copies() {
+	for p := range c.replicas() {
 		since = max(since, p.host.Reading())
 	}
 	return c.await(limit, func() (obstacle error) {
 		leaders := c.leaders()
-		for p, r := range c.copies() {
+		for p, r := range c.replicas() {
 			state, found := r.State(), r.State().Comparison
-			agreed := found.At >= since && slices.Equal(found.Compared, state.Plan.Copies) && !found.Troubled()
+			agreed := found.At >= since && slices.Equal(found.Compared, state.Plan.Replicas) && !found.Troubled()
 			if leaders[state.Span.Start] == r && !agreed {
-				obstacle = fmt.Errorf("the last check found %+v: %s", found, describeCopy(r))
+				obstacle = fmt.Errorf("the last check found %+v: %s", found, describeReplica(r))
 				order := wire.CheckOrder{Since: max(since, found.At+1), Trusted: trusted}
 				p.input(func() { p.host.Check(state.Span.Start, order, func(wire.GroupStatus, error) {}) })
 			}

@@ -22,7 +22,7 @@ var fragile = keys.User("a-fragile")
 
 // newCheckedScript returns a script in which the nodes, each in its own site, hold fragile under a layout.
 func newCheckedScript(t *testing.T, layout plan.Layout) *script {
-	s := newScript(t, slices.Repeat([]int{1}, len(layout.Copies))...)
+	s := newScript(t, slices.Repeat([]int{1}, len(layout.Replicas))...)
 	s.checks.damaged = true
 	s.aim(fragile, layout)
 	s.sleep(time.Second)
@@ -33,7 +33,7 @@ func newCheckedScript(t *testing.T, layout plan.Layout) *script {
 }
 
 func everyoneReads(leader plan.NodeID, all ...plan.NodeID) plan.Layout {
-	return plan.Layout{Protocol: plan.Rowaa, Leader: leader, Copies: all, Voters: all, Readers: all}
+	return plan.Layout{Protocol: plan.Rowaa, Leader: leader, Replicas: all, Voters: all, Readers: all}
 }
 
 // do runs an operation outside the history that is checked.
@@ -66,7 +66,7 @@ func (s *script) expectValue(through plan.NodeID, want string) {
 func (s *script) damage(id plan.NodeID) {
 	s.t.Helper()
 	store := s.byID[id].process.store
-	record, _, err := store.Get(fragile, s.fragileReplica(id).State().Revision)
+	record, _, err := store.Get(fragile, s.fragileReplica(id).State().Closed)
 	record.Value = fmt.Append(nil, "damaged ", id)
 	if err := errors.Join(err, store.Put(record)); err != nil {
 		s.t.Fatal(err)
@@ -76,7 +76,7 @@ func (s *script) damage(id plan.NodeID) {
 }
 
 func (s *script) fragileReplica(id plan.NodeID) *replica.Replica {
-	for p, r := range s.copies() {
+	for p, r := range s.replicas() {
 		if p.id == id && r.State().Span.Contains(fragile) {
 			return r
 		}
@@ -99,7 +99,7 @@ func (s *script) quarantine(id plan.NodeID) (mend func()) {
 	mend = s.network.censor(func(to *machine, m wire.Message) bool { return to == s.byID[id] && is[*wire.Offer](m) })
 	s.checkPeriodically()
 	s.expect(5*time.Second, func() error {
-		if !s.fragileReplica(id).Quarantined() {
+		if !s.fragileReplica(id).Diverged() {
 			return fmt.Errorf("node %d is not quarantined", id)
 		}
 		return nil
@@ -130,7 +130,7 @@ func TestADamagedReplicaStopsServingAndIsRebuilt(t *testing.T) {
 			s.crash(s.byID[victim])
 			s.boot(s.byID[victim], false)
 			s.expect(5*time.Second, s.allServe)
-			if !s.fragileReplica(victim).Quarantined() {
+			if !s.fragileReplica(victim).Diverged() {
 				t.Fatal("a restart ended the quarantine")
 			}
 			s.expectValue(victim, "sound")
@@ -180,7 +180,7 @@ func TestAQuarantinedReplicaDoesNotVoteAndNeedsNoLeader(t *testing.T) {
 // Only the leader and the damaged replica have a write, so the rebuilding must not cost the latter its log.
 func TestARebuiltReplicaKeepsTheEntriesThatItAcknowledged(t *testing.T) {
 	all := plan.Nodes{1, 2, 3}
-	s := newCheckedScript(t, plan.Layout{Protocol: plan.Quorum, Leader: 1, Copies: all, Voters: all})
+	s := newCheckedScript(t, plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: all, Voters: all})
 	s.damage(3)
 	// Node 3 does not hear that the comparison is stable, and node 2 gets no entry after it.
 	compared := func() bool { return s.fragileReplica(1).State().Comparison.Troubled() }
@@ -196,15 +196,15 @@ func TestARebuiltReplicaKeepsTheEntriesThatItAcknowledged(t *testing.T) {
 	s.endChecks()
 	s.do(1, kv.Op{Kind: kv.OpPut, Span: keys.Point(fragile + "2"), Value: []byte("acknowledged")})
 	s.crash(s.byID[1])
-	if s.fragileReplica(3).Quarantined() || s.fragileReplica(2).Log().Last() == s.fragileReplica(3).Log().Last() {
+	if s.fragileReplica(3).Diverged() || s.fragileReplica(2).Log().Last() == s.fragileReplica(3).Log().Last() {
 		t.Fatal("the script has not left the write with node 3 alone")
 	}
 	// Neither of the two may be elected until node 3 has been rebuilt.
 	elections := s.network.censor(func(_ *machine, m wire.Message) bool { return is[*wire.Raft](m) })
 	unaware()
 	s.expect(10*time.Second, func() error {
-		if s.byID[3].process.host.Status().Quarantines == 0 || s.fragileReplica(3) == nil ||
-			s.fragileReplica(3).Quarantined() {
+		if s.byID[3].process.host.Status().Divergences == 0 || s.fragileReplica(3) == nil ||
+			s.fragileReplica(3).Diverged() {
 			return errors.New("node 3 has not been rebuilt")
 		}
 		return nil
@@ -219,7 +219,7 @@ func TestARebuiltReplicaKeepsTheEntriesThatItAcknowledged(t *testing.T) {
 
 func TestLearnersOutvoteADamagedSoleVoter(t *testing.T) {
 	one, all := plan.Nodes{1}, plan.Nodes{1, 2, 3}
-	s := newCheckedScript(t, plan.Layout{Protocol: plan.Owner, Leader: 1, Copies: all, Voters: one, Readers: one})
+	s := newCheckedScript(t, plan.Layout{Protocol: plan.Owner, Leader: 1, Replicas: all, Voters: one, Readers: one})
 	s.damage(1)
 	s.quarantine(1)()
 	s.expectRebuilt(1)
@@ -237,8 +237,8 @@ func TestWithNoMajorityNoReplicaIsReplaced(t *testing.T) {
 	s.sleep(5 * time.Second)
 	for _, id := range []plan.NodeID{1, 2} {
 		blocker, status := s.fragileReplica(id).Blocker(), s.byID[id].process.host.Status()
-		if blocker.Kind != plan.Dispute || !slices.Equal(blocker.Nodes, plan.Nodes{1, 2}) || status.Quarantines > 0 {
-			t.Fatalf("node %d waits for %+v, after %d quarantines", id, blocker, status.Quarantines)
+		if blocker.Kind != plan.Dispute || !slices.Equal(blocker.Nodes, plan.Nodes{1, 2}) || status.Divergences > 0 {
+			t.Fatalf("node %d waits for %+v, after %d quarantines", id, blocker, status.Divergences)
 		}
 		if files := len(s.byID[id].evidence); files != 1 {
 			t.Errorf("node %d has %d files of evidence", id, files)

@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 )
 
@@ -20,7 +20,7 @@ type cluster struct {
 	scenario *scenario
 	machines []*machine
 	byID     map[plan.NodeID]*machine // retired IDs too
-	roster   *roster.Roster           // the newest; it stands in for the system group's records
+	members  *membership.View         // the newest; it stands in for the system group's records
 	network  *network
 	witness  *witness
 	loss     *loss // nil unless the run has a disaster
@@ -50,12 +50,12 @@ type machine struct {
 
 // A disk is all that a machine keeps across a crash.
 type disk struct {
-	fs     *vfs.MemFS
-	id     plan.NodeID
-	roster *roster.Roster
-	old    bool // it is a copy that has been put back
-	lost   bool // to a disaster: nothing boots from it, and a recovery fences it
-	unseen bool // likewise, but other nodes may be unable to tell
+	fs      *vfs.MemFS
+	id      plan.NodeID
+	members *membership.View
+	old     bool // it is a copy that has been put back
+	lost    bool // to a disaster: nothing boots from it, and a recovery fences it
+	unseen  bool // likewise, but other nodes may be unable to tell
 }
 
 func (d disk) clone() disk {
@@ -64,7 +64,7 @@ func (d disk) clone() disk {
 }
 
 func newCluster(w *world, s *scenario) *cluster {
-	c := &cluster{world: w, scenario: s, byID: make(map[plan.NodeID]*machine), roster: new(roster.Roster)}
+	c := &cluster{world: w, scenario: s, byID: make(map[plan.NodeID]*machine), members: new(membership.View)}
 	c.tuning.restore()
 	for site, nodes := range s.sites {
 		for range nodes {
@@ -77,32 +77,32 @@ func newCluster(w *world, s *scenario) *cluster {
 		}
 	}
 	for _, m := range c.machines {
-		m.disk.roster = c.roster
+		m.disk.members = c.members
 	}
 	c.network, c.witness = newNetwork(w, s, c.machines), newWitness(w, s)
 	c.checks.forged = make(map[entryID]bool)
 	return c
 }
 
-// nextRoster makes a newer roster, for the caller to change before any node sees it.
-func (c *cluster) nextRoster() *roster.Roster {
-	c.roster = new(*c.roster)
-	c.roster.Revision, c.roster.Members = c.roster.Revision+1, slices.Clone(c.roster.Members)
-	return c.roster
+// nextMembership makes a newer roster, for the caller to change before any node sees it.
+func (c *cluster) nextMembership() *membership.View {
+	c.members = new(*c.members)
+	c.members.Revision, c.members.Members = c.members.Revision+1, slices.Clone(c.members.Members)
+	return c.members
 }
 
 // enrol gives a machine an empty disk and a new ID, and retires the one that it had.
 func (c *cluster) enrol(m *machine) {
-	next := c.nextRoster()
+	next := c.nextMembership()
 	if m.disk.id != 0 {
-		next.Members[m.disk.id-1].Standing = roster.Removed
+		next.Members[m.disk.id-1].Standing = membership.Removed
 	}
 	id := plan.NodeID(len(next.Members) + 1)
-	next.Members = append(next.Members, roster.Member{
+	next.Members = append(next.Members, membership.Member{
 		ID: id, Name: fmt.Sprint("machine-", m.index), Site: c.scenario.siteName(m.site),
 	})
 	c.byID[id] = m
-	m.disk = disk{fs: vfs.NewCrashableMem(), id: id, roster: next}
+	m.disk = disk{fs: vfs.NewCrashableMem(), id: id, members: next}
 }
 
 // retired reports whether an ID belongs to a disk that has been lost.
@@ -110,8 +110,8 @@ func (c *cluster) retired(id plan.NodeID) bool {
 	return c.byID[id].disk.id != id || c.byID[id].disk.old || c.byID[id].disk.lost
 }
 
-// copies yields every copy on every running node.
-func (c *cluster) copies() iter.Seq2[*process, *replica.Replica] {
+// replicas yields every copy on every running node.
+func (c *cluster) replicas() iter.Seq2[*process, *replica.Replica] {
 	return func(yield func(*process, *replica.Replica) bool) {
 		for _, m := range c.machines {
 			if p := m.process; p != nil && !m.disk.old && !m.disk.lost {
@@ -130,8 +130,8 @@ func (c *cluster) close() {
 		stop()
 	}
 	if c.trace != nil {
-		for p, r := range c.copies() {
-			c.tracef("n%d ends with %s", p.id, describeCopy(r))
+		for p, r := range c.replicas() {
+			c.tracef("n%d ends with %s", p.id, describeReplica(r))
 		}
 	}
 	for _, m := range c.machines {

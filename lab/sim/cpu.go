@@ -21,11 +21,11 @@ const (
 
 // These are the values of package loop.
 const (
-	maxWaitingRequests = 8192
-	requestsPerTurn    = 256
+	maxWaitingRequests   = 8192
+	requestsPerIteration = 256
 )
 
-var packetsPerTurn = [wire.Lanes]int{wire.Control: 2048, wire.Client: 512, wire.Log: 128, wire.Bulk: 16, wire.Large: 2}
+var packetsPerIteration = [wire.Lanes]int{wire.Control: 2048, wire.Client: 512, wire.Log: 128, wire.Bulk: 16, wire.Large: 2}
 
 // A cpu is the work that a process has done, and the inputs that wait for it.
 type cpu struct {
@@ -101,9 +101,9 @@ func (c *cpu) ration(inputs []func()) []func() {
 		*queue = (*queue)[n:]
 	}
 	for lane := range c.packets {
-		take(&c.packets[lane], packetsPerTurn[lane])
+		take(&c.packets[lane], packetsPerIteration[lane])
 	}
-	take(&c.requests, requestsPerTurn)
+	take(&c.requests, requestsPerIteration)
 	return inputs
 }
 

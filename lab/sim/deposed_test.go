@@ -30,11 +30,11 @@ func TestADeposedLeadersAnswerIsNotPassedOn(t *testing.T) {
 	const call = 7
 	read := s.clients.workload.blank()
 	read.then = []step{s.clients.workload.get(0)}
-	request := &wire.Request{Call: call, Origin: 4, Body: &wire.Delegate{Txn: read.txn(), Firsthand: true}}
+	request := &wire.Request{ID: call, Origin: 4, Body: &wire.Delegate{Txn: read.txn(), Firsthand: true}}
 	packet := &wire.Packet{Boot: wire.Boot{Nonce: 2, Start: math.MaxUint32}, Messages: []wire.Message{request}}
 	pending := errors.New("the read has no answer")
 	s.tripwire.cue = func(happening any) bool {
-		if reply, ok := happening.(*wire.Reply); ok && reply.Call == call && reply.Result != nil {
+		if reply, ok := happening.(*wire.Reply); ok && reply.ID == call && reply.Result != nil {
 			pending = nil
 			if !bytes.Equal(reply.Result.Ops[0].Records[0].Value, newest) {
 				t.Error("the read missed an acknowledged write")

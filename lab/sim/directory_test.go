@@ -10,13 +10,13 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-func TestANodeWithNoCopyHearsWhoReads(t *testing.T) {
+func TestANodeWithNoReplicaHearsWhoReads(t *testing.T) {
 	s := newScript(t, 2, 1, 1)
 	s.move(0, 1, 3, 4)
 	all := plan.Nodes{1, 3, 4}
 	for _, layout := range []plan.Layout{
-		{Protocol: plan.Owner, Leader: 3, Copies: all, Voters: all, Readers: plan.Nodes{3}},
-		{Protocol: plan.Rowaa, Leader: 3, Copies: all, Voters: all, Readers: all},
+		{Protocol: plan.Owner, Leader: 3, Replicas: all, Voters: all, Readers: plan.Nodes{3}},
+		{Protocol: plan.Rowaa, Leader: 3, Replicas: all, Voters: all, Readers: all},
 	} {
 		s.aim(keyName(0), layout)
 		s.sleep(2 * time.Second)
@@ -28,7 +28,7 @@ func TestANodeWithNoCopyHearsWhoReads(t *testing.T) {
 	}
 }
 
-func TestACopyThatHasLostItsLeaderIsToldOfItsOwnGroupOnly(t *testing.T) {
+func TestAReplicaThatHasLostItsLeaderIsToldOfItsOwnGroupOnly(t *testing.T) {
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	for key := 1; key < 4; key++ {

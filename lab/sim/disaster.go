@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 )
 
@@ -44,7 +44,7 @@ func (n *nemesis) disaster() {
 
 	var names []string
 	for _, m := range doomed {
-		names = append(names, n.roster.Members[m.disk.id-1].Name)
+		names = append(names, n.members.Members[m.disk.id-1].Name)
 	}
 	options := recovery.Options{Named: names, AllowEmpty: true, Apply: true}
 	n.troubleSurvivors(n.now + pick(n.world, 0, 12*time.Second, 16*time.Second))
@@ -99,7 +99,7 @@ func (c *cluster) survivors() []*machine {
 }
 
 // shrunken reports whether a recovery has left too few nodes for the policies to ask what they usually do.
-func (c *cluster) shrunken(r *roster.Roster) bool {
+func (c *cluster) shrunken(r *membership.View) bool {
 	return len(r.Fenced) > 0 && !(&operator{c}).acceptable(r)
 }
 
@@ -123,7 +123,7 @@ func (n *nemesis) recoverAsOperators(options recovery.Options, operators int) {
 		s.start(n.between(0, pick(n.world, 0, time.Second, 10*time.Second)), func() {
 			for err := s.recover(options); err != nil && !s.stopped; err = s.recover(options) {
 				s.note("recovery run again", "after %v", err)
-				last, s.patience = err, 1
+				last, s.timeout = err, 1
 				_ = s.Sleep(s.between(0, 2*time.Second)) // the loop sees to an interruption
 			}
 			busy--
@@ -145,7 +145,7 @@ type session struct {
 	stopped bool // the run of the simulation is over
 
 	fickle   bool // it interrupts some of its recoveries
-	patience int  // the rounds of calls until it does
+	timeout  int  // the rounds of calls until it does
 	applying bool
 }
 
@@ -168,8 +168,8 @@ func (s *session) wait() { s.stopped = s.stopped || !s.yield(struct{}{}) }
 
 // recover looks at the plan, and then goes ahead.
 func (s *session) recover(options recovery.Options) error {
-	known, preview := pick(s.world, s.survivors()...).disk.roster, options
-	preview.Apply, s.applying, s.patience = false, false, 1000
+	known, preview := pick(s.world, s.survivors()...).disk.members, options
+	preview.Apply, s.applying, s.timeout = false, false, 1000
 	result, err := recovery.Run(s, known, preview)
 	if err != nil {
 		return err
@@ -177,7 +177,7 @@ func (s *session) recover(options recovery.Options) error {
 	s.tracef("** the plan: %+v %+v", result.Spans, result.Transactions)
 	s.applying = true
 	if s.fickle = s.fickle && s.chance(0.8); s.fickle {
-		s.patience = 5 + s.IntN(14)
+		s.timeout = 5 + s.IntN(14)
 	}
 	if result, err = recovery.Run(s, known, options); err == nil {
 		s.note("recovery", "%+v %+v", result.Spans, result.Transactions)
@@ -187,7 +187,7 @@ func (s *session) recover(options recovery.Options) error {
 
 // Sleep implements recovery.Cluster.
 func (s *session) Sleep(d time.Duration) error {
-	if s.stopped || s.patience <= 0 {
+	if s.stopped || s.timeout <= 0 {
 		return errors.New("interrupted")
 	}
 	s.after(d, func() { s.resume() })
@@ -203,7 +203,7 @@ func (s *session) Announce(result *recovery.Result) {
 
 // Call implements recovery.Cluster. The round in which the operator is interrupted reaches only some nodes.
 func (s *session) Call(calls []*recovery.Call) {
-	s.patience--
+	s.timeout--
 	open := len(calls)
 	for _, call := range calls {
 		ended := false
@@ -216,7 +216,7 @@ func (s *session) Call(calls []*recovery.Call) {
 				}
 			}
 		}
-		if s.stopped || s.patience < 0 || s.patience == 0 && s.chance(0.5) {
+		if s.stopped || s.timeout < 0 || s.timeout == 0 && s.chance(0.5) {
 			open--
 			continue
 		}
@@ -291,7 +291,7 @@ func (n *nemesis) serveFromSurvivors() {
 // and stop. These are never told, and they have a roster with a higher revision than any survivor's.
 func (n *nemesis) haunt(doomed []*machine) {
 	n.note("return of the lost", "%v", ids(doomed))
-	theirs := *n.roster
+	theirs := *n.members
 	theirs.Revision += 1000
 	if n.chance(0.5) { // they too have been recovered, as if they were the survivors
 		var others plan.Nodes
@@ -301,7 +301,7 @@ func (n *nemesis) haunt(doomed []*machine) {
 		theirs = *theirs.Fence(others)
 	}
 	for _, m := range doomed {
-		m.disk.roster = &theirs
+		m.disk.members = &theirs
 		if n.start(m, false); m.process != nil {
 			m.process.leaving = true // so that it gets no clients
 		}
@@ -318,7 +318,7 @@ func (n *nemesis) haunt(doomed []*machine) {
 		n.crash(m)
 	}
 	for _, m := range n.survivors() {
-		if m.disk.roster.Revision >= theirs.Revision {
+		if m.disk.members.Revision >= theirs.Revision {
 			n.fail(OldDisk, "node %d has taken the roster of a lost node", m.disk.id)
 		}
 	}
@@ -330,15 +330,15 @@ func (n *nemesis) replace(doomed []*machine) {
 	if n.failure != nil {
 		return
 	}
-	n.roster = roster.Merge(n.roster, host.machine.disk.roster)
+	n.members = membership.Merge(n.members, host.machine.disk.members)
 	for _, m := range doomed {
 		n.enrol(m)
 	}
-	joined := n.roster
+	joined := n.members
 	host.Adopt(joined)
-	host.input(func() { host.host.SetRoster(joined) })
+	host.input(func() { host.host.SetMembership(joined) })
 	for _, m := range doomed {
-		m.disk.roster = joined
+		m.disk.members = joined
 		n.boot(m, false)
 	}
 }

@@ -70,7 +70,7 @@ func TestAFrozenGroupMayHaveBeenMergedByANeighbourThatIsLost(t *testing.T) {
 	all := plan.Nodes{1, 2, 3, 4, 5}
 	for key, voters := range []plan.Nodes{0: {1, 2, 3}, 2: {3, 4, 5}} {
 		s.expect(5*time.Second, s.settled)
-		s.aim(keyName(key), plan.Layout{Protocol: plan.Quorum, Leader: 3, Copies: all, Voters: voters})
+		s.aim(keyName(key), plan.Layout{Protocol: plan.Quorum, Leader: 3, Replicas: all, Voters: voters})
 		s.sleep(time.Second)
 	}
 	s.expect(5*time.Second, s.settled)

@@ -27,7 +27,7 @@ func (s *script) invite(meanwhile func()) {
 		return false
 	}
 	all := plan.Nodes{1, 2, 3}
-	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Copies: all, Voters: all})
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: all, Voters: all})
 	s.sleep(200 * time.Millisecond)
 	if !invited {
 		s.t.Fatal("there was no handover")
@@ -191,7 +191,7 @@ func TestASiteThatCannotReachTheLeaderIsServedThroughAThird(t *testing.T) {
 		s := newScript(t, 2, 2, 1)
 		all := plan.Nodes{1, 3, 5}
 		readers := map[plan.Protocol]plan.Nodes{plan.Rowaa: all, plan.Owner: {1}}[protocol]
-		s.aim(keyName(0), plan.Layout{Protocol: protocol, Leader: 1, Copies: all, Voters: all, Readers: readers})
+		s.aim(keyName(0), plan.Layout{Protocol: protocol, Leader: 1, Replicas: all, Voters: all, Readers: readers})
 		s.sleep(3 * time.Second)
 		s.network.disturb(&linkFault{lanes: allLanes, loss: 1}, func(from, to int) bool {
 			return s.machines[from].site+s.machines[to].site == 1
@@ -239,13 +239,13 @@ func TestAReadOfThePastDoesNotWaitLongForANeglectedLock(t *testing.T) {
 	}
 }
 
-func TestACopyFindsOutThatTheLeadHasPassedBeyondItsReach(t *testing.T) {
+func TestAReplicaFindsOutThatTheLeadHasPassedBeyondItsReach(t *testing.T) {
 	s := newScript(t, 1, 1, 1)
 	s.quorum(3, 1, 2)
 	s.network.disturb(&linkFault{lanes: allLanes, loss: 1}, func(from, to int) bool { return from+to == 1 })
 	s.sleep(3 * time.Second)
 	all := plan.Nodes{1, 2, 3}
-	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Copies: all, Voters: all})
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: all, Voters: all})
 	s.sleep(2 * time.Second)
 	s.slowest(2*time.Second, 1)
 	for _, r := range s.byID[1].process.host.Replicas() {

@@ -37,7 +37,7 @@ func newHub(t *testing.T, sites ...int) *hub {
 		h.boot(m, false)
 	}
 	h.expect(10*time.Second, h.settled)
-	h.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Copies: h.all, Voters: h.voters})
+	h.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: h.all, Voters: h.voters})
 	h.sleep(3 * time.Second)
 	for key := 1; key < 4; key++ {
 		h.cutAt(key)
@@ -194,7 +194,7 @@ func TestASiteHandsOverItsLeadersWhileItsLinkIsFull(t *testing.T) {
 			mend := h.network.censor(func(_ *machine, m wire.Message) bool { return is[*wire.Relayed](m) })
 			h.sleep(3 * time.Second)
 			mend() // the learners are now far behind
-			goal.Protocol, goal.Copies = plan.Quorum, h.all
+			goal.Protocol, goal.Replicas = plan.Quorum, h.all
 			for key := range 4 {
 				h.aim(keyName(key), goal)
 			}
@@ -227,7 +227,7 @@ func TestANewLeaderKeepsTheLogForAReplicaThatItHasYetToHearFrom(t *testing.T) {
 	h.flood(0.1 * hubRate)
 	h.sleep(time.Second)
 	h.longest(0)
-	h.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Copies: h.all, Voters: h.voters})
+	h.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: h.all, Voters: h.voters})
 	h.sleep(500 * time.Millisecond)
 	h.eachLeader((*replica.Replica).ForgoLog)
 	mend()
@@ -266,7 +266,7 @@ func TestWritesThatWaitForAThinLinkFollowTheLead(t *testing.T) {
 	write()
 	h.sleep(2 * time.Second)
 	writing = false
-	h.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Copies: h.all, Voters: h.voters})
+	h.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: h.all, Voters: h.voters})
 	h.longest(began)
 	h.sleep(3 * time.Second)
 	crossed := float64(h.network.capacity.in[0].carried[wire.Client]) / (500 * hubValue)
@@ -403,7 +403,7 @@ func TestALeaderForgetsAReplicaThatWasDroppedWhileItWasDown(t *testing.T) {
 	h.crash(h.byID[4])
 	h.sleep(time.Second)
 	for key := range 4 {
-		h.aim(keyName(key), plan.Layout{Protocol: plan.Quorum, Leader: 1, Copies: h.voters, Voters: h.voters})
+		h.aim(keyName(key), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: h.voters, Voters: h.voters})
 	}
 	h.sleep(3 * time.Second)
 	h.boot(h.byID[4], false)
@@ -426,7 +426,7 @@ func TestADamagedSoleVoterBehindAFullLinkIsRebuilt(t *testing.T) {
 	h := newHub(t, 1, 1, 1)
 	h.checks.damaged = true
 	for key := range 4 {
-		h.aim(keyName(key), plan.Layout{Protocol: plan.Quorum, Leader: 1, Copies: h.all, Voters: plan.Nodes{1}})
+		h.aim(keyName(key), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: h.all, Voters: plan.Nodes{1}})
 	}
 	h.do(1, kv.Op{Kind: kv.OpPut, Span: keys.Point(fragile), Value: []byte("sound")})
 	h.sleep(time.Second)

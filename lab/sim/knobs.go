@@ -39,8 +39,8 @@ func (t *tuning) shrink(seed uint64) {
 
 	// These refuse work, and so hide what the others would show.
 	count(share/3, &k.MaxOpen, 2, 8)
-	count(share/3, &k.MaxIntake, 1, 2)
-	count(share/3, &k.MaxCalls, 2, 8)
+	count(share/3, &k.MaxAdmissionQueue, 1, 2)
+	count(share/3, &k.MaxRequests, 2, 8)
 	count(share/3, &k.MaxTailEntries, 1, 4)
 	count(share, &k.ShedBehind, 1, 2)
 	wait(&k.ShedAfter, 20*ms)
@@ -51,19 +51,19 @@ func (t *tuning) shrink(seed uint64) {
 	count(2*share, &k.Window, 2, 2, 3)
 	wait(&k.ResendAfter, 30*ms)
 	wait(&k.RestartAfter, 60*ms)
-	wait(&k.CallLifetime, 300*ms)
+	wait(&k.RequestLifetime, 300*ms)
 	count(share, &k.MaxHops, 1, 2)
 	count(share, &k.MaxDescriptors, 1, 2)
 
 	wait(&k.Timeout, time.Second)
 	count(share/3, &k.MaxWidth, 3, 6)
-	count(3*share, &k.VoteWindow, 2, 2, 3)
+	count(3*share, &k.PrepareWindow, 2, 2, 3)
 	wait(&k.AbandonedAfter, 20*ms)
 	wait(&k.NeglectedAfter, 50*ms)
 	wait(&k.WoundAfter, 0)
 	wait(&k.LostAfter, 10*ms)
 	count(share, &k.MaxRecoveries, 1, 2)
-	count(share, &k.MaxPursuits, 0, 1)
+	count(share, &k.MaxEarlyResolutions, 0, 1)
 	wait(&k.OrphansEvery, 50*ms)
 
 	wait(&k.LockWait, 0)
@@ -95,12 +95,12 @@ func (t *tuning) shrink(seed uint64) {
 // restore brings back production's values.
 func (t *tuning) restore() { t.knobs, t.refusing = knobs.Default(), 0 }
 
-// forTurn returns the knobs for one turn of a node. A refusal is injected by leaving no room in the
+// forIteration returns the knobs for one turn of a node. A refusal is injected by leaving no room in the
 // node's intake, so that it comes from the code that would give it in production.
-func (t *tuning) forTurn(w *world) knobs.Knobs {
+func (t *tuning) forIteration(w *world) knobs.Knobs {
 	k := t.knobs
 	if t.refusing > 0 && t.dice.chance(t.refusing) || t.surges > 0 && w.chance(0.5) {
-		k.MaxIntake = 0
+		k.MaxAdmissionQueue = 0
 	}
 	return k
 }

@@ -48,7 +48,7 @@ func TestASwitchCrossesACutLink(t *testing.T) {
 	mend := s.part(1, 2)
 	s.slowest(5*time.Second, 1, 2, 3)
 	all := plan.Nodes{1, 2, 3, 4, 5}
-	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Copies: all, Voters: all})
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: all, Voters: all})
 	for range 3 {
 		for _, id := range all {
 			s.put(id, 0, bound/2)

@@ -62,8 +62,8 @@ func (l *loss) announced(result *recovery.Result) {
 		}
 		l.clients.counts["transaction settled as "+string(t.Fate)]++
 	}
-	for _, r := range l.clients.copies() {
-		for vote := range r.State().Votes() {
+	for _, r := range l.clients.replicas() {
+		for vote := range r.State().PrepareRecords() {
 			if vote.Status == group.Done {
 				l.recorded[l.clients.witness.prepared[vote.Request]] = true
 			}
@@ -106,12 +106,12 @@ func (l *loss) forced(p *process, state *group.State) {
 		}
 		k, kept := &l.keys[key], chain[:1:1]
 		k.forcedAt = p.now
-		if last := chain[len(chain)-1]; state.Revision < last.revision || state.Plan.Epoch <= l.lastEpoch[key] {
+		if last := chain[len(chain)-1]; state.Closed < last.revision || state.Plan.Epoch <= l.lastEpoch[key] {
 			p.fail(Unannounced, "key %c had reached %v in epoch %d, and starts again at revision %d in epoch %d",
-				'a'+key, last, l.lastEpoch[key], state.Revision, state.Plan.Epoch)
+				'a'+key, last, l.lastEpoch[key], state.Closed, state.Plan.Epoch)
 		}
 		for _, v := range chain[1:] {
-			if held, made := madeAt(p, key, v.revision); v.revision <= state.Horizon || made && held.same(v) {
+			if held, made := madeAt(p, key, v.revision); v.revision <= state.GCThreshold || made && held.same(v) {
 				kept = append(kept, v)
 				continue
 			}
@@ -119,7 +119,7 @@ func (l *loss) forced(p *process, state *group.State) {
 			k.lost = append(k.lost, v)
 			l.disturb(k, v)
 		}
-		p.witness.versions[key] = l.withUnlogged(p, key, kept, state.Horizon)
+		p.witness.versions[key] = l.withUnlogged(p, key, kept, state.GCThreshold)
 	}
 }
 
@@ -160,15 +160,15 @@ func madeAt(p *process, key int, revision kv.Revision) (v version, made bool) {
 }
 
 func (l *loss) checkNotHeld(key int, v version) {
-	for p, r := range l.clients.copies() {
+	for p, r := range l.clients.replicas() {
 		state := r.State()
-		if !state.Span.Contains(keyName(key)) || state.Quarantined {
+		if !state.Span.Contains(keyName(key)) || state.Diverged {
 			continue
 		}
 		held, made := madeAt(p, key, v.revision)
 		applied := made && v.exists && held.same(v)
 		if applied || state.ID == v.group && r.Log().At(v.entry.Index) == v.entry {
-			p.fail(Unannounced, "key %c has lost %v, which node %d has in %s", 'a'+key, v, p.id, describeCopy(r))
+			p.fail(Unannounced, "key %c has lost %v, which node %d has in %s", 'a'+key, v, p.id, describeReplica(r))
 		}
 	}
 }

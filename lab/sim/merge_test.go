@@ -25,14 +25,14 @@ func TestAConfirmationThatWaitsOutAMergeSeesTheRightHalfsWrites(t *testing.T) {
 	confirm := &wire.Confirm{Keys: keys.Set{key}, Seen: []wire.Piece{{Span: key, At: written - 1}}}
 	packet := &wire.Packet{
 		Boot:     wire.Boot{Nonce: 2, Start: math.MaxUint32},
-		Messages: []wire.Message{&wire.Request{Call: call, Origin: 4, Body: confirm}},
+		Messages: []wire.Message{&wire.Request{ID: call, Origin: 4, Body: confirm}},
 	}
 	var verdict group.Status
 	leader := s.byID[1].process
 	s.tripwire = tripwire{cue: is[*group.Freeze], trip: func(*machine) {
 		leader.input(func() { leader.host.Receive(4, packet) })
 		s.tripwire.cue = func(happening any) bool {
-			if reply, ok := happening.(*wire.Reply); ok && reply.Call == call {
+			if reply, ok := happening.(*wire.Reply); ok && reply.ID == call {
 				verdict = reply.Outcome.Status
 			}
 			return false
@@ -57,7 +57,7 @@ func TestALeaderThatWasCutOffInASplitOutlivesItsGroup(t *testing.T) {
 	s.sleep(3 * time.Second)
 	rest := plan.Nodes{2, 3, 4}
 	for key := range 2 {
-		s.aim(keyName(key), plan.Layout{Protocol: plan.Quorum, Leader: 2, Copies: rest, Voters: rest})
+		s.aim(keyName(key), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: rest, Voters: rest})
 	}
 	s.sleep(3 * time.Second)
 	second := s.byID[2].process
@@ -73,7 +73,7 @@ func TestAMergeDoesNotWaitForARestingNode(t *testing.T) {
 	s.cutAt(2)
 	s.flap(3)
 	all := plan.Nodes{1, 2, 3}
-	s.aim(keyName(2), plan.Layout{Protocol: plan.Rowaa, Leader: 3, Copies: all, Voters: all, Readers: all})
+	s.aim(keyName(2), plan.Layout{Protocol: plan.Rowaa, Leader: 3, Replicas: all, Voters: all, Readers: all})
 	s.sleep(time.Second)
 	s.order(func(done func(error)) { s.byID[1].process.host.Merge(keyName(2), done) })
 }
@@ -89,12 +89,12 @@ func TestAMergeDoesNotWaitForADiskThatIsQuickAgain(t *testing.T) {
 	}
 }
 
-func TestAMergeDoesNotWaitLongForANeighboursSpareCopy(t *testing.T) {
+func TestAMergeDoesNotWaitLongForANeighboursSpareReplica(t *testing.T) {
 	s := newScript(t, 1, 1, 2)
 	s.quorum(1, 2, 3)
 	s.cutAt(2)
 	voters := plan.Nodes{1, 2, 3}
-	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Copies: voters.With(4), Voters: voters})
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: voters.With(4), Voters: voters})
 	s.sleep(2 * time.Second)
 	s.order(func(done func(error)) { s.byID[1].process.host.Merge(keyName(2), done) })
 }

@@ -115,9 +115,9 @@ func (n *nemesis) chooseBackground(share float64) {
 	if n.tuning.knobs.AssumeThin == 0 {
 		return
 	}
-	for p, r := range n.copies() {
+	for p, r := range n.replicas() {
 		foreground := func(plan.NodeID) bool { return !n.tuning.dice.chance(share) }
-		background := slices.DeleteFunc(slices.Clone(r.State().Plan.Copies), foreground)
+		background := slices.DeleteFunc(slices.Clone(r.State().Plan.Replicas), foreground)
 		p.input(func() {
 			if slices.Contains(p.host.Replicas(), r) {
 				r.SetBackground(background)

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 )
 
@@ -58,14 +58,14 @@ func (o *operator) reshape() string {
 // pin sets or lifts a policy on one key or on all, for the controller to carry out.
 func (o *operator) pin() string {
 	key := keyName(o.IntN(o.scenario.keys))
-	p := o.roster.Policies.Get(pick(o.world, "", keys.Bare(key)))
+	p := o.members.Policies.Get(pick(o.world, "", keys.Bare(key)))
 	p.Pin, p.PinLeader = 0, ""
 	if o.chance(0.7) {
 		p.Pin = pick(o.world, plan.Protocols...)
-		p.PinLeader = pick(o.world, "", o.roster.SiteOf(pick(o.world, o.machines...).disk.id))
+		p.PinLeader = pick(o.world, "", o.members.SiteOf(pick(o.world, o.machines...).disk.id))
 	}
 	o.note("pin", "%+v", p)
-	o.publish(func(next *roster.Roster) { next.Policies = next.Policies.With(p) })
+	o.publish(func(next *membership.View) { next.Policies = next.Policies.With(p) })
 	return key
 }
 
@@ -76,51 +76,51 @@ func (o *operator) drain() {
 		return
 	}
 	o.note("drain", "n%d", m.disk.id)
-	o.publish(func(next *roster.Roster) {
+	o.publish(func(next *membership.View) {
 		for _, id := range next.In(next.SiteOf(m.disk.id)) {
 			member := &next.Members[id-1]
-			if id == m.disk.id && member.Standing == roster.Active {
-				member.Standing = roster.Draining
+			if id == m.disk.id && member.Standing == membership.Active {
+				member.Standing = membership.Draining
 			} else {
-				member.Standing = roster.Active
+				member.Standing = membership.Active
 			}
 		}
 	})
 }
 
 // publish changes the roster, and tells one node. It reports false if the change is refused.
-func (o *operator) publish(change func(*roster.Roster)) bool {
-	before := o.roster
-	next := o.nextRoster()
+func (o *operator) publish(change func(*membership.View)) bool {
+	before := o.members
+	next := o.nextMembership()
 	if change(next); !o.acceptable(next) {
 		o.note("refused change", "of the roster")
-		o.roster = before
+		o.members = before
 		return false
 	}
 	if p := pick(o.world, o.machines...).process; p != nil {
 		p.Adopt(next)
-		p.input(func() { p.host.SetRoster(next) })
+		p.input(func() { p.host.SetMembership(next) })
 	}
 	return true
 }
 
 func (o *operator) switchGroup() string {
 	key := keyName(o.IntN(o.scenario.keys))
-	var copies plan.Nodes
-	if _, goal := o.leaderOf(key); o.chance(0.65) && !slices.ContainsFunc(goal.Copies, o.retired) {
-		copies = goal.Copies
-		if o.scenario.timed && len(copies) == len(o.scenario.sites) && o.chance(0.2) {
-			copies = copies.With(pick(o.world, o.machines...).disk.id) // as in the middle of a move
+	var replicas plan.Nodes
+	if _, goal := o.leaderOf(key); o.chance(0.65) && !slices.ContainsFunc(goal.Replicas, o.retired) {
+		replicas = goal.Replicas
+		if o.scenario.timed && len(replicas) == len(o.scenario.sites) && o.chance(0.2) {
+			replicas = replicas.With(pick(o.world, o.machines...).disk.id) // as in the middle of a move
 		}
 	}
-	o.aim(key, o.layout(pick(o.world, plan.Protocols...), copies))
+	o.aim(key, o.layout(pick(o.world, plan.Protocols...), replicas))
 	return key
 }
 
 // leaderOf returns a machine that believes that it leads the group of a key, if any, and its goal.
 func (o *operator) leaderOf(key string) (leader *machine, goal plan.Layout) {
 	var term uint64
-	for p, r := range o.copies() {
+	for p, r := range o.replicas() {
 		if r.Leads() && r.State().Span.Contains(key) && r.Term() > term {
 			leader, goal, term = p.machine, r.Goal(), r.Term()
 		}
@@ -175,23 +175,23 @@ func (o *operator) insist() {
 }
 
 // layout returns a random layout, on the given copies if there are any.
-func (o *operator) layout(protocol plan.Protocol, copies plan.Nodes) plan.Layout {
-	if len(copies) == 0 || (o.scenario.sturdy && len(copies) < 3) {
-		copies = o.place()
+func (o *operator) layout(protocol plan.Protocol, replicas plan.Nodes) plan.Layout {
+	if len(replicas) == 0 || (o.scenario.sturdy && len(replicas) < 3) {
+		replicas = o.place()
 	}
-	mixed := shuffled(o.world, copies)
-	voters := len(copies)
+	mixed := shuffled(o.world, replicas)
+	voters := len(replicas)
 	switch {
 	case !o.scenario.sturdy && o.chance(0.4):
 		voters = 1 + o.IntN(voters)
 	case protocol == plan.Owner || (protocol == plan.Subset && o.chance(0.5)):
 		voters = min(voters, 3)
 	}
-	l := plan.Layout{Protocol: protocol, Copies: copies, Voters: plan.NewNodes(mixed[:voters]...)}
+	l := plan.Layout{Protocol: protocol, Replicas: replicas, Voters: plan.NewNodes(mixed[:voters]...)}
 	if len(mixed) > 0 {
 		l.Leader = mixed[0]
 	}
-	for _, id := range copies {
+	for _, id := range replicas {
 		leads := id == l.Leader && protocol != plan.Quorum
 		if leads || protocol == plan.Rowaa || (protocol == plan.Subset && o.chance(0.5)) {
 			l.Readers = l.Readers.With(id)
@@ -201,17 +201,17 @@ func (o *operator) layout(protocol plan.Protocol, copies plan.Nodes) plan.Layout
 }
 
 // place returns one node of each site, or all the nodes if there is only one site.
-func (o *operator) place() (copies plan.Nodes) {
+func (o *operator) place() (replicas plan.Nodes) {
 	taken := make(map[int]bool)
 	for _, m := range shuffled(o.world, o.machines) {
 		switch {
 		case taken[m.site] && len(o.scenario.sites) > 1:
-		case !o.scenario.sturdy && len(copies) > 0 && o.chance(0.1):
+		case !o.scenario.sturdy && len(replicas) > 0 && o.chance(0.1):
 		default:
-			copies, taken[m.site] = copies.With(m.disk.id), true
+			replicas, taken[m.site] = replicas.With(m.disk.id), true
 		}
 	}
-	return copies
+	return replicas
 }
 
 // repair replaces, in every goal, the nodes that have been lost with their successors.
@@ -222,11 +222,11 @@ func (o *operator) repair() {
 		}
 		return next
 	}
-	for _, r := range o.copies() {
-		if goal := r.Goal(); r.Leads() && !o.scenario.controlled && !slices.Equal(succeed(goal.Copies), goal.Copies) {
+	for _, r := range o.replicas() {
+		if goal := r.Goal(); r.Leads() && !o.scenario.controlled && !slices.Equal(succeed(goal.Replicas), goal.Replicas) {
 			o.aim(r.State().Span.Start, plan.Layout{
 				Protocol: goal.Protocol, Leader: o.byID[goal.Leader].disk.id,
-				Copies: succeed(goal.Copies), Voters: succeed(goal.Voters), Readers: succeed(goal.Readers),
+				Replicas: succeed(goal.Replicas), Voters: succeed(goal.Voters), Readers: succeed(goal.Readers),
 			})
 		}
 	}
@@ -248,10 +248,10 @@ func (o *operator) canLose(machines ...*machine) bool {
 			return false // its plans cannot be seen
 		}
 	}
-	for _, r := range o.copies() {
+	for _, r := range o.replicas() {
 		for _, p := range []*plan.Plan{r.State().Plan, r.Newest()} {
 			frail := fatal(p.Voters) || fatal(p.Outgoing) || fatal(r.Goal().Voters)
-			if frail || slices.ContainsFunc(slices.Concat(p.Copies, r.Goal().Copies), o.retired) {
+			if frail || slices.ContainsFunc(slices.Concat(p.Replicas, r.Goal().Replicas), o.retired) {
 				return false
 			}
 		}

@@ -139,8 +139,8 @@ func (p *playing) found() bool {
 	}
 	return p.await(recoverWithin, func() error {
 		for _, r := range p.leaders() {
-			if len(r.State().Plan.Copies) < len(p.nodes) {
-				return fmt.Errorf("a group has not spread: %s", describeCopy(r))
+			if len(r.State().Plan.Replicas) < len(p.nodes) {
+				return fmt.Errorf("a group has not spread: %s", describeReplica(r))
 			}
 		}
 		return p.inPlace()
@@ -186,7 +186,7 @@ func (p *playing) loadRows() bool {
 		}
 		if p.loaded > before {
 			movedAt = p.now
-		} else if p.now-movedAt > batchPatience {
+		} else if p.now-movedAt > batchTimeout {
 			p.fail(Stuck, "loading has stalled at %d of %d rows", p.loaded, total)
 		}
 	}
@@ -212,7 +212,7 @@ func (p *playing) playPhases() {
 	p.play(p.Seed, p.record)
 
 	// A line is printed once the last of its operations must have ended.
-	const lag = patience + 20*time.Millisecond
+	const lag = timeout + 20*time.Millisecond
 	p.printHeading()
 	view := newView(p)
 	for from := time.Duration(0); from < p.Until && p.failure == nil; from += p.Every {
@@ -243,8 +243,8 @@ func (p *playing) record(a spec.Arrival, latency time.Duration, err error) {
 		return
 	}
 	t := Tally{Operations: 1, Total: latency, Longest: latency}
-	if err != nil || latency > patience {
-		t = Tally{Operations: 1, Failed: 1, Total: patience, Longest: patience}
+	if err != nil || latency > timeout {
+		t = Tally{Operations: 1, Failed: 1, Total: timeout, Longest: timeout}
 		p.counts[fmt.Sprint("failed: ", cmp.Or(err, errTooLate))]++
 	}
 	p.All.add(t)

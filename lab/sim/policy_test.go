@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 )
 
 // governed starts a cluster whose groups are placed by the controller, under a policy.
@@ -28,17 +28,17 @@ func governed(t *testing.T, p policy.Policy, sites ...int) *script {
 
 // govern tells every node of a policy, and gives the controller time to act on it.
 func (s *script) govern(p policy.Policy) {
-	s.tell(func(next *roster.Roster) { next.Policies = next.Policies.With(p) })
+	s.tell(func(next *membership.View) { next.Policies = next.Policies.With(p) })
 	s.sleep(5 * time.Second)
 }
 
-func (s *script) tell(change func(*roster.Roster)) {
-	next := s.nextRoster()
+func (s *script) tell(change func(*membership.View)) {
+	next := s.nextMembership()
 	change(next)
 	for _, m := range s.machines {
-		if m.disk.roster = next; m.process != nil {
+		if m.disk.members = next; m.process != nil {
 			p := m.process
-			p.input(func() { p.host.SetRoster(next) })
+			p.input(func() { p.host.SetMembership(next) })
 		}
 	}
 }
@@ -68,7 +68,7 @@ func TestAPolicyThatNamesSitesWhichAreDownWaitsForThem(t *testing.T) {
 
 		leader := s.leaders()[keys.Users.Start]
 		if b := leader.Blocker(); b.Kind != plan.VoterChange || len(b.Sites) != len(away) || !slices.Contains(b.Sites, "E") {
-			t.Errorf("while %v are away, the group says: %s", away, s.roster.Explain(b))
+			t.Errorf("while %v are away, the group says: %s", away, s.members.Explain(b))
 		}
 		for _, id := range away {
 			s.boot(s.byID[id], false)
@@ -117,8 +117,8 @@ func TestAVoterThatIsDownIsKeptIfItsReplacementIsRemoved(t *testing.T) {
 	s.crash(s.byID[spare])
 	s.sleep(2 * time.Second) // or the controller would choose the old voter again
 	next := plan.Nodes{1, 2, spare}
-	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Copies: next, Voters: next})
-	s.tell(func(next *roster.Roster) { next.Members[spare-1].Standing = roster.Removed })
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: next, Voters: next})
+	s.tell(func(next *membership.View) { next.Members[spare-1].Standing = membership.Removed })
 	s.sleep(30 * time.Second)
 	s.expectVoters(0, 1, 2, old)
 }
@@ -134,6 +134,6 @@ func TestAMergeLetsAGroupSpreadItsVotersFirst(t *testing.T) {
 	first := s.byID[1].process
 	first.input(func() { first.host.Merge(keyName(2), func(err error) { merged = err }) })
 	s.sleep(time.Second)
-	s.tell(func(next *roster.Roster) { next.Policies = next.Policies.With(policy.Policy{Prefix: narrow.Prefix}) })
+	s.tell(func(next *membership.View) { next.Policies = next.Policies.With(policy.Policy{Prefix: narrow.Prefix}) })
 	s.expect(15*time.Second, func() error { return merged })
 }

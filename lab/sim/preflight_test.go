@@ -156,7 +156,7 @@ func TestADeleteOverThousandsOfGroupsSucceedsAndStallsNobody(t *testing.T) {
 	s.widen(4000)
 	asked := 0
 	s.network.censor(func(_ *machine, m wire.Message) bool {
-		if request, ok := m.(*wire.Request); ok && (is[*wire.Await](request.Body) || is[*wire.Canvass](request.Body)) {
+		if request, ok := m.(*wire.Request); ok && (is[*wire.Await](request.Body) || is[*wire.StatusQuery](request.Body)) {
 			asked++
 		}
 		return false

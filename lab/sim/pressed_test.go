@@ -37,7 +37,7 @@ func (s *script) twoLeaders() {
 	s.quorum(1, 2, 3)
 	s.cutAt(2)
 	all := plan.Nodes{1, 2, 3}
-	s.aim(keyName(2), plan.Layout{Protocol: plan.Quorum, Leader: 2, Copies: all, Voters: all})
+	s.aim(keyName(2), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: all, Voters: all})
 	s.sleep(2 * time.Second)
 }
 
@@ -100,14 +100,14 @@ func TestAHandoverWaitsForAnOldReadButNotForLong(t *testing.T) {
 			born := clock.Revisions(time.Duration(epoch.Add(s.now - time.Second).UnixNano()))
 			truce := &wire.Truce{Reader: group.Age{Born: born, Node: 4}, Keys: keys.Set{keys.Point(keyName(0))}, From: born}
 			call++
-			s.speakFor(4, 1, &wire.Request{Call: call, Origin: 4, Body: truce})
+			s.speakFor(4, 1, &wire.Request{ID: call, Origin: 4, Body: truce})
 		}
 		m, _ := s.leaderOf(keyName(0))
 		return m.disk.id
 	}
 	press(2 * time.Second)
 	all := plan.Nodes{1, 2, 3}
-	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Copies: all, Voters: all})
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: all, Voters: all})
 	if first, later := press(time.Second), press(2*time.Second); first != 1 || later != 2 {
 		t.Errorf("node %d led after a second, and node %d after three", first, later)
 	}

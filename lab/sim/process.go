@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
@@ -21,8 +21,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
 )
 
-// maxBusyTurns in a row that each ask for another mean that a host is going round in circles.
-const maxBusyTurns = 5000
+// maxBusyIterations in a row that each ask for another mean that a host is going round in circles.
+const maxBusyIterations = 5000
 
 var (
 	epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -43,15 +43,15 @@ type process struct {
 	bootedAt time.Duration
 	uptime   time.Duration // of its monotonic clock, when it booted
 
-	cpu       cpu
-	inbox     []func()
-	due       bool // a turn is on the agenda
-	midTurn   bool // it was paused between taking its inputs and Flush
-	busyTurns int
-	pause     pause
-	leaving   bool
-	dead      bool
-	onDeath   []func()
+	cpu            cpu
+	inbox          []func()
+	due            bool // a turn is on the agenda
+	midIteration   bool // it was paused between taking its inputs and Flush
+	busyIterations int
+	pause          pause
+	leaving        bool
+	dead           bool
+	onDeath        []func()
 }
 
 type pause struct {
@@ -102,7 +102,7 @@ func (p *process) open(founds bool) (err error) {
 	now, wall := p.clocks()
 	p.knobs = p.tuning.knobs
 	p.host, err = host.New(host.Config{
-		Self: p.id, Roster: d.roster, Store: p.store, Recovery: recovery, Env: p,
+		Self: p.id, Membership: d.members, Store: p.store, Recovery: recovery, Env: p,
 		Rand: rand.New(rand.NewPCG(p.Uint64(), 0)), Logger: quiet, Retention: keep,
 		SegmentBytes: p.scenario.segmentBytes, LogBytes: p.scenario.logBytes, Knobs: &p.knobs,
 		Control:       control.Settings{Manual: !p.scenario.controlled},
@@ -204,30 +204,30 @@ func (p *process) turn() {
 		p.after(until-p.now, p.turn)
 		return
 	}
-	if !p.midTurn {
+	if !p.midIteration {
 		inputs := p.cpu.ration(p.inbox)
-		p.inbox, p.knobs = nil, p.tuning.forTurn(p.world)
+		p.inbox, p.knobs = nil, p.tuning.forIteration(p.world)
 		p.host.Advance(p.clocks())
 		for _, feed := range inputs {
 			feed()
 		}
 		if p.pause.inTurn > 0 && len(inputs) > 0 {
-			p.pause, p.midTurn = pause{until: p.now + p.pause.inTurn}, true
+			p.pause, p.midIteration = pause{until: p.now + p.pause.inTurn}, true
 			p.after(0, p.turn)
 			return
 		}
-		if p.midTurn = p.pay(); p.midTurn {
+		if p.midIteration = p.pay(); p.midIteration {
 			p.after(p.cpu.busyUntil-p.now, p.turn)
 			return
 		}
 	}
-	p.due, p.midTurn = false, false
+	p.due, p.midIteration = false, false
 	more := p.host.Flush()
-	p.busyTurns++
+	p.busyIterations++
 	if p.pay() && p.scenario.fullSize || !more { // a node that is saturated always has more to do
-		p.busyTurns = 0
+		p.busyIterations = 0
 	}
-	if p.busyTurns > maxBusyTurns {
+	if p.busyIterations > maxBusyIterations {
 		p.fail(Stuck, "node %d never runs out of work", p.id)
 	}
 	if more || len(p.inbox)+p.cpu.waiting() > 0 {
@@ -252,7 +252,7 @@ func harmless(message wire.Message) bool {
 	switch m := message.(type) {
 	case *wire.Heartbeat:
 		return !m.Ready && m.Lease.Granted == 0 && m.Lease.Current == 0
-	case *wire.Recall, *wire.Roster:
+	case *wire.RollbackNotice, *wire.Membership:
 		return true
 	}
 	return false
@@ -305,9 +305,9 @@ func (p *process) onDisk(usual time.Duration, work, done func()) {
 }
 
 // Adopt implements host.Env.
-func (p *process) Adopt(r *roster.Roster) {
-	if d := &p.machine.disk; r.Supersedes(d.roster) {
-		d.roster = r
+func (p *process) Adopt(r *membership.View) {
+	if d := &p.machine.disk; r.Supersedes(d.members) {
+		d.members = r
 	}
 }
 
@@ -330,7 +330,7 @@ func (p *process) Fail(err error) {
 
 // leave stops the process as an operator would, and then calls stopped.
 func (p *process) leave(stopped func()) {
-	const patience, linger = 5 * time.Second, 300 * time.Millisecond
+	const timeout, linger = 5 * time.Second, 300 * time.Millisecond
 	p.leaving = true
 	p.onDeath = append(p.onDeath, stopped)
 	stop := func() {
@@ -353,7 +353,7 @@ func (p *process) leave(stopped func()) {
 	}
 	p.input(p.host.Leave)
 	p.input(poll)
-	p.after(patience, stop)
+	p.after(timeout, stop)
 }
 
 // flushStore does what the store may do by itself at any moment.

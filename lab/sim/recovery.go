@@ -35,15 +35,15 @@ func checkRecovery(o *operator, c *clients) bool {
 		if err := o.settled(); err != nil {
 			return err
 		}
-		for p, r := range o.copies() {
+		for p, r := range o.replicas() {
 			if err := p.obeysPolicy(r); err != nil {
 				return err
 			}
 			if len(r.State().Orphans()) > 0 {
-				return fmt.Errorf("a copy on node %d keeps votes that nobody needs: %s", p.id, describeCopy(r))
+				return fmt.Errorf("a copy on node %d keeps votes that nobody needs: %s", p.id, describeReplica(r))
 			}
 			if slices.ContainsFunc(slices.Collect(r.State().Senders()), o.retired) {
-				return fmt.Errorf("a copy on node %d keeps the requests of a removed node: %s", p.id, describeCopy(r))
+				return fmt.Errorf("a copy on node %d keeps the requests of a removed node: %s", p.id, describeReplica(r))
 			}
 			o.witness.compare(p, r.State()) // it may have applied nothing since a snapshot
 		}
@@ -100,8 +100,8 @@ func (c *cluster) inPlace() error {
 			break
 		}
 		next = r.State().Span.End
-		if r.Switching() || slices.ContainsFunc(r.State().Plan.Copies, c.retired) {
-			return fmt.Errorf("a goal has not been reached: %s", describeCopy(r))
+		if r.Switching() || slices.ContainsFunc(r.State().Plan.Replicas, c.retired) {
+			return fmt.Errorf("a goal has not been reached: %s", describeReplica(r))
 		}
 	}
 	if next != keys.Users.End {
@@ -113,7 +113,7 @@ func (c *cluster) inPlace() error {
 // leaders returns the copies that lead, by their first keys.
 func (c *cluster) leaders() map[string]*replica.Replica {
 	leaders := make(map[string]*replica.Replica)
-	for _, r := range c.copies() {
+	for _, r := range c.replicas() {
 		if r.Leads() {
 			leaders[r.State().Span.Start] = r
 		}
@@ -129,16 +129,16 @@ func (c *cluster) settled() error {
 	leaders := c.leaders()
 	missing := 0
 	for _, leader := range leaders {
-		missing += len(leader.State().Plan.Copies)
+		missing += len(leader.State().Plan.Replicas)
 	}
-	for p, r := range c.copies() {
+	for p, r := range c.replicas() {
 		state, leader := r.State(), leaders[r.State().Span.Start]
 		_, named := state.Plan.Reader(p.id)
 		problem := ""
 		switch {
-		case leader == nil || leader.State().ID != state.ID || !leader.State().Plan.Copies.Has(p.id):
+		case leader == nil || leader.State().ID != state.ID || !leader.State().Plan.Replicas.Has(p.id):
 			problem = "is left over"
-		case state.Quarantined:
+		case state.Diverged:
 			problem = "is quarantined"
 		case state.Applied != leader.Log().Last():
 			problem = "lags"
@@ -150,7 +150,7 @@ func (c *cluster) settled() error {
 			problem = "is waited for, but does not read"
 		}
 		if problem != "" {
-			return fmt.Errorf("a copy on node %d %s: %s", p.id, problem, describeCopy(r))
+			return fmt.Errorf("a copy on node %d %s: %s", p.id, problem, describeReplica(r))
 		}
 		missing--
 	}

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 )
 
 // restartInTurn stops each node of five regions gracefully, as soon as the one before serves again.
@@ -36,7 +36,7 @@ func restartInTurn(t *testing.T, seed uint64) (slowest *operation) {
 		c.boot(m, m.index == 0)
 	}
 	s.expect(recoverWithin, s.settled)
-	s.publish(func(next *roster.Roster) {
+	s.publish(func(next *membership.View) {
 		for key, protocol := range []plan.Protocol{plan.Owner, plan.Rowaa, plan.Quorum} {
 			pin := policy.Policy{Prefix: keys.Bare(keyName(2 * key)), Pin: protocol, PinLeader: "A"}
 			next.Policies = next.Policies.With(pin)

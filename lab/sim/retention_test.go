@@ -41,7 +41,7 @@ func (s *script) expectVersion(o *operation) {
 
 func (s *script) horizonOf(id plan.NodeID) (horizon kv.Revision) {
 	for _, r := range s.byID[id].process.host.Replicas() {
-		horizon = max(horizon, r.State().Horizon)
+		horizon = max(horizon, r.State().GCThreshold)
 	}
 	return horizon
 }

@@ -13,7 +13,7 @@ func (s *script) own(key int, nodes ...plan.NodeID) {
 	s.t.Helper()
 	s.aim(keyName(key), plan.Layout{
 		Protocol: plan.Owner, Leader: nodes[0], Readers: nodes[:1],
-		Copies: plan.NewNodes(nodes...), Voters: plan.NewNodes(nodes[:3]...),
+		Replicas: plan.NewNodes(nodes...), Voters: plan.NewNodes(nodes[:3]...),
 	})
 	s.sleep(time.Millisecond)
 	s.expect(10*time.Second, s.inPlace)

@@ -15,7 +15,7 @@ func (s *script) ownedBy(voters ...plan.NodeID) {
 	s.t.Helper()
 	all := plan.NewNodes(voters...)
 	s.aim(keyName(0), plan.Layout{
-		Protocol: plan.Owner, Leader: voters[0], Copies: all, Voters: all, Readers: plan.Nodes{voters[0]},
+		Protocol: plan.Owner, Leader: voters[0], Replicas: all, Voters: all, Readers: plan.Nodes{voters[0]},
 	})
 	s.sleep(time.Millisecond)
 	s.expect(5*time.Second, s.settled)
@@ -31,9 +31,9 @@ func (s *script) sever(nodes ...plan.NodeID) func() {
 // some are then replaced by copies from just before the write.
 func (s *script) loseWrite(acknowledgers []plan.NodeID, old ...plan.NodeID) {
 	mend := s.sever(acknowledgers...)
-	copies := map[plan.NodeID]disk{}
+	replicas := map[plan.NodeID]disk{}
 	for _, id := range old {
-		copies[id] = s.byID[id].disk.clone()
+		replicas[id] = s.byID[id].disk.clone()
 	}
 	o := s.clients.workload.blank()
 	o.then = []step{s.clients.workload.put(o, 0)}
@@ -51,7 +51,7 @@ func (s *script) loseWrite(acknowledgers []plan.NodeID, old ...plan.NodeID) {
 	}
 	mend()
 	for _, id := range old {
-		s.byID[id].disk = copies[id]
+		s.byID[id].disk = replicas[id]
 		s.byID[id].disk.unseen = true
 	}
 }
@@ -219,7 +219,7 @@ func ownedWithLearners(t *testing.T) (s *script, mend func()) {
 	s = newScript(t, 1, 1, 1, 1, 1)
 	voters := plan.Nodes{1, 2, 3}
 	s.aim(keyName(0), plan.Layout{
-		Protocol: plan.Owner, Leader: 1, Copies: plan.Nodes{1, 2, 3, 4, 5}, Voters: voters, Readers: plan.Nodes{1},
+		Protocol: plan.Owner, Leader: 1, Replicas: plan.Nodes{1, 2, 3, 4, 5}, Voters: voters, Readers: plan.Nodes{1},
 	})
 	s.sleep(time.Second)
 	s.put(1, 0, bound)

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -21,10 +21,10 @@ import (
 type strength struct{ voters, sites int }
 
 // strengthOf leaves out the nodes that a roster has removed.
-func strengthOf(nodes plan.Nodes, r *roster.Roster) (t strength) {
+func strengthOf(nodes plan.Nodes, r *membership.View) (t strength) {
 	sites := make(map[plan.Site]bool)
 	for _, id := range nodes {
-		if m, known := r.Member(id); known && m.Standing != roster.Removed {
+		if m, known := r.Member(id); known && m.Standing != membership.Removed {
 			t.voters, sites[m.Site] = t.voters+1, true
 		}
 	}
@@ -34,7 +34,7 @@ func strengthOf(nodes plan.Nodes, r *roster.Roster) (t strength) {
 
 // least returns what a roster's policies ask for the keys of a span. It knows only the clusters that
 // seeds make, which have one site or at least three.
-func (c *cluster) least(span keys.Span, r *roster.Roster) (t strength) {
+func (c *cluster) least(span keys.Span, r *membership.View) (t strength) {
 	if !c.scenario.sturdy && !c.scenario.controlled || c.shrunken(r) {
 		return t
 	}
@@ -75,7 +75,7 @@ func (p *process) checkChange(state *group.State, command group.Command) {
 }
 
 func (p *process) checkVoters(id plan.GroupID, span keys.Span, from, to plan.Nodes) {
-	r := p.machine.disk.roster
+	r := p.machine.disk.members
 	need, had, has := p.least(span, r), strengthOf(from, r), strengthOf(to, r)
 	if has.voters < min(need.voters, had.voters) || has.sites < min(need.sites, had.sites) {
 		p.fail(Fragile, "group %d needs %+v, and is going from the voters %v to %v", id, need, from, to)
@@ -89,15 +89,15 @@ func (p *process) checkReplicas(state *group.State, next *plan.Plan) {
 			p.fail(Fragile, "group %d gives a vote to node %d, which does not have its data", state.ID, id)
 		}
 	}
-	for _, id := range state.Plan.Copies {
+	for _, id := range state.Plan.Replicas {
 		elsewhere := func(other plan.NodeID) bool { return p.byID[other].site != p.byID[id].site }
-		wanted := slices.DeleteFunc(slices.Clone(next.Goal.Copies), elsewhere)
-		left := slices.DeleteFunc(slices.Clone(next.Copies), elsewhere)
+		wanted := slices.DeleteFunc(slices.Clone(next.Goal.Replicas), elsewhere)
+		left := slices.DeleteFunc(slices.Clone(next.Replicas), elsewhere)
 		makesRoom := len(left) > 0 && slices.ContainsFunc(wanted, func(n plan.NodeID) bool { return !left.Has(n) })
 		if len(wanted) == 0 {
-			wanted, left = next.Goal.Copies, slices.Clone(next.Copies)
+			wanted, left = next.Goal.Replicas, slices.Clone(next.Replicas)
 		}
-		if !next.Copies.Has(id) && !makesRoom && len(slices.DeleteFunc(left, empty)) < len(wanted) {
+		if !next.Replicas.Has(id) && !makesRoom && len(slices.DeleteFunc(left, empty)) < len(wanted) {
 			p.fail(Fragile, "group %d drops node %d before %v have its data", state.ID, id, wanted)
 		}
 	}
@@ -120,7 +120,7 @@ func (c *cluster) lacks(id plan.NodeID, state *group.State) bool {
 func (c *cluster) checkRemoval(id plan.NodeID, groups []wire.GroupStatus) {
 	for _, g := range groups {
 		for _, voters := range []plan.Nodes{g.Plan.Voters, g.Plan.Outgoing} {
-			if voters.Has(id) && strengthOf(voters.Without(id), c.roster).voters < voters.Majority() {
+			if voters.Has(id) && strengthOf(voters.Without(id), c.members).voters < voters.Majority() {
 				c.fail(Fragile, "node %d is removed, and group %d has no majority of %v left", id, g.Descriptor.Group, voters)
 			}
 		}
@@ -129,17 +129,17 @@ func (c *cluster) checkRemoval(id plan.NodeID, groups []wire.GroupStatus) {
 
 // obeysPolicy returns how a group that the controller has had time to arrange falls short of its policy.
 func (p *process) obeysPolicy(r *replica.Replica) error {
-	known, state := p.machine.disk.roster, r.State()
+	known, state := p.machine.disk.members, r.State()
 	if !r.Leads() || !p.scenario.controlled {
 		return nil
 	}
 	need, has := p.least(state.Span, known), strengthOf(state.Plan.Voters, known)
 	forbidden := func(id plan.NodeID) bool {
 		m, _ := known.Member(id)
-		return m.Standing != roster.Active || !known.Policies.For(state.Span.Start).Permits(m.Site)
+		return m.Standing != membership.Active || !known.Policies.For(state.Span.Start).Permits(m.Site)
 	}
-	if has.voters < need.voters || has.sites < need.sites || slices.ContainsFunc(state.Plan.Copies, forbidden) {
-		return fmt.Errorf("a group does not obey the policy %+v: %s", known.Policies.For(state.Span.Start), describeCopy(r))
+	if has.voters < need.voters || has.sites < need.sites || slices.ContainsFunc(state.Plan.Replicas, forbidden) {
+		return fmt.Errorf("a group does not obey the policy %+v: %s", known.Policies.For(state.Span.Start), describeReplica(r))
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ func (s *script) saturate(turn time.Duration) {
 
 // serving returns the node that leads the first group and has applied an entry of its own term, and that term.
 func (s *script) serving() (leader plan.NodeID, term uint64) {
-	for p, r := range s.copies() {
+	for p, r := range s.replicas() {
 		if r.State().Span.Contains(keyName(0)) && r.Leads() && r.State().Applied.Term == r.Term() && r.Term() > term {
 			leader, term = p.id, r.Term()
 		}
@@ -47,7 +47,7 @@ func TestAHandoverBetweenSaturatedNodesTakesOneElection(t *testing.T) {
 	var longest time.Duration
 	for i := range handovers {
 		heir := all[(i+1)%len(all)]
-		s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: heir, Copies: all, Voters: all})
+		s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: heir, Replicas: all, Voters: all})
 		served := s.now
 		for range 500 {
 			s.sleep(10 * time.Millisecond)
@@ -87,12 +87,12 @@ func TestASaturatedLeaderDoesNotWaitForAQuietMoment(t *testing.T) {
 	leader := s.byID[1].process
 	for i := range uint64(300) {
 		if i == 200 {
-			s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Copies: all, Voters: all})
+			s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: all, Voters: all})
 		}
 		if i%10 == 0 {
 			born := clock.Revisions(time.Duration(epoch.Add(s.now - time.Second).UnixNano()))
 			truce := &wire.Truce{Reader: group.Age{Born: born, Node: 4}, Keys: keys.Set{keys.Point(keyName(0))}, From: born}
-			s.speakFor(4, 1, &wire.Request{Call: 1 + i, Origin: 4, Body: truce})
+			s.speakFor(4, 1, &wire.Request{ID: 1 + i, Origin: 4, Body: truce})
 		}
 		leader.input(func() {
 			for range 8 { // these outweigh the simulation's own report

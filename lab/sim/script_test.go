@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -54,7 +54,7 @@ func (s *script) expect(limit time.Duration, obstacle func() error) {
 func (s *script) move(key int, nodes ...plan.NodeID) {
 	s.t.Helper()
 	all := plan.NewNodes(nodes...)
-	s.aim(keyName(key), plan.Layout{Protocol: plan.Rowaa, Leader: nodes[0], Copies: all, Voters: all, Readers: all})
+	s.aim(keyName(key), plan.Layout{Protocol: plan.Rowaa, Leader: nodes[0], Replicas: all, Voters: all, Readers: all})
 	s.sleep(time.Millisecond)
 	s.expect(5*time.Second, s.inPlace)
 }
@@ -82,12 +82,12 @@ func (s *script) put(through plan.NodeID, key int, limit time.Duration) {
 	}
 }
 
-func TestASiteIsLostWhileItHasTwoOfFourCopies(t *testing.T) {
+func TestASiteIsLostWhileItHasTwoOfFourReplicas(t *testing.T) {
 	s := newScript(t, 2, 1, 1)
 	s.move(0, 3, 1, 4)
 	voters := plan.Nodes{1, 3, 4}
 	s.aim(keyName(0), plan.Layout{
-		Protocol: plan.Rowaa, Leader: 3, Copies: voters.With(2), Voters: voters, Readers: voters,
+		Protocol: plan.Rowaa, Leader: 3, Replicas: voters.With(2), Voters: voters, Readers: voters,
 	})
 	s.sleep(2 * time.Second)
 	s.crash(s.byID[1])
@@ -140,10 +140,10 @@ func (s *script) skipSplitAndLoseLeader(comeBack func()) {
 	mend()
 }
 
-func TestACopyThatMissedItsRemovalGoes(t *testing.T) {
+func TestAReplicaThatMissedItsRemovalGoes(t *testing.T) {
 	s := newScript(t, 2, 1, 1)
 	voters := plan.Nodes{1, 3, 4}
-	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Copies: voters.With(2), Voters: voters})
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: voters.With(2), Voters: voters})
 	s.sleep(time.Second)
 	s.expect(5*time.Second, s.settled)
 	mend := s.network.censor(func(to *machine, m wire.Message) bool {
@@ -192,9 +192,9 @@ func TestADrainingVoterStaysUntilItIsReplaced(t *testing.T) {
 		s.boot(s.byID[id], false)
 	}
 	s.sleep(5 * time.Second)
-	next := s.nextRoster()
-	next.Members[2].Standing = roster.Draining
-	s.byID[1].process.input(func() { s.byID[1].process.host.SetRoster(next) })
+	next := s.nextMembership()
+	next.Members[2].Standing = membership.Draining
+	s.byID[1].process.input(func() { s.byID[1].process.host.SetMembership(next) })
 	s.sleep(5 * time.Second)
 	if _, goal := s.leaderOf(keyName(0)); !goal.Voters.Has(3) {
 		t.Errorf("the goal is %v, which would not survive the loss of a site", goal)
@@ -228,7 +228,7 @@ func TestASiteIsNotGivenTwoOfFourVotes(t *testing.T) {
 	}
 	s.expect(10*time.Second, s.settled)
 	all := plan.Nodes{1, 2, 3, 4}
-	s.aim(keyName(0), plan.Layout{Protocol: plan.Rowaa, Leader: 3, Copies: all, Voters: all, Readers: all})
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Rowaa, Leader: 3, Replicas: all, Voters: all, Readers: all})
 	s.sleep(2 * time.Second)
 	s.crash(s.byID[1])
 	s.crash(s.byID[2])

@@ -169,7 +169,7 @@ func TestAVoterDoesNotWaitForAnOldLeadersSnapshotInTheBackground(t *testing.T) {
 	o.network.links[0][3].rate = outpostRate / 50
 	all := plan.Nodes{1, 2, 3, 4}
 	for _, voters := range []plan.Nodes{all[:3], all[1:]} {
-		o.aim(keyName(0), plan.Layout{Protocol: plan.Owner, Leader: 2, Readers: plan.Nodes{2}, Copies: all, Voters: voters})
+		o.aim(keyName(0), plan.Layout{Protocol: plan.Owner, Leader: 2, Readers: plan.Nodes{2}, Replicas: all, Voters: voters})
 		o.sleep(time.Second)
 	}
 	o.expect(15*time.Second, o.inPlace)
@@ -185,7 +185,7 @@ func TestAReplacedNodeBehindAThinLinkIsSentNoHistory(t *testing.T) {
 	o.boot(m, false)
 	o.sleep(time.Second)
 	o.aim(keyName(0), plan.Layout{
-		Protocol: plan.Owner, Leader: 1, Readers: plan.Nodes{1}, Voters: plan.Nodes{1, 2, 3}, Copies: plan.Nodes{1, 2, 3, 5},
+		Protocol: plan.Owner, Leader: 1, Readers: plan.Nodes{1}, Voters: plan.Nodes{1, 2, 3}, Replicas: plan.Nodes{1, 2, 3, 5},
 	})
 	o.expectCost(time.Minute, 1.1)
 }

@@ -136,9 +136,9 @@ func TestAFullNodeGivesItsReplicasAwayAndTakesNone(t *testing.T) {
 		s.boot(m, false)
 	}
 	s.sleep(10 * time.Second)
-	copies := func() plan.Nodes { return s.leaders()[keys.Users.Start].State().Plan.Copies }
+	replicas := func() plan.Nodes { return s.leaders()[keys.Users.Start].State().Plan.Replicas }
 	full := plan.NodeID(3)
-	if copies().Has(4) {
+	if replicas().Has(4) {
 		full = 4
 	}
 	s.setFree(full, nearlyFull)
@@ -148,8 +148,8 @@ func TestAFullNodeGivesItsReplicasAwayAndTakesNone(t *testing.T) {
 		s.try(full, nil, 0)
 		s.sleep(time.Second)
 	}
-	if copies().Has(full) {
-		t.Errorf("the replicas are on %v", copies())
+	if replicas().Has(full) {
+		t.Errorf("the replicas are on %v", replicas())
 	}
 }
 
@@ -160,7 +160,7 @@ func TestAPutThatMeetsAHandoverIsToldThatADiskIsFull(t *testing.T) {
 	s.move(0, 1, 2, 3)
 	s.setFree(3, nearlyFull)
 	all := plan.Nodes{1, 2, 3}
-	s.aim(keyName(0), plan.Layout{Protocol: plan.Rowaa, Leader: 2, Copies: all, Voters: all, Readers: all})
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Rowaa, Leader: 2, Replicas: all, Voters: all, Readers: all})
 	var puts []*operation
 	for range 300 {
 		for _, through := range all {

@@ -13,7 +13,7 @@ import (
 )
 
 func (s *script) holders(key int) (nodes plan.Nodes) {
-	for p, r := range s.copies() {
+	for p, r := range s.replicas() {
 		if r.State().Span.Contains(keyName(key)) {
 			nodes = nodes.With(p.id)
 		}
@@ -23,7 +23,7 @@ func (s *script) holders(key int) (nodes plan.Nodes) {
 
 func (s *script) quorum(nodes ...plan.NodeID) {
 	all := plan.NewNodes(nodes...)
-	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: nodes[0], Copies: all, Voters: all})
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: nodes[0], Replicas: all, Voters: all})
 	s.sleep(3 * time.Second)
 }
 
@@ -65,9 +65,9 @@ func missSplit(t *testing.T, sites ...int) *script {
 func (s *script) expectTwoHolders() {
 	s.boot(s.byID[2], false)
 	s.sleep(10 * time.Second)
-	for p, r := range s.copies() {
+	for p, r := range s.replicas() {
 		if r.State().Span.End > keys.Users.Start {
-			s.t.Logf("n%d %s", p.id, describeCopy(r))
+			s.t.Logf("n%d %s", p.id, describeReplica(r))
 		}
 	}
 	s.t.Logf("canLose(1) = %v; failure %v", s.canLose(s.byID[1]), s.failure)

@@ -43,7 +43,7 @@ func (s *script) pileUp(reads int) (caused *int) {
 	confirm := &wire.Confirm{Keys: keys.Set{keys.Point(keyName(0))}, Firsthand: true}
 	var requests []wire.Message
 	for call := range uint64(reads) {
-		requests = append(requests, &wire.Request{Call: 1 + call, Origin: 4, Body: confirm})
+		requests = append(requests, &wire.Request{ID: 1 + call, Origin: 4, Body: confirm})
 	}
 	s.speakFor(4, 3, requests...)
 	s.sleep(100 * time.Millisecond)
@@ -60,7 +60,7 @@ func TestAChangeOfLeaderStartsOnlySomeWaitingReadsAgain(t *testing.T) {
 	s.quorum(1, 2, 3)
 	caused := s.pileUp(reads)
 	all := plan.Nodes{1, 2, 3}
-	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Copies: all, Voters: all})
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: all, Voters: all})
 	s.sleep(400 * time.Millisecond)
 	if leader, _ := s.leaderOf(keyName(0)); leader != s.byID[2] {
 		t.Fatal("the lead has not moved")

@@ -44,10 +44,10 @@ func describe(thing any) string {
 	case wire.ToGroup:
 		return fmt.Sprintf("g%d %s", m.GroupID(), fields(m))
 	case *wire.Request:
-		return fmt.Sprintf("call %d from n%d, hop %d: %s", m.Call, m.Origin, m.Hops, describe(m.Body))
+		return fmt.Sprintf("call %d from n%d, hop %d: %s", m.ID, m.Origin, m.Hops, describe(m.Body))
 	case *wire.Reply:
 		return fmt.Sprintf("call %d answered: disposition %d, failure %d, %+v, newest %v, groups %v",
-			m.Call, m.Disposition, m.Failure, m.Outcome, m.Newest, m.Groups)
+			m.ID, m.Disposition, m.Failure, m.Outcome, m.Newest, m.Groups)
 	case *wire.Propose:
 		return describe(m.Request)
 	case *wire.Read, *wire.Recount, *wire.Replay, *wire.Delegate:
@@ -85,10 +85,10 @@ func describeState(s *group.State) string {
 
 func describePlan(p *plan.Plan) string {
 	return fmt.Sprintf("epoch %d, copies %v, voters %v%v, readers %v, goal %v",
-		p.Epoch, p.Copies, p.Voters, p.Outgoing, p.Readers, p.Goal)
+		p.Epoch, p.Replicas, p.Voters, p.Outgoing, p.Readers, p.Goal)
 }
 
-func describeCopy(r *replica.Replica) string {
+func describeReplica(r *replica.Replica) string {
 	l := r.Log()
 	return fmt.Sprintf("%s, leader n%d, log %v to %v %+v",
 		describeState(r.State()), r.Leader(), l.Base(), l.Last(), l.Header())

@@ -15,8 +15,8 @@ import (
 // answers as those do.
 
 const (
-	patience       = 10 * time.Second // for an operation
-	batchPatience  = 2 * time.Minute  // for a batch of the rows that are loaded
+	timeout        = 10 * time.Second // for an operation
+	batchTimeout   = 2 * time.Minute  // for a batch of the rows that are loaded
 	batchBytes     = 500_000
 	loadersPerSite = 32
 )
@@ -203,7 +203,7 @@ func (t *traffic) load(site int, share float64) {
 		if first += len(rows); first == table.RowsPerSite {
 			tables, first = tables[1:], 0
 		}
-		t.begin(site, table, rows, batchPatience, func(err error) {
+		t.begin(site, table, rows, batchTimeout, func(err error) {
 			if err != nil {
 				t.fail(Stuck, "loading %s: %v", table.AppendKey(nil, rows[0]), err)
 			}
@@ -244,7 +244,7 @@ func (t *traffic) play(seed uint64, record func(a spec.Arrival, latency time.Dur
 		}
 		t.after(began+a.Due-t.now, func() {
 			rows := a.Flow.Keys.Draw(nil, rand.New(rand.NewPCG(a.Seed, 0)))
-			e := t.begin(a.Flow.Site, a.Flow.Stream.Table, rows, patience, func(err error) {
+			e := t.begin(a.Flow.Site, a.Flow.Stream.Table, rows, timeout, func(err error) {
 				record(a, t.now-began-a.Due, err)
 			})
 			open = append(open, e)

@@ -157,10 +157,10 @@ func (v *view) describePlan(r *replica.Replica) string {
 	}
 	p := r.State().Plan
 	text := fmt.Sprintf("%v@%.3s v=%s r=%s",
-		p.Goal.Protocol, v.roster.SiteOf(r.Leader()), initials(p.Voters), initials(p.ReaderNodes()))
+		p.Goal.Protocol, v.members.SiteOf(r.Leader()), initials(p.Voters), initials(p.ReaderNodes()))
 	if r.Switching() {
 		text += fmt.Sprintf(" (to @%.3s v=%s r=%s)",
-			v.roster.SiteOf(p.Goal.Leader), initials(p.Goal.Voters), initials(p.Goal.Readers))
+			v.members.SiteOf(p.Goal.Leader), initials(p.Goal.Voters), initials(p.Goal.Readers))
 	}
 	return text
 }

@@ -110,7 +110,7 @@ func (w *witness) applied(p *process, state *group.State, e *replica.Entry) {
 func (w *witness) countVotes(p *process, state *group.State) {
 	from, to := state.Plan.Outgoing, state.Plan.Voters
 	sound := func(voters plan.Nodes) int { return len(slices.DeleteFunc(slices.Clone(voters), p.retired)) }
-	if w.sturdy && len(to) < 3 && sound(to) < sound(from) && len(p.machine.disk.roster.Fenced) == 0 {
+	if w.sturdy && len(to) < 3 && sound(to) < sound(from) && len(p.machine.disk.members.Fenced) == 0 {
 		w.fail(Fragile, "group %d is going from the voters %v to %v", state.ID, from, to)
 	}
 }
@@ -123,7 +123,7 @@ func (w *witness) look(p *process, state *group.State, visit func(key int, v ver
 		if !state.Span.Contains(name) || len(state.LocksAgainst(kv.Footprint{All: keys.Set{keys.Point(name)}})) > 0 {
 			continue
 		}
-		record, exists, err := p.store.Get(name, state.Revision)
+		record, exists, err := p.store.Get(name, state.Closed)
 		if err != nil {
 			w.fail(Crashed, "node %d: %v", p.id, err)
 		}
@@ -132,7 +132,7 @@ func (w *witness) look(p *process, state *group.State, visit func(key int, v ver
 }
 
 func (w *witness) record(p *process, state *group.State, command group.Command) {
-	if state.Horizon > 0 {
+	if state.GCThreshold > 0 {
 		w.counts["entry after a collection"]++
 	}
 	switch c := command.(type) {
@@ -161,7 +161,7 @@ func (w *witness) record(p *process, state *group.State, command group.Command) 
 func (w *witness) writerOf(state *group.State, command group.Command) (writer int, revision kv.Revision) {
 	switch c := command.(type) {
 	case *group.Write:
-		return operationOf(c.Txn), state.Revision
+		return operationOf(c.Txn), state.Closed
 	case *group.Prepare:
 		w.prepared[c.ID()] = operationOf(c.Txn)
 		if c.Others != nil {
@@ -171,7 +171,7 @@ func (w *witness) writerOf(state *group.State, command group.Command) (writer in
 	case *group.Resolve:
 		return w.prepared[c.Request], c.Revision
 	}
-	return 0, state.Revision
+	return 0, state.Closed
 }
 
 // timeLocks counts the locks and how long they are held, and judges how they end.
@@ -227,7 +227,7 @@ func (w *witness) judgeBallot(id group.RequestID) {
 
 // compare checks a copy's keys and state against the first that was at the same entry.
 func (w *witness) compare(p *process, state *group.State) {
-	mine := digest{by: p.id, term: state.Applied.Term, revision: state.Revision, state: crc32.ChecksumIEEE(state.Replicated())}
+	mine := digest{by: p.id, term: state.Applied.Term, revision: state.Closed, state: crc32.ChecksumIEEE(state.Replicated())}
 	w.look(p, state, func(_ int, v version) {
 		mine.data = crc32.Update(mine.data, crc32.IEEETable, codec.Marshal(&v.record))
 	})

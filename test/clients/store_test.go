@@ -19,8 +19,8 @@ import (
 
 func TestMain(m *testing.M) { labtest.Main(m) }
 
-// patience is far more than anything should take: these tests are not about speed.
-const patience = 3 * time.Minute
+// timeout is far more than anything should take: these tests are not about speed.
+const timeout = 3 * time.Minute
 
 // tour makes all six switches among the three protocols, when it is repeated.
 var tour = []string{"rowaa", "quorum", "owner", "rowaa", "owner", "quorum"}
@@ -87,7 +87,7 @@ func (s *store) throughout(t *testing.T, least int, round func(n int)) {
 
 // try runs a program, and returns all that it prints.
 func try(t *testing.T, input, program string, args ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, program, args...)
 	command.Stdin = strings.NewReader(input)

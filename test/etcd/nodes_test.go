@@ -35,7 +35,7 @@ func startStore(t *testing.T, nodesPerSite int, sites ...string) store {
 
 func (s store) post(path string, request any) {
 	s.t.Helper()
-	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(s.t.Context(), timeout)
 	defer cancel()
 	if err := (admin.Client{Addr: s.Nodes()[0].Admin}).Post(ctx, path, request); err != nil {
 		s.t.Fatalf("%s %+v: %v", path, request, err)

@@ -26,7 +26,7 @@ var (
 
 const (
 	requestsPerRound = 250
-	patience         = 30 * time.Second
+	timeout          = 30 * time.Second
 )
 
 func dial(t *testing.T, address string) pb.KVClient {
@@ -55,7 +55,7 @@ func startEtcd(t *testing.T) pb.KVClient {
 	t.Cleanup(server.Close)
 	select {
 	case <-server.Server.ReadyNotify():
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		t.Fatal("etcd did not start")
 	}
 	return dial(t, server.Clients[0].Addr().String())
@@ -67,7 +67,7 @@ type response interface {
 }
 
 func send(ctx context.Context, to pb.KVClient, request proto.Message, stream bool) (response, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	switch r := request.(type) {
 	case *pb.RangeRequest:
@@ -137,7 +137,7 @@ func (p *pair) headerRevision() int64 {
 // moveTo changes nodes. Revisions follow real time only for what a node has heard of, so it waits.
 func (p *pair) moveTo(address string) {
 	p.ours = dial(p.t, address)
-	for deadline := time.Now().Add(patience); p.headerRevision() < p.revisions.highest; {
+	for deadline := time.Now().Add(timeout); p.headerRevision() < p.revisions.highest; {
 		if time.Now().After(deadline) {
 			p.t.Fatalf("the node at %s never hears of revision %d", address, p.revisions.highest)
 		}

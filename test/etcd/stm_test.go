@@ -82,7 +82,7 @@ func (b *bank) work(ctx context.Context, client *clientv3.Client, rng *rand.Rand
 }
 
 func (b *bank) run(t *testing.T, addresses ...string) {
-	ctx, cancel := context.WithTimeout(t.Context(), 4*patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*timeout)
 	defer cancel()
 	var clients []*clientv3.Client
 	workers, working := errgroup.WithContext(ctx)

@@ -49,7 +49,7 @@ func TestTheLeadersDiskIsSlowForAWhile(t *testing.T) {
 			hold, hold,
 			slow(0))
 	})
-	must(t, s.await("it leads again", patience, func() error {
+	must(t, s.await("it leads again", timeout, func() error {
 		g, err := s.group(owned)
 		if err == nil && g.Leader != owner {
 			err = fmt.Errorf("%s does", g.Leader)
@@ -82,7 +82,7 @@ func TestADiskFillsAndLaterFailsASync(t *testing.T) {
 				hold,
 				on(s.lab.Start, owner))
 			if err == nil {
-				err = s.await("it is back", patience, s.whole)
+				err = s.await("it is back", timeout, s.whole)
 			}
 			if err != nil {
 				return err

@@ -15,13 +15,13 @@ import (
 // systemHolders returns the nodes with a copy of the system group, which only the nodes' listing counts.
 func (s *story) systemHolders(groups []chaos.Group) (holders []string) {
 	var nodes []struct {
-		Name   string
-		Copies int
+		Name     string
+		Replicas int
 	}
 	must(s.T, s.admin().Get(s.Context(), "nodes", &nodes))
 	for _, n := range nodes {
 		elsewhere := func(g chaos.Group) bool { return !slices.Contains(g.Nodes, n.Name) }
-		if n.Copies > len(slices.DeleteFunc(slices.Clone(groups), elsewhere)) {
+		if n.Replicas > len(slices.DeleteFunc(slices.Clone(groups), elsewhere)) {
 			holders = append(holders, n.Name)
 		}
 	}
@@ -39,7 +39,7 @@ func TestGroupsServeAndSwitchWhileTheSystemGroupIsDown(t *testing.T) {
 	}
 	var victims []string
 	var survivor chaos.Group
-	must(t, s.await("some group is apart from most of the system group", patience, func() error {
+	must(t, s.await("some group is apart from most of the system group", timeout, func() error {
 		if err := s.whole(); err != nil {
 			return err
 		}
@@ -66,7 +66,7 @@ func TestGroupsServeAndSwitchWhileTheSystemGroupIsDown(t *testing.T) {
 	inSingapore := func(n cluster.Node) bool { return n.Site == "singapore" }
 	client := dial(t, s.running()[slices.IndexFunc(s.running(), inSingapore)])
 	key, writes := survivor.Start+"1", 0
-	must(t, s.await("Singapore owns the group", patience, func() error {
+	must(t, s.await("Singapore owns the group", timeout, func() error {
 		for range 5 {
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 			writes++

@@ -30,7 +30,7 @@ func TestTwoVotersThatBootWithEmptyDisksKeepTheirIDs(t *testing.T) {
 	}
 	must(t, on(s.lab.Start, owner, site)())
 	for _, n := range victims {
-		must(t, s.await(n.Name+" has its answer", patience, logs(n, "its old disk may be needed", "msg=started")))
+		must(t, s.await(n.Name+" has its answer", timeout, logs(n, "its old disk may be needed", "msg=started")))
 	}
 
 	must(t, on(s.lab.Kill, owner, site)())

@@ -70,7 +70,7 @@ func (s *story) expectValue(key, value string) {
 	for _, n := range s.running() {
 		client := dial(s.T, n)
 		var got *clientv3.GetResponse
-		must(s.T, s.await(n.Name+" reads "+key, patience, func() (err error) {
+		must(s.T, s.await(n.Name+" reads "+key, timeout, func() (err error) {
 			got, err = client.Get(s.Context(), key)
 			return err
 		}))
@@ -117,7 +117,7 @@ func TestRecoverFromLearnersWhenThreeOfFiveSitesAreGone(t *testing.T) {
 	must(t, on(s.lab.Start, kept...)())
 
 	var plan recovery
-	must(t, s.await("there is a plan", patience, func() (err error) {
+	must(t, s.await("there is a plan", timeout, func() (err error) {
 		plan, err = s.recover(here, "--lost", strings.Join(lost, ","))
 		return err
 	}))
@@ -155,8 +155,8 @@ func TestRecoverFromLearnersWhenThreeOfFiveSitesAreGone(t *testing.T) {
 	s.expectValue(doomed, "after")
 	must(t, on(s.lab.Wipe, lost...)())
 	must(t, on(s.lab.Start, lost...)())
-	must(t, s.await("every group is on all five sites", patience, s.whole))
-	must(t, s.await("the owner leads again", patience, func() error {
+	must(t, s.await("every group is on all five sites", timeout, s.whole))
+	must(t, s.await("the owner leads again", timeout, func() error {
 		if g, err := s.group(owned); err != nil || g.Leader != owner || len(g.Voters) != 3 {
 			return fmt.Errorf("the group is %+v (%v)", g, err)
 		}
@@ -193,7 +193,7 @@ func (s *story) bringBackFenced(sites []string, key string) {
 }
 
 func (s *story) awaitStopped(sites []string) error {
-	return s.await("the fenced nodes have stopped", patience, func() error {
+	return s.await("the fenced nodes have stopped", timeout, func() error {
 		for _, n := range s.running() {
 			if slices.Contains(sites, n.Site) {
 				return fmt.Errorf("%s is running", n.Name)
@@ -242,7 +242,7 @@ func TestRecoverFromOneNodeThatLacksSomeGroups(t *testing.T) {
 	}
 	var last cluster.Node
 	var held, lacked string
-	must(t, s.await("some node lacks the system group, and has some other groups but not all", patience, func() error {
+	must(t, s.await("some node lacks the system group, and has some other groups but not all", timeout, func() error {
 		groups, err := s.admin().Groups(t.Context())
 		holders := s.systemHolders(groups)
 		for _, last = range s.running() {
@@ -285,7 +285,7 @@ func TestRecoverFromOneNodeThatLacksSomeGroups(t *testing.T) {
 	for _, n := range others {
 		must(t, s.lab.Start(n.Name))
 	}
-	must(t, s.await("every group is on all three sites", patience, s.whole))
+	must(t, s.await("every group is on all three sites", timeout, s.whole))
 	s.expectValue(held, "before")
 	s.expectValue(lacked, "after")
 }

@@ -24,14 +24,14 @@ const seconds = 5 * time.Second
 // backup returns the site and node of a voter that the owned shelf's writes wait for.
 func (s *story) backup() (site, node string) {
 	var g chaos.Group
-	must(s.T, s.await("no copy is moving", patience, func() (err error) {
-		if g, err = s.group(owned); err == nil && len(g.Copies) != len(s.lab.Sites()) {
+	must(s.T, s.await("no copy is moving", timeout, func() (err error) {
+		if g, err = s.group(owned); err == nil && len(g.Replicas) != len(s.lab.Sites()) {
 			err = fmt.Errorf("the group is %+v", g)
 		}
 		return err
 	}))
 	site = g.Voters[slices.IndexFunc(g.Voters, func(site string) bool { return site != owner })]
-	node = g.Nodes[slices.Index(g.Copies, site)]
+	node = g.Nodes[slices.Index(g.Replicas, site)]
 	s.Logf("%s is a backup of %+v", node, g)
 	return site, node
 }
@@ -46,7 +46,7 @@ func (s *story) votesWithout(site string) func() error {
 	}
 }
 
-func TestADeadNodeLosesItsVotesAndThenItsCopies(t *testing.T) {
+func TestADeadNodeLosesItsVotesAndThenItsReplicas(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, cluster.Options{NodesPerSite: 2})
 	s.tell(func() error {
@@ -54,7 +54,7 @@ func TestADeadNodeLosesItsVotesAndThenItsCopies(t *testing.T) {
 		return s.during(history.Fault{Name: "kill", Nodes: []string{node}},
 			on(s.lab.Kill, node),
 			s.until("a standby votes", seconds, s.votesWithout(site)),
-			s.until("its copies are rebuilt in its site", patience, s.whole),
+			s.until("its copies are rebuilt in its site", timeout, s.whole),
 			on(s.lab.Start, node))
 	})
 }
@@ -76,13 +76,13 @@ func TestNodesAreAddedDrainedAndRemoved(t *testing.T) {
 			func() error {
 				return admin(added).Post(s.Context(), "nodes/remove", map[string]string{"name": old.Name})
 			},
-			s.until("it exits", patience, func() error {
+			s.until("it exits", timeout, func() error {
 				if len(exits) != 1 {
 					return fmt.Errorf("%d nodes have", len(exits))
 				}
 				return nil
 			}),
-			s.until("every group is whole", patience, s.whole),
+			s.until("every group is whole", timeout, s.whole),
 			on(s.lab.Wipe, old.Name), on(s.lab.Start, old.Name)) // for its clients' final reads
 	})
 	if exit := <-exits; exit.Node != old.Name || !strings.HasSuffix(exit.Status, " 0") || len(exits) > 0 {
@@ -98,13 +98,13 @@ func TestASiteIsLostForGood(t *testing.T) {
 		return s.during(history.Fault{Name: "lose", Sites: []string{site}},
 			on(s.lab.Wipe, site),
 			on(s.remove, node),
-			s.until("four sites are whole", patience, s.whole),
+			s.until("four sites are whole", timeout, s.whole),
 			func() error { // and they survive the loss of one more
 				f := history.Fault{Name: "kill", Sites: []string{owner}}
 				return s.during(f, on(s.lab.Kill, owner), hold, on(s.lab.Start, owner))
 			},
 			on(s.lab.Start, site),
-			s.until("a new fifth site is filled", patience, s.whole))
+			s.until("a new fifth site is filled", timeout, s.whole))
 	})
 }
 
@@ -117,7 +117,7 @@ func TestTwoSitesAreLostAtOnceUnderThatPolicy(t *testing.T) {
 			on(s.lab.Wipe, lost...),
 			hold,
 			on(s.lab.Start, lost...),
-			s.until("both are filled again", patience, s.whole))
+			s.until("both are filled again", timeout, s.whole))
 	})
 }
 
@@ -184,7 +184,7 @@ func TestADeadNodesTransactionsAreFinishedByOthers(t *testing.T) {
 		}
 		return nil
 	}
-	must(t, s.await("locks are held", patience, locked))
+	must(t, s.await("locks are held", timeout, locked))
 	must(t, s.lab.Kill(victim.Name))
 	stop()
 	writing.Wait()

@@ -41,7 +41,7 @@ func TestAnOldDiskWaitsForTheOnlyNodeThatKnowsBetter(t *testing.T) {
 	s.lab.Heal()
 	must(t, on(s.lab.Start, "genoa", "newark", "longbeach", "singapore")())
 
-	must(t, s.await("groups says who is waited for", patience, func() error {
+	must(t, s.await("groups says who is waited for", timeout, func() error {
 		_ = s.readCargo("newark") // it may refuse, but must not be wrong
 		var groups []struct {
 			Start   string
@@ -61,7 +61,7 @@ func TestAnOldDiskWaitsForTheOnlyNodeThatKnowsBetter(t *testing.T) {
 	}))
 	must(t, s.lab.Start(owner))
 	for _, site := range s.lab.Sites() {
-		must(t, s.await(site+" reads the write", patience, func() error { return s.readCargo(site) }))
+		must(t, s.await(site+" reads the write", timeout, func() error { return s.readCargo(site) }))
 	}
 }
 
@@ -75,7 +75,7 @@ func TestAPowerCutThatCostsOneDiskNeedsNoOperator(t *testing.T) {
 	must(t, s.lab.Wipe("genoa"))
 	must(t, on(s.lab.Start, s.lab.Sites()...)())
 	for _, site := range s.lab.Sites() {
-		must(t, s.await(site+" reads the write", patience, func() error { return s.readCargo(site) }))
+		must(t, s.await(site+" reads the write", timeout, func() error { return s.readCargo(site) }))
 	}
-	must(t, s.await("every group is whole", patience, s.whole))
+	must(t, s.await("every group is whole", timeout, s.whole))
 }

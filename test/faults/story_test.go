@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// patience is far more than anything should take, for the steps that are not about speed.
-	patience = 90 * time.Second
+	// timeout is far more than anything should take, for the steps that are not about speed.
+	timeout = 90 * time.Second
 	// owned is the shelf that is pinned to an owner in this site.
 	owned, owner = 0, "rotterdam"
 )
@@ -88,7 +88,7 @@ func (s *story) tell(script func() error) *history.History {
 	if failed := report.Failed(); failed != nil {
 		s.Errorf("not kept: %q", failed)
 	}
-	must(s.T, s.await("no lock is left", patience, s.unlocked))
+	must(s.T, s.await("no lock is left", timeout, s.unlocked))
 	return h
 }
 
@@ -101,7 +101,7 @@ func (s *story) during(f history.Fault, steps ...func() error) error {
 			return err
 		}
 	}
-	ctx, cancel := context.WithTimeout(s.Context(), patience)
+	ctx, cancel := context.WithTimeout(s.Context(), timeout)
 	defer cancel()
 	err := on(func(target string) error { return s.lab.WaitReady(ctx, target) }, slices.Concat(f.Sites, f.Nodes)...)()
 	f.Recovered = s.recorder.Now()
@@ -170,7 +170,7 @@ func (s *story) whole() error {
 		return !slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.Name == name })
 	}
 	for _, g := range groups {
-		lacks := func(site string) bool { return !slices.Contains(g.Copies, site) }
+		lacks := func(site string) bool { return !slices.Contains(g.Replicas, site) }
 		if g.Switching || slices.ContainsFunc(sites, lacks) || slices.ContainsFunc(g.Nodes, stopped) {
 			return fmt.Errorf("a group is %+v", g)
 		}
@@ -179,7 +179,7 @@ func (s *story) whole() error {
 }
 
 func (s *story) remove(name string) error {
-	return s.await(name+" is removed", patience, func() error {
+	return s.await(name+" is removed", timeout, func() error {
 		return s.admin().Post(s.Context(), "nodes/remove", map[string]string{"name": name})
 	})
 }

@@ -22,10 +22,10 @@ var folders = []struct {
 	name   string
 	layers [][]string
 }{
-	{"base", [][]string{{"codec", "invariant"}, {"keys"}, {"kv", "plan"}, {"clock", "policy"}, {"roster"}}},
+	{"base", [][]string{{"codec", "invariant"}, {"keys"}, {"kv", "plan"}, {"clock", "policy"}, {"membership"}}},
 	{"storage", [][]string{{"durable"}, {"datadir", "mvcc", "wal"}}},
 	{"protocol", [][]string{
-		{"control/model", "directory", "group", "knobs", "strain"},
+		{"admission", "control/model", "directory", "group", "knobs"},
 		{"checksum", "control/observe"},
 		// The parts of the controller whose state travels in messages come below those.
 		{"control/capacity", "control/cut", "control/decide", "control/gauge", "control/place", "control/reserve", "raftlog"},
@@ -40,7 +40,7 @@ var folders = []struct {
 		{"hugepages", "memory", "throttle"},
 		{"dashboard", "etcdapi", "loop"},
 		{"census"},
-		{"membership", "overview"},
+		{"overview", "registry"},
 		{"admin"},
 		{"backup", "node"},
 	}},

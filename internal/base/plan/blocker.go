@@ -19,7 +19,7 @@ type BlockerKind uint8
 
 // The reasons to wait.
 const (
-	Probation   BlockerKind = iota + 1 // the node has booted, and too few peers have checked its disk
+	NodeCheck   BlockerKind = iota + 1 // the node has booted, and too few peers have checked its disk
 	NoMajority                         // too few voters are reachable
 	DiskCheck                          // a voter has restarted, and other voters have yet to check its disk
 	NoLeader                           // enough voters are reachable, but they have elected nobody
@@ -36,7 +36,7 @@ var blockerKinds = [...]struct {
 	name, text string
 	down       bool
 }{
-	Probation:   {"probation", "the node has restarted, and its peers must check that its disk is not old", true},
+	NodeCheck:   {"probation", "the node has restarted, and its peers must check that its disk is not old", true},
 	NoMajority:  {"no-majority", "no majority of the voters is reachable", true},
 	DiskCheck:   {"disk-check", "a voter has restarted, and the others must check that its disk is not old", true},
 	NoLeader:    {"no-leader", "no leader has been elected", true},

@@ -4,16 +4,16 @@ import "slices"
 
 // A Condition is what a group's leader knows of one node.
 type Condition struct {
-	Site     Site
-	Alive    bool    // it answers heartbeats, and is not shutting down
-	CaughtUp bool    // it is alive, and its copy keeps up with the log
-	Lagging  bool    // it is alive and has caught up before, but is behind for now
-	Removed  bool    // it is gone for good
-	Resting  bool    // it has been slow or silent of late, so it should not lead
-	Session  Session // the session in which it would read; zero if it should not be waited for
-	Dropped  bool    // it is a reader of the plan, and writes have stopped waiting for it or should
-	Thin     bool    // its site can send only so much to the others
-	Queueing bool    // its entries are queueing on the way from the leader
+	Site        Site
+	Alive       bool    // it answers heartbeats, and is not shutting down
+	CaughtUp    bool    // it is alive, and its copy keeps up with the log
+	Lagging     bool    // it is alive and has caught up before, but is behind for now
+	Removed     bool    // it is gone for good
+	Quarantined bool    // it has been slow or silent of late, so it should not lead
+	Session     Session // the session in which it would read; zero if it should not be waited for
+	Dropped     bool    // it is a reader of the plan, and writes have stopped waiting for it or should
+	Thin        bool    // its site can send only so much to the others
+	Queueing    bool    // its entries are queueing on the way from the leader
 }
 
 // Holds reports whether the node can be counted on now for the group's data.
@@ -38,13 +38,13 @@ func Next(p *Plan, leader NodeID, need Need, condition func(NodeID) Condition) S
 	next.Readers = nextReaders(p, leader, condition)
 	if !slices.Equal(next.Readers, p.Readers) {
 		// Readers go first, so that a new leader can read from the moment that it is elected.
-		if len(p.Outgoing) == 0 || Heir(p, leader, condition) == 0 {
+		if len(p.Outgoing) == 0 || TransferTarget(p, leader, condition) == 0 {
 			changeMembers(&next, leader, need, condition)
 		}
 		return Step{Plan: &next}
 	}
-	if heir := Heir(p, leader, condition); heir != 0 {
-		return Step{Handover: heir}
+	if target := TransferTarget(p, leader, condition); target != 0 {
+		return Step{Handover: target}
 	}
 	if changed, held := changeMembers(&next, leader, need, condition); !changed {
 		return Step{Held: held}
@@ -54,22 +54,22 @@ func Next(p *Plan, leader NodeID, need Need, condition func(NodeID) Condition) S
 
 // Reached reports whether a group led by leader is laid out as its goal says.
 func (p *Plan) Reached(leader NodeID) bool {
-	actual := Layout{p.Goal.Protocol, leader, p.Copies, p.Voters, p.ReaderNodes()}
+	actual := Layout{p.Goal.Protocol, leader, p.Replicas, p.Voters, p.ReaderNodes()}
 	return len(p.Outgoing) == 0 && actual.Equal(p.Goal)
 }
 
 func nextReaders(p *Plan, leader NodeID, condition func(NodeID) Condition) []Reader {
-	awaitingCopy := slices.ContainsFunc(p.Goal.Readers, func(id NodeID) bool {
+	awaitingReplica := slices.ContainsFunc(p.Goal.Readers, func(id NodeID) bool {
 		c := condition(id)
 		return c.Alive && !c.CaughtUp
 	})
 	var readers []Reader
-	for _, id := range p.Copies {
+	for _, id := range p.Replicas {
 		c := condition(id)
 		current, reads := p.Reader(id)
 		wanted := p.Goal.Readers.Has(id) || (id == leader && p.Goal.Protocol != Quorum)
 		// A copy that is being moved reads on until its replacement can.
-		wanted = wanted || (reads && awaitingCopy && !p.Goal.Copies.Has(id))
+		wanted = wanted || (reads && awaitingReplica && !p.Goal.Replicas.Has(id))
 		switch {
 		case !wanted:
 		case reads && !c.Dropped && c.Session <= current.Session:
@@ -81,13 +81,13 @@ func nextReaders(p *Plan, leader NodeID, condition func(NodeID) Condition) []Rea
 	return readers
 }
 
-// Heir returns the voter to hand over to, or zero.
-func Heir(p *Plan, leader NodeID, condition func(NodeID) Condition) NodeID {
+// TransferTarget returns the voter to hand over to, or zero.
+func TransferTarget(p *Plan, leader NodeID, condition func(NodeID) Condition) NodeID {
 	canLead := func(id NodeID) bool { return id != leader && p.canLead(id, condition(id)) }
 	if canLead(p.Goal.Leader) {
 		return p.Goal.Leader
 	}
-	if c := condition(leader); p.Voters.Has(leader) && c.Alive && !c.Resting {
+	if c := condition(leader); p.Voters.Has(leader) && c.Alive && !c.Quarantined {
 		return 0
 	}
 	if i := slices.IndexFunc(p.Voters, canLead); i >= 0 {
@@ -97,7 +97,7 @@ func Heir(p *Plan, leader NodeID, condition func(NodeID) Condition) NodeID {
 }
 
 func (p *Plan) canLead(id NodeID, c Condition) bool {
-	return p.Voters.Has(id) && c.CaughtUp && !c.Resting
+	return p.Voters.Has(id) && c.CaughtUp && !c.Quarantined
 }
 
 // Escape returns the voter to hand over to before any step of Next, or zero.
@@ -130,9 +130,9 @@ func Escape(p *Plan, leader NodeID, condition func(NodeID) Condition) NodeID {
 // changeMembers makes one change to the voters or copies of p, if it finds one that the rule permits.
 // It also reports whether the rule forbade any.
 func changeMembers(p *Plan, leader NodeID, need Need, condition func(NodeID) Condition) (changed, held bool) {
-	try := func(voters, outgoing, copies Nodes) bool {
+	try := func(voters, outgoing, replicas Nodes) bool {
 		next := *p
-		next.Voters, next.Outgoing, next.Copies = voters, outgoing, copies
+		next.Voters, next.Outgoing, next.Replicas = voters, outgoing, replicas
 		if !need.Permits(p, &next, condition) {
 			held = true
 			return false
@@ -142,27 +142,27 @@ func changeMembers(p *Plan, leader NodeID, need Need, condition func(NodeID) Con
 	}
 	switch {
 	case len(p.Outgoing) > 0:
-		changed = p.Voters.Has(leader) && try(p.Voters, nil, p.Copies)
-	case !slices.Equal(p.Voters, p.Goal.Voters) && try(p.Goal.Voters, p.Voters, p.Copies):
+		changed = p.Voters.Has(leader) && try(p.Voters, nil, p.Replicas)
+	case !slices.Equal(p.Voters, p.Goal.Voters) && try(p.Goal.Voters, p.Voters, p.Replicas):
 		changed = true
 	default:
-		changed = changeCopies(p, leader, condition, func(copies Nodes) bool { return try(p.Voters, nil, copies) })
+		changed = changeReplicas(p, leader, condition, func(replicas Nodes) bool { return try(p.Voters, nil, replicas) })
 	}
 	return changed, held
 }
 
-// changeCopies tries to add or remove one copy, and reports whether it did.
+// changeReplicas tries to add or remove one copy, and reports whether it did.
 //
 // It takes half of all the copies, standbys too, to be rid of a silent reader. So that the loss of a
 // site leaves that many, a dead one goes as soon as it may,
 // and none is added as a site's third if one can go first.
-func changeCopies(p *Plan, leader NodeID, condition func(NodeID) Condition, try func(Nodes) bool) bool {
+func changeReplicas(p *Plan, leader NodeID, condition func(NodeID) Condition, try func(Nodes) bool) bool {
 	drop := func(fits func(NodeID) bool) bool {
-		for _, id := range p.Copies {
+		for _, id := range p.Replicas {
 			_, reads := p.Reader(id)
 			// A leader that was elected just before it lost its vote must hand over first.
-			idle := !p.Goal.Copies.Has(id) && !p.Voters.Has(id) && !reads && id != leader
-			if idle && fits(id) && try(p.Copies.Without(id)) {
+			idle := !p.Goal.Replicas.Has(id) && !p.Voters.Has(id) && !reads && id != leader
+			if idle && fits(id) && try(p.Replicas.Without(id)) {
 				return true
 			}
 		}
@@ -171,11 +171,11 @@ func changeCopies(p *Plan, leader NodeID, condition func(NodeID) Condition, try 
 	if drop(func(id NodeID) bool { return !condition(id).Alive }) {
 		return true
 	}
-	for _, id := range p.Goal.Copies {
-		if c := condition(id); c.Alive && !p.Copies.Has(id) {
-			mates := slices.DeleteFunc(slices.Clone(p.Copies), func(n NodeID) bool { return condition(n).Site != c.Site })
+	for _, id := range p.Goal.Replicas {
+		if c := condition(id); c.Alive && !p.Replicas.Has(id) {
+			mates := slices.DeleteFunc(slices.Clone(p.Replicas), func(n NodeID) bool { return condition(n).Site != c.Site })
 			lagging := func(n NodeID) bool { return mates.Has(n) && !condition(n).CaughtUp }
-			return len(mates) > 1 && (drop(lagging) || drop(mates.Has)) || try(p.Copies.With(id))
+			return len(mates) > 1 && (drop(lagging) || drop(mates.Has)) || try(p.Replicas.With(id))
 		}
 	}
 	return drop(func(NodeID) bool { return true })

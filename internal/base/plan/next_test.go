@@ -11,7 +11,7 @@ import (
 func well(NodeID) Condition { return Condition{Site: "a", Alive: true, CaughtUp: true, Session: 1} }
 
 func settled(l Layout) *Plan {
-	p := &Plan{Epoch: 1, Copies: l.Copies, Voters: l.Voters, Goal: l}
+	p := &Plan{Epoch: 1, Replicas: l.Replicas, Voters: l.Voters, Goal: l}
 	for _, id := range l.Readers {
 		p.Readers = append(p.Readers, Reader{id, 1, 1})
 	}
@@ -32,7 +32,7 @@ func walk(t *testing.T, p *Plan, leader NodeID, condition func(NodeID) Condition
 		}
 		next := step.Plan
 		strays := slices.ContainsFunc(slices.Concat(next.Voters, next.Outgoing, next.ReaderNodes()), func(id NodeID) bool {
-			return !next.Copies.Has(id) || !p.Copies.Has(id)
+			return !next.Replicas.Has(id) || !p.Replicas.Has(id)
 		})
 		jumps := !slices.Equal(next.Voters, p.Voters) && !slices.Equal(next.Outgoing, p.Voters)
 		if strays || jumps || !next.Votes(leader) || next.Epoch != p.Epoch+1 {
@@ -83,10 +83,10 @@ func TestAnyLayoutIsReachedFromAnyOther(t *testing.T) {
 	}
 	layout := func() Layout {
 		l := Layout{Protocol: Protocols[random.IntN(len(Protocols))], Leader: 1 + NodeID(random.IntN(7))}
-		l.Copies = some(Nodes{1, 2, 3, 4, 5, 6, 7}, l.Leader)
-		l.Voters = some(l.Copies, l.Leader)
+		l.Replicas = some(Nodes{1, 2, 3, 4, 5, 6, 7}, l.Leader)
+		l.Voters = some(l.Replicas, l.Leader)
 		if l.Protocol != Quorum {
-			l.Readers = some(l.Copies, l.Leader)
+			l.Readers = some(l.Replicas, l.Leader)
 		}
 		return l
 	}
@@ -100,7 +100,7 @@ func TestAnyLayoutIsReachedFromAnyOther(t *testing.T) {
 	}
 }
 
-func TestAMoveThatIsOvertakenLeavesNoSiteWithMostOfTheCopies(t *testing.T) {
+func TestAMoveThatIsOvertakenLeavesNoSiteWithMostOfTheReplicas(t *testing.T) {
 	sites := map[NodeID]Site{1: "a", 2: "b", 3: "c", 4: "c", 5: "c"}
 	condition := func(id NodeID) Condition {
 		return Condition{Site: sites[id], Alive: true, CaughtUp: true, Session: 1}
@@ -109,8 +109,8 @@ func TestAMoveThatIsOvertakenLeavesNoSiteWithMostOfTheCopies(t *testing.T) {
 	p.Goal = Layout{Quorum, 1, Nodes{1, 2, 5}, Nodes{1, 2, 5}, nil}
 	for !p.Reached(1) {
 		p = Next(p, 1, Need{}, condition).Plan
-		if len(p.Copies) > 4 {
-			t.Fatalf("the copies are %v", p.Copies)
+		if len(p.Replicas) > 4 {
+			t.Fatalf("the copies are %v", p.Replicas)
 		}
 	}
 }

@@ -92,15 +92,15 @@ func (n *Nodes) Code(c *codec.Coder) { codec.Slice(c, n, codec.Uint[NodeID]) }
 type Layout struct {
 	Protocol Protocol
 	Leader   NodeID // one of Voters
-	Copies   Nodes
+	Replicas Nodes
 	Voters   Nodes // among Copies; the other copies are standbys
 	Readers  Nodes // among Copies; none under Quorum, and otherwise including Leader
 }
 
 // Valid reports whether the layout keeps the invariants beside its fields.
 func (l Layout) Valid() bool {
-	notCopy := func(id NodeID) bool { return !l.Copies.Has(id) }
-	if slices.ContainsFunc(l.Voters, notCopy) || slices.ContainsFunc(l.Readers, notCopy) {
+	notReplica := func(id NodeID) bool { return !l.Replicas.Has(id) }
+	if slices.ContainsFunc(l.Voters, notReplica) || slices.ContainsFunc(l.Readers, notReplica) {
 		return false
 	}
 	if l.Protocol == Quorum {
@@ -111,7 +111,7 @@ func (l Layout) Valid() bool {
 
 // Equal reports whether the layouts are the same.
 func (l Layout) Equal(other Layout) bool {
-	return l.Protocol == other.Protocol && l.Leader == other.Leader && slices.Equal(l.Copies, other.Copies) &&
+	return l.Protocol == other.Protocol && l.Leader == other.Leader && slices.Equal(l.Replicas, other.Replicas) &&
 		slices.Equal(l.Voters, other.Voters) && slices.Equal(l.Readers, other.Readers)
 }
 
@@ -119,7 +119,7 @@ func (l Layout) Equal(other Layout) bool {
 func (l *Layout) Code(c *codec.Coder) {
 	codec.Uint(c, &l.Protocol)
 	codec.Uint(c, &l.Leader)
-	l.Copies.Code(c)
+	l.Replicas.Code(c)
 	l.Voters.Code(c)
 	l.Readers.Code(c)
 }
@@ -141,7 +141,7 @@ func (r *Reader) Code(c *codec.Coder) {
 // A Plan governs the log entries that follow it. It is never modified once made.
 type Plan struct {
 	Epoch    Epoch
-	Copies   Nodes    // a majority of these grants the readers' leases, and half can end them
+	Replicas Nodes    // a majority of these grants the readers' leases, and half can end them
 	Voters   Nodes    // among Copies
 	Outgoing Nodes    // while the voters are changing, the old ones: a majority of each set must agree
 	Readers  []Reader // among Copies, at most one on a node
@@ -174,7 +174,7 @@ func (p *Plan) ReaderNodes() Nodes {
 // Code implements codec.Value.
 func (p *Plan) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Epoch)
-	p.Copies.Code(c)
+	p.Replicas.Code(c)
 	p.Voters.Code(c)
 	p.Outgoing.Code(c)
 	codec.Values(c, &p.Readers)
@@ -184,11 +184,11 @@ func (p *Plan) Code(c *codec.Coder) {
 
 // A Descriptor says where a group's keys were to be found, as of an epoch.
 type Descriptor struct {
-	Group   GroupID
-	Span    keys.Span
-	Epoch   Epoch
-	Copies  Nodes
-	Readers Nodes
+	Group    GroupID
+	Span     keys.Span
+	Epoch    Epoch
+	Replicas Nodes
+	Readers  Nodes
 }
 
 // Code implements codec.Value.
@@ -196,7 +196,7 @@ func (d *Descriptor) Code(c *codec.Coder) {
 	codec.Uint(c, &d.Group)
 	d.Span.Code(c)
 	codec.Uint(c, &d.Epoch)
-	d.Copies.Code(c)
+	d.Replicas.Code(c)
 	d.Readers.Code(c)
 	c.Require(!d.Span.Empty())
 }

@@ -36,11 +36,11 @@ func (n Need) Permits(from, to *Plan, condition func(NodeID) Condition) bool {
 			return false
 		}
 	}
-	for _, id := range from.Copies {
-		if to.Copies.Has(id) {
+	for _, id := range from.Replicas {
+		if to.Replicas.Has(id) {
 			continue
 		}
-		worse, _ := n.compare(from.Copies, to.Copies, condition)
+		worse, _ := n.compare(from.Replicas, to.Replicas, condition)
 		if worse || to.Votes(id) || !replaced(id, to, condition) {
 			return false
 		}
@@ -129,7 +129,7 @@ func readyToVote(p *Plan, voters Nodes, condition func(NodeID) Condition) bool {
 	ready := 0
 	for _, id := range voters {
 		switch {
-		case p.Copies.Has(id) && condition(id).CaughtUp:
+		case p.Replicas.Has(id) && condition(id).CaughtUp:
 			ready++
 		case !p.Voters.Has(id):
 			return false
@@ -146,17 +146,17 @@ func readyToVote(p *Plan, voters Nodes, condition func(NodeID) Condition) bool {
 func replaced(dropped NodeID, p *Plan, condition func(NodeID) Condition) bool {
 	gone := condition(dropped)
 	replaces := func(c Condition) bool { return c.Site == gone.Site }
-	due := func(id NodeID) bool { return replaces(condition(id)) && !p.Copies.Has(id) }
+	due := func(id NodeID) bool { return replaces(condition(id)) && !p.Replicas.Has(id) }
 	switch {
-	case unknown(p.Goal.Copies, condition):
+	case unknown(p.Goal.Replicas, condition):
 		return false
-	case !gone.Holds() && count(p.Copies, condition, replaces).Voters > 0 && slices.ContainsFunc(p.Goal.Copies, due):
+	case !gone.Holds() && count(p.Replicas, condition, replaces).Voters > 0 && slices.ContainsFunc(p.Goal.Replicas, due):
 		return true
-	case count(p.Goal.Copies, condition, replaces).Voters == 0:
+	case count(p.Goal.Replicas, condition, replaces).Voters == 0:
 		replaces = func(Condition) bool { return true }
 	}
 	ready := func(c Condition) bool { return replaces(c) && c.CaughtUp }
-	return count(p.Copies, condition, ready).Voters >= count(p.Goal.Copies, condition, replaces).Voters
+	return count(p.Replicas, condition, ready).Voters >= count(p.Goal.Replicas, condition, replaces).Voters
 }
 
 // Works reports whether the group can commit writes with only the live replicas. They must be a
@@ -165,6 +165,6 @@ func (p *Plan) Works(live Nodes) bool {
 	among := func(nodes Nodes) int {
 		return len(slices.DeleteFunc(slices.Clone(nodes), func(id NodeID) bool { return !live.Has(id) }))
 	}
-	return among(p.Voters) >= p.Voters.Majority() && among(p.Copies) >= p.Copies.Half() &&
+	return among(p.Voters) >= p.Voters.Majority() && among(p.Replicas) >= p.Replicas.Half() &&
 		(len(p.Outgoing) == 0 || among(p.Outgoing) >= p.Outgoing.Majority())
 }

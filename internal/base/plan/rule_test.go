@@ -59,8 +59,8 @@ func TestChangesOfVoters(t *testing.T) {
 		{"but none given up", twoSites, "a1 b1 c1 d1", "a1 b1 c1", false},
 	} {
 		c := cast{}
-		from := &Plan{Voters: c.nodes(test.from), Copies: c.nodes(test.from + " " + test.to)}
-		to := &Plan{Voters: c.nodes(test.to), Outgoing: from.Voters, Copies: from.Copies}
+		from := &Plan{Voters: c.nodes(test.from), Replicas: c.nodes(test.from + " " + test.to)}
+		to := &Plan{Voters: c.nodes(test.to), Outgoing: from.Voters, Replicas: from.Replicas}
 		if got := test.need.Permits(from, to, c.condition); got != test.permitted {
 			t.Errorf("%s: from %s to %s, Permits = %v", test.why, test.from, test.to, got)
 		}
@@ -85,10 +85,10 @@ func TestDroppingALearner(t *testing.T) {
 	} {
 		const voters = "a1 b1 c1 "
 		c := cast{}
-		from := Plan{Voters: c.nodes(voters), Copies: c.nodes(voters + test.others + " " + test.dropped)}
-		from.Goal.Copies = c.nodes(voters + test.goal)
+		from := Plan{Voters: c.nodes(voters), Replicas: c.nodes(voters + test.others + " " + test.dropped)}
+		from.Goal.Replicas = c.nodes(voters + test.goal)
 		to := from
-		to.Copies = c.nodes(voters + test.others)
+		to.Replicas = c.nodes(voters + test.others)
 		if got := aSite.Permits(&from, &to, c.condition); got != test.permitted {
 			t.Errorf("%s: Permits = %v", test.why, got)
 		}
@@ -115,7 +115,7 @@ func TestNoGoalTakesAGroupBelowItsNeed(t *testing.T) {
 			}
 		}
 		voters, wanted := c.nodes("a1 b1 c1"), c.nodes(goal)
-		p := &Plan{Copies: voters, Voters: voters, Goal: Layout{Quorum, 1, wanted, wanted, nil}}
+		p := &Plan{Replicas: voters, Voters: voters, Goal: Layout{Quorum, 1, wanted, wanted, nil}}
 		for step := Next(p, 1, aSite, c.condition); step.Plan != nil; step = Next(p, 1, aSite, c.condition) {
 			sites := map[Site]bool{}
 			for _, id := range step.Plan.Voters {
@@ -129,8 +129,8 @@ func TestNoGoalTakesAGroupBelowItsNeed(t *testing.T) {
 }
 
 func TestWorks(t *testing.T) {
-	joint := Plan{Copies: five, Voters: Nodes{1, 4, 5}, Outgoing: Nodes{1, 2, 3}}
-	owner := Plan{Copies: five, Voters: Nodes{1, 2, 3}}
+	joint := Plan{Replicas: five, Voters: Nodes{1, 4, 5}, Outgoing: Nodes{1, 2, 3}}
+	owner := Plan{Replicas: five, Voters: Nodes{1, 2, 3}}
 	if !joint.Works(Nodes{1, 2, 4}) || joint.Works(Nodes{1, 2, 3}) || joint.Works(Nodes{1, 4, 5}) {
 		t.Error("a joint configuration needs a majority of each half")
 	}

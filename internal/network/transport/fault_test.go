@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/lab/topology"
@@ -40,12 +40,12 @@ func TestRefusals(t *testing.T) {
 	for reason, arrange := range map[Reason]func(a, b *testNode){
 		NoIdentity:   func(_, b *testNode) { b.identity.Store(nil) },
 		WrongCluster: func(_, b *testNode) { b.SetIdentity(testCluster+1, b.member) },
-		WrongNode:    func(_, b *testNode) { b.SetIdentity(testCluster, roster.Member{ID: 9}) },
+		WrongNode:    func(_, b *testNode) { b.SetIdentity(testCluster, membership.Member{ID: 9}) },
 		Removed: func(a, b *testNode) {
 			sendUntilHeard(t, a, b, wire.Client, 1) // an open connection must be cut too
 			gone := a.member
-			gone.Standing = roster.Removed
-			b.SetRoster(&roster.Roster{Members: []roster.Member{gone, b.member}})
+			gone.Standing = membership.Removed
+			b.SetMembership(&membership.View{Members: []membership.Member{gone, b.member}})
 		},
 	} {
 		a, b := startPair(t)
@@ -107,8 +107,8 @@ func TestOnlyNodesConnectOverTLS(t *testing.T) {
 	for _, option := range []func(*Config){as(certs.Client), as(certs.Admin), plain} {
 		intruder := startBlank(t, 3, "", option)
 		intruder.SetIdentity(testCluster, intruder.member)
-		intruder.SetRoster(&roster.Roster{Members: []roster.Member{b.member}})
-		if _, err := intruder.peer(2).links[wire.Control].dial(t.Context(), patience); err == nil {
+		intruder.SetMembership(&membership.View{Members: []membership.Member{b.member}})
+		if _, err := intruder.peer(2).links[wire.Control].dial(t.Context(), timeout); err == nil {
 			t.Error("an intruder was accepted")
 		}
 	}
@@ -161,7 +161,7 @@ func TestSlowReceiverFillsABoundedQueueAndKeepsItsConnection(t *testing.T) {
 		return a.lane(2, wire.Bulk).Delay > 2*silenceLimit
 	})
 	for want := range accepted {
-		if got := next(t, b.arrivals).packet.Mark; got != want {
+		if got := next(t, b.arrivals).packet.SyncCount; got != want {
 			t.Fatalf("got packet %d, wanted %d", got, want)
 		}
 	}
@@ -221,7 +221,7 @@ func (scriptedConn) SetReadDeadline(time.Time) error { return nil }
 
 func FuzzListener(f *testing.F) {
 	var packets, call bytes.Buffer
-	writeGreeting(&packets, &hello{Cluster: testCluster, From: roster.Member{ID: 1}, Expected: 2})
+	writeGreeting(&packets, &hello{Cluster: testCluster, From: membership.Member{ID: 1}, Expected: 2})
 	f.Add(appendFrame(appendFrame(packets.Bytes(), numbered(1, 40)), numbered(2, 0)))
 	writeGreeting(&call, &hello{Call: true})
 	f.Add(appendFrame(call.Bytes(), &callBody{Data: []byte("join")}))

@@ -7,8 +7,8 @@ import (
 	"io"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -32,7 +32,7 @@ func (e versionError) Error() string {
 type hello struct {
 	Call      bool // a request follows, and the other fields are unset
 	Cluster   uint64
-	From      roster.Member
+	From      membership.Member
 	Expected  plan.NodeID
 	Lane      wire.Lane
 	Protected bool // the packets come through package fec
@@ -96,10 +96,10 @@ func (r Reason) String() string {
 // with Removed means that this node's ID has been retired.
 type Refusal struct {
 	Reason   Reason
-	Inbound  bool          // this node refused; otherwise it was refused
-	Cluster  uint64        // the other side's; zero if it has none, or speaks another version
-	Peer     roster.Member // the other side; unset if it is a dialler of another version
-	Expected plan.NodeID   // whom the dialler meant to reach
+	Inbound  bool              // this node refused; otherwise it was refused
+	Cluster  uint64            // the other side's; zero if it has none, or speaks another version
+	Peer     membership.Member // the other side; unset if it is a dialler of another version
+	Expected plan.NodeID       // whom the dialler meant to reach
 }
 
 func (r Refusal) Error() string { return r.Reason.String() }
@@ -148,7 +148,7 @@ func (t *Transport) judge(h *hello) (*peer, verdict) {
 func (t *Transport) fences(id plan.NodeID) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.roster.Fenced.Has(id)
+	return t.members.Fenced.Has(id)
 }
 
 func writeGreeting(w io.Writer, v codec.Value) error {

@@ -14,7 +14,7 @@ const (
 	// site, and the links to a node that shares a group stand by for as long as it does.
 	idleAfter = 20 * time.Second
 	// In a large site each node forwards to each other seldom, but for ever. Those links wait so many times longer.
-	forwardingPatience = 6
+	forwardingTimeout = 6
 
 	// How long a packet may wait for a connection, and for its turn on one. By then its sender
 	// has given up on it or sent it again.
@@ -76,7 +76,7 @@ func (l *link) standsBy() bool {
 func (l *link) idleAfter() time.Duration {
 	id := l.transport.identity.Load()
 	if l.lane == wire.Client && id != nil && id.self.Site == l.peer.member.Load().Site {
-		return forwardingPatience * l.transport.idleAfter
+		return forwardingTimeout * l.transport.idleAfter
 	}
 	return l.transport.idleAfter
 }

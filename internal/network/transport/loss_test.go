@@ -64,7 +64,7 @@ func TestALossyPathTakesToDatagramsIfItCan(t *testing.T) {
 			packet := numbered(number, int(number*997%20_000))
 			a.Send(2, wire.Log, packet)
 			if got := next(t, b.arrivals).packet; string(appendFrame(nil, got)) != string(appendFrame(nil, packet)) {
-				t.Fatalf("wanted packet %d, got %d", number, got.Mark)
+				t.Fatalf("wanted packet %d, got %d", number, got.SyncCount)
 			}
 			sent := a.Loss("there").Datagrams
 			return sent > 1<<20 || !listens && sent > 100

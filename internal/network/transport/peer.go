@@ -6,8 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -17,8 +17,8 @@ const maxStrangers = 2048
 // A peer is another node. It costs no goroutine until there is traffic.
 type peer struct {
 	id       plan.NodeID
-	member   atomic.Pointer[roster.Member] // where it was last said to be
-	ctx      context.Context               // ends when it is removed, or the transport closes
+	member   atomic.Pointer[membership.Member] // where it was last said to be
+	ctx      context.Context                   // ends when it is removed, or the transport closes
 	cancel   context.CancelFunc
 	removed  atomic.Bool
 	partner  atomic.Bool  // it shares a group with this node
@@ -31,7 +31,7 @@ type peer struct {
 	oneWay oneWay
 }
 
-func newPeer(t *Transport, member roster.Member) *peer {
+func newPeer(t *Transport, member membership.Member) *peer {
 	p := &peer{id: member.ID}
 	p.ctx, p.cancel = context.WithCancel(t.ctx)
 	p.locate(member)
@@ -41,7 +41,7 @@ func newPeer(t *Transport, member roster.Member) *peer {
 	return p
 }
 
-func (p *peer) locate(member roster.Member) { p.member.Store(&member) }
+func (p *peer) locate(member membership.Member) { p.member.Store(&member) }
 
 func (p *peer) remove() {
 	p.removed.Store(true)
@@ -49,7 +49,7 @@ func (p *peer) remove() {
 }
 
 // learn notes where a dialler says that it is. It returns nil if there are too many strangers.
-func (t *Transport) learn(member roster.Member) *peer {
+func (t *Transport) learn(member membership.Member) *peer {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if p := t.peer(member.ID); p != nil {
@@ -57,7 +57,7 @@ func (t *Transport) learn(member roster.Member) *peer {
 		return p
 	}
 	peers := maps.Clone(*t.peers.Load())
-	if len(peers) >= len(t.roster.Members)+maxStrangers {
+	if len(peers) >= len(t.members.Members)+maxStrangers {
 		return nil
 	}
 	peers[member.ID] = newPeer(t, member)

@@ -24,8 +24,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/network/fec"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -70,14 +70,14 @@ type Transport struct {
 	peers    atomic.Pointer[map[plan.NodeID]*peer] // replaced under mu, never modified
 
 	mu      sync.Mutex
-	roster  *roster.Roster
+	members *membership.View
 	closed  bool
 	running sync.WaitGroup
 }
 
 type identity struct {
 	cluster uint64
-	self    roster.Member
+	self    membership.Member
 }
 
 // Start begins to serve the listener. Until SetIdentity, only calls are served and made.
@@ -90,7 +90,7 @@ func Start(config Config) *Transport {
 		accepted:  make(chan struct{}, maxAccepted),
 		idleAfter: idleAfter,
 		tcpStats:  readTCPStats,
-		roster:    &roster.Roster{},
+		members:   &membership.View{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.peers.Store(&map[plan.NodeID]*peer{})
@@ -104,17 +104,17 @@ func Start(config Config) *Transport {
 
 // SetIdentity says who this node is. It may be called again as the member's details change, but
 // another cluster or ID needs another Transport.
-func (t *Transport) SetIdentity(cluster uint64, self roster.Member) {
+func (t *Transport) SetIdentity(cluster uint64, self membership.Member) {
 	t.identity.Store(&identity{cluster: cluster, self: self})
 }
 
-// SetRoster updates the peers' addresses, and cuts off the members that have been removed.
-func (t *Transport) SetRoster(r *roster.Roster) {
+// SetMembership updates the peers' addresses, and cuts off the members that have been removed.
+func (t *Transport) SetMembership(r *membership.View) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	peers := maps.Clone(*t.peers.Load())
 	for _, member := range r.Members {
-		before, listed := t.roster.Member(member.ID)
+		before, listed := t.members.Member(member.ID)
 		switch p := peers[member.ID]; {
 		case p == nil:
 			peers[member.ID] = newPeer(t, member)
@@ -122,11 +122,11 @@ func (t *Transport) SetRoster(r *roster.Roster) {
 			// Otherwise the address in the peer's own handshake is at least as fresh.
 			p.locate(member)
 		}
-		if member.Standing == roster.Removed {
+		if member.Standing == membership.Removed {
 			peers[member.ID].remove()
 		}
 	}
-	t.roster = r
+	t.members = r
 	t.peers.Store(&peers)
 }
 

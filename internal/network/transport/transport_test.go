@@ -10,14 +10,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 const (
 	testCluster = 77
-	patience    = 20 * time.Second // only a failing test waits this long
+	timeout     = 20 * time.Second // only a failing test waits this long
 )
 
 type arrival struct {
@@ -28,7 +28,7 @@ type arrival struct {
 
 type testNode struct {
 	*Transport
-	member   roster.Member
+	member   membership.Member
 	arrivals chan arrival
 	refusals chan Refusal
 	release  func() // unblocks Deliver
@@ -51,7 +51,7 @@ func startBlank(t testing.TB, id plan.NodeID, address string, options ...func(*C
 	}
 	address = listener.Addr().String()
 	n := &testNode{
-		member:   roster.Member{ID: id, Name: fmt.Sprint("node-", id), Site: "here", Peer: address},
+		member:   membership.Member{ID: id, Name: fmt.Sprint("node-", id), Site: "here", Peer: address},
 		arrivals: make(chan arrival, 16),
 		refusals: make(chan Refusal, 1024),
 	}
@@ -83,13 +83,13 @@ func startBlank(t testing.TB, id plan.NodeID, address string, options ...func(*C
 }
 
 func introduce(nodes ...*testNode) {
-	r := &roster.Roster{}
+	r := &membership.View{}
 	for _, n := range nodes {
 		r.Members = append(r.Members, n.member)
 	}
 	for _, n := range nodes {
 		n.SetIdentity(testCluster, n.member)
-		n.SetRoster(r)
+		n.SetMembership(r)
 	}
 }
 
@@ -103,7 +103,7 @@ func startPair(t testing.TB, options ...func(*Config)) (a, b *testNode) {
 func numbered(number uint64, size int) *wire.Packet {
 	data := make([]byte, size)
 	rand.NewChaCha8([32]byte{byte(number)}).Read(data)
-	return &wire.Packet{Mark: number, Messages: []wire.Message{&wire.Chunk{Data: data}}}
+	return &wire.Packet{SyncCount: number, Messages: []wire.Message{&wire.Chunk{Data: data}}}
 }
 
 func next[T any](t testing.TB, c <-chan T) T {
@@ -111,7 +111,7 @@ func next[T any](t testing.TB, c <-chan T) T {
 	select {
 	case v := <-c:
 		return v
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		t.Fatal("nothing arrived")
 		panic("unreachable")
 	}
@@ -119,7 +119,7 @@ func next[T any](t testing.TB, c <-chan T) T {
 
 func eventually(t testing.TB, what string, done func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(2 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !done(); time.Sleep(2 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("gave up waiting until %s", what)
 		}
@@ -132,7 +132,7 @@ func sendUntilHeard(t testing.TB, from, to *testNode, lane wire.Lane, number uin
 	eventually(t, "a packet gets through", func() bool {
 		from.Send(to.member.ID, lane, numbered(number, 0))
 		for len(to.arrivals) > 0 {
-			mark := (<-to.arrivals).packet.Mark
+			mark := (<-to.arrivals).packet.SyncCount
 			if mark == number {
 				return true
 			}
@@ -163,7 +163,7 @@ func TestPacketsArriveWholeAndInOrder(t *testing.T) {
 			got := next(t, b.arrivals)
 			same := string(appendFrame(nil, got.packet)) == string(appendFrame(nil, numbered(uint64(i), size)))
 			if got.from != 1 || got.lane != lane || !same {
-				t.Fatalf("lane %d: wanted packet %d, got %d in %+v", lane, i, got.packet.Mark, got)
+				t.Fatalf("lane %d: wanted packet %d, got %d in %+v", lane, i, got.packet.SyncCount, got)
 			}
 		}
 		eventually(t, "both sides count the same bytes", func() bool {
@@ -178,10 +178,10 @@ func TestLargestPackets(t *testing.T) {
 	sendUntilHeard(t, a, b, wire.Client, 1)
 	for _, size := range []int{MaxPacket, 65 << 20} {
 		chunk := &wire.Chunk{Data: make([]byte, size)}
-		a.Send(2, wire.Client, &wire.Packet{Mark: 2, Messages: []wire.Message{chunk}})
+		a.Send(2, wire.Client, &wire.Packet{SyncCount: 2, Messages: []wire.Message{chunk}})
 	}
 	got := next(t, b.arrivals).packet
-	for got.Mark != 2 {
+	for got.SyncCount != 2 {
 		got = next(t, b.arrivals).packet
 	}
 	if size := len(got.Messages[0].(*wire.Chunk).Data); size != 65<<20 || a.lane(2, wire.Client).Dropped != 1 {
@@ -194,7 +194,7 @@ func TestStrangerIsLearnt(t *testing.T) {
 	introduce(a, b)
 	c := startBlank(t, 3, "")
 	c.SetIdentity(testCluster, c.member)
-	c.SetRoster(&roster.Roster{Members: []roster.Member{a.member}})
+	c.SetMembership(&membership.View{Members: []membership.Member{a.member}})
 	a.Send(3, wire.Client, numbered(1, 0)) // to nobody, as yet
 	sendUntilHeard(t, c, a, wire.Control, 2)
 	if earlier := sendUntilHeard(t, a, c, wire.Client, 3); len(earlier) > 0 {
@@ -216,13 +216,13 @@ func TestPeerRestartsAndMoves(t *testing.T) {
 	sendUntilHeard(t, a, b, wire.Log, 3)
 
 	// Its own word on its address outlasts a roster that has not caught up.
-	stale := &roster.Roster{Members: []roster.Member{a.member, b.member}}
+	stale := &membership.View{Members: []membership.Member{a.member, b.member}}
 	b.Close()
 	b = startBlank(t, 2, "")
 	b.SetIdentity(testCluster, b.member)
-	b.SetRoster(stale)
+	b.SetMembership(stale)
 	sendUntilHeard(t, b, a, wire.Control, 4)
-	a.SetRoster(stale)
+	a.SetMembership(stale)
 	sendUntilHeard(t, a, b, wire.Log, 5)
 }
 

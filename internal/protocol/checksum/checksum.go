@@ -47,7 +47,7 @@ func Of(state *group.State, store kv.Reader) Contents {
 	}
 	return Contents{
 		state: state.Replicated(), applied: state.Applied, store: store,
-		keys: keys.Set{state.Span}.Without(keys.NewSet(locked...)), revision: state.Revision,
+		keys: keys.Set{state.Span}.Without(keys.NewSet(locked...)), revision: state.Closed,
 	}
 }
 

@@ -40,11 +40,11 @@ func newFixture(t testing.TB, count, valueBytes int) fixture {
 		}
 	}
 	f.must(f.Delete(keys.Span{Start: key(10), End: key(500)}, 3))
-	f.state.Revision = 3
+	f.state.Closed = 3
 	prepare := &group.Prepare{Txn: &kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: keys.Point(key(0))}}}}
 	prepare.Ticket.Node = 1
 	f.must(f.state.Apply(f, group.Entry{Command: prepare}, prepare.Footprint()))
-	f.state.Revision = 10
+	f.state.Closed = 10
 	return f
 }
 
@@ -70,7 +70,7 @@ func TestOnlyWhatMustBeTheSameIsHashed(t *testing.T) {
 		"garbage collection": {func(f fixture) {
 			_, err := f.Collect(keys.Users, 5)
 			f.must(err)
-			f.state.Horizon = 5
+			f.state.GCThreshold = 5
 		}, false},
 		"a write that is yet to be replayed":  {put(kv.Record{Key: key(1), Modified: 11}), false},
 		"a commit that is yet to be replayed": {put(kv.Record{Key: key(0), Modified: 4}), false},

@@ -21,10 +21,10 @@ const (
 
 	// A node gives copies away after it has had too many for this long. The pilot site is quicker
 	// when idle, and with groups just born of a split, which are best moved while they are small.
-	pilotPatience   = 300 * time.Millisecond
-	pressedPatience = time.Second
-	patience        = 3 * time.Second
-	infancy         = 10 * time.Second
+	pilotTimeout   = 300 * time.Millisecond
+	pressedTimeout = time.Second
+	timeout        = 3 * time.Second
+	infancy        = 10 * time.Second
 	// Work is moved once the node's has not changed by this share for a while, or its loop is this busy.
 	shift, pressed = 0.2, 0.8
 	// A pressed node is relieved at any cost by a neighbour whose utilization is less by this much.
@@ -32,9 +32,9 @@ const (
 	// A copy that has been moved here is not lightly moved again for this long.
 	tenure = 30 * time.Second
 	// A gift counts as made until the receiver's reports have had time to show it.
-	giftEcho = 2 * workMemory
-	// giftLife is how long a request may go unheeded before it is forgotten.
-	giftLife = 3 * time.Second
+	moveSettleTime = 2 * workMemory
+	// moveLifetime is how long a request may go unheeded before it is forgotten.
+	moveLifetime = 3 * time.Second
 )
 
 // A balancer evens out the load of its node and that node's neighbours.
@@ -47,7 +47,7 @@ type balancer struct {
 	settled     float64       // the total work when it last changed by much,
 	changed     clock.Instant // and when that was
 	neighbours  map[plan.NodeID]loadReport
-	gifts       []gift
+	moves       []move
 	spill       float64       // the share of its time that it may yet give to other sites
 	scatter     int           // and the quiet groups
 	uneven      clock.Instant // since when there has been something to give away
@@ -62,24 +62,24 @@ type loadReport struct {
 	at    clock.Instant
 }
 
-type gift struct {
-	place.Gift
+type move struct {
+	place.Offload
 	asked clock.Instant
 	done  clock.Instant
 }
 
-func (b *balancer) hear(now clock.Instant, from plan.NodeID, vitals *wire.Vitals) {
+func (b *balancer) hear(now clock.Instant, from plan.NodeID, report *wire.LoadReport) {
 	if b.neighbours == nil {
 		b.neighbours = make(map[plan.NodeID]loadReport)
 	}
-	b.neighbours[from] = loadReport{vitals.Load, vitals.Disk, vitals.Reading.Busy, vitals.Offer, vitals.Price, now}
+	b.neighbours[from] = loadReport{report.Load, report.Disk, report.Reading.Busy, report.Offer, report.Price, now}
 }
 
 // balance asks the leaders of this node's groups to move or split what it has too much of.
 func (c *Controller) balance(own place.Load, nodes plan.Nodes) {
 	b, now := &c.balancer, c.Clock.Now()
 	neighbours, meanWork, urgent := c.neighbourhood(nodes)
-	budget := c.settleGifts(&own, neighbours)
+	budget := c.settleMoves(&own, neighbours)
 	c.rationSpill()
 	b.rationScatter(neighbours)
 	if len(neighbours) == 0 || c.gauge.Overloaded && !urgent { // a move is work, and no neighbour has room
@@ -87,7 +87,7 @@ func (c *Controller) balance(own place.Load, nodes plan.Nodes) {
 		return
 	}
 	halved := c.halveCrowded(meanWork)
-	giver := place.Giver{Node: c.Self, Load: own, Budget: budget, Giving: len(b.gifts) > 0 || urgent}
+	giver := place.Giver{Node: c.Self, Load: own, Budget: budget, Giving: len(b.moves) > 0 || urgent}
 	giver.Busy, giver.Steady = c.meter.Busy() > 0.5, now.Sub(b.changed)
 	giver.Disk = b.disk.After(own.Bytes - b.total.Bytes)
 	unsettled := false
@@ -102,24 +102,24 @@ func (c *Controller) balance(own place.Load, nodes plan.Nodes) {
 		gifts = nil
 	}
 	// The half of a crowded group was cut off in order to be moved. Other work can wait until it shows.
-	routine := func(g place.Gift) bool { return g.ForWork && !c.newborn(c.held[g.Group]) }
+	routine := func(g place.Offload) bool { return g.ForWork && !c.newborn(c.held[g.Group]) }
 	if c.premature() {
 		gifts = slices.DeleteFunc(gifts, routine)
 	}
-	wait := patience
-	quick := func(g place.Gift) bool { return own.Idle() || c.newborn(c.held[g.Group]) }
+	latency := timeout
+	quick := func(g place.Offload) bool { return own.Idle() || c.newborn(c.held[g.Group]) }
 	if pilot && slices.ContainsFunc(gifts, quick) {
-		wait = pilotPatience
+		latency = pilotTimeout
 	} else if urgent {
-		wait = pressedPatience
+		latency = pressedTimeout
 	}
 	if len(gifts) == 0 {
 		b.uneven = 0
 	} else if b.uneven == 0 {
 		b.uneven = now
-	} else if now.Sub(b.uneven) >= wait {
+	} else if now.Sub(b.uneven) >= latency {
 		for _, g := range gifts {
-			b.gifts = append(b.gifts, gift{Gift: g, asked: now})
+			b.moves = append(b.moves, move{Offload: g, asked: now})
 			shed := &wire.Shed{Group: g.Group, To: g.To, Alone: routine(g), Urgent: urgent && g.ForWork}
 			c.Env.Send(c.held[g.Group].Leader(), shed)
 		}
@@ -133,7 +133,7 @@ func (c *Controller) neighbourhood(nodes plan.Nodes) (neighbours []place.Neighbo
 	maps.DeleteFunc(b.neighbours, func(_ plan.NodeID, r loadReport) bool { return c.Clock.Since(r.at) > time.Second })
 	work := b.total.Work
 	for _, node := range nodes {
-		if report, ok := b.neighbours[node]; ok && c.health.ailing[node] == nil {
+		if report, ok := b.neighbours[node]; ok && c.health.degraded[node] == nil {
 			neighbours = append(neighbours, place.Neighbour{Node: node, Load: report.Load, Disk: report.disk})
 			work += report.Work
 			urgent = urgent || b.busy > pressed && utilization(report.busy) < utilization(b.busy)-room
@@ -150,28 +150,28 @@ func (c *Controller) premature() bool {
 	case busy > pressed:
 		return false
 	case busy > pressed/2:
-		return steadyFor < patience
+		return steadyFor < timeout
 	default:
-		return steadyFor < 4*patience
+		return steadyFor < 4*timeout
 	}
 }
 
 func (c *Controller) newborn(h *Held) bool { return !h.moved && c.Clock.Since(h.added) < infancy }
 
-// settleGifts counts the gifts under way as made, and returns the bytes that more gifts may have.
-func (c *Controller) settleGifts(own *place.Load, neighbours []place.Neighbour) int64 {
+// settleMoves counts the gifts under way as made, and returns the bytes that more gifts may have.
+func (c *Controller) settleMoves(own *place.Load, neighbours []place.Neighbour) int64 {
 	b, now := &c.balancer, c.Clock.Now()
 	budget := int64(place.MoveBudget)
-	kept := b.gifts[:0]
-	for _, g := range b.gifts {
+	kept := b.moves[:0]
+	for _, g := range b.moves {
 		h := c.held[g.Group]
-		if g.done == 0 && (h == nil || g.Load.Copies < 1 && h.Leader() != c.Self) {
+		if g.done == 0 && (h == nil || g.Load.Replicas < 1 && h.Leader() != c.Self) {
 			g.done = now
 		}
 		share := 1.0
 		if g.done != 0 {
-			share = 1 - now.Sub(g.done).Seconds()/giftEcho.Seconds()
-		} else if age := now.Sub(g.asked); age > moveLife || age > giftLife && !c.replacing(h, g.To) {
+			share = 1 - now.Sub(g.done).Seconds()/moveSettleTime.Seconds()
+		} else if age := now.Sub(g.asked); age > groupMoveLifetime || age > moveLifetime && !c.replacing(h, g.To) {
 			share = 0
 		}
 		if share <= 0 {
@@ -181,7 +181,7 @@ func (c *Controller) settleGifts(own *place.Load, neighbours []place.Neighbour) 
 		// The receiver counts a copy as soon as it has one, but its work only by degrees.
 		promised := place.Load{Work: share * g.Load.Work}
 		if g.done == 0 {
-			promised.Copies, promised.Leaders, promised.Bytes = g.Load.Copies, g.Load.Leaders, g.Load.Bytes
+			promised.Replicas, promised.Leaders, promised.Bytes = g.Load.Replicas, g.Load.Leaders, g.Load.Bytes
 			*own = own.Plus(-1, g.Load)
 			budget -= g.Bytes
 			// Or leaders from other sites would be granted the room that this is about to take.
@@ -193,14 +193,14 @@ func (c *Controller) settleGifts(own *place.Load, neighbours []place.Neighbour) 
 			neighbours[i].Disk = neighbours[i].Disk.After(promised.Bytes)
 		}
 	}
-	b.gifts = kept
+	b.moves = kept
 	return budget
 }
 
 // replacing reports whether a copy's plan is bringing in another node of this site in its place.
 func (c *Controller) replacing(h *Held, node plan.NodeID) bool {
 	p := h.Plan()
-	return p.Goal.Copies.Has(node) && (!p.Voters.Has(node) || !p.Goal.Copies.Has(c.Self))
+	return p.Goal.Replicas.Has(node) && (!p.Voters.Has(node) || !p.Goal.Replicas.Has(c.Self))
 }
 
 // halveCrowded asks for the groups that are too much for one node to be split, and returns them.
@@ -212,12 +212,12 @@ func (c *Controller) halveCrowded(meanWork float64) (halved []plan.GroupID) {
 				w.crowded = 0
 				continue
 			}
-			given := slices.ContainsFunc(c.balancer.gifts, func(g gift) bool { return g.Group == h.Group() })
+			given := slices.ContainsFunc(c.balancer.moves, func(g move) bool { return g.Group == h.Group() })
 			if given || h.Leader() == 0 || c.inTransit(h.Plan()) {
 				continue
 			}
 			w.crowded++
-			if time.Duration(w.crowded)*roundsPerVitals*round >= workMemory {
+			if time.Duration(w.crowded)*roundsPerLoadReport*round >= workMemory {
 				w.halve()
 				c.Env.Send(h.Leader(), &wire.Shed{Group: h.Group()})
 				halved = append(halved, h.Group())
@@ -230,8 +230,8 @@ func (c *Controller) halveCrowded(meanWork float64) (halved []plan.GroupID) {
 // holdings returns the copies that could be given away, and whether any is being moved at another
 // node's request.
 func (c *Controller) holdings(except []plan.GroupID) (holdings []place.Holding, unsettled bool) {
-	given := make(map[plan.GroupID]bool, len(c.balancer.gifts))
-	for _, g := range c.balancer.gifts {
+	given := make(map[plan.GroupID]bool, len(c.balancer.moves))
+	for _, g := range c.balancer.moves {
 		given[g.Group] = true
 	}
 	holdings = make([]place.Holding, 0, len(c.held))
@@ -243,7 +243,7 @@ func (c *Controller) holdings(except []plan.GroupID) (holdings []place.Holding, 
 				unsettled = true
 			default:
 				holdings = append(holdings, place.Holding{
-					Group: h.Group(), Copies: p.Copies,
+					Group: h.Group(), Replicas: p.Replicas,
 					Load: c.balancer.relief(h.work.load), Leading: c.balancer.relief(h.work.leading),
 					Recent: h.moved && c.Clock.Since(h.added) < tenure,
 				})
@@ -255,18 +255,18 @@ func (c *Controller) holdings(except []plan.GroupID) (holdings []place.Holding, 
 
 // inTransit reports whether a copy is coming to or leaving this site.
 func (c *Controller) inTransit(p *plan.Plan) bool {
-	site, copies, voters := c.places.Site(c.Self), 0, 0
-	for _, node := range p.Copies {
+	site, replicas, voters := c.places.Site(c.Self), 0, 0
+	for _, node := range p.Replicas {
 		if c.places.Site(node) != site {
 			continue
 		}
-		copies++
-		if !p.Goal.Copies.Has(node) {
+		replicas++
+		if !p.Goal.Replicas.Has(node) {
 			return true
 		}
 		if p.Goal.Voters.Has(node) {
 			voters++
 		}
 	}
-	return copies > max(voters, 1)
+	return replicas > max(voters, 1)
 }

@@ -28,8 +28,8 @@ func (n *sketchNode) bytes() (sum int64) {
 	return sum
 }
 
-// copiesHeld returns the least and the most that any node has.
-func (s *sketch) copiesHeld() (least, most int) {
+// replicasHeld returns the least and the most that any node has.
+func (s *sketch) replicasHeld() (least, most int) {
 	var counts []int
 	for _, n := range s.nodes {
 		counts = append(counts, len(n.held))
@@ -54,7 +54,7 @@ func TestStarvedNodesDoNotChurnLargeGroups(t *testing.T) {
 			n.Meter().Worked(busy)
 		}
 	})
-	least, most := s.copiesHeld()
+	least, most := s.replicasHeld()
 	t.Logf("%d to %d copies, after %d snapshots", least, most, s.snapshot)
 	if least < 22 || s.snapshot > 50 {
 		t.Error("a night has moved too much")
@@ -63,7 +63,7 @@ func TestStarvedNodesDoNotChurnLargeGroups(t *testing.T) {
 
 func TestWorkThatHasLastedMovesEvenLargeGroups(t *testing.T) {
 	s := spreadOut(t)
-	slow := s.node(s.roster.In("newark")[0])
+	slow := s.node(s.members.In("newark")[0])
 	before := len(slow.held)
 	for _, g := range s.groups {
 		g.bytes = largeGroup
@@ -88,7 +88,7 @@ func TestABulkLoadGivesNoNodeMuchMoreThanTheMean(t *testing.T) {
 		for loader := range loaders {
 			g := s.groups[loader*each+tick/320]
 			g.bytes, g.applied = g.bytes+perTick, g.applied+40
-			for _, id := range g.plan.Copies {
+			for _, id := range g.plan.Replicas {
 				loading[id]++
 			}
 		}
@@ -101,7 +101,7 @@ func TestABulkLoadGivesNoNodeMuchMoreThanTheMean(t *testing.T) {
 	for _, n := range s.nodes {
 		heaviest = max(heaviest, n.bytes()/largeGroup)
 	}
-	least, most := s.copiesHeld()
+	least, most := s.replicasHeld()
 	t.Logf("%d to %d copies, after %d snapshots", least, most, s.snapshot)
 	if heaviest > 44 {
 		t.Errorf("a node has the bytes of %d groups, and the mean is 35", heaviest)
@@ -110,10 +110,10 @@ func TestABulkLoadGivesNoNodeMuchMoreThanTheMean(t *testing.T) {
 
 func TestBytesAreEvenedOutAndThenNothingMoves(t *testing.T) {
 	s := spreadOut(t)
-	heavy := s.node(s.roster.In("newark")[0])
+	heavy := s.node(s.members.In("newark")[0])
 	for _, g := range s.groups {
 		g.bytes = largeGroup / 5
-		if g.plan.Copies.Has(heavy.id) {
+		if g.plan.Replicas.Has(heavy.id) {
 			g.bytes = largeGroup
 		}
 	}
@@ -137,7 +137,7 @@ func TestBytesAreEvenedOutAndThenNothingMoves(t *testing.T) {
 func TestASmallDiskIsNotFilled(t *testing.T) {
 	s := spreadOut(t)
 	const disk = 30 * largeGroup
-	small := s.node(s.roster.In("newark")[0])
+	small := s.node(s.members.In("newark")[0])
 	for _, g := range s.groups {
 		g.bytes = largeGroup * 3 / 4
 	}

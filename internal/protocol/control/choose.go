@@ -40,13 +40,13 @@ type situation struct {
 func (c *Controller) situation(h *Held) (*situation, bool) {
 	s, p := h.steered, h.Plan()
 	unknown := func(node plan.NodeID) bool { return !c.places.Knows(node) }
-	if slices.ContainsFunc(p.Goal.Copies, unknown) || c.places.Site(c.Self) < 0 {
+	if slices.ContainsFunc(p.Goal.Replicas, unknown) || c.places.Site(c.Self) < 0 {
 		return nil, false
 	}
 	at := &situation{world: c.gauge.World, choice: c.places.Choice(p.Goal)}
 	at.group = place.Group{
-		ID: h.Group(), Policy: c.Roster.Policies.For(s.span.Start), Plan: p, Leader: c.Self, Moves: s.moves,
-		Stalled:   s.awaiting != 0 && c.Clock.Since(s.awaiting) > votersPatience,
+		ID: h.Group(), Policy: c.Membership.Policies.For(s.span.Start), Plan: p, Leader: c.Self, Moves: s.moves,
+		Stalled:   s.awaiting != 0 && c.Clock.Since(s.awaiting) > votersTimeout,
 		Condition: func(node plan.NodeID) place.Condition { return c.health.condition(h, node) },
 	}
 	bounds := c.places.Bounds(&at.group, c.swamped())
@@ -76,10 +76,10 @@ func (c *Controller) situation(h *Held) (*situation, bool) {
 // predict returns the waits under a choice as things stand: with passing queues, and without the
 // sites whose copies are behind. Choosing must reckon with those sites, which would be waited for again.
 func (at *situation) predict(c model.Choice) model.Flows {
-	bounds, waits := at.model.Bounds, make(model.Flows, len(at.world.Names))
+	bounds, latencies := at.model.Bounds, make(model.Flows, len(at.world.Names))
 	bounds.Live = bounds.Available
-	model.New(at.world, bounds, at.model.Demand).Predict(c, waits)
-	return waits
+	model.New(at.world, bounds, at.model.Demand).Predict(c, latencies)
+	return latencies
 }
 
 // conform returns the goal's choice if that is within the bounds, and otherwise the best that is,
@@ -175,15 +175,15 @@ func (c *Controller) hindrance(h *Held, at *situation, to model.Choice) string {
 // the same for every plan, so it improves the predictions without favouring the plan in force.
 func (s *steered) correct(at *situation, step []observe.Counts, elapsed time.Duration) {
 	const memory, fewest = 3, 30 // seconds, and operations, that it is averaged over
-	waits := at.predict(at.choice)
+	latencies := at.predict(at.choice)
 	var reads, writes struct{ count, predicted, waited float64 }
 	for site, counts := range step {
 		done := counts.Finished
 		reads.count += done.Reads
-		reads.predicted += done.Reads * waits[site].Reads
+		reads.predicted += done.Reads * latencies[site].Reads
 		reads.waited += counts.Waited.Reads
 		writes.count += done.Writes + done.Shared
-		writes.predicted += (done.Writes + done.Shared) * waits[site].Writes
+		writes.predicted += (done.Writes + done.Shared) * latencies[site].Writes
 		writes.waited += counts.Waited.Writes + counts.Waited.Shared
 	}
 	follow := func(extra, count, predicted, waited float64) float64 {

@@ -22,8 +22,8 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/gauge"
@@ -37,8 +37,8 @@ const (
 	// groups never hold up the node's requests all at once.
 	round         = 200 * time.Millisecond
 	ticksPerRound = 8
-	// roundsPerVitals is how often the node tells its peers how it is, and evens out its load.
-	roundsPerVitals = 2
+	// roundsPerLoadReport is how often the node tells its peers how it is, and evens out its load.
+	roundsPerLoadReport = 2
 )
 
 // Settings are a node's switches for the controller. The zero value is the default.
@@ -48,8 +48,8 @@ type Settings struct {
 	Manual       bool // do nothing, so that goals, splits and merges are left to the host's owner
 }
 
-// A Copy is this node's copy of a group.
-type Copy interface {
+// A Replica is this node's copy of a group.
+type Replica interface {
 	Group() plan.GroupID
 	Span() keys.Span
 	Plan() *plan.Plan
@@ -81,7 +81,7 @@ type Peers interface {
 	Alive(plan.NodeID) bool
 	DownFor(plan.NodeID) time.Duration
 	Leaving(plan.NodeID) bool
-	Ailing(plan.NodeID) bool
+	Degraded(plan.NodeID) bool
 	Pardon(plan.NodeID) // shortens the time for which it is not relied on after a silence
 	Cramped(plan.NodeID) bool
 	RTT(plan.NodeID) time.Duration
@@ -102,13 +102,13 @@ type Env interface {
 
 // Config is what a Controller is made from.
 type Config struct {
-	Self     plan.NodeID
-	Roster   *roster.Roster
-	Clock    *clock.Clock
-	Rand     *rand.Rand
-	Peers    Peers
-	Env      Env
-	Settings Settings
+	Self       plan.NodeID
+	Membership *membership.View
+	Clock      *clock.Clock
+	Rand       *rand.Rand
+	Peers      Peers
+	Env        Env
+	Settings   Settings
 }
 
 // A Controller is one node's.
@@ -125,13 +125,13 @@ type Controller struct {
 	// changes counts the events after which every group's layout must be looked at again.
 	changes uint64
 
-	held     map[plan.GroupID]*Held
-	shares   [ticksPerRound][]*Held // the copies that each tick of a round visits
-	leading  int                    // how many of them it steers
-	legacies map[string]*legacy     // by the key at which they start
-	balancer balancer
-	switches switchLog
-	trends   decide.Trends
+	held      map[plan.GroupID]*Held
+	shares    [ticksPerRound][]*Held     // the copies that each tick of a round visits
+	leading   int                        // how many of them it steers
+	inherited map[string]*inheritedStats // by the key at which they start
+	balancer  balancer
+	switches  switchLog
+	trends    decide.Trends
 
 	reservations reservations
 
@@ -144,22 +144,22 @@ type Controller struct {
 // New returns a controller with no copies.
 func New(config Config) *Controller {
 	c := &Controller{
-		Config:   config,
-		booted:   config.Clock.Now(),
-		gauge:    gauge.New(nil),
-		health:   newHealth(config.Self, config.Peers, config.Clock),
-		held:     make(map[plan.GroupID]*Held),
-		legacies: make(map[string]*legacy),
-		switches: switchLog{stallTrips: firstStallTrips},
+		Config:    config,
+		booted:    config.Clock.Now(),
+		gauge:     gauge.New(nil),
+		health:    newHealth(config.Self, config.Peers, config.Clock),
+		held:      make(map[plan.GroupID]*Held),
+		inherited: make(map[string]*inheritedStats),
+		switches:  switchLog{stallTrips: firstStallTrips},
 	}
 	c.reservations.unsent = make(map[plan.NodeID][]reserve.Request)
-	c.SetRoster(config.Roster)
+	c.SetMembership(config.Membership)
 	return c
 }
 
-// SetRoster brings in new members and policies.
-func (c *Controller) SetRoster(r *roster.Roster) {
-	c.Roster, c.places, c.bounds = r, place.NewMap(r), r.Policies.Bounds()
+// SetMembership brings in new members and policies.
+func (c *Controller) SetMembership(r *membership.View) {
+	c.Membership, c.places, c.bounds = r, place.NewMap(r), r.Policies.Bounds()
 	c.site = r.SiteOf(c.Self)
 	if !slices.Equal(c.places.Sites, c.gauge.World.Names) {
 		for _, h := range c.held {
@@ -174,9 +174,9 @@ func (c *Controller) SetRoster(r *roster.Roster) {
 }
 
 // Add starts to look after a copy, and returns what to tell of its requests.
-func (c *Controller) Add(copy Copy) *Held {
+func (c *Controller) Add(copy Replica) *Held {
 	c.Remove(copy.Group())
-	h := &Held{Copy: copy, controller: c, added: c.Clock.Now()}
+	h := &Held{Replica: copy, controller: c, added: c.Clock.Now()}
 	if h.added != c.booted { // it has just been split off or moved, and somebody had a reason
 		h.used = h.added
 	}
@@ -194,7 +194,7 @@ func (c *Controller) Remove(group plan.GroupID) {
 		return
 	}
 	c.retire(h)
-	if l := c.legacies[h.Span().Start]; l != nil { // a leader that has moved within its site goes quickly
+	if l := c.inherited[h.Span().Start]; l != nil { // a leader that has moved within its site goes quickly
 		c.pass(l, h.Plan().Goal.Leader)
 	}
 	delete(c.held, group)
@@ -212,8 +212,8 @@ func (c *Controller) SetFreeDisk(bytes int64) {
 
 // Distance returns the round trip between the sites of two nodes, over empty links.
 func (c *Controller) Distance(a, b plan.NodeID) time.Duration {
-	world, roster := c.gauge.World, c.Roster
-	from, to := world.Index(roster.SiteOf(a)), world.Index(roster.SiteOf(b))
+	world, members := c.gauge.World, c.Membership
+	from, to := world.Index(members.SiteOf(a)), world.Index(members.SiteOf(b))
 	if from < 0 || to < 0 {
 		return 0
 	}
@@ -223,9 +223,9 @@ func (c *Controller) Distance(a, b plan.NodeID) time.Duration {
 // Receive takes in a message from another controller, or from this one.
 func (c *Controller) Receive(from plan.NodeID, message wire.Message) {
 	switch m := message.(type) {
-	case *wire.Vitals:
-		c.gauge.Hear(c.Clock.Now(), from, c.Roster.SiteOf(from), m.Reading)
-		c.links.Hear(c.Clock.Now(), from, c.Roster.SiteOf(from), m.Reading.Busy, m.Traffic)
+	case *wire.LoadReport:
+		c.gauge.Hear(c.Clock.Now(), from, c.Membership.SiteOf(from), m.Reading)
+		c.links.Hear(c.Clock.Now(), from, c.Membership.SiteOf(from), m.Reading.Busy, m.Traffic)
 		c.balancer.hear(c.Clock.Now(), from, m)
 	case *wire.Traffic:
 		c.receiveTraffic(m)
@@ -238,8 +238,8 @@ func (c *Controller) Receive(from plan.NodeID, message wire.Message) {
 		c.grant(from, m)
 	case *wire.Reserved:
 		c.hearReplies(from, m)
-	case *wire.Legacy:
-		c.keep(&legacy{Legacy: *m, passed: true})
+	case *wire.InheritedStats:
+		c.keep(&inheritedStats{InheritedStats: *m, passed: true})
 	}
 }
 
@@ -292,9 +292,9 @@ func (c *Controller) startRound() {
 	if c.health.update(linked, c.places, c.gauge.World.Crowded()) {
 		c.changes++
 	}
-	if c.ticks/ticksPerRound%roundsPerVitals == 0 {
-		c.shareVitals(linked)
-		c.expireLegacies()
+	if c.ticks/ticksPerRound%roundsPerLoadReport == 0 {
+		c.shareLoadReport(linked)
+		c.expireInheritedStats()
 	}
 	c.trends.Fade(round)
 	c.updateLinks()
@@ -305,27 +305,27 @@ func (c *Controller) startRound() {
 	}
 }
 
-// shareVitals tells the node's peers how it is, and gives away what it has too much of.
-func (c *Controller) shareVitals(linked plan.Nodes) {
+// shareLoadReport tells the node's peers how it is, and gives away what it has too much of.
+func (c *Controller) shareLoadReport(linked plan.Nodes) {
 	for _, peer := range linked {
 		if c.Peers.Alive(peer) && c.places.Site(peer) >= 0 {
-			c.meter.Trip(c.Roster.SiteOf(peer), c.Peers.RTT(peer))
+			c.meter.Trip(c.Membership.SiteOf(peer), c.Peers.RTT(peer))
 		}
 	}
-	vitals := &wire.Vitals{Reading: c.meter.Read(), Load: c.weigh(), Disk: c.balancer.disk}
-	vitals.Offer, vitals.Price = c.offer(len(linked)), c.balancer.price()
-	vitals.Traffic = c.reportTraffic(vitals.Reading.Busy)
-	c.gauge.Hear(c.Clock.Now(), c.Self, c.site, vitals.Reading)
+	report := &wire.LoadReport{Reading: c.meter.Read(), Load: c.weigh(), Disk: c.balancer.disk}
+	report.Offer, report.Price = c.offer(len(linked)), c.balancer.price()
+	report.Traffic = c.reportTraffic(report.Reading.Busy)
+	c.gauge.Hear(c.Clock.Now(), c.Self, c.site, report.Reading)
 	neighbours := c.places.Neighbours(c.Self)
 	for _, neighbour := range neighbours {
 		c.Peers.Watch(neighbour)
 	}
 	for _, peer := range linked {
 		if c.Peers.Alive(peer) {
-			c.Env.Send(peer, vitals)
+			c.Env.Send(peer, report)
 		}
 	}
-	c.balance(vitals.Load, neighbours)
+	c.balance(report.Load, neighbours)
 }
 
 func (c *Controller) visit(h *Held) {
@@ -341,7 +341,7 @@ func (c *Controller) visit(h *Held) {
 		}
 	case leader != 0:
 		c.retire(h)
-		if l := c.legacies[h.Span().Start]; l != nil {
+		if l := c.inherited[h.Span().Start]; l != nil {
 			c.pass(l, leader)
 		}
 	}

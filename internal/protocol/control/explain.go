@@ -23,12 +23,12 @@ func (c *Controller) led(group plan.GroupID) (*Held, *situation, bool) {
 	return h, at, ok && at.choice.Leader >= 0
 }
 
-// Waits sums up a group that this node leads. However many dashboards ask, it is worked out no more
+// Latencies sums up a group that this node leads. However many dashboards ask, it is worked out no more
 // often than the group is steered.
-func (c *Controller) Waits(group plan.GroupID) wire.Waits {
+func (c *Controller) Latencies(group plan.GroupID) wire.Latencies {
 	h := c.held[group]
 	if h == nil || h.Leader() != c.Self {
-		return wire.Waits{}
+		return wire.Latencies{}
 	}
 	s := c.steering(h)
 	if s.summedAt == 0 || c.Clock.Since(s.summedAt) >= c.betweenLooks() {
@@ -37,50 +37,50 @@ func (c *Controller) Waits(group plan.GroupID) wire.Waits {
 	return s.summary
 }
 
-func (c *Controller) sumUp(group plan.GroupID) wire.Waits {
+func (c *Controller) sumUp(group plan.GroupID) wire.Latencies {
 	h, at, ok := c.led(group)
 	if !ok {
-		return wire.Waits{}
+		return wire.Latencies{}
 	}
 	s := h.steered
 	if s.traffic.Idle() {
-		return wire.Waits{IdleFor: c.idleFor(h)}
+		return wire.Latencies{IdleFor: c.idleFor(h)}
 	}
 	recent := s.traffic.Recent(c.gauge.World)
 	total := observe.Sum(recent)
 	if total.Finished.Sum() < noticeable {
-		return wire.Waits{}
+		return wire.Latencies{}
 	}
-	waits, predicted := at.predict(at.choice), 0.0
+	latencies, predicted := at.predict(at.choice), 0.0
 	for site, counts := range recent {
-		predicted += counts.Finished.Dot(waits[site])
+		predicted += counts.Finished.Dot(latencies[site])
 	}
 	rate := total.Finished.Sum()
-	return wire.Waits{Predicted: predicted / rate, Measured: total.MeanWait(), Rate: rate}
+	return wire.Latencies{Predicted: predicted / rate, Measured: total.MeanLatency(), Rate: rate}
 }
 
 // Explain says why a group that this node leads has its plan.
 func (c *Controller) Explain(group plan.GroupID) *wire.Explanation {
 	h, at, ok := c.led(group)
 	if !ok {
-		return &wire.Explanation{Verdict: "its leader has not yet heard of all its nodes"}
+		return &wire.Explanation{Decision: "its leader has not yet heard of all its nodes"}
 	}
 	s, world := h.steered, c.gauge.World
-	e := &wire.Explanation{Plan: world.Describe(at.choice), Verdict: c.verdict(h, at), Options: options(at.model)}
+	e := &wire.Explanation{Plan: world.Describe(at.choice), Decision: c.verdict(h, at), Options: options(at.model)}
 	if s.last != nil {
 		last := *s.last.Switch
 		e.Last = &last
 	}
-	waits := at.predict(at.choice)
+	latencies := at.predict(at.choice)
 	for site, counts := range s.traffic.Recent(world) {
 		q, waited, done := world.Queues[site], counts.Waited, counts.Finished
 		e.Sites = append(e.Sites, wire.SiteTraffic{
 			Site:           world.Names[site],
 			Reads:          counts.Arrived.Reads,
 			Writes:         counts.Arrived.Writes + counts.Arrived.Shared,
-			PredictedRead:  waits[site].Reads,
+			PredictedRead:  latencies[site].Reads,
 			MeasuredRead:   ratio(waited.Reads, done.Reads),
-			PredictedWrite: waits[site].Writes,
+			PredictedWrite: latencies[site].Writes,
 			MeasuredWrite:  ratio(waited.Writes+waited.Shared, done.Writes+done.Shared),
 			Queue:          q.Link + q.Backlog + q.Disk,
 		})

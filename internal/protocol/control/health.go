@@ -26,11 +26,11 @@ const (
 
 // health is a steadier view of the peers than their liveness, which must be quick to suspect.
 type health struct {
-	self   plan.NodeID
-	peers  Peers
-	clock  *clock.Clock
-	ailing map[plan.NodeID]*ailment
-	met    map[plan.NodeID]bool // those that have been seen alive
+	self     plan.NodeID
+	peers    Peers
+	clock    *clock.Clock
+	degraded map[plan.NodeID]*ailment
+	met      map[plan.NodeID]bool // those that have been seen alive
 }
 
 type ailment struct {
@@ -42,7 +42,7 @@ type ailment struct {
 func newHealth(self plan.NodeID, peers Peers, c *clock.Clock) health {
 	return health{
 		self: self, peers: peers, clock: c,
-		ailing: make(map[plan.NodeID]*ailment), met: make(map[plan.NodeID]bool),
+		degraded: make(map[plan.NodeID]*ailment), met: make(map[plan.NodeID]bool),
 	}
 }
 
@@ -50,15 +50,15 @@ func newHealth(self plan.NodeID, peers Peers, c *clock.Clock) health {
 func (h *health) update(linked plan.Nodes, places *place.Map, crowded model.Sites) bool {
 	now, changed := h.clock.Now(), false
 	for _, node := range linked {
-		a := h.ailing[node]
+		a := h.degraded[node]
 		if !h.met[node] && h.peers.Alive(node) { // it was only slow to join, and has nothing to recover from
-			delete(h.ailing, node)
+			delete(h.degraded, node)
 			h.met[node], changed, a = true, changed || a != nil, nil
 		}
-		down := h.peers.DownFor(node) >= downAfter || h.peers.Leaving(node) || h.peers.Ailing(node)
+		down := h.peers.DownFor(node) >= downAfter || h.peers.Leaving(node) || h.peers.Degraded(node)
 		if down && (a == nil || a.condition == place.Ready) {
 			a = &ailment{since: now}
-			h.ailing[node] = a
+			h.degraded[node] = a
 		}
 		if a == nil {
 			continue
@@ -81,7 +81,7 @@ func (h *health) update(linked plan.Nodes, places *place.Map, crowded model.Site
 		}
 		changed = changed || a.condition != before
 	}
-	maps.DeleteFunc(h.ailing, func(_ plan.NodeID, a *ailment) bool {
+	maps.DeleteFunc(h.degraded, func(_ plan.NodeID, a *ailment) bool {
 		return now.Sub(a.last) > forgetAfter || a.condition == place.Ready && now.Sub(a.last) > convalescence
 	})
 	return changed
@@ -95,17 +95,17 @@ func (h *health) siteIsDown(node plan.NodeID, linked plan.Nodes, places *place.M
 }
 
 // well reports whether a node has had no trouble of late.
-func (h *health) well(node plan.NodeID) bool { return h.ailing[node] == nil && h.peers.Alive(node) }
+func (h *health) well(node plan.NodeID) bool { return h.degraded[node] == nil && h.peers.Alive(node) }
 
 // condition returns that of a node, as the holder of a copy of the group that leader leads.
-func (h *health) condition(leader Copy, node plan.NodeID) place.Condition {
+func (h *health) condition(leader Replica, node plan.NodeID) place.Condition {
 	if node == h.self {
 		return place.Ready
 	}
-	if a := h.ailing[node]; a != nil && a.condition != place.Ready {
+	if a := h.degraded[node]; a != nil && a.condition != place.Ready {
 		return a.condition
 	}
-	if node == leader.Plan().Goal.Leader && (h.peers.DownFor(node) > 0 || h.peers.Ailing(node)) {
+	if node == leader.Plan().Goal.Leader && (h.peers.DownFor(node) > 0 || h.peers.Degraded(node)) {
 		return place.Down // the voters have elected another, so there is no doubt left
 	}
 	if _, caughtUp := leader.Lag(node); caughtUp {

@@ -11,7 +11,7 @@ import (
 
 // Held is what the controller keeps for each copy on its node.
 type Held struct {
-	Copy
+	Replica
 	controller *Controller
 	tallies    []siteTally // nearly always one, for the node's own site
 	added      clock.Instant
@@ -70,13 +70,13 @@ func (h *Held) Arrive(origin plan.NodeID, op observe.Op) {
 }
 
 // Finish counts the wait of such a request. If it returns a sample, the caller must describe that.
-func (h *Held) Finish(origin plan.NodeID, op observe.Op, wait time.Duration) *observe.Sample {
+func (h *Held) Finish(origin plan.NodeID, op observe.Op, latency time.Duration) *observe.Sample {
 	c := h.controller
 	site := c.siteOf(origin)
 	if site != c.site {
-		wait += c.Peers.RTT(origin)
+		latency += c.Peers.RTT(origin)
 	}
-	return h.tally(site).Finish(op, wait, c.Rand)
+	return h.tally(site).Finish(op, latency, c.Rand)
 }
 
 // Read counts a read that this copy has handled, wherever it entered.

@@ -135,7 +135,7 @@ func (c *Controller) reportTraffic(busy float64) capacity.Report {
 	now, report, up := c.Clock.Now(), c.Env.Measure(), 0
 	if site := c.places.Site(c.Self); site >= 0 {
 		for _, node := range c.places.Row(site) {
-			if c.health.ailing[node] == nil || c.Peers.Alive(node) {
+			if c.health.degraded[node] == nil || c.Peers.Alive(node) {
 				up++
 			}
 		}
@@ -239,12 +239,12 @@ func (c *Controller) notWorthFeeding(h *Held, at *situation) (sites model.Sites)
 // keepingUp returns the sites that have a replica which is not behind.
 func (c *Controller) keepingUp(h *Held, at *situation) model.Sites {
 	behind := func(node plan.NodeID) bool { return at.group.Condition(node) != place.Ready }
-	return c.places.SitesOf(slices.DeleteFunc(slices.Clone(h.Plan().Copies), behind))
+	return c.places.SitesOf(slices.DeleteFunc(slices.Clone(h.Plan().Replicas), behind))
 }
 
 // nearestToCatchingUp returns the replica in a site that is owed the fewest bytes, and how many.
 func (c *Controller) nearestToCatchingUp(h *Held, site int) (nearest plan.NodeID, least int64) {
-	for _, node := range h.Plan().Copies {
+	for _, node := range h.Plan().Replicas {
 		if c.places.Site(node) == site && (nearest == 0 || h.Owed(node) < least) {
 			nearest, least = node, h.Owed(node)
 		}
@@ -387,7 +387,7 @@ func (c *Controller) background(h *Held, at *situation) plan.Nodes {
 		return nil
 	}
 	dispensable := c.notWorthFeeding(h, at) | c.keepingUp(h, at)
-	return slices.DeleteFunc(slices.Clone(h.Plan().Copies), func(node plan.NodeID) bool {
+	return slices.DeleteFunc(slices.Clone(h.Plan().Replicas), func(node plan.NodeID) bool {
 		site := c.places.SitesOf(plan.Nodes{node})
 		behind := at.group.Condition(node) != place.Ready && c.LinkFull(node) && site&dispensable != 0
 		return site&(at.spared|c.swamped()) == 0 && !behind || site.Has(at.model.Demand.Home)

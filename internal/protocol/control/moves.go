@@ -12,8 +12,8 @@ import (
 // This file is a leader's part in moving copies. Their holders ask for that in balance.go.
 
 const (
-	// moveLife bounds a move whose newcomer never catches up.
-	moveLife = 5 * time.Minute
+	// groupMoveLifetime bounds a move whose newcomer never catches up.
+	groupMoveLifetime = 5 * time.Minute
 	// smallGroup is the size up to which moving a copy costs little.
 	smallGroup = 24 << 20
 )
@@ -32,7 +32,7 @@ func (c *Controller) relieve(h *Held, from plan.NodeID, m *wire.Shed) {
 	case to == 0:
 		c.halve(h)
 	case lags(from) || slices.ContainsFunc(goal.Voters, lags):
-	case !goal.Copies.Has(to):
+	case !goal.Replicas.Has(to):
 		// A move that the giver's own reads have caused says nothing of the other sites.
 		reads := at.model.Demand.Rates[max(c.places.Site(from), 0)].Reads
 		together := !m.Alone && reads <= at.model.Demand.Rates.Total().Reads/3+1
@@ -65,7 +65,7 @@ func (c *Controller) prune(h *Held) {
 		s.moving = c.Clock.Now()
 	}
 	s.moves = slices.DeleteFunc(slices.Clone(s.moves), func(m place.Move) bool {
-		return !h.Plan().Goal.Copies.Has(m.From) || !c.places.Active(m.To) ||
-			c.health.condition(h, m.To) >= place.Down || c.Clock.Since(s.moving) > moveLife
+		return !h.Plan().Goal.Replicas.Has(m.From) || !c.places.Active(m.To) ||
+			c.health.condition(h, m.To) >= place.Down || c.Clock.Since(s.moving) > groupMoveLifetime
 	})
 }

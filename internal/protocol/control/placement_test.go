@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/lab/topology"
 )
 
@@ -29,7 +29,7 @@ func uniform(sites int) *topology.Topology {
 func (s *sketch) sites(nodes plan.Nodes) string {
 	var sites []plan.Site
 	for _, id := range nodes {
-		sites = append(sites, s.roster.SiteOf(id))
+		sites = append(sites, s.members.SiteOf(id))
 	}
 	slices.Sort(sites)
 	return fmt.Sprint(sites)
@@ -51,7 +51,7 @@ func (s *sketch) expectSettled() {
 	}
 }
 
-func TestEveryShapeOfClusterGetsCopiesAndVoters(t *testing.T) {
+func TestEveryShapeOfClusterGetsReplicasAndVoters(t *testing.T) {
 	owner := policy.Policy{Pin: plan.Owner, PinLeader: "a"}
 	with := func(survive policy.Survive, sites ...plan.Site) policy.Policy {
 		p := owner
@@ -59,10 +59,10 @@ func TestEveryShapeOfClusterGetsCopiesAndVoters(t *testing.T) {
 		return p
 	}
 	for _, test := range []struct {
-		sites, nodes            int
-		policy                  policy.Policy
-		copies, voters, readers int
-		voting                  string // the voters' sites, if there is no choice
+		sites, nodes              int
+		policy                    policy.Policy
+		replicas, voters, readers int
+		voting                    string // the voters' sites, if there is no choice
 	}{
 		{1, 1, policy.Policy{}, 1, 1, 1, "[a]"},
 		{1, 5, policy.Policy{}, 3, 3, 3, "[a a a]"},
@@ -83,7 +83,7 @@ func TestEveryShapeOfClusterGetsCopiesAndVoters(t *testing.T) {
 			s.run(5*time.Second, nil)
 			s.expectSettled()
 			p := s.groups[0].plan
-			if len(p.Copies) != test.copies || len(p.Voters) != test.voters || len(p.Readers) != test.readers {
+			if len(p.Replicas) != test.replicas || len(p.Voters) != test.voters || len(p.Readers) != test.readers {
 				t.Errorf("the plan is %+v", p)
 			}
 			if got := s.sites(p.Voters); test.voting != "" && got != test.voting {
@@ -101,26 +101,26 @@ func TestAPinCutsItsPrefixOutAndIsObeyed(t *testing.T) {
 	if want := keys.Prefix(keys.User("b/")); g.span != want || len(s.groups) != 3 {
 		t.Fatalf("the groups are %v", s)
 	}
-	if got := s.sites(g.plan.Voters); got != "[genoa newark rotterdam]" || s.roster.SiteOf(g.leader) != "genoa" {
+	if got := s.sites(g.plan.Voters); got != "[genoa newark rotterdam]" || s.members.SiteOf(g.leader) != "genoa" {
 		t.Errorf("node %d leads, with voters in %s", g.leader, got)
 	}
 	s.expectPlan("a", "rowaa")
 	s.expectPlan("c", "rowaa")
 }
 
-func TestAStandbyVotesAtOnceAndALostCopyIsRebuiltLater(t *testing.T) {
+func TestALearnerVotesAtOnceAndALostReplicaIsRebuiltLater(t *testing.T) {
 	s := newSketch(t, fiveRegions(t), 3, policy.Policy{Pin: plan.Owner, PinLeader: "genoa"})
 	g := s.groups[0]
 	victim := g.plan.Voters[0] // in rotterdam
 	s.node(victim).died = s.clock.Now()
 	s.run(2*time.Second, nil)
-	if got := s.sites(g.plan.Voters); got != "[genoa newark singapore]" || !g.plan.Copies.Has(victim) {
-		t.Errorf("after two seconds the voters are in %s, and the copies on %v", got, g.plan.Copies)
+	if got := s.sites(g.plan.Voters); got != "[genoa newark singapore]" || !g.plan.Replicas.Has(victim) {
+		t.Errorf("after two seconds the voters are in %s, and the copies on %v", got, g.plan.Replicas)
 	}
 	s.run(lostAfter+3*time.Second, nil)
 	s.expectSettled()
-	if got := s.sites(g.plan.Voters); got != "[genoa newark rotterdam]" || g.plan.Copies.Has(victim) {
-		t.Errorf("in the end the voters are in %s, and the copies on %v", got, g.plan.Copies)
+	if got := s.sites(g.plan.Voters); got != "[genoa newark rotterdam]" || g.plan.Replicas.Has(victim) {
+		t.Errorf("in the end the voters are in %s, and the copies on %v", got, g.plan.Replicas)
 	}
 }
 
@@ -129,7 +129,7 @@ func TestADrainedNodeIsEmptiedWhileItsSiteGoesOnReading(t *testing.T) {
 	s.cutInto(12)
 	s.run(10*time.Second, nil)
 	drained := s.groups[0].leader
-	s.edit(func(r *roster.Roster) { r.Members[drained-1].Standing = roster.Draining })
+	s.edit(func(r *membership.View) { r.Members[drained-1].Standing = membership.Draining })
 	s.run(10*time.Second, func() {
 		for _, g := range s.groups {
 			if sites := s.node(1).places.SitesOf(g.plan.ReaderNodes()); sites.Len() != 5 {
@@ -146,7 +146,7 @@ func TestADrainedNodeIsEmptiedWhileItsSiteGoesOnReading(t *testing.T) {
 func (s *sketch) expectEven(share float64) {
 	s.t.Helper()
 	for _, n := range s.nodes {
-		mean := float64(len(s.groups)) / float64(len(s.roster.In(s.roster.SiteOf(n.id))))
+		mean := float64(len(s.groups)) / float64(len(s.members.In(s.members.SiteOf(n.id))))
 		if held := float64(len(n.held)); held < (1-share)*mean || held > (1+share)*mean {
 			s.t.Errorf("node %d has %v copies, and the mean of its site is %.1f", n.id, held, mean)
 		}
@@ -168,7 +168,7 @@ func TestNewNodesGetTheirShareAndThenNothingMoves(t *testing.T) {
 	clear(s.sent)
 	s.snapshot = 0
 	s.run(10*time.Second, nil)
-	delete(s.sent, "*wire.Vitals")
+	delete(s.sent, "*wire.LoadReport")
 	if len(s.sent) > 0 || s.snapshot > 0 {
 		t.Errorf("idle groups sent %v, and made %d copies", s.sent, s.snapshot)
 	}
@@ -199,7 +199,7 @@ func TestANodeHasFewPeersInALargeCluster(t *testing.T) {
 	for _, n := range s.nodes {
 		var peers []plan.NodeID
 		for _, h := range n.held {
-			peers = append(peers, h.Plan().Copies...)
+			peers = append(peers, h.Plan().Replicas...)
 		}
 		most = max(most, len(plan.NewNodes(peers...)))
 	}
@@ -243,13 +243,13 @@ func TestColdGroupsMergeAlthoughTheirLeadersKeepChanging(t *testing.T) {
 	}
 }
 
-func TestASwitchDoesNotWaitForACopyThatLags(t *testing.T) {
+func TestASwitchDoesNotWaitForAReplicaThatLags(t *testing.T) {
 	s := newSketch(t, fiveRegions(t), 1, policy.Policy{Pin: plan.Owner, PinLeader: "genoa"})
 	g, singapore := s.groups[0], s.node(5)
 	singapore.lagging = true
 	s.setPolicies(policy.Policy{Pin: plan.Quorum, PinLeader: "longbeach"})
 	s.run(4*time.Second, nil)
-	if s.roster.SiteOf(g.leader) != "longbeach" || len(g.plan.Voters) != 4 {
+	if s.members.SiteOf(g.leader) != "longbeach" || len(g.plan.Voters) != 4 {
 		t.Errorf("node %d leads, and the voters are in %s", g.leader, s.sites(g.plan.Voters))
 	}
 	singapore.lagging = false
@@ -269,11 +269,11 @@ func TestALargeGroupIsSplit(t *testing.T) {
 	}
 }
 
-func TestASiteThatComesBackKeepsItsCopiesWhereTheyWere(t *testing.T) {
+func TestASiteThatComesBackKeepsItsReplicasWhereTheyWere(t *testing.T) {
 	s := newSketch(t, fiveRegions(t), 3)
 	s.cutInto(12)
 	s.run(20*time.Second, nil)
-	site := s.roster.In("newark")
+	site := s.members.In("newark")
 	for _, id := range site {
 		s.node(id).died = s.clock.Now()
 	}
@@ -301,7 +301,7 @@ func (s *sketch) expectEvenLeaders(site plan.Site, share float64) {
 	s.t.Helper()
 	var leads []int
 	sum := 0
-	for _, id := range s.roster.In(site) {
+	for _, id := range s.members.In(site) {
 		leads, sum = append(leads, s.node(id).leading), sum+s.node(id).leading
 	}
 	mean := float64(sum) / float64(len(leads))

@@ -57,7 +57,7 @@ func (c *Controller) bytesClaimed(m *model.Model, to model.Choice) claims {
 // replicaIn returns the node that would take a group's roles in a site, or zero if it has no replica there.
 func (c *Controller) replicaIn(h *Held, site int) plan.NodeID {
 	goal := &h.Plan().Goal
-	for _, nodes := range []plan.Nodes{{goal.Leader}, goal.Readers, goal.Voters, goal.Copies} {
+	for _, nodes := range []plan.Nodes{{goal.Leader}, goal.Readers, goal.Voters, goal.Replicas} {
 		if i := slices.IndexFunc(nodes, func(n plan.NodeID) bool { return c.places.Site(n) == site }); i >= 0 {
 			return nodes[i]
 		}

@@ -138,7 +138,7 @@ func TestLoadThatIsSlowToArriveStaysReserved(t *testing.T) {
 				g := s.groups[1+i%7]
 				if nodesPerSite == 1 {
 					s.request(4, true, 100, g.span.Start+"a") // all from Singapore
-				} else if g.plan.Copies.Has(saturated.id) {
+				} else if g.plan.Replicas.Has(saturated.id) {
 					g.applied += 2
 				}
 			}

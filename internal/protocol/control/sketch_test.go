@@ -12,9 +12,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/lab/topology"
@@ -27,7 +27,7 @@ type sketch struct {
 	topology *topology.Topology
 	clock    clock.Clock
 	random   *rand.Rand
-	roster   *roster.Roster
+	members  *membership.View
 	nodes    []*sketchNode  // by ID, from 1
 	groups   []*sketchGroup // in key order
 	mail     []letter
@@ -75,7 +75,7 @@ type sketchGroup struct {
 }
 
 func newSketch(t testing.TB, top *topology.Topology, nodesPerSite int, policies ...policy.Policy) *sketch {
-	s := &sketch{t: t, topology: top, random: rand.New(rand.NewPCG(1, 2)), roster: &roster.Roster{}}
+	s := &sketch{t: t, topology: top, random: rand.New(rand.NewPCG(1, 2)), members: &membership.View{}}
 	s.sent = make(map[string]int)
 	s.clock.Advance(1, time.Unix(1e9, 0))
 	s.setPolicies(policies...)
@@ -85,25 +85,25 @@ func newSketch(t testing.TB, top *topology.Topology, nodesPerSite int, policies 
 		}
 	}
 	one := plan.Nodes{1}
-	first := &plan.Plan{Epoch: 1, Copies: one, Voters: one}
-	first.Goal = plan.Layout{Protocol: plan.Rowaa, Leader: 1, Copies: one, Voters: one, Readers: one}
+	first := &plan.Plan{Epoch: 1, Replicas: one, Voters: one}
+	first.Goal = plan.Layout{Protocol: plan.Rowaa, Leader: 1, Replicas: one, Voters: one, Readers: one}
 	s.addGroup(&sketchGroup{id: plan.FirstGroup, span: keys.Users, plan: first, leader: 1})
 	s.run(5*time.Second, nil)
 	return s
 }
 
-func (s *sketch) edit(change func(*roster.Roster)) {
-	next := *s.roster
+func (s *sketch) edit(change func(*membership.View)) {
+	next := *s.members
 	next.Members = slices.Clone(next.Members)
 	change(&next)
-	s.roster = &next
+	s.members = &next
 	for _, n := range s.nodes {
-		n.SetRoster(s.roster)
+		n.SetMembership(s.members)
 	}
 }
 
 func (s *sketch) setPolicies(policies ...policy.Policy) {
-	s.edit(func(r *roster.Roster) {
+	s.edit(func(r *membership.View) {
 		for _, p := range policies {
 			r.Policies = r.Policies.With(p)
 		}
@@ -112,11 +112,11 @@ func (s *sketch) setPolicies(policies ...policy.Policy) {
 
 func (s *sketch) addNode(site int) plan.NodeID {
 	id, name := plan.NodeID(len(s.nodes)+1), s.topology.Sites[site]
-	s.edit(func(r *roster.Roster) {
-		r.Members = append(r.Members, roster.Member{ID: id, Name: fmt.Sprint(name, "-", id), Site: plan.Site(name)})
+	s.edit(func(r *membership.View) {
+		r.Members = append(r.Members, membership.Member{ID: id, Name: fmt.Sprint(name, "-", id), Site: plan.Site(name)})
 	})
 	n := &sketchNode{sketch: s, id: id, site: site, watched: make(map[plan.NodeID]clock.Instant)}
-	n.Controller = New(Config{Self: id, Roster: s.roster, Clock: &s.clock, Rand: s.random, Peers: n, Env: n})
+	n.Controller = New(Config{Self: id, Membership: s.members, Clock: &s.clock, Rand: s.random, Peers: n, Env: n})
 	s.nodes = append(s.nodes, n)
 	return id
 }
@@ -127,8 +127,8 @@ func (s *sketch) addGroup(g *sketchGroup) {
 	g.added = make(map[plan.NodeID]clock.Instant)
 	s.groups = append(s.groups, g)
 	slices.SortFunc(s.groups, func(a, b *sketchGroup) int { return cmp.Compare(a.span.Start, b.span.Start) })
-	for _, id := range g.plan.Copies {
-		s.node(id).Add(sketchCopy{s.node(id), g})
+	for _, id := range g.plan.Replicas {
+		s.node(id).Add(sketchReplica{s.node(id), g})
 	}
 }
 
@@ -179,9 +179,9 @@ func (s *sketch) deliver(l letter) {
 
 func (s *sketch) condition(g *sketchGroup, id plan.NodeID) plan.Condition {
 	alive := s.node(id).died == 0
-	caughtUp := alive && g.plan.Copies.Has(id) && s.clock.Since(g.added[id]) > sketchSnapshot
+	caughtUp := alive && g.plan.Replicas.Has(id) && s.clock.Since(g.added[id]) > sketchSnapshot
 	caughtUp = caughtUp && !s.node(id).lagging
-	return plan.Condition{Site: s.roster.SiteOf(id), Alive: alive, CaughtUp: caughtUp, Session: 1, Dropped: !alive}
+	return plan.Condition{Site: s.members.SiteOf(id), Alive: alive, CaughtUp: caughtUp, Session: 1, Dropped: !alive}
 }
 
 func (s *sketch) step(g *sketchGroup) {
@@ -196,18 +196,18 @@ func (s *sketch) step(g *sketchGroup) {
 		}
 		return
 	}
-	for _, id := range g.plan.Goal.Copies {
+	for _, id := range g.plan.Goal.Replicas {
 		s.node(g.leader).Watch(id)
 	}
 	if g.linked == 0 || now.Sub(g.linked) > 3*time.Second { // all the nodes of a group exchange heartbeats, and so know their distances
 		g.linked = now
-		for i, id := range g.plan.Copies {
-			for _, other := range g.plan.Copies[:i] {
+		for i, id := range g.plan.Replicas {
+			for _, other := range g.plan.Replicas[:i] {
 				s.node(id).Watch(other)
 			}
 		}
 	}
-	need := s.roster.Policies.Need(g.span, s.roster.Census())
+	need := s.members.Policies.Need(g.span, s.members.Census())
 	step := plan.Next(g.plan, g.leader, need, func(id plan.NodeID) plan.Condition { return s.condition(g, id) })
 	switch {
 	case step.Plan != nil:
@@ -221,17 +221,17 @@ func (s *sketch) step(g *sketchGroup) {
 }
 
 func (s *sketch) replan(g *sketchGroup, next *plan.Plan) {
-	before := g.plan.Copies
+	before := g.plan.Replicas
 	g.plan, g.linked = next, 0
-	for _, id := range next.Copies {
+	for _, id := range next.Replicas {
 		if !before.Has(id) {
 			g.added[id] = s.clock.Now()
 			s.snapshot++
-			s.node(id).Add(sketchCopy{s.node(id), g})
+			s.node(id).Add(sketchReplica{s.node(id), g})
 		}
 	}
 	for _, id := range before {
-		if !next.Copies.Has(id) {
+		if !next.Replicas.Has(id) {
 			s.node(id).Remove(g.id)
 		}
 	}
@@ -271,7 +271,7 @@ func (n *sketchNode) Alive(id plan.NodeID) bool { return n.node(id).died == 0 }
 func (n *sketchNode) Leaving(plan.NodeID) bool  { return false }
 func (n *sketchNode) Pardon(plan.NodeID)        {}
 func (n *sketchNode) Cramped(plan.NodeID) bool  { return false }
-func (n *sketchNode) Ailing(plan.NodeID) bool   { return false }
+func (n *sketchNode) Degraded(plan.NodeID) bool { return false }
 
 func (n *sketchNode) RTT(id plan.NodeID) time.Duration {
 	return n.rtt(n.id, id) + time.Duration(200+n.random.IntN(400))*time.Microsecond
@@ -293,7 +293,7 @@ func (n *sketchNode) Send(to plan.NodeID, m wire.Message) {
 func (n *sketchNode) InspectBefore(key string, done func(wire.GroupStatus)) {
 	if i := slices.Index(n.groups, n.groupOf(key)); i > 0 {
 		left := n.groups[i-1]
-		done(wire.GroupStatus{Waits: n.node(left.leader).Waits(left.id)})
+		done(wire.GroupStatus{Latencies: n.node(left.leader).Latencies(left.id)})
 	}
 }
 
@@ -321,43 +321,43 @@ func (n *sketchNode) merge(key string) {
 	}
 	n.groups[i-1].span.End = right.span.End
 	n.groups = slices.Delete(n.groups, i, i+1)
-	for _, id := range right.plan.Copies {
+	for _, id := range right.plan.Replicas {
 		n.node(id).Remove(right.id)
 	}
 }
 
-// A sketchCopy is one node's view of a group.
-type sketchCopy struct {
+// A sketchReplica is one node's view of a group.
+type sketchReplica struct {
 	n *sketchNode
 	g *sketchGroup
 }
 
-func (c sketchCopy) Group() plan.GroupID      { return c.g.id }
-func (c sketchCopy) Span() keys.Span          { return c.g.span }
-func (c sketchCopy) Plan() *plan.Plan         { return c.g.plan }
-func (c sketchCopy) Leader() plan.NodeID      { return c.g.leader }
-func (c sketchCopy) Unwritten() time.Duration { return c.g.unwritten }
+func (c sketchReplica) Group() plan.GroupID      { return c.g.id }
+func (c sketchReplica) Span() keys.Span          { return c.g.span }
+func (c sketchReplica) Plan() *plan.Plan         { return c.g.plan }
+func (c sketchReplica) Leader() plan.NodeID      { return c.g.leader }
+func (c sketchReplica) Unwritten() time.Duration { return c.g.unwritten }
 
-func (c sketchCopy) Applied() uint64 { return c.g.applied + 1 }
-func (c sketchCopy) Usage() wire.Usage {
+func (c sketchReplica) Applied() uint64 { return c.g.applied + 1 }
+func (c sketchReplica) Usage() wire.Usage {
 	return wire.Usage{LiveBytes: c.g.bytes, TotalBytes: c.g.bytes}
 }
-func (c sketchCopy) Middle() string   { return c.g.span.Start + "m" }
-func (c sketchCopy) Steerable() bool  { return c.g.leader == c.n.id }
-func (c sketchCopy) Switching() bool  { return !c.g.plan.Reached(c.g.leader) || len(c.g.cuts) > 0 }
-func (c sketchCopy) Split(key string) { c.g.cuts = append(c.g.cuts, key) }
+func (c sketchReplica) Middle() string   { return c.g.span.Start + "m" }
+func (c sketchReplica) Steerable() bool  { return c.g.leader == c.n.id }
+func (c sketchReplica) Switching() bool  { return !c.g.plan.Reached(c.g.leader) || len(c.g.cuts) > 0 }
+func (c sketchReplica) Split(key string) { c.g.cuts = append(c.g.cuts, key) }
 
-func (c sketchCopy) Lag(id plan.NodeID) (time.Duration, bool) {
+func (c sketchReplica) Lag(id plan.NodeID) (time.Duration, bool) {
 	return c.n.rtt(c.n.id, id), c.n.condition(c.g, id).CaughtUp
 }
 
-func (c sketchCopy) Owed(plan.NodeID) int64   { return 0 }
-func (c sketchCopy) SetBackground(plan.Nodes) {}
+func (c sketchReplica) Owed(plan.NodeID) int64   { return 0 }
+func (c sketchReplica) SetBackground(plan.Nodes) {}
 
-func (c sketchCopy) SetGoal(goal plan.Layout) { c.aim(goal, false) }
-func (c sketchCopy) Switch(goal plan.Layout)  { c.aim(goal, true) }
+func (c sketchReplica) SetGoal(goal plan.Layout) { c.aim(goal, false) }
+func (c sketchReplica) Switch(goal plan.Layout)  { c.aim(goal, true) }
 
-func (c sketchCopy) aim(goal plan.Layout, isSwitch bool) {
+func (c sketchReplica) aim(goal plan.Layout, isSwitch bool) {
 	if !goal.Valid() {
 		c.n.t.Fatalf("invalid goal %+v", goal)
 	}

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 )
@@ -25,7 +25,7 @@ func (s *sketch) runWithLinks(d time.Duration, links map[plan.Site]model.Link) {
 			}
 		}
 		for _, g := range s.groups {
-			for _, id := range g.plan.Copies {
+			for _, id := range g.plan.Replicas {
 				s.request(s.node(id).site, s.random.IntN(4) == 0, 100, g.span.Start)
 			}
 		}
@@ -34,7 +34,7 @@ func (s *sketch) runWithLinks(d time.Duration, links map[plan.Site]model.Link) {
 
 func (s *sketch) remove(id plan.NodeID) {
 	s.node(id).died = s.clock.Now()
-	s.edit(func(r *roster.Roster) { r.Members[id-1].Standing = roster.Removed })
+	s.edit(func(r *membership.View) { r.Members[id-1].Standing = membership.Removed })
 }
 
 func TestASiteIsRemovedWhileItIsSpared(t *testing.T) {
@@ -49,7 +49,7 @@ func TestASiteIsRemovedWhileItIsSpared(t *testing.T) {
 	s.remove(5)
 	s.runWithLinks(5*time.Second, links)
 	s.expectSettled()
-	if got := s.sites(s.groups[0].plan.Copies); got != "[a b c d]" {
+	if got := s.sites(s.groups[0].plan.Replicas); got != "[a b c d]" {
 		t.Errorf("the replicas are in %s", got)
 	}
 }
@@ -72,7 +72,7 @@ func TestSparingNeverOverridesAPolicy(t *testing.T) {
 			}
 			var rule policy.Policy
 			for range 20 {
-				sites := s.roster.Sites()
+				sites := s.members.Sites()
 				site, n := sites[r.IntN(len(sites))], s.nodes[r.IntN(len(s.nodes))]
 				leads := slices.ContainsFunc(s.groups, func(g *sketchGroup) bool { return g.leader == n.id })
 				switch r.IntN(7) {
@@ -84,7 +84,7 @@ func TestSparingNeverOverridesAPolicy(t *testing.T) {
 					rule = policy.Policy{Pin: append(plan.Protocols[:], 0)[r.IntN(5)], PinLeader: []plan.Site{site, ""}[r.IntN(2)]}
 					s.setPolicies(rule)
 				case 5:
-					if len(sites) > 4 && !leads && s.roster.SiteOf(n.id) != rule.PinLeader {
+					if len(sites) > 4 && !leads && s.members.SiteOf(n.id) != rule.PinLeader {
 						s.remove(n.id)
 					}
 				case 6:
@@ -99,7 +99,7 @@ func TestSparingNeverOverridesAPolicy(t *testing.T) {
 			for _, g := range s.groups {
 				switch p := g.plan; {
 				case rule.Pin != 0 && p.Goal.Protocol != rule.Pin,
-					rule.PinLeader != "" && s.roster.SiteOf(g.leader) != rule.PinLeader:
+					rule.PinLeader != "" && s.members.SiteOf(g.leader) != rule.PinLeader:
 					t.Errorf("%v is not obeyed%v", rule, s)
 				case s.node(1).places.SitesOf(p.Voters).Len() < 3:
 					t.Errorf("the voters are in %s", s.sites(p.Voters))

@@ -21,8 +21,8 @@ const (
 	spillFrom, saturated, spillGain = 0.87, 0.96, 0.5
 	// A group spills only if that costs it no more than this share of its wait, or its node refuses work.
 	spillCost = 0.25
-	// spillPatience is how long a group that was chosen to spill goes on asking for room.
-	spillPatience = 2 * time.Second
+	// spillTimeout is how long a group that was chosen to spill goes on asking for room.
+	spillTimeout = 2 * time.Second
 
 	// A node that leads so many groups, and this many times what a node of another site does, scatters
 	// some in each pulse, and no more than a share of them at once. That site must be about as central.
@@ -53,7 +53,7 @@ func (b *balancer) rationScatter(neighbours []place.Neighbour) {
 // spill returns the group's choice under another leader, if it should have one.
 func (c *Controller) spill(h *Held, at *situation) (model.Choice, bool) {
 	s, m, from := h.steered, at.model, at.choice
-	chosen := s.spilled != 0 && c.Clock.Since(s.spilled) < spillPatience
+	chosen := s.spilled != 0 && c.Clock.Since(s.spilled) < spillTimeout
 	slight := 2*h.work.leading.Work*float64(c.leading) < c.balancer.leadingWork // beside the node's other groups
 	if !chosen && (c.balancer.spill <= 0 || slight) || m.Demand.Load == 0 || h.Switching() || c.inTransit(h.Plan()) {
 		return from, false
@@ -106,7 +106,7 @@ func (c *Controller) scatter(h *Held, at *situation) (model.Choice, bool) {
 		return sum
 	}
 	to, fewest := from, float64(c.leading)/leadersMargin
-	for _, node := range h.Plan().Copies {
+	for _, node := range h.Plan().Replicas {
 		report, heard := c.balancer.neighbours[node]
 		site := c.places.Site(node)
 		central := site >= 0 && at.model.Bounds.Leaders.Has(site) && remoteness(site) <= asCentral*remoteness(from.Leader)

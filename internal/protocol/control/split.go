@@ -15,15 +15,15 @@ const (
 	largestGroup = 192 << 20 // bytes; a copy is rebuilt or moved as one snapshot
 	longestBound = 256       // bytes of a key at which a group starts
 	mostCuts     = 32        // ordered at once
-	mostCopies   = 8192      // on one node; past it, only size and policy cut
+	mostReplicas = 8192      // on one node; past it, only size and policy cut
 
 	// A search of a group's samples takes a few hundred microseconds. One is made when enough of
 	// them are new, and no more than a few in a tick.
 	searchAfter     = 24
 	searchesPerTick = 4
 	searchEvery     = 500 * time.Millisecond
-	// cutPatience is how long to wait for the next split before thinking again.
-	cutPatience = 2 * time.Second
+	// cutTimeout is how long to wait for the next split before thinking again.
+	cutTimeout = 2 * time.Second
 
 	// Neighbours merge when both have been idle for so long, and are small together. A boundary
 	// costs next to nothing to keep, and a second or two to find again.
@@ -53,7 +53,7 @@ func (c *Controller) cut(h *Held, at *situation) bool {
 }
 
 func (c *Controller) cutting(s *steered) bool {
-	return s.cutTo != "" && s.cutTo < s.span.End && c.Clock.Since(s.cutAt) < cutPatience
+	return s.cutTo != "" && s.cutTo < s.span.End && c.Clock.Since(s.cutAt) < cutTimeout
 }
 
 // split orders cuts, which are in rising order, and reports whether any is inside the group.
@@ -85,7 +85,7 @@ func (c *Controller) search(s *steered, at *situation) []string {
 	s.traffic.Seen()
 	s.searched = c.Clock.Now()
 	s.heat = s.heat.Blend(observe.Heat(samples), min(float64(fresh)/float64(len(samples)), 0.5))
-	if len(c.held) >= mostCopies {
+	if len(c.held) >= mostReplicas {
 		return nil
 	}
 	return cut.Boundaries(samples, cut.Judge(at.model))
@@ -93,7 +93,7 @@ func (c *Controller) search(s *steered, at *situation) []string {
 
 // halve splits a group that is too busy for one node.
 func (c *Controller) halve(h *Held) {
-	if c.cutting(h.steered) || len(c.held) >= mostCopies || h.Group() == plan.SystemGroup {
+	if c.cutting(h.steered) || len(c.held) >= mostReplicas || h.Group() == plan.SystemGroup {
 		return
 	}
 	if key, ok := cut.Middle(h.steered.traffic.Samples); ok {
@@ -135,7 +135,7 @@ func (c *Controller) merge(h *Held) {
 	}
 	c.nextMerge, s.offered = now.Add(mergeEvery), now
 	c.Env.InspectBefore(start, func(left wire.GroupStatus) {
-		cold := left.Waits.IdleFor >= coldAfter-time.Minute && !left.Switching
+		cold := left.Latencies.IdleFor >= coldAfter-time.Minute && !left.Switching
 		if cold && left.Descriptor.Group != plan.SystemGroup && left.Usage.LiveBytes+bytes <= mergedBelow {
 			c.Env.Merge(start)
 		}

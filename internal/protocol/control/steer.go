@@ -31,7 +31,7 @@ const (
 	// inheritedFor is how long the traffic from before a split is taken to have lasted.
 	inheritedFor = 500 * time.Millisecond
 
-	votersPatience = 1500 * time.Millisecond
+	votersTimeout = 1500 * time.Millisecond
 )
 
 // steered is what the controller keeps for a group that its node leads.
@@ -54,7 +54,7 @@ type steered struct {
 	spared    sparing
 	transfers []model.Transfer // what its plan puts on each link; nil unless some are thin
 
-	summary  wire.Waits
+	summary  wire.Latencies
 	summedAt clock.Instant
 
 	awaiting clock.Instant // since when the voters have not been the goal's
@@ -174,12 +174,12 @@ func (c *Controller) setGoal(h *Held, at *situation, goal plan.Layout, reason st
 // behind gets only what other traffic leaves, so its lag says nothing of what a reader's would be.
 func (c *Controller) meterLags(h *Held, at *situation) {
 	p := h.Plan()
-	for _, node := range p.Copies {
+	for _, node := range p.Replicas {
 		_, reads := p.Reader(node)
 		lag, caughtUp := h.Lag(node)
 		spared := c.places.SitesOf(plan.Nodes{node})&at.spared != 0
 		if lag > 0 && (caughtUp || reads || p.Voters.Has(node)) && c.health.well(node) && !spared {
-			c.meter.Acked(c.Roster.SiteOf(node), lag)
+			c.meter.Acked(c.Membership.SiteOf(node), lag)
 		}
 	}
 }

@@ -91,7 +91,7 @@ func (c *Controller) begin(h *Held, at *situation, to model.Choice, reason strin
 		Began: int64(c.Clock.Reading()), Group: h.Group(), Span: s.span,
 		From: at.choice.Protocol.String(), To: world.Describe(to), Reason: reason,
 		Forecast:       at.predict(to),
-		MeasuredBefore: observe.Sum(s.traffic.Recent(world)).MeanWait(),
+		MeasuredBefore: observe.Sum(s.traffic.Recent(world)).MeanLatency(),
 		Usual:          longestWait(at.model, to),
 	}
 	rates := at.model.Demand.Rates
@@ -114,14 +114,14 @@ func (c *Controller) begin(h *Held, at *situation, to model.Choice, reason strin
 }
 
 func longestWait(m *model.Model, c model.Choice) time.Duration {
-	waits, longest := make(model.Flows, len(m.Demand.Rates)), 0.0
-	m.Predict(c, waits)
+	latencies, longest := make(model.Flows, len(m.Demand.Rates)), 0.0
+	m.Predict(c, latencies)
 	for site, rates := range m.Demand.Rates {
 		if rates.Reads > 0 {
-			longest = max(longest, waits[site].Reads)
+			longest = max(longest, latencies[site].Reads)
 		}
 		if rates.Writes+rates.Shared > 0 {
-			longest = max(longest, waits[site].Writes)
+			longest = max(longest, latencies[site].Writes)
 		}
 	}
 	return time.Duration(longest * float64(time.Millisecond))
@@ -165,7 +165,7 @@ func (c *Controller) followUp(h *Held, at *situation, step []observe.Counts) {
 		}
 		if t.Took == 0 && c.reached(h, at) && c.gauge.World.Describe(at.choice) == t.To {
 			c.finish(t)
-		} else if t.Took == 0 && c.Clock.Age(kv.Revision(t.Began)) > moveLife {
+		} else if t.Took == 0 && c.Clock.Age(kv.Revision(t.Began)) > groupMoveLifetime {
 			s.last = nil
 		}
 	case t.ended != 0:
@@ -183,7 +183,7 @@ func (t *trial) measure(step []observe.Counts) {
 		t.foreseen += counts.Finished.Dot(t.Forecast[site])
 	}
 	if count := t.after.Finished.Sum(); count > 0 {
-		t.MeasuredAfter, t.PredictedAlike = t.after.MeanWait(), t.foreseen/count
+		t.MeasuredAfter, t.PredictedAlike = t.after.MeanLatency(), t.foreseen/count
 	}
 }
 

@@ -66,7 +66,7 @@ func (c *Controller) weigh() place.Load {
 			bytes := float64(h.Usage().TotalBytes)
 			w.load.Bytes = bytes
 			if h.dormant {
-				b.total = b.total.Plus(1, place.Load{Copies: w.load.Copies, Leaders: w.load.Leaders, Bytes: bytes})
+				b.total = b.total.Plus(1, place.Load{Replicas: w.load.Replicas, Leaders: w.load.Leaders, Bytes: bytes})
 				continue
 			}
 			applied := h.Applied()
@@ -77,13 +77,13 @@ func (c *Controller) weigh() place.Load {
 			w.entries = keep*w.entries + (1-keep)*float64(applied-w.applied)/seconds
 			w.read, w.applied, w.leading = 0, applied, place.Load{}
 			if h.Leader() == c.Self {
-				w.leading = place.Load{Copies: leaderShare, Leaders: 1, Work: pressure * leadingWork * w.entries}
+				w.leading = place.Load{Replicas: leaderShare, Leaders: 1, Work: pressure * leadingWork * w.entries}
 			}
-			w.load = w.leading.Plus(1, place.Load{Copies: 1, Work: pressure * (w.reads + entryWork*w.entries), Bytes: bytes})
+			w.load = w.leading.Plus(1, place.Load{Replicas: 1, Work: pressure * (w.reads + entryWork*w.entries), Bytes: bytes})
 			b.total, b.leadingWork = b.total.Plus(1, w.load), b.leadingWork+w.leading.Work
 		}
 	}
-	if math.Abs(b.total.Work-b.settled) > shift*b.settled && len(b.gifts) == 0 {
+	if math.Abs(b.total.Work-b.settled) > shift*b.settled && len(b.moves) == 0 {
 		b.settled, b.changed = b.total.Work, c.Clock.Now()
 	}
 	return b.total

@@ -53,17 +53,17 @@ func (s *sketch) request(site int, write bool, bytes int, all ...string) time.Du
 	}
 	var slowest time.Duration
 	for i, g := range groups {
-		local := slices.IndexFunc(g.plan.Copies, func(id plan.NodeID) bool { return s.node(id).site == site })
-		n, op := s.node(g.plan.Copies[local]), observe.Op{Write: write, Groups: len(groups)}
+		local := slices.IndexFunc(g.plan.Replicas, func(id plan.NodeID) bool { return s.node(id).site == site })
+		n, op := s.node(g.plan.Replicas[local]), observe.Op{Write: write, Groups: len(groups)}
 		if others := len(groups) - 1; others > 0 {
 			op.Partner = chosen[(i+1+s.random.IntN(others))%len(groups)]
 		}
-		wait := s.wait(g, n.id, write)
+		latency := s.wait(g, n.id, write)
 		n.held[g.id].Arrive(n.id, op)
-		if sample := n.held[g.id].Finish(n.id, op, wait); sample != nil {
+		if sample := n.held[g.id].Finish(n.id, op, latency); sample != nil {
 			sample.Describe(chosen[i], bytes)
 		}
-		slowest = max(slowest, wait)
+		slowest = max(slowest, latency)
 		if write {
 			g.applied++
 		} else {
@@ -79,21 +79,21 @@ func (s *sketch) request(site int, write bool, bytes int, all ...string) time.Du
 // readAcross returns the wait of a read across groups, given that of one round from its own site. It takes two
 // rounds, so it is handed to the nearest site that reads all the groups, if there is one.
 func (s *sketch) readAcross(site int, groups []*sketchGroup, round time.Duration) time.Duration {
-	wait := time.Duration(-1)
+	latency := time.Duration(-1)
 	for _, reader := range groups[0].plan.Readers {
 		there := func(r plan.Reader) bool { return s.node(r.Node).site == s.node(reader.Node).site }
 		if slices.ContainsFunc(groups, func(g *sketchGroup) bool { return !slices.ContainsFunc(g.plan.Readers, there) }) {
 			continue
 		}
 		trip := s.topology.RTT(s.topology.Sites[site], s.topology.Sites[s.node(reader.Node).site])
-		if wait < 0 || trip < wait {
-			wait = trip
+		if latency < 0 || trip < latency {
+			latency = trip
 		}
 	}
-	if wait < 0 {
+	if latency < 0 {
 		return 2 * round
 	}
-	return wait
+	return latency
 }
 
 // divide cuts each table into so many groups for each site's rows, as if it were that much larger.
@@ -130,14 +130,14 @@ func (s *sketch) load(w *workload.Workload) {
 }
 
 // perform returns the wait of one of a stream's operations.
-func (s *sketch) perform(site int, stream *workload.Stream, keys []string) (wait time.Duration) {
+func (s *sketch) perform(site int, stream *workload.Stream, keys []string) (latency time.Duration) {
 	if stream.Op != workload.Put && stream.Op != workload.Batch {
-		wait += s.request(site, false, stream.Table.Bytes, keys...)
+		latency += s.request(site, false, stream.Table.Bytes, keys...)
 	}
 	if stream.Op != workload.Get && stream.Op != workload.Multiget && stream.Op != workload.Scan {
-		wait += s.request(site, true, stream.Table.Bytes, keys...)
+		latency += s.request(site, true, stream.Table.Bytes, keys...)
 	}
-	return wait
+	return latency
 }
 
 // A score is the mean waits of a run, in milliseconds, by the name of the phase.
@@ -190,10 +190,10 @@ func (s *sketch) describe(g *sketchGroup) string {
 func (s *sketch) String() string {
 	var text strings.Builder
 	for _, g := range s.groups {
-		fmt.Fprintf(&text, "\n  %-28q %-44s %v, %d switches", keys.Bare(g.span.Start), s.describe(g), g.plan.Copies,
+		fmt.Fprintf(&text, "\n  %-28q %-44s %v, %d switches", keys.Bare(g.span.Start), s.describe(g), g.plan.Replicas,
 			g.plan.Switches)
-		if e := s.node(g.leader).Explain(g.id); !strings.Contains(e.Verdict, "stays, because") {
-			fmt.Fprint(&text, "\n      ", e.Verdict, e.Options)
+		if e := s.node(g.leader).Explain(g.id); !strings.Contains(e.Decision, "stays, because") {
+			fmt.Fprint(&text, "\n      ", e.Decision, e.Options)
 		}
 	}
 	return text.String()
@@ -237,7 +237,7 @@ func TestOwnersFollowTheSun(t *testing.T) {
 	s.play(w, func(phase int) {
 		settles, _, _ := strings.Cut(w.Phases[phase].Name, "-")
 		// No plan can beat a local read, and a write that waits for the nearest other site.
-		client, nextDoor := s.roster.In(plan.Site(settles))[0], time.Hour
+		client, nextDoor := s.members.In(plan.Site(settles))[0], time.Hour
 		for _, site := range w.Sites {
 			if site != settles {
 				nextDoor = min(nextDoor, w.Topology.RTT(settles, site))
@@ -348,7 +348,7 @@ func TestAnOverloadedClusterMovesNothingAndAddsNoReaders(t *testing.T) {
 			s.snapshot = 0
 		case 1:
 			g := s.groupOf(keys.User(key))
-			if site := s.roster.SiteOf(g.leader); site != "singapore" || len(g.plan.Readers) > 1 || s.snapshot > 0 {
+			if site := s.members.SiteOf(g.leader); site != "singapore" || len(g.plan.Readers) > 1 || s.snapshot > 0 {
 				t.Errorf("%d copies were made%v", s.snapshot, s)
 			}
 			refusing(false)

@@ -19,8 +19,8 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -75,7 +75,7 @@ func (l *link) whole(now clock.Instant) bool { return l.proven && !l.cut(now) }
 
 // Peers is what a map needs of the node's view of the others.
 type Peers interface {
-	Roster() *roster.Roster
+	Membership() *membership.View
 	// Watched reports whether a node is being asked for heartbeats, so that its silence means something.
 	Watched(plan.NodeID) bool
 	// Overdue returns how long a direction may bring no heartbeat before it is taken to have failed.
@@ -112,7 +112,7 @@ func New(self plan.NodeID, c *clock.Clock, peers Peers, network outbox.Network) 
 	}
 }
 
-func (m *Map) siteOf(id plan.NodeID) plan.Site { return m.peers.Roster().SiteOf(id) }
+func (m *Map) siteOf(id plan.NodeID) plan.Site { return m.peers.Membership().SiteOf(id) }
 
 // Via returns the node through which packets for another go, or zero if they go directly.
 func (m *Map) Via(to plan.NodeID) plan.NodeID {
@@ -163,7 +163,7 @@ func (m *Map) Receive(last plan.NodeID, packet *wire.Packet) plan.NodeID {
 	if d == nil {
 		return last
 	}
-	if sender, _ := m.peers.Roster().Member(d.From); d.To != m.self || sender.Standing == roster.Removed {
+	if sender, _ := m.peers.Membership().Member(d.From); d.To != m.self || sender.Standing == membership.Removed {
 		return 0
 	}
 	if l := m.byID[d.From]; l != nil {

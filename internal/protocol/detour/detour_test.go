@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -18,13 +18,13 @@ const sites, perSite = 5, 20
 // A rig is node 1 of five sites. It watches the first half of each.
 type rig struct {
 	*Map
-	members *roster.Roster
+	members *membership.View
 	sent    int
 }
 
 func (r *rig) Send(plan.NodeID, wire.Lane, *wire.Packet) { r.sent++ }
 func (r *rig) Queued(plan.NodeID, wire.Lane) int         { return 0 }
-func (r *rig) Roster() *roster.Roster                    { return r.members }
+func (r *rig) Membership() *membership.View              { return r.members }
 func (r *rig) Watched(plan.NodeID) bool                  { return true }
 func (r *rig) Overdue() time.Duration                    { return 175 * time.Millisecond }
 func (r *rig) Reroute(plan.NodeID)                       {}
@@ -32,9 +32,9 @@ func (r *rig) Reroute(plan.NodeID)                       {}
 func siteOf(id plan.NodeID) int { return int(id-1) / perSite }
 
 func newRig() *rig {
-	r := &rig{members: new(roster.Roster)}
+	r := &rig{members: new(membership.View)}
 	for id := plan.NodeID(1); id <= sites*perSite; id++ {
-		r.members.Members = append(r.members.Members, roster.Member{ID: id, Site: plan.Site(fmt.Sprint(siteOf(id)))})
+		r.members.Members = append(r.members.Members, membership.Member{ID: id, Site: plan.Site(fmt.Sprint(siteOf(id)))})
 	}
 	r.Map = New(1, new(clock.Clock), r, r)
 	r.run(time.Second, func(plan.NodeID) bool { return true })
@@ -100,7 +100,7 @@ func TestNothingIsPassedOnToASiteThatIsDown(t *testing.T) {
 
 func TestARemovedNodeCannotComeInThroughAThird(t *testing.T) {
 	r := newRig()
-	r.members.Members[20].Standing = roster.Removed
+	r.members.Members[20].Standing = membership.Removed
 	if from := r.Receive(41, &wire.Packet{Detour: &wire.Detour{From: 21, Via: 41, To: 1}}); from != 0 {
 		t.Errorf("a packet of node %d was let in", from)
 	}

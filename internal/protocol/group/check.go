@@ -100,7 +100,7 @@ func (s *State) compare(c *Compare) {
 	conclusive := len(next.Disputed) == 0 && len(next.Compared) >= c.Replicas.Majority()
 	uncleared := func(nodes plan.Nodes) plan.Nodes {
 		return slices.DeleteFunc(slices.Clone(nodes), func(id plan.NodeID) bool {
-			return !s.Plan.Copies.Has(id) || conclusive && next.Compared.Has(id)
+			return !s.Plan.Replicas.Has(id) || conclusive && next.Compared.Has(id)
 		})
 	}
 	next.Outvoted = union(next.Outvoted, uncleared(s.Comparison.Outvoted))
@@ -124,7 +124,7 @@ func union(a, b plan.Nodes) plan.Nodes { return plan.NewNodes(slices.Concat(a, b
 // Replicated returns the encoding of all in the state that must be the same on every replica.
 func (s *State) Replicated() []byte {
 	shared := *s
-	shared.Horizon, shared.Quarantined, shared.Secondhand = 0, false, false
+	shared.GCThreshold, shared.Diverged, shared.Secondhand = 0, false, false
 	return codec.Marshal(&shared)
 }
 

@@ -53,7 +53,7 @@ func TestWhatChecksumsShow(t *testing.T) {
 	} {
 		s := New(plan.FirstGroup, keys.Users, plan.Quorum, 1)
 		for _, sums := range c.checks {
-			s.Plan.Copies = compareOf(sums).Replicas
+			s.Plan.Replicas = compareOf(sums).Replicas
 			if err := s.Apply(nil, Entry{Command: compareOf(sums)}, kv.Footprint{}); err != nil {
 				t.Fatal(err)
 			}
@@ -66,13 +66,13 @@ func TestWhatChecksumsShow(t *testing.T) {
 
 func TestQuarantineFollowsTheKeys(t *testing.T) {
 	left := New(plan.FirstGroup, keys.Users, plan.Quorum, 1)
-	left.Quarantined = true
+	left.Diverged = true
 	right := left.Split(&Split{Key: keys.User("m"), Right: 3})
-	if !right.Quarantined || left.Heeds(compareOf("aab")) {
+	if !right.Diverged || left.Heeds(compareOf("aab")) {
 		t.Error("both halves should be quarantined, and neither should heed a check of the whole")
 	}
-	left.Quarantined = false
-	if left.Absorb(right); !left.Quarantined {
+	left.Diverged = false
+	if left.Absorb(right); !left.Diverged {
 		t.Error("a merge has ended the quarantine")
 	}
 }

@@ -123,9 +123,9 @@ type (
 	Replan struct{ Plan *plan.Plan }
 	// Split gives the keys from Key onwards to a new group, whose first leader is Heir.
 	Split struct {
-		Key   string
-		Right plan.GroupID
-		Heir  plan.NodeID
+		Key         string
+		Right       plan.GroupID
+		FirstLeader plan.NodeID
 	}
 	// Freeze stops the group, so that its left neighbour can Merge or Decline it.
 	Freeze struct{}
@@ -299,7 +299,7 @@ func (r *Replan) Code(c *codec.Coder) { codec.Required(c, &r.Plan) }
 func (s *Split) Code(c *codec.Coder) {
 	codec.String(c, &s.Key)
 	codec.Uint(c, &s.Right)
-	codec.Uint(c, &s.Heir)
+	codec.Uint(c, &s.FirstLeader)
 }
 
 // Code implements codec.Value.

@@ -21,12 +21,12 @@ func Era(term uint64) uint64 { return term / termsPerEra }
 // NextEra returns the first term of the era after that of a term.
 func NextEra(term uint64) uint64 { return (Era(term) + 1) * termsPerEra }
 
-// Votes yields all the votes that the group remembers, in order of request.
-func (s *State) Votes() iter.Seq[*Vote] {
-	return func(yield func(*Vote) bool) {
-		for _, sender := range s.ledger.senders {
-			for _, vote := range sender.votes {
-				if !yield(vote) {
+// PrepareRecords yields all the votes that the group remembers, in order of request.
+func (s *State) PrepareRecords() iter.Seq[*PrepareRecord] {
+	return func(yield func(*PrepareRecord) bool) {
+		for _, sender := range s.txns.senders {
+			for _, record := range sender.records {
+				if !yield(record) {
 					return
 				}
 			}
@@ -37,7 +37,7 @@ func (s *State) Votes() iter.Seq[*Vote] {
 // Within returns a copy of the state for some of its keys.
 func (s *State) Within(span keys.Span) *State {
 	part := *s
-	part.Span, part.ledger = span, s.ledger.within(span)
+	part.Span, part.txns = span, s.txns.within(span)
 	return &part
 }
 
@@ -45,17 +45,17 @@ func (s *State) Within(span keys.Span) *State {
 // its part, it applies that. Either way it answers Done from then on, or else whoever asked it first
 // would abort the parts that are still locked.
 func (s *State) Concede(store kv.Writer, id RequestID, everywhere keys.Set, outcome Outcome) error {
-	for _, vote := range s.ledger.votesOn(id) {
-		if vote.locked() && vote.Revision > outcome.Revision {
-			s.ledger.unlock(vote, Outcome{Status: Refused}) // a deposed leader's, and not the vote that counted
+	for _, record := range s.txns.recordsOn(id) {
+		if record.locked() && record.Revision > outcome.Revision {
+			s.txns.unlock(record, Outcome{Status: Refused}) // a deposed leader's, and not the vote that counted
 		}
 	}
 	commit := &Resolve{Request: id, Revision: outcome.Revision, Verdicts: outcome.Verdicts}
 	if err := s.resolve(store, commit); err != nil {
 		return err
 	}
-	sender := s.ledger.sender(id.Node)
-	sender.votes = slices.DeleteFunc(sender.votes, func(v *Vote) bool { return v.Request == id })
-	s.ledger.add(&Vote{Request: id, Keys: everywhere.Within(s.Span), Outcome: outcome, Everywhere: everywhere})
+	sender := s.txns.sender(id.Node)
+	sender.records = slices.DeleteFunc(sender.records, func(v *PrepareRecord) bool { return v.Request == id })
+	s.txns.add(&PrepareRecord{Request: id, Keys: everywhere.Within(s.Span), Outcome: outcome, Everywhere: everywhere})
 	return nil
 }

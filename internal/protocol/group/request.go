@@ -54,9 +54,9 @@ func (s *State) Outcome(request Request, on keys.Set) (Outcome, bool) {
 		}
 		return Outcome{Status: Refused}, s.Compacted >= compact.Revision
 	}
-	outcome, decided := s.ledger.outcome(request.ID(), on)
+	outcome, decided := s.txns.outcome(request.ID(), on)
 	if _, ok := request.(*Resolve); ok {
-		locked := slices.ContainsFunc(s.ledger.votesOn(request.ID()), (*Vote).locked)
+		locked := slices.ContainsFunc(s.txns.recordsOn(request.ID()), (*PrepareRecord).locked)
 		return Outcome{Status: Done}, decided && !locked
 	}
 	return outcome, decided
@@ -73,14 +73,14 @@ func (s *State) applyRequest(store kv.Writer, request Request, e Entry, f kv.Foo
 		return s.prepare(store, r, e, f)
 	case *Refuse:
 		if r.Ticket != nil {
-			s.ledger.note(*r.Ticket)
+			s.txns.note(*r.Ticket)
 		}
-		s.ledger.refuse(r.Request, r.Keys)
+		s.txns.refuse(r.Request, r.Keys)
 	case *Resolve:
 		return s.resolve(store, r)
 	case *Compact:
 		s.Compacted, s.CompactedBy = r.Revision, r.Request
-		s.Revision = max(s.Revision, r.Revision)
+		s.Closed = max(s.Closed, r.Revision)
 	default:
 		invariant.Failf("group %d has no way to apply a %T", s.ID, r)
 	}
@@ -92,11 +92,11 @@ func (s *State) check(store kv.Reader, txn *kv.Txn, e Entry) (kv.Verdicts, error
 	if e.Checked != nil {
 		return e.Checked, nil
 	}
-	return kv.CheckEntry(store, txn, s.Revision)
+	return kv.CheckEntry(store, txn, s.Closed)
 }
 
 func (s *State) write(store kv.Writer, w *Write, e Entry, f kv.Footprint) error {
-	s.ledger.note(w.Ticket)
+	s.txns.note(w.Ticket)
 	if len(s.LocksAgainst(f)) > 0 {
 		return nil
 	}
@@ -104,16 +104,16 @@ func (s *State) write(store kv.Writer, w *Write, e Entry, f kv.Footprint) error 
 	if err != nil {
 		return err
 	}
-	rev := max(e.Stamp, s.Revision+1)
-	s.ledger.record(w.ID(), Outcome{Status: Done, Revision: rev, Verdicts: verdicts})
+	rev := max(e.Stamp, s.Closed+1)
+	s.txns.record(w.ID(), Outcome{Status: Done, Revision: rev, Verdicts: verdicts})
 	return s.commit(store, w.Txn, verdicts, rev)
 }
 
 func (s *State) prepare(store kv.Writer, p *Prepare, e Entry, f kv.Footprint) error {
-	s.ledger.note(p.Ticket)
-	if slices.ContainsFunc(s.ledger.votesOn(p.ID()), func(v *Vote) bool { return v.Keys.Overlaps(f.All) }) {
+	s.txns.note(p.Ticket)
+	if slices.ContainsFunc(s.txns.recordsOn(p.ID()), func(v *PrepareRecord) bool { return v.Keys.Overlaps(f.All) }) {
 		// Some of these keys voted before a merge. That is too rare to be worth piecing together.
-		s.ledger.refuse(p.ID(), f.All)
+		s.txns.refuse(p.ID(), f.All)
 		return nil
 	}
 	if len(s.LocksAgainst(f)) > 0 {
@@ -123,46 +123,46 @@ func (s *State) prepare(store kv.Writer, p *Prepare, e Entry, f kv.Footprint) er
 	if err != nil {
 		return err
 	}
-	vote := &Vote{Request: p.ID(), Keys: f.All}
+	record := &PrepareRecord{Request: p.ID(), Keys: f.All}
 	if verdicts.Refutes(p.Txn) && p.Txn.ElseOnlyReads() {
 		// Taking no lock for a transaction that has already lost keeps hot keys moving.
-		vote.Outcome = Outcome{Status: Refuted, Revision: s.Revision}
+		record.Outcome = Outcome{Status: Refuted, Revision: s.Closed}
 	} else {
-		vote.Outcome = Outcome{Status: Prepared, Revision: max(e.Stamp, s.Revision+1), Verdicts: verdicts}
-		vote.Everywhere, vote.Age, vote.Attempt = p.Everywhere, p.Age, p.Attempt
-		vote.txn, vote.writes = p.Txn, f.Writes
+		record.Outcome = Outcome{Status: Prepared, Revision: max(e.Stamp, s.Closed+1), Verdicts: verdicts}
+		record.Everywhere, record.Age, record.Attempt = p.Everywhere, p.Age, p.Attempt
+		record.txn, record.writes = p.Txn, f.Writes
 	}
-	s.ledger.add(vote)
-	if !vote.locked() || p.Others == nil {
+	s.txns.add(record)
+	if !record.locked() || p.Others == nil {
 		return nil
 	}
-	outcome := vote.With(*p.Others)
+	outcome := record.With(*p.Others)
 	return s.resolve(store, &Resolve{Request: p.ID(), Revision: outcome.Revision, Verdicts: outcome.Verdicts})
 }
 
 func (s *State) resolve(store kv.Writer, r *Resolve) error {
-	for _, vote := range s.ledger.votesOn(r.Request) {
-		if !vote.locked() {
+	for _, record := range s.txns.recordsOn(r.Request) {
+		if !record.locked() {
 			continue
 		}
-		txn := vote.txn
+		txn := record.txn
 		if r.Revision == 0 {
-			s.ledger.unlock(vote, Outcome{Status: Refused})
+			s.txns.unlock(record, Outcome{Status: Refused})
 			continue
 		}
-		s.ledger.unlock(vote, Outcome{Status: Done, Revision: r.Revision, Verdicts: r.Verdicts})
+		s.txns.unlock(record, Outcome{Status: Done, Revision: r.Revision, Verdicts: r.Verdicts})
 		if err := s.commit(store, txn, r.Verdicts, r.Revision); err != nil {
 			return err
 		}
 	}
 	if r.Revision == 0 {
-		s.ledger.refuse(r.Request, r.Keys) // the prepare may still be on its way
+		s.txns.refuse(r.Request, r.Keys) // the prepare may still be on its way
 	}
 	return nil
 }
 
 func (s *State) commit(store kv.Writer, txn *kv.Txn, verdicts kv.Verdicts, rev kv.Revision) error {
-	s.Revision = max(s.Revision, rev)
+	s.Closed = max(s.Closed, rev)
 	if !kv.Decide(txn, verdicts).Writes {
 		return nil
 	}
@@ -175,66 +175,66 @@ func Conflict(a, b kv.Footprint) bool { return a.Writes.Overlaps(b.All) || b.Wri
 
 // LocksAgainst returns the locks that conflict with f, in no order and perhaps more than once. Every
 // read and write must honour them, because a prepared transaction may already have been acknowledged.
-func (s *State) LocksAgainst(f kv.Footprint) []*Vote {
-	if len(s.ledger.locks) == 0 {
+func (s *State) LocksAgainst(f kv.Footprint) []*PrepareRecord {
+	if len(s.txns.locks) == 0 {
 		return nil
 	}
-	var locks []*Vote
-	for lock := range s.ledger.writing.Overlapping(f.All) {
+	var locks []*PrepareRecord
+	for lock := range s.txns.writing.Overlapping(f.All) {
 		locks = append(locks, lock)
 	}
-	for lock := range s.ledger.using.Overlapping(f.Writes) {
+	for lock := range s.txns.using.Overlapping(f.Writes) {
 		locks = append(locks, lock)
 	}
 	return locks
 }
 
 // Locks returns the votes that hold locks. The caller must not keep the slice.
-func (s *State) Locks() []*Vote { return s.ledger.locks }
+func (s *State) Locks() []*PrepareRecord { return s.txns.locks }
 
-// Voted returns the keys of each of the group's votes on a request.
-func (s *State) Voted(id RequestID) (sets []keys.Set) {
-	for _, vote := range s.ledger.votesOn(id) {
-		sets = append(sets, vote.Keys)
+// Prepared returns the keys of each of the group's votes on a request.
+func (s *State) Prepared(id RequestID) (sets []keys.Set) {
+	for _, record := range s.txns.recordsOn(id) {
+		sets = append(sets, record.Keys)
 	}
 	return sets
 }
 
 // LockedBy reports whether a request holds the lock on all of set.
 func (s *State) LockedBy(id RequestID, set keys.Set) bool {
-	outcome, decided := s.ledger.outcome(id, set)
+	outcome, decided := s.txns.outcome(id, set)
 	return decided && outcome.Status == Prepared
 }
 
-// Canvass returns the vote on some keys, with a zero Status if there is none yet. It reports false
+// QueryStatus returns the vote on some keys, with a zero Status if there is none yet. It reports false
 // if it cannot tell, because a closed request's vote may have been forgotten.
-func (s *State) Canvass(id RequestID, on keys.Set) (vote Outcome, known bool) {
-	vote, decided := s.ledger.outcome(id, on)
+func (s *State) QueryStatus(id RequestID, on keys.Set) (record Outcome, known bool) {
+	record, decided := s.txns.outcome(id, on)
 	if !decided {
 		return Outcome{}, true
 	}
-	return vote, vote.Status != Refused || !s.ledger.sender(id.Node).closed(id)
+	return record, record.Status != Refused || !s.txns.sender(id.Node).closed(id)
 }
 
 // Doomed reports whether a prepare that has no Outcome yet can never get a vote for it, whatever
 // locks are held now and whatever entries come first.
 func (s *State) Doomed(store kv.Reader, p *Prepare) bool {
-	return len(p.Txn.If) > 0 && p.Txn.ElseOnlyReads() && kv.Outdated(store, p.Txn, s.Revision)
+	return len(p.Txn.If) > 0 && p.Txn.ElseOnlyReads() && kv.Outdated(store, p.Txn, s.Closed)
 }
 
 // Dismissed reports whether a request's sender has been dismissed. Its Outcome is then Refused even
 // if it once took effect, so the sender, should it still be running, must be given no answer.
 func (s *State) Dismissed(id RequestID) bool {
-	i, found := s.ledger.find(id.Node)
-	return found && s.ledger.senders[i].boot == lastBoot
+	i, found := s.txns.find(id.Node)
+	return found && s.txns.senders[i].boot == lastBoot
 }
 
 // Senders yields the nodes of which a Dismiss would forget something.
 func (s *State) Senders() iter.Seq[plan.NodeID] {
 	return func(yield func(plan.NodeID) bool) {
-		for _, sender := range s.ledger.senders {
-			open := sender.boot != lastBoot && len(sender.writes)+len(sender.votes) > 0
-			if (open || slices.ContainsFunc(sender.votes, (*Vote).refusal)) && !yield(sender.node) {
+		for _, sender := range s.txns.senders {
+			open := sender.boot != lastBoot && len(sender.writes)+len(sender.records) > 0
+			if (open || slices.ContainsFunc(sender.records, (*PrepareRecord).refusal)) && !yield(sender.node) {
 				return
 			}
 		}
@@ -242,12 +242,12 @@ func (s *State) Senders() iter.Seq[plan.NodeID] {
 }
 
 // Orphans returns the committed votes whose sender will never say that they can be forgotten.
-func (s *State) Orphans() []*Vote {
-	var orphans []*Vote
-	for _, sender := range s.ledger.senders {
-		for _, vote := range sender.votes {
-			if vote.Status == Done && sender.closed(vote.Request) {
-				orphans = append(orphans, vote)
+func (s *State) Orphans() []*PrepareRecord {
+	var orphans []*PrepareRecord
+	for _, sender := range s.txns.senders {
+		for _, record := range sender.records {
+			if record.Status == Done && sender.closed(record.Request) {
+				orphans = append(orphans, record)
 			}
 		}
 	}

@@ -111,8 +111,8 @@ func TestCanvassNeverTakesAForgottenVoteForARefusal(t *testing.T) {
 	f := newFixture(t)
 	p := prepare(1, &kv.Txn{Then: put})
 	expect := func(when string, want Status, wantKnown bool) {
-		if vote, known := f.Canvass(p.ID(), onKey); known != wantKnown || (known && vote.Status != want) {
-			t.Errorf("%s: got status %d, known %v", when, vote.Status, known)
+		if record, known := f.QueryStatus(p.ID(), onKey); known != wantKnown || (known && record.Status != want) {
+			t.Errorf("%s: got status %d, known %v", when, record.Status, known)
 		}
 	}
 	expect("before the vote", 0, true)

@@ -46,14 +46,14 @@ type State struct {
 	Plan    *plan.Plan
 	Applied Position
 
-	Revision    kv.Revision // the floor: no later write or lock gets a revision at or below it
+	Closed      kv.Revision // the floor: no later write or lock gets a revision at or below it
 	LastWrite   kv.Revision // the highest revision that a key here has; <= Revision
 	Compacted   kv.Revision // reads below this are refused
 	CompactedBy RequestID
 
 	// These three differ between copies, and are here so that they are saved with the data.
-	Horizon     kv.Revision // this copy's store may have dropped what only reads below it could see
-	Quarantined bool        // it was outvoted in a comparison of checksums; only a snapshot ends that
+	GCThreshold kv.Revision // this copy's store may have dropped what only reads below it could see
+	Diverged    bool        // it was outvoted in a comparison of checksums; only a snapshot ends that
 	Secondhand  bool        // it came from a snapshot during a dispute, which has not been settled since
 
 	Comparison Comparison
@@ -63,18 +63,18 @@ type State struct {
 	FrozenAt Position     // zero unless frozen
 	SplitAt  Position     // of its last split, if any
 
-	ledger ledger
+	txns txnTable
 }
 
 // New returns an empty group whose only copy is on founder.
 func New(id plan.GroupID, span keys.Span, protocol plan.Protocol, founder plan.NodeID) *State {
 	only := plan.Nodes{founder}
-	goal := plan.Layout{Protocol: protocol, Leader: founder, Copies: only, Voters: only}
+	goal := plan.Layout{Protocol: protocol, Leader: founder, Replicas: only, Voters: only}
 	if protocol != plan.Quorum {
 		goal.Readers = only
 	}
-	first := &plan.Plan{Epoch: 1, Copies: only, Voters: only, Goal: goal}
-	return &State{ID: id, Span: span, Plan: first, Applied: Birth, Revision: 1}
+	first := &plan.Plan{Epoch: 1, Replicas: only, Voters: only, Goal: goal}
+	return &State{ID: id, Span: span, Plan: first, Applied: Birth, Closed: 1}
 }
 
 // Frozen reports whether the group is waiting to be merged.
@@ -86,13 +86,13 @@ func (s *State) Holds(set keys.Set) bool { return s.Span.Covers(set.Bounds()) }
 // Descriptor says where the group is.
 func (s *State) Descriptor() plan.Descriptor {
 	p := s.Plan
-	return plan.Descriptor{Group: s.ID, Span: s.Span, Epoch: p.Epoch, Copies: p.Copies, Readers: p.ReaderNodes()}
+	return plan.Descriptor{Group: s.ID, Span: s.Span, Epoch: p.Epoch, Replicas: p.Replicas, Readers: p.ReaderNodes()}
 }
 
-// Settled returns the highest revision at which no key of the group can change any more.
-func (s *State) Settled() kv.Revision {
-	settled := s.Revision
-	for _, lock := range s.ledger.locks {
+// Resolved returns the highest revision at which no key of the group can change any more.
+func (s *State) Resolved() kv.Revision {
+	settled := s.Closed
+	for _, lock := range s.txns.locks {
 		settled = min(settled, lock.Revision-1)
 	}
 	return settled
@@ -116,11 +116,11 @@ func (s *State) Apply(store kv.Writer, e Entry, footprint kv.Footprint) error {
 		}
 		return s.applyRequest(store, command, e, footprint)
 	case *Forget:
-		s.ledger.forget(command.Request)
+		s.txns.forget(command.Request)
 	case *Dismiss:
-		s.ledger.dismiss(command.Node)
+		s.txns.dismiss(command.Node)
 	case *Advance:
-		s.Revision = max(s.Revision, command.Revision)
+		s.Closed = max(s.Closed, command.Revision)
 	case *Replan:
 		s.Plan = command.Plan
 	case *Freeze:
@@ -152,7 +152,7 @@ func (s *State) Split(split *Split) *State {
 	right := *s
 	right.ID, right.Applied, right.SplitAt = split.Right, Birth, Position{}
 	right.Span.Start, s.Span.End = split.Key, split.Key
-	right.ledger, s.ledger = s.ledger.within(right.Span), s.ledger.within(s.Span)
+	right.txns, s.txns = s.txns.within(right.Span), s.txns.within(s.Span)
 	s.Right, s.Declined, s.SplitAt = right.ID, 0, s.Applied
 	return &right
 }
@@ -162,15 +162,15 @@ func (s *State) Absorb(right *State) {
 	s.setEpoch(max(s.Plan.Epoch, right.Plan.Epoch) + 1)
 	s.Span.End = right.Span.End
 	s.Right, s.Declined = right.Right, right.Declined
-	s.Revision = max(s.Revision, right.Revision)
+	s.Closed = max(s.Closed, right.Closed)
 	s.LastWrite = max(s.LastWrite, right.LastWrite)
-	s.Horizon = max(s.Horizon, right.Horizon)
-	s.Quarantined, s.Secondhand = s.Quarantined || right.Quarantined, s.Secondhand || right.Secondhand
+	s.GCThreshold = max(s.GCThreshold, right.GCThreshold)
+	s.Diverged, s.Secondhand = s.Diverged || right.Diverged, s.Secondhand || right.Secondhand
 	s.Comparison = s.Comparison.merged(right.Comparison)
 	if right.Compacted > s.Compacted {
 		s.Compacted, s.CompactedBy = right.Compacted, right.CompactedBy
 	}
-	s.ledger.absorb(&right.ledger)
+	s.txns.absorb(&right.txns)
 }
 
 // Code implements codec.Value.
@@ -179,18 +179,18 @@ func (s *State) Code(c *codec.Coder) {
 	s.Span.Code(c)
 	codec.Required(c, &s.Plan)
 	s.Applied.Code(c)
-	codec.Int(c, &s.Revision)
+	codec.Int(c, &s.Closed)
 	codec.Int(c, &s.LastWrite)
 	codec.Int(c, &s.Compacted)
 	s.CompactedBy.Code(c)
-	codec.Int(c, &s.Horizon)
-	codec.Bool(c, &s.Quarantined)
+	codec.Int(c, &s.GCThreshold)
+	codec.Bool(c, &s.Diverged)
 	codec.Bool(c, &s.Secondhand)
 	s.Comparison.Code(c)
 	codec.Uint(c, &s.Right)
 	codec.Uint(c, &s.Declined)
 	s.FrozenAt.Code(c)
 	s.SplitAt.Code(c)
-	s.ledger.Code(c)
+	s.txns.Code(c)
 	c.Require(!s.Span.Empty() && len(s.Plan.Voters) > 0)
 }

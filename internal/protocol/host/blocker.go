@@ -14,19 +14,19 @@ type Blocked struct {
 }
 
 // blocker returns what the replica is waiting for. Of several things, it picks the one to mend first.
-func (c *localCopy) blocker() plan.Blocker {
-	if b := c.host.blocker(); b.Kind != 0 {
+func (rep *localReplica) blocker() plan.Blocker {
+	if b := rep.host.blocker(); b.Kind != 0 {
 		return b
 	}
-	return c.replica.Blocker()
+	return rep.replica.Blocker()
 }
 
 // blocker returns what the node as a whole is waiting for.
 func (h *Host) blocker() plan.Blocker {
-	if !h.node.Peers.OnProbation() {
+	if !h.node.Peers.InRollbackCheck() {
 		return plan.Blocker{}
 	}
-	return plan.Blocker{Kind: plan.Probation, Nodes: h.node.Peers.Unconfirmed()}
+	return plan.Blocker{Kind: plan.NodeCheck, Nodes: h.node.Peers.Unconfirmed()}
 }
 
 // noteBlocker counts a replica among those that wait for the same thing. Past a bound, it is counted

@@ -9,9 +9,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
-// stepsPerTurn is what the loop may spend on reads whose cost depends on what is stored, in the store's steps
+// stepsPerIteration is what the loop may spend on reads whose cost depends on what is stored, in the store's steps
 // of about 0.2 µs. All beyond it goes to the workers.
-const stepsPerTurn = 1 << 16
+const stepsPerIteration = 1 << 16
 
 // maxRunningChecks leaves most of the workers to others, however many groups have a costly entry.
 const maxRunningChecks = 4
@@ -28,14 +28,14 @@ type checks struct {
 }
 
 // tryCheck checks a transaction against the applied state on the loop. It returns nil if that is not cheap.
-func (c *localCopy) tryCheck(txn *kv.Txn) kv.Verdicts {
-	h := c.host
+func (rep *localReplica) tryCheck(txn *kv.Txn) kv.Verdicts {
+	h := rep.host
 	if h.stepsLeft < 0 {
 		return nil
 	}
 	steps, weight := h.node.Knobs.CheckSteps, txn.KeyWeight()
 	brief := h.store.Brief(steps / weight)
-	verdicts, err := kv.CheckEntry(brief, txn, c.state().Revision)
+	verdicts, err := kv.CheckEntry(brief, txn, rep.state().Closed)
 	h.stepsLeft -= steps - weight*brief.Left()
 	if err != nil && !errors.Is(err, mvcc.ErrCutShort) {
 		h.fail(err)
@@ -44,25 +44,25 @@ func (c *localCopy) tryCheck(txn *kv.Txn) kv.Verdicts {
 }
 
 // Cheap implements serve.Env.
-func (c *localCopy) Cheap(txn *kv.Txn) (cheap, tried bool) {
-	tried = c.host.stepsLeft >= 0
-	return c.tryCheck(txn) != nil, tried
+func (rep *localReplica) Cheap(txn *kv.Txn) (cheap, tried bool) {
+	tried = rep.host.stepsLeft >= 0
+	return rep.tryCheck(txn) != nil, tried
 }
 
 // awaitsCheck reports whether the next entry to apply must wait for a worker to check its transaction.
-func (c *localCopy) awaitsCheck(e *replica.Entry) bool {
-	txn, k := group.TxnOf(e.Command), &c.host.checks
+func (rep *localReplica) awaitsCheck(e *replica.Entry) bool {
+	txn, k := group.TxnOf(e.Command), &rep.host.checks
 	switch {
 	case txn == nil || e.Checked != nil || !k.enabled || !txn.MayBeCostly():
 		return false
-	case c.checking == e:
+	case rep.checking == e:
 		return true
 	}
-	if e.Checked = c.tryCheck(txn); e.Checked != nil {
+	if e.Checked = rep.tryCheck(txn); e.Checked != nil {
 		return false
 	}
-	c.checking = e
-	k.waiting = append(k.waiting, func() { c.startCheck(e, txn) })
+	rep.checking = e
+	k.waiting = append(k.waiting, func() { rep.startCheck(e, txn) })
 	k.next()
 	return true
 }
@@ -76,12 +76,12 @@ func (k *checks) next() {
 }
 
 // startCheck relies on the entry being stable and next, so that the state cannot change but by applying it.
-func (c *localCopy) startCheck(e *replica.Entry, txn *kv.Txn) {
-	h := c.host
-	if c.gone || c.state().Applied.Index >= e.Index {
+func (rep *localReplica) startCheck(e *replica.Entry, txn *kv.Txn) {
+	h := rep.host
+	if rep.gone || rep.state().Applied.Index >= e.Index {
 		return // a snapshot or a merge has overtaken it
 	}
-	view, at := h.store.View(), c.state().Revision
+	view, at := h.store.View(), rep.state().Closed
 	var verdicts kv.Verdicts
 	var err error
 	h.checks.running++
@@ -95,11 +95,11 @@ func (c *localCopy) startCheck(e *replica.Entry, txn *kv.Txn) {
 			return
 		}
 		e.Checked = verdicts
-		if c.checking == e {
-			c.checking = nil
+		if rep.checking == e {
+			rep.checking = nil
 		}
-		if !c.gone {
-			c.Stir()
+		if !rep.gone {
+			rep.Schedule()
 		}
 		h.checks.next()
 	})

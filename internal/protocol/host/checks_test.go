@@ -18,7 +18,7 @@ func TestTombstonesMoveACheckOffTheLoopButLeaveItsVerdicts(t *testing.T) {
 	txn := &kv.Txn{If: []kv.Compare{{Span: keys.Users, Target: kv.TargetVersion, Relation: kv.Less, Number: 2}}}
 	check := func(tombstones int) (verdicts kv.Verdicts, deferred bool) {
 		state := group.New(plan.FirstGroup, keys.Users, plan.Quorum, 1)
-		state.Revision = 2
+		state.Closed = 2
 		h, env := hostOf(t, state), new(heldJobs)
 		h.env = env
 		for i := range tombstones {
@@ -29,14 +29,14 @@ func TestTombstonesMoveACheckOffTheLoopButLeaveItsVerdicts(t *testing.T) {
 		h.store.Put(kv.Record{Key: keys.User("live"), Created: 1, Modified: 2, Version: 2})
 		h.Advance(2, time.Unix(2, 0))
 
-		c := h.copies.ordered[0]
+		rep := h.replicas.ordered[0]
 		e := &replica.Entry{Position: group.Position{Term: 1, Index: 2}}
 		e.Command = &group.Write{Txn: txn}
-		deferred = c.Defers(e)
+		deferred = rep.Defers(e)
 		for _, job := range env.jobs {
 			job()
 		}
-		if c.Defers(e) {
+		if rep.Defers(e) {
 			t.Error("the entry still waits, although its check is done")
 		}
 		return e.Checked, deferred

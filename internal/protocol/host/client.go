@@ -20,7 +20,7 @@ func (h *Host) Submit(caller route.Caller, t *kv.Txn, done func(kv.Result, error
 	before := h.node.Clock.Newest()
 	h.coordinator.Submit(caller, t, func(result kv.Result, err error) {
 		if result.Revision > before {
-			h.pulse.wrote()
+			h.heartbeater.wrote()
 		}
 		done(result, err)
 	})
@@ -28,12 +28,12 @@ func (h *Host) Submit(caller route.Caller, t *kv.Txn, done func(kv.Result, error
 
 // SubmitLate is Submit for a transaction that has had to wait for a turn.
 func (h *Host) SubmitLate(caller route.Caller, t *kv.Txn, waited time.Duration, done func(kv.Result, error)) {
-	if h.node.Strain.Refuses(waited) && !t.Footprint().All.Touches(keys.System) {
-		h.node.Strain.Refused()
+	if h.node.Admission.Refuses(waited) && !t.Footprint().All.Touches(keys.System) {
+		h.node.Admission.Refused()
 		done(kv.Result{}, kv.ErrOverloaded)
 		return
 	}
-	h.node.Strain.Began(waited)
+	h.node.Admission.Began(waited)
 	h.Submit(caller, t, done)
 }
 
@@ -52,7 +52,7 @@ func (h *Host) Reading() kv.Revision { return h.node.Clock.Reading() }
 func (h *Host) Leave() {
 	h.node.Peers.Leave()
 	h.node.Leases.Resign()
-	h.copies.wakeAll()
+	h.replicas.wakeAll()
 }
 
 // Left reports whether a node that is leaving can stop without holding anything up.
@@ -60,10 +60,10 @@ func (h *Host) Left() bool {
 	couldTakeOver := func(id plan.NodeID) bool {
 		return id != h.node.Self && h.node.Peers.Alive(id) && !h.node.Peers.Leaving(id)
 	}
-	for _, c := range h.copies.ordered {
-		leader := c.replica.Leader()
-		needed := leader == h.node.Self || leader == 0 || c.replica.HandingOver() || c.desk.Calls() > 0
-		if needed && !c.state().Quarantined && slices.ContainsFunc(c.state().Plan.Voters, couldTakeOver) {
+	for _, rep := range h.replicas.ordered {
+		leader := rep.replica.Leader()
+		needed := leader == h.node.Self || leader == 0 || rep.replica.HandingOver() || rep.handler.Requests() > 0
+		if needed && !rep.state().Diverged && slices.ContainsFunc(rep.state().Plan.Voters, couldTakeOver) {
 			return false
 		}
 	}

@@ -51,7 +51,7 @@ type consistencyNotes struct {
 
 // A checkRound is one check, from its first entry until its second is proposed.
 type checkRound struct {
-	leader  *localCopy
+	leader  *localReplica
 	entry   group.Position
 	compare group.Compare
 	awaited []awaitedSum
@@ -73,15 +73,17 @@ func (h *Host) Check(key string, order wire.CheckOrder, done func(wire.GroupStat
 	h.inspect(&wire.Inspect{Key: key, Check: order}, done)
 }
 
-func (k *consistencyChecker) request(c *localCopy, order wire.CheckOrder) {
-	if order.Since > max(c.state().Comparison.At, c.consistency.order.Since) {
-		c.consistency.order = order
+func (k *consistencyChecker) request(rep *localReplica, order wire.CheckOrder) {
+	if order.Since > max(rep.state().Comparison.At, rep.consistency.order.Since) {
+		rep.consistency.order = order
 	}
-	k.requested = k.requested || c.checkWanted()
+	k.requested = k.requested || rep.checkWanted()
 }
 
 // checkWanted reports whether an operator's order has yet to be carried out.
-func (c *localCopy) checkWanted() bool { return c.consistency.order.Since > c.state().Comparison.At }
+func (rep *localReplica) checkWanted() bool {
+	return rep.consistency.order.Since > rep.state().Comparison.At
+}
 
 func (k *consistencyChecker) tick() {
 	if k.round != nil {
@@ -92,35 +94,35 @@ func (k *consistencyChecker) tick() {
 	if k.round != nil || !periodic && !k.requested {
 		return
 	}
-	if c := k.next(periodic); c != nil {
-		k.start(c)
+	if rep := k.next(periodic); rep != nil {
+		k.start(rep)
 	} else {
 		k.requested, k.restUntil = false, max(k.restUntil, now.Add(min(k.interval, checkRetry)))
 	}
 }
 
 // next returns a group that an operator is waiting for, or else the most overdue one, or nil.
-func (k *consistencyChecker) next(periodic bool) (next *localCopy) {
+func (k *consistencyChecker) next(periodic bool) (next *localReplica) {
 	var most time.Duration
-	for _, c := range k.host.copies.ordered {
-		if !c.replica.Leads() || c.state().Frozen() || k.host.node.Clock.Since(c.consistency.triedAt) < checkRetry {
+	for _, rep := range k.host.replicas.ordered {
+		if !rep.replica.Leads() || rep.state().Frozen() || k.host.node.Clock.Since(rep.consistency.triedAt) < checkRetry {
 			continue
 		}
-		wanted, overdue := c.checkWanted(), k.overdue(c.state())
+		wanted, overdue := rep.checkWanted(), k.overdue(rep.state())
 		switch {
 		case !wanted && (!periodic || overdue <= most):
-		case c.replica.Blocker().Kind.Down(): // the entry would only wait in the log
+		case rep.replica.Blocker().Kind.Down(): // the entry would only wait in the log
 		case wanted:
-			return c
+			return rep
 		default:
-			next, most = c, overdue
+			next, most = rep, overdue
 		}
 	}
 	return next
 }
 
 func (k *consistencyChecker) overdue(state *group.State) time.Duration {
-	if len(state.Plan.Copies) == 1 {
+	if len(state.Plan.Replicas) == 1 {
 		return 0
 	}
 	interval := k.interval
@@ -131,33 +133,33 @@ func (k *consistencyChecker) overdue(state *group.State) time.Duration {
 	return k.host.node.Clock.Age(state.Comparison.At).Abs() - interval
 }
 
-func (k *consistencyChecker) start(c *localCopy) {
+func (k *consistencyChecker) start(rep *localReplica) {
 	n := &k.host.node
 	check := &group.Check{Leader: n.Self, At: n.Clock.Reading()}
-	k.round = &checkRound{leader: c, entry: c.replica.Propose(check, kv.Footprint{})}
+	k.round = &checkRound{leader: rep, entry: rep.replica.Propose(check, kv.Footprint{})}
 	k.round.compare.At, k.round.awaited = check.At, []awaitedSum{{n.Self, n.Clock.Now()}}
 	// An operator's trust is for the dispute of that moment, and not for one that a later check may find.
-	if order := c.consistency.order; c.checkWanted() && len(c.state().Comparison.Disputed) > 0 {
+	if order := rep.consistency.order; rep.checkWanted() && len(rep.state().Comparison.Disputed) > 0 {
 		k.round.compare.Trusted = order.Trusted
 	}
-	for _, id := range c.replica.Newest().Copies.Without(n.Self) {
+	for _, id := range rep.replica.Newest().Replicas.Without(n.Self) {
 		k.round.awaited = append(k.round.awaited, awaitedSum{id, n.Clock.Now()})
 	}
 }
 
 // consistencyApplied follows each entry of a consistency check, on every replica.
-func (c *localCopy) consistencyApplied(e *replica.Entry) {
-	h, state := c.host, c.state()
+func (rep *localReplica) consistencyApplied(e *replica.Entry) {
+	h, state := rep.host, rep.state()
 	switch command := e.Command.(type) {
 	case *group.Check:
-		if round := h.consistency.round; round != nil && round.leader == c && round.entry == e.Position {
-			round.compare.Span, round.compare.Replicas = state.Span, state.Plan.Copies
+		if round := h.consistency.round; round != nil && round.leader == rep && round.entry == e.Position {
+			round.compare.Span, round.compare.Replicas = state.Span, state.Plan.Replicas
 		}
 		h.hashes.add(state, command)
 	case *group.Compare:
 		h.hashes.cancel(state.ID)
-		if command.Mismatch() && state.Heeds(command) && h.pulse.begun() {
-			c.reportMismatch(command)
+		if command.Mismatch() && state.Heeds(command) && h.heartbeater.begun() {
+			rep.reportMismatch(command)
 		}
 	}
 }
@@ -184,21 +186,21 @@ func (k *consistencyChecker) receive(from plan.NodeID, m *wire.Checksum) {
 // conclude logs the checksums, once no more are to be expected.
 func (k *consistencyChecker) conclude() {
 	h, round := k.host, k.round
-	c, now := round.leader, h.node.Clock.Now()
+	rep, now := round.leader, h.node.Clock.Now()
 	round.awaited = slices.DeleteFunc(round.awaited, func(a awaitedSum) bool {
 		return now.Sub(a.heardAt) > checkSilence || h.node.Peers.Suspect(a.node)
 	})
-	leads := !c.gone && c.replica.Leads()
+	leads := !rep.gone && rep.replica.Leads()
 	if leads && len(round.awaited) > 0 {
 		return
 	}
-	k.round, c.consistency.triedAt = nil, now
+	k.round, rep.consistency.triedAt = nil, now
 	k.restUntil = now.Add(max(checkGap, time.Duration(float64(round.bytes)/checkRate*float64(time.Second))))
-	compare, counts := &round.compare, &h.pulse.counts
+	compare, counts := &round.compare, &h.heartbeater.counts
 	if !leads || len(compare.Sums) == 0 || compare.Span.Empty() {
 		return
 	}
-	c.replica.Propose(compare, kv.Footprint{})
+	rep.replica.Propose(compare, kv.Footprint{})
 	switch {
 	case compare.Mismatch():
 		counts.ChecksMismatched++

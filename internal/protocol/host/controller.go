@@ -23,16 +23,16 @@ const (
 
 func newController(h *Host, config Config) *control.Controller {
 	return control.New(control.Config{
-		Self: config.Self, Roster: config.Roster, Clock: h.node.Clock, Rand: config.Rand,
+		Self: config.Self, Membership: config.Membership, Clock: h.node.Clock, Rand: config.Rand,
 		Peers: h.node.Peers, Env: controlEnv{h}, Settings: config.Control,
 	})
 }
 
 // Worked tells the host for what share of the last tenth of a second it was in a turn.
 func (h *Host) Worked(share float64) {
-	h.node.Strain.Worked(share)
+	h.node.Admission.Worked(share)
 	h.controller.Meter().Worked(share)
-	h.controller.Meter().Refusing(h.node.Strain.Overloaded())
+	h.controller.Meter().Refusing(h.node.Admission.Overloaded())
 }
 
 // controlEnv is the controller's view of its host.
@@ -41,7 +41,7 @@ type controlEnv struct{ *Host }
 func (e controlEnv) Send(to plan.NodeID, m wire.Message) {
 	lane := wire.Client
 	switch m.(type) {
-	case *wire.Vitals, *wire.Reserve, *wire.Reserved:
+	case *wire.LoadReport, *wire.Reserve, *wire.Reserved:
 		lane = wire.Control // news of a full link must get over it
 	}
 	e.node.Out.Send(to, lane, m)
@@ -67,31 +67,31 @@ func (e controlEnv) Merge(key string) {
 	e.order(&wire.Merge{Key: key}, orderTimeout, func(*wire.Reply, error) {})
 }
 
-// controlCopy is the controller's view of a copy.
-type controlCopy struct{ *localCopy }
+// controlReplica is the controller's view of a copy.
+type controlReplica struct{ *localReplica }
 
-func (c controlCopy) Group() plan.GroupID      { return c.state().ID }
-func (c controlCopy) Span() keys.Span          { return c.state().Span }
-func (c controlCopy) Leader() plan.NodeID      { return c.replica.Leader() }
-func (c controlCopy) Applied() uint64          { return c.effort }
-func (c controlCopy) Usage() wire.Usage        { return c.usage() }
-func (c controlCopy) Switching() bool          { return c.replica.Switching() }
-func (c controlCopy) SetGoal(goal plan.Layout) { c.replica.SetGoal(goal) }
-func (c controlCopy) Switch(goal plan.Layout)  { c.replica.Switch(goal) }
-func (c controlCopy) Split(key string)         { c.replica.Split(key) }
+func (c controlReplica) Group() plan.GroupID      { return c.state().ID }
+func (c controlReplica) Span() keys.Span          { return c.state().Span }
+func (c controlReplica) Leader() plan.NodeID      { return c.replica.Leader() }
+func (c controlReplica) Applied() uint64          { return c.effort }
+func (c controlReplica) Usage() wire.Usage        { return c.usage() }
+func (c controlReplica) Switching() bool          { return c.replica.Switching() }
+func (c controlReplica) SetGoal(goal plan.Layout) { c.replica.SetGoal(goal) }
+func (c controlReplica) Switch(goal plan.Layout)  { c.replica.Switch(goal) }
+func (c controlReplica) Split(key string)         { c.replica.Split(key) }
 
-func (c controlCopy) Lag(id plan.NodeID) (time.Duration, bool) { return c.replica.Lag(id) }
+func (c controlReplica) Lag(id plan.NodeID) (time.Duration, bool) { return c.replica.Lag(id) }
 
-func (c controlCopy) SetBackground(nodes plan.Nodes) { c.replica.SetBackground(nodes) }
+func (c controlReplica) SetBackground(nodes plan.Nodes) { c.replica.SetBackground(nodes) }
 
-func (c controlCopy) Owed(id plan.NodeID) int64 {
+func (c controlReplica) Owed(id plan.NodeID) int64 {
 	if bytes, fromLog := c.replica.Owed(id); fromLog {
 		return int64(bytes)
 	}
 	return c.usage().LiveBytes
 }
 
-func (c controlCopy) Unwritten() time.Duration {
+func (c controlReplica) Unwritten() time.Duration {
 	if c.state().LastWrite == 0 {
 		return 0
 	}
@@ -99,7 +99,7 @@ func (c controlCopy) Unwritten() time.Duration {
 }
 
 // Plan returns the applied plan with the newest goal, so that no order is given twice.
-func (c controlCopy) Plan() *plan.Plan {
+func (c controlReplica) Plan() *plan.Plan {
 	applied, goal := c.state().Plan, c.replica.Goal()
 	if goal.Equal(applied.Goal) {
 		return applied
@@ -107,62 +107,62 @@ func (c controlCopy) Plan() *plan.Plan {
 	return applied.Aim(goal, false)
 }
 
-func (c controlCopy) Middle() string {
+func (c controlReplica) Middle() string {
 	if !c.size.measured {
 		return ""
 	}
 	return c.size.usage.Middle
 }
 
-func (c controlCopy) Steerable() bool {
+func (c controlReplica) Steerable() bool {
 	merging := c.merge.wantedAt != 0 && c.host.node.Clock.Since(c.merge.wantedAt) < mergeGrace
 	return c.replica.Leads() && c.state().Applied.Term == c.replica.Term() && !c.state().Frozen() && !merging
 }
 
 // clientOp returns what a call is to its group's traffic, unless it is part of the store's own
 // bookkeeping, or has been counted already by the copy that passed it on.
-func clientOp(call *serve.Call) (observe.Op, bool) {
-	op := observe.Op{Groups: int(call.Request.Width), Partner: call.Request.Partner}
-	switch body := call.Request.Body.(type) {
+func clientOp(req *serve.Request) (observe.Op, bool) {
+	op := observe.Op{Groups: int(req.Message.Width), Partner: req.Message.Partner}
+	switch body := req.Message.Body.(type) {
 	case *wire.Read:
 	case *wire.Propose:
 		switch body.Request.(type) {
 		case *group.Write, *group.Prepare:
-			op.Write, op.Bytes = true, call.Request.Size()
+			op.Write, op.Bytes = true, req.Message.Size()
 		default:
 			return op, false
 		}
 	default:
 		return op, false
 	}
-	return op, call.Request.Hops == 0
+	return op, req.Message.Hops == 0
 }
 
 // arrived tells the controller of a call that has just reached the node.
-func (c *localCopy) arrived(call *serve.Call) {
-	if _, reads := call.Request.Body.(*wire.Read); reads {
-		c.held.Read()
+func (rep *localReplica) arrived(req *serve.Request) {
+	if _, reads := req.Message.Body.(*wire.Read); reads {
+		rep.held.Read()
 	}
-	if op, ok := clientOp(call); ok {
-		c.held.Arrive(call.Request.Origin, op)
+	if op, ok := clientOp(req); ok {
+		rep.held.Arrive(req.Message.Origin, op)
 	}
 }
 
 // Served implements serve.Env.
-func (c *localCopy) Served(call *serve.Call, reply *wire.Reply) {
-	op, ok := clientOp(call)
+func (rep *localReplica) Served(req *serve.Request, reply *wire.Reply) {
+	op, ok := clientOp(req)
 	if !ok {
 		return
 	}
 	if !op.Write {
 		op.Bytes = reply.Size()
 	}
-	sample := c.held.Finish(call.Request.Origin, op, c.host.node.Clock.Since(call.Arrived))
+	sample := rep.held.Finish(req.Message.Origin, op, rep.host.node.Clock.Since(req.Arrived))
 	if sample == nil {
 		return
 	}
-	spans := call.Footprint.All
-	bytes, values := call.Request.Size(), len(spans)
+	spans := req.Footprint.All
+	bytes, values := req.Message.Size(), len(spans)
 	if !op.Write {
 		bytes, values = 0, 0
 		for _, answer := range reply.Answers {
@@ -171,5 +171,5 @@ func (c *localCopy) Served(call *serve.Call, reply *wire.Reply) {
 			}
 		}
 	}
-	sample.Describe(spans[c.host.node.Rand.IntN(len(spans))].Start, bytes/max(values, 1))
+	sample.Describe(spans[rep.host.node.Rand.IntN(len(spans))].Start, bytes/max(values, 1))
 }

@@ -11,52 +11,52 @@ import (
 func (h *Host) receiveRequest(from plan.NodeID, request *wire.Request, late time.Duration) {
 	switch body := request.Body.(type) {
 	case *wire.Delegate:
-		h.coordinator.Delegated(from, request.Call, body)
+		h.coordinator.Delegated(from, request.ID, body)
 	case *wire.Probe:
 		reply := wire.Reply{Disposition: wire.Moved}
-		if c := h.copies.byID[body.Group]; c != nil && c.replica.Trusted() && c.inService() {
-			reply = wire.Reply{Newest: c.replica.Probe(body.Keys), Applied: c.state().Applied}
+		if rep := h.replicas.byID[body.Group]; rep != nil && rep.replica.Trusted() && rep.inService() {
+			reply = wire.Reply{Newest: rep.replica.Probe(body.Keys), Applied: rep.state().Applied}
 		}
-		h.node.Out.Reply(from, request.Call, reply)
+		h.node.Out.Reply(from, request.ID, reply)
 	default:
-		h.admit(serve.NewCall(from, request, h.node.Clock.Now()), late)
+		h.admit(serve.NewRequest(from, request, h.node.Clock.Now()), late)
 	}
 }
 
 // dispatchNew is dispatch for a call that has not been at any of this node's desks yet.
-func (h *Host) dispatchNew(call *serve.Call) {
-	c := h.copies.holding(call.Footprint.All)
-	if h.sendElsewhere(call, c) {
+func (h *Host) dispatchNew(req *serve.Request) {
+	rep := h.replicas.holding(req.Footprint.All)
+	if h.sendElsewhere(req, rep) {
 		return
 	}
-	if c == nil {
-		h.redirect(call)
+	if rep == nil {
+		h.redirect(req)
 		return
 	}
-	if r := call.Request; r.Hops == 0 && r.Epoch != 0 && r.Epoch < c.rerouted {
-		h.tell(call.From, &wire.Located{Groups: []plan.Descriptor{c.announced}})
+	if r := req.Message; r.Hops == 0 && r.Epoch != 0 && r.Epoch < rep.rerouted {
+		h.tell(req.From, &wire.Located{Groups: []plan.Descriptor{rep.announced}})
 	}
-	c.arrived(call)
-	c.desk.Take(call)
+	rep.arrived(req)
+	rep.handler.Take(req)
 }
 
 // dispatch gives a call to the copy that holds its keys, or else corrects the sender.
-func (h *Host) dispatch(call *serve.Call) {
-	if c := h.copies.holding(call.Footprint.All); c != nil {
-		c.desk.Take(call)
+func (h *Host) dispatch(req *serve.Request) {
+	if rep := h.replicas.holding(req.Footprint.All); rep != nil {
+		rep.handler.Take(req)
 	} else {
-		h.redirect(call)
+		h.redirect(req)
 	}
 }
 
-func (h *Host) redirect(call *serve.Call) {
-	groups := h.router.Directory.Within(call.Footprint.All.Bounds(), h.node.Knobs.MaxDescriptors)
-	h.node.Out.Reply(call.From, call.Request.Call, wire.Reply{Disposition: wire.Moved, Groups: groups})
+func (h *Host) redirect(req *serve.Request) {
+	groups := h.router.Directory.Within(req.Footprint.All.Bounds(), h.node.Knobs.MaxDescriptors)
+	h.node.Out.Reply(req.From, req.Message.ID, wire.Reply{Disposition: wire.Moved, Groups: groups})
 }
 
 // receiveRelayed takes an append as its leader's, if a packet from that boot of the leader would be admitted.
 func (h *Host) receiveRelayed(m *wire.Relayed) {
-	if peers := h.node.Peers; m.Leader != h.node.Self && peers.Nonce(m.Leader) == m.Nonce && !peers.Roster().Shuns(m.Leader) {
+	if peers := h.node.Peers; m.Leader != h.node.Self && peers.Nonce(m.Leader) == m.Nonce && !peers.Membership().Ignores(m.Leader) {
 		h.receiveForGroup(m.Leader, &m.Append)
 	}
 }
@@ -69,11 +69,11 @@ func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 		h.node.Out.Send(from, wire.Control, &wire.Release{Group: id, Since: release.Since, Done: true})
 		return
 	}
-	if notice, ok := message.(*wire.Notice); ok && notice.Signpost != nil {
-		h.noteSignpost(from, notice)
+	if notice, ok := message.(*wire.Notice); ok && notice.Redirect != nil {
+		h.noteReadRedirect(from, notice)
 	}
-	if c := h.copies.byID[id]; c != nil {
-		c.replica.Receive(from, message)
+	if rep := h.replicas.byID[id]; rep != nil {
+		rep.replica.Receive(from, message)
 		return
 	}
 	h.early.keep(letter{from, message, h.node.Clock.Now()}, h.node.Knobs.MaxEarlyMessages)

@@ -48,11 +48,11 @@ type hashJob struct {
 func (q *hashQueue) add(state *group.State, check *group.Check) {
 	h := q.host
 	q.cancel(state.ID)
-	if !h.pulse.begun() || h.node.Clock.Age(check.At) > 2*checkSilence {
+	if !h.heartbeater.begun() || h.node.Clock.Age(check.At) > 2*checkSilence {
 		return // the replica is replaying its log or catching up, and the leader has stopped waiting
 	}
 	job := &hashJob{leader: check.Leader, report: wire.Checksum{Group: state.ID, Entry: state.Applied}}
-	if state.Quarantined || state.Frozen() || len(q.jobs) >= maxHashes {
+	if state.Diverged || state.Frozen() || len(q.jobs) >= maxHashes {
 		q.report(job, wire.Skipped)
 		return
 	}
@@ -118,7 +118,7 @@ func (q *hashQueue) stepped(job *hashJob, cost int) {
 	slowdown := 1 + (hashSlowdown-1)*h.controller.Meter().Busy()
 	takes := time.Duration(float64(cost) / hashRate * slowdown * float64(time.Second))
 	q.paidUntil = max(q.paidUntil, h.node.Clock.Now()).Add(takes)
-	h.pulse.counts.Hashed += cost
+	h.heartbeater.counts.Hashed += cost
 	job.report.Bytes += int64(cost)
 	if sum, done := job.hasher.Sum(); done {
 		job.report.Sum, job.cancelled = sum, true

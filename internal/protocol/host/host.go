@@ -6,7 +6,7 @@
 //
 // The host itself only carries messages and ticks to its parts, and the parts to each other:
 //
-//   - The shelf has the node's copies. A localCopy ties a replica and its desk to the node.
+//   - The shelf has the node's copies. A localReplica ties a replica and its desk to the node.
 //   - Requests come from clients (client.go), operators (orders.go) and other nodes (dispatch.go, intake.go).
 //   - Copies come by snapshot (install.go, supply.go), go (discard.go, merge.go), and are told of (news.go).
 //   - The pulse has the heartbeats; upkeep, the logKeeper and the sweeper bound what is stored.
@@ -28,8 +28,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
@@ -38,7 +39,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/strain"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/txn"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
@@ -53,7 +53,7 @@ const maxRounds = 8
 
 // Applying is the longest part of a busy turn, and nothing that is ready beforehand depends on it. From
 // this many entries, sending that first saves more waiting than a second round of packets costs.
-const worthHastening = 4
+const worthSendingEarly = 4
 
 // ErrRolledBack means that the node's disk is older than one that its peers have heard from. It may
 // have forgotten promises, so it must never take part under its present ID again.
@@ -74,7 +74,7 @@ type Env interface {
 	// Go runs work on another goroutine, and then done in a later turn.
 	Go(work, done func())
 	// Adopt reports a newer roster that the host has heard of, and is already using.
-	Adopt(*roster.Roster)
+	Adopt(*membership.View)
 	// Fail reports that the node must stop. The host does nothing more.
 	Fail(error)
 }
@@ -84,13 +84,13 @@ type Recovery = raftlog.Writer
 
 // Config is what a host is made from.
 type Config struct {
-	Self     plan.NodeID
-	Roster   *roster.Roster
-	Store    *mvcc.Store
-	Recovery *Recovery
-	Env      Env
-	Rand     *rand.Rand
-	Logger   *slog.Logger
+	Self       plan.NodeID
+	Membership *membership.View
+	Store      *mvcc.Store
+	Recovery   *Recovery
+	Env        Env
+	Rand       *rand.Rand
+	Logger     *slog.Logger
 	// Retention is how long a version stays readable after it has been replaced.
 	Retention time.Duration
 	// CheckInterval is how often the replicas of each group are compared. Zero means only on request.
@@ -120,24 +120,24 @@ type Host struct {
 	store   *mvcc.Store
 	witness func(*group.State, *replica.Entry)
 
-	pulse       *pulse
-	copies      *shelf
-	upkeep      *upkeep
-	router      *route.Router
-	coordinator *txn.Coordinator
-	controller  *control.Controller
-	sender      *snapshot.Sender
-	receiver    *snapshot.Receiver
-	installer   *installer
-	intake      intake
-	readers     readPool
-	cold        coldReads
-	checks      checks
-	prefetcher  prefetcher
-	early       earlyMail
-	signposts   signposts
-	absent      replica.Absent
-	discarding  []keys.Span // of copies that are gone, but still in the store
+	heartbeater   *heartbeater
+	replicas      *replicaSet
+	upkeep        *upkeep
+	router        *route.Router
+	coordinator   *txn.Coordinator
+	controller    *control.Controller
+	sender        *snapshot.Sender
+	receiver      *snapshot.Receiver
+	installer     *installer
+	admission     admissionQueues
+	readers       readPool
+	cold          coldReads
+	checks        checks
+	prefetcher    prefetcher
+	early         earlyMail
+	readRedirects readRedirects
+	absent        replica.Absent
+	discarding    []keys.Span // of copies that are gone, but still in the store
 
 	consistency     consistencyChecker
 	hashes          hashQueue
@@ -166,7 +166,7 @@ func Found(store *mvcc.Store, self plan.NodeID) error {
 
 // New returns the host of a node that has just booted, with all that its log says is stable applied.
 func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
-	h := &Host{env: config.Env, store: config.Store, witness: config.Witness, signposts: make(signposts)}
+	h := &Host{env: config.Env, store: config.Store, witness: config.Witness, readRedirects: make(readRedirects)}
 	h.node = replica.Node{
 		Self: config.Self, Clock: new(clock.Clock), Logs: config.Recovery, Store: config.Store,
 		Knobs: cmp.Or(config.Knobs, new(knobs.Default())),
@@ -174,14 +174,14 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	}
 	n := &h.node
 	n.Clock.Advance(now, wall)
-	n.Strain = strain.New(n.Clock)
+	n.Admission = admission.New(n.Clock)
 	h.network = meteredNetwork{Network: config.Env, clock: n.Clock}
 	var err error
-	if h.pulse, err = newPulse(n, &h.network); err != nil {
+	if h.heartbeater, err = newHeartbeater(n, &h.network); err != nil {
 		return nil, err
 	}
-	n.Peers.SetRoster(config.Roster)
-	h.copies = newShelf(n.Clock)
+	n.Peers.SetMembership(config.Membership)
+	h.replicas = newReplicaSet(n.Clock)
 	h.controller = newController(h, config)
 	n.LinkFull, n.ThinUplink, n.Distance = h.linkFull, h.thinUplink, h.controller.Distance
 	n.Out.SetRoundTrips(n.Peers.RTT)
@@ -190,7 +190,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	n.Need, n.Proposed = h.needs(config), config.Proposed
 	h.upkeep = newUpkeep(h, config)
 	h.router = route.New(route.Config{
-		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Strain: n.Strain, Knobs: n.Knobs, Learn: h.learn,
+		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Admission: n.Admission, Knobs: n.Knobs, Learn: h.learn,
 	})
 	h.coordinator = txn.New(txn.Config{
 		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Router: h.router, Rand: n.Rand, Knobs: n.Knobs,
@@ -206,7 +206,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	if err := h.recover(); err != nil {
 		return nil, err
 	}
-	h.doubted = h.copies.spans()
+	h.doubted = h.replicas.spans()
 	h.watch()
 	return h, nil
 }
@@ -218,8 +218,8 @@ func (h *Host) thinUplink(id plan.NodeID) bool {
 }
 
 func (h *Host) linkFull(to plan.NodeID) bool {
-	if self, roster := h.node.Self, h.node.Peers.Roster(); h.assumedThin(self) || h.assumedThin(to) {
-		return roster.SiteOf(self) != roster.SiteOf(to)
+	if self, members := h.node.Self, h.node.Peers.Membership(); h.assumedThin(self) || h.assumedThin(to) {
+		return members.SiteOf(self) != members.SiteOf(to)
 	}
 	return h.controller.LinkFull(to)
 }
@@ -243,7 +243,7 @@ func (h *Host) background(work, done func()) {
 func (h *Host) Advance(now clock.Instant, wall time.Time) {
 	h.node.Clock.Advance(now, wall)
 	h.node.Peers.Advance()
-	h.stepsLeft, h.checks.enabled = stepsPerTurn, true
+	h.stepsLeft, h.checks.enabled = stepsPerIteration, true
 }
 
 // Persisted reports that the batch last given to Env.Persist is durable.
@@ -251,33 +251,33 @@ func (h *Host) Persisted() {
 	h.node.Logs.Synced()
 	h.node.Peers.SyncEnded()
 	h.controller.Meter().Synced(h.node.Clock.Since(h.persistedAt))
-	hadBegun := h.pulse.begun()
-	if !h.pulse.synced() {
+	hadBegun := h.heartbeater.begun()
+	if !h.heartbeater.synced() {
 		return
 	}
 	if !hadBegun {
 		h.coordinator.Begin(h.incarnation())
 	}
-	h.copies.wakeAll() // those that lead must name their own readers afresh
+	h.replicas.wakeAll() // those that lead must name their own readers afresh
 }
 
 // Receive takes in a packet from another node, which may have passed it on for a third.
 func (h *Host) Receive(last plan.NodeID, packet *wire.Packet) {
-	if known := h.node.Peers.Roster(); known.Shuns(last) || packet.Detour != nil && known.Shuns(packet.Detour.From) {
+	if known := h.node.Peers.Membership(); known.Ignores(last) || packet.Detour != nil && known.Ignores(packet.Detour.From) {
 		return
 	}
 	h.network.received(last, packet)
-	from := h.pulse.ways.Receive(last, packet)
+	from := h.heartbeater.ways.Receive(last, packet)
 	if h.failed || from == h.node.Self {
 		return
 	}
 	if from == 0 {
-		if h.pulse.begun() {
-			h.pulse.ways.Pass(packet)
+		if h.heartbeater.begun() {
+			h.heartbeater.ways.Pass(packet)
 		}
 		return
 	}
-	admitted, err := h.pulse.admit(from, packet)
+	admitted, err := h.heartbeater.admit(from, packet)
 	if err != nil {
 		h.fail(err)
 	}
@@ -288,15 +288,15 @@ func (h *Host) Receive(last plan.NodeID, packet *wire.Packet) {
 	for _, message := range packet.Messages {
 		switch m := message.(type) {
 		case *wire.Heartbeat:
-			if h.pulse.hear(from, m, packet.Detour) {
-				h.copies.wakeSharedWith(from)
+			if h.heartbeater.hear(from, m, packet.Detour) {
+				h.replicas.wakeSharedWith(from)
 			}
-		case *wire.Roster:
-			if h.setRoster(&m.Roster) {
-				h.env.Adopt(&m.Roster)
+		case *wire.Membership:
+			if h.setMembership(&m.View) {
+				h.env.Adopt(&m.View)
 			}
 		default:
-			if h.pulse.active() && !h.failed {
+			if h.heartbeater.active() && !h.failed {
 				h.deliver(from, message, late)
 			}
 		}
@@ -325,7 +325,7 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 		h.answerLocate(from, m)
 	case *wire.Located:
 		h.learn(m.Groups)
-	case *wire.Supply:
+	case *wire.DelegateSnapshot:
 		h.supply(from, m)
 	case *wire.Checksum:
 		h.consistency.receive(from, m)
@@ -345,14 +345,14 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 // Flush ends a turn. It reports whether work is left, so that another should follow at once.
 func (h *Host) Flush() bool {
 	h.node.Out.Resume(h.node.Clock.Now())
-	h.copies.stirGathered()
+	h.replicas.scheduleGathered()
 	if h.node.Clock.Now() >= h.tickAt && !h.failed {
 		// Ticks fall on a grid, so that an owner's timer of the same period misses none.
 		h.tickAt = max(h.tickAt, h.node.Clock.Now().Add(-TickInterval/2)).Add(TickInterval)
 		h.tick()
 	}
-	h.advance(&h.intake.reads)
-	h.advance(&h.intake.writes)
+	h.advance(&h.admission.reads)
+	h.advance(&h.admission.writes)
 	more := true
 	for round := 0; more && round < maxRounds && !h.failed; round++ {
 		more = h.work()
@@ -360,15 +360,15 @@ func (h *Host) Flush() bool {
 	if h.failed {
 		return false
 	}
-	h.pulse.beat(h.coordinator.Open() == 0)
+	h.heartbeater.beat(h.coordinator.Open() == 0)
 	h.emit()
-	waiting := h.intake.endTurn()
-	return h.copies.resume() || waiting || more
+	waiting := h.admission.endTurn()
+	return h.replicas.resume() || waiting || more
 }
 
 // emit sets going all that is ready for the disk, the workers and the network.
 func (h *Host) emit() {
-	if batch, ok := h.node.Logs.Next(h.node.Peers.OnProbation()); ok {
+	if batch, ok := h.node.Logs.Next(h.node.Peers.InRollbackCheck()); ok {
 		h.persistedAt = h.node.Clock.Now()
 		h.node.Peers.SyncBegan()
 		h.env.Persist(batch)
@@ -382,14 +382,14 @@ func (h *Host) emit() {
 func (h *Host) work() bool {
 	local := h.node.Out.TakeLocal()
 	for _, message := range local {
-		if h.pulse.begun() {
+		if h.heartbeater.begun() {
 			h.deliver(h.node.Self, message, 0)
 		}
 	}
-	if h.copies.hasten() >= worthHastening && !h.failed {
+	if h.replicas.sendEarly() >= worthSendingEarly && !h.failed {
 		h.emit()
 	}
-	flushed, err := h.copies.flush()
+	flushed, err := h.replicas.flush()
 	if err != nil {
 		h.fail(err)
 	}
@@ -401,31 +401,31 @@ func (h *Host) tick() {
 		h.fail(err)
 		return
 	}
-	if h.pulse.dueToWatch() {
+	if h.heartbeater.dueToWatch() {
 		h.watch()
 	}
-	h.pulse.mindLinks()
+	h.heartbeater.mindLinks()
 	h.checkDisk()
 	for _, id := range h.node.Peers.Changes() {
-		h.copies.wakeSharedWith(id)
+		h.replicas.wakeSharedWith(id)
 		if id != h.node.Self {
 			h.introduce(id)
 		}
 	}
 	for _, id := range h.node.Peers.Doubts() {
-		h.copies.wakeLedBy(id)
+		h.replicas.wakeLedBy(id)
 	}
-	if !h.pulse.begun() {
+	if !h.heartbeater.begun() {
 		return
 	}
-	if h.pulse.mindSelf() {
-		h.copies.wakeAll()
+	if h.heartbeater.mindSelf() {
+		h.replicas.wakeAll()
 	}
 	h.prefetcher.release()
 	h.readers.tick(h)
 	h.router.Tick()
 	h.coordinator.Tick()
-	h.copies.tick()
+	h.replicas.tick()
 	h.sender.Tick()
 	h.receiver.Tick()
 	h.upkeep.tick()
@@ -435,7 +435,7 @@ func (h *Host) tick() {
 	h.network.repace()
 	h.network.announce(h.node.Logger, h.controller.Link())
 	h.early.expire(h.node.Clock.Now())
-	h.signposts.tick(h.node.Clock.Now())
+	h.readRedirects.tick(h.node.Clock.Now())
 	h.absent.Expire(h.node.Clock.Now())
 }
 
@@ -443,26 +443,26 @@ func (h *Host) tick() {
 func (h *Host) watch() {
 	h.node.Peers.WatchSites()
 	var partners plan.Nodes
-	for _, c := range h.copies.ordered {
-		c.watchPeers()
-		for _, id := range c.state().Plan.Copies {
+	for _, rep := range h.replicas.ordered {
+		rep.watchPeers()
+		for _, id := range rep.state().Plan.Replicas {
 			if !partners.Has(id) {
 				partners = partners.With(id)
 			}
 		}
 	}
-	h.pulse.partners = partners
+	h.heartbeater.partners = partners
 }
 
-// SetRoster gives the host a roster, which it uses and passes on if it is newer than its own.
-func (h *Host) SetRoster(r *roster.Roster) { h.setRoster(r) }
+// SetMembership gives the host a roster, which it uses and passes on if it is newer than its own.
+func (h *Host) SetMembership(r *membership.View) { h.setMembership(r) }
 
-func (h *Host) setRoster(r *roster.Roster) bool {
-	if !r.Supersedes(h.node.Peers.Roster()) {
+func (h *Host) setMembership(r *membership.View) bool {
+	if !r.Supersedes(h.node.Peers.Membership()) {
 		return false
 	}
-	h.node.Peers.SetRoster(r)
-	h.controller.SetRoster(r)
+	h.node.Peers.SetMembership(r)
+	h.controller.SetMembership(r)
 	h.node.Peers.WatchSites()
 	return true
 }

@@ -30,23 +30,23 @@ type installation struct {
 }
 
 // awaits reports whether a copy that is off the shelf for an installation may go on to merge c.
-func (in *installer) awaits(c *localCopy) bool {
-	return slices.ContainsFunc(in.underWay, func(i installation) bool { return slices.Contains(i.rights, c.state().ID) })
+func (in *installer) awaits(rep *localReplica) bool {
+	return slices.ContainsFunc(in.underWay, func(i installation) bool { return slices.Contains(i.rights, rep.state().ID) })
 }
 
 // displaced returns the copies that a snapshot would replace, or false if one is in its way.
-func (in *installer) displaced(s snapshot.Snapshot) ([]*localCopy, bool) {
-	shelf := in.host.copies
-	displaced := shelf.overlapping(s.State.Span)
-	for _, c := range displaced {
-		old := c.state()
+func (in *installer) displaced(s snapshot.Snapshot) ([]*localReplica, bool) {
+	replicas := in.host.replicas
+	displaced := replicas.overlapping(s.State.Span)
+	for _, rep := range displaced {
+		old := rep.state()
 		if old.ID == s.State.ID {
 			continue
 		}
 		// Another group can be replaced only if it has been merged away, which shows in its first
 		// key having passed to a later epoch. Otherwise it has yet to apply a split.
 		merged := s.State.Span.Contains(old.Span.Start) && s.State.Plan.Epoch > old.Plan.Epoch
-		if left := shelf.leftOf(c); !merged || in.awaits(c) || (left != nil && !slices.Contains(displaced, left)) {
+		if left := replicas.leftOf(rep); !merged || in.awaits(rep) || (left != nil && !slices.Contains(displaced, left)) {
 			in.host.router.Locate(old.Span.Start) // or it has been removed, and has not heard
 			return nil, false
 		}
@@ -58,38 +58,38 @@ func (in *installer) displaced(s snapshot.Snapshot) ([]*localCopy, bool) {
 func (in *installer) Wants(s snapshot.Snapshot) bool {
 	h, state := in.host, s.State
 	h.router.Directory.Learn(state.Descriptor()) // a copy in its way may be waiting to hear of just these keys
-	if !state.Plan.Copies.Has(h.node.Self) || state.Plan.Epoch <= h.node.Logs.Header(state.ID).Removed {
+	if !state.Plan.Replicas.Has(h.node.Self) || state.Plan.Epoch <= h.node.Logs.Header(state.ID).Removed {
 		return false
 	}
 	if group.Era(state.Applied.Term) < group.Era(h.node.Logs.Header(state.ID).Term) {
 		return false // it is from before a recovery
 	}
-	c := h.copies.byID[state.ID]
-	rebuilds := c != nil && c.state().Quarantined
-	if rebuilds && !c.mayRebuildFrom(state) {
+	rep := h.replicas.byID[state.ID]
+	rebuilds := rep != nil && rep.state().Diverged
+	if rebuilds && !rep.mayRebuildFrom(state) {
 		return false
 	}
-	if c != nil {
-		log := c.replica.Log()
+	if rep != nil {
+		log := rep.replica.Log()
 		if !rebuilds && (log.At(state.Applied.Index) == state.Applied || log.Header().Commit >= state.Applied.Index) {
-			c.replica.Acknowledge(s.Leader, s.Term, state.Applied)
+			rep.replica.Acknowledge(s.Leader, s.Term, state.Applied)
 			return false
 		}
-		if !rebuilds && log.Last() == group.Birth && !c.declinedSnapshot {
+		if !rebuilds && log.Last() == group.Birth && !rep.declinedSnapshot {
 			// The leader was told that there was no replica here, and since then a split has made one, with all
 			// the data. The log will usually do. If not, the leader offers again.
-			c.declinedSnapshot = true
-			c.replica.Acknowledge(s.Leader, s.Term, group.Birth)
+			rep.declinedSnapshot = true
+			rep.replica.Acknowledge(s.Leader, s.Term, group.Birth)
 			return false
 		}
-		if split := state.SplitAt; split.Index > c.state().Applied.Index && log.At(split.Index) == split {
+		if split := state.SplitAt; split.Index > rep.state().Applied.Index && log.At(split.Index) == split {
 			// This copy may be one of the majority that holds the keys which the split took away.
-			c.replica.Learn(split)
+			rep.replica.Learn(split)
 			return false
 		}
 	}
 	displaced, fits := in.displaced(s)
-	return fits && !slices.ContainsFunc(displaced, func(c *localCopy) bool { return c.owesSplit(state.Span) })
+	return fits && !slices.ContainsFunc(displaced, func(rep *localReplica) bool { return rep.owesSplit(state.Span) })
 }
 
 // Vacate implements snapshot.Installer.
@@ -99,12 +99,12 @@ func (in *installer) Vacate(s snapshot.Snapshot) (mvcc.Change, bool) {
 	change := mvcc.Change{States: map[plan.GroupID][]byte{s.State.ID: codec.Marshal(s.State)}}
 	spans, rights := []keys.Span{s.State.Span}, []plan.GroupID{s.State.Right}
 	check := h.newRollbackCheck()
-	for _, c := range displaced {
-		spans, rights = append(spans, c.state().Span), append(rights, c.state().Right)
-		if id := c.state().ID; id != s.State.ID {
+	for _, rep := range displaced {
+		spans, rights = append(spans, rep.state().Span), append(rights, rep.state().Right)
+		if id := rep.state().ID; id != s.State.ID {
 			change.Forget = append(change.Forget, id)
 		} else {
-			check = c.replica.RollbackCheck()
+			check = rep.replica.RollbackCheck()
 		}
 	}
 	cleared := keys.NewSet(spans...)
@@ -114,13 +114,13 @@ func (in *installer) Vacate(s snapshot.Snapshot) (mvcc.Change, bool) {
 	}
 	// Should the node die before the snapshot is in, these copies must come back as they were.
 	h.save(mvcc.Change{}, displaced...)
-	for _, c := range displaced {
-		h.unshelve(c)
+	for _, rep := range displaced {
+		h.removeReplica(rep)
 	}
-	for _, c := range displaced {
-		c.desk.Close()
+	for _, rep := range displaced {
+		rep.handler.Close()
 	}
-	rebuilds := slices.ContainsFunc(displaced, func(c *localCopy) bool { return c.state().Quarantined })
+	rebuilds := slices.ContainsFunc(displaced, func(rep *localReplica) bool { return rep.state().Diverged })
 	in.underWay = append(in.underWay, installation{s.State.ID, rights, change, check, rebuilds})
 	return change, true
 }
@@ -129,7 +129,7 @@ func (in *installer) Vacate(s snapshot.Snapshot) (mvcc.Change, bool) {
 func (in *installer) busy(set keys.Set) bool {
 	h := in.host
 	clashes := func(other installation) bool { return set.Overlaps(other.change.Clear) }
-	return set.Touches(h.upkeep.sweeper.sweeping) || slices.ContainsFunc(h.discarding, set.Touches) ||
+	return set.Touches(h.upkeep.gc.sweeping) || slices.ContainsFunc(h.discarding, set.Touches) ||
 		slices.ContainsFunc(in.underWay, clashes)
 }
 
@@ -144,17 +144,17 @@ func (in *installer) Installed(s snapshot.Snapshot) {
 	in.underWay = slices.Delete(in.underWay, i, i+1)
 	h.early.take(s.State.ID) // they were answered, and their answers are out of date
 	applied := s.State.Applied
-	c, err := h.open(s.State, 0, check)
+	rep, err := h.open(s.State, 0, check)
 	if err != nil {
 		h.fail(err)
 		return
 	}
-	c.size.written += s.Bytes // until it is measured, or it would seem to cost nothing to pass on
-	c.replica.Acknowledge(s.Leader, s.Term, applied)
+	rep.size.written += s.Bytes // until it is measured, or it would seem to cost nothing to pass on
+	rep.replica.Acknowledge(s.Leader, s.Term, applied)
 	if rebuilt {
 		h.node.Logger.Info("rebuilt a replica that differed, and it serves again", "group", s.State.ID,
-			"from", h.node.Peers.Roster().Names(plan.Nodes{s.From}))
+			"from", h.node.Peers.Membership().Names(plan.Nodes{s.From}))
 	}
-	h.pulse.counts.Snapshots++
+	h.heartbeater.counts.Snapshots++
 	h.node.Logger.Debug("installed a snapshot", "group", s.State.ID, "index", applied.Index, "from", s.From)
 }

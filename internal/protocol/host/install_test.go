@@ -10,8 +10,8 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
@@ -34,7 +34,7 @@ func hostOf(t *testing.T, states ...*group.State) *Host {
 		t.Fatal(err)
 	}
 	h, err := New(Config{
-		Self: 1, Roster: &roster.Roster{Members: []roster.Member{{ID: 1, Site: "a"}}}, Store: store,
+		Self: 1, Membership: &membership.View{Members: []membership.Member{{ID: 1, Site: "a"}}}, Store: store,
 		Recovery: new(Recovery), Env: unflushed{}, Rand: rand.New(rand.NewPCG(1, 2)), Logger: slog.New(slog.DiscardHandler),
 	}, 1, time.Unix(1, 0))
 	if err != nil {
@@ -45,7 +45,7 @@ func hostOf(t *testing.T, states ...*group.State) *Host {
 
 // The node has missed a merge and a split at the same key. Until the left half's snapshot is in, a
 // crash would bring back the old left copy, which may need the old right one.
-func TestARightCopyOutlivesTheLeftOneThatASnapshotReplaces(t *testing.T) {
+func TestARightReplicaOutlivesTheLeftOneThatASnapshotReplaces(t *testing.T) {
 	halves := func() (left, right *group.State) {
 		left = group.New(plan.FirstGroup, keys.Users, plan.Quorum, 1)
 		return left, left.Split(&group.Split{Key: keys.Users.Start + "m", Right: 10})
@@ -66,9 +66,9 @@ func TestARightCopyOutlivesTheLeftOneThatASnapshotReplaces(t *testing.T) {
 		t.Error("the old right copy would give way to a snapshot")
 	}
 	movedAway := newRight.Descriptor()
-	movedAway.Copies = plan.Nodes{2}
+	movedAway.Replicas = plan.Nodes{2}
 	h.learn([]plan.Descriptor{movedAway})
-	if h.copies.byID[right.ID] == nil {
+	if h.replicas.byID[right.ID] == nil {
 		t.Error("the old right copy was discarded")
 	}
 	h.installer.Installed(first)

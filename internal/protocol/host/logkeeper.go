@@ -73,8 +73,8 @@ func (k *logKeeper) checkpoint() {
 // SaveStates gives the store every copy's state. Doing so and flushing the store before a shutdown
 // makes the next start quicker.
 func (h *Host) SaveStates() {
-	unchanged := func(c *localCopy) bool { return c.saved == c.state().Applied }
-	h.save(mvcc.Change{}, slices.DeleteFunc(slices.Clone(h.copies.ordered), unchanged)...)
+	unchanged := func(rep *localReplica) bool { return rep.saved == rep.state().Applied }
+	h.save(mvcc.Change{}, slices.DeleteFunc(slices.Clone(h.replicas.ordered), unchanged)...)
 }
 
 // shed gives up on the copies that lag the most, until the logs in memory are well within bounds.
@@ -86,76 +86,76 @@ func (k *logKeeper) shed() {
 	if others() <= k.logBytes {
 		return
 	}
-	longest := slices.Clone(k.host.copies.ordered)
-	weight := func(c *localCopy) int {
-		if c.replica.Leads() {
-			return c.replica.Log().Bytes() / 4 // a follower's log is needed only if the lead changes
+	longest := slices.Clone(k.host.replicas.ordered)
+	weight := func(rep *localReplica) int {
+		if rep.replica.Leads() {
+			return rep.replica.Log().Bytes() / 4 // a follower's log is needed only if the lead changes
 		}
-		return c.replica.Log().Bytes()
+		return rep.replica.Log().Bytes()
 	}
-	slices.SortStableFunc(longest, func(a, b *localCopy) int { return weight(b) - weight(a) })
-	for _, c := range longest {
+	slices.SortStableFunc(longest, func(a, b *localReplica) int { return weight(b) - weight(a) })
+	for _, rep := range longest {
 		if others() < k.logBytes*3/4 {
 			return
 		}
-		if c == favoured {
+		if rep == favoured {
 			continue
 		}
 		// A snapshot is of no use without the entries that follow it.
-		if !c.beingSent() || c.replica.Log().Bytes() > max(k.logBytes/4, minSpared) {
-			c.replica.ShedLog()
+		if !rep.beingSent() || rep.replica.Log().Bytes() > max(k.logBytes/4, minSpared) {
+			rep.replica.ShedLog()
 		}
 	}
 }
 
 // forgo gives up a log that has become dearer to send than a fresh snapshot, together with any snapshot
 // that it follows. However long a flood of writes lasts, a site then has only the data to catch up on.
-func (k *logKeeper) forgo(c *localCopy) {
-	log, usage := c.replica.Log(), c.size.usage
-	overwritten := c.size.measured && usage.TotalBytes > usage.LiveBytes*5/4 // or else the log is the data
-	if int64(log.Bytes()) < minForgoneThin || !overwritten || !c.replica.Leads() && !k.host.sender.Sending(c.state().ID) {
+func (k *logKeeper) forgo(rep *localReplica) {
+	log, usage := rep.replica.Log(), rep.size.usage
+	overwritten := rep.size.measured && usage.TotalBytes > usage.LiveBytes*5/4 // or else the log is the data
+	if int64(log.Bytes()) < minForgoneThin || !overwritten || !rep.replica.Leads() && !k.host.sender.Sending(rep.state().ID) {
 		return
 	}
 	margin := int64(minForgone)
-	if slices.ContainsFunc(c.state().Plan.Copies, k.host.node.LinkFull) {
+	if slices.ContainsFunc(rep.state().Plan.Replicas, k.host.node.LinkFull) {
 		margin = minForgoneThin
 	}
 	size := usage.LiveBytes + usage.LiveKeys*entryExcess
 	from, saved := log.Base().Index, size // what the log saves sending
 	for d := range k.host.sender.Deliveries() {
-		if d.Group == c.state().ID {
+		if d.Group == rep.state().ID {
 			from, saved = max(from, d.Index), min(size, d.Bytes)
 			break
 		}
 	}
 	last := log.Last().Index
 	owed := float64(log.Bytes()) * float64(last-from) / float64(last-log.Base().Index)
-	if int64(owed) > saved+max(size/8, margin) && !c.leftToOthers() {
+	if int64(owed) > saved+max(size/8, margin) && !rep.leftToOthers() {
 		useless := from + 1
-		if c.replica.Leads() {
-			c.replica.ForgoLog()
+		if rep.replica.Leads() {
+			rep.replica.ForgoLog()
 			useless = log.Base().Index
 		}
-		k.host.sender.Abandon(c.state().ID, useless)
+		k.host.sender.Abandon(rep.state().ID, useless)
 	}
 }
 
 // A catchUp is a copy on another node that needs a snapshot, and then the log that follows it.
 type catchUp struct {
-	leader *localCopy
+	leader *localReplica
 	snapshot.Delivery
 }
 
 // favour returns the one copy, if any, whose log is outside the budget. A copy can catch up only over
 // a link that is quicker than its group's writes, and then less is written during its snapshot than
 // the snapshot holds. So with that much log for one at a time, every copy that can catch up does.
-func (k *logKeeper) favour() *localCopy {
+func (k *logKeeper) favour() *localReplica {
 	h := k.host
 	if k.promising(k.favoured) {
 		return k.favoured.leader
 	}
 	for delivery := range h.sender.Deliveries() {
-		k.favoured = (catchUp{h.copies.byID[delivery.Group], delivery})
+		k.favoured = (catchUp{h.replicas.byID[delivery.Group], delivery})
 		if k.promising(k.favoured) {
 			return k.favoured.leader
 		}

@@ -35,58 +35,58 @@ type merge struct {
 }
 
 // mergeLeft takes a step towards a merge: first onto the nodes of the left neighbour, then the freeze.
-func (c *localCopy) mergeLeft() {
-	h, before := c.host, keyBefore(c.state().Span.Start)
+func (rep *localReplica) mergeLeft() {
+	h, before := rep.host, keyBefore(rep.state().Span.Start)
 	left, known := h.router.Directory.Lookup(before)
-	goal := c.replica.Goal()
-	moved := moveOnto(goal, left.Copies, h.node.Peers.Roster().SiteOf)
-	if known && !slices.Equal(goal.Copies, left.Copies) && !c.mayAimAt(moved) {
+	goal := rep.replica.Goal()
+	moved := moveOnto(goal, left.Replicas, h.node.Peers.Membership().SiteOf)
+	if known && !slices.Equal(goal.Replicas, left.Replicas) && !rep.mayAimAt(moved) {
 		// The controller leaves a merging group alone. This one needs it first, or news of its neighbour.
 		h.router.Locate(before)
 		return
 	}
-	if c.merge.wantedAt == 0 || h.node.Clock.Since(c.merge.wantedAt) > moveTakes {
-		c.merge.wantedSince = h.node.Clock.Now()
+	if rep.merge.wantedAt == 0 || h.node.Clock.Since(rep.merge.wantedAt) > moveTakes {
+		rep.merge.wantedSince = h.node.Clock.Now()
 	}
-	c.merge.wantedAt = h.node.Clock.Now()
+	rep.merge.wantedAt = h.node.Clock.Now()
 	switch {
-	case !known || h.midMove(left.Copies, goal.Copies) && h.node.Clock.Since(c.merge.wantedSince) < moveTakes:
+	case !known || h.midMove(left.Replicas, goal.Replicas) && h.node.Clock.Since(rep.merge.wantedSince) < moveTakes:
 		h.router.Locate(before)
-	case !slices.Equal(goal.Copies, left.Copies):
-		c.replica.SetGoal(moved)
-	case c.merge.thawedAt == 0 || h.node.Clock.Since(c.merge.thawedAt) > thawedFor:
-		c.replica.Freeze()
+	case !slices.Equal(goal.Replicas, left.Replicas):
+		rep.replica.SetGoal(moved)
+	case rep.merge.thawedAt == 0 || h.node.Clock.Since(rep.merge.thawedAt) > thawedFor:
+		rep.replica.Freeze()
 	}
 }
 
 // mayAimAt reports whether a layout is one that the group could reach without falling short of its policy.
-func (c *localCopy) mayAimAt(l plan.Layout) bool {
+func (rep *localReplica) mayAimAt(l plan.Layout) bool {
 	site := func(id plan.NodeID) plan.Condition {
-		return plan.Condition{Site: c.host.node.Peers.Roster().SiteOf(id)}
+		return plan.Condition{Site: rep.host.node.Peers.Membership().SiteOf(id)}
 	}
-	return l.Valid() && c.host.node.Need(c.state().Span).MetBy(l.Voters, site)
+	return l.Valid() && rep.host.node.Need(rep.state().Span).MetBy(l.Voters, site)
 }
 
 // midMove reports whether a neighbour has a second copy in some site where this group has not.
 // Following it there would make a copy that is about to be dropped.
 func (h *Host) midMove(theirs, ours plan.Nodes) bool {
-	roster := h.node.Peers.Roster()
+	members := h.node.Peers.Membership()
 	count := func(nodes plan.Nodes, site plan.Site) int {
-		return len(slices.DeleteFunc(slices.Clone(nodes), func(id plan.NodeID) bool { return roster.SiteOf(id) != site }))
+		return len(slices.DeleteFunc(slices.Clone(nodes), func(id plan.NodeID) bool { return members.SiteOf(id) != site }))
 	}
 	return slices.ContainsFunc(theirs, func(id plan.NodeID) bool {
-		site := roster.SiteOf(id)
+		site := members.SiteOf(id)
 		return count(theirs, site) > max(count(ours, site), 1)
 	})
 }
 
 // moveOnto returns a layout with the same roles in each site, on other nodes. No two voters become one,
 // which would leave the group less able to survive a loss than its policy says.
-func moveOnto(goal plan.Layout, copies plan.Nodes, siteOf func(plan.NodeID) plan.Site) plan.Layout {
+func moveOnto(goal plan.Layout, replicas plan.Nodes, siteOf func(plan.NodeID) plan.Site) plan.Layout {
 	twins := make(map[plan.NodeID]plan.NodeID)
 	var unvoting plan.Nodes // the new copies that no voter has for a twin
-	for _, id := range copies {
-		if goal.Copies.Has(id) {
+	for _, id := range replicas {
+		if goal.Replicas.Has(id) {
 			twins[id] = id
 		}
 		if !goal.Voters.Has(id) {
@@ -94,7 +94,7 @@ func moveOnto(goal plan.Layout, copies plan.Nodes, siteOf func(plan.NodeID) plan
 		}
 	}
 	for _, id := range slices.Concat(goal.Voters, goal.Readers) {
-		candidates := copies
+		candidates := replicas
 		if goal.Voters.Has(id) {
 			candidates = unvoting
 		}
@@ -110,7 +110,7 @@ func moveOnto(goal plan.Layout, copies plan.Nodes, siteOf func(plan.NodeID) plan
 		return moved
 	}
 	return plan.Layout{
-		Protocol: goal.Protocol, Leader: twins[goal.Leader], Copies: copies,
+		Protocol: goal.Protocol, Leader: twins[goal.Leader], Replicas: replicas,
 		Voters: move(goal.Voters), Readers: move(goal.Readers),
 	}
 }
@@ -119,36 +119,36 @@ func moveOnto(goal plan.Layout, copies plan.Nodes, siteOf func(plan.NodeID) plan
 // Only the left neighbour's log can say which, since only it knows whether it has taken the keys.
 // A freeze that a failure holds up is declined meanwhile, so that the thaw can follow it at once.
 // While there is no leader to see to that, every copy does.
-func (c *localCopy) driveMerge() bool {
-	h, state, m := c.host, c.state(), &c.merge
-	epoch, leads := c.replica.FreezesIn(), c.replica.Leads()
+func (rep *localReplica) driveMerge() bool {
+	h, state, m := rep.host, rep.state(), &rep.merge
+	epoch, leads := rep.replica.FreezesIn(), rep.replica.Leads()
 	if epoch == 0 {
 		return false
 	}
-	if !leads && (c.replica.Leader() != 0 || !slices.ContainsFunc(state.Plan.Copies, h.node.Peers.Suspect)) {
+	if !leads && (rep.replica.Leader() != 0 || !slices.ContainsFunc(state.Plan.Replicas, h.node.Peers.Suspect)) {
 		return false
 	}
 	if m.epoch != epoch {
 		*m = merge{wantedAt: m.wantedAt, wantedSince: m.wantedSince, epoch: epoch, since: h.node.Clock.Now()}
 	}
 	if m.declined {
-		if c.replica.Thaw(epoch) {
+		if rep.replica.Thaw(epoch) {
 			m.thawedAt = h.node.Clock.Now()
-			c.desk.LeaderChanged() // the writes that it holds can follow the thaw into the log
+			rep.handler.LeaderChanged() // the writes that it holds can follow the thaw into the log
 		}
 		return true
 	}
 	offer := &wire.Absorb{Key: keyBefore(state.Span.Start), Right: state.Descriptor(), Voters: state.Plan.Voters}
 	offer.Right.Epoch = epoch
 	lacks := func(id plan.NodeID) bool {
-		return !leads || !state.Frozen() || !c.replica.Holds(id, state.FrozenAt.Index)
+		return !leads || !state.Frozen() || !rep.replica.Holds(id, state.FrozenAt.Index)
 	}
 	hopeless := func(id plan.NodeID) bool {
 		return lacks(id) && (h.node.Peers.Suspect(id) || h.node.Peers.StillSlow(id))
 	}
-	if !slices.ContainsFunc(state.Plan.Copies, lacks) {
+	if !slices.ContainsFunc(state.Plan.Replicas, lacks) {
 		offer.FrozenAt = state.FrozenAt
-	} else if h.node.Clock.Since(m.since) < freezeTimeout && !slices.ContainsFunc(state.Plan.Copies, hopeless) {
+	} else if h.node.Clock.Since(m.since) < freezeTimeout && !slices.ContainsFunc(state.Plan.Replicas, hopeless) {
 		return true
 	}
 	if !m.offering {

@@ -76,7 +76,7 @@ func (m *meteredNetwork) announce(logger *slog.Logger, link model.Link) {
 
 // Measure implements control.Env.
 func (e controlEnv) Measure() capacity.Report {
-	m, roster := &e.network, e.node.Peers.Roster()
+	m, members := &e.network, e.node.Peers.Membership()
 	queued := func(p capacity.Path) int { return m.Queued(p.Peer, wire.Lane(p.Lane)) }
-	return m.meter.Read(m.clock.Now(), roster.SiteOf(e.node.Self), roster.SiteOf, queued)
+	return m.meter.Read(m.clock.Now(), members.SiteOf(e.node.Self), members.SiteOf, queued)
 }

@@ -13,21 +13,21 @@ import (
 // a copy of every group, so routing does not cross the ocean. A change of voters alone changes no
 // route, and nobody is told of it.
 
-func (c *localCopy) announce() {
-	h, now := c.host, c.state().Descriptor()
+func (rep *localReplica) announce() {
+	h, now := rep.host, rep.state().Descriptor()
 	h.router.Directory.Learn(now)
-	before := c.announced
-	c.announced = now
+	before := rep.announced
+	rep.announced = now
 	if routesAlike(before, now) {
 		return
 	}
-	c.rerouted = now.Epoch
+	rep.rerouted = now.Epoch
 	news := &wire.Located{Groups: []plan.Descriptor{now}}
-	for _, id := range h.pulse.siteMates() {
+	for _, id := range h.heartbeater.siteMates() {
 		h.tell(id, news)
 	}
-	for _, id := range before.Copies {
-		if !now.Copies.Has(id) && id != h.node.Self {
+	for _, id := range before.Replicas {
+		if !now.Replicas.Has(id) && id != h.node.Self {
 			h.tell(id, news) // it is sent no more entries, so would not hear
 		}
 	}
@@ -36,23 +36,23 @@ func (c *localCopy) announce() {
 // routesAlike reports whether requests are sent the same way by two descriptors. Who reads decides
 // where a read across groups is made.
 func routesAlike(a, b plan.Descriptor) bool {
-	return a.Span == b.Span && slices.Equal(a.Copies, b.Copies) && slices.Equal(a.Readers, b.Readers)
+	return a.Span == b.Span && slices.Equal(a.Replicas, b.Replicas) && slices.Equal(a.Readers, b.Readers)
 }
 
 func (h *Host) tell(id plan.NodeID, news *wire.Located) {
-	h.pulse.counts.Descriptors += len(news.Groups)
+	h.heartbeater.counts.Descriptors += len(news.Groups)
 	h.node.Out.Send(id, wire.Client, news)
 }
 
 // introduce tells a node of this site that has come alive about all this node's copies.
 func (h *Host) introduce(id plan.NodeID) {
-	roster := h.node.Peers.Roster()
-	if !h.node.Peers.Alive(id) || roster.SiteOf(id) != roster.SiteOf(h.node.Self) {
+	members := h.node.Peers.Membership()
+	if !h.node.Peers.Alive(id) || members.SiteOf(id) != members.SiteOf(h.node.Self) {
 		return
 	}
 	news := &wire.Located{}
-	for _, c := range h.copies.ordered {
-		news.Groups = append(news.Groups, c.announced)
+	for _, rep := range h.replicas.ordered {
+		news.Groups = append(news.Groups, rep.announced)
 	}
 	h.tell(id, news)
 }
@@ -71,11 +71,11 @@ func (h *Host) answerLocate(from plan.NodeID, m *wire.Locate) {
 func (h *Host) learn(groups []plan.Descriptor) {
 	for _, news := range groups {
 		h.router.Directory.Learn(news)
-		if news.Copies.Has(h.node.Self) {
+		if news.Replicas.Has(h.node.Self) {
 			continue
 		}
-		for _, c := range h.copies.overlapping(news.Span) {
-			h.discardIfObsolete(c, news)
+		for _, rep := range h.replicas.overlapping(news.Span) {
+			h.discardIfObsolete(rep, news)
 		}
 	}
 }

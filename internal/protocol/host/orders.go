@@ -6,8 +6,8 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
@@ -69,7 +69,7 @@ func (h *Host) Merge(key string, done func(error)) {
 
 // order gets a body to the leader of the group that holds its key, until that says it is done.
 func (h *Host) order(body wire.Body, timeout time.Duration, done func(*wire.Reply, error)) {
-	if !h.pulse.begun() {
+	if !h.heartbeater.begun() {
 		done(nil, kv.ErrUnavailable)
 		return
 	}
@@ -88,32 +88,32 @@ func (h *Host) order(body wire.Body, timeout time.Duration, done func(*wire.Repl
 }
 
 // Obey implements serve.Env.
-func (c *localCopy) Obey(body wire.Body) wire.Reply {
-	state := c.state()
+func (rep *localReplica) Obey(body wire.Body) wire.Reply {
+	state := rep.state()
 	done := wire.Reply{Outcome: group.Outcome{Status: group.Done}}
 	switch order := body.(type) {
 	case *wire.Inspect:
-		c.host.consistency.request(c, order.Check)
-		status := c.status()
+		rep.host.consistency.request(rep, order.Check)
+		status := rep.status()
 		if order.Explain {
-			status.Explanation = c.host.controller.Explain(state.ID)
+			status.Explanation = rep.host.controller.Explain(state.ID)
 		}
 		if order.Partner {
-			status.Partner = c.host.controller.Partner(state.ID)
+			status.Partner = rep.host.controller.Partner(state.ID)
 		}
 		return wire.Reply{Status: status}
 	case *wire.Split:
 		if state.Span.Start == order.Key && !state.Frozen() {
 			return done
 		}
-		c.replica.Split(order.Key)
+		rep.replica.Split(order.Key)
 	case *wire.Merge:
 		if state.Span.Start != order.Key {
 			return done
 		}
-		c.mergeLeft()
+		rep.mergeLeft()
 	case *wire.Absorb:
-		if c.replica.Absorb(order) {
+		if rep.replica.Absorb(order) {
 			return wire.Reply{Outcome: group.Outcome{Status: group.Refused}}
 		}
 		if state.Right != order.Right.Group {
@@ -125,8 +125,8 @@ func (c *localCopy) Obey(body wire.Body) wire.Reply {
 
 // departing reports whether a node's copies have yet to be moved or rebuilt elsewhere.
 func (h *Host) departing(id plan.NodeID) bool {
-	member, _ := h.node.Peers.Roster().Member(id)
-	return member.Standing == roster.Removed
+	member, _ := h.node.Peers.Membership().Member(id)
+	return member.Standing == membership.Removed
 }
 
 // Explain is Inspect, with the leader's reasons for the group's plan.
@@ -136,8 +136,8 @@ func (h *Host) Explain(key string, done func(wire.GroupStatus, error)) {
 
 // SetGoal sends the group that holds key to a layout, if this node leads it. It reports whether it did.
 func (h *Host) SetGoal(key string, goal func(plan.Layout) plan.Layout) bool {
-	for _, c := range h.copies.overlapping(keys.Point(key)) {
-		return c.replica.SetGoal(goal(c.replica.Goal()))
+	for _, rep := range h.replicas.overlapping(keys.Point(key)) {
+		return rep.replica.SetGoal(goal(rep.replica.Goal()))
 	}
 	return false
 }

@@ -9,15 +9,15 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 )
 
-// prefetchPatience is the longest that an entry is kept for its keys, from when it came.
-const prefetchPatience = 250 * time.Millisecond
+// prefetchTimeout is the longest that an entry is kept for its keys, from when it came.
+const prefetchTimeout = 250 * time.Millisecond
 
 // A prefetcher has the keys of entries looked up off the loop, before they are applied.
 //
 // A node that has fallen behind gets entries that are stable already. If it applied those at once, its
 // loop would look up every key itself, just when it had the least time. So they wait for their keys.
 type prefetcher struct {
-	heldUp []*localCopy // those whose next entry does
+	heldUp []*localReplica // those whose next entry does
 }
 
 // start ends each turn.
@@ -32,38 +32,40 @@ func (p *prefetcher) start(h *Host) {
 
 // release has the copies that are held up try again.
 func (p *prefetcher) release() {
-	for _, c := range p.heldUp {
-		c.heldUp = false
-		if !c.gone {
-			c.Stir()
+	for _, rep := range p.heldUp {
+		rep.heldUp = false
+		if !rep.gone {
+			rep.Schedule()
 		}
 	}
 	p.heldUp = nil
 }
 
 // Appended implements replica.Owner.
-func (c *localCopy) Appended(e *replica.Entry) {
+func (rep *localReplica) Appended(e *replica.Entry) {
 	if _, resolves := e.Command.(*group.Resolve); resolves {
 		return // its keys came with the prepare
 	}
 	for _, span := range e.Footprint.All {
 		if span.IsPoint() {
-			c.host.store.Expect(span.Start)
+			rep.host.store.Expect(span.Start)
 		}
 	}
 }
 
 // Defers implements replica.Owner.
-func (c *localCopy) Defers(e *replica.Entry) bool { return c.awaitsKeys(e) || c.awaitsCheck(e) }
+func (rep *localReplica) Defers(e *replica.Entry) bool {
+	return rep.awaitsKeys(e) || rep.awaitsCheck(e)
+}
 
-func (c *localCopy) awaitsKeys(e *replica.Entry) bool {
-	h := c.host
+func (rep *localReplica) awaitsKeys(e *replica.Entry) bool {
+	h := rep.host
 	fetching := func(span keys.Span) bool { return h.store.Fetching(span.Start) }
-	if h.node.Clock.Since(e.At) > prefetchPatience || !slices.ContainsFunc(e.Footprint.All, fetching) {
+	if h.node.Clock.Since(e.At) > prefetchTimeout || !slices.ContainsFunc(e.Footprint.All, fetching) {
 		return false
 	}
-	if !c.heldUp {
-		c.heldUp, h.prefetcher.heldUp = true, append(h.prefetcher.heldUp, c)
+	if !rep.heldUp {
+		rep.heldUp, h.prefetcher.heldUp = true, append(h.prefetcher.heldUp, rep)
 	}
 	return true
 }

@@ -22,29 +22,29 @@ func (e *heldJobs) Go(work, done func()) { e.jobs = append(e.jobs, work, done) }
 func TestAnEntryWaitsForItsKeysButNotForLong(t *testing.T) {
 	h, env := hostOf(t, group.New(plan.FirstGroup, keys.Users, plan.Quorum, 1)), new(heldJobs)
 	h.env = env
-	c := h.copies.ordered[0]
+	rep := h.replicas.ordered[0]
 	arrive := func(key string) *replica.Entry {
 		e := &replica.Entry{At: h.node.Clock.Now(), Footprint: kv.Footprint{All: keys.Set{keys.Point(keys.User(key))}}}
-		c.Appended(e)
+		rep.Appended(e)
 		h.prefetcher.start(h)
-		if !c.Defers(e) {
+		if !rep.Defers(e) {
 			t.Fatalf("the loop would look up %s itself", key)
 		}
 		return e
 	}
 
 	e := arrive("a")
-	c.stirred = false
+	rep.scheduled = false
 	for _, job := range env.jobs {
 		job()
 	}
-	if c.Defers(e) || !c.stirred {
+	if rep.Defers(e) || !rep.scheduled {
 		t.Error("the entry is not taken up again once its key is cached")
 	}
 
 	e = arrive("b")
-	h.Advance(e.At.Add(prefetchPatience+1), time.Unix(2, 0))
-	if c.Defers(e) {
+	h.Advance(e.At.Add(prefetchTimeout+1), time.Unix(2, 0))
+	if rep.Defers(e) {
 		t.Error("the entry waits for a prefetch that is stuck")
 	}
 }

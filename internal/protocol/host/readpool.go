@@ -43,7 +43,7 @@ type readPool struct {
 type readQueue struct{ waiting, running []*heavyRead }
 
 type heavyRead struct {
-	call      *serve.Call
+	call      *serve.Request
 	view      *mvcc.View
 	work      readWork
 	done      func(wire.Reply)
@@ -52,12 +52,12 @@ type heavyRead struct {
 }
 
 func (r *heavyRead) large() bool {
-	txn := r.call.Request.Reads()
+	txn := r.call.Message.Reads()
 	return txn != nil && txn.Large()
 }
 
 func (r *heavyRead) keyWeight() int {
-	if txn := r.call.Request.Reads(); txn != nil {
+	if txn := r.call.Message.Reads(); txn != nil {
 		return txn.KeyWeight()
 	}
 	return 1
@@ -74,8 +74,8 @@ func (r *heavyRead) stop() {
 	r.view.Stop()
 }
 
-func (p *readPool) run(h *Host, call *serve.Call, work readWork, done func(wire.Reply)) {
-	p.short.add(&heavyRead{call: call, view: h.store.View(), work: work, done: done})
+func (p *readPool) run(h *Host, req *serve.Request, work readWork, done func(wire.Reply)) {
+	p.short.add(&heavyRead{call: req, view: h.store.View(), work: work, done: done})
 	p.next(h)
 }
 
@@ -191,15 +191,15 @@ func (p *readPool) finish(h *Host, read *heavyRead, reply wire.Reply, err error)
 
 // withdraw stops the work for a request that its sender no longer waits for.
 func (h *Host) withdraw(from plan.NodeID, m *wire.Withdraw) {
-	if c := h.copies.holding(keys.Set{keys.Point(m.Key)}); c != nil {
-		c.desk.Withdraw(from, m.Call)
+	if rep := h.replicas.holding(keys.Set{keys.Point(m.Key)}); rep != nil {
+		rep.handler.Withdraw(from, m.ID)
 	}
-	h.readers.short.withdraw(from, m.Call)
-	h.readers.long.withdraw(from, m.Call)
+	h.readers.short.withdraw(from, m.ID)
+	h.readers.long.withdraw(from, m.ID)
 }
 
 func (q *readQueue) withdraw(from plan.NodeID, call uint64) {
-	meant := func(r *heavyRead) bool { return r.call.Request.Call == call && r.call.From == from }
+	meant := func(r *heavyRead) bool { return r.call.Message.ID == call && r.call.From == from }
 	for _, read := range q.running {
 		if meant(read) {
 			read.stop()
@@ -214,14 +214,14 @@ func (q *readQueue) withdraw(from plan.NodeID, call uint64) {
 }
 
 // Evaluate implements serve.Env.
-func (c *localCopy) Evaluate(
-	call *serve.Call, spans []keys.Span, effort serve.Effort, work readWork, done func(wire.Reply),
+func (rep *localReplica) Evaluate(
+	req *serve.Request, spans []keys.Span, effort serve.Effort, work readWork, done func(wire.Reply),
 ) {
-	h := c.host
+	h := rep.host
 	var store serve.Store = h.store.Warm()
 	switch {
 	case effort == serve.Heavy || h.stepsLeft < 0: // a few keys can have a lot of bytes
-		h.readers.run(h, call, work, done)
+		h.readers.run(h, req, work, done)
 		return
 	case effort == serve.Urgent:
 		store = h.store

@@ -40,8 +40,8 @@ func scanAll(store serve.Store) error {
 // read starts a read, runs every job that ends, and reports whether the read has been answered.
 func (e *slowJobs) read(scans int) (answered bool) {
 	h := e.host
-	call := serve.NewCall(1, &wire.Request{Body: &wire.Read{Txn: new(kv.Txn)}}, h.node.Clock.Now())
-	h.readers.run(h, call, func(store serve.Store) (_ wire.Reply, err error) {
+	req := serve.NewRequest(1, &wire.Request{Body: &wire.Read{Txn: new(kv.Txn)}}, h.node.Clock.Now())
+	h.readers.run(h, req, func(store serve.Store) (_ wire.Reply, err error) {
 		for i := 0; i < scans && err == nil; i++ {
 			err = scanAll(store)
 		}

@@ -9,8 +9,8 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
@@ -31,13 +31,13 @@ func (h *Host) Assist(request *recovery.Request, done func(*recovery.Report, err
 	finish := func(err error) { done(nil, err) }
 	switch {
 	case request.Fence != nil:
-		if merged := roster.Merge(h.node.Peers.Roster(), request.Fence); h.setRoster(merged) {
+		if merged := membership.Merge(h.node.Peers.Membership(), request.Fence); h.setMembership(merged) {
 			h.env.Adopt(merged)
 		}
 		finish(nil)
 	case len(request.Seal)+len(request.Exhaust)+len(request.Force) == 0:
 		done(h.reportForRecovery(request.From), nil)
-	case !h.pulse.begun():
+	case !h.heartbeater.begun():
 		finish(errors.New("the node is on probation"))
 	case len(request.Seal) > 0:
 		for _, seal := range request.Seal {
@@ -55,14 +55,14 @@ func (h *Host) Assist(request *recovery.Request, done func(*recovery.Report, err
 func (h *Host) reportForRecovery(from string) *recovery.Report {
 	n := &h.node
 	report := &recovery.Report{
-		Node: n.Self, Ready: h.pulse.begun(), Roster: n.Peers.Roster(), Reading: max(n.Clock.Reading(), n.Clock.Newest()),
+		Node: n.Self, Ready: h.heartbeater.begun(), Membership: n.Peers.Membership(), Reading: max(n.Clock.Reading(), n.Clock.Newest()),
 	}
 	if from == "" {
 		for _, d := range h.Directory(keys.Span{Start: keys.System.Start, End: keys.Users.End}) {
 			report.Epoch = max(report.Epoch, d.Epoch)
 		}
 		for id, header := range n.Logs.Headers() {
-			if h.copies.byID[id] == nil {
+			if h.replicas.byID[id] == nil {
 				dropped := header.Commit > 0 || header.Removed > 0
 				report.Absent = append(report.Absent, recovery.Absent{Group: id, Term: header.Term, Dropped: dropped})
 			}
@@ -73,27 +73,27 @@ func (h *Host) reportForRecovery(from string) *recovery.Report {
 		}
 	}
 	size := 0
-	for _, c := range h.copies.ordered[h.copies.after(from):] {
+	for _, rep := range h.replicas.ordered[h.replicas.after(from):] {
 		if size >= maxReported {
-			report.Next = c.state().Span.Start
+			report.Next = rep.state().Span.Start
 			break
 		}
-		described := c.describe()
-		report.Replicas, size = append(report.Replicas, described), size+1+len(described.Votes)
+		described := rep.describe()
+		report.Replicas, size = append(report.Replicas, described), size+1+len(described.PrepareRecords)
 	}
 	return report
 }
 
-func (c *localCopy) describe() recovery.Replica {
-	r, state := c.replica, c.state()
+func (rep *localReplica) describe() recovery.Replica {
+	r, state := rep.replica, rep.state()
 	described := recovery.Replica{
-		Node: c.host.node.Self, Group: state.ID, Right: state.Right, Span: state.Span, Epoch: state.Plan.Epoch,
-		Declined: state.Declined, Quarantined: state.Quarantined, Leads: r.FirstToKnow(),
+		Node: rep.host.node.Self, Group: state.ID, Right: state.Right, Span: state.Span, Epoch: state.Plan.Epoch,
+		Declined: state.Declined, Diverged: state.Diverged, Leads: r.FirstToKnow(),
 		Term: r.Term(), Applied: state.Applied, Committed: r.Log().At(max(r.Log().Header().Commit, state.Applied.Index)),
-		Plans: []plan.Plan{*state.Plan}, Revision: cmp.Or(c.exhaustedAt, state.Revision), Floor: state.Revision,
+		Plans: []plan.Plan{*state.Plan}, Revision: cmp.Or(rep.exhaustedAt, state.Closed), Closed: state.Closed,
 	}
-	for v := range state.Votes() {
-		described.Votes = append(described.Votes, recovery.Vote{
+	for v := range state.PrepareRecords() {
+		described.PrepareRecords = append(described.PrepareRecords, recovery.PrepareRecord{
 			Request: v.Request, Keys: v.Keys, Outcome: v.Outcome, Everywhere: v.Everywhere, Born: v.Age.Born,
 		})
 	}
@@ -122,24 +122,24 @@ func describeTail(described *recovery.Replica, entries []*replica.Entry) {
 			described.FrozenIn = 0
 		case *group.Prepare:
 			outcome := group.Outcome{Status: group.Prepared, Revision: e.Stamp}
-			described.Votes = append(described.Votes, recovery.Vote{
+			described.PrepareRecords = append(described.PrepareRecords, recovery.PrepareRecord{
 				Request: command.ID(), Keys: e.Footprint.All, Outcome: outcome,
 				Everywhere: command.Everywhere, Born: command.Age.Born,
 			})
 		case *group.Resolve:
 			if command.Revision != 0 {
 				outcome := group.Outcome{Status: group.Done, Revision: command.Revision, Verdicts: command.Verdicts}
-				described.Votes = append(described.Votes, recovery.Vote{Request: command.Request, Outcome: outcome})
+				described.PrepareRecords = append(described.PrepareRecords, recovery.PrepareRecord{Request: command.Request, Outcome: outcome})
 			}
 		}
 	}
 }
 
 func (h *Host) seal(seal recovery.Seal) {
-	if c := h.copies.byID[seal.Group]; c != nil {
-		c.replica.Seal(seal.Term)
-		c.noteSeal()
-		c.Stir()
+	if rep := h.replicas.byID[seal.Group]; rep != nil {
+		rep.replica.Seal(seal.Term)
+		rep.noteSeal()
+		rep.Schedule()
 	} else if header := h.node.Logs.Header(seal.Group); header.Term < seal.Term {
 		header.Term, header.Vote = seal.Term, 0
 		h.node.Logs.SetHeader(seal.Group, header)
@@ -147,23 +147,23 @@ func (h *Host) seal(seal recovery.Seal) {
 }
 
 // noteSeal takes a replica out of service once it is sealed. Its calls are sent elsewhere, and it gets no more.
-func (c *localCopy) noteSeal() {
-	if c.sealed || !c.replica.Sealed() {
+func (rep *localReplica) noteSeal() {
+	if rep.sealed || !rep.replica.Sealed() {
 		return
 	}
-	old := c.desk
-	c.sealed, c.desk = true, serve.NewDesk(&c.host.node, c.replica, c)
+	old := rep.handler
+	rep.sealed, rep.handler = true, serve.NewHandler(&rep.host.node, rep.replica, rep)
 	old.Close()
 }
 
 func (h *Host) exhaust(orders []recovery.Exhaust) error {
 	for _, order := range orders {
-		c := h.copies.byID[order.Group]
-		if c == nil || !c.sealed || c.replica.Log().Last() != order.Last {
+		rep := h.replicas.byID[order.Group]
+		if rep == nil || !rep.sealed || rep.replica.Log().Last() != order.Last {
 			return errReplicaChanged
 		}
-		c.exhaustedAt = cmp.Or(c.exhaustedAt, c.state().Revision)
-		if err := c.replica.Exhaust(order.Committed); err != nil {
+		rep.exhaustedAt = cmp.Or(rep.exhaustedAt, rep.state().Closed)
+		if err := rep.replica.Exhaust(order.Committed); err != nil {
 			h.fail(fmt.Errorf("group %d: %w", order.Group, err))
 			return err
 		}
@@ -212,7 +212,7 @@ func (h *Host) force(orders []recovery.Force, done func(error)) {
 // rebuild gives the store the groups that one order makes, and takes their source off the shelf. This
 // sets a plan without the checks on a change of voters, which are what a lost majority can never pass.
 func (h *Host) rebuild(order recovery.Force) (installation, []*group.State, error) {
-	c, source, err := h.sourceOf(order)
+	rep, source, err := h.sourceOf(order)
 	if err != nil {
 		return installation{}, nil, err
 	}
@@ -229,11 +229,11 @@ func (h *Host) rebuild(order recovery.Force) (installation, []*group.State, erro
 		dropped = dropped.Without(keys.Set{part.Span})
 	}
 	change.Clear = dropped
-	if c != nil {
+	if rep != nil {
 		if _, kept := change.States[source.ID]; !kept {
 			change.Forget = []plan.GroupID{source.ID}
 		}
-		h.unshelve(c)
+		h.removeReplica(rep)
 	}
 	if err := h.store.Save(change); err != nil {
 		h.fail(err)
@@ -247,21 +247,21 @@ func (h *Host) rebuild(order recovery.Force) (installation, []*group.State, erro
 }
 
 // sourceOf returns the replica that an order starts from, if there is one, and its state.
-func (h *Host) sourceOf(order recovery.Force) (*localCopy, *group.State, error) {
-	c, first := h.copies.byID[order.Source], order.Parts[0]
+func (h *Host) sourceOf(order recovery.Force) (*localReplica, *group.State, error) {
+	rep, first := h.replicas.byID[order.Source], order.Parts[0]
 	var source *group.State
 	switch {
 	case order.Source == 0 && h.node.Logs.Header(first.Group).Term == order.Applied.Term &&
-		len(h.copies.overlapping(first.Span)) == 0:
+		len(h.replicas.overlapping(first.Span)) == 0:
 		source = group.New(first.Group, first.Span, plan.Quorum, h.node.Self)
-	case c != nil && c.sealed && c.state().Applied == order.Applied && len(c.replica.Unapplied()) == 0:
-		source = c.state()
+	case rep != nil && rep.sealed && rep.state().Applied == order.Applied && len(rep.replica.Unapplied()) == 0:
+		source = rep.state()
 	default:
 		return nil, nil, errReplicaChanged
 	}
 	for _, part := range order.Parts {
-		other := h.copies.byID[part.Group]
-		if other != nil && other != c || !source.Span.Covers(part.Span) ||
+		other := h.replicas.byID[part.Group]
+		if other != nil && other != rep || !source.Span.Covers(part.Span) ||
 			h.node.Logs.Header(part.Group).Term >= order.Start.Term {
 			return nil, nil, errReplicaChanged
 		}
@@ -269,10 +269,10 @@ func (h *Host) sourceOf(order recovery.Force) (*localCopy, *group.State, error) 
 	if h.installer.busy(keys.Set{source.Span}) {
 		return nil, nil, errors.New("a replica's keys are being swept or replaced")
 	}
-	return c, source, nil
+	return rep, source, nil
 }
 
-func (h *Host) concede(state *group.State, commits []recovery.Vote) error {
+func (h *Host) concede(state *group.State, commits []recovery.PrepareRecord) error {
 	for _, v := range commits {
 		if err := state.Concede(h.store, v.Request, v.Everywhere, v.Outcome); err != nil {
 			return err
@@ -292,20 +292,20 @@ func (h *Host) witnessForced(state *group.State, command group.Command) {
 // restart makes a state the first of a group in a new era. Its goal has the learners vote, so that it
 // depends on one disk only until they have their snapshots.
 func restart(state *group.State, order recovery.Force, part recovery.Part, self plan.NodeID) {
-	old, copies := state.Plan, part.Learners.With(self)
-	goal := plan.Layout{Protocol: old.Goal.Protocol, Leader: self, Copies: copies, Voters: copies}
+	old, replicas := state.Plan, part.Learners.With(self)
+	goal := plan.Layout{Protocol: old.Goal.Protocol, Leader: self, Replicas: replicas, Voters: replicas}
 	if goal.Protocol != plan.Quorum {
 		goal.Readers = plan.Nodes{self}
 	}
 	state.Plan = &plan.Plan{
-		Epoch: order.Epoch, Copies: copies, Voters: plan.Nodes{self}, Goal: goal, Switches: old.Switches,
+		Epoch: order.Epoch, Replicas: replicas, Voters: plan.Nodes{self}, Goal: goal, Switches: old.Switches,
 	}
 	if state.Right != part.Right {
 		state.Declined = 0
 	}
 	state.ID, state.Right, state.Applied = part.Group, part.Right, order.Start
-	state.Revision = max(state.Revision, order.Floor)
-	state.LastWrite = state.Revision // so that no answer has a lower revision than a lost write had
+	state.Closed = max(state.Closed, order.Closed)
+	state.LastWrite = state.Closed // so that no answer has a lower revision than a lost write had
 	state.FrozenAt, state.SplitAt = group.Position{}, group.Position{}
-	state.Quarantined, state.Secondhand, state.Comparison = false, false, group.Comparison{}
+	state.Diverged, state.Secondhand, state.Comparison = false, false, group.Comparison{}
 }

@@ -17,48 +17,48 @@ const (
 // Report describes up to limit of this node's replicas in span, and returns the rest of the span. It
 // needs no other node, and answers during probation too.
 func (h *Host) Report(span keys.Span, limit int) (replicas []wire.ReplicaStatus, rest keys.Span) {
-	for _, c := range h.copies.ordered[h.copies.after(span.Start):] {
-		start := c.state().Span.Start
+	for _, rep := range h.replicas.ordered[h.replicas.after(span.Start):] {
+		start := rep.state().Span.Start
 		if start >= span.End {
 			break
 		}
 		if len(replicas) == limit {
 			return replicas, keys.Span{Start: start, End: span.End}
 		}
-		replicas = append(replicas, c.report())
+		replicas = append(replicas, rep.report())
 	}
 	return replicas, keys.Span{}
 }
 
-func (c *localCopy) report() wire.ReplicaStatus {
-	r, state := c.replica, c.state()
+func (rep *localReplica) report() wire.ReplicaStatus {
+	r, state := rep.replica, rep.state()
 	s := wire.ReplicaStatus{
-		Node: c.host.node.Self, Leads: r.Leads(), Term: r.Term(),
+		Node: rep.host.node.Self, Leads: r.Leads(), Term: r.Term(),
 		Last: r.Log().Last(), Committed: r.Log().Header().Commit, Applied: state.Applied,
 	}
 	if s.Leads {
-		s.GroupStatus, s.Overdue = *c.status(), c.overdueLocks()
+		s.GroupStatus, s.Overdue = *rep.status(), rep.overdueLocks()
 		return s
 	}
 	s.GroupStatus = wire.GroupStatus{
 		Descriptor: state.Descriptor(), Plan: *state.Plan, Leader: r.Leader(),
-		Switching: !state.Plan.Reached(state.Plan.Goal.Leader), Usage: c.usage(), Blocker: c.blocker(),
+		Switching: !state.Plan.Reached(state.Plan.Goal.Leader), Usage: rep.usage(), Blocker: rep.blocker(),
 	}
 	return s
 }
 
 // overdueLocks may name more keys than are locked: past a bound, one wide lock stands for all the rest.
-func (c *localCopy) overdueLocks() (locks []wire.OverdueLock) {
+func (rep *localReplica) overdueLocks() (locks []wire.OverdueLock) {
 	var writes, everywhere []keys.Span
 	spans := 0
-	for _, vote := range c.state().Locks() {
-		if c.host.node.Clock.Age(vote.Revision) < overdueAfter || len(vote.Writes()) == 0 {
+	for _, record := range rep.state().Locks() {
+		if rep.host.node.Clock.Age(record.Revision) < overdueAfter || len(record.Writes()) == 0 {
 			continue
 		}
-		if spans += len(vote.Writes()) + len(vote.Everywhere); spans <= maxOverdueSpans {
-			locks = append(locks, wire.OverdueLock{Writes: vote.Writes(), Everywhere: vote.Everywhere})
+		if spans += len(record.Writes()) + len(record.Everywhere); spans <= maxOverdueSpans {
+			locks = append(locks, wire.OverdueLock{Writes: record.Writes(), Everywhere: record.Everywhere})
 		} else {
-			writes, everywhere = append(writes, vote.Writes().Bounds()), append(everywhere, vote.Everywhere.Bounds())
+			writes, everywhere = append(writes, record.Writes().Bounds()), append(everywhere, record.Everywhere.Bounds())
 		}
 	}
 	if len(writes) > 0 {

@@ -18,27 +18,27 @@ import (
 // checkDisk ends probation, and then the checks of new replicas, once enough peers have been heard.
 func (h *Host) checkDisk() {
 	peers := h.node.Peers
-	if peers.OnProbation() {
+	if peers.InRollbackCheck() {
 		peers.Acquit(h.quorate)
 	}
-	if h.diskTrusted || peers.OnProbation() || len(peers.Unconfirmed()) > 0 {
+	if h.diskTrusted || peers.InRollbackCheck() || len(peers.Unconfirmed()) > 0 {
 		return
 	}
 	h.node.Leases.RefusalsRecovered()
 	// With every peer's word, the disk can lack only the last moments before a crash. Any group that was
 	// made in those has split from one that the disk does have.
-	unchecked := func(c *localCopy) bool { return !c.replica.RollbackCheck().Passed() }
-	h.diskTrusted = len(h.installer.underWay) == 0 && !slices.ContainsFunc(h.copies.ordered, unchecked) && h.accountForKeys()
+	unchecked := func(rep *localReplica) bool { return !rep.replica.RollbackCheck().Passed() }
+	h.diskTrusted = len(h.installer.underWay) == 0 && !slices.ContainsFunc(h.replicas.ordered, unchecked) && h.accountForKeys()
 }
 
 // accountForKeys reports whether each key that the node had at boot is in one of its replicas, or in a group
 // that it is no part of. A snapshot can skip a split, and the node may then have forgotten the other half.
 func (h *Host) accountForKeys() bool {
-	h.doubted = h.doubted.Without(h.copies.spans())
+	h.doubted = h.doubted.Without(h.replicas.spans())
 	for len(h.doubted) > 0 {
 		key := h.doubted[0].Start
 		d, known := h.router.Directory.Lookup(key)
-		if !known || d.Copies.Has(h.node.Self) {
+		if !known || d.Replicas.Has(h.node.Self) {
 			h.router.Locate(key)
 			return false
 		}
@@ -48,10 +48,10 @@ func (h *Host) accountForKeys() bool {
 }
 
 // spans returns the keys of all the copies.
-func (s *shelf) spans() keys.Set {
+func (s *replicaSet) spans() keys.Set {
 	spans := make([]keys.Span, len(s.ordered))
-	for i, c := range s.ordered {
-		spans[i] = c.state().Span
+	for i, rep := range s.ordered {
+		spans[i] = rep.state().Span
 	}
 	return keys.NewSet(spans...)
 }
@@ -64,7 +64,7 @@ func (s *shelf) spans() keys.Set {
 // come out lower, groups refuse this node's writes until it restarts, which costs only time.
 func (h *Host) incarnation() plan.Session {
 	const timeBits, tickBits = 20, 18
-	return h.pulse.session<<timeBits | plan.Session(h.node.Clock.Reading()>>tickBits)%(1<<timeBits)
+	return h.heartbeater.session<<timeBits | plan.Session(h.node.Clock.Reading()>>tickBits)%(1<<timeBits)
 }
 
 // DiskTrusted reports whether every peer has accepted this boot, and every replica has passed its check.
@@ -106,10 +106,10 @@ func (h *Host) quorate() bool {
 		}
 		return count
 	}
-	for _, c := range h.copies.ordered {
-		if copies := c.state().Plan.Copies; confirmed(copies) >= copies.Majority() {
+	for _, rep := range h.replicas.ordered {
+		if replicas := rep.state().Plan.Replicas; confirmed(replicas) >= replicas.Majority() {
 			return true
 		}
 	}
-	return len(h.copies.ordered) == 0 && confirmed(h.node.Peers.Linked()) > 0
+	return len(h.replicas.ordered) == 0 && confirmed(h.node.Peers.Linked()) > 0
 }

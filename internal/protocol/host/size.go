@@ -15,21 +15,21 @@ import (
 
 // size is what a copy knows of how much it holds.
 type size struct {
-	usage     mvcc.Usage // as last measured
-	measured  bool
-	written   int64 // since then
-	garbage   int64 // written before then, and since old versions were last collected
-	deleted   bool  // since it was last measured; the size of a delete says nothing of the garbage that it makes
-	scans     int   // the entries with ranges that it has applied
-	reclaimed bool  // its last sweep was on a full disk, and so left no dropped version taking room
-	sweptAt   clock.Instant
-	orphansAt clock.Instant
+	usage       mvcc.Usage // as last measured
+	measured    bool
+	written     int64 // since then
+	garbage     int64 // written before then, and since old versions were last collected
+	deleted     bool  // since it was last measured; the size of a delete says nothing of the garbage that it makes
+	scans       int   // the entries with ranges that it has applied
+	reclaimed   bool  // its last sweep was on a full disk, and so left no dropped version taking room
+	collectedAt clock.Instant
+	orphansAt   clock.Instant
 }
 
 func (s size) halve() (left, right size) {
 	u := s.usage
 	half := size{usage: mvcc.Usage{LiveBytes: u.LiveBytes / 2, LiveKeys: u.LiveKeys / 2, TotalBytes: u.TotalBytes / 2}}
-	half.written, half.garbage, half.deleted, half.sweptAt = s.written/2, s.garbage/2, s.deleted, s.sweptAt
+	half.written, half.garbage, half.deleted, half.collectedAt = s.written/2, s.garbage/2, s.deleted, s.collectedAt
 	return half, half
 }
 
@@ -61,9 +61,9 @@ func (s *size) note(e *replica.Entry) (save bool) {
 	return s.scans%scansPerSave == 0
 }
 
-func (c *localCopy) usage() wire.Usage {
-	u := c.size.usage
-	return wire.Usage{LiveBytes: u.LiveBytes, LiveKeys: u.LiveKeys, TotalBytes: u.TotalBytes + c.size.written}
+func (rep *localReplica) usage() wire.Usage {
+	u := rep.size.usage
+	return wire.Usage{LiveBytes: u.LiveBytes, LiveKeys: u.LiveKeys, TotalBytes: u.TotalBytes + rep.size.written}
 }
 
 // inflow measures how fast a group is being written to.

@@ -27,7 +27,7 @@ func (h *Host) SetSpace(s Space) {
 	}
 	full := n.Peers.Full(n.Self)
 	h.store.SetFrugal(full)
-	h.pulse.beatAt = 0 // at full speed, each moment that the leaders do not know costs some of the reserve
+	h.heartbeater.beatAt = 0 // at full speed, each moment that the leaders do not know costs some of the reserve
 	if full {
 		n.Logger.Warn("the disk is nearly full, so this node's groups refuse puts; delete keys and compact, or make room",
 			"free_mib", s.Free>>20, "reserve_mib", s.Reserve()>>20, "total_mib", s.Total>>20)
@@ -50,7 +50,7 @@ func (in *installer) Fits(s snapshot.Snapshot, bytes, promised int64) bool {
 		return true
 	}
 	room := peers.Room()
-	if in.host.copies.byID[s.State.ID] != nil || s.State.ID == plan.SystemGroup {
+	if in.host.replicas.byID[s.State.ID] != nil || s.State.ID == plan.SystemGroup {
 		room = max(room, peers.Space().Free/2)
 	}
 	if bytes > room {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -15,18 +15,18 @@ import (
 
 // Status is a summary of a host.
 type Status struct {
-	Serving  bool // it is past probation, and reaches a majority of the sites
-	SlowDisk bool
-	FullDisk bool
-	Space    Space
-	Newest   kv.Revision
-	Roster   *roster.Roster
-	Requests int // that its clients are waiting for
-	LogBytes int // in memory
-	Peers    []PeerStatus
-	Partners plan.Nodes // the nodes that it shares groups with
-	Awaited  plan.Nodes // those whose word on its disk it is waiting for
-	Link     model.Link // of its site
+	Serving    bool // it is past probation, and reaches a majority of the sites
+	SlowDisk   bool
+	FullDisk   bool
+	Space      Space
+	Newest     kv.Revision
+	Membership *membership.View
+	Requests   int // that its clients are waiting for
+	LogBytes   int // in memory
+	Peers      []PeerStatus
+	Partners   plan.Nodes // the nodes that it shares groups with
+	Awaited    plan.Nodes // those whose word on its disk it is waiting for
+	Link       model.Link // of its site
 	Census
 	Counts
 }
@@ -40,7 +40,7 @@ type Counts struct {
 	// The consistency checks that it has led, by their results.
 	ChecksAgreed, ChecksIncomplete, ChecksMismatched int
 	Hashed                                           int // bytes, for any leader's checks
-	Quarantines                                      int // of its own replicas
+	Divergences                                      int // of its own replicas
 }
 
 // PeerStatus is what a node knows of one that it exchanges heartbeats with.
@@ -54,24 +54,24 @@ type PeerStatus struct {
 }
 
 // Serving reports whether the node takes clients' requests.
-func (h *Host) Serving() bool { return h.pulse.active() && h.node.Peers.Connected() }
+func (h *Host) Serving() bool { return h.heartbeater.active() && h.node.Peers.Connected() }
 
 // Status returns a summary. On a node with very many copies, their census may be a second or so old.
 func (h *Host) Status() Status {
 	n := &h.node
 	s := Status{
-		Serving: h.Serving(), Newest: n.Clock.Newest(), Roster: n.Peers.Roster(), Census: h.copies.census(),
-		Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(), Counts: h.pulse.counts, SlowDisk: n.Peers.Slow(n.Self),
-		Partners: h.pulse.partners, FullDisk: n.Peers.Full(n.Self), Space: n.Peers.Space(), Link: h.controller.Link(),
+		Serving: h.Serving(), Newest: n.Clock.Newest(), Membership: n.Peers.Membership(), Census: h.replicas.census(),
+		Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(), Counts: h.heartbeater.counts, SlowDisk: n.Peers.Slow(n.Self),
+		Partners: h.heartbeater.partners, FullDisk: n.Peers.Full(n.Self), Space: n.Peers.Space(), Link: h.controller.Link(),
 	}
 	s.Awaited = h.witnessesAwaited(s.Blocked)
-	if b := h.blocker(); b.Kind != 0 && s.Copies == 0 {
+	if b := h.blocker(); b.Kind != 0 && s.Replicas == 0 {
 		s.Blocked = []Blocked{{Blocker: b}}
 	}
 	for _, id := range n.Peers.Linked() {
 		s.Peers = append(s.Peers, PeerStatus{
 			ID: id, Alive: n.Peers.Alive(id), Slow: n.Peers.Slow(id), Flapping: n.Peers.Flapping(id), RTT: n.Peers.RTT(id),
-			Via: h.pulse.ways.Via(id), Full: n.Peers.Full(id),
+			Via: h.heartbeater.ways.Via(id), Full: n.Peers.Full(id),
 		})
 	}
 	return s
@@ -79,38 +79,38 @@ func (h *Host) Status() Status {
 
 // A Census is a count of a node's copies.
 type Census struct {
-	Copies, Leaders, Readers, Leaderless int
-	ByProtocol                           map[plan.Protocol]int // the groups that it leads; never modified
-	LeadsSystem                          bool
-	Locks                                int
-	Blocked                              []Blocked // never modified
+	Replicas, Leaders, Readers, Leaderless int
+	ByProtocol                             map[plan.Protocol]int // the groups that it leads; never modified
+	LeadsSystem                            bool
+	Locks                                  int
+	Blocked                                []Blocked // never modified
 }
 
 // census looks at every copy, so with very many it does so less often than it is asked.
-func (s *shelf) census() Census {
-	const many, restPerCopy = 256, 500 * time.Microsecond
-	if n := len(s.ordered); n > many && s.clock.Since(s.countedAt) < time.Duration(n)*restPerCopy {
+func (s *replicaSet) census() Census {
+	const many, restPerReplica = 256, 500 * time.Microsecond
+	if n := len(s.ordered); n > many && s.clock.Since(s.countedAt) < time.Duration(n)*restPerReplica {
 		return s.counted
 	}
-	count := Census{Copies: len(s.ordered), ByProtocol: make(map[plan.Protocol]int)}
-	for _, c := range s.ordered {
-		state := c.state()
+	count := Census{Replicas: len(s.ordered), ByProtocol: make(map[plan.Protocol]int)}
+	for _, rep := range s.ordered {
+		state := rep.state()
 		switch {
-		case state.Quarantined:
-		case c.replica.Leader() == 0:
+		case state.Diverged:
+		case rep.replica.Leader() == 0:
 			count.Leaderless++
-		case !c.replica.Leads():
+		case !rep.replica.Leads():
 		case state.ID == plan.SystemGroup:
 			count.LeadsSystem = true
 		default:
 			count.Leaders++
 			count.ByProtocol[state.Plan.Goal.Protocol]++
 		}
-		if c.replica.Reads() {
+		if rep.replica.Reads() {
 			count.Readers++
 		}
 		count.Locks += len(state.Locks())
-		count.noteBlocker(c.blocker(), state.ID)
+		count.noteBlocker(rep.blocker(), state.ID)
 	}
 	s.counted, s.countedAt = count, s.clock.Now()
 	return count
@@ -118,9 +118,9 @@ func (s *shelf) census() Census {
 
 // Replicas returns the node's copies in key order, to be looked at and no more.
 func (h *Host) Replicas() []*replica.Replica {
-	replicas := make([]*replica.Replica, len(h.copies.ordered))
-	for i, c := range h.copies.ordered {
-		replicas[i] = c.replica
+	replicas := make([]*replica.Replica, len(h.replicas.ordered))
+	for i, rep := range h.replicas.ordered {
+		replicas[i] = rep.replica
 	}
 	return replicas
 }
@@ -131,13 +131,13 @@ func (h *Host) Switches() []wire.Switch { return h.controller.Switches() }
 // Led looks at up to limit of this node's copies, starting at a key, and describes those that it
 // leads. It also returns the key to go on from, or "" if there are no more.
 func (h *Host) Led(from string, limit int) (led []wire.GroupStatus, next string) {
-	copies := h.copies.ordered[h.copies.after(from):]
-	if len(copies) > limit {
-		copies, next = copies[:limit], copies[limit].state().Span.Start
+	replicas := h.replicas.ordered[h.replicas.after(from):]
+	if len(replicas) > limit {
+		replicas, next = replicas[:limit], replicas[limit].state().Span.Start
 	}
-	for _, c := range copies {
-		if c.replica.Leads() {
-			led = append(led, *c.status())
+	for _, rep := range replicas {
+		if rep.replica.Leads() {
+			led = append(led, *rep.status())
 		}
 	}
 	return led, next
@@ -148,15 +148,15 @@ func (h *Host) Directory(span keys.Span) []plan.Descriptor {
 	return h.router.Directory.Within(span, 1<<30)
 }
 
-func (c *localCopy) status() *wire.GroupStatus {
-	state := c.state()
-	rebuilding := slices.ContainsFunc(state.Plan.Copies, c.host.departing)
+func (rep *localReplica) status() *wire.GroupStatus {
+	state := rep.state()
+	rebuilding := slices.ContainsFunc(state.Plan.Replicas, rep.host.departing)
 	status := &wire.GroupStatus{
-		Descriptor: state.Descriptor(), Plan: *state.Plan, Leader: c.host.node.Self, Live: c.replica.Live(),
-		Switching: c.replica.Switching() || rebuilding, InForce: c.replica.InForce() && !rebuilding,
-		Usage: c.usage(), Waits: c.host.controller.Waits(state.ID), Comparison: state.Comparison, Blocker: c.blocker(),
+		Descriptor: state.Descriptor(), Plan: *state.Plan, Leader: rep.host.node.Self, Live: rep.replica.Live(),
+		Switching: rep.replica.Switching() || rebuilding, InForce: rep.replica.InForce() && !rebuilding,
+		Usage: rep.usage(), Latencies: rep.host.controller.Latencies(state.ID), Comparison: state.Comparison, Blocker: rep.blocker(),
 	}
-	if newest := c.replica.Newest(); newest != state.Plan {
+	if newest := rep.replica.Newest(); newest != state.Plan {
 		status.Pending = newest
 	}
 	return status

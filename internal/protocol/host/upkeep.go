@@ -19,9 +19,9 @@ const (
 // upkeep visits the copies in turn, to be rid of what the node need not keep: logs, old versions, the
 // votes of coordinators that have died, and copies that have been removed.
 type upkeep struct {
-	host    *Host
-	logs    *logKeeper
-	sweeper *sweeper
+	host *Host
+	logs *logKeeper
+	gc   *garbageCollector
 
 	cursor  int
 	auditAt clock.Instant
@@ -29,22 +29,22 @@ type upkeep struct {
 }
 
 func newUpkeep(h *Host, config Config) *upkeep {
-	return &upkeep{host: h, logs: newLogKeeper(h, config), sweeper: newSweeper(h, config)}
+	return &upkeep{host: h, logs: newLogKeeper(h, config), gc: newGarbageCollector(h, config)}
 }
 
 func (u *upkeep) tick() {
 	h := u.host
-	u.sweeper.sample()
+	u.gc.sample()
 	u.logs.tick()
 	u.audit()
-	for range min(visitsPerTick, len(h.copies.ordered)) {
-		u.cursor = (u.cursor + 1) % len(h.copies.ordered)
-		c := h.copies.ordered[u.cursor]
-		u.forgetOrphans(c)
-		c.inflow.measure(h.node.Clock.Now())
-		u.logs.forgo(c)
-		if u.sweeper.idle() && c.inService() {
-			u.sweeper.sweepIfDue(c)
+	for range min(visitsPerTick, len(h.replicas.ordered)) {
+		u.cursor = (u.cursor + 1) % len(h.replicas.ordered)
+		rep := h.replicas.ordered[u.cursor]
+		u.forgetOrphans(rep)
+		rep.inflow.measure(h.node.Clock.Now())
+		u.logs.forgo(rep)
+		if u.gc.idle() && rep.inService() {
+			u.gc.collectIfDue(rep)
 		}
 	}
 }
@@ -52,33 +52,33 @@ func (u *upkeep) tick() {
 // audit asks some peer where the group of one copy is, taking the copies in turn. A copy that has
 // missed the news of its removal is sent nothing more, and would otherwise stay for ever.
 func (u *upkeep) audit() {
-	n, copies := &u.host.node, u.host.copies.ordered
-	if n.Clock.Now() < u.auditAt || len(copies) == 0 {
+	n, replicas := &u.host.node, u.host.replicas.ordered
+	if n.Clock.Now() < u.auditAt || len(replicas) == 0 {
 		return
 	}
 	u.auditAt, u.audits = n.Clock.Now().Add(auditEvery), u.audits+1
-	if c, peers := copies[u.audits%len(copies)], n.Peers.Linked(); len(peers) > 0 {
-		n.Out.Send(peers[n.Rand.IntN(len(peers))], wire.Client, &wire.Locate{Key: c.state().Span.Start, Alone: true})
+	if rep, peers := replicas[u.audits%len(replicas)], n.Peers.Linked(); len(peers) > 0 {
+		n.Out.Send(peers[n.Rand.IntN(len(peers))], wire.Client, &wire.Locate{Key: rep.state().Span.Start, Alone: true})
 	}
 }
 
 // forgetOrphans drops the votes of coordinators that gave up or have been removed, once every group
 // has resolved them.
-func (u *upkeep) forgetOrphans(c *localCopy) {
+func (u *upkeep) forgetOrphans(rep *localReplica) {
 	now := u.host.node.Clock.Now()
-	if !c.replica.Leads() || now.Sub(c.size.orphansAt) < u.host.node.Knobs.OrphansEvery {
+	if !rep.replica.Leads() || now.Sub(rep.size.orphansAt) < u.host.node.Knobs.OrphansEvery {
 		return
 	}
-	c.size.orphansAt = now
-	for _, node := range slices.Collect(c.state().Senders()) {
-		if u.host.departing(node) && !c.state().Frozen() {
-			c.replica.Propose(&group.Dismiss{Node: node}, kv.Footprint{})
+	rep.size.orphansAt = now
+	for _, node := range slices.Collect(rep.state().Senders()) {
+		if u.host.departing(node) && !rep.state().Frozen() {
+			rep.replica.Propose(&group.Dismiss{Node: node}, kv.Footprint{})
 		}
 	}
-	for _, vote := range c.state().Orphans() {
-		u.host.coordinator.Recover(vote, func() {
-			if !c.gone && c.replica.Leads() {
-				c.replica.Propose(&group.Forget{Request: vote.Request}, kv.Footprint{})
+	for _, record := range rep.state().Orphans() {
+		u.host.coordinator.Recover(record, func() {
+			if !rep.gone && rep.replica.Leads() {
+				rep.replica.Propose(&group.Forget{Request: record.Request}, kv.Footprint{})
 			}
 		})
 	}

@@ -15,10 +15,10 @@ type Knobs struct {
 	// MaxOpen bounds the transactions that a node coordinates at once. It leaves room for a busy node
 	// to ride out a two-second stall without turning anyone away.
 	MaxOpen int
-	// MaxIntake bounds the reads, and the writes, that wait for a node's loop: about a second of work.
-	MaxIntake int
-	// MaxCalls bounds the requests that wait at one replica.
-	MaxCalls int
+	// MaxAdmissionQueue bounds the reads, and the writes, that wait for a node's loop: about a second of work.
+	MaxAdmissionQueue int
+	// MaxRequests bounds the requests that wait at one replica.
+	MaxRequests int
 	// MaxTailEntries bounds the entries that a leader has proposed and not yet applied.
 	MaxTailEntries int
 	// No prepare joins a queue of ShedBehind in which one has waited for ShedAfter. A failure alone can
@@ -38,8 +38,8 @@ type Knobs struct {
 	ResendAfter time.Duration
 	// A request that has got nowhere at a replica for RestartAfter is started again, and then ever more seldom.
 	RestartAfter time.Duration
-	// A replica drops a request after CallLifetime. By then its sender has sent it again, or given up.
-	CallLifetime time.Duration
+	// A replica drops a request after RequestLifetime. By then its sender has sent it again, or given up.
+	RequestLifetime time.Duration
 	// MaxHops bounds how often replicas pass a request on.
 	MaxHops int
 	// MaxDescriptors bounds one answer about where keys are.
@@ -50,8 +50,8 @@ type Knobs struct {
 	// Timeout is how long a transaction is tried for.
 	Timeout time.Duration
 	// MaxWidth bounds the groups of a transaction that writes. Its locks last until its last vote is in, so
-	// it asks for VoteWindow of them at once, which is all of them unless groups have just split.
-	MaxWidth, VoteWindow int
+	// it asks for PrepareWindow of them at once, which is all of them unless groups have just split.
+	MaxWidth, PrepareWindow int
 	// A lock that has outlived its coordinator's round trips by AbandonedAfter is taken for abandoned, or by
 	// NeglectedAfter if the coordinator is known to be alive. A wrong guess costs the transaction one
 	// attempt, and it gets more time on the next.
@@ -62,8 +62,8 @@ type Knobs struct {
 	LostAfter time.Duration
 	// MaxRecoveries bounds the abandoned transactions that one node is finishing at a time.
 	MaxRecoveries int
-	// MaxPursuits bounds the transactions whose other votes one leader is collecting.
-	MaxPursuits int
+	// MaxEarlyResolutions bounds the transactions whose other votes one leader is collecting.
+	MaxEarlyResolutions int
 	// OrphansEvery is how often a leader drops the votes of coordinators that are gone.
 	OrphansEvery time.Duration
 
@@ -110,32 +110,32 @@ const DefaultTimeout = 8 * time.Second
 // Default returns the values of production.
 func Default() Knobs {
 	return Knobs{
-		MaxOpen:        24_000,
-		MaxIntake:      32_768,
-		MaxCalls:       20_000,
-		MaxTailEntries: 20_000,
-		ShedBehind:     32,
-		ShedAfter:      2500 * time.Millisecond,
-		WideFrom:       64,
-		MaxWideParts:   2048,
+		MaxOpen:           24_000,
+		MaxAdmissionQueue: 32_768,
+		MaxRequests:       20_000,
+		MaxTailEntries:    20_000,
+		ShedBehind:        32,
+		ShedAfter:         2500 * time.Millisecond,
+		WideFrom:          64,
+		MaxWideParts:      2048,
 
-		Window:         256,
-		ResendAfter:    900 * time.Millisecond,
-		RestartAfter:   600 * time.Millisecond,
-		CallLifetime:   5 * time.Second,
-		MaxHops:        4,
-		MaxDescriptors: 256,
+		Window:          256,
+		ResendAfter:     900 * time.Millisecond,
+		RestartAfter:    600 * time.Millisecond,
+		RequestLifetime: 5 * time.Second,
+		MaxHops:         4,
+		MaxDescriptors:  256,
 
-		Timeout:        DefaultTimeout,
-		MaxWidth:       5000,
-		VoteWindow:     8192,
-		AbandonedAfter: 450 * time.Millisecond,
-		NeglectedAfter: 2500 * time.Millisecond,
-		WoundAfter:     100 * time.Millisecond,
-		LostAfter:      300 * time.Millisecond,
-		MaxRecoveries:  4096,
-		MaxPursuits:    1024,
-		OrphansEvery:   5 * time.Second,
+		Timeout:             DefaultTimeout,
+		MaxWidth:            5000,
+		PrepareWindow:       8192,
+		AbandonedAfter:      450 * time.Millisecond,
+		NeglectedAfter:      2500 * time.Millisecond,
+		WoundAfter:          100 * time.Millisecond,
+		LostAfter:           300 * time.Millisecond,
+		MaxRecoveries:       4096,
+		MaxEarlyResolutions: 1024,
+		OrphansEvery:        5 * time.Second,
 
 		LockWait:       300 * time.Millisecond,
 		MaxListedLocks: 64,

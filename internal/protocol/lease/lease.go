@@ -140,22 +140,22 @@ func (t *Table) Session(id plan.NodeID) plan.Session {
 }
 
 // Holds reports whether this node has a lease for session, at this turn's instant.
-func (t *Table) Holds(session plan.Session, copies plan.Nodes) bool {
+func (t *Table) Holds(session plan.Session, replicas plan.Nodes) bool {
 	if session < t.oldest || session > t.current {
 		return false
 	}
 	grants := 0
-	for _, id := range copies {
+	for _, id := range replicas {
 		if p := t.peers[id]; id == t.self || (p != nil && session > p.refusesUs && t.clock.Now() < p.heldUntil) {
 			grants++
 		}
 	}
-	return grants >= copies.Majority()
+	return grants >= replicas.Majority()
 }
 
 // Ended reports whether a node can never again hold a lease for session from these copies.
 // Given none, it reports whether the node has said so itself.
-func (t *Table) Ended(node plan.NodeID, session plan.Session, copies plan.Nodes) bool {
+func (t *Table) Ended(node plan.NodeID, session plan.Session, replicas plan.Nodes) bool {
 	if node == t.self {
 		return session < t.oldest
 	}
@@ -164,14 +164,14 @@ func (t *Table) Ended(node plan.NodeID, session plan.Session, copies plan.Nodes)
 		return true
 	}
 	ends := 0
-	for _, id := range copies {
+	for _, id := range replicas {
 		if id == t.self && t.endedFor(holder) >= session {
 			ends++
 		} else if p := t.peers[id]; p != nil && p.hasEnded[node] >= session {
 			ends++
 		}
 	}
-	return ends > 0 && ends >= copies.Half()
+	return ends > 0 && ends >= replicas.Half()
 }
 
 // endedFor returns the newest session of a holder that this node, as a grantor, has ended.

@@ -26,20 +26,20 @@ type letter struct {
 }
 
 type cluster struct {
-	copies plan.Nodes
-	nodes  map[plan.NodeID]*node
-	mail   []letter
-	random *rand.Rand
+	replicas plan.Nodes
+	nodes    map[plan.NodeID]*node
+	mail     []letter
+	random   *rand.Rand
 }
 
 func newCluster(size int, random *rand.Rand) *cluster {
 	c := &cluster{nodes: make(map[plan.NodeID]*node), random: random}
 	for id := range plan.NodeID(size) {
-		c.copies = c.copies.With(id + 1)
+		c.replicas = c.replicas.With(id + 1)
 		c.nodes[id+1] = &node{clock: new(clock.Clock), rate: 1 + 0.05*float64(random.IntN(2))}
 	}
 	c.pass(time.Second)
-	for _, id := range c.copies {
+	for _, id := range c.replicas {
 		c.boot(id)
 	}
 	return c
@@ -69,7 +69,7 @@ func (c *cluster) sync(id plan.NodeID) {
 
 func (c *cluster) beat(from plan.NodeID) {
 	n := c.nodes[from]
-	for _, to := range c.copies.Without(from) {
+	for _, to := range c.replicas.Without(from) {
 		heartbeat := wire.Heartbeat{Sent: n.clock.Now(), Lease: n.For(to)}
 		c.mail = append(c.mail, letter{from, to, n.Table, c.nodes[to].Table, heartbeat})
 	}
@@ -92,7 +92,7 @@ func (c *cluster) term() time.Duration {
 // round is 100 ms in which every node but one syncs and is heard.
 func (c *cluster) round(silent plan.NodeID) {
 	c.pass(100 * time.Millisecond)
-	for _, id := range c.copies.Without(silent) {
+	for _, id := range c.replicas.Without(silent) {
 		c.sync(id)
 		c.beat(id)
 	}
@@ -114,7 +114,7 @@ func TestALapsedLeaseIsRenewedButAnEndedSessionIsNot(t *testing.T) {
 	}
 	expect := func(when string, holds, ended bool) {
 		t.Helper()
-		if reader.Holds(session, c.copies) != holds || leader.Ended(5, session, c.copies) != ended {
+		if reader.Holds(session, c.replicas) != holds || leader.Ended(5, session, c.replicas) != ended {
 			t.Fatalf("%s: want holds = %v and ended = %v", when, holds, ended)
 		}
 	}
@@ -128,7 +128,7 @@ func TestALapsedLeaseIsRenewedButAnEndedSessionIsNot(t *testing.T) {
 	expect("evicted", false, true)
 	rounds(10, 0, func() {})
 	expect("back after eviction", false, true)
-	if next := leader.Session(5); next <= session || !reader.Holds(next, c.copies) {
+	if next := leader.Session(5); next <= session || !reader.Holds(next, c.replicas) {
 		t.Errorf("the reader has no lease in a new session (%d after %d)", next, session)
 	}
 }
@@ -142,7 +142,7 @@ func TestANodeThatForgotARefusalDoesNotRenewTheSession(t *testing.T) {
 			leader.Evict(3, session)
 			c.round(3)
 		}
-		if !leader.Ended(3, session, c.copies) {
+		if !leader.Ended(3, session, c.replicas) {
 			t.Fatalf("%s: the session has not ended", name)
 		}
 		forgetful.Table = New(2, forgetful.clock, nil)
@@ -154,11 +154,11 @@ func TestANodeThatForgotARefusalDoesNotRenewTheSession(t *testing.T) {
 		forgetful.Begin(forgetful.mark)
 		for range 10 {
 			c.round(1)
-			if reader.Holds(session, c.copies) {
+			if reader.Holds(session, c.replicas) {
 				t.Fatalf("%s: the session is held again", name)
 			}
 		}
-		if next := reader.Session(3); !reader.Holds(next, c.copies) {
+		if next := reader.Session(3); !reader.Holds(next, c.replicas) {
 			t.Errorf("%s: the reader has no lease in a new session", name)
 		}
 	}
@@ -171,7 +171,7 @@ func TestNobodyHoldsASessionThatHasEnded(t *testing.T) {
 		c := newCluster(3+random.IntN(4), random)
 		var over plan.Session // node 1's newest session that anyone has seen end
 		for range 2000 {
-			id := c.copies[random.IntN(len(c.copies))]
+			id := c.replicas[random.IntN(len(c.replicas))]
 			switch n, step := c.nodes[id], random.IntN(100); {
 			case step < 60 && len(c.mail) > 0:
 				c.deliver(random.IntN(len(c.mail)))
@@ -187,16 +187,16 @@ func TestNobodyHoldsASessionThatHasEnded(t *testing.T) {
 				c.boot(id)
 			}
 			c.mail = slices.DeleteFunc(c.mail, func(l letter) bool { return l.from == 1 && seed%2 == 0 && random.IntN(8) == 0 })
-			for _, other := range c.copies.Without(1) {
-				if s := c.nodes[other].peer(1).evict; s > over && c.nodes[other].Ended(1, s, c.copies) {
+			for _, other := range c.replicas.Without(1) {
+				if s := c.nodes[other].peer(1).evict; s > over && c.nodes[other].Ended(1, s, c.replicas) {
 					over = s
 					ended++
 				}
 			}
-			if over != 0 && c.nodes[1].Holds(over, c.copies) {
+			if over != 0 && c.nodes[1].Holds(over, c.replicas) {
 				t.Fatalf("seed %d: session %d is held after it has ended", seed, over)
 			}
-			if c.nodes[1].Holds(c.nodes[1].current, c.copies) {
+			if c.nodes[1].Holds(c.nodes[1].current, c.replicas) {
 				held++
 			}
 		}

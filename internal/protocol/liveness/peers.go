@@ -14,8 +14,8 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -59,20 +59,20 @@ type peer struct {
 
 	nonce     uint32
 	metAt     clock.Instant // when that boot was first heard from, unless it was before this node booted
-	mark      uint64
+	syncCount uint64
 	confirmed bool // it has found nothing wrong with this boot of ours
 	empty     bool // its machine has been found without a usable disk, since it was last heard from
 	ready     bool
 	leaving   bool
 
-	sync     time.Duration // how long its syncs take, as it says
-	slow     bool
-	full     bool
-	cramped  bool
-	stranded bool
-	rest     rest
-	fallen   bool // its rest begins when it is back
-	resting  bool
+	sync        time.Duration // how long its syncs take, as it says
+	slow        bool
+	full        bool
+	cramped     bool
+	stranded    bool
+	quarantine  quarantine
+	fallen      bool // its rest begins when it is back
+	quarantined bool
 
 	alive        bool // as last reported by Changes
 	aliveChanged clock.Instant
@@ -85,7 +85,7 @@ type Peers struct {
 	self      plan.NodeID
 	boot      wire.Boot
 	clock     *clock.Clock
-	roster    *roster.Roster
+	members   *membership.View
 	sites     []plan.Site
 	home      plan.Site
 	witnesses [][]plan.NodeID // for each site, its nodes in the order in which to watch them
@@ -96,7 +96,7 @@ type Peers struct {
 
 	// Each is a ration.
 	inquiries                  [mostInquiries]place
-	awaitedNear, awaitedAbroad [mostAwaited]place
+	awaitedNear, awaitedRemote [mostAwaited]place
 
 	space        Space
 	crampedUntil clock.Instant
@@ -105,37 +105,37 @@ type Peers struct {
 	usualSync    time.Duration
 	jitter       time.Duration // the most by which a heartbeat has been late, fading
 
-	started   clock.Instant
-	lastTurn  clock.Instant
-	shakenAt  clock.Instant
-	resumedAt clock.Instant // see resume.go
-	suspicion kv.Revision   // see rumour.go
-	probation bool
-	leaving   bool
-	connected bool
-	deaf      bool
-	stranded  bool // it has been connected in this boot, and is not now
+	started       clock.Instant
+	lastIteration clock.Instant
+	shakenAt      clock.Instant
+	resumedAt     clock.Instant // see resume.go
+	suspicion     kv.Revision   // see rumour.go
+	rollbackCheck bool
+	leaving       bool
+	connected     bool
+	deaf          bool
+	stranded      bool // it has been connected in this boot, and is not now
 }
 
 // New returns the view of a node that has just booted, and is on probation.
-func New(self plan.NodeID, boot wire.Boot, c *clock.Clock, remembered []Mark) *Peers {
+func New(self plan.NodeID, boot wire.Boot, c *clock.Clock, remembered []SyncCount) *Peers {
 	p := &Peers{
-		self: self, boot: boot, clock: c, roster: &roster.Roster{},
+		self: self, boot: boot, clock: c, members: &membership.View{},
 		byID:     make(map[plan.NodeID]*peer),
 		distance: make(map[plan.Site]time.Duration),
-		started:  c.Now(), lastTurn: c.Now(), probation: true,
+		started:  c.Now(), lastIteration: c.Now(), rollbackCheck: true,
 	}
 	for _, m := range remembered {
 		peer := p.peer(m.Node)
-		peer.nonce, peer.mark = m.Nonce, m.Mark
+		peer.nonce, peer.syncCount = m.Nonce, m.Count
 	}
 	return p
 }
 
-// SetRoster tells which nodes are in which sites.
-func (p *Peers) SetRoster(r *roster.Roster) {
-	before := p.roster
-	p.roster, p.sites = r, r.Sites()
+// SetMembership tells which nodes are in which sites.
+func (p *Peers) SetMembership(r *membership.View) {
+	before := p.members
+	p.members, p.sites = r, r.Sites()
 	p.home, p.witnesses = r.SiteOf(p.self), witnessesOf(p.self, r)
 	for _, peer := range p.all {
 		peer.site = r.SiteOf(peer.id)
@@ -143,14 +143,14 @@ func (p *Peers) SetRoster(r *roster.Roster) {
 	p.pardonPinned(before.Policies, r.Policies)
 }
 
-// Roster returns the roster in use.
-func (p *Peers) Roster() *roster.Roster { return p.roster }
+// Membership returns the roster in use.
+func (p *Peers) Membership() *membership.View { return p.members }
 
 func (p *Peers) peer(id plan.NodeID) *peer {
 	if known := p.byID[id]; known != nil {
 		return known
 	}
-	added := &peer{id: id, site: p.roster.SiteOf(id)}
+	added := &peer{id: id, site: p.members.SiteOf(id)}
 	i, _ := slices.BinarySearchFunc(p.all, id, func(p *peer, id plan.NodeID) int { return cmp.Compare(p.id, id) })
 	p.all = slices.Insert(p.all, i, added)
 	p.byID[id] = added
@@ -175,8 +175,8 @@ func (p *Peers) Watched(id plan.NodeID) bool { return p.clock.Now() < p.peer(id)
 // Advance must be called at the start of each turn. A node that has been paused has heard nothing
 // for a while, and must not blame its peers for that.
 func (p *Peers) Advance() {
-	gap := p.clock.Since(p.lastTurn)
-	p.lastTurn = p.clock.Now()
+	gap := p.clock.Since(p.lastIteration)
+	p.lastIteration = p.clock.Now()
 	p.disk.advance(gap, p.usualSync)
 	p.fadeJitter(gap)
 	p.noteGap(gap)
@@ -209,7 +209,7 @@ func (p *Peers) Heartbeat(to plan.NodeID) *wire.Heartbeat {
 	peer, now := p.peer(to), p.clock.Now()
 	return &wire.Heartbeat{
 		Sent: now, Echo: peer.asked, EchoNonce: peer.nonce, Held: now.Sub(peer.heard),
-		Wanted: now < peer.watchedUntil, Leaving: p.leaving, Roster: p.roster.Revision,
+		Wanted: now < peer.watchedUntil, Leaving: p.leaving, Membership: p.members.Revision,
 		Sync: p.disk.lately.Truncate(time.Millisecond), Slow: p.disk.slow, Stranded: p.stranded,
 		Full: p.full, Cramped: p.Cramped(p.self), Suspicion: p.rumour(),
 	}
@@ -292,12 +292,12 @@ func (p *Peers) outOfTouchFor(peer *peer) time.Duration {
 	return max(silent, deaf)
 }
 
-func (p *Peers) within(id plan.NodeID, patience time.Duration) bool {
+func (p *Peers) within(id plan.NodeID, timeout time.Duration) bool {
 	if id == p.self {
 		return true
 	}
 	peer := p.byID[id]
-	return peer != nil && peer.ready && peer.answered != 0 && p.silentFor(peer) < patience
+	return peer != nil && peer.ready && peer.answered != 0 && p.silentFor(peer) < timeout
 }
 
 // Alive reports whether a node is known to be working.
@@ -347,7 +347,7 @@ func (p *Peers) Suspect(id plan.NodeID) bool {
 func (p *Peers) Usable(id plan.NodeID) bool { return !p.Suspect(id) && !p.Leaving(id) }
 
 // Well reports whether they should be.
-func (p *Peers) Well(id plan.NodeID) bool { return p.Usable(id) && !p.Ailing(id) }
+func (p *Peers) Well(id plan.NodeID) bool { return p.Usable(id) && !p.Degraded(id) }
 
 // DownFor returns how long a node has been suspected, or zero if it is not.
 func (p *Peers) DownFor(id plan.NodeID) time.Duration {
@@ -401,8 +401,8 @@ func (p *Peers) RTT(id plan.NodeID) time.Duration {
 	if peer := p.byID[id]; peer != nil && peer.rtt > 0 {
 		return peer.rtt
 	}
-	site := p.roster.SiteOf(id)
-	if site == p.roster.SiteOf(p.self) {
+	site := p.members.SiteOf(id)
+	if site == p.members.SiteOf(p.self) {
 		return time.Millisecond
 	}
 	return cmp.Or(p.distance[site], unknownDistance)
@@ -453,7 +453,7 @@ func (p *Peers) Changes() plan.Nodes {
 }
 
 func (p *Peers) hearsMostSites(within time.Duration) bool {
-	reached := map[plan.Site]bool{p.roster.SiteOf(p.self): true}
+	reached := map[plan.Site]bool{p.members.SiteOf(p.self): true}
 	for _, peer := range p.all {
 		if p.within(peer.id, within) {
 			reached[peer.site] = true

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -26,20 +26,20 @@ func newPair() *pair {
 	return p
 }
 
-func (p *pair) boot(id plan.NodeID, nonce uint32, mark uint64) {
-	p.nodes[id], p.marks[id] = New(id, wire.Boot{Nonce: nonce, Start: mark}, &p.clock, nil), mark
-	p.nodes[id].SetRoster(&roster.Roster{Members: []roster.Member{{ID: 1, Site: "a"}, {ID: 2, Site: "b"}}})
+func (p *pair) boot(id plan.NodeID, nonce uint32, syncCount uint64) {
+	p.nodes[id], p.marks[id] = New(id, wire.Boot{Nonce: nonce, Start: syncCount}, &p.clock, nil), syncCount
+	p.nodes[id].SetMembership(&membership.View{Members: []membership.Member{{ID: 1, Site: "a"}, {ID: 2, Site: "b"}}})
 }
 
-func (p *pair) beat(from, to plan.NodeID) *wire.Recall {
+func (p *pair) beat(from, to plan.NodeID) *wire.RollbackNotice {
 	p.nodes[from].Watch(to)
-	_, recall := p.nodes[to].Admit(from, &wire.Packet{Boot: p.nodes[from].boot, Mark: p.marks[from]})
-	if recall == nil {
+	_, notice := p.nodes[to].Admit(from, &wire.Packet{Boot: p.nodes[from].boot, SyncCount: p.marks[from]})
+	if notice == nil {
 		heartbeat := p.nodes[from].Heartbeat(to)
 		heartbeat.Ready = true
 		p.nodes[to].Hear(from, heartbeat)
 	}
-	return recall
+	return notice
 }
 
 // run passes time in which node 2 may or may not speak, hear and sync.
@@ -83,12 +83,12 @@ func TestAnOldDiskIsRecalledAndNeverConfirmed(t *testing.T) {
 	for _, lost := range []uint64{0, 1} {
 		p := newPair()
 		p.boot(2, 33, p.marks[2]-lost)
-		recall := p.beat(2, 1)
+		notice := p.beat(2, 1)
 		p.run(3*time.Second, true, true, false)
 		p.nodes[2].Acquit(func() bool { return true })
-		recalled := recall != nil && p.nodes[2].Recalled(recall)
-		if recalled != (lost > 0) || p.nodes[2].OnProbation() != (lost > 0) {
-			t.Errorf("%d syncs lost: recalled = %v, on probation = %v", lost, recalled, p.nodes[2].OnProbation())
+		recalled := notice != nil && p.nodes[2].RolledBack(notice)
+		if recalled != (lost > 0) || p.nodes[2].InRollbackCheck() != (lost > 0) {
+			t.Errorf("%d syncs lost: recalled = %v, on probation = %v", lost, recalled, p.nodes[2].InRollbackCheck())
 		}
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 )
 
 // A recovery may give up on nodes that are only paused. If they are a majority of some group and wake
@@ -26,10 +26,10 @@ func (p *Peers) noteGap(gap time.Duration) {
 		return
 	}
 	awaited := func(peer *peer) bool {
-		member, _ := p.roster.Member(peer.id)
-		return peer.since != 0 && peer.echo < p.resumedAt && member.Standing != roster.Removed
+		member, _ := p.members.Member(peer.id)
+		return peer.since != 0 && peer.echo < p.resumedAt && member.Standing != membership.Removed
 	}
-	if p.clock.Since(p.resumedAt) > ProbationFor || !slices.ContainsFunc(p.all, awaited) {
+	if p.clock.Since(p.resumedAt) > RollbackCheckTime || !slices.ContainsFunc(p.all, awaited) {
 		p.resumedAt = 0
 	}
 }

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 )
 
 // This file is whom a node watches, besides those with which it shares groups. Their number must not
@@ -25,10 +25,10 @@ const (
 
 // witnessesOf orders each site's row for a node. It starts level with the node, where its groups
 // are likely to be too. Between rows of one length the first two are mutual, so they cost nothing more.
-func witnessesOf(self plan.NodeID, r *roster.Roster) [][]plan.NodeID {
+func witnessesOf(self plan.NodeID, r *membership.View) [][]plan.NodeID {
 	home := r.SiteOf(self)
 	own := r.Row(home)
-	rank := max(slices.IndexFunc(own, func(m roster.Member) bool { return m.ID == self }), 0)
+	rank := max(slices.IndexFunc(own, func(m membership.Member) bool { return m.ID == self }), 0)
 	var witnesses [][]plan.NodeID
 	for _, site := range r.Sites() {
 		row := r.Row(site)
@@ -121,8 +121,8 @@ func (p *Peers) Await(id plan.NodeID, since clock.Instant) {
 	}
 	switch peer := p.peer(id); {
 	case peer.site != p.home:
-		p.prolong(peer, p.awaitedAbroad[:])
-		p.visit(peer, p.awaitedAbroad[:])
+		p.prolong(peer, p.awaitedRemote[:])
+		p.visit(peer, p.awaitedRemote[:])
 	case p.clock.Since(max(since, peer.synced)) > quietFor:
 		p.prolong(peer, p.awaitedNear[:])
 		if stranger := peer.since == 0; p.visit(peer, p.awaitedNear[:]) && stranger {
@@ -146,8 +146,8 @@ func (p *Peers) Inquire(id plan.NodeID) bool {
 // Unconfirmed returns the watched members that have yet to confirm this boot.
 func (p *Peers) Unconfirmed() (nodes plan.Nodes) {
 	for _, peer := range p.all {
-		member, _ := p.roster.Member(peer.id)
-		if !peer.confirmed && peer.watchedUntil != 0 && member.Standing != roster.Removed {
+		member, _ := p.members.Member(peer.id)
+		if !peer.confirmed && peer.watchedUntil != 0 && member.Standing != membership.Removed {
 			nodes = append(nodes, peer.id)
 		}
 	}

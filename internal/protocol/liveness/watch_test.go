@@ -7,16 +7,16 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-func fiveRows(length int) *roster.Roster {
-	r := new(roster.Roster)
+func fiveRows(length int) *membership.View {
+	r := new(membership.View)
 	for i := range 5 * length {
 		site := plan.Site(fmt.Sprint("site", i%5))
-		r.Members = append(r.Members, roster.Member{ID: plan.NodeID(i + 1), Name: fmt.Sprint("node", i), Site: site})
+		r.Members = append(r.Members, membership.Member{ID: plan.NodeID(i + 1), Name: fmt.Sprint("node", i), Site: site})
 	}
 	return r
 }
@@ -45,14 +45,14 @@ func TestANodeOfTheSiteIsWatchedOnlyOnceItsAnswersStop(t *testing.T) {
 	var c clock.Clock
 	c.Advance(clock.Instant(time.Hour), time.Time{})
 	p := New(self, wire.Boot{Nonce: 1}, &c, nil)
-	p.SetRoster(fiveRows(20))
+	p.SetMembership(fiveRows(20))
 	asked := c.Now()
 	pass := func() {
 		c.Advance(c.Now().Add(Interval), time.Time{})
 		p.Await(mate, asked)
 	}
-	for mark := range uint64(20) {
-		p.Admit(mate, &wire.Packet{Mark: mark + 1})
+	for syncCount := range uint64(20) {
+		p.Admit(mate, &wire.Packet{SyncCount: syncCount + 1})
 		pass()
 	}
 	if linked := p.Linked(); len(linked) > 0 {
@@ -70,7 +70,7 @@ func TestANodeWatchesFewOthersThoughEveryAnswerIsLate(t *testing.T) {
 	var c clock.Clock
 	c.Advance(clock.Instant(time.Hour), time.Time{})
 	p, r := New(1, wire.Boot{Nonce: 1}, &c, nil), fiveRows(200)
-	p.SetRoster(r)
+	p.SetMembership(r)
 	asked := c.Now()
 	for range 3 * watchFor / Interval {
 		c.Advance(c.Now().Add(Interval), time.Time{})

@@ -174,7 +174,7 @@ func (o *Outbox) post(q *queue, packet *wire.Packet) {
 // ever comes: the caller must cancel what it gives up on.
 func (o *Outbox) Call(to plan.NodeID, request wire.Request, done func(*wire.Reply)) uint64 {
 	o.lastCall++
-	request.Call = o.lastCall
+	request.ID = o.lastCall
 	size := request.Size()
 	waiting := call{done: done, to: to, lane: o.LaneFor(to, size), size: size, madeAt: o.now}
 	if txn := request.Reads(); txn != nil {
@@ -185,8 +185,8 @@ func (o *Outbox) Call(to plan.NodeID, request wire.Request, done func(*wire.Repl
 	} else {
 		o.SendLarge(to, waiting.lane, &request, size)
 	}
-	o.waiting[request.Call] = waiting
-	return request.Call
+	o.waiting[request.ID] = waiting
+	return request.ID
 }
 
 // LaneFor returns the lane that a request of so many bytes would take now. A large one takes Client only
@@ -204,14 +204,14 @@ func (o *Outbox) LaneFor(to plan.NodeID, size int) wire.Lane {
 func (o *Outbox) Cancel(call uint64) {
 	waiting := o.waiting[call]
 	if waiting.scans != "" && waiting.unsent == nil {
-		o.Send(waiting.to, wire.Client, &wire.Withdraw{Call: call, Key: waiting.scans})
+		o.Send(waiting.to, wire.Client, &wire.Withdraw{ID: call, Key: waiting.scans})
 	}
 	o.forget(call, &waiting)
 }
 
 // Reply answers a request.
 func (o *Outbox) Reply(to plan.NodeID, call uint64, reply wire.Reply) {
-	reply.Call = call
+	reply.ID = call
 	lane, size := wire.Client, reply.Size()
 	if size >= maxPacket {
 		lane = wire.Large
@@ -221,8 +221,8 @@ func (o *Outbox) Reply(to plan.NodeID, call uint64, reply wire.Reply) {
 
 // deliver passes a reply to whoever waits for it.
 func (o *Outbox) deliver(reply *wire.Reply) {
-	if waiting, waits := o.waiting[reply.Call]; waits {
-		o.forget(reply.Call, &waiting)
+	if waiting, waits := o.waiting[reply.ID]; waits {
+		o.forget(reply.ID, &waiting)
 		waiting.done(reply)
 	}
 }

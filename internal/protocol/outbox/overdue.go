@@ -87,9 +87,9 @@ func (o *Outbox) Receive(from plan.NodeID, message wire.Message, now clock.Insta
 	case *wire.Reply:
 		o.deliver(m)
 	case *wire.Pending:
-		if c, waits := o.waiting[m.Call]; waits {
+		if c, waits := o.waiting[m.ID]; waits {
 			c.pendingAt = now
-			o.waiting[m.Call] = c
+			o.waiting[m.ID] = c
 		}
 	case *wire.Marker:
 		if !m.Returned {

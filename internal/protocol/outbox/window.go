@@ -61,7 +61,7 @@ func (o *Outbox) hold(c *call, request *wire.Request) {
 		o.holding = append(o.holding, address{c.to, c.lane})
 	}
 	c.unsent = request
-	w.held, w.heldBytes = append(w.held, request.Call), w.heldBytes+c.size
+	w.held, w.heldBytes = append(w.held, request.ID), w.heldBytes+c.size
 }
 
 // release sends the calls that there is room for, and refuses those that have waited for too long.

@@ -10,9 +10,9 @@ import (
 
 // A batch is what one sync makes durable, all or nothing.
 type batch struct {
-	Mark    uint64
-	Memo    []byte
-	Records []*record
+	SyncCount uint64
+	Memo      []byte
+	Records   []*record
 }
 
 // A record is one log's changes in a batch.
@@ -24,7 +24,7 @@ type record struct {
 }
 
 func (b *batch) Code(c *codec.Coder) {
-	codec.Uint(c, &b.Mark)
+	codec.Uint(c, &b.SyncCount)
 	codec.Bytes(c, &b.Memo)
 	codec.Slice(c, &b.Records, codec.Required[record])
 }

@@ -20,19 +20,19 @@ type Writer struct {
 	logs  map[plan.GroupID]*Log
 	bytes int // of entries in memory
 
-	mark    uint64 // of the last batch that is durable
-	memo    []byte // the newest one replayed
-	segment int    // bytes written since the last rotation
+	syncCount uint64 // of the last batch that is durable
+	memo      []byte // the newest one replayed
+	segment   int    // bytes written since the last rotation
 
-	next      batch
-	after     []func() // to call once next is durable
-	wanted    bool     // something waits for next
-	rotate    bool
-	retire    bool
-	busy      bool // a batch is on its way
-	busyMark  uint64
-	busyAfter []func()
-	spare     []byte // the memory of an earlier batch, for the next
+	next          batch
+	after         []func() // to call once next is durable
+	wanted        bool     // something waits for next
+	rotate        bool
+	retire        bool
+	busy          bool // a batch is on its way
+	busySyncCount uint64
+	busyAfter     []func()
+	spare         []byte // the memory of an earlier batch, for the next
 }
 
 const maxSpareBytes = 4 << 20
@@ -41,9 +41,9 @@ const maxSpareBytes = 4 << 20
 func (w *Writer) Replay(data []byte) error {
 	var b batch
 	if err := codec.Unmarshal(data, &b); err != nil {
-		return fmt.Errorf("log batch after mark %d: %w", w.mark, err)
+		return fmt.Errorf("log batch after mark %d: %w", w.syncCount, err)
 	}
-	w.mark = b.Mark
+	w.syncCount = b.SyncCount
 	w.segment += len(data)
 	if b.Memo != nil {
 		w.memo = b.Memo
@@ -146,8 +146,8 @@ func (w *Writer) recordOf(l *Log) *record {
 	return l.pending
 }
 
-// Mark returns how many batches this disk has made durable.
-func (w *Writer) Mark() uint64 { return w.mark }
+// SyncCount returns how many batches this disk has made durable.
+func (w *Writer) SyncCount() uint64 { return w.syncCount }
 
 // Memo returns the last memo that the file held.
 func (w *Writer) Memo() []byte { return w.memo }
@@ -193,13 +193,13 @@ func (w *Writer) Retire() { w.retire, w.wanted = true, true }
 // Next returns the batch to write now, if there is one. Its data lasts until Synced. A node on
 // probation leaves its mark as it is: were it to restart with a higher one, its peers could no longer
 // tell that its disk is old.
-func (w *Writer) Next(probation bool) (wal.Batch, bool) {
+func (w *Writer) Next(inRollbackCheck bool) (wal.Batch, bool) {
 	if w.busy || !w.wanted {
 		return wal.Batch{}, false
 	}
-	w.next.Mark = w.mark
-	if !probation {
-		w.next.Mark++
+	w.next.SyncCount = w.syncCount
+	if !inRollbackCheck {
+		w.next.SyncCount++
 	}
 	size := len(w.next.Memo) + 32
 	for _, r := range w.next.Records {
@@ -215,7 +215,7 @@ func (w *Writer) Next(probation bool) (wal.Batch, bool) {
 	if !w.rotate {
 		w.segment += len(out.Data)
 	}
-	w.busy, w.busyMark, w.busyAfter = true, w.next.Mark, w.after
+	w.busy, w.busySyncCount, w.busyAfter = true, w.next.SyncCount, w.after
 	w.next, w.after = batch{}, nil
 	w.wanted, w.rotate, w.retire = false, false, false
 	return out, true
@@ -224,7 +224,7 @@ func (w *Writer) Next(probation bool) (wal.Batch, bool) {
 // Synced reports that the batch from Next is durable.
 func (w *Writer) Synced() {
 	after := w.busyAfter
-	w.busy, w.mark, w.busyAfter = false, w.busyMark, nil
+	w.busy, w.syncCount, w.busyAfter = false, w.busySyncCount, nil
 	for _, f := range after {
 		f()
 	}

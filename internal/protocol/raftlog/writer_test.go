@@ -88,9 +88,9 @@ func TestWhatWasSyncedComesBack(t *testing.T) {
 			case 7:
 				w.AfterSync(func() {})
 				d.sync(w)
-				want, mark := positions(l, applied.Index), w.Mark()
+				want, syncCount := positions(l, applied.Index), w.SyncCount()
 				w, l = d.boot(t)
-				if l.At(applied.Index) != applied || !slices.Equal(positions(l, applied.Index), want) || w.Mark() != mark {
+				if l.At(applied.Index) != applied || !slices.Equal(positions(l, applied.Index), want) || w.SyncCount() != syncCount {
 					t.Fatalf("seed %d: after %v the log has %v, want %v", seed, d.flushed, positions(l, d.flushed.Index), want)
 				}
 			}
@@ -100,12 +100,12 @@ func TestWhatWasSyncedComesBack(t *testing.T) {
 
 func TestProbationLeavesTheMarkAlone(t *testing.T) {
 	var w Writer
-	for _, probation := range []bool{false, true, true, false} {
+	for _, inRollbackCheck := range []bool{false, true, true, false} {
 		w.SetMemo([]byte{1})
-		w.Next(probation)
+		w.Next(inRollbackCheck)
 		w.Synced()
 	}
-	if w.Mark() != 2 {
-		t.Errorf("mark %d after two syncs on probation and two off it", w.Mark())
+	if w.SyncCount() != 2 {
+		t.Errorf("mark %d after two syncs on probation and two off it", w.SyncCount())
 	}
 }

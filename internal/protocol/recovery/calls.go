@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 )
 
 const (
@@ -25,8 +25,8 @@ func (r *run) muster() (*survey, error) {
 	for {
 		var calls []*Call
 		again := false
-		for _, m := range r.Roster.Members {
-			if m.Standing != roster.Removed && !r.Survivors.Has(m.ID) && tries[m.ID] < musterCalls {
+		for _, m := range r.Membership.Members {
+			if m.Standing != membership.Removed && !r.Survivors.Has(m.ID) && tries[m.ID] < musterCalls {
 				calls = append(calls, &Call{To: m, Request: Request{From: everything.End}, Timeout: musterTimeout})
 				again = again || tries[m.ID] > 0
 				tries[m.ID]++
@@ -54,8 +54,8 @@ func (r *run) muster() (*survey, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, id := range r.Roster.Fenced { // an earlier run may have been interrupted between two survivors
-		if slices.ContainsFunc(s.reports, func(report *Report) bool { return !report.Roster.Fenced.Has(id) }) {
+	for _, id := range r.Membership.Fenced { // an earlier run may have been interrupted between two survivors
+		if slices.ContainsFunc(s.reports, func(report *Report) bool { return !report.Membership.Fenced.Has(id) }) {
 			r.Lost = r.Lost.With(id)
 		}
 	}
@@ -68,22 +68,22 @@ func (r *run) enlist(call *Call) error {
 	case errors.Is(call.Err, ErrSilent):
 	case call.Err != nil:
 		return fmt.Errorf("%s answers, but cannot take part: %w", call.To.Name, call.Err)
-	case !r.Roster.Fenced.Has(call.To.ID):
-		r.Survivors, r.Roster = r.Survivors.With(call.To.ID), roster.Merge(r.Roster, call.Report.Roster)
+	case !r.Membership.Fenced.Has(call.To.ID):
+		r.Survivors, r.Membership = r.Survivors.With(call.To.ID), membership.Merge(r.Membership, call.Report.Membership)
 	}
 	return nil
 }
 
 func (r *run) checkLost() error {
 	for _, name := range r.Named {
-		if !slices.ContainsFunc(r.Roster.Members, func(m roster.Member) bool { return isCalled(m, name) }) {
+		if !slices.ContainsFunc(r.Membership.Members, func(m membership.Member) bool { return isCalled(m, name) }) {
 			return Refusal(fmt.Sprintf("no node or site is named %q", name))
 		}
 	}
-	for _, m := range r.Roster.Members {
+	for _, m := range r.Membership.Members {
 		named := slices.ContainsFunc(r.Named, func(name string) bool { return isCalled(m, name) })
 		switch survives := r.Survivors.Has(m.ID); {
-		case m.Standing == roster.Removed:
+		case m.Standing == membership.Removed:
 		case survives && named:
 			return Refusal(fmt.Sprintf("%s still answers, so it is not lost; stop it, or leave it out of --lost", m.Name))
 		case survives:
@@ -96,14 +96,14 @@ func (r *run) checkLost() error {
 	return nil
 }
 
-func isCalled(m roster.Member, name string) bool { return m.Name == name || string(m.Site) == name }
+func isCalled(m membership.Member, name string) bool { return m.Name == name || string(m.Site) == name }
 
 // survey asks every member that is not lost for its replicas, and fails unless all of them answer.
 func (r *run) survey() (*survey, error) {
 	r.Survivors = nil
 	var calls []*Call
-	for _, m := range r.Roster.Members {
-		if m.Standing != roster.Removed && !r.Lost.Has(m.ID) {
+	for _, m := range r.Membership.Members {
+		if m.Standing != membership.Removed && !r.Lost.Has(m.ID) {
 			r.Survivors, calls = append(r.Survivors, m.ID), append(calls, r.call(m.ID, Request{}))
 		}
 	}
@@ -134,10 +134,10 @@ func (r *run) survey() (*survey, error) {
 func (r *run) collate(reports map[plan.NodeID]*Report) (*survey, error) {
 	var ordered []*Report
 	for _, id := range r.Survivors {
-		ordered, r.Roster = append(ordered, reports[id]), roster.Merge(r.Roster, reports[id].Roster)
+		ordered, r.Membership = append(ordered, reports[id]), membership.Merge(r.Membership, reports[id].Membership)
 	}
-	for _, m := range r.Roster.Members {
-		if takesPart := m.Standing != roster.Removed && !r.Lost.Has(m.ID); takesPart != r.Survivors.Has(m.ID) {
+	for _, m := range r.Membership.Members {
+		if takesPart := m.Standing != membership.Removed && !r.Lost.Has(m.ID); takesPart != r.Survivors.Has(m.ID) {
 			return nil, fmt.Errorf("%s has just joined or been removed", m.Name)
 		}
 	}
@@ -149,12 +149,12 @@ func (r *run) collate(reports map[plan.NodeID]*Report) (*survey, error) {
 }
 
 func (r *run) call(to plan.NodeID, request Request) *Call {
-	m, _ := r.Roster.Member(to)
+	m, _ := r.Membership.Member(to)
 	return &Call{To: m, Request: request, Timeout: callTimeout}
 }
 
 func (r *run) name(id plan.NodeID) string {
-	m, _ := r.Roster.Member(id)
+	m, _ := r.Membership.Member(id)
 	return m.Name
 }
 

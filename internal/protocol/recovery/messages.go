@@ -4,8 +4,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
 
@@ -13,7 +13,7 @@ import (
 // is set. With none of the others, it asks for a Report of the replicas that end after From.
 type Request struct {
 	From    string
-	Fence   *roster.Roster // to be merged with the node's own
+	Fence   *membership.View // to be merged with the node's own
 	Seal    []Seal
 	Exhaust []Exhaust
 	Force   []Force
@@ -61,9 +61,9 @@ type Force struct {
 	Applied group.Position // of the source; without one, Term is the node's own in the new group
 
 	// The new groups start from these, which are beyond any that the lost voters could have reached.
-	Start group.Position
-	Epoch plan.Epoch
-	Floor kv.Revision
+	Start  group.Position
+	Epoch  plan.Epoch
+	Closed kv.Revision
 
 	Parts []Part // the source's other keys are dropped, as newer replicas have them
 }
@@ -74,7 +74,7 @@ func (f *Force) Code(c *codec.Coder) {
 	f.Applied.Code(c)
 	f.Start.Code(c)
 	codec.Uint(c, &f.Epoch)
-	codec.Int(c, &f.Floor)
+	codec.Int(c, &f.Closed)
 	codec.Values(c, &f.Parts)
 	c.Require(len(f.Parts) > 0)
 }
@@ -83,8 +83,8 @@ func (f *Force) Code(c *codec.Coder) {
 type Part struct {
 	Group, Right plan.GroupID
 	Span         keys.Span
-	Learners     plan.Nodes // the other survivors that had these keys
-	Commits      []Vote     // the transactions on these keys that are known to have committed
+	Learners     plan.Nodes      // the other survivors that had these keys
+	Commits      []PrepareRecord // the transactions on these keys that are known to have committed
 }
 
 // Code implements codec.Value.
@@ -99,22 +99,22 @@ func (p *Part) Code(c *codec.Coder) {
 
 // A Report is what one node has.
 type Report struct {
-	Node     plan.NodeID
-	Ready    bool // it is past probation, and so may be changed
-	Roster   *roster.Roster
-	Reading  kv.Revision // no revision that the node has heard of is higher
-	Epoch    plan.Epoch  // nor any epoch
-	Arriving []keys.Span // snapshots that are on their way in
-	Absent   []Absent
-	Replicas []Replica
-	Next     string // where to go on from, if not all the replicas fitted
+	Node       plan.NodeID
+	Ready      bool // it is past probation, and so may be changed
+	Membership *membership.View
+	Reading    kv.Revision // no revision that the node has heard of is higher
+	Epoch      plan.Epoch  // nor any epoch
+	Arriving   []keys.Span // snapshots that are on their way in
+	Absent     []Absent
+	Replicas   []Replica
+	Next       string // where to go on from, if not all the replicas fitted
 }
 
 // Code implements codec.Value.
 func (r *Report) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Node)
 	codec.Bool(c, &r.Ready)
-	codec.Required(c, &r.Roster)
+	codec.Required(c, &r.Membership)
 	codec.Int(c, &r.Reading)
 	codec.Uint(c, &r.Epoch)
 	codec.Values(c, &r.Arriving)
@@ -145,7 +145,7 @@ type Replica struct {
 	Epoch        plan.Epoch
 	FrozenIn     plan.Epoch // zero unless it is frozen, or will be at the end of its log
 	Declined     plan.Epoch
-	Quarantined  bool // its checksum has been outvoted
+	Diverged     bool // its checksum has been outvoted
 	Leads        bool // and has applied an entry of its own term
 
 	Term               uint64
@@ -156,9 +156,9 @@ type Replica struct {
 
 	// Revision is the group's floor as of the last entry that is known to be in its true log. Any write
 	// that the replica lacks has a higher revision.
-	Revision kv.Revision
-	Floor    kv.Revision // as of Applied, which is later once the replica has been exhausted
-	Votes    []Vote      // including what unapplied entries would make of them
+	Revision       kv.Revision
+	Closed         kv.Revision     // as of Applied, which is later once the replica has been exhausted
+	PrepareRecords []PrepareRecord // including what unapplied entries would make of them
 }
 
 // Last returns the end of the replica's log.
@@ -178,7 +178,7 @@ func (r *Replica) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Epoch)
 	codec.Uint(c, &r.FrozenIn)
 	codec.Uint(c, &r.Declined)
-	codec.Bool(c, &r.Quarantined)
+	codec.Bool(c, &r.Diverged)
 	codec.Bool(c, &r.Leads)
 	codec.Uint(c, &r.Term)
 	r.Applied.Code(c)
@@ -187,13 +187,13 @@ func (r *Replica) Code(c *codec.Coder) {
 	codec.Values(c, &r.Plans)
 	codec.Int(c, &r.InForce)
 	codec.Int(c, &r.Revision)
-	codec.Int(c, &r.Floor)
-	codec.Values(c, &r.Votes)
+	codec.Int(c, &r.Closed)
+	codec.Values(c, &r.PrepareRecords)
 	c.Require(0 <= r.InForce && r.InForce < len(r.Plans))
 }
 
-// A Vote is a group's record of a transaction across groups, without the values.
-type Vote struct {
+// A PrepareRecord is a group's record of a transaction across groups, without the values.
+type PrepareRecord struct {
 	Request group.RequestID
 	Keys    keys.Set
 	group.Outcome
@@ -202,7 +202,7 @@ type Vote struct {
 }
 
 // Code implements codec.Value.
-func (v *Vote) Code(c *codec.Coder) {
+func (v *PrepareRecord) Code(c *codec.Coder) {
 	v.Request.Code(c)
 	v.Keys.Code(c)
 	v.Outcome.Code(c)

@@ -26,8 +26,8 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
@@ -67,7 +67,7 @@ type Cluster interface {
 
 // A Call is a request to a member.
 type Call struct {
-	To      roster.Member
+	To      membership.Member
 	Request Request
 	Timeout time.Duration
 	Report  *Report // set if the request asked for one
@@ -91,7 +91,7 @@ type Options struct {
 
 // A Result is what a recovery has done, or would do.
 type Result struct {
-	Roster          *roster.Roster
+	Membership      *membership.View
 	Lost, Survivors plan.Nodes
 	Spans           []Span // in order
 	Transactions    []Transaction
@@ -128,8 +128,8 @@ type run struct {
 
 // Run recovers the cluster of which a survivor has the given roster. If it fails, the result has what
 // was done so far, and running it again finishes the job.
-func Run(cluster Cluster, known *roster.Roster, options Options) (*Result, error) {
-	r := &run{Cluster: cluster, Options: options, Result: Result{Roster: known}, known: make(commits)}
+func Run(cluster Cluster, known *membership.View, options Options) (*Result, error) {
+	r := &run{Cluster: cluster, Options: options, Result: Result{Membership: known}, known: make(commits)}
 	s, err := r.muster()
 	if err != nil {
 		return nil, err
@@ -226,14 +226,14 @@ func (r *run) conclude(d *decision) error {
 
 // fence reports whether every survivor has fenced every other node that anything still counts on.
 func (r *run) fence(s *survey) (done bool, err error) {
-	r.Roster = r.Roster.Fence(slices.Concat(r.Lost, s.named()))
-	behind := func(report *Report) bool { return !report.Roster.Fences(r.Roster.Fenced) }
+	r.Membership = r.Membership.Fence(slices.Concat(r.Lost, s.named()))
+	behind := func(report *Report) bool { return !report.Membership.Fences(r.Membership.Fenced) }
 	if r.fenced && !slices.ContainsFunc(s.reports, behind) {
 		return true, nil
 	}
 	var calls []*Call
 	for _, id := range r.Survivors {
-		calls = append(calls, r.call(id, Request{Fence: r.Roster}))
+		calls = append(calls, r.call(id, Request{Fence: r.Membership}))
 	}
 	err = r.callAll(calls)
 	r.fenced, r.quiesced, r.since = err == nil, false, 0
@@ -288,7 +288,7 @@ func (r *run) record(pieces []*piece, caught []Transaction) {
 func (p *piece) describe() Span {
 	span := Span{Keys: p.span, Group: p.id, Complete: p.complete, Revision: p.revision(), Left: p.left}
 	if r := p.source; r != nil {
-		span.From, span.Voter, span.Damaged = r.Node, r.Plans[r.InForce].Votes(r.Node), r.Quarantined
+		span.From, span.Voter, span.Damaged = r.Node, r.Plans[r.InForce].Votes(r.Node), r.Diverged
 	}
 	return span
 }

@@ -10,16 +10,16 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
 
 // In these tests nodes 1 and 2 survive, and 3, 4 and 5 are lost.
 var (
 	all      = plan.Nodes{1, 2, 3, 4, 5}
-	mostLost = plan.Plan{Copies: all, Voters: all}
-	mostLeft = plan.Plan{Copies: all, Voters: plan.Nodes{1, 2, 3}}
+	mostLost = plan.Plan{Replicas: all, Voters: all}
+	mostLeft = plan.Plan{Replicas: all, Voters: plan.Nodes{1, 2, 3}}
 )
 
 // span reads "a-m". Either end may be left out.
@@ -49,7 +49,9 @@ func under(plans ...plan.Plan) func(*Replica)       { return func(r *Replica) { 
 func logging(ends ...group.Position) func(*Replica) { return func(r *Replica) { r.Terms = ends } }
 func before(right plan.GroupID) func(*Replica)      { return func(r *Replica) { r.Right = right } }
 func frozenIn(epoch plan.Epoch) func(*Replica)      { return func(r *Replica) { r.FrozenIn = epoch } }
-func voting(votes ...Vote) func(*Replica)           { return func(r *Replica) { r.Votes = votes } }
+func voting(records ...PrepareRecord) func(*Replica) {
+	return func(r *Replica) { r.PrepareRecords = records }
+}
 
 func applied(p group.Position) func(*Replica) {
 	return func(r *Replica) { r.Applied, r.Committed = p, p }
@@ -84,8 +86,8 @@ func describe(pieces []*piece) string {
 }
 
 func TestEachKeyComesFromItsBestReplica(t *testing.T) {
-	learners := under(plan.Plan{Copies: all, Voters: plan.Nodes{2, 3, 4}})
-	joint := plan.Plan{Copies: all, Voters: plan.Nodes{3, 4, 5}, Outgoing: mostLeft.Voters}
+	learners := under(plan.Plan{Replicas: all, Voters: plan.Nodes{2, 3, 4}})
+	joint := plan.Plan{Replicas: all, Voters: plan.Nodes{3, 4, 5}, Outgoing: mostLeft.Voters}
 	lostReader := mostLeft
 	lostReader.Readers = []plan.Reader{{Node: 3}}
 	for name, test := range map[string]struct {
@@ -117,7 +119,7 @@ func TestEachKeyComesFromItsBestReplica(t *testing.T) {
 			"- g2 from n1",
 		},
 		"a damaged replica is the last resort": {
-			[]Replica{replica(1, 2, "-", 1), replica(2, 2, "-", 1, applied(at(2, 20)), func(r *Replica) { r.Quarantined = true })},
+			[]Replica{replica(1, 2, "-", 1), replica(2, 2, "-", 1, applied(at(2, 20)), func(r *Replica) { r.Diverged = true })},
 			"- g2 from n1",
 		},
 		"only one has applied a split": {
@@ -170,15 +172,15 @@ func TestAnOldReplicaIsForcedBeforeOneThatWouldReplaceIt(t *testing.T) {
 	if first.node != 2 || first.Parts[0].Group != 7 || first.Parts[0].Span != span("m-") {
 		t.Errorf("the first is %+v", first)
 	}
-	if first.Epoch < 1_500_000+epochLeap || first.Floor <= 5000 || group.Era(first.Start.Term) == 0 {
+	if first.Epoch < 1_500_000+epochLeap || first.Closed <= 5000 || group.Era(first.Start.Term) == 0 {
 		t.Errorf("%+v does not leap far enough", first.Force)
 	}
 }
 
 func TestATransactionIsKeptWholeOrNamed(t *testing.T) {
 	a, n := keys.Set{keys.Point(keys.User("a"))}, keys.Set{keys.Point(keys.User("n"))}
-	vote := func(status group.Status, on keys.Set, revision kv.Revision) func(*Replica) {
-		return voting(Vote{Keys: on, Outcome: group.Outcome{Status: status, Revision: revision}, Everywhere: slices.Concat(a, n)})
+	record := func(status group.Status, on keys.Set, revision kv.Revision) func(*Replica) {
+		return voting(PrepareRecord{Keys: on, Outcome: group.Outcome{Status: status, Revision: revision}, Everywhere: slices.Concat(a, n)})
 	}
 	none := voting()
 	// Key a is in a group that works. Key n is in one that may have lost what is above revision 100.
@@ -187,14 +189,14 @@ func TestATransactionIsKeptWholeOrNamed(t *testing.T) {
 		want            Fate
 		conceded        bool
 	}{
-		"prepared in both":               {vote(group.Prepared, a, 150), vote(group.Prepared, n, 150), Committed, false},
-		"the resolution is lost":         {vote(group.Done, a, 150), vote(group.Prepared, n, 120), Committed, true},
-		"the vote is lost":               {vote(group.Prepared, a, 150), none, RolledBack, false},
-		"the vote is lost, too late":     {vote(group.Done, a, 150), none, Partial, true},
-		"a deposed leader's vote":        {vote(group.Done, a, 150), vote(group.Prepared, n, 170), Partial, true},
-		"applied, and forgotten":         {vote(group.Done, a, 90), none, "", false},
-		"refused":                        {vote(group.Refused, a, 0), vote(group.Prepared, n, 150), "", false},
-		"the other group has no records": {none, vote(group.Prepared, n, 150), InDoubt, false},
+		"prepared in both":               {record(group.Prepared, a, 150), record(group.Prepared, n, 150), Committed, false},
+		"the resolution is lost":         {record(group.Done, a, 150), record(group.Prepared, n, 120), Committed, true},
+		"the vote is lost":               {record(group.Prepared, a, 150), none, RolledBack, false},
+		"the vote is lost, too late":     {record(group.Done, a, 150), none, Partial, true},
+		"a deposed leader's vote":        {record(group.Done, a, 150), record(group.Prepared, n, 170), Partial, true},
+		"applied, and forgotten":         {record(group.Done, a, 90), none, "", false},
+		"refused":                        {record(group.Refused, a, 0), record(group.Prepared, n, 150), "", false},
+		"the other group has no records": {none, record(group.Prepared, n, 150), InDoubt, false},
 	} {
 		s := newSurvey(reportsOf(replica(1, 2, "-m", 2, under(mostLeft), test.working), replica(1, 7, "m-", 2, test.forced)))
 		known := make(commits)
@@ -232,13 +234,13 @@ func (c *stillCluster) Call(calls []*Call) {
 	}
 }
 
-func newStillCluster() (*stillCluster, *roster.Roster) {
-	known := &roster.Roster{Revision: 5}
+func newStillCluster() (*stillCluster, *membership.View) {
+	known := &membership.View{Revision: 5}
 	for _, id := range all {
-		known.Members = append(known.Members, roster.Member{ID: id, Name: fmt.Sprint("n", id), Site: plan.Site(rune('A' + id/3))})
+		known.Members = append(known.Members, membership.Member{ID: id, Name: fmt.Sprint("n", id), Site: plan.Site(rune('A' + id/3))})
 	}
 	c := &stillCluster{reports: reportsOf(replica(1, 2, "-", 1))}
-	c.reports[0].Roster, c.reports[1].Roster = known, known
+	c.reports[0].Membership, c.reports[1].Membership = known, known
 	return c, known
 }
 
@@ -262,7 +264,7 @@ func TestNothingChangesUnlessTheSilentNodesAreTheLostOnes(t *testing.T) {
 
 func TestAFenceThatReachedOnlySomeSurvivorsIsFinished(t *testing.T) {
 	c, known := newStillCluster()
-	c.reports[1].Roster = known.Fence(all[2:])
+	c.reports[1].Membership = known.Fence(all[2:])
 	if result, err := Run(c, known, Options{}); err != nil || !slices.Equal(result.Lost, all[2:]) {
 		t.Errorf("got %+v, %v", result, err)
 	}

@@ -41,14 +41,14 @@ type Transaction struct {
 
 // commits remembers the transactions that any survivor has known to be committed. That is a lasting
 // fact, which an old replica may be the last to hold, and only for a while.
-type commits map[group.RequestID]Vote
+type commits map[group.RequestID]PrepareRecord
 
 func (known commits) learn(s *survey) {
 	for _, r := range s.replicas() {
-		for _, vote := range r.Votes {
+		for _, record := range r.PrepareRecords {
 			// An unapplied Resolve tells the outcome too, but does not name the other keys.
-			if vote.Status == group.Done && len(known[vote.Request].Everywhere) == 0 {
-				known[vote.Request] = vote
+			if record.Status == group.Done && len(known[record.Request].Everywhere) == 0 {
+				known[record.Request] = record
 			}
 		}
 	}
@@ -56,53 +56,53 @@ func (known commits) learn(s *survey) {
 
 // A tally is the votes of the pieces on one transaction.
 type tally struct {
-	Vote                  // any that names all its keys
-	locked, done keys.Set // the keys with such votes
-	refused      bool     // a piece that has lost nothing has refused it
-	pending      bool     // such a piece still has it locked, so no group can have forgotten that it committed
+	PrepareRecord          // any that names all its keys
+	locked, done  keys.Set // the keys with such votes
+	refused       bool     // a piece that has lost nothing has refused it
+	pending       bool     // such a piece still has it locked, so no group can have forgotten that it committed
 }
 
 // tallies goes through the votes that the pieces will have.
 func tallies(pieces []*piece, known commits) map[group.RequestID]*tally {
 	all := make(map[group.RequestID]*tally)
-	for id, vote := range known {
-		all[id] = &tally{Vote: vote}
+	for id, record := range known {
+		all[id] = &tally{PrepareRecord: record}
 	}
 	for _, p := range pieces {
 		if p.source == nil {
 			continue
 		}
-		for _, vote := range p.source.Votes {
-			if own := vote.Keys.Within(p.span); len(own) > 0 {
-				if all[vote.Request] == nil {
-					all[vote.Request] = &tally{Vote: Vote{Request: vote.Request}}
+		for _, record := range p.source.PrepareRecords {
+			if own := record.Keys.Within(p.span); len(own) > 0 {
+				if all[record.Request] == nil {
+					all[record.Request] = &tally{PrepareRecord: PrepareRecord{Request: record.Request}}
 				}
-				all[vote.Request].add(vote, own, p.complete)
+				all[record.Request].add(record, own, p.complete)
 			}
 		}
 	}
 	return all
 }
 
-func (t *tally) add(vote Vote, own keys.Set, complete bool) {
-	if len(vote.Everywhere) > 0 {
-		t.Everywhere, t.Born = vote.Everywhere, vote.Born
+func (t *tally) add(record PrepareRecord, own keys.Set, complete bool) {
+	if len(record.Everywhere) > 0 {
+		t.Everywhere, t.Born = record.Everywhere, record.Born
 	}
 	switch {
-	case vote.Status == group.Done && len(vote.Everywhere) > 0:
+	case record.Status == group.Done && len(record.Everywhere) > 0:
 		t.done = keys.NewSet(slices.Concat(t.done, own)...)
-	case vote.Status == group.Prepared && (t.Status != group.Done || vote.Revision <= t.Revision):
+	case record.Status == group.Prepared && (t.Status != group.Done || record.Revision <= t.Revision):
 		t.locked, t.pending = keys.NewSet(slices.Concat(t.locked, own)...), t.pending || complete
-		t.Revision = max(t.Revision, vote.Revision)
-	case vote.Status == group.Refused || vote.Status == group.Refuted:
+		t.Revision = max(t.Revision, record.Revision)
+	case record.Status == group.Refused || record.Status == group.Refuted:
 		t.refused = t.refused || complete
 	}
 }
 
 // settle returns the transactions that the loss has caught, and the outcomes that each piece must be
 // given. Those that were sent after since cannot have had a vote from a lost node, and are left out.
-func settle(pieces []*piece, known commits, since kv.Revision) (caught []Transaction, owed map[*piece][]Vote) {
-	all, owed := tallies(pieces, known), make(map[*piece][]Vote)
+func settle(pieces []*piece, known commits, since kv.Revision) (caught []Transaction, owed map[*piece][]PrepareRecord) {
+	all, owed := tallies(pieces, known), make(map[*piece][]PrepareRecord)
 	for _, id := range slices.SortedFunc(maps.Keys(all), group.RequestID.Compare) {
 		t := all[id]
 		forced := slices.DeleteFunc(overlapping(pieces, t.Everywhere), func(p *piece) bool { return p.working })
@@ -134,7 +134,7 @@ func settle(pieces []*piece, known commits, since kv.Revision) (caught []Transac
 // concede notes which pieces must be told that the transaction has committed, and returns the keys whose
 // part of it is lost. A piece with no vote has either lost it, or has applied the transaction and
 // forgotten it. Its floor tells which, since any later vote would have asked for a higher revision.
-func (t *tally) concede(forced []*piece, owed map[*piece][]Vote) (lost keys.Set) {
+func (t *tally) concede(forced []*piece, owed map[*piece][]PrepareRecord) (lost keys.Set) {
 	for _, p := range forced {
 		unresolved := t.Everywhere.Within(p.span).Without(t.done)
 		missing := unresolved.Without(t.locked)
@@ -144,7 +144,7 @@ func (t *tally) concede(forced []*piece, owed map[*piece][]Vote) (lost keys.Set)
 			unresolved = unresolved.Without(missing)
 		}
 		if len(unresolved) > 0 {
-			owed[p] = append(owed[p], Vote{Request: t.Request, Outcome: t.Outcome, Everywhere: t.Everywhere})
+			owed[p] = append(owed[p], PrepareRecord{Request: t.Request, Outcome: t.Outcome, Everywhere: t.Everywhere})
 		}
 	}
 	return keys.NewSet(lost...)
@@ -153,6 +153,6 @@ func (t *tally) concede(forced []*piece, owed map[*piece][]Vote) (lost keys.Set)
 // mayBeForgotten reports whether some piece that has no vote on the transaction could have applied it.
 func (t *tally) mayBeForgotten(pieces []*piece) bool {
 	return slices.ContainsFunc(overlapping(pieces, t.Everywhere.Without(t.locked)), func(p *piece) bool {
-		return p.working || p.source != nil && (p.source.Floor >= t.Revision || len(p.source.Terms) > 0)
+		return p.working || p.source != nil && (p.source.Closed >= t.Revision || len(p.source.Terms) > 0)
 	})
 }

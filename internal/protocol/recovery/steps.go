@@ -127,7 +127,7 @@ func (f *forcing) trims() bool { return f.source != nil && f.Parts[0].Span != f.
 
 // forcings returns those that trim their sources first, the oldest of them first. They must be carried
 // out in that order: a new group's snapshot replaces any older replica that it overlaps.
-func (d *decision) forcings(owed map[*piece][]Vote) (all []*forcing) {
+func (d *decision) forcings(owed map[*piece][]PrepareRecord) (all []*forcing) {
 	bySource := make(map[*Replica]*forcing)
 	for _, p := range d.forced {
 		f := bySource[p.source]
@@ -151,9 +151,9 @@ func (d *decision) forcings(owed map[*piece][]Vote) (all []*forcing) {
 
 func (d *decision) newForcing(p *piece) *forcing {
 	f := &forcing{node: d.host(p), source: p.source, Force: Force{
-		Start: group.Position{Term: group.NextEra(d.term), Index: d.index + indexLeap},
-		Epoch: (d.epoch/epochLeap + 2) * epochLeap,
-		Floor: d.reading + clock.Revisions(clockLeap),
+		Start:  group.Position{Term: group.NextEra(d.term), Index: d.index + indexLeap},
+		Epoch:  (d.epoch/epochLeap + 2) * epochLeap,
+		Closed: d.reading + clock.Revisions(clockLeap),
 	}}
 	if p.source == nil {
 		f.Applied.Term = d.group(p.id).terms[f.node]

@@ -66,13 +66,13 @@ func (s *survey) group(id plan.GroupID) *remains {
 func (s *survey) add(r *Replica) {
 	g := s.group(r.Group)
 	g.replicas, g.terms[r.Node] = append(g.replicas, r), r.Term
-	if r.Quarantined {
+	if r.Diverged {
 		g.dropped = g.dropped.With(r.Node)
 	} else if r.Committed.Compare(g.committed) > 0 {
 		g.committed = r.Committed
 	}
 	s.term, s.index = max(s.term, r.Term), max(s.index, r.Last().Index)
-	s.epoch, s.reading = max(s.epoch, r.Epoch), max(s.reading, r.Floor)
+	s.epoch, s.reading = max(s.epoch, r.Epoch), max(s.reading, r.Closed)
 }
 
 // replicas returns every replica, in a fixed order.
@@ -90,7 +90,7 @@ func (s *survey) replicas() (all []*Replica) {
 func (g *remains) compare(a, b *Replica) int {
 	behind := func(r *Replica) int {
 		switch {
-		case r.Quarantined:
+		case r.Diverged:
 			return 2
 		case !r.holds(g.committed):
 			return 1
@@ -149,7 +149,7 @@ func (s *survey) keepsMajority(g *remains) bool {
 // replicas, so a group can be stopped for good although most of its voters survive.
 func (s *survey) canEvict(g *remains) bool {
 	return !slices.ContainsFunc(g.replicas[0].Plans, func(p plan.Plan) bool {
-		return len(s.among(p.ReaderNodes())) < len(p.Readers) && len(s.among(p.Copies)) < p.Copies.Half()
+		return len(s.among(p.ReaderNodes())) < len(p.Readers) && len(s.among(p.Replicas)) < p.Replicas.Half()
 	})
 }
 
@@ -162,7 +162,7 @@ func (s *survey) among(nodes plan.Nodes) plan.Nodes {
 func (s *survey) named() (missing plan.Nodes) {
 	for _, r := range s.replicas() {
 		for _, p := range r.Plans {
-			for _, id := range p.Copies {
+			for _, id := range p.Replicas {
 				if !s.survivors.Has(id) && !missing.Has(id) {
 					missing = missing.With(id)
 				}

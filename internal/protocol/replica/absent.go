@@ -38,7 +38,7 @@ func (a *Absent) Receive(node *Node, from plan.NodeID, message wire.ToGroup, tru
 	missing := false
 	switch m := message.(type) {
 	case *wire.LogQuery:
-		if header := node.Logs.Header(m.Group); !hadCopy(header) {
+		if header := node.Logs.Header(m.Group); !hadReplica(header) {
 			node.Out.Send(from, wire.Control, &wire.LogReport{Group: m.Group, Nonce: m.Nonce, Term: header.Term})
 		}
 	case *wire.LogReport:
@@ -49,7 +49,7 @@ func (a *Absent) Receive(node *Node, from plan.NodeID, message wire.ToGroup, tru
 		missing = m.Ask
 	case *wire.Raft:
 		kind := raftpb.MessageType(m.Type)
-		solicits := (kind == raftpb.MsgPreVote || kind == raftpb.MsgVote) && !hadCopy(node.Logs.Header(m.Group))
+		solicits := (kind == raftpb.MsgPreVote || kind == raftpb.MsgVote) && !hadReplica(node.Logs.Header(m.Group))
 		if solicits && (trusted || a.mayVoteFor(node, from, m)) {
 			voteAbsent(node, from, m)
 		}
@@ -105,8 +105,8 @@ func (a *Absent) Expire(now clock.Instant) {
 	maps.DeleteFunc(a.checks, func(_ plan.GroupID, c *absentCheck) bool { return now.Sub(c.wantedAt) > absentCheckLasts })
 }
 
-// hadCopy reports whether a node may have acknowledged entries that it no longer has.
-func hadCopy(header raftlog.Header) bool { return header.Commit > 0 || header.Removed > 0 }
+// hadReplica reports whether a node may have acknowledged entries that it no longer has.
+func hadReplica(header raftlog.Header) bool { return header.Commit > 0 || header.Removed > 0 }
 
 // voteAbsent votes as a copy with an empty log would, in a group that the node has never had a copy of.
 //
@@ -114,7 +114,7 @@ func hadCopy(header raftlog.Header) bool { return header.Commit > 0 || header.Re
 // it does not have. Only a leader can send it those, and one may need its vote to be elected.
 func voteAbsent(node *Node, candidate plan.NodeID, m *wire.Raft) {
 	header := node.Logs.Header(m.Group)
-	if m.Term <= heirsTerm {
+	if m.Term <= firstLeadersTerm {
 		return
 	}
 	granted := m.Term > header.Term || (m.Term == header.Term && header.Vote == candidate)

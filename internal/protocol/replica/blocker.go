@@ -13,7 +13,7 @@ func (r *Replica) Blocker() plan.Blocker {
 	switch {
 	case r.Sealed():
 		return plan.Blocker{Kind: plan.Recovery}
-	case r.state.Quarantined:
+	case r.state.Diverged:
 		return plan.Blocker{Kind: plan.Rebuild}
 	case r.lacksMajority(p.Voters) || r.lacksMajority(p.Outgoing):
 		return plan.Blocker{Kind: plan.NoMajority, Nodes: r.suspects(slices.Concat(p.Voters, p.Outgoing))}
@@ -22,7 +22,7 @@ func (r *Replica) Blocker() plan.Blocker {
 	case r.Leader() == 0:
 		return plan.Blocker{Kind: plan.NoLeader, Nodes: r.suspects(p.Voters)}
 	case r.lead != nil && r.cannotEvictReader():
-		return plan.Blocker{Kind: plan.ReaderLease, Nodes: r.suspects(p.Copies)}
+		return plan.Blocker{Kind: plan.ReaderLease, Nodes: r.suspects(p.Replicas)}
 	case len(r.state.Comparison.Disputed) > 0:
 		return plan.Blocker{Kind: plan.Dispute, Nodes: r.state.Comparison.Disputed}
 	case r.lead != nil && r.state.ID != plan.SystemGroup && len(r.FullReplicas()) > 0:
@@ -49,7 +49,7 @@ func (r *Replica) lacksMajority(voters plan.Nodes) bool {
 func (r *Replica) cannotEvictReader() bool {
 	p := r.state.Plan
 	unreachable := func(reader plan.Reader) bool { return r.node.Peers.Suspect(reader.Node) }
-	return slices.ContainsFunc(p.Readers, unreachable) && !r.couldEvict(p.Copies)
+	return slices.ContainsFunc(p.Readers, unreachable) && !r.couldEvict(p.Replicas)
 }
 
 func (r *Replica) suspects(among plan.Nodes) plan.Nodes {

@@ -31,7 +31,7 @@ func TestAnEntryThatDoesNotDecodeStopsAFollower(t *testing.T) {
 			m := appendAtBirth(nil, &group.Advance{Revision: 1 << 40})
 			spoil(m.Entries[1])
 			r.Receive(2, m)
-			r.Learn(group.Position{Term: heirsTerm, Index: 3})
+			r.Learn(group.Position{Term: firstLeadersTerm, Index: 3})
 			_, err := r.Flush()
 			if !errors.Is(err, codec.ErrMalformed) || !strings.Contains(err.Error(), "group 7: entry 3") {
 				t.Fatalf("the node should stop and name the entry, but got %v", err)
@@ -66,7 +66,7 @@ func TestALeaderLogsNoRequestThatDoesNotDecode(t *testing.T) {
 	if _, err := r.ProposeFor(0, write, write.Footprint()); !errors.Is(err, codec.ErrMalformed) {
 		t.Errorf("the request was not refused: %v", err)
 	}
-	l.receive(r, 3, &wire.Raft{Type: uint8(raftpb.MsgAppResp), Term: heirsTerm + 1, Index: last.Index})
+	l.receive(r, 3, &wire.Raft{Type: uint8(raftpb.MsgAppResp), Term: firstLeadersTerm + 1, Index: last.Index})
 	if r.Log().Last() != last || r.State().Applied != last {
 		t.Errorf("the log ends at %v and is applied to %v, not %v", r.Log().Last(), r.State().Applied, last)
 	}

@@ -19,33 +19,33 @@ import (
 // any reader's, up to the last direct one. A group whose writes all come from the leader's site has
 // no direct entries, and its leader's reads never wait.
 
-// echoes is what a replica has told and heard of acknowledgements in one term.
-type echoes struct {
+// directAcks is what a replica has told and heard of acknowledgements in one term.
+type directAcks struct {
 	term  uint64
-	told  uint64 // this copy has durably acknowledged the log up to here
-	heard []echo // at most one for each copy
-	news  bool   // something has been told or heard since the last count
+	told  uint64      // this copy has durably acknowledged the log up to here
+	heard []directAck // at most one for each copy
+	news  bool        // something has been told or heard since the last count
 
 	outrun   plan.Nodes // the copies that hear from a majority well before they would from this one
 	outrunIn *plan.Plan
 	outrunAt clock.Instant
 }
 
-type echo struct {
+type directAck struct {
 	from  plan.NodeID
 	index uint64
 }
 
-func (r *Replica) echoesNow() *echoes {
-	if r.echoes.term != r.Term() {
-		r.echoes = echoes{term: r.Term()}
+func (r *Replica) directAcksNow() *directAcks {
+	if r.directAcks.term != r.Term() {
+		r.directAcks = directAcks{term: r.Term()}
 	}
-	return &r.echoes
+	return &r.directAcks
 }
 
-// echo follows this copy's acknowledgement, now durable, of the log of the leader of a term.
-func (r *Replica) echo(term, index uint64) {
-	e, p := r.echoesNow(), r.state.Plan
+// sendDirectAck follows this copy's acknowledgement, now durable, of the log of the leader of a term.
+func (r *Replica) sendDirectAck(term, index uint64) {
+	e, p := r.directAcksNow(), r.state.Plan
 	if term != e.term || index <= e.told {
 		return
 	}
@@ -60,7 +60,7 @@ func (r *Replica) echo(term, index uint64) {
 			listeners = append(listeners, entry.Direct)
 		}
 	}
-	message := &wire.Echo{Group: r.state.ID, Term: term, Index: index}
+	message := &wire.DirectAck{Group: r.state.ID, Term: term, Index: index}
 	for _, id := range listeners {
 		if id != r.node.Self && !r.outrun().Has(id) {
 			r.node.Out.Send(id, r.node.Out.AckLane(id), message)
@@ -73,7 +73,7 @@ func (r *Replica) echo(term, index uint64) {
 func (r *Replica) outrun() plan.Nodes {
 	const lasts, margin = time.Second, 10 * time.Millisecond // of a round trip
 
-	e, p, n := &r.echoes, r.state.Plan, r.node
+	e, p, n := &r.directAcks, r.state.Plan, r.node
 	if e.outrunIn == p && n.Clock.Since(e.outrunAt) < lasts {
 		return e.outrun
 	}
@@ -81,7 +81,7 @@ func (r *Replica) outrun() plan.Nodes {
 	if _, reads := p.Reader(n.Self); reads {
 		return nil // it is always waited for
 	}
-	for _, listener := range p.Copies {
+	for _, listener := range p.Replicas {
 		way := func(by plan.NodeID) time.Duration { return n.Distance(r.Leader(), by) + n.Distance(by, listener) }
 		quicker := 0
 		for _, id := range p.Voters {
@@ -96,24 +96,24 @@ func (r *Replica) outrun() plan.Nodes {
 	return e.outrun
 }
 
-func (r *Replica) receiveEcho(from plan.NodeID, m *wire.Echo) {
-	e := r.echoesNow()
-	if m.Term != e.term || !r.state.Plan.Copies.Has(from) {
+func (r *Replica) receiveDirectAck(from plan.NodeID, m *wire.DirectAck) {
+	e := r.directAcksNow()
+	if m.Term != e.term || !r.state.Plan.Replicas.Has(from) {
 		return
 	}
 	e.news = true
-	if i := slices.IndexFunc(e.heard, func(h echo) bool { return h.from == from }); i >= 0 {
+	if i := slices.IndexFunc(e.heard, func(h directAck) bool { return h.from == from }); i >= 0 {
 		e.heard[i].index = max(e.heard[i].index, m.Index)
 	} else {
-		e.heard = append(e.heard, echo{from, m.Index})
+		e.heard = append(e.heard, directAck{from, m.Index})
 	}
 }
 
-func (r *Replica) echoed(id plan.NodeID) uint64 {
+func (r *Replica) directlyAcked(id plan.NodeID) uint64 {
 	if id == r.node.Self {
-		return r.echoes.told
+		return r.directAcks.told
 	}
-	for _, h := range r.echoes.heard {
+	for _, h := range r.directAcks.heard {
 		if h.from == id {
 			return h.index
 		}
@@ -121,23 +121,23 @@ func (r *Replica) echoed(id plan.NodeID) uint64 {
 	return 0
 }
 
-// countEchoes finds the newest direct entry that the echoes prove stable. It takes only the plain
+// countDirectAcks finds the newest direct entry that the echoes prove stable. It takes only the plain
 // case: an entry of this term, under the applied plan, with no change of voters under way and no
 // reader excused. In any other, the leader's notice comes a little later.
-func (r *Replica) countEchoes() {
-	e, p, stable := r.echoesNow(), r.state.Plan, r.log.Header().Stable
+func (r *Replica) countDirectAcks() {
+	e, p, stable := r.directAcksNow(), r.state.Plan, r.log.Header().Stable
 	if !e.news || r.lead != nil || r.tail.direct <= stable || len(p.Outgoing) > 0 {
 		return
 	}
 	e.news = false
 	indexes := make([]uint64, 0, 8)
 	for _, id := range p.Voters {
-		indexes = append(indexes, r.echoed(id))
+		indexes = append(indexes, r.directlyAcked(id))
 	}
 	slices.Sort(indexes)
 	upTo := indexes[len(indexes)-p.Voters.Majority()]
 	for _, reader := range p.Readers {
-		upTo = min(upTo, r.echoed(reader.Node))
+		upTo = min(upTo, r.directlyAcked(reader.Node))
 	}
 	if len(r.tail.reshapes) > 0 {
 		upTo = min(upTo, r.tail.reshapes[0].Index-1)

@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// heirsTerm is the first term of every group. No copy but the heir that a split names is ever
+	// firstLeadersTerm is the first term of every group. No copy but the heir that a split names is ever
 	// below it, so no other can campaign for it, and the heir may count their votes without asking.
-	heirsTerm = 2
+	firstLeadersTerm = 2
 
 	// politeAttempts is how often a voter stands aside for a better candidate, which after all may
 	// be unable to win.
@@ -30,10 +30,10 @@ const (
 	askAfter = 400 * time.Millisecond
 	// inUseFor is how long after an entry a group is worth the haste of an early pre-vote.
 	inUseFor = 2 * time.Second
-	// shunFor is time enough for an election.
-	shunFor = 500 * time.Millisecond
-	// invitationLasts bounds a handover, during which the group takes no writes.
-	invitationLasts = 700 * time.Millisecond
+	// campaignBackoff is time enough for an election.
+	campaignBackoff = 500 * time.Millisecond
+	// transferLasts bounds a handover, during which the group takes no writes.
+	transferLasts = 700 * time.Millisecond
 )
 
 // election is what a replica knows of who leads.
@@ -45,7 +45,7 @@ type election struct {
 	leader plan.NodeID
 	nonce  uint32 // the leader's boot; another boot of that node does not lead
 
-	invited     bool          // the term began while the last leader was still followed, as it does in a handover
+	transferred bool          // the term began while the last leader was still followed, as it does in a handover
 	termAt      clock.Instant // when this copy entered the term
 	campaignAt  clock.Instant // while there is no leader
 	solicitedAt clock.Instant // when it last asked for votes
@@ -59,10 +59,10 @@ type election struct {
 	doubted     plan.NodeID // the last leader, if it was given up for its silence,
 	doubtedIn   uint64      // and the term in which it led
 
-	signpost   plan.Nodes // where a leader last told this copy to send reads, for being far behind
-	signpostAt clock.Instant
+	redirect   plan.Nodes // where a leader last told this copy to send reads, for being far behind
+	redirectAt clock.Instant
 
-	invitation wire.Handover
+	transfer   wire.Handover
 	wantedUpTo uint64 // the entries that a quarantined replica is waiting for this one to apply
 
 	progressAt clock.Instant // when the tail last began, shrank or was asked about
@@ -70,8 +70,8 @@ type election struct {
 
 // Leader returns the node that requests should go to, or zero if there is none for now.
 func (r *Replica) Leader() plan.NodeID {
-	if r.lead != nil && r.lead.heir != 0 {
-		return r.lead.heir
+	if r.lead != nil && r.lead.transferTarget != 0 {
+		return r.lead.transferTarget
 	}
 	return r.election.leader
 }
@@ -79,7 +79,7 @@ func (r *Replica) Leader() plan.NodeID {
 // LikelyLeader is Leader, or during an election the candidate that this copy has voted for. Requests
 // sent there arrive with the vote, a round trip before they would if they waited for the result.
 func (r *Replica) LikelyLeader() plan.NodeID {
-	if leader := r.Leader(); leader != 0 || r.node.Clock.Since(r.election.termAt) > invitationLasts {
+	if leader := r.Leader(); leader != 0 || r.node.Clock.Since(r.election.termAt) > transferLasts {
 		return leader
 	}
 	return r.log.Header().Vote
@@ -91,22 +91,22 @@ func (r *Replica) noteLeader(leader plan.NodeID, newTerm bool) {
 		e.nonce, e.attempts = r.node.Peers.Nonce(leader), 0
 	}
 	if newTerm {
-		e.termAt, e.invited = r.node.Clock.Now(), e.leader != 0 && leader == 0
+		e.termAt, e.transferred = r.node.Clock.Now(), e.leader != 0 && leader == 0
 		// Somebody is being elected. A candidate needs one round to win; the others hear of it later.
-		patience := r.votingRound()
+		timeout := r.votingRound()
 		e.favoured = nil
 		if vote := r.log.Header().Vote; vote != r.node.Self {
 			e.favour(vote)
-			patience += patience / 2
+			timeout += timeout / 2
 		}
-		e.campaignAt = r.node.Clock.Now().Add(patience)
+		e.campaignAt = r.node.Clock.Now().Add(timeout)
 	}
 	e.leader = leader
 }
 
 // electionRound returns time enough to hear from the voters, with some chance mixed in.
 func (r *Replica) electionRound() time.Duration {
-	if len(r.state.Plan.Copies) == 1 {
+	if len(r.state.Plan.Replicas) == 1 {
 		return 0
 	}
 	return r.farthestVoter() + 50*time.Millisecond + time.Duration(r.node.Rand.Int64N(int64(100*time.Millisecond)))
@@ -118,7 +118,7 @@ func (r *Replica) votingRound() time.Duration {
 	const turns = 4 // for a voter to hear the request and to sync its vote, and for the heir to count it and lead
 
 	round := r.electionRound()
-	if r.election.invited {
+	if r.election.transferred {
 		round += turns * r.node.Peers.Lateness()
 	}
 	return round
@@ -208,18 +208,18 @@ func (r *Replica) falseAlarm() bool {
 	return e.doubted != 0 && e.doubtedIn == r.Term() && e.attempts <= 1 && r.node.Peers.Fresh(e.doubted)
 }
 
-// shuns reports whether a node is a leader that is being replaced. One that can send but not hear would
+// ignores reports whether a node is a leader that is being replaced. One that can send but not hear would
 // end each campaign with its next message. If only this copy has trouble with it, it is soon followed again.
-func (r *Replica) shuns(id plan.NodeID) bool {
+func (r *Replica) ignores(id plan.NodeID) bool {
 	e, peers := &r.election, r.node.Peers
-	return id == e.doubted && e.leader == 0 && peers.OutOfTouch(id) && peers.DownFor(id) < shunFor
+	return id == e.doubted && e.leader == 0 && peers.OutOfTouch(id) && peers.DownFor(id) < campaignBackoff
 }
 
 // evictSuspects has a candidate begin to end the sessions that would hold up its first entry.
 func (r *Replica) evictSuspects() {
 	p := r.state.Plan
 	for _, reader := range p.Readers {
-		if r.node.Peers.Suspect(reader.Node) && r.couldEvict(p.Copies) {
+		if r.node.Peers.Suspect(reader.Node) && r.couldEvict(p.Replicas) {
 			r.node.Leases.Evict(reader.Node, reader.Session)
 		}
 	}
@@ -245,7 +245,7 @@ func (r *Replica) StepDown() {
 
 // Stand has a voter ask for votes at once, with no pre-vote.
 func (r *Replica) Stand() {
-	if !r.Trusted() || r.state.Quarantined {
+	if !r.Trusted() || r.state.Diverged {
 		return
 	}
 	if r.election.standing {
@@ -266,7 +266,7 @@ func (r *Replica) campaign() {
 	e.yielded, e.favoured = false, nil
 	backoff := time.Duration(min(max(e.attempts-8, 0), 8)) * 100 * time.Millisecond
 	e.campaignAt = r.node.Clock.Now().Add(r.electionRound() + backoff)
-	for _, id := range r.Newest().Copies {
+	for _, id := range r.Newest().Replicas {
 		if id != r.node.Self && !r.node.Peers.Suspect(id) {
 			r.node.Out.Send(id, wire.Control, r.notice(true))
 		}
@@ -297,7 +297,7 @@ func (r *Replica) solicit(to plan.NodeID, m *wire.Raft) {
 		}
 	}
 	switch {
-	case m.Term == heirsTerm:
+	case m.Term == firstLeadersTerm:
 	case raftpb.MessageType(m.Type) == raftpb.MsgVote:
 		e.unsynced++
 		r.node.Logs.AfterSync(send)
@@ -316,10 +316,10 @@ func (r *Replica) countInheritedVotes(kind raftpb.MessageType) {
 	if r.closed {
 		return
 	}
-	r.owner.Stir()
+	r.owner.Schedule()
 	for _, id := range r.state.Plan.Voters {
 		if id != r.node.Self {
-			r.step(id, raftMessage(kind, heirsTerm))
+			r.step(id, raftMessage(kind, firstLeadersTerm))
 		}
 	}
 	r.drain()
@@ -341,7 +341,7 @@ func (r *Replica) considerCandidate(from plan.NodeID, m *wire.Raft) bool {
 	}
 	last := r.log.Last()
 	asGood := last.Compare(group.Position{Term: m.LogTerm, Index: m.Index}) >= 0
-	if peers := r.node.Peers; peers.Resting(from) && !peers.Resting(r.node.Self) && asGood && e.attempts < 2 {
+	if peers := r.node.Peers; peers.Quarantined(from) && !peers.Quarantined(r.node.Self) && asGood && e.attempts < 2 {
 		return false // this copy has one go first
 	}
 	if e.leader != 0 {
@@ -395,14 +395,14 @@ func (r *Replica) preference(id plan.NodeID) uint64 {
 	return (uint64(id) ^ uint64(r.state.ID)) * 0x9e3779b97f4a7c15 >> 32
 }
 
-// acceptInvitation takes over from a leader that has asked, as soon as Raft is willing. One that
+// acceptTransfer takes over from a leader that has asked, as soon as Raft is willing. One that
 // has waited out a pause or a cut would depose a leader that has moved on, and could not replace it.
-func (r *Replica) acceptInvitation() {
+func (r *Replica) acceptTransfer() {
 	e := &r.election
-	if e.invitation.Term != r.Term() || r.node.Clock.Reading() > e.invitation.Until {
+	if e.transfer.Term != r.Term() || r.node.Clock.Reading() > e.transfer.Until {
 		return
 	}
-	if last := r.log.Last(); last.Term == e.invitation.Term && last.Index >= e.invitation.Last {
+	if last := r.log.Last(); last.Term == e.transfer.Term && last.Index >= e.transfer.Last {
 		r.Stand()
 	}
 }
@@ -425,8 +425,8 @@ func (r *Replica) receiveNotice(from plan.NodeID, n *wire.Notice) {
 		if n.Leads != r.Term() || from != r.election.leader {
 			r.follow(from, n.Leads, 0)
 		}
-		if n.Signpost != nil {
-			r.election.signpost, r.election.signpostAt = n.Signpost.Readers.With(from), r.node.Clock.Now()
+		if n.Redirect != nil {
+			r.election.redirect, r.election.redirectAt = n.Redirect.Readers.With(from), r.node.Clock.Now()
 		}
 		r.log.Trim(min(n.Keep, r.state.Applied.Index))
 	} else if from == r.election.leader {

@@ -16,7 +16,7 @@ import (
 
 // Two rivals that each stood again at once would depose each other for ever, each just after the other had won.
 func TestOnlyALeaderThatHasCommittedStandsAgainAtOnce(t *testing.T) {
-	const term = heirsTerm + 1
+	const term = firstLeadersTerm + 1
 	for _, committed := range []bool{false, true} {
 		l := newLone(t)
 		r := l.open()
@@ -49,14 +49,14 @@ func TestAReturningLeaderCallsOffOnlyTheCampaignOfItsOwnTerm(t *testing.T) {
 		r := l.open()
 		l.flush(r)
 		hear := func() {
-			l.Peers.Admit(2, &wire.Packet{Boot: wire.Boot{Nonce: 2}, Mark: uint64(l.Clock.Now())})
+			l.Peers.Admit(2, &wire.Packet{Boot: wire.Boot{Nonce: 2}, SyncCount: uint64(l.Clock.Now())})
 			l.Peers.Hear(2, &wire.Heartbeat{Sent: l.Clock.Now(), Echo: l.Clock.Now(), EchoNonce: 1, Ready: true})
 		}
 		hear()
 		l.Clock.Advance(l.Clock.Now().Add(time.Second), time.Time{})
 		r.forgetLeader()
 		if termMoved {
-			l.receive(r, 3, raftMessage(raftpb.MsgAppResp, heirsTerm+1))
+			l.receive(r, 3, raftMessage(raftpb.MsgAppResp, firstLeadersTerm+1))
 		}
 		hear()
 		before := r.Term()
@@ -78,8 +78,8 @@ func TestAPausedCandidateDoesNotWinOnOldVotes(t *testing.T) {
 	r.Stand()
 	l.flush(r)
 	l.said()
-	l.Clock.Advance(l.Clock.Now().Add(liveness.ProbationFor), time.Time{})
-	l.receive(r, 3, raftMessage(raftpb.MsgVoteResp, heirsTerm+1))
+	l.Clock.Advance(l.Clock.Now().Add(liveness.RollbackCheckTime), time.Time{})
+	l.receive(r, 3, raftMessage(raftpb.MsgVoteResp, firstLeadersTerm+1))
 	if !r.election.standing || r.Leads() {
 		t.Errorf("it is a candidate: %v, and leads: %v", r.election.standing, r.Leads())
 	}
@@ -88,7 +88,7 @@ func TestAPausedCandidateDoesNotWinOnOldVotes(t *testing.T) {
 func TestAReplicaThatCannotStandNamesNoLeader(t *testing.T) {
 	l := newLone(t)
 	state := group.New(loneGroup, keys.Users, plan.Quorum, 2)
-	state.Plan.Copies = plan.Nodes{1, 2}
+	state.Plan.Replicas = plan.Nodes{1, 2}
 	r, err := Open(&l.Node, l, state, 0, RollbackCheck{})
 	if err != nil {
 		t.Fatal(err)

@@ -63,7 +63,7 @@ func (r *Replica) SetBackground(nodes plan.Nodes) {
 	if l := r.lead; l != nil {
 		if l.directed = true; !slices.Equal(l.background, nodes) {
 			l.background, l.restless = nodes, true
-			r.owner.Stir()
+			r.owner.Schedule()
 		}
 	}
 }
@@ -100,7 +100,7 @@ func (r *Replica) inBackground(f *follower) bool {
 // waitsFor reports whether the group cannot do without a follower that is in the background.
 func (r *Replica) waitsFor(f *follower) bool {
 	l, p := r.lead, r.committedPlan()
-	if f.id == l.heir || f.id == l.successor || f.id == r.Goal().Leader {
+	if f.id == l.transferTarget || f.id == l.successor || f.id == r.Goal().Leader {
 		return true
 	}
 	for _, p := range []*plan.Plan{r.stablePlan(), r.Newest()} {
@@ -240,7 +240,7 @@ func (r *Replica) mayFeed(f *follower) bool {
 	if successor := r.lead.successor; successor != 0 && successor != f.id {
 		return false // it will get the rest from the next leader
 	}
-	return !f.waiting && !r.needsSnapshot(f) && !r.node.Peers.Suspect(f.id) && r.committedPlan().Copies.Has(f.id)
+	return !f.waiting && !r.needsSnapshot(f) && !r.node.Peers.Suspect(f.id) && r.committedPlan().Replicas.Has(f.id)
 }
 
 func (r *Replica) windowOpen(f *follower) bool {
@@ -268,7 +268,7 @@ func (r *Replica) await(f *follower) {
 		}
 		if f.waiting = false; !r.closed && r.follower(f.id) == f {
 			r.feed(f)
-			r.owner.Stir()
+			r.owner.Schedule()
 		}
 	})
 }
@@ -284,11 +284,11 @@ func (r *Replica) takeRoute(f *follower) bool {
 	}
 	if wanted != f.route && len(f.inflight) > 0 {
 		f.leavingAt = cmp.Or(f.leavingAt, now)
-		patience := stragglerAfter
+		timeout := stragglerAfter
 		if r.waitsFor(f) || f.via != 0 && !r.node.Peers.Well(f.via) {
-			patience = r.tripTo(f) + minNudge
+			timeout = r.tripTo(f) + minNudge
 		}
-		if f.route == direct || now.Sub(f.leavingAt) < patience {
+		if f.route == direct || now.Sub(f.leavingAt) < timeout {
 			return false
 		}
 		if f.rewind(); f.via != 0 {

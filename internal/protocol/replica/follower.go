@@ -16,11 +16,11 @@ const (
 	// A replica that lags by more than this is far behind.
 	stragglerAfter = time.Second
 
-	// SignpostLasts is how long a replica counts as far behind, once its leader has said so.
-	SignpostLasts = 600 * time.Millisecond
+	// RedirectLasts is how long a replica counts as far behind, once its leader has said so.
+	RedirectLasts = 600 * time.Millisecond
 
 	// A reader that had to be released is not taken back for this long, and then for ever longer.
-	minShun, maxShun = time.Second, 16 * time.Second
+	minBackoff, maxBackoff = time.Second, 16 * time.Second
 )
 
 // A lag measures how long something takes to reach the end of the log, one entry at a time.
@@ -66,25 +66,25 @@ type follower struct {
 	declined    bool          // it has said so since it last took an entry
 	proven      bool          // it has caught up at least once in this term
 
-	signpostedAt clock.Instant
+	redirectedAt clock.Instant
 	tendedAt     clock.Instant
 	progressAt   clock.Instant
 	queriedAt    clock.Instant // its rollback check last asked about the log then
 	nudgeAfter   time.Duration
 
-	chasedAt  clock.Instant // when it was first asked to stop reading
-	released  plan.Epoch    // it has promised that its readers up to this one have stopped
-	shunUntil clock.Instant
-	shunFor   time.Duration
+	chasedAt     clock.Instant // when it was first asked to stop reading
+	released     plan.Epoch    // it has promised that its readers up to this one have stopped
+	backoffUntil clock.Instant
+	backoff      time.Duration
 }
 
 // enlist makes a record for each of some replicas that has none.
 //
 // A new leader guesses that the others' logs are as long as its own was. But one that missed the old leader's
 // last entries would take a round trip to say so, so a short tail is sent again where bytes are cheap.
-func (r *Replica) enlist(copies plan.Nodes) {
+func (r *Replica) enlist(replicas plan.Nodes) {
 	l, now := r.lead, r.node.Clock.Now()
-	for _, id := range copies {
+	for _, id := range replicas {
 		if id == r.node.Self || l.find(id) != nil {
 			continue
 		}
@@ -120,11 +120,11 @@ func (f *follower) noteReleased(since plan.Epoch, now clock.Instant) {
 	if since <= f.released {
 		return
 	}
-	if now.Sub(f.shunUntil) > 2*maxShun {
-		f.shunFor = 0
+	if now.Sub(f.backoffUntil) > 2*maxBackoff {
+		f.backoff = 0
 	}
-	f.shunFor = min(max(2*f.shunFor, minShun), maxShun)
-	f.released, f.shunUntil = since, now.Add(f.shunFor)
+	f.backoff = min(max(2*f.backoff, minBackoff), maxBackoff)
+	f.released, f.backoffUntil = since, now.Add(f.backoff)
 }
 
 // Lag returns how far a copy is behind the end of the leader's log, its round trip included, and
@@ -160,7 +160,7 @@ func (r *Replica) Outruns() bool {
 		lag, trip := f.lag.at(r.node.Clock.Now()), r.tripTo(f)
 		lost := f.match < r.log.Base().Index && lag > trip+caughtUpWithin // it needs a snapshot
 		behind := lost || long && lag > trip+caughtUpWithin/2
-		return behind && r.state.Plan.Copies.Has(f.id) && r.node.Peers.Alive(f.id) && !r.node.Peers.Ailing(f.id)
+		return behind && r.state.Plan.Replicas.Has(f.id) && r.node.Peers.Alive(f.id) && !r.node.Peers.Degraded(f.id)
 	})
 }
 
@@ -172,7 +172,7 @@ func (r *Replica) OutrunsLink() bool {
 		if out := r.node.Out; capacity == 0 && out.Slow(f.id, f.lane) { // it takes a second or two to learn
 			capacity = float64(out.Share(f.id, f.lane)) / outbox.QueueTime.Seconds()
 		}
-		if capacity == 0 || !r.state.Plan.Copies.Has(f.id) || r.node.Peers.DownFor(f.id) > stragglerAfter {
+		if capacity == 0 || !r.state.Plan.Replicas.Has(f.id) || r.node.Peers.DownFor(f.id) > stragglerAfter {
 			return false
 		}
 		owed, fromLog := r.Owed(f.id)
@@ -200,10 +200,10 @@ func (r *Replica) announce() {
 			f.progressAt = now
 		}
 		f.lag.update(f.match, r.tail.last(), now)
-		r.signpost(f)
+		r.sendRedirect(f)
 		// Only a copy that serves reads is in a hurry to know.
 		_, reads := r.state.Plan.Reader(f.id)
-		dropped := !r.Newest().Copies.Has(f.id) // it is fed no more, and its record is kept only until it is told
+		dropped := !r.Newest().Replicas.Has(f.id) // it is fed no more, and its record is kept only until it is told
 		tell := f.tell || reads || dropped || f.sent >= header.Stable && (l.reshaped || len(r.state.Plan.Readers) == 0)
 		f.tell = false
 		if !tell || f.told >= header.Stable || r.node.Peers.Suspect(f.id) {
@@ -218,16 +218,16 @@ func (r *Replica) announce() {
 	l.reshaped = false
 }
 
-// signpost tells a copy that is far behind, ahead of its entries, who leads and reads now. It still
+// sendRedirect tells a copy that is far behind, ahead of its entries, who leads and reads now. It still
 // takes its site's requests, and its own log would send them to the wrong place.
-func (r *Replica) signpost(f *follower) {
+func (r *Replica) sendRedirect(f *follower) {
 	now := r.node.Clock.Now()
-	if f.lag.at(now) < stragglerAfter/2 || now.Sub(f.signpostedAt) < SignpostLasts/4 || r.node.Peers.Suspect(f.id) {
+	if f.lag.at(now) < stragglerAfter/2 || now.Sub(f.redirectedAt) < RedirectLasts/4 || r.node.Peers.Suspect(f.id) {
 		return
 	}
-	f.signpostedAt = now
+	f.redirectedAt = now
 	notice := r.notice(false)
-	notice.Signpost = new(r.state.Descriptor())
+	notice.Redirect = new(r.state.Descriptor())
 	r.node.Out.Send(f.id, r.node.Out.AckLane(f.id), notice)
 }
 

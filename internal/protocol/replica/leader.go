@@ -46,12 +46,12 @@ type leadership struct {
 	restless  bool // steer may have something to do
 	held      bool // when it last looked, the rule forbade its next step
 	steeredAt clock.Instant
-	wishes    wishes
+	pending   pendingChanges
 
-	successor  plan.NodeID // the only follower that is fed, while a handover waits for a full link
-	heir       plan.NodeID // once it has been invited
-	handoverAt clock.Instant
-	stayUntil  clock.Instant // it hands over before this only to leave
+	successor      plan.NodeID // the only follower that is fed, while a handover waits for a full link
+	transferTarget plan.NodeID // once it has been invited
+	handoverAt     clock.Instant
+	stayUntil      clock.Instant // it hands over before this only to leave
 
 	deferredSince, deferredAt clock.Instant // it has been ready to stop the group from the one to the other
 }
@@ -61,11 +61,11 @@ func (r *Replica) takeLead() {
 	if r.election.attempts > 0 {
 		r.lead.stayUntil = r.node.Clock.Now().Add(stayAfterFailover)
 	}
-	r.enlist(r.state.Plan.Copies)
+	r.enlist(r.state.Plan.Replicas)
 	for _, p := range r.tail.plans() {
-		r.enlist(p.Copies)
+		r.enlist(p.Replicas)
 	}
-	if r.election.invited {
+	if r.election.transferred {
 		// Its first entries may be long on their way, over connections that have been idle. Voters who
 		// heard nothing meanwhile would take the election to have failed, and start another.
 		for _, f := range r.lead.followers {
@@ -75,7 +75,7 @@ func (r *Replica) takeLead() {
 }
 
 // Leads reports whether this copy leads, and takes proposals.
-func (r *Replica) Leads() bool { return r.lead != nil && r.lead.heir == 0 }
+func (r *Replica) Leads() bool { return r.lead != nil && r.lead.transferTarget == 0 }
 
 // established reports whether this copy leads, and has applied all that earlier leaders committed.
 func (r *Replica) established() bool { return r.lead != nil && r.state.Applied.Term == r.Term() }
@@ -102,7 +102,7 @@ func (r *Replica) ProposeFor(
 	waiter plan.NodeID, command group.Command, footprint kv.Footprint,
 ) (group.Position, error) {
 	content := group.Entry{Stamp: r.node.Clock.Stamp(r.lead.pace), Command: command}
-	if roster := r.node.Peers.Roster(); r.follower(waiter) != nil && roster.SiteOf(waiter) != roster.SiteOf(r.node.Self) {
+	if members := r.node.Peers.Membership(); r.follower(waiter) != nil && members.SiteOf(waiter) != members.SiteOf(r.node.Self) {
 		content.Direct = waiter
 	}
 	entry := r.encode(&content)
@@ -117,15 +117,15 @@ func (r *Replica) ProposeFor(
 	if replan, ok := command.(*group.Replan); ok {
 		// A replica that is added again has discarded all that it acknowledged before it was dropped.
 		r.lead.followers = slices.DeleteFunc(r.lead.followers, func(f *follower) bool {
-			return replan.Plan.Copies.Has(f.id) && !r.state.Plan.Copies.Has(f.id)
+			return replan.Plan.Replicas.Has(f.id) && !r.state.Plan.Replicas.Has(f.id)
 		})
-		r.enlist(replan.Plan.Copies)
+		r.enlist(replan.Plan.Replicas)
 	}
 	r.lead.proposals = append(r.lead.proposals, entry)
 	r.tail.push(&Entry{
 		Position: position, Entry: decoded, Footprint: footprint, At: r.node.Clock.Now(), Size: len(entry.Data),
 	})
-	r.owner.Stir()
+	r.owner.Schedule()
 	return position, nil
 }
 
@@ -171,7 +171,7 @@ func (r *Replica) submitProposals() {
 	r.lead.proposals = nil
 	// All of a node's groups stop gathering at the same instants, and so share packets and syncs. The
 	// wait is to be lost in the distance, so it is kept to a small part of a round trip.
-	if gather := min(r.node.Strain.Gather(), (r.lead.pace / 4).Truncate(time.Millisecond)); gather > 0 {
+	if gather := min(r.node.Admission.Gather(), (r.lead.pace / 4).Truncate(time.Millisecond)); gather > 0 {
 		now := r.node.Clock.Now()
 		r.lead.gatherTill = now.Add(gather - time.Duration(now)%gather)
 	}
@@ -220,7 +220,7 @@ func (r *Replica) excused(reader plan.Reader, p *plan.Plan) bool {
 	if reader.Node != r.node.Self {
 		released = r.follower(reader.Node).released >= reader.Since
 	}
-	return released || r.node.Leases.Ended(reader.Node, reader.Session, p.Copies)
+	return released || r.node.Leases.Ended(reader.Node, reader.Session, p.Replicas)
 }
 
 // stablePlan returns the plan in force after the last stable entry.
@@ -263,7 +263,7 @@ func (r *Replica) chaseReaders() {
 			r.node.Out.Send(f.id, wire.Control, release)
 		}
 		unanswered := f.chasedAt != 0 && now.Sub(f.chasedAt) > rtt+evictAfter
-		if (unanswered || r.node.Peers.Suspect(f.id)) && r.couldEvict(p.Copies) {
+		if (unanswered || r.node.Peers.Suspect(f.id)) && r.couldEvict(p.Replicas) {
 			r.node.Leases.Evict(reader.Node, reader.Session)
 		}
 	}
@@ -283,10 +283,10 @@ func (r *Replica) couldEvict(nodes plan.Nodes) bool {
 func (r *Replica) tickLeader() time.Duration {
 	l, p := r.lead, r.state.Plan
 	r.expireHandover()
-	busy := len(r.tail.entries) > 0 || l.heir != 0 || l.successor != 0
+	busy := len(r.tail.entries) > 0 || l.transferTarget != 0 || l.successor != 0
 	keep := r.state.Applied.Index
 	for _, f := range l.followers {
-		if p.Copies.Has(f.id) {
+		if p.Replicas.Has(f.id) {
 			busy = r.tend(f) || busy
 			keep = min(keep, f.match)
 		}
@@ -301,7 +301,7 @@ func (r *Replica) tickLeader() time.Duration {
 	switch {
 	case busy:
 		return Soon
-	case !p.Reached(r.node.Self) || slices.ContainsFunc(p.Copies, r.node.Peers.Suspect):
+	case !p.Reached(r.node.Self) || slices.ContainsFunc(p.Replicas, r.node.Peers.Suspect):
 		return Seldom
 	}
 	return 0

@@ -199,13 +199,13 @@ func (r *Replica) respond(responses []*raftpb.Message) {
 	if r.closed {
 		return
 	}
-	r.owner.Stir()
+	r.owner.Schedule()
 	for _, m := range responses {
 		if r.withholds(m) {
 			continue
 		}
 		if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
-			r.echo(m.GetTerm(), m.GetIndex())
+			r.sendDirectAck(m.GetTerm(), m.GetIndex())
 		}
 		if m.GetTo() == uint64(r.node.Self) {
 			_ = r.raft.Step(m)
@@ -278,7 +278,7 @@ func (r *Replica) noteRole(soft *raft.SoftState, oldTerm uint64) (changed bool) 
 // confState returns Raft's view of a plan.
 func confState(p *plan.Plan) *raftpb.ConfState {
 	conf := &raftpb.ConfState{}
-	for _, id := range p.Copies {
+	for _, id := range p.Replicas {
 		incoming, outgoing := p.Voters.Has(id), p.Outgoing.Has(id)
 		switch {
 		case incoming:
@@ -304,16 +304,16 @@ func confChange(from, to *plan.Plan) *raftpb.ConfChangeV2 {
 	add := func(kind raftpb.ConfChangeType, id plan.NodeID) {
 		change.Changes = append(change.Changes, &raftpb.ConfChangeSingle{Type: &kind, NodeId: new(uint64(id))})
 	}
-	for _, id := range to.Copies {
+	for _, id := range to.Replicas {
 		switch voted, votes := from.Voters.Has(id), to.Voters.Has(id); {
 		case votes && !voted:
 			add(raftpb.ConfChangeAddNode, id)
-		case voted && !votes, !from.Copies.Has(id):
+		case voted && !votes, !from.Replicas.Has(id):
 			add(raftpb.ConfChangeAddLearnerNode, id)
 		}
 	}
-	for _, id := range from.Copies {
-		if !to.Copies.Has(id) {
+	for _, id := range from.Replicas {
+		if !to.Replicas.Has(id) {
 			add(raftpb.ConfChangeRemoveNode, id)
 		}
 	}

@@ -17,16 +17,16 @@ import (
 // the tail. It needs a lease under each of them, because the first entry that it lacks may come
 // after any one, and only that plan's copies need have ended its session.
 func (r *Replica) Reads() bool {
-	if !r.Trusted() || r.state.Quarantined {
+	if !r.Trusted() || r.state.Diverged {
 		return false
 	}
 	me, ok := r.state.Plan.Reader(r.node.Self)
 	leases := r.node.Leases
-	if !ok || leases.Released(r.state.ID, me.Since) || !leases.Holds(me.Session, r.state.Plan.Copies) {
+	if !ok || leases.Released(r.state.ID, me.Since) || !leases.Holds(me.Session, r.state.Plan.Replicas) {
 		return false
 	}
 	for _, p := range r.tail.plans() {
-		if still, _ := p.Reader(me.Node); still != me || !leases.Holds(me.Session, p.Copies) {
+		if still, _ := p.Reader(me.Node); still != me || !leases.Holds(me.Session, p.Replicas) {
 			return false
 		}
 	}
@@ -36,8 +36,8 @@ func (r *Replica) Reads() bool {
 // Servers returns the copies that a read could be passed to. behind says that this one is too far
 // behind to finish a quorum read.
 func (r *Replica) Servers() (servers plan.Nodes, behind bool) {
-	if e := &r.election; e.signpost != nil && r.node.Clock.Since(e.signpostAt) < SignpostLasts {
-		return e.signpost, true
+	if e := &r.election; e.redirect != nil && r.node.Clock.Since(e.redirectAt) < RedirectLasts {
+		return e.redirect, true
 	}
 	newest := r.Newest()
 	for _, reader := range r.state.Plan.Readers {
@@ -102,7 +102,7 @@ func (r *Replica) Probe(set keys.Set) group.Position {
 func (r *Replica) Header(set keys.Set) kv.Revision {
 	header := r.node.Clock.Newest()
 	for e := range r.tail.index().writes.Overlapping(set) {
-		header = min(header, max(e.Stamp-1, r.state.Revision))
+		header = min(header, max(e.Stamp-1, r.state.Closed))
 	}
 	return max(header, r.state.LastWrite)
 }

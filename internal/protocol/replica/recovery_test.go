@@ -13,15 +13,15 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/strain"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -54,7 +54,7 @@ func (l *lone) Send(_ plan.NodeID, _ wire.Lane, p *wire.Packet) {
 }
 func (*lone) Queued(plan.NodeID, wire.Lane) int   { return 0 }
 func (*lone) Pressed() bool                       { return false }
-func (*lone) Stir()                               {}
+func (*lone) Schedule()                           {}
 func (*lone) Applied(*Entry)                      {}
 func (*lone) Defers(*Entry) bool                  { return false }
 func (*lone) Appended(*Entry)                     {}
@@ -67,7 +67,7 @@ func (*lone) NeedsSnapshot(plan.NodeID)           {}
 // open returns a copy that has just been born of a split, whose heir is node 2.
 func (l *lone) open() *Replica {
 	state := group.New(loneGroup, keys.Users, plan.Quorum, 2)
-	state.Plan.Copies, state.Plan.Voters = plan.Nodes{1, 2, 3}, plan.Nodes{1, 2, 3}
+	state.Plan.Replicas, state.Plan.Voters = plan.Nodes{1, 2, 3}, plan.Nodes{1, 2, 3}
 	r, err := Open(&l.Node, l, state, 2, RollbackCheck{})
 	if err != nil {
 		l.t.Fatal(err)
@@ -102,17 +102,17 @@ func (l *lone) receive(r *Replica, from plan.NodeID, m *wire.Raft) {
 
 // elect has the copy win the term after the heir's.
 func (l *lone) elect(r *Replica) {
-	l.Strain, l.LinkFull = strain.New(l.Clock), func(plan.NodeID) bool { return false }
+	l.Admission, l.LinkFull = admission.New(l.Clock), func(plan.NodeID) bool { return false }
 	l.ThinUplink = l.LinkFull
 	l.Distance = func(_, _ plan.NodeID) time.Duration { return 0 }
-	l.Peers.SetRoster(&roster.Roster{Members: []roster.Member{{ID: 1}, {ID: 2}, {ID: 3}}})
-	r.step(2, raftMessage(raftpb.MsgTimeoutNow, heirsTerm))
-	l.receive(r, 3, raftMessage(raftpb.MsgVoteResp, heirsTerm+1))
+	l.Peers.SetMembership(&membership.View{Members: []membership.Member{{ID: 1}, {ID: 2}, {ID: 3}}})
+	r.step(2, raftMessage(raftpb.MsgTimeoutNow, firstLeadersTerm))
+	l.receive(r, 3, raftMessage(raftpb.MsgVoteResp, firstLeadersTerm+1))
 }
 
 // appendAtBirth returns the heir's first append.
 func appendAtBirth(commands ...group.Command) *wire.Raft {
-	m := &wire.Raft{Group: loneGroup, Type: uint8(raftpb.MsgApp), Term: heirsTerm, LogTerm: 1, Index: 1}
+	m := &wire.Raft{Group: loneGroup, Type: uint8(raftpb.MsgApp), Term: firstLeadersTerm, LogTerm: 1, Index: 1}
 	for i, command := range commands {
 		data := codec.Marshal(&group.Entry{Stamp: 1 << 50, Command: command})
 		m.Entries = append(m.Entries, &raftpb.Entry{Term: new(m.Term), Index: new(uint64(2 + i)), Data: data})
@@ -120,7 +120,7 @@ func appendAtBirth(commands ...group.Command) *wire.Raft {
 	return m
 }
 
-func TestANodeThatNeverHadACopyVotesOnceInATerm(t *testing.T) {
+func TestANodeThatNeverHadAReplicaVotesOnceInATerm(t *testing.T) {
 	l := newLone(t)
 	granted := func(candidate plan.NodeID, term uint64) bool {
 		new(Absent).Receive(&l.Node, candidate, &wire.Raft{Group: loneGroup, Type: uint8(raftpb.MsgVote), Term: term}, true)
@@ -130,7 +130,7 @@ func TestANodeThatNeverHadACopyVotesOnceInATerm(t *testing.T) {
 		}
 		return slices.ContainsFunc(l.said(), func(m wire.Message) bool { return !m.(*wire.Raft).Reject })
 	}
-	if granted(2, heirsTerm) || !granted(2, 3) || granted(3, 3) || !granted(3, 4) {
+	if granted(2, firstLeadersTerm) || !granted(2, 3) || granted(3, 3) || !granted(3, 4) {
 		t.Error("it should vote for the first candidate of each term after the heir's")
 	}
 	l.open().Close()
@@ -176,7 +176,7 @@ func TestWordOfALaterTermDoesNotHideAnEarlierCommit(t *testing.T) {
 	l.flush(r)
 	l.said()
 	r.Learn(group.Position{Term: 5, Index: 20})
-	r.Learn(group.Position{Term: heirsTerm, Index: 3})
+	r.Learn(group.Position{Term: firstLeadersTerm, Index: 3})
 	l.flush(r)
 	if !r.State().Frozen() {
 		t.Errorf("it has applied only %v", r.State().Applied)
@@ -194,7 +194,7 @@ func TestANewLeaderRevealsNothingBeforeItHasCommittedAnEntry(t *testing.T) {
 	if !r.Leads() || r.Log().Header().Stable > group.Birth.Index {
 		t.Fatalf("it leads: %v, and its log has the header %+v", r.Leads(), r.Log().Header())
 	}
-	l.receive(r, 3, &wire.Raft{Type: uint8(raftpb.MsgAppResp), Term: heirsTerm + 1, Index: 4})
+	l.receive(r, 3, &wire.Raft{Type: uint8(raftpb.MsgAppResp), Term: firstLeadersTerm + 1, Index: 4})
 	if applied := r.State().Applied; applied.Index != 4 {
 		t.Errorf("it has applied only %v", applied)
 	}
@@ -207,7 +207,7 @@ func TestAReplicaThatIsAddedAgainMustCatchUpAgain(t *testing.T) {
 	r.enlist(plan.Nodes{4}) // as a leader remembers one that it has dropped, and has yet to tell
 	r.follower(4).match, r.follower(4).proven = r.Log().Last().Index, true
 	next := *r.state.Plan
-	next.Epoch, next.Copies = next.Epoch+1, next.Copies.With(4)
+	next.Epoch, next.Replicas = next.Epoch+1, next.Replicas.With(4)
 	r.Propose(&group.Replan{Plan: &next}, kv.Footprint{})
 	if f := r.follower(4); f.proven || f.match > 0 {
 		t.Errorf("it is taken to hold the log up to %d, which it has discarded", f.match)

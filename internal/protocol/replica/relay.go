@@ -34,8 +34,8 @@ func (r *Replica) chooseRelay(f *follower) (best plan.NodeID) {
 	if !n.ThinUplink(n.Self) || n.Clock.Now() < f.directUntil {
 		return 0
 	}
-	roster := n.Peers.Roster()
-	remote := func(id plan.NodeID) bool { return roster.SiteOf(id) != roster.SiteOf(n.Self) }
+	members := n.Peers.Membership()
+	remote := func(id plan.NodeID) bool { return members.SiteOf(id) != members.SiteOf(n.Self) }
 	way := func(by plan.NodeID) time.Duration { return n.Peers.RTT(by) + n.Distance(by, f.id) }
 	for _, by := range r.lead.followers {
 		switch {
@@ -107,7 +107,7 @@ func (r *Replica) passOn() {
 // deliver sends as much of a delivery as there is room for, and reports whether it is over.
 func (r *Replica) deliver(d *delivery) bool {
 	out := r.node.Out
-	known := r.log.At(d.Last.Index) == d.Last && d.After >= r.log.Base().Index && r.Newest().Copies.Has(d.To)
+	known := r.log.At(d.Last.Index) == d.Last && d.After >= r.log.Base().Index && r.Newest().Replicas.Has(d.To)
 	if !known || d.Term != r.Term() || d.To == r.node.Self || r.node.Peers.Suspect(d.To) {
 		return true // the leader will ask again, and in the end do without this relay
 	}
@@ -120,7 +120,7 @@ func (r *Replica) deliver(d *delivery) bool {
 			out.Await(d.To, d.Lane, func() {
 				if d.waiting = false; !r.closed && slices.Contains(r.deliveries, d) {
 					r.deliver(d)
-					r.owner.Stir()
+					r.owner.Schedule()
 				}
 			})
 			return false

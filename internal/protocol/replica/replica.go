@@ -32,13 +32,13 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/strain"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -50,17 +50,17 @@ const (
 
 // A Node is what all of a node's replicas share.
 type Node struct {
-	Self   plan.NodeID
-	Clock  *clock.Clock
-	Out    *outbox.Outbox
-	Peers  *liveness.Peers
-	Leases *lease.Table
-	Logs   *raftlog.Writer
-	Strain *strain.Governor
-	Knobs  *knobs.Knobs
-	Store  kv.Writer
-	Rand   *rand.Rand
-	Logger *slog.Logger
+	Self      plan.NodeID
+	Clock     *clock.Clock
+	Out       *outbox.Outbox
+	Peers     *liveness.Peers
+	Leases    *lease.Table
+	Logs      *raftlog.Writer
+	Admission *admission.Controller
+	Knobs     *knobs.Knobs
+	Store     kv.Writer
+	Rand      *rand.Rand
+	Logger    *slog.Logger
 	// Fail stops the node. Nothing more is sent or persisted.
 	Fail func(error)
 	// LinkFull reports whether traffic to a node is queueing on the way. It affects only speed.
@@ -80,8 +80,8 @@ type Node struct {
 
 // An Owner is told what happens to a replica.
 type Owner interface {
-	// Stir asks for a call of Flush in this turn, and of Tick soon.
-	Stir()
+	// Schedule asks for a call of Flush in this turn, and of Tick soon.
+	Schedule()
 	// Appended follows each entry that comes into the log, and may or may not be applied later.
 	Appended(e *Entry)
 	// Defers reports whether a stable entry had better be applied a little later. If so, the owner
@@ -92,7 +92,7 @@ type Owner interface {
 	// LeaderChanged follows a change in what Leader returns, or in the term.
 	LeaderChanged()
 	// Born hands over the right half of a split. Both states must be saved together.
-	Born(right *group.State, heir plan.NodeID)
+	Born(right *group.State, target plan.NodeID)
 	// CanSurrender reports whether the node has the neighbour of a merge, and its freeze. If so,
 	// the node must keep that copy for as long as it keeps this one.
 	CanSurrender(*group.Merge) bool
@@ -126,28 +126,28 @@ type Replica struct {
 
 	deliveries []*delivery // that it is relaying; at most one for each replica
 
-	echoes   echoes
-	election election
-	check    RollbackCheck
-	lead     *leadership // nil unless this copy leads
-	closed   bool
-	broken   error // the tail has an entry that does not decode, so nothing more is applied
+	directAcks directAcks
+	election   election
+	check      RollbackCheck
+	lead       *leadership // nil unless this copy leads
+	closed     bool
+	broken     error // the tail has an entry that does not decode, so nothing more is applied
 }
 
 // Open returns the replica of a state that the store holds. heir is zero, unless the state has just
 // been born of a split. check is how far this boot of the node has come in checking the replica.
-func Open(node *Node, owner Owner, state *group.State, heir plan.NodeID, check RollbackCheck) (*Replica, error) {
-	if state.Quarantined {
-		heir = 0
+func Open(node *Node, owner Owner, state *group.State, target plan.NodeID, check RollbackCheck) (*Replica, error) {
+	if state.Diverged {
+		target = 0
 	}
 	isNew := node.Logs.Header(state.ID).Term <= group.Birth.Term
 	l, err := node.Logs.Open(state.ID, state.Applied)
 	if err != nil {
 		return nil, err
 	}
-	inherits := isNew && heir == node.Self && check.Passed() // or it may have led that term before
-	if header := l.Header(); header.Term < heirsTerm && !inherits {
-		header.Term = heirsTerm
+	inherits := isNew && target == node.Self && check.Passed() // or it may have led that term before
+	if header := l.Header(); header.Term < firstLeadersTerm && !inherits {
+		header.Term = firstLeadersTerm
 		l.SetHeader(header)
 	}
 	r := &Replica{node: node, owner: owner, log: l, state: state, committed: state.Applied.Index, check: check}
@@ -162,8 +162,8 @@ func Open(node *Node, owner Owner, state *group.State, heir plan.NodeID, check R
 	r.election.progressAt, r.election.campaignAt = node.Clock.Now(), node.Clock.Now().Add(r.electionRound())
 	if inherits {
 		r.inherit()
-	} else if isNew && heir != 0 && heir != node.Self {
-		r.follow(heir, heirsTerm, 0)
+	} else if isNew && target != 0 && target != node.Self {
+		r.follow(target, firstLeadersTerm, 0)
 	}
 	return r, nil
 }
@@ -223,12 +223,12 @@ func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
 		r.receiveSealed(from, message)
 		return
 	}
-	if r.shuns(from) {
+	if r.ignores(from) {
 		return
 	}
-	r.owner.Stir()
-	if r.state.Quarantined {
-		r.receiveQuarantined(from, message)
+	r.owner.Schedule()
+	if r.state.Diverged {
+		r.receiveDiverged(from, message)
 		return
 	}
 	if !r.Trusted() {
@@ -245,10 +245,10 @@ func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
 		r.receiveOrder(from, m)
 	case *wire.Notice:
 		r.receiveNotice(from, m)
-	case *wire.Echo:
-		r.receiveEcho(from, m)
+	case *wire.DirectAck:
+		r.receiveDirectAck(from, m)
 	case *wire.Handover:
-		r.election.invitation = *m
+		r.election.transfer = *m
 	case *wire.Release:
 		if f := r.follower(from); f != nil && m.Done {
 			f.noteReleased(m.Since, r.node.Clock.Now())
@@ -265,7 +265,7 @@ func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
 // Learn takes in the fact that an entry is stable.
 func (r *Replica) Learn(stable group.Position) {
 	r.learn(stable, stable.Index)
-	r.owner.Stir()
+	r.owner.Schedule()
 }
 
 // Conclude applies the log up to a freeze that a merge has shown to be stable, and reports whether
@@ -285,11 +285,11 @@ func (r *Replica) Conclude(frozenAt group.Position) (bool, error) {
 	return r.state.FrozenAt == frozenAt, nil
 }
 
-// Hasten does the part of Flush that other nodes and the disk wait for: logging and sending entries.
+// SendEarly does the part of Flush that other nodes and the disk wait for: logging and sending entries.
 // It returns about how many entries Flush will apply.
-func (r *Replica) Hasten() int {
+func (r *Replica) SendEarly() int {
 	r.carryOut()
-	r.countEchoes()
+	r.countDirectAcks()
 	due := r.log.Header().Stable
 	if r.lead != nil {
 		due = r.committed
@@ -304,16 +304,16 @@ func (r *Replica) Flush() (more bool, err error) {
 		return r.apply(true) // after a restart, its splits must make again the groups whose logs the node has
 	}
 	r.advanceCheck()
-	r.countEchoes()
+	r.countDirectAcks()
 	r.adoptCommit()
-	r.acceptInvitation()
+	r.acceptTransfer()
 	if r.lead != nil {
 		r.advanceStable()
 	}
 	if more, err = r.apply(true); err != nil || r.closed {
 		return false, err
 	}
-	if r.state.Quarantined {
+	if r.state.Diverged {
 		r.withdraw()
 	}
 	if r.lead != nil && r.lead.restless {
@@ -332,8 +332,8 @@ func (r *Replica) Tick() time.Duration {
 	if r.Sealed() {
 		return 0
 	}
-	if r.state.Quarantined {
-		r.tickQuarantined()
+	if r.state.Diverged {
+		r.tickDiverged()
 		return Seldom
 	}
 	if r.lead != nil {
@@ -384,7 +384,7 @@ func (r *Replica) apply(mayDefer bool) (more bool, err error) {
 func (r *Replica) applyEntry(e *Entry, right *group.State) error {
 	switch command := e.Command.(type) {
 	case *group.Split:
-		r.owner.Born(r.state.Split(command), command.Heir)
+		r.owner.Born(r.state.Split(command), command.FirstLeader)
 	case *group.Merge:
 		r.state.Absorb(right)
 	case *group.Compare:

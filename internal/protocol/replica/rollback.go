@@ -35,7 +35,7 @@ import (
 // votesLast is how long a candidate counts votes. A voter could otherwise vote, restart from an old disk
 // and pass its check while the candidate is paused, and the candidate then win on the forgotten vote.
 // A boot that the candidate has not checked itself is on probation for longer, whatever the clocks' drift.
-const votesLast = liveness.ProbationFor * 9 / 10
+const votesLast = liveness.RollbackCheckTime * 9 / 10
 
 // A RollbackCheck is how far a replica has come in that protocol. The zero value has passed it.
 type RollbackCheck struct {
@@ -215,7 +215,7 @@ func (r *Replica) unheardLearners() plan.Nodes {
 	if slices.ContainsFunc(r.check.reports, func(report logReport) bool { return report.Trusted && voters.Has(report.from) }) {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(r.state.Plan.Copies), func(id plan.NodeID) bool {
+	return slices.DeleteFunc(slices.Clone(r.state.Plan.Replicas), func(id plan.NodeID) bool {
 		return voters.Has(id) || peers.Confirmed(id) || peers.DiskLost(id)
 	})
 }

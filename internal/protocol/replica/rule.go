@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 )
 
 // This file is a leader's side of the rule for changes of voters and replicas, which is in package plan.
@@ -13,8 +13,8 @@ import (
 // standing is the part of a node's condition that the rule goes by. It changes nothing.
 func (r *Replica) standing(id plan.NodeID) plan.Condition {
 	peers := r.node.Peers
-	member, _ := peers.Roster().Member(id)
-	c := plan.Condition{Site: member.Site, Removed: member.Standing == roster.Removed}
+	member, _ := peers.Membership().Member(id)
+	c := plan.Condition{Site: member.Site, Removed: member.Standing == membership.Removed}
 	c.Alive = peers.Alive(id) && !peers.Leaving(id) && !c.Removed
 	_, keepsUp := r.Lag(id)
 	f := r.follower(id)
@@ -33,7 +33,7 @@ func (r *Replica) checkRule(next *plan.Plan) {
 // Live returns the replicas that this leader can count on for the group's data, itself included. One that
 // is still asking about its own disk acknowledges nothing, whatever it did before it restarted.
 func (r *Replica) Live() plan.Nodes {
-	return slices.DeleteFunc(slices.Clone(r.state.Plan.Copies), func(id plan.NodeID) bool {
+	return slices.DeleteFunc(slices.Clone(r.state.Plan.Replicas), func(id plan.NodeID) bool {
 		f := r.follower(id)
 		asking := f != nil && f.queriedAt != 0 && r.node.Clock.Since(f.queriedAt) < 2*askAfter
 		return asking || !r.standing(id).Holds()
@@ -43,18 +43,18 @@ func (r *Replica) Live() plan.Nodes {
 // awaited names the goal's replicas that have yet to catch up. If even they would be too few, it also
 // names the sites that the policy permits and the goal lacks, since their nodes must be down.
 func (r *Replica) awaited(kind plan.BlockerKind) plan.Blocker {
-	b, goal, known := plan.Blocker{Kind: kind}, r.state.Plan.Goal, r.node.Peers.Roster()
-	for _, id := range goal.Copies {
+	b, goal, known := plan.Blocker{Kind: kind}, r.state.Plan.Goal, r.node.Peers.Membership()
+	for _, id := range goal.Replicas {
 		if c := r.standing(id); !c.CaughtUp && !c.Removed {
 			b.Nodes = append(b.Nodes, id)
 		}
 	}
-	if r.node.Need(r.state.Span).MetBy(goal.Copies, r.standing) {
+	if r.node.Need(r.state.Span).MetBy(goal.Replicas, r.standing) {
 		return b
 	}
 	policy := known.Policies.For(r.state.Span.Start)
 	b.Sites = slices.DeleteFunc(known.Sites(), func(site plan.Site) bool {
-		return !policy.Permits(site) || slices.ContainsFunc(known.In(site), goal.Copies.Has)
+		return !policy.Permits(site) || slices.ContainsFunc(known.In(site), goal.Replicas.Has)
 	})
 	return b
 }

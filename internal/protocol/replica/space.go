@@ -19,7 +19,7 @@ func (r *Replica) FullReplicas() (full plan.Nodes) {
 		full = plan.Nodes{r.node.Self}
 	}
 	for _, f := range r.lead.followers {
-		if peers.Full(f.id) && peers.Alive(f.id) && r.state.Plan.Copies.Has(f.id) && r.feeds(f) {
+		if peers.Full(f.id) && peers.Alive(f.id) && r.state.Plan.Replicas.Has(f.id) && r.feeds(f) {
 			full = full.With(f.id)
 		}
 	}

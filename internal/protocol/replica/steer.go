@@ -19,9 +19,9 @@ const (
 
 	// A silent reader is left in an idle group's plan for this long, in case it is only a hiccup.
 	dropIdleReaderAfter = 2 * time.Second
-	// handoverRest is the time that a group has to itself after a handover has failed.
-	handoverRest = 2 * time.Second
-	// drainLasts bounds the wait for a full link to carry the heir's entries. With invitationLasts, it is
+	// handoverBackoff is the time that a group has to itself after a handover has failed.
+	handoverBackoff = 2 * time.Second
+	// drainLasts bounds the wait for a full link to carry the heir's entries. With transferLasts, it is
 	// the longest that a handover holds a write.
 	drainLasts = 800 * time.Millisecond
 	// Requests that have waited out a failover get this long to finish, before a handover stops them again.
@@ -30,8 +30,8 @@ const (
 	longestDeferral = 2 * time.Second
 )
 
-// wishes are the changes that have been asked of a leader and not yet logged. They end with its term.
-type wishes struct {
+// pendingChanges are the changes that have been asked of a leader and not yet logged. They end with its term.
+type pendingChanges struct {
 	goal     *plan.Layout
 	isSwitch bool
 	cuts     []string // in rising order
@@ -42,37 +42,37 @@ func (r *Replica) SetGoal(goal plan.Layout) bool {
 	if !r.Leads() || !goal.Valid() || r.state.Frozen() {
 		return false
 	}
-	r.lead.wishes.goal, r.lead.restless = &goal, true
-	r.owner.Stir()
+	r.lead.pending.goal, r.lead.restless = &goal, true
+	r.owner.Schedule()
 	return true
 }
 
 // Switch is SetGoal for a layout that counts as a switch.
 func (r *Replica) Switch(goal plan.Layout) {
 	if r.SetGoal(goal) {
-		r.lead.wishes.isSwitch = true
+		r.lead.pending.isSwitch = true
 	}
 }
 
 // Goal returns the layout that the group is heading for, logged or not.
 func (r *Replica) Goal() plan.Layout {
-	if r.lead != nil && r.lead.wishes.goal != nil {
-		return *r.lead.wishes.goal
+	if r.lead != nil && r.lead.pending.goal != nil {
+		return *r.lead.pending.goal
 	}
 	return r.Newest().Goal
 }
 
 // Split has a leader start a new group at key. It reports whether the wish was taken.
 func (r *Replica) Split(key string) bool {
-	if !r.Leads() || !r.canCutAt(key) || len(r.lead.wishes.cuts) >= maxCuts {
+	if !r.Leads() || !r.canCutAt(key) || len(r.lead.pending.cuts) >= maxCuts {
 		return false
 	}
-	w := &r.lead.wishes
+	w := &r.lead.pending
 	if i, found := slices.BinarySearch(w.cuts, key); !found {
 		w.cuts = slices.Insert(w.cuts, i, key)
 	}
 	r.lead.restless = true
-	r.owner.Stir()
+	r.owner.Schedule()
 	return true
 }
 
@@ -89,21 +89,21 @@ func (r *Replica) InForce() bool {
 	p := *r.state.Plan
 	absent := func(id plan.NodeID) bool {
 		_, reads := p.Reader(id)
-		return !reads && (r.node.Peers.Resting(id) || r.lead != nil && r.lead.background.Has(id))
+		return !reads && (r.node.Peers.Quarantined(id) || r.lead != nil && r.lead.background.Has(id))
 	}
 	p.Goal.Readers = slices.DeleteFunc(slices.Clone(p.Goal.Readers), absent)
 	return !r.hasOrders() && p.Reached(r.node.Self)
 }
 
 func (r *Replica) hasOrders() bool {
-	return !r.canReshape() || r.lead.wishes.goal != nil || len(r.lead.wishes.cuts) > 0 || r.state.Frozen()
+	return !r.canReshape() || r.lead.pending.goal != nil || len(r.lead.pending.cuts) > 0 || r.state.Frozen()
 }
 
 // atRest reports whether a leader has done all that it can towards its goal, and has the goal's copies.
 // A role that the goal gives to a resting node may stay unfilled for many seconds.
 func (r *Replica) atRest() bool {
 	p := r.state.Plan
-	return !r.hasOrders() && len(p.Outgoing) == 0 && slices.Equal(p.Copies, p.Goal.Copies) &&
+	return !r.hasOrders() && len(p.Outgoing) == 0 && slices.Equal(p.Replicas, p.Goal.Replicas) &&
 		plan.Next(p, r.node.Self, r.node.Need(r.state.Span), r.condition) == plan.Step{}
 }
 
@@ -118,7 +118,7 @@ func (r *Replica) Freeze() bool {
 	p := r.state.Plan
 	lagging := func(id plan.NodeID) bool { return !r.condition(id).CaughtUp || r.node.Peers.StillSlow(id) }
 	hasLeft := r.state.Span.Start > keys.Users.Start
-	if !r.atRest() || r.node.Peers.Shaken() || !hasLeft || slices.ContainsFunc(p.Copies, lagging) || r.defersStop() {
+	if !r.atRest() || r.node.Peers.Shaken() || !hasLeft || slices.ContainsFunc(p.Replicas, lagging) || r.defersStop() {
 		return false
 	}
 	r.reshape(&group.Freeze{})
@@ -168,7 +168,7 @@ func (r *Replica) Absorb(offer *wire.Absorb) (declined bool) {
 	case s.Declined >= right.Epoch:
 		return true
 	case s.Frozen() || reshaping[*group.Merge](&r.tail) || reshaping[*group.Decline](&r.tail):
-	case offer.FrozenAt.Index == 0 || !slices.Equal(s.Plan.Copies, right.Copies) || !r.established() ||
+	case offer.FrozenAt.Index == 0 || !slices.Equal(s.Plan.Replicas, right.Replicas) || !r.established() ||
 		!r.node.Need(right.Span).KeptBy(offer.Voters, s.Plan.Voters, r.standing):
 		// The neighbour is stopped until it hears, so this does not wait its turn among the reshapes.
 		r.reshape(&group.Decline{Right: right.Group, Epoch: right.Epoch})
@@ -191,7 +191,7 @@ func (r *Replica) reshape(command group.Command) {
 // steer takes the next step towards the goal, or failing that makes the next split.
 func (r *Replica) steer() {
 	l, p := r.lead, r.state.Plan
-	if l.successor != 0 && l.heir == 0 {
+	if l.successor != 0 && l.transferTarget == 0 {
 		r.handOver(l.successor)
 		return
 	}
@@ -199,11 +199,11 @@ func (r *Replica) steer() {
 		return
 	}
 	l.restless = false
-	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool { return !p.Copies.Has(f.id) && f.told > 0 })
-	if goal := l.wishes.goal; goal != nil && !goal.Equal(p.Goal) {
-		p = p.Aim(*goal, l.wishes.isSwitch)
+	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool { return !p.Replicas.Has(f.id) && f.told > 0 })
+	if goal := l.pending.goal; goal != nil && !goal.Equal(p.Goal) {
+		p = p.Aim(*goal, l.pending.isSwitch)
 	}
-	l.wishes.goal, l.wishes.isSwitch = nil, false
+	l.pending.goal, l.pending.isSwitch = nil, false
 	var step plan.Step
 	if p == r.state.Plan || plan.Escape(p, r.node.Self, r.condition) == 0 {
 		step = plan.Next(p, r.node.Self, r.node.Need(r.state.Span), r.condition)
@@ -224,14 +224,14 @@ func (r *Replica) steer() {
 // abdicate has a leader that is ailing hand over at once, since any other step would wait for it. It
 // reports whether it did.
 func (r *Replica) abdicate() bool {
-	if !r.node.Peers.Ailing(r.node.Self) || !r.Leads() || !r.mayHandOver() {
+	if !r.node.Peers.Degraded(r.node.Self) || !r.Leads() || !r.mayHandOver() {
 		return false
 	}
-	heir := plan.Heir(r.Newest(), r.node.Self, r.condition)
-	if heir != 0 {
-		r.handOver(heir)
+	target := plan.TransferTarget(r.Newest(), r.node.Self, r.condition)
+	if target != 0 {
+		r.handOver(target)
 	}
-	return heir != 0
+	return target != 0
 }
 
 // escape has a leader behind a full link hand over as soon as it has logged a goal that wants it gone, without
@@ -239,21 +239,21 @@ func (r *Replica) abdicate() bool {
 func (r *Replica) escape() bool {
 	p, applied := r.Newest(), r.state.Plan
 	sameVoters := slices.Equal(p.Voters, applied.Voters) && slices.Equal(p.Outgoing, applied.Outgoing)
-	settled := r.Leads() && r.established() && r.lead.wishes.goal == nil && !r.state.Frozen()
+	settled := r.Leads() && r.established() && r.lead.pending.goal == nil && !r.state.Frozen()
 	if !settled || !sameVoters {
 		return false
 	}
-	heir := plan.Escape(p, r.node.Self, r.condition)
-	if heir == 0 || !r.mayHandOver() {
+	target := plan.Escape(p, r.node.Self, r.condition)
+	if target == 0 || !r.mayHandOver() {
 		return false
 	}
-	r.handOver(heir)
+	r.handOver(target)
 	return true
 }
 
 func (r *Replica) mayHandOver() bool {
 	l, now := r.lead, r.node.Clock.Now()
-	rested := l.handoverAt == 0 || now.Sub(l.handoverAt) > handoverRest
+	rested := l.handoverAt == 0 || now.Sub(l.handoverAt) > handoverBackoff
 	return rested && (now >= l.stayUntil && !r.node.Peers.Shaken() && !r.defersStop() || !r.node.Peers.Well(r.node.Self))
 }
 
@@ -266,30 +266,30 @@ func (r *Replica) defersStop() bool {
 		l.deferredSince = now
 	}
 	l.deferredAt = now
-	return now.Sub(l.deferredSince) < longestDeferral && !r.node.Strain.Saturated() && r.owner.Pressed()
+	return now.Sub(l.deferredSince) < longestDeferral && !r.node.Admission.Saturated() && r.owner.Pressed()
 }
 
 // cut makes the last of the wished splits, so that the others stay with this group.
 func (r *Replica) cut() bool {
-	w := &r.lead.wishes
+	w := &r.lead.pending
 	w.cuts = slices.DeleteFunc(w.cuts, func(key string) bool { return !r.canCutAt(key) })
 	if len(w.cuts) == 0 {
 		return false
 	}
 	// IDs are random, so that no split needs anything central. They stay below 2^53 for JSON's sake.
 	id := plan.FirstGroup + 1 + plan.GroupID(r.node.Rand.Uint64N(1<<48))
-	r.reshape(&group.Split{Key: w.cuts[len(w.cuts)-1], Right: id, Heir: r.node.Self})
+	r.reshape(&group.Split{Key: w.cuts[len(w.cuts)-1], Right: id, FirstLeader: r.node.Self})
 	return true
 }
 
 // handOver passes the lead to heir, in two steps if its entries are queueing on the way. Then the leader first
 // holds back new writes and feeds nobody else, until an invitation would arrive in time.
-func (r *Replica) handOver(heir plan.NodeID) {
+func (r *Replica) handOver(target plan.NodeID) {
 	l := r.lead
-	if !r.queueing(r.follower(heir)) {
-		r.invite(heir)
+	if !r.queueing(r.follower(target)) {
+		r.startTransfer(target)
 	} else if l.restless = true; l.successor == 0 {
-		l.successor, l.handoverAt = heir, r.node.Clock.Now()
+		l.successor, l.handoverAt = target, r.node.Clock.Now()
 	}
 }
 
@@ -303,35 +303,35 @@ func (r *Replica) queueing(f *follower) bool {
 func (r *Replica) expireHandover() {
 	l := r.lead
 	to, limit := l.successor, drainLasts
-	if l.heir != 0 {
-		to, limit = l.heir, invitationLasts
+	if l.transferTarget != 0 {
+		to, limit = l.transferTarget, transferLasts
 	}
 	if to == 0 || r.node.Clock.Since(l.handoverAt) <= limit && !r.node.Peers.Suspect(to) {
 		return
 	}
-	invited, f := l.heir != 0, r.follower(to)
-	if !invited && f != nil && f.route == direct && f.sent >= r.tail.last() && r.usable(f) && r.Leads() {
+	transferring, f := l.transferTarget != 0, r.follower(to)
+	if !transferring && f != nil && f.route == direct && f.sent >= r.tail.last() && r.usable(f) && r.Leads() {
 		// The queue is all but empty. The heir may still seem late, since lag is known only a round trip after.
-		r.invite(to)
+		r.startTransfer(to)
 		return
 	}
-	if l.successor, l.heir = 0, 0; invited {
+	if l.successor, l.transferTarget = 0, 0; transferring {
 		r.owner.LeaderChanged()
 	}
 }
 
-// invite stops taking proposals, and invites heir to campaign. The invitation follows the last
+// startTransfer stops taking proposals, and invites heir to campaign. The invitation follows the last
 // entry down the same lane, which saves the round trip of waiting for that to be acknowledged.
-func (r *Replica) invite(heir plan.NodeID) {
+func (r *Replica) startTransfer(target plan.NodeID) {
 	if r.Owes() {
 		r.Propose(&group.Advance{}, kv.Footprint{})
 	}
 	r.flushFollowers()
 	r.announce()
-	r.lead.heir, r.lead.handoverAt = heir, r.node.Clock.Now()
-	invitation := &wire.Handover{Group: r.state.ID, Term: r.Term(), Last: r.tail.last()}
-	invitation.Until = r.node.Clock.Reading() + clock.Revisions(invitationLasts)
-	r.node.Out.Send(heir, wire.Log, invitation)
+	r.lead.transferTarget, r.lead.handoverAt = target, r.node.Clock.Now()
+	transfer := &wire.Handover{Group: r.state.ID, Term: r.Term(), Last: r.tail.last()}
+	transfer.Until = r.node.Clock.Reading() + clock.Revisions(transferLasts)
+	r.node.Out.Send(target, wire.Log, transfer)
 	r.owner.LeaderChanged()
 }
 
@@ -339,8 +339,8 @@ func (r *Replica) condition(id plan.NodeID) plan.Condition {
 	peers, p := r.node.Peers, r.state.Plan
 	peers.Watch(id)
 	c := r.standing(id)
-	c.Session, c.Resting = r.node.Leases.Session(id), peers.Resting(id)
-	if f := r.follower(id); c.Resting || f != nil && (r.node.Clock.Now() < f.shunUntil || r.lead.background.Has(id)) {
+	c.Session, c.Quarantined = r.node.Leases.Session(id), peers.Quarantined(id)
+	if f := r.follower(id); c.Quarantined || f != nil && (r.node.Clock.Now() < f.backoffUntil || r.lead.background.Has(id)) {
 		c.Session = 0
 	}
 	c.Thin = r.node.ThinUplink(id)
@@ -354,4 +354,4 @@ func (r *Replica) condition(id plan.NodeID) plan.Condition {
 }
 
 // HandingOver reports whether this copy still leads, but has invited another to.
-func (r *Replica) HandingOver() bool { return r.lead != nil && r.lead.heir != 0 }
+func (r *Replica) HandingOver() bool { return r.lead != nil && r.lead.transferTarget != 0 }

@@ -14,11 +14,11 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/directory"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/strain"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -110,7 +110,7 @@ type Router struct {
 	Config
 
 	parts     []*part // includes some that are over, until the next sweep
-	sweep     strain.Sweep
+	sweep     admission.Sweep
 	locatedAt clock.Instant
 	sought    string // the key of the last search
 	turn      int    // counts the strangers asked
@@ -119,12 +119,12 @@ type Router struct {
 
 // Config is what a router needs of its node.
 type Config struct {
-	Self   plan.NodeID
-	Clock  *clock.Clock
-	Peers  *liveness.Peers
-	Out    *outbox.Outbox
-	Strain *strain.Governor
-	Knobs  *knobs.Knobs
+	Self      plan.NodeID
+	Clock     *clock.Clock
+	Peers     *liveness.Peers
+	Out       *outbox.Outbox
+	Admission *admission.Controller
+	Knobs     *knobs.Knobs
 	// Learn is given the descriptors that corrections bring, and must put them in the Directory.
 	Learn func([]plan.Descriptor)
 }
@@ -211,13 +211,13 @@ func (r *Router) send(p *part, group plan.Descriptor) {
 }
 
 func (r *Router) sendTo(p *part, group plan.Descriptor, to plan.NodeID) {
-	p.to, p.nonce, p.well, p.sentAt = to, r.Peers.Nonce(to), !r.Peers.Ailing(to), r.Clock.Now()
+	p.to, p.nonce, p.well, p.sentAt = to, r.Peers.Nonce(to), !r.Peers.Degraded(to), r.Clock.Now()
 	r.Peers.Await(to, p.sentAt)
 	p.history.sent++
 	p.job.unrefused++
 	request := wire.Request{Origin: p.job.Origin, Width: uint16(p.job.inFlight), Body: p.job.Body(p.span)}
 	request.Epoch, request.Partner, p.size = group.Epoch, p.partner, request.Size()
-	p.retryAt = r.Clock.Now().Add(request.Patience(r.Knobs.ResendAfter) << min(p.history.tries/2, 2))
+	p.retryAt = r.Clock.Now().Add(request.Timeout(r.Knobs.ResendAfter) << min(p.history.tries/2, 2))
 	tries := p.history.tries
 	p.call = r.Out.Call(to, request, func(reply *wire.Reply) {
 		if reply.Disposition == wire.Busy || reply.Disposition == wire.Elsewhere {
@@ -233,10 +233,10 @@ func (r *Router) sendTo(p *part, group plan.Descriptor, to plan.NodeID) {
 // One on an ailing node is the last resort.
 func (r *Router) choose(group plan.Descriptor, avoid plan.Nodes) plan.NodeID {
 	usable := func(id plan.NodeID) bool { return !avoid.Has(id) && r.Peers.Well(id) }
-	roster := r.Peers.Roster()
-	home := roster.SiteOf(r.Self)
-	local := func(id plan.NodeID) bool { return roster.SiteOf(id) == home && usable(id) }
-	for _, candidates := range [...]plan.Nodes{group.Readers, group.Copies} {
+	members := r.Peers.Membership()
+	home := members.SiteOf(r.Self)
+	local := func(id plan.NodeID) bool { return members.SiteOf(id) == home && usable(id) }
+	for _, candidates := range [...]plan.Nodes{group.Readers, group.Replicas} {
 		if i := slices.IndexFunc(candidates, local); i >= 0 {
 			if candidates.Has(r.Self) && usable(r.Self) {
 				return r.Self
@@ -244,10 +244,10 @@ func (r *Router) choose(group plan.Descriptor, avoid plan.Nodes) plan.NodeID {
 			return candidates[i]
 		}
 	}
-	if nearest := r.Peers.Nearest(group.Copies, usable); nearest != 0 {
+	if nearest := r.Peers.Nearest(group.Replicas, usable); nearest != 0 {
 		return nearest
 	}
-	return r.Peers.Nearest(group.Copies, func(id plan.NodeID) bool { return !avoid.Has(id) && r.Peers.Usable(id) })
+	return r.Peers.Nearest(group.Replicas, func(id plan.NodeID) bool { return !avoid.Has(id) && r.Peers.Usable(id) })
 }
 
 func (r *Router) receive(p *part, reply *wire.Reply) {
@@ -292,8 +292,8 @@ func (r *Router) receive(p *part, reply *wire.Reply) {
 // mayFollow reports whether a part may go where a node of this site has directed it. That must be in another
 // site, which directs it no further.
 func (r *Router) mayFollow(p *part, to plan.NodeID) bool {
-	roster := r.Peers.Roster()
-	return roster.SiteOf(to) != roster.SiteOf(r.Self) && !p.history.avoid.Has(to) && r.Peers.Usable(to)
+	members := r.Peers.Membership()
+	return members.SiteOf(to) != members.SiteOf(r.Self) && !p.history.avoid.Has(to) && r.Peers.Usable(to)
 }
 
 func (r *Router) proceed(job *Job) {
@@ -334,7 +334,7 @@ func (r *Router) end(p *part) {
 // Tick sends again what is overdue, and fails what is out of time.
 func (r *Router) Tick() {
 	now := r.Clock.Now()
-	if !r.sweep.Due(r.Strain, len(r.parts)) {
+	if !r.sweep.Due(r.Admission, len(r.parts)) {
 		return
 	}
 	for _, p := range r.parts {
@@ -349,11 +349,11 @@ func (r *Router) Tick() {
 			job.finish(ErrTimeout)
 		case p.to != 0 && (r.Peers.Lost(p.to, p.sentAt) || (p.nonce != 0 && r.Peers.Nonce(p.to) != p.nonce)):
 			r.retry(p)
-		case p.to != 0 && p.well && r.Peers.Ailing(p.to):
+		case p.to != 0 && p.well && r.Peers.Degraded(p.to):
 			r.retry(p)
 		case p.to == 0 && now >= p.retryAt:
 			r.retry(p)
-		case p.to != 0 && r.Out.Overdue(p.call, p.to, p.retryAt) && r.Strain.MayRetry(p.size):
+		case p.to != 0 && r.Out.Overdue(p.call, p.to, p.retryAt) && r.Admission.MayRetry(p.size):
 			if p.history.tries%2 == 1 && !r.Peers.AllLate() {
 				p.history.avoid = plan.Nodes{p.to} // it may be cut off from the rest of its group
 			}
@@ -378,20 +378,20 @@ func (r *Router) Locate(key string) {
 		return
 	}
 	r.locatedAt = r.Clock.Now()
-	roster := r.Peers.Roster()
+	members := r.Peers.Membership()
 	linked := r.Peers.Linked()
 	_, known := r.Directory.Lookup(key)
 	question, asked := &wire.Locate{Key: key, Known: known}, make(map[plan.Site]bool)
 	for i := range linked {
 		id := linked[(i+int(r.locatedAt/1e6))%len(linked)] // not the same ones each time
-		site := roster.SiteOf(id)
-		if r.Peers.Alive(id) && (!asked[site] || site == roster.SiteOf(r.Self)) {
+		site := members.SiteOf(id)
+		if r.Peers.Alive(id) && (!asked[site] || site == members.SiteOf(r.Self)) {
 			asked[site] = true
 			r.Out.Send(id, wire.Client, question)
 		}
 	}
 	if !known || key == r.sought {
-		others := slices.DeleteFunc(roster.In(roster.SiteOf(r.Self)).Without(r.Self), linked.Has)
+		others := slices.DeleteFunc(members.In(members.SiteOf(r.Self)).Without(r.Self), linked.Has)
 		for range min(strangersAsked, len(others)) {
 			r.turn++
 			r.Out.Send(others[(r.turn+int(r.Self))%len(others)], wire.Client, question)

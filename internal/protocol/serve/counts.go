@@ -45,9 +45,9 @@ func (cs *counts) note(e *replica.Entry) {
 }
 
 // nearest returns the count from which that of a span is quickest to make, or nil.
-func (cs counts) nearest(span keys.Span, horizon kv.Revision) (nearest *count) {
+func (cs counts) nearest(span keys.Span, gcThreshold kv.Revision) (nearest *count) {
 	for _, c := range cs {
-		usable := c.keys > 0 && c.at >= horizon && c.span.End == span.End && c.span.Start <= span.Start
+		usable := c.keys > 0 && c.at >= gcThreshold && c.span.End == span.End && c.span.Start <= span.Start
 		if usable && (nearest == nil || c.span.Start >= nearest.span.Start) {
 			nearest = c
 		}
@@ -72,26 +72,26 @@ func countingOp(txn *kv.Txn) int {
 }
 
 // readApplied answers a read from the applied state, in which no key of it is locked.
-func (d *Desk) readApplied(c *Call, txn *kv.Txn) {
-	state, header := d.replica.State(), d.replica.Header(c.Footprint.All)
+func (h *Handler) readApplied(req *Request, txn *kv.Txn) {
+	state, header := h.replica.State(), h.replica.Header(req.Footprint.All)
 	i := countingOp(txn)
 	if i < 0 {
-		d.evaluate(c, read(txn, state.Revision, header))
+		h.evaluate(req, read(txn, state.Closed, header))
 		return
 	}
-	fresh := &count{span: txn.Then[i].Span, at: state.Revision}
-	work, old := read(txn, fresh.at, header), d.counts.nearest(fresh.span, state.Horizon)
+	fresh := &count{span: txn.Then[i].Span, at: state.Closed}
+	work, old := read(txn, fresh.at, header), h.counts.nearest(fresh.span, state.GCThreshold)
 	if old != nil {
 		work = readCounted(txn, i, *old, fresh.at, header)
 	}
-	d.counts = append(d.counts[max(len(d.counts)+1-maxCounts, 0):], fresh)
-	d.evaluateOn(c, c.Footprint.All, work, func(reply wire.Reply) {
+	h.counts = append(h.counts[max(len(h.counts)+1-maxCounts, 0):], fresh)
+	h.evaluateOn(req, req.Footprint.All, work, func(reply wire.Reply) {
 		if i >= len(reply.Answers) || reply.Answers[i].Count <= cheapCount {
-			d.counts.drop(fresh)
+			h.counts.drop(fresh)
 			return
 		}
 		fresh.keys = reply.Answers[i].Count
-		d.counts.drop(old)
+		h.counts.drop(old)
 	})
 }
 

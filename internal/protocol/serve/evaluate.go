@@ -23,13 +23,13 @@ const (
 	Heavy                // off the loop
 )
 
-func effortOf(c *Call, spans []keys.Span) Effort {
-	switch txn := c.Request.Reads(); {
+func effortOf(req *Request, spans []keys.Span) Effort {
+	switch txn := req.Message.Reads(); {
 	case len(spans) > lightKeys || slices.ContainsFunc(spans, func(s keys.Span) bool { return !s.IsPoint() }):
 		return Heavy
-	case c.outgrown || txn != nil && (txn.Large() || txn.MayBeCostly()):
+	case req.outgrown || txn != nil && (txn.Large() || txn.MayBeCostly()):
 		return Heavy
-	case c.Held > 0 || isFirsthand(c.Request.Body):
+	case req.Held > 0 || isFirsthand(req.Message.Body):
 		return Urgent
 	}
 	return Light
@@ -41,34 +41,34 @@ type Store interface {
 	Changed(span keys.Span, after, upTo kv.Revision) (bool, error)
 }
 
-func (d *Desk) evaluate(c *Call, work func(Store) (wire.Reply, error)) {
-	d.evaluateOn(c, c.Footprint.All, work, nil)
+func (h *Handler) evaluate(req *Request, work func(Store) (wire.Reply, error)) {
+	h.evaluateOn(req, req.Footprint.All, work, nil)
 }
 
 // evaluateOn answers a call with the result of work that reads some spans. If seen is not nil, it is
 // shown the result first.
-func (d *Desk) evaluateOn(c *Call, spans []keys.Span, work func(Store) (wire.Reply, error), seen func(wire.Reply)) {
-	effort := effortOf(c, spans)
-	leader, unproven := d.replica.Leader(), c.unproven
+func (h *Handler) evaluateOn(req *Request, spans []keys.Span, work func(Store) (wire.Reply, error), seen func(wire.Reply)) {
+	effort := effortOf(req, spans)
+	leader, unproven := h.replica.Leader(), req.unproven
 	if effort == Heavy {
-		d.abandonRound(c)
-		c.retryAt = c.Arrived.Add(2 * d.node.Knobs.CallLifetime) // doing it again would only be slower
+		h.abandonRound(req)
+		req.retryAt = req.Arrived.Add(2 * h.node.Knobs.RequestLifetime) // doing it again would only be slower
 	}
-	from, request, outgrown := c.From, c.Request.Call, c.outgrown
-	d.env.Evaluate(c, spans, effort, work, func(reply wire.Reply) {
+	from, request, outgrown := req.From, req.Message.ID, req.outgrown
+	h.env.Evaluate(req, spans, effort, work, func(reply wire.Reply) {
 		if seen != nil {
 			seen(reply)
 		}
 		reply.Leader, reply.Unproven = leader, unproven
 		switch {
-		case !outgrown && outgrows(c.Request, &reply):
-			if c.outgrown = true; c.desk == d { // if not, its sender will ask again
-				d.start(c)
+		case !outgrown && outgrows(req.Message, &reply):
+			if req.outgrown = true; req.handler == h { // if not, its sender will ask again
+				h.start(req)
 			}
-		case c.desk == d:
-			d.finish(c, reply)
+		case req.handler == h:
+			h.finish(req, reply)
 		default:
-			d.node.Out.Reply(from, request, reply) // right when it was read, so still right
+			h.node.Out.Reply(from, request, reply) // right when it was read, so still right
 		}
 	})
 }
@@ -97,7 +97,7 @@ func read(txn *kv.Txn, at, header kv.Revision) func(Store) (wire.Reply, error) {
 		}
 		answers, err := kv.EvaluateAll(store, txn, at)
 		outcome := group.Outcome{Status: group.Done, Revision: header, Verdicts: verdicts}
-		return answered(wire.Reply{Outcome: outcome, Floor: at, Answers: answers}, err)
+		return answered(wire.Reply{Outcome: outcome, Closed: at, Answers: answers}, err)
 	}
 }
 
@@ -116,24 +116,24 @@ func replay(body *wire.Replay, outgrown bool) func(Store) (wire.Reply, error) {
 }
 
 // confirm answers whether any key has changed since it was seen.
-func (d *Desk) confirm(c *Call, body *wire.Confirm) {
-	state := d.replica.State()
+func (h *Handler) confirm(req *Request, body *wire.Confirm) {
+	state := h.replica.State()
 	upTo := state.LastWrite
-	doubts := d.recent.doubts(body, upTo)
+	doubts := h.recent.doubts(body, upTo)
 	if len(doubts) == 0 {
-		d.finish(c, d.survey(c, group.Done))
+		h.finish(req, h.survey(req, group.Done))
 		return
 	}
-	reply := d.survey(c, group.Refused)
+	reply := h.survey(req, group.Refused)
 	spans := make([]keys.Span, len(doubts))
 	for i, piece := range doubts {
 		spans[i] = piece.Span
-		if piece.At < state.Horizon { // the evidence may have been collected
-			d.finish(c, reply)
+		if piece.At < state.GCThreshold { // the evidence may have been collected
+			h.finish(req, reply)
 			return
 		}
 	}
-	d.evaluateOn(c, spans, func(store Store) (wire.Reply, error) {
+	h.evaluateOn(req, spans, func(store Store) (wire.Reply, error) {
 		for _, piece := range doubts {
 			if changed, err := store.Changed(piece.Span, piece.At, upTo); changed || err != nil {
 				return reply, err

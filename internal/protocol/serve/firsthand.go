@@ -26,7 +26,7 @@ func isFirsthand(body wire.Body) bool {
 		return b.Firsthand
 	case *wire.Confirm:
 		return b.Firsthand
-	case *wire.Canvass:
+	case *wire.StatusQuery:
 		return b.Firsthand
 	}
 	return false
@@ -59,85 +59,85 @@ func (f *firsthand) note(set keys.Set, now clock.Instant) {
 	}
 }
 
-func (d *Desk) isReadFirsthand() bool {
-	return d.firsthand.readAt != 0 && d.node.Clock.Since(d.firsthand.readAt) < indirectFor
+func (h *Handler) isReadFirsthand() bool {
+	return h.firsthand.readAt != 0 && h.node.Clock.Since(h.firsthand.readAt) < indirectFor
 }
 
 // hides reports whether a call's entry must not be direct, because that would reveal a write of keys
 // that are read firsthand: its own, or an earlier one's.
-func (d *Desk) hides(c *Call) bool {
-	reveals := func(set keys.Set) bool { return set.Overlaps(c.Footprint.All) || d.replica.Writing(set) }
-	return d.isReadFirsthand() && (reveals(d.firsthand.fresh) || reveals(d.firsthand.older))
+func (h *Handler) hides(req *Request) bool {
+	reveals := func(set keys.Set) bool { return set.Overlaps(req.Footprint.All) || h.replica.Writing(set) }
+	return h.isReadFirsthand() && (reveals(h.firsthand.fresh) || reveals(h.firsthand.older))
 }
 
 // listener returns the copy that may learn of a call's entry before the leader does, or zero.
-func (d *Desk) listener(c *Call) plan.NodeID {
-	if d.hides(c) {
+func (h *Handler) listener(req *Request) plan.NodeID {
+	if h.hides(req) {
 		return 0
 	}
-	return c.From
+	return req.From
 }
 
 // readFirsthand reads at the leader. One with no lease answers at once all the same, since most
 // answers only start another round. The reader has the few that it relies on vouched for.
-func (d *Desk) readFirsthand(c *Call) {
-	r := d.replica
+func (h *Handler) readFirsthand(req *Request) {
+	r := h.replica
 	if !r.FirstToKnow() || !(r.Leads() || r.Reads()) {
-		if leader := r.Leader(); c.retries == 0 && d.mayForward(c, leader) {
-			d.forward(c, leader)
+		if leader := r.Leader(); req.retries == 0 && h.mayForward(req, leader) {
+			h.forward(req, leader)
 		} else {
-			d.readLatest(c) // the keys can often be read while there is no leader
+			h.readLatest(req) // the keys can often be read while there is no leader
 		}
 		return
 	}
-	d.firsthand.note(c.Footprint.All, d.node.Clock.Now())
+	h.firsthand.note(req.Footprint.All, h.node.Clock.Now())
 	if !r.Reads() {
-		c.unproven = &wire.Proof{Group: r.State().ID, Start: r.State().Span.Start, Entry: r.Promise()}
-		d.prove()
-		d.env.Stir()
+		req.unproven = &wire.Proof{Group: r.State().ID, Start: r.State().Span.Start, Entry: r.Promise()}
+		h.prove()
+		h.env.Schedule()
 	}
-	if barrier := r.Barrier(c.Footprint.All); barrier != nil {
-		d.await(c, barrier.Position, func() { d.evaluateLatest(c) })
+	if barrier := r.Barrier(req.Footprint.All); barrier != nil {
+		h.await(req, barrier.Position, func() { h.evaluateLatest(req) })
 	} else {
-		d.evaluateLatest(c)
+		h.evaluateLatest(req)
 	}
 }
 
 // coming lists the locks that are in flight, so that a reader can ask about them before they land.
-func (d *Desk) coming(set keys.Set) (locks []wire.Lock) {
-	for e := range d.replica.Preparing(set) {
+func (h *Handler) coming(set keys.Set) (locks []wire.Lock) {
+	for e := range h.replica.Preparing(set) {
 		if prepare := e.Command.(*group.Prepare); prepare.Others == nil && e.Footprint.Writes.Overlaps(set) {
 			locks = append(locks, wire.Lock{Request: prepare.ID(), Everywhere: prepare.Everywhere})
 		}
 	}
 	slices.SortFunc(locks, func(a, b wire.Lock) int { return a.Request.Compare(b.Request) })
-	return locks[:min(len(locks), d.node.Knobs.MaxListedLocks)]
+	return locks[:min(len(locks), h.node.Knobs.MaxListedLocks)]
 }
 
 // prove makes the entry that has been given as a proof, if no other has become it. Many reads share one.
-func (d *Desk) prove() {
-	f, r := &d.firsthand, d.replica
-	if r.Leads() && r.Owes() && d.node.Clock.Since(f.provedAt) >= replica.Soon/2 {
-		f.provedAt = d.node.Clock.Now()
+func (h *Handler) prove() {
+	f, r := &h.firsthand, h.replica
+	if r.Leads() && r.Owes() && h.node.Clock.Since(f.provedAt) >= replica.Soon/2 {
+		f.provedAt = h.node.Clock.Now()
 		r.Propose(&group.Advance{}, kv.Footprint{})
 	}
 }
 
 // vouch answers whether a proof is stable. Any copy can tell. It waits out a failover, after which the
 // new leader has usually kept the entry.
-func (d *Desk) vouch(c *Call, proof wire.Proof) {
-	r := d.replica
-	if r.State().ID != proof.Group || c.retries > 1 {
-		d.finish(c, status(group.Refused)) // reading again is quicker than finding out
+func (h *Handler) vouch(req *Request, proof wire.Proof) {
+	r := h.replica
+	if r.State().ID != proof.Group || req.retries > 1 {
+		h.finish(req, status(group.Refused)) // reading again is quicker than finding out
 		return
 	}
 	entry := proof.Entry
-	d.await(c, entry, func() {
+	h.await(req, entry, func() {
 		applied := r.State().Applied
 		if applied.Term == entry.Term || (applied.Index > entry.Index && r.Log().At(entry.Index) == entry) {
-			d.finish(c, status(group.Done))
+			h.finish(req, status(group.Done))
 		} else {
-			d.finish(c, status(group.Refused))
+			h.finish(req, status(group.Refused))
 		}
 	})
 }

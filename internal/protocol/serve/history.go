@@ -2,41 +2,41 @@ package serve
 
 import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // readElsewhere answers a read from below this replica's horizon. Replicas differ in how much history they
 // hold, and the leader may hold the least, so it asks them all. A revision that should have been retained is
 // called compacted only once every one of them has said so: the read waits for those that are down.
-func (d *Desk) readElsewhere(c *Call, at kv.Revision) {
-	compacted, retained := wire.Reply{Failure: kv.Compacted}, d.env.Retains(at)
-	if isForOneCopy(c.Request) || !retained && c.retries > 0 {
-		d.finish(c, compacted)
+func (h *Handler) readElsewhere(req *Request, at kv.Revision) {
+	compacted, retained := wire.Reply{Failure: kv.Compacted}, h.env.Retains(at)
+	if isForOneReplica(req.Message) || !retained && req.retries > 0 {
+		h.finish(req, compacted)
 		return
 	}
 	if retained { // a large read would never end if it were started again; its sender does that if need be
-		c.retryAt = c.Arrived.Add(2 * d.node.Knobs.CallLifetime)
+		req.retryAt = req.Arrived.Add(2 * h.node.Knobs.RequestLifetime)
 	}
 	awaited := 0
 	answered := func(reply *wire.Reply) {
 		switch {
 		case reply.Disposition == wire.Served && reply.Failure != kv.Compacted:
-			d.finish(c, *reply)
+			h.finish(req, *reply)
 		case reply.Disposition != wire.Busy:
 			if awaited--; awaited == 0 {
-				d.finish(c, compacted)
+				h.finish(req, compacted)
 			}
 		}
 	}
-	for _, id := range d.replica.State().Plan.Copies.Without(d.node.Self) {
-		member, _ := d.node.Peers.Roster().Member(id)
-		if member.Standing != roster.Removed && (retained || !d.node.Peers.Suspect(id)) {
+	for _, id := range h.replica.State().Plan.Replicas.Without(h.node.Self) {
+		member, _ := h.node.Peers.Membership().Member(id)
+		if member.Standing != membership.Removed && (retained || !h.node.Peers.Suspect(id)) {
 			awaited++
-			c.ask(d.node.Out, id, forOneCopy(*c.Request), answered)
+			req.ask(h.node.Out, id, forOneReplica(*req.Message), answered)
 		}
 	}
 	if awaited == 0 {
-		d.finish(c, compacted)
+		h.finish(req, compacted)
 	}
 }

@@ -29,12 +29,12 @@ func (r *recent) note(state *group.State, e *replica.Entry) {
 		r.add(change{e.Footprint.Writes, state.LastWrite})
 	case *group.Prepare:
 		if command.Others != nil { // it commits every vote here, and after a merge there may be several
-			for _, set := range state.Voted(command.ID()) {
+			for _, set := range state.Prepared(command.ID()) {
 				r.add(change{set, state.LastWrite})
 			}
 		}
 	case *group.Resolve:
-		for _, set := range state.Voted(command.Request) {
+		for _, set := range state.Prepared(command.Request) {
 			r.add(change{set, command.Revision})
 		}
 	case *group.Merge:

@@ -97,24 +97,24 @@ func (t *truces) hold(writes keys.Set, age group.Age, prepares bool, now kv.Revi
 	return false
 }
 
-func (d *Desk) heldByTruce(c *Call) bool {
-	age, _ := ageOf(requestOf(c))
-	_, prepares := requestOf(c).(*group.Prepare)
-	return d.truces.hold(c.Footprint.Writes, age, prepares, d.node.Clock.Reading())
+func (h *Handler) heldByTruce(req *Request) bool {
+	age, _ := ageOf(requestOf(req))
+	_, prepares := requestOf(req).(*group.Prepare)
+	return h.truces.hold(req.Footprint.Writes, age, prepares, h.node.Clock.Reading())
 }
 
 // tendTruces lets go the writers whose truce has lapsed, or whose turn has come.
-func (d *Desk) tendTruces() {
-	if len(d.truces.byReader) == 0 {
+func (h *Handler) tendTruces() {
+	if len(h.truces.byReader) == 0 {
 		return
 	}
-	freed := d.truces.expire(d.node.Clock.Now())
-	d.each(func(c *Call) {
-		if age, _ := ageOf(requestOf(c)); c.underTruce && exempt(age, d.node.Clock.Reading()) && !d.heldByTruce(c) {
-			c.underTruce, freed = false, append(freed, c.Footprint.All...)
+	freed := h.truces.expire(h.node.Clock.Now())
+	h.each(func(req *Request) {
+		if age, _ := ageOf(requestOf(req)); req.underTruce && exempt(age, h.node.Clock.Reading()) && !h.heldByTruce(req) {
+			req.underTruce, freed = false, append(freed, req.Footprint.All...)
 		}
 	})
-	d.wakeSoon(keys.NewSet(freed...))
+	h.wakeSoon(keys.NewSet(freed...))
 }
 
 // presses reports whether a read is so short of time that it stops even a writer that is exempt.
@@ -130,44 +130,44 @@ func exempt(age group.Age, now kv.Revision) bool {
 	return waited > exemptAfter || sinceConvoy < convoyLasts && waited-sinceConvoy > convoyGathers
 }
 
-func (d *Desk) noteTruce(c *Call, body *wire.Truce) {
-	if !d.replica.Leads() {
-		d.forwardToLeader(c)
+func (h *Handler) noteTruce(req *Request, body *wire.Truce) {
+	if !h.replica.Leads() {
+		h.forwardToLeader(req)
 		return
 	}
-	d.finish(c, status(group.Done))
+	h.finish(req, status(group.Done))
 	if body.From == 0 {
-		d.endTruce(body.Reader)
+		h.endTruce(body.Reader)
 	} else {
-		d.truces.begin(body, d.node.Clock.Now())
-		d.env.Stir()
+		h.truces.begin(body, h.node.Clock.Now())
+		h.env.Schedule()
 	}
 }
 
 // endTruce wakes the queues of the writers that one truce was the last to hold.
-func (d *Desk) endTruce(reader group.Age) {
+func (h *Handler) endTruce(reader group.Age) {
 	var freed []keys.Span
-	for c := range d.writes.parked.Overlapping(d.truces.end(reader)) {
-		if c.underTruce && !d.heldByTruce(c) {
-			freed = append(freed, c.Footprint.All...)
+	for req := range h.writes.parked.Overlapping(h.truces.end(reader)) {
+		if req.underTruce && !h.heldByTruce(req) {
+			freed = append(freed, req.Footprint.All...)
 		}
 	}
-	d.wake(keys.NewSet(freed...))
+	h.wake(keys.NewSet(freed...))
 }
 
 // Pressed reports whether some read or writer of busy keys has used up much of its time.
-func (d *Desk) Pressed() bool {
+func (h *Handler) Pressed() bool {
 	pressed := func(age group.Age) bool {
-		waited := d.node.Clock.Age(age.Born)
+		waited := h.node.Clock.Age(age.Born)
 		return waited > pressedAfter && waited < group.Overdue
 	}
-	for reader := range d.truces.byReader {
+	for reader := range h.truces.byReader {
 		if pressed(reader) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(d.calls, func(c *Call) bool {
-		age, contends := ageOf(requestOf(c))
-		return contends && c.desk == d && c.parkedAt != 0 && pressed(age)
+	return slices.ContainsFunc(h.requests, func(req *Request) bool {
+		age, contends := ageOf(requestOf(req))
+		return contends && req.handler == h && req.parkedAt != 0 && pressed(age)
 	})
 }

@@ -128,7 +128,7 @@ func (s *Sender) Wants(need Need) bool {
 			}
 		}
 	}
-	e := errand{need.Group, need.To}
+	e := job{need.Group, need.To}
 	if need.Lane == wire.Bulk && s.setbacks[e].persists(need.Rate) {
 		return false
 	}
@@ -186,7 +186,7 @@ func (s *Sender) Abandon(id plan.GroupID, before uint64) {
 func (s *Sender) abandon(t *outgoing) {
 	if !t.over {
 		got := float64(t.bytes) / max(s.Clock.Since(t.beganAt), time.Millisecond).Seconds()
-		s.setbacks[errand{t.Group, t.To}] = setback{at: s.Clock.Now(), outrunAbove: max(got, t.Rate/2)}
+		s.setbacks[job{t.Group, t.To}] = setback{at: s.Clock.Now(), outrunAbove: max(got, t.Rate/2)}
 		s.cancel(t)
 	}
 }
@@ -205,7 +205,7 @@ func (s *Sender) end(t *outgoing, rest time.Duration) {
 // Outrun reports whether a replica that needs a snapshot has only just been sent one, which the group's
 // writes must then have left behind.
 func (s *Sender) Outrun(id plan.GroupID, to plan.NodeID) bool {
-	return s.setbacks[errand{id, to}].at != 0
+	return s.setbacks[job{id, to}].at != 0
 }
 
 // Send offers a copy the state, which must be the one that the store holds now, with the history
@@ -219,7 +219,7 @@ func (s *Sender) Send(need Need, leader plan.NodeID, term uint64, state *group.S
 	if !need.Lean {
 		t.whole = bytes
 	}
-	t.exporter = t.view.Export(state.Span, state.Horizon, state.Revision)
+	t.exporter = t.view.Export(state.Span, state.GCThreshold, state.Closed)
 	s.transfers = append(s.transfers, t)
 	s.Out.Send(t.To, wire.Client, &wire.Offer{
 		Transfer: t.id, Leader: leader, Term: term, State: codec.Marshal(state), Bytes: bytes,
@@ -244,7 +244,7 @@ func (s *Sender) Receive(from plan.NodeID, receipt *wire.Receipt) {
 	}
 	t.sent = max(t.sent, t.stored)
 	if t.complete && len(t.unstored) == 0 {
-		s.setbacks[errand{t.Group, t.To}] = setback{at: t.heardAt}
+		s.setbacks[job{t.Group, t.To}] = setback{at: t.heardAt}
 	}
 	switch {
 	case receipt.Busy:

@@ -11,7 +11,7 @@ import (
 const setbackLasts = 10 * time.Second
 
 // setbacks has the last snapshot of each errand, if it has only just been abandoned or sent in full.
-type setbacks map[errand]setback
+type setbacks map[job]setback
 
 type setback struct {
 	at clock.Instant
@@ -24,5 +24,5 @@ type setback struct {
 func (s setback) persists(rate float64) bool { return s.outrunAbove > 0 && rate > s.outrunAbove }
 
 func (s setbacks) expire(now clock.Instant) {
-	maps.DeleteFunc(s, func(_ errand, last setback) bool { return now.Sub(last.at) > setbackLasts })
+	maps.DeleteFunc(s, func(_ job, last setback) bool { return now.Sub(last.at) > setbackLasts })
 }

@@ -17,11 +17,11 @@ const (
 // turns keeps any snapshot from waiting for ever. A node that has missed many splits refuses every
 // new group until it has had the old one, and those offers would otherwise take all the places.
 type turns struct {
-	waiting map[errand]*wait
+	waiting map[job]*wait
 	longest map[plan.NodeID]clock.Instant // when the longest wait for each node began, as of the last tick
 }
 
-type errand struct {
+type job struct {
 	group plan.GroupID
 	to    plan.NodeID
 }
@@ -29,7 +29,7 @@ type errand struct {
 type wait struct{ since, askedAt clock.Instant }
 
 // take reports whether a snapshot may start, given whether there is a place. If not, it is waiting.
-func (t *turns) take(e errand, place bool, now clock.Instant) bool {
+func (t *turns) take(e job, place bool, now clock.Instant) bool {
 	w := t.waiting[e]
 	if w == nil {
 		w = &wait{since: now}
@@ -39,7 +39,7 @@ func (t *turns) take(e errand, place bool, now clock.Instant) bool {
 		return true
 	}
 	if t.waiting == nil {
-		t.waiting, t.longest = make(map[errand]*wait), make(map[plan.NodeID]clock.Instant)
+		t.waiting, t.longest = make(map[job]*wait), make(map[plan.NodeID]clock.Instant)
 	}
 	w.askedAt, t.waiting[e] = now, w
 	return false

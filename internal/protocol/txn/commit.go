@@ -35,20 +35,20 @@ type tally struct {
 // poll collects votes on keys, and calls done with the outcome: Done if the transaction has
 // committed, and otherwise the refusal that stopped it.
 func (c *Coordinator) poll(job *route.Job, done func(tally, error)) {
-	job.Window = c.Knobs.VoteWindow
+	job.Window = c.Knobs.PrepareWindow
 	c.collect(job, group.Outcome{Status: group.Done}, done)
 }
 
 // collect adds votes to a sum, until they are all in or one shows the outcome by itself.
 func (c *Coordinator) collect(job *route.Job, sum group.Outcome, done func(tally, error)) {
 	job.Each = func(_ keys.Span, reply *wire.Reply) {
-		vote := reply.Outcome
-		if vote.Status != group.Prepared {
+		record := reply.Outcome
+		if record.Status != group.Prepared {
 			job.Cancel()
-			done(tally{vote, reply.Failure}, nil)
+			done(tally{record, reply.Failure}, nil)
 			return
 		}
-		sum = sum.With(vote)
+		sum = sum.With(record)
 	}
 	job.Done = func(err error) { done(tally{Outcome: sum}, err) }
 	c.Router.Start(job)
@@ -57,7 +57,7 @@ func (c *Coordinator) collect(job *route.Job, sum group.Outcome, done func(tally
 // Await collects the votes on some keys as they are cast, for the leader of other keys. It calls done
 // with their sum, or with the outcome if one of them shows it, unless it gives up.
 func (c *Coordinator) Await(id group.RequestID, on keys.Set, done func(group.Outcome)) {
-	if c.tooWideToCanvass(on) {
+	if c.tooWideToQuery(on) {
 		return
 	}
 	job := &route.Job{Keys: on, Origin: c.Self, Deadline: c.Clock.Now().Add(c.Knobs.Timeout / 2)}
@@ -79,14 +79,14 @@ func (c *Coordinator) prepare(op *operation) {
 			Txn: op.txn.Clip(span), Everywhere: all,
 		}}
 	}
-	c.poll(job, func(votes tally, err error) {
+	c.poll(job, func(records tally, err error) {
 		switch {
 		case errors.Is(err, route.ErrBusy):
 			c.withdraw(op, id, harmless(err))
 		case err != nil:
 			c.undecided(op, id, doubtful(job, err))
 		default:
-			c.decided(op, id, votes.Outcome, cmp.Or(votes.reason.Err(), c.overdue(op)))
+			c.decided(op, id, records.Outcome, cmp.Or(records.reason.Err(), c.overdue(op)))
 		}
 	})
 }
@@ -102,11 +102,11 @@ func (c *Coordinator) overdue(op *operation) error {
 // withdraw ends an attempt whose prepare some group has turned away. That is no vote, so the coordinator
 // asks for refusals as anybody else would. If every group turns out to have voted, the attempt has committed.
 func (c *Coordinator) withdraw(op *operation, id group.RequestID, why error) {
-	c.poll(c.refusals(id, op.footprint.All, new(c.tickets.ticket(id))), func(votes tally, err error) {
+	c.poll(c.refusals(id, op.footprint.All, new(c.tickets.ticket(id))), func(records tally, err error) {
 		if err != nil {
 			c.undecided(op, id, kv.ErrUnknown)
 		} else {
-			c.decided(op, id, votes.Outcome, why)
+			c.decided(op, id, records.Outcome, why)
 		}
 	})
 }
@@ -163,7 +163,7 @@ func (c *Coordinator) giveUp(id group.RequestID, all keys.Set) {
 	var finish func()
 	finish = func() {
 		if c.Peers.Connected() {
-			c.Recover(&group.Vote{Request: id, Everywhere: all}, func() {})
+			c.Recover(&group.PrepareRecord{Request: id, Everywhere: all}, func() {})
 		} else if c.Clock.Now() < until {
 			c.after(100*time.Millisecond, finish)
 		}
@@ -198,7 +198,7 @@ func (c *Coordinator) resolve(id group.RequestID, all keys.Set, outcome group.Ou
 		outcome = group.Outcome{}
 	}
 	c.Router.Start(&route.Job{
-		Keys: all, Origin: c.Self, Deadline: c.Clock.Now().Add(c.Knobs.Timeout / 2), Window: c.Knobs.VoteWindow,
+		Keys: all, Origin: c.Self, Deadline: c.Clock.Now().Add(c.Knobs.Timeout / 2), Window: c.Knobs.PrepareWindow,
 		Body: func(span keys.Span) wire.Body {
 			return &wire.Propose{Request: &group.Resolve{
 				Request: id, Keys: all.Within(span), Revision: outcome.Revision, Verdicts: outcome.Verdicts,
@@ -211,9 +211,9 @@ func (c *Coordinator) resolve(id group.RequestID, all keys.Set, outcome group.Ou
 
 // Recover finishes the transaction that a vote belongs to, unless this node is already doing so.
 // If it gets every group to resolve it, it calls resolved.
-func (c *Coordinator) Recover(vote *group.Vote, resolved func()) {
-	id, all := vote.Request, vote.Everywhere
-	if vote.Status == group.Done && c.recovered[id] { // or each of its groups would go round all the others
+func (c *Coordinator) Recover(record *group.PrepareRecord, resolved func()) {
+	id, all := record.Request, record.Everywhere
+	if record.Status == group.Done && c.recovered[id] { // or each of its groups would go round all the others
 		resolved()
 		return
 	}
@@ -221,12 +221,12 @@ func (c *Coordinator) Recover(vote *group.Vote, resolved func()) {
 		return
 	}
 	c.recovering[id] = true
-	finish := func(votes tally, err error) {
+	finish := func(records tally, err error) {
 		if err != nil {
 			delete(c.recovering, id)
 			return
 		}
-		c.resolve(id, all, votes.Outcome, func(err error) {
+		c.resolve(id, all, records.Outcome, func(err error) {
 			delete(c.recovering, id)
 			if err == nil {
 				if len(c.recovered) >= c.Knobs.MaxRecoveries {
@@ -237,8 +237,8 @@ func (c *Coordinator) Recover(vote *group.Vote, resolved func()) {
 			}
 		})
 	}
-	if vote.Status == group.Done {
-		finish(tally{Outcome: vote.Outcome}, nil)
+	if record.Status == group.Done {
+		finish(tally{Outcome: record.Outcome}, nil)
 		return
 	}
 	c.poll(c.refusals(id, all, nil), finish)

@@ -31,7 +31,7 @@ type inquiry struct {
 // it certainly had not when the operation began.
 func (c *Coordinator) onceKnown(op *operation, rev kv.Revision, done func(error)) {
 	askAt, before := c.Clock.Now(), c.inquiry.begun
-	if len(c.Peers.Roster().Members) > 1 {
+	if len(c.Peers.Membership().Members) > 1 {
 		askAt = askAt.Add(gossipWithin)
 	}
 	var check func()
@@ -55,21 +55,21 @@ func (c *Coordinator) onceKnown(op *operation, rev kv.Revision, done func(error)
 
 func (c *Coordinator) inquire() {
 	q, all, locked := &c.inquiry, keys.NewSet(keys.System, keys.Users), false
-	var floor kv.Revision
+	var closed kv.Revision
 	q.running, q.begun = true, q.begun+1
 	c.Router.Start(&route.Job{
 		Keys: all, Origin: c.Self, Deadline: c.Clock.Now().Add(c.Knobs.Timeout),
 		Body: func(span keys.Span) wire.Body { return &wire.Confirm{Keys: all.Within(span)} },
 		Each: func(_ keys.Span, reply *wire.Reply) {
-			locked, floor = locked || len(reply.Locks) > 0 || reply.Floor == 0, max(floor, reply.Floor)
+			locked, closed = locked || len(reply.Locks) > 0 || reply.Closed == 0, max(closed, reply.Closed)
 		},
 		Done: func(err error) {
 			if q.running = false; err != nil {
 				return
 			}
-			q.answered, q.unwritten = q.begun, floor
+			q.answered, q.unwritten = q.begun, closed
 			if locked { // the replies have brought this clock up to those that stamped the votes
-				q.unwritten = max(floor, c.Clock.Reading()+2*clock.Revisions(clock.MaxLead))
+				q.unwritten = max(closed, c.Clock.Reading()+2*clock.Revisions(clock.MaxLead))
 			}
 		},
 	})

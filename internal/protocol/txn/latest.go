@@ -200,13 +200,13 @@ func (r *reading) busy() bool {
 // the whole read to a node there instead, and reports true.
 func (r *reading) askLeaders() (delegated bool) {
 	r.op.firsthand = true
-	roster, leader := r.Peers.Roster(), r.survey.latest[0].reply.Leader
+	members, leader := r.Peers.Membership(), r.survey.latest[0].reply.Leader
 	elsewhere := func(seen sighting) bool {
-		return seen.reply.Leader == 0 || roster.SiteOf(seen.reply.Leader) != roster.SiteOf(leader)
+		return seen.reply.Leader == 0 || members.SiteOf(seen.reply.Leader) != members.SiteOf(leader)
 	}
 	together := !slices.ContainsFunc(r.survey.latest, elsewhere)
-	abroad := together && roster.SiteOf(leader) != roster.SiteOf(r.Self)
-	if r.op.mayMove && abroad && r.Peers.Well(leader) && r.Peers.Inquire(leader) {
+	remote := together && members.SiteOf(leader) != members.SiteOf(r.Self)
+	if r.op.mayMove && remote && r.Peers.Well(leader) && r.Peers.Inquire(leader) {
 		r.stop()
 		r.delegate(r.op, leader)
 		return true
@@ -235,7 +235,7 @@ func (r *reading) confirm() {
 	s, firsthand := &r.survey, r.op.firsthand
 	this := s.begin()
 	suspects := slices.DeleteFunc(slices.Clone(s.inTheWay()), func(x *suspect) bool {
-		return r.tooWideToCanvass(x.unheard)
+		return r.tooWideToQuery(x.unheard)
 	})
 	r.rounds, r.news, r.roundAt = r.rounds+1, false, r.Clock.Now()
 	waiting := 1 + len(suspects)
@@ -252,7 +252,7 @@ func (r *reading) confirm() {
 		r.proceed()
 	}
 	for _, x := range suspects {
-		r.canvass(this, x, done)
+		r.queryStatus(this, x, done)
 	}
 	job := r.job(s.all)
 	job.Body = func(span keys.Span) wire.Body {
@@ -283,11 +283,11 @@ func (r *reading) job(set keys.Set) *route.Job {
 	return job
 }
 
-func (r *reading) canvass(in *round, x *suspect, done func(*route.Job, error)) {
+func (r *reading) queryStatus(in *round, x *suspect, done func(*route.Job, error)) {
 	set, firsthand := x.unheard, r.op.firsthand
 	job := r.job(set)
 	job.Body = func(span keys.Span) wire.Body {
-		return &wire.Canvass{Request: x.id, Keys: set.Within(span), Firsthand: firsthand}
+		return &wire.StatusQuery{Request: x.id, Keys: set.Within(span), Firsthand: firsthand}
 	}
 	job.Each = func(span keys.Span, reply *wire.Reply) {
 		if reply.Failure == 0 {

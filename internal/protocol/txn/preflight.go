@@ -19,7 +19,7 @@ const (
 	maxListedBytes = 64 << 20
 	// Nobody but its coordinator collects the votes of a transaction over more groups than this, unless it is
 	// abandoned. If each of its groups had a waiter that did, the work would grow with the square of their number.
-	maxCanvassed = 256
+	maxQueried = 256
 )
 
 // commit makes one attempt at a transaction across groups, once those are known to be up and not too many.
@@ -69,10 +69,10 @@ func (c *Coordinator) fits(op *operation, groups int) bool {
 func (c *Coordinator) anyInDoubt(groups []plan.Descriptor) bool {
 	unheard := func(id plan.NodeID) bool { return !c.Peers.Alive(id) }
 	return c.Peers.AnySuspected() &&
-		slices.ContainsFunc(groups, func(d plan.Descriptor) bool { return slices.ContainsFunc(d.Copies, unheard) })
+		slices.ContainsFunc(groups, func(d plan.Descriptor) bool { return slices.ContainsFunc(d.Replicas, unheard) })
 }
 
-// tooWideToCanvass reports whether whoever meets a lock on some keys had better just wait for it to go.
-func (c *Coordinator) tooWideToCanvass(on keys.Set) bool {
-	return len(c.Router.Groups(on, maxCanvassed+1)) > maxCanvassed
+// tooWideToQuery reports whether whoever meets a lock on some keys had better just wait for it to go.
+func (c *Coordinator) tooWideToQuery(on keys.Set) bool {
+	return len(c.Router.Groups(on, maxQueried+1)) > maxQueried
 }

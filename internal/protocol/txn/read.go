@@ -100,10 +100,10 @@ func (c *Coordinator) delegateFor(op *operation) plan.NodeID {
 	if len(groups) < 2 || len(groups) == most {
 		return 0
 	}
-	roster := c.Peers.Roster()
+	members := c.Peers.Membership()
 	readsAll := func(id plan.NodeID) bool {
-		site := roster.SiteOf(id)
-		there := func(id plan.NodeID) bool { return roster.SiteOf(id) == site }
+		site := members.SiteOf(id)
+		there := func(id plan.NodeID) bool { return members.SiteOf(id) == site }
 		return !slices.ContainsFunc(groups, func(d plan.Descriptor) bool { return !slices.ContainsFunc(d.Readers, there) })
 	}
 	if readsAll(c.Self) {
@@ -146,7 +146,7 @@ func (c *Coordinator) delegate(op *operation, to plan.NodeID) {
 	since, nonce := c.Clock.Now(), c.Peers.Nonce(to)
 	var watch func()
 	watch = func() {
-		well := c.Peers.Alive(to) && !c.Peers.Ailing(to) && c.Peers.Nonce(to) == nonce
+		well := c.Peers.Alive(to) && !c.Peers.Degraded(to) && c.Peers.Nonce(to) == nonce
 		overdue := !ended && c.Out.Overdue(call, to, since.Add(delegateFor))
 		if !ended && !readingHere && well && !c.Peers.Lost(to, since) && !overdue && c.Clock.Now() < op.deadline {
 			c.after(watchEvery, watch)

@@ -114,7 +114,7 @@ func (s *survey) see(r *round, p part) (news bool) {
 		return news
 	}
 	// A change is no news if an earlier round has brought it since this one began.
-	heard := s.latest[i].since > r.number && s.latest[i].reply.Floor == p.reply.Floor
+	heard := s.latest[i].since > r.number && s.latest[i].reply.Closed == p.reply.Closed
 	s.latest = slices.Clone(s.latest) // the rounds under way keep theirs
 	s.latest[i] = seen
 	return news || (p.refused() && !heard)
@@ -182,19 +182,19 @@ func (s *survey) hear(r *round, x *suspect, on keys.Set, p part) bool {
 }
 
 // count takes in a vote, and reports whether it is the one that shows the transaction's fate.
-func (s *survey) count(x *suspect, on keys.Set, vote group.Outcome) bool {
+func (s *survey) count(x *suspect, on keys.Set, record group.Outcome) bool {
 	if x.decidedIn != 0 {
 		return false
 	}
-	switch vote.Status {
+	switch record.Status {
 	case group.Prepared:
-		x.revision = max(x.revision, vote.Revision)
+		x.revision = max(x.revision, record.Revision)
 		x.unheard = x.unheard.Without(on)
 		if len(x.unheard) > 0 {
 			return false
 		}
 	case group.Done:
-		x.revision = vote.Revision
+		x.revision = record.Revision
 	default:
 		x.aborted = true
 	}
@@ -253,7 +253,7 @@ func (s *survey) around(r *round) *finding {
 func (s *survey) clear(state sightings, decidedBefore, shortIn int) *finding {
 	var evidence parts
 	for _, seen := range state {
-		if seen.reply.Floor == 0 {
+		if seen.reply.Closed == 0 {
 			return nil
 		}
 		evidence = append(evidence, seen.part)
@@ -273,13 +273,13 @@ func (s *survey) clear(state sightings, decidedBefore, shortIn int) *finding {
 // pieces returns, in key order, the revisions at which a part's keys hold what it showed, together
 // with the writes of the transactions that were known to have committed when a round began.
 func (s *survey) pieces(p part, round int) []wire.Piece {
-	floor := p.reply.Floor
+	closed := p.reply.Closed
 	if len(p.reply.Locks) == 0 {
-		return []wire.Piece{{Span: p.span, At: floor}}
+		return []wire.Piece{{Span: p.span, At: closed}}
 	}
 	var locked []wire.Piece
 	for _, lock := range p.reply.Locks {
-		at := min(floor, lock.Revision-1)
+		at := min(closed, lock.Revision-1)
 		if x := s.byRequest[lock.Request]; x.committedBefore(round) {
 			at = x.revision
 		}
@@ -291,10 +291,10 @@ func (s *survey) pieces(p part, round int) []wire.Piece {
 	var pieces []wire.Piece
 	from := p.span.Start
 	for _, piece := range locked {
-		pieces = append(pieces, wire.Piece{Span: keys.Span{Start: from, End: piece.Span.Start}, At: floor}, piece)
+		pieces = append(pieces, wire.Piece{Span: keys.Span{Start: from, End: piece.Span.Start}, At: closed}, piece)
 		from = piece.Span.End
 	}
-	pieces = append(pieces, wire.Piece{Span: keys.Span{Start: from, End: p.span.End}, At: floor})
+	pieces = append(pieces, wire.Piece{Span: keys.Span{Start: from, End: p.span.End}, At: closed})
 	return slices.DeleteFunc(pieces, func(piece wire.Piece) bool { return !s.all.Touches(piece.Span) })
 }
 

@@ -15,9 +15,9 @@ var (
 	left, right = keys.Span{Start: "a", End: "m"}, keys.Span{Start: "m", End: "x"}
 	request     = group.RequestID{Node: 1, Boot: 1, Seq: 7}
 
-	noVoteYet = &group.Outcome{}
-	prepared  = &group.Outcome{Status: group.Prepared, Revision: 130}
-	refused   = &group.Outcome{Status: group.Refused}
+	noRecordYet = &group.Outcome{}
+	prepared    = &group.Outcome{Status: group.Prepared, Revision: 130}
+	refused     = &group.Outcome{Status: group.Refused}
 )
 
 const floor = 100
@@ -30,7 +30,7 @@ func points(names ...string) (set keys.Set) {
 }
 
 func seen(span keys.Span, status group.Status, locks ...wire.Lock) part {
-	return part{span, &wire.Reply{Outcome: group.Outcome{Status: status}, Floor: floor, Locks: locks}}
+	return part{span, &wire.Reply{Outcome: group.Outcome{Status: status}, Closed: floor, Locks: locks}}
 }
 
 func still(span keys.Span, locks ...wire.Lock) part { return seen(span, group.Done, locks...) }
@@ -79,7 +79,7 @@ func surveyCases() map[string]surveyCase {
 		}},
 		"a transaction that is short of a vote is left out": {at: 89, rounds: []script{
 			{got: parts{moved(left, outside), still(right)}},
-			{got: parts{still(left, outside), still(right)}, vote: noVoteYet},
+			{got: parts{still(left, outside), still(right)}, vote: noRecordYet},
 		}},
 		"and so is one that was refused": {at: 89, rounds: []script{
 			{got: parts{moved(left, outside), still(right)}},
@@ -93,12 +93,12 @@ func surveyCases() map[string]surveyCase {
 		"a canvass with no answer shows nothing": {at: 89, rounds: []script{
 			{got: parts{moved(left, outside), still(right)}},
 			{got: parts{still(left, outside), still(right)}},
-			{got: parts{still(left, outside), still(right)}, vote: noVoteYet},
+			{got: parts{still(left, outside), still(right)}, vote: noRecordYet},
 		}},
 		"a new lock must be canvassed": {at: 89, rounds: []script{
 			{got: parts{still(left), still(right)}},
 			{got: parts{still(left, outside), still(right)}},
-			{got: parts{still(left, outside), still(right)}, vote: noVoteYet},
+			{got: parts{still(left, outside), still(right)}, vote: noRecordYet},
 		}},
 		"locks on all its keys show that it committed": {at: 120, rounds: []script{
 			{got: parts{moved(left, near), moved(right, far)}},
@@ -110,7 +110,7 @@ func surveyCases() map[string]surveyCase {
 		}},
 		"a lone group need not stand still": {at: 89, rounds: []script{
 			{got: parts{moved(left, outside)}},
-			{got: parts{moved(left, outside)}, vote: noVoteYet},
+			{got: parts{moved(left, outside)}, vote: noRecordYet},
 		}},
 		"locks that were not listed are in the way": {at: floor, rounds: []script{
 			{got: parts{still(left), still(right)}},
@@ -128,7 +128,7 @@ func TestSurvey(t *testing.T) {
 			for i, played := range test.rounds {
 				r := s.begin()
 				if played.vote != nil {
-					canvass(s, r, played.vote)
+					statusQuery(s, r, played.vote)
 				}
 				found = answer(s, r, played.got...)
 				if (found != nil) != (i == len(test.rounds)-1) {
@@ -156,9 +156,9 @@ func answer(s *survey, r *round, got ...part) *finding {
 	return s.find()
 }
 
-func canvass(s *survey, r *round, vote *group.Outcome) {
+func statusQuery(s *survey, r *round, record *group.Outcome) {
 	x := s.byRequest[request]
-	s.hear(r, x, x.unheard, part{reply: &wire.Reply{Outcome: *vote}})
+	s.hear(r, x, x.unheard, part{reply: &wire.Reply{Outcome: *record}})
 }
 
 func TestARoundShowsNothingOfWhatWasSeenAfterItBegan(t *testing.T) {
@@ -181,11 +181,11 @@ func TestALaterCanvassMakesARoundGood(t *testing.T) {
 	if answer(s, third, still(left, outside), still(right)) != nil {
 		t.Fatal("the lock had not been canvassed")
 	}
-	canvass(s, second, noVoteYet)
+	statusQuery(s, second, noRecordYet)
 	if s.find() != nil {
 		t.Fatal("that canvass may have been answered before the round began")
 	}
-	canvass(s, fourth, noVoteYet)
+	statusQuery(s, fourth, noRecordYet)
 	if s.find() == nil {
 		t.Error("the vote was lacking after the round began")
 	}
@@ -197,7 +197,7 @@ func TestACommitThatARoundTookForGrantedIsAChange(t *testing.T) {
 	answer(s, s.begin(), moved(left, outside), still(right))
 	second := s.begin()
 	answer(s, second, still(left, outside), moved(right))
-	canvass(s, second, prepared)
+	statusQuery(s, second, prepared)
 	if answer(s, s.begin(), still(left), moved(right)) != nil {
 		t.Error("the transaction may have committed after the right group was seen")
 	}

@@ -18,8 +18,8 @@ import (
 // The messages between controllers. They are all advice: losing one, or believing a stale one,
 // can only make a group slower.
 type (
-	// Vitals tells a peer what the sender has measured, and how loaded it is.
-	Vitals struct {
+	// LoadReport tells a peer what the sender has measured, and how loaded it is.
+	LoadReport struct {
 		Reading gauge.Reading
 		Load    place.Load
 		Disk    place.Disk
@@ -54,8 +54,8 @@ type (
 	// Reserved answers a Reserve.
 	Reserved struct{ Replies []reserve.Reply }
 
-	// A Legacy is what a leader knew of some keys, for whoever leads them next.
-	Legacy struct {
+	// A InheritedStats is what a leader knew of some keys, for whoever leads them next.
+	InheritedStats struct {
 		Span     keys.Span
 		Traffic  observe.Traffic
 		Ledger   decide.Ledger
@@ -66,7 +66,7 @@ type (
 )
 
 // Code implements codec.Value.
-func (m *Vitals) Code(c *codec.Coder) {
+func (m *LoadReport) Code(c *codec.Coder) {
 	m.Reading.Code(c)
 	m.Load.Code(c)
 	m.Disk.Code(c)
@@ -101,7 +101,7 @@ func (m *Reserve) Code(c *codec.Coder) {
 func (m *Reserved) Code(c *codec.Coder) { codec.Values(c, &m.Replies) }
 
 // Code implements codec.Value.
-func (m *Legacy) Code(c *codec.Coder) {
+func (m *InheritedStats) Code(c *codec.Coder) {
 	m.Span.Code(c)
 	m.Traffic.Code(c)
 	m.Ledger.Code(c)
@@ -149,15 +149,15 @@ func (s *Switch) Code(c *codec.Coder) {
 	codec.Float(c, &s.PredictedAlike)
 }
 
-// Waits is the controller's summary of a group.
-type Waits struct {
+// Latencies is the controller's summary of a group.
+type Latencies struct {
 	Predicted, Measured float64       // recent means in milliseconds; zero without traffic
 	Rate                float64       // of the operations that those are the means of, each second
 	IdleFor             time.Duration // zero while it has traffic
 }
 
 // Code implements codec.Value.
-func (w *Waits) Code(c *codec.Coder) {
+func (w *Latencies) Code(c *codec.Coder) {
 	codec.Float(c, &w.Predicted)
 	codec.Float(c, &w.Measured)
 	codec.Float(c, &w.Rate)
@@ -166,11 +166,11 @@ func (w *Waits) Code(c *codec.Coder) {
 
 // An Explanation says why a group has the plan that it has.
 type Explanation struct {
-	Plan    string
-	Verdict string
-	Sites   []SiteTraffic
-	Options []Option // the best plan under each protocol
-	Last    *Switch
+	Plan     string
+	Decision string
+	Sites    []SiteTraffic
+	Options  []Option // the best plan under each protocol
+	Last     *Switch
 }
 
 // SiteTraffic is what one site asks of a group each second, and the mean waits in milliseconds.
@@ -192,7 +192,7 @@ type Option struct {
 // Code implements codec.Value.
 func (e *Explanation) Code(c *codec.Coder) {
 	codec.String(c, &e.Plan)
-	codec.String(c, &e.Verdict)
+	codec.String(c, &e.Decision)
 	codec.Values(c, &e.Sites)
 	codec.Values(c, &e.Options)
 	codec.Optional(c, &e.Last)

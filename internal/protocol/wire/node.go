@@ -6,8 +6,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 )
 
 // The messages between nodes that concern no one group.
@@ -15,23 +15,23 @@ type (
 	// A Heartbeat shows that a node is alive, asks for a lease, and answers the last one heard.
 	// One serves all the groups that two nodes share.
 	Heartbeat struct {
-		Sent      clock.Instant // on the sender's clock
-		Echo      clock.Instant // the Sent of the newest heartbeat from the receiver,
-		EchoNonce uint32        // the boot that it came from,
-		Held      time.Duration // and how long ago it arrived
-		Wanted    bool          // the sender needs heartbeats in return
-		Ready     bool          // it is past probation
-		Leaving   bool          // it is shutting down
-		Sync      time.Duration // how long its syncs have taken of late
-		Slow      bool          // which is far longer than others' do
-		Full      bool          // its disk is nearly full
-		Cramped   bool          // it has no room for more replicas
-		Stranded  bool          // it has stopped reaching a majority of the sites
-		Missed    bool          // the receiver's heartbeats have stopped reaching it directly,
-		Detoured  bool          // and they do come by the receiver's detour
-		Suspicion kv.Revision   // when any node last suspected another, unless that was long ago
-		Roster    kv.Revision
-		Lease     Lease
+		Sent       clock.Instant // on the sender's clock
+		Echo       clock.Instant // the Sent of the newest heartbeat from the receiver,
+		EchoNonce  uint32        // the boot that it came from,
+		Held       time.Duration // and how long ago it arrived
+		Wanted     bool          // the sender needs heartbeats in return
+		Ready      bool          // it is past probation
+		Leaving    bool          // it is shutting down
+		Sync       time.Duration // how long its syncs have taken of late
+		Slow       bool          // which is far longer than others' do
+		Full       bool          // its disk is nearly full
+		Cramped    bool          // it has no room for more replicas
+		Stranded   bool          // it has stopped reaching a majority of the sites
+		Missed     bool          // the receiver's heartbeats have stopped reaching it directly,
+		Detoured   bool          // and they do come by the receiver's detour
+		Suspicion  kv.Revision   // when any node last suspected another, unless that was long ago
+		Membership kv.Revision
+		Lease      Lease
 	}
 	// Lease is the part of a heartbeat that concerns leases.
 	Lease struct {
@@ -53,13 +53,13 @@ type (
 		Session plan.Session
 	}
 
-	// A Recall tells a node that its disk is older than one that the sender has heard from.
-	Recall struct {
-		Nonce uint32 // the boot that is meant
-		Mark  uint64 // the mark that the sender remembers
+	// A RollbackNotice tells a node that its disk is older than one that the sender has heard from.
+	RollbackNotice struct {
+		Nonce     uint32 // the boot that is meant
+		SyncCount uint64 // the mark that the sender remembers
 	}
-	// Roster passes on a newer roster than the receiver has.
-	Roster struct{ roster.Roster }
+	// Membership passes on a newer roster than the receiver has.
+	Membership struct{ membership.View }
 
 	// Locate asks where Key and the keys after it are.
 	Locate struct {
@@ -88,7 +88,7 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Bool(c, &m.Missed)
 	codec.Bool(c, &m.Detoured)
 	codec.Int(c, &m.Suspicion)
-	codec.Int(c, &m.Roster)
+	codec.Int(c, &m.Membership)
 	codec.Uint(c, &m.Lease.Oldest)
 	codec.Uint(c, &m.Lease.Current)
 	codec.Int(c, &m.Lease.Granted)
@@ -107,9 +107,9 @@ func (h *Holder) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
-func (m *Recall) Code(c *codec.Coder) {
+func (m *RollbackNotice) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
-	codec.Uint(c, &m.Mark)
+	codec.Uint(c, &m.SyncCount)
 }
 
 // Code implements codec.Value.

@@ -16,7 +16,7 @@ type Marker struct {
 }
 
 // Pending says that a request has arrived, and that sending it again would not have it answered sooner.
-type Pending struct{ Call uint64 }
+type Pending struct{ ID uint64 }
 
 // OpensWork reports whether a request starts a client's work, rather than finish some or keep the cluster going.
 func (m *Request) OpensWork() bool {
@@ -44,4 +44,4 @@ func (m *Marker) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
-func (m *Pending) Code(c *codec.Coder) { codec.Uint(c, &m.Call) }
+func (m *Pending) Code(c *codec.Coder) { codec.Uint(c, &m.ID) }

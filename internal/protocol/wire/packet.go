@@ -33,13 +33,13 @@ type Message interface{ codec.Value }
 
 // A Packet is all that one node had for another on one lane in one turn.
 type Packet struct {
-	Boot     Boot
-	Mark     uint64      // how many times the sender has synced its log, in all its boots
-	Reading  kv.Revision // of the sender's clock
-	Newest   kv.Revision // the newest write that the sender knows of
-	Detour   *Detour     // nil if it goes directly
-	Hop      Hop
-	Messages []Message
+	Boot      Boot
+	SyncCount uint64      // how many times the sender has synced its log, in all its boots
+	Reading   kv.Revision // of the sender's clock
+	Newest    kv.Revision // the newest write that the sender knows of
+	Detour    *Detour     // nil if it goes directly
+	Hop       Hop
+	Messages  []Message
 }
 
 // A Hop is a packet's way from the last node to the next, by which the capacity of links is learned.
@@ -79,7 +79,7 @@ type Boot struct {
 func (p *Packet) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Boot.Nonce)
 	codec.Uint(c, &p.Boot.Start)
-	codec.Uint(c, &p.Mark)
+	codec.Uint(c, &p.SyncCount)
 	codec.Int(c, &p.Reading)
 	codec.Int(c, &p.Newest)
 	codec.Optional(c, &p.Detour)
@@ -92,14 +92,14 @@ func (p *Packet) Code(c *codec.Coder) {
 
 // messages codes any message. A type's position is its tag on the wire, so add at the end.
 var messages = codec.NewUnion[Message](
-	reflect.TypeFor[Recall](), reflect.TypeFor[Heartbeat](), reflect.TypeFor[Roster](),
+	reflect.TypeFor[RollbackNotice](), reflect.TypeFor[Heartbeat](), reflect.TypeFor[Membership](),
 	reflect.TypeFor[Locate](), reflect.TypeFor[Located](),
 	reflect.TypeFor[Raft](), reflect.TypeFor[Notice](), reflect.TypeFor[Handover](),
 	reflect.TypeFor[Release](), reflect.TypeFor[Missing](),
 	reflect.TypeFor[Offer](), reflect.TypeFor[Chunk](), reflect.TypeFor[Receipt](),
-	reflect.TypeFor[Request](), reflect.TypeFor[Reply](), reflect.TypeFor[Echo](),
-	reflect.TypeFor[Vitals](), reflect.TypeFor[Traffic](), reflect.TypeFor[Shed](), reflect.TypeFor[Legacy](),
-	reflect.TypeFor[Supply](), reflect.TypeFor[LogQuery](), reflect.TypeFor[LogReport](), reflect.TypeFor[Withdraw](),
+	reflect.TypeFor[Request](), reflect.TypeFor[Reply](), reflect.TypeFor[DirectAck](),
+	reflect.TypeFor[LoadReport](), reflect.TypeFor[Traffic](), reflect.TypeFor[Shed](), reflect.TypeFor[InheritedStats](),
+	reflect.TypeFor[DelegateSnapshot](), reflect.TypeFor[LogQuery](), reflect.TypeFor[LogReport](), reflect.TypeFor[Withdraw](),
 	reflect.TypeFor[Checksum](), reflect.TypeFor[Reserve](), reflect.TypeFor[Reserved](),
 	reflect.TypeFor[Relay](), reflect.TypeFor[Relayed](),
 	reflect.TypeFor[Marker](), reflect.TypeFor[Pending](), reflect.TypeFor[TransferQuery](),

@@ -3,7 +3,7 @@ package wire
 import (
 	"slices"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"reflect"
 	"time"
 
@@ -18,7 +18,7 @@ import (
 // A Request asks for a Reply. It is addressed by its keys: whichever copy on the receiving node
 // holds them all takes it, and if none does, the sender is corrected.
 type Request struct {
-	Call   uint64
+	ID     uint64
 	Origin plan.NodeID // the node that the client called
 	Width  uint16      // how many groups the client's transaction is spread over
 	Hops   uint8       // how often a copy has passed it on
@@ -30,8 +30,8 @@ type Request struct {
 
 // Withdraw says that nobody waits any more for a request that scans, so its receiver may stop.
 type Withdraw struct {
-	Call uint64
-	Key  string // one of the request's
+	ID  uint64
+	Key string // one of the request's
 }
 
 // A Body is what a request asks for.
@@ -56,8 +56,8 @@ type (
 		Seen      []Piece
 		Firsthand bool
 	}
-	// Canvass asks, linearizably, for the vote on Keys, without forcing one.
-	Canvass struct {
+	// StatusQuery asks, linearizably, for the vote on Keys, without forcing one.
+	StatusQuery struct {
 		Request   group.RequestID
 		Keys      keys.Set
 		Firsthand bool
@@ -154,7 +154,7 @@ var bodies = codec.NewUnion[Body](
 	reflect.TypeFor[Propose](), reflect.TypeFor[Read](), reflect.TypeFor[Confirm](),
 	reflect.TypeFor[Recount](), reflect.TypeFor[Replay](), reflect.TypeFor[Delegate](),
 	reflect.TypeFor[Probe](), reflect.TypeFor[Inspect](), reflect.TypeFor[Split](),
-	reflect.TypeFor[Merge](), reflect.TypeFor[Absorb](), reflect.TypeFor[Canvass](),
+	reflect.TypeFor[Merge](), reflect.TypeFor[Absorb](), reflect.TypeFor[StatusQuery](),
 	reflect.TypeFor[Truce](), reflect.TypeFor[Vouch](), reflect.TypeFor[Await](),
 	reflect.TypeFor[Ping](),
 )
@@ -174,14 +174,14 @@ const (
 
 // A Reply answers a Request.
 type Reply struct {
-	Call        uint64
+	ID          uint64
 	Disposition Disposition
 	Failure     kv.Failure
 	// Outcome answers Propose and Canvass, whose Status is zero if there is no vote yet. Read and
 	// Confirm have their header Revision here. A Read is Refused if it meets Locks, and a Confirm if
 	// something has changed. The orders are Done or Refused.
 	Outcome group.Outcome
-	Floor   kv.Revision // Read and Confirm: the group's floor, or zero if there were too many Locks to list
+	Closed  kv.Revision // Read and Confirm: the group's floor, or zero if there were too many Locks to list
 	Locks   []Lock
 	Commits []Commit    // Read and Confirm, if Refused: the latest on these keys, which may be locks elsewhere
 	Coming  []Lock      // if Firsthand: the locks that are in flight, with only their Request and Everywhere
@@ -207,7 +207,7 @@ type GroupStatus struct {
 	Switching   bool       // the plan has not reached its goal
 	InForce     bool       // it has, or lacks only readers on nodes that are resting
 	Usage       Usage
-	Waits       Waits
+	Latencies   Latencies
 	Comparison  group.Comparison
 	Blocker     plan.Blocker
 	Explanation *Explanation    // if it was asked for
@@ -216,10 +216,10 @@ type GroupStatus struct {
 
 // Spares reports whether the group is shown to work without a node, and without those that a roster has
 // removed. Its leader must have lost touch with that node, or it could still give it a vote.
-func (s *GroupStatus) Spares(node plan.NodeID, r *roster.Roster) bool {
+func (s *GroupStatus) Spares(node plan.NodeID, r *membership.View) bool {
 	live := slices.DeleteFunc(slices.Clone(s.Live), func(id plan.NodeID) bool {
 		m, _ := r.Member(id)
-		return m.Standing == roster.Removed
+		return m.Standing == membership.Removed
 	})
 	return !s.Live.Has(node) && s.Plan.Works(live) && (s.Pending == nil || s.Pending.Works(live))
 }
@@ -239,7 +239,7 @@ func (b *Read) Footprint() kv.Footprint { return b.Txn.Footprint() }
 func (b *Confirm) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
 
 // Footprint implements Body.
-func (b *Canvass) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
+func (b *StatusQuery) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
 
 // Footprint implements Body.
 func (b *Await) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
@@ -298,9 +298,9 @@ func (m *Request) Reads() *kv.Txn {
 	return nil
 }
 
-// Patience returns how long to wait for the reply, given what is usual. A large answer takes a while to
+// Timeout returns how long to wait for the reply, given what is usual. A large answer takes a while to
 // cross, and asking again meanwhile would only have it sent twice.
-func (m *Request) Patience(usual time.Duration) time.Duration {
+func (m *Request) Timeout(usual time.Duration) time.Duration {
 	if txn := m.Reads(); txn != nil && txn.Large() {
 		return 4 * usual
 	}

@@ -7,7 +7,7 @@ import (
 
 // Code implements codec.Value.
 func (m *Request) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Call)
+	codec.Uint(c, &m.ID)
 	codec.Uint(c, &m.Origin)
 	codec.Uint(c, &m.Width)
 	codec.Uint(c, &m.Hops)
@@ -19,17 +19,17 @@ func (m *Request) Code(c *codec.Coder) {
 
 // Code implements codec.Value.
 func (m *Withdraw) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Call)
+	codec.Uint(c, &m.ID)
 	codec.String(c, &m.Key)
 }
 
 // Code implements codec.Value.
 func (m *Reply) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Call)
+	codec.Uint(c, &m.ID)
 	codec.Uint(c, &m.Disposition)
 	codec.Uint(c, &m.Failure)
 	m.Outcome.Code(c)
-	codec.Int(c, &m.Floor)
+	codec.Int(c, &m.Closed)
 	codec.Values(c, &m.Locks)
 	codec.Values(c, &m.Commits)
 	codec.Values(c, &m.Coming)
@@ -55,7 +55,7 @@ func (s *GroupStatus) Code(c *codec.Coder) {
 	codec.Int(c, &s.Usage.LiveBytes)
 	codec.Int(c, &s.Usage.LiveKeys)
 	codec.Int(c, &s.Usage.TotalBytes)
-	s.Waits.Code(c)
+	s.Latencies.Code(c)
 	s.Comparison.Code(c)
 	s.Blocker.Code(c)
 	codec.Optional(c, &s.Explanation)
@@ -110,7 +110,7 @@ func (m *Commit) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
-func (b *Canvass) Code(c *codec.Coder) {
+func (b *StatusQuery) Code(c *codec.Coder) {
 	b.Request.Code(c)
 	b.Keys.Code(c)
 	codec.Bool(c, &b.Firsthand)

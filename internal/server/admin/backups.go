@@ -7,21 +7,21 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
-	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
 
-// hold keeps a revision readable while a backup is made of it.
-func hold(ctx context.Context, l *loop.Loop, request HoldRequest) error {
+// gcPin keeps a revision readable while a backup is made of it.
+func gcPin(ctx context.Context, l *loop.Loop, request GCPinRequest) error {
 	now, err := loop.Read(ctx, l, (*host.Host).Reading)
 	if err != nil {
 		return err
 	}
 	until := now + clock.Revisions(time.Duration(request.Seconds)*time.Second)
-	held := roster.Hold{ID: request.ID, Revision: request.Revision, Until: until}
-	return membership.Registry{Node: l}.SetHold(ctx, held, now)
+	held := membership.GCPin{ID: request.ID, Revision: request.Revision, Until: until}
+	return registry.Registry{Node: l}.SetGCPin(ctx, held, now)
 }
 
 // advance makes every later write take a revision above the one given, whatever the clocks say, and

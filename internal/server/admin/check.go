@@ -12,8 +12,8 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
@@ -53,14 +53,14 @@ type CheckReport struct {
 	Groups  []Group     `json:"groups"`
 }
 
-func describeChecks(g wire.GroupStatus, r *roster.Roster) *Checked {
+func describeChecks(g wire.GroupStatus, r *membership.View) *Checked {
 	found := g.Comparison
 	if found.At == 0 && !found.Troubled() {
 		return nil
 	}
 	return &Checked{
 		Revision: found.At, Time: time.UnixMicro(int64(found.At)).UTC(),
-		Missed:   r.Names(slices.DeleteFunc(slices.Clone(g.Plan.Copies), found.Compared.Has)),
+		Missed:   r.Names(slices.DeleteFunc(slices.Clone(g.Plan.Replicas), found.Compared.Has)),
 		Outvoted: r.Names(found.Outvoted), Disputed: r.Names(found.Disputed),
 	}
 }
@@ -108,7 +108,7 @@ func (s *server) check(ctx context.Context, l *loop.Loop, request CheckRequest) 
 	var asking errgroup.Group
 	asking.SetLimit(parallelChecks)
 	for _, g := range groups {
-		described := describe(g.GroupStatus, l.Roster())
+		described := describe(g.GroupStatus, l.Membership())
 		described.Down = g.Down
 		report.Groups = append(report.Groups, described)
 		order := order

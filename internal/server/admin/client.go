@@ -58,7 +58,7 @@ func (c Client) call(ctx context.Context, method, path string, body []byte, answ
 	}
 	request.Header.Set("Content-Type", "application/json")
 	client := http.Client{
-		Timeout:   patience + 10*time.Second,
+		Timeout:   timeout + 10*time.Second,
 		Transport: &http.Transport{TLSClientConfig: c.TLS, DisableKeepAlives: true},
 	}
 	response, err := client.Do(request)

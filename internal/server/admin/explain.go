@@ -39,7 +39,7 @@ type Switch struct {
 type Explanation struct {
 	Group      Group         `json:"group"`
 	Plan       string        `json:"plan"`
-	Verdict    string        `json:"verdict"`
+	Decision   string        `json:"verdict"`
 	Sites      []SiteTraffic `json:"sites"`
 	Options    []Option      `json:"options"` // the best plan under each protocol; none without traffic
 	LastSwitch *Switch       `json:"last_switch,omitempty"`
@@ -98,7 +98,7 @@ func (s *server) explain(w http.ResponseWriter, r *http.Request) {
 func (s *server) explainKey(ctx context.Context, l *loop.Loop, key string) (Explanation, error) {
 	ask := func(ctx context.Context) (Explanation, error) {
 		status, err := loop.Ask(ctx, l, func(h *host.Host, done func(wire.GroupStatus, error)) { h.Explain(key, done) })
-		return describeExplanation(describe(status, l.Roster()), status.Explanation), err
+		return describeExplanation(describe(status, l.Membership()), status.Explanation), err
 	}
 	soon, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
@@ -109,8 +109,8 @@ func (s *server) explainKey(ctx context.Context, l *loop.Loop, key string) (Expl
 	if err != nil || !found[0].Down {
 		return ask(ctx)
 	}
-	e := describeExplanation(describe(found[0].GroupStatus, l.Roster()), nil)
-	e.Group.Down, e.Plan, e.Verdict = true, e.Group.Protocol, "it is down: "+e.Group.Waiting.Message
+	e := describeExplanation(describe(found[0].GroupStatus, l.Membership()), nil)
+	e.Group.Down, e.Plan, e.Decision = true, e.Group.Protocol, "it is down: "+e.Group.Waiting.Message
 	return e, nil
 }
 
@@ -119,7 +119,7 @@ func describeExplanation(group Group, from *wire.Explanation) Explanation {
 	if from == nil {
 		return e
 	}
-	e.Plan, e.Verdict = from.Plan, from.Verdict
+	e.Plan, e.Decision = from.Plan, from.Decision
 	for _, site := range from.Sites {
 		e.Sites = append(e.Sites, SiteTraffic(site))
 	}
@@ -137,8 +137,8 @@ func PrintExplanation(w io.Writer, e Explanation) error {
 	g := e.Group
 	fmt.Fprintf(w, "Group %d holds [\"%s\", \"%s\") under %s, with voters in %s.\n",
 		g.ID, g.Start, g.End, e.Plan, commas(g.Voters))
-	if e.Verdict != "" {
-		fmt.Fprintf(w, "%s%s.\n", strings.ToUpper(e.Verdict[:1]), e.Verdict[1:])
+	if e.Decision != "" {
+		fmt.Fprintf(w, "%s%s.\n", strings.ToUpper(e.Decision[:1]), e.Decision[1:])
 	}
 	if len(e.Options) > 0 {
 		fmt.Fprintf(w, "The mean wait is predicted to be %.1f ms, and measured at %.1f ms.\n\n",

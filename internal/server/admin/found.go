@@ -11,7 +11,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
-	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
 
 // An InitRequest has a node that is waiting for a cluster found one.
@@ -42,7 +42,7 @@ func (s *server) initialize(w http.ResponseWriter, r *http.Request) {
 }
 
 func addSite(ctx context.Context, l *loop.Loop, request SiteRequest) error {
-	return membership.Registry{Node: l}.DeclareSites(ctx, []plan.Site{request.Site}, time.Time{})
+	return registry.Registry{Node: l}.DeclareSites(ctx, []plan.Site{request.Site}, time.Time{})
 }
 
 // PrintFounded prints a summary and a table for people.

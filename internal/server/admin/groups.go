@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
@@ -26,25 +26,25 @@ func (s *server) groups(w http.ResponseWriter, r *http.Request) {
 		found, err := s.Census(l).Groups(ctx, span)
 		groups := make([]Group, len(found))
 		for i, g := range found {
-			groups[i] = describe(g.GroupStatus, l.Roster())
+			groups[i] = describe(g.GroupStatus, l.Membership())
 			groups[i].Down, groups[i].InDoubt = g.Down, Ranges(g.InDoubt)
 		}
 		return groups, err
 	})
 }
 
-func describe(g wire.GroupStatus, r *roster.Roster) Group {
-	var leader roster.Member
+func describe(g wire.GroupStatus, r *membership.View) Group {
+	var leader membership.Member
 	if g.Leader != 0 {
 		leader = memberOf(r, g.Leader)
 	}
 	// The leader's site comes first, and the rest by name.
 	members := func(ids plan.Nodes) (sites []plan.Site, names []string) {
-		all := make([]roster.Member, len(ids))
+		all := make([]membership.Member, len(ids))
 		for i, id := range ids {
 			all[i] = memberOf(r, id)
 		}
-		slices.SortFunc(all, func(a, b roster.Member) int {
+		slices.SortFunc(all, func(a, b membership.Member) int {
 			return cmp.Or(cmp.Compare(siteOrder(a, leader), siteOrder(b, leader)), cmp.Compare(a.Name, b.Name))
 		})
 		sites, names = make([]plan.Site, len(all)), make([]string, len(all))
@@ -65,26 +65,26 @@ func describe(g wire.GroupStatus, r *roster.Roster) Group {
 		Switching:  g.Switching,
 		Keys:       g.Usage.LiveKeys,
 		Bytes:      g.Usage.LiveBytes,
-		Predicted:  g.Waits.Predicted,
-		Measured:   g.Waits.Measured,
+		Predicted:  g.Latencies.Predicted,
+		Measured:   g.Latencies.Measured,
 		Waiting:    describeBlocker(g.Blocker, r),
 		Checked:    describeChecks(g, r),
 	}
 	group.System = g.Descriptor.Span.Start < keys.Users.Start
 	group.Voters, group.VoterNodes = members(g.Plan.Voters)
 	group.Readers, _ = members(g.Plan.ReaderNodes())
-	group.Copies, group.Nodes = members(g.Plan.Copies)
+	group.Replicas, group.Nodes = members(g.Plan.Replicas)
 	return group
 }
 
-func describeBlocker(b plan.Blocker, r *roster.Roster) *Waiting {
+func describeBlocker(b plan.Blocker, r *membership.View) *Waiting {
 	if b.Kind == 0 {
 		return nil
 	}
 	return &Waiting{Reason: b.Kind.String(), Nodes: r.Names(b.Nodes), Sites: b.Sites, Message: r.Explain(b)}
 }
 
-func siteOrder(m, leader roster.Member) plan.Site {
+func siteOrder(m, leader membership.Member) plan.Site {
 	if m.Site == leader.Site {
 		return ""
 	}
@@ -92,11 +92,11 @@ func siteOrder(m, leader roster.Member) plan.Site {
 }
 
 // memberOf makes do when a group has heard of a node before this node's roster has.
-func memberOf(r *roster.Roster, id plan.NodeID) roster.Member {
+func memberOf(r *membership.View, id plan.NodeID) membership.Member {
 	if m, found := r.Member(id); found {
 		return m
 	}
-	return roster.Member{ID: id, Name: fmt.Sprintf("#%d", id), Site: "?"}
+	return membership.Member{ID: id, Name: fmt.Sprintf("#%d", id), Site: "?"}
 }
 
 func split(ctx context.Context, l *loop.Loop, request KeyRequest) error {

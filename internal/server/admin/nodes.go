@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
-	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
 
 // The states of health.
@@ -28,12 +28,12 @@ const (
 // Removed is the standing of a node that is gone, and whose copies have not all been replaced.
 const Removed = "removed"
 
-// countPatience is how long a listing of nodes waits for the groups, which it can do without.
-const countPatience = 8 * time.Second
+// countTimeout is how long a listing of nodes waits for the groups, which it can do without.
+const countTimeout = 8 * time.Second
 
 // members describes the nodes in r, as l's node sees them.
-func members(l *loop.Loop, r *roster.Roster) []Node {
-	present := membership.Present(r)
+func members(l *loop.Loop, r *membership.View) []Node {
+	present := registry.Present(r)
 	nodes := make([]Node, len(present))
 	byID := map[plan.NodeID]*Node{}
 	for i, m := range present {
@@ -41,7 +41,7 @@ func members(l *loop.Loop, r *roster.Roster) []Node {
 			ID: m.ID, Name: m.Name, Site: m.Site, Peer: m.Peer, Client: m.Client, Admin: m.Admin,
 			Standing: "active", Health: unknown,
 		}
-		if m.Standing == roster.Draining {
+		if m.Standing == membership.Draining {
 			nodes[i].Standing = "draining"
 		}
 		if m.ID == l.Self() {
@@ -78,11 +78,11 @@ func health(peer host.PeerStatus) string {
 
 // status needs no other node, so it answers when nothing else does.
 func (s *server) status(_ context.Context, l *loop.Loop) (Status, error) {
-	r, hosted := l.Roster(), l.Status()
+	r, hosted := l.Membership(), l.Status()
 	self := memberOf(r, l.Self())
 	status := Status{
 		Cluster: fmt.Sprintf("%016x", s.Cluster()), ID: self.ID, Name: self.Name, Site: self.Site, Serving: true,
-		Revision: hosted.Newest, Copies: hosted.Copies, Leaders: hosted.Leaders, Requests: hosted.Requests,
+		Revision: hosted.Newest, Replicas: hosted.Replicas, Leaders: hosted.Leaders, Requests: hosted.Requests,
 	}
 	if err := s.Ready(); err != nil {
 		status.Serving, status.Problem = false, err.Error()
@@ -111,22 +111,22 @@ func (s *server) status(_ context.Context, l *loop.Loop) (Status, error) {
 // nodes goes on listing a removed node while any group has a copy on it. Such a group may be a voter
 // short, and for the system group nothing else shows that.
 func (s *server) nodes(ctx context.Context, l *loop.Loop) ([]Node, error) {
-	ctx, cancel := context.WithTimeout(ctx, countPatience)
+	ctx, cancel := context.WithTimeout(ctx, countTimeout)
 	defer cancel()
-	fresh := make(chan *roster.Roster, 1)
-	go func() { fresh <- freshRoster(ctx, l) }() // in an outage both wait, so let them wait together
+	fresh := make(chan *membership.View, 1)
+	go func() { fresh <- freshMembership(ctx, l) }() // in an outage both wait, so let them wait together
 	groups, err := s.Census(l).Groups(ctx, census.Everything)
 	r := <-fresh
 	nodes := members(l, r)
 	if err != nil {
 		return nodes, nil
 	}
-	copies, leaders := map[plan.NodeID]int{}, map[plan.NodeID]int{}
+	replicas, leaders := map[plan.NodeID]int{}, map[plan.NodeID]int{}
 	awaitedBy := map[plan.NodeID][]plan.GroupID{}
 	for _, g := range groups {
 		leaders[g.Leader]++
-		for _, id := range g.Plan.Copies {
-			copies[id]++
+		for _, id := range g.Plan.Replicas {
+			replicas[id]++
 		}
 		for _, id := range g.Blocker.Nodes {
 			if g.Down {
@@ -135,41 +135,41 @@ func (s *server) nodes(ctx context.Context, l *loop.Loop) ([]Node, error) {
 		}
 	}
 	for _, m := range r.Members {
-		if m.Standing == roster.Removed && copies[m.ID] > 0 {
+		if m.Standing == membership.Removed && replicas[m.ID] > 0 {
 			nodes = append(nodes, Node{ID: m.ID, Name: m.Name, Site: m.Site, Standing: Removed, Health: down})
 		}
 	}
 	differsIn := differing(groups)
 	for i, n := range nodes {
-		nodes[i].Copies, nodes[i].Leaders = new(copies[n.ID]), new(leaders[n.ID])
+		nodes[i].Replicas, nodes[i].Leaders = new(replicas[n.ID]), new(leaders[n.ID])
 		nodes[i].AwaitedBy, nodes[i].DiffersIn = awaitedBy[n.ID], differsIn[n.ID]
 	}
 	return nodes, nil
 }
 
-func find(ctx context.Context, l *loop.Loop, name string) (roster.Member, error) {
-	m, found := membership.Named(freshRoster(ctx, l), name)
+func find(ctx context.Context, l *loop.Loop, name string) (membership.Member, error) {
+	m, found := registry.Named(freshMembership(ctx, l), name)
 	if !found {
 		return m, bad("no node is named %q; `shapeshift nodes` lists them", name)
 	}
 	return m, nil
 }
 
-func setStanding(ctx context.Context, l *loop.Loop, request NodeRequest, standing roster.Standing) error {
+func setStanding(ctx context.Context, l *loop.Loop, request NodeRequest, standing membership.Standing) error {
 	m, err := find(ctx, l, request.Name)
 	if err != nil {
 		return err
 	}
-	return membership.Registry{Node: l}.SetStanding(ctx, m.ID, standing, request.Force)
+	return registry.Registry{Node: l}.SetStanding(ctx, m.ID, standing, request.Force)
 }
 
 // drain returns once the wish is recorded: moving a node's copies may take hours.
 func drain(ctx context.Context, l *loop.Loop, request NodeRequest) error {
-	return setStanding(ctx, l, request, roster.Draining)
+	return setStanding(ctx, l, request, membership.Draining)
 }
 
 func undrain(ctx context.Context, l *loop.Loop, request NodeRequest) error {
-	return setStanding(ctx, l, request, roster.Active)
+	return setStanding(ctx, l, request, membership.Active)
 }
 
 // remove cannot be undone, so it first makes sure that every group can carry on without the node.
@@ -182,7 +182,7 @@ func (s *server) remove(ctx context.Context, l *loop.Loop, request NodeRequest) 
 		return bad("a node cannot remove itself; give another node's address with --admin")
 	}
 	if request.Force {
-		return membership.Registry{Node: l}.SetStanding(ctx, m.ID, roster.Removed, true)
+		return registry.Registry{Node: l}.SetStanding(ctx, m.ID, membership.Removed, true)
 	}
-	return membership.Registry{Node: l}.Remove(ctx, m, s.Census(l).Groups)
+	return registry.Registry{Node: l}.Remove(ctx, m, s.Census(l).Groups)
 }

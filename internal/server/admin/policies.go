@@ -8,34 +8,34 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
-	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
 
 const (
 	pollInterval = 25 * time.Millisecond
-	// refreshPatience is how long a listing waits for the system group before it uses the node's copy.
-	refreshPatience = 2 * time.Second
+	// refreshTimeout is how long a listing waits for the system group before it uses the node's copy.
+	refreshTimeout = 2 * time.Second
 )
 
-// freshRoster returns the newest roster if that can be had, and otherwise the node's own.
-func freshRoster(ctx context.Context, l *loop.Loop) *roster.Roster {
-	ctx, cancel := context.WithTimeout(ctx, refreshPatience)
+// freshMembership returns the newest roster if that can be had, and otherwise the node's own.
+func freshMembership(ctx context.Context, l *loop.Loop) *membership.View {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	_, _ = membership.Registry{Node: l}.Refresh(ctx)
-	return l.Roster()
+	_, _ = registry.Registry{Node: l}.Refresh(ctx)
+	return l.Membership()
 }
 
 func policies(ctx context.Context, l *loop.Loop) ([]Policy, error) {
-	return describePolicies(freshRoster(ctx, l)), nil
+	return describePolicies(freshMembership(ctx, l)), nil
 }
 
-func describePolicies(r *roster.Roster) []Policy {
+func describePolicies(r *membership.View) []Policy {
 	all := []Policy{}
 	for _, p := range r.Policies {
 		listed := Policy{
@@ -59,7 +59,7 @@ func editPolicy(ctx context.Context, l *loop.Loop, quoted Key, edit func(*policy
 	if len(prefix) > policy.MaxPrefix {
 		return nil, bad("prefix: use at most %d bytes", policy.MaxPrefix)
 	}
-	r, err := membership.Registry{Node: l}.EditPolicy(ctx, prefix, edit)
+	r, err := registry.Registry{Node: l}.EditPolicy(ctx, prefix, edit)
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +125,7 @@ func awaitPin(ctx context.Context, l *loop.Loop, span keys.Span) error {
 	for {
 		groups, err := census.Leaders(ctx, l, span)
 		if err == nil {
-			if err = checkPinned(groups, l.Roster()); err == nil {
+			if err = checkPinned(groups, l.Membership()); err == nil {
 				return nil
 			}
 		}
@@ -138,12 +138,12 @@ func awaitPin(ctx context.Context, l *loop.Loop, span keys.Span) error {
 			return fmt.Errorf("the pin is set, but %w; watch it with `shapeshift groups`", l.Err())
 		case <-ctx.Done():
 			return fmt.Errorf("the pin is set, but after %v %v; see if `shapeshift nodes` has any down: %w",
-				patience, obstacle, ctx.Err())
+				timeout, obstacle, ctx.Err())
 		}
 	}
 }
 
-func checkPinned(groups []wire.GroupStatus, r *roster.Roster) error {
+func checkPinned(groups []wire.GroupStatus, r *membership.View) error {
 	bounds := r.Policies.Bounds()
 	for _, g := range groups {
 		id, span := g.Descriptor.Group, g.Descriptor.Span

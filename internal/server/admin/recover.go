@@ -14,7 +14,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
-	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
 
 // A RecoverRequest brings back the groups whose majority is gone for good, or only shows how it would.
@@ -67,7 +67,7 @@ func (s *server) recover(ctx context.Context, _ *loop.Loop, request RecoverReque
 	options := recovery.Options{Named: request.Lost, AllowEmpty: request.AllowEmpty, Apply: request.Apply}
 	result, err := s.Recover(ctx, options)
 	if errors.As(err, new(recovery.Refusal)) {
-		err = membership.Refusal(err.Error())
+		err = registry.Refusal(err.Error())
 	}
 	if err != nil {
 		return Recovery{}, err
@@ -75,7 +75,7 @@ func (s *server) recover(ctx context.Context, _ *loop.Loop, request RecoverReque
 	names := func(ids plan.Nodes) []string {
 		found := []string{}
 		for _, id := range ids {
-			found = append(found, memberOf(result.Roster, id).Name)
+			found = append(found, memberOf(result.Membership, id).Name)
 		}
 		slices.Sort(found)
 		return found
@@ -85,7 +85,7 @@ func (s *server) recover(ctx context.Context, _ *loop.Loop, request RecoverReque
 		Spans: []RecoveredSpan{}, Transactions: []CaughtTransaction{},
 	}
 	for _, span := range result.Spans {
-		r.Spans = append(r.Spans, recoveredSpan(span, memberOf(result.Roster, span.From).Name))
+		r.Spans = append(r.Spans, recoveredSpan(span, memberOf(result.Membership, span.From).Name))
 	}
 	for _, t := range result.Transactions {
 		r.Transactions = append(r.Transactions, CaughtTransaction{

@@ -23,14 +23,14 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/dashboard"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
-	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/server/overview"
+	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
 
 const (
 	maxBodyBytes = 1 << 20
-	// patience bounds every call, including the wait for a pin's switches.
-	patience = time.Minute
+	// timeout bounds every call, including the wait for a pin's switches.
+	timeout = time.Minute
 )
 
 // Config is what the API is made from.
@@ -76,7 +76,7 @@ func Handler(config Config) http.Handler {
 	api.Handle("GET /api/policies", get(s, policies))
 	api.Handle("POST /api/policies/set", exchange(s, setPolicy))
 	api.Handle("POST /api/policies/remove", exchange(s, removePolicy))
-	api.Handle("POST /api/hold", post(s, hold))
+	api.Handle("POST /api/hold", post(s, gcPin))
 	api.Handle("POST /api/advance", post(s, advance))
 	api.Handle("GET /api/nodes", get(s, s.nodes))
 	api.Handle("POST /api/nodes/drain", post(s, drain))
@@ -154,7 +154,7 @@ func decode(w http.ResponseWriter, r *http.Request, request any) bool {
 func (s *server) serve(
 	w http.ResponseWriter, r *http.Request, call func(context.Context, *loop.Loop) (any, error),
 ) {
-	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	ctx, cancel := context.WithTimeout(r.Context(), timeout)
 	defer cancel()
 	var answer any
 	l, err := s.Running()
@@ -177,7 +177,7 @@ func statusOf(err error) int {
 	switch {
 	case errors.As(err, new(badRequest)), errors.Is(err, host.ErrBadBound), errors.Is(err, host.ErrWeakerNeighbour):
 		return http.StatusBadRequest
-	case errors.As(err, new(membership.Refusal)):
+	case errors.As(err, new(registry.Refusal)):
 		return http.StatusConflict
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, kv.ErrUnknown):
 		return http.StatusGatewayTimeout

@@ -59,7 +59,7 @@ func PrintGroups(w io.Writer, groups []Group) error {
 	t := newTable(w, "GROUP", "START", "END", "PROTOCOL", "LEADER", "VOTERS", "READERS", "SWITCHES", "SIZE")
 	for _, g := range groups {
 		some := func(sites []plan.Site) string {
-			if len(sites) > 1 && slices.Equal(sites, g.Copies) {
+			if len(sites) > 1 && slices.Equal(sites, g.Replicas) {
 				return fmt.Sprintf("all %d", len(sites))
 			}
 			return commas(sites)
@@ -144,7 +144,7 @@ func PrintNodes(w io.Writer, nodes []Node) error {
 	t := newTable(w, "NAME", "SITE", "ID", "STANDING", "HEALTH", "ROUND TRIP",
 		"COPIES", "LEADERS", "CLIENT", "PEER")
 	for _, n := range nodes {
-		t.row(n.Name, n.Site, n.ID, n.Standing, n.Health, millis(n.RTT), count(n.Copies), count(n.Leaders),
+		t.row(n.Name, n.Site, n.ID, n.Standing, n.Health, millis(n.RTT), count(n.Replicas), count(n.Leaders),
 			n.Client, n.Peer)
 	}
 	if err := t.Flush(); err != nil {
@@ -183,7 +183,7 @@ func PrintStatus(w io.Writer, s Status) error {
 	}
 	fmt.Fprintf(w, "%s (ID %d, site %s, cluster %s) %s\n", s.Name, s.ID, s.Site, s.Cluster, state)
 	fmt.Fprintf(w, "copies %d, leaders %d, requests in flight %d, revision %d\n",
-		s.Copies, s.Leaders, s.Requests, s.Revision)
+		s.Replicas, s.Leaders, s.Requests, s.Revision)
 	for _, waiting := range s.Waiting {
 		fmt.Fprintf(w, "%s%s: %s\n", nameGroups([]plan.GroupID{waiting.First}), andMore(waiting.Replicas-1), waiting.Message)
 	}

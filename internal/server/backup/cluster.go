@@ -24,10 +24,10 @@ import (
 )
 
 const (
-	attemptPatience = 30 * time.Second
-	callPatience    = 2 * time.Minute // for all the attempts at one request
-	retryPause      = 100 * time.Millisecond
-	readers         = 8 // groups read at once
+	attemptTimeout = 30 * time.Second
+	callTimeout    = 2 * time.Minute // for all the attempts at one request
+	retryPause     = 100 * time.Millisecond
+	readers        = 8 // groups read at once
 )
 
 // A cluster is a way to reach a cluster that outlasts the loss of any of its nodes.
@@ -92,7 +92,7 @@ func (c *cluster) call(ctx context.Context, request func(context.Context, node) 
 	compacted := 0
 	for began := time.Now(); ; time.Sleep(retryPause) {
 		turn := c.current.Load()
-		attempt, cancel := context.WithTimeout(ctx, attemptPatience)
+		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
 		err := request(attempt, c.nodes[turn%int64(len(c.nodes))])
 		cancel()
 		switch {
@@ -105,8 +105,8 @@ func (c *cluster) call(ctx context.Context, request func(context.Context, node) 
 			}
 		case !passing(err):
 			return err
-		case time.Since(began) > callPatience:
-			return fmt.Errorf("no node has served a request in %v; see `shapeshift nodes`: %w", callPatience, err)
+		case time.Since(began) > callTimeout:
+			return fmt.Errorf("no node has served a request in %v; see `shapeshift nodes`: %w", callTimeout, err)
 		}
 		c.current.CompareAndSwap(turn, turn+1)
 	}

@@ -30,7 +30,7 @@ import (
 
 func TestMain(m *testing.M) { labtest.Main(m) }
 
-const patience = 2 * time.Minute
+const timeout = 2 * time.Minute
 
 func must(t *testing.T, err error) {
 	t.Helper()
@@ -152,7 +152,7 @@ func TestABackupUnderWritesOutlivesItsNode(t *testing.T) {
 	defer stop()
 	var acknowledged atomic.Int64
 	writer.Go(func() { source.count(writing, "left/", "right/z", &acknowledged) })
-	labtest.Eventually(t, patience, "some writes are done", func() bool { return acknowledged.Load() > 10 })
+	labtest.Eventually(t, timeout, "some writes are done", func() bool { return acknowledged.Load() > 10 })
 
 	before := fmt.Sprintf("%09d", acknowledged.Load())
 	var file bytes.Buffer
@@ -183,7 +183,7 @@ func TestABackupOutlastsTheRetention(t *testing.T) {
 	s.fill("key/", "old")
 	earlier := s.put("marker", "1")
 	later := s.put("marker", "2")
-	labtest.Eventually(t, patience, "the node's status, from which a hold starts, is up to date", func() bool {
+	labtest.Eventually(t, timeout, "the node's status, from which a hold starts, is up to date", func() bool {
 		var status admin.Status
 		must(t, s.admin.Get(t.Context(), "/api/status", &status))
 		return int64(status.Revision) >= later
@@ -216,7 +216,7 @@ func TestABackupOutlastsTheRetention(t *testing.T) {
 	}
 	// Without a hold, the sweep that takes this revision would soon be followed by one that takes the
 	// backup's: a node keeps 16 s at least, and sweeps at most every 4 s.
-	labtest.Eventually(t, patience, "the revision before the backup's is collected", func() bool {
+	labtest.Eventually(t, timeout, "the revision before the backup's is collected", func() bool {
 		return !readable(earlier)
 	})
 	for until := time.Now().Add(6 * time.Second); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
@@ -227,7 +227,7 @@ func TestABackupOutlastsTheRetention(t *testing.T) {
 	if summary.Keys != 501 || bytes.Contains(file.Bytes(), []byte("new")) {
 		t.Errorf("saved %d keys, or some later values", summary.Keys)
 	}
-	labtest.Eventually(t, patience, "the hold is released", func() bool { return !readable(summary.Revision) })
+	labtest.Eventually(t, timeout, "the hold is released", func() bool { return !readable(summary.Revision) })
 }
 
 func TestRevisionsDoNotGoBackAcrossARestore(t *testing.T) {

@@ -46,7 +46,7 @@ func startOutage(t *testing.T) (s store, earlier string, killed []string) {
 	s.succeeds("backup", earlier)
 
 	var groups []admin.Group
-	labtest.Eventually(t, patience, "live/ has moved to site c, and no group is switching", func() bool {
+	labtest.Eventually(t, timeout, "live/ has moved to site c, and no group is switching", func() bool {
 		must(t, s.admin.Get(t.Context(), "/api/groups?system=true", &groups))
 		moved := func(g admin.Group) bool { return g.Start == "live/" && fmt.Sprint(g.Voters) == "[c c c]" }
 		return slices.ContainsFunc(groups, moved) && !slices.ContainsFunc(groups, func(g admin.Group) bool {
@@ -61,7 +61,7 @@ func startOutage(t *testing.T) (s store, earlier string, killed []string) {
 	for i := range 8 {
 		writers.Go(func() { s.count(writing, fmt.Sprint("dead/pair", i), fmt.Sprint("live/pair", i), &acknowledged) })
 	}
-	labtest.Eventually(t, patience, "some writes are done", func() bool { return acknowledged.Load() > 3 })
+	labtest.Eventually(t, timeout, "some writes are done", func() bool { return acknowledged.Load() > 3 })
 	for _, name := range slices.Concat(groups[0].Nodes, groups[1].Nodes) {
 		if name[0] != 'c' && !slices.Contains(killed, name) {
 			must(t, lab.Kill(name))
@@ -104,7 +104,7 @@ func TestOperatorsSeeAndSaveWhatIsLeftInAnOutage(t *testing.T) {
 		len(first.Waiting.Nodes) != 2 || len(first.Voters) != 3 || first.End != "live/" || live.Down {
 		t.Errorf("the groups are %s", output)
 	}
-	labtest.Eventually(t, patience, "a log says what is being waited for", func() bool {
+	labtest.Eventually(t, timeout, "a log says what is being waited for", func() bool {
 		return slices.ContainsFunc(s.lab.Nodes(), func(n cluster.Node) bool {
 			log, _ := os.ReadFile(n.Log)
 			return strings.Contains(string(log), "no majority of the voters is reachable; waiting for a-")
@@ -119,7 +119,7 @@ func TestOperatorsSeeAndSaveWhatIsLeftInAnOutage(t *testing.T) {
 
 	// Once the outage is over, every key that the backup has is as the source has it.
 	must(t, errors.Join(s.lab.Start(cluster.All), s.lab.WaitReady(t.Context(), cluster.All)))
-	labtest.Eventually(t, patience, "all the keys can be read again", func() bool {
+	labtest.Eventually(t, timeout, "all the keys can be read again", func() bool {
 		_, err := s.kv.Get(t.Context(), "", clientv3.WithFromKey(), clientv3.WithCountOnly())
 		return err == nil
 	})

@@ -24,9 +24,9 @@ const (
 	firstPage = 64      // records, before their size is known
 	maxPage   = 1 << 15
 
-	holdFor         = 10 * time.Minute
-	renewEvery      = holdFor / 5
-	releasePatience = 5 * time.Second
+	holdFor        = 10 * time.Minute
+	renewEvery     = holdFor / 5
+	releaseTimeout = 5 * time.Second
 )
 
 // Progress is told of each step of a stage, by one goroutine at a time. total may be an estimate,
@@ -108,7 +108,7 @@ func (r *reach) save(ctx context.Context, spans []keys.Span, out io.Writer, s *S
 func (c *cluster) hold(ctx context.Context, systemDown bool) (release func(), err error) {
 	id := rand.Uint64()
 	set := func(ctx context.Context, d time.Duration) error {
-		request := admin.HoldRequest{ID: id, Revision: c.status.Revision, Seconds: uint16(d.Seconds())}
+		request := admin.GCPinRequest{ID: id, Revision: c.status.Revision, Seconds: uint16(d.Seconds())}
 		return c.post(ctx, "/api/hold", request)
 	}
 	held := false
@@ -137,7 +137,7 @@ func (c *cluster) hold(ctx context.Context, systemDown bool) (release func(), er
 	return func() {
 		stop()
 		renewer.Wait()
-		ctx, cancel := context.WithTimeout(context.Background(), releasePatience)
+		ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
 		defer cancel()
 		if held {
 			_ = set(ctx, 0)

@@ -129,10 +129,10 @@ func lastKnown(span keys.Span, cached []plan.Descriptor, roll Roll) (known []wir
 			known = append(known, g)
 			continue
 		}
-		g := wire.GroupStatus{Descriptor: d, Plan: plan.Plan{Epoch: d.Epoch, Copies: d.Copies}}
+		g := wire.GroupStatus{Descriptor: d, Plan: plan.Plan{Epoch: d.Epoch, Replicas: d.Replicas}}
 		g.Blocker.Kind = plan.NoLeader // if its nodes all answered, it has only just been made or moved
 		for _, id := range roll.Silent {
-			if d.Copies.Has(id) || len(d.Copies) == 0 {
+			if d.Replicas.Has(id) || len(d.Replicas) == 0 {
 				g.Blocker = plan.Blocker{Kind: plan.NoMajority, Nodes: g.Blocker.Nodes.With(id)}
 			}
 		}
@@ -147,7 +147,7 @@ func compareReplicas(a, b *wire.ReplicaStatus) int {
 		switch {
 		case r.Leads:
 			return 3
-		case r.Blocker.Kind == plan.Probation:
+		case r.Blocker.Kind == plan.NodeCheck:
 			return 0
 		case r.Blocker.Kind == plan.NoLeader:
 			return 1

@@ -11,7 +11,7 @@ import (
 )
 
 func descriptor(id plan.GroupID, start, end string, epoch plan.Epoch) plan.Descriptor {
-	return plan.Descriptor{Group: id, Span: keys.Span{Start: start, End: end}, Epoch: epoch, Copies: plan.Nodes{1, 2, 3}}
+	return plan.Descriptor{Group: id, Span: keys.Span{Start: start, End: end}, Epoch: epoch, Replicas: plan.Nodes{1, 2, 3}}
 }
 
 func replica(d plan.Descriptor, kind plan.BlockerKind, awaited ...plan.NodeID) wire.ReplicaStatus {
@@ -29,7 +29,7 @@ func TestWhatIsKnownOfEveryKeyIsReported(t *testing.T) {
 	roll := Roll{Silent: plan.Nodes{2, 3, 4}, Replicas: []wire.ReplicaStatus{
 		leader,
 		replica(descriptor(7, "a", "e", 4), plan.NoLeader), // it has missed the split that made group 8
-		replica(descriptor(8, "c", "e", 5), plan.Probation, 4),
+		replica(descriptor(8, "c", "e", 5), plan.NodeCheck, 4),
 		replica(descriptor(8, "c", "e", 5), plan.NoMajority, 2, 3),
 	}}
 	// Only the directory knows of group 9, and nobody knows of the keys after it.

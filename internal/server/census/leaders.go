@@ -29,7 +29,7 @@ func Leaders(ctx context.Context, l *loop.Loop, span keys.Span) ([]wire.GroupSta
 		return nil, err
 	}
 	if i := slices.IndexFunc(found, isDown); i >= 0 {
-		return nil, fmt.Errorf("group %d is down: %s", found[i].Descriptor.Group, l.Roster().Explain(found[i].Blocker))
+		return nil, fmt.Errorf("group %d is down: %s", found[i].Descriptor.Group, l.Membership().Explain(found[i].Blocker))
 	}
 	return found, nil
 }

@@ -8,8 +8,8 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
@@ -48,12 +48,12 @@ func (r *report) Code(c *codec.Coder) { codec.Values(c, r) }
 // Replicas asks every member that has not been removed for its replicas in span, and waits for them
 // until ctx ends. The calls go outside the protocol, so they need no majority, and pass probation.
 func (n Node) Replicas(ctx context.Context, span keys.Span) Roll {
-	members := n.Loop.Roster().Members
+	members := n.Loop.Membership().Members
 	reports, failures := make([]report, len(members)), make([]error, len(members))
 	var calls errgroup.Group
 	calls.SetLimit(parallelCalls)
 	for i, m := range members {
-		if m.Standing != roster.Removed {
+		if m.Standing != membership.Removed {
 			calls.Go(func() error {
 				reports[i], failures[i] = n.ask(ctx, m, span)
 				return nil
@@ -72,7 +72,7 @@ func (n Node) Replicas(ctx context.Context, span keys.Span) Roll {
 	return roll
 }
 
-func (n Node) ask(ctx context.Context, m roster.Member, span keys.Span) (report, error) {
+func (n Node) ask(ctx context.Context, m membership.Member, span keys.Span) (report, error) {
 	if m.ID == n.Loop.Self() {
 		return n.report(ctx, span)
 	}

@@ -18,8 +18,8 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 )
 
@@ -36,7 +36,7 @@ type Backend interface {
 
 // Status is what a node knows of itself.
 type Status struct {
-	Roster     *roster.Roster
+	Membership *membership.View
 	Newest     kv.Revision
 	DiskBytes  int64
 	QuotaBytes int64      // zero if there is none

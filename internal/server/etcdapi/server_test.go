@@ -25,7 +25,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv/kvtest"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 )
 
@@ -45,12 +45,12 @@ func newBackend() *fakeBackend {
 func (b *fakeBackend) Do(ctx context.Context, t *kv.Txn) (kv.Result, error) { return b.do(ctx, t) }
 
 func (b *fakeBackend) Status(context.Context) (Status, error) {
-	members := []roster.Member{
-		{ID: 1, Name: "genoa-1", Standing: roster.Removed},
+	members := []membership.Member{
+		{ID: 1, Name: "genoa-1", Standing: membership.Removed},
 		{ID: 2, Name: "genoa-1", Peer: "10.0.0.1:2380", Client: "10.0.0.1:2379"},
-		{ID: 3, Name: "newark-1", Standing: roster.Draining},
+		{ID: 3, Name: "newark-1", Standing: membership.Draining},
 	}
-	return Status{Roster: &roster.Roster{Members: members}, Newest: b.Newest(), Serving: !b.cutOff.Load()}, nil
+	return Status{Membership: &membership.View{Members: members}, Newest: b.Newest(), Serving: !b.cutOff.Load()}, nil
 }
 
 func serviceOf(backend Backend) *kvService {

@@ -11,7 +11,7 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 )
 
 type maintenanceService struct {
@@ -82,7 +82,7 @@ func (s *clusterService) MemberList(
 	if err != nil {
 		return nil, readError(err)
 	}
-	if node.Roster == nil {
+	if node.Membership == nil {
 		return nil, rpctypes.ErrGRPCNoLeader
 	}
 	scheme := "http://"
@@ -90,8 +90,8 @@ func (s *clusterService) MemberList(
 		scheme = "https://"
 	}
 	response := &pb.MemberListResponse{Header: s.header(node.Newest)}
-	for _, m := range node.Roster.Members {
-		if m.Standing != roster.Removed {
+	for _, m := range node.Membership.Members {
+		if m.Standing != membership.Removed {
 			response.Members = append(response.Members, &pb.Member{
 				ID:         uint64(m.ID),
 				Name:       m.Name,

@@ -5,8 +5,8 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 )
 
@@ -114,18 +114,18 @@ func (l *Loop) Self() plan.NodeID { return l.config.Host.Self }
 // Status returns a recent status of the host, without waiting for a turn. It must not be modified.
 func (l *Loop) Status() *host.Status { return l.status.Load() }
 
-// Roster returns the newest roster that the host has.
-func (l *Loop) Roster() *roster.Roster { return l.roster.Load() }
+// Membership returns the newest roster that the host has.
+func (l *Loop) Membership() *membership.View { return l.members.Load() }
 
-// SetRoster gives the host a roster, unless it has a newer one.
-func (l *Loop) SetRoster(r *roster.Roster) {
-	if !r.Supersedes(l.Roster()) {
+// SetMembership gives the host a roster, unless it has a newer one.
+func (l *Loop) SetMembership(r *membership.View) {
+	if !r.Supersedes(l.Membership()) {
 		return
 	}
 	// The only error is that the loop has stopped.
 	_ = l.Do(context.Background(), func(h *host.Host, done func(error)) {
 		l.adopt(r)
-		h.SetRoster(r)
+		h.SetMembership(r)
 		done(nil)
 	})
 }

@@ -13,18 +13,18 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
 )
 
 const (
-	maxWaitingRequests = 8192 // beyond this a request is refused
-	requestsPerTurn    = 256  // a few milliseconds of work
-	maxWaitingTasks    = 1024
-	statusInterval     = 100 * time.Millisecond
+	maxWaitingRequests   = 8192 // beyond this a request is refused
+	requestsPerIteration = 256  // a few milliseconds of work
+	maxWaitingTasks      = 1024
+	statusInterval       = 100 * time.Millisecond
 )
 
 // maxWaitingPackets bounds each lane's inbox. Beyond it the lane's connections stop being read.
@@ -46,7 +46,7 @@ type Config struct {
 	Host    host.Config // without its Env
 	Network Network
 	Log     Log
-	Adopt   func(*roster.Roster) // is told of each newer roster, in order; must not block
+	Adopt   func(*membership.View) // is told of each newer roster, in order; must not block
 	Metrics *Metrics
 }
 
@@ -65,9 +65,9 @@ type Loop struct {
 	tasks    chan func(*host.Host)
 	wake     chan struct{}
 
-	roster atomic.Pointer[roster.Roster]
-	status atomic.Pointer[host.Status]
-	spare  sync.Pool // of *request
+	members atomic.Pointer[membership.View]
+	status  atomic.Pointer[host.Status]
+	spare   sync.Pool // of *request
 
 	// Owned by the loop's goroutine.
 	host     *host.Host
@@ -96,7 +96,7 @@ func Start(config Config) (*Loop, error) {
 		l.packets[lane] = make(chan delivery, maxWaitingPackets[lane])
 	}
 	l.spare.New = l.newRequest
-	l.roster.Store(config.Host.Roster)
+	l.members.Store(config.Host.Membership)
 	l.status.Store(new(host.Status))
 
 	config.Host.Env = env{l, config.Network}
@@ -118,7 +118,7 @@ func (l *Loop) run() {
 	ticker := time.NewTicker(host.TickInterval)
 	defer ticker.Stop()
 	for l.Err() == nil {
-		if more := l.turn(); more {
+		if more := l.iterate(); more {
 			continue
 		}
 		select {
@@ -128,8 +128,8 @@ func (l *Loop) run() {
 	}
 }
 
-// turn reports whether another is wanted at once.
-func (l *Loop) turn() bool {
+// iterate reports whether another is wanted at once.
+func (l *Loop) iterate() bool {
 	var packets [wire.Lanes]int
 	for lane, inbox := range l.packets {
 		packets[lane] = len(inbox)
@@ -154,20 +154,20 @@ func (l *Loop) turn() bool {
 	for range tasks {
 		(<-l.tasks)(l.host)
 	}
-	for range min(requests, requestsPerTurn) {
+	for range min(requests, requestsPerIteration) {
 		r := <-l.requests
 		l.host.SubmitLate(r.caller, r.txn, began.Sub(r.at), r.finish)
 	}
 	more := l.host.Flush()
-	l.writer.endTurn(synced)
+	l.writer.endIteration(synced)
 
 	if began.Sub(l.statusAt) >= statusInterval {
 		l.publish(began)
 	}
 	took := now().Sub(began)
 	l.worked += took
-	l.config.Metrics.noteTurn(took)
-	return more || requests > requestsPerTurn
+	l.config.Metrics.noteIteration(took)
+	return more || requests > requestsPerIteration
 }
 
 func (l *Loop) publish(at clock.Instant) {
@@ -217,9 +217,9 @@ func (l *Loop) Deliver(from plan.NodeID, lane wire.Lane, p *wire.Packet) {
 	}
 }
 
-func (l *Loop) adopt(r *roster.Roster) {
-	if r.Supersedes(l.Roster()) {
-		l.roster.Store(r)
+func (l *Loop) adopt(r *membership.View) {
+	if r.Supersedes(l.Membership()) {
+		l.members.Store(r)
 		l.config.Adopt(r)
 	}
 }
@@ -242,6 +242,6 @@ func (e env) Persist(batch wal.Batch) {
 	}
 }
 
-func (e env) Go(work, done func())   { e.loop.workers.add(job{work, done}) }
-func (e env) Adopt(r *roster.Roster) { e.loop.adopt(r) }
-func (e env) Fail(err error)         { e.loop.Halt(err) }
+func (e env) Go(work, done func())     { e.loop.workers.add(job{work, done}) }
+func (e env) Adopt(r *membership.View) { e.loop.adopt(r) }
+func (e env) Fail(err error)           { e.loop.Halt(err) }

@@ -13,8 +13,8 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
@@ -53,7 +53,7 @@ func serving(t *testing.T) (*Loop, *outside) {
 	o := new(outside)
 	l, err := Start(Config{
 		Host: host.Config{
-			Self: 1, Roster: &roster.Roster{Revision: 1, Members: []roster.Member{{ID: 1, Site: "genoa"}}},
+			Self: 1, Membership: &membership.View{Revision: 1, Members: []membership.Member{{ID: 1, Site: "genoa"}}},
 			Store: store, Recovery: new(host.Recovery), Rand: rand.New(rand.NewPCG(1, 2)),
 			Logger: slog.New(slog.DiscardHandler), Retention: time.Minute,
 		},

@@ -9,17 +9,17 @@ import (
 
 // Metrics measures a process's loops, of which there is one at a time.
 type Metrics struct {
-	turns    prometheus.Histogram
-	syncs    prometheus.Histogram
-	logBytes prometheus.Counter
-	queues   *prometheus.GaugeVec
+	iterations prometheus.Histogram
+	syncs      prometheus.Histogram
+	logBytes   prometheus.Counter
+	queues     *prometheus.GaugeVec
 }
 
 // NewMetrics registers the metrics.
 func NewMetrics(registerer prometheus.Registerer) *Metrics {
 	with := promauto.With(registerer)
 	return &Metrics{
-		turns: with.NewHistogram(prometheus.HistogramOpts{
+		iterations: with.NewHistogram(prometheus.HistogramOpts{
 			Name:    "shapeshift_loop_turn_seconds",
 			Help:    "Length of the event loop's turns. The rate of the sum is the share of time that it is busy.",
 			Buckets: prometheus.ExponentialBuckets(16e-6, 4, 9),
@@ -40,7 +40,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 	}
 }
 
-func (m *Metrics) noteTurn(took time.Duration) { m.turns.Observe(took.Seconds()) }
+func (m *Metrics) noteIteration(took time.Duration) { m.iterations.Observe(took.Seconds()) }
 
 func (m *Metrics) noteSync(took time.Duration, bytes int) {
 	m.syncs.Observe(took.Seconds())

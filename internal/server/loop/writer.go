@@ -43,8 +43,8 @@ func (w *writer) begin(batch wal.Batch) {
 	w.batches <- pacedBatch{batch, w.streak >= loadedStreak}
 }
 
-// endTurn notes whether a turn that ended one batch began the next.
-func (w *writer) endTurn(synced bool) {
+// endIteration notes whether a turn that ended one batch began the next.
+func (w *writer) endIteration(synced bool) {
 	switch {
 	case synced && w.begun:
 		w.streak++

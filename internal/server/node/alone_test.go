@@ -151,7 +151,7 @@ func TestFullDiskStopsTheNode(t *testing.T) {
 	start(t, data).serving().end(syscall.SIGTERM)
 	script := `ulimit -f 16384; exec "$0" node --data "$1" --listen-client 127.0.0.1:0 --listen-admin 127.0.0.1:0`
 	p := startCommand(t, exec.Command("sh", "-c", script, labtest.Binary(t), data)).serving()
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	go func() {
 		<-p.exited

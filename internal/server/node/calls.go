@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
-	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/server/overview"
+	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
 
 // A call between nodes goes outside the host, on a connection of its own. Its first byte is its topic.
@@ -23,7 +23,7 @@ const (
 	aboutRecovery
 )
 
-func (l *life) caller(topic byte) membership.Caller {
+func (l *incarnation) caller(topic byte) registry.Caller {
 	return func(ctx context.Context, address string, request []byte) ([]byte, error) {
 		if l == nil {
 			return nil, errStarting
@@ -32,10 +32,10 @@ func (l *life) caller(topic byte) membership.Caller {
 	}
 }
 
-func (l *life) answer(ctx context.Context, call []byte) ([]byte, error) {
+func (l *incarnation) answer(ctx context.Context, call []byte) ([]byte, error) {
 	switch {
 	case len(call) > 0 && call[0] == aboutMembership:
-		reception := membership.Reception{Cluster: l.cluster.Load()}
+		reception := registry.Reception{Cluster: l.cluster.Load()}
 		if running, err := l.running(); err == nil {
 			reception.Node, reception.Call = running, l.caller(aboutMembership)
 			reception.Census = l.census(running).Groups
@@ -63,7 +63,7 @@ func (l *life) answer(ctx context.Context, call []byte) ([]byte, error) {
 	}
 }
 
-func (l *life) census(running *loop.Loop) census.Node {
+func (l *incarnation) census(running *loop.Loop) census.Node {
 	return census.Node{Loop: running, Cluster: l.clusterID(), Call: l.caller(aboutCensus)}
 }
 
@@ -79,7 +79,7 @@ func (r *glimpseRequest) Code(c *codec.Coder) {
 	codec.Int(c, &r.Last)
 }
 
-func (l *life) answerOverview(ctx context.Context, data []byte) ([]byte, error) {
+func (l *incarnation) answerOverview(ctx context.Context, data []byte) ([]byte, error) {
 	var request glimpseRequest
 	if err := codec.Unmarshal(data, &request); err != nil {
 		return nil, err
@@ -99,20 +99,20 @@ func (l *life) answerOverview(ctx context.Context, data []byte) ([]byte, error) 
 }
 
 func (p *process) newRecorder(ctx context.Context) *overview.Recorder {
-	members := func() []roster.Member {
-		running, err := p.life.Load().running()
+	members := func() []membership.Member {
+		running, err := p.incarnation.Load().running()
 		if err != nil {
 			return nil
 		}
-		return membership.Present(running.Roster())
+		return registry.Present(running.Membership())
 	}
 	return overview.NewRecorder(ctx, overview.Config{Node: p.Name, Members: members, Ask: p.askForGlimpse})
 }
 
 func (p *process) askForGlimpse(
-	ctx context.Context, m roster.Member, last time.Duration,
+	ctx context.Context, m membership.Member, last time.Duration,
 ) (*overview.Glimpse, error) {
-	l := p.life.Load()
+	l := p.incarnation.Load()
 	running, err := l.running()
 	if err != nil {
 		return nil, err

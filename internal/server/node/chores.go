@@ -6,23 +6,23 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
-	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
 
 const (
 	choreInterval = 100 * time.Millisecond
 	// refreshInterval bounds how long a change goes unheard of if its author dies before spreading it.
 	refreshInterval = 2 * time.Second
-	chorePatience   = 5 * time.Second
+	choreTimeout    = 5 * time.Second
 )
 
 // startChores starts the goroutines that end with the loop.
-func (l *life) startChores(running *loop.Loop) *sync.WaitGroup {
+func (l *incarnation) startChores(running *loop.Loop) *sync.WaitGroup {
 	chores := new(sync.WaitGroup)
-	chores.Go(func() { l.saveRosters(running) })
+	chores.Go(func() { l.saveMemberships(running) })
 	chores.Go(func() { l.tend(running) })
 	chores.Go(func() { l.gaugeDisk(running) })
 	chores.Go(func() { l.passPartners(running) })
@@ -32,22 +32,22 @@ func (l *life) startChores(running *loop.Loop) *sync.WaitGroup {
 }
 
 // adopt is called on the loop.
-func (l *life) adopt(r *roster.Roster) {
-	l.peers.SetRoster(r)
+func (l *incarnation) adopt(r *membership.View) {
+	l.peers.SetMembership(r)
 	select {
 	case l.adopted <- struct{}{}:
 	default:
 	}
 }
 
-func (l *life) saveRosters(running *loop.Loop) {
-	var saved *roster.Roster
+func (l *incarnation) saveMemberships(running *loop.Loop) {
+	var saved *membership.View
 	for last := false; ; {
-		if r := running.Roster(); r != saved {
-			if m, _ := r.Member(l.self.ID); m.Standing == roster.Removed {
+		if r := running.Membership(); r != saved {
+			if m, _ := r.Member(l.self.ID); m.Standing == membership.Removed {
 				running.Halt(errReplaced)
 			}
-			if err := l.dir.SaveRoster(r); err != nil {
+			if err := l.dir.SaveMembership(r); err != nil {
 				running.Halt(diskError(l.Data, err))
 				return
 			}
@@ -66,7 +66,7 @@ func (l *life) saveRosters(running *loop.Loop) {
 }
 
 // passPartners tells the transport whose links to keep ready. It waits for nothing, as tend may.
-func (l *life) passPartners(running *loop.Loop) {
+func (l *incarnation) passPartners(running *loop.Loop) {
 	ticker := time.NewTicker(choreInterval)
 	defer ticker.Stop()
 	var passed plan.Nodes
@@ -84,7 +84,7 @@ func (l *life) passPartners(running *loop.Loop) {
 }
 
 // tend watches for failures in the store's background work, and keeps the records up to date.
-func (l *life) tend(running *loop.Loop) {
+func (l *incarnation) tend(running *loop.Loop) {
 	ticker := time.NewTicker(choreInterval)
 	defer ticker.Stop()
 	var refreshed time.Time
@@ -116,14 +116,14 @@ func (l *life) tend(running *loop.Loop) {
 }
 
 // record tells the system group what it does not know of this node, and then reads the roster back.
-func (l *life) record(running *loop.Loop, refresh bool) error {
-	moved := membership.Moved(running.Roster(), l.self)
-	if !running.Status().Serving || !refresh && !moved && !membership.Unrecorded(running.Roster()) {
+func (l *incarnation) record(running *loop.Loop, refresh bool) error {
+	moved := registry.Moved(running.Membership(), l.self)
+	if !running.Status().Serving || !refresh && !moved && !registry.Unrecorded(running.Membership()) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), chorePatience)
+	ctx, cancel := context.WithTimeout(context.Background(), choreTimeout)
 	defer cancel()
-	registry := membership.Registry{Node: running}
+	registry := registry.Registry{Node: running}
 	if moved {
 		if err := registry.Move(ctx, l.self); err != nil {
 			return err

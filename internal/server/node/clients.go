@@ -15,7 +15,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 )
 
-func (l *life) serveClients(running *loop.Loop, listener net.Listener) *grpc.Server {
+func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) *grpc.Server {
 	options := etcdapi.Options{
 		Cluster: l.cluster.Load(), Self: l.self.ID, MaxRequestBytes: l.MaxRequestBytes, TLS: l.credentials != nil,
 		Memory: l.answers,
@@ -35,21 +35,21 @@ func (l *life) serveClients(running *loop.Loop, listener net.Listener) *grpc.Ser
 
 // backend is the store as etcd's API sees it.
 type backend struct {
-	life *life
-	loop *loop.Loop
+	incarnation *incarnation
+	loop        *loop.Loop
 }
 
 func (b backend) Do(ctx context.Context, t *kv.Txn) (kv.Result, error) {
 	op, began := operationOf(t), time.Now()
 	result, err := b.loop.Txn(ctx, t)
-	b.life.metrics.noteRequest(op, err, time.Since(began))
+	b.incarnation.metrics.noteRequest(op, err, time.Since(began))
 	return result, err
 }
 
 func (b backend) Compact(ctx context.Context, rev kv.Revision) (kv.Revision, error) {
 	began := time.Now()
 	newest, err := loop.Ask(ctx, b.loop, func(h *host.Host, done func(kv.Revision, error)) { h.Compact(rev, done) })
-	b.life.metrics.noteRequest(opCompact, err, time.Since(began))
+	b.incarnation.metrics.noteRequest(opCompact, err, time.Since(began))
 	return newest, err
 }
 
@@ -57,11 +57,11 @@ func (b backend) Compact(ctx context.Context, rev kv.Revision) (kv.Revision, err
 func (b backend) Status(ctx context.Context) (etcdapi.Status, error) {
 	status, err := loop.Read(ctx, b.loop, (*host.Host).Status)
 	return etcdapi.Status{
-		Roster:     b.loop.Roster(),
+		Membership: b.loop.Membership(),
 		Newest:     status.Newest,
-		DiskBytes:  b.life.store.DiskBytes(),
-		QuotaBytes: int64(b.life.MaxDiskMiB) << 20,
+		DiskBytes:  b.incarnation.store.DiskBytes(),
+		QuotaBytes: int64(b.incarnation.MaxDiskMiB) << 20,
 		Full:       fullNodes(b.loop.Self(), status),
-		Serving:    b.life.ready() == nil,
+		Serving:    b.incarnation.ready() == nil,
 	}, err
 }

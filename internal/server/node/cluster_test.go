@@ -226,7 +226,7 @@ func TestRollingRestartFailsNoRequestElsewhere(t *testing.T) {
 }
 
 func writeAndReadBack(until context.Context, c client, key string) {
-	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(c.t.Context(), timeout)
 	defer cancel()
 	var longest time.Duration
 	for i := 0; until.Err() == nil; i++ {

@@ -77,7 +77,7 @@ func TestADamagedFileStopsOnlyItsNode(t *testing.T) {
 
 // readUntilExit keeps a node reading, as damage to a table is found only then. No answer may be wrong.
 func readUntilExit(t *testing.T, p *process, c client, values map[string]string) {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	go func() {
 		<-p.exited

@@ -17,11 +17,11 @@ import (
 
 const (
 	emptyCheckInterval = 500 * time.Millisecond
-	emptyCheckPatience = 2 * time.Second
+	emptyCheckTimeout  = 2 * time.Second
 )
 
 // answerEmpty gives this node's name, if it has no disk that it may use.
-func (l *life) answerEmpty() ([]byte, error) {
+func (l *incarnation) answerEmpty() ([]byte, error) {
 	if !l.applying.Load() {
 		return nil, errors.New("this node has a disk")
 	}
@@ -29,7 +29,7 @@ func (l *life) answerEmpty() ([]byte, error) {
 }
 
 // excuseEmpty tells the host which of the members that it is waiting for have come back without their disks.
-func (l *life) excuseEmpty(running *loop.Loop) {
+func (l *incarnation) excuseEmpty(running *loop.Loop) {
 	ticker := time.NewTicker(emptyCheckInterval)
 	defer ticker.Stop()
 	for {
@@ -46,10 +46,10 @@ func (l *life) excuseEmpty(running *loop.Loop) {
 	}
 }
 
-func (l *life) excuseIfEmpty(running *loop.Loop, id plan.NodeID) {
-	ctx, cancel := context.WithTimeout(context.Background(), emptyCheckPatience)
+func (l *incarnation) excuseIfEmpty(running *loop.Loop, id plan.NodeID) {
+	ctx, cancel := context.WithTimeout(context.Background(), emptyCheckTimeout)
 	defer cancel()
-	m, _ := running.Roster().Member(id)
+	m, _ := running.Membership().Member(id)
 	if name, err := l.caller(aboutEmptyDisk)(ctx, m.Peer, nil); err != nil || string(name) != m.Name {
 		return
 	}

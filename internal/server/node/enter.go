@@ -9,20 +9,20 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/network/transport"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
-	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
 )
 
 const (
-	// knockPatience is longer than a member waits before it dials a dead peer again.
-	knockPatience   = 1200 * time.Millisecond
-	inquiryPatience = 2 * time.Second
-	inquiryPause    = 200 * time.Millisecond
+	// knockTimeout is longer than a member waits before it dials a dead peer again.
+	knockTimeout   = 1200 * time.Millisecond
+	inquiryTimeout = 2 * time.Second
+	inquiryPause   = 200 * time.Millisecond
 )
 
 // errNoJoin refuses a node that others could join, but that has nobody to ask whether they have. With
@@ -31,7 +31,7 @@ var errNoJoin = errors.New("--listen-peer needs --join; name a few of the cluste
 	"cluster run `shapeshift init`. A store of one node needs neither")
 
 // enter gives the life an ID that it may use, and returns the roster to start from.
-func (l *life) enter(ctx context.Context) (*roster.Roster, error) {
+func (l *incarnation) enter(ctx context.Context) (*membership.View, error) {
 	identity, err := l.dir.Identity(l.Name, l.site())
 	if err != nil {
 		return nil, err
@@ -44,11 +44,11 @@ func (l *life) enter(ctx context.Context) (*roster.Roster, error) {
 	l.cluster.Store(identity.Cluster)
 	l.identified.Store(true)
 
-	saved, err := l.dir.Roster()
+	saved, err := l.dir.Membership()
 	if err != nil {
-		saved = new(roster.Roster)
+		saved = new(membership.View)
 	}
-	fellows := membership.Addresses(saved, l.self)
+	fellows := registry.Addresses(saved, l.self)
 	switch {
 	case len(l.Join)+len(fellows) == 0 && l.self.Peer != "":
 		return nil, errNoJoin
@@ -61,9 +61,9 @@ func (l *life) enter(ctx context.Context) (*roster.Roster, error) {
 			given = l.awaitKnock(ctx)
 		}
 	}
-	if l.dir.Retired() == membership.ErrFenced.Error() {
+	if l.dir.Retired() == registry.ErrFenced.Error() {
 		// It must not ask for a new ID, which the other lost nodes might give it.
-		return nil, membership.ErrFenced
+		return nil, registry.ErrFenced
 	}
 	unlisted := slices.DeleteFunc(slices.Clone(given), func(a string) bool { return slices.Contains(fellows, a) })
 	if saved, err = l.catchUp(ctx, saved, unlisted); err != nil {
@@ -74,8 +74,8 @@ func (l *life) enter(ctx context.Context) (*roster.Roster, error) {
 	switch m, listed := saved.Member(identity.ID); {
 	case why != "":
 	case !listed:
-		return nil, fmt.Errorf("in %s, %w; restore it, or start with --join", l.Data, datadir.ErrNoRoster)
-	case m.Standing == roster.Removed:
+		return nil, fmt.Errorf("in %s, %w; restore it, or start with --join", l.Data, datadir.ErrNoMembership)
+	case m.Standing == membership.Removed:
 		why = errReplaced.Error()
 	case l.self.Peer == "" && len(fellows) > 0:
 		return nil, fmt.Errorf("%s belongs to a cluster of several nodes; give --listen-peer", l.Data)
@@ -83,7 +83,7 @@ func (l *life) enter(ctx context.Context) (*roster.Roster, error) {
 		l.self.ID = identity.ID
 		return saved, nil
 	}
-	return l.rejoin(ctx, identity, why, append(membership.Addresses(saved, l.self), unlisted...))
+	return l.rejoin(ctx, identity, why, append(registry.Addresses(saved, l.self), unlisted...))
 }
 
 // A knock is a call from a member that expects a node at this address, while this node has no ID.
@@ -93,7 +93,7 @@ type knock struct {
 	at time.Time
 }
 
-func (l *life) knocked(r transport.Refusal) {
+func (l *incarnation) knocked(r transport.Refusal) {
 	if ours := l.clusterID(); ours != 0 && ours != r.Cluster {
 		return
 	}
@@ -101,20 +101,20 @@ func (l *life) knocked(r transport.Refusal) {
 }
 
 // recentKnock returns the latest knock, unless the members have stopped calling.
-func (l *life) recentKnock() *knock {
-	if k := l.knock.Load(); k != nil && time.Since(k.at) < 2*knockPatience {
+func (l *incarnation) recentKnock() *knock {
+	if k := l.knock.Load(); k != nil && time.Since(k.at) < 2*knockTimeout {
 		return k
 	}
 	return nil
 }
 
 // awaitKnock returns the address of a member that knocks, if one does soon.
-func (l *life) awaitKnock(ctx context.Context) []string {
+func (l *incarnation) awaitKnock(ctx context.Context) []string {
 	for ; l.self.Peer != "" && ctx.Err() == nil; time.Sleep(host.TickInterval) {
 		if k := l.knock.Load(); k != nil && k.Cluster == l.clusterID() {
 			return []string{k.Peer.Peer}
 		}
-		if time.Since(l.began) > knockPatience {
+		if time.Since(l.began) > knockTimeout {
 			break
 		}
 	}
@@ -123,15 +123,15 @@ func (l *life) awaitKnock(ctx context.Context) []string {
 
 // catchUp asks addresses that the saved roster does not know for a newer one. A node whose roster
 // has no other member would need nobody's word to start, so it waits until each has answered.
-func (l *life) catchUp(ctx context.Context, saved *roster.Roster, addresses []string) (*roster.Roster, error) {
-	alone := len(membership.Addresses(saved, l.self)) == 0
+func (l *incarnation) catchUp(ctx context.Context, saved *membership.View, addresses []string) (*membership.View, error) {
+	alone := len(registry.Addresses(saved, l.self)) == 0
 	for round := 0; ctx.Err() == nil; round++ {
-		asking, cancel := context.WithTimeout(ctx, inquiryPatience)
+		asking, cancel := context.WithTimeout(ctx, inquiryTimeout)
 		inquiry := l.caller(aboutMembership).Inquire(asking, l.cluster.Load(), addresses)
 		cancel()
 		switch {
-		case inquiry.Roster != nil && inquiry.Roster.Supersedes(saved):
-			return inquiry.Roster, nil
+		case inquiry.Membership != nil && inquiry.Membership.Supersedes(saved):
+			return inquiry.Membership, nil
 		case inquiry.Foreign != "":
 			return nil, fmt.Errorf("%s belongs to cluster %s, and the node at %s to another; correct --join, "+
 				"or give an empty --data", l.Data, clusterName(l.cluster.Load()), inquiry.Foreign)
@@ -147,9 +147,9 @@ func (l *life) catchUp(ctx context.Context, saved *roster.Roster, addresses []st
 	return nil, ctx.Err()
 }
 
-func (l *life) rejoin(
+func (l *incarnation) rejoin(
 	ctx context.Context, former datadir.Identity, why string, addresses []string,
-) (*roster.Roster, error) {
+) (*membership.View, error) {
 	if len(addresses) == 0 || l.self.Peer == "" {
 		return nil, fmt.Errorf("%s cannot be used: %s; restore it, or give --join to rebuild it from other nodes",
 			l.Data, why)
@@ -163,8 +163,8 @@ func (l *life) rejoin(
 }
 
 // join changes nothing on the disk until the cluster has admitted the node.
-func (l *life) join(ctx context.Context, former datadir.Identity, addresses []string) (*roster.Roster, error) {
-	applicant := membership.Applicant{
+func (l *incarnation) join(ctx context.Context, former datadir.Identity, addresses []string) (*membership.View, error) {
+	applicant := registry.Applicant{
 		Member: l.self, Cluster: former.Cluster, Former: former.ID,
 		Call: l.caller(aboutMembership), Logger: l.Logger,
 		HeldUp: func(why string) { l.heldUp.Store(&why) },
@@ -176,13 +176,13 @@ func (l *life) join(ctx context.Context, former datadir.Identity, addresses []st
 	if err != nil {
 		return nil, err
 	}
-	return admission.Roster, l.begin(admission, (*mvcc.Store).Flush)
+	return admission.Membership, l.begin(admission, (*mvcc.Store).Flush)
 }
 
 // begin makes the files of a new ID, with an empty log and whatever fill puts in the store.
-func (l *life) begin(admission membership.Admission, fill func(*mvcc.Store) error) error {
+func (l *incarnation) begin(admission registry.Admission, fill func(*mvcc.Store) error) error {
 	identity := datadir.Identity{Cluster: admission.Cluster, ID: admission.ID, Name: l.Name, Site: l.site()}
-	err := l.dir.Begin(identity, admission.Roster, func(paths datadir.Paths) error {
+	err := l.dir.Begin(identity, admission.Membership, func(paths datadir.Paths) error {
 		log, err := wal.Open(vfs.Default, paths.Log, func([]byte) error { return nil })
 		if err != nil {
 			return err

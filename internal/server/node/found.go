@@ -9,17 +9,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
-	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
 // awaitCluster returns once the node has joined a cluster, or has founded one because init said so.
-func (l *life) awaitCluster(ctx context.Context) (*roster.Roster, error) {
+func (l *incarnation) awaitCluster(ctx context.Context) (*membership.View, error) {
 	given, _ := l.newcomer.Addresses()
 	l.Logger.Info("waiting to join a cluster, or for `shapeshift init` to found one",
 		"join", given, "peer", l.ListenPeer, "admin", l.ListenAdmin)
@@ -52,7 +52,7 @@ func (l *life) awaitCluster(ctx context.Context) (*roster.Roster, error) {
 
 // followKnocks has the node ask a member that knocks to let it in, if no --join node has a disk either.
 // While one of those is silent it does not follow, as the caller may be in a cluster that this machine has left.
-func (l *life) followKnocks(ctx context.Context, given []string) {
+func (l *incarnation) followKnocks(ctx context.Context, given []string) {
 	if len(l.newcomer.Others(ctx, l.caller(aboutFounding), given)) == 0 && ctx.Err() == nil {
 		l.Logger.Warn("--join names only this node; name others too, or it cannot tell a lost disk from a new cluster")
 	}
@@ -64,20 +64,20 @@ func (l *life) followKnocks(ctx context.Context, given []string) {
 }
 
 // found makes a cluster, or a store, whose only member is this node.
-func (l *life) found() (*roster.Roster, error) {
+func (l *incarnation) found() (*membership.View, error) {
 	defaults, err := l.defaultPolicy()
 	if err != nil {
 		return nil, err
 	}
-	first := membership.Founding(l.self, defaults)
-	admission := membership.Admission{Cluster: rand.Uint64() | 1, ID: first.Members[0].ID, Roster: first}
+	first := registry.Founding(l.self, defaults)
+	admission := registry.Admission{Cluster: rand.Uint64() | 1, ID: first.Members[0].ID, Membership: first}
 	l.Logger.Info("founding a cluster", "cluster", clusterName(admission.Cluster))
 	l.founded.Store(true)
 	return first, l.begin(admission, func(store *mvcc.Store) error { return host.Found(store, admission.ID) })
 }
 
 // initialize carries out `shapeshift init`. It may be called with no life.
-func (l *life) initialize(ctx context.Context, request admin.InitRequest) (answer admin.Founded, err error) {
+func (l *incarnation) initialize(ctx context.Context, request admin.InitRequest) (answer admin.Founded, err error) {
 	if l == nil || !l.identified.Load() {
 		return answer, errStarting
 	}
@@ -103,18 +103,18 @@ func (l *life) initialize(ctx context.Context, request admin.InitRequest) (answe
 		answer.Nodes[m.Name] = m.Site
 	}
 	if len(request.Sites) == 0 {
-		answer.AnySiteUntil = time.Now().Add(membership.FoundingPeriod).UTC().Truncate(time.Second)
+		answer.AnySiteUntil = time.Now().Add(registry.FoundingPeriod).UTC().Truncate(time.Second)
 	}
-	err = membership.Registry{Node: l.loop.Load()}.DeclareSites(ctx, request.Sites, answer.AnySiteUntil)
+	err = registry.Registry{Node: l.loop.Load()}.DeclareSites(ctx, request.Sites, answer.AnySiteUntil)
 	if err != nil {
-		err = membership.Refusal(fmt.Sprintf("the cluster has been founded, but its sites were not recorded (%v); "+
+		err = registry.Refusal(fmt.Sprintf("the cluster has been founded, but its sites were not recorded (%v); "+
 			"give each with `shapeshift site add`", err))
 	}
 	return answer, err
 }
 
 // claim makes sure that there is no cluster, and that no other node is about to found one.
-func (l *life) claim(ctx context.Context, request admin.InitRequest) ([]roster.Member, error) {
+func (l *incarnation) claim(ctx context.Context, request admin.InitRequest) ([]membership.Member, error) {
 	if err := l.checkEmpty(); err != nil {
 		return nil, err
 	}
@@ -123,9 +123,9 @@ func (l *life) claim(ctx context.Context, request admin.InitRequest) ([]roster.M
 		return nil, err
 	}
 	// All the nodes that were asked may have lost their disks, and then only a knock can tell of the cluster.
-	time.Sleep(knockPatience - time.Since(l.began))
+	time.Sleep(knockTimeout - time.Since(l.began))
 	if knock := l.recentKnock(); knock != nil {
-		err = membership.Refusal(fmt.Sprintf("there is a cluster already: %s, at %s, is in cluster %s, and expects "+
+		err = registry.Refusal(fmt.Sprintf("there is a cluster already: %s, at %s, is in cluster %s, and expects "+
 			"a member at this node's address", knock.Peer.Name, knock.Peer.Peer, clusterName(knock.Cluster)))
 	}
 	if err = cmp.Or(err, checkSites(request.Sites, append(others, l.applicant))); err != nil {
@@ -134,27 +134,27 @@ func (l *life) claim(ctx context.Context, request admin.InitRequest) ([]roster.M
 	return others, err
 }
 
-func (l *life) checkEmpty() error {
+func (l *incarnation) checkEmpty() error {
 	if cluster := l.clusterID(); cluster != 0 {
-		return membership.Refusal(fmt.Sprintf("there is a cluster already: %s is in cluster %s, and init is run only once",
+		return registry.Refusal(fmt.Sprintf("there is a cluster already: %s is in cluster %s, and init is run only once",
 			l.Name, clusterName(cluster)))
 	}
 	if len(l.Join) == 0 {
-		return membership.Refusal(l.Name + " is a store of one node; start a cluster's nodes with --join")
+		return registry.Refusal(l.Name + " is a store of one node; start a cluster's nodes with --join")
 	}
 	return nil
 }
 
 // checkSites finds a mistyped site before the cluster exists, if the operator has listed the sites.
-func checkSites(sites []plan.Site, nodes []roster.Member) error {
+func checkSites(sites []plan.Site, nodes []membership.Member) error {
 	for _, site := range sites {
-		if err := membership.ValidateSite(site); err != nil {
+		if err := registry.ValidateSite(site); err != nil {
 			return err
 		}
 	}
 	for _, m := range nodes {
 		if len(sites) > 0 && !slices.Contains(sites, m.Site) {
-			return membership.Refusal(fmt.Sprintf("%s is in site %q, which --sites leaves out", m.Name, m.Site))
+			return registry.Refusal(fmt.Sprintf("%s is in site %q, which --sites leaves out", m.Name, m.Site))
 		}
 	}
 	return nil

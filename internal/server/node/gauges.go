@@ -7,8 +7,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/network/transport"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
@@ -16,7 +16,7 @@ import (
 )
 
 // gauges collects what the current life's parts count for themselves, when it is asked.
-type gauges func() *life
+type gauges func() *incarnation
 
 // Describe implements prometheus.Collector. It describes nothing, as the series vary with the life.
 func (gauges) Describe(chan<- *prometheus.Desc) {}
@@ -42,12 +42,12 @@ func (current gauges) Collect(out chan<- prometheus.Metric) {
 	s.add("memory_limit_bytes", "The most memory that this node is to use.", float64(l.memoryBytes()), nil)
 	s.add("answer_memory_bytes", "Memory held for answers that clients have yet to take.", float64(held), nil)
 	s.add("answers_waiting", "Requests that wait for memory for a large answer.", float64(waiting), nil)
-	s.host(running.Status(), running.Roster())
+	s.host(running.Status(), running.Membership())
 	s.link("in", running.Status().Link.In)
 	s.link("out", running.Status().Link.Out)
 	s.checks(running.Status().Counts)
-	s.traffic(l.peers.Stats(), running.Roster())
-	s.loss(l.peers, running.Roster())
+	s.traffic(l.peers.Stats(), running.Membership())
+	s.loss(l.peers, running.Membership())
 	s.store(l.store.Metrics())
 }
 
@@ -64,8 +64,8 @@ func (s scrape) add(name, help string, value float64, labels prometheus.Labels) 
 	}
 }
 
-func (s scrape) host(status *host.Status, r *roster.Roster) {
-	s.add("copies", "Groups of which this node has a copy.", float64(status.Copies), nil)
+func (s scrape) host(status *host.Status, r *membership.View) {
+	s.add("copies", "Groups of which this node has a copy.", float64(status.Replicas), nil)
 	s.add("leaderless_copies", "Copies on this node that know of no leader.", float64(status.Leaderless), nil)
 	s.add("reading_copies", "Copies on this node that answer reads by themselves.", float64(status.Readers), nil)
 	for _, kind := range plan.BlockerKinds() {
@@ -130,10 +130,10 @@ func (s scrape) checks(c host.Counts) {
 	s.add("checks_total", help, float64(c.ChecksMismatched), prometheus.Labels{"result": "mismatch"})
 	s.add("checked_bytes_total", "About how much this node has read to work out checksums.", float64(c.Hashed), nil)
 	s.add("quarantines_total", "Replicas on this node that were taken out of use for differing from the majority.",
-		float64(c.Quarantines), nil)
+		float64(c.Divergences), nil)
 }
 
-func (s scrape) loss(peers *transport.Transport, r *roster.Roster) {
+func (s scrape) loss(peers *transport.Transport, r *membership.View) {
 	for _, site := range r.Sites() {
 		path, labels := peers.Loss(site), prometheus.Labels{"site": string(site)}
 		s.add("peer_loss_ratio", "The share of recent packets for a site that were lost.", path.Loss, labels)
@@ -143,7 +143,7 @@ func (s scrape) loss(peers *transport.Transport, r *roster.Roster) {
 	}
 }
 
-func (s scrape) traffic(peers []transport.PeerStats, r *roster.Roster) {
+func (s scrape) traffic(peers []transport.PeerStats, r *membership.View) {
 	for _, site := range r.Sites() {
 		var sum transport.LaneStats
 		var nearest, connections float64

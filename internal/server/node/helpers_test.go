@@ -23,8 +23,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
-// patience is far more than anything should take: these tests are not about speed.
-const patience = time.Minute
+// timeout is far more than anything should take: these tests are not about speed.
+const timeout = time.Minute
 
 const raceOptions = "GORACE=halt_on_error=1 atexit_sleep_ms=0"
 
@@ -39,7 +39,7 @@ func must(t *testing.T, err error) {
 
 func eventually(t *testing.T, check func() error) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); ; time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(20 * time.Millisecond) {
 		err := check()
 		if err == nil {
 			return
@@ -165,7 +165,7 @@ func (p *process) wait() int {
 	p.t.Helper()
 	select {
 	case <-p.exited:
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		p.t.Fatal("the node is still running")
 	}
 	return p.command.ProcessState.ExitCode()
@@ -241,7 +241,7 @@ func settled(t *testing.T, address string, names ...string) {
 			if slices.Contains(names, n.Name) {
 				want = len(groups) + 1
 			}
-			if n.Copies == nil || *n.Copies != want {
+			if n.Replicas == nil || *n.Replicas != want {
 				return fmt.Errorf("%s does not have %d copies", n.Name, want)
 			}
 		}
@@ -265,7 +265,7 @@ func dial(t *testing.T, address string, config *tls.Config) client {
 func (c client) put(key, value string) {
 	c.t.Helper()
 	eventually(c.t, func() error {
-		ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+		ctx, cancel := context.WithTimeout(c.t.Context(), timeout)
 		defer cancel()
 		_, err := c.Put(ctx, key, value)
 		return err
@@ -276,7 +276,7 @@ func (c client) put(key, value string) {
 func (c client) expect(key, value string) {
 	c.t.Helper()
 	eventually(c.t, func() error {
-		ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+		ctx, cancel := context.WithTimeout(c.t.Context(), timeout)
 		defer cancel()
 		got, err := c.Get(ctx, key)
 		if err == nil && (len(got.Kvs) != 1 || string(got.Kvs[0].Value) != value) {

@@ -83,7 +83,7 @@ type metrics struct {
 	waits    [len(operationNames)]prometheus.Observer
 }
 
-func newMetrics(current func() *life) *metrics {
+func newMetrics(current func() *incarnation) *metrics {
 	requests := prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "shapeshift_requests_total",
 		Help: "Clients' requests to this node, by how they ended.",

@@ -23,12 +23,12 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
-	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
 )
 
-// stopPatience bounds a whole shutdown, which a stuck disk would otherwise hold up for ever.
-const stopPatience = 12 * time.Second
+// stopTimeout bounds a whole shutdown, which a stuck disk would otherwise hold up for ever.
+const stopTimeout = 12 * time.Second
 
 var errStarting = errors.New("the node is starting, or waiting to join its cluster; a new one needs `shapeshift init`")
 
@@ -39,7 +39,7 @@ type process struct {
 	dir         *datadir.Dir
 	credentials *certs.Credentials // nil without TLS
 	metrics     *metrics
-	life        atomic.Pointer[life] // nil between lives
+	incarnation atomic.Pointer[incarnation] // nil between lives
 }
 
 // Run runs a node until ctx ends, and then stops it gracefully. An error is one line for the operator.
@@ -52,7 +52,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	p := &process{Config: config, givenPeer: config.ListenPeer}
-	p.metrics = newMetrics(p.life.Load)
+	p.metrics = newMetrics(p.incarnation.Load)
 	ended := make(chan error, 1)
 	go func() { ended <- p.run(ctx) }()
 	select {
@@ -63,8 +63,8 @@ func Run(ctx context.Context, config Config) error {
 	select {
 	case err := <-ended:
 		return err
-	case <-time.After(stopPatience):
-		return fmt.Errorf("gave up a graceful stop after %v; check the disk of %s", stopPatience, p.Data)
+	case <-time.After(stopTimeout):
+		return fmt.Errorf("gave up a graceful stop after %v; check the disk of %s", stopTimeout, p.Data)
 	}
 }
 
@@ -89,7 +89,7 @@ func (p *process) run(ctx context.Context) error {
 		case ctx.Err() != nil && (err == nil || errors.Is(err, ctx.Err()) || errors.Is(err, errRetired)):
 			p.Logger.Info("stopped")
 			return nil
-		case lives > 0 && (errors.Is(err, membership.ErrRemoved) || errors.Is(err, membership.ErrFenced)):
+		case lives > 0 && (errors.Is(err, registry.ErrRemoved) || errors.Is(err, registry.ErrFenced)):
 			// Not a failure: a supervisor should not start it again.
 			p.Logger.Warn("stopped: " + err.Error())
 			return nil
@@ -130,15 +130,15 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 	}
 	server := &http.Server{
 		Handler: admin.Handler(admin.Config{
-			Running: func() (*loop.Loop, error) { return p.life.Load().running() },
-			Ready:   func() error { return p.life.Load().ready() },
-			Cluster: func() uint64 { return p.life.Load().clusterID() },
+			Running: func() (*loop.Loop, error) { return p.incarnation.Load().running() },
+			Ready:   func() error { return p.incarnation.Load().ready() },
+			Cluster: func() uint64 { return p.incarnation.Load().clusterID() },
 			Init: func(ctx context.Context, r admin.InitRequest) (admin.Founded, error) {
-				return p.life.Load().initialize(ctx, r)
+				return p.incarnation.Load().initialize(ctx, r)
 			},
-			Census: func(running *loop.Loop) census.Node { return p.life.Load().census(running) },
+			Census: func(running *loop.Loop) census.Node { return p.incarnation.Load().census(running) },
 			Recover: func(ctx context.Context, options recovery.Options) (*recovery.Result, error) {
-				return p.life.Load().recover(ctx, options)
+				return p.incarnation.Load().recover(ctx, options)
 			},
 			Metrics:  p.metrics.registry,
 			Recorder: p.newRecorder(ctx),

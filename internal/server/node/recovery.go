@@ -12,7 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
-	"github.com/shapeshift-kv/shapeshift/internal/server/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 )
 
 // This file carries a recovery's calls between nodes.
@@ -43,7 +43,7 @@ func (a *recoveryAnswer) Code(c *codec.Coder) {
 	codec.Optional(c, &a.Report)
 }
 
-func (l *life) answerRecovery(ctx context.Context, data []byte) ([]byte, error) {
+func (l *incarnation) answerRecovery(ctx context.Context, data []byte) ([]byte, error) {
 	var call recoveryCall
 	if err := codec.Unmarshal(data, &call); err != nil {
 		return nil, err
@@ -59,7 +59,7 @@ func (l *life) answerRecovery(ctx context.Context, data []byte) ([]byte, error) 
 	return codec.Marshal(&answer), nil
 }
 
-func (l *life) assist(ctx context.Context, request *recovery.Request) (*recovery.Report, error) {
+func (l *incarnation) assist(ctx context.Context, request *recovery.Request) (*recovery.Report, error) {
 	running, err := l.running()
 	if err != nil {
 		return nil, err
@@ -78,17 +78,17 @@ func (l *life) assist(ctx context.Context, request *recovery.Request) (*recovery
 }
 
 // recover runs a recovery from this node.
-func (l *life) recover(ctx context.Context, options recovery.Options) (*recovery.Result, error) {
+func (l *incarnation) recover(ctx context.Context, options recovery.Options) (*recovery.Result, error) {
 	running, err := l.running()
 	if err != nil {
 		return nil, err
 	}
-	result, err := recovery.Run(survivors{l, ctx}, running.Roster(), options)
+	result, err := recovery.Run(survivors{l, ctx}, running.Membership(), options)
 	if err != nil || !options.Apply {
 		return result, err
 	}
 	// The system group's leader would soon do this by itself, but the operator may add nodes at once.
-	for registry := (membership.Registry{Node: running}); ctx.Err() == nil; time.Sleep(choreInterval) {
+	for registry := (registry.Registry{Node: running}); ctx.Err() == nil; time.Sleep(choreInterval) {
 		if _, err = registry.Refresh(ctx); err == nil && l.ready() == nil {
 			return result, nil
 		}
@@ -98,7 +98,7 @@ func (l *life) recover(ctx context.Context, options recovery.Options) (*recovery
 
 // survivors is the cluster as one recovery sees it.
 type survivors struct {
-	*life
+	*incarnation
 	ctx context.Context
 }
 
@@ -148,7 +148,7 @@ func (s survivors) Sleep(d time.Duration) error {
 func (s survivors) Announce(result *recovery.Result) {
 	for _, span := range result.Spans {
 		s.Logger.Warn("recovering a group", "group", span.Group, "span", span.Keys,
-			"from", result.Roster.Names(plan.Nodes{span.From}), "may_lose", !span.Complete, "kept_up_to", span.Revision)
+			"from", result.Membership.Names(plan.Nodes{span.From}), "may_lose", !span.Complete, "kept_up_to", span.Revision)
 	}
 	for _, t := range result.Transactions {
 		if t.Fate != recovery.Committed {

@@ -18,16 +18,16 @@ const minDiskMiB = 64
 
 // diskBytes returns the size of the node's disk, or its quota if that is less. Zero means that it has no
 // quota, and the system does not say.
-func (l *life) diskBytes() int64 { return l.spaceWith(0).Total }
+func (l *incarnation) diskBytes() int64 { return l.spaceWith(0).Total }
 
 // segmentBytes returns how much log is written between checkpoints. The log keeps up to four segments and
 // the store has one to flush, which must all be a small part of the reserve.
-func (l *life) segmentBytes() int64 {
+func (l *incarnation) segmentBytes() int64 {
 	return min(cmp.Or(l.diskBytes()/64, host.DefaultSegmentBytes), host.DefaultSegmentBytes)
 }
 
 // space returns how much room the node has. Writes that are yet to be flushed count as if they had been.
-func (l *life) space() host.Space {
+func (l *incarnation) space() host.Space {
 	var used int64
 	if l.MaxDiskMiB > 0 {
 		used = l.store.DiskBytes() + filesBytes(l.dir.Paths().Log)
@@ -38,7 +38,7 @@ func (l *life) space() host.Space {
 }
 
 // spaceWith returns the space of a node that has used so much of its quota.
-func (l *life) spaceWith(used int64) host.Space {
+func (l *incarnation) spaceWith(used int64) host.Space {
 	quota := host.Space{Total: int64(l.MaxDiskMiB) << 20}
 	quota.Free = quota.Total - used
 	usage, err := vfs.Default.GetDiskUsage(l.Data)
@@ -64,7 +64,7 @@ func filesBytes(dir string) (total int64) {
 }
 
 // gaugeDisk keeps the host told of how much room it has.
-func (l *life) gaugeDisk(running *loop.Loop) {
+func (l *incarnation) gaugeDisk(running *loop.Loop) {
 	ticker := time.NewTicker(choreInterval)
 	defer ticker.Stop()
 	for {

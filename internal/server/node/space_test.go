@@ -25,7 +25,7 @@ func (c client) fill(prefix string, valueBytes int) int64 {
 	var writers sync.WaitGroup
 	for writer := range 2 {
 		writers.Go(func() {
-			ctx, cancel := context.WithTimeout(c.t.Context(), 2*patience)
+			ctx, cancel := context.WithTimeout(c.t.Context(), 2*timeout)
 			defer cancel()
 			for i := 0; ; i++ {
 				if _, err := c.Put(ctx, fmt.Sprint(prefix, i%2, "/", writer, "/", i), noise(valueBytes)); err != nil {

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 )
@@ -31,21 +31,21 @@ type wait struct {
 }
 
 // logWaits runs until the loop stops.
-func (l *life) logWaits(running *loop.Loop) {
+func (l *incarnation) logWaits(running *loop.Loop) {
 	ticker := time.NewTicker(choreInterval)
 	defer ticker.Stop()
 	log := waitLog{logger: l.Logger, waits: map[plan.BlockerKind]*wait{}}
 	for {
 		select {
 		case now := <-ticker.C:
-			log.update(now, running.Status().Blocked, running.Roster())
+			log.update(now, running.Status().Blocked, running.Membership())
 		case <-running.Stopped():
 			return
 		}
 	}
 }
 
-func (g waitLog) update(now time.Time, blocked []host.Blocked, r *roster.Roster) {
+func (g waitLog) update(now time.Time, blocked []host.Blocked, r *membership.View) {
 	for _, kind := range plan.BlockerKinds() {
 		sum, w := sumBlocked(blocked, kind), g.waits[kind]
 		switch {

@@ -6,15 +6,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 )
 
 func TestOnlyLastingWaitsAreLoggedAndSeldom(t *testing.T) {
 	var out strings.Builder
 	log := waitLog{logger: slog.New(slog.NewTextHandler(&out, nil)), waits: map[plan.BlockerKind]*wait{}}
-	members := &roster.Roster{Members: []roster.Member{{ID: 1, Name: "genoa-1"}, {ID: 2, Name: "newark-1"}}}
+	members := &membership.View{Members: []membership.Member{{ID: 1, Name: "genoa-1"}, {ID: 2, Name: "newark-1"}}}
 	now := time.Now()
 	expect := func(d time.Duration, lines int, text string, awaited ...plan.NodeID) {
 		t.Helper()

@@ -74,14 +74,14 @@ func bandsOf(claims []claim) []Band {
 }
 
 func bandOf(claims []claim) Band {
-	busiest := slices.MaxFunc(claims, func(a, b claim) int { return cmp.Compare(a.Waits.Rate, b.Waits.Rate) })
+	busiest := slices.MaxFunc(claims, func(a, b claim) int { return cmp.Compare(a.Latencies.Rate, b.Latencies.Rate) })
 	b := Band{Busiest: spell(busiest.Span.Start)}
 	weights := map[Stripe]float64{}
 	start := spell(claims[0].Span.Start)
 	for _, c := range claims {
 		stripe := c.stripe()
 		stripe.Start = start
-		weights[stripe] += 1 + c.Waits.Rate
+		weights[stripe] += 1 + c.Latencies.Rate
 		if weights[stripe] > weights[b.Stripe] {
 			b.Stripe = stripe
 		}
@@ -89,9 +89,9 @@ func bandOf(claims []claim) Band {
 			b.Groups++
 		}
 		b.Keys += c.Keys
-		b.Rate += c.Waits.Rate
-		b.Predicted += c.Waits.Rate * c.Waits.Predicted
-		b.Measured += c.Waits.Rate * c.Waits.Measured
+		b.Rate += c.Latencies.Rate
+		b.Predicted += c.Latencies.Rate * c.Latencies.Predicted
+		b.Measured += c.Latencies.Rate * c.Latencies.Measured
 	}
 	b.Rate, b.Predicted, b.Measured = round(b.Rate), round(b.Predicted/b.Rate), round(b.Measured/b.Rate)
 	return b

@@ -14,20 +14,20 @@ import (
 )
 
 const (
-	copiesPerTurn      = 64 // so that a node with thousands never holds up its clients
+	replicasPerTurn    = 64 // so that a node with thousands never holds up its clients
 	maxGlimpseSwitches = 1024
 )
 
 // A Glimpse is what one node says of itself.
 type Glimpse struct {
-	Node     plan.NodeID
-	At       time.Duration // by its own monotonic clock
-	Serving  bool
-	Waiting  int // its replicas that wait, because it is not safe to go on
-	Waits    Totals
-	Trips    []Trip
-	Groups   []Group       // of users' keys, that it leads
-	Switches []wire.Switch // the latest that it has completed
+	Node      plan.NodeID
+	At        time.Duration // by its own monotonic clock
+	Serving   bool
+	Waiting   int // its replicas that wait, because it is not safe to go on
+	Latencies Totals
+	Trips     []Trip
+	Groups    []Group       // of users' keys, that it leads
+	Switches  []wire.Switch // the latest that it has completed
 }
 
 // A Trip is the round trip to the nearest node of a site that is heard from.
@@ -38,11 +38,11 @@ type Trip struct {
 
 // A Group is a group as its leader sees it.
 type Group struct {
-	Span     keys.Span
-	Epoch    plan.Epoch
-	Protocol plan.Protocol
-	Keys     int64
-	Waits    wire.Waits
+	Span      keys.Span
+	Epoch     plan.Epoch
+	Protocol  plan.Protocol
+	Keys      int64
+	Latencies wire.Latencies
 }
 
 // origin is the zero of Glimpse.At.
@@ -52,14 +52,14 @@ var origin = time.Now()
 func Glance(ctx context.Context, l *loop.Loop, meter *Meter, last time.Duration) (*Glimpse, error) {
 	status := l.Status()
 	g := &Glimpse{
-		Node: l.Self(), At: time.Since(origin), Serving: status.Serving, Waits: meter.Read(), Trips: trips(status),
+		Node: l.Self(), At: time.Since(origin), Serving: status.Serving, Latencies: meter.Read(), Trips: trips(status),
 	}
 	for _, blocked := range status.Blocked {
 		g.Waiting += blocked.Groups
 	}
 	for from := keys.Users.Start; from != ""; {
 		led, err := loop.Read(ctx, l, func(h *host.Host) (led []wire.GroupStatus) {
-			led, from = h.Led(from, copiesPerTurn)
+			led, from = h.Led(from, replicasPerTurn)
 			return led
 		})
 		if err != nil {
@@ -70,7 +70,7 @@ func Glance(ctx context.Context, l *loop.Loop, meter *Meter, last time.Duration)
 				continue
 			}
 			d := s.Descriptor
-			g.Groups = append(g.Groups, Group{d.Span, d.Epoch, s.Plan.Goal.Protocol, s.Usage.LiveKeys, s.Waits})
+			g.Groups = append(g.Groups, Group{d.Span, d.Epoch, s.Plan.Goal.Protocol, s.Usage.LiveKeys, s.Latencies})
 		}
 	}
 	switches, err := loop.Read(ctx, l, (*host.Host).Switches)
@@ -88,7 +88,7 @@ func trips(status *host.Status) []Trip {
 		if !peer.Alive || peer.RTT == 0 {
 			continue
 		}
-		site := status.Roster.SiteOf(peer.ID)
+		site := status.Membership.SiteOf(peer.ID)
 		if i := slices.IndexFunc(found, func(t Trip) bool { return t.To == site }); i >= 0 {
 			found[i].RTT = min(found[i].RTT, peer.RTT)
 		} else {
@@ -107,7 +107,7 @@ func (g *Glimpse) Code(c *codec.Coder) {
 	codec.Int(c, &g.At)
 	codec.Bool(c, &g.Serving)
 	codec.Int(c, &g.Waiting)
-	g.Waits.Code(c)
+	g.Latencies.Code(c)
 	codec.Values(c, &g.Trips)
 	codec.Values(c, &g.Groups)
 	codec.Values(c, &g.Switches)
@@ -125,5 +125,5 @@ func (g *Group) Code(c *codec.Coder) {
 	codec.Uint(c, &g.Epoch)
 	codec.Uint(c, &g.Protocol)
 	codec.Int(c, &g.Keys)
-	g.Waits.Code(c)
+	g.Latencies.Code(c)
 }

@@ -22,8 +22,8 @@ type Meter struct {
 }
 
 // Answered notes a request that got its answer.
-func (m *Meter) Answered(wait time.Duration) {
-	micros := uint64(max(wait.Microseconds(), 0))
+func (m *Meter) Answered(latency time.Duration) {
+	micros := uint64(max(latency.Microseconds(), 0))
 	m.counts[bucketOf(micros)].Add(1)
 	m.micros.Add(micros)
 }
@@ -97,12 +97,12 @@ func (f *flow) add(other *flow) {
 	f.failed += other.failed
 }
 
-func (f *flow) waits() Waits {
+func (f *flow) waits() Latencies {
 	var rate float64
 	for _, count := range f.counts {
 		rate += count
 	}
-	w := Waits{Rate: round(rate), Failed: round(f.failed)}
+	w := Latencies{Rate: round(rate), Failed: round(f.failed)}
 	if rate == 0 {
 		return w
 	}

@@ -15,14 +15,14 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 var (
 	dawn = time.Date(2027, 1, 4, 9, 0, 0, 0, time.UTC)
-	pair = []roster.Member{{ID: 1, Site: "genoa"}, {ID: 2, Site: "newark"}}
+	pair = []membership.Member{{ID: 1, Site: "genoa"}, {ID: 2, Site: "newark"}}
 )
 
 func at(second int) time.Time { return dawn.Add(time.Duration(second) * time.Second) }
@@ -39,7 +39,7 @@ func group(start, end string, epoch plan.Epoch, protocol plan.Protocol) Group {
 func TestWaitsOfSeveralNodesAddUp(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	var meters [2]Meter
-	var waits []float64
+	var latencies []float64
 	var sum float64
 	r := newRecording("", dawn)
 	for i, m := range pair {
@@ -48,16 +48,16 @@ func TestWaitsOfSeveralNodesAddUp(t *testing.T) {
 		for range []int{20000, 1000}[i] {
 			ms := rng.ExpFloat64() * []float64{1, 100}[i]
 			meters[i].Answered(time.Duration(ms * float64(time.Millisecond)))
-			waits, sum = append(waits, ms), sum+ms
+			latencies, sum = append(latencies, ms), sum+ms
 		}
 		meters[i].Failed()
-		r.hear(at(2), &Glimpse{Node: m.ID, At: 2 * time.Second, Waits: meters[i].Read()})
+		r.hear(at(2), &Glimpse{Node: m.ID, At: 2 * time.Second, Latencies: meters[i].Read()})
 	}
 	r.advance(at(2), pair)
 
-	slices.Sort(waits)
-	got := r.view(0).Frames[0].Waits
-	want := Waits{Rate: 10500, Mean: sum / 21000, P99: waits[len(waits)*99/100], Failed: 1}
+	slices.Sort(latencies)
+	got := r.view(0).Frames[0].Latencies
+	want := Latencies{Rate: 10500, Mean: sum / 21000, P99: latencies[len(latencies)*99/100], Failed: 1}
 	near := func(a, b float64) bool { return math.Abs(a-b) < 0.03*b }
 	if got.Rate != want.Rate || got.Failed != want.Failed || !near(got.Mean, want.Mean) || !near(got.P99, want.P99) {
 		t.Errorf("got %+v, want %+v", got, want)
@@ -66,7 +66,7 @@ func TestWaitsOfSeveralNodesAddUp(t *testing.T) {
 	// A restart shows as no traffic, not as a counter that wrapped.
 	r.hear(at(3), &Glimpse{Node: 1, At: 5 * time.Second})
 	r.advance(at(3), pair)
-	if got := r.view(0).Sites[0].Waits; got != (Waits{}) {
+	if got := r.view(0).Sites[0].Latencies; got != (Latencies{}) {
 		t.Errorf("after a restart: %+v", got)
 	}
 }
@@ -126,7 +126,7 @@ func churn(r *recording, rng *rand.Rand, now time.Time) {
 	for i := range 10_000 {
 		start, end := fmt.Sprintf("ship/genoa/%09d", i), fmt.Sprintf("ship/genoa/%09d", i+1)
 		g := group(start, end, 1, plan.Protocols[rng.IntN(len(plan.Protocols))])
-		g.Waits = wire.Waits{Predicted: 10, Measured: 11, Rate: rng.ExpFloat64()}
+		g.Latencies = wire.Latencies{Predicted: 10, Measured: 11, Rate: rng.ExpFloat64()}
 		from := glimpses[rng.IntN(2)]
 		from.Groups = append(from.Groups, g)
 		if i%10 == 0 {
@@ -171,8 +171,8 @@ func TestRecordsOnlyWhileWatched(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var calls atomic.Int64
 		recorder := NewRecorder(t.Context(), Config{
-			Members: func() []roster.Member { return pair },
-			Ask: func(ctx context.Context, m roster.Member, _ time.Duration) (*Glimpse, error) {
+			Members: func() []membership.Member { return pair },
+			Ask: func(ctx context.Context, m membership.Member, _ time.Duration) (*Glimpse, error) {
 				calls.Add(1)
 				if m.Site == "newark" {
 					<-ctx.Done()
@@ -206,7 +206,7 @@ func TestRecordsOnlyWhileWatched(t *testing.T) {
 
 // FuzzGlimpse checks that nothing a peer says can crash the node, or spoil the JSON.
 func FuzzGlimpse(f *testing.F) {
-	odd := Group{Span: keys.Span{Start: "z"}, Protocol: 99, Waits: wire.Waits{Rate: math.MaxFloat64, Measured: 9}}
+	odd := Group{Span: keys.Span{Start: "z"}, Protocol: 99, Latencies: wire.Latencies{Rate: math.MaxFloat64, Measured: 9}}
 	f.Add(codec.Marshal(&Glimpse{Node: 1, Groups: []Group{odd}}))
 	f.Add(codec.Marshal(&Glimpse{
 		Node: 1, Trips: []Trip{{"newark", time.Second}}, Groups: []Group{group("a", "b", 1, plan.Owner)},

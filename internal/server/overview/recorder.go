@@ -13,15 +13,15 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 )
 
 const (
 	// linger is how long a recording outlasts its last viewer.
 	linger = 10 * time.Minute
-	// patience bounds one call, which with TLS takes four round trips.
-	patience = 3 * time.Second
+	// timeout bounds one call, which with TLS takes four round trips.
+	timeout = 3 * time.Second
 	// stagger spreads the calls over the first half of an interval.
 	stagger = time.Second / nodesPerSecond / 2
 )
@@ -30,9 +30,9 @@ const (
 type Config struct {
 	Node string // the name of this one
 	// Members returns the cluster's nodes in order of site, or none while they are unknown.
-	Members func() []roster.Member
+	Members func() []membership.Member
 	// Ask returns a node's glimpse, with the switches that ended in the last while.
-	Ask func(ctx context.Context, m roster.Member, last time.Duration) (*Glimpse, error)
+	Ask func(ctx context.Context, m membership.Member, last time.Duration) (*Glimpse, error)
 }
 
 // A Recorder is safe for concurrent use.
@@ -73,7 +73,7 @@ func (r *Recorder) run() {
 	}
 }
 
-func (r *Recorder) round(members []roster.Member, show bool) (interval time.Duration, watched bool) {
+func (r *Recorder) round(members []membership.Member, show bool) (interval time.Duration, watched bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if time.Since(r.viewed) > linger {
@@ -93,9 +93,9 @@ func (r *Recorder) round(members []roster.Member, show bool) (interval time.Dura
 	return interval, true
 }
 
-func (r *Recorder) ask(m roster.Member, delay, last time.Duration) {
+func (r *Recorder) ask(m membership.Member, delay, last time.Duration) {
 	r.sleep(delay)
-	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
 	g, err := r.config.Ask(ctx, m, last)
 

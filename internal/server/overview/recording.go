@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -54,14 +54,14 @@ func newRecording(node string, now time.Time) *recording {
 func (r *recording) hear(now time.Time, g *Glimpse) {
 	s := &source{Glimpse: g, heard: now}
 	if before := r.sources[g.Node]; before != nil {
-		s.flow = g.Waits.since(&before.Waits, g.At-before.At)
+		s.flow = g.Latencies.since(&before.Latencies, g.At-before.At)
 	}
 	r.sources[g.Node] = s
 	r.switches.hear(g.Switches)
 }
 
 // advance adds a frame. The members must be in order of site.
-func (r *recording) advance(now time.Time, members []roster.Member) {
+func (r *recording) advance(now time.Time, members []membership.Member) {
 	maps.DeleteFunc(r.sources, func(_ plan.NodeID, s *source) bool { return now.Sub(s.heard) > r.interval+grace })
 	view := r.latest
 	view.Sites, view.Protocols, view.Waiting = nil, map[string]int{}, 0
@@ -77,7 +77,7 @@ func (r *recording) advance(now time.Time, members []roster.Member) {
 		if s := r.sources[m.ID]; s != nil {
 			all.add(&s.flow)
 			local.add(&s.flow)
-			site.Waits = local.waits()
+			site.Latencies = local.waits()
 			site.include(s.Glimpse)
 			view.Waiting += s.Waiting
 			for _, g := range s.Groups {
@@ -91,7 +91,7 @@ func (r *recording) advance(now time.Time, members []roster.Member) {
 	view.Bands = bandsOf(covering)
 	view.Shifts = shiftsOf(r.switches.trim(), now.Add(-r.interval))
 	view.Frames = extend(view.Frames, Frame{
-		Time: now.UnixMilli(), Waits: all.waits(), Switches: r.switches.news, Stripes: stripesOf(view.Bands),
+		Time: now.UnixMilli(), Latencies: all.waits(), Switches: r.switches.news, Stripes: stripesOf(view.Bands),
 	})
 	seconds := 1 + max(len(members)/nodesPerSecond, len(claims)/groupsPerSecond)
 	r.interval, view.Interval = time.Duration(seconds)*time.Second, float64(seconds)

@@ -21,8 +21,8 @@ type View struct {
 	Frames    []Frame        `json:"frames"`
 }
 
-// Waits sums up clients' requests, from when each reached a node until that node answered.
-type Waits struct {
+// Latencies sums up clients' requests, from when each reached a node until that node answered.
+type Latencies struct {
 	Rate   float64 `json:"rate"` // answered each second
 	Mean   float64 `json:"mean_ms"`
 	P99    float64 `json:"p99_ms"`
@@ -32,7 +32,7 @@ type Waits struct {
 // A Frame is one interval of the whole cluster's history.
 type Frame struct {
 	Time int64 `json:"time"` // in milliseconds since 1970
-	Waits
+	Latencies
 	Switches int      `json:"switches"`
 	Stripes  []Stripe `json:"stripes,omitempty"` // left out if they are those of the frame before
 }
@@ -63,7 +63,7 @@ type Site struct {
 	Nodes   int       `json:"nodes"`
 	Heard   int       `json:"heard"`   // nodes that answer the one recording
 	Serving int       `json:"serving"` // those of them that take requests
-	Waits
+	Latencies
 	Leads map[string]int        `json:"leads"`  // groups, by protocol
 	RTT   map[plan.Site]float64 `json:"rtt_ms"` // to the sites that it hears from
 }

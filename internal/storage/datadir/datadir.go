@@ -22,7 +22,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/durable"
 )
 
@@ -32,11 +32,11 @@ const (
 	nextName     = "next"
 	previousName = "previous"
 
-	identityName = "identity.json"
-	rosterName   = "roster"
-	retiredName  = "RETIRED"
-	logName      = "log"
-	storeName    = "store"
+	identityName   = "identity.json"
+	membershipName = "roster"
+	retiredName    = "RETIRED"
+	logName        = "log"
+	storeName      = "store"
 )
 
 // A Dir is a locked data directory.
@@ -96,7 +96,7 @@ func (d *Dir) recover() error {
 
 // Begin gives the directory a new identity, with the log and store that create makes durable. The
 // files of the present identity, if there is one, become the previous ones. It is all or nothing.
-func (d *Dir) Begin(id Identity, r *roster.Roster, create func(Paths) error) error {
+func (d *Dir) Begin(id Identity, r *membership.View, create func(Paths) error) error {
 	next := d.at(nextName)
 	if err := os.RemoveAll(next); err != nil {
 		return err
@@ -107,7 +107,7 @@ func (d *Dir) Begin(id Identity, r *roster.Roster, create func(Paths) error) err
 	if err := create(pathsIn(next)); err != nil {
 		return err
 	}
-	if err := writeRoster(filepath.Join(next, rosterName), r); err != nil {
+	if err := writeMembership(filepath.Join(next, membershipName), r); err != nil {
 		return err
 	}
 	// The identity comes last: it tells recover that the rest is whole.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 )
 
 func must(t *testing.T, err error) {
@@ -34,7 +34,7 @@ func identity(id plan.NodeID) Identity {
 // begin gives d an ID, and files that name it.
 func begin(t *testing.T, d *Dir, id plan.NodeID) {
 	t.Helper()
-	r := &roster.Roster{Revision: 7, Members: []roster.Member{{ID: id, Name: "a"}}}
+	r := &membership.View{Revision: 7, Members: []membership.Member{{ID: id, Name: "a"}}}
 	must(t, d.Begin(identity(id), r, func(p Paths) error {
 		for _, dir := range []string{p.Log, p.Store} {
 			must(t, os.Mkdir(dir, 0o700))
@@ -58,7 +58,7 @@ func expect(t *testing.T, d *Dir, id plan.NodeID) {
 	if got != identity(id) || ownerOf(t, d.Paths().Log) != id || ownerOf(t, d.Paths().Store) != id {
 		t.Fatalf("got %+v, or another's files; want ID %d", got, id)
 	}
-	if r, err := d.Roster(); err != nil || r.Members[0].ID != id {
+	if r, err := d.Membership(); err != nil || r.Members[0].ID != id {
 		t.Fatalf("roster %+v, %v", r, err)
 	}
 	if why := d.Retired(); why != "" {
@@ -117,7 +117,7 @@ func TestFailedBeginChangesNothing(t *testing.T) {
 	d := open(t, t.TempDir())
 	begin(t, d, 1)
 	full := errors.New("full")
-	if err := d.Begin(identity(2), new(roster.Roster), func(Paths) error { return full }); !errors.Is(err, full) {
+	if err := d.Begin(identity(2), new(membership.View), func(Paths) error { return full }); !errors.Is(err, full) {
 		t.Fatal(err)
 	}
 	expect(t, d, 1)
@@ -178,16 +178,16 @@ func TestLostPartRetiresTheIdentity(t *testing.T) {
 	}
 }
 
-func TestDamagedRoster(t *testing.T) {
+func TestDamagedMembership(t *testing.T) {
 	d := open(t, t.TempDir())
 	begin(t, d, 1)
-	path := d.at(currentName, rosterName)
+	path := d.at(currentName, membershipName)
 	data, err := os.ReadFile(path)
 	must(t, err)
 	for i := range data {
 		data[i] ^= 2
 		must(t, os.WriteFile(path, data, 0o600))
-		if _, err := d.Roster(); !errors.Is(err, ErrNoRoster) {
+		if _, err := d.Membership(); !errors.Is(err, ErrNoMembership) {
 			t.Fatalf("a change to byte %d gives %v", i, err)
 		}
 		data[i] ^= 2

@@ -10,15 +10,15 @@ import (
 	"os"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 )
 
 // Format changes whenever the layout of the directory or the encoding of a file in it does.
 const Format = 3
 
-// ErrNoRoster reports that the saved roster is missing or damaged. Other nodes have it too.
-var ErrNoRoster = errors.New("the saved list of members is missing or damaged")
+// ErrNoMembership reports that the saved roster is missing or damaged. Other nodes have it too.
+var ErrNoMembership = errors.New("the saved list of members is missing or damaged")
 
 // An Identity says whose files these are. It never changes.
 type Identity struct {
@@ -81,26 +81,26 @@ func writeIdentity(path string, id Identity) error {
 	return writeFile(path, append(text, '\n'))
 }
 
-// Roster returns the roster last saved.
-func (d *Dir) Roster() (*roster.Roster, error) {
-	data, err := os.ReadFile(d.at(currentName, rosterName))
+// Membership returns the roster last saved.
+func (d *Dir) Membership() (*membership.View, error) {
+	data, err := os.ReadFile(d.at(currentName, membershipName))
 	if err != nil || len(data) < crc32.Size {
-		return nil, ErrNoRoster
+		return nil, ErrNoMembership
 	}
 	sum, body := binary.BigEndian.Uint32(data), data[crc32.Size:]
-	r := new(roster.Roster)
+	r := new(membership.View)
 	if sum != crc32.ChecksumIEEE(body) || codec.Unmarshal(body, r) != nil {
-		return nil, ErrNoRoster
+		return nil, ErrNoMembership
 	}
 	return r, nil
 }
 
-// SaveRoster keeps the roster for the next start. It must not be called concurrently, or with Begin.
-func (d *Dir) SaveRoster(r *roster.Roster) error {
-	return writeRoster(d.at(currentName, rosterName), r)
+// SaveMembership keeps the roster for the next start. It must not be called concurrently, or with Begin.
+func (d *Dir) SaveMembership(r *membership.View) error {
+	return writeMembership(d.at(currentName, membershipName), r)
 }
 
-func writeRoster(path string, r *roster.Roster) error {
+func writeMembership(path string, r *membership.View) error {
 	body := codec.Marshal(r)
 	return writeFile(path, append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body)), body...))
 }

@@ -125,16 +125,16 @@ func (d *driver) collect(period kv.Revision, tables ...table) (stop func()) {
 	var stopped atomic.Bool
 	var collector sync.WaitGroup
 	collector.Go(func() {
-		for horizon := kv.Revision(d.rev.Load()); !stopped.Load(); time.Sleep(10 * time.Millisecond) {
-			if kv.Revision(d.rev.Load()) < horizon+period {
+		for gcThreshold := kv.Revision(d.rev.Load()); !stopped.Load(); time.Sleep(10 * time.Millisecond) {
+			if kv.Revision(d.rev.Load()) < gcThreshold+period {
 				continue
 			}
 			for _, t := range tables {
-				if _, err := d.store.Collect(keys.Prefix("\x02"+t.name), horizon); err != nil {
+				if _, err := d.store.Collect(keys.Prefix("\x02"+t.name), gcThreshold); err != nil {
 					d.b.Error(err)
 				}
 			}
-			horizon += period
+			gcThreshold += period
 		}
 	})
 	return func() {

@@ -22,8 +22,8 @@ type coldRead struct {
 
 // readCold has the cache answer a read if it can, and moves on those that it could not.
 func (w *world) readCold() {
-	r := &coldRead{key: w.key(), at: min(w.revisionFrom(w.horizon, 2*w.rev-w.horizon), w.rev), model: w.model}
-	r.after = w.revisionFrom(w.horizon, r.at)
+	r := &coldRead{key: w.key(), at: min(w.revisionFrom(w.gcThreshold, 2*w.rev-w.gcThreshold), w.rev), model: w.model}
+	r.after = w.revisionFrom(w.gcThreshold, r.at)
 	if err := w.check(w.store.Warm(), r); errors.Is(err, ErrCold) {
 		r.lookup, r.model = w.store.Lookup([]keys.Span{keys.Point(r.key)}), w.model.clone()
 		w.cold = append(w.cold, r)

@@ -24,17 +24,17 @@ type Usage struct {
 //
 // Whatever hides a version is dropped after that version, so no reader and no crash ever finds a
 // deleted key alive again.
-func (s *Store) Collect(span keys.Span, horizon kv.Revision) (Usage, error) {
+func (s *Store) Collect(span keys.Span, gcThreshold kv.Revision) (Usage, error) {
 	var usage Usage
 	err := s.settled(func() (err error) {
-		usage, err = s.collect(span, horizon)
+		usage, err = s.collect(span, gcThreshold)
 		return err
 	})
 	return usage, err
 }
 
-func (s *Store) collect(span keys.Span, horizon kv.Revision) (Usage, error) {
-	c := collector{reader: s.present(), horizon: horizon}
+func (s *Store) collect(span keys.Span, gcThreshold kv.Revision) (Usage, error) {
+	c := collector{reader: s.present(), gcThreshold: gcThreshold}
 	frugal := s.frugal.Load() // for the whole span, even if its first piece frees enough
 	for rest := span; !rest.Empty(); {
 		piece, err := c.collectPiece(rest)
@@ -50,7 +50,7 @@ func (s *Store) collect(span keys.Span, horizon kv.Revision) (Usage, error) {
 		rest.Start = piece.End
 	}
 	c.usage.Middle = c.middle.key(c.usage.LiveBytes)
-	return c.usage, s.dropDeletions(span, horizon)
+	return c.usage, s.dropDeletions(span, gcThreshold)
 }
 
 // collectPiece collects the first part of span, and returns that part. Dropping a row takes room until it
@@ -83,20 +83,20 @@ func (s *Store) compact(span keys.Span) error {
 	return nil
 }
 
-func (s *Store) dropDeletions(span keys.Span, horizon kv.Revision) error {
-	for range s.overlay.Load().deletions.overlapping(span, 0, horizon) {
+func (s *Store) dropDeletions(span keys.Span, gcThreshold kv.Revision) error {
+	for range s.overlay.Load().deletions.overlapping(span, 0, gcThreshold) {
 		// The cache may still hold versions that only these deletions hide.
 		s.editOverlay([]keys.Span{span}, func(all *deletions) *deletions { return all })
-		return errors.Join(s.isolate(span, horizon), s.editEach(span, horizon, (*edit).drop))
+		return errors.Join(s.isolate(span, gcThreshold), s.editEach(span, gcThreshold, (*edit).drop))
 	}
 	return nil
 }
 
 type collector struct {
 	reader
-	horizon kv.Revision
-	usage   Usage
-	middle  middleFinder
+	gcThreshold kv.Revision
+	usage       Usage
+	middle      middleFinder
 
 	// These are of the piece in hand.
 	batch      *pebble.Batch
@@ -122,7 +122,7 @@ func (c *collector) collectKey(rows *cursor) error {
 		_, v := rows.row()
 		c.pieceBytes += int64(len(rows.Key()) + min(rows.valueLength(), separateBytes))
 		switch {
-		case v.rev > c.horizon, !passed && v.put && !c.deletions.hides(key, v.rev, c.horizon):
+		case v.rev > c.gcThreshold, !passed && v.put && !c.deletions.hides(key, v.rev, c.gcThreshold):
 			c.usage.TotalBytes += int64(len(key) + rows.valueLength())
 		case !passed && !v.put:
 			c.last = append(c.last, rows.Key()...)
@@ -134,7 +134,7 @@ func (c *collector) collectKey(rows *cursor) error {
 				return err
 			}
 		}
-		passed = v.rev <= c.horizon
+		passed = v.rev <= c.gcThreshold
 	}
 	if len(c.last) > 0 && rows.Error() == nil {
 		return c.drop(c.last, 0)

@@ -55,9 +55,9 @@ func (k *chunk) Code(c *codec.Coder) {
 // An Exporter turns a span of a view into chunks for an Importer. It needs no closing, but the view
 // must stay open while it is used.
 type Exporter struct {
-	view          *View
-	span          keys.Span
-	horizon, upTo kv.Revision
+	view              *View
+	span              keys.Span
+	gcThreshold, upTo kv.Revision
 
 	number    uint64     // of the next chunk
 	deletions []deletion // not yet sent
@@ -65,8 +65,8 @@ type Exporter struct {
 }
 
 // Export returns an exporter of what reads of span at revisions from horizon to upTo can see.
-func (v *View) Export(span keys.Span, horizon, upTo kv.Revision) *Exporter {
-	e := &Exporter{view: v, span: span, horizon: min(horizon, upTo), upTo: upTo}
+func (v *View) Export(span keys.Span, gcThreshold, upTo kv.Revision) *Exporter {
+	e := &Exporter{view: v, span: span, gcThreshold: min(gcThreshold, upTo), upTo: upTo}
 	e.resume, _ = bounds(tableVersions, span)
 	return e
 }
@@ -76,7 +76,7 @@ func (v *View) Export(span keys.Span, horizon, upTo kv.Revision) *Exporter {
 func (e *Exporter) Next(maxBytes int) (data []byte, done bool, err error) {
 	k := chunk{number: e.number}
 	if e.number == 0 {
-		e.deletions = e.view.reader.deletions.within(e.span, e.horizon, e.upTo)
+		e.deletions = e.view.reader.deletions.within(e.span, e.gcThreshold, e.upTo)
 	}
 	size := 0
 	for len(e.deletions) > 0 && size < max(maxBytes, 1) {
@@ -117,13 +117,13 @@ func (e *Exporter) take(c *cursor) (out exported, wanted bool, err error) {
 	prefix, v := c.row()
 	key := keyOf(prefix)
 	out = exported{Record: v.record(key), tombstone: !v.put}
-	wanted = v.rev > e.horizon || e.view.reader.exists(key, v, e.horizon)
+	wanted = v.rev > e.gcThreshold || e.view.reader.exists(key, v, e.gcThreshold)
 	if wanted {
 		if out.Value, err = c.value(); err != nil {
 			return exported{}, false, err
 		}
 	}
-	if v.rev <= e.horizon {
+	if v.rev <= e.gcThreshold {
 		c.NextPrefix()
 		return out, wanted, nil
 	}

@@ -33,9 +33,9 @@ func TestAgainstModel(t *testing.T) {
 			for range 500 {
 				w.step()
 				w.readCold()
-				w.probe(w.store, w.model, w.horizon)
+				w.probe(w.store, w.model, w.gcThreshold)
 				if w.pinned != nil {
-					w.probe(w.pinned.view, w.pinned.model, w.pinned.horizon)
+					w.probe(w.pinned.view, w.pinned.model, w.pinned.gcThreshold)
 				}
 			}
 		})
@@ -44,22 +44,22 @@ func TestAgainstModel(t *testing.T) {
 
 // A world is a store, its model, and the log from which a node would restore it.
 type world struct {
-	t       *testing.T
-	rng     *rand.Rand
-	fs      *vfs.MemFS
-	store   *Store
-	model   model
-	rev     kv.Revision
-	horizon kv.Revision
-	log     []func() // the writes since the last flush or clearing, which are replayed after a crash
-	pinned  *pinned
-	cold    []*coldRead
+	t           *testing.T
+	rng         *rand.Rand
+	fs          *vfs.MemFS
+	store       *Store
+	model       model
+	rev         kv.Revision
+	gcThreshold kv.Revision
+	log         []func() // the writes since the last flush or clearing, which are replayed after a crash
+	pinned      *pinned
+	cold        []*coldRead
 }
 
 type pinned struct {
-	view         *View
-	model        model
-	horizon, rev kv.Revision
+	view             *View
+	model            model
+	gcThreshold, rev kv.Revision
 }
 
 func must(t testing.TB, err error) {
@@ -195,9 +195,9 @@ func (w *world) put() {
 
 func (w *world) collect() {
 	w.checkpoint() // nothing at or below the horizon is ever replayed
-	w.horizon = w.revisionFrom(w.horizon, w.rev)
+	w.gcThreshold = w.revisionFrom(w.gcThreshold, w.rev)
 	span := w.span()
-	got, err := w.store.Collect(span, w.horizon)
+	got, err := w.store.Collect(span, w.gcThreshold)
 	must(w.t, err)
 	var want Usage
 	live := w.model.scan(span, latest)
@@ -207,7 +207,7 @@ func (w *world) collect() {
 	}
 	same(w.t, "live keys", got.LiveKeys, want.LiveKeys)
 	same(w.t, "live bytes", got.LiveBytes, want.LiveBytes)
-	if w.horizon == w.rev {
+	if w.gcThreshold == w.rev {
 		same(w.t, "total bytes with no history", got.TotalBytes, want.LiveBytes)
 	}
 	if got.Middle != "" && (!span.Contains(got.Middle) || got.Middle <= live[0].Key) {
@@ -219,7 +219,7 @@ func (w *world) pin() {
 	if w.pinned != nil {
 		w.pinned.view.Close()
 	}
-	w.pinned = &pinned{w.store.View(), w.model.clone(), w.horizon, w.rev}
+	w.pinned = &pinned{w.store.View(), w.model.clone(), w.gcThreshold, w.rev}
 }
 
 func (w *world) change(clear ...keys.Span) Change {
@@ -236,11 +236,11 @@ func (w *world) install() {
 	if from == nil {
 		return
 	}
-	span, horizon := w.span(), w.revisionFrom(from.horizon, from.rev)
-	upTo := w.revisionFrom(horizon, from.rev)
+	span, gcThreshold := w.span(), w.revisionFrom(from.gcThreshold, from.rev)
+	upTo := w.revisionFrom(gcThreshold, from.rev)
 	importer, err := w.store.Import(span)
 	must(w.t, err)
-	for _, chunk := range export(w.t, from.view.Export(span, horizon, upTo), w.rng.IntN(4000)) {
+	for _, chunk := range export(w.t, from.view.Export(span, gcThreshold, upTo), w.rng.IntN(4000)) {
 		must(w.t, importer.Add(chunk))
 		clear(chunk)
 	}
@@ -252,7 +252,7 @@ func (w *world) install() {
 	must(w.t, importer.Install(change))
 	w.model.save(change)
 	w.model.adopt(from.model, span, upTo)
-	w.horizon, w.log = max(w.horizon, horizon), nil
+	w.gcThreshold, w.log = max(w.gcThreshold, gcThreshold), nil
 	if w.rng.IntN(2) == 0 {
 		w.crash()
 	}
@@ -287,8 +287,8 @@ type probed interface {
 	Changed(span keys.Span, after, upTo kv.Revision) (bool, error)
 }
 
-func (w *world) probe(r probed, m model, horizon kv.Revision) {
-	at := min(w.revisionFrom(horizon, 2*w.rev-horizon), w.rev)
+func (w *world) probe(r probed, m model, gcThreshold kv.Revision) {
+	at := min(w.revisionFrom(gcThreshold, 2*w.rev-gcThreshold), w.rev)
 	for range 3 {
 		key := w.key()
 		want, exists := m.get(key, at)
@@ -303,7 +303,7 @@ func (w *world) probe(r probed, m model, horizon kv.Revision) {
 	}
 	span := w.span()
 	same(w.t, fmt.Sprintf("%v at %d", span, at), scan(w.t, r, span, at), m.scan(span, at))
-	for _, after := range []kv.Revision{w.revisionFrom(horizon, at), max(horizon, at-2)} {
+	for _, after := range []kv.Revision{w.revisionFrom(gcThreshold, at), max(gcThreshold, at-2)} {
 		changed, err := r.Changed(span, after, at)
 		must(w.t, err)
 		same(w.t, fmt.Sprintf("change of %v in (%d, %d]", span, after, at), changed, m.changed(span, after, at))

@@ -157,12 +157,12 @@ func TestCrashDuringCollectRevivesNothing(t *testing.T) {
 func TestLoopBesideCollectAndInstall(t *testing.T) {
 	source, store := openSmall(t, vfs.NewMem()), openSmall(t, vfs.NewMem())
 	fill(t, source, "other", 20, 1, 10_000)
-	var horizon, rounds atomic.Int64
+	var gcThreshold, rounds atomic.Int64
 	var background sync.WaitGroup
 	background.Go(func() {
 		defer rounds.Store(-1)
 		for range 30 {
-			if _, err := store.Collect(keys.Prefix("k"), kv.Revision(horizon.Load())); err != nil {
+			if _, err := store.Collect(keys.Prefix("k"), kv.Revision(gcThreshold.Load())); err != nil {
 				t.Error(err)
 			}
 			copySpan(t, source, store, keys.Prefix("other"))
@@ -180,7 +180,7 @@ func TestLoopBesideCollectAndInstall(t *testing.T) {
 			must(t, store.Put(r))
 			m.history[r.Key] = []exported{{Record: r}}
 		}
-		horizon.Store(int64(rev))
+		gcThreshold.Store(int64(rev))
 		probe := key()
 		got, _, err := store.Get(probe, rev)
 		must(t, err)

@@ -157,14 +157,14 @@ func readFrame(in io.Reader, left int64, salt, number uint64) (batch []byte, who
 
 // hasFrameAfter searches file between two offsets for the header of a batch later than number.
 func hasFrameAfter(file io.ReaderAt, from, to int64, salt, number uint64) (bool, error) {
-	mark := binary.LittleEndian.AppendUint64(nil, salt)
+	syncCount := binary.LittleEndian.AppendUint64(nil, salt)
 	buf := make([]byte, min(to-from, readBytes+headerBytes)) // windows overlap by a header
 	for ; from+headerBytes <= to; from += readBytes {
 		window := buf[:min(int64(len(buf)), to-from)]
 		if n, err := file.ReadAt(window, from); n < len(window) {
 			return false, err
 		}
-		for i := bytes.Index(window, mark); i >= 0; i = bytes.Index(window, mark) {
+		for i := bytes.Index(window, syncCount); i >= 0; i = bytes.Index(window, syncCount) {
 			if h, ok := parseHeader(window[i:], salt); ok && h.number > number {
 				return true, nil
 			}

@@ -56,10 +56,10 @@ func start(t *testing.T, options ...grpc.ServerOption) (*Conn, *grpc.Server, ech
 	return c, server, e
 }
 
-func put(c *Conn, key string, size int, patience time.Duration) error {
+func put(c *Conn, key string, size int, timeout time.Duration) error {
 	request, reply := &pb.PutRequest{Key: []byte(key), Value: make([]byte, size)}, &pb.PutResponse{}
 	rand.Read(request.Value)
-	err := c.Invoke(pb.KV_Put_FullMethodName, request, reply, Options{Deadline: time.Now().Add(patience)})
+	err := c.Invoke(pb.KV_Put_FullMethodName, request, reply, Options{Deadline: time.Now().Add(timeout)})
 	if err == nil && !bytes.Equal(reply.PrevKv.GetValue(), request.Value) {
 		return errors.New("the answer is to another request")
 	}

@@ -86,7 +86,7 @@ func (d *Disk) spawn(start func() error, exited <-chan struct{}) error {
 }
 
 func (d *Disk) serve(listener int, exited <-chan struct{}) {
-	const patienceMillis = 200
+	const timeoutMillis = 200
 	var held sync.WaitGroup
 	defer held.Wait()
 	for {
@@ -96,7 +96,7 @@ func (d *Disk) serve(listener int, exited <-chan struct{}) {
 		default:
 		}
 		var asked notification
-		ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}, patienceMillis)
+		ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}, timeoutMillis)
 		if ready < 1 || ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&asked)) != 0 {
 			continue
 		}

@@ -21,7 +21,7 @@ var bugs = []bug{
 	},
 	{
 		"echo-without-readers", "protocol/replica/direct.go",
-		"upTo = min(upTo, r.echoed(reader.Node))",
+		"upTo = min(upTo, r.directlyAcked(reader.Node))",
 		"_ = reader",
 	},
 	{
@@ -56,7 +56,7 @@ var bugs = []bug{
 	},
 	{
 		"read-while-removed", "protocol/replica/read.go",
-		"still != me || !leases.Holds(me.Session, p.Copies)",
+		"still != me || !leases.Holds(me.Session, p.Replicas)",
 		"still != me && false",
 	},
 	{
@@ -67,13 +67,13 @@ var bugs = []bug{
 
 	// Transactions.
 	{
-		"apply-retry-twice", "protocol/group/ledger.go",
+		"apply-retry-twice", "protocol/group/txntable.go",
 		"s.writes = slices.Insert(s.writes, i, written{id.Seq, outcome})",
 		"s.writes = append(s.writes[i:i], written{id.Seq, outcome})",
 	},
 	{
 		"read-ignores-locks", "protocol/serve/read.go",
-		"case len(state.LocksAgainst(c.Footprint)) == 0:",
+		"case len(state.LocksAgainst(req.Footprint)) == 0:",
 		"case true:",
 	},
 	{
@@ -93,8 +93,8 @@ var bugs = []bug{
 	},
 	{
 		"last-vote-ignores-others", "protocol/group/request.go",
-		"vote.With(*p.Others)",
-		"vote.Outcome",
+		"record.With(*p.Others)",
+		"record.Outcome",
 	},
 	{
 		"timeout-means-not-applied", "protocol/txn/coordinator.go",
@@ -108,11 +108,11 @@ var bugs = []bug{
 	},
 	{
 		"snapshot-above-floor", "protocol/serve/read.go",
-		"case at > state.Revision && !state.LockedBy(own, c.Footprint.All):",
+		"case at > state.Closed && !state.LockedBy(own, req.Footprint.All):",
 		"case false:",
 	},
 	{
-		"collect-early", "protocol/host/sweeper.go",
+		"collect-early", "protocol/host/gc.go",
 		"w.newestAgo(w.retention)",
 		"w.newestAgo(w.retention * 3 / 4)",
 	},
@@ -124,14 +124,14 @@ var bugs = []bug{
 
 	// Splits and merges.
 	{
-		"split-drops-locks", "protocol/group/ledger.go",
+		"split-drops-locks", "protocol/group/txntable.go",
 		"if len(clipped.Keys) > 0 {",
 		"if len(clipped.Keys) > 0 && !vote.locked() {",
 	},
 	{
 		"frozen-group-reads", "protocol/serve/read.go",
-		"if !d.holds(c) || state.Frozen() {",
-		"if !d.holds(c) {",
+		"if !h.holds(req) || state.Frozen() {",
+		"if !h.holds(req) {",
 	},
 
 	// Changes of voters and replicas.
@@ -178,8 +178,8 @@ var bugs = []bug{
 		"h.background(func() {}",
 	},
 	{
-		"no-rollback-check", "protocol/liveness/marks.go",
-		"if packet.Boot.Start < peer.mark {",
+		"no-rollback-check", "protocol/liveness/synccounts.go",
+		"if packet.Boot.Start < peer.syncCount {",
 		"if false {",
 	},
 	{
@@ -221,11 +221,11 @@ var bugs = []bug{
 	},
 	{
 		"recover-keeps-the-floor", "protocol/host/recovery.go",
-		"state.Revision = max(state.Revision, order.Floor)",
-		"_ = order.Floor",
+		"state.Closed = max(state.Closed, order.Closed)",
+		"_ = order.Closed",
 	},
 	{
-		"recover-heeds-the-lost", "base/roster/fence.go",
+		"recover-heeds-the-lost", "base/membership/fence.go",
 		"return !listed || m.Standing == Removed",
 		"return !listed && m.ID != 0",
 	},

@@ -30,11 +30,11 @@ func Judge(m *model.Model) Worth {
 			a, b = b, a
 		}
 		plain := model.New(m.World, m.Bounds, model.Demand{Rates: a, Home: m.Demand.Home})
-		waits := make(model.Flows, len(a))
+		latencies := make(model.Flows, len(a))
 		bestA, bestB, together, quieter := math.Inf(1), math.Inf(1), math.Inf(1), 0.0
 		for _, choice := range choices {
-			plain.Predict(choice, waits)
-			costA, costB := a.Dot(waits), b.Dot(waits)
+			plain.Predict(choice, latencies)
+			costA, costB := a.Dot(latencies), b.Dot(latencies)
 			bestA, bestB = min(bestA, costA), min(bestB, costB)
 			if costA+costB < together {
 				together, quieter = costA+costB, costA

@@ -64,9 +64,9 @@ func (s scenario) run(rule rule, seed uint64) outcome {
 			next = rule(Step{Model: m, Current: current, Counts: counts, Elapsed: tick, Cost: cost})
 		}
 		if second >= s.warmUp {
-			waits := make(model.Flows, 5)
-			m.Predict(pipeline[0], waits)
-			waited += counts.Dot(waits) + cost(next)
+			latencies := make(model.Flows, 5)
+			m.Predict(pipeline[0], latencies)
+			waited += counts.Dot(latencies) + cost(next)
 			count += counts.Total().Sum()
 			if next != current {
 				result.switches++

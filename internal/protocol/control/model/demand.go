@@ -35,8 +35,8 @@ type Mix struct {
 func (m Mix) Sum() float64 { return m.Reads + m.Writes + m.Shared }
 
 // Dot returns the total wait of m's operations.
-func (m Mix) Dot(waits Mix) float64 {
-	return m.Reads*waits.Reads + m.Writes*waits.Writes + m.Shared*waits.Shared
+func (m Mix) Dot(latencies Mix) float64 {
+	return m.Reads*latencies.Reads + m.Writes*latencies.Writes + m.Shared*latencies.Shared
 }
 
 // Plus returns m and some multiple of other.
@@ -62,18 +62,18 @@ func (f Flows) Total() Mix {
 }
 
 // Dot returns the total wait of f's operations.
-func (f Flows) Dot(waits Flows) float64 {
+func (f Flows) Dot(latencies Flows) float64 {
 	total := 0.0
 	for site, mix := range f {
-		total += mix.Dot(waits[site])
+		total += mix.Dot(latencies[site])
 	}
 	return total
 }
 
 // Mean returns the mean wait of f's operations, or zero if there are none.
-func (f Flows) Mean(waits Flows) float64 {
+func (f Flows) Mean(latencies Flows) float64 {
 	if count := f.Total().Sum(); count > 0 {
-		return f.Dot(waits) / count
+		return f.Dot(latencies) / count
 	}
 	return 0
 }

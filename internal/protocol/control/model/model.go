@@ -27,26 +27,26 @@ func New(world *World, bounds Bounds, demand Demand) *Model {
 }
 
 // Predict fills in the wait of each kind of operation from each site.
-func (m *Model) Predict(c Choice, waits Flows) {
+func (m *Model) Predict(c Choice, latencies Flows) {
 	readers := m.Readers(c)
 	window := m.stable(c.Leader, c.Leader, c.Protocol, readers)
-	for site := range waits {
+	for site := range latencies {
 		write := m.write(site, c.Leader, c.Protocol, readers)
-		wait := Mix{Reads: m.read(site, c.Leader, readers, window), Writes: write, Shared: write}
+		latency := Mix{Reads: m.read(site, c.Leader, readers, window), Writes: write, Shared: write}
 		local := processing(m.World.Queues[site].Busy)
-		wait = wait.Plus(1, m.Demand.Extra).Plus(local, Mix{1, 1, 1})
-		waits[site] = Mix{max(wait.Reads, 0), max(wait.Writes, 0), max(wait.Shared, 0)}
+		latency = latency.Plus(1, m.Demand.Extra).Plus(local, Mix{1, 1, 1})
+		latencies[site] = Mix{max(latency.Reads, 0), max(latency.Writes, 0), max(latency.Shared, 0)}
 		if m.sharing != nil {
-			waits[site] = waits[site].Plus(1, m.discord(site, readers, waits[site]))
+			latencies[site] = latencies[site].Plus(1, m.discord(site, readers, latencies[site]))
 		}
 	}
 }
 
 // Mean returns the mean wait of the group's operations, or zero if there are none.
 func (m *Model) Mean(c Choice) float64 {
-	waits := make(Flows, len(m.Demand.Rates))
-	m.Predict(c, waits)
-	return m.Demand.Rates.Mean(waits)
+	latencies := make(Flows, len(m.Demand.Rates))
+	m.Predict(c, latencies)
+	return m.Demand.Rates.Mean(latencies)
 }
 
 // Readers returns the sites that read by themselves under a choice.
@@ -69,11 +69,11 @@ func (m *Model) write(site, leader int, protocol plan.Protocol, readers Sites) f
 	if leader != m.Demand.Home {
 		busy += m.Demand.Load // the leader's node as it would be after the switch
 	}
-	wait := m.World.Trip(site, leader)/2 + m.stable(site, leader, protocol, readers) + 2*processing(busy)
+	latency := m.World.Trip(site, leader)/2 + m.stable(site, leader, protocol, readers) + 2*processing(busy)
 	if site != leader {
-		wait += m.World.Queues[site].Backlog // its value crosses the same full link as the entries do
+		latency += m.World.Queues[site].Backlog // its value crosses the same full link as the entries do
 	}
-	return wait
+	return latency
 }
 
 // stable is the time from a leader's proposing an entry until a site knows that it is stable: that

@@ -74,11 +74,11 @@ func TestReadsOfAKeyThatIsAlwaysBeingWrittenAreHeld(t *testing.T) {
 		{modeltest.From(modeltest.Genoa, busy), 0, 95}, // the leader knows first, so newark asks it
 		{modeltest.Everywhere(busy), 150, 150},
 	} {
-		waits, demand := make(model.Flows, 5), model.Demand{Rates: test.rates, Heat: model.Heat{Reads: 1, Writes: 1}}
+		latencies, demand := make(model.Flows, 5), model.Demand{Rates: test.rates, Heat: model.Heat{Reads: 1, Writes: 1}}
 		m := model.New(modeltest.FiveRegions(), modeltest.Bounds(), demand)
-		m.Predict(model.Choice{Protocol: plan.Rowaa, Leader: modeltest.Genoa}, waits)
-		if math.Abs(waits[modeltest.Genoa].Reads-test.leader)+math.Abs(waits[modeltest.Newark].Reads-test.newark) > 0.1 {
-			t.Errorf("the waits are %+v", waits)
+		m.Predict(model.Choice{Protocol: plan.Rowaa, Leader: modeltest.Genoa}, latencies)
+		if math.Abs(latencies[modeltest.Genoa].Reads-test.leader)+math.Abs(latencies[modeltest.Newark].Reads-test.newark) > 0.1 {
+			t.Errorf("the waits are %+v", latencies)
 		}
 	}
 }

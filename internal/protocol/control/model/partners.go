@@ -19,8 +19,8 @@ type sharing struct {
 
 type partner struct {
 	Partner
-	readers Sites
-	waits   Flows
+	readers   Sites
+	latencies Flows
 }
 
 // Among returns the model of a group some of whose requests wait for other groups too: its Shared writes, and
@@ -39,9 +39,9 @@ func (m *Model) Among(partners []Partner, sharedReads []float64) *Model {
 			s.partners[i].Weight += p.Weight
 			continue
 		}
-		waits := make(Flows, len(m.World.Names))
-		m.Predict(p.Choice, waits)
-		s.partners = append(s.partners, partner{p, m.Readers(p.Choice), waits})
+		latencies := make(Flows, len(m.World.Names))
+		m.Predict(p.Choice, latencies)
+		s.partners = append(s.partners, partner{p, m.Readers(p.Choice), latencies})
 	}
 	among := *m
 	among.sharing = s
@@ -51,7 +51,7 @@ func (m *Model) Among(partners []Partner, sharedReads []float64) *Model {
 // discord returns what a site's requests lose by the differences between a plan and the partners'.
 func (m *Model) discord(site int, readers Sites, own Mix) (loss Mix) {
 	for _, p := range m.sharing.partners {
-		theirs := p.waits[site]
+		theirs := p.latencies[site]
 		loss.Shared += p.Weight * math.Abs(own.Shared-theirs.Shared)
 		if share := m.sharing.reads[site]; share > 0 {
 			both := m.readBoth(site, readers&p.readers, max(own.Reads, theirs.Reads))

@@ -203,12 +203,12 @@ func (t *Tally) Arrive(op Op) {
 
 // Finish counts an operation's wait. It returns a sample for the caller to Describe, or nil if
 // this operation is not sampled, as nearly all of a busy group's are not.
-func (t *Tally) Finish(op Op, wait time.Duration, random *rand.Rand) *Sample {
+func (t *Tally) Finish(op Op, latency time.Duration, random *rand.Rand) *Sample {
 	mix := op.mix()
 	t.events++
 	t.counts.Finished = t.counts.Finished.Plus(1, mix)
-	t.counts.Waited = t.counts.Waited.Plus(Millis(wait), mix)
-	t.longest = max(t.longest, wait)
+	t.counts.Waited = t.counts.Waited.Plus(Millis(latency), mix)
+	t.longest = max(t.longest, latency)
 
 	r := &t.reads
 	if op.Write {

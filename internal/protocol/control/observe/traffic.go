@@ -321,8 +321,8 @@ func Sum(counts []Counts) Counts {
 	return sum
 }
 
-// MeanWait returns the mean wait of the operations that finished, or zero if none did.
-func (c Counts) MeanWait() float64 {
+// MeanLatency returns the mean wait of the operations that finished, or zero if none did.
+func (c Counts) MeanLatency() float64 {
 	if c.Finished.Sum() == 0 {
 		return 0
 	}

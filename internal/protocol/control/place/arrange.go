@@ -9,8 +9,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 )
 
-// fewestCopies is how many copies a group has, if there are that many nodes.
-const fewestCopies = 3
+// fewestReplicas is how many copies a group has, if there are that many nodes.
+const fewestReplicas = 3
 
 // Condition is what a leader knows of a node, as the holder of a copy of its group.
 type Condition uint8
@@ -42,7 +42,7 @@ func (m *Map) Bounds(g *Group, swamped model.Sites) model.Bounds {
 			b.Protocols = append(b.Protocols, protocol)
 		}
 	}
-	for _, node := range g.Plan.Copies {
+	for _, node := range g.Plan.Replicas {
 		site, condition := m.SitesOf(plan.Nodes{node})&b.Sites, g.Condition(node)
 		if node != g.Leader && (condition >= Down || site&swamped != 0) {
 			continue
@@ -111,7 +111,7 @@ func (m *Map) Arrange(g *Group, c model.Choice, world *model.World, swamped mode
 	for site := range a.sites.All() {
 		a.staff(site, wanted[site])
 	}
-	a.layout.Copies = plan.NewNodes(a.layout.Copies...)
+	a.layout.Replicas = plan.NewNodes(a.layout.Replicas...)
 	a.layout.Leader = a.leader()
 	if a.fewVote() && (a.sites.Len() > 2 || a.local()) {
 		a.layout.Voters = a.nearestVoters(world, swamped)
@@ -136,7 +136,7 @@ func (a *arrangement) local() bool {
 func (a *arrangement) votesPerSite() int {
 	switch sites := a.sites.Len(); {
 	case sites == 1:
-		return fewestCopies
+		return fewestReplicas
 	case sites == 2 && a.need.Sites == 1:
 		return a.need.Voters - 1
 	case sites == 2:
@@ -151,13 +151,13 @@ func (a *arrangement) wanted() []int {
 	for site := range a.sites.All() {
 		wanted[site] = a.votesPerSite()
 		if a.local() && site == a.choice.Leader {
-			wanted[site] = fewestCopies
+			wanted[site] = fewestReplicas
 		}
 		wanted[site] = min(wanted[site], len(a.rows[site]))
 		total += wanted[site]
 	}
-	if pilot := a.Pilot(a.sites); total < fewestCopies {
-		wanted[pilot] = min(wanted[pilot]+fewestCopies-total, len(a.rows[pilot]))
+	if pilot := a.Pilot(a.sites); total < fewestReplicas {
+		wanted[pilot] = min(wanted[pilot]+fewestReplicas-total, len(a.rows[pilot]))
 	}
 	return wanted
 }
@@ -195,7 +195,7 @@ func (a *arrangement) staff(site, wanted int) {
 	}
 	slices.SortStableFunc(serving, a.byMerit)
 	a.serving[site] = serving
-	a.layout.Copies = slices.Concat(a.layout.Copies, staying, serving)
+	a.layout.Replicas = slices.Concat(a.layout.Replicas, staying, serving)
 }
 
 // established reports whether a copy can take on roles without delay.
@@ -206,7 +206,7 @@ func (a *arrangement) established(node plan.NodeID) bool {
 
 // held returns the site's nodes that have or are getting a copy, best first.
 func (a *arrangement) held(site int) []plan.NodeID {
-	nodes := slices.Clone(a.group.Plan.Goal.Copies)
+	nodes := slices.Clone(a.group.Plan.Goal.Replicas)
 	for _, move := range a.group.Moves {
 		nodes = nodes.With(move.To)
 	}
@@ -241,7 +241,7 @@ func (a *arrangement) byMerit(x, y plan.NodeID) int {
 // The group's number picks the side, so that a lost node's copies go to both its neighbours.
 func (a *arrangement) recruit(site int, taken []plan.NodeID) plan.NodeID {
 	row := a.rows[site]
-	place := a.opposite(a.marker(a.group.Plan.Goal.Copies), site, a.group.ID)
+	place := a.opposite(a.marker(a.group.Plan.Goal.Replicas), site, a.group.ID)
 	side := 1 - 2*int(scatter(uint64(a.group.ID))>>40&1)
 	for distance := range len(row)/2 + 1 {
 		for _, rank := range []int{place + side*distance, place - side*distance} {
@@ -264,7 +264,7 @@ func (a *arrangement) leader() plan.NodeID {
 	if len(serving) > 0 && a.group.Condition(serving[0]) < Down {
 		return serving[0]
 	}
-	a.layout.Copies = a.layout.Copies.With(a.group.Leader) // nobody there can take over yet
+	a.layout.Replicas = a.layout.Replicas.With(a.group.Leader) // nobody there can take over yet
 	return a.group.Leader
 }
 
@@ -296,7 +296,7 @@ func (a *arrangement) holdsUp(node plan.NodeID) bool {
 	if p.Voters.Has(node) || condition == Ready {
 		return false
 	}
-	leftOut := p.Goal.Protocol == a.choice.Protocol && p.Goal.Copies.Has(node) && !p.Goal.Voters.Has(node)
+	leftOut := p.Goal.Protocol == a.choice.Protocol && p.Goal.Replicas.Has(node) && !p.Goal.Voters.Has(node)
 	return condition >= Down || a.group.Stalled || leftOut
 }
 
@@ -325,7 +325,7 @@ func (a *arrangement) nearestVoters(world *model.World, swamped model.Sites) pla
 		if site != home {
 			backups = append(backups, a.voting(site, a.votesPerSite())...)
 		} else if a.local() {
-			backups = append(backups, a.voting(site, fewestCopies)[1:]...)
+			backups = append(backups, a.voting(site, fewestReplicas)[1:]...)
 		}
 	}
 	slices.SortStableFunc(backups, func(x, y plan.NodeID) int { return cmp.Compare(distance(x), distance(y)) })

@@ -11,18 +11,18 @@ import (
 
 // A Load is what some copies ask of their node.
 type Load struct {
-	Copies  float64 // a leader counts as more than one
-	Leaders float64
-	Work    float64 // each second, in units of a local read
-	Bytes   float64
+	Replicas float64 // a leader counts as more than one
+	Leaders  float64
+	Work     float64 // each second, in units of a local read
+	Bytes    float64
 }
 
 // Idle reports whether the copies have so little work that only their number matters.
-func (l Load) Idle() bool { return l.Work < idleWork*l.Copies }
+func (l Load) Idle() bool { return l.Work < idleWork*l.Replicas }
 
 // Plus returns l and some multiple of other.
 func (l Load) Plus(times float64, other Load) Load {
-	l.Copies += times * other.Copies
+	l.Replicas += times * other.Replicas
 	l.Leaders += times * other.Leaders
 	l.Work += times * other.Work
 	l.Bytes += times * other.Bytes
@@ -31,7 +31,7 @@ func (l Load) Plus(times float64, other Load) Load {
 
 // Code implements codec.Value.
 func (l *Load) Code(c *codec.Coder) {
-	codec.Float(c, &l.Copies)
+	codec.Float(c, &l.Replicas)
 	codec.Float(c, &l.Leaders)
 	codec.Float(c, &l.Work)
 	codec.Float(c, &l.Bytes)
@@ -39,11 +39,11 @@ func (l *Load) Code(c *codec.Coder) {
 
 // A Holding is a copy that its node could give up.
 type Holding struct {
-	Group   plan.GroupID
-	Copies  plan.Nodes // all the group's
-	Load    Load
-	Leading Load // the part of Load that passes with the leadership; zero unless this copy leads
-	Recent  bool // it has only just been moved here
+	Group    plan.GroupID
+	Replicas plan.Nodes // all the group's
+	Load     Load
+	Leading  Load // the part of Load that passes with the leadership; zero unless this copy leads
+	Recent   bool // it has only just been moved here
 }
 
 // A Giver is a node that may have too much.
@@ -65,9 +65,9 @@ type Neighbour struct {
 	Disk Disk
 }
 
-// A Gift is a copy that a node should give to a neighbour, or only its leadership, if the
+// A Offload is a copy that a node should give to a neighbour, or only its leadership, if the
 // neighbour has a copy too.
-type Gift struct {
+type Offload struct {
 	Group   plan.GroupID
 	To      plan.NodeID
 	Load    Load
@@ -102,22 +102,22 @@ const (
 // Work is evened out with the busiest copies. Then their number is, with the idlest, since that is
 // where tonight's work will be; and then their bytes, if those are far out. None is made up for with
 // another, and bulk.go keeps each from undoing the others.
-func (m *Map) Shed(giver Giver, neighbours []Neighbour) []Gift {
+func (m *Map) Shed(giver Giver, neighbours []Neighbour) []Offload {
 	s := &shedding{Map: m, Giver: giver, neighbours: slices.Clone(neighbours), mean: giver.Load}
 	for _, n := range neighbours {
 		s.mean = s.mean.Plus(1, n.Load)
 	}
-	if len(neighbours) == 0 || s.mean.Copies <= 0 {
+	if len(neighbours) == 0 || s.mean.Replicas <= 0 {
 		return nil
 	}
 	s.mean = Load{}.Plus(1/float64(len(neighbours)+1), s.mean)
 	s.evenWork()
-	for i := range s.gifts {
-		s.gifts[i].ForWork = true
+	for i := range s.offloads {
+		s.offloads[i].ForWork = true
 	}
-	s.evenCopies()
+	s.evenReplicas()
 	s.evenBytes()
-	return s.gifts
+	return s.offloads
 }
 
 // A shedding is a giver and its neighbours, as they will be once the gifts so far are made.
@@ -127,40 +127,40 @@ type shedding struct {
 	neighbours []Neighbour
 	mean       Load
 	left       []Holding // nil until wanted
-	gifts      []Gift
+	offloads   []Offload
 }
 
 func (s *shedding) evenWork() {
 	work := func(l Load) float64 { return l.Work }
-	typical := s.Load.Work / max(s.Load.Copies, 1)
-	s.even(work, leastGap, -1, func(g Gift, to Load) bool {
+	typical := s.Load.Work / max(s.Load.Replicas, 1)
+	s.even(work, leastGap, -1, func(g Offload, to Load) bool {
 		gap := s.Load.Work - to.Work
 		worthwhile := g.Load.Work > max(typical/2, gap/mostMoves) && gap > gapPerMiB*float64(g.Bytes>>20)
 		return worthwhile && s.pays(g) && s.spares(g)
 	})
 }
 
-func (s *shedding) evenCopies() {
-	copies := func(l Load) float64 { return l.Copies }
+func (s *shedding) evenReplicas() {
+	replicas := func(l Load) float64 { return l.Replicas }
 	least := 0.0
 	if s.Busy {
-		least = (overrun - 1) * s.mean.Copies
+		least = (overrun - 1) * s.mean.Replicas
 	}
-	light := func(g Gift, to Load) bool { return s.light(g, to) && to.Bytes+g.Load.Bytes <= s.Load.Bytes+fewBytes }
+	light := func(g Offload, to Load) bool { return s.light(g, to) && to.Bytes+g.Load.Bytes <= s.Load.Bytes+fewBytes }
 	// Of the copies that would do, the first to go are those that leave the leaders even too.
 	spare := func(to Load) bool { return s.Load.Leaders > s.mean.Leaders+0.5 && s.Load.Leaders > to.Leaders+1 }
-	s.even(copies, least, +1, func(g Gift, to Load) bool { return light(g, to) && g.Load.Leaders > 0 && spare(to) })
-	s.even(copies, least, +1, func(g Gift, to Load) bool { return light(g, to) && g.Load.Leaders == 0 })
-	s.even(copies, least, +1, light)
+	s.even(replicas, least, +1, func(g Offload, to Load) bool { return light(g, to) && g.Load.Leaders > 0 && spare(to) })
+	s.even(replicas, least, +1, func(g Offload, to Load) bool { return light(g, to) && g.Load.Leaders == 0 })
+	s.even(replicas, least, +1, light)
 }
 
 // light reports whether a gift leaves its receiver with no reason to give work back.
-func (s *shedding) light(g Gift, to Load) bool {
+func (s *shedding) light(g Offload, to Load) bool {
 	gap := to.Work - s.Load.Work + 2*g.Load.Work
 	return g.Load.Work < idleWork || gap < max(leastGap, s.tolerance()*s.mean.Work)
 }
 
-func (s *shedding) steady() bool { return s.Load.Idle() || s.Load.Copies >= fineGrained }
+func (s *shedding) steady() bool { return s.Load.Idle() || s.Load.Replicas >= fineGrained }
 
 func (s *shedding) tolerance() float64 {
 	if s.steady() || s.Giving {
@@ -171,7 +171,7 @@ func (s *shedding) tolerance() float64 {
 
 // even makes the gifts that narrow the gaps in one measure, taking the holdings in rising (+1) or
 // falling (-1) order of work.
-func (s *shedding) even(measure func(Load) float64, least float64, order int, helps func(Gift, Load) bool) {
+func (s *shedding) even(measure func(Load) float64, least float64, order int, helps func(Offload, Load) bool) {
 	poorer := func(a, b Neighbour) int { return cmp.Compare(measure(a.Load), measure(b.Load)) }
 	mean, widest := measure(s.mean), measure(s.Load)-measure(slices.MinFunc(s.neighbours, poorer).Load)
 	least = max(least, s.tolerance()*mean)
@@ -195,10 +195,10 @@ func (s *shedding) even(measure func(Load) float64, least float64, order int, he
 			if gap <= least {
 				break
 			}
-			gift, ok := s.gift(s.Node, h, n.Node)
-			weight := measure(gift.Load)
-			if ok && weight <= 0.7*gap && weight <= 2*(own-keep) && s.fits(gift, n) && helps(gift, n.Load) {
-				s.give(gift, &s.neighbours[i])
+			offload, ok := s.offload(s.Node, h, n.Node)
+			weight := measure(offload.Load)
+			if ok && weight <= 0.7*gap && weight <= 2*(own-keep) && s.fits(offload, n) && helps(offload, n.Load) {
+				s.give(offload, &s.neighbours[i])
 				return true
 			}
 		}
@@ -206,17 +206,17 @@ func (s *shedding) even(measure func(Load) float64, least float64, order int, he
 	})
 }
 
-func (s *shedding) give(g Gift, to *Neighbour) {
-	s.gifts, s.Budget = append(s.gifts, g), s.Budget-g.Bytes
+func (s *shedding) give(g Offload, to *Neighbour) {
+	s.offloads, s.Budget = append(s.offloads, g), s.Budget-g.Bytes
 	s.Load, s.Disk = s.Load.Plus(-1, g.Load), s.Disk.After(-g.Load.Bytes)
 	to.Load, to.Disk = to.Load.Plus(1, g.Load), to.Disk.After(g.Load.Bytes)
 }
 
-func (m *Map) gift(self plan.NodeID, h Holding, to plan.NodeID) (Gift, bool) {
-	if h.Copies.Has(to) {
-		return Gift{Group: h.Group, To: to, Load: h.Leading, Bytes: leastMove}, h.Leading.Copies > 0
+func (m *Map) offload(self plan.NodeID, h Holding, to plan.NodeID) (Offload, bool) {
+	if h.Replicas.Has(to) {
+		return Offload{Group: h.Group, To: to, Load: h.Leading, Bytes: leastMove}, h.Leading.Replicas > 0
 	}
-	marker := m.marker(h.Copies)
-	gift := Gift{Group: h.Group, To: to, Load: h.Load, Bytes: max(int64(h.Load.Bytes), leastMove)}
-	return gift, marker == self || m.near(marker, to, h.Group) || !m.near(marker, self, h.Group)
+	marker := m.marker(h.Replicas)
+	offload := Offload{Group: h.Group, To: to, Load: h.Load, Bytes: max(int64(h.Load.Bytes), leastMove)}
+	return offload, marker == self || m.near(marker, to, h.Group) || !m.near(marker, self, h.Group)
 }

@@ -15,7 +15,7 @@ const (
 	// work until it has less than the second. One with more than the third gives bytes away.
 	ceiling, floor, heavy = 1.2, 0.75, 1.35
 	// Differences of so few are never in the way.
-	fewBytes, fewCopies = 256 << 20, 3
+	fewBytes, fewReplicas = 256 << 20, 3
 	// A copy that does this share of its node's work may go however little that node has left.
 	hot = 1.0 / 8
 
@@ -47,28 +47,28 @@ func (d Disk) cramped(l Load) bool { return d.Known && d.Free < l.Bytes/4 }
 func (d Disk) full() bool { return d.Known && d.Free < 0 }
 
 // fits reports whether the giver's budget and the receiver have room for a gift.
-func (s *shedding) fits(g Gift, to Neighbour) bool {
+func (s *shedding) fits(g Offload, to Neighbour) bool {
 	if g.Bytes > s.Budget && s.Budget != MoveBudget {
 		return false
 	}
-	if g.Load.Copies < 1 { // only the leadership
+	if g.Load.Replicas < 1 { // only the leadership
 		return true
 	}
 	after := to.Load.Plus(1, g.Load)
-	share := after.Copies <= ceiling*s.mean.Copies+fewCopies && after.Bytes <= ceiling*s.mean.Bytes+fewBytes
+	share := after.Replicas <= ceiling*s.mean.Replicas+fewReplicas && after.Bytes <= ceiling*s.mean.Bytes+fewBytes
 	return to.Disk.After(g.Load.Bytes).roomy(after) && (share || s.Disk.cramped(s.Load))
 }
 
 // pays reports whether the work that a gift takes away is worth its snapshots.
-func (s *shedding) pays(g Gift) bool {
+func (s *shedding) pays(g Offload) bool {
 	worth := max(leastWorth, worthPerSecond*s.Steady.Seconds())
 	return g.Load.Bytes*s.Load.Work <= worth*g.Load.Work
 }
 
 // spares reports whether the giver is left with its share of copies, as far as work allows.
-func (s *shedding) spares(g Gift) bool {
-	left := s.Load.Copies - g.Load.Copies
-	return g.Load.Copies < 1 || left >= floor*s.mean.Copies-fewCopies || g.Load.Work >= hot*s.Load.Work
+func (s *shedding) spares(g Offload) bool {
+	left := s.Load.Replicas - g.Load.Replicas
+	return g.Load.Replicas < 1 || left >= floor*s.mean.Replicas-fewReplicas || g.Load.Work >= hot*s.Load.Work
 }
 
 // evenBytes gives away the largest copies, for as long as the node has far too many bytes.
@@ -88,10 +88,10 @@ func (s *shedding) evenBytes() {
 		}
 		slices.SortStableFunc(s.neighbours, func(a, b Neighbour) int { return cmp.Compare(a.Load.Bytes, b.Load.Bytes) })
 		for i, n := range s.neighbours {
-			gift, ok := s.gift(s.Node, h, n.Node)
-			welcome := s.Disk.cramped(s.Load) || s.light(gift, n.Load)
-			if ok && gift.Load.Bytes > 0 && welcome && s.fits(gift, n) {
-				s.give(gift, &s.neighbours[i])
+			offload, ok := s.offload(s.Node, h, n.Node)
+			welcome := s.Disk.cramped(s.Load) || s.light(offload, n.Load)
+			if ok && offload.Load.Bytes > 0 && welcome && s.fits(offload, n) {
+				s.give(offload, &s.neighbours[i])
 				break
 			}
 		}

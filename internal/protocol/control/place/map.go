@@ -9,9 +9,9 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
-	"github.com/shapeshift-kv/shapeshift/internal/base/roster"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 )
 
@@ -29,11 +29,11 @@ type Map struct {
 type seat struct {
 	site     int
 	rank     int // in the site's row; -1 unless the node is active
-	standing roster.Standing
+	standing membership.Standing
 }
 
 // NewMap arranges a roster.
-func NewMap(r *roster.Roster) *Map {
+func NewMap(r *membership.View) *Map {
 	sites := r.Sites()
 	m := &Map{Sites: sites[:min(len(sites), model.MaxSites)], seats: make(map[plan.NodeID]seat)}
 	m.nodes = r.Census()
@@ -43,7 +43,7 @@ func NewMap(r *roster.Roster) *Map {
 	m.rows = make([][]plan.NodeID, len(m.Sites))
 	for site, name := range m.Sites {
 		for _, member := range r.Row(name) {
-			if member.Standing == roster.Active {
+			if member.Standing == membership.Active {
 				m.seats[member.ID] = seat{site: site, rank: len(m.rows[site]), standing: member.Standing}
 				m.rows[site] = append(m.rows[site], member.ID)
 			}
@@ -92,7 +92,7 @@ func (m *Map) Active(node plan.NodeID) bool {
 // member reports whether a node is active or draining.
 func (m *Map) member(node plan.NodeID) bool {
 	s, known := m.seats[node]
-	return known && s.standing != roster.Removed
+	return known && s.standing != membership.Removed
 }
 
 // Nodes returns how many nodes are active.
@@ -145,8 +145,8 @@ func (m *Map) Neighbours(node plan.NodeID) plan.Nodes {
 }
 
 // marker returns the copy that marks a group's place, or zero if no copy is on an active node.
-func (m *Map) marker(copies plan.Nodes) plan.NodeID {
-	active := slices.DeleteFunc(slices.Clone(copies), func(node plan.NodeID) bool { return !m.Active(node) })
+func (m *Map) marker(replicas plan.Nodes) plan.NodeID {
+	active := slices.DeleteFunc(slices.Clone(replicas), func(node plan.NodeID) bool { return !m.Active(node) })
 	pilot := m.Pilot(m.SitesOf(active))
 	for _, node := range active {
 		if m.Site(node) == pilot {

@@ -29,13 +29,13 @@ func (moves Moves) leaves(node plan.NodeID) bool {
 // reach. If together is set they follow anyway, and by as many places if they can: what evens out one
 // row then evens out all, and nodes that share all their groups send fewer, fuller packets.
 func (m *Map) Start(g *Group, move Move, together bool) Moves {
-	copies, moves := g.Plan.Goal.Copies, slices.Clone(g.Moves)
-	valid := copies.Has(move.From) && m.Site(move.From) == m.Site(move.To)
-	if !valid || !m.add(&moves, g, move) || move.From != m.marker(copies) {
+	replicas, moves := g.Plan.Goal.Replicas, slices.Clone(g.Moves)
+	valid := replicas.Has(move.From) && m.Site(move.From) == m.Site(move.To)
+	if !valid || !m.add(&moves, g, move) || move.From != m.marker(replicas) {
 		return moves
 	}
 	pilot, places := m.Site(move.To), m.seats[move.To].rank-m.seats[move.From].rank
-	for _, node := range copies {
+	for _, node := range replicas {
 		if site := m.Site(node); site != pilot && m.Active(node) {
 			to, row := node, m.rows[site]
 			if together && len(row) == len(m.rows[pilot]) {
@@ -52,12 +52,12 @@ func (m *Map) Start(g *Group, move Move, together bool) Moves {
 
 // Gather returns the moves that bring back the copies that are out of reach, as the rows grow.
 func (m *Map) Gather(g *Group) (moves Moves) {
-	copies := g.Plan.Goal.Copies
-	marker := m.marker(copies)
-	if marker == 0 || m.SitesOf(copies).Len() < len(copies) {
+	replicas := g.Plan.Goal.Replicas
+	marker := m.marker(replicas)
+	if marker == 0 || m.SitesOf(replicas).Len() < len(replicas) {
 		return nil // several in one site cannot all be in one place
 	}
-	for _, node := range copies {
+	for _, node := range replicas {
 		if site := m.Site(node); m.Active(node) && !m.near(marker, node, g.ID) {
 			m.follow(&moves, g, Move{From: node, To: m.rows[site][m.opposite(marker, site, g.ID)]})
 		}
@@ -76,7 +76,7 @@ func (m *Map) follow(moves *Moves, g *Group, move Move) {
 func (m *Map) add(moves *Moves, g *Group, move Move) bool {
 	site := m.Site(move.From)
 	busy := slices.ContainsFunc(*moves, func(other Move) bool { return m.Site(other.From) == site })
-	if busy || g.Plan.Goal.Copies.Has(move.To) || !m.Active(move.To) || g.Condition(move.To) >= Down {
+	if busy || g.Plan.Goal.Replicas.Has(move.To) || !m.Active(move.To) || g.Condition(move.To) >= Down {
 		return false
 	}
 	*moves = append(*moves, move)

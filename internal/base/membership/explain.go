@@ -1,0 +1,42 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// Names returns some nodes' names, sorted. A removed node is marked, since its name may be in use again.
+func (r *View) Names(nodes plan.Nodes) []string {
+	names := make([]string, len(nodes))
+	for i, id := range nodes {
+		switch m, found := r.Member(id); {
+		case !found:
+			names[i] = fmt.Sprintf("#%d", id)
+		case m.Standing == Removed:
+			names[i] = fmt.Sprintf("%s (removed ID %d)", m.Name, id)
+		default:
+			names[i] = m.Name
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// Explain says to an operator why a replica waits, and for whom.
+func (r *View) Explain(b plan.Blocker) string {
+	const most = 12
+	awaited := r.Names(b.Nodes)
+	for _, site := range b.Sites {
+		awaited = append(awaited, "site "+string(site))
+	}
+	if len(awaited) == 0 {
+		return b.Kind.Text()
+	}
+	if len(awaited) > most {
+		awaited = append(awaited[:most], fmt.Sprintf("and %d more", len(awaited)-most))
+	}
+	return b.Kind.Text() + "; waiting for " + strings.Join(awaited, ", ")
+}

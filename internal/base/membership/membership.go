@@ -1,0 +1,156 @@
+// Package membership is what every node knows of the whole cluster: its members, policies and holds.
+//
+// The truth is kept in the system group. Each node holds a copy, which spreads by gossip and may
+// be stale, so no safety argument depends on it, and requests are served while that group is down.
+package membership
+
+import (
+	"cmp"
+	"hash/fnv"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+)
+
+// Standing says what a member is to be used for.
+type Standing uint8
+
+// The standings.
+const (
+	Active   Standing = iota
+	Draining          // its copies are to be moved to other nodes
+	Removed           // it is gone for good: taken out, or come back under another ID
+)
+
+// A Member is a node of the cluster.
+type Member struct {
+	ID                  plan.NodeID
+	Name                string
+	Site                plan.Site
+	Peer, Client, Admin string // addresses
+	Standing            Standing
+}
+
+// Code implements codec.Value.
+func (m *Member) Code(c *codec.Coder) {
+	codec.Uint(c, &m.ID)
+	codec.String(c, &m.Name)
+	codec.String(c, &m.Site)
+	codec.String(c, &m.Peer)
+	codec.String(c, &m.Client)
+	codec.String(c, &m.Admin)
+	codec.Uint(c, &m.Standing)
+}
+
+// A GCPin asks every node to keep what reads at a revision need, however old it grows.
+type GCPin struct {
+	ID       uint64
+	Revision kv.Revision
+	Until    kv.Revision // a reading of the clock, so that a holder that dies does not hold for ever
+}
+
+// Code implements codec.Value.
+func (h *GCPin) Code(c *codec.Coder) {
+	codec.Uint(c, &h.ID)
+	codec.Int(c, &h.Revision)
+	codec.Int(c, &h.Until)
+}
+
+// A View is never modified once made.
+type View struct {
+	Revision kv.Revision // of the last change that it includes
+	Members  []Member    // in order of ID, removed ones too
+	Policies policy.Table
+	GCPins   []GCPin
+	Fenced   plan.Nodes // those that a recovery has given up; all are Removed
+}
+
+// Unheld lowers a horizon to the oldest revision that is held at a reading of the clock.
+func (r *View) Unheld(gcThreshold, reading kv.Revision) kv.Revision {
+	for _, h := range r.GCPins {
+		if h.Until > reading {
+			gcThreshold = min(gcThreshold, h.Revision)
+		}
+	}
+	return gcThreshold
+}
+
+// Member returns the member with that ID.
+func (r *View) Member(id plan.NodeID) (Member, bool) {
+	i, found := slices.BinarySearchFunc(r.Members, id, func(m Member, id plan.NodeID) int {
+		return int(m.ID) - int(id)
+	})
+	if !found {
+		return Member{}, false
+	}
+	return r.Members[i], true
+}
+
+// SiteOf returns a node's site, or "" if the node is unknown.
+func (r *View) SiteOf(id plan.NodeID) plan.Site {
+	m, _ := r.Member(id)
+	return m.Site
+}
+
+// Sites returns, in order, the sites that have a member which has not been removed.
+func (r *View) Sites() []plan.Site {
+	var sites []plan.Site
+	for _, m := range r.Members {
+		if m.Standing != Removed && !slices.Contains(sites, m.Site) {
+			sites = append(sites, m.Site)
+		}
+	}
+	slices.Sort(sites)
+	return sites
+}
+
+// Census counts the active members of each site. Policies are judged by these counts.
+func (r *View) Census() map[plan.Site]int {
+	nodes := make(map[plan.Site]int)
+	for _, m := range r.Members {
+		if m.Standing == Active {
+			nodes[m.Site]++
+		}
+	}
+	return nodes
+}
+
+// In returns the members of a site that have not been removed.
+func (r *View) In(site plan.Site) plan.Nodes {
+	var nodes plan.Nodes
+	for _, m := range r.Members {
+		if m.Site == site && m.Standing != Removed {
+			nodes = append(nodes, m.ID)
+		}
+	}
+	return nodes
+}
+
+// Row returns a site's members that have not been removed, in the order of a hash of their names. New
+// nodes fall between old ones, and a node that returns with an empty disk has its old place.
+func (r *View) Row(site plan.Site) []Member {
+	row := slices.DeleteFunc(slices.Clone(r.Members), func(m Member) bool {
+		return m.Site != site || m.Standing == Removed
+	})
+	slices.SortStableFunc(row, func(a, b Member) int { return cmp.Compare(hash(a.Name), hash(b.Name)) })
+	return row
+}
+
+func hash(name string) uint64 {
+	h := fnv.New64a()
+	h.Write([]byte(name))
+	x := h.Sum64() * 0x9e3779b97f4a7c15 // names differ in their last bytes, which FNV leaves in the low bits
+	return (x ^ x>>29) * 0x9e3779b97f4a7c15
+}
+
+// Code implements codec.Value.
+func (r *View) Code(c *codec.Coder) {
+	codec.Int(c, &r.Revision)
+	codec.Values(c, &r.Members)
+	codec.Values(c, &r.Policies)
+	codec.Values(c, &r.GCPins)
+	r.Fenced.Code(c)
+}

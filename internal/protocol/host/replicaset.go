@@ -1,0 +1,211 @@
+package host
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+)
+
+// A replicaSet holds a node's copies, and gives a turn to those that want one. The others cost nothing.
+type replicaSet struct {
+	clock   *clock.Clock
+	byID    map[plan.GroupID]*localReplica
+	ordered []*localReplica // by span; the spans do not overlap
+
+	scheduled []*localReplica // to be flushed in this turn
+	deferred  []*localReplica // in the next, having used up this one's budget
+	awake     []*localReplica // those with a tickAt
+	gathering []*localReplica // leaders that hold proposals back
+
+	counted   Census
+	countedAt clock.Instant
+}
+
+// scheduling is the shelf's notes on one copy.
+type scheduling struct {
+	scheduled bool
+	gathering bool
+	tickAt    clock.Instant // zero while asleep
+	gone      bool
+}
+
+func newReplicaSet(c *clock.Clock) *replicaSet {
+	return &replicaSet{clock: c, byID: make(map[plan.GroupID]*localReplica)}
+}
+
+// after returns the index of the first copy that ends after key.
+func (s *replicaSet) after(key string) int {
+	return sort.Search(len(s.ordered), func(i int) bool { return s.ordered[i].state().Span.End > key })
+}
+
+// overlapping returns the copies that have keys in span.
+func (s *replicaSet) overlapping(span keys.Span) []*localReplica {
+	from := s.after(span.Start)
+	to := from
+	for to < len(s.ordered) && s.ordered[to].state().Span.Start < span.End {
+		to++
+	}
+	return slices.Clone(s.ordered[from:to])
+}
+
+// holding returns the copy that has all of set and may serve it, or nil.
+func (s *replicaSet) holding(set keys.Set) *localReplica {
+	if len(set) == 0 {
+		return nil
+	}
+	if i := s.after(set[0].Start); i < len(s.ordered) {
+		if rep := s.ordered[i]; rep.state().Holds(set) && rep.inService() {
+			return rep
+		}
+	}
+	return nil
+}
+
+// leftOf returns the copy that may yet apply a merge with c, and so needs it to stay, or nil.
+func (s *replicaSet) leftOf(rep *localReplica) *localReplica {
+	if i := s.after(rep.state().Span.Start); i > 0 && s.ordered[i-1].state().Right == rep.state().ID {
+		return s.ordered[i-1]
+	}
+	return nil
+}
+
+func (s *replicaSet) add(rep *localReplica) {
+	s.byID[rep.state().ID] = rep
+	s.ordered = slices.Insert(s.ordered, s.after(rep.state().Span.Start), rep)
+	s.schedule(rep)
+}
+
+func (s *replicaSet) remove(rep *localReplica) {
+	rep.gone = true
+	delete(s.byID, rep.state().ID)
+	i := s.after(rep.state().Span.Start)
+	s.ordered = slices.Delete(s.ordered, i, i+1)
+}
+
+func (s *replicaSet) schedule(rep *localReplica) {
+	s.queue(rep)
+	s.wake(rep, replica.Soon/2)
+}
+
+func (s *replicaSet) queue(rep *localReplica) {
+	if !rep.scheduled {
+		rep.scheduled = true
+		s.scheduled = append(s.scheduled, rep)
+	}
+}
+
+// wake has a copy ticked after d at the latest.
+func (s *replicaSet) wake(rep *localReplica, d time.Duration) {
+	at := s.clock.Now().Add(d)
+	if rep.tickAt == 0 {
+		s.awake = append(s.awake, rep)
+		rep.tickAt = at
+	}
+	rep.tickAt = min(rep.tickAt, at)
+}
+
+func (s *replicaSet) wakeAll() {
+	for _, rep := range s.ordered {
+		s.wake(rep, 0)
+	}
+}
+
+// wakeSharedWith wakes the copies of the groups that a node has, or is to have, a copy of.
+func (s *replicaSet) wakeSharedWith(id plan.NodeID) {
+	for _, rep := range s.ordered {
+		if p := rep.state().Plan; p.Replicas.Has(id) || p.Goal.Replicas.Has(id) || rep.replica.Leader() == id {
+			s.wake(rep, 0)
+		}
+	}
+}
+
+func (s *replicaSet) wakeLedBy(id plan.NodeID) {
+	for _, rep := range s.ordered {
+		if rep.replica.Leader() == id {
+			s.wake(rep, 0)
+		}
+	}
+}
+
+// tick ticks the copies that are due, up to a bound. Thousands in one turn would hold up the node's
+// heartbeats, and the elections that followed would do the same to every other node.
+func (s *replicaSet) tick() {
+	const most = 384
+	var due []*localReplica
+	s.awake = slices.DeleteFunc(s.awake, func(rep *localReplica) bool {
+		taken := !rep.gone && rep.tickAt <= s.clock.Now() && len(due) < most
+		if taken {
+			due = append(due, rep)
+		}
+		return taken || rep.gone
+	})
+	for _, rep := range due {
+		if rep.gone {
+			continue
+		}
+		rep.tickAt = 0
+		if next := rep.tick(); next > 0 {
+			s.wake(rep, next-replica.Soon/2) // behind those that were left over
+		}
+		s.queue(rep)
+	}
+}
+
+// sendEarly hastens the copies that have been stirred, and returns about how many entries they have to apply.
+func (s *replicaSet) sendEarly() (due int) {
+	for _, rep := range s.scheduled {
+		if !rep.gone {
+			due += rep.replica.SendEarly()
+		}
+	}
+	return due
+}
+
+// flush flushes the copies that have been stirred, and reports whether there were any.
+func (s *replicaSet) flush() (bool, error) {
+	scheduled := s.scheduled
+	s.scheduled = nil
+	for _, rep := range scheduled {
+		if rep.gone {
+			continue
+		}
+		rep.scheduled = false
+		more, err := rep.flush()
+		if err != nil {
+			return false, err
+		}
+		if !rep.gathering && rep.replica.Gathering() {
+			rep.gathering = true
+			s.gathering = append(s.gathering, rep)
+		}
+		if more && !rep.scheduled {
+			rep.scheduled = true
+			s.deferred = append(s.deferred, rep)
+		}
+	}
+	return len(scheduled) > 0, nil
+}
+
+// scheduleGathered queues the leaders that have held their proposals for long enough. It needs no timer:
+// only a busy node gathers, and that takes turns all the time.
+func (s *replicaSet) scheduleGathered() {
+	s.gathering = slices.DeleteFunc(s.gathering, func(rep *localReplica) bool {
+		rep.gathering = !rep.gone && rep.replica.Gathering()
+		if !rep.gathering {
+			s.queue(rep)
+		}
+		return !rep.gathering
+	})
+}
+
+// resume queues the deferred copies for the next turn, and reports whether it will have work.
+func (s *replicaSet) resume() bool {
+	s.scheduled = append(s.scheduled, s.deferred...)
+	s.deferred = nil
+	return len(s.scheduled) > 0
+}

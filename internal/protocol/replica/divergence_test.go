@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// In both tests, the leader has stepped down into a later term, and takes no part in the next election.
+
+func TestACandidateAppliesWhatAQuarantinedVoterIsWaitingFor(t *testing.T) {
+	l := newLone(t)
+	r := l.open()
+	l.receive(r, 2, appendAtBirth(nil, &group.Advance{}))
+	_ = r.raft.Campaign()
+	l.flush(r)
+	r.Learn(group.Position{Term: firstLeadersTerm, Index: 3})
+	r.HurryApply()
+	l.flush(r)
+	if applied := r.State().Applied; applied.Index != 3 {
+		t.Errorf("it has applied only %v", applied)
+	}
+}
+
+func TestARestartedVoterTellsACandidateOfTheTermThatItMayNotVoteIn(t *testing.T) {
+	l := newLone(t)
+	r := l.open()
+	r.check = NewRollbackCheck()
+	r.rejoin(firstLeadersTerm + 1)
+	l.said()
+	r.Receive(3, &wire.Raft{Type: uint8(raftpb.MsgPreVote), Term: firstLeadersTerm + 1, LogTerm: firstLeadersTerm, Index: 9})
+	if !slices.ContainsFunc(l.said(), func(m wire.Message) bool {
+		refusal, ok := m.(*wire.Raft)
+		return ok && refusal.Reject && refusal.Term == firstLeadersTerm+1
+	}) {
+		t.Error("the candidate would ask for the same term for ever")
+	}
+}

@@ -1,0 +1,325 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/network/transport"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
+	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
+)
+
+const (
+	leaveTimeout   = 5 * time.Second // for other nodes to take over leaders and reads
+	requestTimeout = 3 * time.Second // then, for requests in flight
+	// linger lets the requests that other nodes sent before they heard of the handover be passed on.
+	linger = 300 * time.Millisecond
+)
+
+var (
+	errRetired  = errors.New("this node's ID has been retired")
+	errReplaced = errors.New("the cluster has removed or replaced this node")
+)
+
+// A incarnation is a process's time under one ID.
+type incarnation struct {
+	*process
+	self    membership.Member // its ID is set by enter
+	cluster atomic.Uint64     // zero until known
+	peers   *transport.Transport
+	adopted chan struct{} // there is a roster to save
+
+	// These serve the search for a cluster: see enter.go and found.go.
+	began      time.Time
+	applicant  membership.Member // self, without an ID; set before identified
+	identified atomic.Bool       // applicant is set, and so is cluster if the disk has one
+	newcomer   *registry.Newcomer
+	knock      atomic.Pointer[knock] // the latest
+	mayFound   chan struct{}         // closed by init
+	founded    atomic.Bool
+	heldUp     atomic.Pointer[string] // why the cluster has not let the node in
+
+	answers *memory.Budget
+	store   *mvcc.Store                     // set before loop
+	loop    atomic.Pointer[loop.Loop]       // nil until the host runs
+	saved   atomic.Pointer[membership.View] // the last that is known to be on the disk
+	leaving atomic.Bool
+	// applying is true while the node asks for an ID, having no disk that it may use.
+	applying atomic.Bool
+}
+
+// live returns errRetired if another life should follow.
+func (p *process) live(ctx context.Context) error {
+	l := &incarnation{
+		process: p, adopted: make(chan struct{}, 1), answers: memory.NewBudget(p.answerBytes()),
+		began: time.Now(), newcomer: registry.NewNewcomer(), mayFound: make(chan struct{}),
+	}
+	clients, err := p.listen("listen-client", &p.ListenClient)
+	if err != nil {
+		return err
+	}
+	defer clients.Close()
+	if err := l.startTransport(); err != nil {
+		return err
+	}
+	defer l.peers.Close()
+	l.self = membership.Member{
+		Name:   p.Name,
+		Site:   p.site(),
+		Peer:   cmp.Or(p.AdvertisePeer, reachable(p.ListenPeer, hostname())),
+		Client: cmp.Or(p.AdvertiseClient, reachable(p.ListenClient, hostname())),
+	}
+	clientHost, _, _ := net.SplitHostPort(p.AdvertiseClient) // backups use the two addresses together
+	l.self.Admin = reachable(p.ListenAdmin, cmp.Or(clientHost, hostname()))
+	if err := registry.Validate(l.self); err != nil {
+		return err
+	}
+	p.incarnation.Store(l)
+	defer p.incarnation.Store(nil)
+
+	known, err := l.enter(ctx)
+	if err != nil {
+		return err
+	}
+	err = l.run(ctx, known, clients)
+	if !errors.Is(err, host.ErrRolledBack) && !errors.Is(err, errReplaced) && !errors.Is(err, registry.ErrFenced) {
+		return err
+	}
+	if err := p.dir.Retire(err.Error()); err != nil {
+		return diskError(p.Data, err)
+	}
+	return errRetired
+}
+
+func (l *incarnation) startTransport() error {
+	config := transport.Config{
+		Listener: newDeafListener(),
+		Proxy:    l.PeerProxy,
+		Deliver:  l.deliver,
+		Answer:   l.answer,
+		Refused:  l.refused,
+		Logger:   l.Logger,
+	}
+	if l.ListenPeer != "" {
+		var err error
+		if config.Listener, err = l.listen("listen-peer", &l.ListenPeer); err != nil {
+			return err
+		}
+		if config.Datagrams, err = transport.ListenDatagrams(config.Listener); err != nil {
+			l.Logger.Warn("cannot listen for UDP on the peer port, so packet loss between sites will cost more time",
+				"error", err)
+		}
+	}
+	if l.credentials != nil {
+		config.ServerTLS, config.ClientTLS = l.credentials.PeerListener(), l.credentials.Dialer()
+	}
+	l.peers = transport.Start(config)
+	return nil
+}
+
+func (l *incarnation) deliver(from plan.NodeID, lane wire.Lane, packets []*wire.Packet) {
+	if running := l.loop.Load(); running != nil {
+		for _, packet := range packets {
+			running.Deliver(from, lane, packet)
+		}
+	}
+}
+
+func (l *incarnation) refused(r transport.Refusal) {
+	switch running := l.loop.Load(); {
+	case r.Inbound && r.Reason == transport.NoIdentity:
+		l.knocked(r)
+	case !r.Inbound && r.Reason == transport.Removed && running != nil:
+		running.Halt(errReplaced)
+	case !r.Inbound && r.Reason == transport.Fenced && running != nil:
+		running.Halt(registry.ErrFenced)
+	}
+}
+
+// run opens the files, and serves until ctx ends or the loop stops.
+func (l *incarnation) run(ctx context.Context, known *membership.View, clients net.Listener) error {
+	var err error
+	paths := l.dir.Paths()
+	if l.store, err = mvcc.Open(paths.Store, l.storeOptions()); err != nil {
+		return err
+	}
+	defer l.store.Close()
+	var recovery host.Recovery
+	log, err := wal.Open(vfs.Default, paths.Log, recovery.Replay)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	log.MaxSpareBytes = 2 * l.segmentBytes()
+
+	l.peers.SetIdentity(l.cluster.Load(), l.self)
+	l.peers.SetMembership(known)
+	running, err := loop.Start(loop.Config{
+		Host: host.Config{
+			Self:       l.self.ID,
+			Membership: known,
+			Store:      l.store,
+			Recovery:   &recovery,
+			Rand:       rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+			Logger:     l.Logger,
+			Retention:  l.Retention,
+			Control:    control.Settings{NoQueueTerms: l.NoQueueTerms, NoMerging: l.NoMerging},
+
+			CheckInterval: l.CheckInterval,
+			Evidence:      l.dir.KeepEvidence,
+			SegmentBytes:  int(l.segmentBytes()),
+		},
+		Network: l.peers,
+		Log:     log,
+		Adopt:   l.adopt,
+		Metrics: l.metrics.loop,
+	})
+	if err != nil {
+		return err
+	}
+	l.loop.Store(running)
+	l.Logger.Info("started", "id", l.self.ID, "site", l.Site, "cluster", clusterName(l.cluster.Load()),
+		"client", l.ListenClient, "peer", l.ListenPeer, "admin", l.ListenAdmin, "data", l.Data, "version", Version())
+	return l.serve(ctx, running, clients)
+}
+
+func (l *incarnation) storeOptions() mvcc.Options {
+	return mvcc.Options{CacheBytes: int64(l.CacheMiB) << 20, DiskBytes: l.diskBytes(), Logger: l.Logger}
+}
+
+func (l *incarnation) serve(ctx context.Context, running *loop.Loop, clients net.Listener) error {
+	server := l.serveClients(running, clients)
+	chores := l.startChores(running)
+	select {
+	case <-running.Stopped():
+	case <-ctx.Done():
+		l.Logger.Info("stopping", "because", context.Cause(ctx))
+	}
+	l.leaving.Store(true)
+	idle := make(chan struct{})
+	go func() {
+		server.GracefulStop()
+		close(idle)
+	}()
+	l.leave(running)
+	select {
+	case <-idle:
+	case <-time.After(requestTimeout):
+	}
+	// The log has everything, but the next start is quicker the less of it there is to replay.
+	_ = running.Do(context.Background(), func(h *host.Host, done func(error)) {
+		h.SaveStates()
+		done(nil)
+	})
+	running.Stop()
+	server.Stop()
+	chores.Wait()
+	if err := running.Err(); !errors.Is(err, loop.ErrStopped) {
+		return err
+	}
+	return l.store.Flush()
+}
+
+// leave hands over what other nodes wait on. It returns at once if the loop has stopped.
+func (l *incarnation) leave(running *loop.Loop) {
+	if len(registry.Present(running.Membership())) == 1 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
+	defer cancel()
+	err := running.Do(ctx, func(h *host.Host, done func(error)) {
+		h.Leave()
+		done(nil)
+	})
+	for left := false; !left && err == nil; time.Sleep(host.TickInterval) {
+		left, err = loop.Read(ctx, running, (*host.Host).Left)
+	}
+	switch {
+	case err == nil:
+		time.Sleep(linger)
+	case ctx.Err() != nil:
+		l.Logger.Warn("stopping before other nodes have taken over", "waited", leaveTimeout)
+	}
+}
+
+// The next three may be called with no life.
+
+func (l *incarnation) running() (*loop.Loop, error) {
+	if l == nil {
+		return nil, errStarting
+	}
+	if running := l.loop.Load(); running != nil {
+		return running, running.Err()
+	}
+	if why := l.heldUp.Load(); why != nil {
+		return nil, errors.New("the node is waiting to join its cluster: " + *why)
+	}
+	return nil, errStarting
+}
+
+func (l *incarnation) ready() error {
+	running, err := l.running()
+	switch {
+	case err != nil:
+		return err
+	case l.leaving.Load():
+		return loop.ErrStopped
+	case registry.Unrecorded(running.Membership()):
+		return errStarting
+	case !running.Status().Serving:
+		return errors.New("the node has not heard from a majority of the sites")
+	}
+	return nil
+}
+
+func (l *incarnation) clusterID() uint64 {
+	if l == nil {
+		return 0
+	}
+	return l.cluster.Load()
+}
+
+func clusterName(id uint64) string { return fmt.Sprintf("%016x", id) }
+
+func diskError(path string, err error) error {
+	return fmt.Errorf("cannot write to %s; check its disk and free space, then restart the node: %w", path, err)
+}
+
+// A deafListener stands in for the peer listener of a node that has none.
+type deafListener struct {
+	closed context.Context
+	close  context.CancelFunc
+}
+
+func newDeafListener() net.Listener {
+	closed, close := context.WithCancel(context.Background())
+	return deafListener{closed, close}
+}
+
+func (d deafListener) Accept() (net.Conn, error) {
+	<-d.closed.Done()
+	return nil, net.ErrClosed
+}
+
+func (d deafListener) Close() error {
+	d.close()
+	return nil
+}
+
+func (d deafListener) Addr() net.Addr { return new(net.TCPAddr) }

@@ -1,0 +1,167 @@
+package registry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+const (
+	callTimeout   = 10 * time.Second // for one call, at both its ends
+	holderTimeout = 2 * time.Second  // for a name's holder to show that it is running
+)
+
+// A question is what a node asks before it has an ID that other nodes would accept.
+type question struct {
+	Cluster uint64 // zero for any
+	// The rest is unset if the caller only wants the roster.
+	Token  uint64
+	Member membership.Member
+	Former plan.NodeID
+}
+
+// Code implements codec.Value.
+func (q *question) Code(c *codec.Coder) {
+	codec.Uint(c, &q.Cluster)
+	codec.Uint(c, &q.Token)
+	q.Member.Code(c)
+	codec.Uint(c, &q.Former)
+}
+
+type verdict uint8
+
+const (
+	granted      verdict = iota
+	refused              // for good
+	noCluster            // the node asked is waiting to join one itself
+	otherCluster         // the node asked is in another
+	needed               // some group needs the ID that has the name now
+	undeclared           // the applicant's site is new, and no operator has asked for it
+)
+
+// An Admission is a cluster's answer to a node that asks to join.
+type Admission struct {
+	Cluster    uint64
+	ID         plan.NodeID
+	Membership *membership.View // which includes ID
+}
+
+type answer struct {
+	Verdict   verdict
+	Problem   string
+	NewSite   bool // the applicant's site had no member
+	Admission      // to a call for the roster alone, ID is that of the node asked
+}
+
+// Code implements codec.Value.
+func (a *answer) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Verdict)
+	codec.String(c, &a.Problem)
+	codec.Bool(c, &a.NewSite)
+	codec.Uint(c, &a.Cluster)
+	codec.Uint(c, &a.ID)
+	codec.Optional(c, &a.Membership)
+	c.Require(a.Verdict != granted || a.Membership != nil)
+}
+
+// A Reception is a node as those outside its cluster find it.
+type Reception struct {
+	Cluster uint64 // zero if it has none
+	Node    Node   // nil while it is not running
+	Call    Caller
+	Census  Census
+}
+
+// Answer serves another node's call. An error tells the caller to try again.
+func (r Reception) Answer(ctx context.Context, request []byte) ([]byte, error) {
+	var q question
+	if err := codec.Unmarshal(request, &q); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	a := answer{Admission: Admission{Cluster: r.Cluster}}
+	var err error
+	switch {
+	case r.Cluster == 0:
+		a.Verdict, a.Problem = noCluster, "it has no cluster either; if this is a new one, run `shapeshift init`"
+	case q.Cluster != 0 && q.Cluster != r.Cluster:
+		a.Verdict, a.Problem = otherCluster, fmt.Sprintf("it is in another cluster, %016x", r.Cluster)
+	case r.Node == nil:
+		err = errors.New("it is starting")
+	case q.Token == 0:
+		a.ID, a.Membership = r.Node.Self(), r.Node.Membership()
+	default:
+		a.NewSite = !hasHad(r.Node.Membership(), q.Member.Site)
+		if a.ID, err = r.admit(ctx, q); err == nil {
+			a.Membership, err = Registry{r.Node}.Refresh(ctx)
+		}
+	}
+	if errors.As(err, new(Refusal)) {
+		a.Verdict, a.Problem = refused, err.Error()
+	} else if errors.As(err, new(Needed)) {
+		a.Verdict, a.Problem = needed, err.Error()
+	} else if errors.As(err, new(unknownSite)) {
+		a.Verdict, a.Problem = undeclared, err.Error()
+	} else if err != nil {
+		return nil, err
+	}
+	return codec.Marshal(&a), nil
+}
+
+// A Caller gets the Answer of the node at a peer address.
+type Caller func(ctx context.Context, address string, request []byte) ([]byte, error)
+
+func (call Caller) ask(ctx context.Context, address string, q question) (answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	response, err := call(ctx, address, codec.Marshal(&q))
+	if err != nil {
+		return answer{}, err
+	}
+	var a answer
+	if err := codec.Unmarshal(response, &a); err != nil {
+		return answer{}, err
+	}
+	return a, nil
+}
+
+// An Inquiry is what some addresses say of a cluster.
+type Inquiry struct {
+	Membership *membership.View // from the first of its members to answer; if none did, the rest is set
+	Foreign    string           // an address that is in another cluster
+	Silent     string           // an address that did not answer
+}
+
+// Inquire asks each address, once, for a cluster's roster.
+func (call Caller) Inquire(ctx context.Context, cluster uint64, addresses []string) Inquiry {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	findings := make(chan Inquiry, len(addresses))
+	for _, address := range addresses {
+		go func() {
+			switch a, err := call.ask(ctx, address, question{Cluster: cluster}); {
+			case err != nil:
+				findings <- Inquiry{Silent: address}
+			case a.Verdict == otherCluster:
+				findings <- Inquiry{Foreign: address}
+			default:
+				findings <- Inquiry{Membership: a.Membership}
+			}
+		}()
+	}
+	var all Inquiry
+	for range addresses {
+		found := <-findings
+		if found.Membership != nil {
+			return found
+		}
+		all.Foreign, all.Silent = max(all.Foreign, found.Foreign), max(all.Silent, found.Silent)
+	}
+	return all
+}

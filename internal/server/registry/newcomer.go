@@ -1,0 +1,195 @@
+package registry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+)
+
+// A node may found a cluster only if no node that it can find has one, or is founding one. It asks
+// its --join addresses, and then the addresses that those name, until it has asked them all.
+//
+// Each node that is asked remembers the asker's address, and names it to later askers. So of two
+// would-be founders that ask any one node, the second is sent on to the first, and finds that it is
+// founding, or has founded, or has given up. That needs no lock on the other nodes, and no timeout.
+
+const (
+	greetTimeout = 3 * time.Second
+	// selfTimeout is ample for a node to call itself.
+	selfTimeout = 300 * time.Millisecond
+	// maxAddresses bounds those that a node remembers, and those that a founder asks.
+	maxAddresses = 4096
+)
+
+// A greeting asks a node whether it has a cluster, and is also its answer.
+type greeting struct {
+	Nonce     uint64 // by which a node knows itself, under any address
+	Member    membership.Member
+	Cluster   uint64
+	Founding  bool
+	Addresses []string // in an answer, those through which the node is trying to join
+}
+
+func (g *greeting) Code(c *codec.Coder) {
+	codec.Uint(c, &g.Nonce)
+	g.Member.Code(c)
+	codec.Uint(c, &g.Cluster)
+	codec.Bool(c, &g.Founding)
+	codec.Slice(c, &g.Addresses, codec.String[string])
+}
+
+// A Newcomer is a node in its search for a cluster. It is safe for concurrent use.
+type Newcomer struct {
+	nonce uint64
+
+	mu        sync.Mutex
+	addresses []string
+	grown     chan struct{}
+	founding  bool
+}
+
+// NewNewcomer returns one that knows of no address yet.
+func NewNewcomer() *Newcomer { return &Newcomer{nonce: rand.Uint64() | 1, grown: make(chan struct{})} }
+
+// Addresses returns those at which a cluster may be found, and a channel that is closed once there are more.
+func (n *Newcomer) Addresses() (addresses []string, grown <-chan struct{}) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Clone(n.addresses), n.grown
+}
+
+// Learn adds an address.
+func (n *Newcomer) Learn(address string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if address == "" || slices.Contains(n.addresses, address) || len(n.addresses) >= maxAddresses {
+		return
+	}
+	n.addresses = append(n.addresses, address)
+	close(n.grown)
+	n.grown = make(chan struct{})
+}
+
+// Answer serves another node's greeting. cluster is this node's, or zero.
+func (n *Newcomer) Answer(self membership.Member, cluster uint64, request []byte) ([]byte, error) {
+	var from greeting
+	if err := codec.Unmarshal(request, &from); err != nil {
+		return nil, err
+	}
+	// The asker is remembered before the answer is made, so two that ask at once cannot both miss the other.
+	if from.Founding && from.Nonce != n.nonce && cluster == 0 {
+		n.Learn(from.Member.Peer)
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return codec.Marshal(&greeting{n.nonce, self, cluster, n.founding, n.addresses}), nil
+}
+
+// greet asks some addresses at once, and returns the answers of those that give one.
+func (call Caller) greet(ctx context.Context, from greeting, addresses []string) map[string]greeting {
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	answers := map[string]greeting{}
+	for _, address := range addresses {
+		calls.Go(func() {
+			var answer greeting
+			response, err := call(ctx, address, codec.Marshal(&from))
+			if err == nil && codec.Unmarshal(response, &answer) == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[address] = answer
+			}
+		})
+	}
+	calls.Wait()
+	return answers
+}
+
+// Others returns the addresses that do not turn out to be this node's own, under another name.
+func (n *Newcomer) Others(ctx context.Context, call Caller, addresses []string) []string {
+	ctx, cancel := context.WithTimeout(ctx, selfTimeout)
+	defer cancel()
+	answers := call.greet(ctx, greeting{Nonce: n.nonce}, addresses)
+	return slices.DeleteFunc(slices.Clone(addresses), func(a string) bool { return answers[a].Nonce == n.nonce })
+}
+
+// AllEmpty reports whether the nodes at some addresses all answer that they have no cluster.
+func (n *Newcomer) AllEmpty(ctx context.Context, call Caller, addresses []string) bool {
+	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
+	defer cancel()
+	answers := call.greet(ctx, greeting{Nonce: n.nonce}, addresses)
+	return !slices.ContainsFunc(addresses, func(address string) bool {
+		a, answered := answers[address]
+		return !answered || a.Cluster != 0
+	})
+}
+
+// Claim returns no error if this node may found a cluster, and then no other that it has asked may. It
+// also returns those others. An error other than a Refusal may pass. If forced, it does not insist
+// on an answer from every address.
+func (n *Newcomer) Claim(ctx context.Context, call Caller, self membership.Member, force bool) ([]membership.Member, error) {
+	n.mu.Lock()
+	already := n.founding
+	n.founding = true
+	n.mu.Unlock()
+	if already {
+		return nil, errors.New("this node is already founding a cluster")
+	}
+	others, err := n.canvass(ctx, call, self, force)
+	if err != nil {
+		n.Abandon()
+	}
+	return others, err
+}
+
+// Abandon gives up a claim, without having founded a cluster.
+func (n *Newcomer) Abandon() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.founding = false
+}
+
+func (n *Newcomer) canvass(ctx context.Context, call Caller, self membership.Member, force bool) ([]membership.Member, error) {
+	asked, others := map[string]bool{self.Peer: true}, map[uint64]membership.Member{}
+	var silent []string
+	var rival error
+	for next, _ := n.Addresses(); len(next) > 0 && len(asked) < maxAddresses; {
+		round := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(next))), func(a string) bool {
+			return asked[a]
+		})
+		asking, cancel := context.WithTimeout(ctx, greetTimeout)
+		answers := call.greet(asking, greeting{Nonce: n.nonce, Member: self, Founding: true}, round)
+		cancel()
+		next = nil
+		for _, address := range round {
+			asked[address] = true
+			switch a, answered := answers[address]; {
+			case !answered:
+				silent = append(silent, address)
+			case a.Nonce == n.nonce:
+			case a.Cluster != 0:
+				return nil, refuse("there is a cluster already: %s, at %s, is in cluster %016x. This node joins it "+
+					"by itself; if it does not, its log says why", a.Member.Name, address, a.Cluster)
+			case a.Founding:
+				rival = fmt.Errorf("%s, at %s, is founding a cluster too", a.Member.Name, address)
+			default:
+				others[a.Nonce], next = a.Member, append(next, a.Addresses...)
+			}
+		}
+	}
+	if rival == nil && len(silent) > 0 && !force {
+		return nil, fmt.Errorf("no answer from %s, which may have a cluster's data already; start every --join "+
+			"node first, or give --force if no cluster has ever been founded there", strings.Join(silent, ", "))
+	}
+	byName := func(a, b membership.Member) int { return strings.Compare(a.Name, b.Name) }
+	return slices.SortedFunc(maps.Values(others), byName), errors.Join(rival, ctx.Err())
+}

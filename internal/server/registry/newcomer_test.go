@@ -1,0 +1,61 @@
+package registry
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+)
+
+func TestFoundersThatDoNotNameEachOtherStillMeet(t *testing.T) {
+	for name, joins := range map[string]map[string]string{
+		"through a hub":        {"x": "hub", "y": "hub", "hub": "hub"},
+		"at the end of a line": {"x": "p", "p": "hub", "y": "q", "q": "hub", "hub": "hub"},
+		"one way only":         {"x": "y", "y": "y"},
+	} {
+		for range 200 {
+			nodes := map[string]*Newcomer{}
+			for node, join := range joins {
+				nodes[node] = NewNewcomer()
+				nodes[node].Learn(join + ":1")
+			}
+			call := func(_ context.Context, address string, request []byte) ([]byte, error) {
+				runtime.Gosched()
+				node := address[:len(address)-len(":1")]
+				return nodes[node].Answer(member(node), 0, request)
+			}
+			var claims sync.WaitGroup
+			var granted atomic.Int32
+			for _, node := range []string{"x", "y"} {
+				claims.Go(func() {
+					if _, err := nodes[node].Claim(t.Context(), call, member(node), false); err == nil {
+						granted.Add(1)
+					}
+				})
+			}
+			if claims.Wait(); granted.Load() > 1 {
+				t.Fatalf("%s: both may found a cluster", name)
+			}
+		}
+	}
+}
+
+func TestAnySiteMayJoinOnlyWhileAClusterIsNew(t *testing.T) {
+	for until, admitted := range map[time.Duration]bool{time.Minute: true, -time.Minute: false} {
+		_, g := found(t, policy.Policy{})
+		if err := g.DeclareSites(t.Context(), []plan.Site{"newark"}, time.Now().Add(until)); err != nil {
+			t.Fatal(err)
+		}
+		for site, want := range map[plan.Site]bool{"genoa": true, "newark": true, "genao": admitted} {
+			if err := g.checkSite(t.Context(), site); (err == nil) != want || !want && !errors.As(err, new(unknownSite)) {
+				t.Errorf("with %v to go, %s got %v", until, site, err)
+			}
+		}
+	}
+}

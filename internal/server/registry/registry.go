@@ -1,0 +1,280 @@
+// Package registry keeps the truth behind the roster: who the members are, and the policies.
+//
+// They are records in the system group, changed by ordinary transactions. There is one key for each
+// member, name and policy, so changes to different ones never conflict. Every change also puts one
+// common key, the stamp, without comparing it. A key's revisions strictly rise, so the stamp's
+// revision orders the changes, and two rosters with the same Revision are the same roster.
+//
+// A member's record is never deleted, so no ID is given twice. A name has at most one member that
+// has not been removed.
+package registry
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+)
+
+var (
+	records      = keys.System.Start + "roster/"
+	stampKey     = records + "stamp"
+	fencedKey    = records + "fenced"
+	memberPrefix = records + "member/"
+	namePrefix   = records + "name/"
+	policyPrefix = records + "policy/"
+	gcPinPrefix  = records + "hold/"
+)
+
+func memberKey(id plan.NodeID) string { return fmt.Sprintf("%s%08x", memberPrefix, id) }
+
+// founding is the Revision of a founder's first roster, which is on its disk but not yet in the store.
+const founding kv.Revision = 1
+
+// A Refusal is an error that trying again will not mend.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+func refuse(format string, args ...any) error { return Refusal(fmt.Sprintf(format, args...)) }
+
+// A Node is the running node through which a Registry works.
+type Node interface {
+	Self() plan.NodeID
+	Txn(context.Context, *kv.Txn) (kv.Result, error)
+	// Membership returns the newest roster that the node has heard of.
+	Membership() *membership.View
+	// SetMembership tells the node of a roster, which it spreads if it is newer.
+	SetMembership(*membership.View)
+}
+
+// A Registry reads and changes the records. It is safe for concurrent use.
+type Registry struct{ Node Node }
+
+// Founding returns the first roster of a new cluster, whose founder it gives an ID.
+func Founding(founder membership.Member, defaults policy.Policy) *membership.View {
+	founder.ID = newID(0)
+	return &membership.View{
+		Revision: founding,
+		Members:  []membership.Member{founder},
+		Policies: policy.Table{}.With(defaults),
+	}
+}
+
+// Unrecorded reports whether r is a founder's first roster, which Refresh has yet to record.
+func Unrecorded(r *membership.View) bool { return r.Revision == founding }
+
+// Refresh brings the node's roster up to date, and returns it.
+func (g Registry) Refresh(ctx context.Context) (*membership.View, error) {
+	known := g.Node.Membership()
+	if Unrecorded(known) {
+		if err := g.seed(ctx, known); err != nil {
+			return nil, err
+		}
+	}
+	result, err := g.Node.Txn(ctx, &kv.Txn{
+		If:   unchanged(known),
+		Else: []kv.Op{{Kind: kv.OpRange, Span: keys.Prefix(records)}},
+	})
+	if err != nil {
+		return nil, err
+	}
+	if result.Succeeded {
+		return known, nil
+	}
+	r, err := assemble(result.Ops[0].Records)
+	switch {
+	case err != nil:
+		return nil, err
+	case ahead(known, r):
+		if _, err := g.commit(ctx, []kv.Compare{modifiedAt(stampKey, r.Revision)}, restoration(known, r)); err != nil {
+			return nil, err
+		}
+		return g.Refresh(ctx)
+	case r.Revision == 0:
+		return nil, errors.New("the system group has no record of the members")
+	}
+	g.Node.SetMembership(r)
+	return r, nil
+}
+
+// seed records a founder's first roster, unless it did so before a crash.
+func (g Registry) seed(ctx context.Context, r *membership.View) error {
+	founder := r.Members[0]
+	writes := []kv.Op{putMember(founder), put(namePrefix+founder.Name, &claim{ID: founder.ID})}
+	for _, p := range r.Policies {
+		writes = append(writes, put(policyPrefix+p.Prefix, &p))
+	}
+	_, err := g.commit(ctx, []kv.Compare{modifiedAt(stampKey, 0)}, writes)
+	return err
+}
+
+func assemble(all []kv.Record) (*membership.View, error) {
+	r := new(membership.View)
+	for _, record := range all {
+		var err error
+		switch {
+		case record.Key == stampKey:
+			r.Revision = record.Modified
+		case record.Key == fencedKey:
+			err = codec.Unmarshal(record.Value, &r.Fenced)
+		case strings.HasPrefix(record.Key, memberPrefix):
+			var m membership.Member
+			err = codec.Unmarshal(record.Value, &m)
+			r.Members = append(r.Members, m)
+		case strings.HasPrefix(record.Key, policyPrefix):
+			var p policy.Policy
+			err = codec.Unmarshal(record.Value, &p)
+			r.Policies = append(r.Policies, p)
+		case strings.HasPrefix(record.Key, gcPinPrefix):
+			var h membership.GCPin
+			err = codec.Unmarshal(record.Value, &h)
+			r.GCPins = append(r.GCPins, h)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("the record %q: %w", record.Key, err)
+		}
+	}
+	return r, nil
+}
+
+// commit makes one change if its conditions hold.
+func (g Registry) commit(ctx context.Context, conditions []kv.Compare, writes []kv.Op) (bool, error) {
+	stamp := kv.Op{Kind: kv.OpPut, Span: keys.Point(stampKey)}
+	result, err := g.Node.Txn(ctx, &kv.Txn{If: conditions, Then: append(writes, stamp)})
+	return result.Succeeded, err
+}
+
+// update makes the writes that change asks for, provided that the roster it saw is still the newest,
+// until it asks for none. It returns that roster.
+func (g Registry) update(
+	ctx context.Context, change func(*membership.View) ([]kv.Op, error),
+) (*membership.View, error) {
+	for {
+		r, err := g.Refresh(ctx)
+		if err != nil {
+			return nil, err
+		}
+		writes, err := change(r)
+		if err != nil || len(writes) == 0 {
+			return r, err
+		}
+		done, err := g.commit(ctx, []kv.Compare{modifiedAt(stampKey, r.Revision)}, writes)
+		if err != nil {
+			return nil, err
+		}
+		if done {
+			return g.Refresh(ctx)
+		}
+	}
+}
+
+// EditPolicy changes the policy of one prefix, unless the cluster could not meet the result.
+func (g Registry) EditPolicy(
+	ctx context.Context, prefix string, edit func(*policy.Policy),
+) (*membership.View, error) {
+	return g.update(ctx, func(r *membership.View) ([]kv.Op, error) {
+		p := r.Policies.Get(prefix)
+		edit(&p)
+		p.Prefix = prefix
+		if p.Same(r.Policies.Get(prefix)) {
+			return nil, nil
+		}
+		// Policies that were out of reach already must not stand in the way of taking one back.
+		err := policy.Check(r.Policies.With(p), r.Census())
+		if before := policy.Check(r.Policies, r.Census()); isNew(err, before) {
+			return nil, Refusal(err.Error())
+		}
+		if p.Same(policy.Policy{}) {
+			return []kv.Op{{Kind: kv.OpDelete, Span: keys.Point(policyPrefix + prefix)}}, nil
+		}
+		return []kv.Op{put(policyPrefix+prefix, &p)}, nil
+	})
+}
+
+func isNew(err, before error) bool {
+	return err != nil && (before == nil || before.Error() != err.Error())
+}
+
+// Named returns the member of that name which has not been removed.
+func Named(r *membership.View, name string) (membership.Member, bool) {
+	i := slices.IndexFunc(r.Members, func(m membership.Member) bool {
+		return m.Name == name && m.Standing != membership.Removed
+	})
+	if i < 0 {
+		return membership.Member{}, false
+	}
+	return r.Members[i], true
+}
+
+// Present returns the members that have not been removed, in order of site and name.
+func Present(r *membership.View) []membership.Member {
+	members := slices.DeleteFunc(slices.Clone(r.Members), func(m membership.Member) bool {
+		return m.Standing == membership.Removed
+	})
+	slices.SortFunc(members, func(a, b membership.Member) int {
+		return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Name, b.Name))
+	})
+	return members
+}
+
+// SetStanding drains a member, or takes that back. Unless forced, it refuses to leave too few members for
+// the policies. It can also remove one, but only Remove first asks whether the groups can do without it.
+func (g Registry) SetStanding(ctx context.Context, id plan.NodeID, standing membership.Standing, force bool) error {
+	_, err := g.update(ctx, func(r *membership.View) ([]kv.Op, error) { return changeStanding(r, id, standing, force) })
+	return err
+}
+
+func changeStanding(r *membership.View, id plan.NodeID, standing membership.Standing, force bool) ([]kv.Op, error) {
+	m, found := r.Member(id)
+	switch {
+	case found && m.Standing == standing:
+		return nil, nil
+	case !found || m.Standing == membership.Removed:
+		return nil, refuse("node %d is no longer a member", id)
+	}
+	if standing != membership.Active {
+		if err := checkPolicies(r, m, force); err != nil {
+			return nil, err
+		}
+	}
+	m.Standing = standing
+	return []kv.Op{putMember(m)}, nil
+}
+
+func checkPolicies(r *membership.View, m membership.Member, force bool) error {
+	rest := r.Census()
+	if m.Standing == membership.Active {
+		rest[m.Site]--
+	}
+	if rest[m.Site] == 0 {
+		delete(rest, m.Site)
+	}
+	if len(rest) == 0 {
+		return refuse("%s is the last active node; add another first", m.Name)
+	}
+	err := policy.Check(r.Policies, rest)
+	if !force && isNew(err, policy.Check(r.Policies, r.Census())) {
+		return refuse("without %s, %v", m.Name, err)
+	}
+	return nil
+}
+
+func modifiedAt(key string, rev kv.Revision) kv.Compare {
+	return kv.Compare{Span: keys.Point(key), Target: kv.TargetModified, Relation: kv.Equal, Number: int64(rev)}
+}
+
+func put(key string, v codec.Value) kv.Op {
+	return kv.Op{Kind: kv.OpPut, Span: keys.Point(key), Value: codec.Marshal(v)}
+}
+
+func putMember(m membership.Member) kv.Op { return put(memberKey(m.ID), &m) }

@@ -1,0 +1,94 @@
+package registry
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// A site gets a replica of every group and a vote in most, so a mistyped name must not make one. A node
+// may join a site that has had a member, or that an operator has declared. Any site will do only while
+// a cluster that was founded without a list of them is new, since its nodes may still be starting.
+
+// FoundingPeriod is how long such a cluster is new.
+const FoundingPeriod = 10 * time.Minute
+
+var sitesKey = records + "sites"
+
+// declared is the record of the sites that may join without having had a member.
+type declared struct {
+	Sites []plan.Site
+	// AnyUntil is in seconds since 1970. A wrong clock can only let a site in, or keep it waiting.
+	AnyUntil int64
+}
+
+// Code implements codec.Value.
+func (d *declared) Code(c *codec.Coder) {
+	codec.Slice(c, &d.Sites, codec.String[plan.Site])
+	codec.Int(c, &d.AnyUntil)
+}
+
+// An unknownSite is the error of a node that must wait until its site is declared.
+type unknownSite struct{ error }
+
+// DeclareSites lets nodes join some sites that have no member yet, and until a time, any site.
+func (g Registry) DeclareSites(ctx context.Context, sites []plan.Site, anyUntil time.Time) error {
+	for _, site := range sites {
+		if err := ValidateSite(site); err != nil {
+			return err
+		}
+	}
+	for {
+		var d declared
+		at, err := g.get(ctx, sitesKey, &d)
+		if err != nil {
+			return err
+		}
+		d.Sites = slices.Compact(slices.Sorted(slices.Values(append(d.Sites, sites...))))
+		d.AnyUntil = max(d.AnyUntil, anyUntil.Unix())
+		done, err := g.commit(ctx, []kv.Compare{modifiedAt(sitesKey, at)}, []kv.Op{put(sitesKey, &d)})
+		if done || err != nil {
+			return err
+		}
+	}
+}
+
+// ValidateSite returns what is wrong with a site's name.
+func ValidateSite(site plan.Site) error {
+	if site == "" || len(site) > maxField || strings.ContainsAny(string(site), ", \t\n") {
+		return refuse("%q cannot name a site; use 1 to %d bytes, with no commas or spaces", site, maxField)
+	}
+	return nil
+}
+
+func hasHad(r *membership.View, site plan.Site) bool {
+	return slices.ContainsFunc(r.Members, func(m membership.Member) bool { return m.Site == site })
+}
+
+// checkSite returns an unknownSite unless a node may join that site.
+func (g Registry) checkSite(ctx context.Context, site plan.Site) error {
+	if hasHad(g.Node.Membership(), site) {
+		return nil
+	}
+	var d declared
+	if _, err := g.get(ctx, sitesKey, &d); err != nil || slices.Contains(d.Sites, site) {
+		return err
+	}
+	if time.Now().Unix() < d.AnyUntil {
+		return nil
+	}
+	r, err := g.Refresh(ctx)
+	if err != nil || hasHad(r, site) {
+		return err
+	}
+	known := slices.Compact(slices.Sorted(slices.Values(append(r.Sites(), d.Sites...))))
+	return unknownSite{fmt.Errorf("the cluster has no site %q, only %q. Correct --site; or, to give a new site "+
+		"replicas and votes, run `shapeshift site add %s`", site, known, site)}
+}
