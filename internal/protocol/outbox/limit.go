@@ -120,9 +120,6 @@ func (o *Outbox) Await(to plan.NodeID, lane wire.Lane, turn func()) {
 
 func (o *Outbox) watch(q *queue) {
 	if !q.watched {
-		if o.now.Sub(q.since) > QueueTime {
-			q.limit = min(q.limit, firstLimit) // as with TCP's window, what is not in use must be earned again
-		}
 		q.watched, q.since = true, 0
 		o.watched = append(o.watched, q)
 	}
