@@ -39,7 +39,7 @@ func (s *sketch) remove(id plan.NodeID) {
 
 func TestASiteIsRemovedWhileItIsSpared(t *testing.T) {
 	s := newSketch(t, uniform(5), 1)
-	thin := model.Link{In: model.Pipe{Capacity: 1e5}}
+	thin := model.Link{In: model.Pipe{Capacity: 1e5, Used: 1e5, Pressure: 1}}
 	links := map[plan.Site]model.Link{"d": thin, "e": thin}
 	s.node(5).lagging = true
 	s.runWithLinks(3*time.Second, links)
