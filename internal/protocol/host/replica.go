@@ -17,8 +17,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
-// A localReplica is this node's copy of one group: a replica, the desk that serves from it, and the
-// ties of both to the rest of the node. It is the replica's Owner and the desk's Env.
+// A localReplica is this node's part in one group: the replica, the handler that serves from it, and the
+// ties of both to the rest of the node. It is the replica's Owner and the handler's Env.
 type localReplica struct {
 	host    *Host
 	replica *replica.Replica
@@ -29,14 +29,14 @@ type localReplica struct {
 	inflow      inflow
 	effort      uint64 // the entries that it has applied, a large one counting as several
 	merge       merge
-	delegations []delegatedSnapshot // at most one for each copy
+	delegations []delegatedSnapshot // at most one for each replica
 	heldUp      bool                // it is among the prefetcher's
 
 	declinedSnapshot bool // once, when it had just been born of a split
 
 	checking    *replica.Entry // the next to apply, while its comparisons are made off the loop
 	sealed      bool           // by a recovery
-	exhaustedAt kv.Revision    // its floor before that had it apply entries which may never have been committed
+	exhaustedAt kv.Revision    // its closed revision before that had it apply entries which may never have been committed
 
 	consistency consistencyNotes
 	divergence  divergence
@@ -48,7 +48,7 @@ type localReplica struct {
 	born, absorbed *localReplica
 }
 
-// open puts a copy on the shelf. heir is zero unless the state has just been born of a split.
+// open puts a replica in the replica set. firstLeader is zero unless the state has just been born of a split.
 func (h *Host) open(state *group.State, firstLeader plan.NodeID, check replica.RollbackCheck) (*localReplica, error) {
 	rep := &localReplica{host: h, saved: state.Applied}
 	var err error
@@ -72,7 +72,7 @@ func (h *Host) open(state *group.State, firstLeader plan.NodeID, check replica.R
 	return rep, nil
 }
 
-// recover opens the copies that the store holds, and applies what the log says is stable.
+// recover opens the replicas that the store holds, and applies what the log says is stable.
 func (h *Host) recover() error {
 	states, err := h.store.States()
 	if err != nil {
@@ -120,7 +120,7 @@ func (rep *localReplica) flush() (more bool, err error) {
 	return more, err
 }
 
-// tick returns when the copy wants another, or zero.
+// tick returns when the replica wants another, or zero.
 func (rep *localReplica) tick() time.Duration {
 	next := rep.replica.Tick()
 	if rep.state().Diverged {
@@ -137,7 +137,7 @@ func (rep *localReplica) tick() time.Duration {
 	return next
 }
 
-// save gives the store the states of copies, in one step with the rest of a change.
+// save gives the store the states of replicas, in one step with the rest of a change.
 func (h *Host) save(change mvcc.Change, replicas ...*localReplica) {
 	change.States = make(map[plan.GroupID][]byte, len(replicas))
 	for _, rep := range replicas {
@@ -193,16 +193,16 @@ func (rep *localReplica) Applied(e *replica.Entry) {
 		rep.announce()
 	}
 	rep.consistencyApplied(e)
-	rep.mindDivergence() // before the desk can answer from this state
+	rep.mindDivergence() // before the handler can answer from this state
 	rep.handler.Applied(e)
 	if absorbed != nil {
-		absorbed.handler.Close() // its calls come to this desk, which must know of the merge by then
+		absorbed.handler.Close() // its requests come to this handler, which must know of the merge by then
 	}
 }
 
 // Born implements replica.Owner.
 func (rep *localReplica) Born(right *group.State, firstLeader plan.NodeID) {
-	// A split that comes after all that this copy can have forgotten makes a group that is new to it.
+	// A split that comes after all that this replica can have forgotten makes a group that is new to it.
 	var check replica.RollbackCheck
 	if !rep.replica.RollbackCheck().Passed() {
 		check = replica.NewRollbackCheck()

@@ -11,13 +11,13 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 )
 
-// A replicaSet holds a node's copies, and gives a turn to those that want one. The others cost nothing.
+// A replicaSet holds a node's replicas, and runs those that have work. The others cost nothing.
 type replicaSet struct {
 	clock   *clock.Clock
 	byID    map[plan.GroupID]*localReplica
 	ordered []*localReplica // by span; the spans do not overlap
 
-	scheduled []*localReplica // to be flushed in this turn
+	scheduled []*localReplica // to be flushed in this iteration
 	deferred  []*localReplica // in the next, having used up this one's budget
 	awake     []*localReplica // those with a tickAt
 	gathering []*localReplica // leaders that hold proposals back
@@ -26,7 +26,7 @@ type replicaSet struct {
 	countedAt clock.Instant
 }
 
-// scheduling is the shelf's notes on one copy.
+// scheduling is the replica set's notes on one replica.
 type scheduling struct {
 	scheduled bool
 	gathering bool
@@ -38,12 +38,12 @@ func newReplicaSet(c *clock.Clock) *replicaSet {
 	return &replicaSet{clock: c, byID: make(map[plan.GroupID]*localReplica)}
 }
 
-// after returns the index of the first copy that ends after key.
+// after returns the index of the first replica that ends after key.
 func (s *replicaSet) after(key string) int {
 	return sort.Search(len(s.ordered), func(i int) bool { return s.ordered[i].state().Span.End > key })
 }
 
-// overlapping returns the copies that have keys in span.
+// overlapping returns the replicas that have keys in span.
 func (s *replicaSet) overlapping(span keys.Span) []*localReplica {
 	from := s.after(span.Start)
 	to := from
@@ -53,7 +53,7 @@ func (s *replicaSet) overlapping(span keys.Span) []*localReplica {
 	return slices.Clone(s.ordered[from:to])
 }
 
-// holding returns the copy that has all of set and may serve it, or nil.
+// holding returns the replica that has all of set and may serve it, or nil.
 func (s *replicaSet) holding(set keys.Set) *localReplica {
 	if len(set) == 0 {
 		return nil
@@ -66,7 +66,7 @@ func (s *replicaSet) holding(set keys.Set) *localReplica {
 	return nil
 }
 
-// leftOf returns the copy that may yet apply a merge with c, and so needs it to stay, or nil.
+// leftOf returns the replica that may yet apply a merge with c, and so needs it to stay, or nil.
 func (s *replicaSet) leftOf(rep *localReplica) *localReplica {
 	if i := s.after(rep.state().Span.Start); i > 0 && s.ordered[i-1].state().Right == rep.state().ID {
 		return s.ordered[i-1]
@@ -99,7 +99,7 @@ func (s *replicaSet) queue(rep *localReplica) {
 	}
 }
 
-// wake has a copy ticked after d at the latest.
+// wake has a replica ticked after d at the latest.
 func (s *replicaSet) wake(rep *localReplica, d time.Duration) {
 	at := s.clock.Now().Add(d)
 	if rep.tickAt == 0 {
@@ -115,7 +115,7 @@ func (s *replicaSet) wakeAll() {
 	}
 }
 
-// wakeSharedWith wakes the copies of the groups that a node has, or is to have, a copy of.
+// wakeSharedWith wakes the replicas of the groups that a node has, or is to have, a replica of.
 func (s *replicaSet) wakeSharedWith(id plan.NodeID) {
 	for _, rep := range s.ordered {
 		if p := rep.state().Plan; p.Replicas.Has(id) || p.Goal.Replicas.Has(id) || rep.replica.Leader() == id {
@@ -132,7 +132,7 @@ func (s *replicaSet) wakeLedBy(id plan.NodeID) {
 	}
 }
 
-// tick ticks the copies that are due, up to a bound. Thousands in one turn would hold up the node's
+// tick ticks the replicas that are due, up to a bound. Thousands in one iteration would hold up the node's
 // heartbeats, and the elections that followed would do the same to every other node.
 func (s *replicaSet) tick() {
 	const most = 384
@@ -156,7 +156,8 @@ func (s *replicaSet) tick() {
 	}
 }
 
-// sendEarly hastens the copies that have been stirred, and returns about how many entries they have to apply.
+// sendEarly calls SendEarly on the replicas that have been scheduled, and returns about how many entries they have
+// to apply.
 func (s *replicaSet) sendEarly() (due int) {
 	for _, rep := range s.scheduled {
 		if !rep.gone {
@@ -166,7 +167,7 @@ func (s *replicaSet) sendEarly() (due int) {
 	return due
 }
 
-// flush flushes the copies that have been stirred, and reports whether there were any.
+// flush flushes the replicas that have been scheduled, and reports whether there were any.
 func (s *replicaSet) flush() (bool, error) {
 	scheduled := s.scheduled
 	s.scheduled = nil
@@ -192,7 +193,7 @@ func (s *replicaSet) flush() (bool, error) {
 }
 
 // scheduleGathered queues the leaders that have held their proposals for long enough. It needs no timer:
-// only a busy node gathers, and that takes turns all the time.
+// only a busy node gathers, and that iterates all the time.
 func (s *replicaSet) scheduleGathered() {
 	s.gathering = slices.DeleteFunc(s.gathering, func(rep *localReplica) bool {
 		rep.gathering = !rep.gone && rep.replica.Gathering()
@@ -203,7 +204,7 @@ func (s *replicaSet) scheduleGathered() {
 	})
 }
 
-// resume queues the deferred copies for the next turn, and reports whether it will have work.
+// resume queues the deferred replicas for the next iteration, and reports whether it will have work.
 func (s *replicaSet) resume() bool {
 	s.scheduled = append(s.scheduled, s.deferred...)
 	s.deferred = nil

@@ -1,6 +1,6 @@
 // Package raftlog keeps each group's log in memory, and makes all of a node's logs durable together.
 //
-// The file on disk is only ever read at start-up. While the node runs, a copy that needs entries
+// The file on disk is only ever read at start-up. While the node runs, a replica that needs entries
 // which memory no longer holds gets a snapshot instead.
 package raftlog
 
@@ -23,12 +23,12 @@ type Header struct {
 	Vote   plan.NodeID
 	Commit uint64
 	Stable uint64 // may pass Commit, and even the last entry: it is a fact about the group
-	// Removed is the epoch as of which this node last gave up its copy. A snapshot from before then
+	// Removed is the epoch as of which this node last gave up its replica. A snapshot from before then
 	// would bring back a voter that has forgotten its entries, or a reader that nobody waits for.
 	Removed plan.Epoch
 }
 
-// A Log is one copy's log. Changes show at once, and are durable after the Writer's next batch.
+// A Log is one replica's log. Changes show at once, and are durable after the Writer's next batch.
 type Log struct {
 	id      plan.GroupID
 	writer  *Writer

@@ -15,7 +15,7 @@ import (
 // A Writer gathers the changes to all of a node's logs into batches, one of which is on its way to
 // the disk at a time. The zero value is ready to Replay the file into, and then to use.
 type Writer struct {
-	// logs includes those of copies that the node no longer has, reduced to their headers: a node
+	// logs includes those of replicas that the node no longer has, reduced to their headers: a node
 	// that is given a group again must still remember whom it voted for.
 	logs  map[plan.GroupID]*Log
 	bytes int // of entries in memory
@@ -41,7 +41,7 @@ const maxSpareBytes = 4 << 20
 func (w *Writer) Replay(data []byte) error {
 	var b batch
 	if err := codec.Unmarshal(data, &b); err != nil {
-		return fmt.Errorf("log batch after mark %d: %w", w.syncCount, err)
+		return fmt.Errorf("log batch after sync %d: %w", w.syncCount, err)
 	}
 	w.syncCount = b.SyncCount
 	w.segment += len(data)
@@ -101,8 +101,8 @@ func (w *Writer) Open(id plan.GroupID, applied group.Position) (*Log, error) {
 	return l, nil
 }
 
-// Close lets go of the entries of a copy that is gone. The file keeps them until it rotates, by
-// when the store will have forgotten the copy for good.
+// Close lets go of the entries of a replica that is gone. The file keeps them until it rotates, by
+// when the store will have forgotten the replica for good.
 func (w *Writer) Close(id plan.GroupID, removed plan.Epoch) {
 	l := w.log(id)
 	l.restart(group.Position{})
@@ -129,7 +129,7 @@ func (w *Writer) Headers() iter.Seq2[plan.GroupID, Header] {
 	}
 }
 
-// SetHeader changes the header of a group that the node has no copy of.
+// SetHeader changes the header of a group that the node has no replica of.
 func (w *Writer) SetHeader(id plan.GroupID, h Header) { w.log(id).SetHeader(h) }
 
 // Groups returns, in order, the groups that have entries in memory.
@@ -190,8 +190,8 @@ func (w *Writer) Rotate() {
 // Retire deletes the segments before the last rotation, which must be durable.
 func (w *Writer) Retire() { w.retire, w.wanted = true, true }
 
-// Next returns the batch to write now, if there is one. Its data lasts until Synced. A node on
-// probation leaves its mark as it is: were it to restart with a higher one, its peers could no longer
+// Next returns the batch to write now, if there is one. Its data lasts until Synced. A node in its
+// rollback check leaves its sync counter as it is: were it to restart with a higher one, its peers could no longer
 // tell that its disk is old.
 func (w *Writer) Next(inRollbackCheck bool) (wal.Batch, bool) {
 	if w.busy || !w.wanted {

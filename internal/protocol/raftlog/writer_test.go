@@ -98,7 +98,7 @@ func TestWhatWasSyncedComesBack(t *testing.T) {
 	}
 }
 
-func TestProbationLeavesTheMarkAlone(t *testing.T) {
+func TestTheRollbackCheckLeavesTheSyncCounterAlone(t *testing.T) {
 	var w Writer
 	for _, inRollbackCheck := range []bool{false, true, true, false} {
 		w.SetMemo([]byte{1})
@@ -106,6 +106,6 @@ func TestProbationLeavesTheMarkAlone(t *testing.T) {
 		w.Synced()
 	}
 	if w.SyncCount() != 2 {
-		t.Errorf("mark %d after two syncs on probation and two off it", w.SyncCount())
+		t.Errorf("sync counter %d after two syncs in the rollback check and two after it", w.SyncCount())
 	}
 }

@@ -10,10 +10,10 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// A write from another site takes four hops in plain Raft: to the leader, to the other copies, back,
-// and home. But stability follows from acknowledgements alone, and any copy can count them. So for
-// a direct entry, the voters and readers echo theirs to the copy that is waiting, which takes three
-// hops, or two if that copy's own acknowledgement completes the count.
+// A write from another site takes four hops in plain Raft: to the leader, to the other replicas, back,
+// and home. But stability follows from acknowledgements alone, and any replica can count them. So for
+// a direct entry, the voters and readers also send theirs straight to the replica that is waiting, which takes three
+// hops, or two if that replica's own acknowledgement completes the count.
 //
 // The leader is then no longer the first to know, so its reads wait for the entries in flight like
 // any reader's, up to the last direct one. A group whose writes all come from the leader's site has
@@ -22,11 +22,11 @@ import (
 // directAcks is what a replica has told and heard of acknowledgements in one term.
 type directAcks struct {
 	term  uint64
-	told  uint64      // this copy has durably acknowledged the log up to here
-	heard []directAck // at most one for each copy
+	told  uint64      // this replica has durably acknowledged the log up to here
+	heard []directAck // at most one for each replica
 	news  bool        // something has been told or heard since the last count
 
-	outrun   plan.Nodes // the copies that hear from a majority well before they would from this one
+	outrun   plan.Nodes // the replicas that hear from a majority well before they would from this one
 	outrunIn *plan.Plan
 	outrunAt clock.Instant
 }
@@ -43,7 +43,7 @@ func (r *Replica) directAcksNow() *directAcks {
 	return &r.directAcks
 }
 
-// sendDirectAck follows this copy's acknowledgement, now durable, of the log of the leader of a term.
+// sendDirectAck follows this replica's acknowledgement, now durable, of the log of the leader of a term.
 func (r *Replica) sendDirectAck(term, index uint64) {
 	e, p := r.directAcksNow(), r.state.Plan
 	if term != e.term || index <= e.told {
@@ -68,7 +68,7 @@ func (r *Replica) sendDirectAck(term, index uint64) {
 	}
 }
 
-// outrun returns the copies to which this one's echo would bring no news. Should a quicker voter
+// outrun returns the replicas to which this one's direct ack would bring no news. Should a quicker voter
 // fail, they hear from the leader instead.
 func (r *Replica) outrun() plan.Nodes {
 	const lasts, margin = time.Second, 10 * time.Millisecond // of a round trip
@@ -121,7 +121,7 @@ func (r *Replica) directlyAcked(id plan.NodeID) uint64 {
 	return 0
 }
 
-// countDirectAcks finds the newest direct entry that the echoes prove stable. It takes only the plain
+// countDirectAcks finds the newest direct entry that the direct acks prove stable. It takes only the plain
 // case: an entry of this term, under the applied plan, with no change of voters under way and no
 // reader excused. In any other, the leader's notice comes a little later.
 func (r *Replica) countDirectAcks() {

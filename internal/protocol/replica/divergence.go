@@ -10,13 +10,13 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// A replica is quarantined when it applies a comparison of checksums in which it was outvoted. To the rest of
+// A replica has diverged when it applies a comparison of checksums in which it was outvoted. To the rest of
 // its group it is then as if it had crashed: it does not lead, read, vote or acknowledge.
 //
 // Only its applied state is in doubt. Its term, its vote and its log are what it has promised to others, and
 // it keeps them all, so that a snapshot can replace the state with no change of voters. Meanwhile it still
 // applies what it learns to be stable, since a split or a merge in its tail decides which groups the node
-// belongs to. Whatever comes of those is quarantined too.
+// belongs to. Whatever comes of those has diverged too.
 
 // Diverged reports whether the replica's state differs from the majority's, and must not be used.
 func (r *Replica) Diverged() bool { return r.state.Diverged }
@@ -28,7 +28,7 @@ func (r *Replica) judgeSelf(c *group.Compare) {
 }
 
 // rebuildable returns how far, up to an index, a leader may call its log stable without stopping its group for good.
-// The snapshot that replaces its state must come from a replica that has applied as much, and a quarantined replica
+// The snapshot that replaces its state must come from a replica that has applied as much, and a diverged replica
 // feeds nobody. So a comparison that outvotes the leader waits until a replica that it does not outvote holds it.
 func (r *Replica) rebuildable(upTo uint64) uint64 {
 	for _, e := range r.tail.between(r.log.Header().Stable, upTo) {
@@ -45,7 +45,7 @@ func (r *Replica) rebuildable(upTo uint64) uint64 {
 	return upTo
 }
 
-// withdraw ends a quarantined replica's part in the current term. A leader first sends what it has room for.
+// withdraw ends a diverged replica's part in the current term. A leader first sends what it has room for.
 func (r *Replica) withdraw() {
 	if r.lead != nil {
 		r.flushFollowers()
@@ -76,7 +76,7 @@ func (r *Replica) tickDiverged() {
 	}
 }
 
-// HurryApply has a replica apply all that it knows to be stable, for the sake of a quarantined one that wants
+// HurryApply has a replica apply all that it knows to be stable, for the sake of a diverged one that wants
 // a snapshot. A candidate would otherwise put that off until an election that may need the other's vote.
 func (r *Replica) HurryApply() {
 	r.election.wantedUpTo = r.log.Header().Stable

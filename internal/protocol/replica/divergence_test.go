@@ -12,7 +12,7 @@ import (
 
 // In both tests, the leader has stepped down into a later term, and takes no part in the next election.
 
-func TestACandidateAppliesWhatAQuarantinedVoterIsWaitingFor(t *testing.T) {
+func TestACandidateAppliesWhatADivergedVoterIsWaitingFor(t *testing.T) {
 	l := newLone(t)
 	r := l.open()
 	l.receive(r, 2, appendAtBirth(nil, &group.Advance{}))

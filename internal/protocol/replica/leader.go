@@ -38,18 +38,18 @@ type leadership struct {
 	commit     lag
 	background plan.Nodes // the replicas that get only the bandwidth that other traffic leaves
 	directed   bool       // the controller has chosen those, in this term
-	// pace is about how long a write takes. Revisions are stamped that far ahead, so that a write
+	// pace is about the latency of a write. Revisions are stamped that far ahead, so that a write
 	// which a reader has not heard of yet will take a revision above the header of that reader's reads.
 	pace time.Duration
 
-	reshaped  bool // every copy should hear at once of what has just been applied
+	reshaped  bool // every replica should hear at once of what has just been applied
 	restless  bool // steer may have something to do
 	held      bool // when it last looked, the rule forbade its next step
 	steeredAt clock.Instant
 	pending   pendingChanges
 
-	successor      plan.NodeID // the only follower that is fed, while a handover waits for a full link
-	transferTarget plan.NodeID // once it has been invited
+	successor      plan.NodeID // the only follower that is fed, while a leader transfer waits for a full link
+	transferTarget plan.NodeID // once it has been asked to campaign
 	handoverAt     clock.Instant
 	stayUntil      clock.Instant // it hands over before this only to leave
 
@@ -74,10 +74,10 @@ func (r *Replica) takeLead() {
 	}
 }
 
-// Leads reports whether this copy leads, and takes proposals.
+// Leads reports whether this replica leads, and takes proposals.
 func (r *Replica) Leads() bool { return r.lead != nil && r.lead.transferTarget == 0 }
 
-// established reports whether this copy leads, and has applied all that earlier leaders committed.
+// established reports whether this replica leads, and has applied all that earlier leaders committed.
 func (r *Replica) established() bool { return r.lead != nil && r.state.Applied.Term == r.Term() }
 
 // Overloaded reports whether new work should be turned away.
@@ -95,7 +95,7 @@ func (r *Replica) Propose(command group.Command, footprint kv.Footprint) group.P
 	return position
 }
 
-// ProposeFor is Propose for a client's command, which another copy may wait for. If that is in another
+// ProposeFor is Propose for a client's command, which another replica may wait for. If that is in another
 // site, the entry is made direct. A command that would not decode is refused, since it would stop every
 // follower that it reached.
 func (r *Replica) ProposeFor(
@@ -152,7 +152,7 @@ func (r *Replica) Promise() group.Position {
 	return group.Position{Term: r.Term(), Index: r.lead.promised}
 }
 
-// Owes reports whether this copy leads, and has promised an entry that it has not made.
+// Owes reports whether this replica leads, and has promised an entry that it has not made.
 func (r *Replica) Owes() bool { return r.lead != nil && r.lead.promised > r.tail.last() }
 
 // Gathering reports whether proposals are being held back, for Flush to send with later ones.
@@ -162,7 +162,7 @@ func (r *Replica) Gathering() bool {
 	return l != nil && len(l.proposals) > 0 && r.node.Clock.Now() < l.gatherTill && len(r.tail.reshapes) == 0
 }
 
-// submitProposals gives Raft a turn's proposals in one message, which costs far less than one each.
+// submitProposals gives Raft an iteration's proposals in one message, which costs far less than one each.
 func (r *Replica) submitProposals() {
 	if r.lead == nil || len(r.lead.proposals) == 0 || r.Gathering() {
 		return

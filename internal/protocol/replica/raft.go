@@ -23,7 +23,7 @@ type message struct {
 func (r *Replica) step(from plan.NodeID, m *wire.Raft) {
 	deposed := m.Term > r.Term()
 	if deposed {
-		r.drain() // what this copy has proposed must get into the log while it still leads
+		r.drain() // what this replica has proposed must get into the log while it still leads
 	}
 	box := &message{kind: raftpb.MessageType(m.Type), from: uint64(from), to: uint64(r.node.Self)}
 	box.Type, box.From, box.To = &box.kind, &box.from, &box.to
@@ -79,7 +79,7 @@ func (r *Replica) receiveRaft(from plan.NodeID, m *wire.Raft) {
 }
 
 // pastCommit returns an append without the entries that are known to be committed. Raft would drop
-// all of one that begins among those, as a new leader's second does once echoes have committed its first.
+// all of one that begins among those, as a new leader's second does once direct acks have committed its first.
 func pastCommit(m *wire.Raft, commit uint64) *wire.Raft {
 	if m.Index >= commit || m.Index+uint64(len(m.Entries)) <= commit {
 		return m
@@ -117,7 +117,7 @@ func (r *Replica) follow(leader plan.NodeID, term, commit uint64) {
 func (r *Replica) Acknowledge(leader plan.NodeID, term uint64, entry group.Position) {
 	m := raftMessage(raftpb.MsgApp, term)
 	m.LogTerm, m.Index, m.Commit = entry.Term, entry.Index, entry.Index
-	if leader != 0 { // a snapshot that rebuilds a quarantined replica may come in no leader's name
+	if leader != 0 { // a snapshot that rebuilds a diverged replica may come in no leader's name
 		r.Receive(leader, m)
 	}
 	r.Learn(entry)

@@ -11,11 +11,11 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
 
-// Reads reports whether this copy is, at this turn's instant, a reader that every write waits for.
+// Reads reports whether this replica is, at this iteration's instant, a reader that every write waits for.
 //
 // A reader starts late and stops early: it must be named by the applied plan, and by every plan in
 // the tail. It needs a lease under each of them, because the first entry that it lacks may come
-// after any one, and only that plan's copies need have ended its session.
+// after any one, and only that plan's replicas need have ended its session.
 func (r *Replica) Reads() bool {
 	if !r.Trusted() || r.state.Diverged {
 		return false
@@ -33,7 +33,7 @@ func (r *Replica) Reads() bool {
 	return true
 }
 
-// Servers returns the copies that a read could be passed to. behind says that this one is too far
+// Servers returns the replicas that a read could be passed to. behind says that this one is too far
 // behind to finish a quorum read.
 func (r *Replica) Servers() (servers plan.Nodes, behind bool) {
 	if e := &r.election; e.redirect != nil && r.node.Clock.Since(e.redirectAt) < RedirectLasts {
@@ -62,12 +62,12 @@ func (r *Replica) Barrier(set keys.Set) *Entry {
 	return r.tail.newestWrite(set, upTo)
 }
 
-// FirstToKnow reports whether this copy leads, and so far as it does, is the first to know what is
+// FirstToKnow reports whether this replica leads, and so far as it does, is the first to know what is
 // stable after the last direct entry. Without Reads, it may have been deposed unawares.
 func (r *Replica) FirstToKnow() bool { return r.established() }
 
 // Unrevealed reports whether nobody can know yet that an entry of the tail is stable, unless this
-// copy has been deposed.
+// replica has been deposed.
 func (r *Replica) Unrevealed(e *Entry) bool {
 	return r.established() && e.Index > max(r.log.Header().Stable, r.tail.direct)
 }
@@ -86,7 +86,7 @@ func (r *Replica) Probe(set keys.Set) group.Position {
 	if e := r.tail.newestWrite(set, math.MaxUint64); e != nil {
 		newest = e.Position
 	}
-	for e := range r.Preparing(set) { // a vote on keys that are only read may be what is asked about
+	for e := range r.Preparing(set) { // a prepare on keys that are only read may be what is asked about
 		if e.Index > newest.Index {
 			newest = e.Position
 		}

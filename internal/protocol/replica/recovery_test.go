@@ -64,7 +64,7 @@ func (*lone) CanSurrender(*group.Merge) bool      { return false }
 func (*lone) Surrender(*group.Merge) *group.State { return nil }
 func (*lone) NeedsSnapshot(plan.NodeID)           {}
 
-// open returns a copy that has just been born of a split, whose heir is node 2.
+// open returns a replica that has just been born of a split, whose first leader is node 2.
 func (l *lone) open() *Replica {
 	state := group.New(loneGroup, keys.Users, plan.Quorum, 2)
 	state.Plan.Replicas, state.Plan.Voters = plan.Nodes{1, 2, 3}, plan.Nodes{1, 2, 3}
@@ -100,7 +100,7 @@ func (l *lone) receive(r *Replica, from plan.NodeID, m *wire.Raft) {
 	l.flush(r)
 }
 
-// elect has the copy win the term after the heir's.
+// elect has the replica win the term after the first leader's.
 func (l *lone) elect(r *Replica) {
 	l.Admission, l.LinkFull = admission.New(l.Clock), func(plan.NodeID) bool { return false }
 	l.ThinUplink = l.LinkFull
@@ -110,7 +110,7 @@ func (l *lone) elect(r *Replica) {
 	l.receive(r, 3, raftMessage(raftpb.MsgVoteResp, firstLeadersTerm+1))
 }
 
-// appendAtBirth returns the heir's first append.
+// appendAtBirth returns the first leader's first append.
 func appendAtBirth(commands ...group.Command) *wire.Raft {
 	m := &wire.Raft{Group: loneGroup, Type: uint8(raftpb.MsgApp), Term: firstLeadersTerm, LogTerm: 1, Index: 1}
 	for i, command := range commands {
@@ -131,13 +131,13 @@ func TestANodeThatNeverHadAReplicaVotesOnceInATerm(t *testing.T) {
 		return slices.ContainsFunc(l.said(), func(m wire.Message) bool { return !m.(*wire.Raft).Reject })
 	}
 	if granted(2, firstLeadersTerm) || !granted(2, 3) || granted(3, 3) || !granted(3, 4) {
-		t.Error("it should vote for the first candidate of each term after the heir's")
+		t.Error("it should vote for the first candidate of each term after the first leader's")
 	}
 	l.open().Close()
 	l.Logs.Close(loneGroup, 0)
 	l.said()
 	if granted(2, 5) {
-		t.Error("it voted after giving up a copy, whose entries a leader may have counted on")
+		t.Error("it voted after giving up a replica, whose entries a leader may have counted on")
 	}
 }
 
@@ -153,7 +153,7 @@ func TestAMergeIsNotAcknowledgedWithoutItsOtherHalf(t *testing.T) {
 	}
 }
 
-func TestAnHeirThatNeverTakesOverIsGivenUp(t *testing.T) {
+func TestAFirstLeaderThatNeverTakesOverIsGivenUp(t *testing.T) {
 	l := newLone(t)
 	r := l.open()
 	l.flush(r)
@@ -165,7 +165,7 @@ func TestAnHeirThatNeverTakesOverIsGivenUp(t *testing.T) {
 	}
 	r.Receive(2, &wire.Missing{Group: loneGroup})
 	if r.Leader() != 0 {
-		t.Error("it follows a node that has no copy")
+		t.Error("it follows a node that has no replica")
 	}
 }
 

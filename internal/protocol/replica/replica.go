@@ -1,20 +1,20 @@
-// Package replica is one copy of one group: its Raft log, and what may be concluded from that log.
+// Package replica is one replica of one group: its Raft log, and what may be concluded from that log.
 // It does no I/O and starts no goroutines.
 //
 // Raft decides what is committed. This package decides what is stable, and applies only that. An
 // entry is stable when it is committed, the one before it is stable, and each reader of the plan
 // in force before it has either acknowledged it to this leader in this term, or can never read
-// again. So every stable entry is in the log of every copy that may answer a read by itself, and
+// again. So every stable entry is in the log of every replica that may answer a read by itself, and
 // such a reader need only look at its log's tail to know whether its applied state is current.
 //
-//	applied <= stable <= committed, as facts about the group; a copy may know less of each.
+//	applied <= stable <= committed, as facts about the group; a replica may know less of each.
 //
 // Raft's clock is never ticked. Elections follow from the liveness of nodes, and a follower is asked
 // what it has only when it makes no progress, so a group with nothing to do sends nothing.
 //
-// The rule is applied in leader.go and, for other copies' writes, in direct.go; read.go has what a reader
-// may conclude. feed.go and relay.go feed the other copies, election.go finds a leader, steer.go takes the
-// steps of switches, splits and merges, and rollback.go decides when a copy that has restarted may count again.
+// The rule is applied in leader.go and, for other replicas' writes, in direct.go; read.go has what a reader
+// may conclude. feed.go and relay.go feed the other replicas, election.go finds a leader, steer.go takes the
+// steps of switches, splits and merges, and rollback.go decides when a replica that has restarted may count again.
 package replica
 
 import (
@@ -80,7 +80,7 @@ type Node struct {
 
 // An Owner is told what happens to a replica.
 type Owner interface {
-	// Schedule asks for a call of Flush in this turn, and of Tick soon.
+	// Schedule asks for a call of Flush in this iteration, and of Tick soon.
 	Schedule()
 	// Appended follows each entry that comes into the log, and may or may not be applied later.
 	Appended(e *Entry)
@@ -94,12 +94,12 @@ type Owner interface {
 	// Born hands over the right half of a split. Both states must be saved together.
 	Born(right *group.State, target plan.NodeID)
 	// CanSurrender reports whether the node has the neighbour of a merge, and its freeze. If so,
-	// the node must keep that copy for as long as it keeps this one.
+	// the node must keep that replica for as long as it keeps this one.
 	CanSurrender(*group.Merge) bool
 	// Surrender takes that neighbour from the node, or returns nil if it has not applied its freeze
 	// yet. It must be forgotten together with the saving of this state.
 	Surrender(*group.Merge) *group.State
-	// NeedsSnapshot says, again and again, that a copy cannot catch up from the log.
+	// NeedsSnapshot says, again and again, that a replica cannot catch up from the log.
 	NeedsSnapshot(to plan.NodeID)
 	// Pressed reports whether some request is short of time, and could ill afford a stop.
 	Pressed() bool
@@ -117,7 +117,7 @@ type Replica struct {
 	// committed is the last entry that Raft has given out as committed and durable here. Changes of
 	// voters take effect at that point, not when stable: a dead reader must not hold up an election.
 	committed uint64
-	// heard is the newest entry that another copy has said is committed.
+	// heard is the newest entry that another replica has said is committed.
 	heard group.Position
 	// vouched is how far this log is known, from such word, to be the committed one.
 	vouched uint64
@@ -129,12 +129,12 @@ type Replica struct {
 	directAcks directAcks
 	election   election
 	check      RollbackCheck
-	lead       *leadership // nil unless this copy leads
+	lead       *leadership // nil unless this replica leads
 	closed     bool
 	broken     error // the tail has an entry that does not decode, so nothing more is applied
 }
 
-// Open returns the replica of a state that the store holds. heir is zero, unless the state has just
+// Open returns the replica of a state that the store holds. firstLeader is zero, unless the state has just
 // been born of a split. check is how far this boot of the node has come in checking the replica.
 func Open(node *Node, owner Owner, state *group.State, target plan.NodeID, check RollbackCheck) (*Replica, error) {
 	if state.Diverged {
@@ -199,7 +199,7 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 // Close makes the replica ignore the syncs that it was waiting for. Nothing else may be called after it.
 func (r *Replica) Close() { r.closed = true }
 
-// State returns the applied state, all of which is stable. Only its Horizon may be changed.
+// State returns the applied state, all of which is stable. Only its GCThreshold may be changed.
 func (r *Replica) State() *group.State { return r.state }
 
 // Log returns the replica's log.
@@ -217,7 +217,7 @@ func (r *Replica) Newest() *plan.Plan {
 	return newest
 }
 
-// Receive takes in a message from another copy.
+// Receive takes in a message from another replica.
 func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
 	if r.Sealed() {
 		r.receiveSealed(from, message)
@@ -269,7 +269,7 @@ func (r *Replica) Learn(stable group.Position) {
 }
 
 // Conclude applies the log up to a freeze that a merge has shown to be stable, and reports whether
-// it could. It does not ask Raft, which may be unable to commit now that other copies have merged.
+// it could. It does not ask Raft, which may be unable to commit now that other replicas have merged.
 func (r *Replica) Conclude(frozenAt group.Position) (bool, error) {
 	r.drain()
 	if r.state.FrozenAt != frozenAt && r.log.At(frozenAt.Index) == frozenAt {
@@ -297,7 +297,7 @@ func (r *Replica) SendEarly() int {
 	return int(max(due, r.state.Applied.Index) - r.state.Applied.Index)
 }
 
-// Flush does the work that has been queued. It reports whether some is left for another turn.
+// Flush does the work that has been queued. It reports whether some is left for another iteration.
 func (r *Replica) Flush() (more bool, err error) {
 	r.carryOut()
 	if r.Sealed() {
@@ -327,7 +327,7 @@ func (r *Replica) Flush() (more bool, err error) {
 }
 
 // Tick looks after timeouts. It returns when it wants to be called again, or zero for not until
-// the replica is stirred or one of its copies' nodes changes.
+// the replica is scheduled or one of its replicas' nodes changes.
 func (r *Replica) Tick() time.Duration {
 	if r.Sealed() {
 		return 0

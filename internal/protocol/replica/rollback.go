@@ -34,7 +34,8 @@ import (
 
 // votesLast is how long a candidate counts votes. A voter could otherwise vote, restart from an old disk
 // and pass its check while the candidate is paused, and the candidate then win on the forgotten vote.
-// A boot that the candidate has not checked itself is on probation for longer, whatever the clocks' drift.
+// A boot that the candidate has not checked itself stays in its node's rollback check for longer, whatever the
+// clocks' drift.
 const votesLast = liveness.RollbackCheckTime * 9 / 10
 
 // A RollbackCheck is how far a replica has come in that protocol. The zero value has passed it.

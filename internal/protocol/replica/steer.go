@@ -19,14 +19,14 @@ const (
 
 	// A silent reader is left in an idle group's plan for this long, in case it is only a hiccup.
 	dropIdleReaderAfter = 2 * time.Second
-	// handoverBackoff is the time that a group has to itself after a handover has failed.
+	// handoverBackoff is the time that a group has to itself after a leader transfer has failed.
 	handoverBackoff = 2 * time.Second
-	// drainLasts bounds the wait for a full link to carry the heir's entries. With transferLasts, it is
-	// the longest that a handover holds a write.
+	// drainLasts bounds the wait for a full link to carry the transfer target's entries. With transferLasts, it is
+	// the longest that a leader transfer holds a write.
 	drainLasts = 800 * time.Millisecond
-	// Requests that have waited out a failover get this long to finish, before a handover stops them again.
+	// Requests that have waited out a failover get this long to finish, before a leader transfer stops them again.
 	stayAfterFailover = 1200 * time.Millisecond
-	// A handover or a freeze waits this long for a moment at which no request is short of time.
+	// A leader transfer or a freeze waits this long for a moment at which no request is short of time.
 	longestDeferral = 2 * time.Second
 )
 
@@ -37,7 +37,7 @@ type pendingChanges struct {
 	cuts     []string // in rising order
 }
 
-// SetGoal has a leader take the group to a layout. It reports whether the wish was taken.
+// SetGoal has a leader take the group to a layout. It reports whether the change was accepted.
 func (r *Replica) SetGoal(goal plan.Layout) bool {
 	if !r.Leads() || !goal.Valid() || r.state.Frozen() {
 		return false
@@ -62,7 +62,7 @@ func (r *Replica) Goal() plan.Layout {
 	return r.Newest().Goal
 }
 
-// Split has a leader start a new group at key. It reports whether the wish was taken.
+// Split has a leader start a new group at key. It reports whether the change was accepted.
 func (r *Replica) Split(key string) bool {
 	if !r.Leads() || !r.canCutAt(key) || len(r.lead.pending.cuts) >= maxCuts {
 		return false
@@ -84,7 +84,7 @@ func (r *Replica) canCutAt(key string) bool {
 // Switching reports whether a leader has yet to carry out all that has been asked of it.
 func (r *Replica) Switching() bool { return r.hasOrders() || !r.state.Plan.Reached(r.node.Self) }
 
-// InForce reports whether a leader has carried that out, but for any readers that are resting or in the background.
+// InForce reports whether a leader has carried that out, but for any readers that are quarantined or in the background.
 func (r *Replica) InForce() bool {
 	p := *r.state.Plan
 	absent := func(id plan.NodeID) bool {
@@ -99,8 +99,8 @@ func (r *Replica) hasOrders() bool {
 	return !r.canReshape() || r.lead.pending.goal != nil || len(r.lead.pending.cuts) > 0 || r.state.Frozen()
 }
 
-// atRest reports whether a leader has done all that it can towards its goal, and has the goal's copies.
-// A role that the goal gives to a resting node may stay unfilled for many seconds.
+// atRest reports whether a leader has done all that it can towards its goal, and has the goal's replicas.
+// A role that the goal gives to a quarantined node may stay unfilled for many seconds.
 func (r *Replica) atRest() bool {
 	p := r.state.Plan
 	return !r.hasOrders() && len(p.Outgoing) == 0 && slices.Equal(p.Replicas, p.Goal.Replicas) &&
@@ -113,7 +113,7 @@ func (r *Replica) canReshape() bool {
 }
 
 // Freeze has a leader stop the group, to be merged into its left neighbour. That is declined, and
-// the group thawed, unless both have the same copies. It reports whether the freeze was proposed.
+// the group thawed, unless both have the same replicas. It reports whether the freeze was proposed.
 func (r *Replica) Freeze() bool {
 	p := r.state.Plan
 	lagging := func(id plan.NodeID) bool { return !r.condition(id).CaughtUp || r.node.Peers.StillSlow(id) }
@@ -221,7 +221,7 @@ func (r *Replica) steer() {
 	}
 }
 
-// abdicate has a leader that is ailing hand over at once, since any other step would wait for it. It
+// abdicate has a leader that is degraded hand over at once, since any other step would wait for it. It
 // reports whether it did.
 func (r *Replica) abdicate() bool {
 	if !r.node.Peers.Degraded(r.node.Self) || !r.Leads() || !r.mayHandOver() {
@@ -259,7 +259,7 @@ func (r *Replica) mayHandOver() bool {
 
 // defersStop reports whether a leader that is ready to stop its group of its own accord should wait.
 // The slowest requests are those that meet one stop after another. On a saturated node no good moment comes,
-// and it is the handover that will relieve them.
+// and it is the transfer that will relieve them.
 func (r *Replica) defersStop() bool {
 	l, now := r.lead, r.node.Clock.Now()
 	if now.Sub(l.deferredAt) > Seldom {
@@ -269,7 +269,7 @@ func (r *Replica) defersStop() bool {
 	return now.Sub(l.deferredSince) < longestDeferral && !r.node.Admission.Saturated() && r.owner.Pressed()
 }
 
-// cut makes the last of the wished splits, so that the others stay with this group.
+// cut makes the last of the pending splits, so that the others stay with this group.
 func (r *Replica) cut() bool {
 	w := &r.lead.pending
 	w.cuts = slices.DeleteFunc(w.cuts, func(key string) bool { return !r.canCutAt(key) })
@@ -282,8 +282,8 @@ func (r *Replica) cut() bool {
 	return true
 }
 
-// handOver passes the lead to heir, in two steps if its entries are queueing on the way. Then the leader first
-// holds back new writes and feeds nobody else, until an invitation would arrive in time.
+// handOver transfers leadership to target, in two steps if its entries are queueing on the way. Then the leader first
+// holds back new writes and feeds nobody else, until the transfer message would arrive in time.
 func (r *Replica) handOver(target plan.NodeID) {
 	l := r.lead
 	if !r.queueing(r.follower(target)) {
@@ -299,7 +299,8 @@ func (r *Replica) queueing(f *follower) bool {
 	return f.route != direct && len(f.inflight) > 0 || (f.waiting || late) && r.node.Out.Slow(f.id, f.lane)
 }
 
-// expireHandover ends the wait for a link to empty, and has a leader carry on if its heir has not taken over in time.
+// expireHandover ends the wait for a link to empty, and has a leader carry on if the transfer target has not taken
+// over in time.
 func (r *Replica) expireHandover() {
 	l := r.lead
 	to, limit := l.successor, drainLasts
@@ -311,7 +312,7 @@ func (r *Replica) expireHandover() {
 	}
 	transferring, f := l.transferTarget != 0, r.follower(to)
 	if !transferring && f != nil && f.route == direct && f.sent >= r.tail.last() && r.usable(f) && r.Leads() {
-		// The queue is all but empty. The heir may still seem late, since lag is known only a round trip after.
+		// The queue is all but empty. The target may still seem late, since lag is known only a round trip after.
 		r.startTransfer(to)
 		return
 	}
@@ -320,7 +321,7 @@ func (r *Replica) expireHandover() {
 	}
 }
 
-// startTransfer stops taking proposals, and invites heir to campaign. The invitation follows the last
+// startTransfer stops taking proposals, and asks target to campaign. The message follows the last
 // entry down the same lane, which saves the round trip of waiting for that to be acknowledged.
 func (r *Replica) startTransfer(target plan.NodeID) {
 	if r.Owes() {
@@ -353,5 +354,5 @@ func (r *Replica) condition(id plan.NodeID) plan.Condition {
 	return c
 }
 
-// HandingOver reports whether this copy still leads, but has invited another to.
+// HandingOver reports whether this replica still leads, but has asked another to take over.
 func (r *Replica) HandingOver() bool { return r.lead != nil && r.lead.transferTarget != 0 }

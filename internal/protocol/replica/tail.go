@@ -24,7 +24,7 @@ type Entry struct {
 	// Footprint.Writes is the keys whose reads the entry holds up: those that it writes, locks for
 	// writing, or takes out of the group.
 	Footprint kv.Footprint
-	At        clock.Instant // when this copy got it
+	At        clock.Instant // when this replica got it
 	Size      int
 
 	offset  int    // the bytes that the tail had taken in before it
@@ -162,7 +162,7 @@ func (t *tail) push(e *Entry) {
 	}
 }
 
-// index returns the index of the whole tail. It is kept up only when asked for, which at a copy that
+// index returns the index of the whole tail. It is kept up only when asked for, which at a replica that
 // neither leads nor reads is hardly ever.
 func (t *tail) index() *tailIndex {
 	for _, e := range t.entries[t.indexed:] {
