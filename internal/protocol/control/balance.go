@@ -19,7 +19,7 @@ const (
 	crowdingShare = 0.75
 	crowdingWork  = 2000
 
-	// A node gives copies away after it has had too many for this long. The pilot site is quicker
+	// A node gives replicas away after it has had too many for this long. The anchor site is quicker
 	// when idle, and with groups just born of a split, which are best moved while they are small.
 	pilotTimeout   = 300 * time.Millisecond
 	pressedTimeout = time.Second
@@ -29,9 +29,10 @@ const (
 	shift, pressed = 0.2, 0.8
 	// A pressed node is relieved at any cost by a neighbour whose utilization is less by this much.
 	room = 0.2
-	// A copy that has been moved here is not lightly moved again for this long.
+	// A replica that has been moved here is not lightly moved again for this long.
 	tenure = 30 * time.Second
-	// A gift counts as made until the receiver's reports have had time to show it.
+	// moveSettleTime is how long we add a moved replica's work to its new node's reports. Those are moving
+	// averages, so they lag. Without this the node would still look idle, and we would send it more replicas.
 	moveSettleTime = 2 * workMemory
 	// moveLifetime is how long a request may go unheeded before it is forgotten.
 	moveLifetime = 3 * time.Second
@@ -87,17 +88,17 @@ func (c *Controller) balance(own place.Load, nodes plan.Nodes) {
 		return
 	}
 	halved := c.halveCrowded(meanWork)
-	giver := place.Giver{Node: c.Self, Load: own, Budget: budget, Giving: len(b.moves) > 0 || urgent}
+	giver := place.Donor{Node: c.Self, Load: own, Budget: budget, Shedding: len(b.moves) > 0 || urgent}
 	giver.Busy, giver.Steady = c.meter.Busy() > 0.5, now.Sub(b.changed)
 	giver.Disk = b.disk.After(own.Bytes - b.total.Bytes)
 	unsettled := false
-	giver.Holdings = func() (holdings []place.Holding) {
+	giver.Candidates = func() (holdings []place.Candidate) {
 		holdings, unsettled = c.holdings(halved)
 		return holdings
 	}
 	gifts := c.places.Shed(giver, neighbours)
 
-	pilot := c.places.Site(c.Self) == c.places.Pilot(model.First(len(c.places.Sites)))
+	pilot := c.places.Site(c.Self) == c.places.AnchorSite(model.First(len(c.places.Sites)))
 	if unsettled && !pilot && !urgent {
 		gifts = nil
 	}
@@ -126,7 +127,7 @@ func (c *Controller) balance(own place.Load, nodes plan.Nodes) {
 	}
 }
 
-// neighbourhood returns those of some nodes that could take copies, and the mean of their work and this
+// neighbourhood returns those of some nodes that could take replicas, and the mean of their work and this
 // node's. urgent says that this node is pressed, and that one of them has room.
 func (c *Controller) neighbourhood(nodes plan.Nodes) (neighbours []place.Neighbour, meanWork float64, urgent bool) {
 	b := &c.balancer
@@ -158,7 +159,7 @@ func (c *Controller) premature() bool {
 
 func (c *Controller) newborn(h *Held) bool { return !h.moved && c.Clock.Since(h.added) < infancy }
 
-// settleMoves counts the gifts under way as made, and returns the bytes that more gifts may have.
+// settleMoves counts the moves under way as made, and returns the bytes that more moves may have.
 func (c *Controller) settleMoves(own *place.Load, neighbours []place.Neighbour) int64 {
 	b, now := &c.balancer, c.Clock.Now()
 	budget := int64(place.MoveBudget)
@@ -178,7 +179,7 @@ func (c *Controller) settleMoves(own *place.Load, neighbours []place.Neighbour) 
 			continue
 		}
 		kept = append(kept, g)
-		// The receiver counts a copy as soon as it has one, but its work only by degrees.
+		// The receiver counts a replica as soon as it has one, but its work only by degrees.
 		promised := place.Load{Work: share * g.Load.Work}
 		if g.done == 0 {
 			promised.Replicas, promised.Leaders, promised.Bytes = g.Load.Replicas, g.Load.Leaders, g.Load.Bytes
@@ -197,7 +198,7 @@ func (c *Controller) settleMoves(own *place.Load, neighbours []place.Neighbour) 
 	return budget
 }
 
-// replacing reports whether a copy's plan is bringing in another node of this site in its place.
+// replacing reports whether a replica's plan is bringing in another node of this site in its place.
 func (c *Controller) replacing(h *Held, node plan.NodeID) bool {
 	p := h.Plan()
 	return p.Goal.Replicas.Has(node) && (!p.Voters.Has(node) || !p.Goal.Replicas.Has(c.Self))
@@ -227,14 +228,14 @@ func (c *Controller) halveCrowded(meanWork float64) (halved []plan.GroupID) {
 	return halved
 }
 
-// holdings returns the copies that could be given away, and whether any is being moved at another
+// candidates returns the replicas that could be given away, and whether any is being moved at another
 // node's request.
-func (c *Controller) holdings(except []plan.GroupID) (holdings []place.Holding, unsettled bool) {
+func (c *Controller) holdings(except []plan.GroupID) (holdings []place.Candidate, unsettled bool) {
 	given := make(map[plan.GroupID]bool, len(c.balancer.moves))
 	for _, g := range c.balancer.moves {
 		given[g.Group] = true
 	}
-	holdings = make([]place.Holding, 0, len(c.held))
+	holdings = make([]place.Candidate, 0, len(c.held))
 	for _, share := range c.shares {
 		for _, h := range share {
 			switch p := h.Plan(); {
@@ -242,7 +243,7 @@ func (c *Controller) holdings(except []plan.GroupID) (holdings []place.Holding, 
 			case c.inTransit(p):
 				unsettled = true
 			default:
-				holdings = append(holdings, place.Holding{
+				holdings = append(holdings, place.Candidate{
 					Group: h.Group(), Replicas: p.Replicas,
 					Load: c.balancer.relief(h.work.load), Leading: c.balancer.relief(h.work.leading),
 					Recent: h.moved && c.Clock.Since(h.added) < tenure,
@@ -253,7 +254,7 @@ func (c *Controller) holdings(except []plan.GroupID) (holdings []place.Holding, 
 	return holdings, unsettled
 }
 
-// inTransit reports whether a copy is coming to or leaving this site.
+// inTransit reports whether a replica is coming to or leaving this site.
 func (c *Controller) inTransit(p *plan.Plan) bool {
 	site, replicas, voters := c.places.Site(c.Self), 0, 0
 	for _, node := range p.Replicas {

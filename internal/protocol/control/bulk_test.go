@@ -55,7 +55,7 @@ func TestStarvedNodesDoNotChurnLargeGroups(t *testing.T) {
 		}
 	})
 	least, most := s.replicasHeld()
-	t.Logf("%d to %d copies, after %d snapshots", least, most, s.snapshot)
+	t.Logf("%d to %d replicas, after %d snapshots", least, most, s.snapshot)
 	if least < 22 || s.snapshot > 50 {
 		t.Error("a night has moved too much")
 	}
@@ -75,7 +75,7 @@ func TestWorkThatHasLastedMovesEvenLargeGroups(t *testing.T) {
 		slow.Meter().Worked(0.9 * float64(len(slow.held)) / float64(before))
 	})
 	if len(slow.held) > before-3 {
-		t.Errorf("a slow machine still has %d of its %d copies", len(slow.held), before)
+		t.Errorf("a slow machine still has %d of its %d replicas", len(slow.held), before)
 	}
 }
 
@@ -102,7 +102,7 @@ func TestABulkLoadGivesNoNodeMuchMoreThanTheMean(t *testing.T) {
 		heaviest = max(heaviest, n.bytes()/largeGroup)
 	}
 	least, most := s.replicasHeld()
-	t.Logf("%d to %d copies, after %d snapshots", least, most, s.snapshot)
+	t.Logf("%d to %d replicas, after %d snapshots", least, most, s.snapshot)
 	if heaviest > 44 {
 		t.Errorf("a node has the bytes of %d groups, and the mean is 35", heaviest)
 	}
@@ -130,7 +130,7 @@ func TestBytesAreEvenedOutAndThenNothingMoves(t *testing.T) {
 	s.snapshot = 0
 	s.run(30*time.Second, nil)
 	if s.snapshot > 0 {
-		t.Errorf("%d more copies were made", s.snapshot)
+		t.Errorf("%d more replicas were made", s.snapshot)
 	}
 }
 
@@ -148,6 +148,6 @@ func TestASmallDiskIsNotFilled(t *testing.T) {
 	s.snapshot = 0
 	s.run(30*time.Second, func() { small.SetFreeDisk(disk - small.bytes()) })
 	if s.snapshot > 0 {
-		t.Errorf("%d more copies were made", s.snapshot)
+		t.Errorf("%d more replicas were made", s.snapshot)
 	}
 }

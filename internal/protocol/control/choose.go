@@ -36,7 +36,7 @@ type situation struct {
 	unspared model.Bounds // if none were
 }
 
-// situation reports false if the roster is too old to judge the group by.
+// situation reports false if the membership is too old to judge the group by.
 func (c *Controller) situation(h *Held) (*situation, bool) {
 	s, p := h.steered, h.Plan()
 	unknown := func(node plan.NodeID) bool { return !c.places.Knows(node) }
@@ -53,15 +53,15 @@ func (c *Controller) situation(h *Held) (*situation, bool) {
 	if bounds.Sites == 0 {
 		return nil, false
 	}
-	if bounds.Available == 0 { // the policy has sent it to sites where it has no copy yet
+	if bounds.Available == 0 { // the policy has sent it to sites where it has no replica yet
 		bounds.Live, bounds.Available, bounds.Leaders = bounds.Sites, bounds.Sites, bounds.Sites
 	}
 	recent := s.traffic.Recent(c.gauge.World)
 	demand := model.Demand{
-		Rates: s.traffic.Ahead(foresight, observe.Arrivals(recent), 1),
-		Sizes: observe.Sizes(recent),
-		Heat:  s.heat,
-		Home:  c.places.Site(c.Self),
+		Rates:      s.traffic.Ahead(foresight, observe.Arrivals(recent), 1),
+		Sizes:      observe.Sizes(recent),
+		Contention: s.heat,
+		Home:       c.places.Site(c.Self),
 	}
 	if !c.Settings.NoQueueTerms {
 		demand.Extra, demand.Load = s.extra, c.leadingShare(h)
@@ -73,8 +73,8 @@ func (c *Controller) situation(h *Held) (*situation, bool) {
 	return at, true
 }
 
-// predict returns the waits under a choice as things stand: with passing queues, and without the
-// sites whose copies are behind. Choosing must reckon with those sites, which would be waited for again.
+// predict returns the latencies under a choice as things stand: with passing queues, and without the
+// sites whose replicas are behind. Choosing must reckon with those sites, which would be waited for again.
 func (at *situation) predict(c model.Choice) model.Flows {
 	bounds, latencies := at.model.Bounds, make(model.Flows, len(at.world.Names))
 	bounds.Live = bounds.Available
@@ -92,7 +92,7 @@ func conform(at *situation) (model.Choice, string) {
 	case !slices.Contains(m.Bounds.Protocols, choice.Protocol):
 		reason = fmt.Sprintf("the policy does not allow %v", choice.Protocol)
 	case choice.Leader < 0 || !m.Bounds.Sites.Has(choice.Leader):
-		reason = "the leader's site may hold no copy"
+		reason = "the leader's site may hold no replica"
 	case failed && !m.Bounds.Available.Has(choice.Leader) && m.Bounds.Sites.Has(m.Demand.Home):
 		choice.Leader = m.Demand.Home
 		if choice.Protocol == plan.Subset {
@@ -156,7 +156,7 @@ func (c *Controller) decide(
 		return at.choice, ""
 	}
 	c.take(h, c.claimsOf(h, at, standing.Choice))
-	return standing.Choice, fmt.Sprintf("it would have saved %.0f%% of the waiting in the last %.1f s",
+	return standing.Choice, fmt.Sprintf("it would have saved %.0f%% of the latency in the last %.1f s",
 		100*standing.Saving, standing.Age.Seconds())
 }
 
@@ -181,10 +181,10 @@ func (s *steered) correct(at *situation, step []observe.Counts, elapsed time.Dur
 		done := counts.Finished
 		reads.count += done.Reads
 		reads.predicted += done.Reads * latencies[site].Reads
-		reads.waited += counts.Waited.Reads
+		reads.waited += counts.Latency.Reads
 		writes.count += done.Writes + done.Shared
 		writes.predicted += (done.Writes + done.Shared) * latencies[site].Writes
-		writes.waited += counts.Waited.Writes + counts.Waited.Shared
+		writes.waited += counts.Latency.Writes + counts.Latency.Shared
 	}
 	follow := func(extra, count, predicted, waited float64) float64 {
 		if count == 0 {

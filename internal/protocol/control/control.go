@@ -1,7 +1,7 @@
 // Package control steers the groups that a node leads: it cuts them where their traffic changes,
-// gives each the plan with the least waiting, and keeps their copies on healthy, evenly loaded nodes.
+// gives each the plan with the lowest latency, and keeps their replicas on healthy, evenly loaded nodes.
 //
-// There is no master. Each leader decides for its own group, from its copies' reports and from what
+// There is no master. Each leader decides for its own group, from its replicas' reports and from what
 // its peers have measured. The controller only ever names a goal; the replica walks there safely, so
 // nothing here can cost a right answer.
 //
@@ -9,8 +9,8 @@
 // holds the state that they work on, and decides when each runs. It is a pure state machine, to be
 // called from one goroutine.
 //
-// Every copy is Held, and reports its traffic. A leader takes a look at its group (steer.go), in which
-// it may split or merge it (split.go), switch it (choose.go, switches.go) or move its copies (moves.go).
+// Every replica is Held, and reports its traffic. A leader takes a look at its group (steer.go), in which
+// it may split or merge it (split.go), switch it (choose.go, switches.go) or move its replicas (moves.go).
 // A switch first reserves what it would add to other nodes and to links (reservations.go).
 // Each node asks for the moves that would even out its own load (balance.go).
 package control
@@ -33,7 +33,7 @@ import (
 )
 
 const (
-	// Every copy is visited once in a round, a share of them in each tick, so that thousands of
+	// Every replica is visited once in a round, a share of them in each tick, so that thousands of
 	// groups never hold up the node's requests all at once.
 	round         = 200 * time.Millisecond
 	ticksPerRound = 8
@@ -48,7 +48,7 @@ type Settings struct {
 	Manual       bool // do nothing, so that goals, splits and merges are left to the host's owner
 }
 
-// A Replica is this node's copy of a group.
+// A Replica is this node's replica of a group.
 type Replica interface {
 	Group() plan.GroupID
 	Span() keys.Span
@@ -59,15 +59,15 @@ type Replica interface {
 	Usage() wire.Usage
 	Middle() string // a key that halves its live bytes, or "" if none is known
 
-	// Steerable reports whether this copy leads and can take orders. The rest is only for one that can.
+	// Steerable reports whether this replica leads and can take orders. The rest is only for one that can.
 	Steerable() bool
 	Switching() bool
-	// Lag returns how long a copy takes to acknowledge an entry, or zero if it has them all, and
+	// Lag returns how long a replica takes to acknowledge an entry, or zero if it has them all, and
 	// whether it counts as caught up.
 	Lag(plan.NodeID) (time.Duration, bool)
-	// Owed returns about how many bytes a copy must be sent to catch up.
+	// Owed returns about how many bytes a replica must be sent to catch up.
 	Owed(plan.NodeID) int64
-	// SetBackground names the copies that get only the bandwidth that other traffic leaves.
+	// SetBackground names the replicas that get only the bandwidth that other traffic leaves.
 	SetBackground(plan.Nodes)
 	SetGoal(plan.Layout)
 	Switch(plan.Layout) // SetGoal, counted as a switch
@@ -126,7 +126,7 @@ type Controller struct {
 	changes uint64
 
 	held      map[plan.GroupID]*Held
-	shares    [ticksPerRound][]*Held     // the copies that each tick of a round visits
+	shares    [ticksPerRound][]*Held     // the replicas that each tick of a round visits
 	leading   int                        // how many of them it steers
 	inherited map[string]*inheritedStats // by the key at which they start
 	balancer  balancer
@@ -141,7 +141,7 @@ type Controller struct {
 	nextMerge clock.Instant
 }
 
-// New returns a controller with no copies.
+// New returns a controller with no replicas.
 func New(config Config) *Controller {
 	c := &Controller{
 		Config:    config,
@@ -173,7 +173,7 @@ func (c *Controller) SetMembership(r *membership.View) {
 	c.changes++
 }
 
-// Add starts to look after a copy, and returns what to tell of its requests.
+// Add starts to look after a replica, and returns what to tell of its requests.
 func (c *Controller) Add(copy Replica) *Held {
 	c.Remove(copy.Group())
 	h := &Held{Replica: copy, controller: c, added: c.Clock.Now()}
@@ -187,7 +187,7 @@ func (c *Controller) Add(copy Replica) *Held {
 	return h
 }
 
-// Remove forgets a copy that the node no longer has.
+// Remove forgets a replica that the node no longer has.
 func (c *Controller) Remove(group plan.GroupID) {
 	h := c.held[group]
 	if h == nil {
@@ -243,7 +243,7 @@ func (c *Controller) Receive(from plan.NodeID, message wire.Message) {
 	}
 }
 
-// receiveTraffic takes in a report, or passes it on. A copy that lags is the last to hear of a new
+// receiveTraffic takes in a report, or passes it on. A replica that lags is the last to hear of a new
 // leader, and its site would otherwise go unseen just when that matters.
 func (c *Controller) receiveTraffic(m *wire.Traffic) {
 	switch h := c.held[m.Group]; {
@@ -298,9 +298,9 @@ func (c *Controller) startRound() {
 	}
 	c.trends.Fade(round)
 	c.updateLinks()
-	swamped := c.gauge.Swamped
+	swamped := c.gauge.Backlogged
 	c.gauge.Update(c.Clock.Now(), !c.Settings.NoQueueTerms)
-	if c.gauge.Swamped != swamped {
+	if c.gauge.Backlogged != swamped {
 		c.changes++
 	}
 }

@@ -73,7 +73,7 @@ func (c *Controller) Explain(group plan.GroupID) *wire.Explanation {
 	}
 	latencies := at.predict(at.choice)
 	for site, counts := range s.traffic.Recent(world) {
-		q, waited, done := world.Queues[site], counts.Waited, counts.Finished
+		q, waited, done := world.Queues[site], counts.Latency, counts.Finished
 		e.Sites = append(e.Sites, wire.SiteTraffic{
 			Site:           world.Names[site],
 			Reads:          counts.Arrived.Reads,
@@ -133,7 +133,7 @@ func (c *Controller) verdict(h *Held, at *situation) string {
 		verdict += fmt.Sprintf("; prefix %q is pinned to %v", policy.Prefix, policy.Pin)
 	}
 	if out := at.model.Bounds.Sites &^ at.model.Bounds.Available; out != 0 {
-		verdict += "; its copies are down or behind in " + c.gauge.World.List(out)
+		verdict += "; its replicas are down or behind in " + c.gauge.World.List(out)
 	}
 	return verdict
 }

@@ -12,15 +12,15 @@ import (
 )
 
 const (
-	// A node's votes go to a standby once it has been suspected for downAfter, or is ailing.
+	// A node's votes go to a learner once it has been suspected for downAfter, or is degraded.
 	// They come back only when it has been well for a while.
 	downAfter = 500 * time.Millisecond
 	upAfter   = 2 * time.Second
-	// Its copies are rebuilt elsewhere after lostAfter, which leaves time for a restart.
+	// Its replicas are rebuilt elsewhere after lostAfter, which leaves time for a restart.
 	lostAfter = 20 * time.Second
-	// For a while after it returns, the lag of its copies is its own and not its site's.
+	// For a while after it returns, the lag of its replicas is its own and not its site's.
 	convalescence = 20 * time.Second
-	// A dead node stops being watched once it has no copies. After this it is given another chance.
+	// A dead node stops being watched once it has no replicas. After this it is given another chance.
 	forgetAfter = 2 * time.Minute
 )
 
@@ -68,7 +68,7 @@ func (h *health) update(linked plan.Nodes, places *place.Map, crowded model.Site
 		case down:
 			a.last, a.condition = now, place.Down
 			if h.siteIsDown(node, linked, places) {
-				a.since = now // or when its site came back, the first nodes up would be given the others' copies
+				a.since = now // or when its site came back, the first nodes up would be given the others' replicas
 			}
 			if places.SitesOf(plan.Nodes{node})&crowded != 0 && h.peers.Alive(node) {
 				a.since = now // its heartbeats may only be queueing, and a new replica would join the same queue
@@ -97,7 +97,7 @@ func (h *health) siteIsDown(node plan.NodeID, linked plan.Nodes, places *place.M
 // well reports whether a node has had no trouble of late.
 func (h *health) well(node plan.NodeID) bool { return h.degraded[node] == nil && h.peers.Alive(node) }
 
-// condition returns that of a node, as the holder of a copy of the group that leader leads.
+// condition returns that of a node, as the holder of a replica of the group that leader leads.
 func (h *health) condition(leader Replica, node plan.NodeID) place.Condition {
 	if node == h.self {
 		return place.Ready
@@ -112,7 +112,7 @@ func (h *health) condition(leader Replica, node plan.NodeID) place.Condition {
 		return place.Ready
 	}
 	if h.peers.Cramped(node) && !leader.Plan().Voters.Has(node) {
-		return place.Lost // it has no room to catch up, or to take a new copy
+		return place.Lost // it has no room to catch up, or to take a new replica
 	}
 	return place.Behind
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// Held is what the controller keeps for each copy on its node.
+// Held is what the controller keeps for each replica on its node.
 type Held struct {
 	Replica
 	controller *Controller
@@ -20,14 +20,14 @@ type Held struct {
 	work       workMeter
 	steered    *steered // nil unless this node leads
 
-	// A copy is dormant when nothing has happened to it for a while. It is then looked at seldom, so
+	// A replica is dormant when nothing has happened to it for a while. It is then looked at seldom, so
 	// that thousands cost next to nothing.
 	dormant bool
 	seen    signs
 	stirred clock.Instant // when they last changed, or it had a request or a message
 }
 
-// signs are what tells that something has happened to a copy.
+// signs are what tells that something has happened to a replica.
 type signs struct {
 	applied, changes uint64
 	epoch            plan.Epoch
@@ -36,14 +36,14 @@ type signs struct {
 
 const (
 	dormantAfter = 15 * time.Second
-	// A dormant copy's signs are read once in so many rounds, and its group is steered this often.
+	// A dormant replica's signs are read once in so many rounds, and its group is steered this often.
 	dormantRounds  = 5
 	dormantLeisure = 15 * time.Second
 )
 
 func (h *Held) stir() { h.dormant, h.stirred = false, h.controller.Clock.Now() }
 
-// dozes reports whether a copy can go without this round's visit.
+// dozes reports whether a replica can go without this round's visit.
 func (h *Held) dozes(turn uint64) bool {
 	c := h.controller
 	if h.dormant && h.seen.changes == c.changes && turn%dormantRounds != 0 {
@@ -64,12 +64,12 @@ type siteTally struct {
 	observe.Tally
 }
 
-// Arrive counts a request that has entered the group through this copy. Its client called origin.
+// Arrive counts a request that has entered the group through this replica. Its client called origin.
 func (h *Held) Arrive(origin plan.NodeID, op observe.Op) {
 	h.tally(h.controller.siteOf(origin)).Arrive(op)
 }
 
-// Finish counts the wait of such a request. If it returns a sample, the caller must describe that.
+// Finish counts the latency of such a request. If it returns a sample, the caller must describe that.
 func (h *Held) Finish(origin plan.NodeID, op observe.Op, latency time.Duration) *observe.Sample {
 	c := h.controller
 	site := c.siteOf(origin)
@@ -79,7 +79,7 @@ func (h *Held) Finish(origin plan.NodeID, op observe.Op, latency time.Duration) 
 	return h.tally(site).Finish(op, latency, c.Rand)
 }
 
-// Read counts a read that this copy has handled, wherever it entered.
+// Read counts a read that this replica has handled, wherever it entered.
 func (h *Held) Read() {
 	h.work.read++
 	h.used = h.controller.Clock.Now()

@@ -16,7 +16,7 @@ const (
 	maxInheritedStats      = 4096
 )
 
-// A inheritedStats is what was known of some keys when they split off, merged or changed leader. It waits
+// An inheritedStats is what was known of some keys when they split off, merged or changed leader. It waits
 // under its first key for whoever leads that key next, so that no group starts blind.
 type inheritedStats struct {
 	wire.InheritedStats

@@ -22,7 +22,7 @@ import (
 //
 //   - A site whose replica has fallen behind is spared, unless it can soon catch up and its link can bear that.
 //   - While a link is crowded its bytes have a price, and the group takes the plan that is cheapest with that.
-//   - A site is taken back once its replica has caught up, if that shortens waits and its link has room.
+//   - A site is taken back once its replica has caught up, if that shortens latencies and its link has room.
 
 const (
 	// A replica catches up in the foreground if that takes its link no longer than this.
@@ -84,7 +84,7 @@ func (c *Controller) inheritSparing(goal plan.Layout) sparing {
 func (c *Controller) LinkFull(to plan.NodeID) bool {
 	here, there := c.places.SitesOf(plan.Nodes{c.Self}), c.places.SitesOf(plan.Nodes{to})
 	in, out := c.gauge.World.Thin()
-	return (here|there).Len() == 2 && (here&(out|c.gauge.Full) != 0 || there&(in|c.gauge.Full|c.gauge.Swamped) != 0)
+	return (here|there).Len() == 2 && (here&(out|c.gauge.Full) != 0 || there&(in|c.gauge.Full|c.gauge.Backlogged) != 0)
 }
 
 // ThinUplink reports whether a node's site may be able to send only so much to other sites. A link that is thin
@@ -184,7 +184,7 @@ func (c *Controller) priceLinks(h *Held, at *situation) {
 	at.spare(s.spared.sites)
 	if in|out != 0 && at.choice.Leader >= 0 {
 		at.model.Demand.Present = at.model.Transfers(at.choice)
-		at.model.Foresee()
+		at.model.AnticipateCrowding()
 	}
 	s.transfers = at.model.Demand.Present
 }
@@ -261,7 +261,7 @@ func (c *Controller) catchingUp(h *Held, site int) float64 {
 // relief returns the variant that is cheapest at the prices of the crowded links, and those that it relieves.
 func (c *Controller) relief(h *Held, at *situation, now variant) (variant, model.Sites) {
 	m := at.sparingOnly(now.spared)
-	if m.Toll(now.Choice) == 0 {
+	if m.BytesCost(now.Choice) == 0 {
 		return now, 0
 	}
 	best := now
@@ -361,7 +361,7 @@ func (c *Controller) cheapest(h *Held, m *model.Model, spared model.Sites) varia
 }
 
 func costOf(m *model.Model, choice model.Choice) float64 {
-	return m.Demand.Rates.Total().Sum()*m.Mean(choice) + m.Toll(choice)
+	return m.Demand.Rates.Total().Sum()*m.Mean(choice) + m.BytesCost(choice)
 }
 
 // sparingOnly returns the group's model as it would be if it spared just these sites.
@@ -383,7 +383,7 @@ func (at *situation) spare(sites model.Sites) {
 // background returns the replicas that should get only the bandwidth that is left: those in sites that are
 // spared, and those that have far to catch up over a thin link while their site can do without them.
 func (c *Controller) background(h *Held, at *situation) plan.Nodes {
-	if in, out := at.world.Thin(); in|out|at.spared|c.gauge.Swamped == 0 {
+	if in, out := at.world.Thin(); in|out|at.spared|c.gauge.Backlogged == 0 {
 		return nil
 	}
 	dispensable := c.notWorthFeeding(h, at) | c.keepingUp(h, at)
@@ -394,8 +394,8 @@ func (c *Controller) background(h *Held, at *situation) plan.Nodes {
 	})
 }
 
-// swamped returns the sites that cannot keep up, for some reason other than a link whose capacity is known.
+// backlogged returns the sites that cannot keep up, for some reason other than a link whose capacity is known.
 func (c *Controller) swamped() model.Sites {
 	thin, _ := c.gauge.World.Thin()
-	return c.gauge.Swamped &^ thin
+	return c.gauge.Backlogged &^ thin
 }

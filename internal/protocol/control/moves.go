@@ -9,20 +9,20 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// This file is a leader's part in moving copies. Their holders ask for that in balance.go.
+// This file is a leader's part in moving replicas. Their holders ask for that in balance.go.
 
 const (
 	// groupMoveLifetime bounds a move whose newcomer never catches up.
 	groupMoveLifetime = 5 * time.Minute
-	// smallGroup is the size up to which moving a copy costs little.
+	// smallGroup is the size up to which moving a replica costs little.
 	smallGroup = 24 << 20
 )
 
-// relieve does what the holder of a copy has asked of its leader.
+// relieve does what the holder of a replica has asked of its leader.
 func (c *Controller) relieve(h *Held, from plan.NodeID, m *wire.Shed) {
 	s, to := c.steering(h), m.To
 	at, ok := c.situation(h)
-	// A copy that lags for want of a link has nothing to spare. One that lags because its node is
+	// A replica that lags for want of a link has nothing to spare. One that lags because its node is
 	// saturated will do so until it is moved.
 	urgent := m.Urgent && !c.LinkFull(from)
 	lags := func(node plan.NodeID) bool { return !urgent && at.group.Condition(node) == place.Behind }
@@ -33,7 +33,7 @@ func (c *Controller) relieve(h *Held, from plan.NodeID, m *wire.Shed) {
 		c.halve(h)
 	case lags(from) || slices.ContainsFunc(goal.Voters, lags):
 	case !goal.Replicas.Has(to):
-		// A move that the giver's own reads have caused says nothing of the other sites.
+		// A move that the donor's own reads have caused says nothing of the other sites.
 		reads := at.model.Demand.Rates[max(c.places.Site(from), 0)].Reads
 		together := !m.Alone && reads <= at.model.Demand.Rates.Total().Reads/3+1
 		s.moves = c.places.Start(&at.group, place.Move{From: from, To: to}, together)
@@ -46,7 +46,7 @@ func (c *Controller) relieve(h *Held, from plan.NodeID, m *wire.Shed) {
 	}
 }
 
-// gather starts to move the copies of a small group that have been left far from its place. The first
+// gather starts to move the replicas of a small group that have been left far from its place. The first
 // group's are, since it is placed while the nodes are still joining, and every other descends from it.
 func (c *Controller) gather(h *Held, s *steered, at *situation) {
 	if len(s.moves) == 0 && !h.Switching() && h.Usage().TotalBytes <= smallGroup {

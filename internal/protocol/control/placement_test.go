@@ -115,12 +115,12 @@ func TestALearnerVotesAtOnceAndALostReplicaIsRebuiltLater(t *testing.T) {
 	s.node(victim).died = s.clock.Now()
 	s.run(2*time.Second, nil)
 	if got := s.sites(g.plan.Voters); got != "[genoa newark singapore]" || !g.plan.Replicas.Has(victim) {
-		t.Errorf("after two seconds the voters are in %s, and the copies on %v", got, g.plan.Replicas)
+		t.Errorf("after two seconds the voters are in %s, and the replicas on %v", got, g.plan.Replicas)
 	}
 	s.run(lostAfter+3*time.Second, nil)
 	s.expectSettled()
 	if got := s.sites(g.plan.Voters); got != "[genoa newark rotterdam]" || g.plan.Replicas.Has(victim) {
-		t.Errorf("in the end the voters are in %s, and the copies on %v", got, g.plan.Replicas)
+		t.Errorf("in the end the voters are in %s, and the replicas on %v", got, g.plan.Replicas)
 	}
 }
 
@@ -138,17 +138,17 @@ func TestADrainedNodeIsEmptiedWhileItsSiteGoesOnReading(t *testing.T) {
 		}
 	})
 	if held := len(s.node(drained).held); held > 0 {
-		t.Errorf("the drained node holds %d copies", held)
+		t.Errorf("the drained node holds %d replicas", held)
 	}
 }
 
-// expectEven checks that each node's copies are within a share of its site's mean.
+// expectEven checks that each node's replicas are within a share of its site's mean.
 func (s *sketch) expectEven(share float64) {
 	s.t.Helper()
 	for _, n := range s.nodes {
 		mean := float64(len(s.groups)) / float64(len(s.members.In(s.members.SiteOf(n.id))))
 		if held := float64(len(n.held)); held < (1-share)*mean || held > (1+share)*mean {
-			s.t.Errorf("node %d has %v copies, and the mean of its site is %.1f", n.id, held, mean)
+			s.t.Errorf("node %d has %v replicas, and the mean of its site is %.1f", n.id, held, mean)
 		}
 	}
 }
@@ -170,7 +170,7 @@ func TestNewNodesGetTheirShareAndThenNothingMoves(t *testing.T) {
 	s.run(10*time.Second, nil)
 	delete(s.sent, "*wire.LoadReport")
 	if len(s.sent) > 0 || s.snapshot > 0 {
-		t.Errorf("idle groups sent %v, and made %d copies", s.sent, s.snapshot)
+		t.Errorf("idle groups sent %v, and made %d replicas", s.sent, s.snapshot)
 	}
 }
 
@@ -292,7 +292,7 @@ func TestASiteThatComesBackKeepsItsReplicasWhereTheyWere(t *testing.T) {
 	}
 	s.run(10*time.Second, nil)
 	if s.snapshot > 0 {
-		t.Errorf("%d copies were rebuilt", s.snapshot)
+		t.Errorf("%d replicas were rebuilt", s.snapshot)
 	}
 }
 

@@ -123,7 +123,7 @@ func (n *sketchNode) granted() float64 {
 	return -n.reservations.book.Room(n.clock.Now(), reserve.Claim{}).CPU
 }
 
-// A handover can wait for its heir, and a move for its snapshot, far longer than a grant lasts.
+// A handover can wait for its transfer target, and a move for its snapshot, far longer than a grant lasts.
 func TestLoadThatIsSlowToArriveStaysReserved(t *testing.T) {
 	for name, nodesPerSite := range map[string]int{"a leader": 1, "a replica": 2} {
 		s := newSketch(t, fiveRegions(t), nodesPerSite, policy.Policy{Protocols: []plan.Protocol{plan.Owner}})

@@ -32,7 +32,7 @@ type sketch struct {
 	groups   []*sketchGroup // in key order
 	mail     []letter
 	sent     map[string]int // by type of message
-	snapshot int            // how many copies have been added
+	snapshot int            // how many replicas have been added
 	switched int            // how many switches have been ordered
 }
 

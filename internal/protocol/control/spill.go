@@ -17,21 +17,21 @@ import (
 
 const (
 	// A node spills once its loop is busy for spillFrom of the time, and its utilization is expected to
-	// reach saturated. In each pulse it then gives away spillGain of what that is over cpuLimit.
+	// reach saturated. With each load report it then gives away spillGain of what that is over cpuLimit.
 	spillFrom, saturated, spillGain = 0.87, 0.96, 0.5
-	// A group spills only if that costs it no more than this share of its wait, or its node refuses work.
+	// A group spills only if that costs it no more than this share of its latency, or its node refuses work.
 	spillCost = 0.25
 	// spillTimeout is how long a group that was chosen to spill goes on asking for room.
 	spillTimeout = 2 * time.Second
 
 	// A node that leads so many groups, and this many times what a node of another site does, scatters
-	// some in each pulse, and no more than a share of them at once. That site must be about as central.
+	// some with each load report, and no more than a share of them at once. That site must be about as central.
 	manyLeaders, leadersMargin     = 512, 1.25
 	scatterPerPulse, mostScattered = 48, 0.1
 	asCentral                      = 1.1
 )
 
-// rationSpill sets how much leading may spill before the next pulse. What a large group overdraws is
+// rationSpill sets how much leading may spill before the next load report. What a large group overdraws is
 // made up for first.
 func (c *Controller) rationSpill() {
 	b := &c.balancer

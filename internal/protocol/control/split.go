@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	largestGroup = 192 << 20 // bytes; a copy is rebuilt or moved as one snapshot
+	largestGroup = 192 << 20 // bytes; a replica is rebuilt or moved as one snapshot
 	longestBound = 256       // bytes of a key at which a group starts
 	mostCuts     = 32        // ordered at once
 	mostReplicas = 8192      // on one node; past it, only size and policy cut
@@ -84,7 +84,7 @@ func (c *Controller) search(s *steered, at *situation) []string {
 	c.searches--
 	s.traffic.Seen()
 	s.searched = c.Clock.Now()
-	s.heat = s.heat.Blend(observe.Heat(samples), min(float64(fresh)/float64(len(samples)), 0.5))
+	s.heat = s.heat.Blend(observe.Contention(samples), min(float64(fresh)/float64(len(samples)), 0.5))
 	if len(c.held) >= mostReplicas {
 		return nil
 	}
@@ -102,7 +102,7 @@ func (c *Controller) halve(h *Held) {
 }
 
 // idleFor returns how long a group that this node leads has had no traffic. For the time before it led,
-// it goes by the last write and by what its own copy has seen. Otherwise groups whose leaders change
+// it goes by the last write and by what its own replica has seen. Otherwise groups whose leaders change
 // every few minutes would never merge, and keys that grow with time would leave thousands behind.
 func (c *Controller) idleFor(h *Held) time.Duration {
 	const listensFor = 3 * time.Second // before it believes that no site has traffic to report

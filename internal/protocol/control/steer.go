@@ -39,13 +39,13 @@ type steered struct {
 	span    keys.Span     // the keys that traffic describes
 	since   clock.Instant // when this node began to lead it
 	traffic observe.Traffic
-	heat    model.Heat
+	heat    model.Contention
 	extra   model.Mix     // the model's correction
 	active  clock.Instant // when it last had traffic
 
 	partners partnership
 	ledger   decide.Ledger
-	standing decide.Standing                // of the best other plan, at the last step
+	standing decide.Candidate               // of the best other plan, at the last step
 	last     *trial                         // the last switch
 	tickets  map[plan.NodeID]reserve.Ticket // for the room that it has asked for
 	taken    claims                         // by its last change
@@ -163,14 +163,14 @@ func (c *Controller) setGoal(h *Held, at *situation, goal plan.Layout, reason st
 	h.steered.busy = true
 	if to := c.places.Choice(goal); to != at.choice && to.Leader >= 0 {
 		c.begin(h, at, to, reason)
-		h.steered.standing = decide.Standing{}
+		h.steered.standing = decide.Candidate{}
 		h.Switch(goal)
 	} else {
 		h.SetGoal(goal)
 	}
 }
 
-// meterLags notes how long the group's entries take to reach each site. A standby that has fallen
+// meterLags notes how long the group's entries take to reach each site. A learner that has fallen
 // behind gets only what other traffic leaves, so its lag says nothing of what a reader's would be.
 func (c *Controller) meterLags(h *Held, at *situation) {
 	p := h.Plan()

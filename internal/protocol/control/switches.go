@@ -14,7 +14,7 @@ import (
 const (
 	maxSwitches = 4096 // that a node remembers
 
-	// settling is how long after a switch its delays are still being reported. The wait that it
+	// settling is how long after a switch its delays are still being reported. The latency that it
 	// achieved is measured from then until measuring has passed too.
 	settling  = time.Second
 	measuring = 2 * time.Second
@@ -55,7 +55,7 @@ type trial struct {
 	*wire.Switch
 	ended    clock.Instant
 	after    observe.Counts
-	foreseen float64 // the waiting of those operations, by the forecast
+	foreseen float64 // the total latency of those operations, by the forecast
 }
 
 // Switches returns the switches that this node has completed as leader, oldest first.
@@ -67,7 +67,7 @@ func (c *Controller) Switches() []wire.Switch {
 	return switches
 }
 
-// cost returns the waiting that a switch would cause. Changing readers and voters delays nobody.
+// cost returns the latency that a switch would cause. Changing readers and voters delays nobody.
 // Moving the leader holds the writes that arrive meanwhile, each for half the time on average.
 func (l *switchLog) cost(m *model.Model, from, to model.Choice) float64 {
 	stall := l.stallTrips * m.World.Trip(from.Leader, to.Leader)
@@ -101,7 +101,8 @@ func (c *Controller) begin(h *Held, at *situation, to model.Choice, reason strin
 		record.Trip = time.Duration(world.Trip(at.choice.Leader, to.Leader) * float64(time.Millisecond))
 		record.Usual = max(record.Usual, longestWait(at.model, at.choice))
 	}
-	// In a quiet group, the lead that won is fresher evidence than the recent rates, unless it has partners' charges in it.
+	// In a quiet group, the account that won is fresher evidence than the recent rates, unless it has partners'
+	// charges in it.
 	won := s.standing
 	if won.Choice == to && won.Obstacle == "" && won.Count < observe.RecentCount && len(s.partners.Partners) == 0 {
 		record.PredictedBefore, record.PredictedAfter = won.Before, won.After
@@ -146,7 +147,7 @@ func (c *Controller) finish(t *trial) {
 	log.done = append(log.done, t.Switch)
 }
 
-// unsettled reports whether the waits being reported may still be those of a switch.
+// unsettled reports whether the latencies being reported may still be those of a switch.
 func (t *trial) unsettled(c *clock.Clock) bool {
 	return t != nil && (t.Took == 0 || t.ended != 0 && c.Since(t.ended) < settling)
 }
@@ -188,7 +189,7 @@ func (t *trial) measure(step []observe.Counts) {
 }
 
 // reached reports whether a group has the roles that its goal names, in the sites that keep up.
-// Copies may still be moving.
+// Replicas may still be moving.
 func (c *Controller) reached(h *Held, at *situation) bool {
 	p, sitesOf := h.Plan(), c.places.SitesOf
 	differ := (sitesOf(p.ReaderNodes()) ^ sitesOf(p.Goal.Readers)) | (sitesOf(p.Voters) ^ sitesOf(p.Goal.Voters))

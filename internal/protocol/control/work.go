@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// The work of a copy, in local reads. Only the proportions matter, and only roughly.
+	// The work of a replica, in local reads. Only the proportions matter, and only roughly.
 	entryWork   = 2   // applying an entry
 	leadingWork = 3   // sending it to the others, besides
-	leaderShare = 0.5 // of a copy, that leading counts as when there is no traffic
+	leaderShare = 0.5 // of a replica, that leading counts as when there is no traffic
 
 	// A transaction that is counted once has two entries in each of two groups, at least.
 	sharedEntries = 4
@@ -26,7 +26,7 @@ const (
 	comfortable, doubling = 0.6, 0.22
 )
 
-// A workMeter measures what a copy asks of its node.
+// A workMeter measures what a replica asks of its node.
 type workMeter struct {
 	read    float64 // since the last weighing
 	applied uint64  // at the last weighing
@@ -52,7 +52,7 @@ func (b *balancer) relief(l place.Load) place.Load {
 	return l
 }
 
-// weigh brings the load of each copy up to date, and returns the node's.
+// weigh brings the load of each replica up to date, and returns the node's.
 func (c *Controller) weigh() place.Load {
 	b := &c.balancer
 	seconds := max(c.Clock.Since(b.weighed), time.Millisecond).Seconds()

@@ -10,7 +10,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/lab/workload"
 )
 
-// refuse has every node say whether it is turning work away.
+// refuse has every node say whether it is refusing work.
 func (s *sketch) refuse(refusing bool) {
 	for _, n := range s.nodes {
 		n.Meter().Refusing(refusing)
@@ -49,7 +49,7 @@ func TestAnOverloadedClusterAddsTheReadersThatSaveWork(t *testing.T) {
 	ship := w.Tables[slices.IndexFunc(w.Tables, func(t *workload.Table) bool { return t.Name == "ship" })]
 	for i, site := range w.Sites {
 		if g := s.groupOf(keyOf(ship, ship.Row(i, 1))); len(g.plan.Readers) < 2 {
-			t.Errorf("the morning's reads of %s's rows go abroad%v", site, s)
+			t.Errorf("the morning's reads of %s's rows are remote%v", site, s)
 		}
 	}
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/lab/workload"
 )
 
-// wait is what a request from a copy's site waits for distance alone. It shares no code with the model.
+// wait is what a request from a replica's site waits for distance alone. It shares no code with the model.
 func (s *sketch) wait(g *sketchGroup, from plan.NodeID, write bool) time.Duration {
 	// majority returns when from has heard a majority of the voters answer what sender sent them.
 	majority := func(sender plan.NodeID) time.Duration {
@@ -76,7 +76,7 @@ func (s *sketch) request(site int, write bool, bytes int, all ...string) time.Du
 	return slowest
 }
 
-// readAcross returns the wait of a read across groups, given that of one round from its own site. It takes two
+// readAcross returns the latency of a read across groups, given that of one round from its own site. It takes two
 // rounds, so it is handed to the nearest site that reads all the groups, if there is one.
 func (s *sketch) readAcross(site int, groups []*sketchGroup, round time.Duration) time.Duration {
 	latency := time.Duration(-1)
@@ -129,7 +129,7 @@ func (s *sketch) load(w *workload.Workload) {
 	}
 }
 
-// perform returns the wait of one of a stream's operations.
+// perform returns the latency of one of a stream's operations.
 func (s *sketch) perform(site int, stream *workload.Stream, keys []string) (latency time.Duration) {
 	if stream.Op != workload.Put && stream.Op != workload.Batch {
 		latency += s.request(site, false, stream.Table.Bytes, keys...)
@@ -140,7 +140,7 @@ func (s *sketch) perform(site int, stream *workload.Stream, keys []string) (late
 	return latency
 }
 
-// A score is the mean waits of a run, in milliseconds, by the name of the phase.
+// A score is the mean latencies of a run, in milliseconds, by the name of the phase.
 type score map[string]float64
 
 const wholeRun = "whole-run"
@@ -305,7 +305,7 @@ func TestAHotSliceIsCutOutAndSpread(t *testing.T) {
 
 var groupsPerSite = flag.Int("groups", 0, "BenchmarkWorkloads first cuts each site's rows of each table into so many groups")
 
-// BenchmarkWorkloads reports the mean waits that the controller's decisions alone would give.
+// BenchmarkWorkloads reports the mean latencies that the controller's decisions alone would give.
 func BenchmarkWorkloads(b *testing.B) {
 	files, _ := filepath.Glob("../../../workloads/*.yaml")
 	for _, file := range files {
@@ -349,7 +349,7 @@ func TestAnOverloadedClusterMovesNothingAndAddsNoReaders(t *testing.T) {
 		case 1:
 			g := s.groupOf(keys.User(key))
 			if site := s.members.SiteOf(g.leader); site != "singapore" || len(g.plan.Readers) > 1 || s.snapshot > 0 {
-				t.Errorf("%d copies were made%v", s.snapshot, s)
+				t.Errorf("%d replicas were made%v", s.snapshot, s)
 			}
 			refusing(false)
 		case 2:

@@ -28,7 +28,7 @@ func newController(h *Host, config Config) *control.Controller {
 	})
 }
 
-// Worked tells the host for what share of the last tenth of a second it was in a turn.
+// Worked tells the host for what share of the last tenth of a second its loop was working.
 func (h *Host) Worked(share float64) {
 	h.node.Admission.Worked(share)
 	h.controller.Meter().Worked(share)
@@ -67,7 +67,7 @@ func (e controlEnv) Merge(key string) {
 	e.order(&wire.Merge{Key: key}, orderTimeout, func(*wire.Reply, error) {})
 }
 
-// controlReplica is the controller's view of a copy.
+// controlReplica is the controller's view of a replica.
 type controlReplica struct{ *localReplica }
 
 func (c controlReplica) Group() plan.GroupID      { return c.state().ID }
@@ -119,8 +119,8 @@ func (c controlReplica) Steerable() bool {
 	return c.replica.Leads() && c.state().Applied.Term == c.replica.Term() && !c.state().Frozen() && !merging
 }
 
-// clientOp returns what a call is to its group's traffic, unless it is part of the store's own
-// bookkeeping, or has been counted already by the copy that passed it on.
+// clientOp returns what a request is to its group's traffic, unless it is part of the store's own
+// bookkeeping, or has been counted already by the replica that passed it on.
 func clientOp(req *serve.Request) (observe.Op, bool) {
 	op := observe.Op{Groups: int(req.Message.Width), Partner: req.Message.Partner}
 	switch body := req.Message.Body.(type) {
@@ -138,7 +138,7 @@ func clientOp(req *serve.Request) (observe.Op, bool) {
 	return op, req.Message.Hops == 0
 }
 
-// arrived tells the controller of a call that has just reached the node.
+// arrived tells the controller of a request that has just reached the node.
 func (rep *localReplica) arrived(req *serve.Request) {
 	if _, reads := req.Message.Body.(*wire.Read); reads {
 		rep.held.Read()

@@ -16,7 +16,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 )
 
-// A Switch is one change of a group's plan. Waits are means, and zero if there was no traffic.
+// A Switch is one change of a group's plan. Latencies are means, and zero if there was no traffic.
 type Switch struct {
 	Time            time.Time    `json:"time"` // when it was decided
 	Group           plan.GroupID `json:"group"`
@@ -31,7 +31,7 @@ type Switch struct {
 	PredictedAfter  float64      `json:"predicted_after_ms"`
 	MeasuredBefore  float64      `json:"measured_before_ms"`
 	MeasuredAfter   float64      `json:"measured_after_ms"` // from one to three seconds after it was done
-	// PredictedAlike is the waits predicted before the switch, averaged over the operations in MeasuredAfter.
+	// PredictedAlike is the latencies predicted before the switch, averaged over the operations in MeasuredAfter.
 	PredictedAlike float64 `json:"predicted_alike_ms"`
 }
 
@@ -45,7 +45,7 @@ type Explanation struct {
 	LastSwitch *Switch       `json:"last_switch,omitempty"`
 }
 
-// SiteTraffic is what one site's clients ask of a group, and how long they wait.
+// SiteTraffic is what one site's clients ask of a group, and their latency.
 type SiteTraffic struct {
 	Site           plan.Site `json:"site"`
 	Reads          float64   `json:"reads_per_s"`
@@ -141,7 +141,7 @@ func PrintExplanation(w io.Writer, e Explanation) error {
 		fmt.Fprintf(w, "%s%s.\n", strings.ToUpper(e.Decision[:1]), e.Decision[1:])
 	}
 	if len(e.Options) > 0 {
-		fmt.Fprintf(w, "The mean wait is predicted to be %.1f ms, and measured at %.1f ms.\n\n",
+		fmt.Fprintf(w, "The mean latency is predicted to be %.1f ms, and measured at %.1f ms.\n\n",
 			g.Predicted, g.Measured)
 		t := newTable(w, "SITE", "READS/S", "PREDICTED", "MEASURED", "WRITES/S", "PREDICTED", "MEASURED", "QUEUE")
 		for _, s := range e.Sites {
@@ -161,7 +161,7 @@ func PrintExplanation(w io.Writer, e Explanation) error {
 		fmt.Fprintf(w, "\nAt %s it switched from %s to %s in %.0f ms, because %s.\n",
 			s.Time.Local().Format(time.TimeOnly), s.From, s.To, s.Took, s.Reason)
 		if s.MeasuredAfter > 0 {
-			fmt.Fprintf(w, "The wait was predicted to go from %.1f to %.1f ms, and went from %.1f to %.1f ms.\n",
+			fmt.Fprintf(w, "The latency was predicted to go from %.1f to %.1f ms, and went from %.1f to %.1f ms.\n",
 				s.PredictedBefore, s.PredictedAfter, s.MeasuredBefore, s.MeasuredAfter)
 		}
 	}

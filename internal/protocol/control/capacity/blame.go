@@ -11,7 +11,7 @@ const (
 	// Traffic between two sites is queueing if it is this many milliseconds late, beyond twice the lateness
 	// inside those sites. That is the nodes' own, since it crosses no link.
 	queueing = 25
-	// A link is full if this share of its bytes are in a queue that is laid to it.
+	// A link is full if this share of its bytes are in a queue that is attributed to it.
 	blamedShare = 1.0 / 3
 	// Two ends whose shares of queued bytes differ by less than this are told apart by their number of queues.
 	sameShare = 0.1
@@ -34,7 +34,7 @@ func (e *end) likelier(other *end) bool {
 }
 
 // blame returns the sites whose incoming, and whose outgoing, links are full. A queue between two sites
-// may be at either end. It is laid to one that is known to be thin, or else to the one whose other
+// may be at either end. It is attributed to one that is known to be thin, or else to the one whose other
 // traffic queues too.
 func (l *Learner) blame(sites []plan.Site) (fullIn, fullOut model.Sites) {
 	flows := l.flows(sites)

@@ -3,7 +3,7 @@
 // Nobody tells the store, and a link with room to spare shows no sign of its size. But a link that is full
 // shows two: what crosses it queues, and what comes out is its capacity. So each node measures its bytes, and
 // the one-way delay of what it receives (meter.go), and tells its peers. From those reports the nodes of a
-// site work out whether a queue is at their own door, and in which direction (blame.go). If so, the site's
+// site work out whether a queue is on their own link, and in which direction (blame.go). If so, the site's
 // rate is its capacity (estimate.go). They publish that, and every other node takes their word. They also
 // publish a pace for background traffic, which keeps that to what the rest leaves.
 //

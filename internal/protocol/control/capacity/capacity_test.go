@@ -89,7 +89,7 @@ func intoC(queued flow) func(from, to int) flow {
 	}
 }
 
-func TestAQueueIsLaidToTheRightEnd(t *testing.T) {
+func TestAQueueIsAttributedToTheRightEnd(t *testing.T) {
 	full, clear := flow{rate: 3, queue: 200}, flow{rate: 5}
 	when := func(queues, flows func(from, to int) bool) func(from, to int) flow {
 		return func(from, to int) flow {

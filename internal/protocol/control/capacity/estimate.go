@@ -68,7 +68,7 @@ type sign uint8
 
 const (
 	noQueue     sign = iota
-	someQueue        // a queue has been laid to it
+	someQueue        // a queue has been attributed to it
 	sharedQueue      // which many connections and several nodes share, none of them short of time
 )
 

@@ -81,7 +81,7 @@ func TestBoundariesAreFoundExactly(t *testing.T) {
 			site := world.Names[i%5]
 			return observe.Sample{Key: row("t/"+string(site), 20*i), Site: site, Write: true}
 		}, []string{"t/l", "t/n", "t/r", "t/s"}},
-		{"a tenth of the reads are from abroad", 400, func(s source, _ int) observe.Sample {
+		{"a tenth of the reads are remote", 400, func(s source, _ int) observe.Sample {
 			sample := observe.Sample{Site: s.site()}
 			sample.Key = row("t/"+string(sample.Site), s.skewed(100_000))
 			if s.IntN(10) == 0 {

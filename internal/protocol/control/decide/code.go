@@ -11,12 +11,12 @@ func (l *Ledger) Code(c *codec.Coder) {
 	codeChoice(c, &l.current)
 	codeChoice(c, &l.previous)
 	observe.CodeFlows(c, &l.chosenFor)
-	observe.CodeFlows(c, &l.Doubt.Between[0])
-	observe.CodeFlows(c, &l.Doubt.Between[1])
+	observe.CodeFlows(c, &l.Hysteresis.Between[0])
+	observe.CodeFlows(c, &l.Hysteresis.Between[1])
 	e := &l.excursion
 	for _, number := range []*float64{
-		&l.Doubt.Size, &l.Doubt.Length, &l.Doubt.Left,
-		&e.credit, &e.highest, &e.waited, &e.count, &e.age, &e.peak.size, &e.peak.length, &e.peak.share,
+		&l.Hysteresis.Size, &l.Hysteresis.Length, &l.Hysteresis.Left,
+		&e.credit, &e.highest, &e.latency, &e.count, &e.age, &e.peak.size, &e.peak.length, &e.peak.share,
 	} {
 		codec.Float(c, number)
 	}
@@ -39,6 +39,6 @@ func codeChoice(c *codec.Coder, choice *model.Choice) {
 // Memory returns what Code would keep of the ledger.
 func (l *Ledger) Memory() Ledger {
 	memory := *l
-	memory.leads = nil
+	memory.accounts = nil
 	return memory
 }

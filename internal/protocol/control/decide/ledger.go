@@ -1,14 +1,14 @@
 // Package decide says when a group should change its plan.
 //
-// Every other plan earns credit for the waiting that it would have saved, less a margin, and never
-// goes below zero. The time since its credit was last zero is its lead. A plan wins when its lead is
+// Every other plan has an account in the group's Ledger. It earns credit for the latency that it would have
+// saved, less a margin, and the account is closed when the credit falls to zero. A plan wins when its credit is
 //
 //   - worth it: the credit pays for switching there and back;
 //   - real: it is more than a few chance operations could have earned;
-//   - lasting: the share of the wait saved clears a bar that falls as the lead grows older, so that
+//   - lasting: the share of the latency saved clears a bar that falls as the account grows older, so that
 //     a great gain is taken in half a second, and a slight one after fifteen. The bar is lower
 //     the less the traffic resembles that for which the present plan was chosen;
-//   - new: it is larger or longer than the recent swings, which came to nothing.
+//   - new: it is larger or longer than the recent swings, which are changes of traffic that soon reversed.
 package decide
 
 import (
@@ -21,32 +21,32 @@ import (
 )
 
 const (
-	margin      = 0.01 // of the wait: differences below it are within the model's error
-	leastSaving = 0.05 // milliseconds an operation, likewise
-	deviations  = 4    // of chance, which a credit must exceed
+	margin     = 0.01 // of the latency: differences below it are within the model's error
+	minSaving  = 0.05 // milliseconds an operation, likewise
+	deviations = 4    // of chance, which a credit must exceed
 
-	firstBar  = 0.55 // the share of the wait that a new lead must save
+	firstBar  = 0.55 // the share of the latency that a new account must show as saved
 	halving   = 2.7  // seconds in which that bar halves
 	lowestBar = 0.2  // of the bar, for traffic that is nothing like that at the last switch
-	// A lead younger than this many seconds may be one burst, or one late report.
-	youngest, youngestIfAlike = 0.35, 1.5
+	// An account younger than this many seconds may be one burst, or one late report.
+	minAge, minAgeIfAlike = 0.35, 1.5
 
 	// A change is a swing if it reverses before following it could have saved so many seconds of
-	// all the group's waiting, and before longestSwing seconds have passed.
+	// the group's total latency, and before longestSwing seconds have passed.
 	greatestSwing, longestSwing = 2, 20
 
-	swingMargin = 1.5 // how much larger or longer than a swing a lead must be
+	swingMargin = 1.5 // how much larger or longer than a swing an account must be
 	swingMemory = 4   // swing lengths for which it is remembered
 	unlikeSwing = 0.6 // traffic that differs by this share from both its ends is something new
 )
 
-// A lead is one plan's account since its credit was last zero. Waits are in milliseconds, summed
+// An account is one plan's record since its credit was last zero. Latencies are in milliseconds, summed
 // over operations.
-type lead struct {
+type account struct {
 	choice   model.Choice
 	credit   float64
 	variance float64 // of the credit, if operations arrive at random
-	waited   float64 // under the present plan
+	latency  float64 // under the present plan
 	count    float64 // of operations
 	age      float64 // seconds
 	peak     swing   // when the credit was highest
@@ -55,28 +55,28 @@ type lead struct {
 	cleared  bool    // whether it has ever cleared the bar
 }
 
-// A swing is a spell in which some plan was ahead.
+// A swing is a period in which some plan was ahead.
 type swing struct {
-	size   float64 // the wait saved for each operation, times the seconds: it does not depend on the rate
+	size   float64 // the latency saved for each operation, times the seconds: it does not depend on the rate
 	length float64 // seconds
-	share  float64 // of the wait, that was saved
+	share  float64 // of the latency, that was saved
 }
 
 // A Ledger is the accounts of one group. The zero value is empty.
 type Ledger struct {
 	current   model.Choice
-	leads     []lead
+	accounts  []account
 	chosenFor model.Flows // the traffic at the last switch
 
 	// The last switch is judged by how the present plan fares against the one that it replaced.
 	previous  model.Choice
-	excursion lead
+	excursion account
 
-	Doubt Doubt
+	Hysteresis Hysteresis
 }
 
-// Doubt is the memory of recent swings, which outlives a switch.
-type Doubt struct {
+// Hysteresis is the memory of recent swings, which outlives a switch.
+type Hysteresis struct {
 	Size, Length float64        // of the greatest swing
 	Left         float64        // seconds until it is forgotten
 	Between      [2]model.Flows // the traffic on each side of the last switch that was regretted
@@ -89,7 +89,7 @@ type Step struct {
 	Counts  model.Flows
 	Grains  model.Flows // how much each operation counts for; nil if each is a whole one
 	Elapsed time.Duration
-	Cost    func(to model.Choice) float64 // the waiting that a switch would cause
+	Cost    func(to model.Choice) float64 // the latency that a switch would cause
 	Trends  *Trends                       // of the node's groups; may be nil
 	// Barred reports whether a plan is out of the question for now. It earns no credit meanwhile, so
 	// the next best can win. It may be nil.
@@ -98,26 +98,26 @@ type Step struct {
 	Hindrance func(to model.Choice) string
 }
 
-// A Standing is how far a plan has come towards replacing the present one.
-type Standing struct {
+// A Candidate is a plan with credit, and how far it has come towards replacing the present one.
+type Candidate struct {
 	Choice        model.Choice
-	Saving        float64 // the share of the wait that it would have saved, beyond the margin
+	Saving        float64 // the share of the latency that it would have saved, beyond the margin
 	Age           time.Duration
-	Count         float64 // the operations during its lead
-	Before, After float64 // their mean wait, under the present plan and under this one
+	Count         float64 // the operations since its account was opened
+	Before, After float64 // their mean latency, under the present plan and under this one
 	Obstacle      string  // why it has not won; empty if it has
 }
 
-// Record enters a step, and returns the standing of the plan with the most credit, if any has some.
+// Record enters a step, and returns the plan with the most credit, if any has some.
 // If that has no obstacle, the caller should switch to it.
-func (l *Ledger) Record(step Step) (Standing, bool) {
+func (l *Ledger) Record(step Step) (Candidate, bool) {
 	if step.Current != l.current {
 		*l = l.Restart()
 		l.current = step.Current
 	}
-	l.Doubt.Left -= step.Elapsed.Seconds()
-	if l.Doubt.Left <= 0 {
-		l.Doubt = Doubt{}
+	l.Hysteresis.Left -= step.Elapsed.Seconds()
+	if l.Hysteresis.Left <= 0 {
+		l.Hysteresis = Hysteresis{}
 	}
 	sites := len(step.Counts)
 	present, other := make(model.Flows, sites), make(model.Flows, sites)
@@ -127,71 +127,71 @@ func (l *Ledger) Record(step Step) (Standing, bool) {
 		l.excursion.add(step, other, present)
 	}
 
-	var leads []lead
+	var accounts []account
 	for _, choice := range step.Model.Choices() {
 		if step.Barred != nil && step.Barred(choice) {
 			continue
 		}
 		step.Model.Predict(choice, other)
-		account := l.leadOf(choice)
-		account.add(step, present, other)
-		if account.credit > 0 {
-			leads = append(leads, account)
-			if account.cleared && account.credit < account.highest/2 {
-				l.Doubt.renew()
+		a := l.accountOf(choice)
+		a.add(step, present, other)
+		if a.credit > 0 {
+			accounts = append(accounts, a)
+			if a.cleared && a.credit < a.highest/2 {
+				l.Hysteresis.renew()
 			}
-		} else if account.cleared {
-			l.Doubt.remember(account.peak)
+		} else if a.cleared {
+			l.Hysteresis.remember(a.peak)
 		}
 	}
-	l.leads = leads
-	if len(leads) == 0 {
+	l.accounts = accounts
+	if len(accounts) == 0 {
 		if l.chosenFor == nil { // the plan that it was born with suits its traffic
 			l.chosenFor = step.Model.Demand.Rates
 		}
-		return Standing{}, false
+		return Candidate{}, false
 	}
 	alike := max(1-1.5*step.Model.Demand.Rates.Distance(l.chosenFor), 0)
-	best := l.nearWriters(l.foremost(step.Model, alike), step.Model)
+	best := l.nearWriters(l.best(step.Model, alike), step.Model)
 	return l.judge(l.staying(best, step.Model), step, alike), true
 }
 
-// foremost returns the lead to judge. alike is 1 if the traffic is as it was at the last switch,
+// best returns the account to judge. alike is 1 if the traffic is as it was at the last switch,
 // and 0 if it is nothing like that.
-func (l *Ledger) foremost(m *model.Model, alike float64) *lead {
-	leads := l.leads
-	best := &leads[0]
-	for i := range leads {
-		if leads[i].credit > best.credit*1.001 { // ties go to the simpler protocol
-			best = &leads[i]
+func (l *Ledger) best(m *model.Model, alike float64) *account {
+	accounts := l.accounts
+	best := &accounts[0]
+	for i := range accounts {
+		if accounts[i].credit > best.credit*1.001 { // ties go to the simpler protocol
+			best = &accounts[i]
 		}
 	}
 	// Credit that was earned across a change favours a compromise with traffic that has gone.
 	if most, least := best.credit, m.Mean(best.choice); alike < 0.5 {
-		for i := range leads {
-			if leads[i].credit < 0.6*most {
+		for i := range accounts {
+			if accounts[i].credit < 0.6*most {
 				continue
 			}
-			if mean := m.Mean(leads[i].choice); mean < least*(1-2*margin) {
-				best, least = &leads[i], mean
+			if mean := m.Mean(accounts[i].choice); mean < least*(1-2*margin) {
+				best, least = &accounts[i], mean
 			}
 		}
 		return best
 	}
 	// A return goes to the plan that was left, which may have had far longer to prove itself.
-	for i := range leads {
-		if leads[i].choice == l.previous && leads[i].credit > 0.85*best.credit {
-			return &leads[i]
+	for i := range accounts {
+		if accounts[i].choice == l.previous && accounts[i].credit > 0.85*best.credit {
+			return &accounts[i]
 		}
 	}
 	return best
 }
 
-// nearWriters returns the lead that makes an owner of the site with most of the writes, if best is
+// nearWriters returns the account that makes an owner of the site with most of the writes, if best is
 // another owner and no better, and otherwise best. A writer's nearest backup ties with its own site,
 // since a write makes one round trip between the two either way, and noise in the measured latencies
 // would decide. The writer's site is the better: its requests need no forwarding, and its reads are local.
-func (l *Ledger) nearWriters(best *lead, m *model.Model) *lead {
+func (l *Ledger) nearWriters(best *account, m *model.Model) *account {
 	if best.choice.Protocol != plan.Owner {
 		return best
 	}
@@ -200,18 +200,18 @@ func (l *Ledger) nearWriters(best *lead, m *model.Model) *lead {
 	return l.ifAsGood(model.Choice{Protocol: plan.Owner, Leader: home}, best, m)
 }
 
-// ifAsGood returns the lead of a choice if it has one and is within the model's error of best, and otherwise best.
-func (l *Ledger) ifAsGood(choice model.Choice, best *lead, m *model.Model) *lead {
-	i := slices.IndexFunc(l.leads, func(a lead) bool { return a.choice == choice })
+// ifAsGood returns the account of a choice if it has one and is within the model's error of best, and otherwise best.
+func (l *Ledger) ifAsGood(choice model.Choice, best *account, m *model.Model) *account {
+	i := slices.IndexFunc(l.accounts, func(a account) bool { return a.choice == choice })
 	if i >= 0 && m.Mean(choice) < m.Mean(best.choice)*(1+3*margin) {
-		return &l.leads[i]
+		return &l.accounts[i]
 	}
 	return best
 }
 
-// staying returns the lead with best's subset of readers under the present leader, if that is about as
+// staying returns the account with best's subset of readers under the present leader, if that is about as
 // good, and otherwise best. Moving a leader holds writes, which shows in the tail if not in the mean.
-func (l *Ledger) staying(best *lead, m *model.Model) *lead {
+func (l *Ledger) staying(best *account, m *model.Model) *account {
 	stay := model.Choice{Protocol: best.choice.Protocol, Leader: l.current.Leader, Readers: best.choice.Readers}
 	if !stay.Readers.Has(stay.Leader) {
 		return best
@@ -221,20 +221,20 @@ func (l *Ledger) staying(best *lead, m *model.Model) *lead {
 
 // Restart returns a ledger with no credits, for when the plan or the keys have changed for some
 // other reason than its own.
-func (l *Ledger) Restart() Ledger { return Ledger{chosenFor: l.chosenFor, Doubt: l.Doubt} }
+func (l *Ledger) Restart() Ledger { return Ledger{chosenFor: l.chosenFor, Hysteresis: l.Hysteresis} }
 
-func (l *Ledger) leadOf(choice model.Choice) lead {
-	for _, account := range l.leads {
-		if account.choice == choice {
-			return account
+func (l *Ledger) accountOf(choice model.Choice) account {
+	for _, a := range l.accounts {
+		if a.choice == choice {
+			return a
 		}
 	}
-	return lead{choice: choice}
+	return account{choice: choice}
 }
 
-// add credits a lead with the difference between the waits under two plans.
-func (a *lead) add(step Step, from, to model.Flows) {
-	waited, count := step.Counts.Dot(from), step.Counts.Total().Sum()
+// add credits an account with the difference between the latencies under two plans.
+func (a *account) add(step Step, from, to model.Flows) {
+	latency, count := step.Counts.Dot(from), step.Counts.Total().Sum()
 	for site, counts := range step.Counts {
 		saved := from[site].Plus(-1, to[site])
 		a.credit += counts.Dot(saved)
@@ -243,67 +243,67 @@ func (a *lead) add(step Step, from, to model.Flows) {
 		}
 		a.variance += counts.Dot(saved.Times(saved))
 	}
-	a.credit -= margin*waited + leastSaving*count
-	a.waited += waited
+	a.credit -= margin*latency + minSaving*count
+	a.latency += latency
 	a.count += count
 	a.age += step.Elapsed.Seconds()
 	a.dipped = a.dipped || a.cleared && a.credit < a.highest/2
 	if a.credit > a.highest {
 		a.highest = a.credit
-		a.peak = swing{size: a.credit / a.count * a.age, length: a.age, share: a.credit / a.waited}
+		a.peak = swing{size: a.credit / a.count * a.age, length: a.age, share: a.credit / a.latency}
 	}
 }
 
-func (l *Ledger) judge(a *lead, step Step, alike float64) Standing {
+func (l *Ledger) judge(a *account, step Step, alike float64) Candidate {
 	a, needed := l.trending(a, step.Trends)
-	standing := Standing{Choice: a.choice, Saving: a.credit / a.waited}
-	standing.Count, standing.Before = a.count, a.waited/a.count
-	standing.After = (a.waited*(1-margin)-a.credit)/a.count - leastSaving
-	standing.Age = time.Duration(a.age * float64(time.Second))
+	candidate := Candidate{Choice: a.choice, Saving: a.credit / a.latency}
+	candidate.Count, candidate.Before = a.count, a.latency/a.count
+	candidate.After = (a.latency*(1-margin)-a.credit)/a.count - minSaving
+	candidate.Age = time.Duration(a.age * float64(time.Second))
 	bar := firstBar * math.Exp2(-a.age/halving) * max(alike, lowestBar)
 	switch {
 	case a.credit < a.highest:
-		standing.Obstacle = "its lead is shrinking"
+		candidate.Obstacle = "its advantage is shrinking"
 	case a.credit < needed*math.Sqrt(a.variance):
-		standing.Obstacle = "too few operations have been seen to rule out chance"
-	case a.age < max(youngest, youngestIfAlike*alike*alike) || standing.Saving < bar:
-		standing.Obstacle = "so small a gain must last longer"
+		candidate.Obstacle = "too few operations have been seen to rule out chance"
+	case a.age < max(minAge, minAgeIfAlike*alike*alike) || candidate.Saving < bar:
+		candidate.Obstacle = "so small a gain must last longer"
 	case a.credit < max(1, 2*alike)*step.Cost(a.choice): // and back, if the traffic may return
-		standing.Obstacle = "it has not yet paid for moving the leader"
-	case l.Doubt.covers(a, step.Model.Demand.Rates):
-		standing.Obstacle = "recent swings as large as this one did not last"
+		candidate.Obstacle = "it has not yet paid for moving the leader"
+	case l.Hysteresis.covers(a, step.Model.Demand.Rates):
+		candidate.Obstacle = "recent swings as large as this one did not last"
 		a.cleared = true
 	case step.Hindrance != nil && step.Hindrance(a.choice) != "":
-		standing.Obstacle = step.Hindrance(a.choice)
+		candidate.Obstacle = step.Hindrance(a.choice)
 	default:
 		if step.Trends != nil {
 			step.Trends.note(l.current, a.choice)
 		}
 		l.switchTo(*a, step.Model.Demand.Rates)
 	}
-	return standing
+	return candidate
 }
 
-func (l *Ledger) switchTo(winner lead, rates model.Flows) {
+func (l *Ledger) switchTo(winner account, rates model.Flows) {
 	if regretted := l.excursion.credit < l.excursion.highest; regretted {
-		l.Doubt.remember(l.excursion.peak)
-		l.Doubt.Between = [2]model.Flows{l.chosenFor, rates}
+		l.Hysteresis.remember(l.excursion.peak)
+		l.Hysteresis.Between = [2]model.Flows{l.chosenFor, rates}
 	}
-	*l = Ledger{current: winner.choice, previous: l.current, excursion: winner, chosenFor: rates, Doubt: l.Doubt}
+	*l = Ledger{current: winner.choice, previous: l.current, excursion: winner, chosenFor: rates, Hysteresis: l.Hysteresis}
 }
 
-// great reports whether a spell was worth following, however soon it ends.
+// great reports whether a swing was worth following, however soon it ends.
 func (s swing) great() bool { return s.share*s.length > greatestSwing }
 
-// covers reports whether a lead, under some traffic, may be just another swing.
-func (d *Doubt) covers(a *lead, rates model.Flows) bool {
+// covers reports whether an account, under some traffic, may be just another swing.
+func (d *Hysteresis) covers(a *account, rates model.Flows) bool {
 	if min(rates.Distance(d.Between[0]), rates.Distance(d.Between[1])) > unlikeSwing {
 		return false
 	}
 	return !a.peak.great() && a.peak.size < swingMargin*d.Size && (a.dipped || a.age < swingMargin*d.Length)
 }
 
-func (d *Doubt) remember(s swing) {
+func (d *Hysteresis) remember(s swing) {
 	if s.length > longestSwing || s.great() {
 		return
 	}
@@ -311,4 +311,4 @@ func (d *Doubt) remember(s swing) {
 	d.renew()
 }
 
-func (d *Doubt) renew() { d.Left = swingMemory * max(d.Length, 2) }
+func (d *Hysteresis) renew() { d.Left = swingMemory * max(d.Length, 2) }

@@ -19,8 +19,8 @@ type rule func(Step) model.Choice
 func ledgerRule() rule {
 	var ledger Ledger
 	return func(step Step) model.Choice {
-		if standing, ahead := ledger.Record(step); ahead && standing.Obstacle == "" {
-			return standing.Choice
+		if candidate, ahead := ledger.Record(step); ahead && candidate.Obstacle == "" {
+			return candidate.Choice
 		}
 		return step.Current
 	}
@@ -46,7 +46,7 @@ func (s scenario) run(rule rule, seed uint64) outcome {
 	current := model.Choice{Protocol: plan.Rowaa, Leader: modeltest.Rotterdam}
 	pipeline, recent := []model.Choice{current, current}, make(model.Flows, 5)
 	var result outcome
-	var waited, count float64
+	var latency, count float64
 	for second := 0.0; second < s.warmUp+s.seconds; second += tick.Seconds() {
 		rates, counts := s.rates(second), make(model.Flows, 5)
 		keep := math.Exp(-tick.Seconds() / min(max(400/rates.Total().Sum(), 0.3), 8))
@@ -66,7 +66,7 @@ func (s scenario) run(rule rule, seed uint64) outcome {
 		if second >= s.warmUp {
 			latencies := make(model.Flows, 5)
 			m.Predict(pipeline[0], latencies)
-			waited += counts.Dot(latencies) + cost(next)
+			latency += counts.Dot(latencies) + cost(next)
 			count += counts.Total().Sum()
 			if next != current {
 				result.switches++
@@ -74,7 +74,7 @@ func (s scenario) run(rule rule, seed uint64) outcome {
 		}
 		current, pipeline = next, append(pipeline[1:], next)
 	}
-	result.mean = waited / count
+	result.mean = latency / count
 	return result
 }
 
@@ -131,17 +131,17 @@ var (
 	}}
 )
 
-// ideal returns the mean wait of a scenario under free and instant switches.
+// ideal returns the mean latency of a scenario under free and instant switches.
 func (s scenario) ideal() float64 {
-	var waited, count float64
+	var latency, count float64
 	for second := s.warmUp; second < s.warmUp+s.seconds; second += tick.Seconds() {
 		rates := s.rates(second)
 		m := model.New(modeltest.FiveRegions(), s.bounds, model.Demand{Rates: rates})
 		_, mean, _ := m.Best(m.Choices())
-		waited += mean * rates.Total().Sum()
+		latency += mean * rates.Total().Sum()
 		count += rates.Total().Sum()
 	}
-	return waited / count
+	return latency / count
 }
 
 func TestHoveringDoesNotThrash(t *testing.T) {

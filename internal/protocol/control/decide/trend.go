@@ -17,7 +17,7 @@ const (
 	// A group follows a trend on fewer deviations, unless another plan has far more credit.
 	trendDeviations, trendCredit = 2, 0.5
 	// It takes fewer still once so many have gone the same way.
-	tideCount, tideDeviations = 200, 1.2
+	strongTrendCount, strongTrendDeviations = 200, 1.2
 )
 
 // Trends is the switches that one node's groups have lately made. Spread over thousands of groups,
@@ -62,18 +62,18 @@ func (t *Trends) from(current model.Choice) (trend, bool) {
 	return commonest, commonest.count >= max(trendCount, trendShare*all)
 }
 
-// trending returns the lead to judge in place of the foremost, and the deviations that it needs.
-func (l *Ledger) trending(foremost *lead, trends *Trends) (*lead, float64) {
-	if trends == nil || foremost.credit >= deviations*math.Sqrt(foremost.variance) {
-		return foremost, deviations
+// trending returns the account to judge in place of the best, and the deviations that it needs.
+func (l *Ledger) trending(best *account, trends *Trends) (*account, float64) {
+	if trends == nil || best.credit >= deviations*math.Sqrt(best.variance) {
+		return best, deviations
 	}
 	t, ok := trends.from(l.current)
-	i := slices.IndexFunc(l.leads, func(a lead) bool { return a.choice == t.to })
+	i := slices.IndexFunc(l.accounts, func(a account) bool { return a.choice == t.to })
 	switch {
-	case !ok || i < 0 || l.leads[i].credit < trendCredit*foremost.credit:
-		return foremost, deviations
-	case t.count >= tideCount:
-		return &l.leads[i], tideDeviations
+	case !ok || i < 0 || l.accounts[i].credit < trendCredit*best.credit:
+		return best, deviations
+	case t.count >= strongTrendCount:
+		return &l.accounts[i], strongTrendDeviations
 	}
-	return &l.leads[i], trendDeviations
+	return &l.accounts[i], trendDeviations
 }

@@ -30,12 +30,12 @@ func leaveRowaa(each []model.Mix, seconds int, trends *Trends) (switched []bool)
 				rates[site] = mix
 				counts[site] = model.Mix{Reads: inASecond(mix.Reads), Writes: inASecond(mix.Writes)}
 			}
-			standing, ahead := ledgers[i].Record(Step{
+			candidate, ahead := ledgers[i].Record(Step{
 				Model:   model.New(world, bounds, model.Demand{Rates: rates, Home: current.Leader}),
 				Current: current, Counts: counts, Elapsed: time.Second, Trends: trends,
 				Cost: func(model.Choice) float64 { return 0 },
 			})
-			switched[i] = ahead && standing.Obstacle == ""
+			switched[i] = ahead && candidate.Obstacle == ""
 		}
 	}
 	return switched

@@ -23,8 +23,8 @@ const (
 	// Queues shorter than these are noise, which should decide no close contest between plans.
 	linkNoise, backlogNoise, diskNoise = 4, 25, 10
 
-	// A site is swamped from when its copies are this far behind until they have nearly caught up.
-	swampedAbove, recoveredBelow = 400, 40
+	// A site is backlogged from when its replicas are this far behind until they have nearly caught up.
+	backloggedAbove, recoveredBelow = 400, 40
 
 	fullAbove = 10
 
@@ -40,7 +40,7 @@ type Reading struct {
 	Paths    []Path
 	Disk     float64 // how long an entry waits to be synced
 	Busy     float64 // the share of the time that it works
-	Refusing bool    // it has lately had to turn work away
+	Refusing bool    // it has lately had to refuse work
 }
 
 // A Path is a node's view of a site.
@@ -76,9 +76,9 @@ type heard struct {
 
 // A Gauge holds the readings, and the world that follows from them.
 type Gauge struct {
-	World   *model.World
-	Swamped model.Sites // sites that answer, but whose copies cannot keep up
-	Full    model.Sites // sites whose link is full, so that even heartbeats queue for it
+	World      *model.World
+	Backlogged model.Sites // sites that answer, but whose replicas cannot keep up
+	Full       model.Sites // sites whose link is full, so that even heartbeats queue for it
 	// Overloaded says that the nodes at large have more work than they can do. No plan gets away
 	// from that, and the traffic that they report is only what they have let in.
 	Overloaded bool
@@ -99,7 +99,7 @@ func New(sites []plan.Site) *Gauge {
 // SetSites renumbers the sites, and keeps the distances that are known.
 func (g *Gauge) SetSites(sites []plan.Site) {
 	old := g.World
-	g.World, g.Swamped, g.Full = model.NewWorld(sites), 0, 0
+	g.World, g.Backlogged, g.Full = model.NewWorld(sites), 0, 0
 	g.queuedFor = make([]time.Duration, len(sites))
 	for a := range sites {
 		for b := range sites {
@@ -127,17 +127,17 @@ func (g *Gauge) Hear(now clock.Instant, node plan.NodeID, site plan.Site, r Read
 func (g *Gauge) Update(now clock.Instant, queues bool) {
 	g.heard = slices.DeleteFunc(g.heard, func(h heard) bool { return now.Sub(h.at) > staleAfter })
 	g.updateDistances()
-	swamped := g.Swamped
+	backlogged := g.Backlogged
 	var links, backlogs, disks []float64
 	for site := range g.World.Names {
 		q, behind := g.queues(site)
 		g.World.Queues[site] = q
 		links, backlogs, disks = append(links, q.Link), append(backlogs, q.Backlog), append(disks, q.Disk)
 		behind += q.Disk
-		if behind > swampedAbove {
-			swamped |= model.Only(site)
+		if behind > backloggedAbove {
+			backlogged |= model.Only(site)
 		} else if behind < recoveredBelow {
-			swamped &^= model.Only(site)
+			backlogged &^= model.Only(site)
 		}
 	}
 	// When every site has a queue, their differences are mostly chance too. What all have in common
@@ -163,9 +163,9 @@ func (g *Gauge) Update(now clock.Instant, queues bool) {
 		return
 	}
 	// If most sites are behind, the fault is not theirs, and there is nobody to turn to.
-	g.Swamped = swamped
-	if 2*swamped.Len() >= len(g.World.Names) {
-		g.Swamped = 0
+	g.Backlogged = backlogged
+	if 2*backlogged.Len() >= len(g.World.Names) {
+		g.Backlogged = 0
 	}
 }
 
@@ -219,7 +219,7 @@ func (g *Gauge) updateDistances() {
 	}
 }
 
-// queues returns a site's queues, and how far behind the other sites' leaders its copies are.
+// queues returns a site's queues, and how far behind the other sites' leaders its replicas are.
 func (g *Gauge) queues(site int) (model.Queues, float64) {
 	name := g.World.Names[site]
 	var disks, loads, links, inward, outward []float64

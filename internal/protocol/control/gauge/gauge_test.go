@@ -40,12 +40,12 @@ func into(site int, d time.Duration) func(from, to int) time.Duration {
 func TestASiteIsSwampedUntilItHasNearlyCaughtUp(t *testing.T) {
 	g := New(sites)
 	for i, step := range []struct {
-		backlog time.Duration
-		swamped model.Sites
+		backlog    time.Duration
+		backlogged model.Sites
 	}{{200, 0}, {900, model.Only(4)}, {200, model.Only(4)}, {10, 0}} {
 		hear(g, 1, true, into(4, step.backlog*time.Millisecond))
-		if g.Swamped != step.swamped || g.World.Queues[0].Backlog != 0 || g.World.RTT[0][4] != 100 {
-			t.Errorf("step %d: swamped %b, world %+v", i, g.Swamped, g.World)
+		if g.Backlogged != step.backlogged || g.World.Queues[0].Backlog != 0 || g.World.RTT[0][4] != 100 {
+			t.Errorf("step %d: backlogged %b, world %+v", i, g.Backlogged, g.World)
 		}
 	}
 }
@@ -54,8 +54,8 @@ func TestAQueueOnEveryPathIsTheSendersOwn(t *testing.T) {
 	g := New(sites)
 	hear(g, 1, true, func(from, _ int) time.Duration { return into(2, 525*time.Millisecond)(0, from) })
 	for site, q := range g.World.Queues {
-		if want := map[int]float64{2: 500}[site]; q.Backlog != want || g.Swamped != 0 {
-			t.Errorf("site %d has a backlog of %v ms, want %v; swamped %b", site, q.Backlog, want, g.Swamped)
+		if want := map[int]float64{2: 500}[site]; q.Backlog != want || g.Backlogged != 0 {
+			t.Errorf("site %d has a backlog of %v ms, want %v; backlogged %b", site, q.Backlog, want, g.Backlogged)
 		}
 	}
 }
@@ -63,8 +63,8 @@ func TestAQueueOnEveryPathIsTheSendersOwn(t *testing.T) {
 func TestQueuesCanBeLeftOut(t *testing.T) {
 	g := New(sites)
 	hear(g, 1, false, into(4, time.Second))
-	if g.Swamped != 0 || g.World.Queues[4] != (model.Queues{}) {
-		t.Errorf("swamped %b, queues %+v", g.Swamped, g.World.Queues)
+	if g.Backlogged != 0 || g.World.Queues[4] != (model.Queues{}) {
+		t.Errorf("backlogged %b, queues %+v", g.Backlogged, g.World.Queues)
 	}
 }
 

@@ -12,9 +12,9 @@ const (
 	longestBacklog = 2000 // any longer is as bad
 	maxBacklogs    = 64   // samples of one path between readings
 
-	// floorRise is how fast the shortest round trip follows a longer one, for each reading: a route
+	// baseRTTRise is how fast the shortest round trip follows a longer one, for each reading: a route
 	// that has changed is believed in about a minute, and a queue is not taken for distance before.
-	floorRise = 0.01
+	baseRTTRise = 0.01
 )
 
 // A Meter makes one node's readings. The zero value is ready.
@@ -47,7 +47,7 @@ func (m *Meter) Trip(site plan.Site, rtt time.Duration) {
 	}
 }
 
-// Acked notes how long an entry sent to a copy in site takes to be acknowledged.
+// Acked notes how long an entry sent to a replica in site takes to be acknowledged.
 func (m *Meter) Acked(site plan.Site, after time.Duration) {
 	if p := m.path(site); len(p.backlogs) < maxBacklogs {
 		p.backlogs = append(p.backlogs, min(max(observe.Millis(after)-p.RTT-p.Excess, 0), longestBacklog))
@@ -61,10 +61,10 @@ func (m *Meter) Synced(took time.Duration) { m.disk += (1.5*observe.Millis(took)
 // Worked notes the share of the last moment for which the node was busy.
 func (m *Meter) Worked(share float64) { m.busy += (share - m.busy) / 8 }
 
-// Refusing notes whether the node has lately had to turn work away.
+// Refusing notes whether the node has lately had to refuse work.
 func (m *Meter) Refusing(refusing bool) { m.refusing = refusing }
 
-// IsRefusing reports whether the node has lately had to turn work away.
+// IsRefusing reports whether the node has lately had to refuse work.
 func (m *Meter) IsRefusing() bool { return m.refusing }
 
 // Busy returns the share of the time that the node works.
@@ -86,7 +86,7 @@ func (m *Meter) Read() Reading {
 			if p.RTT == 0 || p.trip < p.RTT {
 				p.RTT = p.trip
 			}
-			p.RTT += (p.trip - p.RTT) * floorRise
+			p.RTT += (p.trip - p.RTT) * baseRTTRise
 			p.Excess = p.trip - p.RTT
 			r.Paths = append(r.Paths, p.Path)
 		}

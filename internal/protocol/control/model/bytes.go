@@ -189,9 +189,9 @@ func (m *Model) Fits(c Choice) bool {
 	return true
 }
 
-// Foresee takes a link for crowded if the group's present traffic would fill it alone. The link's own site
+// AnticipateCrowding takes a link for crowded if the group's present traffic would fill it alone. The link's own site
 // will say so too, but only once a queue has built. The model's world must be its own to change.
-func (m *Model) Foresee() {
+func (m *Model) AnticipateCrowding() {
 	links := slices.Clone(m.World.Links)
 	for site, t := range m.Demand.Present {
 		for pipe, bytes := range map[*Pipe]float64{&links[site].In: t.In, &links[site].Out: t.Out} {
@@ -203,10 +203,10 @@ func (m *Model) Foresee() {
 	m.World.Links = links
 }
 
-// Toll returns what a choice's bytes cost each second, in milliseconds of latency.
-func (m *Model) Toll(c Choice) (toll float64) {
+// BytesCost returns what a choice's bytes cost each second, in milliseconds of latency.
+func (m *Model) BytesCost(c Choice) (cost float64) {
 	for site, t := range m.Transfers(c) {
-		toll += t.In*m.World.Links[site].In.Price() + t.Out*m.World.Links[site].Out.Price()
+		cost += t.In*m.World.Links[site].In.Price() + t.Out*m.World.Links[site].Out.Price()
 	}
-	return toll
+	return cost
 }

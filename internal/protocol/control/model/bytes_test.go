@@ -51,14 +51,14 @@ func TestAPlanMustFitAndBytesAreFreeUntilALinkIsCrowded(t *testing.T) {
 	m := filing(w, modeltest.Bounds())
 	m.Demand.Present = m.Transfers(ownerAtRotterdam)
 	if m.Fits(rowaaAtGenoa) || !m.Fits(ownerAtGenoa) {
-		t.Error("two copies of each write should fit, and four should not")
+		t.Error("two replicas of each write should fit, and four should not")
 	}
-	if m.Foresee(); m.Toll(rowaaAtGenoa) != 0 {
+	if m.AnticipateCrowding(); m.BytesCost(rowaaAtGenoa) != 0 {
 		t.Error("bytes have a price on a link with room")
 	}
 
 	m.Demand.Present = m.Transfers(rowaaAtGenoa)
-	if m.Foresee(); m.Toll(rowaaAtGenoa) <= m.Toll(ownerAtGenoa) || m.Toll(ownerAtGenoa) <= m.Toll(ownerAtRotterdam) {
+	if m.AnticipateCrowding(); m.BytesCost(rowaaAtGenoa) <= m.BytesCost(ownerAtGenoa) || m.BytesCost(ownerAtGenoa) <= m.BytesCost(ownerAtRotterdam) {
 		t.Error("a group that would fill the link by itself should pay for each byte, before there is a queue")
 	}
 }

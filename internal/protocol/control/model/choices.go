@@ -66,7 +66,7 @@ func (m *Model) subsets(choices []Choice, leader int) []Choice {
 	return choices
 }
 
-// Best returns the choice with the least mean wait, and that wait. Ties go to the simplest
+// Best returns the choice with the least mean latency, and that latency. Ties go to the simplest
 // protocol, and then to the present leader. It reports false if there is nothing to choose.
 func (m *Model) Best(choices []Choice) (Choice, float64, bool) {
 	best, least := Choice{}, math.Inf(1)

@@ -17,14 +17,14 @@ type Choice struct {
 // Bounds is what a group has to choose from.
 type Bounds struct {
 	Protocols []plan.Protocol
-	Sites     Sites // those that hold copies
-	Live      Sites // those of them that answer and are not swamped, which rowaa would wait for sooner or later
-	Available Sites // those of them whose copies keep up, and so could take on a role now
+	Sites     Sites // those that hold replicas
+	Live      Sites // those of them that answer and are not backlogged, which rowaa would wait for sooner or later
+	Available Sites // those of them whose replicas keep up, and so could take on a role now
 	Leaders   Sites // those of them that may lead
 	Voters    int   // how many sites vote under owner and subset; 1 keeps the votes inside the leader's
 }
 
-// A Mix is a number for each kind of operation: how many there are, or how long each waits.
+// A Mix is a number for each kind of operation: how many there are, or the latency of each.
 type Mix struct {
 	Reads  float64
 	Writes float64 // those that stay inside the group
@@ -34,7 +34,7 @@ type Mix struct {
 // Sum adds up the kinds.
 func (m Mix) Sum() float64 { return m.Reads + m.Writes + m.Shared }
 
-// Dot returns the total wait of m's operations.
+// Dot returns the total latency of m's operations.
 func (m Mix) Dot(latencies Mix) float64 {
 	return m.Reads*latencies.Reads + m.Writes*latencies.Writes + m.Shared*latencies.Shared
 }
@@ -61,7 +61,7 @@ func (f Flows) Total() Mix {
 	return total
 }
 
-// Dot returns the total wait of f's operations.
+// Dot returns the total latency of f's operations.
 func (f Flows) Dot(latencies Flows) float64 {
 	total := 0.0
 	for site, mix := range f {
@@ -70,7 +70,7 @@ func (f Flows) Dot(latencies Flows) float64 {
 	return total
 }
 
-// Mean returns the mean wait of f's operations, or zero if there are none.
+// Mean returns the mean latency of f's operations, or zero if there are none.
 func (f Flows) Mean(latencies Flows) float64 {
 	if count := f.Total().Sum(); count > 0 {
 		return f.Dot(latencies) / count
@@ -93,19 +93,19 @@ func (f Flows) Distance(other Flows) float64 {
 	return sum / 2
 }
 
-// Heat says how often reads meet writes on the same key.
-type Heat struct {
+// Contention says how often reads meet writes on the same key.
+type Contention struct {
 	Reads  float64 // the share of the reads that go to keys which are being written
 	Writes float64 // the share of the writes that one such key gets
 }
 
 // Blend returns h moved by some share towards a newer estimate.
-func (h Heat) Blend(newer Heat, share float64) Heat {
+func (h Contention) Blend(newer Contention, share float64) Contention {
 	reads := (1-share)*h.Reads + share*newer.Reads
 	if reads == 0 {
-		return Heat{}
+		return Contention{}
 	}
-	return Heat{Reads: reads, Writes: ((1-share)*h.Reads*h.Writes + share*newer.Reads*newer.Writes) / reads}
+	return Contention{Reads: reads, Writes: ((1-share)*h.Reads*h.Writes + share*newer.Reads*newer.Writes) / reads}
 }
 
 // Demand is the traffic on a group.
@@ -115,8 +115,8 @@ type Demand struct {
 	// Present is what the group puts on each link now. It is nil if a plan need not fit the links.
 	Present []Transfer
 
-	Heat  Heat
-	Home  int     // the site that leads the group now
-	Load  float64 // the share of a node's time that leading it takes
-	Extra Mix     // how much longer operations have been measured to take than the terms here explain
+	Contention Contention
+	Home       int     // the site that leads the group now
+	Load       float64 // the share of a node's time that leading it takes
+	Extra      Mix     // how much longer operations have been measured to take than the terms here explain
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
-// A Model predicts the waits of one group.
+// A Model predicts the latencies of one group.
 type Model struct {
 	World  *World
 	Bounds Bounds
@@ -26,7 +26,7 @@ func New(world *World, bounds Bounds, demand Demand) *Model {
 	return m
 }
 
-// Predict fills in the wait of each kind of operation from each site.
+// Predict fills in the latency of each kind of operation from each site.
 func (m *Model) Predict(c Choice, latencies Flows) {
 	readers := m.Readers(c)
 	window := m.stable(c.Leader, c.Leader, c.Protocol, readers)
@@ -37,12 +37,12 @@ func (m *Model) Predict(c Choice, latencies Flows) {
 		latency = latency.Plus(1, m.Demand.Extra).Plus(local, Mix{1, 1, 1})
 		latencies[site] = Mix{max(latency.Reads, 0), max(latency.Writes, 0), max(latency.Shared, 0)}
 		if m.sharing != nil {
-			latencies[site] = latencies[site].Plus(1, m.discord(site, readers, latencies[site]))
+			latencies[site] = latencies[site].Plus(1, m.mismatch(site, readers, latencies[site]))
 		}
 	}
 }
 
-// Mean returns the mean wait of the group's operations, or zero if there are none.
+// Mean returns the mean latency of the group's operations, or zero if there are none.
 func (m *Model) Mean(c Choice) float64 {
 	latencies := make(Flows, len(m.Demand.Rates))
 	m.Predict(c, latencies)
@@ -62,7 +62,7 @@ func (m *Model) Readers(c Choice) Sites {
 	return 0
 }
 
-// write is the wait of a write: to the leader, on to the copies that matter, and from each of those
+// write is the latency of a write: to the leader, on to the replicas that matter, and from each of those
 // straight back to the writer's site.
 func (m *Model) write(site, leader int, protocol plan.Protocol, readers Sites) float64 {
 	busy := m.World.Queues[leader].Busy
@@ -90,7 +90,7 @@ func (m *Model) stable(site, leader int, protocol plan.Protocol, readers Sites) 
 	return slowest
 }
 
-// read is the wait of a read, at the nearest reader or else for the nearest majority. A write stays
+// read is the latency of a read, at the nearest reader or else for the nearest majority. A write stays
 // in flight for window.
 func (m *Model) read(site, leader int, readers Sites, window float64) float64 {
 	if readers == 0 {
@@ -119,7 +119,7 @@ func (m *Model) nearestReader(site, leader int, readers Sites) (int, float64) {
 	return nearest, trip
 }
 
-// majority is the wait for a majority of the sites to answer, and for the asker's copy to catch up.
+// majority is the time for a majority of the sites to answer, and for the asker's replica to catch up.
 func (m *Model) majority(site int) float64 {
 	var room [8]float64
 	trips := room[:0]
@@ -133,9 +133,9 @@ func (m *Model) majority(site int) float64 {
 // hold is the mean time that a read waits for the newest write in flight on its key, if such
 // writes arrive at random, each is in flight for window, and no read waits longer than limit.
 func (m *Model) hold(window, limit float64) float64 {
-	rate := m.Demand.Heat.Writes * m.writes
+	rate := m.Demand.Contention.Writes * m.writes
 	if rate*limit < 1e-6 {
 		return 0
 	}
-	return m.Demand.Heat.Reads * (limit + math.Exp(-rate*(window-limit))*math.Expm1(-rate*limit)/rate)
+	return m.Demand.Contention.Reads * (limit + math.Exp(-rate*(window-limit))*math.Expm1(-rate*limit)/rate)
 }

@@ -16,7 +16,7 @@ func best(w *model.World, bounds model.Bounds, demand model.Demand) (string, flo
 	return w.Describe(choice), mean
 }
 
-// The waits were worked out separately, from the table of round trips.
+// The latencies were worked out separately, from the table of round trips.
 func TestBestPlans(t *testing.T) {
 	for _, test := range []struct {
 		name   string
@@ -38,7 +38,7 @@ func TestBestPlans(t *testing.T) {
 		demand := model.Demand{Rates: test.rates, Home: modeltest.Newark}
 		got, mean := best(modeltest.FiveRegions(), test.bounds, demand)
 		if got != test.plan || math.Abs(mean-test.mean) > 1e-6 {
-			t.Errorf("%s: %s waits %.2f ms, want %s and %.2f", test.name, got, mean, test.plan, test.mean)
+			t.Errorf("%s: %s takes %.2f ms, want %s and %.2f", test.name, got, mean, test.plan, test.mean)
 		}
 	}
 }
@@ -74,11 +74,11 @@ func TestReadsOfAKeyThatIsAlwaysBeingWrittenAreHeld(t *testing.T) {
 		{modeltest.From(modeltest.Genoa, busy), 0, 95}, // the leader knows first, so newark asks it
 		{modeltest.Everywhere(busy), 150, 150},
 	} {
-		latencies, demand := make(model.Flows, 5), model.Demand{Rates: test.rates, Heat: model.Heat{Reads: 1, Writes: 1}}
+		latencies, demand := make(model.Flows, 5), model.Demand{Rates: test.rates, Contention: model.Contention{Reads: 1, Writes: 1}}
 		m := model.New(modeltest.FiveRegions(), modeltest.Bounds(), demand)
 		m.Predict(model.Choice{Protocol: plan.Rowaa, Leader: modeltest.Genoa}, latencies)
 		if math.Abs(latencies[modeltest.Genoa].Reads-test.leader)+math.Abs(latencies[modeltest.Newark].Reads-test.newark) > 0.1 {
-			t.Errorf("the waits are %+v", latencies)
+			t.Errorf("the latencies are %+v", latencies)
 		}
 	}
 }
@@ -100,7 +100,7 @@ func TestNoOtherSubsetBeatsTheChoices(t *testing.T) {
 			for leader := range readers.All() {
 				other := model.Choice{Protocol: plan.Subset, Leader: leader, Readers: readers}
 				if mean := m.Mean(other); mean < least-1e-9 {
-					t.Fatalf("%s waits %.2f ms, and the best choice %.2f", w.Describe(other), mean, least)
+					t.Fatalf("%s takes %.2f ms, and the best choice %.2f", w.Describe(other), mean, least)
 				}
 			}
 		}

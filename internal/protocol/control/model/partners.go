@@ -31,7 +31,7 @@ type partner struct {
 func (m *Model) Among(partners []Partner, sharedReads []float64) *Model {
 	s := &sharing{reads: sharedReads}
 	for _, p := range partners {
-		if p.Choice.Leader >= len(m.World.Names) { // its leader has another roster
+		if p.Choice.Leader >= len(m.World.Names) { // its leader has another membership
 			continue
 		}
 		i := slices.IndexFunc(s.partners, func(known partner) bool { return known.Choice == p.Choice })
@@ -48,8 +48,8 @@ func (m *Model) Among(partners []Partner, sharedReads []float64) *Model {
 	return &among
 }
 
-// discord returns what a site's requests lose by the differences between a plan and the partners'.
-func (m *Model) discord(site int, readers Sites, own Mix) (loss Mix) {
+// mismatch returns what a site's requests lose by the differences between a plan and the partners'.
+func (m *Model) mismatch(site int, readers Sites, own Mix) (loss Mix) {
 	for _, p := range m.sharing.partners {
 		theirs := p.latencies[site]
 		loss.Shared += p.Weight * math.Abs(own.Shared-theirs.Shared)
@@ -61,7 +61,7 @@ func (m *Model) discord(site int, readers Sites, own Mix) (loss Mix) {
 	return loss
 }
 
-// readBoth is the wait of a read across two groups, of which one round takes so long. It needs two rounds, so
+// readBoth is the latency of a read across two groups, of which one round takes so long. It needs two rounds, so
 // it is handed to the nearest site that reads both, if there is one.
 func (m *Model) readBoth(site int, common Sites, round float64) float64 {
 	if common == 0 {

@@ -11,7 +11,7 @@ type pathSet struct {
 	nearMajority, fullMajority []float64
 }
 
-// ack returns the time until a site hears that the copy in another has synced an entry.
+// ack returns the time until a site hears that the replica in another has synced an entry.
 func (p *pathSet) ack(from, to int) float64 { return p.acks[from*p.sites+to] }
 
 func (m *Model) pathsFrom(leader int) *pathSet {

@@ -1,4 +1,4 @@
-// Package model predicts how long a group's reads and writes would wait, in each site, under any plan.
+// Package model predicts the latency of a group's reads and writes, in each site, under any plan.
 //
 // It is a pure function of three things: the World (delays and queues), the Bounds that a policy
 // sets, and the Demand on the group. Sites are numbered as in the World, and times are in
@@ -14,7 +14,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
-// MaxSites is the most sites that can hold copies.
+// MaxSites is the most sites that can hold replicas.
 const MaxSites = 64
 
 // Sites is a set of site numbers.
@@ -49,7 +49,7 @@ type World struct {
 	Links  []Link      // for each site
 }
 
-// Queues is the waiting that load adds in one site.
+// Queues is the latency that load adds in one site.
 type Queues struct {
 	Link    float64 // for any message to get in or out of the site
 	Backlog float64 // for a log entry to, on top of that
@@ -87,7 +87,7 @@ func (w *World) Trip(from, to int) float64 {
 	return w.RTT[from][to] + w.Queues[from].Link + w.Queues[to].Link
 }
 
-// Ack is how long a leader waits to hear that a copy in site has synced an entry.
+// Ack is how long a leader waits to hear that a replica in site has synced an entry.
 func (w *World) Ack(leader, site int) float64 {
 	if leader == site {
 		return w.RTT[site][site] + w.Queues[site].Disk
@@ -111,12 +111,12 @@ func (w *World) Nearest(order []int, leader int, among Sites) []int {
 
 // The time that a message waits for a busy node, as in a queue with a fixed service time.
 const (
-	turn      = 0.2  // how long a node takes over one batch of messages
+	batchTime = 0.2  // how long a node takes over one batch of messages
 	saturated = 0.95 // past this the formula's steady state is never reached, and a backlog builds instead
-	overload  = 200  // the wait that builds, for each whole node's worth of excess, until somebody reacts
+	overload  = 200  // the latency that builds, for each whole node's worth of excess, until somebody reacts
 )
 
 func processing(busy float64) float64 {
 	steady := min(busy, saturated)
-	return turn*steady/(2*(1-steady)) + overload*min(max(busy-1, 0), 0.25)
+	return batchTime*steady/(2*(1-steady)) + overload*min(max(busy-1, 0), 0.25)
 }

@@ -75,11 +75,11 @@ func TestRatesAreExactAndSurviveASplit(t *testing.T) {
 }
 
 func TestHeatIsTheWritesToTheKeysThatAreRead(t *testing.T) {
-	heat := Heat([]Sample{
+	heat := Contention([]Sample{
 		{Key: "hot", Weight: 30}, {Key: "cold", Weight: 70},
 		{Key: "hot", Write: true, Weight: 2}, {Key: "unread", Write: true, Weight: 8},
 	})
-	if heat != (model.Heat{Reads: 0.3, Writes: 0.2}) {
+	if heat != (model.Contention{Reads: 0.3, Writes: 0.2}) {
 		t.Errorf("the heat is %+v", heat)
 	}
 }

@@ -1,6 +1,6 @@
 // Package observe measures the traffic on a group.
 //
-// Each copy keeps a Tally of the requests that enter through it, and now and then sends the leader
+// Each replica keeps a Tally of the requests that enter through it, and now and then sends the leader
 // a Report. The leader pools the reports in a Traffic. Counts are exact and keys are sampled; a
 // report has a bounded size however busy the group is, and an idle group sends none.
 package observe
@@ -66,7 +66,7 @@ type Counts struct {
 	// Arrived is the demand. Finished is not: it bunches up after a stall, which would look like
 	// a change of mix just when the group has switched.
 	Arrived, Finished model.Mix
-	Waited            model.Mix // by those that finished, in milliseconds
+	Latency           model.Mix // by those that finished, in milliseconds
 	Bytes             model.Mix // of the writes that arrived, and of the answers to the reads that finished
 	SharedReads       float64   // those among the reads that arrived which span groups
 	Squares           model.Mix // of the shares that the arrivals counted for: the variance of Arrived, by chance
@@ -107,7 +107,7 @@ func (c Counts) Plus(times float64, other Counts) Counts {
 	return Counts{
 		Arrived:     c.Arrived.Plus(times, other.Arrived),
 		Finished:    c.Finished.Plus(times, other.Finished),
-		Waited:      c.Waited.Plus(times, other.Waited),
+		Latency:     c.Latency.Plus(times, other.Latency),
 		Bytes:       c.Bytes.Plus(times, other.Bytes),
 		SharedReads: c.SharedReads + times*other.SharedReads,
 		Squares:     c.Squares.Plus(times, other.Squares),
@@ -118,17 +118,17 @@ func (c Counts) Plus(times float64, other Counts) Counts {
 func (c *Counts) Code(coder *codec.Coder) {
 	codeMix(coder, &c.Arrived)
 	codeMix(coder, &c.Finished)
-	codeMix(coder, &c.Waited)
+	codeMix(coder, &c.Latency)
 	codeMix(coder, &c.Bytes)
 	codeAmount(coder, &c.SharedReads)
 	codeMix(coder, &c.Squares)
 }
 
-// A Report is what one copy saw during a window of time.
+// A Report is what one replica saw during a window of time.
 type Report struct {
 	Window  time.Duration
 	Counts  Counts
-	Longest time.Duration // the longest wait
+	Longest time.Duration // the longest latency
 	Samples []Sample      // their Site is left for the receiver to fill in
 	Partner string        // a key in another group, from the last request that spanned several
 }
@@ -167,7 +167,7 @@ func (op Op) mix() model.Mix {
 	return model.Mix{Writes: share}
 }
 
-// A Tally gathers one copy's next report on one site's requests.
+// A Tally gathers one replica's next report on one site's requests.
 type Tally struct {
 	events  int // arrivals and finishes
 	counts  Counts
@@ -201,13 +201,13 @@ func (t *Tally) Arrive(op Op) {
 	}
 }
 
-// Finish counts an operation's wait. It returns a sample for the caller to Describe, or nil if
+// Finish counts an operation's latency. It returns a sample for the caller to Describe, or nil if
 // this operation is not sampled, as nearly all of a busy group's are not.
 func (t *Tally) Finish(op Op, latency time.Duration, random *rand.Rand) *Sample {
 	mix := op.mix()
 	t.events++
 	t.counts.Finished = t.counts.Finished.Plus(1, mix)
-	t.counts.Waited = t.counts.Waited.Plus(Millis(latency), mix)
+	t.counts.Latency = t.counts.Latency.Plus(Millis(latency), mix)
 	t.longest = max(t.longest, latency)
 
 	r := &t.reads

@@ -19,7 +19,7 @@ const (
 	MaxSamples = 1024
 
 	maxPending = 256              // reports; a sender has two or three pending
-	forgetting = 30 * time.Second // a group without reports for so long is idle, and keeps nothing
+	idleAfter  = 30 * time.Second // a group without reports for so long is idle, and keeps nothing
 
 	// RecentCount is about how many operations Rates are averaged over, within these bounds of time.
 	RecentCount                   = 400
@@ -131,7 +131,7 @@ func (t *Traffic) Fresh() int { return t.fresh }
 // Seen resets Fresh.
 func (t *Traffic) Seen() { t.fresh = 0 }
 
-// TakeLongest returns the longest wait that has been reported since it was last called.
+// TakeLongest returns the longest latency that has been reported since it was last called.
 func (t *Traffic) TakeLongest() time.Duration {
 	longest := t.longest
 	t.longest = 0
@@ -153,7 +153,7 @@ func (t *Traffic) Step(now clock.Instant, world *model.World) ([]Counts, time.Du
 	}
 	t.pending = slices.DeleteFunc(t.pending, func(p pending) bool { return p.until <= now })
 
-	if now.Sub(t.heard) > forgetting {
+	if now.Sub(t.heard) > idleAfter {
 		*t = Traffic{}
 	} else if elapsed > 0 {
 		seconds := elapsed.Seconds()
@@ -263,7 +263,7 @@ func (c Counts) times(reads, writes float64) Counts {
 	scale := func(m model.Mix) model.Mix {
 		return model.Mix{Reads: m.Reads * reads, Writes: m.Writes * writes, Shared: m.Shared * writes}
 	}
-	return Counts{scale(c.Arrived), scale(c.Finished), scale(c.Waited), scale(c.Bytes), c.SharedReads * reads, scale(c.Squares)}
+	return Counts{scale(c.Arrived), scale(c.Finished), scale(c.Latency), scale(c.Bytes), c.SharedReads * reads, scale(c.Squares)}
 }
 
 // Mix returns the operations that the sample stands for.
@@ -321,17 +321,17 @@ func Sum(counts []Counts) Counts {
 	return sum
 }
 
-// MeanLatency returns the mean wait of the operations that finished, or zero if none did.
+// MeanLatency returns the mean latency of the operations that finished, or zero if none did.
 func (c Counts) MeanLatency() float64 {
 	if c.Finished.Sum() == 0 {
 		return 0
 	}
-	return c.Waited.Sum() / c.Finished.Sum()
+	return c.Latency.Sum() / c.Finished.Sum()
 }
 
-// Heat estimates how often reads meet writes, from the keys that were sampled as both. It does not
+// Contention estimates how often reads meet writes, from the keys that were sampled as both. It does not
 // depend on the plan, as measured holds would: under owner no read is ever held.
-func Heat(samples []Sample) model.Heat {
+func Contention(samples []Sample) model.Contention {
 	written := make(map[string]float64)
 	var total model.Mix
 	for _, sample := range samples {
@@ -348,7 +348,7 @@ func Heat(samples []Sample) model.Heat {
 		}
 	}
 	if reads == 0 {
-		return model.Heat{}
+		return model.Contention{}
 	}
-	return model.Heat{Reads: reads / total.Reads, Writes: meetings / reads / total.Writes}
+	return model.Contention{Reads: reads / total.Reads, Writes: meetings / reads / total.Writes}
 }

@@ -9,18 +9,18 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 )
 
-// fewestReplicas is how many copies a group has, if there are that many nodes.
-const fewestReplicas = 3
+// minReplicas is how many replicas a group has, if there are that many nodes.
+const minReplicas = 3
 
-// Condition is what a leader knows of a node, as the holder of a copy of its group.
+// Condition is what a leader knows of a node, as the holder of a replica of its group.
 type Condition uint8
 
 // The conditions, best first.
 const (
-	Ready  Condition = iota // it answers, and its copy keeps up
-	Behind                  // its copy lags, or it has none yet
+	Ready  Condition = iota // it answers, and its replica keeps up
+	Behind                  // its replica lags, or it has none yet
 	Down                    // it does not answer
-	Lost                    // it has been down so long that its copies are to be rebuilt
+	Lost                    // it has been down so long that its replicas are to be rebuilt
 )
 
 // A Group is what placement needs to know of one.
@@ -34,8 +34,8 @@ type Group struct {
 	Condition func(plan.NodeID) Condition
 }
 
-// Bounds returns what the group has to choose from. Swamped sites answer, but cannot keep up.
-func (m *Map) Bounds(g *Group, swamped model.Sites) model.Bounds {
+// Bounds returns what the group has to choose from. Backlogged sites answer, but cannot keep up.
+func (m *Map) Bounds(g *Group, backlogged model.Sites) model.Bounds {
 	b := model.Bounds{Sites: m.Permitted(g.Policy), Voters: 3}
 	for _, protocol := range plan.Protocols {
 		if g.Policy.Allows(protocol) {
@@ -44,7 +44,7 @@ func (m *Map) Bounds(g *Group, swamped model.Sites) model.Bounds {
 	}
 	for _, node := range g.Plan.Replicas {
 		site, condition := m.SitesOf(plan.Nodes{node})&b.Sites, g.Condition(node)
-		if node != g.Leader && (condition >= Down || site&swamped != 0) {
+		if node != g.Leader && (condition >= Down || site&backlogged != 0) {
 			continue
 		}
 		b.Live |= site
@@ -68,7 +68,7 @@ func (m *Map) Bounds(g *Group, swamped model.Sites) model.Bounds {
 }
 
 func (m *Map) shortestRow(sites model.Sites) int {
-	shortest := len(m.seats)
+	shortest := len(m.positions)
 	for site := range sites.All() {
 		shortest = min(shortest, len(m.rows[site]))
 	}
@@ -91,34 +91,34 @@ type arrangement struct {
 	choice  model.Choice
 	need    plan.Need
 	sites   model.Sites
-	serving [][]plan.NodeID // for each site, the copies that may take roles, best first
+	serving [][]plan.NodeID // for each site, the replicas that may take roles, best first
 	layout  plan.Layout
 }
 
 // Arrange returns the layout that carries out a choice, whose leader must be in a permitted site.
 //
-// A copy moves in two stages. The newcomer first joins as a standby, and takes over the roles of
-// the old copy only once it has caught up. So no site is without its reader meanwhile, and no
+// A replica moves in two stages. The newcomer first joins as a learner, and takes over the roles of
+// the old replica only once it has caught up. So no site is without its reader meanwhile, and no
 // switch waits for a snapshot. Given its own result as the goal, Arrange returns that again.
 //
 // While nodes are down, the layout may have fewer voters than the policy needs. That is safe, since
 // plan.Next will not take a group there.
-func (m *Map) Arrange(g *Group, c model.Choice, world *model.World, swamped model.Sites) plan.Layout {
+func (m *Map) Arrange(g *Group, c model.Choice, world *model.World, backlogged model.Sites) plan.Layout {
 	a := arrangement{Map: m, group: g, choice: c, need: g.Policy.Need(m.nodes), sites: m.Permitted(g.Policy)}
 	a.layout.Protocol = c.Protocol
 	a.serving = make([][]plan.NodeID, len(m.Sites))
 	wanted := a.wanted()
 	for site := range a.sites.All() {
-		a.staff(site, wanted[site])
+		a.fillSite(site, wanted[site])
 	}
 	a.layout.Replicas = plan.NewNodes(a.layout.Replicas...)
 	a.layout.Leader = a.leader()
 	if a.fewVote() && (a.sites.Len() > 2 || a.local()) {
-		a.layout.Voters = a.nearestVoters(world, swamped)
+		a.layout.Voters = a.nearestVoters(world, backlogged)
 	} else {
 		a.layout.Voters = a.allVoters()
 	}
-	a.layout.Readers = a.readers(swamped)
+	a.layout.Readers = a.readers(backlogged)
 	return a.layout
 }
 
@@ -131,12 +131,12 @@ func (a *arrangement) local() bool {
 	return a.fewVote() && a.group.Policy.Survive == policy.SurviveNode
 }
 
-// votesPerSite is how many copies vote in each site, when all sites do. Two sites get equal votes,
+// votesPerSite is how many replicas vote in each site, when all sites do. Two sites get equal votes,
 // so that neither alone can acknowledge a write, unless the policy asks only for a number of voters.
 func (a *arrangement) votesPerSite() int {
 	switch sites := a.sites.Len(); {
 	case sites == 1:
-		return fewestReplicas
+		return minReplicas
 	case sites == 2 && a.need.Sites == 1:
 		return a.need.Voters - 1
 	case sites == 2:
@@ -145,25 +145,25 @@ func (a *arrangement) votesPerSite() int {
 	return 1
 }
 
-// wanted returns how many copies each site should hold.
+// wanted returns how many replicas each site should hold.
 func (a *arrangement) wanted() []int {
 	wanted, total := make([]int, len(a.Sites)), 0
 	for site := range a.sites.All() {
 		wanted[site] = a.votesPerSite()
 		if a.local() && site == a.choice.Leader {
-			wanted[site] = fewestReplicas
+			wanted[site] = minReplicas
 		}
 		wanted[site] = min(wanted[site], len(a.rows[site]))
 		total += wanted[site]
 	}
-	if pilot := a.Pilot(a.sites); total < fewestReplicas {
-		wanted[pilot] = min(wanted[pilot]+fewestReplicas-total, len(a.rows[pilot]))
+	if anchorSite := a.AnchorSite(a.sites); total < minReplicas {
+		wanted[anchorSite] = min(wanted[anchorSite]+minReplicas-total, len(a.rows[anchorSite]))
 	}
 	return wanted
 }
 
-// staff chooses a site's copies, and which of them serve.
-func (a *arrangement) staff(site, wanted int) {
+// fillSite chooses a site's replicas, and which of them serve.
+func (a *arrangement) fillSite(site, wanted int) {
 	var staying, leaving []plan.NodeID
 	for _, node := range a.held(site) {
 		if !a.Active(node) || a.group.Condition(node) == Lost || a.group.Moves.leaves(node) {
@@ -174,7 +174,7 @@ func (a *arrangement) staff(site, wanted int) {
 	}
 	staying = staying[:min(len(staying), wanted)]
 	for len(staying) < wanted {
-		if node := a.recruit(site, slices.Concat(staying, leaving)); node != 0 {
+		if node := a.pickNode(site, slices.Concat(staying, leaving)); node != 0 {
 			staying = append(staying, node)
 		} else if i := slices.IndexFunc(leaving, a.member); i >= 0 { // it has nowhere to go
 			staying = append(staying, leaving[i])
@@ -198,13 +198,13 @@ func (a *arrangement) staff(site, wanted int) {
 	a.layout.Replicas = slices.Concat(a.layout.Replicas, staying, serving)
 }
 
-// established reports whether a copy can take on roles without delay.
+// established reports whether a replica can take on roles without delay.
 func (a *arrangement) established(node plan.NodeID) bool {
 	condition := a.group.Condition(node)
 	return condition == Ready || condition == Behind && a.group.Plan.Voters.Has(node)
 }
 
-// held returns the site's nodes that have or are getting a copy, best first.
+// held returns the site's nodes that have or are getting a replica, best first.
 func (a *arrangement) held(site int) []plan.NodeID {
 	nodes := slices.Clone(a.group.Plan.Goal.Replicas)
 	for _, move := range a.group.Moves {
@@ -215,7 +215,7 @@ func (a *arrangement) held(site int) []plan.NodeID {
 	return nodes
 }
 
-// byMerit puts first the copies that answer, and among them those that already have roles.
+// byMerit puts first the replicas that answer, and among them those that already have roles.
 func (a *arrangement) byMerit(x, y plan.NodeID) int {
 	goal := &a.group.Plan.Goal
 	demerit := func(node plan.NodeID) int {
@@ -237,12 +237,12 @@ func (a *arrangement) byMerit(x, y plan.NodeID) int {
 	return cmp.Compare(demerit(x), demerit(y))
 }
 
-// recruit returns the node nearest to the group's place in a site's row that may take a copy, or zero.
-// The group's number picks the side, so that a lost node's copies go to both its neighbours.
-func (a *arrangement) recruit(site int, taken []plan.NodeID) plan.NodeID {
+// pickNode returns the node nearest to the group's place in a site's row that may take a replica, or zero.
+// The group's number picks the side, so that a lost node's replicas go to both its neighbours.
+func (a *arrangement) pickNode(site int, taken []plan.NodeID) plan.NodeID {
 	row := a.rows[site]
-	place := a.opposite(a.marker(a.group.Plan.Goal.Replicas), site, a.group.ID)
-	side := 1 - 2*int(scatter(uint64(a.group.ID))>>40&1)
+	place := a.opposite(a.anchor(a.group.Plan.Goal.Replicas), site, a.group.ID)
+	side := 1 - 2*int(mix64(uint64(a.group.ID))>>40&1)
 	for distance := range len(row)/2 + 1 {
 		for _, rank := range []int{place + side*distance, place - side*distance} {
 			node := row[(rank+len(row))%len(row)]
@@ -268,7 +268,7 @@ func (a *arrangement) leader() plan.NodeID {
 	return a.group.Leader
 }
 
-// voting returns up to n of a site's copies, the leader first if it is there.
+// voting returns up to n of a site's replicas, the leader first if it is there.
 func (a *arrangement) voting(site, n int) []plan.NodeID {
 	nodes := plan.Nodes(a.serving[site]).Without(a.layout.Leader)
 	if a.Site(a.layout.Leader) == site {
@@ -289,7 +289,7 @@ func (a *arrangement) allVoters() plan.Nodes {
 	return plan.NewNodes(voters...)
 }
 
-// holdsUp reports whether making a copy a voter would keep the other changes of voters waiting.
+// holdsUp reports whether making a replica a voter would keep the other changes of voters waiting.
 // One that is behind gets a little time, and is then left out until it is ready.
 func (a *arrangement) holdsUp(node plan.NodeID) bool {
 	p, condition := a.group.Plan, a.group.Condition(node)
@@ -302,7 +302,7 @@ func (a *arrangement) holdsUp(node plan.NodeID) bool {
 
 // nearestVoters returns the leader and its nearest healthy backups, which are in different sites
 // unless the policy allows otherwise.
-func (a *arrangement) nearestVoters(world *model.World, swamped model.Sites) plan.Nodes {
+func (a *arrangement) nearestVoters(world *model.World, backlogged model.Sites) plan.Nodes {
 	const unfit, down = 1e6, 1e7 // further than any round trip
 	goal, leader := &a.group.Plan.Goal, a.layout.Leader
 	home := a.Site(leader)
@@ -315,7 +315,7 @@ func (a *arrangement) nearestVoters(world *model.World, swamped model.Sites) pla
 		switch {
 		case a.group.Condition(node) >= Down:
 			return down + rtt
-		case !a.established(node) || site != home && swamped.Has(site):
+		case !a.established(node) || site != home && backlogged.Has(site):
 			return unfit + rtt
 		}
 		return rtt
@@ -325,7 +325,7 @@ func (a *arrangement) nearestVoters(world *model.World, swamped model.Sites) pla
 		if site != home {
 			backups = append(backups, a.voting(site, a.votesPerSite())...)
 		} else if a.local() {
-			backups = append(backups, a.voting(site, fewestReplicas)[1:]...)
+			backups = append(backups, a.voting(site, minReplicas)[1:]...)
 		}
 	}
 	slices.SortStableFunc(backups, func(x, y plan.NodeID) int { return cmp.Compare(distance(x), distance(y)) })
@@ -333,14 +333,14 @@ func (a *arrangement) nearestVoters(world *model.World, swamped model.Sites) pla
 }
 
 // readers keeps a site that is down, since the leader drops and takes back such a reader by itself.
-// It leaves out a swamped one, which would come and go each time that it caught up.
-func (a *arrangement) readers(swamped model.Sites) plan.Nodes {
+// It leaves out a backlogged one, which would come and go each time that it caught up.
+func (a *arrangement) readers(backlogged model.Sites) plan.Nodes {
 	readers := []plan.NodeID{a.layout.Leader}
 	switch a.choice.Protocol {
 	case plan.Quorum:
 		return nil
 	case plan.Rowaa:
-		for site := range (a.sites &^ swamped).All() {
+		for site := range (a.sites &^ backlogged).All() {
 			readers = append(readers, a.voting(site, a.votesPerSite())...)
 		}
 	case plan.Subset:

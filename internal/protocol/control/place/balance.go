@@ -9,7 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
-// A Load is what some copies ask of their node.
+// A Load is what some replicas ask of their node.
 type Load struct {
 	Replicas float64 // a leader counts as more than one
 	Leaders  float64
@@ -17,7 +17,7 @@ type Load struct {
 	Bytes    float64
 }
 
-// Idle reports whether the copies have so little work that only their number matters.
+// Idle reports whether the replicas have so little work that only their number matters.
 func (l Load) Idle() bool { return l.Work < idleWork*l.Replicas }
 
 // Plus returns l and some multiple of other.
@@ -37,42 +37,42 @@ func (l *Load) Code(c *codec.Coder) {
 	codec.Float(c, &l.Bytes)
 }
 
-// A Holding is a copy that its node could give up.
-type Holding struct {
+// A Candidate is a replica that its node could give up.
+type Candidate struct {
 	Group    plan.GroupID
 	Replicas plan.Nodes // all the group's
 	Load     Load
-	Leading  Load // the part of Load that passes with the leadership; zero unless this copy leads
+	Leading  Load // the part of Load that passes with the leadership; zero unless this replica leads
 	Recent   bool // it has only just been moved here
 }
 
-// A Giver is a node that may have too much.
-type Giver struct {
-	Node     plan.NodeID
-	Load     Load
-	Disk     Disk
-	Steady   time.Duration    // for how long its work has been about as it is
-	Holdings func() []Holding // called only if there is something to even out
-	Budget   int64            // the bytes that it may yet give away
-	Busy     bool             // it has no time to spare for what can wait
-	Giving   bool             // it has begun to even out its neighbourhood
+// A Donor is a node that may have too much.
+type Donor struct {
+	Node       plan.NodeID
+	Load       Load
+	Disk       Disk
+	Steady     time.Duration      // for how long its work has been about as it is
+	Candidates func() []Candidate // called only if there is something to even out
+	Budget     int64              // the bytes that it may yet give away
+	Busy       bool               // it has no time to spare for what can wait
+	Shedding   bool               // it has begun to even out its neighbourhood
 }
 
-// A Neighbour is a node that could take copies.
+// A Neighbour is a node that could take replicas.
 type Neighbour struct {
 	Node plan.NodeID
 	Load Load
 	Disk Disk
 }
 
-// A Offload is a copy that a node should give to a neighbour, or only its leadership, if the
-// neighbour has a copy too.
+// An Offload is a replica that a node should give to a neighbour, or only its leadership, if the
+// neighbour has a replica too.
 type Offload struct {
 	Group   plan.GroupID
 	To      plan.NodeID
 	Load    Load
-	Bytes   int64 // at least leastMove
-	ForWork bool  // it evens out work, which differs from site to site, and not the number of copies
+	Bytes   int64 // at least minMoveBytes
+	ForWork bool  // it evens out work, which differs from site to site, and not the number of replicas
 }
 
 const (
@@ -80,30 +80,30 @@ const (
 	// wider gap to start evening them out, since every move is a snapshot, and loads wander.
 	even, uneven = 0.18, 0.4
 
-	// With so many copies, chance no longer makes a node look uneven.
+	// With so many replicas, chance no longer makes a node look uneven.
 	fineGrained = 32
-	// A node with this many times the mean passes on even the copies that it has just been given.
+	// A node with this many times the mean passes on even the replicas that it has just been given.
 	overrun = 1.75
 
-	idleWork = 25 // for each copy; less is not worth telling apart from none
+	idleWork = 25 // for each replica; less is not worth telling apart from none
 	// No gap in work is worth a move unless it is this wide, and wider for each MiB to be moved.
-	leastGap, gapPerMiB = 200, 25
+	minGap, gapPerMiB = 200, 25
 	// Nor is one that it would take more than so many moves to close. They would be more work than it is.
-	mostMoves = 64
+	maxMoves = 64
 
-	// MoveBudget is the bytes that a node gives away at once, if they are more than one copy.
-	MoveBudget = 320 << 20
-	leastMove  = MoveBudget / 128
+	// MoveBudget is the bytes that a node gives away at once, if they are more than one replica.
+	MoveBudget   = 320 << 20
+	minMoveBytes = MoveBudget / 128
 )
 
-// Shed returns what a node should give away to even out its site. Only the giver decides, and it
+// Shed returns what a node should give away to even out its site. Only the donor decides, and it
 // gives no more than its own excess, so nodes that act on the same old figures do not overshoot.
 //
-// Work is evened out with the busiest copies. Then their number is, with the idlest, since that is
+// Work is evened out with the busiest replicas. Then their number is, with the idlest, since that is
 // where tonight's work will be; and then their bytes, if those are far out. None is made up for with
 // another, and bulk.go keeps each from undoing the others.
-func (m *Map) Shed(giver Giver, neighbours []Neighbour) []Offload {
-	s := &shedding{Map: m, Giver: giver, neighbours: slices.Clone(neighbours), mean: giver.Load}
+func (m *Map) Shed(donor Donor, neighbours []Neighbour) []Offload {
+	s := &shedding{Map: m, Donor: donor, neighbours: slices.Clone(neighbours), mean: donor.Load}
 	for _, n := range neighbours {
 		s.mean = s.mean.Plus(1, n.Load)
 	}
@@ -120,22 +120,22 @@ func (m *Map) Shed(giver Giver, neighbours []Neighbour) []Offload {
 	return s.offloads
 }
 
-// A shedding is a giver and its neighbours, as they will be once the gifts so far are made.
+// A shedding is a donor and its neighbours, as they will be once the offloads so far are made.
 type shedding struct {
 	*Map
-	Giver
+	Donor
 	neighbours []Neighbour
 	mean       Load
-	left       []Holding // nil until wanted
+	left       []Candidate // nil until wanted
 	offloads   []Offload
 }
 
 func (s *shedding) evenWork() {
 	work := func(l Load) float64 { return l.Work }
 	typical := s.Load.Work / max(s.Load.Replicas, 1)
-	s.even(work, leastGap, -1, func(g Offload, to Load) bool {
+	s.even(work, minGap, -1, func(g Offload, to Load) bool {
 		gap := s.Load.Work - to.Work
-		worthwhile := g.Load.Work > max(typical/2, gap/mostMoves) && gap > gapPerMiB*float64(g.Bytes>>20)
+		worthwhile := g.Load.Work > max(typical/2, gap/maxMoves) && gap > gapPerMiB*float64(g.Bytes>>20)
 		return worthwhile && s.pays(g) && s.spares(g)
 	})
 }
@@ -147,29 +147,29 @@ func (s *shedding) evenReplicas() {
 		least = (overrun - 1) * s.mean.Replicas
 	}
 	light := func(g Offload, to Load) bool { return s.light(g, to) && to.Bytes+g.Load.Bytes <= s.Load.Bytes+fewBytes }
-	// Of the copies that would do, the first to go are those that leave the leaders even too.
+	// Of the replicas that would do, the first to go are those that leave the leaders even too.
 	spare := func(to Load) bool { return s.Load.Leaders > s.mean.Leaders+0.5 && s.Load.Leaders > to.Leaders+1 }
 	s.even(replicas, least, +1, func(g Offload, to Load) bool { return light(g, to) && g.Load.Leaders > 0 && spare(to) })
 	s.even(replicas, least, +1, func(g Offload, to Load) bool { return light(g, to) && g.Load.Leaders == 0 })
 	s.even(replicas, least, +1, light)
 }
 
-// light reports whether a gift leaves its receiver with no reason to give work back.
+// light reports whether an offload leaves its receiver with no reason to give work back.
 func (s *shedding) light(g Offload, to Load) bool {
 	gap := to.Work - s.Load.Work + 2*g.Load.Work
-	return g.Load.Work < idleWork || gap < max(leastGap, s.tolerance()*s.mean.Work)
+	return g.Load.Work < idleWork || gap < max(minGap, s.tolerance()*s.mean.Work)
 }
 
 func (s *shedding) steady() bool { return s.Load.Idle() || s.Load.Replicas >= fineGrained }
 
 func (s *shedding) tolerance() float64 {
-	if s.steady() || s.Giving {
+	if s.steady() || s.Shedding {
 		return even
 	}
 	return uneven
 }
 
-// even makes the gifts that narrow the gaps in one measure, taking the holdings in rising (+1) or
+// even makes the offloads that narrow the gaps in one measure, taking the candidates in rising (+1) or
 // falling (-1) order of work.
 func (s *shedding) even(measure func(Load) float64, least float64, order int, helps func(Offload, Load) bool) {
 	poorer := func(a, b Neighbour) int { return cmp.Compare(measure(a.Load), measure(b.Load)) }
@@ -181,12 +181,12 @@ func (s *shedding) even(measure func(Load) float64, least float64, order int, he
 	// A node that is not above its neighbours' mean still owes its share to one far below it.
 	keep := min(mean, measure(s.Load)-widest/float64(len(s.neighbours)+1))
 	if s.left == nil {
-		s.left = s.Holdings()
+		s.left = s.Candidates()
 	}
-	slices.SortStableFunc(s.left, func(a, b Holding) int { return order * cmp.Compare(a.Load.Work, b.Load.Work) })
-	s.left = slices.DeleteFunc(s.left, func(h Holding) bool {
+	slices.SortStableFunc(s.left, func(a, b Candidate) int { return order * cmp.Compare(a.Load.Work, b.Load.Work) })
+	s.left = slices.DeleteFunc(s.left, func(h Candidate) bool {
 		own := measure(s.Load)
-		if s.Budget < leastMove || h.Recent && !s.steady() && own < overrun*mean {
+		if s.Budget < minMoveBytes || h.Recent && !s.steady() && own < overrun*mean {
 			return false
 		}
 		slices.SortStableFunc(s.neighbours, poorer)
@@ -212,11 +212,11 @@ func (s *shedding) give(g Offload, to *Neighbour) {
 	to.Load, to.Disk = to.Load.Plus(1, g.Load), to.Disk.After(g.Load.Bytes)
 }
 
-func (m *Map) offload(self plan.NodeID, h Holding, to plan.NodeID) (Offload, bool) {
+func (m *Map) offload(self plan.NodeID, h Candidate, to plan.NodeID) (Offload, bool) {
 	if h.Replicas.Has(to) {
-		return Offload{Group: h.Group, To: to, Load: h.Leading, Bytes: leastMove}, h.Leading.Replicas > 0
+		return Offload{Group: h.Group, To: to, Load: h.Leading, Bytes: minMoveBytes}, h.Leading.Replicas > 0
 	}
-	marker := m.marker(h.Replicas)
-	offload := Offload{Group: h.Group, To: to, Load: h.Load, Bytes: max(int64(h.Load.Bytes), leastMove)}
-	return offload, marker == self || m.near(marker, to, h.Group) || !m.near(marker, self, h.Group)
+	anchor := m.anchor(h.Replicas)
+	offload := Offload{Group: h.Group, To: to, Load: h.Load, Bytes: max(int64(h.Load.Bytes), minMoveBytes)}
+	return offload, anchor == self || m.near(anchor, to, h.Group) || !m.near(anchor, self, h.Group)
 }

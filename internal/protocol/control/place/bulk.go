@@ -7,21 +7,21 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 )
 
-// This file is what the bulk of copies means for moving them. Work comes and goes, and a starved
-// loop is busy whatever it holds, but bytes stay where they were put and are dear to move.
+// This file is what the size of replicas means for moving them. Work comes and goes, and a loop that is short of
+// CPU is busy whatever it holds, but bytes stay where they were put and are expensive to move.
 
 const (
-	// No node is given more than this many times the mean, in bytes or copies, or gives for the sake of
+	// No node is given more than this many times the mean, in bytes or replicas, or gives for the sake of
 	// work until it has less than the second. One with more than the third gives bytes away.
 	ceiling, floor, heavy = 1.2, 0.75, 1.35
 	// Differences of so few are never in the way.
 	fewBytes, fewReplicas = 256 << 20, 3
-	// A copy that does this share of its node's work may go however little that node has left.
+	// A replica that does this share of its node's work may go however little that node has left.
 	hot = 1.0 / 8
 
 	// Moving this many bytes is worth a node's whole work, and moving fewer a share of it. Work that has
 	// lasted is likely to last, and is worth the second for each second that it has.
-	leastWorth, worthPerSecond = 1 << 30, 8 << 20
+	minWorth, worthPerSecond = 1 << 30, 8 << 20
 )
 
 // A Disk is the room that a node has left. The zero value is for one that has not said, and has plenty.
@@ -39,14 +39,14 @@ func (d *Disk) Code(c *codec.Coder) {
 // After returns the disk as it will be with some more bytes.
 func (d Disk) After(bytes float64) Disk { return Disk{d.Known, d.Free - bytes} }
 
-// History and compaction take about half as much again as the copies do. A node that lacks
+// History and compaction take about half as much again as the replicas do. A node that lacks
 // that room takes nothing more, and one that lacks half of it gives what it can.
 func (d Disk) roomy(l Load) bool   { return !d.Known || d.Free > l.Bytes/2 }
 func (d Disk) cramped(l Load) bool { return d.Known && d.Free < l.Bytes/4 }
 
 func (d Disk) full() bool { return d.Known && d.Free < 0 }
 
-// fits reports whether the giver's budget and the receiver have room for a gift.
+// fits reports whether the donor's budget and the receiver have room for an offload.
 func (s *shedding) fits(g Offload, to Neighbour) bool {
 	if g.Bytes > s.Budget && s.Budget != MoveBudget {
 		return false
@@ -59,31 +59,31 @@ func (s *shedding) fits(g Offload, to Neighbour) bool {
 	return to.Disk.After(g.Load.Bytes).roomy(after) && (share || s.Disk.cramped(s.Load))
 }
 
-// pays reports whether the work that a gift takes away is worth its snapshots.
+// pays reports whether the work that an offload takes away is worth its snapshots.
 func (s *shedding) pays(g Offload) bool {
-	worth := max(leastWorth, worthPerSecond*s.Steady.Seconds())
+	worth := max(minWorth, worthPerSecond*s.Steady.Seconds())
 	return g.Load.Bytes*s.Load.Work <= worth*g.Load.Work
 }
 
-// spares reports whether the giver is left with its share of copies, as far as work allows.
+// spares reports whether the donor is left with its share of replicas, as far as work allows.
 func (s *shedding) spares(g Offload) bool {
 	left := s.Load.Replicas - g.Load.Replicas
 	return g.Load.Replicas < 1 || left >= floor*s.mean.Replicas-fewReplicas || g.Load.Work >= hot*s.Load.Work
 }
 
-// evenBytes gives away the largest copies, for as long as the node has far too many bytes.
+// evenBytes gives away the largest replicas, for as long as the node has far too many bytes.
 func (s *shedding) evenBytes() {
 	excess := func() bool { return s.Disk.cramped(s.Load) || !s.Busy && s.Load.Bytes > heavy*s.mean.Bytes+fewBytes }
 	if !excess() {
 		return
 	}
 	if s.left == nil {
-		s.left = s.Holdings()
+		s.left = s.Candidates()
 	}
-	slices.SortStableFunc(s.left, func(a, b Holding) int { return cmp.Compare(b.Load.Bytes, a.Load.Bytes) })
+	slices.SortStableFunc(s.left, func(a, b Candidate) int { return cmp.Compare(b.Load.Bytes, a.Load.Bytes) })
 	for _, h := range s.left {
 		// A node that is full holds up the writes of every group that it keeps, however small.
-		if !excess() || h.Load.Bytes < leastMove && !s.Disk.full() {
+		if !excess() || h.Load.Bytes < minMoveBytes && !s.Disk.full() {
 			return
 		}
 		slices.SortStableFunc(s.neighbours, func(a, b Neighbour) int { return cmp.Compare(a.Load.Bytes, b.Load.Bytes) })

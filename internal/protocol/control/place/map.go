@@ -1,5 +1,5 @@
-// Package place chooses nodes: which hold a group's copies, which of those lead, vote and read, and
-// which copies a node should give up to its neighbours.
+// Package place chooses nodes: which hold a group's replicas, which of those lead, vote and read, and
+// which replicas a node should give up to its neighbours.
 //
 // The nodes of each site stand in a row, and a group keeps to about the same place along every row.
 // A node therefore shares groups with a few nodes of each site, however long the rows are.
@@ -15,36 +15,36 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 )
 
-// reach is how many nodes along its row a copy may be from the group's place.
+// reach is how many nodes along its row a replica may be from the group's place.
 const reach = 2
 
-// A Map is a roster, arranged for placement. It is never modified once made.
+// A Map is the membership, arranged for placement. It is never modified once made.
 type Map struct {
-	Sites []plan.Site // in order; a site's number is its index
-	rows  [][]plan.NodeID
-	seats map[plan.NodeID]seat
-	nodes map[plan.Site]int // how many are active
+	Sites     []plan.Site // in order; a site's number is its index
+	rows      [][]plan.NodeID
+	positions map[plan.NodeID]position
+	nodes     map[plan.Site]int // how many are active
 }
 
-type seat struct {
+type position struct {
 	site     int
 	rank     int // in the site's row; -1 unless the node is active
 	standing membership.Standing
 }
 
-// NewMap arranges a roster.
+// NewMap arranges a membership.
 func NewMap(r *membership.View) *Map {
 	sites := r.Sites()
-	m := &Map{Sites: sites[:min(len(sites), model.MaxSites)], seats: make(map[plan.NodeID]seat)}
+	m := &Map{Sites: sites[:min(len(sites), model.MaxSites)], positions: make(map[plan.NodeID]position)}
 	m.nodes = r.Census()
 	for _, member := range r.Members {
-		m.seats[member.ID] = seat{site: slices.Index(m.Sites, member.Site), rank: -1, standing: member.Standing}
+		m.positions[member.ID] = position{site: slices.Index(m.Sites, member.Site), rank: -1, standing: member.Standing}
 	}
 	m.rows = make([][]plan.NodeID, len(m.Sites))
 	for site, name := range m.Sites {
 		for _, member := range r.Row(name) {
 			if member.Standing == membership.Active {
-				m.seats[member.ID] = seat{site: site, rank: len(m.rows[site]), standing: member.Standing}
+				m.positions[member.ID] = position{site: site, rank: len(m.rows[site]), standing: member.Standing}
 				m.rows[site] = append(m.rows[site], member.ID)
 			}
 		}
@@ -52,21 +52,21 @@ func NewMap(r *membership.View) *Map {
 	return m
 }
 
-// scatter spreads numbers that are close over all 64 bits.
-func scatter(x uint64) uint64 {
+// mix64 spreads numbers that are close over all 64 bits.
+func mix64(x uint64) uint64 {
 	x *= 0x9e3779b97f4a7c15
 	return (x ^ x>>29) * 0x9e3779b97f4a7c15
 }
 
-// Knows reports whether the roster has heard of a node.
+// Knows reports whether the membership has heard of a node.
 func (m *Map) Knows(node plan.NodeID) bool {
-	_, known := m.seats[node]
+	_, known := m.positions[node]
 	return known
 }
 
 // Site returns the number of a node's site, or -1.
 func (m *Map) Site(node plan.NodeID) int {
-	if s, known := m.seats[node]; known {
+	if s, known := m.positions[node]; known {
 		return s.site
 	}
 	return -1
@@ -83,15 +83,15 @@ func (m *Map) SitesOf(nodes plan.Nodes) model.Sites {
 	return sites
 }
 
-// Active reports whether a node may be given copies.
+// Active reports whether a node may be given replicas.
 func (m *Map) Active(node plan.NodeID) bool {
-	s, known := m.seats[node]
+	s, known := m.positions[node]
 	return known && s.rank >= 0
 }
 
 // member reports whether a node is active or draining.
 func (m *Map) member(node plan.NodeID) bool {
-	s, known := m.seats[node]
+	s, known := m.positions[node]
 	return known && s.standing != membership.Removed
 }
 
@@ -106,7 +106,7 @@ func (m *Map) Nodes() (n int) {
 // Row returns the active nodes of a site.
 func (m *Map) Row(site int) []plan.NodeID { return m.rows[site] }
 
-// Permitted returns the sites that can hold copies under a policy.
+// Permitted returns the sites that can hold replicas under a policy.
 func (m *Map) Permitted(p policy.Policy) model.Sites {
 	var sites model.Sites
 	for site, name := range m.Sites {
@@ -117,15 +117,16 @@ func (m *Map) Permitted(p policy.Policy) model.Sites {
 	return sites
 }
 
-// Pilot returns the site with the longest row. A group's copy there marks its place in all the rows.
-func (m *Map) Pilot(among model.Sites) int {
-	pilot := -1
+// AnchorSite returns the site with the longest row. A group's replica there is its anchor, which marks its place in
+// all the rows.
+func (m *Map) AnchorSite(among model.Sites) int {
+	anchorSite := -1
 	for site := range among.All() {
-		if pilot < 0 || len(m.rows[site]) > len(m.rows[pilot]) {
-			pilot = site
+		if anchorSite < 0 || len(m.rows[site]) > len(m.rows[anchorSite]) {
+			anchorSite = site
 		}
 	}
-	return pilot
+	return anchorSite
 }
 
 // Neighbours returns the nodes of its own site with which a node compares its load: at most eight,
@@ -134,7 +135,7 @@ func (m *Map) Neighbours(node plan.NodeID) plan.Nodes {
 	if !m.Active(node) {
 		return nil
 	}
-	s := m.seats[node]
+	s := m.positions[node]
 	row := m.rows[s.site]
 	var neighbours plan.Nodes
 	for _, power := range []float64{0, 0.35, 0.55, 0.75} {
@@ -144,33 +145,33 @@ func (m *Map) Neighbours(node plan.NodeID) plan.Nodes {
 	return plan.NewNodes(neighbours...).Without(node)
 }
 
-// marker returns the copy that marks a group's place, or zero if no copy is on an active node.
-func (m *Map) marker(replicas plan.Nodes) plan.NodeID {
+// anchor returns the replica that marks a group's place, or zero if no replica is on an active node.
+func (m *Map) anchor(replicas plan.Nodes) plan.NodeID {
 	active := slices.DeleteFunc(slices.Clone(replicas), func(node plan.NodeID) bool { return !m.Active(node) })
-	pilot := m.Pilot(m.SitesOf(active))
+	anchorSite := m.AnchorSite(m.SitesOf(active))
 	for _, node := range active {
-		if m.Site(node) == pilot {
+		if m.Site(node) == anchorSite {
 			return node
 		}
 	}
 	return 0
 }
 
-// opposite returns the rank in a site's row that is level with marker. Where it faces several,
+// opposite returns the rank in a site's row that is level with anchor. Where it faces several,
 // the groups divide evenly among them.
-func (m *Map) opposite(marker plan.NodeID, site int, group plan.GroupID) int {
-	along := float64(scatter(uint64(group))>>44) / (1 << 20)
-	if marker != 0 {
-		s := m.seats[marker]
+func (m *Map) opposite(anchor plan.NodeID, site int, group plan.GroupID) int {
+	along := float64(mix64(uint64(group))>>44) / (1 << 20)
+	if anchor != 0 {
+		s := m.positions[anchor]
 		along = (float64(s.rank) + along) / float64(len(m.rows[s.site]))
 	}
 	return int(along * float64(len(m.rows[site])))
 }
 
-// near reports whether an active node is within reach of the place that marker marks.
-func (m *Map) near(marker, node plan.NodeID, group plan.GroupID) bool {
-	s := m.seats[node]
-	apart := s.rank - m.opposite(marker, s.site, group)
+// near reports whether an active node is within reach of the place that anchor marks.
+func (m *Map) near(anchor, node plan.NodeID, group plan.GroupID) bool {
+	s := m.positions[node]
+	apart := s.rank - m.opposite(anchor, s.site, group)
 	apart = max(apart, -apart)
 	return min(apart, len(m.rows[s.site])-apart) <= reach
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
-// A Move takes a copy from one node to another of the same site.
+// A Move takes a replica from one node to another of the same site.
 type Move struct{ From, To plan.NodeID }
 
 // Code implements codec.Value.
@@ -25,21 +25,21 @@ func (moves Moves) leaves(node plan.NodeID) bool {
 
 // Start returns the group's moves with one more, unless its site has one already.
 //
-// When the copy that marks the group's place moves, the others follow if they would be left out of
+// When the replica that marks the group's place moves, the others follow if they would be left out of
 // reach. If together is set they follow anyway, and by as many places if they can: what evens out one
 // row then evens out all, and nodes that share all their groups send fewer, fuller packets.
 func (m *Map) Start(g *Group, move Move, together bool) Moves {
 	replicas, moves := g.Plan.Goal.Replicas, slices.Clone(g.Moves)
 	valid := replicas.Has(move.From) && m.Site(move.From) == m.Site(move.To)
-	if !valid || !m.add(&moves, g, move) || move.From != m.marker(replicas) {
+	if !valid || !m.add(&moves, g, move) || move.From != m.anchor(replicas) {
 		return moves
 	}
-	pilot, places := m.Site(move.To), m.seats[move.To].rank-m.seats[move.From].rank
+	anchorSite, places := m.Site(move.To), m.positions[move.To].rank-m.positions[move.From].rank
 	for _, node := range replicas {
-		if site := m.Site(node); site != pilot && m.Active(node) {
+		if site := m.Site(node); site != anchorSite && m.Active(node) {
 			to, row := node, m.rows[site]
-			if together && len(row) == len(m.rows[pilot]) {
-				to = row[(m.seats[node].rank+places+len(row))%len(row)]
+			if together && len(row) == len(m.rows[anchorSite]) {
+				to = row[(m.positions[node].rank+places+len(row))%len(row)]
 			}
 			if !m.near(move.To, to, g.ID) {
 				to = row[m.opposite(move.To, site, g.ID)]
@@ -50,16 +50,16 @@ func (m *Map) Start(g *Group, move Move, together bool) Moves {
 	return moves
 }
 
-// Gather returns the moves that bring back the copies that are out of reach, as the rows grow.
+// Gather returns the moves that bring back the replicas that are out of reach, as the rows grow.
 func (m *Map) Gather(g *Group) (moves Moves) {
 	replicas := g.Plan.Goal.Replicas
-	marker := m.marker(replicas)
-	if marker == 0 || m.SitesOf(replicas).Len() < len(replicas) {
+	anchor := m.anchor(replicas)
+	if anchor == 0 || m.SitesOf(replicas).Len() < len(replicas) {
 		return nil // several in one site cannot all be in one place
 	}
 	for _, node := range replicas {
-		if site := m.Site(node); m.Active(node) && !m.near(marker, node, g.ID) {
-			m.follow(&moves, g, Move{From: node, To: m.rows[site][m.opposite(marker, site, g.ID)]})
+		if site := m.Site(node); m.Active(node) && !m.near(anchor, node, g.ID) {
+			m.follow(&moves, g, Move{From: node, To: m.rows[site][m.opposite(anchor, site, g.ID)]})
 		}
 	}
 	return moves
