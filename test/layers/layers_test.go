@@ -28,7 +28,8 @@ var folders = []struct {
 		{"admission", "control/model", "directory", "group", "knobs"},
 		{"checksum", "control/observe"},
 		// The parts of the controller whose state travels in messages come below those.
-		{"control/capacity", "control/cut", "control/decide", "control/gauge", "control/place", "control/reserve", "raftlog"},
+		{"control/capacity", "control/cut", "control/decide", "control/gauge", "raftlog"},
+		{"rebalance/place", "rebalance/reserve"},
 		{"wire"},
 		{"control", "lease", "liveness", "outbox"},
 		{"detour", "recovery", "replica", "route", "snapshot"},

@@ -8,8 +8,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/place"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/reserve"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/place"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/reserve"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 

@@ -9,8 +9,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/place"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/reserve"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/place"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/reserve"
 )
 
 // This file chooses a group's protocol and leader. Placement then finds the nodes.

@@ -27,8 +27,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/gauge"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/place"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/reserve"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/place"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/reserve"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 

@@ -10,8 +10,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/place"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/reserve"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/place"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/reserve"
 )
 
 // This file keeps a group within the capacity of the links that it uses.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/place"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/place"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 

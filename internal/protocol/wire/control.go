@@ -11,8 +11,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/gauge"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/place"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/reserve"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/place"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/reserve"
 )
 
 // The messages between controllers. They are all advice: losing one, or believing a stale one,

@@ -151,7 +151,7 @@ var bugs = []bug{
 		"to.Votes(id)",
 	},
 	{
-		"two-voters-on-three-nodes", "protocol/control/place/arrange.go",
+		"two-voters-on-three-nodes", "protocol/rebalance/place/arrange.go",
 		"case sites == 2 && a.need.Sites == 1:",
 		"case false:",
 	},
