@@ -24,7 +24,7 @@ type (
 		Span     keys.Span   // that was hashed
 		Replicas plan.Nodes  // all that the group had, whether they answered or not
 		Sums     []Sum
-		Trusted  plan.NodeID // if set, an operator's word on who is right, should there be no majority
+		Trusted  plan.NodeID // if set, the replica that an operator says is right, should there be no majority
 	}
 )
 

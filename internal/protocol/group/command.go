@@ -26,10 +26,10 @@ func (id *RequestID) Code(c *codec.Coder) {
 	codec.Uint(c, &id.Seq)
 }
 
-// A Ticket is a request's ID, with word of which earlier ones the group may forget.
+// A Ticket is a request's ID, and says which of its sender's earlier requests the group may forget.
 type Ticket struct {
 	RequestID
-	Floor   uint64 // the sender waits for no request below this; Floor <= Seq
+	Floor   uint64 // the low-water mark: the sender waits for no request below this; Floor <= Seq
 	Settled uint64 // each request from this up to Floor has been resolved in all its groups
 }
 
@@ -47,7 +47,7 @@ type Age struct {
 	Node plan.NodeID
 }
 
-// Overdue is the age from which a transaction across groups is turned away, rather than left to wait for locks.
+// Overdue is the age from which a transaction across groups is refused, rather than left to wait for locks.
 const Overdue = 2500 * time.Millisecond
 
 // Compare is negative if a is the older.
@@ -79,22 +79,22 @@ type (
 		Age    Age
 		Txn    *kv.Txn
 	}
-	// Prepare asks for the group's vote on its part of a transaction.
+	// Prepare asks the group to lock its part of a cross-group transaction, and to record whether it could.
 	Prepare struct {
 		Ticket     Ticket
 		Age        Age
 		Attempt    uint8
 		Txn        *kv.Txn  // clipped to this part
 		Everywhere keys.Set // the keys of all parts, so that anyone can finish the job
-		// Others is the sum of the votes on all the other keys, if the leader has heard them. This vote
-		// then decides, and the entry resolves the transaction here as well.
+		// Others combines the prepare records of all the other keys, if the leader has heard of them all. This
+		// one then decides, and the entry resolves the transaction here as well.
 		Others *Outcome
 	}
 	// Refuse makes sure that a request never takes effect on Keys, unless it already has.
 	Refuse struct {
 		Request RequestID
 		Keys    keys.Set
-		// Ticket is set if the request's own coordinator asks. A group that turns all its writes away
+		// Ticket is set if the request's own coordinator asks. A group that rejects all its writes
 		// would otherwise never learn which refusals it may forget.
 		Ticket *Ticket
 	}
@@ -112,16 +112,16 @@ type (
 		Revision kv.Revision
 	}
 
-	// Forget drops the vote on a committed transaction that all its groups have resolved.
+	// Forget drops the prepare record of a committed transaction that all its groups have resolved.
 	Forget struct{ Request RequestID }
 	// Dismiss closes every request of a node that has been removed, which will never close its own.
 	Dismiss struct{ Node plan.NodeID }
-	// Advance makes all later writes take a revision above this one.
+	// Advance closes a revision: all later writes take one above it.
 	Advance struct{ Revision kv.Revision }
 
 	// Replan puts a new plan in force.
 	Replan struct{ Plan *plan.Plan }
-	// Split gives the keys from Key onwards to a new group, whose first leader is Heir.
+	// Split gives the keys from Key onwards to a new group, whose first leader is FirstLeader.
 	Split struct {
 		Key         string
 		Right       plan.GroupID
@@ -206,7 +206,7 @@ func Reshapes(command Command) bool {
 // An Entry is the content of a log entry.
 type Entry struct {
 	Stamp   kv.Revision // the least revision that the command may take
-	Direct  plan.NodeID // if set, the copy that is to learn straight from the others that the entry is stable
+	Direct  plan.NodeID // if set, the replica that is to learn straight from the others that the entry is stable
 	Command Command     // nil in a new leader's first entry
 
 	// Checked is not in the log. A replica may set it to what kv.CheckEntry gives for the command's

@@ -21,7 +21,7 @@ func Era(term uint64) uint64 { return term / termsPerEra }
 // NextEra returns the first term of the era after that of a term.
 func NextEra(term uint64) uint64 { return (Era(term) + 1) * termsPerEra }
 
-// PrepareRecords yields all the votes that the group remembers, in order of request.
+// PrepareRecords yields all the prepare records that the group remembers, in order of request.
 func (s *State) PrepareRecords() iter.Seq[*PrepareRecord] {
 	return func(yield func(*PrepareRecord) bool) {
 		for _, sender := range s.txns.senders {
@@ -47,7 +47,7 @@ func (s *State) Within(span keys.Span) *State {
 func (s *State) Concede(store kv.Writer, id RequestID, everywhere keys.Set, outcome Outcome) error {
 	for _, record := range s.txns.recordsOn(id) {
 		if record.locked() && record.Revision > outcome.Revision {
-			s.txns.unlock(record, Outcome{Status: Refused}) // a deposed leader's, and not the vote that counted
+			s.txns.unlock(record, Outcome{Status: Refused}) // a deposed leader's, and not the record that counted
 		}
 	}
 	commit := &Resolve{Request: id, Revision: outcome.Revision, Verdicts: outcome.Verdicts}

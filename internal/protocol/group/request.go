@@ -29,7 +29,8 @@ type Outcome struct {
 	Verdicts kv.Verdicts
 }
 
-// With adds other votes for a transaction to this one. One that is Done has the sum of them all.
+// With combines the outcome of one prepare record with that of the transaction's others. The transaction takes
+// the highest of their revisions. An outcome that is Done already covers them all.
 func (o Outcome) With(others Outcome) Outcome {
 	o.Revision, o.Verdicts = max(o.Revision, others.Revision), o.Verdicts.Combine(others.Verdicts)
 	return o
@@ -43,10 +44,10 @@ func (o *Outcome) Code(c *codec.Coder) {
 }
 
 // Outcome returns the answer to a request on the given keys, if the entries so far have decided it.
-// An answer is a lasting fact, so any copy may give it, however far behind it is.
+// An answer is a lasting fact, so any replica may give it, however far behind it is.
 func (s *State) Outcome(request Request, on keys.Set) (Outcome, bool) {
 	if !s.Holds(on) {
-		return Outcome{}, false // the votes on the other keys left with them
+		return Outcome{}, false // the records of the other keys left with them
 	}
 	if compact, ok := request.(*Compact); ok {
 		if s.CompactedBy == compact.Request {
@@ -112,7 +113,7 @@ func (s *State) write(store kv.Writer, w *Write, e Entry, f kv.Footprint) error 
 func (s *State) prepare(store kv.Writer, p *Prepare, e Entry, f kv.Footprint) error {
 	s.txns.note(p.Ticket)
 	if slices.ContainsFunc(s.txns.recordsOn(p.ID()), func(v *PrepareRecord) bool { return v.Keys.Overlaps(f.All) }) {
-		// Some of these keys voted before a merge. That is too rare to be worth piecing together.
+		// Some of these keys were prepared before a merge. That is too rare to be worth piecing together.
 		s.txns.refuse(p.ID(), f.All)
 		return nil
 	}
@@ -189,10 +190,10 @@ func (s *State) LocksAgainst(f kv.Footprint) []*PrepareRecord {
 	return locks
 }
 
-// Locks returns the votes that hold locks. The caller must not keep the slice.
+// Locks returns the prepare records that hold locks. The caller must not keep the slice.
 func (s *State) Locks() []*PrepareRecord { return s.txns.locks }
 
-// Prepared returns the keys of each of the group's votes on a request.
+// Prepared returns the keys of each of the group's prepare records for a request.
 func (s *State) Prepared(id RequestID) (sets []keys.Set) {
 	for _, record := range s.txns.recordsOn(id) {
 		sets = append(sets, record.Keys)
@@ -206,8 +207,8 @@ func (s *State) LockedBy(id RequestID, set keys.Set) bool {
 	return decided && outcome.Status == Prepared
 }
 
-// QueryStatus returns the vote on some keys, with a zero Status if there is none yet. It reports false
-// if it cannot tell, because a closed request's vote may have been forgotten.
+// QueryStatus returns how a transaction stands on some keys, with a zero Status if they have no record yet. It
+// reports false if it cannot tell, because a closed request's record may have been forgotten.
 func (s *State) QueryStatus(id RequestID, on keys.Set) (record Outcome, known bool) {
 	record, decided := s.txns.outcome(id, on)
 	if !decided {
@@ -216,7 +217,7 @@ func (s *State) QueryStatus(id RequestID, on keys.Set) (record Outcome, known bo
 	return record, record.Status != Refused || !s.txns.sender(id.Node).closed(id)
 }
 
-// Doomed reports whether a prepare that has no Outcome yet can never get a vote for it, whatever
+// Doomed reports whether a prepare that has no Outcome yet can never succeed, whatever
 // locks are held now and whatever entries come first.
 func (s *State) Doomed(store kv.Reader, p *Prepare) bool {
 	return len(p.Txn.If) > 0 && p.Txn.ElseOnlyReads() && kv.Outdated(store, p.Txn, s.Closed)
@@ -241,7 +242,7 @@ func (s *State) Senders() iter.Seq[plan.NodeID] {
 	}
 }
 
-// Orphans returns the committed votes whose sender will never say that they can be forgotten.
+// Orphans returns the committed prepare records whose sender will never say that they can be forgotten.
 func (s *State) Orphans() []*PrepareRecord {
 	var orphans []*PrepareRecord
 	for _, sender := range s.txns.senders {

@@ -68,13 +68,13 @@ func TestLocks(t *testing.T) {
 	}
 }
 
-func TestAVoteIsFinal(t *testing.T) {
+func TestAPrepareRecordIsFinal(t *testing.T) {
 	f := newFixture(t)
 	first, second := prepare(1, &kv.Txn{Then: get}), prepare(2, &kv.Txn{Then: get})
 	f.apply(20, first)
 	f.apply(21, &Refuse{Request: second.ID(), Keys: onKey})
 	if got := f.apply(22, &Refuse{Request: first.ID(), Keys: onKey}); got != Prepared {
-		t.Errorf("a refusal turned a vote into status %d", got)
+		t.Errorf("a refusal turned a lock into status %d", got)
 	}
 	if got := f.apply(23, second); got != Refused {
 		t.Errorf("a late prepare turned a refusal into status %d", got)
@@ -107,7 +107,7 @@ func TestOnlyAComparisonThatStaysFalseDooms(t *testing.T) {
 	}
 }
 
-func TestCanvassNeverTakesAForgottenVoteForARefusal(t *testing.T) {
+func TestQueryStatusNeverTakesAForgottenRecordForARefusal(t *testing.T) {
 	f := newFixture(t)
 	p := prepare(1, &kv.Txn{Then: put})
 	expect := func(when string, want Status, wantKnown bool) {
@@ -115,7 +115,7 @@ func TestCanvassNeverTakesAForgottenVoteForARefusal(t *testing.T) {
 			t.Errorf("%s: got status %d, known %v", when, record.Status, known)
 		}
 	}
-	expect("before the vote", 0, true)
+	expect("before the prepare", 0, true)
 	f.apply(20, p)
 	expect("while locked", Prepared, true)
 	f.apply(21, &Resolve{Request: p.ID(), Keys: onKey, Revision: 25})

@@ -1,12 +1,13 @@
 // Package group is the replicated state of one group, and what each log entry does to it.
 //
-// Everything here is deterministic: every copy that applies the same entries holds the same State.
+// Everything here is deterministic: every replica that applies the same entries holds the same State.
 // The keys' versions live in the node's store; the rest is small, and is saved whole now and then.
 //
 // Invariants:
-//   - A key's revisions rise. A write takes one above Revision, or one at or above its lock's.
-//   - A request takes effect at most once, and each of its keys gets at most one vote, for ever.
-//   - A frozen state does not change, except by Thaw, so every copy merges the same one.
+//   - The closed revision only rises, and LastWrite is never above it. A write takes a revision above it, unless it
+//     is part of a prepared transaction, which commits at or above the revision of its prepare record.
+//   - A request takes effect at most once, and each of its keys is in at most one prepare record, for ever.
+//   - A frozen state does not change, except by Thaw, so every replica merges the same one.
 package group
 
 import (
@@ -24,7 +25,7 @@ type Position struct{ Term, Index uint64 }
 // Birth is where the log of every group starts.
 var Birth = Position{Term: 1, Index: 1}
 
-// Passed reports whether a copy that has applied up to p has nothing more to learn from the log
+// Passed reports whether a replica that has applied up to p has nothing more to learn from the log
 // that ends at other. After an entry of a later term, no more of that log can ever be committed.
 func (p Position) Passed(other Position) bool { return p.Index >= other.Index || p.Term > other.Term }
 
@@ -46,14 +47,14 @@ type State struct {
 	Plan    *plan.Plan
 	Applied Position
 
-	Closed      kv.Revision // the floor: no later write or lock gets a revision at or below it
-	LastWrite   kv.Revision // the highest revision that a key here has; <= Revision
+	Closed      kv.Revision // no later write or lock gets a revision at or below it
+	LastWrite   kv.Revision // the highest revision that a key here has
 	Compacted   kv.Revision // reads below this are refused
 	CompactedBy RequestID
 
-	// These three differ between copies, and are here so that they are saved with the data.
-	GCThreshold kv.Revision // this copy's store may have dropped what only reads below it could see
-	Diverged    bool        // it was outvoted in a comparison of checksums; only a snapshot ends that
+	// These three differ between replicas, and are here so that they are saved with the data.
+	GCThreshold kv.Revision // this replica's store may have dropped what only reads below it could see
+	Diverged    bool        // a majority had another checksum; only a snapshot clears this
 	Secondhand  bool        // it came from a snapshot during a dispute, which has not been settled since
 
 	Comparison Comparison
@@ -66,7 +67,7 @@ type State struct {
 	txns txnTable
 }
 
-// New returns an empty group whose only copy is on founder.
+// New returns an empty group whose only replica is on founder.
 func New(id plan.GroupID, span keys.Span, protocol plan.Protocol, founder plan.NodeID) *State {
 	only := plan.Nodes{founder}
 	goal := plan.Layout{Protocol: protocol, Leader: founder, Replicas: only, Voters: only}
@@ -91,11 +92,11 @@ func (s *State) Descriptor() plan.Descriptor {
 
 // Resolved returns the highest revision at which no key of the group can change any more.
 func (s *State) Resolved() kv.Revision {
-	settled := s.Closed
+	resolved := s.Closed
 	for _, lock := range s.txns.locks {
-		settled = min(settled, lock.Revision-1)
+		resolved = min(resolved, lock.Revision-1)
 	}
-	return settled
+	return resolved
 }
 
 // Apply carries out any command but Split and Merge, which involve a second group. footprint is

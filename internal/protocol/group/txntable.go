@@ -11,8 +11,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
-// A PrepareRecord is a group's word on some keys of a transaction. It names keys and not groups, because
-// groups split and merge while transactions are under way.
+// A PrepareRecord is a group's logged answer to the prepare of a cross-group transaction, for some of its keys. While
+// it is Prepared it is also the lock on those keys. It names keys and not groups, because groups split and merge
+// while transactions are under way.
 type PrepareRecord struct {
 	Request RequestID
 	Keys    keys.Set
@@ -26,26 +27,28 @@ type PrepareRecord struct {
 	writes keys.Set
 }
 
-func (v *PrepareRecord) locked() bool { return v.Status == Prepared }
+func (p *PrepareRecord) locked() bool { return p.Status == Prepared }
 
-func (v *PrepareRecord) refusal() bool { return v.Status == Refused || v.Status == Refuted }
+func (p *PrepareRecord) refusal() bool { return p.Status == Refused || p.Status == Refuted }
 
-// Writes returns the keys that the vote has locked for writing.
-func (v *PrepareRecord) Writes() keys.Set { return v.writes }
+// Writes returns the keys that the record has locked for writing.
+func (p *PrepareRecord) Writes() keys.Set { return p.writes }
 
 // Compare orders requests.
 func (id RequestID) Compare(other RequestID) int {
 	return cmp.Or(cmp.Compare(id.Node, other.Node), cmp.Compare(id.Boot, other.Boot), cmp.Compare(id.Seq, other.Seq))
 }
 
-// A txnTable is what a group remembers of requests.
+// A txnTable is what a group remembers of requests: the outcomes of writes, so that a retry does not apply one
+// twice, and the prepare records of cross-group transactions.
 //
-// A request is closed once its sender's floor has passed it. A closed request that the ledger
-// knows nothing of counts as refused, which is what lets the ledger forget: a write or a refusal as
-// soon as it is closed, and a committed vote once no other group can still need to ask about it.
+// Every request carries its sender's low-water mark (Ticket.Floor), below which the sender waits for nothing. A
+// request below the mark is closed, and a closed request that is not in the table counts as refused. That is what
+// keeps the table small. It forgets a write or a refusal as soon as it is closed, and the record of a committed
+// transaction once no other group can still need to ask about it.
 type txnTable struct {
 	senders []*sender        // in order of node
-	locks   []*PrepareRecord // the senders' votes that are Prepared
+	locks   []*PrepareRecord // the senders' records that are Prepared
 	// The locks, by the keys that they use and by those that they may change.
 	using, writing keys.Index[*PrepareRecord]
 }
@@ -53,10 +56,11 @@ type txnTable struct {
 // lastBoot is that of a sender that has been dismissed.
 const lastBoot = plan.Session(math.MaxInt64)
 
+// A sender is what the table holds for one coordinating node.
 type sender struct {
 	node    plan.NodeID
 	boot    plan.Session
-	floor   uint64
+	floor   uint64           // the low-water mark
 	writes  []written        // of this boot, at or above floor, in order
 	records []*PrepareRecord // of any boot, in order
 }
@@ -85,14 +89,14 @@ func (s *sender) findWrite(seq uint64) (int, bool) {
 	return searchBack(s.writes, seq, func(w written, seq uint64) int { return cmp.Compare(w.seq, seq) })
 }
 
-// recordsBefore returns how many of the votes are on requests before the given one.
+// recordsBefore returns how many of the records are for requests before the given one.
 func (s *sender) recordsBefore(boot plan.Session, seq uint64) int {
-	compare := func(v *PrepareRecord, id RequestID) int { return v.Request.Compare(id) }
+	compare := func(p *PrepareRecord, id RequestID) int { return p.Request.Compare(id) }
 	i, _ := searchBack(s.records, RequestID{s.node, boot, seq}, compare)
 	return i
 }
 
-// recordsOn returns part of s.votes.
+// recordsOn returns part of s.records.
 func (s *sender) recordsOn(id RequestID) []*PrepareRecord {
 	from := s.recordsBefore(id.Boot, id.Seq)
 	to := from
@@ -102,7 +106,7 @@ func (s *sender) recordsOn(id RequestID) []*PrepareRecord {
 	return s.records[from:to]
 }
 
-// raise closes the requests below a new floor, and reports whether the floor was new.
+// raise closes the requests below a new low-water mark, and reports whether the mark has risen.
 func (s *sender) raise(boot plan.Session, closed uint64) bool {
 	switch {
 	case boot > s.boot:
@@ -117,70 +121,70 @@ func (s *sender) raise(boot plan.Session, closed uint64) bool {
 	return true
 }
 
-func (l *txnTable) find(node plan.NodeID) (int, bool) {
-	return slices.BinarySearchFunc(l.senders, node, func(s *sender, node plan.NodeID) int {
+func (table *txnTable) find(node plan.NodeID) (int, bool) {
+	return slices.BinarySearchFunc(table.senders, node, func(s *sender, node plan.NodeID) int {
 		return cmp.Compare(s.node, node)
 	})
 }
 
-// sender returns a node's record, making one if need be.
-func (l *txnTable) sender(node plan.NodeID) *sender {
-	i, found := l.find(node)
+// sender returns a node's entry, making one if need be.
+func (table *txnTable) sender(node plan.NodeID) *sender {
+	i, found := table.find(node)
 	if !found {
-		l.senders = slices.Insert(l.senders, i, &sender{node: node})
+		table.senders = slices.Insert(table.senders, i, &sender{node: node})
 	}
-	return l.senders[i]
+	return table.senders[i]
 }
 
 // note forgets what a ticket says may be forgotten.
-func (l *txnTable) note(t Ticket) {
-	s := l.sender(t.Node)
+func (table *txnTable) note(t Ticket) {
+	s := table.sender(t.Node)
 	if !s.raise(t.Boot, t.Floor) {
 		return
 	}
 	closed := s.recordsBefore(s.boot, s.floor)
-	kept := slices.DeleteFunc(s.records[:closed], func(v *PrepareRecord) bool {
-		settled := v.Request.Boot == t.Boot && v.Request.Seq >= t.Settled
-		return !v.locked() && (v.Status != Done || settled)
+	kept := slices.DeleteFunc(s.records[:closed], func(p *PrepareRecord) bool {
+		settled := p.Request.Boot == t.Boot && p.Request.Seq >= t.Settled
+		return !p.locked() && (p.Status != Done || settled)
 	})
 	s.records = slices.Delete(s.records, len(kept), closed)
 }
 
-// dismiss leaves only the votes that are locks, or that other groups may still ask about.
-func (l *txnTable) dismiss(node plan.NodeID) {
-	s := l.sender(node)
+// dismiss leaves only the prepare records that are locks, or that other groups may still ask about.
+func (table *txnTable) dismiss(node plan.NodeID) {
+	s := table.sender(node)
 	s.raise(lastBoot, 0)
 	s.records = slices.DeleteFunc(s.records, (*PrepareRecord).refusal)
 }
 
-func (l *txnTable) forget(id RequestID) {
-	if s := l.sender(id.Node); s.closed(id) {
-		s.records = slices.DeleteFunc(s.records, func(v *PrepareRecord) bool { return v.Request == id && !v.locked() })
+func (table *txnTable) forget(id RequestID) {
+	if s := table.sender(id.Node); s.closed(id) {
+		s.records = slices.DeleteFunc(s.records, func(p *PrepareRecord) bool { return p.Request == id && !p.locked() })
 	}
 }
 
 // record remembers the outcome of a write whose ticket has been noted.
-func (l *txnTable) record(id RequestID, outcome Outcome) {
-	s := l.sender(id.Node)
+func (table *txnTable) record(id RequestID, outcome Outcome) {
+	s := table.sender(id.Node)
 	i, _ := s.findWrite(id.Seq)
 	s.writes = slices.Insert(s.writes, i, written{id.Seq, outcome})
 }
 
-func (l *txnTable) recordsOn(id RequestID) []*PrepareRecord {
-	i, found := l.find(id.Node)
+func (table *txnTable) recordsOn(id RequestID) []*PrepareRecord {
+	i, found := table.find(id.Node)
 	if !found {
 		return nil
 	}
-	return l.senders[i].recordsOn(id)
+	return table.senders[i].recordsOn(id)
 }
 
 // outcome sums up what is known of a request on the given keys.
-func (l *txnTable) outcome(id RequestID, on keys.Set) (Outcome, bool) {
-	i, found := l.find(id.Node)
+func (table *txnTable) outcome(id RequestID, on keys.Set) (Outcome, bool) {
+	i, found := table.find(id.Node)
 	if !found {
 		return Outcome{}, false
 	}
-	s := l.senders[i]
+	s := table.senders[i]
 	if j, found := s.findWrite(id.Seq); found && id.Boot == s.boot {
 		return s.writes[j].Outcome, true
 	}
@@ -199,42 +203,42 @@ func (l *txnTable) outcome(id RequestID, on keys.Set) (Outcome, bool) {
 	return Outcome{Status: Refused}, s.closed(id)
 }
 
-// refuse votes against a request on those of the keys that have no vote yet.
-func (l *txnTable) refuse(id RequestID, on keys.Set) {
-	for _, record := range l.recordsOn(id) {
+// refuse records a refusal of a request, for those of the keys that are in no record yet.
+func (table *txnTable) refuse(id RequestID, on keys.Set) {
+	for _, record := range table.recordsOn(id) {
 		on = on.Without(record.Keys)
 	}
-	if len(on) > 0 && !l.sender(id.Node).closed(id) {
-		l.add(&PrepareRecord{Request: id, Keys: on, Outcome: Outcome{Status: Refused}})
+	if len(on) > 0 && !table.sender(id.Node).closed(id) {
+		table.add(&PrepareRecord{Request: id, Keys: on, Outcome: Outcome{Status: Refused}})
 	}
 }
 
-func (l *txnTable) add(record *PrepareRecord) {
-	s := l.sender(record.Request.Node)
+func (table *txnTable) add(record *PrepareRecord) {
+	s := table.sender(record.Request.Node)
 	s.records = slices.Insert(s.records, s.recordsBefore(record.Request.Boot, record.Request.Seq+1), record)
-	l.index(record)
+	table.index(record)
 }
 
-func (l *txnTable) index(record *PrepareRecord) {
+func (table *txnTable) index(record *PrepareRecord) {
 	if record.locked() {
-		l.locks = append(l.locks, record)
-		l.using.Add(record.Keys, record)
-		l.writing.Add(record.writes, record)
+		table.locks = append(table.locks, record)
+		table.using.Add(record.Keys, record)
+		table.writing.Add(record.writes, record)
 	}
 }
 
-func (l *txnTable) unlock(record *PrepareRecord, outcome Outcome) {
-	i := slices.Index(l.locks, record)
-	l.locks = slices.Delete(l.locks, i, i+1)
-	l.using.Remove(record.Keys, record)
-	l.writing.Remove(record.writes, record)
+func (table *txnTable) unlock(record *PrepareRecord, outcome Outcome) {
+	i := slices.Index(table.locks, record)
+	table.locks = slices.Delete(table.locks, i, i+1)
+	table.using.Remove(record.Keys, record)
+	table.writing.Remove(record.writes, record)
 	record.Outcome, record.txn, record.writes = outcome, nil, nil
 }
 
-// within returns a copy of the ledger for the keys of span.
-func (l *txnTable) within(span keys.Span) txnTable {
+// within returns a copy of the table for the keys of span.
+func (table *txnTable) within(span keys.Span) txnTable {
 	var part txnTable
-	for _, s := range l.senders {
+	for _, s := range table.senders {
 		copied := part.sender(s.node)
 		copied.boot, copied.floor, copied.writes = s.boot, s.floor, slices.Clone(s.writes)
 		for _, record := range s.records {
@@ -251,31 +255,31 @@ func (l *txnTable) within(span keys.Span) txnTable {
 	return part
 }
 
-// absorb adds all that another group's ledger knows.
-func (l *txnTable) absorb(other *txnTable) {
+// absorb adds all that another group's table knows.
+func (table *txnTable) absorb(other *txnTable) {
 	for _, theirs := range other.senders {
-		ours := l.sender(theirs.node)
+		ours := table.sender(theirs.node)
 		ours.raise(theirs.boot, theirs.floor)
 		for _, w := range theirs.writes {
 			id := RequestID{theirs.node, theirs.boot, w.seq}
 			if _, known := ours.findWrite(w.seq); !known && !ours.closed(id) {
-				l.record(id, w.Outcome)
+				table.record(id, w.Outcome)
 			}
 		}
 		for _, record := range theirs.records {
-			l.add(record)
+			table.add(record)
 		}
 	}
 }
 
-func (l *txnTable) Code(c *codec.Coder) {
-	codec.Slice(c, &l.senders, codec.Required[sender])
+func (table *txnTable) Code(c *codec.Coder) {
+	codec.Slice(c, &table.senders, codec.Required[sender])
 	if !c.Decoding() {
 		return
 	}
-	for _, s := range l.senders {
+	for _, s := range table.senders {
 		for _, record := range s.records {
-			l.index(record)
+			table.index(record)
 		}
 	}
 }
@@ -292,14 +296,14 @@ func (s *sender) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
-func (v *PrepareRecord) Code(c *codec.Coder) {
-	v.Request.Code(c)
-	v.Keys.Code(c)
-	v.Outcome.Code(c)
-	v.Everywhere.Code(c)
-	v.Age.Code(c)
-	codec.Uint(c, &v.Attempt)
-	codec.Optional(c, &v.txn)
-	v.writes.Code(c)
-	c.Require(v.locked() == (v.txn != nil))
+func (p *PrepareRecord) Code(c *codec.Coder) {
+	p.Request.Code(c)
+	p.Keys.Code(c)
+	p.Outcome.Code(c)
+	p.Everywhere.Code(c)
+	p.Age.Code(c)
+	codec.Uint(c, &p.Attempt)
+	codec.Optional(c, &p.txn)
+	p.writes.Code(c)
+	c.Require(p.locked() == (p.txn != nil))
 }

@@ -19,7 +19,7 @@ const maxRunningChecks = 4
 // checks keeps the scans that log entries ask for off the loop, unless they are short.
 //
 // kv.CheckEntry bounds the records that an entry may visit, but not the tombstones between them, nor the
-// entries in a turn. So the loop tries each check with a small allowance. If that runs out, a worker makes
+// entries in an iteration. So the loop tries each check with a small allowance. If that runs out, a worker makes
 // the check, and only that group waits. The verdicts are the same either way.
 type checks struct {
 	enabled bool     // false until the first turn: booting applies all that is stable, however long it takes

@@ -18,7 +18,7 @@ const (
 // store as it was when asked. They have a queue of their own, so as never to wait behind a scan.
 type coldReads struct {
 	jobs    int
-	waiting []coldRead // empty between turns, unless there are maxColdJobs
+	waiting []coldRead // empty between iterations, unless there are maxColdJobs
 }
 
 type coldRead struct {
@@ -38,7 +38,7 @@ func (c *coldReads) add(h *Host, points []keys.Span, work readWork, done func(wi
 	c.waiting = append(c.waiting, coldRead{lookup: h.store.Lookup(points), work: work, done: done})
 }
 
-// start ends each turn, so that the reads of one can share jobs.
+// start ends each iteration, so that the reads of one can share jobs.
 func (c *coldReads) start(h *Host) {
 	for ; c.jobs < maxColdJobs && len(c.waiting) > 0; c.jobs++ {
 		n := min(len(c.waiting), coldPerJob)

@@ -23,7 +23,7 @@ func (h *Host) receiveRequest(from plan.NodeID, request *wire.Request, late time
 	}
 }
 
-// dispatchNew is dispatch for a call that has not been at any of this node's desks yet.
+// dispatchNew is dispatch for a request that has not been at any of this node's handlers yet.
 func (h *Host) dispatchNew(req *serve.Request) {
 	rep := h.replicas.holding(req.Footprint.All)
 	if h.sendElsewhere(req, rep) {
@@ -40,7 +40,7 @@ func (h *Host) dispatchNew(req *serve.Request) {
 	rep.handler.Take(req)
 }
 
-// dispatch gives a call to the copy that holds its keys, or else corrects the sender.
+// dispatch gives a request to the replica that holds its keys, or else corrects the sender.
 func (h *Host) dispatch(req *serve.Request) {
 	if rep := h.replicas.holding(req.Footprint.All); rep != nil {
 		rep.handler.Take(req)
@@ -64,7 +64,7 @@ func (h *Host) receiveRelayed(m *wire.Relayed) {
 func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 	id := message.GroupID()
 	if release, ok := message.(*wire.Release); ok && !release.Done {
-		// This must hold even if the copy is yet to be made, or to learn that it reads.
+		// This must hold even if the replica is yet to be made, or to learn that it reads.
 		h.node.Leases.Release(id, release.Since)
 		h.node.Out.Send(from, wire.Control, &wire.Release{Group: id, Since: release.Since, Done: true})
 		return

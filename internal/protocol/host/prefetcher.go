@@ -20,7 +20,7 @@ type prefetcher struct {
 	heldUp []*localReplica // those whose next entry does
 }
 
-// start ends each turn.
+// start ends each iteration.
 func (p *prefetcher) start(h *Host) {
 	for prefetch := h.store.Prefetch(); prefetch != nil; prefetch = h.store.Prefetch() {
 		h.background(prefetch.Run, func() {
@@ -30,7 +30,7 @@ func (p *prefetcher) start(h *Host) {
 	}
 }
 
-// release has the copies that are held up try again.
+// release has the replicas that are held up try again.
 func (p *prefetcher) release() {
 	for _, rep := range p.heldUp {
 		rep.heldUp = false

@@ -23,9 +23,9 @@ type readRedirect struct {
 }
 
 func (s readRedirects) tick(now clock.Instant) {
-	for id, post := range s {
-		post.reads *= 0.99
-		if s[id] = post; now.Sub(post.at) > replica.RedirectLasts {
+	for id, redirect := range s {
+		redirect.reads *= 0.99
+		if s[id] = redirect; now.Sub(redirect.at) > replica.RedirectLasts {
 			delete(s, id)
 		}
 	}
@@ -35,13 +35,13 @@ func (s readRedirects) tick(now clock.Instant) {
 func (in *installer) Demand(id plan.GroupID) float64 { return in.host.readRedirects[id].reads }
 
 func (h *Host) noteReadRedirect(from plan.NodeID, notice *wire.Notice) {
-	if post := h.readRedirects[notice.Group]; notice.Leads >= post.term {
-		h.readRedirects[notice.Group] = readRedirect{from, notice.Leads, h.node.Clock.Now(), post.reads}
+	if redirect := h.readRedirects[notice.Group]; notice.Leads >= redirect.term {
+		h.readRedirects[notice.Group] = readRedirect{from, notice.Leads, h.node.Clock.Now(), redirect.reads}
 		h.router.Directory.Learn(*notice.Redirect)
 	}
 }
 
-// sendElsewhere turns back a call from a router of this site if the node is far behind on its keys, and reports
+// sendElsewhere turns back a request from a router of this site if the node is far behind on its keys, and reports
 // whether it did. local is the replica that would take it, or nil.
 func (h *Host) sendElsewhere(req *serve.Request, local *localReplica) bool {
 	if len(h.readRedirects) == 0 || req.Message.Hops > 0 || len(req.Footprint.All) == 0 {
@@ -52,8 +52,8 @@ func (h *Host) sendElsewhere(req *serve.Request, local *localReplica) bool {
 		return false
 	}
 	group, _ := h.router.Directory.Lookup(bounds.Start)
-	post := h.readRedirects[group.Group]
-	leader := post.leader
+	redirect := h.readRedirects[group.Group]
+	leader := redirect.leader
 	if leader == 0 || !h.node.Peers.Well(leader) {
 		return false
 	}
@@ -63,8 +63,8 @@ func (h *Host) sendElsewhere(req *serve.Request, local *localReplica) bool {
 	}
 	reply := wire.Reply{Disposition: wire.Elsewhere, Leader: leader}
 	if req.AnyReaderServes() {
-		post.reads++
-		h.readRedirects[group.Group] = post
+		redirect.reads++
+		h.readRedirects[group.Group] = redirect
 		reply.Leader = h.node.Peers.Nearest(group.Readers.With(leader), func(id plan.NodeID) bool {
 			return id != h.node.Self && h.node.Peers.Well(id)
 		})

@@ -7,18 +7,18 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// A compaction waits this many rounds for copies that lag, which is about two seconds.
+// A compaction waits this many rounds for replicas that lag, which is about two seconds.
 const spreadRounds = 3
 
-// mustSpread reports whether a reply tells a client of a compaction that some copy may not have
-// applied. Any copy serves the past without asking the others, so it would go on showing what the
-// client has been told is gone. What it showed would be right, so a copy that is away is not waited for.
+// mustSpread reports whether a reply tells a client of a compaction that some replica may not have
+// applied. Any replica serves the past without asking the others, so it would go on showing what the
+// client has been told is gone. What it showed would be right, so a replica that is away is not waited for.
 func mustSpread(req *Request, reply *wire.Reply) bool {
 	_, compacts := requestOf(req).(*group.Compact)
 	return compacts && reply.Outcome.Status == group.Done && req.Message.Hops == 0 && req.retries < spreadRounds
 }
 
-// spread gives a reply once every live copy has applied the call's command.
+// spread gives a reply once every live replica has applied the request's command.
 func (h *Handler) spread(req *Request, reply wire.Reply) {
 	if req.asking() {
 		return
@@ -38,7 +38,7 @@ func (h *Handler) spread(req *Request, reply wire.Reply) {
 	}
 }
 
-// forOneReplica returns a request that may go no further, so that a copy answers it from its own state.
+// forOneReplica returns a request that may go no further, so that a replica answers it from its own state.
 func forOneReplica(request wire.Request) wire.Request {
 	request.Hops = math.MaxUint8
 	return request

@@ -45,7 +45,7 @@ func (h *Handler) evaluate(req *Request, work func(Store) (wire.Reply, error)) {
 	h.evaluateOn(req, req.Footprint.All, work, nil)
 }
 
-// evaluateOn answers a call with the result of work that reads some spans. If seen is not nil, it is
+// evaluateOn answers a request with the result of work that reads some spans. If seen is not nil, it is
 // shown the result first.
 func (h *Handler) evaluateOn(req *Request, spans []keys.Span, work func(Store) (wire.Reply, error), seen func(wire.Reply)) {
 	effort := effortOf(req, spans)

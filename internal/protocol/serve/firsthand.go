@@ -13,7 +13,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// To any other copy, a write may or may not have taken effect for as long as it is in flight, and on
+// To any other replica, a write may or may not have taken effect for as long as it is in flight, and on
 // busy keys one always is. A leader that makes no direct entries knows the very instant. So a read
 // that cannot find its keys still asks the leaders, and they give up direct entries while it does.
 
@@ -63,14 +63,14 @@ func (h *Handler) isReadFirsthand() bool {
 	return h.firsthand.readAt != 0 && h.node.Clock.Since(h.firsthand.readAt) < indirectFor
 }
 
-// hides reports whether a call's entry must not be direct, because that would reveal a write of keys
+// hides reports whether a request's entry must not be direct, because that would reveal a write of keys
 // that are read firsthand: its own, or an earlier one's.
 func (h *Handler) hides(req *Request) bool {
 	reveals := func(set keys.Set) bool { return set.Overlaps(req.Footprint.All) || h.replica.Writing(set) }
 	return h.isReadFirsthand() && (reveals(h.firsthand.fresh) || reveals(h.firsthand.older))
 }
 
-// listener returns the copy that may learn of a call's entry before the leader does, or zero.
+// listener returns the replica that may learn of a request's entry before the leader does, or zero.
 func (h *Handler) listener(req *Request) plan.NodeID {
 	if h.hides(req) {
 		return 0
@@ -123,7 +123,7 @@ func (h *Handler) prove() {
 	}
 }
 
-// vouch answers whether a proof is stable. Any copy can tell. It waits out a failover, after which the
+// vouch answers whether a proof is stable. Any replica can tell. It waits out a failover, after which the
 // new leader has usually kept the entry.
 func (h *Handler) vouch(req *Request, proof wire.Proof) {
 	r := h.replica

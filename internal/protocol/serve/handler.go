@@ -1,7 +1,7 @@
-// Package serve takes the requests that reach one copy of a group, and sees each one through by
-// whichever path the group's plan gives it: here, by way of another copy, or by asking a majority.
+// Package serve takes the requests that reach one replica of a group, and sees each one through by
+// whichever path the group's plan gives it: here, by way of another replica, or by asking a majority.
 //
-// A Desk holds a call until it has an answer, and starts it again whenever the way ahead changes.
+// A handler holds a request until it has an answer, and starts it again whenever the way ahead changes.
 // That is always safe, because reads have no effect and commands take effect once. It is why a
 // client sees a switch, a split or an election only as a short delay.
 package serve
@@ -22,17 +22,17 @@ import (
 )
 
 const (
-	// A call is not passed on if that would leave more than so many bytes waiting to go the same way. Here
+	// A request is not passed on if that would leave more than so many bytes waiting to go the same way. Here
 	// it is sent only once, and holds up none of the acknowledgements that share the lane. Its own size
-	// counts, so as a queue drains the smaller calls fit first, and a flood of large ones cannot shut them out.
+	// counts, so as a queue drains the smaller requests fit first, and a flood of large ones cannot shut them out.
 	maxQueued = 2 << 20
 )
 
-// Env is what a desk needs of its node.
+// Env is what a handler needs of its node.
 type Env interface {
 	// Schedule asks for Tick to be called soon.
 	Schedule()
-	// Redispatch takes back a call whose keys are no longer all in this group.
+	// Redispatch takes back a request whose keys are no longer all in this group.
 	Redispatch(*Request)
 	// Evaluate runs work, perhaps twice, on some spans as they are now, and passes its reply to done.
 	Evaluate(req *Request, spans []keys.Span, effort Effort, work func(Store) (wire.Reply, error), done func(wire.Reply))
@@ -43,11 +43,11 @@ type Env interface {
 	Obey(wire.Body) wire.Reply
 	// Recover finishes a transaction whose lock has been held for too long.
 	Recover(*group.PrepareRecord)
-	// Await passes done the sum of the votes on some keys, once they have been cast. It may give up.
+	// Await passes done the sum of the prepare records on some keys, once they have been cast. It may give up.
 	Await(id group.RequestID, on keys.Set, done func(group.Outcome))
 	// Retains reports whether a revision is within the retention, or is held for a backup.
 	Retains(kv.Revision) bool
-	// Served is told of each call that has been answered.
+	// Served is told of each request that has been answered.
 	Served(*Request, *wire.Reply)
 }
 
@@ -70,12 +70,12 @@ type Handler struct {
 	appliedAt clock.Instant // when the replica last applied an entry
 }
 
-// NewHandler returns the desk of a replica.
+// NewHandler returns the handler of a replica.
 func NewHandler(node *replica.Node, r *replica.Replica, env Env) *Handler {
 	return &Handler{node: node, replica: r, env: env, recent: recent{above: r.State().LastWrite}}
 }
 
-// Take accepts a call whose keys are all in the group.
+// Take accepts a request whose keys are all in the group.
 func (h *Handler) Take(req *Request) {
 	if h.writes.repeats(req) {
 		return
@@ -103,7 +103,7 @@ func (h *Handler) Withdraw(from plan.NodeID, call uint64) {
 	}
 }
 
-// Requests returns about how many calls are waiting.
+// Requests returns about how many requests are waiting.
 func (h *Handler) Requests() int { return len(h.requests) }
 
 func (h *Handler) start(req *Request) {
@@ -154,7 +154,7 @@ func (h *Handler) ping(req *Request) {
 	}
 }
 
-// retry starts a call that is overdue again. A plain read goes on with what it was waiting for as well:
+// retry starts a request that is overdue again. A plain read goes on with what it was waiting for as well:
 // that is enough to answer it, and comes before the newer entries that the next round will wait for.
 func (h *Handler) retry(req *Request) {
 	validFrom := req.validFrom
@@ -173,7 +173,7 @@ func (h *Handler) reroute(req *Request) {
 	}
 }
 
-// holds reports whether the call's keys are all in the group, and hands the call back if not.
+// holds reports whether the request's keys are all in the group, and hands the request back if not.
 func (h *Handler) holds(req *Request) bool {
 	if h.replica.State().Holds(req.Footprint.All) {
 		return true
@@ -218,13 +218,13 @@ func (h *Handler) answer(req *Request, reply wire.Reply) {
 	h.node.Out.Reply(req.From, req.Message.ID, reply)
 }
 
-// reject answers Busy. The call must not have been sent anywhere, so that it has had no effect.
+// reject answers Busy. The request must not have been sent anywhere, so that it has had no effect.
 func (h *Handler) reject(req *Request) {
 	invariant.Check(req.sent == 0, "a request that may take effect is not answered Busy")
 	h.finish(req, wire.Reply{Disposition: wire.Busy})
 }
 
-// forward passes a call to another copy, and relays the answer.
+// forward passes a request to another replica, and relays the answer.
 func (h *Handler) forward(req *Request, to plan.NodeID) {
 	size := req.Message.Size()
 	req.blocked = h.node.Out.Queued(to, h.node.Out.LaneFor(to, size)) > max(maxQueued-size, 0)
@@ -257,7 +257,7 @@ func (h *Handler) forward(req *Request, to plan.NodeID) {
 		case reply.Disposition != wire.Moved:
 			h.finish(req, *reply)
 		case req.retries > 0:
-			// This copy is out of date, and has had time to catch up. Let the sender look elsewhere.
+			// This replica is out of date, and has had time to catch up. Let the sender look elsewhere.
 			h.finish(req, *reply)
 		default:
 			h.retrySoon(req)
@@ -269,15 +269,15 @@ func (h *Handler) retrySoon(req *Request) {
 	req.retryAt, req.hurry = min(req.retryAt, h.node.Clock.Now().Add(replica.Soon)), true
 }
 
-// mayForward reports whether a call may be passed to a node. One that has just come from there is
-// kept: the two copies disagree about who leads, and will not for long.
+// mayForward reports whether a request may be passed to a node. One that has just come from there is
+// kept: the two replicas disagree about who leads, and will not for long.
 func (h *Handler) mayForward(req *Request, to plan.NodeID) bool {
 	bounces := to == req.From && req.Message.Hops > 0 && req.retries == 0
 	spent := int(req.Message.Hops) >= h.node.Knobs.MaxHops
 	return to != 0 && to != h.node.Self && !bounces && !spent && !h.node.Peers.Suspect(to)
 }
 
-// forwardToLeader passes a call on if there is anywhere to pass it, and otherwise keeps it.
+// forwardToLeader passes a request on if there is anywhere to pass it, and otherwise keeps it.
 func (h *Handler) forwardToLeader(req *Request) {
 	if to := h.replica.LikelyLeader(); h.mayForward(req, to) {
 		h.forward(req, to)
@@ -312,12 +312,12 @@ func (h *Handler) Applied(e *replica.Entry) {
 	}
 }
 
-// LeaderChanged starts again the calls that were meant for the old leader.
+// LeaderChanged starts again the requests that were meant for the old leader.
 func (h *Handler) LeaderChanged() {
 	h.each(func(req *Request) {
 		switch req.Message.Body.(type) {
 		case *wire.Read, *wire.Confirm, *wire.StatusQuery:
-			// Were every copy on a read's way to send it again, each change would multiply it.
+			// Were every replica on a read's way to send it again, each change would multiply it.
 			astray := req.Message.Hops == 0 && req.nextHop != h.replica.Leader()
 			noBetter := h.replica.Leader() == 0 && req.asking()
 			if isFirsthand(req.Message.Body) && (req.forwarded == 0 || astray) && !noBetter {
@@ -332,7 +332,7 @@ func (h *Handler) LeaderChanged() {
 	})
 }
 
-// Close hands back every call. The replica is about to go.
+// Close hands back every request. The replica is about to go.
 func (h *Handler) Close() {
 	h.earlyResolutions = nil
 	h.each(func(req *Request) {
@@ -375,7 +375,7 @@ func (h *Handler) Tick() bool {
 	return h.busy()
 }
 
-// tend starts a call again if it has got nowhere, and otherwise keeps its sender from doing so.
+// tend starts a request again if it has got nowhere, and otherwise keeps its sender from doing so.
 func (h *Handler) tend(req *Request) {
 	now := h.node.Clock.Now()
 	lost := func(id plan.NodeID) bool { return h.node.Peers.Lost(id, req.startedAt) }
@@ -407,7 +407,8 @@ func (h *Handler) tend(req *Request) {
 	}
 }
 
-// waitsItsTurn reports whether a call waits for room, or is a write that has reached its leader, in a group that is up.
+// waitsItsTurn reports whether a request waits for room, or is a write that has reached its leader, in a group
+// that is up.
 func (h *Handler) waitsItsTurn(req *Request) bool {
 	return (req.blocked || requestOf(req) != nil && h.replica.Leads()) && !h.replica.Blocker().Kind.Down()
 }
@@ -417,7 +418,7 @@ func (h *Handler) busy() bool {
 	return locks || len(h.requests) > 0 || len(h.truces.byReader) > 0 || len(h.earlyResolutions) > 0 || h.isReadFirsthand()
 }
 
-// A waiter is a call in one round. It is void once the call has ended or been started again.
+// A waiter is a request in one round. It is void once the request has ended or been started again.
 type waiter struct {
 	*Request
 	round int

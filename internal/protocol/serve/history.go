@@ -6,7 +6,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// readElsewhere answers a read from below this replica's horizon. Replicas differ in how much history they
+// readElsewhere answers a read from below this replica's GC threshold. Replicas differ in how much history they
 // hold, and the leader may hold the least, so it asks them all. A revision that should have been retained is
 // called compacted only once every one of them has said so: the read waits for those that are down.
 func (h *Handler) readElsewhere(req *Request, at kv.Revision) {

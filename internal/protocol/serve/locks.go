@@ -11,7 +11,7 @@ import (
 )
 
 // Writers that want the same keys queue at the leader, outside the log, oldest first. A transaction
-// joins all its queues within one crossing of the ocean, so they nearly always agree on the order.
+// joins all its queues within one crossing of the WAN, so they nearly always agree on the order.
 // Where they do not, there may be a deadlock, and the older transaction breaks it by having the
 // younger one finished. None of this bears on safety: the log checks every lock again.
 
@@ -25,12 +25,12 @@ const (
 	staleLockWait = time.Second
 )
 
-// giveWay deals with a call that may not be proposed now, and reports whether it was one.
+// giveWay deals with a request that may not be proposed now, and reports whether it was one.
 func (h *Handler) giveWay(req *Request, age group.Age) bool {
 	prepare, prepares := requestOf(req).(*group.Prepare)
 	if prepares && h.replica.State().Doomed(h.node.Store, prepare) {
 		for _, other := range h.writes.byID[prepare.ID()] {
-			if requestOf(other) == nil || other == req { // other leaders that await the vote hear too
+			if requestOf(other) == nil || other == req { // other leaders that await the prepare record hear too
 				h.finish(other, status(group.Refuted))
 			}
 		}
@@ -68,8 +68,8 @@ func (h *Handler) giveWay(req *Request, age group.Age) bool {
 	return true
 }
 
-// shedIfOverdue votes against a prepare that has waited too long, and reports whether it did. If not, it
-// has the call looked at again in time.
+// shedIfOverdue prepare records against a prepare that has waited too long, and reports whether it did. If not, it
+// has the request looked at again in time.
 func (h *Handler) shedIfOverdue(req *Request, prepare *group.Prepare) bool {
 	age := h.node.Clock.Age(prepare.Age.Born)
 	if left := max(group.Overdue-age, overdueWaits-h.node.Clock.Since(req.Arrived)); left > 0 {
@@ -95,7 +95,7 @@ func (h *Handler) refuse(req *Request) {
 	h.wakeSoon(on)
 }
 
-// meetsStaleLock reports whether a call wants keys whose lock has outlasted its coordinator's attempt. Recovery
+// meetsStaleLock reports whether a request wants keys whose lock has outlasted its coordinator's attempt. Recovery
 // would have cleared it long ago, if all the transaction's groups could be reached.
 func (h *Handler) meetsStaleLock(req *Request) bool {
 	return slices.ContainsFunc(h.replica.State().LocksAgainst(req.Footprint), func(lock *group.PrepareRecord) bool {
@@ -103,12 +103,12 @@ func (h *Handler) meetsStaleLock(req *Request) bool {
 	})
 }
 
-// isStuck reports whether a call should fail with kv.Locked.
+// isStuck reports whether a request should fail with kv.Locked.
 func (h *Handler) isStuck(req *Request) bool {
 	return h.node.Clock.Since(req.Arrived) > staleLockWait && h.meetsStaleLock(req)
 }
 
-// locked reports whether an entry proposed now for a call would meet others' locks, and if so starts
+// locked reports whether an entry proposed now for a request would meet others' locks, and if so starts
 // to find out when they can go.
 func (h *Handler) locked(req *Request) bool {
 	var holders []group.PrepareRecord
@@ -151,8 +151,8 @@ func (h *Handler) resolving(id group.RequestID) bool {
 	return false
 }
 
-// queueAhead returns how many older writers wait for a call's keys, and the longest that one has. For
-// a call that has joined the queue already, it stops at the first.
+// queueAhead returns how many older writers wait for a request's keys, and the longest that one has. For
+// a request that has joined the queue already, it stops at the first.
 func (h *Handler) queueAhead(req *Request, age group.Age) (ahead int, longest time.Duration) {
 	for other := range h.writes.parked.Overlapping(req.Footprint.All) {
 		theirs, contends := ageOf(requestOf(other))
@@ -216,7 +216,7 @@ func (h *Handler) holdsUpOlder(lock *group.PrepareRecord) bool {
 	return false
 }
 
-// isReady reports whether a call would take effect as soon as it is proposed, and so take no lock.
+// isReady reports whether a request would take effect as soon as it is proposed, and so take no lock.
 // It then delays nobody by going first.
 func (h *Handler) isReady(req *Request) bool {
 	switch request := requestOf(req).(type) {

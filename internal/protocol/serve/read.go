@@ -12,7 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// reads is the reads that are waiting for this copy.
+// reads is the reads that are waiting for this replica.
 type reads struct {
 	behind      []awaiting // for an entry; in order of index
 	term        uint64     // of the last entry applied
@@ -43,7 +43,7 @@ func (h *Handler) readLatest(req *Request) {
 	server := h.node.Peers.Nearest(servers, func(id plan.NodeID) bool {
 		return h.mayForward(req, id) && h.node.Peers.Well(id)
 	})
-	if server == 0 && behind { // even an ailing server is quicker than this copy's catching up
+	if server == 0 && behind { // even a degraded server is quicker than this replica's catching up
 		server = h.node.Peers.Nearest(servers, func(id plan.NodeID) bool { return h.mayForward(req, id) })
 	}
 	switch {
@@ -94,7 +94,7 @@ type poll struct {
 }
 
 // readQuorum asks the voters what concerns the keys. Every stable entry is held by a majority of
-// them, so once this copy has passed each answer of some majority, it has every such entry.
+// them, so once this replica has passed each answer of some majority, it has every such entry.
 func (h *Handler) readQuorum(req *Request) {
 	state := h.replica.State()
 	p := &poll{plan: state.Plan}
@@ -167,7 +167,7 @@ func (p *poll) quorum() bool {
 	return true
 }
 
-// await calls then once this copy has passed a position, unless the call is started again first.
+// await calls then once this replica has passed a position, unless the request is started again first.
 func (h *Handler) await(req *Request, position group.Position, then func()) {
 	if req.handler != h {
 		return
@@ -209,7 +209,7 @@ func (h *Handler) readsApplied(e *replica.Entry) {
 	}
 }
 
-// resume carries on with a call that has waited for a lock.
+// resume carries on with a request that has waited for a lock.
 func (h *Handler) resume(req *Request) {
 	h.writes.unpark(req, h.node.Clock.Now())
 	switch req.Message.Body.(type) {
@@ -249,7 +249,7 @@ func (h *Handler) evaluateLatest(req *Request) {
 	}
 }
 
-// survey returns a reply that says how the keys stand: at which floor, and under which locks.
+// survey returns a reply that says how the keys stand: at which closed revision, and under which locks.
 func (h *Handler) survey(req *Request, verdict group.Status) wire.Reply {
 	state, reply := h.replica.State(), status(verdict)
 	reply.Leader, reply.Unproven = h.replica.Leader(), req.unproven
@@ -284,7 +284,7 @@ func (r *reads) commitsOn(set keys.Set) (commits []wire.Commit) {
 	return commits
 }
 
-// queryStatus gives the vote on a request. One that only reads here holds up no reader, so it may be
+// queryStatus gives the prepare record on a request. One that only reads here holds up no reader, so it may be
 // stable and still in the tail.
 func (h *Handler) queryStatus(req *Request, body *wire.StatusQuery) {
 	record, known := h.replica.State().QueryStatus(body.Request, body.Keys)
@@ -340,7 +340,7 @@ func (h *Handler) readPast(req *Request) {
 	}
 }
 
-// closeRevision has all later writes take revisions above at, and then starts the call again.
+// closeRevision has all later writes take revisions above at, and then starts the request again.
 func (h *Handler) closeRevision(req *Request, at kv.Revision) {
 	r, reads := h.replica, &h.reads
 	if !r.Leads() {

@@ -28,7 +28,7 @@ func (r *recent) note(state *group.State, e *replica.Entry) {
 	case *group.Write:
 		r.add(change{e.Footprint.Writes, state.LastWrite})
 	case *group.Prepare:
-		if command.Others != nil { // it commits every vote here, and after a merge there may be several
+		if command.Others != nil { // it commits every prepare record here, and after a merge there may be several
 			for _, set := range state.Prepared(command.ID()) {
 				r.add(change{set, state.LastWrite})
 			}

@@ -13,7 +13,7 @@ import (
 )
 
 // After a merge, one group may get two prepares of one transaction.
-func TestALastVoteChangesTheKeysOfEarlierVotesToo(t *testing.T) {
+func TestALastPrepareChangesTheKeysOfEarlierOnesToo(t *testing.T) {
 	state := group.New(plan.FirstGroup, keys.Users, plan.Quorum, 1)
 	first, last := keys.Point(keys.User("h")), keys.Point(keys.User("d"))
 	var store kvtest.Memory

@@ -12,7 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// A Request is a request in a desk's hands.
+// A Request is a request in a handler's hands.
 type Request struct {
 	From      plan.NodeID
 	Message   *wire.Request
@@ -21,7 +21,7 @@ type Request struct {
 	Held      time.Duration // how long it has waited behind other requests for its keys
 
 	handler  *Handler    // nil once answered or dropped
-	listed   *Handler    // the desk whose list it is on
+	listed   *Handler    // the handler whose list it is on
 	outgrown bool        // it is a replay whose answers need more than their Room
 	unproven *wire.Proof // it is being answered firsthand, with no lease
 
@@ -31,7 +31,7 @@ type Request struct {
 	queueing
 }
 
-// rounds is when a call has been started, and when it will be again.
+// rounds is when a request has been started, and when it will be again.
 type rounds struct {
 	round     int // rises each time it is started
 	validFrom int // what it waited for in rounds before this one is void
@@ -43,10 +43,10 @@ type rounds struct {
 	toldAt    clock.Instant // when its sender was last told to wait
 }
 
-// onward is where a call has been passed on to.
+// onward is where a request has been passed on to.
 type onward struct {
 	sent       int  // how often it has been passed on or proposed
-	blocked    bool // it waits for room on a lane, or for a slow copy
+	blocked    bool // it waits for room on a lane, or for a slow replica
 	nextHop    plan.NodeID
 	forwarded  uint64
 	superseded []uint64 // forwarded in earlier rounds, whose answers would be as good
@@ -63,7 +63,7 @@ func (o *onward) supersede(out *outbox.Outbox) {
 	o.nextHop, o.forwarded, o.blocked = 0, 0, false
 }
 
-// fanOut is the questions that a call has put to several copies in this round.
+// fanOut is the questions that a request has put to several replicas in this round.
 type fanOut struct {
 	questions []uint64
 	relyOn    plan.Nodes // those asked, if every one of them must answer
@@ -82,7 +82,7 @@ func (f *fanOut) withdraw(out *outbox.Outbox) {
 	*f = fanOut{}
 }
 
-// queueing is how a call stands among others that want its keys.
+// queueing is how a request stands among others that want its keys.
 type queueing struct {
 	parkedAt   clock.Instant // zero unless it waits for a lock
 	missedAt   clock.Instant // since when the prepare that it asks about has not been in hand
@@ -91,12 +91,12 @@ type queueing struct {
 	underTruce bool          // a truce held it when it was last started
 }
 
-// NewRequest returns the call for a request that has just arrived.
+// NewRequest returns the request for a request that has just arrived.
 func NewRequest(from plan.NodeID, request *wire.Request, now clock.Instant) *Request {
 	return &Request{From: from, Message: request, Footprint: request.Body.Footprint(), Arrived: now}
 }
 
-// Stake returns how many times later than others a call may be before an overloaded node refuses it.
+// Stake returns how many times later than others a request may be before an overloaded node refuses it.
 // Refusing a prepare wastes the work of the other groups too.
 func (req *Request) Stake() time.Duration {
 	if _, prepares := requestOf(req).(*group.Prepare); prepares {
@@ -105,7 +105,7 @@ func (req *Request) Stake() time.Duration {
 	return 1
 }
 
-// OpensWork reports whether a call starts something new. The others finish what has been started,
+// OpensWork reports whether a request starts something new. The others finish what has been started,
 // so turning them away would only keep the load from falling.
 func (req *Request) OpensWork() bool {
 	if req.Footprint.All.Touches(keys.System) {
@@ -124,7 +124,7 @@ func isRead(req *Request) bool {
 	return reads
 }
 
-// AnyReaderServes reports whether a call can be answered as soon by any reader as by the leader.
+// AnyReaderServes reports whether a request can be answered as soon by any reader as by the leader.
 func (req *Request) AnyReaderServes() bool {
 	switch req.Message.Body.(type) {
 	case *wire.Read, *wire.Confirm, *wire.StatusQuery, *wire.Recount:

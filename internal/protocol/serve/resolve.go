@@ -11,18 +11,18 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// A lock usually lasts until its coordinator has heard every vote and sent back the outcome. But the
-// votes alone decide, so a leader whose keys are wanted asks the other groups for theirs itself. It
+// A lock usually lasts until its coordinator has heard every prepare record and sent back the outcome. But the
+// prepare records alone decide, so a leader whose keys are wanted asks the other groups for theirs itself. It
 // then unlocks as soon as they are in, and if its own is the last, takes no lock at all.
 
-// A earlyResolution is what a leader has heard of the other groups' votes on a transaction.
+// A earlyResolution is what a leader has heard of the other groups' prepare records on a transaction.
 type earlyResolution struct {
 	own    keys.Set
 	others group.Outcome // zero until they are all in, or one shows the transaction's fate
 	since  clock.Instant
 }
 
-// resolveEarly starts to collect the votes on a transaction's other keys, unless that has been done.
+// resolveEarly starts to collect the prepare records on a transaction's other keys, unless that has been done.
 func (h *Handler) resolveEarly(id group.RequestID, own, everywhere keys.Set) {
 	if h.earlyResolutions[id] != nil || len(h.earlyResolutions) >= h.node.Knobs.MaxEarlyResolutions {
 		return
@@ -70,7 +70,7 @@ func (h *Handler) settle(id group.RequestID) {
 	h.wake(p.own)
 }
 
-// lastPrepare returns a prepare that carries the other votes if they are all in, and otherwise the one given.
+// lastPrepare returns a prepare that carries the other prepare records if they are all in, and otherwise the one given.
 func (h *Handler) lastPrepare(prepare *group.Prepare, own keys.Set) *group.Prepare {
 	p := h.earlyResolutions[prepare.ID()]
 	if p == nil || p.others.Status != group.Prepared || !slices.Equal(p.own, own) {
@@ -87,7 +87,7 @@ func (h *Handler) forgetEarlyResolutions() {
 	})
 }
 
-// awaitRecord keeps another leader's call until there is a vote to tell of.
+// awaitRecord keeps another leader's request until there is a prepare record to tell of.
 func (h *Handler) awaitRecord(req *Request, body *wire.Await) {
 	switch record, known := h.replica.State().QueryStatus(body.Request, body.Keys); {
 	case !known:
@@ -102,7 +102,7 @@ func (h *Handler) awaitRecord(req *Request, body *wire.Await) {
 	}
 }
 
-// refuseIfLost votes against a transaction whose locks are wanted elsewhere, if its prepare does not come.
+// refuseIfLost prepare records against a transaction whose locks are wanted elsewhere, if its prepare does not come.
 // A coordinator that is alive would send it again, but only after a wait that all those others would share.
 func (h *Handler) refuseIfLost(req *Request, body *wire.Await) {
 	now, lostAfter := h.node.Clock.Now(), h.node.Knobs.LostAfter

@@ -16,10 +16,10 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// writes is the calls that wait for a command's outcome.
+// writes is the requests that wait for a command's outcome.
 type writes struct {
 	byID      map[group.RequestID][]*Request
-	parked    keys.Index[*Request] // behind a lock: reads at any copy, and writes at the leader
+	parked    keys.Index[*Request] // behind a lock: reads at any replica, and writes at the leader
 	freed     []keys.Span          // whose queues are to be woken at the next tick
 	costly    group.Position       // of the last entry proposed here whose comparisons were not cheap
 	congested bool                 // a write has been held back for a full link since the last tick
@@ -32,7 +32,7 @@ func requestOf(req *Request) group.Request {
 	return nil
 }
 
-// idOf returns the request whose outcome a call waits for, if it is such a call.
+// idOf returns the request whose outcome a request waits for, if it is such a request.
 func idOf(req *Request) (group.RequestID, bool) {
 	switch body := req.Message.Body.(type) {
 	case *wire.Propose:
@@ -52,7 +52,7 @@ func (w *writes) enter(req *Request) {
 	}
 }
 
-// repeats reports whether a call is a router's second sending of one that is still in hand, and if so
+// repeats reports whether a request is a router's second sending of one that is still in hand, and if so
 // has the first answer it. Passing both on would double the load on a way that is already slow.
 func (w *writes) repeats(req *Request) bool {
 	request := requestOf(req)
@@ -168,7 +168,7 @@ func (h *Handler) refuses(req *Request, request group.Request) bool {
 	return true
 }
 
-// propose logs a call's request, and reports whether it could.
+// propose logs a request's request, and reports whether it could.
 func (h *Handler) propose(req *Request, waiter plan.NodeID, request group.Request) bool {
 	_, err := h.replica.ProposeFor(waiter, request, req.Footprint)
 	if err == nil {
@@ -199,7 +199,7 @@ func (h *Handler) awaitsLink(req *Request) bool {
 	return true
 }
 
-// pace holds back or refuses a large write for the sake of the slowest copy, and reports whether it
+// pace holds back or refuses a large write for the sake of the slowest replica, and reports whether it
 // did. A bulk load goes as fast as it is answered, which a majority alone would make faster than the
 // far sites can follow. They could then neither read nor move, so the load would never spread.
 func (h *Handler) pace(req *Request) bool {
@@ -235,7 +235,7 @@ func (h *Handler) paceImport(req *Request) bool {
 	return true
 }
 
-// addsKeys reports whether the first key that a call writes is new. The store is asked only once.
+// addsKeys reports whether the first key that a request writes is new. The store is asked only once.
 func (h *Handler) addsKeys(req *Request) bool {
 	if req.addsKeys == nil {
 		_, exists, err := h.node.Store.Head(req.Footprint.Writes[0].Start, h.replica.State().Closed)
@@ -249,8 +249,8 @@ func (h *Handler) addsKeys(req *Request) bool {
 const maxCostlyWaiting = 8
 
 // paceCostly keeps the log to one unapplied entry that is costly to check, and reports whether it held
-// a call back for that. Entries are applied in order, so every write to the group waits for the scans
-// ahead of it. If it reports false, the call must be proposed at once.
+// a request back for that. Entries are applied in order, so every write to the group waits for the scans
+// ahead of it. If it reports false, the request must be proposed at once.
 func (h *Handler) paceCostly(req *Request, txn *kv.Txn) bool {
 	if !txn.MayBeCostly() {
 		return false
@@ -274,7 +274,7 @@ func (h *Handler) paceCostly(req *Request, txn *kv.Txn) bool {
 	return false
 }
 
-// costlyWaiting returns how many calls paceCostly is holding back.
+// costlyWaiting returns how many requests paceCostly is holding back.
 func (h *Handler) costlyWaiting() (n int) {
 	h.each(func(req *Request) {
 		if req.costly && req.blocked {
@@ -328,7 +328,7 @@ func decides(e *replica.Entry, request group.Request, on keys.Set) bool {
 	return reflect.TypeOf(e.Command) == reflect.TypeOf(request) || (refusal && contends)
 }
 
-// parkedOn returns the parked calls that want any of the keys: reads first, and then the oldest.
+// parkedOn returns the parked requests that want any of the keys: reads first, and then the oldest.
 func (h *Handler) parkedOn(set keys.Set) []*Request {
 	return slices.Compact(slices.SortedFunc(h.writes.parked.Overlapping(set), func(a, b *Request) int {
 		ageA, _ := ageOf(requestOf(a))
@@ -337,7 +337,7 @@ func (h *Handler) parkedOn(set keys.Set) []*Request {
 	}))
 }
 
-// wake carries on with the calls that wait for any of the keys, and first with those that take no lock.
+// wake carries on with the requests that wait for any of the keys, and first with those that take no lock.
 // Most of a long queue is still behind its head, and is passed over: starting each again would take
 // time that grows with the square of its length.
 func (h *Handler) wake(set keys.Set) {
@@ -367,7 +367,7 @@ func (h *Handler) wake(set keys.Set) {
 	}
 }
 
-// writeApplied answers the calls that an entry has decided. Any copy does so, not only the leader.
+// writeApplied answers the requests that an entry has decided. Any replica does so, not only the leader.
 func (h *Handler) writeApplied(applied group.Request, footprint kv.Footprint) {
 	for _, req := range h.writes.byID[applied.ID()] {
 		switch request := requestOf(req); {
@@ -386,7 +386,7 @@ func (h *Handler) writeApplied(applied group.Request, footprint kv.Footprint) {
 	}
 }
 
-// isWanted reports whether any call waits for some of the keys.
+// isWanted reports whether any request waits for some of the keys.
 func (h *Handler) isWanted(set keys.Set) bool {
 	for range h.writes.parked.Overlapping(set) {
 		return true
