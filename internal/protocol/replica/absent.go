@@ -18,10 +18,10 @@ const (
 	maxAbsentChecks  = 1024
 )
 
-// Absent is a node's part in the groups that it has no copy of. The zero value is ready for use.
+// Absent is a node's part in the groups that it has no replica of. The zero value is ready for use.
 //
-// A node whose disk may be old could have forgotten that it ever had a copy. Before it votes in such a
-// group, it makes the rollback check that the copy would have made.
+// A node whose disk may be old could have forgotten that it ever had a replica. Before it votes in such a
+// group, it makes the rollback check that the replica would have made.
 type Absent struct {
 	checks map[plan.GroupID]*absentCheck
 }
@@ -108,7 +108,7 @@ func (a *Absent) Expire(now clock.Instant) {
 // hadReplica reports whether a node may have acknowledged entries that it no longer has.
 func hadReplica(header raftlog.Header) bool { return header.Commit > 0 || header.Removed > 0 }
 
-// voteAbsent votes as a copy with an empty log would, in a group that the node has never had a copy of.
+// voteAbsent votes as a replica with an empty log would, in a group that the node has never had a replica of.
 //
 // A node that catches up by snapshot skips the splits in between, and so is a voter of groups that
 // it does not have. Only a leader can send it those, and one may need its vote to be elected.

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// firstLeadersTerm is the first term of every group. No copy but the heir that a split names is ever
-	// below it, so no other can campaign for it, and the heir may count their votes without asking.
+	// firstLeadersTerm is the first term of every group. No replica but the first leader that a split names is ever
+	// below it, so no other can campaign for it, and that one may count their votes without asking.
 	firstLeadersTerm = 2
 
 	// politeAttempts is how often a voter stands aside for a better candidate, which after all may
@@ -32,7 +32,7 @@ const (
 	inUseFor = 2 * time.Second
 	// campaignBackoff is time enough for an election.
 	campaignBackoff = 500 * time.Millisecond
-	// transferLasts bounds a handover, during which the group takes no writes.
+	// transferLasts bounds a leader transfer, during which the group takes no writes.
 	transferLasts = 700 * time.Millisecond
 )
 
@@ -45,8 +45,8 @@ type election struct {
 	leader plan.NodeID
 	nonce  uint32 // the leader's boot; another boot of that node does not lead
 
-	transferred bool          // the term began while the last leader was still followed, as it does in a handover
-	termAt      clock.Instant // when this copy entered the term
+	transferred bool          // the term began while the last leader was still followed, as it does in a leader transfer
+	termAt      clock.Instant // when this replica entered the term
 	campaignAt  clock.Instant // while there is no leader
 	solicitedAt clock.Instant // when it last asked for votes
 	standing    bool          // for pre-votes or for votes
@@ -59,11 +59,11 @@ type election struct {
 	doubted     plan.NodeID // the last leader, if it was given up for its silence,
 	doubtedIn   uint64      // and the term in which it led
 
-	redirect   plan.Nodes // where a leader last told this copy to send reads, for being far behind
+	redirect   plan.Nodes // where a leader last told this replica to send reads, for being far behind
 	redirectAt clock.Instant
 
 	transfer   wire.Handover
-	wantedUpTo uint64 // the entries that a quarantined replica is waiting for this one to apply
+	wantedUpTo uint64 // the entries that a diverged replica is waiting for this one to apply
 
 	progressAt clock.Instant // when the tail last began, shrank or was asked about
 }
@@ -76,7 +76,7 @@ func (r *Replica) Leader() plan.NodeID {
 	return r.election.leader
 }
 
-// LikelyLeader is Leader, or during an election the candidate that this copy has voted for. Requests
+// LikelyLeader is Leader, or during an election the candidate that this replica has voted for. Requests
 // sent there arrive with the vote, a round trip before they would if they waited for the result.
 func (r *Replica) LikelyLeader() plan.NodeID {
 	if leader := r.Leader(); leader != 0 || r.node.Clock.Since(r.election.termAt) > transferLasts {
@@ -112,14 +112,14 @@ func (r *Replica) electionRound() time.Duration {
 	return r.farthestVoter() + 50*time.Millisecond + time.Duration(r.node.Rand.Int64N(int64(100*time.Millisecond)))
 }
 
-// votingRound returns how long to wait for the votes of the present term. An heir has no rival, so if
-// its votes are late the nodes are busy, and starting again would only lose the turns spent so far.
+// votingRound returns how long to wait for the votes of the present term. A transfer target has no rival, so if
+// its votes are late the nodes are busy, and starting again would only lose the iterations spent so far.
 func (r *Replica) votingRound() time.Duration {
-	const turns = 4 // for a voter to hear the request and to sync its vote, and for the heir to count it and lead
+	const iterations = 4 // for a voter to hear the request and sync its vote, and for the target to count it and lead
 
 	round := r.electionRound()
 	if r.election.transferred {
-		round += turns * r.node.Peers.Lateness()
+		round += iterations * r.node.Peers.Lateness()
 	}
 	return round
 }
@@ -151,7 +151,7 @@ func (r *Replica) tickFollower() time.Duration {
 	e.nonce = peers.Nonce(e.leader)
 	me, named := r.state.Plan.Reader(r.node.Self)
 	released := named && r.node.Leases.Released(r.state.ID, me.Since)
-	// A leader with no entry of its own here is unproven: the heir of a split may never take over.
+	// A leader with no entry of its own here is unproven: the first leader of a split may never take over.
 	applied := r.state.Applied
 	behind := len(r.tail.entries) > 0 || r.log.Header().Stable > applied.Index || applied.Term < r.Term()
 	if now.Sub(e.progressAt) > askAfter && (behind || released) {
@@ -178,7 +178,7 @@ func (e *election) favour(candidate plan.NodeID) {
 	}
 }
 
-// waitsInVain reports whether all the candidates that this copy waits for are failing.
+// waitsInVain reports whether all the candidates that this replica waits for are failing.
 func (r *Replica) waitsInVain() bool {
 	mayWin := func(id plan.NodeID) bool {
 		return !r.node.Peers.Suspect(id) && !r.node.Peers.Fading(id, r.preVoteTakes())
@@ -186,7 +186,7 @@ func (r *Replica) waitsInVain() bool {
 	return len(r.election.favoured) > 0 && !slices.ContainsFunc(r.election.favoured, mayWin)
 }
 
-// inUse reports whether this copy votes in a group that has been written to of late.
+// inUse reports whether this replica votes in a group that has been written to of late.
 func (r *Replica) inUse() bool {
 	return r.node.Clock.Since(r.election.progressAt) < inUseFor && r.state.Plan.Voters.Has(r.node.Self)
 }
@@ -209,7 +209,7 @@ func (r *Replica) falseAlarm() bool {
 }
 
 // ignores reports whether a node is a leader that is being replaced. One that can send but not hear would
-// end each campaign with its next message. If only this copy has trouble with it, it is soon followed again.
+// end each campaign with its next message. If only this replica has trouble with it, it is soon followed again.
 func (r *Replica) ignores(id plan.NodeID) bool {
 	e, peers := &r.election, r.node.Peers
 	return id == e.doubted && e.leader == 0 && peers.OutOfTouch(id) && peers.DownFor(id) < campaignBackoff
@@ -236,7 +236,7 @@ func (r *Replica) forgetLeader() {
 	r.drain()
 }
 
-// StepDown ends this copy's term, if it leads. A leader takes nobody's word for what is committed.
+// StepDown ends this replica's term, if it leads. A leader takes nobody's word for what is committed.
 func (r *Replica) StepDown() {
 	if r.lead != nil {
 		r.step(r.node.Self, raftMessage(raftpb.MsgAppResp, r.Term()+1)) // a later term, with no leader
@@ -257,8 +257,8 @@ func (r *Replica) Stand() {
 	}
 }
 
-// campaign stands for election, if this copy votes. In any case it asks the others what they know.
-// That finds a leader that this copy has missed, and spreads the commit index: a group can be
+// campaign stands for election, if this replica votes. In any case it asks the others what they know.
+// That finds a leader that this replica has missed, and spreads the commit index: a group can be
 // leaderless only because the voters have not heard that a change of voters is committed.
 func (r *Replica) campaign() {
 	e := &r.election
@@ -281,7 +281,7 @@ func (r *Replica) campaign() {
 	}
 }
 
-// Orphaned reports whether this copy has long looked for a leader in vain. It may have been removed.
+// Orphaned reports whether this replica has long looked for a leader in vain. It may have been removed.
 func (r *Replica) Orphaned() bool { return r.election.leader == 0 && r.election.attempts > 2 }
 
 // solicit sends a request for a vote, once the term is durable. Raft would let a candidate win on the
@@ -306,7 +306,7 @@ func (r *Replica) solicit(to plan.NodeID, m *wire.Raft) {
 	}
 }
 
-// inherit makes this copy the first leader of a new group.
+// inherit makes this replica the first leader of a new group.
 func (r *Replica) inherit() {
 	_ = r.raft.Campaign()
 	r.node.Logs.AfterSync(func() { r.countInheritedVotes(raftpb.MsgPreVoteResp) })
@@ -342,7 +342,7 @@ func (r *Replica) considerCandidate(from plan.NodeID, m *wire.Raft) bool {
 	last := r.log.Last()
 	asGood := last.Compare(group.Position{Term: m.LogTerm, Index: m.Index}) >= 0
 	if peers := r.node.Peers; peers.Quarantined(from) && !peers.Quarantined(r.node.Self) && asGood && e.attempts < 2 {
-		return false // this copy has one go first
+		return false // this replica has one go first
 	}
 	if e.leader != 0 {
 		if e.leader != from && r.node.Peers.Fresh(e.leader) && r.node.Peers.Nonce(e.leader) == e.nonce {
@@ -351,7 +351,7 @@ func (r *Replica) considerCandidate(from plan.NodeID, m *wire.Raft) bool {
 		r.forgetLeader()
 	}
 	if r.node.Peers.OutOfTouch(from) {
-		return true // it may never hear the answers, so this copy does not stand aside
+		return true // it may never hear the answers, so this replica does not stand aside
 	}
 	better := r.outdoneBy(from, m)
 	equalLogs := last == group.Position{Term: m.LogTerm, Index: m.Index}
@@ -364,7 +364,7 @@ func (r *Replica) considerCandidate(from plan.NodeID, m *wire.Raft) bool {
 	return true
 }
 
-// outdoneBy reports whether the sender of a request for a vote is a better candidate than this copy.
+// outdoneBy reports whether the sender of a request for a vote is a better candidate than this replica.
 func (r *Replica) outdoneBy(from plan.NodeID, m *wire.Raft) bool {
 	return cmp.Or(
 		group.Position{Term: m.LogTerm, Index: m.Index}.Compare(r.log.Last()),
@@ -407,7 +407,7 @@ func (r *Replica) acceptTransfer() {
 	}
 }
 
-// notice returns what this copy knows to be committed and stable.
+// notice returns what this replica knows to be committed and stable.
 func (r *Replica) notice(ask bool) *wire.Notice {
 	header := r.log.Header()
 	n := &wire.Notice{Group: r.state.ID, Committed: r.log.At(header.Commit), Stable: header.Stable, Ask: ask}
@@ -419,7 +419,7 @@ func (r *Replica) notice(ask bool) *wire.Notice {
 
 func (r *Replica) receiveNotice(from plan.NodeID, n *wire.Notice) {
 	if n.Committed.Term > r.Term() {
-		r.StepDown() // Raft heeds no later term from a copy that was added behind this one's back
+		r.StepDown() // Raft heeds no later term from a replica that was added behind this one's back
 	}
 	if n.Leads != 0 {
 		if n.Leads != r.Term() || from != r.election.leader {
@@ -458,7 +458,7 @@ func (r *Replica) adoptCommit() {
 		return
 	}
 	// Telling Raft ends any campaign, which is worth it only if the voters may have changed, or if a
-	// quarantined voter can be rebuilt only from a state that has these entries.
+	// diverged voter can be rebuilt only from a state that has these entries.
 	e := &r.election
 	newVoters := slices.ContainsFunc(r.tail.reshapes, func(e *Entry) bool { return commit < e.Index && e.Index <= upTo })
 	if e.standing && !newVoters && upTo > e.wantedUpTo {

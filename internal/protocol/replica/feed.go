@@ -25,7 +25,7 @@ const (
 	batchBytes = 64 << 10
 	// minAppendBytes keeps the framing small beside the entries, however many groups share a lane.
 	minAppendBytes = 2 << 10
-	// maxInflightBytes allows about 50 MB/s for one group across an ocean.
+	// maxInflightBytes allows about 50 MB/s for one group across a WAN.
 	maxInflightBytes = 8 << 20
 	// The window of a learner, or of a follower that is behind, starts at this and grows by what it acknowledges, as in
 	// TCP's slow start. Its backlog would otherwise go in one burst, which a deep buffer swallows before anybody

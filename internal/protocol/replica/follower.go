@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// A copy is caught up while it is at most this much later than its round trip explains.
+	// A replica is caught up while it is at most this much later than its round trip explains.
 	caughtUpWithin = 200 * time.Millisecond
 	// A replica that lags by more than this is far behind.
 	stragglerAfter = time.Second
@@ -48,7 +48,7 @@ func (l *lag) at(now clock.Instant) time.Duration {
 	return max(l.last, now.Sub(l.since))
 }
 
-// A follower is a leader's record of another copy.
+// A follower is a leader's record of another replica.
 type follower struct {
 	id plan.NodeID
 	flow
@@ -62,7 +62,7 @@ type follower struct {
 	waiting     bool          // for its turn on the lane
 	due         uint64        // entries up to here are sent at once, and later ones may wait for the next tick
 	tell        bool          // it is due a notice, if there is news
-	missing     bool          // its node says that it has no copy
+	missing     bool          // its node says that it has no replica
 	declined    bool          // it has said so since it last took an entry
 	proven      bool          // it has caught up at least once in this term
 
@@ -108,7 +108,7 @@ func (l *leadership) find(id plan.NodeID) *follower {
 	return nil
 }
 
-// follower returns the record of another copy, or nil unless this one leads.
+// follower returns the record of another replica, or nil unless this one leads.
 func (r *Replica) follower(id plan.NodeID) *follower {
 	if r.lead == nil {
 		return nil
@@ -127,7 +127,7 @@ func (f *follower) noteReleased(since plan.Epoch, now clock.Instant) {
 	f.released, f.backoffUntil = since, now.Add(f.backoff)
 }
 
-// Lag returns how far a copy is behind the end of the leader's log, its round trip included, and
+// Lag returns how far a replica is behind the end of the leader's log, its round trip included, and
 // whether it counts as caught up.
 func (r *Replica) Lag(id plan.NodeID) (lag time.Duration, caughtUp bool) {
 	f := r.follower(id)
@@ -152,10 +152,10 @@ func (r *Replica) Owed(id plan.NodeID) (bytes int, fromLog bool) {
 	return int(float64(r.log.Bytes()) * float64(last-f.sent) / float64(last-base)), true
 }
 
-// Outruns reports whether this leader is getting far ahead of a copy that is in working order.
+// Outruns reports whether this leader is getting far ahead of a replica that is in working order.
 func (r *Replica) Outruns() bool {
 	const aheadBytes = 8 << 20
-	long := r.log.Bytes()+r.tail.bytes > aheadBytes // the log is kept for the slowest copy
+	long := r.log.Bytes()+r.tail.bytes > aheadBytes // the log is kept for the slowest replica
 	return slices.ContainsFunc(r.lead.followers, func(f *follower) bool {
 		lag, trip := f.lag.at(r.node.Clock.Now()), r.tripTo(f)
 		lost := f.match < r.log.Base().Index && lag > trip+caughtUpWithin // it needs a snapshot
@@ -181,7 +181,7 @@ func (r *Replica) OutrunsLink() bool {
 	})
 }
 
-// Holds reports whether a copy has told this leader that it has the log up to index.
+// Holds reports whether a replica has told this leader that it has the log up to index.
 func (r *Replica) Holds(id plan.NodeID, index uint64) bool {
 	if id == r.node.Self {
 		return r.committed >= index
@@ -190,7 +190,7 @@ func (r *Replica) Holds(id plan.NodeID, index uint64) bool {
 	return f != nil && f.match >= index
 }
 
-// announce tells each copy what has become stable, behind the entries themselves.
+// announce tells each replica what has become stable, behind the entries themselves.
 func (r *Replica) announce() {
 	l, header, now := r.lead, r.log.Header(), r.node.Clock.Now()
 	l.commit.update(header.Commit, r.tail.last(), now)
@@ -201,7 +201,7 @@ func (r *Replica) announce() {
 		}
 		f.lag.update(f.match, r.tail.last(), now)
 		r.sendRedirect(f)
-		// Only a copy that serves reads is in a hurry to know.
+		// Only a replica that serves reads is in a hurry to know.
 		_, reads := r.state.Plan.Reader(f.id)
 		dropped := !r.Newest().Replicas.Has(f.id) // it is fed no more, and its record is kept only until it is told
 		tell := f.tell || reads || dropped || f.sent >= header.Stable && (l.reshaped || len(r.state.Plan.Readers) == 0)
@@ -218,7 +218,7 @@ func (r *Replica) announce() {
 	l.reshaped = false
 }
 
-// sendRedirect tells a copy that is far behind, ahead of its entries, who leads and reads now. It still
+// sendRedirect tells a replica that is far behind, ahead of its entries, who leads and reads now. It still
 // takes its site's requests, and its own log would send them to the wrong place.
 func (r *Replica) sendRedirect(f *follower) {
 	now := r.node.Clock.Now()
@@ -231,14 +231,14 @@ func (r *Replica) sendRedirect(f *follower) {
 	r.node.Out.Send(f.id, r.node.Out.AckLane(f.id), notice)
 }
 
-// ShedLog lets go of the applied entries that are kept for copies which lag. They will need snapshots.
-// The newest few stay, for the healthy copies that the next leader will find a moment behind.
+// ShedLog lets go of the applied entries that are kept for replicas which lag. They will need snapshots.
+// The newest few stay, for the healthy replicas that the next leader will find a moment behind.
 func (r *Replica) ShedLog() {
 	applied, base := r.state.Applied.Index, r.log.Base().Index
 	r.log.Trim(applied - min(max((applied-base)/8, 4), applied-base))
 }
 
-// ForgoLog has a leader keep only the log that is needed by the copies which keep up. Those that
+// ForgoLog has a leader keep only the log that is needed by the replicas which keep up. Those that
 // a new leader has yet to hear from are taken to.
 func (r *Replica) ForgoLog() {
 	keep := r.state.Applied.Index
