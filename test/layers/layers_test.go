@@ -25,6 +25,8 @@ var folders = []struct {
 	{"base", [][]string{{"codec", "invariant"}, {"keys"}, {"kv", "plan"}, {"clock", "policy"}, {"membership"}}},
 	{"storage", [][]string{{"durable"}, {"datadir", "mvcc", "wal"}}},
 	{"protocol", [][]string{
+		{"event"},
+		{"effect"},
 		{"admission", "control/model", "directory", "group", "knobs"},
 		{"checksum", "control/observe"},
 		// The parts of the controller whose state travels in messages come below those.

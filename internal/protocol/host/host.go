@@ -32,6 +32,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/effect"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
@@ -119,6 +121,7 @@ type Host struct {
 	network meteredNetwork
 	store   *mvcc.Store
 	witness func(*group.State, *replica.Entry)
+	events  *event.Recorder
 
 	heartbeater   *heartbeater
 	replicas      *replicaSet
@@ -172,6 +175,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 		Knobs: cmp.Or(config.Knobs, new(knobs.Default())),
 		Rand:  config.Rand, Logger: config.Logger, Fail: h.fail,
 	}
+	h.events = event.NewRecorder(config.Logger)
 	n := &h.node
 	n.Clock.Advance(now, wall)
 	n.Admission = admission.New(n.Clock)
@@ -237,6 +241,32 @@ func (h *Host) background(work, done func()) {
 			done()
 		}
 	})
+}
+
+// record counts and logs events.
+func (h *Host) record(events ...event.Event) {
+	for _, e := range events {
+		h.events.Record(e, h.node.Peers.Membership())
+	}
+}
+
+// perform drains the queue of one of the host's parts.
+func (h *Host) perform(q *effect.Queue) {
+	if q.Err != nil {
+		h.fail(q.Err)
+	}
+	h.record(q.Events...)
+	for _, task := range q.Tasks {
+		var err error
+		h.background(func() { err = task.Work() }, func() {
+			if err != nil {
+				h.fail(err)
+			} else {
+				task.Done()
+			}
+		})
+	}
+	q.Reset()
 }
 
 // Advance starts a turn. The clocks must have been read after the turn's inputs were collected.
@@ -434,6 +464,7 @@ func (h *Host) tick() {
 	h.controller.Tick()
 	h.network.repace()
 	h.network.announce(h.node.Logger, h.controller.Link())
+	h.events.Tick(h.node.Clock.Now())
 	h.early.expire(h.node.Clock.Now())
 	h.readRedirects.tick(h.node.Clock.Now())
 	h.absent.Expire(h.node.Clock.Now())

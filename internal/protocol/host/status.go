@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -27,6 +28,7 @@ type Status struct {
 	Partners   plan.Nodes // the nodes that it shares groups with
 	Awaited    plan.Nodes // those whose word on its disk it is waiting for
 	Link       model.Link // of its site
+	Events     event.Counts
 	Census
 	Counts
 }
@@ -64,6 +66,7 @@ func (h *Host) Status() Status {
 		Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(), Counts: h.heartbeater.counts, SlowDisk: n.Peers.Slow(n.Self),
 		Partners: h.heartbeater.partners, FullDisk: n.Peers.Full(n.Self), Space: n.Peers.Space(), Link: h.controller.Link(),
 	}
+	s.Events = h.events.Counts()
 	s.Awaited = h.witnessesAwaited(s.Blocked)
 	if b := h.blocker(); b.Kind != 0 && s.Replicas == 0 {
 		s.Blocked = []Blocked{{Blocker: b}}

@@ -1,0 +1,106 @@
+// Package event is how the protocol tells an operator what has happened.
+//
+// A package describes each noteworthy occurrence as an Event in its output. The host passes those to a
+// Recorder, which counts every one and logs as many as a person could read. Nothing depends on an event:
+// the protocol would work the same if all were dropped. There is never one for each request.
+package event
+
+import (
+	"log/slog"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// An Event is one occurrence on this node. Only Kind is required.
+type Event struct {
+	Kind  Kind
+	Group plan.GroupID
+	Peer  plan.NodeID // the other node involved, such as the evicted reader or the transfer target
+	// Reason becomes a metric label, so it must come from a small, fixed set of words.
+	Reason string
+	// Count is the number of occurrences that the event stands for. Zero means one.
+	Count int
+	// Details are further keys and values for the log line, as slog takes them.
+	Details []any
+}
+
+// A Kind is a class of events, with one log message and one metric.
+type Kind uint8
+
+// The kinds. Each has a line in the table below.
+const (
+	ElectionStarted Kind = iota
+	ElectionWon
+	LeaderTransfer
+	Eviction
+	SwitchStarted
+	SwitchFinished
+	Split
+	Merge
+	ReplicaRemoved
+
+	SnapshotSent
+	SnapshotAbandoned
+	SnapshotMalformed
+	SnapshotInstalled
+
+	Overload
+
+	Check
+	Outvoted
+	Disputed
+	Diverged
+	Rebuilt
+	EvidenceSaved
+	EvidenceLost
+
+	DiskFull
+	DiskNoLongerFull
+	Recovered
+
+	numKinds
+)
+
+var kinds = [numKinds]struct {
+	metric  string // empty if the kind is only logged
+	level   slog.Level
+	message string
+}{
+	ElectionStarted: {"elections_started", slog.LevelDebug, "started an election"},
+	ElectionWon:     {"elections_won", slog.LevelInfo, "won an election"},
+	LeaderTransfer:  {"leader_transfers", slog.LevelInfo, "transferred leadership"},
+	Eviction:        {"evictions", slog.LevelWarn, "evicted a reader that was holding up writes"},
+	SwitchStarted:   {"switches_started", slog.LevelDebug, "started a switch"},
+	SwitchFinished:  {"switches", slog.LevelInfo, "finished a switch"},
+	Split:           {"splits", slog.LevelInfo, "split a group"},
+	Merge:           {"merges", slog.LevelInfo, "merged a group with its right neighbour"},
+	ReplicaRemoved:  {"replicas_removed", slog.LevelInfo, "removed a replica that its group no longer has on this node"},
+
+	SnapshotSent:      {"snapshots_sent", slog.LevelInfo, "sent a snapshot"},
+	SnapshotAbandoned: {"snapshots_abandoned", slog.LevelInfo, "abandoned a snapshot"},
+	SnapshotMalformed: {"snapshots_malformed", slog.LevelError, "dropped a malformed snapshot"},
+	SnapshotInstalled: {"snapshots_installed", slog.LevelInfo, "installed a snapshot"},
+
+	Overload: {"overload_refusals", slog.LevelWarn, "refused work because of overload"},
+
+	Check:    {"checks", slog.LevelDebug, "compared the checksums of a group's replicas"},
+	Outvoted: {"", slog.LevelWarn, "some replicas differ from the majority, and will be rebuilt"},
+	Disputed: {"", slog.LevelError, "replicas differ, and no majority says which is right, so all go on serving; " +
+		"see `shapeshift check --help`"},
+	Diverged: {"divergences", slog.LevelError, "this node's replica differs from the majority, so it has stopped " +
+		"serving and voting until it is rebuilt from the others; check this machine's memory and disk"},
+	Rebuilt:       {"", slog.LevelInfo, "rebuilt a replica that differed, and it serves again"},
+	EvidenceSaved: {"", slog.LevelInfo, "wrote out a replica's contents as evidence"},
+	EvidenceLost:  {"", slog.LevelWarn, "cannot write out a replica's contents as evidence"},
+
+	DiskFull: {"", slog.LevelWarn,
+		"the disk is nearly full, so this node's groups refuse puts; delete keys and compact, or make room"},
+	DiskNoLongerFull: {"", slog.LevelInfo, "the disk is no longer nearly full"},
+	Recovered:        {"", slog.LevelWarn, "rebuilt a group with this node as its only voter"},
+}
+
+// Metric returns the stem of the name of the kind's counter, or "" if it has none.
+func (k Kind) Metric() string { return kinds[k].metric }
+
+// String returns the kind's log message.
+func (k Kind) String() string { return kinds[k].message }
