@@ -89,6 +89,12 @@ func (r *View) Member(id plan.NodeID) (Member, bool) {
 	return r.Members[i], true
 }
 
+// Removed reports whether a node is gone for good. One that the view does not list may only be new.
+func (r *View) Removed(id plan.NodeID) bool {
+	m, _ := r.Member(id)
+	return m.Standing == Removed
+}
+
 // SiteOf returns a node's site, or "" if the node is unknown.
 func (r *View) SiteOf(id plan.NodeID) plan.Site {
 	m, _ := r.Member(id)

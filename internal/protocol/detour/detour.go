@@ -163,7 +163,7 @@ func (m *Map) Receive(last plan.NodeID, packet *wire.Packet) plan.NodeID {
 	if d == nil {
 		return last
 	}
-	if sender, _ := m.peers.Membership().Member(d.From); d.To != m.self || sender.Standing == membership.Removed {
+	if d.To != m.self || m.peers.Membership().Removed(d.From) {
 		return 0
 	}
 	if l := m.byID[d.From]; l != nil {

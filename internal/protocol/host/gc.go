@@ -119,7 +119,7 @@ func (w *garbageCollector) snapshotGCThreshold(rep *localReplica, to plan.NodeID
 // removed has none, so replacing it loses nothing.
 func (rep *localReplica) moving() bool {
 	p := rep.state().Plan
-	return slices.ContainsFunc(p.Replicas, func(id plan.NodeID) bool { return !p.Goal.Replicas.Has(id) && !rep.host.departing(id) })
+	return slices.ContainsFunc(p.Replicas, func(id plan.NodeID) bool { return !p.Goal.Replicas.Has(id) && !rep.host.node.Peers.Membership().Removed(id) })
 }
 
 // lacksHistory reports whether a replica has come from a snapshot without some versions that are still retained.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
@@ -121,12 +120,6 @@ func (rep *localReplica) Obey(body wire.Body) wire.Reply {
 		}
 	}
 	return wire.Reply{Disposition: wire.Later}
-}
-
-// departing reports whether a node's copies have yet to be moved or rebuilt elsewhere.
-func (h *Host) departing(id plan.NodeID) bool {
-	member, _ := h.node.Peers.Membership().Member(id)
-	return member.Standing == membership.Removed
 }
 
 // Explain is Inspect, with the leader's reasons for the group's plan.

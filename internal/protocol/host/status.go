@@ -153,7 +153,7 @@ func (h *Host) Directory(span keys.Span) []plan.Descriptor {
 
 func (rep *localReplica) status() *wire.GroupStatus {
 	state := rep.state()
-	rebuilding := slices.ContainsFunc(state.Plan.Replicas, rep.host.departing)
+	rebuilding := slices.ContainsFunc(state.Plan.Replicas, rep.host.node.Peers.Membership().Removed)
 	status := &wire.GroupStatus{
 		Descriptor: state.Descriptor(), Plan: *state.Plan, Leader: rep.host.node.Self, Live: rep.replica.Live(),
 		Switching: rep.replica.Switching() || rebuilding, InForce: rep.replica.InForce() && !rebuilding,

@@ -71,7 +71,7 @@ func (u *upkeep) forgetOrphans(rep *localReplica) {
 	}
 	rep.size.orphansAt = now
 	for _, node := range slices.Collect(rep.state().Senders()) {
-		if u.host.departing(node) && !rep.state().Frozen() {
+		if u.host.node.Peers.Membership().Removed(node) && !rep.state().Frozen() {
 			rep.replica.Propose(&group.Dismiss{Node: node}, kv.Footprint{})
 		}
 	}

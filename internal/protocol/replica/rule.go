@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
-	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
@@ -13,8 +12,7 @@ import (
 // standing is the part of a node's condition that the rule goes by. It changes nothing.
 func (r *Replica) standing(id plan.NodeID) plan.Condition {
 	peers := r.node.Peers
-	member, _ := peers.Membership().Member(id)
-	c := plan.Condition{Site: member.Site, Removed: member.Standing == membership.Removed}
+	c := plan.Condition{Site: peers.Membership().SiteOf(id), Removed: peers.Membership().Removed(id)}
 	c.Alive = peers.Alive(id) && !peers.Leaving(id) && !c.Removed
 	_, keepsUp := r.Lag(id)
 	f := r.follower(id)

@@ -2,7 +2,6 @@ package serve
 
 import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -30,8 +29,7 @@ func (h *Handler) readElsewhere(req *Request, at kv.Revision) {
 		}
 	}
 	for _, id := range h.replica.State().Plan.Replicas.Without(h.node.Self) {
-		member, _ := h.node.Peers.Membership().Member(id)
-		if member.Standing != membership.Removed && (retained || !h.node.Peers.Suspect(id)) {
+		if !h.node.Peers.Membership().Removed(id) && (retained || !h.node.Peers.Suspect(id)) {
 			awaited++
 			req.ask(h.node.Out, id, forOneReplica(*req.Message), answered)
 		}

@@ -217,10 +217,7 @@ type GroupStatus struct {
 // Spares reports whether the group is shown to work without a node, and without those that a roster has
 // removed. Its leader must have lost touch with that node, or it could still give it a vote.
 func (s *GroupStatus) Spares(node plan.NodeID, r *membership.View) bool {
-	live := slices.DeleteFunc(slices.Clone(s.Live), func(id plan.NodeID) bool {
-		m, _ := r.Member(id)
-		return m.Standing == membership.Removed
-	})
+	live := slices.DeleteFunc(slices.Clone(s.Live), r.Removed)
 	return !s.Live.Has(node) && s.Plan.Works(live) && (s.Pending == nil || s.Pending.Works(live))
 }
 

@@ -44,7 +44,7 @@ func (l *incarnation) saveMemberships(running *loop.Loop) {
 	var saved *membership.View
 	for last := false; ; {
 		if r := running.Membership(); r != saved {
-			if m, _ := r.Member(l.self.ID); m.Standing == membership.Removed {
+			if r.Removed(l.self.ID) {
 				running.Halt(errReplaced)
 			}
 			if err := l.dir.SaveMembership(r); err != nil {
