@@ -1,6 +1,6 @@
 // Package directory is a node's cache of which group holds which keys.
 //
-// It may be stale or have holes. That costs a retry and nothing more, because a copy takes only the
+// It may be stale or have holes. That costs a retry and nothing more, because a replica takes only the
 // requests whose keys it holds, and corrects the sender of any other.
 package directory
 

@@ -10,7 +10,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 )
 
-// Submit runs a client's transaction, and calls done once, in this turn or a later one.
+// Submit runs a client's transaction, and calls done once, in this iteration or a later one.
 // If the caller, which may be nil, leaves meanwhile, the transaction's reads are given up.
 func (h *Host) Submit(caller route.Caller, t *kv.Txn, done func(kv.Result, error)) {
 	if h.coordinator.Open() > 0 {
@@ -26,7 +26,7 @@ func (h *Host) Submit(caller route.Caller, t *kv.Txn, done func(kv.Result, error
 	})
 }
 
-// SubmitLate is Submit for a transaction that has had to wait for a turn.
+// SubmitLate is Submit for a transaction that has had to wait for an iteration.
 func (h *Host) SubmitLate(caller route.Caller, t *kv.Txn, waited time.Duration, done func(kv.Result, error)) {
 	if h.node.Admission.Refuses(waited) && !t.Footprint().All.Touches(keys.System) {
 		h.node.Admission.Refused()

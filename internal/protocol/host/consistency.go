@@ -12,7 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// This file is the leader's part in a consistency check. hashing.go is every replica's, and quarantine.go is
+// This file is the leader's part in a consistency check. hashing.go is every replica's, and divergence.go is
 // what becomes of one that differs.
 
 const (

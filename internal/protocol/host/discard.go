@@ -6,9 +6,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
-// This file decides when a node may give up a copy. One that it gives up too soon can be a lost vote.
+// This file decides when a node may give up a replica. One that it gives up too soon can be a lost vote.
 
-// discardIfObsolete gives up a copy if news, which does not name this node, shows that it has been
+// discardIfObsolete gives up a replica if news, which does not name this node, shows that it has been
 // removed. A group keeps its first key for life, so news of that key is news of the group.
 func (h *Host) discardIfObsolete(rep *localReplica, news plan.Descriptor) {
 	state, newest := rep.state(), rep.replica.Newest()
@@ -22,7 +22,7 @@ func (h *Host) discardIfObsolete(rep *localReplica, news plan.Descriptor) {
 	}
 }
 
-// owesSplit reports whether the copy must stay, whatever has become of the keys in span, because a
+// owesSplit reports whether the replica must stay, whatever has become of the keys in span, because a
 // split in its tail may make it one of the majority that holds other keys. Group IDs are never used
 // twice, so word of the right half proves that split stable.
 func (rep *localReplica) owesSplit(span keys.Span) bool {
@@ -47,7 +47,7 @@ func (rep *localReplica) owesSplit(span keys.Span) bool {
 	return false
 }
 
-// discard gives up a copy for good, as of an epoch in which this node no longer has one. The store
+// discard gives up a replica for good, as of an epoch in which this node no longer has one. The store
 // forgets it only once the log has that epoch, or a crash would let an old snapshot bring it back.
 func (h *Host) discard(rep *localReplica, epoch plan.Epoch) {
 	state := rep.state()
@@ -61,7 +61,7 @@ func (h *Host) discard(rep *localReplica, epoch plan.Epoch) {
 	})
 }
 
-// removeReplica takes a copy out of service. Its desk is still to be closed.
+// removeReplica takes a replica out of service. Its handler is still to be closed.
 func (h *Host) removeReplica(rep *localReplica) {
 	h.controller.Remove(rep.state().ID)
 	h.replicas.remove(rep)

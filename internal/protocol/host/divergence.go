@@ -17,7 +17,7 @@ import (
 // replica no requests and sends no snapshots of it, writes out its contents, and then lets a snapshot from
 // another replica replace them. Package replica has the part that concerns Raft.
 
-// askEachFor is how long a quarantined replica asks one other for a snapshot, before it tries the next. Were
+// askEachFor is how long a diverged replica asks one other for a snapshot, before it tries the next. Were
 // two to send one at once, each transfer could displace the other.
 const askEachFor = 2 * time.Second
 
@@ -25,13 +25,13 @@ const askEachFor = 2 * time.Second
 // off the loop, for one file at a time.
 type EvidenceKeeper func(name string, write func(io.Writer) error) (path string, err error)
 
-// divergence is a node's notes on a quarantined replica.
+// divergence is a node's notes on a diverged replica.
 type divergence struct {
-	since        clock.Instant // zero unless it is quarantined
+	since        clock.Instant // zero unless it is diverged
 	evidenceKept bool          // or that has failed; until then its contents must not be replaced
 }
 
-// mindDivergence must follow whatever could have quarantined the replica: its opening, and each entry.
+// mindDivergence must follow whatever could have diverged the replica: its opening, and each entry.
 func (rep *localReplica) mindDivergence() {
 	h, state := rep.host, rep.state()
 	if !state.Diverged || rep.divergence.since != 0 {
@@ -62,7 +62,7 @@ func (rep *localReplica) tendDivergence() {
 	}
 }
 
-// mayRebuildFrom reports whether a snapshot may replace a quarantined replica's state. An older one may come
+// mayRebuildFrom reports whether a snapshot may replace a diverged replica's state. An older one may come
 // from another replica that is yet to learn that it was outvoted too, and the log may not reach back to it.
 func (rep *localReplica) mayRebuildFrom(snapshot *group.State) bool {
 	return rep.divergence.evidenceKept && snapshot.Applied.Index >= rep.state().Applied.Index

@@ -27,7 +27,7 @@ const (
 	busiestRest = 12 // more lengths of a sweep, on a node whose loop never rests
 )
 
-// A garbageCollector goes through one copy at a time, to measure it and to drop the versions that are too old.
+// A garbageCollector goes through one replica at a time, to measure it and to drop the versions that are too old.
 type garbageCollector struct {
 	host      *Host
 	retention time.Duration
@@ -119,7 +119,9 @@ func (w *garbageCollector) snapshotGCThreshold(rep *localReplica, to plan.NodeID
 // removed has none, so replacing it loses nothing.
 func (rep *localReplica) moving() bool {
 	p := rep.state().Plan
-	return slices.ContainsFunc(p.Replicas, func(id plan.NodeID) bool { return !p.Goal.Replicas.Has(id) && !rep.host.node.Peers.Membership().Removed(id) })
+	return slices.ContainsFunc(p.Replicas, func(id plan.NodeID) bool {
+		return !p.Goal.Replicas.Has(id) && !rep.host.node.Peers.Membership().Removed(id)
+	})
 }
 
 // lacksHistory reports whether a replica has come from a snapshot without some versions that are still retained.
@@ -147,7 +149,7 @@ func (w *garbageCollector) collectIfDue(rep *localReplica) {
 	gcThreshold := gcThresholdAt(state, max(expired, compacted))
 	collect := gcThreshold > state.GCThreshold && state.LastWrite > state.GCThreshold &&
 		(w.worthwhile(s) || s.collectedAt == 0 || compacted > state.GCThreshold)
-	// Every copy needs its size once, to know what moving it would cost. The leader must keep up, to split it.
+	// Every replica needs its size once, to know what moving it would cost. The leader must keep up, to split it.
 	measure := !s.measured || rep.replica.Leads() && s.written > max(minGrowth, s.usage.TotalBytes/4)
 	full := h.node.Peers.Full(h.node.Self)
 	if !collect && !measure && (!full || s.reclaimed) {

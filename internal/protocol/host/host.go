@@ -1,20 +1,20 @@
 // Package host is the whole protocol of one node, as one state machine without goroutines or I/O.
 //
-// Its owner works in turns: it collects inputs, reads the clocks and calls Advance, feeds the
+// Its owner works in iterations: it collects inputs, reads the clocks and calls Advance, feeds the
 // inputs in, and calls Flush. The network, the log file and background work are reached through an
 // Env, so the same code runs in production and in a seeded simulation.
 //
 // The host itself only carries messages and ticks to its parts, and the parts to each other:
 //
-//   - The shelf has the node's copies. A localReplica ties a replica and its desk to the node.
+//   - The replica set has the node's replicas. A localReplica ties a replica and its handler to the node.
 //   - Requests come from clients (client.go), operators (orders.go) and other nodes (dispatch.go, intake.go).
-//   - Copies come by snapshot (install.go, supply.go), go (discard.go, merge.go), and are told of (news.go).
-//   - The pulse has the heartbeats; upkeep, the logKeeper and the sweeper bound what is stored.
-//   - Replicas compare checksums (consistency.go, hashing.go), and one that differs is rebuilt (quarantine.go).
+//   - Replicas come by snapshot (install.go, supply.go), go (discard.go, merge.go), and are told of (news.go).
+//   - The heartbeater has the heartbeats; upkeep, the logKeeper and the garbage collector bound what is stored.
+//   - Replicas compare checksums (consistency.go, hashing.go), and one that differs is rebuilt (divergence.go).
 //
 // Invariants:
-//   - No two copies on the shelf overlap, and none that another node counts on is given up.
-//   - Nothing about any group goes in or out until the node's probation is over.
+//   - No two replicas in the replica set overlap, and none that another node counts on is given up.
+//   - Nothing about any group goes in or out until the node's the rollback check is over.
 //   - After Env.Fail, nothing more is sent or persisted.
 package host
 
@@ -47,13 +47,13 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
 )
 
-// TickInterval is the longest that a host should go without a turn.
+// TickInterval is the longest that a host should go without an iteration.
 const TickInterval = replica.Soon
 
 // maxRounds bounds how often one Flush goes back for work that its own work has made.
 const maxRounds = 8
 
-// Applying is the longest part of a busy turn, and nothing that is ready beforehand depends on it. From
+// Applying is the longest part of a busy iteration, and nothing that is ready beforehand depends on it. From
 // this many entries, sending that first saves more waiting than a second round of packets costs.
 const worthSendingEarly = 4
 
@@ -71,11 +71,11 @@ type Network interface {
 // Env is the world outside a host.
 type Env interface {
 	Network
-	// Persist writes and syncs a batch. Host.Persisted must follow in a later turn.
+	// Persist writes and syncs a batch. Host.Persisted must follow in a later iteration.
 	Persist(wal.Batch)
-	// Go runs work on another goroutine, and then done in a later turn.
+	// Go runs work on another goroutine, and then done in a later iteration.
 	Go(work, done func())
-	// Adopt reports a newer roster that the host has heard of, and is already using.
+	// Adopt reports a newer membership that the host has heard of, and is already using.
 	Adopt(*membership.View)
 	// Fail reports that the node must stop. The host does nothing more.
 	Fail(error)
@@ -100,7 +100,7 @@ type Config struct {
 	// Evidence keeps the contents of replicas that have been found to differ.
 	Evidence EvidenceKeeper
 	// SegmentBytes is how much log is written between checkpoints, and LogBytes how much is kept in
-	// memory for copies that lag. Zero gives the defaults; simulations make them small.
+	// memory for replicas that lag. Zero gives the defaults; simulations make them small.
 	SegmentBytes, LogBytes int
 	Control                control.Settings
 	// Knobs is nil for the values of production.
@@ -140,7 +140,7 @@ type Host struct {
 	early         earlyMail
 	readRedirects readRedirects
 	absent        replica.Absent
-	discarding    []keys.Span // of copies that are gone, but still in the store
+	discarding    []keys.Span // of replicas that are gone, but still in the store
 
 	consistency     consistencyChecker
 	hashes          hashQueue
@@ -151,7 +151,7 @@ type Host struct {
 	persistedAt clock.Instant // when the last batch was given to Env.Persist
 	diskTrusted bool          // nothing that an old disk could have forgotten is left to find out
 	doubted     keys.Set      // the keys that it had at boot, until they are accounted for
-	stepsLeft   int           // of what this turn may read on the loop
+	stepsLeft   int           // of what this iteration may read on the loop
 	failed      bool
 }
 
@@ -269,7 +269,7 @@ func (h *Host) perform(q *effect.Queue) {
 	q.Reset()
 }
 
-// Advance starts a turn. The clocks must have been read after the turn's inputs were collected.
+// Advance starts an iteration. The clocks must have been read after the iteration's inputs were collected.
 func (h *Host) Advance(now clock.Instant, wall time.Time) {
 	h.node.Clock.Advance(now, wall)
 	h.node.Peers.Advance()
@@ -372,7 +372,7 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 	}
 }
 
-// Flush ends a turn. It reports whether work is left, so that another should follow at once.
+// Flush ends an iteration. It reports whether work is left, so that another should follow at once.
 func (h *Host) Flush() bool {
 	h.node.Out.Resume(h.node.Clock.Now())
 	h.replicas.scheduleGathered()
@@ -485,7 +485,7 @@ func (h *Host) watch() {
 	h.heartbeater.partners = partners
 }
 
-// SetMembership gives the host a roster, which it uses and passes on if it is newer than its own.
+// SetMembership gives the host a membership, which it uses and passes on if it is newer than its own.
 func (h *Host) SetMembership(r *membership.View) { h.setMembership(r) }
 
 func (h *Host) setMembership(r *membership.View) bool {

@@ -12,8 +12,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
-// An installer makes room on the shelf for snapshots. No two copies on a node may overlap, and no
-// copy that somebody counts on may be thrown away.
+// An installer makes room in the replica set for snapshots. No two replicas on a node may overlap, and no
+// replica that somebody counts on may be thrown away.
 type installer struct {
 	host     *Host
 	underWay []installation
@@ -21,20 +21,20 @@ type installer struct {
 
 type installation struct {
 	group plan.GroupID
-	// rights are the right neighbours of the snapshot, and of the copies that it replaces: a crash
+	// rights are the right neighbours of the snapshot, and of the replicas that it replaces: a crash
 	// would bring those back, perhaps with a merge in their logs that they have acknowledged.
 	rights   []plan.GroupID
 	change   mvcc.Change
-	check    replica.RollbackCheck // that of the copy which it replaces, if any
-	rebuilds bool                  // it replaces a quarantined replica
+	check    replica.RollbackCheck // that of the replica which it replaces, if any
+	rebuilds bool                  // it replaces a diverged replica
 }
 
-// awaits reports whether a copy that is off the shelf for an installation may go on to merge c.
+// awaits reports whether a replica that is out of the replica set for an installation may go on to merge c.
 func (in *installer) awaits(rep *localReplica) bool {
 	return slices.ContainsFunc(in.underWay, func(i installation) bool { return slices.Contains(i.rights, rep.state().ID) })
 }
 
-// displaced returns the copies that a snapshot would replace, or false if one is in its way.
+// displaced returns the replicas that a snapshot would replace, or false if one is in its way.
 func (in *installer) displaced(s snapshot.Snapshot) ([]*localReplica, bool) {
 	replicas := in.host.replicas
 	displaced := replicas.overlapping(s.State.Span)
@@ -57,7 +57,7 @@ func (in *installer) displaced(s snapshot.Snapshot) ([]*localReplica, bool) {
 // Wants implements snapshot.Installer.
 func (in *installer) Wants(s snapshot.Snapshot) bool {
 	h, state := in.host, s.State
-	h.router.Directory.Learn(state.Descriptor()) // a copy in its way may be waiting to hear of just these keys
+	h.router.Directory.Learn(state.Descriptor()) // a replica in its way may be waiting to hear of just these keys
 	if !state.Plan.Replicas.Has(h.node.Self) || state.Plan.Epoch <= h.node.Logs.Header(state.ID).Removed {
 		return false
 	}
@@ -83,7 +83,7 @@ func (in *installer) Wants(s snapshot.Snapshot) bool {
 			return false
 		}
 		if split := state.SplitAt; split.Index > rep.state().Applied.Index && log.At(split.Index) == split {
-			// This copy may be one of the majority that holds the keys which the split took away.
+			// This replica may be one of the majority that holds the keys which the split took away.
 			rep.replica.Learn(split)
 			return false
 		}
@@ -112,7 +112,7 @@ func (in *installer) Vacate(s snapshot.Snapshot) (mvcc.Change, bool) {
 	if in.busy(cleared) {
 		return mvcc.Change{}, false
 	}
-	// Should the node die before the snapshot is in, these copies must come back as they were.
+	// Should the node die before the snapshot is in, these replicas must come back as they were.
 	h.save(mvcc.Change{}, displaced...)
 	for _, rep := range displaced {
 		h.removeReplica(rep)

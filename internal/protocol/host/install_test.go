@@ -17,7 +17,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
-// unflushed is the Env of a host that is never given a turn, and so never calls it.
+// unflushed is the Env of a host that is never given an iteration, and so never calls it.
 type unflushed struct{ Env }
 
 func hostOf(t *testing.T, states ...*group.State) *Host {
@@ -44,7 +44,7 @@ func hostOf(t *testing.T, states ...*group.State) *Host {
 }
 
 // The node has missed a merge and a split at the same key. Until the left half's snapshot is in, a
-// crash would bring back the old left copy, which may need the old right one.
+// crash would bring back the old left replica, which may need the old right one.
 func TestARightReplicaOutlivesTheLeftOneThatASnapshotReplaces(t *testing.T) {
 	halves := func() (left, right *group.State) {
 		left = group.New(plan.FirstGroup, keys.Users, plan.Quorum, 1)

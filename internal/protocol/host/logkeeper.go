@@ -22,7 +22,7 @@ const (
 	entryExcess = 200
 )
 
-// A logKeeper bounds the log file, and the logs in memory that are kept for copies which lag.
+// A logKeeper bounds the log file, and the logs in memory that are kept for replicas which lag.
 type logKeeper struct {
 	host                   *Host
 	segmentBytes, logBytes int
@@ -70,14 +70,14 @@ func (k *logKeeper) checkpoint() {
 	})
 }
 
-// SaveStates gives the store every copy's state. Doing so and flushing the store before a shutdown
+// SaveStates gives the store every replica's state. Doing so and flushing the store before a shutdown
 // makes the next start quicker.
 func (h *Host) SaveStates() {
 	unchanged := func(rep *localReplica) bool { return rep.saved == rep.state().Applied }
 	h.save(mvcc.Change{}, slices.DeleteFunc(slices.Clone(h.replicas.ordered), unchanged)...)
 }
 
-// shed gives up on the copies that lag the most, until the logs in memory are well within bounds.
+// shed gives up on the replicas that lag the most, until the logs in memory are well within bounds.
 func (k *logKeeper) shed() {
 	favoured, others := k.favour(), k.host.node.Logs.Bytes
 	if favoured != nil {
@@ -140,15 +140,15 @@ func (k *logKeeper) forgo(rep *localReplica) {
 	}
 }
 
-// A catchUp is a copy on another node that needs a snapshot, and then the log that follows it.
+// A catchUp is a replica on another node that needs a snapshot, and then the log that follows it.
 type catchUp struct {
 	leader *localReplica
 	snapshot.Delivery
 }
 
-// favour returns the one copy, if any, whose log is outside the budget. A copy can catch up only over
+// favour returns the one replica, if any, whose log is outside the budget. A replica can catch up only over
 // a link that is quicker than its group's writes, and then less is written during its snapshot than
-// the snapshot holds. So with that much log for one at a time, every copy that can catch up does.
+// the snapshot holds. So with that much log for one at a time, every replica that can catch up does.
 func (k *logKeeper) favour() *localReplica {
 	h := k.host
 	if k.promising(k.favoured) {

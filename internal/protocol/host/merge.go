@@ -15,11 +15,11 @@ import (
 // This file is a leader's part in merging its group into the left neighbour.
 
 const (
-	// A merge is called off if some copy has not got the freeze within this time.
+	// A merge is called off if some replica has not got the freeze within this time.
 	freezeTimeout = 400 * time.Millisecond
 	// A group whose merge has been declined serves for this long before it is frozen again.
 	thawedFor = time.Second
-	// A neighbour that is moving a copy gets this long to finish. It may be waiting for a node that rests.
+	// A neighbour that is moving a replica gets this long to finish. It may be waiting for a node that rests.
 	moveTakes = 3 * time.Second
 )
 
@@ -67,8 +67,8 @@ func (rep *localReplica) mayAimAt(l plan.Layout) bool {
 	return l.Valid() && rep.host.node.Need(rep.state().Span).MetBy(l.Voters, site)
 }
 
-// midMove reports whether a neighbour has a second copy in some site where this group has not.
-// Following it there would make a copy that is about to be dropped.
+// midMove reports whether a neighbour has a second replica in some site where this group has not.
+// Following it there would make a replica that is about to be dropped.
 func (h *Host) midMove(theirs, ours plan.Nodes) bool {
 	members := h.node.Peers.Membership()
 	count := func(nodes plan.Nodes, site plan.Site) int {
@@ -84,7 +84,7 @@ func (h *Host) midMove(theirs, ours plan.Nodes) bool {
 // which would leave the group less able to survive a loss than its policy says.
 func moveOnto(goal plan.Layout, replicas plan.Nodes, siteOf func(plan.NodeID) plan.Site) plan.Layout {
 	twins := make(map[plan.NodeID]plan.NodeID)
-	var unvoting plan.Nodes // the new copies that no voter has for a twin
+	var unvoting plan.Nodes // the new replicas that no voter has for a twin
 	for _, id := range replicas {
 		if goal.Replicas.Has(id) {
 			twins[id] = id
@@ -118,7 +118,7 @@ func moveOnto(goal plan.Layout, replicas plan.Nodes, siteOf func(plan.NodeID) pl
 // driveMerge sees a frozen group merged or thawed, and reports whether it is still waiting for that.
 // Only the left neighbour's log can say which, since only it knows whether it has taken the keys.
 // A freeze that a failure holds up is declined meanwhile, so that the thaw can follow it at once.
-// While there is no leader to see to that, every copy does.
+// While there is no leader to see to that, every replica does.
 func (rep *localReplica) driveMerge() bool {
 	h, state, m := rep.host, rep.state(), &rep.merge
 	epoch, leads := rep.replica.FreezesIn(), rep.replica.Leads()

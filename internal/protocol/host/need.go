@@ -6,8 +6,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
-// needs returns a function that says what the newest roster's policies ask of the voters of a span.
-// Every leader asks that often, so the members are counted only once for each roster.
+// needs returns a function that says what the newest membership's policies ask of the voters of a span.
+// Every leader asks that often, so the members are counted only once for each membership.
 func (h *Host) needs(config Config) func(keys.Span) plan.Need {
 	if config.AnyLayout {
 		return func(keys.Span) plan.Need { return plan.Need{} }

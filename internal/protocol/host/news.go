@@ -8,9 +8,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// Each node tells its few peers in its site about its own copies. The others hear only when they
+// Each node tells its few peers in its site about its own replicas. The others hear only when they
 // send a request by an old descriptor, so no node is told of groups that it does not use. A site has
-// a copy of every group, so routing does not cross the ocean. A change of voters alone changes no
+// a replica of every group, so routing does not cross the WAN. A change of voters alone changes no
 // route, and nobody is told of it.
 
 func (rep *localReplica) announce() {
@@ -44,7 +44,7 @@ func (h *Host) tell(id plan.NodeID, news *wire.Located) {
 	h.node.Out.Send(id, wire.Client, news)
 }
 
-// introduce tells a node of this site that has come alive about all this node's copies.
+// introduce tells a node of this site that has come alive about all this node's replicas.
 func (h *Host) introduce(id plan.NodeID) {
 	members := h.node.Peers.Membership()
 	if !h.node.Peers.Alive(id) || members.SiteOf(id) != members.SiteOf(h.node.Self) {

@@ -15,7 +15,7 @@ import (
 
 const (
 	inspectTimeout = 5 * time.Second
-	orderTimeout   = 30 * time.Second // a merge may have to move copies first
+	orderTimeout   = 30 * time.Second // a merge may have to move replicas first
 )
 
 // ErrBadBound is returned for a key at which no group may start or end.

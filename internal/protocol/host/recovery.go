@@ -20,13 +20,13 @@ import (
 
 // This file is a survivor's part in an operator's recovery. Package recovery has the reasons for each step.
 
-// maxReported bounds the replicas and votes in one report, and so the turn that makes it.
+// maxReported bounds the replicas and prepare records in one report, and so the iteration that makes it.
 const maxReported = 8192
 
 var errReplicaChanged = errors.New("a replica has changed since it was surveyed")
 
 // Assist takes one step of a recovery, and calls done once that is durable. The exception is a fence,
-// which goes to Env.Adopt: the caller must wait until that roster has been saved.
+// which goes to Env.Adopt: the caller must wait until that membership has been saved.
 func (h *Host) Assist(request *recovery.Request, done func(*recovery.Report, error)) {
 	finish := func(err error) { done(nil, err) }
 	switch {
@@ -38,7 +38,7 @@ func (h *Host) Assist(request *recovery.Request, done func(*recovery.Report, err
 	case len(request.Seal)+len(request.Exhaust)+len(request.Force) == 0:
 		done(h.reportForRecovery(request.From), nil)
 	case !h.heartbeater.begun():
-		finish(errors.New("the node is on probation"))
+		finish(errors.New("the node has not finished its rollback check"))
 	case len(request.Seal) > 0:
 		for _, seal := range request.Seal {
 			h.seal(seal)
@@ -209,7 +209,7 @@ func (h *Host) force(orders []recovery.Force, done func(error)) {
 	})
 }
 
-// rebuild gives the store the groups that one order makes, and takes their source off the shelf. This
+// rebuild gives the store the groups that one order makes, and takes their source out of the replica set. This
 // sets a plan without the checks on a change of voters, which are what a lost majority can never pass.
 func (h *Host) rebuild(order recovery.Force) (installation, []*group.State, error) {
 	rep, source, err := h.sourceOf(order)
@@ -289,7 +289,7 @@ func (h *Host) witnessForced(state *group.State, command group.Command) {
 	}
 }
 
-// restart makes a state the first of a group in a new era. Its goal has the learners vote, so that it
+// restart makes a state the first of a group in a new era. Its goal has the learners prepare record, so that it
 // depends on one disk only until they have their snapshots.
 func restart(state *group.State, order recovery.Force, part recovery.Part, self plan.NodeID) {
 	old, replicas := state.Plan, part.Learners.With(self)

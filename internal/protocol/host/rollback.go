@@ -10,12 +10,12 @@ import (
 
 // A node that boots may be on an old copy of its disk. There are two defences against that.
 //
-// The first detects it: during probation, peers compare the disk with what they remember of it, and a
-// node that they find old never takes part again. But probation must end while a site is away, and that
+// The first detects it: during the rollback check, peers compare the disk with what they remember of it, and a
+// node that they find old never takes part again. But the rollback check must end while a site is away, and that
 // site may be the only one that knows. So the second makes an old disk harmless: each replica recovers
 // what it may have promised from its group's other voters, and the lease table does likewise.
 
-// checkDisk ends probation, and then the checks of new replicas, once enough peers have been heard.
+// checkDisk ends the rollback check, and then the checks of new replicas, once enough peers have been heard.
 func (h *Host) checkDisk() {
 	peers := h.node.Peers
 	if peers.InRollbackCheck() {
@@ -47,7 +47,7 @@ func (h *Host) accountForKeys() bool {
 	return true
 }
 
-// spans returns the keys of all the copies.
+// spans returns the keys of all the replicas.
 func (s *replicaSet) spans() keys.Set {
 	spans := make([]keys.Span, len(s.ordered))
 	for i, rep := range s.ordered {
@@ -80,7 +80,7 @@ func (h *Host) newRollbackCheck() replica.RollbackCheck {
 
 // ExcuseEmpty tells the host that a member's machine is running without a usable disk. Until that
 // member is heard from, no rollback check waits for it to report. It could not be removed from
-// the roster otherwise, since that needs every group to be up.
+// the membership otherwise, since that needs every group to be up.
 func (h *Host) ExcuseEmpty(id plan.NodeID) { h.node.Peers.NoteEmpty(id) }
 
 // witnessesAwaited returns the voters whose reports are wanted by a replica's check, or before the node may
@@ -95,7 +95,7 @@ func (h *Host) witnessesAwaited(blocked []Blocked) plan.Nodes {
 	return plan.NewNodes(awaited...)
 }
 
-// quorate reports whether most copies of one of this node's groups have confirmed its boot, or, if
+// quorate reports whether most replicas of one of this node's groups have confirmed its boot, or, if
 // it has no groups, whether anybody has.
 func (h *Host) quorate() bool {
 	confirmed := func(nodes plan.Nodes) (count int) {

@@ -13,7 +13,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
-// size is what a copy knows of how much it holds.
+// size is what a replica knows of how much it holds.
 type size struct {
 	usage       mvcc.Usage // as last measured
 	measured    bool

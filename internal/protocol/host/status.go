@@ -16,7 +16,7 @@ import (
 
 // Status is a summary of a host.
 type Status struct {
-	Serving    bool // it is past probation, and reaches a majority of the sites
+	Serving    bool // it is past its rollback check, and reaches a majority of the sites
 	SlowDisk   bool
 	FullDisk   bool
 	Space      Space
@@ -58,7 +58,7 @@ type PeerStatus struct {
 // Serving reports whether the node takes clients' requests.
 func (h *Host) Serving() bool { return h.heartbeater.active() && h.node.Peers.Connected() }
 
-// Status returns a summary. On a node with very many copies, their census may be a second or so old.
+// Status returns a summary. On a node with very many replicas, their census may be a second or so old.
 func (h *Host) Status() Status {
 	n := &h.node
 	s := Status{
@@ -80,7 +80,7 @@ func (h *Host) Status() Status {
 	return s
 }
 
-// A Census is a count of a node's copies.
+// A Census is a count of a node's replicas.
 type Census struct {
 	Replicas, Leaders, Readers, Leaderless int
 	ByProtocol                             map[plan.Protocol]int // the groups that it leads; never modified
@@ -89,7 +89,7 @@ type Census struct {
 	Blocked                                []Blocked // never modified
 }
 
-// census looks at every copy, so with very many it does so less often than it is asked.
+// census looks at every replica, so with very many it does so less often than it is asked.
 func (s *replicaSet) census() Census {
 	const many, restPerReplica = 256, 500 * time.Microsecond
 	if n := len(s.ordered); n > many && s.clock.Since(s.countedAt) < time.Duration(n)*restPerReplica {
@@ -119,7 +119,7 @@ func (s *replicaSet) census() Census {
 	return count
 }
 
-// Replicas returns the node's copies in key order, to be looked at and no more.
+// Replicas returns the node's replicas in key order, to be looked at and no more.
 func (h *Host) Replicas() []*replica.Replica {
 	replicas := make([]*replica.Replica, len(h.replicas.ordered))
 	for i, rep := range h.replicas.ordered {
@@ -131,7 +131,7 @@ func (h *Host) Replicas() []*replica.Replica {
 // Switches returns the latest switches that this node has completed as leader, oldest first.
 func (h *Host) Switches() []wire.Switch { return h.controller.Switches() }
 
-// Led looks at up to limit of this node's copies, starting at a key, and describes those that it
+// Led looks at up to limit of this node's replicas, starting at a key, and describes those that it
 // leads. It also returns the key to go on from, or "" if there are no more.
 func (h *Host) Led(from string, limit int) (led []wire.GroupStatus, next string) {
 	replicas := h.replicas.ordered[h.replicas.after(from):]

@@ -10,8 +10,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// This file chooses who sends a snapshot. Every applied state is stable, so any copy's will do. When a
-// copy moves within a site, the old one sends it: nothing crosses the ocean, and all sites move at once.
+// This file chooses who sends a snapshot. Every applied state is stable, so any replica's will do. When a
+// replica moves within a site, the old one sends it: nothing crosses the WAN, and all sites move at once.
 // A leader with a thin uplink keeps that for its entries.
 
 const (
@@ -19,7 +19,7 @@ const (
 	remindEvery, delegationLasts = 100 * time.Millisecond, 5 * time.Second
 )
 
-// An delegatedSnapshot is a snapshot that a leader wants sent. It stays with the same replica for as long as that keeps up.
+// A delegatedSnapshot is a snapshot that a leader wants sent. It stays with the same replica for as long as that keeps up.
 type delegatedSnapshot struct {
 	to, by         plan.NodeID
 	asked, takenAt clock.Instant
@@ -96,9 +96,9 @@ func (rep *localReplica) leftToOthers() bool {
 	return slices.ContainsFunc(rep.delegations, func(e delegatedSnapshot) bool { return e.by != rep.host.node.Self && rep.pending(e) })
 }
 
-// supply runs a leader's errand. The receiver will tell that leader that their logs match at the last
+// supply runs a leader's delegated snapshot. The receiver will tell that leader that their logs match at the last
 // entry applied here. That is sure only if the leader made the entry: it may since have been deposed.
-// A quarantined replica's own request is in no leader's name, and is left to the leader if there is one.
+// A diverged replica's own request is in no leader's name, and is left to the leader if there is one.
 func (h *Host) supply(leader plan.NodeID, m *wire.DelegateSnapshot) {
 	switch rep := h.replicas.byID[m.Group]; {
 	case rep == nil || !rep.state().Plan.Replicas.Has(m.To):

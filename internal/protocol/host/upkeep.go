@@ -11,13 +11,13 @@ import (
 )
 
 const (
-	// visitsPerTick copies are looked at in each tick, in turn.
+	// visitsPerTick replicas are looked at in each tick, in turn.
 	visitsPerTick = 16
 	auditEvery    = 250 * time.Millisecond
 )
 
-// upkeep visits the copies in turn, to be rid of what the node need not keep: logs, old versions, the
-// votes of coordinators that have died, and copies that have been removed.
+// upkeep visits the replicas in turn, to be rid of what the node need not keep: logs, old versions, the
+// prepare records of coordinators that have died, and replicas that have been removed.
 type upkeep struct {
 	host *Host
 	logs *logKeeper
@@ -49,7 +49,7 @@ func (u *upkeep) tick() {
 	}
 }
 
-// audit asks some peer where the group of one copy is, taking the copies in turn. A copy that has
+// audit asks some peer where the group of one replica is, taking the replicas in turn. A replica that has
 // missed the news of its removal is sent nothing more, and would otherwise stay for ever.
 func (u *upkeep) audit() {
 	n, replicas := &u.host.node, u.host.replicas.ordered
@@ -62,7 +62,7 @@ func (u *upkeep) audit() {
 	}
 }
 
-// forgetOrphans drops the votes of coordinators that gave up or have been removed, once every group
+// forgetOrphans drops the prepare records of coordinators that gave up or have been removed, once every group
 // has resolved them.
 func (u *upkeep) forgetOrphans(rep *localReplica) {
 	now := u.host.node.Clock.Now()

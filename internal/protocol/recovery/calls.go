@@ -62,7 +62,7 @@ func (r *run) muster() (*survey, error) {
 	return s, nil
 }
 
-// enlist takes in the answer to a muster. Another survivor's roster may be newer, and name more members.
+// enlist takes in the answer to a muster. Another survivor's membership may be newer, and name more members.
 func (r *run) enlist(call *Call) error {
 	switch {
 	case errors.Is(call.Err, ErrSilent):

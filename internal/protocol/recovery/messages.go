@@ -100,7 +100,7 @@ func (p *Part) Code(c *codec.Coder) {
 // A Report is what one node has.
 type Report struct {
 	Node       plan.NodeID
-	Ready      bool // it is past probation, and so may be changed
+	Ready      bool // it is past its rollback check, and so may be changed
 	Membership *membership.View
 	Reading    kv.Revision // no revision that the node has heard of is higher
 	Epoch      plan.Epoch  // nor any epoch
@@ -154,7 +154,7 @@ type Replica struct {
 	Plans              []plan.Plan      // the applied one, and then those that are not
 	InForce            int              // which of them is the last that is committed
 
-	// Revision is the group's floor as of the last entry that is known to be in its true log. Any write
+	// Revision is the group's closed revision as of the last entry that is known to be in its true log. Any write
 	// that the replica lacks has a higher revision.
 	Revision       kv.Revision
 	Closed         kv.Revision     // as of Applied, which is later once the replica has been exhausted

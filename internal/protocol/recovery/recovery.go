@@ -3,8 +3,8 @@
 // It is the one operation that may lose acknowledged writes, so only an operator starts it. Run talks to
 // every survivor directly, outside Raft and the system group, and takes these steps:
 //
-//  1. Fence. The lost nodes are removed in each survivor's roster, durably. Run then waits until their
-//     leases have run out, and until the transactions that had their votes have ended.
+//  1. Fence. The lost nodes are removed in each survivor's membership, durably. Run then waits until their
+//     leases have run out, and until the transactions that had their prepare records have ended.
 //  2. Seal. The survivors leave each group that cannot carry on, so that their logs stand still.
 //  3. Exhaust. The best replica applies all of its log.
 //  4. Force. That replica becomes the only voter of a group in a new era, with the outcomes of the
@@ -35,7 +35,7 @@ import (
 
 const (
 	// quiesce outlasts any lease that a survivor granted to a lost node, and any attempt at a transaction
-	// that had a lost node's vote. The groups that have kept their majority settle meanwhile.
+	// that had a lost node's prepare record. The groups that have kept their majority settle meanwhile.
 	quiesce = lease.MaxTerm + knobs.DefaultTimeout
 
 	// betweenSurveys is the pause while there is nothing to do but wait.
@@ -126,7 +126,7 @@ type run struct {
 	leaderless map[plan.GroupID]int // for how many surveys in a row
 }
 
-// Run recovers the cluster of which a survivor has the given roster. If it fails, the result has what
+// Run recovers the cluster of which a survivor has the given membership. If it fails, the result has what
 // was done so far, and running it again finishes the job.
 func Run(cluster Cluster, known *membership.View, options Options) (*Result, error) {
 	r := &run{Cluster: cluster, Options: options, Result: Result{Membership: known}, known: make(commits)}

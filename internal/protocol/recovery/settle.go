@@ -9,9 +9,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
 
-// A transaction across groups has committed exactly when every group has voted for it, and anyone who
+// A transaction across groups has committed exactly when every group has prepared it, and anyone who
 // meets one of its locks finishes it by that rule. The rule keeps working after a recovery, with one
-// exception: a group that has lost its vote would refuse a transaction that has committed elsewhere.
+// exception: a group that has lost its prepare record would refuse a transaction that has committed elsewhere.
 // So those outcomes are written into the new groups before they serve, and the rest is left to the rule.
 
 // A Fate is what becomes of a transaction across groups.
@@ -54,15 +54,15 @@ func (known commits) learn(s *survey) {
 	}
 }
 
-// A tally is the votes of the pieces on one transaction.
+// A tally is the prepare records of the pieces on one transaction.
 type tally struct {
 	PrepareRecord          // any that names all its keys
-	locked, done  keys.Set // the keys with such votes
+	locked, done  keys.Set // the keys with such prepare records
 	refused       bool     // a piece that has lost nothing has refused it
 	pending       bool     // such a piece still has it locked, so no group can have forgotten that it committed
 }
 
-// tallies goes through the votes that the pieces will have.
+// tallies goes through the prepare records that the pieces will have.
 func tallies(pieces []*piece, known commits) map[group.RequestID]*tally {
 	all := make(map[group.RequestID]*tally)
 	for id, record := range known {
@@ -100,7 +100,7 @@ func (t *tally) add(record PrepareRecord, own keys.Set, complete bool) {
 }
 
 // settle returns the transactions that the loss has caught, and the outcomes that each piece must be
-// given. Those that were sent after since cannot have had a vote from a lost node, and are left out.
+// given. Those that were sent after since cannot have had a prepare record from a lost node, and are left out.
 func settle(pieces []*piece, known commits, since kv.Revision) (caught []Transaction, owed map[*piece][]PrepareRecord) {
 	all, owed := tallies(pieces, known), make(map[*piece][]PrepareRecord)
 	for _, id := range slices.SortedFunc(maps.Keys(all), group.RequestID.Compare) {
@@ -132,8 +132,8 @@ func settle(pieces []*piece, known commits, since kv.Revision) (caught []Transac
 }
 
 // concede notes which pieces must be told that the transaction has committed, and returns the keys whose
-// part of it is lost. A piece with no vote has either lost it, or has applied the transaction and
-// forgotten it. Its floor tells which, since any later vote would have asked for a higher revision.
+// part of it is lost. A piece with no prepare record has either lost it, or has applied the transaction and
+// forgotten it. Its closed revision tells which, since any later prepare record would have asked for a higher revision.
 func (t *tally) concede(forced []*piece, owed map[*piece][]PrepareRecord) (lost keys.Set) {
 	for _, p := range forced {
 		unresolved := t.Everywhere.Within(p.span).Without(t.done)
@@ -150,7 +150,7 @@ func (t *tally) concede(forced []*piece, owed map[*piece][]PrepareRecord) (lost 
 	return keys.NewSet(lost...)
 }
 
-// mayBeForgotten reports whether some piece that has no vote on the transaction could have applied it.
+// mayBeForgotten reports whether some piece that has no prepare record on the transaction could have applied it.
 func (t *tally) mayBeForgotten(pieces []*piece) bool {
 	return slices.ContainsFunc(overlapping(pieces, t.Everywhere.Without(t.locked)), func(p *piece) bool {
 		return p.working || p.source != nil && (p.source.Closed >= t.Revision || len(p.source.Terms) > 0)

@@ -28,7 +28,7 @@ type decision struct {
 }
 
 // decide leaves the users' keys that no survivor has, unless they may come back empty. The system
-// group always may, since every survivor's roster has its records.
+// group always may, since every survivor's membership has its records.
 func decide(s *survey, allowEmpty bool) *decision {
 	d := &decision{survey: s, pieces: s.layOut()}
 	for _, p := range d.pieces {

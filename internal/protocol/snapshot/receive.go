@@ -22,7 +22,7 @@ type Snapshot struct {
 	Bytes        int64 // that have been stored so far
 }
 
-// An Installer makes room for snapshots among a node's copies.
+// An Installer makes room for snapshots among a node's replicas.
 type Installer interface {
 	// Wants reports whether the snapshot could be installed as things stand.
 	Wants(Snapshot) bool
@@ -30,7 +30,7 @@ type Installer interface {
 	Demand(plan.GroupID) float64
 	// Fits reports whether the disk has room for a snapshot of so many bytes, besides those promised to others.
 	Fits(s Snapshot, bytes, promised int64) bool
-	// Vacate takes the copies that a wanted snapshot replaces out of service, and returns what the
+	// Vacate takes the replicas that a wanted snapshot replaces out of service, and returns what the
 	// store must do besides taking its keys. It returns false if that must wait.
 	Vacate(Snapshot) (mvcc.Change, bool)
 	// Installed reports that the store has done so, durably.
@@ -237,7 +237,7 @@ func (r *Receiver) install(t *incoming) {
 	t.working = true
 	r.Go(func() { err = t.importer.Install(change) }, func() {
 		if err != nil {
-			r.Fail(err) // the copies that it replaces are out of service, and only a restart brings them back
+			r.Fail(err) // the replicas that it replaces are out of service, and only a restart brings them back
 			return
 		}
 		r.installer.Installed(t.Snapshot)

@@ -1,4 +1,4 @@
-// Package snapshot streams a group's stable state to a copy that cannot catch up from the log.
+// Package snapshot streams a group's stable state to a replica that cannot catch up from the log.
 //
 // A transfer is an Offer, and then chunks within a window of the receiver's receipts. It goes on, however
 // slowly, for as long as both ends answer each other. Chunks are sent again only when they are known to be lost.
@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	window = 32 // chunks; about 50 MB/s across an ocean
+	window = 32 // chunks; about 50 MB/s across a WAN
 	// A chunk is sent only when the lane has room, so snapshots take what other traffic leaves.
 	laneLimit = 512 << 10
 	// Over a thin link chunks take turns with entries, and are as small as this so as not to hold those up.
@@ -36,7 +36,7 @@ const (
 	stallTimeout = 4 * time.Second
 	// A transfer is stuck if none of its chunks has been stored for this long, though both ends answer.
 	stuckAfter = 15 * time.Second
-	// rest is the wait before the same copy is sent another, by when its answer to the last is in.
+	// rest is the wait before the same replica is sent another, by when its answer to the last is in.
 	rest = 200 * time.Millisecond
 	// busyRest is the wait for a receiver that is finishing other snapshots over a thin link first.
 	busyRest = 700 * time.Millisecond
@@ -208,8 +208,8 @@ func (s *Sender) Outrun(id plan.GroupID, to plan.NodeID) bool {
 	return s.setbacks[job{id, to}].at != 0
 }
 
-// Send offers a copy the state, which must be the one that the store holds now, with the history
-// from its Horizon on. The leader of that term must have the state's last entry in its log.
+// Send offers a replica the state, which must be the one that the store holds now, with the history
+// from its GCThreshold on. The leader of that term must have the state's last entry in its log.
 // bytes is about how large it all is.
 func (s *Sender) Send(need Need, leader plan.NodeID, term uint64, state *group.State, bytes int64) {
 	s.last++

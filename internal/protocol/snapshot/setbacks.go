@@ -10,7 +10,7 @@ import (
 // setbackLasts is how long a setback is remembered. After that the link may have more to spare.
 const setbackLasts = 10 * time.Second
 
-// setbacks has the last snapshot of each errand, if it has only just been abandoned or sent in full.
+// setbacks has the last snapshot of each delegated snapshot, if it has only just been abandoned or sent in full.
 type setbacks map[job]setback
 
 type setback struct {
