@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -21,7 +22,6 @@ const (
 
 // These are the values of package loop.
 const (
-	maxWaitingRequests   = 8192
 	requestsPerIteration = 256
 )
 
@@ -80,7 +80,7 @@ func (p *process) submit(t *kv.Txn, waited time.Duration, done func(kv.Result, e
 		p.input(func() { p.host.SubmitLate(nil, t, waited, done) })
 		return
 	}
-	if len(p.cpu.requests) >= maxWaitingRequests {
+	if len(p.cpu.requests) >= admission.MaxLoopQueue {
 		done(kv.Result{}, kv.ErrOverloaded)
 		return
 	}

@@ -27,8 +27,8 @@ var folders = []struct {
 	{"protocol", [][]string{
 		{"event"},
 		{"effect"},
-		{"admission", "control/model", "directory", "group", "knobs"},
-		{"checksum", "control/observe"},
+		{"control/model", "directory", "group", "knobs"},
+		{"admission", "checksum", "control/observe"},
 		// The parts of the controller whose state travels in messages come below those.
 		{"control/capacity", "control/cut", "control/decide", "control/gauge", "raftlog"},
 		{"rebalance/place", "rebalance/reserve"},
@@ -40,7 +40,7 @@ var folders = []struct {
 	}},
 	{"network", [][]string{{"certs", "fec", "socket"}, {"transport"}}},
 	{"server", [][]string{
-		{"hugepages", "memory", "throttle"},
+		{"hugepages", "memory"},
 		{"dashboard", "etcdapi", "loop"},
 		{"census"},
 		{"overview", "registry"},

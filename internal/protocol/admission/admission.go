@@ -1,7 +1,42 @@
-// Package admission keeps an overloaded node from making its own overload worse.
+// Package admission makes every decision to refuse a request, or hold it back, because of overload.
 //
-// Two things turn a slow node into a stuck one: taking on work faster than it is finished, and
-// doing again whatever is late. A Governor rations both.
+// Callers pass facts and obey the answer. Each refusal is counted under its [Reason], and the counts are reported
+// for the log and the metrics once a second. A refused request has had no effect, so it may safely be sent again.
+// Requests for the cluster's own records are exempt from most rules, or an operator could not mend an overload.
+//
+// These are the rules, in the order in which a request meets them:
+//
+//	where        rule                  refuses or holds a request when                          reason
+//	gRPC server  Throttle              many requests are already being refused further in       Throttled
+//	             (bounded semaphore)   MaxReceivedWeight of large requests is in memory         RequestMemory
+//	             (bounded queue)       no memory for a large answer comes free in time          AnswerMemory
+//	event loop   (bounded channel)     MaxLoopQueue requests wait for the loop                  LoopQueue
+//	             Controller.Start      the node is overloaded, and it has waited too long       Late
+//	coordinator  Gate.OpenTxns         too many transactions, or bytes of them, are open        OpenTxns
+//	             Gate.Wide             it spans many groups, and so do others that are running  WideTxns
+//	outbox       Gate.Window           a thin link has all the requests that it can carry       ThinLink
+//	replica's    Queue.Push            too many requests wait to be started                     NodeQueue
+//	node         Queue.Pop             the node is overloaded, and it has waited too long       Late
+//	handler      Gate.ReplicaQueue     too many requests wait at the replica                    ReplicaQueue
+//	             Gate.Forward          the lane to the next replica is full                     LaneFull
+//	a read       Gate.ScanQueue        too many scans wait for a worker                         ScanQueue
+//	             Gate.ColdQueue        too many reads wait for the disk                         ColdQueue
+//	a write, at  Gate.DiskFull         it adds data, and a replica's disk is nearly full        DiskFull
+//	the leader   Gate.LogBacklog       too much is proposed and not yet applied                 LogBacklog
+//	             Gate.LinkBacklog      entries are queueing for the leader's link               LinkBacklog
+//	             Gate.Import           it adds many keys, and a replica's link cannot follow    Import
+//	             Gate.Bulk             it is large, and a replica lags                          Bulk
+//	             Gate.LockQueue        the queue for its locks is long and slow                 LockQueue
+//	             Gate.CostlyQueue      its comparisons scan, and many such writes are waiting   Costly
+//	             Gate.CostlyInFlight   its comparisons scan, and one such write is in the log   Costly
+//	coordinator  Gate.Contended        it has lost its locks to others for too long             Contention
+//	anywhere     Gate.MayRetry         it is late, and too many others have been sent again     (only held)
+//
+// The three bounds in parentheses are enforced by blocking primitives, which a pure package cannot hold. Their limits
+// and reasons are here, and the server reports their refusals through [Controller.Add].
+//
+// A node has one [Controller], which measures its load and keeps its budgets and counts. Each handler asks through a
+// [Gate] of its own, which only reads the controller, so handlers share no mutable state.
 package admission
 
 import (
@@ -9,136 +44,159 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 )
 
 const (
-	// A node is overloaded when its loop is this busy, and a quarter of its work starts this late. Either alone
-	// is harmless: a busy loop only makes larger batches, and lateness may be the network's.
+	// A node is overloaded when its loop is saturated and a quarter of its new work starts more than tooLate late.
+	// Either alone is harmless: a busy loop only makes larger batches, and lateness may be the network's fault.
 	saturated = 0.9
 	tooLate   = 300 * time.Millisecond
-	// It may stay so for this many reports before any work is refused, which is enough to clear the
-	// burst that follows an election. It then refuses late work until there has been none for a while.
-	grace, relentAfter = 10, 10
+	// An overload must last for graceReports load reports before anything is refused, which is long enough to clear
+	// the burst that follows an election. Refusals then go on until none has been needed for calmReports.
+	graceReports, calmReports = 10, 10
 
-	// A loop that is this busy gathers proposals, for the longer the busier it is.
-	gatherFrom, longestGather = 0.15, 4 * time.Millisecond
+	// Leaders start to batch proposals once the loop is batchFrom busy, for up to maxBatchDelay.
+	batchFrom, maxBatchDelay = 0.15, 4 * time.Millisecond
 
-	// A request that is merely late is far more often queued than lost. The burst covers what one
-	// broken connection can lose.
-	retryBurst, retriesPerSecond = 2048, 500
-	// A large request counts as one more for each so many bytes. It is likely to be what fills the link.
-	retryBytes = 8 << 10
-
-	// Looking through a queue for what is overdue takes about a twentieth of this for each item.
-	sweepCost = 10 * time.Microsecond
-	// A saturated node has many long queues, whose searches add up just when it has no time for them.
-	// It makes them so many times rarer, as long as that leaves no longer a pause than this.
-	saturatedSweeps, saturatedPause = 8, 150 * time.Millisecond
+	// reportInterval is the least time between two reports of refusals.
+	reportInterval = time.Second
 )
 
-// A Controller belongs to one node's loop.
+// Load is what a replica may ask about how busy its node is.
+type Load interface {
+	// Saturated reports whether the node's loop has next to no idle time.
+	Saturated() bool
+	// Gather returns how long a leader should let proposals gather before it sends them.
+	Gather() time.Duration
+}
+
+// A Controller knows how loaded one node is, what is left of its budgets, and what it has refused.
 type Controller struct {
 	clock *clock.Clock
+	knobs *knobs.Knobs
 
-	busy             float64 // the share of time that the loop is, smoothed
-	begun, begunLate int     // pieces of new work, since the last report
-	badReports       int     // in a row
-	refusingFor      int     // more reports
+	busy                 float64 // the share of time for which the loop works, smoothed
+	started, startedLate int     // new requests since the last load report
+	badReports           int     // consecutive load reports that showed overload
+	refusingFor          int     // load reports until it stops refusing
 
-	retries    float64
-	refilledAt clock.Instant
+	retries, bulk budget
 
-	outrunUntil clock.Instant // when the bulk writes so far would be done at their ration
+	gate       Gate // for callers that belong to the node, and not to a replica
+	unreported Counts
+	reportAt   clock.Instant
 }
 
-// New returns the governor of an idle node.
-func New(c *clock.Clock) *Controller { return &Controller{clock: c} }
+// New returns the controller of an idle node.
+func New(c *clock.Clock, k *knobs.Knobs) *Controller {
+	controller := &Controller{clock: c, knobs: k}
+	controller.gate = NewGate(controller)
+	return controller
+}
 
-// Began notes how much later than its distance explains a piece of new work has been begun.
-func (g *Controller) Began(late time.Duration) {
-	g.begun++
+// Worked takes in a load report: the share of the last tenth of a second for which the loop was busy.
+func (c *Controller) Worked(share float64) {
+	c.busy += (share - c.busy) / 4
+	if share >= saturated && 4*c.startedLate > c.started {
+		c.badReports++
+	} else {
+		c.badReports = 0
+	}
+	c.started, c.startedLate = 0, 0
+	c.refusingFor = max(c.refusingFor-1, 0)
+	if c.badReports > graceReports {
+		c.refusingFor = calmReports
+	}
+}
+
+// Overloaded reports whether the node refuses new work that is late.
+func (c *Controller) Overloaded() bool { return c.refusingFor > 0 }
+
+// Saturated implements Load.
+func (c *Controller) Saturated() bool { return c.busy > saturated }
+
+// Gather implements Load. A message about one entry costs every replica nearly as much as one about ten, and a busy
+// node loses more time in its queues than the delay costs.
+func (c *Controller) Gather() time.Duration {
+	share := max(c.busy-batchFrom, 0) / (1 - batchFrom)
+	return time.Duration(math.Sqrt(share) * float64(maxBatchDelay)).Round(time.Millisecond)
+}
+
+// Start decides on a client's request that has waited so long for the loop. An exempt one is always admitted. That
+// takes some work to find out, so exempt is called only if the request would otherwise be refused.
+func (c *Controller) Start(waited time.Duration, exempt func() bool) Verdict {
+	if c.isStale(waited) && !exempt() {
+		return c.refuseLate()
+	}
+	c.noteStart(waited)
+	return Admit
+}
+
+// isStale reports whether new work that is so late should be refused. Refusing by lateness, and not at random, holds
+// the queue at one length and never leaves the node idle.
+func (c *Controller) isStale(late time.Duration) bool { return c.Overloaded() && late > tooLate }
+
+// refuseLate keeps a node that is still busy refusing. The work that it does start is now punctual, so the load
+// reports alone would make the overload seem to be over.
+func (c *Controller) refuseLate() Verdict {
+	if c.busy > saturated/2 {
+		c.refusingFor = calmReports
+	}
+	return c.gate.refuse(Late)
+}
+
+func (c *Controller) noteStart(late time.Duration) {
+	c.started++
 	if late > tooLate {
-		g.begunLate++
+		c.startedLate++
 	}
 }
 
-// Worked takes in the share of the last tenth of a second for which the loop was busy.
-func (g *Controller) Worked(share float64) {
-	g.busy += (share - g.busy) / 4
-	late := 4*g.begunLate > g.begun
-	g.begun, g.begunLate = 0, 0
-	g.refusingFor = max(g.refusingFor-1, 0)
-	g.badReports++
-	if share < saturated || !late {
-		g.badReports = 0
+// Gate returns the gate of the callers that belong to the node itself.
+func (c *Controller) Gate() *Gate { return &c.gate }
+
+// Collect takes over the refusals that a gate has counted and the budget that it has spent.
+func (c *Controller) Collect(g *Gate) {
+	if !g.used {
+		return
 	}
-	if g.badReports > grace {
-		g.refusingFor = relentAfter
+	c.Add(&g.refused)
+	c.retries.spend(c.clock.Now(), g.retries)
+	c.bulk.spend(c.clock.Now(), g.bulk)
+	*g = NewGate(c)
+}
+
+// Add counts refusals that were made outside the loop.
+func (c *Controller) Add(refused *Counts) {
+	for reason, n := range refused {
+		c.unreported[reason] += n
 	}
 }
 
-// Refuses reports whether a piece of new work that is so late should be turned away. Refusing by
-// lateness, and not by lot, holds the queue at one length and never leaves the node idle.
-func (g *Controller) Refuses(late time.Duration) bool { return g.refusingFor > 0 && late > tooLate }
-
-// Refused notes that work has been turned away. A node that is still busy then goes on refusing.
-func (g *Controller) Refused() {
-	if g.busy > saturated/2 {
-		g.refusingFor = relentAfter
+// Report returns an event for each reason for which requests have been refused since the last report, unless that
+// was only just now. The first refusals of an overload are reported at once.
+func (c *Controller) Report() (events []event.Event) {
+	c.Collect(&c.gate)
+	if c.clock.Now() < c.reportAt {
+		return nil
 	}
+	for reason := range Reasons {
+		if n := c.unreported[reason]; n > 0 {
+			events = append(events, event.Event{Kind: event.Overload, Reason: reason.String(), Count: n})
+			c.unreported[reason], c.reportAt = 0, c.clock.Now().Add(reportInterval)
+		}
+	}
+	return events
 }
 
-// Overloaded reports whether the node has lately had to refuse work.
-func (g *Controller) Overloaded() bool { return g.refusingFor > 0 }
+// A budget is a token bucket, kept as the instant at which all that has been spent will have been earned back. Costs
+// are therefore times: one over the rate, for each unit.
+type budget struct{ repaidAt clock.Instant }
 
-// Saturated reports whether the node's loop has next to no idle time.
-func (g *Controller) Saturated() bool { return g.busy > saturated }
+func (b budget) debt(now clock.Instant) time.Duration { return max(b.repaidAt.Sub(now), 0) }
 
-// Gather returns how long a leader should let proposals gather. A message about one entry costs
-// every copy nearly as much as one about ten, and a busy node loses more than that in its queues.
-func (g *Controller) Gather() time.Duration {
-	share := max(g.busy-gatherFrom, 0) / (1 - gatherFrom)
-	return time.Duration(math.Sqrt(share) * float64(longestGather)).Round(time.Millisecond)
-}
-
-// MayOutrun reports whether so many bytes of bulk writes may go ahead of a copy that lags. The ration
-// is the node's, since it is the node's link that they fill.
-func (g *Controller) MayOutrun(bytes int) bool {
-	const bytesPerSecond, burst = 8 << 20, 250 * time.Millisecond
-	now := g.clock.Now()
-	if g.outrunUntil.Sub(now) > burst {
-		return false
-	}
-	g.outrunUntil = max(g.outrunUntil, now).Add(time.Duration(bytes) * time.Second / bytesPerSecond)
-	return true
-}
-
-// MayRetry reports whether a request of some size may be sent again for no better reason than that
-// it is late.
-func (g *Controller) MayRetry(bytes int) bool {
-	g.retries = min(g.retries+g.clock.Since(g.refilledAt).Seconds()*retriesPerSecond, retryBurst)
-	g.refilledAt = g.clock.Now()
-	if g.retries < 1 {
-		return false
-	}
-	g.retries -= float64(1 + bytes/retryBytes)
-	return true
-}
-
-// A Sweep spaces out the searches of one queue for what is overdue, so that they never take more
-// than a small share of the loop however long the queue is. The zero value is due.
-type Sweep struct{ at clock.Instant }
-
-// Due reports whether a queue of that length should be searched now.
-func (s *Sweep) Due(g *Controller, length int) bool {
-	now := g.clock.Now()
-	if now < s.at {
-		return false
-	}
-	pause := time.Duration(length) * sweepCost
-	if g.Saturated() {
-		pause = max(pause, min(saturatedSweeps*pause, saturatedPause))
-	}
-	s.at = now.Add(pause)
-	return true
+func (b *budget) spend(now clock.Instant, cost time.Duration) {
+	b.repaidAt = now.Add(b.debt(now) + cost)
 }

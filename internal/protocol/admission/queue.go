@@ -6,61 +6,71 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 )
 
-const servedPerIteration = 128 // a few milliseconds of work
+const startsPerIteration = 128 // a few milliseconds of work
 
-// A Queue is new work in order of arrival, of which only so much is served in one turn. The zero
-// value is empty.
+// A Queue holds the requests that would start new work at a node's replicas, in order of arrival, and lets only so
+// many start in one iteration. All other messages are handled as they arrive, so a node finishes what it has begun
+// before it begins more: under overload this is the one queue that grows, and heartbeats and entries stay on time.
+//
+// The zero value is empty.
 type Queue[T any] struct {
-	waiting []waiter[T] // from head on
+	waiting []waiter[T] // from head on; bounded by Knobs.MaxAdmissionQueue
 	head    int
-	served  int // in this turn
+	started int // in this iteration
 }
 
 type waiter[T any] struct {
-	work T
-	due  clock.Instant
+	request T
+	due     clock.Instant
+	prepare bool
 }
 
-// Join adds work that was due at some instant, and reports whether there was room in a line of at most longest.
-func (l *Queue[T]) Join(work T, due clock.Instant, longest int) bool {
-	if l.Len() >= longest {
-		return false
+// Len returns how many requests are waiting.
+func (q *Queue[T]) Len() int { return len(q.waiting) - q.head }
+
+// Push holds or refuses a request that has arrived so much later than its distance explains. prepare says that it is
+// one group's part of a transaction across several.
+func (q *Queue[T]) Push(c *Controller, request T, late time.Duration, prepare bool) Verdict {
+	if q.Len() >= c.knobs.MaxAdmissionQueue {
+		return c.gate.refuse(NodeQueue)
 	}
-	l.waiting = append(l.waiting, waiter[T]{work, due})
-	return true
+	q.waiting = append(q.waiting, waiter[T]{request, c.clock.Now().Add(-late), prepare})
+	return Hold
 }
 
-// Len returns how much is waiting.
-func (l *Queue[T]) Len() int { return len(l.waiting) - l.head }
-
-// Head returns the work that is next, if there is any, and how late it is.
-func (l *Queue[T]) Head(now clock.Instant) (work T, late time.Duration, ok bool) {
-	if l.Len() == 0 {
-		return work, 0, false
+// Pop removes the oldest request, which is to be started or refused. It returns Hold, and no request, if the queue is
+// empty or this iteration has started enough.
+func (q *Queue[T]) Pop(c *Controller) (request T, verdict Verdict) {
+	if q.Len() == 0 {
+		return request, Hold
 	}
-	return l.waiting[l.head].work, now.Sub(l.waiting[l.head].due), true
-}
-
-// Serve removes the head if this turn has room for it, and reports whether it had.
-func (l *Queue[T]) Serve() bool {
-	if l.served == servedPerIteration {
-		return false
+	next := &q.waiting[q.head]
+	late := c.clock.Since(next.due)
+	judged := late
+	if next.prepare {
+		judged /= 2 // refusing it would waste the other groups' work too
 	}
-	l.served++
-	l.Drop()
-	return true
-}
-
-// Drop removes the head, at no cost to the turn.
-func (l *Queue[T]) Drop() {
-	l.waiting[l.head] = waiter[T]{}
-	l.head++
-	if l.head >= l.Len() {
-		kept := copy(l.waiting, l.waiting[l.head:])
-		clear(l.waiting[kept:])
-		l.waiting, l.head = l.waiting[:kept], 0
+	switch {
+	case c.isStale(judged):
+		return q.removeHead(), c.refuseLate()
+	case q.started == startsPerIteration:
+		return request, Hold
 	}
+	q.started++
+	c.noteStart(late)
+	return q.removeHead(), Admit
 }
 
-// EndIteration makes room for the next turn's work.
-func (l *Queue[T]) EndIteration() { l.served = 0 }
+func (q *Queue[T]) removeHead() T {
+	request := q.waiting[q.head].request
+	q.waiting[q.head] = waiter[T]{}
+	if q.head++; q.head >= q.Len() {
+		kept := copy(q.waiting, q.waiting[q.head:])
+		clear(q.waiting[kept:])
+		q.waiting, q.head = q.waiting[:kept], 0
+	}
+	return request
+}
+
+// EndIteration makes room for the next iteration's requests.
+func (q *Queue[T]) EndIteration() { q.started = 0 }

@@ -4,50 +4,44 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// admissionQueues is the calls that start new work, waiting for the node to have time. Everything else is
-// dealt with as it arrives, so a node finishes what it has begun before it begins more: under
-// overload the one queue that grows is this one, and heartbeats and entries stay on time.
-//
-// Reads and writes wait apart, so that a flood of either leaves the other its share.
+// admissionQueues holds the requests that start new work until the node has time for them. Reads and writes wait
+// apart, so that a flood of either leaves the other its share.
 type admissionQueues struct {
 	reads, writes admission.Queue[*serve.Request]
 }
 
-// admit passes on a call that has just arrived, that much later than its distance explains.
+// admit passes on a request that has just arrived, so much later than its distance explains.
 func (h *Host) admit(req *serve.Request, late time.Duration) {
-	line := &h.admission.reads
-	if _, writes := req.Message.Body.(*wire.Propose); writes {
-		line = &h.admission.writes
-	}
-	switch {
-	case !req.OpensWork():
+	if !req.OpensWork() {
 		h.dispatchNew(req)
-	case line.Join(req, h.node.Clock.Now().Add(-late), h.node.Knobs.MaxAdmissionQueue):
-		h.advance(line)
-	default:
+		return
+	}
+	queue, prepare := &h.admission.reads, false
+	if write, ok := req.Message.Body.(*wire.Propose); ok {
+		queue = &h.admission.writes
+		_, prepare = write.Request.(*group.Prepare)
+	}
+	if queue.Push(h.node.Admission, req, late, prepare) == admission.Refuse {
 		h.reject(req)
+	} else {
+		h.advance(queue)
 	}
 }
 
-// advance hands on as many waiting calls as this turn has room for, and refuses those that are stale.
-func (h *Host) advance(line *admission.Queue[*serve.Request]) {
+// advance starts or refuses the waiting requests, for as long as the queue gives out any.
+func (h *Host) advance(queue *admission.Queue[*serve.Request]) {
 	for {
-		req, late, ok := line.Head(h.node.Clock.Now())
-		switch {
-		case !ok:
-			return
-		case h.node.Admission.Refuses(late / req.Stake()):
-			h.node.Admission.Refused()
-			line.Drop()
-			h.reject(req)
-		case line.Serve():
-			h.node.Admission.Began(late)
+		switch req, verdict := queue.Pop(h.node.Admission); verdict {
+		case admission.Admit:
 			h.dispatchNew(req)
-		default:
+		case admission.Refuse:
+			h.reject(req)
+		case admission.Hold:
 			return
 		}
 	}
@@ -57,9 +51,12 @@ func (h *Host) reject(req *serve.Request) {
 	h.node.Out.Reply(req.From, req.Message.ID, wire.Reply{Disposition: wire.Busy})
 }
 
-// endTurn reports whether any call is still waiting.
-func (i *admissionQueues) endTurn() bool {
-	i.reads.EndIteration()
-	i.writes.EndIteration()
-	return i.reads.Len()+i.writes.Len() > 0
+// endTurn reports whether any request is still waiting.
+func (q *admissionQueues) endTurn() bool {
+	q.reads.EndIteration()
+	q.writes.EndIteration()
+	return q.reads.Len()+q.writes.Len() > 0
 }
+
+// CountRefusals adds the requests that the server has refused before they reached the host.
+func (h *Host) CountRefusals(refused *admission.Counts) { h.node.Admission.Add(refused) }

@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 )
 
@@ -28,12 +29,11 @@ func (h *Host) Submit(caller route.Caller, t *kv.Txn, done func(kv.Result, error
 
 // SubmitLate is Submit for a transaction that has had to wait for an iteration.
 func (h *Host) SubmitLate(caller route.Caller, t *kv.Txn, waited time.Duration, done func(kv.Result, error)) {
-	if h.node.Admission.Refuses(waited) && !t.Footprint().All.Touches(keys.System) {
-		h.node.Admission.Refused()
+	exempt := func() bool { return t.Footprint().All.Touches(keys.System) }
+	if h.node.Admission.Start(waited, exempt) == admission.Refuse {
 		done(kv.Result{}, kv.ErrOverloaded)
 		return
 	}
-	h.node.Admission.Began(waited)
 	h.Submit(caller, t, done)
 }
 

@@ -178,7 +178,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	h.events = event.NewRecorder(config.Logger)
 	n := &h.node
 	n.Clock.Advance(now, wall)
-	n.Admission = admission.New(n.Clock)
+	n.Admission = admission.New(n.Clock, n.Knobs)
 	h.network = meteredNetwork{Network: config.Env, clock: n.Clock}
 	var err error
 	if h.heartbeater, err = newHeartbeater(n, &h.network); err != nil {
@@ -198,6 +198,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	})
 	h.coordinator = txn.New(txn.Config{
 		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Router: h.router, Rand: n.Rand, Knobs: n.Knobs,
+		Gate: n.Admission.Gate(),
 	})
 	transfers := snapshot.Config{Clock: n.Clock, Out: n.Out, Store: h.store, Go: h.background, Fail: h.fail}
 	transfers.Logger, transfers.Knobs = n.Logger, n.Knobs
@@ -436,6 +437,7 @@ func (h *Host) tick() {
 	}
 	h.heartbeater.mindLinks()
 	h.checkDisk()
+	h.record(h.node.Admission.Report()...)
 	for _, id := range h.node.Peers.Changes() {
 		h.replicas.wakeSharedWith(id)
 		if id != h.node.Self {

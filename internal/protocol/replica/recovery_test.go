@@ -102,7 +102,7 @@ func (l *lone) receive(r *Replica, from plan.NodeID, m *wire.Raft) {
 
 // elect has the replica win the term after the first leader's.
 func (l *lone) elect(r *Replica) {
-	l.Admission, l.LinkFull = admission.New(l.Clock), func(plan.NodeID) bool { return false }
+	l.Admission, l.LinkFull = admission.New(l.Clock, l.Knobs), func(plan.NodeID) bool { return false }
 	l.ThinUplink = l.LinkFull
 	l.Distance = func(_, _ plan.NodeID) time.Duration { return 0 }
 	l.Peers.SetMembership(&membership.View{Members: []membership.Member{{ID: 1}, {ID: 2}, {ID: 3}}})

@@ -1,12 +1,12 @@
 package txn
 
 import (
-	"cmp"
 	"errors"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -86,14 +86,21 @@ func (c *Coordinator) prepare(op *operation) {
 		case err != nil:
 			c.undecided(op, id, doubtful(job, err))
 		default:
-			c.decided(op, id, records.Outcome, cmp.Or(records.reason.Err(), c.overdue(op)))
+			c.decided(op, id, records.Outcome, c.whyNotRetry(op, records))
 		}
 	})
 }
 
-// overdue returns ErrOverloaded for a transaction that has waited too long to be worth another attempt.
-func (c *Coordinator) overdue(op *operation) error {
-	if len(op.footprint.Writes) > 0 && op.size < bulkBytes && c.Clock.Since(op.began) > group.Overdue {
+// whyNotRetry returns the error for an attempt that was refused and is not worth another, and otherwise nil.
+func (c *Coordinator) whyNotRetry(op *operation, records tally) error {
+	if records.Status == group.Done || records.Status == group.Refuted {
+		return nil
+	}
+	if err := records.reason.Err(); err != nil {
+		return err
+	}
+	limited := len(op.footprint.Writes) > 0 && op.size < bulkBytes
+	if limited && c.Gate.Contended(group.Overdue-c.Clock.Since(op.began)) == admission.Refuse {
 		return kv.ErrOverloaded
 	}
 	return nil

@@ -18,16 +18,12 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
-)
-
-const (
-	// This leaves room for a busy node to ride out a two-second stall without turning anyone away.
-	maxOpenBytes = 256 << 20
 )
 
 // Config is what a coordinator needs of its node.
@@ -39,6 +35,7 @@ type Config struct {
 	Router *route.Router
 	Rand   *rand.Rand
 	Knobs  *knobs.Knobs
+	Gate   *admission.Gate
 }
 
 // A Coordinator is used from one goroutine.
@@ -132,7 +129,7 @@ func (c *Coordinator) admit(txn *kv.Txn, origin plan.NodeID, done func(kv.Result
 		done(kv.Result{}, kv.ErrUnavailable)
 		return nil
 	case exempt:
-	case c.open >= c.Knobs.MaxOpen || c.openBytes >= maxOpenBytes:
+	case c.Gate.OpenTxns(c.open, c.openBytes) == admission.Refuse:
 		done(kv.Result{}, kv.ErrOverloaded)
 		return nil
 	}
@@ -186,7 +183,7 @@ func (c *Coordinator) retry(op *operation, attempt func(*operation)) {
 	op.attempts++
 	c.setHeld(op, op.given)
 	switch {
-	case c.Clock.Now() > op.deadline:
+	case c.Gate.Contended(op.deadline.Sub(c.Clock.Now())) == admission.Refuse:
 		c.fail(op, kv.ErrOverloaded)
 	case op.attempts <= 2:
 		attempt(op)

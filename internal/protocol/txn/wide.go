@@ -7,19 +7,15 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 )
 
-// A request over thousands of groups is a few bytes at the door, and thousands of messages in the queues that
-// all clients share. So wide requests are admitted by the groups that they span, one part for each, in order of arrival,
-// and those that do not fit wait before they take any lock. Narrow requests never wait here.
+// This file keeps the queue of wide requests, and counts the groups that those running span, for package admission
+// to decide on. A wide request waits before it takes any lock, and narrow requests never wait here.
 
-const (
-	// maxWideWaiting bounds the wide requests that wait. Any more are refused.
-	maxWideWaiting = 1024
-	// While some node is suspected, a request that takes longer than this may be waiting for a group that
-	// is down. It stops counting, so that it does not keep out the wide requests whose groups are up.
-	permitLifetime = 2 * time.Second
-)
+// While some node is suspected, a request that takes longer than permitLifetime may be waiting for a group that
+// is down. It stops counting, so that it does not keep out the wide requests whose groups are up.
+const permitLifetime = 2 * time.Second
 
 // A permit is one wide request's share of Knobs.MaxWideParts. Narrow requests have a nil one.
 type permit struct {
@@ -51,52 +47,54 @@ type wideWaiter struct {
 // admitWidth reports whether an operation over so many groups may begin now. If not, it has failed or been
 // queued, and in the latter case it either fails later or is passed to resume.
 func (c *Coordinator) admitWidth(op *operation, parts int, resume func(*operation)) bool {
-	switch {
-	case parts < c.Knobs.WideFrom || op.permit != nil:
+	if !c.Gate.IsWide(parts) || op.permit != nil {
 		return true
-	case len(c.wideWaiting) == 0 && c.grant(op, parts):
+	}
+	switch c.Gate.Wide(parts, c.permittedParts(), len(c.wideWaiting)) {
+	case admission.Admit:
+		c.grant(op, parts)
 		return true
-	case len(c.wideWaiting) >= maxWideWaiting:
-		c.fail(op, kv.ErrTooManyWide)
-	default:
+	case admission.Hold:
 		c.wideWaiting = append(c.wideWaiting, wideWaiter{op, parts, resume})
+	case admission.Refuse:
+		c.fail(op, kv.ErrTooManyWide)
 	}
 	return false
 }
 
-// grant gives an operation a permit if there is room. One that is wider than all the room runs alone.
-func (c *Coordinator) grant(op *operation, parts int) bool {
-	now, used := c.Clock.Now(), 0
+// permittedParts drops the permits that no longer count, and returns the sum of the others.
+func (c *Coordinator) permittedParts() (parts int) {
 	c.permits = slices.DeleteFunc(c.permits, func(p *permit) bool {
-		return p.holders == 0 || (now >= p.expires && c.Peers.AnySuspected())
+		return p.holders == 0 || (c.Clock.Now() >= p.expires && c.Peers.AnySuspected())
 	})
 	for _, p := range c.permits {
-		used += p.parts
+		parts += p.parts
 	}
-	if used > 0 && used+parts > c.Knobs.MaxWideParts {
-		return false
-	}
-	op.permit = &permit{parts: parts, holders: 1, expires: now.Add(permitLifetime)}
-	c.permits = append(c.permits, op.permit)
-	return true
+	return parts
 }
 
-// admitWaiting resumes the wide operations for which there is room, and refuses those that have used half
-// their time. They might not finish in the rest, and a write's outcome would then be unknown.
+func (c *Coordinator) grant(op *operation, parts int) {
+	op.permit = &permit{parts: parts, holders: 1, expires: c.Clock.Now().Add(permitLifetime)}
+	c.permits = append(c.permits, op.permit)
+}
+
+// admitWaiting resumes or fails the waiting operations in order, until one must go on waiting.
 func (c *Coordinator) admitWaiting() {
 	for len(c.wideWaiting) > 0 {
 		next := c.wideWaiting[0]
-		op := next.op
-		late := c.Clock.Now().Add(c.Knobs.Timeout/2) > op.deadline
-		refused := late || (op.caller != nil && op.caller.Err() != nil)
-		if !refused && !c.grant(op, next.parts) {
+		op, verdict := next.op, admission.Refuse
+		if op.caller == nil || op.caller.Err() == nil {
+			verdict = c.Gate.WideWaiter(next.parts, c.permittedParts(), op.deadline.Sub(c.Clock.Now()))
+		}
+		if verdict == admission.Hold {
 			return
 		}
 		c.wideWaiting = slices.Delete(c.wideWaiting, 0, 1)
-		if refused {
+		if verdict == admission.Refuse {
 			c.fail(op, kv.ErrTooManyWide)
 			continue
 		}
+		c.grant(op, next.parts)
 		op.age, op.began = c.nextAge(), c.Clock.Now() // or it might be overdue before it had begun
 		next.resume(op)
 	}

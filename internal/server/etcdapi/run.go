@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 )
 
@@ -35,6 +36,7 @@ func (s *service) run(ctx context.Context, q query) (result kv.Result, hold *mem
 		last := room >= s.opts.Memory.Largest()
 		room = min(room, s.opts.Memory.Largest())
 		if hold, err = s.opts.Memory.Reserve(ctx, room); errors.Is(err, memory.ErrFull) {
+			s.opts.count(admission.AnswerMemory)
 			err = kv.ErrOverloaded
 		}
 		if err == nil {

@@ -20,6 +20,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/server/memory"
 )
 
@@ -59,6 +60,20 @@ type Options struct {
 	// Memory is the budget for answers, or nil for one of DefaultAnswerBytes. To tell connections apart, it
 	// needs the server to serve its Listener.
 	Memory *memory.Budget
+	// Refused, if not nil, is told of each request that the server itself refuses for overload.
+	Refused func(admission.Reason)
+}
+
+func (o Options) count(reason admission.Reason) {
+	if o.Refused != nil {
+		o.Refused(reason)
+	}
+}
+
+// refuse counts a refusal for overload, and returns the client's error.
+func (o Options) refuse(reason admission.Reason) error {
+	o.count(reason)
+	return rpctypes.ErrGRPCRequestTooManyRequests
 }
 
 func (o Options) maxRequestBytes() int { return cmp.Or(o.MaxRequestBytes, DefaultMaxRequestBytes) }
@@ -69,9 +84,9 @@ func NewServer(backend Backend, opts Options, extra ...grpc.ServerOption) *grpc.
 	if opts.Memory == nil {
 		opts.Memory = memory.NewBudget(DefaultAnswerBytes)
 	}
-	d := &door{Backend: backend}
-	server := grpc.NewServer(append(append(settings(opts), grpc.InTapHandle(d.admit)), extra...)...)
-	register(server, service{backend: d, opts: opts})
+	throttled := &throttledBackend{Backend: backend, refuse: opts.refuse}
+	server := grpc.NewServer(append(append(settings(opts), grpc.InTapHandle(throttled.admit)), extra...)...)
+	register(server, service{backend: throttled, opts: opts})
 	return server
 }
 
@@ -101,7 +116,8 @@ func settings(opts Options) []grpc.ServerOption {
 }
 
 func register(server *grpc.Server, s service) {
-	admitting := memory.Admitting(pb.KV_ServiceDesc, weigh, rpctypes.ErrGRPCRequestTooManyRequests)
+	refuse := func() error { return s.opts.refuse(admission.RequestMemory) }
+	admitting := memory.Admitting(pb.KV_ServiceDesc, weigh, refuse)
 	server.RegisterService(admitting, &kvService{service: s})
 	server.RegisterService(only(pb.Maintenance_ServiceDesc, noMaintenance, "Status", "Alarm"),
 		&maintenanceService{service: s})

@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 )
 
@@ -51,6 +52,7 @@ func (l *Loop) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
 		l.nudge()
 	default:
 		l.release(r)
+		l.CountRefusal(admission.LoopQueue)
 		return kv.Result{}, kv.ErrOverloaded
 	}
 	o, answered := await(ctx, l, r.reply)
@@ -59,6 +61,9 @@ func (l *Loop) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
 	}
 	return o.value, o.err
 }
+
+// CountRefusal counts a request that was refused before it reached the host, to be logged and exported with the rest.
+func (l *Loop) CountRefusal(reason admission.Reason) { l.refused[reason].Add(1) }
 
 func (l *Loop) release(r *request) {
 	r.caller, r.txn = nil, nil

@@ -15,14 +15,14 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
 )
 
 const (
-	maxWaitingRequests   = 8192 // beyond this a request is refused
-	requestsPerIteration = 256  // a few milliseconds of work
+	requestsPerIteration = 256 // a few milliseconds of work
 	maxWaitingTasks      = 1024
 	statusInterval       = 100 * time.Millisecond
 )
@@ -67,7 +67,8 @@ type Loop struct {
 
 	members atomic.Pointer[membership.View]
 	status  atomic.Pointer[host.Status]
-	spare   sync.Pool // of *request
+	refused [admission.Reasons]atomic.Int64 // outside the loop, and not yet passed to the host
+	spare   sync.Pool                       // of *request
 
 	// Owned by the loop's goroutine.
 	host     *host.Host
@@ -85,7 +86,7 @@ type Loop struct {
 func Start(config Config) (*Loop, error) {
 	l := &Loop{
 		config:   config,
-		requests: make(chan *request, maxWaitingRequests),
+		requests: make(chan *request, admission.MaxLoopQueue),
 		tasks:    make(chan func(*host.Host), maxWaitingTasks),
 		wake:     make(chan struct{}, 1),
 		stopped:  make(chan struct{}),
@@ -171,6 +172,11 @@ func (l *Loop) iterate() bool {
 }
 
 func (l *Loop) publish(at clock.Instant) {
+	var refused admission.Counts
+	for reason := range refused {
+		refused[reason] = int(l.refused[reason].Swap(0))
+	}
+	l.host.CountRefusals(&refused)
 	status := l.host.Status()
 	l.status.Store(&status)
 	l.host.Worked(min(l.worked.Seconds()/at.Sub(l.statusAt).Seconds(), 1))

@@ -15,6 +15,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
@@ -82,7 +83,7 @@ func TestExcessIsRefusedWithoutWaitingForTheLoop(t *testing.T) {
 	<-stuck
 
 	const excess = 100
-	outcomes := make(chan error, maxWaitingRequests+excess)
+	outcomes := make(chan error, admission.MaxLoopQueue+excess)
 	for range cap(outcomes) {
 		go func() {
 			_, err := l.Txn(t.Context(), &kv.Txn{Then: []kv.Op{{Span: put.Then[0].Span}}})
@@ -96,7 +97,7 @@ func TestExcessIsRefusedWithoutWaitingForTheLoop(t *testing.T) {
 	}
 	l.Deliver(2, wire.Control, new(wire.Packet)) // finds room
 	close(release)
-	for range maxWaitingRequests {
+	for range admission.MaxLoopQueue {
 		if err := <-outcomes; err != nil {
 			t.Fatal(err)
 		}

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 )
 
 const (
@@ -21,9 +23,6 @@ const (
 	copies = 3
 	// A connection can always have this much, whatever the others hold. Its socket's buffers take more.
 	ownBytes = 256 << 10
-	// A reservation is refused after this long, or if so many others wait.
-	longestWait = 30 * time.Second
-	maxWaiting  = 4096
 )
 
 // ErrFull means that no memory became free in time.
@@ -109,7 +108,7 @@ func (b *Budget) Reserve(ctx context.Context, size int) (*Hold, error) {
 	w := &waiter{hold: h, granted: make(chan struct{})}
 	b.mu.Lock()
 	taken := b.take(h)
-	full := !taken && h.conn.waiting >= maxWaiting/2 || len(b.waiting) >= maxWaiting
+	full := !taken && h.conn.waiting >= admission.MaxAnswerWaiters/2 || len(b.waiting) >= admission.MaxAnswerWaiters
 	if !taken && !full {
 		b.waiting, h.conn.waiting = append(b.waiting, w), h.conn.waiting+1
 	}
@@ -137,7 +136,7 @@ func (b *Budget) await(ctx context.Context, w *waiter) (err error) {
 			err = ctx.Err()
 		case now := <-check.C:
 			b.evictFor(w.hold, now)
-			if now.Sub(began) > longestWait {
+			if now.Sub(began) > admission.MaxAnswerWait {
 				err = ErrFull
 			}
 		}

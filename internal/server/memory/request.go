@@ -8,6 +8,8 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
+
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 )
 
 // A client can open thousands of requests at once, each as large as is allowed. Were they all taken in, they
@@ -28,8 +30,7 @@ const (
 	// of one connection come to at most a tenth of a second of its loop.
 	lightWeight      = 32 << 10
 	connectionWeight = 16 << 20
-	runningWeight    = 48 << 20  // of all connections
-	receivedWeight   = 192 << 20 // of those and the ones that wait for them; any more are refused
+	runningWeight    = 48 << 20 // of all connections
 	// A request that takes longer than this is waiting for something else, such as a group that is down, and
 	// stops counting. Otherwise it would hold up the requests for healthy groups.
 	weighsFor = 500 * time.Millisecond
@@ -40,15 +41,15 @@ type gate struct {
 	slots             chan struct{}
 	running, received *semaphore.Weighted
 	weigh             func(request any) int
-	refusal           error
+	refuse            func() error
 }
 
 // Admitting returns a service whose unary methods wait for their turn. weigh is given each request. One for
-// which there is no room to wait gets refusal.
-func Admitting(service grpc.ServiceDesc, weigh func(request any) int, refusal error) *grpc.ServiceDesc {
+// which there is no room to wait gets the error that refuse returns.
+func Admitting(service grpc.ServiceDesc, weigh func(request any) int, refuse func() error) *grpc.ServiceDesc {
 	g := &gate{
-		slots: make(chan struct{}, sharedSlots), weigh: weigh, refusal: refusal,
-		running: semaphore.NewWeighted(runningWeight), received: semaphore.NewWeighted(receivedWeight),
+		slots: make(chan struct{}, sharedSlots), weigh: weigh, refuse: refuse,
+		running: semaphore.NewWeighted(runningWeight), received: semaphore.NewWeighted(admission.MaxReceivedWeight),
 	}
 	service.Methods = slices.Clone(service.Methods)
 	for i := range service.Methods {
@@ -60,16 +61,16 @@ func Admitting(service grpc.ServiceDesc, weigh func(request any) int, refusal er
 			if conn == nil {
 				return handle(server, ctx, receive, interceptor)
 			}
-			a := &admission{gate: g, conn: conn, ctx: ctx, receive: receive}
-			defer a.end()
-			return handle(server, ctx, a.admit, interceptor)
+			p := &passage{gate: g, conn: conn, ctx: ctx, receive: receive}
+			defer p.end()
+			return handle(server, ctx, p.admit, interceptor)
 		}
 	}
 	return &service
 }
 
-// An admission is one request's way through the gate.
-type admission struct {
+// A passage is one request's way through the gate.
+type passage struct {
 	*gate
 	conn    *Connection
 	ctx     context.Context
@@ -80,57 +81,57 @@ type admission struct {
 }
 
 // admit receives the request, and returns when it may run.
-func (a *admission) admit(request any) error {
-	slot := a.takeSlot()
+func (p *passage) admit(request any) error {
+	slot := p.takeSlot()
 	defer func() { <-slot }()
-	if err := a.receive(request); err != nil {
+	if err := p.receive(request); err != nil {
 		return err
 	}
-	if a.weight = int64(min(a.weigh(request), connectionWeight)); a.weight <= lightWeight {
+	if p.weight = int64(min(p.weigh(request), connectionWeight)); p.weight <= lightWeight {
 		return nil
 	}
-	if !a.received.TryAcquire(a.weight) {
-		return a.refusal
+	if !p.received.TryAcquire(p.weight) {
+		return p.refuse()
 	}
-	err := a.conn.heavy.Acquire(a.ctx, a.weight)
+	err := p.conn.heavy.Acquire(p.ctx, p.weight)
 	if err == nil {
-		if err = a.running.Acquire(a.ctx, a.weight); err != nil {
-			a.conn.heavy.Release(a.weight)
+		if err = p.running.Acquire(p.ctx, p.weight); err != nil {
+			p.conn.heavy.Release(p.weight)
 		}
 	}
 	if err != nil {
-		a.received.Release(a.weight)
+		p.received.Release(p.weight)
 		return status.FromContextError(err).Err()
 	}
-	a.expiry = time.AfterFunc(weighsFor, a.release)
+	p.expiry = time.AfterFunc(weighsFor, p.release)
 	return nil
 }
 
 // takeSlot returns the slots of which it has taken one. It need not watch the context: the connection's own
 // slots all become free when it closes.
-func (a *admission) takeSlot() chan struct{} {
+func (p *passage) takeSlot() chan struct{} {
 	select {
-	case a.conn.slots <- struct{}{}:
-		return a.conn.slots
+	case p.conn.slots <- struct{}{}:
+		return p.conn.slots
 	default:
 	}
 	select {
-	case a.conn.slots <- struct{}{}:
-		return a.conn.slots
-	case a.slots <- struct{}{}:
-		return a.slots
+	case p.conn.slots <- struct{}{}:
+		return p.conn.slots
+	case p.slots <- struct{}{}:
+		return p.slots
 	}
 }
 
 // end follows the handler. A write goes on although its client has left, so it then counts until it expires.
-func (a *admission) end() {
-	if a.expiry != nil && a.ctx.Err() == nil && a.expiry.Stop() {
-		a.release()
+func (p *passage) end() {
+	if p.expiry != nil && p.ctx.Err() == nil && p.expiry.Stop() {
+		p.release()
 	}
 }
 
-func (a *admission) release() {
-	a.running.Release(a.weight)
-	a.conn.heavy.Release(a.weight)
-	a.received.Release(a.weight)
+func (p *passage) release() {
+	p.running.Release(p.weight)
+	p.conn.heavy.Release(p.weight)
+	p.received.Release(p.weight)
 }

@@ -18,7 +18,7 @@ import (
 func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) *grpc.Server {
 	options := etcdapi.Options{
 		Cluster: l.cluster.Load(), Self: l.self.ID, MaxRequestBytes: l.MaxRequestBytes, TLS: l.credentials != nil,
-		Memory: l.answers,
+		Memory: l.answers, Refused: running.CountRefusal,
 	}
 	var settings []grpc.ServerOption
 	if l.credentials != nil {

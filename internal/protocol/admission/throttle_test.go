@@ -1,14 +1,12 @@
-package throttle_test
+package admission
 
 import (
 	"testing"
 	"time"
-
-	"github.com/shapeshift-kv/shapeshift/internal/server/throttle"
 )
 
-func TestFollowsWhatIsServed(t *testing.T) {
-	var door throttle.Throttle
+func TestThrottleFollowsWhatIsServed(t *testing.T) {
+	var throttle Throttle
 	now := time.Unix(1, 0)
 	// offer plays ten seconds, and returns how many of a period's requests were let in by the end.
 	offer := func(offered, capacity int) (admitted int) {
@@ -16,9 +14,9 @@ func TestFollowsWhatIsServed(t *testing.T) {
 			through := 0
 			for range offered {
 				now = now.Add(100 * time.Millisecond / time.Duration(offered))
-				if door.Admits(now) {
+				if throttle.Admits(now) {
 					through++
-					door.Ended(through > capacity)
+					throttle.Ended(through > capacity)
 				}
 			}
 			if period >= 90 {
@@ -37,15 +35,15 @@ func TestFollowsWhatIsServed(t *testing.T) {
 	}
 }
 
-func TestOpensAgainForRequestsThatComeInBursts(t *testing.T) {
-	var door throttle.Throttle
+func TestThrottleOpensAgainForRequestsThatComeInBursts(t *testing.T) {
+	var throttle Throttle
 	now, admitted := time.Unix(1, 0), 0
 	for burst := range 60 {
 		now, admitted = now.Add(400*time.Millisecond), 0
 		for range 2000 {
-			if door.Admits(now) {
+			if throttle.Admits(now) {
 				admitted++
-				door.Ended(burst < 5)
+				throttle.Ended(burst < 5)
 			}
 		}
 	}

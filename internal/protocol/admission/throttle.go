@@ -1,52 +1,48 @@
-// Package throttle turns requests away at a node's door once they are being refused further in.
-//
-// Refusing a request that has been decoded, routed and sent across an ocean costs nearly as much as
-// serving it, and its client will send it again. So while there are refusals, only a little more is
-// let in than is being served, and the rest costs next to nothing.
-package throttle
+package admission
 
 import (
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 )
 
 const (
-	period = 100 * time.Millisecond
+	throttlePeriod = 100 * time.Millisecond
 	// Up to this share of refusals is the price of finding out whether there is room for more.
 	tolerated = 0.1
 	// The allowance grows by this share for each period in a row with few refusals, up to a limit.
 	growth, mostGrowth = 0.02, 0.25
 	// leastAllowance keeps a trickle going, from which to grow again.
 	leastAllowance = 16
-	// Allowance that is not used is kept for this many periods, for requests that come in bursts.
-	kept = 3
-	// The throttle opens fully after this many periods in which it has held nothing back.
+	// Unused allowance is kept for this many periods, for requests that come in bursts.
+	keptPeriods = 3
+	// The throttle opens fully after this many periods in which it has refused nothing.
 	openAfter = 10
 )
 
-// A Throttle is safe for concurrent use. The zero value lets everything in.
+// A Throttle refuses requests before they are even decoded, once they are being refused further in.
+//
+// Refusing a request that has been decoded, routed and sent over a WAN costs nearly as much as serving it, and its
+// client will send it again. So while there are refusals, only a little more is let in than is being served, and the
+// rest costs next to nothing.
+//
+// It runs outside the loop, so its caller locks it and counts its refusals. The zero value lets everything in.
 type Throttle struct {
-	mu sync.Mutex
-
 	began                 time.Time // this period
 	held, served, refused float64   // in this period
 	lately                float64   // served in a period, smoothed
 
 	allowance  float64      // for a period; zero while there is no limit
 	limiter    rate.Limiter // hands out the allowance
-	good, calm int          // periods in a row with few refusals, and with nothing held
+	good, calm int          // periods in a row with few refusals, and with none refused here
 }
 
 // Admits reports whether a request may come in.
 func (t *Throttle) Admits(now time.Time) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if elapsed := float64(now.Sub(t.began)) / float64(period); elapsed >= 1 {
+	if elapsed := float64(now.Sub(t.began)) / float64(throttlePeriod); elapsed >= 1 {
 		t.adjust(elapsed)
-		t.limiter.SetLimitAt(now, rate.Limit(t.allowance/period.Seconds()))
-		t.limiter.SetBurstAt(now, int(kept*t.allowance))
+		t.limiter.SetLimitAt(now, rate.Limit(t.allowance/throttlePeriod.Seconds()))
+		t.limiter.SetBurstAt(now, int(keptPeriods*t.allowance))
 		t.began = now
 	}
 	if t.allowance == 0 || t.limiter.AllowN(now, 1) {
@@ -58,8 +54,6 @@ func (t *Throttle) Admits(now time.Time) bool {
 
 // Ended notes that a request has been served, or else refused for overload.
 func (t *Throttle) Ended(refused bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
 	if refused {
 		t.refused++
 	} else {

@@ -1,0 +1,64 @@
+package admission
+
+import (
+	"time"
+)
+
+// A Gate applies the rules for one caller, such as a replica's handler. It reads the node's controller and changes
+// only itself: it tallies what its caller has refused and spent, until [Controller.Collect] takes that over.
+type Gate struct {
+	node *Controller
+
+	used          bool // some of the following is not zero
+	refused       Counts
+	retries, bulk time.Duration // spent of the node's budgets
+}
+
+// NewGate returns a gate for a caller on the controller's node.
+func NewGate(c *Controller) Gate { return Gate{node: c} }
+
+// A Wait describes a request that a rule may hold back.
+type Wait struct {
+	For time.Duration // since it arrived
+	// Refusable is false once the request has been proposed or passed on, as it may then take effect.
+	Refusable bool
+}
+
+func (g *Gate) refuse(reason Reason) Verdict {
+	g.used = true
+	g.refused[reason]++
+	return Refuse
+}
+
+func (g *Gate) refuseIf(overloaded bool, reason Reason) Verdict {
+	if overloaded {
+		return g.refuse(reason)
+	}
+	return Admit
+}
+
+// hold holds a request back, but refuses it instead once it has waited for longer than limit.
+func (g *Gate) hold(w Wait, limit time.Duration, reason Reason) Verdict {
+	if w.Refusable && w.For > limit {
+		return g.refuse(reason)
+	}
+	return Hold
+}
+
+// MayRetry reports whether a request of so many bytes may be sent again for no better reason than that it is late,
+// and if so charges it to the node's budget. Such a request is far more often queued than lost, and sending it again
+// would lengthen the queue.
+func (g *Gate) MayRetry(bytes int) bool {
+	const (
+		// The burst covers what one broken connection can lose.
+		perSecond, burst = 500, 2048
+		cost             = time.Second / perSecond
+		// A large request counts as one more for each so many bytes, since it is likely to be what fills the link.
+		bytesPerRetry = 8 << 10
+	)
+	if g.node.retries.debt(g.node.clock.Now())+g.retries > (burst-1)*cost {
+		return false
+	}
+	g.used, g.retries = true, g.retries+time.Duration(1+bytes/bytesPerRetry)*cost
+	return true
+}

@@ -1,0 +1,75 @@
+package admission
+
+import "time"
+
+// This file has the rules at the node that a client has called.
+
+// The server enforces these limits with channels and semaphores.
+const (
+	// MaxReceivedWeight bounds the large requests that have been read from clients' connections and not yet answered.
+	// A request's weight is about the bytes that a node could take in for the same work.
+	MaxReceivedWeight = 192 << 20
+	// MaxAnswerWaiters bounds the requests that wait for memory for a large answer, and MaxAnswerWait their wait.
+	MaxAnswerWaiters = 4096
+	MaxAnswerWait    = 30 * time.Second
+	// MaxLoopQueue bounds the clients' requests that wait for the loop.
+	MaxLoopQueue = 8192
+)
+
+// OpenTxns decides on a new transaction, given how many its coordinator has open and their total size. The limits
+// let a busy node ride out a two-second stall without refusing anything.
+func (g *Gate) OpenTxns(open, bytes int) Verdict {
+	const maxBytes = 256 << 20
+	return g.refuseIf(open >= g.node.knobs.MaxOpen || bytes >= maxBytes, OpenTxns)
+}
+
+// IsWide reports whether a transaction over so many groups is subject to Wide. Such a transaction is a few bytes when
+// it arrives, and then thousands of messages in the queues that all clients share.
+func (g *Gate) IsWide(groups int) bool { return groups >= g.node.knobs.WideFrom }
+
+// Wide decides on a new wide transaction, given the groups that those already running span between them, and how
+// many others are waiting. Those that are held must be offered to WideWaiter in order of arrival.
+func (g *Gate) Wide(groups, running, waiting int) Verdict {
+	const maxWaiting = 1024
+	switch {
+	case waiting == 0 && g.wideFits(groups, running):
+		return Admit
+	case waiting >= maxWaiting:
+		return g.refuse(WideTxns)
+	}
+	return Hold
+}
+
+// WideWaiter decides on the wide transaction that has waited longest, which has so long left until its deadline. One
+// that has used half of its time is refused: it might not finish in the rest, and its outcome would then be unknown.
+func (g *Gate) WideWaiter(groups, running int, left time.Duration) Verdict {
+	switch {
+	case left < g.node.knobs.Timeout/2:
+		return g.refuse(WideTxns)
+	case g.wideFits(groups, running):
+		return Admit
+	}
+	return Hold
+}
+
+// wideFits lets a transaction that is wider than the whole limit run alone.
+func (g *Gate) wideFits(groups, running int) bool {
+	return running == 0 || running+groups <= g.node.knobs.MaxWideParts
+}
+
+// Window decides on the request that has waited longest to be sent over a thin link, given whether the link has all
+// the requests in flight that it can carry. It is refused after half of a client's usual timeout.
+func (g *Gate) Window(full bool, waited time.Duration) Verdict {
+	const limit = 4 * time.Second
+	switch {
+	case waited > limit:
+		return g.refuse(ThinLink)
+	case full:
+		return Hold
+	}
+	return Admit
+}
+
+// Contended decides on another attempt at a transaction whose last one lost to others, given how long it has left
+// to be worth trying.
+func (g *Gate) Contended(left time.Duration) Verdict { return g.refuseIf(left < 0, Contention) }

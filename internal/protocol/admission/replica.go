@@ -1,0 +1,102 @@
+package admission
+
+import (
+	"hash/crc32"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+)
+
+// This file has the rules at a replica.
+
+// ReplicaQueue decides on a new request, given how many are waiting at the replica.
+func (g *Gate) ReplicaQueue(waiting int) Verdict {
+	return g.refuseIf(waiting >= g.node.knobs.MaxRequests, ReplicaQueue)
+}
+
+// Forward decides on passing a request of some size to another replica, given the bytes that are queued on its lane.
+//
+// A request that waits here is sent only once, and delays none of the acknowledgements that share the lane. Its own
+// size counts, so as the queue drains the small requests fit first, and a flood of large ones cannot shut them out.
+// After half of its timeout it is refused, since it would only arrive too late.
+func (g *Gate) Forward(size, queued int, w Wait) Verdict {
+	const maxQueued = 2 << 20
+	if queued <= max(maxQueued-size, 0) {
+		return Admit
+	}
+	return g.hold(w, g.node.knobs.Timeout/2, LaneFull)
+}
+
+// ScanQueue decides on a read that needs a worker, given how many wait in the same queue.
+func (g *Gate) ScanQueue(waiting int) Verdict { return g.refuseIf(waiting >= 4096, ScanQueue) }
+
+// ColdQueue decides on a small read that has missed the store's cache, given how many others wait for the disk.
+func (g *Gate) ColdQueue(waiting int) Verdict { return g.refuseIf(waiting >= 1024, ColdQueue) }
+
+// DiskFull decides on a new write that adds data, given how many of the group's replicas have nearly full disks.
+func (g *Gate) DiskFull(fullReplicas int) Verdict { return g.refuseIf(fullReplicas > 0, DiskFull) }
+
+// LogBacklog decides on a new write, given the entries that the leader has proposed and not yet applied. Past these
+// limits it has more in flight than it can hope to finish in time.
+func (g *Gate) LogBacklog(entries, bytes int) Verdict {
+	const maxBytes = 64 << 20
+	return g.refuseIf(entries > g.node.knobs.MaxTailEntries || bytes > maxBytes, LogBacklog)
+}
+
+// LinkBacklog decides on a new write while entries are queueing for the leader's link. It never admits.
+//
+// Once logged, a write must cross that link however late it is. Until then it costs the link nothing, can follow the
+// leadership to another site, and can be refused. The limit gives the controller time to relieve the link first.
+func (g *Gate) LinkBacklog(w Wait) Verdict { return g.hold(w, 3*time.Second, LinkBacklog) }
+
+// IsImport reports whether a write of so many bytes and spans is large enough to be subject to Import.
+func IsImport(bytes, spans int) bool { return bytes >= 16<<10 && spans > 1 }
+
+// Import decides on a batch of new keys while some replica's link cannot follow the log.
+//
+// A replica that misses overwrites has only the data to fetch afterwards, however many they were. New keys add to
+// that without end, and its site meanwhile reads them over the same link.
+//
+// A batch that is refused comes back as a new request, at the end of the queue, and could starve. So each has a few
+// seconds of every period, chosen by its first key, in which it is admitted whatever the link does.
+func (g *Gate) Import(firstKey string, w Wait) Verdict {
+	const limit, period = 3 * time.Second, 45 * time.Second
+	offset := time.Duration(crc32.ChecksumIEEE([]byte(firstKey))) * time.Millisecond
+	if (clock.Duration(g.node.clock.Reading())+offset)%period < limit {
+		return Admit
+	}
+	return g.hold(w, limit, Import)
+}
+
+// IsBulk reports whether a write of so many bytes and spans is subject to Bulk. One large value is not a bulk load.
+func IsBulk(bytes, spans int) bool { return bytes >= 64<<10 && spans != 1 }
+
+// Bulk decides on a bulk write of some size while a replica lags, and charges it to the node's budget if it is
+// admitted. The budget is the node's because it is the node's link that such writes fill.
+//
+// A bulk load goes as fast as it is answered, which a majority alone would make faster than the remote sites can
+// follow. Their replicas could then neither serve reads nor move, so the load would never spread.
+func (g *Gate) Bulk(bytes int, w Wait) Verdict {
+	const bytesPerSecond, burst = 8 << 20, 250 * time.Millisecond
+	if g.node.bulk.debt(g.node.clock.Now())+g.bulk > burst {
+		return g.hold(w, time.Second, Bulk)
+	}
+	g.used, g.bulk = true, g.bulk+time.Duration(bytes)*time.Second/bytesPerSecond
+	return Admit
+}
+
+// LockQueue decides on a new prepare that would queue for locks, given how many are ahead of it, the longest that one
+// of them has waited, and the time since the replica last applied an entry. A queue that has not moved at all shows
+// a leader that was cut off, and not too much work.
+func (g *Gate) LockQueue(ahead int, longest, sinceApplied time.Duration) Verdict {
+	k := g.node.knobs
+	return g.refuseIf(ahead >= k.ShedBehind && longest > k.ShedAfter && sinceApplied < k.ShedAfter, LockQueue)
+}
+
+// CostlyQueue decides on a new write whose comparisons must scan, given how many such writes are being held. The
+// limit is about as many as can be applied, one after another, in a second.
+func (g *Gate) CostlyQueue(waiting int) Verdict { return g.refuseIf(waiting >= 8, Costly) }
+
+// CostlyInFlight decides on such a write while another is in the log and not yet applied. It never admits: entries
+// are applied in order, so every write to the group waits for the scans ahead of it.
+func (g *Gate) CostlyInFlight(w Wait) Verdict { return g.hold(w, time.Second, Costly) }

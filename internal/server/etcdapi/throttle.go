@@ -1,0 +1,74 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/tap"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+)
+
+// A throttledBackend refuses excess requests from their headers, before gRPC gives each a goroutine. Go has no
+// priorities, so thousands of those would leave the node's loop no time to finish anything.
+//
+// Ranges are throttled apart from the rest, since they seldom load the same nodes.
+type throttledBackend struct {
+	Backend
+	ranges, others lockedThrottle
+	refuse         func(admission.Reason) error
+}
+
+type lockedThrottle struct {
+	mu       sync.Mutex
+	throttle admission.Throttle
+}
+
+func (t *lockedThrottle) admits() bool {
+	now := time.Now()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.throttle.Admits(now)
+}
+
+func (t *lockedThrottle) ended(refused bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.throttle.Ended(refused)
+}
+
+// throttle returns nil for a method that is always let in.
+func (b *throttledBackend) throttle(method string) *lockedThrottle {
+	switch method {
+	case pb.KV_Range_FullMethodName:
+		return &b.ranges
+	case pb.KV_Put_FullMethodName, pb.KV_Txn_FullMethodName, pb.KV_DeleteRange_FullMethodName:
+		return &b.others
+	}
+	return nil
+}
+
+func (b *throttledBackend) admit(ctx context.Context, call *tap.Info) (context.Context, error) {
+	if t := b.throttle(call.FullMethodName); t != nil && !t.admits() {
+		return ctx, b.refuse(admission.Throttled)
+	}
+	return ctx, nil
+}
+
+// Do implements Backend, and tells the throttle what was served and what refused.
+func (b *throttledBackend) Do(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+	result, err := b.Backend.Do(ctx, txn)
+	method, _ := grpc.Method(ctx)
+	// Costly transactions are limited by each group, and wide ones by their coordinator, so their refusal
+	// does not show that the node is overloaded.
+	refused := errors.Is(err, kv.ErrOverloaded) && !errors.Is(err, kv.ErrTooManyWide) && !txn.MayBeCostly()
+	if t := b.throttle(method); t != nil && (refused || err == nil) {
+		t.ended(refused)
+	}
+	return result, err
+}
