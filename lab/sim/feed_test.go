@@ -95,6 +95,7 @@ func (h *hub) direct(background ...plan.NodeID) {
 		for _, r := range p.host.Replicas() {
 			r.SetBackground(background)
 		}
+		p.host.Drain()
 	})
 }
 

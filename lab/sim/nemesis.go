@@ -121,6 +121,7 @@ func (n *nemesis) chooseBackground(share float64) {
 		p.input(func() {
 			if slices.Contains(p.host.Replicas(), r) {
 				r.SetBackground(background)
+				p.host.Drain()
 			}
 		})
 	}

@@ -223,6 +223,9 @@ func (p *process) turn() {
 	}
 	p.due, p.midIteration = false, false
 	more := p.host.Flush()
+	if !more && !p.dead {
+		p.checkDrained()
+	}
 	p.busyIterations++
 	if p.pay() && p.scenario.fullSize || !more { // a node that is saturated always has more to do
 		p.busyIterations = 0
@@ -232,6 +235,19 @@ func (p *process) turn() {
 	}
 	if more || len(p.inbox)+p.cpu.waiting() > 0 {
 		p.wake()
+	}
+}
+
+// checkDrained fails if the host has gone idle without acting on some replica's output, which would then wait for
+// the next thing that happens to that replica.
+func (p *process) checkDrained() {
+	if p.scenario.fullSize {
+		return // it would take too long
+	}
+	for _, r := range p.host.Replicas() {
+		if !r.Output().Empty() {
+			p.fail(Stuck, "node %d has not drained group %d: %+v", p.id, r.State().ID, *r.Output())
+		}
 	}
 }
 

@@ -34,6 +34,7 @@ var folders = []struct {
 		{"rebalance/place", "rebalance/reserve"},
 		{"wire"},
 		{"control", "lease", "liveness", "outbox"},
+		{"env"},
 		{"detour", "recovery", "replica", "route", "snapshot"},
 		{"serve", "txn"},
 		{"host"},

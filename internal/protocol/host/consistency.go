@@ -137,6 +137,7 @@ func (k *consistencyChecker) start(rep *localReplica) {
 	n := &k.host.node
 	check := &group.Check{Leader: n.Self, At: n.Clock.Reading()}
 	k.round = &checkRound{leader: rep, entry: rep.replica.Propose(check, kv.Footprint{})}
+	rep.drain()
 	k.round.compare.At, k.round.awaited = check.At, []awaitedSum{{n.Self, n.Clock.Now()}}
 	// An operator's trust is for the dispute of that moment, and not for one that a later check may find.
 	if order := rep.consistency.order; rep.checkWanted() && len(rep.state().Comparison.Disputed) > 0 {
@@ -201,6 +202,7 @@ func (k *consistencyChecker) conclude() {
 		return
 	}
 	rep.replica.Propose(compare, kv.Footprint{})
+	rep.drain()
 	switch {
 	case compare.Mismatch():
 		counts.ChecksMismatched++

@@ -76,13 +76,13 @@ func (c controlReplica) Leader() plan.NodeID      { return c.replica.Leader() }
 func (c controlReplica) Applied() uint64          { return c.effort }
 func (c controlReplica) Usage() wire.Usage        { return c.usage() }
 func (c controlReplica) Switching() bool          { return c.replica.Switching() }
-func (c controlReplica) SetGoal(goal plan.Layout) { c.replica.SetGoal(goal) }
-func (c controlReplica) Switch(goal plan.Layout)  { c.replica.Switch(goal) }
-func (c controlReplica) Split(key string)         { c.replica.Split(key) }
+func (c controlReplica) SetGoal(goal plan.Layout) { c.replica.SetGoal(goal); c.drain() }
+func (c controlReplica) Switch(goal plan.Layout)  { c.replica.Switch(goal); c.drain() }
+func (c controlReplica) Split(key string)         { c.replica.Split(key); c.drain() }
 
 func (c controlReplica) Lag(id plan.NodeID) (time.Duration, bool) { return c.replica.Lag(id) }
 
-func (c controlReplica) SetBackground(nodes plan.Nodes) { c.replica.SetBackground(nodes) }
+func (c controlReplica) SetBackground(nodes plan.Nodes) { c.replica.SetBackground(nodes); c.drain() }
 
 func (c controlReplica) Owed(id plan.NodeID) int64 {
 	if bytes, fromLog := c.replica.Owed(id); fromLog {

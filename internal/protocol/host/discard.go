@@ -41,6 +41,7 @@ func (rep *localReplica) owesSplit(span keys.Span) bool {
 		case d.Group == split.Right && d.Replicas.Has(h.node.Self):
 			rep.replica.StepDown() // if the group has been merged away, nobody is left to depose it
 			rep.replica.Learn(position)
+			rep.drain()
 			return true
 		}
 	}
@@ -65,5 +66,4 @@ func (h *Host) discard(rep *localReplica, epoch plan.Epoch) {
 func (h *Host) removeReplica(rep *localReplica) {
 	h.controller.Remove(rep.state().ID)
 	h.replicas.remove(rep)
-	rep.replica.Close()
 }

@@ -74,6 +74,7 @@ func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 	}
 	if rep := h.replicas.byID[id]; rep != nil {
 		rep.replica.Receive(from, message)
+		rep.drain()
 		return
 	}
 	h.early.keep(letter{from, message, h.node.Clock.Now()}, h.node.Knobs.MaxEarlyMessages)

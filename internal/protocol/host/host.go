@@ -33,6 +33,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/effect"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
@@ -192,6 +193,10 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	n.Out.SetThin(h.linkFull, h.controller.Capacity)
 	n.Capacity, h.network.paceTo = h.controller.Capacity, h.controller.Pace
 	n.Need, n.Proposed = h.needs(config), config.Proposed
+	n.View = env.Node{
+		Self: n.Self, Knobs: n.Knobs, Clock: n.Clock, Peers: n.Peers, Leases: n.Leases, Lanes: n.Out, Links: links{h},
+		Load: n.Admission, Need: n.Need,
+	}
 	h.upkeep = newUpkeep(h, config)
 	h.router = route.New(route.Config{
 		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Admission: n.Admission, Knobs: n.Knobs, Learn: h.learn,
@@ -215,6 +220,14 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	h.watch()
 	return h, nil
 }
+
+// links implements env.Links.
+type links struct{ host *Host }
+
+func (l links) Full(to plan.NodeID) bool                { return l.host.node.LinkFull(to) }
+func (l links) Capacity(to plan.NodeID) float64         { return l.host.node.Capacity(to) }
+func (l links) ThinUplink(id plan.NodeID) bool          { return l.host.node.ThinUplink(id) }
+func (l links) Distance(a, b plan.NodeID) time.Duration { return l.host.node.Distance(a, b) }
 
 func (h *Host) assumedThin(id plan.NodeID) bool { return h.node.Knobs.AssumeThin>>(id%64)&1 != 0 }
 

@@ -73,6 +73,7 @@ func (in *installer) Wants(s snapshot.Snapshot) bool {
 		log := rep.replica.Log()
 		if !rebuilds && (log.At(state.Applied.Index) == state.Applied || log.Header().Commit >= state.Applied.Index) {
 			rep.replica.Acknowledge(s.Leader, s.Term, state.Applied)
+			rep.drain()
 			return false
 		}
 		if !rebuilds && log.Last() == group.Birth && !rep.declinedSnapshot {
@@ -80,11 +81,13 @@ func (in *installer) Wants(s snapshot.Snapshot) bool {
 			// the data. The log will usually do. If not, the leader offers again.
 			rep.declinedSnapshot = true
 			rep.replica.Acknowledge(s.Leader, s.Term, group.Birth)
+			rep.drain()
 			return false
 		}
 		if split := state.SplitAt; split.Index > rep.state().Applied.Index && log.At(split.Index) == split {
 			// This replica may be one of the majority that holds the keys which the split took away.
 			rep.replica.Learn(split)
+			rep.drain()
 			return false
 		}
 	}
@@ -151,6 +154,7 @@ func (in *installer) Installed(s snapshot.Snapshot) {
 	}
 	rep.size.written += s.Bytes // until it is measured, or it would seem to cost nothing to pass on
 	rep.replica.Acknowledge(s.Leader, s.Term, applied)
+	rep.drain()
 	if rebuilt {
 		h.node.Logger.Info("rebuilt a replica that differed, and it serves again", "group", s.State.ID,
 			"from", h.node.Peers.Membership().Names(plan.Nodes{s.From}))

@@ -36,6 +36,7 @@ type merge struct {
 
 // mergeLeft takes a step towards a merge: first onto the nodes of the left neighbour, then the freeze.
 func (rep *localReplica) mergeLeft() {
+	defer rep.drain()
 	h, before := rep.host, keyBefore(rep.state().Span.Start)
 	left, known := h.router.Directory.Lookup(before)
 	goal := rep.replica.Goal()
@@ -133,6 +134,7 @@ func (rep *localReplica) driveMerge() bool {
 	}
 	if m.declined {
 		if rep.replica.Thaw(epoch) {
+			rep.drain()
 			m.thawedAt = h.node.Clock.Now()
 			rep.handler.LeaderChanged() // the writes that it holds can follow the thaw into the log
 		}

@@ -106,12 +106,14 @@ func (rep *localReplica) Obey(body wire.Body) wire.Reply {
 			return done
 		}
 		rep.replica.Split(order.Key)
+		rep.drain()
 	case *wire.Merge:
 		if state.Span.Start != order.Key {
 			return done
 		}
 		rep.mergeLeft()
 	case *wire.Absorb:
+		defer rep.drain()
 		if rep.replica.Absorb(order) {
 			return wire.Reply{Outcome: group.Outcome{Status: group.Refused}}
 		}
@@ -130,6 +132,7 @@ func (h *Host) Explain(key string, done func(wire.GroupStatus, error)) {
 // SetGoal sends the group that holds key to a layout, if this node leads it. It reports whether it did.
 func (h *Host) SetGoal(key string, goal func(plan.Layout) plan.Layout) bool {
 	for _, rep := range h.replicas.overlapping(keys.Point(key)) {
+		defer rep.drain()
 		return rep.replica.SetGoal(goal(rep.replica.Goal()))
 	}
 	return false

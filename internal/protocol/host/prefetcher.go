@@ -41,7 +41,7 @@ func (p *prefetcher) release() {
 	p.heldUp = nil
 }
 
-// Appended implements replica.Owner.
+// Appended has the keys of an entry that has come into the log looked up.
 func (rep *localReplica) Appended(e *replica.Entry) {
 	if _, resolves := e.Command.(*group.Resolve); resolves {
 		return // its keys came with the prepare
@@ -53,7 +53,7 @@ func (rep *localReplica) Appended(e *replica.Entry) {
 	}
 }
 
-// Defers implements replica.Owner.
+// Defers reports whether a stable entry had better be applied a little later. The replica is then scheduled again.
 func (rep *localReplica) Defers(e *replica.Entry) bool {
 	return rep.awaitsKeys(e) || rep.awaitsCheck(e)
 }

@@ -138,6 +138,7 @@ func describeTail(described *recovery.Replica, entries []*replica.Entry) {
 func (h *Host) seal(seal recovery.Seal) {
 	if rep := h.replicas.byID[seal.Group]; rep != nil {
 		rep.replica.Seal(seal.Term)
+		rep.drain()
 		rep.noteSeal()
 		rep.Schedule()
 	} else if header := h.node.Logs.Header(seal.Group); header.Term < seal.Term {
@@ -163,7 +164,7 @@ func (h *Host) exhaust(orders []recovery.Exhaust) error {
 			return errReplicaChanged
 		}
 		rep.exhaustedAt = cmp.Or(rep.exhaustedAt, rep.state().Closed)
-		if err := rep.replica.Exhaust(order.Committed); err != nil {
+		if err := rep.applyAll(order.Committed); err != nil {
 			h.fail(fmt.Errorf("group %d: %w", order.Group, err))
 			return err
 		}

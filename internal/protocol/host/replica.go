@@ -3,6 +3,7 @@ package host
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
@@ -18,7 +20,7 @@ import (
 )
 
 // A localReplica is this node's part in one group: the replica, the handler that serves from it, and the
-// ties of both to the rest of the node. It is the replica's Owner and the handler's Env.
+// ties of both to the rest of the node. It is the replica's Surroundings and the handler's Env.
 type localReplica struct {
 	host    *Host
 	replica *replica.Replica
@@ -44,15 +46,20 @@ type localReplica struct {
 	saved     group.Position // of the state that the store was last given
 	announced plan.Descriptor
 	rerouted  plan.Epoch // a request sent by an older descriptor than this could have gone astray
-	// born and absorbed are the other party to the split or merge that is being applied.
-	born, absorbed *localReplica
 }
 
 // open puts a replica in the replica set. firstLeader is zero unless the state has just been born of a split.
 func (h *Host) open(state *group.State, firstLeader plan.NodeID, check replica.RollbackCheck) (*localReplica, error) {
 	rep := &localReplica{host: h, saved: state.Applied}
-	var err error
-	if rep.replica, err = replica.Open(&h.node, rep, state, firstLeader, check); err != nil {
+	log, err := h.node.Logs.Open(state.ID, state.Applied)
+	if err != nil {
+		return nil, err
+	}
+	rep.replica, err = replica.Open(replica.Config{
+		Node: &h.node.View, Around: rep, Store: h.store, Rand: rand.New(rand.NewPCG(h.node.Rand.Uint64(), 0)),
+		State: state, Log: log, FirstLeader: firstLeader, Check: check,
+	})
+	if err != nil {
 		return nil, err
 	}
 	rep.handler = serve.NewHandler(&h.node, rep.replica, rep)
@@ -69,6 +76,7 @@ func (h *Host) open(state *group.State, firstLeader plan.NodeID, check replica.R
 	for _, letter := range h.early.take(state.ID) {
 		rep.replica.Receive(letter.from, letter.message)
 	}
+	rep.drain()
 	return rep, nil
 }
 
@@ -112,17 +120,24 @@ func (rep *localReplica) watchPeers() {
 }
 
 func (rep *localReplica) flush() (more bool, err error) {
-	more, err = rep.replica.Flush()
+	rep.replica.Stabilize()
+	rep.drain()
+	if more, err = rep.applyStable(); err != nil || rep.gone {
+		return false, err
+	}
+	rep.replica.Flush()
+	rep.drain()
 	rep.noteSeal() // word of a new era may have come before the recovery's own seal
-	if state := rep.state(); err == nil && !rep.gone && !state.Plan.Replicas.Has(rep.host.node.Self) {
+	if state := rep.state(); !state.Plan.Replicas.Has(rep.host.node.Self) {
 		rep.host.discardIfObsolete(rep, state.Descriptor())
 	}
-	return more, err
+	return more, nil
 }
 
 // tick returns when the replica wants another, or zero.
 func (rep *localReplica) tick() time.Duration {
 	next := rep.replica.Tick()
+	rep.drain()
 	if rep.state().Diverged {
 		rep.tendDivergence()
 		return next
@@ -150,94 +165,103 @@ func (h *Host) save(change mvcc.Change, replicas ...*localReplica) {
 	}
 }
 
-// Schedule implements replica.Owner and serve.Env.
-func (rep *localReplica) Schedule() {
-	if rep.replica != nil { // not while it is being opened
-		rep.host.replicas.schedule(rep)
-	}
-}
+// Schedule has the replica flushed in this iteration, which drains it too, and ticked soon. It implements serve.Env.
+func (rep *localReplica) Schedule() { rep.host.replicas.schedule(rep) }
 
-// LeaderChanged implements replica.Owner.
-func (rep *localReplica) LeaderChanged() {
-	if rep.handler != nil {
+// drain acts on the replica's output. It must follow each call into the replica that is not a mere question, unless
+// Schedule does.
+func (rep *localReplica) drain() {
+	out := rep.replica.Output()
+	if out.Err != nil {
+		rep.host.fail(out.Err)
+	}
+	if out.Empty() || rep.gone {
+		return
+	}
+	rep.transmit(&out.Output)
+	rep.changeNode(out)
+	wake, leaderChanged := out.Wake, out.LeaderChanged
+	out.Reset()
+	if wake {
+		rep.Schedule()
+	}
+	if leaderChanged {
 		rep.handler.LeaderChanged()
+		rep.drain() // requests that have started again may have been proposed
 	}
 }
 
-// Pressed implements replica.Owner.
-func (rep *localReplica) Pressed() bool { return rep.handler != nil && rep.handler.Pressed() }
-
-// Applied implements replica.Owner.
-func (rep *localReplica) Applied(e *replica.Entry) {
-	save := rep.size.note(e)
-	rep.inflow.bytes += e.Size
-	rep.effort += uint64(1 + e.Size/bytesPerEffort)
-	h, born, absorbed := rep.host, rep.born, rep.absorbed
-	rep.born, rep.absorbed = nil, nil
-	if h.witness != nil {
-		h.witness(rep.state(), e)
+// transmit passes on what the replica has for the network and the disk.
+func (rep *localReplica) transmit(out *env.Output) {
+	n := &rep.host.node
+	for _, m := range out.Messages {
+		if m.Paced {
+			n.Out.SendLimited(m.To, m.Lane, m.Message, m.Size)
+		} else {
+			n.Out.SendLarge(m.To, m.Lane, m.Message, m.Size)
+		}
 	}
-	switch {
-	case born != nil:
-		rep.size, born.size = rep.size.halve()
-		h.save(mvcc.Change{}, rep, born)
-	case absorbed != nil:
-		rep.size = rep.size.add(absorbed.size)
-		h.save(mvcc.Change{Forget: []plan.GroupID{absorbed.state().ID}}, rep)
-		h.node.Logs.Close(absorbed.state().ID, rep.state().Plan.Epoch)
-	case save:
-		h.save(mvcc.Change{}, rep)
+	for _, lane := range out.Waits {
+		n.Out.Await(lane.To, lane.Lane, func() {
+			if !rep.gone {
+				rep.replica.Resume(lane)
+				rep.drain()
+			}
+		})
 	}
-	if group.Reshapes(e.Command) {
-		rep.watchPeers()
-		rep.announce()
-	}
-	rep.consistencyApplied(e)
-	rep.mindDivergence() // before the handler can answer from this state
-	rep.handler.Applied(e)
-	if absorbed != nil {
-		absorbed.handler.Close() // its requests come to this handler, which must know of the merge by then
+	if ticket := out.Sync; ticket != 0 {
+		n.Logs.AfterSync(func() {
+			if !rep.gone {
+				rep.replica.Synced(ticket)
+				rep.drain()
+			}
+		})
 	}
 }
 
-// Born implements replica.Owner.
-func (rep *localReplica) Born(right *group.State, firstLeader plan.NodeID) {
-	// A split that comes after all that this replica can have forgotten makes a group that is new to it.
-	var check replica.RollbackCheck
-	if !rep.replica.RollbackCheck().Passed() {
-		check = replica.NewRollbackCheck()
+// changeNode does what the replica has asked of the node's other parts.
+func (rep *localReplica) changeNode(out *replica.Output) {
+	n := &rep.host.node
+	for _, e := range out.Appended {
+		rep.Appended(e)
 	}
-	var err error
-	if rep.born, err = rep.host.open(right, firstLeader, check); err != nil {
-		rep.host.fail(err)
-	} else if rep.replica.Leads() && rep.host.node.Peers.Suspect(firstLeader) {
-		rep.born.replica.Stand() // its keys have waited out one election already
+	for _, id := range out.Watched {
+		n.Peers.Watch(id)
+	}
+	for _, reader := range out.Evictions {
+		n.Leases.Evict(reader.Node, reader.Session)
+	}
+	if out.Released != 0 {
+		n.Leases.Release(rep.state().ID, out.Released)
+	}
+	for _, id := range out.Snapshots {
+		rep.NeedsSnapshot(id)
+	}
+	for _, e := range out.Events {
+		e.Group = rep.state().ID
+		rep.host.record(e)
+	}
+	for _, command := range out.Reshapes {
+		if n.Proposed != nil {
+			n.Proposed(rep.state(), command)
+		}
 	}
 }
 
-// CanSurrender implements replica.Owner.
+// Drain acts on the output of every replica. It is for a test that has called into those from Replicas.
+func (h *Host) Drain() {
+	for _, rep := range h.replicas.ordered {
+		rep.drain()
+	}
+}
+
+// Pressed implements replica.Surroundings.
+func (rep *localReplica) Pressed() bool { return rep.handler.Pressed() }
+
+// CanSurrender implements replica.Surroundings.
 func (rep *localReplica) CanSurrender(merge *group.Merge) bool {
 	right, freeze := rep.host.replicas.byID[merge.Right], merge.FrozenAt
 	return right != nil && (right.state().FrozenAt == freeze || right.replica.Log().At(freeze.Index) == freeze)
-}
-
-// Surrender implements replica.Owner. The neighbour has the freeze in its log, so it can be made to
-// apply that without waiting for anyone.
-func (rep *localReplica) Surrender(merge *group.Merge) *group.State {
-	right := rep.host.replicas.byID[merge.Right]
-	if right == nil {
-		return nil
-	}
-	frozen, err := right.replica.Conclude(merge.FrozenAt)
-	if err != nil {
-		rep.host.fail(err)
-	}
-	if !frozen {
-		return nil
-	}
-	rep.host.removeReplica(right)
-	rep.absorbed = right
-	return right.state()
 }
 
 // Redispatch implements serve.Env.

@@ -162,6 +162,7 @@ func (s *replicaSet) sendEarly() (due int) {
 	for _, rep := range s.scheduled {
 		if !rep.gone {
 			due += rep.replica.SendEarly()
+			rep.drain()
 		}
 	}
 	return due

@@ -25,7 +25,7 @@ type delegatedSnapshot struct {
 	asked, takenAt clock.Instant
 }
 
-// NeedsSnapshot implements replica.Owner.
+// NeedsSnapshot sends a follower a snapshot, or has another replica do so.
 func (rep *localReplica) NeedsSnapshot(to plan.NodeID) {
 	n := &rep.host.node
 	order := &wire.DelegateSnapshot{
@@ -110,6 +110,7 @@ func (h *Host) supply(leader plan.NodeID, m *wire.DelegateSnapshot) {
 		}
 	case m.Term == 0 && rep.replica.Leader() == 0:
 		rep.replica.HurryApply()
+		rep.drain()
 		rep.sendSnapshot(m, 0)
 	case rep.state().Applied.Term == m.Term && rep.replica.Term() == m.Term && !rep.state().Diverged:
 		rep.sendSnapshot(m, leader)

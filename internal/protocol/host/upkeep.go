@@ -73,12 +73,14 @@ func (u *upkeep) forgetOrphans(rep *localReplica) {
 	for _, node := range slices.Collect(rep.state().Senders()) {
 		if u.host.node.Peers.Membership().Removed(node) && !rep.state().Frozen() {
 			rep.replica.Propose(&group.Dismiss{Node: node}, kv.Footprint{})
+			rep.drain()
 		}
 	}
 	for _, record := range rep.state().Orphans() {
 		u.host.coordinator.Recover(record, func() {
 			if !rep.gone && rep.replica.Leads() {
 				rep.replica.Propose(&group.Forget{Request: record.Request}, kv.Footprint{})
+				rep.drain()
 			}
 		})
 	}

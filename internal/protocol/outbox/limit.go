@@ -98,6 +98,18 @@ func (o *Outbox) HasRoom(to plan.NodeID, lane wire.Lane) bool {
 	return q.granted || len(q.waiters) == 0 && o.belowLimit(q)
 }
 
+// Room returns how many more bytes may be given to SendLimited now. Any room at all is enough for one message.
+func (o *Outbox) Room(to plan.NodeID, lane wire.Lane) int {
+	q, room := o.limited(to, lane), 0
+	if len(q.waiters) == 0 && o.belowLimit(q) {
+		room = q.limit - q.counted
+	}
+	if q.granted {
+		return max(room, 1)
+	}
+	return room
+}
+
 func (o *Outbox) belowLimit(q *queue) bool {
 	q.counted = min(q.counted, o.queued(q))
 	return q.counted < q.limit

@@ -79,7 +79,7 @@ func (a *Absent) mayVoteFor(node *Node, candidate plan.NodeID, m *wire.Raft) boo
 		node.Peers.Watch(id)
 		node.Out.Send(id, wire.Control, &wire.LogQuery{Group: m.Group, Nonce: node.Peers.Boot().Nonce})
 	}
-	if floor, term, enough := c.weigh(node, voters); enough && len(voters.all()) > 0 {
+	if floor, term, enough := c.weigh(&node.View, voters); enough && len(voters.all()) > 0 {
 		if c.floor = floor; c.stage == checkAsking {
 			c.stage, c.votedUpTo = checkCatchingUp, term
 		}
@@ -95,7 +95,7 @@ func (a *Absent) mayVoteFor(node *Node, candidate plan.NodeID, m *wire.Raft) boo
 // Awaited returns the voters whose reports are wanted, in no order.
 func (a *Absent) Awaited(node *Node) (nodes []plan.NodeID) {
 	for _, c := range a.checks {
-		nodes = append(nodes, c.unheard(node, c.voters().all())...)
+		nodes = append(nodes, c.unheard(&node.View, c.voters().all())...)
 	}
 	return nodes
 }

@@ -32,11 +32,12 @@ func TestAnEntryThatDoesNotDecodeStopsAFollower(t *testing.T) {
 			spoil(m.Entries[1])
 			r.Receive(2, m)
 			r.Learn(group.Position{Term: firstLeadersTerm, Index: 3})
-			_, err := r.Flush()
+			l.flush(r)
+			err := r.Output().Err
 			if !errors.Is(err, codec.ErrMalformed) || !strings.Contains(err.Error(), "group 7: entry 3") {
 				t.Fatalf("the node should stop and name the entry, but got %v", err)
 			}
-			if _, err := Open(&l.Node, l, r.State(), 0, RollbackCheck{}); !errors.Is(err, codec.ErrMalformed) {
+			if _, err := l.openState(r.State(), 0); !errors.Is(err, codec.ErrMalformed) {
 				t.Errorf("a log that holds the entry was opened with %v", err)
 			}
 		})

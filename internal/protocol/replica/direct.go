@@ -63,7 +63,7 @@ func (r *Replica) sendDirectAck(term, index uint64) {
 	message := &wire.DirectAck{Group: r.state.ID, Term: term, Index: index}
 	for _, id := range listeners {
 		if id != r.node.Self && !r.outrun().Has(id) {
-			r.node.Out.Send(id, r.node.Out.AckLane(id), message)
+			r.out.Send(id, r.node.Lanes.AckLane(id), message)
 		}
 	}
 }
@@ -82,7 +82,9 @@ func (r *Replica) outrun() plan.Nodes {
 		return nil // it is always waited for
 	}
 	for _, listener := range p.Replicas {
-		way := func(by plan.NodeID) time.Duration { return n.Distance(r.Leader(), by) + n.Distance(by, listener) }
+		way := func(by plan.NodeID) time.Duration {
+			return n.Links.Distance(r.Leader(), by) + n.Links.Distance(by, listener)
+		}
 		quicker := 0
 		for _, id := range p.Voters {
 			if way(id)+margin < way(n.Self) && n.Peers.Well(id) {

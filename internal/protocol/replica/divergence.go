@@ -62,16 +62,16 @@ func (r *Replica) tickDiverged() {
 	r.withdraw()
 	me, reads := r.state.Plan.Reader(r.node.Self)
 	if reads {
-		r.node.Leases.Release(r.state.ID, me.Since)
+		r.out.Released = me.Since
 	}
 	for _, id := range r.Newest().Replicas.Without(r.node.Self) {
 		if r.node.Peers.Suspect(id) {
 			continue
 		}
-		r.node.Out.Send(id, wire.Log, r.notice(false))
-		r.node.Out.Send(id, wire.Log, &wire.Missing{Group: r.state.ID})
+		r.out.Send(id, wire.Log, r.notice(false))
+		r.out.Send(id, wire.Log, &wire.Missing{Group: r.state.ID})
 		if reads {
-			r.node.Out.Send(id, wire.Log, &wire.Release{Group: r.state.ID, Since: me.Since, Done: true})
+			r.out.Send(id, wire.Log, &wire.Release{Group: r.state.ID, Since: me.Since, Done: true})
 		}
 	}
 }
@@ -80,7 +80,7 @@ func (r *Replica) tickDiverged() {
 // a snapshot. A candidate would otherwise put that off until an election that may need the other's vote.
 func (r *Replica) HurryApply() {
 	r.election.wantedUpTo = r.log.Header().Stable
-	r.owner.Schedule()
+	r.out.Wake = true
 }
 
 // receiveDiverged answers as a node with no replica would, except that it never votes, and that it
@@ -97,6 +97,6 @@ func (r *Replica) receiveDiverged(from plan.NodeID, message wire.ToGroup) {
 		missing = raftpb.MessageType(m.Type) == raftpb.MsgApp
 	}
 	if missing {
-		r.node.Out.Send(from, wire.Control, &wire.Missing{Group: r.state.ID})
+		r.out.Send(from, wire.Control, &wire.Missing{Group: r.state.ID})
 	}
 }

@@ -109,7 +109,7 @@ func (r *Replica) electionRound() time.Duration {
 	if len(r.state.Plan.Replicas) == 1 {
 		return 0
 	}
-	return r.farthestVoter() + 50*time.Millisecond + time.Duration(r.node.Rand.Int64N(int64(100*time.Millisecond)))
+	return r.farthestVoter() + 50*time.Millisecond + time.Duration(r.rand.Int64N(int64(100*time.Millisecond)))
 }
 
 // votingRound returns how long to wait for the votes of the present term. A transfer target has no rival, so if
@@ -156,9 +156,9 @@ func (r *Replica) tickFollower() time.Duration {
 	behind := len(r.tail.entries) > 0 || r.log.Header().Stable > applied.Index || applied.Term < r.Term()
 	if now.Sub(e.progressAt) > askAfter && (behind || released) {
 		e.progressAt = now
-		r.node.Out.Send(e.leader, wire.Control, r.notice(true))
+		r.out.Send(e.leader, wire.Control, r.notice(true))
 		if released { // a new leader does not know, and would never add this reader afresh
-			r.node.Out.Send(e.leader, wire.Control, &wire.Release{Group: r.state.ID, Since: me.Since, Done: true})
+			r.out.Send(e.leader, wire.Control, &wire.Release{Group: r.state.ID, Since: me.Since, Done: true})
 		}
 	}
 	switch {
@@ -220,7 +220,7 @@ func (r *Replica) evictSuspects() {
 	p := r.state.Plan
 	for _, reader := range p.Readers {
 		if r.node.Peers.Suspect(reader.Node) && r.couldEvict(p.Replicas) {
-			r.node.Leases.Evict(reader.Node, reader.Session)
+			r.out.Evict(reader)
 		}
 	}
 }
@@ -268,7 +268,7 @@ func (r *Replica) campaign() {
 	e.campaignAt = r.node.Clock.Now().Add(r.electionRound() + backoff)
 	for _, id := range r.Newest().Replicas {
 		if id != r.node.Self && !r.node.Peers.Suspect(id) {
-			r.node.Out.Send(id, wire.Control, r.notice(true))
+			r.out.Send(id, wire.Control, r.notice(true))
 		}
 	}
 	unfit := r.node.Peers.Slow(r.node.Self) && e.attempts <= politeAttempts
@@ -287,36 +287,34 @@ func (r *Replica) Orphaned() bool { return r.election.leader == 0 && r.election.
 // solicit sends a request for a vote, once the term is durable. Raft would let a candidate win on the
 // others' votes alone, and after a crash it could then win the same term again, with another log.
 func (r *Replica) solicit(to plan.NodeID, m *wire.Raft) {
-	e := &r.election
-	send := func() {
-		e.unsynced--
-		if !r.closed && e.standing && r.Term() == m.Term {
-			e.campaignAt = max(e.campaignAt, r.node.Clock.Now().Add(r.votingRound()))
-			e.solicitedAt = r.node.Clock.Now()
-			r.node.Out.Send(to, wire.Control, m)
-		}
-	}
 	switch {
 	case m.Term == firstLeadersTerm:
 	case raftpb.MessageType(m.Type) == raftpb.MsgVote:
-		e.unsynced++
-		r.node.Logs.AfterSync(send)
+		r.election.unsynced++
+		r.afterSync(unsynced{request: m, to: to})
 	default:
-		r.node.Out.Send(to, wire.Control, m)
+		r.out.Send(to, wire.Control, m)
+	}
+}
+
+func (r *Replica) solicitSynced(to plan.NodeID, m *wire.Raft) {
+	e := &r.election
+	e.unsynced--
+	if e.standing && r.Term() == m.Term {
+		e.campaignAt = max(e.campaignAt, r.node.Clock.Now().Add(r.votingRound()))
+		e.solicitedAt = r.node.Clock.Now()
+		r.out.Send(to, wire.Control, m)
 	}
 }
 
 // inherit makes this replica the first leader of a new group.
 func (r *Replica) inherit() {
 	_ = r.raft.Campaign()
-	r.node.Logs.AfterSync(func() { r.countInheritedVotes(raftpb.MsgPreVoteResp) })
+	r.afterSync(unsynced{inherited: raftpb.MsgPreVoteResp})
 }
 
 func (r *Replica) countInheritedVotes(kind raftpb.MessageType) {
-	if r.closed {
-		return
-	}
-	r.owner.Schedule()
+	r.out.Wake = true
 	for _, id := range r.state.Plan.Voters {
 		if id != r.node.Self {
 			r.step(id, raftMessage(kind, firstLeadersTerm))
@@ -325,7 +323,7 @@ func (r *Replica) countInheritedVotes(kind raftpb.MessageType) {
 	r.drain()
 	if kind == raftpb.MsgPreVoteResp {
 		// The term must be durable before the votes count, or a restart could win it a second time.
-		r.node.Logs.AfterSync(func() { r.countInheritedVotes(raftpb.MsgVoteResp) })
+		r.afterSync(unsynced{inherited: raftpb.MsgVoteResp})
 	}
 }
 
@@ -436,7 +434,7 @@ func (r *Replica) receiveNotice(from plan.NodeID, n *wire.Notice) {
 	if !n.Ask {
 		return
 	}
-	r.node.Out.Send(from, wire.Control, r.notice(false))
+	r.out.Send(from, wire.Control, r.notice(false))
 	if f := r.follower(from); f != nil {
 		f.missing = false
 	}

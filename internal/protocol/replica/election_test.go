@@ -89,7 +89,7 @@ func TestAReplicaThatCannotStandNamesNoLeader(t *testing.T) {
 	l := newLone(t)
 	state := group.New(loneGroup, keys.Users, plan.Quorum, 2)
 	state.Plan.Replicas = plan.Nodes{1, 2}
-	r, err := Open(&l.Node, l, state, 0, RollbackCheck{})
+	r, err := l.openState(state, 0)
 	if err != nil {
 		t.Fatal(err)
 	}

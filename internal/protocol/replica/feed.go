@@ -63,7 +63,7 @@ func (r *Replica) SetBackground(nodes plan.Nodes) {
 	if l := r.lead; l != nil {
 		if l.directed = true; !slices.Equal(l.background, nodes) {
 			l.background, l.restless = nodes, true
-			r.owner.Schedule()
+			r.out.Wake = true
 		}
 	}
 }
@@ -90,7 +90,7 @@ func (r *Replica) inBackground(f *follower) bool {
 	if r.lead.directed {
 		return r.lead.background.Has(f.id)
 	}
-	if r.hasRole(f) || !r.node.LinkFull(f.id) {
+	if r.hasRole(f) || !r.node.Links.Full(f.id) {
 		return false
 	}
 	lag, caughtUp := r.Lag(f.id)
@@ -144,7 +144,7 @@ func (r *Replica) hasRole(f *follower) bool {
 func (r *Replica) Congested() bool {
 	backlogged := false
 	keepsUp := func(f *follower) bool {
-		out := r.node.Out
+		out := r.node.Lanes
 		if f.via == 0 && out.Slow(f.id, f.lane) && r.usable(f) {
 			allowed := out.Share(f.id, f.lane) * int(maxBacklog/outbox.QueueTime)
 			if r.tail.bytesAfter(f.sent) > allowed || f.waiting && f.sent < r.tail.applied {
@@ -203,9 +203,10 @@ func (r *Replica) feed(f *follower) {
 
 // sendAppend sends a follower its next entries if its lane has room, and returns them.
 func (r *Replica) sendAppend(f *follower) []*raftpb.Entry {
-	out := r.node.Out
-	if !out.HasRoom(f.id, f.lane) {
-		r.await(f)
+	out := r.node.Lanes
+	if !r.out.HasRoom(out, f.id, f.lane) {
+		f.waiting = true
+		r.out.AwaitRoom(f.id, f.lane)
 		return nil
 	}
 	size := min(out.Share(f.id, f.lane)/2, r.windowOf(f)-f.bytes)
@@ -214,7 +215,7 @@ func (r *Replica) sendAppend(f *follower) []*raftpb.Entry {
 	}
 	m := r.appendAfter(f.sent, r.lead.term, r.log.Header().Commit)
 	m.Entries = r.entries(f.sent, r.log.Last().Index, size)
-	out.SendLimited(f.id, f.lane, m, sizeOf(m.Entries))
+	r.out.SendPaced(f.id, f.lane, m, sizeOf(m.Entries))
 	return m.Entries
 }
 
@@ -256,21 +257,6 @@ func (r *Replica) windowOf(f *follower) int {
 		return maxInflightBytes
 	}
 	return min(firstInflightBytes+f.earned, maxInflightBytes)
-}
-
-// await has a follower fed again when its lane has room.
-func (r *Replica) await(f *follower) {
-	taken := f.route
-	f.waiting = true
-	r.node.Out.Await(f.id, f.lane, func() {
-		if f.route != taken {
-			return
-		}
-		if f.waiting = false; !r.closed && r.follower(f.id) == f {
-			r.feed(f)
-			r.owner.Schedule()
-		}
-	})
 }
 
 // takeRoute moves a follower to the route that it should have, and reports whether it is on that one.
@@ -323,7 +309,7 @@ func (r *Replica) ask(f *follower) {
 	if f.via != 0 && len(f.inflight) > 0 {
 		r.order(f, index, index)
 	} else {
-		r.node.Out.Send(f.id, f.ownLane(), r.appendAfter(index, r.lead.term, r.log.Header().Commit))
+		r.out.Send(f.id, f.ownLane(), r.appendAfter(index, r.lead.term, r.log.Header().Commit))
 	}
 	f.noteAsked(index)
 }
@@ -381,7 +367,7 @@ func (r *Replica) tend(f *follower) bool {
 		}
 	}
 	if r.needsSnapshot(f) {
-		r.owner.NeedsSnapshot(f.id)
+		r.out.Snapshots = append(r.out.Snapshots, f.id)
 	}
 	return true
 }

@@ -88,9 +88,9 @@ func (r *Replica) enlist(replicas plan.Nodes) {
 		if id == r.node.Self || l.find(id) != nil {
 			continue
 		}
-		r.node.Peers.Watch(id)
+		r.out.Watch(id)
 		f := &follower{id: id, route: direct, tendedAt: now, progressAt: now}
-		if r.tail.bytes < probeBytes && !r.node.LinkFull(id) {
+		if r.tail.bytes < probeBytes && !r.node.Links.Full(id) {
 			f.restart(r.tail.applied)
 		} else {
 			f.restart(r.log.Last().Index - 1)
@@ -168,8 +168,8 @@ func (r *Replica) Outruns() bool {
 func (r *Replica) OutrunsLink() bool {
 	const soon = 250 * time.Millisecond
 	return slices.ContainsFunc(r.lead.followers, func(f *follower) bool {
-		capacity := r.node.Capacity(f.id)
-		if out := r.node.Out; capacity == 0 && out.Slow(f.id, f.lane) { // it takes a second or two to learn
+		capacity := r.node.Links.Capacity(f.id)
+		if out := r.node.Lanes; capacity == 0 && out.Slow(f.id, f.lane) { // it takes a second or two to learn
 			capacity = float64(out.Share(f.id, f.lane)) / outbox.QueueTime.Seconds()
 		}
 		if capacity == 0 || !r.state.Plan.Replicas.Has(f.id) || r.node.Peers.DownFor(f.id) > stragglerAfter {
@@ -213,7 +213,7 @@ func (r *Replica) announce() {
 			notice = r.notice(false)
 		}
 		f.told = header.Stable
-		r.node.Out.Send(f.id, f.ownLane(), notice)
+		r.out.Send(f.id, f.ownLane(), notice)
 	}
 	l.reshaped = false
 }
@@ -228,7 +228,7 @@ func (r *Replica) sendRedirect(f *follower) {
 	f.redirectedAt = now
 	notice := r.notice(false)
 	notice.Redirect = new(r.state.Descriptor())
-	r.node.Out.Send(f.id, r.node.Out.AckLane(f.id), notice)
+	r.out.Send(f.id, r.node.Lanes.AckLane(f.id), notice)
 }
 
 // ShedLog lets go of the applied entries that are kept for replicas which lag. They will need snapshots.

@@ -69,7 +69,7 @@ func (r *Replica) takeLead() {
 		// Its first entries may be long on their way, over connections that have been idle. Voters who
 		// heard nothing meanwhile would take the election to have failed, and start another.
 		for _, f := range r.lead.followers {
-			r.node.Out.Send(f.id, wire.Control, r.notice(false))
+			r.out.Send(f.id, wire.Control, r.notice(false))
 		}
 	}
 }
@@ -125,7 +125,7 @@ func (r *Replica) ProposeFor(
 	r.tail.push(&Entry{
 		Position: position, Entry: decoded, Footprint: footprint, At: r.node.Clock.Now(), Size: len(entry.Data),
 	})
-	r.owner.Schedule()
+	r.out.Wake = true
 	return position, nil
 }
 
@@ -171,7 +171,7 @@ func (r *Replica) submitProposals() {
 	r.lead.proposals = nil
 	// All of a node's groups stop gathering at the same instants, and so share packets and syncs. The
 	// wait is to be lost in the distance, so it is kept to a small part of a round trip.
-	if gather := min(r.node.Admission.Gather(), (r.lead.pace / 4).Truncate(time.Millisecond)); gather > 0 {
+	if gather := min(r.node.Load.Gather(), (r.lead.pace / 4).Truncate(time.Millisecond)); gather > 0 {
 		now := r.node.Clock.Now()
 		r.lead.gatherTill = now.Add(gather - time.Duration(now)%gather)
 	}
@@ -246,7 +246,7 @@ func (r *Replica) chaseReaders() {
 		excused := r.excused(reader, p)
 		release := &wire.Release{Group: r.state.ID, Since: reader.Since}
 		if !excused && r.lead.background.Has(f.id) {
-			r.node.Out.Send(f.id, wire.Control, release)
+			r.out.Send(f.id, wire.Control, release)
 		}
 		if f.match >= r.tail.last() || excused {
 			f.chasedAt = 0
@@ -260,11 +260,11 @@ func (r *Replica) chaseReaders() {
 			if f.chasedAt == 0 {
 				f.chasedAt = now
 			}
-			r.node.Out.Send(f.id, wire.Control, release)
+			r.out.Send(f.id, wire.Control, release)
 		}
 		unanswered := f.chasedAt != 0 && now.Sub(f.chasedAt) > rtt+evictAfter
 		if (unanswered || r.node.Peers.Suspect(f.id)) && r.couldEvict(p.Replicas) {
-			r.node.Leases.Evict(reader.Node, reader.Session)
+			r.out.Evict(reader)
 		}
 	}
 }

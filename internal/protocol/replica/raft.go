@@ -2,10 +2,13 @@ package replica
 
 import (
 	"fmt"
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -57,7 +60,7 @@ func (r *Replica) receiveRaft(from plan.NodeID, m *wire.Raft) {
 		if m.Term <= r.check.votedUpTo {
 			// Only a refusal tells the candidate to ask for a later term, in which this replica may vote.
 			refusal := &wire.Raft{Group: r.state.ID, Type: uint8(raftpb.MsgPreVoteResp), Term: r.Term(), Reject: true}
-			r.node.Out.Send(from, wire.Control, refusal)
+			r.out.Send(from, wire.Control, refusal)
 		} else if r.mayVoteFor(m) && r.considerCandidate(from, m) {
 			r.step(from, m)
 		}
@@ -69,7 +72,7 @@ func (r *Replica) receiveRaft(from plan.NodeID, m *wire.Raft) {
 		if r.canMerge(m) && r.hasRoomFor(m) {
 			r.step(from, pastCommit(m, r.log.Header().Commit))
 		} else {
-			r.node.Out.Send(from, wire.Control, &wire.Missing{Group: r.state.ID})
+			r.out.Send(from, wire.Control, &wire.Missing{Group: r.state.ID})
 		}
 	case raftpb.MsgVoteResp:
 		if m.Reject || r.node.Clock.Since(r.election.solicitedAt) < votesLast {
@@ -98,7 +101,7 @@ func (r *Replica) canMerge(m *wire.Raft) bool {
 			continue
 		}
 		content, _ := decode(e) // one that fails stops the node when it reaches the tail
-		if merge, ok := content.Command.(*group.Merge); ok && !r.owner.CanSurrender(merge) {
+		if merge, ok := content.Command.(*group.Merge); ok && !r.around.CanSurrender(merge) {
 			return false
 		}
 	}
@@ -138,7 +141,7 @@ func (r *Replica) carryOut() {
 		term := r.Term()
 		for _, m := range ready.Messages {
 			if m.GetType() == raftpb.MsgStorageAppend {
-				r.store(m)
+				r.logAppend(m)
 			}
 		}
 		changed := r.noteRole(ready.SoftState, term)
@@ -153,7 +156,7 @@ func (r *Replica) carryOut() {
 			}
 		}
 		if changed {
-			r.owner.LeaderChanged()
+			r.out.LeaderChanged = true
 		}
 	}
 	if r.lead != nil {
@@ -162,9 +165,9 @@ func (r *Replica) carryOut() {
 	r.passOn()
 }
 
-// store appends to the log and its tail, and holds back the acknowledgements until that is durable.
+// logAppend appends to the log and its tail, and holds back the acknowledgements until that is durable.
 // A reader therefore honours an entry before any leader can count on it to.
-func (r *Replica) store(m *raftpb.Message) {
+func (r *Replica) logAppend(m *raftpb.Message) {
 	if m.Term != nil {
 		header := r.log.Header()
 		header.Term, header.Vote, header.Commit = m.GetTerm(), plan.NodeID(m.GetVote()), m.GetCommit()
@@ -175,17 +178,44 @@ func (r *Replica) store(m *raftpb.Message) {
 	}
 	r.log.Append(m.Entries)
 	if err := r.tail.append(m.Entries, r.node.Clock.Now()); err != nil {
-		r.broken = r.undecodable(err)
-		r.node.Fail(r.broken) // at once, so that the entry is neither synced nor acknowledged
+		r.out.Err = r.undecodable(err) // the entry is neither synced nor acknowledged
 	}
 	if len(m.Entries) > 0 {
-		for _, e := range r.tail.between(m.Entries[0].GetIndex()-1, r.log.Last().Index) {
-			r.owner.Appended(e)
-		}
+		r.out.Appended = append(r.out.Appended, r.tail.between(m.Entries[0].GetIndex()-1, r.log.Last().Index)...)
 	}
 	if len(m.Responses) > 0 { // a mere rise of the commit index has none, and can wait for the next sync
-		r.node.Logs.AfterSync(func() { r.respond(m.Responses) })
+		r.afterSync(unsynced{responses: m.Responses})
 	}
+}
+
+// An unsynced is what a replica will do once its log is durable up to a ticket. One of the other fields is set.
+type unsynced struct {
+	ticket    env.Ticket
+	responses []*raftpb.Message  // Raft's acknowledgements and votes, to others and to itself
+	request   *wire.Raft         // a request for a vote,
+	to        plan.NodeID        // and its voter
+	inherited raftpb.MessageType // the votes that a group's first leader is to count
+}
+
+func (r *Replica) afterSync(u unsynced) {
+	u.ticket = r.out.AwaitSync()
+	r.unsynced = append(r.unsynced, u)
+}
+
+// Synced takes in that the log is durable up to a ticket from the Output.
+func (r *Replica) Synced(ticket env.Ticket) {
+	done := 0
+	for ; done < len(r.unsynced) && r.unsynced[done].ticket <= ticket; done++ {
+		switch u := r.unsynced[done]; {
+		case u.responses != nil:
+			r.respond(u.responses)
+		case u.request != nil:
+			r.solicitSynced(u.to, u.request)
+		default:
+			r.countInheritedVotes(u.inherited)
+		}
+	}
+	r.unsynced = slices.Delete(r.unsynced, 0, done)
 }
 
 // undecodable explains why the node stops. Skipping the entry would leave this replica different from those
@@ -196,10 +226,7 @@ func (r *Replica) undecodable(err error) error {
 }
 
 func (r *Replica) respond(responses []*raftpb.Message) {
-	if r.closed {
-		return
-	}
-	r.owner.Schedule()
+	r.out.Wake = true
 	for _, m := range responses {
 		if r.withholds(m) {
 			continue
@@ -218,7 +245,7 @@ func (r *Replica) respond(responses []*raftpb.Message) {
 // takeCommitted takes in committed entries, and makes the changes of voters among them.
 func (r *Replica) takeCommitted(m *raftpb.Message) {
 	for _, e := range m.Entries {
-		if e.GetType() == raftpb.EntryConfChangeV2 && r.broken == nil {
+		if e.GetType() == raftpb.EntryConfChangeV2 && r.out.Err == nil {
 			change, _ := decodeConfChange(e) // the tail has decoded it already
 			r.raft.ApplyConfChange(change)
 		}
@@ -239,11 +266,11 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 	}
 	switch m.GetType() {
 	case raftpb.MsgAppResp:
-		r.node.Out.Send(to, r.node.Out.AckLane(to), out)
+		r.out.Send(to, r.node.Lanes.AckLane(to), out)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		r.solicit(to, out)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-		r.node.Out.Send(to, wire.Control, out)
+		r.out.Send(to, wire.Control, out)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
@@ -25,11 +26,12 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// A lone is node 1 of three, with nothing around it. It is its own network and its replica's Owner.
+// A lone is node 1 of three, with nothing around it. It is its own network and its replica's host.
 type lone struct {
 	Node
-	t    *testing.T
-	sent []wire.Message
+	t       *testing.T
+	sent    []wire.Message
+	replica *Replica
 }
 
 const loneGroup = plan.GroupID(7)
@@ -43,8 +45,10 @@ func newLone(t *testing.T) *lone {
 		Out:   outbox.New(1, l, func() wire.Packet { return wire.Packet{} }, 0),
 		Peers: liveness.New(1, wire.Boot{Nonce: 1}, c, nil), Leases: lease.New(1, c, nil),
 		Knobs: new(knobs.Default()),
-		Fail:  func(error) {}, // Flush returns the error too
-		Need:  func(keys.Span) plan.Need { return plan.Need{} },
+	}
+	l.View = env.Node{
+		Self: 1, Knobs: l.Knobs, Clock: c, Peers: l.Peers, Leases: l.Leases, Lanes: l.Out, Links: l, Load: admission.New(c, l.Knobs),
+		Need: func(keys.Span) plan.Need { return plan.Need{} },
 	}
 	return l
 }
@@ -52,23 +56,43 @@ func newLone(t *testing.T) *lone {
 func (l *lone) Send(_ plan.NodeID, _ wire.Lane, p *wire.Packet) {
 	l.sent = append(l.sent, p.Messages...)
 }
-func (*lone) Queued(plan.NodeID, wire.Lane) int   { return 0 }
-func (*lone) Pressed() bool                       { return false }
-func (*lone) Schedule()                           {}
-func (*lone) Applied(*Entry)                      {}
-func (*lone) Defers(*Entry) bool                  { return false }
-func (*lone) Appended(*Entry)                     {}
-func (*lone) LeaderChanged()                      {}
-func (*lone) Born(*group.State, plan.NodeID)      {}
-func (*lone) CanSurrender(*group.Merge) bool      { return false }
-func (*lone) Surrender(*group.Merge) *group.State { return nil }
-func (*lone) NeedsSnapshot(plan.NodeID)           {}
+func (*lone) Queued(plan.NodeID, wire.Lane) int       { return 0 }
+func (*lone) Pressed() bool                           { return false }
+func (*lone) CanSurrender(*group.Merge) bool          { return false }
+func (*lone) Full(plan.NodeID) bool                   { return false }
+func (*lone) ThinUplink(plan.NodeID) bool             { return false }
+func (*lone) Capacity(plan.NodeID) float64            { return 0 }
+func (*lone) Distance(_, _ plan.NodeID) time.Duration { return 0 }
+
+func (l *lone) openState(state *group.State, first plan.NodeID) (*Replica, error) {
+	log, err := l.Logs.Open(state.ID, state.Applied)
+	if err != nil {
+		return nil, err
+	}
+	l.replica, err = Open(Config{Node: &l.View, Around: l, Rand: l.Rand, State: state, Log: log, FirstLeader: first})
+	return l.replica, err
+}
+
+// drain passes on the replica's messages, and its wish for a sync.
+func (l *lone) drain() {
+	r := l.replica
+	if r == nil {
+		return
+	}
+	for _, m := range r.out.Messages {
+		l.Out.Send(m.To, m.Lane, m.Message)
+	}
+	if ticket := r.out.Sync; ticket != 0 {
+		l.Logs.AfterSync(func() { r.Synced(ticket) })
+	}
+	r.out.Reset()
+}
 
 // open returns a replica that has just been born of a split, whose first leader is node 2.
 func (l *lone) open() *Replica {
 	state := group.New(loneGroup, keys.Users, plan.Quorum, 2)
 	state.Plan.Replicas, state.Plan.Voters = plan.Nodes{1, 2, 3}, plan.Nodes{1, 2, 3}
-	r, err := Open(&l.Node, l, state, 2, RollbackCheck{})
+	r, err := l.openState(state, 2)
 	if err != nil {
 		l.t.Fatal(err)
 	}
@@ -76,16 +100,22 @@ func (l *lone) open() *Replica {
 }
 
 func (l *lone) flush(r *Replica) {
-	if _, err := r.Flush(); err != nil {
-		l.t.Fatal(err)
+	r.Stabilize()
+	for e := r.Next(); e != nil; e = r.Next() {
+		if _, err := r.Apply(e, nil); err != nil {
+			l.t.Fatal(err)
+		}
 	}
+	r.Flush()
 }
 
 // said syncs the log, and returns what the node has sent since the last call.
 func (l *lone) said() []wire.Message {
+	l.drain()
 	if _, ok := l.Logs.Next(false); ok {
 		l.Logs.Synced()
 	}
+	l.drain()
 	l.Out.Flush()
 	sent := l.sent
 	l.sent = nil
@@ -102,9 +132,6 @@ func (l *lone) receive(r *Replica, from plan.NodeID, m *wire.Raft) {
 
 // elect has the replica win the term after the first leader's.
 func (l *lone) elect(r *Replica) {
-	l.Admission, l.LinkFull = admission.New(l.Clock, l.Knobs), func(plan.NodeID) bool { return false }
-	l.ThinUplink = l.LinkFull
-	l.Distance = func(_, _ plan.NodeID) time.Duration { return 0 }
 	l.Peers.SetMembership(&membership.View{Members: []membership.Member{{ID: 1}, {ID: 2}, {ID: 3}}})
 	r.step(2, raftMessage(raftpb.MsgTimeoutNow, firstLeadersTerm))
 	l.receive(r, 3, raftMessage(raftpb.MsgVoteResp, firstLeadersTerm+1))
@@ -133,7 +160,7 @@ func TestANodeThatNeverHadAReplicaVotesOnceInATerm(t *testing.T) {
 	if granted(2, firstLeadersTerm) || !granted(2, 3) || granted(3, 3) || !granted(3, 4) {
 		t.Error("it should vote for the first candidate of each term after the first leader's")
 	}
-	l.open().Close()
+	l.open()
 	l.Logs.Close(loneGroup, 0)
 	l.said()
 	if granted(2, 5) {

@@ -31,15 +31,15 @@ const directFor = 10 * time.Second
 // chooseRelay returns the follower that should pass entries on to f if f can wait for that, or zero.
 func (r *Replica) chooseRelay(f *follower) (best plan.NodeID) {
 	n := r.node
-	if !n.ThinUplink(n.Self) || n.Clock.Now() < f.directUntil {
+	if !n.Links.ThinUplink(n.Self) || n.Clock.Now() < f.directUntil {
 		return 0
 	}
 	members := n.Peers.Membership()
 	remote := func(id plan.NodeID) bool { return members.SiteOf(id) != members.SiteOf(n.Self) }
-	way := func(by plan.NodeID) time.Duration { return n.Peers.RTT(by) + n.Distance(by, f.id) }
+	way := func(by plan.NodeID) time.Duration { return n.Peers.RTT(by) + n.Links.Distance(by, f.id) }
 	for _, by := range r.lead.followers {
 		switch {
-		case by == f || !remote(f.id) || !remote(by.id) || n.ThinUplink(by.id):
+		case by == f || !remote(f.id) || !remote(by.id) || n.Links.ThinUplink(by.id):
 		case r.mayBeRelayed(by) || by.route != direct || !by.proven || !r.usable(by):
 		case by.id == f.relay:
 			return by.id // a change would cost a round trip
@@ -59,13 +59,13 @@ func (r *Replica) tripTo(f *follower) time.Duration {
 	if f.via == 0 {
 		return rtt
 	}
-	return max(rtt, (r.node.Peers.RTT(f.via)+r.node.Distance(f.via, f.id)+rtt)/2)
+	return max(rtt, (r.node.Peers.RTT(f.via)+r.node.Links.Distance(f.via, f.id)+rtt)/2)
 }
 
 // order has a follower's relay send it the entries from after to last, or an empty append if there are none. The
 // order follows those entries down the relay's own lane.
 func (r *Replica) order(f *follower, after, last uint64) {
-	r.node.Out.Send(f.via, wire.Log, &wire.Relay{
+	r.out.Send(f.via, wire.Log, &wire.Relay{
 		Group: r.state.ID, To: f.id, Lane: f.lane, Nonce: r.node.Peers.Boot().Nonce,
 		Term: r.lead.term, Commit: r.log.Header().Commit, After: after, Last: r.log.At(last),
 	})
@@ -106,7 +106,7 @@ func (r *Replica) passOn() {
 
 // deliver sends as much of a delivery as there is room for, and reports whether it is over.
 func (r *Replica) deliver(d *delivery) bool {
-	out := r.node.Out
+	out := r.node.Lanes
 	known := r.log.At(d.Last.Index) == d.Last && d.After >= r.log.Base().Index && r.Newest().Replicas.Has(d.To)
 	if !known || d.Term != r.Term() || d.To == r.node.Self || r.node.Peers.Suspect(d.To) {
 		return true // the leader will ask again, and in the end do without this relay
@@ -115,24 +115,19 @@ func (r *Replica) deliver(d *delivery) bool {
 		return &wire.Relayed{Leader: d.leader, Nonce: d.Nonce, Append: *r.appendAfter(d.After, d.Term, d.Commit)}
 	}
 	for d.After < d.Last.Index {
-		if !out.HasRoom(d.To, d.Lane) {
+		if !r.out.HasRoom(out, d.To, d.Lane) {
 			d.waiting = true
-			out.Await(d.To, d.Lane, func() {
-				if d.waiting = false; !r.closed && slices.Contains(r.deliveries, d) {
-					r.deliver(d)
-					r.owner.Schedule()
-				}
-			})
+			r.out.AwaitRoom(d.To, d.Lane)
 			return false
 		}
 		m := relayed()
 		m.Append.Entries = r.entries(d.After, d.Last.Index, out.Share(d.To, d.Lane)/2)
-		out.SendLimited(d.To, d.Lane, m, sizeOf(m.Append.Entries))
+		r.out.SendPaced(d.To, d.Lane, m, sizeOf(m.Append.Entries))
 		d.After += uint64(len(m.Append.Entries))
 	}
 	if d.asks {
 		d.asks = false
-		out.Send(d.To, d.Lane, relayed())
+		r.out.Send(d.To, d.Lane, relayed())
 	}
 	return true
 }

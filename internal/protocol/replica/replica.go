@@ -33,6 +33,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
@@ -48,8 +49,10 @@ const (
 	Seldom = 500 * time.Millisecond
 )
 
-// A Node is what all of a node's replicas share.
+// A Node is a host's own parts. A Replica never sees it, but only View.
 type Node struct {
+	View env.Node
+
 	Self      plan.NodeID
 	Clock     *clock.Clock
 	Out       *outbox.Outbox
@@ -78,37 +81,59 @@ type Node struct {
 	Proposed func(*group.State, group.Command)
 }
 
-// An Owner is told what happens to a replica.
-type Owner interface {
-	// Schedule asks for a call of Flush in this iteration, and of Tick soon.
-	Schedule()
-	// Appended follows each entry that comes into the log, and may or may not be applied later.
-	Appended(e *Entry)
-	// Defers reports whether a stable entry had better be applied a little later. If so, the owner
-	// must have the replica flushed again. It affects only speed.
-	Defers(e *Entry) bool
-	// Applied follows each entry. If the entry reshapes the group, the state must be saved.
-	Applied(e *Entry)
-	// LeaderChanged follows a change in what Leader returns, or in the term.
-	LeaderChanged()
-	// Born hands over the right half of a split. Both states must be saved together.
-	Born(right *group.State, target plan.NodeID)
-	// CanSurrender reports whether the node has the neighbour of a merge, and its freeze. If so,
+// Config is what a replica is made from.
+type Config struct {
+	Node   *env.Node
+	Around Surroundings
+	// Store is shared by the node's replicas, but each reads and writes only its own span.
+	Store kv.Writer
+	Rand  *rand.Rand // the replica's own
+	// State is what the store holds of the group, and Log the entries that follow from it.
+	State *group.State
+	Log   *raftlog.Log
+	// FirstLeader is set if the group has just been born of a split.
+	FirstLeader plan.NodeID
+	// Check is how far this boot of the node has come in checking the replica for a rollback.
+	Check RollbackCheck
+}
+
+// Surroundings answers a replica's questions about its handler and its right neighbour. It changes nothing.
+type Surroundings interface {
+	// CanSurrender reports whether the node has the neighbour of a merge, with its freeze. If so,
 	// the node must keep that replica for as long as it keeps this one.
 	CanSurrender(*group.Merge) bool
-	// Surrender takes that neighbour from the node, or returns nil if it has not applied its freeze
-	// yet. It must be forgotten together with the saving of this state.
-	Surrender(*group.Merge) *group.State
-	// NeedsSnapshot says, again and again, that a replica cannot catch up from the log.
-	NeedsSnapshot(to plan.NodeID)
-	// Pressed reports whether some request is short of time, and could ill afford a stop.
+	// Pressed reports whether some request is short of time, and could ill afford a pause of the group.
 	Pressed() bool
+}
+
+// An Output is what a replica has asked of its node, and what has come into its log. The host must act on it, and
+// Reset it, after each call that is not a mere question.
+type Output struct {
+	env.Output
+	// Appended are the entries that have come into the log. They may or may not be applied later.
+	Appended []*Entry
+	// Reshapes are the changes of plan or span that the leader has proposed, against the state that is applied now.
+	Reshapes []group.Command
+}
+
+// Empty reports whether there is nothing to act on.
+func (o *Output) Empty() bool { return len(o.Appended)+len(o.Reshapes) == 0 && o.Output.Empty() }
+
+// Reset empties the Output, and keeps its memory.
+func (o *Output) Reset() {
+	o.Output.Reset()
+	clear(o.Appended)
+	o.Appended, o.Reshapes = o.Appended[:0], nil
 }
 
 // A Replica is used from one goroutine. Its methods only queue work, which Flush carries out.
 type Replica struct {
-	node  *Node
-	owner Owner
+	node   *env.Node
+	around Surroundings
+	store  kv.Writer
+	rand   *rand.Rand
+	out    Output
+
 	raft  *raft.RawNode
 	log   *raftlog.Log
 	state *group.State
@@ -130,29 +155,27 @@ type Replica struct {
 	election   election
 	check      RollbackCheck
 	lead       *leadership // nil unless this replica leads
-	closed     bool
-	broken     error // the tail has an entry that does not decode, so nothing more is applied
+	unsynced   []unsynced  // in the order of their tickets
 }
 
-// Open returns the replica of a state that the store holds. firstLeader is zero, unless the state has just
-// been born of a split. check is how far this boot of the node has come in checking the replica.
-func Open(node *Node, owner Owner, state *group.State, target plan.NodeID, check RollbackCheck) (*Replica, error) {
-	if state.Diverged {
-		target = 0
+// Open returns the replica of a state that the store holds.
+func Open(c Config) (*Replica, error) {
+	node, l, state, first := c.Node, c.Log, c.State, c.FirstLeader
+	if state.Diverged || l.Header().Term > group.Birth.Term {
+		first = 0
 	}
-	isNew := node.Logs.Header(state.ID).Term <= group.Birth.Term
-	l, err := node.Logs.Open(state.ID, state.Applied)
-	if err != nil {
-		return nil, err
-	}
-	inherits := isNew && target == node.Self && check.Passed() // or it may have led that term before
+	inherits := first == node.Self && c.Check.Passed() // or it may have led that term before
 	if header := l.Header(); header.Term < firstLeadersTerm && !inherits {
 		header.Term = firstLeadersTerm
 		l.SetHeader(header)
 	}
-	r := &Replica{node: node, owner: owner, log: l, state: state, committed: state.Applied.Index, check: check}
+	r := &Replica{
+		node: node, around: c.Around, store: c.Store, rand: c.Rand,
+		log: l, state: state, committed: state.Applied.Index, check: c.Check,
+	}
 	r.tail.applied = state.Applied.Index
-	if err := r.tail.append(l.After(state.Applied.Index), node.Clock.Now()); err != nil {
+	err := r.tail.append(l.After(state.Applied.Index), node.Clock.Now())
+	if err != nil {
 		return nil, r.undecodable(err)
 	}
 	r.raft, err = raft.NewRawNode(raftConfig(node, l, state))
@@ -162,15 +185,15 @@ func Open(node *Node, owner Owner, state *group.State, target plan.NodeID, check
 	r.election.progressAt, r.election.campaignAt = node.Clock.Now(), node.Clock.Now().Add(r.electionRound())
 	if inherits {
 		r.inherit()
-	} else if isNew && target != 0 && target != node.Self {
-		r.follow(target, firstLeadersTerm, 0)
+	} else if first != 0 && first != node.Self {
+		r.follow(first, firstLeadersTerm, 0)
 	}
 	return r, nil
 }
 
 var quietLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
-func raftConfig(node *Node, l *raftlog.Log, state *group.State) *raft.Config {
+func raftConfig(node *env.Node, l *raftlog.Log, state *group.State) *raft.Config {
 	return &raft.Config{
 		ID:                        uint64(node.Self),
 		Storage:                   storage{l, confState(state.Plan)},
@@ -196,8 +219,8 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	return &raftpb.HardState{Term: new(h.Term), Vote: new(uint64(h.Vote)), Commit: new(h.Commit)}, s.conf, nil
 }
 
-// Close makes the replica ignore the syncs that it was waiting for. Nothing else may be called after it.
-func (r *Replica) Close() { r.closed = true }
+// Output returns what the replica has asked for since that was last Reset.
+func (r *Replica) Output() *Output { return &r.out }
 
 // State returns the applied state, all of which is stable. Only its GCThreshold may be changed.
 func (r *Replica) State() *group.State { return r.state }
@@ -226,7 +249,7 @@ func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
 	if r.ignores(from) {
 		return
 	}
-	r.owner.Schedule()
+	r.out.Wake = true
 	if r.state.Diverged {
 		r.receiveDiverged(from, message)
 		return
@@ -265,24 +288,17 @@ func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
 // Learn takes in the fact that an entry is stable.
 func (r *Replica) Learn(stable group.Position) {
 	r.learn(stable, stable.Index)
-	r.owner.Schedule()
+	r.out.Wake = true
 }
 
-// Conclude applies the log up to a freeze that a merge has shown to be stable, and reports whether
-// it could. It does not ask Raft, which may be unable to commit now that other replicas have merged.
-func (r *Replica) Conclude(frozenAt group.Position) (bool, error) {
+// Conclude takes in that a merge has shown a freeze to be stable, so that the log can be applied up to there. It
+// does not ask Raft, which may be unable to commit now that other replicas have merged.
+func (r *Replica) Conclude(frozenAt group.Position) {
 	r.drain()
 	if r.state.FrozenAt != frozenAt && r.log.At(frozenAt.Index) == frozenAt {
 		r.learn(frozenAt, frozenAt.Index)
 		r.committed = max(r.committed, frozenAt.Index)
 	}
-	for more := true; more && r.state.FrozenAt != frozenAt; {
-		var err error
-		if more, err = r.apply(false); err != nil {
-			return false, err
-		}
-	}
-	return r.state.FrozenAt == frozenAt, nil
 }
 
 // SendEarly does the part of Flush that other nodes and the disk wait for: logging and sending entries.
@@ -297,11 +313,12 @@ func (r *Replica) SendEarly() int {
 	return int(max(due, r.state.Applied.Index) - r.state.Applied.Index)
 }
 
-// Flush does the work that has been queued. It reports whether some is left for another iteration.
-func (r *Replica) Flush() (more bool, err error) {
+// Stabilize does the work that has been queued, and finds out what is stable. The host then applies the entries
+// that Next gives, and calls Flush.
+func (r *Replica) Stabilize() {
 	r.carryOut()
 	if r.Sealed() {
-		return r.apply(true) // after a restart, its splits must make again the groups whose logs the node has
+		return // it still applies: after a restart, its splits must make again the groups whose logs the node has
 	}
 	r.advanceCheck()
 	r.countDirectAcks()
@@ -310,8 +327,12 @@ func (r *Replica) Flush() (more bool, err error) {
 	if r.lead != nil {
 		r.advanceStable()
 	}
-	if more, err = r.apply(true); err != nil || r.closed {
-		return false, err
+}
+
+// Flush acts on what has been applied, and sends all that is due.
+func (r *Replica) Flush() {
+	if r.Sealed() {
+		return
 	}
 	if r.state.Diverged {
 		r.withdraw()
@@ -323,7 +344,21 @@ func (r *Replica) Flush() (more bool, err error) {
 	if r.lead != nil {
 		r.announce()
 	}
-	return more, nil
+}
+
+// Resume follows a wait in the Output, when the lane has room for a message.
+func (r *Replica) Resume(lane env.Lane) {
+	if f := r.follower(lane.To); f != nil && f.waiting && f.lane == lane.Lane {
+		f.waiting = false
+		r.feed(f)
+	}
+	for _, d := range r.deliveries {
+		if d.waiting && d.To == lane.To && d.Lane == lane.Lane {
+			d.waiting = false
+			r.deliver(d)
+		}
+	}
+	r.out.Wake = true
 }
 
 // Tick looks after timeouts. It returns when it wants to be called again, or zero for not until
@@ -345,55 +380,6 @@ func (r *Replica) Tick() time.Duration {
 	r.tickCheck()
 	r.tickFollower()
 	return Soon
-}
-
-// apply applies the stable entries, within a budget.
-func (r *Replica) apply(mayDefer bool) (more bool, err error) {
-	for range r.node.Knobs.ApplyBudget {
-		if r.closed || r.broken != nil || r.state.Applied.Index >= min(r.log.Header().Stable, r.committed) {
-			return false, r.broken
-		}
-		e := r.tail.first()
-		if mayDefer && r.owner.Defers(e) {
-			return false, nil
-		}
-		var right *group.State
-		if merge, ok := e.Command.(*group.Merge); ok {
-			right = r.owner.Surrender(merge)
-			if right == nil {
-				return false, nil // until the next tick
-			}
-		}
-		r.tail.pop()
-		r.state.Applied = e.Position
-		if err := r.applyEntry(e, right); err != nil {
-			return false, fmt.Errorf("group %d: applying entry %d: %w", r.state.ID, e.Index, err)
-		}
-		r.advanceCheck()
-		r.node.Clock.Saw(r.state.LastWrite)
-		r.election.progressAt = r.node.Clock.Now()
-		r.window += (min(r.node.Clock.Since(e.At), time.Second) - r.window) / 8
-		if r.lead != nil && (e.Command == nil || group.Reshapes(e.Command)) {
-			r.lead.restless, r.lead.reshaped = true, true
-		}
-		r.owner.Applied(e)
-	}
-	return true, nil
-}
-
-func (r *Replica) applyEntry(e *Entry, right *group.State) error {
-	switch command := e.Command.(type) {
-	case *group.Split:
-		r.owner.Born(r.state.Split(command), command.FirstLeader)
-	case *group.Merge:
-		r.state.Absorb(right)
-	case *group.Compare:
-		r.judgeSelf(command)
-		return r.state.Apply(r.node.Store, e.Entry, e.Footprint)
-	default:
-		return r.state.Apply(r.node.Store, e.Entry, e.Footprint)
-	}
-	return nil
 }
 
 func (r *Replica) setStable(index uint64) {

@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -114,7 +115,7 @@ func (r *Replica) tickCheck() {
 	}
 	r.weighReports()
 	for _, id := range r.checkedPlan().all() {
-		r.node.Peers.Watch(id)
+		r.out.Watch(id)
 		if r.node.Peers.Alive(id) {
 			r.askForReport(id)
 		}
@@ -128,7 +129,7 @@ func (r *Replica) askForReport(id plan.NodeID) {
 	wanted := c.stage == checkAsking || c.stage == checkCatchingUp && r.Leader() == 0
 	if wanted && id != r.node.Self && !c.asked.Has(id) {
 		c.asked = c.asked.With(id)
-		r.node.Out.Send(id, wire.Control, &wire.LogQuery{Group: r.state.ID, Nonce: r.node.Peers.Boot().Nonce})
+		r.out.Send(id, wire.Control, &wire.LogQuery{Group: r.state.ID, Nonce: r.node.Peers.Boot().Nonce})
 	}
 }
 
@@ -138,7 +139,7 @@ func (r *Replica) answerLogQuery(from plan.NodeID, query *wire.LogQuery) {
 	}
 	r.drain()
 	p := r.committedPlan()
-	r.node.Out.Send(from, wire.Control, &wire.LogReport{
+	r.out.Send(from, wire.Control, &wire.LogReport{
 		Group: r.state.ID, Nonce: query.Nonce, Term: r.Term(), Last: r.log.Last(),
 		Trusted: r.Trusted(), Leads: r.lead != nil, Epoch: p.Epoch, Voters: p.Voters, Outgoing: p.Outgoing,
 	})
@@ -190,7 +191,7 @@ func (c *RollbackCheck) latestVoters(own *plan.Plan) voterSets {
 }
 
 // unheard returns the voters that have not reported, and whose disks may still be sound.
-func (c *RollbackCheck) unheard(node *Node, voters plan.Nodes) plan.Nodes {
+func (c *RollbackCheck) unheard(node *env.Node, voters plan.Nodes) plan.Nodes {
 	return slices.DeleteFunc(slices.Clone(voters), func(id plan.NodeID) bool {
 		reported := slices.ContainsFunc(c.reports, func(report logReport) bool { return report.from == id })
 		return reported || id == node.Self || node.Peers.DiskLost(id)
@@ -223,7 +224,7 @@ func (r *Replica) unheardLearners() plan.Nodes {
 
 // weigh returns the best log and the highest term reported, and whether enough voters have reported. Only
 // voters count: a learner can hold an entry that no voter has, and no candidate could then be elected.
-func (c *RollbackCheck) weigh(node *Node, sets voterSets) (floor group.Position, term uint64, enough bool) {
+func (c *RollbackCheck) weigh(node *env.Node, sets voterSets) (floor group.Position, term uint64, enough bool) {
 	var ledTerm uint64
 	var trusted plan.Nodes
 	voters := sets.all()

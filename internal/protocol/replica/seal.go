@@ -3,6 +3,7 @@ package replica
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -32,43 +33,37 @@ func (r *Replica) Unapplied() []*Entry { return r.tail.entries }
 // receiveSealed asks a leader of the new era for a snapshot, and ignores all else.
 func (r *Replica) receiveSealed(from plan.NodeID, message wire.ToGroup) {
 	if m, ok := message.(*wire.Raft); ok && raftpb.MessageType(m.Type) == raftpb.MsgApp && m.Term >= r.Term() {
-		r.node.Out.Send(from, wire.Control, &wire.Missing{Group: r.state.ID})
+		r.out.Send(from, wire.Control, &wire.Missing{Group: r.state.ID})
 	}
 }
 
-// Exhaust applies the whole log of a sealed replica, which is known to be committed up to an index.
+// Exhaust readies a sealed replica to apply its whole log, which is known to be committed up to an index.
 // Any later entry may have been committed too, and acknowledged, by voters that are now lost.
-//
-// Splits, merges and plans after that index are skipped. They may never have been committed, and
-// nothing in this log depends on them: an entry that did would have brought word of their commit.
-// A freeze is never skipped, since the left neighbour's log may have the merge that depends on it.
-func (r *Replica) Exhaust(committed uint64) error {
+func (r *Replica) Exhaust(committed uint64) {
 	r.drain()
 	if committed > r.state.Applied.Index {
 		// A restart must get as far, or it would lose the logs of the groups that splits are about to make.
 		r.learn(r.log.At(committed), committed)
 		r.adoptCommit()
 	}
-	for len(r.tail.entries) > 0 && r.broken == nil {
-		e := r.tail.first()
-		var right *group.State
-		if merge, ok := e.Command.(*group.Merge); ok && e.Index <= committed {
-			if right = r.owner.Surrender(merge); right == nil {
-				committed = e.Index - 1 // the neighbour's keys must be recovered by themselves
-			}
-		}
-		switch e.Command.(type) {
-		case *group.Split, *group.Merge, *group.Replan:
-			if e.Index > committed {
-				e = &Entry{Position: e.Position}
-			}
-		}
-		r.tail.pop()
-		r.state.Applied = e.Position
-		if err := r.applyEntry(e, right); err != nil {
-			return err
-		}
-		r.owner.Applied(e)
+}
+
+// NextForced is Next for a replica that is being exhausted. It returns entries whether they are stable or not.
+//
+// Splits, merges and plans after the committed index are emptied. They may never have been committed, and
+// nothing in this log depends on them: an entry that did would have brought word of their commit.
+// A freeze is never emptied, since the left neighbour's log may have the merge that depends on it.
+func (r *Replica) NextForced(committed uint64) *Entry {
+	invariant.Check(r.Sealed(), "only a sealed replica applies what may not be stable")
+	if len(r.tail.entries) == 0 || r.out.Err != nil {
+		return nil
 	}
-	return r.broken
+	e := r.tail.first()
+	switch e.Command.(type) {
+	case *group.Split, *group.Merge, *group.Replan:
+		if e.Index > committed {
+			return &Entry{Position: e.Position}
+		}
+	}
+	return e
 }

@@ -43,7 +43,7 @@ func (r *Replica) SetGoal(goal plan.Layout) bool {
 		return false
 	}
 	r.lead.pending.goal, r.lead.restless = &goal, true
-	r.owner.Schedule()
+	r.out.Wake = true
 	return true
 }
 
@@ -72,7 +72,7 @@ func (r *Replica) Split(key string) bool {
 		w.cuts = slices.Insert(w.cuts, i, key)
 	}
 	r.lead.restless = true
-	r.owner.Schedule()
+	r.out.Wake = true
 	return true
 }
 
@@ -182,9 +182,7 @@ func (r *Replica) reshape(command group.Command) {
 	if replan, ok := command.(*group.Replan); ok {
 		r.checkRule(replan.Plan)
 	}
-	if r.node.Proposed != nil {
-		r.node.Proposed(r.state, command)
-	}
+	r.out.Reshapes = append(r.out.Reshapes, command)
 	r.Propose(command, footprintOf(command))
 }
 
@@ -266,7 +264,7 @@ func (r *Replica) defersStop() bool {
 		l.deferredSince = now
 	}
 	l.deferredAt = now
-	return now.Sub(l.deferredSince) < longestDeferral && !r.node.Admission.Saturated() && r.owner.Pressed()
+	return now.Sub(l.deferredSince) < longestDeferral && !r.node.Load.Saturated() && r.around.Pressed()
 }
 
 // cut makes the last of the pending splits, so that the others stay with this group.
@@ -277,7 +275,7 @@ func (r *Replica) cut() bool {
 		return false
 	}
 	// IDs are random, so that no split needs anything central. They stay below 2^53 for JSON's sake.
-	id := plan.FirstGroup + 1 + plan.GroupID(r.node.Rand.Uint64N(1<<48))
+	id := plan.FirstGroup + 1 + plan.GroupID(r.rand.Uint64N(1<<48))
 	r.reshape(&group.Split{Key: w.cuts[len(w.cuts)-1], Right: id, FirstLeader: r.node.Self})
 	return true
 }
@@ -296,7 +294,7 @@ func (r *Replica) handOver(target plan.NodeID) {
 // queueing reports whether a follower is late because of the link to it.
 func (r *Replica) queueing(f *follower) bool {
 	late := f.lag.at(r.node.Clock.Now()) > r.node.Peers.RTT(f.id)+caughtUpWithin
-	return f.route != direct && len(f.inflight) > 0 || (f.waiting || late) && r.node.Out.Slow(f.id, f.lane)
+	return f.route != direct && len(f.inflight) > 0 || (f.waiting || late) && r.node.Lanes.Slow(f.id, f.lane)
 }
 
 // expireHandover ends the wait for a link to empty, and has a leader carry on if the transfer target has not taken
@@ -317,7 +315,7 @@ func (r *Replica) expireHandover() {
 		return
 	}
 	if l.successor, l.transferTarget = 0, 0; transferring {
-		r.owner.LeaderChanged()
+		r.out.LeaderChanged = true
 	}
 }
 
@@ -332,19 +330,19 @@ func (r *Replica) startTransfer(target plan.NodeID) {
 	r.lead.transferTarget, r.lead.handoverAt = target, r.node.Clock.Now()
 	transfer := &wire.Handover{Group: r.state.ID, Term: r.Term(), Last: r.tail.last()}
 	transfer.Until = r.node.Clock.Reading() + clock.Revisions(transferLasts)
-	r.node.Out.Send(target, wire.Log, transfer)
-	r.owner.LeaderChanged()
+	r.out.Send(target, wire.Log, transfer)
+	r.out.LeaderChanged = true
 }
 
 func (r *Replica) condition(id plan.NodeID) plan.Condition {
 	peers, p := r.node.Peers, r.state.Plan
-	peers.Watch(id)
+	r.out.Watch(id)
 	c := r.standing(id)
 	c.Session, c.Quarantined = r.node.Leases.Session(id), peers.Quarantined(id)
 	if f := r.follower(id); c.Quarantined || f != nil && (r.node.Clock.Now() < f.backoffUntil || r.lead.background.Has(id)) {
 		c.Session = 0
 	}
-	c.Thin = r.node.ThinUplink(id)
+	c.Thin = r.node.Links.ThinUplink(id)
 	if f := r.follower(id); f != nil && f.route == direct {
 		c.Queueing = r.queueing(f)
 	}

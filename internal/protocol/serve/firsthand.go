@@ -120,6 +120,7 @@ func (h *Handler) prove() {
 	if r.Leads() && r.Owes() && h.node.Clock.Since(f.provedAt) >= replica.Soon/2 {
 		f.provedAt = h.node.Clock.Now()
 		r.Propose(&group.Advance{}, kv.Footprint{})
+		h.env.Schedule()
 	}
 }
 

@@ -92,6 +92,7 @@ func (h *Handler) refuse(req *Request) {
 	}
 	req.sent++
 	h.replica.Propose(refusal, kv.Footprint{All: on})
+	h.env.Schedule()
 	h.wakeSoon(on)
 }
 

@@ -110,6 +110,7 @@ func (h *Handler) readQuorum(req *Request) {
 		req.ask(h.node.Out, id, probe, func(reply *wire.Reply) {
 			if reply.Disposition == wire.Served {
 				h.replica.Learn(reply.Applied)
+				h.env.Schedule()
 				h.await(req, reply.Newest, func() { h.countAnswer(req, p, id) })
 			} else if req.forwarded == 0 {
 				h.retrySoon(req)
@@ -354,6 +355,7 @@ func (h *Handler) closeRevision(req *Request, at kv.Revision) {
 		// Going as far as the clock allows spares the next readers the same wait.
 		reads.advancingTo = max(at, h.node.Clock.Newest())
 		reads.advancing = r.Propose(&group.Advance{Revision: reads.advancingTo}, kv.Footprint{})
+		h.env.Schedule()
 	}
 	h.await(req, reads.advancing, func() { h.start(req) })
 }

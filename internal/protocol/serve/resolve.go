@@ -67,6 +67,7 @@ func (h *Handler) settle(id group.RequestID) {
 		resolve.Revision, resolve.Verdicts = outcome.Revision, outcome.Verdicts
 	}
 	r.Propose(resolve, kv.Footprint{All: p.own})
+	h.env.Schedule()
 	h.wake(p.own)
 }
 
@@ -119,5 +120,6 @@ func (h *Handler) refuseIfLost(req *Request, body *wire.Await) {
 		req.retryAt = req.missedAt.Add(lostAfter)
 	default:
 		h.replica.Propose(&group.Refuse{Request: body.Request, Keys: body.Keys}, req.Footprint)
+		h.env.Schedule()
 	}
 }

@@ -171,6 +171,7 @@ func (h *Handler) refuses(req *Request, request group.Request) bool {
 // propose logs a request's request, and reports whether it could.
 func (h *Handler) propose(req *Request, waiter plan.NodeID, request group.Request) bool {
 	_, err := h.replica.ProposeFor(waiter, request, req.Footprint)
+	h.env.Schedule()
 	if err == nil {
 		req.sent++
 		return true

@@ -164,13 +164,13 @@ var bugs = []bug{
 	// Disks.
 	{
 		"campaign-before-sync", "protocol/replica/election.go",
-		"r.node.Logs.AfterSync(send)",
-		"send()",
+		"r.afterSync(unsynced{request: m, to: to})",
+		"r.solicitSynced(to, m)",
 	},
 	{
 		"ack-before-sync", "protocol/replica/raft.go",
-		"r.node.Logs.AfterSync(func() { r.respond(m.Responses) })",
-		"r.node.Logs.AfterSync(func() {}); r.respond(m.Responses)",
+		"r.afterSync(unsynced{responses: m.Responses})",
+		"r.out.AwaitSync(); r.respond(m.Responses)",
 	},
 	{
 		"retire-log-before-flush", "protocol/host/logkeeper.go",

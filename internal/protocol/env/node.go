@@ -1,0 +1,105 @@
+// Package env is the boundary between a replica and the node that hosts it.
+//
+// A replica reads its node through a Node, and asks for changes to it in an Output. It calls nothing else outside
+// itself, except to apply entries to its own span of the store. So replicas share no mutable state, nothing calls
+// back into a replica while it runs, and a test can stand in for the whole node with a few plain values.
+package env
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// A Node is all that a replica may ask of its node. Nothing in it can change the node.
+type Node struct {
+	Self   plan.NodeID
+	Knobs  *knobs.Knobs
+	Clock  Clock
+	Peers  Peers
+	Leases Leases
+	Lanes  Lanes
+	Links  Links
+	Load   Load
+	// Need returns what the policies ask of the voters of a span.
+	Need func(keys.Span) plan.Need
+}
+
+// Clock is the read-only part of a clock.Clock. It stands still during an iteration.
+type Clock interface {
+	Now() clock.Instant
+	Since(clock.Instant) time.Duration
+	Reading() kv.Revision
+	Age(kv.Revision) time.Duration
+	Newest() kv.Revision
+	Stamp(lead time.Duration) kv.Revision
+}
+
+// Peers is the read-only part of a liveness.Peers.
+type Peers interface {
+	Membership() *membership.View
+	Boot() wire.Boot
+	Nonce(plan.NodeID) uint32
+	Confirmed(plan.NodeID) bool
+	DiskLost(plan.NodeID) bool
+	RTT(plan.NodeID) time.Duration
+	Lateness() time.Duration
+	Shaken() bool
+	Exhausted() bool
+	DownFor(plan.NodeID) time.Duration
+	Lost(id plan.NodeID, sentAt clock.Instant) bool
+	Fading(id plan.NodeID, within time.Duration) bool
+	Alive(plan.NodeID) bool
+	Fresh(plan.NodeID) bool
+	OutOfTouch(plan.NodeID) bool
+	Suspect(plan.NodeID) bool
+	Well(plan.NodeID) bool
+	Leaving(plan.NodeID) bool
+	Degraded(plan.NodeID) bool
+	Quarantined(plan.NodeID) bool
+	Slow(plan.NodeID) bool
+	StillSlow(plan.NodeID) bool
+	Full(plan.NodeID) bool
+}
+
+// Leases is the read-only part of a lease.Table.
+type Leases interface {
+	Session(plan.NodeID) plan.Session
+	Holds(session plan.Session, replicas plan.Nodes) bool
+	Ended(node plan.NodeID, session plan.Session, replicas plan.Nodes) bool
+	Released(id plan.GroupID, since plan.Epoch) bool
+}
+
+// Lanes is the read-only part of an outbox.Outbox. It knows nothing of what is still in an Output.
+type Lanes interface {
+	Room(plan.NodeID, wire.Lane) int
+	Share(plan.NodeID, wire.Lane) int
+	Slow(plan.NodeID, wire.Lane) bool
+	AckLane(plan.NodeID) wire.Lane
+}
+
+// Links is what the node has learned about the network. A wrong answer costs only time.
+type Links interface {
+	// Full reports whether traffic to a node is queueing on the way.
+	Full(plan.NodeID) bool
+	// Capacity returns the most bytes a second that can reach a node, or zero if no limit is known.
+	Capacity(plan.NodeID) float64
+	// ThinUplink reports whether a node's site is known to have little bandwidth towards other sites.
+	ThinUplink(plan.NodeID) bool
+	// Distance returns the round trip between any two nodes.
+	Distance(a, b plan.NodeID) time.Duration
+}
+
+// Load is how busy the node's loop is.
+type Load interface {
+	// Gather returns how long a leader should hold proposals, so that they share messages and syncs.
+	Gather() time.Duration
+	// Saturated reports whether the loop has next to no idle time.
+	Saturated() bool
+}

@@ -1,0 +1,137 @@
+package host
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+)
+
+// This file takes a replica's stable entries one at a time, and tells the rest of the node of each.
+
+// applyStable applies stable entries within a budget, and reports whether it has used that up.
+func (rep *localReplica) applyStable() (more bool, err error) {
+	for range rep.host.node.Knobs.ApplyBudget {
+		e := rep.replica.Next()
+		if e == nil || rep.gone || rep.Defers(e) {
+			return false, nil
+		}
+		if applied, err := rep.apply(e); !applied {
+			return false, err // a merge is tried again at the next tick
+		}
+	}
+	return true, nil
+}
+
+// applyAll applies the rest of a sealed replica's log, which is known to be committed up to an index.
+func (rep *localReplica) applyAll(committed uint64) error {
+	rep.replica.Exhaust(committed)
+	rep.drain()
+	for e := rep.replica.NextForced(committed); e != nil; e = rep.replica.NextForced(committed) {
+		applied, err := rep.apply(e)
+		if err != nil {
+			return err
+		}
+		if !applied {
+			committed = e.Index - 1 // the neighbour's keys must be recovered by themselves
+		}
+	}
+	return rep.replica.Output().Err
+}
+
+// applyFreeze has a group that is being merged apply its log up to the freeze, and reports whether it could. It has
+// the freeze in its log, so it need not wait for anyone.
+func (rep *localReplica) applyFreeze(frozenAt group.Position) (bool, error) {
+	rep.replica.Conclude(frozenAt)
+	rep.drain()
+	for rep.state().FrozenAt != frozenAt {
+		e := rep.replica.Next()
+		if e == nil {
+			return false, nil
+		}
+		if applied, err := rep.apply(e); !applied {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// apply applies the replica's next entry. It reports false if that is a merge whose neighbour is not ready.
+func (rep *localReplica) apply(e *replica.Entry) (bool, error) {
+	if merge, ok := e.Command.(*group.Merge); ok {
+		return rep.applyMerge(e, merge)
+	}
+	born, err := rep.replica.Apply(e, nil)
+	if err != nil {
+		return false, err
+	}
+	if save := rep.account(e); born != nil {
+		err = rep.openRight(born)
+	} else if save {
+		rep.host.save(mvcc.Change{}, rep)
+	}
+	rep.applied(e)
+	return err == nil, err
+}
+
+// openRight opens the right half of a split, and saves both halves together.
+func (rep *localReplica) openRight(born *replica.Born) error {
+	h := rep.host
+	right, err := h.open(born.State, born.FirstLeader, born.Check)
+	if err != nil {
+		return err
+	}
+	if rep.replica.Leads() && h.node.Peers.Suspect(born.FirstLeader) {
+		right.replica.Stand() // its keys have waited out one election already
+		right.drain()
+	}
+	rep.size, right.size = rep.size.halve()
+	h.save(mvcc.Change{}, rep, right)
+	return nil
+}
+
+func (rep *localReplica) applyMerge(e *replica.Entry, merge *group.Merge) (bool, error) {
+	h := rep.host
+	right := h.replicas.byID[merge.Right]
+	if right == nil {
+		return false, nil
+	}
+	if frozen, err := right.applyFreeze(merge.FrozenAt); !frozen {
+		return false, err
+	}
+	h.removeReplica(right)
+	if _, err := rep.replica.Apply(e, right.state()); err != nil {
+		return false, err
+	}
+	rep.account(e)
+	rep.size = rep.size.add(right.size)
+	h.save(mvcc.Change{Forget: []plan.GroupID{merge.Right}}, rep)
+	h.node.Logs.Close(merge.Right, rep.state().Plan.Epoch)
+	rep.applied(e)
+	right.handler.Close() // its requests come to this handler, which must know of the merge by then
+	return true, nil
+}
+
+// account counts an entry that has just been applied, and reports whether the state is due to be saved.
+func (rep *localReplica) account(e *replica.Entry) (save bool) {
+	h := rep.host
+	h.node.Clock.Saw(rep.state().LastWrite)
+	rep.inflow.bytes += e.Size
+	rep.effort += uint64(1 + e.Size/bytesPerEffort)
+	if h.witness != nil {
+		h.witness(rep.state(), e)
+	}
+	return rep.size.note(e)
+}
+
+// applied tells the node's other parts of an entry, once any state that it changes has been saved.
+func (rep *localReplica) applied(e *replica.Entry) {
+	if group.Reshapes(e.Command) {
+		rep.watchPeers()
+		rep.announce()
+	}
+	rep.consistencyApplied(e)
+	rep.mindDivergence() // before the handler can answer from this state
+	rep.handler.Applied(e)
+	rep.drain()
+}
