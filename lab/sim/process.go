@@ -245,7 +245,7 @@ func (p *process) checkDrained() {
 		return // it would take too long
 	}
 	for _, r := range p.host.Replicas() {
-		if !r.Output().Empty() {
+		if !r.Output().Empty() || !r.Log().Staged() {
 			p.fail(Stuck, "node %d has not drained group %d: %+v", p.id, r.State().ID, *r.Output())
 		}
 	}

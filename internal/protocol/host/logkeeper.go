@@ -104,6 +104,7 @@ func (k *logKeeper) shed() {
 		// A snapshot is of no use without the entries that follow it.
 		if !rep.beingSent() || rep.replica.Log().Bytes() > max(k.logBytes/4, minSpared) {
 			rep.replica.ShedLog()
+			rep.drain()
 		}
 	}
 }
@@ -134,6 +135,7 @@ func (k *logKeeper) forgo(rep *localReplica) {
 		useless := from + 1
 		if rep.replica.Leads() {
 			rep.replica.ForgoLog()
+			rep.drain()
 			useless = log.Base().Index
 		}
 		k.host.sender.Abandon(rep.state().ID, useless)

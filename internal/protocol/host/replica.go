@@ -175,7 +175,11 @@ func (rep *localReplica) drain() {
 	if out.Err != nil {
 		rep.host.fail(out.Err)
 	}
-	if out.Empty() || rep.gone {
+	if rep.gone {
+		return
+	}
+	rep.host.node.Logs.Stage(rep.replica.Log())
+	if out.Empty() {
 		return
 	}
 	rep.transmit(&out.Output)

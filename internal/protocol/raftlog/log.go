@@ -1,6 +1,9 @@
 // Package raftlog keeps each group's log in memory, and makes all of a node's logs durable together.
 //
-// The file on disk is only ever read at start-up. While the node runs, a replica that needs entries
+// A Log belongs to one replica, and touches nothing outside itself. The node's one Writer collects the logs'
+// changes when the host stages them, and syncs them in batches.
+//
+// The file on disk is read only at start-up. While the node runs, a replica that needs entries
 // which memory no longer holds gets a snapshot instead.
 package raftlog
 
@@ -10,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
@@ -28,17 +32,23 @@ type Header struct {
 	Removed plan.Epoch
 }
 
-// A Log is one replica's log. Changes show at once, and are durable after the Writer's next batch.
+// A Log is one replica's log. Changes show at once. They are durable once they have been given to Writer.Stage,
+// and the next batch has been synced.
 type Log struct {
 	id      plan.GroupID
-	writer  *Writer
 	header  Header
 	base    group.Position  // the entry before the first one held
 	entries []*raftpb.Entry // entries[i] has index base.Index+1+i
 	bytes   int
+	saved   uint64 // the index of the state last given to the store; only later entries need the file
 
-	saved   uint64  // the index of the state last given to the store; only later entries need the file
-	pending *record // this log's changes in the next batch, if any
+	// The changes since the last Stage.
+	changed  bool
+	appended []*raftpb.Entry
+
+	// These two are the Writer's.
+	counted int     // the log's share of Writer.bytes
+	pending *record // its changes in the next batch, if any
 }
 
 // Header returns the log's header.
@@ -46,44 +56,48 @@ func (l *Log) Header() Header { return l.header }
 
 // SetHeader changes the header. That alone does not call for a sync.
 func (l *Log) SetHeader(h Header) {
-	l.header = h
-	l.writer.recordOf(l)
+	invariant.Check(h.Term >= l.header.Term && h.Stable >= l.header.Stable, "a log's term and stable index only rise")
+	invariant.Check(h.Term > l.header.Term || l.header.Vote == 0 || h.Vote == l.header.Vote, "a term has one vote")
+	l.header, l.changed = h, true
 }
 
 // Append adds entries, replacing any that it holds from the first one's index on.
 func (l *Log) Append(entries []*raftpb.Entry) {
-	if len(entries) == 0 {
-		return
+	if len(entries) > 0 {
+		l.splice(entries)
+		l.appended, l.changed = overwrite(l.appended, entries), true
 	}
-	l.splice(entries)
-	r := l.writer.recordOf(l)
-	if len(r.Entries) > 0 {
-		kept := int64(entries[0].GetIndex()) - int64(r.Entries[0].GetIndex())
-		r.Entries = r.Entries[:max(kept, 0)]
+}
+
+// Staged reports whether the Writer has been given every change.
+func (l *Log) Staged() bool { return !l.changed }
+
+// overwrite appends consecutive entries to others, without those that they replace.
+func overwrite(old, entries []*raftpb.Entry) []*raftpb.Entry {
+	if len(old) > 0 {
+		kept := int64(entries[0].GetIndex()) - int64(old[0].GetIndex())
+		old = old[:max(kept, 0)]
 	}
-	r.Entries = append(r.Entries, entries...)
-	l.writer.wanted = true
+	return append(old, entries...)
 }
 
 func (l *Log) splice(entries []*raftpb.Entry) {
 	kept := entries[0].GetIndex() - l.base.Index - 1
-	l.account(l.entries[kept:], -1)
+	invariant.Check(kept <= uint64(len(l.entries)), "a log has no gaps, and its base is never replaced")
+	l.bytes += memoryOf(entries) - memoryOf(l.entries[kept:])
 	l.entries = append(l.entries[:kept], entries...)
-	l.account(entries, 1)
 }
 
-func (l *Log) account(entries []*raftpb.Entry, sign int) {
+func memoryOf(entries []*raftpb.Entry) (bytes int) {
 	for _, e := range entries {
-		size := sign * (len(e.Data) + entryOverhead)
-		l.bytes += size
-		l.writer.bytes += size
+		bytes += len(e.Data) + entryOverhead
 	}
+	return bytes
 }
 
 // restart empties the log, so that it goes on from base.
 func (l *Log) restart(base group.Position) {
-	l.account(l.entries, -1)
-	l.base, l.entries = base, nil
+	l.base, l.entries, l.bytes = base, nil, 0
 }
 
 // Trim lets go of the entries up to index, which must have been applied.
@@ -92,7 +106,7 @@ func (l *Log) Trim(index uint64) {
 		return
 	}
 	base, n := l.At(index), index-l.base.Index
-	l.account(l.entries[:n], -1)
+	l.bytes -= memoryOf(l.entries[:n])
 	clear(l.entries[:n])
 	l.base, l.entries = base, l.entries[n:]
 }

@@ -50,19 +50,39 @@ func (w *Writer) Replay(data []byte) error {
 	}
 	for _, r := range b.Records {
 		l := w.log(r.Group)
-		l.header = r.Header
-		if r.Restart.Index != 0 {
-			l.restart(r.Restart)
-		}
-		if len(r.Entries) == 0 {
-			continue
-		}
-		if first := r.Entries[0].GetIndex(); first <= l.base.Index || first > l.Last().Index+1 {
-			l.restart(group.Position{Index: first - 1}) // the entries before were in a retired segment
-		}
-		l.splice(r.Entries)
+		l.replay(r)
+		w.Stage(l)
 	}
 	return nil
+}
+
+func (l *Log) replay(r *record) {
+	l.header = r.Header
+	if r.Restart.Index != 0 {
+		l.restart(r.Restart)
+	}
+	if len(r.Entries) == 0 {
+		return
+	}
+	if first := r.Entries[0].GetIndex(); first <= l.base.Index || first > l.Last().Index+1 {
+		l.restart(group.Position{Index: first - 1}) // the entries before were in a retired segment
+	}
+	l.splice(r.Entries)
+}
+
+// Stage puts a log's changes into the next batch. New entries call for a sync; a change of the header alone waits
+// for one.
+func (w *Writer) Stage(l *Log) {
+	w.bytes, l.counted = w.bytes+l.bytes-l.counted, l.bytes
+	if !l.changed {
+		return
+	}
+	r := w.recordOf(l)
+	if len(l.appended) > 0 {
+		r.Entries, w.wanted = overwrite(r.Entries, l.appended), true
+		clear(l.appended)
+	}
+	l.changed, l.appended = false, l.appended[:0]
 }
 
 func (w *Writer) log(id plan.GroupID) *Log {
@@ -70,7 +90,7 @@ func (w *Writer) log(id plan.GroupID) *Log {
 		w.logs = make(map[plan.GroupID]*Log)
 	}
 	if w.logs[id] == nil {
-		w.logs[id] = &Log{id: id, writer: w}
+		w.logs[id] = &Log{id: id}
 	}
 	return w.logs[id]
 }
@@ -79,6 +99,7 @@ func (w *Writer) log(id plan.GroupID) *Log {
 // entries after it are kept if they follow from it, and dropped if a snapshot has overtaken them.
 func (w *Writer) Open(id plan.GroupID, applied group.Position) (*Log, error) {
 	l := w.log(id)
+	w.Stage(l)
 	switch {
 	case l.base.Index > applied.Index && len(l.entries) > 0:
 		return nil, fmt.Errorf("group %d: the store ends at entry %d, but the log starts after %d",
@@ -88,7 +109,7 @@ func (w *Writer) Open(id plan.GroupID, applied group.Position) (*Log, error) {
 	case l.At(applied.Index) != applied:
 		l.restart(applied)
 		r := w.recordOf(l)
-		r.Restart, r.Entries = applied, nil
+		r.Restart, r.Entries, l.changed = applied, nil, true
 	case l.base.Term == 0:
 		l.Trim(l.base.Index + 1) // Raft needs the base's term
 	}
@@ -98,6 +119,7 @@ func (w *Writer) Open(id plan.GroupID, applied group.Position) (*Log, error) {
 	if l.header.Term < applied.Term {
 		l.header.Term, l.header.Vote = applied.Term, 0
 	}
+	w.Stage(l)
 	return l, nil
 }
 
@@ -106,8 +128,8 @@ func (w *Writer) Open(id plan.GroupID, applied group.Position) (*Log, error) {
 func (w *Writer) Close(id plan.GroupID, removed plan.Epoch) {
 	l := w.log(id)
 	l.restart(group.Position{})
-	l.header.Removed = max(l.header.Removed, removed)
-	w.recordOf(l)
+	l.header.Removed, l.changed = max(l.header.Removed, removed), true
+	w.Stage(l)
 }
 
 // Header returns the header of a group's log, which is zero if the node has never had one.
@@ -130,7 +152,11 @@ func (w *Writer) Headers() iter.Seq2[plan.GroupID, Header] {
 }
 
 // SetHeader changes the header of a group that the node has no replica of.
-func (w *Writer) SetHeader(id plan.GroupID, h Header) { w.log(id).SetHeader(h) }
+func (w *Writer) SetHeader(id plan.GroupID, h Header) {
+	l := w.log(id)
+	l.SetHeader(h)
+	w.Stage(l)
+}
 
 // Groups returns, in order, the groups that have entries in memory.
 func (w *Writer) Groups() []plan.GroupID {
@@ -138,11 +164,13 @@ func (w *Writer) Groups() []plan.GroupID {
 	return slices.DeleteFunc(ids, func(id plan.GroupID) bool { return len(w.logs[id].entries) == 0 })
 }
 
+// recordOf returns a log's record in the next batch, with its header up to date.
 func (w *Writer) recordOf(l *Log) *record {
 	if l.pending == nil {
 		l.pending = &record{Group: l.id}
 		w.next.Records = append(w.next.Records, l.pending)
 	}
+	l.pending.Header = l.header
 	return l.pending
 }
 
@@ -175,6 +203,7 @@ func (w *Writer) SegmentBytes() int { return w.segment }
 func (w *Writer) Rotate() {
 	for _, id := range slices.Sorted(maps.Keys(w.logs)) {
 		l := w.logs[id]
+		w.Stage(l)
 		r := w.recordOf(l)
 		if len(l.entries) == 0 || l.saved >= l.Last().Index {
 			continue
@@ -203,8 +232,7 @@ func (w *Writer) Next(inRollbackCheck bool) (wal.Batch, bool) {
 	}
 	size := len(w.next.Memo) + 32
 	for _, r := range w.next.Records {
-		l := w.logs[r.Group]
-		r.Header, l.pending = l.header, nil
+		w.logs[r.Group].pending = nil
 		size += r.size()
 	}
 	data := codec.Append(slices.Grow(w.spare[:0], size), &w.next)

@@ -2,12 +2,16 @@ package raftlog
 
 import (
 	"bytes"
+	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
 
@@ -61,6 +65,7 @@ func TestWhatWasSyncedComesBack(t *testing.T) {
 		w, l := d.boot(t)
 		applied, term := group.Birth, uint64(2)
 		for range 200 {
+			w.Stage(l)
 			switch last := l.Last().Index; random.IntN(8) {
 			case 0, 1, 2:
 				l.Append([]*raftpb.Entry{{Term: new(term), Index: new(last + 1)}})
@@ -107,5 +112,63 @@ func TestTheRollbackCheckLeavesTheSyncCounterAlone(t *testing.T) {
 	}
 	if w.SyncCount() != 2 {
 		t.Errorf("sync counter %d after two syncs in the rollback check and two after it", w.SyncCount())
+	}
+}
+
+func TestAChangeIsWrittenOnlyOnceItIsStaged(t *testing.T) {
+	d := &disk{flushed: group.Birth}
+	w, l := d.boot(t)
+	d.sync(w)
+	l.SetHeader(Header{Term: 2, Vote: 3, Commit: 1, Stable: 1})
+	l.Append([]*raftpb.Entry{{Term: new(uint64(2)), Index: new(uint64(2)), Data: make([]byte, 40)}})
+	if _, wanted := w.Next(false); wanted || l.Staged() || w.Bytes() != 0 {
+		t.Fatalf("the writer knows of a change that only the replica has made: %d bytes", w.Bytes())
+	}
+	w.Stage(l)
+	d.sync(w)
+	if w.Bytes() != l.Bytes() || l.Bytes() != 40+entryOverhead {
+		t.Errorf("the writer counts %d bytes, and the log %d", w.Bytes(), l.Bytes())
+	}
+	if _, l = d.boot(t); l.Header().Vote != 3 || l.Last().Index != 2 {
+		t.Errorf("the log came back with %+v, up to %v", l.Header(), l.Last())
+	}
+}
+
+// A node that is given a group again must not vote twice in a term, nor take a snapshot from before its removal.
+func TestAClosedLogKeepsItsHeader(t *testing.T) {
+	d := &disk{flushed: group.Birth}
+	w, l := d.boot(t)
+	l.SetHeader(Header{Term: 2, Vote: 3, Commit: 1, Stable: 1})
+	l.Append([]*raftpb.Entry{{Term: new(uint64(2)), Index: new(uint64(2))}})
+	w.Close(7, 5)
+	w.SetHeader(8, Header{Term: 4, Vote: 1})
+	if len(w.Groups()) > 0 || w.Bytes() > 0 {
+		t.Errorf("%d bytes of the groups %v are still in memory", w.Bytes(), w.Groups())
+	}
+	d.sync(w)
+	w, _ = d.boot(t)
+	want := map[plan.GroupID]Header{7: {Term: 2, Vote: 3, Commit: 1, Stable: 1, Removed: 5}, 8: {Term: 4, Vote: 1}}
+	if got := maps.Collect(w.Headers()); !maps.Equal(got, want) || w.Header(9) != (Header{}) {
+		t.Errorf("the headers came back as %+v", got)
+	}
+}
+
+func TestEntriesAreLimitedInSizeButNeverToNone(t *testing.T) {
+	_, l := (&disk{flushed: group.Birth}).boot(t)
+	for index := range uint64(4) {
+		l.Append([]*raftpb.Entry{{Term: new(uint64(2)), Index: new(2 + index), Data: make([]byte, 100)}})
+	}
+	l.Trim(2)
+	for _, c := range []struct {
+		lo, hi, size uint64
+		want         int
+		err          error
+	}{
+		{3, 6, 1000, 3, nil}, {3, 6, 250, 2, nil}, {3, 6, 1, 1, nil},
+		{2, 6, 1000, 0, raft.ErrCompacted}, {3, 7, 1000, 0, raft.ErrUnavailable},
+	} {
+		if entries, err := l.Entries(c.lo, c.hi, c.size); len(entries) != c.want || !errors.Is(err, c.err) {
+			t.Errorf("%+v: got %d entries and %v", c, len(entries), err)
+		}
 	}
 }

@@ -79,6 +79,7 @@ func (l *lone) drain() {
 	if r == nil {
 		return
 	}
+	l.Logs.Stage(r.log)
 	for _, m := range r.out.Messages {
 		l.Out.Send(m.To, m.Lane, m.Message)
 	}
