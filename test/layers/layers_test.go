@@ -35,6 +35,8 @@ var folders = []struct {
 		{"wire"},
 		{"control", "lease", "liveness", "outbox"},
 		{"env"},
+		{"replica/flow", "replica/rollback"},
+		{"replica/election"},
 		{"detour", "recovery", "replica", "route", "snapshot"},
 		{"serve", "txn"},
 		{"host"},

@@ -78,5 +78,5 @@ func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 		return
 	}
 	h.early.keep(letter{from, message, h.node.Clock.Now()}, h.node.Knobs.MaxEarlyMessages)
-	h.absent.Receive(&h.node, from, message, h.diskTrusted)
+	h.receiveAbsent(from, message)
 }

@@ -40,6 +40,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/txn"
@@ -140,7 +141,7 @@ type Host struct {
 	prefetcher    prefetcher
 	early         earlyMail
 	readRedirects readRedirects
-	absent        replica.Absent
+	absent        *election.Absent
 	discarding    []keys.Span // of replicas that are gone, but still in the store
 
 	consistency     consistencyChecker
@@ -186,6 +187,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 		return nil, err
 	}
 	n.Peers.SetMembership(config.Membership)
+	h.absent = election.NewAbsent(&n.View)
 	h.replicas = newReplicaSet(n.Clock)
 	h.controller = newController(h, config)
 	n.LinkFull, n.ThinUplink, n.Distance = h.linkFull, h.thinUplink, h.controller.Distance
@@ -482,7 +484,7 @@ func (h *Host) tick() {
 	h.events.Tick(h.node.Clock.Now())
 	h.early.expire(h.node.Clock.Now())
 	h.readRedirects.tick(h.node.Clock.Now())
-	h.absent.Expire(h.node.Clock.Now())
+	h.absent.Expire()
 }
 
 // watch keeps heartbeats going with the nodes that this one shares groups with.

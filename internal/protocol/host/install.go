@@ -7,7 +7,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
@@ -25,8 +25,8 @@ type installation struct {
 	// would bring those back, perhaps with a merge in their logs that they have acknowledged.
 	rights   []plan.GroupID
 	change   mvcc.Change
-	check    replica.RollbackCheck // that of the replica which it replaces, if any
-	rebuilds bool                  // it replaces a diverged replica
+	check    rollback.Check // that of the replica which it replaces, if any
+	rebuilds bool           // it replaces a diverged replica
 }
 
 // awaits reports whether a replica that is out of the replica set for an installation may go on to merge c.

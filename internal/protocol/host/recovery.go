@@ -14,6 +14,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
@@ -201,7 +202,7 @@ func (h *Host) force(orders []recovery.Force, done func(error)) {
 			h.early.take(states[i].ID)
 			h.node.Logger.Warn("rebuilt a group with this node as its only voter",
 				"group", states[i].ID, "span", states[i].Span, "epoch", states[i].Plan.Epoch)
-			_, err = h.open(states[i], 0, replica.RollbackCheck{})
+			_, err = h.open(states[i], 0, rollback.Check{})
 		}
 		if err != nil {
 			h.fail(err)

@@ -15,6 +15,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
@@ -49,7 +50,7 @@ type localReplica struct {
 }
 
 // open puts a replica in the replica set. firstLeader is zero unless the state has just been born of a split.
-func (h *Host) open(state *group.State, firstLeader plan.NodeID, check replica.RollbackCheck) (*localReplica, error) {
+func (h *Host) open(state *group.State, firstLeader plan.NodeID, check rollback.Check) (*localReplica, error) {
 	rep := &localReplica{host: h, saved: state.Applied}
 	log, err := h.node.Logs.Open(state.ID, state.Applied)
 	if err != nil {

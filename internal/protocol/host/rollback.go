@@ -5,7 +5,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 )
 
 // A node that boots may be on an old copy of its disk. There are two defences against that.
@@ -71,11 +71,11 @@ func (h *Host) incarnation() plan.Session {
 func (h *Host) DiskTrusted() bool { return h.diskTrusted }
 
 // newRollbackCheck returns the check for a replica of a group that this boot has had no dealings with.
-func (h *Host) newRollbackCheck() replica.RollbackCheck {
+func (h *Host) newRollbackCheck() rollback.Check {
 	if h.diskTrusted {
-		return replica.RollbackCheck{}
+		return rollback.Check{}
 	}
-	return replica.NewRollbackCheck()
+	return rollback.NewCheck()
 }
 
 // ExcuseEmpty tells the host that a member's machine is running without a usable disk. Until that
@@ -86,7 +86,7 @@ func (h *Host) ExcuseEmpty(id plan.NodeID) { h.node.Peers.NoteEmpty(id) }
 // witnessesAwaited returns the voters whose reports are wanted by a replica's check, or before the node may
 // vote in a group that it lacks.
 func (h *Host) witnessesAwaited(blocked []Blocked) plan.Nodes {
-	awaited := h.absent.Awaited(&h.node)
+	awaited := h.absent.Awaited()
 	for _, b := range blocked {
 		if b.Kind == plan.DiskCheck {
 			awaited = append(awaited, b.Nodes...)

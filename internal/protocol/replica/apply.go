@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 )
 
 // The host applies entries one at a time. Between two it can answer the reads that were waiting for the first,
@@ -16,7 +17,7 @@ import (
 type Born struct {
 	State       *group.State
 	FirstLeader plan.NodeID
-	Check       RollbackCheck
+	Check       rollback.Check
 }
 
 // Next returns the first entry that has not been applied, if it is stable, and otherwise nil.
@@ -39,7 +40,7 @@ func (r *Replica) Apply(e *Entry, right *group.State) (born *Born, err error) {
 	case *group.Split:
 		born = &Born{State: r.state.Split(command), FirstLeader: command.FirstLeader}
 		if !r.check.Passed() { // a split after all that this replica can have forgotten makes a group that is new to it
-			born.Check = NewRollbackCheck()
+			born.Check = rollback.NewCheck()
 		}
 	case *group.Merge:
 		invariant.Check(right.ID == command.Right && right.FrozenAt == command.FrozenAt, "a merge takes the state that it names")
@@ -55,7 +56,7 @@ func (r *Replica) Apply(e *Entry, right *group.State) (born *Born, err error) {
 	}
 	invariant.Check(r.state.Closed >= closed, "a group's closed revision only rises")
 	r.advanceCheck()
-	r.election.progressAt = r.node.Clock.Now()
+	r.following.progressAt = r.node.Clock.Now()
 	r.window += (min(r.node.Clock.Since(e.At), time.Second) - r.window) / 8
 	if r.lead != nil && (e.Command == nil || group.Reshapes(e.Command)) {
 		r.lead.restless, r.lead.reshaped = true, true

@@ -17,8 +17,8 @@ func (r *Replica) Blocker() plan.Blocker {
 		return plan.Blocker{Kind: plan.Rebuild}
 	case r.lacksMajority(p.Voters) || r.lacksMajority(p.Outgoing):
 		return plan.Blocker{Kind: plan.NoMajority, Nodes: r.suspects(slices.Concat(p.Voters, p.Outgoing))}
-	case r.check.stage == checkAsking || !r.Trusted() && r.Leader() == 0:
-		return plan.Blocker{Kind: plan.DiskCheck, Nodes: r.checkAwaits()}
+	case r.check.Asking() || !r.Trusted() && r.Leader() == 0:
+		return plan.Blocker{Kind: plan.DiskCheck, Nodes: r.check.Awaited(r.node, r.known())}
 	case r.Leader() == 0:
 		return plan.Blocker{Kind: plan.NoLeader, Nodes: r.suspects(p.Voters)}
 	case r.lead != nil && r.cannotEvictReader():

@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -31,7 +32,7 @@ func TestAnEntryThatDoesNotDecodeStopsAFollower(t *testing.T) {
 			m := appendAtBirth(nil, &group.Advance{Revision: 1 << 40})
 			spoil(m.Entries[1])
 			r.Receive(2, m)
-			r.Learn(group.Position{Term: firstLeadersTerm, Index: 3})
+			r.Learn(group.Position{Term: election.FirstTerm, Index: 3})
 			l.flush(r)
 			err := r.Output().Err
 			if !errors.Is(err, codec.ErrMalformed) || !strings.Contains(err.Error(), "group 7: entry 3") {
@@ -67,7 +68,7 @@ func TestALeaderLogsNoRequestThatDoesNotDecode(t *testing.T) {
 	if _, err := r.ProposeFor(0, write, write.Footprint()); !errors.Is(err, codec.ErrMalformed) {
 		t.Errorf("the request was not refused: %v", err)
 	}
-	l.receive(r, 3, &wire.Raft{Type: uint8(raftpb.MsgAppResp), Term: firstLeadersTerm + 1, Index: last.Index})
+	l.receive(r, 3, &wire.Raft{Type: uint8(raftpb.MsgAppResp), Term: election.FirstTerm + 1, Index: last.Index})
 	if r.Log().Last() != last || r.State().Applied != last {
 		t.Errorf("the log ends at %v and is applied to %v, not %v", r.Log().Last(), r.State().Applied, last)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/flow"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -37,8 +38,8 @@ func (r *Replica) rebuildable(upTo uint64) uint64 {
 			continue
 		}
 		outvoted := c.Judge().Outvoted
-		couldSupply := func(f *follower) bool { return f.match >= e.Index && !outvoted.Has(f.id) }
-		if outvoted.Has(r.node.Self) && !slices.ContainsFunc(r.lead.followers, couldSupply) {
+		couldSupply := func(f *flow.Follower) bool { return f.Match() >= e.Index && !outvoted.Has(f.ID) }
+		if outvoted.Has(r.node.Self) && !slices.ContainsFunc(r.lead.flow.Followers(), couldSupply) {
 			return e.Index - 1
 		}
 	}
@@ -51,7 +52,7 @@ func (r *Replica) withdraw() {
 		r.flushFollowers()
 		r.StepDown()
 	}
-	if r.election.leader != 0 {
+	if r.election.Leader() != 0 {
 		r.forgetLeader()
 	}
 }
@@ -79,7 +80,7 @@ func (r *Replica) tickDiverged() {
 // HurryApply has a replica apply all that it knows to be stable, for the sake of a diverged one that wants
 // a snapshot. A candidate would otherwise put that off until an election that may need the other's vote.
 func (r *Replica) HurryApply() {
-	r.election.wantedUpTo = r.log.Header().Stable
+	r.following.wantedUpTo = r.log.Header().Stable
 	r.out.Wake = true
 }
 

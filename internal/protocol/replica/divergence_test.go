@@ -6,7 +6,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -18,7 +21,7 @@ func TestACandidateAppliesWhatADivergedVoterIsWaitingFor(t *testing.T) {
 	l.receive(r, 2, appendAtBirth(nil, &group.Advance{}))
 	_ = r.raft.Campaign()
 	l.flush(r)
-	r.Learn(group.Position{Term: firstLeadersTerm, Index: 3})
+	r.Learn(group.Position{Term: election.FirstTerm, Index: 3})
 	r.HurryApply()
 	l.flush(r)
 	if applied := r.State().Applied; applied.Index != 3 {
@@ -29,13 +32,15 @@ func TestACandidateAppliesWhatADivergedVoterIsWaitingFor(t *testing.T) {
 func TestARestartedVoterTellsACandidateOfTheTermThatItMayNotVoteIn(t *testing.T) {
 	l := newLone(t)
 	r := l.open()
-	r.check = NewRollbackCheck()
-	r.rejoin(firstLeadersTerm + 1)
+	r.check = rollback.NewCheck()
+	for _, id := range []plan.NodeID{2, 3} {
+		r.Receive(id, &wire.LogReport{Nonce: 1, Term: election.FirstTerm + 1})
+	}
 	l.said()
-	r.Receive(3, &wire.Raft{Type: uint8(raftpb.MsgPreVote), Term: firstLeadersTerm + 1, LogTerm: firstLeadersTerm, Index: 9})
+	r.Receive(3, &wire.Raft{Type: uint8(raftpb.MsgPreVote), Term: election.FirstTerm + 1, LogTerm: election.FirstTerm, Index: 9})
 	if !slices.ContainsFunc(l.said(), func(m wire.Message) bool {
 		refusal, ok := m.(*wire.Raft)
-		return ok && refusal.Reject && refusal.Term == firstLeadersTerm+1
+		return ok && refusal.Reject && refusal.Term == election.FirstTerm+1
 	}) {
 		t.Error("the candidate would ask for the same term for ever")
 	}

@@ -11,12 +11,13 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // Two rivals that each stood again at once would depose each other for ever, each just after the other had won.
 func TestOnlyALeaderThatHasCommittedStandsAgainAtOnce(t *testing.T) {
-	const term = firstLeadersTerm + 1
+	const term = election.FirstTerm + 1
 	for _, committed := range []bool{false, true} {
 		l := newLone(t)
 		r := l.open()
@@ -56,10 +57,11 @@ func TestAReturningLeaderCallsOffOnlyTheCampaignOfItsOwnTerm(t *testing.T) {
 		l.Clock.Advance(l.Clock.Now().Add(time.Second), time.Time{})
 		r.forgetLeader()
 		if termMoved {
-			l.receive(r, 3, raftMessage(raftpb.MsgAppResp, firstLeadersTerm+1))
+			l.receive(r, 3, raftMessage(raftpb.MsgAppResp, election.FirstTerm+1))
 		}
 		hear()
 		before := r.Term()
+		r.election.Hurry()
 		r.campaign()
 		l.flush(r)
 		l.said()
@@ -79,9 +81,9 @@ func TestAPausedCandidateDoesNotWinOnOldVotes(t *testing.T) {
 	l.flush(r)
 	l.said()
 	l.Clock.Advance(l.Clock.Now().Add(liveness.RollbackCheckTime), time.Time{})
-	l.receive(r, 3, raftMessage(raftpb.MsgVoteResp, firstLeadersTerm+1))
-	if !r.election.standing || r.Leads() {
-		t.Errorf("it is a candidate: %v, and leads: %v", r.election.standing, r.Leads())
+	l.receive(r, 3, raftMessage(raftpb.MsgVoteResp, election.FirstTerm+1))
+	if !r.election.Standing() || r.Leads() {
+		t.Errorf("it is a candidate: %v, and leads: %v", r.election.Standing(), r.Leads())
 	}
 }
 
@@ -93,7 +95,7 @@ func TestAReplicaThatCannotStandNamesNoLeader(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.election.standing = true // it was a candidate until it lost its vote
+	r.election.Observe(election.Candidate, 0) // it was a candidate until it lost its vote
 	r.Stand()
 	l.flush(r)
 	if r.Leader() != 0 {

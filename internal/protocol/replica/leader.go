@@ -12,7 +12,10 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/flow"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -25,19 +28,19 @@ const (
 	releaseAfter = 300 * time.Millisecond
 	evictAfter   = 400 * time.Millisecond
 
+	// A reader that had to be released is not taken back for this long, and then for ever longer.
+	minBackoff, maxBackoff = time.Second, 16 * time.Second
+
 	steerEvery = 4*Soon - Soon/2
 )
 
 // leadership is what a replica keeps for one term as leader.
 type leadership struct {
-	term       uint64
-	followers  []*follower
-	proposals  []*raftpb.Entry // in the tail, but not yet given to Raft
-	gatherTill clock.Instant   // they wait for more until then
-	promised   uint64          // the index of an entry that a read is waiting to see stable
-	commit     lag
-	background plan.Nodes // the replicas that get only the bandwidth that other traffic leaves
-	directed   bool       // the controller has chosen those, in this term
+	flow       *flow.Leader
+	notes      []*followerNotes // only on those of flow's followers that have needed any
+	proposals  []*raftpb.Entry  // in the tail, but not yet given to Raft
+	gatherTill clock.Instant    // they wait for more until then
+	promised   uint64           // the index of an entry that a read is waiting to see stable
 	// pace is about the latency of a write. Revisions are stamped that far ahead, so that a write
 	// which a reader has not heard of yet will take a revision above the header of that reader's reads.
 	pace time.Duration
@@ -56,20 +59,55 @@ type leadership struct {
 	deferredSince, deferredAt clock.Instant // it has been ready to stop the group from the one to the other
 }
 
+// followerNotes is what a leader knows of a follower apart from its progress through the log.
+type followerNotes struct {
+	id        plan.NodeID
+	queriedAt clock.Instant // its rollback check last asked about the log then
+
+	chasedAt     clock.Instant // when it was first asked to stop reading
+	released     plan.Epoch    // it has promised that its readers up to this one have stopped
+	backoffUntil clock.Instant
+	backoff      time.Duration
+}
+
+func (l *leadership) notesOn(id plan.NodeID) *followerNotes {
+	for _, n := range l.notes {
+		if n.id == id {
+			return n
+		}
+	}
+	l.notes = append(l.notes, &followerNotes{id: id})
+	return l.notes[len(l.notes)-1]
+}
+
+func (n *followerNotes) noteReleased(since plan.Epoch, now clock.Instant) {
+	if since <= n.released {
+		return
+	}
+	if now.Sub(n.backoffUntil) > 2*maxBackoff {
+		n.backoff = 0
+	}
+	n.backoff = min(max(2*n.backoff, minBackoff), maxBackoff)
+	n.released, n.backoffUntil = since, now.Add(n.backoff)
+}
+
 func (r *Replica) takeLead() {
-	r.lead = &leadership{term: r.Term(), restless: true}
-	if r.election.attempts > 0 {
+	if r.Term() > election.FirstTerm {
+		r.out.Report(event.Event{Kind: event.ElectionWon, Group: r.state.ID, Details: []any{"term", r.Term()}})
+	}
+	r.lead = &leadership{flow: r.sender.Lead(), restless: true}
+	if r.election.Attempts() > 0 {
 		r.lead.stayUntil = r.node.Clock.Now().Add(stayAfterFailover)
 	}
-	r.enlist(r.state.Plan.Replicas)
+	r.lead.flow.Add(r.state.Plan.Replicas)
 	for _, p := range r.tail.plans() {
-		r.enlist(p.Replicas)
+		r.lead.flow.Add(p.Replicas)
 	}
-	if r.election.transferred {
+	if r.election.Transferred() {
 		// Its first entries may be long on their way, over connections that have been idle. Voters who
 		// heard nothing meanwhile would take the election to have failed, and start another.
-		for _, f := range r.lead.followers {
-			r.out.Send(f.id, wire.Control, r.notice(false))
+		for _, f := range r.lead.flow.Followers() {
+			r.out.Send(f.ID, wire.Control, r.notice(false))
 		}
 	}
 }
@@ -112,14 +150,10 @@ func (r *Replica) ProposeFor(
 	}
 	position := group.Position{Term: r.Term(), Index: r.tail.last() + 1}
 	if content.Direct != 0 {
-		r.follower(waiter).due = position.Index
+		r.follower(waiter).Expedite(position.Index)
 	}
 	if replan, ok := command.(*group.Replan); ok {
-		// A replica that is added again has discarded all that it acknowledged before it was dropped.
-		r.lead.followers = slices.DeleteFunc(r.lead.followers, func(f *follower) bool {
-			return replan.Plan.Replicas.Has(f.id) && !r.state.Plan.Replicas.Has(f.id)
-		})
-		r.enlist(replan.Plan.Replicas)
+		r.lead.flow.Replan(replan.Plan.Replicas)
 	}
 	r.lead.proposals = append(r.lead.proposals, entry)
 	r.tail.push(&Entry{
@@ -206,8 +240,8 @@ func (r *Replica) acknowledgedBy(p *plan.Plan, upTo uint64) uint64 {
 		if reader.Node == r.node.Self {
 			continue
 		}
-		if f := r.follower(reader.Node); f.match < upTo && !r.excused(reader, p) {
-			upTo = f.match
+		if f := r.follower(reader.Node); f.Match() < upTo && !r.excused(reader, p) {
+			upTo = f.Match()
 		}
 	}
 	return upTo
@@ -218,7 +252,7 @@ func (r *Replica) acknowledgedBy(p *plan.Plan, upTo uint64) uint64 {
 func (r *Replica) excused(reader plan.Reader, p *plan.Plan) bool {
 	released := r.node.Leases.Released(r.state.ID, reader.Since)
 	if reader.Node != r.node.Self {
-		released = r.follower(reader.Node).released >= reader.Since
+		released = r.lead.notesOn(reader.Node).released >= reader.Since
 	}
 	return released || r.node.Leases.Ended(reader.Node, reader.Session, p.Replicas)
 }
@@ -243,27 +277,27 @@ func (r *Replica) chaseReaders() {
 		if f == nil {
 			continue
 		}
-		excused := r.excused(reader, p)
+		excused, notes := r.excused(reader, p), r.lead.notesOn(f.ID)
 		release := &wire.Release{Group: r.state.ID, Since: reader.Since}
-		if !excused && r.lead.background.Has(f.id) {
-			r.out.Send(f.id, wire.Control, release)
+		if !excused && r.lead.flow.Background().Has(f.ID) {
+			r.out.Send(f.ID, wire.Control, release)
 		}
-		if f.match >= r.tail.last() || excused {
-			f.chasedAt = 0
+		if f.Match() >= r.tail.last() || excused {
+			notes.chasedAt = 0
 			continue
 		}
-		rtt := r.node.Peers.RTT(f.id)
-		late := f.lag.at(now) - r.lead.commit.at(now) - rtt
+		rtt := r.node.Peers.RTT(f.ID)
+		late := f.Lateness()
 		if late <= releaseAfter || r.lead.successor != 0 {
-			f.chasedAt = 0
-		} else if f.match < r.log.Header().Commit {
-			if f.chasedAt == 0 {
-				f.chasedAt = now
+			notes.chasedAt = 0
+		} else if f.Match() < r.log.Header().Commit {
+			if notes.chasedAt == 0 {
+				notes.chasedAt = now
 			}
-			r.out.Send(f.id, wire.Control, release)
+			r.out.Send(f.ID, wire.Control, release)
 		}
-		unanswered := f.chasedAt != 0 && now.Sub(f.chasedAt) > rtt+evictAfter
-		if (unanswered || r.node.Peers.Suspect(f.id)) && r.couldEvict(p.Replicas) {
+		unanswered := notes.chasedAt != 0 && now.Sub(notes.chasedAt) > rtt+evictAfter
+		if (unanswered || r.node.Peers.Suspect(f.ID)) && r.couldEvict(p.Replicas) {
 			r.out.Evict(reader)
 		}
 	}
@@ -284,14 +318,9 @@ func (r *Replica) tickLeader() time.Duration {
 	l, p := r.lead, r.state.Plan
 	r.expireHandover()
 	busy := len(r.tail.entries) > 0 || l.transferTarget != 0 || l.successor != 0
-	keep := r.state.Applied.Index
-	for _, f := range l.followers {
-		if p.Replicas.Has(f.id) {
-			busy = r.tend(f) || busy
-			keep = min(keep, f.match)
-		}
-	}
-	r.log.Trim(keep)
+	catchingUp, replicated := l.flow.Tick()
+	busy = busy || catchingUp
+	r.log.Trim(replicated)
 	r.chaseReaders()
 	l.pace = r.expectedPace()
 	// A group that is merely being written to need not think again at every tick. The last one does.

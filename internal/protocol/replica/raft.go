@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -46,26 +45,15 @@ func raftMessage(kind raftpb.MessageType, term uint64) *wire.Raft {
 
 func (r *Replica) receiveRaft(from plan.NodeID, m *wire.Raft) {
 	switch raftpb.MessageType(m.Type) {
-	case raftpb.MsgVote:
-		r.noteRival(from, m)
-		if r.mayVoteFor(m) {
-			r.step(from, m)
-		}
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		r.receiveSolicitation(from, m)
 	case raftpb.MsgAppResp:
 		r.step(from, m)
 		if f := r.follower(from); f != nil && m.Term == r.Term() {
-			r.acknowledged(f, m)
-		}
-	case raftpb.MsgPreVote:
-		if m.Term <= r.check.votedUpTo {
-			// Only a refusal tells the candidate to ask for a later term, in which this replica may vote.
-			refusal := &wire.Raft{Group: r.state.ID, Type: uint8(raftpb.MsgPreVoteResp), Term: r.Term(), Reject: true}
-			r.out.Send(from, wire.Control, refusal)
-		} else if r.mayVoteFor(m) && r.considerCandidate(from, m) {
-			r.step(from, m)
+			f.Acknowledged(m)
 		}
 	case raftpb.MsgPreVoteResp:
-		if !r.election.yielded && !r.falseAlarm() || m.Reject {
+		if r.election.CountsPreVote(m) {
 			r.step(from, m)
 		}
 	case raftpb.MsgApp:
@@ -75,7 +63,7 @@ func (r *Replica) receiveRaft(from plan.NodeID, m *wire.Raft) {
 			r.out.Send(from, wire.Control, &wire.Missing{Group: r.state.ID})
 		}
 	case raftpb.MsgVoteResp:
-		if m.Reject || r.node.Clock.Since(r.election.solicitedAt) < votesLast {
+		if r.election.CountsVote(m) {
 			r.step(from, m)
 		}
 	}
@@ -148,7 +136,7 @@ func (r *Replica) carryOut() {
 		for _, m := range ready.Messages {
 			switch m.GetType() {
 			case raftpb.MsgStorageAppend:
-			case raftpb.MsgApp: // feed.go makes the appends
+			case raftpb.MsgApp: // package flow makes the appends
 			case raftpb.MsgStorageApply:
 				r.takeCommitted(m)
 			default:
@@ -160,9 +148,9 @@ func (r *Replica) carryOut() {
 		}
 	}
 	if r.lead != nil {
-		r.feedAll()
+		r.lead.flow.Send()
 	}
-	r.passOn()
+	r.relay.Send()
 }
 
 // logAppend appends to the log and its tail, and holds back the acknowledgements until that is durable.
@@ -174,7 +162,7 @@ func (r *Replica) logAppend(m *raftpb.Message) {
 		r.log.SetHeader(header)
 	}
 	if len(r.tail.entries) == 0 {
-		r.election.progressAt = r.node.Clock.Now()
+		r.following.progressAt = r.node.Clock.Now()
 	}
 	r.log.Append(m.Entries)
 	if err := r.tail.append(m.Entries, r.node.Clock.Now()); err != nil {
@@ -210,7 +198,9 @@ func (r *Replica) Synced(ticket env.Ticket) {
 		case u.responses != nil:
 			r.respond(u.responses)
 		case u.request != nil:
-			r.solicitSynced(u.to, u.request)
+			if r.election.Synced(u.request) {
+				r.out.Send(u.to, wire.Control, u.request)
+			}
 		default:
 			r.countInheritedVotes(u.inherited)
 		}
@@ -272,34 +262,6 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		r.out.Send(to, wire.Control, out)
 	}
-}
-
-func (r *Replica) noteRole(soft *raft.SoftState, oldTerm uint64) (changed bool) {
-	if soft == nil {
-		if r.Term() != oldTerm {
-			r.noteLeader(r.election.leader, true)
-		}
-		return r.Term() != oldTerm
-	}
-	r.election.campaigning = soft.RaftState == raft.StatePreCandidate
-	r.election.standing = r.election.campaigning || soft.RaftState == raft.StateCandidate
-	led := r.lead != nil && r.log.At(r.log.Header().Commit).Term == oldTerm
-	switch leads := soft.RaftState == raft.StateLeader; {
-	case leads && r.lead == nil:
-		r.takeLead()
-	case !leads:
-		r.lead = nil
-	}
-	leader := plan.NodeID(soft.Lead)
-	changed = leader != r.election.leader || r.Term() != oldTerm
-	r.noteLeader(leader, r.Term() != oldTerm)
-	if led && leader == 0 && r.log.Header().Vote == 0 && !r.node.Peers.Shaken() {
-		// It has been deposed by a candidate that is behind, or long since gave up. Nobody else will stand.
-		// But if peers have just fallen silent, it may be this node that was missed, and is being replaced.
-		// And one that had committed nothing waits its turn, or two rivals could depose each other for ever.
-		r.election.campaignAt = r.node.Clock.Now()
-	}
-	return changed
 }
 
 // confState returns Raft's view of a plan.

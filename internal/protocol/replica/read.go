@@ -36,7 +36,7 @@ func (r *Replica) Reads() bool {
 // Servers returns the replicas that a read could be passed to. behind says that this one is too far
 // behind to finish a quorum read.
 func (r *Replica) Servers() (servers plan.Nodes, behind bool) {
-	if e := &r.election; e.redirect != nil && r.node.Clock.Since(e.redirectAt) < RedirectLasts {
+	if e := &r.following; e.redirect != nil && r.node.Clock.Since(e.redirectAt) < RedirectLasts {
 		return e.redirect, true
 	}
 	newest := r.Newest()

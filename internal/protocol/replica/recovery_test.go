@@ -3,7 +3,6 @@ package replica
 import (
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -23,6 +22,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -134,39 +134,18 @@ func (l *lone) receive(r *Replica, from plan.NodeID, m *wire.Raft) {
 // elect has the replica win the term after the first leader's.
 func (l *lone) elect(r *Replica) {
 	l.Peers.SetMembership(&membership.View{Members: []membership.Member{{ID: 1}, {ID: 2}, {ID: 3}}})
-	r.step(2, raftMessage(raftpb.MsgTimeoutNow, firstLeadersTerm))
-	l.receive(r, 3, raftMessage(raftpb.MsgVoteResp, firstLeadersTerm+1))
+	r.step(2, raftMessage(raftpb.MsgTimeoutNow, election.FirstTerm))
+	l.receive(r, 3, raftMessage(raftpb.MsgVoteResp, election.FirstTerm+1))
 }
 
 // appendAtBirth returns the first leader's first append.
 func appendAtBirth(commands ...group.Command) *wire.Raft {
-	m := &wire.Raft{Group: loneGroup, Type: uint8(raftpb.MsgApp), Term: firstLeadersTerm, LogTerm: 1, Index: 1}
+	m := &wire.Raft{Group: loneGroup, Type: uint8(raftpb.MsgApp), Term: election.FirstTerm, LogTerm: 1, Index: 1}
 	for i, command := range commands {
 		data := codec.Marshal(&group.Entry{Stamp: 1 << 50, Command: command})
 		m.Entries = append(m.Entries, &raftpb.Entry{Term: new(m.Term), Index: new(uint64(2 + i)), Data: data})
 	}
 	return m
-}
-
-func TestANodeThatNeverHadAReplicaVotesOnceInATerm(t *testing.T) {
-	l := newLone(t)
-	granted := func(candidate plan.NodeID, term uint64) bool {
-		new(Absent).Receive(&l.Node, candidate, &wire.Raft{Group: loneGroup, Type: uint8(raftpb.MsgVote), Term: term}, true)
-		l.Out.Flush()
-		if len(l.sent) > 0 {
-			t.Fatal("a vote left before it was durable")
-		}
-		return slices.ContainsFunc(l.said(), func(m wire.Message) bool { return !m.(*wire.Raft).Reject })
-	}
-	if granted(2, firstLeadersTerm) || !granted(2, 3) || granted(3, 3) || !granted(3, 4) {
-		t.Error("it should vote for the first candidate of each term after the first leader's")
-	}
-	l.open()
-	l.Logs.Close(loneGroup, 0)
-	l.said()
-	if granted(2, 5) {
-		t.Error("it voted after giving up a replica, whose entries a leader may have counted on")
-	}
 }
 
 func TestAMergeIsNotAcknowledgedWithoutItsOtherHalf(t *testing.T) {
@@ -204,7 +183,7 @@ func TestWordOfALaterTermDoesNotHideAnEarlierCommit(t *testing.T) {
 	l.flush(r)
 	l.said()
 	r.Learn(group.Position{Term: 5, Index: 20})
-	r.Learn(group.Position{Term: firstLeadersTerm, Index: 3})
+	r.Learn(group.Position{Term: election.FirstTerm, Index: 3})
 	l.flush(r)
 	if !r.State().Frozen() {
 		t.Errorf("it has applied only %v", r.State().Applied)
@@ -222,7 +201,7 @@ func TestANewLeaderRevealsNothingBeforeItHasCommittedAnEntry(t *testing.T) {
 	if !r.Leads() || r.Log().Header().Stable > group.Birth.Index {
 		t.Fatalf("it leads: %v, and its log has the header %+v", r.Leads(), r.Log().Header())
 	}
-	l.receive(r, 3, &wire.Raft{Type: uint8(raftpb.MsgAppResp), Term: firstLeadersTerm + 1, Index: 4})
+	l.receive(r, 3, &wire.Raft{Type: uint8(raftpb.MsgAppResp), Term: election.FirstTerm + 1, Index: 4})
 	if applied := r.State().Applied; applied.Index != 4 {
 		t.Errorf("it has applied only %v", applied)
 	}
@@ -232,12 +211,12 @@ func TestAReplicaThatIsAddedAgainMustCatchUpAgain(t *testing.T) {
 	l := newLone(t)
 	r := l.open()
 	l.elect(r)
-	r.enlist(plan.Nodes{4}) // as a leader remembers one that it has dropped, and has yet to tell
-	r.follower(4).match, r.follower(4).proven = r.Log().Last().Index, true
+	r.lead.flow.Add(plan.Nodes{4}) // as a leader remembers one that it has dropped, and has yet to tell
+	r.follower(4).Acknowledged(&wire.Raft{Term: r.Term(), Index: r.Log().Last().Index})
 	next := *r.state.Plan
 	next.Epoch, next.Replicas = next.Epoch+1, next.Replicas.With(4)
 	r.Propose(&group.Replan{Plan: &next}, kv.Footprint{})
-	if f := r.follower(4); f.proven || f.match > 0 {
-		t.Errorf("it is taken to hold the log up to %d, which it has discarded", f.match)
+	if f := r.follower(4); f.HasData() || f.Match() > 0 {
+		t.Errorf("it is taken to hold the log up to %d, which it has discarded", f.Match())
 	}
 }

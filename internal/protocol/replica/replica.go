@@ -13,8 +13,8 @@
 // what it has only when it makes no progress, so a group with nothing to do sends nothing.
 //
 // The rule is applied in leader.go and, for other replicas' writes, in direct.go; read.go has what a reader
-// may conclude. feed.go and relay.go feed the other replicas, election.go finds a leader, steer.go takes the
-// steps of switches, splits and merges, and rollback.go decides when a replica that has restarted may count again.
+// may conclude. steer.go takes the steps of switches, splits and merges. Package flow feeds the other replicas,
+// election finds a leader, and rollback decides when a replica that has restarted may count again.
 package replica
 
 import (
@@ -40,6 +40,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/flow"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -94,7 +97,7 @@ type Config struct {
 	// FirstLeader is set if the group has just been born of a split.
 	FirstLeader plan.NodeID
 	// Check is how far this boot of the node has come in checking the replica for a rollback.
-	Check RollbackCheck
+	Check rollback.Check
 }
 
 // Surroundings answers a replica's questions about its handler and its right neighbour. It changes nothing.
@@ -149,13 +152,16 @@ type Replica struct {
 	// window is about how long entries stay in the tail.
 	window time.Duration
 
-	deliveries []*delivery // that it is relaying; at most one for each replica
+	sender *flow.Sender
+	relay  flow.Relay
 
 	directAcks directAcks
-	election   election
-	check      RollbackCheck
-	lead       *leadership // nil unless this replica leads
-	unsynced   []unsynced  // in the order of their tickets
+	election   *election.Election
+	following  following
+	check      rollback.Check
+	withheld   *raftpb.Message // the newest acknowledgement that the check has kept back
+	lead       *leadership     // nil unless this replica leads
+	unsynced   []unsynced      // in the order of their tickets
 }
 
 // Open returns the replica of a state that the store holds.
@@ -165,8 +171,8 @@ func Open(c Config) (*Replica, error) {
 		first = 0
 	}
 	inherits := first == node.Self && c.Check.Passed() // or it may have led that term before
-	if header := l.Header(); header.Term < firstLeadersTerm && !inherits {
-		header.Term = firstLeadersTerm
+	if header := l.Header(); header.Term < election.FirstTerm && !inherits {
+		header.Term = election.FirstTerm
 		l.SetHeader(header)
 	}
 	r := &Replica{
@@ -182,11 +188,13 @@ func Open(c Config) (*Replica, error) {
 	if err != nil {
 		return nil, fmt.Errorf("group %d: %w", state.ID, err)
 	}
-	r.election.progressAt, r.election.campaignAt = node.Clock.Now(), node.Clock.Now().Add(r.electionRound())
+	r.sender = flow.NewSender(flow.Config{Node: node, Log: l, State: state, Group: flowView{r}}, &r.out.Output)
+	r.relay.Sender = r.sender
+	r.election, r.following.progressAt = election.New(node, l, state, r.rand), node.Clock.Now()
 	if inherits {
 		r.inherit()
 	} else if first != 0 && first != node.Self {
-		r.follow(first, firstLeadersTerm, 0)
+		r.follow(first, election.FirstTerm, 0)
 	}
 	return r, nil
 }
@@ -246,7 +254,7 @@ func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
 		r.receiveSealed(from, message)
 		return
 	}
-	if r.ignores(from) {
+	if r.election.Ignores(from) {
 		return
 	}
 	r.out.Wake = true
@@ -261,25 +269,26 @@ func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
 	case *wire.LogQuery:
 		r.answerLogQuery(from, m)
 	case *wire.LogReport:
-		r.receiveLogReport(from, m)
+		r.check.Record(r.node, from, m)
+		r.weighReports()
 	case *wire.Raft:
 		r.receiveRaft(from, m)
 	case *wire.Relay:
-		r.receiveOrder(from, m)
+		r.relay.Order(from, m)
 	case *wire.Notice:
 		r.receiveNotice(from, m)
 	case *wire.DirectAck:
 		r.receiveDirectAck(from, m)
 	case *wire.Handover:
-		r.election.transfer = *m
+		r.election.OfferTransfer(m)
 	case *wire.Release:
-		if f := r.follower(from); f != nil && m.Done {
-			f.noteReleased(m.Since, r.node.Clock.Now())
+		if r.follower(from) != nil && m.Done {
+			r.lead.notesOn(from).noteReleased(m.Since, r.node.Clock.Now())
 		}
 	case *wire.Missing:
 		if f := r.follower(from); f != nil {
-			f.missing, f.declined = true, true
-		} else if from == r.election.leader {
+			f.Missing()
+		} else if from == r.election.Leader() {
 			r.forgetLeader()
 		}
 	}
@@ -323,7 +332,9 @@ func (r *Replica) Stabilize() {
 	r.advanceCheck()
 	r.countDirectAcks()
 	r.adoptCommit()
-	r.acceptTransfer()
+	if r.election.AcceptsTransfer() {
+		r.Stand()
+	}
 	if r.lead != nil {
 		r.advanceStable()
 	}
@@ -344,21 +355,6 @@ func (r *Replica) Flush() {
 	if r.lead != nil {
 		r.announce()
 	}
-}
-
-// Resume follows a wait in the Output, when the lane has room for a message.
-func (r *Replica) Resume(lane env.Lane) {
-	if f := r.follower(lane.To); f != nil && f.waiting && f.lane == lane.Lane {
-		f.waiting = false
-		r.feed(f)
-	}
-	for _, d := range r.deliveries {
-		if d.waiting && d.To == lane.To && d.Lane == lane.Lane {
-			d.waiting = false
-			r.deliver(d)
-		}
-	}
-	r.out.Wake = true
 }
 
 // Tick looks after timeouts. It returns when it wants to be called again, or zero for not until

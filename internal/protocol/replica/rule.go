@@ -3,8 +3,10 @@ package replica
 import (
 	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 )
 
 // This file is a leader's side of the rule for changes of voters and replicas, which is in package plan.
@@ -17,7 +19,7 @@ func (r *Replica) standing(id plan.NodeID) plan.Condition {
 	_, keepsUp := r.Lag(id)
 	f := r.follower(id)
 	c.CaughtUp = c.Alive && keepsUp
-	c.Lagging = c.Alive && !keepsUp && f != nil && f.proven && !f.missing && f.match >= r.log.Base().Index
+	c.Lagging = c.Alive && !keepsUp && f != nil && f.HasData()
 	return c
 }
 
@@ -32,9 +34,11 @@ func (r *Replica) checkRule(next *plan.Plan) {
 // is still asking about its own disk acknowledges nothing, whatever it did before it restarted.
 func (r *Replica) Live() plan.Nodes {
 	return slices.DeleteFunc(slices.Clone(r.state.Plan.Replicas), func(id plan.NodeID) bool {
-		f := r.follower(id)
-		asking := f != nil && f.queriedAt != 0 && r.node.Clock.Since(f.queriedAt) < 2*askAfter
-		return asking || !r.standing(id).Holds()
+		var queriedAt clock.Instant
+		if r.follower(id) != nil {
+			queriedAt = r.lead.notesOn(id).queriedAt
+		}
+		return queriedAt != 0 && r.node.Clock.Since(queriedAt) < 2*rollback.AskEvery || !r.standing(id).Holds()
 	})
 }
 

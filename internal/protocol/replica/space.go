@@ -18,17 +18,12 @@ func (r *Replica) FullReplicas() (full plan.Nodes) {
 	if peers.Full(r.node.Self) {
 		full = plan.Nodes{r.node.Self}
 	}
-	for _, f := range r.lead.followers {
-		if peers.Full(f.id) && peers.Alive(f.id) && r.state.Plan.Replicas.Has(f.id) && r.feeds(f) {
-			full = full.With(f.id)
+	for _, f := range r.lead.flow.Followers() {
+		if peers.Full(f.ID) && peers.Alive(f.ID) && r.state.Plan.Replicas.Has(f.ID) && f.TakesEntries() {
+			full = full.With(f.ID)
 		}
 	}
 	return full
-}
-
-// feeds reports whether a follower takes this leader's entries, or may do once it has been heard from.
-func (r *Replica) feeds(f *follower) bool {
-	return !f.declined && (f.match == 0 || f.match >= r.log.Base().Index)
 }
 
 // hasRoomFor reports whether this replica can afford an append. Leaders see to that, but for what was

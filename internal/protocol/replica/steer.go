@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -21,7 +22,7 @@ const (
 	dropIdleReaderAfter = 2 * time.Second
 	// handoverBackoff is the time that a group has to itself after a leader transfer has failed.
 	handoverBackoff = 2 * time.Second
-	// drainLasts bounds the wait for a full link to carry the transfer target's entries. With transferLasts, it is
+	// drainLasts bounds the wait for a full link to carry the transfer target's entries. With election.TransferLasts, it is
 	// the longest that a leader transfer holds a write.
 	drainLasts = 800 * time.Millisecond
 	// Requests that have waited out a failover get this long to finish, before a leader transfer stops them again.
@@ -89,7 +90,7 @@ func (r *Replica) InForce() bool {
 	p := *r.state.Plan
 	absent := func(id plan.NodeID) bool {
 		_, reads := p.Reader(id)
-		return !reads && (r.node.Peers.Quarantined(id) || r.lead != nil && r.lead.background.Has(id))
+		return !reads && (r.node.Peers.Quarantined(id) || r.lead != nil && r.lead.flow.Background().Has(id))
 	}
 	p.Goal.Readers = slices.DeleteFunc(slices.Clone(p.Goal.Readers), absent)
 	return !r.hasOrders() && p.Reached(r.node.Self)
@@ -197,7 +198,8 @@ func (r *Replica) steer() {
 		return
 	}
 	l.restless = false
-	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool { return !p.Replicas.Has(f.id) && f.told > 0 })
+	l.flow.Prune()
+	l.notes = slices.DeleteFunc(l.notes, func(n *followerNotes) bool { return l.flow.Follower(n.id) == nil })
 	if goal := l.pending.goal; goal != nil && !goal.Equal(p.Goal) {
 		p = p.Aim(*goal, l.pending.isSwitch)
 	}
@@ -284,17 +286,11 @@ func (r *Replica) cut() bool {
 // holds back new writes and feeds nobody else, until the transfer message would arrive in time.
 func (r *Replica) handOver(target plan.NodeID) {
 	l := r.lead
-	if !r.queueing(r.follower(target)) {
+	if !r.follower(target).Queueing() {
 		r.startTransfer(target)
 	} else if l.restless = true; l.successor == 0 {
 		l.successor, l.handoverAt = target, r.node.Clock.Now()
 	}
-}
-
-// queueing reports whether a follower is late because of the link to it.
-func (r *Replica) queueing(f *follower) bool {
-	late := f.lag.at(r.node.Clock.Now()) > r.node.Peers.RTT(f.id)+caughtUpWithin
-	return f.route != direct && len(f.inflight) > 0 || (f.waiting || late) && r.node.Lanes.Slow(f.id, f.lane)
 }
 
 // expireHandover ends the wait for a link to empty, and has a leader carry on if the transfer target has not taken
@@ -303,13 +299,13 @@ func (r *Replica) expireHandover() {
 	l := r.lead
 	to, limit := l.successor, drainLasts
 	if l.transferTarget != 0 {
-		to, limit = l.transferTarget, transferLasts
+		to, limit = l.transferTarget, election.TransferLasts
 	}
 	if to == 0 || r.node.Clock.Since(l.handoverAt) <= limit && !r.node.Peers.Suspect(to) {
 		return
 	}
 	transferring, f := l.transferTarget != 0, r.follower(to)
-	if !transferring && f != nil && f.route == direct && f.sent >= r.tail.last() && r.usable(f) && r.Leads() {
+	if !transferring && f != nil && f.Drained() && r.Leads() {
 		// The queue is all but empty. The target may still seem late, since lag is known only a round trip after.
 		r.startTransfer(to)
 		return
@@ -329,7 +325,7 @@ func (r *Replica) startTransfer(target plan.NodeID) {
 	r.announce()
 	r.lead.transferTarget, r.lead.handoverAt = target, r.node.Clock.Now()
 	transfer := &wire.Handover{Group: r.state.ID, Term: r.Term(), Last: r.tail.last()}
-	transfer.Until = r.node.Clock.Reading() + clock.Revisions(transferLasts)
+	transfer.Until = r.node.Clock.Reading() + clock.Revisions(election.TransferLasts)
 	r.out.Send(target, wire.Log, transfer)
 	r.out.LeaderChanged = true
 }
@@ -339,12 +335,13 @@ func (r *Replica) condition(id plan.NodeID) plan.Condition {
 	r.out.Watch(id)
 	c := r.standing(id)
 	c.Session, c.Quarantined = r.node.Leases.Session(id), peers.Quarantined(id)
-	if f := r.follower(id); c.Quarantined || f != nil && (r.node.Clock.Now() < f.backoffUntil || r.lead.background.Has(id)) {
+	f := r.follower(id)
+	if c.Quarantined || f != nil && (r.node.Clock.Now() < r.lead.notesOn(id).backoffUntil || r.lead.flow.Background().Has(id)) {
 		c.Session = 0
 	}
 	c.Thin = r.node.Links.ThinUplink(id)
-	if f := r.follower(id); f != nil && f.route == direct {
-		c.Queueing = r.queueing(f)
+	if f != nil && f.Direct() {
+		c.Queueing = f.Queueing()
 	}
 	if reader, reads := p.Reader(id); reads {
 		c.Dropped = r.excused(reader, p) || peers.DownFor(id) > dropIdleReaderAfter

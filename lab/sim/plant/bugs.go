@@ -163,9 +163,9 @@ var bugs = []bug{
 
 	// Disks.
 	{
-		"campaign-before-sync", "protocol/replica/election.go",
-		"r.afterSync(unsynced{request: m, to: to})",
-		"r.solicitSynced(to, m)",
+		"campaign-before-sync", "protocol/replica/election/campaign.go",
+		"return AfterSync",
+		"e.Synced(m); return Now",
 	},
 	{
 		"ack-before-sync", "protocol/replica/raft.go",
@@ -183,13 +183,13 @@ var bugs = []bug{
 		"if false {",
 	},
 	{
-		"trust-restarted-voter", "protocol/replica/rollback.go",
-		"vouched || len(c.unheard(node, voters)) == 0",
+		"trust-restarted-voter", "protocol/replica/rollback/rollback.go",
+		"vouched || len(c.Unheard(node, k)) == 0",
 		"vouched || true",
 	},
 	{
-		"vote-below-floor", "protocol/replica/rollback.go",
-		"&& last.Compare(c.floor) >= 0",
+		"vote-below-floor", "protocol/replica/rollback/rollback.go",
+		"&& last.Compare(c.best) >= 0",
 		"&& last.Term >= 0",
 	},
 	{

@@ -1,24 +1,24 @@
-package replica
+package flow
 
 import "testing"
 
-// streaming returns a flow whose follower has entry 10, with the appends up to 20, 30 and 40 in flight.
-func streaming() *flow {
-	f := new(flow)
+// streaming returns a window whose follower has entry 10, with the appends up to 20, 30 and 40 in flight.
+func streaming() *window {
+	f := new(window)
 	f.restart(10)
 	f.noteAcknowledged(10)
-	for last := uint64(20); last <= 40; last += 10 {
-		f.noteSent(last, 100)
+	for range 3 {
+		f.noteSent(10, 100)
 	}
 	return f
 }
 
-func TestOneLostAppendRestartsAFlowOnce(t *testing.T) {
+func TestOneLostAppendRestartsAWindowOnce(t *testing.T) {
 	f := streaming()
 	if !f.noteRejected(20, 10) || f.sent != 10 || f.bytes != 0 {
 		t.Fatalf("after the first rejection: %+v", f)
 	}
-	f.noteSent(30, 200)
+	f.noteSent(20, 200)
 	if f.noteRejected(30, 10) || f.sent != 30 {
 		t.Fatalf("the rejection of the next append was taken for news: %+v", f)
 	}
@@ -27,20 +27,20 @@ func TestOneLostAppendRestartsAFlowOnce(t *testing.T) {
 	}
 }
 
-func TestAFlowSkipsWhatAFollowerTurnsOutToHave(t *testing.T) {
+func TestAWindowSkipsWhatAFollowerTurnsOutToHave(t *testing.T) {
 	f := streaming()
 	f.rewind()
-	f.noteSent(20, 100)
+	f.noteSent(10, 100)
 	if f.noteAcknowledged(40); f.sent != 40 || f.probing || len(f.inflight) > 0 {
 		t.Errorf("%+v", f)
 	}
 }
 
-// Otherwise a flow would be stuck once the log had been trimmed past its lost probe.
+// Otherwise a window would be stuck once the log had been trimmed past its lost probe.
 func TestTheAnswerToAQuestionEndsAProbeThatWasLost(t *testing.T) {
-	f := new(flow)
+	f := new(window)
 	f.restart(10)
-	f.noteSent(20, 100)
+	f.noteSent(10, 100)
 	f.noteAsked(20)
 	if !f.noteRejected(20, 5) || f.sent != 5 {
 		t.Errorf("%+v", f)

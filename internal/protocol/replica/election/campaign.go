@@ -1,0 +1,182 @@
+package election
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+const (
+	// politeAttempts is how often a voter stands aside for a better candidate, which after all may be unable to win.
+	politeAttempts = 3
+
+	// A round lasts for the round trip to the farthest voter, roundSlack for syncs, and up to roundJitter by chance.
+	roundSlack, roundJitter = 50 * time.Millisecond, 100 * time.Millisecond
+	// After quickAttempts, each round is longer by backoffStep, up to maxBackoff. A group that has lost its majority
+	// then costs little, and one whose votes take longer than a round still elects somebody.
+	quickAttempts           = 8
+	backoffStep, maxBackoff = 100 * time.Millisecond, 800 * time.Millisecond
+
+	// votesLast is how long a candidate counts votes. A voter could otherwise vote, restart from an old disk and pass
+	// its rollback check while the candidate is paused, and the candidate then win on the forgotten vote. A boot that
+	// the candidate has not checked itself is kept out for longer, whatever the clocks' drift.
+	votesLast = liveness.RollbackCheckTime * 9 / 10
+)
+
+// campaign is a replica's own attempts to be elected.
+type campaign struct {
+	campaignAt  clock.Instant // when the next is due, if there is still no leader
+	attempts    int           // since it last knew a leader; standing aside counts as one
+	yielded     bool          // it has stood aside in the present one
+	favoured    plan.Nodes    // the candidates that it waits for, having voted for them or stood aside
+	splitIn     uint64        // the last term in which it was the better of two candidates
+	unsynced    int           // requests for votes that wait for the disk; no other campaign begins meanwhile
+	solicitedAt clock.Instant // when it last asked for votes
+}
+
+// An Action is what a replica with no leader should do next.
+type Action uint8
+
+// The actions. With all but Wait, the replica also asks the others what they know. That finds a leader that it has
+// missed, and spreads the commit index: a group can be leaderless only because its voters have not heard that a
+// change of voters is committed.
+const (
+	Wait    Action = iota
+	Inquire        // only ask, since it cannot lead or would lead badly
+	PreVote        // begin a campaign with a pre-vote
+	Vote           // ask for votes in the next term, with no pre-vote
+)
+
+// Tick returns what a replica with no leader should do now. trusted says that it has passed its rollback check.
+func (e *Election) Tick(trusted bool) Action {
+	invariant.Check(e.leader == 0, "a replica campaigns only when it has no leader")
+	peers, self := e.node.Peers, e.node.Self
+	mayWin := func(id plan.NodeID) bool { return !peers.Suspect(id) && !e.fading(id) }
+	if len(e.favoured) > 0 && !slices.ContainsFunc(e.favoured, mayWin) {
+		e.Hurry()
+	}
+	if e.node.Clock.Now() < e.campaignAt || e.unsynced > 0 {
+		return Wait
+	}
+	e.attempts++
+	e.yielded, e.favoured = false, nil
+	e.campaignIn(e.round() + min(time.Duration(max(e.attempts-quickAttempts, 0))*backoffStep, maxBackoff))
+	switch {
+	case !trusted || peers.Leaving(self) || peers.Slow(self) && e.attempts <= politeAttempts:
+		return Inquire
+	case e.splitIn == e.term && e.role == Candidate:
+		return Vote
+	}
+	return PreVote
+}
+
+// Hurry makes the next campaign due at once.
+func (e *Election) Hurry() { e.campaignIn(0) }
+
+// Rejoin is Hurry for a replica whose attempts so far were bound to fail, since its rollback check had not ended.
+func (e *Election) Rejoin() {
+	invariant.Check(e.role == Follower, "a replica does not stand for election before its rollback check")
+	e.attempts = 0
+	e.Hurry()
+}
+
+// Attempts returns how many campaigns have been due since the replica last knew a leader.
+func (e *Election) Attempts() int { return e.attempts }
+
+func (e *Election) campaignIn(d time.Duration) { e.campaignAt = e.node.Clock.Now().Add(d) }
+
+// awaitResult leaves time for the election of a term that has just begun. A candidate needs one round to win, and the
+// others hear of it half a round later.
+func (e *Election) awaitResult(vote plan.NodeID) {
+	timeout := e.votingRound()
+	e.favoured = nil
+	if vote != e.node.Self {
+		timeout += timeout / 2
+		if vote != 0 {
+			e.favoured = plan.Nodes{vote}
+		}
+	}
+	e.campaignIn(timeout)
+}
+
+// round returns time enough to hear from the voters, with some chance mixed in.
+func (e *Election) round() time.Duration {
+	if len(e.state.Plan.Replicas) == 1 {
+		return 0
+	}
+	return e.farthestVoter() + roundSlack + time.Duration(e.rand.Int64N(int64(roundJitter)))
+}
+
+// votingRound returns how long to wait for the votes of the present term. The target of a transfer has no rival, so
+// if its votes are late the nodes are busy, and starting again would only lose the time spent so far.
+func (e *Election) votingRound() time.Duration {
+	const iterations = 4 // for a voter to hear the request and sync its vote, and for the target to count it and lead
+
+	round := e.round()
+	if e.transferred {
+		round += iterations * e.node.Peers.Lateness()
+	}
+	return round
+}
+
+func (e *Election) farthestVoter() (rtt time.Duration) {
+	for _, id := range e.state.Plan.Voters {
+		rtt = max(rtt, e.node.Peers.RTT(id))
+	}
+	return rtt
+}
+
+// A Timing says when a request that Raft has made should be sent.
+type Timing uint8
+
+// The timings.
+const (
+	Never     Timing = iota
+	Now              // it promises nothing
+	AfterSync        // Synced must be called once the log is durable
+)
+
+// Solicit says when to send a request for a vote or a pre-vote. The term must be durable before votes are asked for.
+// Raft would let a candidate win on the others' votes alone, and after a crash it could then win the same term again,
+// with another log.
+func (e *Election) Solicit(m *wire.Raft) Timing {
+	switch {
+	case m.Term == FirstTerm:
+		return Never
+	case raftpb.MessageType(m.Type) == raftpb.MsgPreVote:
+		return Now
+	}
+	e.unsynced++
+	return AfterSync
+}
+
+// Synced reports whether a request that has waited for the disk should still be sent. Its round begins only now.
+func (e *Election) Synced(m *wire.Raft) (send bool) {
+	invariant.Check(e.unsynced > 0, "only a request that was held is released")
+	e.unsynced--
+	if !e.Standing() || e.term != m.Term {
+		return false
+	}
+	e.solicitedAt = e.node.Clock.Now()
+	e.campaignAt = max(e.campaignAt, e.solicitedAt.Add(e.votingRound()))
+	return true
+}
+
+// CountsPreVote reports whether an answer to a pre-vote should be given to Raft. It is not once this replica has stood
+// aside, or if the leader whose silence began the campaign has been heard from again and may still lead.
+func (e *Election) CountsPreVote(m *wire.Raft) bool {
+	falseAlarm := e.doubted != 0 && e.doubtedIn == e.term && e.attempts <= 1 && e.node.Peers.Fresh(e.doubted)
+	return m.Reject || !e.yielded && !falseAlarm
+}
+
+// CountsVote reports whether an answer to a request for a vote should be given to Raft. See votesLast.
+func (e *Election) CountsVote(m *wire.Raft) bool {
+	return m.Reject || e.node.Clock.Since(e.solicitedAt) < votesLast
+}

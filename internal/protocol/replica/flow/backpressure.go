@@ -1,0 +1,75 @@
+package flow
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
+)
+
+// This file tells when a leader is getting ahead of its followers. Admission control decides what to do about it.
+
+const (
+	// maxBacklog is how long entries may wait for room on the way to a majority, before new writes are held back.
+	maxBacklog = 300 * time.Millisecond
+	// A log of more than longLogBytes is being kept for some follower that does not keep up.
+	longLogBytes = 8 << 20
+	// A bulk import waits while some link has more than maxLinkBacklog of entries to carry, beyond its round trip.
+	maxLinkBacklog = 250 * time.Millisecond
+)
+
+// Congested reports whether the links to a majority have more entries to carry than they can in maxBacklog. Readers
+// do not count, or a slow one would throttle the group and never be released.
+func (l *Leader) Congested() bool {
+	backlogged := false
+	keepsUp := func(f *Follower) bool {
+		if f.via == 0 && l.Lanes.Slow(f.ID, f.lane) && f.usable() {
+			allowed := l.Lanes.Share(f.ID, f.lane) * int(maxBacklog/outbox.QueueTime)
+			if l.Group.BytesAfter(f.sent) > allowed || f.waiting() && f.sent < l.State.Applied.Index {
+				backlogged = true
+				return false
+			}
+		}
+		return f.via == 0 && f.usable()
+	}
+	return !l.majority(l.State.Plan.Voters, keepsUp) && backlogged
+}
+
+// Outruns reports whether the leader is getting far ahead of a follower that is in working order.
+func (l *Leader) Outruns() bool {
+	long := l.Log.Bytes()+l.Group.BytesAfter(l.State.Applied.Index) > longLogBytes
+	return slices.ContainsFunc(l.followers, func(f *Follower) bool {
+		late := f.lagNow() - f.roundTrip()
+		lost := f.match < l.Log.Base().Index && late > caughtUpWithin // it needs a snapshot
+		behind := lost || long && late > caughtUpWithin/2
+		return behind && l.State.Plan.Replicas.Has(f.ID) && l.Peers.Alive(f.ID) && !l.Peers.Degraded(f.ID)
+	})
+}
+
+// OutrunsLink reports whether the leader has more to send some follower than that one's link can soon carry.
+func (l *Leader) OutrunsLink() bool {
+	return slices.ContainsFunc(l.followers, func(f *Follower) bool {
+		capacity := l.Links.Capacity(f.ID)
+		if capacity == 0 && l.Lanes.Slow(f.ID, f.lane) { // a link's capacity takes a second or two to learn
+			capacity = float64(l.Lanes.Share(f.ID, f.lane)) / outbox.QueueTime.Seconds()
+		}
+		if capacity == 0 || !l.State.Plan.Replicas.Has(f.ID) || l.Peers.DownFor(f.ID) > stragglerAfter {
+			return false
+		}
+		owed, fromLog := f.Owed()
+		owed += f.bytes + l.Group.BytesAfter(l.Log.Last().Index)
+		return !fromLog || float64(owed) > capacity*(f.roundTrip()+maxLinkBacklog).Seconds()
+	})
+}
+
+// Dispensable returns how far the log may be trimmed if the followers that do not keep up are left to snapshots.
+// Those that a new leader has yet to hear from are taken to keep up.
+func (l *Leader) Dispensable() uint64 {
+	upTo := l.State.Applied.Index
+	for _, f := range l.followers {
+		if f.lagNow() < 2*stragglerAfter && l.Peers.Alive(f.ID) {
+			upTo = min(upTo, f.match)
+		}
+	}
+	return upTo
+}

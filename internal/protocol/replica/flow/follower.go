@@ -1,0 +1,132 @@
+package flow
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+const (
+	// A replica is caught up while it lags by at most this much more than its round trip explains.
+	caughtUpWithin = 200 * time.Millisecond
+	// A replica that lags by more than this is far behind.
+	stragglerAfter = time.Second
+)
+
+// A Follower is a leader's record of another replica. This file has what can be asked of it, feed.go what it is sent,
+// and route.go which way that goes.
+type Follower struct {
+	ID     plan.NodeID
+	leader *Leader
+
+	window
+	due uint64 // entries up to here are sent at once, and later ones may wait for the next tick
+	lag lag
+
+	route                     // that its entries take now
+	leavingAt   clock.Instant // since when it has been waiting for that to empty, so as to take another
+	relay       plan.NodeID   // that it is to have whenever no write waits for it
+	directUntil clock.Instant // it has no relay before this
+
+	missing  bool // its node says that it has no replica
+	declined bool // its node has said so since it last took an entry
+	proven   bool // it has caught up at least once in this term
+
+	tickedAt   clock.Instant
+	progressAt clock.Instant // when it last made progress or was nudged
+	nudgeAfter time.Duration
+
+	told         uint64 // the stable index last announced to it
+	tell         bool   // it is due a notice, if the stable index has risen
+	redirectedAt clock.Instant
+}
+
+// Match returns how far the follower has acknowledged the log, in this term.
+func (f *Follower) Match() uint64 { return f.match }
+
+// Lag returns how far the follower is behind the end of the log, its round trip included, and whether it counts as
+// caught up.
+func (f *Follower) Lag() (lag time.Duration, caughtUp bool) {
+	l := f.leader
+	lag = f.lagNow()
+	allowed := caughtUpWithin + max(f.roundTrip(), l.commitLag.at(l.Clock.Now()))
+	return lag, f.proven && !f.missing && lag <= allowed && l.Peers.Alive(f.ID)
+}
+
+func (f *Follower) lagNow() time.Duration { return f.lag.at(f.leader.Clock.Now()) }
+
+// Lateness returns how much of the follower's lag is explained neither by its distance nor by slow commits.
+func (f *Follower) Lateness() time.Duration {
+	l := f.leader
+	return f.lagNow() - l.commitLag.at(l.Clock.Now()) - l.Peers.RTT(f.ID)
+}
+
+// HasData reports whether the follower has caught up in this term, and the log still has all that it lacks.
+func (f *Follower) HasData() bool {
+	return f.proven && !f.missing && f.match >= f.leader.Log.Base().Index
+}
+
+// TakesEntries reports whether the follower stores this leader's entries, or may do once it has been heard from.
+func (f *Follower) TakesEntries() bool {
+	return !f.declined && (f.match == 0 || f.match >= f.leader.Log.Base().Index)
+}
+
+// Owed returns about how many bytes of the log the follower has yet to be sent, or false if the log cannot bring it
+// up to date.
+func (f *Follower) Owed() (bytes int, fromLog bool) {
+	log := f.leader.Log
+	base, last := log.Base().Index, log.Last().Index
+	switch {
+	case f.needsSnapshot():
+		return 0, false
+	case f.sent >= last:
+		return 0, true
+	}
+	return int(float64(log.Bytes()) * float64(last-f.sent) / float64(last-base)), true
+}
+
+// Direct reports whether the follower's entries go straight to it, on the Log lane.
+func (f *Follower) Direct() bool { return f.route == direct }
+
+// Queueing reports whether a message sent to the follower now, on the Log lane, would wait long behind its entries
+// or would overtake them.
+func (f *Follower) Queueing() bool {
+	l := f.leader
+	late := f.lagNow() > l.Peers.RTT(f.ID)+caughtUpWithin
+	return !f.Direct() && len(f.inflight) > 0 || (f.waiting() || late) && l.Lanes.Slow(f.ID, f.lane)
+}
+
+// Drained reports whether the follower is in working order, and has been sent every proposal on the Log lane.
+func (f *Follower) Drained() bool {
+	return f.Direct() && f.sent >= f.leader.Group.Proposed() && f.usable()
+}
+
+// Lane returns the lane on which the follower should be fed. That is Bulk for a replica in the background, unless
+// the group is waiting for it.
+func (f *Follower) Lane() wire.Lane {
+	if f.inBackground() && !f.needed() {
+		return wire.Bulk
+	}
+	return wire.Log
+}
+
+// usable reports whether the follower can be expected to acknowledge what it is sent.
+func (f *Follower) usable() bool { return f.leader.Peers.Well(f.ID) && !f.needsSnapshot() }
+
+func (f *Follower) needsSnapshot() bool { return f.missing || f.sent < f.leader.Log.Base().Index }
+
+// hasRole reports whether the follower votes or reads.
+func (f *Follower) hasRole() bool { return f.reads() || f.leader.State.Plan.Votes(f.ID) }
+
+func (f *Follower) reads() bool {
+	_, reads := f.leader.State.Plan.Reader(f.ID)
+	return reads
+}
+
+// waiting reports whether the follower's next append is waiting for room on its lane.
+func (f *Follower) waiting() bool {
+	return f.via == 0 && f.leader.waitsFor(env.Lane{To: f.ID, Lane: f.lane})
+}

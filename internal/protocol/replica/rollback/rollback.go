@@ -1,0 +1,230 @@
+// Package rollback decides when a replica that has restarted may count towards a majority again.
+//
+// A node that has restarted may be running on an older copy of its disk, and have forgotten entries
+// that it acknowledged and votes that it cast. Its peers usually notice (see package liveness), but
+// those that could may be away. So every replica that has restarted assumes the worst, and finds out
+// from the other voters the most that it can have promised. This is the recovery protocol of
+// Viewstamped Replication, for a replica that has lost an unknown part of its log.
+//
+// It has heard enough when either
+//
+//   - every other voter has reported, since any majority that it was part of has one of them; or
+//   - half of the voters have, all of them past their own checks, and one of them leads in the
+//     highest term that any has seen. Those meet every majority, and a leader that is away has then
+//     been deposed, so it can make no use of acknowledgements that were forgotten.
+//
+// If every voter has restarted, the learners' nodes must have accepted this boot as well. A recovery may
+// have carried on from a learner, and the voters that it gave up on must not serve among themselves.
+//
+// Nobody waits for a voter whose disk is known to be lost. Otherwise the replica waits for as long
+// as it takes, and says for whom. No minority of old or empty disks can then lose a committed entry.
+package rollback
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// AskEvery is how often a check repeats its query to each node.
+const AskEvery = 400 * time.Millisecond
+
+// A Check is how far one replica has come in that protocol. Its stage only advances. The zero value has passed.
+type Check struct {
+	stage stage
+
+	reports []report   // at most one from each node
+	asked   plan.Nodes // since askedAt
+	askedAt clock.Instant
+
+	// best is the end of the best log reported. No entry that this replica helped to commit is after it.
+	best group.Position
+	// votedUpTo is the highest term in which it may have voted. It outlasts the check.
+	votedUpTo uint64
+}
+
+type stage uint8
+
+// The stages, last first.
+const (
+	passed     stage = iota
+	applying         // its log has reached best, so only groups that split off from it are in doubt
+	catchingUp       // it acknowledges entries, and votes for candidates that have reached best
+	asking           // it takes entries in, but counts towards no majority
+)
+
+type report struct {
+	from plan.NodeID
+	*wire.LogReport
+}
+
+// NewCheck returns a check that has yet to begin.
+func NewCheck() Check { return Check{stage: asking} }
+
+// Asking reports whether too few voters have reported, so that the replica must acknowledge nothing. It could
+// otherwise count for a leader which it has helped to depose.
+func (c Check) Asking() bool { return c.stage == asking }
+
+// Trusted reports whether the log holds every committed entry that the replica has ever acknowledged.
+func (c Check) Trusted() bool { return c.stage <= applying }
+
+// Passed reports whether the replica has applied all that it can have forgotten.
+func (c Check) Passed() bool { return c.stage == passed }
+
+// MayVote reports whether a request for a vote or a pre-vote may be considered, by a node whose own term is given.
+// If the node may already have voted in the request's term, there is also a refusal to send. Nothing else would tell
+// the candidate to ask for a later term.
+func (c *Check) MayVote(m *wire.Raft, term uint64) (may bool, refusal *wire.Raft) {
+	if m.Term <= c.votedUpTo {
+		kind := uint8(raftpb.MsgPreVoteResp)
+		return false, &wire.Raft{Group: m.Group, Type: kind, Term: max(term, c.votedUpTo), Reject: true}
+	}
+	last := group.Position{Term: m.LogTerm, Index: m.Index}
+	return c.Trusted() || c.stage == catchingUp && last.Compare(c.best) >= 0, nil
+}
+
+// Tick lets each node be asked again, if it is time.
+func (c *Check) Tick(now clock.Instant) {
+	if now.Sub(c.askedAt) > AskEvery {
+		c.asked, c.askedAt = nil, now
+	}
+}
+
+// Ask reports whether a node should be sent a query now. Reports go on mattering until there is a leader to catch up
+// from, since the best log may turn out to be lost.
+func (c *Check) Ask(id plan.NodeID, hasLeader bool) bool {
+	if c.Trusted() || c.stage == catchingUp && hasLeader || c.asked.Has(id) {
+		return false
+	}
+	c.asked = c.asked.With(id)
+	return true
+}
+
+// Record takes in a node's report, unless it answers an earlier boot of this node.
+func (c *Check) Record(node *env.Node, from plan.NodeID, m *wire.LogReport) {
+	if !c.Trusted() && m.Nonce == node.Peers.Boot().Nonce {
+		c.reports = slices.DeleteFunc(c.reports, func(old report) bool { return old.from == from })
+		c.reports = append(c.reports, report{from, m})
+	}
+}
+
+// Known is what a replica knows of its group from its own disk. It is empty if the node has no replica.
+type Known struct {
+	Epoch            plan.Epoch // of the last committed plan,
+	Voters, Outgoing plan.Nodes // which has these
+	Replicas         plan.Nodes // of the applied plan
+}
+
+// latest returns what is known, with the voters of a later plan if one has been reported.
+func (c *Check) latest(k Known) Known {
+	for _, r := range c.reports {
+		if r.Epoch > k.Epoch {
+			k.Epoch, k.Voters, k.Outgoing = r.Epoch, r.Voters, r.Outgoing
+		}
+	}
+	return k
+}
+
+// Voters returns the incoming and outgoing voters of the latest committed plan that the replica has heard of.
+func (c *Check) Voters(k Known) plan.Nodes {
+	k = c.latest(k)
+	return plan.NewNodes(slices.Concat(k.Voters, k.Outgoing)...)
+}
+
+// Weigh concludes what it can from the reports. The first time that they are enough, it returns the highest term in
+// which the replica can have taken part, which the replica must enter before it acknowledges anything.
+func (c *Check) Weigh(node *env.Node, k Known) (term uint64, rejoined bool) {
+	if c.Trusted() {
+		return 0, false
+	}
+	best, term, enough := c.summarize(node, c.latest(k))
+	if !enough || len(c.unheardLearners(node, k)) > 0 {
+		return 0, false
+	}
+	c.best = best
+	if c.stage != asking {
+		return 0, false
+	}
+	invariant.Check(c.votedUpTo == 0, "a rollback check stops asking only once")
+	c.stage, c.votedUpTo = catchingUp, term
+	return term, true
+}
+
+// summarize returns the best log and the highest term reported, and whether enough voters have reported. Only
+// voters count: a learner can hold an entry that no voter has, and no candidate could then be elected.
+func (c *Check) summarize(node *env.Node, k Known) (best group.Position, term uint64, enough bool) {
+	var ledTerm uint64
+	var trusted plan.Nodes
+	voters := c.Voters(k)
+	for _, r := range c.reports {
+		if !voters.Has(r.from) && !r.Leads || node.Peers.DiskLost(r.from) {
+			continue
+		}
+		term = max(term, r.Term)
+		if r.Last.Compare(best) > 0 {
+			best = r.Last
+		}
+		if r.Leads {
+			ledTerm = max(ledTerm, r.Term)
+		}
+		if r.Trusted {
+			trusted = trusted.With(r.from)
+		}
+	}
+	meetsEveryMajority := func(set plan.Nodes) bool {
+		return len(slices.DeleteFunc(slices.Clone(trusted), func(id plan.NodeID) bool { return !set.Has(id) })) >= set.Half()
+	}
+	vouched := ledTerm == term && term > 0 && meetsEveryMajority(k.Voters) && meetsEveryMajority(k.Outgoing)
+	return best, term, len(voters) > 0 && (vouched || len(c.Unheard(node, k)) == 0)
+}
+
+// Unheard returns the voters that have not reported, and whose disks may still be sound.
+func (c *Check) Unheard(node *env.Node, k Known) plan.Nodes {
+	return slices.DeleteFunc(c.Voters(k), func(id plan.NodeID) bool {
+		reported := slices.ContainsFunc(c.reports, func(r report) bool { return r.from == id })
+		return reported || id == node.Self || node.Peers.DiskLost(id)
+	})
+}
+
+// unheardLearners returns the learners that must still accept this boot, which none must once a voter is trusted.
+func (c *Check) unheardLearners(node *env.Node, k Known) plan.Nodes {
+	voters := c.Voters(k)
+	if slices.ContainsFunc(c.reports, func(r report) bool { return r.Trusted && voters.Has(r.from) }) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(k.Replicas), func(id plan.NodeID) bool {
+		return voters.Has(id) || node.Peers.Confirmed(id) || node.Peers.DiskLost(id)
+	})
+}
+
+// Advance follows the replica's log, and then its applied state, up to the best log reported.
+func (c *Check) Advance(last, applied group.Position) {
+	if c.stage == catchingUp && last.Compare(c.best) >= 0 {
+		*c = Check{stage: applying, best: c.best, votedUpTo: c.votedUpTo}
+	}
+	if c.stage == applying && applied.Passed(c.best) {
+		*c = Check{votedUpTo: c.votedUpTo}
+	}
+}
+
+// Awaited returns the nodes that a replica which is not trusted is waiting for: those that have not reported, or
+// else those whose logs it has yet to catch up with.
+func (c *Check) Awaited(node *env.Node, k Known) (nodes plan.Nodes) {
+	if c.stage == asking {
+		return plan.NewNodes(append(c.Unheard(node, k), c.unheardLearners(node, k)...)...)
+	}
+	for _, r := range c.reports {
+		if r.Last == c.best {
+			nodes = nodes.With(r.from)
+		}
+	}
+	return nodes
+}
