@@ -27,11 +27,15 @@ require (
 )
 
 require (
+	github.com/cockroachdb/datadriven v1.0.3-0.20250407164829-2945557346d5
 	github.com/klauspost/reedsolomon v1.15.0
 	golang.org/x/term v0.48.0
 )
 
-require github.com/klauspost/cpuid/v2 v2.4.2 // indirect
+require (
+	github.com/klauspost/cpuid/v2 v2.4.2 // indirect
+	github.com/pmezard/go-difflib v1.0.1-0.20181226105442-5d4384ee4fb2 // indirect
+)
 
 require (
 	github.com/DataDog/zstd v1.5.7 // indirect

@@ -1,11 +1,21 @@
 // Package codec turns values into bytes and back, for the wire and the disk.
 //
-// A type describes its fields once, in a Code method that serves both directions, so that its
-// encoder and decoder cannot disagree. Numbers use protobuf's varints, but there are no field
-// tags: a format changes only together with its version number.
+// A type lists its fields once, in a Code method that serves both directions, so that its encoder and its
+// decoder cannot disagree. The bytes are protobuf's wire format, which `protoc --decode_raw` can show. A nested
+// value is written as a protobuf group, between two tags, so its length need not be known beforehand.
 //
-// Decoding never panics, and allocates at most a constant multiple of its input. Decoded byte
-// slices alias the input; strings do not. Encoding never writes to the value.
+// Each field has a number, and a zero value is left out. A decoder skips the fields that it does not know, and
+// leaves zero those that are absent. So nodes of different releases can talk, and read each other's files, as
+// long as these rules are kept:
+//
+//   - A type lists its fields in rising order of number. Encoding panics otherwise.
+//   - A number is never given another meaning, even after its field has been removed.
+//   - A new field's zero value means what older releases did, since they drop it from whatever they pass on.
+//   - A field or value that changes what a log entry does is not used until every node knows it.
+//
+// Decoding never panics, and allocates at most a constant multiple of its input. Decoded byte slices alias the
+// input; strings do not. Encoding never writes to the value. Input that is cut off between two fields still
+// decodes, so whatever stores or carries an encoding must record its length.
 package codec
 
 import (
@@ -13,13 +23,18 @@ import (
 	"math"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 )
 
 // ErrMalformed reports input that no encoder could have produced.
 var ErrMalformed = errors.New("malformed encoding")
 
-// maxDepth bounds the recursion of Optional, which is the only way for a type to contain itself.
-const maxDepth = 256
+// maxDepth bounds the nesting of decoded values, since a type may contain itself.
+const maxDepth = 1024
+
+// A Number identifies a field within its type. Those up to 15 take one byte, so the commonest fields have them.
+type Number = protowire.Number
 
 // A Value lists its fields to a Coder.
 type Value interface{ Code(*Coder) }
@@ -27,9 +42,10 @@ type Value interface{ Code(*Coder) }
 // A Coder either appends the fields that it is shown to a buffer, or fills them from one.
 type Coder struct {
 	buf      []byte
+	last     Number // when encoding: the current value's latest field
+	depth    int32  // when decoding
 	decoding bool
 	failed   bool
-	depth    int
 }
 
 // Append appends v's encoding to buf.
@@ -46,7 +62,7 @@ func Marshal(v Value) []byte { return Append(make([]byte, 0, 128), v) }
 func Unmarshal(data []byte, v Value) error {
 	c := Coder{buf: data, decoding: true}
 	v.Code(&c)
-	if c.failed || len(c.buf) > 0 {
+	if c.skipRest(); c.failed || len(c.buf) > 0 {
 		return ErrMalformed
 	}
 	return nil
@@ -58,136 +74,167 @@ func (c *Coder) Decoding() bool { return c.decoding }
 // Require fails a decoding whose fields break their type's invariant.
 func (c *Coder) Require(ok bool) {
 	if c.decoding && !ok {
-		c.failed = true
-		c.buf = nil
+		c.failed, c.buf = true, nil
 	}
-}
-
-func (c *Coder) takeVarint() uint64 {
-	v, n := protowire.ConsumeVarint(c.buf)
-	if n < 0 {
-		c.Require(false)
-		return 0
-	}
-	c.buf = c.buf[n:]
-	return v
-}
-
-func (c *Coder) takeBytes() []byte {
-	v, n := protowire.ConsumeBytes(c.buf)
-	if n < 0 {
-		c.Require(false)
-		return nil
-	}
-	c.buf = c.buf[n:]
-	if len(v) == 0 {
-		return nil
-	}
-	return v[:len(v):len(v)]
 }
 
 // Uint codes an unsigned number.
-func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, v *T) {
+func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, field Number, v *T) {
 	if !c.decoding {
-		c.buf = protowire.AppendVarint(c.buf, uint64(*v))
+		c.putVarint(field, uint64(*v))
 		return
 	}
-	wide := c.takeVarint()
+	wide := c.takeVarint(field)
 	*v = T(wide)
 	c.Require(uint64(*v) == wide)
 }
 
 // Int codes a signed number.
-func Int[T ~int | ~int64](c *Coder, v *T) {
+func Int[T ~int | ~int64](c *Coder, field Number, v *T) {
 	if c.decoding {
-		*v = T(protowire.DecodeZigZag(c.takeVarint()))
+		*v = T(protowire.DecodeZigZag(c.takeVarint(field)))
 	} else {
-		c.buf = protowire.AppendVarint(c.buf, protowire.EncodeZigZag(int64(*v)))
+		c.putVarint(field, protowire.EncodeZigZag(int64(*v)))
+	}
+}
+
+// Bool codes a flag.
+func Bool(c *Coder, field Number, v *bool) {
+	if c.decoding {
+		*v = c.takeVarint(field) != 0
+	} else {
+		c.putVarint(field, protowire.EncodeBool(*v))
 	}
 }
 
 // Float codes a finite number.
-func Float(c *Coder, v *float64) {
-	bits := math.Float64bits(*v)
-	Uint(c, &bits)
-	if c.decoding {
+func Float(c *Coder, field Number, v *float64) {
+	if !c.decoding {
+		if c.next(field); *v != 0 {
+			c.putTag(field, protowire.Fixed64Type)
+			c.buf = protowire.AppendFixed64(c.buf, math.Float64bits(*v))
+		}
+	} else if c.find(field, protowire.Fixed64Type) {
+		bits, n := protowire.ConsumeFixed64(c.buf)
+		c.advance(n)
 		*v = math.Float64frombits(bits)
 		c.Require(!math.IsNaN(*v) && !math.IsInf(*v, 0))
 	}
 }
 
-// Bool codes a flag.
-func Bool(c *Coder, v *bool) {
-	if c.decoding {
-		*v = protowire.DecodeBool(c.takeVarint())
-	} else {
-		c.buf = protowire.AppendVarint(c.buf, protowire.EncodeBool(*v))
-	}
-}
-
 // String codes a string.
-func String[T ~string](c *Coder, v *T) {
-	if c.decoding {
-		*v = T(c.takeBytes())
-	} else {
-		c.buf = protowire.AppendString(c.buf, string(*v))
+func String[T ~string](c *Coder, field Number, v *T) {
+	if !c.decoding {
+		if c.next(field); *v != "" {
+			c.putTag(field, protowire.BytesType)
+			c.buf = protowire.AppendString(c.buf, string(*v))
+		}
+	} else if c.find(field, protowire.BytesType) {
+		*v = T(c.bytes())
 	}
 }
 
 // Bytes codes a byte slice. An empty one decodes as nil.
-func Bytes[T ~[]byte](c *Coder, v *T) {
-	if c.decoding {
-		*v = c.takeBytes()
-	} else {
-		c.buf = protowire.AppendBytes(c.buf, *v)
-	}
-}
-
-// Slice codes a list, using each for its elements. Every element must take at least one byte.
-func Slice[S ~[]T, T any](c *Coder, v *S, each func(*Coder, *T)) {
-	length := uint64(len(*v))
-	Uint(c, &length)
+func Bytes[T ~[]byte](c *Coder, field Number, v *T) {
 	if !c.decoding {
-		for i := range *v {
-			each(c, &(*v)[i])
+		if c.next(field); len(*v) > 0 {
+			c.putTag(field, protowire.BytesType)
+			c.buf = protowire.AppendBytes(c.buf, *v)
 		}
-		return
-	}
-	c.Require(length <= uint64(len(c.buf)))
-	if c.failed || length == 0 {
-		return
-	}
-	// The length is not trusted: the list grows only as its elements turn out to exist.
-	*v = make(S, 0, min(length, 8))
-	for i := 0; uint64(i) < length && !c.failed; i++ {
-		var zero T
-		*v = append(*v, zero)
-		each(c, &(*v)[i])
+	} else if c.find(field, protowire.BytesType) {
+		*v = c.bytes()
 	}
 }
 
-type pointerTo[T any] interface {
-	*T
-	Value
+// next notes that an encoder has come to a field.
+func (c *Coder) next(field Number) {
+	invariant.Check(field > c.last, "a type lists its fields in rising order of number")
+	c.last = field
 }
 
-// Values codes a list of values.
-func Values[S ~[]T, T any, P pointerTo[T]](c *Coder, v *S) {
-	Slice(c, v, func(c *Coder, element *T) { P(element).Code(c) })
+func (c *Coder) putTag(field Number, kind protowire.Type) {
+	if tag := protowire.EncodeTag(field, kind); tag < 0x80 {
+		c.buf = append(c.buf, byte(tag))
+	} else {
+		c.buf = protowire.AppendVarint(c.buf, tag)
+	}
 }
 
-// Optional codes a pointer that may be nil.
-func Optional[T any, P pointerTo[T]](c *Coder, v **T) {
-	present := *v != nil
-	Bool(c, &present)
-	c.Require(c.depth < maxDepth)
-	if !present || c.failed {
-		return
+func (c *Coder) putVarint(field Number, v uint64) {
+	if c.next(field); v != 0 {
+		c.putTag(field, protowire.VarintType)
+		c.buf = protowire.AppendVarint(c.buf, v)
 	}
-	if c.decoding {
-		*v = new(T)
+}
+
+// peek returns the next tag and its length, which is zero at the end of the input.
+func (c *Coder) peek() (Number, protowire.Type, int) {
+	switch {
+	case len(c.buf) == 0:
+		return 0, protowire.EndGroupType, 0
+	case c.buf[0] < 0x80:
+		return Number(c.buf[0] >> 3), protowire.Type(c.buf[0] & 7), 1
 	}
-	c.depth++
-	P(*v).Code(c)
-	c.depth--
+	field, kind, n := protowire.ConsumeTag(c.buf)
+	if n < 0 {
+		c.Require(false)
+		return 0, protowire.EndGroupType, 0
+	}
+	return field, kind, n
+}
+
+// find skips the unknown fields that come before one. If that one is present, it consumes its tag.
+func (c *Coder) find(field Number, kind protowire.Type) bool {
+	for {
+		found, foundKind, n := c.peek()
+		if found > field || foundKind == protowire.EndGroupType {
+			return false
+		}
+		if c.buf = c.buf[n:]; found == field {
+			c.Require(foundKind == kind)
+			return !c.failed
+		}
+		c.skip(found, foundKind)
+	}
+}
+
+// skip consumes the value of a field whose tag has been consumed.
+func (c *Coder) skip(field Number, kind protowire.Type) {
+	c.advance(protowire.ConsumeFieldValue(field, kind, c.buf))
+}
+
+// skipRest skips the unknown fields at the end of the current value.
+func (c *Coder) skipRest() {
+	for field, kind, n := c.peek(); kind != protowire.EndGroupType; field, kind, n = c.peek() {
+		c.buf = c.buf[n:]
+		c.skip(field, kind)
+	}
+}
+
+// advance consumes the n bytes that a function of protowire has read. A negative n is its error.
+func (c *Coder) advance(n int) {
+	if c.Require(n >= 0); !c.failed {
+		c.buf = c.buf[n:]
+	}
+}
+
+func (c *Coder) takeVarint(field Number) uint64 {
+	if !c.find(field, protowire.VarintType) {
+		return 0
+	}
+	return c.varint()
+}
+
+func (c *Coder) varint() uint64 {
+	v, n := protowire.ConsumeVarint(c.buf)
+	c.advance(n)
+	return v
+}
+
+func (c *Coder) bytes() []byte {
+	v, n := protowire.ConsumeBytes(c.buf)
+	if c.advance(n); len(v) == 0 {
+		return nil
+	}
+	return v[:len(v):len(v)]
 }

@@ -9,42 +9,76 @@ import (
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 )
 
 // A sample has one field of every kind.
 type sample struct {
-	Small  uint8
-	Wide   uint64
-	Signed int64
-	Real   float64
-	Flag   bool
-	Text   string
-	Data   []byte
-	Words  []string
-	Spans  []interval
-	Next   *sample
+	Small   uint8
+	Wide    uint64
+	Signed  int64
+	Real    float64
+	Flag    bool
+	Text    string
+	Data    []byte
+	Words   []string
+	Spans   []interval
+	Next    *sample
+	Span    interval
+	Numbers []uint16
+	Links   []*interval
+	Shape   codec.Value
+	Shapes  []codec.Value
 }
 
 func (s *sample) Code(c *codec.Coder) {
-	codec.Uint(c, &s.Small)
-	codec.Uint(c, &s.Wide)
-	codec.Int(c, &s.Signed)
-	codec.Float(c, &s.Real)
-	codec.Bool(c, &s.Flag)
-	codec.String(c, &s.Text)
-	codec.Bytes(c, &s.Data)
-	codec.Slice(c, &s.Words, codec.String)
-	codec.Values(c, &s.Spans)
-	codec.Optional(c, &s.Next)
+	codec.Uint(c, 1, &s.Small)
+	codec.Uint(c, 2, &s.Wide)
+	codec.Int(c, 3, &s.Signed)
+	codec.Float(c, 4, &s.Real)
+	codec.Bool(c, 5, &s.Flag)
+	codec.String(c, 6, &s.Text)
+	codec.Bytes(c, 7, &s.Data)
+	codec.Strings(c, 8, &s.Words)
+	codec.Values(c, 9, &s.Spans)
+	codec.Optional(c, 10, &s.Next)
+	codec.Struct(c, 11, &s.Span)
+	codec.Uints(c, 12, &s.Numbers)
+	codec.Pointers(c, 13, &s.Links)
+	shapes.Code(c, 14, &s.Shape)
+	shapes.List(c, 200, &s.Shapes)
+}
+
+var shapes = codec.NewUnion(map[codec.Number]codec.Value{1: &interval{}, 20: &sample{}})
+
+// older is a sample as an earlier release had it, with fewer fields and fewer shapes.
+type older struct {
+	Signed int64
+	Next   *older
+	Shape  codec.Value
+	Shapes []codec.Value
+	known  bool
+}
+
+var olderShapes = codec.NewUnion(map[codec.Number]codec.Value{1: &interval{}})
+
+func (o *older) Code(c *codec.Coder) {
+	codec.Int(c, 3, &o.Signed)
+	codec.Optional(c, 10, &o.Next)
+	if known := olderShapes.Code(c, 14, &o.Shape); c.Decoding() {
+		o.known = known
+	}
+	olderShapes.List(c, 200, &o.Shapes)
 }
 
 type interval struct{ From, To int }
 
 func (i *interval) Code(c *codec.Coder) {
-	codec.Int(c, &i.From)
-	codec.Int(c, &i.To)
+	codec.Int(c, 1, &i.From)
+	codec.Int(c, 2, &i.To)
 	c.Require(i.From <= i.To)
 }
 
@@ -55,6 +89,8 @@ func full() *sample {
 		Words: []string{"", "a", "b", "c", "d", "e", "f", "g", "more than are made room for at first"},
 		Spans: []interval{{-1, 1}, {}},
 		Next:  &sample{Signed: math.MaxInt64, Next: &sample{}},
+		Span:  interval{To: 3}, Numbers: []uint16{0, 300}, Links: []*interval{{}, {1, 2}},
+		Shape: &sample{Flag: true}, Shapes: []codec.Value{&sample{}, &interval{1, 2}, &sample{Wide: 1}},
 	}
 }
 
@@ -73,22 +109,62 @@ func TestFormatIsFixed(t *testing.T) {
 		Small: 200, Wide: 1, Signed: -2, Real: math.SmallestNonzeroFloat64, Flag: true,
 		Text: "t", Data: []byte("d"), Words: []string{"w"}, Spans: []interval{{1, 2}},
 	}
-	want := "before" + "\xc8\x01" + "\x01" + "\x03" + "\x01" + "\x01" + "\x01t" + "\x01d" + "\x01\x01w" +
-		"\x01\x02\x04" + "\x00"
+	want := "before" + "\x08\xc8\x01" + "\x10\x01" + "\x18\x03" + "\x21\x01\x00\x00\x00\x00\x00\x00\x00" + "\x28\x01" +
+		"\x32\x01t" + "\x3a\x01d" + "\x42\x01w" + "\x4b\x08\x02\x10\x04\x4c"
 	if got := codec.Append([]byte("before"), s); string(got) != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
 
+func TestProtobufCanReadAnEncoding(t *testing.T) {
+	if err := proto.Unmarshal(codec.Marshal(full()), new(emptypb.Empty)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestReleasesReadEachOthersValues(t *testing.T) {
+	var old older
+	want := older{
+		Signed: math.MinInt64, Next: &older{Signed: math.MaxInt64, Next: &older{known: true}, known: true},
+		Shapes: []codec.Value{&interval{1, 2}},
+	}
+	if err := codec.Unmarshal(codec.Marshal(full()), &old); err != nil || !reflect.DeepEqual(old, want) {
+		t.Errorf("the older release read %+v, %v", old, err)
+	}
+	var s sample
+	if err := codec.Unmarshal(codec.Marshal(&older{Signed: 5}), &s); err != nil || !reflect.DeepEqual(s, sample{Signed: 5}) {
+		t.Errorf("the newer release read %+v, %v", s, err)
+	}
+}
+
+type disordered struct{ a, b bool }
+
+func (d *disordered) Code(c *codec.Coder) {
+	codec.Bool(c, 1, &d.a)
+	codec.Bool(c, 1, &d.b)
+}
+
+func TestANumberCannotBeUsedTwice(t *testing.T) {
+	defer func() {
+		if recover() == nil {
+			t.Error("it was encoded")
+		}
+	}()
+	codec.Marshal(&disordered{})
+}
+
 func TestMalformedInputIsRejected(t *testing.T) {
 	deep := new(sample)
-	for range 1000 {
+	for range 2000 {
 		deep = &sample{Next: deep}
 	}
 	good := codec.Marshal(full())
 	inputs := map[string][]byte{
 		"a byte too many":    append(bytes.Clone(good), 0),
-		"a number too wide":  append([]byte{0x80, 0x02}, codec.Marshal(&sample{})[1:]...),
+		"a number too wide":  {0x08, 0x80, 0x02},
+		"the wrong type":     {0x0a, 0x00},
+		"the wrong end":      {0x4b, 0x54},
+		"an end alone":       {0x4c},
 		"an endless number":  bytes.Repeat([]byte{0xff}, 20),
 		"not a number":       codec.Marshal(&sample{Real: math.NaN()}),
 		"infinity":           codec.Marshal(&sample{Real: math.Inf(1)}),
@@ -100,16 +176,17 @@ func TestMalformedInputIsRejected(t *testing.T) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
-	for length := range good {
-		if codec.Unmarshal(good[:length], new(sample)) == nil {
-			t.Errorf("the first %d of %d bytes decode", length, len(good))
+	nested := codec.Marshal(&sample{Next: full()})
+	for length := 1; length < len(nested); length++ {
+		if codec.Unmarshal(nested[:length], new(sample)) == nil {
+			t.Errorf("the first %d of a field's %d bytes decode", length, len(nested))
 		}
 	}
 }
 
 func TestLengthsAreNotTrusted(t *testing.T) {
 	const claimed = 1 << 20
-	input := protowire.AppendVarint(make([]byte, 7), claimed) // the length of Words
+	input := protowire.AppendVarint([]byte{0x32}, claimed+1) // the length of Text
 	input = append(input, bytes.Repeat([]byte{0xff}, claimed)...)
 
 	var before, after runtime.MemStats

@@ -1,46 +1,110 @@
 package codec
 
-import "reflect"
+import (
+	"maps"
+	"reflect"
+	"slices"
 
-// A Union codes an interface that holds a pointer to one of a fixed list of types, or nil.
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+)
+
+// A Union codes an interface that holds a pointer to one of several types, as protobuf's oneof does.
 type Union[T Value] struct {
-	types []reflect.Type
-	tags  map[reflect.Type]uint8 // by pointer type; one more than its position, so that zero is nil
+	types   map[Number]reflect.Type
+	numbers map[reflect.Type]Number // by pointer type
 }
 
-// NewUnion returns the union of the given struct types. Their order is part of the format.
-func NewUnion[T Value](types ...reflect.Type) *Union[T] {
-	u := &Union[T]{types: types, tags: make(map[reflect.Type]uint8, len(types))}
-	for i, t := range types {
-		u.tags[reflect.PointerTo(t)] = uint8(i + 1)
+// NewUnion returns the union of the types of some examples. Their numbers follow the rules for those of fields.
+func NewUnion[T Value](examples map[Number]T) *Union[T] {
+	u := &Union[T]{types: make(map[Number]reflect.Type), numbers: make(map[reflect.Type]Number)}
+	for number, example := range examples {
+		t := reflect.TypeOf(example)
+		u.types[number], u.numbers[t] = t.Elem(), number
 	}
 	return u
 }
 
-// Tag returns the number that the coding of v starts with.
-func (u *Union[T]) Tag(v T) uint8 { return u.tags[reflect.TypeOf(v)] }
-
-// Code codes *v.
-func (u *Union[T]) Code(c *Coder, v *T) {
-	tag, known := u.tags[reflect.TypeOf(*v)]
-	if !known && any(*v) != nil {
-		panic("codec: " + reflect.TypeOf(*v).String() + " is not in its union")
+// Code codes *v, which may be nil. It reports false, and leaves *v nil, if it meets a type of a later release.
+func (u *Union[T]) Code(c *Coder, field Number, v *T) (known bool) {
+	if !c.decoding {
+		if c.next(field); any(*v) != nil {
+			c.open(field)
+			u.put(c, *v)
+			c.close(field)
+		}
+		return true
 	}
-	Uint(c, &tag)
-	c.Require(int(tag) <= len(u.types))
-	if tag == 0 || c.failed {
-		return
+	if !c.enter(field) {
+		return true
 	}
-	if c.decoding {
-		*v = reflect.New(u.types[tag-1]).Interface().(T)
-	}
-	(*v).Code(c)
+	*v, known = u.take(c)
+	c.leave(field)
+	return known
 }
 
-// Required codes a pointer that is never nil.
-func Required[T any, P pointerTo[T]](c *Coder, v **T) {
-	if c.decoding {
-		*v = new(T)
+// List codes a list, none of whose elements is nil. Decoding leaves out those whose types are of a later release.
+func (u *Union[T]) List(c *Coder, field Number, v *[]T) {
+	if !c.decoding {
+		if c.next(field); len(*v) > 0 {
+			c.open(field)
+			for _, element := range *v {
+				u.put(c, element)
+			}
+			c.close(field)
+		}
+		return
 	}
-	P(*v).Code(c)
+	if !c.enter(field) {
+		return
+	}
+	for _, kind, _ := c.peek(); kind != protowire.EndGroupType; _, kind, _ = c.peek() {
+		if element, known := u.take(c); known {
+			*extend(v) = element
+		}
+	}
+	c.leave(field)
+}
+
+// Holds reports whether a field of an encoded value holds the same type as example, without decoding it.
+func (u *Union[T]) Holds(data []byte, field Number, example T) bool {
+	c := Coder{buf: data, decoding: true}
+	if !c.enter(field) {
+		return false
+	}
+	number, _, _ := c.peek()
+	return number == u.numbers[reflect.TypeOf(example)]
+}
+
+// Types returns the union's struct types, in order of number.
+func (u *Union[T]) Types() (types []reflect.Type) {
+	for _, number := range slices.Sorted(maps.Keys(u.types)) {
+		types = append(types, u.types[number])
+	}
+	return types
+}
+
+func (u *Union[T]) put(c *Coder, v T) {
+	number, known := u.numbers[reflect.TypeOf(v)]
+	if !known {
+		invariant.Failf("%T is not in its union", v)
+	}
+	c.open(number)
+	v.Code(c)
+	c.close(number)
+}
+
+func (u *Union[T]) take(c *Coder) (v T, known bool) {
+	number, _, _ := c.peek()
+	if c.Require(number > 0 && c.enter(number)); c.failed {
+		return v, false
+	}
+	t, known := u.types[number]
+	if known {
+		v = reflect.New(t).Interface().(T)
+		v.Code(c)
+	}
+	c.leave(number)
+	return v, known
 }

@@ -83,7 +83,7 @@ func (s Set) Without(other Set) Set {
 
 // Code implements codec.Value.
 func (s *Set) Code(c *codec.Coder) {
-	codec.Values(c, s)
+	codec.Values(c, 1, s)
 	if !c.Decoding() {
 		return
 	}

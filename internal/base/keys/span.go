@@ -83,17 +83,16 @@ func (s Span) String() string { return fmt.Sprintf("[%q, %q)", s.Start, s.End) }
 
 // Code implements codec.Value. Most spans are points, whose key is coded once.
 func (s *Span) Code(c *codec.Coder) {
-	point := s.IsPoint()
-	codec.Bool(c, &point)
-	if point && c.Decoding() {
-		var key []byte
-		codec.Bytes(c, &key)
+	if !c.Decoding() && s.IsPoint() && s.Start != "" {
+		codec.String(c, 1, &s.Start)
+		return
+	}
+	var key []byte
+	if codec.Bytes(c, 1, &key); key != nil {
 		s.End = string(key) + "\x00" // one allocation for both
 		s.Start = s.End[:len(key)]
 		return
 	}
-	codec.String(c, &s.Start)
-	if !point {
-		codec.String(c, &s.End)
-	}
+	codec.String(c, 2, &s.Start)
+	codec.String(c, 3, &s.End)
 }

@@ -4,42 +4,46 @@ import "github.com/shapeshift-kv/shapeshift/internal/base/codec"
 
 // Code implements codec.Value. Whatever decodes can be evaluated without a panic.
 func (t *Txn) Code(c *codec.Coder) {
-	codec.Values(c, &t.If)
-	codec.Values(c, &t.Then)
-	codec.Values(c, &t.Else)
-	codec.Int(c, &t.Room)
+	codec.Values(c, 1, &t.If)
+	codec.Values(c, 2, &t.Then)
+	codec.Values(c, 3, &t.Else)
+	codec.Int(c, 4, &t.Room)
 }
 
 // Code implements codec.Value.
 func (cmp *Compare) Code(c *codec.Coder) {
-	cmp.Span.Code(c)
-	codec.Bool(c, &cmp.Partial)
-	codec.Uint(c, &cmp.Target)
-	codec.Uint(c, &cmp.Relation)
+	codec.Struct(c, 1, &cmp.Span)
+	codec.Bool(c, 2, &cmp.Partial)
+	codec.Uint(c, 3, &cmp.Target)
+	codec.Uint(c, 4, &cmp.Relation)
 	c.Require(TargetKey < cmp.Target && cmp.Target <= TargetLease && cmp.Relation <= Greater)
 	if cmp.Target == TargetValue {
-		codec.Bytes(c, &cmp.Value)
+		codec.Bytes(c, 5, &cmp.Value)
 	} else {
-		codec.Int(c, &cmp.Number)
+		codec.Int(c, 6, &cmp.Number)
 	}
 }
 
 // Code implements codec.Value. It codes only the fields that the kind uses, and never Given.
 func (op *Op) Code(c *codec.Coder) {
-	codec.Uint(c, &op.Kind)
-	op.Failure.Code(c)
+	codec.Uint(c, 1, &op.Kind)
+	codec.Uint(c, 2, &op.Failure)
+	c.Require(op.Failure == 0 || op.Failure.Err() != nil)
 	if op.touchesKeys() {
-		op.Span.Code(c)
-		codeFlags(c, &op.Partial, &op.Previous, &op.IgnoreValue, &op.MustExist)
+		codec.Struct(c, 3, &op.Span)
+		codec.Bool(c, 4, &op.Partial)
+		codec.Bool(c, 5, &op.Previous)
+		codec.Bool(c, 6, &op.IgnoreValue)
+		codec.Bool(c, 7, &op.MustExist)
 	}
 	switch op.Kind {
 	case OpRange:
-		codec.Optional(c, &op.Query)
+		codec.Optional(c, 8, &op.Query)
 	case OpPut:
-		codec.Bytes(c, &op.Value)
+		codec.Bytes(c, 9, &op.Value)
 		c.Require(op.Span.IsPoint() || op.Span.Empty())
 	case OpTxn:
-		codec.Optional(c, &op.Txn)
+		codec.Optional(c, 10, &op.Txn)
 		c.Require(op.Txn != nil)
 	default:
 		c.Require(op.Kind == OpDelete || op.Kind == OpGiven)
@@ -47,73 +51,52 @@ func (op *Op) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
-func (f *Failure) Code(c *codec.Coder) {
-	codec.Uint(c, f)
-	c.Require(*f == 0 || f.Err() != nil)
-}
-
-// Code implements codec.Value.
 func (q *Query) Code(c *codec.Coder) {
-	codec.Int(c, &q.Revision)
-	codec.Int(c, &q.Limit)
-	codec.Uint(c, &q.SortBy)
-	codeFlags(c, &q.Descending, &q.KeysOnly, &q.CountOnly, &q.Uncounted)
-	codec.Int(c, &q.MinModified)
-	codec.Int(c, &q.MaxModified)
-	codec.Int(c, &q.MinCreated)
-	codec.Int(c, &q.MaxCreated)
+	codec.Int(c, 1, &q.Revision)
+	codec.Int(c, 2, &q.Limit)
+	codec.Uint(c, 3, &q.SortBy)
+	codec.Bool(c, 4, &q.Descending)
+	codec.Bool(c, 5, &q.KeysOnly)
+	codec.Bool(c, 6, &q.CountOnly)
+	codec.Bool(c, 7, &q.Uncounted)
+	codec.Int(c, 8, &q.MinModified)
+	codec.Int(c, 9, &q.MaxModified)
+	codec.Int(c, 10, &q.MinCreated)
+	codec.Int(c, 11, &q.MaxCreated)
 	c.Require(q.Limit >= 0 && q.SortBy <= TargetValue)
 }
 
 // Code implements codec.Value.
 func (r *Record) Code(c *codec.Coder) {
-	codec.String(c, &r.Key)
-	codec.Bytes(c, &r.Value)
-	codec.Int(c, &r.Created)
-	codec.Int(c, &r.Modified)
-	codec.Int(c, &r.Version)
+	codec.String(c, 1, &r.Key)
+	codec.Bytes(c, 2, &r.Value)
+	codec.Int(c, 3, &r.Created)
+	codec.Int(c, 4, &r.Modified)
+	codec.Int(c, 5, &r.Version)
 }
 
 // Code implements codec.Value.
-func (v *Verdicts) Code(c *codec.Coder) { codec.Bytes(c, v) }
+func (v *Verdicts) Code(c *codec.Coder) { codec.Bytes(c, 1, v) }
 
 // Code implements codec.Value.
 func (a *Answer) Code(c *codec.Coder) {
-	codec.Values(c, &a.Records)
-	codec.Int(c, &a.Count)
-	codec.Bool(c, &a.More)
+	codec.Values(c, 1, &a.Records)
+	codec.Int(c, 2, &a.Count)
+	codec.Bool(c, 3, &a.More)
 }
 
 // Code implements codec.Value.
-func (a *Answers) Code(c *codec.Coder) { codec.Values(c, a) }
+func (a *Answers) Code(c *codec.Coder) { codec.Values(c, 1, a) }
 
 // Code implements codec.Value.
 func (r *Result) Code(c *codec.Coder) {
-	codec.Int(c, &r.Revision)
-	codec.Bool(c, &r.Succeeded)
-	codec.Values(c, &r.Ops)
+	codec.Int(c, 1, &r.Revision)
+	codec.Bool(c, 2, &r.Succeeded)
+	codec.Values(c, 3, &r.Ops)
 }
 
 // Code implements codec.Value.
 func (r *OpResult) Code(c *codec.Coder) {
-	r.Answer.Code(c)
-	codec.Optional(c, &r.Txn)
-}
-
-// codeFlags codes up to seven flags in one byte.
-func codeFlags(c *codec.Coder, flags ...*bool) {
-	var bits uint8
-	for i, flag := range flags {
-		if *flag {
-			bits |= 1 << i
-		}
-	}
-	codec.Uint(c, &bits)
-	if !c.Decoding() {
-		return
-	}
-	c.Require(bits>>len(flags) == 0)
-	for i, flag := range flags {
-		*flag = bits&(1<<i) != 0
-	}
+	codec.Struct(c, 1, &r.Answer)
+	codec.Optional(c, 2, &r.Txn)
 }

@@ -36,13 +36,13 @@ type Member struct {
 
 // Code implements codec.Value.
 func (m *Member) Code(c *codec.Coder) {
-	codec.Uint(c, &m.ID)
-	codec.String(c, &m.Name)
-	codec.String(c, &m.Site)
-	codec.String(c, &m.Peer)
-	codec.String(c, &m.Client)
-	codec.String(c, &m.Admin)
-	codec.Uint(c, &m.Standing)
+	codec.Uint(c, 1, &m.ID)
+	codec.String(c, 2, &m.Name)
+	codec.String(c, 3, &m.Site)
+	codec.String(c, 4, &m.Peer)
+	codec.String(c, 5, &m.Client)
+	codec.String(c, 6, &m.Admin)
+	codec.Uint(c, 7, &m.Standing)
 }
 
 // A GCPin asks every node to keep what reads at a revision need, however old it grows.
@@ -54,9 +54,9 @@ type GCPin struct {
 
 // Code implements codec.Value.
 func (h *GCPin) Code(c *codec.Coder) {
-	codec.Uint(c, &h.ID)
-	codec.Int(c, &h.Revision)
-	codec.Int(c, &h.Until)
+	codec.Uint(c, 1, &h.ID)
+	codec.Int(c, 2, &h.Revision)
+	codec.Int(c, 3, &h.Until)
 }
 
 // A View is never modified once made.
@@ -154,9 +154,9 @@ func hash(name string) uint64 {
 
 // Code implements codec.Value.
 func (r *View) Code(c *codec.Coder) {
-	codec.Int(c, &r.Revision)
-	codec.Values(c, &r.Members)
-	codec.Values(c, &r.Policies)
-	codec.Values(c, &r.GCPins)
-	r.Fenced.Code(c)
+	codec.Int(c, 1, &r.Revision)
+	codec.Values(c, 2, &r.Members)
+	codec.Values(c, 3, &r.Policies)
+	codec.Values(c, 4, &r.GCPins)
+	codec.Struct(c, 5, &r.Fenced)
 }

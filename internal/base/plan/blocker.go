@@ -73,8 +73,8 @@ func (b Blocker) Equal(other Blocker) bool {
 
 // Code implements codec.Value.
 func (b *Blocker) Code(c *codec.Coder) {
-	codec.Uint(c, &b.Kind)
-	b.Nodes.Code(c)
-	codec.Slice(c, &b.Sites, codec.String[Site])
+	codec.Uint(c, 1, &b.Kind)
+	codec.Struct(c, 2, &b.Nodes)
+	codec.Strings(c, 3, &b.Sites)
 	c.Require(int(b.Kind) < len(blockerKinds))
 }

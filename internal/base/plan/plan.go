@@ -86,7 +86,7 @@ func (n Nodes) Majority() int { return len(n)/2 + 1 }
 func (n Nodes) Half() int { return (len(n) + 1) / 2 }
 
 // Code implements codec.Value.
-func (n *Nodes) Code(c *codec.Coder) { codec.Slice(c, n, codec.Uint[NodeID]) }
+func (n *Nodes) Code(c *codec.Coder) { codec.Uints(c, 1, n) }
 
 // A Layout says how a group should be arranged.
 type Layout struct {
@@ -117,11 +117,11 @@ func (l Layout) Equal(other Layout) bool {
 
 // Code implements codec.Value.
 func (l *Layout) Code(c *codec.Coder) {
-	codec.Uint(c, &l.Protocol)
-	codec.Uint(c, &l.Leader)
-	l.Replicas.Code(c)
-	l.Voters.Code(c)
-	l.Readers.Code(c)
+	codec.Uint(c, 1, &l.Protocol)
+	codec.Uint(c, 2, &l.Leader)
+	codec.Struct(c, 3, &l.Replicas)
+	codec.Struct(c, 4, &l.Voters)
+	codec.Struct(c, 5, &l.Readers)
 }
 
 // A Reader is a copy that may answer reads by itself, and that writes therefore wait for.
@@ -133,9 +133,9 @@ type Reader struct {
 
 // Code implements codec.Value.
 func (r *Reader) Code(c *codec.Coder) {
-	codec.Uint(c, &r.Node)
-	codec.Uint(c, &r.Session)
-	codec.Uint(c, &r.Since)
+	codec.Uint(c, 1, &r.Node)
+	codec.Uint(c, 2, &r.Session)
+	codec.Uint(c, 3, &r.Since)
 }
 
 // A Plan governs the log entries that follow it. It is never modified once made.
@@ -173,13 +173,13 @@ func (p *Plan) ReaderNodes() Nodes {
 
 // Code implements codec.Value.
 func (p *Plan) Code(c *codec.Coder) {
-	codec.Uint(c, &p.Epoch)
-	p.Replicas.Code(c)
-	p.Voters.Code(c)
-	p.Outgoing.Code(c)
-	codec.Values(c, &p.Readers)
-	p.Goal.Code(c)
-	codec.Uint(c, &p.Switches)
+	codec.Uint(c, 1, &p.Epoch)
+	codec.Struct(c, 2, &p.Replicas)
+	codec.Struct(c, 3, &p.Voters)
+	codec.Struct(c, 4, &p.Outgoing)
+	codec.Values(c, 5, &p.Readers)
+	codec.Struct(c, 6, &p.Goal)
+	codec.Uint(c, 7, &p.Switches)
 }
 
 // A Descriptor says where a group's keys were to be found, as of an epoch.
@@ -193,10 +193,10 @@ type Descriptor struct {
 
 // Code implements codec.Value.
 func (d *Descriptor) Code(c *codec.Coder) {
-	codec.Uint(c, &d.Group)
-	d.Span.Code(c)
-	codec.Uint(c, &d.Epoch)
-	d.Replicas.Code(c)
-	d.Readers.Code(c)
+	codec.Uint(c, 1, &d.Group)
+	codec.Struct(c, 2, &d.Span)
+	codec.Uint(c, 3, &d.Epoch)
+	codec.Struct(c, 4, &d.Replicas)
+	codec.Struct(c, 5, &d.Readers)
 	c.Require(!d.Span.Empty())
 }

@@ -29,12 +29,12 @@ type Policy struct {
 
 // Code implements codec.Value.
 func (p *Policy) Code(c *codec.Coder) {
-	codec.String(c, &p.Prefix)
-	codec.Uint(c, &p.Survive)
-	codec.Slice(c, &p.Protocols, codec.Uint[plan.Protocol])
-	codec.Slice(c, &p.Sites, codec.String[plan.Site])
-	codec.Uint(c, &p.Pin)
-	codec.String(c, &p.PinLeader)
+	codec.String(c, 1, &p.Prefix)
+	codec.Uint(c, 2, &p.Survive)
+	codec.Uints(c, 3, &p.Protocols)
+	codec.Strings(c, 4, &p.Sites)
+	codec.Uint(c, 5, &p.Pin)
+	codec.String(c, 6, &p.PinLeader)
 }
 
 // A Table is all of a cluster's policies, in order of prefix.

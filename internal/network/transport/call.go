@@ -23,8 +23,8 @@ type callBody struct {
 }
 
 func (b *callBody) Code(c *codec.Coder) {
-	codec.Bytes(c, &b.Data)
-	codec.Bool(c, &b.Failed)
+	codec.Bytes(c, 1, &b.Data)
+	codec.Bool(c, 2, &b.Failed)
 }
 
 // Call sends a request of under 4 MiB to the Answer of the node at a peer address, and returns its

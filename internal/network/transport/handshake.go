@@ -39,12 +39,12 @@ type hello struct {
 }
 
 func (h *hello) Code(c *codec.Coder) {
-	codec.Bool(c, &h.Call)
-	codec.Uint(c, &h.Cluster)
-	h.From.Code(c)
-	codec.Uint(c, &h.Expected)
-	codec.Uint(c, &h.Lane)
-	codec.Bool(c, &h.Protected)
+	codec.Bool(c, 1, &h.Call)
+	codec.Uint(c, 2, &h.Cluster)
+	codec.Struct(c, 3, &h.From)
+	codec.Uint(c, 4, &h.Expected)
+	codec.Uint(c, 5, &h.Lane)
+	codec.Bool(c, 6, &h.Protected)
 	c.Require(h.Lane < wire.Lanes && (h.Call || h.From.ID != 0))
 }
 
@@ -54,8 +54,8 @@ type verdict struct {
 }
 
 func (v *verdict) Code(c *codec.Coder) {
-	codec.Uint(c, &v.Reason)
-	codec.Uint(c, &v.Cluster)
+	codec.Uint(c, 1, &v.Reason)
+	codec.Uint(c, 2, &v.Cluster)
 	c.Require(v.Reason <= Fenced)
 }
 

@@ -130,27 +130,27 @@ func (s *State) Replicated() []byte {
 
 // Code implements codec.Value.
 func (k *Check) Code(c *codec.Coder) {
-	codec.Uint(c, &k.Leader)
-	codec.Int(c, &k.At)
+	codec.Uint(c, 1, &k.Leader)
+	codec.Int(c, 2, &k.At)
 }
 
 // Code implements codec.Value.
 func (c *Compare) Code(coder *codec.Coder) {
-	codec.Int(coder, &c.At)
-	c.Span.Code(coder)
-	c.Replicas.Code(coder)
-	codec.Slice(coder, &c.Sums, func(coder *codec.Coder, s *Sum) {
-		codec.Uint(coder, &s.Node)
-		codec.Uint(coder, &s.Value)
-		codec.Bool(coder, &s.Secondhand)
+	codec.Int(coder, 1, &c.At)
+	codec.Struct(coder, 2, &c.Span)
+	codec.Struct(coder, 3, &c.Replicas)
+	codec.Slice(coder, 4, &c.Sums, func(coder *codec.Coder, s *Sum) {
+		codec.Uint(coder, 1, &s.Node)
+		codec.Uint(coder, 2, &s.Value)
+		codec.Bool(coder, 3, &s.Secondhand)
 	})
-	codec.Uint(coder, &c.Trusted)
+	codec.Uint(coder, 5, &c.Trusted)
 }
 
 // Code implements codec.Value.
 func (c *Comparison) Code(coder *codec.Coder) {
-	codec.Int(coder, &c.At)
-	c.Compared.Code(coder)
-	c.Outvoted.Code(coder)
-	c.Disputed.Code(coder)
+	codec.Int(coder, 1, &c.At)
+	codec.Struct(coder, 2, &c.Compared)
+	codec.Struct(coder, 3, &c.Outvoted)
+	codec.Struct(coder, 4, &c.Disputed)
 }

@@ -2,8 +2,6 @@ package group
 
 import (
 	"cmp"
-	"encoding/binary"
-	"reflect"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
@@ -21,9 +19,9 @@ type RequestID struct {
 
 // Code implements codec.Value.
 func (id *RequestID) Code(c *codec.Coder) {
-	codec.Uint(c, &id.Node)
-	codec.Uint(c, &id.Boot)
-	codec.Uint(c, &id.Seq)
+	codec.Uint(c, 1, &id.Node)
+	codec.Uint(c, 2, &id.Boot)
+	codec.Uint(c, 3, &id.Seq)
 }
 
 // A Ticket is a request's ID, and says which of its sender's earlier requests the group may forget.
@@ -35,9 +33,9 @@ type Ticket struct {
 
 // Code implements codec.Value.
 func (t *Ticket) Code(c *codec.Coder) {
-	t.RequestID.Code(c)
-	codec.Uint(c, &t.Floor)
-	codec.Uint(c, &t.Settled)
+	codec.Struct(c, 1, &t.RequestID)
+	codec.Uint(c, 2, &t.Floor)
+	codec.Uint(c, 3, &t.Settled)
 }
 
 // An Age orders transactions that want the same keys. It is kept from one attempt to the next, so
@@ -57,8 +55,8 @@ func (a Age) Compare(b Age) int {
 
 // Code implements codec.Value.
 func (a *Age) Code(c *codec.Coder) {
-	codec.Int(c, &a.Born)
-	codec.Uint(c, &a.Node)
+	codec.Int(c, 1, &a.Born)
+	codec.Uint(c, 2, &a.Node)
 }
 
 // A Command is what a log entry holds.
@@ -216,90 +214,92 @@ type Entry struct {
 
 // Code implements codec.Value.
 func (e *Entry) Code(c *codec.Coder) {
-	codec.Int(c, &e.Stamp)
-	codec.Uint(c, &e.Direct)
-	Commands.Code(c, &e.Command)
+	codec.Int(c, 1, &e.Stamp)
+	codec.Uint(c, 2, &e.Direct)
+	c.Require(Commands.Code(c, commandField, &e.Command)) // skipping a command would make this replica diverge
 }
 
 // IsMerge reports whether a coded Entry holds a Merge, without the cost of decoding it.
-func IsMerge(entry []byte) bool {
-	var tag uint64
-	for range 3 { // Stamp, Direct and the tag
-		var n int
-		tag, n = binary.Uvarint(entry)
-		entry = entry[max(n, 0):]
-	}
-	return tag == mergeTag
-}
+func IsMerge(entry []byte) bool { return Commands.Holds(entry, commandField, (*Merge)(nil)) }
 
-var mergeTag = uint64(Commands.Tag(&Merge{}))
+const commandField = 3
 
-// Commands codes any command. A type's position is its tag in the log, so add at the end.
-var Commands = codec.NewUnion[Command](
-	reflect.TypeFor[Write](), reflect.TypeFor[Prepare](), reflect.TypeFor[Refuse](),
-	reflect.TypeFor[Resolve](), reflect.TypeFor[Compact](), reflect.TypeFor[Forget](),
-	reflect.TypeFor[Advance](), reflect.TypeFor[Replan](), reflect.TypeFor[Split](),
-	reflect.TypeFor[Freeze](), reflect.TypeFor[Thaw](), reflect.TypeFor[Merge](),
-	reflect.TypeFor[Decline](), reflect.TypeFor[Dismiss](),
-	reflect.TypeFor[Check](), reflect.TypeFor[Compare](),
-)
+// Commands codes any command.
+var Commands = codec.NewUnion(map[codec.Number]Command{
+	1:  &Write{},
+	2:  &Prepare{},
+	3:  &Refuse{},
+	4:  &Resolve{},
+	5:  &Compact{},
+	6:  &Forget{},
+	7:  &Advance{},
+	8:  &Replan{},
+	9:  &Split{},
+	10: &Freeze{},
+	11: &Thaw{},
+	12: &Merge{},
+	13: &Decline{},
+	14: &Dismiss{},
+	15: &Check{},
+	16: &Compare{},
+})
 
 // Code implements codec.Value.
 func (w *Write) Code(c *codec.Coder) {
-	w.Ticket.Code(c)
-	w.Age.Code(c)
-	codec.Required(c, &w.Txn)
+	codec.Struct(c, 1, &w.Ticket)
+	codec.Struct(c, 2, &w.Age)
+	codec.Required(c, 3, &w.Txn)
 }
 
 // Code implements codec.Value.
 func (p *Prepare) Code(c *codec.Coder) {
-	p.Ticket.Code(c)
-	p.Age.Code(c)
-	codec.Uint(c, &p.Attempt)
-	codec.Required(c, &p.Txn)
-	p.Everywhere.Code(c)
-	codec.Optional(c, &p.Others)
+	codec.Struct(c, 1, &p.Ticket)
+	codec.Struct(c, 2, &p.Age)
+	codec.Uint(c, 3, &p.Attempt)
+	codec.Required(c, 4, &p.Txn)
+	codec.Struct(c, 5, &p.Everywhere)
+	codec.Optional(c, 6, &p.Others)
 }
 
 // Code implements codec.Value.
 func (r *Refuse) Code(c *codec.Coder) {
-	r.Request.Code(c)
-	r.Keys.Code(c)
-	codec.Optional(c, &r.Ticket)
+	codec.Struct(c, 1, &r.Request)
+	codec.Struct(c, 2, &r.Keys)
+	codec.Optional(c, 3, &r.Ticket)
 }
 
 // Code implements codec.Value.
 func (r *Resolve) Code(c *codec.Coder) {
-	r.Request.Code(c)
-	r.Keys.Code(c)
-	codec.Int(c, &r.Revision)
-	codec.Bytes(c, &r.Verdicts)
+	codec.Struct(c, 1, &r.Request)
+	codec.Struct(c, 2, &r.Keys)
+	codec.Int(c, 3, &r.Revision)
+	codec.Bytes(c, 4, &r.Verdicts)
 }
 
 // Code implements codec.Value.
 func (m *Compact) Code(c *codec.Coder) {
-	m.Request.Code(c)
-	m.Keys.Code(c)
-	codec.Int(c, &m.Revision)
+	codec.Struct(c, 1, &m.Request)
+	codec.Struct(c, 2, &m.Keys)
+	codec.Int(c, 3, &m.Revision)
 }
 
 // Code implements codec.Value.
-func (f *Forget) Code(c *codec.Coder) { f.Request.Code(c) }
+func (f *Forget) Code(c *codec.Coder) { codec.Struct(c, 1, &f.Request) }
 
 // Code implements codec.Value.
-func (d *Dismiss) Code(c *codec.Coder) { codec.Uint(c, &d.Node) }
+func (d *Dismiss) Code(c *codec.Coder) { codec.Uint(c, 1, &d.Node) }
 
 // Code implements codec.Value.
-func (a *Advance) Code(c *codec.Coder) { codec.Int(c, &a.Revision) }
+func (a *Advance) Code(c *codec.Coder) { codec.Int(c, 1, &a.Revision) }
 
 // Code implements codec.Value.
-func (r *Replan) Code(c *codec.Coder) { codec.Required(c, &r.Plan) }
+func (r *Replan) Code(c *codec.Coder) { codec.Required(c, 1, &r.Plan) }
 
 // Code implements codec.Value.
 func (s *Split) Code(c *codec.Coder) {
-	codec.String(c, &s.Key)
-	codec.Uint(c, &s.Right)
-	codec.Uint(c, &s.FirstLeader)
+	codec.String(c, 1, &s.Key)
+	codec.Uint(c, 2, &s.Right)
+	codec.Uint(c, 3, &s.FirstLeader)
 }
 
 // Code implements codec.Value.
@@ -310,12 +310,12 @@ func (*Thaw) Code(*codec.Coder) {}
 
 // Code implements codec.Value.
 func (m *Merge) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Right)
-	m.FrozenAt.Code(c)
+	codec.Uint(c, 1, &m.Right)
+	codec.Struct(c, 2, &m.FrozenAt)
 }
 
 // Code implements codec.Value.
 func (d *Decline) Code(c *codec.Coder) {
-	codec.Uint(c, &d.Right)
-	codec.Uint(c, &d.Epoch)
+	codec.Uint(c, 1, &d.Right)
+	codec.Uint(c, 2, &d.Epoch)
 }

@@ -38,9 +38,9 @@ func (o Outcome) With(others Outcome) Outcome {
 
 // Code implements codec.Value.
 func (o *Outcome) Code(c *codec.Coder) {
-	codec.Uint(c, &o.Status)
-	codec.Int(c, &o.Revision)
-	codec.Bytes(c, &o.Verdicts)
+	codec.Uint(c, 1, &o.Status)
+	codec.Int(c, 2, &o.Revision)
+	codec.Bytes(c, 3, &o.Verdicts)
 }
 
 // Outcome returns the answer to a request on the given keys, if the entries so far have decided it.

@@ -36,8 +36,8 @@ func (p Position) Compare(other Position) int {
 
 // Code implements codec.Value.
 func (p *Position) Code(c *codec.Coder) {
-	codec.Uint(c, &p.Term)
-	codec.Uint(c, &p.Index)
+	codec.Uint(c, 1, &p.Term)
+	codec.Uint(c, 2, &p.Index)
 }
 
 // State is a group as of one entry of its log.
@@ -176,22 +176,22 @@ func (s *State) Absorb(right *State) {
 
 // Code implements codec.Value.
 func (s *State) Code(c *codec.Coder) {
-	codec.Uint(c, &s.ID)
-	s.Span.Code(c)
-	codec.Required(c, &s.Plan)
-	s.Applied.Code(c)
-	codec.Int(c, &s.Closed)
-	codec.Int(c, &s.LastWrite)
-	codec.Int(c, &s.Compacted)
-	s.CompactedBy.Code(c)
-	codec.Int(c, &s.GCThreshold)
-	codec.Bool(c, &s.Diverged)
-	codec.Bool(c, &s.Secondhand)
-	s.Comparison.Code(c)
-	codec.Uint(c, &s.Right)
-	codec.Uint(c, &s.Declined)
-	s.FrozenAt.Code(c)
-	s.SplitAt.Code(c)
-	s.txns.Code(c)
+	codec.Uint(c, 1, &s.ID)
+	codec.Struct(c, 2, &s.Span)
+	codec.Required(c, 3, &s.Plan)
+	codec.Struct(c, 4, &s.Applied)
+	codec.Int(c, 5, &s.Closed)
+	codec.Int(c, 6, &s.LastWrite)
+	codec.Int(c, 7, &s.Compacted)
+	codec.Struct(c, 8, &s.CompactedBy)
+	codec.Int(c, 9, &s.GCThreshold)
+	codec.Bool(c, 10, &s.Diverged)
+	codec.Bool(c, 11, &s.Secondhand)
+	codec.Struct(c, 12, &s.Comparison)
+	codec.Uint(c, 13, &s.Right)
+	codec.Uint(c, 14, &s.Declined)
+	codec.Struct(c, 15, &s.FrozenAt)
+	codec.Struct(c, 16, &s.SplitAt)
+	codec.Struct(c, 17, &s.txns)
 	c.Require(!s.Span.Empty() && len(s.Plan.Voters) > 0)
 }

@@ -273,7 +273,7 @@ func (table *txnTable) absorb(other *txnTable) {
 }
 
 func (table *txnTable) Code(c *codec.Coder) {
-	codec.Slice(c, &table.senders, codec.Required[sender])
+	codec.Pointers(c, 1, &table.senders)
 	if !c.Decoding() {
 		return
 	}
@@ -285,25 +285,25 @@ func (table *txnTable) Code(c *codec.Coder) {
 }
 
 func (s *sender) Code(c *codec.Coder) {
-	codec.Uint(c, &s.node)
-	codec.Uint(c, &s.boot)
-	codec.Uint(c, &s.floor)
-	codec.Slice(c, &s.writes, func(c *codec.Coder, w *written) {
-		codec.Uint(c, &w.seq)
-		w.Outcome.Code(c)
+	codec.Uint(c, 1, &s.node)
+	codec.Uint(c, 2, &s.boot)
+	codec.Uint(c, 3, &s.floor)
+	codec.Slice(c, 4, &s.writes, func(c *codec.Coder, w *written) {
+		codec.Uint(c, 1, &w.seq)
+		codec.Struct(c, 2, &w.Outcome)
 	})
-	codec.Slice(c, &s.records, codec.Required[PrepareRecord])
+	codec.Pointers(c, 5, &s.records)
 }
 
 // Code implements codec.Value.
 func (p *PrepareRecord) Code(c *codec.Coder) {
-	p.Request.Code(c)
-	p.Keys.Code(c)
-	p.Outcome.Code(c)
-	p.Everywhere.Code(c)
-	p.Age.Code(c)
-	codec.Uint(c, &p.Attempt)
-	codec.Optional(c, &p.txn)
-	p.writes.Code(c)
+	codec.Struct(c, 1, &p.Request)
+	codec.Struct(c, 2, &p.Keys)
+	codec.Struct(c, 3, &p.Outcome)
+	codec.Struct(c, 4, &p.Everywhere)
+	codec.Struct(c, 5, &p.Age)
+	codec.Uint(c, 6, &p.Attempt)
+	codec.Optional(c, 7, &p.txn)
+	codec.Struct(c, 8, &p.writes)
 	c.Require(p.locked() == (p.txn != nil))
 }

@@ -48,8 +48,8 @@ type memo struct {
 }
 
 func (m *memo) Code(c *codec.Coder) {
-	codec.Values(c, &m.SyncCounts)
-	codec.Values(c, &m.Refusals)
+	codec.Values(c, 1, &m.SyncCounts)
+	codec.Values(c, 2, &m.Refusals)
 }
 
 // newHeartbeater also gives the node its peers, leases and outbox.

@@ -30,9 +30,9 @@ type SyncCount struct {
 
 // Code implements codec.Value.
 func (m *SyncCount) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Node)
-	codec.Uint(c, &m.Nonce)
-	codec.Uint(c, &m.Count)
+	codec.Uint(c, 1, &m.Node)
+	codec.Uint(c, 2, &m.Nonce)
+	codec.Uint(c, 3, &m.Count)
 }
 
 // SyncCounts returns what this node must remember of others.

@@ -24,20 +24,20 @@ type record struct {
 }
 
 func (b *batch) Code(c *codec.Coder) {
-	codec.Uint(c, &b.SyncCount)
-	codec.Bytes(c, &b.Memo)
-	codec.Slice(c, &b.Records, codec.Required[record])
+	codec.Uint(c, 1, &b.SyncCount)
+	codec.Bytes(c, 2, &b.Memo)
+	codec.Pointers(c, 3, &b.Records)
 }
 
 func (r *record) Code(c *codec.Coder) {
-	codec.Uint(c, &r.Group)
-	codec.Uint(c, &r.Header.Term)
-	codec.Uint(c, &r.Header.Vote)
-	codec.Uint(c, &r.Header.Commit)
-	codec.Uint(c, &r.Header.Stable)
-	codec.Uint(c, &r.Header.Removed)
-	r.Restart.Code(c)
-	CodeEntries(c, &r.Entries)
+	codec.Uint(c, 1, &r.Group)
+	codec.Uint(c, 2, &r.Header.Term)
+	codec.Uint(c, 3, &r.Header.Vote)
+	codec.Uint(c, 4, &r.Header.Commit)
+	codec.Uint(c, 5, &r.Header.Stable)
+	codec.Uint(c, 6, &r.Header.Removed)
+	codec.Struct(c, 7, &r.Restart)
+	CodeEntries(c, 8, &r.Entries) // and 9
 }
 
 // size is a generous guess at the length of the record's encoding.
@@ -57,17 +57,18 @@ type boxedEntry struct {
 }
 
 // CodeEntries codes consecutive entries.
-func CodeEntries(c *codec.Coder, entries *[]*raftpb.Entry) {
+// It takes two fields: that one, and the next.
+func CodeEntries(c *codec.Coder, field codec.Number, entries *[]*raftpb.Entry) {
 	var index uint64
 	if len(*entries) > 0 {
 		index = (*entries)[0].GetIndex()
 	}
-	codec.Uint(c, &index)
-	codec.Slice(c, entries, func(c *codec.Coder, e **raftpb.Entry) {
+	codec.Uint(c, field, &index)
+	codec.Slice(c, field+1, entries, func(c *codec.Coder, e **raftpb.Entry) {
 		term, kind, data := (*e).GetTerm(), uint8((*e).GetType()), (*e).GetData()
-		codec.Uint(c, &term)
-		codec.Uint(c, &kind)
-		codec.Bytes(c, &data)
+		codec.Uint(c, 1, &term)
+		codec.Uint(c, 2, &kind)
+		codec.Bytes(c, 3, &data)
 		if c.Decoding() {
 			c.Require(index > 0)
 			box := &boxedEntry{term: term, index: index, kind: raftpb.EntryType(kind)}

@@ -21,11 +21,11 @@ type Request struct {
 
 // Code implements codec.Value.
 func (r *Request) Code(c *codec.Coder) {
-	codec.String(c, &r.From)
-	codec.Optional(c, &r.Fence)
-	codec.Values(c, &r.Seal)
-	codec.Values(c, &r.Exhaust)
-	codec.Values(c, &r.Force)
+	codec.String(c, 1, &r.From)
+	codec.Optional(c, 2, &r.Fence)
+	codec.Values(c, 3, &r.Seal)
+	codec.Values(c, 4, &r.Exhaust)
+	codec.Values(c, 5, &r.Force)
 }
 
 // A Seal takes a node out of a group, whether or not it has a replica, by raising its term.
@@ -36,8 +36,8 @@ type Seal struct {
 
 // Code implements codec.Value.
 func (s *Seal) Code(c *codec.Coder) {
-	codec.Uint(c, &s.Group)
-	codec.Uint(c, &s.Term)
+	codec.Uint(c, 1, &s.Group)
+	codec.Uint(c, 2, &s.Term)
 }
 
 // An Exhaust has a sealed replica apply all of its log, if that still ends at Last.
@@ -49,9 +49,9 @@ type Exhaust struct {
 
 // Code implements codec.Value.
 func (e *Exhaust) Code(c *codec.Coder) {
-	codec.Uint(c, &e.Group)
-	e.Last.Code(c)
-	codec.Uint(c, &e.Committed)
+	codec.Uint(c, 1, &e.Group)
+	codec.Struct(c, 2, &e.Last)
+	codec.Uint(c, 3, &e.Committed)
 }
 
 // A Force turns a sealed and exhausted replica into groups of which its node is the only voter. The
@@ -70,12 +70,12 @@ type Force struct {
 
 // Code implements codec.Value.
 func (f *Force) Code(c *codec.Coder) {
-	codec.Uint(c, &f.Source)
-	f.Applied.Code(c)
-	f.Start.Code(c)
-	codec.Uint(c, &f.Epoch)
-	codec.Int(c, &f.Closed)
-	codec.Values(c, &f.Parts)
+	codec.Uint(c, 1, &f.Source)
+	codec.Struct(c, 2, &f.Applied)
+	codec.Struct(c, 3, &f.Start)
+	codec.Uint(c, 4, &f.Epoch)
+	codec.Int(c, 5, &f.Closed)
+	codec.Values(c, 6, &f.Parts)
 	c.Require(len(f.Parts) > 0)
 }
 
@@ -89,11 +89,11 @@ type Part struct {
 
 // Code implements codec.Value.
 func (p *Part) Code(c *codec.Coder) {
-	codec.Uint(c, &p.Group)
-	codec.Uint(c, &p.Right)
-	p.Span.Code(c)
-	p.Learners.Code(c)
-	codec.Values(c, &p.Commits)
+	codec.Uint(c, 1, &p.Group)
+	codec.Uint(c, 2, &p.Right)
+	codec.Struct(c, 3, &p.Span)
+	codec.Struct(c, 4, &p.Learners)
+	codec.Values(c, 5, &p.Commits)
 	c.Require(!p.Span.Empty())
 }
 
@@ -112,15 +112,15 @@ type Report struct {
 
 // Code implements codec.Value.
 func (r *Report) Code(c *codec.Coder) {
-	codec.Uint(c, &r.Node)
-	codec.Bool(c, &r.Ready)
-	codec.Required(c, &r.Membership)
-	codec.Int(c, &r.Reading)
-	codec.Uint(c, &r.Epoch)
-	codec.Values(c, &r.Arriving)
-	codec.Values(c, &r.Absent)
-	codec.Values(c, &r.Replicas)
-	codec.String(c, &r.Next)
+	codec.Uint(c, 1, &r.Node)
+	codec.Bool(c, 2, &r.Ready)
+	codec.Required(c, 3, &r.Membership)
+	codec.Int(c, 4, &r.Reading)
+	codec.Uint(c, 5, &r.Epoch)
+	codec.Values(c, 6, &r.Arriving)
+	codec.Values(c, 7, &r.Absent)
+	codec.Values(c, 8, &r.Replicas)
+	codec.String(c, 9, &r.Next)
 }
 
 // Absent is what a node remembers of a group of which it has no replica.
@@ -132,9 +132,9 @@ type Absent struct {
 
 // Code implements codec.Value.
 func (a *Absent) Code(c *codec.Coder) {
-	codec.Uint(c, &a.Group)
-	codec.Uint(c, &a.Term)
-	codec.Bool(c, &a.Dropped)
+	codec.Uint(c, 1, &a.Group)
+	codec.Uint(c, 2, &a.Term)
+	codec.Bool(c, 3, &a.Dropped)
 }
 
 // A Replica describes one. Its span and epoch are as of Applied.
@@ -171,24 +171,24 @@ func (r *Replica) Last() group.Position {
 
 // Code implements codec.Value.
 func (r *Replica) Code(c *codec.Coder) {
-	codec.Uint(c, &r.Node)
-	codec.Uint(c, &r.Group)
-	codec.Uint(c, &r.Right)
-	r.Span.Code(c)
-	codec.Uint(c, &r.Epoch)
-	codec.Uint(c, &r.FrozenIn)
-	codec.Uint(c, &r.Declined)
-	codec.Bool(c, &r.Diverged)
-	codec.Bool(c, &r.Leads)
-	codec.Uint(c, &r.Term)
-	r.Applied.Code(c)
-	r.Committed.Code(c)
-	codec.Values(c, &r.Terms)
-	codec.Values(c, &r.Plans)
-	codec.Int(c, &r.InForce)
-	codec.Int(c, &r.Revision)
-	codec.Int(c, &r.Closed)
-	codec.Values(c, &r.PrepareRecords)
+	codec.Uint(c, 1, &r.Node)
+	codec.Uint(c, 2, &r.Group)
+	codec.Uint(c, 3, &r.Right)
+	codec.Struct(c, 4, &r.Span)
+	codec.Uint(c, 5, &r.Epoch)
+	codec.Uint(c, 6, &r.FrozenIn)
+	codec.Uint(c, 7, &r.Declined)
+	codec.Bool(c, 8, &r.Diverged)
+	codec.Bool(c, 9, &r.Leads)
+	codec.Uint(c, 10, &r.Term)
+	codec.Struct(c, 11, &r.Applied)
+	codec.Struct(c, 12, &r.Committed)
+	codec.Values(c, 13, &r.Terms)
+	codec.Values(c, 14, &r.Plans)
+	codec.Int(c, 15, &r.InForce)
+	codec.Int(c, 16, &r.Revision)
+	codec.Int(c, 17, &r.Closed)
+	codec.Values(c, 18, &r.PrepareRecords)
 	c.Require(0 <= r.InForce && r.InForce < len(r.Plans))
 }
 
@@ -203,9 +203,9 @@ type PrepareRecord struct {
 
 // Code implements codec.Value.
 func (v *PrepareRecord) Code(c *codec.Coder) {
-	v.Request.Code(c)
-	v.Keys.Code(c)
-	v.Outcome.Code(c)
-	v.Everywhere.Code(c)
-	codec.Int(c, &v.Born)
+	codec.Struct(c, 1, &v.Request)
+	codec.Struct(c, 2, &v.Keys)
+	codec.Struct(c, 3, &v.Outcome)
+	codec.Struct(c, 4, &v.Everywhere)
+	codec.Int(c, 5, &v.Born)
 }

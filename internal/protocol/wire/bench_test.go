@@ -14,9 +14,9 @@ import (
 )
 
 // commonPackets returns the packets that make up most traffic, with one message in each.
-func commonPackets() map[string]*wire.Packet {
+func commonPackets(valueBytes int) map[string]*wire.Packet {
 	const now, key, id = 1_800_000_000_000_000, "ship/genoa/000012345", 47143192091551
-	value := bytes.Repeat([]byte{7}, 1000)
+	value := bytes.Repeat([]byte{7}, valueBytes)
 	request := func(body wire.Body) wire.Message {
 		return &wire.Request{ID: 1e6, Origin: 4, Width: 1, Epoch: 12, Body: body}
 	}
@@ -49,7 +49,7 @@ func commonPackets() map[string]*wire.Packet {
 
 // BenchmarkPacket encodes and decodes each packet once.
 func BenchmarkPacket(b *testing.B) {
-	for name, packet := range commonPackets() {
+	for name, packet := range commonPackets(1000) {
 		b.Run(name, func(b *testing.B) {
 			var buf []byte
 			for b.Loop() {

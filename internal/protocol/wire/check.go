@@ -26,8 +26,8 @@ type CheckOrder struct {
 
 // Code implements codec.Value.
 func (o *CheckOrder) Code(c *codec.Coder) {
-	codec.Int(c, &o.Since)
-	codec.Uint(c, &o.Trusted)
+	codec.Int(c, 1, &o.Since)
+	codec.Uint(c, 2, &o.Trusted)
 }
 
 // Progress is how far a replica has got with a checksum.
@@ -42,11 +42,11 @@ const (
 
 // Code implements codec.Value.
 func (m *Checksum) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Group)
-	m.Entry.Code(c)
-	codec.Uint(c, &m.Progress)
-	codec.Uint(c, &m.Sum)
-	codec.Int(c, &m.Bytes)
-	codec.Bool(c, &m.Secondhand)
+	codec.Uint(c, 1, &m.Group)
+	codec.Struct(c, 2, &m.Entry)
+	codec.Uint(c, 3, &m.Progress)
+	codec.Uint(c, 4, &m.Sum)
+	codec.Int(c, 5, &m.Bytes)
+	codec.Bool(c, 6, &m.Secondhand)
 	c.Require(m.Progress <= Skipped)
 }

@@ -67,47 +67,47 @@ type (
 
 // Code implements codec.Value.
 func (m *LoadReport) Code(c *codec.Coder) {
-	m.Reading.Code(c)
-	m.Load.Code(c)
-	m.Disk.Code(c)
-	m.Offer.Code(c)
-	codec.Float(c, &m.Price)
-	m.Traffic.Code(c)
+	codec.Struct(c, 1, &m.Reading)
+	codec.Struct(c, 2, &m.Load)
+	codec.Struct(c, 3, &m.Disk)
+	codec.Struct(c, 4, &m.Offer)
+	codec.Float(c, 5, &m.Price)
+	codec.Struct(c, 6, &m.Traffic)
 }
 
 // Code implements codec.Value.
 func (m *Traffic) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Group)
-	codec.String(c, &m.Site)
-	m.Report.Code(c)
-	codec.Bool(c, &m.Relayed)
+	codec.Uint(c, 1, &m.Group)
+	codec.String(c, 2, &m.Site)
+	codec.Struct(c, 3, &m.Report)
+	codec.Bool(c, 4, &m.Relayed)
 }
 
 // Code implements codec.Value.
 func (m *Shed) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Group)
-	codec.Uint(c, &m.To)
-	codec.Bool(c, &m.Alone)
-	codec.Bool(c, &m.Urgent)
+	codec.Uint(c, 1, &m.Group)
+	codec.Uint(c, 2, &m.To)
+	codec.Bool(c, 3, &m.Alone)
+	codec.Bool(c, 4, &m.Urgent)
 }
 
 // Code implements codec.Value.
 func (m *Reserve) Code(c *codec.Coder) {
-	codec.Values(c, &m.Requests)
-	codec.Bool(c, &m.Shared)
+	codec.Values(c, 1, &m.Requests)
+	codec.Bool(c, 2, &m.Shared)
 }
 
 // Code implements codec.Value.
-func (m *Reserved) Code(c *codec.Coder) { codec.Values(c, &m.Replies) }
+func (m *Reserved) Code(c *codec.Coder) { codec.Values(c, 1, &m.Replies) }
 
 // Code implements codec.Value.
 func (m *InheritedStats) Code(c *codec.Coder) {
-	m.Span.Code(c)
-	m.Traffic.Code(c)
-	m.Ledger.Code(c)
-	codec.Values(c, &m.Partners)
-	codec.Values(c, &m.Moves)
-	codec.Optional(c, &m.Switch)
+	codec.Struct(c, 1, &m.Span)
+	codec.Struct(c, 2, &m.Traffic)
+	codec.Struct(c, 3, &m.Ledger)
+	codec.Values(c, 4, &m.Partners)
+	codec.Values(c, 5, &m.Moves)
+	codec.Optional(c, 6, &m.Switch)
 }
 
 // A Switch is the record of a change of plan. Waits are means, in milliseconds, and zero if unknown.
@@ -133,20 +133,22 @@ type Switch struct {
 
 // Code implements codec.Value.
 func (s *Switch) Code(c *codec.Coder) {
-	codec.Int(c, &s.Began)
-	codec.Uint(c, &s.Group)
-	s.Span.Code(c)
-	for _, text := range []*string{&s.From, &s.To, &s.Reason} {
-		codec.String(c, text)
-	}
-	for _, d := range []*time.Duration{&s.Took, &s.Delay, &s.Usual, &s.Trip} {
-		codec.Int(c, d)
-	}
-	for _, wait := range []*float64{&s.PredictedBefore, &s.PredictedAfter, &s.MeasuredBefore, &s.MeasuredAfter} {
-		codec.Float(c, wait)
-	}
-	observe.CodeFlows(c, &s.Forecast)
-	codec.Float(c, &s.PredictedAlike)
+	codec.Int(c, 1, &s.Began)
+	codec.Uint(c, 2, &s.Group)
+	codec.Struct(c, 3, &s.Span)
+	codec.String(c, 4, &s.From)
+	codec.String(c, 5, &s.To)
+	codec.String(c, 6, &s.Reason)
+	codec.Int(c, 7, &s.Took)
+	codec.Int(c, 8, &s.Delay)
+	codec.Int(c, 9, &s.Usual)
+	codec.Int(c, 10, &s.Trip)
+	codec.Float(c, 11, &s.PredictedBefore)
+	codec.Float(c, 12, &s.PredictedAfter)
+	codec.Float(c, 13, &s.MeasuredBefore)
+	codec.Float(c, 14, &s.MeasuredAfter)
+	observe.CodeFlows(c, 15, &s.Forecast)
+	codec.Float(c, 16, &s.PredictedAlike)
 }
 
 // Latencies is the controller's summary of a group.
@@ -158,10 +160,10 @@ type Latencies struct {
 
 // Code implements codec.Value.
 func (w *Latencies) Code(c *codec.Coder) {
-	codec.Float(c, &w.Predicted)
-	codec.Float(c, &w.Measured)
-	codec.Float(c, &w.Rate)
-	codec.Int(c, &w.IdleFor)
+	codec.Float(c, 1, &w.Predicted)
+	codec.Float(c, 2, &w.Measured)
+	codec.Float(c, 3, &w.Rate)
+	codec.Int(c, 4, &w.IdleFor)
 }
 
 // An Explanation says why a group has the plan that it has.
@@ -191,26 +193,28 @@ type Option struct {
 
 // Code implements codec.Value.
 func (e *Explanation) Code(c *codec.Coder) {
-	codec.String(c, &e.Plan)
-	codec.String(c, &e.Decision)
-	codec.Values(c, &e.Sites)
-	codec.Values(c, &e.Options)
-	codec.Optional(c, &e.Last)
+	codec.String(c, 1, &e.Plan)
+	codec.String(c, 2, &e.Decision)
+	codec.Values(c, 3, &e.Sites)
+	codec.Values(c, 4, &e.Options)
+	codec.Optional(c, 5, &e.Last)
 }
 
 // Code implements codec.Value.
 func (t *SiteTraffic) Code(c *codec.Coder) {
-	codec.String(c, &t.Site)
-	for _, number := range []*float64{
-		&t.Reads, &t.Writes, &t.PredictedRead, &t.MeasuredRead, &t.PredictedWrite, &t.MeasuredWrite, &t.Queue,
-	} {
-		codec.Float(c, number)
-	}
+	codec.String(c, 1, &t.Site)
+	codec.Float(c, 2, &t.Reads)
+	codec.Float(c, 3, &t.Writes)
+	codec.Float(c, 4, &t.PredictedRead)
+	codec.Float(c, 5, &t.MeasuredRead)
+	codec.Float(c, 6, &t.PredictedWrite)
+	codec.Float(c, 7, &t.MeasuredWrite)
+	codec.Float(c, 8, &t.Queue)
 }
 
 // Code implements codec.Value.
 func (o *Option) Code(c *codec.Coder) {
-	codec.String(c, &o.Plan)
-	codec.Float(c, &o.Predicted)
-	codec.Bool(c, &o.Allowed)
+	codec.String(c, 1, &o.Plan)
+	codec.Float(c, 2, &o.Predicted)
+	codec.Bool(c, 3, &o.Allowed)
 }

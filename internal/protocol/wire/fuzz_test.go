@@ -3,44 +3,19 @@ package wire_test
 import (
 	"bytes"
 	"runtime"
-	"slices"
 	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // These cover all that a node decodes from its peers: packets, and the entries and states in them.
 // The log's batches are here too, as they hold the same entries.
-
-// tags is more than any union has types.
-const tags = 32
-
-// seed finds inputs that decode, by following each prefix with runs of small numbers. That gives the
-// fuzzer a start in each type, and there is no list of them to keep up to date.
-func seed(f *testing.F, decodes func([]byte) bool, prefixes ...[]byte) {
-	found := 0
-	for _, prefix := range prefixes {
-		for tag := range byte(tags) {
-			for _, pattern := range [][]byte{{0}, {1}, {2}, {0, 1}, {1, 0}} {
-				run := slices.Concat(prefix, []byte{tag}, bytes.Repeat(pattern, 64))
-				for n := len(prefix) + 1; n <= len(run); n++ {
-					if decodes(run[:n]) {
-						f.Add(run[:n])
-						found++
-					}
-				}
-			}
-		}
-	}
-	if found == 0 {
-		f.Fatal("no seed decodes")
-	}
-}
 
 // bounded fails the test if decode allocates more than a constant multiple of its input.
 func bounded(t *testing.T, input []byte, decode func() error) error {
@@ -58,8 +33,10 @@ func bounded(t *testing.T, input []byte, decode func() error) error {
 func fuzz[T any, P interface {
 	*T
 	codec.Value
-}](f *testing.F, prefixes ...[]byte) {
-	seed(f, func(input []byte) bool { return codec.Unmarshal(input, P(new(T))) == nil }, prefixes...)
+}](f *testing.F, seeds ...P) {
+	for _, seed := range seeds {
+		f.Add(codec.Marshal(seed))
+	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		first, second := P(new(T)), P(new(T))
 		if bounded(t, input, func() error { return codec.Unmarshal(input, first) }) != nil {
@@ -72,25 +49,23 @@ func fuzz[T any, P interface {
 	})
 }
 
-func FuzzPacket(f *testing.F) {
-	oneMessage := codec.Marshal(&wire.Packet{Messages: []wire.Message{nil}})
-	oneRequest := codec.Marshal(&wire.Packet{Messages: []wire.Message{&wire.Request{}}})
-	// Each ends with the tag of what it lacks.
-	fuzz[wire.Packet](f, oneMessage[:len(oneMessage)-1], oneRequest[:len(oneRequest)-1])
-}
+func FuzzPacket(f *testing.F) { fuzz(f, everyPacket(f)...) }
 
-func FuzzEntry(f *testing.F) {
-	empty := codec.Marshal(&group.Entry{})
-	fuzz[group.Entry](f, empty[:len(empty)-1])
-}
+func FuzzEntry(f *testing.F) { fuzz(f, everyEntry(f)...) }
 
-func FuzzState(f *testing.F) {
-	founded := codec.Marshal(group.New(2, keys.Users, plan.Owner, 7))
-	fuzz[group.State](f, founded[:len(founded)-1], founded[:len(founded)-2]) // it ends with the ledger
-}
+func FuzzState(f *testing.F) { fuzz(f, group.New(2, keys.Users, plan.Owner, 7)) }
 
 func FuzzLogBatch(f *testing.F) {
-	replay := func(input []byte) error { return new(raftlog.Writer).Replay(input) }
-	seed(f, func(input []byte) bool { return replay(input) == nil }, nil)
-	f.Fuzz(func(t *testing.T, input []byte) { _ = bounded(t, input, func() error { return replay(input) }) })
+	var w raftlog.Writer
+	log, err := w.Open(2, group.Birth)
+	if err != nil {
+		f.Fatal(err)
+	}
+	log.Append([]*raftpb.Entry{{Term: new(uint64(2)), Index: new(group.Birth.Index + 1), Data: []byte("entry")}})
+	w.SetMemo([]byte("memo"))
+	batch, _ := w.Next(false)
+	f.Add(batch.Data)
+	f.Fuzz(func(t *testing.T, input []byte) {
+		_ = bounded(t, input, func() error { return new(raftlog.Writer).Replay(input) })
+	})
 }

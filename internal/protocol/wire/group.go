@@ -164,139 +164,139 @@ func (m *LogReport) GroupID() plan.GroupID { return m.Group }
 
 // Code implements codec.Value.
 func (m *Raft) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Group)
-	codec.Uint(c, &m.Type)
-	codec.Uint(c, &m.Term)
-	codec.Uint(c, &m.LogTerm)
-	codec.Uint(c, &m.Index)
-	codec.Uint(c, &m.Commit)
-	codec.Uint(c, &m.RejectHint)
-	codec.Bool(c, &m.Reject)
-	codec.Bytes(c, &m.Context)
-	raftlog.CodeEntries(c, &m.Entries)
+	codec.Uint(c, 1, &m.Group)
+	codec.Uint(c, 2, &m.Type)
+	codec.Uint(c, 3, &m.Term)
+	codec.Uint(c, 4, &m.LogTerm)
+	codec.Uint(c, 5, &m.Index)
+	codec.Uint(c, 6, &m.Commit)
+	codec.Uint(c, 7, &m.RejectHint)
+	codec.Bool(c, 8, &m.Reject)
+	codec.Bytes(c, 9, &m.Context)
+	raftlog.CodeEntries(c, 10, &m.Entries) // and 11
 	c.Require(len(m.Entries) == 0 || m.Entries[0].GetIndex() == m.Index+1)
 }
 
 // Code implements codec.Value.
 func (m *Relay) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Group)
-	codec.Uint(c, &m.To)
-	codec.Uint(c, &m.Lane)
-	codec.Uint(c, &m.Nonce)
-	codec.Uint(c, &m.Term)
-	codec.Uint(c, &m.Commit)
-	codec.Uint(c, &m.After)
-	m.Last.Code(c)
+	codec.Uint(c, 1, &m.Group)
+	codec.Uint(c, 2, &m.To)
+	codec.Uint(c, 3, &m.Lane)
+	codec.Uint(c, 4, &m.Nonce)
+	codec.Uint(c, 5, &m.Term)
+	codec.Uint(c, 6, &m.Commit)
+	codec.Uint(c, 7, &m.After)
+	codec.Struct(c, 8, &m.Last)
 	c.Require(m.Lane < Lanes && m.After <= m.Last.Index && m.Last.Term != 0)
 }
 
 // Code implements codec.Value.
 func (m *Relayed) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Leader)
-	codec.Uint(c, &m.Nonce)
-	m.Append.Code(c)
+	codec.Uint(c, 1, &m.Leader)
+	codec.Uint(c, 2, &m.Nonce)
+	codec.Struct(c, 3, &m.Append)
 	c.Require(raftpb.MessageType(m.Append.Type) == raftpb.MsgApp && m.Nonce != 0)
 }
 
 // Code implements codec.Value.
 func (m *Notice) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Group)
-	codec.Uint(c, &m.Leads)
-	m.Committed.Code(c)
-	codec.Uint(c, &m.Stable)
-	codec.Uint(c, &m.Keep)
-	codec.Optional(c, &m.Redirect)
-	codec.Bool(c, &m.Ask)
+	codec.Uint(c, 1, &m.Group)
+	codec.Uint(c, 2, &m.Leads)
+	codec.Struct(c, 3, &m.Committed)
+	codec.Uint(c, 4, &m.Stable)
+	codec.Uint(c, 5, &m.Keep)
+	codec.Optional(c, 6, &m.Redirect)
+	codec.Bool(c, 7, &m.Ask)
 }
 
 // Code implements codec.Value.
 func (m *DirectAck) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Group)
-	codec.Uint(c, &m.Term)
-	codec.Uint(c, &m.Index)
+	codec.Uint(c, 1, &m.Group)
+	codec.Uint(c, 2, &m.Term)
+	codec.Uint(c, 3, &m.Index)
 }
 
 // Code implements codec.Value.
 func (m *Handover) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Group)
-	codec.Uint(c, &m.Term)
-	codec.Uint(c, &m.Last)
-	codec.Int(c, &m.Until)
+	codec.Uint(c, 1, &m.Group)
+	codec.Uint(c, 2, &m.Term)
+	codec.Uint(c, 3, &m.Last)
+	codec.Int(c, 4, &m.Until)
 }
 
 // Code implements codec.Value.
 func (m *Release) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Group)
-	codec.Uint(c, &m.Since)
-	codec.Bool(c, &m.Done)
+	codec.Uint(c, 1, &m.Group)
+	codec.Uint(c, 2, &m.Since)
+	codec.Bool(c, 3, &m.Done)
 }
 
 // Code implements codec.Value.
-func (m *Missing) Code(c *codec.Coder) { codec.Uint(c, &m.Group) }
+func (m *Missing) Code(c *codec.Coder) { codec.Uint(c, 1, &m.Group) }
 
 // Code implements codec.Value.
 func (m *LogQuery) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Group)
-	codec.Uint(c, &m.Nonce)
+	codec.Uint(c, 1, &m.Group)
+	codec.Uint(c, 2, &m.Nonce)
 }
 
 // Code implements codec.Value.
 func (m *LogReport) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Group)
-	codec.Uint(c, &m.Nonce)
-	codec.Uint(c, &m.Term)
-	m.Last.Code(c)
-	codec.Bool(c, &m.Trusted)
-	codec.Bool(c, &m.Leads)
-	codec.Uint(c, &m.Epoch)
-	m.Voters.Code(c)
-	m.Outgoing.Code(c)
+	codec.Uint(c, 1, &m.Group)
+	codec.Uint(c, 2, &m.Nonce)
+	codec.Uint(c, 3, &m.Term)
+	codec.Struct(c, 4, &m.Last)
+	codec.Bool(c, 5, &m.Trusted)
+	codec.Bool(c, 6, &m.Leads)
+	codec.Uint(c, 7, &m.Epoch)
+	codec.Struct(c, 8, &m.Voters)
+	codec.Struct(c, 9, &m.Outgoing)
 }
 
 // Code implements codec.Value.
 func (m *DelegateSnapshot) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Group)
-	codec.Uint(c, &m.To)
-	codec.Uint(c, &m.Term)
-	codec.Uint(c, &m.Keep)
-	codec.Bool(c, &m.Background)
-	codec.Bool(c, &m.Taken)
+	codec.Uint(c, 1, &m.Group)
+	codec.Uint(c, 2, &m.To)
+	codec.Uint(c, 3, &m.Term)
+	codec.Uint(c, 4, &m.Keep)
+	codec.Bool(c, 5, &m.Background)
+	codec.Bool(c, 6, &m.Taken)
 }
 
 // Code implements codec.Value.
 func (m *Offer) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Transfer)
-	codec.Uint(c, &m.Leader)
-	codec.Uint(c, &m.Term)
-	codec.Bytes(c, &m.State)
-	codec.Int(c, &m.Bytes)
-	codec.Bool(c, &m.Thin)
-	codec.Bool(c, &m.Background)
+	codec.Uint(c, 1, &m.Transfer)
+	codec.Uint(c, 2, &m.Leader)
+	codec.Uint(c, 3, &m.Term)
+	codec.Bytes(c, 4, &m.State)
+	codec.Int(c, 5, &m.Bytes)
+	codec.Bool(c, 6, &m.Thin)
+	codec.Bool(c, 7, &m.Background)
 }
 
 // Code implements codec.Value.
 func (m *Chunk) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Transfer)
-	codec.Uint(c, &m.Seq)
-	codec.Bytes(c, &m.Data)
-	codec.Bool(c, &m.Last)
+	codec.Uint(c, 1, &m.Transfer)
+	codec.Uint(c, 2, &m.Seq)
+	codec.Bytes(c, 3, &m.Data)
+	codec.Bool(c, 4, &m.Last)
 }
 
 // Code implements codec.Value.
 func (m *Receipt) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Transfer)
-	codec.Uint(c, &m.Stored)
-	codec.Bool(c, &m.Over)
-	codec.Bool(c, &m.Busy)
-	codec.Bool(c, &m.Lost)
-	codec.Uint(c, &m.Round)
+	codec.Uint(c, 1, &m.Transfer)
+	codec.Uint(c, 2, &m.Stored)
+	codec.Bool(c, 3, &m.Over)
+	codec.Bool(c, 4, &m.Busy)
+	codec.Bool(c, 5, &m.Lost)
+	codec.Uint(c, 6, &m.Round)
 }
 
 // Code implements codec.Value.
 func (m *TransferQuery) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Transfer)
-	codec.Uint(c, &m.Sent)
-	codec.Uint(c, &m.Round)
-	codec.Bool(c, &m.Over)
-	codec.Bool(c, &m.Background)
+	codec.Uint(c, 1, &m.Transfer)
+	codec.Uint(c, 2, &m.Sent)
+	codec.Uint(c, 3, &m.Round)
+	codec.Bool(c, 4, &m.Over)
+	codec.Bool(c, 5, &m.Background)
 }

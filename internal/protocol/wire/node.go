@@ -73,51 +73,51 @@ type (
 
 // Code implements codec.Value.
 func (m *Heartbeat) Code(c *codec.Coder) {
-	codec.Int(c, &m.Sent)
-	codec.Int(c, &m.Echo)
-	codec.Uint(c, &m.EchoNonce)
-	codec.Int(c, &m.Held)
-	codec.Bool(c, &m.Wanted)
-	codec.Bool(c, &m.Ready)
-	codec.Bool(c, &m.Leaving)
-	codec.Int(c, &m.Sync)
-	codec.Bool(c, &m.Slow)
-	codec.Bool(c, &m.Full)
-	codec.Bool(c, &m.Cramped)
-	codec.Bool(c, &m.Stranded)
-	codec.Bool(c, &m.Missed)
-	codec.Bool(c, &m.Detoured)
-	codec.Int(c, &m.Suspicion)
-	codec.Int(c, &m.Membership)
-	codec.Uint(c, &m.Lease.Oldest)
-	codec.Uint(c, &m.Lease.Current)
-	codec.Int(c, &m.Lease.Granted)
-	codec.Int(c, &m.Lease.Term)
-	codec.Uint(c, &m.Lease.Refused)
-	codec.Values(c, &m.Lease.Evict)
-	codec.Values(c, &m.Lease.Ended)
-	codec.Bool(c, &m.Lease.WantsRefusals)
-	codec.Values(c, &m.Lease.Refusals)
+	codec.Int(c, 1, &m.Sent)
+	codec.Int(c, 2, &m.Echo)
+	codec.Uint(c, 3, &m.EchoNonce)
+	codec.Int(c, 4, &m.Held)
+	codec.Bool(c, 5, &m.Wanted)
+	codec.Bool(c, 6, &m.Ready)
+	codec.Bool(c, 7, &m.Leaving)
+	codec.Int(c, 8, &m.Sync)
+	codec.Bool(c, 9, &m.Slow)
+	codec.Bool(c, 10, &m.Full)
+	codec.Bool(c, 11, &m.Cramped)
+	codec.Bool(c, 12, &m.Stranded)
+	codec.Bool(c, 13, &m.Missed)
+	codec.Bool(c, 14, &m.Detoured)
+	codec.Int(c, 15, &m.Suspicion)
+	codec.Int(c, 16, &m.Membership)
+	codec.Uint(c, 17, &m.Lease.Oldest)
+	codec.Uint(c, 18, &m.Lease.Current)
+	codec.Int(c, 19, &m.Lease.Granted)
+	codec.Int(c, 20, &m.Lease.Term)
+	codec.Uint(c, 21, &m.Lease.Refused)
+	codec.Values(c, 22, &m.Lease.Evict)
+	codec.Values(c, 23, &m.Lease.Ended)
+	codec.Bool(c, 24, &m.Lease.WantsRefusals)
+	codec.Values(c, 25, &m.Lease.Refusals)
 }
 
 // Code implements codec.Value.
 func (h *Holder) Code(c *codec.Coder) {
-	codec.Uint(c, &h.Node)
-	codec.Uint(c, &h.Session)
+	codec.Uint(c, 1, &h.Node)
+	codec.Uint(c, 2, &h.Session)
 }
 
 // Code implements codec.Value.
 func (m *RollbackNotice) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Nonce)
-	codec.Uint(c, &m.SyncCount)
+	codec.Uint(c, 1, &m.Nonce)
+	codec.Uint(c, 2, &m.SyncCount)
 }
 
 // Code implements codec.Value.
 func (m *Locate) Code(c *codec.Coder) {
-	codec.String(c, &m.Key)
-	codec.Bool(c, &m.Alone)
-	codec.Bool(c, &m.Known)
+	codec.String(c, 1, &m.Key)
+	codec.Bool(c, 2, &m.Alone)
+	codec.Bool(c, 3, &m.Known)
 }
 
 // Code implements codec.Value.
-func (m *Located) Code(c *codec.Coder) { codec.Values(c, &m.Groups) }
+func (m *Located) Code(c *codec.Coder) { codec.Values(c, 1, &m.Groups) }

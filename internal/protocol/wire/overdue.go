@@ -36,12 +36,12 @@ func (m *Request) OpensWork() bool {
 
 // Code implements codec.Value.
 func (m *Marker) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Lane)
-	codec.Int(c, &m.Sent)
-	codec.Int(c, &m.Behind)
-	codec.Bool(c, &m.Returned)
+	codec.Uint(c, 1, &m.Lane)
+	codec.Int(c, 2, &m.Sent)
+	codec.Int(c, 3, &m.Behind)
+	codec.Bool(c, 4, &m.Returned)
 	c.Require(m.Lane < Lanes)
 }
 
 // Code implements codec.Value.
-func (m *Pending) Code(c *codec.Coder) { codec.Uint(c, &m.ID) }
+func (m *Pending) Code(c *codec.Coder) { codec.Uint(c, 1, &m.ID) }

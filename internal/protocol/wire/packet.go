@@ -4,15 +4,16 @@
 package wire
 
 import (
-	"reflect"
+	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
-// Version changes whenever the encoding of a message does.
-const Version = 6
+// Version changes only if nodes of two releases could not work together. Adding a field or a message, by the
+// rules of package codec, does not change it.
+const Version = 7
 
 // A Lane is a separate queue and connection between two nodes, so that urgent messages never wait
 // behind large ones.
@@ -61,11 +62,11 @@ type Detour struct {
 
 // Code implements codec.Value.
 func (d *Detour) Code(c *codec.Coder) {
-	codec.Uint(c, &d.From)
-	codec.Uint(c, &d.Via)
-	codec.Uint(c, &d.To)
-	codec.Uint(c, &d.Lane)
-	codec.Bool(c, &d.Searching)
+	codec.Uint(c, 1, &d.From)
+	codec.Uint(c, 2, &d.Via)
+	codec.Uint(c, 3, &d.To)
+	codec.Uint(c, 4, &d.Lane)
+	codec.Bool(c, 5, &d.Searching)
 	c.Require(d.Lane < Lanes && d.Via != d.To)
 }
 
@@ -77,30 +78,59 @@ type Boot struct {
 
 // Code implements codec.Value.
 func (p *Packet) Code(c *codec.Coder) {
-	codec.Uint(c, &p.Boot.Nonce)
-	codec.Uint(c, &p.Boot.Start)
-	codec.Uint(c, &p.SyncCount)
-	codec.Int(c, &p.Reading)
-	codec.Int(c, &p.Newest)
-	codec.Optional(c, &p.Detour)
-	codec.Uint(c, &p.Hop.Lane)
-	codec.Int(c, &p.Hop.Sent)
-	codec.Uint(c, &p.Hop.Excused)
+	codec.Uint(c, 1, &p.Boot.Nonce)
+	codec.Uint(c, 2, &p.Boot.Start)
+	codec.Uint(c, 3, &p.SyncCount)
+	codec.Int(c, 4, &p.Reading)
+	codec.Int(c, 5, &p.Newest)
+	codec.Optional(c, 6, &p.Detour)
+	codec.Uint(c, 7, &p.Hop.Lane)
+	codec.Int(c, 8, &p.Hop.Sent)
+	codec.Uint(c, 9, &p.Hop.Excused)
 	c.Require(p.Hop.Lane < Lanes)
-	codec.Slice(c, &p.Messages, messages.Code)
+	messages.List(c, 10, &p.Messages)
+	if c.Decoding() {
+		p.Messages = slices.DeleteFunc(p.Messages, isUnknownRequest)
+	}
 }
 
-// messages codes any message. A type's position is its tag on the wire, so add at the end.
-var messages = codec.NewUnion[Message](
-	reflect.TypeFor[RollbackNotice](), reflect.TypeFor[Heartbeat](), reflect.TypeFor[Membership](),
-	reflect.TypeFor[Locate](), reflect.TypeFor[Located](),
-	reflect.TypeFor[Raft](), reflect.TypeFor[Notice](), reflect.TypeFor[Handover](),
-	reflect.TypeFor[Release](), reflect.TypeFor[Missing](),
-	reflect.TypeFor[Offer](), reflect.TypeFor[Chunk](), reflect.TypeFor[Receipt](),
-	reflect.TypeFor[Request](), reflect.TypeFor[Reply](), reflect.TypeFor[DirectAck](),
-	reflect.TypeFor[LoadReport](), reflect.TypeFor[Traffic](), reflect.TypeFor[Shed](), reflect.TypeFor[InheritedStats](),
-	reflect.TypeFor[DelegateSnapshot](), reflect.TypeFor[LogQuery](), reflect.TypeFor[LogReport](), reflect.TypeFor[Withdraw](),
-	reflect.TypeFor[Checksum](), reflect.TypeFor[Reserve](), reflect.TypeFor[Reserved](),
-	reflect.TypeFor[Relay](), reflect.TypeFor[Relayed](),
-	reflect.TypeFor[Marker](), reflect.TypeFor[Pending](), reflect.TypeFor[TransferQuery](),
-)
+func isUnknownRequest(m Message) bool {
+	request, ok := m.(*Request)
+	return ok && request.Body == nil
+}
+
+// messages codes any message. One of a later release is dropped, as any message may be.
+var messages = codec.NewUnion(map[codec.Number]Message{
+	1:  &Request{},
+	2:  &Reply{},
+	3:  &Raft{},
+	4:  &Notice{},
+	5:  &DirectAck{},
+	6:  &Heartbeat{},
+	7:  &Traffic{},
+	8:  &Relay{},
+	9:  &Relayed{},
+	10: &Chunk{},
+	11: &Receipt{},
+	12: &Marker{},
+	13: &Pending{},
+	14: &RollbackNotice{},
+	15: &Membership{},
+	16: &Locate{},
+	17: &Located{},
+	18: &Handover{},
+	19: &Release{},
+	20: &Missing{},
+	21: &Offer{},
+	22: &LoadReport{},
+	23: &Shed{},
+	24: &InheritedStats{},
+	25: &DelegateSnapshot{},
+	26: &LogQuery{},
+	27: &LogReport{},
+	28: &Withdraw{},
+	29: &Checksum{},
+	30: &Reserve{},
+	31: &Reserved{},
+	32: &TransferQuery{},
+})

@@ -28,18 +28,18 @@ type OverdueLock struct {
 
 // Code implements codec.Value.
 func (s *ReplicaStatus) Code(c *codec.Coder) {
-	s.GroupStatus.Code(c)
-	codec.Uint(c, &s.Node)
-	codec.Bool(c, &s.Leads)
-	codec.Uint(c, &s.Term)
-	s.Last.Code(c)
-	codec.Uint(c, &s.Committed)
-	s.Applied.Code(c)
-	codec.Values(c, &s.Overdue)
+	codec.Struct(c, 1, &s.GroupStatus)
+	codec.Uint(c, 2, &s.Node)
+	codec.Bool(c, 3, &s.Leads)
+	codec.Uint(c, 4, &s.Term)
+	codec.Struct(c, 5, &s.Last)
+	codec.Uint(c, 6, &s.Committed)
+	codec.Struct(c, 7, &s.Applied)
+	codec.Values(c, 8, &s.Overdue)
 }
 
 // Code implements codec.Value.
 func (l *OverdueLock) Code(c *codec.Coder) {
-	l.Writes.Code(c)
-	l.Everywhere.Code(c)
+	codec.Struct(c, 1, &l.Writes)
+	codec.Struct(c, 2, &l.Everywhere)
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
-	"reflect"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
@@ -150,14 +149,24 @@ type Commit struct {
 	Revision kv.Revision
 }
 
-var bodies = codec.NewUnion[Body](
-	reflect.TypeFor[Propose](), reflect.TypeFor[Read](), reflect.TypeFor[Confirm](),
-	reflect.TypeFor[Recount](), reflect.TypeFor[Replay](), reflect.TypeFor[Delegate](),
-	reflect.TypeFor[Probe](), reflect.TypeFor[Inspect](), reflect.TypeFor[Split](),
-	reflect.TypeFor[Merge](), reflect.TypeFor[Absorb](), reflect.TypeFor[StatusQuery](),
-	reflect.TypeFor[Truce](), reflect.TypeFor[Vouch](), reflect.TypeFor[Await](),
-	reflect.TypeFor[Ping](),
-)
+var bodies = codec.NewUnion(map[codec.Number]Body{
+	1:  &Propose{},
+	2:  &Read{},
+	3:  &Confirm{},
+	4:  &Recount{},
+	5:  &Replay{},
+	6:  &Delegate{},
+	7:  &Probe{},
+	8:  &Inspect{},
+	9:  &Split{},
+	10: &Merge{},
+	11: &Absorb{},
+	12: &StatusQuery{},
+	13: &Truce{},
+	14: &Vouch{},
+	15: &Await{},
+	16: &Ping{},
+})
 
 // Disposition says whether a request was dealt with.
 type Disposition uint8

@@ -7,65 +7,65 @@ import (
 
 // Code implements codec.Value.
 func (m *Request) Code(c *codec.Coder) {
-	codec.Uint(c, &m.ID)
-	codec.Uint(c, &m.Origin)
-	codec.Uint(c, &m.Width)
-	codec.Uint(c, &m.Hops)
-	codec.Uint(c, &m.Epoch)
-	codec.String(c, &m.Partner)
-	bodies.Code(c, &m.Body)
-	c.Require(m.Body != nil)
+	codec.Uint(c, 1, &m.ID)
+	codec.Uint(c, 2, &m.Origin)
+	codec.Uint(c, 3, &m.Width)
+	codec.Uint(c, 4, &m.Hops)
+	codec.Uint(c, 5, &m.Epoch)
+	codec.String(c, 6, &m.Partner)
+	known := bodies.Code(c, 7, &m.Body)
+	c.Require(m.Body != nil || !known) // the packet drops a request of a later release
 }
 
 // Code implements codec.Value.
 func (m *Withdraw) Code(c *codec.Coder) {
-	codec.Uint(c, &m.ID)
-	codec.String(c, &m.Key)
+	codec.Uint(c, 1, &m.ID)
+	codec.String(c, 2, &m.Key)
 }
 
 // Code implements codec.Value.
 func (m *Reply) Code(c *codec.Coder) {
-	codec.Uint(c, &m.ID)
-	codec.Uint(c, &m.Disposition)
-	codec.Uint(c, &m.Failure)
-	m.Outcome.Code(c)
-	codec.Int(c, &m.Closed)
-	codec.Values(c, &m.Locks)
-	codec.Values(c, &m.Commits)
-	codec.Values(c, &m.Coming)
-	codec.Uint(c, &m.Leader)
-	codec.Optional(c, &m.Unproven)
-	m.Answers.Code(c)
-	m.Newest.Code(c)
-	m.Applied.Code(c)
-	codec.Values(c, &m.Groups)
-	codec.Optional(c, &m.Result)
-	codec.Optional(c, &m.Status)
+	codec.Uint(c, 1, &m.ID)
+	codec.Uint(c, 2, &m.Disposition)
+	codec.Uint(c, 3, &m.Failure)
+	codec.Struct(c, 4, &m.Outcome)
+	codec.Int(c, 5, &m.Closed)
+	codec.Values(c, 6, &m.Locks)
+	codec.Values(c, 7, &m.Commits)
+	codec.Values(c, 8, &m.Coming)
+	codec.Uint(c, 9, &m.Leader)
+	codec.Optional(c, 10, &m.Unproven)
+	codec.Struct(c, 11, &m.Answers)
+	codec.Struct(c, 12, &m.Newest)
+	codec.Struct(c, 13, &m.Applied)
+	codec.Values(c, 14, &m.Groups)
+	codec.Optional(c, 15, &m.Result)
+	codec.Optional(c, 16, &m.Status)
 }
 
 // Code implements codec.Value.
 func (s *GroupStatus) Code(c *codec.Coder) {
-	s.Descriptor.Code(c)
-	s.Plan.Code(c)
-	codec.Optional(c, &s.Pending)
-	codec.Uint(c, &s.Leader)
-	s.Live.Code(c)
-	codec.Bool(c, &s.Switching)
-	codec.Bool(c, &s.InForce)
-	codec.Int(c, &s.Usage.LiveBytes)
-	codec.Int(c, &s.Usage.LiveKeys)
-	codec.Int(c, &s.Usage.TotalBytes)
-	s.Latencies.Code(c)
-	s.Comparison.Code(c)
-	s.Blocker.Code(c)
-	codec.Optional(c, &s.Explanation)
-	codec.Optional(c, &s.Partner)
+	codec.Struct(c, 1, &s.Descriptor)
+	codec.Struct(c, 2, &s.Plan)
+	codec.Optional(c, 3, &s.Pending)
+	codec.Uint(c, 4, &s.Leader)
+	codec.Struct(c, 5, &s.Live)
+	codec.Bool(c, 6, &s.Switching)
+	codec.Bool(c, 7, &s.InForce)
+	codec.Int(c, 8, &s.Usage.LiveBytes)
+	codec.Int(c, 9, &s.Usage.LiveKeys)
+	codec.Int(c, 10, &s.Usage.TotalBytes)
+	codec.Struct(c, 11, &s.Latencies)
+	codec.Struct(c, 12, &s.Comparison)
+	codec.Struct(c, 13, &s.Blocker)
+	codec.Optional(c, 14, &s.Explanation)
+	codec.Optional(c, 15, &s.Partner)
 }
 
 // Code implements codec.Value.
 func (b *Propose) Code(c *codec.Coder) {
 	var command group.Command = b.Request
-	group.Commands.Code(c, &command)
+	group.Commands.Code(c, 1, &command)
 	if c.Decoding() {
 		b.Request, _ = command.(group.Request)
 		c.Require(b.Request != nil)
@@ -74,117 +74,117 @@ func (b *Propose) Code(c *codec.Coder) {
 
 // Code implements codec.Value.
 func (b *Read) Code(c *codec.Coder) {
-	codec.Required(c, &b.Txn)
-	codec.Bool(c, &b.Firsthand)
+	codec.Required(c, 1, &b.Txn)
+	codec.Bool(c, 2, &b.Firsthand)
 }
 
 // Code implements codec.Value.
-func (b *Ping) Code(c *codec.Coder) { b.Keys.Code(c) }
+func (b *Ping) Code(c *codec.Coder) { codec.Struct(c, 1, &b.Keys) }
 
 // Code implements codec.Value.
 func (b *Confirm) Code(c *codec.Coder) {
-	b.Keys.Code(c)
-	codec.Values(c, &b.Seen)
-	codec.Bool(c, &b.Firsthand)
+	codec.Struct(c, 1, &b.Keys)
+	codec.Values(c, 2, &b.Seen)
+	codec.Bool(c, 3, &b.Firsthand)
 }
 
 // Code implements codec.Value.
 func (p *Piece) Code(c *codec.Coder) {
-	p.Span.Code(c)
-	codec.Int(c, &p.At)
+	codec.Struct(c, 1, &p.Span)
+	codec.Int(c, 2, &p.At)
 }
 
 // Code implements codec.Value.
 func (l *Lock) Code(c *codec.Coder) {
-	l.Request.Code(c)
-	codec.Int(c, &l.Revision)
-	l.Keys.Code(c)
-	l.Writes.Code(c)
-	l.Everywhere.Code(c)
+	codec.Struct(c, 1, &l.Request)
+	codec.Int(c, 2, &l.Revision)
+	codec.Struct(c, 3, &l.Keys)
+	codec.Struct(c, 4, &l.Writes)
+	codec.Struct(c, 5, &l.Everywhere)
 }
 
 // Code implements codec.Value.
 func (m *Commit) Code(c *codec.Coder) {
-	m.Request.Code(c)
-	codec.Int(c, &m.Revision)
+	codec.Struct(c, 1, &m.Request)
+	codec.Int(c, 2, &m.Revision)
 }
 
 // Code implements codec.Value.
 func (b *StatusQuery) Code(c *codec.Coder) {
-	b.Request.Code(c)
-	b.Keys.Code(c)
-	codec.Bool(c, &b.Firsthand)
+	codec.Struct(c, 1, &b.Request)
+	codec.Struct(c, 2, &b.Keys)
+	codec.Bool(c, 3, &b.Firsthand)
 }
 
 // Code implements codec.Value.
 func (b *Await) Code(c *codec.Coder) {
-	b.Request.Code(c)
-	b.Keys.Code(c)
+	codec.Struct(c, 1, &b.Request)
+	codec.Struct(c, 2, &b.Keys)
 }
 
 // Code implements codec.Value.
-func (b *Vouch) Code(c *codec.Coder) { b.Proof.Code(c) }
+func (b *Vouch) Code(c *codec.Coder) { codec.Struct(c, 1, &b.Proof) }
 
 // Code implements codec.Value.
 func (p *Proof) Code(c *codec.Coder) {
-	codec.Uint(c, &p.Group)
-	codec.String(c, &p.Start)
-	p.Entry.Code(c)
+	codec.Uint(c, 1, &p.Group)
+	codec.String(c, 2, &p.Start)
+	codec.Struct(c, 3, &p.Entry)
 }
 
 // Code implements codec.Value.
 func (b *Truce) Code(c *codec.Coder) {
-	b.Reader.Code(c)
-	b.Keys.Code(c)
-	codec.Int(c, &b.From)
-	codec.Bool(c, &b.Alone)
-	codec.Bool(c, &b.Starved)
+	codec.Struct(c, 1, &b.Reader)
+	codec.Struct(c, 2, &b.Keys)
+	codec.Int(c, 3, &b.From)
+	codec.Bool(c, 4, &b.Alone)
+	codec.Bool(c, 5, &b.Starved)
 }
 
 // Code implements codec.Value.
 func (b *Recount) Code(c *codec.Coder) {
-	codec.Required(c, &b.Txn)
-	codec.Int(c, &b.At)
+	codec.Required(c, 1, &b.Txn)
+	codec.Int(c, 2, &b.At)
 }
 
 // Code implements codec.Value.
 func (b *Replay) Code(c *codec.Coder) {
-	codec.Required(c, &b.Txn)
-	b.Request.Code(c)
-	b.Outcome.Code(c)
+	codec.Required(c, 1, &b.Txn)
+	codec.Struct(c, 2, &b.Request)
+	codec.Struct(c, 3, &b.Outcome)
 }
 
 // Code implements codec.Value.
 func (b *Delegate) Code(c *codec.Coder) {
-	b.Age.Code(c)
-	codec.Required(c, &b.Txn)
-	codec.Bool(c, &b.Firsthand)
+	codec.Struct(c, 1, &b.Age)
+	codec.Required(c, 2, &b.Txn)
+	codec.Bool(c, 3, &b.Firsthand)
 }
 
 // Code implements codec.Value.
 func (b *Probe) Code(c *codec.Coder) {
-	codec.Uint(c, &b.Group)
-	b.Keys.Code(c)
+	codec.Uint(c, 1, &b.Group)
+	codec.Struct(c, 2, &b.Keys)
 }
 
 // Code implements codec.Value.
 func (b *Inspect) Code(c *codec.Coder) {
-	codec.String(c, &b.Key)
-	codec.Bool(c, &b.Explain)
-	codec.Bool(c, &b.Partner)
-	b.Check.Code(c)
+	codec.String(c, 1, &b.Key)
+	codec.Bool(c, 2, &b.Explain)
+	codec.Bool(c, 3, &b.Partner)
+	codec.Struct(c, 4, &b.Check)
 }
 
 // Code implements codec.Value.
-func (b *Split) Code(c *codec.Coder) { codec.String(c, &b.Key) }
+func (b *Split) Code(c *codec.Coder) { codec.String(c, 1, &b.Key) }
 
 // Code implements codec.Value.
-func (b *Merge) Code(c *codec.Coder) { codec.String(c, &b.Key) }
+func (b *Merge) Code(c *codec.Coder) { codec.String(c, 1, &b.Key) }
 
 // Code implements codec.Value.
 func (b *Absorb) Code(c *codec.Coder) {
-	codec.String(c, &b.Key)
-	b.Right.Code(c)
-	b.Voters.Code(c)
-	b.FrozenAt.Code(c)
+	codec.String(c, 1, &b.Key)
+	codec.Struct(c, 2, &b.Right)
+	codec.Struct(c, 3, &b.Voters)
+	codec.Struct(c, 4, &b.FrozenAt)
 }

@@ -31,7 +31,7 @@ import (
 // as JSON. No page starts with that byte, so a version that knows of no omissions refuses the file.
 const (
 	magicPrefix = "shapeshift backup "
-	magic       = magicPrefix + "1\n"
+	magic       = magicPrefix + "2\n"
 	maxBlock    = 320 << 20 // more than the store's largest answer
 
 	omissionsMark = 0
@@ -73,9 +73,9 @@ type record struct{ key, value []byte }
 type page []record
 
 func (p *page) Code(c *codec.Coder) {
-	codec.Slice(c, p, func(c *codec.Coder, r *record) {
-		codec.Bytes(c, &r.key)
-		codec.Bytes(c, &r.value)
+	codec.Slice(c, 1, p, func(c *codec.Coder, r *record) {
+		codec.Bytes(c, 1, &r.key)
+		codec.Bytes(c, 2, &r.value)
 	})
 }
 

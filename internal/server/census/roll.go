@@ -36,14 +36,14 @@ type question struct {
 }
 
 func (q *question) Code(c *codec.Coder) {
-	codec.Uint(c, &q.Cluster)
-	codec.Uint(c, &q.Node)
-	q.Span.Code(c)
+	codec.Uint(c, 1, &q.Cluster)
+	codec.Uint(c, 2, &q.Node)
+	codec.Struct(c, 3, &q.Span)
 }
 
 type report []wire.ReplicaStatus
 
-func (r *report) Code(c *codec.Coder) { codec.Values(c, r) }
+func (r *report) Code(c *codec.Coder) { codec.Values(c, 1, r) }
 
 // Replicas asks every member that has not been removed for its replicas in span, and waits for them
 // until ctx ends. The calls go outside the protocol, so they need no majority, and pass probation.

@@ -75,8 +75,8 @@ type glimpseRequest struct {
 
 // Code implements codec.Value.
 func (r *glimpseRequest) Code(c *codec.Coder) {
-	codec.Uint(c, &r.Cluster)
-	codec.Int(c, &r.Last)
+	codec.Uint(c, 1, &r.Cluster)
+	codec.Int(c, 2, &r.Last)
 }
 
 func (l *incarnation) answerOverview(ctx context.Context, data []byte) ([]byte, error) {

@@ -26,9 +26,9 @@ type recoveryCall struct {
 
 // Code implements codec.Value.
 func (r *recoveryCall) Code(c *codec.Coder) {
-	codec.Uint(c, &r.Cluster)
-	codec.Uint(c, &r.To)
-	r.Request.Code(c)
+	codec.Uint(c, 1, &r.Cluster)
+	codec.Uint(c, 2, &r.To)
+	codec.Struct(c, 3, &r.Request)
 }
 
 // A recoveryAnswer comes only from the node that was called. So even a Problem shows that it survives.
@@ -39,8 +39,8 @@ type recoveryAnswer struct {
 
 // Code implements codec.Value.
 func (a *recoveryAnswer) Code(c *codec.Coder) {
-	codec.String(c, &a.Problem)
-	codec.Optional(c, &a.Report)
+	codec.String(c, 1, &a.Problem)
+	codec.Optional(c, 2, &a.Report)
 }
 
 func (l *incarnation) answerRecovery(ctx context.Context, data []byte) ([]byte, error) {

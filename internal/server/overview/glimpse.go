@@ -103,27 +103,27 @@ func newest[T any](list []T, limit int) []T { return list[max(len(list)-limit, 0
 
 // Code implements codec.Value.
 func (g *Glimpse) Code(c *codec.Coder) {
-	codec.Uint(c, &g.Node)
-	codec.Int(c, &g.At)
-	codec.Bool(c, &g.Serving)
-	codec.Int(c, &g.Waiting)
-	g.Latencies.Code(c)
-	codec.Values(c, &g.Trips)
-	codec.Values(c, &g.Groups)
-	codec.Values(c, &g.Switches)
+	codec.Uint(c, 1, &g.Node)
+	codec.Int(c, 2, &g.At)
+	codec.Bool(c, 3, &g.Serving)
+	codec.Int(c, 4, &g.Waiting)
+	codec.Struct(c, 5, &g.Latencies)
+	codec.Values(c, 6, &g.Trips)
+	codec.Values(c, 7, &g.Groups)
+	codec.Values(c, 8, &g.Switches)
 }
 
 // Code implements codec.Value.
 func (t *Trip) Code(c *codec.Coder) {
-	codec.String(c, &t.To)
-	codec.Int(c, &t.RTT)
+	codec.String(c, 1, &t.To)
+	codec.Int(c, 2, &t.RTT)
 }
 
 // Code implements codec.Value.
 func (g *Group) Code(c *codec.Coder) {
-	g.Span.Code(c)
-	codec.Uint(c, &g.Epoch)
-	codec.Uint(c, &g.Protocol)
-	codec.Int(c, &g.Keys)
-	g.Latencies.Code(c)
+	codec.Struct(c, 1, &g.Span)
+	codec.Uint(c, 2, &g.Epoch)
+	codec.Uint(c, 3, &g.Protocol)
+	codec.Int(c, 4, &g.Keys)
+	codec.Struct(c, 5, &g.Latencies)
 }

@@ -59,11 +59,15 @@ type Totals struct {
 
 // Code implements codec.Value.
 func (t *Totals) Code(c *codec.Coder) {
-	for i := range t.Counts {
-		codec.Uint(c, &t.Counts[i])
+	var counts []uint64
+	if !c.Decoding() {
+		counts = t.Counts[:]
 	}
-	codec.Uint(c, &t.Micros)
-	codec.Uint(c, &t.Failed)
+	if codec.Uints(c, 1, &counts); c.Decoding() {
+		copy(t.Counts[:], counts)
+	}
+	codec.Uint(c, 2, &t.Micros)
+	codec.Uint(c, 3, &t.Failed)
 }
 
 // A flow is the growth of Totals in a second. Unlike percentiles, the flows of several nodes add up.

@@ -23,8 +23,8 @@ type claim struct {
 
 // Code implements codec.Value.
 func (n *claim) Code(c *codec.Coder) {
-	codec.Uint(c, &n.ID)
-	codec.Uint(c, &n.Token)
+	codec.Uint(c, 1, &n.ID)
+	codec.Uint(c, 2, &n.Token)
 }
 
 // newID draws an ID for a cluster that has given out so many. IDs are in every message, so they are

@@ -27,10 +27,10 @@ type question struct {
 
 // Code implements codec.Value.
 func (q *question) Code(c *codec.Coder) {
-	codec.Uint(c, &q.Cluster)
-	codec.Uint(c, &q.Token)
-	q.Member.Code(c)
-	codec.Uint(c, &q.Former)
+	codec.Uint(c, 1, &q.Cluster)
+	codec.Uint(c, 2, &q.Token)
+	codec.Struct(c, 3, &q.Member)
+	codec.Uint(c, 4, &q.Former)
 }
 
 type verdict uint8
@@ -60,12 +60,12 @@ type answer struct {
 
 // Code implements codec.Value.
 func (a *answer) Code(c *codec.Coder) {
-	codec.Uint(c, &a.Verdict)
-	codec.String(c, &a.Problem)
-	codec.Bool(c, &a.NewSite)
-	codec.Uint(c, &a.Cluster)
-	codec.Uint(c, &a.ID)
-	codec.Optional(c, &a.Membership)
+	codec.Uint(c, 1, &a.Verdict)
+	codec.String(c, 2, &a.Problem)
+	codec.Bool(c, 3, &a.NewSite)
+	codec.Uint(c, 4, &a.Cluster)
+	codec.Uint(c, 5, &a.ID)
+	codec.Optional(c, 6, &a.Membership)
 	c.Require(a.Verdict != granted || a.Membership != nil)
 }
 

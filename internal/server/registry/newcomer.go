@@ -40,11 +40,11 @@ type greeting struct {
 }
 
 func (g *greeting) Code(c *codec.Coder) {
-	codec.Uint(c, &g.Nonce)
-	g.Member.Code(c)
-	codec.Uint(c, &g.Cluster)
-	codec.Bool(c, &g.Founding)
-	codec.Slice(c, &g.Addresses, codec.String[string])
+	codec.Uint(c, 1, &g.Nonce)
+	codec.Struct(c, 2, &g.Member)
+	codec.Uint(c, 3, &g.Cluster)
+	codec.Bool(c, 4, &g.Founding)
+	codec.Strings(c, 5, &g.Addresses)
 }
 
 // A Newcomer is a node in its search for a cluster. It is safe for concurrent use.

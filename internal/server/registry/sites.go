@@ -31,8 +31,8 @@ type declared struct {
 
 // Code implements codec.Value.
 func (d *declared) Code(c *codec.Coder) {
-	codec.Slice(c, &d.Sites, codec.String[plan.Site])
-	codec.Int(c, &d.AnyUntil)
+	codec.Strings(c, 1, &d.Sites)
+	codec.Int(c, 2, &d.AnyUntil)
 }
 
 // An unknownSite is the error of a node that must wait until its site is declared.

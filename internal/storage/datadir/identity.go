@@ -14,8 +14,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
-// Format changes whenever the layout of the directory or the encoding of a file in it does.
-const Format = 3
+// Format changes only if a release could not read the files of the one before, or the reverse. Adding a field, by
+// the rules of package codec, does not change it.
+const Format = 4
 
 // ErrNoMembership reports that the saved roster is missing or damaged. Other nodes have it too.
 var ErrNoMembership = errors.New("the saved list of members is missing or damaged")

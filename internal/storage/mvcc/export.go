@@ -32,22 +32,22 @@ func (v exported) appendRow(buf []byte) []byte {
 const itemBytes = 40
 
 func (k *chunk) Code(c *codec.Coder) {
-	codec.Uint(c, &k.number)
-	codec.Bool(c, &k.last)
-	codec.Slice(c, &k.deletions, func(c *codec.Coder, d *deletion) {
-		d.span.Code(c)
-		codec.Int(c, &d.rev)
+	codec.Uint(c, 1, &k.number)
+	codec.Bool(c, 2, &k.last)
+	codec.Slice(c, 3, &k.deletions, func(c *codec.Coder, d *deletion) {
+		codec.Struct(c, 1, &d.span)
+		codec.Int(c, 2, &d.rev)
 		c.Require(d.rev > 0 && !d.span.Empty())
 	})
-	codec.Slice(c, &k.versions, func(c *codec.Coder, v *exported) {
-		codec.String(c, &v.Key)
-		codec.Int(c, &v.Modified)
-		codec.Bool(c, &v.tombstone)
+	codec.Slice(c, 4, &k.versions, func(c *codec.Coder, v *exported) {
+		codec.String(c, 1, &v.Key)
+		codec.Int(c, 2, &v.Modified)
+		codec.Bool(c, 3, &v.tombstone)
 		c.Require(v.Modified > 0)
 		if !v.tombstone {
-			codec.Int(c, &v.Created)
-			codec.Int(c, &v.Version)
-			codec.Bytes(c, &v.Value)
+			codec.Int(c, 4, &v.Created)
+			codec.Int(c, 5, &v.Version)
+			codec.Bytes(c, 6, &v.Value)
 		}
 	})
 }

@@ -16,11 +16,12 @@ import (
 // A Pebble key is a prefix, and for a version also a suffix:
 //
 //	prefix  table (1), the key with each 00 written as 00 ff, then 00 00
-//	suffix  the revision's complement (8), the kind (1), created (8), number (8), then 01
+//	suffix  the revision's complement (8), the kind (1), created (8), number (8), then the suffix's length (1)
 //
 // No prefix begins another, so plain byte order sorts by key and then newest first, and the last
-// byte tells whether there is a suffix. A Pebble value is the version's value and nothing else, so
-// that it can lie in a blob file which Head, Changed and Collect never open.
+// byte tells whether there is a suffix. A later release may add fields before that byte, which this one
+// ignores. A Pebble value is the version's value and nothing else, so that it can lie in a blob file which
+// Head, Changed and Collect never open.
 const suffixBytes = 26
 
 // The kinds of version. A put hides a tombstone of its own revision, whichever was written first.
@@ -59,10 +60,10 @@ var comparer = &pebble.Comparer{
 }
 
 func prefixLength(row []byte) int {
-	if len(row) < suffixBytes || row[len(row)-1] == 0 {
+	if len(row) < suffixBytes || int(row[len(row)-1]) > len(row) {
 		return len(row)
 	}
-	return len(row) - suffixBytes
+	return len(row) - int(row[len(row)-1])
 }
 
 func appendPrefix(buf []byte, table byte, key string) []byte {
@@ -100,7 +101,7 @@ func appendSuffix(buf []byte, v version) []byte {
 	}
 	buf = append(binary.BigEndian.AppendUint64(buf, ^uint64(v.rev)), kind)
 	buf = binary.BigEndian.AppendUint64(buf, uint64(v.created))
-	return append(binary.BigEndian.AppendUint64(buf, uint64(v.number)), 1)
+	return append(binary.BigEndian.AppendUint64(buf, uint64(v.number)), suffixBytes)
 }
 
 func appendRow(buf []byte, key string, v version) []byte {
@@ -122,7 +123,7 @@ func parseSuffix(suffix []byte) version {
 }
 
 func parseRow(row []byte) (prefix []byte, v version) {
-	split := len(row) - suffixBytes
+	split := prefixLength(row)
 	return row[:split], parseSuffix(row[split:])
 }
 

@@ -32,8 +32,8 @@ type Planned struct {
 
 // Code implements codec.Value.
 func (p *Planned) Code(c *codec.Coder) {
-	codec.String(c, &p.To)
-	codeWhole(c, &p.Bytes)
+	codec.String(c, 1, &p.To)
+	codeWhole(c, 2, &p.Bytes)
 }
 
 // A Rate is bytes a second, by whether anybody waits for them.
@@ -52,33 +52,42 @@ type Arrival struct {
 
 // Code implements codec.Value.
 func (r *Report) Code(c *codec.Coder) {
-	for _, rate := range []*Rate{&r.In, &r.Out} {
-		codeWhole(c, &rate.Foreground)
-		codeWhole(c, &rate.Background)
-		codeWhole(c, &rate.Largest)
-		codeWhole(c, &rate.Busiest)
-	}
-	codec.Values(c, &r.Arrivals)
-	codec.Values(c, &r.Planned)
-	for _, pipe := range []*Pipe{&r.Link.In, &r.Link.Out} {
-		codeWhole(c, &pipe.Capacity)
-		codeWhole(c, &pipe.Used)
-		codec.Uint(c, &pipe.Pressure)
-		codeWhole(c, &pipe.Pace)
-	}
+	codec.Struct(c, 1, &r.In)
+	codec.Struct(c, 2, &r.Out)
+	codec.Values(c, 3, &r.Arrivals)
+	codec.Values(c, 4, &r.Planned)
+	codec.Struct(c, 5, (*codedPipe)(&r.Link.In))
+	codec.Struct(c, 6, (*codedPipe)(&r.Link.Out))
+}
+
+// Code implements codec.Value.
+func (r *Rate) Code(c *codec.Coder) {
+	codeWhole(c, 1, &r.Foreground)
+	codeWhole(c, 2, &r.Background)
+	codeWhole(c, 3, &r.Largest)
+	codeWhole(c, 4, &r.Busiest)
+}
+
+type codedPipe Pipe
+
+func (p *codedPipe) Code(c *codec.Coder) {
+	codeWhole(c, 1, &p.Capacity)
+	codeWhole(c, 2, &p.Used)
+	codec.Uint(c, 3, &p.Pressure)
+	codeWhole(c, 4, &p.Pace)
 }
 
 // Code implements codec.Value.
 func (a *Arrival) Code(c *codec.Coder) {
-	codec.String(c, &a.From)
-	codeWhole(c, &a.Bytes)
-	codeWhole(c, &a.Queue)
+	codec.String(c, 1, &a.From)
+	codeWhole(c, 2, &a.Bytes)
+	codeWhole(c, 3, &a.Queue)
 }
 
 // codeWhole codes a number that is not negative, without its fraction.
-func codeWhole(c *codec.Coder, v *float64) {
+func codeWhole(c *codec.Coder, field codec.Number, v *float64) {
 	whole := uint64(max(*v, 0))
-	codec.Uint(c, &whole)
+	codec.Uint(c, field, &whole)
 	if c.Decoding() {
 		*v = float64(whole)
 	}

@@ -8,31 +8,38 @@ import (
 
 // Code implements codec.Value, for what the next leader must remember: the swings, and the last switch.
 func (l *Ledger) Code(c *codec.Coder) {
-	codeChoice(c, &l.current)
-	codeChoice(c, &l.previous)
-	observe.CodeFlows(c, &l.chosenFor)
-	observe.CodeFlows(c, &l.Hysteresis.Between[0])
-	observe.CodeFlows(c, &l.Hysteresis.Between[1])
+	codec.Struct(c, 1, (*codedChoice)(&l.current))
+	codec.Struct(c, 2, (*codedChoice)(&l.previous))
+	observe.CodeFlows(c, 3, &l.chosenFor)
+	observe.CodeFlows(c, 4, &l.Hysteresis.Between[0])
+	observe.CodeFlows(c, 5, &l.Hysteresis.Between[1])
 	e := &l.excursion
-	for _, number := range []*float64{
-		&l.Hysteresis.Size, &l.Hysteresis.Length, &l.Hysteresis.Left,
-		&e.credit, &e.highest, &e.latency, &e.count, &e.age, &e.peak.size, &e.peak.length, &e.peak.share,
-	} {
-		codec.Float(c, number)
-	}
+	codec.Float(c, 6, &l.Hysteresis.Size)
+	codec.Float(c, 7, &l.Hysteresis.Length)
+	codec.Float(c, 8, &l.Hysteresis.Left)
+	codec.Float(c, 9, &e.credit)
+	codec.Float(c, 10, &e.highest)
+	codec.Float(c, 11, &e.latency)
+	codec.Float(c, 12, &e.count)
+	codec.Float(c, 13, &e.age)
+	codec.Float(c, 14, &e.peak.size)
+	codec.Float(c, 15, &e.peak.length)
+	codec.Float(c, 16, &e.peak.share)
 }
 
 // Code implements codec.Value.
 func (p *Partner) Code(c *codec.Coder) {
-	codec.Uint(c, &p.Group)
-	codeChoice(c, &p.Plan)
-	codeChoice(c, &p.Preferred)
+	codec.Uint(c, 1, &p.Group)
+	codec.Struct(c, 2, (*codedChoice)(&p.Plan))
+	codec.Struct(c, 3, (*codedChoice)(&p.Preferred))
 }
 
-func codeChoice(c *codec.Coder, choice *model.Choice) {
-	codec.Uint(c, &choice.Protocol)
-	codec.Int(c, &choice.Leader)
-	codec.Uint(c, &choice.Readers)
+type codedChoice model.Choice
+
+func (choice *codedChoice) Code(c *codec.Coder) {
+	codec.Uint(c, 1, &choice.Protocol)
+	codec.Int(c, 2, &choice.Leader)
+	codec.Uint(c, 3, &choice.Readers)
 	c.Require(choice.Leader >= 0)
 }
 

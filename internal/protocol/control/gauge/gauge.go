@@ -53,18 +53,18 @@ type Path struct {
 
 // Code implements codec.Value.
 func (r *Reading) Code(c *codec.Coder) {
-	codec.Values(c, &r.Paths)
-	codec.Float(c, &r.Disk)
-	codec.Float(c, &r.Busy)
-	codec.Bool(c, &r.Refusing)
+	codec.Values(c, 1, &r.Paths)
+	codec.Float(c, 2, &r.Disk)
+	codec.Float(c, 3, &r.Busy)
+	codec.Bool(c, 4, &r.Refusing)
 }
 
 // Code implements codec.Value.
 func (p *Path) Code(c *codec.Coder) {
-	codec.String(c, &p.To)
-	codec.Float(c, &p.RTT)
-	codec.Float(c, &p.Excess)
-	codec.Float(c, &p.Backlog)
+	codec.String(c, 1, &p.To)
+	codec.Float(c, 2, &p.RTT)
+	codec.Float(c, 3, &p.Excess)
+	codec.Float(c, 4, &p.Backlog)
 }
 
 type heard struct {

@@ -36,30 +36,34 @@ type Sample struct {
 
 // Code implements codec.Value.
 func (s *Sample) Code(c *codec.Coder) {
-	codec.String(c, &s.Key)
-	codec.String(c, &s.Site)
-	codec.Bool(c, &s.Write)
-	codec.Uint(c, &s.Bytes)
-	codeAmount(c, &s.Weight)
+	codec.String(c, 1, &s.Key)
+	codec.String(c, 2, &s.Site)
+	codec.Bool(c, 3, &s.Write)
+	codec.Uint(c, 4, &s.Bytes)
+	codeAmount(c, 5, &s.Weight)
 }
 
 // codeAmount codes a number that is not negative, to a thousandth.
-func codeAmount(c *codec.Coder, v *float64) {
+func codeAmount(c *codec.Coder, field codec.Number, v *float64) {
 	thousandths := uint64(max(*v, 0)*1000 + 0.5)
-	codec.Uint(c, &thousandths)
+	codec.Uint(c, field, &thousandths)
 	if c.Decoding() {
 		*v = float64(thousandths) / 1000
 	}
 }
 
-func codeMix(c *codec.Coder, m *model.Mix) {
-	codeAmount(c, &m.Reads)
-	codeAmount(c, &m.Writes)
-	codeAmount(c, &m.Shared)
+type codedMix model.Mix
+
+func (m *codedMix) Code(c *codec.Coder) {
+	codeAmount(c, 1, &m.Reads)
+	codeAmount(c, 2, &m.Writes)
+	codeAmount(c, 3, &m.Shared)
 }
 
 // CodeFlows codes numbers that are not negative.
-func CodeFlows(c *codec.Coder, f *model.Flows) { codec.Slice(c, f, codeMix) }
+func CodeFlows(c *codec.Coder, field codec.Number, f *model.Flows) {
+	codec.Slice(c, field, f, func(c *codec.Coder, m *model.Mix) { (*codedMix)(m).Code(c) })
+}
 
 // Counts is what happened in one site during some time. A transaction across n groups counts as 1/n.
 type Counts struct {
@@ -116,12 +120,12 @@ func (c Counts) Plus(times float64, other Counts) Counts {
 
 // Code implements codec.Value.
 func (c *Counts) Code(coder *codec.Coder) {
-	codeMix(coder, &c.Arrived)
-	codeMix(coder, &c.Finished)
-	codeMix(coder, &c.Latency)
-	codeMix(coder, &c.Bytes)
-	codeAmount(coder, &c.SharedReads)
-	codeMix(coder, &c.Squares)
+	codec.Struct(coder, 1, (*codedMix)(&c.Arrived))
+	codec.Struct(coder, 2, (*codedMix)(&c.Finished))
+	codec.Struct(coder, 3, (*codedMix)(&c.Latency))
+	codec.Struct(coder, 4, (*codedMix)(&c.Bytes))
+	codeAmount(coder, 5, &c.SharedReads)
+	codec.Struct(coder, 6, (*codedMix)(&c.Squares))
 }
 
 // A Report is what one replica saw during a window of time.
@@ -135,11 +139,11 @@ type Report struct {
 
 // Code implements codec.Value.
 func (r *Report) Code(c *codec.Coder) {
-	codec.Int(c, &r.Window)
-	r.Counts.Code(c)
-	codec.Int(c, &r.Longest)
-	codec.Values(c, &r.Samples)
-	codec.String(c, &r.Partner)
+	codec.Int(c, 1, &r.Window)
+	codec.Struct(c, 2, &r.Counts)
+	codec.Int(c, 3, &r.Longest)
+	codec.Values(c, 4, &r.Samples)
+	codec.String(c, 5, &r.Partner)
 	c.Require(r.Window > 0 && len(r.Samples) <= 2*samplesPerKind)
 }
 

@@ -53,8 +53,8 @@ type SiteRates struct {
 
 // Code implements codec.Value.
 func (r *SiteRates) Code(c *codec.Coder) {
-	codec.String(c, &r.Site)
-	r.Counts.Code(c)
+	codec.String(c, 1, &r.Site)
+	codec.Struct(c, 2, &r.Counts)
 }
 
 // A pending report is paid out evenly, over as long as it took to gather. Sites report out of step,
@@ -67,8 +67,8 @@ type pending struct {
 
 // Code implements codec.Value, for what is worth passing to another leader.
 func (t *Traffic) Code(c *codec.Coder) {
-	codec.Values(c, &t.Rates)
-	codec.Values(c, &t.Samples)
+	codec.Values(c, 1, &t.Rates)
+	codec.Values(c, 2, &t.Samples)
 	c.Require(len(t.Rates) <= model.MaxSites && len(t.Samples) <= MaxSamples)
 }
 

@@ -31,10 +31,10 @@ func (l Load) Plus(times float64, other Load) Load {
 
 // Code implements codec.Value.
 func (l *Load) Code(c *codec.Coder) {
-	codec.Float(c, &l.Replicas)
-	codec.Float(c, &l.Leaders)
-	codec.Float(c, &l.Work)
-	codec.Float(c, &l.Bytes)
+	codec.Float(c, 1, &l.Replicas)
+	codec.Float(c, 2, &l.Leaders)
+	codec.Float(c, 3, &l.Work)
+	codec.Float(c, 4, &l.Bytes)
 }
 
 // A Candidate is a replica that its node could give up.

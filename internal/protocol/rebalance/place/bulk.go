@@ -32,8 +32,8 @@ type Disk struct {
 
 // Code implements codec.Value.
 func (d *Disk) Code(c *codec.Coder) {
-	codec.Bool(c, &d.Known)
-	codec.Float(c, &d.Free)
+	codec.Bool(c, 1, &d.Known)
+	codec.Float(c, 2, &d.Free)
 }
 
 // After returns the disk as it will be with some more bytes.

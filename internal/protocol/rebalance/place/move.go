@@ -12,8 +12,8 @@ type Move struct{ From, To plan.NodeID }
 
 // Code implements codec.Value.
 func (m *Move) Code(c *codec.Coder) {
-	codec.Uint(c, &m.From)
-	codec.Uint(c, &m.To)
+	codec.Uint(c, 1, &m.From)
+	codec.Uint(c, 2, &m.To)
 }
 
 // Moves is those under way in one group.

@@ -36,9 +36,9 @@ type Claim struct {
 // Code implements codec.Value. Unlimited room arrives as a very large number.
 func (c *Claim) Code(coder *codec.Coder) {
 	const largest = 1e18
-	for _, amount := range []*float64{&c.CPU, &c.In, &c.Out} {
+	for i, amount := range []*float64{&c.CPU, &c.In, &c.Out} {
 		finite := min(*amount, largest)
-		codec.Float(coder, &finite)
+		codec.Float(coder, codec.Number(i+1), &finite)
 		if coder.Decoding() {
 			*amount = finite
 		}
@@ -68,10 +68,10 @@ type Request struct {
 
 // Code implements codec.Value.
 func (r *Request) Code(c *codec.Coder) {
-	codec.Uint(c, &r.Group)
-	r.Claim.Code(c)
-	codec.Bool(c, &r.Taken)
-	codec.Float(c, &r.Spare)
+	codec.Uint(c, 1, &r.Group)
+	codec.Struct(c, 2, &r.Claim)
+	codec.Bool(c, 3, &r.Taken)
+	codec.Float(c, 4, &r.Spare)
 }
 
 // A Reply answers a Request.
@@ -83,9 +83,9 @@ type Reply struct {
 
 // Code implements codec.Value.
 func (r *Reply) Code(c *codec.Coder) {
-	codec.Uint(c, &r.Group)
-	codec.Bool(c, &r.Granted)
-	r.Claim.Code(c)
+	codec.Uint(c, 1, &r.Group)
+	codec.Bool(c, 2, &r.Granted)
+	codec.Struct(c, 3, &r.Claim)
 }
 
 // A Book holds the grants that a node's measurements do not yet show: its own, and those that the
