@@ -25,7 +25,7 @@ groups:
           summary: "No serving node hears from {{ $labels.site }}."
 
       - alert: GroupWithoutLeader
-        expr: shapeshift_leaderless_copies > 0 and on (instance) shapeshift_serving == 1
+        expr: shapeshift_leaderless_replicas > 0 and on (instance) shapeshift_serving == 1
         for: 2m
         labels: {severity: page}
         annotations:
@@ -46,7 +46,7 @@ groups:
           summary: "{{ $value }} groups serve, but have too few voters or cannot safely change them. `shapeshift groups` names what they wait for."
 
       - alert: ReplicaDiffered
-        expr: increase(shapeshift_quarantines_total[1h]) > 0 or on (instance) shapeshift_waiting_replicas{reason="rebuild"} > 0
+        expr: increase(shapeshift_divergences_total[1h]) > 0 or on (instance) shapeshift_waiting_replicas{reason="rebuild"} > 0
         labels: {severity: page}
         annotations:
           summary: "A replica on {{ $labels.instance }} differed from the majority, and may have given wrong answers. It is rebuilt, but the cause is not mended."

@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	reported "github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -203,7 +204,7 @@ func TestARebuiltReplicaKeepsTheEntriesThatItAcknowledged(t *testing.T) {
 	elections := s.network.censor(func(_ *machine, m wire.Message) bool { return is[*wire.Raft](m) })
 	unaware()
 	s.expect(10*time.Second, func() error {
-		if s.byID[3].process.host.Status().Divergences == 0 || s.fragileReplica(3) == nil ||
+		if s.byID[3].process.host.Status().Events.Total(reported.Diverged) == 0 || s.fragileReplica(3) == nil ||
 			s.fragileReplica(3).Diverged() {
 			return errors.New("node 3 has not been rebuilt")
 		}
@@ -237,8 +238,8 @@ func TestWithNoMajorityNoReplicaIsReplaced(t *testing.T) {
 	s.sleep(5 * time.Second)
 	for _, id := range []plan.NodeID{1, 2} {
 		blocker, status := s.fragileReplica(id).Blocker(), s.byID[id].process.host.Status()
-		if blocker.Kind != plan.Dispute || !slices.Equal(blocker.Nodes, plan.Nodes{1, 2}) || status.Divergences > 0 {
-			t.Fatalf("node %d waits for %+v, after %d quarantines", id, blocker, status.Divergences)
+		if blocker.Kind != plan.Dispute || !slices.Equal(blocker.Nodes, plan.Nodes{1, 2}) || status.Events.Total(reported.Diverged) > 0 {
+			t.Fatalf("node %d waits for %+v, after %d quarantines", id, blocker, status.Events.Total(reported.Diverged))
 		}
 		if files := len(s.byID[id].evidence); files != 1 {
 			t.Errorf("node %d has %d files of evidence", id, files)
@@ -262,7 +263,7 @@ func TestAReplicaMadeDuringADisputeDoesNotSettleIt(t *testing.T) {
 	}
 	s.boot(s.byID[3], false)
 	s.sleep(10 * time.Second)
-	if s.byID[3].process.host.Status().Snapshots == 0 {
+	if s.byID[3].process.host.Status().Events.Total(reported.SnapshotInstalled) == 0 {
 		t.Fatal("the script has not had node 3 catch up by snapshot")
 	}
 	if found := s.fragileReplica(2).State().Comparison; len(found.Disputed) != 3 || len(found.Outvoted) > 0 {

@@ -38,7 +38,7 @@ var folders = []struct {
 		{"replica/flow", "replica/rollback"},
 		{"replica/election"},
 		{"detour", "recovery", "replica", "route", "snapshot"},
-		{"serve", "txn"},
+		{"consistency", "reconfig", "serve", "txn"},
 		{"host"},
 	}},
 	{"network", [][]string{{"certs", "fec", "socket"}, {"transport"}}},

@@ -99,6 +99,15 @@ var kinds = [numKinds]struct {
 	Recovered:        {"", slog.LevelWarn, "rebuilt a group with this node as its only voter"},
 }
 
+// Kinds yields every kind.
+func Kinds(yield func(Kind) bool) {
+	for kind := range numKinds {
+		if !yield(kind) {
+			return
+		}
+	}
+}
+
 // Metric returns the stem of the name of the kind's counter, or "" if it has none.
 func (k Kind) Metric() string { return kinds[k].metric }
 

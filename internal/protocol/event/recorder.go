@@ -24,11 +24,19 @@ type Tally struct {
 }
 
 // Total returns the number of events of a kind, whatever their reasons.
-func (c *Counts) Total(kind Kind) (total int) {
+func (c Counts) Total(kind Kind) (total int) {
 	for _, tally := range c[kind] {
 		total += tally.Count
 	}
 	return total
+}
+
+// Of returns the number of events of a kind that had some reason.
+func (c Counts) Of(kind Kind, reason string) int {
+	if i := slices.IndexFunc(c[kind], func(t Tally) bool { return t.Reason == reason }); i >= 0 {
+		return c[kind][i].Count
+	}
+	return 0
 }
 
 // A Recorder counts and logs a node's events.

@@ -92,7 +92,7 @@ func (rep *localReplica) openRight(born *replica.Born) error {
 
 func (rep *localReplica) applyMerge(e *replica.Entry, merge *group.Merge) (bool, error) {
 	h := rep.host
-	right := h.replicas.byID[merge.Right]
+	right := h.replicas.Get(merge.Right)
 	if right == nil {
 		return false, nil
 	}
@@ -128,9 +128,9 @@ func (rep *localReplica) account(e *replica.Entry) (save bool) {
 func (rep *localReplica) applied(e *replica.Entry) {
 	if group.Reshapes(e.Command) {
 		rep.watchPeers()
-		rep.announce()
+		rep.host.announcer.Announce(&rep.announced, rep.state().Descriptor())
 	}
-	rep.consistencyApplied(e)
+	rep.host.checker.Applied(rep.replica, e.Command, !rep.host.heartbeater.begun())
 	rep.mindDivergence() // before the handler can answer from this state
 	rep.handler.Applied(e)
 	rep.drain()

@@ -29,7 +29,7 @@ func TestTombstonesMoveACheckOffTheLoopButLeaveItsVerdicts(t *testing.T) {
 		h.store.Put(kv.Record{Key: keys.User("live"), Created: 1, Modified: 2, Version: 2})
 		h.Advance(2, time.Unix(2, 0))
 
-		rep := h.replicas.ordered[0]
+		rep := h.replicas.All()[0]
 		e := &replica.Entry{Position: group.Position{Term: 1, Index: 2}}
 		e.Command = &group.Write{Txn: txn}
 		deferred = rep.Defers(e)

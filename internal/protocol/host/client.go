@@ -60,7 +60,7 @@ func (h *Host) Left() bool {
 	couldTakeOver := func(id plan.NodeID) bool {
 		return id != h.node.Self && h.node.Peers.Alive(id) && !h.node.Peers.Leaving(id)
 	}
-	for _, rep := range h.replicas.ordered {
+	for _, rep := range h.replicas.All() {
 		leader := rep.replica.Leader()
 		needed := leader == h.node.Self || leader == 0 || rep.replica.HandingOver() || rep.handler.Requests() > 0
 		if needed && !rep.state().Diverged && slices.ContainsFunc(rep.state().Plan.Voters, couldTakeOver) {

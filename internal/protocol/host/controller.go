@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -48,7 +49,7 @@ func (e controlEnv) Send(to plan.NodeID, m wire.Message) {
 }
 
 func (e controlEnv) InspectBefore(key string, done func(wire.GroupStatus)) {
-	e.Inspect(keyBefore(key), func(status wire.GroupStatus, err error) {
+	e.Inspect(reconfig.KeyBefore(key), func(status wire.GroupStatus, err error) {
 		if err == nil {
 			done(status)
 		}
@@ -115,7 +116,7 @@ func (c controlReplica) Middle() string {
 }
 
 func (c controlReplica) Steerable() bool {
-	merging := c.merge.wantedAt != 0 && c.host.node.Clock.Since(c.merge.wantedAt) < mergeGrace
+	merging := c.merger.Wanted(c.host.node.Clock.Now(), mergeGrace)
 	return c.replica.Leads() && c.state().Applied.Term == c.replica.Term() && !c.state().Frozen() && !merging
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -14,7 +15,7 @@ func (h *Host) receiveRequest(from plan.NodeID, request *wire.Request, late time
 		h.coordinator.Delegated(from, request.ID, body)
 	case *wire.Probe:
 		reply := wire.Reply{Disposition: wire.Moved}
-		if rep := h.replicas.byID[body.Group]; rep != nil && rep.replica.Trusted() && rep.inService() {
+		if rep := h.replicas.Get(body.Group); rep != nil && rep.replica.Trusted() && rep.inService() {
 			reply = wire.Reply{Newest: rep.replica.Probe(body.Keys), Applied: rep.state().Applied}
 		}
 		h.node.Out.Reply(from, request.ID, reply)
@@ -33,8 +34,8 @@ func (h *Host) dispatchNew(req *serve.Request) {
 		h.redirect(req)
 		return
 	}
-	if r := req.Message; r.Hops == 0 && r.Epoch != 0 && r.Epoch < rep.rerouted {
-		h.tell(req.From, &wire.Located{Groups: []plan.Descriptor{rep.announced}})
+	if req.Message.Hops == 0 {
+		h.announcer.Correct(&rep.announced, req.From, req.Message.Epoch)
 	}
 	rep.arrived(req)
 	rep.handler.Take(req)
@@ -72,11 +73,11 @@ func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 	if notice, ok := message.(*wire.Notice); ok && notice.Redirect != nil {
 		h.noteReadRedirect(from, notice)
 	}
-	if rep := h.replicas.byID[id]; rep != nil {
+	if rep := h.replicas.Get(id); rep != nil {
 		rep.replica.Receive(from, message)
 		rep.drain()
 		return
 	}
-	h.early.keep(letter{from, message, h.node.Clock.Now()}, h.node.Knobs.MaxEarlyMessages)
+	h.early.Keep(reconfig.Early{From: from, Message: message, At: h.node.Clock.Now()}, h.node.Knobs.MaxEarlyMessages)
 	h.receiveAbsent(from, message)
 }

@@ -31,6 +31,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/consistency"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/effect"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
@@ -39,6 +40,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
@@ -100,7 +102,7 @@ type Config struct {
 	// CheckInterval is how often the replicas of each group are compared. Zero means only on request.
 	CheckInterval time.Duration
 	// Evidence keeps the contents of replicas that have been found to differ.
-	Evidence EvidenceKeeper
+	Evidence consistency.EvidenceKeeper
 	// SegmentBytes is how much log is written between checkpoints, and LogBytes how much is kept in
 	// memory for replicas that lag. Zero gives the defaults; simulations make them small.
 	SegmentBytes, LogBytes int
@@ -139,15 +141,12 @@ type Host struct {
 	cold          coldReads
 	checks        checks
 	prefetcher    prefetcher
-	early         earlyMail
+	early         reconfig.EarlyMessages
+	announcer     reconfig.Announcer
+	auditor       reconfig.Audit
+	checker       *consistency.Checker
 	readRedirects readRedirects
 	absent        *election.Absent
-	discarding    []keys.Span // of replicas that are gone, but still in the store
-
-	consistency     consistencyChecker
-	hashes          hashQueue
-	evidence        EvidenceKeeper
-	keepingEvidence bool
 
 	tickAt      clock.Instant
 	persistedAt clock.Instant // when the last batch was given to Env.Persist
@@ -188,7 +187,6 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	}
 	n.Peers.SetMembership(config.Membership)
 	h.absent = election.NewAbsent(&n.View)
-	h.replicas = newReplicaSet(n.Clock)
 	h.controller = newController(h, config)
 	n.LinkFull, n.ThinUplink, n.Distance = h.linkFull, h.thinUplink, h.controller.Distance
 	n.Out.SetRoundTrips(n.Peers.RTT)
@@ -203,6 +201,8 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	h.router = route.New(route.Config{
 		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Admission: n.Admission, Knobs: n.Knobs, Learn: h.learn,
 	})
+	h.replicas = &replicaSet{Set: reconfig.NewSet[*localReplica](n.Self, n.Logs, &h.router.Directory), clock: n.Clock}
+	h.announcer = reconfig.Announcer{Self: n.Self, Peers: n.Peers, Out: n.Out, Directory: &h.router.Directory}
 	h.coordinator = txn.New(txn.Config{
 		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Router: h.router, Rand: n.Rand, Knobs: n.Knobs,
 		Gate: n.Admission.Gate(),
@@ -211,14 +211,16 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	transfers.Logger, transfers.Knobs = n.Logger, n.Knobs
 	transfers.LinkFull = func(to plan.NodeID) bool { return n.LinkFull(to) }
 	h.sender = snapshot.NewSender(transfers, n.Rand.Uint64N(1<<40))
-	h.installer = &installer{host: h}
+	h.installer = &installer{host: h, underWay: make(map[plan.GroupID]installation)}
 	h.receiver = snapshot.NewReceiver(transfers, h.installer)
-	h.consistency.host, h.hashes.host, h.evidence = h, h, config.Evidence
+	h.checker = consistency.New(consistency.Config{
+		Node: &n.View, Out: n.Out, Store: h.store, Evidence: config.Evidence, Busy: h.controller.Meter().Busy,
+	})
 	h.SetCheckInterval(config.CheckInterval)
 	if err := h.recover(); err != nil {
 		return nil, err
 	}
-	h.doubted = h.replicas.spans()
+	h.doubted = h.replicas.Keys()
 	h.watch()
 	return h, nil
 }
@@ -368,13 +370,13 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 	case wire.ToGroup:
 		h.receiveForGroup(from, m)
 	case *wire.Locate:
-		h.answerLocate(from, m)
+		h.announcer.Answer(from, m, h.node.Knobs.MaxDescriptors)
 	case *wire.Located:
 		h.learn(m.Groups)
 	case *wire.DelegateSnapshot:
 		h.supply(from, m)
 	case *wire.Checksum:
-		h.consistency.receive(from, m)
+		h.checker.Receive(from, m)
 	case *wire.Offer:
 		h.receiver.Offer(from, m)
 	case *wire.Chunk:
@@ -419,6 +421,7 @@ func (h *Host) emit() {
 		h.node.Peers.SyncBegan()
 		h.env.Persist(batch)
 	}
+	h.perform(&h.checker.Effects)
 	h.prefetcher.start(h)
 	h.cold.start(h)
 	h.node.Out.Flush()
@@ -455,8 +458,8 @@ func (h *Host) tick() {
 	h.record(h.node.Admission.Report()...)
 	for _, id := range h.node.Peers.Changes() {
 		h.replicas.wakeSharedWith(id)
-		if id != h.node.Self {
-			h.introduce(id)
+		if id != h.node.Self && h.node.Peers.Alive(id) {
+			h.announcer.Introduce(id, h.announcements)
 		}
 	}
 	for _, id := range h.node.Peers.Doubts() {
@@ -476,13 +479,12 @@ func (h *Host) tick() {
 	h.sender.Tick()
 	h.receiver.Tick()
 	h.upkeep.tick()
-	h.consistency.tick()
-	h.hashes.tick()
+	h.tickChecker()
 	h.controller.Tick()
 	h.network.repace()
 	h.network.announce(h.node.Logger, h.controller.Link())
 	h.events.Tick(h.node.Clock.Now())
-	h.early.expire(h.node.Clock.Now())
+	h.early.Expire(h.node.Clock.Now())
 	h.readRedirects.tick(h.node.Clock.Now())
 	h.absent.Expire()
 }
@@ -491,7 +493,7 @@ func (h *Host) tick() {
 func (h *Host) watch() {
 	h.node.Peers.WatchSites()
 	var partners plan.Nodes
-	for _, rep := range h.replicas.ordered {
+	for _, rep := range h.replicas.All() {
 		rep.watchPeers()
 		for _, id := range rep.state().Plan.Replicas {
 			if !partners.Has(id) {

@@ -68,7 +68,7 @@ func TestARightReplicaOutlivesTheLeftOneThatASnapshotReplaces(t *testing.T) {
 	movedAway := newRight.Descriptor()
 	movedAway.Replicas = plan.Nodes{2}
 	h.learn([]plan.Descriptor{movedAway})
-	if h.replicas.byID[right.ID] == nil {
+	if h.replicas.Get(right.ID) == nil {
 		t.Error("the old right copy was discarded")
 	}
 	h.installer.Installed(first)

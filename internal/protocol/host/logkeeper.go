@@ -74,7 +74,7 @@ func (k *logKeeper) checkpoint() {
 // makes the next start quicker.
 func (h *Host) SaveStates() {
 	unchanged := func(rep *localReplica) bool { return rep.saved == rep.state().Applied }
-	h.save(mvcc.Change{}, slices.DeleteFunc(slices.Clone(h.replicas.ordered), unchanged)...)
+	h.save(mvcc.Change{}, slices.DeleteFunc(slices.Clone(h.replicas.All()), unchanged)...)
 }
 
 // shed gives up on the replicas that lag the most, until the logs in memory are well within bounds.
@@ -86,7 +86,7 @@ func (k *logKeeper) shed() {
 	if others() <= k.logBytes {
 		return
 	}
-	longest := slices.Clone(k.host.replicas.ordered)
+	longest := slices.Clone(k.host.replicas.All())
 	weight := func(rep *localReplica) int {
 		if rep.replica.Leads() {
 			return rep.replica.Log().Bytes() / 4 // a follower's log is needed only if the lead changes
@@ -157,7 +157,7 @@ func (k *logKeeper) favour() *localReplica {
 		return k.favoured.leader
 	}
 	for delivery := range h.sender.Deliveries() {
-		k.favoured = (catchUp{h.replicas.byID[delivery.Group], delivery})
+		k.favoured = (catchUp{h.replicas.Get(delivery.Group), delivery})
 		if k.promising(k.favoured) {
 			return k.favoured.leader
 		}

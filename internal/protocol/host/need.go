@@ -21,10 +21,3 @@ func (h *Host) needs(config Config) func(keys.Span) plan.Need {
 		return counted.Policies.Need(span, nodes)
 	}
 }
-
-// weakerBefore reports whether the keys just before a span need less of their voters than its own.
-// The left neighbour has the last word on a merge. This spares the group many futile freezes.
-func (h *Host) weakerBefore(span keys.Span) bool {
-	left := h.node.Need(keys.Point(keyBefore(span.Start)))
-	return left.Max(h.node.Need(span)) != left
-}

@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -58,7 +59,7 @@ func (h *Host) Merge(key string, done func(error)) {
 			done(err)
 		case start <= keys.Users.Start:
 			done(errors.New("the first group has no left neighbour: name a key of the second"))
-		case h.weakerBefore(status.Descriptor.Span):
+		case reconfig.WeakerNeighbour(h.node.Need, status.Descriptor.Span):
 			done(ErrWeakerNeighbour)
 		default:
 			h.order(&wire.Merge{Key: start}, orderTimeout, func(_ *wire.Reply, err error) { done(err) })
@@ -92,7 +93,7 @@ func (rep *localReplica) Obey(body wire.Body) wire.Reply {
 	done := wire.Reply{Outcome: group.Outcome{Status: group.Done}}
 	switch order := body.(type) {
 	case *wire.Inspect:
-		rep.host.consistency.request(rep, order.Check)
+		rep.host.checker.Request(rep.replica, order.Check)
 		status := rep.status()
 		if order.Explain {
 			status.Explanation = rep.host.controller.Explain(state.ID)
@@ -111,7 +112,7 @@ func (rep *localReplica) Obey(body wire.Body) wire.Reply {
 		if state.Span.Start != order.Key {
 			return done
 		}
-		rep.mergeLeft()
+		rep.stepMerge(rep.merger.Request(&rep.host.node.View, &rep.host.router.Directory, rep.replica))
 	case *wire.Absorb:
 		defer rep.drain()
 		if rep.replica.Absorb(order) {
@@ -131,7 +132,7 @@ func (h *Host) Explain(key string, done func(wire.GroupStatus, error)) {
 
 // SetGoal sends the group that holds key to a layout, if this node leads it. It reports whether it did.
 func (h *Host) SetGoal(key string, goal func(plan.Layout) plan.Layout) bool {
-	for _, rep := range h.replicas.overlapping(keys.Point(key)) {
+	for _, rep := range h.replicas.Overlapping(keys.Point(key)) {
 		defer rep.drain()
 		return rep.replica.SetGoal(goal(rep.replica.Goal()))
 	}

@@ -22,7 +22,7 @@ func (e *heldJobs) Go(work, done func()) { e.jobs = append(e.jobs, work, done) }
 func TestAnEntryWaitsForItsKeysButNotForLong(t *testing.T) {
 	h, env := hostOf(t, group.New(plan.FirstGroup, keys.Users, plan.Quorum, 1)), new(heldJobs)
 	h.env = env
-	rep := h.replicas.ordered[0]
+	rep := h.replicas.All()[0]
 	arrive := func(key string) *replica.Entry {
 		e := &replica.Entry{At: h.node.Clock.Now(), Footprint: kv.Footprint{All: keys.Set{keys.Point(keys.User(key))}}}
 		rep.Appended(e)

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
@@ -63,18 +63,15 @@ func (h *Host) reportForRecovery(from string) *recovery.Report {
 			report.Epoch = max(report.Epoch, d.Epoch)
 		}
 		for id, header := range n.Logs.Headers() {
-			if h.replicas.byID[id] == nil {
+			if h.replicas.Get(id) == nil {
 				dropped := header.Commit > 0 || header.Removed > 0
 				report.Absent = append(report.Absent, recovery.Absent{Group: id, Term: header.Term, Dropped: dropped})
 			}
 		}
-		report.Arriving = h.receiver.Spans()
-		for _, installation := range h.installer.underWay {
-			report.Arriving = append(report.Arriving, installation.change.Clear...)
-		}
+		report.Arriving = append(h.receiver.Spans(), h.replicas.Installing()...)
 	}
 	size := 0
-	for _, rep := range h.replicas.ordered[h.replicas.after(from):] {
+	for _, rep := range h.replicas.From(from) {
 		if size >= maxReported {
 			report.Next = rep.state().Span.Start
 			break
@@ -137,7 +134,7 @@ func describeTail(described *recovery.Replica, entries []*replica.Entry) {
 }
 
 func (h *Host) seal(seal recovery.Seal) {
-	if rep := h.replicas.byID[seal.Group]; rep != nil {
+	if rep := h.replicas.Get(seal.Group); rep != nil {
 		rep.replica.Seal(seal.Term)
 		rep.drain()
 		rep.noteSeal()
@@ -160,7 +157,7 @@ func (rep *localReplica) noteSeal() {
 
 func (h *Host) exhaust(orders []recovery.Exhaust) error {
 	for _, order := range orders {
-		rep := h.replicas.byID[order.Group]
+		rep := h.replicas.Get(order.Group)
 		if rep == nil || !rep.sealed || rep.replica.Log().Last() != order.Last {
 			return errReplicaChanged
 		}
@@ -176,7 +173,7 @@ func (h *Host) exhaust(orders []recovery.Exhaust) error {
 // force replaces replicas with new groups in the way that a snapshot would: the store is made durable
 // first, and only then do the logs start again from the new states.
 func (h *Host) force(orders []recovery.Force, done func(error)) {
-	var made []installation
+	var made []*reconfig.Installation
 	var states []*group.State
 	var refusal error
 	for _, order := range orders {
@@ -186,20 +183,18 @@ func (h *Host) force(orders []recovery.Force, done func(error)) {
 			break
 		}
 		made, states = append(made, installed), append(states, parts...)
-		h.installer.underWay = append(h.installer.underWay, installed)
+		h.replicas.Begin(installed)
 	}
 	var err error
 	h.background(func() { err = h.store.Flush() }, func() {
 		for _, installed := range made {
-			h.installer.underWay = slices.DeleteFunc(h.installer.underWay, func(i installation) bool {
-				return i.group == installed.group
-			})
-			for _, id := range installed.change.Forget {
+			h.replicas.Finish(installed)
+			for _, id := range installed.Change.Forget {
 				h.node.Logs.Close(id, 0)
 			}
 		}
 		for i := 0; i < len(states) && err == nil; i++ {
-			h.early.take(states[i].ID)
+			h.early.Take(states[i].ID)
 			h.node.Logger.Warn("rebuilt a group with this node as its only voter",
 				"group", states[i].ID, "span", states[i].Span, "epoch", states[i].Plan.Epoch)
 			_, err = h.open(states[i], 0, rollback.Check{})
@@ -213,10 +208,10 @@ func (h *Host) force(orders []recovery.Force, done func(error)) {
 
 // rebuild gives the store the groups that one order makes, and takes their source out of the replica set. This
 // sets a plan without the checks on a change of voters, which are what a lost majority can never pass.
-func (h *Host) rebuild(order recovery.Force) (installation, []*group.State, error) {
+func (h *Host) rebuild(order recovery.Force) (*reconfig.Installation, []*group.State, error) {
 	rep, source, err := h.sourceOf(order)
 	if err != nil {
-		return installation{}, nil, err
+		return nil, nil, err
 	}
 	change, dropped := mvcc.Change{States: make(map[plan.GroupID][]byte)}, keys.Set{source.Span}
 	var states []*group.State
@@ -224,7 +219,7 @@ func (h *Host) rebuild(order recovery.Force) (installation, []*group.State, erro
 		state := source.Within(part.Span)
 		if err := h.concede(state, part.Commits); err != nil {
 			h.fail(err)
-			return installation{}, nil, err
+			return nil, nil, err
 		}
 		restart(state, order, part, h.node.Self)
 		states, change.States[state.ID] = append(states, state), codec.Marshal(state)
@@ -239,22 +234,22 @@ func (h *Host) rebuild(order recovery.Force) (installation, []*group.State, erro
 	}
 	if err := h.store.Save(change); err != nil {
 		h.fail(err)
-		return installation{}, nil, err
+		return nil, nil, err
 	}
 	for _, state := range states {
 		h.witnessForced(state, nil)
 	}
 	change.Clear = []keys.Span{source.Span} // no snapshot may touch any of it until the new groups are open
-	return installation{group: states[0].ID, change: change}, states, nil
+	return &reconfig.Installation{Change: change}, states, nil
 }
 
 // sourceOf returns the replica that an order starts from, if there is one, and its state.
 func (h *Host) sourceOf(order recovery.Force) (*localReplica, *group.State, error) {
-	rep, first := h.replicas.byID[order.Source], order.Parts[0]
+	rep, first := h.replicas.Get(order.Source), order.Parts[0]
 	var source *group.State
 	switch {
 	case order.Source == 0 && h.node.Logs.Header(first.Group).Term == order.Applied.Term &&
-		len(h.replicas.overlapping(first.Span)) == 0:
+		len(h.replicas.Overlapping(first.Span)) == 0:
 		source = group.New(first.Group, first.Span, plan.Quorum, h.node.Self)
 	case rep != nil && rep.sealed && rep.state().Applied == order.Applied && len(rep.replica.Unapplied()) == 0:
 		source = rep.state()
@@ -262,7 +257,7 @@ func (h *Host) sourceOf(order recovery.Force) (*localReplica, *group.State, erro
 		return nil, nil, errReplicaChanged
 	}
 	for _, part := range order.Parts {
-		other := h.replicas.byID[part.Group]
+		other := h.replicas.Get(part.Group)
 		if other != nil && other != rep || !source.Span.Covers(part.Span) ||
 			h.node.Logs.Header(part.Group).Term >= order.Start.Term {
 			return nil, nil, errReplicaChanged
@@ -291,7 +286,7 @@ func (h *Host) witnessForced(state *group.State, command group.Command) {
 	}
 }
 
-// restart makes a state the first of a group in a new era. Its goal has the learners prepare record, so that it
+// restart makes a state the first of a group in a new era. Its goal has the learners vote, so that it
 // depends on one disk only until they have their snapshots.
 func restart(state *group.State, order recovery.Force, part recovery.Part, self plan.NodeID) {
 	old, replicas := state.Plan, part.Learners.With(self)

@@ -14,6 +14,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
@@ -31,22 +32,16 @@ type localReplica struct {
 	size        size
 	inflow      inflow
 	effort      uint64 // the entries that it has applied, a large one counting as several
-	merge       merge
+	merger      reconfig.Merger
 	delegations []delegatedSnapshot // at most one for each replica
 	heldUp      bool                // it is among the prefetcher's
-
-	declinedSnapshot bool // once, when it had just been born of a split
 
 	checking    *replica.Entry // the next to apply, while its comparisons are made off the loop
 	sealed      bool           // by a recovery
 	exhaustedAt kv.Revision    // its closed revision before that had it apply entries which may never have been committed
 
-	consistency consistencyNotes
-	divergence  divergence
-
 	saved     group.Position // of the state that the store was last given
-	announced plan.Descriptor
-	rerouted  plan.Epoch // a request sent by an older descriptor than this could have gone astray
+	announced reconfig.Announcement
 }
 
 // open puts a replica in the replica set. firstLeader is zero unless the state has just been born of a split.
@@ -66,16 +61,17 @@ func (h *Host) open(state *group.State, firstLeader plan.NodeID, check rollback.
 	rep.handler = serve.NewHandler(&h.node, rep.replica, rep)
 	rep.noteSeal()
 	rep.held = h.controller.Add(controlReplica{rep})
-	h.replicas.add(rep)
+	h.replicas.Add(rep)
+	rep.Schedule()
 	h.node.Clock.Saw(state.LastWrite)
 	for _, lock := range state.Locks() {
 		h.node.Clock.Hear(lock.Revision) // or a clock that has gone back would never find it overdue
 	}
 	rep.watchPeers()
-	rep.announce()
+	rep.host.announcer.Announce(&rep.announced, rep.state().Descriptor())
 	rep.mindDivergence()
-	for _, letter := range h.early.take(state.ID) {
-		rep.replica.Receive(letter.from, letter.message)
+	for _, early := range h.early.Take(state.ID) {
+		rep.replica.Receive(early.From, early.Message)
 	}
 	rep.drain()
 	return rep, nil
@@ -102,7 +98,7 @@ func (h *Host) recover() error {
 		}
 	}
 	for _, id := range h.node.Logs.Groups() {
-		if h.replicas.byID[id] == nil {
+		if h.replicas.Get(id) == nil {
 			h.node.Logs.Close(id, 0) // given up, and not yet rotated out of the file
 		}
 	}
@@ -130,7 +126,7 @@ func (rep *localReplica) flush() (more bool, err error) {
 	rep.drain()
 	rep.noteSeal() // word of a new era may have come before the recovery's own seal
 	if state := rep.state(); !state.Plan.Replicas.Has(rep.host.node.Self) {
-		rep.host.discardIfObsolete(rep, state.Descriptor())
+		rep.host.discardIfRemoved(rep, state.Descriptor())
 	}
 	return more, nil
 }
@@ -140,13 +136,16 @@ func (rep *localReplica) tick() time.Duration {
 	next := rep.replica.Tick()
 	rep.drain()
 	if rep.state().Diverged {
-		rep.tendDivergence()
+		if rep.host.checker.Repair(rep.replica) {
+			rep.host.router.Locate(rep.state().Span.Start) // it takes no entries, so would not hear of its own removal
+		}
 		return next
 	}
 	if rep.replica.Orphaned() {
 		rep.host.router.Locate(rep.state().Span.Start)
 	}
-	merging := rep.driveMerge()
+	step, merging := rep.merger.Tick(&rep.host.node.View, rep.replica)
+	rep.stepMerge(step)
 	if rep.handler.Tick() || merging {
 		return replica.Soon
 	}
@@ -255,7 +254,7 @@ func (rep *localReplica) changeNode(out *replica.Output) {
 
 // Drain acts on the output of every replica. It is for a test that has called into those from Replicas.
 func (h *Host) Drain() {
-	for _, rep := range h.replicas.ordered {
+	for _, rep := range h.replicas.All() {
 		rep.drain()
 	}
 }
@@ -265,8 +264,7 @@ func (rep *localReplica) Pressed() bool { return rep.handler.Pressed() }
 
 // CanSurrender implements replica.Surroundings.
 func (rep *localReplica) CanSurrender(merge *group.Merge) bool {
-	right, freeze := rep.host.replicas.byID[merge.Right], merge.FrozenAt
-	return right != nil && (right.state().FrozenAt == freeze || right.replica.Log().At(freeze.Index) == freeze)
+	return rep.host.replicas.CanMerge(merge)
 }
 
 // Redispatch implements serve.Env.

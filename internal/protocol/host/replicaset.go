@@ -2,20 +2,19 @@ package host
 
 import (
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 )
 
 // A replicaSet holds a node's replicas, and runs those that have work. The others cost nothing.
 type replicaSet struct {
-	clock   *clock.Clock
-	byID    map[plan.GroupID]*localReplica
-	ordered []*localReplica // by span; the spans do not overlap
+	*reconfig.Set[*localReplica]
+	clock *clock.Clock
 
 	scheduled []*localReplica // to be flushed in this iteration
 	deferred  []*localReplica // in the next, having used up this one's budget
@@ -34,57 +33,15 @@ type scheduling struct {
 	gone      bool
 }
 
-func newReplicaSet(c *clock.Clock) *replicaSet {
-	return &replicaSet{clock: c, byID: make(map[plan.GroupID]*localReplica)}
-}
-
-// after returns the index of the first replica that ends after key.
-func (s *replicaSet) after(key string) int {
-	return sort.Search(len(s.ordered), func(i int) bool { return s.ordered[i].state().Span.End > key })
-}
-
-// overlapping returns the replicas that have keys in span.
-func (s *replicaSet) overlapping(span keys.Span) []*localReplica {
-	from := s.after(span.Start)
-	to := from
-	for to < len(s.ordered) && s.ordered[to].state().Span.Start < span.End {
-		to++
-	}
-	return slices.Clone(s.ordered[from:to])
-}
-
 // holding returns the replica that has all of set and may serve it, or nil.
 func (s *replicaSet) holding(set keys.Set) *localReplica {
 	if len(set) == 0 {
 		return nil
 	}
-	if i := s.after(set[0].Start); i < len(s.ordered) {
-		if rep := s.ordered[i]; rep.state().Holds(set) && rep.inService() {
-			return rep
-		}
+	if from := s.From(set[0].Start); len(from) > 0 && from[0].state().Holds(set) && from[0].inService() {
+		return from[0]
 	}
 	return nil
-}
-
-// leftOf returns the replica that may yet apply a merge with c, and so needs it to stay, or nil.
-func (s *replicaSet) leftOf(rep *localReplica) *localReplica {
-	if i := s.after(rep.state().Span.Start); i > 0 && s.ordered[i-1].state().Right == rep.state().ID {
-		return s.ordered[i-1]
-	}
-	return nil
-}
-
-func (s *replicaSet) add(rep *localReplica) {
-	s.byID[rep.state().ID] = rep
-	s.ordered = slices.Insert(s.ordered, s.after(rep.state().Span.Start), rep)
-	s.schedule(rep)
-}
-
-func (s *replicaSet) remove(rep *localReplica) {
-	rep.gone = true
-	delete(s.byID, rep.state().ID)
-	i := s.after(rep.state().Span.Start)
-	s.ordered = slices.Delete(s.ordered, i, i+1)
 }
 
 func (s *replicaSet) schedule(rep *localReplica) {
@@ -110,14 +67,14 @@ func (s *replicaSet) wake(rep *localReplica, d time.Duration) {
 }
 
 func (s *replicaSet) wakeAll() {
-	for _, rep := range s.ordered {
+	for _, rep := range s.All() {
 		s.wake(rep, 0)
 	}
 }
 
 // wakeSharedWith wakes the replicas of the groups that a node has, or is to have, a replica of.
 func (s *replicaSet) wakeSharedWith(id plan.NodeID) {
-	for _, rep := range s.ordered {
+	for _, rep := range s.All() {
 		if p := rep.state().Plan; p.Replicas.Has(id) || p.Goal.Replicas.Has(id) || rep.replica.Leader() == id {
 			s.wake(rep, 0)
 		}
@@ -125,7 +82,7 @@ func (s *replicaSet) wakeSharedWith(id plan.NodeID) {
 }
 
 func (s *replicaSet) wakeLedBy(id plan.NodeID) {
-	for _, rep := range s.ordered {
+	for _, rep := range s.All() {
 		if rep.replica.Leader() == id {
 			s.wake(rep, 0)
 		}

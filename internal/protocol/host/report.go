@@ -17,7 +17,7 @@ const (
 // Report describes up to limit of this node's replicas in span, and returns the rest of the span. It
 // needs no other node, and answers during the rollback check too.
 func (h *Host) Report(span keys.Span, limit int) (replicas []wire.ReplicaStatus, rest keys.Span) {
-	for _, rep := range h.replicas.ordered[h.replicas.after(span.Start):] {
+	for _, rep := range h.replicas.From(span.Start) {
 		start := rep.state().Span.Start
 		if start >= span.End {
 			break

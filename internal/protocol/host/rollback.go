@@ -28,13 +28,13 @@ func (h *Host) checkDisk() {
 	// With every peer's word, the disk can lack only the last moments before a crash. Any group that was
 	// made in those has split from one that the disk does have.
 	unchecked := func(rep *localReplica) bool { return !rep.replica.RollbackCheck().Passed() }
-	h.diskTrusted = len(h.installer.underWay) == 0 && !slices.ContainsFunc(h.replicas.ordered, unchecked) && h.accountForKeys()
+	h.diskTrusted = len(h.replicas.Installing()) == 0 && !slices.ContainsFunc(h.replicas.All(), unchecked) && h.accountForKeys()
 }
 
 // accountForKeys reports whether each key that the node had at boot is in one of its replicas, or in a group
 // that it is no part of. A snapshot can skip a split, and the node may then have forgotten the other half.
 func (h *Host) accountForKeys() bool {
-	h.doubted = h.doubted.Without(h.replicas.spans())
+	h.doubted = h.doubted.Without(h.replicas.Keys())
 	for len(h.doubted) > 0 {
 		key := h.doubted[0].Start
 		d, known := h.router.Directory.Lookup(key)
@@ -45,15 +45,6 @@ func (h *Host) accountForKeys() bool {
 		h.doubted = h.doubted.Without(keys.Set{d.Span})
 	}
 	return true
-}
-
-// spans returns the keys of all the replicas.
-func (s *replicaSet) spans() keys.Set {
-	spans := make([]keys.Span, len(s.ordered))
-	for i, rep := range s.ordered {
-		spans[i] = rep.state().Span
-	}
-	return keys.NewSet(spans...)
 }
 
 // incarnation returns the number that this boot puts in the IDs of its requests. Groups take a request
@@ -106,10 +97,10 @@ func (h *Host) quorate() bool {
 		}
 		return count
 	}
-	for _, rep := range h.replicas.ordered {
+	for _, rep := range h.replicas.All() {
 		if replicas := rep.state().Plan.Replicas; confirmed(replicas) >= replicas.Majority() {
 			return true
 		}
 	}
-	return len(h.replicas.ordered) == 0 && confirmed(h.node.Peers.Linked()) > 0
+	return len(h.replicas.All()) == 0 && confirmed(h.node.Peers.Linked()) > 0
 }

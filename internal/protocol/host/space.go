@@ -50,7 +50,7 @@ func (in *installer) Fits(s snapshot.Snapshot, bytes, promised int64) bool {
 		return true
 	}
 	room := peers.Room()
-	if in.host.replicas.byID[s.State.ID] != nil || s.State.ID == plan.SystemGroup {
+	if in.host.replicas.Get(s.State.ID) != nil || s.State.ID == plan.SystemGroup {
 		room = max(room, peers.Space().Free/2)
 	}
 	if bytes > room {

@@ -37,12 +37,7 @@ type Status struct {
 type Counts struct {
 	Heartbeats  int // sent
 	Descriptors int // sent, unasked or in answer to a search
-	Snapshots   int // installed
-
-	// The consistency checks that it has led, by their results.
-	ChecksAgreed, ChecksIncomplete, ChecksMismatched int
-	Hashed                                           int // bytes, for any leader's checks
-	Divergences                                      int // of its own replicas
+	Hashed      int // bytes, for consistency checks
 }
 
 // PeerStatus is what a node knows of one that it exchanges heartbeats with.
@@ -66,6 +61,7 @@ func (h *Host) Status() Status {
 		Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(), Counts: h.heartbeater.counts, SlowDisk: n.Peers.Slow(n.Self),
 		Partners: h.heartbeater.partners, FullDisk: n.Peers.Full(n.Self), Space: n.Peers.Space(), Link: h.controller.Link(),
 	}
+	s.Descriptors, s.Hashed = h.announcer.Sent, h.checker.Hashed
 	s.Events = h.events.Counts()
 	s.Awaited = h.witnessesAwaited(s.Blocked)
 	if b := h.blocker(); b.Kind != 0 && s.Replicas == 0 {
@@ -92,11 +88,11 @@ type Census struct {
 // census looks at every replica, so with very many it does so less often than it is asked.
 func (s *replicaSet) census() Census {
 	const many, restPerReplica = 256, 500 * time.Microsecond
-	if n := len(s.ordered); n > many && s.clock.Since(s.countedAt) < time.Duration(n)*restPerReplica {
+	if n := len(s.All()); n > many && s.clock.Since(s.countedAt) < time.Duration(n)*restPerReplica {
 		return s.counted
 	}
-	count := Census{Replicas: len(s.ordered), ByProtocol: make(map[plan.Protocol]int)}
-	for _, rep := range s.ordered {
+	count := Census{Replicas: len(s.All()), ByProtocol: make(map[plan.Protocol]int)}
+	for _, rep := range s.All() {
 		state := rep.state()
 		switch {
 		case state.Diverged:
@@ -121,8 +117,8 @@ func (s *replicaSet) census() Census {
 
 // Replicas returns the node's replicas in key order, to be looked at and no more.
 func (h *Host) Replicas() []*replica.Replica {
-	replicas := make([]*replica.Replica, len(h.replicas.ordered))
-	for i, rep := range h.replicas.ordered {
+	replicas := make([]*replica.Replica, len(h.replicas.All()))
+	for i, rep := range h.replicas.All() {
 		replicas[i] = rep.replica
 	}
 	return replicas
@@ -134,7 +130,7 @@ func (h *Host) Switches() []wire.Switch { return h.controller.Switches() }
 // Led looks at up to limit of this node's replicas, starting at a key, and describes those that it
 // leads. It also returns the key to go on from, or "" if there are no more.
 func (h *Host) Led(from string, limit int) (led []wire.GroupStatus, next string) {
-	replicas := h.replicas.ordered[h.replicas.after(from):]
+	replicas := h.replicas.From(from)
 	if len(replicas) > limit {
 		replicas, next = replicas[:limit], replicas[limit].state().Span.Start
 	}

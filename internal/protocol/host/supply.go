@@ -100,7 +100,7 @@ func (rep *localReplica) leftToOthers() bool {
 // entry applied here. That is sure only if the leader made the entry: it may since have been deposed.
 // A diverged replica's own request is in no leader's name, and is left to the leader if there is one.
 func (h *Host) supply(leader plan.NodeID, m *wire.DelegateSnapshot) {
-	switch rep := h.replicas.byID[m.Group]; {
+	switch rep := h.replicas.Get(m.Group); {
 	case rep == nil || !rep.state().Plan.Replicas.Has(m.To):
 	case m.Taken:
 		for i, e := range rep.delegations {

@@ -2,18 +2,14 @@ package host
 
 import (
 	"slices"
-	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 const (
 	// visitsPerTick replicas are looked at in each tick, in turn.
 	visitsPerTick = 16
-	auditEvery    = 250 * time.Millisecond
 )
 
 // upkeep visits the replicas in turn, to be rid of what the node need not keep: logs, old versions, the
@@ -23,9 +19,7 @@ type upkeep struct {
 	logs *logKeeper
 	gc   *garbageCollector
 
-	cursor  int
-	auditAt clock.Instant
-	audits  int
+	cursor int
 }
 
 func newUpkeep(h *Host, config Config) *upkeep {
@@ -36,29 +30,16 @@ func (u *upkeep) tick() {
 	h := u.host
 	u.gc.sample()
 	u.logs.tick()
-	u.audit()
-	for range min(visitsPerTick, len(h.replicas.ordered)) {
-		u.cursor = (u.cursor + 1) % len(h.replicas.ordered)
-		rep := h.replicas.ordered[u.cursor]
+	h.audit()
+	for range min(visitsPerTick, len(h.replicas.All())) {
+		u.cursor = (u.cursor + 1) % len(h.replicas.All())
+		rep := h.replicas.All()[u.cursor]
 		u.forgetOrphans(rep)
 		rep.inflow.measure(h.node.Clock.Now())
 		u.logs.forgo(rep)
 		if u.gc.idle() && rep.inService() {
 			u.gc.collectIfDue(rep)
 		}
-	}
-}
-
-// audit asks some peer where the group of one replica is, taking the replicas in turn. A replica that has
-// missed the news of its removal is sent nothing more, and would otherwise stay for ever.
-func (u *upkeep) audit() {
-	n, replicas := &u.host.node, u.host.replicas.ordered
-	if n.Clock.Now() < u.auditAt || len(replicas) == 0 {
-		return
-	}
-	u.auditAt, u.audits = n.Clock.Now().Add(auditEvery), u.audits+1
-	if rep, peers := replicas[u.audits%len(replicas)], n.Peers.Linked(); len(peers) > 0 {
-		n.Out.Send(peers[n.Rand.IntN(len(peers))], wire.Client, &wire.Locate{Key: rep.state().Span.Start, Alone: true})
 	}
 }
 

@@ -75,7 +75,7 @@ func TestCheckFindsAnAlteredStore(t *testing.T) {
 		}
 	}
 	eventually(t, func() error {
-		if !regexp.MustCompile(`(?m)^shapeshift_quarantines_total 1$`).MatchString(fetch(t, c.admin, "/metrics")) {
+		if !regexp.MustCompile(`(?m)^shapeshift_divergences_total 1$`).MatchString(fetch(t, c.admin, "/metrics")) {
 			return fmt.Errorf("the metrics do not tell of it")
 		}
 		return nil

@@ -10,7 +10,10 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/network/transport"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/consistency"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
@@ -45,7 +48,7 @@ func (current gauges) Collect(out chan<- prometheus.Metric) {
 	s.host(running.Status(), running.Membership())
 	s.link("in", running.Status().Link.In)
 	s.link("out", running.Status().Link.Out)
-	s.checks(running.Status().Counts)
+	s.events(running.Status().Events)
 	s.traffic(l.peers.Stats(), running.Membership())
 	s.loss(l.peers, running.Membership())
 	s.store(l.store.Metrics())
@@ -65,9 +68,9 @@ func (s scrape) add(name, help string, value float64, labels prometheus.Labels) 
 }
 
 func (s scrape) host(status *host.Status, r *membership.View) {
-	s.add("copies", "Groups of which this node has a copy.", float64(status.Replicas), nil)
-	s.add("leaderless_copies", "Copies on this node that know of no leader.", float64(status.Leaderless), nil)
-	s.add("reading_copies", "Copies on this node that answer reads by themselves.", float64(status.Readers), nil)
+	s.add("replicas", "Groups of which this node has a replica.", float64(status.Replicas), nil)
+	s.add("leaderless_replicas", "Replicas on this node that know of no leader.", float64(status.Leaderless), nil)
+	s.add("reading_replicas", "Replicas on this node that answer reads by themselves.", float64(status.Readers), nil)
 	for _, kind := range plan.BlockerKinds() {
 		s.add("waiting_replicas", "Replicas on this node that wait, because it is not safe to go on.",
 			float64(sumBlocked(status.Blocked, kind).Groups), prometheus.Labels{"reason": kind.String()})
@@ -84,10 +87,10 @@ func (s scrape) host(status *host.Status, r *membership.View) {
 	s.add("disk_full", "Whether this node's groups refuse puts, as its disk is nearly full.", full, nil)
 	s.add("disk_free_bytes", "Room left on the disk or in the quota.", float64(status.Space.Free), nil)
 	s.add("disk_reserve_bytes", "The room below which the disk counts as full.", float64(status.Space.Reserve()), nil)
-	s.add("locks", "Transactions that hold locks in this node's copies.", float64(status.Locks), nil)
+	s.add("locks", "Transactions that hold locks in this node's replicas.", float64(status.Locks), nil)
 	s.add("log_memory_bytes", "Log entries kept in memory.", float64(status.LogBytes), nil)
 	s.add("requests_in_flight", "Requests that this node is working on.", float64(status.Requests), nil)
-	s.add("snapshots_installed_total", "Copies that have arrived as snapshots.", float64(status.Snapshots), nil)
+	s.add("checked_bytes_total", "About how much this node has read to work out checksums.", float64(status.Hashed), nil)
 	const upkeep = "What this node has sent to keep track of nodes and groups."
 	s.add("upkeep_sent_total", upkeep, float64(status.Heartbeats), prometheus.Labels{"kind": "heartbeat"})
 	s.add("upkeep_sent_total", upkeep, float64(status.Descriptors), prometheus.Labels{"kind": "descriptor"})
@@ -123,14 +126,29 @@ func (s scrape) link(direction string, p model.Pipe) {
 		float64(p.Pressure), labels)
 }
 
-func (s scrape) checks(c host.Counts) {
-	const help = "Comparisons of replicas' checksums that this node has led."
-	s.add("checks_total", help, float64(c.ChecksAgreed), prometheus.Labels{"result": "agreed"})
-	s.add("checks_total", help, float64(c.ChecksIncomplete), prometheus.Labels{"result": "incomplete"})
-	s.add("checks_total", help, float64(c.ChecksMismatched), prometheus.Labels{"result": "mismatch"})
-	s.add("checked_bytes_total", "About how much this node has read to work out checksums.", float64(c.Hashed), nil)
-	s.add("quarantines_total", "Replicas on this node that were taken out of use for differing from the majority.",
-		float64(c.Divergences), nil)
+// events exports a counter for each kind of event. Those with known reasons start at zero for each, so that an alert
+// on an increase sees the first one.
+func (s scrape) events(counts event.Counts) {
+	known := map[event.Kind][]string{event.Check: consistency.Results}
+	for reason := range admission.Reasons {
+		known[event.Overload] = append(known[event.Overload], reason.String())
+	}
+	for kind := range event.Kinds {
+		if kind.Metric() == "" {
+			continue
+		}
+		name, help := kind.Metric()+"_total", "How often this node has reported: "+kind.String()
+		if known[kind] == nil {
+			s.add(name, help, float64(counts.Total(kind)), nil)
+		}
+		label := "reason"
+		if kind == event.Check {
+			label = "result"
+		}
+		for _, reason := range known[kind] {
+			s.add(name, help, float64(counts.Of(kind, reason)), prometheus.Labels{label: reason})
+		}
+	}
 }
 
 func (s scrape) loss(peers *transport.Transport, r *membership.View) {

@@ -1,4 +1,4 @@
-package host
+package reconfig
 
 import (
 	"slices"
@@ -13,9 +13,9 @@ func TestMovingOntoANeighbourKeepsEveryVote(t *testing.T) {
 		replicas, voters, onto plan.Nodes
 		want                   plan.Nodes // nil if there is no such layout
 	}{
-		"to other nodes":                {plan.Nodes{1, 11, 21}, plan.Nodes{1, 11, 21}, plan.Nodes{1, 12, 22}, plan.Nodes{1, 12, 22}},
-		"to its own standby":            {plan.Nodes{1, 3, 4, 6}, plan.Nodes{1, 3, 4}, plan.Nodes{1, 4, 6}, plan.Nodes{1, 4, 6}},
-		"with too few copies in a site": {plan.Nodes{1, 2, 11}, plan.Nodes{1, 2, 11}, plan.Nodes{1, 11, 12}, nil},
+		"to other nodes":                  {plan.Nodes{1, 11, 21}, plan.Nodes{1, 11, 21}, plan.Nodes{1, 12, 22}, plan.Nodes{1, 12, 22}},
+		"to its own learner":              {plan.Nodes{1, 3, 4, 6}, plan.Nodes{1, 3, 4}, plan.Nodes{1, 4, 6}, plan.Nodes{1, 4, 6}},
+		"with too few replicas in a site": {plan.Nodes{1, 2, 11}, plan.Nodes{1, 2, 11}, plan.Nodes{1, 11, 12}, nil},
 	} {
 		goal := plan.Layout{Protocol: plan.Rowaa, Leader: 1, Replicas: c.replicas, Voters: c.voters, Readers: c.voters}
 		moved := moveOnto(goal, c.onto, siteOf)

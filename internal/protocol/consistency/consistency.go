@@ -1,0 +1,109 @@
+// Package consistency finds replicas whose contents differ from the rest of their group's, and gets them rebuilt.
+//
+// A check takes two log entries. The leader proposes a Check (schedule.go). Each replica that applies it hashes
+// its contents as of that entry, off the event loop, and sends the leader the checksum (hash.go). The leader then
+// proposes a Compare with all the checksums, so every replica reaches the same verdict from its own log.
+//
+// A replica that is outvoted has diverged. It serves nothing, its contents are written out as evidence, and then
+// a snapshot replaces them (divergence.go). Package checksum says what is hashed, and package replica keeps
+// a diverged replica from voting.
+package consistency
+
+import (
+	"io"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/effect"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+)
+
+// A Replica is the read-only view of a local replica.
+type Replica interface {
+	State() *group.State
+	Newest() *plan.Plan
+	Leads() bool
+	Blocker() plan.Blocker
+}
+
+// An EvidenceKeeper saves what write produces, durably and under a name, and returns where. It is called
+// off the loop, for one file at a time.
+type EvidenceKeeper func(name string, write func(io.Writer) error) (path string, err error)
+
+// Config is what a Checker needs of its node.
+type Config struct {
+	*env.Node
+	Out      *outbox.Outbox
+	Store    *mvcc.Store
+	Evidence EvidenceKeeper
+	// Busy returns the share of the time for which the event loop has lately been working.
+	Busy func() float64
+}
+
+// A Checker is one node's part in all consistency checks. It leads at most one check, runs at most one hashing
+// task and writes at most one file of evidence at a time.
+type Checker struct {
+	// Effects is for the host to drain.
+	Effects effect.Queue
+	// Hashed counts the bytes that this node has hashed, for any leader.
+	Hashed int
+
+	node     Config
+	notes    map[plan.GroupID]*notes
+	schedule schedule
+	hashes   hashQueue
+	dumping  bool // a replica's contents are being written out
+}
+
+// notes is what the checker remembers of one local replica.
+type notes struct {
+	order    wire.CheckOrder // the last from an operator
+	triedAt  clock.Instant   // when the last check that it led ended
+	disputed bool            // the last mismatch had no majority
+
+	divergedAt   clock.Instant // zero unless it has diverged
+	evidenceKept bool          // or that has failed; until then its contents must not be replaced
+}
+
+// New returns a checker that starts checks only on request.
+func New(config Config) *Checker { return &Checker{node: config, notes: make(map[plan.GroupID]*notes)} }
+
+func (c *Checker) notesOn(r Replica) *notes {
+	id := r.State().ID
+	if c.notes[id] == nil {
+		c.notes[id] = new(notes)
+	}
+	return c.notes[id]
+}
+
+// Remove forgets a replica that has left the node, or that a snapshot is replacing.
+func (c *Checker) Remove(id plan.GroupID) {
+	delete(c.notes, id)
+	if round := c.schedule.round; round != nil && round.group == id {
+		round.leader = nil
+	}
+}
+
+// Applied must follow each entry that a replica applies, before the next. replaying is set while the node boots.
+func (c *Checker) Applied(r Replica, command group.Command, replaying bool) {
+	switch command := command.(type) {
+	case *group.Check:
+		state := r.State()
+		if round := c.schedule.round; round != nil && round.leader == r && round.entry == state.Applied {
+			round.compare.Span, round.compare.Replicas = state.Span, state.Plan.Replicas
+		}
+		c.hashes.cancel(state.ID)
+		if !replaying {
+			c.startHash(state, command)
+		}
+	case *group.Compare:
+		c.hashes.cancel(r.State().ID)
+		if command.Mismatch() && r.State().Heeds(command) && !replaying {
+			c.reportMismatch(r, command)
+		}
+	}
+}

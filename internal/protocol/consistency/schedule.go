@@ -1,0 +1,195 @@
+package consistency
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+const (
+	// checkRate is how many bytes a second one leader's periodic checks hash, on all replicas together. So it is
+	// also about what the average node hashes. It stretches the interval on a large cluster.
+	checkRate = 4 << 20
+	// checkGap is the least time between a node's periodic checks, however small its groups. Each check
+	// wakes a group that would otherwise send nothing.
+	checkGap = 250 * time.Millisecond
+	// silenceTimeout is how long a leader waits for a replica that says nothing.
+	silenceTimeout = 5 * time.Second
+	// retryAfter is the least time between two checks of one group.
+	retryAfter = time.Second
+	// recheckAfter replaces a longer interval in a group whose replicas have differed. A node also waits this
+	// long after it boots, when it has better things to do.
+	recheckAfter = time.Minute
+)
+
+// The results of a check, as the reason of its event. It is incomplete if some replica sent no checksum.
+const agreed, incomplete, mismatch = "agreed", "incomplete", "mismatch"
+
+// Results lists them.
+var Results = []string{agreed, incomplete, mismatch}
+
+// A schedule checks the groups that its node leads, one at a time, the most overdue first. The time of a
+// group's last check is in its replicated state, so the schedule outlasts restarts and changes of leader.
+type schedule struct {
+	interval    time.Duration // zero if groups are checked only on request
+	pausedUntil clock.Instant // no periodic check starts before then
+	requested   bool          // an operator may be waiting for some group
+	round       *round        // nil between checks
+}
+
+// A round is one check, from its first entry until its second is proposed.
+type round struct {
+	group   plan.GroupID
+	leader  Replica // nil once it has been removed
+	entry   group.Position
+	compare group.Compare
+	awaited []awaitedSum
+	bytes   int64
+}
+
+type awaitedSum struct {
+	node    plan.NodeID
+	heardAt clock.Instant
+}
+
+// SetInterval sets how often each group is checked. Zero means only on request.
+func (c *Checker) SetInterval(interval time.Duration) {
+	c.schedule.interval, c.schedule.pausedUntil = interval, c.node.Clock.Now().Add(min(interval, recheckAfter))
+}
+
+// Request takes an operator's order to a leader. The zero order asks for nothing.
+func (c *Checker) Request(r Replica, order wire.CheckOrder) {
+	if n := c.notesOn(r); order.Since > max(r.State().Comparison.At, n.order.Since) {
+		n.order = order
+	}
+	c.schedule.requested = c.schedule.requested || c.ordered(r)
+}
+
+// ordered reports whether an operator's order has yet to be carried out.
+func (c *Checker) ordered(r Replica) bool { return c.notesOn(r).order.Since > r.State().Comparison.At }
+
+// Tick is given the node's replicas in a fixed order. If it returns a command, the host must propose that in
+// the group, which this node leads, and pass the entry's position to Proposed.
+func (c *Checker) Tick(replicas iter.Seq[Replica]) (plan.GroupID, group.Command) {
+	c.tickHashes()
+	s, now := &c.schedule, c.node.Clock.Now()
+	if round := s.round; round != nil {
+		return round.group, c.conclude(round)
+	}
+	periodic := s.interval > 0 && now >= s.pausedUntil
+	if !periodic && !s.requested {
+		return 0, nil
+	}
+	if r := c.next(replicas, periodic); r != nil {
+		return r.State().ID, c.start(r)
+	}
+	s.requested, s.pausedUntil = false, max(s.pausedUntil, now.Add(min(s.interval, retryAfter)))
+	return 0, nil
+}
+
+// Proposed takes the position of the command that Tick has just returned.
+func (c *Checker) Proposed(entry group.Position) {
+	if c.schedule.round != nil {
+		c.schedule.round.entry = entry
+	}
+}
+
+// next returns a group that an operator is waiting for, or else the most overdue one, or nil.
+func (c *Checker) next(replicas iter.Seq[Replica], periodic bool) (next Replica) {
+	var most time.Duration
+	for r := range replicas {
+		if !r.Leads() || r.State().Frozen() || c.node.Clock.Since(c.notesOn(r).triedAt) < retryAfter {
+			continue
+		}
+		ordered, overdue := c.ordered(r), c.overdue(r.State())
+		switch {
+		case !ordered && (!periodic || overdue <= most):
+		case r.Blocker().Kind.Down(): // the entry would only wait in the log
+		case ordered:
+			return r
+		default:
+			next, most = r, overdue
+		}
+	}
+	return next
+}
+
+func (c *Checker) overdue(state *group.State) time.Duration {
+	if len(state.Plan.Replicas) == 1 {
+		return 0
+	}
+	interval := c.schedule.interval
+	if state.Comparison.Troubled() {
+		interval = min(interval, recheckAfter)
+	}
+	// A check in the future was timed by a clock that has since been put right.
+	return c.node.Clock.Age(state.Comparison.At).Abs() - interval
+}
+
+func (c *Checker) start(r Replica) *group.Check {
+	check := &group.Check{Leader: c.node.Self, At: c.node.Clock.Reading()}
+	round := &round{group: r.State().ID, leader: r, compare: group.Compare{At: check.At}}
+	// An operator's trust is for the dispute of that moment, and not for one that a later check may find.
+	if c.ordered(r) && len(r.State().Comparison.Disputed) > 0 {
+		round.compare.Trusted = c.notesOn(r).order.Trusted
+	}
+	for _, id := range r.Newest().Replicas.With(c.node.Self) {
+		round.awaited = append(round.awaited, awaitedSum{id, c.node.Clock.Now()})
+	}
+	c.schedule.round = round
+	return check
+}
+
+// Receive takes in a replica's checksum, or word of its progress.
+func (c *Checker) Receive(from plan.NodeID, m *wire.Checksum) {
+	round := c.schedule.round
+	if round == nil || round.group != m.Group || round.entry != m.Entry {
+		return
+	}
+	i := slices.IndexFunc(round.awaited, func(a awaitedSum) bool { return a.node == from })
+	switch {
+	case i < 0:
+		return
+	case m.Progress == wire.Hashing:
+		round.awaited[i].heardAt = c.node.Clock.Now()
+		return
+	case m.Progress == wire.Hashed:
+		round.compare.Sums = append(round.compare.Sums, group.Sum{Node: from, Value: m.Sum, Secondhand: m.Secondhand})
+		round.bytes += m.Bytes
+	}
+	round.awaited = slices.Delete(round.awaited, i, i+1)
+}
+
+// conclude ends the round once no more checksums are to be expected, and returns the Compare if there is one.
+func (c *Checker) conclude(round *round) group.Command {
+	now := c.node.Clock.Now()
+	round.awaited = slices.DeleteFunc(round.awaited, func(a awaitedSum) bool {
+		return now.Sub(a.heardAt) > silenceTimeout || c.node.Peers.Suspect(a.node)
+	})
+	leads := round.leader != nil && round.leader.Leads()
+	if leads && len(round.awaited) > 0 {
+		return nil
+	}
+	if round.leader != nil {
+		c.notesOn(round.leader).triedAt = now
+	}
+	pause := max(checkGap, time.Duration(float64(round.bytes)/checkRate*float64(time.Second)))
+	c.schedule.round, c.schedule.pausedUntil = nil, now.Add(pause)
+	compare, result := &round.compare, agreed
+	switch {
+	case !leads || len(compare.Sums) == 0 || compare.Span.Empty():
+		return nil
+	case compare.Mismatch():
+		result = mismatch
+	case len(compare.Sums) < len(compare.Replicas):
+		result = incomplete
+	}
+	c.Effects.Report(event.Event{Kind: event.Check, Group: round.group, Reason: result})
+	return compare
+}

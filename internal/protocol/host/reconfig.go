@@ -1,0 +1,128 @@
+package host
+
+import (
+	"iter"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// This file carries out the decisions of package reconfig.
+
+// State implements reconfig.Replica.
+func (rep *localReplica) State() *group.State { return rep.replica.State() }
+
+// Log implements reconfig.Replica.
+func (rep *localReplica) Log() *raftlog.Log { return rep.replica.Log() }
+
+// Newest implements reconfig.Replica.
+func (rep *localReplica) Newest() *plan.Plan { return rep.replica.Newest() }
+
+// Splits implements reconfig.Replica.
+func (rep *localReplica) Splits() iter.Seq2[group.Position, *group.Split] {
+	return rep.replica.Splits()
+}
+
+// Sealed implements reconfig.Replica.
+func (rep *localReplica) Sealed() bool { return rep.sealed }
+
+// learn takes in other nodes' descriptors.
+func (h *Host) learn(groups []plan.Descriptor) {
+	for _, news := range groups {
+		h.router.Directory.Learn(news)
+		if !news.Replicas.Has(h.node.Self) {
+			for _, rep := range h.replicas.Overlapping(news.Span) {
+				h.discardIfRemoved(rep, news)
+			}
+		}
+	}
+}
+
+// discardIfRemoved gives up a replica for good if news, which does not name this node, shows that it may.
+func (h *Host) discardIfRemoved(rep *localReplica, news plan.Descriptor) {
+	if rep.gone {
+		return
+	}
+	if refusal := h.replicas.MayDiscard(rep, news); refusal != nil {
+		h.remedy(refusal)
+		return
+	}
+	state := rep.state()
+	h.removeReplica(rep)
+	rep.handler.Close()
+	h.node.Logs.Close(state.ID, news.Epoch)
+	change := h.replicas.Discard(state)
+	h.node.Logs.AfterSync(func() {
+		h.replicas.Cleared()
+		h.save(change)
+	})
+	h.record(event.Event{Kind: event.ReplicaRemoved, Group: state.ID})
+}
+
+// removeReplica takes a replica out of service. Its handler is still to be closed.
+func (h *Host) removeReplica(rep *localReplica) {
+	rep.gone = true
+	h.controller.Remove(rep.state().ID)
+	h.checker.Remove(rep.state().ID)
+	h.replicas.Remove(rep)
+}
+
+// remedy takes the steps that may lift a refusal.
+func (h *Host) remedy(refusal *reconfig.Refusal) {
+	if refusal.Locate != "" {
+		h.router.Locate(refusal.Locate)
+	}
+	if refusal.Stable.Index != 0 {
+		rep := h.replicas.Get(refusal.Group)
+		if refusal.StepDown {
+			rep.replica.StepDown()
+		}
+		rep.replica.Learn(refusal.Stable)
+		rep.drain()
+	}
+}
+
+// stepMerge takes a step towards merging the replica's group into its left neighbour.
+func (rep *localReplica) stepMerge(step reconfig.MergeStep) {
+	switch h := rep.host; {
+	case step.Locate != "":
+		h.router.Locate(step.Locate)
+	case step.Goal != nil:
+		rep.replica.SetGoal(*step.Goal)
+	case step.Freeze:
+		rep.replica.Freeze()
+	case step.Offer != nil:
+		h.order(step.Offer, inspectTimeout, func(reply *wire.Reply, err error) {
+			rep.merger.Answered(step.Offer, err == nil && reply.Outcome.Status == group.Refused)
+		})
+	case step.Thaw != 0 && rep.replica.Thaw(step.Thaw):
+		rep.merger.Thawed(h.node.Clock.Now())
+		rep.drain()
+		rep.handler.LeaderChanged() // the writes that it holds can follow the thaw into the log
+	}
+	rep.drain()
+}
+
+// announcements yields what has last been said of each replica.
+func (h *Host) announcements(yield func(*reconfig.Announcement) bool) {
+	for _, rep := range h.replicas.All() {
+		if !yield(&rep.announced) {
+			return
+		}
+	}
+}
+
+// audit asks some peer, now and then, where the group of one of the replicas is.
+func (h *Host) audit() {
+	n, replicas := &h.node, h.replicas.All()
+	if i, due := h.auditor.Next(n.Clock.Now(), len(replicas)); due {
+		if peers := n.Peers.Linked(); len(peers) > 0 {
+			question := &wire.Locate{Key: replicas[i].state().Span.Start, Alone: true}
+			n.Out.Send(peers[n.Rand.IntN(len(peers))], wire.Client, question)
+		}
+	}
+}

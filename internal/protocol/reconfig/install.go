@@ -1,0 +1,132 @@
+package reconfig
+
+import (
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+)
+
+// An Installation is the replacing of some keys in the store, by a snapshot or a recovery. Until it has finished,
+// no replica has those keys.
+type Installation struct {
+	// Change is what the store must do, besides taking the new versions. Its Clear has all the keys.
+	Change mvcc.Change
+	// rights are the right neighbours of the snapshot, and of the replicas that it replaces. A crash would bring
+	// those replicas back, perhaps with a merge in their logs that they have acknowledged.
+	rights []plan.GroupID
+}
+
+// awaited reports whether a replica that is being installed or replaced may go on to merge a group.
+func (s *Set[R]) awaited(id plan.GroupID) bool {
+	return slices.ContainsFunc(s.installing, func(i *Installation) bool { return slices.Contains(i.rights, id) })
+}
+
+// MayInstall returns nil if a snapshot of a state could be installed as things stand. It is asked when the snapshot
+// is offered, and again when all of it has arrived.
+func (s *Set[R]) MayInstall(snapshot *group.State) *Refusal {
+	header := s.logs.Header(snapshot.ID)
+	switch {
+	case !snapshot.Plan.Replicas.Has(s.self):
+		return &Refusal{Reason: "its plan has no replica on this node"}
+	case snapshot.Plan.Epoch <= header.Removed:
+		return &Refusal{Reason: "it is from before this node's replica was removed"}
+	case group.Era(snapshot.Applied.Term) < group.Era(header.Term):
+		return &Refusal{Reason: "it is from before a recovery"}
+	}
+	if own, has := s.byID[snapshot.ID]; has {
+		if refusal := s.mayOverwrite(own, snapshot); refusal != nil {
+			return refusal
+		}
+	}
+	displaced := s.Overlapping(snapshot.Span)
+	for _, r := range displaced {
+		if old := r.State(); old.ID != snapshot.ID && !s.mergedInto(old, snapshot) {
+			// It has yet to apply a split, or else it has been removed and has not heard.
+			return &Refusal{Reason: "a replica of another group is in its way", Locate: old.Span.Start}
+		}
+	}
+	for _, r := range displaced {
+		if refusal := s.owesSplit(r, snapshot.Span); refusal != nil {
+			return refusal
+		}
+	}
+	return nil
+}
+
+// mayOverwrite judges a snapshot against the node's own replica of the same group.
+func (s *Set[R]) mayOverwrite(own R, snapshot *group.State) *Refusal {
+	state, log, applied := own.State(), own.Log(), snapshot.Applied
+	switch {
+	case state.Diverged:
+		if applied.Index < state.Applied.Index {
+			// Its sender may be yet to learn that it was outvoted too, and the log may not reach back to it.
+			return &Refusal{Reason: "it is older than the diverged replica"}
+		}
+	case log.At(applied.Index) == applied || log.Header().Commit >= applied.Index:
+		return &Refusal{Reason: "the log has its entry already", Group: state.ID, Acknowledge: applied}
+	case log.Last() == group.Birth && !s.declined[state.ID]:
+		// The leader was told that there was no replica here, and since then a split has made one, with all
+		// the data. The log will usually do. If not, the leader offers again.
+		s.declined[state.ID] = true
+		return &Refusal{Reason: "a split has just made the replica", Group: state.ID, Acknowledge: group.Birth}
+	}
+	if split := snapshot.SplitAt; split.Index > state.Applied.Index && log.At(split.Index) == split {
+		// This replica may be one of the majority that holds the keys which the split took away.
+		return &Refusal{Reason: "the replica must apply a split first", Group: state.ID, Stable: split}
+	}
+	return nil
+}
+
+// mergedInto reports whether a snapshot may replace another group's replica. That group must have been merged away,
+// which shows in its first key having passed to a later epoch, and no replica that stays may still need it.
+func (s *Set[R]) mergedInto(old, snapshot *group.State) bool {
+	left := s.leftOf(old)
+	return snapshot.Span.Contains(old.Span.Start) && snapshot.Plan.Epoch > old.Plan.Epoch &&
+		!s.awaited(old.ID) && (left == nil || left.Span.Overlaps(snapshot.Span))
+}
+
+// Prepare plans the installation of a snapshot that MayInstall has just accepted. It returns the replicas that
+// the snapshot displaces. The host saves their states, so that a crash brings them back as they were, removes
+// them and calls Begin. It must put that off while any of the keys are Busy.
+func (s *Set[R]) Prepare(snapshot *group.State) (*Installation, []R) {
+	i := &Installation{rights: []plan.GroupID{snapshot.Right}}
+	i.Change.States = map[plan.GroupID][]byte{snapshot.ID: codec.Marshal(snapshot)}
+	displaced, spans := s.Overlapping(snapshot.Span), []keys.Span{snapshot.Span}
+	for _, r := range displaced {
+		old := r.State()
+		spans, i.rights = append(spans, old.Span), append(i.rights, old.Right)
+		if old.ID != snapshot.ID {
+			i.Change.Forget = append(i.Change.Forget, old.ID)
+		}
+	}
+	i.Change.Clear = keys.NewSet(spans...)
+	return i, displaced
+}
+
+// Begin reserves the keys of an installation, which no replica may have.
+func (s *Set[R]) Begin(i *Installation) {
+	invariant.Check(!s.Busy(i.Change.Clear), "two changes to the same keys of the store are under way")
+	for _, span := range i.Change.Clear {
+		invariant.Check(len(s.Overlapping(span)) == 0, "a snapshot is replacing the keys of a replica in use")
+	}
+	s.installing = append(s.installing, i)
+}
+
+// Finish frees the keys of an installation that is durable. The host then closes the logs of the groups that the
+// store has forgotten, and opens the new replica.
+func (s *Set[R]) Finish(i *Installation) {
+	s.installing = slices.DeleteFunc(s.installing, func(other *Installation) bool { return other == i })
+}
+
+// Installing returns the keys of the installations under way.
+func (s *Set[R]) Installing() (spans []keys.Span) {
+	for _, i := range s.installing {
+		spans = append(spans, i.Change.Clear...)
+	}
+	return spans
+}
