@@ -310,7 +310,7 @@ func (n *nemesis) haunt(doomed []*machine) {
 	for _, m := range doomed {
 		if p := m.process; p != nil {
 			for _, peer := range p.host.Status().Peers {
-				if peer.Alive && !n.byID[peer.ID].disk.lost {
+				if peer.Health.Alive() && !n.byID[peer.ID].disk.lost {
 					n.fail(OldDisk, "node %d answers node %d, which it has fenced", peer.ID, p.id)
 				}
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -170,7 +171,7 @@ func (c *Checker) Receive(from plan.NodeID, m *wire.Checksum) {
 func (c *Checker) conclude(round *round) group.Command {
 	now := c.node.Clock.Now()
 	round.awaited = slices.DeleteFunc(round.awaited, func(a awaitedSum) bool {
-		return now.Sub(a.heardAt) > silenceTimeout || c.node.Peers.Suspect(a.node)
+		return now.Sub(a.heardAt) > silenceTimeout || c.node.Peers.Health(a.node) == liveness.Down
 	})
 	leads := round.leader != nil && round.leader.Leads()
 	if leads && len(round.awaited) > 0 {

@@ -11,9 +11,11 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -22,11 +24,11 @@ type Node struct {
 	Self   plan.NodeID
 	Knobs  *knobs.Knobs
 	Clock  Clock
-	Peers  Peers
-	Leases Leases
+	Peers  liveness.View
+	Leases lease.View
 	Lanes  Lanes
 	Links  Links
-	Load   Load
+	Load   admission.Load
 	// Need returns what the policies ask of the voters of a span.
 	Need func(keys.Span) plan.Need
 }
@@ -39,41 +41,6 @@ type Clock interface {
 	Age(kv.Revision) time.Duration
 	Newest() kv.Revision
 	Stamp(lead time.Duration) kv.Revision
-}
-
-// Peers is the read-only part of a liveness.Peers.
-type Peers interface {
-	Membership() *membership.View
-	Boot() wire.Boot
-	Nonce(plan.NodeID) uint32
-	Confirmed(plan.NodeID) bool
-	DiskLost(plan.NodeID) bool
-	RTT(plan.NodeID) time.Duration
-	Lateness() time.Duration
-	Shaken() bool
-	Exhausted() bool
-	DownFor(plan.NodeID) time.Duration
-	Lost(id plan.NodeID, sentAt clock.Instant) bool
-	Fading(id plan.NodeID, within time.Duration) bool
-	Alive(plan.NodeID) bool
-	Fresh(plan.NodeID) bool
-	OutOfTouch(plan.NodeID) bool
-	Suspect(plan.NodeID) bool
-	Well(plan.NodeID) bool
-	Leaving(plan.NodeID) bool
-	Degraded(plan.NodeID) bool
-	Quarantined(plan.NodeID) bool
-	Slow(plan.NodeID) bool
-	StillSlow(plan.NodeID) bool
-	Full(plan.NodeID) bool
-}
-
-// Leases is the read-only part of a lease.Table.
-type Leases interface {
-	Session(plan.NodeID) plan.Session
-	Holds(session plan.Session, replicas plan.Nodes) bool
-	Ended(node plan.NodeID, session plan.Session, replicas plan.Nodes) bool
-	Released(id plan.GroupID, since plan.Epoch) bool
 }
 
 // Lanes is the read-only part of an outbox.Outbox. It knows nothing of what is still in an Output.
@@ -94,12 +61,4 @@ type Links interface {
 	ThinUplink(plan.NodeID) bool
 	// Distance returns the round trip between any two nodes.
 	Distance(a, b plan.NodeID) time.Duration
-}
-
-// Load is how busy the node's loop is.
-type Load interface {
-	// Gather returns how long a leader should hold proposals, so that they share messages and syncs.
-	Gather() time.Duration
-	// Saturated reports whether the loop has next to no idle time.
-	Saturated() bool
 }

@@ -45,6 +45,8 @@ const (
 	SnapshotInstalled
 
 	Overload
+	HealthWorsened
+	HealthImproved
 
 	Check
 	Outvoted
@@ -54,6 +56,8 @@ const (
 	EvidenceSaved
 	EvidenceLost
 
+	DiskSlow
+	DiskNoLongerSlow
 	DiskFull
 	DiskNoLongerFull
 	Recovered
@@ -81,7 +85,9 @@ var kinds = [numKinds]struct {
 	SnapshotMalformed: {"snapshots_malformed", slog.LevelError, "dropped a malformed snapshot"},
 	SnapshotInstalled: {"snapshots_installed", slog.LevelInfo, "installed a snapshot"},
 
-	Overload: {"overload_refusals", slog.LevelWarn, "refused work because of overload"},
+	Overload:       {"overload_refusals", slog.LevelWarn, "refused work because of overload"},
+	HealthWorsened: {"health_worsened", slog.LevelWarn, "a node's health has worsened"},
+	HealthImproved: {"health_improved", slog.LevelInfo, "a node's health has improved"},
 
 	Check:    {"checks", slog.LevelDebug, "compared the checksums of a group's replicas"},
 	Outvoted: {"", slog.LevelWarn, "some replicas differ from the majority, and will be rebuilt"},
@@ -93,6 +99,8 @@ var kinds = [numKinds]struct {
 	EvidenceSaved: {"", slog.LevelInfo, "wrote out a replica's contents as evidence"},
 	EvidenceLost:  {"", slog.LevelWarn, "cannot write out a replica's contents as evidence"},
 
+	DiskSlow:         {"", slog.LevelWarn, "the disk is slow, so this node stops leading and reading; check the disk"},
+	DiskNoLongerSlow: {"", slog.LevelInfo, "the disk is no longer slow"},
 	DiskFull: {"", slog.LevelWarn,
 		"the disk is nearly full, so this node's groups refuse puts; delete keys and compact, or make room"},
 	DiskNoLongerFull: {"", slog.LevelInfo, "the disk is no longer nearly full"},

@@ -101,7 +101,7 @@ func (p *heartbeater) Queued(to plan.NodeID, lane wire.Lane) int { return p.ways
 func (p *heartbeater) admit(from plan.NodeID, packet *wire.Packet) (bool, error) {
 	n := p.node
 	for _, message := range packet.Messages {
-		if notice, ok := message.(*wire.RollbackNotice); ok && n.Peers.RolledBack(notice) {
+		if notice, ok := message.(*wire.RollbackNotice); ok && n.Peers.Rollback.RolledBack(notice) {
 			return false, fmt.Errorf("%w: it has had %d syncs, and node %d remembers %d",
 				ErrRolledBack, p.boot.Start, from, notice.SyncCount)
 		}
@@ -126,10 +126,7 @@ func (p *heartbeater) admit(from plan.NodeID, packet *wire.Packet) (bool, error)
 func (p *heartbeater) hear(from plan.NodeID, heartbeat *wire.Heartbeat, way *wire.Detour) bool {
 	n := p.node
 	p.ways.Hear(from, heartbeat, way)
-	if way != nil {
-		n.Peers.Detoured(from)
-	}
-	answers := n.Peers.Hear(from, heartbeat)
+	answers := n.Peers.Hear(from, heartbeat, way != nil)
 	if members := n.Peers.Membership(); heartbeat.Membership < members.Revision && p.pushes < membershipPushes {
 		p.pushes++
 		n.Out.Send(from, wire.Client, &wire.Membership{View: *members})
@@ -157,13 +154,9 @@ func (p *heartbeater) synced() bool {
 // write waits for it, and starts another when it is well again. It reports whether anything has changed.
 func (p *heartbeater) mindSelf() bool {
 	n := p.node
-	judged := n.Peers.JudgeDisk()
-	if judged {
-		p.reportDisk()
-	}
-	unfit := n.Peers.Slow(n.Self) || n.Peers.Deaf()
+	unfit := !n.Peers.FitToRead()
 	if unfit == p.unfit {
-		return judged
+		return false
 	}
 	p.unfit = unfit
 	if unfit {
@@ -172,17 +165,6 @@ func (p *heartbeater) mindSelf() bool {
 		n.Leases.Resume()
 	}
 	return true
-}
-
-func (p *heartbeater) reportDisk() {
-	n := p.node
-	if n.Peers.Slow(n.Self) {
-		own, usual := n.Peers.SyncTimes()
-		n.Logger.Warn("the disk is slow, so this node stops leading and reading; check the disk",
-			"sync", own.Round(time.Millisecond), "elsewhere", usual.Round(time.Millisecond))
-	} else {
-		n.Logger.Info("the disk is no longer slow")
-	}
 }
 
 func (p *heartbeater) dueToWatch() bool {
@@ -211,7 +193,7 @@ func (p *heartbeater) beat(idle bool) {
 	}
 	if !n.Peers.InRollbackCheck() {
 		refusals := n.Leases.Refusals()
-		n.Logs.SetMemo(codec.Marshal(&memo{n.Peers.SyncCounts(), refusals}))
+		n.Logs.SetMemo(codec.Marshal(&memo{n.Peers.Rollback.SyncCounts(), refusals}))
 		n.Logs.AfterSync(func() { n.Leases.Saved(refusals) })
 	}
 }

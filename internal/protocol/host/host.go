@@ -38,6 +38,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
@@ -456,15 +457,7 @@ func (h *Host) tick() {
 	h.heartbeater.mindLinks()
 	h.checkDisk()
 	h.record(h.node.Admission.Report()...)
-	for _, id := range h.node.Peers.Changes() {
-		h.replicas.wakeSharedWith(id)
-		if id != h.node.Self && h.node.Peers.Alive(id) {
-			h.announcer.Introduce(id, h.announcements)
-		}
-	}
-	for _, id := range h.node.Peers.Doubts() {
-		h.replicas.wakeLedBy(id)
-	}
+	h.notePeers(h.node.Peers.Tick())
 	if !h.heartbeater.begun() {
 		return
 	}
@@ -487,6 +480,20 @@ func (h *Host) tick() {
 	h.early.Expire(h.node.Clock.Now())
 	h.readRedirects.tick(h.node.Clock.Now())
 	h.absent.Expire()
+}
+
+// notePeers wakes the replicas that a change in some node's health may concern.
+func (h *Host) notePeers(changes liveness.Changes) {
+	h.record(changes.Events...)
+	for _, id := range changes.Nodes {
+		h.replicas.wakeSharedWith(id)
+		if id != h.node.Self && h.node.Peers.Health(id).Alive() {
+			h.announcer.Introduce(id, h.announcements)
+		}
+	}
+	for _, id := range changes.Fading {
+		h.replicas.wakeLedBy(id)
+	}
 }
 
 // watch keeps heartbeats going with the nodes that this one shares groups with.

@@ -19,7 +19,7 @@ import (
 func (h *Host) checkDisk() {
 	peers := h.node.Peers
 	if peers.InRollbackCheck() {
-		peers.Acquit(h.quorate)
+		peers.CheckRollback(h.quorate())
 	}
 	if h.diskTrusted || peers.InRollbackCheck() || len(peers.Unconfirmed()) > 0 {
 		return

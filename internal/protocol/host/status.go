@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -42,12 +43,12 @@ type Counts struct {
 
 // PeerStatus is what a node knows of one that it exchanges heartbeats with.
 type PeerStatus struct {
-	ID             plan.NodeID
-	Alive          bool
-	Slow, Flapping bool
-	Full           bool // its disk is nearly full
-	RTT            time.Duration
-	Via            plan.NodeID // the node through which it is reached, while the link to it is cut
+	ID     plan.NodeID
+	Health liveness.Health
+	Reason liveness.Reason
+	Full   bool // its disk is nearly full
+	RTT    time.Duration
+	Via    plan.NodeID // the node through which it is reached, while the link to it is cut
 }
 
 // Serving reports whether the node takes clients' requests.
@@ -68,8 +69,9 @@ func (h *Host) Status() Status {
 		s.Blocked = []Blocked{{Blocker: b}}
 	}
 	for _, id := range n.Peers.Linked() {
+		health, reason := n.Peers.Diagnose(id)
 		s.Peers = append(s.Peers, PeerStatus{
-			ID: id, Alive: n.Peers.Alive(id), Slow: n.Peers.Slow(id), Flapping: n.Peers.Flapping(id), RTT: n.Peers.RTT(id),
+			ID: id, Health: health, Reason: reason, RTT: n.Peers.RTT(id),
 			Via: h.heartbeater.ways.Via(id), Full: n.Peers.Full(id),
 		})
 	}

@@ -15,6 +15,7 @@
 package lease
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -62,6 +63,22 @@ type peer struct {
 	hasEnded   map[plan.NodeID]plan.Session
 	evict      plan.Session
 	evictUntil clock.Instant
+}
+
+// stranger stands for a node that this one has had no dealings with. It is never modified.
+var stranger peer
+
+// A View is what a replica may ask about leases. Asking changes nothing.
+type View interface {
+	// Session returns the session in which a node would become a reader, or zero if it has none.
+	Session(plan.NodeID) plan.Session
+	// Holds reports whether this node has a lease for a session from these replicas, at this iteration's instant.
+	Holds(session plan.Session, replicas plan.Nodes) bool
+	// Ended reports whether a node can never again hold a lease for a session from these replicas. Given none, it
+	// reports whether the node has said so itself.
+	Ended(node plan.NodeID, session plan.Session, replicas plan.Nodes) bool
+	// Released reports whether this node's reader of a group, added at an epoch, has been released.
+	Released(id plan.GroupID, since plan.Epoch) bool
 }
 
 // A Table is one node's side of all its leases, as holder, grantor and evictor.
@@ -126,11 +143,14 @@ func (t *Table) Resign() { t.oldest, t.urgent = t.current+1, true }
 // Resume undoes Resign, with a new session that starts at the next Renew.
 func (t *Table) Resume() { t.mustRenew = t.mustRenew || t.current < t.oldest }
 
-// Session returns the session in which a node would become a reader, or zero if it has none.
+// Session implements View.
 func (t *Table) Session(id plan.NodeID) plan.Session {
 	oldest, current := t.oldest, t.current
 	if id != t.self {
-		p := t.peer(id)
+		p := t.peers[id]
+		if p == nil {
+			return 0
+		}
 		oldest, current = max(p.oldest, p.refused+1), p.current
 	}
 	if current < oldest {
@@ -139,7 +159,7 @@ func (t *Table) Session(id plan.NodeID) plan.Session {
 	return current
 }
 
-// Holds reports whether this node has a lease for session, at this turn's instant.
+// Holds implements View.
 func (t *Table) Holds(session plan.Session, replicas plan.Nodes) bool {
 	if session < t.oldest || session > t.current {
 		return false
@@ -153,13 +173,12 @@ func (t *Table) Holds(session plan.Session, replicas plan.Nodes) bool {
 	return grants >= replicas.Majority()
 }
 
-// Ended reports whether a node can never again hold a lease for session from these copies.
-// Given none, it reports whether the node has said so itself.
+// Ended implements View.
 func (t *Table) Ended(node plan.NodeID, session plan.Session, replicas plan.Nodes) bool {
 	if node == t.self {
 		return session < t.oldest
 	}
-	holder := t.peer(node)
+	holder := cmp.Or(t.peers[node], &stranger)
 	if session < holder.oldest {
 		return true
 	}
@@ -177,7 +196,7 @@ func (t *Table) Ended(node plan.NodeID, session plan.Session, replicas plan.Node
 // endedFor returns the newest session of a holder that this node, as a grantor, has ended.
 func (t *Table) endedFor(holder *peer) plan.Session {
 	if t.clock.Now() > holder.clearAt {
-		holder.ended = holder.durable
+		return holder.durable
 	}
 	return holder.ended
 }
@@ -201,7 +220,7 @@ func (t *Table) refuse(h wire.Holder) {
 		return
 	}
 	if p := t.peer(h.Node); h.Session > p.refused {
-		t.endedFor(p)
+		p.ended = t.endedFor(p)
 		p.refused, p.clearAt, t.unsaved = h.Session, p.grantedUntil, true
 		t.ending = t.ending.With(h.Node)
 	}
@@ -213,7 +232,7 @@ func (t *Table) Release(id plan.GroupID, since plan.Epoch) {
 	t.released[id] = max(t.released[id], since)
 }
 
-// Released reports whether a reader on this node has been released.
+// Released implements View.
 func (t *Table) Released(id plan.GroupID, since plan.Epoch) bool { return since <= t.released[id] }
 
 // Rebooted forgets a peer's ask, which was made on a clock that no longer runs.

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,22 +10,53 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
-// This file is whom a node watches, besides those with which it shares groups. Their number must not
-// grow with the cluster.
-
 const (
-	witnessesPerSite = 2
-	// These bound the nodes that are watched for a late lock or read, and those watched for a late answer:
-	// of this site, and again of all the others.
-	mostInquiries, mostAwaited = 8, 16
+	// watchFor is how long one call of Watch lasts.
+	watchFor = 10 * time.Second
 
-	// A node of this site that has a request is watched once it has been quiet for longer than a
-	// write takes. It is near, so it then gets less time than a stranger for its first heartbeat.
+	witnessesPerSite = 2
+	// These bound the nodes that are watched because of a late lock or read, and those watched because of a late answer:
+	// in this site, and again in all the others.
+	maxInquiries, maxAwaited = 8, 16
+
+	// A node of this site that has been sent a request is watched once it has been quiet for longer than a write takes.
+	// It is near, so it then gets less time than others for its first heartbeat.
 	quietFor, nearAnswerWithin = 350 * time.Millisecond, 350 * time.Millisecond
 )
 
-// witnessesOf orders each site's row for a node. It starts level with the node, where its groups
-// are likely to be too. Between rows of one length the first two are mutual, so they cost nothing more.
+// A Watchlist chooses the peers with which a node exchanges heartbeats: those that share its groups, a few witnesses
+// in every site, and a bounded number from which something is late. So their number follows the node's work, and not the
+// size of the cluster.
+type Watchlist struct {
+	peers     *Peers
+	began     clock.Instant
+	witnesses [][]plan.NodeID // for each site, its nodes in the order in which to watch them
+
+	inquiries                  [maxInquiries]slot
+	awaitedNear, awaitedRemote [maxAwaited]slot
+}
+
+// Watch keeps heartbeats going with a node for the next several seconds.
+func (w *Watchlist) Watch(id plan.NodeID) {
+	if id == w.peers.self {
+		return
+	}
+	peer, now := w.peers.peer(id), w.peers.clock.Now()
+	peer.watchedUntil, peer.linkedAt = now.Add(watchFor), cmp.Or(peer.linkedAt, now)
+}
+
+// expire unlinks the peers that neither side wants heartbeats with any more.
+func (w *Watchlist) expire() {
+	for _, peer := range w.peers.all {
+		if !peer.needsHeartbeats(w.peers.clock.Now()) {
+			peer.linkedAt = 0
+		}
+	}
+}
+
+// witnessesOf orders each site's nodes for one node to watch. It starts at the same rank as that node has in its own
+// site, where its groups are likely to be too. Between sites of one size the first two choices are mutual, so they cost
+// no extra heartbeats.
 func witnessesOf(self plan.NodeID, r *membership.View) [][]plan.NodeID {
 	home := r.SiteOf(self)
 	own := r.Row(home)
@@ -47,109 +79,105 @@ func witnessesOf(self plan.NodeID, r *membership.View) [][]plan.NodeID {
 	return witnesses
 }
 
-// WatchSites watches enough nodes of every site to know whether the site can be reached. While they
-// are all down it tries one more at a time, in turn, and never the whole site, which would add to an
-// overload just when nodes look down because of it.
-func (p *Peers) WatchSites() {
-	for _, nodes := range p.witnesses {
+// WatchSites watches enough nodes of every site to know whether the site can be reached. While those are all down it
+// tries one more at a time, in rotation. Trying the whole site would add to an overload just when nodes look down
+// because of it.
+func (w *Watchlist) WatchSites() {
+	p := w.peers
+	for _, nodes := range w.witnesses {
 		n := min(witnessesPerSite, len(nodes))
 		first, spare := nodes[:n], nodes[n:]
 		for _, id := range first {
-			p.Watch(id)
+			w.Watch(id)
 		}
-		if len(spare) == 0 || slices.ContainsFunc(first, p.Usable) {
+		if len(spare) == 0 || slices.ContainsFunc(first, func(id plan.NodeID) bool { return p.Health(id).Usable() }) {
 			continue
 		}
-		turn := slices.IndexFunc(spare, p.Alive)
-		if turn < 0 {
-			turn = int(p.clock.Since(p.started)/firstAnswerWithin/2) % len(spare)
+		next := slices.IndexFunc(spare, func(id plan.NodeID) bool { return p.Health(id).Alive() })
+		if next < 0 {
+			next = int(p.clock.Since(w.began)/firstAnswerWithin/2) % len(spare)
 		}
-		p.Watch(spare[turn])
+		w.Watch(spare[next])
 	}
 }
 
-// A ration is the places for nodes that are watched only because something of theirs is late. When
-// many are late it is seldom their fault, and watching them all would make them later still.
-type ration []place
-
-type place struct {
-	holder *peer
+// A slot is for a node that is watched only because something of its is late. There are few: when many nodes are late
+// it is seldom their fault, and watching them all would make them later still.
+type slot struct {
+	holder plan.NodeID
 	until  clock.Instant
 }
 
-// first returns the place that is free first.
-func (r ration) first() *place {
-	first := &r[0]
-	for i := range r {
-		if r[i].until < first.until {
-			first = &r[i]
+// free returns a slot that is not in use, or nil.
+func (w *Watchlist) free(slots []slot) *slot {
+	for i := range slots {
+		if w.peers.clock.Now() >= slots[i].until {
+			return &slots[i]
 		}
 	}
-	return first
+	return nil
 }
 
-// visit watches a node for a while if it is not watched yet, and reports false if there is no place for it.
-func (p *Peers) visit(peer *peer, places ration) bool {
-	now := p.clock.Now()
-	if now < peer.watchedUntil {
-		return true
-	}
-	free := places.first()
-	if now < free.until {
+// watchInSlot watches a node that is not watched yet, if there is a slot for it, and reports whether it did.
+func (w *Watchlist) watchInSlot(id plan.NodeID, slots []slot) bool {
+	if w.peers.Watched(id) {
 		return false
 	}
-	p.Watch(peer.id)
-	*free = place{peer, peer.watchedUntil}
-	return true
+	free := w.free(slots)
+	if free != nil {
+		w.Watch(id)
+		*free = slot{id, w.peers.byID[id].watchedUntil}
+	}
+	return free != nil
 }
 
-// prolong renews the watch of a node that has a place. A gap in its heartbeats would look like a failure.
-func (p *Peers) prolong(peer *peer, places ration) {
-	for i := range places {
-		if places[i].holder == peer && p.clock.Now() < places[i].until {
-			p.Watch(peer.id)
-			places[i].until = peer.watchedUntil
+// renew prolongs the watch of a node that has a slot. A gap in its heartbeats would look like a failure.
+func (w *Watchlist) renew(id plan.NodeID, slots []slot) {
+	for i := range slots {
+		if slots[i].holder == id && w.peers.clock.Now() < slots[i].until {
+			w.Watch(id)
+			slots[i].until = w.peers.byID[id].watchedUntil
 		}
 	}
 }
 
-// Await is called again and again for a node that has had a request since an instant. A node sends
-// requests to its whole site, so it exchanges heartbeats only with those whose answers have stopped.
-func (p *Peers) Await(id plan.NodeID, since clock.Instant) {
+// Await is called again and again for a node that has had a request since an instant. A node sends requests to its
+// whole site, so there it exchanges heartbeats only with those whose answers have stopped.
+func (w *Watchlist) Await(id plan.NodeID, since clock.Instant) {
+	p := w.peers
 	if id == p.self {
 		return
 	}
 	switch peer := p.peer(id); {
 	case peer.site != p.home:
-		p.prolong(peer, p.awaitedRemote[:])
-		p.visit(peer, p.awaitedRemote[:])
-	case p.clock.Since(max(since, peer.synced)) > quietFor:
-		p.prolong(peer, p.awaitedNear[:])
-		if stranger := peer.since == 0; p.visit(peer, p.awaitedNear[:]) && stranger {
-			peer.since = p.clock.Now().Add(nearAnswerWithin - firstAnswerWithin)
+		w.renew(id, w.awaitedRemote[:])
+		w.watchInSlot(id, w.awaitedRemote[:])
+	case p.clock.Since(max(since, peer.syncedAt)) > quietFor:
+		w.renew(id, w.awaitedNear[:])
+		if wasLinked := peer.linked(); w.watchInSlot(id, w.awaitedNear[:]) && !wasLinked {
+			peer.linkedAt = p.clock.Now().Add(nearAnswerWithin - firstAnswerWithin)
 		}
 	}
 }
 
-// AllLate reports whether this node awaits as many of its site as it may, while heartbeats at large are
-// late too. Then another copy is unlikely to answer sooner, and asking it costs more connections.
-func (p *Peers) AllLate() bool {
-	return p.jitter >= punctual && p.clock.Now() < ration(p.awaitedNear[:]).first().until
+// AllLate reports whether this node awaits as many of its site as it may, while heartbeats at large are late too.
+// Another replica is then unlikely to answer sooner, and asking it costs more connections.
+func (w *Watchlist) AllLate() bool {
+	return !w.peers.timing.punctual() && w.free(w.awaitedNear[:]) == nil
 }
 
-// Inquire is Watch for a node with which this one may have no other dealings. It reports false, and
-// does nothing, if there are too many of those. It prolongs no watch, so that each does end.
-func (p *Peers) Inquire(id plan.NodeID) bool {
-	return id == p.self || p.clock.Now() < p.peer(id).wantedUntil || p.visit(p.peer(id), p.inquiries[:])
+// Inquire is Watch for a node with which this one may have no other dealings. It reports false, and does nothing, if
+// there are too many of those. It prolongs no watch, so that each does end.
+func (w *Watchlist) Inquire(id plan.NodeID) bool {
+	return w.exchanging(id) || w.watchInSlot(id, w.inquiries[:])
 }
 
-// Unconfirmed returns the watched members that have yet to confirm this boot.
-func (p *Peers) Unconfirmed() (nodes plan.Nodes) {
-	for _, peer := range p.all {
-		member, _ := p.members.Member(peer.id)
-		if !peer.confirmed && peer.watchedUntil != 0 && member.Standing != membership.Removed {
-			nodes = append(nodes, peer.id)
-		}
-	}
-	return nodes
+func (w *Watchlist) mayInquire(id plan.NodeID) bool {
+	return w.exchanging(id) || w.free(w.inquiries[:]) != nil
+}
+
+// exchanging reports whether a node's health is known already, or soon will be.
+func (w *Watchlist) exchanging(id plan.NodeID) bool {
+	peer := w.peers.byID[id]
+	return id == w.peers.self || peer != nil && peer.needsHeartbeats(w.peers.clock.Now())
 }

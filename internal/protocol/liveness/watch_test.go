@@ -78,14 +78,14 @@ func TestANodeWatchesFewOthersThoughEveryAnswerIsLate(t *testing.T) {
 			p.Await(m.ID, asked)
 			p.Inquire(m.ID)
 		}
-		if watched := len(p.Linked()); watched > 2*mostAwaited+mostInquiries {
+		if watched := len(p.Linked()); watched > 2*maxAwaited+maxInquiries {
 			t.Fatalf("it watches %d nodes", watched)
 		}
 	}
 	if p.AllLate() {
 		t.Error("it takes much of its site being down for an overload, although its own turns are punctual")
 	}
-	p.noteJitter(2 * punctual)
+	p.timing.noteLateness(2 * punctualWithin)
 	if !p.AllLate() {
 		t.Error("it would still try other copies")
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/directory"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -103,7 +104,7 @@ func (m *Merger) Tick(node *env.Node, r MergingReplica) (step MergeStep, waiting
 		return MergeStep{}, false
 	}
 	state, leads := r.State(), r.Leads()
-	if !leads && (r.Leader() != 0 || !slices.ContainsFunc(state.Plan.Replicas, node.Peers.Suspect)) {
+	if !leads && (r.Leader() != 0 || !liveness.AnyDown(node.Peers, state.Plan.Replicas)) {
 		return MergeStep{}, false
 	}
 	if m.frozenIn != epoch {
@@ -113,7 +114,9 @@ func (m *Merger) Tick(node *env.Node, r MergingReplica) (step MergeStep, waiting
 		return MergeStep{Thaw: epoch}, true
 	}
 	lacks := func(id plan.NodeID) bool { return !leads || !state.Frozen() || !r.Holds(id, state.FrozenAt.Index) }
-	hopeless := func(id plan.NodeID) bool { return lacks(id) && (node.Peers.Suspect(id) || node.Peers.StillSlow(id)) }
+	hopeless := func(id plan.NodeID) bool {
+		return lacks(id) && (node.Peers.Health(id) == liveness.Down || node.Peers.Disk(id).StillSlow)
+	}
 	everywhere := !slices.ContainsFunc(state.Plan.Replicas, lacks)
 	late := node.Clock.Since(m.since) >= freezeTimeout || slices.ContainsFunc(state.Plan.Replicas, hopeless)
 	if m.offering || !everywhere && !late {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 )
 
 // Blocker returns what this replica is waiting for, if anything. It changes nothing, and it is cheap
@@ -38,7 +39,7 @@ func (r *Replica) Blocker() plan.Blocker {
 func (r *Replica) lacksMajority(voters plan.Nodes) bool {
 	reachable := 0
 	for _, id := range voters {
-		if !r.node.Peers.Suspect(id) {
+		if r.node.Peers.Health(id) != liveness.Down {
 			reachable++
 		}
 	}
@@ -48,10 +49,11 @@ func (r *Replica) lacksMajority(voters plan.Nodes) bool {
 // cannotEvictReader reports whether writes would wait for a reader whose lease this leader cannot end.
 func (r *Replica) cannotEvictReader() bool {
 	p := r.state.Plan
-	unreachable := func(reader plan.Reader) bool { return r.node.Peers.Suspect(reader.Node) }
+	unreachable := func(reader plan.Reader) bool { return r.node.Peers.Health(reader.Node) == liveness.Down }
 	return slices.ContainsFunc(p.Readers, unreachable) && !r.couldEvict(p.Replicas)
 }
 
 func (r *Replica) suspects(among plan.Nodes) plan.Nodes {
-	return slices.DeleteFunc(plan.NewNodes(among...), func(id plan.NodeID) bool { return !r.node.Peers.Suspect(id) })
+	up := func(id plan.NodeID) bool { return r.node.Peers.Health(id) != liveness.Down }
+	return slices.DeleteFunc(plan.NewNodes(among...), up)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -67,7 +68,7 @@ func (r *Replica) campaign() {
 	action := r.election.Tick(r.Trusted())
 	if action != election.Wait {
 		for _, id := range r.Newest().Replicas {
-			if id != r.node.Self && !r.node.Peers.Suspect(id) {
+			if id != r.node.Self && r.node.Peers.Health(id) != liveness.Down {
 				r.out.Send(id, wire.Control, r.notice(true))
 			}
 		}
@@ -87,7 +88,7 @@ func (r *Replica) campaign() {
 func (r *Replica) evictSuspects() {
 	p := r.state.Plan
 	for _, reader := range p.Readers {
-		if r.node.Peers.Suspect(reader.Node) && r.couldEvict(p.Replicas) {
+		if r.node.Peers.Health(reader.Node) == liveness.Down && r.couldEvict(p.Replicas) {
 			r.out.Evict(reader)
 		}
 	}

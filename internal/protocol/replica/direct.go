@@ -87,7 +87,7 @@ func (r *Replica) outrun() plan.Nodes {
 		}
 		quicker := 0
 		for _, id := range p.Voters {
-			if way(id)+margin < way(n.Self) && n.Peers.Well(id) {
+			if way(id)+margin < way(n.Self) && n.Peers.Health(id).Well() {
 				quicker++
 			}
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/flow"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -66,7 +67,7 @@ func (r *Replica) tickDiverged() {
 		r.out.Released = me.Since
 	}
 	for _, id := range r.Newest().Replicas.Without(r.node.Self) {
-		if r.node.Peers.Suspect(id) {
+		if r.node.Peers.Health(id) == liveness.Down {
 			continue
 		}
 		r.out.Send(id, wire.Log, r.notice(false))

@@ -51,7 +51,7 @@ func TestAReturningLeaderCallsOffOnlyTheCampaignOfItsOwnTerm(t *testing.T) {
 		l.flush(r)
 		hear := func() {
 			l.Peers.Admit(2, &wire.Packet{Boot: wire.Boot{Nonce: 2}, SyncCount: uint64(l.Clock.Now())})
-			l.Peers.Hear(2, &wire.Heartbeat{Sent: l.Clock.Now(), Echo: l.Clock.Now(), EchoNonce: 1, Ready: true})
+			l.Peers.Hear(2, &wire.Heartbeat{Sent: l.Clock.Now(), Echo: l.Clock.Now(), EchoNonce: 1, Ready: true}, false)
 		}
 		hear()
 		l.Clock.Advance(l.Clock.Now().Add(time.Second), time.Time{})

@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -51,11 +52,11 @@ func (r *Replica) tickFollower() time.Duration {
 		}
 	}
 	switch {
-	case r.inUse() && peers.Alive(leader) && !peers.Fresh(leader):
+	case r.inUse() && peers.Health(leader).Alive() && peers.Contact(leader) != liveness.Fresh:
 		return Soon
 	case behind || released:
 		return 4 * Soon
-	case !peers.Alive(leader):
+	case !peers.Health(leader).Alive():
 		return Seldom
 	}
 	return 0

@@ -14,6 +14,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/flow"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -297,7 +298,7 @@ func (r *Replica) chaseReaders() {
 			r.out.Send(f.ID, wire.Control, release)
 		}
 		unanswered := notes.chasedAt != 0 && now.Sub(notes.chasedAt) > rtt+evictAfter
-		if (unanswered || r.node.Peers.Suspect(f.ID)) && r.couldEvict(p.Replicas) {
+		if (unanswered || r.node.Peers.Health(f.ID) == liveness.Down) && r.couldEvict(p.Replicas) {
 			r.out.Evict(reader)
 		}
 	}
@@ -307,7 +308,7 @@ func (r *Replica) chaseReaders() {
 func (r *Replica) couldEvict(nodes plan.Nodes) bool {
 	fresh := 0
 	for _, id := range nodes {
-		if r.node.Peers.Fresh(id) {
+		if r.node.Peers.Contact(id) == liveness.Fresh {
 			fresh++
 		}
 	}
@@ -330,7 +331,7 @@ func (r *Replica) tickLeader() time.Duration {
 	switch {
 	case busy:
 		return Soon
-	case !p.Reached(r.node.Self) || slices.ContainsFunc(p.Replicas, r.node.Peers.Suspect):
+	case !p.Reached(r.node.Self) || liveness.AnyDown(r.node.Peers, p.Replicas):
 		return Seldom
 	}
 	return 0

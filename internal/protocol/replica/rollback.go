@@ -30,7 +30,7 @@ func (r *Replica) tickCheck() {
 	r.weighReports()
 	for _, id := range r.check.Voters(r.known()) {
 		r.out.Watch(id)
-		if r.node.Peers.Alive(id) {
+		if r.node.Peers.Health(id).Alive() {
 			r.askForReport(id)
 		}
 	}

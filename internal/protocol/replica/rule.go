@@ -6,6 +6,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 )
 
@@ -15,7 +16,7 @@ import (
 func (r *Replica) standing(id plan.NodeID) plan.Condition {
 	peers := r.node.Peers
 	c := plan.Condition{Site: peers.Membership().SiteOf(id), Removed: peers.Membership().Removed(id)}
-	c.Alive = peers.Alive(id) && !peers.Leaving(id) && !c.Removed
+	c.Alive = peers.Health(id).Alive() && peers.Health(id) != liveness.Leaving && !c.Removed
 	_, keepsUp := r.Lag(id)
 	f := r.follower(id)
 	c.CaughtUp = c.Alive && keepsUp

@@ -15,11 +15,11 @@ import (
 // that the group is already doing without is not among them: one that is down, or that needs a snapshot.
 func (r *Replica) FullReplicas() (full plan.Nodes) {
 	peers := r.node.Peers
-	if peers.Full(r.node.Self) {
+	if peers.Disk(r.node.Self).Full {
 		full = plan.Nodes{r.node.Self}
 	}
 	for _, f := range r.lead.flow.Followers() {
-		if peers.Full(f.ID) && peers.Alive(f.ID) && r.state.Plan.Replicas.Has(f.ID) && f.TakesEntries() {
+		if peers.Disk(f.ID).Full && peers.Health(f.ID).Alive() && r.state.Plan.Replicas.Has(f.ID) && f.TakesEntries() {
 			full = full.With(f.ID)
 		}
 	}
@@ -30,7 +30,7 @@ func (r *Replica) FullReplicas() (full plan.Nodes) {
 // written while it was away, which could take all of its reserve. Those entries are committed without it,
 // so it can stay behind until there is room, or until deletes have made a snapshot small enough.
 func (r *Replica) hasRoomFor(m *wire.Raft) bool {
-	if !r.node.Peers.Exhausted() || r.state.ID == plan.SystemGroup {
+	if !r.node.Peers.Disk(r.node.Self).Exhausted || r.state.ID == plan.SystemGroup {
 		return true
 	}
 	return !slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool {

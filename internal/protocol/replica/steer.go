@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -90,7 +91,7 @@ func (r *Replica) InForce() bool {
 	p := *r.state.Plan
 	absent := func(id plan.NodeID) bool {
 		_, reads := p.Reader(id)
-		return !reads && (r.node.Peers.Quarantined(id) || r.lead != nil && r.lead.flow.Background().Has(id))
+		return !reads && (r.node.Peers.Health(id).Impaired() || r.lead != nil && r.lead.flow.Background().Has(id))
 	}
 	p.Goal.Readers = slices.DeleteFunc(slices.Clone(p.Goal.Readers), absent)
 	return !r.hasOrders() && p.Reached(r.node.Self)
@@ -117,7 +118,7 @@ func (r *Replica) canReshape() bool {
 // the group thawed, unless both have the same replicas. It reports whether the freeze was proposed.
 func (r *Replica) Freeze() bool {
 	p := r.state.Plan
-	lagging := func(id plan.NodeID) bool { return !r.condition(id).CaughtUp || r.node.Peers.StillSlow(id) }
+	lagging := func(id plan.NodeID) bool { return !r.condition(id).CaughtUp || r.node.Peers.Disk(id).StillSlow }
 	hasLeft := r.state.Span.Start > keys.Users.Start
 	if !r.atRest() || r.node.Peers.Shaken() || !hasLeft || slices.ContainsFunc(p.Replicas, lagging) || r.defersStop() {
 		return false
@@ -224,7 +225,7 @@ func (r *Replica) steer() {
 // abdicate has a leader that is degraded hand over at once, since any other step would wait for it. It
 // reports whether it did.
 func (r *Replica) abdicate() bool {
-	if !r.node.Peers.Degraded(r.node.Self) || !r.Leads() || !r.mayHandOver() {
+	if r.node.Peers.Health(r.node.Self) != liveness.Degraded || !r.Leads() || !r.mayHandOver() {
 		return false
 	}
 	target := plan.TransferTarget(r.Newest(), r.node.Self, r.condition)
@@ -254,7 +255,8 @@ func (r *Replica) escape() bool {
 func (r *Replica) mayHandOver() bool {
 	l, now := r.lead, r.node.Clock.Now()
 	rested := l.handoverAt == 0 || now.Sub(l.handoverAt) > handoverBackoff
-	return rested && (now >= l.stayUntil && !r.node.Peers.Shaken() && !r.defersStop() || !r.node.Peers.Well(r.node.Self))
+	return rested && (now >= l.stayUntil && !r.node.Peers.Shaken() && !r.defersStop() ||
+		!r.node.Peers.Health(r.node.Self).Well())
 }
 
 // defersStop reports whether a leader that is ready to stop its group of its own accord should wait.
@@ -301,7 +303,7 @@ func (r *Replica) expireHandover() {
 	if l.transferTarget != 0 {
 		to, limit = l.transferTarget, election.TransferLasts
 	}
-	if to == 0 || r.node.Clock.Since(l.handoverAt) <= limit && !r.node.Peers.Suspect(to) {
+	if to == 0 || r.node.Clock.Since(l.handoverAt) <= limit && r.node.Peers.Health(to) != liveness.Down {
 		return
 	}
 	transferring, f := l.transferTarget != 0, r.follower(to)
@@ -334,7 +336,7 @@ func (r *Replica) condition(id plan.NodeID) plan.Condition {
 	peers, p := r.node.Peers, r.state.Plan
 	r.out.Watch(id)
 	c := r.standing(id)
-	c.Session, c.Quarantined = r.node.Leases.Session(id), peers.Quarantined(id)
+	c.Session, c.Quarantined = r.node.Leases.Session(id), peers.Health(id).Impaired()
 	f := r.follower(id)
 	if c.Quarantined || f != nil && (r.node.Clock.Now() < r.lead.notesOn(id).backoffUntil || r.lead.flow.Background().Has(id)) {
 		c.Session = 0

@@ -211,8 +211,8 @@ func (r *Router) send(p *part, group plan.Descriptor) {
 }
 
 func (r *Router) sendTo(p *part, group plan.Descriptor, to plan.NodeID) {
-	p.to, p.nonce, p.well, p.sentAt = to, r.Peers.Nonce(to), !r.Peers.Degraded(to), r.Clock.Now()
-	r.Peers.Await(to, p.sentAt)
+	p.to, p.nonce, p.well, p.sentAt = to, r.Peers.Nonce(to), r.Peers.Health(to) != liveness.Degraded, r.Clock.Now()
+	r.Peers.Watchlist.Await(to, p.sentAt)
 	p.history.sent++
 	p.job.unrefused++
 	request := wire.Request{Origin: p.job.Origin, Width: uint16(p.job.inFlight), Body: p.job.Body(p.span)}
@@ -232,7 +232,7 @@ func (r *Router) sendTo(p *part, group plan.Descriptor, to plan.NodeID) {
 // choose returns the copy to send to: a reader in this site, or else the nearest copy of any kind.
 // One on an ailing node is the last resort.
 func (r *Router) choose(group plan.Descriptor, avoid plan.Nodes) plan.NodeID {
-	usable := func(id plan.NodeID) bool { return !avoid.Has(id) && r.Peers.Well(id) }
+	usable := func(id plan.NodeID) bool { return !avoid.Has(id) && r.Peers.Health(id).Well() }
 	members := r.Peers.Membership()
 	home := members.SiteOf(r.Self)
 	local := func(id plan.NodeID) bool { return members.SiteOf(id) == home && usable(id) }
@@ -244,10 +244,11 @@ func (r *Router) choose(group plan.Descriptor, avoid plan.Nodes) plan.NodeID {
 			return candidates[i]
 		}
 	}
-	if nearest := r.Peers.Nearest(group.Replicas, usable); nearest != 0 {
+	if nearest := liveness.Nearest(r.Peers, group.Replicas, usable); nearest != 0 {
 		return nearest
 	}
-	return r.Peers.Nearest(group.Replicas, func(id plan.NodeID) bool { return !avoid.Has(id) && r.Peers.Usable(id) })
+	lastResort := func(id plan.NodeID) bool { return !avoid.Has(id) && r.Peers.Health(id).Usable() }
+	return liveness.Nearest(r.Peers, group.Replicas, lastResort)
 }
 
 func (r *Router) receive(p *part, reply *wire.Reply) {
@@ -293,7 +294,7 @@ func (r *Router) receive(p *part, reply *wire.Reply) {
 // site, which directs it no further.
 func (r *Router) mayFollow(p *part, to plan.NodeID) bool {
 	members := r.Peers.Membership()
-	return members.SiteOf(to) != members.SiteOf(r.Self) && !p.history.avoid.Has(to) && r.Peers.Usable(to)
+	return members.SiteOf(to) != members.SiteOf(r.Self) && !p.history.avoid.Has(to) && r.Peers.Health(to).Usable()
 }
 
 func (r *Router) proceed(job *Job) {
@@ -339,7 +340,7 @@ func (r *Router) Tick() {
 	}
 	for _, p := range r.parts {
 		if p.to != 0 && !p.over && !p.job.over {
-			r.Peers.Await(p.to, p.sentAt)
+			r.Peers.Watchlist.Await(p.to, p.sentAt)
 		}
 		switch job := p.job; {
 		case p.over || job.over:
@@ -349,12 +350,12 @@ func (r *Router) Tick() {
 			job.finish(ErrTimeout)
 		case p.to != 0 && (r.Peers.Lost(p.to, p.sentAt) || (p.nonce != 0 && r.Peers.Nonce(p.to) != p.nonce)):
 			r.retry(p)
-		case p.to != 0 && p.well && r.Peers.Degraded(p.to):
+		case p.to != 0 && p.well && r.Peers.Health(p.to) == liveness.Degraded:
 			r.retry(p)
 		case p.to == 0 && now >= p.retryAt:
 			r.retry(p)
 		case p.to != 0 && r.Out.Overdue(p.call, p.to, p.retryAt) && r.Admission.Gate().MayRetry(p.size):
-			if p.history.tries%2 == 1 && !r.Peers.AllLate() {
+			if p.history.tries%2 == 1 && !r.Peers.Watchlist.AllLate() {
 				p.history.avoid = plan.Nodes{p.to} // it may be cut off from the rest of its group
 			}
 			r.retry(p)
@@ -385,7 +386,7 @@ func (r *Router) Locate(key string) {
 	for i := range linked {
 		id := linked[(i+int(r.locatedAt/1e6))%len(linked)] // not the same ones each time
 		site := members.SiteOf(id)
-		if r.Peers.Alive(id) && (!asked[site] || site == members.SiteOf(r.Self)) {
+		if r.Peers.Health(id).Alive() && (!asked[site] || site == members.SiteOf(r.Self)) {
 			asked[site] = true
 			r.Out.Send(id, wire.Client, question)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -43,7 +44,9 @@ func (r *reading) finish(found *finding) {
 		read, header = got, at
 		done(err)
 	})
-	inDoubt := func(p part) bool { return p.reply.Unproven != nil && r.Peers.OutOfTouch(p.reply.Leader) }
+	inDoubt := func(p part) bool {
+		return p.reply.Unproven != nil && r.Peers.Contact(p.reply.Leader) == liveness.Silent
+	}
 	var watch func()
 	watch = func() {
 		if waiting == 0 {

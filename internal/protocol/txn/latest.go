@@ -206,7 +206,7 @@ func (r *reading) askLeaders() (delegated bool) {
 	}
 	together := !slices.ContainsFunc(r.survey.latest, elsewhere)
 	remote := together && members.SiteOf(leader) != members.SiteOf(r.Self)
-	if r.op.mayMove && remote && r.Peers.Well(leader) && r.Peers.Inquire(leader) {
+	if r.op.mayMove && remote && r.Peers.Health(leader).Well() && r.Peers.Watchlist.Inquire(leader) {
 		r.stop()
 		r.delegate(r.op, leader)
 		return true

@@ -67,7 +67,7 @@ func (c *Coordinator) fits(op *operation, groups int) bool {
 // anyInDoubt reports whether one of some groups may be down. A node watches few others, so when it
 // hears of a failure anywhere it trusts only the groups whose replicas it can vouch for itself.
 func (c *Coordinator) anyInDoubt(groups []plan.Descriptor) bool {
-	unheard := func(id plan.NodeID) bool { return !c.Peers.Alive(id) }
+	unheard := func(id plan.NodeID) bool { return !c.Peers.Health(id).Alive() }
 	return c.Peers.AnySuspected() &&
 		slices.ContainsFunc(groups, func(d plan.Descriptor) bool { return slices.ContainsFunc(d.Replicas, unheard) })
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -109,8 +110,8 @@ func (c *Coordinator) delegateFor(op *operation) plan.NodeID {
 	if readsAll(c.Self) {
 		return 0
 	}
-	return c.Peers.Nearest(groups[0].Readers, func(id plan.NodeID) bool {
-		return c.Peers.Alive(id) && c.Peers.Well(id) && readsAll(id)
+	return liveness.Nearest(c.Peers, groups[0].Readers, func(id plan.NodeID) bool {
+		return c.Peers.Health(id).Alive() && c.Peers.Health(id).Well() && readsAll(id)
 	})
 }
 
@@ -146,7 +147,7 @@ func (c *Coordinator) delegate(op *operation, to plan.NodeID) {
 	since, nonce := c.Clock.Now(), c.Peers.Nonce(to)
 	var watch func()
 	watch = func() {
-		well := c.Peers.Alive(to) && !c.Peers.Degraded(to) && c.Peers.Nonce(to) == nonce
+		well := c.Peers.Health(to).Alive() && c.Peers.Health(to) != liveness.Degraded && c.Peers.Nonce(to) == nonce
 		overdue := !ended && c.Out.Overdue(call, to, since.Add(delegateFor))
 		if !ended && !readingHere && well && !c.Peers.Lost(to, since) && !overdue && c.Clock.Now() < op.deadline {
 			c.after(watchEvery, watch)

@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
@@ -45,7 +46,11 @@ func members(l *loop.Loop, r *membership.View) []Node {
 			nodes[i].Standing = "draining"
 		}
 		if m.ID == l.Self() {
-			nodes[i].Health = health(host.PeerStatus{Alive: true, Slow: l.Status().SlowDisk, Full: l.Status().FullDisk})
+			self := host.PeerStatus{Health: liveness.Healthy, Full: l.Status().FullDisk}
+			if l.Status().SlowDisk {
+				self.Health, self.Reason = liveness.Degraded, liveness.SlowDisk
+			}
+			nodes[i].Health = health(self)
 		}
 		byID[m.ID] = &nodes[i]
 	}
@@ -55,7 +60,7 @@ func members(l *loop.Loop, r *membership.View) []Node {
 			continue
 		}
 		n.Health = health(peer)
-		if peer.Alive {
+		if peer.Health.Alive() {
 			n.RTT = float64(peer.RTT.Microseconds()) / 1000
 		}
 	}
@@ -64,13 +69,13 @@ func members(l *loop.Loop, r *membership.View) []Node {
 
 func health(peer host.PeerStatus) string {
 	switch {
-	case !peer.Alive:
+	case !peer.Health.Alive():
 		return down
 	case peer.Full:
 		return fullDisk
-	case peer.Slow:
+	case peer.Reason == liveness.SlowDisk:
 		return slowDisk
-	case peer.Flapping:
+	case peer.Reason == liveness.Flapping:
 		return flapping
 	}
 	return up

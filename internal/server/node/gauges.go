@@ -104,8 +104,8 @@ func (s scrape) host(status *host.Status, r *membership.View) {
 			if r.SiteOf(peer.ID) != site {
 				continue
 			}
-			counts[peer.Alive]++
-			if peer.Alive && peer.Via != 0 {
+			counts[peer.Health.Alive()]++
+			if peer.Health.Alive() && peer.Via != 0 {
 				detours++
 			}
 		}

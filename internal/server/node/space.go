@@ -89,7 +89,7 @@ func fullNodes(self plan.NodeID, status host.Status) (full plan.Nodes) {
 		full = plan.Nodes{self}
 	}
 	for _, peer := range status.Peers {
-		if peer.Full && peer.Alive {
+		if peer.Full && peer.Health.Alive() {
 			full = full.With(peer.ID)
 		}
 	}

@@ -85,7 +85,7 @@ func Glance(ctx context.Context, l *loop.Loop, meter *Meter, last time.Duration)
 func trips(status *host.Status) []Trip {
 	var found []Trip
 	for _, peer := range status.Peers {
-		if !peer.Alive || peer.RTT == 0 {
+		if !peer.Health.Alive() || peer.RTT == 0 {
 			continue
 		}
 		site := status.Membership.SiteOf(peer.ID)

@@ -178,7 +178,7 @@ var bugs = []bug{
 		"h.background(func() {}",
 	},
 	{
-		"no-rollback-check", "protocol/liveness/synccounts.go",
+		"no-rollback-check", "protocol/liveness/rollback.go",
 		"if packet.Boot.Start < peer.syncCount {",
 		"if false {",
 	},

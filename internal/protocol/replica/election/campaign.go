@@ -58,7 +58,7 @@ const (
 func (e *Election) Tick(trusted bool) Action {
 	invariant.Check(e.leader == 0, "a replica campaigns only when it has no leader")
 	peers, self := e.node.Peers, e.node.Self
-	mayWin := func(id plan.NodeID) bool { return !peers.Suspect(id) && !e.fading(id) }
+	mayWin := func(id plan.NodeID) bool { return peers.Health(id) != liveness.Down && !e.fading(id) }
 	if len(e.favoured) > 0 && !slices.ContainsFunc(e.favoured, mayWin) {
 		e.Hurry()
 	}
@@ -69,7 +69,7 @@ func (e *Election) Tick(trusted bool) Action {
 	e.yielded, e.favoured = false, nil
 	e.campaignIn(e.round() + min(time.Duration(max(e.attempts-quickAttempts, 0))*backoffStep, maxBackoff))
 	switch {
-	case !trusted || peers.Leaving(self) || peers.Slow(self) && e.attempts <= politeAttempts:
+	case !trusted || peers.Health(self) == liveness.Leaving || peers.Disk(self).Slow && e.attempts <= politeAttempts:
 		return Inquire
 	case e.splitIn == e.term && e.role == Candidate:
 		return Vote
@@ -172,7 +172,8 @@ func (e *Election) Synced(m *wire.Raft) (send bool) {
 // CountsPreVote reports whether an answer to a pre-vote should be given to Raft. It is not once this replica has stood
 // aside, or if the leader whose silence began the campaign has been heard from again and may still lead.
 func (e *Election) CountsPreVote(m *wire.Raft) bool {
-	falseAlarm := e.doubted != 0 && e.doubtedIn == e.term && e.attempts <= 1 && e.node.Peers.Fresh(e.doubted)
+	falseAlarm := e.doubted != 0 && e.doubtedIn == e.term && e.attempts <= 1 &&
+		e.node.Peers.Contact(e.doubted) == liveness.Fresh
 	return m.Reject || !e.yielded && !falseAlarm
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -134,13 +135,13 @@ func (e *Election) CheckLeader(inUse bool) (failed bool) {
 	if e.nonce == 0 {
 		e.nonce = peers.Nonce(e.leader) // it was followed before its first heartbeat came
 	}
-	return peers.Suspect(e.leader) || peers.Nonce(e.leader) != e.nonce || inUse && e.fading(e.leader)
+	return peers.Health(e.leader) == liveness.Down || peers.Nonce(e.leader) != e.nonce || inUse && e.fading(e.leader)
 }
 
 // GiveUp must be called just before Raft is told to forget the leader. A campaign is then due at once.
 func (e *Election) GiveUp() {
 	e.doubted = 0
-	if e.node.Peers.OutOfTouch(e.leader) {
+	if e.node.Peers.Contact(e.leader) == liveness.Silent {
 		e.doubted, e.doubtedIn = e.leader, e.term
 	}
 	e.Hurry()
@@ -150,7 +151,7 @@ func (e *Election) GiveUp() {
 // campaign with its next message. If only this replica has trouble with it, it is soon followed again.
 func (e *Election) Ignores(id plan.NodeID) bool {
 	peers := e.node.Peers
-	return id == e.doubted && e.leader == 0 && peers.OutOfTouch(id) && peers.DownFor(id) < ignoreFor
+	return id == e.doubted && e.leader == 0 && peers.Contact(id) == liveness.Silent && peers.DownFor(id) < ignoreFor
 }
 
 // OfferTransfer takes in the leader's request that this replica take over.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -20,19 +21,19 @@ func (e *Election) ConsiderPreVote(from plan.NodeID, m *wire.Raft) (answer bool)
 	switch {
 	case e.role == Leader:
 		return false // the candidate has also asked who leads
-	case peers.Suspect(from) && e.attempts < 2*politeAttempts:
+	case peers.Health(from) == liveness.Down && e.attempts < 2*politeAttempts:
 		return false // one whose disk is stuck can still win, and would only have to be deposed again
-	case peers.Quarantined(from) && !peers.Quarantined(e.node.Self) && logs <= 0 && e.attempts < 2:
+	case peers.Health(from).Impaired() && !peers.Health(e.node.Self).Impaired() && logs <= 0 && e.attempts < 2:
 		return false // this replica has one go first
 	case e.leader == 0:
-	case e.leader != from && peers.Fresh(e.leader) && peers.Nonce(e.leader) == e.nonce:
+	case e.leader != from && peers.Contact(e.leader) == liveness.Fresh && peers.Nonce(e.leader) == e.nonce:
 		return false // the trouble is the candidate's own
 	default:
 		e.GiveUp()
 	}
 	// A candidate that is out of touch may never hear the answers, so nobody stands aside for it.
 	better := e.outdoneBy(from, m) || logs == 0 && e.role != PreCandidate
-	if better && m.Term > e.term && e.attempts < politeAttempts && !peers.OutOfTouch(from) {
+	if better && m.Term > e.term && e.attempts < politeAttempts && peers.Contact(from) != liveness.Silent {
 		e.attempts++
 		e.yielded, e.favoured = true, e.favoured.With(from)
 		e.campaignIn(2 * e.round())

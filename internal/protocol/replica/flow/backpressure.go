@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 )
 
@@ -42,7 +43,8 @@ func (l *Leader) Outruns() bool {
 		late := f.lagNow() - f.roundTrip()
 		lost := f.match < l.Log.Base().Index && late > caughtUpWithin // it needs a snapshot
 		behind := lost || long && late > caughtUpWithin/2
-		return behind && l.State.Plan.Replicas.Has(f.ID) && l.Peers.Alive(f.ID) && !l.Peers.Degraded(f.ID)
+		health := l.Peers.Health(f.ID)
+		return behind && l.State.Plan.Replicas.Has(f.ID) && health.Alive() && health != liveness.Degraded
 	})
 }
 
@@ -67,7 +69,7 @@ func (l *Leader) OutrunsLink() bool {
 func (l *Leader) Dispensable() uint64 {
 	upTo := l.State.Applied.Index
 	for _, f := range l.followers {
-		if f.lagNow() < 2*stragglerAfter && l.Peers.Alive(f.ID) {
+		if f.lagNow() < 2*stragglerAfter && l.Peers.Health(f.ID).Alive() {
 			upTo = min(upTo, f.match)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -89,7 +90,8 @@ func (f *Follower) mayFeed() bool {
 	if successor := l.Group.Successor(); successor != 0 && successor != f.ID {
 		return false // it will get the rest from the next leader
 	}
-	return !f.waiting() && !f.needsSnapshot() && !l.Peers.Suspect(f.ID) && l.Group.Committed().Replicas.Has(f.ID)
+	return !f.waiting() && !f.needsSnapshot() && l.Peers.Health(f.ID) != liveness.Down &&
+		l.Group.Committed().Replicas.Has(f.ID)
 }
 
 func (f *Follower) windowOpen() bool {
@@ -166,7 +168,7 @@ func (f *Follower) tick() bool {
 		if f.match == 0 || f.match >= l.Log.Base().Index {
 			f.rewind()
 		}
-		if l.Peers.Suspect(f.ID) {
+		if l.Peers.Health(f.ID) == liveness.Down {
 			return false
 		}
 	}

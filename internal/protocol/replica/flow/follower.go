@@ -53,7 +53,7 @@ func (f *Follower) Lag() (lag time.Duration, caughtUp bool) {
 	l := f.leader
 	lag = f.lagNow()
 	allowed := caughtUpWithin + max(f.roundTrip(), l.commitLag.at(l.Clock.Now()))
-	return lag, f.proven && !f.missing && lag <= allowed && l.Peers.Alive(f.ID)
+	return lag, f.proven && !f.missing && lag <= allowed && l.Peers.Health(f.ID).Alive()
 }
 
 func (f *Follower) lagNow() time.Duration { return f.lag.at(f.leader.Clock.Now()) }
@@ -114,7 +114,7 @@ func (f *Follower) Lane() wire.Lane {
 }
 
 // usable reports whether the follower can be expected to acknowledge what it is sent.
-func (f *Follower) usable() bool { return f.leader.Peers.Well(f.ID) && !f.needsSnapshot() }
+func (f *Follower) usable() bool { return f.leader.Peers.Health(f.ID).Well() && !f.needsSnapshot() }
 
 func (f *Follower) needsSnapshot() bool { return f.missing || f.sent < f.leader.Log.Base().Index }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -152,7 +153,7 @@ func (l *Leader) Announce(reshaped bool) {
 		dropped := !l.Group.Newest().Replicas.Has(f.ID) // it is fed no more, and its record is kept until it is told
 		tell := f.tell || f.reads() || dropped || urgent && f.sent >= header.Stable
 		f.tell = false
-		if !tell || f.told >= header.Stable || l.Peers.Suspect(f.ID) {
+		if !tell || f.told >= header.Stable || l.Peers.Health(f.ID) == liveness.Down {
 			continue
 		}
 		if notice == nil {
@@ -176,7 +177,8 @@ func (l *Leader) Notice() *wire.Notice {
 // site's requests, and its own log would send them to the wrong place.
 func (l *Leader) redirect(f *Follower) {
 	now := l.Clock.Now()
-	if f.lag.at(now) < stragglerAfter/2 || now.Sub(f.redirectedAt) < RedirectLasts/4 || l.Peers.Suspect(f.ID) {
+	if f.lag.at(now) < stragglerAfter/2 || now.Sub(f.redirectedAt) < RedirectLasts/4 ||
+		l.Peers.Health(f.ID) == liveness.Down {
 		return
 	}
 	f.redirectedAt = now

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -69,7 +70,7 @@ func (r *Relay) deliver(d *delivery) bool {
 		return false
 	}
 	known := r.Log.At(d.Last.Index) == d.Last && d.After >= r.Log.Base().Index && r.Group.Newest().Replicas.Has(d.To)
-	if !known || d.Term != r.Log.Header().Term || d.To == r.Self || r.Peers.Suspect(d.To) {
+	if !known || d.Term != r.Log.Header().Term || d.To == r.Self || r.Peers.Health(d.To) == liveness.Down {
 		return true // the leader will ask again, and in the end do without this relay
 	}
 	relayed := func() *wire.Relayed {

@@ -70,7 +70,7 @@ func (f *Follower) takeRoute() bool {
 		now := l.Clock.Now()
 		f.leavingAt = cmp.Or(f.leavingAt, now)
 		timeout := stragglerAfter
-		if f.needed() || f.via != 0 && !l.Peers.Well(f.via) {
+		if f.needed() || f.via != 0 && !l.Peers.Health(f.via).Well() {
 			timeout = f.roundTrip() + minNudge
 		}
 		if f.Direct() || now.Sub(f.leavingAt) < timeout {

@@ -1,0 +1,138 @@
+package liveness
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+)
+
+const (
+	// A sync overruns once it has taken slowSync, plus diskMargin times what is usual in the cluster.
+	slowSync   = 100 * time.Millisecond
+	diskMargin = 3
+	// A disk is slow once its syncs have overrun by this much in all, which one hiccup does not.
+	slowAfter = 400 * time.Millisecond
+	// No iteration counts for more than this against the disk: the rest is a pause, or the processor's doing.
+	longestIteration = 40 * time.Millisecond
+	// A long sync is remembered for about syncMemory, and for briefMemory once one has been quick.
+	syncMemory, briefMemory = time.Second, 150 * time.Millisecond
+
+	// maxReserve covers the log's segments, the memtables and the largest compactions, all at once.
+	maxReserve = 2 << 30
+	// crampedFor is how long a node that has had no room for a snapshot asks to be given no more.
+	crampedFor = 10 * time.Second
+)
+
+// A DiskReport is what a node says of its disk.
+type DiskReport struct {
+	Slow      bool // it has been much slower than most, so the node is Degraded
+	StillSlow bool // it is Slow, and not merely serving its quarantine: its last syncs were long
+	Full      bool // it is down to its reserve, so the leaders of its groups refuse writes that add data
+	Cramped   bool // it has no room for more replicas
+	Exhausted bool // it has used half of its reserve too; only the node itself knows this
+}
+
+func stillSlow(slow bool, syncTime time.Duration) bool { return slow && syncTime >= slowSync/2 }
+
+// Space is the size of a node's disk, or its quota, and how much of that is free. The zero value is for a node that
+// cannot tell, and is never full.
+type Space struct{ Total, Free int64 }
+
+// Reserve returns how much the node keeps free. Even deleting takes room: for the log, for flushes, and for the
+// compactions that then free more.
+func (s Space) Reserve() int64 { return min(s.Total/4, maxReserve) }
+
+// A Disk judges whether this node's own disk is slow, and whether it is full.
+type Disk struct {
+	clock *clock.Clock
+
+	syncing    bool
+	waited     time.Duration // for the sync under way
+	last       time.Duration // for the one before
+	recent     time.Duration // the longest of late, decaying
+	usual      time.Duration // the same on most nodes
+	overrun    time.Duration // at most slowAfter
+	slow       bool
+	quarantine quarantine
+
+	space        Space
+	full         bool
+	crampedUntil clock.Instant
+}
+
+func (d *Disk) report() DiskReport {
+	return DiskReport{
+		Slow: d.slow, StillSlow: stillSlow(d.slow, d.recent),
+		Full: d.full, Cramped: d.full || d.clock.Now() < d.crampedUntil,
+		Exhausted: d.full && d.space.Free < d.space.Reserve()/2,
+	}
+}
+
+// SyncBegan and SyncEnded must frame each sync of this node's log.
+func (d *Disk) SyncBegan() { d.syncing = true }
+
+// SyncEnded follows SyncBegan.
+func (d *Disk) SyncEnded() { d.syncing, d.last, d.waited = false, d.waited, 0 }
+
+// advance takes in the gap before an iteration.
+func (d *Disk) advance(gap time.Duration) {
+	step, limit := min(gap, longestIteration), slowSync+diskMargin*d.usual
+	if d.syncing {
+		d.waited = min(d.waited+step, time.Minute)
+	}
+	memory := syncMemory
+	if d.last < slowSync/2 {
+		memory = briefMemory
+	}
+	d.recent = max(d.recent-d.recent*step/memory, d.waited)
+	switch {
+	case d.waited > limit:
+		d.overrun = min(d.overrun+step, slowAfter)
+	case d.last <= limit:
+		d.overrun = max(d.overrun-step/2, 0)
+	}
+}
+
+// judge decides whether the disk is slow, and returns an event if that has changed. It stays slow until it has kept up
+// for a whole quarantine.
+func (d *Disk) judge(usual time.Duration) []event.Event {
+	d.usual = usual
+	switch now := d.clock.Now(); {
+	case !d.slow && d.overrun == slowAfter:
+		d.slow = true
+		d.quarantine.begin(now, quarantineGrowth*firstQuarantine)
+		details := []any{"sync", d.recent.Round(time.Millisecond), "elsewhere", usual.Round(time.Millisecond)}
+		return []event.Event{{Kind: event.DiskSlow, Details: details}}
+	case d.slow && d.overrun > slowAfter/2:
+		d.quarantine.restart(now)
+	case d.slow && now >= d.quarantine.until:
+		d.slow = false
+		return []event.Event{{Kind: event.DiskNoLongerSlow}}
+	}
+	return nil
+}
+
+// SetSpace reports whether the disk has just become full, or ceased to be.
+func (d *Disk) SetSpace(s Space) bool {
+	was := d.full
+	d.space = s
+	d.full = s.Total > 0 && d.Room() < 0
+	return d.full != was
+}
+
+// Space returns what SetSpace was last given.
+func (d *Disk) Space() Space { return d.space }
+
+// Room returns how many bytes the disk can take before it is full. Once it is full this is negative, by what must be
+// freed. That is somewhat more than was lacking, or each flush could tip it back.
+func (d *Disk) Room() int64 {
+	room := d.space.Free - d.space.Reserve()
+	if d.full {
+		room -= d.space.Reserve() / 8
+	}
+	return room
+}
+
+// NoRoom notes that this node has declined a snapshot for its size.
+func (d *Disk) NoRoom() { d.crampedUntil = d.clock.Now().Add(crampedFor) }

@@ -1,0 +1,134 @@
+package liveness
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// RollbackCheckTime is how long a booting node waits for all its peers, before it settles for most.
+const RollbackCheckTime = 1500 * time.Millisecond
+
+// A SyncCount is what a node remembers of another's disk.
+type SyncCount struct {
+	Node  plan.NodeID
+	Nonce uint32
+	Count uint64
+}
+
+// Code implements codec.Value.
+func (m *SyncCount) Code(c *codec.Coder) {
+	codec.Uint(c, 1, &m.Node)
+	codec.Uint(c, 2, &m.Nonce)
+	codec.Uint(c, 3, &m.Count)
+}
+
+// A RollbackCheck catches a node that boots from an old copy of its disk.
+//
+// Such a node has forgotten votes, entries and refusals that others rely on, and nothing on that disk can tell it so.
+// Its peers can. A node's sync counter rises with every sync of its log, at least once for each heartbeat, and travels
+// in every packet. A boot that starts from a lower count than a peer remembers is on an old disk: that peer ignores it,
+// and sends it a notice.
+//
+// A booting node takes no part in any group until its peers have confirmed it. A rollback is not detected if none of
+// those that answer in time has witnessed the lost syncs, so replicas and leases do not rely on this check alone.
+type RollbackCheck struct {
+	clock    *clock.Clock
+	boot     wire.Boot
+	bootedAt clock.Instant
+	passed   bool
+	peers    map[plan.NodeID]*peerBoot
+}
+
+// A peerBoot is the newest boot of a peer that has been admitted.
+type peerBoot struct {
+	nonce     uint32
+	syncCount uint64        // never falls, even from one boot to the next
+	metAt     clock.Instant // when it was first heard from; zero if that was before this node booted
+	confirmed bool          // it has found nothing wrong with this node's boot
+	empty     bool          // its machine has been found without a usable disk, since it was last heard from
+}
+
+func newRollbackCheck(boot wire.Boot, c *clock.Clock, remembered []SyncCount) RollbackCheck {
+	r := RollbackCheck{clock: c, boot: boot, bootedAt: c.Now(), peers: make(map[plan.NodeID]*peerBoot)}
+	for _, count := range remembered {
+		r.peers[count.Node] = &peerBoot{nonce: count.Nonce, syncCount: count.Count}
+	}
+	return r
+}
+
+func (r *RollbackCheck) peer(id plan.NodeID) *peerBoot {
+	peer := r.peers[id]
+	if peer == nil {
+		peer = new(peerBoot)
+		r.peers[id] = peer
+	}
+	return peer
+}
+
+func (r *RollbackCheck) known(id plan.NodeID) peerBoot {
+	if peer := r.peers[id]; peer != nil {
+		return *peer
+	}
+	return peerBoot{}
+}
+
+// admit checks a packet's header. A notice may also be for a late packet from an earlier boot, which is then not there
+// to receive it.
+func (r *RollbackCheck) admit(from plan.NodeID, packet *wire.Packet) (rebooted, synced bool, _ *wire.RollbackNotice) {
+	peer := r.peer(from)
+	if rebooted = packet.Boot.Nonce != peer.nonce; rebooted {
+		if packet.Boot.Start < peer.syncCount {
+			return false, false, &wire.RollbackNotice{Nonce: packet.Boot.Nonce, SyncCount: peer.syncCount}
+		}
+		peer.nonce, peer.metAt = packet.Boot.Nonce, r.clock.Now()
+	}
+	synced = packet.SyncCount > peer.syncCount
+	peer.syncCount, peer.empty = max(peer.syncCount, packet.SyncCount), false
+	return rebooted, synced, nil
+}
+
+// RolledBack reports whether a notice is meant for this boot.
+func (r *RollbackCheck) RolledBack(notice *wire.RollbackNotice) bool {
+	return notice.Nonce == r.boot.Nonce && notice.SyncCount > r.boot.Start
+}
+
+// Passed reports whether enough peers have confirmed that this node's disk is not an old one.
+func (r *RollbackCheck) Passed() bool { return r.passed }
+
+// NoteEmpty records that a node's machine is running without a usable disk.
+func (r *RollbackCheck) NoteEmpty(id plan.NodeID) { r.peer(id).empty = true }
+
+// SyncCounts returns what this node must remember of the others.
+func (r *RollbackCheck) SyncCounts() []SyncCount {
+	counts := make([]SyncCount, 0, len(r.peers))
+	for _, id := range slices.Sorted(maps.Keys(r.peers)) {
+		if peer := r.peers[id]; peer.syncCount > 0 {
+			counts = append(counts, SyncCount{id, peer.nonce, peer.syncCount})
+		}
+	}
+	return counts
+}
+
+// Unconfirmed returns the members that this boot has watched, and that have yet to confirm it.
+func (p *Peers) Unconfirmed() (nodes plan.Nodes) {
+	for _, peer := range p.all {
+		if peer.watchedUntil != 0 && !p.Confirmed(peer.id) && !p.members.Removed(peer.id) {
+			nodes = append(nodes, peer.id)
+		}
+	}
+	return nodes
+}
+
+// CheckRollback passes the check once every watched node has confirmed this boot. After RollbackCheckTime it is enough
+// that a majority of the sites have, if the caller has found that a majority of one of the node's groups has too.
+func (p *Peers) CheckRollback(groupConfirmed bool) {
+	r := &p.Rollback
+	mostConfirmed := groupConfirmed && p.mostSites(func(peer *peer) bool { return p.Confirmed(peer.id) })
+	r.passed = r.passed || len(p.Unconfirmed()) == 0 || p.clock.Since(r.bootedAt) > RollbackCheckTime && mostConfirmed
+}
