@@ -393,7 +393,7 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 
 // Flush ends an iteration. It reports whether work is left, so that another should follow at once.
 func (h *Host) Flush() bool {
-	h.node.Out.Resume(h.node.Clock.Now())
+	h.resumeSenders()
 	h.replicas.scheduleGathered()
 	if h.node.Clock.Now() >= h.tickAt && !h.failed {
 		// Ticks fall on a grid, so that an owner's timer of the same period misses none.
@@ -413,6 +413,21 @@ func (h *Host) Flush() bool {
 	h.emit()
 	waiting := h.admission.endTurn()
 	return h.replicas.resume() || waiting || more
+}
+
+// resumeSenders gives the room that lanes have to the replicas and snapshots which are waiting for it.
+func (h *Host) resumeSenders() {
+	for grant := range h.node.Out.Resume(h.node.Clock.Now()) {
+		switch w := grant.Waiter.(type) {
+		case *localReplica:
+			if !w.gone {
+				w.replica.Resume(env.Lane{To: grant.To, Lane: grant.Lane})
+				w.drain()
+			}
+		case snapshot.Waiter:
+			h.sender.Resume(w)
+		}
+	}
 }
 
 // emit sets going all that is ready for the disk, the workers and the network.

@@ -206,12 +206,7 @@ func (rep *localReplica) transmit(out *env.Output) {
 		}
 	}
 	for _, lane := range out.Waits {
-		n.Out.Await(lane.To, lane.Lane, func() {
-			if !rep.gone {
-				rep.replica.Resume(lane)
-				rep.drain()
-			}
-		})
+		n.Out.Await(lane.To, lane.Lane, rep)
 	}
 	if ticket := out.Sync; ticket != 0 {
 		n.Logs.AfterSync(func() {

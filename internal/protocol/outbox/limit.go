@@ -1,10 +1,12 @@
 package outbox
 
 import (
+	"iter"
 	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -27,9 +29,9 @@ const (
 // A limiter is one lane's limit, and the senders that wait for it. They take turns, one message each.
 type limiter struct {
 	limit   int
-	waiters []func() // one for each follower that waits
-	granted bool     // the waiter that is being called may send one message
-	watched bool     // it is in Outbox.watched
+	waiters []any // one for each replica or snapshot that waits
+	granted bool  // the waiter whose turn it is may send one message
+	watched bool  // it is in Outbox.watched
 
 	// counted is what counts against the limit, if less than the whole queue. Each byte of another kind makes room
 	// for one more, so a sender that keeps a longer queue of its own gets half of the lane and not all of it.
@@ -48,20 +50,37 @@ func (o *Outbox) SetThin(thin func(plan.NodeID) bool, capacity func(plan.NodeID)
 	o.thin, o.capacity = thin, capacity
 }
 
-// limited returns a lane's queue, with its limit up to date.
-func (o *Outbox) limited(to plan.NodeID, lane wire.Lane) *queue {
-	q := o.queue(to, lane)
-	if q.limit < firstLimit && !o.standing(q) {
+// peek returns a lane's queue, for reading only. That of a lane which has never been used is empty.
+func (o *Outbox) peek(to plan.NodeID, lane wire.Lane) *queue {
+	if q := o.queues[address{to, lane}]; q != nil {
+		return q
+	}
+	return &unusedQueue
+}
+
+var unusedQueue queue
+
+// limitOf returns the limit of a queue to a node, brought up to date with what is known of the link.
+func (o *Outbox) limitOf(q *queue, to plan.NodeID) int {
+	limit := q.limit
+	if limit < firstLimit && !o.standing(q) {
 		if !o.thin(to) {
-			q.limit = firstLimit // one stall on a fat link must not slow its next burst
-		} else if q.limit == 0 {
-			q.limit = firstThinLimit
+			limit = firstLimit // one stall on a fat link must not slow its next burst
+		} else if limit == 0 {
+			limit = firstThinLimit
 		}
 	}
 	// A deep buffer on the way swallows a burst at once, and makes the lane seem quicker than its link.
 	if capacity := o.capacity(to); capacity > 0 {
-		q.limit = min(q.limit, max(int(capacity*QueueTime.Seconds()), minLimit))
+		limit = min(limit, max(int(capacity*QueueTime.Seconds()), minLimit))
 	}
+	return limit
+}
+
+// limited returns a lane's queue, with its limit and its count up to date.
+func (o *Outbox) limited(to plan.NodeID, lane wire.Lane) *queue {
+	q := o.queue(to, lane)
+	q.limit, q.counted = o.limitOf(q, to), min(q.counted, o.queued(q))
 	return q
 }
 
@@ -69,40 +88,35 @@ func (o *Outbox) standing(q *queue) bool { return q.slowAt != 0 && o.now.Sub(q.s
 
 // Slow reports whether a lane is known to be thin, or has lately had a queue that stood for QueueTime.
 func (o *Outbox) Slow(to plan.NodeID, lane wire.Lane) bool {
-	return o.standing(o.queue(to, lane)) || o.thin(to)
+	return o.standing(o.peek(to, lane)) || o.thin(to)
 }
 
 // AckLane returns the lane for an acknowledgement. That is Client, where it shares packets with requests, unless
 // those have lately been queueing. A leader that is flooded with requests could then commit nothing, not even
 // the entries that would take it away from the flood.
 func (o *Outbox) AckLane(to plan.NodeID) wire.Lane {
-	q := o.queue(to, wire.Client)
-	if o.network.Queued(to, wire.Client) > minLimit {
-		q.slowAt = o.now
-	}
-	if o.standing(q) {
+	if o.standing(o.peek(to, wire.Client)) || o.clientQueueing(to) {
 		return wire.Control
 	}
 	return wire.Client
 }
 
+func (o *Outbox) clientQueueing(to plan.NodeID) bool {
+	return o.network.Queued(to, wire.Client) > minLimit
+}
+
 // Share returns about how many bytes of one sender's entries a lane carries in QueueTime.
 func (o *Outbox) Share(to plan.NodeID, lane wire.Lane) int {
-	q := o.limited(to, lane)
-	return q.limit / max(len(q.waiters), 1)
+	q := o.peek(to, lane)
+	return o.limitOf(q, to) / max(len(q.waiters), 1)
 }
 
-// HasRoom reports whether SendLimited may be called now. If not, the sender should Await its turn.
-func (o *Outbox) HasRoom(to plan.NodeID, lane wire.Lane) bool {
-	q := o.limited(to, lane)
-	return q.granted || len(q.waiters) == 0 && o.belowLimit(q)
-}
-
-// Room returns how many more bytes may be given to SendLimited now. Any room at all is enough for one message.
-func (o *Outbox) Room(to plan.NodeID, lane wire.Lane) int {
-	q, room := o.limited(to, lane), 0
-	if len(q.waiters) == 0 && o.belowLimit(q) {
-		room = q.limit - q.counted
+// Room returns how many more bytes may be given to SendLimited now. Any room at all is enough for one message. If
+// there is none, the sender should Await its turn.
+func (o *Outbox) Room(to plan.NodeID, lane wire.Lane) (room int) {
+	q := o.peek(to, lane)
+	if len(q.waiters) == 0 {
+		room = max(o.limitOf(q, to)-min(q.counted, o.network.Queued(to, lane)+q.bytes), 0)
 	}
 	if q.granted {
 		return max(room, 1)
@@ -123,10 +137,10 @@ func (o *Outbox) SendLimited(to plan.NodeID, lane wire.Lane, m wire.Message, siz
 	o.enqueue(q, m, size)
 }
 
-// Await has turn called once, from Resume, when the lane has room for one message from the caller.
-func (o *Outbox) Await(to plan.NodeID, lane wire.Lane, turn func()) {
+// Await has Resume yield a waiter once, when the lane has room for one message from it.
+func (o *Outbox) Await(to plan.NodeID, lane wire.Lane, waiter any) {
 	q := o.limited(to, lane)
-	q.waiters = append(q.waiters, turn)
+	q.waiters = append(q.waiters, waiter)
 	o.watch(q)
 }
 
@@ -137,24 +151,33 @@ func (o *Outbox) watch(q *queue) {
 	}
 }
 
-// Resume adjusts the limits of the lanes that have entries queued, and gives their waiters turns while there
-// is room. It must be called in every turn.
-func (o *Outbox) Resume(now clock.Instant) {
-	o.now = now
-	for _, q := range o.watched {
-		q.measure(now, o.queued(q))
-		for len(q.waiters) > 0 && o.belowLimit(q) {
-			turn := q.waiters[0]
-			q.waiters[0], q.waiters = nil, q.waiters[1:]
-			q.granted = true
-			turn()
-			q.granted = false
+// A Grant is a waiter's turn on a lane.
+type Grant struct {
+	To     plan.NodeID
+	Lane   wire.Lane
+	Waiter any
+}
+
+// Resume adjusts the limits of the lanes that have entries queued, and yields their waiters in turn while there is
+// room. Each must have sent its message before the next is taken. It must be run to its end in every iteration.
+func (o *Outbox) Resume(now clock.Instant) iter.Seq[Grant] {
+	return func(yield func(Grant) bool) {
+		o.now = now
+		for _, q := range o.watched {
+			q.measure(now, o.queued(q))
+			for len(q.waiters) > 0 && o.belowLimit(q) {
+				grant := Grant{q.to, q.lane, q.waiters[0]}
+				q.waiters[0], q.waiters, q.granted = nil, q.waiters[1:], true
+				more := yield(grant)
+				invariant.Check(more, "no waiter's turn is skipped")
+				q.granted = false
+			}
 		}
+		o.watched = slices.DeleteFunc(o.watched, func(q *queue) bool {
+			q.watched = len(q.waiters) > 0 || o.queued(q) > 0
+			return !q.watched
+		})
 	}
-	o.watched = slices.DeleteFunc(o.watched, func(q *queue) bool {
-		q.watched = len(q.waiters) > 0 || o.queued(q) > 0
-		return !q.watched
-	})
 }
 
 func (l *limiter) measure(now clock.Instant, queued int) {

@@ -38,7 +38,9 @@ func (l *link) run(d time.Duration) {
 	for range d / turnEvery {
 		l.Flush()
 		l.now, l.queued = l.now.Add(turnEvery), max(l.queued-l.rate/int(time.Second/turnEvery), 0)
-		l.Resume(l.now)
+		for grant := range l.Resume(l.now) {
+			grant.Waiter.(func())()
+		}
 	}
 }
 
@@ -47,7 +49,7 @@ func (l *link) offer(bytes int) *int {
 	var send func()
 	send = func() {
 		for bytes > 0 {
-			if !l.HasRoom(2, wire.Log) {
+			if l.Room(2, wire.Log) == 0 {
 				l.Await(2, wire.Log, send)
 				return
 			}

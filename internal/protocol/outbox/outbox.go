@@ -164,6 +164,9 @@ func (o *Outbox) post(q *queue, packet *wire.Packet) {
 	if len(q.messages) == 0 {
 		return
 	}
+	if q.lane == wire.Client && o.clientQueueing(q.to) {
+		q.slowAt = o.now // for AckLane
+	}
 	packet.Messages = q.messages
 	o.network.Send(q.to, q.lane, packet)
 	clear(q.messages)

@@ -303,18 +303,24 @@ func (s *Sender) transmit(t *outgoing, chunk *wire.Chunk) bool {
 			return false
 		}
 		s.Out.SendLarge(t.To, t.Lane, chunk, size)
-	case s.Out.HasRoom(t.To, t.Lane):
+	case s.Out.Room(t.To, t.Lane) > 0:
 		s.Out.SendLimited(t.To, t.Lane, chunk, size)
 	default:
 		t.waiting = true
-		s.Out.Await(t.To, t.Lane, func() {
-			t.waiting = false
-			s.pump(t)
-		})
+		s.Out.Await(t.To, t.Lane, Waiter{t})
 		return false
 	}
 	s.paidUntil = max(s.paidUntil, s.Clock.Now()).Add(time.Duration(len(chunk.Data)) * time.Second / bytesPerSecond)
 	return true
+}
+
+// A Waiter is a transfer that is waiting for room on its lane.
+type Waiter struct{ t *outgoing }
+
+// Resume carries on with a transfer whose lane has room.
+func (s *Sender) Resume(w Waiter) {
+	w.t.waiting = false
+	s.pump(w.t)
 }
 
 // Tick moves transfers along, and drops those whose receivers have fallen silent.
