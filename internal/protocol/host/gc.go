@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
@@ -100,14 +101,15 @@ func (rep *localReplica) Retains(rev kv.Revision) bool {
 //
 // But under a flood of writes the old versions can outweigh the data many times, and a replica could never
 // catch up. So once a snapshot has proved too slow, the next has only what transactions under way may want.
-// Over a thin link it has none, and nor has the first for a replica that the group can do without, provided that
-// the sender has it all and no replica is being moved. The receiver passes older reads to the replicas that
-// have them (serve/history.go).
-func (w *garbageCollector) snapshotGCThreshold(rep *localReplica, to plan.NodeID, background bool) kv.Revision {
-	s, outrun := rep.size, w.host.sender.Outrun(rep.state().ID, to)
-	othersKeepIt := background && !rep.moving() && !rep.lacksHistory()
+// Over a thin link it has none, and nor has the first, provided that the history stays elsewhere. For a replica that
+// the group can do without, the sender must have it all, and no replica may be moving. For an urgent one, it is
+// enough that the sender stays. The receiver passes older reads to the replicas that have them (serve/history.go).
+func (w *garbageCollector) snapshotGCThreshold(rep *localReplica, need snapshot.Need, background bool) kv.Revision {
+	s, outrun := rep.size, w.host.sender.Outrun(need.Group, need.To)
+	othersKeepIt := background && !rep.moving() && !rep.lacksHistory() ||
+		need.Urgent && rep.state().Plan.Goal.Replicas.Has(w.host.node.Self)
 	switch history := s.usage.TotalBytes + s.written - s.usage.LiveBytes; {
-	case history >= maxHistoryOnThinLink && w.host.node.LinkFull(to) && (outrun || othersKeepIt):
+	case history >= maxHistoryOnThinLink && w.host.node.LinkFull(need.To) && (outrun || othersKeepIt):
 		return gcThresholdAt(rep.state(), w.newestAgo(0))
 	case history >= maxHistoryInSnapshot && outrun:
 		return gcThresholdAt(rep.state(), w.newestAgo(minHistory/4))

@@ -126,7 +126,8 @@ func (rep *localReplica) sendSnapshot(order *wire.DelegateSnapshot, leader plan.
 	if order.Background && (leader == h.node.Self || h.node.LinkFull(order.To)) { // the thin link may be the leader's
 		need.Lane = wire.Bulk
 	}
-	gcThreshold := h.upkeep.gc.snapshotGCThreshold(rep, order.To, order.Background)
+	need.Urgent = !order.Background && rep.state().Plan.Votes(order.To)
+	gcThreshold := h.upkeep.gc.snapshotGCThreshold(rep, need, order.Background)
 	need.Lean, need.Live = gcThreshold > rep.state().GCThreshold, rep.size.usage.LiveBytes
 	if rep.state().Diverged || !h.sender.Wants(need) {
 		return

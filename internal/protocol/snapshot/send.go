@@ -26,6 +26,8 @@ const (
 	laneLimit = 512 << 10
 	// Over a thin link chunks take turns with entries, and are as small as this so as not to hold those up.
 	minChunkBytes = 16 << 10
+	// An urgent snapshot gets this many times another group's share of a thin lane, since its own group is stopped.
+	urgentShare = 8
 	// All of a node's snapshots together are sent no faster than this, to spare its live traffic.
 	bytesPerSecond = 64 << 20
 	burst          = 40 * time.Millisecond
@@ -75,6 +77,8 @@ type Need struct {
 	Rate  float64 // the bytes a second that are being written to the group
 	Lean  bool    // a snapshot that began now would leave out history
 	Live  int64   // about how many bytes the group has without any
+	// Urgent is set for a voter in the foreground. Behind a thin link, that is one for which writes are waiting.
+	Urgent bool
 }
 
 // A Delivery is a group's state as of an entry, on its way to a node.
@@ -273,10 +277,7 @@ func (s *Sender) pump(t *outgoing) {
 	if t.sent < read || t.reading || t.complete || len(t.unstored) >= window {
 		return
 	}
-	size := s.Knobs.ChunkBytes
-	if s.thin(t) {
-		size = min(size, max(s.Out.Share(t.To, t.Lane)/2, minChunkBytes))
-	}
+	size := s.chunkBytes(t)
 	chunk := &wire.Chunk{Transfer: t.id, Seq: read}
 	var err error
 	t.reading = true
@@ -289,6 +290,19 @@ func (s *Sender) pump(t *outgoing) {
 		t.unstored, t.complete = append(t.unstored, chunk), chunk.Last
 		s.pump(t)
 	})
+}
+
+// chunkBytes returns the size of a transfer's next chunk. Over a thin link each chunk takes one turn with the other
+// groups' appends, so its size decides the transfer's share of the lane.
+func (s *Sender) chunkBytes(t *outgoing) int {
+	if !s.thin(t) {
+		return s.Knobs.ChunkBytes
+	}
+	size := max(s.Out.Share(t.To, t.Lane)/2, minChunkBytes)
+	if t.Urgent {
+		size *= urgentShare
+	}
+	return min(size, s.Knobs.ChunkBytes)
 }
 
 func (s *Sender) thin(t *outgoing) bool { return t.Lane == wire.Bulk || s.LinkFull(t.To) }

@@ -31,6 +31,9 @@ func (l *Leader) Congested() bool {
 				return false
 			}
 		}
+		// It takes no entries until its snapshot has crossed. Writes logged meanwhile would time out, and then
+		// still have to cross.
+		backlogged = backlogged || f.needsSnapshot() && l.Lanes.Slow(f.ID, f.lane) && l.Peers.Health(f.ID).Well()
 		return f.via == 0 && f.usable()
 	}
 	return !l.majority(l.State.Plan.Voters, keepsUp) && backlogged
