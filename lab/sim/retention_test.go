@@ -104,7 +104,8 @@ func TestALeaderWithShortHistoryAsksTheOtherReplicas(t *testing.T) {
 func TestARetainedRevisionWaitsForTheReplicaThatHasIt(t *testing.T) {
 	s, first := withShortHistory(t)
 	s.move(0, 3, 1)
-	s.move(0, 3, 1, 2) // node 2 is now a copy of node 3
+	s.tuning.knobs.AssumeThin = 1 << 2
+	s.move(0, 3, 1, 2) // node 2 now has a new replica, which was sent no history
 	if s.horizonOf(2) <= first {
 		t.Fatal("node 2 still has the history")
 	}

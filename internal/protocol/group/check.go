@@ -124,7 +124,7 @@ func union(a, b plan.Nodes) plan.Nodes { return plan.NewNodes(slices.Concat(a, b
 // Replicated returns the encoding of all in the state that must be the same on every replica.
 func (s *State) Replicated() []byte {
 	shared := *s
-	shared.GCThreshold, shared.Diverged, shared.Secondhand = 0, false, false
+	shared.GCThreshold, shared.Kept, shared.Diverged, shared.Secondhand = 0, nil, false, false
 	return codec.Marshal(&shared)
 }
 

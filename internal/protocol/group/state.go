@@ -52,8 +52,9 @@ type State struct {
 	Compacted   kv.Revision // reads below this are refused
 	CompactedBy RequestID
 
-	// These three differ between replicas, and are here so that they are saved with the data.
+	// These four differ between replicas, and are here so that they are saved with the data.
 	GCThreshold kv.Revision // this replica's store may have dropped what only reads below it could see
+	Kept        []Interval  // but it has these: older history that it kept when a snapshot had none; never modified
 	Diverged    bool        // a majority had another checksum; only a snapshot clears this
 	Secondhand  bool        // it came from a snapshot during a dispute, which has not been settled since
 
@@ -165,7 +166,7 @@ func (s *State) Absorb(right *State) {
 	s.Right, s.Declined = right.Right, right.Declined
 	s.Closed = max(s.Closed, right.Closed)
 	s.LastWrite = max(s.LastWrite, right.LastWrite)
-	s.GCThreshold = max(s.GCThreshold, right.GCThreshold)
+	s.setHistory(intersect(s.history(forever), right.history(forever)))
 	s.Diverged, s.Secondhand = s.Diverged || right.Diverged, s.Secondhand || right.Secondhand
 	s.Comparison = s.Comparison.merged(right.Comparison)
 	if right.Compacted > s.Compacted {
@@ -193,5 +194,6 @@ func (s *State) Code(c *codec.Coder) {
 	codec.Struct(c, 15, &s.FrozenAt)
 	codec.Struct(c, 16, &s.SplitAt)
 	codec.Struct(c, 17, &s.txns)
+	codec.Values(c, 18, &s.Kept)
 	c.Require(!s.Span.Empty() && len(s.Plan.Voters) > 0)
 }

@@ -149,7 +149,7 @@ func (w *garbageCollector) collectIfDue(rep *localReplica) {
 	compacted := min(state.Compacted, w.newestAgo(minHistory))
 	expired := h.node.Peers.Membership().Unheld(w.newestAgo(w.retention), h.Reading())
 	gcThreshold := gcThresholdAt(state, max(expired, compacted))
-	collect := gcThreshold > state.GCThreshold && state.LastWrite > state.GCThreshold &&
+	collect := gcThreshold > state.GCThreshold && (state.LastWrite > state.GCThreshold || state.Kept != nil) &&
 		(w.worthwhile(s) || s.collectedAt == 0 || compacted > state.GCThreshold)
 	// Every replica needs its size once, to know what moving it would cost. The leader must keep up, to split it.
 	measure := !s.measured || rep.replica.Leads() && s.written > max(minGrowth, s.usage.TotalBytes/4)
@@ -161,7 +161,7 @@ func (w *garbageCollector) collectIfDue(rep *localReplica) {
 	s.garbage += s.written
 	if collect {
 		// The state goes first: after a crash, the log is replayed from it over what the sweep leaves.
-		state.GCThreshold, s.collectedAt = gcThreshold, h.node.Clock.Now()
+		state.GCThreshold, state.Kept, s.collectedAt = gcThreshold, nil, h.node.Clock.Now()
 		h.save(mvcc.Change{}, rep)
 	} else {
 		gcThreshold = 0

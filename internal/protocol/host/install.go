@@ -42,6 +42,21 @@ func (in *installer) Wants(s snapshot.Snapshot) bool {
 	return false
 }
 
+// KeepHistory implements snapshot.Installer. The replica that is replaced may hold the last copy of that history.
+func (in *installer) KeepHistory(s snapshot.Snapshot, importer *mvcc.Importer, promised int64) int64 {
+	rep, space := in.host.replicas.Get(s.State.ID), in.host.node.Peers.Space()
+	if rep == nil || space.Total != 0 && rep.usage().TotalBytes+promised > space.Free/2 {
+		return 0
+	}
+	gcThreshold := s.State.GCThreshold
+	kept, some := s.State.InheritHistory(rep.state(), rep.Retains)
+	if !some {
+		return 0
+	}
+	importer.Keep(kept.From, kept.To, gcThreshold)
+	return rep.usage().TotalBytes
+}
+
 // Vacate implements snapshot.Installer.
 func (in *installer) Vacate(s snapshot.Snapshot) (mvcc.Change, bool) {
 	h := in.host

@@ -133,7 +133,7 @@ func (rep *localReplica) sendSnapshot(order *wire.DelegateSnapshot, leader plan.
 		return
 	}
 	state, bytes := *rep.state(), rep.usage().TotalBytes
-	if state.GCThreshold = gcThreshold; need.Lean {
+	if state.GCThreshold, state.Kept = gcThreshold, nil; need.Lean {
 		bytes = min(bytes, rep.size.usage.LiveBytes+rep.size.written)
 	}
 	state.Secondhand = len(state.Comparison.Disputed) > 0

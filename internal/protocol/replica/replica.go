@@ -230,7 +230,7 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 // Output returns what the replica has asked for since that was last Reset.
 func (r *Replica) Output() *Output { return &r.out }
 
-// State returns the applied state, all of which is stable. Only its GCThreshold may be changed.
+// State returns the applied state, all of which is stable. Only its GCThreshold and Kept may be changed.
 func (r *Replica) State() *group.State { return r.state }
 
 // Log returns the replica's log.

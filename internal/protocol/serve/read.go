@@ -323,7 +323,7 @@ func (h *Handler) readPast(req *Request) {
 	}
 	inTheWay := func(lock *group.PrepareRecord) bool { return lock.Revision <= at && lock.Request != own }
 	switch {
-	case at < state.GCThreshold:
+	case !state.Readable(at):
 		h.readElsewhere(req, at)
 	case slices.ContainsFunc(state.LocksAgainst(req.Footprint), inTheWay):
 		if own == (group.RequestID{}) && h.isStuck(req) {

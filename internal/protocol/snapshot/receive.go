@@ -30,6 +30,9 @@ type Installer interface {
 	Demand(plan.GroupID) float64
 	// Fits reports whether the disk has room for a snapshot of so many bytes, besides those promised to others.
 	Fits(s Snapshot, bytes, promised int64) bool
+	// KeepHistory has an import preserve the retained history that this node has and the snapshot lacks, if there is
+	// room besides what is promised. It records that in the snapshot's state, and returns about how large it is.
+	KeepHistory(s Snapshot, importer *mvcc.Importer, promised int64) (bytes int64)
 	// Vacate takes the replicas that a wanted snapshot replaces out of service, and returns what the
 	// store must do besides taking its keys. It returns false if that must wait.
 	Vacate(Snapshot) (mvcc.Change, bool)
@@ -59,6 +62,7 @@ type incoming struct {
 	Snapshot
 	id        uint64
 	size      int64 // as offered
+	kept      int64 // of this node's own history, which is written again with it
 	importer  *mvcc.Importer
 	chunks    map[uint64]*wire.Chunk // at most a window of them
 	stored    uint64
@@ -132,6 +136,7 @@ func (r *Receiver) Offer(from plan.NodeID, offer *wire.Offer) {
 		r.Fail(err)
 		return
 	}
+	t.kept = r.installer.KeepHistory(t.Snapshot, t.importer, r.promised()+t.size)
 	t.chunks, t.heardAt = make(map[uint64]*wire.Chunk), r.Clock.Now()
 	r.transfers = append(r.transfers, t)
 	r.report(t, false)
@@ -141,7 +146,7 @@ func (r *Receiver) Offer(from plan.NodeID, offer *wire.Offer) {
 // a quota is not charged for that until they are installed.
 func (r *Receiver) promised() (bytes int64) {
 	for _, t := range r.transfers {
-		bytes += max(t.size, t.Bytes)
+		bytes += max(t.size, t.Bytes) + t.kept
 	}
 	return bytes
 }

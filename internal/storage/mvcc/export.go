@@ -74,11 +74,18 @@ func (v *View) Export(span keys.Span, gcThreshold, upTo kv.Revision) *Exporter {
 // Next returns the next chunk, which exceeds maxBytes by at most one version. Every chunk must be
 // given to the importer, in order, the one that comes with done included.
 func (e *Exporter) Next(maxBytes int) (data []byte, done bool, err error) {
-	k := chunk{number: e.number}
+	k, size, err := e.nextChunk(maxBytes)
+	if err != nil {
+		return nil, false, err
+	}
+	return codec.Append(make([]byte, 0, size+itemBytes), &k), k.last, nil
+}
+
+func (e *Exporter) nextChunk(maxBytes int) (k chunk, size int, err error) {
+	k.number = e.number
 	if e.number == 0 {
 		e.deletions = e.view.reader.deletions.within(e.span, e.gcThreshold, e.upTo)
 	}
-	size := 0
 	for len(e.deletions) > 0 && size < max(maxBytes, 1) {
 		d := e.deletions[0]
 		k.deletions, e.deletions = append(k.deletions, d), e.deletions[1:]
@@ -106,10 +113,10 @@ func (e *Exporter) Next(maxBytes int) (data []byte, done bool, err error) {
 		return c.close(nil)
 	})
 	if err != nil {
-		return nil, false, err
+		return chunk{}, 0, err
 	}
 	e.number++
-	return codec.Append(make([]byte, 0, size+itemBytes), &k), k.last, nil
+	return k, size, nil
 }
 
 // take reads the version that c is at, and moves to the next one that may be wanted.

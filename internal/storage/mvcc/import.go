@@ -26,6 +26,7 @@ type Importer struct {
 	complete  bool   // the last chunk is among them
 	previous  exported
 	deletions []deletion
+	older     *olderHistory // nil unless Keep has been called
 
 	held      []exported // the versions not yet in tables
 	heldBytes int
@@ -52,18 +53,26 @@ func (i *Importer) Add(data []byte) error {
 	if !i.accept(&k) {
 		return i.end(fmt.Errorf("%w: chunk %d is out of order, or outside %v", ErrBadImport, k.number, i.span))
 	}
-	i.heldBytes += len(data) + itemBytes*len(k.versions)
-	if i.heldBytes <= i.store.tuning.spillBytes {
-		for _, v := range k.versions {
-			v.Value = clone(v.Value)
-			i.held = append(i.held, v)
+	for _, v := range k.versions {
+		if err := i.older.before(v, i.put); err != nil {
+			return i.end(err)
 		}
-		return nil
-	}
-	if err := i.store.health.do(func() error { return i.spill(k.versions) }); err != nil {
-		return i.end(err)
+		if err := i.put(v); err != nil {
+			return i.end(err)
+		}
 	}
 	return nil
+}
+
+// put takes the next version to be installed.
+func (i *Importer) put(v exported) error {
+	i.heldBytes += 2*itemBytes + len(v.Key) + len(v.Value)
+	if i.heldBytes <= i.store.tuning.spillBytes {
+		v.Value = clone(v.Value)
+		i.held = append(i.held, v)
+		return nil
+	}
+	return i.store.health.do(func() error { return i.spill(v) })
 }
 
 // accept checks that k continues the export, and takes its deletions.
@@ -93,7 +102,7 @@ func (v exported) follows(previous exported) bool {
 	return v.Key > previous.Key || v.Key == previous.Key && v.Modified < previous.Modified
 }
 
-func (i *Importer) spill(versions []exported) error {
+func (i *Importer) spill(versions ...exported) error {
 	if i.tables == nil {
 		i.tables = &tableSet{store: i.store, rest: i.span}
 		versions, i.held = append(i.held, versions...), nil
@@ -121,6 +130,9 @@ func (i *Importer) Install(c Change) error {
 		return i.end(fmt.Errorf("%w: the last chunk is missing", ErrBadImport))
 	}
 	defer i.Abort()
+	if err := i.addOlder(); err != nil {
+		return err
+	}
 	defer i.store.pacer.hurry()()
 	return i.store.settled(func() (err error) {
 		if err := i.store.prepareToClear(cleared); err != nil {
@@ -163,6 +175,9 @@ func (i *Importer) end(reason error) error {
 	if i.tables != nil {
 		i.tables.discard()
 	}
-	i.err, i.tables, i.held, i.deletions = reason, nil, nil, nil
+	if i.older != nil {
+		i.older.source.view.Close()
+	}
+	i.err, i.tables, i.held, i.deletions, i.older = reason, nil, nil, nil, nil
 	return reason
 }

@@ -1,0 +1,79 @@
+package group
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+// This file tracks the revisions at which one replica can be read: all from its GCThreshold on, and the intervals
+// in Kept. Those are in order, and each is followed by a gap that a snapshot skipped.
+
+// An Interval is the revisions from one to another, both included.
+type Interval struct{ From, To kv.Revision }
+
+const (
+	forever = kv.Revision(math.MaxInt64)
+	// maxKept bounds the intervals of a replica that is sent one snapshot after another. The shortest go first.
+	maxKept = 16
+)
+
+// Code implements codec.Value.
+func (i *Interval) Code(c *codec.Coder) {
+	codec.Int(c, 1, &i.From)
+	codec.Int(c, 2, &i.To)
+}
+
+// Readable reports whether this replica's store has all that a read at a revision could see.
+func (s *State) Readable(at kv.Revision) bool {
+	return at >= s.GCThreshold || slices.ContainsFunc(s.Kept, func(i Interval) bool { return i.From <= at && at <= i.To })
+}
+
+// InheritHistory extends the state of a snapshot by the older history of the replica that it replaces. It returns the
+// bounds of that history, which the store must then keep, or false if none of it is both retained and trustworthy.
+func (s *State) InheritHistory(old *State, retained func(kv.Revision) bool) (Interval, bool) {
+	// A recovery may have undone writes that the old replica has applied.
+	if old.Diverged || old.Secondhand || Era(old.Applied.Term) != Era(s.Applied.Term) || !old.Span.Covers(s.Span) {
+		return Interval{}, false
+	}
+	kept := intersect(old.history(old.Resolved()), []Interval{{s.Compacted, s.GCThreshold}})
+	kept = slices.DeleteFunc(kept, func(i Interval) bool { return i.From == s.GCThreshold || !retained(i.To) })
+	if len(kept) == 0 {
+		return Interval{}, false
+	}
+	bounds := Interval{kept[0].From, kept[len(kept)-1].To}
+	if bounds.To < s.GCThreshold {
+		kept = append(kept, Interval{From: s.GCThreshold})
+	}
+	s.setHistory(kept)
+	return bounds, true
+}
+
+// history returns the revisions that are readable, with an end to the last interval.
+func (s *State) history(end kv.Revision) []Interval {
+	return append(slices.Clone(s.Kept), Interval{s.GCThreshold, end})
+}
+
+// setHistory sets the revisions that are readable. The last interval is taken to have no end.
+func (s *State) setHistory(intervals []Interval) {
+	last := len(intervals) - 1
+	s.GCThreshold, s.Kept = intervals[last].From, append([]Interval(nil), intervals[:last]...)
+	for len(s.Kept) > maxKept {
+		shortest := slices.MinFunc(s.Kept, func(a, b Interval) int { return cmp.Compare(a.To-a.From, b.To-b.From) })
+		s.Kept = slices.DeleteFunc(s.Kept, func(i Interval) bool { return i == shortest })
+	}
+}
+
+func intersect(as, bs []Interval) (both []Interval) {
+	for _, a := range as {
+		for _, b := range bs {
+			if i := (Interval{max(a.From, b.From), min(a.To, b.To)}); i.From <= i.To {
+				both = append(both, i)
+			}
+		}
+	}
+	return both
+}
