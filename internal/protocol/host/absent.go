@@ -8,7 +8,7 @@ import (
 // receiveAbsent answers a message for a group that this node has no replica of.
 func (h *Host) receiveAbsent(from plan.NodeID, message wire.ToGroup) {
 	n, id := &h.node, message.GroupID()
-	answer := h.absent.Receive(from, message, n.Logs.Header(id), h.diskTrusted)
+	answer := h.absent.Receive(from, message, n.Logs.Header(id), h.boot.Trusted())
 	for _, voter := range answer.Ask {
 		n.Peers.Watch(voter)
 		n.Out.Send(voter, wire.Control, answer.Query)

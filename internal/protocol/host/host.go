@@ -44,6 +44,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/txn"
@@ -151,9 +152,8 @@ type Host struct {
 
 	tickAt      clock.Instant
 	persistedAt clock.Instant // when the last batch was given to Env.Persist
-	diskTrusted bool          // nothing that an old disk could have forgotten is left to find out
-	doubted     keys.Set      // the keys that it had at boot, until they are accounted for
-	stepsLeft   int           // of what this iteration may read on the loop
+	boot        rollback.Boot
+	stepsLeft   int // of what this iteration may read on the loop
 	failed      bool
 }
 
@@ -221,7 +221,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	if err := h.recover(); err != nil {
 		return nil, err
 	}
-	h.doubted = h.replicas.Keys()
+	h.boot = rollback.NewBoot(h.replicas.Keys())
 	h.watch()
 	return h, nil
 }
@@ -305,7 +305,7 @@ func (h *Host) Persisted() {
 		return
 	}
 	if !hadBegun {
-		h.coordinator.Begin(h.incarnation())
+		h.coordinator.Begin(rollback.Incarnation(h.heartbeater.session, h.node.Clock.Reading()))
 	}
 	h.replicas.wakeAll() // those that lead must name their own readers afresh
 }

@@ -64,7 +64,7 @@ func (in *installer) Vacate(s snapshot.Snapshot) (mvcc.Change, bool) {
 	if in.busy(planned.Change.Clear) {
 		return mvcc.Change{}, false
 	}
-	i := installation{Installation: planned, check: h.newRollbackCheck()}
+	i := installation{Installation: planned, check: h.boot.NewCheck()}
 	if own := h.replicas.Get(s.State.ID); own != nil {
 		i.check = own.replica.RollbackCheck()
 	}

@@ -88,7 +88,7 @@ func (h *Host) recover() error {
 		if err := codec.Unmarshal(states[id], state); err != nil {
 			return fmt.Errorf("the saved state of group %d: %w", id, err)
 		}
-		if _, err := h.open(state, 0, h.newRollbackCheck()); err != nil {
+		if _, err := h.open(state, 0, h.boot.NewCheck()); err != nil {
 			return err
 		}
 	}

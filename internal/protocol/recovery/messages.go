@@ -108,6 +108,8 @@ type Report struct {
 	Absent     []Absent
 	Replicas   []Replica
 	Next       string // where to go on from, if not all the replicas fitted
+
+	size int // of Replicas and their records, while the report is being made
 }
 
 // Code implements codec.Value.

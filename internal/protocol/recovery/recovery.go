@@ -14,6 +14,7 @@
 //
 // The package does no I/O: Run reaches the world through a Cluster, so the simulation runs it too.
 // survey.go and layout.go choose the replicas, settle.go the transactions' fates, and steps.go the next step.
+// survivor.go is the other end: what a node reports, and how it carries out a Force.
 package recovery
 
 import (

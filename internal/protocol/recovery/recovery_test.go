@@ -33,8 +33,8 @@ func span(text string) keys.Span {
 
 func at(term, index uint64) group.Position { return group.Position{Term: term, Index: index} }
 
-// replica returns one that has applied entry 10 of term 2, as changed by some edits.
-func replica(node plan.NodeID, id plan.GroupID, keys string, epoch plan.Epoch, edits ...func(*Replica)) Replica {
+// surviving returns a replica that has applied entry 10 of term 2, as changed by some edits.
+func surviving(node plan.NodeID, id plan.GroupID, keys string, epoch plan.Epoch, edits ...func(*Replica)) Replica {
 	r := Replica{
 		Node: node, Group: id, Span: span(keys), Epoch: epoch, Term: 2, Applied: at(2, 10), Committed: at(2, 10),
 		Plans: []plan.Plan{mostLost}, Revision: 100,
@@ -95,51 +95,51 @@ func TestEachKeyComesFromItsBestReplica(t *testing.T) {
 		want     string
 	}{
 		"a majority survives": {
-			[]Replica{replica(1, 2, "-", 1, under(mostLeft)), replica(2, 2, "-", 1, under(mostLeft))},
+			[]Replica{surviving(1, 2, "-", 1, under(mostLeft)), surviving(2, 2, "-", 1, under(mostLeft))},
 			"- g2 works",
 		},
 		"but too few replicas to end a lost reader's lease": {
-			[]Replica{replica(1, 2, "-", 1, under(lostReader), logging(at(2, 11))), replica(2, 2, "-", 1, under(lostReader))},
+			[]Replica{surviving(1, 2, "-", 1, under(lostReader), logging(at(2, 11))), surviving(2, 2, "-", 1, under(lostReader))},
 			"- g2 whole from n1",
 		},
 		"but not of the voters that it is changing to": {
-			[]Replica{replica(1, 2, "-", 1, under(mostLeft)), replica(2, 2, "-", 1, under(mostLeft, joint), logging(at(2, 11)))},
+			[]Replica{surviving(1, 2, "-", 1, under(mostLeft)), surviving(2, 2, "-", 1, under(mostLeft, joint), logging(at(2, 11)))},
 			"- g2 from n2",
 		},
 		"a learner is ahead of a voter": {
-			[]Replica{replica(1, 2, "-", 1, learners, logging(at(2, 12))), replica(2, 2, "-", 1, learners)},
+			[]Replica{surviving(1, 2, "-", 1, learners, logging(at(2, 12))), surviving(2, 2, "-", 1, learners)},
 			"- g2 from n1",
 		},
 		"a later term beats a longer log": {
-			[]Replica{replica(1, 2, "-", 1, logging(at(2, 50))), replica(2, 2, "-", 1, logging(at(3, 11)))},
+			[]Replica{surviving(1, 2, "-", 1, logging(at(2, 50))), surviving(2, 2, "-", 1, logging(at(3, 11)))},
 			"- g2 from n2",
 		},
 		"but not an entry that was committed over it": {
-			[]Replica{replica(1, 2, "-", 1, applied(at(2, 11))), replica(2, 2, "-", 1, logging(at(3, 11)))},
+			[]Replica{surviving(1, 2, "-", 1, applied(at(2, 11))), surviving(2, 2, "-", 1, logging(at(3, 11)))},
 			"- g2 from n1",
 		},
 		"a damaged replica is the last resort": {
-			[]Replica{replica(1, 2, "-", 1), replica(2, 2, "-", 1, applied(at(2, 20)), func(r *Replica) { r.Diverged = true })},
+			[]Replica{surviving(1, 2, "-", 1), surviving(2, 2, "-", 1, applied(at(2, 20)), func(r *Replica) { r.Diverged = true })},
 			"- g2 from n1",
 		},
 		"only one has applied a split": {
-			[]Replica{replica(1, 2, "-m", 2, applied(at(2, 11))), replica(1, 7, "m-", 2), replica(2, 2, "-", 1)},
+			[]Replica{surviving(1, 2, "-m", 2, applied(at(2, 11))), surviving(1, 7, "m-", 2), surviving(2, 2, "-", 1)},
 			"-m g2 from n1, m- g7 from n1",
 		},
 		"and it lacks the right half": {
-			[]Replica{replica(1, 2, "-m", 2, applied(at(2, 11)), before(7)), replica(2, 2, "-", 1)},
+			[]Replica{surviving(1, 2, "-m", 2, applied(at(2, 11)), before(7)), surviving(2, 2, "-", 1)},
 			"-m g2 from n1, m- g7 from n2",
 		},
 		"only one has applied a merge": {
-			[]Replica{replica(1, 2, "-m", 2), replica(1, 7, "m-", 3), replica(2, 2, "-", 4, applied(at(2, 11)))},
+			[]Replica{surviving(1, 2, "-m", 2), surviving(1, 7, "m-", 3), surviving(2, 2, "-", 4, applied(at(2, 11)))},
 			"- g2 from n2",
 		},
 		"a merge may be in the lost part of a neighbour's log": {
-			[]Replica{replica(1, 2, "-m", 2, before(7)), replica(1, 7, "m-", 3, under(mostLeft), frozenIn(3))},
+			[]Replica{surviving(1, 2, "-m", 2, before(7)), surviving(1, 7, "m-", 3, under(mostLeft), frozenIn(3))},
 			"-m g2 from n1, m- g7 from n1",
 		},
 		"nobody has some keys": {
-			[]Replica{replica(1, 2, "-f", 2, before(6)), replica(2, 7, "m-", 2, under(mostLeft))},
+			[]Replica{surviving(1, 2, "-f", 2, before(6)), surviving(2, 7, "m-", 2, under(mostLeft))},
 			"-f g2 from n1, f-m g6 has no replica, m- g7 works",
 		},
 	} {
@@ -150,7 +150,7 @@ func TestEachKeyComesFromItsBestReplica(t *testing.T) {
 }
 
 func TestAVoterThatHasDroppedItsReplicaDoesNotCount(t *testing.T) {
-	reports := reportsOf(replica(1, 2, "-", 1, under(mostLeft)))
+	reports := reportsOf(surviving(1, 2, "-", 1, under(mostLeft)))
 	reports[1].Absent = []Absent{{Group: 2, Term: 2, Dropped: true}}
 	if got := describe(newSurvey(reports).layOut()); got != "- g2 from n1" {
 		t.Error(got)
@@ -158,7 +158,7 @@ func TestAVoterThatHasDroppedItsReplicaDoesNotCount(t *testing.T) {
 }
 
 func TestAnInterruptedSealIsCarriedThrough(t *testing.T) {
-	reports := reportsOf(replica(1, 2, "-", 1, under(mostLeft)))
+	reports := reportsOf(surviving(1, 2, "-", 1, under(mostLeft)))
 	reports[1].Absent = []Absent{{Group: 2, Term: group.NextEra(2)}}
 	if seals := decide(newSurvey(reports), false).seals(); !slices.Contains(seals, Seal{2, group.NextEra(2)}) {
 		t.Errorf("the seals are %v", seals)
@@ -166,7 +166,7 @@ func TestAnInterruptedSealIsCarriedThrough(t *testing.T) {
 }
 
 func TestAnOldReplicaIsForcedBeforeOneThatWouldReplaceIt(t *testing.T) {
-	reports := reportsOf(replica(1, 2, "-m", 2, applied(at(2, 11)), before(7)), replica(2, 2, "-", 1))
+	reports := reportsOf(surviving(1, 2, "-m", 2, applied(at(2, 11)), before(7)), surviving(2, 2, "-", 1))
 	reports[0].Epoch, reports[1].Reading = 1_500_000, 5000
 	first := decide(newSurvey(reports), false).forcings(nil)[0]
 	if first.node != 2 || first.Parts[0].Group != 7 || first.Parts[0].Span != span("m-") {
@@ -198,7 +198,7 @@ func TestATransactionIsKeptWholeOrNamed(t *testing.T) {
 		"refused":                        {record(group.Refused, a, 0), record(group.Prepared, n, 150), "", false},
 		"the other group has no records": {none, record(group.Prepared, n, 150), InDoubt, false},
 	} {
-		s := newSurvey(reportsOf(replica(1, 2, "-m", 2, under(mostLeft), test.working), replica(1, 7, "m-", 2, test.forced)))
+		s := newSurvey(reportsOf(surviving(1, 2, "-m", 2, under(mostLeft), test.working), surviving(1, 7, "m-", 2, test.forced)))
 		known := make(commits)
 		known.learn(s)
 		caught, owed := settle(s.layOut(), known, 1000)
@@ -239,7 +239,7 @@ func newStillCluster() (*stillCluster, *membership.View) {
 	for _, id := range all {
 		known.Members = append(known.Members, membership.Member{ID: id, Name: fmt.Sprint("n", id), Site: plan.Site(rune('A' + id/3))})
 	}
-	c := &stillCluster{reports: reportsOf(replica(1, 2, "-", 1))}
+	c := &stillCluster{reports: reportsOf(surviving(1, 2, "-", 1))}
 	c.reports[0].Membership, c.reports[1].Membership = known, known
 	return c, known
 }

@@ -220,7 +220,7 @@ var bugs = []bug{
 		"case true:",
 	},
 	{
-		"recover-keeps-the-floor", "protocol/host/recovery.go",
+		"recover-keeps-the-floor", "protocol/recovery/survivor.go",
 		"state.Closed = max(state.Closed, order.Closed)",
 		"_ = order.Closed",
 	},

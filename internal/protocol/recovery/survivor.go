@@ -1,0 +1,195 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"math"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/directory"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+)
+
+// This file is a survivor's side of a recovery: what it reports, and the new groups that it makes.
+
+// maxReported bounds the replicas and prepare records in one report, and so the time that the event loop spends on it.
+const maxReported = 8192
+
+// ErrChanged refuses an order that was made from an older survey.
+var ErrChanged = errors.New("a replica has changed since it was surveyed")
+
+// A Local is the read-only view of one of a survivor's replicas.
+type Local interface {
+	State() *group.State
+	Log() *raftlog.Log
+	Term() uint64
+	// FirstToKnow reports whether it leads, and has applied an entry of its own term.
+	FirstToKnow() bool
+	Unapplied() []*replica.Entry
+}
+
+// DescribeNode adds what a node remembers of groups besides those that it has replicas of.
+func (r *Report) DescribeNode(logs *raftlog.Writer, groups *directory.Directory, has func(plan.GroupID) bool) {
+	for _, d := range groups.Within(everything, math.MaxInt32) {
+		r.Epoch = max(r.Epoch, d.Epoch)
+	}
+	for id, header := range logs.Headers() {
+		if !has(id) {
+			dropped := header.Commit > 0 || header.Removed > 0
+			r.Absent = append(r.Absent, Absent{Group: id, Term: header.Term, Dropped: dropped})
+		}
+	}
+}
+
+// Describe adds the node's next replica in key order. If the report is full, it sets Next and returns false instead.
+// exhaustedAt is the replica's closed revision before an Exhaust had it apply entries that may never have been
+// committed, or else zero.
+func (r *Report) Describe(local Local, exhaustedAt kv.Revision) bool {
+	state, log := local.State(), local.Log()
+	if r.size >= maxReported {
+		r.Next = state.Span.Start
+		return false
+	}
+	described := Replica{
+		Node: r.Node, Group: state.ID, Right: state.Right, Span: state.Span, Epoch: state.Plan.Epoch,
+		Declined: state.Declined, Diverged: state.Diverged, Leads: local.FirstToKnow(),
+		Term: local.Term(), Applied: state.Applied, Committed: log.At(max(log.Header().Commit, state.Applied.Index)),
+		Plans: []plan.Plan{*state.Plan}, Revision: cmp.Or(exhaustedAt, state.Closed), Closed: state.Closed,
+	}
+	for v := range state.PrepareRecords() {
+		described.PrepareRecords = append(described.PrepareRecords, PrepareRecord{
+			Request: v.Request, Keys: v.Keys, Outcome: v.Outcome, Everywhere: v.Everywhere, Born: v.Age.Born,
+		})
+	}
+	if state.Frozen() {
+		described.FrozenIn = state.Plan.Epoch
+	}
+	for _, e := range local.Unapplied() {
+		described.addEntry(e)
+	}
+	r.Replicas, r.size = append(r.Replicas, described), r.size+1+len(described.PrepareRecords)
+	return true
+}
+
+// addEntry notes what the next unapplied entry would do to the replica.
+func (r *Replica) addEntry(e *replica.Entry) {
+	if n := len(r.Terms); n > 0 && r.Terms[n-1].Term == e.Term {
+		r.Terms = r.Terms[:n-1]
+	}
+	r.Terms = append(r.Terms, e.Position)
+	switch command := e.Command.(type) {
+	case *group.Replan:
+		if e.Index <= r.Committed.Index {
+			r.InForce = len(r.Plans)
+		}
+		r.Plans = append(r.Plans, *command.Plan)
+	case *group.Freeze:
+		r.FrozenIn = math.MaxUint64 // no neighbour is taken to have declined this one
+	case *group.Thaw:
+		r.FrozenIn = 0
+	case *group.Prepare:
+		r.PrepareRecords = append(r.PrepareRecords, PrepareRecord{
+			Request: command.ID(), Keys: e.Footprint.All, Outcome: group.Outcome{Status: group.Prepared, Revision: e.Stamp},
+			Everywhere: command.Everywhere, Born: command.Age.Born,
+		})
+	case *group.Resolve:
+		if command.Revision != 0 {
+			outcome := group.Outcome{Status: group.Done, Revision: command.Revision, Verdicts: command.Verdicts}
+			r.PrepareRecords = append(r.PrepareRecords, PrepareRecord{Request: command.Request, Outcome: outcome})
+		}
+	}
+}
+
+// Source returns the state that a Force starts from, or ErrChanged unless the node is as the survey found it.
+// That is why, of two recoveries at once, only one takes effect.
+func Source[R reconfig.Replica](
+	self plan.NodeID, order Force, replicas *reconfig.Set[R], logs *raftlog.Writer,
+) (*group.State, error) {
+	var source *group.State
+	switch r, first := replicas.Get(order.Source), order.Parts[0]; {
+	case order.Source == 0 && logs.Header(first.Group).Term == order.Applied.Term &&
+		len(replicas.Overlapping(first.Span)) == 0:
+		source = group.New(first.Group, first.Span, plan.Quorum, self)
+	case replicas.Has(order.Source) && r.Sealed() && r.State().Applied == order.Applied &&
+		r.Log().Last().Index == order.Applied.Index:
+		source = r.State()
+	default:
+		return nil, ErrChanged
+	}
+	for _, part := range order.Parts {
+		taken := part.Group != order.Source && replicas.Has(part.Group)
+		if taken || !source.Span.Covers(part.Span) || logs.Header(part.Group).Term >= order.Start.Term {
+			return nil, ErrChanged
+		}
+	}
+	return source, nil
+}
+
+// Rebuilt is what a Force has made. The Installation keeps snapshots off the source's keys until the store has
+// been flushed, and the new groups can be opened.
+type Rebuilt struct {
+	reconfig.Installation
+	States []*group.State
+}
+
+// Rebuild gives the store the groups that a Force makes from its Source, which must not be used again. It sets their
+// plans without the checks on a change of voters, which are what a lost majority can never pass. An error is the
+// store's. witness is shown each change, as none is in a log.
+func Rebuild(
+	self plan.NodeID, order Force, source *group.State, store *mvcc.Store, witness func(*group.State, group.Command),
+) (*Rebuilt, error) {
+	rebuilt, dropped := new(Rebuilt), keys.Set{source.Span}
+	change := mvcc.Change{States: make(map[plan.GroupID][]byte)}
+	for _, part := range order.Parts {
+		state := source.Within(part.Span)
+		for _, commit := range part.Commits {
+			if err := state.Concede(store, commit.Request, commit.Everywhere, commit.Outcome); err != nil {
+				return nil, err
+			}
+			witness(state, &group.Resolve{Request: commit.Request, Revision: commit.Revision})
+		}
+		restart(state, order, part, self)
+		rebuilt.States, change.States[state.ID] = append(rebuilt.States, state), codec.Marshal(state)
+		dropped = dropped.Without(keys.Set{part.Span})
+	}
+	if _, kept := change.States[source.ID]; !kept && order.Source != 0 {
+		change.Forget = []plan.GroupID{source.ID}
+	}
+	change.Clear = dropped
+	if err := store.Save(change); err != nil {
+		return nil, err
+	}
+	for _, state := range rebuilt.States {
+		witness(state, nil)
+	}
+	rebuilt.Change = mvcc.Change{Clear: []keys.Span{source.Span}, Forget: change.Forget}
+	return rebuilt, nil
+}
+
+// restart makes a state the first of a group in a new era. Its goal has the learners vote, so that it
+// depends on one disk only until they have their snapshots.
+func restart(state *group.State, order Force, part Part, self plan.NodeID) {
+	old, replicas := state.Plan, part.Learners.With(self)
+	goal := plan.Layout{Protocol: old.Goal.Protocol, Leader: self, Replicas: replicas, Voters: replicas}
+	if goal.Protocol != plan.Quorum {
+		goal.Readers = plan.Nodes{self}
+	}
+	state.Plan = &plan.Plan{
+		Epoch: order.Epoch, Replicas: replicas, Voters: plan.Nodes{self}, Goal: goal, Switches: old.Switches,
+	}
+	if state.Right != part.Right {
+		state.Declined = 0
+	}
+	state.ID, state.Right, state.Applied = part.Group, part.Right, order.Start
+	state.Closed = max(state.Closed, order.Closed)
+	state.LastWrite = state.Closed // so that no answer has a lower revision than a lost write had
+	state.FrozenAt, state.SplitAt = group.Position{}, group.Position{}
+	state.Diverged, state.Secondhand, state.Comparison = false, false, group.Comparison{}
+}

@@ -1,0 +1,80 @@
+package rollback
+
+import (
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/directory"
+)
+
+// A Boot decides when a node that has restarted can stop checking the replicas that it is given. The zero value
+// trusts nothing yet.
+//
+// There are two defences against an old copy of a disk. The first detects it: peers compare the disk with what they
+// remember of it, and a node that they find old never takes part again (package liveness). But that comparison must
+// end while a site is away, and that site may be the only one that knows. So the second makes an old disk harmless:
+// each replica has a Check, and the lease table does likewise.
+//
+// A replica that arrives later needs a Check too, as the node may have had it before, and forgotten. That ends once
+// every peer has accepted the boot. The disk can then lack only the last moments before a crash, and any group that
+// was made in those has split from one that the disk does have. So it is enough to account for those keys.
+type Boot struct {
+	trusted bool
+	doubted keys.Set // the keys that the node had at boot, until they are accounted for
+}
+
+// NewBoot returns the Boot of a node whose replicas have the given keys.
+func NewBoot(held keys.Set) Boot { return Boot{doubted: held} }
+
+// Trusted reports whether nothing that an old disk could have forgotten is left to find out.
+func (b *Boot) Trusted() bool { return b.trusted }
+
+// NewCheck returns the check for a replica of a group that this boot has had no dealings with.
+func (b *Boot) NewCheck() Check {
+	if b.trusted {
+		return Check{}
+	}
+	return NewCheck()
+}
+
+// Account trusts the disk if each key that the node had at boot is held by one of its replicas, or is in a group that
+// it is no part of. Otherwise it returns a key to look up: a snapshot can skip a split, and the node may then have
+// forgotten the other half. Every peer must have accepted the boot, every replica must have passed its Check, and no
+// snapshot may be half installed.
+func (b *Boot) Account(self plan.NodeID, held keys.Set, groups *directory.Directory) (key string, missing bool) {
+	for b.doubted = b.doubted.Without(held); len(b.doubted) > 0; {
+		key := b.doubted[0].Start
+		d, known := groups.Lookup(key)
+		if !known || d.Replicas.Has(self) {
+			return key, true
+		}
+		b.doubted = b.doubted.Without(keys.Set{d.Span})
+	}
+	b.trusted = true
+	return "", false
+}
+
+// Quorate reports whether most replicas of one of a node's groups have confirmed its boot, or, if it has no groups,
+// whether any of its peers has.
+func Quorate(groups []plan.Nodes, peers plan.Nodes, confirmed func(plan.NodeID) bool) bool {
+	if len(groups) == 0 {
+		return slices.ContainsFunc(peers, confirmed)
+	}
+	return slices.ContainsFunc(groups, func(replicas plan.Nodes) bool {
+		unconfirmed := slices.DeleteFunc(slices.Clone(replicas), confirmed)
+		return len(replicas)-len(unconfirmed) >= replicas.Majority()
+	})
+}
+
+// Incarnation returns the number that a boot puts in the IDs of its requests, given its first session and the cluster's
+// clock. Groups take a request with a known ID for a repeat, and answer it without applying it.
+//
+// The first session rises from boot to boot, unless the disk is put back to before a boot that no peer
+// remembers. The low bits, which count quarter seconds for three days, tell those two boots apart. If they
+// come out lower, groups refuse this node's writes until it restarts, which costs only time.
+func Incarnation(session plan.Session, reading kv.Revision) plan.Session {
+	const timeBits, tickBits = 20, 18
+	return session<<timeBits | plan.Session(reading>>tickBits)%(1<<timeBits)
+}
