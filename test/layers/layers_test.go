@@ -28,7 +28,7 @@ var folders = []struct {
 		{"event"},
 		{"effect"},
 		{"control/model", "directory", "group", "knobs"},
-		{"admission", "checksum", "control/observe"},
+		{"admission", "checksum", "control/observe", "locktable"},
 		// The parts of the controller whose state travels in messages come below those.
 		{"control/capacity", "control/cut", "control/decide", "control/gauge", "raftlog"},
 		{"rebalance/place", "rebalance/reserve"},
@@ -40,6 +40,7 @@ var folders = []struct {
 		{"detour", "replica", "route", "snapshot"},
 		{"consistency", "reconfig", "serve", "txn"},
 		{"recovery"},
+		{"readpool"},
 		{"host"},
 	}},
 	{"network", [][]string{{"certs", "fec", "socket"}, {"transport"}}},

@@ -13,7 +13,7 @@ import (
 func (rep *localReplica) applyStable() (more bool, err error) {
 	for range rep.host.node.Knobs.ApplyBudget {
 		e := rep.replica.Next()
-		if e == nil || rep.gone || rep.Defers(e) {
+		if e == nil || rep.gone || !rep.host.reads.Ready(rep, e, rep.state()) {
 			return false, nil
 		}
 		if applied, err := rep.apply(e); !applied {
@@ -108,7 +108,7 @@ func (rep *localReplica) applyMerge(e *replica.Entry, merge *group.Merge) (bool,
 	h.save(mvcc.Change{Forget: []plan.GroupID{merge.Right}}, rep)
 	h.node.Logs.Close(merge.Right, rep.state().Plan.Epoch)
 	rep.applied(e)
-	right.handler.Close() // its requests come to this handler, which must know of the merge by then
+	right.closeHandler()
 	return true, nil
 }
 

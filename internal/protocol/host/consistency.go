@@ -37,7 +37,7 @@ func (h *Host) tickChecker() {
 func (rep *localReplica) mindDivergence() {
 	if h, state := rep.host, rep.state(); state.Diverged && h.checker.NewlyDiverged(rep.replica) {
 		h.sender.Abandon(state.ID, state.Applied.Index+1)
-		rep.handler.Close()
+		rep.closeHandler()
 		h.replicas.wake(rep, 0)
 	}
 }

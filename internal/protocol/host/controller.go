@@ -149,8 +149,8 @@ func (rep *localReplica) arrived(req *serve.Request) {
 	}
 }
 
-// Served implements serve.Env.
-func (rep *localReplica) Served(req *serve.Request, reply *wire.Reply) {
+// served tells the controller of a request that has been answered.
+func (rep *localReplica) served(req *serve.Request, reply *wire.Reply) {
 	op, ok := clientOp(req)
 	if !ok {
 		return

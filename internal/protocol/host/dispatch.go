@@ -39,12 +39,14 @@ func (h *Host) dispatchNew(req *serve.Request) {
 	}
 	rep.arrived(req)
 	rep.handler.Take(req)
+	rep.drain()
 }
 
 // dispatch gives a request to the replica that holds its keys, or else corrects the sender.
 func (h *Host) dispatch(req *serve.Request) {
 	if rep := h.replicas.holding(req.Footprint.All); rep != nil {
 		rep.handler.Take(req)
+		rep.drain()
 	} else {
 		h.redirect(req)
 	}

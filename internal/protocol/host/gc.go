@@ -88,11 +88,12 @@ func gcThresholdAt(state *group.State, wanted kv.Revision) kv.Revision {
 	return max(state.GCThreshold, min(wanted, state.Resolved()))
 }
 
-// Retains implements serve.Env. It goes by the clock, which a node that has just joined knows too.
-func (rep *localReplica) Retains(rev kv.Revision) bool {
-	n := &rep.host.node
+// retains reports whether a revision should still be readable. It goes by the clock, which a node that has just joined
+// knows too.
+func (h *Host) retains(rev kv.Revision) bool {
+	n := &h.node
 	// A revision is stamped ahead of the clock, so it may look a little younger than it is.
-	expired := n.Clock.Reading() - clock.Revisions(rep.host.upkeep.gc.retention-2*clock.MaxLead)
+	expired := n.Clock.Reading() - clock.Revisions(h.upkeep.gc.retention-2*clock.MaxLead)
 	return rev >= n.Peers.Membership().Unheld(expired, n.Clock.Reading())
 }
 
@@ -128,7 +129,7 @@ func (rep *localReplica) moving() bool {
 
 // lacksHistory reports whether a replica has come from a snapshot without some versions that are still retained.
 func (rep *localReplica) lacksHistory() bool {
-	return rep.state().GCThreshold > rep.state().Compacted && rep.Retains(rep.state().GCThreshold-1)
+	return rep.state().GCThreshold > rep.state().Compacted && rep.host.retains(rep.state().GCThreshold-1)
 }
 
 // worthwhile reports whether a group may have enough garbage to pay for a sweep, which reads all of it.

@@ -41,11 +41,13 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/readpool"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/txn"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -139,10 +141,10 @@ type Host struct {
 	receiver      *snapshot.Receiver
 	installer     *installer
 	admission     admissionQueues
-	readers       readPool
-	cold          coldReads
-	checks        checks
-	prefetcher    prefetcher
+	serving       serve.Node
+	reads         *readpool.Pool[*localReplica]
+	handedBack    []*serve.Request // by handlers, to be dispatched again
+	resolved      []resolved
 	early         reconfig.EarlyMessages
 	announcer     reconfig.Announcer
 	auditor       reconfig.Audit
@@ -153,7 +155,6 @@ type Host struct {
 	tickAt      clock.Instant
 	persistedAt clock.Instant // when the last batch was given to Env.Persist
 	boot        rollback.Boot
-	stepsLeft   int // of what this iteration may read on the loop
 	failed      bool
 }
 
@@ -197,6 +198,12 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	n.View = env.Node{
 		Self: n.Self, Knobs: n.Knobs, Clock: n.Clock, Peers: n.Peers, Leases: n.Leases, Lanes: n.Out, Links: links{h},
 		Load: n.Admission, Need: n.Need,
+	}
+	h.reads = readpool.New[*localReplica](readpool.Config{
+		Self: n.Self, Knobs: n.Knobs, Store: h.store, Gate: n.Admission.Gate(), Clock: n.Clock, Lanes: n.Out,
+	})
+	h.serving = serve.Node{
+		Node: &n.View, Admission: n.Admission, Store: h.store, Outbox: n.Out, Costs: h.reads, Retains: h.retains,
 	}
 	h.upkeep = newUpkeep(h, config)
 	h.router = route.New(route.Config{
@@ -292,7 +299,7 @@ func (h *Host) perform(q *effect.Queue) {
 func (h *Host) Advance(now clock.Instant, wall time.Time) {
 	h.node.Clock.Advance(now, wall)
 	h.node.Peers.Advance()
-	h.stepsLeft, h.checks.enabled = stepsPerIteration, true
+	h.reads.BeginIteration()
 }
 
 // Persisted reports that the batch last given to Env.Persist is durable.
@@ -438,8 +445,8 @@ func (h *Host) emit() {
 		h.env.Persist(batch)
 	}
 	h.perform(&h.checker.Effects)
-	h.prefetcher.start(h)
-	h.cold.start(h)
+	h.reads.Flush()
+	h.startReads()
 	h.node.Out.Flush()
 }
 
@@ -451,6 +458,7 @@ func (h *Host) work() bool {
 			h.deliver(h.node.Self, message, 0)
 		}
 	}
+	fed := h.feedHandlers()
 	if h.replicas.sendEarly() >= worthSendingEarly && !h.failed {
 		h.emit()
 	}
@@ -458,7 +466,7 @@ func (h *Host) work() bool {
 	if err != nil {
 		h.fail(err)
 	}
-	return flushed || len(local) > 0
+	return flushed || fed || len(local) > 0
 }
 
 func (h *Host) tick() {
@@ -479,8 +487,8 @@ func (h *Host) tick() {
 	if h.heartbeater.mindSelf() {
 		h.replicas.wakeAll()
 	}
-	h.prefetcher.release()
-	h.readers.tick(h)
+	h.reads.Tick()
+	h.drainReads()
 	h.router.Tick()
 	h.coordinator.Tick()
 	h.replicas.tick()

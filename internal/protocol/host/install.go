@@ -49,7 +49,7 @@ func (in *installer) KeepHistory(s snapshot.Snapshot, importer *mvcc.Importer, p
 		return 0
 	}
 	gcThreshold := s.State.GCThreshold
-	kept, some := s.State.InheritHistory(rep.state(), rep.Retains)
+	kept, some := s.State.InheritHistory(rep.state(), rep.host.retains)
 	if !some {
 		return 0
 	}
@@ -74,7 +74,7 @@ func (in *installer) Vacate(s snapshot.Snapshot) (mvcc.Change, bool) {
 		i.rebuilds = i.rebuilds || rep.state().Diverged
 	}
 	for _, rep := range displaced {
-		rep.handler.Close()
+		rep.closeHandler()
 	}
 	h.replicas.Begin(planned)
 	in.underWay[s.State.ID] = i

@@ -87,8 +87,8 @@ func (h *Host) order(body wire.Body, timeout time.Duration, done func(*wire.Repl
 	})
 }
 
-// Obey implements serve.Env.
-func (rep *localReplica) Obey(body wire.Body) wire.Reply {
+// obey carries out an order at the leader.
+func (rep *localReplica) obey(body wire.Body) wire.Reply {
 	state := rep.state()
 	done := wire.Reply{Outcome: group.Outcome{Status: group.Done}}
 	switch order := body.(type) {

@@ -53,7 +53,7 @@ func (h *Host) discardIfRemoved(rep *localReplica, news plan.Descriptor) {
 	}
 	state := rep.state()
 	h.removeReplica(rep)
-	rep.handler.Close()
+	rep.closeHandler()
 	h.node.Logs.Close(state.ID, news.Epoch)
 	change := h.replicas.Discard(state)
 	h.node.Logs.AfterSync(func() {

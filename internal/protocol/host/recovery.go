@@ -12,7 +12,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
 )
 
 // This file carries out a survivor's part in an operator's recovery. Package recovery has the reasons for each step.
@@ -79,9 +78,8 @@ func (rep *localReplica) noteSeal() {
 	if rep.sealed || !rep.replica.Sealed() {
 		return
 	}
-	old := rep.handler
-	rep.sealed, rep.handler = true, serve.NewHandler(&rep.host.node, rep.replica, rep)
-	old.Close()
+	rep.sealed = true
+	rep.closeHandler()
 }
 
 func (h *Host) exhaust(orders []recovery.Exhaust) error {

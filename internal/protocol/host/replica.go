@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
-	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
@@ -22,7 +21,7 @@ import (
 )
 
 // A localReplica is this node's part in one group: the replica, the handler that serves from it, and the
-// ties of both to the rest of the node. It is the replica's Surroundings and the handler's Env.
+// ties of both to the rest of the node. It is the replica's Surroundings.
 type localReplica struct {
 	host    *Host
 	replica *replica.Replica
@@ -34,11 +33,9 @@ type localReplica struct {
 	effort      uint64 // the entries that it has applied, a large one counting as several
 	merger      reconfig.Merger
 	delegations []delegatedSnapshot // at most one for each replica
-	heldUp      bool                // it is among the prefetcher's
 
-	checking    *replica.Entry // the next to apply, while its comparisons are made off the loop
-	sealed      bool           // by a recovery
-	exhaustedAt kv.Revision    // its closed revision before that had it apply entries which may never have been committed
+	sealed      bool        // by a recovery
+	exhaustedAt kv.Revision // its closed revision before that had it apply entries which may never have been committed
 
 	saved     group.Position // of the state that the store was last given
 	announced reconfig.Announcement
@@ -58,7 +55,7 @@ func (h *Host) open(state *group.State, firstLeader plan.NodeID, check rollback.
 	if err != nil {
 		return nil, err
 	}
-	rep.handler = serve.NewHandler(&h.node, rep.replica, rep)
+	rep.handler = serve.NewHandler(&h.serving, rep.replica)
 	rep.noteSeal()
 	rep.held = h.controller.Add(controlReplica{rep})
 	h.replicas.Add(rep)
@@ -146,7 +143,8 @@ func (rep *localReplica) tick() time.Duration {
 	}
 	step, merging := rep.merger.Tick(&rep.host.node.View, rep.replica)
 	rep.stepMerge(step)
-	if rep.handler.Tick() || merging {
+	rep.handler.Tick()
+	if rep.drain(); merging {
 		return replica.Soon
 	}
 	return next
@@ -165,12 +163,13 @@ func (h *Host) save(change mvcc.Change, replicas ...*localReplica) {
 	}
 }
 
-// Schedule has the replica flushed in this iteration, which drains it too, and ticked soon. It implements serve.Env.
+// Schedule has the replica flushed in this iteration, which drains it too, and ticked soon.
 func (rep *localReplica) Schedule() { rep.host.replicas.schedule(rep) }
 
-// drain acts on the replica's output. It must follow each call into the replica that is not a mere question, unless
-// Schedule does.
+// drain acts on the outputs of the replica and its handler. It must follow each call into either that is not a mere
+// question. For the replica, Schedule will do too.
 func (rep *localReplica) drain() {
+	rep.drainHandler()
 	out := rep.replica.Output()
 	if out.Err != nil {
 		rep.host.fail(out.Err)
@@ -222,7 +221,7 @@ func (rep *localReplica) transmit(out *env.Output) {
 func (rep *localReplica) changeNode(out *replica.Output) {
 	n := &rep.host.node
 	for _, e := range out.Appended {
-		rep.Appended(e)
+		rep.host.reads.Expect(e)
 	}
 	for _, id := range out.Watched {
 		n.Peers.Watch(id)
@@ -260,17 +259,4 @@ func (rep *localReplica) Pressed() bool { return rep.handler.Pressed() }
 // CanSurrender implements replica.Surroundings.
 func (rep *localReplica) CanSurrender(merge *group.Merge) bool {
 	return rep.host.replicas.CanMerge(merge)
-}
-
-// Redispatch implements serve.Env.
-func (rep *localReplica) Redispatch(req *serve.Request) { rep.host.dispatch(req) }
-
-// Recover implements serve.Env.
-func (rep *localReplica) Recover(record *group.PrepareRecord) {
-	rep.host.coordinator.Recover(record, func() {})
-}
-
-// Await implements serve.Env.
-func (rep *localReplica) Await(id group.RequestID, on keys.Set, done func(group.Outcome)) {
-	rep.host.coordinator.Await(id, on, done)
 }

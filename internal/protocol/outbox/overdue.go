@@ -43,15 +43,36 @@ func (o *Outbox) wayTo(id plan.NodeID) *way {
 
 // Overdue reports whether a call whose reply was due at an instant should be sent again. It is not while
 // its receiver says that it is Pending, or while it or its reply may be in a queue that is moving.
-// Call it at every tick, also before that instant.
+// Call it at every tick, also before that instant, since it sends the markers by which that is known.
 func (o *Outbox) Overdue(number uint64, to plan.NodeID, due clock.Instant) bool {
+	overdue, mark, excuse := o.assess(number, to, due)
+	if mark || excuse {
+		c := o.waiting[number]
+		if mark {
+			o.mark(address{c.to, c.lane}, o.now)
+		} else {
+			c.pendingAt, c.excused = o.wayTo(c.to).lateAt[c.lane], true
+			o.waiting[number] = c
+		}
+	}
+	return overdue
+}
+
+// IsOverdue is Overdue for a caller that may change nothing. It must have Overdue called on its behalf.
+func (o *Outbox) IsOverdue(number uint64, to plan.NodeID, due clock.Instant) bool {
+	overdue, _, _ := o.assess(number, to, due)
+	return overdue
+}
+
+// assess reports whether a call is overdue, whether a marker should follow it, and whether it should get more time.
+func (o *Outbox) assess(number uint64, to plan.NodeID, due clock.Instant) (overdue, mark, excuse bool) {
 	now, ahead := o.now, o.rtt(to)+markAhead
 	if now < due.Add(-ahead) {
-		return false
+		return false, false, false
 	}
 	c, waits := o.waiting[number]
 	if !waits {
-		return now >= due
+		return now >= due, false, false
 	}
 	if c.pendingAt != 0 {
 		due = max(due, c.pendingAt.Add(2*PendingEvery))
@@ -59,18 +80,11 @@ func (o *Outbox) Overdue(number uint64, to plan.NodeID, due clock.Instant) bool 
 	// Once a marker from about then has been there and back, any reply that was made in time has come too.
 	w, from := o.wayTo(c.to), due.Add(-ahead)
 	cleared := c.to == o.self || w.cleared[c.lane] >= from && c.unsent == nil
-	if !cleared && now >= from && now.Sub(w.markedAt[c.lane]) >= markEvery {
-		o.mark(address{c.to, c.lane}, now)
-	}
 	if now < due || !cleared {
-		return now >= due && !o.moving(&c)
+		return now >= due && !o.moving(&c), !cleared && now >= from && now.Sub(w.markedAt[c.lane]) >= markEvery, false
 	}
-	if w.lateAt[c.lane] > from && !c.excused { // markers may have caught up with it, so it has only just arrived
-		c.pendingAt, c.excused = w.lateAt[c.lane], true
-		o.waiting[number] = c
-		return false
-	}
-	return true
+	excuse = w.lateAt[c.lane] > from && !c.excused // markers may have caught up with it, so it has only just arrived
+	return !excuse, false, excuse
 }
 
 // moving reports whether a call's way is slow rather than dead. Nothing need come back while one large request

@@ -122,6 +122,9 @@ func (o *Outbox) forget(number uint64, c *call) {
 	}
 }
 
+// Unsent reports whether a call is still waiting for its window, so that cancelling it leaves no effect.
+func (o *Outbox) Unsent(number uint64) bool { return o.waiting[number].unsent != nil }
+
 // Recall cancels a call if it has not left yet, and reports whether it did. It has then had no effect.
 func (o *Outbox) Recall(number uint64) bool {
 	c := o.waiting[number]

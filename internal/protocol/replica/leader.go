@@ -21,9 +21,6 @@ import (
 )
 
 const (
-	// Past these, a leader has more in flight than it can hope to finish in time.
-	maxTailBytes = 64 << 20
-
 	// A reader that answers heartbeats is asked to stop once it is this much later than its round
 	// trip explains, and is evicted if it does not even answer that.
 	releaseAfter = 300 * time.Millisecond
@@ -119,10 +116,8 @@ func (r *Replica) Leads() bool { return r.lead != nil && r.lead.transferTarget =
 // established reports whether this replica leads, and has applied all that earlier leaders committed.
 func (r *Replica) established() bool { return r.lead != nil && r.state.Applied.Term == r.Term() }
 
-// Overloaded reports whether new work should be turned away.
-func (r *Replica) Overloaded() bool {
-	return len(r.tail.entries) > r.node.Knobs.MaxTailEntries || r.tail.bytes > maxTailBytes
-}
+// Backlog returns how many entries of the log have not been applied, and their size.
+func (r *Replica) Backlog() (entries, bytes int) { return len(r.tail.entries), r.tail.bytes }
 
 // Propose appends a command, whose footprint is given, to the log. The replica must lead. The entry
 // will be applied unless the term changes.

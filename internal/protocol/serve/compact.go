@@ -1,47 +1,39 @@
 package serve
 
 import (
-	"math"
-
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// A compaction waits this many rounds for replicas that lag, which is about two seconds.
-const spreadRounds = 3
+// spreadRetries is for how many attempts a compaction waits for replicas that lag, which is about two seconds.
+const spreadRetries = 3
 
-// mustSpread reports whether a reply tells a client of a compaction that some replica may not have
-// applied. Any replica serves the past without asking the others, so it would go on showing what the
-// client has been told is gone. What it showed would be right, so a replica that is away is not waited for.
-func mustSpread(req *Request, reply *wire.Reply) bool {
-	_, compacts := requestOf(req).(*group.Compact)
-	return compacts && reply.Outcome.Status == group.Done && req.Message.Hops == 0 && req.retries < spreadRounds
-}
-
-// spread gives a reply once every live replica has applied the request's command.
-func (h *Handler) spread(req *Request, reply wire.Reply) {
+// finish answers a request with its outcome. That is at once, except for a compaction.
+//
+// Any replica serves past revisions without asking the others, so one that had not applied a compaction would go on
+// showing what the client has been told is gone. So the first replica on the request's way holds the reply until
+// every live one has applied it. What the others would show is still right, so they are not waited for.
+func (w *writePath) finish(req *Request, reply wire.Reply) {
+	_, compacts := req.command().(*group.Compact)
+	if !compacts || reply.Outcome.Status != group.Done || req.Message.Hops > 0 || req.retries >= spreadRetries {
+		w.answer(req, reply)
+		return
+	}
 	if req.asking() {
 		return
 	}
-	waiting := 0
-	for _, id := range h.replica.State().Plan.Replicas {
-		if id != h.node.Self && !h.node.Peers.Alive(id) {
-			continue
+	req.reply = new(reply)
+	for _, id := range w.replica.State().Plan.Replicas {
+		if id == w.node.Self || w.node.Peers.Health(id).Alive() {
+			req.awaited++
+			w.ask(req, id, toSpread, forOneReplica(*req.Message))
 		}
-		waiting++
-		req.ask(h.node.Out, id, forOneReplica(*req.Message), func(*wire.Reply) {
-			waiting--
-			if waiting == 0 {
-				h.answer(req, reply)
-			}
-		})
 	}
 }
 
-// forOneReplica returns a request that may go no further, so that a replica answers it from its own state.
-func forOneReplica(request wire.Request) wire.Request {
-	request.Hops = math.MaxUint8
-	return request
+// spreadTo notes that one more replica has applied a compaction.
+func (w *writePath) spreadTo(req *Request) {
+	if req.awaited--; req.awaited == 0 {
+		w.answer(req, *req.reply)
+	}
 }
-
-func isForOneReplica(request *wire.Request) bool { return request.Hops == math.MaxUint8 }

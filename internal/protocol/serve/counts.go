@@ -71,32 +71,42 @@ func countingOp(txn *kv.Txn) int {
 	})
 }
 
-// readApplied answers a read from the applied state, in which no key of it is locked.
-func (h *Handler) readApplied(req *Request, txn *kv.Txn) {
-	state, header := h.replica.State(), h.replica.Header(req.Footprint.All)
-	i := countingOp(txn)
-	if i < 0 {
-		h.evaluate(req, read(txn, state.Closed, header))
-		return
+// counting is what an evaluation will tell the counts. It is zero for a read that counts nothing.
+type counting struct {
+	op         int // the position of the operation that counts
+	fresh, old *count
+}
+
+// read returns the work for a read of the applied state, in which none of its keys is locked. If the read counts keys,
+// its reply must be passed to learn.
+func (cs *counts) read(txn *kv.Txn, state *group.State, header kv.Revision) (Work, counting) {
+	op := countingOp(txn)
+	if op < 0 {
+		return read(txn, state.Closed, header), counting{}
 	}
-	fresh := &count{span: txn.Then[i].Span, at: state.Closed}
-	work, old := read(txn, fresh.at, header), h.counts.nearest(fresh.span, state.GCThreshold)
-	if old != nil {
-		work = readCounted(txn, i, *old, fresh.at, header)
+	fresh := &count{span: txn.Then[op].Span, at: state.Closed}
+	old := cs.nearest(fresh.span, state.GCThreshold)
+	*cs = append((*cs)[max(len(*cs)+1-maxCounts, 0):], fresh)
+	if old == nil {
+		return read(txn, fresh.at, header), counting{op, fresh, nil}
 	}
-	h.counts = append(h.counts[max(len(h.counts)+1-maxCounts, 0):], fresh)
-	h.evaluateOn(req, req.Footprint.All, work, func(reply wire.Reply) {
-		if i >= len(reply.Answers) || reply.Answers[i].Count <= cheapCount {
-			h.counts.drop(fresh)
-			return
-		}
-		fresh.keys = reply.Answers[i].Count
-		h.counts.drop(old)
-	})
+	return readCounted(txn, op, *old, fresh.at, header), counting{op, fresh, old}
+}
+
+// learn keeps the count in a reply in place of the older one, if it is large enough to be worth keeping.
+func (cs *counts) learn(c counting, reply *wire.Reply) {
+	switch {
+	case c.fresh == nil:
+	case c.op >= len(reply.Answers) || reply.Answers[c.op].Count <= cheapCount:
+		cs.drop(c.fresh)
+	default:
+		c.fresh.keys = reply.Answers[c.op].Count
+		cs.drop(c.old)
+	}
 }
 
 // readCounted is read, but for the count of one operation, which it works out from an older one.
-func readCounted(txn *kv.Txn, i int, old count, at, header kv.Revision) func(Store) (wire.Reply, error) {
+func readCounted(txn *kv.Txn, i int, old count, at, header kv.Revision) Work {
 	span, q := txn.Then[i].Span, *txn.Then[i].Query
 	written := keys.NewSet(slices.Clone(old.written)...).Within(span)
 	passed := keys.Set{{Start: old.span.Start, End: span.Start}}

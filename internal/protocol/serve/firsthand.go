@@ -7,7 +7,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -20,8 +19,8 @@ import (
 // indirectFor outlasts the gap between two rounds of a read.
 const indirectFor = 250 * time.Millisecond
 
-func isFirsthand(body wire.Body) bool {
-	switch b := body.(type) {
+func (req *Request) firsthand() bool {
+	switch b := req.Message.Body.(type) {
 	case *wire.Read:
 		return b.Firsthand
 	case *wire.Confirm:
@@ -34,6 +33,9 @@ func isFirsthand(body wire.Body) bool {
 
 // firsthand is what a leader keeps for those reads.
 type firsthand struct {
+	*table
+	recent recent
+
 	// The keys that have been read since freshAt, and for a while before. Their writes are not direct.
 	fresh, older keys.Set
 	freshAt      clock.Instant
@@ -59,86 +61,102 @@ func (f *firsthand) note(set keys.Set, now clock.Instant) {
 	}
 }
 
-func (h *Handler) isReadFirsthand() bool {
-	return h.firsthand.readAt != 0 && h.node.Clock.Since(h.firsthand.readAt) < indirectFor
+func (f *firsthand) active() bool {
+	return f.readAt != 0 && f.node.Clock.Since(f.readAt) < indirectFor
+}
+
+func (f *firsthand) applied(e *replica.Entry) {
+	if f.active() {
+		f.recent.note(f.replica.State(), e)
+		f.recent.trim(f.node.Knobs.MaxRecent)
+	} else {
+		f.recent.forget(f.replica.State())
+	}
 }
 
 // hides reports whether a request's entry must not be direct, because that would reveal a write of keys
 // that are read firsthand: its own, or an earlier one's.
-func (h *Handler) hides(req *Request) bool {
-	reveals := func(set keys.Set) bool { return set.Overlaps(req.Footprint.All) || h.replica.Writing(set) }
-	return h.isReadFirsthand() && (reveals(h.firsthand.fresh) || reveals(h.firsthand.older))
-}
-
-// listener returns the replica that may learn of a request's entry before the leader does, or zero.
-func (h *Handler) listener(req *Request) plan.NodeID {
-	if h.hides(req) {
-		return 0
-	}
-	return req.From
+func (f *firsthand) hides(req *Request) bool {
+	reveals := func(set keys.Set) bool { return set.Overlaps(req.Footprint.All) || f.replica.Writing(set) }
+	return f.active() && (reveals(f.fresh) || reveals(f.older))
 }
 
 // readFirsthand reads at the leader. One with no lease answers at once all the same, since most
 // answers only start another round. The reader has the few that it relies on vouched for.
-func (h *Handler) readFirsthand(req *Request) {
-	r := h.replica
-	if !r.FirstToKnow() || !(r.Leads() || r.Reads()) {
-		if leader := r.Leader(); req.retries == 0 && h.mayForward(req, leader) {
-			h.forward(req, leader)
+func (r *readPath) readFirsthand(req *Request) {
+	rep := r.replica
+	if !rep.FirstToKnow() || !(rep.Leads() || rep.Reads()) {
+		if leader := rep.Leader(); req.retries == 0 && r.mayForward(req, leader) {
+			r.forward(req, leader)
 		} else {
-			h.readLatest(req) // the keys can often be read while there is no leader
+			r.readLatest(req) // the keys can often be read while there is no leader
 		}
 		return
 	}
-	h.firsthand.note(req.Footprint.All, h.node.Clock.Now())
-	if !r.Reads() {
-		req.unproven = &wire.Proof{Group: r.State().ID, Start: r.State().Span.Start, Entry: r.Promise()}
-		h.prove()
-		h.env.Schedule()
+	r.firsthand.note(req.Footprint.All, r.node.Clock.Now())
+	if !rep.Reads() {
+		req.unproven = &wire.Proof{Group: rep.State().ID, Start: rep.State().Span.Start, Entry: rep.Promise()}
+		r.firsthand.prove()
 	}
-	if barrier := r.Barrier(req.Footprint.All); barrier != nil {
-		h.await(req, barrier.Position, func() { h.evaluateLatest(req) })
+	if barrier := rep.Barrier(req.Footprint.All); barrier != nil {
+		r.await(req, barrier.Position, func() { r.readCurrent(req) })
 	} else {
-		h.evaluateLatest(req)
+		r.readCurrent(req)
+	}
+}
+
+// redirectFirsthand starts a firsthand read again after a change of leader, if it is not on its way to the new one.
+func (r *readPath) redirectFirsthand(req *Request) {
+	// Were every replica on a read's way to send it again, each change would multiply it.
+	astray := req.Message.Hops == 0 && req.nextHop != r.replica.Leader()
+	noBetter := r.replica.Leader() == 0 && req.asking()
+	if req.firsthand() && (req.forwarded == nil || astray) && !noBetter {
+		r.reroute(req)
+	}
+}
+
+// takeBackFirsthand follows a term's first entry, after which a leader can answer sooner than any other way.
+func (r *readPath) takeBackFirsthand() {
+	for req := range r.all() {
+		if req.firsthand() && r.replica.FirstToKnow() {
+			r.reroute(req)
+		}
 	}
 }
 
 // coming lists the locks that are in flight, so that a reader can ask about them before they land.
-func (h *Handler) coming(set keys.Set) (locks []wire.Lock) {
-	for e := range h.replica.Preparing(set) {
+func (f *firsthand) coming(set keys.Set) (locks []wire.Lock) {
+	for e := range f.replica.Preparing(set) {
 		if prepare := e.Command.(*group.Prepare); prepare.Others == nil && e.Footprint.Writes.Overlaps(set) {
 			locks = append(locks, wire.Lock{Request: prepare.ID(), Everywhere: prepare.Everywhere})
 		}
 	}
 	slices.SortFunc(locks, func(a, b wire.Lock) int { return a.Request.Compare(b.Request) })
-	return locks[:min(len(locks), h.node.Knobs.MaxListedLocks)]
+	return locks[:min(len(locks), f.node.Knobs.MaxListedLocks)]
 }
 
 // prove makes the entry that has been given as a proof, if no other has become it. Many reads share one.
-func (h *Handler) prove() {
-	f, r := &h.firsthand, h.replica
-	if r.Leads() && r.Owes() && h.node.Clock.Since(f.provedAt) >= replica.Soon/2 {
-		f.provedAt = h.node.Clock.Now()
+func (f *firsthand) prove() {
+	if r := f.replica; r.Leads() && r.Owes() && f.node.Clock.Since(f.provedAt) >= replica.Soon/2 {
+		f.provedAt = f.node.Clock.Now()
 		r.Propose(&group.Advance{}, kv.Footprint{})
-		h.env.Schedule()
 	}
 }
 
 // vouch answers whether a proof is stable. Any replica can tell. It waits out a failover, after which the
 // new leader has usually kept the entry.
-func (h *Handler) vouch(req *Request, proof wire.Proof) {
-	r := h.replica
-	if r.State().ID != proof.Group || req.retries > 1 {
-		h.finish(req, status(group.Refused)) // reading again is quicker than finding out
+func (r *readPath) vouch(req *Request, proof wire.Proof) {
+	if r.replica.State().ID != proof.Group || req.retries > 1 {
+		r.answer(req, status(group.Refused)) // reading again is quicker than finding out
 		return
 	}
 	entry := proof.Entry
-	h.await(req, entry, func() {
-		applied := r.State().Applied
-		if applied.Term == entry.Term || (applied.Index > entry.Index && r.Log().At(entry.Index) == entry) {
-			h.finish(req, status(group.Done))
+	r.await(req, entry, func() {
+		applied := r.replica.State().Applied
+		if applied.Term == entry.Term || (applied.Index > entry.Index && r.replica.Log().At(entry.Index) == entry) {
+			r.answer(req, status(group.Done))
 		} else {
-			h.finish(req, status(group.Refused))
+			r.answer(req, status(group.Refused))
 		}
 	})
 }

@@ -1,9 +1,19 @@
-// Package serve takes the requests that reach one replica of a group, and sees each one through by
-// whichever path the group's plan gives it: here, by way of another replica, or by asking a majority.
+// Package serve sees a request through at one replica, by whichever path the group's plan gives it.
 //
-// A handler holds a request until it has an answer, and starts it again whenever the way ahead changes.
-// That is always safe, because reads have no effect and commands take effect once. It is why a
-// client sees a switch, a split or an election only as a short delay.
+// A Put, or any other command, takes the write path (write.go). A follower forwards it to the leader. The leader checks
+// it against admission control and the lock table, and proposes it. Every replica that holds the request answers it
+// as soon as it applies the entry, without waiting for the leader's reply.
+//
+// A Get takes the read path (read.go). That first makes sure that the applied state includes every write acknowledged
+// so far: by the replica's own lease, by forwarding the read to a replica with one, or by asking a majority
+// (quorum.go). It then waits for any lock on the keys, and has the store read (evaluate.go).
+//
+// Both are built on a table of the requests in progress (table.go, forward.go). A request stays there until it has an
+// answer, and starts again from the top of its path whenever the way ahead changes. That is always safe, because
+// reads have no effect and commands take effect once. It is why a client sees a switch, a split or an election only as
+// a short delay.
+//
+// A Handler changes nothing but itself and its replica. All else that it wants done is in its Output.
 package serve
 
 import (
@@ -11,420 +21,263 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
-	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/locktable"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-const (
-	// A request is not passed on if that would leave more than so many bytes waiting to go the same way. Here
-	// it is sent only once, and holds up none of the acknowledgements that share the lane. Its own size
-	// counts, so as a queue drains the smaller requests fit first, and a flood of large ones cannot shut them out.
-	maxQueued = 2 << 20
-)
-
-// Env is what a handler needs of its node.
-type Env interface {
-	// Schedule asks for Tick to be called soon.
-	Schedule()
-	// Redispatch takes back a request whose keys are no longer all in this group.
-	Redispatch(*Request)
-	// Evaluate runs work, perhaps twice, on some spans as they are now, and passes its reply to done.
-	Evaluate(req *Request, spans []keys.Span, effort Effort, work func(Store) (wire.Reply, error), done func(wire.Reply))
-	// Cheap reports whether a transaction's comparisons take little work now. A node that is short of time
-	// does not try them, and says that they do not.
-	Cheap(*kv.Txn) (cheap, tried bool)
-	// Obey carries out an order at the leader.
-	Obey(wire.Body) wire.Reply
-	// Recover finishes a transaction whose lock has been held for too long.
-	Recover(*group.PrepareRecord)
-	// Await passes done the sum of the prepare records on some keys, once they have been cast. It may give up.
-	Await(id group.RequestID, on keys.Set, done func(group.Outcome))
-	// Retains reports whether a revision is within the retention, or is held for a backup.
-	Retains(kv.Revision) bool
-	// Served is told of each request that has been answered.
-	Served(*Request, *wire.Reply)
+// A Node is what a handler may ask of its node, besides all that a replica may.
+type Node struct {
+	*env.Node
+	Admission *admission.Controller // read only through the handler's own gate
+	Store     kv.Reader
+	Outbox    Outbox
+	Costs     Costs
+	// Retains reports whether a revision is within the retention period, or pinned for a backup.
+	Retains func(kv.Revision) bool
 }
 
-// A Handler serves one replica.
+// Outbox is the read-only part of an outbox.Outbox.
+type Outbox interface {
+	LaneFor(to plan.NodeID, size int) wire.Lane
+	Queued(plan.NodeID, wire.Lane) int
+	Unsent(call uint64) bool
+	IsOverdue(call uint64, to plan.NodeID, due clock.Instant) bool
+}
+
+// Costs tells which transactions are cheap to check.
+type Costs interface {
+	// Cheap reports whether a transaction's comparisons take little work at a revision. A node that is short of time
+	// does not try them, and says that they do not.
+	Cheap(txn *kv.Txn, at kv.Revision) (cheap, tried bool)
+}
+
+// A Handler serves one replica. Its methods are its inputs, and it gives each to the path that it concerns.
 type Handler struct {
-	node    *replica.Node
-	replica *replica.Replica
-	env     Env
-
-	requests         []*Request // includes some that have ended, until the next tick
-	reads            reads
-	writes           writes
-	truces           truces
-	recent           recent
-	counts           counts
-	firsthand        firsthand
-	earlyResolutions map[group.RequestID]*earlyResolution
-	sweep            admission.Sweep
-
-	appliedAt clock.Instant // when the replica last applied an entry
+	table     table
+	reads     readPath
+	writes    writePath
+	firsthand firsthand
+	sweep     admission.Sweep
 }
 
 // NewHandler returns the handler of a replica.
-func NewHandler(node *replica.Node, r *replica.Replica, env Env) *Handler {
-	return &Handler{node: node, replica: r, env: env, recent: recent{above: r.State().LastWrite}}
+func NewHandler(node *Node, r *replica.Replica) *Handler {
+	h := &Handler{table: table{node: node, replica: r, gate: admission.NewGate(node.Admission)}}
+	t := &h.table
+	t.locks = locktable.New[*Request](node.Clock, node.Knobs, r.State(), leaderView{&h.writes})
+	h.firsthand = firsthand{table: t, recent: recent{above: r.State().LastWrite}}
+	h.reads = readPath{table: t, firsthand: &h.firsthand}
+	h.writes = writePath{table: t, firsthand: &h.firsthand}
+	return h
 }
+
+// Output returns what the handler wants done. The caller resets it.
+func (h *Handler) Output() *Output { return &h.table.out }
+
+// Gate returns what the handler has refused and spent, for the node's admission controller to collect.
+func (h *Handler) Gate() *admission.Gate { return &h.table.gate }
+
+// Requests returns how many requests are in progress.
+func (h *Handler) Requests() int { return h.table.count }
 
 // Take accepts a request whose keys are all in the group.
 func (h *Handler) Take(req *Request) {
-	if h.writes.repeats(req) {
+	t := &h.table
+	if h.writes.absorbRepeat(req) {
 		return
 	}
-	req.handler = h
-	if req.sent == 0 && len(h.requests) >= h.node.Knobs.MaxRequests && req.OpensWork() {
-		h.reject(req)
-		return
-	}
-	h.start(req)
-	if req.handler == h && req.listed != h {
-		req.listed = h
-		h.requests = append(h.requests, req)
-		h.env.Schedule()
-	}
-}
-
-// Withdraw drops a read that its sender no longer waits for, and so withdraws it from any replica that
-// it has been passed on to.
-func (h *Handler) Withdraw(from plan.NodeID, call uint64) {
-	for _, req := range h.requests {
-		if req.handler == h && req.Message.ID == call && req.From == from {
-			h.drop(req)
-		}
-	}
-}
-
-// Requests returns about how many requests are waiting.
-func (h *Handler) Requests() int { return len(h.requests) }
-
-func (h *Handler) start(req *Request) {
-	h.abandonRound(req)
-	req.startedAt = h.node.Clock.Now()
-	req.retryAt, req.hurry = req.startedAt.Add(req.Message.Timeout(h.node.Knobs.RestartAfter)<<min(req.retries/2, 2)), false
-	if !h.holds(req) {
-		return
-	}
-	switch body := req.Message.Body.(type) {
-	case *wire.Propose:
-		h.writes.enter(req)
-		h.write(req, body.Request)
-	case *wire.Read, *wire.Confirm, *wire.StatusQuery:
-		if isFirsthand(body) {
-			h.readFirsthand(req)
-		} else {
-			h.readLatest(req)
-		}
-	case *wire.Await:
-		h.awaitRecord(req, body)
-	case *wire.Ping:
-		h.ping(req)
-	case *wire.Vouch:
-		h.vouch(req, body.Proof)
-	case *wire.Truce:
-		h.noteTruce(req, body)
-	case *wire.Recount, *wire.Replay:
-		h.readPast(req)
-	default:
-		if h.replica.Leads() {
-			h.finish(req, h.env.Obey(body))
-		} else {
-			h.forwardToLeader(req)
-		}
-	}
-}
-
-// ping answers from what this replica knows of the others, if it can.
-func (h *Handler) ping(req *Request) {
-	if !h.replica.Blocker().Kind.Down() {
-		h.finish(req, wire.Reply{})
-		return
-	}
-	h.forwardToLeader(req) // it may be only this replica that is out of touch
-	if req.forwarded == 0 {
-		req.blocked = true
-	}
-}
-
-// retry starts a request that is overdue again. A plain read goes on with what it was waiting for as well:
-// that is enough to answer it, and comes before the newer entries that the next round will wait for.
-func (h *Handler) retry(req *Request) {
-	validFrom := req.validFrom
-	req.retries++
-	h.start(req)
-	if req.handler == h && isRead(req) && !isFirsthand(req.Message.Body) {
-		req.validFrom = validFrom
-	}
-}
-
-// reroute starts a read again because there may be a quicker way, if the node can afford that. Each may
-// become a message to every voter. Thousands at every election would make the node late enough for the next.
-func (h *Handler) reroute(req *Request) {
-	if h.node.Admission.MayRetry(0) {
+	waiting := t.count
+	t.add(req)
+	if req.sent > 0 || !req.OpensWork() || t.admit(req, t.gate.ReplicaQueue(waiting)) {
 		h.start(req)
 	}
 }
 
-// holds reports whether the request's keys are all in the group, and hands the request back if not.
-func (h *Handler) holds(req *Request) bool {
-	if h.replica.State().Holds(req.Footprint.All) {
-		return true
-	}
-	h.drop(req)
-	h.env.Redispatch(req)
-	return false
-}
-
-func (h *Handler) abandonRound(req *Request) {
-	req.round, req.unproven = req.round+1, nil
-	req.validFrom = req.round
-	h.writes.unpark(req, h.node.Clock.Now())
-	req.supersede(h.node.Out)
-	req.withdraw(h.node.Out)
-}
-
-func (h *Handler) drop(req *Request) {
-	h.abandonRound(req)
-	for _, call := range req.superseded {
-		h.node.Out.Cancel(call)
-	}
-	h.writes.leave(req)
-	req.handler, req.superseded = nil, nil
-}
-
-func (h *Handler) finish(req *Request, reply wire.Reply) {
-	switch {
-	case req.handler != h:
-	case mustSpread(req, &reply):
-		h.spread(req, reply)
-	default:
-		h.answer(req, reply)
-	}
-}
-
-func (h *Handler) answer(req *Request, reply wire.Reply) {
-	h.drop(req)
-	if reply.Disposition == wire.Served {
-		h.env.Served(req, &reply)
-	}
-	h.node.Out.Reply(req.From, req.Message.ID, reply)
-}
-
-// reject answers Busy. The request must not have been sent anywhere, so that it has had no effect.
-func (h *Handler) reject(req *Request) {
-	invariant.Check(req.sent == 0, "a request that may take effect is not answered Busy")
-	h.finish(req, wire.Reply{Disposition: wire.Busy})
-}
-
-// forward passes a request to another replica, and relays the answer.
-func (h *Handler) forward(req *Request, to plan.NodeID) {
-	size := req.Message.Size()
-	req.blocked = h.node.Out.Queued(to, h.node.Out.LaneFor(to, size)) > max(maxQueued-size, 0)
-	if req.blocked {
-		if req.sent == 0 && req.OpensWork() && h.node.Clock.Since(req.Arrived) > h.node.Knobs.Timeout/2 {
-			h.reject(req) // or it would be sent only to arrive after its deadline
+// start begins an attempt at a request, from the top of its path.
+func (h *Handler) start(req *Request) {
+	t := &h.table
+	switch req.Message.Body.(type) {
+	case *wire.Propose, *wire.Await, *wire.Truce:
+		h.writes.start(req)
+	case *wire.Read, *wire.Recount, *wire.Replay, *wire.StatusQuery, *wire.Confirm, *wire.Vouch:
+		h.reads.start(req)
+	case *wire.Ping:
+		if t.begin(req) {
+			h.ping(req)
 		}
+	default:
+		switch {
+		case !t.begin(req):
+		case t.replica.Leads():
+			t.out.Orders = append(t.out.Orders, req)
+		default:
+			t.forwardToLeader(req)
+		}
+	}
+}
+
+// ping answers once the group seems able to commit a write. A coordinator asks that before it takes locks in other
+// groups, so as not to hold them through an outage. It promises nothing.
+func (h *Handler) ping(req *Request) {
+	t := &h.table
+	if !t.groupDown() {
+		t.answer(req, wire.Reply{})
 		return
 	}
-	request := *req.Message
-	request.Hops++
-	req.sent++
-	req.nextHop = to
-	round := req.round
-	req.forwarded = h.node.Out.Call(to, request, func(reply *wire.Reply) {
-		if req.round != round {
-			if reply.Disposition == wire.Served {
-				h.finish(req, *reply)
-			}
-			return
+	t.forwardToLeader(req) // it may be only this replica that is out of touch
+	req.held = req.forwarded == nil
+}
+
+// Replied takes in the reply to a call.
+func (h *Handler) Replied(call *Call, reply *wire.Reply) {
+	req := call.request
+	invariant.Check(h.table.has(req), "a request's calls are cancelled when it ends")
+	switch call.purpose {
+	case toForward:
+		if h.table.relay(call, reply) {
+			h.writes.finish(req, *reply)
 		}
-		req.forwarded = 0
-		switch {
-		case reply.Disposition == wire.Busy && (req.sent == 1 || requestOf(req) == nil && req.OpensWork()):
-			h.finish(req, *reply)
-		case reply.Disposition == wire.Busy && reply.Failure == kv.NoSpace:
-			// Overload passes, and is waited out. A disk stays full, so the coordinator must settle this.
-			h.finish(req, wire.Reply{Disposition: wire.Doubtful, Failure: reply.Failure})
-		case reply.Disposition == wire.Busy:
-		case reply.Disposition != wire.Moved:
-			h.finish(req, *reply)
-		case req.retries > 0:
-			// This replica is out of date, and has had time to catch up. Let the sender look elsewhere.
-			h.finish(req, *reply)
-		default:
-			h.retrySoon(req)
-		}
-	})
-}
-
-func (h *Handler) retrySoon(req *Request) {
-	req.retryAt, req.hurry = min(req.retryAt, h.node.Clock.Now().Add(replica.Soon)), true
-}
-
-// mayForward reports whether a request may be passed to a node. One that has just come from there is
-// kept: the two replicas disagree about who leads, and will not for long.
-func (h *Handler) mayForward(req *Request, to plan.NodeID) bool {
-	bounces := to == req.From && req.Message.Hops > 0 && req.retries == 0
-	spent := int(req.Message.Hops) >= h.node.Knobs.MaxHops
-	return to != 0 && to != h.node.Self && !bounces && !spent && !h.node.Peers.Suspect(to)
-}
-
-// forwardToLeader passes a request on if there is anywhere to pass it, and otherwise keeps it.
-func (h *Handler) forwardToLeader(req *Request) {
-	if to := h.replica.LikelyLeader(); h.mayForward(req, to) {
-		h.forward(req, to)
+	case toProbe:
+		h.reads.probed(req, call.To, reply)
+	case toSearch:
+		h.reads.searched(req, reply)
+	case toSpread:
+		h.writes.spreadTo(req)
 	}
 }
 
-// Applied must follow each entry that the replica applies.
+// Evaluated takes in the result of an evaluation. It may be called after Close.
+func (h *Handler) Evaluated(e *Evaluation, reply wire.Reply) { h.reads.evaluated(e, reply) }
+
+// Obeyed takes in the answer to an order.
+func (h *Handler) Obeyed(order *Request, reply wire.Reply) { h.table.answer(order, reply) }
+
+// Resolved takes in the combined outcome of the prepare records that a resolution has asked for.
+func (h *Handler) Resolved(r *Resolution, others group.Outcome) { h.writes.heard(r, others) }
+
+// Withdraw drops a read that its sender no longer waits for, and so cancels any forward of it too.
+func (h *Handler) Withdraw(from plan.NodeID, id uint64) {
+	for req := range h.table.all() {
+		if req.Message.ID == id && req.From == from {
+			h.table.drop(req)
+		}
+	}
+}
+
+// Applied must follow each entry that the replica applies, before it applies the next.
 func (h *Handler) Applied(e *replica.Entry) {
-	h.appliedAt = h.node.Clock.Now()
-	h.counts.note(e)
-	if h.isReadFirsthand() {
-		h.recent.note(h.replica.State(), e)
-		h.recent.trim(h.node.Knobs.MaxRecent)
-	} else {
-		h.recent.forget(h.replica.State())
-	}
-	if request, ok := e.Command.(group.Request); ok {
-		h.writeApplied(request, e.Footprint)
-	}
-	h.readsApplied(e)
+	t := &h.table
+	invariant.Check(e.Position == t.replica.State().Applied, "the handler sees the state as each entry leaves it")
+	h.firsthand.applied(e)
+	h.reads.applied(e)
+	h.writes.applied(e)
 	switch e.Command.(type) {
-	case nil: // a term's first entry: a leader can now answer sooner than the way that these have gone
-		h.each(func(req *Request) {
-			if isFirsthand(req.Message.Body) && h.replica.FirstToKnow() {
-				h.reroute(req)
-			}
-		})
 	case *group.Split:
-		h.each(func(req *Request) { h.holds(req) })
+		for req := range t.all() {
+			t.owns(req)
+		}
 	case *group.Thaw:
-		h.each(h.start)
+		for req := range t.all() {
+			h.start(req)
+		}
 	}
 }
 
 // LeaderChanged starts again the requests that were meant for the old leader.
 func (h *Handler) LeaderChanged() {
-	h.each(func(req *Request) {
+	for req := range h.table.all() {
 		switch req.Message.Body.(type) {
-		case *wire.Read, *wire.Confirm, *wire.StatusQuery:
-			// Were every replica on a read's way to send it again, each change would multiply it.
-			astray := req.Message.Hops == 0 && req.nextHop != h.replica.Leader()
-			noBetter := h.replica.Leader() == 0 && req.asking()
-			if isFirsthand(req.Message.Body) && (req.forwarded == 0 || astray) && !noBetter {
-				h.reroute(req)
-			}
-		case *wire.Vouch:
+		case *wire.Read, *wire.Confirm, *wire.StatusQuery, *wire.Vouch: // reads need no leader
+			h.reads.redirectFirsthand(req)
 		default:
-			if req.forwarded == 0 || req.nextHop != h.replica.LikelyLeader() {
+			if req.forwarded == nil || req.nextHop != h.table.replica.LikelyLeader() {
 				h.start(req)
 			}
 		}
-	})
-}
-
-// Close hands back every request. The replica is about to go.
-func (h *Handler) Close() {
-	h.earlyResolutions = nil
-	h.each(func(req *Request) {
-		h.drop(req)
-		h.env.Redispatch(req)
-	})
-}
-
-func (h *Handler) each(visit func(*Request)) {
-	for _, req := range h.requests {
-		if req.handler == h {
-			visit(req)
-		}
 	}
 }
 
-// Tick looks after calls and locks that are overdue. It reports whether there are any to look after.
-func (h *Handler) Tick() bool {
-	if !h.sweep.Due(h.node.Admission, len(h.requests)+len(h.replica.State().Locks())) {
-		return true
+// Close hands back every request. The replica is going out of service.
+func (h *Handler) Close() {
+	h.writes.resolutions, h.writes.truces = nil, truces{}
+	for req := range h.table.all() {
+		h.table.handBack(req)
+	}
+}
+
+// Busy reports whether the handler needs ticks.
+func (h *Handler) Busy() bool { return h.table.count > 0 || h.writes.busy() || h.firsthand.active() }
+
+// Tick looks after the requests and locks that are overdue.
+func (h *Handler) Tick() {
+	t := &h.table
+	if !h.sweep.Due(t.node.Admission, len(t.requests)+len(t.replica.State().Locks())) {
+		return
 	}
 	h.writes.congested = false
-	h.each(h.tend)
-	h.requests = slices.DeleteFunc(h.requests, func(req *Request) bool {
-		if req.handler != h && req.listed == h {
-			req.listed = nil
-		}
-		return req.handler != h
-	})
-	h.reads.sweep()
-	h.tendTruces()
-	freed := keys.NewSet(h.writes.freed...)
-	h.writes.freed = nil
-	h.wake(freed)
-	h.forgetEarlyResolutions()
-	h.prove()
-	if h.replica.Leads() {
-		h.chaseLocks()
+	for req := range t.all() {
+		h.tend(req)
 	}
-	return h.busy()
+	t.compact()
+	h.reads.tick()
+	h.writes.tick()
+	h.firsthand.prove()
 }
 
-// tend starts a request again if it has got nowhere, and otherwise keeps its sender from doing so.
+// tend starts a request again if its attempt has got nowhere, and otherwise keeps its sender from doing so.
 func (h *Handler) tend(req *Request) {
-	now := h.node.Clock.Now()
-	lost := func(id plan.NodeID) bool { return h.node.Peers.Lost(id, req.startedAt) }
-	overdue := now >= req.retryAt
-	if req.forwarded != 0 {
-		overdue = h.node.Out.Overdue(req.forwarded, req.nextHop, req.retryAt)
+	t, now := &h.table, h.table.node.Clock.Now()
+	lost := func(id plan.NodeID) bool { return t.node.Peers.Lost(id, req.startedAt) }
+	due := now >= req.retryAt
+	overdue := due
+	if call := req.forwarded; call != nil {
+		call.Due, t.out.Chased = req.retryAt, append(t.out.Chased, call)
+		overdue = t.node.Outbox.IsOverdue(call.ID, call.To, call.Due)
 	}
-	queued := req.forwarded != 0 && now >= req.retryAt && !overdue
+	inTransit := due && !overdue // the forward or its reply is in a queue that is moving
 	switch {
-	case now.Sub(max(req.Arrived, req.renewedAt)) > h.node.Knobs.RequestLifetime:
-		h.drop(req)
-	case req.blocked:
+	case now.Sub(max(req.Arrived, req.renewedAt)) > t.node.Knobs.RequestLifetime:
+		t.drop(req)
+	case req.held:
 		h.start(req)
-	case now >= req.retryAt && req.parkedAt != 0 && isRead(req):
-		h.resume(req) // it has waited long enough for the lock, and the state is still current
-	case overdue && (req.hurry || h.node.Admission.MayRetry(req.Message.Size())):
+	case due && req.Queued() && req.readsLatest():
+		h.reads.resume(req) // it has waited long enough for a lock
+	case overdue && (req.failed || t.gate.MayRetry(req.Message.Size())):
 		h.retry(req)
-	case req.forwarded != 0 && lost(req.nextHop):
+	case req.forwarded != nil && lost(req.nextHop):
 		h.start(req)
-	case slices.ContainsFunc(req.relyOn, lost):
-		h.reroute(req)
-	case queued && req.retries == 0 && isRead(req):
-		h.readAround(req)
+	case req.poll != nil && slices.ContainsFunc(req.poll.needed, lost):
+		h.reads.reroute(req)
+	case inTransit && req.retries == 0 && req.readsLatest():
+		h.reads.hedge(req)
 	}
-	if req.handler == h && now.Sub(max(req.Arrived, req.toldAt)) >= outbox.PendingEvery && (queued || h.waitsItsTurn(req)) {
-		// It is kept for as long as its client may wait, since its sender will not renew it.
-		req.toldAt, req.renewedAt = now, max(req.renewedAt, req.Arrived.Add(h.node.Knobs.Timeout-h.node.Knobs.RequestLifetime))
-		h.node.Out.Send(req.From, wire.Client, &wire.Pending{ID: req.Message.ID})
+	if t.has(req) && now.Sub(max(req.Arrived, req.toldAt)) >= outbox.PendingEvery && (inTransit || h.inLine(req)) {
+		// Its sender will not renew it now, so it is kept for as long as its client may wait.
+		req.renewedAt = max(req.renewedAt, req.Arrived.Add(t.node.Knobs.Timeout-t.node.Knobs.RequestLifetime))
+		req.toldAt, t.out.Pending = now, append(t.out.Pending, req)
 	}
 }
 
-// waitsItsTurn reports whether a request waits for room, or is a write that has reached its leader, in a group
-// that is up.
-func (h *Handler) waitsItsTurn(req *Request) bool {
-	return (req.blocked || requestOf(req) != nil && h.replica.Leads()) && !h.replica.Blocker().Kind.Down()
+// retry starts an overdue request again. A read also goes on with what it was waiting for: that is enough to answer
+// it, and comes before the newer entries that the next attempt will wait for.
+func (h *Handler) retry(req *Request) {
+	validFrom := req.validFrom
+	req.retries++
+	h.start(req)
+	if h.table.has(req) && req.readsLatest() && !req.firsthand() {
+		req.validFrom = validFrom
+	}
 }
 
-func (h *Handler) busy() bool {
-	locks := h.replica.Leads() && len(h.replica.State().Locks()) > 0
-	return locks || len(h.requests) > 0 || len(h.truces.byReader) > 0 || len(h.earlyResolutions) > 0 || h.isReadFirsthand()
+// inLine reports whether a request only waits its turn: it is held back, or is a command that has reached its leader,
+// and the group is up.
+func (h *Handler) inLine(req *Request) bool {
+	return (req.held || req.command() != nil && h.table.replica.Leads()) && !h.table.groupDown()
 }
-
-// A waiter is a request in one round. It is void once the request has ended or been started again.
-type waiter struct {
-	*Request
-	round int
-	since clock.Instant
-}
-
-func (h *Handler) waiter(req *Request) waiter { return waiter{req, req.round, h.node.Clock.Now()} }
-
-func (w waiter) void() bool { return w.round < w.validFrom }

@@ -1,134 +1,114 @@
 package serve
 
 import (
-	"time"
-
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/locktable"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// A Request is a request in a handler's hands.
+// A Request is a request in progress at a replica.
 type Request struct {
-	From      plan.NodeID
-	Message   *wire.Request
-	Footprint kv.Footprint
-	Arrived   clock.Instant
-	Held      time.Duration // how long it has waited behind other requests for its keys
+	From    plan.NodeID
+	Message *wire.Request
+	// Waiter has the request's footprint, its time of arrival, and the transaction that it is about.
+	locktable.Waiter[*Request]
 
-	handler  *Handler    // nil once answered or dropped
-	listed   *Handler    // the handler whose list it is on
+	table *table // that holds it; nil once it has been answered, dropped or handed back
+	slot  int    // its place there
+
+	attempt
+	forwarding
+	fanOut
+
+	// For the write path.
+	missedAt clock.Instant // since when the prepare that an Await asks about has been missing
+	costly   bool          // its comparisons have been tried, and were not cheap
+	addsKeys *bool         // whether it writes a new key; nil until that has been looked up
+
+	// For the read path.
 	outgrown bool        // it is a replay whose answers need more than their Room
 	unproven *wire.Proof // it is being answered firsthand, with no lease
-
-	rounds
-	onward
-	fanOut
-	queueing
 }
 
-// rounds is when a request has been started, and when it will be again.
-type rounds struct {
-	round     int // rises each time it is started
-	validFrom int // what it waited for in rounds before this one is void
-	retries   int
-	startedAt clock.Instant // this round
+// An attempt is one try at a request, from the top of its path. Starting another abandons the last.
+type attempt struct {
+	round     int // numbers the attempts
+	validFrom int // whatever was awaited in the rounds before this one no longer counts
+	retries   int // the attempts that were started because the last was overdue
+	startedAt clock.Instant
 	retryAt   clock.Instant
-	hurry     bool          // it is known to have got nowhere, and is not merely late
-	renewedAt clock.Instant // when its sender last sent it again, or would have but for being told to wait
+	failed    bool          // it is known to have got nowhere, and is not merely late
+	held      bool          // admission control has held it back, or its group is down; it starts again at the next tick
+	renewedAt clock.Instant // when its sender last sent it again, or would have if it had not been told to wait
 	toldAt    clock.Instant // when its sender was last told to wait
 }
 
-// onward is where a request has been passed on to.
-type onward struct {
-	sent       int  // how often it has been passed on or proposed
-	blocked    bool // it waits for room on a lane, or for a slow replica
-	nextHop    plan.NodeID
-	forwarded  uint64
-	superseded []uint64 // forwarded in earlier rounds, whose answers would be as good
-}
-
-func (o *onward) supersede(out *outbox.Outbox) {
-	switch {
-	case o.forwarded == 0:
-	case out.Recall(o.forwarded):
-		o.sent--
-	default:
-		o.superseded = append(o.superseded, o.forwarded)
+// NewRequest returns a request that has just arrived.
+func NewRequest(from plan.NodeID, message *wire.Request, now clock.Instant) *Request {
+	req := &Request{From: from, Message: message}
+	req.Owner, req.Footprint, req.Arrived = req, message.Body.Footprint(), now
+	switch body := message.Body.(type) {
+	case *wire.Propose:
+		req.Txn = body.Request.ID()
+		switch command := body.Request.(type) {
+		case *group.Write:
+			req.Mode, req.Age = locktable.Write, command.Age
+		case *group.Prepare:
+			req.Mode, req.Age = locktable.Prepare, command.Age
+		}
+	case *wire.Await:
+		req.Txn = body.Request
+	case *wire.Replay:
+		req.Mode, req.Txn = locktable.Read, body.Request
+	case *wire.Read, *wire.Recount:
+		req.Mode = locktable.Read
 	}
-	o.nextHop, o.forwarded, o.blocked = 0, 0, false
+	return req
 }
 
-// fanOut is the questions that a request has put to several replicas in this round.
-type fanOut struct {
-	questions []uint64
-	relyOn    plan.Nodes // those asked, if every one of them must answer
-}
-
-func (f *fanOut) ask(out *outbox.Outbox, to plan.NodeID, question wire.Request, answered func(*wire.Reply)) {
-	f.questions = append(f.questions, out.Call(to, question, answered))
-}
-
-func (f *fanOut) asking() bool { return len(f.questions) > 0 }
-
-func (f *fanOut) withdraw(out *outbox.Outbox) {
-	for _, question := range f.questions {
-		out.Cancel(question)
+// command returns what the request wants logged, or nil.
+func (req *Request) command() group.Request {
+	if propose, ok := req.Message.Body.(*wire.Propose); ok {
+		return propose.Request
 	}
-	*f = fanOut{}
+	return nil
 }
 
-// queueing is how a request stands among others that want its keys.
-type queueing struct {
-	parkedAt   clock.Instant // zero unless it waits for a lock
-	missedAt   clock.Instant // since when the prepare that it asks about has not been in hand
-	costly     bool          // its comparisons have been tried, and were not cheap
-	addsKeys   *bool         // whether it writes a new key; nil until that has been looked up
-	underTruce bool          // a truce held it when it was last started
-}
-
-// NewRequest returns the request for a request that has just arrived.
-func NewRequest(from plan.NodeID, request *wire.Request, now clock.Instant) *Request {
-	return &Request{From: from, Message: request, Footprint: request.Body.Footprint(), Arrived: now}
-}
-
-// Stake returns how many times later than others a request may be before an overloaded node refuses it.
-// Refusing a prepare wastes the work of the other groups too.
-func (req *Request) Stake() time.Duration {
-	if _, prepares := requestOf(req).(*group.Prepare); prepares {
-		return 2
-	}
-	return 1
-}
-
-// OpensWork reports whether a request starts something new. The others finish what has been started,
-// so turning them away would only keep the load from falling.
+// OpensWork reports whether a request starts something new, and so may be refused. The others finish what has been
+// started, so refusing them would only keep the load from falling. The cluster's own records are exempt too, or an
+// operator could not relieve an overload.
 func (req *Request) OpensWork() bool {
-	if req.Footprint.All.Touches(keys.System) {
-		return false
-	}
 	switch req.Message.Body.(type) {
 	case *wire.Read, *wire.Recount, *wire.Ping:
-		return true
+	default:
+		if !req.Writes() {
+			return false
+		}
 	}
-	_, contends := ageOf(requestOf(req))
-	return contends
+	return !req.Footprint.All.Touches(keys.System)
 }
 
-func isRead(req *Request) bool {
+// AnyReaderServes reports whether any reader can answer a request as soon as the leader could.
+func (req *Request) AnyReaderServes() bool {
+	switch req.Message.Body.(type) {
+	case *wire.Read, *wire.Confirm, *wire.StatusQuery, *wire.Recount:
+		return !req.firsthand()
+	}
+	return false
+}
+
+// readsLatest reports whether the request is a read of the latest values.
+func (req *Request) readsLatest() bool {
 	_, reads := req.Message.Body.(*wire.Read)
 	return reads
 }
 
-// AnyReaderServes reports whether a request can be answered as soon by any reader as by the leader.
-func (req *Request) AnyReaderServes() bool {
-	switch req.Message.Body.(type) {
-	case *wire.Read, *wire.Confirm, *wire.StatusQuery, *wire.Recount:
-		return !isFirsthand(req.Message.Body)
+// retryBy has the request looked at again no later than an instant, unless that is zero.
+func (req *Request) retryBy(at clock.Instant) {
+	if at != 0 {
+		req.retryAt = min(req.retryAt, at)
 	}
-	return false
 }

@@ -3,6 +3,7 @@ package serve
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -11,115 +12,180 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// A lock usually lasts until its coordinator has heard every prepare record and sent back the outcome. But the
-// prepare records alone decide, so a leader whose keys are wanted asks the other groups for theirs itself. It
-// then unlocks as soon as they are in, and if its own is the last, takes no lock at all.
+// This file has the ways in which a leader gets rid of a lock without waiting for the transaction's coordinator.
+//
+// Early resolution: a lock usually lasts until the coordinator has heard from every group and has sent back the
+// outcome. But the prepare records alone decide it, so a leader whose keys are wanted asks the other groups for theirs.
+// It unlocks as soon as they are all in, and if its own prepare is the last, takes no lock at all.
+//
+// Recovery: a transaction that is wounded or seems abandoned is handed to this node's coordinator, which forces every
+// group to decide and then resolves it.
 
-// A earlyResolution is what a leader has heard of the other groups' prepare records on a transaction.
-type earlyResolution struct {
+// A Resolution is a leader's query for the prepare records of a transaction's other keys.
+type Resolution struct {
+	Txn  group.RequestID
+	Keys keys.Set // that other groups hold
+
 	own    keys.Set
-	others group.Outcome // zero until they are all in, or one shows the transaction's fate
+	others group.Outcome // zero until they are all in, or one of them shows the transaction's outcome
 	since  clock.Instant
 }
 
-// resolveEarly starts to collect the prepare records on a transaction's other keys, unless that has been done.
-func (h *Handler) resolveEarly(id group.RequestID, own, everywhere keys.Set) {
-	if h.earlyResolutions[id] != nil || len(h.earlyResolutions) >= h.node.Knobs.MaxEarlyResolutions {
+// resolveEarly starts a resolution for a transaction, unless it has one.
+func (w *writePath) resolveEarly(id group.RequestID, own, everywhere keys.Set) {
+	if w.resolutions[id] != nil || len(w.resolutions) >= w.node.Knobs.MaxEarlyResolutions {
 		return
 	}
 	others := everywhere.Without(own)
 	if len(others) == 0 {
 		return
 	}
-	if h.earlyResolutions == nil {
-		h.earlyResolutions = make(map[group.RequestID]*earlyResolution)
+	if w.resolutions == nil {
+		w.resolutions = make(map[group.RequestID]*Resolution)
 	}
-	p := &earlyResolution{own: own, since: h.node.Clock.Now()}
-	h.earlyResolutions[id] = p
-	h.env.Await(id, others, func(outcome group.Outcome) {
-		if h.earlyResolutions[id] == p {
-			p.others = outcome
-			h.settle(id)
-			h.wakeSoon(own) // its prepare need not queue any more
-		}
-	})
+	r := &Resolution{Txn: id, Keys: others, own: own, since: w.node.Clock.Now()}
+	w.resolutions[id], w.out.Resolutions = r, append(w.out.Resolutions, r)
 }
 
-// settle unlocks a transaction's keys if its outcome is known here.
-func (h *Handler) settle(id group.RequestID) {
-	r, p := h.replica, h.earlyResolutions[id]
-	if p == nil || p.others.Status == 0 {
+func (w *writePath) heard(r *Resolution, others group.Outcome) {
+	if w.resolutions[r.Txn] == r {
+		r.others = others
+		w.resolveIfDecided(r.Txn)
+		w.locks.Touch(r.own) // its prepare need not queue any more
+	}
+}
+
+// resolveIfDecided unlocks a transaction's keys, if a resolution has shown its outcome.
+func (w *writePath) resolveIfDecided(id group.RequestID) {
+	r, state := w.resolutions[id], w.replica.State()
+	if r == nil || r.others.Status == 0 {
 		return
 	}
-	if mayPropose := r.Leads() && !r.Stopped() && r.State().Holds(p.own); !mayPropose || h.resolving(id) {
+	if mayPropose := w.replica.Leads() && !w.replica.Stopped() && state.Holds(r.own); !mayPropose || w.resolving(id) {
 		return
 	}
-	resolve := &group.Resolve{Request: id, Keys: p.own}
-	own, known := r.State().QueryStatus(id, p.own)
-	switch {
-	case !known || (own.Status != 0 && own.Status != group.Prepared):
+	resolve := &group.Resolve{Request: id, Keys: r.own}
+	switch own, known := state.QueryStatus(id, r.own); {
+	case !known || own.Status != 0 && own.Status != group.Prepared: // it has been resolved
 		return
-	case p.others.Status == group.Refused || p.others.Status == group.Refuted:
-	case own.Status == 0:
+	case r.others.Status == group.Refused || r.others.Status == group.Refuted: // abort
+	case own.Status == 0: // it has yet to prepare here
 		return
 	default:
-		outcome := own.With(p.others)
+		outcome := own.With(r.others)
 		resolve.Revision, resolve.Verdicts = outcome.Revision, outcome.Verdicts
 	}
-	r.Propose(resolve, kv.Footprint{All: p.own})
-	h.env.Schedule()
-	h.wake(p.own)
+	w.replica.Propose(resolve, resolve.Footprint())
+	w.wake(r.own)
 }
 
-// lastPrepare returns a prepare that carries the other prepare records if they are all in, and otherwise the one given.
-func (h *Handler) lastPrepare(prepare *group.Prepare, own keys.Set) *group.Prepare {
-	p := h.earlyResolutions[prepare.ID()]
-	if p == nil || p.others.Status != group.Prepared || !slices.Equal(p.own, own) {
+// resolving reports whether an unapplied entry resolves a transaction.
+func (w *writePath) resolving(id group.RequestID) bool {
+	for e := range w.replica.InFlight(id) {
+		if _, ok := e.Command.(*group.Resolve); ok {
+			return true
+		}
+	}
+	return false
+}
+
+// othersPrepared returns the combined records of a prepare's other groups if they have all prepared, or else nil.
+func (w *writePath) othersPrepared(req *Request) *group.Outcome {
+	if r := w.resolutions[req.Txn]; r != nil && r.others.Status == group.Prepared && slices.Equal(r.own, req.Footprint.All) {
+		return &r.others
+	}
+	return nil
+}
+
+// withOthers returns a prepare that also commits its transaction if it is the last, and otherwise the one given.
+func (w *writePath) withOthers(prepare *group.Prepare, req *Request) *group.Prepare {
+	others := w.othersPrepared(req)
+	if others == nil {
 		return prepare
 	}
 	last := *prepare
-	last.Others = &p.others
+	last.Others = others
 	return &last
 }
 
-func (h *Handler) forgetEarlyResolutions() {
-	maps.DeleteFunc(h.earlyResolutions, func(_ group.RequestID, p *earlyResolution) bool {
-		return h.node.Clock.Since(p.since) > h.node.Knobs.RequestLifetime
+func (w *writePath) expireResolutions() {
+	maps.DeleteFunc(w.resolutions, func(_ group.RequestID, r *Resolution) bool {
+		return w.node.Clock.Since(r.since) > w.node.Knobs.RequestLifetime
 	})
 }
 
-// awaitRecord keeps another leader's request until there is a prepare record to tell of.
-func (h *Handler) awaitRecord(req *Request, body *wire.Await) {
-	switch record, known := h.replica.State().QueryStatus(body.Request, body.Keys); {
+// awaitRecord is the other end of a resolution. It keeps another leader's query until there is a record to tell of.
+func (w *writePath) awaitRecord(req *Request) {
+	switch record, known := w.replica.State().QueryStatus(req.Txn, req.Footprint.All); {
 	case !known:
-		h.finish(req, wire.Reply{Failure: kv.Compacted})
+		w.answer(req, wire.Reply{Failure: kv.Compacted})
 	case record.Status != 0:
-		h.finish(req, wire.Reply{Outcome: record})
-	case h.replica.Leads():
-		h.writes.enter(req)
-		h.refuseIfLost(req, body)
+		w.answer(req, wire.Reply{Outcome: record})
+	case w.replica.Leads():
+		w.index(req)
+		w.refuseIfLost(req)
 	default:
-		h.forwardToLeader(req)
+		w.forwardToLeader(req)
 	}
 }
 
-// refuseIfLost prepare records against a transaction whose locks are wanted elsewhere, if its prepare does not come.
-// A coordinator that is alive would send it again, but only after a wait that all those others would share.
-func (h *Handler) refuseIfLost(req *Request, body *wire.Await) {
-	now, lostAfter := h.node.Clock.Now(), h.node.Knobs.LostAfter
-	for range h.replica.InFlight(body.Request) {
+// refuseIfLost refuses a transaction whose locks are wanted elsewhere, if its prepare does not come. A live
+// coordinator would send it again, but only after a timeout that all who want those locks would have to sit out.
+func (w *writePath) refuseIfLost(await *Request) {
+	now, lostAfter := w.node.Clock.Now(), w.node.Knobs.LostAfter
+	for range w.replica.InFlight(await.Txn) {
 		return
 	}
-	inHand := slices.ContainsFunc(h.writes.byID[body.Request], func(other *Request) bool { return requestOf(other) != nil })
+	arrived := slices.ContainsFunc(w.byTxn[await.Txn], func(other *Request) bool { return other.command() != nil })
 	switch {
-	case inHand || h.replica.Stopped():
-		req.missedAt = 0
-	case req.missedAt == 0 || now.Sub(req.missedAt) > 2*lostAfter: // it has not been watched meanwhile
-		req.missedAt, req.retryAt = now, now.Add(lostAfter)
-	case now.Sub(req.missedAt) < lostAfter:
-		req.retryAt = req.missedAt.Add(lostAfter)
+	case arrived || w.replica.Stopped():
+		await.missedAt = 0
+	case await.missedAt == 0 || now.Sub(await.missedAt) > 2*lostAfter: // it may have come and gone since then
+		await.missedAt, await.retryAt = now, now.Add(lostAfter)
+	case now.Sub(await.missedAt) < lostAfter:
+		await.retryAt = await.missedAt.Add(lostAfter)
 	default:
-		h.replica.Propose(&group.Refuse{Request: body.Request, Keys: body.Keys}, req.Footprint)
-		h.env.Schedule()
+		w.replica.Propose(&group.Refuse{Request: await.Txn, Keys: await.Footprint.All}, await.Footprint)
 	}
+}
+
+// recoverLocks has the transactions finished that are wounded or abandoned.
+func (w *writePath) recoverLocks() {
+	state := w.replica.State()
+	for _, lock := range state.Locks() {
+		// Nearly all locks are young and in nobody's way, and a busy leader has thousands.
+		old, wanted := w.node.Clock.Age(lock.Revision) >= w.node.Knobs.AbandonedAfter, w.locks.Wanted(lock.Keys)
+		if !old && !wanted || w.resolving(lock.Request) {
+			continue
+		}
+		// After a merge the group can hold one part of a transaction locked, and know its outcome from another.
+		if decided := !state.LockedBy(lock.Request, lock.Keys); decided || w.locks.Wounds(lock) {
+			w.out.Recover = append(w.out.Recover, lock)
+			continue
+		}
+		if old && wanted {
+			w.resolveEarly(lock.Request, lock.Keys, lock.Everywhere) // a writer has seen to that already, but not a read
+		}
+		if old && w.abandoned(lock) {
+			w.out.Recover = append(w.out.Recover, lock)
+		}
+	}
+}
+
+// abandoned guesses whether the coordinator of an old lock has given up or died. Any node may coordinate, and
+// watching them all would grow with the cluster, so the node starts to watch this one only now.
+func (w *writePath) abandoned(lock *group.PrepareRecord) bool {
+	n, coordinator := w.node, lock.Request.Node
+	allowed := n.Knobs.AbandonedAfter
+	if n.Peers.MayInquire(coordinator) {
+		w.out.Inquire = append(w.out.Inquire, coordinator)
+	} else {
+		allowed *= 2
+	}
+	if n.Peers.Health(coordinator).Alive() && !n.Peers.Rebooted(coordinator, n.Clock.Age(lock.Age.Born)) {
+		allowed = n.Knobs.NeglectedAfter
+	}
+	// A wrong guess costs the transaction an attempt, so it gets more time with each.
+	allowed += time.Duration(min(lock.Attempt/2, 8)) * n.Knobs.AbandonedAfter
+	return n.Clock.Age(lock.Revision) > allowed
 }

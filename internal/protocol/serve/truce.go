@@ -1,13 +1,13 @@
 package serve
 
 import (
-	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/locktable"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -97,24 +97,22 @@ func (t *truces) hold(writes keys.Set, age group.Age, prepares bool, now kv.Revi
 	return false
 }
 
-func (h *Handler) heldByTruce(req *Request) bool {
-	age, _ := ageOf(requestOf(req))
-	_, prepares := requestOf(req).(*group.Prepare)
-	return h.truces.hold(req.Footprint.Writes, age, prepares, h.node.Clock.Reading())
+func (w *writePath) heldByTruce(req *Request) bool {
+	return w.truces.hold(req.Footprint.Writes, req.Age, req.Mode == locktable.Prepare, w.node.Clock.Reading())
 }
 
 // tendTruces lets go the writers whose truce has lapsed, or whose turn has come.
-func (h *Handler) tendTruces() {
-	if len(h.truces.byReader) == 0 {
+func (w *writePath) tendTruces() {
+	if len(w.truces.byReader) == 0 {
 		return
 	}
-	freed := h.truces.expire(h.node.Clock.Now())
-	h.each(func(req *Request) {
-		if age, _ := ageOf(requestOf(req)); req.underTruce && exempt(age, h.node.Clock.Reading()) && !h.heldByTruce(req) {
-			req.underTruce, freed = false, append(freed, req.Footprint.All...)
+	freed := w.truces.expire(w.node.Clock.Now())
+	for req := range w.all() {
+		if req.Deferred && exempt(req.Age, w.node.Clock.Reading()) && !w.heldByTruce(req) {
+			req.Deferred, freed = false, append(freed, req.Footprint.All...)
 		}
-	})
-	h.wakeSoon(keys.NewSet(freed...))
+	}
+	w.locks.Touch(keys.NewSet(freed...))
 }
 
 // presses reports whether a read is so short of time that it stops even a writer that is exempt.
@@ -130,44 +128,45 @@ func exempt(age group.Age, now kv.Revision) bool {
 	return waited > exemptAfter || sinceConvoy < convoyLasts && waited-sinceConvoy > convoyGathers
 }
 
-func (h *Handler) noteTruce(req *Request, body *wire.Truce) {
-	if !h.replica.Leads() {
-		h.forwardToLeader(req)
+func (w *writePath) noteTruce(req *Request, body *wire.Truce) {
+	if !w.replica.Leads() {
+		w.forwardToLeader(req)
 		return
 	}
-	h.finish(req, status(group.Done))
+	w.answer(req, status(group.Done))
 	if body.From == 0 {
-		h.endTruce(body.Reader)
+		w.endTruce(body.Reader)
 	} else {
-		h.truces.begin(body, h.node.Clock.Now())
-		h.env.Schedule()
+		w.truces.begin(body, w.node.Clock.Now())
 	}
 }
 
 // endTruce wakes the queues of the writers that one truce was the last to hold.
-func (h *Handler) endTruce(reader group.Age) {
+func (w *writePath) endTruce(reader group.Age) {
 	var freed []keys.Span
-	for req := range h.writes.parked.Overlapping(h.truces.end(reader)) {
-		if req.underTruce && !h.heldByTruce(req) {
-			freed = append(freed, req.Footprint.All...)
+	for _, writer := range w.locks.Writers(w.truces.end(reader)) {
+		if writer.Deferred && !w.heldByTruce(writer.Owner) {
+			freed = append(freed, writer.Footprint.All...)
 		}
 	}
-	h.wake(keys.NewSet(freed...))
+	w.wake(keys.NewSet(freed...))
 }
 
 // Pressed reports whether some read or writer of busy keys has used up much of its time.
 func (h *Handler) Pressed() bool {
 	pressed := func(age group.Age) bool {
-		waited := h.node.Clock.Age(age.Born)
+		waited := h.table.node.Clock.Age(age.Born)
 		return waited > pressedAfter && waited < group.Overdue
 	}
-	for reader := range h.truces.byReader {
+	for reader := range h.writes.truces.byReader {
 		if pressed(reader) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(h.requests, func(req *Request) bool {
-		age, contends := ageOf(requestOf(req))
-		return contends && req.handler == h && req.parkedAt != 0 && pressed(age)
-	})
+	for req := range h.table.all() {
+		if req.Writes() && req.Queued() && pressed(req.Age) {
+			return true
+		}
+	}
+	return false
 }

@@ -60,7 +60,7 @@ var bugs = []bug{
 		"still != me && false",
 	},
 	{
-		"quorum-read-of-minority", "protocol/serve/read.go",
+		"quorum-read-of-minority", "protocol/serve/quorum.go",
 		"count < voters.Majority()",
 		"count < voters.Majority()-1",
 	},
@@ -72,8 +72,8 @@ var bugs = []bug{
 		"s.writes = append(s.writes[i:i], written{id.Seq, outcome})",
 	},
 	{
-		"read-ignores-locks", "protocol/serve/read.go",
-		"case len(state.LocksAgainst(req.Footprint)) == 0:",
+		"read-ignores-locks", "protocol/locktable/acquire.go",
+		"case len(t.state.LocksAgainst(w.Footprint)) == 0:",
 		"case true:",
 	},
 	{
@@ -107,8 +107,8 @@ var bugs = []bug{
 		"c.decided(op, id, group.Outcome{Status: group.Refused}, kv.ErrOverloaded)",
 	},
 	{
-		"snapshot-above-floor", "protocol/serve/read.go",
-		"case at > state.Closed && !state.LockedBy(own, req.Footprint.All):",
+		"snapshot-above-floor", "protocol/serve/past.go",
+		"case at > state.Closed && !state.LockedBy(req.Txn, req.Footprint.All):",
 		"case false:",
 	},
 	{
@@ -126,12 +126,12 @@ var bugs = []bug{
 	{
 		"split-drops-locks", "protocol/group/txntable.go",
 		"if len(clipped.Keys) > 0 {",
-		"if len(clipped.Keys) > 0 && !vote.locked() {",
+		"if len(clipped.Keys) > 0 && !record.locked() {",
 	},
 	{
 		"frozen-group-reads", "protocol/serve/read.go",
-		"if !h.holds(req) || state.Frozen() {",
-		"if !h.holds(req) {",
+		"if !r.owns(req) || r.replica.State().Frozen() {",
+		"if !r.owns(req) {",
 	},
 
 	// Changes of voters and replicas.

@@ -1,0 +1,169 @@
+package host
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// This file carries out what handlers and the read pool ask for, and takes the results back to them.
+
+// drainHandler acts on the output of a replica's handler. It is part of drain.
+func (rep *localReplica) drainHandler() {
+	h, out := rep.host, rep.handler.Output()
+	h.node.Admission.Collect(rep.handler.Gate())
+	if !out.Empty() {
+		rep.answerAtOnce(out)
+		rep.send(out)
+		rep.coordinate(out)
+		h.handedBack = append(h.handedBack, out.Redispatch...)
+		out.Reset()
+	}
+	if !rep.gone && rep.handler.Busy() {
+		h.replicas.wake(rep, replica.Soon/2)
+	}
+}
+
+// answerAtOnce runs the evaluations and orders, which are meant for the state as it is. Their results add to the output.
+func (rep *localReplica) answerAtOnce(out *serve.Output) {
+	h := rep.host
+	for i := 0; i < len(out.Evaluations); i++ {
+		e := &out.Evaluations[i]
+		if reply, done := h.reads.Evaluate(rep, e); done {
+			rep.handler.Evaluated(e, reply)
+		} else {
+			h.startReads()
+		}
+	}
+	orders := out.Orders
+	clear(out.Evaluations)
+	out.Evaluations, out.Orders = out.Evaluations[:0], nil // an order may have the replica drained
+	for _, order := range orders {
+		rep.handler.Obeyed(order, rep.obey(order.Message.Body))
+	}
+}
+
+// send gives the outbox a handler's messages.
+func (rep *localReplica) send(out *serve.Output) {
+	h, outbox := rep.host, rep.host.node.Out
+	for _, call := range out.Cancelled {
+		outbox.Cancel(call.ID)
+	}
+	for _, call := range out.Calls {
+		call.ID = outbox.Call(call.To, call.Message, func(reply *wire.Reply) { h.replied(call, reply) })
+	}
+	for _, call := range out.Chased {
+		outbox.Overdue(call.ID, call.To, call.Due)
+	}
+	for i := range out.Replies {
+		reply := &out.Replies[i]
+		if reply.Served {
+			rep.served(reply.Request, &reply.Reply)
+		}
+		outbox.Reply(reply.Request.From, reply.Request.Message.ID, reply.Reply)
+	}
+	for _, req := range out.Pending {
+		outbox.Send(req.From, wire.Client, &wire.Pending{ID: req.Message.ID})
+	}
+}
+
+// A resolved is what the coordinator has found out for a handler.
+type resolved struct {
+	replica    *localReplica
+	resolution *serve.Resolution
+	outcome    group.Outcome
+}
+
+// coordinate starts what a handler wants done about other groups' transactions.
+func (rep *localReplica) coordinate(out *serve.Output) {
+	h := rep.host
+	for _, r := range out.Resolutions {
+		h.coordinator.Await(r.Txn, r.Keys, func(outcome group.Outcome) {
+			h.resolved = append(h.resolved, resolved{rep, r, outcome})
+		})
+	}
+	for _, lock := range out.Recover {
+		h.coordinator.Recover(lock, func() {})
+	}
+	for _, id := range out.Inquire {
+		h.node.Peers.Inquire(id)
+	}
+	for _, err := range out.Errors {
+		h.node.Logger.Error("refused a request; please report this as a bug", "group", rep.state().ID, "err", err)
+	}
+}
+
+// replied takes a reply to the handler that made the call. One that is closed has cancelled its calls.
+func (h *Host) replied(call *serve.Call, reply *wire.Reply) {
+	rep := h.replicas.Get(call.Group)
+	rep.handler.Replied(call, reply)
+	rep.drain()
+}
+
+// feedHandlers gives handlers the inputs that have gathered for them, and reports whether there were any.
+func (h *Host) feedHandlers() bool {
+	handedBack, resolved := h.handedBack, h.resolved
+	h.handedBack, h.resolved = nil, nil
+	for _, req := range handedBack {
+		h.dispatch(req)
+	}
+	for _, r := range resolved {
+		r.replica.handler.Resolved(r.resolution, r.outcome)
+		r.replica.drain()
+	}
+	return len(handedBack)+len(resolved) > 0
+}
+
+// closeHandler has a replica's requests dispatched again, because it is going out of service.
+func (rep *localReplica) closeHandler() {
+	rep.handler.Close()
+	rep.drainHandler()
+}
+
+// withdraw stops the work for a request that its sender no longer waits for.
+func (h *Host) withdraw(from plan.NodeID, m *wire.Withdraw) {
+	if rep := h.replicas.holding(keys.Set{keys.Point(m.Key)}); rep != nil {
+		rep.handler.Withdraw(from, m.ID)
+		rep.drain()
+	}
+	h.reads.Withdraw(from, m.ID)
+}
+
+// startReads gives the read pool's jobs to the workers.
+func (h *Host) startReads() {
+	out := h.reads.Output()
+	if out.Err != nil {
+		h.fail(out.Err)
+	}
+	for _, job := range out.Jobs {
+		h.background(job.Run, func() {
+			job.Done()
+			h.drainReads()
+		})
+	}
+	out.Jobs = nil
+}
+
+// drainReads acts on all of the read pool's output.
+func (h *Host) drainReads() {
+	h.startReads()
+	out := h.reads.Output()
+	resume, results := out.Resume, out.Results
+	out.Resume, out.Results = nil, nil
+	for _, rep := range resume {
+		if !rep.gone {
+			rep.Schedule()
+		}
+	}
+	for i := range results {
+		r := &results[i]
+		r.Replica.handler.Evaluated(&r.Evaluation, r.Reply)
+		r.Replica.drain()
+	}
+}
+
+// StopReads cuts short the long reads that workers are making, so that a node can shut down without them.
+func (h *Host) StopReads() { h.reads.Stop() }

@@ -1,0 +1,181 @@
+package locktable
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+)
+
+const (
+	// writeWoundsAfter is the age from which a write wounds younger transactions. A write holds no lock, so it is in
+	// no deadlock, and it wounds only because its client is running out of time.
+	writeWoundsAfter = 700 * time.Millisecond
+	// overdueWait is how long a prepare may wait once its transaction is group.Overdue. Each prepare in a queue takes
+	// a round trip of its own, so those that pile up during an outage would delay fresh ones for as long again.
+	overdueWait = 250 * time.Millisecond
+	// staleWait is how long a request waits even for a stale lock, since a jump of the clock makes every lock look so.
+	staleWait = time.Second
+)
+
+// A Verdict is what a request should do about its keys.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Granted Verdict = iota // go ahead
+	Wait                   // it has been queued
+	Stuck                  // refuse it: a stale lock is in its way
+	Overdue                // refuse the prepare: its transaction has waited for too long
+	Doomed                 // refuse the prepare: its comparisons can never be true
+	Bypass                 // do not wait: report the locks to the read's coordinator, which asks about their outcome
+)
+
+// A Decision is the table's answer to a request.
+type Decision struct {
+	Verdict Verdict
+	// RetryAt, if not zero, is when a request that waits should ask again, even if it has not been woken.
+	RetryAt clock.Instant
+	// Holders has the locks that a writer waits for, unless it is behind another writer in the queue.
+	Holders []group.PrepareRecord
+	// Ahead is how many older writers a prepare has found in its queues, and Longest is the time since the earliest of
+	// them arrived. For one that has waited before, they say only whether there are any.
+	Ahead   int
+	Longest time.Duration
+}
+
+// Acquire decides whether the leader may propose a write or a prepare now. If it is granted, it must be proposed
+// before the next call, so that its locks show in the log.
+func (t *Table[T]) Acquire(w *Waiter[T]) (d Decision) {
+	invariant.Check(w.Writes() && !w.Queued(), "a writer leaves its queues before it acquires again")
+	if w.Mode == Prepare && t.leader.Doomed(w.Owner) {
+		if w.Waited > 0 && len(w.Footprint.All) > 1 {
+			t.Touch(w.Footprint.All) // it has left other queues besides the one that is being woken
+		}
+		return Decision{Verdict: Doomed}
+	}
+	if t.takesLock(w) {
+		d.Ahead, d.Longest = t.olderWriters(w)
+	}
+	if d.Ahead == 0 && !w.Deferred {
+		if d.Holders = t.holders(w); len(d.Holders) == 0 {
+			return d
+		}
+	}
+	if d.Verdict, d.RetryAt = t.mayWait(w); d.Verdict == Wait {
+		t.enqueue(w)
+	} else {
+		t.Touch(w.Footprint.All) // others may have been waiting behind it
+	}
+	return d
+}
+
+// olderWriters counts the queued writers that are older than w and conflict with it.
+func (t *Table[T]) olderWriters(w *Waiter[T]) (count int, longest time.Duration) {
+	for other := range t.writers.Overlapping(w.Footprint.All) {
+		if other.Age.Compare(w.Age) >= 0 || !group.Conflict(other.Footprint, w.Footprint) {
+			continue
+		}
+		if w.Waited > 0 {
+			return 1, 0 // counting them at every wake would take quadratic time
+		}
+		count, longest = count+1, max(longest, t.clock.Now().Sub(other.Arrived))
+	}
+	return count, longest
+}
+
+// holders returns the other transactions' locks that an entry would meet if it were proposed for w now.
+func (t *Table[T]) holders(w *Waiter[T]) []group.PrepareRecord {
+	holders := t.leader.Locking(w.Footprint)
+	for _, lock := range t.state.LocksAgainst(w.Footprint) {
+		holders = append(holders, *lock)
+	}
+	holders = slices.DeleteFunc(holders, func(lock group.PrepareRecord) bool {
+		return lock.Request == w.Txn || t.leader.Unlocking(lock.Request)
+	})
+	slices.SortFunc(holders, func(a, b group.PrepareRecord) int { return CompareLocks(&a, &b) })
+	return slices.CompactFunc(holders, func(a, b group.PrepareRecord) bool { return CompareLocks(&a, &b) == 0 })
+}
+
+// CompareLocks puts a group's locks in an order that is the same on every run.
+func CompareLocks(a, b *group.PrepareRecord) int {
+	return cmp.Or(a.Request.Compare(b.Request), cmp.Compare(a.Keys[0].Start, b.Keys[0].Start))
+}
+
+// mayWait decides whether a writer that cannot go ahead should wait, and until when at most.
+func (t *Table[T]) mayWait(w *Waiter[T]) (Verdict, clock.Instant) {
+	if t.stuck(w) {
+		return Stuck, 0
+	}
+	if w.Mode != Prepare {
+		return Wait, 0
+	}
+	now := t.clock.Now()
+	if left := max(group.Overdue-t.clock.Age(w.Age.Born), overdueWait-now.Sub(w.Arrived)); left > 0 {
+		return Wait, now.Add(left)
+	}
+	return Overdue, 0
+}
+
+// Wounds reports whether an older writer has waited for a lock for long enough to suspect a deadlock. The caller should
+// then have the lock's transaction finished.
+func (t *Table[T]) Wounds(lock *group.PrepareRecord) bool {
+	held := kv.Footprint{All: lock.Keys, Writes: lock.Writes()}
+	for w := range t.writers.Overlapping(lock.Keys) {
+		older := w.Age.Compare(lock.Age) < 0
+		waited := t.clock.Now().Sub(w.Arrived) > t.knobs.WoundAfter
+		pressed := w.Mode == Prepare || t.clock.Age(w.Age.Born) >= writeWoundsAfter
+		if older && waited && pressed && group.Conflict(w.Footprint, held) {
+			return true
+		}
+	}
+	return false
+}
+
+// Read decides whether the latest values of some keys may be read from the applied state. A lock is in the way,
+// because its transaction may have been acknowledged already. The read waits for at most patience in all.
+func (t *Table[T]) Read(w *Waiter[T], patience time.Duration) Decision {
+	switch {
+	case len(t.state.LocksAgainst(w.Footprint)) == 0:
+		return Decision{Verdict: Granted}
+	case t.stuck(w):
+		return Decision{Verdict: Stuck}
+	case t.MeetsStaleLock(w): // the coordinator could not learn its outcome either
+		t.enqueue(w)
+		return Decision{Verdict: Wait}
+	case w.Waited < patience:
+		t.enqueue(w)
+		return Decision{Verdict: Wait, RetryAt: t.clock.Now().Add(patience - w.Waited)}
+	}
+	return Decision{Verdict: Bypass}
+}
+
+// ReadAt is Read for a past revision. Only the locks that may commit at or below it are in the way. A read for a
+// transaction that has committed passes that one's own locks, and is never refused.
+func (t *Table[T]) ReadAt(w *Waiter[T], at kv.Revision) Verdict {
+	inTheWay := func(lock *group.PrepareRecord) bool { return lock.Revision <= at && lock.Request != w.Txn }
+	switch {
+	case !slices.ContainsFunc(t.state.LocksAgainst(w.Footprint), inTheWay):
+		return Granted
+	case w.Txn == (group.RequestID{}) && t.stuck(w):
+		return Stuck
+	}
+	t.enqueue(w)
+	return Wait
+}
+
+// MeetsStaleLock reports whether a request wants keys whose lock has outlasted its coordinator's timeout. Recovery
+// would have released it long ago, if all of the transaction's groups could be reached.
+func (t *Table[T]) MeetsStaleLock(w *Waiter[T]) bool {
+	return slices.ContainsFunc(t.state.LocksAgainst(w.Footprint), func(lock *group.PrepareRecord) bool {
+		return t.clock.Age(lock.Revision) > t.knobs.Timeout
+	})
+}
+
+func (t *Table[T]) stuck(w *Waiter[T]) bool {
+	return t.clock.Now().Sub(w.Arrived) > staleWait && t.MeetsStaleLock(w)
+}

@@ -1,0 +1,161 @@
+package readpool
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+)
+
+const (
+	// prefetchTimeout is the longest that an entry waits for its keys, from when it reached the log.
+	prefetchTimeout = 250 * time.Millisecond
+	// checkWorkers leaves most of the processors to others, however many groups have a costly entry.
+	checkWorkers = 4
+)
+
+// Ready reports whether a replica's next stable entry can be applied to its state without holding up the loop. If not,
+// the replica will be in the output's Resume when it is time to ask again. Only that replica waits meanwhile.
+func (p *Pool[R]) Ready(r R, e *replica.Entry, state *group.State) bool {
+	return p.hasKeys(r, e) && p.isChecked(r, e, state)
+}
+
+// prefetches is the replicas whose next entry waits for its keys to be cached.
+//
+// A node that has fallen behind gets entries that are stable already. If it applied those at once, its loop would look
+// up every key itself, just when it had the least time.
+type prefetches[R comparable] struct {
+	waiting []R
+	listed  map[R]bool
+}
+
+// Expect has the keys of an entry that has just reached the log brought into the store's cache.
+func (p *Pool[R]) Expect(e *replica.Entry) {
+	if _, resolves := e.Command.(*group.Resolve); resolves {
+		return // its keys came with the prepare
+	}
+	for _, span := range e.Footprint.All {
+		if span.IsPoint() {
+			p.Store.Expect(span.Start)
+		}
+	}
+}
+
+func (p *Pool[R]) startPrefetches() {
+	for prefetch := p.Store.Prefetch(); prefetch != nil; prefetch = p.Store.Prefetch() {
+		p.start(prefetch.Run, func() {
+			prefetch.Finish()
+			p.releaseEntries()
+		})
+	}
+}
+
+func (p *Pool[R]) hasKeys(r R, e *replica.Entry) bool {
+	fetching := func(span keys.Span) bool { return p.Store.Fetching(span.Start) }
+	if p.Clock.Since(e.At) > prefetchTimeout || !slices.ContainsFunc(e.Footprint.All, fetching) {
+		return true
+	}
+	if f := &p.prefetches; !f.listed[r] {
+		f.listed[r], f.waiting = true, append(f.waiting, r)
+	}
+	return false
+}
+
+func (p *Pool[R]) releaseEntries() {
+	f := &p.prefetches
+	p.out.Resume, f.waiting = append(p.out.Resume, f.waiting...), nil
+	clear(f.listed)
+}
+
+// checks is the entries whose comparisons are made on a worker.
+//
+// kv.CheckEntry bounds the records that an entry may visit, but not the tombstones between them, nor the entries in an
+// iteration. So the loop tries each check with a small allowance, and if that runs out, a worker makes it. The
+// verdicts are the same either way.
+type checks[R comparable] struct {
+	running int
+	waiting []check[R]
+	listed  map[*replica.Entry]bool // waiting or running; at most one for each replica
+}
+
+type check[R comparable] struct {
+	replica R
+	entry   *replica.Entry
+	state   *group.State
+}
+
+// Cheap implements serve.Costs.
+func (p *Pool[R]) Cheap(txn *kv.Txn, at kv.Revision) (cheap, tried bool) {
+	tried = p.stepsLeft >= 0
+	return p.tryCheck(txn, at) != nil, tried
+}
+
+// tryCheck checks a transaction on the loop. It returns nil if that is not cheap.
+func (p *Pool[R]) tryCheck(txn *kv.Txn, at kv.Revision) kv.Verdicts {
+	if p.stepsLeft < 0 {
+		return nil
+	}
+	steps, weight := p.Knobs.CheckSteps, txn.KeyWeight()
+	brief := p.Store.Brief(steps / weight)
+	verdicts, err := kv.CheckEntry(brief, txn, at)
+	p.stepsLeft -= steps - weight*brief.Left()
+	if err != nil && !errors.Is(err, mvcc.ErrCutShort) {
+		p.fail(err)
+	}
+	return verdicts
+}
+
+func (p *Pool[R]) isChecked(r R, e *replica.Entry, state *group.State) bool {
+	txn, c := group.TxnOf(e.Command), &p.checks
+	switch {
+	case txn == nil || e.Checked != nil || !p.running || !txn.MayBeCostly():
+		return true
+	case c.listed[e]:
+		return false
+	}
+	if e.Checked = p.tryCheck(txn, state.Closed); e.Checked != nil {
+		return true
+	}
+	c.listed[e], c.waiting = true, append(c.waiting, check[R]{r, e, state})
+	p.startChecks()
+	return false
+}
+
+func (p *Pool[R]) startChecks() {
+	for c := &p.checks; c.running < checkWorkers && len(c.waiting) > 0; {
+		next := c.waiting[0]
+		c.waiting = slices.Delete(c.waiting, 0, 1)
+		if next.state.Applied.Index < next.entry.Index {
+			p.startCheck(next)
+		} else {
+			delete(c.listed, next.entry) // a merge or a recovery has had it applied
+		}
+	}
+}
+
+// startCheck relies on the entry being stable and next, so that the state cannot change but by applying it.
+func (p *Pool[R]) startCheck(c check[R]) {
+	view, txn, at := p.Store.View(), group.TxnOf(c.entry.Command), c.state.Closed
+	var verdicts kv.Verdicts
+	var err error
+	p.checks.running++
+	p.start(func() {
+		defer view.Close()
+		verdicts, err = kv.CheckEntry(view, txn, at)
+	}, func() {
+		p.checks.running--
+		if err != nil {
+			p.fail(err)
+			return
+		}
+		c.entry.Checked = verdicts
+		delete(p.checks.listed, c.entry)
+		p.out.Resume = append(p.out.Resume, c.replica)
+		p.startChecks()
+	})
+}

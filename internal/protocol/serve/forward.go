@@ -1,0 +1,147 @@
+package serve
+
+import (
+	"math"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// A Call is a message that a handler sends to another replica of its group, for the sake of one request.
+type Call struct {
+	Group   plan.GroupID
+	To      plan.NodeID
+	Message wire.Request
+	ID      uint64        // set by the host, when it gives the call to the outbox
+	Due     clock.Instant // when the reply was expected, as of the last time that the call was chased
+
+	purpose purpose
+	request *Request
+	round   int
+}
+
+// A purpose says what is done with the reply to a call.
+type purpose uint8
+
+const (
+	toForward purpose = iota // it answers the request
+	toProbe                  // it counts towards a quorum read
+	toSearch                 // it may have history that this replica lacks
+	toSpread                 // it shows that a compaction has been applied there
+)
+
+// forwarding is where a request has been passed on to.
+type forwarding struct {
+	sent       int // how often it has been forwarded or proposed; it cannot have had an effect while this is zero
+	nextHop    plan.NodeID
+	forwarded  *Call   // in this attempt, until it is answered
+	superseded []*Call // in earlier attempts, whose answers would be as good
+}
+
+// A fanOut is the questions that an attempt has put to several replicas.
+type fanOut struct {
+	questions []*Call
+	awaited   int         // how many more answers are needed, if all are
+	poll      *poll       // of a quorum read
+	reply     *wire.Reply // that is held until a compaction has spread
+}
+
+func (f *fanOut) asking() bool { return len(f.questions) > 0 }
+
+func (t *table) call(req *Request, to plan.NodeID, p purpose, message wire.Request) *Call {
+	call := &Call{Group: t.replica.State().ID, To: to, Message: message, purpose: p, request: req, round: req.round}
+	t.out.Calls = append(t.out.Calls, call)
+	return call
+}
+
+// ask puts a question to a replica. It is cancelled when the attempt ends.
+func (t *table) ask(req *Request, to plan.NodeID, p purpose, message wire.Request) {
+	req.questions = append(req.questions, t.call(req, to, p, message))
+}
+
+func (t *table) cancel(call *Call) {
+	if call.ID == 0 {
+		t.out.Calls = slices.DeleteFunc(t.out.Calls, func(other *Call) bool { return other == call })
+	} else {
+		t.out.Cancelled = append(t.out.Cancelled, call)
+	}
+}
+
+// forward passes a request to another replica, whose answer will be relayed.
+func (t *table) forward(req *Request, to plan.NodeID) {
+	size, wait := req.Message.Size(), t.wait(req)
+	wait.Refusable = wait.Refusable && req.OpensWork()
+	if !t.admit(req, t.gate.Forward(size, t.node.Outbox.Queued(to, t.node.Outbox.LaneFor(to, size)), wait)) {
+		return
+	}
+	message := *req.Message
+	message.Hops++
+	req.sent++
+	req.nextHop, req.forwarded = to, t.call(req, to, toForward, message)
+}
+
+// forwardToLeader forwards a request if there is a leader to take it. Otherwise the request waits for one.
+func (t *table) forwardToLeader(req *Request) {
+	if to := t.replica.LikelyLeader(); t.mayForward(req, to) {
+		t.forward(req, to)
+	}
+}
+
+// mayForward reports whether a request may be passed to a node. One that has just come from there is kept: the two
+// replicas disagree about who leads, and will not for long.
+func (t *table) mayForward(req *Request, to plan.NodeID) bool {
+	bounces := to == req.From && req.Message.Hops > 0 && req.retries == 0
+	spent := int(req.Message.Hops) >= t.node.Knobs.MaxHops
+	return to != 0 && to != t.node.Self && !bounces && !spent && t.node.Peers.Health(to) != liveness.Down
+}
+
+// supersede keeps listening for the answer to an attempt's forward, or recalls it if it has not left the node.
+func (t *table) supersede(req *Request) {
+	switch call := req.forwarded; {
+	case call == nil:
+	case call.ID == 0 || t.node.Outbox.Unsent(call.ID):
+		t.cancel(call)
+		req.sent--
+	default:
+		req.superseded = append(req.superseded, call)
+	}
+	req.nextHop, req.forwarded = 0, nil
+}
+
+// relay takes in the reply to a forward, and reports whether it is the request's answer. It may amend the reply.
+func (t *table) relay(call *Call, reply *wire.Reply) bool {
+	req := call.request
+	if call.round != req.round {
+		return reply.Disposition == wire.Served
+	}
+	req.forwarded = nil
+	switch reply.Disposition {
+	case wire.Busy:
+		if req.sent == 1 || req.command() == nil && req.OpensWork() {
+			return true // no other sending of it can have had an effect
+		}
+		if reply.Failure != kv.NoSpace {
+			return false // overload passes, so it is waited out
+		}
+		*reply = wire.Reply{Disposition: wire.Doubtful, Failure: kv.NoSpace} // the coordinator must settle it
+	case wire.Moved:
+		if req.retries == 0 {
+			t.retrySoon(req)
+			return false
+		}
+		// This replica is out of date, and has had time to catch up. The sender should look elsewhere.
+	}
+	return true
+}
+
+// forOneReplica returns a request that may go no further, so that a replica answers it from its own state.
+func forOneReplica(request wire.Request) wire.Request {
+	request.Hops = math.MaxUint8
+	return request
+}
+
+func isForOneReplica(request *wire.Request) bool { return request.Hops == math.MaxUint8 }

@@ -1,0 +1,180 @@
+package serve
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/locktable"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// A table holds a replica's requests in progress. It knows how one begins, is forwarded and ends, but not what it
+// asks for. The read and write paths are built on it, and it calls neither.
+//
+// A request is in at most one table. Once it has left, it is in none of that table's indexes or lock queues, and has
+// no call outstanding.
+type table struct {
+	node    *Node
+	replica *replica.Replica
+	gate    admission.Gate
+	out     Output
+
+	requests []*Request // in order of arrival, with nil for those that have left since the last tick
+	count    int        // those that have not
+	byTxn    map[group.RequestID][]*Request
+	locks    *locktable.Table[*Request]
+}
+
+func (t *table) add(req *Request) {
+	invariant.Check(req.table == nil, "a request is in one table at a time")
+	req.table, req.slot = t, len(t.requests)
+	t.requests, t.count = append(t.requests, req), t.count+1
+}
+
+func (t *table) has(req *Request) bool { return req.table == t }
+
+// all yields the requests in order of arrival. Any of them may leave meanwhile.
+func (t *table) all() iter.Seq[*Request] {
+	return func(yield func(*Request) bool) {
+		for i := 0; i < len(t.requests); i++ {
+			if req := t.requests[i]; req != nil && !yield(req) {
+				return
+			}
+		}
+	}
+}
+
+// compact closes the gaps that requests have left.
+func (t *table) compact() {
+	t.requests = slices.DeleteFunc(t.requests, func(req *Request) bool { return req == nil })
+	for slot, req := range t.requests {
+		req.slot = slot
+	}
+	invariant.Check(len(t.requests) == t.count, "the table's count of its requests is exact")
+}
+
+// index has a request found by its transaction, until it leaves.
+func (t *table) index(req *Request) {
+	if t.byTxn == nil {
+		t.byTxn = make(map[group.RequestID][]*Request)
+	}
+	if others := t.byTxn[req.Txn]; !slices.Contains(others, req) {
+		t.byTxn[req.Txn] = append(others, req)
+	}
+}
+
+func (t *table) unindex(req *Request) {
+	requests := t.byTxn[req.Txn]
+	switch i := slices.Index(requests, req); {
+	case i < 0:
+	case len(requests) == 1:
+		delete(t.byTxn, req.Txn)
+	default:
+		t.byTxn[req.Txn] = slices.Concat(requests[:i], requests[i+1:]) // a caller may be ranging over the old slice
+	}
+}
+
+// begin starts a new attempt at a request. It reports false if the request has been handed back instead.
+func (t *table) begin(req *Request) bool {
+	invariant.Check(t.has(req), "only a request in progress is started")
+	t.abandon(req)
+	req.startedAt, req.failed = t.node.Clock.Now(), false
+	backoff := min(req.retries/2, 2)
+	req.retryAt = req.startedAt.Add(req.Message.Timeout(t.node.Knobs.RestartAfter) << backoff)
+	return t.owns(req)
+}
+
+// abandon ends a request's attempt, so that it waits for nothing. Only a reply to a forward can still answer it.
+func (t *table) abandon(req *Request) {
+	req.round++
+	req.validFrom, req.held, req.unproven = req.round, false, nil
+	t.locks.Remove(&req.Waiter)
+	t.supersede(req)
+	for _, call := range req.questions {
+		t.cancel(call)
+	}
+	req.fanOut = fanOut{}
+}
+
+// owns reports whether a request's keys are all in the group, and hands the request back to the host if not.
+func (t *table) owns(req *Request) bool {
+	if t.replica.State().Holds(req.Footprint.All) {
+		return true
+	}
+	t.handBack(req)
+	return false
+}
+
+func (t *table) handBack(req *Request) {
+	t.drop(req)
+	t.out.Redispatch = append(t.out.Redispatch, req)
+}
+
+// drop takes a request out of the table, with no answer.
+func (t *table) drop(req *Request) {
+	invariant.Check(t.has(req) && t.requests[req.slot] == req, "a request leaves its table once")
+	t.abandon(req)
+	for _, call := range req.superseded {
+		t.cancel(call)
+	}
+	if req.Mode != locktable.Read {
+		t.unindex(req)
+	}
+	req.table, req.superseded = nil, nil
+	t.requests[req.slot], t.count = nil, t.count-1
+	for n := len(t.requests); n > 0 && t.requests[n-1] == nil; n-- {
+		t.requests = t.requests[:n-1] // so a read that is answered at once leaves no gap
+	}
+}
+
+// answer ends a request with a reply, unless it has ended already.
+func (t *table) answer(req *Request, reply wire.Reply) {
+	if t.has(req) {
+		t.drop(req)
+		t.out.Replies = append(t.out.Replies, Reply{req, reply.Disposition == wire.Served, reply})
+	}
+}
+
+// admit acts on what admission control has decided about a request, and reports whether it may go on.
+func (t *table) admit(req *Request, verdict admission.Verdict) bool {
+	switch verdict {
+	case admission.Hold:
+		req.held = true
+	case admission.Refuse:
+		t.reject(req, wire.Reply{})
+	}
+	return verdict == admission.Admit
+}
+
+// reject answers Busy, which promises that the request has had no effect.
+func (t *table) reject(req *Request, reply wire.Reply) {
+	invariant.Check(req.sent == 0, "a request that may take effect is not answered Busy")
+	reply.Disposition = wire.Busy
+	t.answer(req, reply)
+}
+
+// wait describes a request to admission control.
+func (t *table) wait(req *Request) admission.Wait {
+	return admission.Wait{For: t.node.Clock.Since(req.Arrived), Refusable: req.sent == 0}
+}
+
+// retrySoon has a request whose attempt has failed started again after a short pause.
+func (t *table) retrySoon(req *Request) {
+	req.failed = true
+	req.retryBy(t.node.Clock.Now().Add(replica.Soon))
+}
+
+// neverRetry leaves a request to its present attempt, for work so large that starting again would only be slower.
+// Its sender tries again if need be.
+func (t *table) neverRetry(req *Request) {
+	req.retryAt = req.Arrived.Add(2 * t.node.Knobs.RequestLifetime)
+}
+
+// groupDown guesses whether the group cannot commit a write now. A wrong guess costs only time.
+func (t *table) groupDown() bool { return t.replica.Blocker().Kind.Down() }
+
+func status(s group.Status) wire.Reply { return wire.Reply{Outcome: group.Outcome{Status: s}} }
