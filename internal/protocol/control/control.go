@@ -1,18 +1,20 @@
-// Package control steers the groups that a node leads: it cuts them where their traffic changes,
-// gives each the plan with the lowest latency, and keeps their replicas on healthy, evenly loaded nodes.
+// Package control chooses each group's plan: which sites lead, vote and read, and where the group is split.
 //
-// There is no master. Each leader decides for its own group, from its replicas' reports and from what
-// its peers have measured. The controller only ever names a goal; the replica walks there safely, so
-// nothing here can cost a right answer.
+// There is no master. Every replica counts the requests that enter through it (Counter) and reports them to its
+// leader. The leader's node has a planner for the group, which evaluates it up to five times a second:
 //
-// The rules are in the packages below this one (gauge, cut, decide, place, reserve) and in model. This one
-// holds the state that they work on, and decides when each runs. It is a pure state machine, to be
-// called from one goroutine.
+//	observe  pool the reports into the group's traffic                          package observe
+//	model    predict the latency of every plan, for that traffic                package model, situation.go
+//	resize   split where the traffic differs, and merge when there is none      package cut, resize.go
+//	choose   keep within thin links and the policy; otherwise switch            links.go, choose.go
+//	         once another plan has earned it                                    package decide
+//	place    find nodes for the chosen sites, and make that the group's goal    package rebalance
 //
-// Every replica is Held, and reports its traffic. A leader takes a look at its group (steer.go), in which
-// it may split or merge it (split.go), switch it (choose.go, switches.go) or move its replicas (moves.go).
-// A switch first reserves what it would add to other nodes and to links (reservations.go).
-// Each node asks for the moves that would even out its own load (balance.go).
+// Start reading at planner.evaluate. The Controller only schedules: it visits the node's replicas, exchanges load
+// reports with its peers, and passes messages to the planners, the monitor and the balancer.
+//
+// A planner only ever names a goal. The replica gets there by safe steps, so nothing here can cost a right answer.
+// The package is a pure state machine: it reads replicas and a monitor.View, and appends to an Output.
 package control
 
 import (
@@ -21,14 +23,17 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/gauge"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/place"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/reserve"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/monitor"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -38,66 +43,42 @@ const (
 	round         = 200 * time.Millisecond
 	ticksPerRound = 8
 	// roundsPerLoadReport is how often the node tells its peers how it is, and evens out its load.
-	roundsPerLoadReport = 2
+	roundsPerLoadReport = uint64(capacity.Period / round)
 )
 
-// Settings are a node's switches for the controller. The zero value is the default.
+// Settings are a node's options for the controller. The zero value is the default.
 type Settings struct {
 	NoQueueTerms bool // predict from distances alone, to show what the queue terms are worth
 	NoMerging    bool // leave cold neighbours apart
 	Manual       bool // do nothing, so that goals, splits and merges are left to the host's owner
 }
 
-// A Replica is this node's replica of a group.
+// A Replica is what can be read of one of this node's replicas.
 type Replica interface {
 	Group() plan.GroupID
 	Span() keys.Span
-	Plan() *plan.Plan
+	Plan() *plan.Plan         // the applied plan, with the newest goal
 	Leader() plan.NodeID      // zero if unknown
 	Applied() uint64          // how many entries it has applied, a large one counting as several
 	Unwritten() time.Duration // since its last write, by the cluster's clock; zero if it has had none
 	Usage() wire.Usage
 	Middle() string // a key that halves its live bytes, or "" if none is known
 
-	// Steerable reports whether this replica leads and can take orders. The rest is only for one that can.
+	// Steerable reports whether this replica leads and can take commands. The rest is only for one that can.
 	Steerable() bool
+	// Switching reports whether it has yet to carry out some of the commands that it has been given.
 	Switching() bool
 	// Lag returns how long a replica takes to acknowledge an entry, or zero if it has them all, and
 	// whether it counts as caught up.
 	Lag(plan.NodeID) (time.Duration, bool)
 	// Owed returns about how many bytes a replica must be sent to catch up.
 	Owed(plan.NodeID) int64
-	// SetBackground names the replicas that get only the bandwidth that other traffic leaves.
-	SetBackground(plan.Nodes)
-	SetGoal(plan.Layout)
-	Switch(plan.Layout) // SetGoal, counted as a switch
-	Split(key string)
 }
 
-// Peers is the node's view of the others.
-type Peers interface {
-	Linked() plan.Nodes // those that it exchanges heartbeats with
-	Watch(plan.NodeID)
-	Alive(plan.NodeID) bool
-	DownFor(plan.NodeID) time.Duration
-	Leaving(plan.NodeID) bool
-	Degraded(plan.NodeID) bool
-	Pardon(plan.NodeID) // shortens the time for which it is not relied on after a silence
-	Cramped(plan.NodeID) bool
-	RTT(plan.NodeID) time.Duration
-}
-
-// Env is what the controller asks of the rest of the node. No call may call back before it returns.
-type Env interface {
-	Send(to plan.NodeID, m wire.Message)
-	// InspectBefore asks after the group that ends at key. It may never call done.
-	InspectBefore(key string, done func(wire.GroupStatus))
-	// Consult asks after the group that holds key, and for what it tells its partners. It may never call done.
-	Consult(key string, done func(wire.GroupStatus))
-	// Merge starts to merge the group that starts at key into the one before it.
-	Merge(key string)
-	// Measure returns the node's traffic since it was last called.
-	Measure() capacity.Report
+// Lanes is what can be read of the node's connections.
+type Lanes interface {
+	// Unsent returns how many of the bytes that were accepted for a path have yet to leave.
+	Unsent(capacity.Path) int
 }
 
 // Config is what a Controller is made from.
@@ -106,243 +87,285 @@ type Config struct {
 	Membership *membership.View
 	Clock      *clock.Clock
 	Rand       *rand.Rand
-	Peers      Peers
-	Env        Env
+	Peers      monitor.Peers
+	Lanes      Lanes
+	Traffic    *capacity.Meter // where the node notes the packets that it sends and receives
 	Settings   Settings
 }
 
-// A Controller is one node's.
+// A Controller schedules one node's planners, and the monitor and balancer that they use. Its caller must carry out
+// and reset its Output after each Tick and Receive. What other calls add to it can wait for the next of those.
 type Controller struct {
-	Config
-	booted clock.Instant
-	site   plan.Site
-	places *place.Map
-	bounds []string // the keys at which policies change
-	meter  gauge.Meter
-	gauge  *gauge.Gauge
-	links  capacity.Learner
-	health health
-	// changes counts the events after which every group's layout must be looked at again.
-	changes uint64
+	peers    monitor.Peers
+	lanes    Lanes
+	traffic  *capacity.Meter
+	monitor  *monitor.Monitor
+	balancer *rebalance.Balancer
+	shared   shared
 
-	held      map[plan.GroupID]*Held
-	shares    [ticksPerRound][]*Held     // the replicas that each tick of a round visits
-	leading   int                        // how many of them it steers
-	inherited map[string]*inheritedStats // by the key at which they start
-	balancer  balancer
-	switches  switchLog
-	trends    decide.Trends
-
-	reservations reservations
-
+	booted    clock.Instant
+	members   map[plan.GroupID]*member
+	shares    [ticksPerRound][]*member // the replicas that each tick of a round visits
+	inherited inheritance
 	ticks     uint64
 	nextTick  clock.Instant
-	searches  int // how many more this tick may make
-	nextMerge clock.Instant
+}
+
+// shared is what all the planners of a node have in common.
+type shared struct {
+	view     *monitor.View
+	out      Output
+	settings Settings
+	rand     *rand.Rand
+
+	planners int
+	trends   decide.Trends
+	switches switchLog
+	resizing resizeLimits
 }
 
 // New returns a controller with no replicas.
 func New(config Config) *Controller {
-	c := &Controller{
-		Config:    config,
-		booted:    config.Clock.Now(),
-		gauge:     gauge.New(nil),
-		health:    newHealth(config.Self, config.Peers, config.Clock),
-		held:      make(map[plan.GroupID]*Held),
-		inherited: make(map[string]*inheritedStats),
-		switches:  switchLog{stallTrips: firstStallTrips},
-	}
-	c.reservations.unsent = make(map[plan.NodeID][]reserve.Request)
-	c.SetMembership(config.Membership)
+	c := &Controller{peers: config.Peers, lanes: config.Lanes, traffic: config.Traffic, booted: config.Clock.Now()}
+	c.monitor = monitor.New(monitor.Config{
+		Self: config.Self, Membership: config.Membership, Clock: config.Clock, Peers: config.Peers,
+		DistancesOnly: config.Settings.NoQueueTerms,
+	})
+	c.shared = shared{view: &c.monitor.View, settings: config.Settings, rand: config.Rand, switches: newSwitchLog()}
+	c.shared.resizing.policyBounds = config.Membership.Policies.Bounds()
+	c.balancer = rebalance.New(c.View(), &c.shared.out.Output)
+	c.members, c.inherited = make(map[plan.GroupID]*member), newInheritance(c.View(), c.Output())
 	return c
 }
 
+// Output returns what the controller has asked for since the output was last reset.
+func (c *Controller) Output() *Output { return &c.shared.out }
+
+// View returns the node's picture of the cluster, which stays up to date.
+func (c *Controller) View() *monitor.View { return c.shared.view }
+
+// Meter returns where to note how the node's disk and loop are doing.
+func (c *Controller) Meter() *gauge.Meter { return c.monitor.Meter() }
+
+// SetFreeDisk notes how many more bytes the node's disk has room for, besides its reserve.
+func (c *Controller) SetFreeDisk(bytes int64) { c.balancer.SetFreeDisk(bytes) }
+
 // SetMembership brings in new members and policies.
-func (c *Controller) SetMembership(r *membership.View) {
-	c.Membership, c.places, c.bounds = r, place.NewMap(r), r.Policies.Bounds()
-	c.site = r.SiteOf(c.Self)
-	if !slices.Equal(c.places.Sites, c.gauge.World.Names) {
-		for _, h := range c.held {
-			if h.steered != nil {
-				h.steered.spared.renumber(c.gauge.World.Names, c.places.Sites)
-			}
+func (c *Controller) SetMembership(members *membership.View) {
+	before := c.monitor.Places.Sites
+	c.monitor.SetMembership(members)
+	c.shared.resizing.policyBounds = members.Policies.Bounds()
+	if after := c.monitor.Places.Sites; !slices.Equal(before, after) {
+		c.shared.trends = decide.Trends{}
+		for p := range c.planners {
+			p.links.renumber(before, after)
 		}
-		c.gauge.SetSites(c.places.Sites)
-		c.trends = decide.Trends{}
 	}
-	c.changes++
 }
 
-// Add starts to look after a replica, and returns what to tell of its requests.
-func (c *Controller) Add(copy Replica) *Held {
-	c.Remove(copy.Group())
-	h := &Held{Replica: copy, controller: c, added: c.Clock.Now()}
-	if h.added != c.booted { // it has just been split off or moved, and somebody had a reason
-		h.used = h.added
+// Add starts to look after a replica, and returns where to count its requests.
+func (c *Controller) Add(r Replica) *Counter {
+	c.Remove(r.Group())
+	m := &member{Replica: r, Counter: Counter{view: c.View()}}
+	if now := c.monitor.Clock.Now(); now != c.booted { // it has just been split off or moved, so it is not cold
+		m.used = now
 	}
-	h.moved = c.inTransit(copy.Plan()) && !copy.Plan().Voters.Has(c.Self)
-	c.held[copy.Group()] = h
-	share := &c.shares[copy.Group()%ticksPerRound]
-	*share = append(*share, h)
-	return h
+	c.members[r.Group()] = m
+	share := &c.shares[r.Group()%ticksPerRound]
+	*share = append(*share, m)
+	c.shared.resizing.replicas = len(c.members)
+	c.balancer.Add(m)
+	return &m.Counter
 }
 
 // Remove forgets a replica that the node no longer has.
 func (c *Controller) Remove(group plan.GroupID) {
-	h := c.held[group]
-	if h == nil {
+	m := c.members[group]
+	if m == nil {
 		return
 	}
-	c.retire(h)
-	if l := c.inherited[h.Span().Start]; l != nil { // a leader that has moved within its site goes quickly
-		c.pass(l, h.Plan().Goal.Leader)
-	}
-	delete(c.held, group)
+	c.follow(m, m.Plan().Goal.Leader) // a leader that has moved within its site is removed before the next visit
+	c.balancer.Remove(group)
+	delete(c.members, group)
 	share := &c.shares[group%ticksPerRound]
-	*share = slices.DeleteFunc(slices.Clone(*share), func(other *Held) bool { return other == h })
-}
-
-// Meter returns where to note how the node's disk and loop are doing.
-func (c *Controller) Meter() *gauge.Meter { return &c.meter }
-
-// SetFreeDisk notes how many more bytes the node's disk has room for, besides its reserve.
-func (c *Controller) SetFreeDisk(bytes int64) {
-	c.balancer.disk = place.Disk{Known: true, Free: float64(bytes)}
-}
-
-// Distance returns the round trip between the sites of two nodes, over empty links.
-func (c *Controller) Distance(a, b plan.NodeID) time.Duration {
-	world, members := c.gauge.World, c.Membership
-	from, to := world.Index(members.SiteOf(a)), world.Index(members.SiteOf(b))
-	if from < 0 || to < 0 {
-		return 0
-	}
-	return time.Duration(world.RTT[from][to] * float64(time.Millisecond))
+	*share = slices.DeleteFunc(*share, func(other *member) bool { return other == m })
+	c.shared.resizing.replicas = len(c.members)
 }
 
 // Receive takes in a message from another controller, or from this one.
 func (c *Controller) Receive(from plan.NodeID, message wire.Message) {
-	switch m := message.(type) {
+	switch msg := message.(type) {
 	case *wire.LoadReport:
-		c.gauge.Hear(c.Clock.Now(), from, c.Membership.SiteOf(from), m.Reading)
-		c.links.Hear(c.Clock.Now(), from, c.Membership.SiteOf(from), m.Reading.Busy, m.Traffic)
-		c.balancer.hear(c.Clock.Now(), from, m)
+		c.monitor.Hear(from, msg)
+		c.balancer.Hear(from, msg)
 	case *wire.Traffic:
-		c.receiveTraffic(m)
+		c.receiveTraffic(msg)
 	case *wire.Shed:
-		if h := c.held[m.Group]; h != nil && h.Steerable() {
-			h.stir()
-			c.relieve(h, from, m)
+		if m := c.members[msg.Group]; m != nil && m.Steerable() {
+			m.wake()
+			c.lead(m).relieve(from, msg)
 		}
 	case *wire.Reserve:
-		c.grant(from, m)
+		c.balancer.Grant(from, msg)
 	case *wire.Reserved:
-		c.hearReplies(from, m)
+		for _, reply := range msg.Replies {
+			if m := c.members[reply.Group]; m != nil && m.planner != nil && m.planner.placer.Hear(from, reply) {
+				m.planner.evaluated = 0 // so that it acts on the reply at its next visit
+			}
+		}
 	case *wire.InheritedStats:
-		c.keep(&inheritedStats{InheritedStats: *m, passed: true})
+		c.inherited.keep(inheritedStats{InheritedStats: *msg, forwarded: true})
 	}
 }
 
 // receiveTraffic takes in a report, or passes it on. A replica that lags is the last to hear of a new
 // leader, and its site would otherwise go unseen just when that matters.
-func (c *Controller) receiveTraffic(m *wire.Traffic) {
-	switch h := c.held[m.Group]; {
-	case h == nil || h.Leader() == 0:
-	case h.Leader() == c.Self:
-		h.stir()
-		c.steering(h).traffic.Add(c.Clock.Now(), m.Site, m.Report, h.Span())
-		h.steered.traffic.Offer(m.Report, c.Rand)
-	case !m.Relayed:
-		relayed := *m
+func (c *Controller) receiveTraffic(msg *wire.Traffic) {
+	switch m := c.members[msg.Group]; {
+	case m == nil || m.Leader() == 0:
+	case m.Leader() == c.monitor.Self:
+		m.wake()
+		traffic := &c.lead(m).traffic
+		traffic.Add(c.monitor.Clock.Now(), msg.Site, msg.Report, m.Span())
+		traffic.Offer(msg.Report, c.shared.rand)
+	case !msg.Relayed:
+		relayed := *msg
 		relayed.Relayed = true
-		c.Env.Send(h.Leader(), &relayed)
+		c.Output().Send(m.Leader(), &relayed)
+	}
+}
+
+// Answer takes in the status that a Query asked for.
+func (c *Controller) Answer(q Query, status wire.GroupStatus) {
+	switch m := c.members[q.Group]; {
+	case m == nil || m.planner == nil:
+	case q.Kind == Partner:
+		m.planner.partners.hear(q, status)
+	case q.Kind == LeftNeighbour:
+		m.planner.resizer.hearLeft(q, status)
 	}
 }
 
 // Tick does whatever is due. Call it at least every 25 ms.
 func (c *Controller) Tick() {
 	const every = round / ticksPerRound
-	now := c.Clock.Now()
-	if c.Settings.Manual || now < c.nextTick.Add(-every/2) { // so that a caller with the same period misses none
+	now := c.monitor.Clock.Now()
+	if c.shared.settings.Manual || now < c.nextTick.Add(-every/2) { // so that a caller with the same period misses none
 		return
 	}
 	c.nextTick = max(c.nextTick, now.Add(-every/2)).Add(every)
 	if c.ticks%ticksPerRound == 0 {
 		c.startRound()
 	}
-	c.searches = searchesPerTick
-	c.switches.endTurns(now)
-	for i, h := range c.shares[c.ticks%ticksPerRound] {
-		if !h.dozes(c.ticks/ticksPerRound + uint64(i)) {
-			c.visit(h)
+	c.shared.resizing.searches = searchesPerTick
+	c.shared.switches.freeSlots(now)
+	for i, m := range c.shares[c.ticks%ticksPerRound] {
+		if m.due(c.ticks/ticksPerRound + uint64(i)) {
+			c.visit(m)
 		}
 	}
-	c.sendRequests()
+	c.balancer.Flush()
 	c.ticks++
 }
 
 func (c *Controller) startRound() {
-	linked := c.Peers.Linked()
-	in, out := c.gauge.World.Thin()
+	view, linked := c.View(), c.peers.Linked()
+	in, out := view.World.Thin()
 	for _, node := range linked {
-		if c.places.SitesOf(plan.Nodes{node})&(in|out) != 0 {
-			c.Peers.Pardon(node)
+		if view.Places.SitesOf(plan.Nodes{node})&(in|out) != 0 {
+			c.Output().Pardon = append(c.Output().Pardon, node)
 		}
 	}
-	if c.health.update(linked, c.places, c.gauge.World.Crowded()) {
-		c.changes++
-	}
+	c.monitor.UpdateConditions(linked)
 	if c.ticks/ticksPerRound%roundsPerLoadReport == 0 {
-		c.shareLoadReport(linked)
-		c.expireInheritedStats()
+		c.sendLoadReport(linked)
+		c.balancer.Balance()
+		c.inherited.expire()
 	}
-	c.trends.Fade(round)
-	c.updateLinks()
-	swamped := c.gauge.Backlogged
-	c.gauge.Update(c.Clock.Now(), !c.Settings.NoQueueTerms)
-	if c.gauge.Backlogged != swamped {
-		c.changes++
-	}
+	c.shared.trends.Fade(round)
+	link := view.Link()
+	c.monitor.UpdateWorld()
+	c.announce("in", link.In, view.Link().In)
+	c.announce("out", link.Out, view.Link().Out)
 }
 
-// shareLoadReport tells the node's peers how it is, and gives away what it has too much of.
-func (c *Controller) shareLoadReport(linked plan.Nodes) {
-	for _, peer := range linked {
-		if c.Peers.Alive(peer) && c.places.Site(peer) >= 0 {
-			c.meter.Trip(c.Membership.SiteOf(peer), c.Peers.RTT(peer))
-		}
-	}
-	report := &wire.LoadReport{Reading: c.meter.Read(), Load: c.weigh(), Disk: c.balancer.disk}
-	report.Offer, report.Price = c.offer(len(linked)), c.balancer.price()
-	report.Traffic = c.reportTraffic(report.Reading.Busy)
-	c.gauge.Hear(c.Clock.Now(), c.Self, c.site, report.Reading)
-	neighbours := c.places.Neighbours(c.Self)
-	for _, neighbour := range neighbours {
-		c.Peers.Watch(neighbour)
-	}
-	for _, peer := range linked {
-		if c.Peers.Alive(peer) {
-			c.Env.Send(peer, report)
-		}
-	}
-	c.balance(report.Load, neighbours)
-}
-
-func (c *Controller) visit(h *Held) {
-	leader := h.Leader()
-	if leader != 0 {
-		h.report(leader)
-	}
+// announce reports that a limit on the link of the node's site has been found, or forgotten.
+func (c *Controller) announce(direction string, was, is model.Pipe) {
 	switch {
-	case leader == c.Self:
-		c.steering(h)
-		if h.Steerable() {
-			c.steer(h)
+	case is.Known() && !was.Known():
+		mbit := int(is.Capacity*8/1e6 + 0.5)
+		c.Output().report(event.Event{Kind: event.LinkLimited, Details: []any{"direction", direction, "mbit", mbit}})
+	case was.Known() && !is.Known():
+		c.Output().report(event.Event{Kind: event.LinkUnlimited, Details: []any{"direction", direction}})
+	}
+}
+
+func (c *Controller) sendLoadReport(linked plan.Nodes) {
+	view := c.View()
+	traffic := c.traffic.Read(view.Clock.Now(), view.Membership.SiteOf(view.Self), view.Membership.SiteOf, c.lanes.Unsent)
+	thin, _ := view.World.Thin()
+	for site := range thin.All() {
+		planned := capacity.Planned{To: view.Places.Sites[site]}
+		for p := range c.planners {
+			planned.Bytes += p.links.plannedInto(site)
 		}
-	case leader != 0:
-		c.retire(h)
-		if l := c.inherited[h.Span().Start]; l != nil {
-			c.pass(l, leader)
+		traffic.Planned = append(traffic.Planned, planned)
+	}
+	report := c.monitor.Report(linked, traffic)
+	c.balancer.Report(report, len(linked))
+	for _, peer := range linked {
+		if view.Alive(peer) {
+			c.Output().Send(peer, report)
+		}
+	}
+}
+
+// visit sends a replica's traffic to its leader and, if that is this node, evaluates the group when it is time to.
+func (c *Controller) visit(m *member) {
+	leader := m.Leader()
+	if leader == 0 {
+		return
+	}
+	m.report(m.Group(), leader, c.Output())
+	if leader != c.monitor.Self {
+		c.follow(m, leader)
+	} else if p := c.lead(m); m.Steerable() && p.due() {
+		spared := p.links.spared
+		if wrote := p.evaluate(); wrote {
+			c.monitor.NoteLags(m, spared)
+		}
+	}
+}
+
+// lead returns the planner of a group that this node leads, brought up to date with the group's span.
+func (c *Controller) lead(m *member) *planner {
+	if m.planner == nil {
+		m.planner = newPlanner(&c.shared, m, c.balancer.Lead(m.Group()))
+		c.shared.planners++
+		invariant.Check(c.shared.planners <= len(c.members), "a node plans only for groups of which it has a replica")
+	}
+	m.planner.followSpan(&c.inherited)
+	return m.planner
+}
+
+// follow closes a group's planner, if it has one, and sends what this node knows of the group to its leader.
+func (c *Controller) follow(m *member, leader plan.NodeID) {
+	if p := m.planner; p != nil {
+		c.inherited.keep(inheritedStats{InheritedStats: p.stats()})
+		p.placer.Close()
+		m.planner = nil
+		c.shared.planners--
+	}
+	c.inherited.forward(m.Span().Start, leader)
+}
+
+// planners yields those of the groups that this node leads.
+func (c *Controller) planners(yield func(*planner) bool) {
+	for _, share := range c.shares {
+		for _, m := range share {
+			if m.planner != nil && !yield(m.planner) {
+				return
+			}
 		}
 	}
 }

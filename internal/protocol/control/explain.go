@@ -1,98 +1,124 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
+// This file answers questions about the groups that a node leads, from operators and from other groups.
+
 // noticeable is the rate below which a group is said to have no traffic: what is left of an average.
 const noticeable = 0.05
 
-func (c *Controller) led(group plan.GroupID) (*Held, *situation, bool) {
-	h := c.held[group]
-	if h == nil || h.Leader() != c.Self {
-		return nil, nil, false
+// plannerOf returns nil unless this node leads the group.
+func (c *Controller) plannerOf(group plan.GroupID) *planner {
+	if m := c.members[group]; m != nil && m.Leader() == c.monitor.Self {
+		return c.lead(m)
 	}
-	c.steering(h)
-	at, ok := c.situation(h)
-	return h, at, ok && at.choice.Leader >= 0
+	return nil
+}
+
+// Switches returns the switches that this node has completed as leader, oldest first.
+func (c *Controller) Switches() []wire.Switch {
+	switches := make([]wire.Switch, len(c.shared.switches.done))
+	for i, s := range c.shared.switches.done {
+		switches[i] = *s
+	}
+	return switches
+}
+
+// Partner returns what a group that this node leads tells its partners, or nil.
+func (c *Controller) Partner(group plan.GroupID) *decide.Partner {
+	p := c.plannerOf(group)
+	if p == nil {
+		return nil
+	}
+	choice := c.monitor.Places.Choice(p.replica.Plan().Goal)
+	if choice.Leader < 0 {
+		return nil
+	}
+	return &decide.Partner{Group: group, Plan: choice, Preferred: cmp.Or(p.partners.Preferred, choice)}
 }
 
 // Latencies sums up a group that this node leads. However many dashboards ask, it is worked out no more
-// often than the group is steered.
+// often than the group may be evaluated.
 func (c *Controller) Latencies(group plan.GroupID) wire.Latencies {
-	h := c.held[group]
-	if h == nil || h.Leader() != c.Self {
+	p, now := c.plannerOf(group), c.monitor.Clock.Now()
+	if p == nil {
 		return wire.Latencies{}
 	}
-	s := c.steering(h)
-	if s.summedAt == 0 || c.Clock.Since(s.summedAt) >= c.betweenLooks() {
-		s.summary, s.summedAt = c.sumUp(group), c.Clock.Now()
+	if p.summarized == 0 || now.Sub(p.summarized) >= p.minInterval() {
+		p.summary, p.summarized = summarize(p), now
 	}
-	return s.summary
+	return p.summary
 }
 
-func (c *Controller) sumUp(group plan.GroupID) wire.Latencies {
-	h, at, ok := c.led(group)
-	if !ok {
+func summarize(p *planner) wire.Latencies {
+	s := p.situation()
+	if s == nil || s.choice.Leader < 0 {
 		return wire.Latencies{}
 	}
-	s := h.steered
-	if s.traffic.Idle() {
-		return wire.Latencies{IdleFor: c.idleFor(h)}
+	if p.traffic.Idle() {
+		return wire.Latencies{IdleFor: p.resizer.idleFor()}
 	}
-	recent := s.traffic.Recent(c.gauge.World)
-	total := observe.Sum(recent)
-	if total.Finished.Sum() < noticeable {
+	total := observe.Sum(s.recent)
+	rate := total.Finished.Sum()
+	if rate < noticeable {
 		return wire.Latencies{}
 	}
-	latencies, predicted := at.predict(at.choice), 0.0
-	for site, counts := range recent {
+	latencies, predicted := s.predict(s.choice), 0.0
+	for site, counts := range s.recent {
 		predicted += counts.Finished.Dot(latencies[site])
 	}
-	rate := total.Finished.Sum()
 	return wire.Latencies{Predicted: predicted / rate, Measured: total.MeanLatency(), Rate: rate}
 }
 
 // Explain says why a group that this node leads has its plan.
 func (c *Controller) Explain(group plan.GroupID) *wire.Explanation {
-	h, at, ok := c.led(group)
-	if !ok {
+	var s *situation
+	p := c.plannerOf(group)
+	if p != nil {
+		s = p.situation()
+	}
+	if s == nil || s.choice.Leader < 0 {
 		return &wire.Explanation{Decision: "its leader has not yet heard of all its nodes"}
 	}
-	s, world := h.steered, c.gauge.World
-	e := &wire.Explanation{Plan: world.Describe(at.choice), Decision: c.verdict(h, at), Options: options(at.model)}
-	if s.last != nil {
-		last := *s.last.Switch
-		e.Last = &last
-	}
-	latencies := at.predict(at.choice)
-	for site, counts := range s.traffic.Recent(world) {
-		q, waited, done := world.Queues[site], counts.Latency, counts.Finished
-		e.Sites = append(e.Sites, wire.SiteTraffic{
-			Site:           world.Names[site],
-			Reads:          counts.Arrived.Reads,
-			Writes:         counts.Arrived.Writes + counts.Arrived.Shared,
-			PredictedRead:  latencies[site].Reads,
-			MeasuredRead:   ratio(waited.Reads, done.Reads),
-			PredictedWrite: latencies[site].Writes,
-			MeasuredWrite:  ratio(waited.Writes+waited.Shared, done.Writes+done.Shared),
-			Queue:          q.Link + q.Backlog + q.Disk,
-		})
-	}
+	e := &wire.Explanation{Plan: s.view.World.Describe(s.choice), Options: options(s.model), Sites: siteTraffic(s)}
+	e.Last = p.lastSwitch.snapshot()
+	e.Decision = explainDecision(s, e.Last, p.chooser.candidate)
 	return e
 }
 
-func ratio(waited, count float64) float64 {
+func siteTraffic(s *situation) (sites []wire.SiteTraffic) {
+	world, predicted := s.view.World, s.predict(s.choice)
+	for site, counts := range s.recent {
+		q, measured, done := world.Queues[site], counts.Latency, counts.Finished
+		sites = append(sites, wire.SiteTraffic{
+			Site:           world.Names[site],
+			Reads:          counts.Arrived.Reads,
+			Writes:         counts.Arrived.Writes + counts.Arrived.Shared,
+			PredictedRead:  predicted[site].Reads,
+			MeasuredRead:   mean(measured.Reads, done.Reads),
+			PredictedWrite: predicted[site].Writes,
+			MeasuredWrite:  mean(measured.Writes+measured.Shared, done.Writes+done.Shared),
+			Queue:          q.Link + q.Backlog + q.Disk,
+		})
+	}
+	return sites
+}
+
+func mean(total, count float64) float64 {
 	if count < noticeable {
 		return 0
 	}
-	return waited / count
+	return total / count
 }
 
 // options returns the best plan under each protocol, whether or not the policy allows it.
@@ -112,28 +138,27 @@ func options(m *model.Model) []wire.Option {
 	return options
 }
 
-func (c *Controller) verdict(h *Held, at *situation) string {
-	s, policy := h.steered, at.group.Policy
-	var verdict string
+func explainDecision(s *situation, last *wire.Switch, best decide.Candidate) string {
+	policy, world := s.group.Policy, s.view.World
+	var text string
 	switch {
-	case s.last != nil && s.last.Took == 0:
-		verdict = fmt.Sprintf("it is switching from %s, because %s", s.last.From, s.last.Reason)
+	case last != nil && last.Took == 0:
+		text = fmt.Sprintf("it is switching from %s, because %s", last.From, last.Reason)
 	case policy.Pin != 0 && policy.PinLeader != "":
 		return fmt.Sprintf("it stays, because prefix %q is pinned", policy.Prefix)
-	case at.model.Demand.Rates.Total().Sum() < noticeable:
-		verdict = "it stays, because it has no traffic"
-	case s.standing.Obstacle != "" && s.standing.Choice.Leader < len(c.places.Sites):
-		verdict = fmt.Sprintf("it stays for now: %s would have saved %.1f%% in the last %.1f s, but %s",
-			c.gauge.World.Describe(s.standing.Choice), 100*s.standing.Saving, s.standing.Age.Seconds(),
-			s.standing.Obstacle)
+	case s.model.Demand.Rates.Total().Sum() < noticeable:
+		text = "it stays, because it has no traffic"
+	case best.Obstacle != "" && best.Choice.Leader < len(world.Names):
+		text = fmt.Sprintf("it stays for now: %s would have saved %.1f%% in the last %.1f s, but %s",
+			world.Describe(best.Choice), 100*best.Saving, best.Age.Seconds(), best.Obstacle)
 	default:
-		verdict = "it stays, because no plan that is allowed would be noticeably quicker"
+		text = "it stays, because no plan that is allowed would be noticeably quicker"
 	}
 	if policy.Pin != 0 {
-		verdict += fmt.Sprintf("; prefix %q is pinned to %v", policy.Prefix, policy.Pin)
+		text += fmt.Sprintf("; prefix %q is pinned to %v", policy.Prefix, policy.Pin)
 	}
-	if out := at.model.Bounds.Sites &^ at.model.Bounds.Available; out != 0 {
-		verdict += "; its replicas are down or behind in " + c.gauge.World.List(out)
+	if out := s.model.Bounds.Sites &^ s.model.Bounds.Available; out != 0 {
+		text += "; its replicas are down or behind in " + world.List(out)
 	}
-	return verdict
+	return text
 }

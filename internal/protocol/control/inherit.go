@@ -2,94 +2,101 @@ package control
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/monitor"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 const (
 	inheritedStatsLifetime = 10 * time.Second
-	maxInheritedStats      = 4096
+	maxInheritedStats      = 4096 // past it they are dropped, and their groups start with no history
 )
 
-// An inheritedStats is what was known of some keys when they split off, merged or changed leader. It waits
-// under its first key for whoever leads that key next, so that no group starts blind.
+// An inheritance holds what was known of some keys when they were split off, merged or changed leader. Each record
+// waits under its first key for whoever leads that key next, so that no group starts without a history.
+type inheritance struct {
+	view    *monitor.View
+	out     *Output
+	byStart map[string]inheritedStats
+}
+
 type inheritedStats struct {
 	wire.InheritedStats
-	at     clock.Instant
-	split  bool // it was left by a split on this node
-	passed bool // it came from another node, and goes no further
+	at        clock.Instant
+	split     bool // it was left by a split on this node
+	forwarded bool // it came from another node, and goes no further
 }
 
-func (c *Controller) keep(l *inheritedStats) {
-	if len(c.inherited) < maxInheritedStats {
-		l.at = c.Clock.Now()
-		c.inherited[l.Span.Start] = l
+func newInheritance(view *monitor.View, out *Output) inheritance {
+	return inheritance{view, out, make(map[string]inheritedStats)}
+}
+
+func (h *inheritance) keep(stats inheritedStats) {
+	if len(h.byStart) < maxInheritedStats {
+		stats.at = h.view.Clock.Now()
+		h.byStart[stats.Span.Start] = stats
 	}
 }
 
-func (c *Controller) pass(l *inheritedStats, to plan.NodeID) {
-	if !l.passed && to != c.Self && to != 0 {
-		delete(c.inherited, l.Span.Start)
-		c.Env.Send(to, &l.InheritedStats)
+func (h *inheritance) take(start string) (inheritedStats, bool) {
+	stats, ok := h.byStart[start]
+	if ok {
+		delete(h.byStart, start)
+	}
+	return stats, ok
+}
+
+// forward sends the record that starts at a key, if there is one, to another node that leads the key.
+func (h *inheritance) forward(start string, leader plan.NodeID) {
+	if stats, ok := h.byStart[start]; ok && !stats.forwarded && leader != h.view.Self && leader != 0 {
+		delete(h.byStart, start)
+		h.out.Send(leader, new(stats.InheritedStats))
 	}
 }
 
-func (c *Controller) expireInheritedStats() {
-	maps.DeleteFunc(c.inherited, func(_ string, l *inheritedStats) bool { return c.Clock.Since(l.at) > inheritedStatsLifetime })
+func (h *inheritance) expire() {
+	maps.DeleteFunc(h.byStart, func(_ string, stats inheritedStats) bool {
+		return h.view.Clock.Since(stats.at) > inheritedStatsLifetime
+	})
 }
 
-// retire stops steering a group.
-func (c *Controller) retire(h *Held) {
-	s := h.steered
-	if s == nil {
-		return
+// stats returns what the group's next leader should know.
+func (p *planner) stats() wire.InheritedStats {
+	return wire.InheritedStats{
+		Span: p.span, Traffic: p.traffic.Within(p.span), Ledger: p.chooser.ledger.Memory(),
+		Partners: p.partners.Partners, Moves: p.placer.Moves(), Switch: p.lastSwitch.snapshot(),
 	}
-	h.steered = nil
-	c.leading--
-	l := wire.InheritedStats{Span: s.span, Traffic: s.traffic.Within(s.span), Ledger: s.ledger.Memory(), Moves: s.moves}
-	l.Partners = s.partners.Partners
-	if s.last != nil {
-		record := *s.last.Switch
-		l.Switch = &record
-	}
-	c.keep(&inheritedStats{InheritedStats: l})
 }
 
-// steering returns the state of a group that this node leads, brought up to date with its span.
-func (c *Controller) steering(h *Held) *steered {
-	span, now := h.Span(), c.Clock.Now()
-	if h.steered == nil {
-		h.steered = &steered{span: span, since: now, active: now, spared: c.inheritSparing(h.Plan().Goal)}
-		c.leading++
-	}
-	s := h.steered
-	if l := c.inherited[span.Start]; l != nil {
-		delete(c.inherited, span.Start)
-		s.traffic.Absorb(now, l.Traffic)
-		s.span.End, s.moves = l.Span.End, slices.Clone(l.Moves)
-		s.halved = l.split
-		if s.last == nil {
-			s.ledger, s.partners.Partners = l.Ledger, l.Partners
-			s.last = inherit(l.Switch)
+// followSpan brings the planner up to date with its group's keys. It takes in what has been left for them by an
+// earlier leader or a merged neighbour, and leaves what it knows of those that have been split off.
+func (p *planner) followSpan(inherited *inheritance) {
+	span, now := p.replica.Span(), p.node.view.Clock.Now()
+	if stats, ok := inherited.take(span.Start); ok {
+		p.traffic.Absorb(now, stats.Traffic)
+		p.span.End, p.justSplit = stats.Span.End, stats.split
+		p.placer.Inherit(stats.Moves)
+		if p.lastSwitch.record == nil {
+			p.chooser.ledger, p.partners.Partners = stats.Ledger, stats.Partners
+			p.lastSwitch.inherit(stats.Switch)
 		}
 	}
-	if l := c.inherited[s.span.End]; l != nil && s.span.End < span.End {
-		delete(c.inherited, s.span.End)
-		s.traffic.Absorb(now, l.Traffic)
+	if p.span.End < span.End {
+		merged, _ := inherited.take(p.span.End)
+		p.traffic.Absorb(now, merged.Traffic)
 	}
-	if span.End < s.span.End {
-		rest := keys.Span{Start: span.End, End: s.span.End}
-		s.ledger = s.ledger.Restart() // its credits were earned on other keys too
-		// The moves stay with the left half, or every group cut from this one would go the same way.
-		right := wire.InheritedStats{Span: rest, Traffic: s.traffic.Within(rest), Ledger: s.ledger, Partners: s.partners.Partners}
-		c.keep(&inheritedStats{InheritedStats: right, split: true})
-		s.traffic, s.cutAt, s.halved = s.traffic.Within(span), now, true
+	if span.End < p.span.End {
+		p.chooser.ledger = p.chooser.ledger.Restart() // its credits were earned on other keys too
+		// The moves stay with the left half, or every group split from this one would go the same way.
+		right := keys.Span{Start: span.End, End: p.span.End}
+		inherited.keep(inheritedStats{split: true, InheritedStats: wire.InheritedStats{
+			Span: right, Traffic: p.traffic.Within(right), Ledger: p.chooser.ledger, Partners: p.partners.Partners,
+		}})
+		p.traffic, p.resizer.progressed, p.justSplit = p.traffic.Within(span), now, true
 	}
-	s.span = span
-	return s
+	p.span = span
 }

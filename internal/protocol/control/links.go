@@ -8,13 +8,27 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/monitor"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/place"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/reserve"
 )
 
-// This file keeps a group within the capacity of the links that it uses.
+const (
+	// A replica catches up in the foreground if that takes its link no longer than briefCatchUp. Otherwise it does so
+	// only if its site's reads do not fit the link, and if that pays within longCatchUp.
+	briefCatchUp, longCatchUp = 500 * time.Millisecond, time.Minute
+	// A site is spared for at least minSparing, and for twice as long each time that it soon has to be
+	// again. So bursts do not each fill the link afresh.
+	minSparing, maxSparing = time.Second, 8 * time.Second
+	// A change must save this share of the group's cost, or it may only be the noise in its measurements.
+	worthwhile = 0.02
+	// Relief cannot wait for a reservation, but a leader whose node is short of CPU costs this many times as much.
+	pressedLeaderCost = 1.5
+)
+
+// A linkGuard keeps a group within the capacity of the links that it uses.
 //
 // A group may spare a site whose link is thin. Its replica there then neither reads nor leads, votes only if
 // there is no other, and gets entries in the background, with the bandwidth that is left. The site's clients
@@ -22,44 +36,39 @@ import (
 //
 //   - A site whose replica has fallen behind is spared, unless it can soon catch up and its link can bear that.
 //   - While a link is crowded its bytes have a price, and the group takes the plan that is cheapest with that.
-//   - A site is taken back once its replica has caught up, if that shortens latencies and its link has room.
+//   - A site is taken back once its replica has caught up, if that lowers latency and its link has room.
+type linkGuard struct {
+	replica  Replica
+	claimant *rebalance.Claimant
 
-const (
-	// A replica catches up in the foreground if that takes its link no longer than this.
-	briefly = 500 * time.Millisecond
-	// Otherwise it does so only if its site's reads do not fit the link, and if that pays within this time.
-	catchUpTime = time.Minute
-	// A site is spared for at least the first of these, and for twice as long each time that it soon has to be
-	// again. So bursts do not each fill the link afresh.
-	shortestSparing, longestSparing = time.Second, 8 * time.Second
-	// A change must save this share of the group's cost, or it may only be the noise in its measurements.
-	worthwhile = 0.02
-	// Relief cannot wait for a reservation, but a leader whose node is busy counts as this many times dearer.
-	busyLeader = 1.5
-)
-
-// sparing is which sites a group spares.
-type sparing struct {
-	sites   model.Sites
-	rescued model.Sites   // those that were taken back for their reads' sake, and have yet to catch up
-	until   clock.Instant // none is taken back before
-	lasts   time.Duration // how long the last sparing was for
+	spared    model.Sites
+	rescued   model.Sites      // those that were taken back for their reads' sake, and have yet to catch up
+	until     clock.Instant    // no site is taken back before
+	backoff   time.Duration    // how long the last sparing was for
+	transfers []model.Transfer // what the group's plan puts on each link; nil unless some are thin
 }
 
-func (s *sparing) set(sites model.Sites, now clock.Instant) {
-	if sites&^s.sites != 0 {
-		if s.until == 0 || now.Sub(s.until) > 2*longestSparing {
-			s.lasts = 0
-		}
-		s.lasts = min(max(2*s.lasts, shortestSparing), longestSparing)
-		s.until = now.Add(s.lasts)
+// A variant is a choice, with the sites that it spares.
+type variant struct {
+	model.Choice
+	spared model.Sites
+	cost   float64 // milliseconds of latency each second, with the price of its bytes
+}
+
+// newLinkGuard starts with the sites that the group's last leader seems to have spared.
+func newLinkGuard(view *monitor.View, replica Replica, claimant *rebalance.Claimant) linkGuard {
+	goal := replica.Plan().Goal
+	needed := goal.Readers
+	if goal.Protocol != plan.Rowaa {
+		needed = slices.Concat(needed, goal.Voters)
 	}
-	s.sites = sites
+	thin, _ := view.World.Thin()
+	return linkGuard{replica: replica, claimant: claimant, spared: thin &^ view.Places.SitesOf(needed)}
 }
 
 // renumber follows a change in the list of sites.
-func (s *sparing) renumber(before, after []plan.Site) {
-	for _, set := range []*model.Sites{&s.sites, &s.rescued} {
+func (g *linkGuard) renumber(before, after []plan.Site) {
+	for _, set := range []*model.Sites{&g.spared, &g.rescued} {
 		var renumbered model.Sites
 		for site := range set.All() {
 			if i := slices.Index(after, before[site]); i >= 0 {
@@ -70,272 +79,165 @@ func (s *sparing) renumber(before, after []plan.Site) {
 	}
 }
 
-// inheritSparing returns the sites that the last leader of a group seems to have spared.
-func (c *Controller) inheritSparing(goal plan.Layout) sparing {
-	needed := goal.Readers
-	if goal.Protocol != plan.Rowaa {
-		needed = slices.Concat(needed, goal.Voters)
+// plannedInto returns the bytes a second that the group means to send into a site.
+func (g *linkGuard) plannedInto(site int) float64 {
+	if site >= len(g.transfers) {
+		return 0
 	}
-	thin, _ := c.gauge.World.Thin()
-	return sparing{sites: thin &^ c.places.SitesOf(needed)}
+	return g.transfers[site].In
 }
 
-// LinkFull reports whether there is a queue on the way from this node to another, or easily could be.
-func (c *Controller) LinkFull(to plan.NodeID) bool {
-	here, there := c.places.SitesOf(plan.Nodes{c.Self}), c.places.SitesOf(plan.Nodes{to})
-	in, out := c.gauge.World.Thin()
-	return (here|there).Len() == 2 && (here&(out|c.gauge.Full) != 0 || there&(in|c.gauge.Full|c.gauge.Backlogged) != 0)
-}
-
-// ThinUplink reports whether a node's site may be able to send only so much to other sites. A link that is thin
-// one way is likely to be so the other way too, and relaying for nothing costs little.
-func (c *Controller) ThinUplink(node plan.NodeID) bool {
-	site := c.places.Site(node)
-	return site >= 0 && c.gauge.World.Links[site] != model.Link{}
-}
-
-// Link returns what is known of the link of this node's site.
-func (c *Controller) Link() model.Link {
-	if site := c.places.Site(c.Self); site >= 0 {
-		return c.gauge.World.Links[site]
+// apply brings the thin links, if there are any, into a new situation.
+func (g *linkGuard) apply(s *situation) {
+	in, out := s.view.World.Thin()
+	s.sparable = in
+	if g.spared&^in != 0 {
+		s.sparable |= g.spared &^ s.keepingUp() // it may only be the sparing that has hidden the limit
 	}
-	return model.Link{}
-}
-
-// Capacity returns the most bytes a second that can reach a node, or zero if no limit is known.
-func (c *Controller) Capacity(to plan.NodeID) float64 {
-	out, in := c.pipesTo(to)
-	return tighter(out.Capacity, in.Capacity)
-}
-
-// Pace returns the most bytes a second that may be sent to a node in the background, or zero for no limit.
-func (c *Controller) Pace(to plan.NodeID) float64 {
-	out, in := c.pipesTo(to)
-	return tighter(out.Pace, in.Pace)
-}
-
-// pipesTo returns the pipes that traffic to a node goes through: out of this site, and into that one.
-func (c *Controller) pipesTo(to plan.NodeID) (out, in model.Pipe) {
-	if here, there := c.places.Site(c.Self), c.places.Site(to); here != there && here >= 0 && there >= 0 {
-		return c.gauge.World.Links[here].Out, c.gauge.World.Links[there].In
+	if pinned := s.view.World.Index(s.group.Policy.PinLeader); pinned >= 0 {
+		s.sparable &^= model.Only(pinned)
 	}
-	return out, in
-}
-
-// tighter returns the lower of two limits, of which zero is none.
-func tighter(a, b float64) float64 {
-	if a == 0 || b == 0 {
-		return max(a, b)
+	g.spared &= s.sparable
+	s.spare(g.spared)
+	if in|out != 0 && s.choice.Leader >= 0 {
+		s.model.Demand.Present = s.model.Transfers(s.choice)
+		s.model.AnticipateCrowding()
 	}
-	return min(a, b)
+	g.transfers = s.model.Demand.Present
 }
 
-// reportTraffic returns what the node has measured, with what it now makes of its site's link.
-func (c *Controller) reportTraffic(busy float64) capacity.Report {
-	now, report, up := c.Clock.Now(), c.Env.Measure(), 0
-	if site := c.places.Site(c.Self); site >= 0 {
-		for _, node := range c.places.Row(site) {
-			if c.health.degraded[node] == nil || c.Peers.Alive(node) {
-				up++
-			}
+// choose applies the three rules. It leaves the situation as it is with the sites that are now spared.
+func (g *linkGuard) choose(s *situation) decision {
+	if s.model.Demand.Present == nil {
+		return decision{Choice: s.choice}
+	}
+	next := variant{Choice: s.choice, spared: s.spared | g.notWorthFeeding(s)&s.sparable}
+	reason := fmt.Sprintf("it spared the thin link of %s", s.view.World.List(next.spared))
+	if next.Readers&next.spared != 0 || next.spared.Has(next.Leader) {
+		if best := g.cheapest(s.sparing(next.spared), next.spared); best.cost < math.Inf(1) {
+			next = best
 		}
 	}
-	report.Planned = c.planned()
-	c.links.Hear(now, c.Self, c.site, busy, report)
-	report.Link = c.links.Update(now, c.places.Sites, c.Self, c.site, up)
-	c.links.Hear(now, c.Self, c.site, busy, report)
-	return report
+	if better, crowded := g.relief(s, next); crowded != 0 {
+		g.rescued |= next.spared &^ better.spared
+		next, reason = better, fmt.Sprintf("the link of %s was nearly full", s.view.World.List(crowded))
+	} else if s.view.Clock.Now() >= g.until {
+		next.spared &^= g.takeBack(s, next)
+	}
+	g.setSpared(s, next.spared)
+	if next.Choice == s.choice {
+		return decision{Choice: s.choice}
+	}
+	g.claimant.Take(g.claimant.ForSwitch(s.model, s.choice, next.Choice)) // relief does not wait to be granted
+	return decision{next.Choice, "link", reason}
 }
 
-// updateLinks brings the sites' own word on their links into the world.
-func (c *Controller) updateLinks() {
-	world := c.gauge.World
-	for site, name := range world.Names {
-		link, old := c.links.Link(name), world.Links[site]
-		if c.Settings.NoQueueTerms {
-			link = model.Link{}
+func (g *linkGuard) setSpared(s *situation, sites model.Sites) {
+	if now := s.view.Clock.Now(); sites&^g.spared != 0 {
+		if g.until == 0 || now.Sub(g.until) > 2*maxSparing {
+			g.backoff = 0
 		}
-		if link.In.Known() != old.In.Known() || link.Out.Known() != old.Out.Known() {
-			c.changes++
-		}
-		world.Links[site] = link
+		g.backoff = min(max(2*g.backoff, minSparing), maxSparing)
+		g.until = now.Add(g.backoff)
 	}
-}
-
-// A variant is a group's plan, with the sites that it spares.
-type variant struct {
-	model.Choice
-	spared model.Sites
-	cost   float64 // milliseconds of latency each second, with the price of its bytes
-}
-
-// priceLinks brings the thin links, if there are any, into a situation.
-func (c *Controller) priceLinks(h *Held, at *situation) {
-	s := h.steered
-	in, out := at.world.Thin()
-	at.sparable = in
-	if s.spared.sites&^in != 0 {
-		at.sparable |= s.spared.sites &^ c.keepingUp(h, at) // it may only be the sparing that has hidden the limit
-	}
-	if pinned := at.world.Index(at.group.Policy.PinLeader); pinned >= 0 {
-		at.sparable &^= model.Only(pinned)
-	}
-	s.spared.sites &= at.sparable
-	at.spare(s.spared.sites)
-	if in|out != 0 && at.choice.Leader >= 0 {
-		at.model.Demand.Present = at.model.Transfers(at.choice)
-		at.model.AnticipateCrowding()
-	}
-	s.transfers = at.model.Demand.Present
-}
-
-// mindLinks applies the three rules, and returns the choice to follow and, if it is new, why. It leaves the
-// situation as it is with the sites that are now spared.
-func (c *Controller) mindLinks(h *Held, at *situation) (model.Choice, string) {
-	s, world := h.steered, at.model.World
-	if at.model.Demand.Present == nil {
-		return at.choice, ""
-	}
-	now := variant{Choice: at.choice, spared: at.spared | c.notWorthFeeding(h, at)&at.sparable}
-	reason := fmt.Sprintf("it spared the thin link of %s", world.List(now.spared))
-	if m := at.sparingOnly(now.spared); now.Readers&now.spared != 0 || now.spared.Has(now.Leader) {
-		if best := c.cheapest(h, m, now.spared); best.cost < math.Inf(1) {
-			now = best
-		}
-	}
-	if better, crowded := c.relief(h, at, now); crowded != 0 {
-		s.spared.rescued |= now.spared &^ better.spared
-		now, reason = better, fmt.Sprintf("the link of %s was nearly full", world.List(crowded))
-	} else if c.Clock.Now() >= s.spared.until {
-		now.spared &^= c.takeBack(h, at, now)
-	}
-	s.spared.set(now.spared, c.Clock.Now())
-	s.spared.rescued &^= now.spared | c.keepingUp(h, at)
-	at.spare(now.spared)
-	if now.Choice == at.choice {
-		return at.choice, ""
-	}
-	c.take(h, c.claimsOf(h, at, now.Choice)) // relief does not wait to be granted
-	return now.Choice, reason
+	g.spared = sites
+	g.rescued &^= sites | s.keepingUp()
+	s.spare(sites)
 }
 
 // notWorthFeeding returns the sites whose replicas are behind, and are cheaper left so.
-func (c *Controller) notWorthFeeding(h *Held, at *situation) (sites model.Sites) {
-	if c.Clock.Since(h.steered.since) < hearing {
+func (g *linkGuard) notWorthFeeding(s *situation) model.Sites {
+	if s.ledFor < warmUp {
 		return 0 // a new leader takes every replica to be behind until it has answered
 	}
-	sites = at.unspared.Sites &^ at.unspared.Live // they will be behind when they are back
-	for site := range (at.unspared.Live &^ c.keepingUp(h, at)).All() {
-		node, owed := c.nearestToCatchingUp(h, site)
-		soon := float64(owed) <= briefly.Seconds()*c.Capacity(node) || h.steered.spared.rescued.Has(site)
-		logged := at.model.Demand.Logged()
-		if pays := logged < at.model.Demand.Fetched(site) || at.world.Links[site].In.Pressure == 0; !pays || !soon {
+	sites, demand := s.unspared.Sites&^s.unspared.Live, &s.model.Demand // those that are down will be behind
+	for site := range (s.unspared.Live &^ s.keepingUp()).All() {
+		node, owed := g.leastOwed(s, site)
+		soon := owed <= briefCatchUp.Seconds()*s.view.Capacity(node) || g.rescued.Has(site)
+		pays := demand.Logged() < demand.Fetched(site) || s.view.World.Links[site].In.Pressure == 0
+		if !pays || !soon {
 			sites |= model.Only(site)
 		}
 	}
 	return sites
 }
 
-// keepingUp returns the sites that have a replica which is not behind.
-func (c *Controller) keepingUp(h *Held, at *situation) model.Sites {
-	behind := func(node plan.NodeID) bool { return at.group.Condition(node) != place.Ready }
-	return c.places.SitesOf(slices.DeleteFunc(slices.Clone(h.Plan().Replicas), behind))
-}
-
-// nearestToCatchingUp returns the replica in a site that is owed the fewest bytes, and how many.
-func (c *Controller) nearestToCatchingUp(h *Held, site int) (nearest plan.NodeID, least int64) {
-	for _, node := range h.Plan().Replicas {
-		if c.places.Site(node) == site && (nearest == 0 || h.Owed(node) < least) {
-			nearest, least = node, h.Owed(node)
+// leastOwed returns the replica in a site that is owed the fewest bytes, and how many.
+func (g *linkGuard) leastOwed(s *situation, site int) (nearest plan.NodeID, bytes float64) {
+	for _, node := range s.group.Plan.Replicas {
+		if s.view.Places.Site(node) != site {
+			continue
+		}
+		if owed := float64(g.replica.Owed(node)); nearest == 0 || owed < bytes {
+			nearest, bytes = node, owed
 		}
 	}
-	return nearest, least
+	return nearest, bytes
 }
 
-// catchingUp returns the bytes a second that it would take for a site's replica to catch up.
-func (c *Controller) catchingUp(h *Held, site int) float64 {
-	_, owed := c.nearestToCatchingUp(h, site)
-	return float64(owed) / catchUpTime.Seconds()
-}
-
-// relief returns the variant that is cheapest at the prices of the crowded links, and those that it relieves.
-func (c *Controller) relief(h *Held, at *situation, now variant) (variant, model.Sites) {
-	m := at.sparingOnly(now.spared)
-	if m.BytesCost(now.Choice) == 0 {
-		return now, 0
+// relief returns the variant that is cheapest at the prices of the crowded links, and the links that it relieves.
+// A variant that relieves none is merely quicker, and must earn its place in the usual way.
+func (g *linkGuard) relief(s *situation, present variant) (best variant, relieved model.Sites) {
+	m := s.sparing(present.spared)
+	if m.BytesCost(present.Choice) == 0 {
+		return present, 0
 	}
-	best := now
-	best.cost = (1 - worthwhile) * costOf(m, now.Choice)
-	consider := func(v variant) {
-		if v.cost < best.cost {
+	best = present
+	best.cost = (1 - worthwhile) * costOf(m, present.Choice)
+	if v := g.cheapest(m, present.spared); v.cost < best.cost {
+		best = v
+	}
+	for site := range (s.sparable & m.World.Crowded()).All() {
+		// Unless a spared site's link is oversubscribed its queue will pass, and catching up in the foreground
+		// would itself be what the site's reads wait for.
+		if present.spared.Has(site) && !s.view.Oversubscribed(site) {
+			continue
+		}
+		if v := g.toggled(s, present.spared, site); v.cost < best.cost {
 			best = v
 		}
 	}
-	consider(c.cheapest(h, m, now.spared))
-	for site := range at.sparable.All() {
-		link := m.World.Links[site]
-		if m.World.Crowded().Has(site) && (!now.spared.Has(site) || c.starves(site)) {
-			spared := now.spared ^ model.Only(site)
-			other := at.sparingOnly(spared)
-			other.Bounds.Available |= other.Bounds.Live & model.Only(site) // it will be, once it is fed
-			v := c.cheapest(h, other, spared)
-			if !spared.Has(site) {
-				v.cost += max(link.In.Price(), link.Out.Price()) * c.catchingUp(h, site)
-			}
-			consider(v)
-		}
-	}
-	var relieved model.Sites
-	before, after := m.Transfers(now.Choice), at.sparingOnly(best.spared).Transfers(best.Choice)
+	before, after := m.Transfers(present.Choice), s.sparing(best.spared).Transfers(best.Choice)
 	for site, link := range m.World.Links {
-		if link.In.Pressure > 0 && after[site].In < before[site].In || link.Out.Pressure > 0 && after[site].Out < before[site].Out {
+		if link.In.Pressure > 0 && after[site].In < before[site].In ||
+			link.Out.Pressure > 0 && after[site].Out < before[site].Out {
 			relieved |= model.Only(site)
 		}
 	}
-	return best, relieved // a plan that is merely quicker must earn its place in the usual way
+	return best, relieved
 }
 
-// starves reports whether the plans in force ask more of a site's link than it can carry. Short of that its queue
-// will pass, and catching up in the foreground would itself be what the site's reads wait for.
-func (c *Controller) starves(site int) bool {
-	planned := c.links.Planned(c.places.Sites[site], c.places.Nodes())
-	return planned > model.Admitted*c.gauge.World.Links[site].In.Capacity
-}
-
-// planned returns what the groups that this node leads mean to send into each site whose link is thin.
-func (c *Controller) planned() (planned []capacity.Planned) {
-	thin, _ := c.gauge.World.Thin()
-	for site := range thin.All() {
-		sum := capacity.Planned{To: c.places.Sites[site]}
-		for _, share := range c.shares {
-			for _, h := range share {
-				if h.steered != nil && site < len(h.steered.transfers) {
-					sum.Bytes += h.steered.transfers[site].In
-				}
-			}
-		}
-		planned = append(planned, sum)
+// toggled returns the cheapest variant that spares a site which is not spared now, or takes back one which is.
+func (g *linkGuard) toggled(s *situation, spared model.Sites, site int) variant {
+	spared ^= model.Only(site)
+	m := s.sparing(spared)
+	m.Bounds.Available |= m.Bounds.Live & model.Only(site) // it will be, once it is fed
+	v := g.cheapest(m, spared)
+	if !spared.Has(site) {
+		_, owed := g.leastOwed(s, site)
+		link := m.World.Links[site]
+		v.cost += max(link.In.Price(), link.Out.Price()) * (owed / longCatchUp.Seconds())
 	}
-	return planned
+	return v
 }
 
 // takeBack returns a site that the group should stop sparing, if there is one.
-func (c *Controller) takeBack(h *Held, at *situation, now variant) model.Sites {
-	ready := now.spared & at.unspared.Live &^ c.notWorthFeeding(h, at)
+func (g *linkGuard) takeBack(s *situation, present variant) model.Sites {
+	ready := present.spared & s.unspared.Live &^ g.notWorthFeeding(s)
 	if ready == 0 {
 		return 0
 	}
-	without := c.cheapest(h, at.sparingOnly(now.spared), now.spared).cost
+	without := g.cheapest(s.sparing(present.spared), present.spared).cost
 	for site := range ready.All() {
-		spared := now.spared &^ model.Only(site)
-		m := at.sparingOnly(spared)
+		spared := present.spared &^ model.Only(site)
+		m := s.sparing(spared)
 		m.Bounds.Available |= model.Only(site)
-		added := c.bytesClaimed(m, now.Choice)
-		_, owed := c.nearestToCatchingUp(h, site)
-		added[site].In += float64(owed) // as if it were sent in a second
-		wanted := m.World.Links[site].In.Slight(added[site].In) || c.cheapest(h, m, spared).cost < (1-worthwhile/10)*without
-		if wanted && m.Fits(now.Choice) && c.reserve(h, added) == reserve.Granted {
-			c.take(h, added)
+		added := rebalance.LinkClaims(m, present.Choice)
+		_, owed := g.leastOwed(s, site)
+		added[site].In += owed // as if it were sent in a second
+		wanted := m.World.Links[site].In.Slight(added[site].In) || g.cheapest(m, spared).cost < (1-worthwhile/10)*without
+		if wanted && m.Fits(present.Choice) && g.claimant.Reserve(added) == reserve.Granted {
+			g.claimant.Take(added)
 			return model.Only(site)
 		}
 	}
@@ -343,14 +245,14 @@ func (c *Controller) takeBack(h *Held, at *situation, now variant) model.Sites {
 }
 
 // cheapest returns the best variant that fits the links. Its cost is infinite if there is none.
-func (c *Controller) cheapest(h *Held, m *model.Model, spared model.Sites) variant {
+func (g *linkGuard) cheapest(m *model.Model, spared model.Sites) variant {
 	best := variant{cost: math.Inf(1)}
 	for _, choice := range m.Choices() {
 		cost := costOf(m, choice)
 		if choice.Leader != m.Demand.Home {
 			cost *= 1 + worthwhile
-			if c.balancer.neighbours[c.replicaIn(h, choice.Leader)].busy > pressed {
-				cost *= busyLeader
+			if g.claimant.Pressed(choice.Leader) {
+				cost *= pressedLeaderCost
 			}
 		}
 		if cost < best.cost {
@@ -364,38 +266,17 @@ func costOf(m *model.Model, choice model.Choice) float64 {
 	return m.Demand.Rates.Total().Sum()*m.Mean(choice) + m.BytesCost(choice)
 }
 
-// sparingOnly returns the group's model as it would be if it spared just these sites.
-func (at *situation) sparingOnly(sites model.Sites) *model.Model {
-	bounds := at.unspared
-	bounds.Live, bounds.Available, bounds.Leaders = bounds.Live&^sites, bounds.Available&^sites, bounds.Leaders&^sites
-	if bounds.Available == 0 {
-		bounds = at.unspared
-	}
-	return model.New(at.model.World, bounds, at.model.Demand)
-}
-
-func (at *situation) spare(sites model.Sites) {
-	if sites != at.spared {
-		at.spared, at.model = sites, at.sparingOnly(sites)
-	}
-}
-
 // background returns the replicas that should get only the bandwidth that is left: those in sites that are
-// spared, and those that have far to catch up over a thin link while their site can do without them.
-func (c *Controller) background(h *Held, at *situation) plan.Nodes {
-	if in, out := at.world.Thin(); in|out|at.spared|c.gauge.Backlogged == 0 {
+// spared or backlogged, and those that have far to catch up over a thin link while their site can do without them.
+func (g *linkGuard) background(s *situation) plan.Nodes {
+	slow := s.spared | s.view.Backlogged()
+	if in, out := s.view.World.Thin(); in|out|slow == 0 {
 		return nil
 	}
-	dispensable := c.notWorthFeeding(h, at) | c.keepingUp(h, at)
-	return slices.DeleteFunc(slices.Clone(h.Plan().Replicas), func(node plan.NodeID) bool {
-		site := c.places.SitesOf(plan.Nodes{node})
-		behind := at.group.Condition(node) != place.Ready && c.LinkFull(node) && site&dispensable != 0
-		return site&(at.spared|c.swamped()) == 0 && !behind || site.Has(at.model.Demand.Home)
+	dispensable := g.notWorthFeeding(s) | s.keepingUp()
+	return slices.DeleteFunc(slices.Clone(s.group.Plan.Replicas), func(node plan.NodeID) bool {
+		site := s.view.Places.SitesOf(plan.Nodes{node})
+		behind := s.group.Condition(node) != place.Ready && s.view.LinkFull(node) && site&dispensable != 0
+		return site&slow == 0 && !behind || site.Has(s.view.Home)
 	})
-}
-
-// backlogged returns the sites that cannot keep up, for some reason other than a link whose capacity is known.
-func (c *Controller) swamped() model.Sites {
-	thin, _ := c.gauge.World.Thin()
-	return c.gauge.Backlogged &^ thin
 }

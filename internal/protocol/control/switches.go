@@ -6,68 +6,61 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 const (
-	maxSwitches = 4096 // that a node remembers
+	maxSwitches = 4096 // that a node remembers; the oldest are forgotten
 
 	// settling is how long after a switch its delays are still being reported. The latency that it
 	// achieved is measured from then until measuring has passed too.
-	settling  = time.Second
-	measuring = 2 * time.Second
+	settling, measuring = time.Second, 2 * time.Second
 
-	// firstStallTrips is how many round trips between the old leader and the new one a move is taken
+	// firstStallTrips is how many round trips between the old leader and the new one a leader transfer is taken
 	// to hold writes for, until some have been measured.
 	firstStallTrips = 2.5
 
-	// A node has so many switches under way at most. Thousands at once would fill its loop, and delay
-	// the very keys that they are for. One that takes longer than a turn's length is not waiting for the loop.
-	mostUnderWay, turnLength = 128, 2 * time.Second
+	// A node has switchSlots switches under way at most. Thousands at once would fill its loop, and delay the very
+	// keys that they are for. One that takes longer than slotTime is not waiting for the loop, and gives up its slot.
+	switchSlots, slotTime = 128, 2 * time.Second
 )
 
-// A switchLog is the switches that a node has seen through as leader.
+// A switchLog is the switches that a node has under way as leader, and those that it has seen through.
 type switchLog struct {
 	done       []*wire.Switch // oldest first
+	slots      []slot
 	stallTrips float64
-	underWay   []turn
 }
 
-// A turn is a group's place among the switches that its node has under way.
-type turn struct {
-	*Held
+type slot struct {
+	*member
 	began clock.Instant
 }
 
-// endTurns frees the places of the switches that are over.
-func (l *switchLog) endTurns(now clock.Instant) {
-	l.underWay = slices.DeleteFunc(l.underWay, func(t turn) bool {
-		return t.steered == nil || now.Sub(t.began) > turnLength || t.Steerable() && !t.Switching()
+func newSwitchLog() switchLog { return switchLog{stallTrips: firstStallTrips} }
+
+func (l *switchLog) full() bool { return len(l.slots) >= switchSlots }
+
+// freeSlots frees those of the switches that are over.
+func (l *switchLog) freeSlots(now clock.Instant) {
+	l.slots = slices.DeleteFunc(l.slots, func(s slot) bool {
+		return s.planner == nil || now.Sub(s.began) > slotTime || s.Steerable() && !s.Switching()
 	})
 }
 
-func (l *switchLog) full() bool { return len(l.underWay) >= mostUnderWay }
-
-// A trial follows a switch until its result is known.
-type trial struct {
-	*wire.Switch
-	ended    clock.Instant
-	after    observe.Counts
-	foreseen float64 // the total latency of those operations, by the forecast
-}
-
-// Switches returns the switches that this node has completed as leader, oldest first.
-func (c *Controller) Switches() []wire.Switch {
-	switches := make([]wire.Switch, len(c.switches.done))
-	for i, s := range c.switches.done {
-		switches[i] = *s
+func (l *switchLog) add(done *wire.Switch) {
+	if len(l.done) == maxSwitches {
+		l.done = slices.Delete(l.done, 0, maxSwitches/8)
 	}
-	return switches
+	l.done = append(l.done, done)
 }
 
-// cost returns the latency that a switch would cause. Changing readers and voters delays nobody.
+// cost returns the total latency that a switch would cause. Changing readers and voters delays nobody.
 // Moving the leader holds the writes that arrive meanwhile, each for half the time on average.
 func (l *switchLog) cost(m *model.Model, from, to model.Choice) float64 {
 	stall := l.stallTrips * m.World.Trip(from.Leader, to.Leader)
@@ -75,46 +68,94 @@ func (l *switchLog) cost(m *model.Model, from, to model.Choice) float64 {
 	return (rates.Writes + rates.Shared) / 1000 * stall * stall / 2
 }
 
-// begin opens the record of a switch.
-func (c *Controller) begin(h *Held, at *situation, to model.Choice, reason string) {
-	s, world := h.steered, c.gauge.World
-	if last := s.last; last != nil && last.Took == 0 {
-		if last.To == world.Describe(to) {
-			return // the goal is still on its way into the log
-		}
-		c.finish(last) // overtaken
+// learn takes the delay of a leader transfer into the cost of the next.
+func (l *switchLog) learn(done *wire.Switch) {
+	if done.Trip > 0 && done.MeasuredAfter > 0 {
+		trips := min(max(float64(done.Delay)/float64(done.Trip), 1), 2*firstStallTrips)
+		l.stallTrips += (trips - l.stallTrips) / 8
 	}
-	if reason == "" {
-		reason = "a site that it names has gone"
-	}
-	record := &wire.Switch{
-		Began: int64(c.Clock.Reading()), Group: h.Group(), Span: s.span,
-		From: at.choice.Protocol.String(), To: world.Describe(to), Reason: reason,
-		Forecast:       at.predict(to),
-		MeasuredBefore: observe.Sum(s.traffic.Recent(world)).MeanLatency(),
-		Usual:          longestWait(at.model, to),
-	}
-	rates := at.model.Demand.Rates
-	record.PredictedAfter = rates.Mean(record.Forecast)
-	if at.choice.Leader >= 0 {
-		record.From, record.PredictedBefore = world.Describe(at.choice), rates.Mean(at.predict(at.choice))
-		record.Trip = time.Duration(world.Trip(at.choice.Leader, to.Leader) * float64(time.Millisecond))
-		record.Usual = max(record.Usual, longestWait(at.model, at.choice))
-	}
-	// In a quiet group, the account that won is fresher evidence than the recent rates, unless it has partners'
-	// charges in it.
-	won := s.standing
-	if won.Choice == to && won.Obstacle == "" && won.Count < observe.RecentCount && len(s.partners.Partners) == 0 {
-		record.PredictedBefore, record.PredictedAfter = won.Before, won.After
-	}
-	s.last = &trial{Switch: record}
-	if !c.switches.full() {
-		c.switches.underWay = append(c.switches.underWay, turn{h, c.Clock.Now()})
-	}
-	s.traffic.TakeLongest()
 }
 
-func longestWait(m *model.Model, c model.Choice) time.Duration {
+// A switchTracker follows a group's last switch until its result is known, to record what it cost and how the
+// prediction compared with the measurement. The record passes from leader to leader.
+type switchTracker struct {
+	node    *shared
+	replica *member
+
+	record    *wire.Switch  // nil if the group has not switched; its Took is zero while it is switching
+	ended     clock.Instant // when it was done; zero before that, and once its result has been measured
+	after     observe.Counts
+	predicted float64 // the total latency of those operations, by the forecast
+}
+
+// inherit carries on with the last leader's record.
+func (t *switchTracker) inherit(record *wire.Switch) {
+	if record != nil {
+		t.record = new(*record)
+	}
+}
+
+// snapshot returns a copy of the record, or nil.
+func (t *switchTracker) snapshot() *wire.Switch {
+	if t.record == nil {
+		return nil
+	}
+	return new(*t.record)
+}
+
+func (t *switchTracker) underWay() bool { return t.record != nil && t.record.Took == 0 }
+
+// unsettled reports whether the latencies being reported may still be those of a switch.
+func (t *switchTracker) unsettled() bool {
+	return t.underWay() || t.ended != 0 && t.node.view.Clock.Since(t.ended) < settling
+}
+
+// begin opens the record of a switch. won is the ledger's last candidate.
+func (t *switchTracker) begin(s *situation, d decision, won decide.Candidate) {
+	if t.underWay() {
+		if t.record.To == s.view.World.Describe(d.Choice) {
+			return // the goal is still on its way into the log
+		}
+		t.finish() // overtaken
+	}
+	if !d.made() {
+		d.cause, d.reason = "failure", "a site that it names has gone"
+	}
+	record := forecast(s, d)
+	// In a quiet group, the account that won is fresher evidence than the recent rates.
+	if won.Choice == d.Choice && won.Obstacle == "" && won.Count < observe.RecentCount {
+		record.PredictedBefore, record.PredictedAfter = won.Before, won.After
+	}
+	*t = switchTracker{node: t.node, replica: t.replica, record: record}
+	if log := &t.node.switches; !log.full() {
+		log.slots = append(log.slots, slot{t.replica, s.view.Clock.Now()})
+	}
+	t.node.out.report(event.Event{
+		Kind: event.SwitchChosen, Group: record.Group, Reason: d.cause,
+		Details: []any{"from", record.From, "to", record.To, "because", record.Reason},
+	})
+}
+
+// forecast returns the record of a switch that is about to begin.
+func forecast(s *situation, d decision) *wire.Switch {
+	world, rates := s.view.World, s.model.Demand.Rates
+	record := &wire.Switch{
+		Began: int64(s.view.Clock.Reading()), Group: s.group.ID, Span: s.span,
+		From: s.choice.Protocol.String(), To: world.Describe(d.Choice), Reason: d.reason,
+		Forecast:       s.predict(d.Choice),
+		MeasuredBefore: observe.Sum(s.recent).MeanLatency(),
+		Usual:          longestLatency(s.model, d.Choice),
+	}
+	record.PredictedAfter = rates.Mean(record.Forecast)
+	if s.choice.Leader >= 0 {
+		record.From, record.PredictedBefore = world.Describe(s.choice), rates.Mean(s.predict(s.choice))
+		record.Trip = time.Duration(world.Trip(s.choice.Leader, d.Leader) * float64(time.Millisecond))
+		record.Usual = max(record.Usual, longestLatency(s.model, s.choice))
+	}
+	return record
+}
+
+func longestLatency(m *model.Model, c model.Choice) time.Duration {
 	latencies, longest := make(model.Flows, len(m.Demand.Rates)), 0.0
 	m.Predict(c, latencies)
 	for site, rates := range m.Demand.Rates {
@@ -128,78 +169,48 @@ func longestWait(m *model.Model, c model.Choice) time.Duration {
 	return time.Duration(longest * float64(time.Millisecond))
 }
 
-// inherit carries on with the last leader's record.
-func inherit(record *wire.Switch) *trial {
-	if record == nil {
-		return nil
-	}
-	own := *record
-	return &trial{Switch: &own}
+func (t *switchTracker) age() time.Duration {
+	return t.node.view.Clock.Age(kv.Revision(t.record.Began))
 }
 
-func (c *Controller) finish(t *trial) {
-	t.Took = max(c.Clock.Age(kv.Revision(t.Began)), time.Millisecond)
-	t.ended = c.Clock.Now()
-	log := &c.switches
-	if len(log.done) == maxSwitches {
-		log.done = slices.Delete(log.done, 0, maxSwitches/8)
-	}
-	log.done = append(log.done, t.Switch)
+func (t *switchTracker) finish() {
+	t.record.Took, t.ended = max(t.age(), time.Millisecond), t.node.view.Clock.Now()
+	t.node.switches.add(t.record)
 }
 
-// unsettled reports whether the latencies being reported may still be those of a switch.
-func (t *trial) unsettled(c *clock.Clock) bool {
-	return t != nil && (t.Took == 0 || t.ended != 0 && c.Since(t.ended) < settling)
-}
-
-// followUp adds a step's results to the record of the last switch.
-func (c *Controller) followUp(h *Held, at *situation, step []observe.Counts) {
-	s := h.steered
-	t, longest := s.last, s.traffic.TakeLongest()
+// follow adds a window's traffic, whose slowest request took longest, to the record.
+func (t *switchTracker) follow(s *situation, w window, longest time.Duration) {
 	switch {
-	case t == nil:
-	case t.unsettled(c.Clock):
-		t.Delay = max(t.Delay, longest-t.Usual)
-		s.busy = true
-		if at.choice.Leader != at.model.Demand.Home {
-			c.renew(h)
-		}
-		if t.Took == 0 && c.reached(h, at) && c.gauge.World.Describe(at.choice) == t.To {
-			c.finish(t)
-		} else if t.Took == 0 && c.Clock.Age(kv.Revision(t.Began)) > groupMoveLifetime {
-			s.last = nil
+	case t.unsettled():
+		t.record.Delay = max(t.record.Delay, longest-t.record.Usual)
+		if t.underWay() && reached(s) && s.view.World.Describe(s.choice) == t.record.To {
+			t.finish()
+		} else if t.underWay() && t.age() > rebalance.MoveTimeout {
+			t.record = nil
 		}
 	case t.ended != 0:
-		t.measure(step)
-		if c.Clock.Since(t.ended) >= settling+measuring {
-			c.switches.learn(t)
+		t.measure(w)
+		if s.view.Clock.Since(t.ended) >= settling+measuring {
+			t.node.switches.learn(t.record)
 			t.ended = 0
 		}
 	}
 }
 
-func (t *trial) measure(step []observe.Counts) {
-	for site, counts := range step[:min(len(step), len(t.Forecast))] {
+func (t *switchTracker) measure(w window) {
+	for site, counts := range w.sites[:min(len(w.sites), len(t.record.Forecast))] {
 		t.after = t.after.Plus(1, counts)
-		t.foreseen += counts.Finished.Dot(t.Forecast[site])
+		t.predicted += counts.Finished.Dot(t.record.Forecast[site])
 	}
 	if count := t.after.Finished.Sum(); count > 0 {
-		t.MeasuredAfter, t.PredictedAlike = t.after.MeanLatency(), t.foreseen/count
+		t.record.MeasuredAfter, t.record.PredictedAlike = t.after.MeanLatency(), t.predicted/count
 	}
 }
 
 // reached reports whether a group has the roles that its goal names, in the sites that keep up.
 // Replicas may still be moving.
-func (c *Controller) reached(h *Held, at *situation) bool {
-	p, sitesOf := h.Plan(), c.places.SitesOf
+func reached(s *situation) bool {
+	p, sitesOf := s.group.Plan, s.view.Places.SitesOf
 	differ := (sitesOf(p.ReaderNodes()) ^ sitesOf(p.Goal.Readers)) | (sitesOf(p.Voters) ^ sitesOf(p.Goal.Voters))
-	return differ&at.model.Bounds.Available == 0 && at.choice.Leader == c.places.Site(c.Self)
-}
-
-// learn takes the delay of a leader's move into the cost of the next.
-func (l *switchLog) learn(t *trial) {
-	if t.Trip > 0 && t.MeasuredAfter > 0 {
-		trips := min(max(float64(t.Delay)/float64(t.Trip), 1), 2*firstStallTrips)
-		l.stallTrips += (trips - l.stallTrips) / 8
-	}
+	return differ&s.model.Bounds.Available == 0 && s.ledFromHome()
 }

@@ -39,6 +39,13 @@ const (
 	Merge
 	ReplicaRemoved
 
+	SwitchChosen
+	SplitChosen
+	MergeChosen
+	MoveChosen
+	LinkLimited
+	LinkUnlimited
+
 	SnapshotSent
 	SnapshotAbandoned
 	SnapshotMalformed
@@ -79,6 +86,13 @@ var kinds = [numKinds]struct {
 	Split:           {"splits", slog.LevelInfo, "split a group"},
 	Merge:           {"merges", slog.LevelInfo, "merged a group with its right neighbour"},
 	ReplicaRemoved:  {"replicas_removed", slog.LevelInfo, "removed a replica that its group no longer has on this node"},
+
+	SwitchChosen:  {"switches_chosen", slog.LevelInfo, "chose another plan for a group"},
+	SplitChosen:   {"splits_chosen", slog.LevelInfo, "chose to split a group"},
+	MergeChosen:   {"merges_chosen", slog.LevelInfo, "chose to merge a group into its left neighbour"},
+	MoveChosen:    {"moves_chosen", slog.LevelInfo, "chose another node for a group's replica or leader"},
+	LinkLimited:   {"", slog.LevelInfo, "this site's link has been full, so plans will be kept within it"},
+	LinkUnlimited: {"", slog.LevelInfo, "this site's link no longer seems to have a limit"},
 
 	SnapshotSent:      {"snapshots_sent", slog.LevelInfo, "sent a snapshot"},
 	SnapshotAbandoned: {"snapshots_abandoned", slog.LevelInfo, "abandoned a snapshot"},

@@ -25,7 +25,7 @@ const (
 func newController(h *Host, config Config) *control.Controller {
 	return control.New(control.Config{
 		Self: config.Self, Membership: config.Membership, Clock: h.node.Clock, Rand: config.Rand,
-		Peers: h.node.Peers, Env: controlEnv{h}, Settings: config.Control,
+		Peers: h.node.Peers, Lanes: &h.network, Traffic: &h.network.meter, Settings: config.Control,
 	})
 }
 
@@ -36,54 +36,71 @@ func (h *Host) Worked(share float64) {
 	h.controller.Meter().Refusing(h.node.Admission.Overloaded())
 }
 
-// controlEnv is the controller's view of its host.
-type controlEnv struct{ *Host }
-
-func (e controlEnv) Send(to plan.NodeID, m wire.Message) {
-	lane := wire.Client
-	switch m.(type) {
-	case *wire.LoadReport, *wire.Reserve, *wire.Reserved:
-		lane = wire.Control // news of a full link must get over it
+// drainController carries out what the controller has asked for.
+func (h *Host) drainController() {
+	out := h.controller.Output()
+	for _, c := range out.Commands {
+		h.command(c)
 	}
-	e.node.Out.Send(to, lane, m)
+	for _, q := range out.Queries {
+		h.query(q)
+	}
+	for _, m := range out.Messages {
+		h.node.Out.Send(m.To, m.Lane, m.Message)
+	}
+	for _, id := range out.Watch {
+		h.node.Peers.Watchlist.Watch(id)
+	}
+	for _, id := range out.Pardon {
+		h.node.Peers.Pardon(id)
+	}
+	h.record(out.Events...)
+	out.Reset()
 }
 
-func (e controlEnv) InspectBefore(key string, done func(wire.GroupStatus)) {
-	e.Inspect(reconfig.KeyBefore(key), func(status wire.GroupStatus, err error) {
+func (h *Host) command(c control.Command) {
+	rep := h.replicas.Get(c.Group)
+	if rep == nil {
+		return
+	}
+	switch c.Kind {
+	case control.SetGoal:
+		rep.replica.SetGoal(c.Goal)
+	case control.Switch:
+		rep.replica.Switch(c.Goal)
+	case control.Split:
+		rep.replica.Split(c.Key)
+	case control.SetBackground:
+		rep.replica.SetBackground(c.Nodes)
+	case control.Merge:
+		h.order(&wire.Merge{Key: c.Key}, orderTimeout, func(*wire.Reply, error) {})
+	}
+	rep.drain()
+}
+
+func (h *Host) query(q control.Query) {
+	request := &wire.Inspect{Key: q.Key, Partner: true}
+	if q.Kind == control.LeftNeighbour {
+		request = &wire.Inspect{Key: reconfig.KeyBefore(q.Key)}
+	}
+	h.inspect(request, func(status wire.GroupStatus, err error) {
 		if err == nil {
-			done(status)
+			h.controller.Answer(q, status)
 		}
 	})
-}
-
-func (e controlEnv) Consult(key string, done func(wire.GroupStatus)) {
-	e.inspect(&wire.Inspect{Key: key, Partner: true}, func(status wire.GroupStatus, err error) {
-		if err == nil {
-			done(status)
-		}
-	})
-}
-
-func (e controlEnv) Merge(key string) {
-	e.order(&wire.Merge{Key: key}, orderTimeout, func(*wire.Reply, error) {})
 }
 
 // controlReplica is the controller's view of a replica.
 type controlReplica struct{ *localReplica }
 
-func (c controlReplica) Group() plan.GroupID      { return c.state().ID }
-func (c controlReplica) Span() keys.Span          { return c.state().Span }
-func (c controlReplica) Leader() plan.NodeID      { return c.replica.Leader() }
-func (c controlReplica) Applied() uint64          { return c.effort }
-func (c controlReplica) Usage() wire.Usage        { return c.usage() }
-func (c controlReplica) Switching() bool          { return c.replica.Switching() }
-func (c controlReplica) SetGoal(goal plan.Layout) { c.replica.SetGoal(goal); c.drain() }
-func (c controlReplica) Switch(goal plan.Layout)  { c.replica.Switch(goal); c.drain() }
-func (c controlReplica) Split(key string)         { c.replica.Split(key); c.drain() }
+func (c controlReplica) Group() plan.GroupID { return c.state().ID }
+func (c controlReplica) Span() keys.Span     { return c.state().Span }
+func (c controlReplica) Leader() plan.NodeID { return c.replica.Leader() }
+func (c controlReplica) Applied() uint64     { return c.effort }
+func (c controlReplica) Usage() wire.Usage   { return c.usage() }
+func (c controlReplica) Switching() bool     { return c.replica.Switching() }
 
 func (c controlReplica) Lag(id plan.NodeID) (time.Duration, bool) { return c.replica.Lag(id) }
-
-func (c controlReplica) SetBackground(nodes plan.Nodes) { c.replica.SetBackground(nodes); c.drain() }
 
 func (c controlReplica) Owed(id plan.NodeID) int64 {
 	if bytes, fromLog := c.replica.Owed(id); fromLog {
@@ -142,10 +159,10 @@ func clientOp(req *serve.Request) (observe.Op, bool) {
 // arrived tells the controller of a request that has just reached the node.
 func (rep *localReplica) arrived(req *serve.Request) {
 	if _, reads := req.Message.Body.(*wire.Read); reads {
-		rep.held.Read()
+		rep.counter.Read()
 	}
 	if op, ok := clientOp(req); ok {
-		rep.held.Arrive(req.Message.Origin, op)
+		rep.counter.Arrive(req.Message.Origin, op)
 	}
 }
 
@@ -158,7 +175,7 @@ func (rep *localReplica) served(req *serve.Request, reply *wire.Reply) {
 	if !op.Write {
 		op.Bytes = reply.Size()
 	}
-	sample := rep.held.Finish(req.Message.Origin, op, rep.host.node.Clock.Since(req.Arrived))
+	sample := rep.counter.Finish(req.Message.Origin, op, rep.host.node.Clock.Since(req.Arrived), rep.host.node.Rand)
 	if sample == nil {
 		return
 	}

@@ -190,10 +190,10 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	n.Peers.SetMembership(config.Membership)
 	h.absent = election.NewAbsent(&n.View)
 	h.controller = newController(h, config)
-	n.LinkFull, n.ThinUplink, n.Distance = h.linkFull, h.thinUplink, h.controller.Distance
+	n.LinkFull, n.ThinUplink, n.Distance = h.linkFull, h.thinUplink, h.controller.View().Distance
 	n.Out.SetRoundTrips(n.Peers.RTT)
-	n.Out.SetThin(h.linkFull, h.controller.Capacity)
-	n.Capacity, h.network.paceTo = h.controller.Capacity, h.controller.Pace
+	n.Out.SetThin(h.linkFull, h.controller.View().Capacity)
+	n.Capacity, h.network.paceTo = h.controller.View().Capacity, h.controller.View().Pace
 	n.Need, n.Proposed = h.needs(config), config.Proposed
 	n.View = env.Node{
 		Self: n.Self, Knobs: n.Knobs, Clock: n.Clock, Peers: n.Peers, Leases: n.Leases, Lanes: n.Out, Links: links{h},
@@ -244,14 +244,14 @@ func (l links) Distance(a, b plan.NodeID) time.Duration { return l.host.node.Dis
 func (h *Host) assumedThin(id plan.NodeID) bool { return h.node.Knobs.AssumeThin>>(id%64)&1 != 0 }
 
 func (h *Host) thinUplink(id plan.NodeID) bool {
-	return h.assumedThin(id) || h.controller.ThinUplink(id)
+	return h.assumedThin(id) || h.controller.View().ThinUplink(id)
 }
 
 func (h *Host) linkFull(to plan.NodeID) bool {
 	if self, members := h.node.Self, h.node.Peers.Membership(); h.assumedThin(self) || h.assumedThin(to) {
 		return members.SiteOf(self) != members.SiteOf(to)
 	}
-	return h.controller.LinkFull(to)
+	return h.controller.View().LinkFull(to)
 }
 
 func (h *Host) fail(err error) {
@@ -395,6 +395,7 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 		h.sender.Receive(from, m)
 	default:
 		h.controller.Receive(from, message)
+		h.drainController()
 	}
 }
 
@@ -497,8 +498,8 @@ func (h *Host) tick() {
 	h.upkeep.tick()
 	h.tickChecker()
 	h.controller.Tick()
+	h.drainController()
 	h.network.repace()
-	h.network.announce(h.node.Logger, h.controller.Link())
 	h.events.Tick(h.node.Clock.Now())
 	h.early.Expire(h.node.Clock.Now())
 	h.readRedirects.tick(h.node.Clock.Now())

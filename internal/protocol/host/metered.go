@@ -1,14 +1,12 @@
 package host
 
 import (
-	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -21,7 +19,6 @@ type meteredNetwork struct {
 
 	clock *clock.Clock
 	meter capacity.Meter
-	known model.Link // as it was last announced
 }
 
 func pathOf(peer plan.NodeID, lane wire.Lane) capacity.Path {
@@ -58,25 +55,5 @@ func (m *meteredNetwork) repace() {
 	})
 }
 
-// announce logs that a limit on the link of the node's site has been found, or forgotten.
-func (m *meteredNetwork) announce(logger *slog.Logger, link model.Link) {
-	tell := func(direction string, was, is model.Pipe) {
-		switch {
-		case is.Known() && !was.Known():
-			logger.Info("this site's link has been full, so plans will be kept within it",
-				"direction", direction, "mbit", int(is.Capacity*8/1e6+0.5))
-		case was.Known() && !is.Known():
-			logger.Info("this site's link no longer seems to have a limit", "direction", direction)
-		}
-	}
-	tell("in", m.known.In, link.In)
-	tell("out", m.known.Out, link.Out)
-	m.known = link
-}
-
-// Measure implements control.Env.
-func (e controlEnv) Measure() capacity.Report {
-	m, members := &e.network, e.node.Peers.Membership()
-	queued := func(p capacity.Path) int { return m.Queued(p.Peer, wire.Lane(p.Lane)) }
-	return m.meter.Read(m.clock.Now(), members.SiteOf(e.node.Self), members.SiteOf, queued)
-}
+// Unsent implements control.Lanes.
+func (m *meteredNetwork) Unsent(p capacity.Path) int { return m.Queued(p.Peer, wire.Lane(p.Lane)) }

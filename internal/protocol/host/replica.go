@@ -26,7 +26,7 @@ type localReplica struct {
 	host    *Host
 	replica *replica.Replica
 	handler *serve.Handler
-	held    *control.Held
+	counter *control.Counter
 	scheduling
 	size        size
 	inflow      inflow
@@ -57,7 +57,7 @@ func (h *Host) open(state *group.State, firstLeader plan.NodeID, check rollback.
 	}
 	rep.handler = serve.NewHandler(&h.serving, rep.replica)
 	rep.noteSeal()
-	rep.held = h.controller.Add(controlReplica{rep})
+	rep.counter = h.controller.Add(controlReplica{rep})
 	h.replicas.Add(rep)
 	rep.Schedule()
 	h.node.Clock.Saw(state.LastWrite)

@@ -60,7 +60,7 @@ func (h *Host) Status() Status {
 	s := Status{
 		Serving: h.Serving(), Newest: n.Clock.Newest(), Membership: n.Peers.Membership(), Census: h.replicas.census(),
 		Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(), Counts: h.heartbeater.counts, SlowDisk: n.Peers.Slow(n.Self),
-		Partners: h.heartbeater.partners, FullDisk: n.Peers.Full(n.Self), Space: n.Peers.Space(), Link: h.controller.Link(),
+		Partners: h.heartbeater.partners, FullDisk: n.Peers.Full(n.Self), Space: n.Peers.Space(), Link: h.controller.View().Link(),
 	}
 	s.Descriptors, s.Hashed = h.announcer.Sent, h.checker.Hashed
 	s.Events = h.events.Counts()

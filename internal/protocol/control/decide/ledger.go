@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 )
@@ -94,8 +95,6 @@ type Step struct {
 	// Barred reports whether a plan is out of the question for now. It earns no credit meanwhile, so
 	// the next best can win. It may be nil.
 	Barred func(model.Choice) bool
-	// Hindrance says why a switch cannot be made just now, if it cannot. It may be nil.
-	Hindrance func(to model.Choice) string
 }
 
 // A Candidate is a plan with credit, and how far it has come towards replacing the present one.
@@ -109,7 +108,7 @@ type Candidate struct {
 }
 
 // Record enters a step, and returns the plan with the most credit, if any has some.
-// If that has no obstacle, the caller should switch to it.
+// If that has no obstacle it has won. The caller then calls Switch, unless it has a reason of its own to wait.
 func (l *Ledger) Record(step Step) (Candidate, bool) {
 	if step.Current != l.current {
 		*l = l.Restart()
@@ -273,18 +272,17 @@ func (l *Ledger) judge(a *account, step Step, alike float64) Candidate {
 	case l.Hysteresis.covers(a, step.Model.Demand.Rates):
 		candidate.Obstacle = "recent swings as large as this one did not last"
 		a.cleared = true
-	case step.Hindrance != nil && step.Hindrance(a.choice) != "":
-		candidate.Obstacle = step.Hindrance(a.choice)
-	default:
-		if step.Trends != nil {
-			step.Trends.note(l.current, a.choice)
-		}
-		l.switchTo(*a, step.Model.Demand.Rates)
 	}
 	return candidate
 }
 
-func (l *Ledger) switchTo(winner account, rates model.Flows) {
+// Switch records that the group is following the candidate that has just won a step.
+func (l *Ledger) Switch(step Step, to model.Choice) {
+	winner, rates := l.accountOf(to), step.Model.Demand.Rates
+	invariant.Check(winner.credit > 0, "a group switches only to a plan that has credit")
+	if step.Trends != nil {
+		step.Trends.note(l.current, to)
+	}
 	if regretted := l.excursion.credit < l.excursion.highest; regretted {
 		l.Hysteresis.remember(l.excursion.peak)
 		l.Hysteresis.Between = [2]model.Flows{l.chosenFor, rates}

@@ -20,6 +20,7 @@ func ledgerRule() rule {
 	var ledger Ledger
 	return func(step Step) model.Choice {
 		if candidate, ahead := ledger.Record(step); ahead && candidate.Obstacle == "" {
+			ledger.Switch(step, candidate.Choice)
 			return candidate.Choice
 		}
 		return step.Current

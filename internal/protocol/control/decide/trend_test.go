@@ -30,12 +30,15 @@ func leaveRowaa(each []model.Mix, seconds int, trends *Trends) (switched []bool)
 				rates[site] = mix
 				counts[site] = model.Mix{Reads: inASecond(mix.Reads), Writes: inASecond(mix.Writes)}
 			}
-			candidate, ahead := ledgers[i].Record(Step{
+			step := Step{
 				Model:   model.New(world, bounds, model.Demand{Rates: rates, Home: current.Leader}),
 				Current: current, Counts: counts, Elapsed: time.Second, Trends: trends,
 				Cost: func(model.Choice) float64 { return 0 },
-			})
-			switched[i] = ahead && candidate.Obstacle == ""
+			}
+			if candidate, ahead := ledgers[i].Record(step); ahead && candidate.Obstacle == "" {
+				ledgers[i].Switch(step, candidate.Choice)
+				switched[i] = true
+			}
 		}
 	}
 	return switched

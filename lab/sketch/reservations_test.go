@@ -1,4 +1,4 @@
-package control
+package sketch
 
 import (
 	"math"
@@ -8,9 +8,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/reserve"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // nightfall has every site write to every group, of which each site leads a fifth, and returns how
@@ -28,7 +25,7 @@ func nightfall(s *sketch, groups int) (busiest float64) {
 				s.request(site, true, 100, s.groups[n].span.Start+"a")
 			}
 			for _, n := range s.nodes {
-				use := 0.4 + 0.8*float64(n.leading)/float64(len(s.groups))
+				use := 0.4 + 0.8*float64(n.leading())/float64(len(s.groups))
 				n.Meter().Worked(min(math.Sqrt(use), 1))
 				if night {
 					busiest = max(busiest, use)
@@ -70,7 +67,7 @@ func TestLeadersSpillWhileTheLoadIsStillRising(t *testing.T) {
 			other += rise / float64(d/sketchTick)
 			use := other
 			if slow != nil {
-				use += 0.35 * float64(slow.leading) / led
+				use += 0.35 * float64(slow.leading()) / led
 			}
 			if use > 1 {
 				fullFor += sketchTick
@@ -88,39 +85,15 @@ func TestLeadersSpillWhileTheLoadIsStillRising(t *testing.T) {
 		})
 	}
 	play(40*time.Second, 0)
-	slow = slices.MaxFunc(s.nodes, func(a, b *sketchNode) int { return a.leading - b.leading })
-	led, other = float64(slow.leading), 0.1
+	slow = slices.MaxFunc(s.nodes, func(a, b *sketchNode) int { return a.leading() - b.leading() })
+	led, other = float64(slow.leading()), 0.1
 	play(5*time.Second, 0)
 	play(3*time.Second, 0.75)
 	play(5*time.Second, 0)
-	t.Logf("the node was full for %v, and kept %d of %v leaders", fullFor, slow.leading, led)
+	t.Logf("the node was full for %v, and kept %d of %v leaders", fullFor, slow.leading(), led)
 	if fullFor > 3*time.Second {
 		t.Fail()
 	}
-}
-
-func TestASitesNodesHearAtOnceOfEachOthersGrantsOfItsLink(t *testing.T) {
-	s := newSketch(t, fiveRegions(t), 2)
-	first, second := s.node(1), s.node(2)
-	for _, n := range []*sketchNode{first, second} {
-		n.gauge.World.Links[n.places.Site(n.id)].In = model.Pipe{Capacity: 1000}
-	}
-	claim := reserve.Claim{In: 600}
-	first.Receive(3, &wire.Reserve{Requests: []reserve.Request{{Group: 7, Claim: claim}}})
-	for _, l := range s.mail {
-		if l.from == first.id && l.to == second.id {
-			l.due = 0
-			s.deliver(l)
-		}
-	}
-	if room := second.reservations.book.Room(s.clock.Now(), second.measuredRoom()); claim.Fits(room) {
-		t.Errorf("the second node would grant %+v too", room)
-	}
-}
-
-// granted returns the share of its capacity that a node counts as on its way to it.
-func (n *sketchNode) granted() float64 {
-	return -n.reservations.book.Room(n.clock.Now(), reserve.Claim{}).CPU
 }
 
 // A handover can wait for its transfer target, and a move for its snapshot, far longer than a grant lasts.
@@ -150,7 +123,7 @@ func TestLoadThatIsSlowToArriveStaysReserved(t *testing.T) {
 				}
 			}
 		})
-		if !slices.ContainsFunc(s.nodes, func(n *sketchNode) bool { return n.granted() > 0 }) {
+		if !slices.ContainsFunc(s.nodes, func(n *sketchNode) bool { return n.expects != 0 && s.clock.Since(n.expects) < 3*time.Second }) {
 			t.Errorf("no node expects %s", name)
 		}
 	}

@@ -1,4 +1,4 @@
-package control
+package sketch
 
 import (
 	"slices"

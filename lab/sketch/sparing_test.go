@@ -1,4 +1,4 @@
-package control
+package sketch
 
 import (
 	"fmt"
@@ -12,16 +12,27 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // runWithLinks lets time pass, during which the sites report some links and every site with a replica has clients.
 func (s *sketch) runWithLinks(d time.Duration, links map[plan.Site]model.Link) {
-	const firstReporter = 1000 // no node has such an ID
+	// The reports come from a former member in each site, so that the real nodes' own do not replace them.
+	const firstReporter = 1000
+	reporters := *s.members
+	reporters.Members = slices.Clone(reporters.Members)
+	for i, site := range s.topology.Sites {
+		former := membership.Member{ID: plan.NodeID(firstReporter + i), Site: plan.Site(site), Standing: membership.Removed}
+		reporters.Members = append(reporters.Members, former)
+	}
+	for _, n := range s.nodes {
+		n.SetMembership(&reporters)
+	}
 	s.run(d, func() {
 		for _, n := range s.nodes {
 			for i, name := range s.topology.Sites {
-				site := plan.Site(name)
-				n.links.Hear(s.clock.Now(), plan.NodeID(firstReporter+i), site, 0, capacity.Report{Link: links[site]})
+				report := &wire.LoadReport{Traffic: capacity.Report{Link: links[plan.Site(name)]}}
+				n.Receive(plan.NodeID(firstReporter+i), report)
 			}
 		}
 		for _, g := range s.groups {
@@ -43,7 +54,7 @@ func TestASiteIsRemovedWhileItIsSpared(t *testing.T) {
 	links := map[plan.Site]model.Link{"d": thin, "e": thin}
 	s.node(5).lagging = true
 	s.runWithLinks(3*time.Second, links)
-	if g := s.groups[0]; s.node(g.leader).held[g.id].steered.spared.sites != model.Only(4) {
+	if g := s.groups[0]; !slices.Equal(g.background, plan.Nodes{5}) || g.plan.Goal.Readers.Has(5) {
 		t.Fatalf("the last site is not spared%v", s)
 	}
 	s.remove(5)
@@ -101,14 +112,14 @@ func TestSparingNeverOverridesAPolicy(t *testing.T) {
 				case rule.Pin != 0 && p.Goal.Protocol != rule.Pin,
 					rule.PinLeader != "" && s.members.SiteOf(g.leader) != rule.PinLeader:
 					t.Errorf("%v is not obeyed%v", rule, s)
-				case s.node(1).places.SitesOf(p.Voters).Len() < 3:
+				case s.node(1).View().Places.SitesOf(p.Voters).Len() < 3:
 					t.Errorf("the voters are in %s", s.sites(p.Voters))
 				}
 			}
 			s.runWithLinks(5*time.Second, nil)
 			for _, g := range s.groups {
-				if steered := s.node(g.leader).held[g.id].steered; steered != nil && steered.spared.sites != 0 {
-					t.Errorf("sites %b are still spared", steered.spared.sites)
+				if len(g.background) > 0 {
+					t.Errorf("%s are still spared", s.sites(g.background))
 				}
 			}
 		})

@@ -1,7 +1,8 @@
-package control
+package sketch
 
 import (
 	"cmp"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -15,7 +16,10 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/reserve"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/lab/topology"
 )
@@ -42,6 +46,8 @@ const (
 	sketchSnapshot = 700 * time.Millisecond
 )
 
+var seed = flag.Uint64("seed", 1, "the source of all chance")
+
 type letter struct {
 	due      clock.Instant
 	from, to plan.NodeID
@@ -51,7 +57,9 @@ type letter struct {
 
 type sketchNode struct {
 	*sketch
-	*Controller
+	*control.Controller
+	held    map[plan.GroupID]sketchReplica
+	expects clock.Instant // when it was last told of CPU load that is on its way to it
 	id      plan.NodeID
 	site    int
 	lagging bool
@@ -60,22 +68,23 @@ type sketchNode struct {
 }
 
 type sketchGroup struct {
-	id        plan.GroupID
-	span      keys.Span
-	plan      *plan.Plan
-	leader    plan.NodeID
-	cuts      []string
-	added     map[plan.NodeID]clock.Instant
-	applied   uint64
-	unwritten time.Duration
-	bytes     int64
-	next      clock.Instant // when it may take another step
-	stalled   clock.Instant // until when its writes are held
-	linked    clock.Instant // when its nodes last watched each other
+	id         plan.GroupID
+	span       keys.Span
+	plan       *plan.Plan
+	leader     plan.NodeID
+	cuts       []string
+	background plan.Nodes
+	added      map[plan.NodeID]clock.Instant
+	applied    uint64
+	unwritten  time.Duration
+	bytes      int64
+	next       clock.Instant // when it may take another step
+	stalled    clock.Instant // until when its writes are held
+	linked     clock.Instant // when its nodes last watched each other
 }
 
 func newSketch(t testing.TB, top *topology.Topology, nodesPerSite int, policies ...policy.Policy) *sketch {
-	s := &sketch{t: t, topology: top, random: rand.New(rand.NewPCG(1, 2)), members: &membership.View{}}
+	s := &sketch{t: t, topology: top, random: rand.New(rand.NewPCG(*seed, 2)), members: &membership.View{}}
 	s.sent = make(map[string]int)
 	s.clock.Advance(1, time.Unix(1e9, 0))
 	s.setPolicies(policies...)
@@ -116,9 +125,45 @@ func (s *sketch) addNode(site int) plan.NodeID {
 		r.Members = append(r.Members, membership.Member{ID: id, Name: fmt.Sprint(name, "-", id), Site: plan.Site(name)})
 	})
 	n := &sketchNode{sketch: s, id: id, site: site, watched: make(map[plan.NodeID]clock.Instant)}
-	n.Controller = New(Config{Self: id, Membership: s.members, Clock: &s.clock, Rand: s.random, Peers: n, Env: n})
+	n.held = make(map[plan.GroupID]sketchReplica)
+	n.boot(control.Settings{})
 	s.nodes = append(s.nodes, n)
 	return id
+}
+
+// boot gives the node a new controller.
+func (n *sketchNode) boot(settings control.Settings) {
+	n.Controller = control.New(control.Config{
+		Self: n.id, Membership: n.members, Clock: &n.clock, Rand: n.random,
+		Peers: n, Lanes: n, Traffic: new(capacity.Meter), Settings: settings,
+	})
+	for _, g := range n.groups {
+		if g.plan.Replicas.Has(n.id) {
+			n.add(g)
+		}
+	}
+}
+
+func (n *sketchNode) add(g *sketchGroup) {
+	r := sketchReplica{n: n, g: g}
+	r.counter = n.Add(r)
+	n.held[g.id] = r
+}
+
+func (n *sketchNode) remove(g *sketchGroup) {
+	n.Remove(g.id)
+	delete(n.held, g.id)
+	n.drain()
+}
+
+// leading returns how many groups the node leads.
+func (n *sketchNode) leading() (count int) {
+	for _, g := range n.groups {
+		if g.leader == n.id {
+			count++
+		}
+	}
+	return count
 }
 
 func (s *sketch) node(id plan.NodeID) *sketchNode { return s.nodes[id-1] }
@@ -128,7 +173,7 @@ func (s *sketch) addGroup(g *sketchGroup) {
 	s.groups = append(s.groups, g)
 	slices.SortFunc(s.groups, func(a, b *sketchGroup) int { return cmp.Compare(a.span.Start, b.span.Start) })
 	for _, id := range g.plan.Replicas {
-		s.node(id).Add(sketchReplica{s.node(id), g})
+		s.node(id).add(g)
 	}
 }
 
@@ -154,6 +199,7 @@ func (s *sketch) run(d time.Duration, each func()) {
 		for _, n := range s.nodes {
 			if n.died == 0 {
 				n.Tick()
+				n.drain()
 			}
 		}
 	}
@@ -174,6 +220,11 @@ func (s *sketch) deliver(l letter) {
 	}
 	if to := s.node(l.to); to.died == 0 {
 		to.Receive(l.from, p.Messages[0])
+		to.drain()
+		taken := func(r reserve.Request) bool { return r.Taken && r.Claim.CPU > 0 }
+		if m, ok := p.Messages[0].(*wire.Reserve); ok && slices.ContainsFunc(m.Requests, taken) {
+			to.expects = s.clock.Now()
+		}
 	}
 }
 
@@ -227,12 +278,12 @@ func (s *sketch) replan(g *sketchGroup, next *plan.Plan) {
 		if !before.Has(id) {
 			g.added[id] = s.clock.Now()
 			s.snapshot++
-			s.node(id).Add(sketchReplica{s.node(id), g})
+			s.node(id).add(g)
 		}
 	}
 	for _, id := range before {
 		if !next.Replicas.Has(id) {
-			s.node(id).Remove(g.id)
+			s.node(id).remove(g)
 		}
 	}
 }
@@ -251,7 +302,7 @@ func (s *sketch) rtt(a, b plan.NodeID) time.Duration {
 	return s.topology.RTT(s.topology.Sites[s.node(a).site], s.topology.Sites[s.node(b).site])
 }
 
-// The controller's Peers and Env.
+// The controller's Peers, Lanes and Output.
 
 func (n *sketchNode) Watch(id plan.NodeID) {
 	n.watched[id], n.node(id).watched[n.id] = n.clock.Now(), n.clock.Now()
@@ -267,51 +318,80 @@ func (n *sketchNode) Linked() plan.Nodes {
 	return plan.NewNodes(linked...)
 }
 
-func (n *sketchNode) Alive(id plan.NodeID) bool { return n.node(id).died == 0 }
-func (n *sketchNode) Leaving(plan.NodeID) bool  { return false }
-func (n *sketchNode) Pardon(plan.NodeID)        {}
-func (n *sketchNode) Cramped(plan.NodeID) bool  { return false }
-func (n *sketchNode) Degraded(plan.NodeID) bool { return false }
+func (n *sketchNode) Health(id plan.NodeID) liveness.Health {
+	if n.node(id).died != 0 {
+		return liveness.Down
+	}
+	return liveness.Healthy
+}
+
+func (n *sketchNode) Disk(plan.NodeID) liveness.DiskReport { return liveness.DiskReport{} }
 
 func (n *sketchNode) RTT(id plan.NodeID) time.Duration {
 	return n.rtt(n.id, id) + time.Duration(200+n.random.IntN(400))*time.Microsecond
 }
 
 func (n *sketchNode) DownFor(id plan.NodeID) time.Duration {
-	if n.Alive(id) {
+	if n.node(id).died == 0 {
 		return 0
 	}
 	return n.clock.Since(n.node(id).died)
 }
 
-func (n *sketchNode) Send(to plan.NodeID, m wire.Message) {
+func (n *sketchNode) Unsent(capacity.Path) int { return 0 }
+
+// drain carries out what the controller has asked for.
+func (n *sketchNode) drain() {
+	out := n.Output()
+	for _, id := range out.Watch {
+		n.Watch(id)
+	}
+	for _, m := range out.Messages {
+		n.send(m.To, m.Message)
+	}
+	for _, q := range out.Queries {
+		n.query(q)
+	}
+	for _, c := range out.Commands {
+		switch r := n.held[c.Group]; c.Kind {
+		case control.SetGoal, control.Switch:
+			r.aim(c.Goal, c.Kind == control.Switch)
+		case control.Split:
+			r.g.cuts = append(r.g.cuts, c.Key)
+		case control.Merge:
+			n.after(0, func() { n.merge(c.Key) })
+		case control.SetBackground:
+			r.g.background = c.Nodes
+		}
+	}
+	out.Reset()
+}
+
+func (n *sketchNode) send(to plan.NodeID, m wire.Message) {
 	n.sent[fmt.Sprintf("%T", m)]++
 	packet := codec.Marshal(&wire.Packet{Messages: []wire.Message{m}})
 	n.mail = append(n.mail, letter{n.clock.Now().Add(n.rtt(n.id, to) / 2), n.id, to, packet, nil})
 }
 
-func (n *sketchNode) InspectBefore(key string, done func(wire.GroupStatus)) {
-	if i := slices.Index(n.groups, n.groupOf(key)); i > 0 {
-		left := n.groups[i-1]
-		done(wire.GroupStatus{Latencies: n.node(left.leader).Latencies(left.id)})
+func (n *sketchNode) query(q control.Query) {
+	g := n.groupOf(q.Key)
+	if q.Kind == control.LeftNeighbour {
+		if i := slices.Index(n.groups, g); i > 0 {
+			left := n.groups[i-1]
+			n.Answer(q, wire.GroupStatus{Latencies: n.node(left.leader).Latencies(left.id)})
+		}
+		return
 	}
-}
-
-func (n *sketchNode) Measure() capacity.Report { return capacity.Report{} }
-func (n *sketchNode) Consult(key string, done func(wire.GroupStatus)) {
-	g := n.groupOf(key)
 	way := n.rtt(n.id, g.leader) / 2
 	n.after(way, func() {
 		status := wire.GroupStatus{Partner: n.node(g.leader).Partner(g.id)}
-		n.after(way, func() { done(status) })
+		n.after(way, func() { n.Answer(q, status) })
 	})
 }
 
 func (s *sketch) after(d time.Duration, do func()) {
 	s.mail = append(s.mail, letter{due: s.clock.Now().Add(d), do: do})
 }
-
-func (n *sketchNode) Merge(key string) { n.after(0, func() { n.merge(key) }) }
 
 func (n *sketchNode) merge(key string) {
 	i := slices.Index(n.groups, n.groupOf(key))
@@ -322,14 +402,15 @@ func (n *sketchNode) merge(key string) {
 	n.groups[i-1].span.End = right.span.End
 	n.groups = slices.Delete(n.groups, i, i+1)
 	for _, id := range right.plan.Replicas {
-		n.node(id).Remove(right.id)
+		n.node(id).remove(right)
 	}
 }
 
 // A sketchReplica is one node's view of a group.
 type sketchReplica struct {
-	n *sketchNode
-	g *sketchGroup
+	n       *sketchNode
+	g       *sketchGroup
+	counter *control.Counter
 }
 
 func (c sketchReplica) Group() plan.GroupID      { return c.g.id }
@@ -342,20 +423,15 @@ func (c sketchReplica) Applied() uint64 { return c.g.applied + 1 }
 func (c sketchReplica) Usage() wire.Usage {
 	return wire.Usage{LiveBytes: c.g.bytes, TotalBytes: c.g.bytes}
 }
-func (c sketchReplica) Middle() string   { return c.g.span.Start + "m" }
-func (c sketchReplica) Steerable() bool  { return c.g.leader == c.n.id }
-func (c sketchReplica) Switching() bool  { return !c.g.plan.Reached(c.g.leader) || len(c.g.cuts) > 0 }
-func (c sketchReplica) Split(key string) { c.g.cuts = append(c.g.cuts, key) }
+func (c sketchReplica) Middle() string  { return c.g.span.Start + "m" }
+func (c sketchReplica) Steerable() bool { return c.g.leader == c.n.id }
+func (c sketchReplica) Switching() bool { return !c.g.plan.Reached(c.g.leader) || len(c.g.cuts) > 0 }
 
 func (c sketchReplica) Lag(id plan.NodeID) (time.Duration, bool) {
 	return c.n.rtt(c.n.id, id), c.n.condition(c.g, id).CaughtUp
 }
 
-func (c sketchReplica) Owed(plan.NodeID) int64   { return 0 }
-func (c sketchReplica) SetBackground(plan.Nodes) {}
-
-func (c sketchReplica) SetGoal(goal plan.Layout) { c.aim(goal, false) }
-func (c sketchReplica) Switch(goal plan.Layout)  { c.aim(goal, true) }
+func (c sketchReplica) Owed(plan.NodeID) int64 { return 0 }
 
 func (c sketchReplica) aim(goal plan.Layout, isSwitch bool) {
 	if !goal.Valid() {

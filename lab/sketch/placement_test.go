@@ -1,4 +1,4 @@
-package control
+package sketch
 
 import (
 	"fmt"
@@ -10,11 +10,20 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
 	"github.com/shapeshift-kv/shapeshift/lab/topology"
 )
 
+// What the controller promises.
+const (
+	lostAfter          = 20 * time.Second
+	coldAfter          = 10 * time.Minute
+	largestGroup       = 192 << 20
+	pressed, saturated = 0.8, 0.96 // shares of the time that a loop is busy
+)
+
 func fiveRegions(t testing.TB) *topology.Topology {
-	top, err := topology.Load("../../../topologies/five-regions.yaml")
+	top, err := topology.Load("../../topologies/five-regions.yaml")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -132,7 +141,7 @@ func TestADrainedNodeIsEmptiedWhileItsSiteGoesOnReading(t *testing.T) {
 	s.edit(func(r *membership.View) { r.Members[drained-1].Standing = membership.Draining })
 	s.run(10*time.Second, func() {
 		for _, g := range s.groups {
-			if sites := s.node(1).places.SitesOf(g.plan.ReaderNodes()); sites.Len() != 5 {
+			if sites := s.node(1).View().Places.SitesOf(g.plan.ReaderNodes()); sites.Len() != 5 {
 				t.Fatalf("only %s read", s.sites(g.plan.ReaderNodes()))
 			}
 		}
@@ -212,7 +221,7 @@ func TestANodeHasFewPeersInALargeCluster(t *testing.T) {
 func TestColdNeighboursMergeButNotAcrossAPolicy(t *testing.T) {
 	for _, off := range []bool{false, true} {
 		s := newSketch(t, uniform(1), 1, policy.Policy{Prefix: "z", Pin: plan.Owner})
-		s.node(1).Settings.NoMerging = off
+		s.node(1).boot(control.Settings{NoMerging: off})
 		s.cutInto(6)
 		s.run(coldAfter-time.Minute, nil)
 		if len(s.groups) != 8 {
@@ -302,7 +311,7 @@ func (s *sketch) expectEvenLeaders(site plan.Site, share float64) {
 	var leads []int
 	sum := 0
 	for _, id := range s.members.In(site) {
-		leads, sum = append(leads, s.node(id).leading), sum+s.node(id).leading
+		leads, sum = append(leads, s.node(id).leading()), sum+s.node(id).leading()
 	}
 	mean := float64(sum) / float64(len(leads))
 	if float64(slices.Min(leads)) < (1-share)*mean || float64(slices.Max(leads)) > (1+share)*mean {

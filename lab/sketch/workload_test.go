@@ -1,4 +1,4 @@
-package control
+package sketch
 
 import (
 	"flag"
@@ -59,15 +59,16 @@ func (s *sketch) request(site int, write bool, bytes int, all ...string) time.Du
 			op.Partner = chosen[(i+1+s.random.IntN(others))%len(groups)]
 		}
 		latency := s.wait(g, n.id, write)
-		n.held[g.id].Arrive(n.id, op)
-		if sample := n.held[g.id].Finish(n.id, op, latency); sample != nil {
+		counter := n.held[g.id].counter
+		counter.Arrive(n.id, op)
+		if sample := counter.Finish(n.id, op, latency, s.random); sample != nil {
 			sample.Describe(chosen[i], bytes)
 		}
 		slowest = max(slowest, latency)
 		if write {
 			g.applied++
 		} else {
-			n.held[g.id].Read()
+			counter.Read()
 		}
 	}
 	if !write && len(groups) > 1 {
@@ -151,7 +152,7 @@ func (s *sketch) play(w *workload.Workload, ended func(phase int)) score {
 	for site := range w.Sites {
 		share.Sites = append(share.Sites, site)
 	}
-	arrivals, began := w.NewArrivals(share, 1), s.clock.Now()
+	arrivals, began := w.NewArrivals(share, *seed), s.clock.Now()
 	waited, counts := score{}, score{}
 	var rows []workload.Row
 	var touched []string
@@ -183,8 +184,8 @@ func (s *sketch) play(w *workload.Workload, ended func(phase int)) score {
 }
 
 func (s *sketch) describe(g *sketchGroup) string {
-	c := s.node(g.leader).Controller
-	return c.gauge.World.Describe(c.places.Choice(g.plan.Goal))
+	view := s.node(g.leader).View()
+	return view.World.Describe(view.Places.Choice(g.plan.Goal))
 }
 
 func (s *sketch) String() string {
@@ -204,7 +205,7 @@ func loaded(
 ) (*sketch, *workload.Workload) {
 	t.Helper()
 	t.Parallel()
-	w, err := workload.Load("../../../workloads/"+name+".yaml", scale)
+	w, err := workload.Load("../../workloads/"+name+".yaml", scale)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -307,7 +308,7 @@ var groupsPerSite = flag.Int("groups", 0, "BenchmarkWorkloads first cuts each si
 
 // BenchmarkWorkloads reports the mean latencies that the controller's decisions alone would give.
 func BenchmarkWorkloads(b *testing.B) {
-	files, _ := filepath.Glob("../../../workloads/*.yaml")
+	files, _ := filepath.Glob("../../workloads/*.yaml")
 	for _, file := range files {
 		b.Run(filepath.Base(file), func(b *testing.B) {
 			w, err := workload.Load(file, workload.Scale{Rate: 0.5})

@@ -1,4 +1,4 @@
-package control
+package sketch
 
 import (
 	"fmt"
@@ -12,7 +12,7 @@ import (
 func accounts(t *testing.T, topology string, groupsPerSite int, phases string) (*sketch, *workload.Workload) {
 	t.Helper()
 	text := fmt.Sprintf("name: accounts\ntopology: %s.yaml\ntables: {acct: {rows: 42000, bytes: 64}}\nphases:%s", topology, phases)
-	w, err := workload.Parse([]byte(text), "../../../topologies", workload.Scale{})
+	w, err := workload.Parse([]byte(text), "../../topologies", workload.Scale{})
 	if err != nil {
 		t.Fatal(err)
 	}

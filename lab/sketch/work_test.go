@@ -1,4 +1,4 @@
-package control
+package sketch
 
 import (
 	"slices"
@@ -57,7 +57,7 @@ func TestAnOverloadedClusterAddsTheReadersThatSaveWork(t *testing.T) {
 func TestLeadersSpillFromASaturatedSiteAndStayAway(t *testing.T) {
 	s := newSketch(t, fiveRegions(t), 1, policy.Policy{Protocols: []plan.Protocol{plan.Rowaa}})
 	s.cutInto(200)
-	busy := func(n *sketchNode) float64 { return min(0.3+float64(n.leading)/200, 1) }
+	busy := func(n *sketchNode) float64 { return min(0.3+float64(n.leading())/200, 1) }
 	play := func(d time.Duration) (switches uint64) {
 		s.run(d, func() {
 			for range 10 {
@@ -76,7 +76,7 @@ func TestLeadersSpillFromASaturatedSiteAndStayAway(t *testing.T) {
 	before := play(15 * time.Second)
 	for _, n := range s.nodes {
 		if busy(n) > saturated {
-			t.Errorf("node %d leads %d groups", n.id, n.leading)
+			t.Errorf("node %d leads %d groups", n.id, n.leading())
 		}
 	}
 	if after := play(time.Minute); after > before+100 {
@@ -90,8 +90,8 @@ func TestThousandsOfQuietGroupsAreLedFromAllTheCentralSites(t *testing.T) {
 	s.run(time.Minute, nil)
 	for _, n := range s.nodes {
 		central := n.site < 3
-		if central && (n.leading < 800 || n.leading > 1250) || !central && n.leading > 0 {
-			t.Errorf("%s leads %d groups", s.topology.Sites[n.site], n.leading)
+		if central && (n.leading() < 800 || n.leading() > 1250) || !central && n.leading() > 0 {
+			t.Errorf("%s leads %d groups", s.topology.Sites[n.site], n.leading())
 		}
 	}
 	for _, g := range s.groups {

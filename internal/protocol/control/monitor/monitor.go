@@ -1,0 +1,120 @@
+// Package monitor maintains a node's picture of the cluster: its members, the latencies and queues between its
+// sites, the capacities of their links, and which nodes are fit to hold replicas.
+//
+// A Monitor builds the picture from this node's measurements and its peers' load reports. Everything that decides
+// (packages control and rebalance) is given only the View, which it reads.
+package monitor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/gauge"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/place"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// Peers is what the failure detector knows of the other nodes.
+type Peers interface {
+	Linked() plan.Nodes // those that this node exchanges heartbeats with
+	Health(plan.NodeID) liveness.Health
+	DownFor(plan.NodeID) time.Duration
+	Disk(plan.NodeID) liveness.DiskReport
+	RTT(plan.NodeID) time.Duration
+}
+
+// Config is what a Monitor is made from.
+type Config struct {
+	Self          plan.NodeID
+	Membership    *membership.View
+	Clock         *clock.Clock
+	Peers         Peers
+	DistancesOnly bool // see View
+}
+
+// A Monitor keeps one node's View up to date.
+type Monitor struct{ View }
+
+// New returns a monitor that has measured nothing.
+func New(config Config) *Monitor {
+	m := &Monitor{View{
+		Self: config.Self, Clock: config.Clock, DistancesOnly: config.DistancesOnly,
+		peers: config.Peers, gauge: gauge.New(nil), conditions: newConditions(),
+	}}
+	m.SetMembership(config.Membership)
+	return m
+}
+
+// SetMembership brings in new members and policies. It renumbers the sites if their list has changed.
+func (m *Monitor) SetMembership(members *membership.View) {
+	m.Membership, m.Places = members, place.NewMap(members)
+	if !slices.Equal(m.Places.Sites, m.gauge.World.Names) {
+		m.gauge.SetSites(m.Places.Sites)
+	}
+	m.Home, m.World = m.Places.Site(m.Self), m.gauge.World
+	m.Version++
+}
+
+// Meter returns where to note how the node's disk, loop and followers are doing.
+func (m *Monitor) Meter() *gauge.Meter { return &m.meter }
+
+// Hear takes in a node's load report.
+func (m *Monitor) Hear(from plan.NodeID, report *wire.LoadReport) {
+	now, site := m.Clock.Now(), m.Membership.SiteOf(from)
+	m.gauge.Hear(now, from, site, report.Reading)
+	m.links.Hear(now, from, site, report.Reading.Busy, report.Traffic)
+}
+
+// Report starts this node's next load report, given the traffic that it has measured since the last.
+// Call it at a steady pace.
+func (m *Monitor) Report(linked plan.Nodes, traffic capacity.Report) *wire.LoadReport {
+	for _, peer := range linked {
+		if m.Alive(peer) && m.Places.Site(peer) >= 0 {
+			m.meter.Trip(m.Membership.SiteOf(peer), m.peers.RTT(peer))
+		}
+	}
+	report := &wire.LoadReport{Reading: m.meter.Read(), Traffic: traffic}
+	m.Hear(m.Self, report) // the estimate of the site's link needs this node's traffic too
+	site := m.Membership.SiteOf(m.Self)
+	report.Traffic.Link = m.links.Update(m.Clock.Now(), m.Places.Sites, m.Self, site, m.nodesUp())
+	m.Hear(m.Self, report)
+	return report
+}
+
+// nodesUp returns how many nodes of this site are not known to be down.
+func (m *Monitor) nodesUp() (up int) {
+	if m.Home < 0 {
+		return 0
+	}
+	for _, node := range m.Places.Row(m.Home) {
+		if !m.Troubled(node) || m.Alive(node) {
+			up++
+		}
+	}
+	return up
+}
+
+// UpdateWorld brings what has been heard of links and queues into the World.
+func (m *Monitor) UpdateWorld() {
+	for site, name := range m.World.Names {
+		link, old := m.links.Link(name), m.World.Links[site]
+		if m.DistancesOnly {
+			link = model.Link{}
+		}
+		if link.In.Known() != old.In.Known() || link.Out.Known() != old.Out.Known() {
+			m.Version++
+		}
+		m.World.Links[site] = link
+	}
+	backlogged := m.gauge.Backlogged
+	m.gauge.Update(m.Clock.Now(), !m.DistancesOnly)
+	if m.gauge.Backlogged != backlogged {
+		m.Version++
+	}
+}

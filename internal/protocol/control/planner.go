@@ -1,0 +1,235 @@
+package control
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+const (
+	// A group is evaluated in every round while it is changing or has busyRate operations a second,
+	// and otherwise once in quietInterval.
+	busyRate      = 50
+	quietInterval = time.Second
+	// A node evaluates one group in evaluationSpacing at most, on average, so that thousands cannot swamp its loop.
+	evaluationSpacing = time.Millisecond
+	// A node's groups share maxSamples, or those of thousands would be most of its memory.
+	maxSamples, minSamples = 256 << 10, 128
+
+	// warmUp is how long a new leader takes to hear from every site. The near ones come first, and
+	// would seem to have all the traffic.
+	warmUp = 3 * round
+)
+
+// A planner decides for one group, while this node leads it. Each stage of its pipeline keeps its own state.
+type planner struct {
+	node    *shared
+	replica *member
+	since   clock.Instant // when this node began to lead
+
+	span      keys.Span // the keys that traffic describes
+	traffic   observe.Traffic
+	justSplit bool // the group has been split, and no plan has been chosen for it since
+
+	correction model.Mix // how much longer operations take than the model predicts
+	resizer    resizer
+	links      linkGuard
+	partners   partnership
+	chooser    chooser
+	lastSwitch switchTracker
+	placer     *rebalance.Placer
+
+	evaluated clock.Instant // when it last was,
+	version   uint64        // the View's version then,
+	epoch     plan.Epoch    // and the plan's
+	busy      bool          // it wants to be evaluated again in the next round
+
+	summary    wire.Latencies
+	summarized clock.Instant
+}
+
+func newPlanner(node *shared, replica *member, placer *rebalance.Placer) *planner {
+	now := node.view.Clock.Now()
+	p := &planner{node: node, replica: replica, placer: placer, since: now, span: replica.Span()}
+	p.resizer = resizer{node: node, replica: replica, traffic: &p.traffic, since: now, active: now}
+	p.links = newLinkGuard(node.view, replica, &placer.Claimant)
+	p.chooser = chooser{node: node, claimant: &placer.Claimant}
+	p.lastSwitch = switchTracker{node: node, replica: replica}
+	return p
+}
+
+// minInterval returns the least time between two evaluations of one group.
+func (p *planner) minInterval() time.Duration {
+	return time.Duration(p.node.planners) * evaluationSpacing
+}
+
+// idle reports whether the group has no traffic, and nothing under way.
+func (p *planner) idle() bool { return !p.busy && len(p.placer.Moves()) == 0 && p.traffic.Idle() }
+
+// due reports whether it is time to evaluate the group.
+func (p *planner) due() bool {
+	view := p.node.view
+	switch since := view.Clock.Since(p.evaluated); {
+	case since < p.minInterval():
+		return false
+	case p.version != view.Version: // what a failure calls for does not wait for a slot
+		return true
+	case p.node.switches.full():
+		return false
+	default:
+		return p.busy || p.epoch != p.replica.Plan().Epoch || len(p.placer.Moves()) > 0 ||
+			p.traffic.Fresh() >= searchAfter || since >= quietInterval
+	}
+}
+
+// A decision is the choice that a group is to follow.
+type decision struct {
+	model.Choice
+	cause  string // in a word, for metrics; empty if nothing has been decided, and the choice is the present one
+	reason string // for people: it completes "the group switched because"
+}
+
+func (d decision) made() bool { return d.cause != "" }
+
+// evaluate takes the group from its latest traffic to a goal. It reports whether that traffic had writes.
+func (p *planner) evaluate() (wrote bool) {
+	w := p.observe()
+	p.placer.Update()
+	s := p.situation()
+	if s == nil {
+		return false
+	}
+	p.keepInTouch(s, w)
+	p.resizer.resize(s)
+	d := p.choose(s, w)
+	p.place(s, d)
+	p.busy = p.busy || s.switching
+	return w.arrived.Writes+w.arrived.Shared > 0
+}
+
+// A window is the group's traffic since it was last evaluated.
+type window struct {
+	sites   []observe.Counts
+	arrived model.Mix // in all the sites
+	elapsed time.Duration
+}
+
+// observe starts an evaluation, and returns the traffic that has been reported since the last.
+func (p *planner) observe() (w window) {
+	view := p.node.view
+	p.evaluated, p.version, p.epoch = view.Clock.Now(), view.Version, p.replica.Plan().Epoch
+	if !p.traffic.Idle() {
+		w.sites, w.elapsed = p.traffic.Step(p.evaluated, view.World)
+		w.arrived = observe.Sum(w.sites).Arrived
+		p.traffic.Keep(max(maxSamples/p.node.planners, minSamples))
+		p.resizer.active = p.evaluated
+	}
+	p.busy = w.arrived.Sum() > busyRate*w.elapsed.Seconds() || p.replica.Switching()
+	return w
+}
+
+// keepInTouch follows up the last switch, and asks after the groups that share this one's requests.
+func (p *planner) keepInTouch(s *situation, w window) {
+	if p.lastSwitch.unsettled() {
+		p.busy = true
+		if !s.ledFromHome() {
+			p.placer.Renew()
+		}
+	}
+	p.lastSwitch.follow(s, w, p.traffic.TakeLongest())
+	if unsettled := p.partners.consult(s, &p.traffic, &p.node.out); unsettled {
+		p.busy = true
+	}
+}
+
+// choose returns the choice that the group is to follow. The first rule that wants a change has its way: those that
+// cannot wait come first, and a mere gain in latency must be earned.
+func (p *planner) choose(s *situation, w window) decision {
+	d := p.links.choose(s)
+	if !d.made() {
+		d = conform(s)
+	}
+	p.node.out.command(Command{Kind: SetBackground, Group: s.group.ID, Nodes: p.links.background(s)})
+	if d.made() {
+		return d
+	}
+	if w.arrived.Sum() > 0 && !s.switching && !p.lastSwitch.unsettled() {
+		p.correction = corrected(p.correction, s.predict(s.choice), w)
+	}
+	if s.splitting || !s.ledFromHome() { // its halves will want different plans, or the next leader is to decide
+		return d
+	}
+	if counts, elapsed := p.evidence(s, w); counts != nil {
+		if to, ok := p.placer.Spill(s.model, s.choice); ok {
+			return decision{to, "saturated", "its leader's node was saturated"}
+		}
+		if d = p.chooser.choose(s, p.partners.price(s, counts, elapsed), counts, elapsed); d.made() {
+			return d
+		}
+	}
+	return p.scatter(s)
+}
+
+// place finds nodes for a decision, and makes them the group's goal.
+func (p *planner) place(s *situation, d decision) {
+	if !s.switching {
+		p.placer.Gather(&s.group)
+	}
+	goal := p.placer.Arrange(&s.group, d.Choice, s.spared)
+	if goal.Equal(s.group.Plan.Goal) {
+		return
+	}
+	p.busy = true
+	kind := SetGoal
+	if d.Choice = s.view.Places.Choice(goal); d.Choice != s.choice && d.Leader >= 0 {
+		kind = Switch
+		won := p.chooser.takeCandidate()
+		if len(p.partners.Partners) > 0 {
+			won = decide.Candidate{} // its latencies include the charges for differing from them
+		}
+		p.lastSwitch.begin(s, d, won)
+	}
+	p.setGoal(s, kind, goal)
+}
+
+func (p *planner) setGoal(s *situation, kind CommandKind, goal plan.Layout) {
+	invariant.Check(goal.Replicas.Has(goal.Leader), "a goal's leader has a replica")
+	for _, node := range goal.Replicas {
+		if !s.group.Plan.Goal.Replicas.Has(node) {
+			p.reportMove(node, "replica", p.placer.Why(&s.group, node))
+		}
+	}
+	p.node.out.command(Command{Kind: kind, Group: s.group.ID, Goal: goal})
+}
+
+func (p *planner) reportMove(to plan.NodeID, what, why string) {
+	p.node.out.report(event.Event{
+		Kind: event.MoveChosen, Group: p.replica.Group(), Peer: to, Reason: why, Details: []any{"moving", what},
+	})
+}
+
+// relieve does what a node with too much load has asked of the group.
+func (p *planner) relieve(from plan.NodeID, request *wire.Shed) {
+	s := p.situation()
+	if s == nil {
+		return
+	}
+	switch relief := p.placer.Relieve(&s.group, s.model.Demand.Rates, from, request); {
+	case relief.Split:
+		p.busy = p.resizer.halve(s) || p.busy
+	case relief.Leader != 0:
+		shifted := *s.group.Plan
+		shifted.Goal.Leader, s.group.Plan = relief.Leader, &shifted
+		p.reportMove(relief.Leader, "leader", relief.Reason)
+		p.setGoal(s, SetGoal, p.placer.Arrange(&s.group, s.choice, s.spared))
+	}
+}

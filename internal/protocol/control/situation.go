@@ -1,0 +1,136 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/monitor"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/place"
+)
+
+const (
+	// lookahead is how far ahead traffic that is changing steadily is priced: to when a plan chosen
+	// now would have been in force for a moment.
+	lookahead = 2 * time.Second
+	// A group reacts to a queue once that has lasted for a time between these, which it takes from its own number.
+	// So a few groups leave a crowded site first, and if that is enough the others stay.
+	minQueueAge, maxQueueAge = 2 * time.Second, 16 * time.Second
+)
+
+// A situation is a group and its model at one moment. It lasts for one evaluation, and every stage reads it.
+type situation struct {
+	view   *monitor.View
+	group  place.Group
+	span   keys.Span
+	ledFor time.Duration    // by this node
+	recent []observe.Counts // each site's traffic, a second
+
+	choice model.Choice // the goal's
+	model  *model.Model // to choose by: with the lasting queues, and the traffic that is expected
+
+	spared   model.Sites  // see linkGuard; the model's bounds leave them out
+	sparable model.Sites  // those whose links are thin, unless the policy pins the leader there
+	unspared model.Bounds // the model's, if no site were spared
+
+	switching bool // the group has commands to carry out, counting those of this evaluation
+	splitting bool // a split is among them
+}
+
+// situation returns nil if this node's membership is too old to judge the group by.
+func (p *planner) situation() *situation {
+	view, goal := p.node.view, p.replica.Plan().Goal
+	unknown := func(node plan.NodeID) bool { return !view.Places.Knows(node) }
+	if slices.ContainsFunc(goal.Replicas, unknown) || view.Home < 0 {
+		return nil
+	}
+	s := &situation{
+		view: view, group: p.placer.Group(view.Membership.Policies.For(p.span.Start)), span: p.span,
+		ledFor: view.Clock.Since(p.since), recent: p.traffic.Recent(view.World),
+		choice: view.Places.Choice(goal), switching: p.replica.Switching(),
+	}
+	bounds := view.Places.Bounds(&s.group, view.Backlogged())
+	if bounds.Sites == 0 {
+		return nil
+	}
+	if bounds.Available == 0 { // the policy has sent it to sites where it has no replica yet
+		bounds.Live, bounds.Available, bounds.Leaders = bounds.Sites, bounds.Sites, bounds.Sites
+	}
+	demand := model.Demand{
+		Rates:      p.traffic.Ahead(lookahead, observe.Arrivals(s.recent), 1),
+		Sizes:      observe.Sizes(s.recent),
+		Contention: p.resizer.contention,
+		Home:       view.Home,
+	}
+	if !view.DistancesOnly {
+		demand.Extra, demand.Load = p.correction, p.placer.LeadingShare()
+	}
+	queueAge := minQueueAge + time.Duration(s.group.ID%61)*(maxQueueAge-minQueueAge)/60
+	s.model, s.unspared = model.New(view.Lasting(queueAge), bounds, demand), bounds
+	p.links.apply(s)
+	return s
+}
+
+// ledFromHome reports whether the goal's leader is in this node's site.
+func (s *situation) ledFromHome() bool { return s.choice.Leader == s.view.Home }
+
+// predict returns the latencies under a choice as things stand: with passing queues, and without the sites whose
+// replicas are behind. Choosing must reckon with those sites, which would be waited for again.
+func (s *situation) predict(c model.Choice) model.Flows {
+	bounds, latencies := s.model.Bounds, make(model.Flows, len(s.view.World.Names))
+	bounds.Live = bounds.Available
+	model.New(s.view.World, bounds, s.model.Demand).Predict(c, latencies)
+	return latencies
+}
+
+// sparing returns the group's model as it would be if it spared just these sites.
+func (s *situation) sparing(sites model.Sites) *model.Model {
+	bounds := s.unspared
+	bounds.Live, bounds.Available, bounds.Leaders = bounds.Live&^sites, bounds.Available&^sites, bounds.Leaders&^sites
+	if bounds.Available == 0 {
+		bounds = s.unspared
+	}
+	return model.New(s.model.World, bounds, s.model.Demand)
+}
+
+func (s *situation) spare(sites model.Sites) {
+	if sites != s.spared {
+		s.spared, s.model = sites, s.sparing(sites)
+	}
+}
+
+// keepingUp returns the sites that have a replica which is not behind.
+func (s *situation) keepingUp() model.Sites {
+	behind := func(node plan.NodeID) bool { return s.group.Condition(node) != place.Ready }
+	return s.view.Places.SitesOf(slices.DeleteFunc(slices.Clone(s.group.Plan.Replicas), behind))
+}
+
+// corrected moves the model's correction towards the error that it has just made. The correction is
+// the same for every plan, so it improves the predictions without favouring the plan in force.
+func corrected(correction model.Mix, predicted model.Flows, w window) model.Mix {
+	const memory, fewest = 3, 30 // seconds, and operations, that it is averaged over
+	type sums struct{ count, predicted, measured float64 }
+	var reads, writes sums
+	for site, counts := range w.sites {
+		done := counts.Finished
+		reads.count += done.Reads
+		reads.predicted += done.Reads * predicted[site].Reads
+		reads.measured += counts.Latency.Reads
+		writes.count += done.Writes + done.Shared
+		writes.predicted += (done.Writes + done.Shared) * predicted[site].Writes
+		writes.measured += counts.Latency.Writes + counts.Latency.Shared
+	}
+	follow := func(extra float64, s sums) float64 {
+		if s.count == 0 {
+			return extra
+		}
+		extra += (s.measured - s.predicted) / s.count * min(w.elapsed.Seconds()/memory, s.count/fewest, 1)
+		limit := 5 + 0.25*s.predicted/s.count // a larger error is a stall, and will not outlast it
+		return min(max(extra, -limit), limit)
+	}
+	write := follow(correction.Writes, writes)
+	return model.Mix{Reads: follow(correction.Reads, reads), Writes: write, Shared: write}
+}

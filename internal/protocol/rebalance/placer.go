@@ -1,0 +1,159 @@
+package rebalance
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/monitor"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/place"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+const (
+	// MoveTimeout bounds a move whose new replica never catches up.
+	MoveTimeout = 5 * time.Minute
+	// smallGroup is the size up to which moving a replica costs little.
+	smallGroup = 24 << 20
+	// votersTimeout is how long a group waits for a new voter that is behind, before it goes on without it.
+	votersTimeout = 1500 * time.Millisecond
+)
+
+// A Placer finds the nodes for one group, while this node leads it. It has at most one move under way in each site.
+type Placer struct {
+	Claimant
+	view *monitor.View
+
+	moves    place.Moves
+	moving   clock.Instant // when the last of them started
+	why      string        // and for what reason
+	awaiting clock.Instant // since when the voters have not been the goal's
+	spilled  clock.Instant // when the group was chosen to relieve its node
+}
+
+// Lead returns a Placer for a group whose replica has been added. Close it when the node stops leading.
+func (b *Balancer) Lead(group plan.GroupID) *Placer {
+	replica := b.load.byGroup[group]
+	invariant.Check(replica != nil, "a node leads only groups of which it has a replica")
+	b.placers++
+	return &Placer{Claimant: Claimant{balancer: b, replica: replica}, view: b.view}
+}
+
+// Close ends the use of the Placer.
+func (p *Placer) Close() {
+	p.balancer.placers--
+	invariant.Check(p.balancer.placers >= 0, "a placer is closed once")
+}
+
+// Moves returns the moves under way, which the caller must not modify.
+func (p *Placer) Moves() place.Moves { return p.moves }
+
+// Inherit carries on with the moves of the group's last leader.
+func (p *Placer) Inherit(moves place.Moves) { p.moves = slices.Clone(moves) }
+
+// LeadingShare returns the share of its node's time that leading the group takes.
+func (p *Placer) LeadingShare() float64 {
+	return p.view.Busy() * p.replica.leading.Work / max(p.balancer.load.total.Work, significantWork)
+}
+
+// Update follows the group's progress towards its goal, and forgets the moves that are done or cannot be.
+func (p *Placer) Update() {
+	now, current := p.view.Clock.Now(), p.replica.Plan()
+	if slices.Equal(current.Voters, current.Goal.Voters) {
+		p.awaiting = 0
+	} else if p.awaiting == 0 {
+		p.awaiting = now
+	}
+	if len(p.moves) == 0 {
+		return
+	}
+	p.moving = cmp.Or(p.moving, now)
+	p.moves = slices.DeleteFunc(slices.Clone(p.moves), func(m place.Move) bool {
+		return !current.Goal.Replicas.Has(m.From) || !p.view.Places.Active(m.To) ||
+			p.view.Condition(p.replica, m.To) >= place.Down || now.Sub(p.moving) > MoveTimeout
+	})
+}
+
+// Group describes the group, under a policy, to package place.
+func (p *Placer) Group(rule policy.Policy) place.Group {
+	return place.Group{
+		ID: p.replica.Group(), Policy: rule, Plan: p.replica.Plan(), Leader: p.view.Self, Moves: p.moves,
+		Stalled:   p.awaiting != 0 && p.view.Clock.Since(p.awaiting) > votersTimeout,
+		Condition: func(node plan.NodeID) place.Condition { return p.view.Condition(p.replica, node) },
+	}
+}
+
+// Arrange returns the layout that carries out a choice and the moves under way. It gives the spared sites no roles
+// that it can avoid.
+func (p *Placer) Arrange(g *place.Group, choice model.Choice, spared model.Sites) plan.Layout {
+	return p.view.Places.Arrange(g, choice, p.view.World, p.view.Backlogged()|spared)
+}
+
+// Gather starts to move the replicas of a small group that have been left far from its anchor. The first
+// group's are, since it is placed while the nodes are still joining, and every other descends from it.
+func (p *Placer) Gather(g *place.Group) {
+	if len(p.moves) == 0 && p.replica.Usage().TotalBytes <= smallGroup {
+		p.start(p.view.Places.Gather(g), "stray")
+		g.Moves = p.moves
+	}
+}
+
+func (p *Placer) start(moves place.Moves, why string) {
+	p.moves, p.moving, p.why = moves, p.view.Clock.Now(), why
+}
+
+// Why says in a word why the group is to have a new replica on a node.
+func (p *Placer) Why(g *place.Group, node plan.NodeID) string {
+	if slices.ContainsFunc(p.moves, func(m place.Move) bool { return m.To == node }) {
+		return cmp.Or(p.why, "inherited")
+	}
+	for _, old := range g.Plan.Goal.Replicas {
+		switch {
+		case p.view.Places.Site(old) != p.view.Places.Site(node):
+		case !p.view.Places.Active(old):
+			return "drained"
+		case g.Condition(old) == place.Lost:
+			return "lost"
+		}
+	}
+	return "missing"
+}
+
+// A Relief is what a group must do, besides moving replicas, for a node that has too much load.
+type Relief struct {
+	Split  bool        // split the group's traffic in half
+	Leader plan.NodeID // or, unless this is zero, pass the leadership to this node of the leader's site
+	Reason string      // for passing it, in a word
+}
+
+// Relieve takes in the request of a node that holds one of the group's replicas, and starts a move if that is
+// what it asks for. rates is the group's traffic.
+func (p *Placer) Relieve(g *place.Group, rates model.Flows, from plan.NodeID, m *wire.Shed) Relief {
+	// A replica that lags for want of bandwidth would only lag more for a move. One that lags because its node is
+	// saturated will do so until it is moved.
+	urgent := m.Urgent && !p.view.LinkFull(from)
+	lags := func(node plan.NodeID) bool { return !urgent && g.Condition(node) == place.Behind }
+	reason := "uneven"
+	if m.Urgent {
+		reason = "saturated"
+	}
+	switch goal := g.Plan.Goal; {
+	case lags(from): // its work is catching up, perhaps on keys that have been split off already
+	case m.To == 0:
+		return Relief{Split: true}
+	case slices.ContainsFunc(goal.Voters, lags):
+	case !goal.Replicas.Has(m.To):
+		// A move that the donor's own reads have caused says nothing of the other sites.
+		reads := rates[max(p.view.Places.Site(from), 0)].Reads
+		together := !m.Alone && reads <= rates.Total().Reads/3+1
+		p.start(p.view.Places.Start(g, place.Move{From: from, To: m.To}, together), reason)
+	case from == goal.Leader && goal.Voters.Has(m.To) && g.Condition(m.To) == place.Ready:
+		return Relief{Leader: m.To, Reason: reason}
+	}
+	return Relief{}
+}

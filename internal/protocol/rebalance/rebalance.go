@@ -1,0 +1,134 @@
+// Package rebalance places replicas and leaders on nodes, so that no node and no link has more than it can carry.
+// Package control chooses a group's plan in terms of sites; this one finds the nodes, and finds room on them.
+//
+// There is no master. Each node has a Balancer, which
+//
+//   - measures the load of the node's replicas (load.go), and tells its peers;
+//   - asks the leaders of some groups to move or split them, when it has more than its neighbours (shed.go);
+//   - grants other nodes' leaders room on its CPU and its site's link (reservations.go).
+//
+// Each group that the node leads has a Placer, which
+//
+//   - turns the group's plan into a layout of nodes, and carries out the moves that it is asked for (placer.go);
+//   - reserves what a change would add to other nodes, through its Claimant (claims.go);
+//   - proposes a leader in another site, when this node is saturated or leads too many groups (spill.go).
+//
+// The rules without state are in package place, and the bookkeeping of reservations is in package reserve.
+// Nothing here can cost a right answer: a layout is only a goal, which the group's leader approaches by safe steps.
+// It is all a pure state machine, which reads a monitor.View and appends to an Output.
+package rebalance
+
+import (
+	"maps"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/monitor"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/place"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/reserve"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// reportLifetime is how long a peer's load report is believed.
+const reportLifetime = time.Second
+
+// A Replica is what can be read of one of the node's replicas. Lag and Switching are asked only of one that leads.
+type Replica interface {
+	monitor.Leader
+	Group() plan.GroupID
+	Leader() plan.NodeID // zero if unknown
+	Applied() uint64     // how many entries it has applied, a large one counting as several
+	Reads() uint64       // how many reads it has handled
+	Usage() wire.Usage
+	Dormant() bool // nothing has happened to it for a long time
+	Switching() bool
+}
+
+// Output is what a Balancer and its Placers ask of the node.
+type Output struct {
+	Messages []wire.Envelope
+	Watch    []plan.NodeID // the nodes to exchange heartbeats with, and so load reports
+}
+
+// Send appends a message. Load reports and reservations have a lane to themselves, since news of a full link must
+// get over it.
+func (o *Output) Send(to plan.NodeID, m wire.Message) {
+	lane := wire.Client
+	switch m.(type) {
+	case *wire.LoadReport, *wire.Reserve, *wire.Reserved:
+		lane = wire.Control
+	}
+	o.Messages = append(o.Messages, wire.Envelope{To: to, Lane: lane, Message: m})
+}
+
+// A Balancer is one node's part in spreading load.
+type Balancer struct {
+	view *monitor.View
+	out  *Output
+
+	load         nodeLoad
+	peers        map[plan.NodeID]peerLoad
+	shedder      shedder
+	reservations reservations
+	quota        quota
+	placers      int // how many are open, which is how many groups the node leads
+}
+
+// peerLoad is a peer's last load report.
+type peerLoad struct {
+	place.Load
+	disk  place.Disk
+	busy  float64
+	offer reserve.Claim // what is left of it
+	price float64
+	at    clock.Instant
+}
+
+// New returns the balancer of a node that has no replicas.
+func New(view *monitor.View, out *Output) *Balancer {
+	b := &Balancer{view: view, out: out, peers: make(map[plan.NodeID]peerLoad)}
+	b.load = nodeLoad{view: view, byGroup: make(map[plan.GroupID]*replicaLoad)}
+	b.reservations = reservations{view: view, out: out, load: &b.load, unsent: make(map[plan.NodeID][]reserve.Request)}
+	b.shedder = shedder{view: view, out: out, load: &b.load, peers: b.peers, reservations: &b.reservations}
+	return b
+}
+
+// Add starts to count the load of a replica.
+func (b *Balancer) Add(r Replica) { b.load.add(r) }
+
+// Remove forgets a replica. Its Placer, if it has one, must have been closed.
+func (b *Balancer) Remove(group plan.GroupID) { b.load.remove(group) }
+
+// SetFreeDisk notes how many more bytes the node's disk has room for, besides its reserve.
+func (b *Balancer) SetFreeDisk(bytes int64) {
+	b.load.disk = place.Disk{Known: true, Free: float64(bytes)}
+}
+
+// Hear takes in a peer's load report.
+func (b *Balancer) Hear(from plan.NodeID, r *wire.LoadReport) {
+	b.peers[from] = peerLoad{r.Load, r.Disk, r.Reading.Busy, r.Offer, r.Price, b.view.Clock.Now()}
+}
+
+// Grant answers a leader's requests for room.
+func (b *Balancer) Grant(from plan.NodeID, m *wire.Reserve) { b.reservations.grant(from, m) }
+
+// Report measures the node's load, and adds it to the report that goes to so many peers. Call it at a steady pace,
+// and Balance after it.
+func (b *Balancer) Report(r *wire.LoadReport, peers int) {
+	b.load.measure(b.shedder.moving())
+	r.Load, r.Disk, r.Price, r.Offer = b.load.total, b.load.disk, b.load.price(), b.reservations.offer(peers)
+}
+
+// Balance gives away what the node has too much of.
+func (b *Balancer) Balance() {
+	maps.DeleteFunc(b.peers, func(_ plan.NodeID, p peerLoad) bool { return b.view.Clock.Since(p.at) > reportLifetime })
+	nodes := b.view.Places.Neighbours(b.view.Self)
+	b.out.Watch = append(b.out.Watch, nodes...)
+	around := b.shedder.survey(nodes)
+	b.quota.renew(&b.load, around.neighbours)
+	b.shedder.shed(around)
+}
+
+// Flush sends the requests for room that have gathered, in one message to each node.
+func (b *Balancer) Flush() { b.reservations.flush() }

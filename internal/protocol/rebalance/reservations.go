@@ -1,0 +1,97 @@
+package rebalance
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/monitor"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/reserve"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// cpuLimit is the utilization up to which a node takes on leaders. A switch that saves little latency must leave
+// cpuSpare of that free, for those that need it more.
+const cpuLimit, cpuSpare = 0.9, 0.12
+
+// reservations is a node's side of them: it grants room to other nodes' leaders, and batches the requests of its own.
+type reservations struct {
+	view *monitor.View
+	out  *Output
+	load *nodeLoad
+
+	book   reserve.Book
+	unsent map[plan.NodeID][]reserve.Request // until the next flush
+}
+
+func (r *reservations) request(node plan.NodeID, request reserve.Request) {
+	r.unsent[node] = append(r.unsent[node], request)
+}
+
+func (r *reservations) flush() {
+	if len(r.unsent) == 0 {
+		return
+	}
+	for _, node := range slices.Sorted(maps.Keys(r.unsent)) {
+		r.out.Send(node, &wire.Reserve{Requests: r.unsent[node]})
+	}
+	clear(r.unsent)
+}
+
+// measuredRoom returns what this node could take on, by its measurements alone.
+func (r *reservations) measuredRoom() reserve.Claim {
+	var room reserve.Claim
+	if r.view.Home >= 0 {
+		room.In, room.Out = r.view.Link().In.Room(), r.view.Link().Out.Room()
+	}
+	if !r.view.Refusing() {
+		room.CPU = cpuLimit - max(r.load.expectedUse(), utilization(r.load.busy)) // a dip is not room
+	}
+	if r.view.Overloaded() { // the requests that others are refusing would be work here too
+		room.CPU -= cpuSpare
+	}
+	return room
+}
+
+// offer returns what each of some peers may take without asking, until this node's next report. So
+// slight claims cost no round trip, and all of them together cannot fill the node or its site's links.
+func (r *reservations) offer(peers int) reserve.Claim {
+	room := r.book.Room(r.view.Clock.Now(), r.measuredRoom())
+	room.CPU -= cpuSpare
+	offer := room.Times(0.5 / float64(max(peers, 1)))
+	if r.view.Home >= 0 {
+		sharers := float64(max(len(r.view.Places.Row(r.view.Home)), 1))
+		offer.In, offer.Out = offer.In/sharers, offer.Out/sharers
+	}
+	return offer
+}
+
+// grant answers a leader's requests. The other nodes of the site are told at once what has been granted
+// of its links, if those have a known capacity.
+func (r *reservations) grant(from plan.NodeID, m *wire.Reserve) {
+	room := r.measuredRoom()
+	var replies []reserve.Reply
+	var shared []reserve.Request
+	for i, reply := range r.book.Decide(r.view.Clock.Now(), m.Requests, room) {
+		request := m.Requests[i]
+		if !request.Taken && reply.Group == request.Group {
+			replies = append(replies, reply)
+		}
+		limited := request.Claim.In > 0 && !math.IsInf(room.In, 1) || request.Claim.Out > 0 && !math.IsInf(room.Out, 1)
+		if reply.Granted && limited && !m.Shared {
+			request.Claim.CPU, request.Taken = 0, true
+			shared = append(shared, request)
+		}
+	}
+	if len(replies) > 0 {
+		r.out.Send(from, &wire.Reserved{Replies: replies})
+	}
+	if r.view.Home >= 0 && len(shared) > 0 {
+		for _, node := range r.view.Places.Row(r.view.Home) {
+			if node != r.view.Self {
+				r.out.Send(node, &wire.Reserve{Requests: shared, Shared: true})
+			}
+		}
+	}
+}

@@ -1,0 +1,251 @@
+package rebalance
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/monitor"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/place"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/reserve"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+const (
+	// A group is split for its load alone if it has more than this share of the work of the site's mean node,
+	// since the nodes could then not be evened out.
+	tooBusyShare = 0.75
+
+	// A node gives replicas away once it has had too many for shedDelay, so that a passing imbalance moves nothing.
+	// It waits less when that is urgent. The anchor site waits least when it is idle, and for groups that have just
+	// been split off, which are best moved while they are small.
+	shedDelay, urgentShedDelay, anchorShedDelay = 3 * time.Second, time.Second, 300 * time.Millisecond
+	// newbornTime is how long a group counts as just split off.
+	newbornTime = 10 * time.Second
+
+	// A node is pressed when its loop is busy for this share of the time. Shedding is then urgent if a neighbour's
+	// utilization is lower by urgentGap.
+	pressed, urgentGap = 0.8, 0.2
+
+	// minResidence is how long a replica that has been moved here is passed over for another move.
+	minResidence = 30 * time.Second
+	// moveSettleTime is how long we add a moved replica's work to its new node's reports. Those are moving averages
+	// over loadWindow, so they lag. Without this the node would still look idle, and we would send it more replicas.
+	moveSettleTime = 2 * loadWindow
+	// requestTimeout is how long a leader may ignore a request for a move before we forget it.
+	requestTimeout = 3 * time.Second
+)
+
+// A shedder evens out the load of its node and that node's neighbours. It only ever gives away, and it moves
+// nothing itself: it asks each group's leader, with a wire.Shed.
+type shedder struct {
+	view         *monitor.View
+	out          *Output
+	load         *nodeLoad
+	peers        map[plan.NodeID]peerLoad
+	reservations *reservations
+
+	moves  []move        // those that it has asked for, until the receivers' reports show them
+	uneven clock.Instant // since when there has been something to give away
+}
+
+type move struct {
+	place.Offload
+	asked, done clock.Instant
+}
+
+// A neighbourhood is a node and those of its neighbours that could take replicas, as they will be once the moves
+// under way are done.
+type neighbourhood struct {
+	own        place.Load
+	neighbours []place.Neighbour
+	meanWork   float64 // as reported
+	budget     int64   // the bytes that more moves may have
+	urgent     bool    // this node is pressed, and a neighbour has room
+}
+
+func (s *shedder) moving() bool { return len(s.moves) > 0 }
+
+// survey returns the neighbourhood of this node and some others.
+func (s *shedder) survey(nodes plan.Nodes) *neighbourhood {
+	n := &neighbourhood{own: s.load.total, budget: place.MoveBudget}
+	busy, work := s.load.busy, n.own.Work
+	for _, node := range nodes {
+		if peer, ok := s.peers[node]; ok && !s.view.Troubled(node) {
+			n.neighbours = append(n.neighbours, place.Neighbour{Node: node, Load: peer.Load, Disk: peer.disk})
+			work += peer.Work
+			n.urgent = n.urgent || busy > pressed && utilization(peer.busy) < utilization(busy)-urgentGap
+		}
+	}
+	n.meanWork = work / float64(len(n.neighbours)+1)
+	kept := s.moves[:0]
+	for _, m := range s.moves {
+		if share := s.unreported(&m); share > 0 {
+			kept = append(kept, m)
+			s.count(n, m, share)
+		}
+	}
+	s.moves = kept
+	return n
+}
+
+// unreported notes whether a move is done, and returns the share of its work that the receiver's reports do not
+// show yet. That is zero once the move can be forgotten.
+func (s *shedder) unreported(m *move) float64 {
+	now, r := s.view.Clock.Now(), s.load.byGroup[m.Group]
+	if m.done == 0 && (r == nil || m.Load.Replicas < 1 && r.Leader() != s.view.Self) {
+		m.done = now
+	}
+	if m.done != 0 {
+		return 1 - now.Sub(m.done).Seconds()/moveSettleTime.Seconds()
+	}
+	p, age := r.Plan(), now.Sub(m.asked)
+	begun := p.Goal.Replicas.Has(m.To) && (!p.Voters.Has(m.To) || !p.Goal.Replicas.Has(s.view.Self))
+	if age > MoveTimeout || age > requestTimeout && !begun {
+		return 0
+	}
+	return 1
+}
+
+// count adds a move to the neighbourhood. The receiver reports a replica as soon as it has one, but its work only
+// by degrees.
+func (s *shedder) count(n *neighbourhood, m move, share float64) {
+	added := place.Load{Work: share * m.Load.Work}
+	if m.done == 0 {
+		added = m.Load
+		n.own, n.budget = n.own.Plus(-1, m.Load), n.budget-m.Bytes
+		// Tell the receiver, or leaders from other sites would be granted the room that this move is about to take.
+		claim := reserve.Claim{CPU: s.peers[m.To].price * m.Load.Work / s.load.leverage() / s.load.weight()}
+		s.reservations.request(m.To, reserve.Request{Group: m.Group, Claim: claim, Taken: true})
+	}
+	if i := slices.IndexFunc(n.neighbours, func(to place.Neighbour) bool { return to.Node == m.To }); i >= 0 {
+		to := &n.neighbours[i]
+		to.Load, to.Disk = to.Load.Plus(1, added), to.Disk.After(added.Bytes)
+	}
+}
+
+// shed asks the leaders of this node's groups to move or split what it has too much of.
+func (s *shedder) shed(n *neighbourhood) {
+	var offloads []place.Offload
+	if len(n.neighbours) > 0 && (!s.view.Overloaded() || n.urgent) { // a move is work too
+		offloads = s.choose(n, s.splitBusiest(n.meanWork))
+	}
+	switch now := s.view.Clock.Now(); {
+	case len(offloads) == 0:
+		s.uneven = 0
+	case s.uneven == 0:
+		s.uneven = now
+	case now.Sub(s.uneven) >= s.delay(n, offloads):
+		for _, o := range offloads {
+			s.moves = append(s.moves, move{Offload: o, asked: now})
+			request := &wire.Shed{Group: o.Group, To: o.To, Alone: s.routine(o), Urgent: n.urgent && o.ForWork}
+			s.out.Send(s.load.byGroup[o.Group].Leader(), request)
+		}
+	}
+}
+
+// choose returns what the node should give away, apart from some groups.
+func (s *shedder) choose(n *neighbourhood, except []plan.GroupID) []place.Offload {
+	unsettled := false
+	offloads := s.view.Places.Shed(place.Donor{
+		Node: s.view.Self, Load: n.own, Disk: s.load.disk.After(n.own.Bytes - s.load.total.Bytes),
+		Budget: n.budget, Shedding: s.moving() || n.urgent,
+		Busy: s.view.Busy() > 0.5, Steady: s.view.Clock.Since(s.load.changed),
+		Candidates: func() (candidates []place.Candidate) {
+			candidates, unsettled = s.candidates(except)
+			return candidates
+		},
+	}, n.neighbours)
+	if unsettled && !s.inAnchorSite() && !n.urgent { // the anchor site's moves may even this one out too
+		return nil
+	}
+	if s.premature() {
+		return slices.DeleteFunc(offloads, s.routine)
+	}
+	return offloads
+}
+
+// delay returns how long the node must have been uneven before it makes some offloads.
+func (s *shedder) delay(n *neighbourhood, offloads []place.Offload) time.Duration {
+	switch {
+	case s.inAnchorSite() && (n.own.Idle() || slices.ContainsFunc(offloads, s.newborn)):
+		return anchorShedDelay
+	case n.urgent:
+		return urgentShedDelay
+	}
+	return shedDelay
+}
+
+func (s *shedder) inAnchorSite() bool {
+	return s.view.Home == s.view.Places.AnchorSite(model.First(len(s.view.Places.Sites)))
+}
+
+// routine reports whether an offload evens out work and can wait. The half of a busy group cannot: it was split off
+// in order to be moved.
+func (s *shedder) routine(o place.Offload) bool { return o.ForWork && !s.newborn(o) }
+
+func (s *shedder) newborn(o place.Offload) bool {
+	r := s.load.byGroup[o.Group]
+	return !r.moved && s.view.Clock.Since(r.added) < newbornTime
+}
+
+// premature reports whether it is too soon to move work. While the load is changing, what looks uneven
+// is mostly what has arrived first, and the less busy the node is, the less there is to gain.
+func (s *shedder) premature() bool {
+	steadyFor := s.view.Clock.Since(s.load.changed)
+	switch busy := s.view.Busy(); {
+	case busy > pressed:
+		return false
+	case busy > pressed/2:
+		return steadyFor < shedDelay
+	default:
+		return steadyFor < 4*shedDelay
+	}
+}
+
+// splitBusiest asks for the groups that are too much for one node to be split, and returns them.
+func (s *shedder) splitBusiest(meanWork float64) (split []plan.GroupID) {
+	for _, r := range s.load.replicas {
+		if r.load.Work < max(significantWork, tooBusyShare*meanWork) {
+			r.tooBusyFor = 0
+			continue
+		}
+		leaving := slices.ContainsFunc(s.moves, func(m move) bool { return m.Group == r.Group() })
+		if leaving || r.Leader() == 0 || inTransit(s.view, r.Plan()) {
+			continue
+		}
+		if r.tooBusyFor += capacity.Period; r.tooBusyFor >= loadWindow {
+			r.halve()
+			s.out.Send(r.Leader(), &wire.Shed{Group: r.Group()})
+			split = append(split, r.Group())
+		}
+	}
+	return split
+}
+
+// candidates returns the replicas that could be given away, and whether any is being moved at another
+// node's request.
+func (s *shedder) candidates(except []plan.GroupID) (candidates []place.Candidate, unsettled bool) {
+	leaving := make(map[plan.GroupID]bool, len(s.moves))
+	for _, m := range s.moves {
+		leaving[m.Group] = true
+	}
+	candidates = make([]place.Candidate, 0, len(s.load.replicas))
+	leverage := s.load.leverage()
+	for _, r := range s.load.replicas {
+		switch p := r.Plan(); {
+		case leaving[r.Group()] || r.Leader() == 0 || slices.Contains(except, r.Group()):
+		case inTransit(s.view, p):
+			unsettled = true
+		default:
+			c := place.Candidate{Group: r.Group(), Replicas: p.Replicas, Load: r.load, Leading: r.leading}
+			c.Load.Work, c.Leading.Work = leverage*c.Load.Work, leverage*c.Leading.Work
+			c.Recent = r.moved && s.view.Clock.Since(r.added) < minResidence
+			candidates = append(candidates, c)
+		}
+	}
+	return candidates, unsettled
+}
