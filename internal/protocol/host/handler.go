@@ -48,15 +48,15 @@ func (rep *localReplica) answerAtOnce(out *serve.Output) {
 
 // send gives the outbox a handler's messages.
 func (rep *localReplica) send(out *serve.Output) {
-	h, outbox := rep.host, rep.host.node.Out
+	outbox := rep.host.node.Out
 	for _, call := range out.Cancelled {
 		outbox.Cancel(call.ID)
 	}
 	for _, call := range out.Calls {
-		call.ID = outbox.Call(call.To, call.Message, func(reply *wire.Reply) { h.replied(call, reply) })
+		call.ID = outbox.Call(call.To, call.Message, call)
 	}
 	for _, call := range out.Chased {
-		outbox.Overdue(call.ID, call.To, call.Due)
+		outbox.Chase(call.ID, call.Due)
 	}
 	for i := range out.Replies {
 		reply := &out.Replies[i]

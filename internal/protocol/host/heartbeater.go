@@ -53,7 +53,7 @@ func (m *memo) Code(c *codec.Coder) {
 }
 
 // newHeartbeater also gives the node its peers, leases and outbox.
-func newHeartbeater(n *replica.Node, network outbox.Network) (*heartbeater, error) {
+func newHeartbeater(n *replica.Node, network outbox.Network, links outbox.Links) (*heartbeater, error) {
 	var remembered memo
 	if data := n.Logs.Memo(); data != nil {
 		if err := codec.Unmarshal(data, &remembered); err != nil {
@@ -64,7 +64,10 @@ func newHeartbeater(n *replica.Node, network outbox.Network) (*heartbeater, erro
 	n.Peers = liveness.New(n.Self, p.boot, n.Clock, remembered.SyncCounts)
 	p.ways = detour.New(n.Self, n.Clock, n.Peers, network)
 	n.Leases = lease.New(n.Self, n.Clock, remembered.Refusals)
-	n.Out = outbox.New(n.Self, p, p.header, n.Rand.Uint64N(1<<40))
+	n.Out = outbox.New(outbox.Config{
+		Self: n.Self, Clock: n.Clock, Network: p, Links: links, Gate: n.Admission.Gate(), Header: p.header,
+		FirstCall: n.Rand.Uint64N(1 << 40),
+	})
 	return p, nil
 }
 

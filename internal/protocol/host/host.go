@@ -27,6 +27,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -184,15 +185,13 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	n.Admission = admission.New(n.Clock, n.Knobs)
 	h.network = meteredNetwork{Network: config.Env, clock: n.Clock}
 	var err error
-	if h.heartbeater, err = newHeartbeater(n, &h.network); err != nil {
+	if h.heartbeater, err = newHeartbeater(n, &h.network, links{h}); err != nil {
 		return nil, err
 	}
 	n.Peers.SetMembership(config.Membership)
 	h.absent = election.NewAbsent(&n.View)
 	h.controller = newController(h, config)
 	n.LinkFull, n.ThinUplink, n.Distance = h.linkFull, h.thinUplink, h.controller.View().Distance
-	n.Out.SetRoundTrips(n.Peers.RTT)
-	n.Out.SetThin(h.linkFull, h.controller.View().Capacity)
 	n.Capacity, h.network.paceTo = h.controller.View().Capacity, h.controller.View().Pace
 	n.Need, n.Proposed = h.needs(config), config.Proposed
 	n.View = env.Node{
@@ -237,6 +236,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 type links struct{ host *Host }
 
 func (l links) Full(to plan.NodeID) bool                { return l.host.node.LinkFull(to) }
+func (l links) RTT(to plan.NodeID) time.Duration        { return l.host.node.Peers.RTT(to) }
 func (l links) Capacity(to plan.NodeID) float64         { return l.host.node.Capacity(to) }
 func (l links) ThinUplink(id plan.NodeID) bool          { return l.host.node.ThinUplink(id) }
 func (l links) Distance(a, b plan.NodeID) time.Duration { return l.host.node.Distance(a, b) }
@@ -371,8 +371,10 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 		h.receiveRequest(from, m, late)
 	case *wire.Withdraw:
 		h.withdraw(from, m)
-	case *wire.Reply, *wire.Pending, *wire.Marker:
-		h.node.Out.Receive(from, m, h.node.Clock.Now())
+	case *wire.Reply:
+		h.deliverReply(h.node.Out.Receive(from, m), m)
+	case *wire.Pending, *wire.Marker:
+		h.node.Out.Receive(from, m)
 	case *wire.Relayed:
 		h.receiveRelayed(m)
 	case wire.ToGroup:
@@ -396,6 +398,19 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 	default:
 		h.controller.Receive(from, message)
 		h.drainController()
+	}
+}
+
+// deliverReply gives a reply to the owner of its call, if that is still waiting.
+func (h *Host) deliverReply(owner any, reply *wire.Reply) {
+	switch owner := owner.(type) {
+	case nil:
+	case *serve.Call:
+		h.replied(owner, reply)
+	case func(*wire.Reply):
+		owner(reply)
+	default:
+		invariant.Failf("a call was made by a %T", owner)
 	}
 }
 
@@ -425,7 +440,7 @@ func (h *Host) Flush() bool {
 
 // resumeSenders gives the room that lanes have to the replicas and snapshots which are waiting for it.
 func (h *Host) resumeSenders() {
-	for grant := range h.node.Out.Resume(h.node.Clock.Now()) {
+	for grant := range h.node.Out.Resume {
 		switch w := grant.Waiter.(type) {
 		case *localReplica:
 			if !w.gone {

@@ -197,13 +197,7 @@ func (rep *localReplica) drain() {
 // transmit passes on what the replica has for the network and the disk.
 func (rep *localReplica) transmit(out *env.Output) {
 	n := &rep.host.node
-	for _, m := range out.Messages {
-		if m.Paced {
-			n.Out.SendLimited(m.To, m.Lane, m.Message, m.Size)
-		} else {
-			n.Out.SendLarge(m.To, m.Lane, m.Message, m.Size)
-		}
-	}
+	n.Out.Post(out.Messages)
 	for _, lane := range out.Waits {
 		n.Out.Await(lane.To, lane.Lane, rep)
 	}

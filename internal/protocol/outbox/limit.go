@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"iter"
 	"slices"
 	"time"
 
@@ -11,9 +10,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// This file bounds the log entries that wait on a lane, in time and not in bytes. The idea is that of
-// Linux's byte queue limits: queue just enough that the link never idles, and keep the rest where it can
-// still be reordered or cancelled. Here that is the log, so waiting costs no memory.
+// This file bounds the log entries that wait on a lane, in time and not in bytes. The idea is that of Linux's byte
+// queue limits: queue just enough that the link never idles, and keep the rest where it can still be reordered or
+// cancelled. Here that is the log, so waiting costs no memory.
 
 const (
 	// QueueTime is about how long the entries that are queued on a lane take to leave it.
@@ -26,12 +25,12 @@ const (
 	slowFor = 2 * time.Second
 )
 
-// A limiter is one lane's limit, and the senders that wait for it. They take turns, one message each.
+// A limiter is one lane's limit, and the senders that wait for it. They are served round robin, one message each.
 type limiter struct {
-	limit   int
-	waiters []any // one for each replica or snapshot that waits
-	granted bool  // the waiter whose turn it is may send one message
-	watched bool  // it is in Outbox.watched
+	limit   int   // as last measured; zero until the lane has carried entries
+	waiters []any // one for each follower or snapshot that waits
+	granted bool  // the waiter that Resume has just given out may send one message
+	paced   bool  // it is in Outbox.paced
 
 	// counted is what counts against the limit, if less than the whole queue. Each byte of another kind makes room
 	// for one more, so a sender that keeps a longer queue of its own gets half of the lane and not all of it.
@@ -41,82 +40,47 @@ type limiter struct {
 	since         clock.Instant
 	before, added int // the bytes that were queued then, and that have been since
 
-	slowAt clock.Instant // when a measurement last found a standing queue
+	slowAt clock.Instant // when a standing queue was last found
 }
 
-// SetThin tells the outbox how to know that the way to a node has little capacity, and how many bytes a second that
-// is. The capacity is zero if it is not known.
-func (o *Outbox) SetThin(thin func(plan.NodeID) bool, capacity func(plan.NodeID) float64) {
-	o.thin, o.capacity = thin, capacity
+func (l *limiter) standing(now clock.Instant) bool {
+	return l.slowAt != 0 && now.Sub(l.slowAt) < slowFor
 }
 
-// peek returns a lane's queue, for reading only. That of a lane which has never been used is empty.
-func (o *Outbox) peek(to plan.NodeID, lane wire.Lane) *queue {
-	if q := o.queues[address{to, lane}]; q != nil {
-		return q
-	}
-	return &unusedQueue
-}
-
-var unusedQueue queue
-
-// limitOf returns the limit of a queue to a node, brought up to date with what is known of the link.
-func (o *Outbox) limitOf(q *queue, to plan.NodeID) int {
-	limit := q.limit
-	if limit < firstLimit && !o.standing(q) {
-		if !o.thin(to) {
-			limit = firstLimit // one stall on a fat link must not slow its next burst
+// limit returns a lane's measured limit, corrected by what is known of its link.
+func (o *Outbox) limit(to plan.NodeID, l *limiter) int {
+	limit := l.limit
+	if limit < firstLimit && !l.standing(o.now()) {
+		if !o.config.Links.Full(to) {
+			limit = firstLimit // one stall on a fast link must not slow its next burst
 		} else if limit == 0 {
 			limit = firstThinLimit
 		}
 	}
-	// A deep buffer on the way swallows a burst at once, and makes the lane seem quicker than its link.
-	if capacity := o.capacity(to); capacity > 0 {
+	// A deep buffer on the path swallows a burst at once, and makes the lane seem quicker than its link.
+	if capacity := o.config.Links.Capacity(to); capacity > 0 {
 		limit = min(limit, max(int(capacity*QueueTime.Seconds()), minLimit))
 	}
 	return limit
 }
 
-// limited returns a lane's queue, with its limit and its count up to date.
-func (o *Outbox) limited(to plan.NodeID, lane wire.Lane) *queue {
-	q := o.queue(to, lane)
-	q.limit, q.counted = o.limitOf(q, to), min(q.counted, o.queued(q))
-	return q
-}
-
-func (o *Outbox) standing(q *queue) bool { return q.slowAt != 0 && o.now.Sub(q.slowAt) < slowFor }
-
 // Slow reports whether a lane is known to be thin, or has lately had a queue that stood for QueueTime.
 func (o *Outbox) Slow(to plan.NodeID, lane wire.Lane) bool {
-	return o.standing(o.peek(to, lane)) || o.thin(to)
-}
-
-// AckLane returns the lane for an acknowledgement. That is Client, where it shares packets with requests, unless
-// those have lately been queueing. A leader that is flooded with requests could then commit nothing, not even
-// the entries that would take it away from the flood.
-func (o *Outbox) AckLane(to plan.NodeID) wire.Lane {
-	if o.standing(o.peek(to, wire.Client)) || o.clientQueueing(to) {
-		return wire.Control
-	}
-	return wire.Client
-}
-
-func (o *Outbox) clientQueueing(to plan.NodeID) bool {
-	return o.network.Queued(to, wire.Client) > minLimit
+	return o.peek(to, lane).standing(o.now()) || o.config.Links.Full(to)
 }
 
 // Share returns about how many bytes of one sender's entries a lane carries in QueueTime.
 func (o *Outbox) Share(to plan.NodeID, lane wire.Lane) int {
 	q := o.peek(to, lane)
-	return o.limitOf(q, to) / max(len(q.waiters), 1)
+	return o.limit(to, &q.limiter) / max(len(q.waiters), 1)
 }
 
 // Room returns how many more bytes may be given to SendLimited now. Any room at all is enough for one message. If
-// there is none, the sender should Await its turn.
-func (o *Outbox) Room(to plan.NodeID, lane wire.Lane) (room int) {
-	q := o.peek(to, lane)
+// there is none, the sender should Await it.
+func (o *Outbox) Room(to plan.NodeID, lane wire.Lane) int {
+	q, room := o.peek(to, lane), 0
 	if len(q.waiters) == 0 {
-		room = max(o.limitOf(q, to)-min(q.counted, o.network.Queued(to, lane)+q.bytes), 0)
+		room = max(o.limit(to, &q.limiter)-min(q.counted, o.config.Network.Queued(to, lane)+q.bytes), 0)
 	}
 	if q.granted {
 		return max(room, 1)
@@ -124,62 +88,62 @@ func (o *Outbox) Room(to plan.NodeID, lane wire.Lane) (room int) {
 	return room
 }
 
-func (o *Outbox) belowLimit(q *queue) bool {
-	q.counted = min(q.counted, o.queued(q))
-	return q.counted < q.limit
-}
-
 // SendLimited queues a message of about size bytes, which count against the lane's limit.
 func (o *Outbox) SendLimited(to plan.NodeID, lane wire.Lane, m wire.Message, size int) {
-	q := o.limited(to, lane)
-	q.granted, q.counted = false, q.counted+size
-	o.watch(q)
+	q := o.pace(to, lane)
+	q.granted, q.counted = false, min(q.counted, o.queued(q))+size
 	o.enqueue(q, m, size)
 }
 
-// Await has Resume yield a waiter once, when the lane has room for one message from it.
+// Await has Resume give out waiter once, when the lane has room for one message from it.
 func (o *Outbox) Await(to plan.NodeID, lane wire.Lane, waiter any) {
-	q := o.limited(to, lane)
+	q := o.pace(to, lane)
 	q.waiters = append(q.waiters, waiter)
-	o.watch(q)
 }
 
-func (o *Outbox) watch(q *queue) {
-	if !q.watched {
-		q.watched, q.since = true, 0
-		o.watched = append(o.watched, q)
+// pace returns a lane's queue, which is measured from now on until it is idle.
+func (o *Outbox) pace(to plan.NodeID, lane wire.Lane) *queue {
+	invariant.Check(to != o.config.Self, "a node sends itself no log entries")
+	q := o.queue(to, lane)
+	q.limit = o.limit(to, &q.limiter)
+	if !q.paced {
+		q.paced, q.since = true, 0
+		o.paced = append(o.paced, q)
 	}
+	return q
 }
 
-// A Grant is a waiter's turn on a lane.
+// A Grant says that a lane has room for one message from a waiter.
 type Grant struct {
 	To     plan.NodeID
 	Lane   wire.Lane
-	Waiter any
+	Waiter any // as it was given to Await
 }
 
-// Resume adjusts the limits of the lanes that have entries queued, and yields their waiters in turn while there is
-// room. Each must have sent its message before the next is taken. It must be run to its end in every iteration.
-func (o *Outbox) Resume(now clock.Instant) iter.Seq[Grant] {
-	return func(yield func(Grant) bool) {
-		o.now = now
-		for _, q := range o.watched {
-			q.measure(now, o.queued(q))
-			for len(q.waiters) > 0 && o.belowLimit(q) {
-				grant := Grant{q.to, q.lane, q.waiters[0]}
-				q.waiters[0], q.waiters, q.granted = nil, q.waiters[1:], true
-				more := yield(grant)
-				invariant.Check(more, "no waiter's turn is skipped")
-				q.granted = false
+// Resume adjusts the limits of the lanes that have entries queued, and yields their waiters in order while there is
+// room. A grant lasts until the next is yielded. Resume must be ranged over in every iteration.
+func (o *Outbox) Resume(yield func(Grant) bool) {
+	for _, q := range o.paced {
+		q.measure(o.now(), o.queued(q))
+		for {
+			if q.counted = min(q.counted, o.queued(q)); len(q.waiters) == 0 || q.counted >= q.limit {
+				break
+			}
+			grant := Grant{q.to, q.lane, q.waiters[0]}
+			q.waiters[0], q.waiters, q.granted = nil, q.waiters[1:], true
+			more := yield(grant)
+			if q.granted = false; !more {
+				return
 			}
 		}
-		o.watched = slices.DeleteFunc(o.watched, func(q *queue) bool {
-			q.watched = len(q.waiters) > 0 || o.queued(q) > 0
-			return !q.watched
-		})
 	}
+	o.paced = slices.DeleteFunc(o.paced, func(q *queue) bool {
+		q.paced = len(q.waiters) > 0 || o.queued(q) > 0
+		return !q.paced
+	})
 }
 
+// measure adjusts the limit to what the lane drains in QueueTime.
 func (l *limiter) measure(now clock.Instant, queued int) {
 	drained, elapsed := l.before+l.added-queued, now.Sub(l.since)
 	switch {

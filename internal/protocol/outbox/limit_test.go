@@ -9,36 +9,44 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// A link is one lane to node 2 that drains at a fixed rate, under an outbox that gets a turn every 25 ms.
+// A link is one lane to node 2 that drains at a fixed rate, under an outbox that is resumed every 25 ms.
 type link struct {
 	*Outbox
-	now          clock.Instant
-	rate, queued int
+	clock         clock.Clock
+	rate, backlog int
 }
 
-const turnEvery = 25 * time.Millisecond
+const tick = 25 * time.Millisecond
 
 func newLink(bytesPerSecond int) *link {
-	l := &link{rate: bytesPerSecond, now: 1}
-	l.Outbox = New(1, (*linkNetwork)(l), func() wire.Packet { return wire.Packet{} }, 0)
+	l := &link{rate: bytesPerSecond}
+	l.clock.Advance(1, time.Time{})
+	network := (*linkNetwork)(l)
+	l.Outbox = New(Config{
+		Self: 1, Clock: &l.clock, Network: network, Links: network, Header: func() wire.Packet { return wire.Packet{} },
+	})
 	return l
 }
 
 type linkNetwork link
 
-func (n *linkNetwork) Queued(plan.NodeID, wire.Lane) int { return n.queued }
+func (*linkNetwork) Full(plan.NodeID) bool               { return false }
+func (*linkNetwork) Capacity(plan.NodeID) float64        { return 0 }
+func (*linkNetwork) RTT(plan.NodeID) time.Duration       { return 0 }
+func (n *linkNetwork) Queued(plan.NodeID, wire.Lane) int { return n.backlog }
 
 func (n *linkNetwork) Send(_ plan.NodeID, _ wire.Lane, p *wire.Packet) {
 	for _, m := range p.Messages {
-		n.queued += int(m.(*wire.Chunk).Seq) // which stands for its size
+		n.backlog += int(m.(*wire.Chunk).Seq) // which stands for its size
 	}
 }
 
 func (l *link) run(d time.Duration) {
-	for range d / turnEvery {
+	for range d / tick {
 		l.Flush()
-		l.now, l.queued = l.now.Add(turnEvery), max(l.queued-l.rate/int(time.Second/turnEvery), 0)
-		for grant := range l.Resume(l.now) {
+		l.clock.Advance(l.clock.Now().Add(tick), time.Time{})
+		l.backlog = max(l.backlog-l.rate/int(time.Second/tick), 0)
+		for grant := range l.Resume {
 			grant.Waiter.(func())()
 		}
 	}
@@ -69,8 +77,8 @@ func TestAFullLaneQueuesForAboutQueueTimeAndNeverIdles(t *testing.T) {
 		l.run(4 * time.Second)
 		before := *left + l.Queued(2, wire.Log)
 		for range 80 {
-			if l.run(turnEvery); l.queued > rate/5 {
-				t.Fatalf("at %d bytes a second, %d are queued", rate, l.queued)
+			if l.run(tick); l.backlog > rate/5 {
+				t.Fatalf("at %d bytes a second, %d are queued", rate, l.backlog)
 			}
 		}
 		if carried := before - *left - l.Queued(2, wire.Log); carried < 2*rate*99/100 || !l.Slow(2, wire.Log) {
@@ -87,7 +95,7 @@ func TestASmallSenderDoesNotWaitForTheBacklogOfOthers(t *testing.T) {
 	l.run(3 * time.Second)
 	left := l.offer(1000)
 	if l.run(QueueTime); *left > 0 {
-		t.Error("it has had no turn")
+		t.Error("it has not been resumed")
 	}
 }
 
@@ -98,7 +106,7 @@ func TestEntriesAreNotShutOutByALongQueueOfOtherMessages(t *testing.T) {
 		if l.Queued(2, wire.Log) < 512<<10 {
 			l.SendLarge(2, wire.Log, &wire.Chunk{Seq: 256 << 10}, 256<<10)
 		}
-		l.run(turnEvery)
+		l.run(tick)
 	}
 	if *left > 0 {
 		t.Errorf("%d bytes are left", *left)
@@ -111,10 +119,10 @@ func TestAFastLaneTakesLargeBurstsEvenAfterAStall(t *testing.T) {
 	l.run(time.Second)
 	l.rate = 1e9
 	l.run(slowFor + time.Second)
-	for _, turns := range []time.Duration{3, 0} { // it takes a few turns to learn, but only once
+	for _, ticks := range []time.Duration{3, 0} { // it takes a few ticks to learn, but only once
 		left := l.offer(8e6)
-		if l.run(turns * turnEvery); *left > 0 {
-			t.Errorf("%d bytes are left after %d turns", *left, turns)
+		if l.run(ticks * tick); *left > 0 {
+			t.Errorf("%d bytes are left after %d ticks", *left, ticks)
 		}
 		l.run(5 * time.Second)
 	}

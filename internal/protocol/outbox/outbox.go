@@ -1,6 +1,12 @@
-// Package outbox gathers what a node has to say in one turn into one packet for each peer and lane,
-// matches replies with the requests that they answer, and shares each lane among the groups that have
-// log entries for it.
+// Package outbox is the way out of a node for every message.
+//
+//   - It gathers one iteration's messages into one packet for each peer and lane (outbox.go).
+//   - It bounds the log entries that wait on a lane, and shares the lane among their senders (limit.go).
+//   - It matches replies with their requests, and tells a lost request from a queued one (calls.go).
+//   - It bounds the requests in flight over a thin link (window.go).
+//
+// It calls back to nobody. Whoever waits for a reply, or for room on a lane, leaves a value of its own choosing, and
+// the host gets that value back from Receive or Resume.
 package outbox
 
 import (
@@ -8,11 +14,12 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 const (
-	// maxPacket is about the size past which a turn's messages for one lane go in several packets.
+	// maxPacket is about the size past which an iteration's messages for one lane go in several packets.
 	maxPacket = 1 << 20
 	// A request of more than this many bytes is large, and so is a queue of them.
 	largeRequest = 32 << 10
@@ -26,80 +33,74 @@ type Network interface {
 	Queued(to plan.NodeID, lane wire.Lane) int
 }
 
+// Links is what the node has learned about the paths to its peers. A wrong answer costs only time.
+type Links interface {
+	// Full reports whether the path to a node is thin: it has so little capacity that traffic queues there.
+	Full(plan.NodeID) bool
+	// Capacity returns the most bytes a second that can reach a node, or zero if no limit is known.
+	Capacity(plan.NodeID) float64
+	// RTT returns the usual round trip to a node.
+	RTT(plan.NodeID) time.Duration
+}
+
+// Config is what an outbox is made from.
+type Config struct {
+	Self    plan.NodeID
+	Clock   *clock.Clock
+	Network Network
+	Links   Links
+	Gate    *admission.Gate
+	// Header returns a packet with no messages, as of now.
+	Header func() wire.Packet
+	// FirstCall must be random, so that a reply meant for an earlier boot of this node answers no request of this one.
+	FirstCall uint64
+}
+
 type address struct {
 	to   plan.NodeID
 	lane wire.Lane
 }
 
+// A queue is one lane to one peer.
 type queue struct {
 	address
-	messages []wire.Message
-	bytes    int // of the large messages alone
+	messages []wire.Message // of this iteration
+	bytes    int            // of the large ones among them
 	limiter
 }
 
-// An Outbox is empty between turns. A node's messages to itself take the same path as any other,
-// short of the network, so that no handler is ever called from inside another.
+// An Outbox holds no messages between iterations. A node's messages to itself take the same path as any other, short
+// of the network, so that no handler is ever called from inside another.
 type Outbox struct {
-	self    plan.NodeID
-	network Network
-	header  func() wire.Packet
+	config Config
 
 	queues map[address]*queue
-	used   []*queue
+	used   []*queue // those with messages
+	paced  []*queue // those with entries queued, or senders waiting
 	local  []wire.Message
 
-	now      clock.Instant
-	thin     func(plan.NodeID) bool
-	capacity func(plan.NodeID) float64
-	watched  []*queue // those with entries queued, or waiting to be
-
 	lastCall uint64
-	waiting  map[uint64]call
-	ways     map[plan.NodeID]*way
+	calls    map[uint64]call
+	paths    map[plan.NodeID]*path
 	holding  []address // the windows for which calls wait
-	rtt      func(plan.NodeID) time.Duration
 }
 
-// A call is a request that awaits its reply.
-type call struct {
-	done  func(*wire.Reply)
-	to    plan.NodeID
-	lane  wire.Lane
-	size  int
-	scans string // where the request has a range scanned, if it does; no client's key is empty
-
-	pendingAt clock.Instant // when its receiver last said that it was working on it
-	excused   bool          // it has been given more time for a marker that was late
-	madeAt    clock.Instant
-
-	windowed bool          // it counts against a window
-	unsent   *wire.Request // while it waits for that
-}
-
-// New returns an outbox whose packets start with what header returns. firstCall must be random, so
-// that a reply meant for an earlier boot of this node is taken for no request of this one.
-func New(self plan.NodeID, network Network, header func() wire.Packet, firstCall uint64) *Outbox {
+// New returns an empty outbox.
+func New(config Config) *Outbox {
 	return &Outbox{
-		self:     self,
-		network:  network,
-		header:   header,
-		queues:   make(map[address]*queue),
-		thin:     func(plan.NodeID) bool { return false },
-		capacity: func(plan.NodeID) float64 { return 0 },
-		rtt:      func(plan.NodeID) time.Duration { return 0 },
-		lastCall: firstCall,
-		waiting:  make(map[uint64]call),
-		ways:     make(map[plan.NodeID]*way),
+		config: config, queues: make(map[address]*queue),
+		lastCall: config.FirstCall, calls: make(map[uint64]call), paths: make(map[plan.NodeID]*path),
 	}
 }
+
+func (o *Outbox) now() clock.Instant { return o.config.Clock.Now() }
 
 // Send queues a small message.
 func (o *Outbox) Send(to plan.NodeID, lane wire.Lane, m wire.Message) { o.SendLarge(to, lane, m, 0) }
 
 // SendLarge queues a message of about size bytes.
 func (o *Outbox) SendLarge(to plan.NodeID, lane wire.Lane, m wire.Message, size int) {
-	if to == o.self {
+	if to == o.config.Self {
 		o.local = append(o.local, m)
 		return
 	}
@@ -108,6 +109,18 @@ func (o *Outbox) SendLarge(to plan.NodeID, lane wire.Lane, m wire.Message, size 
 	o.enqueue(q, m, size)
 }
 
+// Post queues the messages from somebody's output, in order.
+func (o *Outbox) Post(envelopes []wire.Envelope) {
+	for _, e := range envelopes {
+		if e.Paced {
+			o.SendLimited(e.To, e.Lane, e.Message, e.Size)
+		} else {
+			o.SendLarge(e.To, e.Lane, e.Message, e.Size)
+		}
+	}
+}
+
+// queue returns a lane's queue, which it adds if there is none.
 func (o *Outbox) queue(to plan.NodeID, lane wire.Lane) *queue {
 	q := o.queues[address{to, lane}]
 	if q == nil {
@@ -117,28 +130,54 @@ func (o *Outbox) queue(to plan.NodeID, lane wire.Lane) *queue {
 	return q
 }
 
+// unused stands for a lane on which nothing has been sent. It is never modified.
+var unused queue
+
+// peek is queue for a caller that changes nothing.
+func (o *Outbox) peek(to plan.NodeID, lane wire.Lane) *queue {
+	if q := o.queues[address{to, lane}]; q != nil {
+		return q
+	}
+	return &unused
+}
+
 func (o *Outbox) enqueue(q *queue, m wire.Message, size int) {
 	if len(q.messages) == 0 {
 		o.used = append(o.used, q)
+		// AckLane diverts acknowledgements to Control. Noting the queue here keeps them there for a while, in order.
+		if q.lane == wire.Control && o.requestsQueue(q.to) {
+			o.queue(q.to, wire.Client).slowAt = o.now()
+		}
 	}
 	q.messages = append(q.messages, m)
 	q.bytes, q.added = q.bytes+size, q.added+size
-	if q.bytes > maxPacket || q.lane == wire.Client && q.bytes > largeRequest { // so that a slow way is seen to move
-		packet := o.header()
-		o.post(q, &packet)
+	// Requests and replies go in smaller packets, so that a slow path is seen to move.
+	if q.bytes > maxPacket || q.lane == wire.Client && q.bytes > largeRequest {
+		packet := o.config.Header()
+		o.transmit(q, &packet)
 	}
 }
 
 // Queued returns about how many bytes are waiting to leave on a lane.
 func (o *Outbox) Queued(to plan.NodeID, lane wire.Lane) int {
-	queued := o.network.Queued(to, lane)
-	if q := o.queues[address{to, lane}]; q != nil {
-		queued += q.bytes
-	}
-	return queued
+	return o.config.Network.Queued(to, lane) + o.peek(to, lane).bytes
 }
 
-func (o *Outbox) queued(q *queue) int { return o.network.Queued(q.to, q.lane) + q.bytes }
+func (o *Outbox) queued(q *queue) int { return o.config.Network.Queued(q.to, q.lane) + q.bytes }
+
+// AckLane returns the lane for an acknowledgement. That is Client, where it shares packets with requests, unless those
+// have lately been queueing. A leader that is flooded with requests could then commit nothing, not even the entries
+// that would take it away from the flood.
+func (o *Outbox) AckLane(to plan.NodeID) wire.Lane {
+	if o.peek(to, wire.Client).standing(o.now()) || o.requestsQueue(to) {
+		return wire.Control
+	}
+	return wire.Client
+}
+
+func (o *Outbox) requestsQueue(to plan.NodeID) bool {
+	return o.config.Network.Queued(to, wire.Client) > minLimit
+}
 
 // TakeLocal returns the messages that the node has sent to itself.
 func (o *Outbox) TakeLocal() []wire.Message {
@@ -149,83 +188,23 @@ func (o *Outbox) TakeLocal() []wire.Message {
 
 // Flush hands everything to the network.
 func (o *Outbox) Flush() {
-	o.release()
+	o.releaseHeld()
 	if len(o.used) == 0 {
 		return
 	}
-	packet := o.header()
+	packet := o.config.Header()
 	for _, q := range o.used {
-		o.post(q, &packet)
+		o.transmit(q, &packet)
 	}
 	o.used = o.used[:0]
 }
 
-func (o *Outbox) post(q *queue, packet *wire.Packet) {
+func (o *Outbox) transmit(q *queue, packet *wire.Packet) {
 	if len(q.messages) == 0 {
 		return
 	}
-	if q.lane == wire.Client && o.clientQueueing(q.to) {
-		q.slowAt = o.now // for AckLane
-	}
 	packet.Messages = q.messages
-	o.network.Send(q.to, q.lane, packet)
+	o.config.Network.Send(q.to, q.lane, packet)
 	clear(q.messages)
 	q.messages, q.bytes = q.messages[:0], 0
-}
-
-// Call sends a request, and returns its number. Unless it is cancelled, done gets the reply, if one
-// ever comes: the caller must cancel what it gives up on.
-func (o *Outbox) Call(to plan.NodeID, request wire.Request, done func(*wire.Reply)) uint64 {
-	o.lastCall++
-	request.ID = o.lastCall
-	size := request.Size()
-	waiting := call{done: done, to: to, lane: o.LaneFor(to, size), size: size, madeAt: o.now}
-	if txn := request.Reads(); txn != nil {
-		waiting.scans = txn.FirstRange().Start
-	}
-	if waiting.windowed = o.hasWindow(to, waiting.lane) && request.OpensWork(); waiting.windowed {
-		o.hold(&waiting, &request)
-	} else {
-		o.SendLarge(to, waiting.lane, &request, size)
-	}
-	o.waiting[request.ID] = waiting
-	return request.ID
-}
-
-// LaneFor returns the lane that a request of so many bytes would take now. A large one takes Client only
-// while that is nearly empty, so small requests never queue behind more than one. It prefers Client because
-// Large may first have to connect, and may be full of replies.
-func (o *Outbox) LaneFor(to plan.NodeID, size int) wire.Lane {
-	if size > largeRequest && to != o.self &&
-		o.Queued(to, wire.Client)+o.wayTo(to).windows[wire.Client].heldBytes > largeRequest {
-		return wire.Large
-	}
-	return wire.Client
-}
-
-// Cancel stops waiting for a reply, and withdraws the request if it scans.
-func (o *Outbox) Cancel(call uint64) {
-	waiting := o.waiting[call]
-	if waiting.scans != "" && waiting.unsent == nil {
-		o.Send(waiting.to, wire.Client, &wire.Withdraw{ID: call, Key: waiting.scans})
-	}
-	o.forget(call, &waiting)
-}
-
-// Reply answers a request.
-func (o *Outbox) Reply(to plan.NodeID, call uint64, reply wire.Reply) {
-	reply.ID = call
-	lane, size := wire.Client, reply.Size()
-	if size >= maxPacket {
-		lane = wire.Large
-	}
-	o.SendLarge(to, lane, &reply, size)
-}
-
-// deliver passes a reply to whoever waits for it.
-func (o *Outbox) deliver(reply *wire.Reply) {
-	if waiting, waits := o.waiting[reply.ID]; waits {
-		o.forget(reply.ID, &waiting)
-		waiting.done(reply)
-	}
 }

@@ -42,7 +42,7 @@ func newLone(t *testing.T) *lone {
 	c.Advance(1, time.Time{})
 	l.Node = Node{
 		Self: 1, Clock: c, Logs: new(raftlog.Writer), Rand: rand.New(rand.NewPCG(1, 1)), Logger: slog.Default(),
-		Out:   outbox.New(1, l, func() wire.Packet { return wire.Packet{} }, 0),
+		Out:   outbox.New(outbox.Config{Self: 1, Clock: c, Network: l, Links: l, Header: func() wire.Packet { return wire.Packet{} }}),
 		Peers: liveness.New(1, wire.Boot{Nonce: 1}, c, nil), Leases: lease.New(1, c, nil),
 		Knobs: new(knobs.Default()),
 	}
@@ -62,6 +62,7 @@ func (*lone) CanSurrender(*group.Merge) bool          { return false }
 func (*lone) Full(plan.NodeID) bool                   { return false }
 func (*lone) ThinUplink(plan.NodeID) bool             { return false }
 func (*lone) Capacity(plan.NodeID) float64            { return 0 }
+func (*lone) RTT(plan.NodeID) time.Duration           { return 0 }
 func (*lone) Distance(_, _ plan.NodeID) time.Duration { return 0 }
 
 func (l *lone) openState(state *group.State, first plan.NodeID) (*Replica, error) {

@@ -354,7 +354,7 @@ func (r *Router) Tick() {
 			r.retry(p)
 		case p.to == 0 && now >= p.retryAt:
 			r.retry(p)
-		case p.to != 0 && r.Out.Overdue(p.call, p.to, p.retryAt) && r.Admission.Gate().MayRetry(p.size):
+		case p.to != 0 && r.Out.Chase(p.call, p.retryAt) && r.Admission.Gate().MayRetry(p.size):
 			if p.history.tries%2 == 1 && !r.Peers.Watchlist.AllLate() {
 				p.history.avoid = plan.Nodes{p.to} // it may be cut off from the rest of its group
 			}

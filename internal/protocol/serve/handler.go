@@ -48,7 +48,7 @@ type Outbox interface {
 	LaneFor(to plan.NodeID, size int) wire.Lane
 	Queued(plan.NodeID, wire.Lane) int
 	Unsent(call uint64) bool
-	IsOverdue(call uint64, to plan.NodeID, due clock.Instant) bool
+	IsOverdue(call uint64, due clock.Instant) bool
 }
 
 // Costs tells which transactions are cheap to check.
@@ -239,7 +239,7 @@ func (h *Handler) tend(req *Request) {
 	overdue := due
 	if call := req.forwarded; call != nil {
 		call.Due, t.out.Chased = req.retryAt, append(t.out.Chased, call)
-		overdue = t.node.Outbox.IsOverdue(call.ID, call.To, call.Due)
+		overdue = t.node.Outbox.IsOverdue(call.ID, call.Due)
 	}
 	inTransit := due && !overdue // the forward or its reply is in a queue that is moving
 	switch {

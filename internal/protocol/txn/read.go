@@ -148,7 +148,7 @@ func (c *Coordinator) delegate(op *operation, to plan.NodeID) {
 	var watch func()
 	watch = func() {
 		well := c.Peers.Health(to).Alive() && c.Peers.Health(to) != liveness.Degraded && c.Peers.Nonce(to) == nonce
-		overdue := !ended && c.Out.Overdue(call, to, since.Add(delegateFor))
+		overdue := !ended && c.Out.Chase(call, since.Add(delegateFor))
 		if !ended && !readingHere && well && !c.Peers.Lost(to, since) && !overdue && c.Clock.Now() < op.deadline {
 			c.after(watchEvery, watch)
 		} else {

@@ -1,0 +1,236 @@
+package outbox
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// This file matches replies with their requests, and tells a request that is lost from one that is queued. Sending a
+// queued one again would only lengthen the queue. So before a request times out, a marker follows it down its lane and
+// is echoed. A timeout is put off only on such evidence, so a path that has gone silent times out as usual.
+
+const (
+	// PendingEvery is how often a replica says that it is still working on a request.
+	PendingEvery = 300 * time.Millisecond
+	// markEvery is the least time between two markers on one lane.
+	markEvery = 50 * time.Millisecond
+	// A marker is sent this long, and a round trip, before a timeout, so that on a clear path it costs no time.
+	markAhead = 3 * markEvery
+	// A peer that has answered nothing for this long is not merely slow.
+	silentAfter, silentAfterThin = 500 * time.Millisecond, 3 * time.Second
+)
+
+// A call is a request that awaits its reply.
+type call struct {
+	address
+	owner any
+	size  int
+	scans string // where the request has a range scanned, if it does; no client's key is empty
+
+	madeAt    clock.Instant
+	pendingAt clock.Instant // when it was last known not to be lost
+	excused   bool          // it has been given more time for a marker that was late
+
+	windowed bool          // it counts against a window
+	unsent   *wire.Request // while it waits for that
+}
+
+// A path is what is known of the queues to one peer and back. There is one for each node that a call has been made to.
+type path struct {
+	answeredAt clock.Instant             // when a reply or a marker last came from the peer
+	markedAt   [wire.Lanes]clock.Instant // when the last marker was sent
+	cleared    [wire.Lanes]clock.Instant // when the newest marker that has come back was sent
+	lateAt     [wire.Lanes]clock.Instant // when one last came back that had been in a queue
+	windows    [wire.Lanes]window
+}
+
+func (o *Outbox) pathTo(id plan.NodeID) *path {
+	p := o.paths[id]
+	if p == nil {
+		p = new(path)
+		p.windows[wire.Client].limit, p.windows[wire.Large].limit = roomyWindow, roomyWindow
+		o.paths[id] = p
+	}
+	return p
+}
+
+// Call sends a request, and returns its ID. Receive returns owner with the reply, if one ever comes. The caller must
+// cancel what it gives up on.
+func (o *Outbox) Call(to plan.NodeID, request wire.Request, owner any) uint64 {
+	o.lastCall++
+	request.ID = o.lastCall
+	size := request.Size()
+	c := call{address: address{to, o.LaneFor(to, size)}, owner: owner, size: size, madeAt: o.now()}
+	if txn := request.Reads(); txn != nil {
+		c.scans = txn.FirstRange().Start
+	}
+	o.pathTo(to)
+	if o.hasWindow(to, c.lane) && request.OpensWork() {
+		o.hold(&c, &request)
+	} else {
+		o.SendLarge(to, c.lane, &request, size)
+	}
+	o.calls[request.ID] = c
+	return request.ID
+}
+
+// LaneFor returns the lane that a request of so many bytes would take now. A large one takes Client only while that is
+// nearly empty, so small requests never queue behind more than one. It prefers Client because Large may first have to
+// connect, and may be full of replies.
+func (o *Outbox) LaneFor(to plan.NodeID, size int) wire.Lane {
+	if size <= largeRequest || to == o.config.Self {
+		return wire.Client
+	}
+	queued := o.Queued(to, wire.Client)
+	if p := o.paths[to]; p != nil {
+		queued += p.windows[wire.Client].heldBytes
+	}
+	if queued > largeRequest {
+		return wire.Large
+	}
+	return wire.Client
+}
+
+// Unsent reports whether a call is still waiting for its window. If it is cancelled now, it has had no effect.
+func (o *Outbox) Unsent(id uint64) bool { return o.calls[id].unsent != nil }
+
+// Recall cancels a call if it is Unsent, and reports whether it did.
+func (o *Outbox) Recall(id uint64) bool {
+	unsent := o.Unsent(id)
+	if unsent {
+		o.Cancel(id)
+	}
+	return unsent
+}
+
+// Cancel stops waiting for a reply, and withdraws the request if it scans.
+func (o *Outbox) Cancel(id uint64) {
+	c := o.calls[id]
+	if c.scans != "" && c.unsent == nil {
+		o.Send(c.to, wire.Client, &wire.Withdraw{ID: id, Key: c.scans})
+	}
+	o.forget(id, &c)
+}
+
+func (o *Outbox) forget(id uint64, c *call) {
+	delete(o.calls, id)
+	if c.windowed {
+		o.paths[c.to].windows[c.lane].forget(c)
+	}
+}
+
+// Reply answers a request.
+func (o *Outbox) Reply(to plan.NodeID, id uint64, reply wire.Reply) {
+	reply.ID = id
+	lane, size := wire.Client, reply.Size()
+	if size >= maxPacket {
+		lane = wire.Large
+	}
+	o.SendLarge(to, lane, &reply, size)
+}
+
+// Receive takes in a Reply, a Pending or a Marker. For a reply that is awaited, it ends the call and returns its owner.
+func (o *Outbox) Receive(from plan.NodeID, message wire.Message) (owner any) {
+	switch m := message.(type) {
+	case *wire.Reply:
+		if c, waits := o.calls[m.ID]; waits {
+			o.forget(m.ID, &c)
+			owner = c.owner
+		}
+	case *wire.Pending:
+		if c, waits := o.calls[m.ID]; waits {
+			c.pendingAt = o.now()
+			o.calls[m.ID] = c
+		}
+	case *wire.Marker:
+		if !m.Returned {
+			o.Send(from, wire.Client, &wire.Marker{Lane: m.Lane, Sent: m.Sent, Behind: m.Behind, Returned: true})
+			return nil
+		}
+		o.pathTo(from).noteEcho(m, o.now(), o.config.Links.RTT(from))
+	}
+	if from != o.config.Self {
+		o.pathTo(from).answeredAt = o.now()
+	}
+	return owner
+}
+
+func (o *Outbox) mark(a address) {
+	p := o.paths[a.to]
+	p.markedAt[a.lane] = o.now()
+	o.Send(a.to, a.lane, &wire.Marker{Lane: a.lane, Sent: o.now(), Behind: p.windows[a.lane].inFlight})
+}
+
+// noteEcho takes in a marker that has come back, unless it has been overtaken or is from an earlier boot.
+func (p *path) noteEcho(m *wire.Marker, now clock.Instant, rtt time.Duration) {
+	if m.Sent <= p.cleared[m.Lane] || m.Sent > p.markedAt[m.Lane] {
+		return
+	}
+	took := now.Sub(m.Sent)
+	if p.cleared[m.Lane] = m.Sent; took > rtt+markAhead {
+		p.lateAt[m.Lane] = now
+	}
+	p.windows[m.Lane].resize(m.Behind, took, rtt)
+}
+
+// A finding is what should be done now about a call that has had no reply.
+type finding struct {
+	overdue bool // send it again
+	mark    bool // send a marker after it
+	excuse  bool // give it more time, once
+}
+
+// examine judges a call whose reply was due at an instant.
+func (o *Outbox) examine(id uint64, due clock.Instant) (f finding) {
+	now := o.now()
+	c, waits := o.calls[id]
+	if !waits {
+		return finding{overdue: now >= due}
+	}
+	if c.pendingAt != 0 {
+		due = max(due, c.pendingAt.Add(2*PendingEvery))
+	}
+	// Once a marker sent after markFrom has been there and back, any reply that was made in time has come too.
+	markFrom := due.Add(-o.config.Links.RTT(c.to) - markAhead)
+	if now < markFrom {
+		return f
+	}
+	p := o.paths[c.to]
+	if cleared := c.to == o.config.Self || p.cleared[c.lane] >= markFrom && c.unsent == nil; !cleared {
+		return finding{overdue: now >= due && !o.moving(&c), mark: now.Sub(p.markedAt[c.lane]) >= markEvery}
+	}
+	// A marker that was late may have caught up with the request in a queue, so that it has only just arrived.
+	f.excuse = now >= due && p.lateAt[c.lane] > markFrom && !c.excused
+	f.overdue = now >= due && !f.excuse
+	return f
+}
+
+// moving reports whether a call's path is slow rather than dead. Nothing need come back while one large request is on
+// its way out. The caller sees to peers that are down.
+func (o *Outbox) moving(c *call) bool {
+	silence := o.now().Sub(o.paths[c.to].answeredAt)
+	return silence < silentAfter || o.Queued(c.to, c.lane) > largeRequest ||
+		o.config.Links.Full(c.to) && min(silence, o.now().Sub(c.madeAt)) < silentAfterThin
+}
+
+// Chase looks into a call whose reply is due at an instant, and reports whether it should be sent again. It should not
+// while its receiver says that it is Pending, or while it or its reply may be in a queue that is moving. Call this at
+// every tick, also before that instant.
+func (o *Outbox) Chase(id uint64, due clock.Instant) (overdue bool) {
+	f := o.examine(id, due)
+	switch {
+	case f.mark:
+		o.mark(o.calls[id].address)
+	case f.excuse:
+		c := o.calls[id]
+		c.pendingAt, c.excused = o.paths[c.to].lateAt[c.lane], true
+		o.calls[id] = c
+	}
+	return f.overdue
+}
+
+// IsOverdue returns what Chase would, and changes nothing.
+func (o *Outbox) IsOverdue(id uint64, due clock.Instant) bool { return o.examine(id, due).overdue }
