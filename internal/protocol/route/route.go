@@ -1,6 +1,6 @@
 // Package route gets requests from the node that a client called to the groups that hold their keys.
 //
-// A Job is cut into one part for each group, and each part goes to the nearest copy, which is
+// A Job is cut into one part for each group, and each part goes to the nearest replica, which is
 // normally in this site. The router sends a part again, or cuts it again, until it is answered.
 package route
 
@@ -229,8 +229,8 @@ func (r *Router) sendTo(p *part, group plan.Descriptor, to plan.NodeID) {
 	})
 }
 
-// choose returns the copy to send to: a reader in this site, or else the nearest copy of any kind.
-// One on an ailing node is the last resort.
+// choose returns the replica to send to: a reader in this site, or else the nearest replica of any kind.
+// One on a degraded node is the last resort.
 func (r *Router) choose(group plan.Descriptor, avoid plan.Nodes) plan.NodeID {
 	usable := func(id plan.NodeID) bool { return !avoid.Has(id) && r.Peers.Health(id).Well() }
 	members := r.Peers.Membership()

@@ -12,9 +12,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// A transaction across groups has committed exactly when every one of its keys has a stable vote
-// for it. Its revision is the highest that any vote asked for, and its branches follow from their
-// verdicts. Nobody decides that, so the client can be answered as soon as the votes are in, and
+// A transaction across groups has committed exactly when every one of its keys has a stable prepare record
+// for it. Its revision is the highest that any prepare record asked for, and its branches follow from their
+// verdicts. Nobody decides that, so the client can be answered as soon as the prepare records are in, and
 // anybody can work it out again by collecting them, forcing a refusal wherever one is missing.
 //
 // Not even its coordinator may abort it in any other way: every outcome that is resolved comes from poll.
@@ -26,20 +26,20 @@ const (
 	bulkBytes = 64 << 10
 )
 
-// A tally is what the votes show.
+// A tally is what the prepare records show.
 type tally struct {
 	group.Outcome
 	reason kv.Failure // of a refusal, if another attempt would fare no better
 }
 
-// poll collects votes on keys, and calls done with the outcome: Done if the transaction has
+// poll collects prepare records on keys, and calls done with the outcome: Done if the transaction has
 // committed, and otherwise the refusal that stopped it.
 func (c *Coordinator) poll(job *route.Job, done func(tally, error)) {
 	job.Window = c.Knobs.PrepareWindow
 	c.collect(job, group.Outcome{Status: group.Done}, done)
 }
 
-// collect adds votes to a sum, until they are all in or one shows the outcome by itself.
+// collect adds prepare records to a sum, until they are all in or one shows the outcome by itself.
 func (c *Coordinator) collect(job *route.Job, sum group.Outcome, done func(tally, error)) {
 	job.Each = func(_ keys.Span, reply *wire.Reply) {
 		record := reply.Outcome
@@ -54,7 +54,7 @@ func (c *Coordinator) collect(job *route.Job, sum group.Outcome, done func(tally
 	c.Router.Start(job)
 }
 
-// Await collects the votes on some keys as they are cast, for the leader of other keys. It calls done
+// Await collects the prepare records on some keys as they are cast, for the leader of other keys. It calls done
 // with their sum, or with the outcome if one of them shows it, unless it gives up.
 func (c *Coordinator) Await(id group.RequestID, on keys.Set, done func(group.Outcome)) {
 	if c.tooWideToQuery(on) {
@@ -69,7 +69,7 @@ func (c *Coordinator) Await(id group.RequestID, on keys.Set, done func(group.Out
 	})
 }
 
-// prepare asks every group for its vote on a new attempt.
+// prepare asks every group for its prepare record on a new attempt.
 func (c *Coordinator) prepare(op *operation) {
 	id, all := c.tickets.issue(), op.footprint.All
 	job := &route.Job{Keys: all, Origin: op.origin, Deadline: op.deadline, Yields: true}
@@ -106,8 +106,8 @@ func (c *Coordinator) whyNotRetry(op *operation, records tally) error {
 	return nil
 }
 
-// withdraw ends an attempt whose prepare some group has turned away. That is no vote, so the coordinator
-// asks for refusals as anybody else would. If every group turns out to have voted, the attempt has committed.
+// withdraw ends an attempt whose prepare some group has turned away. That is no prepare record, so the coordinator
+// asks for refusals as anybody else would. If every group turns out to have prepared, the attempt has committed.
 func (c *Coordinator) withdraw(op *operation, id group.RequestID, why error) {
 	c.poll(c.refusals(id, op.footprint.All, new(c.tickets.ticket(id))), func(records tally, err error) {
 		if err != nil {
@@ -118,7 +118,7 @@ func (c *Coordinator) withdraw(op *operation, id group.RequestID, why error) {
 	})
 }
 
-// refusals returns a job that gets the vote on every key, by logging a refusal wherever there is none yet.
+// refusals returns a job that gets the prepare record on every key, by logging a refusal wherever there is none yet.
 func (c *Coordinator) refusals(id group.RequestID, all keys.Set, own *group.Ticket) *route.Job {
 	job := &route.Job{Keys: all, Origin: c.Self, Deadline: c.Clock.Now().Add(c.Knobs.Timeout / 2)}
 	job.Body = func(span keys.Span) wire.Body {
@@ -127,7 +127,7 @@ func (c *Coordinator) refusals(id group.RequestID, all keys.Set, own *group.Tick
 	return job
 }
 
-// decided ends an attempt whose votes have shown its outcome. If that is a refusal, the operation fails
+// decided ends an attempt whose prepare records have shown its outcome. If that is a refusal, the operation fails
 // with ifRefused, or is tried again if that is nil.
 func (c *Coordinator) decided(op *operation, id group.RequestID, outcome group.Outcome, ifRefused error) {
 	all := op.footprint.All
@@ -153,7 +153,7 @@ func (c *Coordinator) decided(op *operation, id group.RequestID, outcome group.O
 	}
 }
 
-// undecided fails an operation whose votes could not be collected.
+// undecided fails an operation whose prepare records could not be collected.
 func (c *Coordinator) undecided(op *operation, id group.RequestID, err error) {
 	c.giveUp(id, op.footprint.All)
 	if len(op.footprint.Writes) == 0 {
@@ -216,7 +216,7 @@ func (c *Coordinator) resolve(id group.RequestID, all keys.Set, outcome group.Ou
 	})
 }
 
-// Recover finishes the transaction that a vote belongs to, unless this node is already doing so.
+// Recover finishes the transaction that a prepare record belongs to, unless this node is already doing so.
 // If it gets every group to resolve it, it calls resolved.
 func (c *Coordinator) Recover(record *group.PrepareRecord, resolved func()) {
 	id, all := record.Request, record.Everywhere

@@ -1,7 +1,7 @@
 // Package txn runs clients' transactions, whichever groups hold their keys.
 //
 // A transaction in one group is one log entry, or one read. Across groups, a write is one round of
-// votes whose outcome is a function of the votes alone (commit.go), and a read is checked instead
+// prepare records whose outcome is a function of the prepare records alone (commit.go), and a read is checked instead
 // of locked (survey.go). A coordinator keeps nothing on disk: if it dies, whoever meets its locks
 // can finish the job.
 //

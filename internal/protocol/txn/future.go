@@ -68,7 +68,7 @@ func (c *Coordinator) inquire() {
 				return
 			}
 			q.answered, q.unwritten = q.begun, closed
-			if locked { // the replies have brought this clock up to those that stamped the votes
+			if locked { // the replies have brought this clock up to those that stamped the prepare records
 				q.unwritten = max(closed, c.Clock.Reading()+2*clock.Revisions(clock.MaxLead))
 			}
 		},

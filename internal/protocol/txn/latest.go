@@ -11,7 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// A read of busy keys goes to ever more trouble. It asks the nearest copies, one round at a time; then
+// A read of busy keys goes to ever more trouble. It asks the nearest replicas, one round at a time; then
 // the leaders, in rounds that overlap; then for a truce as well; and at last it takes locks.
 const (
 	// Overlapping rounds begin whenever there is news, and otherwise this far apart.
@@ -230,7 +230,7 @@ func (r *reading) stop() {
 	}
 }
 
-// confirm begins a round: it asks every group what has changed, and canvasses the suspects' votes.
+// confirm begins a round: it asks every group what has changed, and queries the suspects' prepare records.
 func (r *reading) confirm() {
 	s, firsthand := &r.survey, r.op.firsthand
 	this := s.begin()

@@ -10,14 +10,15 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// Once one group has voted for a transaction, its keys stay locked until the others' votes are known, however
+// Once one group has prepared a transaction, its keys stay locked until the others' prepare records are known, however
 // long those groups are down. So no attempt is begun that is unlikely to finish. These checks affect only
 // availability, and while every node is up they send nothing.
 
 const (
-	// Every vote lists all the keys of its transaction, and repeats some more of it. This bounds all that together.
+	// Every prepare record lists all the keys of its transaction, and repeats some more of it. This bounds all that
+	// together.
 	maxListedBytes = 64 << 20
-	// Nobody but its coordinator collects the votes of a transaction over more groups than this, unless it is
+	// Nobody but its coordinator collects the prepare records of a transaction over more groups than this, unless it is
 	// abandoned. If each of its groups had a waiter that did, the work would grow with the square of their number.
 	maxQueried = 256
 )
@@ -55,7 +56,7 @@ func (c *Coordinator) commit(op *operation) {
 	})
 }
 
-// fits reports whether all the votes on an operation can be asked for at once.
+// fits reports whether all the prepare records on an operation can be asked for at once.
 func (c *Coordinator) fits(op *operation, groups int) bool {
 	listed := op.txn.SharedSize()
 	for _, span := range op.footprint.All {

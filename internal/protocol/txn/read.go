@@ -90,7 +90,7 @@ func (c *Coordinator) read(op *operation) {
 }
 
 // delegateFor returns a node from which both rounds of a read across groups would be local, if
-// they would not be from here. The ocean is then crossed once, not twice.
+// they would not be from here. The WAN is then crossed once, not twice.
 func (c *Coordinator) delegateFor(op *operation) plan.NodeID {
 	const most = 32
 	set := op.footprint.All
@@ -194,7 +194,7 @@ func (c *Coordinator) Delegated(from plan.NodeID, call uint64, body *wire.Delega
 // readHistory makes an operation's reads at earlier revisions, and then runs the rest. What they
 // return cannot change, so it does not matter when they are made.
 func (c *Coordinator) readHistory(op *operation, historic []*kv.Op) {
-	// They share one window, or thousands of them would each ask hundreds of groups in one turn.
+	// They share one window, or thousands of them would each ask hundreds of groups in one iteration.
 	waiting, window := len(historic), max(c.Knobs.Window/len(historic), 2)
 	var failed error
 	for _, read := range historic {

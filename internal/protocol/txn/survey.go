@@ -15,17 +15,17 @@ import (
 // for none, and no clock comes into it.
 //
 // A write takes effect when it is first known to be stable, and a transaction across groups when its
-// last vote is. Each round sees every group as it was at some instant after the round began: its
-// floor, and the locks on the keys. So the state at the beginning of a round is known if no key has
+// last prepare record is. Each round sees every group as it was at some instant after the round began: its
+// closed revision, and the locks on the keys. So the state at the beginning of a round is known if no key has
 // changed since it was seen before, and each lock's transaction is known to fall on one side: it was
-// seen to be decided before the round began, or to lack a vote after.
+// seen to be decided before the round began, or to lack a prepare record after.
 //
 // Rounds may overlap. They are numbered as they begin, and those numbers are the survey's only time.
 type survey struct {
 	all       keys.Set
 	begun     int       // the number of the newest round
 	latest    sightings // of all the keys; empty until the first round has ended
-	ended     []*round  // the last few, which a canvass may yet make good
+	ended     []*round  // the last few, which a status query may yet make good
 	kept      int       // how many those are
 	suspects  []*suspect
 	byRequest map[group.RequestID]*suspect
@@ -56,12 +56,12 @@ func (all sightings) within(span keys.Span) sightings {
 // A suspect is a transaction whose lock a survey has met, or has been told to expect.
 type suspect struct {
 	id        group.RequestID
-	unheard   keys.Set    // on which no vote for it has been seen
+	unheard   keys.Set    // on which no prepare record for it has been seen
 	revision  kv.Revision // the highest that those seen have asked for
 	decidedIn int         // the newest round when its fate became known, or zero
 	aborted   bool
-	shortIn   int  // the newest round whose canvass found some vote yet to be cast
-	shortOn   part // that canvass's reply
+	shortIn   int  // the newest round whose status query found some prepare record yet to be cast
+	shortOn   part // that status query's reply
 }
 
 // committedBefore reports whether it was known to have committed when a round began.
@@ -159,7 +159,7 @@ func (s *survey) pursue(x *suspect) {
 	}
 }
 
-// inTheWay returns the suspects that a round should canvass.
+// inTheWay returns the suspects that a round should status query.
 func (s *survey) inTheWay() []*suspect {
 	s.suspects = slices.DeleteFunc(s.suspects, func(x *suspect) bool {
 		its := func(lock wire.Lock) bool { return lock.Request == x.id }
@@ -170,7 +170,7 @@ func (s *survey) inTheWay() []*suspect {
 	return s.suspects
 }
 
-// hear takes in the reply to a round's canvass of some keys, and reports whether it decides anything.
+// hear takes in the reply to a round's status query of some keys, and reports whether it decides anything.
 func (s *survey) hear(r *round, x *suspect, on keys.Set, p part) bool {
 	if p.reply.Outcome.Status != 0 {
 		return s.count(x, on, p.reply.Outcome)
@@ -181,7 +181,7 @@ func (s *survey) hear(r *round, x *suspect, on keys.Set, p part) bool {
 	return false
 }
 
-// count takes in a vote, and reports whether it is the one that shows the transaction's fate.
+// count takes in a prepare record, and reports whether it is the one that shows the transaction's fate.
 func (s *survey) count(x *suspect, on keys.Set, record group.Outcome) bool {
 	if x.decidedIn != 0 {
 		return false
@@ -216,7 +216,7 @@ func (s *survey) find() *finding {
 }
 
 // at tries the instant at which a round began. A lone group need not stand still: the instant is
-// then the one at which it was seen, and no canvass is known to have come after that.
+// then the one at which it was seen, and no status query is known to have come after that.
 func (s *survey) at(r *round) *finding {
 	if len(r.got) == 1 {
 		if f := s.clear(r.got, r.number, s.begun+1); f != nil {
@@ -249,7 +249,7 @@ func (s *survey) around(r *round) *finding {
 }
 
 // clear returns a finding if the transaction of every lock was decided before one round began, or
-// can be left out because it never commits, or was still short of a vote after another had begun.
+// can be left out because it never commits, or was still short of a prepare record after another had begun.
 func (s *survey) clear(state sightings, decidedBefore, shortIn int) *finding {
 	var evidence parts
 	for _, seen := range state {

@@ -41,7 +41,7 @@ func lock(key string, revision kv.Revision, everywhere ...string) wire.Lock {
 	return wire.Lock{Request: request, Revision: revision, Keys: on, Writes: on, Everywhere: points(everywhere...)}
 }
 
-// A script is what the groups say in a round, and what the canvass of the transaction's other keys does.
+// A script is what the groups say in a round, and what the status query of the transaction's other keys does.
 type script struct {
 	got  parts
 	vote *group.Outcome

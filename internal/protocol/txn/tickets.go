@@ -33,7 +33,7 @@ func (t *tickets) close(id group.RequestID) {
 	}
 }
 
-// abandon ends an attempt that others may have to finish, so its votes must be kept.
+// abandon ends an attempt that others may have to finish, so its prepare records must be kept.
 func (t *tickets) abandon(id group.RequestID) {
 	t.settled = max(t.settled, id.Seq+1)
 	t.close(id)

@@ -23,25 +23,25 @@ type (
 		Reading gauge.Reading
 		Load    place.Load
 		Disk    place.Disk
-		Offer   reserve.Claim // what the peer may send it without asking first, until the next Vitals
+		Offer   reserve.Claim // what the peer may send it without asking first, until the next LoadReport
 		Price   float64       // the share of its loop that a unit of work takes
 		Traffic capacity.Report
 	}
 
-	// Traffic tells a group's leader about the requests that entered through the sender's copy.
+	// Traffic tells a group's leader about the requests that entered through the sender's replica.
 	Traffic struct {
 		Group   plan.GroupID
 		Site    plan.Site // where their clients are
 		Report  observe.Report
-		Relayed bool // it first went to a copy that no longer leads
+		Relayed bool // it first went to a replica that no longer leads
 	}
 
-	// Shed asks a group's leader to relieve the sender: by moving its copy to another node, by
-	// passing the leadership if that node has a copy already, or, if To is zero, by splitting.
+	// Shed asks a group's leader to relieve the sender: by moving its replica to another node, by
+	// passing the leadership if that node has a replica already, or, if To is zero, by splitting.
 	Shed struct {
 		Group  plan.GroupID
 		To     plan.NodeID
-		Alone  bool // the other sites have no reason to move their copies too
+		Alone  bool // the other sites have no reason to move their replicas too
 		Urgent bool // the sender's loop is saturated, and To's is not
 	}
 
@@ -110,7 +110,7 @@ func (m *InheritedStats) Code(c *codec.Coder) {
 	codec.Optional(c, 6, &m.Switch)
 }
 
-// A Switch is the record of a change of plan. Waits are means, in milliseconds, and zero if unknown.
+// A Switch is the record of a change of plan. Latencies are means, in milliseconds, and zero if unknown.
 type Switch struct {
 	Began            int64 // microseconds since 1970
 	Group            plan.GroupID
@@ -118,13 +118,13 @@ type Switch struct {
 	From, To, Reason string
 	Took             time.Duration // zero until it is done
 	Delay            time.Duration // how much longer than usual the unluckiest request waited meanwhile
-	Usual            time.Duration // the longest wait that either plan explains
+	Usual            time.Duration // the highest latency that either plan explains
 	Trip             time.Duration // between the old leader's site and the new one's
 
 	PredictedBefore, PredictedAfter float64
 	MeasuredBefore, MeasuredAfter   float64
 
-	// Forecast is the wait that was predicted, before the switch, for each kind of operation from each
+	// Forecast is the latency that was predicted, before the switch, for each kind of operation from each
 	// site. PredictedAfter is its mean over the traffic that was expected, and PredictedAlike over
 	// the traffic that came, of which MeasuredAfter is the mean.
 	Forecast       model.Flows
@@ -175,7 +175,7 @@ type Explanation struct {
 	Last     *Switch
 }
 
-// SiteTraffic is what one site asks of a group each second, and the mean waits in milliseconds.
+// SiteTraffic is what one site asks of a group each second, and the mean latencies in milliseconds.
 type SiteTraffic struct {
 	Site                          plan.Site
 	Reads, Writes                 float64

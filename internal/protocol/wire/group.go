@@ -10,7 +10,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
 )
 
-// The messages between the copies of one group.
+// The messages between the replicas of one group.
 type (
 	// Raft is the fields of a Raft message that this store uses. The packet says from and to whom.
 	Raft struct {
@@ -37,14 +37,14 @@ type (
 		Append Raft
 	}
 	// A Notice says how far a group's log is committed and stable. Both are lasting facts, so any
-	// copy may pass them on.
+	// replica may pass them on.
 	Notice struct {
 		Group     plan.GroupID
 		Leads     uint64 // the term in which the sender leads, or zero
 		Committed group.Position
 		Stable    uint64
-		Keep      uint64           // from a leader: no copy needs the entries up to this one
-		Redirect  *plan.Descriptor // from a leader, for a copy too far behind to know it from its log
+		Keep      uint64           // from a leader: no replica needs the entries up to this one
+		Redirect  *plan.Descriptor // from a leader, for a replica too far behind to know it from its log
 		Ask       bool             // the sender wants a notice from whoever leads, or knows more
 	}
 	// An DirectAck says that the sender has durably acknowledged the log of the leader of Term up to Index.
@@ -52,7 +52,7 @@ type (
 		Group       plan.GroupID
 		Term, Index uint64
 	}
-	// Handover invites a voter to take over from the leader of Term, once it has entry Last.
+	// Handover asks a voter to take over from the leader of Term, once it has entry Last.
 	Handover struct {
 		Group      plan.GroupID
 		Term, Last uint64
@@ -65,7 +65,7 @@ type (
 		Since plan.Epoch
 		Done  bool
 	}
-	// Missing tells a leader that the sender has no copy of the group, or none that its log can mend.
+	// Missing tells a leader that the sender has no replica of the group, or none that its log can mend.
 	Missing struct{ Group plan.GroupID }
 	// A LogQuery comes from a replica that has restarted, and must find out what it may have forgotten.
 	LogQuery struct {
@@ -85,15 +85,15 @@ type (
 		Voters, Outgoing plan.Nodes
 	}
 
-	// DelegateSnapshot asks a copy to send a snapshot in its leader's place. With no
-	// Term it comes from a quarantined replica, which asks for itself in case the group has no leader.
+	// DelegateSnapshot asks a replica to send a snapshot in its leader's place. With no
+	// Term it comes from a diverged replica, which asks for itself in case the group has no leader.
 	DelegateSnapshot struct {
 		Group      plan.GroupID
 		To         plan.NodeID
 		Term       uint64 // the sender's, as leader
 		Keep       uint64 // its log begins after this entry
 		Background bool
-		Taken      bool // this is the answer of a copy that is sending it, or waiting for its turn to
+		Taken      bool // this is the answer of a replica that is sending it, or waiting for its turn to
 	}
 	// An Offer opens the transfer of a snapshot.
 	Offer struct {
@@ -129,7 +129,7 @@ type (
 	}
 )
 
-// ToGroup is implemented by the messages that are for one copy of a group.
+// ToGroup is implemented by the messages that are for one replica of a group.
 type ToGroup interface {
 	Message
 	GroupID() plan.GroupID

@@ -20,7 +20,7 @@ type (
 		EchoNonce  uint32        // the boot that it came from,
 		Held       time.Duration // and how long ago it arrived
 		Wanted     bool          // the sender needs heartbeats in return
-		Ready      bool          // it is past probation
+		Ready      bool          // it has passed its rollback check
 		Leaving    bool          // it is shutting down
 		Sync       time.Duration // how long its syncs have taken of late
 		Slow       bool          // which is far longer than others' do
@@ -56,9 +56,9 @@ type (
 	// A RollbackNotice tells a node that its disk is older than one that the sender has heard from.
 	RollbackNotice struct {
 		Nonce     uint32 // the boot that is meant
-		SyncCount uint64 // the mark that the sender remembers
+		SyncCount uint64 // the sync counter that the sender remembers
 	}
-	// Membership passes on a newer roster than the receiver has.
+	// Membership passes on a newer membership than the receiver has.
 	Membership struct{ membership.View }
 
 	// Locate asks where Key and the keys after it are.

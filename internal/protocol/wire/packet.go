@@ -32,7 +32,7 @@ const (
 // A Message is one of the types of this package.
 type Message interface{ codec.Value }
 
-// A Packet is all that one node had for another on one lane in one turn.
+// A Packet is all that one node had for another on one lane in one iteration.
 type Packet struct {
 	Boot      Boot
 	SyncCount uint64      // how many times the sender has synced its log, in all its boots
@@ -73,7 +73,7 @@ func (d *Detour) Code(c *codec.Coder) {
 // A Boot is one run of a node's process.
 type Boot struct {
 	Nonce uint32
-	Start uint64 // the mark that it found on its disk
+	Start uint64 // the sync counter that it found on its disk
 }
 
 // Code implements codec.Value.

@@ -8,7 +8,7 @@ import (
 )
 
 // A ReplicaStatus is a group as one replica has it, whether or not the group has a leader. The replica
-// may be behind, and on a node that is on probation it may come from an old disk.
+// may be behind, and on a node that has yet to pass its rollback check it may come from an old disk.
 type ReplicaStatus struct {
 	GroupStatus // as applied; Leader is the one that this replica knows of, or zero
 	Node        plan.NodeID

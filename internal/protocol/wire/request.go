@@ -14,13 +14,13 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
 
-// A Request asks for a Reply. It is addressed by its keys: whichever copy on the receiving node
+// A Request asks for a Reply. It is addressed by its keys: whichever replica on the receiving node
 // holds them all takes it, and if none does, the sender is corrected.
 type Request struct {
 	ID     uint64
 	Origin plan.NodeID // the node that the client called
 	Width  uint16      // how many groups the client's transaction is spread over
-	Hops   uint8       // how often a copy has passed it on
+	Hops   uint8       // how often a replica has passed it on
 	Epoch  plan.Epoch  // of the descriptor that Origin went by; zero if it went by none
 	// Partner is a key in one of the transaction's other groups, if it has any. It may be cut short.
 	Partner string
@@ -55,13 +55,13 @@ type (
 		Seen      []Piece
 		Firsthand bool
 	}
-	// StatusQuery asks, linearizably, for the vote on Keys, without forcing one.
+	// StatusQuery asks, linearizably, for the prepare record on Keys, without forcing one.
 	StatusQuery struct {
 		Request   group.RequestID
 		Keys      keys.Set
 		Firsthand bool
 	}
-	// Await asks for the vote on Keys, once there is one.
+	// Await asks for the prepare record on Keys, once there is one.
 	Await struct {
 		Request group.RequestID
 		Keys    keys.Set
@@ -117,7 +117,7 @@ type (
 		Key      string
 		Right    plan.Descriptor
 		Voters   plan.Nodes     // of Right
-		FrozenAt group.Position // zero if some copy may lack that entry, so that it must be declined
+		FrozenAt group.Position // zero if some replica may lack that entry, so that it must be declined
 	}
 )
 
@@ -127,11 +127,11 @@ type Piece struct {
 	At   kv.Revision
 }
 
-// A Lock is a group's vote for a transaction that may change keys which are being read.
+// A Lock is a group's prepare record for a transaction that may change keys which are being read.
 type Lock struct {
 	Request    group.RequestID
 	Revision   kv.Revision // the least that it may take
-	Keys       keys.Set    // that the vote is on
+	Keys       keys.Set    // that the prepare record is on
 	Writes     keys.Set
 	Everywhere keys.Set
 }
@@ -174,10 +174,10 @@ type Disposition uint8
 // The dispositions.
 const (
 	Served    Disposition = iota
-	Moved                 // the node has no copy that holds the keys; see Groups
+	Moved                 // the node has no replica that holds the keys; see Groups
 	Busy                  // this sending of it has been dropped, and has had no effect; a Failure may say why
 	Later                 // it has been taken in hand; ask again to learn whether it is done
-	Doubtful              // it was last turned away for the Failure, but had been passed on before and may yet take effect
+	Doubtful              // it was last refused for the Failure, but an earlier sending may yet take effect
 	Elsewhere             // the node is far behind on these keys, and has done nothing with it; send it to Leader
 )
 
@@ -186,15 +186,15 @@ type Reply struct {
 	ID          uint64
 	Disposition Disposition
 	Failure     kv.Failure
-	// Outcome answers Propose and Canvass, whose Status is zero if there is no vote yet. Read and
+	// Outcome answers Propose and Canvass, whose Status is zero if there is no prepare record yet. Read and
 	// Confirm have their header Revision here. A Read is Refused if it meets Locks, and a Confirm if
 	// something has changed. The orders are Done or Refused.
 	Outcome group.Outcome
-	Closed  kv.Revision // Read and Confirm: the group's floor, or zero if there were too many Locks to list
+	Closed  kv.Revision // Read and Confirm: the group's closed revision, or zero if there were too many Locks to list
 	Locks   []Lock
 	Commits []Commit    // Read and Confirm, if Refused: the latest on these keys, which may be locks elsewhere
 	Coming  []Lock      // if Firsthand: the locks that are in flight, with only their Request and Everywhere
-	Leader  plan.NodeID // Read and Confirm: as far as the copy that answered knows
+	Leader  plan.NodeID // Read and Confirm: as far as the replica that answered knows
 	// Unproven is set by a leader that answers Firsthand with no lease. What it says has happened
 	// has, but that nothing more has is so only if this entry becomes stable.
 	Unproven *Proof
@@ -214,7 +214,7 @@ type GroupStatus struct {
 	Leader      plan.NodeID
 	Live        plan.Nodes // the replicas that the leader hears from, and knows to hold the data
 	Switching   bool       // the plan has not reached its goal
-	InForce     bool       // it has, or lacks only readers on nodes that are resting
+	InForce     bool       // it has, or lacks only readers on nodes that are quarantined
 	Usage       Usage
 	Latencies   Latencies
 	Comparison  group.Comparison
@@ -223,8 +223,8 @@ type GroupStatus struct {
 	Partner     *decide.Partner // likewise
 }
 
-// Spares reports whether the group is shown to work without a node, and without those that a roster has
-// removed. Its leader must have lost touch with that node, or it could still give it a vote.
+// Spares reports whether the group is shown to work without a node, and without those that a membership has
+// removed. Its leader must have lost touch with that node, or it could still give it a prepare record.
 func (s *GroupStatus) Spares(node plan.NodeID, r *membership.View) bool {
 	live := slices.DeleteFunc(slices.Clone(s.Live), r.Removed)
 	return !s.Live.Has(node) && s.Plan.Works(live) && (s.Pending == nil || s.Pending.Works(live))
