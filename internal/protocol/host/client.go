@@ -27,6 +27,21 @@ func (h *Host) Submit(caller route.Caller, t *kv.Txn, done func(kv.Result, error
 	})
 }
 
+// continueTransactions takes each transaction that has had a reply to its next step, and answers those that have ended.
+func (h *Host) continueTransactions() {
+	h.learn(h.router.TakeLearned())
+	for more := true; more; {
+		for progress, ok := h.router.Next(); ok; progress, ok = h.router.Next() {
+			progress.Continue()
+		}
+		h.answers = h.coordinator.TakeAnswers(h.answers)
+		for _, answer := range h.answers {
+			answer.Done(answer.Result, answer.Err)
+		}
+		more = len(h.answers) > 0 // a caller may have submitted its next transaction
+	}
+}
+
 // SubmitLate is Submit for a transaction that has had to wait for an iteration.
 func (h *Host) SubmitLate(caller route.Caller, t *kv.Txn, waited time.Duration, done func(kv.Result, error)) {
 	exempt := func() bool { return t.Footprint().All.Touches(keys.System) }

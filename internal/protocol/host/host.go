@@ -137,6 +137,7 @@ type Host struct {
 	upkeep        *upkeep
 	router        *route.Router
 	coordinator   *txn.Coordinator
+	answers       []txn.Answer // a spare buffer for the coordinator
 	controller    *control.Controller
 	sender        *snapshot.Sender
 	receiver      *snapshot.Receiver
@@ -206,14 +207,12 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	}
 	h.upkeep = newUpkeep(h, config)
 	h.router = route.New(route.Config{
-		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Admission: n.Admission, Knobs: n.Knobs, Learn: h.learn,
+		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Watchlist: &n.Peers.Watchlist,
+		Out: n.Out, Admission: n.Admission, Knobs: n.Knobs,
 	})
 	h.replicas = &replicaSet{Set: reconfig.NewSet[*localReplica](n.Self, n.Logs, &h.router.Directory), clock: n.Clock}
 	h.announcer = reconfig.Announcer{Self: n.Self, Peers: n.Peers, Out: n.Out, Directory: &h.router.Directory}
-	h.coordinator = txn.New(txn.Config{
-		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Out: n.Out, Router: h.router, Rand: n.Rand, Knobs: n.Knobs,
-		Gate: n.Admission.Gate(),
-	})
+	h.coordinator = txn.New(h.router, n.Rand)
 	transfers := snapshot.Config{Clock: n.Clock, Out: n.Out, Store: h.store, Go: h.background, Fail: h.fail}
 	transfers.Logger, transfers.Knobs = n.Logger, n.Knobs
 	transfers.LinkFull = func(to plan.NodeID) bool { return n.LinkFull(to) }
@@ -468,6 +467,7 @@ func (h *Host) emit() {
 
 // work does one round of what is queued, and reports whether it found any.
 func (h *Host) work() bool {
+	h.continueTransactions()
 	local := h.node.Out.TakeLocal()
 	for _, message := range local {
 		if h.heartbeater.begun() {
@@ -475,6 +475,7 @@ func (h *Host) work() bool {
 		}
 	}
 	fed := h.feedHandlers()
+	h.continueTransactions()
 	if h.replicas.sendEarly() >= worthSendingEarly && !h.failed {
 		h.emit()
 	}

@@ -1,7 +1,10 @@
 // Package route gets requests from the node that a client called to the groups that hold their keys.
 //
-// A Job is cut into one part for each group, and each part goes to the nearest replica, which is
-// normally in this site. The router sends a part again, or cuts it again, until it is answered.
+// A Job is cut into one part for each group, by a directory that may be out of date. Each part goes to the nearest
+// replica, which is normally in this site. The router sends a part again, or cuts it again, until it is answered.
+// That is safe because a command takes effect once, however often it arrives.
+//
+// The router calls nobody back. It queues the Progress of its jobs, and the host takes that with Next.
 package route
 
 import (
@@ -11,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -25,59 +29,9 @@ import (
 const (
 	// pause is the wait before asking again when there is no better place to ask.
 	pause = 20 * time.Millisecond
-	// strangersAsked is how many nodes a search asks besides this one's peers.
-	strangersAsked = 4
 	// longestPartner is the bytes of a key that are enough to tell its group, unless an operator has cut deeper.
 	longestPartner = 256
 )
-
-// The ways in which a job can fail.
-var (
-	ErrTimeout   = errors.New("no answer in time")
-	ErrBusy      = errors.New("a group has turned the request away")
-	ErrScattered = errors.New("the keys are not all in one group")
-)
-
-// A Caller is whoever waits for a job. Like the clock, it is an input: Err is not nil once it has left.
-type Caller interface{ Err() error }
-
-// A Job asks something of every group that holds some of Keys.
-type Job struct {
-	Keys     keys.Set // not empty
-	Origin   plan.NodeID
-	Deadline clock.Instant
-	Whole    bool   // fail with ErrScattered, rather than be cut into parts
-	Yields   bool   // fail with ErrBusy if a group is overloaded or full, rather than keep trying
-	Window   int    // bounds its parts in flight; zero for the usual
-	Caller   Caller // if it is not nil and has left, the job fails with ErrTimeout
-
-	// Body returns the request for the keys within a span.
-	Body func(keys.Span) wire.Body
-	// Each gets the reply for a span. The spans are disjoint, and in the end cover Keys.
-	Each func(keys.Span, *wire.Reply)
-	// Done is called once, unless the job is cancelled.
-	Done func(error)
-
-	inFlight  int
-	waiting   []keys.Span // for room in the window
-	unrefused int         // the requests that have been sent, less those that were answered Busy or Elsewhere
-	over      bool
-}
-
-// MayTakeEffect reports whether any request has left that was not itself turned away. No error says
-// that a job has had no effect; only this does. It is counted over the whole job, where each request leaves
-// and where each reply arrives, so it does not depend on how parts are cut, put off or sent again.
-func (j *Job) MayTakeEffect() bool { return j.unrefused > 0 }
-
-// Cancel ends the job without calling Done.
-func (j *Job) Cancel() { j.over = true }
-
-func (j *Job) finish(err error) {
-	if !j.over {
-		j.over = true
-		j.Done(err)
-	}
-}
 
 // A part is a span of a job that awaits a reply, or its turn to be sent again.
 type part struct {
@@ -86,8 +40,8 @@ type part struct {
 	partner string // see wire.Request
 	history history
 	to      plan.NodeID // zero while it is not in flight
-	nonce   uint32
-	well    bool // that node was, when it was sent
+	nonce   uint32      // of that node's boot
+	well    bool        // that node was not degraded when it was sent
 	call    uint64
 	earlier []uint64 // sendings that may yet be served, and would be as good
 	size    int
@@ -109,24 +63,39 @@ type Router struct {
 
 	Config
 
-	parts     []*part // includes some that are over, until the next sweep
-	sweep     admission.Sweep
-	locatedAt clock.Instant
-	sought    string // the key of the last search
-	turn      int    // counts the strangers asked
-	pairing   int    // counts the spans that have been cut into parts
+	parts    []*part // includes some that are over, until the next sweep
+	sweep    admission.Sweep
+	progress []Progress // from taken on, it has yet to be given to the host
+	taken    int
+	learned  []plan.Descriptor
+	search   search
+	pairing  int // counts the spans that have been cut into parts
+}
+
+// Peers is what requests need to know of the other nodes.
+type Peers interface {
+	liveness.View
+	Connected() bool
+	AnySuspected() bool
+	Linked() plan.Nodes
+}
+
+// A Watchlist starts heartbeats with the nodes that requests depend on. See liveness.Watchlist.
+type Watchlist interface {
+	Await(id plan.NodeID, since clock.Instant)
+	Inquire(id plan.NodeID) bool
+	AllLate() bool
 }
 
 // Config is what a router needs of its node.
 type Config struct {
 	Self      plan.NodeID
 	Clock     *clock.Clock
-	Peers     *liveness.Peers
+	Peers     Peers
+	Watchlist Watchlist
 	Out       *outbox.Outbox
 	Admission *admission.Controller
 	Knobs     *knobs.Knobs
-	// Learn is given the descriptors that corrections bring, and must put them in the Directory.
-	Learn func([]plan.Descriptor)
 }
 
 // New returns a router with an empty directory.
@@ -137,6 +106,39 @@ func (r *Router) Parts() int { return len(r.parts) }
 
 // Start sends a job on its way.
 func (r *Router) Start(job *Job) { r.dispatch(job, job.Keys.Bounds(), history{}) }
+
+// Next returns the oldest progress that has not been taken yet, if there is any.
+func (r *Router) Next() (p Progress, ok bool) {
+	if r.taken == len(r.progress) {
+		clear(r.progress)
+		r.progress, r.taken = r.progress[:0], 0
+		return Progress{}, false
+	}
+	r.taken++
+	return r.progress[r.taken-1], true
+}
+
+// TakeLearned returns the descriptors that replies have brought since it was last called. They are already in the
+// directory, but may also show that one of this node's replicas is obsolete.
+func (r *Router) TakeLearned() []plan.Descriptor {
+	learned := r.learned
+	r.learned = nil
+	return learned
+}
+
+func (r *Router) learn(groups []plan.Descriptor) {
+	for _, d := range groups {
+		r.Directory.Learn(d)
+	}
+	r.learned = append(r.learned, groups...)
+}
+
+func (r *Router) finish(job *Job, err error) {
+	if !job.over {
+		job.over = true
+		r.progress = append(r.progress, Progress{job: job, err: err})
+	}
+}
 
 // Scattered reports whether set is believed to reach past its first group, be the others known or not.
 func (r *Router) Scattered(set keys.Set) bool {
@@ -184,10 +186,11 @@ func (r *Router) dispatch(job *Job, span keys.Span, h history) {
 		rest = rest.Within(keys.Span{Start: next.End, End: span.End})
 	}
 	if job.Whole && len(cuts) > 1 {
-		job.finish(ErrScattered)
+		r.finish(job, ErrScattered)
 		return
 	}
 	job.inFlight += len(cuts)
+	invariant.Check(job.inFlight <= r.window(job), "a job keeps within its window")
 	r.pairing++
 	for i, c := range cuts {
 		p := &part{job: job, span: c.span, history: h}
@@ -212,7 +215,7 @@ func (r *Router) send(p *part, group plan.Descriptor) {
 
 func (r *Router) sendTo(p *part, group plan.Descriptor, to plan.NodeID) {
 	p.to, p.nonce, p.well, p.sentAt = to, r.Peers.Nonce(to), r.Peers.Health(to) != liveness.Degraded, r.Clock.Now()
-	r.Peers.Watchlist.Await(to, p.sentAt)
+	r.Watchlist.Await(to, p.sentAt)
 	p.history.sent++
 	p.job.unrefused++
 	request := wire.Request{Origin: p.job.Origin, Width: uint16(p.job.inFlight), Body: p.job.Body(p.span)}
@@ -222,6 +225,7 @@ func (r *Router) sendTo(p *part, group plan.Descriptor, to plan.NodeID) {
 	p.call = r.Out.Call(to, request, func(reply *wire.Reply) {
 		if reply.Disposition == wire.Busy || reply.Disposition == wire.Elsewhere {
 			p.job.unrefused--
+			invariant.Check(p.job.unrefused >= 0, "a request is refused at most once")
 		}
 		if tries == p.history.tries || reply.Disposition == wire.Served {
 			r.receive(p, reply)
@@ -251,6 +255,7 @@ func (r *Router) choose(group plan.Descriptor, avoid plan.Nodes) plan.NodeID {
 	return liveness.Nearest(r.Peers, group.Replicas, lastResort)
 }
 
+// receive takes in the reply to a part.
 func (r *Router) receive(p *part, reply *wire.Reply) {
 	job, from := p.job, p.to
 	p.to = 0
@@ -261,18 +266,18 @@ func (r *Router) receive(p *part, reply *wire.Reply) {
 	case wire.Served:
 		r.end(p)
 		job.inFlight--
-		job.Each(p.span, reply)
+		r.progress = append(r.progress, Progress{job: job, span: p.span, reply: reply})
 		r.proceed(job)
 	case wire.Moved:
 		before, _ := r.Directory.Lookup(p.span.Start)
-		r.Learn(reply.Groups)
+		r.learn(reply.Groups)
 		if after, _ := r.Directory.Lookup(p.span.Start); after.Epoch == before.Epoch && after.Span.Covers(p.span) {
 			p.history.avoid = p.history.avoid.With(from)
 		}
 		r.retry(p)
 	case wire.Elsewhere:
 		p.history.sent--
-		r.Learn(reply.Groups)
+		r.learn(reply.Groups)
 		if group, _ := r.Directory.Lookup(p.span.Start); r.mayFollow(p, reply.Leader) {
 			r.sendTo(p, group, reply.Leader)
 		} else {
@@ -282,7 +287,7 @@ func (r *Router) receive(p *part, reply *wire.Reply) {
 	case wire.Busy, wire.Doubtful:
 		// An earlier sending may be nearly done, which is worth waiting for unless a disk is full.
 		if job.Yields && (p.history.sent == 1 || reply.Failure == kv.NoSpace) {
-			job.finish(errors.Join(ErrBusy, reply.Failure.Err()))
+			r.finish(job, errors.Join(ErrBusy, reply.Failure.Err()))
 		}
 		p.retryAt = r.Clock.Now().Add(5 * pause)
 	default:
@@ -297,6 +302,7 @@ func (r *Router) mayFollow(p *part, to plan.NodeID) bool {
 	return members.SiteOf(to) != members.SiteOf(r.Self) && !p.history.avoid.Has(to) && r.Peers.Health(to).Usable()
 }
 
+// proceed sends more of a job once half of its window is free, and ends it when nothing is left.
 func (r *Router) proceed(job *Job) {
 	for !job.over && len(job.waiting) > 0 && job.inFlight <= r.window(job)/2 {
 		span := job.waiting[0]
@@ -304,10 +310,11 @@ func (r *Router) proceed(job *Job) {
 		r.dispatch(job, span, history{})
 	}
 	if job.inFlight == 0 {
-		job.finish(nil)
+		r.finish(job, nil)
 	}
 }
 
+// retry sends a part again. It is cut afresh unless one group is still known to hold it.
 func (r *Router) retry(p *part) {
 	p.history.tries++
 	if p.to != 0 && r.Out.Recall(p.call) {
@@ -340,14 +347,14 @@ func (r *Router) Tick() {
 	}
 	for _, p := range r.parts {
 		if p.to != 0 && !p.over && !p.job.over {
-			r.Peers.Watchlist.Await(p.to, p.sentAt)
+			r.Watchlist.Await(p.to, p.sentAt)
 		}
 		switch job := p.job; {
 		case p.over || job.over:
 		case job.Caller != nil && job.Caller.Err() != nil:
-			job.finish(ErrTimeout)
+			r.finish(job, ErrTimeout)
 		case now > job.Deadline || (!r.Peers.Connected() && keys.Users.Contains(p.span.Start)):
-			job.finish(ErrTimeout)
+			r.finish(job, ErrTimeout)
 		case p.to != 0 && (r.Peers.Lost(p.to, p.sentAt) || (p.nonce != 0 && r.Peers.Nonce(p.to) != p.nonce)):
 			r.retry(p)
 		case p.to != 0 && p.well && r.Peers.Health(p.to) == liveness.Degraded:
@@ -355,7 +362,7 @@ func (r *Router) Tick() {
 		case p.to == 0 && now >= p.retryAt:
 			r.retry(p)
 		case p.to != 0 && r.Out.Chase(p.call, p.retryAt) && r.Admission.Gate().MayRetry(p.size):
-			if p.history.tries%2 == 1 && !r.Peers.Watchlist.AllLate() {
+			if p.history.tries%2 == 1 && !r.Watchlist.AllLate() {
 				p.history.avoid = plan.Nodes{p.to} // it may be cut off from the rest of its group
 			}
 			r.retry(p)
@@ -367,36 +374,4 @@ func (r *Router) Tick() {
 		}
 		return p.over || p.job.over
 	})
-}
-
-// Locate asks where a key is: of this node's peers in its site, of one in each other site, and of a
-// few more of its own site. Those are taken in turn, so that asking on must reach the holder.
-//
-// Only a node that knows nothing of the key is told of the groups after it too. One that has lost its
-// leaders asks all the time, and such answers would keep full the very link that lost them.
-func (r *Router) Locate(key string) {
-	if r.Clock.Since(r.locatedAt) < pause {
-		return
-	}
-	r.locatedAt = r.Clock.Now()
-	members := r.Peers.Membership()
-	linked := r.Peers.Linked()
-	_, known := r.Directory.Lookup(key)
-	question, asked := &wire.Locate{Key: key, Known: known}, make(map[plan.Site]bool)
-	for i := range linked {
-		id := linked[(i+int(r.locatedAt/1e6))%len(linked)] // not the same ones each time
-		site := members.SiteOf(id)
-		if r.Peers.Health(id).Alive() && (!asked[site] || site == members.SiteOf(r.Self)) {
-			asked[site] = true
-			r.Out.Send(id, wire.Client, question)
-		}
-	}
-	if !known || key == r.sought {
-		others := slices.DeleteFunc(members.In(members.SiteOf(r.Self)).Without(r.Self), linked.Has)
-		for range min(strangersAsked, len(others)) {
-			r.turn++
-			r.Out.Send(others[(r.turn+int(r.Self))%len(others)], wire.Client, question)
-		}
-	}
-	r.sought = key
 }

@@ -1,11 +1,15 @@
 // Package txn runs clients' transactions, whichever groups hold their keys.
 //
-// A transaction in one group is one log entry, or one read. Across groups, a write is one round of
-// prepare records whose outcome is a function of the prepare records alone (commit.go), and a read is checked instead
-// of locked (survey.go). A coordinator keeps nothing on disk: if it dies, whoever meets its locks
-// can finish the job.
+//   - A write in one group is one log entry (write.go).
+//   - A write across groups commits in one round, by logging a prepare record in each (commit.go). Its outcome is
+//     a function of those records alone, so a coordinator keeps nothing on disk. If it dies, whoever meets its locks
+//     can finish the transaction (resolve.go).
+//   - A read takes no locks (read.go). Across groups it confirms that nothing has changed meanwhile (survey.go).
 //
 // Every error but kv.ErrUnknown means that nothing was changed.
+//
+// Each step starts a route.Job, whose continuation is the next step. The host runs those from the top of its loop,
+// and takes the clients' answers with TakeAnswers.
 package txn
 
 import (
@@ -15,56 +19,65 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 )
 
-// Config is what a coordinator needs of its node.
-type Config struct {
-	Self   plan.NodeID
-	Clock  *clock.Clock
-	Peers  *liveness.Peers
-	Out    *outbox.Outbox
+// node is what the parts of a coordinator share: the router, through which they reach the rest of the node.
+type node struct {
+	route.Config
 	Router *route.Router
-	Rand   *rand.Rand
-	Knobs  *knobs.Knobs
 	Gate   *admission.Gate
+	timers []timer
 }
 
 // A Coordinator is used from one goroutine.
 type Coordinator struct {
-	Config
-	tickets     tickets
-	lastBorn    kv.Revision
+	*node
+	resolver
+
+	rand     *rand.Rand
+	tickets  tickets
+	wide     wideQueue
+	inquiry  inquiry
+	lastBorn kv.Revision
+	answers  []Answer
+
 	open        int
 	openBytes   int
 	heldBytes   int // of the operations that are not Large
-	timers      []timer
-	recovering  map[group.RequestID]bool
-	recovered   map[group.RequestID]bool // some that every group has lately resolved
-	inquiry     inquiry
 	overlapping int // the reads whose rounds may overlap
-	permits     []*permit
-	wideWaiting []wideWaiter
 }
 
-type timer struct {
-	at  clock.Instant
-	run func()
+// An Answer is the end of a client's transaction.
+type Answer struct {
+	Done   func(kv.Result, error) // as it was submitted
+	Result kv.Result
+	Err    error
 }
 
 // New returns a coordinator, which refuses everything until Begin.
-func New(config Config) *Coordinator {
-	return &Coordinator{
-		Config: config, recovering: make(map[group.RequestID]bool), recovered: make(map[group.RequestID]bool),
-	}
+func New(router *route.Router, random *rand.Rand) *Coordinator {
+	n := &node{Config: router.Config, Router: router, Gate: router.Admission.Gate()}
+	return &Coordinator{node: n, resolver: newResolver(n), rand: random, wide: wideQueue{node: n}, inquiry: inquiry{node: n}}
+}
+
+// TakeAnswers returns the answers that are ready, and keeps spare to put later ones in.
+func (c *Coordinator) TakeAnswers(spare []Answer) []Answer {
+	answers := c.answers
+	clear(spare)
+	c.answers = spare[:0]
+	return answers
+}
+
+// answerTo returns the continuation that queues an answer for a client.
+func (c *Coordinator) answerTo(done func(kv.Result, error)) func(kv.Result, error) {
+	return func(result kv.Result, err error) { c.answers = append(c.answers, Answer{done, result, err}) }
 }
 
 // Begin gives the coordinator a number that no earlier boot of its node has had.
@@ -94,9 +107,9 @@ type operation struct {
 	done      func(kv.Result, error)
 }
 
-// Submit runs a transaction, and calls done once.
+// Submit runs a transaction, which ends with one Answer.
 func (c *Coordinator) Submit(caller route.Caller, txn *kv.Txn, done func(kv.Result, error)) {
-	op := c.admit(txn, c.Self, done)
+	op := c.admit(txn, c.Self, c.answerTo(done))
 	if op == nil {
 		return
 	}
@@ -108,6 +121,7 @@ func (c *Coordinator) Submit(caller route.Caller, txn *kv.Txn, done func(kv.Resu
 	}
 }
 
+// start makes any reads at earlier revisions, and then runs the rest of an operation.
 func (c *Coordinator) start(op *operation) {
 	if len(op.footprint.Writes) == 0 && !c.admitWidth(op, c.readWidth(op), c.start) {
 		return
@@ -151,11 +165,13 @@ func (c *Coordinator) fork(op *operation) *operation {
 	return &forked
 }
 
+// nextAge returns the age of a new transaction. The older of two wins a conflict, and no two are the same.
 func (c *Coordinator) nextAge() group.Age {
 	c.lastBorn = max(c.lastBorn+1, c.Clock.Reading())
 	return group.Age{Born: c.lastBorn, Node: c.Self}
 }
 
+// run makes one attempt at an operation, by the path that suits its keys.
 func (c *Coordinator) run(op *operation) {
 	switch {
 	case len(op.footprint.All) == 0:
@@ -188,7 +204,7 @@ func (c *Coordinator) retry(op *operation, attempt func(*operation)) {
 	case op.attempts <= 2:
 		attempt(op)
 	default:
-		backoff := time.Duration(c.Rand.Int64N(int64(min(op.attempts, 10)) * int64(10*time.Millisecond)))
+		backoff := time.Duration(c.rand.Int64N(int64(min(op.attempts, 10)) * int64(10*time.Millisecond)))
 		c.after(backoff, func() { attempt(op) })
 	}
 }
@@ -207,6 +223,7 @@ func (c *Coordinator) fail(op *operation, err error) { c.end(op, kv.Result{}, er
 func (c *Coordinator) end(op *operation, result kv.Result, err error) {
 	c.open--
 	c.openBytes -= op.size
+	invariant.Check(c.open >= 0 && c.openBytes >= 0, "an operation ends only once")
 	c.setHeld(op, 0)
 	op.permit.release()
 	op.done(result, err)
@@ -233,11 +250,17 @@ func doubtful(job *route.Job, err error) error {
 	return harmless(err)
 }
 
-func (c *Coordinator) after(d time.Duration, run func()) {
-	c.timers = append(c.timers, timer{c.Clock.Now().Add(d), run})
+type timer struct {
+	at  clock.Instant
+	run func()
 }
 
-// Tick runs what has been put off.
+// after has a step run at the first tick after a delay.
+func (n *node) after(d time.Duration, run func()) {
+	n.timers = append(n.timers, timer{n.Clock.Now().Add(d), run})
+}
+
+// Tick runs the steps that are due.
 func (c *Coordinator) Tick() {
 	var due []timer
 	c.timers = slices.DeleteFunc(c.timers, func(t timer) bool {

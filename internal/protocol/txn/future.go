@@ -20,6 +20,7 @@ const gossipWithin = 400 * time.Millisecond
 
 // An inquiry is the rounds in which a node asks every group. All its doubtful requests share one at a time.
 type inquiry struct {
+	*node
 	running         bool
 	begun, answered int // the numbers of the last round to begin, and of the last that every group answered
 	// A client may have been given the revision of a transaction that still holds locks, or that changed no key.
@@ -27,38 +28,38 @@ type inquiry struct {
 	unwritten kv.Revision
 }
 
-// onceKnown calls done without an error if the store may have reached a revision, and with kv.ErrFuture if
-// it certainly had not when the operation began.
-func (c *Coordinator) onceKnown(op *operation, rev kv.Revision, done func(error)) {
-	askAt, before := c.Clock.Now(), c.inquiry.begun
-	if len(c.Peers.Membership().Members) > 1 {
+// onceKnown continues without an error if the store may have reached a revision, and with kv.ErrFuture if
+// it certainly had not when this was called.
+func (q *inquiry) onceKnown(rev kv.Revision, deadline clock.Instant, done func(error)) {
+	askAt, before := q.Clock.Now(), q.begun
+	if len(q.Peers.Membership().Members) > 1 {
 		askAt = askAt.Add(gossipWithin)
 	}
 	var check func()
 	check = func() {
-		switch now := c.Clock.Now(); {
-		case rev <= max(c.Clock.Newest(), c.inquiry.unwritten):
+		switch now := q.Clock.Now(); {
+		case rev <= max(q.Clock.Newest(), q.unwritten):
 			done(nil)
-		case c.inquiry.answered > before:
+		case q.answered > before:
 			done(kv.ErrFuture)
-		case now > op.deadline || !c.Peers.Connected():
+		case now > deadline || !q.Peers.Connected():
 			done(kv.ErrUnavailable)
 		default:
-			if now >= askAt && !c.inquiry.running {
-				c.inquire()
+			if now >= askAt && !q.running {
+				q.inquire()
 			}
-			c.after(0, check)
+			q.after(0, check)
 		}
 	}
 	check()
 }
 
-func (c *Coordinator) inquire() {
-	q, all, locked := &c.inquiry, keys.NewSet(keys.System, keys.Users), false
+func (q *inquiry) inquire() {
+	all, locked := keys.NewSet(keys.System, keys.Users), false
 	var closed kv.Revision
 	q.running, q.begun = true, q.begun+1
-	c.Router.Start(&route.Job{
-		Keys: all, Origin: c.Self, Deadline: c.Clock.Now().Add(c.Knobs.Timeout),
+	q.Router.Start(&route.Job{
+		Keys: all, Origin: q.Self, Deadline: q.Clock.Now().Add(q.Knobs.Timeout),
 		Body: func(span keys.Span) wire.Body { return &wire.Confirm{Keys: all.Within(span)} },
 		Each: func(_ keys.Span, reply *wire.Reply) {
 			locked, closed = locked || len(reply.Locks) > 0 || reply.Closed == 0, max(closed, reply.Closed)
@@ -69,7 +70,7 @@ func (c *Coordinator) inquire() {
 			}
 			q.answered, q.unwritten = q.begun, closed
 			if locked { // the replies have brought this clock up to those that stamped the prepare records
-				q.unwritten = max(closed, c.Clock.Reading()+2*clock.Revisions(clock.MaxLead))
+				q.unwritten = max(closed, q.Clock.Reading()+2*clock.Revisions(clock.MaxLead))
 			}
 		},
 	})

@@ -206,7 +206,7 @@ func (r *reading) askLeaders() (delegated bool) {
 	}
 	together := !slices.ContainsFunc(r.survey.latest, elsewhere)
 	remote := together && members.SiteOf(leader) != members.SiteOf(r.Self)
-	if r.op.mayMove && remote && r.Peers.Health(leader).Well() && r.Peers.Watchlist.Inquire(leader) {
+	if r.op.mayMove && remote && r.Peers.Health(leader).Well() && r.Watchlist.Inquire(leader) {
 		r.stop()
 		r.delegate(r.op, leader)
 		return true
@@ -310,7 +310,5 @@ func (r *reading) truce(from kv.Revision) {
 		Body: func(span keys.Span) wire.Body {
 			return &wire.Truce{Reader: r.op.age, Keys: all.Within(span), From: from, Alone: alone, Starved: starved}
 		},
-		Each: func(keys.Span, *wire.Reply) {},
-		Done: func(error) {},
 	})
 }

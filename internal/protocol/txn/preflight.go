@@ -74,6 +74,6 @@ func (c *Coordinator) anyInDoubt(groups []plan.Descriptor) bool {
 }
 
 // tooWideToQuery reports whether whoever meets a lock on some keys had better just wait for it to go.
-func (c *Coordinator) tooWideToQuery(on keys.Set) bool {
-	return len(c.Router.Groups(on, maxQueried+1)) > maxQueried
+func (n *node) tooWideToQuery(on keys.Set) bool {
+	return len(n.Router.Groups(on, maxQueried+1)) > maxQueried
 }

@@ -231,7 +231,7 @@ func (c *Coordinator) recount(op *operation, read kv.Op, window int, done func(k
 	}
 	txn := &kv.Txn{Then: []kv.Op{read}, Room: op.txn.Room}
 	body := func(span keys.Span) wire.Body { return &wire.Recount{Txn: txn.Clip(span), At: at} }
-	c.onceKnown(op, at, func(err error) {
+	c.inquiry.onceKnown(at, op.deadline, func(err error) {
 		if err != nil {
 			done(kv.Answer{}, err)
 			return

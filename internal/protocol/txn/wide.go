@@ -44,59 +44,81 @@ type wideWaiter struct {
 	resume func(*operation)
 }
 
-// admitWidth reports whether an operation over so many groups may begin now. If not, it has failed or been
-// queued, and in the latter case it either fails later or is passed to resume.
-func (c *Coordinator) admitWidth(op *operation, parts int, resume func(*operation)) bool {
-	if !c.Gate.IsWide(parts) || op.permit != nil {
-		return true
+// A wideQueue holds the permits in force, and the operations that wait for one.
+type wideQueue struct {
+	*node
+	permits []*permit
+	waiting []wideWaiter // bounded by admission control
+}
+
+// enter gives an operation over so many groups a permit if it needs one, or else queues or refuses it.
+func (q *wideQueue) enter(op *operation, parts int, resume func(*operation)) admission.Verdict {
+	if !q.Gate.IsWide(parts) || op.permit != nil {
+		return admission.Admit
 	}
-	switch c.Gate.Wide(parts, c.permittedParts(), len(c.wideWaiting)) {
+	verdict := q.Gate.Wide(parts, q.permittedParts(), len(q.waiting))
+	switch verdict {
 	case admission.Admit:
-		c.grant(op, parts)
-		return true
+		q.grant(op, parts)
 	case admission.Hold:
-		c.wideWaiting = append(c.wideWaiting, wideWaiter{op, parts, resume})
-	case admission.Refuse:
-		c.fail(op, kv.ErrTooManyWide)
+		q.waiting = append(q.waiting, wideWaiter{op, parts, resume})
 	}
-	return false
+	return verdict
+}
+
+// next removes the first waiter if it is admitted or refused. The verdict is Hold if none can be.
+func (q *wideQueue) next() (wideWaiter, admission.Verdict) {
+	if len(q.waiting) == 0 {
+		return wideWaiter{}, admission.Hold
+	}
+	first, verdict := q.waiting[0], admission.Refuse
+	if op := first.op; op.caller == nil || op.caller.Err() == nil {
+		verdict = q.Gate.WideWaiter(first.parts, q.permittedParts(), op.deadline.Sub(q.Clock.Now()))
+	}
+	if verdict != admission.Hold {
+		q.waiting = slices.Delete(q.waiting, 0, 1)
+	}
+	if verdict == admission.Admit {
+		q.grant(first.op, first.parts)
+	}
+	return first, verdict
 }
 
 // permittedParts drops the permits that no longer count, and returns the sum of the others.
-func (c *Coordinator) permittedParts() (parts int) {
-	c.permits = slices.DeleteFunc(c.permits, func(p *permit) bool {
-		return p.holders == 0 || (c.Clock.Now() >= p.expires && c.Peers.AnySuspected())
+func (q *wideQueue) permittedParts() (parts int) {
+	q.permits = slices.DeleteFunc(q.permits, func(p *permit) bool {
+		return p.holders == 0 || (q.Clock.Now() >= p.expires && q.Peers.AnySuspected())
 	})
-	for _, p := range c.permits {
+	for _, p := range q.permits {
 		parts += p.parts
 	}
 	return parts
 }
 
-func (c *Coordinator) grant(op *operation, parts int) {
-	op.permit = &permit{parts: parts, holders: 1, expires: c.Clock.Now().Add(permitLifetime)}
-	c.permits = append(c.permits, op.permit)
+func (q *wideQueue) grant(op *operation, parts int) {
+	op.permit = &permit{parts: parts, holders: 1, expires: q.Clock.Now().Add(permitLifetime)}
+	q.permits = append(q.permits, op.permit)
+}
+
+// admitWidth reports whether an operation over so many groups may begin now. If not, it has failed or been
+// queued, and in the latter case it either fails later or is passed to resume.
+func (c *Coordinator) admitWidth(op *operation, parts int, resume func(*operation)) bool {
+	verdict := c.wide.enter(op, parts, resume)
+	if verdict == admission.Refuse {
+		c.fail(op, kv.ErrTooManyWide)
+	}
+	return verdict == admission.Admit
 }
 
 // admitWaiting resumes or fails the waiting operations in order, until one must go on waiting.
 func (c *Coordinator) admitWaiting() {
-	for len(c.wideWaiting) > 0 {
-		next := c.wideWaiting[0]
-		op, verdict := next.op, admission.Refuse
-		if op.caller == nil || op.caller.Err() == nil {
-			verdict = c.Gate.WideWaiter(next.parts, c.permittedParts(), op.deadline.Sub(c.Clock.Now()))
-		}
-		if verdict == admission.Hold {
-			return
-		}
-		c.wideWaiting = slices.Delete(c.wideWaiting, 0, 1)
+	for w, verdict := c.wide.next(); verdict != admission.Hold; w, verdict = c.wide.next() {
 		if verdict == admission.Refuse {
-			c.fail(op, kv.ErrTooManyWide)
+			c.fail(w.op, kv.ErrTooManyWide)
 			continue
 		}
-		c.grant(op, next.parts)
-		op.age, op.began = c.nextAge(), c.Clock.Now() // or it might be overdue before it had begun
-		next.resume(op)
+		w.op.age, w.op.began = c.nextAge(), c.Clock.Now() // or it might be overdue before it had begun
+		w.resume(w.op)
 	}
 }
 

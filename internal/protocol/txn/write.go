@@ -56,6 +56,7 @@ func (c *Coordinator) fence(op *operation, id group.RequestID, ifRefused error) 
 	})
 }
 
+// wrote ends an attempt at a write in one group. One that the group has refused is tried again.
 func (c *Coordinator) wrote(op *operation, id group.RequestID, outcome group.Outcome, err error) {
 	c.tickets.close(id)
 	switch {
@@ -103,11 +104,11 @@ func (c *Coordinator) answer(op *operation, id group.RequestID, outcome group.Ou
 
 // Compact gives up the history of all groups below a revision.
 func (c *Coordinator) Compact(rev kv.Revision, done func(kv.Revision, error)) {
-	op := c.admit(&kv.Txn{}, c.Self, func(_ kv.Result, err error) { done(c.Clock.Newest(), err) })
+	op := c.admit(&kv.Txn{}, c.Self, c.answerTo(func(_ kv.Result, err error) { done(c.Clock.Newest(), err) }))
 	if op == nil {
 		return
 	}
-	c.onceKnown(op, rev, func(err error) {
+	c.inquiry.onceKnown(rev, op.deadline, func(err error) {
 		if err != nil {
 			c.fail(op, err)
 			return

@@ -103,8 +103,8 @@ var bugs = []bug{
 	},
 	{
 		"abort-on-busy", "protocol/txn/commit.go",
-		"c.withdraw(op, id, harmless(err))",
-		"c.decided(op, id, group.Outcome{Status: group.Refused}, kv.ErrOverloaded)",
+		"a.withdraw(harmless(err))",
+		"a.decided(group.Outcome{Status: group.Refused}, kv.ErrOverloaded)",
 	},
 	{
 		"snapshot-above-floor", "protocol/serve/past.go",
@@ -118,8 +118,8 @@ var bugs = []bug{
 	},
 	{
 		"future-by-silence", "protocol/txn/future.go",
-		"case c.inquiry.answered > before:",
-		"case c.inquiry.answered > before || now > askAt.Add(time.Second):",
+		"case q.answered > before:",
+		"case q.answered > before || now > askAt.Add(time.Second):",
 	},
 
 	// Splits and merges.

@@ -1,0 +1,72 @@
+package route
+
+import (
+	"errors"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// The ways in which a job can fail.
+var (
+	ErrTimeout   = errors.New("no answer in time")
+	ErrBusy      = errors.New("a group has refused the request")
+	ErrScattered = errors.New("the keys are not all in one group")
+)
+
+// A Caller is whoever waits for a job. Like the clock, it is an input: Err is not nil once it has left.
+type Caller interface{ Err() error }
+
+// A Job asks something of every group that holds some of Keys.
+type Job struct {
+	Keys     keys.Set // not empty
+	Origin   plan.NodeID
+	Deadline clock.Instant
+	Whole    bool   // fail with ErrScattered, rather than be cut into parts
+	Yields   bool   // fail with ErrBusy if a group is overloaded or full, rather than keep trying
+	Window   int    // bounds its parts in flight; zero for the usual
+	Caller   Caller // if it is not nil and has left, the job fails with ErrTimeout
+
+	// Body returns the request for the keys within a span. It must have no effect.
+	Body func(keys.Span) wire.Body
+	// Each and Done are the job's continuations, and either may be nil. The router never calls them itself: see
+	// Progress. Each gets the reply for a span. The spans are disjoint, and in the end cover Keys. Done comes last.
+	Each func(keys.Span, *wire.Reply)
+	Done func(error)
+
+	inFlight  int
+	waiting   []keys.Span // for room in the window
+	unrefused int         // the requests that have been sent, less those that were answered Busy or Elsewhere
+	over      bool        // nothing more is sent for it
+	cancelled bool
+}
+
+// MayTakeEffect reports whether any request has left that was not itself refused. No error says that a job
+// has had no effect; only this does. It is counted over the whole job, where each request leaves and where
+// each reply arrives, so it does not depend on how parts are cut, put off or sent again.
+func (j *Job) MayTakeEffect() bool { return j.unrefused > 0 }
+
+// Cancel ends the job. Neither of its continuations runs again, even for replies that have already come.
+func (j *Job) Cancel() { j.over, j.cancelled = true, true }
+
+// Progress is a reply for one span of a job, or else the job's end.
+type Progress struct {
+	job   *Job
+	span  keys.Span
+	reply *wire.Reply // nil at the end
+	err   error
+}
+
+// Continue runs the job's continuation. The host calls it from the top of its loop, so a continuation is free to
+// start and cancel jobs.
+func (p Progress) Continue() {
+	switch job := p.job; {
+	case job.cancelled:
+	case p.reply != nil && job.Each != nil:
+		job.Each(p.span, p.reply)
+	case p.reply == nil && job.Done != nil:
+		job.Done(p.err)
+	}
+}

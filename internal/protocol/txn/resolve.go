@@ -1,0 +1,146 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// A node that is cut off for longer than this leaves its transactions to others.
+const recoverOwnWithin = time.Minute
+
+// A resolver finds the outcomes of transactions across groups from their prepare records, and tells the groups.
+// It works the same way for this node's own transactions and for those that another has abandoned.
+type resolver struct {
+	*node
+	recovering map[group.RequestID]bool // at most Knobs.MaxRecoveries
+	recovered  map[group.RequestID]bool // some that every group has lately resolved; as many at most
+}
+
+func newResolver(n *node) resolver {
+	return resolver{node: n, recovering: make(map[group.RequestID]bool), recovered: make(map[group.RequestID]bool)}
+}
+
+// A tally is what a transaction's prepare records show.
+type tally struct {
+	group.Outcome
+	reason kv.Failure // of a refusal, if another attempt would fare no better
+}
+
+// poll runs a job whose replies are prepare records, and continues with the outcome. That is Done if the transaction
+// has committed, and otherwise the refusal that stopped it.
+func (r *resolver) poll(job *route.Job, done func(tally, error)) {
+	job.Window = r.Knobs.PrepareWindow
+	r.collect(job, group.Outcome{Status: group.Done}, done)
+}
+
+// collect adds prepare records to a sum, until they are all in or one shows the outcome by itself.
+func (r *resolver) collect(job *route.Job, sum group.Outcome, done func(tally, error)) {
+	job.Each = func(_ keys.Span, reply *wire.Reply) {
+		record := reply.Outcome
+		if record.Status != group.Prepared {
+			job.Cancel()
+			done(tally{record, reply.Failure}, nil)
+			return
+		}
+		sum = sum.With(record)
+	}
+	job.Done = func(err error) { done(tally{Outcome: sum}, err) }
+	r.Router.Start(job)
+}
+
+// job returns a job on this node's own behalf.
+func (r *resolver) job(on keys.Set, body func(keys.Set) wire.Body) *route.Job {
+	return &route.Job{
+		Keys: on, Origin: r.Self, Deadline: r.Clock.Now().Add(r.Knobs.Timeout / 2),
+		Body: func(span keys.Span) wire.Body { return body(on.Within(span)) },
+	}
+}
+
+// refusals returns a job that gets the prepare record for every key, by logging a refusal wherever there is none yet.
+func (r *resolver) refusals(id group.RequestID, all keys.Set, own *group.Ticket) *route.Job {
+	return r.job(all, func(part keys.Set) wire.Body {
+		return &wire.Propose{Request: &group.Refuse{Request: id, Keys: part, Ticket: own}}
+	})
+}
+
+// resolve tells every group the outcome, which releases the locks.
+func (r *resolver) resolve(id group.RequestID, all keys.Set, outcome group.Outcome, done func(error)) {
+	invariant.Check(outcome.Status != group.Prepared, "a transaction is resolved only once its outcome is known")
+	if outcome.Status != group.Done {
+		outcome = group.Outcome{}
+	}
+	job := r.job(all, func(part keys.Set) wire.Body {
+		return &wire.Propose{Request: &group.Resolve{
+			Request: id, Keys: part, Revision: outcome.Revision, Verdicts: outcome.Verdicts,
+		}}
+	})
+	job.Window, job.Done = r.Knobs.PrepareWindow, done
+	r.Router.Start(job)
+}
+
+// Await collects the prepare records for some keys as they are logged, and forces none. A leader of the
+// transaction's other keys uses it to release its locks early. It continues with the records' sum, or with the
+// outcome if one of them shows it, unless it gives up.
+func (r *resolver) Await(id group.RequestID, on keys.Set, done func(group.Outcome)) {
+	if r.tooWideToQuery(on) {
+		return
+	}
+	job := r.job(on, func(part keys.Set) wire.Body { return &wire.Await{Request: id, Keys: part} })
+	r.collect(job, group.Outcome{Status: group.Prepared}, func(sum tally, err error) {
+		if err == nil && sum.Status != 0 {
+			done(sum.Outcome)
+		}
+	})
+}
+
+// Recover finishes the transaction that a prepare record belongs to, unless this node is already doing so. It aborts
+// the transaction if some group has yet to prepare it. It continues with resolved if every group has resolved it.
+func (r *resolver) Recover(record *group.PrepareRecord, resolved func()) {
+	id, all := record.Request, record.Everywhere
+	if record.Status == group.Done && r.recovered[id] { // or each of its groups would go round all the others
+		r.after(0, resolved)
+		return
+	}
+	if r.recovering[id] || len(r.recovering) >= r.Knobs.MaxRecoveries || len(all) == 0 || !r.Peers.Connected() {
+		return
+	}
+	r.recovering[id] = true
+	finish := func(found tally, err error) {
+		if err != nil {
+			delete(r.recovering, id)
+			return
+		}
+		r.resolve(id, all, found.Outcome, func(err error) {
+			if delete(r.recovering, id); err != nil {
+				return
+			}
+			if len(r.recovered) >= r.Knobs.MaxRecoveries {
+				clear(r.recovered)
+			}
+			r.recovered[id] = true
+			resolved()
+		})
+	}
+	if record.Status == group.Done {
+		finish(tally{Outcome: record.Outcome}, nil)
+	} else {
+		r.poll(r.refusals(id, all, nil), finish)
+	}
+}
+
+// recoverOwn recovers one of this node's own attempts, as soon as it can before a deadline. Leaders are patient with
+// the locks of a live node, so one that was only paused or cut off for a while must finish the job itself.
+func (r *resolver) recoverOwn(id group.RequestID, all keys.Set, deadline clock.Instant) {
+	if r.Peers.Connected() {
+		r.Recover(&group.PrepareRecord{Request: id, Everywhere: all}, func() {})
+	} else if r.Clock.Now() < deadline {
+		r.after(100*time.Millisecond, func() { r.recoverOwn(id, all, deadline) })
+	}
+}
