@@ -41,7 +41,7 @@ var folders = []struct {
 		{"replica/flow", "replica/rollback"},
 		{"replica/election"},
 		{"detour", "replica", "route", "snapshot"},
-		{"consistency", "reconfig", "serve", "txn"},
+		{"consistency", "heartbeat", "reconfig", "serve", "txn"},
 		{"recovery"},
 		{"readpool"},
 		{"host"},

@@ -1,16 +1,16 @@
-// Package detour carries packets round a cut link, by way of a third node that reaches both ends.
+// Package detour carries packets round a cut link, through a third node that reaches both ends.
 //
-// The protocol above assumes that two nodes which can both reach a majority can reach each other. This
-// package makes that true, so to all the rest a cut link is a short silence, and then a longer way.
+// The protocol above assumes that two nodes which can both reach a majority can reach each other. This package makes
+// that true, so to all the rest a cut link is a short silence, and then a longer path.
 //
-// Heartbeats always go directly, whichever way the rest goes, and each says whether the last ones came
-// that way. When they fail in either direction the link is cut, and a node searches: it sends its
-// heartbeat through one node of each site. The first to arrive shows the other end which way to answer,
-// and each end goes on searching until the other says that its way works. So nothing else leaves the direct
-// way unless the other end is there, and a node that has died costs only the search.
+// Heartbeats always go directly, whichever path the rest takes, and each says whether the last ones came directly. When
+// they fail in either direction the link is cut, and a node searches: it sends its heartbeat through one node of each
+// site. The first to arrive shows the other end which way to answer, and each end goes on searching until the other
+// says that its detour works. So nothing else leaves the direct path unless the other end is there, and a node that
+// has died costs only the search.
 //
-// Safety does not depend on any of it. A packet keeps its sender's header, so one that has made a detour
-// is merely late. Only heartbeats are ever sent twice, and no packet passes through two other nodes.
+// Safety does not depend on any of it. A packet keeps its sender's header, so one that has made a detour is merely
+// late. Only heartbeats are ever sent twice, and no packet passes through two other nodes.
 package detour
 
 import (
@@ -28,7 +28,7 @@ import (
 const (
 	// What a heartbeat says is believed for this long, unless the next says otherwise.
 	believedFor = 225 * time.Millisecond
-	// A stranger gets this long to be dialled and to answer.
+	// A new peer gets this long to be dialled and to answer.
 	firstAnswerWithin = time.Second
 	// A new detour gets this long to be confirmed: its round trip, and two waits for a heartbeat.
 	trial = 500 * time.Millisecond
@@ -37,10 +37,10 @@ const (
 
 	// Searches cost most when many nodes are late for want of a processor, and are then of no use.
 	searchesPerBeat = 4
-	longestRest     = time.Second // between two searches for one node
+	maxSearchPause  = time.Second // between two searches for one node
 )
 
-// A link is what a node knows of its direct way to another. It exists while heartbeats are sent there.
+// A link is what a node knows of its direct path to another. It exists while heartbeats are sent there.
 type link struct {
 	id   plan.NodeID
 	site plan.Site
@@ -49,10 +49,10 @@ type link struct {
 	dueAt    clock.Instant // when the next one from it, directly, is overdue
 	proven   bool          // one has come directly
 	missedAt clock.Instant // it last said that ours do not come directly, unless it has since said otherwise
-	cutAt    clock.Instant // zero once it has been whole for long enough
+	cutAt    clock.Instant // zero once it has been intact for long enough
 
 	// The two ends need not use the same third.
-	via         plan.NodeID   // zero for the direct way
+	via         plan.NodeID   // zero for the direct path
 	chosenAt    clock.Instant // of via
 	confirmedAt clock.Instant // it last said that our detour works, unless it has since said otherwise
 	detouredAt  clock.Instant // its own last brought a heartbeat
@@ -70,8 +70,8 @@ func (l *link) silent(now clock.Instant) bool { return now > l.dueAt }
 
 func (l *link) cut(now clock.Instant) bool { return l.silent(now) || recent(l.missedAt, now) }
 
-// whole reports whether the link is known to work both ways. A new one is neither whole nor cut.
-func (l *link) whole(now clock.Instant) bool { return l.proven && !l.cut(now) }
+// intact reports whether the link is known to work both ways. A new one is neither intact nor cut.
+func (l *link) intact(now clock.Instant) bool { return l.proven && !l.cut(now) }
 
 // Peers is what a map needs of the node's view of the others.
 type Peers interface {
@@ -80,11 +80,9 @@ type Peers interface {
 	Watched(plan.NodeID) bool
 	// Overdue returns how long a direction may bring no heartbeat before it is taken to have failed.
 	Overdue() time.Duration
-	// Reroute is told that packets for a node go through another third from now on.
-	Reroute(plan.NodeID)
 }
 
-// A Map is one node's ways to the others. It is an outbox.Network.
+// A Map is one node's paths to the others. It is an outbox.Network.
 type Map struct {
 	self    plan.NodeID
 	clock   *clock.Clock
@@ -93,18 +91,19 @@ type Map struct {
 
 	byID  map[plan.NodeID]*link
 	links []*link // in the order in which they were made
-	// bySite is the way to each site that has a detour and no whole link. It serves for strangers, and for
-	// nodes whose own way has yet to be found.
-	bySite  map[plan.Site]plan.NodeID
-	detours bool // some link may have one
+	// bySite is the third for each site that has a detour and no intact link. It serves for nodes with which no
+	// heartbeats are exchanged, and for those whose own detour has yet to be found.
+	bySite   map[plan.Site]plan.NodeID
+	detours  bool          // some link may have one
+	rerouted []plan.NodeID // since the last TakeRerouted
 
 	searches int     // in this beat
 	thirds   []*link // through which they go
-	turn     int     // counts the choices of those
+	rotation int     // counts the choices of those
 	beatAt   clock.Instant
 }
 
-// New returns a map in which every way is direct.
+// New returns a map in which every path is direct.
 func New(self plan.NodeID, c *clock.Clock, peers Peers, network outbox.Network) *Map {
 	return &Map{
 		self: self, clock: c, peers: peers, network: network,
@@ -128,6 +127,14 @@ func (m *Map) Via(to plan.NodeID) plan.NodeID {
 	return 0
 }
 
+// TakeRerouted returns the nodes whose packets have been given another third since the last call. What was sent to them
+// before is probably lost.
+func (m *Map) TakeRerouted() []plan.NodeID {
+	rerouted := m.rerouted
+	m.rerouted = nil
+	return rerouted
+}
+
 // Send implements outbox.Network.
 func (m *Map) Send(to plan.NodeID, lane wire.Lane, packet *wire.Packet) {
 	if via := m.Via(to); via != 0 {
@@ -137,7 +144,7 @@ func (m *Map) Send(to plan.NodeID, lane wire.Lane, packet *wire.Packet) {
 	}
 }
 
-// Return sends a packet back by the way that one from that node has just come, which is nil if it was direct.
+// Return sends a packet back by the path that one from that node has just come, which is nil if it was direct.
 func (m *Map) Return(to plan.NodeID, came *wire.Detour, packet wire.Packet) {
 	if came == nil {
 		m.network.Send(to, wire.Control, &packet)
@@ -176,10 +183,10 @@ func (m *Map) Receive(last plan.NodeID, packet *wire.Packet) plan.NodeID {
 // Otherwise every node that is asked would go on dialling every node of a site that is down.
 func (m *Map) Pass(packet *wire.Packet) {
 	d := packet.Detour
-	if d == nil || d.Via != m.self || m.isCut(d.From) { // the way must work in both directions
+	if d == nil || d.Via != m.self || m.isCut(d.From) { // the detour must work in both directions
 		return
 	}
-	if stranger := m.byID[d.To] == nil; m.isCut(d.To) || stranger && !m.reaches(m.siteOf(d.To)) {
+	if unlinked := m.byID[d.To] == nil; m.isCut(d.To) || unlinked && !m.reaches(m.siteOf(d.To)) {
 		return
 	}
 	m.network.Send(d.To, d.Lane, packet)
@@ -191,5 +198,5 @@ func (m *Map) isCut(id plan.NodeID) bool {
 }
 
 func (m *Map) reaches(site plan.Site) bool {
-	return slices.ContainsFunc(m.links, func(l *link) bool { return l.site == site && l.whole(m.clock.Now()) })
+	return slices.ContainsFunc(m.links, func(l *link) bool { return l.site == site && l.intact(m.clock.Now()) })
 }

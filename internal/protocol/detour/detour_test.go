@@ -27,7 +27,6 @@ func (r *rig) Queued(plan.NodeID, wire.Lane) int         { return 0 }
 func (r *rig) Membership() *membership.View              { return r.members }
 func (r *rig) Watched(plan.NodeID) bool                  { return true }
 func (r *rig) Overdue() time.Duration                    { return 175 * time.Millisecond }
-func (r *rig) Reroute(plan.NodeID)                       {}
 
 func siteOf(id plan.NodeID) int { return int(id-1) / perSite }
 
@@ -52,7 +51,7 @@ func (r *rig) run(lasts time.Duration, heard func(plan.NodeID) bool) int {
 			if int(id-1)%perSite >= perSite/2 {
 				continue
 			}
-			r.Escort(id, new(wire.Heartbeat), func() wire.Packet { return wire.Packet{} })
+			r.Escort(id, new(wire.Heartbeat), wire.Packet{})
 			if heard(id) {
 				r.Hear(id, new(wire.Heartbeat), nil)
 			}

@@ -9,7 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// This file is how heartbeats find out that a link is cut, the way round it, and that it is mended.
+// This file is how heartbeats find out that a link is cut, find a detour, and notice that the link works again.
 
 // Beat must come before each round of heartbeats.
 func (m *Map) Beat() {
@@ -28,8 +28,8 @@ func (m *Map) Beat() {
 		if paused && l.cutAt == 0 { // it is this node that has not been listening
 			l.dueAt = max(l.dueAt, now.Add(m.peers.Overdue()))
 		}
-		m.tend(l)
-		if m.isLost(l) && (l.via != 0 || m.peers.Watched(l.id)) && m.hasRested(l) {
+		m.noteCut(l)
+		if m.isLost(l) && (l.via != 0 || m.peers.Watched(l.id)) && m.isDueForSearch(l) {
 			due = append(due, l)
 		}
 	}
@@ -37,15 +37,15 @@ func (m *Map) Beat() {
 	for _, l := range due {
 		m.search(l)
 	}
-	m.chart()
+	m.updateRoutes()
 }
 
-// Pressing returns the nodes that should be sent a heartbeat ahead of the next beat: the link to them has
+// Urgent returns the nodes that should be sent a heartbeat ahead of the next beat: the link to them has
 // just been cut, or has a new detour. That is often the difference between a delay and a suspicion.
-func (m *Map) Pressing() (nodes plan.Nodes) {
+func (m *Map) Urgent() (nodes plan.Nodes) {
 	for _, l := range m.links {
 		if l.cutAt == 0 && m.isLost(l) && m.peers.Watched(l.id) {
-			m.tend(l)
+			m.noteCut(l)
 			m.search(l)
 		}
 		if l.searching || l.rerouted {
@@ -55,7 +55,7 @@ func (m *Map) Pressing() (nodes plan.Nodes) {
 	return nodes
 }
 
-// search has a link's next heartbeat go by many ways, if this beat has room for that.
+// search has a link's next heartbeat go through several thirds, if this beat has room for that.
 func (m *Map) search(l *link) {
 	if m.searches < searchesPerBeat {
 		l.searching, l.searchedAt = true, m.clock.Now()
@@ -64,8 +64,8 @@ func (m *Map) search(l *link) {
 	}
 }
 
-// tend notes when a link was cut, and ends its detour once it has been whole for as long, or for long enough.
-func (m *Map) tend(l *link) {
+// noteCut notes when a link was cut, and ends its detour once it has been intact for as long, or for long enough.
+func (m *Map) noteCut(l *link) {
 	now := m.clock.Now()
 	switch {
 	case l.cut(now):
@@ -83,23 +83,23 @@ func (m *Map) isLost(l *link) bool {
 	return l.cut(now) && (l.via == 0 || !recent(l.confirmedAt, now) || m.isCut(l.via))
 }
 
-// hasRested spaces out the searches for a node that has long been lost, and is probably down.
-func (m *Map) hasRested(l *link) bool {
-	return m.clock.Since(l.searchedAt) >= min(m.clock.Since(max(l.cutAt, l.detouredAt))/8, longestRest)
+// isDueForSearch spaces out the searches for a node that has long been lost, and is probably down.
+func (m *Map) isDueForSearch(l *link) bool {
+	return m.clock.Since(l.searchedAt) >= min(m.clock.Since(max(l.cutAt, l.detouredAt))/8, maxSearchPause)
 }
 
-// chooseThirds picks one node of each site to which the link is whole, and not the same ones each time.
+// chooseThirds picks one node of each site to which the link is intact, and not the same ones each time.
 func (m *Map) chooseThirds() {
-	m.turn++
+	m.rotation++
 	m.thirds = m.thirds[:0]
 	bySite := make(map[plan.Site][]*link)
 	for _, l := range m.links {
-		if l.whole(m.clock.Now()) {
+		if l.intact(m.clock.Now()) {
 			bySite[l.site] = append(bySite[l.site], l)
 		}
 	}
 	for _, site := range slices.Sorted(maps.Keys(bySite)) {
-		m.thirds = append(m.thirds, bySite[site][(m.turn+int(m.self))%len(bySite[site])])
+		m.thirds = append(m.thirds, bySite[site][(m.rotation+int(m.self))%len(bySite[site])])
 	}
 }
 
@@ -110,8 +110,8 @@ func (m *Map) mayHelp(third, l *link) bool {
 	return l.site == home || third.site != home && third.site != l.site || m.clock.Since(l.cutAt) > trial
 }
 
-// chart brings bySite up to date, and tells of the nodes whose way has changed.
-func (m *Map) chart() {
+// updateRoutes brings bySite up to date, and notes the nodes whose path has changed.
+func (m *Map) updateRoutes() {
 	clear(m.bySite)
 	m.detours = false
 	for _, l := range m.links {
@@ -128,15 +128,15 @@ func (m *Map) chart() {
 		via := m.Via(l.id)
 		if via != 0 && via != l.inUse {
 			l.rerouted = true
-			m.peers.Reroute(l.id)
+			m.rerouted = append(m.rerouted, l.id)
 		}
 		l.inUse = via
 	}
 }
 
 // Escort completes a heartbeat that is about to be sent like any other message, and sends it by the other
-// ways that it must take as well.
-func (m *Map) Escort(to plan.NodeID, heartbeat *wire.Heartbeat, header func() wire.Packet) {
+// paths that it must take as well. packet has the header for those.
+func (m *Map) Escort(to plan.NodeID, heartbeat *wire.Heartbeat, packet wire.Packet) {
 	l, via, now := m.link(to), m.Via(to), m.clock.Now()
 	l.sentAt, heartbeat.Missed, heartbeat.Detoured = now, l.silent(now), recent(l.detouredAt, now)
 	searching := l.searching
@@ -144,7 +144,6 @@ func (m *Map) Escort(to plan.NodeID, heartbeat *wire.Heartbeat, header func() wi
 	if via == 0 && !searching {
 		return
 	}
-	packet := header()
 	packet.Messages = []wire.Message{heartbeat}
 	if via != 0 {
 		m.network.Send(to, wire.Control, &packet)
@@ -191,11 +190,11 @@ func (m *Map) Hear(from plan.NodeID, heartbeat *wire.Heartbeat, d *wire.Detour) 
 	m.follow(l, d.Via)
 }
 
-// follow takes the third through which a packet has come for the way back, if one is needed.
+// follow takes the third through which a packet has come for the path back, if one is needed.
 func (m *Map) follow(l *link, third plan.NodeID) {
 	hadItsChance := l.via == 0 || m.clock.Since(l.chosenAt) > trial || m.isCut(l.via)
 	if m.isLost(l) && hadItsChance && third != l.via && !m.isCut(third) {
 		l.via, l.chosenAt = third, m.clock.Now()
-		m.chart()
+		m.updateRoutes()
 	}
 }

@@ -130,7 +130,7 @@ func (rep *localReplica) applied(e *replica.Entry) {
 		rep.watchPeers()
 		rep.host.announcer.Announce(&rep.announced, rep.state().Descriptor())
 	}
-	rep.host.checker.Applied(rep.replica, e.Command, !rep.host.heartbeater.begun())
+	rep.host.checker.Applied(rep.replica, e.Command, !rep.host.heartbeater.Begun())
 	rep.mindDivergence() // before the handler can answer from this state
 	rep.handler.Applied(e)
 	rep.drain()

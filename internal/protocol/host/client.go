@@ -21,7 +21,7 @@ func (h *Host) Submit(caller route.Caller, t *kv.Txn, done func(kv.Result, error
 	before := h.node.Clock.Newest()
 	h.coordinator.Submit(caller, t, func(result kv.Result, err error) {
 		if result.Revision > before {
-			h.heartbeater.wrote()
+			h.heartbeater.Wrote()
 		}
 		done(result, err)
 	})

@@ -20,7 +20,6 @@ package host
 
 import (
 	"cmp"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -38,6 +37,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/heartbeat"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
@@ -59,6 +59,9 @@ import (
 // TickInterval is the longest that a host should go without an iteration.
 const TickInterval = replica.Soon
 
+// watchEvery is how often a host renews its heartbeats with the nodes that it shares groups with.
+const watchEvery = 2 * time.Second
+
 // maxRounds bounds how often one Flush goes back for work that its own work has made.
 const maxRounds = 8
 
@@ -66,9 +69,8 @@ const maxRounds = 8
 // this many entries, sending that first saves more waiting than a second round of packets costs.
 const worthSendingEarly = 4
 
-// ErrRolledBack means that the node's disk is older than one that its peers have heard from. It may
-// have forgotten promises, so it must never take part under its present ID again.
-var ErrRolledBack = errors.New("this node's disk is an older copy than the cluster has seen")
+// ErrRolledBack is the error with which a node stops on finding that its disk is an old copy.
+var ErrRolledBack = heartbeat.ErrRolledBack
 
 // A Network carries a host's packets.
 type Network interface {
@@ -132,7 +134,7 @@ type Host struct {
 	witness func(*group.State, *replica.Entry)
 	events  *event.Recorder
 
-	heartbeater   *heartbeater
+	heartbeater   *heartbeat.Heartbeater
 	replicas      *replicaSet
 	upkeep        *upkeep
 	router        *route.Router
@@ -154,6 +156,8 @@ type Host struct {
 	readRedirects readRedirects
 	absent        *election.Absent
 
+	partners    plan.Nodes // the nodes that it shared groups with at the last watch; never modified
+	watchAt     clock.Instant
 	tickAt      clock.Instant
 	persistedAt clock.Instant // when the last batch was given to Env.Persist
 	boot        rollback.Boot
@@ -186,9 +190,14 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	n.Admission = admission.New(n.Clock, n.Knobs)
 	h.network = meteredNetwork{Network: config.Env, clock: n.Clock}
 	var err error
-	if h.heartbeater, err = newHeartbeater(n, &h.network, links{h}); err != nil {
+	h.heartbeater, err = heartbeat.New(heartbeat.Config{
+		Self: n.Self, Clock: n.Clock, Rand: n.Rand, Log: n.Logs, Network: &h.network, Links: links{h},
+		Gate: n.Admission.Gate(), TickInterval: TickInterval,
+	})
+	if err != nil {
 		return nil, err
 	}
+	n.Peers, n.Leases, n.Out = h.heartbeater.Peers, h.heartbeater.Leases, h.heartbeater.Out
 	n.Peers.SetMembership(config.Membership)
 	h.absent = election.NewAbsent(&n.View)
 	h.controller = newController(h, config)
@@ -306,12 +315,12 @@ func (h *Host) Persisted() {
 	h.node.Logs.Synced()
 	h.node.Peers.SyncEnded()
 	h.controller.Meter().Synced(h.node.Clock.Since(h.persistedAt))
-	hadBegun := h.heartbeater.begun()
-	if !h.heartbeater.synced() {
+	hadBegun := h.heartbeater.Begun()
+	if !h.heartbeater.Synced() {
 		return
 	}
 	if !hadBegun {
-		h.coordinator.Begin(rollback.Incarnation(h.heartbeater.session, h.node.Clock.Reading()))
+		h.coordinator.Begin(rollback.Incarnation(h.heartbeater.Session(), h.node.Clock.Reading()))
 	}
 	h.replicas.wakeAll() // those that lead must name their own readers afresh
 }
@@ -322,28 +331,21 @@ func (h *Host) Receive(last plan.NodeID, packet *wire.Packet) {
 		return
 	}
 	h.network.received(last, packet)
-	from := h.heartbeater.ways.Receive(last, packet)
-	if h.failed || from == h.node.Self {
+	if h.failed {
 		return
 	}
-	if from == 0 {
-		if h.heartbeater.begun() {
-			h.heartbeater.ways.Pass(packet)
-		}
-		return
-	}
-	admitted, err := h.heartbeater.admit(from, packet)
+	from, err := h.heartbeater.Admit(last, packet)
 	if err != nil {
 		h.fail(err)
 	}
-	if !admitted {
+	if from == 0 {
 		return
 	}
 	late := h.lateness(from, packet)
 	for _, message := range packet.Messages {
 		switch m := message.(type) {
 		case *wire.Heartbeat:
-			if h.heartbeater.hear(from, m, packet.Detour) {
+			if h.heartbeater.Hear(from, m, packet.Detour) {
 				h.replicas.wakeSharedWith(from)
 			}
 		case *wire.Membership:
@@ -351,7 +353,7 @@ func (h *Host) Receive(last plan.NodeID, packet *wire.Packet) {
 				h.env.Adopt(&m.View)
 			}
 		default:
-			if h.heartbeater.active() && !h.failed {
+			if h.heartbeater.Active() && !h.failed {
 				h.deliver(from, message, late)
 			}
 		}
@@ -431,7 +433,7 @@ func (h *Host) Flush() bool {
 	if h.failed {
 		return false
 	}
-	h.heartbeater.beat(h.coordinator.Open() == 0)
+	h.heartbeater.Beat(h.coordinator.Open() == 0)
 	h.emit()
 	waiting := h.admission.endTurn()
 	return h.replicas.resume() || waiting || more
@@ -470,7 +472,7 @@ func (h *Host) work() bool {
 	h.continueTransactions()
 	local := h.node.Out.TakeLocal()
 	for _, message := range local {
-		if h.heartbeater.begun() {
+		if h.heartbeater.Begun() {
 			h.deliver(h.node.Self, message, 0)
 		}
 	}
@@ -491,17 +493,18 @@ func (h *Host) tick() {
 		h.fail(err)
 		return
 	}
-	if h.heartbeater.dueToWatch() {
+	if now := h.node.Clock.Now(); now >= h.watchAt {
+		h.watchAt = now.Add(watchEvery)
 		h.watch()
 	}
-	h.heartbeater.mindLinks()
+	h.heartbeater.SeekDetours()
 	h.checkDisk()
 	h.record(h.node.Admission.Report()...)
 	h.notePeers(h.node.Peers.Tick())
-	if !h.heartbeater.begun() {
+	if !h.heartbeater.Begun() {
 		return
 	}
-	if h.heartbeater.mindSelf() {
+	if h.heartbeater.CheckFitness() {
 		h.replicas.wakeAll()
 	}
 	h.reads.Tick()
@@ -548,7 +551,7 @@ func (h *Host) watch() {
 			}
 		}
 	}
-	h.heartbeater.partners = partners
+	h.partners = partners
 }
 
 // SetMembership gives the host a membership, which it uses and passes on if it is newer than its own.

@@ -69,7 +69,7 @@ func (h *Host) Merge(key string, done func(error)) {
 
 // order gets a body to the leader of the group that holds its key, until that says it is done.
 func (h *Host) order(body wire.Body, timeout time.Duration, done func(*wire.Reply, error)) {
-	if !h.heartbeater.begun() {
+	if !h.heartbeater.Begun() {
 		done(nil, kv.ErrUnavailable)
 		return
 	}

@@ -28,7 +28,7 @@ func (h *Host) Assist(request *recovery.Request, done func(*recovery.Report, err
 		finish(nil)
 	case len(request.Seal)+len(request.Exhaust)+len(request.Force) == 0:
 		done(h.reportForRecovery(request.From), nil)
-	case !h.heartbeater.begun():
+	case !h.heartbeater.Begun():
 		finish(errors.New("the node has not finished its rollback check"))
 	case len(request.Seal) > 0:
 		for _, seal := range request.Seal {
@@ -46,7 +46,7 @@ func (h *Host) Assist(request *recovery.Request, done func(*recovery.Report, err
 func (h *Host) reportForRecovery(from string) *recovery.Report {
 	n := &h.node
 	report := &recovery.Report{
-		Node: n.Self, Ready: h.heartbeater.begun(), Membership: n.Peers.Membership(),
+		Node: n.Self, Ready: h.heartbeater.Begun(), Membership: n.Peers.Membership(),
 		Reading: max(n.Clock.Reading(), n.Clock.Newest()),
 	}
 	if from == "" {

@@ -27,7 +27,7 @@ func (h *Host) SetSpace(s Space) {
 	}
 	full := n.Peers.Full(n.Self)
 	h.store.SetFrugal(full)
-	h.heartbeater.beatAt = 0 // at full speed, each moment that the leaders do not know costs some of the reserve
+	h.heartbeater.BeatSoon() // at full speed, each moment that the leaders do not know costs some of the reserve
 	if full {
 		n.Logger.Warn("the disk is nearly full, so this node's groups refuse puts; delete keys and compact, or make room",
 			"free_mib", s.Free>>20, "reserve_mib", s.Reserve()>>20, "total_mib", s.Total>>20)

@@ -52,15 +52,15 @@ type PeerStatus struct {
 }
 
 // Serving reports whether the node takes clients' requests.
-func (h *Host) Serving() bool { return h.heartbeater.active() && h.node.Peers.Connected() }
+func (h *Host) Serving() bool { return h.heartbeater.Active() && h.node.Peers.Connected() }
 
 // Status returns a summary. On a node with very many replicas, their census may be a second or so old.
 func (h *Host) Status() Status {
 	n := &h.node
 	s := Status{
 		Serving: h.Serving(), Newest: n.Clock.Newest(), Membership: n.Peers.Membership(), Census: h.replicas.census(),
-		Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(), Counts: h.heartbeater.counts, SlowDisk: n.Peers.Slow(n.Self),
-		Partners: h.heartbeater.partners, FullDisk: n.Peers.Full(n.Self), Space: n.Peers.Space(), Link: h.controller.View().Link(),
+		Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(), Counts: Counts{Heartbeats: h.heartbeater.Sent()}, SlowDisk: n.Peers.Slow(n.Self),
+		Partners: h.partners, FullDisk: n.Peers.Full(n.Self), Space: n.Peers.Space(), Link: h.controller.View().Link(),
 	}
 	s.Descriptors, s.Hashed = h.announcer.Sent, h.checker.Hashed
 	s.Events = h.events.Counts()
@@ -72,7 +72,7 @@ func (h *Host) Status() Status {
 		health, reason := n.Peers.Diagnose(id)
 		s.Peers = append(s.Peers, PeerStatus{
 			ID: id, Health: health, Reason: reason, RTT: n.Peers.RTT(id),
-			Via: h.heartbeater.ways.Via(id), Full: n.Peers.Full(id),
+			Via: h.heartbeater.Via(id), Full: n.Peers.Full(id),
 		})
 	}
 	return s

@@ -1,17 +1,16 @@
-// Package lease lets a reader know that no write can be acknowledged without it, and lets a leader
-// know when a silent reader need no longer be waited for.
+// Package lease lets a reader know that no write can be acknowledged without it, and lets a leader know when a silent
+// reader need no longer be waited for.
 //
-// Leases are between nodes, so an idle group costs nothing. A plan names a reader together with a
-// session of its node. The reader may answer while a majority of the plan's copies have granted
-// that session a lease. A lease that lapses can be renewed; to be rid of a reader, a leader has the
-// session evicted. Each grantor then refuses it for ever, durably, and says that it has ended once
-// its last grant has run out. Half of the copies are enough for that, which matters while a copy is
-// being moved and one site has two of four. A half and a majority share a grantor, so:
+// Leases are between nodes, so an idle group costs nothing. A plan names a reader together with a session of its node.
+// The reader may answer while a majority of the plan's replicas have granted that session a lease. A lease that lapses
+// can be renewed; to be rid of a reader, a leader has the session evicted. Each grantor then refuses it for ever,
+// durably, and says that it has ended once its last grant has run out. Half of the replicas are enough for that, which
+// matters while a replica is being moved and one site has two of four. A half and a majority share a grantor, so:
 //
-//	once Ended(node, session, copies) is true anywhere, Holds(session, copies) is false on that node.
+//	once Ended(node, session, replicas) is true anywhere, Holds(session, replicas) is false on that node.
 //
-// The one assumption is that no two nodes' monotonic clocks differ in rate by more than 5%, and
-// that they keep running while a process is paused.
+// The one assumption is that no two nodes' monotonic clocks differ in rate by more than 5%, and that they keep running
+// while a process is paused.
 package lease
 
 import (
@@ -21,12 +20,13 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 const (
-	// A grantor chooses each grant's term, and honours it for that long from when the ask arrived. The
+	// A grantor chooses each grant's term, and honours it for that long from when the request arrived. The
 	// holder relies on this much of it, counted from when it asked.
 	heldPercent = 95
 	// MaxTerm is the longest that any grant has.
@@ -46,8 +46,8 @@ type peer struct {
 	vetted                   bool // this boot has refused the sessions of it that an earlier one may have
 
 	// This node as its grantor. ended <= durable <= refused.
-	asked        clock.Instant // its newest ask, on its clock
-	term         time.Duration // of the grant for that ask
+	asked        clock.Instant // its newest request for a lease, on its clock
+	term         time.Duration // of the grant for that request
 	grantedUntil clock.Instant // of all grants, since a later one may be shorter
 	refused      plan.Session
 	clearAt      clock.Instant // when the last grant to a refused session runs out
@@ -87,7 +87,7 @@ type Table struct {
 	clock  *clock.Clock
 	booted clock.Instant
 
-	// This node's live sessions, zero until Begin. They never pass the durable mark of its log, so a
+	// This node's live sessions, zero until Begin. They never pass the sync counter of its log, so a
 	// later boot can start above them all.
 	oldest, current plan.Session
 	mustRenew       bool
@@ -124,16 +124,19 @@ func (t *Table) peer(id plan.NodeID) *peer {
 	return t.peers[id]
 }
 
-// Begin starts this boot's first session, at a mark that no earlier boot reached. Until then the
+// Begin starts this boot's first session, at a sync count that no earlier boot reached. Until then the
 // table neither asks nor grants.
-func (t *Table) Begin(mark uint64) { t.oldest, t.current = plan.Session(mark), plan.Session(mark) }
+func (t *Table) Begin(syncCount uint64) {
+	invariant.Check(t.current == 0 && syncCount > 0, "a boot begins its sessions once, after a sync")
+	t.oldest, t.current = plan.Session(syncCount), plan.Session(syncCount)
+}
 
 // Renew starts a new session if the current one has been refused by anybody. It reports whether it did.
-func (t *Table) Renew(mark uint64) bool {
-	if !t.mustRenew || plan.Session(mark) <= t.current {
+func (t *Table) Renew(syncCount uint64) bool {
+	if !t.mustRenew || plan.Session(syncCount) <= t.current {
 		return false
 	}
-	t.current, t.mustRenew = plan.Session(mark), false
+	t.current, t.mustRenew = plan.Session(syncCount), false
 	return true
 }
 
@@ -235,7 +238,7 @@ func (t *Table) Release(id plan.GroupID, since plan.Epoch) {
 // Released implements View.
 func (t *Table) Released(id plan.GroupID, since plan.Epoch) bool { return since <= t.released[id] }
 
-// Rebooted forgets a peer's ask, which was made on a clock that no longer runs.
+// Rebooted forgets a peer's request, which was made on a clock that no longer runs.
 func (t *Table) Rebooted(id plan.NodeID) { t.peer(id).asked = 0 }
 
 // Hear takes in a heartbeat. answers says that it was meant for this boot, and term for how long the
@@ -357,5 +360,6 @@ func (t *Table) Saved(refusals []wire.Holder) {
 	for _, r := range refusals {
 		p := t.peer(r.Node)
 		p.durable = max(p.durable, r.Session)
+		invariant.Check(p.ended <= p.durable && p.durable <= p.refused, "a session is refused, then durably so, then ended")
 	}
 }

@@ -13,13 +13,13 @@ import (
 
 type node struct {
 	*Table
-	clock *clock.Clock
-	rate  float64
-	mark  uint64
-	disk  []wire.Holder
+	clock     *clock.Clock
+	rate      float64
+	syncCount uint64
+	disk      []wire.Holder
 }
 
-type letter struct {
+type message struct {
 	from, to         plan.NodeID
 	fromBoot, toBoot *Table
 	heartbeat        wire.Heartbeat
@@ -28,7 +28,7 @@ type letter struct {
 type cluster struct {
 	replicas plan.Nodes
 	nodes    map[plan.NodeID]*node
-	mail     []letter
+	inFlight []message
 	random   *rand.Rand
 }
 
@@ -47,10 +47,10 @@ func newCluster(size int, random *rand.Rand) *cluster {
 
 func (c *cluster) boot(id plan.NodeID) {
 	n := c.nodes[id]
-	n.mark++
+	n.syncCount++
 	n.Table = New(id, n.clock, n.disk)
 	n.RefusalsRecovered() // its disk is its own, and nothing is forgotten
-	n.Begin(n.mark)
+	n.Begin(n.syncCount)
 }
 
 func (c *cluster) pass(d time.Duration) {
@@ -61,24 +61,24 @@ func (c *cluster) pass(d time.Duration) {
 
 func (c *cluster) sync(id plan.NodeID) {
 	n := c.nodes[id]
-	n.mark++
+	n.syncCount++
 	n.disk = n.Refusals()
 	n.Saved(n.disk)
-	n.Renew(n.mark)
+	n.Renew(n.syncCount)
 }
 
 func (c *cluster) beat(from plan.NodeID) {
 	n := c.nodes[from]
 	for _, to := range c.replicas.Without(from) {
 		heartbeat := wire.Heartbeat{Sent: n.clock.Now(), Lease: n.For(to)}
-		c.mail = append(c.mail, letter{from, to, n.Table, c.nodes[to].Table, heartbeat})
+		c.inFlight = append(c.inFlight, message{from, to, n.Table, c.nodes[to].Table, heartbeat})
 	}
 }
 
-// deliver passes on a letter, unless liveness would have dropped it for coming from an earlier boot.
+// deliver passes on a message, unless liveness would have dropped it for coming from an earlier boot.
 func (c *cluster) deliver(i int) {
-	l := c.mail[i]
-	c.mail = slices.Delete(c.mail, i, i+1)
+	l := c.inFlight[i]
+	c.inFlight = slices.Delete(c.inFlight, i, i+1)
 	if to := c.nodes[l.to]; l.fromBoot == c.nodes[l.from].Table {
 		to.Hear(l.from, &l.heartbeat, l.toBoot == to.Table, c.term())
 	}
@@ -96,8 +96,8 @@ func (c *cluster) round(silent plan.NodeID) {
 		c.sync(id)
 		c.beat(id)
 	}
-	c.mail = slices.DeleteFunc(c.mail, func(l letter) bool { return l.to == silent })
-	for len(c.mail) > 0 {
+	c.inFlight = slices.DeleteFunc(c.inFlight, func(l message) bool { return l.to == silent })
+	for len(c.inFlight) > 0 {
 		c.deliver(0)
 	}
 }
@@ -151,7 +151,7 @@ func TestANodeThatForgotARefusalDoesNotRenewTheSession(t *testing.T) {
 			c.round(3)
 			forgetful.RefusalsRecovered()
 		}
-		forgetful.Begin(forgetful.mark)
+		forgetful.Begin(forgetful.syncCount)
 		for range 10 {
 			c.round(1)
 			if reader.Holds(session, c.replicas) {
@@ -173,8 +173,8 @@ func TestNobodyHoldsASessionThatHasEnded(t *testing.T) {
 		for range 2000 {
 			id := c.replicas[random.IntN(len(c.replicas))]
 			switch n, step := c.nodes[id], random.IntN(100); {
-			case step < 60 && len(c.mail) > 0:
-				c.deliver(random.IntN(len(c.mail)))
+			case step < 60 && len(c.inFlight) > 0:
+				c.deliver(random.IntN(len(c.inFlight)))
 			case step < 76:
 				c.beat(id)
 			case step < 84:
@@ -186,7 +186,7 @@ func TestNobodyHoldsASessionThatHasEnded(t *testing.T) {
 			case id != 1:
 				c.boot(id)
 			}
-			c.mail = slices.DeleteFunc(c.mail, func(l letter) bool { return l.from == 1 && seed%2 == 0 && random.IntN(8) == 0 })
+			c.inFlight = slices.DeleteFunc(c.inFlight, func(l message) bool { return l.from == 1 && seed%2 == 0 && random.IntN(8) == 0 })
 			for _, other := range c.replicas.Without(1) {
 				if s := c.nodes[other].peer(1).evict; s > over && c.nodes[other].Ended(1, s, c.replicas) {
 					over = s

@@ -1,0 +1,307 @@
+// Package heartbeat is a node's dealings with other nodes as such, apart from any group.
+//
+// One heartbeat carries the state of three packages: liveness, lease and detour. A Heartbeater sends and takes in the
+// heartbeats for all three, and checks the header of every packet. It keeps two invariants:
+//
+//   - Nothing about any group leaves the node until its rollback check has passed and its log has been synced since.
+//   - A peer is told that a lease session has ended only after the refusal of that session is durable.
+package heartbeat
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/detour"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+const (
+	// maxMembershipPushes bounds how many peers are sent the membership between two rounds of heartbeats.
+	maxMembershipPushes = 3
+	// gossipEvery is the least time between two extra packets to the site about the newest revision.
+	gossipEvery = 10 * time.Millisecond
+)
+
+// ErrRolledBack means that the node's disk is older than one that its peers have heard from. It may
+// have forgotten promises, so it must never take part under its present ID again.
+var ErrRolledBack = errors.New("this node's disk is an older copy than the cluster has seen")
+
+// A Log is the node's write-ahead log.
+type Log interface {
+	// SyncCount returns how often the log has ever been synced.
+	SyncCount() uint64
+	// Memo returns the last memo that was set, in this boot or an earlier one.
+	Memo() []byte
+	// SetMemo has the log synced with a new memo.
+	SetMemo([]byte)
+	// AfterSync has the host call f once every change so far is durable.
+	AfterSync(f func())
+}
+
+// Config is what a Heartbeater is made from.
+type Config struct {
+	Self    plan.NodeID
+	Clock   *clock.Clock
+	Rand    *rand.Rand
+	Log     Log
+	Network outbox.Network
+	Links   outbox.Links
+	Gate    *admission.Gate
+	// TickInterval is the longest time between two calls of Beat.
+	TickInterval time.Duration
+}
+
+// A Heartbeater belongs to one boot of a node.
+type Heartbeater struct {
+	Peers  *liveness.Peers
+	Leases *lease.Table
+	// Out is the node's outbox, whose packets leave by way of the heartbeater.
+	Out *outbox.Outbox
+
+	config   Config
+	detours  *detour.Map
+	session  plan.Session // the first of this boot; zero until the node has begun
+	resigned bool         // from its lease sessions, until it is fit to read again
+
+	beatAt clock.Instant
+	pushes int // of the membership, since then
+	sent   int
+
+	wrote      bool // a client has been given a revision that the site may not have heard of
+	gossipedAt clock.Instant
+}
+
+// A memo is what a node remembers of others across a restart.
+type memo struct {
+	SyncCounts []liveness.SyncCount
+	Refusals   []wire.Holder
+}
+
+func (m *memo) Code(c *codec.Coder) {
+	codec.Values(c, 1, &m.SyncCounts)
+	codec.Values(c, 2, &m.Refusals)
+}
+
+// New returns the heartbeater of a node that has just booted.
+func New(config Config) (*Heartbeater, error) {
+	var remembered memo
+	if data := config.Log.Memo(); data != nil {
+		if err := codec.Unmarshal(data, &remembered); err != nil {
+			return nil, fmt.Errorf("the log's record of other nodes: %w", err)
+		}
+	}
+	boot := wire.Boot{Nonce: config.Rand.Uint32() | 1, Start: config.Log.SyncCount()}
+	h := &Heartbeater{
+		Peers:  liveness.New(config.Self, boot, config.Clock, remembered.SyncCounts),
+		Leases: lease.New(config.Self, config.Clock, remembered.Refusals),
+		config: config,
+	}
+	h.detours = detour.New(config.Self, config.Clock, h.Peers, config.Network)
+	h.Out = outbox.New(outbox.Config{
+		Self: config.Self, Clock: config.Clock, Network: exit{h}, Links: config.Links, Gate: config.Gate,
+		Header: h.header, FirstCall: config.Rand.Uint64N(1 << 40),
+	})
+	return h, nil
+}
+
+func (h *Heartbeater) header() wire.Packet {
+	c := h.config.Clock
+	return wire.Packet{Boot: h.Peers.Boot(), SyncCount: h.config.Log.SyncCount(), Reading: c.Reading(), Newest: c.Newest()}
+}
+
+// Session returns the first lease session of this boot, which no earlier boot has had. It is zero until Begun.
+func (h *Heartbeater) Session() plan.Session { return h.session }
+
+// Begun reports whether the node has passed its rollback check, and synced its log since.
+func (h *Heartbeater) Begun() bool { return h.session != 0 }
+
+// Active reports whether the node takes part in its groups.
+func (h *Heartbeater) Active() bool { return h.Begun() && !h.Peers.Resuming() }
+
+// Via returns the node through which packets for another go, or zero if they go directly.
+func (h *Heartbeater) Via(to plan.NodeID) plan.NodeID { return h.detours.Via(to) }
+
+// Sent returns how many heartbeats this boot has sent.
+func (h *Heartbeater) Sent() int { return h.sent }
+
+// exit is the outbox's network. Until the node has begun, it lets out nothing about any group.
+type exit struct{ *Heartbeater }
+
+func (e exit) Send(to plan.NodeID, lane wire.Lane, packet *wire.Packet) {
+	if !e.Begun() {
+		packet.Messages = slices.DeleteFunc(slices.Clone(packet.Messages), func(m wire.Message) bool {
+			switch m.(type) {
+			case *wire.Heartbeat, *wire.Membership:
+				return false
+			}
+			return true
+		})
+	}
+	if len(packet.Messages) > 0 {
+		e.detours.Send(to, lane, packet)
+	}
+}
+
+func (e exit) Queued(to plan.NodeID, lane wire.Lane) int { return e.detours.Queued(to, lane) }
+
+// Admit checks a packet that has just come from the node last, and returns its sender. That is zero if the packet is
+// not to be acted on: it was only to be passed on, or its sender is on an old disk. An error must stop the node.
+func (h *Heartbeater) Admit(last plan.NodeID, packet *wire.Packet) (plan.NodeID, error) {
+	from := h.detours.Receive(last, packet)
+	h.noteReroutes()
+	if from == 0 && h.Begun() {
+		h.detours.Pass(packet)
+	}
+	if from == 0 || from == h.config.Self {
+		return 0, nil
+	}
+	for _, message := range packet.Messages {
+		if notice, ok := message.(*wire.RollbackNotice); ok && h.Peers.Rollback.RolledBack(notice) {
+			return 0, fmt.Errorf("%w: it has had %d syncs, and node %d remembers %d",
+				ErrRolledBack, h.Peers.Boot().Start, from, notice.SyncCount)
+		}
+	}
+	rebooted, notice := h.Peers.Admit(from, packet)
+	if notice != nil {
+		// Its heartbeats are ignored, so any detour to it may be stale. The notice retraces the packet's path.
+		answer := h.header()
+		answer.Messages = []wire.Message{notice}
+		h.detours.Return(from, packet.Detour, answer)
+		return 0, nil
+	}
+	if rebooted {
+		h.Leases.Rebooted(from)
+	}
+	h.config.Clock.Hear(packet.Reading)
+	h.config.Clock.Saw(packet.Newest)
+	return from, nil
+}
+
+// Hear takes in a heartbeat from an admitted packet, and the detour by which that came, if any. It reports whether
+// the sender's lease sessions have changed.
+func (h *Heartbeater) Hear(from plan.NodeID, heartbeat *wire.Heartbeat, way *wire.Detour) bool {
+	h.detours.Hear(from, heartbeat, way)
+	h.noteReroutes()
+	answers := h.Peers.Hear(from, heartbeat, way != nil)
+	if members := h.Peers.Membership(); heartbeat.Membership < members.Revision && h.pushes < maxMembershipPushes {
+		h.pushes++
+		h.Out.Send(from, wire.Client, &wire.Membership{View: *members})
+	}
+	if h.Peers.Resuming() {
+		// It neither grants nor holds leases yet. But this heartbeat, or the answer to it, may confirm a boot.
+		h.Leases.HearRefusals(from, heartbeat, answers)
+		return false
+	}
+	return h.Leases.Hear(from, heartbeat, answers, h.Peers.LeaseTerm(from))
+}
+
+func (h *Heartbeater) noteReroutes() {
+	for _, id := range h.detours.TakeRerouted() {
+		h.Peers.Reroute(id)
+	}
+}
+
+// Synced must follow each sync of the log. It reports whether a lease session has started with this one.
+func (h *Heartbeater) Synced() bool {
+	count := h.config.Log.SyncCount()
+	if h.Begun() || count == h.Peers.Boot().Start {
+		return h.Leases.Renew(count)
+	}
+	invariant.Check(h.Peers.Rollback.Passed(), "the sync counter stands still until the rollback check has passed")
+	h.session = plan.Session(count)
+	h.Leases.Begin(count)
+	h.BeatSoon()
+	return true
+}
+
+// CheckFitness ends this node's lease sessions when writes would have to wait for it, and starts another when it is fit
+// again. It reports whether it did either. It must be called at each tick once the node has begun.
+func (h *Heartbeater) CheckFitness() bool {
+	unfit := !h.Peers.FitToRead()
+	if unfit == h.resigned {
+		return false
+	}
+	if h.resigned = unfit; unfit {
+		h.Leases.Resign()
+	} else {
+		h.Leases.Resume()
+	}
+	return true
+}
+
+// BeatSoon has the next Beat send heartbeats, because they have news that should not wait.
+func (h *Heartbeater) BeatSoon() { h.beatAt = 0 }
+
+// Beat must be called in each iteration, and sends heartbeats when they are due. With each round it has the log synced.
+// That saves what the node must remember, and raises its sync counter, by which peers know that its disk still works.
+//
+// idle says that the node has no client's request open.
+func (h *Heartbeater) Beat(idle bool) {
+	now := h.config.Clock.Now()
+	if urgent := h.Leases.TakeUrgent(); !urgent && now < h.beatAt {
+		if idle {
+			h.gossip()
+		}
+		return
+	}
+	h.beatAt, h.pushes = now.Add(liveness.Interval-h.config.TickInterval/2), 0
+	h.detours.Beat()
+	h.noteReroutes()
+	for _, id := range h.Peers.Linked() {
+		h.send(id)
+	}
+	if h.Peers.Rollback.Passed() {
+		refusals := h.Leases.Refusals()
+		h.config.Log.SetMemo(codec.Marshal(&memo{h.Peers.Rollback.SyncCounts(), refusals}))
+		h.config.Log.AfterSync(func() { h.Leases.Saved(refusals) })
+	}
+}
+
+// SeekDetours must be called at each tick. It sends the heartbeats that look for a detour, or confirm one, and cannot
+// wait for the next round.
+func (h *Heartbeater) SeekDetours() {
+	if h.config.Clock.Now() >= h.beatAt {
+		return
+	}
+	for _, id := range h.detours.Urgent() {
+		h.send(id)
+	}
+}
+
+func (h *Heartbeater) send(to plan.NodeID) {
+	heartbeat := h.Peers.Heartbeat(to)
+	heartbeat.Ready, heartbeat.Lease = h.Active(), h.Leases.For(to)
+	h.detours.Escort(to, heartbeat, h.header())
+	h.Out.Send(to, wire.Control, heartbeat)
+	h.sent++
+}
+
+// Wrote notes that a client of this node has been given a new revision.
+func (h *Heartbeater) Wrote() { h.wrote = true }
+
+// gossip tells the rest of the site of a write that this node has just acknowledged, in case its client reads from one
+// of them next. The news is in the packet's header, so a busy node need not: all its packets carry it.
+func (h *Heartbeater) gossip() {
+	if !h.wrote || h.config.Clock.Since(h.gossipedAt) < gossipEvery {
+		return
+	}
+	h.wrote, h.gossipedAt = false, h.config.Clock.Now()
+	members := h.Peers.Membership()
+	home := members.SiteOf(h.config.Self)
+	for _, id := range h.Peers.Linked() {
+		if members.SiteOf(id) == home {
+			h.Out.Send(id, wire.Client, &wire.Located{})
+		}
+	}
+}
