@@ -1,0 +1,187 @@
+package txn_test
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv/kvtest"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/route/routetest"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/txn"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// A rig is a coordinator whose groups hold the keys b, c, n and x, as of revision 10.
+type rig struct {
+	*routetest.Rig
+	coordinator *txn.Coordinator
+	store       kvtest.Memory
+}
+
+// TestScripts adds these commands to those of package routetest:
+//
+//	submit [if-absent=K] [put=(K...)] [get=(K...)] [else-get=K] [at=REV] [limit=N] [uncounted] [room=BYTES]
+//	compact at=REV
+//	recover keys=(K...) [rev=REV]    finishes another node's transaction; with rev, it is known to have committed
+//	await keys=(K...)
+//	delegated get=(K...)             node 4 has this one coordinate a read
+//	knobs [wide-from=N] [max-wide-parts=N] [max-width=N] [max-open=N]
+//
+// A reply may have status=done|prepared|refused|refuted, rev=REV, and compacted.
+func TestScripts(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		r := &rig{Rig: routetest.New()}
+		r.coordinator = txn.New(r.Router, rand.New(rand.NewPCG(1, 1)))
+		r.coordinator.Begin(1)
+		for _, key := range []string{"b", "c", "n", "x"} {
+			_ = r.store.Put(kv.Record{Key: keys.User(key), Value: []byte("v"), Created: 10, Modified: 10, Version: 1})
+		}
+		r.Router.Clock.Saw(10)
+		r.Describe, r.Serve, r.Tick = describe, r.serve, r.coordinator.Tick
+		r.Settle = func() {
+			for _, answer := range r.coordinator.TakeAnswers(nil) {
+				answer.Done(answer.Result, answer.Err)
+			}
+		}
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			return r.Run(t, d, r.command(t, d))
+		})
+	})
+}
+
+func (r *rig) command(t *testing.T, d *datadriven.TestData) (handled bool) {
+	c, other := r.coordinator, group.RequestID{Node: 4, Boot: 1, Seq: 99}
+	switch d.Cmd {
+	case "submit":
+		c.Submit(nil, parseTxn(t, d), r.printAnswer)
+	case "compact":
+		c.Compact(number[kv.Revision](t, d, "at"), func(_ kv.Revision, err error) { r.Printf("compacted: %v", err) })
+	case "recover":
+		record := &group.PrepareRecord{Request: other, Everywhere: keysOf(d, "keys")}
+		if record.Revision = number[kv.Revision](t, d, "rev"); record.Revision != 0 {
+			record.Status = group.Done
+		}
+		c.Recover(record, func() { r.Printf("resolved everywhere") })
+	case "await":
+		c.Await(other, keysOf(d, "keys"), func(o group.Outcome) { r.Printf("%s at %d", statuses[o.Status], o.Revision) })
+	case "delegated":
+		c.Delegated(4, 1, &wire.Delegate{Txn: parseTxn(t, d), Age: group.Age{Born: 1}})
+	case "knobs":
+		k := r.Router.Knobs
+		d.MaybeScanArgs(t, "wide-from", &k.WideFrom)
+		d.MaybeScanArgs(t, "max-wide-parts", &k.MaxWideParts)
+		d.MaybeScanArgs(t, "max-width", &k.MaxWidth)
+		d.MaybeScanArgs(t, "max-open", &k.MaxOpen)
+	default:
+		return false
+	}
+	return true
+}
+
+func number[T ~int | ~int64](t *testing.T, d *datadriven.TestData, name string) T {
+	var n int
+	d.MaybeScanArgs(t, name, &n)
+	return T(n)
+}
+
+func keysOf(d *datadriven.TestData, name string) keys.Set {
+	arg, _ := d.Arg(name)
+	return routetest.Keys(arg.Vals...)
+}
+
+func parseTxn(t *testing.T, d *datadriven.TestData) *kv.Txn {
+	x := &kv.Txn{Room: number[int](t, d, "room")}
+	for _, span := range keysOf(d, "if-absent") {
+		x.If = append(x.If, kv.Compare{Span: span, Target: kv.TargetVersion, Relation: kv.Equal})
+	}
+	for _, span := range keysOf(d, "put") {
+		x.Then = append(x.Then, kv.Op{Kind: kv.OpPut, Span: span, Value: []byte("new")})
+	}
+	for _, span := range keysOf(d, "get") {
+		x.Then = append(x.Then, kv.Op{Kind: kv.OpRange, Span: span, Query: &kv.Query{
+			Revision: number[kv.Revision](t, d, "at"), Limit: number[int64](t, d, "limit"), Uncounted: d.HasArg("uncounted"),
+		}})
+	}
+	for _, span := range keysOf(d, "else-get") {
+		x.Else = append(x.Else, kv.Op{Kind: kv.OpRange, Span: span})
+	}
+	return x
+}
+
+func (r *rig) printAnswer(result kv.Result, err error) {
+	if err != nil {
+		r.Printf("client: %v", err)
+		return
+	}
+	text := fmt.Sprintf("client: revision %d", result.Revision)
+	if !result.Succeeded {
+		text += ", comparison false"
+	}
+	for _, op := range result.Ops {
+		for _, record := range op.Records {
+			text += ", got " + keys.Bare(record.Key)
+		}
+		if op.More {
+			text += fmt.Sprintf(", and more of %d", op.Count)
+		}
+	}
+	r.Printf("%s", text)
+}
+
+var statuses = []string{"none", "done", "prepared", "refused", "refuted"}
+
+func describe(body wire.Body) string {
+	var named any = body
+	detail := ""
+	switch b := body.(type) {
+	case *wire.Recount:
+		detail = fmt.Sprintf(" at %d", b.At)
+	case *wire.Propose:
+		named = b.Request
+		if detail = fmt.Sprintf(", attempt %d", b.Request.ID().Seq); b.Request.ID().Node != 1 {
+			detail = ""
+		}
+		if resolve, ok := b.Request.(*group.Resolve); ok && resolve.Revision != 0 {
+			detail += fmt.Sprintf(": commit at %d", resolve.Revision)
+		} else if ok {
+			detail += ": abort"
+		}
+	}
+	_, kind, _ := strings.Cut(fmt.Sprintf("%T", named), ".")
+	return kind + " " + routetest.Names(body.Footprint().All) + detail
+}
+
+// serve answers as a group with no locks would, unless the script says otherwise.
+func (r *rig) serve(t *testing.T, d *datadriven.TestData, body wire.Body) wire.Reply {
+	reply := wire.Reply{Closed: 10, Outcome: group.Outcome{Status: group.Done}}
+	reply.Outcome.Revision = cmp.Or(number[kv.Revision](t, d, "rev"), 10)
+	switch b := body.(type) {
+	case *wire.Read: // it ignores Room, so that the coordinator must look after that
+		reply.Outcome.Verdicts, _ = kv.Check(&r.store, b.Txn, 10)
+		reply.Answers, _ = kv.EvaluateAll(&r.store, &kv.Txn{If: b.Txn.If, Then: b.Txn.Then, Else: b.Txn.Else}, 10)
+	case *wire.Recount:
+		reply.Answers, _ = kv.EvaluateAll(&r.store, b.Txn, b.At)
+	case *wire.Replay:
+		reply.Answers, _ = kv.Evaluate(&r.store, b.Txn, b.Outcome.Verdicts, 10, b.Outcome.Revision)
+	case *wire.Delegate:
+		reply.Result = &kv.Result{Revision: 10, Succeeded: true}
+	}
+	if status, ok := d.Arg("status"); ok {
+		for i, name := range statuses {
+			if name == status.Vals[0] {
+				reply.Outcome.Status = group.Status(i)
+			}
+		}
+	}
+	if d.HasArg("compacted") {
+		reply.Failure = kv.Compacted
+	}
+	return reply
+}
