@@ -38,7 +38,7 @@ var folders = []struct {
 		{"rebalance"},
 		{"control"},
 		{"env"},
-		{"replica/flow", "replica/rollback"},
+		{"replica/flow", "replica/rollback", "replica/stability"},
 		{"replica/election"},
 		{"detour", "replica", "route", "snapshot"},
 		{"consistency", "heartbeat", "reconfig", "serve", "txn"},

@@ -32,6 +32,7 @@ const (
 	ElectionStarted Kind = iota
 	ElectionWon
 	LeaderTransfer
+	TransferAbandoned
 	Eviction
 	SwitchStarted
 	SwitchFinished
@@ -77,15 +78,16 @@ var kinds = [numKinds]struct {
 	level   slog.Level
 	message string
 }{
-	ElectionStarted: {"elections_started", slog.LevelDebug, "started an election"},
-	ElectionWon:     {"elections_won", slog.LevelInfo, "won an election"},
-	LeaderTransfer:  {"leader_transfers", slog.LevelInfo, "transferred leadership"},
-	Eviction:        {"evictions", slog.LevelWarn, "evicted a reader that was holding up writes"},
-	SwitchStarted:   {"switches_started", slog.LevelDebug, "started a switch"},
-	SwitchFinished:  {"switches", slog.LevelInfo, "finished a switch"},
-	Split:           {"splits", slog.LevelInfo, "split a group"},
-	Merge:           {"merges", slog.LevelInfo, "merged a group with its right neighbour"},
-	ReplicaRemoved:  {"replicas_removed", slog.LevelInfo, "removed a replica that its group no longer has on this node"},
+	ElectionStarted:   {"elections_started", slog.LevelDebug, "started an election"},
+	ElectionWon:       {"elections_won", slog.LevelInfo, "won an election"},
+	LeaderTransfer:    {"leader_transfers", slog.LevelInfo, "transferred leadership"},
+	TransferAbandoned: {"leader_transfers_abandoned", slog.LevelInfo, "abandoned a leader transfer, and leads on"},
+	Eviction:          {"evictions", slog.LevelWarn, "evicted a reader that was holding up writes"},
+	SwitchStarted:     {"switches_started", slog.LevelDebug, "started a switch"},
+	SwitchFinished:    {"switches", slog.LevelInfo, "finished a switch"},
+	Split:             {"splits", slog.LevelInfo, "split a group"},
+	Merge:             {"merges", slog.LevelInfo, "merged a group with its right neighbour"},
+	ReplicaRemoved:    {"replicas_removed", slog.LevelInfo, "removed a replica that its group no longer has on this node"},
 
 	SwitchChosen:  {"switches_chosen", slog.LevelInfo, "chose another plan for a group"},
 	SplitChosen:   {"splits_chosen", slog.LevelInfo, "chose to split a group"},

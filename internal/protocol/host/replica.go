@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
@@ -221,7 +222,9 @@ func (rep *localReplica) changeNode(out *replica.Output) {
 		n.Peers.Watch(id)
 	}
 	for _, reader := range out.Evictions {
-		n.Leases.Evict(reader.Node, reader.Session)
+		if n.Leases.Evict(reader.Node, reader.Session) {
+			rep.host.record(event.Event{Kind: event.Eviction, Group: rep.state().ID, Peer: reader.Node})
+		}
 	}
 	if out.Released != 0 {
 		n.Leases.Release(rep.state().ID, out.Released)

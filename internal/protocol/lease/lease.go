@@ -204,14 +204,17 @@ func (t *Table) endedFor(holder *peer) plan.Session {
 	return holder.ended
 }
 
-// Evict asks this node's peers to end a session. It must be called until that has happened.
-func (t *Table) Evict(node plan.NodeID, session plan.Session) {
+// Evict asks this node's peers to end a session. It must be called until that has happened. It reports whether
+// this node had not been refusing that session yet, which is so only once however many groups ask.
+func (t *Table) Evict(node plan.NodeID, session plan.Session) (first bool) {
 	p := t.peer(node)
+	first = session > p.refused
 	if !t.evicting.Has(node) {
 		t.evicting, p.evict, t.urgent = t.evicting.With(node), 0, true
 	}
 	p.evict, p.evictUntil = max(p.evict, session), t.clock.Now().Add(askFor)
 	t.refuse(wire.Holder{Node: node, Session: session})
+	return first
 }
 
 func (t *Table) refuse(h wire.Holder) {

@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -22,44 +25,130 @@ type Born struct {
 
 // Next returns the first entry that has not been applied, if it is stable, and otherwise nil.
 func (r *Replica) Next() *Entry {
-	if r.out.Err != nil || r.state.Applied.Index >= min(r.log.Header().Stable, r.committed) {
+	if r.out.Err != nil || r.state.Applied.Index >= min(r.stable(), r.committed) {
 		return nil
 	}
-	return r.tail.first()
+	return r.tail.entries[0]
 }
 
-// Apply applies the entry that Next has returned. For a merge, right is the neighbour's state as of its freeze, which
-// must be forgotten together with the saving of this one. For a split, Apply returns the new group. An error must
-// stop the node.
+// Apply applies the entry that Next or NextForced has returned. For a merge, right is the neighbour's state as of its
+// freeze, which must be forgotten together with the saving of this one. For a split, Apply returns the new group. An
+// error must stop the node.
 func (r *Replica) Apply(e *Entry, right *group.State) (born *Born, err error) {
-	invariant.Check(e.Position == r.tail.first().Position, "entries are applied in the order of the log")
-	closed := r.state.Closed
+	invariant.Check(e.Position == r.tail.entries[0].Position, "entries are applied in the order of the log")
+	invariant.Check(e.Index <= min(r.stable(), r.committed) || r.Status() == Sealed, "applied <= stable <= committed")
+	closed, before := r.state.Closed, r.state.Plan
 	r.tail.pop()
 	r.state.Applied = e.Position
-	switch command := e.Command.(type) {
-	case *group.Split:
-		born = &Born{State: r.state.Split(command), FirstLeader: command.FirstLeader}
-		if !r.check.Passed() { // a split after all that this replica can have forgotten makes a group that is new to it
-			born.Check = rollback.NewCheck()
-		}
-	case *group.Merge:
-		invariant.Check(right.ID == command.Right && right.FrozenAt == command.FrozenAt, "a merge takes the state that it names")
-		r.state.Absorb(right)
-	case *group.Compare:
-		r.judgeSelf(command)
-		err = r.state.Apply(r.store, e.Entry, e.Footprint)
-	default:
-		err = r.state.Apply(r.store, e.Entry, e.Footprint)
-	}
-	if err != nil {
+	if born, err = r.execute(e, right); err != nil {
 		return nil, fmt.Errorf("group %d: applying entry %d: %w", r.state.ID, e.Index, err)
 	}
 	invariant.Check(r.state.Closed >= closed, "a group's closed revision only rises")
+	invariant.Check(r.state.Plan.Epoch >= before.Epoch, "a group's epoch only rises")
 	r.advanceCheck()
-	r.following.progressAt = r.node.Clock.Now()
-	r.window += (min(r.node.Clock.Since(e.At), time.Second) - r.window) / 8
-	if r.lead != nil && (e.Command == nil || group.Reshapes(e.Command)) {
-		r.lead.restless, r.lead.reshaped = true, true
+	r.progressAt = r.node.Clock.Now()
+	r.applyLatency += (min(r.progressAt.Sub(e.At), time.Second) - r.applyLatency) / 8
+	if e.Command == nil || group.Reshapes(e.Command) {
+		r.reshaped(e, before)
 	}
 	return born, nil
+}
+
+func (r *Replica) execute(e *Entry, right *group.State) (*Born, error) {
+	switch command := e.Command.(type) {
+	case *group.Split:
+		born := &Born{State: r.state.Split(command), FirstLeader: command.FirstLeader}
+		if !r.check.Passed() { // a split after all that this replica can have forgotten makes a group that is new to it
+			born.Check = rollback.NewCheck()
+		}
+		return born, nil
+	case *group.Merge:
+		invariant.Check(right.ID == command.Right && right.FrozenAt == command.FrozenAt, "a merge takes the state that it names")
+		r.state.Absorb(right)
+		return nil, nil
+	case *group.Compare:
+		if r.state.Heeds(command) && command.Judge().Outvoted.Has(r.node.Self) {
+			r.state.Diverged = true
+		}
+	}
+	return nil, r.state.Apply(r.store, e.Entry, e.Footprint)
+}
+
+// reshaped follows a leader's first entry, and each change of plan or span. Every replica keeps track of a switch, as
+// any may come to finish it, but only the leader reports events, so that each is counted once.
+func (r *Replica) reshaped(e *Entry, before *plan.Plan) {
+	p := r.state.Plan
+	began := p.Switches > before.Switches
+	finished := (r.switching || began) && p.Reached(r.election.Leader())
+	r.switching = (r.switching || began) && !finished
+	if r.lead == nil {
+		return
+	}
+	r.steering.due, r.lead.reshaped = true, true
+	if began {
+		r.out.Report(event.Event{Kind: event.SwitchStarted, Reason: p.Goal.Protocol.String()})
+	}
+	if finished {
+		r.out.Report(event.Event{Kind: event.SwitchFinished, Reason: p.Goal.Protocol.String()})
+	}
+	switch command := e.Command.(type) {
+	case *group.Split:
+		r.out.Report(event.Event{Kind: event.Split, Details: []any{"key", keys.Bare(command.Key), "right", command.Right}})
+	case *group.Merge:
+		r.out.Report(event.Event{Kind: event.Merge, Details: []any{"right", command.Right}})
+	}
+}
+
+// Learn takes in the fact that an entry is stable.
+func (r *Replica) Learn(stable group.Position) {
+	r.learn(stable, stable.Index)
+	r.out.Wake = true
+}
+
+// HurryApply has a replica apply all that it knows to be stable, for the sake of a diverged one that wants
+// a snapshot. A candidate would otherwise put that off until an election that may need the other's vote.
+func (r *Replica) HurryApply() {
+	r.follower.wantedUpTo = r.stable()
+	r.out.Wake = true
+}
+
+// Conclude takes in that a merge has shown a freeze to be stable, so that the log can be applied up to there. It
+// does not ask Raft, which may be unable to commit now that other replicas have merged.
+func (r *Replica) Conclude(frozenAt group.Position) {
+	r.drain()
+	if r.state.FrozenAt != frozenAt && r.log.At(frozenAt.Index) == frozenAt {
+		r.learn(frozenAt, frozenAt.Index)
+		r.committed = max(r.committed, frozenAt.Index)
+	}
+}
+
+// Exhaust readies a sealed replica to apply its whole log, which is known to be committed up to an index.
+// Any later entry may have been committed too, and acknowledged, by voters that are now lost.
+func (r *Replica) Exhaust(committed uint64) {
+	r.drain()
+	if committed > r.state.Applied.Index {
+		// A restart must get as far, or it would lose the logs of the groups that splits are about to make.
+		r.learn(r.log.At(committed), committed)
+		r.follower.adoptCommit()
+	}
+}
+
+// NextForced is Next for a replica that is being exhausted. It returns entries whether they are stable or not.
+//
+// Splits, merges and plans after the committed index are emptied. They may never have been committed, and
+// nothing in this log depends on them: an entry that did would have brought word of their commit.
+// A freeze is never emptied, since the left neighbour's log may have the merge that depends on it.
+func (r *Replica) NextForced(committed uint64) *Entry {
+	invariant.Check(r.Status() == Sealed, "only a sealed replica applies what may not be stable")
+	if len(r.tail.entries) == 0 || r.out.Err != nil {
+		return nil
+	}
+	e := r.tail.entries[0]
+	switch e.Command.(type) {
+	case *group.Split, *group.Merge, *group.Replan:
+		if e.Index > committed {
+			return &Entry{Position: e.Position}
+		}
+	}
+	return e
 }

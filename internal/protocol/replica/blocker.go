@@ -4,56 +4,73 @@ import (
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 )
 
 // Blocker returns what this replica is waiting for, if anything. It changes nothing, and it is cheap
 // while all is well, since it is asked of every replica several times a second.
 func (r *Replica) Blocker() plan.Blocker {
-	p := r.state.Plan
+	p, l, status := r.state.Plan, r.lead, r.Status()
 	switch {
-	case r.Sealed():
+	case status == Sealed:
 		return plan.Blocker{Kind: plan.Recovery}
-	case r.state.Diverged:
+	case status == Diverged:
 		return plan.Blocker{Kind: plan.Rebuild}
 	case r.lacksMajority(p.Voters) || r.lacksMajority(p.Outgoing):
-		return plan.Blocker{Kind: plan.NoMajority, Nodes: r.suspects(slices.Concat(p.Voters, p.Outgoing))}
-	case r.check.Asking() || !r.Trusted() && r.Leader() == 0:
+		return plan.Blocker{Kind: plan.NoMajority, Nodes: r.downAmong(slices.Concat(p.Voters, p.Outgoing))}
+	case r.check.Asking() || status == Checking && r.Leader() == 0:
 		return plan.Blocker{Kind: plan.DiskCheck, Nodes: r.check.Awaited(r.node, r.known())}
 	case r.Leader() == 0:
-		return plan.Blocker{Kind: plan.NoLeader, Nodes: r.suspects(p.Voters)}
-	case r.lead != nil && r.cannotEvictReader():
-		return plan.Blocker{Kind: plan.ReaderLease, Nodes: r.suspects(p.Replicas)}
+		return plan.Blocker{Kind: plan.NoLeader, Nodes: r.downAmong(p.Voters)}
+	case l != nil && l.readers.stuck():
+		return plan.Blocker{Kind: plan.ReaderLease, Nodes: r.downAmong(p.Replicas)}
 	case len(r.state.Comparison.Disputed) > 0:
 		return plan.Blocker{Kind: plan.Dispute, Nodes: r.state.Comparison.Disputed}
-	case r.lead != nil && r.state.ID != plan.SystemGroup && len(r.FullReplicas()) > 0:
-		return plan.Blocker{Kind: plan.DiskFull, Nodes: r.FullReplicas()}
-	case r.lead != nil && r.lead.held:
-		return r.awaited(plan.VoterChange)
-	case r.lead != nil && !r.node.Need(r.state.Span).MetBy(p.Voters, r.standing):
-		return r.awaited(plan.FewVoters)
+	case l == nil:
+	case r.state.ID != plan.SystemGroup && len(l.FullReplicas()) > 0:
+		return plan.Blocker{Kind: plan.DiskFull, Nodes: l.FullReplicas()}
+	case r.steering.held:
+		return r.steering.awaited(plan.VoterChange)
+	case !r.steering.need().MetBy(p.Voters, l.standing):
+		return r.steering.awaited(plan.FewVoters)
 	}
 	return plan.Blocker{}
 }
 
-func (r *Replica) lacksMajority(voters plan.Nodes) bool {
+func (h *history) lacksMajority(voters plan.Nodes) bool {
 	reachable := 0
 	for _, id := range voters {
-		if r.node.Peers.Health(id) != liveness.Down {
+		if !h.down(id) {
 			reachable++
 		}
 	}
 	return len(voters) > 0 && reachable < voters.Majority()
 }
 
-// cannotEvictReader reports whether writes would wait for a reader whose lease this leader cannot end.
-func (r *Replica) cannotEvictReader() bool {
-	p := r.state.Plan
-	unreachable := func(reader plan.Reader) bool { return r.node.Peers.Health(reader.Node) == liveness.Down }
-	return slices.ContainsFunc(p.Readers, unreachable) && !r.couldEvict(p.Replicas)
+func (h *history) downAmong(nodes plan.Nodes) plan.Nodes {
+	return slices.DeleteFunc(plan.NewNodes(nodes...), func(id plan.NodeID) bool { return !h.down(id) })
 }
 
-func (r *Replica) suspects(among plan.Nodes) plan.Nodes {
-	up := func(id plan.NodeID) bool { return r.node.Peers.Health(id) != liveness.Down }
-	return slices.DeleteFunc(plan.NewNodes(among...), up)
+// stuck reports whether writes would wait for a reader whose session this leader cannot have ended.
+func (rs *readers) stuck() bool {
+	p := rs.state.Plan
+	return slices.ContainsFunc(p.Readers, func(r plan.Reader) bool { return rs.down(r.Node) }) && !couldEvict(rs.node, p)
+}
+
+// awaited names the goal's replicas that have yet to catch up. If even they would be too few, it also
+// names the sites that the policy permits and the goal lacks, since their nodes must be down.
+func (s *Steering) awaited(kind plan.BlockerKind) plan.Blocker {
+	b, goal, known := plan.Blocker{Kind: kind}, s.state.Plan.Goal, s.node.Peers.Membership()
+	for _, id := range goal.Replicas {
+		if c := s.lead.standing(id); !c.CaughtUp && !c.Removed {
+			b.Nodes = append(b.Nodes, id)
+		}
+	}
+	if s.need().MetBy(goal.Replicas, s.lead.standing) {
+		return b
+	}
+	policy := known.Policies.For(s.state.Span.Start)
+	b.Sites = slices.DeleteFunc(known.Sites(), func(site plan.Site) bool {
+		return !policy.Permits(site) || slices.ContainsFunc(known.In(site), goal.Replicas.Has)
+	})
+	return b
 }

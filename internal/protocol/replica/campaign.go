@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -20,24 +21,24 @@ import (
 const hearsay = plan.NodeID(math.MaxUint32)
 
 // Leader returns the node that requests should go to, or zero if there is none for now.
-func (r *Replica) Leader() plan.NodeID {
-	if r.lead != nil && r.lead.transferTarget != 0 {
-		return r.lead.transferTarget
+func (c *consensus) Leader() plan.NodeID {
+	if c.lead != nil && c.lead.transfer.offered {
+		return c.lead.transfer.target
 	}
-	return r.election.Leader()
+	return c.election.Leader()
 }
 
 // LikelyLeader is Leader, or during an election the candidate that this replica has voted for. Requests
 // sent there arrive with the vote, a round trip before they would if they waited for the result.
-func (r *Replica) LikelyLeader() plan.NodeID {
-	if leader := r.Leader(); leader != 0 {
+func (c *consensus) LikelyLeader() plan.NodeID {
+	if leader := c.Leader(); leader != 0 {
 		return leader
 	}
-	return r.election.Favourite()
+	return c.election.Favourite()
 }
 
 // Orphaned reports whether this replica has long looked for a leader in vain. It may have been removed.
-func (r *Replica) Orphaned() bool { return r.election.Leader() == 0 && r.election.Attempts() > 2 }
+func (c *consensus) Orphaned() bool { return c.election.Leader() == 0 && c.election.Attempts() > 2 }
 
 var roles = map[raft.StateType]election.Role{
 	raft.StateFollower: election.Follower, raft.StatePreCandidate: election.PreCandidate,
@@ -45,133 +46,173 @@ var roles = map[raft.StateType]election.Role{
 }
 
 // noteRole follows Raft's changes of role, leader and term. soft is nil if the first two are as they were.
-func (r *Replica) noteRole(soft *raft.SoftState, oldTerm uint64) (changed bool) {
-	role, leader := r.election.Role(), r.election.Leader()
+func (c *consensus) noteRole(soft *raft.SoftState, oldTerm uint64) {
+	role, leader := c.election.Role(), c.election.Leader()
 	if soft != nil {
 		role, leader = roles[soft.RaftState], plan.NodeID(soft.Lead)
-	} else if r.Term() == oldTerm {
-		return false
+	} else if c.Term() == oldTerm {
+		return
 	}
-	if role == election.Candidate && r.Term() > max(oldTerm, election.FirstTerm) {
-		r.out.Report(event.Event{Kind: event.ElectionStarted, Group: r.state.ID})
+	if role == election.Candidate && c.Term() > max(oldTerm, election.FirstTerm) {
+		c.out.Report(event.Event{Kind: event.ElectionStarted})
 	}
 	if role != election.Leader {
-		r.lead = nil
-	} else if r.lead == nil {
-		r.takeLead()
+		c.lead, c.steering.steeringTerm = nil, steeringTerm{}
+	} else if c.lead == nil {
+		c.takeLead()
 	}
-	return r.election.Observe(role, leader)
+	if c.election.Observe(role, leader) {
+		c.out.LeaderChanged = true
+	}
+}
+
+func (c *consensus) takeLead() {
+	invariant.Check(c.Status() != Checking, "a replica does not lead before its rollback check has ended")
+	if c.Term() > election.FirstTerm {
+		c.out.Report(event.Event{Kind: event.ElectionWon, Details: []any{"term", c.Term()}})
+	}
+	c.lead = newLeadership(c.history, c.sender.Lead())
+	c.steering.steeringTerm = steeringTerm{lead: c.lead, due: true}
+	if c.election.Attempts() > 0 {
+		c.steering.pauses.stayUntil = c.node.Clock.Now().Add(stayAfterFailover)
+	}
+	if c.election.Transferred() {
+		// Its first entries may be long on their way, over connections that have been idle. Voters who
+		// heard nothing meanwhile would take the election to have failed, and start another.
+		for _, f := range c.lead.flow.Followers() {
+			c.send(f.ID, c.notice(false))
+		}
+	}
+}
+
+// notice returns what this replica knows to be committed and stable. ask says that it wants the receiver's in return.
+func (c *consensus) notice(ask bool) *wire.Notice {
+	if c.lead != nil {
+		return c.lead.flow.Notice() // a leader has nothing to ask
+	}
+	header := c.log.Header()
+	return &wire.Notice{Group: c.state.ID, Committed: c.log.At(header.Commit), Stable: header.Stable, Ask: ask}
 }
 
 // campaign does what is due at a tick with no leader.
-func (r *Replica) campaign() {
-	action := r.election.Tick(r.Trusted())
+func (c *consensus) campaign() {
+	action := c.election.Tick(c.Status() == Active)
 	if action != election.Wait {
-		for _, id := range r.Newest().Replicas {
-			if id != r.node.Self && r.node.Peers.Health(id) != liveness.Down {
-				r.out.Send(id, wire.Control, r.notice(true))
+		for _, id := range c.Newest().Replicas {
+			if id != c.node.Self && !c.down(id) {
+				c.send(id, c.notice(true))
 			}
 		}
 	}
 	switch action {
 	case election.PreVote:
-		_ = r.raft.Campaign()
+		_ = c.raft.Campaign()
 	case election.Vote:
-		r.Stand()
+		c.Stand()
 	}
-	if r.election.Role() == election.Candidate {
-		r.evictSuspects()
+	if c.election.Role() == election.Candidate {
+		c.evictSuspects()
 	}
 }
 
 // evictSuspects has a candidate begin to end the sessions that would hold up its first entry.
-func (r *Replica) evictSuspects() {
-	p := r.state.Plan
+func (c *consensus) evictSuspects() {
+	p := c.state.Plan
 	for _, reader := range p.Readers {
-		if r.node.Peers.Health(reader.Node) == liveness.Down && r.couldEvict(p.Replicas) {
-			r.out.Evict(reader)
+		if c.down(reader.Node) && couldEvict(c.node, p) {
+			c.out.Evict(reader)
 		}
 	}
 }
 
-func (r *Replica) forgetLeader() {
-	r.election.GiveUp()
-	_ = r.raft.ForgetLeader()
-	r.drain()
+func (c *consensus) forgetLeader() {
+	c.election.GiveUp()
+	_ = c.raft.ForgetLeader()
+	c.drain()
 }
 
 // StepDown ends this replica's term, if it leads. A leader takes nobody's word for what is committed.
-func (r *Replica) StepDown() {
-	if r.lead != nil {
-		r.step(r.node.Self, raftMessage(raftpb.MsgAppResp, r.Term()+1)) // a later term, with no leader
+func (c *consensus) StepDown() {
+	if c.lead != nil {
+		c.enterTerm(c.Term() + 1)
+	}
+}
+
+// Seal moves the replica to the first term of an era, unless it has passed that term. It is then Sealed.
+func (c *consensus) Seal(term uint64) { c.enterTerm(term) }
+
+// enterTerm moves on to a term, if that is later, with no leader and no vote.
+func (c *consensus) enterTerm(term uint64) {
+	if term > c.Term() {
+		c.step(hearsay, raftMessage(raftpb.MsgForgetLeader, term))
 	}
 }
 
 // Stand has a voter ask for votes at once, with no pre-vote.
-func (r *Replica) Stand() {
-	if !r.Trusted() || r.state.Diverged {
+func (c *consensus) Stand() {
+	if c.Status() != Active {
 		return
 	}
-	if r.election.Standing() {
-		r.follow(hearsay, r.Term(), 0) // Raft takes that order only as a follower
+	if c.election.Standing() {
+		c.follow(hearsay, c.Term(), 0) // Raft takes that order only as a follower
 	}
-	r.step(cmp.Or(r.election.Leader(), hearsay), raftMessage(raftpb.MsgTimeoutNow, r.Term()))
-	if r.raft.BasicStatus().Lead == uint64(hearsay) {
-		_ = r.raft.ForgetLeader() // it would not stand, and requests must not be sent to a leader that is no node
+	c.step(cmp.Or(c.election.Leader(), hearsay), raftMessage(raftpb.MsgTimeoutNow, c.Term()))
+	if c.raft.BasicStatus().Lead == uint64(hearsay) {
+		_ = c.raft.ForgetLeader() // it would not stand, and requests must not be sent to a leader that is no node
 	}
 }
 
 // receiveSolicitation gives Raft a request for a vote or a pre-vote, if the replica may answer it.
-func (r *Replica) receiveSolicitation(from plan.NodeID, m *wire.Raft) {
+func (c *consensus) receiveSolicitation(from plan.NodeID, m *wire.Raft) {
 	preVote := raftpb.MessageType(m.Type) == raftpb.MsgPreVote
 	if !preVote {
-		r.election.NoteRival(from, m)
+		c.election.NoteRival(from, m)
 	}
-	if may, refusal := r.check.MayVote(m, r.Term()); !may {
+	if may, refusal := c.check.MayVote(m, c.Term()); !may {
 		if refusal != nil {
-			r.out.Send(from, wire.Control, refusal)
+			c.send(from, refusal)
 		}
 		return
 	}
 	if preVote {
-		r.drain()
-		if !r.election.ConsiderPreVote(from, m) {
+		c.drain()
+		if !c.election.ConsiderPreVote(from, m) {
 			return
 		}
-		if r.election.Leader() != 0 {
-			_ = r.raft.ForgetLeader()
-			r.drain()
+		if c.election.Leader() != 0 {
+			_ = c.raft.ForgetLeader()
+			c.drain()
 		}
 	}
-	r.step(from, m)
+	c.step(from, m)
 }
 
 // solicit sends a request for a vote or a pre-vote, when that is safe.
-func (r *Replica) solicit(to plan.NodeID, m *wire.Raft) {
-	switch r.election.Solicit(m) {
+func (c *consensus) solicit(to plan.NodeID, m *wire.Raft) {
+	switch c.election.Solicit(m) {
 	case election.Now:
-		r.out.Send(to, wire.Control, m)
+		c.send(to, m)
 	case election.AfterSync:
-		r.afterSync(unsynced{request: m, to: to})
+		c.afterSync(unsynced{request: m, to: to})
 	}
 }
 
 // inherit makes this replica the first leader of a new group.
-func (r *Replica) inherit() {
-	_ = r.raft.Campaign()
-	r.afterSync(unsynced{inherited: raftpb.MsgPreVoteResp})
+func (c *consensus) inherit() {
+	_ = c.raft.Campaign()
+	c.afterSync(unsynced{inherited: raftpb.MsgPreVoteResp})
 }
 
-func (r *Replica) countInheritedVotes(kind raftpb.MessageType) {
-	r.out.Wake = true
-	for _, id := range r.state.Plan.Voters {
-		if id != r.node.Self {
-			r.step(id, raftMessage(kind, election.FirstTerm))
+func (c *consensus) countInheritedVotes(kind raftpb.MessageType) {
+	c.out.Wake = true
+	for _, id := range c.state.Plan.Voters {
+		if id != c.node.Self {
+			c.step(id, raftMessage(kind, election.FirstTerm))
 		}
 	}
-	r.drain()
+	c.drain()
 	if kind == raftpb.MsgPreVoteResp {
 		// The term must be durable before the votes count, or a restart could win it a second time.
-		r.afterSync(unsynced{inherited: raftpb.MsgVoteResp})
+		c.afterSync(unsynced{inherited: raftpb.MsgVoteResp})
 	}
 }

@@ -1,8 +1,18 @@
 package replica
 
 import (
-	"fmt"
+	"io"
+	"log"
 	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/flow"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -12,7 +22,54 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// This file is the whole of the conversation with the Raft library.
+// consensus drives the Raft library, and keeps the history in step with it. It has a Leadership exactly while Raft
+// says that this replica leads, and nothing that promises anything leaves it before the log is durable.
+//
+// Raft's clock is never ticked, and its appends are discarded. Package election decides when to campaign and package
+// flow what to send, so a group with nothing to do sends nothing.
+type consensus struct {
+	*history
+	around   Surroundings
+	raft     *raft.RawNode
+	election *election.Election
+	sender   *flow.Sender
+	relay    flow.Relay
+	direct   directAcks
+	lead     *Leadership // nil unless this replica leads
+	steering Steering
+
+	unsynced []unsynced // in the order of their tickets
+	check    rollback.Check
+	withheld *raftpb.Message // the newest acknowledgement that the check has kept back
+}
+
+var quietLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+
+func raftConfig(node *env.Node, l *raftlog.Log, state *group.State) *raft.Config {
+	return &raft.Config{
+		ID:                        uint64(node.Self),
+		Storage:                   storage{l, confState(state.Plan)},
+		Applied:                   state.Applied.Index,
+		AsyncStorageWrites:        true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		ElectionTick:              10, // required, but never reached
+		HeartbeatTick:             1,
+		MaxCommittedSizePerReady:  1 << 30,
+		MaxInflightMsgs:           1, // its appends are discarded, so it should make as few as it can
+		Logger:                    quietLogger,
+	}
+}
+
+type storage struct {
+	*raftlog.Log
+	conf *raftpb.ConfState
+}
+
+func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	h := s.Header()
+	return &raftpb.HardState{Term: new(h.Term), Vote: new(uint64(h.Vote)), Commit: new(h.Commit)}, s.conf, nil
+}
 
 // A message is a Raft message with the fields that it points to, so that one allocation makes all.
 type message struct {
@@ -22,20 +79,20 @@ type message struct {
 }
 
 // step gives Raft a message. One that Raft rejects is as good as lost.
-func (r *Replica) step(from plan.NodeID, m *wire.Raft) {
-	deposed := m.Term > r.Term()
+func (c *consensus) step(from plan.NodeID, m *wire.Raft) {
+	deposed := m.Term > c.Term()
 	if deposed {
-		r.drain() // what this replica has proposed must get into the log while it still leads
+		c.drain() // what this replica has proposed must get into the log while it still leads
 	}
-	box := &message{kind: raftpb.MessageType(m.Type), from: uint64(from), to: uint64(r.node.Self)}
+	box := &message{kind: raftpb.MessageType(m.Type), from: uint64(from), to: uint64(c.node.Self)}
 	box.Type, box.From, box.To = &box.kind, &box.from, &box.to
 	box.Term, box.Commit = &m.Term, &m.Commit
 	box.LogTerm, box.Index = &m.LogTerm, &m.Index
 	box.Reject, box.RejectHint = &m.Reject, &m.RejectHint
 	box.Context, box.Entries = m.Context, m.Entries
-	_ = r.raft.Step(&box.Message)
+	_ = c.raft.Step(&box.Message)
 	if deposed {
-		r.drain() // and it must not act as the leader for a moment longer
+		c.drain() // and it must not act as the leader for a moment longer
 	}
 }
 
@@ -43,28 +100,28 @@ func raftMessage(kind raftpb.MessageType, term uint64) *wire.Raft {
 	return &wire.Raft{Type: uint8(kind), Term: term}
 }
 
-func (r *Replica) receiveRaft(from plan.NodeID, m *wire.Raft) {
+func (c *consensus) receiveRaft(from plan.NodeID, m *wire.Raft) {
 	switch raftpb.MessageType(m.Type) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		r.receiveSolicitation(from, m)
+		c.receiveSolicitation(from, m)
 	case raftpb.MsgAppResp:
-		r.step(from, m)
-		if f := r.follower(from); f != nil && m.Term == r.Term() {
+		c.step(from, m)
+		if f := c.lead.follower(from); f != nil && m.Term == c.Term() {
 			f.Acknowledged(m)
 		}
 	case raftpb.MsgPreVoteResp:
-		if r.election.CountsPreVote(m) {
-			r.step(from, m)
+		if c.election.CountsPreVote(m) {
+			c.step(from, m)
 		}
 	case raftpb.MsgApp:
-		if r.canMerge(m) && r.hasRoomFor(m) {
-			r.step(from, pastCommit(m, r.log.Header().Commit))
+		if c.canMerge(m) && c.hasRoomFor(m) {
+			c.step(from, pastCommit(m, c.log.Header().Commit))
 		} else {
-			r.out.Send(from, wire.Control, &wire.Missing{Group: r.state.ID})
+			c.send(from, &wire.Missing{Group: c.state.ID})
 		}
 	case raftpb.MsgVoteResp:
-		if r.election.CountsVote(m) {
-			r.step(from, m)
+		if c.election.CountsVote(m) {
+			c.step(from, m)
 		}
 	}
 }
@@ -83,96 +140,101 @@ func pastCommit(m *wire.Raft, commit uint64) *wire.Raft {
 // canMerge reports whether the node has the other party to each merge that an append brings. One
 // that has lost it, to a snapshot or by being removed for a while, could never apply the merge. It
 // must not acknowledge it either, and catches up by snapshot instead.
-func (r *Replica) canMerge(m *wire.Raft) bool {
+func (c *consensus) canMerge(m *wire.Raft) bool {
 	for _, e := range m.Entries {
-		if e.GetType() != raftpb.EntryNormal || !group.IsMerge(e.Data) || e.GetIndex() <= r.state.Applied.Index {
+		if e.GetType() != raftpb.EntryNormal || !group.IsMerge(e.Data) || e.GetIndex() <= c.state.Applied.Index {
 			continue
 		}
 		content, _ := decode(e) // one that fails stops the node when it reaches the tail
-		if merge, ok := content.Command.(*group.Merge); ok && !r.around.CanSurrender(merge) {
+		if merge, ok := content.Command.(*group.Merge); ok && !c.around.CanSurrender(merge) {
 			return false
 		}
 	}
 	return true
 }
 
-// follow tells Raft, as a heartbeat would, who leads in a term and that an entry which this log
-// holds is committed.
-func (r *Replica) follow(leader plan.NodeID, term, commit uint64) {
-	m := raftMessage(raftpb.MsgHeartbeat, term)
-	m.Commit = commit
-	r.step(leader, m)
+// hasRoomFor reports whether this replica can afford an append. Leaders see to that, but for what was
+// written while it was away, which could take all of its reserve. Those entries are committed without it,
+// so it can stay behind until there is room, or until deletes have made a snapshot small enough.
+func (c *consensus) hasRoomFor(m *wire.Raft) bool {
+	if !c.node.Peers.Disk(c.node.Self).Exhausted || c.state.ID == plan.SystemGroup {
+		return true
+	}
+	return !slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool {
+		if e.GetIndex() > m.Commit || e.GetIndex() <= c.log.Header().Commit {
+			return false
+		}
+		entry, err := decode(e)
+		txn := group.TxnOf(entry.Command)
+		return err == nil && txn != nil && txn.Has(kv.OpPut)
+	})
 }
 
-// Acknowledge has Raft tell a leader whether this log holds an entry, as if asked by an empty append.
-func (r *Replica) Acknowledge(leader plan.NodeID, term uint64, entry group.Position) {
-	m := raftMessage(raftpb.MsgApp, term)
-	m.LogTerm, m.Index, m.Commit = entry.Term, entry.Index, entry.Index
-	if leader != 0 { // a snapshot that rebuilds a diverged replica may come in no leader's name
-		r.Receive(leader, m)
-	}
-	r.Learn(entry)
+// follow tells Raft, as a heartbeat would, who leads in a term and that an entry which this log
+// holds is committed.
+func (c *consensus) follow(leader plan.NodeID, term, commit uint64) {
+	m := raftMessage(raftpb.MsgHeartbeat, term)
+	m.Commit = commit
+	c.step(leader, m)
 }
 
 // drain carries out all that Raft wants done. Afterwards the log and the tail agree with Raft's.
-func (r *Replica) drain() {
-	if r.lead != nil {
-		r.lead.gatherTill = 0
+func (c *consensus) drain() {
+	if c.lead != nil {
+		c.lead.gatherTill = 0
 	}
-	r.carryOut()
+	c.carryOut()
 }
 
 // carryOut is drain, except for proposals that are gathering.
-func (r *Replica) carryOut() {
-	for r.submitProposals(); r.raft.HasReady(); r.submitProposals() {
-		ready := r.raft.Ready()
-		term := r.Term()
+func (c *consensus) carryOut() {
+	for c.submitProposals(); c.raft.HasReady(); c.submitProposals() {
+		ready := c.raft.Ready()
+		term := c.Term()
 		for _, m := range ready.Messages {
 			if m.GetType() == raftpb.MsgStorageAppend {
-				r.logAppend(m)
+				c.logAppend(m)
 			}
 		}
-		changed := r.noteRole(ready.SoftState, term)
+		c.noteRole(ready.SoftState, term)
 		for _, m := range ready.Messages {
 			switch m.GetType() {
 			case raftpb.MsgStorageAppend:
 			case raftpb.MsgApp: // package flow makes the appends
 			case raftpb.MsgStorageApply:
-				r.takeCommitted(m)
+				c.takeCommitted(m)
 			default:
-				r.sendRaft(m)
+				c.sendRaft(m)
 			}
 		}
-		if changed {
-			r.out.LeaderChanged = true
+	}
+	if c.lead != nil {
+		c.lead.flow.Send()
+	}
+	c.relay.Send()
+}
+
+// submitProposals gives Raft an iteration's proposals in one message, which costs far less than one each.
+func (c *consensus) submitProposals() {
+	if proposals := c.lead.takeProposals(); proposals != nil {
+		m := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(c.node.Self)), Entries: proposals}
+		if err := c.raft.Step(m); err != nil {
+			invariant.Failf("group %d: Raft dropped a leader's proposals: %v", c.state.ID, err)
 		}
 	}
-	if r.lead != nil {
-		r.lead.flow.Send()
-	}
-	r.relay.Send()
 }
 
 // logAppend appends to the log and its tail, and holds back the acknowledgements until that is durable.
 // A reader therefore honours an entry before any leader can count on it to.
-func (r *Replica) logAppend(m *raftpb.Message) {
+func (c *consensus) logAppend(m *raftpb.Message) {
 	if m.Term != nil {
-		header := r.log.Header()
+		header := c.log.Header()
 		header.Term, header.Vote, header.Commit = m.GetTerm(), plan.NodeID(m.GetVote()), m.GetCommit()
-		r.log.SetHeader(header)
+		c.log.SetHeader(header)
 	}
-	if len(r.tail.entries) == 0 {
-		r.following.progressAt = r.node.Clock.Now()
-	}
-	r.log.Append(m.Entries)
-	if err := r.tail.append(m.Entries, r.node.Clock.Now()); err != nil {
-		r.out.Err = r.undecodable(err) // the entry is neither synced nor acknowledged
-	}
-	if len(m.Entries) > 0 {
-		r.out.Appended = append(r.out.Appended, r.tail.between(m.Entries[0].GetIndex()-1, r.log.Last().Index)...)
-	}
+	c.append(m.Entries)
 	if len(m.Responses) > 0 { // a mere rise of the commit index has none, and can wait for the next sync
-		r.afterSync(unsynced{responses: m.Responses})
+		c.afterSync(unsynced{responses: m.Responses})
 	}
 }
 
@@ -185,132 +247,77 @@ type unsynced struct {
 	inherited raftpb.MessageType // the votes that a group's first leader is to count
 }
 
-func (r *Replica) afterSync(u unsynced) {
-	u.ticket = r.out.AwaitSync()
-	r.unsynced = append(r.unsynced, u)
+func (c *consensus) afterSync(u unsynced) {
+	u.ticket = c.out.AwaitSync()
+	c.unsynced = append(c.unsynced, u)
 }
 
 // Synced takes in that the log is durable up to a ticket from the Output.
-func (r *Replica) Synced(ticket env.Ticket) {
+func (c *consensus) Synced(ticket env.Ticket) {
 	done := 0
-	for ; done < len(r.unsynced) && r.unsynced[done].ticket <= ticket; done++ {
-		switch u := r.unsynced[done]; {
+	for ; done < len(c.unsynced) && c.unsynced[done].ticket <= ticket; done++ {
+		switch u := c.unsynced[done]; {
 		case u.responses != nil:
-			r.respond(u.responses)
+			c.respond(u.responses)
 		case u.request != nil:
-			if r.election.Synced(u.request) {
-				r.out.Send(u.to, wire.Control, u.request)
+			if c.election.Synced(u.request) {
+				c.send(u.to, u.request)
 			}
 		default:
-			r.countInheritedVotes(u.inherited)
+			c.countInheritedVotes(u.inherited)
 		}
 	}
-	r.unsynced = slices.Delete(r.unsynced, 0, done)
+	c.unsynced = slices.Delete(c.unsynced, 0, done)
 }
 
-// undecodable explains why the node stops. Skipping the entry would leave this replica different from those
-// that could read it.
-func (r *Replica) undecodable(err error) error {
-	return fmt.Errorf("group %d: %w; check that every node runs the same version, and if so, this node's memory "+
-		"and disk", r.state.ID, err)
-}
-
-func (r *Replica) respond(responses []*raftpb.Message) {
-	r.out.Wake = true
+// respond gives out the answers that were waiting for a sync. An acknowledgement is kept back while the rollback check
+// is asking, since it could count for a leader that this replica has helped to depose.
+func (c *consensus) respond(responses []*raftpb.Message) {
+	c.out.Wake = true
 	for _, m := range responses {
-		if r.withholds(m) {
-			continue
-		}
 		if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
-			r.sendDirectAck(m.GetTerm(), m.GetIndex())
+			if c.check.Asking() {
+				c.withheld = m
+				continue
+			}
+			c.direct.acknowledge(plan.NodeID(m.GetTo()), m.GetTerm(), m.GetIndex())
 		}
-		if m.GetTo() == uint64(r.node.Self) {
-			_ = r.raft.Step(m)
+		if m.GetTo() == uint64(c.node.Self) {
+			_ = c.raft.Step(m)
 		} else {
-			r.sendRaft(m)
+			c.sendRaft(m)
 		}
 	}
 }
 
 // takeCommitted takes in committed entries, and makes the changes of voters among them.
-func (r *Replica) takeCommitted(m *raftpb.Message) {
+func (c *consensus) takeCommitted(m *raftpb.Message) {
 	for _, e := range m.Entries {
-		if e.GetType() == raftpb.EntryConfChangeV2 && r.out.Err == nil {
+		if e.GetType() == raftpb.EntryConfChangeV2 && c.out.Err == nil {
 			change, _ := decodeConfChange(e) // the tail has decoded it already
-			r.raft.ApplyConfChange(change)
+			c.raft.ApplyConfChange(change)
 		}
-		r.committed = max(r.committed, e.GetIndex())
+		c.committed = max(c.committed, e.GetIndex())
 	}
 	for _, response := range m.Responses {
-		_ = r.raft.Step(response)
+		_ = c.raft.Step(response)
 	}
 }
 
 // sendRaft sends a message of Raft's on its way.
-func (r *Replica) sendRaft(m *raftpb.Message) {
+func (c *consensus) sendRaft(m *raftpb.Message) {
 	to := plan.NodeID(m.GetTo())
 	out := &wire.Raft{
-		Group: r.state.ID, Type: uint8(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(),
+		Group: c.state.ID, Type: uint8(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(),
 		Index: m.GetIndex(), Commit: m.GetCommit(), RejectHint: m.GetRejectHint(), Reject: m.GetReject(),
 		Context: m.Context, Entries: m.Entries,
 	}
 	switch m.GetType() {
 	case raftpb.MsgAppResp:
-		r.out.Send(to, r.node.Lanes.AckLane(to), out)
+		c.out.Send(to, c.node.Lanes.AckLane(to), out)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		r.solicit(to, out)
+		c.solicit(to, out)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-		r.out.Send(to, wire.Control, out)
+		c.send(to, out)
 	}
-}
-
-// confState returns Raft's view of a plan.
-func confState(p *plan.Plan) *raftpb.ConfState {
-	conf := &raftpb.ConfState{}
-	for _, id := range p.Replicas {
-		incoming, outgoing := p.Voters.Has(id), p.Outgoing.Has(id)
-		switch {
-		case incoming:
-			conf.Voters = append(conf.Voters, uint64(id))
-		case outgoing:
-			conf.LearnersNext = append(conf.LearnersNext, uint64(id))
-		default:
-			conf.Learners = append(conf.Learners, uint64(id))
-		}
-		if outgoing {
-			conf.VotersOutgoing = append(conf.VotersOutgoing, uint64(id))
-		}
-	}
-	return conf
-}
-
-// confChange returns what takes Raft from one plan to the next, or nil if Raft need not know.
-func confChange(from, to *plan.Plan) *raftpb.ConfChangeV2 {
-	change := &raftpb.ConfChangeV2{}
-	if len(from.Outgoing) > 0 && len(to.Outgoing) == 0 {
-		return change // an empty change leaves the joint configuration
-	}
-	add := func(kind raftpb.ConfChangeType, id plan.NodeID) {
-		change.Changes = append(change.Changes, &raftpb.ConfChangeSingle{Type: &kind, NodeId: new(uint64(id))})
-	}
-	for _, id := range to.Replicas {
-		switch voted, votes := from.Voters.Has(id), to.Voters.Has(id); {
-		case votes && !voted:
-			add(raftpb.ConfChangeAddNode, id)
-		case voted && !votes, !from.Replicas.Has(id):
-			add(raftpb.ConfChangeAddLearnerNode, id)
-		}
-	}
-	for _, id := range from.Replicas {
-		if !to.Replicas.Has(id) {
-			add(raftpb.ConfChangeRemoveNode, id)
-		}
-	}
-	if len(change.Changes) == 0 {
-		return nil
-	}
-	if len(to.Outgoing) > 0 {
-		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
-	}
-	return change
 }

@@ -213,11 +213,11 @@ func TestAReplicaThatIsAddedAgainMustCatchUpAgain(t *testing.T) {
 	r := l.open()
 	l.elect(r)
 	r.lead.flow.Add(plan.Nodes{4}) // as a leader remembers one that it has dropped, and has yet to tell
-	r.follower(4).Acknowledged(&wire.Raft{Term: r.Term(), Index: r.Log().Last().Index})
+	r.lead.follower(4).Acknowledged(&wire.Raft{Term: r.Term(), Index: r.Log().Last().Index})
 	next := *r.state.Plan
 	next.Epoch, next.Replicas = next.Epoch+1, next.Replicas.With(4)
 	r.Propose(&group.Replan{Plan: &next}, kv.Footprint{})
-	if f := r.follower(4); f.HasData() || f.Match() > 0 {
+	if f := r.lead.follower(4); f.HasData() || f.Match() > 0 {
 		t.Errorf("it is taken to hold the log up to %d, which it has discarded", f.Match())
 	}
 }

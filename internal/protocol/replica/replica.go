@@ -1,26 +1,28 @@
 // Package replica is one replica of one group: its Raft log, and what may be concluded from that log.
-// It does no I/O and starts no goroutines.
 //
-// Raft decides what is committed. This package decides what is stable, and applies only that. An
-// entry is stable when it is committed, the one before it is stable, and each reader of the plan
-// in force before it has either acknowledged it to this leader in this term, or can never read
-// again. So every stable entry is in the log of every replica that may answer a read by itself, and
-// such a reader need only look at its log's tail to know whether its applied state is current.
+// Raft decides what is committed. This package decides what is stable, by the rule of package stability, and applies
+// only that. It does no I/O and calls nobody: it reads its node through an env.Node, and leaves what it wants done in
+// an Output. In each iteration the host gives it inputs (Receive, Synced, Resume, Tick, proposals), and then calls
 //
-//	applied <= stable <= committed, as facts about the group; a replica may know less of each.
+//	Stabilize      to run Raft, and find out what is stable
+//	Next, Apply    for each stable entry
+//	Flush          to take the next step of a switch, and send what is due
 //
-// Raft's clock is never ticked. Elections follow from the liveness of nodes, and a follower is asked
-// what it has only when it makes no progress, so a group with nothing to do sends nothing.
+// A Replica is made of these parts. Each uses only those above it.
 //
-// The rule is applied in leader.go and, for other replicas' writes, in direct.go; read.go has what a reader
-// may conclude. steer.go takes the steps of switches, splits and merges. Package flow feeds the other replicas,
-// election finds a leader, and rollback decides when a replica that has restarted may count again.
+//	Tail           the entries that have not been applied, by their keys
+//	history        the log, the tail and the state, and how far the log is committed and stable
+//	directAcks     how a writer's own site learns that its write is stable
+//	Leadership     one term as leader: proposals, stability, the readers that hold it up, leader transfer
+//	Steering       switches, splits and merges, one step at a time
+//	consensus      the Raft library, with packages election (when to campaign) and flow (what to send)
+//	follower       how the others learn what is committed and stable
+//
+// What a replica may do at all is one Status.
 package replica
 
 import (
 	"fmt"
-	"io"
-	"log"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -129,39 +131,12 @@ func (o *Output) Reset() {
 	o.Appended, o.Reshapes = o.Appended[:0], nil
 }
 
-// A Replica is used from one goroutine. Its methods only queue work, which Flush carries out.
+// A Replica is used from one goroutine.
 type Replica struct {
-	node   *env.Node
-	around Surroundings
-	store  kv.Writer
-	rand   *rand.Rand
-	out    Output
-
-	raft  *raft.RawNode
-	log   *raftlog.Log
-	state *group.State
-	tail  tail
-
-	// committed is the last entry that Raft has given out as committed and durable here. Changes of
-	// voters take effect at that point, not when stable: a dead reader must not hold up an election.
-	committed uint64
-	// heard is the newest entry that another replica has said is committed.
-	heard group.Position
-	// vouched is how far this log is known, from such word, to be the committed one.
-	vouched uint64
-	// window is about how long entries stay in the tail.
-	window time.Duration
-
-	sender *flow.Sender
-	relay  flow.Relay
-
-	directAcks directAcks
-	election   *election.Election
-	following  following
-	check      rollback.Check
-	withheld   *raftpb.Message // the newest acknowledgement that the check has kept back
-	lead       *leadership     // nil unless this replica leads
-	unsynced   []unsynced      // in the order of their tickets
+	consensus
+	follower  follower
+	store     kv.Writer
+	switching bool // it has applied the first step of a switch, and not yet the last
 }
 
 // Open returns the replica of a state that the store holds.
@@ -175,22 +150,24 @@ func Open(c Config) (*Replica, error) {
 		header.Term = election.FirstTerm
 		l.SetHeader(header)
 	}
-	r := &Replica{
-		node: node, around: c.Around, store: c.Store, rand: c.Rand,
-		log: l, state: state, committed: state.Applied.Index, check: c.Check,
+	applied, now := state.Applied.Index, node.Clock.Now()
+	h := &history{
+		node: node, out: new(Output), log: l, state: state,
+		tail: Tail{applied: applied}, committed: applied, progressAt: now,
 	}
-	r.tail.applied = state.Applied.Index
-	err := r.tail.append(l.After(state.Applied.Index), node.Clock.Now())
-	if err != nil {
-		return nil, r.undecodable(err)
+	if err := h.tail.append(l.After(applied), now); err != nil {
+		return nil, h.undecodable(err)
 	}
-	r.raft, err = raft.NewRawNode(raftConfig(node, l, state))
+	rawNode, err := raft.NewRawNode(raftConfig(node, l, state))
 	if err != nil {
 		return nil, fmt.Errorf("group %d: %w", state.ID, err)
 	}
-	r.sender = flow.NewSender(flow.Config{Node: node, Log: l, State: state, Group: flowView{r}}, &r.out.Output)
-	r.relay.Sender = r.sender
-	r.election, r.following.progressAt = election.New(node, l, state, r.rand), node.Clock.Now()
+	r := &Replica{store: c.Store, consensus: consensus{
+		history: h, around: c.Around, raft: rawNode, election: election.New(node, l, state, c.Rand), check: c.Check,
+		direct: directAcks{history: h}, steering: Steering{history: h, around: c.Around, rand: c.Rand},
+	}}
+	r.sender = flow.NewSender(flow.Config{Node: node, Log: l, State: state, Group: flowView{&r.consensus}}, &h.out.Output)
+	r.relay.Sender, r.follower.consensus = r.sender, &r.consensus
 	if inherits {
 		r.inherit()
 	} else if first != 0 && first != node.Self {
@@ -199,94 +176,61 @@ func Open(c Config) (*Replica, error) {
 	return r, nil
 }
 
-var quietLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
-
-func raftConfig(node *env.Node, l *raftlog.Log, state *group.State) *raft.Config {
-	return &raft.Config{
-		ID:                        uint64(node.Self),
-		Storage:                   storage{l, confState(state.Plan)},
-		Applied:                   state.Applied.Index,
-		AsyncStorageWrites:        true,
-		PreVote:                   true,
-		DisableProposalForwarding: true,
-		ElectionTick:              10, // required, but never reached
-		HeartbeatTick:             1,
-		MaxCommittedSizePerReady:  1 << 30,
-		MaxInflightMsgs:           1, // its appends are discarded, so it should make as few as it can
-		Logger:                    quietLogger,
-	}
-}
-
-type storage struct {
-	*raftlog.Log
-	conf *raftpb.ConfState
-}
-
-func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	h := s.Header()
-	return &raftpb.HardState{Term: new(h.Term), Vote: new(uint64(h.Vote)), Commit: new(h.Commit)}, s.conf, nil
-}
-
 // Output returns what the replica has asked for since that was last Reset.
-func (r *Replica) Output() *Output { return &r.out }
+func (r *Replica) Output() *Output { return r.out }
 
-// State returns the applied state, all of which is stable. Only its GCThreshold and Kept may be changed.
-func (r *Replica) State() *group.State { return r.state }
+// Leads reports whether this replica leads, and takes proposals.
+func (r *Replica) Leads() bool { return r.lead.accepting() }
 
-// Log returns the replica's log.
-func (r *Replica) Log() *raftlog.Log { return r.log }
+// Leadership returns this replica's term as leader, or nil if it has none. One that has offered to transfer
+// leadership still has it, although Leads is false. It must not be kept beyond the next call into the replica.
+func (r *Replica) Leadership() *Leadership { return r.lead }
 
-// Term returns the current Raft term.
-func (r *Replica) Term() uint64 { return r.log.Header().Term }
-
-// Newest returns the last plan in the log, stable or not.
-func (r *Replica) Newest() *plan.Plan {
-	newest := r.state.Plan
-	for _, p := range r.tail.plans() {
-		newest = p
-	}
-	return newest
-}
+// Steering returns the means of changing the group's plan and span.
+func (r *Replica) Steering() *Steering { return &r.steering }
 
 // Receive takes in a message from another replica.
 func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
-	if r.Sealed() {
-		r.receiveSealed(from, message)
-		return
-	}
 	if r.election.Ignores(from) {
 		return
 	}
 	r.out.Wake = true
-	if r.state.Diverged {
+	switch r.Status() {
+	case Sealed:
+		r.receiveSealed(from, message)
+	case Diverged:
 		r.receiveDiverged(from, message)
-		return
-	}
-	if !r.Trusted() {
+	case Checking:
 		r.askForReport(from)
+		r.receive(from, message)
+	case Active:
+		r.receive(from, message)
 	}
+}
+
+func (r *Replica) receive(from plan.NodeID, message wire.ToGroup) {
 	switch m := message.(type) {
+	case *wire.Raft:
+		r.receiveRaft(from, m)
+	case *wire.Notice:
+		r.follower.receiveNotice(from, m)
+	case *wire.DirectAck:
+		r.direct.receive(from, m)
+	case *wire.Relay:
+		r.relay.Order(from, m)
+	case *wire.Handover:
+		r.election.OfferTransfer(m)
 	case *wire.LogQuery:
 		r.answerLogQuery(from, m)
 	case *wire.LogReport:
 		r.check.Record(r.node, from, m)
 		r.weighReports()
-	case *wire.Raft:
-		r.receiveRaft(from, m)
-	case *wire.Relay:
-		r.relay.Order(from, m)
-	case *wire.Notice:
-		r.receiveNotice(from, m)
-	case *wire.DirectAck:
-		r.receiveDirectAck(from, m)
-	case *wire.Handover:
-		r.election.OfferTransfer(m)
 	case *wire.Release:
-		if r.follower(from) != nil && m.Done {
-			r.lead.notesOn(from).noteReleased(m.Since, r.node.Clock.Now())
+		if r.lead.follower(from) != nil && m.Done {
+			r.lead.readers.noteReleased(from, m.Since)
 		}
 	case *wire.Missing:
-		if f := r.follower(from); f != nil {
+		if f := r.lead.follower(from); f != nil {
 			f.Missing()
 		} else if from == r.election.Leader() {
 			r.forgetLeader()
@@ -294,93 +238,86 @@ func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
 	}
 }
 
-// Learn takes in the fact that an entry is stable.
-func (r *Replica) Learn(stable group.Position) {
-	r.learn(stable, stable.Index)
+// Acknowledge has Raft tell a leader whether this log holds a stable entry, as if asked by an empty append.
+func (r *Replica) Acknowledge(leader plan.NodeID, term uint64, entry group.Position) {
+	m := raftMessage(raftpb.MsgApp, term)
+	m.LogTerm, m.Index, m.Commit = entry.Term, entry.Index, entry.Index
+	if leader != 0 { // a snapshot that rebuilds a diverged replica may come in no leader's name
+		r.Receive(leader, m)
+	}
+	r.Learn(entry)
+}
+
+// Resume follows a wait in the Output, when the lane has room for a message.
+func (r *Replica) Resume(lane env.Lane) {
+	r.sender.Resume(lane)
+	if r.lead != nil {
+		r.lead.flow.Resume(lane)
+	}
+	r.relay.Send()
 	r.out.Wake = true
 }
 
-// Conclude takes in that a merge has shown a freeze to be stable, so that the log can be applied up to there. It
-// does not ask Raft, which may be unable to commit now that other replicas have merged.
-func (r *Replica) Conclude(frozenAt group.Position) {
-	r.drain()
-	if r.state.FrozenAt != frozenAt && r.log.At(frozenAt.Index) == frozenAt {
-		r.learn(frozenAt, frozenAt.Index)
-		r.committed = max(r.committed, frozenAt.Index)
+// Tick looks after timeouts, and must be followed by a flush. It returns when it wants to be called again, or zero
+// for not until the replica is woken or the health of one of its group's nodes changes.
+func (r *Replica) Tick() time.Duration {
+	switch r.Status() {
+	case Sealed:
+		return 0
+	case Diverged:
+		r.tickDiverged()
+		return Seldom
+	case Checking:
+		r.tickCheck()
+		r.follower.tick()
+		return Soon
 	}
+	if r.lead != nil {
+		return r.steering.tick(r.lead.tick())
+	}
+	return r.follower.tick()
 }
 
-// SendEarly does the part of Flush that other nodes and the disk wait for: logging and sending entries.
-// It returns about how many entries Flush will apply.
+// SendEarly does the part of Stabilize that other nodes and the disk wait for: logging and sending entries.
+// It returns about how many entries there will be to apply.
 func (r *Replica) SendEarly() int {
 	r.carryOut()
-	r.countDirectAcks()
-	due := r.log.Header().Stable
-	if r.lead != nil {
-		due = r.committed
+	due := r.committed
+	if r.lead == nil {
+		r.direct.count()
+		due = r.stable()
 	}
 	return int(max(due, r.state.Applied.Index) - r.state.Applied.Index)
 }
 
-// Stabilize does the work that has been queued, and finds out what is stable. The host then applies the entries
-// that Next gives, and calls Flush.
+// Stabilize does the work that has been queued, and finds out what is stable.
 func (r *Replica) Stabilize() {
 	r.carryOut()
-	if r.Sealed() {
-		return // it still applies: after a restart, its splits must make again the groups whose logs the node has
-	}
-	r.advanceCheck()
-	r.countDirectAcks()
-	r.adoptCommit()
-	if r.election.AcceptsTransfer() {
-		r.Stand()
-	}
-	if r.lead != nil {
-		r.advanceStable()
+	switch {
+	case r.Status() == Sealed:
+	case r.lead != nil:
+		r.lead.advanceStable()
+	default:
+		r.advanceCheck()
+		r.direct.count()
+		r.follower.adoptCommit()
+		if r.election.AcceptsTransfer() {
+			r.Stand()
+		}
 	}
 }
 
 // Flush acts on what has been applied, and sends all that is due.
 func (r *Replica) Flush() {
-	if r.Sealed() {
-		return
-	}
-	if r.state.Diverged {
+	if r.Status() == Diverged {
 		r.withdraw()
 	}
-	if r.lead != nil && r.lead.restless {
-		r.steer()
-	}
+	r.steering.step()
 	r.carryOut()
 	if r.lead != nil {
-		r.announce()
+		r.lead.announce()
 	}
 }
 
-// Tick looks after timeouts. It returns when it wants to be called again, or zero for not until
-// the replica is scheduled or one of its replicas' nodes changes.
-func (r *Replica) Tick() time.Duration {
-	if r.Sealed() {
-		return 0
-	}
-	if r.state.Diverged {
-		r.tickDiverged()
-		return Seldom
-	}
-	if r.lead != nil {
-		return r.tickLeader()
-	}
-	if r.Trusted() {
-		return r.tickFollower()
-	}
-	r.tickCheck()
-	r.tickFollower()
-	return Soon
-}
-
-func (r *Replica) setStable(index uint64) {
-	if header := r.log.Header(); index > header.Stable {
-		header.Stable = index
-		r.log.SetHeader(header)
-	}
-}
+// Gathering reports whether a leader is holding proposals back. It must then be flushed once that has ended.
+func (r *Replica) Gathering() bool { return r.lead.gathering() }

@@ -13,18 +13,6 @@ import (
 // RollbackCheck returns the replica's check, for one that replaces it to carry on with.
 func (r *Replica) RollbackCheck() rollback.Check { return r.check }
 
-// Trusted reports whether the log holds every committed entry that this replica has ever acknowledged.
-func (r *Replica) Trusted() bool { return r.check.Trusted() }
-
-// withholds keeps back an acknowledgement while the check is asking, and reports whether it did.
-func (r *Replica) withholds(m *raftpb.Message) bool {
-	if !r.check.Asking() || m.GetType() != raftpb.MsgAppResp || m.GetReject() {
-		return false
-	}
-	r.withheld = m
-	return true
-}
-
 func (r *Replica) tickCheck() {
 	r.check.Tick(r.node.Clock.Now())
 	r.weighReports()
@@ -40,34 +28,18 @@ func (r *Replica) tickCheck() {
 // old disk names may all have been replaced.
 func (r *Replica) askForReport(id plan.NodeID) {
 	if id != r.node.Self && r.check.Ask(id, r.Leader() != 0) {
-		r.out.Send(id, wire.Control, &wire.LogQuery{Group: r.state.ID, Nonce: r.node.Peers.Boot().Nonce})
+		r.send(id, &wire.LogQuery{Group: r.state.ID, Nonce: r.node.Peers.Boot().Nonce})
 	}
 }
 
 func (r *Replica) answerLogQuery(from plan.NodeID, query *wire.LogQuery) {
-	if r.follower(from) != nil {
-		r.lead.notesOn(from).queriedAt = r.node.Clock.Now()
-	}
+	r.lead.noteQuery(from)
 	r.drain()
 	p := r.committedPlan()
-	r.out.Send(from, wire.Control, &wire.LogReport{
+	r.send(from, &wire.LogReport{
 		Group: r.state.ID, Nonce: query.Nonce, Term: r.Term(), Last: r.log.Last(),
-		Trusted: r.Trusted(), Leads: r.lead != nil, Epoch: p.Epoch, Voters: p.Voters, Outgoing: p.Outgoing,
+		Trusted: r.check.Trusted(), Leads: r.lead != nil, Epoch: p.Epoch, Voters: p.Voters, Outgoing: p.Outgoing,
 	})
-}
-
-// committedPlan returns the last plan that this replica knows to be committed. A leader proposes a
-// plan only when it has applied the one before, so only the newest can be in doubt.
-func (r *Replica) committedPlan() *plan.Plan {
-	committed, before := r.state.Plan, r.state.Plan
-	for index, p := range r.tail.plans() {
-		committed = before
-		if index <= r.log.Header().Commit {
-			committed = p
-		}
-		before = p
-	}
-	return committed
 }
 
 func (r *Replica) known() rollback.Known {
@@ -84,9 +56,7 @@ func (r *Replica) weighReports() {
 
 // rejoin has the replica count again, from the highest term in which it can have taken part.
 func (r *Replica) rejoin(term uint64) {
-	if term > r.Term() {
-		r.step(r.node.Self, raftMessage(raftpb.MsgAppResp, term)) // a later term, with no leader
-	}
+	r.enterTerm(term)
 	r.election.Rejoin()
 	withheld := r.withheld
 	r.withheld = nil

@@ -3,39 +3,25 @@ package replica
 import (
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
-	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/stability"
 )
 
-// An Entry is a log entry, decoded.
-type Entry struct {
-	group.Position
-	group.Entry
-	// Footprint.Writes is the keys whose reads the entry holds up: those that it writes, locks for
-	// writing, or takes out of the group.
-	Footprint kv.Footprint
-	At        clock.Instant // when this replica got it
-	Size      int
-
-	offset  int    // the bytes that the tail had taken in before it
-	earlier *Entry // the one before it for the same request, which may have left the tail
-}
-
-// A tail is the entries of the log that have not been applied.
-type tail struct {
+// A Tail is the entries of a log that have not been applied, decoded and indexed by their keys. A leader's proposals
+// are in its tail from the moment that they are made, a little before they reach its log.
+type Tail struct {
 	applied  uint64
-	entries  []*Entry // entries[i] has index applied+1+i
-	reshapes []*Entry // those whose command reshapes the group
+	entries  []*Entry           // entries[i] has index applied+1+i
+	reshapes []*Entry           // those whose command changes the group's plan or span
+	plans    []stability.Change // those of them that are plans
 	bytes    int
 	direct   uint64 // no entry after this index is direct
 
@@ -49,12 +35,55 @@ type tailIndex struct {
 	requests map[group.RequestID]*Entry // the newest for each; earlier leads to the others
 }
 
-func (t *tail) last() uint64 { return t.applied + uint64(len(t.entries)) }
+// Entries returns them all, in order. They must not be changed.
+func (t *Tail) Entries() []*Entry { return t.entries }
 
-func (t *tail) first() *Entry { return t.entries[0] }
+// Backlog returns how many entries there are, and their size.
+func (t *Tail) Backlog() (entries, bytes int) { return len(t.entries), t.bytes }
+
+// Writing reports whether an entry writes or locks any of set.
+func (t *Tail) Writing(set keys.Set) bool { return t.newestWrite(set, math.MaxUint64) != nil }
+
+// InFlight yields the entries for a request, the newest first.
+func (t *Tail) InFlight(id group.RequestID) iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		for e := t.index().requests[id]; e != nil && e.Index > t.applied; e = e.earlier {
+			if !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+// Preparing yields, in no order, the entries that will lock any of set.
+func (t *Tail) Preparing(set keys.Set) iter.Seq[*Entry] { return t.index().prepares.Overlapping(set) }
+
+// Splits yields the splits, in order.
+func (t *Tail) Splits() iter.Seq2[group.Position, *group.Split] {
+	return func(yield func(group.Position, *group.Split) bool) {
+		for _, e := range t.reshapes {
+			if split, ok := e.Command.(*group.Split); ok && !yield(e.Position, split) {
+				return
+			}
+		}
+	}
+}
+
+// LeaderWaitsFor reports whether the leader's reads, too, are held up by an entry. See direct.go.
+func (t *Tail) LeaderWaitsFor(e *Entry) bool { return e.Index <= t.direct }
+
+// reshaping reports whether a tail has a change of plan or span of that type.
+func reshaping[T group.Command](t *Tail) bool {
+	return slices.ContainsFunc(t.reshapes, func(e *Entry) bool {
+		_, is := e.Command.(T)
+		return is
+	})
+}
+
+func (t *Tail) last() uint64 { return t.applied + uint64(len(t.entries)) }
 
 // between returns the entries after one index, up to another.
-func (t *tail) between(after, upTo uint64) []*Entry {
+func (t *Tail) between(after, upTo uint64) []*Entry {
 	after, upTo = max(after, t.applied), min(upTo, t.last())
 	if after >= upTo {
 		return nil
@@ -64,7 +93,7 @@ func (t *tail) between(after, upTo uint64) []*Entry {
 
 // append brings the tail in line with entries that have been added to the log. If one does not decode,
 // the tail keeps in step with the log but must never be applied.
-func (t *tail) append(entries []*raftpb.Entry, now clock.Instant) (failed error) {
+func (t *Tail) append(entries []*raftpb.Entry, now clock.Instant) (failed error) {
 	for _, e := range entries {
 		position := group.Position{Term: e.GetTerm(), Index: e.GetIndex()}
 		if position.Index <= t.last() {
@@ -87,59 +116,8 @@ func (t *tail) append(entries []*raftpb.Entry, now clock.Instant) (failed error)
 	return failed
 }
 
-// decode is the only source of the commands that are applied, at the leader too, so that every replica
-// applies the same ones.
-func decode(e *raftpb.Entry) (group.Entry, error) {
-	switch e.GetType() {
-	case raftpb.EntryNormal:
-		if len(e.Data) == 0 {
-			return group.Entry{}, nil // a new leader's first entry
-		}
-		return decodeContent(e.Data)
-	case raftpb.EntryConfChangeV2:
-		change, err := decodeConfChange(e)
-		if err != nil {
-			return group.Entry{}, err
-		}
-		return decodeContent(change.Context)
-	}
-	return group.Entry{}, fmt.Errorf("%w: its type is %v", codec.ErrMalformed, e.GetType())
-}
-
-func decodeContent(data []byte) (group.Entry, error) {
-	var content group.Entry
-	if err := codec.Unmarshal(data, &content); err != nil {
-		return group.Entry{}, err
-	}
-	return content, nil
-}
-
-func decodeConfChange(e *raftpb.Entry) (*raftpb.ConfChangeV2, error) {
-	change := new(raftpb.ConfChangeV2)
-	if err := proto.Unmarshal(e.Data, change); err != nil {
-		return nil, fmt.Errorf("%w: %w", codec.ErrMalformed, err)
-	}
-	return change, nil
-}
-
-func footprintOf(command group.Command) kv.Footprint {
-	moved := func(from string) kv.Footprint {
-		set := keys.Set{{Start: from, End: keys.Users.End}}
-		return kv.Footprint{All: set, Writes: set}
-	}
-	switch c := command.(type) {
-	case group.Request:
-		return c.Footprint()
-	case *group.Split:
-		return moved(c.Key)
-	case *group.Freeze:
-		return moved("")
-	}
-	return kv.Footprint{}
-}
-
 // bytesAfter returns the size of the entries after an index.
-func (t *tail) bytesAfter(index uint64) int {
+func (t *Tail) bytesAfter(index uint64) int {
 	after := t.between(index, t.last())
 	if len(after) == 0 {
 		return 0
@@ -148,7 +126,8 @@ func (t *tail) bytesAfter(index uint64) int {
 	return last.offset + last.Size - after[0].offset
 }
 
-func (t *tail) push(e *Entry) {
+func (t *Tail) push(e *Entry) {
+	invariant.Check(e.Index == t.last()+1, "a tail has no gaps")
 	if n := len(t.entries); n > 0 {
 		e.offset = t.entries[n-1].offset + t.entries[n-1].Size
 	}
@@ -160,11 +139,14 @@ func (t *tail) push(e *Entry) {
 	if group.Reshapes(e.Command) {
 		t.reshapes = append(t.reshapes, e)
 	}
+	if replan, ok := e.Command.(*group.Replan); ok {
+		t.plans = append(t.plans, stability.Change{Index: e.Index, Plan: replan.Plan})
+	}
 }
 
 // index returns the index of the whole tail. It is kept up only when asked for, which at a replica that
 // neither leads nor reads is hardly ever.
-func (t *tail) index() *tailIndex {
+func (t *Tail) index() *tailIndex {
 	for _, e := range t.entries[t.indexed:] {
 		t.partial.add(e)
 	}
@@ -201,7 +183,7 @@ func (x *tailIndex) remove(e *Entry, applied uint64) {
 }
 
 // forget prepares for the first entry or the last to leave.
-func (t *tail) forget(e *Entry) {
+func (t *Tail) forget(e *Entry) {
 	if e.Index <= t.applied+uint64(t.indexed) {
 		t.partial.remove(e, t.applied)
 		t.indexed--
@@ -209,10 +191,11 @@ func (t *tail) forget(e *Entry) {
 	t.bytes -= e.Size
 	if i := slices.Index(t.reshapes, e); i >= 0 {
 		t.reshapes = slices.Delete(t.reshapes, i, i+1)
+		t.plans = slices.DeleteFunc(t.plans, func(c stability.Change) bool { return c.Index == e.Index })
 	}
 }
 
-func (t *tail) pop() {
+func (t *Tail) pop() {
 	t.forget(t.entries[0])
 	t.entries[0] = nil
 	t.entries = t.entries[1:]
@@ -220,7 +203,7 @@ func (t *tail) pop() {
 }
 
 // truncate drops the entries from index on.
-func (t *tail) truncate(index uint64) {
+func (t *Tail) truncate(index uint64) {
 	kept := index - t.applied - 1
 	for _, e := range slices.Backward(t.entries[kept:]) {
 		t.forget(e)
@@ -228,19 +211,8 @@ func (t *tail) truncate(index uint64) {
 	t.entries, t.direct = t.entries[:kept], min(t.direct, index-1)
 }
 
-// plans yields the plans in the tail, each with the index of its entry.
-func (t *tail) plans() iter.Seq2[uint64, *plan.Plan] {
-	return func(yield func(uint64, *plan.Plan) bool) {
-		for _, e := range t.reshapes {
-			if replan, ok := e.Command.(*group.Replan); ok && !yield(e.Index, replan.Plan) {
-				return
-			}
-		}
-	}
-}
-
 // newestWrite returns the newest entry, up to an index, that holds up reads of set.
-func (t *tail) newestWrite(set keys.Set, upTo uint64) (newest *Entry) {
+func (t *Tail) newestWrite(set keys.Set, upTo uint64) (newest *Entry) {
 	for e := range t.index().writes.Overlapping(set) {
 		if e.Index <= upTo && (newest == nil || e.Index > newest.Index) {
 			newest = e

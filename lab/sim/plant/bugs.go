@@ -15,13 +15,13 @@ var scripts = map[string]string{
 var bugs = []bug{
 	// Stability and leases.
 	{
-		"ack-before-readers", "protocol/replica/leader.go",
-		"f.match < upTo && !r.excused(reader, p)",
-		"f.match < upTo && false",
+		"ack-before-readers", "protocol/replica/stability/stability.go",
+		"acked < index && !readers.Excused(reader, p)",
+		"acked < index && false",
 	},
 	{
-		"echo-without-readers", "protocol/replica/direct.go",
-		"upTo = min(upTo, r.directlyAcked(reader.Node))",
+		"echo-without-readers", "protocol/replica/stability/tally.go",
+		"held = min(held, t.Of(reader.Node))",
 		"_ = reader",
 	},
 	{
@@ -46,13 +46,13 @@ var bugs = []bug{
 	},
 	{
 		"read-past-tail", "protocol/replica/read.go",
-		"return r.tail.newestWrite(set, upTo)",
-		"return r.tail.newestWrite(set, upTo&0)",
+		"r.tail.newestWrite(set, r.revealedUpTo())",
+		"r.tail.newestWrite(set, 0)",
 	},
 	{
 		"leader-ignores-direct", "protocol/replica/read.go",
-		"upTo = max(r.log.Header().Stable, r.tail.direct)",
-		"upTo = r.log.Header().Stable",
+		"return max(r.stable(), r.tail.direct)",
+		"return r.stable()",
 	},
 	{
 		"read-while-removed", "protocol/replica/read.go",
@@ -169,8 +169,8 @@ var bugs = []bug{
 	},
 	{
 		"ack-before-sync", "protocol/replica/raft.go",
-		"r.afterSync(unsynced{responses: m.Responses})",
-		"r.out.AwaitSync(); r.respond(m.Responses)",
+		"c.afterSync(unsynced{responses: m.Responses})",
+		"c.out.AwaitSync(); c.respond(m.Responses)",
 	},
 	{
 		"retire-log-before-flush", "protocol/host/logkeeper.go",
@@ -205,7 +205,7 @@ var bugs = []bug{
 		"0*behind(a),",
 	},
 	{
-		"recover-without-the-log", "protocol/replica/seal.go",
+		"recover-without-the-log", "protocol/replica/apply.go",
 		"case *group.Split, *group.Merge, *group.Replan:",
 		"default:",
 	},

@@ -1,0 +1,210 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/flow"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/stability"
+)
+
+// A Leadership is one term as leader. It makes proposals, finds out which entries are stable, and knows how far each
+// follower has come. It ends when Raft's term does, and nothing in it is carried over to the next.
+type Leadership struct {
+	*history
+	flow     *flow.Leader
+	readers  readers
+	transfer transfer
+
+	proposals  []*raftpb.Entry // in the tail, but not yet given to Raft
+	gatherTill clock.Instant   // they wait for more until then
+	promised   uint64          // the index of an entry that a read is waiting to see stable
+	// latency is about that of a write. Revisions are stamped that far ahead, so that a write which a reader has not
+	// heard of yet will take a revision above the header of that reader's reads.
+	latency  time.Duration
+	reshaped bool // every replica should hear at once of what has just been applied
+
+	queriedAt map[plan.NodeID]clock.Instant // when each follower's rollback check last asked about the log
+	full      plan.Nodes                    // what FullReplicas returned
+	fullAt    clock.Instant                 // in the iteration of that instant
+}
+
+func newLeadership(h *history, followers *flow.Leader) *Leadership {
+	followers.Add(h.state.Plan.Replicas)
+	for _, change := range h.tail.plans {
+		followers.Add(change.Plan.Replicas)
+	}
+	return &Leadership{
+		history: h, flow: followers,
+		readers:  readers{history: h, flow: followers},
+		transfer: transfer{history: h, flow: followers},
+	}
+}
+
+// accepting reports whether there is a leadership, and it takes proposals.
+func (l *Leadership) accepting() bool { return l != nil && !l.transfer.offered }
+
+// established reports whether there is a leadership, and it has applied all that earlier leaders committed.
+func (l *Leadership) established() bool { return l != nil && l.state.Applied.Term == l.Term() }
+
+// follower returns the record of another replica, or nil if there is none or no leadership.
+func (l *Leadership) follower(id plan.NodeID) *flow.Follower {
+	if l == nil {
+		return nil
+	}
+	return l.flow.Follower(id)
+}
+
+// Propose appends a command, whose footprint is given, to the log. It will be applied unless the term changes.
+func (l *Leadership) Propose(command group.Command, footprint kv.Footprint) group.Position {
+	position, err := l.ProposeFor(0, command, footprint)
+	if err != nil {
+		invariant.Failf("group %d: the leader's own %T does not decode: %v", l.state.ID, command, err)
+	}
+	return position
+}
+
+// ProposeFor is Propose for a client's command, which another replica may wait for. If that is in another site, the
+// entry is made direct. A command that would not decode is refused, since it would stop every follower that it reached.
+func (l *Leadership) ProposeFor(
+	waiter plan.NodeID, command group.Command, footprint kv.Footprint,
+) (group.Position, error) {
+	content := group.Entry{Stamp: l.node.Clock.Stamp(l.latency), Command: command}
+	f, members := l.flow.Follower(waiter), l.node.Peers.Membership()
+	if f != nil && members.SiteOf(waiter) != members.SiteOf(l.node.Self) {
+		content.Direct = waiter
+	}
+	entry := encode(&content, l.state.Plan)
+	decoded, err := decode(entry)
+	if err != nil {
+		return group.Position{}, err
+	}
+	position := group.Position{Term: l.Term(), Index: l.tail.last() + 1}
+	if content.Direct != 0 {
+		f.Expedite(position.Index)
+	}
+	if replan, ok := command.(*group.Replan); ok {
+		l.flow.Replan(replan.Plan.Replicas)
+	}
+	l.proposals = append(l.proposals, entry)
+	l.tail.push(&Entry{
+		Position: position, Entry: decoded, Footprint: footprint, At: l.node.Clock.Now(), Size: len(entry.Data),
+	})
+	l.out.Wake = true
+	return position, nil
+}
+
+// Promise returns the position of the leader's next entry, which it will make before it transfers leadership.
+func (l *Leadership) Promise() group.Position {
+	l.promised = l.tail.last() + 1
+	return group.Position{Term: l.Term(), Index: l.promised}
+}
+
+// Owes reports whether the leader has promised an entry that it has not made.
+func (l *Leadership) Owes() bool { return l.promised > l.tail.last() }
+
+// gathering reports whether proposals are being held back, to be sent with later ones. Nothing is held behind a
+// change of plan, which may end the leadership.
+func (l *Leadership) gathering() bool {
+	return l != nil && len(l.proposals) > 0 && l.node.Clock.Now() < l.gatherTill && len(l.tail.reshapes) == 0
+}
+
+// takeProposals returns those that are due to be given to Raft, if any.
+func (l *Leadership) takeProposals() (proposals []*raftpb.Entry) {
+	if l == nil || len(l.proposals) == 0 || l.gathering() {
+		return nil
+	}
+	// All of a node's groups stop gathering at the same instants, and so share packets and syncs. The
+	// wait is to be lost in the distance, so it is kept to a small part of a round trip.
+	if gather := min(l.node.Load.Gather(), (l.latency / 4).Truncate(time.Millisecond)); gather > 0 {
+		now := l.node.Clock.Now()
+		l.gatherTill = now.Add(gather - time.Duration(now)%gather)
+	}
+	proposals, l.proposals = l.proposals, nil
+	return proposals
+}
+
+// expedite has all that has been proposed sent at the next chance, even to learners, as far as there is room.
+func (l *Leadership) expedite() {
+	l.flow.Expedite()
+	l.gatherTill = 0
+}
+
+// advanceStable applies the stability rule, once an entry of this term is committed.
+func (l *Leadership) advanceStable() {
+	header := l.log.Header()
+	if header.Stable >= header.Commit || l.log.At(header.Commit).Term != header.Term {
+		return
+	}
+	stable := stability.Advance(header.Stable, header.Commit, l.state.Plan, l.tail.plans, &l.readers)
+	invariant.Check(stable <= header.Commit, "only what is committed is stable")
+	l.setStable(l.rebuildable(stable))
+}
+
+// rebuildable returns how far, up to an index, the leader may call its log stable without stopping its group for good.
+// A diverged replica feeds nobody, and the snapshot that rebuilds it must come from one that has applied as much.
+// So a comparison of checksums that outvotes the leader waits until a replica that it does not outvote holds it.
+func (l *Leadership) rebuildable(upTo uint64) uint64 {
+	for _, e := range l.tail.between(l.stable(), upTo) {
+		c, compares := e.Command.(*group.Compare)
+		if !compares {
+			continue
+		}
+		outvoted := c.Judge().Outvoted
+		couldSupply := func(f *flow.Follower) bool { return f.Match() >= e.Index && !outvoted.Has(f.ID) }
+		if outvoted.Has(l.node.Self) && !slices.ContainsFunc(l.flow.Followers(), couldSupply) {
+			return e.Index - 1
+		}
+	}
+	return upTo
+}
+
+// transferTo takes a step towards making another replica the leader. It must be called until that has been offered.
+func (l *Leadership) transferTo(target plan.NodeID, reason string) {
+	if !l.transfer.prepare(target, reason) {
+		return
+	}
+	if l.Owes() {
+		l.Propose(&group.Advance{}, kv.Footprint{})
+	}
+	l.expedite()
+	l.transfer.offer()
+}
+
+// announce follows the sending of entries. It tells the followers what has become stable, and who is to lead next.
+func (l *Leadership) announce() {
+	l.flow.Announce(l.reshaped)
+	l.reshaped = false
+	l.transfer.sendOffer()
+}
+
+// tick looks after followers and readers that are late. It reports whether anything is under way.
+func (l *Leadership) tick() (busy bool) {
+	l.transfer.expire()
+	catchingUp, replicated := l.flow.Tick()
+	l.log.Trim(replicated)
+	l.readers.chase(l.transfer.exclusive)
+	l.latency = l.expectedLatency()
+	return catchingUp || len(l.tail.entries) > 0 || l.transfer.target != 0
+}
+
+// expectedLatency returns the round trip to the nearest majority, or to the farthest reader if that is longer.
+func (l *Leadership) expectedLatency() time.Duration {
+	p, rtts := l.state.Plan, make([]time.Duration, 0, 8)
+	for _, id := range p.Voters {
+		rtts = append(rtts, l.node.Peers.RTT(id))
+	}
+	slices.Sort(rtts)
+	latency := rtts[p.Voters.Majority()-1]
+	for _, reader := range p.Readers {
+		latency = max(latency, l.node.Peers.RTT(reader.Node))
+	}
+	return min(latency, clock.MaxLead)
+}

@@ -1,0 +1,55 @@
+// Package stability is the rule that says which entries of a log may be applied, and so shown to clients.
+//
+// An entry is stable when it is committed, the one before it is stable, and each reader of the plan in force
+// before it has either acknowledged it to the leader, in the leader's term, or can never read again.
+//
+// So every stable entry is in the log of every replica that may answer a read by itself, and such a reader need only
+// look at its own unapplied entries to know whether its state is current. The leader applies the rule in full
+// (Advance). Any other replica can apply its plain case, from acknowledgements that it is sent directly (Tally).
+// The models in spec/ check both.
+package stability
+
+import "github.com/shapeshift-kv/shapeshift/internal/base/plan"
+
+// A Change is an entry that puts a plan in force for the entries after it.
+type Change struct {
+	Index uint64
+	Plan  *plan.Plan
+}
+
+// Readers is what a leader knows of its group's readers.
+type Readers interface {
+	// Acknowledged returns how far a replica has acknowledged the leader's log, in this term.
+	Acknowledged(plan.NodeID) uint64
+	// Excused reports whether a reader of a plan can never read again. A lease that has merely lapsed is not
+	// enough, because it can be renewed.
+	Excused(plan.Reader, *plan.Plan) bool
+}
+
+// Advance returns the last stable index of a log that was known to be stable up to an earlier one. inForce is the
+// applied plan, and changes are those in the log that have not been applied.
+//
+// The entry at committed must be of the leader's own term. Until one is, the leader before it could still get a new
+// entry committed, which would vouch for that leader's stale reads.
+func Advance(stable, committed uint64, inForce *plan.Plan, changes []Change, readers Readers) uint64 {
+	for _, change := range changes {
+		if change.Index > stable {
+			if change.Index > heldUpTo(committed, inForce, readers) {
+				break
+			}
+			stable = change.Index
+		}
+		inForce = change.Plan
+	}
+	return max(stable, heldUpTo(committed, inForce, readers))
+}
+
+// heldUpTo returns how far, up to an index, every reader of p that may still read holds the log.
+func heldUpTo(index uint64, p *plan.Plan, readers Readers) uint64 {
+	for _, reader := range p.Readers {
+		if acked := readers.Acknowledged(reader.Node); acked < index && !readers.Excused(reader, p) {
+			index = acked
+		}
+	}
+	return index
+}

@@ -1,0 +1,219 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+)
+
+const (
+	// MaxSplitKey is the longest key, with its namespace, at which a group may start.
+	MaxSplitKey = 257
+	// maxPendingSplits bounds the splits that wait at a leader. More are refused.
+	maxPendingSplits = 64
+
+	// steerEvery is how often a group that is merely being written to looks for a step to take.
+	steerEvery = 4*Soon - Soon/2
+	// A reader that is down stays in an idle group's plan for this long, in case it is only a hiccup.
+	dropIdleReaderAfter = 2 * time.Second
+)
+
+// Steering changes a group's plan, span and leader. Only a leader does that, and it takes one step at a time: each is
+// checked against the applied state, so the next waits until that one has been applied. Any other replica refuses.
+//
+// Changes that have been asked for and not yet logged end with the term. A goal that is in the log outlasts it, and
+// any leader carries on towards it. plan.Next chooses those steps.
+type Steering struct {
+	*history
+	around Surroundings
+	rand   *rand.Rand
+	steeringTerm
+}
+
+// steeringTerm is the part of Steering that ends with a leadership.
+type steeringTerm struct {
+	lead *Leadership // nil unless this replica leads
+
+	goal     *plan.Layout // asked for, and not yet logged
+	isSwitch bool
+	splits   []string // likewise, in rising order
+
+	due       bool // there may be a step to take
+	held      bool // when it last looked, the rule for changes of voters forbade the next step
+	steeredAt clock.Instant
+	pauses    pauses
+}
+
+// SetGoal has a leader take the group to a layout. It reports whether the change was accepted.
+func (s *Steering) SetGoal(goal plan.Layout) bool {
+	if !s.lead.accepting() || !goal.Valid() || s.state.Frozen() {
+		return false
+	}
+	s.goal, s.due, s.out.Wake = &goal, true, true
+	return true
+}
+
+// Switch is SetGoal for a layout that counts as a switch.
+func (s *Steering) Switch(goal plan.Layout) {
+	if s.SetGoal(goal) {
+		s.isSwitch = true
+	}
+}
+
+// Goal returns the layout that the group is heading for, logged or not.
+func (s *Steering) Goal() plan.Layout {
+	if s.goal != nil {
+		return *s.goal
+	}
+	return s.Newest().Goal
+}
+
+// SetBackground has a leader feed some replicas with only the bandwidth that other traffic leaves, for the
+// rest of its term. None of them reads meanwhile. It affects only speed.
+func (s *Steering) SetBackground(nodes plan.Nodes) {
+	if s.lead != nil && s.lead.flow.SetBackground(nodes) {
+		s.due, s.out.Wake = true, true
+	}
+}
+
+// Switching reports whether a leader has yet to carry out all that has been asked of it.
+func (s *Steering) Switching() bool { return s.busy() || !s.state.Plan.Reached(s.node.Self) }
+
+// InForce reports whether a leader has carried that out, but for readers that are impaired or in the background.
+func (s *Steering) InForce() bool {
+	if s.busy() {
+		return false
+	}
+	p := *s.state.Plan
+	p.Goal.Readers = slices.DeleteFunc(slices.Clone(p.Goal.Readers), func(id plan.NodeID) bool {
+		_, reads := p.Reader(id)
+		return !reads && (s.node.Peers.Health(id).Impaired() || s.lead.flow.Background().Has(id))
+	})
+	return p.Reached(s.node.Self)
+}
+
+// busy reports whether a change is pending or in flight. It is true of a replica that does not lead.
+func (s *Steering) busy() bool {
+	return !s.canReshape() || s.goal != nil || len(s.splits) > 0 || s.state.Frozen()
+}
+
+// canReshape reports whether this replica leads, and the applied plan and span are the last in the log, for good.
+func (s *Steering) canReshape() bool {
+	return s.lead.accepting() && s.lead.established() && len(s.tail.reshapes) == 0
+}
+
+// reshape proposes a change of plan or span.
+func (s *Steering) reshape(command group.Command) {
+	_, declines := command.(*group.Decline)
+	invariant.Check(declines || s.canReshape(), "a change of plan or span is proposed only when none is in flight")
+	if replan, ok := command.(*group.Replan); ok {
+		if need := s.need(); !need.Permits(s.state.Plan, replan.Plan, s.lead.standing) {
+			invariant.Failf("group %d, which needs %+v, may not go from %+v to %+v",
+				s.state.ID, need, *s.state.Plan, *replan.Plan)
+		}
+	}
+	s.out.Reshapes = append(s.out.Reshapes, command)
+	s.lead.Propose(command, footprintOf(command))
+}
+
+func (s *Steering) need() plan.Need { return s.node.Need(s.state.Span) }
+
+// tick returns when a leader wants its next tick. busy says that its leadership has something under way.
+func (s *Steering) tick(busy bool) time.Duration {
+	p := s.state.Plan
+	reached := p.Reached(s.node.Self)
+	if !busy || !reached || s.node.Clock.Since(s.steeredAt) >= steerEvery {
+		s.due, s.steeredAt = true, s.node.Clock.Now()
+	}
+	switch {
+	case busy:
+		return Soon
+	case !reached || liveness.AnyDown(s.node.Peers, p.Replicas):
+		return Seldom
+	}
+	return 0
+}
+
+// step takes the next step towards the goal, or failing that makes the next split.
+func (s *Steering) step() {
+	if s.lead == nil || !s.due || s.leaveFirst() || !s.canReshape() || s.state.Frozen() {
+		return
+	}
+	s.due = false
+	s.lead.flow.Prune()
+	s.lead.readers.prune()
+	p := s.state.Plan
+	if s.goal != nil && !s.goal.Equal(p.Goal) {
+		p = p.Aim(*s.goal, s.isSwitch)
+	}
+	s.goal, s.isSwitch = nil, false
+	var next plan.Step
+	if p == s.state.Plan || plan.Escape(p, s.node.Self, s.condition) == 0 { // or the new goal is logged by itself
+		next = plan.Next(p, s.node.Self, s.need(), s.condition)
+	}
+	s.held = next.Held
+	switch {
+	case next.Plan != nil:
+		s.reshape(&group.Replan{Plan: next.Plan})
+	case p != s.state.Plan:
+		p.Epoch++
+		s.reshape(&group.Replan{Plan: p})
+	case len(p.Outgoing) == 0 && s.split():
+	default:
+		s.transferTo(next.Handover, "goal")
+	}
+}
+
+// leaveFirst sees to the leader transfers that cannot wait for the steps before them, and reports whether one is under
+// way. Those steps would be as slow as the leader is: its node is degraded, or it is behind a full link and has logged
+// a goal that wants it gone. It does not wait for even that entry to commit.
+func (s *Steering) leaveFirst() bool {
+	l, self, p, applied := s.lead, s.node.Self, s.Newest(), s.state.Plan
+	if t := &l.transfer; t.draining() {
+		l.transferTo(t.target, t.reason)
+		return true
+	}
+	if !l.accepting() {
+		return true
+	}
+	if s.node.Peers.Health(self) == liveness.Degraded && s.transferTo(plan.TransferTarget(p, self, s.condition), "degraded") {
+		return true
+	}
+	sameVoters := slices.Equal(p.Voters, applied.Voters) && slices.Equal(p.Outgoing, applied.Outgoing)
+	settled := l.established() && s.goal == nil && !s.state.Frozen() && sameVoters
+	return settled && s.transferTo(plan.Escape(p, self, s.condition), "full_link")
+}
+
+// transferTo begins a leader transfer, unless target is zero or this is a bad moment. It reports whether it did.
+func (s *Steering) transferTo(target plan.NodeID, reason string) bool {
+	if target == 0 || !s.pauses.mayTransfer(s.node, s.around, s.lead.transfer.stepAt) {
+		return false
+	}
+	s.lead.transferTo(target, reason)
+	s.due = true // to carry on with it
+	return true
+}
+
+// condition is what package plan is told of a node.
+func (s *Steering) condition(id plan.NodeID) plan.Condition {
+	s.out.Watch(id)
+	l, peers, p := s.lead, s.node.Peers, s.state.Plan
+	c := l.standing(id)
+	c.Quarantined, c.Thin = peers.Health(id).Impaired(), s.node.Links.ThinUplink(id)
+	if !c.Quarantined && !l.readers.unwelcome(id) {
+		c.Session = s.node.Leases.Session(id)
+	}
+	if f := l.follower(id); f != nil && f.Direct() {
+		c.Queueing = f.Queueing()
+	}
+	if reader, reads := p.Reader(id); reads {
+		c.Dropped = l.readers.Excused(reader, p) || peers.DownFor(id) > dropIdleReaderAfter
+	}
+	return c
+}
