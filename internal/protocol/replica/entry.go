@@ -59,7 +59,11 @@ func decode(e *raftpb.Entry) (group.Entry, error) {
 		if err != nil {
 			return group.Entry{}, err
 		}
-		return decodeContent(change.Context)
+		content, err := decodeContent(change.Context)
+		if _, replans := content.Command.(*group.Replan); err == nil && !replans {
+			return group.Entry{}, fmt.Errorf("%w: it changes the voters with no plan", codec.ErrMalformed)
+		}
+		return content, err
 	}
 	return group.Entry{}, fmt.Errorf("%w: its type is %v", codec.ErrMalformed, e.GetType())
 }
