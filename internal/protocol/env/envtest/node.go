@@ -1,0 +1,194 @@
+// Package envtest stands in for a replica's node in scripted tests, with plain values that the script sets.
+package envtest
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// LaneNames are the lanes as scripts spell them.
+var LaneNames = []string{"control", "client", "log", "bulk", "large"}
+
+// A Node is node 1 of seven, each in a site of its own. Until a script says otherwise, all are healthy, in boot 1 and
+// 40 ms apart, and every lane has room.
+type Node struct {
+	env.Node
+	liveness.View // only so that the methods which no script needs can be left out
+
+	clock    clock.Clock
+	members  membership.View
+	peers    [8]peer
+	shaken   bool
+	lateness time.Duration
+}
+
+type peer struct {
+	health             liveness.Health
+	contact            liveness.Contact
+	disk               liveness.DiskReport
+	rtt, detour        time.Duration // from this node; what it adds to the way from any other
+	downAt, reroutedAt clock.Instant
+	boot               uint32
+	unconfirmed        bool
+	diskLost           bool
+
+	thinUplink, full bool
+	capacity         int
+	lanes            [wire.Lanes]lane
+}
+
+type lane struct {
+	room, share int
+	slow        bool
+}
+
+// NewNode returns a node whose clock reads one hour.
+func NewNode() *Node {
+	n := new(Node)
+	n.Node = env.Node{Self: 1, Knobs: new(knobs.Default()), Clock: &n.clock, Peers: n, Lanes: n, Links: n}
+	n.Advance(time.Hour)
+	for id := 1; id < len(n.peers); id++ {
+		p := &n.peers[id]
+		p.health, p.contact, p.boot = liveness.Healthy, liveness.Fresh, 1
+		if id != 1 {
+			p.rtt = 40 * time.Millisecond
+		}
+		for i := range p.lanes {
+			p.lanes[i] = lane{room: 1 << 30, share: 1 << 20}
+		}
+		member := membership.Member{ID: plan.NodeID(id), Site: plan.Site(strconv.Itoa(id))}
+		n.members.Members = append(n.members.Members, member)
+	}
+	return n
+}
+
+// Advance moves the clock on.
+func (n *Node) Advance(d time.Duration) { n.clock.Advance(n.clock.Now().Add(d), time.Time{}) }
+
+// Run carries out the commands that concern the node, and fails on any other.
+//
+//	advance DURATION
+//	node [shaken] [lateness=DURATION]
+//	lane NODE LANE [room=BYTES] [share=BYTES] [slow]
+//	peer NODES OPTION...
+func (n *Node) Run(c Command) {
+	switch c.Name {
+	case "advance":
+		n.Advance(c.Arg(0).Duration())
+	case "node":
+		n.shaken, n.lateness = c.Has("shaken"), c.Option("lateness", "").Duration()
+	case "lane":
+		l := lane{c.Option("room", "1024M").Int(), c.Option("share", "1M").Int(), c.Has("slow")}
+		n.peers[c.Arg(0).Node()].lanes[c.Arg(1).Among(LaneNames...)] = l
+	case "peer":
+		for _, id := range c.Arg(0).Nodes() {
+			for _, arg := range c.args[1:] {
+				key, value, _ := strings.Cut(arg, "=")
+				if !n.set(id, key, Value{value, c.t}) {
+					c.Unknown()
+				}
+			}
+		}
+	default:
+		c.Unknown()
+	}
+}
+
+func (n *Node) set(id plan.NodeID, key string, v Value) (known bool) {
+	switch p, now := &n.peers[id], n.clock.Now(); key {
+	case "healthy":
+		p.health, p.contact, p.disk = liveness.Healthy, liveness.Fresh, liveness.DiskReport{}
+	case "silent": // and will be down after so long
+		p.contact, p.downAt = liveness.Silent, now.Add(v.Duration())
+	case "down":
+		p.health, p.contact, p.downAt = liveness.Down, liveness.Silent, now
+	case "stuck-disk":
+		p.health, p.contact, p.downAt = liveness.Down, liveness.Stalled, now
+	case "slow-disk":
+		p.health, p.disk.Slow = liveness.Degraded, true
+	case "quarantined":
+		p.health = liveness.Quarantined
+	case "leaving":
+		p.health = liveness.Leaving
+	case "rerouted":
+		p.reroutedAt = now
+	case "boot":
+		p.boot = uint32(v.Int())
+	case "unconfirmed", "confirmed":
+		p.unconfirmed = key == "unconfirmed"
+	case "disk-lost":
+		p.diskLost = true
+	case "rtt":
+		p.rtt = v.Duration()
+	case "detour":
+		p.detour = v.Duration()
+	case "site":
+		n.members.Members[id-1].Site = plan.Site(v.Text)
+	case "thin-uplink":
+		p.thinUplink = true
+	case "link-full":
+		p.full = true
+	case "capacity":
+		p.capacity = v.Int()
+	default:
+		return false
+	}
+	return true
+}
+
+// Take counts a message that has been sent against the room of its lane.
+func (n *Node) Take(m wire.Envelope) {
+	if m.Paced {
+		n.peers[m.To].lanes[m.Lane].room -= m.Size
+	}
+}
+
+// The rest implements liveness.View, env.Lanes and env.Links.
+
+func (n *Node) Membership() *membership.View            { return &n.members }
+func (n *Node) Health(id plan.NodeID) liveness.Health   { return n.peers[id].health }
+func (n *Node) Contact(id plan.NodeID) liveness.Contact { return n.peers[id].contact }
+func (n *Node) Disk(id plan.NodeID) liveness.DiskReport { return n.peers[id].disk }
+func (n *Node) RTT(id plan.NodeID) time.Duration        { return n.peers[id].rtt }
+func (n *Node) Nonce(id plan.NodeID) uint32             { return n.peers[id].boot }
+func (n *Node) Confirmed(id plan.NodeID) bool           { return !n.peers[id].unconfirmed }
+func (n *Node) DiskLost(id plan.NodeID) bool            { return n.peers[id].diskLost }
+func (n *Node) Boot() wire.Boot                         { return wire.Boot{Nonce: n.Nonce(n.Self)} }
+func (n *Node) Shaken() bool                            { return n.shaken }
+func (n *Node) Lateness() time.Duration                 { return n.lateness }
+func (n *Node) Room(id plan.NodeID, l wire.Lane) int    { return n.peers[id].lanes[l].room }
+func (n *Node) Share(id plan.NodeID, l wire.Lane) int   { return n.peers[id].lanes[l].share }
+func (n *Node) Slow(id plan.NodeID, l wire.Lane) bool   { return n.peers[id].lanes[l].slow }
+func (n *Node) AckLane(plan.NodeID) wire.Lane           { return wire.Client }
+func (n *Node) Full(id plan.NodeID) bool                { return n.peers[id].full }
+func (n *Node) ThinUplink(id plan.NodeID) bool          { return n.peers[id].thinUplink }
+func (n *Node) Capacity(id plan.NodeID) float64         { return float64(n.peers[id].capacity) }
+
+func (n *Node) Distance(a, b plan.NodeID) time.Duration {
+	return 40*time.Millisecond + n.peers[a].detour + n.peers[b].detour
+}
+
+func (n *Node) DownFor(id plan.NodeID) time.Duration {
+	if n.Health(id) != liveness.Down {
+		return 0
+	}
+	return max(n.clock.Since(n.peers[id].downAt), 1)
+}
+
+func (n *Node) Lost(id plan.NodeID, sentAt clock.Instant) bool {
+	return n.Health(id) == liveness.Down || sentAt < n.peers[id].reroutedAt
+}
+
+func (n *Node) Fading(id plan.NodeID, within time.Duration) bool {
+	p := &n.peers[id]
+	return p.health.Alive() && p.contact == liveness.Silent && p.downAt.Sub(n.clock.Now()) <= within
+}
