@@ -1,4 +1,4 @@
-package node_test
+package operating_test
 
 import (
 	"os"
@@ -16,7 +16,7 @@ var (
 
 func TestAlertsUseRealMetrics(t *testing.T) {
 	t.Parallel()
-	text, err := os.ReadFile("../../../deploy/alerts.yaml")
+	text, err := os.ReadFile("../../deploy/alerts.yaml")
 	must(t, err)
 	var file struct {
 		Groups []struct {
@@ -50,7 +50,7 @@ func TestTheExampleSettingsStartANode(t *testing.T) {
 	t.Parallel()
 	keys := filepath.Join(t.TempDir(), "certs")
 	mustCLI(t, "certs", "--dir", keys, "--node", "genoa-1")
-	p := start(t, t.TempDir(), "--config", "../../../deploy/node.yaml", "--certs", keys,
+	p := start(t, t.TempDir(), "--config", "../../deploy/node.yaml", "--certs", keys,
 		"--listen-peer", "127.0.0.1:0", "--join", "127.0.0.1:0", "--log-format", "text").waiting()
 	mustCLI(t, "init", "--admin", p.admin, "--certs", keys, "--as", "genoa-1")
 	p.serving()

@@ -1,4 +1,4 @@
-package node_test
+package operating_test
 
 import (
 	"fmt"
