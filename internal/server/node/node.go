@@ -14,10 +14,13 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
@@ -29,6 +32,9 @@ import (
 
 // stopTimeout bounds a whole shutdown, which a stuck disk would otherwise hold up for ever.
 const stopTimeout = 12 * time.Second
+
+// ExitBrokenInvariant is the exit status of a node that has found a bug in itself: EX_SOFTWARE of sysexits.h.
+const ExitBrokenInvariant = 70
 
 var errStarting = errors.New("the node is starting, or waiting to join its cluster; a new one needs `shapeshift init`")
 
@@ -43,6 +49,7 @@ type process struct {
 }
 
 // Run runs a node until ctx ends, and then stops it gracefully. An error is one line for the operator.
+// If an invariant breaks, it exits the process with ExitBrokenInvariant.
 func Run(ctx context.Context, config Config) error {
 	config.Join = slices.DeleteFunc(slices.Clone(config.Join), func(a string) bool { return a == "" })
 	if len(config.Join) > 0 {
@@ -77,6 +84,7 @@ func (p *process) run(ctx context.Context) error {
 	if err := p.identify(); err != nil {
 		return err
 	}
+	invariant.SetHandler(p.exitOnViolation)
 	if p.ListenAdmin != "" {
 		server, err := p.serveAdmin(ctx)
 		if err != nil {
@@ -97,6 +105,14 @@ func (p *process) run(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// exitOnViolation ends the process without a graceful stop, which would send and save more of a state that cannot be
+// trusted. To the cluster, and to the next start, it is a crash like any other.
+func (p *process) exitOnViolation(v invariant.Violation) {
+	p.Logger.Error("stopped: "+v.Error()+"; please report this as a bug", "version", Version(),
+		"stack", string(debug.Stack()))
+	os.Exit(ExitBrokenInvariant)
 }
 
 // identify settles the node's name and site, and loads the certificate of that name.
