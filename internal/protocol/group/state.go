@@ -104,6 +104,14 @@ func (s *State) Resolved() kv.Revision {
 // the command's own. A request that does not fit the span, or that meets a lock, does nothing:
 // whoever waits for it finds that it has no Outcome, and tries again.
 func (s *State) Apply(store kv.Writer, e Entry, footprint kv.Footprint) error {
+	closed := s.Closed
+	err := s.apply(store, e, footprint)
+	invariant.Check(s.Closed >= closed, "the closed revision only rises")
+	invariant.Check(s.LastWrite <= s.Closed && s.Compacted <= s.Closed, "what is written or compacted is closed")
+	return err
+}
+
+func (s *State) apply(store kv.Writer, e Entry, footprint kv.Footprint) error {
 	if s.Frozen() {
 		if _, thaw := e.Command.(*Thaw); thaw {
 			s.FrozenAt = Position{}
@@ -124,6 +132,7 @@ func (s *State) Apply(store kv.Writer, e Entry, footprint kv.Footprint) error {
 	case *Advance:
 		s.Closed = max(s.Closed, command.Revision)
 	case *Replan:
+		invariant.Check(command.Plan.Epoch > s.Plan.Epoch, "a group's epoch only rises")
 		s.Plan = command.Plan
 	case *Freeze:
 		s.FrozenAt = s.Applied
@@ -150,6 +159,8 @@ func (s *State) setEpoch(epoch plan.Epoch) {
 // Split narrows s, and returns the new group. Both carry on with the plan, and with all that they
 // need to know of earlier requests.
 func (s *State) Split(split *Split) *State {
+	invariant.Check(s.Span.Start < split.Key && split.Key < s.Span.End, "a split leaves keys on both sides")
+	invariant.Check(!s.Frozen(), "a frozen group does not split")
 	s.setEpoch(s.Plan.Epoch + 1)
 	right := *s
 	right.ID, right.Applied, right.SplitAt = split.Right, Birth, Position{}
@@ -161,6 +172,7 @@ func (s *State) Split(split *Split) *State {
 
 // Absorb widens s over its frozen right neighbour, whose keys come under the plan of s.
 func (s *State) Absorb(right *State) {
+	invariant.Check(s.Span.End == right.Span.Start, "only neighbours are merged")
 	s.setEpoch(max(s.Plan.Epoch, right.Plan.Epoch) + 1)
 	s.Span.End = right.Span.End
 	s.Right, s.Declined = right.Right, right.Declined

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -166,7 +167,8 @@ func (table *txnTable) forget(id RequestID) {
 // record remembers the outcome of a write whose ticket has been noted.
 func (table *txnTable) record(id RequestID, outcome Outcome) {
 	s := table.sender(id.Node)
-	i, _ := s.findWrite(id.Seq)
+	i, known := s.findWrite(id.Seq)
+	invariant.Check(!known, "a write takes effect once")
 	s.writes = slices.Insert(s.writes, i, written{id.Seq, outcome})
 }
 
@@ -229,6 +231,7 @@ func (table *txnTable) index(record *PrepareRecord) {
 
 func (table *txnTable) unlock(record *PrepareRecord, outcome Outcome) {
 	i := slices.Index(table.locks, record)
+	invariant.Check(i >= 0 && outcome.Status != Prepared, "only a lock changes its status, and it does so once")
 	table.locks = slices.Delete(table.locks, i, i+1)
 	table.using.Remove(record.Keys, record)
 	table.writing.Remove(record.writes, record)
