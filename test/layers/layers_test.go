@@ -41,6 +41,7 @@ var folders = []struct {
 		{"replica/flow", "replica/rollback", "replica/stability"},
 		{"replica/election"},
 		{"detour", "replica", "route", "snapshot"},
+		{"upkeep"},
 		{"consistency", "heartbeat", "reconfig", "serve", "txn"},
 		{"recovery"},
 		{"readpool"},

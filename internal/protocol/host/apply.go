@@ -85,7 +85,7 @@ func (rep *localReplica) openRight(born *replica.Born) error {
 		right.replica.Stand() // its keys have waited out one election already
 		right.drain()
 	}
-	rep.size, right.size = rep.size.halve()
+	right.size = rep.size.Split()
 	h.save(mvcc.Change{}, rep, right)
 	return nil
 }
@@ -104,7 +104,7 @@ func (rep *localReplica) applyMerge(e *replica.Entry, merge *group.Merge) (bool,
 		return false, err
 	}
 	rep.account(e)
-	rep.size = rep.size.add(right.size)
+	rep.size.Merge(&right.size)
 	h.save(mvcc.Change{Forget: []plan.GroupID{merge.Right}}, rep)
 	h.node.Logs.Close(merge.Right, rep.state().Plan.Epoch)
 	rep.applied(e)
@@ -116,12 +116,11 @@ func (rep *localReplica) applyMerge(e *replica.Entry, merge *group.Merge) (bool,
 func (rep *localReplica) account(e *replica.Entry) (save bool) {
 	h := rep.host
 	h.node.Clock.Saw(rep.state().LastWrite)
-	rep.inflow.bytes += e.Size
 	rep.effort += uint64(1 + e.Size/bytesPerEffort)
 	if h.witness != nil {
 		h.witness(rep.state(), e)
 	}
-	return rep.size.note(e)
+	return rep.size.Applied(e)
 }
 
 // applied tells the node's other parts of an entry, once any state that it changes has been saved.

@@ -36,7 +36,7 @@ func (h *Host) tickChecker() {
 // mindDivergence stops the use of a replica that has diverged. It must follow its opening, and each entry.
 func (rep *localReplica) mindDivergence() {
 	if h, state := rep.host, rep.state(); state.Diverged && h.checker.NewlyDiverged(rep.replica) {
-		h.sender.Abandon(state.ID, state.Applied.Index+1)
+		h.supplier.Abandon(state.ID, state.Applied.Index+1)
 		rep.closeHandler()
 		h.replicas.wake(rep, 0)
 	}

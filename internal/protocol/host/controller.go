@@ -97,7 +97,7 @@ func (c controlReplica) Group() plan.GroupID { return c.state().ID }
 func (c controlReplica) Span() keys.Span     { return c.state().Span }
 func (c controlReplica) Leader() plan.NodeID { return c.replica.Leader() }
 func (c controlReplica) Applied() uint64     { return c.effort }
-func (c controlReplica) Usage() wire.Usage   { return c.usage() }
+func (c controlReplica) Usage() wire.Usage   { return c.size.Usage() }
 func (c controlReplica) Switching() bool     { return c.replica.Switching() }
 
 func (c controlReplica) Lag(id plan.NodeID) (time.Duration, bool) { return c.replica.Lag(id) }
@@ -106,7 +106,7 @@ func (c controlReplica) Owed(id plan.NodeID) int64 {
 	if bytes, fromLog := c.replica.Owed(id); fromLog {
 		return int64(bytes)
 	}
-	return c.usage().LiveBytes
+	return c.size.Usage().LiveBytes
 }
 
 func (c controlReplica) Unwritten() time.Duration {
@@ -125,12 +125,7 @@ func (c controlReplica) Plan() *plan.Plan {
 	return applied.Aim(goal, false)
 }
 
-func (c controlReplica) Middle() string {
-	if !c.size.measured {
-		return ""
-	}
-	return c.size.usage.Middle
-}
+func (c controlReplica) Middle() string { return c.size.Middle() }
 
 func (c controlReplica) Steerable() bool {
 	merging := c.merger.Wanted(c.host.node.Clock.Now(), mergeGrace)

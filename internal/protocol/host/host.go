@@ -51,6 +51,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/txn"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/upkeep"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
@@ -136,14 +137,16 @@ type Host struct {
 
 	heartbeater   *heartbeat.Heartbeater
 	replicas      *replicaSet
-	upkeep        *upkeep
+	gc            *upkeep.Collector
+	logKeeper     upkeep.LogKeeper
+	visited       int // the index of the replica that upkeep last looked after
 	router        *route.Router
 	coordinator   *txn.Coordinator
 	answers       []txn.Answer // a spare buffer for the coordinator
 	controller    *control.Controller
-	sender        *snapshot.Sender
-	receiver      *snapshot.Receiver
-	installer     *installer
+	supplier      *reconfig.Supplier
+	receiver      snapshot.Receiver
+	installing    map[*snapshot.Incoming]installation
 	admission     admissionQueues
 	serving       serve.Node
 	reads         *readpool.Pool[*localReplica]
@@ -211,10 +214,10 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	h.reads = readpool.New[*localReplica](readpool.Config{
 		Self: n.Self, Knobs: n.Knobs, Store: h.store, Gate: n.Admission.Gate(), Clock: n.Clock, Lanes: n.Out,
 	})
+	h.gc = upkeep.NewCollector(&n.View, h.store, config.Retention, h.controller.Meter().Busy)
 	h.serving = serve.Node{
-		Node: &n.View, Admission: n.Admission, Store: h.store, Outbox: n.Out, Costs: h.reads, Retains: h.retains,
+		Node: &n.View, Admission: n.Admission, Store: h.store, Outbox: n.Out, Costs: h.reads, Retains: h.gc.Retains,
 	}
-	h.upkeep = newUpkeep(h, config)
 	h.router = route.New(route.Config{
 		Self: n.Self, Clock: n.Clock, Peers: n.Peers, Watchlist: &n.Peers.Watchlist,
 		Out: n.Out, Admission: n.Admission, Knobs: n.Knobs,
@@ -222,12 +225,13 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	h.replicas = &replicaSet{Set: reconfig.NewSet[*localReplica](n.Self, n.Logs, &h.router.Directory), clock: n.Clock}
 	h.announcer = reconfig.Announcer{Self: n.Self, Peers: n.Peers, Out: n.Out, Directory: &h.router.Directory}
 	h.coordinator = txn.New(h.router, n.Rand)
-	transfers := snapshot.Config{Clock: n.Clock, Out: n.Out, Store: h.store, Go: h.background, Fail: h.fail}
-	transfers.Logger, transfers.Knobs = n.Logger, n.Knobs
-	transfers.LinkFull = func(to plan.NodeID) bool { return n.LinkFull(to) }
-	h.sender = snapshot.NewSender(transfers, n.Rand.Uint64N(1<<40))
-	h.installer = &installer{host: h, underWay: make(map[plan.GroupID]installation)}
-	h.receiver = snapshot.NewReceiver(transfers, h.installer)
+	h.receiver.Config = snapshot.Config{Node: &n.View, Out: n.Out, Store: h.store}
+	h.installing = make(map[*snapshot.Incoming]installation)
+	h.supplier = reconfig.NewSupplier(snapshot.NewSender(h.receiver.Config, n.Rand.Uint64N(1<<40)), h.gc)
+	h.logKeeper = upkeep.LogKeeper{
+		Node: &n.View, Logs: n.Logs, Store: h.store, Snapshots: h.supplier,
+		SegmentBytes: config.SegmentBytes, LogBytes: config.LogBytes,
+	}
 	h.checker = consistency.New(consistency.Config{
 		Node: &n.View, Out: n.Out, Store: h.store, Evidence: config.Evidence, Busy: h.controller.Meter().Busy,
 	})
@@ -385,17 +389,17 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 	case *wire.Located:
 		h.learn(m.Groups)
 	case *wire.DelegateSnapshot:
-		h.supply(from, m)
+		h.receiveDelegation(from, m)
 	case *wire.Checksum:
 		h.checker.Receive(from, m)
 	case *wire.Offer:
-		h.receiver.Offer(from, m)
+		h.receiveOffer(from, m)
 	case *wire.Chunk:
 		h.receiver.Chunk(from, m)
 	case *wire.TransferQuery:
 		h.receiver.Query(from, m)
 	case *wire.Receipt:
-		h.sender.Receive(from, m)
+		h.supplier.Receive(from, m)
 	default:
 		h.controller.Receive(from, message)
 		h.drainController()
@@ -424,6 +428,9 @@ func (h *Host) Flush() bool {
 		h.tickAt = max(h.tickAt, h.node.Clock.Now().Add(-TickInterval/2)).Add(TickInterval)
 		h.tick()
 	}
+	if !h.failed {
+		h.installSnapshots()
+	}
 	h.advance(&h.admission.reads)
 	h.advance(&h.admission.writes)
 	more := true
@@ -449,7 +456,7 @@ func (h *Host) resumeSenders() {
 				w.drain()
 			}
 		case snapshot.Waiter:
-			h.sender.Resume(w)
+			h.supplier.Resume(w)
 		}
 	}
 }
@@ -461,6 +468,10 @@ func (h *Host) emit() {
 		h.node.Peers.SyncBegan()
 		h.env.Persist(batch)
 	}
+	h.perform(&h.supplier.Effects)
+	h.perform(&h.receiver.Effects)
+	h.perform(&h.gc.Effects)
+	h.perform(&h.logKeeper.Effects)
 	h.perform(&h.checker.Effects)
 	h.reads.Flush()
 	h.startReads()
@@ -512,9 +523,10 @@ func (h *Host) tick() {
 	h.router.Tick()
 	h.coordinator.Tick()
 	h.replicas.tick()
-	h.sender.Tick()
+	h.supplier.Tick()
 	h.receiver.Tick()
-	h.upkeep.tick()
+	h.tickUpkeep()
+	h.audit()
 	h.tickChecker()
 	h.controller.Tick()
 	h.drainController()

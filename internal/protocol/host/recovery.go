@@ -137,7 +137,7 @@ func (h *Host) rebuild(order recovery.Force) (*recovery.Rebuilt, error) {
 	if err != nil {
 		return nil, err
 	}
-	if h.installer.busy(keys.Set{source.Span}) {
+	if h.busy(keys.Set{source.Span}) {
 		return nil, errors.New("a replica's keys are being swept or replaced")
 	}
 	rebuilt, err := recovery.Rebuild(h.node.Self, order, source, h.store, h.witnessForced)

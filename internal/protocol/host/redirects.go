@@ -31,9 +31,6 @@ func (s readRedirects) tick(now clock.Instant) {
 	}
 }
 
-// Demand implements snapshot.Installer.
-func (in *installer) Demand(id plan.GroupID) float64 { return in.host.readRedirects[id].reads }
-
 func (h *Host) noteReadRedirect(from plan.NodeID, notice *wire.Notice) {
 	if redirect := h.readRedirects[notice.Group]; notice.Leads >= redirect.term {
 		h.readRedirects[notice.Group] = readRedirect{from, notice.Leads, h.node.Clock.Now(), redirect.reads}

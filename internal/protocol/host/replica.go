@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -18,6 +19,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/upkeep"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
@@ -29,11 +31,10 @@ type localReplica struct {
 	handler *serve.Handler
 	counter *control.Counter
 	scheduling
-	size        size
-	inflow      inflow
-	effort      uint64 // the entries that it has applied, a large one counting as several
-	merger      reconfig.Merger
-	delegations []delegatedSnapshot // at most one for each replica
+	size      upkeep.Size
+	orphansAt clock.Instant // when its leader last looked for abandoned prepare records
+	effort    uint64        // the entries that it has applied, a large one counting as several
+	merger    reconfig.Merger
 
 	sealed      bool        // by a recovery
 	exhaustedAt kv.Revision // its closed revision before that had it apply entries which may never have been committed
@@ -230,7 +231,7 @@ func (rep *localReplica) changeNode(out *replica.Output) {
 		n.Leases.Release(rep.state().ID, out.Released)
 	}
 	for _, id := range out.Snapshots {
-		rep.NeedsSnapshot(id)
+		rep.host.supplier.Supply(rep.replica, &rep.size, id)
 	}
 	for _, e := range out.Events {
 		e.Group = rep.state().ID

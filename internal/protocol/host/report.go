@@ -42,7 +42,7 @@ func (rep *localReplica) report() wire.ReplicaStatus {
 	}
 	s.GroupStatus = wire.GroupStatus{
 		Descriptor: state.Descriptor(), Plan: *state.Plan, Leader: r.Leader(),
-		Switching: !state.Plan.Reached(state.Plan.Goal.Leader), Usage: rep.usage(), Blocker: rep.blocker(),
+		Switching: !state.Plan.Reached(state.Plan.Goal.Leader), Usage: rep.size.Usage(), Blocker: rep.blocker(),
 	}
 	return s
 }

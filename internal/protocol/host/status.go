@@ -155,7 +155,7 @@ func (rep *localReplica) status() *wire.GroupStatus {
 	status := &wire.GroupStatus{
 		Descriptor: state.Descriptor(), Plan: *state.Plan, Leader: rep.host.node.Self, Live: rep.replica.Live(),
 		Switching: rep.replica.Switching() || rebuilding, InForce: rep.replica.InForce() && !rebuilding,
-		Usage: rep.usage(), Latencies: rep.host.controller.Latencies(state.ID), Comparison: state.Comparison, Blocker: rep.blocker(),
+		Usage: rep.size.Usage(), Latencies: rep.host.controller.Latencies(state.ID), Comparison: state.Comparison, Blocker: rep.blocker(),
 	}
 	if newest := rep.replica.Newest(); newest != state.Plan {
 		status.Pending = newest

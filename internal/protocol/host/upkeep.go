@@ -4,65 +4,115 @@ import (
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/upkeep"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
-const (
-	// visitsPerTick replicas are looked at in each tick, in turn.
-	visitsPerTick = 16
-)
+// This file carries out the decisions of package upkeep.
 
-// upkeep visits the replicas in turn, to be rid of what the node need not keep: logs, old versions, the
-// prepare records of coordinators that have died, and replicas that have been removed.
-type upkeep struct {
-	host *Host
-	logs *logKeeper
-	gc   *garbageCollector
+// visitsPerTick is how many replicas are looked after in each tick, in rotation.
+const visitsPerTick = 16
 
-	cursor int
-}
+// DefaultSegmentBytes is how much log is written between checkpoints.
+const DefaultSegmentBytes = upkeep.DefaultSegmentBytes
 
-func newUpkeep(h *Host, config Config) *upkeep {
-	return &upkeep{host: h, logs: newLogKeeper(h, config), gc: newGarbageCollector(h, config)}
-}
+// Space is the size of a node's disk, and how much of it is free.
+type Space = liveness.Space
 
-func (u *upkeep) tick() {
-	h := u.host
-	u.gc.sample()
-	u.logs.tick()
-	h.audit()
+// tickUpkeep rids the node of what it need not keep: logs, old versions, and the prepare records of coordinators
+// that have died.
+func (h *Host) tickUpkeep() {
+	h.gc.Tick()
+	if h.logKeeper.CheckpointDue() {
+		h.SaveStates()
+		h.logKeeper.Checkpoint()
+	}
+	if h.logKeeper.OverBudget() {
+		h.shedLogs()
+	}
 	for range min(visitsPerTick, len(h.replicas.All())) {
-		u.cursor = (u.cursor + 1) % len(h.replicas.All())
-		rep := h.replicas.All()[u.cursor]
-		u.forgetOrphans(rep)
-		rep.inflow.measure(h.node.Clock.Now())
-		u.logs.forgo(rep)
-		if u.gc.idle() && rep.inService() {
-			u.gc.collectIfDue(rep)
+		h.visited = (h.visited + 1) % len(h.replicas.All())
+		h.visit(h.replicas.All()[h.visited])
+	}
+}
+
+func (h *Host) shedLogs() {
+	var replicas []upkeep.Replica
+	for _, rep := range h.replicas.All() {
+		replicas = append(replicas, upkeep.Replica{Progress: rep.replica, Size: &rep.size})
+	}
+	for id := range h.logKeeper.Shed(replicas) {
+		rep := h.replicas.Get(id)
+		rep.replica.ShedLog()
+		rep.drain()
+	}
+}
+
+func (h *Host) visit(rep *localReplica) {
+	h.forgetOrphans(rep)
+	rep.size.Tick(h.node.Clock.Now())
+	if useless, outweighs := h.logKeeper.Outweighs(upkeep.Replica{Progress: rep.replica, Size: &rep.size}); outweighs {
+		before := useless + 1
+		if rep.replica.Leads() {
+			rep.replica.ForgoLog()
+			rep.drain()
+			before = rep.replica.Log().Base().Index
 		}
+		h.supplier.Abandon(rep.state().ID, before)
+	}
+	if rep.inService() && h.gc.Visit(rep.state(), &rep.size, rep.replica.Leads()) {
+		h.save(mvcc.Change{}, rep)
 	}
 }
 
 // forgetOrphans drops the prepare records of coordinators that gave up or have been removed, once every group
 // has resolved them.
-func (u *upkeep) forgetOrphans(rep *localReplica) {
-	now := u.host.node.Clock.Now()
-	if !rep.replica.Leads() || now.Sub(rep.size.orphansAt) < u.host.node.Knobs.OrphansEvery {
+func (h *Host) forgetOrphans(rep *localReplica) {
+	now := h.node.Clock.Now()
+	if !rep.replica.Leads() || now.Sub(rep.orphansAt) < h.node.Knobs.OrphansEvery {
 		return
 	}
-	rep.size.orphansAt = now
+	rep.orphansAt = now
 	for _, node := range slices.Collect(rep.state().Senders()) {
-		if u.host.node.Peers.Membership().Removed(node) && !rep.state().Frozen() {
+		if h.node.Peers.Membership().Removed(node) && !rep.state().Frozen() {
 			rep.replica.Propose(&group.Dismiss{Node: node}, kv.Footprint{})
 			rep.drain()
 		}
 	}
 	for _, record := range rep.state().Orphans() {
-		u.host.coordinator.Recover(record, func() {
+		h.coordinator.Recover(record, func() {
 			if !rep.gone && rep.replica.Leads() {
 				rep.replica.Propose(&group.Forget{Request: record.Request}, kv.Footprint{})
 				rep.drain()
 			}
 		})
 	}
+}
+
+// SaveStates gives the store every replica's state. Doing so and flushing the store before a shutdown
+// makes the next start quicker.
+func (h *Host) SaveStates() {
+	unchanged := func(rep *localReplica) bool { return rep.saved == rep.state().Applied }
+	h.save(mvcc.Change{}, slices.DeleteFunc(slices.Clone(h.replicas.All()), unchanged)...)
+}
+
+// SetSpace tells the host how much room its disk has. It should be called several times a second.
+func (h *Host) SetSpace(s Space) {
+	peers := h.node.Peers
+	changed := peers.SetSpace(s)
+	h.controller.SetFreeDisk(peers.Room())
+	if !changed {
+		return
+	}
+	full, kind := peers.Disk(h.node.Self).Full, event.DiskNoLongerFull
+	if full {
+		kind = event.DiskFull
+	}
+	h.store.SetFrugal(full)
+	h.heartbeater.BeatSoon() // at full speed, each moment that the leaders do not know costs some of the reserve
+	details := []any{"free_mib", s.Free >> 20, "reserve_mib", s.Reserve() >> 20, "total_mib", s.Total >> 20}
+	h.record(event.Event{Kind: kind, Details: details})
 }

@@ -7,45 +7,78 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/effect"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
-// A Snapshot is a state on its way in, its sender, and the leader that it is sent for, if any.
-type Snapshot struct {
-	From, Leader plan.NodeID
-	Term         uint64
-	State        *group.State
-	Bytes        int64 // that have been stored so far
-}
-
-// An Installer makes room for snapshots among a node's replicas.
-type Installer interface {
-	// Wants reports whether the snapshot could be installed as things stand.
-	Wants(Snapshot) bool
-	// Demand returns about how many of its site's reads of a group this node has lately had to send elsewhere.
-	Demand(plan.GroupID) float64
-	// Fits reports whether the disk has room for a snapshot of so many bytes, besides those promised to others.
-	Fits(s Snapshot, bytes, promised int64) bool
-	// KeepHistory has an import preserve the retained history that this node has and the snapshot lacks, if there is
-	// room besides what is promised. It records that in the snapshot's state, and returns about how large it is.
-	KeepHistory(s Snapshot, importer *mvcc.Importer, promised int64) (bytes int64)
-	// Vacate takes the replicas that a wanted snapshot replaces out of service, and returns what the
-	// store must do besides taking its keys. It returns false if that must wait.
-	Vacate(Snapshot) (mvcc.Change, bool)
-	// Installed reports that the store has done so, durably.
-	Installed(Snapshot)
-}
-
-// A Receiver takes in the snapshots that are sent to a node.
+// A Receiver takes in the snapshots that are sent to a node. It has at most Knobs.MaxSnapshots at a time, and
+// their spans do not overlap.
+//
+// The host decides at three points. It gives each Offer an Answer. It has each snapshot from Arrived Installed, or
+// Ends it. And it opens the replica of each from Stored, and then Ends that.
 type Receiver struct {
 	Config
-	installer Installer
-	transfers []*incoming
-	next      candidate
+	// Effects is for the host to drain.
+	Effects effect.Queue
+
+	transfers       []*Incoming
+	arrived, stored []*Incoming
+	next            candidate
+}
+
+// An Incoming is a snapshot on its way in.
+type Incoming struct {
+	From   plan.NodeID
+	Leader plan.NodeID // for whom it is sent, if anyone
+	Term   uint64      // of that leader
+	State  *group.State
+	Bytes  int64 // that have been stored so far
+
+	id       uint64
+	size     int64 // as offered
+	kept     int64 // of this node's own history, which is written again with it
+	importer *mvcc.Importer
+	chunks   map[uint64]*wire.Chunk // at most a window of them
+	stored   uint64
+
+	complete  bool // the importer has every chunk
+	cancelled bool
+	working   bool // the importer is in use off the loop, or has been installed
+
+	heardAt clock.Instant
+	fedAt   clock.Instant // when a chunk last came
+	urgedAt clock.Instant // when another sender first offered to send it in the foreground
+
+	thin, background bool // as offered
+	yields           bool // it is in the background now
+}
+
+// Terms are the facts on which an offer is taken up or turned down.
+type Terms struct {
+	// Wanted says that the snapshot could be installed as things stand.
+	Wanted bool
+	// Room is how many bytes of snapshots the disk may take in all.
+	Room int64
+	// Demand is about how many of its site's reads of the group this node has lately had to send elsewhere.
+	Demand float64
+	// Own is the replica that the snapshot would replace, if any.
+	Own *Own
+}
+
+// Own describes a replica that may have the last copy of some history which a snapshot lacks.
+type Own struct {
+	State *group.State
+	// Bytes is its size, and Room what all snapshots may take if its history is to be kept.
+	Bytes, Room int64
+	// Retains reports whether reads at a revision are still promised an answer.
+	Retains func(kv.Revision) bool
 }
 
 // overlapBytes may be yet to come over a thin link when the next snapshot begins, so that the link stays busy.
@@ -58,32 +91,13 @@ type candidate struct {
 	offeredAt clock.Instant
 }
 
-type incoming struct {
-	Snapshot
-	id        uint64
-	size      int64 // as offered
-	kept      int64 // of this node's own history, which is written again with it
-	importer  *mvcc.Importer
-	chunks    map[uint64]*wire.Chunk // at most a window of them
-	stored    uint64
-	complete  bool
-	cancelled bool
-	working   bool // the importer is in use off the loop
-	heardAt   clock.Instant
-	fedAt     clock.Instant // when a chunk last came
-	urgedAt   clock.Instant // when another sender first offered to send it in the foreground
-
-	thin, background bool // as offered
-	yields           bool // it is in the background now
-}
-
 // urgedFor is how long another sender must have been offering a snapshot in the foreground before that replaces one
 // in the background. A new leader's first offers come before it has been told which replicas it can do without.
 const urgedFor = 2 * time.Second
 
 // givesWay reports whether a transfer should be dropped for a new offer of its group. One that is getting on is
 // worth finishing, even if its sender no longer leads. But that sender will never learn that it has become urgent.
-func (t *incoming) givesWay(from plan.NodeID, offer *wire.Offer, now clock.Instant) bool {
+func (t *Incoming) givesWay(from plan.NodeID, offer *wire.Offer, now clock.Instant) bool {
 	if offer.Background || !t.yields {
 		t.urgedAt = 0
 	} else if t.urgedAt == 0 {
@@ -91,11 +105,6 @@ func (t *incoming) givesWay(from plan.NodeID, offer *wire.Offer, now clock.Insta
 	}
 	gettingOn := t.stored >= window/4 && now.Sub(t.fedAt) <= 2*askEvery
 	return t.From == from || !gettingOn || t.urgedAt != 0 && now.Sub(t.urgedAt) >= urgedFor
-}
-
-// NewReceiver returns a receiver.
-func NewReceiver(config Config, installer Installer) *Receiver {
-	return &Receiver{Config: config, installer: installer}
 }
 
 // Spans returns those of the snapshots that are on their way in.
@@ -106,40 +115,58 @@ func (r *Receiver) Spans() (spans []keys.Span) {
 	return spans
 }
 
-// Offer takes up a snapshot, or turns it down.
-func (r *Receiver) Offer(from plan.NodeID, offer *wire.Offer) {
-	t := &incoming{Snapshot: Snapshot{From: from, Leader: offer.Leader, Term: offer.Term}, id: offer.Transfer}
-	t.State = new(group.State)
+// Offer reads an offer, and returns the snapshot for the host to Answer at once. It returns nil if that is malformed.
+func (r *Receiver) Offer(from plan.NodeID, offer *wire.Offer) *Incoming {
+	t := &Incoming{
+		From: from, Leader: offer.Leader, Term: offer.Term, State: new(group.State),
+		id: offer.Transfer, size: offer.Bytes, thin: offer.Thin, background: offer.Background,
+	}
 	if err := codec.Unmarshal(offer.State, t.State); err != nil {
-		r.Logger.Error("refused a snapshot whose state does not decode", "from", from, "err", err)
+		r.Effects.Report(event.Event{Kind: event.SnapshotMalformed, Peer: from, Details: []any{"err", err}})
 		r.report(t, true)
-		return
+		return nil
 	}
 	for _, old := range slices.Clone(r.transfers) {
 		if old.State.ID == t.State.ID && old.givesWay(from, offer, r.Clock.Now()) && !old.working && !old.complete {
-			r.end(old)
+			r.End(old)
 		}
 	}
-	overlaps := func(other *incoming) bool { return other.State.Span.Overlaps(t.State.Span) }
-	t.size, t.thin, t.background = offer.Bytes, offer.Thin, offer.Background
-	busy := len(r.transfers) >= r.Knobs.MaxSnapshots || slices.ContainsFunc(r.transfers, overlaps)
-	if !r.installer.Wants(t.Snapshot) || busy || !r.installer.Fits(t.Snapshot, t.size, r.promised()) {
+	return t
+}
+
+// Answer takes up a snapshot, or turns it down. It reports whether the snapshot is too large for the disk even by
+// itself, in which case its leader should look for another node.
+func (r *Receiver) Answer(t *Incoming, terms Terms) (tooLarge bool) {
+	overlaps := func(other *Incoming) bool { return other.State.Span.Overlaps(t.State.Span) }
+	promised := r.promised() + t.size
+	switch {
+	case !terms.Wanted || len(r.transfers) >= r.Knobs.MaxSnapshots || slices.ContainsFunc(r.transfers, overlaps):
 		r.report(t, true)
-		return
+	case promised > terms.Room:
+		r.report(t, true)
+		return t.size > terms.Room
+	case t.thin && r.awaitsTurn(t, terms.Demand):
+		r.Out.Send(t.From, wire.Client, &wire.Receipt{Transfer: t.id, Over: true, Busy: true})
+	default:
+		r.Effects.Fail(r.accept(t, terms.Own, promised))
 	}
-	if t.thin && r.awaitsTurn(t) {
-		r.Out.Send(from, wire.Client, &wire.Receipt{Transfer: t.id, Over: true, Busy: true})
-		return
-	}
-	var err error
+	return false
+}
+
+func (r *Receiver) accept(t *Incoming, own *Own, promised int64) (err error) {
 	if t.importer, err = r.Store.Import(t.State.Span); err != nil {
-		r.Fail(err)
-		return
+		return err
 	}
-	t.kept = r.installer.KeepHistory(t.Snapshot, t.importer, r.promised()+t.size)
+	if gcThreshold := t.State.GCThreshold; own != nil && own.Bytes+promised <= own.Room {
+		if kept, some := t.State.InheritHistory(own.State, own.Retains); some {
+			t.importer.Keep(kept.From, kept.To, gcThreshold)
+			t.kept = own.Bytes
+		}
+	}
 	t.chunks, t.heardAt = make(map[uint64]*wire.Chunk), r.Clock.Now()
 	r.transfers = append(r.transfers, t)
 	r.report(t, false)
+	return nil
 }
 
 // promised returns the room that the snapshots under way need. What they have stored counts too, since
@@ -153,17 +180,17 @@ func (r *Receiver) promised() (bytes int64) {
 
 // awaitsTurn reports whether a snapshot over a thin link should wait for others. One at a time, each is of use
 // as soon as can be, and is least likely to be outrun. Those that the site reads most for their size go first.
-func (r *Receiver) awaitsTurn(t *incoming) bool {
+func (r *Receiver) awaitsTurn(t *Incoming, demand float64) bool {
 	var toCome int64
 	for _, other := range r.transfers {
 		if other.thin && (t.background || !other.background) && !other.complete {
 			toCome += max(other.size-other.Bytes, minChunkBytes)
 		}
 	}
-	if r.next.group == t.State.ID || r.Clock.Since(r.next.offeredAt) > 2*busyRest {
+	if r.next.group == t.State.ID || r.Clock.Since(r.next.offeredAt) > 2*busyDelay {
 		r.next = candidate{}
 	}
-	worth := r.installer.Demand(t.State.ID) / float64(max(t.size, 1))
+	worth := demand / float64(max(t.size, 1))
 	if toCome < overlapBytes && (!t.background || 2*worth >= r.next.worth) {
 		return false
 	}
@@ -173,12 +200,12 @@ func (r *Receiver) awaitsTurn(t *incoming) bool {
 	return true
 }
 
-func (r *Receiver) report(t *incoming, over bool) {
+func (r *Receiver) report(t *Incoming, over bool) {
 	r.Out.Send(t.From, r.Out.AckLane(t.From), &wire.Receipt{Transfer: t.id, Stored: t.stored, Over: over})
 }
 
 // find returns a transfer. If there is none, it tells the sender.
-func (r *Receiver) find(from plan.NodeID, id uint64) *incoming {
+func (r *Receiver) find(from plan.NodeID, id uint64) *Incoming {
 	for _, t := range r.transfers {
 		if t.id == id && t.From == from {
 			return t
@@ -212,68 +239,68 @@ func (r *Receiver) Query(from plan.NodeID, m *wire.TransferQuery) {
 	}
 }
 
-func (r *Receiver) pump(t *incoming) {
-	chunk := t.chunks[t.stored]
-	switch {
+// pump has the next chunk stored, or tells the host when there are no more.
+func (r *Receiver) pump(t *Incoming) {
+	switch chunk := t.chunks[t.stored]; {
 	case t.working:
 	case t.complete:
-		r.install(t)
+		if !slices.Contains(r.arrived, t) {
+			r.arrived = append(r.arrived, t)
+		}
 	case chunk != nil:
-		r.work(t, func() error { return t.importer.Add(chunk.Data) }, func() {
-			delete(t.chunks, t.stored)
-			t.stored, t.complete = t.stored+1, chunk.Last
-			t.Bytes += int64(len(chunk.Data))
-			r.report(t, false)
-			r.pump(t)
-		})
+		r.store(t, chunk)
 	}
 }
 
-func (r *Receiver) install(t *incoming) {
-	if !r.installer.Wants(t.Snapshot) {
-		r.end(t)
-		return
-	}
-	change, ready := r.installer.Vacate(t.Snapshot)
-	if !ready {
-		return
-	}
-	var err error
+func (r *Receiver) store(t *Incoming, chunk *wire.Chunk) {
+	var malformed error
 	t.working = true
-	r.Go(func() { err = t.importer.Install(change) }, func() {
-		if err != nil {
-			r.Fail(err) // the replicas that it replaces are out of service, and only a restart brings them back
+	r.Effects.Go(func() error {
+		err := t.importer.Add(chunk.Data)
+		if errors.Is(err, mvcc.ErrBadImport) {
+			malformed, err = err, nil // that is the sender's fault, and does the store no harm
+		}
+		return err
+	}, func() {
+		t.working = false
+		if malformed != nil {
+			details := []any{"err", malformed}
+			r.Effects.Report(event.Event{Kind: event.SnapshotMalformed, Group: t.State.ID, Peer: t.From, Details: details})
+			r.End(t)
 			return
 		}
-		r.installer.Installed(t.Snapshot)
-		r.forget(t)
+		delete(t.chunks, t.stored)
+		t.stored, t.complete, t.Bytes = t.stored+1, chunk.Last, t.Bytes+int64(len(chunk.Data))
+		r.report(t, false)
+		r.pump(t)
 	})
 }
 
-func (r *Receiver) work(t *incoming, work func() error, done func()) {
-	var err error
+// Arrived returns the snapshots that have come in full. One that the host leaves alone is returned again after
+// the next Tick.
+func (r *Receiver) Arrived() (arrived []*Incoming) {
+	arrived, r.arrived = r.arrived, nil
+	return arrived
+}
+
+// Install has the store take a snapshot that has arrived, together with a change that makes room for it. A failure
+// stops the node: the replicas that it replaces are out of service, and only a restart brings them back.
+func (r *Receiver) Install(t *Incoming, change mvcc.Change) {
+	invariant.Check(t.complete && !t.working, "installed a snapshot that has not arrived, or twice")
 	t.working = true
-	r.Go(func() { err = work() }, func() {
-		t.working = false
-		switch {
-		case errors.Is(err, mvcc.ErrBadImport):
-			r.Logger.Error("dropped a malformed snapshot", "group", t.State.ID, "from", t.From, "err", err)
-			r.end(t)
-		case err != nil:
-			r.Fail(err)
-		default:
-			done()
-		}
-	})
+	r.Effects.Go(func() error { return t.importer.Install(change) }, func() { r.stored = append(r.stored, t) })
 }
 
-func (r *Receiver) end(t *incoming) {
+// Stored returns the snapshots whose installation has become durable.
+func (r *Receiver) Stored() (stored []*Incoming) {
+	stored, r.stored = r.stored, nil
+	return stored
+}
+
+// End tells the sender that a transfer is over, and drops whatever of it has not been installed.
+func (r *Receiver) End(t *Incoming) {
 	t.importer.Abort()
-	r.forget(t)
-}
-
-func (r *Receiver) forget(t *incoming) {
-	r.transfers = slices.DeleteFunc(r.transfers, func(other *incoming) bool { return other == t })
+	r.transfers = slices.DeleteFunc(r.transfers, func(other *Incoming) bool { return other == t })
 	r.report(t, true)
 }
 
@@ -281,7 +308,7 @@ func (r *Receiver) forget(t *incoming) {
 func (r *Receiver) Tick() {
 	for _, t := range slices.Clone(r.transfers) {
 		if !t.working && !t.complete && (t.cancelled || r.Clock.Since(t.heardAt) > stallTimeout) {
-			r.end(t)
+			r.End(t)
 		} else {
 			r.pump(t)
 		}

@@ -2,19 +2,23 @@
 //
 // A transfer is an Offer, and then chunks within a window of the receiver's receipts. It goes on, however
 // slowly, for as long as both ends answer each other. Chunks are sent again only when they are known to be lost.
+//
+// The package moves the bytes. Who sends a snapshot, and whether a node may install it, is decided in package reconfig.
 package snapshot
 
 import (
 	"iter"
-	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/effect"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
@@ -38,34 +42,31 @@ const (
 	stallTimeout = 4 * time.Second
 	// A transfer is stuck if none of its chunks has been stored for this long, though both ends answer.
 	stuckAfter = 15 * time.Second
-	// rest is the wait before the same replica is sent another, by when its answer to the last is in.
-	rest = 200 * time.Millisecond
-	// busyRest is the wait for a receiver that is finishing other snapshots over a thin link first.
-	busyRest = 700 * time.Millisecond
+	// retryDelay is the wait before the same replica is sent another, by when its answer to the last is in.
+	retryDelay = 200 * time.Millisecond
+	// busyDelay is the wait for a receiver that is finishing other snapshots over a thin link first.
+	busyDelay = 700 * time.Millisecond
 )
 
 // Config is what both ends need of their node.
 type Config struct {
-	Clock  *clock.Clock
-	Out    *outbox.Outbox
-	Store  *mvcc.Store
-	Knobs  *knobs.Knobs
-	Logger *slog.Logger
-	// Go runs work off the node's loop, and then done on it.
-	Go   func(work, done func())
-	Fail func(error)
-	// LinkFull reports whether the way to a node has a known capacity.
-	LinkFull func(plan.NodeID) bool
+	*env.Node
+	Out   *outbox.Outbox
+	Store *mvcc.Store
 }
 
-// A Sender sends all of a node's snapshots.
+// A Sender sends all of a node's snapshots. It has at most one transfer for each group and receiver, at most
+// Knobs.MaxSnapshots under way on each lane, and at most a window of chunks in memory for each.
 type Sender struct {
 	Config
-	turns     turns
+	// Effects is for the host to drain.
+	Effects effect.Queue
+
+	waitlist  waitlist
 	setbacks  setbacks
 	last      uint64
 	paidUntil clock.Instant // when what has been sent would be finished at bytesPerSecond
-	transfers []*outgoing   // those under way or resting
+	transfers []*outgoing   // those under way, or waiting to be retried
 }
 
 // A Need is a replica's need of a snapshot, as it stands now.
@@ -108,7 +109,7 @@ type outgoing struct {
 	bytes        int64         // of those that have been stored
 	round        uint64        // rises each time that it goes back to the first of unstored
 
-	beganAt, heardAt, askedAt, movedAt, restUntil clock.Instant
+	beganAt, heardAt, askedAt, movedAt, retryAt clock.Instant
 }
 
 // NewSender returns a sender. firstID must be random, to tell its transfers from an earlier boot's.
@@ -132,13 +133,13 @@ func (s *Sender) Wants(need Need) bool {
 			}
 		}
 	}
-	e := job{need.Group, need.To}
-	if need.Lane == wire.Bulk && s.setbacks[e].persists(need.Rate) {
+	p := pair{need.Group, need.To}
+	if need.Lane == wire.Bulk && s.setbacks[p].persists(need.Rate) {
 		return false
 	}
 	most := s.Knobs.MaxSnapshots
 	place := active < most && toSame < most/2 // one slow node must not take every place
-	return s.turns.take(e, place, s.Clock.Now())
+	return s.waitlist.take(p, place, s.Clock.Now())
 }
 
 func (s *Sender) update(t *outgoing, need Need) {
@@ -149,7 +150,7 @@ func (s *Sender) update(t *outgoing, need Need) {
 	if t.Need = need; t.index < need.Keep && t.accepted && !t.complete {
 		s.abandon(t)
 	} else if need.Lean && !t.over && t.whole-t.bytes > max(t.bytes, 2*need.Live, overlapBytes) {
-		s.cancel(t) // it began before the link was known to be thin, and starting again is much quicker
+		s.cancel(t, "history") // it began before the link was known to be thin, and starting again is much quicker
 	}
 }
 
@@ -190,26 +191,35 @@ func (s *Sender) Abandon(id plan.GroupID, before uint64) {
 func (s *Sender) abandon(t *outgoing) {
 	if !t.over {
 		got := float64(t.bytes) / max(s.Clock.Since(t.beganAt), time.Millisecond).Seconds()
-		s.setbacks[job{t.Group, t.To}] = setback{at: s.Clock.Now(), outrunAbove: max(got, t.Rate/2)}
-		s.cancel(t)
+		s.setbacks[pair{t.Group, t.To}] = setback{at: s.Clock.Now(), outrunAbove: max(got, t.Rate/2)}
+		s.cancel(t, "outrun")
 	}
 }
 
 // cancel ends a transfer, and frees its place at the receiver.
-func (s *Sender) cancel(t *outgoing) {
+func (s *Sender) cancel(t *outgoing, reason string) {
+	if t.accepted {
+		s.report(event.SnapshotAbandoned, t, reason)
+	}
 	s.Out.Send(t.To, wire.Control, &wire.TransferQuery{Transfer: t.id, Over: true})
 	t.accepted = false
-	s.end(t, rest)
+	s.end(t, retryDelay)
 }
 
-func (s *Sender) end(t *outgoing, rest time.Duration) {
-	t.over, t.unstored, t.restUntil = true, nil, s.Clock.Now().Add(rest)
+func (s *Sender) report(kind event.Kind, t *outgoing, reason string) {
+	details := []any{"bytes", t.bytes, "took", s.Clock.Since(t.beganAt).Round(time.Millisecond)}
+	s.Effects.Report(event.Event{Kind: kind, Group: t.Group, Peer: t.To, Reason: reason, Details: details})
+}
+
+// end stops a transfer. It stays on record for a while, so that no other to the same replica starts.
+func (s *Sender) end(t *outgoing, delay time.Duration) {
+	t.over, t.unstored, t.retryAt = true, nil, s.Clock.Now().Add(delay)
 }
 
 // Outrun reports whether a replica that needs a snapshot has only just been sent one, which the group's
 // writes must then have left behind.
 func (s *Sender) Outrun(id plan.GroupID, to plan.NodeID) bool {
-	return s.setbacks[job{id, to}].at != 0
+	return s.setbacks[pair{id, to}].at != 0
 }
 
 // Send offers a replica the state, which must be the one that the store holds now, with the history
@@ -227,7 +237,7 @@ func (s *Sender) Send(need Need, leader plan.NodeID, term uint64, state *group.S
 	s.transfers = append(s.transfers, t)
 	s.Out.Send(t.To, wire.Client, &wire.Offer{
 		Transfer: t.id, Leader: leader, Term: term, State: codec.Marshal(state), Bytes: bytes,
-		Thin: s.LinkFull(t.To), Background: t.Lane == wire.Bulk,
+		Thin: s.Links.Full(t.To), Background: t.Lane == wire.Bulk,
 	})
 }
 
@@ -244,17 +254,20 @@ func (s *Sender) Receive(from plan.NodeID, receipt *wire.Receipt) {
 	t.accepted, t.heardAt = t.accepted || !receipt.Busy, s.Clock.Now()
 	for t.stored < receipt.Stored && len(t.unstored) > 0 {
 		t.bytes, t.movedAt = t.bytes+int64(len(t.unstored[0].Data)), t.heardAt
+		if t.unstored[0].Last {
+			s.report(event.SnapshotSent, t, "")
+		}
 		t.unstored[0], t.unstored, t.stored = nil, t.unstored[1:], t.stored+1
 	}
 	t.sent = max(t.sent, t.stored)
 	if t.complete && len(t.unstored) == 0 {
-		s.setbacks[job{t.Group, t.To}] = setback{at: t.heardAt}
+		s.setbacks[pair{t.Group, t.To}] = setback{at: t.heardAt}
 	}
 	switch {
 	case receipt.Busy:
-		s.end(t, busyRest)
+		s.end(t, busyDelay)
 	case receipt.Over:
-		s.end(t, rest)
+		s.end(t, retryDelay)
 	case receipt.Lost && receipt.Round == t.round:
 		t.rewind()
 	}
@@ -279,15 +292,13 @@ func (s *Sender) pump(t *outgoing) {
 	}
 	size := s.chunkBytes(t)
 	chunk := &wire.Chunk{Transfer: t.id, Seq: read}
-	var err error
 	t.reading = true
-	s.Go(func() { chunk.Data, chunk.Last, err = t.exporter.Next(size) }, func() {
-		t.reading = false
-		if err != nil {
-			s.Fail(err)
-			return
-		}
-		t.unstored, t.complete = append(t.unstored, chunk), chunk.Last
+	s.Effects.Go(func() (err error) {
+		chunk.Data, chunk.Last, err = t.exporter.Next(size)
+		return err
+	}, func() {
+		t.reading, t.unstored, t.complete = false, append(t.unstored, chunk), chunk.Last
+		invariant.Check(len(t.unstored) <= window, "a snapshot has more than a window of chunks in memory")
 		s.pump(t)
 	})
 }
@@ -305,7 +316,7 @@ func (s *Sender) chunkBytes(t *outgoing) int {
 	return min(size, s.Knobs.ChunkBytes)
 }
 
-func (s *Sender) thin(t *outgoing) bool { return t.Lane == wire.Bulk || s.LinkFull(t.To) }
+func (s *Sender) thin(t *outgoing) bool { return t.Lane == wire.Bulk || s.Links.Full(t.To) }
 
 // transmit sends a chunk if there is room, and reports whether there was.
 func (s *Sender) transmit(t *outgoing, chunk *wire.Chunk) bool {
@@ -340,7 +351,7 @@ func (s *Sender) Resume(w Waiter) {
 // Tick moves transfers along, and drops those whose receivers have fallen silent.
 func (s *Sender) Tick() {
 	now := s.Clock.Now()
-	s.turns.tick(now)
+	s.waitlist.tick(now)
 	s.setbacks.expire(now)
 	for _, t := range s.transfers {
 		limit := stallTimeout
@@ -350,13 +361,13 @@ func (s *Sender) Tick() {
 		switch {
 		case t.over:
 		case now.Sub(t.heardAt) > limit:
-			s.cancel(t)
+			s.cancel(t, "timeout")
 		case t.accepted && now.Sub(t.askedAt) >= askEvery:
 			s.ask(t)
 		}
 		s.pump(t)
 	}
-	s.transfers = slices.DeleteFunc(s.transfers, func(t *outgoing) bool { return t.view == nil && now > t.restUntil })
+	s.transfers = slices.DeleteFunc(s.transfers, func(t *outgoing) bool { return t.view == nil && now > t.retryAt })
 }
 
 // ask keeps both ends from timing out, and finds out about losses. That question follows the chunks down

@@ -10,8 +10,8 @@ import (
 // setbackLasts is how long a setback is remembered. After that the link may have more to spare.
 const setbackLasts = 10 * time.Second
 
-// setbacks has the last snapshot of each delegated snapshot, if it has only just been abandoned or sent in full.
-type setbacks map[job]setback
+// setbacks has the last snapshot of each pair, if it has only just been abandoned or sent in full.
+type setbacks map[pair]setback
 
 type setback struct {
 	at clock.Instant
@@ -24,5 +24,5 @@ type setback struct {
 func (s setback) persists(rate float64) bool { return s.outrunAbove > 0 && rate > s.outrunAbove }
 
 func (s setbacks) expire(now clock.Instant) {
-	maps.DeleteFunc(s, func(_ job, last setback) bool { return now.Sub(last.at) > setbackLasts })
+	maps.DeleteFunc(s, func(_ pair, last setback) bool { return now.Sub(last.at) > setbackLasts })
 }

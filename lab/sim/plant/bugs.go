@@ -112,9 +112,9 @@ var bugs = []bug{
 		"case false:",
 	},
 	{
-		"collect-early", "protocol/host/gc.go",
-		"w.newestAgo(w.retention)",
-		"w.newestAgo(w.retention * 3 / 4)",
+		"collect-early", "protocol/upkeep/gc.go",
+		"c.newestAgo(c.retention)",
+		"c.newestAgo(c.retention * 3 / 4)",
 	},
 	{
 		"future-by-silence", "protocol/txn/future.go",
@@ -173,9 +173,9 @@ var bugs = []bug{
 		"c.out.AwaitSync(); c.respond(m.Responses)",
 	},
 	{
-		"retire-log-before-flush", "protocol/host/logkeeper.go",
-		"h.background(func() { err = h.store.FlushGently() }",
-		"h.background(func() {}",
+		"retire-log-before-flush", "protocol/upkeep/logs.go",
+		"k.Effects.Go(k.Store.FlushGently,",
+		"k.Effects.Go(func() error { return nil },",
 	},
 	{
 		"no-rollback-check", "protocol/liveness/rollback.go",

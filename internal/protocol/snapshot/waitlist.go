@@ -14,14 +14,15 @@ const (
 	abandonedAfter = 600 * time.Millisecond
 )
 
-// turns keeps any snapshot from waiting for ever. A node that has missed many splits refuses every
+// A waitlist keeps any snapshot from waiting for ever. A node that has missed many splits refuses every
 // new group until it has had the old one, and those offers would otherwise take all the places.
-type turns struct {
-	waiting map[job]*wait
+type waitlist struct {
+	waiting map[pair]*wait
 	longest map[plan.NodeID]clock.Instant // when the longest wait for each node began, as of the last tick
 }
 
-type job struct {
+// A pair names the snapshots of one group for one node.
+type pair struct {
 	group plan.GroupID
 	to    plan.NodeID
 }
@@ -29,29 +30,29 @@ type job struct {
 type wait struct{ since, askedAt clock.Instant }
 
 // take reports whether a snapshot may start, given whether there is a place. If not, it is waiting.
-func (t *turns) take(e job, place bool, now clock.Instant) bool {
-	w := t.waiting[e]
+func (l *waitlist) take(p pair, place bool, now clock.Instant) bool {
+	w := l.waiting[p]
 	if w == nil {
 		w = &wait{since: now}
 	}
-	if first, some := t.longest[e.to]; place && (!some || w.since.Sub(first) < precedence) {
-		delete(t.waiting, e)
+	if first, some := l.longest[p.to]; place && (!some || w.since.Sub(first) < precedence) {
+		delete(l.waiting, p)
 		return true
 	}
-	if t.waiting == nil {
-		t.waiting, t.longest = make(map[job]*wait), make(map[plan.NodeID]clock.Instant)
+	if l.waiting == nil {
+		l.waiting, l.longest = make(map[pair]*wait), make(map[plan.NodeID]clock.Instant)
 	}
-	w.askedAt, t.waiting[e] = now, w
+	w.askedAt, l.waiting[p] = now, w
 	return false
 }
 
-func (t *turns) tick(now clock.Instant) {
-	clear(t.longest)
-	for e, w := range t.waiting {
+func (l *waitlist) tick(now clock.Instant) {
+	clear(l.longest)
+	for p, w := range l.waiting {
 		if now.Sub(w.askedAt) > abandonedAfter {
-			delete(t.waiting, e)
-		} else if first, some := t.longest[e.to]; !some || w.since < first {
-			t.longest[e.to] = w.since
+			delete(l.waiting, p)
+		} else if first, some := l.longest[p.to]; !some || w.since < first {
+			l.longest[p.to] = w.since
 		}
 	}
 }

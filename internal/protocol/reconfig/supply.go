@@ -1,0 +1,213 @@
+package reconfig
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/upkeep"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+const (
+	// A leader repeats a delegation every remindEvery. It sends the snapshot itself if the other replica has
+	// not confirmed that it is at work for delegationTimeout.
+	remindEvery, delegationTimeout = 100 * time.Millisecond, 5 * time.Second
+	// delegationLifetime is how long a delegation is remembered after the follower last needed it.
+	delegationLifetime = time.Second
+	// A snapshot never leaves out old versions unless the group has this many bytes of them.
+	maxHistoryInSnapshot, maxHistoryOnThinLink = 8 << 20, 1 << 20
+)
+
+// A Supplier gets snapshots to the followers of this node's groups. It chooses which replica sends each, and how much
+// history that has.
+//
+// Every applied state is stable, so any replica's will do. When a replica moves within a site, the old one sends it:
+// nothing crosses the WAN, and all sites can move at once. A leader with a thin uplink keeps that for its entries.
+type Supplier struct {
+	*snapshot.Sender
+	node        *env.Node
+	gc          *upkeep.Collector
+	delegations map[plan.GroupID][]delegation // at most one for each follower
+}
+
+// A delegation is a snapshot that a leader wants sent. It stays with one replica for as long as that keeps up.
+type delegation struct {
+	to, by               plan.NodeID
+	askedAt, confirmedAt clock.Instant
+}
+
+// A SupplyingReplica is what a Supplier reads of a local replica.
+type SupplyingReplica interface {
+	State() *group.State
+	Log() *raftlog.Log
+	Term() uint64
+	Leader() plan.NodeID
+	// Lag reports, among other things, whether a leader finds that a node keeps up.
+	Lag(plan.NodeID) (time.Duration, bool)
+	// LaneTo returns the lane on which a leader feeds a follower.
+	LaneTo(plan.NodeID) wire.Lane
+}
+
+// NewSupplier returns a supplier that sends this node's own snapshots through sender.
+func NewSupplier(sender *snapshot.Sender, gc *upkeep.Collector) *Supplier {
+	return &Supplier{Sender: sender, node: sender.Node, gc: gc, delegations: make(map[plan.GroupID][]delegation)}
+}
+
+// Supply sends a leader's follower a snapshot, or has another replica do so. It is repeated at each tick for as long
+// as the follower cannot catch up from the log.
+func (s *Supplier) Supply(r SupplyingReplica, size *upkeep.Size, to plan.NodeID) {
+	self, now := s.node.Self, s.node.Clock.Now()
+	order := &wire.DelegateSnapshot{
+		Group: r.State().ID, To: to, Term: r.Term(), Keep: r.Log().Base().Index, Background: r.LaneTo(to) == wire.Bulk,
+	}
+	switch d := s.delegationFor(r, to); {
+	case d.by == self || now.Sub(d.confirmedAt) > delegationTimeout:
+		d.by, d.askedAt = self, now
+		s.send(r, size, order, self)
+	case now.Sub(d.askedAt) >= remindEvery:
+		d.askedAt = now
+		s.Out.Send(d.by, s.Out.AckLane(d.by), order)
+	}
+}
+
+func (s *Supplier) delegationFor(r SupplyingReplica, to plan.NodeID) *delegation {
+	id := r.State().ID
+	all := slices.DeleteFunc(s.delegations[id], func(d delegation) bool { return s.lapsed(d) || !maySend(r, d.by, d.to) })
+	i := slices.IndexFunc(all, func(d delegation) bool { return d.to == to })
+	if i < 0 {
+		i, all = len(all), append(all, delegation{to: to, by: s.choose(r, to), confirmedAt: s.node.Clock.Now()})
+	}
+	s.delegations[id] = all
+	return &all[i]
+}
+
+func (s *Supplier) lapsed(d delegation) bool {
+	return s.node.Clock.Since(d.askedAt) >= delegationLifetime
+}
+
+func maySend(leader SupplyingReplica, from, to plan.NodeID) bool {
+	_, keepsUp := leader.Lag(from)
+	return keepsUp && from != to
+}
+
+// choose returns the replica that should send a node its snapshot: one in the same site, or else the leader unless
+// its uplink is thin or it lacks history. Then it is the nearest to that node whose uplink is not thin.
+func (s *Supplier) choose(r SupplyingReplica, to plan.NodeID) plan.NodeID {
+	self, members := s.node.Self, s.node.Peers.Membership()
+	cost := func(id plan.NodeID) time.Duration {
+		switch {
+		case members.SiteOf(id) == members.SiteOf(to):
+			return 0
+		case s.node.Links.ThinUplink(id):
+			return time.Hour
+		case id == self && s.gc.LacksHistory(r.State()):
+			return time.Minute
+		case id == self:
+			return 1
+		}
+		return 2 + s.node.Links.Distance(id, to)
+	}
+	best := self
+	for _, id := range r.State().Plan.Replicas {
+		if maySend(r, id, to) && cost(id) < cost(best) {
+			best = id
+		}
+	}
+	return best
+}
+
+// Delegated reports whether another node has been asked to send a snapshot of a group that this one leads.
+func (s *Supplier) Delegated(id plan.GroupID) bool {
+	return slices.ContainsFunc(s.delegations[id], func(d delegation) bool { return d.by != s.node.Self && !s.lapsed(d) })
+}
+
+// Tick moves this node's own transfers along, and forgets the delegations that are no longer needed.
+func (s *Supplier) Tick() {
+	s.Sender.Tick()
+	maps.DeleteFunc(s.delegations, func(_ plan.GroupID, all []delegation) bool {
+		return !slices.ContainsFunc(all, func(d delegation) bool { return !s.lapsed(d) })
+	})
+}
+
+// ReceiveOrder takes in a leader's delegation, a delegate's confirmation, or a diverged replica's own request. It
+// reports whether the replica should hurry to apply what it knows to be stable, for the sake of the last.
+func (s *Supplier) ReceiveOrder(
+	r SupplyingReplica, size *upkeep.Size, from plan.NodeID, m *wire.DelegateSnapshot,
+) (hurry bool) {
+	switch state := r.State(); {
+	case !state.Plan.Replicas.Has(m.To):
+	case m.Taken:
+		for i, d := range s.delegations[m.Group] {
+			if d.to == m.To && d.by == from {
+				s.delegations[m.Group][i].confirmedAt = s.node.Clock.Now()
+			}
+		}
+	case m.Term == 0 && r.Leader() == 0:
+		// A diverged replica's request is in no leader's name, and is left to the leader if there is one.
+		s.send(r, size, m, 0)
+		return true
+	case state.Applied.Term == m.Term && r.Term() == m.Term && !state.Diverged:
+		// The receiver will tell the leader that their logs match at the last entry applied here. That is sure
+		// only if that leader made the entry, since it may have been deposed.
+		s.send(r, size, m, from)
+		if (m.Background || s.Sending(m.Group)) && !s.Stuck(m.Group, m.To) {
+			s.Out.Send(from, s.Out.AckLane(from), &wire.DelegateSnapshot{Group: m.Group, To: m.To, Taken: true})
+		}
+	}
+	return false
+}
+
+// send starts a transfer from this node if there is a place for it, or else keeps the one under way up to date.
+func (s *Supplier) send(r SupplyingReplica, size *upkeep.Size, order *wire.DelegateSnapshot, leader plan.NodeID) {
+	state, usage := *r.State(), size.Usage()
+	need := snapshot.Need{
+		Group: order.Group, To: order.To, Lane: wire.Log, Keep: order.Keep, Rate: size.WriteRate(),
+		Live: usage.LiveBytes, Urgent: !order.Background && state.Plan.Votes(order.To),
+	}
+	// A delegate's own link may have room, when the thin one is the leader's.
+	if order.Background && (leader == s.node.Self || s.node.Links.Full(order.To)) {
+		need.Lane = wire.Bulk
+	}
+	threshold := s.gcThreshold(&state, usage.TotalBytes-usage.LiveBytes, need, order.Background)
+	need.Lean = threshold > state.GCThreshold
+	if state.Diverged || !s.Wants(need) {
+		return
+	}
+	bytes := usage.TotalBytes
+	if need.Lean {
+		bytes = min(bytes, size.MaxLive())
+	}
+	state.GCThreshold, state.Kept, state.Secondhand = threshold, nil, len(state.Comparison.Disputed) > 0
+	s.Send(need, leader, r.Term(), &state, bytes)
+}
+
+// gcThreshold returns where the history in a snapshot should start, given how many bytes of it there are. Normally
+// a snapshot has all of it, or moving the replicas in turn would lose revisions that are retained or pinned.
+//
+// But under a flood of writes the old versions can outweigh the data many times, and a replica could never catch up.
+// So once a snapshot has proved too slow, the next has only what transactions under way may want. Over a thin link
+// it has none, and nor has the first, provided that the history stays elsewhere. For a replica that the group can do
+// without, the sender must have it all, and no replica may be moving. For an urgent one, it is enough that the sender
+// stays. The receiver passes older reads to the replicas that have them.
+func (s *Supplier) gcThreshold(state *group.State, history int64, need snapshot.Need, background bool) kv.Revision {
+	outrun, p := s.Outrun(need.Group, need.To), state.Plan
+	// A replica on a node that has been removed has no history left to lose.
+	leaves := func(id plan.NodeID) bool { return !p.Goal.Replicas.Has(id) && !s.node.Peers.Membership().Removed(id) }
+	staysElsewhere := background && !slices.ContainsFunc(p.Replicas, leaves) && !s.gc.LacksHistory(state) ||
+		need.Urgent && p.Goal.Replicas.Has(s.node.Self)
+	switch {
+	case history >= maxHistoryOnThinLink && s.node.Links.Full(need.To) && (outrun || staysElsewhere):
+		return s.gc.Threshold(state, 0)
+	case history >= maxHistoryInSnapshot && outrun:
+		return s.gc.Threshold(state, upkeep.MinHistory/4)
+	}
+	return state.GCThreshold
+}

@@ -1,0 +1,180 @@
+package upkeep
+
+import (
+	"cmp"
+	"sort"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/effect"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+)
+
+const (
+	defaultRetention = 5 * time.Minute
+	// MinHistory is kept whatever the retention, so that a transaction under way can read its answers.
+	MinHistory = 2 * knobs.DefaultTimeout
+	// minGrowth is how much a group grows before its leader measures it again, or a quarter if that is more.
+	minGrowth = 4 << 20
+	// A sweep takes a whole core while it lasts. The collector then pauses for as long again, and for up to
+	// busiestPause times more on a node whose event loop is never idle.
+	busiestPause = 12
+	// maxSamples bounds the history of revisions.
+	maxSamples = 512
+)
+
+// A Collector is a node's garbage collector. It sweeps one replica at a time, off the event loop, to measure it and
+// to drop the versions that are too old.
+type Collector struct {
+	// Effects is for the host to drain.
+	Effects effect.Queue
+
+	node      *env.Node
+	store     *mvcc.Store
+	retention time.Duration
+	busy      func() float64
+
+	sweeping    keys.Span // empty unless a sweep is under way
+	pausedUntil clock.Instant
+	history     []sample // in order; the older they are, the sparser
+}
+
+// A sample is the newest revision as of an instant.
+type sample struct {
+	at     clock.Instant
+	newest kv.Revision
+}
+
+// NewCollector returns a collector that keeps each version for retention after it has been replaced. Zero gives
+// the default. busy returns the share of the time for which the event loop has lately been working.
+func NewCollector(node *env.Node, store *mvcc.Store, retention time.Duration, busy func() float64) *Collector {
+	retention = max(cmp.Or(retention, defaultRetention), MinHistory)
+	return &Collector{node: node, store: store, retention: retention, busy: busy}
+}
+
+// Tick samples the newest revision once a second. Old samples are thinned out, which can only keep versions longer.
+func (c *Collector) Tick() {
+	now := c.node.Clock.Now()
+	if n := len(c.history); n > 0 && now.Sub(c.history[n-1].at) < time.Second {
+		return
+	}
+	c.history = append(c.history, sample{now, c.node.Clock.Newest()})
+	if len(c.history) < maxSamples {
+		return
+	}
+	spacing, kept := c.retention/64, c.history[:1]
+	for _, s := range c.history[1:] {
+		switch age := now.Sub(s.at); {
+		case age > c.retention:
+			kept[0] = s
+		case age < 2*MinHistory || s.at.Sub(kept[len(kept)-1].at) > spacing:
+			kept = append(kept, s)
+		}
+	}
+	c.history = kept
+	invariant.Check(len(kept) < maxSamples, "thinning has left the history of revisions as long as it was")
+}
+
+// newestAgo returns a revision that was the newest at least d ago. History is counted in these, and
+// not by the clock, so that a revision just handed out is readable however long the store was idle.
+func (c *Collector) newestAgo(d time.Duration) kv.Revision {
+	i := sort.Search(len(c.history), func(i int) bool { return c.node.Clock.Since(c.history[i].at) < d })
+	if i == 0 {
+		return 0
+	}
+	return c.history[i-1].newest
+}
+
+// thresholdAt returns the GC threshold nearest to the one wanted that a state allows.
+func thresholdAt(state *group.State, wanted kv.Revision) kv.Revision {
+	return max(state.GCThreshold, min(wanted, state.Resolved()))
+}
+
+// Threshold returns the GC threshold that would leave a replica only so much history, whatever is retained.
+func (c *Collector) Threshold(state *group.State, history time.Duration) kv.Revision {
+	return thresholdAt(state, c.newestAgo(history))
+}
+
+// Retains reports whether reads at a revision are still promised an answer. It goes by the cluster's clock, which
+// a node that has just joined knows too.
+func (c *Collector) Retains(rev kv.Revision) bool {
+	// A revision is stamped ahead of the clock, so it may look a little younger than it is.
+	reading := c.node.Clock.Reading()
+	return rev >= c.node.Peers.Membership().Unheld(reading-clock.Revisions(c.retention-2*clock.MaxLead), reading)
+}
+
+// LacksHistory reports whether a replica has come from a snapshot without some versions that are still retained.
+func (c *Collector) LacksHistory(state *group.State) bool {
+	return state.GCThreshold > state.Compacted && c.Retains(state.GCThreshold-1)
+}
+
+// Sweeping reports whether a sweep is under way over any of some keys, which must not be replaced meanwhile.
+func (c *Collector) Sweeping(set keys.Set) bool { return set.Touches(c.sweeping) }
+
+// Visit starts a sweep of a replica if one is due, and the collector is free. If that drops versions, it raises the
+// state's GC threshold and reports true. The host must then save the state before it starts the task, because after
+// a crash the log is replayed from the saved state over whatever the sweep has left.
+func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
+	if !c.sweeping.Empty() || c.node.Clock.Now() < c.pausedUntil {
+		return false
+	}
+	full := c.node.Peers.Disk(c.node.Self).Full
+	compacted := min(state.Compacted, c.newestAgo(MinHistory))
+	expired := c.node.Peers.Membership().Unheld(c.newestAgo(c.retention), c.node.Clock.Reading())
+	threshold := thresholdAt(state, max(expired, compacted))
+	collect := threshold > state.GCThreshold && (state.LastWrite > state.GCThreshold || state.Kept != nil) &&
+		(c.worthwhile(s, full) || s.collectedAt == 0 || compacted > state.GCThreshold)
+	// Every replica needs its size once, to know what moving it would cost. The leader must keep up, to split it.
+	measure := !s.measured || leads && s.written > max(minGrowth, s.usage.TotalBytes/4)
+	if !collect && !measure && (!full || s.reclaimed) {
+		return false
+	}
+	if collect {
+		invariant.Check(threshold <= state.Resolved(), "garbage collection would pass the resolved revision")
+		state.GCThreshold, state.Kept, s.collectedAt = threshold, nil, c.node.Clock.Now()
+	} else {
+		threshold = 0 // which only measures
+	}
+	s.garbage += s.written
+	if s.deleted {
+		s.garbage = max(s.garbage, s.usage.TotalBytes+s.written) // until the sweep has measured it
+	}
+	s.written, s.deleted, s.reclaimed = 0, false, full
+	c.sweep(state, s, threshold)
+	return collect
+}
+
+// worthwhile reports whether a group may have enough garbage to pay for a sweep, which reads all of it.
+func (c *Collector) worthwhile(s *Size, full bool) bool {
+	switch idle, garbage := c.node.Clock.Since(s.collectedAt), s.garbage+s.written; {
+	case full && (s.deleted || garbage > 0), garbage > s.usage.TotalBytes/16:
+		return idle > c.retention/4
+	case s.deleted:
+		return idle > c.retention
+	default:
+		return idle > 10*c.retention
+	}
+}
+
+func (c *Collector) sweep(state *group.State, s *Size, threshold kv.Revision) {
+	span, began := state.Span, c.node.Clock.Now()
+	c.sweeping = span
+	var usage mvcc.Usage
+	c.Effects.Go(func() (err error) {
+		usage, err = c.store.Collect(span, threshold)
+		return err
+	}, func() {
+		pause := float64(c.node.Clock.Since(began)) * (1 + busiestPause*c.busy())
+		c.sweeping, c.pausedUntil = keys.Span{}, c.node.Clock.Now().Add(time.Duration(pause))
+		if state.Span == span { // or else it has split or merged meanwhile
+			s.usage, s.measured = usage, true
+			s.garbage = min(s.garbage, usage.TotalBytes-usage.LiveBytes)
+		}
+	})
+}

@@ -1,0 +1,116 @@
+// Package upkeep bounds what a node stores.
+//
+//   - A Size is what one replica knows of how much it holds.
+//   - The Collector measures replicas, and drops the versions that are older than the retention period.
+//   - The LogKeeper bounds the log file, and the logs that are kept in memory for followers which lag.
+//
+// Invariants:
+//   - A replica's GC threshold only rises. It never passes the replica's resolved revision, and passes a revision
+//     that is retained or pinned only after a client has compacted it.
+//   - A segment of the log file is deleted only after the store has flushed every entry that was applied from it.
+package upkeep
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+)
+
+// A Size is one replica's estimate of how much it holds, and of how fast that grows. Its zero value is unmeasured.
+type Size struct {
+	usage    mvcc.Usage // as last measured
+	measured bool
+	written  int64 // since then
+
+	garbage     int64 // written before then, and since old versions were last collected
+	deleted     bool  // since it was last measured; the size of a delete says nothing of the garbage that it makes
+	reclaimed   bool  // its last sweep was on a full disk, and so left no dropped version taking room
+	collectedAt clock.Instant
+
+	scans  int // the entries with ranges that it has applied
+	inflow inflow
+}
+
+// inflow measures how fast a group is being written to.
+type inflow struct {
+	rate  float64 // bytes a second
+	bytes int
+	since clock.Instant
+}
+
+// scansPerSave bounds the entries with ranges that a restart replays over versions which came after them.
+// Each such scan has to step over those, so a long run of them would take quadratic time.
+const scansPerSave = 64
+
+// Applied takes account of an entry, and reports whether the replica's state should be saved now.
+func (s *Size) Applied(e *replica.Entry) (save bool) {
+	s.written += int64(e.Size)
+	s.inflow.bytes += e.Size
+	txn := group.TxnOf(e.Command)
+	if txn == nil {
+		return false
+	}
+	s.deleted = s.deleted || txn.Has(kv.OpDelete)
+	if !slices.ContainsFunc(e.Footprint.All, func(span keys.Span) bool { return !span.IsPoint() }) {
+		return false
+	}
+	s.scans++
+	return s.scans%scansPerSave == 0
+}
+
+// Installed takes account of the snapshot that the replica came from. Until it was measured, the replica would
+// otherwise seem to cost nothing to pass on.
+func (s *Size) Installed(bytes int64) { s.written += bytes }
+
+// Split halves the estimate, and returns that of the new right half. Both are then due to be measured.
+func (s *Size) Split() (right Size) {
+	u, inflow := s.usage, s.inflow
+	right.usage = mvcc.Usage{LiveBytes: u.LiveBytes / 2, LiveKeys: u.LiveKeys / 2, TotalBytes: u.TotalBytes / 2}
+	right.written, right.garbage, right.deleted, right.collectedAt = s.written/2, s.garbage/2, s.deleted, s.collectedAt
+	*s = right
+	s.inflow = inflow
+	return right
+}
+
+// Merge adds the estimate of the right neighbour. The sum is then due to be measured.
+func (s *Size) Merge(right *Size) {
+	s.usage.LiveBytes += right.usage.LiveBytes
+	s.usage.LiveKeys += right.usage.LiveKeys
+	s.usage.TotalBytes += right.usage.TotalBytes
+	s.written, s.garbage, s.measured = s.written+right.written, s.garbage+right.garbage, false
+	s.deleted = s.deleted || right.deleted
+}
+
+// Usage returns the estimate. All that has been written since the last measurement counts as old versions.
+func (s *Size) Usage() wire.Usage {
+	u := s.usage
+	return wire.Usage{LiveBytes: u.LiveBytes, LiveKeys: u.LiveKeys, TotalBytes: u.TotalBytes + s.written}
+}
+
+// MaxLive returns what the newest versions would take if nothing had been overwritten since the last measurement.
+func (s *Size) MaxLive() int64 { return s.usage.LiveBytes + s.written }
+
+// Middle returns a key that roughly halves the replica, or "" if none is known.
+func (s *Size) Middle() string {
+	if !s.measured {
+		return ""
+	}
+	return s.usage.Middle
+}
+
+// WriteRate returns the bytes a second that were applied before the last Tick.
+func (s *Size) WriteRate() float64 { return s.inflow.rate }
+
+// Tick updates the write rate, at most once a second.
+func (s *Size) Tick(now clock.Instant) {
+	if elapsed := now.Sub(s.inflow.since); elapsed >= time.Second {
+		s.inflow = inflow{rate: float64(s.inflow.bytes) / elapsed.Seconds(), since: now}
+	}
+}

@@ -1,0 +1,24 @@
+package upkeep
+
+import (
+	"math"
+
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+)
+
+// SnapshotRoom returns how many bytes of snapshots a disk may take, given how many it can before it counts as full.
+//
+// A new replica must leave the reserve alone. An essential snapshot may have half of what is free. That is one of
+// the system group, or one that replaces the node's own replica, which may have no other way to learn of deletes.
+func SnapshotRoom(space liveness.Space, untilFull int64, essential bool) int64 {
+	switch {
+	case space.Total == 0:
+		return math.MaxInt64 // its size is not known
+	case essential:
+		return max(untilFull, space.Free/2)
+	}
+	return untilFull
+}
+
+// HistoryRoom returns how many bytes of snapshots a disk may take, with the older versions that they keep.
+func HistoryRoom(space liveness.Space) int64 { return SnapshotRoom(space, 0, true) }
