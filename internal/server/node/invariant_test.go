@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/server/node"
@@ -70,19 +71,22 @@ func TestABrokenInvariantStopsTheNodeOnTheSpot(t *testing.T) {
 	t.Parallel()
 	for name := range breakages {
 		t.Run(name, func(t *testing.T) {
-			command := exec.Command(os.Args[0], t.TempDir())
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			command := exec.CommandContext(ctx, os.Args[0], t.TempDir())
 			command.Env = append(os.Environ(), breakVariable+"="+name)
-			p := startCommand(t, command)
-			if code := p.wait(); code != node.ExitBrokenInvariant {
-				t.Errorf("the node exited with status %d", code)
+			output, err := command.CombinedOutput()
+			log := string(output)
+			if command.ProcessState.ExitCode() != node.ExitBrokenInvariant {
+				t.Errorf("the node ended with %v, and logged:\n%s", err, log)
 			}
-			lines := strings.Split(strings.TrimSpace(p.log()), "\n")
+			lines := strings.Split(strings.TrimSpace(log), "\n")
 			for _, want := range []string{"level=ERROR", "broken invariant: two and two make four", "breakInvariant"} {
 				if last := lines[len(lines)-1]; !strings.Contains(last, want) {
 					t.Errorf("its last line lacks %q", want)
 				}
 			}
-			if strings.Contains(p.log(), "a deferred call ran") {
+			if strings.Contains(log, "a deferred call ran") {
 				t.Error("it unwound the stack first")
 			}
 		})
