@@ -16,7 +16,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
-	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/detour"
@@ -71,8 +70,11 @@ type Heartbeater struct {
 
 	config   Config
 	detours  *detour.Map
-	session  plan.Session // the first of this boot; zero until the node has begun
-	resigned bool         // from its lease sessions, until it is fit to read again
+	resigned bool // from its lease sessions, until it is fit to read again
+
+	session     plan.Session  // the first of this boot; zero until the node has begun
+	iterationAt clock.Instant // when the last iteration began
+	wokeAt      clock.Instant // from a long pause; zero once the peers have had their chance to object
 
 	beatAt clock.Instant
 	pushes int // of the membership, since then
@@ -105,7 +107,7 @@ func New(config Config) (*Heartbeater, error) {
 	h := &Heartbeater{
 		Peers:  liveness.New(config.Self, boot, config.Clock, remembered.SyncCounts),
 		Leases: lease.New(config.Self, config.Clock, remembered.Refusals),
-		config: config,
+		config: config, iterationAt: config.Clock.Now(),
 	}
 	h.detours = detour.New(config.Self, config.Clock, h.Peers, config.Network)
 	h.Out = outbox.New(outbox.Config{
@@ -119,15 +121,6 @@ func (h *Heartbeater) header() wire.Packet {
 	c := h.config.Clock
 	return wire.Packet{Boot: h.Peers.Boot(), SyncCount: h.config.Log.SyncCount(), Reading: c.Reading(), Newest: c.Newest()}
 }
-
-// Session returns the first lease session of this boot, which no earlier boot has had. It is zero until Begun.
-func (h *Heartbeater) Session() plan.Session { return h.session }
-
-// Begun reports whether the node has passed its rollback check, and synced its log since.
-func (h *Heartbeater) Begun() bool { return h.session != 0 }
-
-// Active reports whether the node takes part in its groups.
-func (h *Heartbeater) Active() bool { return h.Begun() && !h.Peers.Resuming() }
 
 // Via returns the node through which packets for another go, or zero if they go directly.
 func (h *Heartbeater) Via(to plan.NodeID) plan.NodeID { return h.detours.Via(to) }
@@ -198,7 +191,7 @@ func (h *Heartbeater) Hear(from plan.NodeID, heartbeat *wire.Heartbeat, way *wir
 		h.pushes++
 		h.Out.Send(from, wire.Client, &wire.Membership{View: *members})
 	}
-	if h.Peers.Resuming() {
+	if !h.Active() {
 		// It neither grants nor holds leases yet. But this heartbeat, or the answer to it, may confirm a boot.
 		h.Leases.HearRefusals(from, heartbeat, answers)
 		return false
@@ -210,19 +203,6 @@ func (h *Heartbeater) noteReroutes() {
 	for _, id := range h.detours.TakeRerouted() {
 		h.Peers.Reroute(id)
 	}
-}
-
-// Synced must follow each sync of the log. It reports whether a lease session has started with this one.
-func (h *Heartbeater) Synced() bool {
-	count := h.config.Log.SyncCount()
-	if h.Begun() || count == h.Peers.Boot().Start {
-		return h.Leases.Renew(count)
-	}
-	invariant.Check(h.Peers.Rollback.Passed(), "the sync counter stands still until the rollback check has passed")
-	h.session = plan.Session(count)
-	h.Leases.Begin(count)
-	h.BeatSoon()
-	return true
 }
 
 // CheckFitness ends this node's lease sessions when writes would have to wait for it, and starts another when it is fit

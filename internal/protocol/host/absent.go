@@ -10,7 +10,7 @@ func (h *Host) receiveAbsent(from plan.NodeID, message wire.ToGroup) {
 	n, id := &h.node, message.GroupID()
 	answer := h.absent.Receive(from, message, n.Logs.Header(id), h.boot.Trusted())
 	for _, voter := range answer.Ask {
-		n.Peers.Watch(voter)
+		n.Peers.Watchlist.Watch(voter)
 		n.Out.Send(voter, wire.Control, answer.Query)
 	}
 	if answer.Reply != nil {

@@ -3,6 +3,7 @@ package host
 import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
@@ -81,7 +82,7 @@ func (rep *localReplica) openRight(born *replica.Born) error {
 	if err != nil {
 		return err
 	}
-	if rep.replica.Leads() && h.node.Peers.Suspect(born.FirstLeader) {
+	if rep.replica.Leads() && h.node.Peers.Health(born.FirstLeader) == liveness.Down {
 		right.replica.Stand() // its keys have waited out one election already
 		right.drain()
 	}

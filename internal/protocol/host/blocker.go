@@ -23,7 +23,7 @@ func (rep *localReplica) blocker() plan.Blocker {
 
 // blocker returns what the node as a whole is waiting for.
 func (h *Host) blocker() plan.Blocker {
-	if !h.node.Peers.InRollbackCheck() {
+	if h.node.Peers.Rollback.Passed() {
 		return plan.Blocker{}
 	}
 	return plan.Blocker{Kind: plan.NodeCheck, Nodes: h.node.Peers.Unconfirmed()}

@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 )
 
@@ -73,7 +74,8 @@ func (h *Host) Leave() {
 // Left reports whether a node that is leaving can stop without holding anything up.
 func (h *Host) Left() bool {
 	couldTakeOver := func(id plan.NodeID) bool {
-		return id != h.node.Self && h.node.Peers.Alive(id) && !h.node.Peers.Leaving(id)
+		health := h.node.Peers.Health(id)
+		return id != h.node.Self && health.Alive() && health != liveness.Leaving
 	}
 	for _, rep := range h.replicas.All() {
 		leader := rep.replica.Leader()

@@ -89,7 +89,7 @@ func (rep *localReplica) coordinate(out *serve.Output) {
 		h.coordinator.Recover(lock, func() {})
 	}
 	for _, id := range out.Inquire {
-		h.node.Peers.Inquire(id)
+		h.node.Peers.Watchlist.Inquire(id)
 	}
 	for _, err := range out.Errors {
 		h.node.Logger.Error("refused a request; please report this as a bug", "group", rep.state().ID, "err", err)

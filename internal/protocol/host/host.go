@@ -310,14 +310,14 @@ func (h *Host) perform(q *effect.Queue) {
 // Advance starts an iteration. The clocks must have been read after the iteration's inputs were collected.
 func (h *Host) Advance(now clock.Instant, wall time.Time) {
 	h.node.Clock.Advance(now, wall)
-	h.node.Peers.Advance()
+	h.heartbeater.Advance()
 	h.reads.BeginIteration()
 }
 
 // Persisted reports that the batch last given to Env.Persist is durable.
 func (h *Host) Persisted() {
 	h.node.Logs.Synced()
-	h.node.Peers.SyncEnded()
+	h.node.Peers.OwnDisk.SyncEnded()
 	h.controller.Meter().Synced(h.node.Clock.Since(h.persistedAt))
 	hadBegun := h.heartbeater.Begun()
 	if !h.heartbeater.Synced() {
@@ -463,9 +463,9 @@ func (h *Host) resumeSenders() {
 
 // emit sets going all that is ready for the disk, the workers and the network.
 func (h *Host) emit() {
-	if batch, ok := h.node.Logs.Next(h.node.Peers.InRollbackCheck()); ok {
+	if batch, ok := h.node.Logs.Next(!h.node.Peers.Rollback.Passed()); ok {
 		h.persistedAt = h.node.Clock.Now()
-		h.node.Peers.SyncBegan()
+		h.node.Peers.OwnDisk.SyncBegan()
 		h.env.Persist(batch)
 	}
 	h.perform(&h.supplier.Effects)
@@ -553,7 +553,7 @@ func (h *Host) notePeers(changes liveness.Changes) {
 
 // watch keeps heartbeats going with the nodes that this one shares groups with.
 func (h *Host) watch() {
-	h.node.Peers.WatchSites()
+	h.node.Peers.Watchlist.WatchSites()
 	var partners plan.Nodes
 	for _, rep := range h.replicas.All() {
 		rep.watchPeers()
@@ -575,6 +575,6 @@ func (h *Host) setMembership(r *membership.View) bool {
 	}
 	h.node.Peers.SetMembership(r)
 	h.controller.SetMembership(r)
-	h.node.Peers.WatchSites()
+	h.node.Peers.Watchlist.WatchSites()
 	return true
 }

@@ -3,6 +3,7 @@ package host
 import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -51,7 +52,7 @@ func (h *Host) sendElsewhere(req *serve.Request, local *localReplica) bool {
 	group, _ := h.router.Directory.Lookup(bounds.Start)
 	redirect := h.readRedirects[group.Group]
 	leader := redirect.leader
-	if leader == 0 || !h.node.Peers.Well(leader) {
+	if leader == 0 || !h.node.Peers.Health(leader).Well() {
 		return false
 	}
 	if !group.Span.Covers(bounds) {
@@ -62,8 +63,8 @@ func (h *Host) sendElsewhere(req *serve.Request, local *localReplica) bool {
 	if req.AnyReaderServes() {
 		redirect.reads++
 		h.readRedirects[group.Group] = redirect
-		reply.Leader = h.node.Peers.Nearest(group.Readers.With(leader), func(id plan.NodeID) bool {
-			return id != h.node.Self && h.node.Peers.Well(id)
+		reply.Leader = liveness.Nearest(h.node.Peers, group.Readers.With(leader), func(id plan.NodeID) bool {
+			return id != h.node.Self && h.node.Peers.Health(id).Well()
 		})
 	}
 	if req.Message.Epoch < group.Epoch {

@@ -111,7 +111,7 @@ func (rep *localReplica) inService() bool { return !rep.state().Diverged && !rep
 
 func (rep *localReplica) watchPeers() {
 	for _, id := range rep.state().Plan.Replicas {
-		rep.host.node.Peers.Watch(id)
+		rep.host.node.Peers.Watchlist.Watch(id)
 	}
 }
 
@@ -220,7 +220,7 @@ func (rep *localReplica) changeNode(out *replica.Output) {
 		rep.host.reads.Expect(e)
 	}
 	for _, id := range out.Watched {
-		n.Peers.Watch(id)
+		n.Peers.Watchlist.Watch(id)
 	}
 	for _, reader := range out.Evictions {
 		if n.Leases.Evict(reader.Node, reader.Session) {

@@ -12,14 +12,14 @@ import (
 // checkDisk ends the node's rollback check, and then the checks of new replicas, once enough peers have been heard.
 func (h *Host) checkDisk() {
 	peers := h.node.Peers
-	if peers.InRollbackCheck() {
+	if !peers.Rollback.Passed() {
 		var groups []plan.Nodes
 		for _, rep := range h.replicas.All() {
 			groups = append(groups, rep.state().Plan.Replicas)
 		}
 		peers.CheckRollback(rollback.Quorate(groups, peers.Linked(), peers.Confirmed))
 	}
-	if h.boot.Trusted() || peers.InRollbackCheck() || len(peers.Unconfirmed()) > 0 {
+	if h.boot.Trusted() || !peers.Rollback.Passed() || len(peers.Unconfirmed()) > 0 {
 		return
 	}
 	h.node.Leases.RefusalsRecovered()
@@ -37,7 +37,7 @@ func (h *Host) DiskTrusted() bool { return h.boot.Trusted() }
 // ExcuseEmpty tells the host that a member's machine is running without a usable disk. Until that
 // member is heard from, no rollback check waits for it to report. It could not be removed from
 // the membership otherwise, since that needs every group to be up.
-func (h *Host) ExcuseEmpty(id plan.NodeID) { h.node.Peers.NoteEmpty(id) }
+func (h *Host) ExcuseEmpty(id plan.NodeID) { h.node.Peers.Rollback.NoteEmpty(id) }
 
 // witnessesAwaited returns the voters whose reports are wanted by a replica's check, or before the node may
 // vote in a group that it lacks.

@@ -33,16 +33,16 @@ func (h *Host) receiveOffer(from plan.NodeID, offer *wire.Offer) {
 	if s == nil {
 		return
 	}
-	id, space := s.State.ID, h.node.Peers.Space()
+	id, space := s.State.ID, h.node.Peers.OwnDisk.Space()
 	terms := snapshot.Terms{Wanted: h.wants(s), Demand: h.readRedirects[id].reads}
-	terms.Room = upkeep.SnapshotRoom(space, h.node.Peers.Room(), h.replicas.Has(id) || id == plan.SystemGroup)
+	terms.Room = upkeep.SnapshotRoom(space, h.node.Peers.OwnDisk.Room(), h.replicas.Has(id) || id == plan.SystemGroup)
 	if rep := h.replicas.Get(id); rep != nil {
 		terms.Own = &snapshot.Own{
 			State: rep.state(), Bytes: rep.size.Usage().TotalBytes, Room: upkeep.HistoryRoom(space), Retains: h.gc.Retains,
 		}
 	}
 	if h.receiver.Answer(s, terms) {
-		h.node.Peers.NoRoom()
+		h.node.Peers.OwnDisk.NoRoom()
 	}
 }
 

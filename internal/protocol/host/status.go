@@ -59,8 +59,8 @@ func (h *Host) Status() Status {
 	n := &h.node
 	s := Status{
 		Serving: h.Serving(), Newest: n.Clock.Newest(), Membership: n.Peers.Membership(), Census: h.replicas.census(),
-		Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(), Counts: Counts{Heartbeats: h.heartbeater.Sent()}, SlowDisk: n.Peers.Slow(n.Self),
-		Partners: h.partners, FullDisk: n.Peers.Full(n.Self), Space: n.Peers.Space(), Link: h.controller.View().Link(),
+		Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(), Counts: Counts{Heartbeats: h.heartbeater.Sent()}, SlowDisk: n.Peers.Disk(n.Self).Slow,
+		Partners: h.partners, FullDisk: n.Peers.Disk(n.Self).Full, Space: n.Peers.OwnDisk.Space(), Link: h.controller.View().Link(),
 	}
 	s.Descriptors, s.Hashed = h.announcer.Sent, h.checker.Hashed
 	s.Events = h.events.Counts()
@@ -72,7 +72,7 @@ func (h *Host) Status() Status {
 		health, reason := n.Peers.Diagnose(id)
 		s.Peers = append(s.Peers, PeerStatus{
 			ID: id, Health: health, Reason: reason, RTT: n.Peers.RTT(id),
-			Via: h.heartbeater.Via(id), Full: n.Peers.Full(id),
+			Via: h.heartbeater.Via(id), Full: n.Peers.Disk(id).Full,
 		})
 	}
 	return s

@@ -102,8 +102,8 @@ func (h *Host) SaveStates() {
 // SetSpace tells the host how much room its disk has. It should be called several times a second.
 func (h *Host) SetSpace(s Space) {
 	peers := h.node.Peers
-	changed := peers.SetSpace(s)
-	h.controller.SetFreeDisk(peers.Room())
+	changed := peers.OwnDisk.SetSpace(s)
+	h.controller.SetFreeDisk(peers.OwnDisk.Room())
 	if !changed {
 		return
 	}

@@ -66,10 +66,8 @@ type Peers struct {
 	leaving   bool
 	ownHealth Health // as the last Tick found it
 
-	iterationAt clock.Instant
-	resumedAt   clock.Instant // from a long pause; zero once the peers have answered
-	shakenAt    clock.Instant
-	suspicion   kv.Revision // the last time, on the cluster's clock, at which any node found a peer Down
+	shakenAt  clock.Instant
+	suspicion kv.Revision // the last time, on the cluster's clock, at which any node found a peer Down
 }
 
 // New returns the peers of a node that has just booted, and remembers those sync counters.
@@ -77,7 +75,7 @@ func New(self plan.NodeID, boot wire.Boot, c *clock.Clock, remembered []SyncCoun
 	p := &Peers{
 		OwnDisk: Disk{clock: c}, Rollback: newRollbackCheck(boot, c, remembered),
 		self: self, clock: c, members: &membership.View{}, byID: make(map[plan.NodeID]*peer),
-		timing: newTiming(), ownHealth: Healthy, iterationAt: c.Now(),
+		timing: newTiming(), ownHealth: Healthy,
 	}
 	p.Watchlist = Watchlist{peers: p, began: c.Now()}
 	return p
@@ -152,20 +150,23 @@ func (p *Peers) Linked() (linked plan.Nodes) {
 	return linked
 }
 
-// Advance must be called at the start of each iteration.
-func (p *Peers) Advance() {
-	now := p.clock.Now()
-	gap := now.Sub(p.iterationAt)
-	p.iterationAt = now
+// AllAnswered reports whether every linked member has answered a heartbeat that was sent since an instant.
+func (p *Peers) AllAnswered(since clock.Instant) bool {
+	return !slices.ContainsFunc(p.all, func(peer *peer) bool {
+		return peer.linked() && peer.echo < since && !p.members.Removed(peer.id)
+	})
+}
+
+// Advance must be called at the start of each iteration, with the time since the start of the last.
+func (p *Peers) Advance(gap time.Duration) {
 	p.OwnDisk.advance(gap)
 	p.timing.advance(gap)
-	p.checkPause(gap)
 	if gap < Interval {
 		return
 	}
 	for _, peer := range p.all {
 		if peer.wasAlive {
-			peer.excuse(now, gap)
+			peer.excuse(p.clock.Now(), gap)
 		}
 	}
 }

@@ -49,7 +49,7 @@ func TestANodeOfTheSiteIsWatchedOnlyOnceItsAnswersStop(t *testing.T) {
 	asked := c.Now()
 	pass := func() {
 		c.Advance(c.Now().Add(Interval), time.Time{})
-		p.Await(mate, asked)
+		p.Watchlist.Await(mate, asked)
 	}
 	for syncCount := range uint64(20) {
 		p.Admit(mate, &wire.Packet{SyncCount: syncCount + 1})
@@ -61,7 +61,7 @@ func TestANodeOfTheSiteIsWatchedOnlyOnceItsAnswersStop(t *testing.T) {
 	for range 8 {
 		pass()
 	}
-	if !p.Suspect(mate) {
+	if p.Health(mate) != Down {
 		t.Error("the node is not suspected within a second of its last packet")
 	}
 }
@@ -75,18 +75,18 @@ func TestANodeWatchesFewOthersThoughEveryAnswerIsLate(t *testing.T) {
 	for range 3 * watchFor / Interval {
 		c.Advance(c.Now().Add(Interval), time.Time{})
 		for _, m := range r.Members {
-			p.Await(m.ID, asked)
-			p.Inquire(m.ID)
+			p.Watchlist.Await(m.ID, asked)
+			p.Watchlist.Inquire(m.ID)
 		}
 		if watched := len(p.Linked()); watched > 2*maxAwaited+maxInquiries {
 			t.Fatalf("it watches %d nodes", watched)
 		}
 	}
-	if p.AllLate() {
+	if p.Watchlist.AllLate() {
 		t.Error("it takes much of its site being down for an overload, although its own turns are punctual")
 	}
 	p.timing.noteLateness(2 * punctualWithin)
-	if !p.AllLate() {
+	if !p.Watchlist.AllLate() {
 		t.Error("it would still try other copies")
 	}
 }

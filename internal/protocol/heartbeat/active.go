@@ -1,0 +1,59 @@
+package heartbeat
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+)
+
+// This file decides whether the node takes part in its groups. A node that has been away first gives its peers the
+// chance to object, and until then they see it as Down.
+//
+//	after a      a peer may object that     so the node waits until                   and meanwhile
+//	boot         its disk is an old copy    the rollback check passes, and one sync   is neither Begun nor Active
+//	long pause   it has been removed        every peer has answered, or for 1.5 s     is Begun, but not Active
+//
+// The second wait is for a disaster recovery, which may give up on nodes that are only paused. If those are a majority
+// of some group and wake together, they could serve it among themselves until they heard that the survivors had fenced
+// them out. Such a node has forgotten nothing, so it needs nobody's consent, and carries on even if none has answered.
+
+// longPause is shorter than any disaster recovery.
+const longPause = 5 * time.Second
+
+// Begun reports whether the node has passed its rollback check, and synced its log since.
+func (h *Heartbeater) Begun() bool { return h.session != 0 }
+
+// Active reports whether the node takes part in its groups.
+func (h *Heartbeater) Active() bool { return h.Begun() && h.wokeAt == 0 }
+
+// Session returns the first lease session of this boot, which no earlier boot has had. It is zero until Begun.
+func (h *Heartbeater) Session() plan.Session { return h.session }
+
+// Advance must be called at the start of each iteration.
+func (h *Heartbeater) Advance() {
+	now := h.config.Clock.Now()
+	gap := now.Sub(h.iterationAt)
+	h.iterationAt = now
+	h.Peers.Advance(gap)
+	if gap > longPause {
+		h.wokeAt = now
+	}
+	if h.wokeAt != 0 && (now.Sub(h.wokeAt) > liveness.RollbackCheckTime || h.Peers.AllAnswered(h.wokeAt)) {
+		h.wokeAt = 0
+	}
+}
+
+// Synced must follow each sync of the log. It reports whether a lease session has started with this one.
+func (h *Heartbeater) Synced() bool {
+	count := h.config.Log.SyncCount()
+	if h.Begun() || count == h.Peers.Boot().Start {
+		return h.Leases.Renew(count)
+	}
+	invariant.Check(h.Peers.Rollback.Passed(), "the sync counter stands still until the rollback check has passed")
+	h.session = plan.Session(count)
+	h.Leases.Begin(count)
+	h.BeatSoon()
+	return true
+}
