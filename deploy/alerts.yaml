@@ -29,7 +29,7 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} has copies with no leader. Their keys may be unavailable."
+          summary: "{{ $labels.instance }} has replicas with no leader. Their keys may be unavailable."
 
       - alert: GroupsWaiting
         expr: sum by (reason) (shapeshift_waiting_replicas{reason!~"voter-change|few-voters|dispute|disk-full"}) > 0
@@ -71,7 +71,7 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: The 99th percentile wait is over a second. `shapeshift groups` shows where.
+          summary: The 99th percentile latency is over a second. `shapeshift groups` shows where.
 
       - alert: DiskSlow
         expr: histogram_quantile(0.99, rate(shapeshift_log_sync_seconds_bucket[5m])) > 0.1
@@ -108,7 +108,7 @@ groups:
           summary: "The certificate of {{ $labels.instance }} runs out within 30 days. docs/deploying.md says how to renew it."
 
       - alert: NodeSaturated
-        expr: rate(shapeshift_loop_turn_seconds_sum[5m]) > 0.8
+        expr: rate(shapeshift_loop_iteration_seconds_sum[5m]) > 0.8
         for: 15m
         labels: {severity: ticket}
         annotations:

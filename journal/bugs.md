@@ -252,11 +252,11 @@ The tests are in `lab/sim`. Each script failed before its fix.
   echoes had already committed, and Raft drops such an append whole. `TestANewLeadersSecondAppendIsNotDropped`.
 - **A node that came back from a pause or a cut could stop a group for 1.2 s.** It took up an old invitation to lead, or brought the term of a
   campaign that had failed, and so deposed a leader that it could not replace. Invitations now lapse by the cluster's clock, and such a
-  leader stands again at once. `TestAnInvitationDoesNotOutlastAPause`.
+  leader stands again at once. `TestALeaderTransferDoesNotOutlastAPause`.
 - **A write across two groups failed after 8 s if its node knew only the first.** It was taken for a write in one group, found to be scattered,
   and tried again, and nobody looked for the second. Seed 85283. `TestAWriteFindsASecondGroupThatItsNodeHasNotHeardOf`.
 - **A merge waited up to 27 s for a node that had flapped**, because its group's goal gave that node a role. Seeds 26050, 88444 and 94932.
-  A group now freezes once it has done what it can. `TestAMergeDoesNotWaitForARestingNode`.
+  A group now freezes once it has done what it can. `TestAMergeDoesNotWaitForAQuarantinedNode`.
 - **A copy that was removed and added again could wait for ever for a snapshot.** The leader remembered that it had once had the log.
   Seed 495; no test but the seeds.
 - **A site that could not reach a group's leader, though both reached most sites, waited 2 s for each read, and some requests failed.** Found by the audit.
@@ -323,10 +323,10 @@ Each test was seen to fail without its fix. They are in `lab/sim`.
   last syncs took. `TestAMergeDoesNotWaitForADiskThatIsQuickAgain`.
 - **A merge waited for as long as its left neighbour had a spare copy**, which is 20 s if that is on a node that flaps. Seed 120324, which was
   not run again. After 3 s the group now follows its neighbour as it is. `TestAMergeDoesNotWaitLongForANeighboursSpareCopy`.
-- **A pin waited up to 27 s for a node that was resting.** See [ailing.md](ailing.md#pins-and-merges). `TestAPinDoesNotWaitOutALongRest`.
+- **A pin waited up to 27 s for a node that was resting.** See [ailing.md](ailing.md#pins-and-merges). `TestAPinDoesNotWaitOutALongQuarantine`.
 - **An heir that went deaf in a handover stopped its group for up to 2.4 s**, whether its keys were contended or not. The voters had voted for it,
   and stood aside each time that it asked again. Nobody now stands aside for a node that is out of touch, or goes on waiting for candidates that
-  are all failing. `TestNobodyStandsAsideForAnHeirThatHasGoneDeaf`.
+  are all failing. `TestNobodyStandsAsideForATransferTargetThatHasGoneDeaf`.
 - **A plain write that had sat out a failover then waited a second for a younger transaction's lock.** `TestAnOldWriteDoesNotWaitForAYoungerOnesLock`.
 - **A group that was frozen when its leader failed stayed so for 0.35 s after the failover.** Only the new leader asked the neighbour to decline.
   `TestAFreezeIsDeclinedBeforeItsGroupHasANewLeader`.

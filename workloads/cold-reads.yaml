@@ -1,5 +1,5 @@
 # A few hot rows beside far more data than the cache holds: run it with --node-flag=--cache-mib=128. The hot rows are
-# always cached, so their waits show how much the others hold up the node.
+# always cached, so their latencies show how much the others hold up the node.
 name: cold-reads
 topology: ../topologies/one-site.yaml
 tables:

@@ -1,4 +1,4 @@
-# The same small operations three times: alone, beside 49 KB documents, and alone again. Their waits should not
+# The same small operations three times: alone, beside 49 KB documents, and alone again. Their latencies should not
 # change. The documents come to 10 MB written and 25 MB read a second; the writes are twice Harbourline's.
 name: documents
 topology: ../topologies/five-regions.yaml

@@ -1,4 +1,4 @@
-# A cap at the central one of three sites. No vote can be taken away from Dakar, so the store has to leave a voter
+# A cap at the central one of three sites. Dakar must stay a voter, so the store has to leave a voter
 # behind, and commit with the far majority. Dakar's link carries 7.5 MB/s each way.
 # - quiet: the ends write 400 x 2 KB + 10 x 16 KB = 1 MB/s. Every site can follow every write.
 # - creep: their writes rise slowly to 3,200 x 2 KB + 50 x 16 KB = 7.2 MB/s, so that the link is just too thin, and

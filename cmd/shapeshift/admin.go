@@ -33,8 +33,8 @@ func changingCommands() []*cobra.Command {
 		keyCommand("split KEY", "Split a group, so that one starts at KEY", "/api/split"),
 		keyCommand("merge KEY", "Merge the group that holds KEY into the one before it", "/api/merge"),
 		siteCommand(),
-		memberCommand("drain NODE", "Start moving a node's copies to other nodes", "/api/nodes/drain"),
-		memberCommand("undrain NODE", "Let a drained node hold copies again", "/api/nodes/undrain"),
+		memberCommand("drain NODE", "Start moving a node's replicas to other nodes", "/api/nodes/drain"),
+		memberCommand("undrain NODE", "Let a drained node hold replicas again", "/api/nodes/undrain"),
 		memberCommand("remove NODE", "Take out a drained or dead node for good", "/api/nodes/remove"),
 		recoverCommand(),
 	}
@@ -198,14 +198,14 @@ func setPolicyCommand() *cobra.Command {
 		Short: "Change a prefix's policy",
 		Long: "Change a prefix's policy. What is not given stays as it is; what is given as \"\" is\n" +
 			"inherited from the next shorter prefix again. Groups then move in the background.",
-		Example: "  shapeshift policy set --prefix ledger/ --survive two-sites --protocols rowaa,quorum",
+		Example: "  shapeshift policy set --prefix accounts/ --survive two-sites --protocols rowaa,quorum",
 		Args:    cobra.NoArgs,
 	}
 	prefixFlag(command, &request.Prefix)
 	flags := command.Flags()
 	survive := flags.String("survive", "", "the loss to survive: node, site or two-sites")
 	protocols := flags.StringSlice("protocols", nil, "those allowed, from rowaa,quorum,owner,subset")
-	sites := flags.StringSlice("sites", nil, "those that may hold copies")
+	sites := flags.StringSlice("sites", nil, "those that may hold replicas")
 	return editCommand(command, "/api/policies/set", func() any {
 		if flags.Changed("survive") {
 			request.Survive = survive

@@ -38,8 +38,8 @@ func benchCommand() *cobra.Command {
 	var f benchFlags
 	cmd := &cobra.Command{
 		Use:   "bench WORKLOAD",
-		Short: "Play a workload through etcd's API, check every answer, and report the waits",
-		Long: "Play a workload through etcd's API, check every answer, and report the waits.\n" +
+		Short: "Play a workload through etcd's API, check every answer, and report the latencies",
+		Long: "Play a workload through etcd's API, check every answer, and report the latencies.\n" +
 			"Without --cluster it starts a lab of its own. See docs/bench.md.",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) != 1 {
@@ -65,7 +65,7 @@ func benchCommand() *cobra.Command {
 	flags.String("survive", "", "own lab: the loss to survive: node, site or two-sites (default site)")
 	flags.Int("max-procs", 0, "own lab: each node's GOMAXPROCS")
 	flags.Float64Var(&f.loadCores, "load-cores", 1,
-		"own lab: hold its nodes to this share of the cores while the rows load (Linux only)")
+		"own lab: limit its nodes to this share of the cores while the rows load (Linux only)")
 	flags.StringArray("node-flag", nil, "own lab: a flag for every node, as in --node-flag=--cache-mib=64")
 	flags.StringVar(&f.dir, "dir", "", "own lab: keep its data and logs here")
 	flags.StringArrayVar(&f.faults, "fault", nil,

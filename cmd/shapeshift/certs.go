@@ -38,8 +38,8 @@ func certsCommand() *cobra.Command {
 			var requests []certs.Request
 			add := func(role certs.Role, names []string) {
 				for _, name := range names {
-					life := time.Duration(days) * day
-					requests = append(requests, certs.Request{Role: role, Name: name, Hosts: hosts, Life: life})
+					lifetime := time.Duration(days) * day
+					requests = append(requests, certs.Request{Role: role, Name: name, Hosts: hosts, Lifetime: lifetime})
 				}
 			}
 			add(certs.Node, nodes)
@@ -56,7 +56,7 @@ func certsCommand() *cobra.Command {
 	flags.StringSliceVar(&clients, "client", nil, "names of clients, which may only use the store")
 	flags.StringSliceVar(&monitors, "monitor", nil, "names of monitors, which may only read health and metrics")
 	flags.StringSliceVar(&hosts, "hosts", nil, "DNS names and IP addresses of these nodes, besides loopback")
-	flags.Uint16Var(&days, "days", uint16(certs.DefaultLife/day), "how long the certificates are valid")
+	flags.Uint16Var(&days, "days", uint16(certs.DefaultLifetime/day), "how long the certificates are valid")
 	return command
 }
 

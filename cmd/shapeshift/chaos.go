@@ -55,7 +55,7 @@ func chaosCommand() *cobra.Command {
 	flags.Float64Var(&f.run.Rate, "rate", chaos.DefaultRate, "tasks a second, each of up to three requests")
 	flags.BoolVar(&f.run.Changes, "changes", true, "force switches, leader moves, splits and merges")
 	flags.StringSliceVar(&f.run.Faults, "faults", chaos.FaultNames(), "the kinds of fault, or none")
-	flags.BoolVar(&f.run.EachFault, "each-fault", false, "go on until every kind of fault has had a turn")
+	flags.BoolVar(&f.run.EachFault, "each-fault", false, "go on until every kind of fault has been used")
 	flags.StringVar(&f.run.Prefix, "prefix", "", "of every key; it must be unused (default chaos-SEED/)")
 	flags.StringVar(&f.run.History, "history", "", "the file to record in (default in the lab's directory)")
 	flags.StringVar(&f.clusterPath, "cluster", "", "only record, against the nodes in this file")

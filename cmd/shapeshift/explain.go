@@ -12,7 +12,7 @@ import (
 func explainCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "explain KEY",
-		Short: "Show a key's traffic, its predicted and measured waits, and why its group has its plan",
+		Short: "Show a key's traffic, its predicted and measured latency, and why its group has its plan",
 		Args:  oneArgument,
 	}
 	show := withOutput(command, admin.PrintExplanation)

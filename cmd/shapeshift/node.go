@@ -85,7 +85,7 @@ func addNodeFlags(f *pflag.FlagSet, c *node.Config) {
 		"how often each group's replicas compare checksums, if their size allows; 0 for never")
 	f.IntVar(&c.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "the largest write accepted")
 	f.BoolVar(&c.NoMerging, "no-merging", false, "leave idle neighbouring groups apart")
-	f.BoolVar(&c.NoQueueTerms, "no-queue-terms", false, "predict waits from distances alone (for experiments)")
+	f.BoolVar(&c.NoQueueTerms, "no-queue-terms", false, "predict latency from distances alone (for experiments)")
 }
 
 func newLogger(w io.Writer, levelName, format string) (*slog.Logger, error) {

@@ -93,10 +93,10 @@ func (r *recorder) takeRecent() report.Histogram {
 // addTo may be called only when no operation is in flight.
 func (r *recorder) addTo(run *report.Run) {
 	var cells []report.Cell
-	for key, waits := range r.cells {
+	for key, latencies := range r.cells {
 		cells = append(cells, report.Cell{
 			Phase: key.phase, Half: key.half, Site: r.site,
-			Op: string(key.stream.Op), Stream: key.stream.Label, Latencies: *waits,
+			Op: string(key.stream.Op), Stream: key.stream.Label, Latencies: *latencies,
 		})
 	}
 	slices.SortFunc(cells, func(a, b report.Cell) int {

@@ -28,7 +28,7 @@ type Group struct {
 	Leader    string   `json:"leader"`
 	Voters    []string `json:"voters"`
 	Readers   []string `json:"readers"`
-	Replicas  []string `json:"copies"`
+	Replicas  []string `json:"replicas"`
 	Nodes     []string `json:"nodes"`
 	Switching bool     `json:"switching"`
 	Down      bool     `json:"down"` // it did not answer, and the rest is as last known
@@ -45,7 +45,7 @@ func (g Group) within(s history.Span) bool { return s.Start <= g.Start && g.keys
 type member struct {
 	Name     string `json:"name"`
 	Standing string `json:"standing"`
-	Replicas *int   `json:"copies"` // nil if the groups could not be listed
+	Replicas *int   `json:"replicas"` // nil if the groups could not be listed
 }
 
 // removed is the standing of a node that is gone, and on which some group still counts.

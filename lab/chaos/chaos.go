@@ -80,14 +80,14 @@ func compareReplicas(ctx context.Context, via Admin) error {
 			Groups  []struct {
 				ID      uint64
 				Down    bool
-				Checked struct{ Outvoted, Disputed []string }
+				Checked struct{ Diverged, Disputed []string }
 			}
 		}
 		if err := via.Exchange(ctx, "check", map[string]int64{"since": since}, &report); err != nil {
 			return fmt.Errorf("the replicas could not be compared: %w", err)
 		}
 		for _, g := range report.Groups {
-			if differ := slices.Concat(g.Checked.Outvoted, g.Checked.Disputed); len(differ) > 0 {
+			if differ := slices.Concat(g.Checked.Diverged, g.Checked.Disputed); len(differ) > 0 {
 				return fmt.Errorf("the replicas of group %d differ on %s", g.ID, strings.Join(differ, ", "))
 			}
 			if g.Down {

@@ -84,7 +84,7 @@ var faultKinds = []faultKind{
 // FaultNames lists the kinds of fault.
 func FaultNames() []string {
 	var names []string
-	for _, kind := range slices.Concat(faultKinds, ailments, linkCuts, operations, disasters) {
+	for _, kind := range slices.Concat(faultKinds, degradations, linkCuts, operations, disasters) {
 		names = append(names, kind.name)
 	}
 	return names
@@ -135,7 +135,7 @@ func (in *injector) round(names []string) (kinds []faultKind) {
 	for _, i := range in.Perm(len(faultKinds)) {
 		kinds = append(kinds, faultKinds[i])
 	}
-	for _, kind := range slices.Concat(ailments, linkCuts, operations, disasters) {
+	for _, kind := range slices.Concat(degradations, linkCuts, operations, disasters) {
 		if slices.Contains(names, kind.name) {
 			kinds = slices.Insert(kinds, in.IntN(len(kinds)+1), kind)
 		}
@@ -223,7 +223,7 @@ func (in *injector) awaitReplicas(ctx context.Context) error {
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("the copies were not rebuilt in %v: %w", recoveryLimit, err)
+		return fmt.Errorf("the replicas were not rebuilt in %v: %w", recoveryLimit, err)
 	}
 	return nil
 }

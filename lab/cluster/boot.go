@@ -145,7 +145,7 @@ func (l *Lab) checkSettled(ctx context.Context, n *node, isNew bool) error {
 	var groups []struct {
 		ID        uint64   `json:"id"`
 		Protocol  string   `json:"protocol"`
-		Replicas  []string `json:"copies"`
+		Replicas  []string `json:"replicas"`
 		Voters    []string `json:"voters"`
 		Switching bool     `json:"switching"`
 		Down      bool     `json:"down"`
@@ -160,7 +160,7 @@ func (l *Lab) checkSettled(ctx context.Context, n *node, isNew bool) error {
 		allVote := isNew && (group.Protocol == "rowaa" || group.Protocol == "quorum")
 		for _, site := range l.topology.Sites {
 			if !slices.Contains(group.Replicas, site) {
-				return fmt.Errorf("group %d has no copy in %s", group.ID, site)
+				return fmt.Errorf("group %d has no replica in %s", group.ID, site)
 			}
 			if allVote && !slices.Contains(group.Voters, site) {
 				return fmt.Errorf("group %d has no voter in %s", group.ID, site)

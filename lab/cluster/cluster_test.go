@@ -171,9 +171,9 @@ func TestFailedStartSaysWhy(t *testing.T) {
 	_, err := Start(t.Context(), opts)
 	wantError(t, err, "not defined: -bogus")
 
-	opts.NodeFlags, opts.StartTimeout = []string{"--copies=a,b"}, 3*time.Second
+	opts.NodeFlags, opts.StartTimeout = []string{"--replicas=a,b"}, 3*time.Second
 	_, err = Start(t.Context(), opts)
-	wantError(t, err, "group 1 has no copy in c")
+	wantError(t, err, "group 1 has no replica in c")
 }
 
 func TestNodesDieWithTheLab(t *testing.T) {

@@ -37,7 +37,7 @@ func fakeNode(args []string) error {
 	flags := flag.NewFlagSet("node", flag.ExitOnError)
 	data, admin := flags.String("data", "", ""), flags.String("listen-admin", "", "")
 	join, protocols := flags.String("join", "", ""), flags.String("protocols", "", "")
-	replicas := flags.String("copies", "a,b,c", "the sites that its one group has reached")
+	replicas := flags.String("replicas", "a,b,c", "the sites that its one group has reached")
 	flags.Bool("insecure", false, "")
 	for _, ignored := range []string{"name", "site", "listen-client", "listen-peer", "peer-proxy", "survive"} {
 		flags.String(ignored, "", "")
@@ -69,7 +69,7 @@ func fakeNode(args []string) error {
 		}
 	})
 	http.HandleFunc("/api/groups", func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode([]map[string]any{{"id": 1, "copies": strings.Split(*replicas, ",")}})
+		_ = json.NewEncoder(w).Encode([]map[string]any{{"id": 1, "replicas": strings.Split(*replicas, ",")}})
 	})
 	http.HandleFunc("/crash", func(http.ResponseWriter, *http.Request) {
 		go panic("as requested")

@@ -113,7 +113,7 @@ func TestDashboard(t *testing.T) {
 	p.do(chromedp.Navigate("http://" + s.nodes[len(s.nodes)-1].Admin + "/"))
 	p.awaitSitesUp(5)
 	p.await(`document.querySelectorAll("#map .trip").length === 10`)
-	p.await(`document.querySelector("#waits .mean") && document.querySelector("#model .bubble")`)
+	p.await(`document.querySelector("#latency .mean") && document.querySelector("#model .bubble")`)
 	p.await(`document.getElementById("demo").hidden`)
 	p.awaitText("legend", "quorum 1")
 
@@ -140,7 +140,7 @@ func TestDashboard(t *testing.T) {
 	p.do(chromedp.SetValue(chromedp.CSS("#victim"), "rotterdam"), chromedp.Click(chromedp.CSS("#cut")))
 	p.awaitText("sites", "rotterdamunreachable")
 	p.awaitSitesUp(4)
-	p.await(`document.querySelector("#shifts td") && document.querySelector("#waits .switch")`)
+	p.await(`document.querySelector("#shifts td") && document.querySelector("#latency .switch")`)
 	s.await(`, (now )?led from`)
 	p.do(chromedp.Click(chromedp.CSS("#cut")))
 	p.awaitSitesUp(5)

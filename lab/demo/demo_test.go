@@ -113,7 +113,7 @@ func (s *show) checkEnd() {
 	}
 }
 
-func TestADayEndsWithTheWaitsByPhase(t *testing.T) {
+func TestADayEndsWithTheLatenciesByPhase(t *testing.T) {
 	s := start(t, "--time-scale=0.04")
 	s.await(`etcdctl --endpoints 127\.0\.0\.1:\d+ put`)
 	s.checkEnd()

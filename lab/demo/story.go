@@ -116,16 +116,16 @@ func (s *story) progress(p bench.Progress, view overview.View) {
 	}
 	if time.Since(s.lastStatus) >= statusInterval {
 		s.lastStatus = time.Now()
-		s.tellLocked(fmt.Sprintf("· %.0f operations a second, mean wait %s ms, p99 %s ms · groups: %s",
+		s.tellLocked(fmt.Sprintf("· %.0f operations a second, mean latency %s ms, p99 %s ms · groups: %s",
 			p.Rate, report.Millis(p.Recent.Mean), report.Millis(p.Recent.P99), report.Counts(view.Protocols)))
 	}
 }
 
 var meanings = map[string]string{
-	"rowaa":  "every site reads its own copy, and a write waits for them all",
+	"rowaa":  "every site reads its own replica, and a write waits for them all",
 	"quorum": "reads and writes each ask the nearest majority",
-	"owner":  "one site answers the reads, and a write waits only for its nearest backup",
-	"subset": "a few sites read their own copies, and a write waits only for those",
+	"owner":  "one site answers the reads, and a write waits only for its nearest follower",
+	"subset": "a few sites read their own replicas, and a write waits only for those",
 }
 
 func (s *story) describeLocked(shift overview.Shift) []string {
@@ -149,7 +149,7 @@ func (s *story) describeLocked(shift overview.Shift) []string {
 		line = fmt.Sprintf("%s keep %s, now led from %s", subject, shift.Protocol, leaders)
 	}
 	if before, after := math.Round(shift.PredictedBefore), math.Round(shift.PredictedAfter); after < before {
-		line += fmt.Sprintf(", to cut waits from %.0f to %.0f ms", before, after)
+		line += fmt.Sprintf(", to cut latency from %.0f to %.0f ms", before, after)
 	}
 	lines := []string{strings.ToUpper(line[:1]) + line[1:] + "."}
 	if meaning := meanings[shift.Protocol]; meaning != "" && !s.explained[shift.Protocol] {

@@ -83,7 +83,7 @@ func WriteHTML(out io.Writer, runs []*Run) error {
 	}
 	p.Title = strings.Join(workloads, ", ")
 	p.Charts = []chart{
-		plot("Mean wait", p.Runs, func(s Stats) float64 { return s.Mean }),
+		plot("Mean latency", p.Runs, func(s Stats) float64 { return s.Mean }),
 		plot("99th percentile", p.Runs, func(s Stats) float64 { return s.P99 }),
 	}
 	return pageTemplate.Execute(out, p)

@@ -27,7 +27,7 @@ func TestQuantilesAreWithinOnePercent(t *testing.T) {
 	s := halves[0].Stats()
 	for rank, got := range map[int]float64{50_000: s.P50, 99_000: s.P99, 99_900: s.P999, 100_000: s.Max} {
 		if want := latencies[rank-1]; math.Abs(got-want) > want/100 {
-			t.Errorf("wait number %d is %g, not %g", rank, got, want)
+			t.Errorf("latency number %d is %g, not %g", rank, got, want)
 		}
 	}
 }

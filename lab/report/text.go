@@ -15,7 +15,7 @@ const statsHeader = "ops\tfailed\tmean\tp50\tp99\tp99.9\tmax"
 func (r *Run) WriteText(out io.Writer) error {
 	s := r.Summarize()
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(w, "\n%s. Waits are in ms.\n", r.Title())
+	fmt.Fprintf(w, "\n%s. Latencies are in ms.\n", r.Title())
 	writeStreams(w, s)
 	writeBreakdown(w, s)
 	writeAdaptation(w, s)
@@ -107,7 +107,7 @@ func writeBreakdown(w io.Writer, s *Summary) {
 
 func writeAdaptation(w io.Writer, s *Summary) {
 	if len(s.Adaptation) > 0 {
-		fmt.Fprint(w, "\nADAPTING TO\tat\tramp\tsettled mean\tfirst within 20%\tstays within 20%\n")
+		fmt.Fprint(w, "\nADAPTING TO\tat\tramp\tsteady-state mean\tfirst within 20%\tstays within 20%\n")
 	}
 	for _, a := range s.Adaptation {
 		fmt.Fprintf(w, "%s\t%.0f s\t%.0f s\t%s\t%.0f s\t%.0f s\n",

@@ -70,7 +70,7 @@ func (c *cluster) judgeSums(state *group.State, compare *group.Compare) {
 	}
 	c.counts["comparison of checksums applied"]++
 	if state.Diverged {
-		c.counts["replica quarantined"]++
+		c.counts["replica diverged"]++
 	}
 }
 

@@ -95,13 +95,13 @@ func (s *script) checkPeriodically() {
 }
 
 // quarantine has a damaged node found out, and keeps snapshots from it until mend is called.
-func (s *script) quarantine(id plan.NodeID) (mend func()) {
+func (s *script) diverge(id plan.NodeID) (mend func()) {
 	s.t.Helper()
 	mend = s.network.censor(func(to *machine, m wire.Message) bool { return to == s.byID[id] && is[*wire.Offer](m) })
 	s.checkPeriodically()
 	s.expect(5*time.Second, func() error {
 		if !s.fragileReplica(id).Diverged() {
-			return fmt.Errorf("node %d is not quarantined", id)
+			return fmt.Errorf("node %d has not diverged", id)
 		}
 		return nil
 	})
@@ -124,7 +124,7 @@ func TestADamagedReplicaStopsServingAndIsRebuilt(t *testing.T) {
 			s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
 			s.damage(victim)
 			s.expectValue(victim, fmt.Sprint("damaged ", victim))
-			mend := s.quarantine(victim)
+			mend := s.diverge(victim)
 			s.expectValue(victim, "sound")
 			s.put(victim, 0, bound)
 
@@ -132,7 +132,7 @@ func TestADamagedReplicaStopsServingAndIsRebuilt(t *testing.T) {
 			s.boot(s.byID[victim], false)
 			s.expect(5*time.Second, s.allServe)
 			if !s.fragileReplica(victim).Diverged() {
-				t.Fatal("a restart ended the quarantine")
+				t.Fatal("a restart put the diverged replica back in use")
 			}
 			s.expectValue(victim, "sound")
 
@@ -162,15 +162,15 @@ func (s *script) expectEvidence(damaged, sound plan.NodeID) {
 }
 
 // The group has no leader without the quarantined replica, which must be rebuilt before it may vote.
-func TestAQuarantinedReplicaDoesNotVoteAndNeedsNoLeader(t *testing.T) {
+func TestADivergedReplicaDoesNotVoteAndNeedsNoLeader(t *testing.T) {
 	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
 	s.damage(3)
-	mend := s.quarantine(3)
+	mend := s.diverge(3)
 	s.sleep(time.Second)
 	s.crash(s.byID[1])
 	s.sleep(3 * time.Second)
 	if s.fragileReplica(2).Leads() {
-		t.Fatal("node 2 was elected with the vote of a quarantined replica")
+		t.Fatal("node 2 was elected with the vote of a diverged replica")
 	}
 	mend()
 	s.sleep(5 * time.Second)
@@ -222,7 +222,7 @@ func TestLearnersOutvoteADamagedSoleVoter(t *testing.T) {
 	one, all := plan.Nodes{1}, plan.Nodes{1, 2, 3}
 	s := newCheckedScript(t, plan.Layout{Protocol: plan.Owner, Leader: 1, Replicas: all, Voters: one, Readers: one})
 	s.damage(1)
-	s.quarantine(1)()
+	s.diverge(1)()
 	s.expectRebuilt(1)
 }
 
@@ -239,7 +239,7 @@ func TestWithNoMajorityNoReplicaIsReplaced(t *testing.T) {
 	for _, id := range []plan.NodeID{1, 2} {
 		blocker, status := s.fragileReplica(id).Blocker(), s.byID[id].process.host.Status()
 		if blocker.Kind != plan.Dispute || !slices.Equal(blocker.Nodes, plan.Nodes{1, 2}) || status.Events.Total(reported.Diverged) > 0 {
-			t.Fatalf("node %d waits for %+v, after %d quarantines", id, blocker, status.Events.Total(reported.Diverged))
+			t.Fatalf("node %d waits for %+v, after %d divergences", id, blocker, status.Events.Total(reported.Diverged))
 		}
 		if files := len(s.byID[id].evidence); files != 1 {
 			t.Errorf("node %d has %d files of evidence", id, files)

@@ -39,7 +39,7 @@ type crowd struct {
 
 // A tally is what came of a crowd's requests.
 type tally struct {
-	waits            map[string][]time.Duration // by kind
+	latencies        map[string][]time.Duration // by kind
 	declined, failed map[string]int
 	counts           map[string]int
 }
@@ -142,7 +142,7 @@ func (c *crowd) ask(m *machine, kind string, build, then func(*operation)) {
 }
 
 func (t *tally) add(kind string, o *operation) {
-	t.waits[kind] = append(t.waits[kind], o.endedAt-o.sentAt)
+	t.latencies[kind] = append(t.latencies[kind], o.endedAt-o.sentAt)
 	if o.err != nil {
 		t.failed[kind]++
 	} else if !o.result.Succeeded {
@@ -274,8 +274,8 @@ func (c *crowd) settlement(size int) func(*machine) {
 }
 
 func (t *tally) merge(other *tally) {
-	for kind, waits := range other.waits {
-		t.waits[kind] = append(t.waits[kind], waits...)
+	for kind, latencies := range other.latencies {
+		t.latencies[kind] = append(t.latencies[kind], latencies...)
 		t.declined[kind] += other.declined[kind]
 		t.failed[kind] += other.failed[kind]
 	}
@@ -285,21 +285,21 @@ func (t *tally) merge(other *tally) {
 }
 
 // late returns the median of some waits, and how many exceed it by more than the bound.
-func late(waits []time.Duration) (median time.Duration, count int) {
-	slices.Sort(waits)
-	median = waits[len(waits)/2]
-	within, _ := slices.BinarySearch(waits, median+bound)
-	return median, len(waits) - within
+func late(latencies []time.Duration) (median time.Duration, count int) {
+	slices.Sort(latencies)
+	median = latencies[len(latencies)/2]
+	within, _ := slices.BinarySearch(latencies, median+bound)
+	return median, len(latencies) - within
 }
 
 func (t *tally) print(title string) {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintf(table, "\n%s\tsent\tdeclined\tfailed\tp50 ms\tp99\tmost\tlate\t\n", title)
-	for _, kind := range slices.Sorted(maps.Keys(t.waits)) {
-		waits := t.waits[kind]
-		median, over := late(waits)
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t\n", kind, len(waits), t.declined[kind], t.failed[kind],
-			median.Milliseconds(), waits[len(waits)*99/100].Milliseconds(), slices.Max(waits).Milliseconds(), over)
+	for _, kind := range slices.Sorted(maps.Keys(t.latencies)) {
+		latencies := t.latencies[kind]
+		median, over := late(latencies)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t\n", kind, len(latencies), t.declined[kind], t.failed[kind],
+			median.Milliseconds(), latencies[len(latencies)*99/100].Milliseconds(), slices.Max(latencies).Milliseconds(), over)
 	}
 	table.Flush()
 	n := t.counts
@@ -407,11 +407,11 @@ func TestHotKeysHoldNobodyUp(t *testing.T) {
 
 // judge fails one seed's tally if any request in it was late or failed.
 func (t *tally) judge() *Failure {
-	for _, kind := range slices.Sorted(maps.Keys(t.waits)) {
-		waits := t.waits[kind]
-		if median, over := late(waits); over > 0 || t.failed[kind] > 0 {
+	for _, kind := range slices.Sorted(maps.Keys(t.latencies)) {
+		latencies := t.latencies[kind]
+		if median, over := late(latencies); over > 0 || t.failed[kind] > 0 {
 			return failure(TooSlow, "%s: %d of %d were late, and %d failed; the median took %v, and the slowest %v",
-				kind, over, len(waits), t.failed[kind], median, slices.Max(waits))
+				kind, over, len(latencies), t.failed[kind], median, slices.Max(latencies))
 		}
 	}
 	return nil
@@ -422,7 +422,7 @@ func TestGoodputLevelsOff(t *testing.T) {
 		total := crowds(t, 1, func(c *crowd) *Failure {
 			return c.play(rate, time.Duration(min(share(), 10))*time.Second, c.settlement(20))
 		})
-		return len(total.waits["transfer"]) - total.declined["transfer"] - total.failed["transfer"]
+		return len(total.latencies["transfer"]) - total.declined["transfer"] - total.failed["transfer"]
 	}
 	if light, heavy := goodput(15), goodput(150); heavy < light {
 		t.Errorf("%d transfers succeeded under a light load, but only %d under ten times as much", light, heavy)

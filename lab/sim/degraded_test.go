@@ -83,7 +83,7 @@ func (s *script) pinTo(protocol plan.Protocol, leader plan.Site) (obstacle func(
 	}
 }
 
-func TestAPinDoesNotWaitOutALongRest(t *testing.T) {
+func TestAPinDoesNotWaitOutALongQuarantine(t *testing.T) {
 	for name, ail := range map[string]func(*script, plan.NodeID){"flapping": (*script).flap, "slow": (*script).slowDownThrice} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t, 1, 1, 1)
@@ -92,7 +92,7 @@ func TestAPinDoesNotWaitOutALongRest(t *testing.T) {
 			ail(s, 3)
 			s.expect(3*time.Second, s.pinTo(plan.Rowaa, "B"))
 			if _, reads := s.plan().Reader(3); reads {
-				t.Error("a pin that does not name its site has ended a node's rest")
+				t.Error("a pin that does not name its site has ended a node's quarantine")
 			}
 			s.expect(7*time.Second, s.pinTo(plan.Owner, "C"))
 		})
@@ -137,7 +137,7 @@ func TestASlowDiskLosesItsVoteAndThenItsReplica(t *testing.T) {
 	}
 }
 
-func TestNobodyIsShunnedWhenEveryDiskIsSlow(t *testing.T) {
+func TestNobodyIsAvoidedWhenEveryDiskIsSlow(t *testing.T) {
 	for _, each := range []time.Duration{200 * time.Millisecond, time.Second} {
 		s := newScript(t, 1, 1, 1, 1, 1)
 		s.move(0, 1, 2, 3, 4, 5)

@@ -319,7 +319,7 @@ func (n *nemesis) haunt(doomed []*machine) {
 	}
 	for _, m := range n.survivors() {
 		if m.disk.members.Revision >= theirs.Revision {
-			n.fail(OldDisk, "node %d has taken the roster of a lost node", m.disk.id)
+			n.fail(OldDisk, "node %d has taken the membership of a lost node", m.disk.id)
 		}
 	}
 }

@@ -14,14 +14,14 @@ import (
 )
 
 // invite has node 1, which leads nodes 1 to 3, hand over to node 2. It calls meanwhile as the invitation leaves.
-func (s *script) invite(meanwhile func()) {
+func (s *script) startTransfer(meanwhile func()) {
 	s.t.Helper()
 	s.quorum(1, 2, 3)
 	s.put(1, 0, bound)
-	invited := false
+	transferred := false
 	s.tripwire.cue = func(happening any) bool {
-		if is[*wire.Handover](happening) && !invited {
-			invited = true
+		if is[*wire.Handover](happening) && !transferred {
+			transferred = true
 			meanwhile()
 		}
 		return false
@@ -29,7 +29,7 @@ func (s *script) invite(meanwhile func()) {
 	all := plan.Nodes{1, 2, 3}
 	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: all, Voters: all})
 	s.sleep(200 * time.Millisecond)
-	if !invited {
+	if !transferred {
 		s.t.Fatal("there was no handover")
 	}
 }
@@ -54,18 +54,18 @@ func (s *script) forbidVotes(why string) {
 
 func TestNobodyWinsATermThatItCouldForget(t *testing.T) {
 	s := newScript(t, 1, 1, 1)
-	s.invite(func() {
+	s.startTransfer(func() {
 		s.byID[2].stuckTill = s.now + time.Minute
 		s.forbidVotes("a candidate asked for votes in a term that is not on its disk")
 	})
 	s.put(3, 0, bound)
 }
 
-func TestAnInvitationDoesNotOutlastAPause(t *testing.T) {
+func TestALeaderTransferDoesNotOutlastAPause(t *testing.T) {
 	s := newScript(t, 1, 1, 1)
-	s.invite(func() { s.byID[2].process.pause.until = s.now + 3*time.Second })
+	s.startTransfer(func() { s.byID[2].process.pause.until = s.now + 3*time.Second })
 	s.put(3, 0, bound)
-	s.forbidVotes("the heir took up an invitation that had lapsed")
+	s.forbidVotes("the target took up a leader transfer that had lapsed")
 	s.sleep(s.byID[2].process.pause.until - s.now + 300*time.Millisecond)
 }
 
@@ -73,10 +73,10 @@ func TestANewLeadersSecondAppendIsNotDropped(t *testing.T) {
 	s := newScript(t, 1, 1, 1)
 	s.onRaft(func(_ plan.NodeID, kind raftpb.MessageType, m *wire.Raft) {
 		if kind == raftpb.MsgAppResp && m.Reject && s.clients.open > 0 {
-			t.Errorf("a copy was left with a gap before entry %d", m.Index)
+			t.Errorf("a replica was left with a gap before entry %d", m.Index)
 		}
 	})
-	s.invite(func() {
+	s.startTransfer(func() {
 		for i := range 40 {
 			s.after(time.Duration(i)*5*time.Millisecond, func() {
 				o := s.clients.workload.blank()

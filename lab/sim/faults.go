@@ -49,13 +49,13 @@ func powerCut(n *nemesis, _ []*machine, lasts time.Duration) {
 }
 
 func pauseProcess(n *nemesis, victims []*machine, lasts time.Duration) {
-	inTurn := n.chance(0.5)
-	n.note("pause", "%v for %v, in mid-turn %v", ids(victims), lasts, inTurn)
+	midIteration := n.chance(0.5)
+	n.note("pause", "%v for %v, in mid-iteration %v", ids(victims), lasts, midIteration)
 	for _, m := range victims {
 		switch p := m.process; {
 		case p == nil:
-		case inTurn:
-			p.pause.inTurn = lasts
+		case midIteration:
+			p.pause.midIteration = lasts
 		default:
 			p.pause.until = max(p.pause.until, n.now+lasts)
 		}

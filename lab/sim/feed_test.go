@@ -436,7 +436,7 @@ func TestADamagedSoleVoterBehindAFullLinkIsRebuilt(t *testing.T) {
 	for range 1000 { // eight seconds of the link, for another group
 		h.write(1, 1, hubValue)
 	}
-	h.quarantine(1)()
+	h.diverge(1)()
 	h.sleep(15 * time.Second)
 	h.expectRebuilt(1)
 }

@@ -63,9 +63,9 @@ func (l *loss) announced(result *recovery.Result) {
 		l.clients.counts["transaction settled as "+string(t.Fate)]++
 	}
 	for _, r := range l.clients.replicas() {
-		for vote := range r.State().PrepareRecords() {
-			if vote.Status == group.Done {
-				l.recorded[l.clients.witness.prepared[vote.Request]] = true
+		for record := range r.State().PrepareRecords() {
+			if record.Status == group.Done {
+				l.recorded[l.clients.witness.prepared[record.Request]] = true
 			}
 		}
 	}
@@ -99,7 +99,7 @@ func (l *loss) intercepts(p *process, state *group.State, e *replica.Entry) bool
 // forced makes the versions of each key those that a new group starts with.
 func (l *loss) forced(p *process, state *group.State) {
 	p.note("forced group", "on n%d: %s", p.id, describeState(state))
-	p.witness.loseVotes(state)
+	p.witness.losePrepareRecords(state)
 	for key, chain := range p.witness.versions {
 		if !state.Span.Contains(keyName(key)) {
 			continue
@@ -124,12 +124,12 @@ func (l *loss) forced(p *process, state *group.State) {
 }
 
 // withUnlogged adds the versions that no replica had applied before the recovery did.
-func (l *loss) withUnlogged(p *process, key int, chain []version, horizon kv.Revision) []version {
+func (l *loss) withUnlogged(p *process, key int, chain []version, gcThreshold kv.Revision) []version {
 	for _, v := range l.unlogged[p.id] {
 		held, made := madeAt(p, key, v.revision)
 		known := slices.ContainsFunc(chain, func(other version) bool { return other.revision == v.revision })
 		// Below the horizon the version before may be gone, but a put still shows by its own revision.
-		made = made && v.revision > horizon || held.exists && held.record.Modified == v.revision
+		made = made && v.revision > gcThreshold || held.exists && held.record.Modified == v.revision
 		if made && !known && l.operation(v.writer).writes(key) {
 			v.exists, v.record = held.exists, held.record
 			chain = append(chain, v)
@@ -231,9 +231,9 @@ func (l *loss) excuses(o *operation) bool {
 		if o.sentAt >= k.forcedAt || !o.touches(key, true) && !o.touches(key, false) {
 			continue
 		}
-		mayVote := !o.simple() && len(o.txn().Footprint().Writes) > 0
+		mayPrepare := !o.simple() && len(o.txn().Footprint().Writes) > 0
 		if k.since != 0 && (o.end == never || o.endedAt >= k.since) || l.named[o.id] != "" ||
-			mayVote && (o.unknown() || o.answered() && l.flagged(key, o.result.Revision)) {
+			mayPrepare && (o.unknown() || o.answered() && l.flagged(key, o.result.Revision)) {
 			return true
 		}
 	}

@@ -27,21 +27,21 @@ func TestAConfirmationThatWaitsOutAMergeSeesTheRightHalfsWrites(t *testing.T) {
 		Boot:     wire.Boot{Nonce: 2, Start: math.MaxUint32},
 		Messages: []wire.Message{&wire.Request{ID: call, Origin: 4, Body: confirm}},
 	}
-	var verdict group.Status
+	var status group.Status
 	leader := s.byID[1].process
 	s.tripwire = tripwire{cue: is[*group.Freeze], trip: func(*machine) {
 		leader.input(func() { leader.host.Receive(4, packet) })
 		s.tripwire.cue = func(happening any) bool {
 			if reply, ok := happening.(*wire.Reply); ok && reply.ID == call {
-				verdict = reply.Outcome.Status
+				status = reply.Outcome.Status
 			}
 			return false
 		}
 	}}
 	s.order(func(done func(error)) { leader.host.Merge(keyName(3), done) })
 	s.sleep(time.Second)
-	if verdict != group.Refused {
-		t.Errorf("the key has changed, but the verdict is %d", verdict)
+	if status != group.Refused {
+		t.Errorf("the key has changed, but the status is %d", status)
 	}
 }
 
@@ -67,7 +67,7 @@ func TestALeaderThatWasCutOffInASplitOutlivesItsGroup(t *testing.T) {
 	s.expect(10*time.Second, s.settled)
 }
 
-func TestAMergeDoesNotWaitForARestingNode(t *testing.T) {
+func TestAMergeDoesNotWaitForAQuarantinedNode(t *testing.T) {
 	s := newScript(t, 1, 1, 1)
 	s.quorum(1, 2, 3)
 	s.cutAt(2)
@@ -85,7 +85,7 @@ func TestAMergeDoesNotWaitForADiskThatIsQuickAgain(t *testing.T) {
 	s.slowDownThrice(3)
 	s.order(func(done func(error)) { s.byID[1].process.host.Merge(keyName(2), done) })
 	if !s.byID[3].process.host.Status().SlowDisk {
-		t.Error("the disk's rest was over")
+		t.Error("the disk's quarantine was over")
 	}
 }
 

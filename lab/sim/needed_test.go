@@ -87,7 +87,7 @@ func TestAReplicaKeepsItsHistoryThroughASnapshotThatHasNone(t *testing.T) {
 			s.tuning.knobs.AssumeThin = 1 << 2
 			mend()
 			s.sleep(2 * time.Second)
-			if s.horizonOf(2) <= first {
+			if s.gcThresholdOf(2) <= first {
 				t.Fatal("node 2 was sent the history")
 			}
 
@@ -105,7 +105,7 @@ func TestAReplicaKeepsItsHistoryThroughASnapshotThatHasNone(t *testing.T) {
 			for _, through := range []plan.NodeID{1, 2} {
 				s.expectVersion(s.startReadAt(through, 0, first))
 			}
-			if gap := s.horizonOf(1) > first; gap != (name == "with a gap") {
+			if gap := s.gcThresholdOf(1) > first; gap != (name == "with a gap") {
 				t.Errorf("node 1 has a gap: %v", gap)
 			}
 		})

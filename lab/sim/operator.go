@@ -93,7 +93,7 @@ func (o *operator) publish(change func(*membership.View)) bool {
 	before := o.members
 	next := o.nextMembership()
 	if change(next); !o.acceptable(next) {
-		o.note("refused change", "of the roster")
+		o.note("refused change", "of the membership")
 		o.members = before
 		return false
 	}

@@ -46,7 +46,7 @@ func proposes[T any](body any) bool {
 	return ok && is[T](propose.Request)
 }
 
-func TestNobodyStandsAsideForAnHeirThatHasGoneDeaf(t *testing.T) {
+func TestNobodyStandsAsideForATransferTargetThatHasGoneDeaf(t *testing.T) {
 	s := newScript(t, 1, 1, 1)
 	var votedAt time.Duration
 	s.onRaft(func(to plan.NodeID, kind raftpb.MessageType, _ *wire.Raft) {
@@ -55,7 +55,7 @@ func TestNobodyStandsAsideForAnHeirThatHasGoneDeaf(t *testing.T) {
 		}
 	})
 	var deafAt time.Duration
-	s.invite(func() {
+	s.startTransfer(func() {
 		s.after(30*time.Millisecond, func() {
 			s.network.disturb(&linkFault{lanes: allLanes, loss: 1}, func(from, to int) bool { return to == 1 && from != to })
 			deafAt, votedAt = s.now, 0

@@ -55,8 +55,8 @@ type process struct {
 }
 
 type pause struct {
-	until  time.Duration
-	inTurn time.Duration // the length of one that is to begin in the middle of the next turn with inputs
+	until        time.Duration
+	midIteration time.Duration // the length of one that is to begin in the middle of the next turn with inputs
 }
 
 // boot starts a process on a machine that has none.
@@ -77,7 +77,7 @@ func (c *cluster) start(m *machine, founds bool) {
 	m.process = p
 	m.boots++
 	p.tick()
-	p.chores()
+	p.backgroundTasks()
 }
 
 func (p *process) open(founds bool) (err error) {
@@ -163,7 +163,7 @@ func (p *process) tick() {
 	}
 }
 
-func (p *process) chores() {
+func (p *process) backgroundTasks() {
 	const every = 100 * time.Millisecond
 	share := 0.1
 	if p.costly() {
@@ -179,7 +179,7 @@ func (p *process) chores() {
 		p.flushStore()
 	}
 	p.inbox = append(p.inbox, func() { p.host.Worked(share) })
-	p.after(every, p.chores)
+	p.after(every, p.backgroundTasks)
 }
 
 // input has the next turn call f.
@@ -192,16 +192,16 @@ func (p *process) input(f func()) {
 func (p *process) wake() {
 	if !p.due {
 		p.due = true
-		p.after(p.between(0, 300*time.Microsecond), p.turn)
+		p.after(p.between(0, 300*time.Microsecond), p.iterate)
 	}
 }
 
-func (p *process) turn() {
+func (p *process) iterate() {
 	if p.dead {
 		return
 	}
 	if until := max(p.pause.until, p.cpu.busyUntil); p.now < until {
-		p.after(until-p.now, p.turn)
+		p.after(until-p.now, p.iterate)
 		return
 	}
 	if !p.midIteration {
@@ -211,13 +211,13 @@ func (p *process) turn() {
 		for _, feed := range inputs {
 			feed()
 		}
-		if p.pause.inTurn > 0 && len(inputs) > 0 {
-			p.pause, p.midIteration = pause{until: p.now + p.pause.inTurn}, true
-			p.after(0, p.turn)
+		if p.pause.midIteration > 0 && len(inputs) > 0 {
+			p.pause, p.midIteration = pause{until: p.now + p.pause.midIteration}, true
+			p.after(0, p.iterate)
 			return
 		}
 		if p.midIteration = p.pay(); p.midIteration {
-			p.after(p.cpu.busyUntil-p.now, p.turn)
+			p.after(p.cpu.busyUntil-p.now, p.iterate)
 			return
 		}
 	}

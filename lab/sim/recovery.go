@@ -40,10 +40,10 @@ func checkRecovery(o *operator, c *clients) bool {
 				return err
 			}
 			if len(r.State().Orphans()) > 0 {
-				return fmt.Errorf("a copy on node %d keeps votes that nobody needs: %s", p.id, describeReplica(r))
+				return fmt.Errorf("a replica on node %d keeps prepare records that nobody needs: %s", p.id, describeReplica(r))
 			}
 			if slices.ContainsFunc(slices.Collect(r.State().Senders()), o.retired) {
-				return fmt.Errorf("a copy on node %d keeps the requests of a removed node: %s", p.id, describeReplica(r))
+				return fmt.Errorf("a replica on node %d keeps the requests of a removed node: %s", p.id, describeReplica(r))
 			}
 			o.witness.compare(p, r.State()) // it may have applied nothing since a snapshot
 		}
@@ -80,7 +80,7 @@ func serveEveryKey(c *clients) {
 // allServe returns why not every node takes clients, or nil if all do.
 func (c *cluster) allServe() error {
 	for _, m := range c.machines {
-		if p := m.process; p == nil || !p.host.Serving() || p.pause.until > c.now || p.pause.inTurn > 0 {
+		if p := m.process; p == nil || !p.host.Serving() || p.pause.until > c.now || p.pause.midIteration > 0 {
 			return fmt.Errorf("node %d does not serve", m.disk.id)
 		}
 	}
@@ -139,7 +139,7 @@ func (c *cluster) settled() error {
 		case leader == nil || leader.State().ID != state.ID || !leader.State().Plan.Replicas.Has(p.id):
 			problem = "is left over"
 		case state.Diverged:
-			problem = "is quarantined"
+			problem = "has diverged"
 		case state.Applied != leader.Log().Last():
 			problem = "lags"
 		case r.Leader() != state.Plan.Goal.Leader:
@@ -150,12 +150,12 @@ func (c *cluster) settled() error {
 			problem = "is waited for, but does not read"
 		}
 		if problem != "" {
-			return fmt.Errorf("a copy on node %d %s: %s", p.id, problem, describeReplica(r))
+			return fmt.Errorf("a replica on node %d %s: %s", p.id, problem, describeReplica(r))
 		}
 		missing--
 	}
 	if missing != 0 {
-		return fmt.Errorf("%d copies are missing", missing)
+		return fmt.Errorf("%d replicas are missing", missing)
 	}
 	return nil
 }

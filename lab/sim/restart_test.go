@@ -123,9 +123,9 @@ func TestARollingRestartDelaysNoneOfACrowdByASecond(t *testing.T) {
 	if testing.Verbose() {
 		total.print("rolling restart")
 	}
-	for kind, waits := range total.waits {
-		median, _ := late(waits)
-		if delay := slices.Max(waits) - median; delay > time.Second || total.failed[kind] > 0 {
+	for kind, latencies := range total.latencies {
+		median, _ := late(latencies)
+		if delay := slices.Max(latencies) - median; delay > time.Second || total.failed[kind] > 0 {
 			t.Errorf("%s: the longest delay was %v, and %d failed", kind, delay, total.failed[kind])
 		}
 	}

@@ -39,11 +39,11 @@ func (s *script) expectVersion(o *operation) {
 	}
 }
 
-func (s *script) horizonOf(id plan.NodeID) (horizon kv.Revision) {
+func (s *script) gcThresholdOf(id plan.NodeID) (gcThreshold kv.Revision) {
 	for _, r := range s.byID[id].process.host.Replicas() {
-		horizon = max(horizon, r.State().GCThreshold)
+		gcThreshold = max(gcThreshold, r.State().GCThreshold)
 	}
-	return horizon
+	return gcThreshold
 }
 
 func TestAReplicaRebuiltBySnapshotLeadsWithTheHistory(t *testing.T) {
@@ -83,7 +83,7 @@ func withShortHistory(t *testing.T) (*script, kv.Revision) {
 	})
 	s.boot(s.byID[3], false)
 	s.move(0, 3, 1, 2)
-	if s.horizonOf(3) <= first {
+	if s.gcThresholdOf(3) <= first {
 		t.Fatal("node 3 was sent all the history, although its first snapshot was of no use")
 	}
 	return s, first
@@ -106,7 +106,7 @@ func TestARetainedRevisionWaitsForTheReplicaThatHasIt(t *testing.T) {
 	s.move(0, 3, 1)
 	s.tuning.knobs.AssumeThin = 1 << 2
 	s.move(0, 3, 1, 2) // node 2 now has a new replica, which was sent no history
-	if s.horizonOf(2) <= first {
+	if s.gcThresholdOf(2) <= first {
 		t.Fatal("node 2 still has the history")
 	}
 	s.crash(s.byID[1])
@@ -124,7 +124,7 @@ func TestASmallDeleteOfLargeValuesIsCollectedInTime(t *testing.T) {
 	o.then = []step{{kind: kv.OpDelete, to: 1}}
 	s.clients.send(s.byID[1].process, o, func() {})
 	s.sleep(45 * time.Second)
-	if o.err != nil || s.horizonOf(1) < o.result.Revision {
-		t.Errorf("nearly three retentions after %v, the horizon is %d", o, s.horizonOf(1))
+	if o.err != nil || s.gcThresholdOf(1) < o.result.Revision {
+		t.Errorf("nearly three retentions after %v, the GC threshold is %d", o, s.gcThresholdOf(1))
 	}
 }

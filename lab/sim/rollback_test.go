@@ -205,7 +205,7 @@ func TestAnOldDiskBehindStaleDetoursIsTold(t *testing.T) {
 			s.boot(m, false)
 			s.expect(bound, func() error {
 				if m.disk.old {
-					return fmt.Errorf("cut for %v, lived %v more: it is still on probation", cutFor, lives)
+					return fmt.Errorf("cut for %v, lived %v more: it is still in its rollback check", cutFor, lives)
 				}
 				return nil
 			})

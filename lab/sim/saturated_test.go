@@ -14,11 +14,11 @@ import (
 )
 
 // saturate has every node's loop take turns of about some length, from now on.
-func (s *script) saturate(turn time.Duration) {
+func (s *script) saturate(iteration time.Duration) {
 	for _, m := range s.machines {
 		var stall func()
 		stall = func() {
-			length := s.between(turn/2, 3*turn/2)
+			length := s.between(iteration/2, 3*iteration/2)
 			m.process.pause.until = s.now + length
 			s.after(length+time.Millisecond, stall)
 		}
@@ -37,17 +37,17 @@ func (s *script) serving() (leader plan.NodeID, term uint64) {
 }
 
 func TestAHandoverBetweenSaturatedNodesTakesOneElection(t *testing.T) {
-	const handovers, turn = 20, 120 * time.Millisecond
+	const handovers, iteration = 20, 120 * time.Millisecond
 	all := plan.Nodes{1, 2, 3}
 	s := newScript(t, 1, 1, 1)
 	s.quorum(all...)
-	s.saturate(turn)
+	s.saturate(iteration)
 	s.sleep(3 * time.Second)
 	_, first := s.serving()
 	var longest time.Duration
 	for i := range handovers {
-		heir := all[(i+1)%len(all)]
-		s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: heir, Replicas: all, Voters: all})
+		target := all[(i+1)%len(all)]
+		s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: target, Replicas: all, Voters: all})
 		served := s.now
 		for range 500 {
 			s.sleep(10 * time.Millisecond)
@@ -64,16 +64,16 @@ func TestAHandoverBetweenSaturatedNodesTakesOneElection(t *testing.T) {
 	}
 }
 
-func TestAnHeirWhoseFirstEntriesAreSlowIsNotDeposed(t *testing.T) {
+func TestATransferTargetWhoseFirstEntriesAreSlowIsNotDeposed(t *testing.T) {
 	s := newScript(t, 1, 1, 1)
-	s.invite(func() {
+	s.startTransfer(func() {
 		for _, to := range []plan.NodeID{1, 3} {
 			s.network.links[s.byID[2].index][s.byID[to].index].lastAt[wire.Log] = s.now + 900*time.Millisecond
 		}
 	})
 	s.onRaft(func(_ plan.NodeID, kind raftpb.MessageType, _ *wire.Raft) {
 		if kind == raftpb.MsgPreVote {
-			t.Error("a voter gave up on the heir")
+			t.Error("a voter gave up on the transfer target")
 		}
 	})
 	s.put(3, 0, bound)

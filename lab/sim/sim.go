@@ -64,7 +64,7 @@ type Check string
 // The checks.
 const (
 	Crashed     Check = "a node panicked or stopped"
-	Diverged    Check = "copies disagree"
+	Diverged    Check = "replicas disagree"
 	WrongWrite  Check = "a write was lost, repeated or applied in part"
 	WrongAnswer Check = "a wrong answer"
 	NoOrder     Check = "no serial order agrees with real time"

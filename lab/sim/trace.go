@@ -84,7 +84,7 @@ func describeState(s *group.State) string {
 }
 
 func describePlan(p *plan.Plan) string {
-	return fmt.Sprintf("epoch %d, copies %v, voters %v%v, readers %v, goal %v",
+	return fmt.Sprintf("epoch %d, replicas %v, voters %v%v, readers %v, goal %v",
 		p.Epoch, p.Replicas, p.Voters, p.Outgoing, p.Readers, p.Goal)
 }
 

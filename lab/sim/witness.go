@@ -208,8 +208,8 @@ type ballot struct {
 	aborted bool     // some group has given up its lock
 }
 
-// loseVotes notes that a recovery has rebuilt a group from a replica that may lack some of its votes.
-func (w *witness) loseVotes(state *group.State) {
+// losePrepareRecords notes that a recovery has rebuilt a group from a replica that may lack some of its votes.
+func (w *witness) losePrepareRecords(state *group.State) {
 	for id, b := range w.ballots {
 		if own := b.all.Within(state.Span); !state.LockedBy(id, own) {
 			b.missing = keys.NewSet(slices.Concat(b.missing, own)...)
@@ -221,7 +221,7 @@ func (w *witness) loseVotes(state *group.State) {
 // had collected the votes meanwhile would have applied it, so this does not wait for somebody to do so.
 func (w *witness) judgeBallot(id group.RequestID) {
 	if b := w.ballots[id]; b.aborted && len(b.missing) == 0 {
-		w.fail(WrongWrite, "op %d was aborted, although every group had voted for it", w.prepared[id])
+		w.fail(WrongWrite, "op %d was aborted, although every group had prepared it", w.prepared[id])
 	}
 }
 

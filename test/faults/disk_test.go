@@ -45,7 +45,7 @@ func TestTheLeadersDiskIsSlowForAWhile(t *testing.T) {
 		return s.during(history.Fault{Name: "slow-disk", Sites: []string{owner}, Serving: true},
 			slow(slowSync),
 			s.until("it is seen to be slow", seconds, s.healthIs(owner, "slow-disk")),
-			s.until("a standby votes", seconds, s.votesWithout(owner)),
+			s.until("a learner votes", seconds, s.votesWithout(owner)),
 			hold, hold,
 			slow(0))
 	})
@@ -58,15 +58,15 @@ func TestTheLeadersDiskIsSlowForAWhile(t *testing.T) {
 	}))
 
 	// A wait for the slow disk would be well within the bound that the history was checked against.
-	var waits []time.Duration
+	var latencies []time.Duration
 	for _, op := range h.Ops {
 		if f := h.Faults[0]; op.Kind == "insert" && op.Call > f.Start.Add(history.Bound) && op.Return < f.End {
-			waits = append(waits, op.Latency())
+			latencies = append(latencies, op.Latency())
 		}
 	}
-	slices.Sort(waits)
-	t.Logf("inserts took %v", waits)
-	if len(waits) == 0 || waits[len(waits)*3/4] > slowSync {
+	slices.Sort(latencies)
+	t.Logf("inserts took %v", latencies)
+	if len(latencies) == 0 || latencies[len(latencies)*3/4] > slowSync {
 		t.Error("they still wait for the disk")
 	}
 }
@@ -78,7 +78,7 @@ func TestADiskFillsAndLaterFailsASync(t *testing.T) {
 		for _, cause := range []syscall.Errno{syscall.ENOSPC, syscall.EIO} {
 			err := s.during(history.Fault{Name: cause.Error(), Sites: []string{owner}},
 				func() error { return s.lab.FailDisk(owner, cause) },
-				s.until("a standby votes", seconds, s.votesWithout(owner)),
+				s.until("a learner votes", seconds, s.votesWithout(owner)),
 				hold,
 				on(s.lab.Start, owner))
 			if err == nil {

@@ -24,7 +24,7 @@ const seconds = 5 * time.Second
 // backup returns the site and node of a voter that the owned shelf's writes wait for.
 func (s *story) backup() (site, node string) {
 	var g chaos.Group
-	must(s.T, s.await("no copy is moving", timeout, func() (err error) {
+	must(s.T, s.await("no replica is moving", timeout, func() (err error) {
 		if g, err = s.group(owned); err == nil && len(g.Replicas) != len(s.lab.Sites()) {
 			err = fmt.Errorf("the group is %+v", g)
 		}
@@ -53,8 +53,8 @@ func TestADeadNodeLosesItsVotesAndThenItsReplicas(t *testing.T) {
 		site, node := s.backup()
 		return s.during(history.Fault{Name: "kill", Nodes: []string{node}},
 			on(s.lab.Kill, node),
-			s.until("a standby votes", seconds, s.votesWithout(site)),
-			s.until("its copies are rebuilt in its site", timeout, s.whole),
+			s.until("a learner votes", seconds, s.votesWithout(site)),
+			s.until("its replicas are rebuilt in its site", timeout, s.whole),
 			on(s.lab.Start, node))
 	})
 }

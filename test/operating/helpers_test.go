@@ -242,7 +242,7 @@ func settled(t *testing.T, address string, names ...string) {
 				want = len(groups) + 1
 			}
 			if n.Replicas == nil || *n.Replicas != want {
-				return fmt.Errorf("%s does not have %d copies", n.Name, want)
+				return fmt.Errorf("%s does not have %d replicas", n.Name, want)
 			}
 		}
 		return nil

@@ -88,7 +88,7 @@ func (r *rig) transact(ctx context.Context, client *chaos.Client) {
 }
 
 // waits returns the latencies of the operations that pass a test, by kind and site.
-func waits(h *history.History, test func(*history.Op) bool) map[string][]time.Duration {
+func latencies(h *history.History, test func(*history.Op) bool) map[string][]time.Duration {
 	byClass := map[string][]time.Duration{}
 	for i := range h.Ops {
 		if op := &h.Ops[i]; op.Kind != history.Final && test(op) {
@@ -104,12 +104,12 @@ func waits(h *history.History, test func(*history.Op) bool) map[string][]time.Du
 // lower bound.
 func printDelays(b *testing.B, h *history.History, windows []window) {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "\nchange\ttook ms\tin flight\tlongest wait\tover the median\tover the longest\t")
+	fmt.Fprintln(table, "\nchange\ttook ms\tin flight\tlongest latency\tover the median\tover the longest\t")
 	within := func(from, to history.Time) map[string][]time.Duration {
-		return waits(h, func(op *history.Op) bool { return op.Call > from && op.Return < to })
+		return latencies(h, func(op *history.Op) bool { return op.Call > from && op.Return < to })
 	}
 	touching := func(from, to history.Time) map[string][]time.Duration {
-		return waits(h, func(op *history.Op) bool { return op.Return >= from && op.Call <= to })
+		return latencies(h, func(op *history.Op) bool { return op.Return >= from && op.Call <= to })
 	}
 	for _, w := range windows {
 		end := w.end.Add(aftermath)

@@ -34,9 +34,9 @@ func allowed(net *topology.Topology, protocol, leader, site string) (read, write
 	return toLeader, toLeader + nth(leader, 1)
 }
 
-func median(waits []time.Duration) time.Duration {
-	slices.Sort(waits)
-	return waits[len(waits)/2]
+func median(latencies []time.Duration) time.Duration {
+	slices.Sort(latencies)
+	return latencies[len(latencies)/2]
 }
 
 func millis(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }

@@ -162,7 +162,7 @@ var (
 	ErrUnknown = errors.New("timed out; the outcome is unknown")
 
 	// ErrTooManyWide is an ErrOverloaded that says nothing of the room for narrow requests.
-	ErrTooManyWide = fmt.Errorf("requests over many groups take turns: %w", ErrOverloaded)
+	ErrTooManyWide = fmt.Errorf("requests over many groups are queued, and the queue is too long: %w", ErrOverloaded)
 )
 
 // A Failure is an error that can be sent between nodes. Zero is none.

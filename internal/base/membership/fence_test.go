@@ -11,13 +11,13 @@ func TestNoMembershipLiftsAFence(t *testing.T) {
 	ours := before.Fence(plan.Nodes{2, 3})
 	theirs := &View{Revision: 900, Members: before.Members}
 	if !ours.Supersedes(before) || !ours.Supersedes(theirs) || ours.Supersedes(ours) {
-		t.Error("a fence must replace just the rosters that lack it")
+		t.Error("a fence must replace just the views that lack it")
 	}
 	if theirs.Supersedes(ours) || theirs.Fence(plan.Nodes{1}).Supersedes(ours) {
-		t.Error("the lost nodes' roster replaces the survivors'")
+		t.Error("the lost nodes' view replaces the survivors'")
 	}
 	if ours.Ignores(1) || !ours.Ignores(2) || !ours.Ignores(4) || before.Ignores(4) {
-		t.Error("lost nodes and strangers must be shunned, but only after a recovery")
+		t.Error("lost nodes and strangers must be ignored, but only after a recovery")
 	}
 }
 

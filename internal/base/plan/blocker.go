@@ -36,7 +36,7 @@ var blockerKinds = [...]struct {
 	name, text string
 	down       bool
 }{
-	NodeCheck:   {"probation", "the node has restarted, and its peers must check that its disk is not old", true},
+	NodeCheck:   {"node-check", "the node has restarted, and its peers must check that its disk is not old", true},
 	NoMajority:  {"no-majority", "no majority of the voters is reachable", true},
 	DiskCheck:   {"disk-check", "a voter has restarted, and the others must check that its disk is not old", true},
 	NoLeader:    {"no-leader", "no leader has been elected", true},

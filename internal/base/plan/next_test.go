@@ -110,7 +110,7 @@ func TestAMoveThatIsOvertakenLeavesNoSiteWithMostOfTheReplicas(t *testing.T) {
 	for !p.Reached(1) {
 		p = Next(p, 1, Need{}, condition).Plan
 		if len(p.Replicas) > 4 {
-			t.Fatalf("the copies are %v", p.Replicas)
+			t.Fatalf("the replicas are %v", p.Replicas)
 		}
 	}
 }

@@ -41,7 +41,7 @@ type Protocol uint8
 const (
 	Rowaa  Protocol = iota + 1 // every site votes and reads
 	Quorum                     // every site votes; reads ask a majority
-	Owner                      // the leader alone reads; it and its nearest backups vote
+	Owner                      // the leader alone reads; it and its nearest followers vote
 	Subset                     // some sites read
 )
 

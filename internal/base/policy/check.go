@@ -37,7 +37,7 @@ func (p Policy) check(nodes map[plan.Site]int) error {
 		return fmt.Errorf("leader: no node is in %q: use one of %v", site, known)
 	}
 	if site := p.PinLeader; site != "" && !p.Permits(site) {
-		return fmt.Errorf("leader: %q may hold no copy: use one of %v", site, p.Sites)
+		return fmt.Errorf("leader: %q may hold no replica: use one of %v", site, p.Sites)
 	}
 
 	siteCount, nodeCount := 0, 0
@@ -58,9 +58,9 @@ func (p Policy) check(nodes map[plan.Site]int) error {
 	case p.Survive == 0:
 		return fmt.Errorf("sites: %d cannot survive the loss of one: name more, or set survive to node", siteCount)
 	case p.Survive == SurviveNode:
-		return fmt.Errorf("survive: node needs %d nodes, and %d may hold copies: add nodes", need.Voters, nodeCount)
+		return fmt.Errorf("survive: node needs %d nodes, and %d may hold replicas: add nodes", need.Voters, nodeCount)
 	default:
-		return fmt.Errorf("survive: %v needs %d sites, and %d may hold copies: add sites, or use %v",
+		return fmt.Errorf("survive: %v needs %d sites, and %d may hold replicas: add sites, or use %v",
 			p.Survive, need.Sites, siteCount, p.Survive-1)
 	}
 }

@@ -22,7 +22,7 @@ type Policy struct {
 	Prefix    string // as a client would spell it, without the namespace
 	Survive   Survive
 	Protocols []plan.Protocol // those that the controller may choose from
-	Sites     []plan.Site     // those that may hold copies
+	Sites     []plan.Site     // those that may hold replicas
 	Pin       plan.Protocol   // overrides Protocols
 	PinLeader plan.Site
 }

@@ -49,7 +49,7 @@ func (p Policy) Allows(protocol plan.Protocol) bool {
 	return len(p.Protocols) == 0 || slices.Contains(p.Protocols, protocol)
 }
 
-// Permits reports whether site may hold copies.
+// Permits reports whether site may hold replicas.
 func (p Policy) Permits(site plan.Site) bool {
 	return len(p.Sites) == 0 || slices.Contains(p.Sites, site)
 }

@@ -19,9 +19,9 @@ import (
 )
 
 const (
-	authorityLife = 20 * 365 * 24 * time.Hour
-	// DefaultLife is the longest that Apple's systems accept of a server's certificate.
-	DefaultLife = 825 * 24 * time.Hour
+	authorityLifetime = 20 * 365 * 24 * time.Hour
+	// DefaultLifetime is the longest that Apple's systems accept of a server's certificate.
+	DefaultLifetime = 825 * 24 * time.Hour
 	// backdate lets a machine whose clock is behind accept a new certificate.
 	backdate = time.Hour
 )
@@ -53,7 +53,7 @@ func OpenAuthority(dir string) (a *Authority, created bool, err error) {
 			IsCA:                  true,
 			MaxPathLenZero:        true,
 		}
-		if err := create(files, template, authorityLife, nil); err != nil {
+		if err := create(files, template, authorityLifetime, nil); err != nil {
 			return nil, false, err
 		}
 	}
@@ -66,10 +66,10 @@ func OpenAuthority(dir string) (a *Authority, created bool, err error) {
 
 // A Request describes a certificate to make.
 type Request struct {
-	Role  Role
-	Name  string
-	Hosts []string      // for a node: the names and IP addresses that clients reach it by, besides loopback
-	Life  time.Duration // zero means DefaultLife
+	Role     Role
+	Name     string
+	Hosts    []string      // for a node: the names and IP addresses that clients reach it by, besides loopback
+	Lifetime time.Duration // zero means DefaultLifetime
 }
 
 // Check reports what would keep the request from being met in dir.
@@ -81,8 +81,8 @@ func (r Request) Check(dir string) error {
 	if !slices.Contains([]Role{Node, Admin, Client, Monitor}, r.Role) {
 		return fmt.Errorf("%q is not a role: use node, admin, client or monitor", r.Role)
 	}
-	if r.Life < 0 {
-		return errors.New("a certificate's life must be positive")
+	if r.Lifetime < 0 {
+		return errors.New("a certificate's lifetime must be positive")
 	}
 	for _, host := range r.Hosts {
 		if net.ParseIP(host) == nil && !validHost.MatchString(host) {
@@ -118,16 +118,16 @@ func (a *Authority) Issue(r Request) (Files, error) {
 			}
 		}
 	}
-	if r.Life == 0 {
-		r.Life = DefaultLife
+	if r.Lifetime == 0 {
+		r.Lifetime = DefaultLifetime
 	}
 	files := In(a.dir, r.Name)
-	return files, create(files, template, r.Life, &a.signer)
+	return files, create(files, template, r.Lifetime, &a.signer)
 }
 
 // create writes a new key and its certificate, which signs itself if there is no signer. Keys are
 // P-256, since browsers do not take Ed25519.
-func create(files Files, template *x509.Certificate, life time.Duration, signer *tls.Certificate) error {
+func create(files Files, template *x509.Certificate, lifetime time.Duration, signer *tls.Certificate) error {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return err
@@ -136,7 +136,7 @@ func create(files Files, template *x509.Certificate, life time.Duration, signer 
 		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
 	template.NotBefore = time.Now().Add(-backdate)
-	template.NotAfter = template.NotBefore.Add(life)
+	template.NotAfter = template.NotBefore.Add(lifetime)
 	certificate, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key.Public(), signer.PrivateKey)
 	if err != nil {
 		return err

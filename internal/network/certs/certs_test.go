@@ -128,7 +128,7 @@ func TestBadRequestsAndFiles(t *testing.T) {
 			t.Errorf("issued %+v", r)
 		}
 	}
-	expired, err := authority.Issue(Request{Role: Node, Name: "expired", Life: backdate / 2})
+	expired, err := authority.Issue(Request{Role: Node, Name: "expired", Lifetime: backdate / 2})
 	key, statErr := os.Stat(expired.Key)
 	if err = errors.Join(err, statErr); err != nil {
 		t.Fatal(err)

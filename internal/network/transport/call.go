@@ -57,7 +57,7 @@ func (t *Transport) Call(ctx context.Context, address string, request []byte) ([
 
 func (t *Transport) answer(c net.Conn) {
 	var request callBody
-	if writeGreeting(c, &verdict{}) != nil || readFrame(c, maxRequest, &request) != nil {
+	if writeGreeting(c, &helloReply{}) != nil || readFrame(c, maxRequest, &request) != nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, callLimit)

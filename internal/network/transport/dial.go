@@ -150,7 +150,7 @@ func greet(c *conn, h *hello) error {
 	if err := writeGreeting(c, h); err != nil {
 		return err
 	}
-	var v verdict
+	var v helloReply
 	err := readGreeting(c, &v)
 	if errors.As(err, new(versionError)) {
 		return Refusal{Reason: WrongVersion}

@@ -78,7 +78,7 @@ func TestAnotherVersionIsRefused(t *testing.T) {
 	}
 	defer c.Close()
 	c.Write(append(binary.BigEndian.AppendUint32([]byte(magic), wire.Version+1), "anything"...))
-	var v verdict
+	var v helloReply
 	if err := readGreeting(c, &v); err != nil || v.Reason != WrongVersion {
 		t.Errorf("got %+v and %v", v, err)
 	}
@@ -231,7 +231,7 @@ func FuzzListener(f *testing.F) {
 
 func FuzzDialler(f *testing.F) {
 	var accepted bytes.Buffer
-	writeGreeting(&accepted, &verdict{})
+	writeGreeting(&accepted, &helloReply{})
 	f.Add(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(accepted.Bytes(), 150), 300|ackLate))
 	f.Add([]byte("HTTP/1.1 200 OK\r\n\r\n"))
 	a, _ := startPair(f)

@@ -48,12 +48,12 @@ func (h *hello) Code(c *codec.Coder) {
 	c.Require(h.Lane < wire.Lanes && (h.Call || h.From.ID != 0))
 }
 
-type verdict struct {
+type helloReply struct {
 	Reason  Reason // zero accepts
 	Cluster uint64
 }
 
-func (v *verdict) Code(c *codec.Coder) {
+func (v *helloReply) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &v.Reason)
 	codec.Uint(c, 2, &v.Cluster)
 	c.Require(v.Reason <= Fenced)
@@ -120,12 +120,12 @@ func (t *Transport) report(r Refusal, address string) {
 }
 
 // judge returns the peer that sent a hello, or why it is refused.
-func (t *Transport) judge(h *hello) (*peer, verdict) {
+func (t *Transport) judge(h *hello) (*peer, helloReply) {
 	id := t.identity.Load()
 	if id == nil {
-		return nil, verdict{Reason: NoIdentity}
+		return nil, helloReply{Reason: NoIdentity}
 	}
-	v := verdict{Cluster: id.cluster}
+	v := helloReply{Cluster: id.cluster}
 	p := t.peer(h.From.ID)
 	switch {
 	case h.Cluster != id.cluster:

@@ -122,8 +122,8 @@ func (o *oneWay) observe(now, transit, queueing time.Duration) time.Duration {
 }
 
 const (
-	rttPeriod = 100 * time.Millisecond
-	meterLife = 2 * time.Second // a reading older than this says nothing of the present
+	rttPeriod     = 100 * time.Millisecond
+	meterLifetime = 2 * time.Second // a reading older than this says nothing of the present
 )
 
 // A meter tracks a link's present round trip.
@@ -136,7 +136,7 @@ type meter struct {
 
 func (m *meter) observe(now, rtt time.Duration) {
 	switch age := now - m.leastSince; {
-	case m.least == 0 || age > meterLife:
+	case m.least == 0 || age > meterLifetime:
 		m.least, m.leastBefore, m.leastSince = rtt, rtt, now
 	case age > rttPeriod:
 		m.least, m.leastBefore, m.leastSince = rtt, m.least, now
@@ -147,7 +147,7 @@ func (m *meter) observe(now, rtt time.Duration) {
 
 // read returns zero if the link has been quiet.
 func (m *meter) read(now time.Duration) time.Duration {
-	if now-m.leastSince > meterLife {
+	if now-m.leastSince > meterLifetime {
 		return 0
 	}
 	return min(m.least, m.leastBefore)

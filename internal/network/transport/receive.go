@@ -117,7 +117,7 @@ func (t *Transport) dismiss(c net.Conn, err error) {
 	default:
 		t.warn("refused a connection", "address", address, "reason", err)
 	}
-	if writeGreeting(c, &verdict{Reason: WrongVersion}) == nil {
+	if writeGreeting(c, &helloReply{Reason: WrongVersion}) == nil {
 		// Closing with input unread would reset the connection, and might lose the reply.
 		io.CopyN(io.Discard, c, maxGreeting)
 	}

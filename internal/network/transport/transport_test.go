@@ -132,11 +132,11 @@ func sendUntilHeard(t testing.TB, from, to *testNode, lane wire.Lane, number uin
 	eventually(t, "a packet gets through", func() bool {
 		from.Send(to.member.ID, lane, numbered(number, 0))
 		for len(to.arrivals) > 0 {
-			mark := (<-to.arrivals).packet.SyncCount
-			if mark == number {
+			syncCount := (<-to.arrivals).packet.SyncCount
+			if syncCount == number {
 				return true
 			}
-			earlier = append(earlier, mark)
+			earlier = append(earlier, syncCount)
 		}
 		return false
 	})

@@ -89,7 +89,7 @@ type Group struct {
 	Voters     []plan.Site  `json:"voters"`
 	Readers    []plan.Site  `json:"readers"`
 	Switches   uint64       `json:"switches"`
-	Replicas   []plan.Site  `json:"copies"`
+	Replicas   []plan.Site  `json:"replicas"`
 	Nodes      []string     `json:"nodes"` // of the copies, in the same order
 	LeaderNode string       `json:"leader_node"`
 	Switching  bool         `json:"switching"`
@@ -124,7 +124,7 @@ type Status struct {
 	Serving  bool              `json:"serving"`
 	Problem  string            `json:"problem,omitempty"` // why it is not serving
 	Revision kv.Revision       `json:"revision"`          // the newest that it knows of
-	Replicas int               `json:"copies"`
+	Replicas int               `json:"replicas"`
 	Leaders  int               `json:"leaders"`
 	Requests int               `json:"requests"` // in flight
 	Sites    []Site            `json:"sites"`
@@ -158,7 +158,7 @@ type Node struct {
 	Health   string      `json:"health"`   // up, disk-full, slow-disk, flapping, down, or unknown to the node asked
 	RTT      float64     `json:"rtt_ms"`   // from the node asked
 	// These count the system group too, and are left out if the groups cannot be listed.
-	Replicas *int `json:"copies,omitempty"`
+	Replicas *int `json:"replicas,omitempty"`
 	Leaders  *int `json:"leaders,omitempty"`
 	// AwaitedBy is the groups that are down, and waiting for this node.
 	AwaitedBy []plan.GroupID `json:"awaited_by,omitempty"`

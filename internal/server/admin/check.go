@@ -28,12 +28,12 @@ type Checked struct {
 	Revision kv.Revision `json:"revision"`         // the cluster's clock when the last one began
 	Time     time.Time   `json:"time"`             // the same, as a time
 	Missed   []string    `json:"missed,omitempty"` // took no part in it
-	// Outvoted differed from the majority. They are out of use until rebuilt, and listed until they agree.
-	Outvoted []string `json:"outvoted,omitempty"`
+	// Diverged differed from the majority. They are out of use until rebuilt, and listed until they agree.
+	Diverged []string `json:"diverged,omitempty"`
 	Disputed []string `json:"disputed,omitempty"` // differ, with no majority to say who is right
 }
 
-func (c *Checked) differs() bool { return c != nil && len(c.Outvoted)+len(c.Disputed) > 0 }
+func (c *Checked) differs() bool { return c != nil && len(c.Diverged)+len(c.Disputed) > 0 }
 
 // CheckRequest has the groups with keys under a prefix checked. That can take hours, so the call returns at
 // once, and is repeated with the Since of its answer until no group is pending.
@@ -61,7 +61,7 @@ func describeChecks(g wire.GroupStatus, r *membership.View) *Checked {
 	return &Checked{
 		Revision: found.At, Time: time.UnixMicro(int64(found.At)).UTC(),
 		Missed:   r.Names(slices.DeleteFunc(slices.Clone(g.Plan.Replicas), found.Compared.Has)),
-		Outvoted: r.Names(found.Outvoted), Disputed: r.Names(found.Disputed),
+		Diverged: r.Names(found.Outvoted), Disputed: r.Names(found.Disputed),
 	}
 }
 
@@ -179,7 +179,7 @@ func (c *Checked) difference() string {
 		return "DIFFERS: the replicas on " + strings.Join(c.Disputed, ", ") +
 			" do not all agree, and no majority says which is right"
 	}
-	return "DIFFERS: the replica on " + strings.Join(c.Outvoted, ", ") +
+	return "DIFFERS: the replica on " + strings.Join(c.Diverged, ", ") +
 		" differed from the rest, and was taken out of use to be rebuilt"
 }
 
@@ -206,10 +206,10 @@ func PrintCheck(w io.Writer, r CheckReport) error {
 // the things that a group waits for.
 func differences(groups []Group) []string {
 	return byFinding(groups, func(g Group) string {
-		if g.Checked == nil || len(g.Checked.Outvoted) == 0 {
+		if g.Checked == nil || len(g.Checked.Diverged) == 0 {
 			return ""
 		}
-		return (&Checked{Outvoted: g.Checked.Outvoted}).difference()
+		return (&Checked{Diverged: g.Checked.Diverged}).difference()
 	})
 }
 

@@ -39,7 +39,7 @@ type Switch struct {
 type Explanation struct {
 	Group      Group         `json:"group"`
 	Plan       string        `json:"plan"`
-	Decision   string        `json:"verdict"`
+	Decision   string        `json:"decision"`
 	Sites      []SiteTraffic `json:"sites"`
 	Options    []Option      `json:"options"` // the best plan under each protocol; none without traffic
 	LastSwitch *Switch       `json:"last_switch,omitempty"`

@@ -76,7 +76,7 @@ func Handler(config Config) http.Handler {
 	api.Handle("GET /api/policies", get(s, policies))
 	api.Handle("POST /api/policies/set", exchange(s, setPolicy))
 	api.Handle("POST /api/policies/remove", exchange(s, removePolicy))
-	api.Handle("POST /api/hold", post(s, gcPin))
+	api.Handle("POST /api/gc-pin", post(s, gcPin))
 	api.Handle("POST /api/advance", post(s, advance))
 	api.Handle("GET /api/nodes", get(s, s.nodes))
 	api.Handle("POST /api/nodes/drain", post(s, drain))

@@ -142,7 +142,7 @@ func PrintNodes(w io.Writer, nodes []Node) error {
 		return strconv.Itoa(*n)
 	}
 	t := newTable(w, "NAME", "SITE", "ID", "STANDING", "HEALTH", "ROUND TRIP",
-		"COPIES", "LEADERS", "CLIENT", "PEER")
+		"REPLICAS", "LEADERS", "CLIENT", "PEER")
 	for _, n := range nodes {
 		t.row(n.Name, n.Site, n.ID, n.Standing, n.Health, millis(n.RTT), count(n.Replicas), count(n.Leaders),
 			n.Client, n.Peer)
@@ -165,7 +165,7 @@ func PrintNodes(w io.Writer, nodes []Node) error {
 // PrintPolicies prints a table for people.
 func PrintPolicies(w io.Writer, policies []Policy) error {
 	if len(policies) == 0 {
-		_, err := fmt.Fprintln(w, "No policies: any protocol, and a copy in every site.")
+		_, err := fmt.Fprintln(w, "No policies: any protocol, and a replica in every site.")
 		return err
 	}
 	t := newTable(w, "PREFIX", "SURVIVE", "PROTOCOLS", "SITES", "PIN", "PINNED LEADER")
@@ -182,7 +182,7 @@ func PrintStatus(w io.Writer, s Status) error {
 		state = "is not serving: " + s.Problem
 	}
 	fmt.Fprintf(w, "%s (ID %d, site %s, cluster %s) %s\n", s.Name, s.ID, s.Site, s.Cluster, state)
-	fmt.Fprintf(w, "copies %d, leaders %d, requests in flight %d, revision %d\n",
+	fmt.Fprintf(w, "replicas %d, leaders %d, requests in flight %d, revision %d\n",
 		s.Replicas, s.Leaders, s.Requests, s.Revision)
 	for _, waiting := range s.Waiting {
 		fmt.Fprintf(w, "%s%s: %s\n", nameGroups([]plan.GroupID{waiting.First}), andMore(waiting.Replicas-1), waiting.Message)

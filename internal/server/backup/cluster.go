@@ -91,9 +91,9 @@ func (c *cluster) close() {
 func (c *cluster) call(ctx context.Context, request func(context.Context, node) error) error {
 	compacted := 0
 	for began := time.Now(); ; time.Sleep(retryPause) {
-		turn := c.current.Load()
+		index := c.current.Load()
 		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
-		err := request(attempt, c.nodes[turn%int64(len(c.nodes))])
+		err := request(attempt, c.nodes[index%int64(len(c.nodes))])
 		cancel()
 		switch {
 		case ctx.Err() != nil:
@@ -108,7 +108,7 @@ func (c *cluster) call(ctx context.Context, request func(context.Context, node) 
 		case time.Since(began) > callTimeout:
 			return fmt.Errorf("no node has served a request in %v; see `shapeshift nodes`: %w", callTimeout, err)
 		}
-		c.current.CompareAndSwap(turn, turn+1)
+		c.current.CompareAndSwap(index, index+1)
 	}
 }
 

@@ -24,8 +24,8 @@ const (
 	firstPage = 64      // records, before their size is known
 	maxPage   = 1 << 15
 
-	holdFor        = 10 * time.Minute
-	renewEvery     = holdFor / 5
+	gcPinFor       = 10 * time.Minute
+	renewEvery     = gcPinFor / 5
 	releaseTimeout = 5 * time.Second
 )
 
@@ -51,7 +51,7 @@ func Save(ctx context.Context, named admin.Client, out io.Writer, progress Progr
 		return s, err
 	}
 	systemDown := slices.ContainsFunc(groups, func(g admin.Group) bool { return g.System && g.Down })
-	release, err := c.hold(ctx, systemDown)
+	release, err := c.pinRevision(ctx, systemDown)
 	if err != nil {
 		return s, err
 	}
@@ -105,15 +105,15 @@ func (r *reach) save(ctx context.Context, spans []keys.Span, out io.Writer, s *S
 // hold keeps the versions from now on readable beyond the nodes' retention, until release is called.
 // If it lapses the backup may fail, but cannot be wrong. So while the system group, which records
 // holds, is down, the backup goes ahead without one, and takes it if the group comes back.
-func (c *cluster) hold(ctx context.Context, systemDown bool) (release func(), err error) {
+func (c *cluster) pinRevision(ctx context.Context, systemDown bool) (release func(), err error) {
 	id := rand.Uint64()
 	set := func(ctx context.Context, d time.Duration) error {
 		request := admin.GCPinRequest{ID: id, Revision: c.status.Revision, Seconds: uint16(d.Seconds())}
-		return c.post(ctx, "/api/hold", request)
+		return c.post(ctx, "/api/gc-pin", request)
 	}
 	held := false
 	if !systemDown {
-		if err := set(ctx, holdFor); err != nil {
+		if err := set(ctx, gcPinFor); err != nil {
 			return nil, err
 		}
 		held = true
@@ -128,7 +128,7 @@ func (c *cluster) hold(ctx context.Context, systemDown bool) (release func(), er
 			}
 			select {
 			case <-time.After(pause):
-				held = set(holding, holdFor) == nil || held
+				held = set(holding, gcPinFor) == nil || held
 			case <-holding.Done():
 				return
 			}

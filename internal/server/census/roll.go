@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// replicasPerTurn keeps a node with thousands of replicas from holding up its clients.
-	replicasPerTurn = 64
+	// replicasPerIteration keeps a node with thousands of replicas from holding up its clients.
+	replicasPerIteration = 64
 	// parallelCalls bounds the connections that a roll call has open.
 	parallelCalls = 1024
 )
@@ -105,7 +105,7 @@ func (n Node) report(ctx context.Context, span keys.Span) (all report, err error
 	}
 	for !span.Empty() {
 		p, err := loop.Read(ctx, n.Loop, func(h *host.Host) (p page) {
-			p.replicas, p.rest = h.Report(span, replicasPerTurn)
+			p.replicas, p.rest = h.Report(span, replicasPerIteration)
 			return p
 		})
 		if err != nil {

@@ -18,26 +18,26 @@ type kvService struct {
 }
 
 // read and write return a hold that must be attached to the response.
-func (s *kvService) read(ctx context.Context, txn func() *kv.Txn) (kv.Result, *memory.Hold, error) {
-	result, hold, err := s.run(ctx, query{txn: txn})
+func (s *kvService) read(ctx context.Context, txn func() *kv.Txn) (kv.Result, *memory.Allocation, error) {
+	result, allocation, err := s.run(ctx, query{txn: txn})
 	if err != nil {
 		return result, nil, readError(err)
 	}
-	return result, hold, nil
+	return result, allocation, nil
 }
 
-func (s *kvService) write(ctx context.Context, r proto.Message, txn func() *kv.Txn) (kv.Result, *memory.Hold, error) {
+func (s *kvService) write(ctx context.Context, r proto.Message, txn func() *kv.Txn) (kv.Result, *memory.Allocation, error) {
 	if proto.Size(r) > s.opts.maxRequestBytes() {
 		return kv.Result{}, nil, rpctypes.ErrGRPCRequestTooLarge
 	}
-	result, hold, err := s.run(ctx, query{txn: txn, writes: true})
+	result, allocation, err := s.run(ctx, query{txn: txn, writes: true})
 	if err != nil {
 		return result, nil, writeError(err)
 	}
-	return result, hold, nil
+	return result, allocation, nil
 }
 
-func (s *kvService) readRange(ctx context.Context, r *pb.RangeRequest) (kv.Result, *memory.Hold, error) {
+func (s *kvService) readRange(ctx context.Context, r *pb.RangeRequest) (kv.Result, *memory.Allocation, error) {
 	if isPage(r) {
 		return s.readPage(ctx, r)
 	}
@@ -49,13 +49,13 @@ func (s *kvService) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeRes
 	if err := checkRange(r); err != nil {
 		return nil, err
 	}
-	result, hold, err := s.readRange(ctx, r)
+	result, allocation, err := s.readRange(ctx, r)
 	if err != nil {
 		return nil, err
 	}
 	reply := newRangeReply(r, result.Ops[0].Answer)
 	reply.response.Header = s.fill(&reply.header, result.Revision)
-	hold.Attach(&reply.response)
+	allocation.Attach(&reply.response)
 	return &reply.response, nil
 }
 
@@ -63,7 +63,7 @@ func (s *kvService) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse,
 	if err := checkPut(r); err != nil {
 		return nil, err
 	}
-	result, hold, err := s.write(ctx, r, func() *kv.Txn { return single(putOp(r)) })
+	result, allocation, err := s.write(ctx, r, func() *kv.Txn { return single(putOp(r)) })
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +73,7 @@ func (s *kvService) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse,
 	})
 	reply.response.Header = s.fill(&reply.header, result.Revision)
 	reply.response.PrevKv = replaced(r, result.Ops[0].Answer)
-	hold.Attach(&reply.response)
+	allocation.Attach(&reply.response)
 	return &reply.response, nil
 }
 
@@ -81,12 +81,12 @@ func (s *kvService) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (
 	if err := checkKey(r.Key); err != nil {
 		return nil, err
 	}
-	result, hold, err := s.write(ctx, r, func() *kv.Txn { return single(deleteOp(r)) })
+	result, allocation, err := s.write(ctx, r, func() *kv.Txn { return single(deleteOp(r)) })
 	if err != nil {
 		return nil, err
 	}
 	response := deleteResponse(s.header(result.Revision), result.Ops[0].Answer)
-	hold.Attach(response)
+	allocation.Attach(response)
 	return response, nil
 }
 
@@ -96,18 +96,18 @@ func (s *kvService) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse,
 		return nil, err
 	}
 	var result kv.Result
-	var hold *memory.Hold
+	var allocation *memory.Allocation
 	if txn := func() *kv.Txn { return txnOf(r) }; tree.writes > 0 {
-		result, hold, err = s.write(ctx, r, txn)
+		result, allocation, err = s.write(ctx, r, txn)
 	} else {
-		result, hold, err = s.read(ctx, txn)
+		result, allocation, err = s.read(ctx, txn)
 	}
 	if err != nil {
 		return nil, err
 	}
 	response := txnResponse(r, &result)
 	s.fill(response.Header, result.Revision)
-	hold.Attach(response)
+	allocation.Attach(response)
 	return response, nil
 }
 

@@ -75,16 +75,16 @@ func isPage(r *pb.RangeRequest) bool {
 }
 
 // readPage reads a page, and counts the rest of its range only if no bookmark tells how much that is.
-func (s *kvService) readPage(ctx context.Context, r *pb.RangeRequest) (kv.Result, *memory.Hold, error) {
+func (s *kvService) readPage(ctx context.Context, r *pb.RangeRequest) (kv.Result, *memory.Allocation, error) {
 	page := bookmark{rest: spanOf(r.Key, r.RangeEnd), revision: queryOf(r).Revision}
 	known := s.recallCount(ctx, &page, r.Limit)
-	result, hold, err := s.read(ctx, func() *kv.Txn {
+	result, allocation, err := s.read(ctx, func() *kv.Txn {
 		op := rangeOp(r)
 		op.Query.Uncounted = known
 		return single(op)
 	})
 	if err != nil || !result.Ops[0].More {
-		return result, hold, err // the scan reached the end, so it has counted everything
+		return result, allocation, err // the scan reached the end, so it has counted everything
 	}
 	a := &result.Ops[0].Answer
 	got := int64(len(a.Records))
@@ -95,26 +95,26 @@ func (s *kvService) readPage(ctx context.Context, r *pb.RangeRequest) (kv.Result
 	if page.count > cheapCount && page.revision != 0 {
 		s.bookmarks.put(page)
 	}
-	return result, hold, nil
+	return result, allocation, nil
 }
 
 // recallCount sets the count of a page from a bookmark, and reports whether it could.
 func (s *kvService) recallCount(ctx context.Context, page *bookmark, limit int64) bool {
-	mark, found := s.bookmarks.take(*page)
+	saved, found := s.bookmarks.take(*page)
 	if !found {
 		return false
 	}
-	page.count = mark.count
-	switch skipped := (keys.Span{Start: mark.rest.Start, End: page.rest.Start}); {
+	page.count = saved.count
+	switch skipped := (keys.Span{Start: saved.rest.Start, End: page.rest.Start}); {
 	case skipped.Empty():
 	case skipped.IsPoint():
 		page.count--
 	default:
 		q := &kv.Query{Revision: page.revision, CountOnly: true, Uncounted: true}
-		q.Limit = pagesSkipped * min(limit, mark.count)
+		q.Limit = pagesSkipped * min(limit, saved.count)
 		result, err := s.backend.Do(ctx, single(kv.Op{Kind: kv.OpRange, Span: skipped, Query: q}))
 		if err != nil || result.Ops[0].More {
-			s.bookmarks.put(mark) // it is somebody else's
+			s.bookmarks.put(saved) // it is somebody else's
 			return false
 		}
 		page.count -= result.Ops[0].Count

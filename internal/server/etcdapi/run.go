@@ -27,33 +27,33 @@ type query struct {
 }
 
 // run returns a query's result, and the hold on its memory, which may be nil.
-func (s *service) run(ctx context.Context, q query) (result kv.Result, hold *memory.Hold, err error) {
-	result, hold, err = s.attempt(ctx, q, rooms[0], nil)
+func (s *service) run(ctx context.Context, q query) (result kv.Result, allocation *memory.Allocation, err error) {
+	result, allocation, err = s.attempt(ctx, q, rooms[0], nil)
 	for _, room := range rooms[1:] {
 		if !errors.Is(err, kv.ErrTooLarge) || q.most != 0 && room > q.most {
 			break
 		}
 		last := room >= s.opts.Memory.Largest()
 		room = min(room, s.opts.Memory.Largest())
-		if hold, err = s.opts.Memory.Reserve(ctx, room); errors.Is(err, memory.ErrFull) {
+		if allocation, err = s.opts.Memory.Reserve(ctx, room); errors.Is(err, memory.ErrFull) {
 			s.opts.count(admission.AnswerMemory)
 			err = kv.ErrOverloaded
 		}
 		if err == nil {
-			result, hold, err = s.attempt(ctx, q, room, hold)
+			result, allocation, err = s.attempt(ctx, q, room, allocation)
 		}
 		if last {
 			break
 		}
 	}
-	return result, hold, err
+	return result, allocation, err
 }
 
 // attempt runs a query once. It takes over the reservation, if there is one. After kv.ErrTooLarge nothing
 // has changed, so the query may be tried again.
 func (s *service) attempt(
-	ctx context.Context, q query, room int, reserved *memory.Hold,
-) (result kv.Result, hold *memory.Hold, err error) {
+	ctx context.Context, q query, room int, reserved *memory.Allocation,
+) (result kv.Result, allocation *memory.Allocation, err error) {
 	txn := q.txn()
 	txn.Room = room
 	if q.writes {
@@ -70,10 +70,10 @@ func (s *service) attempt(
 	case reserved != nil:
 		return result, reserved, nil
 	}
-	hold, fits := s.opts.Memory.Charge(ctx, size)
+	allocation, fits := s.opts.Memory.Charge(ctx, size)
 	switch {
 	case fits:
-		return result, hold, nil
+		return result, allocation, nil
 	case q.writes:
 		return kv.Result{}, nil, errAnswerDropped
 	}

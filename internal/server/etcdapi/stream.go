@@ -27,7 +27,7 @@ func (s *kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServ
 		return err
 	}
 	whole := func() *kv.Txn { return single(rangeOp(r)) }
-	result, hold, err := s.run(stream.Context(), query{txn: whole, most: pageBytes})
+	result, allocation, err := s.run(stream.Context(), query{txn: whole, most: pageBytes})
 	if errors.Is(err, kv.ErrTooLarge) {
 		return s.streamPages(r, stream)
 	}
@@ -35,7 +35,7 @@ func (s *kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServ
 		return readError(err)
 	}
 	a := result.Ops[0].Answer
-	return sendChunks(stream, a.Records, hold, &pb.RangeResponse{
+	return sendChunks(stream, a.Records, allocation, &pb.RangeResponse{
 		Header: s.header(result.Revision), Count: a.Count, More: a.More,
 	})
 }
@@ -53,7 +53,7 @@ func checkRangeStream(r *pb.RangeRequest) error {
 }
 
 func (s *kvService) streamPages(r *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
-	read := func(span keys.Span, q kv.Query) (kv.Result, *memory.Hold, error) {
+	read := func(span keys.Span, q kv.Query) (kv.Result, *memory.Allocation, error) {
 		page := query{txn: func() *kv.Txn { return single(kv.Op{Kind: kv.OpRange, Span: span, Query: &q}) }}
 		if q.Limit > 1 {
 			page.most = pageBytes
@@ -71,7 +71,7 @@ func (s *kvService) streamPages(r *pb.RangeRequest, stream pb.KV_RangeStreamServ
 	for q.Limit = firstPage; ; {
 		q.Limit = min(q.Limit, wanted-sent)
 		q.Uncounted = q.Limit < wanted-sent // only the last page's count is used
-		result, hold, err := read(span, q)
+		result, allocation, err := read(span, q)
 		if errors.Is(err, kv.ErrTooLarge) && q.Limit > 1 {
 			q.Limit /= 2
 			continue
@@ -81,11 +81,11 @@ func (s *kvService) streamPages(r *pb.RangeRequest, stream pb.KV_RangeStreamServ
 		}
 		page := result.Ops[0].Answer
 		if !page.More || sent+q.Limit == wanted {
-			return sendChunks(stream, page.Records, hold, &pb.RangeResponse{
+			return sendChunks(stream, page.Records, allocation, &pb.RangeResponse{
 				Header: s.header(latest.Revision), Count: sent + page.Count, More: page.More,
 			})
 		}
-		if err := sendChunks(stream, page.Records, hold, new(pb.RangeResponse)); err != nil {
+		if err := sendChunks(stream, page.Records, allocation, new(pb.RangeResponse)); err != nil {
 			return err
 		}
 		sent += q.Limit
@@ -97,19 +97,19 @@ func (s *kvService) streamPages(r *pb.RangeRequest, stream pb.KV_RangeStreamServ
 }
 
 // sendChunks sends records, the last of them in the message last. It takes over their hold.
-func sendChunks(stream pb.KV_RangeStreamServer, records []kv.Record, hold *memory.Hold, last *pb.RangeResponse) error {
-	hold.Ready(kv.Answers{{Records: records}}.Size())
+func sendChunks(stream pb.KV_RangeStreamServer, records []kv.Record, allocation *memory.Allocation, last *pb.RangeResponse) error {
+	allocation.Ready(kv.Answers{{Records: records}}.Size())
 	for {
 		n := prefixOf(records, chunkBytes)
 		if n == len(records) {
 			last.Kvs = keyValues(records)
 			response := &pb.RangeStreamResponse{RangeResponse: last}
-			hold.Attach(response)
+			allocation.Attach(response)
 			return stream.Send(response)
 		}
 		chunk := &pb.RangeResponse{Kvs: keyValues(records[:n])}
 		if err := stream.Send(&pb.RangeStreamResponse{RangeResponse: chunk}); err != nil {
-			hold.Release()
+			allocation.Release()
 			return err
 		}
 		records = records[n:]

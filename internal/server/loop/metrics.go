@@ -20,8 +20,8 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 	with := promauto.With(registerer)
 	return &Metrics{
 		iterations: with.NewHistogram(prometheus.HistogramOpts{
-			Name:    "shapeshift_loop_turn_seconds",
-			Help:    "Length of the event loop's turns. The rate of the sum is the share of time that it is busy.",
+			Name:    "shapeshift_loop_iteration_seconds",
+			Help:    "Length of the event loop's iterations. The rate of the sum is the share of time that it is busy.",
 			Buckets: prometheus.ExponentialBuckets(16e-6, 4, 9),
 		}),
 		syncs: with.NewHistogram(prometheus.HistogramOpts{

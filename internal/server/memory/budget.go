@@ -65,7 +65,7 @@ func (b *Budget) Usage() (bytes, waiting int) {
 }
 
 // A Hold is the memory of one answer. It must be released, or passed to Attach. Nil holds nothing.
-type Hold struct {
+type Allocation struct {
 	budget  *Budget
 	conn    *Connection
 	pool    int
@@ -74,14 +74,14 @@ type Hold struct {
 }
 
 type waiter struct {
-	hold    *Hold
-	granted chan struct{}
+	allocation *Allocation
+	granted    chan struct{}
 }
 
 // Charge counts an answer that has been read without a reservation. It reports false if there is no room
 // now, and the answer must then be dropped.
-func (b *Budget) Charge(ctx context.Context, size int) (*Hold, bool) {
-	h := &Hold{budget: b, conn: b.connectionOf(ctx), bytes: size}
+func (b *Budget) Charge(ctx context.Context, size int) (*Allocation, bool) {
+	h := &Allocation{budget: b, conn: b.connectionOf(ctx), bytes: size}
 	if b.takeAny(h) {
 		return h, true
 	}
@@ -91,7 +91,7 @@ func (b *Budget) Charge(ctx context.Context, size int) (*Hold, bool) {
 	return nil, false
 }
 
-func (b *Budget) takeAny(h *Hold) bool {
+func (b *Budget) takeAny(h *Allocation) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for h.pool = range pools {
@@ -103,9 +103,9 @@ func (b *Budget) takeAny(h *Hold) bool {
 }
 
 // Reserve waits for room to build an answer of up to size bytes, which is at most Largest.
-func (b *Budget) Reserve(ctx context.Context, size int) (*Hold, error) {
-	h := &Hold{budget: b, conn: b.connectionOf(ctx), pool: large, bytes: copies * size}
-	w := &waiter{hold: h, granted: make(chan struct{})}
+func (b *Budget) Reserve(ctx context.Context, size int) (*Allocation, error) {
+	h := &Allocation{budget: b, conn: b.connectionOf(ctx), pool: large, bytes: copies * size}
+	w := &waiter{allocation: h, granted: make(chan struct{})}
 	b.mu.Lock()
 	taken := b.take(h)
 	full := !taken && h.conn.waiting >= admission.MaxAnswerWaiters/2 || len(b.waiting) >= admission.MaxAnswerWaiters
@@ -135,7 +135,7 @@ func (b *Budget) await(ctx context.Context, w *waiter) (err error) {
 		case <-ctx.Done():
 			err = ctx.Err()
 		case now := <-check.C:
-			b.evictFor(w.hold, now)
+			b.evictFor(w.allocation, now)
 			if now.Sub(began) > admission.MaxAnswerWait {
 				err = ErrFull
 			}
@@ -143,34 +143,34 @@ func (b *Budget) await(ctx context.Context, w *waiter) (err error) {
 	}
 	b.mu.Lock()
 	if i := slices.Index(b.waiting, w); i >= 0 {
-		b.waiting, w.hold.conn.waiting = slices.Delete(b.waiting, i, i+1), w.hold.conn.waiting-1
+		b.waiting, w.allocation.conn.waiting = slices.Delete(b.waiting, i, i+1), w.allocation.conn.waiting-1
 	}
 	b.mu.Unlock()
-	w.hold.Release() // it may have been granted meanwhile
+	w.allocation.Release() // it may have been granted meanwhile
 	return err
 }
 
 // withinShare reports whether a hold's connection may have it. One that holds nothing may have any.
-func (b *Budget) withinShare(h *Hold) bool {
+func (b *Budget) withinShare(h *Allocation) bool {
 	held := h.conn.held[h.pool]
 	return held == 0 || held+h.bytes <= b.limits[h.pool]/2
 }
 
 // take grants a hold if there is room. The caller has the lock, as for all that follow.
-func (b *Budget) take(h *Hold) bool {
+func (b *Budget) take(h *Allocation) bool {
 	fits := b.used[h.pool]+h.bytes <= b.limits[h.pool] && b.withinShare(h)
 	if h.conn.closed || !fits && h.conn.held[h.pool]+h.bytes > ownBytes {
 		return false
 	}
-	if h.conn.holds == nil {
-		h.conn.holds = make(map[*Hold]bool)
+	if h.conn.allocations == nil {
+		h.conn.allocations = make(map[*Allocation]bool)
 	}
-	h.conn.holds[h], b.debtors[h.conn] = true, true
+	h.conn.allocations[h], b.debtors[h.conn] = true, true
 	b.add(h, h.bytes)
 	return true
 }
 
-func (b *Budget) add(h *Hold, bytes int) {
+func (b *Budget) add(h *Allocation, bytes int) {
 	b.used[h.pool] += bytes
 	h.conn.held[h.pool] += bytes
 }
@@ -180,8 +180,8 @@ func (b *Budget) add(h *Hold, bytes int) {
 func (b *Budget) grant() {
 	for _, onlyIdle := range [...]bool{true, false} {
 		b.waiting = slices.DeleteFunc(b.waiting, func(w *waiter) bool {
-			conn := w.hold.conn
-			if onlyIdle && (conn.held[large] > 0 || conn.waiting > 1) || !b.take(w.hold) {
+			conn := w.allocation.conn
+			if onlyIdle && (conn.held[large] > 0 || conn.waiting > 1) || !b.take(w.allocation) {
 				return false
 			}
 			conn.waiting--
@@ -191,19 +191,19 @@ func (b *Budget) grant() {
 	}
 }
 
-func (b *Budget) release(h *Hold) {
-	if !h.conn.holds[h] {
+func (b *Budget) release(h *Allocation) {
+	if !h.conn.allocations[h] {
 		return
 	}
 	b.add(h, -h.bytes)
-	delete(h.conn.holds, h)
-	if len(h.conn.holds) == 0 {
+	delete(h.conn.allocations, h)
+	if len(h.conn.allocations) == 0 {
 		delete(b.debtors, h.conn)
 	}
 }
 
 // Release gives the memory back. It may be repeated.
-func (h *Hold) Release() {
+func (h *Allocation) Release() {
 	if h == nil {
 		return
 	}
@@ -215,14 +215,14 @@ func (h *Hold) Release() {
 }
 
 // Ready says that the answer now takes so many bytes, and waits only for its client to take it.
-func (h *Hold) Ready(bytes int) {
+func (h *Allocation) Ready(bytes int) {
 	if h == nil {
 		return
 	}
 	b := h.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if h.conn.holds[h] {
+	if h.conn.allocations[h] {
 		b.add(h, bytes-h.bytes)
 		h.bytes, h.readyAt = bytes, time.Now()
 	}

@@ -20,7 +20,7 @@ func connect(t *testing.T, b *Budget) (*Connection, context.Context) {
 	return c, peer.NewContext(t.Context(), &peer.Peer{Addr: c.RemoteAddr()})
 }
 
-func reserve(ctx context.Context, t *testing.T, b *Budget, size int) *Hold {
+func reserve(ctx context.Context, t *testing.T, b *Budget, size int) *Allocation {
 	t.Helper()
 	h, err := b.Reserve(ctx, size)
 	if err != nil {

@@ -12,7 +12,7 @@ import (
 // their buffer is freed. So the responses that have a hold are encoded into a buffer that releases it.
 
 // Attach passes a hold to the response that it is for, which must then be sent.
-func (h *Hold) Attach(response proto.Message) {
+func (h *Allocation) Attach(response proto.Message) {
 	switch {
 	case h == nil:
 	case h.conn == &h.budget.stranger: // nothing would release it if its connection were closed
@@ -35,7 +35,7 @@ func (c codec) Marshal(v any) (mem.BufferSlice, error) {
 	if !found {
 		return c.CodecV2.Marshal(v)
 	}
-	h, response := attached.(*Hold), v.(proto.Message)
+	h, response := attached.(*Allocation), v.(proto.Message)
 	size := proto.Size(response)
 	buffer := h.buffers(size).Get(size)
 	_, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*buffer)[:0], response)
@@ -50,7 +50,7 @@ func (c codec) Marshal(v any) (mem.BufferSlice, error) {
 }
 
 // buffers returns where to get a buffer. One that is kept for reuse is counted nowhere, so a large one is not.
-func (*Hold) buffers(size int) mem.BufferPool {
+func (*Allocation) buffers(size int) mem.BufferPool {
 	if size > 1<<20 {
 		return mem.NopBufferPool{}
 	}
@@ -60,10 +60,10 @@ func (*Hold) buffers(size int) mem.BufferPool {
 // releasing is a pool of buffers that releases a hold when it gets one back.
 type releasing struct {
 	mem.BufferPool
-	hold *Hold
+	allocation *Allocation
 }
 
 func (r releasing) Put(buffer *[]byte) {
 	r.BufferPool.Put(buffer)
-	r.hold.Release()
+	r.allocation.Release()
 }

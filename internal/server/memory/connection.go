@@ -30,10 +30,10 @@ type Connection struct {
 	progressedAt atomic.Pointer[time.Time] // when written last passed a multiple of progressBytes
 
 	// Guarded by the budget's lock.
-	holds   map[*Hold]bool
-	held    [pools]int
-	waiting int
-	closed  bool
+	allocations map[*Allocation]bool
+	held        [pools]int
+	waiting     int
+	closed      bool
 }
 
 // Listener returns l, with an account for each connection that it accepts.
@@ -96,7 +96,7 @@ func (c *Connection) Close() error {
 	b := c.budget
 	b.mu.Lock()
 	c.closed = true
-	for h := range c.holds {
+	for h := range c.allocations {
 		if !h.readyAt.IsZero() {
 			b.release(h)
 		}
@@ -109,7 +109,7 @@ func (c *Connection) Close() error {
 func (c *Connection) stuck(now time.Time) bool {
 	progressedAt := c.progressedAt.Load()
 	stalled := progressedAt == nil || now.Sub(*progressedAt) > stuckAfter
-	for h := range c.holds {
+	for h := range c.allocations {
 		waited := now.Sub(h.readyAt)
 		if !h.readyAt.IsZero() && (stalled && waited > stuckAfter || waited > neglectedAfter) {
 			return true
@@ -119,7 +119,7 @@ func (c *Connection) stuck(now time.Time) bool {
 }
 
 // evictFor closes the other connections that are stuck, if it is they that keep a hold waiting.
-func (b *Budget) evictFor(h *Hold, now time.Time) {
+func (b *Budget) evictFor(h *Allocation, now time.Time) {
 	var stuck []*Connection
 	b.mu.Lock()
 	if b.withinShare(h) && now.Sub(b.evictedAt) >= stuckAfter/8 {

@@ -67,20 +67,20 @@ func (l *incarnation) census(running *loop.Loop) census.Node {
 	return census.Node{Loop: running, Cluster: l.clusterID(), Call: l.caller(aboutCensus)}
 }
 
-// A glimpseRequest asks a node of a cluster for its part of an overview.
-type glimpseRequest struct {
+// A nodeReportRequest asks a node of a cluster for its part of an overview.
+type nodeReportRequest struct {
 	Cluster uint64
 	Last    time.Duration
 }
 
 // Code implements codec.Value.
-func (r *glimpseRequest) Code(c *codec.Coder) {
+func (r *nodeReportRequest) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &r.Cluster)
 	codec.Int(c, 2, &r.Last)
 }
 
 func (l *incarnation) answerOverview(ctx context.Context, data []byte) ([]byte, error) {
-	var request glimpseRequest
+	var request nodeReportRequest
 	if err := codec.Unmarshal(data, &request); err != nil {
 		return nil, err
 	}
@@ -91,11 +91,11 @@ func (l *incarnation) answerOverview(ctx context.Context, data []byte) ([]byte, 
 	if request.Cluster != l.clusterID() {
 		return nil, errors.New("this node is in another cluster")
 	}
-	glimpse, err := overview.Glance(ctx, running, &l.metrics.meter, request.Last)
+	report, err := overview.ReportNode(ctx, running, &l.metrics.meter, request.Last)
 	if err != nil {
 		return nil, err
 	}
-	return codec.Marshal(glimpse), nil
+	return codec.Marshal(report), nil
 }
 
 func (p *process) newRecorder(ctx context.Context) *overview.Recorder {
@@ -106,24 +106,24 @@ func (p *process) newRecorder(ctx context.Context) *overview.Recorder {
 		}
 		return registry.Present(running.Membership())
 	}
-	return overview.NewRecorder(ctx, overview.Config{Node: p.Name, Members: members, Ask: p.askForGlimpse})
+	return overview.NewRecorder(ctx, overview.Config{Node: p.Name, Members: members, Ask: p.askForNodeReport})
 }
 
-func (p *process) askForGlimpse(
+func (p *process) askForNodeReport(
 	ctx context.Context, m membership.Member, last time.Duration,
-) (*overview.Glimpse, error) {
+) (*overview.NodeReport, error) {
 	l := p.incarnation.Load()
 	running, err := l.running()
 	if err != nil {
 		return nil, err
 	}
 	if m.ID == running.Self() {
-		return overview.Glance(ctx, running, &p.metrics.meter, last)
+		return overview.ReportNode(ctx, running, &p.metrics.meter, last)
 	}
-	response, err := l.caller(aboutOverview)(ctx, m.Peer, codec.Marshal(&glimpseRequest{l.clusterID(), last}))
+	response, err := l.caller(aboutOverview)(ctx, m.Peer, codec.Marshal(&nodeReportRequest{l.clusterID(), last}))
 	if err != nil {
 		return nil, err
 	}
-	glimpse := new(overview.Glimpse)
-	return glimpse, codec.Unmarshal(response, glimpse)
+	report := new(overview.NodeReport)
+	return report, codec.Unmarshal(response, report)
 }

@@ -205,7 +205,7 @@ func (l *incarnation) storeOptions() mvcc.Options {
 
 func (l *incarnation) serve(ctx context.Context, running *loop.Loop, clients net.Listener) error {
 	server := l.serveClients(running, clients)
-	chores := l.startChores(running)
+	tasks := l.startBackgroundTasks(running)
 	select {
 	case <-running.Stopped():
 	case <-ctx.Done():
@@ -229,7 +229,7 @@ func (l *incarnation) serve(ctx context.Context, running *loop.Loop, clients net
 	})
 	running.Stop()
 	server.Stop()
-	chores.Wait()
+	tasks.Wait()
 	if err := running.Err(); !errors.Is(err, loop.ErrStopped) {
 		return err
 	}

@@ -79,8 +79,8 @@ type metrics struct {
 	loop     *loop.Metrics
 	meter    overview.Meter // finer than the histograms, for the dashboard
 	// Looked up once, to keep the labels' hashing off each request.
-	requests [len(operationNames)][len(outcomeNames)]prometheus.Counter
-	waits    [len(operationNames)]prometheus.Observer
+	requests  [len(operationNames)][len(outcomeNames)]prometheus.Counter
+	latencies [len(operationNames)]prometheus.Observer
 }
 
 func newMetrics(current func() *incarnation) *metrics {
@@ -88,18 +88,18 @@ func newMetrics(current func() *incarnation) *metrics {
 		Name: "shapeshift_requests_total",
 		Help: "Clients' requests to this node, by how they ended.",
 	}, []string{"op", "outcome"})
-	waits := prometheus.NewHistogramVec(prometheus.HistogramOpts{
+	latencies := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "shapeshift_request_seconds",
 		Help:    "Time from a client's request reaching this node to its answer.",
 		Buckets: prometheus.ExponentialBuckets(125e-6, 2, 17),
 	}, []string{"op"})
 
 	m := &metrics{registry: prometheus.NewRegistry()}
-	m.registry.MustRegister(requests, waits, gauges(current),
+	m.registry.MustRegister(requests, latencies, gauges(current),
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	m.loop = loop.NewMetrics(m.registry)
 	for op, opName := range operationNames {
-		m.waits[op] = waits.WithLabelValues(opName)
+		m.latencies[op] = latencies.WithLabelValues(opName)
 		for ending, endingName := range outcomeNames {
 			m.requests[op][ending] = requests.WithLabelValues(opName, endingName)
 		}
@@ -110,7 +110,7 @@ func newMetrics(current func() *incarnation) *metrics {
 func (m *metrics) noteRequest(op operation, err error, took time.Duration) {
 	ending := outcomeOf(err)
 	m.requests[op][ending].Inc()
-	m.waits[op].Observe(took.Seconds())
+	m.latencies[op].Observe(took.Seconds())
 	if ending == succeeded || ending == rejected {
 		m.meter.Answered(took)
 	} else {

@@ -92,12 +92,12 @@ func (p *process) run(ctx context.Context) error {
 		}
 		defer server.Close()
 	}
-	for lives := 0; ; lives++ {
+	for incarnations := 0; ; incarnations++ {
 		switch err := p.live(ctx); {
 		case ctx.Err() != nil && (err == nil || errors.Is(err, ctx.Err()) || errors.Is(err, errRetired)):
 			p.Logger.Info("stopped")
 			return nil
-		case lives > 0 && (errors.Is(err, registry.ErrRemoved) || errors.Is(err, registry.ErrFenced)):
+		case incarnations > 0 && (errors.Is(err, registry.ErrRemoved) || errors.Is(err, registry.ErrFenced)):
 			// Not a failure: a supervisor should not start it again.
 			p.Logger.Warn("stopped: " + err.Error())
 			return nil

@@ -88,7 +88,7 @@ func (l *incarnation) recover(ctx context.Context, options recovery.Options) (*r
 		return result, err
 	}
 	// The system group's leader would soon do this by itself, but the operator may add nodes at once.
-	for registry := (registry.Registry{Node: running}); ctx.Err() == nil; time.Sleep(choreInterval) {
+	for registry := (registry.Registry{Node: running}); ctx.Err() == nil; time.Sleep(taskInterval) {
 		if _, err = registry.Refresh(ctx); err == nil && l.ready() == nil {
 			return result, nil
 		}

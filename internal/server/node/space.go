@@ -65,7 +65,7 @@ func filesBytes(dir string) (total int64) {
 
 // gaugeDisk keeps the host told of how much room it has.
 func (l *incarnation) gaugeDisk(running *loop.Loop) {
-	ticker := time.NewTicker(choreInterval)
+	ticker := time.NewTicker(taskInterval)
 	defer ticker.Stop()
 	for {
 		if space := l.space(); space.Total > 0 {

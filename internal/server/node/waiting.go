@@ -32,7 +32,7 @@ type wait struct {
 
 // logWaits runs until the loop stops.
 func (l *incarnation) logWaits(running *loop.Loop) {
-	ticker := time.NewTicker(choreInterval)
+	ticker := time.NewTicker(taskInterval)
 	defer ticker.Stop()
 	log := waitLog{logger: l.Logger, waits: map[plan.BlockerKind]*wait{}}
 	for {

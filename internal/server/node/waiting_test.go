@@ -25,7 +25,7 @@ func TestOnlyLastingWaitsAreLoggedAndSeldom(t *testing.T) {
 			})
 		}
 		out.Reset()
-		for end := now.Add(d); now.Before(end); now = now.Add(choreInterval) {
+		for end := now.Add(d); now.Before(end); now = now.Add(taskInterval) {
 			log.update(now, blocked, members)
 		}
 		if got := out.String(); strings.Count(got, "\n") != lines || !strings.Contains(got, text) {

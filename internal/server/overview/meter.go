@@ -45,8 +45,8 @@ func bucketOf(micros uint64) int {
 	return min(shift<<stepBits+int(micros>>shift), buckets-1)
 }
 
-// floorOf returns the shortest wait in a bucket, in milliseconds.
-func floorOf(bucket int) float64 {
+// lowerBoundOf returns the shortest wait in a bucket, in milliseconds.
+func lowerBoundOf(bucket int) float64 {
 	shift := max(bucket>>stepBits-1, 0)
 	return float64(uint64(bucket-shift<<stepBits)<<shift) / 1000
 }
@@ -101,7 +101,7 @@ func (f *flow) add(other *flow) {
 	f.failed += other.failed
 }
 
-func (f *flow) waits() Latencies {
+func (f *flow) latencies() Latencies {
 	var rate float64
 	for _, count := range f.counts {
 		rate += count
@@ -113,7 +113,7 @@ func (f *flow) waits() Latencies {
 	w.Mean = round(f.micros / 1000 / rate)
 	for i, slowest := buckets-1, rate/100; i >= 0; i-- {
 		if f.counts[i] >= slowest {
-			w.P99 = round(floorOf(i+1) - (floorOf(i+1)-floorOf(i))*slowest/f.counts[i])
+			w.P99 = round(lowerBoundOf(i+1) - (lowerBoundOf(i+1)-lowerBoundOf(i))*slowest/f.counts[i])
 			break
 		}
 		slowest -= f.counts[i]

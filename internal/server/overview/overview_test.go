@@ -36,14 +36,14 @@ func group(start, end string, epoch plan.Epoch, protocol plan.Protocol) Group {
 	return g
 }
 
-func TestWaitsOfSeveralNodesAddUp(t *testing.T) {
+func TestLatenciesOfSeveralNodesAddUp(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	var meters [2]Meter
 	var latencies []float64
 	var sum float64
 	r := newRecording("", dawn)
 	for i, m := range pair {
-		r.hear(at(0), &Glimpse{Node: m.ID})
+		r.hear(at(0), &NodeReport{Node: m.ID})
 		// The second node is a twentieth as busy and far slower, so the p99 is neither's own.
 		for range []int{20000, 1000}[i] {
 			ms := rng.ExpFloat64() * []float64{1, 100}[i]
@@ -51,7 +51,7 @@ func TestWaitsOfSeveralNodesAddUp(t *testing.T) {
 			latencies, sum = append(latencies, ms), sum+ms
 		}
 		meters[i].Failed()
-		r.hear(at(2), &Glimpse{Node: m.ID, At: 2 * time.Second, Latencies: meters[i].Read()})
+		r.hear(at(2), &NodeReport{Node: m.ID, At: 2 * time.Second, Latencies: meters[i].Read()})
 	}
 	r.advance(at(2), pair)
 
@@ -64,7 +64,7 @@ func TestWaitsOfSeveralNodesAddUp(t *testing.T) {
 	}
 
 	// A restart shows as no traffic, not as a counter that wrapped.
-	r.hear(at(3), &Glimpse{Node: 1, At: 5 * time.Second})
+	r.hear(at(3), &NodeReport{Node: 1, At: 5 * time.Second})
 	r.advance(at(3), pair)
 	if got := r.view(0).Sites[0].Latencies; got != (Latencies{}) {
 		t.Errorf("after a restart: %+v", got)
@@ -85,8 +85,8 @@ func TestStripesFollowTheLeaders(t *testing.T) {
 		{"unless it lasts", nil, []Group{left}, "[{ rowaa newark} {m  }]"},
 		{"neighbours alike are one stripe", []Group{left, group("m", "", 3, plan.Rowaa)}, nil, "[{ rowaa genoa}]"},
 	} {
-		r.hear(at(second), &Glimpse{Node: 1, Groups: step.genoa})
-		r.hear(at(second), &Glimpse{Node: 2, Groups: step.newark})
+		r.hear(at(second), &NodeReport{Node: 1, Groups: step.genoa})
+		r.hear(at(second), &NodeReport{Node: 2, Groups: step.newark})
 		r.advance(at(second), pair)
 		if got := fmt.Sprint(r.view(at(second - 1).UnixMilli()).Frames[0].Stripes); got != step.want {
 			t.Errorf("%s: got %s, want %s", step.name, got, step.want)
@@ -103,10 +103,10 @@ func TestSwitchesAreCountedOnceAndSummedUp(t *testing.T) {
 			Span: group(fmt.Sprint(i), fmt.Sprint(i+1), 0, 0).Span, MeasuredBefore: 100,
 		})
 	}
-	r.hear(at(1), &Glimpse{Node: 1, Switches: slices.Clone(switches)})
+	r.hear(at(1), &NodeReport{Node: 1, Switches: slices.Clone(switches)})
 	r.advance(at(2), pair)
 	switches[0].MeasuredAfter = 40
-	r.hear(at(9), &Glimpse{Node: 1, Switches: switches})
+	r.hear(at(9), &NodeReport{Node: 1, Switches: switches})
 	r.advance(at(10), pair)
 
 	view := r.view(0)
@@ -122,7 +122,7 @@ func TestSwitchesAreCountedOnceAndSummedUp(t *testing.T) {
 
 // churn gives 10,000 groups new plans at random, and reports a thousand switches.
 func churn(r *recording, rng *rand.Rand, now time.Time) {
-	glimpses := []*Glimpse{{Node: 1}, {Node: 2}}
+	glimpses := []*NodeReport{{Node: 1}, {Node: 2}}
 	for i := range 10_000 {
 		start, end := fmt.Sprintf("ship/genoa/%09d", i), fmt.Sprintf("ship/genoa/%09d", i+1)
 		g := group(start, end, 1, plan.Protocols[rng.IntN(len(plan.Protocols))])
@@ -172,13 +172,13 @@ func TestRecordsOnlyWhileWatched(t *testing.T) {
 		var calls atomic.Int64
 		recorder := NewRecorder(t.Context(), Config{
 			Members: func() []membership.Member { return pair },
-			Ask: func(ctx context.Context, m membership.Member, _ time.Duration) (*Glimpse, error) {
+			Ask: func(ctx context.Context, m membership.Member, _ time.Duration) (*NodeReport, error) {
 				calls.Add(1)
 				if m.Site == "newark" {
 					<-ctx.Done()
 					return nil, errors.New("cut off")
 				}
-				return &Glimpse{Node: m.ID, Serving: true}, nil
+				return &NodeReport{Node: m.ID, Serving: true}, nil
 			},
 		})
 		callsIn := func(d time.Duration) int64 {
@@ -204,16 +204,16 @@ func TestRecordsOnlyWhileWatched(t *testing.T) {
 	})
 }
 
-// FuzzGlimpse checks that nothing a peer says can crash the node, or spoil the JSON.
-func FuzzGlimpse(f *testing.F) {
+// FuzzNodeReport checks that nothing a peer says can crash the node, or spoil the JSON.
+func FuzzNodeReport(f *testing.F) {
 	odd := Group{Span: keys.Span{Start: "z"}, Protocol: 99, Latencies: wire.Latencies{Rate: math.MaxFloat64, Measured: 9}}
-	f.Add(codec.Marshal(&Glimpse{Node: 1, Groups: []Group{odd}}))
-	f.Add(codec.Marshal(&Glimpse{
+	f.Add(codec.Marshal(&NodeReport{Node: 1, Groups: []Group{odd}}))
+	f.Add(codec.Marshal(&NodeReport{
 		Node: 1, Trips: []Trip{{"newark", time.Second}}, Groups: []Group{group("a", "b", 1, plan.Owner)},
 		Switches: []wire.Switch{{Began: at(1).UnixMicro(), To: "owner@genoa"}},
 	}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var g Glimpse
+		var g NodeReport
 		if codec.Unmarshal(data, &g) != nil {
 			return
 		}

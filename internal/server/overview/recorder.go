@@ -32,7 +32,7 @@ type Config struct {
 	// Members returns the cluster's nodes in order of site, or none while they are unknown.
 	Members func() []membership.Member
 	// Ask returns a node's glimpse, with the switches that ended in the last while.
-	Ask func(ctx context.Context, m membership.Member, last time.Duration) (*Glimpse, error)
+	Ask func(ctx context.Context, m membership.Member, last time.Duration) (*NodeReport, error)
 }
 
 // A Recorder is safe for concurrent use.

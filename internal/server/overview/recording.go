@@ -34,7 +34,7 @@ type recording struct {
 
 // A source is the last that was heard from a node.
 type source struct {
-	*Glimpse
+	*NodeReport
 	heard time.Time
 	flow  flow // since its glimpse before
 }
@@ -51,8 +51,8 @@ func newRecording(node string, now time.Time) *recording {
 	}
 }
 
-func (r *recording) hear(now time.Time, g *Glimpse) {
-	s := &source{Glimpse: g, heard: now}
+func (r *recording) hear(now time.Time, g *NodeReport) {
+	s := &source{NodeReport: g, heard: now}
 	if before := r.sources[g.Node]; before != nil {
 		s.flow = g.Latencies.since(&before.Latencies, g.At-before.At)
 	}
@@ -77,8 +77,8 @@ func (r *recording) advance(now time.Time, members []membership.Member) {
 		if s := r.sources[m.ID]; s != nil {
 			all.add(&s.flow)
 			local.add(&s.flow)
-			site.Latencies = local.waits()
-			site.include(s.Glimpse)
+			site.Latencies = local.latencies()
+			site.include(s.NodeReport)
 			view.Waiting += s.Waiting
 			for _, g := range s.Groups {
 				claims = append(claims, claim{g, m.Site})
@@ -91,14 +91,14 @@ func (r *recording) advance(now time.Time, members []membership.Member) {
 	view.Bands = bandsOf(covering)
 	view.Shifts = shiftsOf(r.switches.trim(), now.Add(-r.interval))
 	view.Frames = extend(view.Frames, Frame{
-		Time: now.UnixMilli(), Latencies: all.waits(), Switches: r.switches.news, Stripes: stripesOf(view.Bands),
+		Time: now.UnixMilli(), Latencies: all.latencies(), Switches: r.switches.news, Stripes: stripesOf(view.Bands),
 	})
 	seconds := 1 + max(len(members)/nodesPerSecond, len(claims)/groupsPerSecond)
 	r.interval, view.Interval = time.Duration(seconds)*time.Second, float64(seconds)
 	r.claims, r.switches.news, r.latest = claims, 0, view
 }
 
-func (s *Site) include(g *Glimpse) {
+func (s *Site) include(g *NodeReport) {
 	s.Heard++
 	if g.Serving {
 		s.Serving++

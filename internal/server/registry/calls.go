@@ -33,10 +33,10 @@ func (q *question) Code(c *codec.Coder) {
 	codec.Uint(c, 4, &q.Former)
 }
 
-type verdict uint8
+type outcome uint8
 
 const (
-	granted      verdict = iota
+	granted      outcome = iota
 	refused              // for good
 	noCluster            // the node asked is waiting to join one itself
 	otherCluster         // the node asked is in another
@@ -52,7 +52,7 @@ type Admission struct {
 }
 
 type answer struct {
-	Verdict   verdict
+	Outcome   outcome
 	Problem   string
 	NewSite   bool // the applicant's site had no member
 	Admission      // to a call for the roster alone, ID is that of the node asked
@@ -60,13 +60,13 @@ type answer struct {
 
 // Code implements codec.Value.
 func (a *answer) Code(c *codec.Coder) {
-	codec.Uint(c, 1, &a.Verdict)
+	codec.Uint(c, 1, &a.Outcome)
 	codec.String(c, 2, &a.Problem)
 	codec.Bool(c, 3, &a.NewSite)
 	codec.Uint(c, 4, &a.Cluster)
 	codec.Uint(c, 5, &a.ID)
 	codec.Optional(c, 6, &a.Membership)
-	c.Require(a.Verdict != granted || a.Membership != nil)
+	c.Require(a.Outcome != granted || a.Membership != nil)
 }
 
 // A Reception is a node as those outside its cluster find it.
@@ -89,9 +89,9 @@ func (r Reception) Answer(ctx context.Context, request []byte) ([]byte, error) {
 	var err error
 	switch {
 	case r.Cluster == 0:
-		a.Verdict, a.Problem = noCluster, "it has no cluster either; if this is a new one, run `shapeshift init`"
+		a.Outcome, a.Problem = noCluster, "it has no cluster either; if this is a new one, run `shapeshift init`"
 	case q.Cluster != 0 && q.Cluster != r.Cluster:
-		a.Verdict, a.Problem = otherCluster, fmt.Sprintf("it is in another cluster, %016x", r.Cluster)
+		a.Outcome, a.Problem = otherCluster, fmt.Sprintf("it is in another cluster, %016x", r.Cluster)
 	case r.Node == nil:
 		err = errors.New("it is starting")
 	case q.Token == 0:
@@ -103,11 +103,11 @@ func (r Reception) Answer(ctx context.Context, request []byte) ([]byte, error) {
 		}
 	}
 	if errors.As(err, new(Refusal)) {
-		a.Verdict, a.Problem = refused, err.Error()
+		a.Outcome, a.Problem = refused, err.Error()
 	} else if errors.As(err, new(Needed)) {
-		a.Verdict, a.Problem = needed, err.Error()
+		a.Outcome, a.Problem = needed, err.Error()
 	} else if errors.As(err, new(unknownSite)) {
-		a.Verdict, a.Problem = undeclared, err.Error()
+		a.Outcome, a.Problem = undeclared, err.Error()
 	} else if err != nil {
 		return nil, err
 	}
@@ -148,7 +148,7 @@ func (call Caller) Inquire(ctx context.Context, cluster uint64, addresses []stri
 			switch a, err := call.ask(ctx, address, question{Cluster: cluster}); {
 			case err != nil:
 				findings <- Inquiry{Silent: address}
-			case a.Verdict == otherCluster:
+			case a.Outcome == otherCluster:
 				findings <- Inquiry{Foreign: address}
 			default:
 				findings <- Inquiry{Membership: a.Membership}

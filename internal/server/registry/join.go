@@ -67,13 +67,13 @@ func (p Applicant) Join(ctx context.Context, addresses []string) (Admission, err
 			}()
 		case tried := <-attempts:
 			switch {
-			case tried.err == nil && tried.Verdict == granted:
+			case tried.err == nil && tried.Outcome == granted:
 				if tried.NewSite {
 					p.Logger.Warn("this node is the first in its site, which will now hold replicas and vote",
 						"site", p.Member.Site, "sites", tried.Membership.Sites())
 				}
 				return tried.Admission, nil
-			case tried.Verdict == refused:
+			case tried.Outcome == refused:
 				return Admission{}, Refusal(tried.Problem)
 			}
 			waiting.report(tried)
@@ -92,7 +92,7 @@ type joinLog struct {
 
 func (l *joinLog) report(tried attempt) {
 	now := time.Now()
-	if tried.Verdict != needed && tried.Verdict != undeclared {
+	if tried.Outcome != needed && tried.Outcome != undeclared {
 		if now.Sub(l.reportedAt) >= reportEvery {
 			l.Logger.Warn("cannot join yet; still trying",
 				"through", tried.address, "err", cmp.Or(tried.err, errors.New(tried.Problem)))
@@ -106,7 +106,7 @@ func (l *joinLog) report(tried attempt) {
 	}
 	switch {
 	case now.Sub(l.explainedAt) < explainEvery:
-	case tried.Verdict == needed:
+	case tried.Outcome == needed:
 		l.Logger.Warn("waiting to take over this node's name, since its old disk may be needed",
 			"because", tried.Problem,
 			"hint", "if that disk still exists, restart with it; if a majority is gone for good, see `shapeshift recover`")

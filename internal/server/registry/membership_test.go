@@ -96,7 +96,7 @@ func (n *fakeNode) SetMembership(r *membership.View) {
 	defer n.mu.Unlock()
 	encoded := codec.Marshal(r)
 	if before, seen := n.seen[r.Revision]; seen && !bytes.Equal(before, encoded) {
-		n.t.Errorf("two rosters have revision %d", r.Revision)
+		n.t.Errorf("two views have revision %d", r.Revision)
 	}
 	n.seen[r.Revision] = encoded
 	if r.Revision > n.members.Revision {
@@ -244,10 +244,10 @@ func TestASilentHolderIsReplaced(t *testing.T) {
 	}
 }
 
-func TestHoldsAreRenewedEndedAndForgotten(t *testing.T) {
+func TestGCPinsAreRenewedEndedAndForgotten(t *testing.T) {
 	n, g := found(t, policy.Policy{})
 	for _, step := range []struct {
-		hold             membership.GCPin
+		pin              membership.GCPin
 		now, gcThreshold kv.Revision
 		recorded         int
 	}{
@@ -257,7 +257,7 @@ func TestHoldsAreRenewedEndedAndForgotten(t *testing.T) {
 		{membership.GCPin{ID: 3, Revision: 9, Until: 140}, 125, 7, 2},
 		{membership.GCPin{ID: 2, Until: 126}, 126, 9, 1},
 	} {
-		err := g.SetGCPin(t.Context(), step.hold, step.now)
+		err := g.SetGCPin(t.Context(), step.pin, step.now)
 		if r := n.Membership(); err != nil || r.Unheld(50, step.now) != step.gcThreshold || len(r.GCPins) != step.recorded {
 			t.Fatalf("after %+v: %+v, %v", step, r.GCPins, err)
 		}

@@ -144,7 +144,7 @@ func (n *Newcomer) Claim(ctx context.Context, call Caller, self membership.Membe
 	if already {
 		return nil, errors.New("this node is already founding a cluster")
 	}
-	others, err := n.canvass(ctx, call, self, force)
+	others, err := n.askOthers(ctx, call, self, force)
 	if err != nil {
 		n.Abandon()
 	}
@@ -158,7 +158,7 @@ func (n *Newcomer) Abandon() {
 	n.founding = false
 }
 
-func (n *Newcomer) canvass(ctx context.Context, call Caller, self membership.Member, force bool) ([]membership.Member, error) {
+func (n *Newcomer) askOthers(ctx context.Context, call Caller, self membership.Member, force bool) ([]membership.Member, error) {
 	asked, others := map[string]bool{self.Peer: true}, map[uint64]membership.Member{}
 	var silent []string
 	var rival error

@@ -125,7 +125,7 @@ func (g Registry) Remove(ctx context.Context, m membership.Member, list Census) 
 	_, err = g.update(ctx, func(r *membership.View) ([]kv.Op, error) {
 		switch needed, is := errors.AsType[Needed](checkSpared(groups, m, r)); {
 		case needed.Running:
-			return nil, refuse("%s still has copies; drain it, and wait until `shapeshift nodes` shows none", m.Name)
+			return nil, refuse("%s still has replicas; drain it, and wait until `shapeshift nodes` shows none", m.Name)
 		case is:
 			return nil, refuse("%v; bring nodes back first", needed)
 		}

@@ -59,7 +59,7 @@ func expect(t *testing.T, d *Dir, id plan.NodeID) {
 		t.Fatalf("got %+v, or another's files; want ID %d", got, id)
 	}
 	if r, err := d.Membership(); err != nil || r.Members[0].ID != id {
-		t.Fatalf("roster %+v, %v", r, err)
+		t.Fatalf("membership %+v, %v", r, err)
 	}
 	if why := d.Retired(); why != "" {
 		t.Fatalf("retired: %s", why)

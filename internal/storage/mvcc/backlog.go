@@ -26,8 +26,8 @@ type backlog struct {
 	batch   *pebble.Batch
 	number  uint64 // of that batch
 
-	settling sync.Mutex    // held while a batch is committed
-	settled  atomic.Uint64 // the number of the last one that was
+	draining sync.Mutex    // held while a batch is committed
+	drained  atomic.Uint64 // the number of the last one that was
 
 	// lastIn is the loop's: by hash of key, the last batch that may hold a version of it.
 	lastIn [4096]uint64
@@ -54,7 +54,7 @@ func (b *backlog) add(key string, row, value []byte) error {
 	case err != nil || size < backlogBytes:
 		return err
 	case size > maxBacklogBytes || b.wake == nil:
-		return b.settle()
+		return b.drain()
 	}
 	select {
 	case b.wake <- struct{}{}:
@@ -64,9 +64,9 @@ func (b *backlog) add(key string, row, value []byte) error {
 }
 
 // settle returns once Pebble has everything that was added before the call.
-func (b *backlog) settle() error {
-	b.settling.Lock()
-	defer b.settling.Unlock()
+func (b *backlog) drain() error {
+	b.draining.Lock()
+	defer b.draining.Unlock()
 	b.filling.Lock()
 	batch, number := b.batch, b.number
 	b.batch = nil
@@ -74,18 +74,18 @@ func (b *backlog) settle() error {
 	if batch == nil {
 		return nil
 	}
-	defer b.settled.Store(number)
+	defer b.drained.Store(number)
 	b.pacer.note(batch)
 	return commit(batch, nil)
 }
 
-// settleKey is settle for a reader of one key, and seldom has anything to do.
-func (b *backlog) settleKey(key string) error { return b.settleUpTo(*b.slot(key)) }
+// drainKey is settle for a reader of one key, and seldom has anything to do.
+func (b *backlog) drainKey(key string) error { return b.drainUpTo(*b.slot(key)) }
 
-// settleUpTo returns once Pebble has the batch of that number.
-func (b *backlog) settleUpTo(number uint64) error {
-	if number > b.settled.Load() {
-		return b.settle()
+// drainUpTo returns once Pebble has the batch of that number.
+func (b *backlog) drainUpTo(number uint64) error {
+	if number > b.drained.Load() {
+		return b.drain()
 	}
 	return nil
 }
@@ -95,7 +95,7 @@ func (s *Store) drainBacklog() {
 	for {
 		select {
 		case <-s.backlog.wake:
-			_ = s.settled(func() error { return nil }) // an error stops the store
+			_ = s.drained(func() error { return nil }) // an error stops the store
 		case <-s.health.running.Done():
 			return
 		}
@@ -103,9 +103,9 @@ func (s *Store) drainBacklog() {
 }
 
 // settled runs an operation that must see, or come after, every write so far.
-func (s *Store) settled(operation func() error) error {
+func (s *Store) drained(operation func() error) error {
 	return s.health.do(func() error {
-		if err := s.backlog.settle(); err != nil {
+		if err := s.backlog.drain(); err != nil {
 			return err
 		}
 		return operation()

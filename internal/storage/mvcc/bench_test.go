@@ -221,9 +221,9 @@ func BenchmarkMixed(b *testing.B) {
 	})
 }
 
-// BenchmarkMovedCopy overwrites 1 KB records that came in a snapshot, 20,000 a second. Run it with
+// BenchmarkMovedReplica overwrites 1 KB records that came in a snapshot, 20,000 a second. Run it with
 // -benchtime 600000x, which takes 30 seconds.
-func BenchmarkMovedCopy(b *testing.B) {
+func BenchmarkMovedReplica(b *testing.B) {
 	medium := table{"m", 200_000, 1000}
 	if b.N == 1 {
 		return

@@ -75,14 +75,14 @@ type Lookup struct {
 }
 
 // A moment counts the changes that Pebble is sure to have had, for whatever is read from it afterwards.
-type moment struct{ settled, generation uint64 }
+type moment struct{ drained, generation uint64 }
 
-func (s *Store) now() moment { return moment{s.backlog.settled.Load(), s.overlay.Load().generation} }
+func (s *Store) now() moment { return moment{s.backlog.drained.Load(), s.overlay.Load().generation} }
 
 // unchangedSince reports whether a key's newest version is sure to be what it was. It is for the loop.
 func (s *Store) unchangedSince(m moment, key string) bool {
 	s.live()
-	return s.cache.generation == m.generation && *s.backlog.slot(key) <= m.settled
+	return s.cache.generation == m.generation && *s.backlog.slot(key) <= m.drained
 }
 
 // A finding is a key's newest version, and its value if that was read and is worth caching.
@@ -106,7 +106,7 @@ func (s *Store) Lookup(points []keys.Span) *Lookup {
 	l := &Lookup{View: View{store: s}}
 	_ = s.health.do(func() error { // an error stops the store, so every read returns it
 		for _, point := range points {
-			if err := s.backlog.settleKey(point.Start); err != nil {
+			if err := s.backlog.drainKey(point.Start); err != nil {
 				return err
 			}
 		}

@@ -26,7 +26,7 @@ type Usage struct {
 // deleted key alive again.
 func (s *Store) Collect(span keys.Span, gcThreshold kv.Revision) (Usage, error) {
 	var usage Usage
-	err := s.settled(func() (err error) {
+	err := s.drained(func() (err error) {
 		usage, err = s.collect(span, gcThreshold)
 		return err
 	})
@@ -157,27 +157,27 @@ func (c *collector) drop(row []byte, valueBytes int) error {
 // A middleFinder finds a key near the middle of a total that is not known until the end. It keeps a
 // bounded sample of evenly spaced keys, and thins it out as the total grows.
 type middleFinder struct {
-	marks  []mark
-	stride int64 // the least bytes between marks
+	samples []sample
+	stride  int64 // the least bytes between marks
 }
 
-type mark struct {
+type sample struct {
 	key    string
 	before int64 // the bytes of all earlier keys; positive
 }
 
-const maxMarks = 128
+const maxSamples = 128
 
 func (m *middleFinder) note(key string, before int64) {
-	if before == 0 || len(m.marks) > 0 && before-m.marks[len(m.marks)-1].before < m.stride {
+	if before == 0 || len(m.samples) > 0 && before-m.samples[len(m.samples)-1].before < m.stride {
 		return
 	}
-	m.marks = append(m.marks, mark{key, before})
-	if len(m.marks) < maxMarks {
+	m.samples = append(m.samples, sample{key, before})
+	if len(m.samples) < maxSamples {
 		return
 	}
-	all := m.marks
-	m.marks, m.stride = nil, 2*before/maxMarks+1
+	all := m.samples
+	m.samples, m.stride = nil, 2*before/maxSamples+1
 	for _, old := range all {
 		m.note(old.key, old.before)
 	}
@@ -185,7 +185,7 @@ func (m *middleFinder) note(key string, before int64) {
 
 func (m *middleFinder) key(total int64) string {
 	best, leastError := "", int64(0)
-	for _, candidate := range m.marks {
+	for _, candidate := range m.samples {
 		miss := max(2*candidate.before-total, total-2*candidate.before)
 		if best == "" || miss < leastError {
 			best, leastError = candidate.key, miss

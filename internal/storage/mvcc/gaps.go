@@ -147,7 +147,7 @@ func (c *gapCache) search(span keys.Span, find func() (gap, error)) error {
 // it is now, since the scan that asks may be reading an old view.
 func (s *Store) learnGap(span keys.Span, at kv.Revision) error {
 	return s.gaps.search(span, func() (gap, error) {
-		if err := s.backlog.settle(); err != nil {
+		if err := s.backlog.drain(); err != nil {
 			return gap{}, err
 		}
 		w := walker{reader: s.present(), at: at, searching: true, patient: true}

@@ -134,7 +134,7 @@ func (i *Importer) Install(c Change) error {
 		return err
 	}
 	defer i.store.pacer.hurry()()
-	return i.store.settled(func() (err error) {
+	return i.store.drained(func() (err error) {
 		if err := i.store.prepareToClear(cleared); err != nil {
 			return err
 		}

@@ -41,7 +41,7 @@ func (s *Store) get(key string, at kv.Revision, withValue bool) (kv.Record, bool
 			return record, found, nil
 		}
 	}
-	if err := s.backlog.settleKey(key); err != nil {
+	if err := s.backlog.drainKey(key); err != nil {
 		return kv.Record{}, false, s.health.fail(err)
 	}
 	if cached && newest.rev > at {
@@ -100,7 +100,7 @@ func (s *Store) fetch(r reader, key string, at kv.Revision, withValue bool) (kv.
 // Scan implements kv.Reader.
 func (s *Store) Scan(span keys.Span, at kv.Revision, visit visitor) error {
 	if !span.IsPoint() {
-		return s.settled(func() error { return s.live().scan(span, at, visit) })
+		return s.drained(func() error { return s.live().scan(span, at, visit) })
 	}
 	head, found, err := s.Head(span.Start, at)
 	if found && err == nil {
@@ -123,7 +123,7 @@ func (s *Store) Changed(span keys.Span, after, upTo kv.Revision) (changed bool, 
 				return nil
 			}
 		}
-		if err := s.backlog.settle(); err != nil {
+		if err := s.backlog.drain(); err != nil {
 			return err
 		}
 		changed, err = r.changed(span, after, upTo)
@@ -160,7 +160,7 @@ func (s *Store) Delete(span keys.Span, rev kv.Revision) error {
 		}
 		return s.health.fail(s.write(span.Start, version{rev: rev}, nil))
 	}
-	return s.settled(func() error { return s.deleteSpan(deletion{span, rev}) })
+	return s.drained(func() error { return s.deleteSpan(deletion{span, rev}) })
 }
 
 // deleteSpan gives a few keys tombstones of their own, and otherwise records the deletion itself.

@@ -96,7 +96,7 @@ func (b *Brief) Head(key string, at kv.Revision) (kv.Record, bool, error) {
 
 // Scan implements kv.Reader.
 func (b *Brief) Scan(span keys.Span, at kv.Revision, visit visitor) error {
-	return b.meter.result(b.store.settled(func() error {
+	return b.meter.result(b.store.drained(func() error {
 		r := b.store.live()
 		r.meter = &b.meter
 		return r.scan(span, at, visit)

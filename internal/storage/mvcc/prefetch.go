@@ -79,7 +79,7 @@ func (p *Prefetch) Run() {
 	slices.Sort(p.keys)
 	p.generation = s.overlay.Load().generation
 	_ = s.health.do(func() error {
-		if err := s.backlog.settleUpTo(p.needs); err != nil {
+		if err := s.backlog.drainUpTo(p.needs); err != nil {
 			return err
 		}
 		c, err := reader{rows: s.db}.openPoints()

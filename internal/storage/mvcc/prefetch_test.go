@@ -43,7 +43,7 @@ func TestAPrefetchNeverCachesWhatHasSinceChanged(t *testing.T) {
 }
 
 // A loop that has fallen behind takes long turns, in each of which it expects and writes very many keys.
-func TestOneTurnsPrefetchesBringAllItsKeysWhateverElseIsWritten(t *testing.T) {
+func TestOneIterationsPrefetchesBringAllItsKeysWhateverElseIsWritten(t *testing.T) {
 	s, err := Open("store", Options{FS: vfs.NewMem()})
 	if err != nil {
 		t.Fatal(err)

@@ -142,7 +142,7 @@ func (s *Store) Flush() error {
 func (s *Store) FlushGently() error { return s.health.do(s.flush) }
 
 func (s *Store) flush() error {
-	if err := s.backlog.settle(); err != nil {
+	if err := s.backlog.drain(); err != nil {
 		return err
 	}
 	flushed, err := s.db.AsyncFlush()
@@ -203,7 +203,7 @@ func (c Change) addTo(b *pebble.Batch) (err error) {
 
 // Save makes a change atomically. It becomes durable as any other write does.
 func (s *Store) Save(c Change) error {
-	return s.settled(func() error {
+	return s.drained(func() error {
 		if err := s.prepareToClear(c.cleared()); err != nil {
 			return err
 		}

@@ -147,7 +147,7 @@ func TestCrashDuringCollectRevivesNothing(t *testing.T) {
 	crashes.each(t, func(s *Store, last bool) {
 		same(t, "after a crash", scan(t, s, everything, 11), want)
 		if last {
-			same(t, "versions below the horizon", len(scan(t, s, everything, 8)), 0)
+			same(t, "versions below the GC threshold", len(scan(t, s, everything, 8)), 0)
 			same(t, "deletions", len(s.overlay.Load().deletions.within(everything, 0, latest)), 0)
 		}
 	})

@@ -25,7 +25,7 @@ func (s *Store) View() *View {
 		return v
 	}
 	defer s.health.leave()
-	if s.health.fail(s.backlog.settle()) != nil {
+	if s.health.fail(s.backlog.drain()) != nil {
 		return v
 	}
 	v.reader = s.present()

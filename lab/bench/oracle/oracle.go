@@ -64,15 +64,15 @@ func (f Floor) revision() int64 { return int64(f >> tagBits) }
 
 // Oracle judges the answers given to one process. It is safe for concurrent use.
 type Oracle struct {
-	alone  bool
-	ledger *ledger
-	tables []*Table
+	alone    bool
+	writeLog *writeLog
+	tables   []*Table
 }
 
 // New makes an oracle. alone says that this process loads every row and is the only writer. Otherwise
 // it accepts any well-formed value of another process under rules 1 and 2.
 func New(tables []*workload.Table, alone bool) *Oracle {
-	o := &Oracle{alone: alone, ledger: newLedger(recentWrites)}
+	o := &Oracle{alone: alone, writeLog: newWriteLog(recentWrites)}
 	for _, t := range tables {
 		name := fnv.New64a()
 		name.Write([]byte(t.Name))
@@ -86,11 +86,11 @@ func New(tables []*workload.Table, alone bool) *Oracle {
 
 // Begin names a write that is about to be sent. Follow it with Table.Acknowledged for each row, with
 // Refused, or with nothing if the outcome is unknown.
-func (o *Oracle) Begin() WriteID { return o.ledger.begin() }
+func (o *Oracle) Begin() WriteID { return o.writeLog.begin() }
 
 // Refused records that the store said a write was not applied; key is one of its keys.
 func (o *Oracle) Refused(id WriteID, key []byte) error {
-	if fate := o.ledger.decide(id, refused); fate > 0 {
+	if fate := o.writeLog.decide(id, refused); fate > 0 {
 		return &Wrong{NeverWritten, string(key), fmt.Sprintf("a refused write was read at revision %d", fate)}
 	}
 	return nil
@@ -145,13 +145,13 @@ func (t *Table) Read(row workload.Row, before Floor, value []byte, revision int6
 
 // checkOrigin applies rules 1 and 2 to a value that is newer than the floor.
 func (t *Table) checkOrigin(row workload.Row, id WriteID, revision int64) error {
-	if id.writer() != t.oracle.ledger.writer {
+	if id.writer() != t.oracle.writeLog.writer {
 		if t.oracle.alone {
 			return t.Wrong(NeverWritten, row, "the value is from another run")
 		}
 		return nil
 	}
-	switch fate := t.oracle.ledger.decide(id, revision); fate {
+	switch fate := t.oracle.writeLog.decide(id, revision); fate {
 	case revision:
 		return nil
 	case refused, unsent:
@@ -169,7 +169,7 @@ func (t *Table) Acknowledged(row workload.Row, before Floor, id WriteID, revisio
 	if revision <= before.revision() || revision > maxRevision {
 		return t.Wrong(BadRevision, row, "wrote revision %d after %d was known", revision, before.revision())
 	}
-	if fate := t.oracle.ledger.decide(id, revision); fate != revision && fate != forgotten {
+	if fate := t.oracle.writeLog.decide(id, revision); fate != revision && fate != forgotten {
 		return t.Wrong(BadRevision, row, "a write acknowledged at %d was read at %d", revision, fate)
 	}
 	t.written[row/64].Or(1 << (row % 64))

@@ -18,7 +18,7 @@ func oneRow(t *testing.T, alone bool) (*Oracle, *Table) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	o := &Oracle{alone: alone, ledger: newLedger(4)}
+	o := &Oracle{alone: alone, writeLog: newWriteLog(4)}
 	return o, &Table{Table: w.Tables[0], oracle: o, floors: make([]atomic.Uint64, 1), written: make([]atomic.Uint64, 1)}
 }
 

@@ -2,7 +2,7 @@
 
 import { call } from "./api.js";
 import { byId, empty, faint, fill, html, swatch, table } from "./dom.js";
-import { clock, count, parsePlan, rate, wait } from "./format.js";
+import { clock, count, latency, parsePlan, rate } from "./format.js";
 import { describeSpan } from "./keys.js";
 import { protocolColour } from "./palette.js";
 
@@ -24,7 +24,7 @@ function options({ options, plan }) {
     return [
       html("span", { class: tone, title: option.plan }, option.allowed ? option.plan : html("s", {}, option.plan)),
       html("div", { class: "bar", style }),
-      html("span", { class: `number ${tone}` }, `${wait(option.predicted_ms)} ms`),
+      html("span", { class: `number ${tone}` }, `${latency(option.predicted_ms)} ms`),
     ];
   }));
 }
@@ -35,8 +35,8 @@ function traffic({ sites }) {
     ["reads/s", "number"], ["ms (model)", "number"],
     ["writes/s", "number"], ["ms (model)", "number"],
   ];
-  // With traffic, a wait of zero is one too short to measure.
-  const known = (ms) => wait(ms || Number.MIN_VALUE);
+  // With traffic, a latency of zero is one too short to measure.
+  const known = (ms) => latency(ms || Number.MIN_VALUE);
   const cells = (perSecond, measured, predicted) =>
     perSecond >= 0.05 ? [rate(perSecond), [known(measured), faint(` (${known(predicted)})`)]] : [faint("0"), ""];
   return table(columns, sites.map((s) => [
@@ -48,21 +48,21 @@ function traffic({ sites }) {
 
 function lastSwitch(s) {
   const result = s.measured_after_ms > 0 && s.measured_before_ms > 0 &&
-    ` Its mean wait went from ${wait(s.measured_before_ms)} to ${wait(s.measured_after_ms)} ms.`;
+    ` Its mean latency went from ${latency(s.measured_before_ms)} to ${latency(s.measured_after_ms)} ms.`;
   const text = `At ${clock(s.time)} it switched from ${s.from} in ${count(s.took_ms)} ms, because ${s.reason}.`;
   return html("p", {}, text, result);
 }
 
 function describe(explanation) {
-  const { group, verdict, last_switch: last } = explanation;
-  const some = (sites) => (sites.length === group.copies.length ? "all" : sites.join(", ") || "none");
+  const { group, decision, last_switch: last } = explanation;
+  const some = (sites) => (sites.length === group.replicas.length ? "all" : sites.join(", ") || "none");
   return [
     html("div", {},
       html("h3", {}, swatch(protocolColour(group.protocol)),
         group.down ? `${group.protocol}, down` : `${group.protocol}, led from ${group.leader}`, faint(`group ${group.id}`)),
       html("code", {}, describeSpan(group.start, group.end)),
       html("p", {}, faint("voters "), some(group.voters), faint(" · readers "), some(group.readers))),
-    verdict !== "" && html("p", {}, sentence(verdict)),
+    decision !== "" && html("p", {}, sentence(decision)),
     explanation.options.length > 0 && [options(explanation), traffic(explanation)],
     last?.took_ms > 0 && lastSwitch(last),
   ];

@@ -7,8 +7,8 @@ export const rate = (n) => (n > 0 && n < 9.95 ? n.toFixed(1) : count(n));
 export const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
 export const clock = (time) => new Date(time).toLocaleTimeString("en-GB");
 
-// wait gives milliseconds to the digits that matter. Zero means that there was nothing to measure.
-export function wait(ms) {
+// latency gives milliseconds to the digits that matter. Zero means that there was nothing to measure.
+export function latency(ms) {
   if (!ms) return "–";
   if (ms < 0.1) return "<0.1";
   return ms < 99.95 ? ms.toFixed(1) : count(ms);

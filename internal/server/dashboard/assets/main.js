@@ -4,13 +4,13 @@ import { call, sleep } from "./api.js";
 import { drawDemo, refreshDemo, wireDemo } from "./demo.js";
 import { byId, fill, html } from "./dom.js";
 import { explain } from "./explain.js";
-import { clock, count, plural, rate, sum, wait } from "./format.js";
+import { clock, count, latency, plural, rate, sum } from "./format.js";
 import { drawKeySpace, wireKeySpace } from "./keyspace.js";
 import { drawModel } from "./model.js";
 import { watchOutages } from "./outages.js";
 import { drawShifts } from "./shifts.js";
 import { drawSites } from "./sites.js";
-import { drawWaits } from "./waits.js";
+import { drawLatency } from "./latency.js";
 
 const maxFrames = 600;
 
@@ -47,8 +47,8 @@ function drawFigures() {
     now.failed > 0
       ? figure("Requests", count(now.rate), `+${rate(now.failed)} failed`, "bad")
       : figure("Requests", count(now.rate), "a second"),
-    figure("Mean wait", wait(now.mean_ms), "ms"),
-    figure("99th percentile", wait(now.p99_ms), "ms"),
+    figure("Mean latency", latency(now.mean_ms), "ms"),
+    figure("99th percentile", latency(now.p99_ms), "ms"),
     figure("Groups", count(sum(Object.values(view.protocols))), ""),
     figure("Switches", count(switches), "in the last minute"));
 }
@@ -73,7 +73,7 @@ function draw() {
   drawFigures();
   drawDemo(view);
   drawKeySpace(view, key);
-  drawWaits(view);
+  drawLatency(view);
   drawShifts(view);
   drawModel(view, key, choose);
   drawSites(view);

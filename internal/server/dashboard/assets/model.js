@@ -1,10 +1,10 @@
-// Each busy group's predicted wait against its measured one. A perfect model puts all on the diagonal.
+// Each busy group's predicted latency against its measured one. A perfect model puts all on the diagonal.
 
 import { byId, fill, svg } from "./dom.js";
-import { sum, wait } from "./format.js";
+import { latency, sum } from "./format.js";
 import { holding } from "./keys.js";
 import { protocolColour } from "./palette.js";
-import { tickLabel, waitScale } from "./scales.js";
+import { latencyScale, tickLabel } from "./scales.js";
 
 const chart = byId("model");
 
@@ -13,8 +13,8 @@ const isClose = (band) => Math.abs(band.predicted_ms - band.measured_ms) <= Math
 export function drawModel(view, chosenKey, choose) {
   const bands = view.bands.filter((band) => band.rate >= 1).sort((a, b) => b.rate - a.rate);
   const [left, right, top, bottom] = [44, chart.clientWidth - 8, 4, chart.clientHeight - 20];
-  const waits = bands.flatMap((band) => [band.predicted_ms, band.measured_ms]);
-  const [x, y] = [waitScale(waits, left, right), waitScale(waits, bottom, top)];
+  const latencies = bands.flatMap((band) => [band.predicted_ms, band.measured_ms]);
+  const [x, y] = [latencyScale(latencies, left, right), latencyScale(latencies, bottom, top)];
   const chosen = view.bands[holding(view.bands, chosenKey)];
 
   const bubble = (band) => svg("circle", {
@@ -26,7 +26,7 @@ export function drawModel(view, chosenKey, choose) {
     stroke: protocolColour(band.protocol),
     on: { pointerdown: () => choose(band.busiest) },
   }, svg("title", {}, band.start,
-    `\npredicted ${wait(band.predicted_ms)}`, `, measured ${wait(band.measured_ms)}`));
+    `\npredicted ${latency(band.predicted_ms)}`, `, measured ${latency(band.measured_ms)}`));
 
   fill(chart,
     x.ticks.map((ms) => [

@@ -1,4 +1,4 @@
-// Maps times and waits to pixels.
+// Maps times and latencies to pixels.
 
 const shortestWindow = 30_000;
 const tickSeconds = [10, 30, 60, 120, 300, 600, 1800, 3600, 7200];
@@ -20,9 +20,9 @@ export function timeScale({ frames, interval_s }, width) {
   return { left, right, start, end, ticks, x, edge, frameAt };
 }
 
-// waitScale is logarithmic, from one pixel to another, and spans whole powers of ten.
-export function waitScale(waits, from, to) {
-  const known = waits.filter((ms) => ms > 0);
+// latencyScale is logarithmic, from one pixel to another, and spans whole powers of ten.
+export function latencyScale(latencies, from, to) {
+  const known = latencies.filter((ms) => ms > 0);
   const low = Math.max(Math.floor(Math.log10(Math.min(1, ...known))), -1);
   const high = Math.max(Math.log10(Math.max(100, ...known)) + 0.2, low + 1);
   const at = (ms) => from + ((to - from) * (Math.max(Math.log10(ms), low) - low)) / (high - low);

@@ -1,7 +1,7 @@
 // The latest switches, summed up.
 
 import { byId, empty, faint, fill, html, swatch, table } from "./dom.js";
-import { clock, count, wait } from "./format.js";
+import { clock, count, latency } from "./format.js";
 import { describeSpan } from "./keys.js";
 import { protocolColour } from "./palette.js";
 
@@ -10,7 +10,7 @@ const columns = [
   ["predicted, ms", "number"], ["measured, ms", "number"],
 ];
 
-const change = (before, after) => (after ? [faint(`${wait(before)} → `), wait(after)] : faint("–"));
+const change = (before, after) => (after ? [faint(`${latency(before)} → `), latency(after)] : faint("–"));
 
 function row(shift) {
   const title = `Among ${describeSpan(shift.start, shift.end)}, from ${shift.from.join(", ")}.\n` +

@@ -1,7 +1,7 @@
 // The sites: a ring with the round trips between them, and a table of what their clients see.
 
 import { byId, fill, html, svg, table } from "./dom.js";
-import { brief, count, rate, sum, wait } from "./format.js";
+import { brief, count, latency, rate, sum } from "./format.js";
 import { protocolColour, protocols } from "./palette.js";
 
 const map = byId("map");
@@ -36,7 +36,7 @@ function link(a, b, labelled) {
   const middle = { x: (a.x + b.x) / 2, y: (a.y + b.y) / 2 + 4, "text-anchor": "middle" };
   return {
     line: svg("line", { class: known ? "link" : "link broken", x1: a.x, y1: a.y, x2: b.x, y2: b.y },
-      svg("title", {}, `${a.site.name} to ${b.site.name}: ${known ? `${wait(trip)} ms` : "not heard"}`)),
+      svg("title", {}, `${a.site.name} to ${b.site.name}: ${known ? `${latency(trip)} ms` : "not heard"}`)),
     label: known && labelled && svg("text", { class: "trip", ...middle }, count(trip)),
   };
 }
@@ -93,6 +93,6 @@ export function drawSites({ sites }) {
     const { tone, text } = health(site);
     const failing = site.failed > 0 && html("span", { class: "bad" }, ` +${rate(site.failed)} failed`);
     const requests = site.heard > 0 ? [rate(site.rate), failing] : "–";
-    return [site.name, html("span", { class: tone }, text), requests, wait(site.mean_ms), wait(site.p99_ms)];
+    return [site.name, html("span", { class: tone }, text), requests, latency(site.mean_ms), latency(site.p99_ms)];
   })));
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // ailments are the faults that leave their victims running, at least at first.
-var ailments = []faultKind{
+var degradations = []faultKind{
 	{"slow-disk", func(in *injector, ctx context.Context, f history.Fault) error {
 		f.Serving = true
 		if in.IntN(3) == 0 {
@@ -101,7 +101,7 @@ func drained(ctx context.Context, node cluster.Node) error {
 	var status struct{ Replicas int }
 	err := Admin(node.Admin).Get(ctx, "status", &status)
 	if err == nil && status.Replicas > 0 {
-		return unmet("%s still has %d copies", node.Name, status.Replicas)
+		return unmet("%s still has %d replicas", node.Name, status.Replicas)
 	}
 	return err
 }

@@ -13,22 +13,22 @@ import (
 )
 
 const (
-	choreInterval = 100 * time.Millisecond
+	taskInterval = 100 * time.Millisecond
 	// refreshInterval bounds how long a change goes unheard of if its author dies before spreading it.
 	refreshInterval = 2 * time.Second
-	choreTimeout    = 5 * time.Second
+	taskTimeout     = 5 * time.Second
 )
 
-// startChores starts the goroutines that end with the loop.
-func (l *incarnation) startChores(running *loop.Loop) *sync.WaitGroup {
-	chores := new(sync.WaitGroup)
-	chores.Go(func() { l.saveMemberships(running) })
-	chores.Go(func() { l.tend(running) })
-	chores.Go(func() { l.gaugeDisk(running) })
-	chores.Go(func() { l.passPartners(running) })
-	chores.Go(func() { l.logWaits(running) })
-	chores.Go(func() { l.excuseEmpty(running) })
-	return chores
+// startBackgroundTasks starts the goroutines that end with the loop.
+func (l *incarnation) startBackgroundTasks(running *loop.Loop) *sync.WaitGroup {
+	tasks := new(sync.WaitGroup)
+	tasks.Go(func() { l.saveMemberships(running) })
+	tasks.Go(func() { l.tend(running) })
+	tasks.Go(func() { l.gaugeDisk(running) })
+	tasks.Go(func() { l.passPartners(running) })
+	tasks.Go(func() { l.logWaits(running) })
+	tasks.Go(func() { l.excuseEmpty(running) })
+	return tasks
 }
 
 // adopt is called on the loop.
@@ -67,7 +67,7 @@ func (l *incarnation) saveMemberships(running *loop.Loop) {
 
 // passPartners tells the transport whose links to keep ready. It waits for nothing, as tend may.
 func (l *incarnation) passPartners(running *loop.Loop) {
-	ticker := time.NewTicker(choreInterval)
+	ticker := time.NewTicker(taskInterval)
 	defer ticker.Stop()
 	var passed plan.Nodes
 	for {
@@ -85,7 +85,7 @@ func (l *incarnation) passPartners(running *loop.Loop) {
 
 // tend watches for failures in the store's background work, and keeps the records up to date.
 func (l *incarnation) tend(running *loop.Loop) {
-	ticker := time.NewTicker(choreInterval)
+	ticker := time.NewTicker(taskInterval)
 	defer ticker.Stop()
 	var refreshed time.Time
 	for serving := false; ; {
@@ -121,7 +121,7 @@ func (l *incarnation) record(running *loop.Loop, refresh bool) error {
 	if !running.Status().Serving || !refresh && !moved && !registry.Unrecorded(running.Membership()) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), choreTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), taskTimeout)
 	defer cancel()
 	registry := registry.Registry{Node: running}
 	if moved {

@@ -15,27 +15,27 @@ func gcPinKey(id uint64) string { return fmt.Sprintf("%s%016x", gcPinPrefix, id)
 
 // SetGCPin records a hold in place of any with its ID, and forgets those that have run out by now,
 // which may include this one.
-func (g Registry) SetGCPin(ctx context.Context, hold membership.GCPin, now kv.Revision) error {
+func (g Registry) SetGCPin(ctx context.Context, pin membership.GCPin, now kv.Revision) error {
 	_, err := g.update(ctx, func(r *membership.View) ([]kv.Op, error) {
 		var writes []kv.Op
 		others, recorded := 0, false
 		for _, h := range r.GCPins {
 			switch {
-			case h.ID == hold.ID && hold.Until > now:
-				recorded = h == hold
-			case h.ID == hold.ID || h.Until <= now:
+			case h.ID == pin.ID && pin.Until > now:
+				recorded = h == pin
+			case h.ID == pin.ID || h.Until <= now:
 				writes = append(writes, kv.Op{Kind: kv.OpDelete, Span: keys.Point(gcPinKey(h.ID))})
 			default:
 				others++
 			}
 		}
 		switch {
-		case recorded || hold.Until <= now:
+		case recorded || pin.Until <= now:
 			return writes, nil
 		case others >= maxGCPins:
 			return nil, refuse("%d backups are under way, or have just died; wait for one to end", others)
 		}
-		return append(writes, put(gcPinKey(hold.ID), &hold)), nil
+		return append(writes, put(gcPinKey(pin.ID), &pin)), nil
 	})
 	return err
 }

@@ -26,7 +26,7 @@ const (
 const recentWrites = 1 << 22
 
 // ledger remembers the fate of this process's writes.
-type ledger struct {
+type writeLog struct {
 	writer uint64
 
 	mu     sync.Mutex
@@ -35,15 +35,15 @@ type ledger struct {
 	doubts map[uint64]int64 // older writes that were still undecided; these may land at any time
 }
 
-func newLedger(size int) *ledger {
-	return &ledger{
+func newWriteLog(size int) *writeLog {
+	return &writeLog{
 		writer: rand.Uint64() >> sequenceBits,
 		recent: make([]int64, size),
 		doubts: map[uint64]int64{},
 	}
 }
 
-func (l *ledger) begin() WriteID {
+func (l *writeLog) begin() WriteID {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	size := uint64(len(l.recent))
@@ -57,7 +57,7 @@ func (l *ledger) begin() WriteID {
 }
 
 // decide gives a write a fate unless it has one, and returns the fate that it now has.
-func (l *ledger) decide(id WriteID, fate int64) int64 {
+func (l *writeLog) decide(id WriteID, fate int64) int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	sequence, size := id.sequence(), uint64(len(l.recent))

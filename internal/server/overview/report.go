@@ -14,12 +14,12 @@ import (
 )
 
 const (
-	replicasPerTurn    = 64 // so that a node with thousands never holds up its clients
-	maxGlimpseSwitches = 1024
+	replicasPerIteration = 64 // so that a node with thousands never holds up its clients
+	maxReportedSwitches  = 1024
 )
 
 // A Glimpse is what one node says of itself.
-type Glimpse struct {
+type NodeReport struct {
 	Node      plan.NodeID
 	At        time.Duration // by its own monotonic clock
 	Serving   bool
@@ -49,9 +49,9 @@ type Group struct {
 var origin = time.Now()
 
 // Glance returns a glimpse of the node that runs l, with the switches that ended in the last while.
-func Glance(ctx context.Context, l *loop.Loop, meter *Meter, last time.Duration) (*Glimpse, error) {
+func ReportNode(ctx context.Context, l *loop.Loop, meter *Meter, last time.Duration) (*NodeReport, error) {
 	status := l.Status()
-	g := &Glimpse{
+	g := &NodeReport{
 		Node: l.Self(), At: time.Since(origin), Serving: status.Serving, Latencies: meter.Read(), Trips: trips(status),
 	}
 	for _, blocked := range status.Blocked {
@@ -59,7 +59,7 @@ func Glance(ctx context.Context, l *loop.Loop, meter *Meter, last time.Duration)
 	}
 	for from := keys.Users.Start; from != ""; {
 		led, err := loop.Read(ctx, l, func(h *host.Host) (led []wire.GroupStatus) {
-			led, from = h.Led(from, replicasPerTurn)
+			led, from = h.Led(from, replicasPerIteration)
 			return led
 		})
 		if err != nil {
@@ -78,7 +78,7 @@ func Glance(ctx context.Context, l *loop.Loop, meter *Meter, last time.Duration)
 	switches = slices.DeleteFunc(switches, func(s wire.Switch) bool {
 		return s.Group == plan.SystemGroup || endOf(s).Before(since)
 	})
-	g.Switches = newest(switches, maxGlimpseSwitches)
+	g.Switches = newest(switches, maxReportedSwitches)
 	return g, err
 }
 
@@ -102,7 +102,7 @@ func trips(status *host.Status) []Trip {
 func newest[T any](list []T, limit int) []T { return list[max(len(list)-limit, 0):] }
 
 // Code implements codec.Value.
-func (g *Glimpse) Code(c *codec.Coder) {
+func (g *NodeReport) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &g.Node)
 	codec.Int(c, 2, &g.At)
 	codec.Bool(c, 3, &g.Serving)

@@ -1,10 +1,10 @@
-// The mean and p99 wait over time, with the switches and any failures marked beneath them.
+// The mean and p99 latency over time, with the switches and any failures marked beneath them.
 
 import { byId, faint, fill, html, showTips, svg } from "./dom.js";
-import { clock, count, plural, rate, wait } from "./format.js";
-import { tickLabel, timeScale, waitScale } from "./scales.js";
+import { clock, count, latency, plural, rate } from "./format.js";
+import { latencyScale, tickLabel, timeScale } from "./scales.js";
 
-const chart = byId("waits");
+const chart = byId("latency");
 const markHeight = 18;
 let time; // the scale of what is shown
 
@@ -48,32 +48,32 @@ function endLabels(frame, y) {
   const x = time.right + 8;
   const mean = y(frame.mean_ms) + 4;
   return frame.rate > 0 && [
-    svg("text", { class: "p99", x, y: Math.min(y(frame.p99_ms) + 4, mean - 13) }, `p99 ${wait(frame.p99_ms)}`),
-    svg("text", { class: "mean", x, y: mean }, `mean ${wait(frame.mean_ms)}`),
+    svg("text", { class: "p99", x, y: Math.min(y(frame.p99_ms) + 4, mean - 13) }, `p99 ${latency(frame.p99_ms)}`),
+    svg("text", { class: "mean", x, y: mean }, `mean ${latency(frame.mean_ms)}`),
   ];
 }
 
-export function drawWaits(view) {
+export function drawLatency(view) {
   const { frames } = view;
   const floor = chart.clientHeight - 20;
   time = timeScale(view, chart.clientWidth);
-  const waits = waitScale(frames.flatMap((f) => [f.mean_ms, f.p99_ms]), floor - markHeight - 4, 0);
+  const latencies = latencyScale(frames.flatMap((f) => [f.mean_ms, f.p99_ms]), floor - markHeight - 4, 0);
   const across = (y) => svg("line", { class: "grid", x1: time.left, x2: time.right, y1: y, y2: y });
   const aside = (y, text) => svg("text", { x: time.left - 9, y: y + 4, "text-anchor": "end" }, text);
   fill(chart,
-    waits.ticks.map((ms) => [across(waits.at(ms)), aside(waits.at(ms), tickLabel(ms))]),
+    latencies.ticks.map((ms) => [across(latencies.at(ms)), aside(latencies.at(ms), tickLabel(ms))]),
     across(floor),
     aside(floor - 6, "switches"),
     time.ticks.map((t) => svg("text", { x: time.x(t), y: floor + 17, "text-anchor": "middle" }, clock(t))),
     marks(frames, floor),
-    lines(frames, waits.at),
-    endLabels(frames.at(-1), waits.at));
+    lines(frames, latencies.at),
+    endLabels(frames.at(-1), latencies.at));
 }
 
 showTips(chart, ({ x }) => {
   const frame = time?.frameAt(x);
   return frame && [
-    `mean ${wait(frame.mean_ms)} ms, p99 ${wait(frame.p99_ms)} ms`,
+    `mean ${latency(frame.mean_ms)} ms, p99 ${latency(frame.p99_ms)} ms`,
     frame.switches > 0 && plural(frame.switches, "switch", "switches"),
     frame.failed > 0 && html("span", { class: "bad" }, `${rate(frame.failed)} failed a second`),
     faint(`${clock(frame.time)}, ${count(frame.rate)} requests a second`),
