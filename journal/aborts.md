@@ -1,8 +1,10 @@
 # "Not applied" needs proof
 
-A transaction across groups is aborted only when some group has logged a refusal, even by its own coordinator. A write
-in one group is "not applied" only if a refusal is logged, or if every request that was sent for it was itself
-answered `Busy`, which is one counter. Before, a flag in the router stood in for both, and was lost on one path.
+**Summary.** A delete across 256 groups was reported as "not applied" although part of it had committed. The coordinator
+had aborted it on the strength of a flag in the router, which one path lost. We could keep the flag on every path, count
+the sendings of each key, or require proof in the log. Now a transaction across groups aborts only when some group has
+logged a refusal. A write in one group needs the same, or a `Busy` reply to every sending. Safety decided this, and no
+measurement. It costs one more round before the error.
 
 ## The problem
 

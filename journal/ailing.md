@@ -1,5 +1,11 @@
 # Slow disks and flapping nodes
 
+**Summary.** A node whose disk was slow but not stuck counted as healthy, and one such disk made requests late by up to
+3.95 s. Slowness could be judged by each leader, by each peer, or by the node itself. We chose the node, which knows
+exactly: it gives up its leases and its leadership, but still votes. A node that fails repeatedly is avoided for 3, 9
+and then 27 s. The options were compared by reasoning. In simulation, with syncs of 450 ms, the slowest write took 435
+ms at the onset and 124 ms afterwards.
+
 ## The problem
 
 A node was either alive or suspected. One whose log had not synced for 700 ms was suspected, but one whose every sync took

@@ -1,5 +1,12 @@
 # Auditing the promises from outside
 
+**Summary.** The store's promises needed checking by people who had not read its code. They recorded what clients sent
+and got back during crashes, partitions and disk faults. A search for a serial order cannot cope with millions of
+transactions, so the checker looks for cycles in a dependency graph, and also checks each key for linearizability. Five
+audits gave no wrong answer and lost no write. They often found the 2 s bound on delay broken, mostly on contended keys
+and across cut links. The last two runs, of 372,625 and 490,457 requests, kept every promise, with a margin of only 0.09
+s.
+
 `lab/history`, `lab/chaos` and `test/switching` were written from the requirements and `docs/` alone, without reading the
 store, its design or its models. [docs/chaos.md](../docs/chaos.md) says how to run them. The latest audit is [the one with detours](#with-detours).
 

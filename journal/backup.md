@@ -1,5 +1,11 @@
 # Backups
 
+**Summary.** No node holds all the data, so there is no disk to copy, and old versions are collected after five minutes.
+A long backup could fail and ask for a longer retention, or copy current data and patch it up, or pin its revision
+against garbage collection. We chose the pin, which lapses unless it is renewed. A backup is then an ordinary client
+that reads everything at one revision. No measurement decided this. On a busy machine, 303 MB in five regions took 3.5 s
+to back up and 6.4 s to restore. Nothing larger was tried.
+
 ## The problem
 
 Groups split, move and switch, and no node has them all, so there is no one disk to copy. But a read at a

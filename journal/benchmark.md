@@ -1,5 +1,11 @@
 # The benchmark
 
+**Summary.** The load generator must send up to 150,000 operations a second and check every answer, on the same cores as
+the store. It could record the history and check it afterwards, keep each row's recent values, or write values that
+verify themselves. We chose the last by reasoning, since it needs 8 bytes a row. We also replaced the standard gRPC
+client with a small one of our own: on eight threads it used 43 to 47 µs of CPU an operation, against 85 or more.
+Requests follow a fixed timetable, so a slow store cannot slow the load.
+
 The generator shares 32 cores with 15 nodes, at up to 150,000 operations a second, and must check every answer.
 Whatever CPU it takes, or however late it is, shows up as the store's latency.
 

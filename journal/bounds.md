@@ -1,5 +1,11 @@
 # Two seconds on keys that everybody wants
 
+**Summary.** On heavily contended keys some requests were still over 2 s late, mostly reads across groups that never
+found their keys quiet. We tried pausing writers for longer, pausing whole groups, and shortening the quiet that a read
+needs. The last won: such a read asks the leaders directly and overlaps its rounds, and holds writers back only briefly.
+In simulation, with switches and faults, the late requests among about 100,000 fell from 145 to none, while the median
+put rose from 206 to 277 ms. On real processes a few requests around a failover still broke the bound.
+
 [contention.md](contention.md) stopped hot keys from collapsing, and left a tail: at the default rate of `shapeshift chaos`,
 some requests were still more than 2 s late, with or without a fault. This is where that time went, and what removed most of it.
 It took three passes. [The second](#the-second-pass) has the design of truces, and [the third](#the-third-pass) the present numbers, and what is left.

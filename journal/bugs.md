@@ -1,5 +1,11 @@
 # Every bug found
 
+**Summary.** This is a record and not a decision, so it has no options and no deciding number. It lists each bug with
+how it showed, its cause, and the test that now catches it, if there is one. They were found by the deterministic
+simulation, by model checking, by faults on real clusters and by reading. Most stopped a group or delayed requests, and
+a few could lose data or give a wrong answer. Many needed a split, a merge or a snapshot to coincide with a failure.
+Those that were not mended are under [Open](#open), or say so.
+
 How each showed, its cause, and what catches it now. Add new ones at the end. Those that
 [an outside review](outside-review.md) found are listed there.
 

@@ -1,8 +1,10 @@
 # Catching up over a thin link
 
-**Summary.** After the surge of `thin-hub-filing`, the hub's link stayed full for the remaining 140 s and its replicas never caught up. Snapshots timed out
-while they yielded, began again, crawled side by side and carried minutes of history. Now a transfer lasts as long as both ends answer, a node takes one
-at a time, and history is left out where other replicas keep it. The hub has caught up 42 s after the surge, which is what its live data takes at that rate.
+**Summary.** After a surge of writes, replicas behind a low-bandwidth link never caught up. Their snapshots timed out,
+began again, competed with each other and carried minutes of old versions. Now a transfer lasts for as long as both ends
+answer, and a node takes one at a time. Of three rules for leaving out old versions, one sometimes lost them for good
+and one took 85 s to catch up. We chose the third, which leaves them out only for a replica that nobody waits for. In
+simulation the site catches up in 42 s, which is what its live data takes at that rate.
 
 The numbers are from the simulation, in virtual time: `TestPlay` at a tenth of the rate and rows, with seed 1, and the tests in `lab/sim/snapshots_test.go`.
 Those have groups of 4 MB that were written three times, behind 1 MB/s. None of this was measured on real machines.

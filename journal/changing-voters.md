@@ -1,9 +1,11 @@
 # One rule for changing voters and replicas
 
-**In short.** Three defects lost data or groups with every disk intact, and had one cause: each piece of code that
-could change a group's members had its own idea of how many were enough. A policy's need is now computed in one place,
-`Policy.Need`, and `plan.Next` takes no step that falls short of it, whoever set the goal. The group waits, and says for
-whom. A node's ID is removed only once every group is shown to work without it. The rule is `internal/base/plan/rule.go`.
+**Summary.** Three defects lost data or groups with every disk intact, because each piece of code that changed a group's
+members had its own idea of how many were enough. We could mend each place again, or enforce one rule where every change
+passes. We chose the one rule, in `internal/base/plan/rule.go`. No step may leave fewer voters or sites than the policy
+needs (`Policy.Need`); the group waits instead, and says for whom. A node is removed only once every group is shown to
+work without it. Safety decided this, and no measurement. Afterwards 4,000 simulated runs with careless operators never
+broke the rule.
 
 ## The defects
 

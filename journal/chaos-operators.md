@@ -1,9 +1,11 @@
 # Operators in `chaos`, and the rows that passed without checking
 
-**Summary.** Hours of `shapeshift chaos` had found no wrong answer in 15a2309, which had several ways to lose data. The faults
-were too polite, and the checker too forgiving. Operators now act during faults, and the new faults catch four of those
-defects at the first attempt. The checker judges changes, fails a row that it should have tested and did not, and holds keys to
-the 2 s bound while other groups are down. On the repaired store this found three more bugs, none of which lost data.
+**Summary.** Hours of fault testing with `shapeshift chaos` had found no wrong answer in a build that could lose data in
+several ways. The faults were too mild, and the checker too forgiving. Simulated operators now act during faults. The
+checker now judges administrative changes, fails a promise that went untested, and holds healthy groups to the 2 s bound
+while others are down. To tell which groups are healthy it tries a write, which let it judge 3,737 requests where asking
+for their status judged 172. The new faults caught four known defects at the first attempt, and then three new bugs,
+none of which lost data.
 
 ## What passed without being checked
 

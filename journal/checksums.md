@@ -1,8 +1,10 @@
 # Checksums, and entries that do not decode
 
-A node now stops on a log entry that it cannot decode, and a leader applies only what it has decoded from its own entry.
-Replicas compare checksums through their log. One that a majority outvotes has its state replaced by a snapshot, but keeps its
-term, vote and log, so no voter changes. Checking without pause cost an idle node 0.012 of a core.
+**Summary.** Replicas could diverge in silence: a follower skipped any log entry that it could not decode, and nothing
+compared their data. A node now stops on such an entry, and a leader applies only what it has decoded itself. Replicas
+also compare checksums through their log. For one that has diverged from the majority, we could rebuild its node, remove
+it and add it again, or replace only its state with a snapshot. We chose the last by reasoning, since it keeps its log
+and vote, and no voter changes. Checking without pause cost an idle node 0.012 of a core.
 
 ## An entry that does not decode
 

@@ -1,5 +1,11 @@
 # Reads that miss the cache
 
+**Summary.** A read that missed the cache went to disk on the node's one event loop, so 12,000 such reads a second
+stopped the whole node. We could fetch the key and start again, take a storage snapshot, validate afterwards, or share
+the queue for scans. Those lost on paper. Instead the loop pins the store with an open iterator, and a worker makes the
+read. At that rate, with the files in the kernel's cache, the mean latency of the cached reads beside them fell from
+over 800 ms to about 1 ms, and none failed.
+
 ## The problem
 
 A read that missed the store's cache went to Pebble on the node's one loop. We had put that at 45 µs. On 7 GB it was 90 µs

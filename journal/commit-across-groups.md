@@ -1,5 +1,11 @@
 # Committing across groups in one round
 
+**Summary.** A transaction may write to several groups whose leaders are an ocean apart, and two-phase commit would cost
+it two WAN round trips. We considered that, CockroachDB's parallel commit, Accord, and Sinfonia's design, in which the
+prepare records alone decide. We chose the last: a transaction has committed once every group has durably prepared it,
+and no decision is logged first. That needs all the keys to be known in advance, which etcd's `Txn` guarantees. The
+deciding number is one round before the answer in place of two. The other designs were not built or measured.
+
 ## The problem
 
 A night's settlement writes to several groups at once, whose leaders may be an ocean away, switching,

@@ -1,5 +1,12 @@
 # Hot keys across groups
 
+**Summary.** On hot keys that span groups, latency grew to 8 s and requests failed, because wide reads took locks and
+refused transactions came straight back. We compared locking reads, pausing all writers at intervals, and pausing only
+those younger than the read. Now reads across groups take no locks and validate in rounds, one that keeps failing
+briefly holds back younger writers, and writers queue by age (wound-wait). In simulation that left 7 to 50 late
+operations in 100,000, against 238 or more with pauses for all writers. On real processes, 857 late or failed operations
+in about 15,000 became 4.
+
 *[bounds.md](bounds.md) carries on from here, and has the present timings of truces.*
 
 ## The problem

@@ -1,5 +1,11 @@
 # Where the CPU goes
 
+**Summary.** Fifteen nodes and their load share 32 cores in the benchmark, so CPU time shows up as latency. Over three
+rounds of profiling we tried batching, moving storage work off the event loop, huge pages and several counts of threads.
+There was no single cause. The clearest savings were batching proposals for up to 4 ms, which took a leader's loop from
+80 to 50 µs an operation, and prefetching keys, which took it from 95 to 77. Huge pages did harm as first used. The
+limit that remains is that every replica applies every write on its node's one loop.
+
 Fifteen nodes, the delaying network and the load generator share 32 virtual cores. At half rate they use
 about 24 of them, so CPU is not only a cost: it is several milliseconds of every wait.
 

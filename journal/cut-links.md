@@ -1,5 +1,11 @@
 # Cut links
 
+**Summary.** When only the link between two sites fails, both still reach a majority and must go on serving, but the
+protocol assumed that they could reach each other. We could relay each kind of request separately, move all leaders to a
+site that reaches both, or send packets through a third node. We chose the third node, since one mechanism then lies
+under the whole protocol. In simulation, 205 of 300 runs failed with relayed requests, and 1 of 2,000 with these
+detours. On real processes, 11 requests in 405,000 were still over 2 s late, all on contended keys.
+
 ## The problem
 
 With only the link between two sites cut, nobody has failed and everybody reaches a majority, so nobody is excused from the 2 s

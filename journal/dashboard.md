@@ -1,5 +1,11 @@
 # The dashboard: one node's picture of the whole cluster
 
+**Summary.** No node knows the whole cluster's latencies, groups or switches, yet the dashboard must show them from any
+node, even while others are down. The browser could ask every node, or nodes could poll each group, gossip summaries all
+the time, or call each other on demand. We chose by reasoning: the node that serves the page calls each peer, and only
+while somebody is watching. So the first visit shows no history. On an idle cluster of 15 nodes the cost was less than
+the noise, and summarising 10,000 groups took 18 ms.
+
 Nothing in the store is central, so no node knows the cluster's waits, all its groups, or its switches. The dashboard
 has to show all three from any node, and is most wanted when some are down. All figures here are from a machine that was
 busy with other work (load 30 to 110 on 32 cores).

@@ -1,5 +1,11 @@
 # The delaying network
 
+**Summary.** Benchmarks on one machine need WAN delays, bandwidth caps and partitions, with no root privileges and no
+fault injection in the server. That rules out `tc netem`, so each site's traffic goes through an HTTP CONNECT proxy. We
+compared goroutines for each connection with a few epoll loops, and kept one loop for every eight cores. At 150,000
+writes a second that used 3.0 cores against 6.4, and added a median of 0.53 ms beyond the intended delay. The error is
+always on the late side. etcd is measured behind the same proxies.
+
 Every latency figure that we publish passes through `lab/wan`, and it shares a machine with the nodes that it
 measures. It has to be accurate, and cheap: we expect a peak of 150,000 writes and 400 MB a second over 550
 connections. It cannot need root, which rules out `tc netem`, and the server must hold no fault injection. So it is

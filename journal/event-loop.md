@@ -1,5 +1,11 @@
 # The loop around the host
 
+**Summary.** A node's whole protocol is one state machine, so one goroutine runs it, and everything else reaches it
+through bounded queues. This entry settles when that loop reads the clock, who waits when a queue is full, and two
+settings. Log syncs could be spaced never, always or only under load; the three differed by no more than noise, and we
+kept the last for the sake of faster disks. For Go's garbage collector, `GOGC=400` took 2.6 times the memory of 100 and
+saved no CPU, so the default is 150.
+
 The host is one state machine, so one goroutine takes its turns, and everything else is queues.
 
 **Count, then read the clock.** A lease is judged at the turn's instant, which must be later than the arrival of every

@@ -1,5 +1,11 @@
 # A shorter failover
 
+**Summary.** A failover took about 0.8 s, which pushed some requests on contended keys past the 2 s bound. Shorter
+timeouts would cure that, but a node that stalled for 150 ms would then lose its groups. So a node is still suspected
+only after 375 ms of silence. Instead the Raft pre-vote runs before that time is up, and leases are shorter while
+heartbeats are punctual. In simulation the median recovery from a leader's crash fell from 792 to 678 ms, and from the
+crash of a replica with a read lease from 788 to 586 ms.
+
 ## The problem
 
 A request that is under way when a node fails takes the time that it has had, the failover, and what is left for it to do. On

@@ -1,16 +1,10 @@
 # Feeding followers behind a full link
 
-**Problem.** A leader behind a full link made its own queue longer. It queued 8 MB on each lane, sent entries again
-when it was in doubt, logged writes without limit, and could not hand over, because the invitation expired in the queue.
-
-**Options.** Go on holding back and correcting the appends that the Raft library pushes, or discard them and make
-each append from the log when there is room to send it.
-
-**Choice.** The second. A lane holds about 100 ms of entries, a nudge is an empty append, new writes wait while a
-majority is 300 ms behind, and a leader that is to leave feeds only its heir and goes first.
-
-**Deciding numbers.** Offered three times what its link carries, a leader now commits 0.94 of what fits, where it
-committed 0.27. Four leaders leave a full link in 0.5 s, where they took 5.8 s or had not left after 20.
+**Summary.** A leader behind a saturated link made its own queue longer: it queued 8 MB on each connection, resent
+entries when in doubt, accepted writes without limit, and could not transfer its leadership. We could go on correcting
+the appends that the Raft library pushes, or discard them and make each from the log when there is room. We chose the
+second. A connection queues about 100 ms of entries, and new writes wait while a majority is 300 ms behind. In
+simulation, offered three times what its link carries, a leader commits 0.94 of what fits, where it committed 0.27.
 
 ## How it was measured
 

@@ -1,5 +1,11 @@
 # Following the guides as a new user
 
+**Summary.** The guides had tests, but nobody had followed them. So we set up six nodes from a fresh clone, as a new
+user would, with the real grpcurl, Prometheus, etcdctl and Chromium in place of our own clients. That found eight
+problems, among them an example configuration with which no second node could join. There were no options to weigh and
+no deciding number. The lesson is that a test which uses our own idea of a client checks only that idea. Running under
+systemd or in a container was not tried.
+
 Everything in `docs/` had tests, and nobody had followed it. So it was done from a fresh clone: six nodes with their own
 `/etc`, `/var/lib` and loopback addresses, started by the unit's command line as its user; and the real grpcurl, Prometheus,
 etcdctl and Chromium in place of our own clients.

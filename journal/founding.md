@@ -1,8 +1,10 @@
 # Founding a cluster, and adding a site
 
-Every node of a cluster has `--join`, for life, and none founds a cluster by itself. `shapeshift init` does, once every
-node that the founder can find has said that it has none. A site that the cluster does not know waits for
-`shapeshift site add`. No signal that an operator is likely to send ends a node without a handover.
+**Summary.** The first node founded a cluster whenever it started with an empty disk, so after a power cut it could
+found a second one. In a trial it did so within 2.5 s. Such a node could carry on as before, serve alone, wait, or
+refuse to start. Now it refuses: every member has `--join` for life, and only `shapeshift init` founds a cluster, once
+every node that it can find says that it has none. A new site waits for `shapeshift site add`, so that a mistyped name
+gets no vote. Safety decided this, and no measurement.
 
 ## The founder could split the brain
 

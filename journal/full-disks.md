@@ -1,8 +1,10 @@
 # Nearly full disks
 
-A node whose disk filled used to stop. As every site holds all the data, the others would soon have followed, leaving nobody to
-take a delete. Now a node keeps a reserve, and says in its heartbeats when it is down to it. The leaders of its groups refuse puts,
-and it gives its replicas to its neighbours. Reads and deletes go on, and puts resume by themselves.
+**Summary.** A node whose disk filled used to stop, and since every site holds all the data, the others would soon
+follow. We could raise one alarm for the whole cluster as etcd does, treat a full node as down, or have each leader
+refuse puts while one of its replicas is full. We chose the last by reasoning, since deletes then still reach the full
+node. It keeps a reserve, and gives its replicas to its neighbours. On a disk of 256 MB, deleting was the real danger:
+it left 4 MB free until collection went piece by piece, and then 56 MB.
 
 ## Who refuses
 

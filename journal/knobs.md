@@ -1,8 +1,10 @@
 # Seeds that draw their own bounds
 
-Three in four untimed seeds now shrink some of the protocol's bounds and timeouts, and refuse requests at random, as
-FoundationDB's do. That alone did not find the bug that prompted it: a fault aimed at commits was needed as well.
-Four checks that had been weakened are restored, and two of them showed defects in the store.
+**Summary.** Tens of thousands of simulated runs missed a bug that needed a full window of 256 requests, because
+simulated clusters never reach production's limits. We could use package variables, a second build, larger simulations,
+or one struct of limits in each node's configuration. We chose the struct, and many runs now shrink limits and timeouts
+and refuse requests at random, as FoundationDB's do. That alone caught the bug in 0 of 1,500 runs; with a fault aimed at
+commits, 3 of 1,000 caught it. Four checks that had been weakened were also restored, and two of them showed defects.
 
 ## The problem
 

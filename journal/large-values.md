@@ -1,5 +1,11 @@
 # Large values beside small ones
 
+**Summary.** Writing 49 KB documents must not delay the small operations beside them. We suspected the event loop and
+the network, but the cause was the disk: log syncs queued behind the storage engine's flushes. We tried smaller writes,
+a fixed rate of flushing, and a rate that follows the incoming writes. We chose the last, since a fixed rate would stall
+any load above it. On a disk of 125 MiB/s, the p99 latency of a small write fell from about 54 ms to between 1.7 and 6.4
+ms. The entry also counts the bytes that go to disk and between sites.
+
 A 49 KB document must not hold up the small operations behind it. `documents.yaml` plays the same small reads and writes
 alone, and then beside 200 documents written and 500 read a second, which is twice Harbourline's writes.
 

@@ -1,5 +1,11 @@
 # Leases belong to sessions of nodes, not to groups
 
+**Summary.** A replica that answers reads alone must have every write, so a leader needs a safe way to stop waiting for
+one that has died. Leases could be granted for each group and cancelled through its log, or granted to a node's session
+and renewed by its heartbeats. We chose sessions, by reasoning: idle groups cost nothing, and one eviction serves all
+groups while elections go on. The price is that a restarted node must be added again to each group. In simulation,
+writes resumed 0.95 s after such a replica was killed; [failover.md](failover.md) has since shortened that.
+
 ## The problem
 
 A reader answers without asking anyone, so a write must wait for it, and a dead reader would stop

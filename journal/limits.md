@@ -1,8 +1,10 @@
 # What one client can cost the others
 
-The work that a log entry may ask of a replica has one budget, which is the same on every replica, and whatever is not short is
-done off the loop. Answers have one budget of memory, held until gRPC has written them. A connection's heavy requests wait in the
-client. Under seventeen kinds of hostile traffic, a second client waited at most 0.6 s where it had waited up to 25 s, and no node passed its limit.
+**Summary.** One client could stall a node for 25 s with a single transaction, or exhaust its memory by not reading
+answers. Costly comparisons could be evaluated by the leader alone, always on a worker, or under a budget that is the
+same on every replica. We chose the budget, with long checks on a worker, since that changes no rule of the protocol.
+Answers share one budget of memory, and heavy requests are received a few at a time. Under seventeen kinds of hostile
+traffic, a second client waited at most 0.6 s, and no node passed its memory limit.
 
 ## The problem
 

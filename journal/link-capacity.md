@@ -1,10 +1,11 @@
 # Learning what a link can carry
 
-**In short.** Behind a link of 200 Mbit/s the store collapsed in two runs of three, although some plan fitted the link. It knew of
-a link only by its backlog, which comes too late and says nothing of which plan would fit. An operator could state each capacity, or
-the store could go on reacting to queues, or it could learn the capacity and price plans in bytes. We chose to learn: a site takes the
-rate at which its link queues to be its capacity. A group may then *spare* a thin site, whose replica gives up its roles and gets only
-the bandwidth that is left. `thin-hub-filing.yaml` went from up to 565,661 failed operations to none. [thin-links.md](thin-links.md) has every run.
+**Summary.** Behind a link of 200 Mbit/s the store collapsed in two runs of three, although some placement of leaders
+and replicas would have fitted. It reacted only to queues, which come too late. An operator could state each capacity,
+or the store could learn it. Now a site takes the rate at which its link queues as its capacity, and plans are priced in
+bytes. A replica behind a full link may give up its roles and get only spare bandwidth. One workload went from up to
+565,661 failed operations to none ([all runs](thin-links.md)). The price is that bulk loads on uncapped links take about
+twice as long.
 
 Unless a line says otherwise, its numbers are from [the simulation](simulation.md#links-with-capacity-and-work-that-takes-time), at a
 tenth or a fifth of the rate, with the caps scaled alike.

@@ -1,5 +1,10 @@
 # Where the Raft log lives
 
+**Summary.** Every write waits for a disk sync, and a node has thousands of Raft groups, so all their entries must share
+one sync. They could go into Pebble, as in CockroachDB, or into a flat file of our own. We built both and chose the flat
+file, since a node reads its log only when it starts and has no use for an index. It won every measurement. With batches
+of 80 KB it used half the CPU, 631 µs against 1,209, and its p99 latency was 2.6 ms against 13.0.
+
 ## The problem
 
 Every write waits for a sync on several nodes, and a node has thousands of groups. So a node must

@@ -1,5 +1,11 @@
 # The hour of chaos
 
+**Summary.** This records every long run of `shapeshift chaos`, which injects faults into a real cluster under load and
+checks the history. It decides nothing, so it has no options. No run gave a wrong answer, or lost a write outside an
+announced disaster recovery. Three runs lasted an hour, with about 1.8 million requests each, and all three broke the 2
+s bound on delay: 10,604, then 568, then 234 requests were late or failed. The longest run to keep every promise lasted
+35 minutes. Two builds had bugs that these runs missed and the simulation found, so a clean run proves little.
+
     shapeshift chaos --duration 1h --seed 1
 
 **Three runs have lasted the hour. None gave a wrong answer or lost a write, and all broke the 2 s bound.** The longest to keep

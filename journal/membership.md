@@ -1,5 +1,11 @@
 # Membership: founding, joining and coming back
 
+**Summary.** A node's ID stands for its votes, log entries and leases, so no crash, wipe or restore may let the ID be
+used with other files. Each ID therefore has its own directory, and a wiped node joins under a new one. The list of
+members could be one record, or a key for each member, or those keys and one common key that orders all changes. We
+chose the last, by reasoning, since it alone lets nodes join at once and still orders every change. In a trial, 99 nodes
+that started together all had IDs within 4.7 s.
+
 A node's ID is its Raft ID in every group, so it stands for everything that the node has promised: votes, entries,
 leases. The aim was that no sequence of crashes, wipes and restored disks lets an ID be used with files other than the
 ones that made those promises, and that none of it needs an operator.

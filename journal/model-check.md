@@ -1,5 +1,11 @@
 # What the model check taught
 
+**Summary.** Giving leases to nodes, and not to groups, changed every argument for safety, so we modelled the rules in
+the Spin model checker. It found five holes, two of which were already in the code. Four were closed; the fifth needs
+two restores of one disk, and is documented. The first models passed 7 million states without finishing, so we kept them
+small, with one for each layer and a tree of entries in place of logs. They then finished in 2.8 to 4.2 million states.
+The price is that nothing checks the layers together.
+
 Leases between nodes, rather than grants for each group, make an idle group free. They also move every safety argument:
 a grant no longer follows the log, so a lease can be valid for a reader that was removed long ago. We modelled the new
 rules in Spin (`spec/`) while the code was being written, and read the code against them afterwards.

@@ -1,5 +1,11 @@
 # The latency model
 
+**Summary.** To choose a replication protocol, a leader must predict its group's latency under plans that it is not
+using. Distance is easy to model, but queues are not. We could derive queueing delay from utilisation by the textbook
+formula, or measure it. We measure it, because the formula gives half a millisecond for a link that is 95% full, and no
+bound just past 100%. On real nodes, 111 of the main benchmark's 116 switches came within 15% or 2 ms of the prediction
+for the traffic that actually came. Only 61 did for the traffic that was expected.
+
 ## The problem
 
 A leader must price plans that its group is not under, several times a second, for hundreds of groups,

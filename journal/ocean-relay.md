@@ -1,5 +1,11 @@
 # How standbys are fed
 
+**Summary.** A leader sends every entry to four other sites, some of them non-voting replicas across an ocean. We built
+and measured a relay through a nearer replica, and two ways of batching for longer. The relay saved a quarter of the
+bytes that cross oceans but no latency or CPU, and longer batches gained nothing or added 4 ms, so none was kept at
+first. The relay came back only for leaders whose site has little outgoing bandwidth. In simulation, a write then
+crosses that link 2.14 times and not four.
+
 Every entry goes from the leader to four other sites, and at night two of them are standbys across an ocean. We had
 [estimated](large-values.md#what-crosses-between-sites) what a relay would save. Then we built it, and two kinds of later batch.
 **None was kept then.** The relay came back [for thin uplinks](#the-relay-again-for-thin-uplinks), where it halves the bytes that

@@ -1,11 +1,11 @@
 # Old disks that nobody notices
 
-**Summary.** A node that restarts from an old copy of its disk has forgotten votes and acknowledgements. We used to rely on its
-peers noticing, and lost acknowledged writes when the one peer that could was away. Now a restarted replica assumes that it has
-forgotten something, asks its group's other voters where their logs end, and counts towards no majority until their answers cover
-all that it can have promised. If they are away it waits, and says for whom. That adds 75 ms to recovering from a power cut of
-every node and nothing to one node's restart. The price is availability: three voters, of which one is down and another has
-restarted since, stop until the first returns or is given up.
+**Summary.** A node restored from an old copy of its disk has forgotten votes and acknowledgements. We relied on peers
+noticing, and lost acknowledged writes when the only peer that could was away. We considered waiting for every peer,
+witnessing every sync, larger quorums, and recovering from the other voters as Viewstamped Replication does. We chose
+the last: a restarted replica counts towards no majority until their reports cover all that it can have promised. In
+simulation that adds about 75 ms after a power cut of every node, and nothing to one node's restart. The price is that
+three voters, with one down and another since restarted, must wait.
 
 ## The problem
 

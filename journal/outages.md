@@ -1,8 +1,10 @@
 # Seeing and saving a cluster while groups are down
 
-Every replica can say what it is waiting for, and that one answer feeds the log, a metric, `status`, `groups` and the dashboard.
-Listings ask the leaders while all is well, and every member when it is not. A backup leaves out what it cannot read, and says so
-in its output, its exit status and its file.
+**Summary.** When one group lost its majority, listings and backups failed altogether, because they asked only leaders.
+They could skip silent leaders, send a new message to any replica, always ask every node, or ask leaders first and then
+every node. We chose the last, by reasoning. Each replica also reports what it is waiting for, which feeds the log, a
+metric, the commands and the dashboard. A backup leaves out what it cannot read, and says so in its output, its exit
+status and its file. Listing 1,025 groups took 0.6 s with 512 of them down, against 0.4 s with all up.
 
 ## The problem
 

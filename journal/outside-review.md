@@ -1,9 +1,10 @@
 # What an outside review of 15a2309 found
 
-**Summary.** Fresh eyes found 17 defects in a store that had passed 10,000 seeds and two audits. Five lost data or gave a wrong answer. Nearly
-all lay where the tests never went: in what operators do, in bounds that a small cluster never reaches, and in old disks that no peer has
-seen. Sixteen are fixed, each with a test that fails on 15a2309. The main job is no slower for it. The price is that the store now waits in
-places where it used to guess.
+**Summary.** An outside review found 17 defects in a store that had passed 10,000 simulated runs and two audits. Five
+lost data or gave a wrong answer. Nearly all lay where the tests never went: in what operators do, in limits that a
+small cluster never reaches, and in restored disks that no peer has seen. Sixteen are fixed, each with a test that fails
+on the old code; the linked entries give the options. The main benchmark's latency is the same within the noise, and its
+CPU about 2% higher. The store now waits in places where it used to guess.
 
 | defect | entry | test |
 | --- | --- | --- |

@@ -1,5 +1,12 @@
 # Why a busy cluster collapsed, and what bounds it now
 
+**Summary.** An overloaded cluster collapsed, and stayed down when the load fell. Refusing a random share of requests,
+our first cure, oscillated. Now a node finishes work before it starts more, limits its retries, and once saturated
+refuses the requests that have waited 300 ms, as early as it can. Half of the collapse was the load generator's own
+retries, which now have a budget. Offered about twice what it can carry, the cluster serves 24,000 operations a second
+where it served about 3,000, and recovers afterwards. That figure does not separate the server's gain from the
+generator's.
+
 ## How it showed
 
 The first run of the night at half rate served 12,000 operations a second, then 1,500, and never

@@ -1,12 +1,11 @@
 # Packet loss
 
-**Problem.** With 2 and 5% of packets lost between sites, the day's mean latency went from 10.9 ms to 17.8 and 85.3.
-**Cause.** TCP holds back everything behind a lost segment for more than a round trip, appends and heartbeats alike.
-**Options.** Tune TCP; QUIC; send small messages twice; forward error correction over UDP.
-**Choice.** While a path is lossy and not congested, a connection sends its stream as datagrams with Reed-Solomon parity, and keeps TCP for
-what that misses (`internal/network/fec`). No timeout or lease rule changed.
-**Deciding number.** The same run then gave 11.1, 11.0 and 11.3 ms, and at the full rate 13.1, 12.8 and 13.3, for 1.4 to 1.7 times the bytes.
-Where UDP is blocked, nothing is gained.
+**Summary.** With 2% and 5% of packets lost between sites, mean latency rose from 10.9 ms to 17.8 and 85.3, because TCP
+holds back everything behind a lost segment. We considered tuning TCP, QUIC, sending small messages twice, and forward
+error correction. Any retransmission comes too late, so while a path is lossy and not congested, a connection sends UDP
+datagrams with Reed-Solomon parity, and keeps TCP for what that misses. No timeout or lease rule changed. The same run
+then gave 11.1 ms with no loss, and 11.0 and 11.3 with it, for 1.4 to 1.7 times the bytes. Where UDP is blocked, nothing
+is gained.
 
 ## How it was measured
 

@@ -1,7 +1,10 @@
 # Paging in linear time, with etcd's counts
 
-Each page of a range reports how many keys the whole rest has, so counting them made paging quadratic. Counts are now remembered and
-corrected, and only the first groups are asked for records. A million keys in pages of 1,000 took 104 s, and then 2.4 s with bookmarks. Every count is exact.
+**Summary.** In etcd's API each page of a range reports how many keys remain, and counting them made paging quadratic.
+We could stop counting and give a wrong number, or remember counts at each replica, or remember them at the client's
+node. We chose the replicas for reads of the latest data, and the client's node for reads at a fixed revision, so every
+count is exact. Only the first groups are asked for records. A million keys in pages of 1,000 took 104 s, and then 2.4 s
+with counts remembered at the client's node.
 
 ## The problem
 

@@ -1,5 +1,11 @@
 # Which nodes hold a group
 
+**Summary.** Groups are born by splitting, so a new cluster starts with everything on one node of each site, and must
+spread it with no master. Either a group's leader or the node that holds a replica could decide to move it. We chose the
+holder, by reasoning: it knows its own load exactly, compares it with at most eight neighbours, and gives away only its
+excess. In a model of 30 nodes a site, 600 groups settled in 32 s at 18 to 24 replicas a node. Later sections add rules
+for saturated nodes and for disk space, with mixed results on 100 nodes.
+
 ## The problem
 
 Every group is born by a split, on its parent's nodes, so a new cluster starts with everything on one

@@ -1,8 +1,10 @@
 # Transactions that cannot finish should not begin
 
-A vote is a lock, and it lasts until the other groups' votes are known. So a coordinator now looks before it prepares: are
-the groups up, and are they few enough to be asked all at once? While every node is up that costs no message. A request
-for a key that is held all the same fails in about a second, and says why.
+**Summary.** A transaction over a healthy group and an unavailable one kept its healthy keys locked for the whole
+outage. The coordinator could trust its own heartbeats, remember timeouts, always ask each group first, or ask only
+while some node is suspected. We chose the last by reasoning, since it normally costs one byte in each heartbeat. A
+request for a key that is locked all the same fails in about a second, and says why. Prepares also go to all groups at
+once, up to 5,000. In simulation, a delete over 4,000 groups that was refused after 2.8 s now takes 0.24 s.
 
 ## A dead group froze keys in healthy ones
 

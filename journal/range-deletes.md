@@ -1,8 +1,10 @@
 # Range deletes that overlap
 
-A queue that calls `DeleteRange(start, cursor)` took quadratic time, disk and restart. Each deletion is now stored once,
-in an interval tree, and scans remember the long runs of deleted keys that they have crossed. On one real node the
-4,900th such delete takes 1.9 ms instead of 70, and a restart 0.4 s instead of 110.
+**Summary.** A queue that repeatedly calls `DeleteRange(start, cursor)` took quadratic time and disk space, because
+overlapping deletions were stored as fragments and scans stepped over every deleted key. We could start each deletion at
+its first live key, always write a tombstone for each key, or store each deletion once in an interval tree. We chose the
+tree, which is linear however deletions overlap. Scans also remember long runs of deleted keys, and jump them. On one
+real node the 4,900th such delete takes 1.9 ms instead of 70, and a restart 0.4 s instead of 110.
 
 ## The bug
 

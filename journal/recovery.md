@@ -1,9 +1,11 @@
 # Recovering from the loss of a majority
 
-**Summary.** `shapeshift recover` fences the lost nodes on every survivor, seals what is left of each group that cannot carry on, and makes
-the best replica the only voter of a new era. It keeps no record of its progress: each step follows from a fresh survey, so it can be interrupted,
-or run twice at once. It loses nothing that a survivor's log holds, and says from which revision it may have lost the rest. It cannot fence
-nodes that reach no survivor, or name a transaction that every survivor has forgotten.
+**Summary.** A group that lost most of its voters for good stayed down, although other sites held its data. We could
+edit the survivors' files offline, force an entry into their logs, or install a new state on one node. `shapeshift
+recover` does the last, chosen by reasoning: it fences the lost nodes, and makes the best surviving replica the only
+voter. It can be interrupted or run twice. It loses nothing that a survivor's log holds, and announces what else may be
+lost. It cannot fence nodes that reach no survivor, or name transactions that all survivors have forgotten. It passed
+2,500 simulated disasters.
 
 ## The problem
 

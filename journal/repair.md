@@ -1,5 +1,11 @@
 # Repairs and bad disks, on real processes
 
+**Summary.** Failed syncs, lost sites and the time that a repair takes had never been tested on real processes. To break
+a disk with no privileges and no hooks in the server, we considered FUSE, `strace`, a limit on file sizes and seccomp
+notifications. We chose seccomp by reasoning, since it can delay or fail each sync and touches nothing else. A
+non-voting replica took over a dead voter's vote within 1.4 s, and a dead node's replicas were rebuilt after 21.5 s, of
+which 20 are a deliberate wait. A rolling restart delayed no request at other nodes by more than 0.88 s.
+
 ## The problem
 
 The simulation has no sockets, no files and no operator. A failed sync, a site lost for good, `two-sites`, and the time that a

@@ -1,10 +1,10 @@
 # Reserving a site before moving there
 
-**Problem.** At nightfall every leader sees the same figures and picks the same site. Its nodes fill, and refuse work.
-**Options.** Go on guessing what the other leaders are doing; ask the node that would take the load; have one node plan for all.
-**Choice.** Ask that node. It counts its grants until its measurements show them, and a group that is refused takes its next best plan.
-**Deciding number.** On 15 machines, at a rate that keeps every loop about 90% busy all night, the old build failed 148,474 and 39,296
-operations in two runs, and the new one none. **Twice the rate is still missed** on the machines that we got: they cannot carry it under any plan.
+**Summary.** When traffic changes, every leader sees the same figures and moves to the same site, whose nodes then fill
+up and refuse work. Leaders could go on guessing what the others are doing, ask the node that would take the load, or
+leave it to one central planner. They now ask, and a group that is refused takes its next best plan. On 15 machines kept
+about 90% busy, the old build failed 148,474 and 39,296 operations in two runs, and the new one none, though the builds
+differ in more than this. Twice the benchmark's rate is still missed: those machines cannot carry it under any plan.
 
 ## The problem
 

@@ -1,5 +1,11 @@
 # What the day costs
 
+**Summary.** This records the benchmark's results, and decides nothing. The main workload, Harbourline, is a day of
+changing traffic in five regions, compared with each fixed protocol and with etcd. In the latest runs here, at half its
+rate, switching protocols gave a mean latency of 24.6 to 27.2 ms, against 32.1 for the best fixed protocol. In shorter
+runs etcd took 277 ms, nine to ten times as long as the store. Several aims were missed, among them 25% below the best
+fixed protocol, and the full rate with no failures on one 32-core machine. Earlier rounds and other workloads follow.
+
 ## The baseline
 
 `baseline` is e0a18e8, the first commit at which `harbourline.yaml` ran to its end with right answers. It could

@@ -1,7 +1,10 @@
 # Keeping the retention through snapshots
 
-A replica that had been rebuilt by snapshot answered "compacted" well within the retention. Snapshots now carry all the
-history, unless one has just been outrun by the writes. A replica that lacks a revision asks all the others for it.
+**Summary.** A replica rebuilt from a snapshot answered "compacted" only 14 s into a retention of five minutes, because
+snapshots left out most old versions. We could only ask the other replicas, always send all the history, fetch the
+history afterwards, or send it all unless that proves too slow. We chose the last, and a replica that lacks a revision
+also asks all the others for it. The options were weighed by argument, with no deciding number. A revision can still be
+lost early if writes outrun the snapshots of every replica within one retention.
 
 ## The bug
 

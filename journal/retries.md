@@ -1,10 +1,11 @@
 # Not sending a request twice
 
-**Summary.** Replicas, routers and coordinators sent a request again on a timer, so behind a full link each value crossed 1.7 to 2.5
-times, and the queue fed itself. A timeout now waits while there is evidence that the request is only queued: a marker that follows
-it down its lane, or its receiver's word. Each value crosses 1.00 to 1.02 times, and a lost request is sent again as soon as before.
-Over a thin link, requests also wait at their origin for a window. A site that is far behind sends them straight to the leader,
-which takes one round trip where it took four or five.
+**Summary.** Late requests were sent again on a timer, so behind a saturated link each value crossed 1.7 to 2.5 times
+and the queue fed itself. We considered longer timeouts, the age of the local queue, timing earlier replies, asking the
+receiver, and a marker that follows the request down its connection. We chose the marker: a retry waits while there is
+evidence that the request is only queued. In simulation each value now crosses 1.00 to 1.02 times, and a lost request is
+resent as soon as before. Requests also wait at their origin for a slow link, and a lagging site sends them straight to
+the leader.
 
 The numbers are from the simulation, in virtual time, unless they say otherwise. The tests are in `lab/sim/retries_test.go` and `behind_test.go`.
 

@@ -1,9 +1,11 @@
 # A review of restarts, policies and founding
 
-**Summary.** Somebody who had written none of it read [the rollback check](old-disks.md), the rule for voters and
-[`init`](founding.md), and wrote a test for each suspicion. Five held: two lost an acknowledged write with one old disk, and three
-left a cluster waiting for ever with every machine up. All are fixed. The seeds had found none of them. Both lost writes need a crash
-within the 100 ms that a node takes to save what it knows of its peers' disks, and the seeds do not run `init` or the system group.
+**Summary.** Somebody who had written none of it read [the check for restored disks](old-disks.md), the rule for
+changing voters and [the founding of a cluster](founding.md), and wrote a test for each suspicion. Five were real. Two
+lost an acknowledged write after one disk was restored from an old copy, and three left a cluster waiting for ever with
+every machine up. All are fixed; there was no deciding number. The simulation had found none of them. Both lost writes
+need a crash within one window of 100 ms, and the simulation runs neither `init` nor the group that stores the
+membership.
 
 ## A request ID was used twice
 

@@ -1,5 +1,11 @@
 # Revisions without a sequencer
 
+**Summary.** etcd's clients assume one revision counter for the whole store. A real one would add a WAN round trip to
+every write, and a counter for each group would break etcd's library for transactions. So a revision is a timestamp in
+microseconds, which each group keeps rising whatever its clock does. Of five choices for the revision in a read's
+header, we took the newest write that the node has heard of. The choice was by reasoning, with no deciding number. Reads
+at a revision are always exact and repeatable, but the read that supplied the header can, rarely, differ from them.
+
 ## The problem
 
 etcd's clients assume one counter for the whole store. A real one would put a wide-area round trip into

@@ -1,5 +1,11 @@
 # Scale
 
+**Summary.** The aim is 100 nodes, 2 TB and 150,000 operations a second, with a design that holds at 1,000 nodes. This
+entry records measurements and what they broke, not one choice. With 63 GB in each site, 100 nodes held the full rate
+with no failures, at a mean of about 32 ms against an ideal of 21. That is an estimate, as most of those reports were
+lost. They did not hold twice the rate. A lightly loaded cluster of 1,000 processes served and switched protocols. But
+connections for each node still grow with the cluster, and one that is starved of CPU can still collapse.
+
 The aim is 100 nodes, 40 million shipments in 2 TB and 150,000 operations a second, with a design that holds at 1,000 nodes.
 **With 40 million rows in 63 GB, 100 nodes now hold the whole day at the full rate, at about 1.5 times the reference wait. They do not
 hold twice the rate. 1,000 processes serve and switch, but a cluster that is starved of CPU can still collapse.**

@@ -1,5 +1,11 @@
 # A second audit, from outside
 
+**Summary.** An auditor who had not read the code listed the store's promises, wrote a new recorder and checker, and
+tested real clusters against faults, operators' mistakes and hostile clients. This is a check, with no options to choose
+between. The first pass found a split brain after disaster recovery, two ways for one client to stall others, and puts
+that hung on a full disk; all are fixed. In the last pass, of 1.1 million operations, no fault that the promises cover
+lost a write or gave a wrong answer. Two excluded faults still do, and one stall of 2.9 s is unexplained.
+
 An auditor who had not read the implementation listed what the brief and the documents promise, wrote a recorder and a
 checker, and ran them against real processes: first on four commits as the fixes landed, and again on the last, bd0e177.
 

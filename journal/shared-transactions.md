@@ -1,10 +1,10 @@
 # Groups that share transactions
 
-**Problem.** A request across groups waits for the slowest, but each group chose its plan alone, on 1/n of noisy
-traffic. Near ties went different ways, and transactions paid for the worst of every plan.
-**Options.** Groups pool their traffic and switch together; or each decides for itself, and pays for differing from its partners.
-**Choice.** The second. **Deciding number.** With 297 groups, switching together made 4,486 switches, paying for
-differences 785, and choosing alone 644. Paying for differences also waited least: 44 ms, against 49 and 54.
+**Summary.** A request across groups waits for the slowest of them, but each group chose its replication plan alone,
+from noisy traffic. Near ties went different ways, and transactions paid for the worst of every plan. Groups could pool
+their traffic and switch together, or each could decide for itself and be charged for differing from the groups with
+which it shares requests. We chose the second. In a model with 297 groups, switching together made 4,486 switches, the
+charge 785, and choosing alone 644. The charge also gave the lowest mean latency: 44 ms, against 49 and 54.
 
 ## How we knew
 

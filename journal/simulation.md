@@ -1,5 +1,11 @@
 # Simulating the production code
 
+**Summary.** The bugs that matter need a fault within milliseconds of a split or a change of voters. Model checking does
+not run the code, and a failure on real processes cannot be replayed. So we run the production protocol on virtual time,
+with every fault drawn from a seed, and check each history exactly instead of searching for a serial order. That was
+chosen by reasoning. Ten thousand seeds cover about 93 hours in about six minutes on ten cores. A later model of
+bandwidth reproduced a real collapse, with a mean latency of 2,093 ms against the real 2,109.
+
 ## The problem
 
 The model check covers the rules, and not the code. Real processes under faults run the code, but in

@@ -1,5 +1,11 @@
 # One log for each group, whatever its protocol
 
+**Summary.** A group must change its replication protocol with transactions in flight, miss no write, and delay no key
+by more than 2 s. We could seal one engine and start another, run several side by side, move the data to its owner, or
+keep one Raft log under every protocol. We chose the one log: a protocol is then only a choice of who leads, who votes
+and who may read locally. The others lost on arithmetic, and were not built. A switch appends one to three entries,
+where moving data would copy 2 TB twice a day. The price is that every site stores and receives everything.
+
 ## The problem
 
 Three protocols must hand a group to one another with thousands of transactions in flight, and no

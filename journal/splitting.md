@@ -1,5 +1,11 @@
 # Where groups are cut
 
+**Summary.** Each range of keys gets its own replication plan, so ranges must be split where the traffic changes,
+although the store is told nothing about tables. Each leader samples requests, and looks for the keys at which their
+site, kind or size changes, by a likelihood ratio. A key counts once, however hot. We compared two versions of that
+search. The one kept found exactly the right boundaries in all 100 trials of each case, where the first found both edges
+of a hot range in only 53. Groups also split for load and size, and merge after ten idle minutes.
+
 ## The problem
 
 A plan can only be as good as its group's bounds. Every key starts in one group, the store is told

@@ -1,5 +1,11 @@
 # When a group switches
 
+**Summary.** A group must follow a lasting change of traffic within five seconds, but must not keep switching when
+traffic oscillates. We compared thresholds with a cool-down, crediting each plan with the latency that it would have
+saved, and such credit with a bar that makes a small gain last longer. We chose the last. In a model of two minutes of
+oscillation it made no switch, where plain credit made 29 and a quick threshold 36. It still followed a moving writer,
+at a mean of 33.8 ms, where the only threshold that sat still gave 88.9. It forgoes about 5% on slow swings.
+
 ## The problem
 
 Two demands pull against each other. A lasting change must be followed within five seconds. A mix

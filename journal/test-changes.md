@@ -1,9 +1,10 @@
 # A review of the changes to tests
 
-**Summary.** When a fault test fails, the system is what must change. So somebody who had made none of them read every change to a
-test or checker since 15a2309, and every later loosening of a new one. None hides a wrong answer or a lost write. One limit was looser
-than its reason, and is narrowed. Two scripts were changed because the store now waits where it used to serve; they still catch their bugs,
-and the wait has a script of its own. Each seed now does less of each older thing, but all 41 planted bugs are caught.
+**Summary.** When a fault test fails, the system is what must change. So reviewers who had made none of the changes read
+each change to a test or checker, and judged whether it made the test weaker. None hides a wrong answer or a lost write.
+A few limits were looser than their reasons, and were narrowed. Two scripts changed because the store now waits where it
+used to serve, and one workload is still easier than it was written. Each simulated run does less of each older fault,
+but all 41 deliberately planted bugs are still caught. There were no options to weigh.
 
 ## Weaker
 

@@ -1,5 +1,11 @@
 # Three hops for a write, not four
 
+**Summary.** In plain Raft, a write from another site takes four WAN hops: to the leader, to the followers, back, and
+home. We could keep that, or have the followers also acknowledge to the replica in the writer's site, which then counts
+for itself. We chose the second. In simulation it cut the mean latency of a write from 98.5 to 83.5 ms, from 228.5 to
+181.5, and from 175.5 to 120, under the three protocols. The price is that the leader's reads must wait for such writes
+in flight. Acknowledging to every replica that serves reads gained at most 0.13 ms, and was removed.
+
 ## The problem
 
 The night is about 70% of all the waiting in Harbourline's day, and nearly all of it is writes from

@@ -1,5 +1,11 @@
 # What a transaction means when its keys are in many groups
 
+**Summary.** etcd runs a `Txn` in one place. Here its keys may be in many groups, none of which may wait for another
+before it prepares, yet the answer must be exactly etcd's. That is possible because etcd evaluates every comparison
+against the state before the transaction. So each group evaluates its share of all of them, and logs one byte for each.
+We chose bits that combine by union over three-valued results, and read the answer afterwards instead of logging it.
+Those choices were by reasoning. In a differential test against real etcd, 50,000 random requests gave no difference.
+
 ## The problem
 
 etcd runs a `Txn` in one place, from top to bottom. Here its keys may be in any number of groups,

@@ -1,5 +1,11 @@
 # The transport between nodes
 
+**Summary.** A node's one event loop sends about 50,000 packets a second, so sending must cost it little. We compared
+writing to the socket from the loop, a gRPC stream for each peer, and our own framing over TCP with a goroutine that
+writes. We kept the last, which takes 1.1 µs of the loop for each packet, against 10 to 12 and about 3. Background
+replication also paces itself by delay, as LEDBAT does. On an overloaded link, that kept the median latency of replies
+at 82 ms in place of 106, and delivered as much.
+
 All figures are from one 32-core virtual machine that was busy with other work (load average 20 to 26), so
 tails and absolute CPU costs are pessimistic. The benchmarks are in `internal/network/transport`; run them with
 `-benchtime 1x`.

@@ -1,5 +1,11 @@
 # What a turn does first
 
+**Summary.** Under load a write took 12 to 19 ms longer than its distance explains, partly because each iteration of the
+event loop applied entries before it synced and sent anything. We measured eleven changes to ordering, batching and
+scheduling, running two builds at once on the same cores to cancel the noise. Only one was kept: sync and send what is
+ready, and then apply. It gains nothing on a calm machine, and up to 5 ms of a write's latency on a crowded one. Longer
+and shorter batches were both no better.
+
 ## The problem
 
 At night a write waits some 12 to 19 ms longer than its distance explains, and passes through a loop seven times on the way. In the

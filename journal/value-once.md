@@ -1,5 +1,11 @@
 # Writing a large value once
 
+**Summary.** A large value is written to disk twice, once in the Raft log and once in the storage engine. We built the
+alternative, a heap file that both point into, and measured the two. In steady state the heap halved the bytes written
+for each byte stored, from about 2.5 to 1.25, and it saved up to a twelfth of the CPU. It is the better design for large
+values, but it was left out. It puts a garbage collector of our own under acknowledged data, that collector was neither
+tested nor scalable, and no gain was shown on the main benchmark.
+
 A large value goes to the log, and again to Pebble's blob files. We had [estimated](large-values.md#bytes-written-for-each-byte-stored)
 that the second write was not worth avoiding. Then we built it. **It is the better design for large values, and it is not in the
 product, because it is not finished.** It is the commit "Write a large value once, in a heap that the log and the versions both

@@ -1,5 +1,11 @@
 # How versions are stored
 
+**Summary.** Every put needs its key's previous header, on the node's one event loop, and values run from 64 bytes to 49
+KB. We compared layouts for multi-version data in Pebble: the header in the value or in the key, several thresholds for
+keeping values in separate blob files, and two caches. We chose the header in the key, blob files from 256 bytes, and a
+cache without pointers. That took 27.6 µs of CPU an operation against 38.6 with no blob files, and wrote 1.12 bytes for
+each byte put against 3.98. Later sections cover range deletions, garbage collection and snapshots.
+
 ## The problem
 
 Each put is applied on the node's one event loop, and first needs the key's previous header (its
