@@ -9,6 +9,7 @@
 //
 // A key may be a range, a..z. The comparison a@10 holds if a was last modified at revision 10. Transactions are numbered
 // in the order in which they are first named, and come from boot 1 of node 1 unless boot= or node= is given then.
+// rows=N puts row0000 and so on, bytes=N pads each value, and count=a..z counts keys.
 // floor= and settled= name the transactions that go in the ticket's fields.
 package grouptest
 
@@ -73,6 +74,10 @@ func Txn(t testing.TB, d *datadriven.TestData) *kv.Txn {
 		Then: slices.Concat(ops("get", kv.Op{Kind: kv.OpRange}), ops("put", put), ops("del", kv.Op{Kind: kv.OpDelete}),
 			ops("count", kv.Op{Kind: kv.OpRange, Query: &kv.Query{CountOnly: true}})),
 		Else: ops("else-put", put),
+	}
+	for i := range Int(t, d, "rows", 0) {
+		put.Span = span(fmt.Sprintf("row%04d", i))
+		txn.Then = append(txn.Then, put)
 	}
 	conditions, _ := d.Arg("if")
 	for _, text := range conditions.Vals {

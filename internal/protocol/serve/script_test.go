@@ -1,0 +1,297 @@
+package serve_test
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group/grouptest"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// The scripts send requests to a cluster, and print what its handlers do until it is quiet. Requests are in grouptest's
+// notation, are named by txn=, and arrive at the node at=, or at node 1. Revisions are microseconds since the start.
+//
+//	group [nodes=3] [readers=(1,2)]           starts afresh
+//	write, prepare, refuse, resolve, compact  commands
+//	read [rev=N] [width=N], replay rev=N, status, await, confirm rev=N, ping, order    other requests
+//	withdraw txn=r, close                     other inputs of a handler
+//	heard txn=t [rev=N]                       other groups have prepared a transaction, or with no rev, refused it
+//	log freeze|thaw|key=K|voters=(1,2)        the leader proposes a change of span or plan
+//	elect, collect rev=N                      the node at= wins an election; it drops old history
+//	set FLAG, clear FLAG                      of the nodes at=; see cluster_test.go
+//	hold KIND [at=(2,3)], release KIND, lose KIND    log, requests, replies or evaluations, for all nodes or for some
+//	knob NAME=N, advance D, refusals
+//
+// With the argument "quietly" a command prints nothing.
+func TestScripts(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		s := new(script)
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			s.lines, s.began = nil, 0
+			s.run(t, d)
+			s.settle()
+			if d.HasArg("quietly") || d.Cmd == "group" {
+				return ""
+			}
+			return strings.Join(s.lines, "\n")
+		})
+	})
+}
+
+type script struct {
+	trace
+	*cluster
+}
+
+func nodesOf(t *testing.T, d *datadriven.TestData, arg string) (nodes plan.Nodes) {
+	var ids []int
+	d.MaybeScanArgs(t, arg, &ids)
+	for _, id := range ids {
+		nodes = nodes.With(plan.NodeID(id))
+	}
+	return nodes
+}
+
+func (s *script) run(t *testing.T, d *datadriven.TestData) {
+	if d.Cmd == "group" {
+		s.trace = trace{names: make(map[wire.Body]string), ids: make(map[string]uint64)}
+		s.cluster = newCluster(t, &s.trace, grouptest.Int(t, d, "nodes", 3), nodesOf(t, d, "readers"))
+		return
+	}
+	at := nodesOf(t, d, "at")
+	n := s.nodes[append(at, 1)[0]]
+	switch d.Cmd {
+	case "set", "clear":
+		for _, id := range append(at, n.id) {
+			s.nodes[id].flags[d.CmdArgs[0].Key] = d.Cmd == "set"
+		}
+	case "hold":
+		if s.held[d.CmdArgs[0].Key] = at; at == nil {
+			s.held[d.CmdArgs[0].Key] = n.replica.State().Plan.Replicas
+		}
+	case "lose":
+		s.queue = slices.DeleteFunc(s.queue, func(m delivery) bool { return m.kind == d.CmdArgs[0].Key })
+		fallthrough
+	case "release":
+		delete(s.held, d.CmdArgs[0].Key)
+	case "knob":
+		name := d.CmdArgs[0].Key
+		reflect.ValueOf(&s.knobs).Elem().FieldByName(name).SetInt(int64(grouptest.Int(t, d, name, 0)))
+	case "advance":
+		by, err := time.ParseDuration(d.CmdArgs[0].Key)
+		s.check(err)
+		s.advance(by)
+	default:
+		s.input(t, d, n)
+	}
+	n.drain()
+}
+
+func (s *script) advance(by time.Duration) {
+	for s.began = replica.Soon; s.began <= by; s.began += replica.Soon {
+		s.clock.Advance(s.clock.Now().Add(replica.Soon), time.Unix(0, 0))
+		for _, n := range s.nodes[1:] {
+			if n.handler.Busy() && !n.flags["down"] {
+				n.handler.Tick()
+				n.drain()
+			}
+		}
+		s.settle()
+	}
+}
+
+func (s *script) input(t *testing.T, d *datadriven.TestData, n *node) {
+	id, rev := s.ID(t, d, "txn"), kv.Revision(grouptest.Int(t, d, "rev", 0))
+	switch d.Cmd {
+	case "withdraw":
+		n.handler.Withdraw(n.id, s.ids[s.Name(id)])
+	case "close":
+		n.handler.Close()
+	case "elect":
+		n.replica.Stand()
+	case "collect":
+		n.replica.State().GCThreshold = rev
+	case "log":
+		s.reshape(t, d, n)
+	case "heard":
+		outcome := group.Outcome{Status: group.Prepared, Revision: rev}
+		if rev == 0 {
+			outcome.Status = group.Refused
+		}
+		i := slices.IndexFunc(n.resolutions, func(r *serve.Resolution) bool { return r.Txn == id })
+		n.handler.Resolved(n.resolutions[i], outcome)
+	case "refusals":
+		for _, e := range n.admission.Report() {
+			s.printf(n, "%s: %d", e.Reason, e.Count)
+		}
+	default:
+		s.lastID++
+		body := s.body(t, d, id, rev)
+		s.names[body], s.ids[s.Name(id)] = s.Name(id), s.lastID
+		n.receive(n.id, &wire.Request{ID: s.lastID, Origin: id.Node, Width: uint16(grouptest.Int(t, d, "width", 1)), Body: body})
+	}
+}
+
+func (s *script) body(t *testing.T, d *datadriven.TestData, id group.RequestID, rev kv.Revision) wire.Body {
+	txn, set := grouptest.Txn(t, d), grouptest.Keys(d, "keys")
+	txn.Room = grouptest.Int(t, d, "room", 0)
+	switch d.Cmd {
+	case "read":
+		if rev != 0 {
+			return &wire.Recount{Txn: txn, At: rev}
+		}
+		return &wire.Read{Txn: txn}
+	case "replay":
+		return &wire.Replay{Txn: txn, Request: id, Outcome: group.Outcome{Status: group.Done, Revision: rev}}
+	case "status":
+		return &wire.StatusQuery{Request: id, Keys: set}
+	case "await":
+		return &wire.Await{Request: id, Keys: set}
+	case "confirm":
+		return &wire.Confirm{Keys: set, Seen: []wire.Piece{{Span: set.Bounds(), At: rev}}}
+	case "ping":
+		return &wire.Ping{Keys: keys.Set{keys.Point(keys.User("a"))}}
+	case "order":
+		return &wire.Inspect{Key: keys.User("a")}
+	}
+	return &wire.Propose{Request: s.Request(t, d, d.Cmd, s.clock.Reading())}
+}
+
+func (s *script) reshape(t *testing.T, d *datadriven.TestData, n *node) {
+	switch steering := n.replica; {
+	case d.HasArg("freeze"):
+		steering.Propose(&group.Freeze{}, kv.Footprint{All: keys.Set{keys.Users}, Writes: keys.Set{keys.Users}})
+	case d.HasArg("thaw"):
+		steering.Propose(&group.Thaw{}, kv.Footprint{})
+	case d.HasArg("key"):
+		moved := keys.Set{{Start: grouptest.Keys(d, "key")[0].Start, End: keys.Users.End}}
+		steering.Propose(&group.Split{Key: moved[0].Start, Right: 9}, kv.Footprint{All: moved, Writes: moved})
+	default:
+		goal := steering.Goal()
+		goal.Voters = nodesOf(t, d, "voters")
+		steering.SetGoal(goal)
+	}
+}
+
+// A trace prints what handlers do.
+type trace struct {
+	grouptest.Script
+	names map[wire.Body]string
+	ids   map[string]uint64
+	lines []string
+	began time.Duration // how long ago the present advance did
+}
+
+func (t *trace) printf(n *node, format string, args ...any) {
+	line := fmt.Sprintf("n%d: ", n.id) + fmt.Sprintf(format, args...)
+	if t.began > 0 {
+		line = fmt.Sprintf("+%v %s", t.began, line)
+	}
+	t.lines = append(t.lines, line)
+}
+
+func (t *trace) logged(n *node, e *replica.Entry) {
+	if e.Command == nil {
+		t.printf(n, "leads")
+		return
+	}
+	text := strings.ToLower(reflect.TypeOf(e.Command).Elem().Name())
+	if request, ok := e.Command.(group.Request); ok {
+		text += " " + t.Name(request.ID())
+	}
+	switch c := e.Command.(type) {
+	case *group.Prepare:
+		if c.Others != nil {
+			text += ", which commits"
+		}
+	case *group.Resolve:
+		text += fmt.Sprintf(" at %d", c.Revision)
+	case *group.Advance:
+		text += fmt.Sprintf(" to %d", c.Revision)
+	}
+	if e.Direct != 0 {
+		text += fmt.Sprintf(", direct to n%d", e.Direct)
+	}
+	t.printf(n, "log %s", text)
+}
+
+func (t *trace) evaluated(n *node, e *serve.Evaluation, records int) {
+	if e.Effort == serve.Heavy {
+		t.printf(n, "scan for %s, over %d records", t.names[e.Request.Message.Body], records)
+	}
+}
+
+func (t *trace) output(n *node, out *serve.Output) {
+	for _, call := range out.Calls {
+		if name, named := t.names[call.Message.Body]; named {
+			t.printf(n, "send %s to n%d", name, call.To)
+		} else {
+			t.printf(n, "probe n%d", call.To)
+		}
+	}
+	for _, r := range out.Resolutions {
+		t.printf(n, "ask about %s on %s", t.Name(r.Txn), grouptest.ShowKeys(r.Keys))
+	}
+	for _, lock := range out.Recover {
+		line := "recover " + t.Name(lock.Request)
+		if !slices.ContainsFunc(t.lines, func(l string) bool { return strings.HasSuffix(l, line) }) {
+			t.printf(n, "%s", line) // it is repeated at every tick
+		}
+	}
+	for _, req := range out.Pending {
+		t.printf(n, "%s is pending", t.names[req.Message.Body])
+	}
+	for _, req := range out.Redispatch {
+		t.printf(n, "hand back %s", t.names[req.Message.Body])
+	}
+	for _, reply := range out.Replies {
+		verb := "answer"
+		if reply.Request.Message.Hops > 0 {
+			verb = fmt.Sprintf("reply to n%d on", reply.Request.From)
+		}
+		t.printf(n, "%s %s: %s", verb, t.names[reply.Request.Message.Body], t.describe(&reply.Reply))
+	}
+}
+
+func (t *trace) describe(reply *wire.Reply) string {
+	var parts []string
+	switch {
+	case reply.Disposition != wire.Served:
+		parts = append(parts, [...]string{wire.Moved: "moved", wire.Busy: "busy", wire.Doubtful: "doubtful"}[reply.Disposition])
+	case reply.Outcome.Status != 0:
+		parts = append(parts, grouptest.ShowOutcome(reply.Outcome))
+	}
+	if reply.Failure != 0 {
+		failures := map[kv.Failure]string{
+			kv.Locked: "locked", kv.Compacted: "compacted", kv.NoSpace: "no space", kv.TooLarge: "too large",
+		}
+		parts = append(parts, failures[reply.Failure])
+	}
+	for _, answer := range reply.Answers {
+		for _, r := range answer.Records {
+			parts = append(parts, fmt.Sprintf("%s=%.10s", grouptest.ShowKeys(keys.Set{keys.Point(r.Key)}), r.Value))
+		}
+		if int(answer.Count) > len(answer.Records) {
+			parts = append(parts, fmt.Sprint(answer.Count, " keys"))
+		}
+	}
+	for _, lock := range reply.Locks {
+		parts = append(parts, "locked by "+t.Name(lock.Request))
+	}
+	if parts == nil {
+		return "ok"
+	}
+	return strings.Join(parts, ", ")
+}
