@@ -4,8 +4,8 @@
 members had its own idea of how many were enough. We could mend each place again, or enforce one rule where every change
 passes. We chose the one rule, in `internal/base/plan/rule.go`. No step may leave fewer voters or sites than the policy
 needs (`Policy.Need`); the group waits instead, and says for whom. A node is removed only once every group is shown to
-work without it. Safety decided this, and no measurement. Afterwards 4,000 simulated runs with careless operators never
-broke the rule.
+work without it. Safety decided this, and no measurement. Simulation found one hole in the rule, and then none in 4,000
+runs.
 
 ## The defects
 
