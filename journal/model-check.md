@@ -21,7 +21,7 @@ those who answer has the write. It takes two entries and no failure. The read mu
 **A release must outlive the copy.** We guessed that a tombstone against old snapshots made it safe for a dropped copy to
 forget everything. Spin disagreed, with five entries: the node is asked to release a reader that was added after the plan
 it has applied, then applies its older removal and drops the copy. A snapshot that is newer than the tombstone brings
-back the released reader, with a live lease. Releases are kept by the node, not by the copy (`release_outlives_copy`).
+back the released reader, with a live lease. Releases are kept by the node, not by the copy (`release_outlives_replica`).
 
 **A crash can bring back the copy that a snapshot was replacing.** This one was in the code, after 10,000 seeds. A node has
 acknowledged a merge, and then misses a split at the same key. While the left half's snapshot is being installed, the old
@@ -86,7 +86,7 @@ for each layer, which assumes only what the layer below checks. The price is tha
 Taking each rule out tests the model as much as the rule. Four removals passed at first. Two were redundant rules. The
 other two were bounds too small: the case above, and Raft's own old-term commit, which needs four terms.
 
-`survey`, `proof`, `absent`, `marks` and `merge` were written last, from the code, and add 144 s of CPU to a check of 608 s.
+`survey`, `proof`, `absent`, `rollback` and `merge` were written last, from the code, and add 144 s of CPU to a check of 608 s.
 The survey held both as it was, with one round at a time ("Model the survey, votes without a copy, old disks and merges"),
 and with rounds that overlap. The first model counted rounds back from the current one, and so allowed any number. The second
 has three or four, and stays small by hearing each reply at once: a late one can only let the reader conclude less.

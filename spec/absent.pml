@@ -1,9 +1,9 @@
 /*
- * The elections of a group that is born of a split, on nodes that may not have a copy of it.
+ * The elections of a group that is born of a split, on nodes that may not have a replica of it.
  *
- * Each node gets its copy in its own time, or never: one that catches up by snapshot skips the
- * split. It may be without its copy later too, having given it up or while a snapshot replaces it.
- * The heir that the split names leads the first term without asking for votes.
+ * Each node gets its replica in its own time, or never: one that catches up by snapshot skips the
+ * split. It may be without its replica later too, having given it up or while a snapshot replaces it.
+ * The first leader, which the split names, leads the first term without asking for votes.
  *
  * No term may have two leaders, and every leader must hold what was committed before it.
  */
@@ -11,13 +11,13 @@
 #include "rules.pml"
 
 mtype = {
-	only_if_never_had_copy, /* A node without a copy votes as an empty log would, if it never had one. */
-	absent_votes_once,      /* It votes once in a term, */
-	absent_term_rises,      /* and never in an earlier one. */
-	absent_vote_durable,    /* The vote is on its disk before it is sent, */
-	copy_inherits_vote,     /* and binds the copy that it gets later. */
-	first_term_is_heirs,    /* Nobody but the heir is ever a candidate in the first term, */
-	heirs_term_durable      /* and the heir has that term on its disk before it leads. */
+	only_if_never_had_replica, /* A node without a replica votes as an empty log would, if it never had one. */
+	absent_votes_once,         /* It votes once in a term, */
+	absent_term_rises,         /* and never in an earlier one. */
+	absent_vote_durable,       /* The vote is on its disk before it is sent, */
+	replica_inherits_vote,     /* and binds the replica that it gets later. */
+	first_term_reserved,       /* Nobody but the first leader is ever a candidate in the first term, */
+	first_term_durable         /* and the first leader has that term on its disk before it leads. */
 }
 
 /* Bounds: ENTRIES, TERMS (counting term 0, in which the group is born). */
@@ -29,14 +29,14 @@ typedef Plan { bit unused } /* the voters never change: see voters.pml */
 
 #define NODES      3
 #define EVERY_NODE 7
-#define HEIR       0
-#define HEIRS_TERM 1
+#define FIRST_LEADER       0
+#define FIRST_TERM 1
 #define NOBODY     NODES
 
-mtype:copy = { NEVER, PRESENT, AWAY }
+mtype:replica = { NEVER, PRESENT, AWAY }
 
 typedef Node {
-	mtype:copy copy = NEVER;
+	mtype:replica replica = NEVER;
 	byte term;
 	byte vote = NOBODY;
 	byte log;
@@ -63,19 +63,19 @@ inline lead() {
 	me.votes = 0
 }
 
-/* A node applies the split, or is sent a snapshot. Only the first can make it the heir. */
-inline get_copy(inherits) {
+/* A node applies the split, or is sent a snapshot. Only the former can make it the first leader. */
+inline get_replica(inherits) {
 	d_step {
-		me.copy == NEVER;
-		printf("node %d gets its copy\n", n);
-		me.copy = PRESENT;
+		me.replica == NEVER;
+		printf("node %d gets its replica\n", n);
+		me.replica = PRESENT;
 		if
-		:: !keeps(copy_inherits_vote) -> enter_term(0, NOBODY)
+		:: !keeps(replica_inherits_vote) -> enter_term(0, NOBODY)
 		:: else
 		fi;
 		if
-		:: me.term == 0 && inherits -> enter_term(HEIRS_TERM, n); lead()
-		:: me.term == 0 && !inherits && keeps(first_term_is_heirs) -> me.term = HEIRS_TERM
+		:: me.term == 0 && inherits -> enter_term(FIRST_TERM, n); lead()
+		:: me.term == 0 && !inherits && keeps(first_term_reserved) -> me.term = FIRST_TERM
 		:: else
 		fi
 	}
@@ -83,7 +83,7 @@ inline get_copy(inherits) {
 
 inline campaign() {
 	d_step {
-		me.copy == PRESENT && me.term + 1 < TERMS;
+		me.replica == PRESENT && me.term + 1 < TERMS;
 		enter_term(me.term + 1, n);
 		me.votes = only(n)
 	}
@@ -92,14 +92,14 @@ inline campaign() {
 #define free_to_vote(c) \
 	(node[c].term > me.term || node[c].term == me.term && me.vote == NOBODY)
 #define votes_absent(c) \
-	((me.copy == NEVER || me.copy == AWAY && !keeps(only_if_never_had_copy)) && \
+	((me.replica == NEVER || me.replica == AWAY && !keeps(only_if_never_had_replica)) && \
 	 (node[c].term > me.term || node[c].term == me.term && !keeps(absent_votes_once) || \
 	  node[c].term < me.term && !keeps(absent_term_rises)))
 
 inline vote_for(c) {
 	d_step {
 		c != n && standing(c) &&
-		(me.copy == PRESENT && free_to_vote(c) && as_new(node[c].log, me.log) || votes_absent(c));
+		(me.replica == PRESENT && free_to_vote(c) && as_new(node[c].log, me.log) || votes_absent(c));
 
 		printf("node %d votes for node %d in term %d\n", n, c, node[c].term);
 		enter_term(node[c].term, c);
@@ -110,7 +110,7 @@ inline vote_for(c) {
 /* A leader appends to its own log as any other node does. */
 inline append(e) {
 	d_step {
-		e != ROOT && exists(e) && me.copy == PRESENT && entry[e].term >= me.term && !has(acked[e], n);
+		e != ROOT && exists(e) && me.replica == PRESENT && entry[e].term >= me.term && !has(acked[e], n);
 		printf("node %d acknowledges e%d\n", n, e);
 		if
 		:: entry[e].term > me.term -> enter_term(entry[e].term, NOBODY)
@@ -123,11 +123,11 @@ inline append(e) {
 
 inline crash() {
 	d_step {
-		me.copy == NEVER && !keeps(absent_vote_durable) ||
-		n == HEIR && me.term == HEIRS_TERM && me.log == ROOT && !keeps(heirs_term_durable);
+		me.replica == NEVER && !keeps(absent_vote_durable) ||
+		n == FIRST_LEADER && me.term == FIRST_TERM && me.log == ROOT && !keeps(first_term_durable);
 
 		printf("node %d crashes, and forgets its term\n", n);
-		me.copy = NEVER; /* the split is applied again */
+		me.replica = NEVER; /* the split is applied again */
 		enter_term(0, NOBODY)
 	}
 }
@@ -135,10 +135,10 @@ inline crash() {
 active [NODES] proctype Voter() {
 	byte n = _pid;
 	do
-	:: get_copy(n == HEIR)
-	:: get_copy(false)
-	:: d_step { me.copy == PRESENT; me.copy = AWAY; me.votes = 0; printf("node %d is without its copy\n", n) }
-	:: d_step { me.copy == AWAY; me.copy = PRESENT }
+	:: get_replica(n == FIRST_LEADER)
+	:: get_replica(false)
+	:: d_step { me.replica == PRESENT; me.replica = AWAY; me.votes = 0; printf("node %d is without its replica\n", n) }
+	:: d_step { me.replica == AWAY; me.replica = PRESENT }
 	:: campaign()
 	:: vote_for(0)
 	:: vote_for(1)

@@ -1,7 +1,7 @@
 /*
  * The one-round commit across groups.
  *
- * A gateway makes attempts at one transaction. Each group is a single step, as its log makes it.
+ * A coordinator makes attempts at one transaction. Each group is a single step, as its log makes it.
  * Anyone who meets a lock may finish that attempt. A message may arrive at any time after it was
  * sent, and more than once.
  *
@@ -12,41 +12,41 @@
 #include "rules.pml"
 
 mtype = {
-	commit_needs_every_vote, /* An attempt commits only if every group has prepared. */
-	vote_is_final,           /* A group never changes its vote, */
-	force_refusal,           /* and logs a refusal before it says that it has none. */
-	speak_for_own_keys,      /* It says nothing of keys that a split has taken from it. */
-	resolve_once,            /* It acts on an outcome only while it holds the locks. */
-	retry_after_refusal,     /* The gateway tries again only after a refusal, */
-	floor_waits_for_gateway, /* and raises its floor only past attempts that it is done with. */
-	floor_rejects,           /* A group refuses what is below the floor and unknown to it, */
-	forget_below_floor,      /* and forgets a vote only below the floor, */
-	forget_when_all_resolved /* and that of a commit only once every group has resolved. */
+	commit_needs_every_prepare,  /* An attempt commits only if every group has prepared. */
+	record_is_final,             /* A group never changes its prepare record, */
+	force_refusal,               /* and logs a refusal before it says that it has none. */
+	speak_for_own_keys,          /* It says nothing of keys that a split has taken from it. */
+	resolve_once,                /* It acts on an outcome only while it holds the locks. */
+	retry_after_refusal,         /* The coordinator tries again only after a refusal, */
+	floor_waits_for_coordinator, /* and raises its floor only past attempts that it is done with. */
+	floor_rejects,               /* A group refuses what is below the floor and unknown to it, */
+	forget_below_floor,          /* and forgets a record only below the floor, */
+	forget_when_all_resolved     /* and that of a commit only once every group has resolved. */
 }
 
 /* Bounds: GROUPS (2 or 3), ATTEMPTS. */
 
 #define EVERY_GROUP ((1 << GROUPS) - 1)
 
-mtype:vote = { PREPARED, REFUSED }
-#define NO_VOTE 0
+mtype:record = { PREPARED, REFUSED }
+#define NO_RECORD 0
 
-/* All but vote[] are sets of groups. */
+/* All but record[] are sets of groups. */
 typedef Attempt {
-	mtype:vote vote[GROUPS];
+	mtype:record record[GROUPS];
 	byte locked;
 	byte said_prepared, said_refused; /* every reply ever sent */
 	byte committed, aborted           /* where the locks were released, and how */
 }
 
 Attempt attempt[ATTEMPTS];
-byte    begun = 1;       /* how many attempts the gateway has made */
+byte    begun = 1;       /* how many attempts the coordinator has made */
 bool    waiting = true;  /* for the outcome of the last of them */
-byte    floor[GROUPS];   /* the gateway waits for no attempt below this, as each group has heard */
+byte    floor[GROUPS];   /* the coordinator waits for no attempt below this, as each group has heard */
 byte    applied[GROUPS]; /* how often the transaction has taken effect */
 
 #define may_commit(a) \
-	(keeps(commit_needs_every_vote) -> attempt[a].said_prepared == EVERY_GROUP : attempt[a].said_prepared != 0)
+	(keeps(commit_needs_every_prepare) -> attempt[a].said_prepared == EVERY_GROUP : attempt[a].said_prepared != 0)
 #define may_abort(a) (attempt[a].said_refused != 0)
 
 #define add_me(set)    set = set | only(g)
@@ -57,7 +57,7 @@ byte    applied[GROUPS]; /* how often the transaction has taken effect */
 
 inline reply() {
 	if
-	:: it.vote[g] == PREPARED -> add_me(it.said_prepared)
+	:: it.record[g] == PREPARED -> add_me(it.said_prepared)
 	:: else -> add_me(it.said_refused)
 	fi
 }
@@ -66,11 +66,11 @@ inline prepare() {
 	atomic {
 		a < begun;
 		if
-		:: implies(keeps(vote_is_final), it.vote[g] == NO_VOTE) &&
+		:: implies(keeps(record_is_final), it.record[g] == NO_RECORD) &&
 		   implies(keeps(floor_rejects), !below_floor) ->
 			if
-			:: it.vote[g] = PREPARED; add_me(it.locked)
-			:: it.vote[g] = REFUSED /* it met another transaction's lock */
+			:: it.record[g] = PREPARED; add_me(it.locked)
+			:: it.record[g] = REFUSED /* it met another transaction's lock */
 			fi
 		:: else
 		fi;
@@ -78,24 +78,24 @@ inline prepare() {
 	}
 }
 
-/* Somebody who met one of the attempt's locks, however long ago, asks for this group's vote. */
+/* Somebody who met one of the attempt's locks, however long ago, asks for this group's record. */
 inline inquire() {
 	d_step {
 		it.said_prepared != 0;
 		if
-		:: it.vote[g] == NO_VOTE && !below_floor && keeps(force_refusal) -> it.vote[g] = REFUSED
+		:: it.record[g] == NO_RECORD && !below_floor && keeps(force_refusal) -> it.record[g] = REFUSED
 		:: else
 		fi;
 		reply()
 	}
 }
 
-/* A question that was meant for two groups, when they were one, finds no vote on the other's keys. */
+/* A question that was meant for two groups, when they were one, finds no record on the other's keys. */
 inline inquire_before_split() {
 	d_step { !keeps(speak_for_own_keys) && it.said_prepared != 0 && below_floor; add_me(it.said_refused) }
 }
 
-#define can_resolve (has(it.locked, g) || !keeps(resolve_once) && it.vote[g] == PREPARED)
+#define can_resolve (has(it.locked, g) || !keeps(resolve_once) && it.record[g] == PREPARED)
 
 inline resolve(outcome, effect) {
 	remove_me(it.locked);
@@ -105,22 +105,22 @@ inline resolve(outcome, effect) {
 	assert(it.committed == 0 || it.aborted == 0)
 }
 
-/* The floor comes with the gateway's later requests. A restart puts it past all the attempts. */
+/* The floor comes with the coordinator's later requests. A restart puts it past all the attempts. */
 inline raise_floor() {
 	d_step {
-		floor[g] == a && a < begun && implies(keeps(floor_waits_for_gateway), a + 1 < begun || !waiting);
+		floor[g] == a && a < begun && implies(keeps(floor_waits_for_coordinator), a + 1 < begun || !waiting);
 		floor[g]++
 	}
 }
 
-/* A missing vote reads as a refusal, so only a commit need be kept for the other groups' sake. */
+/* A missing record reads as a refusal, so only a commit need be kept for the other groups' sake. */
 inline forget() {
 	d_step {
-		it.vote[g] != NO_VOTE && !has(it.locked, g) &&
+		it.record[g] != NO_RECORD && !has(it.locked, g) &&
 		implies(keeps(forget_below_floor), below_floor) &&
 		implies(keeps(forget_when_all_resolved) && has(it.committed, g), it.committed == EVERY_GROUP);
 
-		it.vote[g] = NO_VOTE
+		it.record[g] = NO_RECORD
 	}
 }
 
@@ -142,7 +142,7 @@ active [GROUPS * ATTEMPTS] proctype Participant() {
 
 bool told_committed, told_not_applied;
 
-active proctype Gateway() {
+active proctype Coordinator() {
 	do
 	:: d_step { waiting && may_commit(begun - 1); waiting = false; told_committed = true }
 	:: d_step { waiting && may_abort(begun - 1); waiting = false; told_not_applied = true }

@@ -35,7 +35,7 @@ byte  leader_log[4]; /* for each term; it only grows */
 	((set) >= 16 -> ((set) >= 64 -> 6 + ((set) >= 128) : 4 + ((set) >= 32)) \
 	              : ((set) >= 4 -> 2 + ((set) >= 8) : ((set) >= 2)))
 
-/* How a copy waits for e, which may be on a dead branch: for its index, or for a later term. */
+/* How a replica waits for e, which may be on a dead branch: for its index, or for a later term. */
 #define passed(applied, e) \
 	(entry[applied].index >= entry[e].index || entry[applied].term > entry[e].term)
 

@@ -2,9 +2,9 @@
  * A merge of two neighbours, and a split of the result, as one node lives through them.
  *
  * The right group freezes, and offers itself. The left group's log then either merges it, taking its
- * state from each node's own copy, or declines it, so that it may thaw. Each log is what Raft makes
+ * state from each node's own replica, or declines it, so that it may thaw. Each log is what Raft makes
  * it: one sequence, of which a prefix is stable. The node may lag in either, lead the left group,
- * take snapshots, give up copies and crash. It may also have been no copy of one group, or of either,
+ * take snapshots, give up replicas and crash. It may also have been no replica of one group, or of either,
  * at the time, and be catching up with an old log.
  *
  * The keys must never have two owners, the merge must carry over every write, and a node that has
@@ -16,18 +16,18 @@
 mtype = {
 	frozen_takes_no_writes, /* A frozen group changes nothing, */
 	offer_stable_freeze,    /* and offers itself once the freeze is stable */
-	offer_when_all_hold,    /* and every copy has it. */
-	merge_same_copies,      /* The left group merges only a neighbour on the same nodes, */
+	offer_when_all_hold,    /* and every replica has it. */
+	merge_same_replicas,    /* The left group merges only a neighbour on the same nodes, */
 	no_merge_after_decline, /* and not one that it has declined, */
 	no_decline_after_merge, /* nor the other way about. */
 	thaw_after_decline,     /* The right group thaws only after a stable decline */
 	decline_names_freeze,   /* of that same freeze. */
-	ack_needs_freeze,       /* A copy takes a merge into its log only if its node has the freeze, */
+	ack_needs_freeze,       /* A replica takes a merge into its log only if its node has the freeze, */
 	conclude_to_freeze,     /* and applies the right group's log that far first. */
-	keep_for_left,          /* The right copy stays while the left one may yet merge it, */
+	keep_for_left,          /* The right replica stays while the left one may yet merge it, */
 	keep_for_replaced,      /* or while a crash could bring back a left one that may, */
 	keep_for_snapshot,      /* or while a snapshot that may is being installed. */
-	split_before_snapshot   /* A copy applies a split that it has, before a snapshot takes the keys away. */
+	split_before_snapshot   /* A replica applies a split that it has, before a snapshot takes the keys away. */
 }
 
 /* Bounds: ENTRIES, in each log. Index 0 is the state that both start from.
@@ -35,14 +35,14 @@ mtype = {
 
 typedef Log { byte last, stable }
 
-typedef Copy {
+typedef Replica {
 	bool named;        /* by the group's plan, at the time of the merge */
 	bool shelved = true;
 	byte held, applied /* how far its log and its state reach */
 }
 
 Log  left_log, right_log;
-Copy left, right;
+Replica left, right;
 
 /* The right group after each of its entries. */
 byte frozen_at[ENTRIES + 1];
@@ -52,7 +52,7 @@ byte offered;              /* the set of freezes ever offered; an offer may arri
 byte declined[ENTRIES + 1]; /* the newest freeze declined, after each entry of the left log */
 byte merge_at, merged_freeze, split_at;
 
-byte installing; /* the index of the left group's snapshot, while the left copy is off the shelf */
+byte installing; /* the index of the left group's snapshot, while the left replica is out of use */
 bool cast;       /* it has been chosen which plans name the node */
 
 #define after(index, at) (at != 0 && (index) >= at)
@@ -111,7 +111,7 @@ inline merge(freeze) {
 	atomic {
 		freeze <= ENTRIES && has(offered, freeze) && left_has_room && merge_at == 0 &&
 		implies(keeps(no_merge_after_decline), declined[left_log.last] < freeze) &&
-		implies(keeps(merge_same_copies), left.named == right.named);
+		implies(keeps(merge_same_replicas), left.named == right.named);
 
 		append_left("the merge\n", 0);
 		merge_at = left_log.last;
@@ -175,7 +175,7 @@ inline apply_left() {
 	fi
 }
 
-/* A snapshot of the left group between the merge and the split replaces the right copy too. */
+/* A snapshot of the left group between the merge and the split replaces the right replica too. */
 #define is_wide(index) (after(index, merge_at) && !after(index, split_at))
 #define owes_split     (after(left.held, split_at) && left.applied < split_at)
 
@@ -229,7 +229,7 @@ active proctype Node() {
 	:: d_step { /* on news of the keys' later owner, or to make room for a snapshot of it */
 		right.shelved && after(left_log.stable, merge_at) && !right_is_wanted;
 		right.shelved = false;
-		printf("the node gives up the right copy\n")
+		printf("the node gives up the right replica\n")
 	}
 	od
 }

@@ -12,7 +12,7 @@
 
 mtype = {
 	applied_own_term,      /* A leader answers only once it has applied an entry of its own term, */
-	wait_for_direct,       /* and the entries that another copy may find stable first. */
+	wait_for_direct,       /* and the entries that another replica may find stable first. */
 	proof_is_new,          /* Its proof is an entry that did not exist when the read arrived, */
 	proof_is_stable,       /* which must become stable */
 	proof_names_term,      /* as that very entry, and not another at its index. */
@@ -69,11 +69,11 @@ inline find_stable(e) {
 	}
 }
 
-inline copy_finds_stable(e) {
+inline replica_finds_stable(e) {
 	d_step {
 		has(direct, e) && holds(committed, e) && !holds(stable, e);
 		stable = e;
-		printf("a copy finds e%d stable\n", e)
+		printf("a replica finds e%d stable\n", e)
 	}
 }
 
@@ -122,7 +122,7 @@ active [TERMS] proctype Leader() {
 active proctype Others() {
 	do
 	:: ANY_ENTRY(elect)
-	:: ANY_ENTRY(copy_finds_stable)
+	:: ANY_ENTRY(replica_finds_stable)
 	:: ANY_ENTRY(vouch)
 	od
 }

@@ -1,7 +1,7 @@
 /*
  * Quorum reads, while voters and leaders change.
  *
- * An asker, which may be any copy however far behind, puts one question to the voters. Whatever is
+ * An asker, which may be any replica however far behind, puts one question to the voters. Whatever is
  * committed counts as shown to a client at once, which is stricter than waiting for stability. The
  * read must return every write that was committed when it arrived.
  *

@@ -22,14 +22,14 @@ mtype = {
 	release_names_epoch,     /* or has released that very reader */
 	release_stable_readers,  /* when asked about a reader of a stable plan, */
 	evict_by_half,           /* or has been evicted by at least half */
-	evict_by_that_plan,      /* of that plan's copies. */
+	evict_by_that_plan,      /* of that plan's replicas. */
 
 	/* A reader answers only if */
 	start_late,              /* its applied plan names it */
 	plan_names_session,      /* in its present session, */
 	stop_early,              /* and so does every plan in its tail, */
 	honour_release,          /* it has not released, */
-	hold_lease,              /* the copies grant, */
+	hold_lease,              /* the replicas grant, */
 	hold_by_majority,        /* more than half of them, */
 	lease_for_every_plan,    /* in each of those plans, */
 	clock_after_arrival,     /* at an instant after the request arrived, */
@@ -40,46 +40,46 @@ mtype = {
 	leader_waits_for_stable, /* never the part that it has told anyone is stable, */
 	leader_waits_for_direct, /* nor the part up to the last direct entry. */
 
-	/* Any copy may find an entry stable from copied acks, if */
+	/* Any replica may find an entry stable from direct acks, if */
 	direct_is_marked,        /* the entry is marked direct, */
-	direct_same_plan,        /* no plan comes between it and the copy's applied state, */
+	direct_same_plan,        /* no plan comes between it and the replica's applied state, */
 	direct_every_reader,     /* and every reader has acked it in its term. */
 
 	/* A node that forgets */
-	restart_ends_session,    /* by restarting takes a new session; */
-	drop_without_later_plan, /* by dropping its copy has no later plan in its log, */
-	release_outlives_copy,   /* remembers what it released, */
-	drop_leaves_tombstone    /* and takes no snapshot from before the drop. */
+	restart_ends_session,     /* by restarting takes a new session; */
+	drop_without_later_plan,  /* by dropping its replica has no later plan in its log, */
+	release_outlives_replica, /* remembers what it released, */
+	drop_leaves_tombstone     /* and takes no snapshot from before the drop. */
 }
 
 /* Bounds: ENTRIES, TERMS, SESSIONS, and WITH, the sum of the parts below that a run includes. */
 
 #define releases 1
-#define moves    2 /* of the other copies */
+#define moves    2 /* of the other replicas */
 #define directs  4
-#define drops    8 /* of our copy */
+#define drops    8 /* of our replica */
 #define with(part) ((WITH) & part)
 
-/* A run starts with three copies, unless it gives COPIES. */
-#ifndef COPIES
-#define COPIES 3
+/* A run starts with three replicas, unless it gives REPLICAS. */
+#ifndef REPLICAS
+#define REPLICAS 3
 #endif
-#if COPIES == 4
-#define FIRST_COPIES 15
+#if REPLICAS == 4
+#define FIRST_REPLICAS 15
 #else
-#define FIRST_COPIES 7
+#define FIRST_REPLICAS 7
 #endif
 
 typedef Plan {
 	byte epoch;
-	byte copies = FIRST_COPIES; /* we are node 0, and nodes 1 to 3 come and go */
+	byte replicas = FIRST_REPLICAS; /* we are node 0, and nodes 1 to 3 come and go */
 	byte session = 1;           /* in which we are a reader; 0 if we are not one */
 	byte since                  /* the epoch that added us */
 }
 
 inline copy_plan(to, from) {
 	to.epoch = from.epoch;
-	to.copies = from.copies;
+	to.replicas = from.replicas;
 	to.session = from.session;
 	to.since = from.since
 }
@@ -95,7 +95,7 @@ byte term, log, applied;
 bool leading;
 byte session = 1;
 byte released;  /* we do not read under a since-epoch below this; lost in a restart */
-bool dropped;   /* we have no copy */
+bool dropped;   /* we have no replica */
 byte tombstone; /* we take no snapshot of an epoch below this */
 
 /* The read that we are serving. */
@@ -109,7 +109,7 @@ inline end_read() {
 
 /* What has been said. */
 byte promised; /* the highest `released` that we ever announced */
-byte evictors; /* the copies that have refused our session, and whose grants ran out */
+byte evictors; /* the replicas that have refused our session, and whose grants ran out */
 
 /* ---- Leaders ---- */
 
@@ -141,12 +141,12 @@ inline change_plan() {
 	if
 	:: proposed.plan.session != 0 -> proposed.plan.session = 0; proposed.plan.since = 0
 	:: proposed.plan.session = session; proposed.plan.since = proposed.plan.epoch
-	:: with(moves) -> proposed.plan.copies = proposed.plan.copies ^ only(1)
-	:: with(moves) -> proposed.plan.copies = proposed.plan.copies ^ only(2)
-	:: with(moves) -> proposed.plan.copies = proposed.plan.copies ^ only(3)
+	:: with(moves) -> proposed.plan.replicas = proposed.plan.replicas ^ only(1)
+	:: with(moves) -> proposed.plan.replicas = proposed.plan.replicas ^ only(2)
+	:: with(moves) -> proposed.plan.replicas = proposed.plan.replicas ^ only(3)
 	fi;
-	printf("  a plan: copies 0x%x, and we read in session %d since epoch %d\n",
-	       proposed.plan.copies, proposed.plan.session, proposed.plan.since)
+	printf("  a plan: replicas 0x%x, and we read in session %d since epoch %d\n",
+	       proposed.plan.replicas, proposed.plan.session, proposed.plan.since)
 }
 
 inline propose_anything(t) {
@@ -199,14 +199,14 @@ inline leader_finds_stable(e) {
 	d_step { comes_next(e) && !held_up(e); announce(e) }
 }
 
-#define electorate(e) (keeps(evict_by_that_plan) -> governing(e).copies : plan_after(leader_log[t]).copies)
+#define electorate(e) (keeps(evict_by_that_plan) -> governing(e).replicas : plan_after(leader_log[t]).replicas)
 
 /* Without the rule, one fewer will do. */
 #define enough_to_evict(e) \
 	(2 * (count(refusing) + !keeps(evict_by_half)) >= count(electorate(e)) && refusing != 0)
 #define more_than_enough(e) (2 * (count(refusing) - 1) >= count(electorate(e)))
 
-/* Evicting any sooner than this, or by more copies, would only stop us from reading. */
+/* Evicting any sooner than this, or by more replicas, would only stop us from reading. */
 inline leader_evicts_us(e) {
 	atomic {
 		comes_next(e) && held_up(e);
@@ -215,7 +215,7 @@ inline leader_evicts_us(e) {
 		if
 		:: enough_to_evict(e) && !more_than_enough(e) ->
 			evictors = evictors | refusing;
-			printf("copies 0x%x evict us\n", refusing);
+			printf("replicas 0x%x evict us\n", refusing);
 			announce(e)
 		:: else
 		fi;
@@ -223,8 +223,8 @@ inline leader_evicts_us(e) {
 	}
 }
 
-/* voters.pml checks that a majority's copied acks prove e committed. */
-inline copy_finds_stable(e) {
+/* voters.pml checks that a majority's direct acks prove e committed. */
+inline replica_finds_stable(e) {
 	d_step {
 		with(directs) && beyond_stable(e) && committable(entry[e].term, e) &&
 		implies(keeps(direct_is_marked), has(direct, e)) &&
@@ -232,11 +232,11 @@ inline copy_finds_stable(e) {
 		implies(keeps(direct_every_reader) && plan_after(stable).session != 0, acked_in(entry[e].term, e));
 
 		stable = e;
-		printf("a copy finds e%d stable\n", e)
+		printf("a replica finds e%d stable\n", e)
 	}
 }
 
-/* ---- Our copy ---- */
+/* ---- Our replica ---- */
 
 inline receive_entries(e) {
 	d_step {
@@ -296,7 +296,7 @@ inline begin_new_session() {
 	d_step { session < SESSIONS; next_session() }
 }
 
-inline drop_copy() {
+inline drop_replica() {
 	d_step {
 		with(drops) && !dropped && plan_after(applied).session == 0 &&
 		implies(keeps(drop_without_later_plan), plan_after(log).epoch == plan_after(applied).epoch);
@@ -305,9 +305,9 @@ inline drop_copy() {
 		dropped = true;
 		leading = false;
 		term = 0; log = ROOT; applied = ROOT;
-		released = (keeps(release_outlives_copy) -> released : 0);
+		released = (keeps(release_outlives_replica) -> released : 0);
 		end_read();
-		printf("we drop our copy\n")
+		printf("we drop our replica\n")
 	}
 }
 
@@ -329,11 +329,11 @@ inline install_snapshot(e) {
 #define as_reader   entry[(keeps(start_late) -> applied : log)].plan
 #define names_us(p) (p.session == as_reader.session && p.since == as_reader.since)
 
-/* lease.pml checks that we never count an evictor's grant. Any other copy's may be live. */
+/* lease.pml checks that we never count an evictor's grant. Any other replica's may be live. */
 #define granting  ~(keeps(clock_after_arrival) -> evictors : evictors_earlier)
 #define leased(p) \
 	implies(keeps(hold_lease), \
-		(keeps(hold_by_majority) -> majority(granting, p.copies) : half(granting, p.copies)))
+		(keeps(hold_by_majority) -> majority(granting, p.replicas) : half(granting, p.replicas)))
 
 #define skips_tail   (leading && implies(keeps(leader_applied_own_term), entry[applied].term == term))
 #define up_to_direct (keeps(leader_waits_for_direct) -> entry[last_of(tail & direct)].path : 0)
@@ -387,10 +387,10 @@ active [TERMS] proctype Leader() {
 	od
 }
 
-active proctype Copies() {
+active proctype Replicas() {
 	do
 	:: ANY_ENTRY(elect_another)
-	:: ANY_ENTRY(copy_finds_stable)
+	:: ANY_ENTRY(replica_finds_stable)
 	od
 }
 
@@ -403,7 +403,7 @@ active proctype We() {
 	:: ANY_ENTRY(release)
 	:: begin_new_session()
 	:: ANY_ENTRY(restart)
-	:: drop_copy()
+	:: drop_replica()
 	:: ANY_ENTRY(install_snapshot)
 	:: read_clock_too_early()
 	:: begin_read()

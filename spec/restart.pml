@@ -19,7 +19,7 @@ mtype = {
 	adopt_highest_term,   /* It then moves to the highest term reported, */
 	no_vote_in_that_term, /* in which it may have voted already, */
 	vote_above_floor,     /* and votes for no log that is worse than the best reported. */
-	votes_expire          /* A candidacy ends sooner than a probation that the candidate has no part in. */
+	votes_expire          /* A candidacy ends sooner than a rollback check that leaves the candidate out. */
 }
 
 /* Bounds: NODES (at most 5), TERMS, and OLD: the first so many nodes restart once, each from an old

@@ -1,6 +1,6 @@
 /*
  * Raft itself, with the two liberties that we take: voters change as each node learns that
- * their plan is committed, and any copy may find an entry committed from copied acks.
+ * their plan is committed, and any replica may find an entry committed from direct acks.
  *
  * It checks what the other models assume: a term has one leader, committed entries never conflict,
  * and every later leader holds them. An election, and the gathering of acks, are single steps.
@@ -13,11 +13,11 @@ mtype = {
 	one_plan_in_flight,     /* and a leader proposes one only when those in its log are committed */
 	own_term_before_plan,   /* and so is an entry of its own term. */
 	commit_with_entries,    /* Entries are synced with the commit index that they came with. */
-	direct_of_that_term,    /* A copy finds an entry committed only if it is of the acks' term, */
+	direct_of_that_term,    /* A replica finds an entry committed only if it is of the acks' term, */
 	direct_acks_one_term,   /* they are all of that term, */
 	direct_by_majority,     /* they come from a majority of its voters, */
 	direct_not_while_joint, /* its plan is not joint, */
-	direct_same_plan        /* and no plan comes between the entry and what the copy knows committed. */
+	direct_same_plan        /* and no plan comes between the entry and what the replica knows committed. */
 }
 
 /* Bounds: ENTRIES, TERMS, NODES (3 or 4), CHANGES (how many plans any one log may hold). */
@@ -157,7 +157,7 @@ inline receive_in(from_term, e) {
 
 #define receive(e) receive_in(0, e) :: receive_in(1, e) :: receive_in(2, e) :: receive_in(3, e)
 
-/* Some time after finding it out, or hearing it from a leader or from another leaderless copy. */
+/* Some time after finding it out, or hearing it from a leader or from another leaderless replica. */
 inline learn_commit(e) {
 	d_step { exists(e) && holds(committed, e) && holds(log[me], e); settle(e) }
 }

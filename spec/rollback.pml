@@ -11,14 +11,14 @@
 #include "rules.pml"
 
 mtype = {
-	mark_rises_with_sync,    /* Each sync of the log raises the node's mark, */
-	promise_after_sync,      /* so a packet with a promise has a mark that no earlier disk has. */
-	keep_highest_mark,       /* A peer keeps the highest mark that it has heard, */
-	marks_durable,           /* on its own disk, */
+	count_rises_with_sync,   /* Each sync of the log raises the node's sync count, */
+	promise_after_sync,      /* so a packet with a promise has a count that no earlier disk has. */
+	keep_highest_count,      /* A peer keeps the highest count that it has heard, */
+	counts_durable,          /* on its own disk, */
 	refuse_lower_start,      /* and never confirms a boot that started from a lower one. */
-	wait_on_probation,       /* A booting node takes no part until its peers have confirmed */
+	wait_for_check,          /* A booting node takes no part until its peers have confirmed */
 	confirmation_names_boot, /* this boot, and not an earlier one. */
-	mark_rests_on_probation  /* Until then its syncs leave its mark as it is. */
+	count_frozen_in_check    /* Until then its syncs leave its count as it is. */
 }
 
 /* Bounds: BOOTS, SYNCS (at most 7), IMAGES: how many copies of the disk are kept at once. */
@@ -27,18 +27,18 @@ mtype = {
 #define EVERY_PEER 3
 
 /* Each sync makes one promise, and is known by it. */
-typedef Disk { byte mark; byte promises }
+typedef Disk { byte count; byte promises }
 
 typedef Packet {
 	byte nonce; /* of its boot, or zero for no packet */
 	byte start;
-	byte mark;
+	byte count;
 	byte promises
 }
 
 typedef Peer {
-	byte nonce, mark, heard;
-	byte saved_nonce, saved_mark, saved_heard;
+	byte nonce, count, heard;
+	byte saved_nonce, saved_count, saved_heard;
 	byte confirmed /* the set of boots that it has ever confirmed */
 }
 
@@ -47,25 +47,25 @@ Peer   peer[PEERS];
 Packet fresh, late;
 byte   syncs;
 byte   nonce = 1, start;
-bool   probation = true;
+bool   checking = true;
 byte   owed; /* the promises that the node may not be without */
 
 inline compose(packet) {
 	packet.nonce = nonce;
 	packet.start = start;
-	packet.mark = disk.mark;
-	packet.promises = (probation -> 0 : disk.promises | (keeps(promise_after_sync) -> 0 : only(syncs)))
+	packet.count = disk.count;
+	packet.promises = (checking -> 0 : disk.promises | (keeps(promise_after_sync) -> 0 : only(syncs)))
 }
 
 inline admit(p, packet) {
 	if
-	:: packet.nonce == p.nonce || packet.start >= p.mark || !keeps(refuse_lower_start) ->
-		printf("a peer hears from boot %d, at mark %d\n", packet.nonce, packet.mark);
+	:: packet.nonce == p.nonce || packet.start >= p.count || !keeps(refuse_lower_start) ->
+		printf("a peer hears from boot %d, at count %d\n", packet.nonce, packet.count);
 		p.nonce = packet.nonce;
-		p.mark = (keeps(keep_highest_mark) -> max(p.mark, packet.mark) : packet.mark);
+		p.count = (keeps(keep_highest_count) -> max(p.count, packet.count) : packet.count);
 		p.heard = p.heard | packet.promises;
 		p.confirmed = p.confirmed | only(packet.nonce)
-	:: else /* The recall may be lost, so nothing rests on it. */
+	:: else /* The rollback notice may be lost, so nothing rests on it. */
 	fi
 }
 
@@ -76,15 +76,15 @@ active [PEERS] proctype Witness() {
 	:: d_step {
 		compose(fresh);
 		admit(me, fresh);
-		fresh.nonce = 0; fresh.start = 0; fresh.mark = 0; fresh.promises = 0
+		fresh.nonce = 0; fresh.start = 0; fresh.count = 0; fresh.promises = 0
 	}
 	:: d_step { late.nonce != 0; admit(me, late) }
 	:: d_step {
 		me.saved_heard = me.heard;
-		me.saved_nonce = (keeps(marks_durable) -> me.nonce : 0);
-		me.saved_mark = (keeps(marks_durable) -> me.mark : 0)
+		me.saved_nonce = (keeps(counts_durable) -> me.nonce : 0);
+		me.saved_count = (keeps(counts_durable) -> me.count : 0)
 	}
-	:: d_step { me.nonce = me.saved_nonce; me.mark = me.saved_mark; me.heard = me.saved_heard }
+	:: d_step { me.nonce = me.saved_nonce; me.count = me.saved_count; me.heard = me.saved_heard }
 	od
 }
 
@@ -93,13 +93,13 @@ active [PEERS] proctype Witness() {
 
 inline boot() {
 	nonce++;
-	start = disk.mark;
-	probation = true;
-	printf("boot %d starts from mark %d\n", nonce, start)
+	start = disk.count;
+	checking = true;
+	printf("boot %d starts from count %d\n", nonce, start)
 }
 
 inline take_image(i) {
-	d_step { image[i].mark = disk.mark; image[i].promises = disk.promises }
+	d_step { image[i].count = disk.count; image[i].promises = disk.promises }
 }
 
 inline restore(i) {
@@ -107,7 +107,7 @@ inline restore(i) {
 		nonce < BOOTS;
 		printf("the disk is replaced by a copy\n");
 		owed = owed | disk.promises & (peer[0].saved_heard | peer[1].saved_heard);
-		disk.mark = image[i].mark;
+		disk.count = image[i].count;
 		disk.promises = image[i].promises;
 		boot()
 	}
@@ -116,16 +116,16 @@ inline restore(i) {
 active proctype Node() {
 	do
 	:: d_step {
-		syncs < SYNCS && implies(keeps(mark_rests_on_probation), !probation);
-		disk.promises = disk.promises | (probation -> 0 : only(syncs));
-		disk.mark = disk.mark + keeps(mark_rises_with_sync);
+		syncs < SYNCS && implies(keeps(count_frozen_in_check), !checking);
+		disk.promises = disk.promises | (checking -> 0 : only(syncs));
+		disk.count = disk.count + keeps(count_rises_with_sync);
 		syncs++;
-		printf("the node syncs, to mark %d\n", disk.mark)
+		printf("the node syncs, to count %d\n", disk.count)
 	}
 	:: d_step { compose(late) }
 	:: d_step {
-		probation && implies(keeps(wait_on_probation), confirms(0) && confirms(1));
-		probation = false;
+		checking && implies(keeps(wait_for_check), confirms(0) && confirms(1));
+		checking = false;
 		printf("the node takes part\n");
 		assert((owed & ~disk.promises) == 0)
 	}
