@@ -21,7 +21,7 @@ func nodeCommand() *cobra.Command {
 		Use:   "node",
 		Short: "Run one node",
 		Long: "Run one node. With no flags it is a store of one node on " + node.DefaultClient + ".\n\n" +
-			"Start every node of a cluster with --join, and keep its flags for life. A node with an empty\n" +
+			"Start every node of a cluster with --join, and keep its flags the same. A node with an empty\n" +
 			"data directory waits to be let in by those nodes; `shapeshift init` founds the cluster, once.\n\n" +
 			"Each flag can also be set in the environment (SHAPESHIFT_LISTEN_PEER) or in the --config file\n" +
 			"(listen-peer: ...). Flags come first, then the environment, then the file.",

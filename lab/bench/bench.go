@@ -1,9 +1,9 @@
 // Package bench plays a workload against any store that speaks etcd's gRPC API, checks every answer,
-// and measures the waits as workloads/README.md scores them.
+// and measures the latencies as workloads/README.md scores them.
 //
 // The loop is open: one pacer releases each operation when it is due, whatever became of the earlier
-// ones, and its wait counts from that moment. A slow store or a slow generator therefore shows as
-// longer waits, never as less traffic.
+// ones, and its latency counts from that moment. A slow store or a slow generator therefore shows as
+// higher latency, never as less traffic.
 package bench
 
 import (

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// The pacer wakes no more often than this. Each waking costs CPU, and adds half of this to a wait.
+	// The pacer wakes no more often than this. Each waking costs CPU, and adds half of this to an operation's
+	// latency.
 	pacingStep = 200 * time.Microsecond
 
 	// The pacer plans no further ahead than this, so that it notices Force and cancellation.

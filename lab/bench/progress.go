@@ -26,7 +26,7 @@ type Progress struct {
 
 	Phase           string
 	Rate            float64                 // operations that ended each second since the last call
-	Recent          report.Stats            // their waits
+	Recent          report.Stats            // their latencies
 	RecentBySite    map[string]report.Stats // the same, by the client's site
 	Failures, Wrong int64                   // so far
 	Groups          map[string]int          // by protocol; nil if the store does not say

@@ -20,7 +20,7 @@ type outcome struct {
 	conflicts   int
 }
 
-// recorder holds one site's waits.
+// recorder holds one site's latencies.
 type recorder struct {
 	site   string
 	phases []workload.Phase

@@ -30,7 +30,7 @@ type Config struct {
 	Seed      uint64  // fixes the faults, changes and tasks, but not how they interleave
 	Changes   bool    // force switches, leader moves, splits and merges
 	Faults    []string
-	EachFault bool // go on past the duration until every kind in Faults has had a turn
+	EachFault bool // go on past the duration until every kind in Faults has been used
 	Logger    *slog.Logger
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/lab/history"
 )
 
-// ailments are the faults that leave their victims running, at least at first.
+// degradations are the faults that leave their victims running, at least at first.
 var degradations = []faultKind{
 	{"slow-disk", func(in *injector, ctx context.Context, f history.Fault) error {
 		f.Serving = true
@@ -83,7 +83,7 @@ func (in *injector) drain(ctx context.Context, f history.Fault) error {
 	return errors.Join(in.insist(ctx, via, drainOrder(node)), in.insist(ctx, via, undrain))
 }
 
-// Drain returns once a node has been drained of its copies.
+// Drain returns once a node has been drained of its replicas.
 func Drain(ctx context.Context, node cluster.Node) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()

@@ -14,11 +14,11 @@ import (
 )
 
 const (
-	// recoveryLimit is how long the cluster gets to serve everywhere, and to rebuild lost copies.
+	// recoveryLimit is how long the cluster gets to serve everywhere, and to rebuild lost replicas.
 	recoveryLimit = 90 * time.Second
 	// shortestHold outlasts the 2 s bound, and so any lease, by enough to see what comes after.
 	shortestHold = 3500 * time.Millisecond
-	// calm separates faults, so that a delay can be laid at the door of one of them.
+	// calm separates faults, so that a delay can be attributed to one of them.
 	calm = history.Bound + 500*time.Millisecond
 )
 
@@ -190,7 +190,7 @@ func (in *injector) cutOff(f history.Fault, outgoing, incoming bool) outage {
 	return outage{Fault: f, hold: in.hold(), apply: apply, undo: in.heal}
 }
 
-// destroy loses disks, and waits until their copies are rebuilt.
+// destroy loses disks, and waits until their replicas are rebuilt.
 func (in *injector) destroy(ctx context.Context, f history.Fault, lose func(target string) error) error {
 	if err := in.strike(ctx, f, in.anyHold(), lose, in.lab.Start); err != nil {
 		return err
@@ -198,8 +198,8 @@ func (in *injector) destroy(ctx context.Context, f history.Fault, lose func(targ
 	return in.awaitReplicas(ctx)
 }
 
-// awaitReplicas waits until each group has been seen at rest with a copy in every site, and none counts
-// on a node that was removed. Under forced changes the groups need never all be at rest at once.
+// awaitReplicas waits until each group has been seen not switching, with a replica in every site, and none
+// counts on a node that was removed. Under forced changes the groups need never all be steady at once.
 func (in *injector) awaitReplicas(ctx context.Context) error {
 	sleep(ctx, calm) // until a loss shows in the list of groups
 	whole := map[uint64]bool{}

@@ -51,7 +51,7 @@ func (t *task) run() {
 }
 
 // do sends a request. An acknowledged write is often read back at once from some other node, which
-// is when a copy that missed it would show.
+// is when a replica that missed it would show.
 func (t *task) do(r Request) *history.Op {
 	op := t.client.Do(r)
 	if op.Outcome != history.OK || op.Declined || len(op.Writes) == 0 {

@@ -119,11 +119,11 @@ func (l *Lab) WaitReady(ctx context.Context, target string) error {
 	return group.Wait()
 }
 
-// WaitSettled waits until every group has a copy in every site, and none is switching.
+// WaitSettled waits until every group has a replica in every site, and none is switching.
 func (l *Lab) WaitSettled(ctx context.Context) error { return l.awaitGroups(ctx, false) }
 
 // awaitGroups is WaitSettled. In a new cluster it also waits for the system group, and until every site has
-// its vote: one whose node was slow to join is left out for a second or two, and no switch is shown meanwhile.
+// a voter: one whose node was slow to join is left out for a second or two, and no switch is shown meanwhile.
 func (l *Lab) awaitGroups(ctx context.Context, isNew bool) error {
 	nodes, err := l.find(All)
 	if err != nil {

@@ -40,7 +40,7 @@ type Options struct {
 }
 
 // ScaleFor returns a scale that leaves room for a browser even at night, when most operations are
-// writes with five copies. The waits are then those of the network, and not of the scheduler.
+// writes with five replicas. The latencies are then those of the network, and not of the scheduler.
 func ScaleFor(cores int) float64 { return min(float64(cores+1)/400, 0.03) }
 
 // Run returns once the days are over or ctx has ended, and leaves no process or file behind.
@@ -134,7 +134,7 @@ func play(ctx context.Context, opts Options, day *workload.Workload, lab *bench.
 	server := &http.Server{Handler: stage.handler(), ReadHeaderTimeout: 10 * time.Second}
 	go server.Serve(listener) // until Close
 	defer server.Close()
-	story.invite(listener.Addr().String(), opts.Program, lab.Nodes[0])
+	story.printAddresses(listener.Addr().String(), opts.Program, lab.Nodes[0])
 	if err := clients.Load(); err != nil {
 		return cmp.Or(ctx.Err(), err)
 	}

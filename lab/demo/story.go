@@ -74,7 +74,7 @@ func (s *story) open(nodesPerSite int) {
 		s.day.Duration().Round(time.Second), 100*s.day.Scale.Rate)
 }
 
-func (s *story) invite(dashboard, program string, n cluster.Node) {
+func (s *story) printAddresses(dashboard, program string, n cluster.Node) {
 	s.print("\n  Dashboard   http://%s/\n", dashboard)
 	s.print("  Try         etcdctl --endpoints %s put hello world\n", n.Client)
 	s.print("              %s explain --admin %s hello\n\nLoading the shipments.\n", program, n.Admin)
@@ -101,7 +101,7 @@ func (s *story) healed(site string) {
 	s.tell("You healed " + site + ". It catches up before it answers again.")
 }
 
-// progress tells of the shifts that are over, and now and then of the waits.
+// progress tells of the shifts that are over, and now and then of the latencies.
 func (s *story) progress(p bench.Progress, view overview.View) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -203,7 +203,7 @@ func list[T ~string](names []T) string {
 	return text.String()
 }
 
-// endDay prints the waits by phase.
+// endDay prints the latencies by phase.
 func (s *story) endDay(run *report.Run) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

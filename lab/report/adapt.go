@@ -8,10 +8,10 @@ import (
 
 const (
 	settledTolerance = 0.2
-	minAdaptSeconds  = 5 // a shorter phase has no settled value to speak of
+	minAdaptSeconds  = 5 // a shorter phase has no steady state to speak of
 )
 
-// Adaptation says how the mean wait, second by second, came to rest after the start of a phase.
+// Adaptation says how the mean latency, second by second, reached a steady state after the start of a phase.
 type Adaptation struct {
 	Phase
 	Settled   float64   `json:"settled_ms"` // the median of the seconds in the phase's last third
@@ -84,7 +84,7 @@ func deepestOverlap(switches []Switch) int {
 	return deepest
 }
 
-// Prediction is a mean wait that the store's model predicted, and the one that the store measured.
+// Prediction is a mean latency that the store's model predicted, and the one that the store measured.
 type Prediction struct {
 	Predicted float64 `json:"predicted_ms"`
 	Measured  float64 `json:"measured_ms"` // 0 if there was no traffic to measure

@@ -11,13 +11,13 @@ import (
 // FailedLatency is how long an operation may go unanswered, and what a failed one counts as.
 const FailedLatency = 10 * time.Second
 
-// Waits are kept in microseconds, in 64 buckets for each power of two, so a quantile is within 0.8%.
+// Latencies are kept in microseconds, in 64 buckets for each power of two, so a quantile is within 0.8%.
 const (
 	subBits    = 6
 	maxBuckets = (64 - subBits) << subBits
 )
 
-// Histogram is a distribution of waits. Its mean and maximum are exact, and merging loses nothing.
+// Histogram is a distribution of latencies. Its mean and maximum are exact, and merging loses nothing.
 // The zero value is empty. It is not safe for concurrent use.
 type Histogram struct {
 	count, failures int64
@@ -53,7 +53,7 @@ func (h *Histogram) AddFailure() {
 	h.failures++
 }
 
-// Merge adds all of other's waits.
+// Merge adds all of other's latencies.
 func (h *Histogram) Merge(other *Histogram) {
 	h.grow(len(other.buckets))
 	for bucket, n := range other.buckets {

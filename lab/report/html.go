@@ -121,7 +121,7 @@ const (
 	plotHeight = 240
 )
 
-// chart draws waits against time, on a logarithmic scale.
+// chart draws latencies against time, on a logarithmic scale.
 type chart struct {
 	Title  string
 	Lines  []line

@@ -32,7 +32,7 @@ func TestQuantilesAreWithinOnePercent(t *testing.T) {
 	}
 }
 
-// example is one site's part of a run in which the night's waits take 3 s to fall from 100 to 10 ms.
+// example is one site's part of a run in which the night's latencies take 3 s to fall from 100 to 10 ms.
 func example(site string) *Run {
 	r := &Run{
 		Label: "<ours>", Workload: "w", RateScale: 1, TimeScale: 1, RowsScale: 1, Sites: []string{"a", "b"},

@@ -130,7 +130,7 @@ type Census struct {
 	Model     ModelError     `json:"model,omitzero"`
 }
 
-// Cell holds the waits of one stream, from one site, in one half of a phase.
+// Cell holds the latencies of one stream, from one site, in one half of a phase.
 type Cell struct {
 	Phase     int       `json:"phase"`
 	Half      int       `json:"half"` // 1 or 2
@@ -140,7 +140,7 @@ type Cell struct {
 	Latencies Histogram `json:"waits"`
 }
 
-// Second holds the waits of one site in one second.
+// Second holds the latencies of one site in one second.
 type Second struct {
 	Second    int       `json:"second"`
 	Site      string    `json:"site"`

@@ -28,7 +28,7 @@ type Summary struct {
 	SeriesBySite map[string][]Point `json:"series_by_site"`
 }
 
-// Row is the waits of one site, operation or stream.
+// Row is the latencies of one site, operation or stream.
 type Row struct {
 	Name string `json:"name"`
 	Stats

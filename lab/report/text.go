@@ -52,7 +52,7 @@ func (s Stats) columns() string {
 		s.Count, s.Failures, Millis(s.Mean), Millis(s.P50), Millis(s.P99), Millis(s.P999), Millis(s.Max))
 }
 
-// Millis formats a wait with the digits that matter.
+// Millis formats a latency with the digits that matter.
 func Millis(ms float64) string {
 	switch {
 	case ms < 10:

@@ -14,7 +14,7 @@ import (
 // This file is what people do to a cluster, wisely or not, while it has other troubles. None of it
 // looks first at whether it is safe: that is for the store to see to.
 
-// acceptable reports whether the admin API would allow a roster. It is also refused if it has shrunk
+// acceptable reports whether the admin API would allow a membership. It is also refused if it has shrunk
 // the cluster to where the default policy no longer survives anything.
 func (o *operator) acceptable(r *membership.View) bool {
 	nodes := r.Census()

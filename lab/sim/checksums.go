@@ -21,7 +21,7 @@ const forgery = 0x5a5a5a5a5a5a5a5a
 // checks is how a cluster's replicas compare checksums. No seed damages a replica, so any mismatch is a bug:
 // in the replicas if the witness has missed it, or else in the checksums.
 //
-// Some seeds forge the checksums of one machine. Its replicas are then quarantined and rebuilt amid all the
+// Some seeds forge the checksums of one machine. Its replicas then count as diverged, and are rebuilt amid all the
 // other faults, and since their data is sound, every answer must still be right.
 type checks struct {
 	interval time.Duration // zero for none until the end, as their entries would hide faults of idle groups

@@ -94,7 +94,7 @@ func (s *script) checkPeriodically() {
 	}
 }
 
-// quarantine has a damaged node found out, and keeps snapshots from it until mend is called.
+// diverge has a damaged node found out, and keeps snapshots from it until mend is called.
 func (s *script) diverge(id plan.NodeID) (mend func()) {
 	s.t.Helper()
 	mend = s.network.censor(func(to *machine, m wire.Message) bool { return to == s.byID[id] && is[*wire.Offer](m) })
@@ -161,7 +161,7 @@ func (s *script) expectEvidence(damaged, sound plan.NodeID) {
 	s.t.Error("the nodes have kept no evidence of the same entry")
 }
 
-// The group has no leader without the quarantined replica, which must be rebuilt before it may vote.
+// The group has no leader without the diverged replica, which must be rebuilt before it may vote.
 func TestADivergedReplicaDoesNotVoteAndNeedsNoLeader(t *testing.T) {
 	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
 	s.damage(3)

@@ -84,7 +84,7 @@ func newCluster(w *world, s *scenario) *cluster {
 	return c
 }
 
-// nextMembership makes a newer roster, for the caller to change before any node sees it.
+// nextMembership makes a newer membership view, for the caller to change before any node sees it.
 func (c *cluster) nextMembership() *membership.View {
 	c.members = new(*c.members)
 	c.members.Revision, c.members.Members = c.members.Revision+1, slices.Clone(c.members.Members)
@@ -110,7 +110,7 @@ func (c *cluster) retired(id plan.NodeID) bool {
 	return c.byID[id].disk.id != id || c.byID[id].disk.old || c.byID[id].disk.lost
 }
 
-// replicas yields every copy on every running node.
+// replicas yields every replica on every running node.
 func (c *cluster) replicas() iter.Seq2[*process, *replica.Replica] {
 	return func(yield func(*process, *replica.Replica) bool) {
 		for _, m := range c.machines {

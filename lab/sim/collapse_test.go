@@ -51,7 +51,7 @@ func TestAThinHubDoesNotCollapse(t *testing.T) {
 }
 
 // Perth is 250 ms from the rest, and writes two thirds of what its link carries. Its leader must leave through a
-// full link, to an heir whose lag it learns only a round trip late.
+// full link, to a transfer target whose lag it learns only a round trip late.
 func TestAFarLeaderLeavesBeforeAnythingFails(t *testing.T) {
 	t.Parallel()
 	w := loadWorkload(t, "outpost-survey", spec.Scale{Rate: 0.1, Time: 0.5, Rows: 0.1})

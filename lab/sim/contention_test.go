@@ -284,7 +284,7 @@ func (t *tally) merge(other *tally) {
 	}
 }
 
-// late returns the median of some waits, and how many exceed it by more than the bound.
+// late returns the median of some latencies, and how many exceed it by more than the bound.
 func late(latencies []time.Duration) (median time.Duration, count int) {
 	slices.Sort(latencies)
 	median = latencies[len(latencies)/2]
@@ -387,7 +387,7 @@ func severing(rate int, lasts time.Duration) func(*crowd) *Failure {
 }
 
 // TestHotKeysHoldNobodyUp has the rate that shapeshift chaos has by default, and a lighter one, at which
-// the median that a wait is measured from is lower.
+// the median that a delay is measured from is lower.
 func TestHotKeysHoldNobodyUp(t *testing.T) {
 	const whole = 20 * time.Second
 	lasts := min(time.Duration(share()/4)*time.Second, whole)

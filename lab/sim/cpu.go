@@ -8,8 +8,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// This file makes a node's work take time, in the scenarios that ask for that. A turn then has two halves,
-// taking in its inputs and Flush, and after each the node does nothing until the work in it has been paid for.
+// This file makes a node's work take time, in the scenarios that ask for that. An iteration of the loop then
+// has two halves, taking in its inputs and Flush, and after each the node does nothing until the work in it
+// has been paid for.
 
 // What each piece of work costs the loop of a node with a core to itself.
 const (
@@ -29,7 +30,7 @@ var packetsPerIteration = [wire.Lanes]int{wire.Control: 2048, wire.Client: 512, 
 
 // A cpu is the work that a process has done, and the inputs that wait for it.
 type cpu struct {
-	owed      time.Duration // for the present half of a turn
+	owed      time.Duration // for the present half of an iteration
 	busyUntil time.Duration
 	worked    time.Duration // in all, until then
 	reported  time.Duration // how much of that the host has been told of
@@ -51,7 +52,7 @@ func packetCost(packet *wire.Packet, bytes int) time.Duration {
 
 func bytesCost(bytes int) time.Duration { return time.Duration(bytes) * kiBCost >> 10 }
 
-// pay ends a half of a turn, and reports whether that will take any time.
+// pay ends a half of an iteration, and reports whether that will take any time.
 func (p *process) pay() bool {
 	p.cpu.busyUntil, p.cpu.worked, p.cpu.owed = p.now+p.cpu.owed, p.cpu.worked+p.cpu.owed, 0
 	return p.cpu.busyUntil > p.now
@@ -64,7 +65,7 @@ func (p *process) workedSince() time.Duration {
 	return worked
 }
 
-// deliver has a turn call f, which takes in a packet.
+// deliver has an iteration call f, which takes in a packet.
 func (p *process) deliver(lane wire.Lane, f func()) {
 	if !p.costly() {
 		p.input(f)
@@ -74,7 +75,7 @@ func (p *process) deliver(lane wire.Lane, f func()) {
 	p.wake()
 }
 
-// submit has a turn start a client's transaction, which has already waited for some time.
+// submit has an iteration start a client's transaction, which has already waited for some time.
 func (p *process) submit(t *kv.Txn, waited time.Duration, done func(kv.Result, error)) {
 	if !p.costly() {
 		p.input(func() { p.host.SubmitLate(nil, t, waited, done) })
@@ -92,7 +93,7 @@ func (p *process) submit(t *kv.Txn, waited time.Duration, done func(kv.Result, e
 	p.wake()
 }
 
-// ration adds to a turn's inputs as many packets and requests as the real loop would take.
+// ration adds to an iteration's inputs as many packets and requests as the real loop would take.
 func (c *cpu) ration(inputs []func()) []func() {
 	take := func(queue *[]func(), most int) {
 		n := min(len(*queue), most)
@@ -107,7 +108,7 @@ func (c *cpu) ration(inputs []func()) []func() {
 	return inputs
 }
 
-// waiting counts the packets and requests that no turn has taken yet.
+// waiting counts the packets and requests that no iteration has taken yet.
 func (c *cpu) waiting() int {
 	n := len(c.requests)
 	for _, queue := range c.packets {

@@ -12,7 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// unhindered is more than a write takes in a script's cluster, by way of another site's copy.
+// unhindered is more than a write takes in a script's cluster, by way of another site's replica.
 const unhindered = 200 * time.Millisecond
 
 // control restarts every node with the controller on.
@@ -48,7 +48,7 @@ func (s *script) plan() *plan.Plan {
 	return nil
 }
 
-// flap has a node fall silent often enough to earn the longest rest.
+// flap has a node fall silent often enough to earn the longest quarantine.
 func (s *script) flap(id plan.NodeID) {
 	for range 4 {
 		s.byID[id].process.pause.until = s.now + time.Second
@@ -56,7 +56,7 @@ func (s *script) flap(id plan.NodeID) {
 	}
 }
 
-// slowDownThrice earns a node's disk the longest rest.
+// slowDownThrice earns a node's disk the longest quarantine.
 func (s *script) slowDownThrice(id plan.NodeID) {
 	for _, rest := range []time.Duration{5 * time.Second, 11 * time.Second, time.Second} {
 		s.byID[id].capped = 450 * time.Millisecond

@@ -288,7 +288,7 @@ func (n *nemesis) serveFromSurvivors() {
 }
 
 // haunt boots the lost machines with their disks. A real node would be refused at its first handshake,
-// and stop. These are never told, and they have a roster with a higher revision than any survivor's.
+// and stop. These are never told, and they have a membership view with a higher revision than any survivor's.
 func (n *nemesis) haunt(doomed []*machine) {
 	n.note("return of the lost", "%v", ids(doomed))
 	theirs := *n.members

@@ -13,7 +13,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// invite has node 1, which leads nodes 1 to 3, hand over to node 2. It calls meanwhile as the invitation leaves.
+// startTransfer has node 1, which leads nodes 1 to 3, transfer leadership to node 2. It calls meanwhile as the
+// message that tells node 2 to campaign leaves.
 func (s *script) startTransfer(meanwhile func()) {
 	s.t.Helper()
 	s.quorum(1, 2, 3)

@@ -422,7 +422,8 @@ func TestALeaderForgetsAReplicaThatWasDroppedWhileItWasDown(t *testing.T) {
 	}
 }
 
-// Only a learner that has the entry by which the voter was outvoted can rebuild it, and nobody else can lead.
+// Only a learner that has the entry by which the voter was found to have diverged can rebuild it, and nobody
+// else can lead.
 func TestADamagedSoleVoterBehindAFullLinkIsRebuilt(t *testing.T) {
 	h := newHub(t, 1, 1, 1)
 	h.checks.damaged = true

@@ -15,7 +15,7 @@ import (
 // the two-second bound do not, and every seed must recover with production's.
 type tuning struct {
 	knobs    knobs.Knobs
-	refusing float64 // the share of turns in which a node has no room for new requests
+	refusing float64 // the share of iterations in which a node has no room for new requests
 	surges   int     // faults that make that a half for now
 	// dice are apart from the world's, so that a new knob changes no seed's scenario.
 	dice *world
@@ -95,8 +95,8 @@ func (t *tuning) shrink(seed uint64) {
 // restore brings back production's values.
 func (t *tuning) restore() { t.knobs, t.refusing = knobs.Default(), 0 }
 
-// forIteration returns the knobs for one turn of a node. A refusal is injected by leaving no room in the
-// node's intake, so that it comes from the code that would give it in production.
+// forIteration returns the knobs for one iteration of a node. A refusal is injected by leaving no room
+// in the node's admission queue, so that it comes from the code that would give it in production.
 func (t *tuning) forIteration(w *world) knobs.Knobs {
 	k := t.knobs
 	if t.refusing > 0 && t.dice.chance(t.refusing) || t.surges > 0 && w.chance(0.5) {

@@ -128,7 +128,7 @@ func (l *loss) withUnlogged(p *process, key int, chain []version, gcThreshold kv
 	for _, v := range l.unlogged[p.id] {
 		held, made := madeAt(p, key, v.revision)
 		known := slices.ContainsFunc(chain, func(other version) bool { return other.revision == v.revision })
-		// Below the horizon the version before may be gone, but a put still shows by its own revision.
+		// Below the GC threshold the version before may be gone, but a put still shows by its own revision.
 		made = made && v.revision > gcThreshold || held.exists && held.record.Modified == v.revision
 		if made && !known && l.operation(v.writer).writes(key) {
 			v.exists, v.record = held.exists, held.record
@@ -225,7 +225,7 @@ func (l *loss) check() *Failure {
 	return nil
 }
 
-// excuses reports whether an operation can have seen a version that is lost, or have had a vote that is.
+// excuses reports whether an operation can have seen a version that is lost, or have had a prepare record that is.
 func (l *loss) excuses(o *operation) bool {
 	for key, k := range l.keys {
 		if o.sentAt >= k.forcedAt || !o.touches(key, true) && !o.touches(key, false) {

@@ -88,7 +88,7 @@ func (o *operator) drain() {
 	})
 }
 
-// publish changes the roster, and tells one node. It reports false if the change is refused.
+// publish changes the membership, and tells one node. It reports false if the change is refused.
 func (o *operator) publish(change func(*membership.View)) bool {
 	before := o.members
 	next := o.nextMembership()
@@ -162,7 +162,7 @@ func (o *operator) merge() string {
 
 // insist splits or merges a group of a healthy cluster, which must not take long.
 func (o *operator) insist() {
-	const within = 12 * time.Second // a merge may first have to move every copy
+	const within = 12 * time.Second // a merge may first have to move every replica
 	p, key := pick(o.world, o.machines...).process, keyName(o.IntN(o.scenario.keys))
 	verb, order := "split", (*host.Host).Split
 	if o.chance(0.7) {
@@ -174,7 +174,7 @@ func (o *operator) insist() {
 	o.await(within, func() error { return pending })
 }
 
-// layout returns a random layout, on the given copies if there are any.
+// layout returns a random layout, on the given replicas if there are any.
 func (o *operator) layout(protocol plan.Protocol, replicas plan.Nodes) plan.Layout {
 	if len(replicas) == 0 || (o.scenario.sturdy && len(replicas) < 3) {
 		replicas = o.place()
@@ -235,7 +235,7 @@ func (o *operator) repair() {
 }
 
 // canLose reports whether every group would keep a majority without the disks of some machines. One
-// whose checksums are forged may have its replicas quarantined at any moment, so it counts as lost too.
+// whose checksums are forged may have its replicas taken out of use at any moment, so it counts as lost too.
 func (o *operator) canLose(machines ...*machine) bool {
 	fatal := func(voters plan.Nodes) bool {
 		left := slices.DeleteFunc(slices.Clone(voters), func(id plan.NodeID) bool {

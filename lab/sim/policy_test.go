@@ -129,7 +129,7 @@ func TestAMergeLetsAGroupSpreadItsVotersFirst(t *testing.T) {
 	narrow.Pin = plan.Quorum
 	s.govern(narrow)
 	s.expectVoters(2, 1, 2, 3, 4)
-	// The merge arrives before the new policy has had any effect, and cannot keep two votes in a site.
+	// The merge arrives before the new policy has had any effect, and cannot keep two voters in a site.
 	merged := errors.New("the groups have not merged")
 	first := s.byID[1].process
 	first.input(func() { first.host.Merge(keyName(2), func(err error) { merged = err }) })

@@ -78,7 +78,7 @@ func TestAnOldWriteDoesNotWaitForAYoungerOnesLock(t *testing.T) {
 	old := s.startPuts(3, 0)
 	s.sleep(400 * time.Millisecond)
 	arrive()
-	// Its other group neither votes nor refuses, as if it were waiting in a queue there.
+	// Its other group neither prepares nor refuses, as if it were waiting in a queue there.
 	s.network.censor(func(to *machine, message wire.Message) bool {
 		request, ok := message.(*wire.Request)
 		return ok && to.disk.id == 2 && (proposes[*group.Prepare](request.Body) || is[*wire.Await](request.Body))

@@ -38,14 +38,14 @@ type process struct {
 	store   *mvcc.Store
 	log     *wal.Log
 	logs    *host.Recovery // what the host keeps of that file
-	knobs   knobs.Knobs    // of this turn
+	knobs   knobs.Knobs    // of this iteration
 
 	bootedAt time.Duration
 	uptime   time.Duration // of its monotonic clock, when it booted
 
 	cpu            cpu
 	inbox          []func()
-	due            bool // a turn is on the agenda
+	due            bool // an iteration is on the agenda
 	midIteration   bool // it was paused between taking its inputs and Flush
 	busyIterations int
 	pause          pause
@@ -56,7 +56,7 @@ type process struct {
 
 type pause struct {
 	until        time.Duration
-	midIteration time.Duration // the length of one that is to begin in the middle of the next turn with inputs
+	midIteration time.Duration // the length of one that is to begin in the middle of the next iteration with inputs
 }
 
 // boot starts a process on a machine that has none.
@@ -182,13 +182,13 @@ func (p *process) backgroundTasks() {
 	p.after(every, p.backgroundTasks)
 }
 
-// input has the next turn call f.
+// input has the next iteration call f.
 func (p *process) input(f func()) {
 	p.inbox = append(p.inbox, f)
 	p.wake()
 }
 
-// wake puts a turn on the agenda, late enough that it often has several inputs.
+// wake puts an iteration on the agenda, late enough that it often has several inputs.
 func (p *process) wake() {
 	if !p.due {
 		p.due = true

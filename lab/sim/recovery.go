@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// recoverWithin outlasts the longest that a merge is tried for, or a slow reader shunned.
+	// recoverWithin outlasts the longest that a merge is tried for, or a slow reader left out.
 	recoverWithin = 50 * time.Second
 	silentFor     = 1100 * time.Millisecond
 )
@@ -110,7 +110,7 @@ func (c *cluster) inPlace() error {
 	return nil
 }
 
-// leaders returns the copies that lead, by their first keys.
+// leaders returns the replicas that lead, by their first keys.
 func (c *cluster) leaders() map[string]*replica.Replica {
 	leaders := make(map[string]*replica.Replica)
 	for _, r := range c.replicas() {

@@ -119,7 +119,7 @@ func TestARetainedRevisionWaitsForTheReplicaThatHasIt(t *testing.T) {
 func TestASmallDeleteOfLargeValuesIsCollectedInTime(t *testing.T) {
 	s := newScript(t, 1)
 	s.write(1, 0, 1<<20)
-	s.sleep(25 * time.Second) // so that the put has been swept already
+	s.sleep(25 * time.Second) // so that the put has been garbage collected already
 	o := s.clients.workload.blank()
 	o.then = []step{{kind: kv.OpDelete, to: 1}}
 	s.clients.send(s.byID[1].process, o, func() {})

@@ -20,7 +20,7 @@ import (
 // A strength is a number of voters, and of the sites that they are in.
 type strength struct{ voters, sites int }
 
-// strengthOf leaves out the nodes that a roster has removed.
+// strengthOf leaves out the nodes that a membership view has removed.
 func strengthOf(nodes plan.Nodes, r *membership.View) (t strength) {
 	sites := make(map[plan.Site]bool)
 	for _, id := range nodes {
@@ -32,8 +32,8 @@ func strengthOf(nodes plan.Nodes, r *membership.View) (t strength) {
 	return t
 }
 
-// least returns what a roster's policies ask for the keys of a span. It knows only the clusters that
-// seeds make, which have one site or at least three.
+// least returns what the policies of a membership view ask for the keys of a span. It knows only the
+// clusters that seeds make, which have one site or at least three.
 func (c *cluster) least(span keys.Span, r *membership.View) (t strength) {
 	if !c.scenario.sturdy && !c.scenario.controlled || c.shrunken(r) {
 		return t
@@ -56,7 +56,7 @@ func (c *cluster) least(span keys.Span, r *membership.View) (t strength) {
 	return t
 }
 
-// checkChange judges a change as its leader proposes it, by the roster that the leader has.
+// checkChange judges a change as its leader proposes it, by the membership view that the leader has.
 func (p *process) checkChange(state *group.State, command group.Command) {
 	switch c := command.(type) {
 	case *group.Replan:

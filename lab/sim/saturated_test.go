@@ -13,7 +13,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// saturate has every node's loop take turns of about some length, from now on.
+// saturate has every node's loop run iterations of about some length, from now on.
 func (s *script) saturate(iteration time.Duration) {
 	for _, m := range s.machines {
 		var stall func()

@@ -50,7 +50,7 @@ func (s *script) expect(limit time.Duration, obstacle func() error) {
 	}
 }
 
-// move takes the group of a key to a layout in which every copy votes and reads, and the first leads.
+// move takes the group of a key to a layout in which every replica votes and reads, and the first leads.
 func (s *script) move(key int, nodes ...plan.NodeID) {
 	s.t.Helper()
 	all := plan.NewNodes(nodes...)

@@ -45,7 +45,7 @@ type Report struct {
 	Fingerprint uint64
 	Elapsed     time.Duration  // of virtual time
 	Counts      map[string]int // of what happened
-	// Delay is the longest wait of those that are promised to end within two seconds.
+	// Delay is the highest latency of the operations that are promised to end within two seconds.
 	Delay time.Duration
 }
 

@@ -15,7 +15,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 )
 
-// A witness looks into a copy after each entry that it applies. The first copy to apply an entry
+// A witness looks into a replica after each entry that it applies. The first replica to apply an entry
 // shows which versions it made, and every other must end up the same.
 type witness struct {
 	*world
@@ -115,7 +115,7 @@ func (w *witness) countVotes(p *process, state *group.State) {
 	}
 }
 
-// look returns what a copy holds of each of its keys. A key that is locked for writing is left
+// look returns what a replica holds of each of its keys. A key that is locked for writing is left
 // out: after a crash, the store may already hold the version that the lock is for.
 func (w *witness) look(p *process, state *group.State, visit func(key int, v version)) {
 	for key := range w.versions {
@@ -201,14 +201,15 @@ func (w *witness) timeLocks(state *group.State, e *replica.Entry) {
 	}
 }
 
-// A ballot is the votes on an attempt across groups.
+// A ballot is the prepare records of an attempt across groups.
 type ballot struct {
 	all     keys.Set
-	missing keys.Set // the keys that have no vote for it
+	missing keys.Set // the keys that have no prepare record for it
 	aborted bool     // some group has given up its lock
 }
 
-// losePrepareRecords notes that a recovery has rebuilt a group from a replica that may lack some of its votes.
+// losePrepareRecords notes that a recovery has rebuilt a group from a replica that may lack some of its prepare
+// records.
 func (w *witness) losePrepareRecords(state *group.State) {
 	for id, b := range w.ballots {
 		if own := b.all.Within(state.Span); !state.LockedBy(id, own) {
@@ -217,15 +218,15 @@ func (w *witness) losePrepareRecords(state *group.State) {
 	}
 }
 
-// judgeBallot fails if an attempt has every vote, and so has committed, and yet has been aborted. Anybody who
-// had collected the votes meanwhile would have applied it, so this does not wait for somebody to do so.
+// judgeBallot fails if an attempt is prepared in every group, and so has committed, and yet has been aborted. Anybody
+// who had collected the records meanwhile would have applied it, so this does not wait for somebody to do so.
 func (w *witness) judgeBallot(id group.RequestID) {
 	if b := w.ballots[id]; b.aborted && len(b.missing) == 0 {
 		w.fail(WrongWrite, "op %d was aborted, although every group had prepared it", w.prepared[id])
 	}
 }
 
-// compare checks a copy's keys and state against the first that was at the same entry.
+// compare checks a replica's keys and state against the first that was at the same entry.
 func (w *witness) compare(p *process, state *group.State) {
 	mine := digest{by: p.id, term: state.Applied.Term, revision: state.Closed, state: crc32.ChecksumIEEE(state.Replicated())}
 	w.look(p, state, func(_ int, v version) {

@@ -42,7 +42,7 @@ func (s *sketch) wait(g *sketchGroup, from plan.NodeID, write bool) time.Duratio
 	return nearest
 }
 
-// request sends some keys from a site, and returns the wait for the slowest of their groups.
+// request sends some keys from a site, and returns the latency of the slowest of their groups.
 func (s *sketch) request(site int, write bool, bytes int, all ...string) time.Duration {
 	var groups []*sketchGroup
 	var chosen []string

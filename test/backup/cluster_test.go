@@ -214,8 +214,8 @@ func TestABackupOutlastsTheRetention(t *testing.T) {
 	case err := <-saved:
 		t.Fatal("the backup ended at once: ", err)
 	}
-	// Without a hold, the sweep that takes this revision would soon be followed by one that takes the
-	// backup's: a node keeps 16 s at least, and sweeps at most every 4 s.
+	// Without a GC pin, the garbage collection that takes this revision would soon be followed by one
+	// that takes the backup's: a node keeps 16 s at least, and collects at most every 4 s.
 	labtest.Eventually(t, timeout, "the revision before the backup's is collected", func() bool {
 		return !readable(earlier)
 	})

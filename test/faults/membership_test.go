@@ -12,7 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
-// systemHolders returns the nodes with a copy of the system group, which only the nodes' listing counts.
+// systemHolders returns the nodes with a replica of the system group, which only the nodes' listing counts.
 func (s *story) systemHolders(groups []chaos.Group) (holders []string) {
 	var nodes []struct {
 		Name     string

@@ -109,7 +109,7 @@ func TestRecoverFromLearnersWhenThreeOfFiveSitesAreGone(t *testing.T) {
 	}
 	time.Sleep(time.Second) // for the other learner to hear of it too
 
-	// The last write reaches no survivor. Those then restart, and cannot get off probation.
+	// The last write reaches no survivor. Those then restart, and cannot pass their rollback check.
 	must(t, on(s.lab.Kill, kept...)())
 	doomed := keys.Shelf(owned) + "doomed"
 	doomedAt := s.put(ownersNode, doomed, "acknowledged")
@@ -219,7 +219,7 @@ func TestRecoverFencesAMajorityThatWasOnlyCutOff(t *testing.T) {
 	must(t, err)
 	s.put(kept, "key", "after")
 	s.put(s.node("ohio-1"), "key", "theirs")
-	theirs := map[string]string{"prefix": "theirs/", "survive": "site"} // which gives them the newer roster
+	theirs := map[string]string{"prefix": "theirs/", "survive": "site"} // which gives them the newer membership
 	must(t, admin(s.node("ohio-1")).Post(t.Context(), "policies/set", theirs))
 
 	s.lab.Heal()

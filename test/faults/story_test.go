@@ -160,7 +160,7 @@ func (s *story) group(shelf int) (chaos.Group, error) {
 	return chaos.Group{}, errors.Join(err, errors.New("no group starts at the shelf"))
 }
 
-// whole checks that every group is at rest, with one copy on a running node of each site
+// whole checks that every group has stopped switching, with one replica on a running node of each site
 // that has any.
 func (s *story) whole() error {
 	groups, err := s.admin().Groups(s.Context())

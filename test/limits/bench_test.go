@@ -27,7 +27,7 @@ type attack struct {
 }
 
 // BenchmarkHostileClients reports the longest that a quiet client waits, and the nodes' peak memory, while
-// another sends the costliest requests. With several sites the large values are served from abroad.
+// another sends the costliest requests. With several sites the large values are served from another site.
 //
 //	go test ./test/limits -run XXX -bench . -benchtime 1x -sites 3
 func BenchmarkHostileClients(b *testing.B) {

@@ -66,7 +66,7 @@ func TestADamagedFileStopsOnlyItsNode(t *testing.T) {
 			must(t, os.RemoveAll(filepath.Join(dir, "c")))
 			c = start(t, filepath.Join(dir, "c"), flags...).serving()
 			settled(t, a.admin, "a", "b", "c")
-			a.end(syscall.SIGKILL) // so that the new copy has to vote
+			a.end(syscall.SIGKILL) // so that the new replica has to vote
 			through = dial(t, c.client, nil)
 			for key, value := range values {
 				through.expect(key, value)

@@ -225,7 +225,7 @@ func fetch(t *testing.T, address, path string) string {
 	return string(body)
 }
 
-// settled waits until every group, the system group too, has a copy on each of the nodes and no other.
+// settled waits until every group, the system group too, has a replica on each of the nodes and no other.
 func settled(t *testing.T, address string, names ...string) {
 	t.Helper()
 	eventually(t, func() error {

@@ -87,7 +87,7 @@ func (r *rig) transact(ctx context.Context, client *chaos.Client) {
 	}
 }
 
-// waits returns the latencies of the operations that pass a test, by kind and site.
+// latencies returns those of the operations that pass a test, by kind and site.
 func latencies(h *history.History, test func(*history.Op) bool) map[string][]time.Duration {
 	byClass := map[string][]time.Duration{}
 	for i := range h.Ops {
@@ -98,7 +98,7 @@ func latencies(h *history.History, test func(*history.Op) bool) map[string][]tim
 	return byClass
 }
 
-// printDelays compares the waits during each change with the steady waits of the same kind and
+// printDelays compares the latencies during each change with the steady latencies of the same kind and
 // site, under the slower of the plans before and after. "Over the median" is an upper bound on what
 // the change added, as it includes the waits for conflicting transactions; "over the longest" is a
 // lower bound.

@@ -23,7 +23,7 @@ func (t Instant) Sub(earlier Instant) time.Duration { return time.Duration(t - e
 // MaxReading keeps a wild wall clock from pushing revisions to 2^53, where JavaScript loses count.
 const MaxReading = kv.Revision(3 << 51)
 
-// A Clock holds the time of the node's current turn. The zero value is ready for Advance.
+// A Clock holds the time of the node's current loop iteration. The zero value is ready for Advance.
 type Clock struct {
 	now Instant
 	// offset turns an instant into a reading. It only rises, to keep up with the wall clock and
@@ -32,14 +32,14 @@ type Clock struct {
 	newest kv.Revision
 }
 
-// Advance starts a turn. now must have been read after every input of the turn arrived: a lease
-// that is valid at now then covers a moment at which each read of the turn was under way.
+// Advance starts an iteration of the event loop. now must have been read after every input of the iteration
+// arrived: a lease that is valid at now then covers a moment at which each of its reads was under way.
 func (c *Clock) Advance(now Instant, wall time.Time) {
 	c.now = max(c.now, now)
 	c.Hear(kv.Revision(wall.UnixMicro()))
 }
 
-// Now returns the instant of this turn.
+// Now returns the instant of this iteration.
 func (c *Clock) Now() Instant { return c.now }
 
 // Since returns the time that has passed since t.

@@ -8,11 +8,11 @@ import (
 )
 
 // A recovery must remove nodes while the system group may be down, so it changes each survivor's
-// roster directly. The revision alone cannot order such rosters: the lost nodes may have carried on
-// as a majority of their own, and reached any revision. So a roster that would lift a fence never
+// view directly. The revision alone cannot order such views: the lost nodes may have carried on as a
+// majority of their own, and reached any revision. So a view that would lift a fence never
 // replaces one that has it.
 
-// Supersedes reports whether a node that has the old roster should take this one instead.
+// Supersedes reports whether a node that has the old view should take this one instead.
 func (r *View) Supersedes(old *View) bool {
 	return r.Fences(old.Fenced) && (len(r.Fenced) > len(old.Fenced) || r.Revision > old.Revision)
 }
@@ -32,7 +32,7 @@ func (r *View) Ignores(id plan.NodeID) bool {
 	return !listed || m.Standing == Removed
 }
 
-// Fence returns a roster of the same revision in which the given nodes are removed and fenced.
+// Fence returns a view of the same revision in which the given nodes are removed and fenced.
 func (r *View) Fence(lost plan.Nodes) *View {
 	next := *r
 	next.Fenced, next.Members = plan.NewNodes(slices.Concat(r.Fenced, lost)...), slices.Clone(r.Members)
@@ -44,7 +44,7 @@ func (r *View) Fence(lost plan.Nodes) *View {
 	return &next
 }
 
-// Merge returns the roster with the higher revision, plus the other's fences, removals and members.
+// Merge returns the view with the higher revision, plus the other's fences, removals and members.
 // None of those is ever undone, so one is missing only where a recovery has lost changes.
 func Merge(a, b *View) *View {
 	if b.Revision > a.Revision {

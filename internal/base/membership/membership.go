@@ -1,7 +1,8 @@
-// Package membership is what every node knows of the whole cluster: its members, policies and holds.
+// Package membership is what every node knows of the whole cluster: its members, policies and GC pins.
 //
-// The truth is kept in the system group. Each node holds a copy, which spreads by gossip and may
-// be stale, so no safety argument depends on it, and requests are served while that group is down.
+// The authoritative record is in the system group. Each node holds a View of it, which spreads by
+// gossip and may be stale, so no safety argument depends on it, and requests are served while that
+// group is down.
 package membership
 
 import (
@@ -21,7 +22,7 @@ type Standing uint8
 // The standings.
 const (
 	Active   Standing = iota
-	Draining          // its copies are to be moved to other nodes
+	Draining          // its replicas are to be moved to other nodes
 	Removed           // it is gone for good: taken out, or come back under another ID
 )
 
@@ -49,7 +50,7 @@ func (m *Member) Code(c *codec.Coder) {
 type GCPin struct {
 	ID       uint64
 	Revision kv.Revision
-	Until    kv.Revision // a reading of the clock, so that a holder that dies does not hold for ever
+	Until    kv.Revision // a reading of the clock, so that the pin of a backup that dies expires
 }
 
 // Code implements codec.Value.
@@ -68,8 +69,8 @@ type View struct {
 	Fenced   plan.Nodes // those that a recovery has given up; all are Removed
 }
 
-// Unheld lowers a horizon to the oldest revision that is held at a reading of the clock.
-func (r *View) Unheld(gcThreshold, reading kv.Revision) kv.Revision {
+// LowerToPins lowers a GC threshold to the oldest revision that is pinned at a reading of the clock.
+func (r *View) LowerToPins(gcThreshold, reading kv.Revision) kv.Revision {
 	for _, h := range r.GCPins {
 		if h.Until > reading {
 			gcThreshold = min(gcThreshold, h.Revision)

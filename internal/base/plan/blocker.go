@@ -26,7 +26,7 @@ const (
 	ReaderLease                        // a reader is unreachable, as are too many of those that could end its lease
 	VoterChange                        // the next change of voters or replicas would leave too few of them
 	FewVoters                          // the group has fewer voters, or voting sites, than its policy needs
-	Rebuild                            // the replica is quarantined, until a snapshot from another replaces its state
+	Rebuild                            // the replica has diverged, and needs a snapshot to replace its state
 	Dispute                            // checksums differ, and no majority of the replicas agrees
 	Recovery                           // a recovery has sealed the replica, and has yet to replace it
 	DiskFull                           // the disk of a replica is nearly full, so puts are refused

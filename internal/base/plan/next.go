@@ -6,11 +6,11 @@ import "slices"
 type Condition struct {
 	Site        Site
 	Alive       bool    // it answers heartbeats, and is not shutting down
-	CaughtUp    bool    // it is alive, and its copy keeps up with the log
+	CaughtUp    bool    // it is alive, and its replica keeps up with the log
 	Lagging     bool    // it is alive and has caught up before, but is behind for now
 	Removed     bool    // it is gone for good
 	Quarantined bool    // it has been slow or silent of late, so it should not lead
-	Session     Session // the session in which it would read; zero if it should not be waited for
+	Session     Session // the session in which it would read; zero if writes should not wait for it
 	Dropped     bool    // it is a reader of the plan, and writes have stopped waiting for it or should
 	Thin        bool    // its site can send only so much to the others
 	Queueing    bool    // its entries are queueing on the way from the leader
@@ -24,13 +24,13 @@ func (c Condition) member() bool { return !c.Removed }
 // A Step is the next thing that a leader should do to reach its goal. At most one field is set.
 type Step struct {
 	Plan     *Plan  // log this
-	Handover NodeID // or let this voter lead
-	Held     bool   // or wait, since the rule forbids the change of voters or copies that is due
+	Handover NodeID // or transfer leadership to this voter
+	Held     bool   // or wait, since the rule forbids the change of voters or replicas that is due
 }
 
 // Next returns the step that takes p towards its goal, if one can be taken now.
 //
-// Only copies that have caught up read, voters change through a joint configuration, and a copy is
+// Only replicas that have caught up read, voters change through a joint configuration, and a replica is
 // removed only once it does neither. Whatever the goal, no step breaks the rule of Need.Permits.
 func Next(p *Plan, leader NodeID, need Need, condition func(NodeID) Condition) Step {
 	next := *p
@@ -68,7 +68,7 @@ func nextReaders(p *Plan, leader NodeID, condition func(NodeID) Condition) []Rea
 		c := condition(id)
 		current, reads := p.Reader(id)
 		wanted := p.Goal.Readers.Has(id) || (id == leader && p.Goal.Protocol != Quorum)
-		// A copy that is being moved reads on until its replacement can.
+		// A replica that is being moved reads on until its replacement can.
 		wanted = wanted || (reads && awaitingReplica && !p.Goal.Replicas.Has(id))
 		switch {
 		case !wanted:
@@ -81,7 +81,7 @@ func nextReaders(p *Plan, leader NodeID, condition func(NodeID) Condition) []Rea
 	return readers
 }
 
-// TransferTarget returns the voter to hand over to, or zero.
+// TransferTarget returns the voter to transfer leadership to, or zero.
 func TransferTarget(p *Plan, leader NodeID, condition func(NodeID) Condition) NodeID {
 	canLead := func(id NodeID) bool { return id != leader && p.canLead(id, condition(id)) }
 	if canLead(p.Goal.Leader) {
@@ -100,12 +100,12 @@ func (p *Plan) canLead(id NodeID, c Condition) bool {
 	return p.Voters.Has(id) && c.CaughtUp && !c.Quarantined
 }
 
-// Escape returns the voter to hand over to before any step of Next, or zero.
+// Escape returns the voter to transfer leadership to before any step of Next, or zero.
 //
 // A leader that is to leave its site, and whose entries are queueing, goes first, because every other step would
 // wait in the same queue. If the goal's leader is not ready and the leader's own link is thin, any voter with a
-// better link will do. That one can bring the rest up to date and pass the lead on. It has no thin link itself, so
-// the lead cannot go round in circles.
+// better link will do. That one can bring the rest up to date and transfer leadership again. It has no thin link
+// itself, so leadership cannot go round in circles.
 func Escape(p *Plan, leader NodeID, condition func(NodeID) Condition) NodeID {
 	if p.Goal.Leader == leader {
 		return 0
@@ -127,7 +127,7 @@ func Escape(p *Plan, leader NodeID, condition func(NodeID) Condition) NodeID {
 	return 0
 }
 
-// changeMembers makes one change to the voters or copies of p, if it finds one that the rule permits.
+// changeMembers makes one change to the voters or replicas of p, if it finds one that the rule permits.
 // It also reports whether the rule forbade any.
 func changeMembers(p *Plan, leader NodeID, need Need, condition func(NodeID) Condition) (changed, held bool) {
 	try := func(voters, outgoing, replicas Nodes) bool {
@@ -151,16 +151,16 @@ func changeMembers(p *Plan, leader NodeID, need Need, condition func(NodeID) Con
 	return changed, held
 }
 
-// changeReplicas tries to add or remove one copy, and reports whether it did.
+// changeReplicas tries to add or remove one replica, and reports whether it did.
 //
-// It takes half of all the copies, standbys too, to be rid of a silent reader. So that the loss of a
-// site leaves that many, a dead one goes as soon as it may,
-// and none is added as a site's third if one can go first.
+// Evicting a silent reader takes half of all the replicas, learners included. So that the loss of a
+// site leaves that many, a dead replica is removed as soon as the rule allows, and a site is not given
+// a third replica if one of its others can be removed first.
 func changeReplicas(p *Plan, leader NodeID, condition func(NodeID) Condition, try func(Nodes) bool) bool {
 	drop := func(fits func(NodeID) bool) bool {
 		for _, id := range p.Replicas {
 			_, reads := p.Reader(id)
-			// A leader that was elected just before it lost its vote must hand over first.
+			// A leader that was elected just before it stopped being a voter must transfer leadership first.
 			idle := !p.Goal.Replicas.Has(id) && !p.Voters.Has(id) && !reads && id != leader
 			if idle && fits(id) && try(p.Replicas.Without(id)) {
 				return true

@@ -1,7 +1,7 @@
 // Package plan is the vocabulary that the rest of the store shares: nodes, groups, and the plans
 // that say how a group's one log is used.
 //
-// A Layout is a wish: who should lead, vote and read. A Plan is a fact, recorded in the log: who
+// A Layout is an intention: who should lead, vote and read. A Plan is a fact, recorded in the log: who
 // votes and reads now, and which layout the group is heading for. Next gives the step between them.
 package plan
 
@@ -16,9 +16,9 @@ import (
 type (
 	// A Site is a place whose nodes are close to each other, and may fail together.
 	Site string
-	// A NodeID names a node for the life of its disk, and is its Raft ID in every group. Zero is nobody.
+	// A NodeID names a node for as long as it has its disk, and is its Raft ID in every group. Zero is nobody.
 	NodeID uint32
-	// A GroupID names a group for life. A split leaves it with the left half, and so does a merge.
+	// A GroupID names a group for as long as it exists. A split leaves it with the left half, and so does a merge.
 	GroupID uint64
 	// An Epoch rises with every change to a group's plan or span. The epochs of the groups that
 	// have held any one key rise too, across splits and merges.
@@ -79,10 +79,10 @@ func (n Nodes) Without(id NodeID) Nodes {
 	return slices.DeleteFunc(slices.Clone(n), func(other NodeID) bool { return other == id })
 }
 
-// Majority is the least number of these nodes that any two choices of them must share one of.
+// Majority is the size of a quorum: any two subsets of that size have a node in common.
 func (n Nodes) Majority() int { return len(n)/2 + 1 }
 
-// Half is the least number of these nodes that must share one with every majority.
+// Half is the size of the smallest subset that is sure to have a node in common with every majority.
 func (n Nodes) Half() int { return (len(n) + 1) / 2 }
 
 // Code implements codec.Value.
@@ -93,8 +93,8 @@ type Layout struct {
 	Protocol Protocol
 	Leader   NodeID // one of Voters
 	Replicas Nodes
-	Voters   Nodes // among Copies; the other copies are standbys
-	Readers  Nodes // among Copies; none under Quorum, and otherwise including Leader
+	Voters   Nodes // among Replicas; the other replicas are learners
+	Readers  Nodes // among Replicas; none under Quorum, and otherwise including Leader
 }
 
 // Valid reports whether the layout keeps the invariants beside its fields.
@@ -124,7 +124,7 @@ func (l *Layout) Code(c *codec.Coder) {
 	codec.Struct(c, 5, &l.Readers)
 }
 
-// A Reader is a copy that may answer reads by itself, and that writes therefore wait for.
+// A Reader is a replica that may answer reads by itself, and that writes therefore wait for.
 type Reader struct {
 	Node    NodeID
 	Session Session // it reads only while this session of its node lasts
@@ -142,9 +142,9 @@ func (r *Reader) Code(c *codec.Coder) {
 type Plan struct {
 	Epoch    Epoch
 	Replicas Nodes    // a majority of these grants the readers' leases, and half can end them
-	Voters   Nodes    // among Copies
+	Voters   Nodes    // among Replicas
 	Outgoing Nodes    // while the voters are changing, the old ones: a majority of each set must agree
-	Readers  []Reader // among Copies, at most one on a node
+	Readers  []Reader // among Replicas, at most one on a node
 	Goal     Layout   // any leader carries on towards it, so no switch is left half done
 	Switches uint64   // how often the goal's protocol, or the sites that lead or read, have changed
 }

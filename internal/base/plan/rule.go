@@ -17,7 +17,7 @@ import (
 type Need struct {
 	Voters int
 	// Sites is how many sites they must be in. No majority of them may be in a minority of so many
-	// sites, or those sites alone could acknowledge a write. From three, no site is given a second vote.
+	// sites, or those sites alone could acknowledge a write. From three, no site is given a second voter.
 	Sites int
 }
 
@@ -50,7 +50,7 @@ func (n Need) Permits(from, to *Plan, condition func(NodeID) Condition) bool {
 
 // KeptBy reports whether keys may pass from one set of voters to another, by a change of voters or a merge.
 func (n Need) KeptBy(from, to Nodes, condition func(NodeID) Condition) bool {
-	// A site with two of four votes is no majority, but its loss leaves none either.
+	// A site with two of four voters is no majority, but its loss leaves none either.
 	if n.Sites >= 3 && sharesASite(to, condition) && !sharesASite(from, condition) {
 		return false
 	}
@@ -58,7 +58,7 @@ func (n Need) KeptBy(from, to Nodes, condition func(NodeID) Condition) bool {
 	if worse || sitesInMajority(to, condition) < min(n.Sites/2+1, sitesInMajority(from, condition)) {
 		return false
 	}
-	// A group that would be no less short afterwards may move votes within their sites, and no more.
+	// A group that would be no less short afterwards may move voters within their sites, and no more.
 	return better || n.MetBy(to, condition) || maps.Equal(bySite(from, condition), bySite(to, condition))
 }
 
@@ -70,7 +70,7 @@ func (n Need) MetBy(voters Nodes, condition func(NodeID) Condition) bool {
 
 // compare reports whether one set of nodes is further from the need than another in any way, and whether
 // it is nearer in any. It counts twice. Nodes that are down count the first time, so that a group gives up
-// no vote just because its voter is away. The second time they do not, so that they stand in for no other.
+// no voter just because it is away. The second time they do not, so that they stand in for no other.
 func (n Need) compare(from, to Nodes, condition func(NodeID) Condition) (worse, better bool) {
 	for _, counts := range []func(Condition) bool{Condition.member, Condition.Holds} {
 		before, after := count(from, condition, counts), count(to, condition, counts)
@@ -81,7 +81,7 @@ func (n Need) compare(from, to Nodes, condition func(NodeID) Condition) (worse, 
 	return worse || unknown(from, condition) || unknown(to, condition), better
 }
 
-// unknown reports whether the leader's roster is too old to say where all of some nodes are.
+// unknown reports whether the leader's membership is too old to say where all of some nodes are.
 func unknown(nodes Nodes, condition func(NodeID) Condition) bool {
 	return slices.ContainsFunc(nodes, func(id NodeID) bool { return condition(id).Site == "" })
 }
@@ -124,7 +124,7 @@ func sitesInMajority(voters Nodes, condition func(NodeID) Condition) int {
 	return sites
 }
 
-// readyToVote reports whether some voters could commit at once, and every newcomer holds the data.
+// readyToVote reports whether some voters could commit at once, and every new one holds the data.
 func readyToVote(p *Plan, voters Nodes, condition func(NodeID) Condition) bool {
 	ready := 0
 	for _, id := range voters {

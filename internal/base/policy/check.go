@@ -50,7 +50,7 @@ func (p Policy) check(nodes map[plan.Site]int) error {
 	lone := slices.IndexFunc(known, func(site plan.Site) bool { return nodes[site] == 1 })
 	switch need := p.Need(nodes); {
 	case p.Survive == SurviveNode && len(known) == 2 && lone >= 0:
-		// Nodes serve only with a majority of the sites, and the system group gives two sites equal votes.
+		// Nodes serve only with a majority of the sites, and the system group gives two sites as many voters each.
 		return fmt.Errorf("survive: a cluster of two sites stops without the only node in %q: add a node there, "+
 			"or a third site", known[lone])
 	case siteCount >= need.Sites && nodeCount >= need.Voters:
@@ -88,7 +88,7 @@ func (p Policy) Need(nodes map[plan.Site]int) plan.Need {
 		return plan.Need{}
 	case 1:
 		return plan.Need{Voters: fewest, Sites: 1}
-	case 2: // they get equal votes, so that neither alone can acknowledge a write
+	case 2: // they get as many voters each, so that neither alone can acknowledge a write
 		return plan.Need{Voters: 2 * min(fewest, 2), Sites: 2}
 	}
 	return plan.Need{Voters: 3, Sites: 3}

@@ -17,7 +17,7 @@ const (
 )
 
 // A Policy applies to the keys with its prefix. A zero field is inherited from the next shorter
-// prefix. The defaults are to survive a site, under any protocol, with a copy in every site.
+// prefix. The defaults are to survive a site, under any protocol, with a replica in every site.
 type Policy struct {
 	Prefix    string // as a client would spell it, without the namespace
 	Survive   Survive

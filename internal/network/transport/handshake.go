@@ -12,7 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// Each side opens with magic, wire.Version and one frame: a hello from the dialler, then a verdict
+// Each side opens with magic, wire.Version and one frame: a hello from the dialler, then a helloReply
 // from the listener. The first two will never change, so any two versions can tell that they differ.
 const (
 	magic       = "SHFT"
@@ -67,9 +67,9 @@ const (
 	WrongVersion Reason = iota + 1
 	NoIdentity          // the listener is not a member of any cluster yet
 	WrongCluster
-	Removed   // the listener's roster says that the dialler has been removed
+	Removed   // the listener's membership says that the dialler has been removed
 	WrongNode // the listener is not the node that the dialler expected
-	Crowded   // the listener knows too many nodes that are not in its roster
+	Crowded   // the listener knows too many nodes that are not in its membership
 	Fenced    // takes the place of Removed, if a recovery has given the dialler up for lost
 )
 

@@ -215,7 +215,7 @@ func TestPeerRestartsAndMoves(t *testing.T) {
 	introduce(a, b)
 	sendUntilHeard(t, a, b, wire.Log, 3)
 
-	// Its own word on its address outlasts a roster that has not caught up.
+	// The address that it gave itself outlasts a membership that has not caught up.
 	stale := &membership.View{Members: []membership.Member{a.member, b.member}}
 	b.Close()
 	b = startBlank(t, 2, "")

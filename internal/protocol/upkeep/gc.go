@@ -106,7 +106,7 @@ func (c *Collector) Threshold(state *group.State, history time.Duration) kv.Revi
 func (c *Collector) Retains(rev kv.Revision) bool {
 	// A revision is stamped ahead of the clock, so it may look a little younger than it is.
 	reading := c.node.Clock.Reading()
-	return rev >= c.node.Peers.Membership().Unheld(reading-clock.Revisions(c.retention-2*clock.MaxLead), reading)
+	return rev >= c.node.Peers.Membership().LowerToPins(reading-clock.Revisions(c.retention-2*clock.MaxLead), reading)
 }
 
 // LacksHistory reports whether a replica has come from a snapshot without some versions that are still retained.
@@ -126,7 +126,7 @@ func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
 	}
 	full := c.node.Peers.Disk(c.node.Self).Full
 	compacted := min(state.Compacted, c.newestAgo(MinHistory))
-	expired := c.node.Peers.Membership().Unheld(c.newestAgo(c.retention), c.node.Clock.Reading())
+	expired := c.node.Peers.Membership().LowerToPins(c.newestAgo(c.retention), c.node.Clock.Reading())
 	threshold := thresholdAt(state, max(expired, compacted))
 	collect := threshold > state.GCThreshold && (state.LastWrite > state.GCThreshold || state.Kept != nil) &&
 		(c.worthwhile(s, full) || s.collectedAt == 0 || compacted > state.GCThreshold)

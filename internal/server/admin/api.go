@@ -90,12 +90,12 @@ type Group struct {
 	Readers    []plan.Site  `json:"readers"`
 	Switches   uint64       `json:"switches"`
 	Replicas   []plan.Site  `json:"replicas"`
-	Nodes      []string     `json:"nodes"` // of the copies, in the same order
+	Nodes      []string     `json:"nodes"` // of the replicas, in the same order
 	LeaderNode string       `json:"leader_node"`
 	Switching  bool         `json:"switching"`
 	Keys       int64        `json:"keys"` // as last measured, like Bytes
 	Bytes      int64        `json:"bytes"`
-	Predicted  float64      `json:"predicted_ms"` // the recent mean wait, like Measured; zero without traffic
+	Predicted  float64      `json:"predicted_ms"` // the recent mean latency, like Measured; zero without traffic
 	Measured   float64      `json:"measured_ms"`
 	VoterNodes []string     `json:"voter_nodes"`      // in the same order as Voters
 	System     bool         `json:"system,omitempty"` // it holds the members and policies, and no user's key

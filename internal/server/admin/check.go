@@ -202,7 +202,7 @@ func PrintCheck(w io.Writer, r CheckReport) error {
 	return err
 }
 
-// differences says in sentences which of the groups have replicas that were outvoted. A dispute is among
+// differences says in sentences which of the groups have replicas that have diverged. A dispute is among
 // the things that a group waits for.
 func differences(groups []Group) []string {
 	return byFinding(groups, func(g Group) string {

@@ -91,7 +91,7 @@ func siteOrder(m, leader membership.Member) plan.Site {
 	return m.Site
 }
 
-// memberOf makes do when a group has heard of a node before this node's roster has.
+// memberOf makes do when a group has heard of a node before this node's membership has.
 func memberOf(r *membership.View, id plan.NodeID) membership.Member {
 	if m, found := r.Member(id); found {
 		return m

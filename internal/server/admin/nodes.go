@@ -26,7 +26,7 @@ const (
 	fullDisk = "disk-full"
 )
 
-// Removed is the standing of a node that is gone, and whose copies have not all been replaced.
+// Removed is the standing of a node that is gone, and whose replicas have not all been replaced.
 const Removed = "removed"
 
 // countTimeout is how long a listing of nodes waits for the groups, which it can do without.
@@ -113,7 +113,7 @@ func (s *server) status(_ context.Context, l *loop.Loop) (Status, error) {
 	return status, nil
 }
 
-// nodes goes on listing a removed node while any group has a copy on it. Such a group may be a voter
+// nodes goes on listing a removed node while any group has a replica on it. Such a group may be a voter
 // short, and for the system group nothing else shows that.
 func (s *server) nodes(ctx context.Context, l *loop.Loop) ([]Node, error) {
 	ctx, cancel := context.WithTimeout(ctx, countTimeout)
@@ -168,7 +168,7 @@ func setStanding(ctx context.Context, l *loop.Loop, request NodeRequest, standin
 	return registry.Registry{Node: l}.SetStanding(ctx, m.ID, standing, request.Force)
 }
 
-// drain returns once the wish is recorded: moving a node's copies may take hours.
+// drain returns once the request is recorded: moving a node's replicas may take hours.
 func drain(ctx context.Context, l *loop.Loop, request NodeRequest) error {
 	return setStanding(ctx, l, request, membership.Draining)
 }

@@ -19,11 +19,11 @@ import (
 
 const (
 	pollInterval = 25 * time.Millisecond
-	// refreshTimeout is how long a listing waits for the system group before it uses the node's copy.
+	// refreshTimeout is how long a listing waits for the system group before it uses the node's own view.
 	refreshTimeout = 2 * time.Second
 )
 
-// freshMembership returns the newest roster if that can be had, and otherwise the node's own.
+// freshMembership returns the newest membership if that can be had, and otherwise the node's own.
 func freshMembership(ctx context.Context, l *loop.Loop) *membership.View {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
@@ -103,7 +103,7 @@ func unpin(ctx context.Context, l *loop.Loop, request PrefixRequest) ([]Policy, 
 	return editPolicy(ctx, l, request.Prefix, func(p *policy.Policy) { p.Pin, p.PinLeader = 0, "" })
 }
 
-// pin only writes the policy. Each group's leader acts on it when the roster reaches it.
+// pin only writes the policy. Each group's leader acts on it when the membership reaches it.
 func pin(ctx context.Context, l *loop.Loop, request PinRequest) ([]Policy, error) {
 	protocol, err := plan.ParseProtocol(request.Protocol)
 	if err != nil {

@@ -98,7 +98,7 @@ func (c *cluster) call(ctx context.Context, request func(context.Context, node) 
 		switch {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
-		case errors.Is(err, rpctypes.ErrGRPCCompacted): // a new copy has less history than the others
+		case errors.Is(err, rpctypes.ErrGRPCCompacted): // a new replica has less history than the others
 			compacted++
 			if compacted >= 2*len(c.nodes) {
 				return err

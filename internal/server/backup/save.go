@@ -102,9 +102,9 @@ func (r *reach) save(ctx context.Context, spans []keys.Span, out io.Writer, s *S
 	return file.end(s.Omissions...)
 }
 
-// hold keeps the versions from now on readable beyond the nodes' retention, until release is called.
-// If it lapses the backup may fail, but cannot be wrong. So while the system group, which records
-// holds, is down, the backup goes ahead without one, and takes it if the group comes back.
+// pinRevision keeps the versions from now on readable beyond the nodes' retention, until release is
+// called. If the GC pin lapses the backup may fail, but cannot be wrong. So while the system group, which
+// records the pins, is down, the backup goes ahead without one, and takes it if the group comes back.
 func (c *cluster) pinRevision(ctx context.Context, systemDown bool) (release func(), err error) {
 	id := rand.Uint64()
 	set := func(ctx context.Context, d time.Duration) error {

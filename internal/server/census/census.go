@@ -43,7 +43,7 @@ type Node struct {
 }
 
 // A Group is a group as its leader has it or, if it has none, as its newest reachable replica does.
-// If no replica is reachable, only the descriptor and Plan.Copies are known, and perhaps not even those.
+// If no replica is reachable, only the descriptor and Plan.Replicas are known, and perhaps not even those.
 type Group struct {
 	wire.GroupStatus
 	Down bool // it cannot commit writes, and Blocker says why
@@ -141,7 +141,7 @@ func lastKnown(span keys.Span, cached []plan.Descriptor, roll Roll) (known []wir
 	return known
 }
 
-// compareReplicas orders the replicas of one group by how much their word is worth.
+// compareReplicas orders the replicas of one group by how recent and reliable their status is.
 func compareReplicas(a, b *wire.ReplicaStatus) int {
 	insight := func(r *wire.ReplicaStatus) int {
 		switch {
@@ -161,7 +161,7 @@ func compareReplicas(a, b *wire.ReplicaStatus) int {
 	)
 }
 
-// combine takes the leaders' word for their keys, and fills the gaps between them from known.
+// combine takes the leaders' answers for their keys, and fills the gaps between them from known.
 func combine(span keys.Span, led, known []wire.GroupStatus) []Group {
 	led = latest(led)
 	gaps := spansOf(known).Without(spansOf(led))

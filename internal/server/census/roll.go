@@ -46,7 +46,8 @@ type report []wire.ReplicaStatus
 func (r *report) Code(c *codec.Coder) { codec.Values(c, 1, r) }
 
 // Replicas asks every member that has not been removed for its replicas in span, and waits for them
-// until ctx ends. The calls go outside the protocol, so they need no majority, and pass probation.
+// until ctx ends. The calls go outside the protocol, so they need no majority, and reach nodes that are
+// still in their rollback check.
 func (n Node) Replicas(ctx context.Context, span keys.Span) Roll {
 	members := n.Loop.Membership().Members
 	reports, failures := make([]report, len(members)), make([]error, len(members))

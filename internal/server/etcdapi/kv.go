@@ -17,7 +17,7 @@ type kvService struct {
 	bookmarks bookmarks
 }
 
-// read and write return a hold that must be attached to the response.
+// read and write return an allocation that must be attached to the response.
 func (s *kvService) read(ctx context.Context, txn func() *kv.Txn) (kv.Result, *memory.Allocation, error) {
 	result, allocation, err := s.run(ctx, query{txn: txn})
 	if err != nil {

@@ -74,7 +74,7 @@ type clusterService struct {
 	pb.UnimplementedClusterServer
 }
 
-// MemberList answers from this node's roster, which may be a moment behind.
+// MemberList answers from this node's membership, which may be a moment behind.
 func (s *clusterService) MemberList(
 	ctx context.Context, _ *pb.MemberListRequest,
 ) (*pb.MemberListResponse, error) {

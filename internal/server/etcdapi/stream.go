@@ -96,7 +96,7 @@ func (s *kvService) streamPages(r *pb.RangeRequest, stream pb.KV_RangeStreamServ
 	}
 }
 
-// sendChunks sends records, the last of them in the message last. It takes over their hold.
+// sendChunks sends records, the last of them in the message last. It takes over their allocation.
 func sendChunks(stream pb.KV_RangeStreamServer, records []kv.Record, allocation *memory.Allocation, last *pb.RangeResponse) error {
 	allocation.Ready(kv.Answers{{Records: records}}.Size())
 	for {

@@ -84,7 +84,7 @@ func await[T any](ctx context.Context, l *Loop, reply <-chan outcome[T]) (o outc
 	}
 }
 
-// Ask calls start in a turn, and waits until the host calls done, in that turn or a later one.
+// Ask calls start on the loop, and waits until the host calls done, in that iteration or a later one.
 func Ask[T any](ctx context.Context, l *Loop, start func(h *host.Host, done func(T, error))) (T, error) {
 	reply := make(chan outcome[T], 1)
 	var none T
@@ -100,7 +100,7 @@ func Ask[T any](ctx context.Context, l *Loop, start func(h *host.Host, done func
 	return o.value, o.err
 }
 
-// Read returns what get returns in a turn.
+// Read returns what get returns when called on the loop.
 func Read[T any](ctx context.Context, l *Loop, get func(*host.Host) T) (T, error) {
 	return Ask(ctx, l, func(h *host.Host, done func(T, error)) { done(get(h), nil) })
 }
@@ -116,13 +116,13 @@ func (l *Loop) Do(ctx context.Context, start func(h *host.Host, done func(error)
 // Self returns the node's ID.
 func (l *Loop) Self() plan.NodeID { return l.config.Host.Self }
 
-// Status returns a recent status of the host, without waiting for a turn. It must not be modified.
+// Status returns a recent status of the host, without waiting for the loop. It must not be modified.
 func (l *Loop) Status() *host.Status { return l.status.Load() }
 
-// Membership returns the newest roster that the host has.
+// Membership returns the newest membership view that the host has.
 func (l *Loop) Membership() *membership.View { return l.members.Load() }
 
-// SetMembership gives the host a roster, unless it has a newer one.
+// SetMembership gives the host a membership view, unless it has a newer one.
 func (l *Loop) SetMembership(r *membership.View) {
 	if !r.Supersedes(l.Membership()) {
 		return

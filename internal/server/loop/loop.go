@@ -1,9 +1,10 @@
 // Package loop runs a host: it is the goroutines, clocks and queues around that pure state machine.
 //
-// One goroutine owns the host and takes turns. A turn counts the inputs that are waiting, then reads
-// the clocks, then feeds the host exactly those inputs, so every input arrived before the instant by
-// which leases are judged. Each kind of input has its own bounded inbox, and only clients' requests
-// are rationed, so no flood of them can delay a heartbeat or a log sync by more than one turn.
+// One goroutine owns the host and runs the event loop. An iteration counts the inputs that are waiting,
+// then reads the clocks, then feeds the host exactly those inputs, so every input arrived before the
+// instant by which leases are judged. Each kind of input has its own bounded inbox, and an iteration
+// takes only a limited number of clients' requests, so no flood of them can delay a heartbeat or a log
+// sync by more than one iteration.
 package loop
 
 import (
@@ -46,7 +47,7 @@ type Config struct {
 	Host    host.Config // without its Env
 	Network Network
 	Log     Log
-	Adopt   func(*membership.View) // is told of each newer roster, in order; must not block
+	Adopt   func(*membership.View) // is told of each newer view, in order; must not block
 	Metrics *Metrics
 }
 
@@ -75,14 +76,14 @@ type Loop struct {
 	writer   *writer
 	workers  *workers
 	statusAt clock.Instant
-	worked   time.Duration // in turns since then
+	worked   time.Duration // in iterations since then
 
 	reason  atomic.Pointer[error] // once set, nothing more leaves the host
-	stopped chan struct{}         // closed after the last turn
+	stopped chan struct{}         // closed after the last iteration
 	running sync.WaitGroup
 }
 
-// Start makes a host and starts taking turns.
+// Start makes a host and starts its loop.
 func Start(config Config) (*Loop, error) {
 	l := &Loop{
 		config:   config,
@@ -129,7 +130,7 @@ func (l *Loop) run() {
 	}
 }
 
-// iterate reports whether another is wanted at once.
+// iterate runs one iteration, and reports whether another is wanted at once.
 func (l *Loop) iterate() bool {
 	var packets [wire.Lanes]int
 	for lane, inbox := range l.packets {
@@ -191,19 +192,19 @@ func (l *Loop) nudge() {
 	}
 }
 
-// Halt ends the turns, without waiting. The first reason given is the one that Err returns.
+// Halt ends the loop, without waiting. The first reason given is the one that Err returns.
 func (l *Loop) Halt(reason error) {
 	l.reason.CompareAndSwap(nil, &reason)
 	l.nudge()
 }
 
-// Stop ends the turns, and returns once nothing uses the log or the store.
+// Stop ends the loop, and returns once nothing uses the log or the store.
 func (l *Loop) Stop() {
 	l.Halt(ErrStopped)
 	l.running.Wait()
 }
 
-// Stopped is closed once the host has taken its last turn.
+// Stopped is closed once the last iteration has ended.
 func (l *Loop) Stopped() <-chan struct{} { return l.stopped }
 
 // Err returns why the loop is stopping, or nil if it is not.

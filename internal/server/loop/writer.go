@@ -25,7 +25,7 @@ type writer struct {
 	synced  atomic.Bool // a batch is durable, and the host has not been told
 
 	// Owned by the loop's goroutine.
-	begun  bool // in this turn
+	begun  bool // in this iteration
 	streak int
 }
 
@@ -43,7 +43,7 @@ func (w *writer) begin(batch wal.Batch) {
 	w.batches <- pacedBatch{batch, w.streak >= loadedStreak}
 }
 
-// endIteration notes whether a turn that ended one batch began the next.
+// endIteration notes whether an iteration that ended one batch began the next.
 func (w *writer) endIteration(synced bool) {
 	switch {
 	case synced && w.begun:

@@ -39,7 +39,7 @@ type Budget struct {
 	// stranger stands for every connection that did not come through Listener.
 	stranger Connection
 
-	attached sync.Map // from a response to its *Hold, until it is encoded
+	attached sync.Map // from a response to its *Allocation, until it is encoded
 }
 
 // The pools.
@@ -64,7 +64,7 @@ func (b *Budget) Usage() (bytes, waiting int) {
 	return b.used[small] + b.used[large], len(b.waiting)
 }
 
-// A Hold is the memory of one answer. It must be released, or passed to Attach. Nil holds nothing.
+// An Allocation is the memory of one answer. It must be released, or passed to Attach. Nil holds nothing.
 type Allocation struct {
 	budget  *Budget
 	conn    *Connection
@@ -150,13 +150,13 @@ func (b *Budget) await(ctx context.Context, w *waiter) (err error) {
 	return err
 }
 
-// withinShare reports whether a hold's connection may have it. One that holds nothing may have any.
+// withinShare reports whether an allocation's connection may have it. One that holds nothing may have any.
 func (b *Budget) withinShare(h *Allocation) bool {
 	held := h.conn.held[h.pool]
 	return held == 0 || held+h.bytes <= b.limits[h.pool]/2
 }
 
-// take grants a hold if there is room. The caller has the lock, as for all that follow.
+// take grants an allocation if there is room. The caller has the lock, as for all that follow.
 func (b *Budget) take(h *Allocation) bool {
 	fits := b.used[h.pool]+h.bytes <= b.limits[h.pool] && b.withinShare(h)
 	if h.conn.closed || !fits && h.conn.held[h.pool]+h.bytes > ownBytes {

@@ -8,10 +8,10 @@ import (
 )
 
 // A gRPC handler is done once it has returned its response, but the memory is not: gRPC queues the encoded
-// bytes, without limit, for as long as the client does not read. The only word that they have gone is that
-// their buffer is freed. So the responses that have a hold are encoded into a buffer that releases it.
+// bytes, without limit, for as long as the client does not read. The only sign that they have gone is that
+// their buffer is freed. So the responses that have an allocation are encoded into a buffer that releases it.
 
-// Attach passes a hold to the response that it is for, which must then be sent.
+// Attach passes an allocation to the response that it is for, which must then be sent.
 func (h *Allocation) Attach(response proto.Message) {
 	switch {
 	case h == nil:
@@ -22,7 +22,7 @@ func (h *Allocation) Attach(response proto.Message) {
 	}
 }
 
-// Codec returns gRPC's usual codec, but for the responses that have a hold attached.
+// Codec returns gRPC's usual codec, but for the responses that have an allocation attached.
 func (b *Budget) Codec() encoding.CodecV2 { return codec{encoding.GetCodecV2(protocodec.Name), b} }
 
 type codec struct {
@@ -57,7 +57,7 @@ func (*Allocation) buffers(size int) mem.BufferPool {
 	return mem.DefaultBufferPool()
 }
 
-// releasing is a pool of buffers that releases a hold when it gets one back.
+// releasing is a pool of buffers that releases an allocation when it gets one back.
 type releasing struct {
 	mem.BufferPool
 	allocation *Allocation

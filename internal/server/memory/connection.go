@@ -118,7 +118,7 @@ func (c *Connection) stuck(now time.Time) bool {
 	return false
 }
 
-// evictFor closes the other connections that are stuck, if it is they that keep a hold waiting.
+// evictFor closes the other connections that are stuck, if it is they that keep an allocation waiting.
 func (b *Budget) evictFor(h *Allocation, now time.Time) {
 	var stuck []*Connection
 	b.mu.Lock()

@@ -44,7 +44,7 @@ type gate struct {
 	refuse            func() error
 }
 
-// Admitting returns a service whose unary methods wait for their turn. weigh is given each request. One for
+// Admitting returns a service whose unary methods wait to be admitted. weigh is given each request. One for
 // which there is no room to wait gets the error that refuse returns.
 func Admitting(service grpc.ServiceDesc, weigh func(request any) int, refuse func() error) *grpc.ServiceDesc {
 	g := &gate{

@@ -65,7 +65,7 @@ func (l *incarnation) saveMemberships(running *loop.Loop) {
 	}
 }
 
-// passPartners tells the transport whose links to keep ready. It waits for nothing, as tend may.
+// passPartners tells the transport whose links to keep ready. It is separate from tend, which may block.
 func (l *incarnation) passPartners(running *loop.Loop) {
 	ticker := time.NewTicker(taskInterval)
 	defer ticker.Stop()
@@ -115,7 +115,7 @@ func (l *incarnation) tend(running *loop.Loop) {
 	}
 }
 
-// record tells the system group what it does not know of this node, and then reads the roster back.
+// record tells the system group what it does not know of this node, and then reads the membership back.
 func (l *incarnation) record(running *loop.Loop, refresh bool) error {
 	moved := registry.Moved(running.Membership(), l.self)
 	if !running.Status().Serving || !refresh && !moved && !registry.Unrecorded(running.Membership()) {

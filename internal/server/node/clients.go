@@ -53,7 +53,7 @@ func (b backend) Compact(ctx context.Context, rev kv.Revision) (kv.Revision, err
 	return newest, err
 }
 
-// Status takes a turn, so that its revision is at least that of any answer that the node has given.
+// Status runs on the loop, so that its revision is at least that of any answer that the node has given.
 func (b backend) Status(ctx context.Context) (etcdapi.Status, error) {
 	status, err := loop.Read(ctx, b.loop, (*host.Host).Status)
 	return etcdapi.Status{

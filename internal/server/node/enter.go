@@ -30,7 +30,7 @@ const (
 var errNoJoin = errors.New("--listen-peer needs --join; name a few of the cluster's nodes, and if it is a new " +
 	"cluster run `shapeshift init`. A store of one node needs neither")
 
-// enter gives the life an ID that it may use, and returns the roster to start from.
+// enter gives the incarnation an ID that it may use, and returns the membership to start from.
 func (l *incarnation) enter(ctx context.Context) (*membership.View, error) {
 	identity, err := l.dir.Identity(l.Name, l.site())
 	if err != nil {
@@ -121,8 +121,8 @@ func (l *incarnation) awaitKnock(ctx context.Context) []string {
 	return nil
 }
 
-// catchUp asks addresses that the saved roster does not know for a newer one. A node whose roster
-// has no other member would need nobody's word to start, so it waits until each has answered.
+// catchUp asks addresses that the saved membership does not know for a newer view. A node whose membership
+// has no other member would start without any peer's rollback check, so it waits until each has answered.
 func (l *incarnation) catchUp(ctx context.Context, saved *membership.View, addresses []string) (*membership.View, error) {
 	alone := len(registry.Addresses(saved, l.self)) == 0
 	for round := 0; ctx.Err() == nil; round++ {

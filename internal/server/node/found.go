@@ -76,7 +76,7 @@ func (l *incarnation) found() (*membership.View, error) {
 	return first, l.begin(admission, func(store *mvcc.Store) error { return host.Found(store, admission.ID) })
 }
 
-// initialize carries out `shapeshift init`. It may be called with no life.
+// initialize carries out `shapeshift init`. It may be called on a nil incarnation.
 func (l *incarnation) initialize(ctx context.Context, request admin.InitRequest) (answer admin.Founded, err error) {
 	if l == nil || !l.identified.Load() {
 		return answer, errStarting

@@ -18,10 +18,10 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
-// gauges collects what the current life's parts count for themselves, when it is asked.
+// gauges collects what the current incarnation's parts count for themselves, when it is asked.
 type gauges func() *incarnation
 
-// Describe implements prometheus.Collector. It describes nothing, as the series vary with the life.
+// Describe implements prometheus.Collector. It describes nothing, as the series vary with the incarnation.
 func (gauges) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.

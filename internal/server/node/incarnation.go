@@ -37,13 +37,13 @@ var (
 	errReplaced = errors.New("the cluster has removed or replaced this node")
 )
 
-// A incarnation is a process's time under one ID.
+// An incarnation is a process's time under one ID.
 type incarnation struct {
 	*process
 	self    membership.Member // its ID is set by enter
 	cluster atomic.Uint64     // zero until known
 	peers   *transport.Transport
-	adopted chan struct{} // there is a roster to save
+	adopted chan struct{} // there is a membership to save
 
 	// These serve the search for a cluster: see enter.go and found.go.
 	began      time.Time
@@ -64,7 +64,7 @@ type incarnation struct {
 	applying atomic.Bool
 }
 
-// live returns errRetired if another life should follow.
+// live returns errRetired if another incarnation should follow.
 func (p *process) live(ctx context.Context) error {
 	l := &incarnation{
 		process: p, adopted: make(chan struct{}, 1), answers: memory.NewBudget(p.answerBytes()),
@@ -236,7 +236,8 @@ func (l *incarnation) serve(ctx context.Context, running *loop.Loop, clients net
 	return l.store.Flush()
 }
 
-// leave hands over what other nodes wait on. It returns at once if the loop has stopped.
+// leave transfers leadership and stops reading, so that no other node has to wait for a timeout. It returns at
+// once if the loop has stopped.
 func (l *incarnation) leave(running *loop.Loop) {
 	if len(registry.Present(running.Membership())) == 1 {
 		return
@@ -258,7 +259,7 @@ func (l *incarnation) leave(running *loop.Loop) {
 	}
 }
 
-// The next three may be called with no life.
+// The next three may be called on a nil incarnation.
 
 func (l *incarnation) running() (*loop.Loop, error) {
 	if l == nil {

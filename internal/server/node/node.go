@@ -1,8 +1,8 @@
 // Package node assembles one node: its files, its sockets, and the loop that runs its host.
 //
-// A process has one data directory and one admin server, and one life after another. A life is the
-// time that it spends under one ID. It ends when the node is stopped, when its storage fails, or when
-// its ID is retired because its disk turned out to be old; the next life then joins under a new ID.
+// A process has one data directory and one admin server, and one incarnation after another. An incarnation
+// is the time that it spends under one ID. It ends when the node is stopped, when its storage fails, or when
+// its ID is retired because its disk turned out to be old; the next incarnation then joins under a new ID.
 package node
 
 import (
@@ -38,14 +38,14 @@ const ExitBrokenInvariant = 70
 
 var errStarting = errors.New("the node is starting, or waiting to join its cluster; a new one needs `shapeshift init`")
 
-// A process is what outlasts the lives.
+// A process is what outlasts the incarnations.
 type process struct {
 	Config
 	givenPeer   string // ListenPeer, before its port was picked
 	dir         *datadir.Dir
 	credentials *certs.Credentials // nil without TLS
 	metrics     *metrics
-	incarnation atomic.Pointer[incarnation] // nil between lives
+	incarnation atomic.Pointer[incarnation] // nil between incarnations
 }
 
 // Run runs a node until ctx ends, and then stops it gracefully. An error is one line for the operator.
@@ -115,7 +115,7 @@ func (p *process) exitOnViolation(v invariant.Violation) {
 	os.Exit(ExitBrokenInvariant)
 }
 
-// identify settles the node's name and site, and loads the certificate of that name.
+// identify determines the node's name and site, and loads the certificate of that name.
 func (p *process) identify() error {
 	identity, err := p.dir.Identity(p.Name, p.site())
 	if err != nil {

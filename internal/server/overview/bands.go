@@ -28,7 +28,7 @@ func settle(claims []claim) []claim {
 	return plan.Latest(claims, func(c claim) (keys.Span, plan.Epoch) { return c.Span, c.Epoch })
 }
 
-// cover returns claims for the whole key space, from two settled lists. A group that is changing
+// cover returns claims for the whole key space, from two lists without overlaps. A group that is changing
 // hands may be claimed by nobody, so the gaps are filled from the frame before, and only then left blank.
 func cover(now, before []claim) []claim {
 	all := slices.Clone(now)

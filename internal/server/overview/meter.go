@@ -9,13 +9,13 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 )
 
-// Each doubling of a wait, in microseconds, has eight buckets: a percentile is within about 6%.
+// Each doubling of a latency, in microseconds, has eight buckets: a percentile is within about 6%.
 const (
 	stepBits = 3
 	buckets  = 24 << stepBits // up to a minute
 )
 
-// A Meter counts the waits of one node's clients. The zero value is ready, and safe for concurrent use.
+// A Meter counts the latencies of one node's clients. The zero value is ready, and safe for concurrent use.
 type Meter struct {
 	counts         [buckets]atomic.Uint64
 	micros, failed atomic.Uint64
@@ -45,7 +45,7 @@ func bucketOf(micros uint64) int {
 	return min(shift<<stepBits+int(micros>>shift), buckets-1)
 }
 
-// lowerBoundOf returns the shortest wait in a bucket, in milliseconds.
+// lowerBoundOf returns the lowest latency in a bucket, in milliseconds.
 func lowerBoundOf(bucket int) float64 {
 	shift := max(bucket>>stepBits-1, 0)
 	return float64(uint64(bucket-shift<<stepBits)<<shift) / 1000

@@ -122,18 +122,18 @@ func TestSwitchesAreCountedOnceAndSummedUp(t *testing.T) {
 
 // churn gives 10,000 groups new plans at random, and reports a thousand switches.
 func churn(r *recording, rng *rand.Rand, now time.Time) {
-	glimpses := []*NodeReport{{Node: 1}, {Node: 2}}
+	reports := []*NodeReport{{Node: 1}, {Node: 2}}
 	for i := range 10_000 {
 		start, end := fmt.Sprintf("ship/genoa/%09d", i), fmt.Sprintf("ship/genoa/%09d", i+1)
 		g := group(start, end, 1, plan.Protocols[rng.IntN(len(plan.Protocols))])
 		g.Latencies = wire.Latencies{Predicted: 10, Measured: 11, Rate: rng.ExpFloat64()}
-		from := glimpses[rng.IntN(2)]
+		from := reports[rng.IntN(2)]
 		from.Groups = append(from.Groups, g)
 		if i%10 == 0 {
 			from.Switches = append(from.Switches, wire.Switch{Group: plan.GroupID(i), Began: now.UnixMicro()})
 		}
 	}
-	for _, g := range glimpses {
+	for _, g := range reports {
 		r.hear(now, g)
 	}
 }

@@ -1,6 +1,6 @@
 // Package overview gives any one node a picture of the whole cluster over time, for the dashboard.
 //
-// While somebody is watching, the node asks every other for a Glimpse at intervals, and folds the
+// While somebody is watching, the node asks every other for a NodeReport at intervals, and folds the
 // answers into frames. Otherwise it costs two atomic additions for each request, and keeps nothing.
 // The picture is only advice: it needs no majority, and whoever does not answer leaves a blank.
 //
@@ -31,7 +31,7 @@ type Config struct {
 	Node string // the name of this one
 	// Members returns the cluster's nodes in order of site, or none while they are unknown.
 	Members func() []membership.Member
-	// Ask returns a node's glimpse, with the switches that ended in the last while.
+	// Ask returns a node's report, with the switches that ended in the last while.
 	Ask func(ctx context.Context, m membership.Member, last time.Duration) (*NodeReport, error)
 }
 
@@ -64,7 +64,7 @@ func (r *Recorder) View(after int64) View {
 }
 
 func (r *Recorder) run() {
-	// A rate needs two glimpses, so there is nothing to show until two rounds have been answered.
+	// A rate needs two reports, so there is nothing to show until two rounds have been answered.
 	for rounds := 0; ; rounds++ {
 		interval, watched := r.round(r.config.Members(), rounds >= 2)
 		if !watched || !r.sleep(interval) {

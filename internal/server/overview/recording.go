@@ -21,11 +21,11 @@ const (
 	grace = 1500 * time.Millisecond
 )
 
-// A recording turns glimpses into frames. It does no I/O, and reads no clock.
+// A recording turns the nodes' reports into frames. It does no I/O, and reads no clock.
 type recording struct {
 	sources  map[plan.NodeID]*source
 	switches switchLog
-	claims   []claim // as settled for the last frame
+	claims   []claim // as used in the last frame
 	interval time.Duration
 	// latest is replaced, never modified, as is everything that it points to.
 	// Each of its frames has stripes, which it shares with the one before if they are equal.
@@ -36,7 +36,7 @@ type recording struct {
 type source struct {
 	*NodeReport
 	heard time.Time
-	flow  flow // since its glimpse before
+	flow  flow // since its previous report
 }
 
 func newRecording(node string, now time.Time) *recording {

@@ -18,7 +18,7 @@ const (
 	maxReportedSwitches  = 1024
 )
 
-// A Glimpse is what one node says of itself.
+// A NodeReport is what one node says of itself.
 type NodeReport struct {
 	Node      plan.NodeID
 	At        time.Duration // by its own monotonic clock
@@ -45,10 +45,10 @@ type Group struct {
 	Latencies wire.Latencies
 }
 
-// origin is the zero of Glimpse.At.
+// origin is the zero of NodeReport.At.
 var origin = time.Now()
 
-// Glance returns a glimpse of the node that runs l, with the switches that ended in the last while.
+// ReportNode returns a report on the node that runs l, with the switches that ended in the last while.
 func ReportNode(ctx context.Context, l *loop.Loop, meter *Meter, last time.Duration) (*NodeReport, error) {
 	status := l.Status()
 	g := &NodeReport{

@@ -114,7 +114,7 @@ func parsePlan(text string) (protocol string, leader plan.Site) {
 	return protocol, plan.Site(first)
 }
 
-// A change is the sums of waits before and after switches, where both are known.
+// A change is the sums of latencies before and after switches, where both are known.
 type change struct{ before, after, count float64 }
 
 func (c *change) add(before, after float64) {

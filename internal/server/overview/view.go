@@ -8,7 +8,7 @@ import (
 )
 
 // A View is the answer to GET /api/overview. Keys in it are Go-quoted without the quotes, and an
-// empty end is the end of the key space. Waits are in milliseconds, and zero without traffic.
+// empty end is the end of the key space. Latencies are in milliseconds, and zero without traffic.
 type View struct {
 	Node      string         `json:"node"`      // that made the recording
 	Recording int64          `json:"recording"` // when it began, in milliseconds since 1970
@@ -46,7 +46,7 @@ type Stripe struct {
 }
 
 // A Band is a group as it is now, or several neighbours if there are too many to show. Then its
-// stripe is that of the most requests, and its waits are means over all of them.
+// stripe is that of the most requests, and its latencies are means over all of them.
 type Band struct {
 	Stripe
 	Busiest   string  `json:"busiest"` // the first key of its busiest group
@@ -57,7 +57,7 @@ type Band struct {
 	Measured  float64 `json:"measured_ms"`
 }
 
-// A Site is a site as it is now. Its waits are those of its own clients.
+// A Site is a site as it is now. Its latencies are those of its own clients.
 type Site struct {
 	Name    plan.Site `json:"name"`
 	Nodes   int       `json:"nodes"`

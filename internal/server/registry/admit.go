@@ -147,7 +147,7 @@ const ErrRemoved = Refusal("this node has been removed from its cluster; to add 
 const ErrFenced = Refusal("this node has been removed from its cluster by a recovery, and may hold writes that the " +
 	"cluster has lost; to add it again, move its data directory aside")
 
-// Moved reports whether the roster has other addresses for a member than its own.
+// Moved reports whether the membership has other addresses for a member than its own.
 func Moved(r *membership.View, m membership.Member) bool {
 	known, found := r.Member(m.ID)
 	m.Standing = known.Standing
@@ -179,7 +179,7 @@ func (g Registry) Move(ctx context.Context, m membership.Member) error {
 
 // get fills v from a record, and returns its revision, or zero if there is none.
 func (g Registry) get(ctx context.Context, key string, v codec.Value) (kv.Revision, error) {
-	if known := g.Node.Membership(); Unrecorded(known) || len(known.Fenced) > 0 { // the records may lag the roster
+	if known := g.Node.Membership(); Unrecorded(known) || len(known.Fenced) > 0 { // the records may lag the membership
 		if _, err := g.Refresh(ctx); err != nil {
 			return 0, err
 		}

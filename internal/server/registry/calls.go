@@ -19,7 +19,7 @@ const (
 // A question is what a node asks before it has an ID that other nodes would accept.
 type question struct {
 	Cluster uint64 // zero for any
-	// The rest is unset if the caller only wants the roster.
+	// The rest is unset if the caller only wants the membership.
 	Token  uint64
 	Member membership.Member
 	Former plan.NodeID
@@ -55,7 +55,7 @@ type answer struct {
 	Outcome   outcome
 	Problem   string
 	NewSite   bool // the applicant's site had no member
-	Admission      // to a call for the roster alone, ID is that of the node asked
+	Admission      // to a call for the membership alone, ID is that of the node asked
 }
 
 // Code implements codec.Value.
@@ -138,7 +138,7 @@ type Inquiry struct {
 	Silent     string           // an address that did not answer
 }
 
-// Inquire asks each address, once, for a cluster's roster.
+// Inquire asks each address, once, for a cluster's membership.
 func (call Caller) Inquire(ctx context.Context, cluster uint64, addresses []string) Inquiry {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -13,7 +13,7 @@ const maxGCPins = 16
 
 func gcPinKey(id uint64) string { return fmt.Sprintf("%s%016x", gcPinPrefix, id) }
 
-// SetGCPin records a hold in place of any with its ID, and forgets those that have run out by now,
+// SetGCPin records a GC pin in place of any with its ID, and forgets those that have expired by now,
 // which may include this one.
 func (g Registry) SetGCPin(ctx context.Context, pin membership.GCPin, now kv.Revision) error {
 	_, err := g.update(ctx, func(r *membership.View) ([]kv.Op, error) {

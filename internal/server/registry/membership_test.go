@@ -26,7 +26,7 @@ import (
 const cluster = 42
 
 // fakeNode is a system group that gives each transaction the lowest revision that the store's rules
-// allow, and fails the test if two different rosters ever have one revision.
+// allow, and fails the test if two different views ever have one revision.
 type fakeNode struct {
 	t *testing.T
 
@@ -200,7 +200,7 @@ func TestFoundingIsRecordedOnce(t *testing.T) {
 	if _, err := g.EditPolicy(t.Context(), "", func(p *policy.Policy) { p.Protocols = nil }); err != nil {
 		t.Fatal(err)
 	}
-	n.members = first // a crash before any later roster was saved
+	n.members = first // a crash before any later view was saved
 	r, err := g.Refresh(t.Context())
 	if err != nil || len(r.Members) != 2 || len(r.Policies) != 0 {
 		t.Fatalf("got %+v, %v", r, err)
@@ -258,11 +258,11 @@ func TestGCPinsAreRenewedEndedAndForgotten(t *testing.T) {
 		{membership.GCPin{ID: 2, Until: 126}, 126, 9, 1},
 	} {
 		err := g.SetGCPin(t.Context(), step.pin, step.now)
-		if r := n.Membership(); err != nil || r.Unheld(50, step.now) != step.gcThreshold || len(r.GCPins) != step.recorded {
+		if r := n.Membership(); err != nil || r.LowerToPins(50, step.now) != step.gcThreshold || len(r.GCPins) != step.recorded {
 			t.Fatalf("after %+v: %+v, %v", step, r.GCPins, err)
 		}
 	}
-	if n.Membership().Unheld(50, 140) != 50 {
+	if n.Membership().LowerToPins(50, 140) != 50 {
 		t.Error("a hold outlasted its time")
 	}
 }

@@ -10,11 +10,11 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 )
 
-// After a recovery the survivors' rosters are ahead of the records. They have fenced the lost nodes, and
-// the system group may have lost its last changes, or all of them. So the next Refresh, on any node,
-// writes the roster back. That takes a revision above the group's new floor, and so spreads as usual.
+// After a recovery the survivors' views are ahead of the records. They have fenced the lost nodes, and the
+// system group may have lost its last changes, or all of them. So the next Refresh, on any node, writes the
+// membership back. That takes a revision above the group's new closed revision, and so spreads as usual.
 
-// unchanged returns the conditions under which the records are just as a roster has them.
+// unchanged returns the conditions under which the records are just as a view has them.
 func unchanged(r *membership.View) []kv.Compare {
 	conditions := []kv.Compare{modifiedAt(stampKey, r.Revision)}
 	if len(r.Fenced) > 0 {
@@ -25,12 +25,12 @@ func unchanged(r *membership.View) []kv.Compare {
 	return conditions
 }
 
-// ahead reports whether a node's roster has changes that the records lack.
+// ahead reports whether a node's membership has changes that the records lack.
 func ahead(known, recorded *membership.View) bool {
 	return len(known.Fenced) > 0 && (known.Revision > recorded.Revision || !recorded.Fences(known.Fenced))
 }
 
-// restoration returns the writes that add to the records what only the node's roster has.
+// restoration returns the writes that add to the records what only the node's membership has.
 func restoration(known, recorded *membership.View) []kv.Op {
 	merged := membership.Merge(recorded, known)
 	writes := []kv.Op{put(fencedKey, &merged.Fenced)}

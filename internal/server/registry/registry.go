@@ -1,9 +1,9 @@
-// Package registry keeps the truth behind the roster: who the members are, and the policies.
+// Package registry stores the authoritative membership: who the members are, and the policies.
 //
 // They are records in the system group, changed by ordinary transactions. There is one key for each
 // member, name and policy, so changes to different ones never conflict. Every change also puts one
 // common key, the stamp, without comparing it. A key's revisions strictly rise, so the stamp's
-// revision orders the changes, and two rosters with the same Revision are the same roster.
+// revision orders the changes, and two views with the same Revision are the same view.
 //
 // A member's record is never deleted, so no ID is given twice. A name has at most one member that
 // has not been removed.
@@ -37,7 +37,7 @@ var (
 
 func memberKey(id plan.NodeID) string { return fmt.Sprintf("%s%08x", memberPrefix, id) }
 
-// founding is the Revision of a founder's first roster, which is on its disk but not yet in the store.
+// founding is the Revision of a founder's first view, which is on its disk but not yet in the store.
 const founding kv.Revision = 1
 
 // A Refusal is an error that trying again will not mend.
@@ -51,16 +51,16 @@ func refuse(format string, args ...any) error { return Refusal(fmt.Sprintf(forma
 type Node interface {
 	Self() plan.NodeID
 	Txn(context.Context, *kv.Txn) (kv.Result, error)
-	// Membership returns the newest roster that the node has heard of.
+	// Membership returns the newest membership view that the node has heard of.
 	Membership() *membership.View
-	// SetMembership tells the node of a roster, which it spreads if it is newer.
+	// SetMembership tells the node of a membership view, which it spreads if it is newer.
 	SetMembership(*membership.View)
 }
 
 // A Registry reads and changes the records. It is safe for concurrent use.
 type Registry struct{ Node Node }
 
-// Founding returns the first roster of a new cluster, whose founder it gives an ID.
+// Founding returns the first membership view of a new cluster, whose founder it gives an ID.
 func Founding(founder membership.Member, defaults policy.Policy) *membership.View {
 	founder.ID = newID(0)
 	return &membership.View{
@@ -70,10 +70,10 @@ func Founding(founder membership.Member, defaults policy.Policy) *membership.Vie
 	}
 }
 
-// Unrecorded reports whether r is a founder's first roster, which Refresh has yet to record.
+// Unrecorded reports whether r is a founder's first view, which Refresh has yet to record.
 func Unrecorded(r *membership.View) bool { return r.Revision == founding }
 
-// Refresh brings the node's roster up to date, and returns it.
+// Refresh brings the node's membership up to date, and returns it.
 func (g Registry) Refresh(ctx context.Context) (*membership.View, error) {
 	known := g.Node.Membership()
 	if Unrecorded(known) {
@@ -107,7 +107,7 @@ func (g Registry) Refresh(ctx context.Context) (*membership.View, error) {
 	return r, nil
 }
 
-// seed records a founder's first roster, unless it did so before a crash.
+// seed records a founder's first view, unless it did so before a crash.
 func (g Registry) seed(ctx context.Context, r *membership.View) error {
 	founder := r.Members[0]
 	writes := []kv.Op{putMember(founder), put(namePrefix+founder.Name, &claim{ID: founder.ID})}
@@ -154,8 +154,8 @@ func (g Registry) commit(ctx context.Context, conditions []kv.Compare, writes []
 	return result.Succeeded, err
 }
 
-// update makes the writes that change asks for, provided that the roster it saw is still the newest,
-// until it asks for none. It returns that roster.
+// update makes the writes that change asks for, provided that the view it saw is still the newest,
+// until it asks for none. It returns that view.
 func (g Registry) update(
 	ctx context.Context, change func(*membership.View) ([]kv.Op, error),
 ) (*membership.View, error) {

@@ -13,7 +13,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
-// A site gets a replica of every group and a vote in most, so a mistyped name must not make one. A node
+// A site gets a replica of every group and a voter in most, so a mistyped name must not make one. A node
 // may join a site that has had a member, or that an operator has declared. Any site will do only while
 // a cluster that was founded without a list of them is new, since its nodes may still be starting.
 

@@ -65,7 +65,7 @@ func spares(g census.Group, m membership.Member, r *membership.View) bool {
 	return !g.Down && g.Spares(m.ID, r)
 }
 
-// checkSpared returns a Needed unless all the groups work without a member. The roster may be newer
+// checkSpared returns a Needed unless all the groups work without a member. The membership may be newer
 // than the census, and none that it has removed is counted on.
 func checkSpared(groups []census.Group, m membership.Member, r *membership.View) error {
 	i := slices.IndexFunc(groups, func(g census.Group) bool { return !spares(g, m, r) })
@@ -86,7 +86,7 @@ func checkSpared(groups []census.Group, m membership.Member, r *membership.View)
 }
 
 // stillMembers returns the conditions that no replica which was counted on in a member's groups has
-// been removed since a roster. So of two IDs that a group can spare only one at a time, only one goes.
+// been removed since a view was taken. So of two IDs that a group can spare only one at a time, only one goes.
 // Comparing the stamp would do too, but then the nodes of a wiped site would have to rejoin in turn.
 func stillMembers(groups []census.Group, m membership.Member, r *membership.View) (conditions []kv.Compare) {
 	var counted []plan.NodeID

@@ -1,7 +1,7 @@
 // Package datadir looks after a node's directory: who the node is, and where its files are.
 //
 //	LOCK        held by the one process that uses the directory
-//	current/    identity.json, roster, log/ and store/ of the node's present ID
+//	current/    identity.json, roster (the membership), log/ and store/ of the node's present ID
 //	next/       a new current/ being made
 //	previous/   the current/ of the ID before, kept for an operator
 //	evidence/   the contents of replicas whose checksums differed, likewise

@@ -18,7 +18,7 @@ import (
 // the rules of package codec, does not change it.
 const Format = 4
 
-// ErrNoMembership reports that the saved roster is missing or damaged. Other nodes have it too.
+// ErrNoMembership reports that the saved membership is missing or damaged. Other nodes have it too.
 var ErrNoMembership = errors.New("the saved list of members is missing or damaged")
 
 // An Identity says whose files these are. It never changes.
@@ -82,7 +82,7 @@ func writeIdentity(path string, id Identity) error {
 	return writeFile(path, append(text, '\n'))
 }
 
-// Membership returns the roster last saved.
+// Membership returns the membership last saved.
 func (d *Dir) Membership() (*membership.View, error) {
 	data, err := os.ReadFile(d.at(currentName, membershipName))
 	if err != nil || len(data) < crc32.Size {
@@ -96,7 +96,7 @@ func (d *Dir) Membership() (*membership.View, error) {
 	return r, nil
 }
 
-// SaveMembership keeps the roster for the next start. It must not be called concurrently, or with Begin.
+// SaveMembership keeps the membership for the next start. It must not be called concurrently, or with Begin.
 func (d *Dir) SaveMembership(r *membership.View) error {
 	return writeMembership(d.at(currentName, membershipName), r)
 }

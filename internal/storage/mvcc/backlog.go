@@ -16,7 +16,7 @@ const (
 // A backlog is the versions that have been written but not yet given to Pebble. Finding a row's
 // place in a large memtable is a dozen misses of the processor's cache, and the dearest part of
 // applying an entry, so it is done off the loop. The store's own cache answers most reads meanwhile;
-// whoever goes to Pebble calls settle first, which keeps all writes in order.
+// whoever goes to Pebble calls drain first, which keeps all writes in order.
 type backlog struct {
 	db    *pebble.DB
 	pacer *pacer
@@ -63,7 +63,7 @@ func (b *backlog) add(key string, row, value []byte) error {
 	return nil
 }
 
-// settle returns once Pebble has everything that was added before the call.
+// drain returns once Pebble has everything that was added before the call.
 func (b *backlog) drain() error {
 	b.draining.Lock()
 	defer b.draining.Unlock()
@@ -79,7 +79,7 @@ func (b *backlog) drain() error {
 	return commit(batch, nil)
 }
 
-// drainKey is settle for a reader of one key, and seldom has anything to do.
+// drainKey is drain for a reader of one key, and seldom has anything to do.
 func (b *backlog) drainKey(key string) error { return b.drainUpTo(*b.slot(key)) }
 
 // drainUpTo returns once Pebble has the batch of that number.
@@ -102,7 +102,7 @@ func (s *Store) drainBacklog() {
 	}
 }
 
-// settled runs an operation that must see, or come after, every write so far.
+// drained runs an operation that must see, or come after, every write so far.
 func (s *Store) drained(operation func() error) error {
 	return s.health.do(func() error {
 		if err := s.backlog.drain(); err != nil {

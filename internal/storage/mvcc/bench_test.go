@@ -120,7 +120,7 @@ func (d *driver) skewed(t table) int {
 	return int(u*u*float64(t.rows)) * 7919 % t.rows
 }
 
-// collect keeps collecting each table, with the horizon one period behind, until stop is called.
+// collect keeps collecting each table, with the GC threshold one period behind, until stop is called.
 func (d *driver) collect(period kv.Revision, tables ...table) (stop func()) {
 	var stopped atomic.Bool
 	var collector sync.WaitGroup

@@ -18,8 +18,8 @@ type Usage struct {
 	Middle     string // a key that roughly halves the live bytes, or "" if none does; never the span's start
 }
 
-// Collect drops from span whatever no read at or above horizon can see, and measures the rest. A
-// horizon of zero only measures. Writes may go on meanwhile, if they are above the horizon. A frugal
+// Collect drops from span whatever no read at or above gcThreshold can see, and measures the rest. A
+// threshold of zero only measures. Writes may go on meanwhile, if they are above the threshold. A frugal
 // store compacts the span too.
 //
 // Whatever hides a version is dropped after that version, so no reader and no crash ever finds a
@@ -117,7 +117,7 @@ func (c *collector) collectKey(rows *cursor) error {
 		c.usage.LiveKeys++
 		c.usage.LiveBytes += int64(len(key) + rows.valueLength())
 	}
-	passed := false // the newest version at or below the horizon
+	passed := false // the newest version at or below the GC threshold
 	for ; rows.Valid() && bytes.HasPrefix(rows.Key(), c.prefix); rows.Next() {
 		_, v := rows.row()
 		c.pieceBytes += int64(len(rows.Key()) + min(rows.valueLength(), separateBytes))
@@ -158,7 +158,7 @@ func (c *collector) drop(row []byte, valueBytes int) error {
 // bounded sample of evenly spaced keys, and thins it out as the total grows.
 type middleFinder struct {
 	samples []sample
-	stride  int64 // the least bytes between marks
+	stride  int64 // the least bytes between samples
 }
 
 type sample struct {

@@ -64,7 +64,7 @@ type Exporter struct {
 	resume    []byte     // the first row not yet dealt with
 }
 
-// Export returns an exporter of what reads of span at revisions from horizon to upTo can see.
+// Export returns an exporter of what reads of span at revisions from gcThreshold to upTo can see.
 func (v *View) Export(span keys.Span, gcThreshold, upTo kv.Revision) *Exporter {
 	e := &Exporter{view: v, span: span, gcThreshold: min(gcThreshold, upTo), upTo: upTo}
 	e.resume, _ = bounds(tableVersions, span)

@@ -11,7 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 )
 
-// A transaction may have two thousand deletes, and the loop writes all their tombstones in one turn.
+// A transaction may have two thousand deletes, and all their tombstones are written in one iteration of the loop.
 func TestAShortDeleteDoesNotWriteManyLongTombstones(t *testing.T) {
 	s, err := Open("store", Options{FS: vfs.NewMem()})
 	if err != nil {

@@ -113,7 +113,7 @@ func (s *Store) Scan(span keys.Span, at kv.Revision, visit visitor) error {
 }
 
 // Changed reports whether any key in span was put or deleted at a revision r with after < r <= upTo.
-// Like a read, it needs after to be at or above the horizon of every Collect of span.
+// Like a read, it needs after to be at or above the GC threshold of every Collect of span.
 func (s *Store) Changed(span keys.Span, after, upTo kv.Revision) (changed bool, err error) {
 	err = s.health.do(func() error {
 		r := s.live()

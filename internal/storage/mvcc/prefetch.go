@@ -53,7 +53,7 @@ type Prefetch struct {
 // Prefetch returns the next prefetch, or nil if there is nothing to fetch or enough are under way. It is
 // for the loop, which must have Run called on any goroutine, and then call Finish.
 //
-// Those begun in one turn take all the keys, since a loop that has fallen behind takes few turns.
+// Those begun in one iteration take all the keys, since a loop that has fallen behind runs few iterations.
 func (s *Store) Prefetch() *Prefetch {
 	e := &s.expected
 	n, free := len(e.waiting), maxPrefetches-e.prefetches

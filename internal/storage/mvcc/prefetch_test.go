@@ -42,7 +42,7 @@ func TestAPrefetchNeverCachesWhatHasSinceChanged(t *testing.T) {
 	}
 }
 
-// A loop that has fallen behind takes long turns, in each of which it expects and writes very many keys.
+// A loop that has fallen behind has long iterations, in each of which it expects and writes very many keys.
 func TestOneIterationsPrefetchesBringAllItsKeysWhateverElseIsWritten(t *testing.T) {
 	s, err := Open("store", Options{FS: vfs.NewMem()})
 	if err != nil {

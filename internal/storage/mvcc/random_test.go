@@ -194,7 +194,7 @@ func (w *world) put() {
 }
 
 func (w *world) collect() {
-	w.checkpoint() // nothing at or below the horizon is ever replayed
+	w.checkpoint() // nothing at or below the GC threshold is ever replayed
 	w.gcThreshold = w.revisionFrom(w.gcThreshold, w.rev)
 	span := w.span()
 	got, err := w.store.Collect(span, w.gcThreshold)

@@ -9,8 +9,8 @@ import (
 // A ring is a map from keys to bytes that forgets. It allocates nothing and holds no pointers, so a
 // million entries cost the garbage collector nothing.
 //
-// Entries are appended to a circular buffer, over the oldest. One that is used shortly before its
-// turn is appended again, so those that are lost are roughly the least recently used. A position
+// Entries are appended to a circular buffer, over the oldest. One that is used shortly before it would be
+// overwritten is appended again, so those that are lost are roughly the least recently used. A position
 // counts all the bytes ever appended, so the index needs no cleaning: an old position shows its age.
 type ring struct {
 	buf   []byte // entries: the lengths of key (4) and data (4), key, data; none wraps round the end

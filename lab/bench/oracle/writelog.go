@@ -25,7 +25,7 @@ const (
 // recentWrites must exceed the writes that can start during one read: 10 s at 400,000 a second.
 const recentWrites = 1 << 22
 
-// ledger remembers the fate of this process's writes.
+// writeLog remembers the fate of this process's writes.
 type writeLog struct {
 	writer uint64
 

@@ -155,7 +155,7 @@ func (w *Watcher) readSwitches(_ *node, body io.Reader) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, s := range switches {
-		// A later poll replaces an earlier, since the wait after a switch is measured some time after it.
+		// A later poll replaces an earlier, since the latency after a switch is measured some time after it.
 		s.At = s.Time.Sub(w.start).Seconds()
 		if s.At >= 0 {
 			w.switches[switchID{s.Group, s.Time.UnixNano()}] = s
