@@ -321,12 +321,13 @@ func BenchmarkWorkloads(b *testing.B) {
 					s.divide(w, *groupsPerSite)
 				}
 				s.load(w)
-				before := s.switched
+				switched, snapshots := s.switched, s.snapshot
 				for phase, mean := range s.play(w, nil) {
 					b.ReportMetric(mean, "ms/"+phase)
 				}
 				b.ReportMetric(float64(len(s.groups)), "groups")
-				b.ReportMetric(float64(s.switched-before), "switches")
+				b.ReportMetric(float64(s.switched-switched), "switches")
+				b.ReportMetric(float64(s.snapshot-snapshots), "moves")
 			}
 		})
 	}

@@ -59,7 +59,10 @@ var folders = []struct {
 }
 
 // testAids are imported only by tests, and so belong to no layer.
-var testAids = []string{"protocol/env/envtest", "base/kv/kvtest", "protocol/control/model/modeltest", "protocol/route/routetest", "protocol/group/grouptest"}
+var testAids = []string{
+	"protocol/env/envtest", "base/kv/kvtest", "protocol/group/grouptest",
+	"protocol/control/controltest", "protocol/control/model/modeltest", "protocol/route/routetest",
+}
 
 // etcdUsers may use etcd's types. Backup is a client of the store, like any other.
 var etcdUsers = []string{"internal/server/etcdapi", "internal/server/backup", "lab", "examples"}

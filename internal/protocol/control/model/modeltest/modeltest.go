@@ -1,4 +1,4 @@
-// Package modeltest has a world and some traffic for the tests of the model and its users.
+// Package modeltest has a world, some traffic and a reader of scripts, for the tests of the model and its users.
 package modeltest
 
 import (
