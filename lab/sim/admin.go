@@ -53,10 +53,10 @@ func (o *operator) aimTooLow() string {
 // raiseAims replaces, sooner or later, the goals that the rule will never let a group reach.
 func (o *operator) raiseAims() {
 	for _, r := range o.replicas() {
-		need, has := o.least(r.State().Span, o.members), strengthOf(r.Goal().Voters, o.members)
-		short := has.voters < need.voters || has.sites < need.sites || o.lopsided(r.Goal().Voters)
+		need, has := o.least(r.State().Span, o.members), strengthOf(r.Steering().Goal().Voters, o.members)
+		short := has.voters < need.voters || has.sites < need.sites || o.lopsided(r.Steering().Goal().Voters)
 		if r.Leads() && !o.scenario.controlled && short && r.Blocker().Kind != 0 && o.chance(0.3) {
-			o.aim(r.State().Span.Start, o.layout(r.Goal().Protocol, nil))
+			o.aim(r.State().Span.Start, o.layout(r.Steering().Goal().Protocol, nil))
 		}
 	}
 }

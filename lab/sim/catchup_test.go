@@ -44,7 +44,7 @@ func TestAReplicaCatchesUpAlthoughItsGroupOutwritesTheLogBudget(t *testing.T) {
 	s.byID[3].capped = 70 * time.Millisecond // for each chunk
 	s.boot(s.byID[3], false)
 	s.expect(20*time.Second, func() error {
-		if _, caughtUp := s.leaders()[keyName(0)[:1]].Lag(3); !caughtUp {
+		if _, caughtUp := s.leaders()[keyName(0)[:1]].Leadership().Lag(3); !caughtUp {
 			return errors.New("node 3 has not caught up")
 		}
 		return nil

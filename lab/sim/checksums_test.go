@@ -100,7 +100,7 @@ func (s *script) diverge(id plan.NodeID) (mend func()) {
 	mend = s.network.censor(func(to *machine, m wire.Message) bool { return to == s.byID[id] && is[*wire.Offer](m) })
 	s.checkPeriodically()
 	s.expect(5*time.Second, func() error {
-		if !s.fragileReplica(id).Diverged() {
+		if !s.fragileReplica(id).State().Diverged {
 			return fmt.Errorf("node %d has not diverged", id)
 		}
 		return nil
@@ -131,7 +131,7 @@ func TestADamagedReplicaStopsServingAndIsRebuilt(t *testing.T) {
 			s.crash(s.byID[victim])
 			s.boot(s.byID[victim], false)
 			s.expect(5*time.Second, s.allServe)
-			if !s.fragileReplica(victim).Diverged() {
+			if !s.fragileReplica(victim).State().Diverged {
 				t.Fatal("a restart put the diverged replica back in use")
 			}
 			s.expectValue(victim, "sound")
@@ -197,7 +197,7 @@ func TestARebuiltReplicaKeepsTheEntriesThatItAcknowledged(t *testing.T) {
 	s.endChecks()
 	s.do(1, kv.Op{Kind: kv.OpPut, Span: keys.Point(fragile + "2"), Value: []byte("acknowledged")})
 	s.crash(s.byID[1])
-	if s.fragileReplica(3).Diverged() || s.fragileReplica(2).Log().Last() == s.fragileReplica(3).Log().Last() {
+	if s.fragileReplica(3).State().Diverged || s.fragileReplica(2).Log().Last() == s.fragileReplica(3).Log().Last() {
 		t.Fatal("the script has not left the write with node 3 alone")
 	}
 	// Neither of the two may be elected until node 3 has been rebuilt.
@@ -205,7 +205,7 @@ func TestARebuiltReplicaKeepsTheEntriesThatItAcknowledged(t *testing.T) {
 	unaware()
 	s.expect(10*time.Second, func() error {
 		if s.byID[3].process.host.Status().Events.Total(reported.Diverged) == 0 || s.fragileReplica(3) == nil ||
-			s.fragileReplica(3).Diverged() {
+			s.fragileReplica(3).State().Diverged {
 			return errors.New("node 3 has not been rebuilt")
 		}
 		return nil

@@ -93,7 +93,7 @@ func (h *hub) direct(background ...plan.NodeID) {
 	p := h.byID[1].process
 	p.input(func() {
 		for _, r := range p.host.Replicas() {
-			r.SetBackground(background)
+			r.Steering().SetBackground(background)
 		}
 		p.host.Drain()
 	})
@@ -163,7 +163,7 @@ func TestALeaderAdmitsOnlyWhatItsLinkCanCarry(t *testing.T) {
 	for range 100 {
 		h.sleep(100 * time.Millisecond)
 		unapplied := 0
-		h.eachLeader(func(r *replica.Replica) { unapplied += len(r.Unapplied()) * hubValue })
+		h.eachLeader(func(r *replica.Replica) { unapplied += len(r.Tail().Entries()) * hubValue })
 		backlog = max(backlog, unapplied)
 	}
 	written := 0
@@ -230,7 +230,7 @@ func TestANewLeaderKeepsTheLogForAReplicaThatItHasYetToHearFrom(t *testing.T) {
 	h.longest(0)
 	h.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: h.all, Voters: h.voters})
 	h.sleep(500 * time.Millisecond)
-	h.eachLeader((*replica.Replica).ForgoLog)
+	h.eachLeader(func(r *replica.Replica) { r.Leadership().ForgoLog() })
 	mend()
 	if h.expect(10*time.Second, h.settled); h.offers > 0 {
 		t.Errorf("there were %d snapshots", h.offers)
@@ -280,7 +280,7 @@ func TestAVoterLeavesTheBackgroundWhenItIsNeeded(t *testing.T) {
 	h := newHub(t, 1, 1, 1, 1)
 	lanes := func(want wire.Lane) {
 		h.eachLeader(func(r *replica.Replica) {
-			if lane := r.LaneTo(3); lane != want {
+			if lane := r.Leadership().LaneTo(3); lane != want {
 				t.Errorf("node 3 is fed on lane %d, and should be on %d", lane, want)
 			}
 		})
@@ -323,7 +323,7 @@ func TestAWriteCrossesAThinUplinkOnlyForTheVoters(t *testing.T) {
 	keepUp := func() (err error) {
 		h.eachLeader(func(r *replica.Replica) {
 			for _, id := range []plan.NodeID{4, 5} {
-				if lag, caughtUp := r.Lag(id); !caughtUp {
+				if lag, caughtUp := r.Leadership().Lag(id); !caughtUp {
 					err = fmt.Errorf("node %d lags by %v", id, lag)
 				}
 			}
@@ -370,7 +370,7 @@ func TestARelayedAppendFromAnotherBootOfTheLeaderIsIgnored(t *testing.T) {
 	})
 	h.put(1, 0, bound)
 	h.sleep(time.Second)
-	if r := h.leaders()[keyName(0)[:1]]; h.relayed == 0 || r.Holds(4, r.State().Applied.Index) {
+	if r := h.leaders()[keyName(0)[:1]]; h.relayed == 0 || r.Leadership().Holds(4, r.State().Applied.Index) {
 		t.Errorf("%d entries were relayed, and node 4 should have taken none", h.relayed)
 	}
 }
@@ -388,7 +388,7 @@ func TestAVoterStaysInTheForegroundUntilAnotherHasCaughtUp(t *testing.T) {
 	h.boot(h.byID[2], false)
 	h.sleep(15 * time.Second)
 	h.eachLeader(func(r *replica.Replica) {
-		if r.LaneTo(3) != wire.Bulk {
+		if r.Leadership().LaneTo(3) != wire.Bulk {
 			t.Error("node 3 has not gone back into the background")
 		}
 	})

@@ -54,7 +54,7 @@ func TestAVoterThatIsNeededCatchesUpAsFastAsItsLinkCarriesTheData(t *testing.T) 
 	flood()
 	began, missed := s.now, leader.State().Applied.Index
 	s.expect(2*time.Minute, func() error {
-		if !leader.Holds(2, missed) {
+		if !leader.Leadership().Holds(2, missed) {
 			return errors.New("node 2 has not caught up")
 		}
 		return nil

@@ -120,7 +120,7 @@ func (n *nemesis) chooseBackground(share float64) {
 		background := slices.DeleteFunc(slices.Clone(r.State().Plan.Replicas), foreground)
 		p.input(func() {
 			if slices.Contains(p.host.Replicas(), r) {
-				r.SetBackground(background)
+				r.Steering().SetBackground(background)
 				p.host.Drain()
 			}
 		})

@@ -122,7 +122,7 @@ func (o *operator) leaderOf(key string) (leader *machine, goal plan.Layout) {
 	var term uint64
 	for p, r := range o.replicas() {
 		if r.Leads() && r.State().Span.Contains(key) && r.Term() > term {
-			leader, goal, term = p.machine, r.Goal(), r.Term()
+			leader, goal, term = p.machine, r.Steering().Goal(), r.Term()
 		}
 	}
 	return leader, goal
@@ -223,7 +223,7 @@ func (o *operator) repair() {
 		return next
 	}
 	for _, r := range o.replicas() {
-		if goal := r.Goal(); r.Leads() && !o.scenario.controlled && !slices.Equal(succeed(goal.Replicas), goal.Replicas) {
+		if goal := r.Steering().Goal(); r.Leads() && !o.scenario.controlled && !slices.Equal(succeed(goal.Replicas), goal.Replicas) {
 			o.aim(r.State().Span.Start, plan.Layout{
 				Protocol: goal.Protocol, Leader: o.byID[goal.Leader].disk.id,
 				Replicas: succeed(goal.Replicas), Voters: succeed(goal.Voters), Readers: succeed(goal.Readers),
@@ -250,8 +250,8 @@ func (o *operator) canLose(machines ...*machine) bool {
 	}
 	for _, r := range o.replicas() {
 		for _, p := range []*plan.Plan{r.State().Plan, r.Newest()} {
-			frail := fatal(p.Voters) || fatal(p.Outgoing) || fatal(r.Goal().Voters)
-			if frail || slices.ContainsFunc(slices.Concat(p.Replicas, r.Goal().Replicas), o.retired) {
+			frail := fatal(p.Voters) || fatal(p.Outgoing) || fatal(r.Steering().Goal().Voters)
+			if frail || slices.ContainsFunc(slices.Concat(p.Replicas, r.Steering().Goal().Replicas), o.retired) {
 				return false
 			}
 		}

@@ -100,7 +100,7 @@ func (c *cluster) inPlace() error {
 			break
 		}
 		next = r.State().Span.End
-		if r.Switching() || slices.ContainsFunc(r.State().Plan.Replicas, c.retired) {
+		if r.Steering().Switching() || slices.ContainsFunc(r.State().Plan.Replicas, c.retired) {
 			return fmt.Errorf("a goal has not been reached: %s", describeReplica(r))
 		}
 	}

@@ -75,7 +75,7 @@ func (o *outpost) writeRow(key, row int) {
 
 func (o *outpost) caughtUp() error {
 	behind := func(r *replica.Replica) bool {
-		_, caughtUp := r.Lag(o.machines[3].disk.id)
+		_, caughtUp := r.Leadership().Lag(o.machines[3].disk.id)
 		return !caughtUp
 	}
 	if slices.ContainsFunc(o.byID[1].process.host.Replicas(), func(r *replica.Replica) bool {

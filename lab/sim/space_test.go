@@ -53,7 +53,7 @@ func (s *script) onAllKeys(through plan.NodeID, kind kv.OpKind) *operation {
 
 func (s *script) caughtUp(id plan.NodeID) func() error {
 	return func() error {
-		if leader := s.leaders()[keys.Users.Start]; leader != nil && leader.Holds(id, leader.State().Applied.Index) {
+		if leader := s.leaders()[keys.Users.Start]; leader != nil && leader.Leadership().Holds(id, leader.State().Applied.Index) {
 			return nil
 		}
 		return fmt.Errorf("node %d has not caught up", id)

@@ -158,7 +158,7 @@ func (v *view) describePlan(r *replica.Replica) string {
 	p := r.State().Plan
 	text := fmt.Sprintf("%v@%.3s v=%s r=%s",
 		p.Goal.Protocol, v.members.SiteOf(r.Leader()), initials(p.Voters), initials(p.ReaderNodes()))
-	if r.Switching() {
+	if r.Steering().Switching() {
 		text += fmt.Sprintf(" (to @%.3s v=%s r=%s)",
 			v.members.SiteOf(p.Goal.Leader), initials(p.Goal.Voters), initials(p.Goal.Readers))
 	}

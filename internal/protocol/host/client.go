@@ -79,7 +79,7 @@ func (h *Host) Left() bool {
 	}
 	for _, rep := range h.replicas.All() {
 		leader := rep.replica.Leader()
-		needed := leader == h.node.Self || leader == 0 || rep.replica.HandingOver() || rep.handler.Requests() > 0
+		needed := leader == 0 || rep.replica.Leadership() != nil || rep.handler.Requests() > 0
 		if needed && !rep.state().Diverged && slices.ContainsFunc(rep.state().Plan.Voters, couldTakeOver) {
 			return false
 		}

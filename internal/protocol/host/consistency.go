@@ -28,7 +28,7 @@ func (h *Host) tickChecker() {
 	})
 	if command != nil {
 		rep := h.replicas.Get(id)
-		h.checker.Proposed(rep.replica.Propose(command, kv.Footprint{}))
+		h.checker.Proposed(rep.replica.Leadership().Propose(command, kv.Footprint{}))
 		rep.drain()
 	}
 }

@@ -65,13 +65,13 @@ func (h *Host) command(c control.Command) {
 	}
 	switch c.Kind {
 	case control.SetGoal:
-		rep.replica.SetGoal(c.Goal)
+		rep.replica.Steering().SetGoal(c.Goal)
 	case control.Switch:
-		rep.replica.Switch(c.Goal)
+		rep.replica.Steering().Switch(c.Goal)
 	case control.Split:
-		rep.replica.Split(c.Key)
+		rep.replica.Steering().Split(c.Key)
 	case control.SetBackground:
-		rep.replica.SetBackground(c.Nodes)
+		rep.replica.Steering().SetBackground(c.Nodes)
 	case control.Merge:
 		h.order(&wire.Merge{Key: c.Key}, orderTimeout, func(*wire.Reply, error) {})
 	}
@@ -98,12 +98,14 @@ func (c controlReplica) Span() keys.Span     { return c.state().Span }
 func (c controlReplica) Leader() plan.NodeID { return c.replica.Leader() }
 func (c controlReplica) Applied() uint64     { return c.effort }
 func (c controlReplica) Usage() wire.Usage   { return c.size.Usage() }
-func (c controlReplica) Switching() bool     { return c.replica.Switching() }
+func (c controlReplica) Switching() bool     { return c.replica.Steering().Switching() }
 
-func (c controlReplica) Lag(id plan.NodeID) (time.Duration, bool) { return c.replica.Lag(id) }
+func (c controlReplica) Lag(id plan.NodeID) (time.Duration, bool) {
+	return c.replica.Leadership().Lag(id)
+}
 
 func (c controlReplica) Owed(id plan.NodeID) int64 {
-	if bytes, fromLog := c.replica.Owed(id); fromLog {
+	if bytes, fromLog := c.replica.Leadership().Owed(id); fromLog {
 		return int64(bytes)
 	}
 	return c.size.Usage().LiveBytes
@@ -118,7 +120,7 @@ func (c controlReplica) Unwritten() time.Duration {
 
 // Plan returns the applied plan with the newest goal, so that no order is given twice.
 func (c controlReplica) Plan() *plan.Plan {
-	applied, goal := c.state().Plan, c.replica.Goal()
+	applied, goal := c.state().Plan, c.replica.Steering().Goal()
 	if goal.Equal(applied.Goal) {
 		return applied
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -15,7 +16,7 @@ func (h *Host) receiveRequest(from plan.NodeID, request *wire.Request, late time
 		h.coordinator.Delegated(from, request.ID, body)
 	case *wire.Probe:
 		reply := wire.Reply{Disposition: wire.Moved}
-		if rep := h.replicas.Get(body.Group); rep != nil && rep.replica.Trusted() && rep.inService() {
+		if rep := h.replicas.Get(body.Group); rep != nil && rep.replica.Status() == replica.Active {
 			reply = wire.Reply{Newest: rep.replica.Probe(body.Keys), Applied: rep.state().Applied}
 		}
 		h.node.Out.Reply(from, request.ID, reply)

@@ -106,16 +106,16 @@ func (rep *localReplica) obey(body wire.Body) wire.Reply {
 		if state.Span.Start == order.Key && !state.Frozen() {
 			return done
 		}
-		rep.replica.Split(order.Key)
+		rep.replica.Steering().Split(order.Key)
 		rep.drain()
 	case *wire.Merge:
 		if state.Span.Start != order.Key {
 			return done
 		}
-		rep.stepMerge(rep.merger.Request(&rep.host.node.View, &rep.host.router.Directory, rep.replica))
+		rep.stepMerge(rep.merger.Request(&rep.host.node.View, &rep.host.router.Directory, flatReplica{rep.replica}))
 	case *wire.Absorb:
 		defer rep.drain()
-		if rep.replica.Absorb(order) {
+		if rep.replica.Steering().Absorb(order) {
 			return wire.Reply{Outcome: group.Outcome{Status: group.Refused}}
 		}
 		if state.Right != order.Right.Group {
@@ -134,7 +134,7 @@ func (h *Host) Explain(key string, done func(wire.GroupStatus, error)) {
 func (h *Host) SetGoal(key string, goal func(plan.Layout) plan.Layout) bool {
 	for _, rep := range h.replicas.Overlapping(keys.Point(key)) {
 		defer rep.drain()
-		return rep.replica.SetGoal(goal(rep.replica.Goal()))
+		return rep.replica.Steering().SetGoal(goal(rep.replica.Steering().Goal()))
 	}
 	return false
 }

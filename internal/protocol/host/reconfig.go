@@ -2,12 +2,14 @@ package host
 
 import (
 	"iter"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -24,11 +26,20 @@ func (rep *localReplica) Newest() *plan.Plan { return rep.replica.Newest() }
 
 // Splits implements reconfig.Replica.
 func (rep *localReplica) Splits() iter.Seq2[group.Position, *group.Split] {
-	return rep.replica.Splits()
+	return rep.replica.Tail().Splits()
 }
 
 // Sealed implements reconfig.Replica.
 func (rep *localReplica) Sealed() bool { return rep.sealed }
+
+// A flatReplica has the methods of a replica's parts that packages reconfig and upkeep ask of it.
+type flatReplica struct{ *replica.Replica }
+
+func (r flatReplica) Goal() plan.Layout                        { return r.Steering().Goal() }
+func (r flatReplica) FreezesIn() plan.Epoch                    { return r.Steering().FreezesIn() }
+func (r flatReplica) Holds(id plan.NodeID, index uint64) bool  { return r.Leadership().Holds(id, index) }
+func (r flatReplica) Lag(id plan.NodeID) (time.Duration, bool) { return r.Leadership().Lag(id) }
+func (r flatReplica) LaneTo(id plan.NodeID) wire.Lane          { return r.Leadership().LaneTo(id) }
 
 // learn takes in other nodes' descriptors.
 func (h *Host) learn(groups []plan.Descriptor) {
@@ -92,14 +103,14 @@ func (rep *localReplica) stepMerge(step reconfig.MergeStep) {
 	case step.Locate != "":
 		h.router.Locate(step.Locate)
 	case step.Goal != nil:
-		rep.replica.SetGoal(*step.Goal)
+		rep.replica.Steering().SetGoal(*step.Goal)
 	case step.Freeze:
-		rep.replica.Freeze()
+		rep.replica.Steering().Freeze()
 	case step.Offer != nil:
 		h.order(step.Offer, inspectTimeout, func(reply *wire.Reply, err error) {
 			rep.merger.Answered(step.Offer, err == nil && reply.Outcome.Status == group.Refused)
 		})
-	case step.Thaw != 0 && rep.replica.Thaw(step.Thaw):
+	case step.Thaw != 0 && rep.replica.Steering().Thaw(step.Thaw):
 		rep.merger.Thawed(h.node.Clock.Now())
 		rep.drain()
 		rep.handler.LeaderChanged() // the writes that it holds can follow the thaw into the log

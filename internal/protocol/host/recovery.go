@@ -75,7 +75,7 @@ func (h *Host) seal(seal recovery.Seal) {
 
 // noteSeal takes a replica out of service once it is sealed. Its calls are sent elsewhere, and it gets no more.
 func (rep *localReplica) noteSeal() {
-	if rep.sealed || !rep.replica.Sealed() {
+	if rep.sealed || rep.replica.Status() != replica.Sealed {
 		return
 	}
 	rep.sealed = true

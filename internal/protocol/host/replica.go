@@ -143,7 +143,7 @@ func (rep *localReplica) tick() time.Duration {
 	if rep.replica.Orphaned() {
 		rep.host.router.Locate(rep.state().Span.Start)
 	}
-	step, merging := rep.merger.Tick(&rep.host.node.View, rep.replica)
+	step, merging := rep.merger.Tick(&rep.host.node.View, flatReplica{rep.replica})
 	rep.stepMerge(step)
 	rep.handler.Tick()
 	if rep.drain(); merging {
@@ -231,7 +231,7 @@ func (rep *localReplica) changeNode(out *replica.Output) {
 		n.Leases.Release(rep.state().ID, out.Released)
 	}
 	for _, id := range out.Snapshots {
-		rep.host.supplier.Supply(rep.replica, &rep.size, id)
+		rep.host.supplier.Supply(flatReplica{rep.replica}, &rep.size, id)
 	}
 	for _, e := range out.Events {
 		e.Group = rep.state().ID

@@ -22,7 +22,7 @@ type installation struct {
 }
 
 func (h *Host) receiveDelegation(from plan.NodeID, m *wire.DelegateSnapshot) {
-	if rep := h.replicas.Get(m.Group); rep != nil && h.supplier.ReceiveOrder(rep.replica, &rep.size, from, m) {
+	if rep := h.replicas.Get(m.Group); rep != nil && h.supplier.ReceiveOrder(flatReplica{rep.replica}, &rep.size, from, m) {
 		rep.replica.HurryApply()
 		rep.drain()
 	}

@@ -153,8 +153,8 @@ func (rep *localReplica) status() *wire.GroupStatus {
 	state := rep.state()
 	rebuilding := slices.ContainsFunc(state.Plan.Replicas, rep.host.node.Peers.Membership().Removed)
 	status := &wire.GroupStatus{
-		Descriptor: state.Descriptor(), Plan: *state.Plan, Leader: rep.host.node.Self, Live: rep.replica.Live(),
-		Switching: rep.replica.Switching() || rebuilding, InForce: rep.replica.InForce() && !rebuilding,
+		Descriptor: state.Descriptor(), Plan: *state.Plan, Leader: rep.host.node.Self, Live: rep.replica.Leadership().Live(),
+		Switching: rep.replica.Steering().Switching() || rebuilding, InForce: rep.replica.Steering().InForce() && !rebuilding,
 		Usage: rep.size.Usage(), Latencies: rep.host.controller.Latencies(state.ID), Comparison: state.Comparison, Blocker: rep.blocker(),
 	}
 	if newest := rep.replica.Newest(); newest != state.Plan {

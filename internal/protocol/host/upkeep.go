@@ -42,7 +42,7 @@ func (h *Host) tickUpkeep() {
 func (h *Host) shedLogs() {
 	var replicas []upkeep.Replica
 	for _, rep := range h.replicas.All() {
-		replicas = append(replicas, upkeep.Replica{Progress: rep.replica, Size: &rep.size})
+		replicas = append(replicas, upkeep.Replica{Progress: flatReplica{rep.replica}, Size: &rep.size})
 	}
 	for id := range h.logKeeper.Shed(replicas) {
 		rep := h.replicas.Get(id)
@@ -54,10 +54,10 @@ func (h *Host) shedLogs() {
 func (h *Host) visit(rep *localReplica) {
 	h.forgetOrphans(rep)
 	rep.size.Tick(h.node.Clock.Now())
-	if useless, outweighs := h.logKeeper.Outweighs(upkeep.Replica{Progress: rep.replica, Size: &rep.size}); outweighs {
+	if useless, outweighs := h.logKeeper.Outweighs(upkeep.Replica{Progress: flatReplica{rep.replica}, Size: &rep.size}); outweighs {
 		before := useless + 1
 		if rep.replica.Leads() {
-			rep.replica.ForgoLog()
+			rep.replica.Leadership().ForgoLog()
 			rep.drain()
 			before = rep.replica.Log().Base().Index
 		}
@@ -78,14 +78,14 @@ func (h *Host) forgetOrphans(rep *localReplica) {
 	rep.orphansAt = now
 	for _, node := range slices.Collect(rep.state().Senders()) {
 		if h.node.Peers.Membership().Removed(node) && !rep.state().Frozen() {
-			rep.replica.Propose(&group.Dismiss{Node: node}, kv.Footprint{})
+			rep.replica.Leadership().Propose(&group.Dismiss{Node: node}, kv.Footprint{})
 			rep.drain()
 		}
 	}
 	for _, record := range rep.state().Orphans() {
 		h.coordinator.Recover(record, func() {
 			if !rep.gone && rep.replica.Leads() {
-				rep.replica.Propose(&group.Forget{Request: record.Request}, kv.Footprint{})
+				rep.replica.Leadership().Propose(&group.Forget{Request: record.Request}, kv.Footprint{})
 				rep.drain()
 			}
 		})

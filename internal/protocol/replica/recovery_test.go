@@ -216,7 +216,7 @@ func TestAReplicaThatIsAddedAgainMustCatchUpAgain(t *testing.T) {
 	r.lead.follower(4).Acknowledged(&wire.Raft{Term: r.Term(), Index: r.Log().Last().Index})
 	next := *r.state.Plan
 	next.Epoch, next.Replicas = next.Epoch+1, next.Replicas.With(4)
-	r.Propose(&group.Replan{Plan: &next}, kv.Footprint{})
+	r.Leadership().Propose(&group.Replan{Plan: &next}, kv.Footprint{})
 	if f := r.lead.follower(4); f.HasData() || f.Match() > 0 {
 		t.Errorf("it is taken to hold the log up to %d, which it has discarded", f.Match())
 	}

@@ -77,7 +77,7 @@ func (f *firsthand) applied(e *replica.Entry) {
 // hides reports whether a request's entry must not be direct, because that would reveal a write of keys
 // that are read firsthand: its own, or an earlier one's.
 func (f *firsthand) hides(req *Request) bool {
-	reveals := func(set keys.Set) bool { return set.Overlaps(req.Footprint.All) || f.replica.Writing(set) }
+	reveals := func(set keys.Set) bool { return set.Overlaps(req.Footprint.All) || f.replica.Tail().Writing(set) }
 	return f.active() && (reveals(f.fresh) || reveals(f.older))
 }
 
@@ -95,7 +95,7 @@ func (r *readPath) readFirsthand(req *Request) {
 	}
 	r.firsthand.note(req.Footprint.All, r.node.Clock.Now())
 	if !rep.Reads() {
-		req.unproven = &wire.Proof{Group: rep.State().ID, Start: rep.State().Span.Start, Entry: rep.Promise()}
+		req.unproven = &wire.Proof{Group: rep.State().ID, Start: rep.State().Span.Start, Entry: rep.Leadership().Promise()}
 		r.firsthand.prove()
 	}
 	if barrier := rep.Barrier(req.Footprint.All); barrier != nil {
@@ -126,7 +126,7 @@ func (r *readPath) takeBackFirsthand() {
 
 // coming lists the locks that are in flight, so that a reader can ask about them before they land.
 func (f *firsthand) coming(set keys.Set) (locks []wire.Lock) {
-	for e := range f.replica.Preparing(set) {
+	for e := range f.replica.Tail().Preparing(set) {
 		if prepare := e.Command.(*group.Prepare); prepare.Others == nil && e.Footprint.Writes.Overlaps(set) {
 			locks = append(locks, wire.Lock{Request: prepare.ID(), Everywhere: prepare.Everywhere})
 		}
@@ -137,9 +137,9 @@ func (f *firsthand) coming(set keys.Set) (locks []wire.Lock) {
 
 // prove makes the entry that has been given as a proof, if no other has become it. Many reads share one.
 func (f *firsthand) prove() {
-	if r := f.replica; r.Leads() && r.Owes() && f.node.Clock.Since(f.provedAt) >= replica.Soon/2 {
+	if r := f.replica; r.Leads() && r.Leadership().Owes() && f.node.Clock.Since(f.provedAt) >= replica.Soon/2 {
 		f.provedAt = f.node.Clock.Now()
-		r.Propose(&group.Advance{}, kv.Footprint{})
+		r.Leadership().Propose(&group.Advance{}, kv.Footprint{})
 	}
 }
 

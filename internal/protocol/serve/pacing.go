@@ -24,25 +24,25 @@ func (w *writePath) admitWrite(req *Request) bool {
 	r, gate := w.replica, &w.gate
 	if req.sent == 0 {
 		// Deletes are let through, since they are how space is freed.
-		full := len(r.FullReplicas())
+		full := len(r.Leadership().FullReplicas())
 		if full > 0 && req.OpensWork() && group.TxnOf(req.command()).Has(kv.OpPut) && gate.DiskFull(full) == admission.Refuse {
 			w.reject(req, wire.Reply{Failure: kv.NoSpace})
 			return false
 		}
-		if !w.admit(req, gate.LogBacklog(r.Backlog())) {
+		if !w.admit(req, gate.LogBacklog(r.Tail().Backlog())) {
 			return false
 		}
 	}
-	if req.OpensWork() && (w.congested || r.Congested()) {
+	if req.OpensWork() && (w.congested || r.Leadership().Congested()) {
 		w.congested = true
 		return w.admit(req, gate.LinkBacklog(w.wait(req)))
 	}
 	size, writes := req.Message.Size(), req.Footprint.Writes
-	imports := req.sent == 0 && admission.IsImport(size, len(writes)) && r.OutrunsLink() && w.addsKeys(req)
+	imports := req.sent == 0 && admission.IsImport(size, len(writes)) && r.Leadership().OutrunsLink() && w.addsKeys(req)
 	if imports && !w.admit(req, gate.Import(writes[0].Start, w.wait(req))) {
 		return false
 	}
-	bulk := admission.IsBulk(size, len(req.Footprint.All)) && r.Outruns()
+	bulk := admission.IsBulk(size, len(req.Footprint.All)) && r.Leadership().Outruns()
 	return !bulk || w.admit(req, gate.Bulk(size, w.wait(req)))
 }
 
@@ -80,7 +80,7 @@ func (w *writePath) admitCostly(req *Request) bool {
 	if !state.Applied.Passed(w.lastCostly) {
 		return w.admit(req, w.gate.CostlyInFlight(w.wait(req)))
 	}
-	w.lastCostly = w.replica.Promise()
+	w.lastCostly = w.replica.Leadership().Promise()
 	return true
 }
 

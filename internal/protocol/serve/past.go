@@ -55,7 +55,7 @@ func (r *readPath) closeRevision(req *Request, at kv.Revision) {
 	if r.closing.Term != r.replica.Term() || r.closingAt < at || state.Applied.Passed(r.closing) {
 		// Closing as much as the clock allows spares the next readers the same wait.
 		r.closingAt = max(at, r.node.Clock.Newest())
-		r.closing = r.replica.Propose(&group.Advance{Revision: r.closingAt}, kv.Footprint{})
+		r.closing = r.replica.Leadership().Propose(&group.Advance{Revision: r.closingAt}, kv.Footprint{})
 	}
 	r.await(req, r.closing, func() { r.start(req) })
 }

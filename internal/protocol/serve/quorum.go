@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -30,7 +31,7 @@ func (r *readPath) readQuorum(req *Request) {
 			r.ask(req, id, toProbe, probe)
 		}
 	}
-	if p := req.poll; asked.Has(self) && r.replica.Trusted() {
+	if p := req.poll; asked.Has(self) && r.replica.Status() == replica.Active {
 		r.await(req, r.replica.Probe(req.Footprint.All), func() { r.count(req, p, self) })
 	}
 }
@@ -41,7 +42,7 @@ func (r *readPath) votersToAsk(req *Request, p *plan.Plan) plan.Nodes {
 	peers := r.node.Peers
 	for len(nearest) < p.Voters.Majority() {
 		id := liveness.Nearest(peers, p.Voters, func(id plan.NodeID) bool {
-			able := id != r.node.Self || r.replica.Trusted()
+			able := id != r.node.Self || r.replica.Status() == replica.Active
 			return able && !nearest.Has(id) && peers.Contact(id) == liveness.Fresh && peers.Health(id).Well()
 		})
 		if id == 0 || req.retries > 0 || len(p.Outgoing) > 0 {

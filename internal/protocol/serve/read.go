@@ -87,7 +87,7 @@ func (r *readPath) readLeased(req *Request) {
 	// The leader need not wait for writes in flight, so asking it as well may be quicker.
 	leader := r.replica.Leader()
 	_, leaderReads := r.replica.State().Plan.Reader(leader)
-	quicker := !r.replica.LeaderWaitsFor(barrier) && r.node.Peers.RTT(leader) < r.replica.Remaining(barrier)
+	quicker := !r.replica.Tail().LeaderWaitsFor(barrier) && r.node.Peers.RTT(leader) < r.replica.Remaining(barrier)
 	if (quicker || req.retries > 0) && req.Message.Hops == 0 && leaderReads && r.mayForward(req, leader) {
 		r.forward(req, leader)
 	}
@@ -145,7 +145,7 @@ func (r *readPath) queryStatus(req *Request, body *wire.StatusQuery) {
 		return
 	}
 	if record.Status == 0 {
-		for e := range r.replica.InFlight(body.Request) {
+		for e := range r.replica.Tail().InFlight(body.Request) {
 			if !r.replica.Unrevealed(e) {
 				r.await(req, e.Position, func() { r.readCurrent(req) })
 				return

@@ -61,7 +61,8 @@ func (w *writePath) resolveIfDecided(id group.RequestID) {
 	if r == nil || r.others.Status == 0 {
 		return
 	}
-	if mayPropose := w.replica.Leads() && !w.replica.Stopped() && state.Holds(r.own); !mayPropose || w.resolving(id) {
+	mayPropose := w.replica.Leads() && !w.replica.Steering().Stopped() && state.Holds(r.own)
+	if !mayPropose || w.resolving(id) {
 		return
 	}
 	resolve := &group.Resolve{Request: id, Keys: r.own}
@@ -75,13 +76,13 @@ func (w *writePath) resolveIfDecided(id group.RequestID) {
 		outcome := own.With(r.others)
 		resolve.Revision, resolve.Verdicts = outcome.Revision, outcome.Verdicts
 	}
-	w.replica.Propose(resolve, resolve.Footprint())
+	w.replica.Leadership().Propose(resolve, resolve.Footprint())
 	w.wake(r.own)
 }
 
 // resolving reports whether an unapplied entry resolves a transaction.
 func (w *writePath) resolving(id group.RequestID) bool {
-	for e := range w.replica.InFlight(id) {
+	for e := range w.replica.Tail().InFlight(id) {
 		if _, ok := e.Command.(*group.Resolve); ok {
 			return true
 		}
@@ -133,19 +134,19 @@ func (w *writePath) awaitRecord(req *Request) {
 // coordinator would send it again, but only after a timeout that all who want those locks would have to sit out.
 func (w *writePath) refuseIfLost(await *Request) {
 	now, lostAfter := w.node.Clock.Now(), w.node.Knobs.LostAfter
-	for range w.replica.InFlight(await.Txn) {
+	for range w.replica.Tail().InFlight(await.Txn) {
 		return
 	}
 	arrived := slices.ContainsFunc(w.byTxn[await.Txn], func(other *Request) bool { return other.command() != nil })
 	switch {
-	case arrived || w.replica.Stopped():
+	case arrived || w.replica.Steering().Stopped():
 		await.missedAt = 0
 	case await.missedAt == 0 || now.Sub(await.missedAt) > 2*lostAfter: // it may have come and gone since then
 		await.missedAt, await.retryAt = now, now.Add(lostAfter)
 	case now.Sub(await.missedAt) < lostAfter:
 		await.retryAt = await.missedAt.Add(lostAfter)
 	default:
-		w.replica.Propose(&group.Refuse{Request: await.Txn, Keys: await.Footprint.All}, await.Footprint)
+		w.replica.Leadership().Propose(&group.Refuse{Request: await.Txn, Keys: await.Footprint.All}, await.Footprint)
 	}
 }
 

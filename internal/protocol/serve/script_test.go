@@ -172,16 +172,16 @@ func (s *script) body(t *testing.T, d *datadriven.TestData, id group.RequestID, 
 func (s *script) reshape(t *testing.T, d *datadriven.TestData, n *node) {
 	switch steering := n.replica; {
 	case d.HasArg("freeze"):
-		steering.Propose(&group.Freeze{}, kv.Footprint{All: keys.Set{keys.Users}, Writes: keys.Set{keys.Users}})
+		steering.Leadership().Propose(&group.Freeze{}, kv.Footprint{All: keys.Set{keys.Users}, Writes: keys.Set{keys.Users}})
 	case d.HasArg("thaw"):
-		steering.Propose(&group.Thaw{}, kv.Footprint{})
+		steering.Leadership().Propose(&group.Thaw{}, kv.Footprint{})
 	case d.HasArg("key"):
 		moved := keys.Set{{Start: grouptest.Keys(d, "key")[0].Start, End: keys.Users.End}}
-		steering.Propose(&group.Split{Key: moved[0].Start, Right: 9}, kv.Footprint{All: moved, Writes: moved})
+		steering.Leadership().Propose(&group.Split{Key: moved[0].Start, Right: 9}, kv.Footprint{All: moved, Writes: moved})
 	default:
-		goal := steering.Goal()
+		goal := steering.Steering().Goal()
 		goal.Voters = nodesOf(t, d, "voters")
-		steering.SetGoal(goal)
+		steering.Steering().SetGoal(goal)
 	}
 }
 

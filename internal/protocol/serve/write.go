@@ -46,7 +46,7 @@ func (w *writePath) write(req *Request, command group.Request) {
 	case w.answerIfDecided(req):
 	case !w.replica.Leads():
 		w.forwardToLeader(req)
-	case w.replica.Stopped(): // until the group is thawed or merged
+	case w.replica.Steering().Stopped(): // until the group is thawed or merged
 	case w.inLog(req):
 		req.sent++
 	case req.Writes() && !(w.admitWrite(req) && w.acquire(req) && w.admitCostly(req)):
@@ -78,7 +78,7 @@ func (w *writePath) answerIfDecided(req *Request) bool {
 
 // inLog reports whether an unapplied entry will decide a request, so that proposing it would be pointless.
 func (w *writePath) inLog(req *Request) bool {
-	for e := range w.replica.InFlight(req.Txn) {
+	for e := range w.replica.Tail().InFlight(req.Txn) {
 		_, refusal := e.Command.(*group.Refuse)
 		decides := reflect.TypeOf(e.Command) == reflect.TypeOf(req.command()) || refusal && req.Writes()
 		if decides && len(req.Footprint.All.Without(e.Footprint.All)) == 0 {
@@ -126,7 +126,7 @@ func (w *writePath) refuse(req *Request) {
 		refusal.Ticket = &command.Ticket
 	}
 	req.sent++
-	w.replica.Propose(refusal, refusal.Footprint())
+	w.replica.Leadership().Propose(refusal, refusal.Footprint())
 }
 
 // propose appends a request's command to the log.
@@ -143,7 +143,7 @@ func (w *writePath) propose(req *Request, command group.Request) {
 	if !unlocks && !w.firsthand.hides(req) {
 		direct = req.From
 	}
-	if _, err := w.replica.ProposeFor(direct, command, req.Footprint); err != nil {
+	if _, err := w.replica.Leadership().ProposeFor(direct, command, req.Footprint); err != nil {
 		w.discard(req, err)
 		return
 	}
@@ -232,7 +232,7 @@ func (w *writePath) busy() bool {
 type leaderView struct{ w *writePath }
 
 func (v leaderView) Locking(f kv.Footprint) (locks []group.PrepareRecord) {
-	for e := range v.w.replica.Preparing(f.All) {
+	for e := range v.w.replica.Tail().Preparing(f.All) {
 		if p := e.Command.(*group.Prepare); p.Others == nil && group.Conflict(e.Footprint, f) {
 			locks = append(locks, group.PrepareRecord{Request: p.ID(), Keys: e.Footprint.All, Everywhere: p.Everywhere})
 		}
