@@ -60,8 +60,13 @@ var folders = []struct {
 
 // testAids are imported only by tests, and so belong to no layer.
 var testAids = []string{
-	"protocol/env/envtest", "base/kv/kvtest", "protocol/group/grouptest",
-	"protocol/control/controltest", "protocol/control/model/modeltest", "protocol/route/routetest",
+	"base/kv/kvtest",
+	"protocol/control/controltest",
+	"protocol/control/model/modeltest",
+	"protocol/env/envtest",
+	"protocol/group/grouptest",
+	"protocol/host/hosttest",
+	"protocol/route/routetest",
 }
 
 // etcdUsers may use etcd's types. Backup is a client of the store, like any other.

@@ -32,9 +32,10 @@ func (rep *localReplica) Splits() iter.Seq2[group.Position, *group.Split] {
 // Sealed implements reconfig.Replica.
 func (rep *localReplica) Sealed() bool { return rep.sealed }
 
-// A flatReplica has the methods of a replica's parts that packages reconfig and upkeep ask of it.
+// A flatReplica has the methods of a replica's parts that packages reconfig, recovery and upkeep ask of it.
 type flatReplica struct{ *replica.Replica }
 
+func (r flatReplica) Unapplied() []*replica.Entry              { return r.Tail().Entries() }
 func (r flatReplica) Goal() plan.Layout                        { return r.Steering().Goal() }
 func (r flatReplica) FreezesIn() plan.Epoch                    { return r.Steering().FreezesIn() }
 func (r flatReplica) Holds(id plan.NodeID, index uint64) bool  { return r.Leadership().Holds(id, index) }

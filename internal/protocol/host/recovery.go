@@ -54,7 +54,7 @@ func (h *Host) reportForRecovery(from string) *recovery.Report {
 		report.Arriving = append(h.receiver.Spans(), h.replicas.Installing()...)
 	}
 	for _, rep := range h.replicas.From(from) {
-		if !report.Describe(rep.replica, rep.exhaustedAt) {
+		if !report.Describe(flatReplica{rep.replica}, rep.exhaustedAt) {
 			break
 		}
 	}

@@ -32,7 +32,7 @@ type Local interface {
 	Term() uint64
 	// FirstToKnow reports whether it leads, and has applied an entry of its own term.
 	FirstToKnow() bool
-	Tail() *replica.Tail
+	Unapplied() []*replica.Entry
 }
 
 // DescribeNode adds what a node remembers of groups besides those that it has replicas of.
@@ -71,7 +71,7 @@ func (r *Report) Describe(local Local, exhaustedAt kv.Revision) bool {
 	if state.Frozen() {
 		described.FrozenIn = state.Plan.Epoch
 	}
-	for _, e := range local.Tail().Entries() {
+	for _, e := range local.Unapplied() {
 		described.addEntry(e)
 	}
 	r.Replicas, r.size = append(r.Replicas, described), r.size+1+len(described.PrepareRecords)
