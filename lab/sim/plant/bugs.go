@@ -189,8 +189,8 @@ var bugs = []bug{
 	},
 	{
 		"vote-below-floor", "protocol/replica/rollback/rollback.go",
-		"&& last.Compare(c.best) >= 0",
-		"&& last.Term >= 0",
+		"&& last.Compare(c.best) >= 0, nil",
+		"&& last.Term >= 0, nil",
 	},
 	{
 		"forget-refusals", "protocol/lease/lease.go",
