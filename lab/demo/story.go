@@ -211,7 +211,7 @@ func (s *story) endDay(run *report.Run) {
 	if summary.Count == 0 {
 		return
 	}
-	fmt.Fprint(s.out, "\nWhat the clients waited, in ms, the time taken to adapt included:\n\n")
+	fmt.Fprint(s.out, "\nThe clients' latency, in ms, the time taken to adapt included:\n\n")
 	table := tabwriter.NewWriter(s.out, 0, 0, 3, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "phase\toperations\tfailed\tmean\tp50\tp99\t")
 	row := func(name string, stats report.Stats) {
