@@ -425,3 +425,10 @@ On an idle cluster with two nodes in each site, `check` sometimes said that no c
 part with the group's replicas *now*, and the balancer had moved one since. On ten local nodes, just after 20 splits, two of ten runs failed, and every node that they named had
 been given its replica during the run. A group in which a replica took no part is now checked a second time. It can still fail if it moves again meanwhile, or if the new replica is still
 waiting for its snapshot. `admin.TestAGroupIsCheckedOnceMoreIfAReplicaTookNoPart`.
+
+## A checkpoint during a recovery could stop the node
+
+A rotation of the log file carries over the entries that follow each replica's saved state, so the host saves every replica first. The last step of a recovery takes the old
+replica out of the set, and keeps its log open until the store has been flushed. A checkpoint in between missed that replica, and asked for entries that had been trimmed, which panicked.
+No data was lost, and the recovery could be run again. The old replica's state is now saved before it goes, as it already was when a snapshot replaces one, and the rotation asserts this.
+Seed 172 of `TestDisasters` found it, and the last case of `host/testdata/recovery` catches it.

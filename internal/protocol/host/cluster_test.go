@@ -38,6 +38,8 @@ type cluster struct {
 	members *membership.View
 	nodes   []*node // in order of ID, from 1
 	config  host.Config
+	// duringForce, if set, runs while a node's store is being flushed for the last step of a recovery.
+	duringForce func(*node)
 }
 
 // A node is one machine. It is the Env of the host that runs on it.
@@ -53,6 +55,9 @@ type node struct {
 	store *mvcc.Store
 	log   *wal.Log
 	inbox []func()
+
+	tasks, delayed []func()
+	delayedUntil   time.Duration
 
 	applied, logged []string
 	failure         error
@@ -99,7 +104,10 @@ func (c *cluster) iterate() {
 	nodes := c.running()
 	inputs := make([][]func(), len(nodes))
 	for i, n := range nodes {
-		inputs[i], n.inbox = n.inbox, nil
+		inputs[i], n.tasks, n.inbox = append(n.tasks, n.inbox...), nil, nil
+		if c.now >= n.delayedUntil {
+			inputs[i], n.delayed = append(inputs[i], n.delayed...), nil
+		}
 	}
 	for i, n := range nodes {
 		n.host.Advance(c.clocks())
@@ -137,6 +145,10 @@ func (c *cluster) Call(calls []*recovery.Call) {
 					call.Report, call.Err = report, err
 					done()
 				})
+				if len(call.Request.Force) > 0 && c.duringForce != nil {
+					n.delayTasks(100 * time.Millisecond)
+					c.duringForce(n)
+				}
 			})
 		}
 	}
@@ -156,6 +168,11 @@ func (n *node) do(input func()) {
 		input()
 		done()
 	})
+}
+
+// delayTasks holds back the tasks that the host has started so far in this iteration.
+func (n *node) delayTasks(d time.Duration) {
+	n.delayed, n.delayedUntil, n.tasks = n.tasks, n.now+d, nil
 }
 
 func (n *node) boot(founds bool) {
@@ -179,7 +196,7 @@ func (n *node) boot(founds bool) {
 // crash stops the node, and drops whatever it had not synced.
 func (n *node) crash() {
 	if n.host != nil {
-		n.disk, n.host, n.inbox = n.disk.CrashClone(vfs.CrashCloneCfg{}), nil, nil
+		n.disk, n.host, n.inbox, n.tasks = n.disk.CrashClone(vfs.CrashCloneCfg{}), nil, nil, nil
 		_, _ = n.store.Close(), n.log.Close()
 	}
 }
@@ -212,7 +229,7 @@ func (n *node) Persist(batch wal.Batch) {
 	n.Go(func() { n.must(n.log.Write(batch)) }, n.host.Persisted)
 }
 
-func (n *node) Go(work, done func()) { n.inbox = append(n.inbox, work, done) }
+func (n *node) Go(work, done func()) { n.tasks = append(n.tasks, work, done) }
 
 // These implement as much of slog.Handler as a host uses.
 

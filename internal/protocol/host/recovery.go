@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
 // This file carries out a survivor's part in an operator's recovery. Package recovery has the reasons for each step.
@@ -140,13 +141,17 @@ func (h *Host) rebuild(order recovery.Force) (*recovery.Rebuilt, error) {
 	if h.busy(keys.Set{source.Span}) {
 		return nil, errors.New("a replica's keys are being swept or replaced")
 	}
+	old := h.replicas.Get(order.Source)
+	if old != nil {
+		h.save(mvcc.Change{}, old) // its log stays open until the store is flushed, and a checkpoint may come first
+	}
 	rebuilt, err := recovery.Rebuild(h.node.Self, order, source, h.store, h.witnessForced)
 	if err != nil {
 		h.fail(err)
 		return nil, err
 	}
-	if rep := h.replicas.Get(order.Source); rep != nil {
-		h.removeReplica(rep)
+	if old != nil {
+		h.removeReplica(old)
 	}
 	h.replicas.Begin(&rebuilt.Installation)
 	return rebuilt, nil

@@ -30,7 +30,7 @@ import (
 //
 //	put NODE KEY=VALUE... [late=DURATION]    get NODE KEY...    scan NODE    fill NODE COUNT    compact NODE
 //	goal NODE KEY PROTOCOL replicas=NODES [voters=NODES] [readers=NODES] [leader=NODE]
-//	split NODE KEY    merge NODE KEY    check NODE KEY    recover NODE
+//	split NODE KEY    merge NODE KEY    check NODE KEY    recover NODE [checkpoint]
 //	crash NODES    boot NODES    cut NODES    heal NODES    leave NODE    remove NODE OTHER
 //	copy-disk NODE    restore-disk NODE    corrupt NODE KEY    space NODE FREE    saturate NODE
 //
@@ -158,6 +158,9 @@ func (s *script) operator(n *node) bool {
 		}
 		s.Printf("compared=%v outvoted=%v", found.Compared, found.Outvoted)
 	case "recover":
+		if s.Has("checkpoint") { // a disk that has just become full calls for one at once
+			s.duringForce = func(n *node) { n.host.SetSpace(host.Space{Total: 1 << 30}) }
+		}
 		result, err := recovery.Run(s.cluster, n.members, recovery.Options{Apply: true})
 		s.must(err)
 		s.Printf("lost=%v", result.Lost)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
@@ -208,6 +209,7 @@ func (w *Writer) Rotate() {
 		if len(l.entries) == 0 || l.saved >= l.Last().Index {
 			continue
 		}
+		invariant.Check(l.saved >= l.base.Index, "the log file rotates only after every trimmed log's state has been saved")
 		if len(r.Entries) == 0 || r.Entries[0].GetIndex() > l.saved+1 {
 			r.Entries = l.After(l.saved)
 		}
