@@ -1,0 +1,510 @@
+package replica_test
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv/kvtest"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env/envtest"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// This file is the least that can host replicas: the world of the scripts in testdata. Messages and syncs take no
+// time, unless a script holds them up. All nodes share one clock, and one opinion of each other's health.
+
+type cluster struct {
+	world *envtest.Node
+	nodes []*node // nodes[i] has the ID i+1
+	need  plan.Need
+
+	inFlight []packet
+	blocks   []block
+	passing  []string // the kinds of message that no block holds
+	tracing  bool
+	news     []news // since the last command
+
+	gather             time.Duration
+	saturated, pressed bool
+}
+
+type packet struct {
+	from, to plan.NodeID
+	message  wire.ToGroup
+}
+
+// A block holds up the packets that match. Empty fields match all.
+type block struct {
+	from, to plan.Nodes
+	kind     string
+}
+
+func (b block) holds(p packet) bool {
+	return (b.from == nil || b.from.Has(p.from)) && (b.to == nil || b.to.Has(p.to)) &&
+		(b.kind == "" || b.kind == kindOf(p.message))
+}
+
+// news is one thing that has happened, at some replicas.
+type news struct {
+	what  string
+	where []string
+}
+
+type node struct {
+	*envtest.Node
+	cluster *cluster
+	id      plan.NodeID
+	env     env.Node
+
+	disk, backup disk
+	stalled      bool // its syncs do not finish
+	logs         *raftlog.Writer
+	store        *kvtest.Memory
+	replicas     []*hosted
+	released     map[plan.GroupID]plan.Epoch
+
+	ended    plan.Session // its sessions up to this one; it is in the next
+	grantors plan.Nodes   // those that have renewed its lease; nil for all
+	evicting plan.Nodes
+}
+
+type disk struct {
+	batches [][]byte
+	states  map[plan.GroupID][]byte
+}
+
+type hosted struct {
+	*replica.Replica
+	node   *node
+	name   string
+	tickAt clock.Instant // zero while it sleeps
+	woken  bool
+	waits  []env.Lane
+	leader plan.NodeID // at the last drain
+	named  plan.NodeID // the last leader that it knew
+	needy  plan.Nodes  // reported to need snapshots
+}
+
+func newCluster() *cluster {
+	c := &cluster{world: envtest.NewNode()}
+	for id := range plan.NodeID(5) {
+		n := &node{Node: c.world, cluster: c, id: id + 1, env: c.world.Node}
+		n.env.Self, n.env.Peers, n.env.Leases, n.env.Load = n.id, n, n, n
+		n.env.Need = func(keys.Span) plan.Need { return c.need }
+		n.disk.states = make(map[plan.GroupID][]byte)
+		n.boot()
+		c.nodes = append(c.nodes, n)
+	}
+	return c
+}
+
+// A node never thinks itself down, and is no distance from itself.
+
+func (n *node) Health(id plan.NodeID) liveness.Health {
+	if health := n.Node.Health(id); id != n.id || health != liveness.Down {
+		return health
+	}
+	return liveness.Healthy
+}
+
+func (n *node) Contact(id plan.NodeID) liveness.Contact {
+	if id == n.id {
+		return liveness.Fresh
+	}
+	return n.Node.Contact(id)
+}
+
+func (n *node) RTT(id plan.NodeID) time.Duration {
+	if id == n.id {
+		return 0
+	}
+	return max(n.Node.RTT(id), n.Node.RTT(n.id))
+}
+
+func (n *node) Boot() wire.Boot { return wire.Boot{Nonce: n.Nonce(n.id)} }
+
+func (n *node) Session(id plan.NodeID) plan.Session { return n.cluster.nodes[id-1].ended + 1 }
+
+func (n *node) Holds(session plan.Session, replicas plan.Nodes) bool {
+	refuses := func(id plan.NodeID) bool { return n.grantors != nil && !n.grantors.Has(id) }
+	return session > n.ended && len(slices.DeleteFunc(slices.Clone(replicas), refuses)) >= replicas.Majority()
+}
+
+func (n *node) Ended(id plan.NodeID, session plan.Session, _ plan.Nodes) bool {
+	return session <= n.cluster.nodes[id-1].ended
+}
+
+func (n *node) Released(id plan.GroupID, since plan.Epoch) bool { return since <= n.released[id] }
+func (n *node) Gather() time.Duration                           { return n.cluster.gather }
+func (n *node) Saturated() bool                                 { return n.cluster.saturated }
+func (n *node) Pressed() bool                                   { return n.cluster.pressed }
+
+func (n *node) CanSurrender(m *group.Merge) bool {
+	right := n.replica(m.Right)
+	return right != nil && right.Log().At(m.FrozenAt.Index) == m.FrozenAt
+}
+
+func (n *node) replica(id plan.GroupID) *hosted {
+	for _, h := range n.replicas {
+		if h.State().ID == id {
+			return h
+		}
+	}
+	return nil
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func decodeState(data []byte) *group.State {
+	state := new(group.State)
+	return must(state, codec.Unmarshal(data, state))
+}
+
+// boot starts a node from its disk.
+func (n *node) boot() {
+	n.logs, n.store, n.replicas = new(raftlog.Writer), new(kvtest.Memory), nil
+	n.released = make(map[plan.GroupID]plan.Epoch)
+	for _, batch := range n.disk.batches {
+		must(batch, n.logs.Replay(batch))
+	}
+	for _, id := range slices.Sorted(maps.Keys(n.disk.states)) {
+		n.open(decodeState(n.disk.states[id]), 0, rollback.NewCheck())
+	}
+}
+
+func (n *node) open(state *group.State, firstLeader plan.NodeID, check rollback.Check) *hosted {
+	h := &hosted{node: n, name: fmt.Sprint("n", n.id), woken: true, named: firstLeader}
+	if state.Span.Start != keys.Users.Start {
+		h.name += "/" + keys.Bare(state.Span.Start)
+	}
+	h.Replica = must(replica.Open(replica.Config{
+		Node: &n.env, Around: n, Store: n.store, Rand: rand.New(rand.NewPCG(uint64(n.id), uint64(state.ID))),
+		State: state, Log: must(n.logs.Open(state.ID, state.Applied)), FirstLeader: firstLeader, Check: check,
+	}))
+	n.replicas = append(n.replicas, h)
+	h.save()
+	h.wake()
+	return h
+}
+
+func (n *node) remove(h *hosted) {
+	n.replicas = slices.DeleteFunc(n.replicas, func(other *hosted) bool { return other == h })
+	delete(n.disk.states, h.State().ID)
+}
+
+func (n *node) sync() bool {
+	if n.stalled {
+		return false
+	}
+	batch, ok := n.logs.Next(false)
+	if ok {
+		n.disk.batches = append(n.disk.batches, bytes.Clone(batch.Data))
+		n.logs.Synced()
+	}
+	return ok
+}
+
+func (n *node) receive(p packet) {
+	id := p.message.GroupID()
+	h := n.replica(id)
+	switch release, _ := p.message.(*wire.Release); {
+	case release != nil && !release.Done:
+		n.released[id] = max(n.released[id], release.Since)
+		n.send(p.from, &wire.Release{Group: id, Since: release.Since, Done: true})
+	case h != nil:
+		h.Receive(p.from, p.message)
+		h.drain()
+	case kindOf(p.message) == "App":
+		n.send(p.from, &wire.Missing{Group: id})
+	}
+}
+
+func (n *node) send(to plan.NodeID, m wire.ToGroup) {
+	n.cluster.inFlight = append(n.cluster.inFlight, packet{n.id, to, m})
+}
+
+func (h *hosted) save() { h.node.disk.states[h.State().ID] = codec.Marshal(h.State()) }
+
+func (h *hosted) wake() { h.woken, h.tickAt = true, h.node.env.Clock.Now() }
+
+// report adds to the news. Replicas share a line where that keeps the news of each in order.
+func (h *hosted) report(format string, args ...any) {
+	c, what := h.node.cluster, fmt.Sprintf(format, args...)
+	for i := len(c.news) - 1; i >= 0 && !slices.Contains(c.news[i].where, h.name); i-- {
+		if c.news[i].what == what {
+			c.news[i].where = append(c.news[i].where, h.name)
+			return
+		}
+	}
+	c.news = append(c.news, news{what, []string{h.name}})
+}
+
+func (h *hosted) drain() {
+	n, out := h.node, h.Output()
+	must(out, out.Err)
+	n.logs.Stage(h.Log())
+	for _, m := range out.Messages {
+		n.send(m.To, m.Message.(wire.ToGroup))
+	}
+	if ticket := out.Sync; ticket != 0 {
+		n.logs.AfterSync(func() {
+			h.Synced(ticket)
+			h.drain()
+		})
+	}
+	h.waits = append(h.waits, out.Waits...)
+	n.released[h.State().ID] = max(n.released[h.State().ID], out.Released)
+	h.reportOutput(out)
+	if out.Wake {
+		h.wake()
+	}
+	out.Reset()
+}
+
+func (h *hosted) reportOutput(out *replica.Output) {
+	for _, reader := range out.Evictions {
+		if !h.node.evicting.Has(reader.Node) {
+			h.node.evicting = h.node.evicting.With(reader.Node)
+			h.report("asks for the session of n%d to be ended", reader.Node)
+		}
+	}
+	for _, id := range out.Snapshots {
+		if !h.needy.Has(id) {
+			h.needy = h.needy.With(id)
+			h.report("wants a snapshot sent to n%d", id)
+		}
+	}
+	for _, e := range out.Events {
+		var about []string
+		if e.Peer != 0 {
+			about = append(about, fmt.Sprint("n", e.Peer))
+		}
+		if e.Reason != "" {
+			about = append(about, e.Reason)
+		}
+		h.report("%s", strings.TrimSuffix(fmt.Sprintf("%v (%s)", e.Kind, strings.Join(about, ", ")), " ()"))
+	}
+	if leader := h.Leader(); leader != h.leader {
+		if h.leader = leader; !out.LeaderChanged {
+			h.report("BUG: its requests are not told of the change")
+		}
+		if leader != 0 && leader != h.named && leader != h.node.id {
+			h.report("sends requests to n%d", leader)
+		}
+		h.named = cmp.Or(leader, h.named)
+	}
+}
+
+func (h *hosted) flush() {
+	h.woken = false
+	h.Stabilize()
+	for e := h.Next(); e != nil && h.apply(e); e = h.Next() {
+		h.node.cluster.checkReaders(h, e)
+		h.drain()
+	}
+	h.Flush()
+	h.drain()
+}
+
+func (h *hosted) apply(e *replica.Entry) bool {
+	var right *group.State
+	if merge, ok := e.Command.(*group.Merge); ok {
+		if right = h.node.surrender(merge); right == nil {
+			return false
+		}
+	}
+	born := must(h.Apply(e, right))
+	h.report("applied %d: %s", e.Index, describeCommand(e.Command))
+	if born != nil {
+		h.node.open(born.State, born.FirstLeader, born.Check)
+	}
+	if born != nil || right != nil {
+		h.save()
+	}
+	return true
+}
+
+func (n *node) surrender(merge *group.Merge) *group.State {
+	right := n.replica(merge.Right)
+	if right == nil {
+		return nil
+	}
+	right.Conclude(merge.FrozenAt)
+	for right.State().FrozenAt != merge.FrozenAt {
+		if e := right.Next(); e == nil || !right.apply(e) {
+			return nil
+		}
+	}
+	n.remove(right)
+	return right.State()
+}
+
+// checkReaders holds every script to the point of the stability rule: whatever has been applied anywhere is in the
+// log of each replica that may answer reads by itself.
+func (c *cluster) checkReaders(by *hosted, e *replica.Entry) {
+	for _, n := range c.nodes {
+		h := n.replica(by.State().ID)
+		if h != nil && h.Reads() && h.State().Applied.Index < e.Index && h.Log().At(e.Index) != e.Position {
+			h.report("BUG: reads without entry %d", e.Index)
+		}
+	}
+}
+
+func (c *cluster) all() (all []*hosted) {
+	for _, n := range c.nodes {
+		all = append(all, n.replicas...)
+	}
+	return all
+}
+
+// settle runs the cluster until nothing more happens without time passing.
+func (c *cluster) settle() {
+	for round, busy := 0, true; busy; round++ {
+		if round > 1000 {
+			panic("the cluster never runs out of work")
+		}
+		busy = c.deliver()
+		for _, h := range c.all() {
+			h.resume()
+			if h.woken && h.node.replica(h.State().ID) == h {
+				h.SendEarly()
+				h.flush()
+				busy = true
+			}
+		}
+		for _, n := range c.nodes {
+			busy = n.sync() || busy
+		}
+	}
+}
+
+func (h *hosted) resume() {
+	waits := h.waits
+	h.waits = nil
+	for _, lane := range waits {
+		if h.node.Room(lane.To, lane.Lane) > 0 {
+			h.Resume(lane)
+			h.drain()
+		} else {
+			h.waits = append(h.waits, lane)
+		}
+	}
+}
+
+func (c *cluster) deliver() (any bool) {
+	packets := c.inFlight
+	c.inFlight = nil
+	var held []packet
+	for _, p := range packets {
+		blocked := slices.ContainsFunc(c.blocks, func(b block) bool { return b.holds(p) })
+		if blocked && !slices.Contains(c.passing, kindOf(p.message)) {
+			held = append(held, p)
+			continue
+		}
+		if any = true; c.tracing {
+			c.news = append(c.news, news{what: describeMessage(p.message), where: []string{fmt.Sprintf("n%d->n%d", p.from, p.to)}})
+		}
+		c.nodes[p.to-1].receive(p)
+	}
+	c.inFlight = append(held, c.inFlight...)
+	return any
+}
+
+// tick lets time pass, and ticks only the replicas that have asked for that.
+func (c *cluster) tick(d time.Duration) {
+	for ; d > 0; d -= replica.Soon {
+		c.world.Advance(replica.Soon)
+		now := c.world.Clock.Now()
+		for _, h := range c.all() {
+			if h.tickAt == 0 || h.tickAt > now {
+				continue
+			}
+			h.tickAt, h.woken = 0, true
+			if next := h.Tick(); next > 0 {
+				h.tickAt = now.Add(next)
+			}
+			h.drain()
+		}
+		c.settle()
+	}
+}
+
+func kindOf(m wire.Message) string {
+	if raft, ok := m.(*wire.Raft); ok {
+		return strings.TrimPrefix(raftpb.MessageType(raft.Type).String(), "Msg")
+	}
+	return strings.TrimPrefix(fmt.Sprintf("%T", m), "*wire.")
+}
+
+func describeMessage(message wire.Message) string {
+	kind := kindOf(message)
+	switch m := message.(type) {
+	case *wire.Raft:
+		switch {
+		case m.Reject:
+			return kind + " rejected"
+		case len(m.Entries) > 0:
+			return fmt.Sprintf("%s %d..%d", kind, m.Index+1, m.Index+uint64(len(m.Entries)))
+		case kind == "AppResp":
+			return fmt.Sprint(kind, " ", m.Index)
+		}
+	case *wire.DirectAck:
+		return fmt.Sprint(kind, " ", m.Index)
+	case *wire.Notice:
+		return fmt.Sprint(kind, " stable=", m.Stable, map[bool]string{true: " asks"}[m.Ask])
+	case *wire.Release:
+		return kind + map[bool]string{true: " done"}[m.Done]
+	}
+	return kind
+}
+
+func describeCommand(command group.Command) string {
+	switch c := command.(type) {
+	case nil:
+		return "empty"
+	case *group.Write:
+		return "put " + keys.Bare(c.Txn.Then[0].Span.Start)
+	case *group.Replan:
+		return describePlan(c.Plan)
+	case *group.Split:
+		return "split at " + keys.Bare(c.Key)
+	}
+	return strings.ToLower(strings.TrimPrefix(fmt.Sprintf("%T", command), "*group."))
+}
+
+func describePlan(p *plan.Plan) string {
+	text := "voters=" + list(p.Voters)
+	if len(p.Outgoing) > 0 {
+		text += " outgoing=" + list(p.Outgoing)
+	}
+	if learners := slices.DeleteFunc(slices.Clone(p.Replicas), p.Votes); len(learners) > 0 {
+		text += " learners=" + list(learners)
+	}
+	return text + " readers=" + list(p.ReaderNodes())
+}
+
+func list(nodes plan.Nodes) string {
+	return cmp.Or(strings.ReplaceAll(strings.Trim(fmt.Sprint(nodes), "[]"), " ", ","), "none")
+}
