@@ -25,7 +25,8 @@ import (
 //	concede txn=t keys=a rev=N    what a recovery does
 //	status txn=t keys=a, doomed ..., state, data    questions
 //
-// The state is saved and restored after each command, so the scripts also show that its encoding loses nothing.
+// Each entry is encoded and decoded, and the state is saved and restored after each command. So the scripts also show
+// that their encodings lose nothing.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		s := &script{left: group.New(plan.FirstGroup, keys.Users, plan.Rowaa, 1)}
@@ -99,7 +100,7 @@ func (s *script) command(t *testing.T, d *datadriven.TestData, state *group.Stat
 func (s *script) apply(t *testing.T, d *datadriven.TestData, state *group.State, c group.Command, f kv.Footprint) {
 	state.Applied.Index++
 	e := group.Entry{Stamp: kv.Revision(grouptest.Int(t, d, "stamp", 0)), Command: c}
-	if err := state.Apply(&s.store, e, f); err != nil {
+	if err := state.Apply(&s.store, *kvtest.Send(&e), f); err != nil {
 		t.Fatal(err)
 	}
 }

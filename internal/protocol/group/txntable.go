@@ -217,7 +217,11 @@ func (table *txnTable) refuse(id RequestID, on keys.Set) {
 
 func (table *txnTable) add(record *PrepareRecord) {
 	s := table.sender(record.Request.Node)
-	s.records = slices.Insert(s.records, s.recordsBefore(record.Request.Boot, record.Request.Seq+1), record)
+	at := s.recordsBefore(record.Request.Boot, record.Request.Seq+1)
+	for i := at - 1; i >= 0 && s.records[i].Request == record.Request; i-- {
+		invariant.Check(!s.records[i].Keys.Overlaps(record.Keys), "a key is in only one of a transaction's prepare records")
+	}
+	s.records = slices.Insert(s.records, at, record)
 	table.index(record)
 }
 

@@ -139,6 +139,7 @@ func (t *Table[T]) Wounds(lock *group.PrepareRecord) bool {
 // Read decides whether the latest values of some keys may be read from the applied state. A lock is in the way,
 // because its transaction may have been acknowledged already. The read waits for at most patience in all.
 func (t *Table[T]) Read(w *Waiter[T], patience time.Duration) Decision {
+	invariant.Check(w.Mode == Read, "a writer takes its turn by Acquire")
 	switch {
 	case len(t.state.LocksAgainst(w.Footprint)) == 0:
 		return Decision{Verdict: Granted}
@@ -157,6 +158,7 @@ func (t *Table[T]) Read(w *Waiter[T], patience time.Duration) Decision {
 // ReadAt is Read for a past revision. Only the locks that may commit at or below it are in the way. A read for a
 // transaction that has committed passes that one's own locks, and is never refused.
 func (t *Table[T]) ReadAt(w *Waiter[T], at kv.Revision) Verdict {
+	invariant.Check(w.Mode == Read, "a writer takes its turn by Acquire")
 	inTheWay := func(lock *group.PrepareRecord) bool { return lock.Revision <= at && lock.Request != w.Txn }
 	switch {
 	case !slices.ContainsFunc(t.state.LocksAgainst(w.Footprint), inTheWay):

@@ -86,6 +86,7 @@ type Table[T any] struct {
 	leader Leader[T]
 
 	readers, writers keys.Index[*Waiter[T]]
+	queued           int // how many waiters they hold
 	serial           uint64
 	changed          []keys.Span // the queues that Changed will return
 }
@@ -106,6 +107,7 @@ func (t *Table[T]) enqueue(w *Waiter[T]) {
 	invariant.Check(w.Mode != 0, "only reads, writes and prepares wait for locks")
 	if !w.Queued() {
 		t.serial++
+		t.queued++
 		w.since, w.serial = t.clock.Now(), t.serial
 		t.queueOf(w).Add(w.Footprint.All, w)
 	}
@@ -117,9 +119,14 @@ func (t *Table[T]) Remove(w *Waiter[T]) {
 	if w.Queued() {
 		w.Waited += t.clock.Now().Sub(w.since)
 		w.since = 0
+		t.queued--
+		invariant.Check(t.queued >= 0, "a request leaves only the table that it waits in")
 		t.queueOf(w).Remove(w.Footprint.All, w)
 	}
 }
+
+// Len returns how many requests are waiting.
+func (t *Table[T]) Len() int { return t.queued }
 
 // Wanted reports whether any request waits for some of the keys.
 func (t *Table[T]) Wanted(set keys.Set) bool {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -118,6 +119,7 @@ func (p *Pool[R]) isChecked(r R, e *replica.Entry, state *group.State) bool {
 	case c.listed[e]:
 		return false
 	}
+	invariant.Check(e.Index == state.Applied.Index+1, "an entry is checked in the state just before it")
 	if e.Checked = p.tryCheck(txn, state.Closed); e.Checked != nil {
 		return true
 	}
@@ -127,7 +129,8 @@ func (p *Pool[R]) isChecked(r R, e *replica.Entry, state *group.State) bool {
 }
 
 func (p *Pool[R]) startChecks() {
-	for c := &p.checks; c.running < checkWorkers && len(c.waiting) > 0; {
+	c := &p.checks
+	for c.running < checkWorkers && len(c.waiting) > 0 {
 		next := c.waiting[0]
 		c.waiting = slices.Delete(c.waiting, 0, 1)
 		if next.state.Applied.Index < next.entry.Index {
@@ -136,6 +139,7 @@ func (p *Pool[R]) startChecks() {
 			delete(c.listed, next.entry) // a merge or a recovery has had it applied
 		}
 	}
+	invariant.Check(len(c.listed) == c.running+len(c.waiting), "each listed entry has one check, waiting or running")
 }
 
 // startCheck relies on the entry being stable and next, so that the state cannot change but by applying it.
@@ -148,11 +152,11 @@ func (p *Pool[R]) startCheck(c check[R]) {
 		defer view.Close()
 		verdicts, err = kv.CheckEntry(view, txn, at)
 	}, func() {
-		p.checks.running--
 		if err != nil {
-			p.fail(err)
+			p.fail(err) // the entry stays listed, so it is never applied
 			return
 		}
+		p.checks.running--
 		c.entry.Checked = verdicts
 		delete(p.checks.listed, c.entry)
 		p.out.Resume = append(p.out.Resume, c.replica)

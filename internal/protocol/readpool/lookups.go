@@ -3,6 +3,7 @@ package readpool
 import (
 	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
@@ -54,6 +55,7 @@ func (p *Pool[R]) startLookups() {
 
 func (p *Pool[R]) finishLookups(batch []lookup[R]) {
 	p.lookups.running--
+	invariant.Check(p.lookups.running >= 0, "a job is done once")
 	for i := range batch {
 		b := &batch[i]
 		if b.err != nil {

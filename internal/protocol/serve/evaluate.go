@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -68,6 +69,7 @@ func (r *readPath) evaluateLatest(req *Request, txn *kv.Txn) {
 
 func (r *readPath) evaluate(e Evaluation) {
 	req := e.Request
+	invariant.Check(r.replica.State().Holds(req.Footprint.All), "a replica reads only its own group's keys")
 	e.Effort, e.leader, e.unproven, e.outgrown = effortOf(req, e.Spans), r.replica.Leader(), req.unproven, req.outgrown
 	if e.Effort == Heavy {
 		r.abandon(req)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
@@ -53,6 +54,7 @@ type fanOut struct {
 func (f *fanOut) asking() bool { return len(f.questions) > 0 }
 
 func (t *table) call(req *Request, to plan.NodeID, p purpose, message wire.Request) *Call {
+	invariant.Check(t.has(req), "only a request in progress makes calls")
 	call := &Call{Group: t.replica.State().ID, To: to, Message: message, purpose: p, request: req, round: req.round}
 	t.out.Calls = append(t.out.Calls, call)
 	return call
@@ -73,6 +75,7 @@ func (t *table) cancel(call *Call) {
 
 // forward passes a request to another replica, whose answer will be relayed.
 func (t *table) forward(req *Request, to plan.NodeID) {
+	invariant.Check(req.forwarded == nil, "an attempt has one forward at a time")
 	size, wait := req.Message.Size(), t.wait(req)
 	wait.Refusable = wait.Refusable && req.OpensWork()
 	if !t.admit(req, t.gate.Forward(size, t.node.Outbox.Queued(to, t.node.Outbox.LaneFor(to, size)), wait)) {
@@ -106,6 +109,7 @@ func (t *table) supersede(req *Request) {
 	case call.ID == 0 || t.node.Outbox.Unsent(call.ID):
 		t.cancel(call)
 		req.sent--
+		invariant.Check(req.sent >= 0, "only a forward that was counted is recalled")
 	default:
 		req.superseded = append(req.superseded, call)
 	}

@@ -55,6 +55,7 @@ func (t *table) compact() {
 		req.slot = slot
 	}
 	invariant.Check(len(t.requests) == t.count, "the table's count of its requests is exact")
+	invariant.Check(len(t.byTxn) <= t.count && t.locks.Len() <= t.count, "a request that has left is in no index or queue")
 }
 
 // index has a request found by its transaction, until it leaves.

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -131,6 +132,7 @@ func (w *writePath) refuse(req *Request) {
 
 // propose appends a request's command to the log.
 func (w *writePath) propose(req *Request, command group.Request) {
+	invariant.Check(w.has(req) && !req.Queued() && !req.held, "a request that is proposed waits for nothing else")
 	if prepare, ok := command.(*group.Prepare); ok {
 		if w.firsthand.hides(req) || w.locks.Wanted(req.Footprint.All) {
 			w.resolveEarly(req.Txn, req.Footprint.All, prepare.Everywhere)
