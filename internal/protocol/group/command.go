@@ -27,15 +27,15 @@ func (id *RequestID) Code(c *codec.Coder) {
 // A Ticket is a request's ID, and says which of its sender's earlier requests the group may forget.
 type Ticket struct {
 	RequestID
-	Floor   uint64 // the low-water mark: the sender waits for no request below this; Floor <= Seq
-	Settled uint64 // each request from this up to Floor has been resolved in all its groups
+	LowWater     uint64 // the sender waits for no request below this; LowWater <= Seq
+	ResolvedFrom uint64 // each request from this up to LowWater has been resolved in all its groups
 }
 
 // Code implements codec.Value.
 func (t *Ticket) Code(c *codec.Coder) {
 	codec.Struct(c, 1, &t.RequestID)
-	codec.Uint(c, 2, &t.Floor)
-	codec.Uint(c, 3, &t.Settled)
+	codec.Uint(c, 2, &t.LowWater)
+	codec.Uint(c, 3, &t.ResolvedFrom)
 }
 
 // An Age orders transactions that want the same keys. It is kept from one attempt to the next, so
@@ -71,7 +71,7 @@ type Request interface {
 }
 
 type (
-	// Write runs a transaction whose keys are all in the group.
+	// Write runs a transaction whose keys are all in the group. A Put is one of these.
 	Write struct {
 		Ticket Ticket
 		Age    Age
@@ -96,7 +96,7 @@ type (
 		// would otherwise never learn which refusals it may forget.
 		Ticket *Ticket
 	}
-	// Resolve ends a transaction: with a Revision it commits, and without one it aborts.
+	// Resolve ends a prepared transaction, and releases its locks. With a Revision it commits, and without one it aborts.
 	Resolve struct {
 		Request  RequestID
 		Keys     keys.Set

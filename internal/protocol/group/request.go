@@ -63,6 +63,7 @@ func (s *State) Outcome(request Request, on keys.Set) (Outcome, bool) {
 	return outcome, decided
 }
 
+// applyRequest carries out a request, unless an earlier entry has decided it.
 func (s *State) applyRequest(store kv.Writer, request Request, e Entry, f kv.Footprint) error {
 	if _, decided := s.Outcome(request, f.All); decided {
 		return nil
@@ -96,6 +97,7 @@ func (s *State) check(store kv.Reader, txn *kv.Txn, e Entry) (kv.Verdicts, error
 	return kv.CheckEntry(store, txn, s.Closed)
 }
 
+// write runs a transaction at the next free revision. If it meets a lock it does nothing, and has no outcome.
 func (s *State) write(store kv.Writer, w *Write, e Entry, f kv.Footprint) error {
 	s.txns.note(w.Ticket)
 	if len(s.LocksAgainst(f)) > 0 {
@@ -110,6 +112,8 @@ func (s *State) write(store kv.Writer, w *Write, e Entry, f kv.Footprint) error 
 	return s.commit(store, w.Txn, verdicts, rev)
 }
 
+// prepare makes the group's part of a transaction's comparisons, and records their verdicts with a lock on its keys.
+// Nothing is written until it is resolved, since the other groups' comparisons may choose the other branch.
 func (s *State) prepare(store kv.Writer, p *Prepare, e Entry, f kv.Footprint) error {
 	s.txns.note(p.Ticket)
 	if slices.ContainsFunc(s.txns.recordsOn(p.ID()), func(v *PrepareRecord) bool { return v.Keys.Overlaps(f.All) }) {
@@ -141,6 +145,7 @@ func (s *State) prepare(store kv.Writer, p *Prepare, e Entry, f kv.Footprint) er
 	return s.resolve(store, &Resolve{Request: p.ID(), Revision: outcome.Revision, Verdicts: outcome.Verdicts})
 }
 
+// resolve releases a transaction's locks, and applies its writes if it has committed.
 func (s *State) resolve(store kv.Writer, r *Resolve) error {
 	for _, record := range s.txns.recordsOn(r.Request) {
 		if !record.locked() {
@@ -162,6 +167,7 @@ func (s *State) resolve(store kv.Writer, r *Resolve) error {
 	return nil
 }
 
+// commit writes the branch that the verdicts choose, and closes its revision.
 func (s *State) commit(store kv.Writer, txn *kv.Txn, verdicts kv.Verdicts, rev kv.Revision) error {
 	s.Closed = max(s.Closed, rev)
 	if !kv.Decide(txn, verdicts).Writes {

@@ -121,7 +121,7 @@ func TestQueryStatusNeverTakesAForgottenRecordForARefusal(t *testing.T) {
 	f.apply(21, &Resolve{Request: p.ID(), Keys: onKey, Revision: 25})
 	expect("once resolved", Done, true)
 	later := ticket(2)
-	later.Floor = 2
+	later.LowWater = 2
 	f.apply(30, &Write{Ticket: later, Txn: &kv.Txn{Then: put}})
 	expect("once forgotten", 0, false)
 }

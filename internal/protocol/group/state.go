@@ -3,6 +3,11 @@
 // Everything here is deterministic: every replica that applies the same entries holds the same State.
 // The keys' versions live in the node's store; the rest is small, and is saved whole now and then.
 //
+// A transaction within the group is one entry, a Write, which takes effect at once. One across groups is two in each: a
+// Prepare, which leaves a PrepareRecord that locks its keys, and a Resolve. It has committed as soon as every one of its
+// keys is in a record that says Prepared, so no separate decision is logged. The commands are in command.go, what they
+// do is in request.go, and txntable.go has what is remembered of them.
+//
 // Invariants:
 //   - The closed revision only rises, and LastWrite is never above it. A write takes a revision above it, unless it
 //     is part of a prepared transaction, which commits at or above the revision of its prepare record.

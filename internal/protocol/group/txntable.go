@@ -20,7 +20,7 @@ type PrepareRecord struct {
 	Keys    keys.Set
 	Outcome
 
-	Everywhere keys.Set // kept while Prepared or Done
+	Everywhere keys.Set // the keys of the transaction in all its groups; kept while Prepared or Done
 	Age        Age
 	Attempt    uint8
 
@@ -43,7 +43,7 @@ func (id RequestID) Compare(other RequestID) int {
 // A txnTable is what a group remembers of requests: the outcomes of writes, so that a retry does not apply one
 // twice, and the prepare records of cross-group transactions.
 //
-// Every request carries its sender's low-water mark (Ticket.Floor), below which the sender waits for nothing. A
+// Every request carries its sender's low-water mark (Ticket.LowWater), below which the sender waits for nothing. A
 // request below the mark is closed, and a closed request that is not in the table counts as refused. That is what
 // keeps the table small. It forgets a write or a refusal as soon as it is closed, and the record of a committed
 // transaction once no other group can still need to ask about it.
@@ -59,11 +59,11 @@ const lastBoot = plan.Session(math.MaxInt64)
 
 // A sender is what the table holds for one coordinating node.
 type sender struct {
-	node    plan.NodeID
-	boot    plan.Session
-	floor   uint64           // the low-water mark
-	writes  []written        // of this boot, at or above floor, in order
-	records []*PrepareRecord // of any boot, in order
+	node     plan.NodeID
+	boot     plan.Session
+	lowWater uint64
+	writes   []written        // of this boot, at or above lowWater, in order
+	records  []*PrepareRecord // of any boot, in order
 }
 
 type written struct {
@@ -72,7 +72,7 @@ type written struct {
 }
 
 func (s *sender) closed(id RequestID) bool {
-	return id.Boot < s.boot || (id.Boot == s.boot && id.Seq < s.floor)
+	return id.Boot < s.boot || (id.Boot == s.boot && id.Seq < s.lowWater)
 }
 
 // searchBack is slices.BinarySearchFunc for a target that is likely to be near the end. Most requests are
@@ -108,17 +108,17 @@ func (s *sender) recordsOn(id RequestID) []*PrepareRecord {
 }
 
 // raise closes the requests below a new low-water mark, and reports whether the mark has risen.
-func (s *sender) raise(boot plan.Session, closed uint64) bool {
+func (s *sender) raise(boot plan.Session, lowWater uint64) bool {
 	switch {
 	case boot > s.boot:
 		s.writes = nil
-	case boot == s.boot && closed > s.floor:
-		i, _ := s.findWrite(closed)
+	case boot == s.boot && lowWater > s.lowWater:
+		i, _ := s.findWrite(lowWater)
 		s.writes = s.writes[i:]
 	default:
 		return false
 	}
-	s.boot, s.floor = boot, closed
+	s.boot, s.lowWater = boot, lowWater
 	return true
 }
 
@@ -140,13 +140,13 @@ func (table *txnTable) sender(node plan.NodeID) *sender {
 // note forgets what a ticket says may be forgotten.
 func (table *txnTable) note(t Ticket) {
 	s := table.sender(t.Node)
-	if !s.raise(t.Boot, t.Floor) {
+	if !s.raise(t.Boot, t.LowWater) {
 		return
 	}
-	closed := s.recordsBefore(s.boot, s.floor)
+	closed := s.recordsBefore(s.boot, s.lowWater)
 	kept := slices.DeleteFunc(s.records[:closed], func(p *PrepareRecord) bool {
-		settled := p.Request.Boot == t.Boot && p.Request.Seq >= t.Settled
-		return !p.locked() && (p.Status != Done || settled)
+		resolved := p.Request.Boot == t.Boot && p.Request.Seq >= t.ResolvedFrom
+		return !p.locked() && (p.Status != Done || resolved)
 	})
 	s.records = slices.Delete(s.records, len(kept), closed)
 }
@@ -247,7 +247,7 @@ func (table *txnTable) within(span keys.Span) txnTable {
 	var part txnTable
 	for _, s := range table.senders {
 		copied := part.sender(s.node)
-		copied.boot, copied.floor, copied.writes = s.boot, s.floor, slices.Clone(s.writes)
+		copied.boot, copied.lowWater, copied.writes = s.boot, s.lowWater, slices.Clone(s.writes)
 		for _, record := range s.records {
 			clipped := *record
 			clipped.Keys, clipped.writes = record.Keys.Within(span), record.writes.Within(span)
@@ -266,7 +266,7 @@ func (table *txnTable) within(span keys.Span) txnTable {
 func (table *txnTable) absorb(other *txnTable) {
 	for _, theirs := range other.senders {
 		ours := table.sender(theirs.node)
-		ours.raise(theirs.boot, theirs.floor)
+		ours.raise(theirs.boot, theirs.lowWater)
 		for _, w := range theirs.writes {
 			id := RequestID{theirs.node, theirs.boot, w.seq}
 			if _, known := ours.findWrite(w.seq); !known && !ours.closed(id) {
@@ -294,7 +294,7 @@ func (table *txnTable) Code(c *codec.Coder) {
 func (s *sender) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &s.node)
 	codec.Uint(c, 2, &s.boot)
-	codec.Uint(c, 3, &s.floor)
+	codec.Uint(c, 3, &s.lowWater)
 	codec.Slice(c, 4, &s.writes, func(c *codec.Coder, w *written) {
 		codec.Uint(c, 1, &w.seq)
 		codec.Struct(c, 2, &w.Outcome)

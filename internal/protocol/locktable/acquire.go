@@ -22,22 +22,22 @@ const (
 	staleWait = time.Second
 )
 
-// A Verdict is what a request should do about its keys.
-type Verdict uint8
+// A Result is what a request should do about its keys.
+type Result uint8
 
-// The verdicts.
+// The results.
 const (
-	Granted Verdict = iota // go ahead
-	Wait                   // it has been queued
-	Stuck                  // refuse it: a stale lock is in its way
-	Overdue                // refuse the prepare: its transaction has waited for too long
-	Doomed                 // refuse the prepare: its comparisons can never be true
-	Bypass                 // do not wait: report the locks to the read's coordinator, which asks about their outcome
+	Granted Result = iota // go ahead
+	Wait                  // it has been queued
+	Stuck                 // refuse it: a stale lock is in its way
+	Overdue               // refuse the prepare: its transaction has waited for too long
+	Doomed                // refuse the prepare: its comparisons can never be true
+	Bypass                // do not wait: report the locks to the read's coordinator, which asks about their outcome
 )
 
 // A Decision is the table's answer to a request.
 type Decision struct {
-	Verdict Verdict
+	Result Result
 	// RetryAt, if not zero, is when a request that waits should ask again, even if it has not been woken.
 	RetryAt clock.Instant
 	// Holders has the locks that a writer waits for, unless it is behind another writer in the queue.
@@ -56,7 +56,7 @@ func (t *Table[T]) Acquire(w *Waiter[T]) (d Decision) {
 		if w.Waited > 0 && len(w.Footprint.All) > 1 {
 			t.Touch(w.Footprint.All) // it has left other queues besides the one that is being woken
 		}
-		return Decision{Verdict: Doomed}
+		return Decision{Result: Doomed}
 	}
 	if t.takesLock(w) {
 		d.Ahead, d.Longest = t.olderWriters(w)
@@ -66,7 +66,7 @@ func (t *Table[T]) Acquire(w *Waiter[T]) (d Decision) {
 			return d
 		}
 	}
-	if d.Verdict, d.RetryAt = t.mayWait(w); d.Verdict == Wait {
+	if d.Result, d.RetryAt = t.mayWait(w); d.Result == Wait {
 		t.enqueue(w)
 	} else {
 		t.Touch(w.Footprint.All) // others may have been waiting behind it
@@ -107,7 +107,7 @@ func CompareLocks(a, b *group.PrepareRecord) int {
 }
 
 // mayWait decides whether a writer that cannot go ahead should wait, and until when at most.
-func (t *Table[T]) mayWait(w *Waiter[T]) (Verdict, clock.Instant) {
+func (t *Table[T]) mayWait(w *Waiter[T]) (Result, clock.Instant) {
 	if t.stuck(w) {
 		return Stuck, 0
 	}
@@ -137,27 +137,27 @@ func (t *Table[T]) Wounds(lock *group.PrepareRecord) bool {
 }
 
 // Read decides whether the latest values of some keys may be read from the applied state. A lock is in the way,
-// because its transaction may have been acknowledged already. The read waits for at most patience in all.
-func (t *Table[T]) Read(w *Waiter[T], patience time.Duration) Decision {
+// because its transaction may have been acknowledged already. The read waits for at most maxWait in all.
+func (t *Table[T]) Read(w *Waiter[T], maxWait time.Duration) Decision {
 	invariant.Check(w.Mode == Read, "a writer takes its turn by Acquire")
 	switch {
 	case len(t.state.LocksAgainst(w.Footprint)) == 0:
-		return Decision{Verdict: Granted}
+		return Decision{Result: Granted}
 	case t.stuck(w):
-		return Decision{Verdict: Stuck}
+		return Decision{Result: Stuck}
 	case t.MeetsStaleLock(w): // the coordinator could not learn its outcome either
 		t.enqueue(w)
-		return Decision{Verdict: Wait}
-	case w.Waited < patience:
+		return Decision{Result: Wait}
+	case w.Waited < maxWait:
 		t.enqueue(w)
-		return Decision{Verdict: Wait, RetryAt: t.clock.Now().Add(patience - w.Waited)}
+		return Decision{Result: Wait, RetryAt: t.clock.Now().Add(maxWait - w.Waited)}
 	}
-	return Decision{Verdict: Bypass}
+	return Decision{Result: Bypass}
 }
 
 // ReadAt is Read for a past revision. Only the locks that may commit at or below it are in the way. A read for a
 // transaction that has committed passes that one's own locks, and is never refused.
-func (t *Table[T]) ReadAt(w *Waiter[T], at kv.Revision) Verdict {
+func (t *Table[T]) ReadAt(w *Waiter[T], at kv.Revision) Result {
 	invariant.Check(w.Mode == Read, "a writer takes its turn by Acquire")
 	inTheWay := func(lock *group.PrepareRecord) bool { return lock.Revision <= at && lock.Request != w.Txn }
 	switch {

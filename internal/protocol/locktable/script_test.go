@@ -23,7 +23,7 @@ import (
 // The scripts play a leader, in grouptest's notation. Time starts at zero, and born= is in microseconds.
 //
 //	acquire txn=t put=a [plain] [deferred] [unapplied]   a prepare or, if plain, a write; once granted it is applied
-//	read txn=r get=a [patience=D] [at=N]                 a read; one for a transaction that has a lock passes that
+//	read txn=r get=a [max-wait=D] [at=N]                 a read; one for a transaction that has a lock passes that
 //	release txn=t [unapplied]                            resolves a transaction, and wakes its keys
 //	wake keys=a                                          has those that wait for some keys try again
 //	last txn=t                                           its other groups have all prepared
@@ -44,7 +44,7 @@ type request struct {
 	command   group.Request
 	last      bool
 	unapplied bool
-	patience  time.Duration
+	maxWait   time.Duration
 	at        kv.Revision
 	retryAt   clock.Instant
 }
@@ -115,7 +115,7 @@ func (l *leader) newRequest(d *datadriven.TestData) *request {
 	r := &request{name: l.Name(id), unapplied: d.HasArg("unapplied"), at: kv.Revision(grouptest.Int(l.t, d, "at", 0))}
 	r.Owner, r.Arrived, r.Deferred = r, l.clock.Now(), d.HasArg("deferred")
 	r.Footprint = grouptest.Txn(l.t, d).Footprint()
-	d.MaybeScanArgs(l.t, "patience", &r.patience)
+	d.MaybeScanArgs(l.t, "max-wait", &r.maxWait)
 	switch {
 	case d.Cmd == "read":
 		if r.Mode = locktable.Read; len(l.state.Prepared(id)) > 0 {
@@ -139,27 +139,27 @@ func (l *leader) try(r *request) string {
 	case r.Writes():
 		d = l.table.Acquire(&r.Waiter)
 	case r.at != 0:
-		d.Verdict = l.table.ReadAt(&r.Waiter, r.at)
+		d.Result = l.table.ReadAt(&r.Waiter, r.at)
 	default:
-		d = l.table.Read(&r.Waiter, r.patience)
+		d = l.table.Read(&r.Waiter, r.maxWait)
 	}
 	r.retryAt = d.RetryAt
-	text := [...]string{"granted", "waits", "refuse: stuck", "refuse: overdue", "refuse: doomed", "bypass"}[d.Verdict]
+	text := [...]string{"granted", "waits", "refuse: stuck", "refuse: overdue", "refuse: doomed", "bypass"}[d.Result]
 	switch {
-	case d.Verdict == locktable.Granted && r.unapplied:
+	case d.Result == locktable.Granted && r.unapplied:
 		l.locking = append(l.locking, r)
-	case d.Verdict == locktable.Granted && r.Writes():
+	case d.Result == locktable.Granted && r.Writes():
 		if p, prepares := r.command.(*group.Prepare); prepares && r.last {
 			p.Others = &group.Outcome{Status: group.Prepared}
 		}
 		l.apply(r.command)
 		l.table.Touch(r.Footprint.Writes)
-	case d.Verdict == locktable.Wait && d.Ahead > 0:
+	case d.Result == locktable.Wait && d.Ahead > 0:
 		text += fmt.Sprintf(" behind %d", d.Ahead)
 		if d.Longest > 0 {
 			text += fmt.Sprintf(", the longest for %v", d.Longest)
 		}
-	case d.Verdict == locktable.Wait:
+	case d.Result == locktable.Wait:
 		for _, holder := range d.Holders {
 			text += " for " + l.Name(holder.Request)
 		}

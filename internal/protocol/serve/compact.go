@@ -1,21 +1,17 @@
 package serve
 
-import (
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
-)
+import "github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 
-// spreadRetries is for how many attempts a compaction waits for replicas that lag, which is about two seconds.
-const spreadRetries = 3
+// compactRetries is for how many attempts a compaction waits for replicas that lag, which is about two seconds.
+const compactRetries = 3
 
-// finish answers a request with its outcome. That is at once, except for a compaction.
+// finishCompaction answers a compaction that has taken effect, once every live replica has applied it.
 //
 // Any replica serves past revisions without asking the others, so one that had not applied a compaction would go on
-// showing what the client has been told is gone. So the first replica on the request's way holds the reply until
-// every live one has applied it. What the others would show is still right, so they are not waited for.
-func (w *writePath) finish(req *Request, reply wire.Reply) {
-	_, compacts := req.command().(*group.Compact)
-	if !compacts || reply.Outcome.Status != group.Done || req.Message.Hops > 0 || req.retries >= spreadRetries {
+// showing what the client has been told is gone. So the first replica on the request's way holds the reply. What a
+// replica that is down or lags would show is still right, so it is not waited for long.
+func (w *writePath) finishCompaction(req *Request, reply wire.Reply) {
+	if req.Message.Hops > 0 || req.retries >= compactRetries {
 		w.answer(req, reply)
 		return
 	}
@@ -26,13 +22,13 @@ func (w *writePath) finish(req *Request, reply wire.Reply) {
 	for _, id := range w.replica.State().Plan.Replicas {
 		if id == w.node.Self || w.node.Peers.Health(id).Alive() {
 			req.awaited++
-			w.ask(req, id, toSpread, forOneReplica(*req.Message))
+			w.ask(req, id, toCompact, forOneReplica(*req.Message))
 		}
 	}
 }
 
-// spreadTo notes that one more replica has applied a compaction.
-func (w *writePath) spreadTo(req *Request) {
+// compactedOne notes that one more replica has applied a compaction.
+func (w *writePath) compactedOne(req *Request) {
 	if req.awaited--; req.awaited == 0 {
 		w.answer(req, *req.reply)
 	}

@@ -47,6 +47,7 @@ const (
 // lightKeys is how many single keys a read may have and still run on the node's loop.
 const lightKeys = 16
 
+// effortOf guesses from a request alone where it should be evaluated.
 func effortOf(req *Request, spans []keys.Span) Effort {
 	switch txn := req.Message.Reads(); {
 	case len(spans) > lightKeys || slices.ContainsFunc(spans, func(s keys.Span) bool { return !s.IsPoint() }):
@@ -67,6 +68,7 @@ func (r *readPath) evaluateLatest(req *Request, txn *kv.Txn) {
 	r.evaluate(e)
 }
 
+// evaluate asks the host to read the store. The reply comes back to evaluated.
 func (r *readPath) evaluate(e Evaluation) {
 	req := e.Request
 	invariant.Check(r.replica.State().Holds(req.Footprint.All), "a replica reads only its own group's keys")
@@ -78,6 +80,7 @@ func (r *readPath) evaluate(e Evaluation) {
 	r.out.Evaluations = append(r.out.Evaluations, e)
 }
 
+// evaluated answers a read with what the store has given.
 func (r *readPath) evaluated(e *Evaluation, reply wire.Reply) {
 	req := e.Request
 	r.counts.learn(e.counting, &reply)

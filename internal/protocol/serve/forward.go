@@ -32,7 +32,7 @@ const (
 	toForward purpose = iota // it answers the request
 	toProbe                  // it counts towards a quorum read
 	toSearch                 // it may have history that this replica lacks
-	toSpread                 // it shows that a compaction has been applied there
+	toCompact                // it shows that a compaction has been applied there
 )
 
 // forwarding is where a request has been passed on to.
@@ -48,7 +48,7 @@ type fanOut struct {
 	questions []*Call
 	awaited   int         // how many more answers are needed, if all are
 	poll      *poll       // of a quorum read
-	reply     *wire.Reply // that is held until a compaction has spread
+	reply     *wire.Reply // that is held until the replicas have applied a compaction
 }
 
 func (f *fanOut) asking() bool { return len(f.questions) > 0 }

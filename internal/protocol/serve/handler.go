@@ -1,19 +1,29 @@
 // Package serve sees a request through at one replica, by whichever path the group's plan gives it.
 //
 // A Put, or any other command, takes the write path (write.go). A follower forwards it to the leader. The leader checks
-// it against admission control and the lock table, and proposes it. Every replica that holds the request answers it
-// as soon as it applies the entry, without waiting for the leader's reply.
+// it against admission control (admit.go) and the lock table, and proposes it. Every replica that holds the request
+// answers it as soon as it applies the entry, without waiting for the leader's reply.
+//
+// A cross-group transaction takes that path twice in each of its groups. Its coordinator, in package txn, sends a
+// group.Prepare, which locks the keys, and then a group.Resolve, which commits or aborts and unlocks them. A leader
+// whose keys are wanted does not wait for the second, but finds out the outcome itself (resolve.go).
 //
 // A Get takes the read path (read.go). That first makes sure that the applied state includes every write acknowledged
 // so far: by the replica's own lease, by forwarding the read to a replica with one, or by asking a majority
-// (quorum.go). It then waits for any lock on the keys, and has the store read (evaluate.go).
+// (quorum.go). It then waits for any lock on the keys, and has the store read (evaluate.go). A read at a given revision
+// needs only that the revision be closed (past.go).
 //
-// Both are built on a table of the requests in progress (table.go, forward.go). A request stays there until it has an
-// answer, and starts again from the top of its path whenever the way ahead changes. That is always safe, because
+// Both paths are built on a table of the requests in progress (table.go, forward.go). A request stays there until it
+// has an answer, and starts again from the top of its path whenever the way ahead changes. That is always safe, because
 // reads have no effect and commands take effect once. It is why a client sees a switch, a split or an election only as
 // a short delay.
 //
 // A Handler changes nothing but itself and its replica. All else that it wants done is in its Output.
+//
+// Invariants:
+//   - A command is answered Busy only if no sending of it can take effect.
+//   - A request that has left the table is in no index or lock queue, and has no call outstanding.
+//   - The handler sees the state as each entry leaves it, and reads only the keys that the group then holds.
 package serve
 
 import (
@@ -87,7 +97,7 @@ func (h *Handler) Gate() *admission.Gate { return &h.table.gate }
 // Requests returns how many requests are in progress.
 func (h *Handler) Requests() int { return h.table.count }
 
-// Take accepts a request whose keys are all in the group.
+// Take accepts a request whose keys are all in the group. It is where every request enters.
 func (h *Handler) Take(req *Request) {
 	t := &h.table
 	if h.writes.absorbRepeat(req) {
@@ -95,6 +105,7 @@ func (h *Handler) Take(req *Request) {
 	}
 	waiting := t.count
 	t.add(req)
+	// A request that was sent on by another handler, before a split or a merge, can no longer be refused.
 	if req.sent > 0 || !req.OpensWork() || t.admit(req, t.gate.ReplicaQueue(waiting)) {
 		h.start(req)
 	}
@@ -106,13 +117,13 @@ func (h *Handler) start(req *Request) {
 	switch req.Message.Body.(type) {
 	case *wire.Propose, *wire.Await, *wire.Truce:
 		h.writes.start(req)
-	case *wire.Read, *wire.Recount, *wire.Replay, *wire.StatusQuery, *wire.Confirm, *wire.Vouch:
+	case *wire.Read, *wire.ReadAt, *wire.Replay, *wire.StatusQuery, *wire.Confirm, *wire.Vouch:
 		h.reads.start(req)
 	case *wire.Ping:
 		if t.begin(req) {
 			h.ping(req)
 		}
-	default:
+	default: // an operator's order, which the leader's host carries out
 		switch {
 		case !t.begin(req):
 		case t.replica.Leads():
@@ -148,19 +159,19 @@ func (h *Handler) Replied(call *Call, reply *wire.Reply) {
 		h.reads.probed(req, call.To, reply)
 	case toSearch:
 		h.reads.searched(req, reply)
-	case toSpread:
-		h.writes.spreadTo(req)
+	case toCompact:
+		h.writes.compactedOne(req)
 	}
 }
 
 // Evaluated takes in the result of an evaluation. It may be called after Close.
 func (h *Handler) Evaluated(e *Evaluation, reply wire.Reply) { h.reads.evaluated(e, reply) }
 
-// Obeyed takes in the answer to an order.
+// Obeyed takes in the answer to an operator's order.
 func (h *Handler) Obeyed(order *Request, reply wire.Reply) { h.table.answer(order, reply) }
 
 // Resolved takes in the combined outcome of the prepare records that a resolution has asked for.
-func (h *Handler) Resolved(r *Resolution, others group.Outcome) { h.writes.heard(r, others) }
+func (h *Handler) Resolved(r *Resolution, others group.Outcome) { h.writes.learnOthers(r, others) }
 
 // Withdraw drops a read that its sender no longer waits for, and so cancels any forward of it too.
 func (h *Handler) Withdraw(from plan.NodeID, id uint64) {
@@ -259,7 +270,8 @@ func (h *Handler) tend(req *Request) {
 		h.reads.hedge(req)
 	}
 	if t.has(req) && now.Sub(max(req.Arrived, req.toldAt)) >= outbox.PendingEvery && (inTransit || h.inLine(req)) {
-		// Its sender will not renew it now, so it is kept for as long as its client may wait.
+		// Its sender is told that it is pending, and so will not renew it by sending it again. Instead it is kept
+		// for as long as its client may wait.
 		req.renewedAt = max(req.renewedAt, req.Arrived.Add(t.node.Knobs.Timeout-t.node.Knobs.RequestLifetime))
 		req.toldAt, t.out.Pending = now, append(t.out.Pending, req)
 	}
@@ -276,8 +288,8 @@ func (h *Handler) retry(req *Request) {
 	}
 }
 
-// inLine reports whether a request only waits its turn: it is held back, or is a command that has reached its leader,
-// and the group is up.
+// inLine reports whether sending a request again could not help: it is held back, or is a command that has reached
+// its leader, and the group is up.
 func (h *Handler) inLine(req *Request) bool {
 	return (req.held || req.command() != nil && h.table.replica.Leads()) && !h.table.groupDown()
 }

@@ -15,7 +15,7 @@ func (r *readPath) readPast(req *Request) {
 	var at kv.Revision
 	var work Work
 	switch body := req.Message.Body.(type) {
-	case *wire.Recount:
+	case *wire.ReadAt:
 		at, work = body.At, read(body.Txn, body.At, body.At)
 		if at < state.Compacted {
 			r.answer(req, wire.Reply{Failure: kv.Compacted})
@@ -28,10 +28,10 @@ func (r *readPath) readPast(req *Request) {
 		r.search(req, at)
 		return
 	}
-	switch verdict := r.locks.ReadAt(&req.Waiter, at); {
-	case verdict == locktable.Stuck:
+	switch result := r.locks.ReadAt(&req.Waiter, at); {
+	case result == locktable.Stuck:
 		r.answer(req, wire.Reply{Failure: kv.Locked})
-	case verdict == locktable.Wait:
+	case result == locktable.Wait:
 		if req.retries > 0 {
 			r.forwardToLeader(req) // it may be this replica that is behind
 		}

@@ -30,12 +30,13 @@ type readPath struct {
 	firsthand *firsthand
 }
 
+// start begins an attempt at a read.
 func (r *readPath) start(req *Request) {
 	if !r.begin(req) {
 		return
 	}
 	switch body := req.Message.Body.(type) {
-	case *wire.Recount, *wire.Replay:
+	case *wire.ReadAt, *wire.Replay:
 		r.readPast(req)
 	case *wire.Vouch:
 		r.vouch(req, body.Proof)
@@ -84,7 +85,8 @@ func (r *readPath) readLeased(req *Request) {
 	}
 	r.await(req, barrier.Position, func() { r.readCurrent(req) })
 
-	// The leader need not wait for writes in flight, so asking it as well may be quicker.
+	// A leader knows which writes in flight are not yet stable, and need not wait for those. So asking it as well may
+	// be quicker.
 	leader := r.replica.Leader()
 	_, leaderReads := r.replica.State().Plan.Reader(leader)
 	quicker := !r.replica.Tail().LeaderWaitsFor(barrier) && r.node.Peers.RTT(leader) < r.replica.Remaining(barrier)
@@ -108,13 +110,14 @@ func (r *readPath) readCurrent(req *Request) {
 	}
 }
 
+// readUnlessLocked evaluates a read, unless a prepared transaction may change its keys.
 func (r *readPath) readUnlessLocked(req *Request, body *wire.Read) {
 	// Only a read of one key waits for a lock. Many keys might never all be free at once.
-	var patience time.Duration
+	var maxWait time.Duration
 	if set := req.Footprint.All; len(set) == 1 && set[0].IsPoint() && req.Message.Width <= 1 && !body.Firsthand {
-		patience = r.node.Knobs.LockWait
+		maxWait = r.node.Knobs.LockWait
 	}
-	switch decision := r.locks.Read(&req.Waiter, patience); decision.Verdict {
+	switch decision := r.locks.Read(&req.Waiter, maxWait); decision.Result {
 	case locktable.Granted:
 		r.evaluateLatest(req, body.Txn)
 	case locktable.Wait:

@@ -35,7 +35,7 @@ type Request struct {
 
 // An attempt is one try at a request, from the top of its path. Starting another abandons the last.
 type attempt struct {
-	round     int // numbers the attempts
+	round     int // numbers the attempts, so that a late reply to an earlier one is known for that
 	validFrom int // whatever was awaited in the rounds before this one no longer counts
 	retries   int // the attempts that were started because the last was overdue
 	startedAt clock.Instant
@@ -63,7 +63,7 @@ func NewRequest(from plan.NodeID, message *wire.Request, now clock.Instant) *Req
 		req.Txn = body.Request
 	case *wire.Replay:
 		req.Mode, req.Txn = locktable.Read, body.Request
-	case *wire.Read, *wire.Recount:
+	case *wire.Read, *wire.ReadAt:
 		req.Mode = locktable.Read
 	}
 	return req
@@ -82,7 +82,7 @@ func (req *Request) command() group.Request {
 // operator could not relieve an overload.
 func (req *Request) OpensWork() bool {
 	switch req.Message.Body.(type) {
-	case *wire.Read, *wire.Recount, *wire.Ping:
+	case *wire.Read, *wire.ReadAt, *wire.Ping:
 	default:
 		if !req.Writes() {
 			return false
@@ -94,7 +94,7 @@ func (req *Request) OpensWork() bool {
 // AnyReaderServes reports whether any reader can answer a request as soon as the leader could.
 func (req *Request) AnyReaderServes() bool {
 	switch req.Message.Body.(type) {
-	case *wire.Read, *wire.Confirm, *wire.StatusQuery, *wire.Recount:
+	case *wire.Read, *wire.Confirm, *wire.StatusQuery, *wire.ReadAt:
 		return !req.firsthand()
 	}
 	return false

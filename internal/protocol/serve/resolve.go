@@ -47,7 +47,8 @@ func (w *writePath) resolveEarly(id group.RequestID, own, everywhere keys.Set) {
 	w.resolutions[id], w.out.Resolutions = r, append(w.out.Resolutions, r)
 }
 
-func (w *writePath) heard(r *Resolution, others group.Outcome) {
+// learnOthers takes in what a resolution has found.
+func (w *writePath) learnOthers(r *Resolution, others group.Outcome) {
 	if w.resolutions[r.Txn] == r {
 		r.others = others
 		w.resolveIfDecided(r.Txn)
@@ -115,7 +116,8 @@ func (w *writePath) expireResolutions() {
 	})
 }
 
-// awaitRecord is the other end of a resolution. It keeps another leader's query until there is a record to tell of.
+// awaitRecord serves a wire.Await, which is the other end of a resolution. It keeps another leader's query
+// until there is a record to tell of.
 func (w *writePath) awaitRecord(req *Request) {
 	switch record, known := w.replica.State().QueryStatus(req.Txn, req.Footprint.All); {
 	case !known:

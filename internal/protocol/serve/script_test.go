@@ -150,7 +150,7 @@ func (s *script) body(t *testing.T, d *datadriven.TestData, id group.RequestID, 
 	switch d.Cmd {
 	case "read":
 		if rev != 0 {
-			return &wire.Recount{Txn: txn, At: rev}
+			return &wire.ReadAt{Txn: txn, At: rev}
 		}
 		return &wire.Read{Txn: txn}
 	case "replay":

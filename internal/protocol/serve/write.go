@@ -18,13 +18,14 @@ import (
 // A writePath gets commands into the log, and answers each once the applied state has its outcome.
 type writePath struct {
 	*table
-	pacing
+	admissionState
 	resolutions map[group.RequestID]*Resolution // bounded by Knobs.MaxEarlyResolutions
 
 	truces    truces
 	firsthand *firsthand
 }
 
+// start begins an attempt at a request that needs the leader.
 func (w *writePath) start(req *Request) {
 	if !w.begin(req) {
 		return
@@ -44,14 +45,15 @@ func (w *writePath) start(req *Request) {
 // started again.
 func (w *writePath) write(req *Request, command group.Request) {
 	switch {
-	case w.answerIfDecided(req):
+	case w.answerIfDecided(req): // an earlier sending has taken effect, or has been refused
 	case !w.replica.Leads():
 		w.forwardToLeader(req)
 	case w.replica.Steering().Stopped(): // until the group is thawed or merged
 	case w.inLog(req):
 		req.sent++
-	case req.Writes() && !(w.admitWrite(req) && w.acquire(req) && w.admitCostly(req)):
-	default:
+	case !req.Writes(): // it only ends a transaction or compacts, so nothing may hold it back
+		w.propose(req, command)
+	case w.admitWrite(req) && w.acquire(req) && w.admitCostly(req):
 		w.propose(req, command)
 	}
 }
@@ -59,9 +61,9 @@ func (w *writePath) write(req *Request, command group.Request) {
 // answerIfDecided ends a request if the applied state has its outcome, and reports whether it did.
 func (w *writePath) answerIfDecided(req *Request) bool {
 	state, command := w.replica.State(), req.command()
-	_, fences := command.(*group.Refuse)
-	if fromCoordinator := req.Writes() || fences && req.Message.Origin == req.Txn.Node; fromCoordinator &&
-		state.Dismissed(req.Txn) {
+	_, refusal := command.(*group.Refuse)
+	fromCoordinator := req.Writes() || refusal && req.Message.Origin == req.Txn.Node
+	if fromCoordinator && state.Dismissed(req.Txn) {
 		w.drop(req) // the state says Refused even if it took effect, and a client must not be told that
 		return true
 	}
@@ -75,6 +77,15 @@ func (w *writePath) answerIfDecided(req *Request) bool {
 	}
 	w.finish(req, reply)
 	return true
+}
+
+// finish answers a request with its outcome, which this replica has applied or another has replied with.
+func (w *writePath) finish(req *Request, reply wire.Reply) {
+	if _, compacts := req.command().(*group.Compact); compacts && reply.Outcome.Status == group.Done {
+		w.finishCompaction(req, reply)
+	} else {
+		w.answer(req, reply)
+	}
 }
 
 // inLog reports whether an unapplied entry will decide a request, so that proposing it would be pointless.
@@ -99,10 +110,10 @@ func (w *writePath) acquire(req *Request) bool {
 	for _, holder := range decision.Holders {
 		w.resolveEarly(holder.Request, holder.Keys, holder.Everywhere)
 	}
-	switch decision.Verdict {
+	switch decision.Result {
 	case locktable.Wait:
 		req.retryBy(decision.RetryAt)
-		if prepare, ok := req.command().(*group.Prepare); ok {
+		if prepare, ok := req.command().(*group.Prepare); ok { // if it turns out to be the last, it needs no lock
 			w.resolveEarly(req.Txn, req.Footprint.All, prepare.Everywhere)
 		}
 	case locktable.Stuck, locktable.Overdue:
@@ -114,7 +125,7 @@ func (w *writePath) acquire(req *Request) bool {
 			}
 		}
 	}
-	return decision.Verdict == locktable.Granted
+	return decision.Result == locktable.Granted
 }
 
 // refuse logs that a write or a prepare will never take effect.
@@ -134,6 +145,7 @@ func (w *writePath) refuse(req *Request) {
 func (w *writePath) propose(req *Request, command group.Request) {
 	invariant.Check(w.has(req) && !req.Queued() && !req.held, "a request that is proposed waits for nothing else")
 	if prepare, ok := command.(*group.Prepare); ok {
+		// If others wait for these keys, its lock should be as short as it can be.
 		if w.firsthand.hides(req) || w.locks.Wanted(req.Footprint.All) {
 			w.resolveEarly(req.Txn, req.Footprint.All, prepare.Everywhere)
 		}
@@ -151,7 +163,7 @@ func (w *writePath) propose(req *Request, command group.Request) {
 	}
 	req.sent++
 	if unlocks {
-		w.wake(req.Footprint.All) // they will follow it in the log, so they need not wait for it to be stable
+		w.wake(req.Footprint.All) // the writers will follow it in the log, so they need not wait until it is stable
 	}
 }
 

@@ -132,7 +132,7 @@ func (r *reading) recountPieces(pieces []wire.Piece, done func(parts, error)) {
 		done(nil, nil)
 	}
 	for _, piece := range pieces {
-		body := func(span keys.Span) wire.Body { return &wire.Recount{Txn: r.op.txn.Clip(span), At: piece.At} }
+		body := func(span keys.Span) wire.Body { return &wire.ReadAt{Txn: r.op.txn.Clip(span), At: piece.At} }
 		r.gather(r.op, r.survey.all.Within(piece.Span), body, func(got parts, err error) {
 			for _, p := range got {
 				p.reply.Outcome.Revision = 0 // a closed revision may be ahead of every write

@@ -230,7 +230,7 @@ func (c *Coordinator) recount(op *operation, read kv.Op, window int, done func(k
 		set = keys.Set{read.Span}
 	}
 	txn := &kv.Txn{Then: []kv.Op{read}, Room: op.txn.Room}
-	body := func(span keys.Span) wire.Body { return &wire.Recount{Txn: txn.Clip(span), At: at} }
+	body := func(span keys.Span) wire.Body { return &wire.ReadAt{Txn: txn.Clip(span), At: at} }
 	c.inquiry.onceKnown(at, op.deadline, func(err error) {
 		if err != nil {
 			done(kv.Answer{}, err)

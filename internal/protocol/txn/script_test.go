@@ -141,7 +141,7 @@ func describe(body wire.Body) string {
 	var named any = body
 	detail := ""
 	switch b := body.(type) {
-	case *wire.Recount:
+	case *wire.ReadAt:
 		detail = fmt.Sprintf(" at %d", b.At)
 	case *wire.Propose:
 		named = b.Request
@@ -166,7 +166,7 @@ func (r *rig) serve(t *testing.T, d *datadriven.TestData, body wire.Body) wire.R
 	case *wire.Read: // it ignores Room, so that the coordinator must look after that
 		reply.Outcome.Verdicts, _ = kv.Check(&r.store, b.Txn, 10)
 		reply.Answers, _ = kv.EvaluateAll(&r.store, &kv.Txn{If: b.Txn.If, Then: b.Txn.Then, Else: b.Txn.Else}, 10)
-	case *wire.Recount:
+	case *wire.ReadAt:
 		reply.Answers, _ = kv.EvaluateAll(&r.store, b.Txn, b.At)
 	case *wire.Replay:
 		reply.Answers, _ = kv.Evaluate(&r.store, b.Txn, b.Outcome.Verdicts, 10, b.Outcome.Revision)

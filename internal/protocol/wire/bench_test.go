@@ -21,7 +21,7 @@ func commonPackets(valueBytes int) map[string]*wire.Packet {
 		return &wire.Request{ID: 1e6, Origin: 4, Width: 1, Epoch: 12, Body: body}
 	}
 	put := &group.Write{
-		Ticket: group.Ticket{RequestID: group.RequestID{Node: 4, Boot: 3, Seq: 1e6}, Floor: 1e6, Settled: 1e6},
+		Ticket: group.Ticket{RequestID: group.RequestID{Node: 4, Boot: 3, Seq: 1e6}, LowWater: 1e6, ResolvedFrom: 1e6},
 		Age:    group.Age{Born: now, Node: 4},
 		Txn:    &kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: keys.Point(key), Value: value}}},
 	}

@@ -78,8 +78,8 @@ type (
 		Alone   bool        // the keys are all in this group, whose own writes need not stop
 		Starved bool        // the read has failed for so long that it stops old writers too
 	}
-	// Recount evaluates a transaction that writes nothing at an earlier revision.
-	Recount struct {
+	// ReadAt evaluates a transaction that writes nothing at an earlier revision.
+	ReadAt struct {
 		Txn *kv.Txn
 		At  kv.Revision
 	}
@@ -153,7 +153,7 @@ var bodies = codec.NewUnion(map[codec.Number]Body{
 	1:  &Propose{},
 	2:  &Read{},
 	3:  &Confirm{},
-	4:  &Recount{},
+	4:  &ReadAt{},
 	5:  &Replay{},
 	6:  &Delegate{},
 	7:  &Probe{},
@@ -260,7 +260,7 @@ func (b *Vouch) Footprint() kv.Footprint { return only(b.Proof.Start) }
 func (b *Truce) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
 
 // Footprint implements Body.
-func (b *Recount) Footprint() kv.Footprint { return b.Txn.Footprint() }
+func (b *ReadAt) Footprint() kv.Footprint { return b.Txn.Footprint() }
 
 // Footprint implements Body. Replaying writes nothing.
 func (b *Replay) Footprint() kv.Footprint { return kv.Footprint{All: b.Txn.Footprint().All} }
@@ -296,7 +296,7 @@ func (m *Request) Reads() *kv.Txn {
 	switch body := m.Body.(type) {
 	case *Read:
 		return body.Txn
-	case *Recount:
+	case *ReadAt:
 		return body.Txn
 	case *Replay:
 		return body.Txn

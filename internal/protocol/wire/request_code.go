@@ -142,7 +142,7 @@ func (b *Truce) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
-func (b *Recount) Code(c *codec.Coder) {
+func (b *ReadAt) Code(c *codec.Coder) {
 	codec.Required(c, 1, &b.Txn)
 	codec.Int(c, 2, &b.At)
 }

@@ -10,7 +10,7 @@
 // A key may be a range, a..z. The comparison a@10 holds if a was last modified at revision 10. Transactions are numbered
 // in the order in which they are first named, and come from boot 1 of node 1 unless boot= or node= is given then.
 // rows=N puts row0000 and so on, bytes=N pads each value, and count=a..z counts keys.
-// floor= and settled= name the transactions that go in the ticket's fields.
+// low-water= and resolved-from= name the transactions that go in the ticket's fields.
 package grouptest
 
 import (
@@ -109,9 +109,10 @@ func (s *Script) Name(id group.RequestID) string { return s.names[id.Seq-1] }
 // Request returns a command of the given kind. Its transaction is born now, unless born= is given.
 func (s *Script) Request(t testing.TB, d *datadriven.TestData, kind string, now kv.Revision) group.Request {
 	id, rev := s.ID(t, d, "txn"), kv.Revision(Int(t, d, "rev", 0))
-	ticket := group.Ticket{RequestID: id, Floor: s.ID(t, d, "floor").Seq, Settled: s.ID(t, d, "settled").Seq}
-	if !d.HasArg("settled") {
-		ticket.Settled = ticket.Floor
+	ticket := group.Ticket{RequestID: id, LowWater: s.ID(t, d, "low-water").Seq}
+	ticket.ResolvedFrom = s.ID(t, d, "resolved-from").Seq
+	if !d.HasArg("resolved-from") {
+		ticket.ResolvedFrom = ticket.LowWater
 	}
 	age := group.Age{Born: kv.Revision(Int(t, d, "born", int(now))), Node: id.Node}
 	switch kind {

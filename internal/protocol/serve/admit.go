@@ -12,8 +12,8 @@ import (
 // This file gathers the facts from which package admission decides whether a leader proposes a write, holds it back
 // or refuses it. Each function reports whether the write may go on.
 
-// pacing is what a leader remembers for that.
-type pacing struct {
+// admissionState is what a leader remembers for that.
+type admissionState struct {
 	appliedAt  clock.Instant  // when it last applied an entry
 	lastCostly group.Position // of the last entry that it proposed whose comparisons were not cheap
 	congested  bool           // it has held a write back for a full link since the last tick, so later ones wait too
