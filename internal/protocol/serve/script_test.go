@@ -30,6 +30,8 @@ import (
 //	heard txn=t [rev=N]                       other groups have prepared a transaction, or with no rev, refused it
 //	log freeze|thaw|key=K|voters=(1,2)        the leader proposes a change of span or plan
 //	elect, collect rev=N                      the node at= wins an election; it drops old history
+//	log dismiss=N                             the leader closes the requests of a node that has been removed
+//	joint voters=(1,2)                        the node at= is halfway through a change to those voters
 //	set FLAG, clear FLAG                      of the nodes at=; see cluster_test.go
 //	hold KIND [at=(2,3)], release KIND, lose KIND    log, requests, replies or evaluations, for all nodes or for some
 //	knob NAME=N, advance D, refusals
@@ -123,6 +125,10 @@ func (s *script) input(t *testing.T, d *datadriven.TestData, n *node) {
 		n.replica.Stand()
 	case "collect":
 		n.replica.State().GCThreshold = rev
+	case "joint":
+		p := *n.replica.State().Plan
+		p.Voters, p.Outgoing = nodesOf(t, d, "voters"), p.Voters
+		n.replica.State().Plan = &p
 	case "log":
 		s.reshape(t, d, n)
 	case "heard":
@@ -170,18 +176,20 @@ func (s *script) body(t *testing.T, d *datadriven.TestData, id group.RequestID, 
 }
 
 func (s *script) reshape(t *testing.T, d *datadriven.TestData, n *node) {
-	switch steering := n.replica; {
+	switch lead := n.replica.Leadership(); {
 	case d.HasArg("freeze"):
-		steering.Leadership().Propose(&group.Freeze{}, kv.Footprint{All: keys.Set{keys.Users}, Writes: keys.Set{keys.Users}})
+		lead.Propose(&group.Freeze{}, kv.Footprint{All: keys.Set{keys.Users}, Writes: keys.Set{keys.Users}})
 	case d.HasArg("thaw"):
-		steering.Leadership().Propose(&group.Thaw{}, kv.Footprint{})
+		lead.Propose(&group.Thaw{}, kv.Footprint{})
+	case d.HasArg("dismiss"):
+		lead.Propose(&group.Dismiss{Node: nodesOf(t, d, "dismiss")[0]}, kv.Footprint{})
 	case d.HasArg("key"):
 		moved := keys.Set{{Start: grouptest.Keys(d, "key")[0].Start, End: keys.Users.End}}
-		steering.Leadership().Propose(&group.Split{Key: moved[0].Start, Right: 9}, kv.Footprint{All: moved, Writes: moved})
+		lead.Propose(&group.Split{Key: moved[0].Start, Right: 9}, kv.Footprint{All: moved, Writes: moved})
 	default:
-		goal := steering.Steering().Goal()
+		goal := n.replica.Steering().Goal()
 		goal.Voters = nodesOf(t, d, "voters")
-		steering.Steering().SetGoal(goal)
+		n.replica.Steering().SetGoal(goal)
 	}
 }
 
