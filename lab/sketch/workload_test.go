@@ -17,8 +17,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/lab/workload"
 )
 
-// wait is what a request from a replica's site waits for distance alone. It shares no code with the model.
-func (s *sketch) wait(g *sketchGroup, from plan.NodeID, write bool) time.Duration {
+// latency is that of a request from a replica's site, by distance alone. It shares no code with the model.
+func (s *sketch) latency(g *sketchGroup, from plan.NodeID, write bool) time.Duration {
 	// majority returns when from has heard a majority of the voters answer what sender sent them.
 	majority := func(sender plan.NodeID) time.Duration {
 		var trips []time.Duration
@@ -58,7 +58,7 @@ func (s *sketch) request(site int, write bool, bytes int, all ...string) time.Du
 		if others := len(groups) - 1; others > 0 {
 			op.Partner = chosen[(i+1+s.random.IntN(others))%len(groups)]
 		}
-		latency := s.wait(g, n.id, write)
+		latency := s.latency(g, n.id, write)
 		counter := n.held[g.id].counter
 		counter.Arrive(n.id, op)
 		if sample := counter.Finish(n.id, op, latency, s.random); sample != nil {
@@ -247,7 +247,7 @@ func TestOwnersFollowTheSun(t *testing.T) {
 		for _, site := range w.Sites {
 			for _, table := range []string{"acct/", "ledger/"} {
 				g := s.groupOf(keys.User(table + site + "/000000001"))
-				if read, write := s.wait(g, client, false), s.wait(g, client, true); read > 0 || write > nextDoor {
+				if read, write := s.latency(g, client, false), s.latency(g, client, true); read > 0 || write > nextDoor {
 					t.Errorf("%s%s is under %s while %s settles%v", table, site, s.describe(g), settles, s)
 				}
 			}

@@ -13,7 +13,8 @@
 // Start reading at planner.evaluate. The Controller only schedules: it visits the node's replicas, exchanges load
 // reports with its peers, and passes messages to the planners, the monitor and the balancer.
 //
-// A planner only ever names a goal. The replica gets there by safe steps, so nothing here can cost a right answer.
+// A planner only ever names a goal, with a Command. The group's leader logs that, and gets there by the safe steps of
+// plan.Next, so a bad decision here can cost latency but never correctness.
 // The package is a pure state machine: it reads replicas and a monitor.View, and appends to an Output.
 package control
 
@@ -60,7 +61,7 @@ type Replica interface {
 	Plan() *plan.Plan         // the applied plan, with the newest goal
 	Leader() plan.NodeID      // zero if unknown
 	Applied() uint64          // how many entries it has applied, a large one counting as several
-	Unwritten() time.Duration // since its last write, by the cluster's clock; zero if it has had none
+	Unwritten() time.Duration // the time since its last write, by the cluster's clock; zero if it has had none
 	Usage() wire.Usage
 	Middle() string // a key that halves its live bytes, or "" if none is known
 
@@ -118,7 +119,7 @@ type shared struct {
 	settings Settings
 	rand     *rand.Rand
 
-	planners int
+	planners int // how many there are, which is how many groups the node leads
 	trends   decide.Trends
 	switches switchLog
 	resizing resizeLimits
@@ -144,7 +145,7 @@ func (c *Controller) Output() *Output { return &c.shared.out }
 // View returns the node's picture of the cluster, which stays up to date.
 func (c *Controller) View() *monitor.View { return c.shared.view }
 
-// Meter returns where to note how the node's disk and loop are doing.
+// Meter returns the meter in which the node records its sync latency and the load of its loop.
 func (c *Controller) Meter() *gauge.Meter { return c.monitor.Meter() }
 
 // SetFreeDisk notes how many more bytes the node's disk has room for, besides its reserve.
@@ -163,7 +164,7 @@ func (c *Controller) SetMembership(members *membership.View) {
 	}
 }
 
-// Add starts to look after a replica, and returns where to count its requests.
+// Add starts to manage a replica, and returns the counter for its requests.
 func (c *Controller) Add(r Replica) *Counter {
 	c.Remove(r.Group())
 	m := &member{Replica: r, Counter: Counter{view: c.View()}}
@@ -355,6 +356,7 @@ func (c *Controller) follow(m *member, leader plan.NodeID) {
 		p.placer.Close()
 		m.planner = nil
 		c.shared.planners--
+		invariant.Check(c.shared.planners >= 0, "each planner is closed once")
 	}
 	c.inherited.forward(m.Span().Start, leader)
 }

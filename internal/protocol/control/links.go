@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/monitor"
@@ -133,6 +134,7 @@ func (g *linkGuard) choose(s *situation) decision {
 }
 
 func (g *linkGuard) setSpared(s *situation, sites model.Sites) {
+	invariant.Check(sites&^s.sparable == 0, "a group spares only thin sites, and never the one that its leader is pinned to")
 	if now := s.view.Clock.Now(); sites&^g.spared != 0 {
 		if g.until == 0 || now.Sub(g.until) > 2*maxSparing {
 			g.backoff = 0

@@ -27,7 +27,7 @@ type partnership struct {
 	awaiting bool
 }
 
-// consult asks after one of the group's partners, if it has any that matter and it is time to. It reports whether the
+// consult queries one of the group's partners, if it has any that matter and it is time to. It reports whether the
 // group has yet to settle on a plan with them.
 func (p *partnership) consult(s *situation, traffic *observe.Traffic, out *Output) (unsettled bool) {
 	now, key, total := s.view.Clock.Now(), traffic.TakePartner(), observe.Sum(s.recent)

@@ -48,11 +48,12 @@ type planner struct {
 	lastSwitch switchTracker
 	placer     *rebalance.Placer
 
-	evaluated clock.Instant // when it last was,
-	version   uint64        // the View's version then,
-	epoch     plan.Epoch    // and the plan's
+	evaluated clock.Instant // when the group was last evaluated
+	version   uint64        // of the View, at that time
+	epoch     plan.Epoch    // of the plan, at that time
 	busy      bool          // it wants to be evaluated again in the next round
 
+	// Controller.Latencies keeps its last answer here.
 	summary    wire.Latencies
 	summarized clock.Instant
 }
@@ -91,7 +92,8 @@ func (p *planner) due() bool {
 	}
 }
 
-// A decision is the choice that a group is to follow.
+// A decision is the choice that a group is to follow. A choice is a plan in terms of sites; place turns it into a
+// layout, which names nodes, and makes that the goal.
 type decision struct {
 	model.Choice
 	cause  string // in a word, for metrics; empty if nothing has been decided, and the choice is the present one
@@ -108,7 +110,10 @@ func (p *planner) evaluate() (wrote bool) {
 	if s == nil {
 		return false
 	}
-	p.keepInTouch(s, w)
+	p.trackSwitch(s, w)
+	if unsettled := p.partners.consult(s, &p.traffic, &p.node.out); unsettled {
+		p.busy = true
+	}
 	p.resizer.resize(s)
 	d := p.choose(s, w)
 	p.place(s, d)
@@ -118,8 +123,8 @@ func (p *planner) evaluate() (wrote bool) {
 
 // A window is the group's traffic since it was last evaluated.
 type window struct {
-	sites   []observe.Counts
-	arrived model.Mix // in all the sites
+	sites   []observe.Counts // by the number of the site
+	arrived model.Mix        // in all the sites together
 	elapsed time.Duration
 }
 
@@ -137,8 +142,8 @@ func (p *planner) observe() (w window) {
 	return w
 }
 
-// keepInTouch follows up the last switch, and asks after the groups that share this one's requests.
-func (p *planner) keepInTouch(s *situation, w window) {
+// trackSwitch measures the group's last switch, and keeps the room that it was granted until its leader has moved.
+func (p *planner) trackSwitch(s *situation, w window) {
 	if p.lastSwitch.unsettled() {
 		p.busy = true
 		if !s.ledFromHome() {
@@ -146,13 +151,15 @@ func (p *planner) keepInTouch(s *situation, w window) {
 		}
 	}
 	p.lastSwitch.follow(s, w, p.traffic.TakeLongest())
-	if unsettled := p.partners.consult(s, &p.traffic, &p.node.out); unsettled {
-		p.busy = true
-	}
 }
 
-// choose returns the choice that the group is to follow. The first rule that wants a change has its way: those that
-// cannot wait come first, and a mere gain in latency must be earned.
+// choose returns the choice that the group is to follow. The first of these rules that wants a change decides:
+//
+//  1. Relieve a link that is nearly full (linkGuard).
+//  2. Obey the policy, and replace a leader that has failed (conform).
+//  3. Relieve this node, if it is saturated (Placer.Spill).
+//  4. Lower the latency, once another plan has earned enough credit (chooser).
+//  5. Spread the leaders of quiet groups (scatter).
 func (p *planner) choose(s *situation, w window) decision {
 	d := p.links.choose(s)
 	if !d.made() {
@@ -202,7 +209,7 @@ func (p *planner) place(s *situation, d decision) {
 }
 
 func (p *planner) setGoal(s *situation, kind CommandKind, goal plan.Layout) {
-	invariant.Check(goal.Replicas.Has(goal.Leader), "a goal's leader has a replica")
+	invariant.Check(p.replica.Leader() == s.view.Self, "only a group's leader sets its goal")
 	for _, node := range goal.Replicas {
 		if !s.group.Plan.Goal.Replicas.Has(node) {
 			p.reportMove(node, "replica", p.placer.Why(&s.group, node))

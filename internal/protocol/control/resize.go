@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/cut"
@@ -55,7 +56,7 @@ type resizer struct {
 	searched   clock.Instant
 	contention model.Contention // estimated from the samples at each search
 	lowestKey  string           // of the last splits that were ordered
-	progressed clock.Instant    // when they were, or when the last of them was made
+	progressed clock.Instant    // when they were ordered, or when one of them was last made
 
 	since   clock.Instant // when this node began to lead
 	active  clock.Instant // when the group last had traffic, or else since
@@ -82,6 +83,7 @@ func (r *resizer) splitting(span keys.Span) bool {
 
 // split orders splits at some keys, which are in rising order, and reports whether any is inside the group.
 func (r *resizer) split(s *situation, reason string, at ...string) bool {
+	invariant.Check(slices.IsSorted(at), "split keys are in rising order")
 	for _, key := range slices.Backward(at[:min(len(at), maxSplits)]) {
 		if key > s.span.Start && key < s.span.End {
 			r.node.out.command(Command{Kind: Split, Group: s.group.ID, Key: key})
@@ -149,7 +151,7 @@ func (r *resizer) idleFor() time.Duration {
 	return max(watched, before)
 }
 
-// offerMerge asks after the left neighbour of a group that is cold and small, unless a policy starts between them.
+// offerMerge queries the left neighbour of a group that is cold and small, unless a policy starts between them.
 func (r *resizer) offerMerge(s *situation) {
 	now, limits := s.view.Clock.Now(), &r.node.resizing
 	if r.node.settings.NoMerging || r.idleFor() < coldAfter || s.switching {

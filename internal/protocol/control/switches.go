@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
@@ -174,6 +175,7 @@ func (t *switchTracker) age() time.Duration {
 }
 
 func (t *switchTracker) finish() {
+	invariant.Check(t.underWay(), "a switch finishes once")
 	t.record.Took, t.ended = max(t.age(), time.Millisecond), t.node.view.Clock.Now()
 	t.node.switches.add(t.record)
 }

@@ -42,15 +42,16 @@ type nodeLoad struct {
 	leadingWork float64 // the part of total.Work that is due to leading
 	disk        place.Disk
 	busy        float64       // the share of the time that the loop is working, averaged as the work is
-	steadyWork  float64       // the total work when it last changed,
-	changed     clock.Instant // and when that was
+	steadyWork  float64       // the total work when it last changed
+	changed     clock.Instant // when it last changed
 }
 
 // replicaLoad is what one replica asks of its node.
 type replicaLoad struct {
 	Replica
-	added clock.Instant
-	moved bool // it came here to take the place of another replica in this site
+	added  clock.Instant
+	moved  bool // it came here to take the place of another replica in this site
+	placed bool // it has an open Placer
 
 	reads, applied      uint64  // its counts at the last measurement
 	readRate, entryRate float64 // a second
@@ -69,6 +70,7 @@ func (n *nodeLoad) add(r Replica) {
 
 func (n *nodeLoad) remove(group plan.GroupID) {
 	if i := slices.Index(n.replicas, n.byGroup[group]); i >= 0 {
+		invariant.Check(!n.replicas[i].placed, "a replica's placer is closed before it is removed")
 		n.replicas = slices.Delete(n.replicas, i, i+1)
 		delete(n.byGroup, group)
 	}

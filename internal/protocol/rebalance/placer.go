@@ -31,7 +31,7 @@ type Placer struct {
 
 	moves    place.Moves
 	moving   clock.Instant // when the last of them started
-	why      string        // and for what reason
+	why      string        // the reason for the last of them
 	awaiting clock.Instant // since when the voters have not been the goal's
 	spilled  clock.Instant // when the group was chosen to relieve its node
 }
@@ -40,14 +40,17 @@ type Placer struct {
 func (b *Balancer) Lead(group plan.GroupID) *Placer {
 	replica := b.load.byGroup[group]
 	invariant.Check(replica != nil, "a node leads only groups of which it has a replica")
+	invariant.Check(!replica.placed, "a group has one placer at a time")
+	replica.placed = true
 	b.placers++
 	return &Placer{Claimant: Claimant{balancer: b, replica: replica}, view: b.view}
 }
 
 // Close ends the use of the Placer.
 func (p *Placer) Close() {
+	invariant.Check(p.replica.placed, "a placer is closed once")
+	p.replica.placed = false
 	p.balancer.placers--
-	invariant.Check(p.balancer.placers >= 0, "a placer is closed once")
 }
 
 // Moves returns the moves under way, which the caller must not modify.

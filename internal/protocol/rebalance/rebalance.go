@@ -14,7 +14,7 @@
 //   - proposes a leader in another site, when this node is saturated or leads too many groups (spill.go).
 //
 // The rules without state are in package place, and the bookkeeping of reservations is in package reserve.
-// Nothing here can cost a right answer: a layout is only a goal, which the group's leader approaches by safe steps.
+// Nothing here affects correctness: a layout is only a goal, which the group's leader approaches by safe steps.
 // It is all a pure state machine, which reads a monitor.View and appends to an Output.
 package rebalance
 
@@ -125,7 +125,7 @@ func (b *Balancer) Balance() {
 	maps.DeleteFunc(b.peers, func(_ plan.NodeID, p peerLoad) bool { return b.view.Clock.Since(p.at) > reportLifetime })
 	nodes := b.view.Places.Neighbours(b.view.Self)
 	b.out.Watch = append(b.out.Watch, nodes...)
-	around := b.shedder.survey(nodes)
+	around := b.shedder.neighbourhood(nodes)
 	b.quota.renew(&b.load, around.neighbours)
 	b.shedder.shed(around)
 }

@@ -69,8 +69,8 @@ type neighbourhood struct {
 
 func (s *shedder) moving() bool { return len(s.moves) > 0 }
 
-// survey returns the neighbourhood of this node and some others.
-func (s *shedder) survey(nodes plan.Nodes) *neighbourhood {
+// neighbourhood returns the neighbourhood of this node and some others.
+func (s *shedder) neighbourhood(nodes plan.Nodes) *neighbourhood {
 	n := &neighbourhood{own: s.load.total, budget: place.MoveBudget}
 	busy, work := s.load.busy, n.own.Work
 	for _, node := range nodes {

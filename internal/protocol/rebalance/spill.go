@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/place"
@@ -120,6 +121,7 @@ func (p *Placer) Scatter(m *model.Model, from model.Choice) (model.Choice, reser
 	}
 	p.Take(added)
 	b.quota.scatter--
+	invariant.Check(b.quota.scatter >= 0, "a node scatters no more groups than its quota")
 	return to, reserve.Granted
 }
 

@@ -294,19 +294,19 @@ func (l *Ledger) Switch(step Step, to model.Choice) {
 func (s swing) great() bool { return s.share*s.length > greatestSwing }
 
 // covers reports whether an account, under some traffic, may be just another swing.
-func (d *Hysteresis) covers(a *account, rates model.Flows) bool {
-	if min(rates.Distance(d.Between[0]), rates.Distance(d.Between[1])) > unlikeSwing {
+func (h *Hysteresis) covers(a *account, rates model.Flows) bool {
+	if min(rates.Distance(h.Between[0]), rates.Distance(h.Between[1])) > unlikeSwing {
 		return false
 	}
-	return !a.peak.great() && a.peak.size < swingMargin*d.Size && (a.dipped || a.age < swingMargin*d.Length)
+	return !a.peak.great() && a.peak.size < swingMargin*h.Size && (a.dipped || a.age < swingMargin*h.Length)
 }
 
-func (d *Hysteresis) remember(s swing) {
+func (h *Hysteresis) remember(s swing) {
 	if s.length > longestSwing || s.great() {
 		return
 	}
-	d.Size, d.Length = max(d.Size, s.size), max(d.Length, s.length)
-	d.renew()
+	h.Size, h.Length = max(h.Size, s.size), max(h.Length, s.length)
+	h.renew()
 }
 
-func (d *Hysteresis) renew() { d.Left = swingMemory * max(d.Length, 2) }
+func (h *Hysteresis) renew() { h.Left = swingMemory * max(h.Length, 2) }

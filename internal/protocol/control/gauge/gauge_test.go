@@ -37,7 +37,7 @@ func into(site int, d time.Duration) func(from, to int) time.Duration {
 	}
 }
 
-func TestASiteIsSwampedUntilItHasNearlyCaughtUp(t *testing.T) {
+func TestASiteIsBackloggedUntilItHasNearlyCaughtUp(t *testing.T) {
 	g := New(sites)
 	for i, step := range []struct {
 		backlog    time.Duration

@@ -99,13 +99,13 @@ type Contention struct {
 	Writes float64 // the share of the writes that one such key gets
 }
 
-// Blend returns h moved by some share towards a newer estimate.
-func (h Contention) Blend(newer Contention, share float64) Contention {
-	reads := (1-share)*h.Reads + share*newer.Reads
+// Blend returns c moved by some share towards a newer estimate.
+func (c Contention) Blend(newer Contention, share float64) Contention {
+	reads := (1-share)*c.Reads + share*newer.Reads
 	if reads == 0 {
 		return Contention{}
 	}
-	return Contention{Reads: reads, Writes: ((1-share)*h.Reads*h.Writes + share*newer.Reads*newer.Writes) / reads}
+	return Contention{Reads: reads, Writes: ((1-share)*c.Reads*c.Writes + share*newer.Reads*newer.Writes) / reads}
 }
 
 // Demand is the traffic on a group.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
@@ -20,6 +21,7 @@ type Model struct {
 
 // New returns the model of a group. Some site must be available.
 func New(world *World, bounds Bounds, demand Demand) *Model {
+	invariant.Check(bounds.Live != 0, "a group is modelled with at least one live site")
 	total := demand.Rates.Total()
 	m := &Model{World: world, Bounds: bounds, Demand: demand}
 	m.writes, m.paths = (total.Writes+total.Shared)/1000, make([]*pathSet, len(world.Names))

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
@@ -59,9 +60,10 @@ func (m *Monitor) SetMembership(members *membership.View) {
 	}
 	m.Home, m.World = m.Places.Site(m.Self), m.gauge.World
 	m.Version++
+	invariant.Check(slices.Equal(m.World.Names, m.Places.Sites), "the model and placement number the sites alike")
 }
 
-// Meter returns where to note how the node's disk, loop and followers are doing.
+// Meter returns the meter in which the node records its sync latency and the load of its loop.
 func (m *Monitor) Meter() *gauge.Meter { return &m.meter }
 
 // Hear takes in a node's load report.

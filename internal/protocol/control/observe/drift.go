@@ -18,17 +18,17 @@ type drift struct {
 	slopes [3]model.Flows // between the last few notes, each second; newest first
 }
 
-func (t *drift) note(now clock.Instant, rates model.Flows) {
-	elapsed := now.Sub(t.at)
+func (d *drift) note(now clock.Instant, rates model.Flows) {
+	elapsed := now.Sub(d.at)
 	switch {
-	case len(rates) != len(t.rates):
-		*t = drift{rates: rates, at: now}
+	case len(rates) != len(d.rates):
+		*d = drift{rates: rates, at: now}
 	case elapsed >= driftStep:
 		slope := make(model.Flows, len(rates))
 		for site := range slope {
-			slope[site] = model.Mix{}.Plus(1/elapsed.Seconds(), rates[site].Plus(-1, t.rates[site]))
+			slope[site] = model.Mix{}.Plus(1/elapsed.Seconds(), rates[site].Plus(-1, d.rates[site]))
 		}
-		*t = drift{rates, now, [3]model.Flows{slope, t.slopes[0], t.slopes[1]}}
+		*d = drift{rates, now, [3]model.Flows{slope, d.slopes[0], d.slopes[1]}}
 	}
 }
 

@@ -74,13 +74,13 @@ func TestRatesAreExactAndSurviveASplit(t *testing.T) {
 	}
 }
 
-func TestHeatIsTheWritesToTheKeysThatAreRead(t *testing.T) {
-	heat := Contention([]Sample{
+func TestContentionIsTheWritesToTheKeysThatAreRead(t *testing.T) {
+	contention := Contention([]Sample{
 		{Key: "hot", Weight: 30}, {Key: "cold", Weight: 70},
 		{Key: "hot", Write: true, Weight: 2}, {Key: "unread", Write: true, Weight: 8},
 	})
-	if heat != (model.Contention{Reads: 0.3, Writes: 0.2}) {
-		t.Errorf("the heat is %+v", heat)
+	if contention != (model.Contention{Reads: 0.3, Writes: 0.2}) {
+		t.Errorf("the contention is %+v", contention)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
@@ -93,6 +94,7 @@ func (t *Traffic) Add(now clock.Instant, site plan.Site, r Report, span keys.Spa
 			t.latest++
 		}
 	}
+	invariant.Check(len(t.Samples) <= MaxSamples, "a group's samples are bounded")
 }
 
 // Offer enters a report's partner in the draw for TakePartner.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
@@ -56,6 +57,7 @@ func (m *Map) Bounds(g *Group, backlogged model.Sites) model.Bounds {
 	if site := slices.Index(m.Sites, g.Policy.PinLeader); site >= 0 && b.Available.Has(site) {
 		b.Leaders = model.Only(site)
 	}
+	invariant.Check(b.Available&^b.Live == 0, "a site that can take a role is live")
 	switch g.Policy.Survive {
 	case policy.SurviveTwoSites:
 		b.Voters = 5
@@ -119,6 +121,7 @@ func (m *Map) Arrange(g *Group, c model.Choice, world *model.World, backlogged m
 		a.layout.Voters = a.allVoters()
 	}
 	a.layout.Readers = a.readers(backlogged)
+	invariant.Check(a.layout.Valid(), "only replicas have roles, and the leader votes and, unless under quorum, reads")
 	return a.layout
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
@@ -133,10 +134,10 @@ type shedding struct {
 func (s *shedding) evenWork() {
 	work := func(l Load) float64 { return l.Work }
 	typical := s.Load.Work / max(s.Load.Replicas, 1)
-	s.even(work, minGap, -1, func(g Offload, to Load) bool {
+	s.even(work, minGap, -1, func(o Offload, to Load) bool {
 		gap := s.Load.Work - to.Work
-		worthwhile := g.Load.Work > max(typical/2, gap/maxMoves) && gap > gapPerMiB*float64(g.Bytes>>20)
-		return worthwhile && s.pays(g) && s.spares(g)
+		worthwhile := o.Load.Work > max(typical/2, gap/maxMoves) && gap > gapPerMiB*float64(o.Bytes>>20)
+		return worthwhile && s.pays(o) && s.spares(o)
 	})
 }
 
@@ -146,18 +147,18 @@ func (s *shedding) evenReplicas() {
 	if s.Busy {
 		least = (overrun - 1) * s.mean.Replicas
 	}
-	light := func(g Offload, to Load) bool { return s.light(g, to) && to.Bytes+g.Load.Bytes <= s.Load.Bytes+fewBytes }
+	light := func(o Offload, to Load) bool { return s.light(o, to) && to.Bytes+o.Load.Bytes <= s.Load.Bytes+fewBytes }
 	// Of the replicas that would do, the first to go are those that leave the leaders even too.
 	spare := func(to Load) bool { return s.Load.Leaders > s.mean.Leaders+0.5 && s.Load.Leaders > to.Leaders+1 }
-	s.even(replicas, least, +1, func(g Offload, to Load) bool { return light(g, to) && g.Load.Leaders > 0 && spare(to) })
-	s.even(replicas, least, +1, func(g Offload, to Load) bool { return light(g, to) && g.Load.Leaders == 0 })
+	s.even(replicas, least, +1, func(o Offload, to Load) bool { return light(o, to) && o.Load.Leaders > 0 && spare(to) })
+	s.even(replicas, least, +1, func(o Offload, to Load) bool { return light(o, to) && o.Load.Leaders == 0 })
 	s.even(replicas, least, +1, light)
 }
 
 // light reports whether an offload leaves its receiver with no reason to give work back.
-func (s *shedding) light(g Offload, to Load) bool {
-	gap := to.Work - s.Load.Work + 2*g.Load.Work
-	return g.Load.Work < idleWork || gap < max(minGap, s.tolerance()*s.mean.Work)
+func (s *shedding) light(o Offload, to Load) bool {
+	gap := to.Work - s.Load.Work + 2*o.Load.Work
+	return o.Load.Work < idleWork || gap < max(minGap, s.tolerance()*s.mean.Work)
 }
 
 func (s *shedding) steady() bool { return s.Load.Idle() || s.Load.Replicas >= fineGrained }
@@ -184,9 +185,9 @@ func (s *shedding) even(measure func(Load) float64, least float64, order int, he
 		s.left = s.Candidates()
 	}
 	slices.SortStableFunc(s.left, func(a, b Candidate) int { return order * cmp.Compare(a.Load.Work, b.Load.Work) })
-	s.left = slices.DeleteFunc(s.left, func(h Candidate) bool {
+	s.left = slices.DeleteFunc(s.left, func(c Candidate) bool {
 		own := measure(s.Load)
-		if s.Budget < minMoveBytes || h.Recent && !s.steady() && own < overrun*mean {
+		if s.Budget < minMoveBytes || c.Recent && !s.steady() && own < overrun*mean {
 			return false
 		}
 		slices.SortStableFunc(s.neighbours, poorer)
@@ -195,7 +196,7 @@ func (s *shedding) even(measure func(Load) float64, least float64, order int, he
 			if gap <= least {
 				break
 			}
-			offload, ok := s.offload(s.Node, h, n.Node)
+			offload, ok := s.offload(s.Node, c, n.Node)
 			weight := measure(offload.Load)
 			if ok && weight <= 0.7*gap && weight <= 2*(own-keep) && s.fits(offload, n) && helps(offload, n.Load) {
 				s.give(offload, &s.neighbours[i])
@@ -206,17 +207,18 @@ func (s *shedding) even(measure func(Load) float64, least float64, order int, he
 	})
 }
 
-func (s *shedding) give(g Offload, to *Neighbour) {
-	s.offloads, s.Budget = append(s.offloads, g), s.Budget-g.Bytes
-	s.Load, s.Disk = s.Load.Plus(-1, g.Load), s.Disk.After(-g.Load.Bytes)
-	to.Load, to.Disk = to.Load.Plus(1, g.Load), to.Disk.After(g.Load.Bytes)
+func (s *shedding) give(o Offload, to *Neighbour) {
+	invariant.Check(to.Node != s.Node && o.To == to.Node, "a node sheds only to its neighbours")
+	s.offloads, s.Budget = append(s.offloads, o), s.Budget-o.Bytes
+	s.Load, s.Disk = s.Load.Plus(-1, o.Load), s.Disk.After(-o.Load.Bytes)
+	to.Load, to.Disk = to.Load.Plus(1, o.Load), to.Disk.After(o.Load.Bytes)
 }
 
-func (m *Map) offload(self plan.NodeID, h Candidate, to plan.NodeID) (Offload, bool) {
-	if h.Replicas.Has(to) {
-		return Offload{Group: h.Group, To: to, Load: h.Leading, Bytes: minMoveBytes}, h.Leading.Replicas > 0
+func (m *Map) offload(self plan.NodeID, c Candidate, to plan.NodeID) (Offload, bool) {
+	if c.Replicas.Has(to) {
+		return Offload{Group: c.Group, To: to, Load: c.Leading, Bytes: minMoveBytes}, c.Leading.Replicas > 0
 	}
-	anchor := m.anchor(h.Replicas)
-	offload := Offload{Group: h.Group, To: to, Load: h.Load, Bytes: max(int64(h.Load.Bytes), minMoveBytes)}
-	return offload, anchor == self || m.near(anchor, to, h.Group) || !m.near(anchor, self, h.Group)
+	anchor := m.anchor(c.Replicas)
+	offload := Offload{Group: c.Group, To: to, Load: c.Load, Bytes: max(int64(c.Load.Bytes), minMoveBytes)}
+	return offload, anchor == self || m.near(anchor, to, c.Group) || !m.near(anchor, self, c.Group)
 }

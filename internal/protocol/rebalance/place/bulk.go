@@ -47,28 +47,28 @@ func (d Disk) cramped(l Load) bool { return d.Known && d.Free < l.Bytes/4 }
 func (d Disk) full() bool { return d.Known && d.Free < 0 }
 
 // fits reports whether the donor's budget and the receiver have room for an offload.
-func (s *shedding) fits(g Offload, to Neighbour) bool {
-	if g.Bytes > s.Budget && s.Budget != MoveBudget {
+func (s *shedding) fits(o Offload, to Neighbour) bool {
+	if o.Bytes > s.Budget && s.Budget != MoveBudget {
 		return false
 	}
-	if g.Load.Replicas < 1 { // only the leadership
+	if o.Load.Replicas < 1 { // only the leadership
 		return true
 	}
-	after := to.Load.Plus(1, g.Load)
+	after := to.Load.Plus(1, o.Load)
 	share := after.Replicas <= ceiling*s.mean.Replicas+fewReplicas && after.Bytes <= ceiling*s.mean.Bytes+fewBytes
-	return to.Disk.After(g.Load.Bytes).roomy(after) && (share || s.Disk.cramped(s.Load))
+	return to.Disk.After(o.Load.Bytes).roomy(after) && (share || s.Disk.cramped(s.Load))
 }
 
 // pays reports whether the work that an offload takes away is worth its snapshots.
-func (s *shedding) pays(g Offload) bool {
+func (s *shedding) pays(o Offload) bool {
 	worth := max(minWorth, worthPerSecond*s.Steady.Seconds())
-	return g.Load.Bytes*s.Load.Work <= worth*g.Load.Work
+	return o.Load.Bytes*s.Load.Work <= worth*o.Load.Work
 }
 
 // spares reports whether the donor is left with its share of replicas, as far as work allows.
-func (s *shedding) spares(g Offload) bool {
-	left := s.Load.Replicas - g.Load.Replicas
-	return g.Load.Replicas < 1 || left >= floor*s.mean.Replicas-fewReplicas || g.Load.Work >= hot*s.Load.Work
+func (s *shedding) spares(o Offload) bool {
+	left := s.Load.Replicas - o.Load.Replicas
+	return o.Load.Replicas < 1 || left >= floor*s.mean.Replicas-fewReplicas || o.Load.Work >= hot*s.Load.Work
 }
 
 // evenBytes gives away the largest replicas, for as long as the node has far too many bytes.
@@ -81,14 +81,14 @@ func (s *shedding) evenBytes() {
 		s.left = s.Candidates()
 	}
 	slices.SortStableFunc(s.left, func(a, b Candidate) int { return cmp.Compare(b.Load.Bytes, a.Load.Bytes) })
-	for _, h := range s.left {
+	for _, c := range s.left {
 		// A node that is full holds up the writes of every group that it keeps, however small.
-		if !excess() || h.Load.Bytes < minMoveBytes && !s.Disk.full() {
+		if !excess() || c.Load.Bytes < minMoveBytes && !s.Disk.full() {
 			return
 		}
 		slices.SortStableFunc(s.neighbours, func(a, b Neighbour) int { return cmp.Compare(a.Load.Bytes, b.Load.Bytes) })
 		for i, n := range s.neighbours {
-			offload, ok := s.offload(s.Node, h, n.Node)
+			offload, ok := s.offload(s.Node, c, n.Node)
 			welcome := s.Disk.cramped(s.Load) || s.light(offload, n.Load)
 			if ok && offload.Load.Bytes > 0 && welcome && s.fits(offload, n) {
 				s.give(offload, &s.neighbours[i])

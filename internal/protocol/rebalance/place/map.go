@@ -33,16 +33,16 @@ type position struct {
 }
 
 // NewMap arranges a membership.
-func NewMap(r *membership.View) *Map {
-	sites := r.Sites()
+func NewMap(members *membership.View) *Map {
+	sites := members.Sites()
 	m := &Map{Sites: sites[:min(len(sites), model.MaxSites)], positions: make(map[plan.NodeID]position)}
-	m.nodes = r.Census()
-	for _, member := range r.Members {
+	m.nodes = members.Census()
+	for _, member := range members.Members {
 		m.positions[member.ID] = position{site: slices.Index(m.Sites, member.Site), rank: -1, standing: member.Standing}
 	}
 	m.rows = make([][]plan.NodeID, len(m.Sites))
 	for site, name := range m.Sites {
-		for _, member := range r.Row(name) {
+		for _, member := range members.Row(name) {
 			if member.Standing == membership.Active {
 				m.positions[member.ID] = position{site: site, rank: len(m.rows[site]), standing: member.Standing}
 				m.rows[site] = append(m.rows[site], member.ID)

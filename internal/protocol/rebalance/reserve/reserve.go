@@ -15,6 +15,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
@@ -134,5 +135,6 @@ func (b *Book) Decide(now clock.Instant, requests []Request, measured Claim) []R
 			replies[i] = Reply{Group: r.Group, Claim: usable}
 		}
 	}
+	invariant.Check(len(b.grants) <= maxGrants, "a book is bounded")
 	return replies
 }
