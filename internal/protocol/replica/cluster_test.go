@@ -75,6 +75,7 @@ type node struct {
 
 	disk, backup disk
 	stalled      bool // its syncs do not finish
+	exhausted    bool // its disk has no room to spare
 	logs         *raftlog.Writer
 	store        *kvtest.Memory
 	replicas     []*hosted
@@ -136,6 +137,12 @@ func (n *node) RTT(id plan.NodeID) time.Duration {
 		return 0
 	}
 	return max(n.Node.RTT(id), n.Node.RTT(n.id))
+}
+
+func (n *node) Disk(id plan.NodeID) liveness.DiskReport {
+	report := n.Node.Disk(id)
+	report.Exhausted = n.cluster.nodes[id-1].exhausted
+	return report
 }
 
 func (n *node) Boot() wire.Boot { return wire.Boot{Nonce: n.Nonce(n.id)} }

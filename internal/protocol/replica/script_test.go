@@ -28,6 +28,7 @@ import (
 //	block [NODES] [from=] [to=] [kind=]   holds up messages
 //	unblock [kind=], drop                 lets them go on, or loses those that are held
 //	stall NODE, unstall NODE              holds up a node's syncs
+//	disk NODE [exhausted]
 //	lease NODE [ended] [grantors=NODES]
 //	backup NODE, restart NODE [old]       old is from the backup
 //	need VOTERS                           what the policy asks for
@@ -38,7 +39,7 @@ import (
 //
 //	put REPLICA KEY [for=NODE], prepare REPLICA KEY, promise REPLICA, compare REPLICA wrong=NODES
 //	goal REPLICA LAYOUT, background REPLICA NODES, stand REPLICA, stepdown REPLICA
-//	split REPLICA KEY, freeze REPLICA, absorb REPLICA KEY [unready], thaw REPLICA, discard REPLICA
+//	split REPLICA KEY, freeze REPLICA, absorb REPLICA KEY [unready], thaw REPLICA epoch=N, discard REPLICA
 //	snapshot REPLICA to=NODE, shed REPLICA, seal REPLICA, exhaust REPLICA committed=INDEX
 //
 // Questions: status, read REPLICA KEY, probe REPLICA KEY, header REPLICA KEY, progress REPLICA.
@@ -144,7 +145,7 @@ func (s *script) changeWorld(c envtest.Command) bool {
 		s.need = plan.Need{Voters: c.Arg(0).Int(), Sites: c.Arg(0).Int()}
 	case "load":
 		s.gather, s.saturated, s.pressed = c.Option("gather", "").Duration(), c.Has("saturated"), c.Has("pressed")
-	case "stall", "unstall", "lease", "backup", "restart":
+	case "stall", "unstall", "disk", "lease", "backup", "restart":
 		s.changeNode(c, s.nodes[c.Arg(0).Node()-1])
 	case "advance", "node", "lane", "peer":
 		s.world.Run(c)
@@ -165,6 +166,8 @@ func (s *script) changeNode(c envtest.Command, n *node) {
 	switch c.Name {
 	case "stall", "unstall":
 		n.stalled = c.Name == "stall"
+	case "disk":
+		n.exhausted = c.Has("exhausted")
 	case "lease":
 		if n.grantors = c.Option("grantors", "").Nodes(); c.Has("ended") {
 			n.ended++
@@ -233,7 +236,7 @@ func (s *script) steer(c envtest.Command, h *hosted) bool {
 	case "freeze":
 		accepted = steering.Freeze()
 	case "thaw":
-		accepted = steering.Thaw(steering.FreezesIn())
+		accepted = steering.Thaw(plan.Epoch(c.Option("epoch", "").Uint()))
 	case "absorb":
 		right := s.find(envtest.Value{Text: c.Arg(0).Text + "/" + c.Arg(1).Text}).State()
 		offer := &wire.Absorb{Right: right.Descriptor(), Voters: right.Plan.Voters}
