@@ -57,6 +57,7 @@ func (l *Log) Header() Header { return l.header }
 // SetHeader changes the header. That alone does not call for a sync.
 func (l *Log) SetHeader(h Header) {
 	invariant.Check(h.Term >= l.header.Term && h.Stable >= l.header.Stable, "a log's term and stable index only rise")
+	invariant.Check(h.Commit >= l.header.Commit, "a log's commit index only rises")
 	invariant.Check(h.Term > l.header.Term || l.header.Vote == 0 || h.Vote == l.header.Vote, "a term has one vote")
 	l.header, l.changed = h, true
 }
@@ -106,6 +107,7 @@ func (l *Log) Trim(index uint64) {
 		return
 	}
 	base, n := l.At(index), index-l.base.Index
+	invariant.Check(n <= uint64(len(l.entries)), "a log is not trimmed past its end")
 	l.bytes -= memoryOf(l.entries[:n])
 	clear(l.entries[:n])
 	l.base, l.entries = base, l.entries[n:]

@@ -4,11 +4,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
-
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 )
@@ -37,6 +36,7 @@ func (r *Replica) Next() *Entry {
 func (r *Replica) Apply(e *Entry, right *group.State) (born *Born, err error) {
 	invariant.Check(e.Position == r.tail.entries[0].Position, "entries are applied in the order of the log")
 	invariant.Check(e.Index <= min(r.stable(), r.committed) || r.Status() == Sealed, "applied <= stable <= committed")
+	invariant.Check(e.Term >= r.state.Applied.Term, "the terms of a log's entries only rise")
 	closed, before := r.state.Closed, r.state.Plan
 	r.tail.pop()
 	r.state.Applied = e.Position
@@ -49,7 +49,7 @@ func (r *Replica) Apply(e *Entry, right *group.State) (born *Born, err error) {
 	r.progressAt = r.node.Clock.Now()
 	r.applyLatency += (min(r.progressAt.Sub(e.At), time.Second) - r.applyLatency) / 8
 	if e.Command == nil || group.Reshapes(e.Command) {
-		r.reshaped(e, before)
+		r.noteReshape(e, before)
 	}
 	return born, nil
 }
@@ -74,9 +74,9 @@ func (r *Replica) execute(e *Entry, right *group.State) (*Born, error) {
 	return nil, r.state.Apply(r.store, e.Entry, e.Footprint)
 }
 
-// reshaped follows a leader's first entry, and each change of plan or span. Every replica keeps track of a switch, as
+// noteReshape follows a leader's first entry, and each change of plan or span. Every replica keeps track of a switch, as
 // any may come to finish it, but only the leader reports events, so that each is counted once.
-func (r *Replica) reshaped(e *Entry, before *plan.Plan) {
+func (r *Replica) noteReshape(e *Entry, before *plan.Plan) {
 	p := r.state.Plan
 	began := p.Switches > before.Switches
 	finished := (r.switching || began) && p.Reached(r.election.Leader())
@@ -112,8 +112,9 @@ func (r *Replica) HurryApply() {
 	r.out.Wake = true
 }
 
-// Conclude takes in that a merge has shown a freeze to be stable, so that the log can be applied up to there. It
-// does not ask Raft, which may be unable to commit now that other replicas have merged.
+// Conclude is for the right group of a merge. The merge in the left group's log proves that the freeze is stable, so
+// this log can be applied up to there. Raft is not asked: it may be unable to commit, now that other nodes have merged
+// their replicas.
 func (r *Replica) Conclude(frozenAt group.Position) {
 	r.drain()
 	if r.state.FrozenAt != frozenAt && r.log.At(frozenAt.Index) == frozenAt {
@@ -136,7 +137,7 @@ func (r *Replica) Exhaust(committed uint64) {
 // NextForced is Next for a replica that is being exhausted. It returns entries whether they are stable or not.
 //
 // Splits, merges and plans after the committed index are emptied. They may never have been committed, and
-// nothing in this log depends on them: an entry that did would have brought word of their commit.
+// nothing in this log depends on them: an entry that did would have come with a commit index past them.
 // A freeze is never emptied, since the left neighbour's log may have the merge that depends on it.
 func (r *Replica) NextForced(committed uint64) *Entry {
 	invariant.Check(r.Status() == Sealed, "only a sealed replica applies what may not be stable")

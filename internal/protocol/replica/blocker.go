@@ -30,7 +30,7 @@ func (r *Replica) Blocker() plan.Blocker {
 		return plan.Blocker{Kind: plan.DiskFull, Nodes: l.FullReplicas()}
 	case r.steering.held:
 		return r.steering.awaited(plan.VoterChange)
-	case !r.steering.need().MetBy(p.Voters, l.standing):
+	case !r.steering.need().MetBy(p.Voters, l.memberCondition):
 		return r.steering.awaited(plan.FewVoters)
 	}
 	return plan.Blocker{}
@@ -61,11 +61,11 @@ func (rs *readers) stuck() bool {
 func (s *Steering) awaited(kind plan.BlockerKind) plan.Blocker {
 	b, goal, known := plan.Blocker{Kind: kind}, s.state.Plan.Goal, s.node.Peers.Membership()
 	for _, id := range goal.Replicas {
-		if c := s.lead.standing(id); !c.CaughtUp && !c.Removed {
+		if c := s.lead.memberCondition(id); !c.CaughtUp && !c.Removed {
 			b.Nodes = append(b.Nodes, id)
 		}
 	}
-	if s.need().MetBy(goal.Replicas, s.lead.standing) {
+	if s.need().MetBy(goal.Replicas, s.lead.memberCondition) {
 		return b
 	}
 	policy := known.Policies.For(s.state.Span.Start)

@@ -4,11 +4,10 @@ import (
 	"cmp"
 	"math"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
@@ -17,8 +16,9 @@ import (
 
 // This file carries out on Raft what package election decides.
 
-// hearsay stands in for the leader, as far as Raft knows, when there is none to name.
-const hearsay = plan.NodeID(math.MaxUint32)
+// unknownLeader is the sender of a message that is made up for Raft when there is no leader to name. Raft takes a
+// commit index or an order to campaign only from a leader.
+const unknownLeader = plan.NodeID(math.MaxUint32)
 
 // Leader returns the node that requests should go to, or zero if there is none for now.
 func (c *consensus) Leader() plan.NodeID {
@@ -66,6 +66,7 @@ func (c *consensus) noteRole(soft *raft.SoftState, oldTerm uint64) {
 	}
 }
 
+// takeLead begins a term as leader.
 func (c *consensus) takeLead() {
 	invariant.Check(c.Status() != Checking, "a replica does not lead before its rollback check has ended")
 	if c.Term() > election.FirstTerm {
@@ -144,26 +145,26 @@ func (c *consensus) Seal(term uint64) { c.enterTerm(term) }
 // enterTerm moves on to a term, if that is later, with no leader and no vote.
 func (c *consensus) enterTerm(term uint64) {
 	if term > c.Term() {
-		c.step(hearsay, raftMessage(raftpb.MsgForgetLeader, term))
+		c.step(unknownLeader, raftMessage(raftpb.MsgForgetLeader, term))
 	}
 }
 
-// Stand has a voter ask for votes at once, with no pre-vote.
+// Stand has a voter stand for election at once, with no pre-vote.
 func (c *consensus) Stand() {
 	if c.Status() != Active {
 		return
 	}
 	if c.election.Standing() {
-		c.follow(hearsay, c.Term(), 0) // Raft takes that order only as a follower
+		c.follow(unknownLeader, c.Term(), 0) // Raft takes that order only as a follower
 	}
-	c.step(cmp.Or(c.election.Leader(), hearsay), raftMessage(raftpb.MsgTimeoutNow, c.Term()))
-	if c.raft.BasicStatus().Lead == uint64(hearsay) {
+	c.step(cmp.Or(c.election.Leader(), unknownLeader), raftMessage(raftpb.MsgTimeoutNow, c.Term()))
+	if c.raft.BasicStatus().Lead == uint64(unknownLeader) {
 		_ = c.raft.ForgetLeader() // it would not stand, and requests must not be sent to a leader that is no node
 	}
 }
 
-// receiveSolicitation gives Raft a request for a vote or a pre-vote, if the replica may answer it.
-func (c *consensus) receiveSolicitation(from plan.NodeID, m *wire.Raft) {
+// receiveVoteRequest gives Raft a request for a vote or a pre-vote, if the replica may answer it.
+func (c *consensus) receiveVoteRequest(from plan.NodeID, m *wire.Raft) {
 	preVote := raftpb.MessageType(m.Type) == raftpb.MsgPreVote
 	if !preVote {
 		c.election.NoteRival(from, m)
@@ -187,8 +188,8 @@ func (c *consensus) receiveSolicitation(from plan.NodeID, m *wire.Raft) {
 	c.step(from, m)
 }
 
-// solicit sends a request for a vote or a pre-vote, when that is safe.
-func (c *consensus) solicit(to plan.NodeID, m *wire.Raft) {
+// requestVote sends a request for a vote or a pre-vote, when that is safe.
+func (c *consensus) requestVote(to plan.NodeID, m *wire.Raft) {
 	switch c.election.Solicit(m) {
 	case election.Now:
 		c.send(to, m)
@@ -197,8 +198,9 @@ func (c *consensus) solicit(to plan.NodeID, m *wire.Raft) {
 	}
 }
 
-// inherit makes this replica the first leader of a new group.
-func (c *consensus) inherit() {
+// leadFirstTerm makes this replica the first leader of a group that has just split off. No other replica can campaign
+// for that term (see election.FirstTerm), so their votes are counted without being asked for.
+func (c *consensus) leadFirstTerm() {
 	_ = c.raft.Campaign()
 	c.afterSync(unsynced{inherited: raftpb.MsgPreVoteResp})
 }

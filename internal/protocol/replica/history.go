@@ -32,12 +32,21 @@ type history struct {
 
 	// committed is the last entry that Raft has given out as committed and durable here. Changes of voters take
 	// effect at that point, and not when they are stable: a dead reader must not hold up an election.
-	committed uint64
-	heard     group.Position // the newest entry that another replica has said is committed
-	vouched   uint64         // how far this log is known, from such word, to be the committed one
+	committed      uint64
+	reportedCommit group.Position // the newest entry that another replica has said is committed
+	matchedCommit  uint64         // how far such reports prove this log to be committed
 
 	progressAt   clock.Instant // when the tail last began, shrank or was asked about
 	applyLatency time.Duration // about how long entries stay in the tail
+}
+
+// checkIndexes asserts how the log, the tail and the state fit together. Apply asserts the rest.
+func (h *history) checkIndexes() {
+	applied, last := h.state.Applied.Index, h.log.Last().Index
+	invariant.Check(h.tail.applied == applied, "the tail starts after the last applied entry")
+	invariant.Check(h.log.Base().Index <= applied, "only applied entries are trimmed from the log")
+	invariant.Check(max(h.committed, h.log.Header().Commit) <= last, "the log holds all that is committed here")
+	invariant.Check(last <= h.tail.last(), "the tail holds the rest of the log")
 }
 
 // State returns the applied state, all of which is stable. Only its GCThreshold may be changed.
@@ -54,7 +63,7 @@ func (h *history) Term() uint64 { return h.log.Header().Term }
 
 func (h *history) stable() uint64 { return h.log.Header().Stable }
 
-// Newest returns the last plan in the log, stable or not.
+// Newest returns the newest plan in the log, stable or not.
 func (h *history) Newest() *plan.Plan { return h.planAfter(math.MaxUint64) }
 
 // stablePlan returns the plan in force after the last stable entry.
@@ -107,9 +116,9 @@ func (h *history) undecodable(err error) error {
 // learn takes in the facts that one entry is committed, and that the log is stable up to an index.
 func (h *history) learn(committed group.Position, stable uint64) {
 	h.setStable(stable)
-	h.vouch(committed)
-	if committed.Index > h.heard.Index {
-		h.heard = committed
+	h.matchCommit(committed)
+	if committed.Index > h.reportedCommit.Index {
+		h.reportedCommit = committed
 	}
 }
 
@@ -120,11 +129,11 @@ func (h *history) setStable(index uint64) {
 	}
 }
 
-// vouch notes how much of this log a committed entry vouches for. Entries of one term come from one leader, so an
-// earlier one of its term is on the same branch.
-func (h *history) vouch(committed group.Position) {
+// matchCommit notes how much of this log a committed entry proves committed. Entries of one term come from one
+// leader, so if this log ends short of the entry but in its term, all of this log is committed.
+func (h *history) matchCommit(committed group.Position) {
 	if upTo := h.log.At(min(committed.Index, h.log.Last().Index)); upTo.Term == committed.Term {
-		h.vouched = max(h.vouched, upTo.Index)
+		h.matchedCommit = max(h.matchedCommit, upTo.Index)
 	}
 }
 

@@ -190,7 +190,7 @@ func (l *Leadership) tick() (busy bool) {
 	l.transfer.expire()
 	catchingUp, replicated := l.flow.Tick()
 	l.log.Trim(replicated)
-	l.readers.chase(l.transfer.exclusive)
+	l.readers.excuseLate(l.transfer.exclusive)
 	l.latency = l.expectedLatency()
 	return catchingUp || len(l.tail.entries) > 0 || l.transfer.target != 0
 }

@@ -13,7 +13,7 @@ const (
 	// Requests that have waited out a failover get this long to finish, before a leader transfer holds them again.
 	stayAfterFailover = 1200 * time.Millisecond
 	// A pause waits this long at most for a moment at which no request is short of time.
-	longestDeferral = 2 * time.Second
+	maxDeferral = 2 * time.Second
 )
 
 // pauses chooses the moments at which a leader may pause its group of its own accord, for a leader transfer or a
@@ -42,5 +42,5 @@ func (p *pauses) mayPause(node *env.Node, around Surroundings) bool {
 		p.wantedSince = now
 	}
 	p.wantedAt = now
-	return now.Sub(p.wantedSince) >= longestDeferral || node.Load.Saturated() || !around.Pressed()
+	return now.Sub(p.wantedSince) >= maxDeferral || node.Load.Saturated() || !around.Pressed()
 }

@@ -35,7 +35,7 @@ func (r *Replica) Reads() bool {
 	return true
 }
 
-// Servers returns the replicas that a read could be passed to. behind says that this one is too far
+// Servers returns the readers that a read could be passed to. behind says that this one is too far
 // behind to finish a quorum read.
 func (r *Replica) Servers() (servers plan.Nodes, behind bool) {
 	if f := &r.follower; f.redirect != nil && r.node.Clock.Since(f.redirectAt) < RedirectLasts {
@@ -96,8 +96,8 @@ func (h *history) Probe(set keys.Set) group.Position {
 	return newest
 }
 
-// Header returns the revision to report with a read of set from the applied state: the store's
-// newest, but short of any write to those keys that is known to be on its way.
+// Header returns the revision for the response header of a read of set from the applied state: the
+// store's newest, but short of any write to those keys that is known to be on its way.
 func (h *history) Header(set keys.Set) kv.Revision {
 	header := h.node.Clock.Newest()
 	for e := range h.tail.index().writes.Overlapping(set) {

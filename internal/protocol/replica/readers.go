@@ -85,14 +85,14 @@ func (rs *readers) noteReleased(from plan.NodeID, since plan.Epoch) {
 	n.released, n.backoffUntil = since, now.Add(n.backoff)
 }
 
-// unwelcome reports whether a replica should not be made a reader for now.
-func (rs *readers) unwelcome(id plan.NodeID) bool {
+// backedOff reports whether a replica should not be made a reader for now.
+func (rs *readers) backedOff(id plan.NodeID) bool {
 	return rs.flow.Follower(id) != nil && (rs.node.Clock.Now() < rs.on(id).backoffUntil || rs.flow.Background().Has(id))
 }
 
-// chase gets rid of the readers that hold up writes, and of those in the background, which soon would. starved says
-// that the leader is feeding them nothing on purpose, so that being late is not their fault.
-func (rs *readers) chase(starved bool) {
+// excuseLate releases or evicts the readers that hold up writes, and releases those in the background, which soon
+// would. starved says that the leader is sending them nothing on purpose, so that being late is not their fault.
+func (rs *readers) excuseLate(starved bool) {
 	p, now := rs.stablePlan(), rs.node.Clock.Now()
 	for _, reader := range p.Readers {
 		f := rs.flow.Follower(reader.Node)

@@ -19,6 +19,21 @@
 //	follower       how the others learn what is committed and stable
 //
 // What a replica may do at all is one Status.
+//
+// # The path of a write
+//
+// Leadership.ProposeFor puts the command in the leader's tail. consensus.handleReady has Raft log it, and package flow
+// send it. A follower logs it in consensus.logAppend, and acknowledges it in consensus.Synced. Once Raft has committed
+// it and every reader has it, Leadership.advanceStable makes it stable, and Next offers it to Apply. The followers hear
+// of that in a notice (follower.receiveNotice), but the one in the writer's site finds out sooner (directAcks.count).
+//
+// # The path of a switch
+//
+// Steering.Switch sets a goal. At each Flush, Steering.step asks plan.Next for one step towards it. That is either a
+// new plan, which is logged and applied like a write, or a leader transfer. The goal is in each plan, so any leader
+// can carry on. Replica.Reads says when a reader starts and stops.
+//
+// The scripts in testdata show each rule at work. Start with replication, stability and switch.
 package replica
 
 import (
@@ -31,6 +46,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -49,8 +65,9 @@ import (
 )
 
 const (
-	// Soon and Seldom are what Tick returns while there is something to watch over.
-	Soon   = 25 * time.Millisecond
+	// Soon is the time to the next Tick while entries are in flight or there is no leader.
+	Soon = 25 * time.Millisecond
+	// Seldom is the time to the next Tick while the replica waits for something slow, such as a node that is down.
 	Seldom = 500 * time.Millisecond
 )
 
@@ -102,10 +119,11 @@ type Config struct {
 	Check rollback.Check
 }
 
-// Surroundings answers a replica's questions about its handler and its right neighbour. It changes nothing.
+// Surroundings answers a replica's questions about the requests that it serves, and about the group to its right.
+// It changes nothing.
 type Surroundings interface {
-	// CanSurrender reports whether the node has the neighbour of a merge, with its freeze. If so,
-	// the node must keep that replica for as long as it keeps this one.
+	// CanSurrender reports whether the node has a replica of the right group of a merge, whose log holds the freeze.
+	// If so, the node must keep that replica for as long as it keeps this one.
 	CanSurrender(*group.Merge) bool
 	// Pressed reports whether some request is short of time, and could ill afford a pause of the group.
 	Pressed() bool
@@ -143,9 +161,11 @@ type Replica struct {
 func Open(c Config) (*Replica, error) {
 	node, l, state, first := c.Node, c.Log, c.State, c.FirstLeader
 	if state.Diverged || l.Header().Term > group.Birth.Term {
-		first = 0
+		first = 0 // it is too late to take the first term, or to expect that its leader will
 	}
-	inherits := first == node.Self && c.Check.Passed() // or it may have led that term before
+	// The leader that a split names takes the first term with no election, unless it may have led that term before
+	// and forgotten. Every other replica starts in that term, so that none can campaign for it.
+	inherits := first == node.Self && c.Check.Passed()
 	if header := l.Header(); header.Term < election.FirstTerm && !inherits {
 		header.Term = election.FirstTerm
 		l.SetHeader(header)
@@ -169,7 +189,7 @@ func Open(c Config) (*Replica, error) {
 	r.sender = flow.NewSender(flow.Config{Node: node, Log: l, State: state, Group: flowView{&r.consensus}}, &h.out.Output)
 	r.relay.Sender, r.follower.consensus = r.sender, &r.consensus
 	if inherits {
-		r.inherit()
+		r.leadFirstTerm()
 	} else if first != 0 && first != node.Self {
 		r.follow(first, election.FirstTerm, 0)
 	}
@@ -224,7 +244,7 @@ func (r *Replica) receive(from plan.NodeID, message wire.ToGroup) {
 		r.answerLogQuery(from, m)
 	case *wire.LogReport:
 		r.check.Record(r.node, from, m)
-		r.weighReports()
+		r.evaluateReports()
 	case *wire.Release:
 		if r.lead.follower(from) != nil && m.Done {
 			r.lead.readers.noteReleased(from, m.Since)
@@ -248,7 +268,7 @@ func (r *Replica) Acknowledge(leader plan.NodeID, term uint64, entry group.Posit
 	r.Learn(entry)
 }
 
-// Resume follows a wait in the Output, when the lane has room for a message.
+// Resume must be called when a lane that the Output waited for has room for a message.
 func (r *Replica) Resume(lane env.Lane) {
 	r.sender.Resume(lane)
 	if r.lead != nil {
@@ -281,7 +301,7 @@ func (r *Replica) Tick() time.Duration {
 // SendEarly does the part of Stabilize that other nodes and the disk wait for: logging and sending entries.
 // It returns about how many entries there will be to apply.
 func (r *Replica) SendEarly() int {
-	r.carryOut()
+	r.handleReady()
 	due := r.committed
 	if r.lead == nil {
 		r.direct.count()
@@ -290,9 +310,10 @@ func (r *Replica) SendEarly() int {
 	return int(max(due, r.state.Applied.Index) - r.state.Applied.Index)
 }
 
-// Stabilize does the work that has been queued, and finds out what is stable.
+// Stabilize runs Raft on the inputs so far, and finds out what is stable. A leader applies the stability rule, and a
+// follower goes by what it has been told.
 func (r *Replica) Stabilize() {
-	r.carryOut()
+	r.handleReady()
 	switch {
 	case r.Status() == Sealed:
 	case r.lead != nil:
@@ -313,10 +334,12 @@ func (r *Replica) Flush() {
 		r.withdraw()
 	}
 	r.steering.step()
-	r.carryOut()
+	r.handleReady()
 	if r.lead != nil {
 		r.lead.announce()
 	}
+	r.checkIndexes()
+	invariant.Check((r.lead != nil) == (r.election.Role() == election.Leader), "a replica leads while Raft says so")
 }
 
 // Gathering reports whether a leader is holding proposals back. It must then be flushed once that has ended.

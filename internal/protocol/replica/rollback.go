@@ -15,7 +15,7 @@ func (r *Replica) RollbackCheck() rollback.Check { return r.check }
 
 func (r *Replica) tickCheck() {
 	r.check.Tick(r.node.Clock.Now())
-	r.weighReports()
+	r.evaluateReports()
 	for _, id := range r.check.Voters(r.known()) {
 		r.out.Watch(id)
 		if r.node.Peers.Health(id).Alive() {
@@ -47,7 +47,7 @@ func (r *Replica) known() rollback.Known {
 	return rollback.Known{Epoch: p.Epoch, Voters: p.Voters, Outgoing: p.Outgoing, Replicas: r.state.Plan.Replicas}
 }
 
-func (r *Replica) weighReports() {
+func (r *Replica) evaluateReports() {
 	if term, rejoined := r.check.Weigh(r.node, r.known()); rejoined {
 		r.rejoin(term)
 	}

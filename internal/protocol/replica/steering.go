@@ -113,7 +113,7 @@ func (s *Steering) reshape(command group.Command) {
 	_, declines := command.(*group.Decline)
 	invariant.Check(declines || s.canReshape(), "a change of plan or span is proposed only when none is in flight")
 	if replan, ok := command.(*group.Replan); ok {
-		if need := s.need(); !need.Permits(s.state.Plan, replan.Plan, s.lead.standing) {
+		if need := s.need(); !need.Permits(s.state.Plan, replan.Plan, s.lead.memberCondition) {
 			invariant.Failf("group %d, which needs %+v, may not go from %+v to %+v",
 				s.state.ID, need, *s.state.Plan, *replan.Plan)
 		}
@@ -140,9 +140,10 @@ func (s *Steering) tick(busy bool) time.Duration {
 	return 0
 }
 
-// step takes the next step towards the goal, or failing that makes the next split.
+// step takes the next step towards the goal, or failing that makes the next split. A new goal is logged with its first
+// step, or by itself if no step can be taken yet.
 func (s *Steering) step() {
-	if s.lead == nil || !s.due || s.leaveFirst() || !s.canReshape() || s.state.Frozen() {
+	if s.lead == nil || !s.due || s.transferUrgently() || !s.canReshape() || s.state.Frozen() {
 		return
 	}
 	s.due = false
@@ -153,8 +154,9 @@ func (s *Steering) step() {
 		p = p.Aim(*s.goal, s.isSwitch)
 	}
 	s.goal, s.isSwitch = nil, false
+	// A leader that is to escape a full link logs only the goal. Any step would wait in that link's queue.
 	var next plan.Step
-	if p == s.state.Plan || plan.Escape(p, s.node.Self, s.condition) == 0 { // or the new goal is logged by itself
+	if p == s.state.Plan || plan.Escape(p, s.node.Self, s.condition) == 0 {
 		next = plan.Next(p, s.node.Self, s.need(), s.condition)
 	}
 	s.held = next.Held
@@ -170,10 +172,10 @@ func (s *Steering) step() {
 	}
 }
 
-// leaveFirst sees to the leader transfers that cannot wait for the steps before them, and reports whether one is under
-// way. Those steps would be as slow as the leader is: its node is degraded, or it is behind a full link and has logged
-// a goal that wants it gone. It does not wait for even that entry to commit.
-func (s *Steering) leaveFirst() bool {
+// transferUrgently sees to the leader transfers that cannot wait for the steps before them, and reports whether one is
+// under way. Those steps would be as slow as the leader is: its node is degraded, or it is behind a full link and has
+// logged a goal that names another leader. It does not wait even for that entry to commit.
+func (s *Steering) transferUrgently() bool {
 	l, self, p, applied := s.lead, s.node.Self, s.Newest(), s.state.Plan
 	if t := &l.transfer; t.draining() {
 		l.transferTo(t.target, t.reason)
@@ -200,13 +202,14 @@ func (s *Steering) transferTo(target plan.NodeID, reason string) bool {
 	return true
 }
 
-// condition is what package plan is told of a node.
+// condition is what plan.Next is told of a node. The node is then watched, so that a change of its health wakes this
+// replica.
 func (s *Steering) condition(id plan.NodeID) plan.Condition {
 	s.out.Watch(id)
 	l, peers, p := s.lead, s.node.Peers, s.state.Plan
-	c := l.standing(id)
+	c := l.memberCondition(id)
 	c.Quarantined, c.Thin = peers.Health(id).Impaired(), s.node.Links.ThinUplink(id)
-	if !c.Quarantined && !l.readers.unwelcome(id) {
+	if !c.Quarantined && !l.readers.backedOff(id) {
 		c.Session = s.node.Leases.Session(id)
 	}
 	if f := l.follower(id); f != nil && f.Direct() {

@@ -69,7 +69,7 @@ func (t *Tail) Splits() iter.Seq2[group.Position, *group.Split] {
 	}
 }
 
-// LeaderWaitsFor reports whether the leader's reads, too, are held up by an entry. See direct.go.
+// LeaderWaitsFor reports whether the leader's reads, too, are held up by an entry. See directAcks.
 func (t *Tail) LeaderWaitsFor(e *Entry) bool { return e.Index <= t.direct }
 
 // reshaping reports whether a tail has a change of plan or span of that type.

@@ -12,9 +12,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// drainLasts bounds the wait for a full link to carry the target's entries. With election.TransferLasts, it is the
+// drainTimeout bounds the wait for a full link to carry the target's entries. With election.TransferLasts, it is the
 // longest that a leader transfer holds a write.
-const drainLasts = 800 * time.Millisecond
+const drainTimeout = 800 * time.Millisecond
 
 // A transfer is a leader's attempt to make another replica the leader.
 //
@@ -44,7 +44,7 @@ func (t *transfer) prepare(target plan.NodeID, reason string) bool {
 	f := t.flow.Follower(target)
 	if t.target == 0 {
 		t.target, t.reason, t.exclusive, t.stepAt = target, reason, f.Queueing(), t.node.Clock.Now()
-	} else if t.overdue(drainLasts) {
+	} else if t.overdue(drainTimeout) {
 		// The target may still seem late although the queue is empty, since lag is known only a round trip after.
 		if !f.Drained() {
 			t.abandon()

@@ -168,7 +168,7 @@ var bugs = []bug{
 		"e.Synced(m); return Now",
 	},
 	{
-		"ack-before-sync", "protocol/replica/raft.go",
+		"ack-before-sync", "protocol/replica/consensus.go",
 		"c.afterSync(unsynced{responses: m.Responses})",
 		"c.out.AwaitSync(); c.respond(m.Responses)",
 	},

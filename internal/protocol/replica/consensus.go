@@ -6,19 +6,17 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/flow"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
-
-	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -100,10 +98,11 @@ func raftMessage(kind raftpb.MessageType, term uint64) *wire.Raft {
 	return &wire.Raft{Type: uint8(kind), Term: term}
 }
 
+// receiveRaft gives Raft a peer's message, unless the rules of this package or of package election forbid it.
 func (c *consensus) receiveRaft(from plan.NodeID, m *wire.Raft) {
 	switch raftpb.MessageType(m.Type) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		c.receiveSolicitation(from, m)
+		c.receiveVoteRequest(from, m)
 	case raftpb.MsgAppResp:
 		c.step(from, m)
 		if f := c.lead.follower(from); f != nil && m.Term == c.Term() {
@@ -178,16 +177,17 @@ func (c *consensus) follow(leader plan.NodeID, term, commit uint64) {
 	c.step(leader, m)
 }
 
-// drain carries out all that Raft wants done. Afterwards the log and the tail agree with Raft's.
+// drain is handleReady with no proposal held back. Afterwards the log and the tail agree with Raft's.
 func (c *consensus) drain() {
 	if c.lead != nil {
 		c.lead.gatherTill = 0
 	}
-	c.carryOut()
+	c.handleReady()
 }
 
-// carryOut is drain, except for proposals that are gathering.
-func (c *consensus) carryOut() {
+// handleReady is Raft's Ready loop. It gives Raft the proposals that are due, logs its entries, follows its changes of
+// role, and takes in what it has committed. Then it sends the followers their appends.
+func (c *consensus) handleReady() {
 	for c.submitProposals(); c.raft.HasReady(); c.submitProposals() {
 		ready := c.raft.Ready()
 		term := c.Term()
@@ -247,6 +247,7 @@ type unsynced struct {
 	inherited raftpb.MessageType // the votes that a group's first leader is to count
 }
 
+// afterSync asks for a sync, and keeps something to be done when it has finished.
 func (c *consensus) afterSync(u unsynced) {
 	u.ticket = c.out.AwaitSync()
 	c.unsynced = append(c.unsynced, u)
@@ -316,7 +317,7 @@ func (c *consensus) sendRaft(m *raftpb.Message) {
 	case raftpb.MsgAppResp:
 		c.out.Send(to, c.node.Lanes.AckLane(to), out)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		c.solicit(to, out)
+		c.requestVote(to, out)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		c.send(to, out)
 	}

@@ -26,9 +26,9 @@ type directAcks struct {
 	tally stability.Tally
 	news  bool // the tally has changed since it was last counted
 
-	outrun   plan.Nodes // the replicas that hear from a majority well before they would from this one
-	outrunIn *plan.Plan
-	outrunAt clock.Instant
+	redundant   plan.Nodes // the replicas that hear from a majority well before they would from this one
+	redundantIn *plan.Plan
+	redundantAt clock.Instant
 }
 
 // current reports whether a term is the present one, and forgets what belongs to an earlier.
@@ -39,7 +39,8 @@ func (d *directAcks) current(term uint64) bool {
 	return term == d.term
 }
 
-// acknowledge follows this replica's acknowledgement, now durable, of the log of a term's leader.
+// acknowledge is called when this replica acknowledges a leader's log up to an index. It sends the same to the replicas
+// that are waiting for direct entries among those.
 func (d *directAcks) acknowledge(leader plan.NodeID, term, index uint64) {
 	self, p := d.node.Self, d.state.Plan
 	if !d.current(term) || index <= d.tally.Of(self) {
@@ -54,23 +55,26 @@ func (d *directAcks) acknowledge(leader plan.NodeID, term, index uint64) {
 	message, told := &wire.DirectAck{Group: d.state.ID, Term: term, Index: index}, make(plan.Nodes, 0, 8)
 	for _, e := range d.tail.between(since, index) {
 		if id := e.Direct; id != 0 && id != self && !told.Has(id) {
-			if told = append(told, id); !d.outrunBy(leader).Has(id) {
+			if told = append(told, id); !d.redundantTo(leader).Has(id) {
 				d.out.Send(id, d.node.Lanes.AckLane(id), message)
 			}
 		}
 	}
 }
 
-// outrunBy returns the replicas to which this one's direct ack would bring no news. Should a quicker voter
-// fail, they hear from the leader instead.
-func (d *directAcks) outrunBy(leader plan.NodeID) plan.Nodes {
-	const lasts, margin = time.Second, 10 * time.Millisecond // of a round trip
+// redundantTo returns the replicas to which this one's direct ack would bring no news, because a majority's acks get
+// there first. Should one of those voters fail, they hear from the leader instead. The answer is cached.
+func (d *directAcks) redundantTo(leader plan.NodeID) plan.Nodes {
+	const (
+		cacheFor = time.Second
+		margin   = 10 * time.Millisecond // a voter is quicker only if its round trips are shorter by this much
+	)
 
 	p, n := d.state.Plan, d.node
-	if d.outrunIn == p && n.Clock.Since(d.outrunAt) < lasts {
-		return d.outrun
+	if d.redundantIn == p && n.Clock.Since(d.redundantAt) < cacheFor {
+		return d.redundant
 	}
-	d.outrun, d.outrunIn, d.outrunAt = nil, p, n.Clock.Now()
+	d.redundant, d.redundantIn, d.redundantAt = nil, p, n.Clock.Now()
 	if _, reads := p.Reader(n.Self); reads {
 		return nil // it is always waited for
 	}
@@ -85,10 +89,10 @@ func (d *directAcks) outrunBy(leader plan.NodeID) plan.Nodes {
 			}
 		}
 		if quicker >= p.Voters.Majority() {
-			d.outrun = d.outrun.With(listener)
+			d.redundant = d.redundant.With(listener)
 		}
 	}
-	return d.outrun
+	return d.redundant
 }
 
 func (d *directAcks) receive(from plan.NodeID, m *wire.DirectAck) {

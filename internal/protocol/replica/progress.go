@@ -122,12 +122,12 @@ func (l *Leadership) noteQuery(from plan.NodeID) {
 func (l *Leadership) Live() plan.Nodes {
 	return slices.DeleteFunc(slices.Clone(l.state.Plan.Replicas), func(id plan.NodeID) bool {
 		at, queried := l.queriedAt[id]
-		return queried && l.node.Clock.Since(at) < 2*rollback.AskEvery || !l.standing(id).Holds()
+		return queried && l.node.Clock.Since(at) < 2*rollback.AskEvery || !l.memberCondition(id).Holds()
 	})
 }
 
-// standing is the part of a node's condition by which package plan permits a change of voters or replicas.
-func (l *Leadership) standing(id plan.NodeID) plan.Condition {
+// memberCondition is the part of a node's condition by which package plan permits a change of voters or replicas.
+func (l *Leadership) memberCondition(id plan.NodeID) plan.Condition {
 	member, _ := l.node.Peers.Membership().Member(id)
 	health, f := l.node.Peers.Health(id), l.follower(id)
 	_, keepsUp := l.Lag(id)

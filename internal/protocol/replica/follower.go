@@ -14,7 +14,8 @@ import (
 const (
 	// askAfter is how long a follower waits to hear that its tail is stable before it asks.
 	askAfter = 400 * time.Millisecond
-	// inUseFor is how long after an entry a group is worth the haste of an early pre-vote.
+	// inUseFor is how long after its last entry a group counts as in use. Only such a group begins its pre-vote
+	// before its leader is suspected, since doing that for every idle group would make each hiccup costly.
 	inUseFor = 2 * time.Second
 )
 
@@ -27,6 +28,7 @@ type follower struct {
 	redirectAt clock.Instant
 }
 
+// tick campaigns if the leader has failed, and asks it for news that is overdue. It returns the time to the next tick.
 func (f *follower) tick() time.Duration {
 	if f.election.CheckLeader(f.inUse()) {
 		f.forgetLeader()
@@ -64,6 +66,7 @@ func (f *follower) inUse() bool {
 	return f.node.Clock.Since(f.progressAt) < inUseFor && f.state.Plan.Voters.Has(f.node.Self)
 }
 
+// receiveNotice takes in what another replica knows to be committed and stable, and whether that one leads.
 func (f *follower) receiveNotice(from plan.NodeID, n *wire.Notice) {
 	if n.Committed.Term > f.Term() {
 		f.StepDown() // Raft heeds no later term from a replica that was added behind this one's back
@@ -89,10 +92,10 @@ func (f *follower) receiveNotice(from plan.NodeID, n *wire.Notice) {
 	}
 }
 
-// adoptCommit commits as much of the log as has been vouched for.
+// adoptCommit tells Raft how far notices and direct acks have proved the log committed.
 func (f *follower) adoptCommit() {
-	f.vouch(f.heard)
-	commit, upTo := f.log.Header().Commit, f.vouched
+	f.matchCommit(f.reportedCommit)
+	commit, upTo := f.log.Header().Commit, f.matchedCommit
 	if f.lead != nil || upTo <= commit {
 		return
 	}
@@ -107,7 +110,7 @@ func (f *follower) adoptCommit() {
 	if e.Standing() {
 		e.Hurry()
 	}
-	f.follow(cmp.Or(leader, hearsay), f.Term(), upTo)
+	f.follow(cmp.Or(leader, unknownLeader), f.Term(), upTo)
 	if leader == 0 {
 		_ = f.raft.ForgetLeader()
 	}

@@ -47,16 +47,17 @@ func (s *Steering) split() bool {
 func (s *Steering) Freeze() bool {
 	lagging := func(id plan.NodeID) bool { return !s.condition(id).CaughtUp || s.node.Peers.Disk(id).StillSlow }
 	hasLeft := s.state.Span.Start > keys.Users.Start
-	if !hasLeft || !s.atRest() || slices.ContainsFunc(s.state.Plan.Replicas, lagging) || !s.pauses.mayPause(s.node, s.around) {
+	if !hasLeft || !s.idle() || slices.ContainsFunc(s.state.Plan.Replicas, lagging) ||
+		!s.pauses.mayPause(s.node, s.around) {
 		return false
 	}
 	s.reshape(&group.Freeze{})
 	return true
 }
 
-// atRest reports whether a leader has done all that it can towards its goal, and has the goal's replicas.
+// idle reports whether a leader has done all that it can towards its goal, and has the goal's replicas.
 // A role that the goal gives to a quarantined node may stay unfilled for many seconds.
-func (s *Steering) atRest() bool {
+func (s *Steering) idle() bool {
 	p := s.state.Plan
 	return !s.busy() && len(p.Outgoing) == 0 && slices.Equal(p.Replicas, p.Goal.Replicas) &&
 		plan.Next(p, s.node.Self, s.need(), s.condition) == plan.Step{}
@@ -97,7 +98,7 @@ func (s *Steering) Absorb(offer *wire.Absorb) (declined bool) {
 		return true
 	case !s.lead.accepting() || left.Frozen() || reshaping[*group.Merge](&s.tail) || reshaping[*group.Decline](&s.tail):
 	case offer.FrozenAt.Index == 0 || !slices.Equal(left.Plan.Replicas, right.Replicas) || !s.lead.established() ||
-		!s.node.Need(right.Span).KeptBy(offer.Voters, left.Plan.Voters, s.lead.standing):
+		!s.node.Need(right.Span).KeptBy(offer.Voters, left.Plan.Voters, s.lead.memberCondition):
 		// The neighbour is stopped until it hears, so this does not wait for other changes to be applied.
 		s.reshape(&group.Decline{Right: right.Group, Epoch: right.Epoch})
 	case s.canReshape():
