@@ -43,7 +43,7 @@ var folders = []struct {
 		{"detour", "replica", "route", "snapshot"},
 		{"upkeep"},
 		{"consistency", "heartbeat", "reconfig", "serve", "txn"},
-		{"recovery"},
+		{"recovery", "redirect"},
 		{"readpool"},
 		{"host"},
 	}},

@@ -100,7 +100,7 @@ func (rep *localReplica) applyMerge(e *replica.Entry, merge *group.Merge) (bool,
 	if frozen, err := right.applyFreeze(merge.FrozenAt); !frozen {
 		return false, err
 	}
-	h.removeReplica(right)
+	right.remove()
 	if _, err := rep.replica.Apply(e, right.state()); err != nil {
 		return false, err
 	}
@@ -131,7 +131,7 @@ func (rep *localReplica) applied(e *replica.Entry) {
 		rep.host.announcer.Announce(&rep.announced, rep.state().Descriptor())
 	}
 	rep.host.checker.Applied(rep.replica, e.Command, !rep.host.heartbeater.Begun())
-	rep.mindDivergence() // before the handler can answer from this state
+	rep.stopIfDiverged() // before the handler can answer from this state
 	rep.handler.Applied(e)
 	rep.drain()
 }

@@ -19,6 +19,8 @@ func (h *Host) Submit(caller route.Caller, t *kv.Txn, done func(kv.Result, error
 		h.coordinator.Submit(caller, t, done)
 		return
 	}
+	// An idle node must tell its site of the write, in case the client reads from another node next. A busy one's
+	// packets carry that news anyway.
 	before := h.node.Clock.Newest()
 	h.coordinator.Submit(caller, t, func(result kv.Result, err error) {
 		if result.Revision > before {
@@ -26,21 +28,6 @@ func (h *Host) Submit(caller route.Caller, t *kv.Txn, done func(kv.Result, error
 		}
 		done(result, err)
 	})
-}
-
-// continueTransactions takes each transaction that has had a reply to its next step, and answers those that have ended.
-func (h *Host) continueTransactions() {
-	h.learn(h.router.TakeLearned())
-	for more := true; more; {
-		for progress, ok := h.router.Next(); ok; progress, ok = h.router.Next() {
-			progress.Continue()
-		}
-		h.answers = h.coordinator.TakeAnswers(h.answers)
-		for _, answer := range h.answers {
-			answer.Done(answer.Result, answer.Err)
-		}
-		more = len(h.answers) > 0 // a caller may have submitted its next transaction
-	}
 }
 
 // SubmitLate is Submit for a transaction that has had to wait for an iteration.
@@ -86,3 +73,6 @@ func (h *Host) Left() bool {
 	}
 	return h.coordinator.Open() == 0
 }
+
+// CountRefusals adds the requests that the server has refused before they reached the host.
+func (h *Host) CountRefusals(refused *admission.Counts) { h.node.Admission.Add(refused) }

@@ -33,8 +33,8 @@ func (h *Host) tickChecker() {
 	}
 }
 
-// mindDivergence stops the use of a replica that has diverged. It must follow its opening, and each entry.
-func (rep *localReplica) mindDivergence() {
+// stopIfDiverged stops the use of a replica that has diverged. It must follow its opening, and each entry.
+func (rep *localReplica) stopIfDiverged() {
 	if h, state := rep.host, rep.state(); state.Diverged && h.checker.NewlyDiverged(rep.replica) {
 		h.supplier.Abandon(state.ID, state.Applied.Index+1)
 		rep.closeHandler()

@@ -18,7 +18,7 @@ import (
 const (
 	// mergeGrace is how long the controller leaves a group alone after a merge was last asked for.
 	mergeGrace = 2 * time.Second
-	// So many bytes take a node about as long as one more entry.
+	// bytesPerEffort is how many bytes take a node about as long to apply as one more entry does.
 	bytesPerEffort = 8 << 10
 )
 
@@ -54,10 +54,11 @@ func (h *Host) drainController() {
 	for _, id := range out.Pardon {
 		h.node.Peers.Pardon(id)
 	}
-	h.record(out.Events...)
+	h.node.record(out.Events...)
 	out.Reset()
 }
 
+// command gives a leader what the controller has decided for its group. This is where a switch begins.
 func (h *Host) command(c control.Command) {
 	rep := h.replicas.Get(c.Group)
 	if rep == nil {
@@ -78,6 +79,7 @@ func (h *Host) command(c control.Command) {
 	rep.drain()
 }
 
+// query asks another group's leader for what the controller wants to know of that group.
 func (h *Host) query(q control.Query) {
 	request := &wire.Inspect{Key: q.Key, Partner: true}
 	if q.Kind == control.LeftNeighbour {

@@ -3,14 +3,39 @@ package host
 import (
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/redirect"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-func (h *Host) receiveRequest(from plan.NodeID, request *wire.Request, late time.Duration) {
+// A dispatcher takes each request from a router, on this node or another, to the handler of the replica that has its
+// keys. Requests that start new work first pass admission control.
+type dispatcher struct {
+	host *Host
+	// Reads and writes wait apart for the node to have time, so that a flood of either leaves the other its share.
+	reads, writes admission.Queue[*serve.Request]
+	redirects     *redirect.Table
+
+	// Handlers are never called from inside one another, so these wait for the next round of work.
+	handedBack []*serve.Request // by handlers, to be dispatched again
+	resolved   []resolved
+}
+
+// A resolved is what the coordinator has found out for a handler.
+type resolved struct {
+	replica    *localReplica
+	resolution *serve.Resolution
+	outcome    group.Outcome
+}
+
+// receive takes in a request. late is how long it has been queueing on the way, which admission control goes by.
+func (d *dispatcher) receive(from plan.NodeID, request *wire.Request, late time.Duration) {
+	h := d.host
 	switch body := request.Body.(type) {
 	case *wire.Delegate:
 		h.coordinator.Delegated(from, request.ID, body)
@@ -21,22 +46,58 @@ func (h *Host) receiveRequest(from plan.NodeID, request *wire.Request, late time
 		}
 		h.node.Out.Reply(from, request.ID, reply)
 	default:
-		h.admit(serve.NewRequest(from, request, h.node.Clock.Now()), late)
+		d.admit(serve.NewRequest(from, request, h.node.Clock.Now()), late)
 	}
 }
 
-// dispatchNew is dispatch for a request that has not been at any of this node's handlers yet.
-func (h *Host) dispatchNew(req *serve.Request) {
-	rep := h.replicas.holding(req.Footprint.All)
-	if h.sendElsewhere(req, rep) {
+// admit queues a request that starts new work. One that finishes work already begun, such as a resolve, goes straight on.
+func (d *dispatcher) admit(req *serve.Request, late time.Duration) {
+	if !req.OpensWork() {
+		d.dispatchNew(req)
 		return
 	}
+	queue, prepare := &d.reads, false
+	if write, ok := req.Message.Body.(*wire.Propose); ok {
+		queue = &d.writes
+		_, prepare = write.Request.(*group.Prepare)
+	}
+	if queue.Push(d.host.node.Admission, req, late, prepare) == admission.Refuse {
+		d.reply(req, wire.Reply{Disposition: wire.Busy})
+	} else {
+		d.advance(queue)
+	}
+}
+
+// advance starts or refuses the waiting requests, for as long as the queue gives out any.
+func (d *dispatcher) advance(queue *admission.Queue[*serve.Request]) {
+	for {
+		switch req, verdict := queue.Pop(d.host.node.Admission); verdict {
+		case admission.Admit:
+			d.dispatchNew(req)
+		case admission.Refuse:
+			d.reply(req, wire.Reply{Disposition: wire.Busy})
+		case admission.Hold:
+			return
+		}
+	}
+}
+
+// dispatchNew is dispatch for a request that has not been at any of this node's handlers yet. It also corrects the
+// sender's directory, and counts the request for the controller.
+func (d *dispatcher) dispatchNew(req *serve.Request) {
+	rep := d.host.replicas.holding(req.Footprint.All)
+	if !d.redirects.Empty() && (rep == nil || !rep.replica.Reads()) {
+		if reply, turnBack := d.redirects.Answer(req); turnBack {
+			d.reply(req, reply)
+			return
+		}
+	}
 	if rep == nil {
-		h.redirect(req)
+		d.replyMoved(req)
 		return
 	}
 	if req.Message.Hops == 0 {
-		h.announcer.Correct(&rep.announced, req.From, req.Message.Epoch)
+		d.host.announcer.Correct(&rep.announced, req.From, req.Message.Epoch)
 	}
 	rep.arrived(req)
 	rep.handler.Take(req)
@@ -44,43 +105,57 @@ func (h *Host) dispatchNew(req *serve.Request) {
 }
 
 // dispatch gives a request to the replica that holds its keys, or else corrects the sender.
-func (h *Host) dispatch(req *serve.Request) {
-	if rep := h.replicas.holding(req.Footprint.All); rep != nil {
+func (d *dispatcher) dispatch(req *serve.Request) {
+	if rep := d.host.replicas.holding(req.Footprint.All); rep != nil {
 		rep.handler.Take(req)
 		rep.drain()
 	} else {
-		h.redirect(req)
+		d.replyMoved(req)
 	}
 }
 
-func (h *Host) redirect(req *serve.Request) {
-	groups := h.router.Directory.Within(req.Footprint.All.Bounds(), h.node.Knobs.MaxDescriptors)
-	h.node.Out.Reply(req.From, req.Message.ID, wire.Reply{Disposition: wire.Moved, Groups: groups})
+// replyMoved answers a request whose keys are in no one replica here, with what the directory says of them.
+func (d *dispatcher) replyMoved(req *serve.Request) {
+	groups := d.host.router.Directory.Within(req.Footprint.All.Bounds(), d.host.node.Knobs.MaxDescriptors)
+	d.reply(req, wire.Reply{Disposition: wire.Moved, Groups: groups})
 }
 
-// receiveRelayed takes an append as its leader's, if a packet from that boot of the leader would be admitted.
-func (h *Host) receiveRelayed(m *wire.Relayed) {
-	if peers := h.node.Peers; m.Leader != h.node.Self && peers.Nonce(m.Leader) == m.Nonce && !peers.Membership().Ignores(m.Leader) {
-		h.receiveForGroup(m.Leader, &m.Append)
-	}
+func (d *dispatcher) reply(req *serve.Request, reply wire.Reply) {
+	d.host.node.Out.Reply(req.From, req.Message.ID, reply)
 }
 
-func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
-	id := message.GroupID()
-	if release, ok := message.(*wire.Release); ok && !release.Done {
-		// This must hold even if the replica is yet to be made, or to learn that it reads.
-		h.node.Leases.Release(id, release.Since)
-		h.node.Out.Send(from, wire.Control, &wire.Release{Group: id, Since: release.Since, Done: true})
-		return
-	}
-	if notice, ok := message.(*wire.Notice); ok && notice.Redirect != nil {
-		h.noteReadRedirect(from, notice)
-	}
-	if rep := h.replicas.Get(id); rep != nil {
-		rep.replica.Receive(from, message)
+// withdraw stops the work for a request that its sender no longer waits for.
+func (d *dispatcher) withdraw(from plan.NodeID, m *wire.Withdraw) {
+	if rep := d.host.replicas.holding(keys.Set{keys.Point(m.Key)}); rep != nil {
+		rep.handler.Withdraw(from, m.ID)
 		rep.drain()
-		return
 	}
-	h.early.Keep(reconfig.Early{From: from, Message: message, At: h.node.Clock.Now()}, h.node.Knobs.MaxEarlyMessages)
-	h.receiveAbsent(from, message)
+	d.host.reads.Withdraw(from, m.ID)
+}
+
+// feedHandlers gives handlers the inputs that have gathered for them, and reports whether there were any.
+func (d *dispatcher) feedHandlers() bool {
+	handedBack, resolved := d.handedBack, d.resolved
+	d.handedBack, d.resolved = nil, nil
+	for _, req := range handedBack {
+		d.dispatch(req)
+	}
+	for _, r := range resolved {
+		r.replica.handler.Resolved(r.resolution, r.outcome)
+		r.replica.drain()
+	}
+	return len(handedBack)+len(resolved) > 0
+}
+
+// beginIteration starts the requests that have been waiting for the node to have time.
+func (d *dispatcher) beginIteration() {
+	d.advance(&d.reads)
+	d.advance(&d.writes)
+}
+
+// endIteration reports whether any request is still waiting.
+func (d *dispatcher) endIteration() bool {
+	d.reads.EndIteration()
+	d.writes.EndIteration()
+	return d.reads.Len()+d.writes.Len() > 0
 }

@@ -1,8 +1,6 @@
 package host
 
 import (
-	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
-	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
@@ -19,7 +17,7 @@ func (rep *localReplica) drainHandler() {
 		rep.answerAtOnce(out)
 		rep.send(out)
 		rep.coordinate(out)
-		h.handedBack = append(h.handedBack, out.Redispatch...)
+		h.dispatcher.handedBack = append(h.dispatcher.handedBack, out.Redispatch...)
 		out.Reset()
 	}
 	if !rep.gone && rep.handler.Busy() {
@@ -27,7 +25,8 @@ func (rep *localReplica) drainHandler() {
 	}
 }
 
-// answerAtOnce runs the evaluations and orders, which are meant for the state as it is. Their results add to the output.
+// answerAtOnce runs the handler's reads of the store and its operators' orders, before the state can change. Their
+// results add to the output.
 func (rep *localReplica) answerAtOnce(out *serve.Output) {
 	h := rep.host
 	for i := 0; i < len(out.Evaluations); i++ {
@@ -70,19 +69,12 @@ func (rep *localReplica) send(out *serve.Output) {
 	}
 }
 
-// A resolved is what the coordinator has found out for a handler.
-type resolved struct {
-	replica    *localReplica
-	resolution *serve.Resolution
-	outcome    group.Outcome
-}
-
 // coordinate starts what a handler wants done about other groups' transactions.
 func (rep *localReplica) coordinate(out *serve.Output) {
 	h := rep.host
 	for _, r := range out.Resolutions {
 		h.coordinator.Await(r.Txn, r.Keys, func(outcome group.Outcome) {
-			h.resolved = append(h.resolved, resolved{rep, r, outcome})
+			h.dispatcher.resolved = append(h.dispatcher.resolved, resolved{rep, r, outcome})
 		})
 	}
 	for _, lock := range out.Recover {
@@ -96,50 +88,20 @@ func (rep *localReplica) coordinate(out *serve.Output) {
 	}
 }
 
-// replied takes a reply to the handler that made the call. One that is closed has cancelled its calls.
-func (h *Host) replied(call *serve.Call, reply *wire.Reply) {
-	rep := h.replicas.Get(call.Group)
-	rep.handler.Replied(call, reply)
-	rep.drain()
-}
-
-// feedHandlers gives handlers the inputs that have gathered for them, and reports whether there were any.
-func (h *Host) feedHandlers() bool {
-	handedBack, resolved := h.handedBack, h.resolved
-	h.handedBack, h.resolved = nil, nil
-	for _, req := range handedBack {
-		h.dispatch(req)
-	}
-	for _, r := range resolved {
-		r.replica.handler.Resolved(r.resolution, r.outcome)
-		r.replica.drain()
-	}
-	return len(handedBack)+len(resolved) > 0
-}
-
 // closeHandler has a replica's requests dispatched again, because it is going out of service.
 func (rep *localReplica) closeHandler() {
 	rep.handler.Close()
 	rep.drainHandler()
 }
 
-// withdraw stops the work for a request that its sender no longer waits for.
-func (h *Host) withdraw(from plan.NodeID, m *wire.Withdraw) {
-	if rep := h.replicas.holding(keys.Set{keys.Point(m.Key)}); rep != nil {
-		rep.handler.Withdraw(from, m.ID)
-		rep.drain()
-	}
-	h.reads.Withdraw(from, m.ID)
-}
-
 // startReads gives the read pool's jobs to the workers.
 func (h *Host) startReads() {
 	out := h.reads.Output()
 	if out.Err != nil {
-		h.fail(out.Err)
+		h.node.fail(out.Err)
 	}
 	for _, job := range out.Jobs {
-		h.background(job.Run, func() {
+		h.node.background(job.Run, func() {
 			job.Done()
 			h.drainReads()
 		})

@@ -59,7 +59,7 @@ func (h *Host) Merge(key string, done func(error)) {
 			done(err)
 		case start <= keys.Users.Start:
 			done(errors.New("the first group has no left neighbour: name a key of the second"))
-		case reconfig.WeakerNeighbour(h.node.Need, status.Descriptor.Span):
+		case reconfig.WeakerNeighbour(h.node.View.Need, status.Descriptor.Span):
 			done(ErrWeakerNeighbour)
 		default:
 			h.order(&wire.Merge{Key: start}, orderTimeout, func(_ *wire.Reply, err error) { done(err) })
@@ -67,7 +67,7 @@ func (h *Host) Merge(key string, done func(error)) {
 	})
 }
 
-// order gets a body to the leader of the group that holds its key, until that says it is done.
+// order routes a request to the leader of the group that holds its key, and repeats it until that says it is done.
 func (h *Host) order(body wire.Body, timeout time.Duration, done func(*wire.Reply, error)) {
 	if !h.heartbeater.Begun() {
 		done(nil, kv.ErrUnavailable)
@@ -82,12 +82,12 @@ func (h *Host) order(body wire.Body, timeout time.Duration, done func(*wire.Repl
 			if err != nil {
 				err = kv.ErrUnknown
 			}
-			done(reply, err)
+			h.complete(func() { done(reply, err) })
 		},
 	})
 }
 
-// obey carries out an order at the leader.
+// obey takes one step of an order at the leader. Unless that is the last, it has the sender ask again later.
 func (rep *localReplica) obey(body wire.Body) wire.Reply {
 	state := rep.state()
 	done := wire.Reply{Outcome: group.Outcome{Status: group.Done}}

@@ -4,6 +4,8 @@ import (
 	"iter"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -48,14 +50,15 @@ func (h *Host) learn(groups []plan.Descriptor) {
 		h.router.Directory.Learn(news)
 		if !news.Replicas.Has(h.node.Self) {
 			for _, rep := range h.replicas.Overlapping(news.Span) {
-				h.discardIfRemoved(rep, news)
+				rep.discardIfRemoved(news)
 			}
 		}
 	}
 }
 
 // discardIfRemoved gives up a replica for good if news, which does not name this node, shows that it may.
-func (h *Host) discardIfRemoved(rep *localReplica, news plan.Descriptor) {
+func (rep *localReplica) discardIfRemoved(news plan.Descriptor) {
+	h := rep.host
 	if rep.gone {
 		return
 	}
@@ -64,7 +67,7 @@ func (h *Host) discardIfRemoved(rep *localReplica, news plan.Descriptor) {
 		return
 	}
 	state := rep.state()
-	h.removeReplica(rep)
+	rep.remove()
 	rep.closeHandler()
 	h.node.Logs.Close(state.ID, news.Epoch)
 	change := h.replicas.Discard(state)
@@ -72,11 +75,13 @@ func (h *Host) discardIfRemoved(rep *localReplica, news plan.Descriptor) {
 		h.replicas.Cleared()
 		h.save(change)
 	})
-	h.record(event.Event{Kind: event.ReplicaRemoved, Group: state.ID})
+	h.node.record(event.Event{Kind: event.ReplicaRemoved, Group: state.ID})
 }
 
-// removeReplica takes a replica out of service. Its handler is still to be closed.
-func (h *Host) removeReplica(rep *localReplica) {
+// remove takes a replica out of service. Its handler is still to be closed.
+func (rep *localReplica) remove() {
+	h := rep.host
+	invariant.Check(!rep.gone, "a replica is removed twice")
 	rep.gone = true
 	h.controller.Remove(rep.state().ID)
 	h.checker.Remove(rep.state().ID)
@@ -128,13 +133,5 @@ func (h *Host) announcements(yield func(*reconfig.Announcement) bool) {
 	}
 }
 
-// audit asks some peer, now and then, where the group of one of the replicas is.
-func (h *Host) audit() {
-	n, replicas := &h.node, h.replicas.All()
-	if i, due := h.auditor.Next(n.Clock.Now(), len(replicas)); due {
-		if peers := n.Peers.Linked(); len(peers) > 0 {
-			question := &wire.Locate{Key: replicas[i].state().Span.Start, Alone: true}
-			n.Out.Send(peers[n.Rand.IntN(len(peers))], wire.Client, question)
-		}
-	}
-}
+// busy reports whether any of some keys are being swept, cleared or replaced in the store.
+func (h *Host) busy(set keys.Set) bool { return h.maintainer.gc.Sweeping(set) || h.replicas.Busy(set) }

@@ -15,44 +15,45 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
-// This file carries out a survivor's part in an operator's recovery. Package recovery has the reasons for each step.
+// A survivor carries out this node's part in an operator's recovery. Package recovery has the reasons for each step.
+type survivor struct{ host *Host }
 
 // Assist takes one step of a recovery, and calls done once that is durable. The exception is a fence,
 // which goes to Env.Adopt: the caller must wait until that membership has been saved.
 func (h *Host) Assist(request *recovery.Request, done func(*recovery.Report, error)) {
-	finish := func(err error) { done(nil, err) }
+	s, finish := survivor{h}, func(err error) { done(nil, err) }
 	switch {
 	case request.Fence != nil:
 		if merged := membership.Merge(h.node.Peers.Membership(), request.Fence); h.setMembership(merged) {
-			h.env.Adopt(merged)
+			h.node.env.Adopt(merged)
 		}
 		finish(nil)
 	case len(request.Seal)+len(request.Exhaust)+len(request.Force) == 0:
-		done(h.reportForRecovery(request.From), nil)
+		done(s.report(request.From), nil)
 	case !h.heartbeater.Begun():
 		finish(errors.New("the node has not finished its rollback check"))
 	case len(request.Seal) > 0:
 		for _, seal := range request.Seal {
-			h.seal(seal)
+			s.seal(seal)
 		}
 		h.node.Logs.AfterSync(func() { finish(nil) })
 	case len(request.Exhaust) > 0:
 		// The store must never hold the effects of an entry that the log could still lose.
-		h.node.Logs.AfterSync(func() { finish(h.exhaust(request.Exhaust)) })
+		h.node.Logs.AfterSync(func() { finish(s.exhaust(request.Exhaust)) })
 	default:
-		h.force(request.Force, finish)
+		s.force(request.Force, finish)
 	}
 }
 
-func (h *Host) reportForRecovery(from string) *recovery.Report {
-	n := &h.node
+func (s survivor) report(from string) *recovery.Report {
+	h, n := s.host, &s.host.node
 	report := &recovery.Report{
 		Node: n.Self, Ready: h.heartbeater.Begun(), Membership: n.Peers.Membership(),
 		Reading: max(n.Clock.Reading(), n.Clock.Newest()),
 	}
 	if from == "" {
 		report.DescribeNode(n.Logs, &h.router.Directory, h.replicas.Has)
-		report.Arriving = append(h.receiver.Spans(), h.replicas.Installing()...)
+		report.Arriving = append(h.installer.receiver.Spans(), h.replicas.Installing()...)
 	}
 	for _, rep := range h.replicas.From(from) {
 		if !report.Describe(flatReplica{rep.replica}, rep.exhaustedAt) {
@@ -62,36 +63,27 @@ func (h *Host) reportForRecovery(from string) *recovery.Report {
 	return report
 }
 
-func (h *Host) seal(seal recovery.Seal) {
-	if rep := h.replicas.Get(seal.Group); rep != nil {
+func (s survivor) seal(seal recovery.Seal) {
+	if rep := s.host.replicas.Get(seal.Group); rep != nil {
 		rep.replica.Seal(seal.Term)
 		rep.drain()
 		rep.noteSeal()
 		rep.Schedule()
-	} else if header := h.node.Logs.Header(seal.Group); header.Term < seal.Term {
+	} else if header := s.host.node.Logs.Header(seal.Group); header.Term < seal.Term {
 		header.Term, header.Vote = seal.Term, 0
-		h.node.Logs.SetHeader(seal.Group, header)
+		s.host.node.Logs.SetHeader(seal.Group, header)
 	}
 }
 
-// noteSeal takes a replica out of service once it is sealed. Its calls are sent elsewhere, and it gets no more.
-func (rep *localReplica) noteSeal() {
-	if rep.sealed || rep.replica.Status() != replica.Sealed {
-		return
-	}
-	rep.sealed = true
-	rep.closeHandler()
-}
-
-func (h *Host) exhaust(orders []recovery.Exhaust) error {
+func (s survivor) exhaust(orders []recovery.Exhaust) error {
 	for _, order := range orders {
-		rep := h.replicas.Get(order.Group)
+		rep := s.host.replicas.Get(order.Group)
 		if rep == nil || !rep.sealed || rep.replica.Log().Last() != order.Last {
 			return recovery.ErrChanged
 		}
 		rep.exhaustedAt = cmp.Or(rep.exhaustedAt, rep.state().Closed)
 		if err := rep.applyAll(order.Committed); err != nil {
-			h.fail(fmt.Errorf("group %d: %w", order.Group, err))
+			s.host.node.fail(fmt.Errorf("group %d: %w", order.Group, err))
 			return err
 		}
 	}
@@ -100,16 +92,17 @@ func (h *Host) exhaust(orders []recovery.Exhaust) error {
 
 // force replaces replicas with new groups in the way that a snapshot would: the store is made durable
 // first, and only then do the logs start again from the new states.
-func (h *Host) force(orders []recovery.Force, done func(error)) {
+func (s survivor) force(orders []recovery.Force, done func(error)) {
+	h := s.host
 	var made []*recovery.Rebuilt
 	var refusal, err error
 	for i := 0; i < len(orders) && refusal == nil; i++ {
 		var rebuilt *recovery.Rebuilt
-		if rebuilt, refusal = h.rebuild(orders[i]); refusal == nil {
+		if rebuilt, refusal = s.rebuild(orders[i]); refusal == nil {
 			made = append(made, rebuilt)
 		}
 	}
-	h.background(func() { err = h.store.Flush() }, func() {
+	h.node.background(func() { err = h.store.Flush() }, func() {
 		for _, rebuilt := range made {
 			h.replicas.Finish(&rebuilt.Installation)
 			for _, id := range rebuilt.Change.Forget {
@@ -121,19 +114,20 @@ func (h *Host) force(orders []recovery.Force, done func(error)) {
 				state := rebuilt.States[i]
 				h.early.Take(state.ID)
 				details := []any{"span", state.Span, "epoch", state.Plan.Epoch}
-				h.record(event.Event{Kind: event.Recovered, Group: state.ID, Details: details})
+				h.node.record(event.Event{Kind: event.Recovered, Group: state.ID, Details: details})
 				_, err = h.open(state, 0, rollback.Check{})
 			}
 		}
 		if err != nil {
-			h.fail(err)
+			h.node.fail(err)
 		}
 		done(errors.Join(err, refusal))
 	})
 }
 
 // rebuild gives the store the groups that one order makes, in place of their source.
-func (h *Host) rebuild(order recovery.Force) (*recovery.Rebuilt, error) {
+func (s survivor) rebuild(order recovery.Force) (*recovery.Rebuilt, error) {
+	h := s.host
 	source, err := recovery.Source(h.node.Self, order, h.replicas.Set, h.node.Logs)
 	if err != nil {
 		return nil, err
@@ -145,21 +139,30 @@ func (h *Host) rebuild(order recovery.Force) (*recovery.Rebuilt, error) {
 	if old != nil {
 		h.save(mvcc.Change{}, old) // its log stays open until the store is flushed, and a checkpoint may come first
 	}
-	rebuilt, err := recovery.Rebuild(h.node.Self, order, source, h.store, h.witnessForced)
+	rebuilt, err := recovery.Rebuild(h.node.Self, order, source, h.store, s.witnessForced)
 	if err != nil {
-		h.fail(err)
+		h.node.fail(err)
 		return nil, err
 	}
 	if old != nil {
-		h.removeReplica(old)
+		old.remove()
 	}
 	h.replicas.Begin(&rebuilt.Installation)
 	return rebuilt, nil
 }
 
 // witnessForced shows the witness a change that is in no log, as an entry with no position.
-func (h *Host) witnessForced(state *group.State, command group.Command) {
-	if h.witness != nil {
-		h.witness(state, &replica.Entry{Entry: group.Entry{Command: command}})
+func (s survivor) witnessForced(state *group.State, command group.Command) {
+	if s.host.witness != nil {
+		s.host.witness(state, &replica.Entry{Entry: group.Entry{Command: command}})
 	}
+}
+
+// noteSeal takes a replica out of service once it is sealed. Its requests are sent elsewhere, and it gets no more.
+func (rep *localReplica) noteSeal() {
+	if rep.sealed || rep.replica.Status() != replica.Sealed {
+		return
+	}
+	rep.sealed = true
+	rep.closeHandler()
 }

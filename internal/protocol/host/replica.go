@@ -9,6 +9,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
@@ -67,8 +68,8 @@ func (h *Host) open(state *group.State, firstLeader plan.NodeID, check rollback.
 		h.node.Clock.Hear(lock.Revision) // or a clock that has gone back would never find it overdue
 	}
 	rep.watchPeers()
-	rep.host.announcer.Announce(&rep.announced, rep.state().Descriptor())
-	rep.mindDivergence()
+	h.announcer.Announce(&rep.announced, state.Descriptor())
+	rep.stopIfDiverged()
 	for _, early := range h.early.Take(state.ID) {
 		rep.replica.Receive(early.From, early.Message)
 	}
@@ -76,8 +77,8 @@ func (h *Host) open(state *group.State, firstLeader plan.NodeID, check rollback.
 	return rep, nil
 }
 
-// recover opens the replicas that the store holds, and applies what the log says is stable.
-func (h *Host) recover() error {
+// reopen opens the replicas that the store holds, and applies what the log says is stable.
+func (h *Host) reopen() error {
 	states, err := h.store.States()
 	if err != nil {
 		return err
@@ -115,6 +116,8 @@ func (rep *localReplica) watchPeers() {
 	}
 }
 
+// flush applies the entries that have become stable, and has the replica send what it has gathered. It reports whether
+// more are left to apply.
 func (rep *localReplica) flush() (more bool, err error) {
 	rep.replica.Stabilize()
 	rep.drain()
@@ -125,12 +128,13 @@ func (rep *localReplica) flush() (more bool, err error) {
 	rep.drain()
 	rep.noteSeal() // word of a new era may have come before the recovery's own seal
 	if state := rep.state(); !state.Plan.Replicas.Has(rep.host.node.Self) {
-		rep.host.discardIfRemoved(rep, state.Descriptor())
+		rep.discardIfRemoved(state.Descriptor())
 	}
 	return more, nil
 }
 
-// tick returns when the replica wants another, or zero.
+// tick drives the timers of the replica, its merge and its handler. It returns when the next is wanted, or zero if
+// the replica can sleep until something happens.
 func (rep *localReplica) tick() time.Duration {
 	next := rep.replica.Tick()
 	rep.drain()
@@ -156,25 +160,27 @@ func (rep *localReplica) tick() time.Duration {
 func (h *Host) save(change mvcc.Change, replicas ...*localReplica) {
 	change.States = make(map[plan.GroupID][]byte, len(replicas))
 	for _, rep := range replicas {
+		invariant.Check(!rep.gone, "saving a replica that has been removed would bring it back at the next boot")
+		invariant.Check(rep.saved.Index <= rep.state().Applied.Index, "a replica's saved state goes backwards")
 		rep.saved = rep.state().Applied
 		rep.replica.Log().Saved(rep.saved.Index)
 		change.States[rep.state().ID] = codec.Marshal(rep.state())
 	}
 	if err := h.store.Save(change); err != nil {
-		h.fail(err)
+		h.node.fail(err)
 	}
 }
 
 // Schedule has the replica flushed in this iteration, which drains it too, and ticked soon.
 func (rep *localReplica) Schedule() { rep.host.replicas.schedule(rep) }
 
-// drain acts on the outputs of the replica and its handler. It must follow each call into either that is not a mere
-// question. For the replica, Schedule will do too.
+// drain carries out what the replica and its handler have asked for in their outputs. It must follow each call that
+// changes either. After a call to the replica alone, Schedule will do instead.
 func (rep *localReplica) drain() {
 	rep.drainHandler()
 	out := rep.replica.Output()
 	if out.Err != nil {
-		rep.host.fail(out.Err)
+		rep.host.node.fail(out.Err)
 	}
 	if rep.gone {
 		return
@@ -184,7 +190,7 @@ func (rep *localReplica) drain() {
 		return
 	}
 	rep.transmit(&out.Output)
-	rep.changeNode(out)
+	rep.updateNode(out)
 	wake, leaderChanged := out.Wake, out.LeaderChanged
 	out.Reset()
 	if wake {
@@ -213,8 +219,8 @@ func (rep *localReplica) transmit(out *env.Output) {
 	}
 }
 
-// changeNode does what the replica has asked of the node's other parts.
-func (rep *localReplica) changeNode(out *replica.Output) {
+// updateNode does what the replica has asked of the node's other parts.
+func (rep *localReplica) updateNode(out *replica.Output) {
 	n := &rep.host.node
 	for _, e := range out.Appended {
 		rep.host.reads.Expect(e)
@@ -224,7 +230,7 @@ func (rep *localReplica) changeNode(out *replica.Output) {
 	}
 	for _, reader := range out.Evictions {
 		if n.Leases.Evict(reader.Node, reader.Session) {
-			rep.host.record(event.Event{Kind: event.Eviction, Group: rep.state().ID, Peer: reader.Node})
+			rep.host.node.record(event.Event{Kind: event.Eviction, Group: rep.state().ID, Peer: reader.Node})
 		}
 	}
 	if out.Released != 0 {
@@ -235,11 +241,11 @@ func (rep *localReplica) changeNode(out *replica.Output) {
 	}
 	for _, e := range out.Events {
 		e.Group = rep.state().ID
-		rep.host.record(e)
+		rep.host.node.record(e)
 	}
 	for _, command := range out.Reshapes {
-		if n.Proposed != nil {
-			n.Proposed(rep.state(), command)
+		if rep.host.proposed != nil {
+			rep.host.proposed(rep.state(), command)
 		}
 	}
 }

@@ -44,6 +44,7 @@ func (s *replicaSet) holding(set keys.Set) *localReplica {
 	return nil
 }
 
+// schedule has a replica flushed in this iteration, and ticked soon.
 func (s *replicaSet) schedule(rep *localReplica) {
 	s.queue(rep)
 	s.wake(rep, replica.Soon/2)

@@ -63,7 +63,7 @@ func (h *Host) Status() Status {
 		Partners: h.partners, FullDisk: n.Peers.Disk(n.Self).Full, Space: n.Peers.OwnDisk.Space(), Link: h.controller.View().Link(),
 	}
 	s.Descriptors, s.Hashed = h.announcer.Sent, h.checker.Hashed
-	s.Events = h.events.Counts()
+	s.Events = h.node.events.Counts()
 	s.Awaited = h.witnessesAwaited(s.Blocked)
 	if b := h.blocker(); b.Kind != 0 && s.Replicas == 0 {
 		s.Blocked = []Blocked{{Blocker: b}}

@@ -7,11 +7,11 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/upkeep"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
-
-// This file carries out the decisions of package upkeep.
 
 // visitsPerTick is how many replicas are looked after in each tick, in rotation.
 const visitsPerTick = 16
@@ -22,56 +22,71 @@ const DefaultSegmentBytes = upkeep.DefaultSegmentBytes
 // Space is the size of a node's disk, and how much of it is free.
 type Space = liveness.Space
 
-// tickUpkeep rids the node of what it need not keep: logs, old versions, and the prepare records of coordinators
-// that have died.
-func (h *Host) tickUpkeep() {
-	h.gc.Tick()
-	if h.logKeeper.CheckpointDue() {
-		h.SaveStates()
-		h.logKeeper.Checkpoint()
-	}
-	if h.logKeeper.OverBudget() {
-		h.shedLogs()
-	}
-	for range min(visitsPerTick, len(h.replicas.All())) {
-		h.visited = (h.visited + 1) % len(h.replicas.All())
-		h.visit(h.replicas.All()[h.visited])
-	}
+// A maintainer looks after the replicas in the background, by carrying out the decisions of package upkeep.
+type maintainer struct {
+	host      *Host
+	gc        *upkeep.Collector
+	logKeeper upkeep.LogKeeper
+	auditor   reconfig.Audit
+	visited   int // the index of the replica that it last looked after
 }
 
-func (h *Host) shedLogs() {
-	var replicas []upkeep.Replica
-	for _, rep := range h.replicas.All() {
-		replicas = append(replicas, upkeep.Replica{Progress: flatReplica{rep.replica}, Size: &rep.size})
+// tick rids the node of what it need not keep: logs, old versions, the prepare records of coordinators that have
+// died, and replicas that have been removed.
+func (m *maintainer) tick() {
+	h := m.host
+	m.gc.Tick()
+	if m.logKeeper.CheckpointDue() {
+		h.SaveStates()
+		m.logKeeper.Checkpoint()
 	}
-	for id := range h.logKeeper.Shed(replicas) {
-		rep := h.replicas.Get(id)
+	if m.logKeeper.OverBudget() {
+		m.shedLogs()
+	}
+	for range min(visitsPerTick, len(h.replicas.All())) {
+		m.visited = (m.visited + 1) % len(h.replicas.All())
+		m.visit(h.replicas.All()[m.visited])
+	}
+	m.audit()
+}
+
+func (rep *localReplica) forUpkeep() upkeep.Replica {
+	return upkeep.Replica{Progress: flatReplica{rep.replica}, Size: &rep.size}
+}
+
+func (m *maintainer) shedLogs() {
+	var replicas []upkeep.Replica
+	for _, rep := range m.host.replicas.All() {
+		replicas = append(replicas, rep.forUpkeep())
+	}
+	for id := range m.logKeeper.Shed(replicas) {
+		rep := m.host.replicas.Get(id)
 		rep.replica.ShedLog()
 		rep.drain()
 	}
 }
 
-func (h *Host) visit(rep *localReplica) {
-	h.forgetOrphans(rep)
-	rep.size.Tick(h.node.Clock.Now())
-	if useless, outweighs := h.logKeeper.Outweighs(upkeep.Replica{Progress: flatReplica{rep.replica}, Size: &rep.size}); outweighs {
+func (m *maintainer) visit(rep *localReplica) {
+	m.forgetOrphans(rep)
+	rep.size.Tick(m.host.node.Clock.Now())
+	if useless, outweighs := m.logKeeper.Outweighs(rep.forUpkeep()); outweighs {
 		before := useless + 1
 		if rep.replica.Leads() {
 			rep.replica.Leadership().ForgoLog()
 			rep.drain()
 			before = rep.replica.Log().Base().Index
 		}
-		h.supplier.Abandon(rep.state().ID, before)
+		m.host.supplier.Abandon(rep.state().ID, before)
 	}
-	if rep.inService() && h.gc.Visit(rep.state(), &rep.size, rep.replica.Leads()) {
-		h.save(mvcc.Change{}, rep)
+	if rep.inService() && m.gc.Visit(rep.state(), &rep.size, rep.replica.Leads()) {
+		m.host.save(mvcc.Change{}, rep)
 	}
 }
 
 // forgetOrphans drops the prepare records of coordinators that gave up or have been removed, once every group
 // has resolved them.
-func (h *Host) forgetOrphans(rep *localReplica) {
-	now := h.node.Clock.Now()
+func (m *maintainer) forgetOrphans(rep *localReplica) {
+	h, now := m.host, m.host.node.Clock.Now()
 	if !rep.replica.Leads() || now.Sub(rep.orphansAt) < h.node.Knobs.OrphansEvery {
 		return
 	}
@@ -83,12 +98,24 @@ func (h *Host) forgetOrphans(rep *localReplica) {
 		}
 	}
 	for _, record := range rep.state().Orphans() {
-		h.coordinator.Recover(record, func() {
+		forget := func() {
 			if !rep.gone && rep.replica.Leads() {
 				rep.replica.Leadership().Propose(&group.Forget{Request: record.Request}, kv.Footprint{})
 				rep.drain()
 			}
-		})
+		}
+		h.coordinator.Recover(record, func() { h.complete(forget) })
+	}
+}
+
+// audit asks some peer, now and then, where the group of one of the replicas is.
+func (m *maintainer) audit() {
+	n, replicas := &m.host.node, m.host.replicas.All()
+	if i, due := m.auditor.Next(n.Clock.Now(), len(replicas)); due {
+		if peers := n.Peers.Linked(); len(peers) > 0 {
+			question := &wire.Locate{Key: replicas[i].state().Span.Start, Alone: true}
+			n.Out.Send(peers[n.Rand.IntN(len(peers))], wire.Client, question)
+		}
 	}
 }
 
@@ -114,5 +141,5 @@ func (h *Host) SetSpace(s Space) {
 	h.store.SetFrugal(full)
 	h.heartbeater.BeatSoon() // at full speed, each moment that the leaders do not know costs some of the reserve
 	details := []any{"free_mib", s.Free >> 20, "reserve_mib", s.Reserve() >> 20, "total_mib", s.Total >> 20}
-	h.record(event.Event{Kind: kind, Details: details})
+	h.node.record(event.Event{Kind: kind, Details: details})
 }

@@ -26,6 +26,20 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
+// A Node is the parts of a host that these tests need.
+type Node struct {
+	View   env.Node
+	Self   plan.NodeID
+	Clock  *clock.Clock
+	Out    *outbox.Outbox
+	Peers  *liveness.Peers
+	Leases *lease.Table
+	Logs   *raftlog.Writer
+	Knobs  *knobs.Knobs
+	Rand   *rand.Rand
+	Logger *slog.Logger
+}
+
 // A lone is node 1 of three, with nothing around it. It is its own network and its replica's host.
 type lone struct {
 	Node

@@ -38,25 +38,17 @@ package replica
 
 import (
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
-	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/flow"
@@ -70,38 +62,6 @@ const (
 	// Seldom is the time to the next Tick while the replica waits for something slow, such as a node that is down.
 	Seldom = 500 * time.Millisecond
 )
-
-// A Node is a host's own parts. A Replica never sees it, but only View.
-type Node struct {
-	View env.Node
-
-	Self      plan.NodeID
-	Clock     *clock.Clock
-	Out       *outbox.Outbox
-	Peers     *liveness.Peers
-	Leases    *lease.Table
-	Logs      *raftlog.Writer
-	Admission *admission.Controller
-	Knobs     *knobs.Knobs
-	Store     kv.Writer
-	Rand      *rand.Rand
-	Logger    *slog.Logger
-	// Fail stops the node. Nothing more is sent or persisted.
-	Fail func(error)
-	// LinkFull reports whether traffic to a node is queueing on the way. It affects only speed.
-	LinkFull func(plan.NodeID) bool
-	// Capacity returns the most bytes a second that can reach a node, or zero if no limit is known.
-	Capacity func(plan.NodeID) float64
-	// ThinUplink reports whether a node's site is known to be able to send only so much to other sites. It
-	// too affects only speed.
-	ThinUplink func(plan.NodeID) bool
-	// Distance returns the round trip between any two nodes. It too affects only speed.
-	Distance func(a, b plan.NodeID) time.Duration
-	// Need returns what the policies ask of the voters of a span.
-	Need func(keys.Span) plan.Need
-	// Proposed, if set, is shown each change of plan or span, for a simulation to check.
-	Proposed func(*group.State, group.Command)
-}
 
 // Config is what a replica is made from.
 type Config struct {

@@ -57,3 +57,25 @@ func (m *meteredNetwork) repace() {
 
 // Unsent implements control.Lanes.
 func (m *meteredNetwork) Unsent(p capacity.Path) int { return m.Queued(p.Peer, wire.Lane(p.Lane)) }
+
+// links implements env.Links, from what the controller has measured. The simulation can also have links taken for thin.
+type links struct{ host *Host }
+
+func (l links) RTT(to plan.NodeID) time.Duration { return l.host.node.Peers.RTT(to) }
+func (l links) Capacity(to plan.NodeID) float64  { return l.host.controller.View().Capacity(to) }
+func (l links) Distance(a, b plan.NodeID) time.Duration {
+	return l.host.controller.View().Distance(a, b)
+}
+
+func (l links) assumedThin(id plan.NodeID) bool { return l.host.node.Knobs.AssumeThin>>(id%64)&1 != 0 }
+
+func (l links) ThinUplink(id plan.NodeID) bool {
+	return l.assumedThin(id) || l.host.controller.View().ThinUplink(id)
+}
+
+func (l links) Full(to plan.NodeID) bool {
+	if n := &l.host.node; l.assumedThin(n.Self) || l.assumedThin(to) {
+		return n.Peers.Membership().SiteOf(n.Self) != n.Peers.Membership().SiteOf(to)
+	}
+	return l.host.controller.View().LinkFull(to)
+}

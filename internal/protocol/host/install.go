@@ -1,7 +1,7 @@
 package host
 
 import (
-	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
@@ -12,7 +12,12 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
-// This file takes in snapshots. Package snapshot moves the bytes, and package reconfig says what may be replaced.
+// An installer takes in snapshots. Package snapshot moves the bytes, and package reconfig says what may be replaced.
+type installer struct {
+	host     *Host
+	receiver snapshot.Receiver
+	underWay map[*snapshot.Incoming]installation
+}
 
 // An installation is what the host remembers of a snapshot while the store takes it.
 type installation struct {
@@ -21,33 +26,30 @@ type installation struct {
 	rebuilds bool           // it replaces a diverged replica
 }
 
-func (h *Host) receiveDelegation(from plan.NodeID, m *wire.DelegateSnapshot) {
-	if rep := h.replicas.Get(m.Group); rep != nil && h.supplier.ReceiveOrder(flatReplica{rep.replica}, &rep.size, from, m) {
-		rep.replica.HurryApply()
-		rep.drain()
-	}
-}
-
-func (h *Host) receiveOffer(from plan.NodeID, offer *wire.Offer) {
-	s := h.receiver.Offer(from, offer)
+// receiveOffer gives the receiver the facts on which it accepts or refuses a snapshot.
+func (in *installer) receiveOffer(from plan.NodeID, offer *wire.Offer) {
+	h := in.host
+	s := in.receiver.Offer(from, offer)
 	if s == nil {
 		return
 	}
 	id, space := s.State.ID, h.node.Peers.OwnDisk.Space()
-	terms := snapshot.Terms{Wanted: h.wants(s), Demand: h.readRedirects[id].reads}
+	terms := snapshot.Terms{Wanted: in.wants(s), Demand: h.dispatcher.redirects.Demand(id)}
 	terms.Room = upkeep.SnapshotRoom(space, h.node.Peers.OwnDisk.Room(), h.replicas.Has(id) || id == plan.SystemGroup)
 	if rep := h.replicas.Get(id); rep != nil {
 		terms.Own = &snapshot.Own{
-			State: rep.state(), Bytes: rep.size.Usage().TotalBytes, Room: upkeep.HistoryRoom(space), Retains: h.gc.Retains,
+			State: rep.state(), Bytes: rep.size.Usage().TotalBytes,
+			Room: upkeep.HistoryRoom(space), Retains: h.maintainer.gc.Retains,
 		}
 	}
-	if h.receiver.Answer(s, terms) {
+	if in.receiver.Answer(s, terms) {
 		h.node.Peers.OwnDisk.NoRoom()
 	}
 }
 
 // wants reports whether a snapshot could be installed as things stand. If not, it does what may help.
-func (h *Host) wants(s *snapshot.Incoming) bool {
+func (in *installer) wants(s *snapshot.Incoming) bool {
+	h := in.host
 	h.router.Directory.Learn(s.State.Descriptor()) // a replica in its way may be waiting to hear of just these keys
 	rep := h.replicas.Get(s.State.ID)
 	if rep != nil && h.checker.AwaitsEvidence(rep.replica) {
@@ -65,26 +67,24 @@ func (h *Host) wants(s *snapshot.Incoming) bool {
 	return false
 }
 
-// installSnapshots opens the replicas of the snapshots that the store has taken, and gives it those that have arrived.
-func (h *Host) installSnapshots() {
-	for _, s := range h.receiver.Stored() {
-		h.openSnapshot(s)
-		h.receiver.End(s)
+// advance opens the replicas of the snapshots that the store has taken, and gives it those that have arrived.
+func (in *installer) advance() {
+	for _, s := range in.receiver.Stored() {
+		in.open(s)
+		in.receiver.End(s)
 	}
-	for _, s := range h.receiver.Arrived() {
-		if h.wants(s) {
-			h.install(s)
+	for _, s := range in.receiver.Arrived() {
+		if in.wants(s) {
+			in.install(s)
 		} else {
-			h.receiver.End(s)
+			in.receiver.End(s)
 		}
 	}
 }
 
-// busy reports whether any of some keys are being swept, cleared or replaced in the store.
-func (h *Host) busy(set keys.Set) bool { return h.gc.Sweeping(set) || h.replicas.Busy(set) }
-
 // install takes the replicas that a snapshot replaces out of service and has it stored, unless that must wait.
-func (h *Host) install(s *snapshot.Incoming) {
+func (in *installer) install(s *snapshot.Incoming) {
+	h := in.host
 	planned, displaced := h.replicas.Prepare(s.State)
 	if h.busy(planned.Change.Clear) {
 		return
@@ -95,20 +95,23 @@ func (h *Host) install(s *snapshot.Incoming) {
 	}
 	h.save(mvcc.Change{}, displaced...)
 	for _, rep := range displaced {
-		h.removeReplica(rep)
+		rep.remove()
 		i.rebuilds = i.rebuilds || rep.state().Diverged
 	}
 	for _, rep := range displaced {
 		rep.closeHandler()
 	}
 	h.replicas.Begin(planned)
-	h.installing[s] = i
-	h.receiver.Install(s, planned.Change)
+	in.underWay[s] = i
+	in.receiver.Install(s, planned.Change)
 }
 
-func (h *Host) openSnapshot(s *snapshot.Incoming) {
-	i, id, applied := h.installing[s], s.State.ID, s.State.Applied
-	delete(h.installing, s)
+// open starts the replica of a snapshot that is durable, and tells the leader how far that has got.
+func (in *installer) open(s *snapshot.Incoming) {
+	h := in.host
+	i, id, applied := in.underWay[s], s.State.ID, s.State.Applied
+	invariant.Check(i.Installation != nil, "the store has taken a snapshot that was never installed")
+	delete(in.underWay, s)
 	h.replicas.Finish(i.Installation)
 	for _, forgotten := range i.Change.Forget {
 		h.node.Logs.Close(forgotten, s.State.Plan.Epoch)
@@ -116,14 +119,14 @@ func (h *Host) openSnapshot(s *snapshot.Incoming) {
 	h.early.Take(id) // they were answered, and their answers are out of date
 	rep, err := h.open(s.State, 0, i.check)
 	if err != nil {
-		h.fail(err)
+		h.node.fail(err)
 		return
 	}
 	rep.size.Installed(s.Bytes)
 	rep.replica.Acknowledge(s.Leader, s.Term, applied)
 	rep.drain()
-	h.record(event.Event{Kind: event.SnapshotInstalled, Group: id, Peer: s.From, Details: []any{"bytes", s.Bytes}})
+	h.node.record(event.Event{Kind: event.SnapshotInstalled, Group: id, Peer: s.From, Details: []any{"bytes", s.Bytes}})
 	if i.rebuilds {
-		h.record(event.Event{Kind: event.Rebuilt, Group: id, Peer: s.From})
+		h.node.record(event.Event{Kind: event.Rebuilt, Group: id, Peer: s.From})
 	}
 }

@@ -1,0 +1,229 @@
+package host
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
+)
+
+// This file is one iteration of the event loop: Advance, the inputs, and Flush.
+
+// TickInterval is the longest that a host should go without an iteration.
+const TickInterval = replica.Soon
+
+// watchEvery is how often a host renews its heartbeats with the nodes that it shares groups with.
+const watchEvery = 2 * time.Second
+
+// maxRounds bounds how often one Flush goes back for work that its own work has made.
+const maxRounds = 8
+
+// worthSendingEarly is how many entries must be waiting to be applied for the host to emit what it has first.
+// Applying is the longest part of a busy iteration, and nothing that is ready beforehand depends on it. With fewer
+// entries, the second round of packets would cost more than the wait.
+const worthSendingEarly = 4
+
+// Advance starts an iteration. The clocks must have been read after the iteration's inputs were collected.
+func (h *Host) Advance(now clock.Instant, wall time.Time) {
+	h.node.Clock.Advance(now, wall)
+	h.heartbeater.Advance()
+	h.reads.BeginIteration()
+}
+
+// Persisted reports that the batch last given to Env.Persist is durable.
+func (h *Host) Persisted() {
+	invariant.Check(h.persistedAt != 0, "Persisted is called only while a batch is being written")
+	h.node.Logs.Synced()
+	h.node.Peers.OwnDisk.SyncEnded()
+	h.controller.Meter().Synced(h.node.Clock.Since(h.persistedAt))
+	h.persistedAt = 0
+	hadBegun := h.heartbeater.Begun()
+	if !h.heartbeater.Synced() {
+		return
+	}
+	if !hadBegun {
+		h.coordinator.Begin(rollback.Incarnation(h.heartbeater.Session(), h.node.Clock.Reading()))
+	}
+	h.replicas.wakeAll() // those that lead must name their own readers afresh
+}
+
+// Flush ends an iteration. Inputs have only queued work so far. Flush does that work, which may queue more, and then
+// starts one sync and sends one packet for each peer and lane, for all groups together.
+// It reports whether work is left, so that another should follow at once.
+func (h *Host) Flush() bool {
+	h.resumeSenders()
+	h.replicas.scheduleGathered()
+	if h.node.Clock.Now() >= h.tickAt && !h.node.failed {
+		// Ticks fall on a grid, so that an owner's timer of the same period misses none.
+		h.tickAt = max(h.tickAt, h.node.Clock.Now().Add(-TickInterval/2)).Add(TickInterval)
+		h.tick()
+	}
+	if !h.node.failed {
+		h.installer.advance()
+	}
+	h.dispatcher.beginIteration()
+	more := true
+	for round := 0; more && round < maxRounds && !h.node.failed; round++ {
+		more = h.work()
+	}
+	if h.node.failed {
+		return false
+	}
+	h.heartbeater.Beat(h.coordinator.Open() == 0)
+	h.emit()
+	waiting := h.dispatcher.endIteration()
+	return h.replicas.resume() || waiting || more
+}
+
+// work does one round of what is queued, and reports whether it found any. Requests go down from the coordinator,
+// through this node's messages to itself, to the handlers. Then the replicas that have been scheduled are flushed.
+func (h *Host) work() bool {
+	h.continueTransactions()
+	local := h.node.Out.TakeLocal()
+	for _, message := range local {
+		if h.heartbeater.Begun() {
+			h.deliver(h.node.Self, message, 0)
+		}
+	}
+	fed := h.dispatcher.feedHandlers()
+	h.continueTransactions()
+	if h.replicas.sendEarly() >= worthSendingEarly && !h.node.failed {
+		h.emit()
+	}
+	flushed, err := h.replicas.flush()
+	if err != nil {
+		h.node.fail(err)
+	}
+	return flushed || fed || len(local) > 0
+}
+
+// continueTransactions takes each transaction that has had a reply to its next step, and answers those that have ended.
+func (h *Host) continueTransactions() {
+	h.learn(h.router.TakeLearned())
+	for more := true; more; {
+		for progress, ok := h.router.Next(); ok; progress, ok = h.router.Next() {
+			progress.Continue()
+		}
+		completions := h.completions
+		h.completions = nil
+		for _, complete := range completions {
+			complete()
+		}
+		h.answers = h.coordinator.TakeAnswers(h.answers)
+		for _, answer := range h.answers {
+			answer.Done(answer.Result, answer.Err)
+		}
+		more = len(h.answers)+len(completions) > 0 // a caller may have submitted its next transaction
+	}
+}
+
+// complete has continueTransactions call f. The router and the coordinator are given such a wrapper for whatever
+// would change the host, so that nothing changes under them.
+func (h *Host) complete(f func()) { h.completions = append(h.completions, f) }
+
+// emit starts all that is ready for the disk, the workers and the network.
+func (h *Host) emit() {
+	if batch, ok := h.node.Logs.Next(!h.node.Peers.Rollback.Passed()); ok {
+		h.persistedAt = h.node.Clock.Now()
+		h.node.Peers.OwnDisk.SyncBegan()
+		h.node.env.Persist(batch)
+	}
+	h.node.perform(&h.supplier.Effects)
+	h.node.perform(&h.installer.receiver.Effects)
+	h.node.perform(&h.maintainer.gc.Effects)
+	h.node.perform(&h.maintainer.logKeeper.Effects)
+	h.node.perform(&h.checker.Effects)
+	h.reads.Flush()
+	h.startReads()
+	if !h.node.failed {
+		h.node.Out.Flush()
+	}
+}
+
+// resumeSenders gives the room that lanes have to the replicas and snapshots which are waiting for it.
+func (h *Host) resumeSenders() {
+	for grant := range h.node.Out.Resume {
+		switch w := grant.Waiter.(type) {
+		case *localReplica:
+			if !w.gone {
+				w.replica.Resume(env.Lane{To: grant.To, Lane: grant.Lane})
+				w.drain()
+			}
+		case snapshot.Waiter:
+			h.supplier.Resume(w)
+		}
+	}
+}
+
+// tick drives every timer. Until the node has passed its rollback check, only those of heartbeats run.
+func (h *Host) tick() {
+	if err := h.store.Err(); err != nil {
+		h.node.fail(err)
+		return
+	}
+	if now := h.node.Clock.Now(); now >= h.watchAt {
+		h.watchAt = now.Add(watchEvery)
+		h.watch()
+	}
+	h.heartbeater.SeekDetours()
+	h.checkDisk()
+	h.node.record(h.node.Admission.Report()...)
+	h.notePeers(h.node.Peers.Tick())
+	if !h.heartbeater.Begun() {
+		return
+	}
+	if h.heartbeater.CheckFitness() {
+		h.replicas.wakeAll()
+	}
+	h.reads.Tick()
+	h.drainReads()
+	h.router.Tick()
+	h.coordinator.Tick()
+	h.replicas.tick()
+	h.supplier.Tick()
+	h.installer.receiver.Tick()
+	h.maintainer.tick()
+	h.tickChecker()
+	h.controller.Tick()
+	h.drainController()
+	h.network.repace()
+	h.node.events.Tick(h.node.Clock.Now())
+	h.early.Expire(h.node.Clock.Now())
+	h.dispatcher.redirects.Tick()
+	h.absent.Expire()
+}
+
+// notePeers wakes the replicas that a change in some node's health may concern.
+func (h *Host) notePeers(changes liveness.Changes) {
+	h.node.record(changes.Events...)
+	for _, id := range changes.Nodes {
+		h.replicas.wakeSharedWith(id)
+		if id != h.node.Self && h.node.Peers.Health(id).Alive() {
+			h.announcer.Introduce(id, h.announcements)
+		}
+	}
+	for _, id := range changes.Fading {
+		h.replicas.wakeLedBy(id)
+	}
+}
+
+// watch keeps heartbeats going with the nodes that this one shares groups with.
+func (h *Host) watch() {
+	h.node.Peers.Watchlist.WatchSites()
+	var partners plan.Nodes
+	for _, rep := range h.replicas.All() {
+		rep.watchPeers()
+		for _, id := range rep.state().Plan.Replicas {
+			if !partners.Has(id) {
+				partners = partners.With(id)
+			}
+		}
+	}
+	h.partners = partners
+}

@@ -1,0 +1,162 @@
+package host
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// This file takes each message from another node to the part of the host that it is for.
+
+// Receive takes in a packet. last is the node that it has just come from, which may have relayed it for a third.
+func (h *Host) Receive(last plan.NodeID, packet *wire.Packet) {
+	if known := h.node.Peers.Membership(); known.Ignores(last) || packet.Detour != nil && known.Ignores(packet.Detour.From) {
+		return
+	}
+	h.network.received(last, packet)
+	if h.node.failed {
+		return
+	}
+	from, err := h.heartbeater.Admit(last, packet)
+	if err != nil {
+		h.node.fail(err)
+	}
+	if from == 0 {
+		return
+	}
+	late := h.lateness(from, packet)
+	for _, message := range packet.Messages {
+		switch m := message.(type) {
+		case *wire.Heartbeat:
+			if h.heartbeater.Hear(from, m, packet.Detour) {
+				h.replicas.wakeSharedWith(from)
+			}
+		case *wire.Membership:
+			if h.setMembership(&m.View) {
+				h.node.env.Adopt(&m.View)
+			}
+		default:
+			if h.heartbeater.Active() && !h.node.failed {
+				h.deliver(from, message, late)
+			}
+		}
+	}
+}
+
+// lateness returns how much longer a packet has taken than its distance explains.
+func (h *Host) lateness(from plan.NodeID, packet *wire.Packet) time.Duration {
+	took := h.node.Clock.Age(packet.Reading)
+	return max(took-h.node.Peers.RTT(from)/2, 0)
+}
+
+// deliver takes a message from this node or another to the part that it is for.
+func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duration) {
+	switch m := message.(type) {
+	case *wire.Request:
+		h.dispatcher.receive(from, m, late)
+	case *wire.Withdraw:
+		h.dispatcher.withdraw(from, m)
+	case *wire.Reply:
+		h.deliverReply(h.node.Out.Receive(from, m), m)
+	case *wire.Pending, *wire.Marker:
+		h.node.Out.Receive(from, m)
+	case *wire.Relayed:
+		h.receiveRelayed(m)
+	case wire.ToGroup:
+		h.receiveForGroup(from, m)
+	case *wire.Locate:
+		h.announcer.Answer(from, m, h.node.Knobs.MaxDescriptors)
+	case *wire.Located:
+		h.learn(m.Groups)
+	case *wire.DelegateSnapshot:
+		h.receiveDelegation(from, m)
+	case *wire.Checksum:
+		h.checker.Receive(from, m)
+	case *wire.Offer:
+		h.installer.receiveOffer(from, m)
+	case *wire.Chunk:
+		h.installer.receiver.Chunk(from, m)
+	case *wire.TransferQuery:
+		h.installer.receiver.Query(from, m)
+	case *wire.Receipt:
+		h.supplier.Receive(from, m)
+	default:
+		h.controller.Receive(from, message)
+		h.drainController()
+	}
+}
+
+// deliverReply gives a reply to the owner of its call, if that is still waiting.
+func (h *Host) deliverReply(owner any, reply *wire.Reply) {
+	switch owner := owner.(type) {
+	case nil:
+	case *serve.Call:
+		rep := h.replicas.Get(owner.Group) // a handler that is closed has cancelled its calls
+		rep.handler.Replied(owner, reply)
+		rep.drain()
+	case func(*wire.Reply):
+		owner(reply)
+	default:
+		invariant.Failf("a call was made by a %T", owner)
+	}
+}
+
+// receiveRelayed takes an append as its leader's, if a packet from that boot of the leader would be admitted.
+func (h *Host) receiveRelayed(m *wire.Relayed) {
+	peers := h.node.Peers
+	if m.Leader != h.node.Self && peers.Nonce(m.Leader) == m.Nonce && !peers.Membership().Ignores(m.Leader) {
+		h.receiveForGroup(m.Leader, &m.Append)
+	}
+}
+
+// receiveForGroup gives a replica a message from another of its group.
+func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
+	id := message.GroupID()
+	if release, ok := message.(*wire.Release); ok && !release.Done {
+		// This must hold even if the replica is yet to be made, or to learn that it reads.
+		h.node.Leases.Release(id, release.Since)
+		h.node.Out.Send(from, wire.Control, &wire.Release{Group: id, Since: release.Since, Done: true})
+		return
+	}
+	if notice, ok := message.(*wire.Notice); ok {
+		h.dispatcher.redirects.Receive(from, notice)
+	}
+	if rep := h.replicas.Get(id); rep != nil {
+		rep.replica.Receive(from, message)
+		rep.drain()
+		return
+	}
+	h.early.Keep(reconfig.Early{From: from, Message: message, At: h.node.Clock.Now()}, h.node.Knobs.MaxEarlyMessages)
+	h.receiveAbsent(from, message)
+}
+
+// receiveAbsent answers a message for a group that this node has no replica of.
+func (h *Host) receiveAbsent(from plan.NodeID, message wire.ToGroup) {
+	n, id := &h.node, message.GroupID()
+	answer := h.absent.Receive(from, message, n.Logs.Header(id), h.boot.Trusted())
+	for _, voter := range answer.Ask {
+		n.Peers.Watchlist.Watch(voter)
+		n.Out.Send(voter, wire.Control, answer.Query)
+	}
+	if answer.Reply != nil {
+		n.Out.Send(from, wire.Control, answer.Reply)
+	}
+	if answer.Header != nil {
+		n.Logs.SetHeader(id, *answer.Header)
+	}
+	if vote := answer.Vote; vote != nil {
+		n.Logs.AfterSync(func() { n.Out.Send(from, wire.Control, vote) })
+	}
+}
+
+// receiveDelegation takes in a request to send a snapshot, or the confirmation of one.
+func (h *Host) receiveDelegation(from plan.NodeID, m *wire.DelegateSnapshot) {
+	if rep := h.replicas.Get(m.Group); rep != nil && h.supplier.ReceiveOrder(flatReplica{rep.replica}, &rep.size, from, m) {
+		rep.replica.HurryApply()
+		rep.drain()
+	}
+}
