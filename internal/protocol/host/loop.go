@@ -173,6 +173,7 @@ func (h *Host) tick() {
 	}
 	h.heartbeater.SeekDetours()
 	h.checkDisk()
+	h.node.events.Tick(h.node.Clock.Now())
 	h.node.record(h.node.Admission.Report()...)
 	h.notePeers(h.node.Peers.Tick())
 	if !h.heartbeater.Begun() {
@@ -193,7 +194,6 @@ func (h *Host) tick() {
 	h.controller.Tick()
 	h.drainController()
 	h.network.repace()
-	h.node.events.Tick(h.node.Clock.Now())
 	h.early.Expire(h.node.Clock.Now())
 	h.dispatcher.redirects.Tick()
 	h.absent.Expire()
