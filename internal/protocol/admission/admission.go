@@ -68,8 +68,8 @@ const (
 type Load interface {
 	// Saturated reports whether the node's loop has next to no idle time.
 	Saturated() bool
-	// Gather returns how long a leader should let proposals gather before it sends them.
-	Gather() time.Duration
+	// BatchDelay returns how long a leader should let proposals gather before it sends them.
+	BatchDelay() time.Duration
 }
 
 // A Controller knows how loaded one node is, what is left of its budgets, and what it has refused.
@@ -96,8 +96,8 @@ func New(c *clock.Clock, k *knobs.Knobs) *Controller {
 	return controller
 }
 
-// Worked takes in a load report: the share of the last tenth of a second for which the loop was busy.
-func (c *Controller) Worked(share float64) {
+// ReportLoad takes in a load report: the share of the last tenth of a second for which the loop was busy.
+func (c *Controller) ReportLoad(share float64) {
 	c.busy += (share - c.busy) / 4
 	if share >= saturated && 4*c.startedLate > c.started {
 		c.badReports++
@@ -117,9 +117,9 @@ func (c *Controller) Overloaded() bool { return c.refusingFor > 0 }
 // Saturated implements Load.
 func (c *Controller) Saturated() bool { return c.busy > saturated }
 
-// Gather implements Load. A message about one entry costs every replica nearly as much as one about ten, and a busy
+// BatchDelay implements Load. A message about one entry costs every replica nearly as much as one about ten, and a busy
 // node loses more time in its queues than the delay costs.
-func (c *Controller) Gather() time.Duration {
+func (c *Controller) BatchDelay() time.Duration {
 	share := max(c.busy-batchFrom, 0) / (1 - batchFrom)
 	return time.Duration(math.Sqrt(share) * float64(maxBatchDelay)).Round(time.Millisecond)
 }

@@ -28,9 +28,9 @@ const (
 //
 // It runs outside the loop, so its caller locks it and counts its refusals. The zero value lets everything in.
 type Throttle struct {
-	began                 time.Time // this period
-	held, served, refused float64   // in this period
-	lately                float64   // served in a period, smoothed
+	began                      time.Time // this period
+	throttled, served, refused float64   // in this period: refused here, served, and refused further in
+	goodput                    float64   // served in a period, smoothed
 
 	allowance  float64      // for a period; zero while there is no limit
 	limiter    rate.Limiter // hands out the allowance
@@ -48,7 +48,7 @@ func (t *Throttle) Admits(now time.Time) bool {
 	if t.allowance == 0 || t.limiter.AllowN(now, 1) {
 		return true
 	}
-	t.held++
+	t.throttled++
 	return false
 }
 
@@ -62,11 +62,11 @@ func (t *Throttle) Ended(refused bool) {
 }
 
 func (t *Throttle) adjust(elapsed float64) {
-	t.lately += (t.served/elapsed - t.lately) * min(elapsed/8, 1)
+	t.goodput += (t.served/elapsed - t.goodput) * min(elapsed/8, 1)
 	switch {
 	case t.refused > max(tolerated*(t.served+t.refused), elapsed):
-		t.allowance, t.good, t.calm = max(t.lately*(1+tolerated/2), leastAllowance), 0, 0
-	case t.held == 0:
+		t.allowance, t.good, t.calm = max(t.goodput*(1+tolerated/2), leastAllowance), 0, 0
+	case t.throttled == 0:
 		t.calm += int(min(elapsed, openAfter))
 		if t.calm >= openAfter {
 			t.allowance = 0
@@ -75,5 +75,5 @@ func (t *Throttle) adjust(elapsed float64) {
 		t.good, t.calm = t.good+1, 0
 		t.allowance *= 1 + min(growth*float64(t.good), mostGrowth)
 	}
-	t.held, t.served, t.refused = 0, 0, 0
+	t.throttled, t.served, t.refused = 0, 0, 0
 }

@@ -1,4 +1,4 @@
-// Package detour carries packets round a cut link, through a third node that reaches both ends.
+// Package detour carries packets round a cut link, through a relay: a third node that reaches both ends.
 //
 // The protocol above assumes that two nodes which can both reach a majority can reach each other. This package makes
 // that true, so to all the rest a cut link is a short silence, and then a longer path.
@@ -10,7 +10,7 @@
 // has died costs only the search.
 //
 // Safety does not depend on any of it. A packet keeps its sender's header, so one that has made a detour is merely
-// late. Only heartbeats are ever sent twice, and no packet passes through two other nodes.
+// late. Only heartbeats are ever sent twice, and no packet passes through two relays.
 package detour
 
 import (
@@ -31,7 +31,7 @@ const (
 	// A new peer gets this long to be dialled and to answer.
 	firstAnswerWithin = time.Second
 	// A new detour gets this long to be confirmed: its round trip, and two waits for a heartbeat.
-	trial = 500 * time.Millisecond
+	confirmWithin = 500 * time.Millisecond
 	// A detour outlasts its cut by up to this, so that the other lanes can connect.
 	linger = time.Second
 
@@ -51,13 +51,13 @@ type link struct {
 	missedAt clock.Instant // it last said that ours do not come directly, unless it has since said otherwise
 	cutAt    clock.Instant // zero once it has been intact for long enough
 
-	// The two ends need not use the same third.
+	// The two ends need not use the same relay.
 	via         plan.NodeID   // zero for the direct path
 	chosenAt    clock.Instant // of via
 	confirmedAt clock.Instant // it last said that our detour works, unless it has since said otherwise
 	detouredAt  clock.Instant // its own last brought a heartbeat
 	viaUntil    clock.Instant
-	inUse       plan.NodeID // via, or the third that serves for its site
+	inUse       plan.NodeID // via, or the relay that serves for its site
 
 	searchedAt clock.Instant
 	searching  bool // its next heartbeat is to be a search
@@ -91,14 +91,14 @@ type Map struct {
 
 	byID  map[plan.NodeID]*link
 	links []*link // in the order in which they were made
-	// bySite is the third for each site that has a detour and no intact link. It serves for nodes with which no
+	// bySite is the relay for each site that has a detour and no intact link. It serves for nodes with which no
 	// heartbeats are exchanged, and for those whose own detour has yet to be found.
 	bySite   map[plan.Site]plan.NodeID
 	detours  bool          // some link may have one
 	rerouted []plan.NodeID // since the last TakeRerouted
 
 	searches int     // in this beat
-	thirds   []*link // through which they go
+	relays   []*link // through which they go
 	rotation int     // counts the choices of those
 	beatAt   clock.Instant
 }
@@ -127,7 +127,7 @@ func (m *Map) Via(to plan.NodeID) plan.NodeID {
 	return 0
 }
 
-// TakeRerouted returns the nodes whose packets have been given another third since the last call. What was sent to them
+// TakeRerouted returns the nodes whose packets have been given another relay since the last call. What was sent to them
 // before is probably lost.
 func (m *Map) TakeRerouted() []plan.NodeID {
 	rerouted := m.rerouted
@@ -144,8 +144,8 @@ func (m *Map) Send(to plan.NodeID, lane wire.Lane, packet *wire.Packet) {
 	}
 }
 
-// Return sends a packet back by the path that one from that node has just come, which is nil if it was direct.
-func (m *Map) Return(to plan.NodeID, came *wire.Detour, packet wire.Packet) {
+// SendBack sends a packet back by the path that one from that node has just come, which is nil if it was direct.
+func (m *Map) SendBack(to plan.NodeID, came *wire.Detour, packet wire.Packet) {
 	if came == nil {
 		m.network.Send(to, wire.Control, &packet)
 	} else {
@@ -158,7 +158,7 @@ func (m *Map) sendBy(d wire.Detour, packet wire.Packet) {
 	m.network.Send(d.Via, d.Lane, &packet)
 }
 
-// Queued implements outbox.Network. What waits at a third node is not seen, and is bounded by its lanes.
+// Queued implements outbox.Network. What waits at a relay is not seen, and is bounded by its lanes.
 func (m *Map) Queued(to plan.NodeID, lane wire.Lane) int {
 	return m.network.Queued(cmp.Or(m.Via(to), to), lane)
 }
@@ -179,9 +179,9 @@ func (m *Map) Receive(last plan.NodeID, packet *wire.Packet) plan.NodeID {
 	return d.From
 }
 
-// Pass sends on a packet that was to go through this node, unless there is reason to think it in vain.
+// Forward sends on a packet that was to go through this node, unless there is reason to think it in vain.
 // Otherwise every node that is asked would go on dialling every node of a site that is down.
-func (m *Map) Pass(packet *wire.Packet) {
+func (m *Map) Forward(packet *wire.Packet) {
 	d := packet.Detour
 	if d == nil || d.Via != m.self || m.isCut(d.From) { // the detour must work in both directions
 		return

@@ -51,7 +51,7 @@ func (r *rig) run(lasts time.Duration, heard func(plan.NodeID) bool) int {
 			if int(id-1)%perSite >= perSite/2 {
 				continue
 			}
-			r.Escort(id, new(wire.Heartbeat), wire.Packet{})
+			r.RouteHeartbeat(id, new(wire.Heartbeat), wire.Packet{})
 			if heard(id) {
 				r.Hear(id, new(wire.Heartbeat), nil)
 			}
@@ -76,11 +76,11 @@ func TestSearchesAreBounded(t *testing.T) {
 }
 
 func TestAStrangerIsReachedLikeTheRestOfItsSite(t *testing.T) {
-	const peer, stranger, third = 21, 40, 41
+	const peer, stranger, relay = 21, 40, 41
 	r := newRig()
 	r.run(time.Second, func(id plan.NodeID) bool { return siteOf(id) != siteOf(peer) })
-	r.Hear(peer, &wire.Heartbeat{Missed: true}, &wire.Detour{From: peer, Via: third, To: 1})
-	if via := r.Via(stranger); via != third {
+	r.Hear(peer, &wire.Heartbeat{Missed: true}, &wire.Detour{From: peer, Via: relay, To: 1})
+	if via := r.Via(stranger); via != relay {
 		t.Errorf("it is reached through node %d", via)
 	}
 }
@@ -90,14 +90,14 @@ func TestNothingIsPassedOnToASiteThatIsDown(t *testing.T) {
 	r.run(time.Second, func(id plan.NodeID) bool { return siteOf(id) != 1 })
 	for to, want := range map[plan.NodeID]int{21: 0, 40: 0, 41: 1, 60: 1} {
 		r.sent = 0
-		r.Pass(&wire.Packet{Detour: &wire.Detour{From: 81, Via: 1, To: to}})
+		r.Forward(&wire.Packet{Detour: &wire.Detour{From: 81, Via: 1, To: to}})
 		if r.sent != want {
 			t.Errorf("%d packets were passed on to node %d", r.sent, to)
 		}
 	}
 }
 
-func TestARemovedNodeCannotComeInThroughAThird(t *testing.T) {
+func TestARemovedNodeCannotComeInThroughARelay(t *testing.T) {
 	r := newRig()
 	r.members.Members[20].Standing = membership.Removed
 	if from := r.Receive(41, &wire.Packet{Detour: &wire.Detour{From: 21, Via: 41, To: 1}}); from != 0 {

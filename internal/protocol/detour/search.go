@@ -55,12 +55,12 @@ func (m *Map) Urgent() (nodes plan.Nodes) {
 	return nodes
 }
 
-// search has a link's next heartbeat go through several thirds, if this beat has room for that.
+// search has a link's next heartbeat go through several relays, if this beat has room for that.
 func (m *Map) search(l *link) {
 	if m.searches < searchesPerBeat {
 		l.searching, l.searchedAt = true, m.clock.Now()
 		m.searches++
-		m.chooseThirds()
+		m.chooseRelays()
 	}
 }
 
@@ -88,10 +88,10 @@ func (m *Map) isDueForSearch(l *link) bool {
 	return m.clock.Since(l.searchedAt) >= min(m.clock.Since(max(l.cutAt, l.detouredAt))/8, maxSearchPause)
 }
 
-// chooseThirds picks one node of each site to which the link is intact, and not the same ones each time.
-func (m *Map) chooseThirds() {
+// chooseRelays picks one node of each site to which the link is intact, and not the same ones each time.
+func (m *Map) chooseRelays() {
 	m.rotation++
-	m.thirds = m.thirds[:0]
+	m.relays = m.relays[:0]
 	bySite := make(map[plan.Site][]*link)
 	for _, l := range m.links {
 		if l.intact(m.clock.Now()) {
@@ -99,15 +99,15 @@ func (m *Map) chooseThirds() {
 		}
 	}
 	for _, site := range slices.Sorted(maps.Keys(bySite)) {
-		m.thirds = append(m.thirds, bySite[site][(m.rotation+int(m.self))%len(bySite[site])])
+		m.relays = append(m.relays, bySite[site][(m.rotation+int(m.self))%len(bySite[site])])
 	}
 }
 
-// mayHelp reports whether a third is worth trying for a link. One in the site of either end is the quickest
+// mayHelp reports whether a relay is worth trying for a link. One in the site of either end is the quickest
 // to pass a search on, but has usually lost the same link without yet knowing. So the others go first.
-func (m *Map) mayHelp(third, l *link) bool {
+func (m *Map) mayHelp(relay, l *link) bool {
 	home := m.siteOf(m.self)
-	return l.site == home || third.site != home && third.site != l.site || m.clock.Since(l.cutAt) > trial
+	return l.site == home || relay.site != home && relay.site != l.site || m.clock.Since(l.cutAt) > confirmWithin
 }
 
 // updateRoutes brings bySite up to date, and notes the nodes whose path has changed.
@@ -118,7 +118,7 @@ func (m *Map) updateRoutes() {
 		if l.via == 0 {
 			continue
 		}
-		promising := !m.isLost(l) || m.clock.Since(l.chosenAt) < trial
+		promising := !m.isLost(l) || m.clock.Since(l.chosenAt) < confirmWithin
 		m.detours = true
 		if promising && !m.reaches(l.site) {
 			m.bySite[l.site] = l.via
@@ -134,9 +134,9 @@ func (m *Map) updateRoutes() {
 	}
 }
 
-// Escort completes a heartbeat that is about to be sent like any other message, and sends it by the other
+// RouteHeartbeat completes a heartbeat that is about to be sent like any other message, and sends it by the other
 // paths that it must take as well. packet has the header for those.
-func (m *Map) Escort(to plan.NodeID, heartbeat *wire.Heartbeat, packet wire.Packet) {
+func (m *Map) RouteHeartbeat(to plan.NodeID, heartbeat *wire.Heartbeat, packet wire.Packet) {
 	l, via, now := m.link(to), m.Via(to), m.clock.Now()
 	l.sentAt, heartbeat.Missed, heartbeat.Detoured = now, l.silent(now), recent(l.detouredAt, now)
 	searching := l.searching
@@ -148,9 +148,9 @@ func (m *Map) Escort(to plan.NodeID, heartbeat *wire.Heartbeat, packet wire.Pack
 	if via != 0 {
 		m.network.Send(to, wire.Control, &packet)
 	}
-	for _, third := range m.thirds {
-		if searching && m.mayHelp(third, l) {
-			m.sendBy(wire.Detour{From: m.self, Via: third.id, To: to, Lane: wire.Control, Searching: true}, packet)
+	for _, relay := range m.relays {
+		if searching && m.mayHelp(relay, l) {
+			m.sendBy(wire.Detour{From: m.self, Via: relay.id, To: to, Lane: wire.Control, Searching: true}, packet)
 		}
 	}
 }
@@ -190,11 +190,11 @@ func (m *Map) Hear(from plan.NodeID, heartbeat *wire.Heartbeat, d *wire.Detour) 
 	m.follow(l, d.Via)
 }
 
-// follow takes the third through which a packet has come for the path back, if one is needed.
-func (m *Map) follow(l *link, third plan.NodeID) {
-	hadItsChance := l.via == 0 || m.clock.Since(l.chosenAt) > trial || m.isCut(l.via)
-	if m.isLost(l) && hadItsChance && third != l.via && !m.isCut(third) {
-		l.via, l.chosenAt = third, m.clock.Now()
+// follow takes the relay through which a packet has come for the path back, if one is needed.
+func (m *Map) follow(l *link, relay plan.NodeID) {
+	replaceable := l.via == 0 || m.clock.Since(l.chosenAt) > confirmWithin || m.isCut(l.via)
+	if m.isLost(l) && replaceable && relay != l.via && !m.isCut(relay) {
+		l.via, l.chosenAt = relay, m.clock.Now()
 		m.updateRoutes()
 	}
 }

@@ -1,6 +1,6 @@
 // Package env is the boundary between a replica and the node that hosts it.
 //
-// A replica reads its node through a Node, and asks for changes to it in an Output. It calls nothing else outside
+// A replica reads its node through a [Node], and asks for changes to it in an [Output]. It calls nothing else outside
 // itself, except to apply entries to its own span of the store. So replicas share no mutable state, nothing calls
 // back into a replica while it runs, and a test can stand in for the whole node with a few plain values.
 package env

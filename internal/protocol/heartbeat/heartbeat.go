@@ -1,4 +1,4 @@
-// Package heartbeat is a node's dealings with other nodes as such, apart from any group.
+// Package heartbeat runs the protocol between one node and another, which belongs to no group.
 //
 // One heartbeat carries the state of three packages: liveness, lease and detour. A Heartbeater sends and takes in the
 // heartbeats for all three, and checks the header of every packet. It keeps two invariants:
@@ -154,7 +154,7 @@ func (h *Heartbeater) Admit(last plan.NodeID, packet *wire.Packet) (plan.NodeID,
 	from := h.detours.Receive(last, packet)
 	h.noteReroutes()
 	if from == 0 && h.Begun() {
-		h.detours.Pass(packet)
+		h.detours.Forward(packet)
 	}
 	if from == 0 || from == h.config.Self {
 		return 0, nil
@@ -170,7 +170,7 @@ func (h *Heartbeater) Admit(last plan.NodeID, packet *wire.Packet) (plan.NodeID,
 		// Its heartbeats are ignored, so any detour to it may be stale. The notice retraces the packet's path.
 		answer := h.header()
 		answer.Messages = []wire.Message{notice}
-		h.detours.Return(from, packet.Detour, answer)
+		h.detours.SendBack(from, packet.Detour, answer)
 		return 0, nil
 	}
 	if rebooted {
@@ -261,8 +261,8 @@ func (h *Heartbeater) SeekDetours() {
 
 func (h *Heartbeater) send(to plan.NodeID) {
 	heartbeat := h.Peers.Heartbeat(to)
-	heartbeat.Ready, heartbeat.Lease = h.Active(), h.Leases.For(to)
-	h.detours.Escort(to, heartbeat, h.header())
+	heartbeat.Ready, heartbeat.Lease = h.Active(), h.Leases.HeartbeatFor(to)
+	h.detours.RouteHeartbeat(to, heartbeat, h.header())
 	h.Out.Send(to, wire.Control, heartbeat)
 	h.sent++
 }

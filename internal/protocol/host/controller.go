@@ -31,7 +31,7 @@ func newController(h *Host, config Config) *control.Controller {
 
 // Worked tells the host for what share of the last tenth of a second its loop was working.
 func (h *Host) Worked(share float64) {
-	h.node.Admission.Worked(share)
+	h.node.Admission.ReportLoad(share)
 	h.controller.Meter().Worked(share)
 	h.controller.Meter().Refusing(h.node.Admission.Overloaded())
 }
@@ -52,7 +52,7 @@ func (h *Host) drainController() {
 		h.node.Peers.Watchlist.Watch(id)
 	}
 	for _, id := range out.Pardon {
-		h.node.Peers.Pardon(id)
+		h.node.Peers.ShortenQuarantine(id)
 	}
 	h.node.record(out.Events...)
 	out.Reset()

@@ -43,7 +43,7 @@ func (in *installer) receiveOffer(from plan.NodeID, offer *wire.Offer) {
 		}
 	}
 	if in.receiver.Answer(s, terms) {
-		h.node.Peers.OwnDisk.NoRoom()
+		h.node.Peers.OwnDisk.DeclinedSnapshot()
 	}
 }
 

@@ -8,12 +8,11 @@ package knobs
 
 import "time"
 
-// Knobs are read each time they are needed, so the goroutine that runs a host may change them between turns.
+// Knobs are read each time they are needed, so the goroutine that runs a host may change them between iterations.
 type Knobs struct {
 	// Admission control.
 
-	// MaxOpen bounds the transactions that a node coordinates at once. It leaves room for a busy node
-	// to ride out a two-second stall without turning anyone away.
+	// MaxOpen bounds the transactions that a node coordinates at once.
 	MaxOpen int
 	// MaxAdmissionQueue bounds the reads, and the writes, that wait for a node's loop: about a second of work.
 	MaxAdmissionQueue int
@@ -49,8 +48,8 @@ type Knobs struct {
 
 	// Timeout is how long a transaction is tried for.
 	Timeout time.Duration
-	// MaxWidth bounds the groups of a transaction that writes. Its locks last until its last vote is in, so
-	// it asks for PrepareWindow of them at once, which is all of them unless groups have just split.
+	// MaxWidth bounds the groups of a transaction that writes. Its locks last until its last group has
+	// prepared, so it asks PrepareWindow of them at once, which is all of them unless groups have just split.
 	MaxWidth, PrepareWindow int
 	// A lock that has outlived its coordinator's round trips by AbandonedAfter is taken for abandoned, or by
 	// NeglectedAfter if the coordinator is known to be alive. A wrong guess costs the transaction one
@@ -58,13 +57,13 @@ type Knobs struct {
 	AbandonedAfter, NeglectedAfter time.Duration
 	// A prepare that has waited WoundAfter for a younger one's lock suspects a deadlock.
 	WoundAfter time.Duration
-	// A prepare that is LostAfter later than the question about its vote is taken for lost.
+	// A prepare that is LostAfter later than a status query about it is taken for lost.
 	LostAfter time.Duration
 	// MaxRecoveries bounds the abandoned transactions that one node is finishing at a time.
 	MaxRecoveries int
-	// MaxEarlyResolutions bounds the transactions whose other votes one leader is collecting.
+	// MaxEarlyResolutions bounds the transactions that one leader is trying to resolve early.
 	MaxEarlyResolutions int
-	// OrphansEvery is how often a leader drops the votes of coordinators that are gone.
+	// OrphansEvery is how often a leader drops the prepare records of coordinators that are gone.
 	OrphansEvery time.Duration
 
 	// Reads.
@@ -75,7 +74,7 @@ type Knobs struct {
 	MaxListedLocks int
 	// MaxRecent bounds the latest changes that a leader remembers for the rounds of a read.
 	MaxRecent int
-	// KeptRounds covers the rounds of a read that can end while one canvass crosses an ocean and comes back.
+	// KeptRounds covers the rounds of a read that can end while one status query crosses the WAN and comes back.
 	KeptRounds int
 	// A read whose rounds have failed for LocksAfter joins the queues for locks, in which nobody starves.
 	LocksAfter time.Duration
@@ -89,7 +88,7 @@ type Knobs struct {
 
 	// Replication.
 
-	// ApplyBudget bounds the entries that a replica applies in one turn, so that a backlog holds up nothing else.
+	// ApplyBudget bounds the entries that a replica applies in one iteration, so that a backlog holds up nothing else.
 	ApplyBudget int
 	// MaxAppendBytes bounds the entries in one message, and MaxInflightAppends the messages that a
 	// follower has not acknowledged.

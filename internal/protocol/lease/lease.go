@@ -9,6 +9,16 @@
 //
 //	once Ended(node, session, replicas) is true anywhere, Holds(session, replicas) is false on that node.
 //
+// A session is one span of a node's life as a reader, and is numbered by the node's sync counter at its start. At each
+// grantor it goes through these states, and never back:
+//
+//	granted   each heartbeat from the holder renews its lease for a term
+//	refused   somebody has asked for its eviction, so it is renewed no more
+//	durable   that refusal is on the grantor's disk
+//	ended     and the last grant has run out, so the grantor says so to those who asked
+//
+// The holder starts a new session as soon as it hears that any grantor refuses its current one.
+//
 // The one assumption is that no two nodes' monotonic clocks differ in rate by more than 5%, and that they keep running
 // while a process is paused.
 package lease
@@ -41,9 +51,10 @@ type peer struct {
 	// Its own sessions, as it reports them.
 	oldest, current plan.Session
 
-	// Whether this boot has had its refusals, and whether it is waiting for this node's.
-	consulted, wantsRefusals bool
-	vetted                   bool // this boot has refused the sessions of it that an earlier one may have
+	// After a boot; see recoverRefusals.
+	consulted     bool // it has told this boot what it refuses
+	wantsRefusals bool // it has booted, and waits to be told what this node refuses
+	vetted        bool // this boot has refused every session of it that an earlier boot might have
 
 	// This node as its grantor. ended <= durable <= refused.
 	asked        clock.Instant // its newest request for a lease, on its clock
@@ -65,8 +76,8 @@ type peer struct {
 	evictUntil clock.Instant
 }
 
-// stranger stands for a node that this one has had no dealings with. It is never modified.
-var stranger peer
+// unknownPeer stands for a node that this one has had no dealings with. It is never modified.
+var unknownPeer peer
 
 // A View is what a replica may ask about leases. Asking changes nothing.
 type View interface {
@@ -181,7 +192,7 @@ func (t *Table) Ended(node plan.NodeID, session plan.Session, replicas plan.Node
 	if node == t.self {
 		return session < t.oldest
 	}
-	holder := cmp.Or(t.peers[node], &stranger)
+	holder := cmp.Or(t.peers[node], &unknownPeer)
 	if session < holder.oldest {
 		return true
 	}
@@ -306,8 +317,8 @@ func (t *Table) recoverRefusals(from plan.NodeID, l *wire.Lease, answers bool) {
 // RefusalsRecovered says that every peer has answered this boot's heartbeats.
 func (t *Table) RefusalsRecovered() { t.recovering = false }
 
-// For returns the lease part of a heartbeat to a peer.
-func (t *Table) For(to plan.NodeID) wire.Lease {
+// HeartbeatFor returns the lease part of a heartbeat to a peer.
+func (t *Table) HeartbeatFor(to plan.NodeID) wire.Lease {
 	p := t.peer(to)
 	l := wire.Lease{WantsRefusals: t.recovering && !p.consulted}
 	if p.wantsRefusals {

@@ -70,7 +70,7 @@ func (c *cluster) sync(id plan.NodeID) {
 func (c *cluster) beat(from plan.NodeID) {
 	n := c.nodes[from]
 	for _, to := range c.replicas.Without(from) {
-		heartbeat := wire.Heartbeat{Sent: n.clock.Now(), Lease: n.For(to)}
+		heartbeat := wire.Heartbeat{Sent: n.clock.Now(), Lease: n.HeartbeatFor(to)}
 		c.inFlight = append(c.inFlight, message{from, to, n.Table, c.nodes[to].Table, heartbeat})
 	}
 }
@@ -186,7 +186,8 @@ func TestNobodyHoldsASessionThatHasEnded(t *testing.T) {
 			case id != 1:
 				c.boot(id)
 			}
-			c.inFlight = slices.DeleteFunc(c.inFlight, func(l message) bool { return l.from == 1 && seed%2 == 0 && random.IntN(8) == 0 })
+			lost := func(l message) bool { return l.from == 1 && seed%2 == 0 && random.IntN(8) == 0 }
+			c.inFlight = slices.DeleteFunc(c.inFlight, lost)
 			for _, other := range c.replicas.Without(1) {
 				if s := c.nodes[other].peer(1).evict; s > over && c.nodes[other].Ended(1, s, c.replicas) {
 					over = s

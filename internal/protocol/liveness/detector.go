@@ -105,8 +105,8 @@ func (d *detector) fading(now moment, within time.Duration) bool {
 	return d.alive(now) && d.outOfTouchFor(now) >= max(doubtAfter, downAfter-within)
 }
 
-// excuse leaves out of the peer's silence a pause in which this node was not listening.
-func (d *detector) excuse(now clock.Instant, pause time.Duration) {
+// discountPause leaves out of the peer's silence a pause in which this node was not listening.
+func (d *detector) discountPause(now clock.Instant, pause time.Duration) {
 	pause = min(pause, now.Sub(max(d.heardAt, d.syncedAt)))
 	d.heardAt, d.answeredAt, d.syncedAt = d.heardAt.Add(pause), d.answeredAt.Add(pause), d.syncedAt.Add(pause)
 }

@@ -20,8 +20,8 @@ const (
 
 	// maxReserve covers the log's segments, the memtables and the largest compactions, all at once.
 	maxReserve = 2 << 30
-	// crampedFor is how long a node that has had no room for a snapshot asks to be given no more.
-	crampedFor = 10 * time.Second
+	// lowSpaceFor is how long a node that has had no room for a snapshot asks to be given no more.
+	lowSpaceFor = 10 * time.Second
 )
 
 // A DiskReport is what a node says of its disk.
@@ -29,7 +29,7 @@ type DiskReport struct {
 	Slow      bool // it has been much slower than most, so the node is Degraded
 	StillSlow bool // it is Slow, and not merely serving its quarantine: its last syncs were long
 	Full      bool // it is down to its reserve, so the leaders of its groups refuse writes that add data
-	Cramped   bool // it has no room for more replicas
+	LowSpace  bool // it has no room for more replicas
 	Exhausted bool // it has used half of its reserve too; only the node itself knows this
 }
 
@@ -56,15 +56,15 @@ type Disk struct {
 	slow       bool
 	quarantine quarantine
 
-	space        Space
-	full         bool
-	crampedUntil clock.Instant
+	space         Space
+	full          bool
+	lowSpaceUntil clock.Instant
 }
 
 func (d *Disk) report() DiskReport {
 	return DiskReport{
 		Slow: d.slow, StillSlow: stillSlow(d.slow, d.recent),
-		Full: d.full, Cramped: d.full || d.clock.Now() < d.crampedUntil,
+		Full: d.full, LowSpace: d.full || d.clock.Now() < d.lowSpaceUntil,
 		Exhausted: d.full && d.space.Free < d.space.Reserve()/2,
 	}
 }
@@ -101,7 +101,7 @@ func (d *Disk) judge(usual time.Duration) []event.Event {
 	switch now := d.clock.Now(); {
 	case !d.slow && d.overrun == slowAfter:
 		d.slow = true
-		d.quarantine.begin(now, quarantineGrowth*firstQuarantine)
+		d.quarantine.begin(now, shortQuarantine)
 		details := []any{"sync", d.recent.Round(time.Millisecond), "elsewhere", usual.Round(time.Millisecond)}
 		return []event.Event{{Kind: event.DiskSlow, Details: details}}
 	case d.slow && d.overrun > slowAfter/2:
@@ -134,5 +134,5 @@ func (d *Disk) Room() int64 {
 	return room
 }
 
-// NoRoom notes that this node has declined a snapshot for its size.
-func (d *Disk) NoRoom() { d.crampedUntil = d.clock.Now().Add(crampedFor) }
+// DeclinedSnapshot notes that this node has declined a snapshot for its size.
+func (d *Disk) DeclinedSnapshot() { d.lowSpaceUntil = d.clock.Now().Add(lowSpaceFor) }

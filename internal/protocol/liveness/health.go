@@ -90,37 +90,37 @@ func assessAlive(leaving, slowDisk, inMinority bool, q *quarantine) (Health, Rea
 }
 
 const (
-	// A node that has fallen silent is quarantined when it is back. If it does so again within forgiveAfter of the end
+	// A node that has fallen silent is quarantined when it is back. If it does so again within forgetAfter of the end
 	// of that, it is flapping, and each quarantine is longer than the last.
 	firstQuarantine, longestQuarantine = time.Second, 27 * time.Second
 	quarantineGrowth                   = 3
-	forgiveAfter                       = 30 * time.Second
-	// pardonedQuarantine is what a pardon cuts a quarantine down to.
-	pardonedQuarantine = quarantineGrowth * firstQuarantine
+	forgetAfter                        = 30 * time.Second
+	// shortQuarantine is what a slow disk starts with, and what a longer quarantine can be cut down to.
+	shortQuarantine = quarantineGrowth * firstQuarantine
 )
 
 // A quarantine is the time for which a node must be well before it is relied on again.
 type quarantine struct {
-	length   time.Duration
-	remitted time.Duration // of that length
-	until    clock.Instant
+	length time.Duration
+	waived time.Duration // of that length
+	until  clock.Instant
 
 	pending bool // the peer is still silent, so the time has not started to run
 	inForce bool
 }
 
 func (q *quarantine) begin(now clock.Instant, least time.Duration) {
-	if now.Sub(q.until) > forgiveAfter {
+	if now.Sub(q.until) > forgetAfter {
 		q.length = 0
 	}
-	q.length, q.remitted = min(max(quarantineGrowth*q.length, least), longestQuarantine), 0
+	q.length, q.waived = min(max(quarantineGrowth*q.length, least), longestQuarantine), 0
 	q.restart(now)
 }
 
-func (q *quarantine) restart(now clock.Instant) { q.until = now.Add(q.length - q.remitted) }
+func (q *quarantine) restart(now clock.Instant) { q.until = now.Add(q.length - q.waived) }
 
-// pardon shortens this quarantine, but not the next.
-func (q *quarantine) pardon() {
-	remitted := max(q.length-pardonedQuarantine, 0)
-	q.until, q.remitted = q.until.Add(q.remitted-remitted), remitted
+// shorten cuts this quarantine down to shortQuarantine. The next is as long as it would have been.
+func (q *quarantine) shorten() {
+	waived := max(q.length-shortQuarantine, 0)
+	q.until, q.waived = q.until.Add(q.waived-waived), waived
 }

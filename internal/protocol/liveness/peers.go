@@ -66,7 +66,7 @@ type Peers struct {
 	leaving   bool
 	ownHealth Health // as the last Tick found it
 
-	shakenAt  clock.Instant
+	failureAt clock.Instant
 	suspicion kv.Revision // the last time, on the cluster's clock, at which any node found a peer Down
 }
 
@@ -108,26 +108,26 @@ func (p *Peers) SetMembership(members *membership.View) {
 	for _, pin := range members.Policies {
 		known := func(old policy.Policy) bool { return old.Prefix == pin.Prefix && old.PinLeader == pin.PinLeader }
 		if pin.PinLeader != "" && !slices.ContainsFunc(before, known) {
-			p.pardonSite(pin.PinLeader)
+			p.shortenQuarantines(pin.PinLeader)
 		}
 	}
 }
 
-func (p *Peers) pardonSite(site plan.Site) {
+func (p *Peers) shortenQuarantines(site plan.Site) {
 	if site == p.home {
-		p.OwnDisk.quarantine.pardon()
+		p.OwnDisk.quarantine.shorten()
 	}
 	for _, peer := range p.all {
 		if peer.site == site {
-			peer.quarantine.pardon()
+			peer.quarantine.shorten()
 		}
 	}
 }
 
-// Pardon shortens a node's quarantine, because its silences may have been a queue on its site's link.
-func (p *Peers) Pardon(id plan.NodeID) {
+// ShortenQuarantine cuts a long quarantine short, because the node's silences may have been a queue on its link.
+func (p *Peers) ShortenQuarantine(id plan.NodeID) {
 	if peer := p.byID[id]; peer != nil {
-		peer.quarantine.pardon()
+		peer.quarantine.shorten()
 	}
 }
 
@@ -166,7 +166,7 @@ func (p *Peers) Advance(gap time.Duration) {
 	}
 	for _, peer := range p.all {
 		if peer.wasAlive {
-			peer.excuse(p.clock.Now(), gap)
+			peer.discountPause(p.clock.Now(), gap)
 		}
 	}
 }
@@ -190,8 +190,8 @@ func (p *Peers) Heartbeat(to plan.NodeID) *wire.Heartbeat {
 	return &wire.Heartbeat{
 		Sent: now, Echo: peer.sent, EchoNonce: p.Nonce(to), Held: now.Sub(peer.heardAt),
 		Wanted: now < peer.watchedUntil, Leaving: p.leaving, Membership: p.members.Revision,
-		Sync: p.OwnDisk.recent.Truncate(time.Millisecond), Slow: disk.Slow, Full: disk.Full, Cramped: disk.Cramped,
-		Stranded: p.reach.inMinority, Suspicion: p.recentSuspicion(),
+		Sync: p.OwnDisk.recent.Truncate(time.Millisecond), Slow: disk.Slow, Full: disk.Full, LowSpace: disk.LowSpace,
+		InMinority: p.reach.inMinority, Suspicion: p.recentSuspicion(),
 	}
 }
 
@@ -209,8 +209,8 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat, detoured bool) bool {
 	if h.Sent > peer.sent {
 		p.timing.noteArrival(from, now.Sub(peer.heardAt))
 		peer.heardAt, peer.sent, peer.ready = now, h.Sent, h.Ready
-		peer.leaving, peer.inMinority, peer.syncTime = h.Leaving, h.Stranded, h.Sync
-		peer.disk = DiskReport{Slow: h.Slow, StillSlow: stillSlow(h.Slow, h.Sync), Full: h.Full, Cramped: h.Cramped}
+		peer.leaving, peer.inMinority, peer.syncTime = h.Leaving, h.InMinority, h.Sync
+		peer.disk = DiskReport{Slow: h.Slow, StillSlow: stillSlow(h.Slow, h.Sync), Full: h.Full, LowSpace: h.LowSpace}
 	}
 	if h.EchoNonce != p.Rollback.boot.Nonce || h.Echo == 0 {
 		return false
@@ -227,14 +227,14 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat, detoured bool) bool {
 func (p *Peers) Reroute(id plan.NodeID) {
 	peer := p.peer(id)
 	peer.reroutedAt, peer.changed = p.clock.Now(), true
-	p.shake()
+	p.noteFailure()
 }
 
 // LeaseTerm returns for how long a peer's lease should be renewed. That is zero once the peer begins to fail although
 // its heartbeats still come. Its lease would otherwise have most of its term to run when it is evicted.
 func (p *Peers) LeaseTerm(id plan.NodeID) time.Duration {
-	const faltersAfter = 150 * time.Millisecond
-	if peer := p.byID[id]; peer == nil || peer.silentFor(p.now()) > faltersAfter {
+	const failingAfter = 150 * time.Millisecond
+	if peer := p.byID[id]; peer == nil || peer.silentFor(p.now()) > failingAfter {
 		return 0
 	}
 	return p.timing.leaseTerm(p.RTT(id))

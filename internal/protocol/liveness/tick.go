@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// The requests that a failure holds up get shakenFor to finish before any group pauses of its own accord. However
-	// many nodes fail, there is then a spell of steadyFor in which groups may.
-	shakenFor, steadyFor = 1600 * time.Millisecond, 600 * time.Millisecond
+	// The requests that a failure holds up get failureRecentFor to finish before any group pauses of its own
+	// accord. However many nodes fail, there is then a spell of steadyFor in which groups may.
+	failureRecentFor, steadyFor = 1600 * time.Millisecond, 600 * time.Millisecond
 	// A node is cut off when it has not heard from a majority of the sites for this long.
 	cutOffAfter = 1200 * time.Millisecond
 )
@@ -29,7 +29,7 @@ type Changes struct {
 func (p *Peers) Tick() (c Changes) {
 	now := p.now()
 	p.Watchlist.expire()
-	p.noteFailures(now)
+	p.detectFailures(now)
 	p.enforceQuarantines(now)
 	for _, peer := range p.all {
 		health, reason := p.assess(peer)
@@ -74,8 +74,8 @@ func (c *Changes) describe(id plan.NodeID, from, to Health, reason Reason) {
 	c.Events = append(c.Events, e)
 }
 
-// noteFailures finds the peers that have stopped or started working since the last tick.
-func (p *Peers) noteFailures(now moment) {
+// detectFailures finds the peers that have stopped or started working since the last tick.
+func (p *Peers) detectFailures(now moment) {
 	for _, peer := range p.all {
 		alive, watched := peer.alive(now), now.Instant < peer.watchedUntil
 		if watched && peer.suspected(now) {
@@ -86,21 +86,21 @@ func (p *Peers) noteFailures(now moment) {
 		}
 		peer.wasAlive, peer.aliveChangedAt = alive, now.Instant
 		if !alive && watched && !peer.leaving {
-			p.shake()
-			p.blame(peer, now)
+			p.noteFailure()
+			p.quarantine(peer, now)
 		}
 	}
 }
 
-func (p *Peers) shake() {
-	if p.shakenAt == 0 || p.clock.Since(p.shakenAt) > shakenFor+steadyFor {
-		p.shakenAt = p.clock.Now()
+func (p *Peers) noteFailure() {
+	if p.failureAt == 0 || p.clock.Since(p.failureAt) > failureRecentFor+steadyFor {
+		p.failureAt = p.clock.Now()
 	}
 }
 
-// blame gives a peer that has failed a quarantine to serve when it is back. It does not if the peer's slow disk already
-// explains the failure, or if so many are failing that the fault is probably this node's.
-func (p *Peers) blame(failed *peer, now moment) {
+// quarantine arranges for a peer that has failed to be quarantined when it is back. It does not if the peer's slow
+// disk already explains the failure, or if so many are failing that the fault is probably this node's.
+func (p *Peers) quarantine(failed *peer, now moment) {
 	failing := func(peer *peer) bool { return peer == failed || peer.wasAlive && peer.contact(now) != Fresh }
 	if !failed.disk.Slow && p.few(failing) {
 		failed.quarantine.pending = true

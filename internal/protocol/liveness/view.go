@@ -53,9 +53,9 @@ type View interface {
 	DownFor(plan.NodeID) time.Duration
 	// Lost reports whether there is no use in waiting for an answer to what was sent to a node at an instant.
 	Lost(id plan.NodeID, sentAt clock.Instant) bool
-	// Shaken reports whether some peer or link has only just failed. The requests that this has held up have little
-	// time left and may need any group next, so no group should pause of its own accord.
-	Shaken() bool
+	// RecentFailure reports whether some peer or link has only just failed. The requests that this has held up have
+	// little time left and may need any group next, so no group should pause of its own accord.
+	RecentFailure() bool
 	// Disk returns what a node says of its disk.
 	Disk(plan.NodeID) DiskReport
 
@@ -129,8 +129,10 @@ func (p *Peers) Lost(id plan.NodeID, sentAt clock.Instant) bool {
 	return peer != nil && (sentAt < peer.reroutedAt || peer.suspected(p.now()))
 }
 
-// Shaken implements View.
-func (p *Peers) Shaken() bool { return p.shakenAt != 0 && p.clock.Since(p.shakenAt) < shakenFor }
+// RecentFailure implements View.
+func (p *Peers) RecentFailure() bool {
+	return p.failureAt != 0 && p.clock.Since(p.failureAt) < failureRecentFor
+}
 
 // Disk implements View.
 func (p *Peers) Disk(id plan.NodeID) DiskReport {

@@ -12,7 +12,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-func fiveRows(length int) *membership.View {
+func fiveSites(length int) *membership.View {
 	r := new(membership.View)
 	for i := range 5 * length {
 		site := plan.Site(fmt.Sprint("site", i%5))
@@ -23,7 +23,7 @@ func fiveRows(length int) *membership.View {
 
 func TestWitnessesAreFewAndMutualInAClusterOfAnySize(t *testing.T) {
 	for _, length := range []int{3, 20, 200} {
-		r := fiveRows(length)
+		r := fiveSites(length)
 		watched := make(map[plan.NodeID][]plan.NodeID)
 		for _, m := range r.Members {
 			for _, row := range witnessesOf(m.ID, r) {
@@ -45,7 +45,7 @@ func TestANodeOfTheSiteIsWatchedOnlyOnceItsAnswersStop(t *testing.T) {
 	var c clock.Clock
 	c.Advance(clock.Instant(time.Hour), time.Time{})
 	p := New(self, wire.Boot{Nonce: 1}, &c, nil)
-	p.SetMembership(fiveRows(20))
+	p.SetMembership(fiveSites(20))
 	asked := c.Now()
 	pass := func() {
 		c.Advance(c.Now().Add(Interval), time.Time{})
@@ -69,7 +69,7 @@ func TestANodeOfTheSiteIsWatchedOnlyOnceItsAnswersStop(t *testing.T) {
 func TestANodeWatchesFewOthersThoughEveryAnswerIsLate(t *testing.T) {
 	var c clock.Clock
 	c.Advance(clock.Instant(time.Hour), time.Time{})
-	p, r := New(1, wire.Boot{Nonce: 1}, &c, nil), fiveRows(200)
+	p, r := New(1, wire.Boot{Nonce: 1}, &c, nil), fiveSites(200)
 	p.SetMembership(r)
 	asked := c.Now()
 	for range 3 * watchFor / Interval {
@@ -83,10 +83,10 @@ func TestANodeWatchesFewOthersThoughEveryAnswerIsLate(t *testing.T) {
 		}
 	}
 	if p.Watchlist.AllLate() {
-		t.Error("it takes much of its site being down for an overload, although its own turns are punctual")
+		t.Error("it takes much of its site being down for an overload, although its own iterations are punctual")
 	}
 	p.timing.noteLateness(2 * punctualWithin)
 	if !p.Watchlist.AllLate() {
-		t.Error("it would still try other copies")
+		t.Error("it would still try other replicas")
 	}
 }

@@ -32,7 +32,7 @@ type call struct {
 
 	madeAt    clock.Instant
 	pendingAt clock.Instant // when it was last known not to be lost
-	excused   bool          // it has been given more time for a marker that was late
+	extended  bool          // it has been given more time for a marker that was late
 
 	windowed bool          // it counts against a window
 	unsent   *wire.Request // while it waits for that
@@ -97,8 +97,8 @@ func (o *Outbox) LaneFor(to plan.NodeID, size int) wire.Lane {
 // Unsent reports whether a call is still waiting for its window. If it is cancelled now, it has had no effect.
 func (o *Outbox) Unsent(id uint64) bool { return o.calls[id].unsent != nil }
 
-// Recall cancels a call if it is Unsent, and reports whether it did.
-func (o *Outbox) Recall(id uint64) bool {
+// CancelUnsent cancels a call if it is Unsent, and reports whether it did.
+func (o *Outbox) CancelUnsent(id uint64) bool {
 	unsent := o.Unsent(id)
 	if unsent {
 		o.Cancel(id)
@@ -180,7 +180,7 @@ func (p *path) noteEcho(m *wire.Marker, now clock.Instant, rtt time.Duration) {
 type finding struct {
 	overdue bool // send it again
 	mark    bool // send a marker after it
-	excuse  bool // give it more time, once
+	extend  bool // give it more time, once
 }
 
 // examine judges a call whose reply was due at an instant.
@@ -203,8 +203,8 @@ func (o *Outbox) examine(id uint64, due clock.Instant) (f finding) {
 		return finding{overdue: now >= due && !o.moving(&c), mark: now.Sub(p.markedAt[c.lane]) >= markEvery}
 	}
 	// A marker that was late may have caught up with the request in a queue, so that it has only just arrived.
-	f.excuse = now >= due && p.lateAt[c.lane] > markFrom && !c.excused
-	f.overdue = now >= due && !f.excuse
+	f.extend = now >= due && p.lateAt[c.lane] > markFrom && !c.extended
+	f.overdue = now >= due && !f.extend
 	return f
 }
 
@@ -224,9 +224,9 @@ func (o *Outbox) Chase(id uint64, due clock.Instant) (overdue bool) {
 	switch {
 	case f.mark:
 		o.mark(o.calls[id].address)
-	case f.excuse:
+	case f.extend:
 		c := o.calls[id]
-		c.pendingAt, c.excused = o.paths[c.to].lateAt[c.lane], true
+		c.pendingAt, c.extended = o.paths[c.to].lateAt[c.lane], true
 		o.calls[id] = c
 	}
 	return f.overdue

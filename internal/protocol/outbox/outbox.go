@@ -1,5 +1,8 @@
 // Package outbox is the way out of a node for every message.
 //
+// A lane is one of the few connections to a peer. Each carries one class of traffic, so that a queue of one class
+// delays no other. A link is thin if it has so little capacity that traffic queues there. The outbox has four jobs:
+//
 //   - It gathers one iteration's messages into one packet for each peer and lane (outbox.go).
 //   - It bounds the log entries that wait on a lane, and shares the lane among their senders (limit.go).
 //   - It matches replies with their requests, and tells a lost request from a queued one (calls.go).
@@ -35,7 +38,7 @@ type Network interface {
 
 // Links is what the node has learned about the paths to its peers. A wrong answer costs only time.
 type Links interface {
-	// Full reports whether the path to a node is thin: it has so little capacity that traffic queues there.
+	// Full reports whether the path to a node is thin.
 	Full(plan.NodeID) bool
 	// Capacity returns the most bytes a second that can reach a node, or zero if no limit is known.
 	Capacity(plan.NodeID) float64

@@ -159,7 +159,7 @@ func (n *node) Ended(id plan.NodeID, session plan.Session, _ plan.Nodes) bool {
 }
 
 func (n *node) Released(id plan.GroupID, since plan.Epoch) bool { return since <= n.released[id] }
-func (n *node) Gather() time.Duration                           { return n.cluster.gather }
+func (n *node) BatchDelay() time.Duration                       { return n.cluster.gather }
 func (n *node) Saturated() bool                                 { return n.cluster.saturated }
 func (n *node) Pressed() bool                                   { return n.cluster.pressed }
 

@@ -123,7 +123,7 @@ func (l *Leadership) takeProposals() (proposals []*raftpb.Entry) {
 	}
 	// All of a node's groups stop gathering at the same instants, and so share packets and syncs. The
 	// wait is to be lost in the distance, so it is kept to a small part of a round trip.
-	if gather := min(l.node.Load.Gather(), (l.latency / 4).Truncate(time.Millisecond)); gather > 0 {
+	if gather := min(l.node.Load.BatchDelay(), (l.latency / 4).Truncate(time.Millisecond)); gather > 0 {
 		now := l.node.Clock.Now()
 		l.gatherTill = now.Add(gather - time.Duration(now)%gather)
 	}

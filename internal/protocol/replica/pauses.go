@@ -34,7 +34,7 @@ func (p *pauses) mayTransfer(node *env.Node, around Surroundings, triedAt clock.
 // mayPause must be asked again and again by a leader that is ready to pause. On a saturated node no good moment comes,
 // and it is the transfer that will relieve the requests.
 func (p *pauses) mayPause(node *env.Node, around Surroundings) bool {
-	if node.Peers.Shaken() {
+	if node.Peers.RecentFailure() {
 		return false
 	}
 	now := node.Clock.Now()

@@ -317,7 +317,7 @@ func (r *Router) proceed(job *Job) {
 // retry sends a part again. It is cut afresh unless one group is still known to hold it.
 func (r *Router) retry(p *part) {
 	p.history.tries++
-	if p.to != 0 && r.Out.Recall(p.call) {
+	if p.to != 0 && r.Out.CancelUnsent(p.call) {
 		p.history.sent--
 		p.job.unrefused--
 	}

@@ -305,7 +305,7 @@ func (n *node) Rebooted(id plan.NodeID, _ time.Duration) bool    { return n.node
 func (n *node) DownFor(plan.NodeID) time.Duration                { return 0 }
 func (n *node) Fading(plan.NodeID, time.Duration) bool           { return false }
 func (n *node) MayInquire(plan.NodeID) bool                      { return true }
-func (n *node) Shaken() bool                                     { return true } // so that no leader is transferred
+func (n *node) RecentFailure() bool                              { return true } // so that no leader is transferred
 func (n *node) Lateness() time.Duration                          { return 0 }
 func (n *node) Boot() wire.Boot                                  { return wire.Boot{Nonce: 1} }
 func (n *node) Nonce(plan.NodeID) uint32                         { return 1 }

@@ -25,8 +25,8 @@ type (
 		Sync       time.Duration // how long its syncs have taken of late
 		Slow       bool          // which is far longer than others' do
 		Full       bool          // its disk is nearly full
-		Cramped    bool          // it has no room for more replicas
-		Stranded   bool          // it has stopped reaching a majority of the sites
+		LowSpace   bool          // it has no room for more replicas
+		InMinority bool          // it has stopped reaching a majority of the sites
 		Missed     bool          // the receiver's heartbeats have stopped reaching it directly,
 		Detoured   bool          // and they do come by the receiver's detour
 		Suspicion  kv.Revision   // when any node last suspected another, unless that was long ago
@@ -83,8 +83,8 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Int(c, 8, &m.Sync)
 	codec.Bool(c, 9, &m.Slow)
 	codec.Bool(c, 10, &m.Full)
-	codec.Bool(c, 11, &m.Cramped)
-	codec.Bool(c, 12, &m.Stranded)
+	codec.Bool(c, 11, &m.LowSpace)
+	codec.Bool(c, 12, &m.InMinority)
 	codec.Bool(c, 13, &m.Missed)
 	codec.Bool(c, 14, &m.Detoured)
 	codec.Int(c, 15, &m.Suspicion)

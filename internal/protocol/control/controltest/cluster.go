@@ -177,7 +177,7 @@ func (c *Cluster) DownFor(id plan.NodeID) time.Duration {
 
 // Disk implements monitor.Peers.
 func (c *Cluster) Disk(id plan.NodeID) liveness.DiskReport {
-	return liveness.DiskReport{Cramped: c.Node(id).Has("cramped")}
+	return liveness.DiskReport{LowSpace: c.Node(id).Has("cramped")}
 }
 
 // RTT implements monitor.Peers.

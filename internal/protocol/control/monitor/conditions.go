@@ -128,7 +128,7 @@ func (v *View) Condition(leader Leader, node plan.NodeID) place.Condition {
 	if _, caughtUp := leader.Lag(node); caughtUp {
 		return place.Ready
 	}
-	if v.peers.Disk(node).Cramped && !leader.Plan().Voters.Has(node) {
+	if v.peers.Disk(node).LowSpace && !leader.Plan().Voters.Has(node) {
 		return place.Lost // it has no room to catch up, or to take a new replica
 	}
 	return place.Behind

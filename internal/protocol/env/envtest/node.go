@@ -24,11 +24,11 @@ type Node struct {
 	env.Node
 	liveness.View // only so that the methods which no script needs can be left out
 
-	clock    clock.Clock
-	members  membership.View
-	peers    [8]peer
-	shaken   bool
-	lateness time.Duration
+	clock         clock.Clock
+	members       membership.View
+	peers         [8]peer
+	recentFailure bool
+	lateness      time.Duration
 }
 
 type peer struct {
@@ -77,7 +77,7 @@ func (n *Node) Advance(d time.Duration) { n.clock.Advance(n.clock.Now().Add(d), 
 // Run carries out the commands that concern the node, and fails on any other.
 //
 //	advance DURATION
-//	node [shaken] [lateness=DURATION]
+//	node [recent-failure] [lateness=DURATION]
 //	lane NODE LANE [room=BYTES] [share=BYTES] [slow]
 //	peer NODES OPTION...
 func (n *Node) Run(c Command) {
@@ -85,7 +85,7 @@ func (n *Node) Run(c Command) {
 	case "advance":
 		n.Advance(c.Arg(0).Duration())
 	case "node":
-		n.shaken, n.lateness = c.Has("shaken"), c.Option("lateness", "").Duration()
+		n.recentFailure, n.lateness = c.Has("recent-failure"), c.Option("lateness", "").Duration()
 	case "lane":
 		l := lane{c.Option("room", "1024M").Int(), c.Option("share", "1M").Int(), c.Has("slow")}
 		n.peers[c.Arg(0).Node()].lanes[c.Arg(1).Among(LaneNames...)] = l
@@ -163,7 +163,7 @@ func (n *Node) Nonce(id plan.NodeID) uint32             { return n.peers[id].boo
 func (n *Node) Confirmed(id plan.NodeID) bool           { return !n.peers[id].unconfirmed }
 func (n *Node) DiskLost(id plan.NodeID) bool            { return n.peers[id].diskLost }
 func (n *Node) Boot() wire.Boot                         { return wire.Boot{Nonce: n.Nonce(n.Self)} }
-func (n *Node) Shaken() bool                            { return n.shaken }
+func (n *Node) RecentFailure() bool                     { return n.recentFailure }
 func (n *Node) Lateness() time.Duration                 { return n.lateness }
 func (n *Node) Room(id plan.NodeID, l wire.Lane) int    { return n.peers[id].lanes[l].room }
 func (n *Node) Share(id plan.NodeID, l wire.Lane) int   { return n.peers[id].lanes[l].share }

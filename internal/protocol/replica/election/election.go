@@ -118,7 +118,7 @@ func (e *Election) Observe(role Role, leader plan.NodeID) (changed bool) {
 	// else will stand, so it does. But if peers have just fallen silent, it may be this node that was missed and is
 	// being replaced. And one that had committed nothing waits, or two rivals could depose each other for ever.
 	hadCommitted := e.role == Leader && e.log.At(header.Commit).Term == e.term
-	if hadCommitted && leader == 0 && header.Vote == 0 && !e.node.Peers.Shaken() {
+	if hadCommitted && leader == 0 && header.Vote == 0 && !e.node.Peers.RecentFailure() {
 		e.Hurry()
 	}
 	e.role, e.term, e.leader = role, header.Term, leader
