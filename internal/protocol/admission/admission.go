@@ -44,6 +44,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 )
@@ -162,6 +163,7 @@ func (c *Controller) Collect(g *Gate) {
 	if !g.used {
 		return
 	}
+	invariant.Check(g.node == c, "a gate is collected by its own controller")
 	c.Add(&g.refused)
 	c.retries.spend(c.clock.Now(), g.retries)
 	c.bulk.spend(c.clock.Now(), g.bulk)

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
@@ -154,6 +155,7 @@ func (m *Map) SendBack(to plan.NodeID, came *wire.Detour, packet wire.Packet) {
 }
 
 func (m *Map) sendBy(d wire.Detour, packet wire.Packet) {
+	invariant.Check(packet.Detour == nil && d.Via != m.self, "a packet passes through one other node at most")
 	packet.Detour = &d
 	m.network.Send(d.Via, d.Lane, &packet)
 }

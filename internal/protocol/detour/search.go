@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -22,6 +23,7 @@ func (m *Map) Beat() {
 		}
 		return dropped
 	})
+	invariant.Check(len(m.links) == len(m.byID), "every link is indexed")
 	m.beatAt, m.searches = now, 0
 	var due []*link
 	for _, l := range m.links {

@@ -48,6 +48,7 @@ func (h *Heartbeater) Advance() {
 // Synced must follow each sync of the log. It reports whether a lease session has started with this one.
 func (h *Heartbeater) Synced() bool {
 	count := h.config.Log.SyncCount()
+	invariant.Check(count >= max(h.Peers.Boot().Start, uint64(h.session)), "the sync counter never falls")
 	if h.Begun() || count == h.Peers.Boot().Start {
 		return h.Leases.Renew(count)
 	}

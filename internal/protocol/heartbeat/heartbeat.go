@@ -16,6 +16,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/detour"
@@ -208,6 +209,7 @@ func (h *Heartbeater) noteReroutes() {
 // CheckFitness ends this node's lease sessions when writes would have to wait for it, and starts another when it is fit
 // again. It reports whether it did either. It must be called at each tick once the node has begun.
 func (h *Heartbeater) CheckFitness() bool {
+	invariant.Check(h.Begun(), "a node has lease sessions only once it has begun")
 	unfit := !h.Peers.FitToRead()
 	if unfit == h.resigned {
 		return false

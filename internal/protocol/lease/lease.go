@@ -147,6 +147,7 @@ func (t *Table) Renew(syncCount uint64) bool {
 	if !t.mustRenew || plan.Session(syncCount) <= t.current {
 		return false
 	}
+	invariant.Check(t.current != 0 && t.oldest <= t.current+1, "a new session follows one that has begun")
 	t.current, t.mustRenew = plan.Session(syncCount), false
 	return true
 }
@@ -339,7 +340,9 @@ func (t *Table) HeartbeatFor(to plan.NodeID) wire.Lease {
 		if ask.Node == t.self {
 			continue
 		}
-		if ended := t.endedFor(t.peer(ask.Node)); ended >= ask.Session {
+		holder := t.peer(ask.Node)
+		if ended := t.endedFor(holder); ended >= ask.Session {
+			invariant.Check(ended <= holder.durable, "a session is said to have ended only once its refusal is durable")
 			l.Ended = append(l.Ended, wire.Holder{Node: ask.Node, Session: ended})
 		}
 	}

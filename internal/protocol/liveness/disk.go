@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 )
 
@@ -70,10 +71,16 @@ func (d *Disk) report() DiskReport {
 }
 
 // SyncBegan and SyncEnded must frame each sync of this node's log.
-func (d *Disk) SyncBegan() { d.syncing = true }
+func (d *Disk) SyncBegan() {
+	invariant.Check(!d.syncing, "the log has one sync under way at a time")
+	d.syncing = true
+}
 
 // SyncEnded follows SyncBegan.
-func (d *Disk) SyncEnded() { d.syncing, d.last, d.waited = false, d.waited, 0 }
+func (d *Disk) SyncEnded() {
+	invariant.Check(d.syncing, "a sync ends only after it has begun")
+	d.syncing, d.last, d.waited = false, d.waited, 0
+}
 
 // advance takes in the gap before an iteration.
 func (d *Disk) advance(gap time.Duration) {

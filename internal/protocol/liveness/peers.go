@@ -159,6 +159,7 @@ func (p *Peers) AllAnswered(since clock.Instant) bool {
 
 // Advance must be called at the start of each iteration, with the time since the start of the last.
 func (p *Peers) Advance(gap time.Duration) {
+	invariant.Check(gap >= 0, "the monotonic clock does not go back")
 	p.OwnDisk.advance(gap)
 	p.timing.advance(gap)
 	if gap < Interval {

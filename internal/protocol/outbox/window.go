@@ -97,6 +97,7 @@ func (o *Outbox) release(w *window, id uint64) bool {
 	if !waits {
 		return true
 	}
+	invariant.Check(c.unsent != nil, "a call that waits for its window has not been sent")
 	// A few large requests can fill the uplink before any marker is back.
 	full := w.inFlight >= w.limit || min(w.bytes, o.Queued(c.to, c.lane)) > firstThinLimit
 	waited := o.now().Sub(c.madeAt)
