@@ -101,7 +101,13 @@ func (p *Peers) noteFailure() {
 // quarantine arranges for a peer that has failed to be quarantined when it is back. It does not if the peer's slow
 // disk already explains the failure, or if so many are failing that the fault is probably this node's.
 func (p *Peers) quarantine(failed *peer, now moment) {
-	failing := func(peer *peer) bool { return peer == failed || peer.wasAlive && peer.contact(now) != Fresh }
+	// Those that fail together are found Down one by one, so the ones just before count like the ones just after.
+	failing := func(peer *peer) bool {
+		if peer.wasAlive {
+			return peer.contact(now) != Fresh
+		}
+		return now.Sub(peer.aliveChangedAt) <= downAfter-doubtAfter
+	}
 	if !failed.disk.Slow && p.few(failing) {
 		failed.quarantine.pending = true
 		failed.quarantine.begin(now.Instant, firstQuarantine)
