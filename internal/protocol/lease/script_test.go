@@ -1,0 +1,193 @@
+package lease_test
+
+import (
+	"cmp"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/env/envtest"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// TestScripts runs the tables of a few nodes, which are the replicas of one group and share a clock. The reader is
+// always node 1.
+//
+//	start COUNT                          boot so many nodes a second ago, each now in session 1
+//	beat FROM [to=NODES] [term=500ms] [stale]
+//	                                     deliver heartbeats, to be granted that term; stale ones are for an earlier boot
+//	rounds COUNT NODES                   those nodes sync and exchange heartbeats so many times
+//	advance DURATION
+//	evict BY SESSION | sync NODES | resign | resume | urgent NODES
+//	reboot NODE [old-disk] | begin NODE [recovered]
+//	holds SESSION | ended SESSION | sessions
+//	release GROUP EPOCH | released GROUP EPOCH
+func TestScripts(t *testing.T) {
+	envtest.Walk(t, func() func(envtest.Command) { return new(script).run })
+}
+
+const reader = 1
+
+type script struct {
+	clock    clock.Clock
+	replicas plan.Nodes
+	nodes    map[plan.NodeID]*scriptNode
+}
+
+type scriptNode struct {
+	*lease.Table
+	syncCount uint64
+	disk      []wire.Holder
+}
+
+func (s *script) run(c envtest.Command) {
+	switch c.Name {
+	case "start":
+		s.start(c.Arg(0).Int())
+	case "advance":
+		s.advance(c.Arg(0).Duration())
+	case "beat":
+		s.beat(c)
+	case "rounds":
+		s.rounds(c.Arg(0).Int(), c.Arg(1).Nodes())
+	case "evict":
+		s.nodes[c.Arg(0).Node()].Evict(reader, plan.Session(c.Arg(1).Int()))
+	case "sync":
+		for _, id := range c.Arg(0).Nodes() {
+			if s.nodes[id].sync() {
+				c.Printf("%d starts session %d", id, s.nodes[id].Session(id))
+			}
+		}
+	case "resign":
+		s.nodes[reader].Resign()
+	case "resume":
+		s.nodes[reader].Resume()
+	case "reboot":
+		s.reboot(c.Arg(0).Node(), c.Has("old-disk"))
+	case "begin":
+		s.nodes[c.Arg(0).Node()].begin(c.Has("recovered"))
+	case "release":
+		s.nodes[reader].Release(plan.GroupID(c.Arg(0).Int()), plan.Epoch(c.Arg(1).Int()))
+	default:
+		s.ask(c)
+	}
+}
+
+func (s *script) ask(c envtest.Command) {
+	switch c.Name {
+	case "holds":
+		c.Printf("holds=%v", s.nodes[reader].Holds(plan.Session(c.Arg(0).Int()), s.replicas))
+	case "ended":
+		var knowers plan.Nodes
+		for _, id := range s.replicas {
+			if s.nodes[id].Ended(reader, plan.Session(c.Arg(0).Int()), s.replicas) {
+				knowers = append(knowers, id)
+			}
+		}
+		c.Printf("known to have ended at %v", knowers)
+	case "sessions":
+		var sessions []plan.Session
+		for _, id := range s.replicas {
+			sessions = append(sessions, s.nodes[id].Session(reader))
+		}
+		c.Printf("the reader's session, as each node has it: %v", sessions)
+	case "urgent":
+		for _, id := range c.Arg(0).Nodes() {
+			c.Printf("%d: urgent=%v", id, s.nodes[id].TakeUrgent())
+		}
+	case "released":
+		c.Printf("released=%v", s.nodes[reader].Released(plan.GroupID(c.Arg(0).Int()), plan.Epoch(c.Arg(1).Int())))
+	default:
+		c.Unknown()
+	}
+}
+
+func (s *script) advance(d time.Duration) { s.clock.Advance(s.clock.Now().Add(d), time.Time{}) }
+
+func (s *script) start(count int) {
+	s.nodes = make(map[plan.NodeID]*scriptNode)
+	for id := plan.NodeID(1); int(id) <= count; id++ {
+		s.replicas, s.nodes[id] = s.replicas.With(id), &scriptNode{Table: lease.New(id, &s.clock, nil)}
+		s.nodes[id].begin(true)
+	}
+	s.advance(time.Second)
+}
+
+func (s *script) reboot(id plan.NodeID, oldDisk bool) {
+	n := s.nodes[id]
+	if oldDisk {
+		n.disk = nil
+	}
+	n.Table = lease.New(id, &s.clock, n.disk)
+	for _, other := range s.replicas.Without(id) {
+		s.nodes[other].Rebooted(id)
+	}
+}
+
+func (n *scriptNode) begin(recovered bool) {
+	if recovered {
+		n.RefusalsRecovered()
+	}
+	n.syncCount++
+	n.Begin(n.syncCount)
+}
+
+func (n *scriptNode) sync() (renewed bool) {
+	n.syncCount++
+	n.disk = n.Refusals()
+	n.Saved(n.disk)
+	return n.Renew(n.syncCount)
+}
+
+func (s *script) heartbeat(from, to plan.NodeID) *wire.Heartbeat {
+	s.advance(time.Nanosecond) // no two are sent at the same instant
+	return &wire.Heartbeat{Sent: s.clock.Now(), Lease: s.nodes[from].HeartbeatFor(to)}
+}
+
+func (s *script) rounds(count int, nodes plan.Nodes) {
+	for range count {
+		for _, from := range nodes {
+			s.nodes[from].sync()
+			for _, to := range nodes.Without(from) {
+				s.nodes[to].Hear(from, s.heartbeat(from, to), true, 500*time.Millisecond)
+			}
+		}
+	}
+}
+
+func (s *script) beat(c envtest.Command) {
+	from := c.Arg(0).Node()
+	receivers := c.Option("to", "").Nodes()
+	if receivers == nil {
+		receivers = s.replicas.Without(from)
+	}
+	for _, to := range receivers {
+		heartbeat := s.heartbeat(from, to)
+		c.Printf("%d to %d:%s", from, to, cmp.Or(s.describe(to, &heartbeat.Lease), " nothing"))
+		s.nodes[to].Hear(from, heartbeat, !c.Has("stale"), c.Option("term", "500ms").Duration())
+	}
+}
+
+// describe returns what a heartbeat says about the reader.
+func (s *script) describe(to plan.NodeID, l *wire.Lease) (text string) {
+	add := func(said bool, format string, args ...any) {
+		if said {
+			text += " " + fmt.Sprintf(format, args...)
+		}
+	}
+	add(to == reader && l.Granted != 0, "grant=%v asked=%v-ago", l.Term, s.clock.Since(l.Granted).Round(time.Millisecond))
+	add(to == reader && l.Refused != 0, "refused=%d", l.Refused)
+	for _, list := range []struct {
+		name    string
+		holders []wire.Holder
+	}{{"evict", l.Evict}, {"ended", l.Ended}, {"refusal", l.Refusals}} {
+		for _, h := range list.holders {
+			add(h.Node == reader, "%s=%d", list.name, h.Session)
+		}
+	}
+	add(l.WantsRefusals, "wants-refusals")
+	return text
+}
