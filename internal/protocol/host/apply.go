@@ -43,7 +43,7 @@ func (rep *localReplica) applyAll(committed uint64) error {
 // applyFreeze has a group that is being merged apply its log up to the freeze, and reports whether it could. It has
 // the freeze in its log, so it need not wait for anyone.
 func (rep *localReplica) applyFreeze(frozenAt group.Position) (bool, error) {
-	rep.replica.Conclude(frozenAt)
+	rep.replica.LearnFreeze(frozenAt)
 	rep.drain()
 	for rep.state().FrozenAt != frozenAt {
 		e := rep.replica.Next()

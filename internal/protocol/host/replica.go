@@ -108,7 +108,7 @@ func (h *Host) reopen() error {
 func (rep *localReplica) state() *group.State { return rep.replica.State() }
 
 // inService reports whether the replica's state may be used, and is not merely waiting to be replaced.
-func (rep *localReplica) inService() bool { return !rep.state().Diverged && !rep.sealed }
+func (rep *localReplica) inService() bool { return rep.replica.Status().InService() }
 
 func (rep *localReplica) watchPeers() {
 	for _, id := range rep.state().Plan.Replicas {

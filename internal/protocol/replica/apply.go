@@ -112,10 +112,10 @@ func (r *Replica) HurryApply() {
 	r.out.Wake = true
 }
 
-// Conclude is for the right group of a merge. The merge in the left group's log proves that the freeze is stable, so
-// this log can be applied up to there. Raft is not asked: it may be unable to commit, now that other nodes have merged
-// their replicas.
-func (r *Replica) Conclude(frozenAt group.Position) {
+// LearnFreeze is for the right group of a merge. The merge in the left group's log proves that the freeze is stable,
+// so this log can be applied up to there. Raft is not asked: it may be unable to commit, now that other nodes have
+// merged their replicas.
+func (r *Replica) LearnFreeze(frozenAt group.Position) {
 	r.drain()
 	if r.state.FrozenAt != frozenAt && r.log.At(frozenAt.Index) == frozenAt {
 		r.learn(frozenAt, frozenAt.Index)

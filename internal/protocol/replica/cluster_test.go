@@ -358,7 +358,7 @@ func (n *node) surrender(merge *group.Merge) *group.State {
 	if right == nil {
 		return nil
 	}
-	right.Conclude(merge.FrozenAt)
+	right.LearnFreeze(merge.FrozenAt)
 	for right.State().FrozenAt != merge.FrozenAt {
 		if e := right.Next(); e == nil || !right.apply(e) {
 			return nil

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"log/slog"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -26,23 +25,15 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// A Node is the parts of a host that these tests need.
-type Node struct {
-	View   env.Node
-	Self   plan.NodeID
-	Clock  *clock.Clock
-	Out    *outbox.Outbox
-	Peers  *liveness.Peers
-	Leases *lease.Table
-	Logs   *raftlog.Writer
-	Knobs  *knobs.Knobs
-	Rand   *rand.Rand
-	Logger *slog.Logger
-}
-
-// A lone is node 1 of three, with nothing around it. It is its own network and its replica's host.
+// A lone is node 1 of three, with nothing around it. It is its own network and its replica's host. It serves the tests
+// that forge a message or look inside the replica, which the scripts cannot do.
 type lone struct {
-	Node
+	View  env.Node
+	Clock *clock.Clock
+	Out   *outbox.Outbox
+	Peers *liveness.Peers
+	Logs  raftlog.Writer
+
 	t       *testing.T
 	sent    []wire.Message
 	replica *Replica
@@ -51,18 +42,14 @@ type lone struct {
 const loneGroup = plan.GroupID(7)
 
 func newLone(t *testing.T) *lone {
-	l := &lone{t: t}
-	c := new(clock.Clock)
+	c, k := new(clock.Clock), new(knobs.Default())
 	c.Advance(1, time.Time{})
-	l.Node = Node{
-		Self: 1, Clock: c, Logs: new(raftlog.Writer), Rand: rand.New(rand.NewPCG(1, 1)), Logger: slog.Default(),
-		Out:   outbox.New(outbox.Config{Self: 1, Clock: c, Network: l, Links: l, Header: func() wire.Packet { return wire.Packet{} }}),
-		Peers: liveness.New(1, wire.Boot{Nonce: 1}, c, nil), Leases: lease.New(1, c, nil),
-		Knobs: new(knobs.Default()),
-	}
+	l := &lone{t: t, Clock: c, Peers: liveness.New(1, wire.Boot{Nonce: 1}, c, nil)}
+	header := func() wire.Packet { return wire.Packet{} }
+	l.Out = outbox.New(outbox.Config{Self: 1, Clock: c, Network: l, Links: l, Header: header})
 	l.View = env.Node{
-		Self: 1, Knobs: l.Knobs, Clock: c, Peers: l.Peers, Leases: l.Leases, Lanes: l.Out, Links: l, Load: admission.New(c, l.Knobs),
-		Need: func(keys.Span) plan.Need { return plan.Need{} },
+		Self: 1, Knobs: k, Clock: c, Peers: l.Peers, Leases: lease.New(1, c, nil), Lanes: l.Out, Links: l,
+		Load: admission.New(c, k), Need: func(keys.Span) plan.Need { return plan.Need{} },
 	}
 	return l
 }
@@ -84,7 +71,8 @@ func (l *lone) openState(state *group.State, first plan.NodeID) (*Replica, error
 	if err != nil {
 		return nil, err
 	}
-	l.replica, err = Open(Config{Node: &l.View, Around: l, Rand: l.Rand, State: state, Log: log, FirstLeader: first})
+	random := rand.New(rand.NewPCG(1, 1))
+	l.replica, err = Open(Config{Node: &l.View, Around: l, Rand: random, State: state, Log: log, FirstLeader: first})
 	return l.replica, err
 }
 

@@ -35,19 +35,19 @@ func (r *Replica) Reads() bool {
 	return true
 }
 
-// Servers returns the readers that a read could be passed to. behind says that this one is too far
+// ReadTargets returns the readers that a read could be passed to. behind says that this one is too far
 // behind to finish a quorum read.
-func (r *Replica) Servers() (servers plan.Nodes, behind bool) {
+func (r *Replica) ReadTargets() (readers plan.Nodes, behind bool) {
 	if f := &r.follower; f.redirect != nil && r.node.Clock.Since(f.redirectAt) < RedirectLasts {
 		return f.redirect, true
 	}
 	newest := r.Newest()
 	for _, reader := range r.state.Plan.Readers {
 		if still, _ := newest.Reader(reader.Node); still == reader {
-			servers = append(servers, reader.Node)
+			readers = append(readers, reader.Node)
 		}
 	}
-	return servers, false
+	return readers, false
 }
 
 // Barrier returns the entry that a reader must apply before its state is current for set, or nil

@@ -294,7 +294,7 @@ func (s *script) ask(c envtest.Command, h *hosted) bool {
 	set := keys.Set{keys.Point(keys.User(c.Arg(1).Text))}
 	switch c.Name {
 	case "read":
-		if servers, behind := h.Servers(); !h.Reads() {
+		if servers, behind := h.ReadTargets(); !h.Reads() {
 			c.Printf("%s: does not read; readers=%s%s", h.name, list(servers), map[bool]string{true: " (far behind)"}[behind])
 		} else if e := h.Barrier(set); e != nil {
 			c.Printf("%s: waits for entry %d", h.name, e.Index)

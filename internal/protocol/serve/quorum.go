@@ -97,7 +97,7 @@ func (p *poll) quorum() bool {
 // hedge tries a quorum read too, once, for a read that is queued on its way to a reader or back. That moves no values,
 // and a majority may be able to answer without the slow link.
 func (r *readPath) hedge(req *Request) {
-	if _, behind := r.replica.Servers(); !behind && !req.asking() && r.gate.MayRetry(0) {
+	if _, behind := r.replica.ReadTargets(); !behind && !req.asking() && r.gate.MayRetry(0) {
 		req.retries++
 		r.readQuorum(req)
 	}

@@ -56,7 +56,7 @@ func (r *readPath) readLatest(req *Request) {
 		r.readLeased(req)
 		return
 	}
-	readers, behind := r.replica.Servers()
+	readers, behind := r.replica.ReadTargets()
 	reader := liveness.Nearest(r.node.Peers, readers, func(id plan.NodeID) bool {
 		return r.mayForward(req, id) && r.node.Peers.Health(id).Well()
 	})
