@@ -18,9 +18,9 @@ const (
 	releaseAfter = 300 * time.Millisecond
 	evictAfter   = 400 * time.Millisecond
 
-	// A reader that had to be released is not taken back for minBackoff, and for twice as long each time that it
-	// happens again. Otherwise one that is always a little too slow would hold up writes again and again.
-	minBackoff, maxBackoff = time.Second, 16 * time.Second
+	// readerBackoff is how long a reader that had to be released stays out of the plan. Without it, one behind a full
+	// link would be added again as soon as it had caught up for a moment, and hold up writes again.
+	readerBackoff = time.Second
 )
 
 // readers is a leader's account of the replicas that writes wait for, and its means of ending that wait.
@@ -37,8 +37,7 @@ type readerNotes struct {
 	id           plan.NodeID
 	askedAt      clock.Instant // when it was first asked to stop reading; zero while it keeps up
 	released     plan.Epoch    // it has promised that its readers up to this one have stopped
-	backoff      time.Duration
-	backoffUntil clock.Instant
+	backoffUntil clock.Instant // it is not made a reader again before this
 }
 
 // on returns the notes on a follower. The pointer lasts until the next call.
@@ -74,15 +73,9 @@ func (rs *readers) Excused(reader plan.Reader, p *plan.Plan) bool {
 
 // noteReleased takes in a follower's promise that its readers up to an epoch have stopped.
 func (rs *readers) noteReleased(from plan.NodeID, since plan.Epoch) {
-	n, now := rs.on(from), rs.node.Clock.Now()
-	if since <= n.released {
-		return
+	if n := rs.on(from); since > n.released {
+		n.released, n.backoffUntil = since, rs.node.Clock.Now().Add(readerBackoff)
 	}
-	if now.Sub(n.backoffUntil) > 2*maxBackoff {
-		n.backoff = 0
-	}
-	n.backoff = min(max(2*n.backoff, minBackoff), maxBackoff)
-	n.released, n.backoffUntil = since, now.Add(n.backoff)
 }
 
 // backedOff reports whether a replica should not be made a reader for now.
