@@ -22,12 +22,16 @@ type script struct {
 }
 
 func newScript(t *testing.T, sites ...int) *script {
-	w := newWorld(1, nil)
+	return startScript(t, newWorld(1, nil), sites, func(_, _ int) time.Duration { return 40 * time.Millisecond })
+}
+
+// startScript is newScript in a given world, with a given round trip between each two sites.
+func startScript(t *testing.T, w *world, sites []int, rtt func(from, to int) time.Duration) *script {
 	scene := &scenario{sites: sites, keys: 4, segmentBytes: 16 << 10, logBytes: 1 << 10}
 	for from := range sites {
 		scene.rtt = append(scene.rtt, make([]time.Duration, len(sites)))
 		for to := range sites {
-			scene.rtt[from][to] = 40 * time.Millisecond
+			scene.rtt[from][to] = rtt(from, to)
 			if from == to {
 				scene.rtt[from][to] = time.Millisecond
 			}
