@@ -21,8 +21,6 @@ func (e *Election) ConsiderPreVote(from plan.NodeID, m *wire.Raft) (answer bool)
 	switch {
 	case e.role == Leader:
 		return false // the candidate has also asked who leads
-	case peers.Health(from) == liveness.Down && e.attempts < 2*politeAttempts:
-		return false // one whose disk is stuck can still win, and would only have to be deposed again
 	case peers.Health(from).Impaired() && !peers.Health(e.node.Self).Impaired() && logs <= 0 && e.attempts < 2:
 		return false // this replica has one go first
 	case e.leader == 0:
