@@ -10,13 +10,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-const (
-	// A learner's entries are sent before the next tick once there are batchBytes of them.
-	batchBytes = 64 << 10
-
-	// RedirectLasts is how long a replica counts as far behind, once its leader has said so.
-	RedirectLasts = 600 * time.Millisecond
-)
+// RedirectLasts is how long a replica counts as far behind, once its leader has said so.
+const RedirectLasts = 600 * time.Millisecond
 
 // A Leader feeds the other replicas for one term. It has a Follower for each replica of every plan from the applied
 // one on, and for each that has been dropped and has yet to be told.
@@ -102,7 +97,7 @@ func (l *Leader) Send() {
 		if f.sent >= last {
 			continue
 		}
-		if f.hasRole() || l.Group.Reshaping() || l.Group.BytesAfter(f.sent) > batchBytes {
+		if f.hasRole() || l.Group.Reshaping() {
 			f.due = max(f.due, last)
 		}
 		f.feed()
