@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
@@ -77,5 +78,6 @@ func (d *Directory) overwrite(news plan.Descriptor, span keys.Span) {
 			replacement = append(replacement, right)
 		}
 	}
+	invariant.Check(from == 0 || d.entries[from-1].Span.End <= replacement[0].Span.Start, "directory entries overlap")
 	d.entries = slices.Replace(d.entries, from, to, replacement...)
 }

@@ -69,11 +69,6 @@ func (s *Set[R]) mayOverwrite(own R, snapshot *group.State) *Refusal {
 		}
 	case log.At(applied.Index) == applied || log.Header().Commit >= applied.Index:
 		return &Refusal{Reason: "the log has its entry already", Group: state.ID, Acknowledge: applied}
-	case log.Last() == group.Birth && !s.declined[state.ID]:
-		// The leader was told that there was no replica here, and since then a split has made one, with all
-		// the data. The log will usually do. If not, the leader offers again.
-		s.declined[state.ID] = true
-		return &Refusal{Reason: "a split has just made the replica", Group: state.ID, Acknowledge: group.Birth}
 	}
 	if split := snapshot.SplitAt; split.Index > state.Applied.Index && log.At(split.Index) == split {
 		// This replica may be one of the majority that holds the keys which the split took away.
@@ -120,6 +115,7 @@ func (s *Set[R]) Begin(i *Installation) {
 // Finish frees the keys of an installation that is durable. The host then closes the logs of the groups that the
 // store has forgotten, and opens the new replica.
 func (s *Set[R]) Finish(i *Installation) {
+	invariant.Check(slices.Contains(s.installing, i), "finished an installation that is not under way")
 	s.installing = slices.DeleteFunc(s.installing, func(other *Installation) bool { return other == i })
 }
 

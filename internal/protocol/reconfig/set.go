@@ -24,16 +24,12 @@ type Set[R Replica] struct {
 	states  []*group.State // of ordered, so that a search for a request's key makes no calls
 
 	installing []*Installation
-	clearing   []keys.Span           // of replicas that have been removed, but whose keys are still in the store
-	declined   map[plan.GroupID]bool // the replicas that have refused one snapshot for being newly split off
+	clearing   []keys.Span // of replicas that have been removed, but whose keys are still in the store
 }
 
 // NewSet returns an empty set, which only reads the logs and the directory.
 func NewSet[R Replica](self plan.NodeID, logs *raftlog.Writer, directory *directory.Directory) *Set[R] {
-	return &Set[R]{
-		self: self, logs: logs, directory: directory,
-		byID: make(map[plan.GroupID]R), declined: make(map[plan.GroupID]bool),
-	}
+	return &Set[R]{self: self, logs: logs, directory: directory, byID: make(map[plan.GroupID]R)}
 }
 
 // Get returns the replica of a group, or the zero R.
@@ -94,7 +90,6 @@ func (s *Set[R]) Remove(r R) {
 	i := s.search(state.Span.Start)
 	invariant.Check(i < len(s.states) && s.states[i] == state, "removed a replica that is not on the node")
 	delete(s.byID, state.ID)
-	delete(s.declined, state.ID)
 	s.ordered, s.states = slices.Delete(s.ordered, i, i+1), slices.Delete(s.states, i, i+1)
 }
 

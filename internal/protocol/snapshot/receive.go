@@ -3,7 +3,6 @@ package snapshot
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
@@ -54,7 +53,6 @@ type Incoming struct {
 
 	heardAt clock.Instant
 	fedAt   clock.Instant // when a chunk last came
-	urgedAt clock.Instant // when another sender first offered to send it in the foreground
 
 	thin, background bool // as offered
 	yields           bool // it is in the background now
@@ -91,20 +89,12 @@ type candidate struct {
 	offeredAt clock.Instant
 }
 
-// urgedFor is how long another sender must have been offering a snapshot in the foreground before that replaces one
-// in the background. A new leader's first offers come before it has been told which replicas it can do without.
-const urgedFor = 2 * time.Second
-
 // givesWay reports whether a transfer should be dropped for a new offer of its group. One that is getting on is
-// worth finishing, even if its sender no longer leads. But that sender will never learn that it has become urgent.
+// worth finishing, even if its sender no longer leads. But one in the background gives way to one in the foreground,
+// because a deposed sender will never learn that the group has come to need it.
 func (t *Incoming) givesWay(from plan.NodeID, offer *wire.Offer, now clock.Instant) bool {
-	if offer.Background || !t.yields {
-		t.urgedAt = 0
-	} else if t.urgedAt == 0 {
-		t.urgedAt = now
-	}
-	gettingOn := t.stored >= window/4 && now.Sub(t.fedAt) <= 2*askEvery
-	return t.From == from || !gettingOn || t.urgedAt != 0 && now.Sub(t.urgedAt) >= urgedFor
+	gettingOn := t.stored > 0 && now.Sub(t.fedAt) <= 2*askEvery
+	return t.From == from || !gettingOn || t.yields && !offer.Background
 }
 
 // Spans returns those of the snapshots that are on their way in.
@@ -187,7 +177,7 @@ func (r *Receiver) awaitsTurn(t *Incoming, demand float64) bool {
 			toCome += max(other.size-other.Bytes, minChunkBytes)
 		}
 	}
-	if r.next.group == t.State.ID || r.Clock.Since(r.next.offeredAt) > 2*busyDelay {
+	if r.next.group == t.State.ID || r.Clock.Since(r.next.offeredAt) > abandonedAfter {
 		r.next = candidate{}
 	}
 	worth := demand / float64(max(t.size, 1))

@@ -44,8 +44,6 @@ const (
 	stuckAfter = 15 * time.Second
 	// retryDelay is the wait before the same replica is sent another, by when its answer to the last is in.
 	retryDelay = 200 * time.Millisecond
-	// busyDelay is the wait for a receiver that is finishing other snapshots over a thin link first.
-	busyDelay = 700 * time.Millisecond
 )
 
 // Config is what both ends need of their node.
@@ -203,7 +201,7 @@ func (s *Sender) cancel(t *outgoing, reason string) {
 	}
 	s.Out.Send(t.To, wire.Control, &wire.TransferQuery{Transfer: t.id, Over: true})
 	t.accepted = false
-	s.end(t, retryDelay)
+	s.end(t)
 }
 
 func (s *Sender) report(kind event.Kind, t *outgoing, reason string) {
@@ -212,8 +210,8 @@ func (s *Sender) report(kind event.Kind, t *outgoing, reason string) {
 }
 
 // end stops a transfer. It stays on record for a while, so that no other to the same replica starts.
-func (s *Sender) end(t *outgoing, delay time.Duration) {
-	t.over, t.unstored, t.retryAt = true, nil, s.Clock.Now().Add(delay)
+func (s *Sender) end(t *outgoing) {
+	t.over, t.unstored, t.retryAt = true, nil, s.Clock.Now().Add(retryDelay)
 }
 
 // Outrun reports whether a replica that needs a snapshot has only just been sent one, which the group's
@@ -264,10 +262,8 @@ func (s *Sender) Receive(from plan.NodeID, receipt *wire.Receipt) {
 		s.setbacks[pair{t.Group, t.To}] = setback{at: t.heardAt}
 	}
 	switch {
-	case receipt.Busy:
-		s.end(t, busyDelay)
 	case receipt.Over:
-		s.end(t, retryDelay)
+		s.end(t)
 	case receipt.Lost && receipt.Round == t.round:
 		t.rewind()
 	}

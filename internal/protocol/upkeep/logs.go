@@ -26,8 +26,6 @@ const (
 	minSpared = 256 << 10
 	// A log is worth sending unless it is this many bytes more than a snapshot, or the fewer over a thin link.
 	minForgone, minForgoneThin = 4 << 20, 512 << 10
-	// entryExcess is about how much more a key takes in a log than its size says.
-	entryExcess = 200
 	// checkpointWhileFull is how often a node whose disk is full has its store flush. Only that frees what has
 	// been dropped, and with writes refused, nothing else would bring it about.
 	checkpointWhileFull = 5 * time.Second
@@ -112,13 +110,7 @@ func (k *LogKeeper) Shed(replicas []Replica) iter.Seq[plan.GroupID] {
 		if k.Logs.Bytes()-exempt <= k.budget() {
 			return
 		}
-		weight := func(r Replica) int {
-			if r.Leads() {
-				return r.Log().Bytes() / 4 // a follower's log is needed only if the leader changes
-			}
-			return r.Log().Bytes()
-		}
-		slices.SortStableFunc(replicas, func(a, b Replica) int { return weight(b) - weight(a) })
+		slices.SortStableFunc(replicas, func(a, b Replica) int { return b.Log().Bytes() - a.Log().Bytes() })
 		for _, r := range replicas {
 			if k.Logs.Bytes()-exempt < k.budget()*3/4 {
 				return
@@ -177,7 +169,7 @@ func (k *LogKeeper) Outweighs(r Replica) (after uint64, outweighs bool) {
 	if slices.ContainsFunc(r.State().Plan.Replicas, k.Node.Links.Full) {
 		margin = minForgoneThin
 	}
-	size := usage.LiveBytes + usage.LiveKeys*entryExcess
+	size := usage.LiveBytes
 	after, saved := log.Base().Index, size // what the log saves sending
 	for d := range k.Snapshots.Deliveries() {
 		if d.Group == id {
