@@ -79,7 +79,7 @@ func (p *planner) evidence(s *situation, w window) (model.Flows, time.Duration) 
 		}
 		return counts, inheritedFor
 	}
-	if w.arrived.Sum() == 0 || s.ledFor < warmUp {
+	if w.arrived.Sum() == 0 {
 		return nil, 0
 	}
 	return p.traffic.Ahead(lookahead, observe.Arrivals(w.sites), w.elapsed.Seconds()), w.elapsed

@@ -18,8 +18,8 @@ import (
 
 const (
 	// A replica catches up in the foreground if that takes its link no longer than briefCatchUp. Otherwise it does so
-	// only if its site's reads do not fit the link, and if that pays within longCatchUp.
-	briefCatchUp, longCatchUp = 500 * time.Millisecond, time.Minute
+	// only if its site's reads do not fit the link.
+	briefCatchUp = 500 * time.Millisecond
 	// A site is spared for at least minSparing, and for twice as long each time that it soon has to be
 	// again. So bursts do not each fill the link afresh.
 	minSparing, maxSparing = time.Second, 8 * time.Second
@@ -214,13 +214,7 @@ func (g *linkGuard) toggled(s *situation, spared model.Sites, site int) variant 
 	spared ^= model.Only(site)
 	m := s.sparing(spared)
 	m.Bounds.Available |= m.Bounds.Live & model.Only(site) // it will be, once it is fed
-	v := g.cheapest(m, spared)
-	if !spared.Has(site) {
-		_, owed := g.leastOwed(s, site)
-		link := m.World.Links[site]
-		v.cost += max(link.In.Price(), link.Out.Price()) * (owed / longCatchUp.Seconds())
-	}
-	return v
+	return g.cheapest(m, spared)
 }
 
 // takeBack returns a site that the group should stop sparing, if there is one.

@@ -25,8 +25,7 @@ const (
 	// A node's groups share maxSamples, or those of thousands would be most of its memory.
 	maxSamples, minSamples = 256 << 10, 128
 
-	// warmUp is how long a new leader takes to hear from every site. The near ones come first, and
-	// would seem to have all the traffic.
+	// warmUp is how long a new leader takes to hear from every replica, and from the group's last leader.
 	warmUp = 3 * round
 )
 

@@ -52,7 +52,6 @@ type account struct {
 	age      float64 // seconds
 	peak     swing   // when the credit was highest
 	highest  float64 // the credit then
-	dipped   bool    // whether it has ever lost half of that
 	cleared  bool    // whether it has ever cleared the bar
 }
 
@@ -246,7 +245,6 @@ func (a *account) add(step Step, from, to model.Flows) {
 	a.latency += latency
 	a.count += count
 	a.age += step.Elapsed.Seconds()
-	a.dipped = a.dipped || a.cleared && a.credit < a.highest/2
 	if a.credit > a.highest {
 		a.highest = a.credit
 		a.peak = swing{size: a.credit / a.count * a.age, length: a.age, share: a.credit / a.latency}
@@ -298,7 +296,7 @@ func (h *Hysteresis) covers(a *account, rates model.Flows) bool {
 	if min(rates.Distance(h.Between[0]), rates.Distance(h.Between[1])) > unlikeSwing {
 		return false
 	}
-	return !a.peak.great() && a.peak.size < swingMargin*h.Size && (a.dipped || a.age < swingMargin*h.Length)
+	return !a.peak.great() && a.peak.size < swingMargin*h.Size && a.age < swingMargin*h.Length
 }
 
 func (h *Hysteresis) remember(s swing) {

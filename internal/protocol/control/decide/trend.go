@@ -14,8 +14,8 @@ const (
 	trendCount, trendShare = 24, 1.0 / 3
 	trendMemory            = 10 // seconds
 
-	// A group follows a trend on fewer deviations, unless another plan has far more credit.
-	trendDeviations, trendCredit = 2, 0.5
+	// A group follows a trend on fewer deviations.
+	trendDeviations = 2
 	// It takes fewer still once so many have gone the same way.
 	strongTrendCount, strongTrendDeviations = 200, 1.2
 )
@@ -70,7 +70,7 @@ func (l *Ledger) trending(best *account, trends *Trends) (*account, float64) {
 	t, ok := trends.from(l.current)
 	i := slices.IndexFunc(l.accounts, func(a account) bool { return a.choice == t.to })
 	switch {
-	case !ok || i < 0 || l.accounts[i].credit < trendCredit*best.credit:
+	case !ok || i < 0:
 		return best, deviations
 	case t.count >= strongTrendCount:
 		return &l.accounts[i], strongTrendDeviations

@@ -87,8 +87,8 @@ const (
 	overrun = 1.75
 
 	idleWork = 25 // for each replica; less is not worth telling apart from none
-	// No gap in work is worth a move unless it is this wide, and wider for each MiB to be moved.
-	minGap, gapPerMiB = 200, 25
+	// No gap in work is worth a move unless it is this wide.
+	minGap = 200
 	// Nor is one that it would take more than so many moves to close. They would be more work than it is.
 	maxMoves = 64
 
@@ -136,8 +136,7 @@ func (s *shedding) evenWork() {
 	typical := s.Load.Work / max(s.Load.Replicas, 1)
 	s.even(work, minGap, -1, func(o Offload, to Load) bool {
 		gap := s.Load.Work - to.Work
-		worthwhile := o.Load.Work > max(typical/2, gap/maxMoves) && gap > gapPerMiB*float64(o.Bytes>>20)
-		return worthwhile && s.pays(o) && s.spares(o)
+		return o.Load.Work > max(typical/2, gap/maxMoves) && s.pays(o) && s.spares(o)
 	})
 }
 
