@@ -60,9 +60,6 @@ func (r *readPath) readLatest(req *Request) {
 	reader := liveness.Nearest(r.node.Peers, readers, func(id plan.NodeID) bool {
 		return r.mayForward(req, id) && r.node.Peers.Health(id).Well()
 	})
-	if reader == 0 && behind { // even a degraded reader is quicker than this replica's catching up
-		reader = liveness.Nearest(r.node.Peers, readers, func(id plan.NodeID) bool { return r.mayForward(req, id) })
-	}
 	if reader != 0 && req.retries == 0 && (req.Message.Hops < 2 || behind) {
 		r.forward(req, reader)
 		return
