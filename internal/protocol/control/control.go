@@ -271,12 +271,6 @@ func (c *Controller) Tick() {
 
 func (c *Controller) startRound() {
 	view, linked := c.View(), c.peers.Linked()
-	in, out := view.World.Thin()
-	for _, node := range linked {
-		if view.Places.SitesOf(plan.Nodes{node})&(in|out) != 0 {
-			c.Output().Pardon = append(c.Output().Pardon, node)
-		}
-	}
 	c.monitor.UpdateConditions(linked)
 	if c.ticks/ticksPerRound%roundsPerLoadReport == 0 {
 		c.sendLoadReport(linked)
