@@ -14,8 +14,6 @@ import (
 
 // Beat must come before each round of heartbeats.
 func (m *Map) Beat() {
-	now := m.clock.Now()
-	paused := now.Sub(m.beatAt) > m.peers.Overdue()
 	m.links = slices.DeleteFunc(m.links, func(l *link) bool {
 		dropped := l.sentAt < m.beatAt
 		if dropped {
@@ -24,12 +22,9 @@ func (m *Map) Beat() {
 		return dropped
 	})
 	invariant.Check(len(m.links) == len(m.byID), "every link is indexed")
-	m.beatAt, m.searches = now, 0
+	m.beatAt, m.searches = m.clock.Now(), 0
 	var due []*link
 	for _, l := range m.links {
-		if paused && l.cutAt == 0 { // it is this node that has not been listening
-			l.dueAt = max(l.dueAt, now.Add(m.peers.Overdue()))
-		}
 		m.noteCut(l)
 		if m.isLost(l) && (l.via != 0 || m.peers.Watched(l.id)) && m.isDueForSearch(l) {
 			due = append(due, l)
