@@ -419,6 +419,17 @@ was busy. The snapshots carried the whole flood as history, which the reported s
 
 A replica that is really being moved, or whose supplier itself lacks some history, is still sent all that the supplier has.
 
+## Found by an audit of three sites with a thin link
+
+- **A voter that a failure had made needed took 46 s to catch up.** Its snapshot was in the foreground, and so carried all the history, which after a flood was ten times
+  the data. It had only one group's share of the lane, and its leader went on logging writes, which timed out and still had to cross. Such a snapshot now has no history
+  and eight shares, and new writes are held back until it is in. In the simulation, with a flood of 1.6 times the link, every group had a majority again after 6 s. That is
+  still over the bound of 2 s. Fixed in 4ccc56a. `sim.TestAVoterThatIsNeededCatchesUpAsFastAsItsLinkCarriesTheData`.
+- **A snapshot without history could wipe out the last copy of it.** A snapshot replaced all that its receiver held, so reads well within the retention were answered
+  "compacted". The import now merges in the receiver's older versions, and the group's state lists the revisions that they make readable. Fixed in 93111b2.
+  `sim.TestAReplicaKeepsItsHistoryThroughASnapshotThatHasNone`. `TestARetainedRevisionWaitsForTheReplicaThatHasIt` had relied on this fault to take a node's
+  history away. That node is now sent none in the first place.
+
 ## `check` blamed replicas that were added after the comparison
 
 On an idle cluster with two nodes in each site, `check` sometimes said that no checksum had come from a running node. No message was lost. The report compares those that took

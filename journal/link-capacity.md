@@ -1,6 +1,6 @@
 # Learning what a link can carry
 
-**Summary.** Behind a link of 200 Mbit/s the store collapsed in two runs of three, although some placement of leaders
+**Summary.** Behind a link of 100 Mbit/s the store collapsed in two runs of three, although some placement of leaders
 and replicas would have fitted. It reacted only to queues, which come too late. An operator could state each capacity,
 or the store could learn it. Now a site takes the rate at which its link queues as its capacity, and plans are priced in
 bytes. A replica behind a full link may give up its roles and get only spare bandwidth. One workload went from up to
@@ -86,6 +86,11 @@ if it had not. But lag is known only a round trip afterwards. With Perth 250 ms 
 and the flood was let in again, every 2 s for the whole surge: up to 4,517 operations failed at a tenth of the scale. A reviewer found it by
 playing a smaller scale than we had. The leader now invites its heir when the time is up, and four seeds fail nothing.
 
+**A spared voter can become needed.** With three sites, one failure is enough. Its snapshot then carried the whole flood as history, with one group's share of the lane,
+while the leader logged more writes for it to fetch. It now carries no history, has eight shares, and holds new writes back: every group had a majority again after 6 s, not 46.
+Leaving history out has a price of its own, since such a snapshot could overwrite the last copy of it. A receiver now keeps what it had.
+[bugs.md](bugs.md#found-by-an-audit-of-three-sites-with-a-thin-link) has both.
+
 ## False capacities
 
 **With no caps, on separate machines, a bulk load takes 50 to 70 s where 654249d takes 30 to 32 s.** The day that follows is about as quick as before,
@@ -158,4 +163,4 @@ order of the reads that it would save, as snapshots already are.
   five of the six new workloads still failed 279,000 operations, and the sixth did not load.
 - We expected the receiver's rate to be easy to read. Nearly every rule in `estimate.go` is there because some reading was false.
 - We thought that a thin link would be the rare case of a slow site. It is the reverse that matters: a busy node or a single connection
-  looks like a thin link, and a cluster with no caps must lose nothing by this. [thin-links.md](thin-links.md) has that check.
+  looks like a thin link, and a cluster with no caps must lose nothing by this. [thin-links.md](thin-links.md#what-it-cost) has that check.
