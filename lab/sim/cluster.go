@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
@@ -99,7 +100,7 @@ func (c *cluster) enrol(m *machine) {
 	}
 	id := plan.NodeID(len(next.Members) + 1)
 	next.Members = append(next.Members, membership.Member{
-		ID: id, Name: fmt.Sprint("machine-", m.index), Site: c.scenario.siteName(m.site),
+		ID: id, Name: fmt.Sprint("machine-", m.index), Site: c.scenario.siteName(m.site), Slot: clock.Slot(id),
 	})
 	c.byID[id] = m
 	m.disk = disk{fs: vfs.NewCrashableMem(), id: id, members: next}

@@ -97,7 +97,7 @@ func TestAHandoverWaitsForAnOldReadButNotForLong(t *testing.T) {
 	var call uint64
 	press := func(lasts time.Duration) (leader plan.NodeID) {
 		for end := s.now + lasts; s.now < end; s.sleep(100 * time.Millisecond) {
-			born := clock.Revisions(time.Duration(epoch.Add(s.now - time.Second).UnixNano()))
+			born := clock.FromTime(epoch.Add(s.now - time.Second))
 			truce := &wire.Truce{Reader: group.Age{Born: born, Node: 4}, Keys: keys.Set{keys.Point(keyName(0))}, From: born}
 			call++
 			s.speakFor(4, 1, &wire.Request{ID: call, Origin: 4, Body: truce})

@@ -90,7 +90,7 @@ func TestASaturatedLeaderDoesNotWaitForAQuietMoment(t *testing.T) {
 			s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: all, Voters: all})
 		}
 		if i%10 == 0 {
-			born := clock.Revisions(time.Duration(epoch.Add(s.now - time.Second).UnixNano()))
+			born := clock.FromTime(epoch.Add(s.now - time.Second))
 			truce := &wire.Truce{Reader: group.Age{Born: born, Node: 4}, Keys: keys.Set{keys.Point(keyName(0))}, From: born}
 			s.speakFor(4, 1, &wire.Request{ID: 1 + i, Origin: 4, Body: truce})
 		}

@@ -20,7 +20,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/backup"
 	"github.com/shapeshift-kv/shapeshift/lab/cluster"
@@ -234,7 +234,7 @@ func TestRevisionsDoNotGoBackAcrossARestore(t *testing.T) {
 	t.Parallel()
 	source, target := start(t, "a"), start(t, "a b c")
 	// As if a node of the old cluster had once had a clock that was a year fast.
-	ahead := admin.AdvanceRequest{Revision: kv.Revision(time.Now().AddDate(1, 0, 0).UnixMicro())}
+	ahead := admin.AdvanceRequest{Revision: clock.FromTime(time.Now().AddDate(1, 0, 0))}
 	must(t, source.admin.Post(t.Context(), "/api/advance", ahead))
 	saved := source.put("key", "saved")
 	var file bytes.Buffer

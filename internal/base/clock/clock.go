@@ -20,9 +20,6 @@ func (t Instant) Add(d time.Duration) Instant { return t + Instant(d) }
 // Sub returns how much later t is than earlier.
 func (t Instant) Sub(earlier Instant) time.Duration { return time.Duration(t - earlier) }
 
-// MaxReading keeps a wild wall clock from pushing revisions to 2^53, where JavaScript loses count.
-const MaxReading = kv.Revision(3 << 51)
-
 // A Clock holds the time of the node's current loop iteration. The zero value is ready for Advance.
 type Clock struct {
 	now Instant
@@ -30,13 +27,15 @@ type Clock struct {
 	// with other nodes, so readings never go back and the whole cluster follows its fastest clock.
 	offset kv.Revision
 	newest kv.Revision
+
+	epsilon time.Duration
 }
 
 // Advance starts an iteration of the event loop. now must have been read after every input of the iteration
 // arrived: a lease that is valid at now then covers a moment at which each of its reads was under way.
 func (c *Clock) Advance(now Instant, wall time.Time) {
 	c.now = max(c.now, now)
-	c.Hear(kv.Revision(wall.UnixMicro()))
+	c.Hear(FromTime(wall))
 }
 
 // Now returns the instant of this iteration.
@@ -78,8 +77,17 @@ func (c *Clock) Stamp(lead time.Duration) kv.Revision {
 	return max(c.Reading()+Revisions(lead), c.Newest()+1)
 }
 
-// Revisions returns how far readings move in d.
-func Revisions(d time.Duration) kv.Revision { return kv.Revision(d.Microseconds()) }
+// Epsilon returns the bound on the skew between any two nodes' cluster times. Commit wait lasts this long.
+func (c *Clock) Epsilon() time.Duration { return c.epsilon }
 
-// Duration is the inverse of Revisions.
-func Duration(readings kv.Revision) time.Duration { return time.Duration(readings) * time.Microsecond }
+// SetSize tells the clock how many sites and nodes the cluster has, which decides Epsilon.
+func (c *Clock) SetSize(sites, nodes int) {
+	switch {
+	case sites > 1:
+		c.epsilon = 5 * time.Millisecond
+	case nodes > 1:
+		c.epsilon = time.Millisecond
+	default:
+		c.epsilon = 0
+	}
+}

@@ -24,7 +24,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 )
 
-// A Revision orders the versions of a key. It counts microseconds, and stays below 2^53.
+// A Revision orders the versions of a key. It is a time (see package clock), and stays below 2^53.
 type Revision int64
 
 // A Record is one version of a key.

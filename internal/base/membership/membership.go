@@ -10,6 +10,7 @@ import (
 	"hash/fnv"
 	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -33,6 +34,7 @@ type Member struct {
 	Site                plan.Site
 	Peer, Client, Admin string // addresses
 	Standing            Standing
+	Slot                clock.Slot // its share of the revisions
 }
 
 // Code implements codec.Value.
@@ -44,6 +46,7 @@ func (m *Member) Code(c *codec.Coder) {
 	codec.String(c, 5, &m.Client)
 	codec.String(c, 6, &m.Admin)
 	codec.Uint(c, 7, &m.Standing)
+	codec.Uint(c, 8, &m.Slot)
 }
 
 // A GCPin asks every node to keep what reads at a revision need, however old it grows.
@@ -123,6 +126,16 @@ func (r *View) Census() map[plan.Site]int {
 		}
 	}
 	return nodes
+}
+
+// Size returns the number of members that have not been removed.
+func (r *View) Size() (n int) {
+	for _, m := range r.Members {
+		if m.Standing != Removed {
+			n++
+		}
+	}
+	return n
 }
 
 // In returns the members of a site that have not been removed.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
@@ -141,7 +140,7 @@ func (t *switchTracker) begin(s *situation, d decision, won decide.Candidate) {
 func forecast(s *situation, d decision) *wire.Switch {
 	world, rates := s.view.World, s.model.Demand.Rates
 	record := &wire.Switch{
-		Began: int64(s.view.Clock.Reading()), Group: s.group.ID, Span: s.span,
+		Began: s.view.Clock.Reading(), Group: s.group.ID, Span: s.span,
 		From: s.choice.Protocol.String(), To: world.Describe(d.Choice), Reason: d.reason,
 		Forecast:       s.predict(d.Choice),
 		MeasuredBefore: observe.Sum(s.recent).MeanLatency(),
@@ -171,7 +170,7 @@ func longestLatency(m *model.Model, c model.Choice) time.Duration {
 }
 
 func (t *switchTracker) age() time.Duration {
-	return t.node.view.Clock.Age(kv.Revision(t.record.Began))
+	return t.node.view.Clock.Age(t.record.Began)
 }
 
 func (t *switchTracker) finish() {

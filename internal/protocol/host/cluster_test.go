@@ -67,7 +67,9 @@ func (c *cluster) start(sites []string, config host.Config) {
 	c.members, c.config = &membership.View{Revision: 1}, config
 	for i, site := range sites {
 		id := plan.NodeID(i + 1)
-		c.members.Members = append(c.members.Members, membership.Member{ID: id, Name: fmt.Sprint("n", id), Site: plan.Site(site)})
+		c.members.Members = append(c.members.Members, membership.Member{
+			ID: id, Name: fmt.Sprint("n", id), Site: plan.Site(site), Slot: clock.Slot(id),
+		})
 		c.nodes = append(c.nodes, &node{cluster: c, id: id, disk: vfs.NewCrashableMem(), members: c.members})
 	}
 	for _, n := range c.nodes {

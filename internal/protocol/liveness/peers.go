@@ -100,6 +100,7 @@ func (p *Peers) peer(id plan.NodeID) *peer {
 func (p *Peers) SetMembership(members *membership.View) {
 	before := p.members.Policies
 	p.members, p.sites, p.home = members, members.Sites(), members.SiteOf(p.self)
+	p.clock.SetSize(len(p.sites), members.Size())
 	p.Watchlist.witnesses = witnessesOf(p.self, members)
 	for _, peer := range p.all {
 		peer.site = members.SiteOf(peer.id)

@@ -20,7 +20,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/locktable"
 )
 
-// The scripts play a leader, in grouptest's notation. Time starts at zero, and born= is in microseconds.
+// The scripts play a leader, in grouptest's notation. Time starts at zero, and born= is a revision.
 //
 //	acquire txn=t put=a [plain] [deferred] [unapplied]   a prepare or, if plain, a write; once granted it is applied
 //	read txn=r get=a [max-wait=D] [at=N]                 a read; one for a transaction that has a lock passes that

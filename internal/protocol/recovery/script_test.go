@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -33,7 +34,7 @@ func TestScripts(t *testing.T) {
 	envtest.Walk(t, func() func(envtest.Command) {
 		s, members := new(script), &membership.View{Revision: 1}
 		for id := range plan.NodeID(5) {
-			members.Members = append(members.Members, membership.Member{ID: id + 1, Name: fmt.Sprint("n", id+1)})
+			members.Members = append(members.Members, membership.Member{ID: id + 1, Name: fmt.Sprint("n", id+1), Slot: clock.Slot(id + 1)})
 		}
 		for id := range plan.NodeID(2) {
 			n := &survivor{Host: hosttest.New(t, id+1), members: members}

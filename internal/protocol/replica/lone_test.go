@@ -136,7 +136,7 @@ func (l *lone) receive(r *Replica, from plan.NodeID, m *wire.Raft) {
 
 // elect has the replica win the term after the first leader's.
 func (l *lone) elect(r *Replica) {
-	l.Peers.SetMembership(&membership.View{Members: []membership.Member{{ID: 1}, {ID: 2}, {ID: 3}}})
+	l.Peers.SetMembership(&membership.View{Members: []membership.Member{{ID: 1, Slot: 1}, {ID: 2, Slot: 2}, {ID: 3, Slot: 3}}})
 	r.step(2, raftMessage(raftpb.MsgTimeoutNow, election.FirstTerm))
 	l.receive(r, 3, raftMessage(raftpb.MsgVoteResp, election.FirstTerm+1))
 }

@@ -83,7 +83,7 @@ func newCluster(t *testing.T, trace *trace, size int, readers plan.Nodes) *clust
 	p := &plan.Plan{Epoch: 1, Goal: plan.Layout{Protocol: plan.Subset, Leader: 1, Readers: readers}}
 	for id := plan.NodeID(1); int(id) <= size; id++ {
 		p.Replicas = p.Replicas.With(id)
-		c.members.Members = append(c.members.Members, membership.Member{ID: id, Site: plan.Site(strconv.Itoa(int(id)))})
+		c.members.Members = append(c.members.Members, membership.Member{ID: id, Site: plan.Site(strconv.Itoa(int(id))), Slot: clock.Slot(id)})
 	}
 	p.Voters, p.Goal.Voters, p.Goal.Replicas = p.Replicas, p.Replicas, p.Replicas
 	for _, id := range readers {

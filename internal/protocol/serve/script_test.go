@@ -21,7 +21,7 @@ import (
 )
 
 // The scripts send requests to a cluster, and print what its handlers do until it is quiet. Requests are in grouptest's
-// notation, are named by txn=, and arrive at the node at=, or at node 1. Revisions are microseconds since the start.
+// notation, are named by txn=, and arrive at the node at=, or at node 1. Revisions count from the start.
 //
 //	group [nodes=3] [readers=(1,2)]           starts afresh
 //	write, prepare, refuse, resolve, compact  commands

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/decide"
@@ -112,7 +113,7 @@ func (m *InheritedStats) Code(c *codec.Coder) {
 
 // A Switch is the record of a change of plan. Latencies are means, in milliseconds, and zero if unknown.
 type Switch struct {
-	Began            int64 // microseconds since 1970
+	Began            kv.Revision // a reading of the cluster time
 	Group            plan.GroupID
 	Span             keys.Span
 	From, To, Reason string

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
@@ -59,7 +60,7 @@ func describeChecks(g wire.GroupStatus, r *membership.View) *Checked {
 		return nil
 	}
 	return &Checked{
-		Revision: found.At, Time: time.UnixMicro(int64(found.At)).UTC(),
+		Revision: found.At, Time: clock.Time(found.At),
 		Missed:   r.Names(slices.DeleteFunc(slices.Clone(g.Plan.Replicas), found.Compared.Has)),
 		Diverged: r.Names(found.Outvoted), Disputed: r.Names(found.Disputed),
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
@@ -66,7 +67,7 @@ type Option struct {
 
 func describeSwitch(s wire.Switch) Switch {
 	return Switch{
-		Time: time.UnixMicro(s.Began).UTC(), Group: s.Group, Start: Bound(s.Span.Start), End: Bound(s.Span.End),
+		Time: clock.Time(s.Began), Group: s.Group, Start: Bound(s.Span.Start), End: Bound(s.Span.End),
 		From: s.From, To: s.To, Reason: s.Reason, Took: observe.Millis(s.Took), Delay: observe.Millis(s.Delay),
 		PredictedBefore: s.PredictedBefore, PredictedAfter: s.PredictedAfter, PredictedAlike: s.PredictedAlike,
 		MeasuredBefore: s.MeasuredBefore, MeasuredAfter: s.MeasuredAfter,

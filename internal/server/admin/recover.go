@@ -7,8 +7,8 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -181,7 +181,7 @@ func (s RecoveredSpan) loss() string {
 	case s.KeptUpTo <= 1:
 		return "any write (the replica has seen none)"
 	}
-	at := time.UnixMicro(int64(s.KeptUpTo)).UTC().Format("2006-01-02 15:04:05.000 MST")
+	at := clock.Time(s.KeptUpTo).Format("2006-01-02 15:04:05.000 MST")
 	return fmt.Sprintf("writes after revision %d (about %s)", s.KeptUpTo, at)
 }
 

@@ -54,7 +54,7 @@ func serving(t *testing.T) (*Loop, *outside) {
 	o := new(outside)
 	l, err := Start(Config{
 		Host: host.Config{
-			Self: 1, Membership: &membership.View{Revision: 1, Members: []membership.Member{{ID: 1, Site: "genoa"}}},
+			Self: 1, Membership: &membership.View{Revision: 1, Members: []membership.Member{{ID: 1, Site: "genoa", Slot: 1}}},
 			Store: store, Recovery: new(host.Recovery), Rand: rand.New(rand.NewPCG(1, 2)),
 			Logger: slog.New(slog.DiscardHandler), Retention: time.Minute,
 		},

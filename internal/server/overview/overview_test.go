@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
@@ -99,7 +100,7 @@ func TestSwitchesAreCountedOnceAndSummedUp(t *testing.T) {
 	var switches []wire.Switch
 	for i, to := range []string{"owner@genoa", "owner@newark", "owner@newark", "subset@genoa+newark"} {
 		switches = append(switches, wire.Switch{
-			Group: plan.GroupID(i), Began: at(0).UnixMicro(), Took: time.Second, From: "rowaa@genoa", To: to,
+			Group: plan.GroupID(i), Began: clock.FromTime(at(0)), Took: time.Second, From: "rowaa@genoa", To: to,
 			Span: group(fmt.Sprint(i), fmt.Sprint(i+1), 0, 0).Span, MeasuredBefore: 100,
 		})
 	}
@@ -130,7 +131,7 @@ func churn(r *recording, rng *rand.Rand, now time.Time) {
 		from := reports[rng.IntN(2)]
 		from.Groups = append(from.Groups, g)
 		if i%10 == 0 {
-			from.Switches = append(from.Switches, wire.Switch{Group: plan.GroupID(i), Began: now.UnixMicro()})
+			from.Switches = append(from.Switches, wire.Switch{Group: plan.GroupID(i), Began: clock.FromTime(now)})
 		}
 	}
 	for _, g := range reports {
@@ -210,7 +211,7 @@ func FuzzNodeReport(f *testing.F) {
 	f.Add(codec.Marshal(&NodeReport{Node: 1, Groups: []Group{odd}}))
 	f.Add(codec.Marshal(&NodeReport{
 		Node: 1, Trips: []Trip{{"newark", time.Second}}, Groups: []Group{group("a", "b", 1, plan.Owner)},
-		Switches: []wire.Switch{{Began: at(1).UnixMicro(), To: "owner@genoa"}},
+		Switches: []wire.Switch{{Began: clock.FromTime(at(1)), To: "owner@genoa"}},
 	}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var g NodeReport

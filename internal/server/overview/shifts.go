@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -30,10 +32,10 @@ type switchLog struct {
 
 type switchID struct {
 	group plan.GroupID
-	began int64
+	began kv.Revision
 }
 
-func endOf(s wire.Switch) time.Time { return time.UnixMicro(s.Began).Add(s.Took) }
+func endOf(s wire.Switch) time.Time { return clock.Time(s.Began).Add(s.Took) }
 
 func (l *switchLog) hear(switches []wire.Switch) {
 	for _, s := range switches {

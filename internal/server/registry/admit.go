@@ -150,7 +150,7 @@ const ErrFenced = Refusal("this node has been removed from its cluster by a reco
 // Moved reports whether the membership has other addresses for a member than its own.
 func Moved(r *membership.View, m membership.Member) bool {
 	known, found := r.Member(m.ID)
-	m.Standing = known.Standing
+	m.Standing, m.Slot = known.Standing, known.Slot
 	return found && known.Standing != membership.Removed && known != m
 }
 

@@ -62,7 +62,7 @@ type Registry struct{ Node Node }
 
 // Founding returns the first membership view of a new cluster, whose founder it gives an ID.
 func Founding(founder membership.Member, defaults policy.Policy) *membership.View {
-	founder.ID = newID(0)
+	founder.ID, founder.Slot = newID(0), 1
 	return &membership.View{
 		Revision: founding,
 		Members:  []membership.Member{founder},

@@ -65,7 +65,7 @@ func NewNode() *Node {
 		for i := range p.lanes {
 			p.lanes[i] = lane{room: 1 << 30, share: 1 << 20}
 		}
-		member := membership.Member{ID: plan.NodeID(id), Site: plan.Site(strconv.Itoa(id))}
+		member := membership.Member{ID: plan.NodeID(id), Site: plan.Site(strconv.Itoa(id)), Slot: clock.Slot(id)}
 		n.members.Members = append(n.members.Members, member)
 	}
 	return n

@@ -65,7 +65,7 @@ type sending struct {
 func New() *Rig {
 	r := &Rig{health: make(map[plan.NodeID]liveness.Health), nonces: make(map[plan.NodeID]uint32)}
 	for i, site := range []plan.Site{"here", "here", "here", "near", "far"} {
-		r.members.Members = append(r.members.Members, membership.Member{ID: plan.NodeID(i + 1), Site: site})
+		r.members.Members = append(r.members.Members, membership.Member{ID: plan.NodeID(i + 1), Site: site, Slot: clock.Slot(i + 1)})
 	}
 	c, k := new(clock.Clock), new(knobs.Default())
 	c.Advance(clock.Instant(time.Second), time.Unix(1, 0))
