@@ -47,7 +47,7 @@ func Validate(m membership.Member) error {
 	return nil
 }
 
-// admit gives a node a new ID, and in the same transaction removes any member of the same name,
+// admit gives a node a new ID and a slot, and in the same transaction removes any member of the same name,
 // once no group needs that one.
 // Asking again with the same token gives the same ID.
 func (r Reception) admit(ctx context.Context, q question) (plan.NodeID, error) {
@@ -58,7 +58,7 @@ func (r Reception) admit(ctx context.Context, q question) (plan.NodeID, error) {
 	if err := g.checkSite(ctx, m.Site); err != nil {
 		return 0, err
 	}
-	for {
+	for slots := new(slotPicker); ; {
 		var held claim
 		heldAt, err := g.get(ctx, namePrefix+m.Name, &held)
 		if err != nil {
@@ -100,10 +100,22 @@ func (r Reception) admit(ctx context.Context, q question) (plan.NodeID, error) {
 		if m.ID == held.ID {
 			continue // a transaction may not put one key twice
 		}
-		if done, err := g.commit(ctx, conditions, append(writes, putMember(m))); done || err != nil {
+		if done, err := g.enrol(ctx, m, slots, conditions, writes); done || err != nil {
 			return m.ID, err
 		}
 	}
+}
+
+// enrol adds a member with the next slot on offer, and makes some other writes, if some conditions hold.
+func (g Registry) enrol(
+	ctx context.Context, m membership.Member, slots *slotPicker, conditions []kv.Compare, writes []kv.Op,
+) (bool, error) {
+	slot, stillFree, err := slots.pick(ctx, g)
+	if err != nil {
+		return false, err
+	}
+	m.Slot = slot
+	return g.commit(ctx, append(conditions, stillFree), append(writes, putMember(m), putSlot(slot)))
 }
 
 // checkReplaceable refuses at once a request that no waiting would mend.

@@ -37,6 +37,7 @@ type fakeNode struct {
 	seen     map[kv.Revision][]byte
 	running  map[string]plan.NodeID // by address
 	lossRate float64                // of answers
+	now      kv.Revision            // the cluster time
 }
 
 func noGroups(context.Context, keys.Span) ([]census.Group, error) { return nil, nil }
@@ -57,7 +58,7 @@ func (n *fakeNode) Txn(_ context.Context, t *kv.Txn) (kv.Result, error) {
 	runtime.Gosched()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	rev := kv.Revision(1000)
+	rev := max(n.now, 1000)
 	after := func(span keys.Span) {
 		if span.IsPoint() {
 			rev = max(rev, n.written[span.Start]+1)
@@ -79,6 +80,7 @@ func (n *fakeNode) Txn(_ context.Context, t *kv.Txn) (kv.Result, error) {
 			n.written[op.Span.Start] = rev
 		}
 	}
+	result.Revision = rev
 	if rand.Float64() < n.lossRate {
 		return kv.Result{}, kv.ErrUnknown
 	}
@@ -191,6 +193,7 @@ func TestHundredsJoinAtOnce(t *testing.T) {
 	if r := n.Membership(); len(r.Members) != joiners+1 || len(Present(r)) != joiners+1 {
 		t.Fatalf("%d IDs were given, to %d members", len(r.Members), len(Present(r)))
 	}
+	n.checkSlots()
 }
 
 func TestFoundingIsRecordedOnce(t *testing.T) {

@@ -39,6 +39,9 @@ func restoration(known, recorded *membership.View) []kv.Op {
 		if old != m {
 			writes = append(writes, putMember(m))
 		}
+		if !listed && m.Standing != membership.Removed {
+			writes = append(writes, putSlot(m.Slot))
+		}
 		if !listed && holder(merged, m.Name) == m {
 			writes = append(writes, put(namePrefix+m.Name, &claim{ID: m.ID}))
 		}

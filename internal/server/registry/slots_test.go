@@ -1,0 +1,104 @@
+package registry
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+)
+
+func (n *fakeNode) checkSlots() {
+	n.t.Helper()
+	holders := make(map[clock.Slot]string)
+	for _, m := range Present(n.Membership()) {
+		if m.Slot == 0 || holders[m.Slot] != "" {
+			n.t.Fatalf("%s has slot %d, and so has %q", m.Name, m.Slot, holders[m.Slot])
+		}
+		holders[m.Slot] = m.Name
+	}
+}
+
+func (n *fakeNode) joinsWithSlot(name string, want clock.Slot) plan.NodeID {
+	n.t.Helper()
+	id := n.mustJoin(member(name), 0)
+	if m, _ := n.Membership().Member(id); m.Slot != want {
+		n.t.Fatalf("%s has slot %d, want %d", name, m.Slot, want)
+	}
+	return id
+}
+
+func TestASlotRestsBeforeItIsGivenAgain(t *testing.T) {
+	n, _ := found(t, policy.Policy{})
+	n.joinsWithSlot("b", 2)
+	n.joinsWithSlot("b", 3) // back with an empty disk
+	n.joinsWithSlot("c", 4)
+	n.now = clock.Revisions(slotRest) + 2000
+	n.joinsWithSlot("d", 2)
+	n.joinsWithSlot("e", 5)
+}
+
+func TestSlotsSurviveARecoveryThatLosesTheRecords(t *testing.T) {
+	n, _ := found(t, policy.Policy{})
+	lost := n.joinsWithSlot("b", 2)
+	n.joinsWithSlot("c", 3)
+	survivor, _ := found(t, policy.Policy{})
+	survivor.members, survivor.now = n.Membership().Fence(plan.Nodes{lost}), 5000
+	survivor.joinsWithSlot("d", 4)
+	survivor.now += clock.Revisions(slotRest) + 1000
+	survivor.joinsWithSlot("e", 2)
+	survivor.checkSlots()
+}
+
+func TestAFullClusterRefuses(t *testing.T) {
+	n, g := found(t, policy.Policy{})
+	last := n.joinsWithSlot("b", 2)
+	var writes []kv.Op
+	for slot := clock.Slot(3); slot <= clock.Slots; slot++ {
+		writes = append(writes, putMember(membership.Member{ID: 1<<20 + plan.NodeID(slot), Site: "genoa", Slot: slot}))
+	}
+	if _, err := g.commit(t.Context(), nil, writes); err != nil {
+		t.Fatal(err)
+	}
+	_, err := n.join(member("c"), 0)
+	wantRefusal(t, err, "room for 1360 nodes; remove one")
+	if err := g.SetStanding(t.Context(), last, membership.Removed, false); err != nil {
+		t.Fatal(err)
+	}
+	_, err = n.join(member("c"), 0)
+	wantRefusal(t, err, "counting the 1 removed")
+	n.now = clock.Revisions(slotRest) + 2000
+	n.joinsWithSlot("c", 2)
+}
+
+// The worst case for conflicts: all the applicants read the records at once, and none hears of the others.
+func TestApplicantsInLockstepNeedFewRounds(t *testing.T) {
+	const applicants = 500
+	n, g := found(t, policy.Policy{})
+	n.joinsWithSlot("b", 2)
+	waiting, rounds, id := make([]*slotPicker, applicants), 0, plan.NodeID(1<<20)
+	for i := range waiting {
+		waiting[i] = new(slotPicker)
+		if err := waiting[i].read(t.Context(), g); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for ; len(waiting) > 0; rounds++ {
+		waiting = slices.DeleteFunc(waiting, func(slots *slotPicker) bool {
+			id++
+			done, err := g.enrol(t.Context(), membership.Member{ID: id, Name: fmt.Sprint(id)}, slots, nil, nil)
+			return done && err == nil
+		})
+	}
+	if _, err := g.Refresh(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	n.checkSlots()
+	if t.Logf("%d rounds", rounds); rounds > 35 {
+		t.Errorf("%d applicants took %d rounds", applicants, rounds)
+	}
+}
