@@ -57,6 +57,20 @@ groups:
         annotations:
           summary: "Replicas differ, no majority says which is right, and all still serve. `shapeshift groups` names them."
 
+      - alert: ClockWrong
+        expr: shapeshift_clock_outvoted == 1 and abs(shapeshift_clock_offset_seconds) > 0.005
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The wall clock of {{ $labels.instance }} disagrees with the others, and is ignored. Check its time service."
+
+      - alert: ClockSkew
+        expr: shapeshift_clock_skew_seconds > shapeshift_clock_epsilon_seconds or shapeshift_clock_lead_seconds > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The cluster time of {{ $labels.instance }} may be too far from its peers', so unrelated writes may take revisions out of order."
+
       - alert: RequestsFailing
         expr: >
           sum(rate(shapeshift_requests_total{outcome=~"overloaded|unavailable|unknown"}[5m]))

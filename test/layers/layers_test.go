@@ -33,7 +33,7 @@ var folders = []struct {
 		{"control/capacity", "control/cut", "control/decide", "control/gauge", "raftlog"},
 		{"rebalance/place", "rebalance/reserve"},
 		{"wire"},
-		{"lease", "liveness", "outbox"},
+		{"clustertime", "lease", "liveness", "outbox"},
 		{"control/monitor"},
 		{"rebalance"},
 		{"control"},

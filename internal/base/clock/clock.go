@@ -1,8 +1,9 @@
 // Package clock is a node's idea of time, which is handed to it so that it can be simulated.
 //
 // There are two kinds. An Instant is read from the node's monotonic clock, means nothing on any
-// other node, and is what leases and timeouts use. A Clock gives revisions, which follow the wall
-// clock only as a convenience: no safety argument depends on their values.
+// other node, and is what leases and timeouts use. A Clock's reading is the cluster time, from which
+// revisions are taken. Package clustertime keeps it close to other nodes' readings. Only the order
+// of transactions on unrelated keys depends on how close.
 package clock
 
 import (
@@ -20,12 +21,19 @@ func (t Instant) Add(d time.Duration) Instant { return t + Instant(d) }
 // Sub returns how much later t is than earlier.
 func (t Instant) Sub(earlier Instant) time.Duration { return time.Duration(t - earlier) }
 
-// A Clock holds the time of the node's current loop iteration. The zero value is ready for Advance.
+// Slowing says how much slower than the monotonic clock a reading runs while it is ahead of its target: by one part in
+// 16. That is more than the 5% by which a monotonic clock may run fast, so the target always gains on it.
+const Slowing = 16
+
+// A Clock holds the time of the node's current loop iteration. The zero value is ready for Advance, and its readings
+// count from instant zero.
 type Clock struct {
-	now Instant
-	// offset turns an instant into a reading. It only rises, to keep up with the wall clock and
-	// with other nodes, so readings never go back and the whole cluster follows its fastest clock.
-	offset kv.Revision
+	now  Instant
+	wall kv.Revision
+	// offset turns an instant into a reading.
+	offset time.Duration
+	// slack is how much of the last Advance may yet be taken back by Steer.
+	slack  time.Duration
 	newest kv.Revision
 
 	epsilon time.Duration
@@ -34,9 +42,24 @@ type Clock struct {
 // Advance starts an iteration of the event loop. now must have been read after every input of the iteration
 // arrived: a lease that is valid at now then covers a moment at which each of its reads was under way.
 func (c *Clock) Advance(now Instant, wall time.Time) {
-	c.now = max(c.now, now)
-	c.Hear(FromTime(wall))
+	now = max(c.now, now)
+	c.now, c.wall, c.slack = now, FromTime(wall), now.Sub(c.now)/Slowing
 }
+
+// Start sets the reading of a node that has just booted.
+func (c *Clock) Start(reading kv.Revision) {
+	c.offset, c.slack = Duration(reading)-time.Duration(c.now), 0
+}
+
+// Steer moves the reading up to a target. If it is ahead of that, it runs slow instead. Nothing may have read the clock
+// since Advance.
+func (c *Clock) Steer(target kv.Revision) {
+	c.offset, c.slack = c.offset-c.slack, 0
+	c.Hear(target)
+}
+
+// Wall returns the wall clock of this iteration, which may be wrong by any amount.
+func (c *Clock) Wall() kv.Revision { return c.wall }
 
 // Now returns the instant of this iteration.
 func (c *Clock) Now() Instant { return c.now }
@@ -44,8 +67,8 @@ func (c *Clock) Now() Instant { return c.now }
 // Since returns the time that has passed since t.
 func (c *Clock) Since(t Instant) time.Duration { return c.now.Sub(t) }
 
-// Reading returns the time as a revision.
-func (c *Clock) Reading() kv.Revision { return c.offset + Revisions(time.Duration(c.now)) }
+// Reading returns the cluster time, as a revision. It never goes back within a boot.
+func (c *Clock) Reading() kv.Revision { return Revisions(c.offset + time.Duration(c.now)) }
 
 // Age returns the time that has passed since a reading, which may be another node's.
 func (c *Clock) Age(reading kv.Revision) time.Duration { return Duration(c.Reading() - reading) }
@@ -53,7 +76,7 @@ func (c *Clock) Age(reading kv.Revision) time.Duration { return Duration(c.Readi
 // Hear moves the clock forward to another's reading.
 func (c *Clock) Hear(reading kv.Revision) {
 	if reading > c.Reading() && reading < MaxReading {
-		c.offset += reading - c.Reading()
+		c.Start(reading)
 	}
 }
 

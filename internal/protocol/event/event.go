@@ -68,6 +68,8 @@ const (
 	DiskNoLongerSlow
 	DiskFull
 	DiskNoLongerFull
+	ClockOutvoted
+	ClockAgrees
 	Recovered
 
 	numKinds
@@ -120,7 +122,10 @@ var kinds = [numKinds]struct {
 	DiskFull: {"", slog.LevelWarn,
 		"the disk is nearly full, so this node's groups refuse puts; delete keys and compact, or make room"},
 	DiskNoLongerFull: {"", slog.LevelInfo, "the disk is no longer nearly full"},
-	Recovered:        {"", slog.LevelWarn, "rebuilt a group with this node as its only voter"},
+	ClockOutvoted: {"clock_outvotes", slog.LevelWarn,
+		"the wall clock disagrees with the other nodes', so this node no longer follows it; check its time service"},
+	ClockAgrees: {"", slog.LevelInfo, "the wall clock agrees with the other nodes' again"},
+	Recovered:   {"", slog.LevelWarn, "rebuilt a group with this node as its only voter"},
 }
 
 // Kinds yields every kind.

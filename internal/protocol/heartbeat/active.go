@@ -31,8 +31,9 @@ func (h *Heartbeater) Active() bool { return h.Begun() && h.wokeAt == 0 }
 // Session returns the first lease session of this boot, which no earlier boot has had. It is zero until Begun.
 func (h *Heartbeater) Session() plan.Session { return h.session }
 
-// Advance must be called at the start of each iteration.
+// Advance must be called at the start of each iteration, before anything reads the cluster time.
 func (h *Heartbeater) Advance() {
+	h.Time.Advance(h.Peers.Membership())
 	now := h.config.Clock.Now()
 	gap := now.Sub(h.iterationAt)
 	h.iterationAt = now

@@ -1,7 +1,7 @@
 // Package heartbeat runs the protocol between one node and another, which belongs to no group.
 //
-// One heartbeat carries the state of three packages: liveness, lease and detour. A Heartbeater sends and takes in the
-// heartbeats for all three, and checks the header of every packet. It keeps two invariants:
+// One heartbeat carries the state of four packages: liveness, lease, detour and clustertime. A Heartbeater sends and
+// takes in the heartbeats for all four, and checks the header of every packet. It keeps two invariants:
 //
 //   - Nothing about any group leaves the node until its rollback check has passed and its log has been synced since.
 //   - A peer is told that a lease session has ended only after the refusal of that session is durable.
@@ -17,8 +17,10 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/clustertime"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/detour"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
@@ -66,6 +68,7 @@ type Config struct {
 type Heartbeater struct {
 	Peers  *liveness.Peers
 	Leases *lease.Table
+	Time   *clustertime.Keeper
 	// Out is the node's outbox, whose packets leave by way of the heartbeater.
 	Out *outbox.Outbox
 
@@ -89,11 +92,13 @@ type Heartbeater struct {
 type memo struct {
 	SyncCounts []liveness.SyncCount
 	Refusals   []wire.Holder
+	Reading    kv.Revision // of the cluster time
 }
 
 func (m *memo) Code(c *codec.Coder) {
 	codec.Values(c, 1, &m.SyncCounts)
 	codec.Values(c, 2, &m.Refusals)
+	codec.Int(c, 3, &m.Reading)
 }
 
 // New returns the heartbeater of a node that has just booted.
@@ -108,6 +113,7 @@ func New(config Config) (*Heartbeater, error) {
 	h := &Heartbeater{
 		Peers:  liveness.New(config.Self, boot, config.Clock, remembered.SyncCounts),
 		Leases: lease.New(config.Self, config.Clock, remembered.Refusals),
+		Time:   clustertime.New(config.Self, config.Clock, remembered.Reading),
 		config: config, iterationAt: config.Clock.Now(),
 	}
 	h.detours = detour.New(config.Self, config.Clock, h.Peers, config.Network)
@@ -176,6 +182,7 @@ func (h *Heartbeater) Admit(last plan.NodeID, packet *wire.Packet) (plan.NodeID,
 	}
 	if rebooted {
 		h.Leases.Rebooted(from)
+		h.Time.Rebooted(from)
 	}
 	h.config.Clock.Hear(packet.Reading)
 	h.config.Clock.Saw(packet.Newest)
@@ -188,6 +195,7 @@ func (h *Heartbeater) Hear(from plan.NodeID, heartbeat *wire.Heartbeat, way *wir
 	h.detours.Hear(from, heartbeat, way)
 	h.noteReroutes()
 	answers := h.Peers.Hear(from, heartbeat, way != nil)
+	h.Time.Hear(from, heartbeat, answers)
 	if members := h.Peers.Membership(); heartbeat.Membership < members.Revision && h.pushes < maxMembershipPushes {
 		h.pushes++
 		h.Out.Send(from, wire.Client, &wire.Membership{View: *members})
@@ -245,7 +253,7 @@ func (h *Heartbeater) Beat(idle bool) {
 	}
 	if h.Peers.Rollback.Passed() {
 		refusals := h.Leases.Refusals()
-		h.config.Log.SetMemo(codec.Marshal(&memo{h.Peers.Rollback.SyncCounts(), refusals}))
+		h.config.Log.SetMemo(codec.Marshal(&memo{h.Peers.Rollback.SyncCounts(), refusals, h.config.Clock.Reading()}))
 		h.config.Log.AfterSync(func() { h.Leases.Saved(refusals) })
 	}
 }
@@ -264,6 +272,7 @@ func (h *Heartbeater) SeekDetours() {
 func (h *Heartbeater) send(to plan.NodeID) {
 	heartbeat := h.Peers.Heartbeat(to)
 	heartbeat.Ready, heartbeat.Lease = h.Active(), h.Leases.HeartbeatFor(to)
+	heartbeat.Clock = h.Time.Sample(to)
 	h.detours.RouteHeartbeat(to, heartbeat, h.header())
 	h.Out.Send(to, wire.Control, heartbeat)
 	h.sent++

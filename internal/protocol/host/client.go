@@ -45,8 +45,11 @@ func (h *Host) Compact(rev kv.Revision, done func(kv.Revision, error)) {
 	h.coordinator.Compact(rev, done)
 }
 
-// Assume has the node take it that some write has had rev, so that the cluster's clock moves there.
-func (h *Host) Assume(rev kv.Revision) { h.node.Clock.Saw(rev) }
+// Assume moves the cluster time up to rev, whatever the wall clocks say. Other nodes follow as they hear from this one.
+func (h *Host) Assume(rev kv.Revision) {
+	h.node.Clock.Hear(rev)
+	h.node.Clock.Saw(rev)
+}
 
 // Reading returns the cluster's clock, as this node has it.
 func (h *Host) Reading() kv.Revision { return h.node.Clock.Reading() }

@@ -175,6 +175,7 @@ func (h *Host) tick() {
 	h.checkDisk()
 	h.node.events.Tick(h.node.Clock.Now())
 	h.node.record(h.node.Admission.Report()...)
+	h.node.record(h.heartbeater.Time.Report()...)
 	h.notePeers(h.node.Peers.Tick())
 	if !h.heartbeater.Begun() {
 		return

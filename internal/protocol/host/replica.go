@@ -64,9 +64,6 @@ func (h *Host) open(state *group.State, firstLeader plan.NodeID, check rollback.
 	h.replicas.Add(rep)
 	rep.Schedule()
 	h.node.Clock.Saw(state.LastWrite)
-	for _, lock := range state.Locks() {
-		h.node.Clock.Hear(lock.Revision) // or a clock that has gone back would never find it overdue
-	}
 	rep.watchPeers()
 	h.announcer.Announce(&rep.announced, state.Descriptor())
 	rep.stopIfDiverged()

@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/clustertime"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
@@ -30,6 +31,7 @@ type Status struct {
 	Awaited    plan.Nodes // those whose word on its disk it is waiting for
 	Link       model.Link // of its site
 	Events     event.Counts
+	Time       clustertime.Status
 	Census
 	Counts
 }
@@ -63,7 +65,7 @@ func (h *Host) Status() Status {
 		Partners: h.partners, FullDisk: n.Peers.Disk(n.Self).Full, Space: n.Peers.OwnDisk.Space(), Link: h.controller.View().Link(),
 	}
 	s.Descriptors, s.Hashed = h.announcer.Sent, h.checker.Hashed
-	s.Events = h.node.events.Counts()
+	s.Events, s.Time = h.node.events.Counts(), h.heartbeater.Time.Status()
 	s.Awaited = h.witnessesAwaited(s.Blocked)
 	if b := h.blocker(); b.Kind != 0 && s.Replicas == 0 {
 		s.Blocked = []Blocked{{Blocker: b}}

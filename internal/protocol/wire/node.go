@@ -32,6 +32,16 @@ type (
 		Suspicion  kv.Revision   // when any node last suspected another, unless that was long ago
 		Membership kv.Revision
 		Lease      Lease
+		Clock      ClockSample
+	}
+	// A ClockSample is the part of a heartbeat that concerns the cluster time.
+	ClockSample struct {
+		Steady   kv.Revision // the sender's wall clock, less the steps that it has taken in this boot
+		Stepped  kv.Revision // the sum of those
+		Ahead    kv.Revision // its cluster time, less Steady
+		Transit  kv.Revision // its Steady when the echoed heartbeat arrived, less that heartbeat's,
+		Timed    bool        // if it knows
+		Outvoted bool        // it does not follow its wall clock
 	}
 	// Lease is the part of a heartbeat that concerns leases.
 	Lease struct {
@@ -98,6 +108,17 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Values(c, 23, &m.Lease.Ended)
 	codec.Bool(c, 24, &m.Lease.WantsRefusals)
 	codec.Values(c, 25, &m.Lease.Refusals)
+	codec.Struct(c, 31, &m.Clock)
+}
+
+// Code implements codec.Value.
+func (s *ClockSample) Code(c *codec.Coder) {
+	codec.Int(c, 1, &s.Steady)
+	codec.Int(c, 2, &s.Stepped)
+	codec.Int(c, 3, &s.Ahead)
+	codec.Int(c, 4, &s.Transit)
+	codec.Bool(c, 5, &s.Timed)
+	codec.Bool(c, 6, &s.Outvoted)
 }
 
 // Code implements codec.Value.

@@ -69,6 +69,8 @@ func Restore(
 	}
 	// The old cluster went on giving out revisions after the backup, at the pace of its clock.
 	old := kv.Revision(s.Revision) + clock.Revisions(max(time.Since(s.Time), 0)+clockSlack)
+	// If both clusters' clocks are right, this one reaches that by itself. A jump would leave its nodes' times apart.
+	time.Sleep(clockSlack)
 	if err := c.advance(ctx, old); err != nil {
 		return s, fmt.Errorf("no key was restored: %w", err)
 	}

@@ -103,7 +103,8 @@ func Start(config Config) (*Loop, error) {
 
 	config.Host.Env = env{l, config.Network}
 	var err error
-	if l.host, err = host.New(config.Host, now(), time.Now()); err != nil {
+	began, wall := clocks()
+	if l.host, err = host.New(config.Host, began, wall); err != nil {
 		return nil, err
 	}
 	l.running.Go(func() { l.writer.run(l) })
@@ -130,6 +131,19 @@ func (l *Loop) run() {
 	}
 }
 
+// clocks reads the monotonic clock and the wall clock at one moment. If the thread were descheduled between the two, the
+// wall clock would seem to have stepped, so it tries again.
+func clocks() (clock.Instant, time.Time) {
+	const together, tries = 200 * time.Microsecond, 5
+	for try := 1; ; try++ {
+		before := time.Now()
+		instant, wall := now(), time.Now()
+		if wall.UnixNano()-before.UnixNano() < int64(together) || try == tries {
+			return instant, wall
+		}
+	}
+}
+
 // iterate runs one iteration, and reports whether another is wanted at once.
 func (l *Loop) iterate() bool {
 	var packets [wire.Lanes]int
@@ -139,8 +153,8 @@ func (l *Loop) iterate() bool {
 	synced, finished := l.writer.synced.Swap(false), len(l.workers.finished)
 	tasks, requests := len(l.tasks), len(l.requests)
 
-	began := now()
-	l.host.Advance(began, time.Now())
+	began, wall := clocks()
+	l.host.Advance(began, wall)
 	if synced {
 		l.host.Persisted()
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/network/transport"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/clustertime"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/consistency"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
@@ -48,6 +49,7 @@ func (current gauges) Collect(out chan<- prometheus.Metric) {
 	s.host(running.Status(), running.Membership())
 	s.link("in", running.Status().Link.In)
 	s.link("out", running.Status().Link.Out)
+	s.clocks(running.Status().Time)
 	s.events(running.Status().Events)
 	s.traffic(l.peers.Stats(), running.Membership())
 	s.loss(l.peers, running.Membership())
@@ -115,6 +117,18 @@ func (s scrape) host(status *host.Status, r *membership.View) {
 		s.add("peers", help, counts[true], prometheus.Labels{"site": string(site), "state": "up"})
 		s.add("peers", help, counts[false], prometheus.Labels{"site": string(site), "state": "down"})
 	}
+}
+
+func (s scrape) clocks(t clustertime.Status) {
+	outvoted := 0.0
+	if t.Outvoted {
+		outvoted = 1
+	}
+	s.add("clock_outvoted", "Whether this node has stopped following its wall clock, as others disagree.", outvoted, nil)
+	s.add("clock_offset_seconds", "How far its wall clock is ahead of the others', while it is outvoted.", t.Offset.Seconds(), nil)
+	s.add("clock_lead_seconds", "How far its cluster time is ahead of the wall clocks.", t.Lead.Seconds(), nil)
+	s.add("clock_skew_seconds", "The largest estimated difference between its cluster time and a peer's.", t.Skew.Seconds(), nil)
+	s.add("clock_epsilon_seconds", "The skew up to which revisions follow real time between unrelated keys.", t.Epsilon.Seconds(), nil)
 }
 
 func (s scrape) link(direction string, p model.Pipe) {

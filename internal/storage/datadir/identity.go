@@ -16,7 +16,7 @@ import (
 
 // Format changes only if a release could not read the files of the one before, or the reverse. Adding a field, by
 // the rules of package codec, does not change it.
-const Format = 4
+const Format = 5
 
 // ErrNoMembership reports that the saved membership is missing or damaged. Other nodes have it too.
 var ErrNoMembership = errors.New("the saved list of members is missing or damaged")

@@ -1,0 +1,225 @@
+// Package clustertime keeps a node's cluster time close to every other node's, however wrong a minority of the wall
+// clocks may be.
+//
+// Cluster time never goes back, and every node keeps up with any reading that it hears. So if a node simply followed its
+// wall clock, one clock that was a year ahead for a moment would move all revisions there for good. Instead a Keeper
+// gives its clock a target, which the reading keeps up with, and runs slow to meet if it is ahead:
+//
+//	target                    when
+//	none                      after a boot, until a majority of the sites have been heard
+//	the wall clock            the majority does not contradict it; this is the normal case
+//	the wall clock as it was  it has stepped, and the majority has not stepped with it
+//	the majority's time       otherwise
+//
+// In the last two cases the node is outvoted. It says so, and goes on serving.
+//
+// Heartbeats only check the wall clocks, and do not correct those that pass. They bound each peer's offset by an
+// interval, which a delay can widen but never move. So while the wall clocks are good, cluster times are just as good,
+// whatever the network does.
+package clustertime
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+const (
+	// voteEvery is how often the wall clock is checked. Heartbeats bring news no more often.
+	voteEvery = 100 * time.Millisecond
+	// For startFor after a boot it is checked at each answer, so that the node begins its work with the best target.
+	startFor = 2 * time.Second
+	// nearWait is the longest that the first vote waits for the node's own site, whose word is the most exact.
+	nearWait = 500 * time.Millisecond
+
+	// leastStep is how much further than drift can explain the wall clock must move for that to be a step.
+	leastStep = time.Millisecond
+	// longGap is the longest gap between iterations across which the monotonic clock can measure a step to 3 ms.
+	longGap = 50 * time.Millisecond
+)
+
+// A source is where the target comes from.
+type source uint8
+
+const (
+	none     source = iota
+	ownClock        // as it is, or as it was before a step
+	majority
+)
+
+// A Keeper belongs to one boot of a node.
+//
+// It reckons everything from the steady clock, which is the wall clock less all the steps that it has been seen to take.
+// That ticks as truly as the wall clock does, which the monotonic clock need not, and never jumps. So what is known of
+// the offset between two nodes' steady clocks survives a step of either.
+type Keeper struct {
+	self    plan.NodeID
+	clock   *clock.Clock
+	members *membership.View
+	peers   peers
+
+	began, last clock.Instant // when the steady clock started; the last iteration
+	steady      kv.Revision   // its reading in this iteration
+	stepped     kv.Revision   // the wall clock's offset from it
+
+	source     source
+	correction kv.Revision // the target's offset from it
+	votedAt    clock.Instant
+	news       bool // a peer has been measured since then
+
+	reported bool // that the node is outvoted
+}
+
+// New returns the keeper of a node that has just booted, and sets the clock to the last reading that it saved.
+func New(self plan.NodeID, c *clock.Clock, saved kv.Revision) *Keeper {
+	c.Start(saved)
+	return &Keeper{self: self, clock: c, began: c.Now(), last: c.Now(), steady: c.Wall()}
+}
+
+// Advance must follow each Advance of the clock, before anything reads that. It steers the reading to the target.
+func (k *Keeper) Advance(members *membership.View) {
+	now := k.clock.Now()
+	k.followWall(now)
+	changed := members != k.members
+	if changed {
+		k.members = members
+		k.peers.setMembership(k.self, members)
+	}
+	starting := k.source == none || now.Sub(k.began) < startFor
+	if changed || now.Sub(k.votedAt) >= voteEvery || starting && k.news {
+		k.votedAt, k.news = now, false
+		k.vote(now)
+	}
+	if k.source == none {
+		k.clock.Steer(0)
+	} else {
+		k.clock.Steer(k.steady + k.correction)
+	}
+}
+
+// followWall moves the steady clock on, as far as the wall clock has moved unless that has stepped.
+func (k *Keeper) followWall(now clock.Instant) {
+	gap := now.Sub(k.last)
+	step := k.clock.Wall() - k.stepped - k.steady - clock.Revisions(gap)
+	if abs(step) > clock.Revisions(gap/clock.Slowing+leastStep) {
+		k.stepped += step
+		if gap > longGap {
+			// The steady clock may have slipped, so nothing that was measured against it can be trusted.
+			k.began, k.source = now, none
+			k.peers.clear()
+		}
+	}
+	k.last, k.steady = now, k.clock.Wall()-k.stepped
+}
+
+// vote chooses the target. With too few sites heard from, it stays as it is.
+func (k *Keeper) vote(now clock.Instant) {
+	k.peers.expire()
+	most, known := k.peers.majority(now, k.stepped)
+	if !known || k.source == none && !k.peers.homeHeard() && now.Sub(k.began) < nearWait {
+		return
+	}
+	// Two clocks that each pass with this tolerance are within epsilon. It is less for a clock that has failed, so that
+	// one on the edge is not outvoted again and again.
+	tolerance := clock.Revisions(k.clock.Epsilon() / 2)
+	hasStepped := k.source == ownClock && abs(k.correction-k.stepped) > tolerance
+	if hasStepped && most.contains(k.correction, tolerance) && abs(k.correction-most.mid) < abs(k.stepped-most.mid) {
+		return
+	}
+	if k.source == majority {
+		tolerance /= 2
+	}
+	// Far sites bound an offset only to within their round trip. The node's own site can say where in that it lies.
+	if near := k.peers.near(now, k.stepped); most.contains(near.mid, 0) {
+		most = estimate{max(most.lo, near.lo), near.mid, min(most.hi, near.hi)}
+	}
+	invariant.Check(most.contains(most.mid, 0), "an estimate lies within its own bounds")
+	if most.contains(k.stepped, tolerance) {
+		k.source, k.correction = ownClock, k.stepped
+	} else {
+		k.source, k.correction = majority, most.mid
+	}
+}
+
+func (k *Keeper) outvoted() bool { return k.source != none && k.correction != k.stepped }
+
+// Sample returns the clocks' part of a heartbeat.
+func (k *Keeper) Sample(to plan.NodeID) wire.ClockSample {
+	s := wire.ClockSample{Steady: k.steady, Stepped: k.stepped, Ahead: k.clock.Reading() - k.steady, Outvoted: k.outvoted()}
+	if p := k.peers.find(to); p != nil {
+		s.Transit, s.Timed = p.transit, true
+	}
+	return s
+}
+
+// Hear takes in a heartbeat, and whether it answers one from this boot.
+func (k *Keeper) Hear(from plan.NodeID, heartbeat *wire.Heartbeat, answers bool) {
+	p, s := k.peers.add(from), &heartbeat.Clock
+	if p == nil || heartbeat.Sent <= p.sent {
+		return
+	}
+	p.sent, p.heardAt, p.transit = heartbeat.Sent, k.clock.Now(), k.steady-s.Steady
+	p.stepped, p.ahead, p.outvoted = s.Stepped, s.Ahead, s.Outvoted
+	if answers && s.Timed && heartbeat.Echo >= k.began {
+		// No heartbeat arrives before it is sent. So this one bounds the offset from below, and the one that it answers
+		// from above.
+		p.measure(k.clock.Now(), -p.transit, s.Transit)
+		k.news = true
+	}
+}
+
+// Rebooted forgets a peer's steady clock, which starts afresh with each boot.
+func (k *Keeper) Rebooted(id plan.NodeID) {
+	if p := k.peers.find(id); p != nil {
+		p.sent, p.measuredAt = 0, 0
+	}
+}
+
+// Report returns an event if the node has been outvoted since the last call, or has ceased to be.
+func (k *Keeper) Report() []event.Event {
+	if k.source == none || k.reported == k.outvoted() {
+		return nil
+	}
+	if k.reported = !k.reported; k.reported {
+		return []event.Event{{Kind: event.ClockOutvoted, Details: []any{"offset", k.offset().Round(100 * time.Microsecond)}}}
+	}
+	return []event.Event{{Kind: event.ClockAgrees}}
+}
+
+func (k *Keeper) offset() time.Duration { return clock.Duration(k.stepped - k.correction) }
+
+// Status is what an operator should know of a node's clocks. All of it is zero while there is no target.
+type Status struct {
+	// Outvoted says that the wall clock is not followed, and Offset how far ahead it is of the time that is.
+	Outvoted bool
+	Offset   time.Duration
+	// Lead is how far the cluster time is ahead of its target, which it runs slow to meet.
+	Lead time.Duration
+	// Skew estimates the largest difference from a peer's cluster time. It is wrong by half of any difference between
+	// the delays there and back. Epsilon is the most that it should be.
+	Skew, Epsilon time.Duration
+}
+
+// Status looks at every peer.
+func (k *Keeper) Status() Status {
+	if k.source == none {
+		return Status{}
+	}
+	ahead := k.clock.Reading() - k.steady
+	s := Status{Outvoted: k.outvoted(), Offset: k.offset(), Lead: clock.Duration(ahead - k.correction), Epsilon: k.clock.Epsilon()}
+	for _, p := range slices.Concat(k.peers.sites...) {
+		if p.measuredAt != 0 && k.clock.Since(p.measuredAt) < freshFor {
+			s.Skew = max(s.Skew, clock.Duration(abs(p.offset(k.clock.Now()).mid+p.ahead-ahead)))
+		}
+	}
+	return s
+}
+
+func abs(r kv.Revision) kv.Revision { return max(r, -r) }

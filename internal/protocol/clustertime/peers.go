@@ -1,0 +1,217 @@
+package clustertime
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+const (
+	// wander is the time in which two good wall clocks may drift apart by one unit of it. NTP slews each by at most
+	// half as fast.
+	wander = 1000
+
+	// A peer votes until another of its site has been measured freshFor later, and is remembered until one has been
+	// keptFor later. So a site that has fallen silent keeps its last word.
+	freshFor, keptFor = time.Second, time.Minute
+
+	// leastVoters is how many nodes of a site it takes to outvote one. A node exchanges heartbeats with at least so
+	// many of its own, counting itself, and perhaps no more.
+	leastVoters = 3
+)
+
+// An estimate is of some clock's offset from this node's steady clock. It surely lies from lo to hi, and mid is a guess.
+type estimate struct{ lo, mid, hi kv.Revision }
+
+func (e estimate) contains(offset, tolerance kv.Revision) bool {
+	return e.lo-tolerance <= offset && offset <= e.hi+tolerance
+}
+
+// A peer is what is known of another node's clocks.
+type peer struct {
+	id plan.NodeID
+
+	// From its newest heartbeat.
+	sent, heardAt           clock.Instant // on its clock, and on this one
+	transit, stepped, ahead kv.Revision
+	outvoted                bool
+
+	// The bounds on its steady clock's offset, as of measuredAt. That is zero if there are none.
+	lo, hi     kv.Revision
+	measuredAt clock.Instant
+}
+
+// offset returns the offset of the peer's steady clock.
+func (p *peer) offset(now clock.Instant) estimate {
+	drift := clock.Revisions(now.Sub(p.measuredAt) / wander)
+	return estimate{p.lo - drift, p.lo + (p.hi-p.lo)/2, p.hi + drift}
+}
+
+// measure narrows the bounds by a new pair, so that each is set by the quickest recent heartbeat in its direction. If
+// the new pair contradicts the old, some clock has slipped, and the new stands alone.
+func (p *peer) measure(now clock.Instant, lo, hi kv.Revision) {
+	lo, hi = min(lo, hi), max(lo, hi) // they cross if a clock slipped between the two heartbeats
+	if old := p.offset(now); p.measuredAt != 0 && lo <= old.hi && old.lo <= hi {
+		lo, hi = max(lo, old.lo), min(hi, old.hi)
+	}
+	invariant.Check(lo <= hi, "an offset's bounds are in order")
+	p.lo, p.hi, p.measuredAt = lo, hi, now
+}
+
+// peers holds the members that have lately sent heartbeats.
+type peers struct {
+	members  *membership.View
+	names    []plan.Site
+	sites    [][]*peer // in the order of names
+	byID     map[plan.NodeID]*peer
+	home     int // this node's site
+	homeSize int
+
+	nodes, ballots poll // kept only so that a vote allocates nothing
+}
+
+func (ps *peers) setMembership(self plan.NodeID, members *membership.View) {
+	old, home := slices.Concat(ps.sites...), members.SiteOf(self)
+	ps.members, ps.names = members, members.Sites()
+	if !slices.Contains(ps.names, home) {
+		ps.names = append(ps.names, home) // it has been removed, and will stop
+	}
+	ps.home, ps.homeSize = slices.Index(ps.names, home), len(members.In(home))
+	ps.clear()
+	for _, p := range old {
+		if kept := ps.add(p.id); kept != nil {
+			*kept = *p
+		}
+	}
+}
+
+func (ps *peers) clear() {
+	ps.sites, ps.byID = make([][]*peer, len(ps.names)), make(map[plan.NodeID]*peer)
+}
+
+func (ps *peers) find(id plan.NodeID) *peer { return ps.byID[id] }
+
+// add returns the record of a node, which it makes if there is none. It returns nil unless the node is a member.
+func (ps *peers) add(id plan.NodeID) *peer {
+	if p := ps.byID[id]; p != nil || ps.members == nil {
+		return p
+	}
+	m, listed := ps.members.Member(id)
+	if !listed || m.Standing == membership.Removed {
+		return nil
+	}
+	p, site := &peer{id: id}, slices.Index(ps.names, m.Site)
+	ps.byID[id], ps.sites[site] = p, append(ps.sites[site], p)
+	return p
+}
+
+func lastMeasured(site []*peer) (last clock.Instant) {
+	for _, p := range site {
+		last = max(last, p.measuredAt)
+	}
+	return last
+}
+
+func (ps *peers) expire() {
+	for i, site := range ps.sites {
+		last := lastMeasured(site)
+		ps.sites[i] = slices.DeleteFunc(site, func(p *peer) bool {
+			old := last.Sub(p.heardAt) > keptFor
+			if old {
+				delete(ps.byID, p.id)
+			}
+			return old
+		})
+	}
+}
+
+// homeHeard reports whether enough of this node's own site have been measured to outvote it.
+func (ps *peers) homeHeard() bool {
+	voters := 1
+	for _, p := range ps.sites[ps.home] {
+		if p.measuredAt != 0 {
+			voters++
+		}
+	}
+	return voters >= min(ps.homeSize, leastVoters)
+}
+
+// canvass collects the offsets of a site's wall clocks. This node's is own.
+func (ps *peers) canvass(site int, now clock.Instant, own kv.Revision, withOutvoted bool) *poll {
+	ps.nodes.reset()
+	if site == ps.home {
+		ps.nodes.add(estimate{own, own, own})
+	}
+	last := lastMeasured(ps.sites[site])
+	for _, p := range ps.sites[site] {
+		if p.measuredAt != 0 && last.Sub(p.measuredAt) < freshFor && (withOutvoted || !p.outvoted) {
+			e := p.offset(now)
+			ps.nodes.add(estimate{e.lo + p.stepped, e.mid + p.stepped, e.hi + p.stepped})
+		}
+	}
+	return &ps.nodes
+}
+
+// majority returns the latest time that a majority of the sites' wall clocks have reached, or false if too few have
+// been heard. In a cluster of one site, the nodes vote instead.
+func (ps *peers) majority(now clock.Instant, own kv.Revision) (estimate, bool) {
+	if len(ps.sites) == 1 {
+		nodes := ps.canvass(ps.home, now, own, true)
+		return nodes.reachedByMost(max(nodes.size(), min(ps.homeSize, leastVoters)))
+	}
+	ps.ballots.reset()
+	for site := range ps.sites {
+		if nodes := ps.canvass(site, now, own, true); nodes.size() > 0 {
+			ps.ballots.add(nodes.median())
+		}
+	}
+	return ps.ballots.reachedByMost(len(ps.sites))
+}
+
+// near returns the time in this node's own site. It leaves out the peers that do not believe their own wall clocks, or
+// a site whose clocks stepped one by one would outvote the last good one.
+func (ps *peers) near(now clock.Instant, own kv.Revision) estimate {
+	return ps.canvass(ps.home, now, own, false).median()
+}
+
+// A poll ranks some estimates. It ranks the lower bounds, the guesses and the upper bounds each by themselves, since the
+// clock of a given rank is surely between the two bounds of that rank.
+type poll struct{ lo, mid, hi []kv.Revision }
+
+func (p *poll) reset()    { p.lo, p.mid, p.hi = p.lo[:0], p.mid[:0], p.hi[:0] }
+func (p *poll) size() int { return len(p.mid) }
+
+func (p *poll) add(e estimate) {
+	p.lo, p.mid, p.hi = append(p.lo, e.lo), append(p.mid, e.mid), append(p.hi, e.hi)
+}
+
+func (p *poll) sort() {
+	slices.Sort(p.lo)
+	slices.Sort(p.mid)
+	slices.Sort(p.hi)
+}
+
+// median spans both of the middle clocks of an even number. A site that is split then contradicts neither half.
+func (p *poll) median() estimate {
+	invariant.Check(p.size() > 0, "a median is of at least one clock")
+	p.sort()
+	lower, upper := (p.size()-1)/2, p.size()/2
+	return estimate{p.lo[lower], p.mid[upper], p.hi[upper]}
+}
+
+// reachedByMost returns the highest offset that a majority of so many voters have reached. Those that are not in the
+// poll count as having reached none. So does the later half in a tie, since going too far can never be undone.
+func (p *poll) reachedByMost(voters int) (estimate, bool) {
+	invariant.Check(p.size() <= voters, "nobody votes twice")
+	i := p.size() - (voters/2 + 1)
+	if i < 0 {
+		return estimate{}, false
+	}
+	p.sort()
+	return estimate{p.lo[i], p.mid[i], p.hi[i]}, true
+}
