@@ -66,13 +66,8 @@ func (t *tuning) shrink(seed uint64) {
 	count(share, &k.MaxEarlyResolutions, 0, 1)
 	wait(&k.OrphansEvery, 50*ms)
 
-	wait(&k.LockWait, 0)
-	count(share, &k.MaxListedLocks, 0, 1, 2)
 	count(share, &k.MaxRecent, 1, 2)
-	count(share, &k.KeptRounds, 1, 2, 3)
-	if w.chance(share) {
-		k.LocksAfter = w.between(0, 500*ms)
-	}
+	wait(&k.ClosingInterval, 5*ms)
 
 	count(share, &k.ApplyBudget, 1, 2, 8)
 	count(share, &k.MaxAppendBytes, 1, 1<<10)

@@ -45,8 +45,9 @@ type process struct {
 
 	cpu            cpu
 	inbox          []func()
-	due            bool // an iteration is on the agenda
-	midIteration   bool // it was paused between taking its inputs and Flush
+	due            bool          // an iteration is on the agenda
+	midIteration   bool          // it was paused between taking its inputs and Flush
+	timerAt        clock.Instant // on its own clock; zero if no timer is set
 	busyIterations int
 	pause          pause
 	leaving        bool
@@ -235,7 +236,25 @@ func (p *process) iterate() {
 	}
 	if more || len(p.inbox)+p.cpu.waiting() > 0 {
 		p.wake()
+	} else if !p.dead {
+		p.setTimer()
 	}
+}
+
+// setTimer has the process woken when its host is next due, as the real loop does.
+func (p *process) setTimer() {
+	due := p.host.Due()
+	if due == 0 || p.timerAt != 0 && p.timerAt <= due {
+		return
+	}
+	now, _ := p.clocks()
+	p.timerAt = due
+	p.after(time.Duration(float64(max(due.Sub(now), 0))/p.machine.rate), func() {
+		if p.timerAt == due && !p.dead {
+			p.timerAt = 0
+			p.wake()
+		}
+	})
 }
 
 // checkDrained fails if the host has gone idle without acting on some replica's output, which would then wait for

@@ -50,7 +50,7 @@ func describe(thing any) string {
 			m.ID, m.Disposition, m.Failure, m.Outcome, m.Newest, m.Groups)
 	case *wire.Propose:
 		return describe(m.Request)
-	case *wire.Read, *wire.ReadAt, *wire.Replay, *wire.Delegate:
+	case *wire.Read, *wire.Replay:
 		return fmt.Sprintf("%s %v", name(m), m.(wire.Body).Footprint().All)
 	case *wire.Offer:
 		state := new(group.State)

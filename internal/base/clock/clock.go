@@ -33,8 +33,7 @@ type Clock struct {
 	// offset turns an instant into a reading.
 	offset time.Duration
 	// slack is how much of the last Advance may yet be taken back by Steer.
-	slack  time.Duration
-	newest kv.Revision
+	slack time.Duration
 
 	epsilon time.Duration
 }
@@ -80,25 +79,8 @@ func (c *Clock) Hear(reading kv.Revision) {
 	}
 }
 
-// Newest returns the highest revision that this node knows a write to have taken. It stands in
-// for the store's current revision, which no node knows exactly.
-func (c *Clock) Newest() kv.Revision { return max(c.newest, 1) }
-
-// Saw notes that a write has taken rev.
-func (c *Clock) Saw(rev kv.Revision) {
-	if rev > c.newest {
-		c.newest = rev
-		c.Hear(rev - 2*Revisions(MaxLead)) // in case every wall clock has gone back since
-	}
-}
-
 // MaxLead is the furthest ahead of the clock that a write may be stamped.
 const MaxLead = 400 * time.Millisecond
-
-// Stamp returns a revision for a write that should finish in about lead.
-func (c *Clock) Stamp(lead time.Duration) kv.Revision {
-	return max(c.Reading()+Revisions(lead), c.Newest()+1)
-}
 
 // Epsilon returns the bound on the skew between any two nodes' cluster times. Commit wait lasts this long.
 func (c *Clock) Epsilon() time.Duration { return c.epsilon }

@@ -45,6 +45,7 @@ type draft struct {
 // A put is resolved against the snapshot only when somebody needs the record.
 type put struct {
 	key       string
+	rev       Revision
 	value     []byte
 	keepValue bool  // the value is the snapshot's
 	times     int64 // how many operations put the key
@@ -56,7 +57,7 @@ func (d *draft) add(s step) {
 	case s.Kind == OpPut:
 		i, again := d.search(s.Span.Start)
 		if !again {
-			d.puts = slices.Insert(d.puts, i, put{key: s.Span.Start, keepValue: true})
+			d.puts = slices.Insert(d.puts, i, put{key: s.Span.Start, rev: d.rev, keepValue: true})
 		}
 		d.puts[i].times++
 		if !s.IgnoreValue {
@@ -90,8 +91,8 @@ func (d *draft) hides(key string) bool {
 
 // resolve returns the record that a put makes. Unless value is set, it may come without its value.
 func (d *draft) resolve(p put, value bool) (Record, error) {
-	old, exists, err := lookUp(d.snapshot, p.key, d.at, p.keepValue && value)
-	record := Record{Key: p.key, Value: p.value, Created: d.rev, Modified: d.rev, Version: p.times}
+	old, exists, err := lookUp(d.snapshot, p.key, min(d.at, p.rev-1), p.keepValue && value)
+	record := Record{Key: p.key, Value: p.value, Created: p.rev, Modified: p.rev, Version: p.times}
 	if p.keepValue {
 		record.Value = old.Value
 	}

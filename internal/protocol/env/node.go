@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/closing"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
@@ -21,14 +22,15 @@ import (
 
 // A Node is all that a replica may ask of its node. Nothing in it can change the node.
 type Node struct {
-	Self   plan.NodeID
-	Knobs  *knobs.Knobs
-	Clock  Clock
-	Peers  liveness.View
-	Leases lease.View
-	Lanes  Lanes
-	Links  Links
-	Load   admission.Load
+	Self     plan.NodeID
+	Knobs    *knobs.Knobs
+	Clock    Clock
+	Peers    liveness.View
+	Leases   lease.View
+	Closings closing.View
+	Lanes    Lanes
+	Links    Links
+	Load     admission.Load
 	// Need returns what the policies ask of the voters of a span.
 	Need func(keys.Span) plan.Need
 }
@@ -39,8 +41,7 @@ type Clock interface {
 	Since(clock.Instant) time.Duration
 	Reading() kv.Revision
 	Age(kv.Revision) time.Duration
-	Newest() kv.Revision
-	Stamp(lead time.Duration) kv.Revision
+	Epsilon() time.Duration
 }
 
 // Lanes is the read-only part of an outbox.Outbox. It knows nothing of what is still in an Output.

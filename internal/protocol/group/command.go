@@ -59,6 +59,13 @@ func (a *Age) Code(c *codec.Coder) {
 	codec.Uint(c, 2, &a.Node)
 }
 
+// A Closer is a leader that may close revisions without logging them: a session of one boot of a node.
+type Closer struct {
+	Node    plan.NodeID
+	Nonce   uint32
+	Session plan.Session
+}
+
 // A Command is what a log entry holds.
 type Command interface{ codec.Value }
 
@@ -114,9 +121,11 @@ type (
 	Forget struct{ Request RequestID }
 	// Dismiss closes every request of a node that has been removed, which will never close its own.
 	Dismiss struct{ Node plan.NodeID }
-	// Advance closes a revision: all later writes take one above it.
-	Advance struct{ Revision kv.Revision }
-
+	// Advance does nothing but close its entry's stamp, as any entry does.
+	Advance struct{}
+	// Lead names who may close revisions without logging them, from this entry on. Its stamp is above all that anybody
+	// closed before. The zero value names nobody.
+	Lead struct{ Closer Closer }
 	// Replan puts a new plan in force.
 	Replan struct{ Plan *plan.Plan }
 	// Split gives the keys from Key onwards to a new group, whose first leader is FirstLeader.
@@ -124,6 +133,7 @@ type (
 		Key         string
 		Right       plan.GroupID
 		FirstLeader plan.NodeID
+		Closed      kv.Revision // for the new group, whose readers cannot be sent closings at first
 	}
 	// Freeze stops the group, so that its left neighbour can Merge or Decline it.
 	Freeze struct{}
@@ -133,6 +143,7 @@ type (
 	Merge struct {
 		Right    plan.GroupID
 		FrozenAt Position
+		Closed   kv.Revision // of the neighbour
 	}
 	// Decline rules out for ever a merge with Right as frozen in Epoch, if it is still the neighbour.
 	Decline struct {
@@ -190,6 +201,23 @@ func TxnOf(command Command) *kv.Txn {
 	return nil
 }
 
+// Closes returns the revision that applying a command closes, besides its entry's stamp. The stamp must be above it.
+func Closes(command Command) kv.Revision {
+	switch c := command.(type) {
+	case *Prepare:
+		if c.Others != nil {
+			return c.Others.Revision
+		}
+	case *Resolve:
+		return c.Revision
+	case *Compact:
+		return c.Revision
+	case *Merge:
+		return c.Closed
+	}
+	return 0
+}
+
 // Reshapes reports whether a command changes the group's plan or span, or may lead to that. A
 // leader proposes one only when none is in flight, and so can check each against the applied state.
 // The exception is Decline, which checks for itself.
@@ -203,7 +231,7 @@ func Reshapes(command Command) bool {
 
 // An Entry is the content of a log entry.
 type Entry struct {
-	Stamp   kv.Revision // the least revision that the command may take
+	Stamp   kv.Revision // a write's revision, and the least that a prepared transaction may take; they rise along the log
 	Direct  plan.NodeID // if set, the replica that is to learn straight from the others that the entry is stable
 	Command Command     // nil in a new leader's first entry
 
@@ -242,6 +270,7 @@ var Commands = codec.NewUnion(map[codec.Number]Command{
 	14: &Dismiss{},
 	15: &Check{},
 	16: &Compare{},
+	17: &Lead{},
 })
 
 // Code implements codec.Value.
@@ -290,7 +319,17 @@ func (f *Forget) Code(c *codec.Coder) { codec.Struct(c, 1, &f.Request) }
 func (d *Dismiss) Code(c *codec.Coder) { codec.Uint(c, 1, &d.Node) }
 
 // Code implements codec.Value.
-func (a *Advance) Code(c *codec.Coder) { codec.Int(c, 1, &a.Revision) }
+func (*Advance) Code(*codec.Coder) {}
+
+// Code implements codec.Value.
+func (l *Lead) Code(c *codec.Coder) { codec.Struct(c, 1, &l.Closer) }
+
+// Code implements codec.Value.
+func (k *Closer) Code(c *codec.Coder) {
+	codec.Uint(c, 1, &k.Node)
+	codec.Uint(c, 2, &k.Nonce)
+	codec.Uint(c, 3, &k.Session)
+}
 
 // Code implements codec.Value.
 func (r *Replan) Code(c *codec.Coder) { codec.Required(c, 1, &r.Plan) }
@@ -300,6 +339,7 @@ func (s *Split) Code(c *codec.Coder) {
 	codec.String(c, 1, &s.Key)
 	codec.Uint(c, 2, &s.Right)
 	codec.Uint(c, 3, &s.FirstLeader)
+	codec.Int(c, 4, &s.Closed)
 }
 
 // Code implements codec.Value.
@@ -312,6 +352,7 @@ func (*Thaw) Code(*codec.Coder) {}
 func (m *Merge) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &m.Right)
 	codec.Struct(c, 2, &m.FrozenAt)
+	codec.Int(c, 3, &m.Closed)
 }
 
 // Code implements codec.Value.

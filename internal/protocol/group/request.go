@@ -29,6 +29,15 @@ type Outcome struct {
 	Verdicts kv.Verdicts
 }
 
+// A Finding is what some groups have said when asked for a transaction's prepare records, without forcing any.
+type Finding struct {
+	// Outcome combines their records if they all have one, or is the one that decides the transaction. If one has
+	// none, Status is zero and the transaction can commit only above Revision. That too is zero if they did not answer.
+	Outcome
+	// Opaque says that asking is of no use: a group has forgotten the transaction, or there are too many to ask.
+	Opaque bool
+}
+
 // With combines the outcome of one prepare record with that of the transaction's others. The transaction takes
 // the highest of their revisions. An outcome that is Done already covers them all.
 func (o Outcome) With(others Outcome) Outcome {
@@ -131,7 +140,7 @@ func (s *State) prepare(store kv.Writer, p *Prepare, e Entry, f kv.Footprint) er
 	record := &PrepareRecord{Request: p.ID(), Keys: f.All}
 	if verdicts.Refutes(p.Txn) && p.Txn.ElseOnlyReads() {
 		// Taking no lock for a transaction that has already lost keeps hot keys moving.
-		record.Outcome = Outcome{Status: Refuted, Revision: s.Closed}
+		record.Outcome = Outcome{Status: Refuted, Revision: max(e.Stamp, s.Closed+1)}
 	} else {
 		record.Outcome = Outcome{Status: Prepared, Revision: max(e.Stamp, s.Closed+1), Verdicts: verdicts}
 		record.Everywhere, record.Age, record.Attempt = p.Everywhere, p.Age, p.Attempt

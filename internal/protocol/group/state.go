@@ -9,7 +9,7 @@
 // do is in request.go, and txntable.go has what is remembered of them.
 //
 // Invariants:
-//   - The closed revision only rises, and LastWrite is never above it. A write takes a revision above it, unless it
+//   - The closed revision rises to each entry's stamp, and LastWrite is never above it. A write takes a revision above it, unless it
 //     is part of a prepared transaction, which commits at or above the revision of its prepare record.
 //   - A request takes effect at most once, and each of its keys is in at most one prepare record, for ever.
 //   - A frozen state does not change, except by Thaw, so every replica merges the same one.
@@ -71,6 +71,8 @@ type State struct {
 	FrozenAt Position     // zero unless frozen
 	SplitAt  Position     // of its last split, if any
 
+	Closer Closer // the last that a Lead has named
+
 	txns txnTable
 }
 
@@ -112,12 +114,19 @@ func (s *State) Resolved() kv.Revision {
 func (s *State) Apply(store kv.Writer, e Entry, footprint kv.Footprint) error {
 	closed := s.Closed
 	err := s.apply(store, e, footprint)
+	if _, froze := e.Command.(*Freeze); !s.Frozen() || froze && s.FrozenAt == s.Applied {
+		s.Closed = max(s.Closed, e.Stamp)
+	}
 	invariant.Check(s.Closed >= closed, "the closed revision only rises")
 	invariant.Check(s.LastWrite <= s.Closed && s.Compacted <= s.Closed, "what is written or compacted is closed")
 	return err
 }
 
 func (s *State) apply(store kv.Writer, e Entry, footprint kv.Footprint) error {
+	if lead, ok := e.Command.(*Lead); ok {
+		s.Closer = lead.Closer // a merge does not take this, so it may change in a frozen group
+		return nil
+	}
 	if s.Frozen() {
 		if _, thaw := e.Command.(*Thaw); thaw {
 			s.FrozenAt = Position{}
@@ -135,8 +144,6 @@ func (s *State) apply(store kv.Writer, e Entry, footprint kv.Footprint) error {
 		s.txns.forget(command.Request)
 	case *Dismiss:
 		s.txns.dismiss(command.Node)
-	case *Advance:
-		s.Closed = max(s.Closed, command.Revision)
 	case *Replan:
 		invariant.Check(command.Plan.Epoch > s.Plan.Epoch, "a group's epoch only rises")
 		s.Plan = command.Plan
@@ -149,7 +156,7 @@ func (s *State) apply(store kv.Writer, e Entry, footprint kv.Footprint) error {
 		}
 	case *Compare:
 		s.compare(command)
-	case nil, *Thaw, *Check: // a new leader's first entry, a thaw of a group that is not frozen, or a marker
+	case nil, *Thaw, *Check, *Advance: // a new leader's first entry, a thaw of a group that is not frozen, or a marker
 	default:
 		invariant.Failf("group %d has no way to apply a %T", s.ID, command)
 	}
@@ -164,11 +171,14 @@ func (s *State) setEpoch(epoch plan.Epoch) {
 
 // Split narrows s, and returns the new group. Both carry on with the plan, and with all that they
 // need to know of earlier requests.
-func (s *State) Split(split *Split) *State {
+func (s *State) Split(split *Split, stamp kv.Revision) *State {
 	invariant.Check(s.Span.Start < split.Key && split.Key < s.Span.End, "a split leaves keys on both sides")
 	invariant.Check(!s.Frozen(), "a frozen group does not split")
 	s.setEpoch(s.Plan.Epoch + 1)
+	s.Closed = max(s.Closed, stamp)
 	right := *s
+	// Its first leader must be named afresh. A successor could otherwise ask it what it has closed before it has begun.
+	right.Closer, right.Closed = Closer{}, max(s.Closed, split.Closed)
 	right.ID, right.Applied, right.SplitAt = split.Right, Birth, Position{}
 	right.Span.Start, s.Span.End = split.Key, split.Key
 	right.txns, s.txns = s.txns.within(right.Span), s.txns.within(s.Span)
@@ -177,12 +187,12 @@ func (s *State) Split(split *Split) *State {
 }
 
 // Absorb widens s over its frozen right neighbour, whose keys come under the plan of s.
-func (s *State) Absorb(right *State) {
+func (s *State) Absorb(right *State, stamp kv.Revision) {
 	invariant.Check(s.Span.End == right.Span.Start, "only neighbours are merged")
 	s.setEpoch(max(s.Plan.Epoch, right.Plan.Epoch) + 1)
 	s.Span.End = right.Span.End
 	s.Right, s.Declined = right.Right, right.Declined
-	s.Closed = max(s.Closed, right.Closed)
+	s.Closed = max(s.Closed, right.Closed, stamp)
 	s.LastWrite = max(s.LastWrite, right.LastWrite)
 	s.setHistory(intersect(s.history(forever), right.history(forever)))
 	s.Diverged, s.Secondhand = s.Diverged || right.Diverged, s.Secondhand || right.Secondhand
@@ -213,5 +223,6 @@ func (s *State) Code(c *codec.Coder) {
 	codec.Struct(c, 16, &s.SplitAt)
 	codec.Struct(c, 17, &s.txns)
 	codec.Values(c, 18, &s.Kept)
+	codec.Struct(c, 19, &s.Closer)
 	c.Require(!s.Span.Empty() && len(s.Plan.Voters) > 0)
 }

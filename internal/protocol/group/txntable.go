@@ -35,6 +35,11 @@ func (p *PrepareRecord) refusal() bool { return p.Status == Refused || p.Status 
 // Writes returns the keys that the record has locked for writing.
 func (p *PrepareRecord) Writes() keys.Set { return p.writes }
 
+// Commit returns the writes that a lock stands for, given that its transaction has committed.
+func (p *PrepareRecord) Commit(outcome Outcome) kv.Commit {
+	return kv.Commit{Txn: p.txn, Verdicts: outcome.Verdicts, Revision: outcome.Revision}
+}
+
 // Compare orders requests.
 func (id RequestID) Compare(other RequestID) int {
 	return cmp.Or(cmp.Compare(id.Node, other.Node), cmp.Compare(id.Boot, other.Boot), cmp.Compare(id.Seq, other.Seq))

@@ -20,6 +20,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/closing"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/clustertime"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/detour"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
@@ -31,8 +32,6 @@ import (
 const (
 	// maxMembershipPushes bounds how many peers are sent the membership between two rounds of heartbeats.
 	maxMembershipPushes = 3
-	// gossipEvery is the least time between two extra packets to the site about the newest revision.
-	gossipEvery = 10 * time.Millisecond
 )
 
 // ErrRolledBack means that the node's disk is older than one that its peers have heard from. It may
@@ -62,13 +61,18 @@ type Config struct {
 	Gate    *admission.Gate
 	// TickInterval is the longest time between two calls of Beat.
 	TickInterval time.Duration
+	// ClosingInterval is as in package knobs.
+	ClosingInterval time.Duration
+	// Stamper is the node's, which must not repeat the stamps of an earlier boot.
+	Stamper *clock.Stamper
 }
 
 // A Heartbeater belongs to one boot of a node.
 type Heartbeater struct {
-	Peers  *liveness.Peers
-	Leases *lease.Table
-	Time   *clustertime.Keeper
+	Peers    *liveness.Peers
+	Leases   *lease.Table
+	Closings Closings
+	Time     *clustertime.Keeper
 	// Out is the node's outbox, whose packets leave by way of the heartbeater.
 	Out *outbox.Outbox
 
@@ -84,8 +88,10 @@ type Heartbeater struct {
 	pushes int // of the membership, since then
 	sent   int
 
-	wrote      bool // a client has been given a revision that the site may not have heard of
-	gossipedAt clock.Instant
+	farthest     time.Duration // the longest round trip to a peer that is well
+	closeAt      clock.Instant
+	closingOften bool // some peer is sent closings between heartbeats
+
 }
 
 // A memo is what a node remembers of others across a restart.
@@ -93,12 +99,14 @@ type memo struct {
 	SyncCounts []liveness.SyncCount
 	Refusals   []wire.Holder
 	Reading    kv.Revision // of the cluster time
+	Ceiling    kv.Revision // no grant has passed it, nor any stamp
 }
 
 func (m *memo) Code(c *codec.Coder) {
 	codec.Values(c, 1, &m.SyncCounts)
 	codec.Values(c, 2, &m.Refusals)
 	codec.Int(c, 3, &m.Reading)
+	codec.Int(c, 4, &m.Ceiling)
 }
 
 // New returns the heartbeater of a node that has just booted.
@@ -116,6 +124,9 @@ func New(config Config) (*Heartbeater, error) {
 		Time:   clustertime.New(config.Self, config.Clock, remembered.Reading),
 		config: config, iterationAt: config.Clock.Now(),
 	}
+	h.Leases.Inherit(remembered.Ceiling)
+	config.Stamper.SetFloor(remembered.Ceiling)
+	h.Closings = Closings{closing.NewPublisher(config.Clock, h.Leases, boot.Nonce), closing.NewTable(config.Clock)}
 	h.detours = detour.New(config.Self, config.Clock, h.Peers, config.Network)
 	h.Out = outbox.New(outbox.Config{
 		Self: config.Self, Clock: config.Clock, Network: exit{h}, Links: config.Links, Gate: config.Gate,
@@ -126,7 +137,7 @@ func New(config Config) (*Heartbeater, error) {
 
 func (h *Heartbeater) header() wire.Packet {
 	c := h.config.Clock
-	return wire.Packet{Boot: h.Peers.Boot(), SyncCount: h.config.Log.SyncCount(), Reading: c.Reading(), Newest: c.Newest()}
+	return wire.Packet{Boot: h.Peers.Boot(), SyncCount: h.config.Log.SyncCount(), Reading: c.Reading()}
 }
 
 // Via returns the node through which packets for another go, or zero if they go directly.
@@ -181,11 +192,10 @@ func (h *Heartbeater) Admit(last plan.NodeID, packet *wire.Packet) (plan.NodeID,
 		return 0, nil
 	}
 	if rebooted {
-		h.Leases.Rebooted(from)
+		h.Leases.Rebooted(from, packet.Boot.Start)
 		h.Time.Rebooted(from)
 	}
 	h.config.Clock.Hear(packet.Reading)
-	h.config.Clock.Saw(packet.Newest)
 	return from, nil
 }
 
@@ -235,26 +245,27 @@ func (h *Heartbeater) BeatSoon() { h.beatAt = 0 }
 
 // Beat must be called in each iteration, and sends heartbeats when they are due. With each round it has the log synced.
 // That saves what the node must remember, and raises its sync counter, by which peers know that its disk still works.
-//
-// idle says that the node has no client's request open.
-func (h *Heartbeater) Beat(idle bool) {
+func (h *Heartbeater) Beat() {
 	now := h.config.Clock.Now()
 	if urgent := h.Leases.TakeUrgent(); !urgent && now < h.beatAt {
-		if idle {
-			h.gossip()
-		}
+		h.sendClosings(false)
 		return
 	}
 	h.beatAt, h.pushes = now.Add(liveness.Interval-h.config.TickInterval/2), 0
 	h.detours.Beat()
 	h.noteReroutes()
+	h.measureFarthest()
 	for _, id := range h.Peers.Linked() {
 		h.send(id)
 	}
+	h.sendClosings(true)
 	if h.Peers.Rollback.Passed() {
-		refusals := h.Leases.Refusals()
-		h.config.Log.SetMemo(codec.Marshal(&memo{h.Peers.Rollback.SyncCounts(), refusals, h.config.Clock.Reading()}))
-		h.config.Log.AfterSync(func() { h.Leases.Saved(refusals) })
+		refusals, ceiling := h.Leases.Refusals(), h.Leases.DiskCeiling(h.wantedCeiling(0))
+		h.config.Log.SetMemo(codec.Marshal(&memo{h.Peers.Rollback.SyncCounts(), refusals, h.config.Clock.Reading(), ceiling}))
+		h.config.Log.AfterSync(func() {
+			h.Leases.Saved(refusals)
+			h.Leases.CeilingSaved(ceiling)
+		})
 	}
 }
 
@@ -273,26 +284,8 @@ func (h *Heartbeater) send(to plan.NodeID) {
 	heartbeat := h.Peers.Heartbeat(to)
 	heartbeat.Ready, heartbeat.Lease = h.Active(), h.Leases.HeartbeatFor(to)
 	heartbeat.Clock = h.Time.Sample(to)
+	heartbeat.Lease.WantsCeiling = h.wantedCeiling(h.Peers.RTT(to))
 	h.detours.RouteHeartbeat(to, heartbeat, h.header())
 	h.Out.Send(to, wire.Control, heartbeat)
 	h.sent++
-}
-
-// Wrote notes that a client of this node has been given a new revision.
-func (h *Heartbeater) Wrote() { h.wrote = true }
-
-// gossip tells the rest of the site of a write that this node has just acknowledged, in case its client reads from one
-// of them next. The news is in the packet's header, so a busy node need not: all its packets carry it.
-func (h *Heartbeater) gossip() {
-	if !h.wrote || h.config.Clock.Since(h.gossipedAt) < gossipEvery {
-		return
-	}
-	h.wrote, h.gossipedAt = false, h.config.Clock.Now()
-	members := h.Peers.Membership()
-	home := members.SiteOf(h.config.Self)
-	for _, id := range h.Peers.Linked() {
-		if members.SiteOf(id) == home {
-			h.Out.Send(id, wire.Client, &wire.Located{})
-		}
-	}
 }

@@ -116,7 +116,6 @@ func (rep *localReplica) applyMerge(e *replica.Entry, merge *group.Merge) (bool,
 // account counts an entry that has just been applied, and reports whether the state is due to be saved.
 func (rep *localReplica) account(e *replica.Entry) (save bool) {
 	h := rep.host
-	h.node.Clock.Saw(rep.state().LastWrite)
 	rep.effort += uint64(1 + e.Size/bytesPerEffort)
 	if h.witness != nil {
 		h.witness(rep.state(), e)

@@ -15,19 +15,7 @@ import (
 // Submit runs a client's transaction, and calls done once, in this iteration or a later one.
 // If the caller, which may be nil, leaves meanwhile, the transaction's reads are given up.
 func (h *Host) Submit(caller route.Caller, t *kv.Txn, done func(kv.Result, error)) {
-	if h.coordinator.Open() > 0 {
-		h.coordinator.Submit(caller, t, done)
-		return
-	}
-	// An idle node must tell its site of the write, in case the client reads from another node next. A busy one's
-	// packets carry that news anyway.
-	before := h.node.Clock.Newest()
-	h.coordinator.Submit(caller, t, func(result kv.Result, err error) {
-		if result.Revision > before {
-			h.heartbeater.Wrote()
-		}
-		done(result, err)
-	})
+	h.coordinator.Submit(caller, t, done)
 }
 
 // SubmitLate is Submit for a transaction that has had to wait for an iteration.
@@ -40,16 +28,13 @@ func (h *Host) SubmitLate(caller route.Caller, t *kv.Txn, waited time.Duration, 
 	h.Submit(caller, t, done)
 }
 
-// Compact gives up the history below a revision, and passes done the newest one.
+// Compact gives up the history below a revision, and passes done the present one.
 func (h *Host) Compact(rev kv.Revision, done func(kv.Revision, error)) {
 	h.coordinator.Compact(rev, done)
 }
 
 // Assume moves the cluster time up to rev, whatever the wall clocks say. Other nodes follow as they hear from this one.
-func (h *Host) Assume(rev kv.Revision) {
-	h.node.Clock.Hear(rev)
-	h.node.Clock.Saw(rev)
-}
+func (h *Host) Assume(rev kv.Revision) { h.node.Clock.Hear(rev) }
 
 // Reading returns the cluster's clock, as this node has it.
 func (h *Host) Reading() kv.Revision { return h.node.Clock.Reading() }

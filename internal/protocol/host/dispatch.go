@@ -23,22 +23,19 @@ type dispatcher struct {
 
 	// Handlers are never called from inside one another, so these wait for the next round of work.
 	handedBack []*serve.Request // by handlers, to be dispatched again
-	resolved   []resolved
+	found      []found
 }
 
-// A resolved is what the coordinator has found out for a handler.
-type resolved struct {
-	replica    *localReplica
-	resolution *serve.Resolution
-	outcome    group.Outcome
+// A found is what the coordinator has found out for a handler.
+type found struct {
+	replica *localReplica
+	tell    func()
 }
 
 // receive takes in a request. late is how long it has been queueing on the way, which admission control goes by.
 func (d *dispatcher) receive(from plan.NodeID, request *wire.Request, late time.Duration) {
 	h := d.host
 	switch body := request.Body.(type) {
-	case *wire.Delegate:
-		h.coordinator.Delegated(from, request.ID, body)
 	case *wire.Probe:
 		reply := wire.Reply{Disposition: wire.Moved}
 		if rep := h.replicas.Get(body.Group); rep != nil && rep.replica.Status() == replica.Active {
@@ -135,16 +132,16 @@ func (d *dispatcher) withdraw(from plan.NodeID, m *wire.Withdraw) {
 
 // feedHandlers gives handlers the inputs that have gathered for them, and reports whether there were any.
 func (d *dispatcher) feedHandlers() bool {
-	handedBack, resolved := d.handedBack, d.resolved
-	d.handedBack, d.resolved = nil, nil
+	handedBack, found := d.handedBack, d.found
+	d.handedBack, d.found = nil, nil
 	for _, req := range handedBack {
 		d.dispatch(req)
 	}
-	for _, r := range resolved {
-		r.replica.handler.Resolved(r.resolution, r.outcome)
-		r.replica.drain()
+	for _, f := range found {
+		f.tell()
+		f.replica.drain()
 	}
-	return len(handedBack)+len(resolved) > 0
+	return len(handedBack)+len(found) > 0
 }
 
 // beginIteration starts the requests that have been waiting for the node to have time.

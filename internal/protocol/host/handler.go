@@ -20,6 +20,9 @@ func (rep *localReplica) drainHandler() {
 		h.dispatcher.handedBack = append(h.dispatcher.handedBack, out.Redispatch...)
 		out.Reset()
 	}
+	if !rep.gone && rep.handler.AwaitsClosing() {
+		h.replicas.awaitClosing(rep)
+	}
 	if !rep.gone && rep.handler.Busy() {
 		h.replicas.wake(rep, replica.Soon/2)
 	}
@@ -74,13 +77,19 @@ func (rep *localReplica) coordinate(out *serve.Output) {
 	h := rep.host
 	for _, r := range out.Resolutions {
 		h.coordinator.Await(r.Txn, r.Keys, func(outcome group.Outcome) {
-			h.dispatcher.resolved = append(h.dispatcher.resolved, resolved{rep, r, outcome})
+			h.dispatcher.found = append(h.dispatcher.found, found{rep, func() { rep.handler.Resolved(r, outcome) }})
+		})
+	}
+	for _, q := range out.Inquiries {
+		query := wire.StatusQuery{Request: q.Txn, Keys: q.Keys, At: q.At, Latest: q.Latest}
+		h.coordinator.Inquire(query, func(finding group.Finding) {
+			h.dispatcher.found = append(h.dispatcher.found, found{rep, func() { rep.handler.Inquired(q, finding) }})
 		})
 	}
 	for _, lock := range out.Recover {
 		h.coordinator.Recover(lock, func() {})
 	}
-	for _, id := range out.Inquire {
+	for _, id := range out.Watch {
 		h.node.Peers.Watchlist.Inquire(id)
 	}
 	for _, err := range out.Errors {

@@ -155,16 +155,17 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	var err error
 	h.heartbeater, err = heartbeat.New(heartbeat.Config{
 		Self: n.Self, Clock: n.Clock, Rand: n.Rand, Log: n.Logs, Network: &h.network, Links: links{h},
-		Gate: n.Admission.Gate(), TickInterval: TickInterval,
+		Gate: n.Admission.Gate(), TickInterval: TickInterval, ClosingInterval: n.Knobs.ClosingInterval, Stamper: &n.Stamper,
 	})
 	if err != nil {
 		return nil, err
 	}
 	n.Peers, n.Leases, n.Out = h.heartbeater.Peers, h.heartbeater.Leases, h.heartbeater.Out
 	n.Peers.SetMembership(config.Membership)
+	n.takeSlot()
 	n.View = env.Node{
 		Self: n.Self, Knobs: n.Knobs, Clock: n.Clock, Peers: n.Peers, Leases: n.Leases, Lanes: n.Out, Links: links{h},
-		Load: n.Admission, Need: n.needs(config.AnyLayout),
+		Closings: h.heartbeater.Closings, Load: n.Admission, Need: n.needs(config.AnyLayout),
 	}
 	h.controller = newController(h, config)
 	h.network.paceTo = h.controller.View().Pace
@@ -220,6 +221,7 @@ func (h *Host) setMembership(r *membership.View) bool {
 		return false
 	}
 	h.node.Peers.SetMembership(r)
+	h.node.takeSlot()
 	h.controller.SetMembership(r)
 	h.node.Peers.Watchlist.WatchSites()
 	return true

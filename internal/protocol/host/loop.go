@@ -68,6 +68,7 @@ func (h *Host) Flush() bool {
 		h.installer.advance()
 	}
 	h.dispatcher.beginIteration()
+	h.coordinator.Release()
 	more := true
 	for round := 0; more && round < maxRounds && !h.node.failed; round++ {
 		more = h.work()
@@ -75,10 +76,20 @@ func (h *Host) Flush() bool {
 	if h.node.failed {
 		return false
 	}
-	h.heartbeater.Beat(h.coordinator.Open() == 0)
+	h.replicas.drainScheduled() // so that no closing goes out that overlooks an entry
+	h.heartbeater.Beat()
 	h.emit()
 	waiting := h.dispatcher.endIteration()
 	return h.replicas.resume() || waiting || more
+}
+
+// Due returns the instant by which the host wants an iteration, or zero if the next tick will do.
+func (h *Host) Due() clock.Instant {
+	release, closing := h.coordinator.NextRelease(), h.heartbeater.NextClosing()
+	if release == 0 || closing != 0 && closing < release {
+		return closing
+	}
+	return release
 }
 
 // work does one round of what is queued, and reports whether it found any. Requests go down from the coordinator,
@@ -100,7 +111,8 @@ func (h *Host) work() bool {
 	if err != nil {
 		h.node.fail(err)
 	}
-	return flushed || fed || len(local) > 0
+	closed := h.replicas.checkClosed()
+	return flushed || fed || closed || len(local) > 0
 }
 
 // continueTransactions takes each transaction that has had a reply to its next step, and answers those that have ended.
@@ -198,6 +210,8 @@ func (h *Host) tick() {
 	h.early.Expire(h.node.Clock.Now())
 	h.dispatcher.redirects.Tick()
 	h.absent.Expire()
+	h.heartbeater.Closings.Tick()
+	h.node.Stamper.Forget(h.node.Clock.Reading())
 }
 
 // notePeers wakes the replicas that a change in some node's health may concern.

@@ -26,6 +26,7 @@ type node struct {
 
 	Self      plan.NodeID
 	Clock     *clock.Clock
+	Stamper   clock.Stamper
 	Knobs     *knobs.Knobs
 	Rand      *rand.Rand
 	Logger    *slog.Logger
@@ -38,6 +39,13 @@ type node struct {
 	env    Env
 	events *event.Recorder
 	failed bool
+}
+
+// takeSlot has the node stamp with the share of the revisions that the membership gives it.
+func (n *node) takeSlot() {
+	if self, known := n.Peers.Membership().Member(n.Self); known {
+		n.Stamper.SetSlot(self.Slot)
+	}
 }
 
 // fail stops the node. Nothing more is sent or persisted.

@@ -64,6 +64,10 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 		h.deliverReply(h.node.Out.Receive(from, m), m)
 	case *wire.Pending, *wire.Marker:
 		h.node.Out.Receive(from, m)
+	case *wire.Closings:
+		h.heartbeater.HearClosings(from, m)
+	case *wire.Depose:
+		h.depose(from, m)
 	case *wire.Relayed:
 		h.receiveRelayed(m)
 	case wire.ToGroup:
@@ -103,6 +107,18 @@ func (h *Host) deliverReply(owner any, reply *wire.Reply) {
 	default:
 		invariant.Failf("a call was made by a %T", owner)
 	}
+}
+
+// depose tells a group's new leader what this node may have closed, once it has stopped. That is known even if the
+// replica has gone since.
+func (h *Host) depose(from plan.NodeID, m *wire.Depose) {
+	if rep := h.replicas.Get(m.Group); rep != nil {
+		rep.replica.Depose(m.Term)
+		rep.drain()
+	}
+	h.node.Out.Send(from, wire.Control, &wire.Deposed{
+		Group: m.Group, Term: m.Term, Nonce: h.node.Peers.Boot().Nonce, Closed: h.heartbeater.Closings.Bound(),
+	})
 }
 
 // receiveRelayed takes an append as its leader's, if a packet from that boot of the leader would be admitted.

@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/closing"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
@@ -83,6 +84,7 @@ func (rep *localReplica) remove() {
 	h := rep.host
 	invariant.Check(!rep.gone, "a replica is removed twice")
 	rep.gone = true
+	h.heartbeater.Closings.Promise(rep.state().ID, closing.Promise{})
 	h.controller.Remove(rep.state().ID)
 	h.checker.Remove(rep.state().ID)
 	h.replicas.Remove(rep)

@@ -52,7 +52,8 @@ func (h *Host) open(state *group.State, firstLeader plan.NodeID, check rollback.
 		return nil, err
 	}
 	rep.replica, err = replica.Open(replica.Config{
-		Node: &h.node.View, Around: rep, Store: h.store, Rand: rand.New(rand.NewPCG(h.node.Rand.Uint64(), 0)),
+		Node: &h.node.View, Around: rep, Store: h.store, Stamper: &h.node.Stamper,
+		Rand:  rand.New(rand.NewPCG(h.node.Rand.Uint64(), 0)),
 		State: state, Log: log, FirstLeader: firstLeader, Check: check,
 	})
 	if err != nil {
@@ -63,7 +64,6 @@ func (h *Host) open(state *group.State, firstLeader plan.NodeID, check rollback.
 	rep.counter = h.controller.Add(controlReplica{rep})
 	h.replicas.Add(rep)
 	rep.Schedule()
-	h.node.Clock.Saw(state.LastWrite)
 	rep.watchPeers()
 	h.announcer.Announce(&rep.announced, state.Descriptor())
 	rep.stopIfDiverged()
@@ -229,6 +229,9 @@ func (rep *localReplica) updateNode(out *replica.Output) {
 		if n.Leases.Evict(reader.Node, reader.Session) {
 			rep.host.node.record(event.Event{Kind: event.Eviction, Group: rep.state().ID, Peer: reader.Node})
 		}
+	}
+	if out.Promised {
+		rep.host.heartbeater.Closings.Promise(rep.state().ID, out.Promise)
 	}
 	if out.Released != 0 {
 		n.Leases.Release(rep.state().ID, out.Released)

@@ -20,6 +20,7 @@ type replicaSet struct {
 	deferred  []*localReplica // in the next, having used up this one's budget
 	awake     []*localReplica // those with a tickAt
 	gathering []*localReplica // leaders that hold proposals back
+	unclosed  []*localReplica // those with reads that wait for closings
 
 	counted   Census
 	countedAt clock.Instant
@@ -29,6 +30,7 @@ type replicaSet struct {
 type scheduling struct {
 	scheduled bool
 	gathering bool
+	unclosed  bool
 	tickAt    clock.Instant // zero while asleep
 	gone      bool
 }
@@ -149,6 +151,34 @@ func (s *replicaSet) flush() (bool, error) {
 		}
 	}
 	return len(scheduled) > 0, nil
+}
+
+// drainScheduled acts on the outputs of the replicas that are still waiting to be flushed.
+func (s *replicaSet) drainScheduled() {
+	for _, rep := range s.scheduled {
+		rep.drain()
+	}
+}
+
+// awaitClosing has checkClosed visit a replica.
+func (s *replicaSet) awaitClosing(rep *localReplica) {
+	if !rep.unclosed {
+		rep.unclosed, s.unclosed = true, append(s.unclosed, rep)
+	}
+}
+
+// checkClosed carries on with the reads whose revisions have been closed, and reports whether there were any.
+func (s *replicaSet) checkClosed() (moved bool) {
+	waiting := s.unclosed
+	s.unclosed = nil
+	for _, rep := range waiting {
+		if rep.unclosed = false; !rep.gone {
+			rep.handler.CheckClosed()
+			moved = moved || !rep.handler.Output().Empty() || !rep.replica.Output().Empty()
+			rep.drain()
+		}
+	}
+	return moved
 }
 
 // scheduleGathered queues the leaders that have held their proposals for long enough. It needs no timer:

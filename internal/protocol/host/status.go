@@ -60,7 +60,7 @@ func (h *Host) Serving() bool { return h.heartbeater.Active() && h.node.Peers.Co
 func (h *Host) Status() Status {
 	n := &h.node
 	s := Status{
-		Serving: h.Serving(), Newest: n.Clock.Newest(), Membership: n.Peers.Membership(), Census: h.replicas.census(),
+		Serving: h.Serving(), Newest: n.Clock.Reading(), Membership: n.Peers.Membership(), Census: h.replicas.census(),
 		Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(), Counts: Counts{Heartbeats: h.heartbeater.Sent()}, SlowDisk: n.Peers.Disk(n.Self).Slow,
 		Partners: h.partners, FullDisk: n.Peers.Disk(n.Self).Full, Space: n.Peers.OwnDisk.Space(), Link: h.controller.View().Link(),
 	}

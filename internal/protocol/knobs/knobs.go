@@ -68,16 +68,10 @@ type Knobs struct {
 
 	// Reads.
 
-	// A read of one key waits LockWait for a lock to go, and then lets its coordinator look into it.
-	LockWait time.Duration
-	// MaxListedLocks bounds the locks in one reply.
-	MaxListedLocks int
-	// MaxRecent bounds the latest changes that a leader remembers for the rounds of a read.
+	// ClosingInterval is how often the readers of a group that is being written are sent closings.
+	ClosingInterval time.Duration
+	// MaxRecent bounds the latest writes that a replica remembers, to tell a read whether its keys have just changed.
 	MaxRecent int
-	// KeptRounds covers the rounds of a read that can end while one status query crosses the WAN and comes back.
-	KeptRounds int
-	// A read whose rounds have failed for LocksAfter joins the queues for locks, in which nobody starves.
-	LocksAfter time.Duration
 
 	// Scans. Their work is counted in the store's steps, of about 0.2 µs or 256 bytes each.
 
@@ -136,11 +130,8 @@ func Default() Knobs {
 		MaxEarlyResolutions: 1024,
 		OrphansEvery:        5 * time.Second,
 
-		LockWait:       300 * time.Millisecond,
-		MaxListedLocks: 64,
-		MaxRecent:      64,
-		KeptRounds:     12,
-		LocksAfter:     5 * time.Second,
+		ClosingInterval: 25 * time.Millisecond,
+		MaxRecent:       1024,
 
 		CheckSteps:     1 << 12,
 		ShortReadSteps: 1 << 13,

@@ -31,6 +31,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -74,6 +75,8 @@ type peer struct {
 	hasEnded   map[plan.NodeID]plan.Session
 	evict      plan.Session
 	evictUntil clock.Instant
+
+	ceilings grants
 }
 
 // unknownPeer stands for a node that this one has had no dealings with. It is never modified.
@@ -90,6 +93,14 @@ type View interface {
 	Ended(node plan.NodeID, session plan.Session, replicas plan.Nodes) bool
 	// Released reports whether this node's reader of a group, added at an epoch, has been released.
 	Released(id plan.GroupID, since plan.Epoch) bool
+
+	// Closer returns the session in which this node would close revisions, or zero if it has none. One that has
+	// resigned from reading still has one.
+	Closer() plan.Session
+	// Ceiling returns the highest revision that a majority of some voters lets a session of this node close.
+	Ceiling(session plan.Session, voters plan.Nodes) kv.Revision
+	// Revoked returns the most that any majority of some voters will ever have granted to a session, if that is known.
+	Revoked(holder wire.Holder, voters plan.Nodes) (kv.Revision, bool)
 }
 
 // A Table is one node's side of all its leases, as holder, grantor and evictor.
@@ -107,6 +118,7 @@ type Table struct {
 	evicting plan.Nodes
 	ending   plan.Nodes // the holders with a refused session that has yet to end here
 	released map[plan.GroupID]plan.Epoch
+	ceilings ceilings
 	// recovering is true until every peer has told this boot what it refuses.
 	recovering bool
 	unsaved    bool // there are new refusals
@@ -140,6 +152,7 @@ func (t *Table) peer(id plan.NodeID) *peer {
 func (t *Table) Begin(syncCount uint64) {
 	invariant.Check(t.current == 0 && syncCount > 0, "a boot begins its sessions once, after a sync")
 	t.oldest, t.current = plan.Session(syncCount), plan.Session(syncCount)
+	t.ceilings.first = t.current
 }
 
 // Renew starts a new session if the current one has been refused by anybody. It reports whether it did.
@@ -231,6 +244,7 @@ func (t *Table) Evict(node plan.NodeID, session plan.Session) (first bool) {
 
 func (t *Table) refuse(h wire.Holder) {
 	if h.Node == t.self {
+		t.refuseOwn(h.Session)
 		if t.oldest <= h.Session && h.Session <= t.current {
 			t.oldest, t.urgent = h.Session+1, true
 			t.mustRenew = t.mustRenew || h.Session == t.current
@@ -240,7 +254,7 @@ func (t *Table) refuse(h wire.Holder) {
 	if p := t.peer(h.Node); h.Session > p.refused {
 		p.ended = t.endedFor(p)
 		p.refused, p.clearAt, t.unsaved = h.Session, p.grantedUntil, true
-		t.ending = t.ending.With(h.Node)
+		p.ceilings.atRefusal, t.ending = p.ceilings.granted, t.ending.With(h.Node)
 	}
 }
 
@@ -253,8 +267,12 @@ func (t *Table) Release(id plan.GroupID, since plan.Epoch) {
 // Released implements View.
 func (t *Table) Released(id plan.GroupID, since plan.Epoch) bool { return since <= t.released[id] }
 
-// Rebooted forgets a peer's request, which was made on a clock that no longer runs.
-func (t *Table) Rebooted(id plan.NodeID) { t.peer(id).asked = 0 }
+// Rebooted takes in that a peer has restarted, with so many syncs on its disk. Its last request was made on a clock
+// that no longer runs, and whatever it is granted from now on is for later sessions.
+func (t *Table) Rebooted(id plan.NodeID, syncCount uint64) {
+	p := t.peer(id)
+	p.asked, p.ceilings.atReboot, p.ceilings.beforeReboot = 0, p.ceilings.granted, plan.Session(syncCount)
+}
 
 // Hear takes in a heartbeat. answers says that it was meant for this boot, and term for how long the
 // sender's lease is to be renewed, if at all. It reports whether the sender's sessions have changed.
@@ -269,6 +287,7 @@ func (t *Table) Hear(from plan.NodeID, h *wire.Heartbeat, answers bool, term tim
 	if h.Sent > p.asked {
 		p.asksFor = l.Evict
 	}
+	t.hearCeilings(p, l, answers, h.Sent > p.asked && term > 0)
 	if h.Sent > p.asked && term > 0 {
 		p.asked, p.term = h.Sent, min(term, MaxTerm)
 		p.grantedUntil = max(p.grantedUntil, t.clock.Now().Add(p.term))
@@ -329,6 +348,7 @@ func (t *Table) HeartbeatFor(to plan.NodeID) wire.Lease {
 		return l
 	}
 	l.Oldest, l.Current, l.Granted, l.Term, l.Refused = t.oldest, t.current, p.asked, p.term, p.refused
+	t.tellCeilings(p, &l)
 	for _, id := range t.evicting {
 		if holder := t.peer(id); t.clock.Now() < holder.evictUntil {
 			l.Evict = append(l.Evict, wire.Holder{Node: id, Session: holder.evict})
@@ -376,6 +396,7 @@ func (t *Table) Refusals() []wire.Holder {
 func (t *Table) Saved(refusals []wire.Holder) {
 	for _, r := range refusals {
 		p := t.peer(r.Node)
+		t.urgent = t.urgent || r.Session > p.durable // a new leader may be waiting for the revocation
 		p.durable = max(p.durable, r.Session)
 		invariant.Check(p.ended <= p.durable && p.durable <= p.refused, "a session is refused, then durably so, then ended")
 	}

@@ -32,7 +32,6 @@ const (
 	Stuck                 // refuse it: a stale lock is in its way
 	Overdue               // refuse the prepare: its transaction has waited for too long
 	Doomed                // refuse the prepare: its comparisons can never be true
-	Bypass                // do not wait: report the locks to the read's coordinator, which asks about their outcome
 )
 
 // A Decision is the table's answer to a request.
@@ -61,7 +60,7 @@ func (t *Table[T]) Acquire(w *Waiter[T]) (d Decision) {
 	if t.takesLock(w) {
 		d.Ahead, d.Longest = t.olderWriters(w)
 	}
-	if d.Ahead == 0 && !w.Deferred {
+	if d.Ahead == 0 {
 		if d.Holders = t.holders(w); len(d.Holders) == 0 {
 			return d
 		}
@@ -136,34 +135,10 @@ func (t *Table[T]) Wounds(lock *group.PrepareRecord) bool {
 	return false
 }
 
-// Read decides whether the latest values of some keys may be read from the applied state. A lock is in the way,
-// because its transaction may have been acknowledged already. The read waits for at most maxWait in all.
-func (t *Table[T]) Read(w *Waiter[T], maxWait time.Duration) Decision {
-	invariant.Check(w.Mode == Read, "a writer takes its turn by Acquire")
-	switch {
-	case len(t.state.LocksAgainst(w.Footprint)) == 0:
-		return Decision{Result: Granted}
-	case t.stuck(w):
-		return Decision{Result: Stuck}
-	case t.MeetsStaleLock(w): // the coordinator could not learn its outcome either
-		t.enqueue(w)
-		return Decision{Result: Wait}
-	case w.Waited < maxWait:
-		t.enqueue(w)
-		return Decision{Result: Wait, RetryAt: t.clock.Now().Add(maxWait - w.Waited)}
-	}
-	return Decision{Result: Bypass}
-}
-
-// ReadAt is Read for a past revision. Only the locks that may commit at or below it are in the way. A read for a
-// transaction that has committed passes that one's own locks, and is never refused.
-func (t *Table[T]) ReadAt(w *Waiter[T], at kv.Revision) Result {
-	invariant.Check(w.Mode == Read, "a writer takes its turn by Acquire")
-	inTheWay := func(lock *group.PrepareRecord) bool { return lock.Revision <= at && lock.Request != w.Txn }
-	switch {
-	case !slices.ContainsFunc(t.state.LocksAgainst(w.Footprint), inTheWay):
-		return Granted
-	case w.Txn == (group.RequestID{}) && t.stuck(w):
+// Await has a read wait until some lock on its keys is released, or more is known of it. It holds up no writer, and waits
+// for none that is queued. A read for a transaction that has committed is never refused.
+func (t *Table[T]) Await(w *Waiter[T]) Result {
+	if w.Txn == (group.RequestID{}) && t.stuck(w) {
 		return Stuck
 	}
 	t.enqueue(w)

@@ -46,7 +46,6 @@ type Waiter[T any] struct {
 	Footprint kv.Footprint
 	Arrived   clock.Instant
 	Waited    time.Duration // behind other requests for its keys, not counting the present wait
-	Deferred  bool          // the caller wants this writer to wait even if no lock is in its way
 
 	since  clock.Instant // zero unless it is in a queue
 	serial uint64        // orders the waiters that are otherwise equal

@@ -122,7 +122,7 @@ func (p *Pool[R]) Evaluate(r R, e *serve.Evaluation) (reply wire.Reply, done boo
 	if e.Effort == serve.Heavy || p.stepsLeft < 0 { // even a few keys can have a lot of bytes
 		return busyUnless(p.addScan(r, e))
 	}
-	var store serve.Store = p.Store.Warm()
+	var store kv.Reader = p.Store.Warm()
 	if e.Effort == serve.Urgent {
 		store = p.Store
 	}

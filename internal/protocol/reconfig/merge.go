@@ -125,7 +125,7 @@ func (m *Merger) Tick(node *env.Node, r MergingReplica) (step MergeStep, waiting
 	offer := &wire.Absorb{Key: KeyBefore(state.Span.Start), Right: state.Descriptor(), Voters: state.Plan.Voters}
 	offer.Right.Epoch, m.offering = epoch, true
 	if everywhere {
-		offer.FrozenAt = state.FrozenAt
+		offer.FrozenAt, offer.Closed = state.FrozenAt, state.Closed
 	}
 	return MergeStep{Offer: offer}, true
 }

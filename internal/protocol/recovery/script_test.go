@@ -66,7 +66,7 @@ type local struct {
 }
 
 func (r *local) Term() uint64                { return max(r.Log().Header().Term, r.Replica.Term()) }
-func (r *local) FirstToKnow() bool           { return r.Leads() }
+func (r *local) Established() bool           { return r.Leads() }
 func (r *local) Unapplied() []*replica.Entry { return r.unapplied }
 
 func (r *local) append(command group.Command, footprint kv.Footprint, stamp kv.Revision) {

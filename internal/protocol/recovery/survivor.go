@@ -30,8 +30,8 @@ type Local interface {
 	State() *group.State
 	Log() *raftlog.Log
 	Term() uint64
-	// FirstToKnow reports whether it leads, and has applied an entry of its own term.
-	FirstToKnow() bool
+	// Established reports whether it leads, and has applied an entry of its own term.
+	Established() bool
 	Unapplied() []*replica.Entry
 }
 
@@ -59,7 +59,7 @@ func (r *Report) Describe(local Local, exhaustedAt kv.Revision) bool {
 	}
 	described := Replica{
 		Node: r.Node, Group: state.ID, Right: state.Right, Span: state.Span, Epoch: state.Plan.Epoch,
-		Declined: state.Declined, Diverged: state.Diverged, Leads: local.FirstToKnow(),
+		Declined: state.Declined, Diverged: state.Diverged, Leads: local.Established(),
 		Term: local.Term(), Applied: state.Applied, Committed: log.At(max(log.Header().Commit, state.Applied.Index)),
 		Plans: []plan.Plan{*state.Plan}, Revision: cmp.Or(exhaustedAt, state.Closed), Closed: state.Closed,
 	}
@@ -188,8 +188,8 @@ func restart(state *group.State, order Force, part Part, self plan.NodeID) {
 		state.Declined = 0
 	}
 	state.ID, state.Right, state.Applied = part.Group, part.Right, order.Start
-	state.Closed = max(state.Closed, order.Closed)
-	state.LastWrite = state.Closed // so that no answer has a lower revision than a lost write had
+	state.Closed, state.Closer = max(state.Closed, order.Closed), group.Closer{} // that is above all that it closed
+	state.LastWrite = state.Closed                                               // so that no answer has a lower revision than a lost write had
 	state.FrozenAt, state.SplitAt = group.Position{}, group.Position{}
 	state.Diverged, state.Secondhand, state.Comparison = false, false, group.Comparison{}
 }

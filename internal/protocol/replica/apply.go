@@ -57,14 +57,14 @@ func (r *Replica) Apply(e *Entry, right *group.State) (born *Born, err error) {
 func (r *Replica) execute(e *Entry, right *group.State) (*Born, error) {
 	switch command := e.Command.(type) {
 	case *group.Split:
-		born := &Born{State: r.state.Split(command), FirstLeader: command.FirstLeader}
+		born := &Born{State: r.state.Split(command, e.Stamp), FirstLeader: command.FirstLeader}
 		if !r.check.Passed() { // a split after all that this replica can have forgotten makes a group that is new to it
 			born.Check = rollback.NewCheck()
 		}
 		return born, nil
 	case *group.Merge:
 		invariant.Check(right.ID == command.Right && right.FrozenAt == command.FrozenAt, "a merge takes the state that it names")
-		r.state.Absorb(right)
+		r.state.Absorb(right, e.Stamp)
 		return nil, nil
 	case *group.Compare:
 		if r.state.Heeds(command) && command.Judge().Outvoted.Has(r.node.Self) {
@@ -85,6 +85,7 @@ func (r *Replica) noteReshape(e *Entry, before *plan.Plan) {
 		return
 	}
 	r.steering.due, r.lead.reshaped = true, true
+	r.lead.closer.review(r.lead.flow.Background())
 	if began {
 		r.out.Report(event.Event{Kind: event.SwitchStarted, Reason: p.Goal.Protocol.String()})
 	}

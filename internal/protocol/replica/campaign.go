@@ -9,6 +9,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/closing"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -57,6 +58,9 @@ func (c *consensus) noteRole(soft *raft.SoftState, oldTerm uint64) {
 		c.out.Report(event.Event{Kind: event.ElectionStarted})
 	}
 	if role != election.Leader {
+		if c.lead != nil && c.lead.closer.terms != nil {
+			c.out.Promise, c.out.Promised = closing.Promise{}, true
+		}
 		c.lead, c.steering.steeringTerm = nil, steeringTerm{}
 	} else if c.lead == nil {
 		c.takeLead()
@@ -72,7 +76,7 @@ func (c *consensus) takeLead() {
 	if c.Term() > election.FirstTerm {
 		c.out.Report(event.Event{Kind: event.ElectionWon, Details: []any{"term", c.Term()}})
 	}
-	c.lead = newLeadership(c.history, c.sender.Lead())
+	c.lead = newLeadership(c.history, c.sender.Lead(), c.stamper)
 	c.steering.steeringTerm = steeringTerm{lead: c.lead, due: true}
 	if c.election.Attempts() > 0 {
 		c.steering.pauses.stayUntil = c.node.Clock.Now().Add(stayAfterFailover)
@@ -119,6 +123,9 @@ func (c *consensus) campaign() {
 // evictSuspects has a candidate begin to end the sessions that would hold up its first entry.
 func (c *consensus) evictSuspects() {
 	p := c.state.Plan
+	if last := c.lastCloser(); last.Session != 0 && c.gone(last) && couldEvict(c.node, p) {
+		c.revoke(last)
+	}
 	for _, reader := range p.Readers {
 		if c.down(reader.Node) && couldEvict(c.node, p) {
 			c.out.Evict(reader)

@@ -28,6 +28,7 @@ import (
 type consensus struct {
 	*history
 	around   Surroundings
+	stamper  Stamper
 	raft     *raft.RawNode
 	election *election.Election
 	sender   *flow.Sender

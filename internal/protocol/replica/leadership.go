@@ -22,34 +22,72 @@ type Leadership struct {
 	flow     *flow.Leader
 	readers  readers
 	transfer transfer
+	closer   closer
+	// predecessor is set until the leader has a bound on what earlier ones have closed. It proposes nothing meanwhile.
+	predecessor *predecessor
 
 	proposals  []*raftpb.Entry // in the tail, but not yet given to Raft
 	gatherTill clock.Instant   // they wait for more until then
-	promised   uint64          // the index of an entry that a read is waiting to see stable
-	// latency is about that of a write. Revisions are stamped that far ahead, so that a write which a reader has not
-	// heard of yet will take a revision above the header of that reader's reads.
-	latency  time.Duration
-	reshaped bool // every replica should hear at once of what has just been applied
+	latency    time.Duration   // about that of a write
+	reshaped   bool            // every replica should hear at once of what has just been applied
 
 	queriedAt map[plan.NodeID]clock.Instant // when each follower's rollback check last asked about the log
 	full      plan.Nodes                    // what FullReplicas returned
 	fullAt    clock.Instant                 // in the iteration of that instant
 }
 
-func newLeadership(h *history, followers *flow.Leader) *Leadership {
+func newLeadership(h *history, followers *flow.Leader, stamper Stamper) *Leadership {
 	followers.Add(h.state.Plan.Replicas)
 	for _, change := range h.tail.plans {
 		followers.Add(change.Plan.Replicas)
 	}
-	return &Leadership{
+	now := h.node.Clock.Now()
+	l := &Leadership{
 		history: h, flow: followers,
-		readers:  readers{history: h, flow: followers},
-		transfer: transfer{history: h, flow: followers},
+		readers:     readers{history: h, flow: followers},
+		transfer:    transfer{history: h, flow: followers},
+		closer:      closer{history: h, stamper: stamper, floor: h.state.Closed, pace: pace{writtenAt: now}},
+		predecessor: &predecessor{history: h, Closer: h.lastCloser(), since: now},
+	}
+	for _, e := range h.tail.entries {
+		l.closer.floor = max(l.closer.floor, e.Stamp)
+	}
+	l.closer.review(nil)
+	l.tendClosings()
+	return l
+}
+
+// tendClosings has the leader begin to stamp when it may, and keeps its session named in the log.
+func (l *Leadership) tendClosings() {
+	if p := l.predecessor; p != nil {
+		// A bound that is further ahead than it would stamp anyway is no quicker to use than to wait for, and a lower
+		// one may come meanwhile.
+		bound, known := p.bound()
+		if !known || bound > l.closer.present()+clock.Revisions(Soon) {
+			p.ask()
+			return
+		}
+		l.closer.floor, l.predecessor, l.out.LeaderChanged = max(l.closer.floor, bound), nil, true
+	}
+	l.closer.begin(l.flow.Background())
+	if who, needed := l.closer.wanted(); needed && l.accepting() {
+		l.Propose(&group.Lead{Closer: who}, kv.Footprint{})
+	}
+}
+
+// Close has a revision closed by an entry, if only the want of a ceiling keeps it from being closed without one.
+func (l *Leadership) Close(revision kv.Revision) {
+	stamped := l.state.Closed
+	if n := len(l.tail.entries); n > 0 {
+		stamped = l.tail.entries[n-1].Stamp
+	}
+	if stamped < revision && revision <= l.closer.present() && !l.closer.naming() && !l.state.Frozen() {
+		l.Propose(&group.Advance{}, kv.Footprint{})
 	}
 }
 
 // accepting reports whether there is a leadership, and it takes proposals.
-func (l *Leadership) accepting() bool { return l != nil && !l.transfer.offered }
+func (l *Leadership) accepting() bool { return l != nil && l.predecessor == nil && !l.transfer.offered }
 
 // established reports whether there is a leadership, and it has applied all that earlier leaders committed.
 func (l *Leadership) established() bool { return l != nil && l.state.Applied.Term == l.Term() }
@@ -76,7 +114,8 @@ func (l *Leadership) Propose(command group.Command, footprint kv.Footprint) grou
 func (l *Leadership) ProposeFor(
 	waiter plan.NodeID, command group.Command, footprint kv.Footprint,
 ) (group.Position, error) {
-	content := group.Entry{Stamp: l.node.Clock.Stamp(l.latency), Command: command}
+	invariant.Check(l.predecessor == nil, "a leader stamps nothing until it knows what has been closed")
+	content := group.Entry{Stamp: l.closer.stamp(command), Command: command}
 	f, members := l.flow.Follower(waiter), l.node.Peers.Membership()
 	if f != nil && members.SiteOf(waiter) != members.SiteOf(l.node.Self) {
 		content.Direct = waiter
@@ -98,17 +137,30 @@ func (l *Leadership) ProposeFor(
 		Position: position, Entry: decoded, Footprint: footprint, At: l.node.Clock.Now(), Size: len(entry.Data),
 	})
 	l.out.Wake = true
+	l.stamped(command)
 	return position, nil
 }
 
-// Promise returns the position of the leader's next entry, which it will make before it transfers leadership.
-func (l *Leadership) Promise() group.Position {
-	l.promised = l.tail.last() + 1
-	return group.Position{Term: l.Term(), Index: l.promised}
+// stamped brings the leader's closings up to date with the entry that it has just proposed.
+func (l *Leadership) stamped(command group.Command) {
+	c := &l.closer
+	switch command := command.(type) {
+	case *group.Lead:
+		c.name(command.Closer)
+	case *group.Replan:
+		c.review(l.flow.Background()) // no later closing may do without its voters
+	case *group.Write, *group.Prepare:
+		if c.pace.writtenAt = l.node.Clock.Now(); c.pace.idle {
+			c.review(l.flow.Background())
+		}
+	}
+	c.publish()
 }
 
-// Owes reports whether the leader has promised an entry that it has not made.
-func (l *Leadership) Owes() bool { return l.promised > l.tail.last() }
+// Next returns the position of the leader's next entry.
+func (l *Leadership) Next() group.Position {
+	return group.Position{Term: l.Term(), Index: l.tail.last() + 1}
+}
 
 // gathering reports whether proposals are being held back, to be sent with later ones. Nothing is held behind a
 // change of plan, which may end the leadership.
@@ -171,9 +223,9 @@ func (l *Leadership) transferTo(target plan.NodeID, reason string) {
 	if !l.transfer.prepare(target, reason) {
 		return
 	}
-	if l.Owes() {
-		l.Propose(&group.Advance{}, kv.Footprint{})
-	}
+	// The successor closes nothing until it has the offer, the votes, and its own Lead committed.
+	l.closer.yield(l.node.Peers.RTT(target)/2 + 2*majorityRTT(l.node, l.state.Plan, target))
+	l.Propose(&group.Lead{}, kv.Footprint{})
 	l.expedite()
 	l.transfer.offer()
 }
@@ -192,7 +244,10 @@ func (l *Leadership) tick() (busy bool) {
 	l.log.Trim(replicated)
 	l.readers.excuseLate(l.transfer.exclusive)
 	l.latency = l.expectedLatency()
-	return catchingUp || len(l.tail.entries) > 0 || l.transfer.target != 0
+	if l.node.Clock.Since(l.closer.pace.reviewedAt) >= paceEvery {
+		l.closer.review(l.flow.Background())
+	}
+	return catchingUp || len(l.tail.entries) > 0 || l.transfer.target != 0 || l.predecessor != nil
 }
 
 // expectedLatency returns the round trip to the nearest majority, or to the farthest reader if that is longer.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
@@ -66,13 +65,8 @@ func (r *Replica) revealedUpTo() uint64 {
 	return math.MaxUint64
 }
 
-// FirstToKnow reports whether this replica leads, and so far as it does, is the first to know what is
-// stable after the last direct entry. Without Reads, it may have been deposed unawares.
-func (r *Replica) FirstToKnow() bool { return r.lead.established() }
-
-// Unrevealed reports whether nobody can know yet that an entry of the tail is stable, unless this
-// replica has been deposed.
-func (r *Replica) Unrevealed(e *Entry) bool { return e.Index > r.revealedUpTo() }
+// Established reports whether this replica leads, and has applied all that earlier leaders committed.
+func (r *Replica) Established() bool { return r.lead.established() }
 
 // Remaining guesses how much longer an entry of the tail will take to be applied.
 func (h *history) Remaining(e *Entry) time.Duration { return h.applyLatency - h.node.Clock.Since(e.At) }
@@ -94,14 +88,4 @@ func (h *history) Probe(set keys.Set) group.Position {
 		newest = h.tail.reshapes[n-1].Position
 	}
 	return newest
-}
-
-// Header returns the revision for the response header of a read of set from the applied state: the
-// store's newest, but short of any write to those keys that is known to be on its way.
-func (h *history) Header(set keys.Set) kv.Revision {
-	header := h.node.Clock.Newest()
-	for e := range h.tail.index().writes.Overlapping(set) {
-		header = min(header, max(e.Stamp-1, h.state.Closed))
-	}
-	return max(header, h.state.LastWrite)
 }

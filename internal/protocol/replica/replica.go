@@ -13,6 +13,7 @@
 //	Tail           the entries that have not been applied, by their keys
 //	history        the log, the tail and the state, and how far the log is committed and stable
 //	directAcks     how a writer's own site learns that its write is stable
+//	closer         which revisions a leader's entries take, and which it has closed
 //	Leadership     one term as leader: proposals, stability, the readers that hold it up, leader transfer
 //	Steering       switches, splits and merges, one step at a time
 //	consensus      the Raft library, with packages election (when to campaign) and flow (what to send)
@@ -47,6 +48,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/closing"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
@@ -69,7 +71,9 @@ type Config struct {
 	Around Surroundings
 	// Store is shared by the node's replicas, but each reads and writes only its own span.
 	Store kv.Writer
-	Rand  *rand.Rand // the replica's own
+	// Stamper is shared too. Replicas on different cores would each have a part of the node's revisions.
+	Stamper Stamper
+	Rand    *rand.Rand // the replica's own
 	// State is what the store holds of the group, and Log the entries that follow from it.
 	State *group.State
 	Log   *raftlog.Log
@@ -97,16 +101,21 @@ type Output struct {
 	Appended []*Entry
 	// Reshapes are the changes of plan or span that the leader has proposed, against the state that is applied now.
 	Reshapes []group.Command
+	// Promise, if Promised, replaces what the node publishes of the group's closed revision.
+	Promise  closing.Promise
+	Promised bool
 }
 
 // Empty reports whether there is nothing to act on.
-func (o *Output) Empty() bool { return len(o.Appended)+len(o.Reshapes) == 0 && o.Output.Empty() }
+func (o *Output) Empty() bool {
+	return len(o.Appended)+len(o.Reshapes) == 0 && !o.Promised && o.Output.Empty()
+}
 
 // Reset empties the Output, and keeps its memory.
 func (o *Output) Reset() {
 	o.Output.Reset()
 	clear(o.Appended)
-	o.Appended, o.Reshapes = o.Appended[:0], nil
+	o.Appended, o.Reshapes, o.Promised = o.Appended[:0], nil, false
 }
 
 // A Replica is used from one goroutine.
@@ -114,7 +123,8 @@ type Replica struct {
 	consensus
 	follower  follower
 	store     kv.Writer
-	switching bool // it has applied the first step of a switch, and not yet the last
+	closing   closing.Closing // the last that Closed has used
+	switching bool            // it has applied the first step of a switch, and not yet the last
 }
 
 // Open returns the replica of a state that the store holds.
@@ -143,7 +153,7 @@ func Open(c Config) (*Replica, error) {
 		return nil, fmt.Errorf("group %d: %w", state.ID, err)
 	}
 	r := &Replica{store: c.Store, consensus: consensus{
-		history: h, around: c.Around, raft: rawNode, election: election.New(node, l, state, c.Rand), check: c.Check,
+		history: h, around: c.Around, stamper: c.Stamper, raft: rawNode, election: election.New(node, l, state, c.Rand), check: c.Check,
 		direct: directAcks{history: h}, steering: Steering{history: h, around: c.Around, rand: c.Rand},
 	}}
 	r.sender = flow.NewSender(flow.Config{Node: node, Log: l, State: state, Group: flowView{&r.consensus}}, &h.out.Output)
@@ -208,6 +218,10 @@ func (r *Replica) receive(from plan.NodeID, message wire.ToGroup) {
 	case *wire.Release:
 		if r.lead.follower(from) != nil && m.Done {
 			r.lead.readers.noteReleased(from, m.Since)
+		}
+	case *wire.Deposed:
+		if r.lead != nil && r.lead.predecessor != nil {
+			r.lead.predecessor.hear(from, m)
 		}
 	case *wire.Missing:
 		if f := r.lead.follower(from); f != nil {
@@ -278,6 +292,7 @@ func (r *Replica) Stabilize() {
 	case r.Status() == Sealed:
 	case r.lead != nil:
 		r.lead.advanceStable()
+		r.lead.tendClosings()
 	default:
 		r.advanceCheck()
 		r.direct.count()

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -39,7 +40,9 @@ func (s *Steering) split() bool {
 	}
 	// IDs are random, so that no split needs anything central. They stay below 2^53 for JSON's sake.
 	id := plan.FirstGroup + 1 + plan.GroupID(s.rand.Uint64N(1<<48))
-	s.reshape(&group.Split{Key: s.splits[len(s.splits)-1], Right: id, FirstLeader: s.node.Self})
+	// The new group closes nothing until this entry is stable, and then its own Lead committed.
+	closed := s.lead.closer.present() + clock.Revisions(s.lead.latency+majorityRTT(s.node, s.state.Plan, s.node.Self))
+	s.reshape(&group.Split{Key: s.splits[len(s.splits)-1], Right: id, FirstLeader: s.node.Self, Closed: closed})
 	return true
 }
 
@@ -102,7 +105,7 @@ func (s *Steering) Absorb(offer *wire.Absorb) (declined bool) {
 		// The neighbour is stopped until it hears, so this does not wait for other changes to be applied.
 		s.reshape(&group.Decline{Right: right.Group, Epoch: right.Epoch})
 	case s.canReshape():
-		s.reshape(&group.Merge{Right: right.Group, FrozenAt: offer.FrozenAt})
+		s.reshape(&group.Merge{Right: right.Group, FrozenAt: offer.FrozenAt, Closed: offer.Closed})
 	}
 	return false
 }

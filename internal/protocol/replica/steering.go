@@ -79,6 +79,7 @@ func (s *Steering) Goal() plan.Layout {
 func (s *Steering) SetBackground(nodes plan.Nodes) {
 	if s.lead != nil && s.lead.flow.SetBackground(nodes) {
 		s.due, s.out.Wake = true, true
+		s.lead.closer.review(nodes)
 	}
 }
 
@@ -136,6 +137,8 @@ func (s *Steering) tick(busy bool) time.Duration {
 		return Soon
 	case !reached || liveness.AnyDown(s.node.Peers, p.Replicas):
 		return Seldom
+	case !s.lead.closer.pace.idle:
+		return idleAfter / 8
 	}
 	return 0
 }

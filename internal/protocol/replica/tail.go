@@ -3,7 +3,6 @@ package replica
 import (
 	"fmt"
 	"iter"
-	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,6 +10,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/stability"
 )
@@ -41,8 +41,28 @@ func (t *Tail) Entries() []*Entry { return t.entries }
 // Backlog returns how many entries there are, and their size.
 func (t *Tail) Backlog() (entries, bytes int) { return len(t.entries), t.bytes }
 
-// Writing reports whether an entry writes or locks any of set.
-func (t *Tail) Writing(set keys.Set) bool { return t.newestWrite(set, math.MaxUint64) != nil }
+// WriteAtOrBelow returns the newest entry that may change some keys at or below a revision, or nil.
+func (t *Tail) WriteAtOrBelow(set keys.Set, revision kv.Revision) (newest *Entry) {
+	for e := range t.index().writes.Overlapping(set) {
+		if e.Stamp <= revision && (newest == nil || e.Index > newest.Index) {
+			newest = e
+		}
+	}
+	return newest
+}
+
+// Concerning returns an entry that may give a transaction a prepare record, or take some keys elsewhere, or else nil.
+func (t *Tail) Concerning(id group.RequestID, set keys.Set) *Entry {
+	for e := range t.InFlight(id) {
+		return e
+	}
+	for _, e := range t.reshapes {
+		if e.Footprint.Writes.Overlaps(set) {
+			return e
+		}
+	}
+	return nil
+}
 
 // InFlight yields the entries for a request, the newest first.
 func (t *Tail) InFlight(id group.RequestID) iter.Seq[*Entry] {
@@ -71,6 +91,16 @@ func (t *Tail) Splits() iter.Seq2[group.Position, *group.Split] {
 
 // LeaderWaitsFor reports whether the leader's reads, too, are held up by an entry. See directAcks.
 func (t *Tail) LeaderWaitsFor(e *Entry) bool { return e.Index <= t.direct }
+
+// newestOf returns a tail's last command of a type.
+func newestOf[T group.Command](t *Tail) (command T, found bool) {
+	for _, e := range slices.Backward(t.entries) {
+		if command, found = e.Command.(T); found {
+			break
+		}
+	}
+	return command, found
+}
 
 // reshaping reports whether a tail has a change of plan or span of that type.
 func reshaping[T group.Command](t *Tail) bool {

@@ -80,7 +80,7 @@ func (w *writePath) admitCostly(req *Request) bool {
 	if !state.Applied.Passed(w.lastCostly) {
 		return w.admit(req, w.gate.CostlyInFlight(w.wait(req)))
 	}
-	w.lastCostly = w.replica.Leadership().Promise()
+	w.lastCostly = w.replica.Leadership().Next()
 	return true
 }
 

@@ -44,10 +44,10 @@ func (cs *counts) note(e *replica.Entry) {
 	})
 }
 
-// nearest returns the count from which that of a span is quickest to make, or nil.
-func (cs counts) nearest(span keys.Span, gcThreshold kv.Revision) (nearest *count) {
+// nearest returns the count, between two revisions, from which that of a span is quickest to make, or nil.
+func (cs counts) nearest(span keys.Span, from, to kv.Revision) (nearest *count) {
 	for _, c := range cs {
-		usable := c.keys > 0 && c.at >= gcThreshold && c.span.End == span.End && c.span.Start <= span.Start
+		usable := c.keys > 0 && from <= c.at && c.at <= to && c.span.End == span.End && c.span.Start <= span.Start
 		if usable && (nearest == nil || c.span.Start >= nearest.span.Start) {
 			nearest = c
 		}
@@ -77,20 +77,20 @@ type counting struct {
 	fresh, old *count
 }
 
-// read returns the work for a read of the applied state, in which none of its keys is locked. If the read counts keys,
-// its reply must be passed to learn.
-func (cs *counts) read(txn *kv.Txn, state *group.State, header kv.Revision) (Work, counting) {
-	op := countingOp(txn)
-	if op < 0 {
-		return read(txn, state.Closed, header), counting{}
+// read returns the work for a read that counts keys in one of its operations, none of which is locked. Its reply must
+// be passed to learn.
+func (cs *counts) read(txn *kv.Txn, op int, at kv.Revision, state *group.State, recent *recent) (Work, counting) {
+	span := txn.Then[op].Span
+	written, known := recent.since(span, at)
+	if !known {
+		return read(txn, at), counting{}
 	}
-	fresh := &count{span: txn.Then[op].Span, at: state.Closed}
-	old := cs.nearest(fresh.span, state.GCThreshold)
+	fresh, old := &count{span: span, at: at, written: written}, cs.nearest(span, state.GCThreshold, at)
 	*cs = append((*cs)[max(len(*cs)+1-maxCounts, 0):], fresh)
 	if old == nil {
-		return read(txn, fresh.at, header), counting{op, fresh, nil}
+		return read(txn, at), counting{op, fresh, nil}
 	}
-	return readCounted(txn, op, *old, fresh.at, header), counting{op, fresh, old}
+	return readCounted(txn, op, *old, at), counting{op, fresh, old}
 }
 
 // learn keeps the count in a reply in place of the older one, if it is large enough to be worth keeping.
@@ -106,7 +106,7 @@ func (cs *counts) learn(c counting, reply *wire.Reply) {
 }
 
 // readCounted is read, but for the count of one operation, which it works out from an older one.
-func readCounted(txn *kv.Txn, i int, old count, at, header kv.Revision) Work {
+func readCounted(txn *kv.Txn, i int, old count, at kv.Revision) Work {
 	span, q := txn.Then[i].Span, *txn.Then[i].Query
 	written := keys.NewSet(slices.Clone(old.written)...).Within(span)
 	passed := keys.Set{{Start: old.span.Start, End: span.Start}}
@@ -116,8 +116,8 @@ func readCounted(txn *kv.Txn, i int, old count, at, header kv.Revision) Work {
 	if q.CountOnly {
 		uncounted.Then[i].Span = keys.Span{}
 	}
-	return func(store Store) (wire.Reply, error) {
-		reply, err := read(uncounted, at, header)(store)
+	return func(store kv.Reader) (wire.Reply, error) {
+		reply, err := read(uncounted, at)(store)
 		if err != nil || reply.Failure != 0 {
 			return reply, err
 		}
@@ -132,7 +132,7 @@ func readCounted(txn *kv.Txn, i int, old count, at, header kv.Revision) Work {
 }
 
 // countKeys returns how many keys some spans, which do not overlap, have at a revision.
-func countKeys(store Store, spans []keys.Span, at kv.Revision) (n int64, err error) {
+func countKeys(store kv.Reader, spans []keys.Span, at kv.Revision) (n int64, err error) {
 	txn, q := new(kv.Txn), &kv.Query{CountOnly: true}
 	for _, span := range spans {
 		txn.Then = append(txn.Then, kv.Op{Kind: kv.OpRange, Span: span, Query: q})

@@ -7,7 +7,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -19,20 +18,13 @@ type Evaluation struct {
 	Effort  Effort
 	Work    Work
 
-	leader   plan.NodeID
-	unproven *wire.Proof
+	reveals  kv.Revision
 	outgrown bool
 	counting counting
 }
 
 // Work makes a reply from a store. It changes nothing, so it may be run on any goroutine, and more than once.
-type Work func(Store) (wire.Reply, error)
-
-// A Store is the node's versions of keys.
-type Store interface {
-	kv.Reader
-	Changed(span keys.Span, after, upTo kv.Revision) (bool, error)
-}
+type Work func(kv.Reader) (wire.Reply, error)
 
 // An Effort says where an evaluation should run.
 type Effort uint8
@@ -54,17 +46,28 @@ func effortOf(req *Request, spans []keys.Span) Effort {
 		return Heavy
 	case req.outgrown || txn != nil && (txn.Large() || txn.MayBeCostly()):
 		return Heavy
-	case req.Waited > 0 || req.firsthand():
+	case req.Waited > 0:
 		return Urgent
 	}
 	return Light
 }
 
-// evaluateLatest evaluates a read in the applied state, in which none of its keys is locked.
-func (r *readPath) evaluateLatest(req *Request, txn *kv.Txn) {
-	state, header := r.replica.State(), r.replica.Header(req.Footprint.All)
-	e := Evaluation{Request: req, Spans: req.Footprint.All}
-	e.Work, e.counting = r.counts.read(txn, state, header)
+// evaluateSnapshot evaluates a read at its revision, with the writes of some transactions that still hold locks.
+func (r *readPath) evaluateSnapshot(req *Request, commits []kv.Commit, reveals kv.Revision) {
+	e, state, at := Evaluation{Request: req, Spans: req.Footprint.All, reveals: reveals}, r.replica.State(), req.at
+	switch body := req.Message.Body.(type) {
+	case *wire.Replay:
+		e.Work = replay(body, req.outgrown)
+	case *wire.Read:
+		if op := countingOp(body.Txn); op >= 0 && len(state.LocksAgainst(req.Footprint)) == 0 {
+			e.Work, e.counting = r.counts.read(body.Txn, op, at, state, &r.recent)
+		} else {
+			e.Work = read(body.Txn, at)
+		}
+	}
+	if work := e.Work; len(commits) > 0 {
+		e.Work = func(store kv.Reader) (wire.Reply, error) { return work(kv.Overlay(store, at, commits)) }
+	}
 	r.evaluate(e)
 }
 
@@ -72,7 +75,7 @@ func (r *readPath) evaluateLatest(req *Request, txn *kv.Txn) {
 func (r *readPath) evaluate(e Evaluation) {
 	req := e.Request
 	invariant.Check(r.replica.State().Holds(req.Footprint.All), "a replica reads only its own group's keys")
-	e.Effort, e.leader, e.unproven, e.outgrown = effortOf(req, e.Spans), r.replica.Leader(), req.unproven, req.outgrown
+	e.Effort, e.outgrown = effortOf(req, e.Spans), req.outgrown
 	if e.Effort == Heavy {
 		r.abandon(req)
 		r.neverRetry(req)
@@ -84,7 +87,7 @@ func (r *readPath) evaluate(e Evaluation) {
 func (r *readPath) evaluated(e *Evaluation, reply wire.Reply) {
 	req := e.Request
 	r.counts.learn(e.counting, &reply)
-	reply.Leader, reply.Unproven = e.leader, e.unproven
+	reply.Reveals = e.reveals
 	switch {
 	case !e.outgrown && outgrows(req.Message, &reply):
 		if req.outgrown = true; r.has(req) { // if not, its sender will ask again
@@ -98,15 +101,15 @@ func (r *readPath) evaluated(e *Evaluation, reply wire.Reply) {
 }
 
 // read evaluates a transaction that writes nothing at a revision.
-func read(txn *kv.Txn, at, header kv.Revision) Work {
-	return func(store Store) (wire.Reply, error) {
+func read(txn *kv.Txn, at kv.Revision) Work {
+	return func(store kv.Reader) (wire.Reply, error) {
 		verdicts, err := kv.Check(store, txn, at)
 		if err != nil {
 			return wire.Reply{}, err
 		}
 		answers, err := kv.EvaluateAll(store, txn, at)
-		outcome := group.Outcome{Status: group.Done, Revision: header, Verdicts: verdicts}
-		return answered(wire.Reply{Outcome: outcome, Closed: at, Answers: answers}, err)
+		outcome := group.Outcome{Status: group.Done, Revision: at, Verdicts: verdicts}
+		return answered(wire.Reply{Outcome: outcome, Answers: answers}, err)
 	}
 }
 
@@ -117,7 +120,7 @@ func replay(body *wire.Replay, outgrown bool) Work {
 	if outgrown {
 		txn = &kv.Txn{If: txn.If, Then: txn.Then, Else: txn.Else}
 	}
-	return func(store Store) (wire.Reply, error) {
+	return func(store kv.Reader) (wire.Reply, error) {
 		rev := body.Outcome.Revision
 		answers, err := kv.Evaluate(store, txn, body.Outcome.Verdicts, rev-1, rev)
 		return answered(wire.Reply{Answers: answers}, err)

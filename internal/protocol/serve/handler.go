@@ -10,8 +10,8 @@
 //
 // A Get takes the read path (read.go). That first makes sure that the applied state includes every write acknowledged
 // so far: by the replica's own lease, by forwarding the read to a replica with one, or by asking a majority
-// (quorum.go). It then waits for any lock on the keys, and has the store read (evaluate.go). A read at a given revision
-// needs only that the revision be closed (past.go).
+// (quorum.go). It then reads the snapshot at one revision (snapshot.go), asks about any locks on its keys (locks.go),
+// and has the store read (evaluate.go). A read at a given revision needs only those last steps.
 //
 // Both paths are built on a table of the requests in progress (table.go, forward.go). A request stays there until it
 // has an answer, and starts again from the top of its path whenever the way ahead changes. That is always safe, because
@@ -28,6 +28,7 @@ package serve
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
@@ -41,6 +42,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
+
+// A writer that has waited for pressedAfter should not be stopped by a leader transfer or a freeze as well.
+const pressedAfter = 500 * time.Millisecond
 
 // A Node is what a handler may ask of its node, besides all that a replica may.
 type Node struct {
@@ -70,11 +74,10 @@ type Costs interface {
 
 // A Handler serves one replica. Its methods are its inputs, and it gives each to the path that it concerns.
 type Handler struct {
-	table     table
-	reads     readPath
-	writes    writePath
-	firsthand firsthand
-	sweep     admission.Sweep
+	table  table
+	reads  readPath
+	writes writePath
+	sweep  admission.Sweep
 }
 
 // NewHandler returns the handler of a replica.
@@ -82,9 +85,8 @@ func NewHandler(node *Node, r *replica.Replica) *Handler {
 	h := &Handler{table: table{node: node, replica: r, gate: admission.NewGate(node.Admission)}}
 	t := &h.table
 	t.locks = locktable.New[*Request](node.Clock, node.Knobs, r.State(), leaderView{&h.writes})
-	h.firsthand = firsthand{table: t, recent: recent{above: r.State().LastWrite}}
-	h.reads = readPath{table: t, firsthand: &h.firsthand}
-	h.writes = writePath{table: t, firsthand: &h.firsthand}
+	h.reads = readPath{table: t, recent: recent{above: r.State().LastWrite}}
+	h.writes = writePath{table: t}
 	return h
 }
 
@@ -115,9 +117,9 @@ func (h *Handler) Take(req *Request) {
 func (h *Handler) start(req *Request) {
 	t := &h.table
 	switch req.Message.Body.(type) {
-	case *wire.Propose, *wire.Await, *wire.Truce:
+	case *wire.Propose, *wire.Await:
 		h.writes.start(req)
-	case *wire.Read, *wire.ReadAt, *wire.Replay, *wire.StatusQuery, *wire.Confirm, *wire.Vouch:
+	case *wire.Read, *wire.Replay, *wire.StatusQuery:
 		h.reads.start(req)
 	case *wire.Ping:
 		if t.begin(req) {
@@ -173,6 +175,27 @@ func (h *Handler) Obeyed(order *Request, reply wire.Reply) { h.table.answer(orde
 // Resolved takes in the combined outcome of the prepare records that a resolution has asked for.
 func (h *Handler) Resolved(r *Resolution, others group.Outcome) { h.writes.learnOthers(r, others) }
 
+// Inquired takes in what an inquiry has found.
+func (h *Handler) Inquired(q *Inquiry, found group.Finding) { h.reads.inquired(q, found) }
+
+// AwaitsClosing reports whether some read waits for its revision to be closed. For as long as one does, the host must
+// call CheckClosed in each iteration, since closings, entries and the clock can all bring that about.
+func (h *Handler) AwaitsClosing() bool { return len(h.reads.unclosed) > 0 }
+
+// CheckClosed carries on with the reads whose revisions have been closed.
+func (h *Handler) CheckClosed() { h.reads.closingsAdvanced() }
+
+// Pressed reports whether some writer of busy keys has used up much of its time.
+func (h *Handler) Pressed() bool {
+	for req := range h.table.all() {
+		waited := h.table.node.Clock.Age(req.Age.Born)
+		if req.Writes() && req.Queued() && waited > pressedAfter && waited < group.Overdue {
+			return true
+		}
+	}
+	return false
+}
+
 // Withdraw drops a read that its sender no longer waits for, and so cancels any forward of it too.
 func (h *Handler) Withdraw(from plan.NodeID, id uint64) {
 	for req := range h.table.all() {
@@ -186,8 +209,7 @@ func (h *Handler) Withdraw(from plan.NodeID, id uint64) {
 func (h *Handler) Applied(e *replica.Entry) {
 	t := &h.table
 	invariant.Check(e.Position == t.replica.State().Applied, "the handler sees the state as each entry leaves it")
-	h.firsthand.applied(e)
-	h.reads.applied(e)
+	h.reads.entryApplied(e)
 	h.writes.applied(e)
 	switch e.Command.(type) {
 	case *group.Split:
@@ -205,8 +227,7 @@ func (h *Handler) Applied(e *replica.Entry) {
 func (h *Handler) LeaderChanged() {
 	for req := range h.table.all() {
 		switch req.Message.Body.(type) {
-		case *wire.Read, *wire.Confirm, *wire.StatusQuery, *wire.Vouch: // reads need no leader
-			h.reads.redirectFirsthand(req)
+		case *wire.Read, *wire.StatusQuery: // they need nothing from a leader but its closings
 		default:
 			if req.forwarded == nil || req.nextHop != h.table.replica.LikelyLeader() {
 				h.start(req)
@@ -217,14 +238,16 @@ func (h *Handler) LeaderChanged() {
 
 // Close hands back every request. The replica is going out of service.
 func (h *Handler) Close() {
-	h.writes.resolutions, h.writes.truces = nil, truces{}
+	h.writes.resolutions, h.reads.statuses, h.reads.unclosed = nil, nil, nil
 	for req := range h.table.all() {
 		h.table.handBack(req)
 	}
 }
 
 // Busy reports whether the handler needs ticks.
-func (h *Handler) Busy() bool { return h.table.count > 0 || h.writes.busy() || h.firsthand.active() }
+func (h *Handler) Busy() bool {
+	return h.table.count > 0 || h.writes.busy() || len(h.reads.statuses) > 0
+}
 
 // Tick looks after the requests and locks that are overdue.
 func (h *Handler) Tick() {
@@ -239,7 +262,6 @@ func (h *Handler) Tick() {
 	t.compact()
 	h.reads.tick()
 	h.writes.tick()
-	h.firsthand.prove()
 }
 
 // tend starts a request again if its attempt has got nowhere, and otherwise keeps its sender from doing so.
@@ -258,13 +280,11 @@ func (h *Handler) tend(req *Request) {
 		t.drop(req)
 	case req.held:
 		h.start(req)
-	case due && req.Queued() && req.readsLatest():
-		h.reads.resume(req) // it has waited long enough for a lock
 	case overdue && (req.failed || t.gate.MayRetry(req.Message.Size())):
 		h.retry(req)
 	case req.forwarded != nil && lost(req.nextHop):
 		h.start(req)
-	case req.poll != nil && slices.ContainsFunc(req.poll.needed, lost):
+	case req.poll != nil && req.stale() && slices.ContainsFunc(req.poll.needed, lost):
 		h.reads.reroute(req)
 	case inTransit && req.retries == 0 && req.readsLatest():
 		h.reads.hedge(req)
@@ -283,7 +303,7 @@ func (h *Handler) retry(req *Request) {
 	validFrom := req.validFrom
 	req.retries++
 	h.start(req)
-	if h.table.has(req) && req.readsLatest() && !req.firsthand() {
+	if h.table.has(req) && req.readsLatest() {
 		req.validFrom = validFrom
 	}
 }

@@ -28,10 +28,12 @@ type Output struct {
 
 	// Resolutions want the prepare records of other groups. What is learned goes to Handler.Resolved.
 	Resolutions []*Resolution
+	// Inquiries want them too, for reads. What each finds, even if that is nothing, goes to Handler.Inquired.
+	Inquiries []*Inquiry
 	// Recover has the locks whose transactions should be finished, since they are abandoned or have been wounded.
 	Recover []*group.PrepareRecord
-	// Inquire has the coordinators whose liveness the node should find out.
-	Inquire []plan.NodeID
+	// Watch has the coordinators whose liveness the node should find out.
+	Watch []plan.NodeID
 	// Errors are to be logged. The handler carries on.
 	Errors []error
 }
@@ -47,7 +49,7 @@ type Reply struct {
 // Empty reports whether there is nothing to do.
 func (o *Output) Empty() bool {
 	return len(o.Evaluations)+len(o.Orders)+len(o.Calls)+len(o.Cancelled)+len(o.Chased)+len(o.Replies)+len(o.Pending)+
-		len(o.Redispatch)+len(o.Resolutions)+len(o.Recover)+len(o.Inquire)+len(o.Errors) == 0
+		len(o.Redispatch)+len(o.Resolutions)+len(o.Inquiries)+len(o.Recover)+len(o.Watch)+len(o.Errors) == 0
 }
 
 // Reset empties the output, and keeps its memory.
@@ -61,8 +63,9 @@ func (o *Output) Reset() {
 	reset(&o.Pending)
 	reset(&o.Redispatch)
 	reset(&o.Resolutions)
+	reset(&o.Inquiries)
 	reset(&o.Recover)
-	reset(&o.Inquire)
+	reset(&o.Watch)
 	reset(&o.Errors)
 }
 

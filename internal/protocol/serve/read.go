@@ -3,31 +3,25 @@ package serve
 import (
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/locktable"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// A readPath brings reads to a state of the replica that is fresh enough for them, and has them evaluated there.
+// A readPath brings reads to their snapshots, and has them evaluated there.
 type readPath struct {
 	*table
-	waits  []logWait // in order of index
-	term   uint64    // of the last entry applied
-	counts counts
-
-	// The last entry that this leader has proposed in order to close a revision, and that revision.
-	closing   group.Position
-	closingAt kv.Revision
-
-	commits   commits
-	firsthand *firsthand
+	waits    []logWait                            // in order of index
+	term     uint64                               // of the last entry applied
+	unclosed []closingWait                        // in order of revision
+	statuses map[*group.PrepareRecord]*lockStatus // of the locks that reads have met
+	recent   recent
+	counts   counts
 }
 
 // start begins an attempt at a read.
@@ -35,17 +29,12 @@ func (r *readPath) start(req *Request) {
 	if !r.begin(req) {
 		return
 	}
-	switch body := req.Message.Body.(type) {
-	case *wire.ReadAt, *wire.Replay:
-		r.readPast(req)
-	case *wire.Vouch:
-		r.vouch(req, body.Proof)
+	switch query, _ := req.Message.Body.(*wire.StatusQuery); {
+	case query != nil && r.showKnownRecord(req, query):
+	case req.stale():
+		r.readLatest(req)
 	default:
-		if req.firsthand() {
-			r.readFirsthand(req)
-		} else {
-			r.readLatest(req)
-		}
+		r.advance(req)
 	}
 }
 
@@ -76,7 +65,7 @@ func (r *readPath) readLatest(req *Request) {
 // then is in the log now. It is enough to apply the log up to the last entry on the keys, however long that takes.
 func (r *readPath) readLeased(req *Request) {
 	barrier := r.replica.Barrier(req.Footprint.All)
-	if barrier == nil {
+	if _, status := req.Message.Body.(*wire.StatusQuery); barrier == nil || status { // that waits only for its own record
 		r.readCurrent(req)
 		return
 	}
@@ -92,67 +81,13 @@ func (r *readPath) readLeased(req *Request) {
 	}
 }
 
-// readCurrent answers from the applied state, which the caller has found to be fresh enough.
+// readCurrent ends a read's linearizable path: the applied state has every write to its keys that was acknowledged before.
 func (r *readPath) readCurrent(req *Request) {
-	if !r.owns(req) || r.replica.State().Frozen() { // a frozen group's keys may already belong to its neighbour
-		return
+	// A frozen group's keys may already belong to its neighbour.
+	if req.stale() && r.owns(req) && !r.replica.State().Frozen() {
+		req.freshTo = r.replica.State().Closed
+		r.advance(req)
 	}
-	switch body := req.Message.Body.(type) {
-	case *wire.Read:
-		r.readUnlessLocked(req, body)
-	case *wire.Confirm:
-		r.confirm(req, body)
-	case *wire.StatusQuery:
-		r.queryStatus(req, body)
-	}
-}
-
-// readUnlessLocked evaluates a read, unless a prepared transaction may change its keys.
-func (r *readPath) readUnlessLocked(req *Request, body *wire.Read) {
-	// Only a read of one key waits for a lock. Many keys might never all be free at once.
-	var maxWait time.Duration
-	if set := req.Footprint.All; len(set) == 1 && set[0].IsPoint() && req.Message.Width <= 1 && !body.Firsthand {
-		maxWait = r.node.Knobs.LockWait
-	}
-	switch decision := r.locks.Read(&req.Waiter, maxWait); decision.Result {
-	case locktable.Granted:
-		r.evaluateLatest(req, body.Txn)
-	case locktable.Wait:
-		req.retryBy(decision.RetryAt)
-	case locktable.Stuck:
-		r.answer(req, wire.Reply{Failure: kv.Locked})
-	case locktable.Bypass:
-		r.answer(req, r.survey(req, group.Refused))
-	}
-}
-
-// resume carries on with a read that has waited for a lock. A state that was fresh enough for it still is.
-func (r *readPath) resume(req *Request) {
-	if !req.readsLatest() {
-		r.start(req)
-		return
-	}
-	r.locks.Remove(&req.Waiter)
-	r.readCurrent(req)
-}
-
-// queryStatus answers with a transaction's prepare record. A prepare that writes nothing here holds up no reader, so
-// it may be stable and still unapplied.
-func (r *readPath) queryStatus(req *Request, body *wire.StatusQuery) {
-	record, known := r.replica.State().QueryStatus(body.Request, body.Keys)
-	if !known {
-		r.answer(req, wire.Reply{Failure: kv.Compacted})
-		return
-	}
-	if record.Status == 0 {
-		for e := range r.replica.Tail().InFlight(body.Request) {
-			if !r.replica.Unrevealed(e) {
-				r.await(req, e.Position, func() { r.readCurrent(req) })
-				return
-			}
-		}
-	}
-	r.answer(req, wire.Reply{Outcome: record, Unproven: req.unproven})
 }
 
 // reroute starts a read again because there may be a quicker way, if the node can afford that. Each may become a
@@ -185,11 +120,12 @@ func (r *readPath) await(req *Request, position group.Position, then func()) {
 	r.waits = slices.Insert(r.waits, i, logWait{position, req, req.round, r.node.Clock.Now(), then})
 }
 
-// applied serves the reads that have waited for an entry. They go before the next entry is applied, so that a stream
-// of writes to a hot key cannot starve them.
-func (r *readPath) applied(e *replica.Entry) {
+// entryApplied serves the reads that have waited for an entry. They go before the next entry is applied, so that a
+// stream of writes to a hot key cannot starve them.
+func (r *readPath) entryApplied(e *replica.Entry) {
 	r.counts.note(e)
-	r.commits.note(e)
+	r.recent.note(r.replica.State(), e)
+	r.recent.trim(r.node.Clock.Reading()-clock.Revisions(recentFor), r.node.Knobs.MaxRecent)
 	for _, w := range r.passed(e.Position) {
 		if !w.void() {
 			w.request.Waited += r.node.Clock.Since(w.since)
@@ -198,11 +134,10 @@ func (r *readPath) applied(e *replica.Entry) {
 	}
 	switch e.Command.(type) {
 	case *group.Resolve, *group.Prepare: // either may release locks
-		for _, w := range r.locks.Readers(e.Footprint.All) {
-			r.resume(w.Owner)
-		}
-	case nil:
-		r.takeBackFirsthand()
+		r.wakeReaders(e.Footprint.All)
+	case *group.Split: // it has replaced the records of the locks
+		r.statuses = nil
+		r.wakeReaders(keys.Set{r.replica.State().Span})
 	}
 }
 
@@ -223,4 +158,8 @@ func (r *readPath) passed(applied group.Position) (due []logWait) {
 	return due
 }
 
-func (r *readPath) tick() { r.waits = slices.DeleteFunc(r.waits, logWait.void) }
+func (r *readPath) tick() {
+	r.waits = slices.DeleteFunc(r.waits, logWait.void)
+	r.unclosed = slices.DeleteFunc(r.unclosed, closingWait.void)
+	r.forgetReleased()
+}

@@ -1,15 +1,21 @@
 package serve
 
 import (
+	"slices"
+	"time"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// recent is the keys that the last few entries may have changed. It is kept while a group is read
-// firsthand, so that each of those many rounds need not scan the store.
+// recentFor covers the time that a read takes to come from the farthest site.
+const recentFor = 300 * time.Millisecond
+
+// recent is the keys that the last few entries may have written or deleted. It tells a read whether its keys have a
+// version above its revision, which the store could tell only by scanning them all. Where it cannot tell it says that
+// they may, which costs the read a second round at most.
 type recent struct {
 	above   kv.Revision // every version above this is in changes
 	changes []change
@@ -17,59 +23,66 @@ type recent struct {
 
 type change struct {
 	keys     keys.Set
-	revision kv.Revision // at least that of its versions
+	revision kv.Revision
+	highest  kv.Revision // of this change and all before it, since transactions resolve out of order
 }
-
-func (r *recent) forget(state *group.State) { *r = recent{above: state.LastWrite} }
 
 // note follows each entry that is applied.
 func (r *recent) note(state *group.State, e *replica.Entry) {
+	resolved := func(id group.RequestID, revision kv.Revision) {
+		for _, set := range state.Prepared(id) { // after a merge there may be several records
+			r.changes = append(r.changes, change{set, revision, state.LastWrite})
+		}
+	}
 	switch command := e.Command.(type) {
 	case *group.Write:
-		r.add(change{e.Footprint.Writes, state.LastWrite})
+		if state.LastWrite == state.Closed {
+			r.changes = append(r.changes, change{e.Footprint.Writes, state.LastWrite, state.LastWrite})
+		}
 	case *group.Prepare:
-		if command.Others != nil { // it commits every prepare record here, and after a merge there may be several
-			for _, set := range state.Prepared(command.ID()) {
-				r.add(change{set, state.LastWrite})
-			}
+		if command.Others != nil {
+			resolved(command.ID(), state.LastWrite)
 		}
 	case *group.Resolve:
-		for _, set := range state.Prepared(command.Request) {
-			r.add(change{set, command.Revision})
+		if command.Revision != 0 {
+			resolved(command.Request, min(command.Revision, state.LastWrite))
 		}
 	case *group.Merge:
-		r.forget(state)
+		*r = recent{above: state.LastWrite}
 	}
 }
 
-func (r *recent) add(c change) { r.changes = append(r.changes, c) }
-
-// trim forgets all but the newest changes.
-func (r *recent) trim(kept int) {
-	for len(r.changes) > kept {
-		r.above, r.changes = max(r.above, r.changes[0].revision), r.changes[1:]
+// trim forgets the changes at or below a revision, and all but so many.
+func (r *recent) trim(below kv.Revision, kept int) {
+	for len(r.changes) > kept || len(r.changes) > 0 && r.changes[0].revision <= below {
+		r.above = max(r.above, r.changes[0].revision)
+		r.changes[0], r.changes = change{}, r.changes[1:]
 	}
 }
 
-// doubts returns the spans in which the store must be searched for versions later than those seen.
-func (r *recent) doubts(body *wire.Confirm, lastWrite kv.Revision) (doubts []wire.Piece) {
-	for _, piece := range body.Seen {
-		add := func(within keys.Span) {
-			for _, span := range body.Keys.Within(within.Intersect(piece.Span)) {
-				doubts = append(doubts, wire.Piece{Span: span, At: piece.At})
-			}
+// newest returns a revision that no version of some keys is above, or zero if none is above a floor.
+func (r *recent) newest(set keys.Set, floor kv.Revision) kv.Revision {
+	newest := max(floor, r.above)
+	for _, c := range slices.Backward(r.changes) {
+		if c.highest <= newest {
+			break
 		}
-		switch {
-		case piece.At >= lastWrite:
-		case piece.At < r.above:
-			add(piece.Span)
-		default:
-			for _, c := range r.changes {
-				for i := 0; i < len(c.keys) && c.revision > piece.At; i++ {
-					add(c.keys[i])
-				}
-			}
+		if c.revision > newest && c.keys.Overlaps(set) {
+			newest = c.revision
 		}
 	}
-	return doubts
+	if newest == floor {
+		return 0
+	}
+	return newest
+}
+
+// since returns spans that include every key of a span with a version above a revision, if it knows them.
+func (r *recent) since(span keys.Span, revision kv.Revision) (written []keys.Span, known bool) {
+	for _, c := range r.changes {
+		if c.revision > revision {
+			written = append(written, c.keys.Within(span)...)
+		}
+	}
+	return written, r.above <= revision
 }

@@ -29,8 +29,8 @@ type Request struct {
 	addsKeys *bool         // whether it writes a new key; nil until that has been looked up
 
 	// For the read path.
-	outgrown bool        // it is a replay whose answers need more than their Room
-	unproven *wire.Proof // it is being answered firsthand, with no lease
+	snapshot
+	outgrown bool // it is a replay whose answers need more than their Room
 }
 
 // An attempt is one try at a request, from the top of its path. Starting another abandons the last.
@@ -63,7 +63,7 @@ func NewRequest(from plan.NodeID, message *wire.Request, now clock.Instant) *Req
 		req.Txn = body.Request
 	case *wire.Replay:
 		req.Mode, req.Txn = locktable.Read, body.Request
-	case *wire.Read, *wire.ReadAt:
+	case *wire.Read:
 		req.Mode = locktable.Read
 	}
 	return req
@@ -82,7 +82,7 @@ func (req *Request) command() group.Request {
 // operator could not relieve an overload.
 func (req *Request) OpensWork() bool {
 	switch req.Message.Body.(type) {
-	case *wire.Read, *wire.ReadAt, *wire.Ping:
+	case *wire.Read, *wire.Ping:
 	default:
 		if !req.Writes() {
 			return false
@@ -94,16 +94,16 @@ func (req *Request) OpensWork() bool {
 // AnyReaderServes reports whether any reader can answer a request as soon as the leader could.
 func (req *Request) AnyReaderServes() bool {
 	switch req.Message.Body.(type) {
-	case *wire.Read, *wire.Confirm, *wire.StatusQuery, *wire.ReadAt:
-		return !req.firsthand()
+	case *wire.Read, *wire.StatusQuery:
+		return true
 	}
 	return false
 }
 
-// readsLatest reports whether the request is a read of the latest values.
+// readsLatest reports whether the request is a read that is still on its linearizable path.
 func (req *Request) readsLatest() bool {
 	_, reads := req.Message.Body.(*wire.Read)
-	return reads
+	return reads && req.stale()
 }
 
 // retryBy has the request looked at again no later than an instant, unless that is zero.

@@ -181,7 +181,7 @@ func (w *writePath) abandoned(lock *group.PrepareRecord) bool {
 	n, coordinator := w.node, lock.Request.Node
 	allowed := n.Knobs.AbandonedAfter
 	if n.Peers.MayInquire(coordinator) {
-		w.out.Inquire = append(w.out.Inquire, coordinator)
+		w.out.Watch = append(w.out.Watch, coordinator)
 	} else {
 		allowed *= 2
 	}

@@ -31,7 +31,7 @@ type table struct {
 
 func (t *table) add(req *Request) {
 	invariant.Check(req.table == nil, "a request is in one table at a time")
-	req.table, req.slot = t, len(t.requests)
+	req.table, req.slot, req.snapshot = t, len(t.requests), snapshotOf(req.Message.Body)
 	t.requests, t.count = append(t.requests, req), t.count+1
 }
 
@@ -92,7 +92,7 @@ func (t *table) begin(req *Request) bool {
 // abandon ends a request's attempt, so that it waits for nothing. Only a reply to a forward can still answer it.
 func (t *table) abandon(req *Request) {
 	req.round++
-	req.validFrom, req.held, req.unproven = req.round, false, nil
+	req.validFrom, req.held = req.round, false
 	t.locks.Remove(&req.Waiter)
 	t.supersede(req)
 	for _, call := range req.questions {

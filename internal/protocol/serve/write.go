@@ -20,9 +20,6 @@ type writePath struct {
 	*table
 	admissionState
 	resolutions map[group.RequestID]*Resolution // bounded by Knobs.MaxEarlyResolutions
-
-	truces    truces
-	firsthand *firsthand
 }
 
 // start begins an attempt at a request that needs the leader.
@@ -36,8 +33,6 @@ func (w *writePath) start(req *Request) {
 		w.write(req, body.Request)
 	case *wire.Await:
 		w.awaitRecord(req)
-	case *wire.Truce:
-		w.noteTruce(req, body)
 	}
 }
 
@@ -102,7 +97,6 @@ func (w *writePath) inLog(req *Request) bool {
 
 // acquire reports whether the lock table lets a write or a prepare be proposed now. If not, it has been queued or ended.
 func (w *writePath) acquire(req *Request) bool {
-	req.Deferred = w.heldByTruce(req)
 	decision := w.locks.Acquire(&req.Waiter)
 	if decision.Ahead > 0 && !w.admitToQueue(req, decision) {
 		return false
@@ -121,7 +115,8 @@ func (w *writePath) acquire(req *Request) bool {
 	case locktable.Doomed: // that is a lasting fact, so it needs no entry
 		for _, other := range w.byTxn[req.Txn] {
 			if other == req || other.command() == nil { // other groups' leaders may be awaiting it
-				w.answer(other, status(group.Refuted))
+				now := max(w.replica.State().Closed, w.node.Clock.Reading())
+				w.answer(other, wire.Reply{Outcome: group.Outcome{Status: group.Refuted, Revision: now}})
 			}
 		}
 	}
@@ -146,7 +141,7 @@ func (w *writePath) propose(req *Request, command group.Request) {
 	invariant.Check(w.has(req) && !req.Queued() && !req.held, "a request that is proposed waits for nothing else")
 	if prepare, ok := command.(*group.Prepare); ok {
 		// If others wait for these keys, its lock should be as short as it can be.
-		if w.firsthand.hides(req) || w.locks.Wanted(req.Footprint.All) {
+		if w.locks.Wanted(req.Footprint.All) {
 			w.resolveEarly(req.Txn, req.Footprint.All, prepare.Everywhere)
 		}
 		command = w.withOthers(prepare, req)
@@ -154,7 +149,7 @@ func (w *writePath) propose(req *Request, command group.Request) {
 	// The replica that has forwarded the request gets direct acks, and so need not wait for the leader's reply.
 	var direct plan.NodeID
 	_, unlocks := command.(*group.Resolve)
-	if !unlocks && !w.firsthand.hides(req) {
+	if !unlocks {
 		direct = req.From
 	}
 	if _, err := w.replica.Leadership().ProposeFor(direct, command, req.Footprint); err != nil {
@@ -229,7 +224,6 @@ func (w *writePath) absorbRepeat(req *Request) bool {
 }
 
 func (w *writePath) tick() {
-	w.tendTruces()
 	w.wake(w.locks.Changed())
 	w.expireResolutions()
 	if w.replica.Leads() {
@@ -239,7 +233,7 @@ func (w *writePath) tick() {
 
 func (w *writePath) busy() bool {
 	locked := w.replica.Leads() && len(w.replica.State().Locks()) > 0
-	return locked || len(w.resolutions) > 0 || len(w.truces.byReader) > 0
+	return locked || len(w.resolutions) > 0
 }
 
 // A leaderView shows the lock table what the write path knows. It implements locktable.Leader.

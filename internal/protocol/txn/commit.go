@@ -36,7 +36,7 @@ type attempt struct {
 // prepare starts a new attempt.
 func (c *Coordinator) prepare(op *operation) {
 	a, all := &attempt{c, op, c.tickets.issue()}, op.footprint.All
-	job := &route.Job{Keys: all, Origin: op.origin, Deadline: op.deadline, Yields: true}
+	job := &route.Job{Keys: all, Origin: c.Self, Deadline: op.deadline, Yields: true}
 	job.Body = func(span keys.Span) wire.Body {
 		return &wire.Propose{Request: &group.Prepare{
 			Ticket: c.tickets.ticket(a.id), Age: op.age, Attempt: uint8(min(op.attempts, 255)),
@@ -102,7 +102,7 @@ func (a *attempt) decided(outcome group.Outcome, ifRefused error) {
 	case outcome.Status == group.Done:
 		c.answer(op, a.id, outcome)
 	case outcome.Status == group.Refuted:
-		c.refuted(op)
+		c.refuted(op, outcome.Revision)
 	case ifRefused != nil:
 		c.fail(op, ifRefused)
 	default:
@@ -125,17 +125,17 @@ func (a *attempt) abandon(all keys.Set) {
 	a.c.recoverOwn(a.id, all, a.c.Clock.Now().Add(recoverOwnWithin))
 }
 
-// refuted ends a transaction that a group has found to take Else, which writes nothing. If that
+// refuted ends a transaction that a group has found to take Else at a revision, which writes nothing. If that
 // reads, it is run as a read, in which the comparisons may turn out to hold after all.
-func (c *Coordinator) refuted(op *operation) {
+func (c *Coordinator) refuted(op *operation, at kv.Revision) {
 	if len(op.txn.Else) == 0 {
-		c.end(op, kv.Result{Revision: c.Clock.Newest()}, nil)
+		op.reveals = max(op.reveals, at)
+		c.reveal(op, kv.Result{Revision: at}, nil)
 		return
 	}
 	reading := c.fork(op)
 	reading.txn = &kv.Txn{If: op.txn.If, Else: op.txn.Else, Room: op.txn.Room}
 	reading.footprint = reading.txn.Footprint()
-	reading.firsthand = true // the keys have just changed, and the client has waited already
 	reading.done = func(result kv.Result, err error) {
 		if err == nil && result.Succeeded {
 			c.retry(op, c.commit)
@@ -143,5 +143,5 @@ func (c *Coordinator) refuted(op *operation) {
 			c.end(op, result, err)
 		}
 	}
-	c.runHere(reading)
+	c.run(reading)
 }

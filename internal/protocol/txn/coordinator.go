@@ -4,7 +4,8 @@
 //   - A write across groups commits in one round, by logging a prepare record in each (commit.go). Its outcome is
 //     a function of those records alone, so a coordinator keeps nothing on disk. If it dies, whoever meets its locks
 //     can finish the transaction (resolve.go).
-//   - A read takes no locks (read.go). Across groups it confirms that nothing has changed meanwhile (survey.go).
+//   - A read is of one snapshot, and takes no locks (read.go).
+//   - No answer is given until every clock has passed the revisions that it reveals (reveal.go).
 //
 // Every error but kv.ErrUnknown means that nothing was changed.
 //
@@ -44,14 +45,14 @@ type Coordinator struct {
 	rand     *rand.Rand
 	tickets  tickets
 	wide     wideQueue
-	inquiry  inquiry
+	rollCall rollCall
 	lastBorn kv.Revision
+	held     []heldAnswer // in order
 	answers  []Answer
 
-	open        int
-	openBytes   int
-	heldBytes   int // of the operations that are not Large
-	overlapping int // the reads whose rounds may overlap
+	open      int
+	openBytes int
+	heldBytes int // of the operations that are not Large
 }
 
 // An Answer is the end of a client's transaction.
@@ -64,7 +65,7 @@ type Answer struct {
 // New returns a coordinator, which refuses everything until Begin.
 func New(router *route.Router, random *rand.Rand) *Coordinator {
 	n := &node{Config: router.Config, Router: router, Gate: router.Admission.Gate()}
-	return &Coordinator{node: n, resolver: newResolver(n), rand: random, wide: wideQueue{node: n}, inquiry: inquiry{node: n}}
+	return &Coordinator{node: n, resolver: newResolver(n), rand: random, wide: wideQueue{node: n}, rollCall: rollCall{node: n}}
 }
 
 // TakeAnswers returns the answers that are ready, and keeps spare to put later ones in.
@@ -90,15 +91,13 @@ func (c *Coordinator) Open() int { return c.open }
 type operation struct {
 	txn       *kv.Txn
 	footprint kv.Footprint
-	origin    plan.NodeID
 	began     clock.Instant
 	deadline  clock.Instant
 	age       group.Age
 	attempts  int
-	committed bool // only its answers are still to be read
-	mayMove   bool // it is a read that could still be delegated
-	firsthand bool // it is a read whose keys are so busy that it asks their leaders
-	changed   bool // it has committed, and written something
+	committed bool        // only its answers are still to be read
+	changed   bool        // it has committed, and written something
+	reveals   kv.Revision // the newest version that its answer shows, or that it depends on
 	size      int
 	held      int // the size of the answers that it has gathered so far
 	given     int // the part of those that is from earlier revisions, and is kept from one attempt to the next
@@ -109,7 +108,7 @@ type operation struct {
 
 // Submit runs a transaction, which ends with one Answer.
 func (c *Coordinator) Submit(caller route.Caller, txn *kv.Txn, done func(kv.Result, error)) {
-	op := c.admit(txn, c.Self, c.answerTo(done))
+	op := c.admit(txn, c.answerTo(done))
 	if op == nil {
 		return
 	}
@@ -134,7 +133,7 @@ func (c *Coordinator) start(op *operation) {
 }
 
 // admit returns a new operation, or fails it and returns nil.
-func (c *Coordinator) admit(txn *kv.Txn, origin plan.NodeID, done func(kv.Result, error)) *operation {
+func (c *Coordinator) admit(txn *kv.Txn, done func(kv.Result, error)) *operation {
 	footprint := txn.Footprint()
 	// The cluster's own records are exempt, or an operator could not mend what is wrong.
 	exempt := footprint.All.Touches(keys.System)
@@ -148,7 +147,7 @@ func (c *Coordinator) admit(txn *kv.Txn, origin plan.NodeID, done func(kv.Result
 		return nil
 	}
 	op := &operation{
-		txn: txn, footprint: footprint, origin: origin, age: c.nextAge(), size: txn.Size(), done: done,
+		txn: txn, footprint: footprint, age: c.nextAge(), size: txn.Size(), done: done,
 		began: c.Clock.Now(), deadline: c.Clock.Now().Add(c.Knobs.Timeout),
 	}
 	c.open++
@@ -175,22 +174,13 @@ func (c *Coordinator) nextAge() group.Age {
 func (c *Coordinator) run(op *operation) {
 	switch {
 	case len(op.footprint.All) == 0:
-		c.conclude(op, nil, nil, c.Clock.Newest())
+		c.conclude(op, nil, nil, c.Clock.Reading())
 	case len(op.footprint.Writes) == 0:
 		c.read(op)
 	case c.Router.Scattered(op.footprint.All):
 		c.commit(op)
 	default:
 		c.write(op)
-	}
-}
-
-// runHere is run for a transaction that may hold given answers, which do not travel.
-func (c *Coordinator) runHere(op *operation) {
-	if len(op.footprint.All) > 0 && len(op.footprint.Writes) == 0 {
-		c.readHere(op)
-	} else {
-		c.run(op)
 	}
 }
 
@@ -212,10 +202,10 @@ func (c *Coordinator) retry(op *operation, attempt func(*operation)) {
 // conclude ends an operation whose verdicts and answers are all in.
 func (c *Coordinator) conclude(op *operation, verdicts kv.Verdicts, answers []kv.Answers, rev kv.Revision) {
 	if failure := kv.Decide(op.txn, verdicts).Failure; failure != 0 {
-		c.fail(op, failure.Err())
+		c.reveal(op, kv.Result{}, failure.Err())
 		return
 	}
-	c.end(op, kv.Assemble(op.txn, verdicts, answers, rev), nil)
+	c.reveal(op, kv.Assemble(op.txn, verdicts, answers, rev), nil)
 }
 
 func (c *Coordinator) fail(op *operation, err error) { c.end(op, kv.Result{}, err) }

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"math"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -10,43 +11,45 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// No client tries a "future revision" again, so that error must never be given for a revision that the
-// store has handed out. Silence cannot show that: the only nodes that know of it may be down or cut off.
-// It takes a linearizable read of every group, whose replies bring the newest revision that each has applied.
+// No client tries a "future revision" again, so that error must never be given for a revision that the store has handed
+// out. A node whose clock is behind cannot tell that from silence: those that are ahead may be down or cut off. But a
+// revision is handed out only once it is closed, and a majority of that group's voters has by then heard a reading near
+// it. So a node says that a revision is in the future only after it has heard from every group.
 
-// gossipWithin is how soon word of a write reaches every node, unless something has failed. Waiting for
-// that is much cheaper than asking.
-const gossipWithin = 400 * time.Millisecond
+const (
+	// gossipWithin is how soon a clock reading reaches every node, unless something has failed.
+	gossipWithin = 400 * time.Millisecond
+	// closedWithin is more than a closed revision can be ahead of what those voters have heard.
+	closedWithin = 4 * clock.MaxLead
+)
 
-// An inquiry is the rounds in which a node asks every group. All its doubtful requests share one at a time.
-type inquiry struct {
+// A rollCall is the rounds in which a node asks every group. All its doubtful requests share one at a time.
+type rollCall struct {
 	*node
 	running         bool
 	begun, answered int // the numbers of the last round to begin, and of the last that every group answered
-	// A client may have been given the revision of a transaction that still holds locks, or that changed no key.
-	// In the round that was last answered, none of those could have had a higher revision than this.
-	unwritten kv.Revision
 }
 
-// onceKnown continues without an error if the store may have reached a revision, and with kv.ErrFuture if
-// it certainly had not when this was called.
-func (q *inquiry) onceKnown(rev kv.Revision, deadline clock.Instant, done func(error)) {
-	askAt, before := q.Clock.Now(), q.begun
-	if len(q.Peers.Membership().Members) > 1 {
-		askAt = askAt.Add(gossipWithin)
-	}
+// oncePast continues without an error when the clock has reached a revision, and with kv.ErrFuture if the store had
+// certainly not handed that out when this was called.
+func (q *rollCall) oncePast(rev kv.Revision, deadline clock.Instant, done func(error)) {
+	askAt, before, alone := q.Clock.Now().Add(gossipWithin), math.MaxInt, q.Clock.Epsilon() == 0
 	var check func()
 	check = func() {
-		switch now := q.Clock.Now(); {
-		case rev <= max(q.Clock.Newest(), q.unwritten):
+		if q.Clock.Now() >= askAt {
+			before = min(before, q.begun)
+		}
+		far := rev > q.Clock.Reading()+clock.Revisions(closedWithin)
+		switch {
+		case rev <= q.Clock.Reading():
 			done(nil)
-		case q.answered > before:
+		case far && (alone || q.answered > before):
 			done(kv.ErrFuture)
-		case now > deadline || !q.Peers.Connected():
+		case q.Clock.Now() > deadline || !q.Peers.Connected():
 			done(kv.ErrUnavailable)
 		default:
-			if now >= askAt && !q.running {
-				q.inquire()
+			if far && q.Clock.Now() >= askAt && !q.running {
+				q.call()
 			}
 			q.after(0, check)
 		}
@@ -54,23 +57,16 @@ func (q *inquiry) onceKnown(rev kv.Revision, deadline clock.Instant, done func(e
 	check()
 }
 
-func (q *inquiry) inquire() {
-	all, locked := keys.NewSet(keys.System, keys.Users), false
-	var closed kv.Revision
+// call pings every group. Each reply is from a replica that is in touch with its leader, and brings its clock reading.
+func (q *rollCall) call() {
+	all := keys.NewSet(keys.System, keys.Users)
 	q.running, q.begun = true, q.begun+1
 	q.Router.Start(&route.Job{
 		Keys: all, Origin: q.Self, Deadline: q.Clock.Now().Add(q.Knobs.Timeout),
-		Body: func(span keys.Span) wire.Body { return &wire.Confirm{Keys: all.Within(span)} },
-		Each: func(_ keys.Span, reply *wire.Reply) {
-			locked, closed = locked || len(reply.Locks) > 0 || reply.Closed == 0, max(closed, reply.Closed)
-		},
+		Body: func(span keys.Span) wire.Body { return &wire.Ping{Keys: all.Within(span)} },
 		Done: func(err error) {
-			if q.running = false; err != nil {
-				return
-			}
-			q.answered, q.unwritten = q.begun, closed
-			if locked { // the replies have brought this clock up to those that stamped the prepare records
-				q.unwritten = max(closed, q.Clock.Reading()+2*clock.Revisions(clock.MaxLead))
+			if q.running = false; err == nil {
+				q.answered = q.begun
 			}
 		},
 	})

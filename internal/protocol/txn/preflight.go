@@ -36,7 +36,7 @@ func (c *Coordinator) commit(op *operation) {
 	}
 	width := 0
 	c.Router.Start(&route.Job{
-		Keys: all, Origin: op.origin, Deadline: op.deadline, Yields: true,
+		Keys: all, Origin: c.Self, Deadline: op.deadline, Yields: true,
 		Body: func(span keys.Span) wire.Body { return &wire.Ping{Keys: all.Within(span)} },
 		Each: func(keys.Span, *wire.Reply) { width++ },
 		Done: func(err error) {

@@ -5,22 +5,12 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
-)
-
-const (
-	// A node that has been asked to coordinate a read gets this long.
-	delegateFor = 1200 * time.Millisecond
-	// A read that depends on one node looks this often whether that is well.
-	watchEvery = 100 * time.Millisecond
 )
 
 // parts is the replies to a job, in key order.
@@ -30,8 +20,6 @@ type part struct {
 	span  keys.Span
 	reply *wire.Reply
 }
-
-func (p part) refused() bool { return p.reply.Outcome.Status == group.Refused }
 
 func compareParts(a, b part) int { return strings.Compare(a.span.Start, b.span.Start) }
 
@@ -54,7 +42,7 @@ func (c *Coordinator) gathering(
 ) *route.Job {
 	var got parts
 	job := &route.Job{
-		Keys: set, Origin: op.origin, Deadline: op.deadline, Yields: !op.committed, Caller: op.caller, Body: body,
+		Keys: set, Origin: c.Self, Deadline: op.deadline, Yields: !op.committed, Caller: op.caller, Body: body,
 	}
 	if op.txn.Large() {
 		job.Window = min(largeWindow, c.Knobs.Window)
@@ -77,118 +65,43 @@ func (c *Coordinator) gathering(
 	return job
 }
 
-// read runs a transaction that writes nothing.
-func (c *Coordinator) read(op *operation) {
-	if op.txn.Large() { // only this node has set memory aside for it
-		c.readHere(op)
-	} else if to := c.delegateFor(op); to != 0 {
-		c.delegate(op, to)
-	} else {
-		op.mayMove = true
-		c.readHere(op)
+// newest returns the highest revision that any part was read at, and the highest version that any has seen.
+func (p parts) newest() (at, reveals kv.Revision) {
+	for i := range p {
+		at, reveals = max(at, p[i].reply.Outcome.Revision), max(reveals, p[i].reply.Reveals)
 	}
+	return at, reveals
 }
 
-// delegateFor returns a node from which both rounds of a read across groups would be local, if
-// they would not be from here. The WAN is then crossed once, not twice.
-func (c *Coordinator) delegateFor(op *operation) plan.NodeID {
-	const most = 32
-	set := op.footprint.All
-	if op.origin != c.Self || (len(set) == 1 && set[0].IsPoint()) {
-		return 0
-	}
-	groups := c.Router.Groups(set, most)
-	if len(groups) < 2 || len(groups) == most {
-		return 0
-	}
-	members := c.Peers.Membership()
-	readsAll := func(id plan.NodeID) bool {
-		site := members.SiteOf(id)
-		there := func(id plan.NodeID) bool { return members.SiteOf(id) == site }
-		return !slices.ContainsFunc(groups, func(d plan.Descriptor) bool { return !slices.ContainsFunc(d.Readers, there) })
-	}
-	if readsAll(c.Self) {
-		return 0
-	}
-	return liveness.Nearest(c.Peers, groups[0].Readers, func(id plan.NodeID) bool {
-		return c.Peers.Health(id).Alive() && c.Peers.Health(id).Well() && readsAll(id)
-	})
-}
+// read runs a transaction that writes nothing, on one snapshot, in two rounds at most.
+//
+// The first asks every group for its keys at the clock's reading. A group that has a later version of them reads at
+// that instead. If they have all read at one revision, that is the answer. If not, they are asked again for the
+// highest. Every write that was acknowledged before the read began is at or below it, so nothing more is checked.
+func (c *Coordinator) read(op *operation) { c.readRound(op, c.Clock.Reading(), wire.Latest) }
 
-// delegate has another node make a read. If that is late, the read is made here as well, and the
-// first answer counts: the other may only be waiting out a failover, and be nearly done.
-func (c *Coordinator) delegate(op *operation, to plan.NodeID) {
-	var call uint64
-	var ended, readingHere bool
-	op.mayMove = false
-	end := func(result kv.Result, err error) {
-		if !ended {
-			ended = true
-			c.Out.Cancel(call)
-			c.end(op, result, err)
-		}
-	}
-	readHere := func() {
-		if !ended && !readingHere {
-			readingHere = true
-			here := c.fork(op)
-			here.done = end
-			c.readHere(here)
-		}
-	}
-	body := &wire.Delegate{Txn: op.txn, Age: op.age, Firsthand: op.firsthand}
-	call = c.Out.Call(to, wire.Request{Origin: c.Self, Body: body}, func(reply *wire.Reply) {
-		if reply.Result == nil {
-			readHere()
-		} else {
-			end(*reply.Result, nil)
+func (c *Coordinator) readRound(op *operation, at kv.Revision, mode wire.ReadMode) {
+	body := func(span keys.Span) wire.Body { return &wire.Read{Txn: op.txn.Clip(span), At: at, Mode: mode} }
+	c.gather(op, op.footprint.All, body, func(got parts, err error) {
+		highest, reveals := got.newest()
+		op.reveals = max(op.reveals, reveals)
+		switch {
+		case errors.Is(err, kv.ErrCompacted): // every replica that had that revision has just been rebuilt without it
+			c.retry(op, c.read)
+		case err != nil:
+			c.fail(op, err)
+		case slices.ContainsFunc(got, func(p part) bool { return p.reply.Outcome.Revision < highest }):
+			invariant.Check(mode == wire.Latest, "a read takes two rounds at most")
+			c.setHeld(op, op.given)
+			c.readRound(op, highest, wire.Again)
+		default:
+			var verdicts kv.Verdicts
+			for _, p := range got {
+				verdicts = verdicts.Combine(p.reply.Outcome.Verdicts)
+			}
+			c.conclude(op, verdicts, got.answers(), highest)
 		}
 	})
-	since, nonce := c.Clock.Now(), c.Peers.Nonce(to)
-	var watch func()
-	watch = func() {
-		well := c.Peers.Health(to).Alive() && c.Peers.Health(to) != liveness.Degraded && c.Peers.Nonce(to) == nonce
-		overdue := !ended && c.Out.Chase(call, since.Add(delegateFor))
-		if !ended && !readingHere && well && !c.Peers.Lost(to, since) && !overdue && c.Clock.Now() < op.deadline {
-			c.after(watchEvery, watch)
-		} else {
-			// It has no time left to find out whether its keys are busy.
-			op.firsthand = op.firsthand || c.Router.Parts() <= crowdedParts
-			readHere()
-		}
-	}
-	c.after(watchEvery, watch)
-}
-
-// hedge begins a second attempt at a read. The first of the two to end answers the client.
-func (c *Coordinator) hedge(op *operation) {
-	answer, answered := op.done, false
-	op.done = func(result kv.Result, err error) {
-		if !answered {
-			answered = true
-			answer(result, err)
-		}
-	}
-	c.readHere(c.fork(op))
-}
-
-// Delegated coordinates a read for another node.
-func (c *Coordinator) Delegated(from plan.NodeID, call uint64, body *wire.Delegate) {
-	op := c.admit(body.Txn, from, func(result kv.Result, err error) {
-		if err != nil {
-			c.Out.Reply(from, call, wire.Reply{Disposition: wire.Busy})
-		} else {
-			c.Out.Reply(from, call, wire.Reply{Result: &result})
-		}
-	})
-	switch {
-	case op == nil:
-	case len(op.footprint.All) == 0 || len(op.footprint.Writes) > 0:
-		c.fail(op, kv.ErrUnavailable)
-	default:
-		op.firsthand, op.age.Born = body.Firsthand, min(op.age.Born, body.Age.Born)
-		c.readHere(op)
-	}
 }
 
 // readHistory makes an operation's reads at earlier revisions, and then runs the rest. What they
@@ -217,7 +130,7 @@ func (c *Coordinator) readHistory(op *operation, historic []*kv.Op) {
 				return
 			}
 			op.footprint, op.given = op.txn.Footprint(), op.held
-			c.runHere(op)
+			c.run(op)
 		})
 	}
 }
@@ -230,8 +143,8 @@ func (c *Coordinator) recount(op *operation, read kv.Op, window int, done func(k
 		set = keys.Set{read.Span}
 	}
 	txn := &kv.Txn{Then: []kv.Op{read}, Room: op.txn.Room}
-	body := func(span keys.Span) wire.Body { return &wire.ReadAt{Txn: txn.Clip(span), At: at} }
-	c.inquiry.onceKnown(at, op.deadline, func(err error) {
+	body := func(span keys.Span) wire.Body { return &wire.Read{Txn: txn.Clip(span), At: at, Mode: wire.Past} }
+	c.rollCall.oncePast(at, op.deadline, func(err error) {
 		if err != nil {
 			done(kv.Answer{}, err)
 			return
@@ -241,6 +154,8 @@ func (c *Coordinator) recount(op *operation, read kv.Op, window int, done func(k
 				done(kv.Answer{}, err)
 				return
 			}
+			_, reveals := got.newest()
+			op.reveals = max(op.reveals, reveals)
 			done(kv.Assemble(txn, nil, got.answers(), at).Ops[0].Answer, nil)
 		})
 		job.Window = min(cmp.Or(job.Window, window), window)

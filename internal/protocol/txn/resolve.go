@@ -100,6 +100,24 @@ func (r *resolver) Await(id group.RequestID, on keys.Set, done func(group.Outcom
 	})
 }
 
+// Inquire asks for a transaction's prepare records on some keys, for a read that has met its lock. It waits for none
+// that is not in a log already, and forces none. It always continues.
+func (r *resolver) Inquire(query wire.StatusQuery, done func(group.Finding)) {
+	if r.tooWideToQuery(query.Keys) {
+		r.after(0, func() { done(group.Finding{Opaque: true}) })
+		return
+	}
+	job := r.job(query.Keys, func(part keys.Set) wire.Body {
+		return &wire.StatusQuery{Request: query.Request, Keys: part, At: query.At, Latest: query.Latest}
+	})
+	r.collect(job, group.Outcome{Status: group.Prepared}, func(sum tally, err error) {
+		if err != nil {
+			sum = tally{}
+		}
+		done(group.Finding{Outcome: sum.Outcome, Opaque: sum.reason != 0})
+	})
+}
+
 // Recover finishes the transaction that a prepare record belongs to, unless this node is already doing so. It aborts
 // the transaction if some group has yet to prepare it. It continues with resolved if every group has resolved it.
 func (r *resolver) Recover(record *group.PrepareRecord, resolved func()) {

@@ -16,7 +16,7 @@ func (c *Coordinator) write(op *operation) {
 	id := c.tickets.issue()
 	var outcome group.Outcome
 	var reason kv.Failure // of a refusal
-	job := &route.Job{Keys: op.footprint.All, Origin: op.origin, Deadline: op.deadline, Whole: true, Yields: true}
+	job := &route.Job{Keys: op.footprint.All, Origin: c.Self, Deadline: op.deadline, Whole: true, Yields: true}
 	job.Body = func(keys.Span) wire.Body {
 		return &wire.Propose{Request: &group.Write{Ticket: c.tickets.ticket(id), Age: op.age, Txn: op.txn}}
 	}
@@ -42,7 +42,7 @@ func (c *Coordinator) fence(op *operation, id group.RequestID, ifRefused error) 
 	refuse := &group.Refuse{Request: id, Keys: first, Ticket: new(c.tickets.ticket(id))}
 	var outcome group.Outcome
 	c.Router.Start(&route.Job{
-		Keys: first, Origin: op.origin, Deadline: op.deadline,
+		Keys: first, Origin: c.Self, Deadline: op.deadline,
 		Body: func(keys.Span) wire.Body { return &wire.Propose{Request: refuse} },
 		Each: func(_ keys.Span, reply *wire.Reply) { outcome = reply.Outcome },
 		Done: func(err error) {
@@ -73,12 +73,8 @@ func (c *Coordinator) wrote(op *operation, id group.RequestID, outcome group.Out
 // snapshot just below its revision.
 func (c *Coordinator) answer(op *operation, id group.RequestID, outcome group.Outcome) {
 	decision := kv.Decide(op.txn, outcome.Verdicts)
-	if decision.Writes {
-		c.Clock.Saw(outcome.Revision)
-	}
-	conclude := func(answers []kv.Answers) {
-		c.conclude(op, outcome.Verdicts, answers, min(outcome.Revision, c.Clock.Newest()))
-	}
+	op.reveals = max(op.reveals, outcome.Revision)
+	conclude := func(answers []kv.Answers) { c.conclude(op, outcome.Verdicts, answers, outcome.Revision) }
 	if !decision.NeedsAnswers || decision.Failure != 0 {
 		conclude(nil)
 		return
@@ -104,11 +100,11 @@ func (c *Coordinator) answer(op *operation, id group.RequestID, outcome group.Ou
 
 // Compact gives up the history of all groups below a revision.
 func (c *Coordinator) Compact(rev kv.Revision, done func(kv.Revision, error)) {
-	op := c.admit(&kv.Txn{}, c.Self, c.answerTo(func(_ kv.Result, err error) { done(c.Clock.Newest(), err) }))
+	op := c.admit(&kv.Txn{}, c.answerTo(func(_ kv.Result, err error) { done(c.Clock.Reading(), err) }))
 	if op == nil {
 		return
 	}
-	c.inquiry.onceKnown(rev, op.deadline, func(err error) {
+	c.rollCall.oncePast(rev, op.deadline, func(err error) {
 		if err != nil {
 			c.fail(op, err)
 			return

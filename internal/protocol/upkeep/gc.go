@@ -64,7 +64,7 @@ func (c *Collector) Tick() {
 	if n := len(c.history); n > 0 && now.Sub(c.history[n-1].at) < time.Second {
 		return
 	}
-	c.history = append(c.history, sample{now, c.node.Clock.Newest()})
+	c.history = append(c.history, sample{now, c.node.Clock.Reading()})
 	if len(c.history) < maxSamples {
 		return
 	}
@@ -93,7 +93,7 @@ func (c *Collector) newestAgo(d time.Duration) kv.Revision {
 
 // thresholdAt returns the GC threshold nearest to the one wanted that a state allows.
 func thresholdAt(state *group.State, wanted kv.Revision) kv.Revision {
-	return max(state.GCThreshold, min(wanted, state.Resolved()))
+	return max(state.GCThreshold, min(wanted, state.Resolved(), state.LastWrite))
 }
 
 // Threshold returns the GC threshold that would leave a replica only so much history, whatever is retained.

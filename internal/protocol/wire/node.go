@@ -56,6 +56,15 @@ type (
 		// A node that has restarted may have forgotten sessions that it refused, so it asks for others' refusals.
 		WantsRefusals bool
 		Refusals      []Holder
+		// The sender wants to close revisions up to WantsCeiling, and lets the receiver's sessions above Refused close
+		// them up to Ceiling.
+		WantsCeiling, Ceiling kv.Revision
+		Revoked               []Revocation // answers Evict, without waiting for any lease to run out
+	}
+	// A Revocation says that the sender has refused some sessions for ever, and had granted them no higher ceiling.
+	Revocation struct {
+		Holder
+		Granted kv.Revision
 	}
 	// A Holder is a node's sessions up to and including one.
 	Holder struct {
@@ -108,6 +117,9 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Values(c, 23, &m.Lease.Ended)
 	codec.Bool(c, 24, &m.Lease.WantsRefusals)
 	codec.Values(c, 25, &m.Lease.Refusals)
+	codec.Int(c, 26, &m.Lease.WantsCeiling)
+	codec.Int(c, 27, &m.Lease.Ceiling)
+	codec.Values(c, 28, &m.Lease.Revoked)
 	codec.Struct(c, 31, &m.Clock)
 }
 
@@ -125,6 +137,12 @@ func (s *ClockSample) Code(c *codec.Coder) {
 func (h *Holder) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &h.Node)
 	codec.Uint(c, 2, &h.Session)
+}
+
+// Code implements codec.Value.
+func (r *Revocation) Code(c *codec.Coder) {
+	codec.Struct(c, 1, &r.Holder)
+	codec.Int(c, 2, &r.Granted)
 }
 
 // Code implements codec.Value.

@@ -21,7 +21,7 @@ type Pending struct{ ID uint64 }
 // OpensWork reports whether a request starts a client's work, rather than finish some or keep the cluster going.
 func (m *Request) OpensWork() bool {
 	switch body := m.Body.(type) {
-	case *Read, *ReadAt, *Delegate:
+	case *Read:
 	case *Propose:
 		switch body.Request.(type) {
 		case *group.Write, *group.Prepare:

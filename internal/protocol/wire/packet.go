@@ -13,7 +13,7 @@ import (
 
 // Version changes only if nodes of two releases could not work together. Adding a field or a message, by the
 // rules of package codec, does not change it.
-const Version = 7
+const Version = 8
 
 // A Lane is a separate queue and connection between two nodes, so that urgent messages never wait
 // behind large ones.
@@ -37,7 +37,6 @@ type Packet struct {
 	Boot      Boot
 	SyncCount uint64      // how many times the sender has synced its log, in all its boots
 	Reading   kv.Revision // of the sender's clock
-	Newest    kv.Revision // the newest write that the sender knows of
 	Detour    *Detour     // nil if it goes directly
 	Hop       Hop
 	Messages  []Message
@@ -82,7 +81,6 @@ func (p *Packet) Code(c *codec.Coder) {
 	codec.Uint(c, 2, &p.Boot.Start)
 	codec.Uint(c, 3, &p.SyncCount)
 	codec.Int(c, 4, &p.Reading)
-	codec.Int(c, 5, &p.Newest)
 	codec.Optional(c, 6, &p.Detour)
 	codec.Uint(c, 7, &p.Hop.Lane)
 	codec.Int(c, 8, &p.Hop.Sent)
@@ -133,4 +131,7 @@ var messages = codec.NewUnion(map[codec.Number]Message{
 	30: &Reserve{},
 	31: &Reserved{},
 	32: &TransferQuery{},
+	33: &Closings{},
+	34: &Depose{},
+	35: &Deposed{},
 })

@@ -3,8 +3,9 @@ package wire
 import (
 	"slices"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -44,22 +45,19 @@ type (
 	// Propose asks for the outcome of a command.
 	Propose struct{ Request group.Request }
 
-	// Read evaluates a transaction that writes nothing, linearizably.
+	// Read evaluates a transaction that writes nothing, on the snapshot at a revision.
 	Read struct {
-		Txn       *kv.Txn
-		Firsthand bool // only the leader is to answer, which need not wait for writes in flight
+		Txn  *kv.Txn
+		At   kv.Revision
+		Mode ReadMode
 	}
-	// Confirm asks, linearizably, whether Keys are as they were Seen, and what locks they are under.
-	Confirm struct {
-		Keys      keys.Set
-		Seen      []Piece
-		Firsthand bool
-	}
-	// StatusQuery asks, linearizably, for the prepare record on Keys, without forcing one.
+	// StatusQuery asks for a transaction's prepare record on Keys, without forcing one. If there is none, any that is
+	// logged later will be above At. With Latest, there was none when the query began, either.
 	StatusQuery struct {
-		Request   group.RequestID
-		Keys      keys.Set
-		Firsthand bool
+		Request group.RequestID
+		Keys    keys.Set
+		At      kv.Revision
+		Latest  bool
 	}
 	// Await asks for the prepare record on Keys, once there is one.
 	Await struct {
@@ -68,32 +66,11 @@ type (
 	}
 	// Ping is answered once the group that holds Keys seems able to commit a write.
 	Ping struct{ Keys keys.Set }
-	// Vouch asks whether a Proof is stable, once that is known.
-	Vouch struct{ Proof Proof }
-	// Truce asks a leader to keep the writers that were born after From off Keys, for a while.
-	Truce struct {
-		Reader  group.Age
-		Keys    keys.Set
-		From    kv.Revision // zero ends the reader's truce
-		Alone   bool        // the keys are all in this group, whose own writes need not stop
-		Starved bool        // the read has failed for so long that it stops old writers too
-	}
-	// ReadAt evaluates a transaction that writes nothing at an earlier revision.
-	ReadAt struct {
-		Txn *kv.Txn
-		At  kv.Revision
-	}
 	// Replay asks what a transaction returns that has been committed with this outcome.
 	Replay struct {
 		Txn     *kv.Txn
 		Request group.RequestID
 		Outcome group.Outcome
-	}
-	// Delegate asks a node to coordinate a read across groups, because it is nearer to them.
-	Delegate struct {
-		Txn       *kv.Txn
-		Age       group.Age
-		Firsthand bool
 	}
 	// Probe asks a voter for the newest entry in its log that concerns Keys.
 	Probe struct {
@@ -118,52 +95,34 @@ type (
 		Right    plan.Descriptor
 		Voters   plan.Nodes     // of Right
 		FrozenAt group.Position // zero if some replica may lack that entry, so that it must be declined
+		Closed   kv.Revision    // of Right
 	}
 )
 
-// A Piece is a span as it is at a revision.
-type Piece struct {
-	Span keys.Span
-	At   kv.Revision
-}
+// A ReadMode says what a Read's revision is.
+type ReadMode uint8
 
-// A Lock is a group's prepare record for a transaction that may change keys which are being read.
-type Lock struct {
-	Request    group.RequestID
-	Revision   kv.Revision // the least that it may take
-	Keys       keys.Set    // that the prepare record is on
-	Writes     keys.Set
-	Everywhere keys.Set
-}
-
-// A Proof is an entry that a leader has yet to make. If it becomes stable, the leader has not been deposed now.
-type Proof struct {
-	Group plan.GroupID
-	Start string // of the group's span
-	Entry group.Position
-}
-
-// A Commit is a transaction across groups that has been resolved.
-type Commit struct {
-	Request  group.RequestID
-	Revision kv.Revision
-}
+// The modes.
+const (
+	// Latest is the first round of a read of the present. The replica raises the revision to any later version of the
+	// keys, so that it misses no write that was acknowledged before, whatever the clocks say.
+	Latest ReadMode = iota
+	// Again is the second round, at the highest revision that the first found in any group.
+	Again
+	// Past is for a revision that the client has named, which may have been compacted.
+	Past
+)
 
 var bodies = codec.NewUnion(map[codec.Number]Body{
 	1:  &Propose{},
 	2:  &Read{},
-	3:  &Confirm{},
-	4:  &ReadAt{},
 	5:  &Replay{},
-	6:  &Delegate{},
 	7:  &Probe{},
 	8:  &Inspect{},
 	9:  &Split{},
 	10: &Merge{},
 	11: &Absorb{},
 	12: &StatusQuery{},
-	13: &Truce{},
-	14: &Vouch{},
 	15: &Await{},
 	16: &Ping{},
 })
@@ -186,24 +145,18 @@ type Reply struct {
 	ID          uint64
 	Disposition Disposition
 	Failure     kv.Failure
-	// Outcome answers Propose and Canvass, whose Status is zero if there is no prepare record yet. Read and
-	// Confirm have their header Revision here. A Read is Refused if it meets Locks, and a Confirm if
-	// something has changed. The orders are Done or Refused.
+	// Outcome answers Propose, and StatusQuery, whose Status is zero if there is no prepare record yet. A Read has the
+	// revision of its snapshot here. The orders are Done or Refused.
 	Outcome group.Outcome
-	Closed  kv.Revision // Read and Confirm: the group's closed revision, or zero if there were too many Locks to list
-	Locks   []Lock
-	Commits []Commit    // Read and Confirm, if Refused: the latest on these keys, which may be locks elsewhere
-	Coming  []Lock      // if Firsthand: the locks that are in flight, with only their Request and Everywhere
-	Leader  plan.NodeID // Read and Confirm: as far as the replica that answered knows
-	// Unproven is set by a leader that answers Firsthand with no lease. What it says has happened
-	// has, but that nothing more has is so only if this entry becomes stable.
-	Unproven *Proof
-	Answers  kv.Answers
-	Applied  group.Position    // Probe: the voter's, which the asker need then not wait to hear is stable
-	Newest   group.Position    // Probe
-	Groups   []plan.Descriptor // Moved
-	Result   *kv.Result        // Delegate
-	Status   *GroupStatus      // Inspect
+	// Reveals is at least the revision of every version that a Read has seen, tombstones included, unless they
+	// are all too old for a commit wait.
+	Reveals kv.Revision
+	Leader  plan.NodeID // Elsewhere
+	Answers kv.Answers
+	Applied group.Position    // Probe: the voter's, which the asker need then not wait to hear is stable
+	Newest  group.Position    // Probe
+	Groups  []plan.Descriptor // Moved
+	Status  *GroupStatus      // Inspect
 }
 
 // GroupStatus is a group as its leader sees it.
@@ -242,9 +195,6 @@ func (b *Propose) Footprint() kv.Footprint { return b.Request.Footprint() }
 func (b *Read) Footprint() kv.Footprint { return b.Txn.Footprint() }
 
 // Footprint implements Body.
-func (b *Confirm) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
-
-// Footprint implements Body.
 func (b *StatusQuery) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
 
 // Footprint implements Body.
@@ -253,20 +203,8 @@ func (b *Await) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
 // Footprint implements Body.
 func (b *Ping) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
 
-// Footprint implements Body.
-func (b *Vouch) Footprint() kv.Footprint { return only(b.Proof.Start) }
-
-// Footprint implements Body.
-func (b *Truce) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
-
-// Footprint implements Body.
-func (b *ReadAt) Footprint() kv.Footprint { return b.Txn.Footprint() }
-
 // Footprint implements Body. Replaying writes nothing.
 func (b *Replay) Footprint() kv.Footprint { return kv.Footprint{All: b.Txn.Footprint().All} }
-
-// Footprint implements Body.
-func (b *Delegate) Footprint() kv.Footprint { return b.Txn.Footprint() }
 
 // Footprint implements Body.
 func (b *Probe) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }
@@ -296,8 +234,6 @@ func (m *Request) Reads() *kv.Txn {
 	switch body := m.Body.(type) {
 	case *Read:
 		return body.Txn
-	case *ReadAt:
-		return body.Txn
 	case *Replay:
 		return body.Txn
 	}
@@ -314,4 +250,4 @@ func (m *Request) Timeout(usual time.Duration) time.Duration {
 }
 
 // Size returns about how much memory the reply's records take.
-func (m *Reply) Size() int { return m.Answers.Size() + m.Result.Size() }
+func (m *Reply) Size() int { return m.Answers.Size() }

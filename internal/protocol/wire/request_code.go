@@ -29,17 +29,12 @@ func (m *Reply) Code(c *codec.Coder) {
 	codec.Uint(c, 2, &m.Disposition)
 	codec.Uint(c, 3, &m.Failure)
 	codec.Struct(c, 4, &m.Outcome)
-	codec.Int(c, 5, &m.Closed)
-	codec.Values(c, 6, &m.Locks)
-	codec.Values(c, 7, &m.Commits)
-	codec.Values(c, 8, &m.Coming)
+	codec.Int(c, 5, &m.Reveals)
 	codec.Uint(c, 9, &m.Leader)
-	codec.Optional(c, 10, &m.Unproven)
 	codec.Struct(c, 11, &m.Answers)
 	codec.Struct(c, 12, &m.Newest)
 	codec.Struct(c, 13, &m.Applied)
 	codec.Values(c, 14, &m.Groups)
-	codec.Optional(c, 15, &m.Result)
 	codec.Optional(c, 16, &m.Status)
 }
 
@@ -75,45 +70,20 @@ func (b *Propose) Code(c *codec.Coder) {
 // Code implements codec.Value.
 func (b *Read) Code(c *codec.Coder) {
 	codec.Required(c, 1, &b.Txn)
-	codec.Bool(c, 2, &b.Firsthand)
+	codec.Int(c, 2, &b.At)
+	codec.Uint(c, 3, &b.Mode)
+	c.Require(b.Mode <= Past)
 }
 
 // Code implements codec.Value.
 func (b *Ping) Code(c *codec.Coder) { codec.Struct(c, 1, &b.Keys) }
 
 // Code implements codec.Value.
-func (b *Confirm) Code(c *codec.Coder) {
-	codec.Struct(c, 1, &b.Keys)
-	codec.Values(c, 2, &b.Seen)
-	codec.Bool(c, 3, &b.Firsthand)
-}
-
-// Code implements codec.Value.
-func (p *Piece) Code(c *codec.Coder) {
-	codec.Struct(c, 1, &p.Span)
-	codec.Int(c, 2, &p.At)
-}
-
-// Code implements codec.Value.
-func (l *Lock) Code(c *codec.Coder) {
-	codec.Struct(c, 1, &l.Request)
-	codec.Int(c, 2, &l.Revision)
-	codec.Struct(c, 3, &l.Keys)
-	codec.Struct(c, 4, &l.Writes)
-	codec.Struct(c, 5, &l.Everywhere)
-}
-
-// Code implements codec.Value.
-func (m *Commit) Code(c *codec.Coder) {
-	codec.Struct(c, 1, &m.Request)
-	codec.Int(c, 2, &m.Revision)
-}
-
-// Code implements codec.Value.
 func (b *StatusQuery) Code(c *codec.Coder) {
 	codec.Struct(c, 1, &b.Request)
 	codec.Struct(c, 2, &b.Keys)
-	codec.Bool(c, 3, &b.Firsthand)
+	codec.Int(c, 3, &b.At)
+	codec.Bool(c, 4, &b.Latest)
 }
 
 // Code implements codec.Value.
@@ -123,42 +93,10 @@ func (b *Await) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
-func (b *Vouch) Code(c *codec.Coder) { codec.Struct(c, 1, &b.Proof) }
-
-// Code implements codec.Value.
-func (p *Proof) Code(c *codec.Coder) {
-	codec.Uint(c, 1, &p.Group)
-	codec.String(c, 2, &p.Start)
-	codec.Struct(c, 3, &p.Entry)
-}
-
-// Code implements codec.Value.
-func (b *Truce) Code(c *codec.Coder) {
-	codec.Struct(c, 1, &b.Reader)
-	codec.Struct(c, 2, &b.Keys)
-	codec.Int(c, 3, &b.From)
-	codec.Bool(c, 4, &b.Alone)
-	codec.Bool(c, 5, &b.Starved)
-}
-
-// Code implements codec.Value.
-func (b *ReadAt) Code(c *codec.Coder) {
-	codec.Required(c, 1, &b.Txn)
-	codec.Int(c, 2, &b.At)
-}
-
-// Code implements codec.Value.
 func (b *Replay) Code(c *codec.Coder) {
 	codec.Required(c, 1, &b.Txn)
 	codec.Struct(c, 2, &b.Request)
 	codec.Struct(c, 3, &b.Outcome)
-}
-
-// Code implements codec.Value.
-func (b *Delegate) Code(c *codec.Coder) {
-	codec.Struct(c, 1, &b.Age)
-	codec.Required(c, 2, &b.Txn)
-	codec.Bool(c, 3, &b.Firsthand)
 }
 
 // Code implements codec.Value.
@@ -187,4 +125,5 @@ func (b *Absorb) Code(c *codec.Coder) {
 	codec.Struct(c, 2, &b.Right)
 	codec.Struct(c, 3, &b.Voters)
 	codec.Struct(c, 4, &b.FrozenAt)
+	codec.Int(c, 5, &b.Closed)
 }

@@ -120,13 +120,22 @@ func (l *Loop) run() {
 	defer l.host.StopReads()
 	ticker := time.NewTicker(host.TickInterval)
 	defer ticker.Stop()
+	timer := time.NewTimer(host.TickInterval)
+	defer timer.Stop()
+	var set clock.Instant // what the timer is set for
 	for l.Err() == nil {
 		if more := l.iterate(); more {
 			continue
 		}
+		if due := l.host.Due(); due != 0 && (set == 0 || due < set) {
+			set = due
+			timer.Reset(due.Sub(now()))
+		}
 		select {
 		case <-l.wake:
 		case <-ticker.C:
+		case <-timer.C:
+			set = 0
 		}
 	}
 }

@@ -140,8 +140,7 @@ func (h *Host) Perform(c envtest.Command, q *effect.Queue) {
 
 // Write stores a version of a key at the next revision, as part of a group.
 func (h *Host) Write(state *group.State, key string, bytes int) {
-	rev := max(h.Time.Newest()+1, h.Time.Reading())
-	h.Time.Saw(rev)
+	rev := max(state.Closed+1, h.Time.Reading())
 	state.LastWrite, state.Closed = rev, rev
 	h.Must(h.Store.Put(kv.Record{Key: keys.User(key), Value: make([]byte, bytes), Created: rev, Modified: rev, Version: 1}))
 }

@@ -1,0 +1,54 @@
+package kv
+
+import (
+	"errors"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+)
+
+// A Commit is a transaction that is known to have committed, although a store may not have its writes yet.
+type Commit struct {
+	Txn      *Txn
+	Verdicts Verdicts
+	Revision Revision
+}
+
+// Overlay returns a store's snapshot at a revision, with the writes of some transactions that have committed at or
+// below it. No two of them may write the same key, and the store must have no later version of their keys up to that
+// revision. The result reads at that revision, whichever it is asked for.
+func Overlay(store Reader, at Revision, commits []Commit) Reader {
+	o := &overlay{draft{snapshot: store, at: at}}
+	for _, c := range commits {
+		if Decide(c.Txn, c.Verdicts).Writes {
+			o.rev = c.Revision
+			follow(c.Txn, c.Verdicts, o.add)
+		}
+	}
+	return o
+}
+
+type overlay struct{ draft }
+
+func (o *overlay) Get(key string, _ Revision) (Record, bool, error) { return o.get(key, true) }
+
+func (o *overlay) Head(key string, _ Revision) (Record, bool, error) {
+	record, found, err := o.get(key, false)
+	record.Value = nil
+	return record, found, err
+}
+
+func (o *overlay) Scan(span keys.Span, _ Revision, visit func(Record, func() ([]byte, error)) bool) error {
+	if span.Empty() {
+		return nil
+	}
+	err := o.scan(span, func(r Record, value func() ([]byte, error)) error {
+		if !visit(r, value) {
+			return errEnough
+		}
+		return nil
+	})
+	if errors.Is(err, errEnough) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,215 @@
+package closing
+
+import (
+	"container/list"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// stoppedLasts is for how long peers are told that a group has stopped. One that has missed it is sent all the groups afresh.
+const stoppedLasts = 5 * time.Second
+
+// A Publisher turns the promises of a node's leaders into messages. It keeps one item for each group that the node
+// leads or has lately led.
+type Publisher struct {
+	clock    *clock.Clock
+	ceilings Ceilings
+	nonce    uint32
+
+	items   map[plan.GroupID]*item
+	changes list.List // of the items, in order of seq
+	seq     uint64    // of the last change
+	dropped uint64    // of the last change of any item that has been dropped
+	peers   map[plan.NodeID]*audience
+
+	// validTo is the highest Base that keeps every running item within its ceiling, as far as is known.
+	validTo  kv.Revision
+	reviewAt clock.Instant
+	bound    kv.Revision
+}
+
+type item struct {
+	promise Promise
+	told    wire.Closing // what is published: the promise, or less if that would pass the ceiling
+	everTo  plan.Nodes   // the audience, and those that have left it, who must be told to stop
+	seq     uint64
+	place   *list.Element
+	endedAt clock.Instant // when the promise stopped running; zero while it runs
+}
+
+type audience struct {
+	acked        uint64
+	items, often int // how many items it has been told of, and how many want it told often
+}
+
+// NewPublisher returns the publisher of one boot of a node.
+func NewPublisher(c *clock.Clock, ceilings Ceilings, nonce uint32) *Publisher {
+	return &Publisher{
+		clock: c, ceilings: ceilings, nonce: nonce,
+		items: make(map[plan.GroupID]*item), peers: make(map[plan.NodeID]*audience),
+	}
+}
+
+func (p *Publisher) peer(id plan.NodeID) *audience {
+	if p.peers[id] == nil {
+		p.peers[id] = new(audience)
+	}
+	return p.peers[id]
+}
+
+// Promise replaces a group's promise. It must follow each entry that the leader stamps, before the next Advance.
+func (p *Publisher) Promise(id plan.GroupID, promise Promise) {
+	it := p.items[id]
+	if promise.Terms == nil && (it == nil || !it.promise.Running) {
+		return // a leader's last closing is still worth passing on
+	}
+	if it == nil {
+		it = &item{told: wire.Closing{Group: id}}
+		it.place, p.items[id] = p.changes.PushBack(it), it
+	}
+	old := it.promise
+	it.promise, it.endedAt = promise, 0
+	if old.Running {
+		p.bound = max(p.bound, p.clock.Reading()+clock.Revisions(old.Ahead))
+	}
+	if p.bound = max(p.bound, promise.Fixed); !promise.Running {
+		it.endedAt = p.clock.Now()
+	}
+	if promise.Terms != old.Terms {
+		p.retarget(it, old.Terms)
+	}
+	if it.told.Running && promise.Running && promise.Terms == old.Terms && promise.Ahead == old.Ahead {
+		it.told.Last = promise.Last // the usual case: its ceiling is as it was
+	} else {
+		p.limit(it)
+	}
+	p.changed(it)
+}
+
+// retarget keeps count of whom an item is for.
+func (p *Publisher) retarget(it *item, old *Terms) {
+	if old != nil {
+		for _, id := range old.Often {
+			p.peer(id).often--
+		}
+	}
+	terms := it.promise.Terms
+	if terms == nil {
+		return
+	}
+	for _, id := range terms.Often {
+		p.peer(id).often++
+	}
+	for _, id := range terms.Audience {
+		if !it.everTo.Has(id) {
+			it.everTo = it.everTo.With(id)
+			p.peer(id).items++
+		}
+	}
+}
+
+// limit works out how much of an item's promise its ceiling allows, and reports whether that has changed.
+func (p *Publisher) limit(it *item) bool {
+	promise, was := &it.promise, it.told
+	it.told = wire.Closing{Group: was.Group, Last: promise.Last}
+	if promise.Terms == nil {
+		return it.told != was
+	}
+	ceiling := promise.Terms.Ceiling(p.ceilings)
+	switch validTo := ceiling - clock.Revisions(promise.Ahead); {
+	case !promise.Running:
+		it.told.Fixed = min(promise.Fixed, ceiling)
+	case validTo < p.clock.Reading():
+		it.told.Fixed = ceiling
+	default:
+		it.told.Running, it.told.Ahead, p.validTo = true, promise.Ahead, min(p.validTo, validTo)
+	}
+	return it.told != was
+}
+
+func (p *Publisher) changed(it *item) {
+	p.seq++
+	it.seq = p.seq
+	p.changes.MoveToBack(it.place)
+}
+
+// Advance must come before each round of messages. It holds back the items that have reached their ceilings, lets go
+// those whose ceilings have risen, and drops those that stopped long ago. That takes a visit to every item, which is
+// needed only about as often as heartbeats bring new ceilings.
+func (p *Publisher) Advance(reviewEvery time.Duration) {
+	now := p.clock.Now()
+	if p.clock.Reading() <= p.validTo && now < p.reviewAt {
+		return
+	}
+	p.validTo, p.reviewAt = math.MaxInt64, now.Add(reviewEvery)
+	var changed []*item
+	for e := p.changes.Front(); e != nil; {
+		it := e.Value.(*item)
+		switch e = e.Next(); {
+		case it.endedAt != 0 && now.Sub(it.endedAt) > stoppedLasts:
+			p.drop(it)
+		case it.promise.Running && p.limit(it):
+			changed = append(changed, it)
+		}
+	}
+	for _, it := range changed {
+		p.changed(it)
+	}
+}
+
+func (p *Publisher) drop(it *item) {
+	terms := it.promise.Terms
+	it.promise.Terms = nil
+	p.retarget(it, terms)
+	for _, id := range it.everTo {
+		p.peer(id).items--
+	}
+	p.changes.Remove(it.place)
+	delete(p.items, it.told.Group)
+	p.dropped = max(p.dropped, it.seq)
+}
+
+// Often reports whether a peer should be sent a message at every closing interval.
+func (p *Publisher) Often(id plan.NodeID) bool { return p.peers[id] != nil && p.peers[id].often > 0 }
+
+// For returns the next message to a peer, without its acknowledgement. It is empty if there is nothing to tell.
+func (p *Publisher) For(to plan.NodeID) (m wire.Closings) {
+	peer := p.peers[to]
+	if peer == nil || peer.items == 0 {
+		return m
+	}
+	m = wire.Closings{Nonce: p.nonce, Seq: p.seq, Base: p.clock.Reading()}
+	invariant.Check(m.Base <= p.validTo, "no closing passes its ceiling")
+	if peer.acked >= p.dropped {
+		m.Since = peer.acked
+	}
+	for e := p.changes.Back(); e != nil && e.Value.(*item).seq > m.Since; e = e.Prev() {
+		switch it := e.Value.(*item); {
+		case it.promise.Terms != nil && it.promise.Terms.Audience.Has(to):
+			m.Changed = append(m.Changed, it.told)
+		case m.Since > 0 && it.everTo.Has(to):
+			m.Changed = append(m.Changed, wire.Closing{Group: it.told.Group})
+		}
+	}
+	slices.Reverse(m.Changed)
+	return m
+}
+
+// Acknowledged takes in a peer's message. Its acknowledgement may be lower than the last, if the peer has restarted.
+func (p *Publisher) Acknowledged(from plan.NodeID, m *wire.Closings) {
+	if peer := p.peers[from]; peer != nil {
+		if peer.acked = 0; m.AckNonce == p.nonce {
+			peer.acked = min(m.Ack, p.seq)
+		}
+	}
+}
+
+// Bound returns a revision that this boot has closed nothing above, in any group whose promise has stopped running.
+func (p *Publisher) Bound() kv.Revision { return p.bound }

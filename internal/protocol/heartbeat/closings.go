@@ -1,0 +1,82 @@
+package heartbeat
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/closing"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// This file carries closings between nodes, and asks for the ceilings that allow them.
+
+// ceilingSlack is how late a heartbeat may be before the ceiling that it renews runs short. A leader that fails has
+// been granted this much too, so it adds to the time for which its successor's first writes may wait.
+const ceilingSlack = 50 * time.Millisecond
+
+// Closings implements closing.View.
+type Closings struct {
+	*closing.Publisher
+	*closing.Table
+}
+
+// horizon returns how far ahead of the clock a ceiling must be asked for, from a peer at some distance. The request
+// and the grant each wait for a heartbeat, and the next grant comes an interval later. Until then this node's leaders
+// must still be able to close as far ahead as a group at rest does, for a reader in the farthest site.
+func (h *Heartbeater) horizon(rtt time.Duration) time.Duration {
+	ahead := h.farthest/2 + liveness.Interval + 2*h.config.TickInterval
+	return rtt + 2*liveness.Interval + ceilingSlack + min(max(ahead, h.farthest), clock.MaxLead)
+}
+
+// wantedCeiling returns the ceiling to ask of a peer at some distance.
+func (h *Heartbeater) wantedCeiling(rtt time.Duration) kv.Revision {
+	return h.config.Clock.Reading() + clock.Revisions(h.horizon(min(rtt, clock.MaxLead)))
+}
+
+func (h *Heartbeater) measureFarthest() {
+	h.farthest = 0
+	for _, id := range h.Peers.Linked() {
+		if h.Peers.Health(id).Well() {
+			h.farthest = max(h.farthest, h.Peers.RTT(id))
+		}
+	}
+}
+
+// sendClosings sends closings to every peer if a round of heartbeats is leaving, and otherwise to those that are due.
+// Every leader's promise must be up to date.
+func (h *Heartbeater) sendClosings(toAll bool) {
+	now := h.config.Clock.Now()
+	if !h.Active() || !toAll && now < h.closeAt {
+		return
+	}
+	h.closeAt, h.closingOften = now.Add(h.config.ClosingInterval), false
+	h.Closings.Advance(liveness.Interval)
+	for _, id := range h.Peers.Linked() {
+		often := h.Closings.Often(id)
+		if !often && !toAll || h.Peers.Health(id) == liveness.Down {
+			continue
+		}
+		m := h.Closings.For(id)
+		if h.Closings.Acknowledge(id, &m); m.Seq != 0 || m.Ack != 0 {
+			h.Out.Send(id, wire.Control, &m)
+		}
+		h.closingOften = h.closingOften || often
+	}
+}
+
+// NextClosing returns when closings are next due, or zero if they can wait for the heartbeats.
+func (h *Heartbeater) NextClosing() clock.Instant {
+	if !h.closingOften || !h.Active() {
+		return 0
+	}
+	return h.closeAt
+}
+
+// HearClosings takes in a peer's closings, and its acknowledgement of this node's.
+func (h *Heartbeater) HearClosings(from plan.NodeID, m *wire.Closings) {
+	h.Closings.Acknowledged(from, m)
+	h.Closings.Receive(from, m)
+}

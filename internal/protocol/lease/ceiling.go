@@ -1,0 +1,173 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// This file is the ceilings, by which a closed revision outlives the leader that closed it.
+//
+// A leader closes revisions without logging them, so its successor cannot find them in the log. Instead it closes only
+// up to a ceiling that a majority of the voters has granted to its session. Grants ride on the same heartbeats as
+// leases. A voter that refuses the session says what it had granted, and half of the voters include one of any
+// majority, so:
+//
+//	once Revoked(node, session, voters) has returned a revision, Ceiling(session, voters) never passes it on that node.
+//
+// Unlike a lease, that assumes nothing about clocks. Wrong ones only make a ceiling too low to be of use, or so high
+// that the next leader's first writes wait.
+
+// diskSlack is how far the ceiling on disk is ahead of those that are asked for. A sync can take that long before
+// grants fall behind. The price is that a node which restarts at once may make a new leader wait as long.
+const diskSlack = time.Second
+
+// grants is the ceilings between this node and one other.
+type grants struct {
+	// This node as its grantor.
+	wanted, granted kv.Revision
+	atRefusal       kv.Revision  // what had been granted when its sessions were last refused
+	atReboot        kv.Revision  // and when it was last found to have restarted, which ended
+	beforeReboot    plan.Session // its sessions up to this one
+
+	// It as a grantor: to this node, and to the others whose sessions this node has asked it to refuse.
+	held    kv.Revision
+	revoked map[plan.NodeID]wire.Revocation
+}
+
+// ceilings is what a node keeps about its own.
+type ceilings struct {
+	wanted  kv.Revision // the highest that anybody has asked for
+	durable kv.Revision // no grant passes this, which is on disk
+	// inherited is at least all that earlier boots granted, to anybody.
+	inherited kv.Revision
+	// This node, too, can be asked to refuse its own sessions.
+	first, refused plan.Session
+	atRefusal      kv.Revision
+}
+
+// Closer implements View.
+func (t *Table) Closer() plan.Session {
+	if t.current <= t.ceilings.refused {
+		return 0
+	}
+	return t.current
+}
+
+// Ceiling implements View.
+func (t *Table) Ceiling(session plan.Session, voters plan.Nodes) kv.Revision {
+	if own := &t.ceilings; session < own.first || session <= own.refused || session > t.current {
+		return 0
+	}
+	held := make([]kv.Revision, 0, 8)
+	for _, id := range voters {
+		if id == t.self {
+			held = append(held, t.ceilings.durable)
+		} else if p := t.peers[id]; p != nil && session > p.refusesUs {
+			held = append(held, p.ceilings.held)
+		}
+	}
+	if len(held) < voters.Majority() {
+		return 0
+	}
+	slices.Sort(held)
+	return held[len(held)-voters.Majority()]
+}
+
+// Revoked implements View.
+func (t *Table) Revoked(h wire.Holder, voters plan.Nodes) (kv.Revision, bool) {
+	var granted []kv.Revision
+	for _, id := range voters {
+		var r wire.Revocation
+		if id == t.self {
+			r = t.revocation(h)
+		} else if p := t.peers[id]; p != nil {
+			r = p.ceilings.revoked[h.Node]
+		}
+		if r.Session >= h.Session {
+			granted = append(granted, r.Granted)
+		}
+	}
+	if len(granted) == 0 || len(granted) < voters.Half() {
+		return 0, false
+	}
+	slices.Sort(granted)
+	return granted[voters.Half()-1], true
+}
+
+// revocation returns the most that this node has granted to a session, or the zero value if it may yet grant more.
+func (t *Table) revocation(h wire.Holder) wire.Revocation {
+	own, p := &t.ceilings, t.peers[h.Node]
+	granted := own.inherited
+	switch {
+	case t.current == 0: // it has yet to find out what it inherits
+		return wire.Revocation{}
+	case h.Node == t.self && h.Session < own.first:
+	case h.Node == t.self && h.Session <= own.refused:
+		granted = max(granted, own.atRefusal)
+	case h.Node == t.self || p == nil || h.Session > p.durable:
+		return wire.Revocation{}
+	case h.Session <= p.ceilings.beforeReboot:
+		granted = max(granted, p.ceilings.atReboot)
+	default:
+		granted = max(granted, p.ceilings.atRefusal)
+	}
+	return wire.Revocation{Holder: h, Granted: granted}
+}
+
+// refuseOwn stops this node from closing revisions in its sessions up to one.
+func (t *Table) refuseOwn(session plan.Session) {
+	if own := &t.ceilings; session > own.refused && session <= t.current {
+		own.refused, own.atRefusal, t.urgent = session, own.durable, true
+		t.mustRenew = t.mustRenew || session == t.current
+	}
+}
+
+// hearCeilings takes in the ceilings of a heartbeat. renew says that its sender's grants may be renewed.
+func (t *Table) hearCeilings(p *peer, l *wire.Lease, answers, renew bool) {
+	if renew {
+		p.ceilings.wanted, t.ceilings.wanted = l.WantsCeiling, max(t.ceilings.wanted, l.WantsCeiling)
+	}
+	if answers {
+		p.ceilings.held = max(p.ceilings.held, l.Ceiling)
+	}
+	for _, r := range l.Revoked {
+		if p.ceilings.revoked == nil {
+			p.ceilings.revoked = make(map[plan.NodeID]wire.Revocation)
+		}
+		p.ceilings.revoked[r.Node] = r
+	}
+}
+
+// tellCeilings fills in the ceilings of a heartbeat. The grant is to the sessions above the heartbeat's Refused.
+func (t *Table) tellCeilings(p *peer, l *wire.Lease) {
+	p.ceilings.granted = max(p.ceilings.granted, min(p.ceilings.wanted, t.ceilings.durable))
+	l.Ceiling = p.ceilings.granted
+	for _, ask := range p.asksFor {
+		if r := t.revocation(ask); r.Session != 0 {
+			l.Revoked = append(l.Revoked, r)
+		}
+	}
+}
+
+// DiskCeiling returns the ceiling that this node should save next, given the highest that it wants for itself.
+func (t *Table) DiskCeiling(own kv.Revision) kv.Revision {
+	return max(t.ceilings.durable, t.ceilings.inherited, max(t.ceilings.wanted, own)+clock.Revisions(diskSlack))
+}
+
+// CeilingSaved reports that a ceiling is durable.
+func (t *Table) CeilingSaved(ceiling kv.Revision) {
+	invariant.Check(ceiling > 0, "a ceiling that is saved is a revision")
+	t.ceilings.durable = max(t.ceilings.durable, ceiling)
+}
+
+// Inherit takes it that earlier boots may have granted anybody a ceiling. It must be called before Begin.
+func (t *Table) Inherit(ceiling kv.Revision) {
+	invariant.Check(t.current == 0, "a boot knows what it inherits before it tells anybody")
+	t.ceilings.inherited = max(t.ceilings.inherited, ceiling)
+}

@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// deposeEvery is how often a predecessor that has not answered is asked again.
+const deposeEvery = 100 * time.Millisecond
+
+// A predecessor is the last closer that a new leader's log names. It may have closed revisions that are in no log, and
+// may still be closing more. Earlier closers do not matter, since each one's Lead is stamped above the one before.
+//
+// There are two ways to a bound on what it has closed. If it is alive it steps down and says. Otherwise the voters refuse
+// its session and say what they had granted, which affects all the groups that it leads.
+type predecessor struct {
+	*history
+	group.Closer
+	since, askedAt clock.Instant
+	told           kv.Revision
+	hasTold        bool
+}
+
+// lastCloser returns the closer that the log names at its end.
+func (h *history) lastCloser() group.Closer {
+	if lead, found := newestOf[*group.Lead](&h.tail); found {
+		return lead.Closer
+	}
+	return h.state.Closer
+}
+
+// gone reports whether a closer is in no position to answer for itself.
+func (h *history) gone(c group.Closer) bool {
+	if c.Node == h.node.Self {
+		return c.Nonce != h.node.Peers.Boot().Nonce
+	}
+	nonce := h.node.Peers.Nonce(c.Node)
+	return h.node.Peers.Health(c.Node) == liveness.Down || nonce != 0 && nonce != c.Nonce
+}
+
+func (h *history) revoke(c group.Closer) { h.out.Evict(plan.Reader{Node: c.Node, Session: c.Session}) }
+
+// bound returns a revision that the predecessor has closed nothing above, and never will, if one is known.
+func (p *predecessor) bound() (kv.Revision, bool) {
+	switch {
+	case p.Session == 0 || p.hasTold:
+		return p.told, true
+	case p.Node == p.node.Self && !p.gone(p.Closer):
+		return p.node.Closings.Bound(), true
+	}
+	// Any closing above the log's last stamp was within a ceiling from both these sets, so either will do.
+	holder, newest := wire.Holder{Node: p.Node, Session: p.Session}, p.Newest()
+	bound, known := p.node.Leases.Revoked(holder, newest.Voters)
+	if other, ok := p.node.Leases.Revoked(holder, newest.Outgoing); ok && (!known || other < bound) {
+		return other, true
+	}
+	return bound, known
+}
+
+// ask presses for a bound.
+func (p *predecessor) ask() {
+	waited := p.node.Clock.Since(p.since)
+	if p.gone(p.Closer) || waited > p.node.Peers.RTT(p.Node)+evictAfter {
+		p.revoke(p.Closer)
+	}
+	if p.Node != p.node.Self && !p.gone(p.Closer) && (p.askedAt == 0 || p.node.Clock.Since(p.askedAt) >= deposeEvery) {
+		p.askedAt = p.node.Clock.Now()
+		p.out.Watch(p.Node)
+		p.send(p.Node, &wire.Depose{Group: p.state.ID, Term: p.Term()})
+	}
+}
+
+func (p *predecessor) hear(from plan.NodeID, m *wire.Deposed) {
+	if from == p.Node && m.Nonce == p.Nonce && m.Term == p.Term() {
+		p.told, p.hasTold = m.Closed, true
+	}
+}
+
+// Depose ends this replica's leadership, if that is of an earlier term. Once its Output has been drained, the node's
+// bound covers all that it has closed.
+func (c *consensus) Depose(term uint64) {
+	if c.lead != nil {
+		c.enterTerm(term)
+	}
+}

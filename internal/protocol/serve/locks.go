@@ -1,0 +1,149 @@
+package serve
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/locktable"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// A read does not queue for a lock. A transaction's outcome follows from its prepare records, so the replica asks the
+// other groups for theirs. If they all have one, the transaction is a version like any other. If one has none, that
+// group closes the read's revision, so the transaction can commit only above it. The read also goes on as soon as the
+// lock is released, if that comes first.
+
+// maxInquiries bounds the inquiries about one lock that are under way. Further reads wait for one of those to end.
+const maxInquiries = 16
+
+// An Inquiry asks for the prepare records of a lock's transaction in its other groups, as a wire.StatusQuery does.
+type Inquiry struct {
+	Txn    group.RequestID
+	Keys   keys.Set
+	At     kv.Revision
+	Latest bool
+
+	lock    *group.PrepareRecord
+	askedAt clock.Instant
+}
+
+// covers reports whether finding no record would let a read ignore the lock.
+func (q *Inquiry) covers(req *Request) bool {
+	return q.At >= req.at && (!req.checking || q.Latest && q.askedAt >= req.Arrived)
+}
+
+// A lockStatus is what is known of the transaction that holds a lock.
+type lockStatus struct {
+	outcome group.Outcome // Done or Refused, or zero until it is known
+	// unprepared is as good as an inquiry that has found some group to have no record.
+	unprepared Inquiry
+	opaque     bool // asking is of no use, so reads wait until it is released
+	underWay   []*Inquiry
+}
+
+// settleLocks returns the transactions that hold locks on a read's keys and have committed. It reports false if some
+// lock that could matter is still in doubt, and the read then waits.
+func (r *readPath) settleLocks(req *Request) (commits []kv.Commit, known bool) {
+	locks := r.replica.State().LocksAgainst(req.Footprint)
+	if len(locks) == 0 {
+		return nil, true
+	}
+	matters := req.at
+	if req.checking {
+		matters = max(matters, req.freshTo)
+	}
+	slices.SortFunc(locks, locktable.CompareLocks)
+	known = true
+	for _, lock := range slices.Compact(locks) {
+		if lock.Revision > matters || lock.Request == req.Txn {
+			continue
+		}
+		switch status := r.statusOf(lock); {
+		case status.outcome.Status == group.Done:
+			commits = append(commits, lock.Commit(status.outcome))
+		case status.outcome.Status == 0 && !status.unprepared.covers(req):
+			r.inquire(req, lock, status)
+			known = false
+		}
+	}
+	switch {
+	case known:
+	case r.locks.Await(&req.Waiter) == locktable.Stuck:
+		r.answer(req, wire.Reply{Failure: kv.Locked})
+	case req.retries > 0 && req.forwarded == nil:
+		r.forwardToLeader(req) // it may be this replica that is behind
+	}
+	return commits, known
+}
+
+func (r *readPath) statusOf(lock *group.PrepareRecord) *lockStatus {
+	status := r.statuses[lock]
+	if status == nil {
+		if r.statuses == nil {
+			r.statuses = make(map[*group.PrepareRecord]*lockStatus)
+		}
+		status = new(lockStatus)
+		if len(lock.Everywhere.Without(lock.Keys)) == 0 {
+			status.outcome = committed(lock, group.Outcome{})
+		}
+		r.statuses[lock] = status
+	}
+	return status
+}
+
+func committed(lock *group.PrepareRecord, others group.Outcome) group.Outcome {
+	outcome := lock.With(others)
+	outcome.Status = group.Done
+	return outcome
+}
+
+// inquire asks about a lock for a read, unless an inquiry that is under way will do.
+func (r *readPath) inquire(req *Request, lock *group.PrepareRecord, status *lockStatus) {
+	will := func(q *Inquiry) bool { return q.covers(req) }
+	if status.opaque || len(status.underWay) >= maxInquiries || slices.ContainsFunc(status.underWay, will) {
+		return
+	}
+	q := &Inquiry{
+		Txn: lock.Request, Keys: lock.Everywhere.Without(lock.Keys), Latest: req.checking,
+		At: max(req.at, r.node.Clock.Reading()), lock: lock, askedAt: r.node.Clock.Now(),
+	}
+	status.underWay, r.out.Inquiries = append(status.underWay, q), append(r.out.Inquiries, q)
+}
+
+// inquired takes in what an inquiry has found, and carries on with the reads that have waited for it.
+func (r *readPath) inquired(q *Inquiry, found group.Finding) {
+	status := r.statuses[q.lock]
+	if status == nil || q.lock.Status != group.Prepared {
+		return
+	}
+	status.underWay = slices.DeleteFunc(status.underWay, func(other *Inquiry) bool { return other == q })
+	switch known := &status.unprepared; {
+	case found.Opaque:
+		status.opaque = true
+	case found.Status == group.Prepared || found.Status == group.Done:
+		status.outcome = committed(q.lock, found.Outcome)
+	case found.Status != 0:
+		status.outcome = group.Outcome{Status: group.Refused}
+	case found.Revision != 0:
+		if known.At = max(known.At, found.Revision); q.Latest {
+			known.Latest, known.askedAt = true, max(known.askedAt, q.askedAt)
+		}
+	}
+	r.wakeReaders(q.lock.Keys)
+}
+
+// wakeReaders carries on with the reads that wait for locks on some keys.
+func (r *readPath) wakeReaders(set keys.Set) {
+	for _, w := range r.locks.Readers(set) {
+		r.advance(w.Owner)
+	}
+}
+
+// forgetReleased drops the statuses of the locks that have been released.
+func (r *readPath) forgetReleased() {
+	maps.DeleteFunc(r.statuses, func(lock *group.PrepareRecord, _ *lockStatus) bool { return lock.Status != group.Prepared })
+}

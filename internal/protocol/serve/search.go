@@ -1,0 +1,42 @@
+package serve
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// search answers a read from below this replica's GC threshold. Replicas differ in how much history they hold, and the
+// leader may hold the least, so it asks them all. A revision that should have been retained is called compacted only
+// once every one of them has said so: the read waits for those that are down.
+func (r *readPath) search(req *Request, at kv.Revision) {
+	retained, peers := r.node.Retains(at), r.node.Peers
+	if isForOneReplica(req.Message) || !retained && req.retries > 0 {
+		r.answer(req, wire.Reply{Failure: kv.Compacted})
+		return
+	}
+	if retained {
+		r.neverRetry(req)
+	}
+	for _, id := range r.replica.State().Plan.Replicas.Without(r.node.Self) {
+		if !peers.Membership().Removed(id) && (retained || peers.Health(id) != liveness.Down) {
+			req.awaited++
+			r.ask(req, id, toSearch, forOneReplica(*req.Message))
+		}
+	}
+	if req.awaited == 0 {
+		r.answer(req, wire.Reply{Failure: kv.Compacted})
+	}
+}
+
+// searched takes in one replica's answer to a search.
+func (r *readPath) searched(req *Request, reply *wire.Reply) {
+	switch {
+	case reply.Disposition == wire.Served && reply.Failure != kv.Compacted:
+		r.answer(req, *reply)
+	case reply.Disposition != wire.Busy:
+		if req.awaited--; req.awaited == 0 {
+			r.answer(req, wire.Reply{Failure: kv.Compacted})
+		}
+	}
+}
