@@ -44,13 +44,15 @@ type Terms struct {
 	// No closing may pass the ceiling that each of Quorums has granted to Session.
 	Session plan.Session
 	Quorums []plan.Nodes
-	// Audience is the nodes that are told, with each heartbeat. Those in Often are told at every closing interval.
+	// Audience is the nodes that are told, with each heartbeat. Those in Often are told at every Interval too.
 	Audience, Often plan.Nodes
+	Interval        time.Duration
 }
 
 // Equal reports whether two terms are the same.
 func (t *Terms) Equal(other *Terms) bool {
-	return t.Session == other.Session && slices.EqualFunc(t.Quorums, other.Quorums, slices.Equal) &&
+	return t.Session == other.Session && t.Interval == other.Interval &&
+		slices.EqualFunc(t.Quorums, other.Quorums, slices.Equal) &&
 		slices.Equal(t.Audience, other.Audience) && slices.Equal(t.Often, other.Often)
 }
 

@@ -32,6 +32,7 @@ type Publisher struct {
 	// validTo is the highest Base that keeps every running item within its ceiling, as far as is known.
 	validTo  kv.Revision
 	reviewAt clock.Instant
+	retimed  bool
 	bound    kv.Revision
 }
 
@@ -45,8 +46,10 @@ type item struct {
 }
 
 type audience struct {
-	acked        uint64
-	items, often int // how many items it has been told of, and how many want it told often
+	acked     uint64
+	items     int                   // how many it has been told of
+	intervals map[time.Duration]int // how many want it told that often
+	sentAt    clock.Instant
 }
 
 // NewPublisher returns the publisher of one boot of a node.
@@ -59,7 +62,7 @@ func NewPublisher(c *clock.Clock, ceilings Ceilings, nonce uint32) *Publisher {
 
 func (p *Publisher) peer(id plan.NodeID) *audience {
 	if p.peers[id] == nil {
-		p.peers[id] = new(audience)
+		p.peers[id] = &audience{intervals: make(map[time.Duration]int)}
 	}
 	return p.peers[id]
 }
@@ -84,6 +87,7 @@ func (p *Publisher) Promise(id plan.GroupID, promise Promise) {
 	}
 	if promise.Terms != old.Terms {
 		p.retarget(it, old.Terms)
+		p.retimed = true
 	}
 	if it.told.Running && promise.Running && promise.Terms == old.Terms && promise.Ahead == old.Ahead {
 		it.told.Last = promise.Last // the usual case: its ceiling is as it was
@@ -97,7 +101,10 @@ func (p *Publisher) Promise(id plan.GroupID, promise Promise) {
 func (p *Publisher) retarget(it *item, old *Terms) {
 	if old != nil {
 		for _, id := range old.Often {
-			p.peer(id).often--
+			intervals := p.peer(id).intervals
+			if intervals[old.Interval]--; intervals[old.Interval] == 0 {
+				delete(intervals, old.Interval)
+			}
 		}
 	}
 	terms := it.promise.Terms
@@ -105,7 +112,7 @@ func (p *Publisher) retarget(it *item, old *Terms) {
 		return
 	}
 	for _, id := range terms.Often {
-		p.peer(id).often++
+		p.peer(id).intervals[terms.Interval]++
 	}
 	for _, id := range terms.Audience {
 		if !it.everTo.Has(id) {
@@ -145,7 +152,7 @@ func (p *Publisher) changed(it *item) {
 // needed only about as often as heartbeats bring new ceilings.
 func (p *Publisher) Advance(reviewEvery time.Duration) {
 	now := p.clock.Now()
-	if p.clock.Reading() <= p.validTo && now < p.reviewAt {
+	if p.retimed = false; p.clock.Reading() <= p.validTo && now < p.reviewAt {
 		return
 	}
 	p.validTo, p.reviewAt = math.MaxInt64, now.Add(reviewEvery)
@@ -176,8 +183,21 @@ func (p *Publisher) drop(it *item) {
 	p.dropped = max(p.dropped, it.seq)
 }
 
-// Often reports whether a peer should be sent a message at every closing interval.
-func (p *Publisher) Often(id plan.NodeID) bool { return p.peers[id] != nil && p.peers[id].often > 0 }
+// Due returns when a peer should next be sent a message, or zero if the heartbeats are often enough. The instants fall
+// on a grid, so that one iteration serves all the peers.
+func (p *Publisher) Due(id plan.NodeID) (due clock.Instant) {
+	if peer := p.peers[id]; peer != nil {
+		for interval := range peer.intervals {
+			if next := peer.sentAt.Add(interval - time.Duration(peer.sentAt)%interval); due == 0 || next < due {
+				due = next
+			}
+		}
+	}
+	return due
+}
+
+// Retimed reports whether Due may have changed since the last Advance.
+func (p *Publisher) Retimed() bool { return p.retimed }
 
 // For returns the next message to a peer, without its acknowledgement. It is empty if there is nothing to tell.
 func (p *Publisher) For(to plan.NodeID) (m wire.Closings) {
@@ -185,6 +205,7 @@ func (p *Publisher) For(to plan.NodeID) (m wire.Closings) {
 	if peer == nil || peer.items == 0 {
 		return m
 	}
+	peer.sentAt = p.clock.Now()
 	m = wire.Closings{Nonce: p.nonce, Seq: p.seq, Base: p.clock.Reading()}
 	invariant.Check(m.Base <= p.validTo, "no closing passes its ceiling")
 	if peer.acked >= p.dropped {

@@ -49,31 +49,33 @@ func (h *Heartbeater) measureFarthest() {
 // Every leader's promise must be up to date.
 func (h *Heartbeater) sendClosings(toAll bool) {
 	now := h.config.Clock.Now()
-	if !h.Active() || !toAll && now < h.closeAt {
+	if !h.Active() {
+		h.closeAt = 0
 		return
 	}
-	h.closeAt, h.closingOften = now.Add(h.config.ClosingInterval), false
+	if !toAll && (h.closeAt == 0 || now < h.closeAt) && !h.Closings.Retimed() {
+		return
+	}
+	h.closeAt = 0
 	h.Closings.Advance(liveness.Interval)
 	for _, id := range h.Peers.Linked() {
-		often := h.Closings.Often(id)
-		if !often && !toAll || h.Peers.Health(id) == liveness.Down {
+		if h.Peers.Health(id) == liveness.Down {
 			continue
 		}
-		m := h.Closings.For(id)
-		if h.Closings.Acknowledge(id, &m); m.Seq != 0 || m.Ack != 0 {
-			h.Out.Send(id, wire.Control, &m)
+		if due := h.Closings.Due(id); toAll || due != 0 && due <= now {
+			m := h.Closings.For(id)
+			if h.Closings.Acknowledge(id, &m); m.Seq != 0 || m.Ack != 0 {
+				h.Out.Send(id, wire.Control, &m)
+			}
 		}
-		h.closingOften = h.closingOften || often
+		if due := h.Closings.Due(id); due != 0 && (h.closeAt == 0 || due < h.closeAt) {
+			h.closeAt = due
+		}
 	}
 }
 
 // NextClosing returns when closings are next due, or zero if they can wait for the heartbeats.
-func (h *Heartbeater) NextClosing() clock.Instant {
-	if !h.closingOften || !h.Active() {
-		return 0
-	}
-	return h.closeAt
-}
+func (h *Heartbeater) NextClosing() clock.Instant { return h.closeAt }
 
 // HearClosings takes in a peer's closings, and its acknowledgement of this node's.
 func (h *Heartbeater) HearClosings(from plan.NodeID, m *wire.Closings) {

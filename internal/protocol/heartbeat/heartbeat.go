@@ -61,8 +61,6 @@ type Config struct {
 	Gate    *admission.Gate
 	// TickInterval is the longest time between two calls of Beat.
 	TickInterval time.Duration
-	// ClosingInterval is as in package knobs.
-	ClosingInterval time.Duration
 	// Stamper is the node's, which must not repeat the stamps of an earlier boot.
 	Stamper *clock.Stamper
 }
@@ -88,10 +86,8 @@ type Heartbeater struct {
 	pushes int // of the membership, since then
 	sent   int
 
-	farthest     time.Duration // the longest round trip to a peer that is well
-	closeAt      clock.Instant
-	closingOften bool // some peer is sent closings between heartbeats
-
+	farthest time.Duration // the longest round trip to a peer that is well
+	closeAt  clock.Instant
 }
 
 // A memo is what a node remembers of others across a restart.

@@ -155,7 +155,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	var err error
 	h.heartbeater, err = heartbeat.New(heartbeat.Config{
 		Self: n.Self, Clock: n.Clock, Rand: n.Rand, Log: n.Logs, Network: &h.network, Links: links{h},
-		Gate: n.Admission.Gate(), TickInterval: TickInterval, ClosingInterval: n.Knobs.ClosingInterval, Stamper: &n.Stamper,
+		Gate: n.Admission.Gate(), TickInterval: TickInterval, Stamper: &n.Stamper,
 	})
 	if err != nil {
 		return nil, err

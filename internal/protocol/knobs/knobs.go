@@ -68,8 +68,9 @@ type Knobs struct {
 
 	// Reads.
 
-	// ClosingInterval is how often the readers of a group that is being written are sent closings.
-	ClosingInterval time.Duration
+	// The readers of a group that is being written are sent closings every ClosingInterval, or as often as
+	// MinClosingInterval if writes would otherwise wait for it.
+	ClosingInterval, MinClosingInterval time.Duration
 	// MaxRecent bounds the latest writes that a replica remembers, to tell a read whether its keys have just changed.
 	MaxRecent int
 
@@ -130,8 +131,9 @@ func Default() Knobs {
 		MaxEarlyResolutions: 1024,
 		OrphansEvery:        5 * time.Second,
 
-		ClosingInterval: 25 * time.Millisecond,
-		MaxRecent:       1024,
+		ClosingInterval:    25 * time.Millisecond,
+		MinClosingInterval: 5 * time.Millisecond,
+		MaxRecent:          1024,
 
 		CheckSteps:     1 << 12,
 		ShortReadSteps: 1 << 13,

@@ -96,11 +96,13 @@ func (c *closer) review(background plan.Nodes) {
 		return id == c.node.Self || background.Has(id)
 	})
 	ahead := c.pace.ahead
-	often := c.pace.review(c.node, c.state.Plan, c.Newest(), audience)
+	c.pace.review(c.node, c.state.Plan, c.Newest(), audience)
 	if c.session == 0 {
 		return
 	}
-	terms := &closing.Terms{Session: c.session, Quorums: c.quorums(), Audience: audience, Often: often}
+	terms := &closing.Terms{
+		Session: c.session, Quorums: c.quorums(), Audience: audience, Often: c.pace.often, Interval: c.pace.interval,
+	}
 	switch {
 	case c.terms == nil || !c.terms.Equal(terms):
 		c.terms = terms

@@ -150,7 +150,7 @@ func (l *Leadership) stamped(command group.Command) {
 	case *group.Replan:
 		c.review(l.flow.Background()) // no later closing may do without its voters
 	case *group.Write, *group.Prepare:
-		if c.pace.writtenAt = l.node.Clock.Now(); c.pace.idle {
+		if c.pace.writtenAt = l.node.Clock.Now(); !c.pace.busy {
 			c.review(l.flow.Background())
 		}
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -11,51 +12,53 @@ import (
 )
 
 const (
-	// closingMargin is how late a closing may be before reads wait for it.
+	// closingMargin is how late a closing may be before reads wait for it, unless the interval is shorter still.
 	closingMargin = 10 * time.Millisecond
-	// A group that has not been written for idleAfter is closed only with the heartbeats, and so further ahead. The
-	// write that ends its rest waits for the difference.
-	idleAfter = time.Minute
 	// paceEvery is how often a leader that is awake reviews its pace.
 	paceEvery = time.Second
+	// A group is busy for this long after a write, and idle after this long.
+	busyFor, idleAfter = 5 * time.Second, time.Minute
 )
 
-// A pace is how far ahead of the clock a leader stamps and closes. Only speed depends on it: with too little, reads
-// wait for closings, and with too much, writes wait for the clock to pass their stamps.
+// A pace is how far ahead of the clock a leader stamps and closes, and how often it tells its readers. Only speed
+// depends on it. With too little, reads wait for closings. With too much, writes wait for the clock to pass their stamps.
+//
+// Closings cost messages, so the longer a group goes unwritten the more seldom they are sent, and the further ahead.
+// The write that ends its rest waits for the difference.
 type pace struct {
-	ahead      time.Duration
-	writtenAt  clock.Instant
-	reviewedAt clock.Instant
-	idle       bool
+	ahead, interval time.Duration
+	often           plan.Nodes // those that are sent closings at that interval, and not only with the heartbeats
+
+	writtenAt, reviewedAt clock.Instant
+	busy, idle            bool
 }
 
-// review sets the pace for the plan in force and the newest one. It returns those of an audience that are to be sent
-// closings at every interval, and not only with the heartbeats.
-func (p *pace) review(node *env.Node, applied, newest *plan.Plan, audience plan.Nodes) (often plan.Nodes) {
-	p.reviewedAt, p.idle = node.Clock.Now(), node.Clock.Since(p.writtenAt) > idleAfter
-	interval := node.Knobs.ClosingInterval
-	if p.idle {
-		interval = liveness.Interval + Soon
-	}
-	ahead := hidden(node, applied) - node.Clock.Epsilon()
+// review sets the pace for the plan in force and the newest one, and the replicas that are sent closings at all.
+func (p *pace) review(node *env.Node, applied, newest *plan.Plan, audience plan.Nodes) {
+	rested := node.Clock.Since(p.writtenAt)
+	p.reviewedAt, p.busy, p.idle, p.often = node.Clock.Now(), rested < busyFor, rested > idleAfter, nil
+	free, way := hidden(node, applied)-node.Clock.Epsilon(), time.Duration(math.MinInt64/2)
 	for _, id := range audience {
-		need := node.Peers.RTT(id)/2 + interval + closingMargin
 		_, reads := newest.Reader(id)
-		switch {
+		switch oneWay := node.Peers.RTT(id) / 2; {
 		case !node.Peers.Health(id).Well():
-			continue
-		case len(newest.Readers) == 0: // its reads first wait for a majority
-			need -= majorityRTT(node, newest, id)
-		case !reads:
-			continue
-		}
-		if ahead = max(ahead, need); !p.idle {
-			often = append(often, id)
+		case reads:
+			way, p.often = max(way, oneWay), append(p.often, id)
+		case len(newest.Readers) == 0: // its reads wait for a majority meanwhile
+			way, p.often = max(way, oneWay-majorityRTT(node, newest, id)), append(p.often, id)
 		}
 	}
-	// Round trips jitter, and each change costs a review of the ceiling.
-	p.ahead = min(max(ahead, 0), clock.MaxLead).Truncate(time.Millisecond)
-	return often
+	need := func() time.Duration { return way + p.interval + min(p.interval, closingMargin) }
+	switch p.interval = node.Knobs.ClosingInterval; {
+	case p.idle:
+		p.interval, p.often = liveness.Interval+Soon, nil
+	case p.busy && need() > free:
+		if p.interval = 2 * node.Knobs.MinClosingInterval; need() > free {
+			p.interval = node.Knobs.MinClosingInterval
+		}
+	}
+	// Round trips jitter, and each change of this has to be published.
+	p.ahead = min(max(free, need(), 0), clock.MaxLead).Truncate(time.Millisecond)
 }
 
 // hidden returns the least time from the stamping of a write until any site can know that it is stable.

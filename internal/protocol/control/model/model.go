@@ -39,7 +39,7 @@ func (m *Model) Predict(c Choice, latencies Flows) {
 		latency = latency.Plus(1, m.Demand.Extra).Plus(local, Mix{1, 1, 1})
 		latencies[site] = Mix{max(latency.Reads, 0), max(latency.Writes, 0), max(latency.Shared, 0)}
 		if m.sharing != nil {
-			latencies[site] = latencies[site].Plus(1, m.mismatch(site, readers, latencies[site]))
+			latencies[site] = latencies[site].Plus(1, m.mismatch(site, latencies[site]))
 		}
 	}
 }
@@ -78,8 +78,12 @@ func (m *Model) write(site, leader int, protocol plan.Protocol, readers Sites) f
 	return latency
 }
 
-// stable is the time from a leader's proposing an entry until a site knows that it is stable: that
-// a majority of the voters, and every reader, have synced it.
+// closingWait is the least that a write waits beyond the way to its farthest reader. It is stamped that way ahead, and
+// the shortest closing interval and a margin besides, and its answer is held until the clock is epsilon past that.
+const closingWait = 15
+
+// stable is the time from a leader's proposing an entry until a site may reveal it: a majority of the voters, and
+// every reader, have synced it, and its commit wait is over.
 func (m *Model) stable(site, leader int, protocol plan.Protocol, readers Sites) float64 {
 	p := m.pathsFrom(leader)
 	slowest := p.nearMajority[site]
@@ -88,6 +92,9 @@ func (m *Model) stable(site, leader int, protocol plan.Protocol, readers Sites) 
 	}
 	for reader := range (readers | Only(leader)).All() {
 		slowest = max(slowest, p.ack(reader, site))
+		if reader != leader {
+			slowest = max(slowest, m.World.Trip(leader, reader)/2+closingWait)
+		}
 	}
 	return slowest
 }

@@ -19,7 +19,6 @@ type sharing struct {
 
 type partner struct {
 	Partner
-	readers   Sites
 	latencies Flows
 }
 
@@ -41,7 +40,7 @@ func (m *Model) Among(partners []Partner, sharedReads []float64) *Model {
 		}
 		latencies := make(Flows, len(m.World.Names))
 		m.Predict(p.Choice, latencies)
-		s.partners = append(s.partners, partner{p, m.Readers(p.Choice), latencies})
+		s.partners = append(s.partners, partner{p, latencies})
 	}
 	among := *m
 	among.sharing = s
@@ -49,27 +48,13 @@ func (m *Model) Among(partners []Partner, sharedReads []float64) *Model {
 }
 
 // mismatch returns what a site's requests lose by the differences between a plan and the partners'.
-func (m *Model) mismatch(site int, readers Sites, own Mix) (loss Mix) {
+func (m *Model) mismatch(site int, own Mix) (loss Mix) {
 	for _, p := range m.sharing.partners {
 		theirs := p.latencies[site]
 		loss.Shared += p.Weight * math.Abs(own.Shared-theirs.Shared)
 		if share := m.sharing.reads[site]; share > 0 {
-			both := m.readBoth(site, readers&p.readers, max(own.Reads, theirs.Reads))
-			loss.Reads += p.Weight * share * (2*both - own.Reads - theirs.Reads)
+			loss.Reads += p.Weight * share * math.Abs(own.Reads-theirs.Reads)
 		}
 	}
 	return loss
-}
-
-// readBoth is the latency of a read across two groups, of which one round takes so long. It needs two rounds, so
-// it is handed to the nearest site that reads both, if there is one.
-func (m *Model) readBoth(site int, common Sites, round float64) float64 {
-	if common == 0 {
-		return 2 * round
-	}
-	nearest := math.Inf(1)
-	for reader := range common.All() {
-		nearest = min(nearest, m.World.Trip(site, reader))
-	}
-	return max(round, nearest)
 }
