@@ -66,7 +66,7 @@ func hidden(node *env.Node, p *plan.Plan) time.Duration {
 	least := clock.MaxLead
 	for _, writer := range p.Replicas {
 		via := func(id plan.NodeID) time.Duration {
-			return (node.Links.Distance(node.Self, id) + node.Links.Distance(id, writer)) / 2
+			return (roundTrip(node, node.Self, id) + roundTrip(node, id, writer)) / 2
 		}
 		stable := majority(p.Voters, via)
 		for _, reader := range p.Readers {
@@ -79,7 +79,20 @@ func hidden(node *env.Node, p *plan.Plan) time.Duration {
 
 // majorityRTT returns the round trip from a node to the nearest majority of a plan's voters.
 func majorityRTT(node *env.Node, p *plan.Plan, from plan.NodeID) time.Duration {
-	return majority(p.Voters, func(id plan.NodeID) time.Duration { return node.Links.Distance(from, id) })
+	return majority(p.Voters, func(id plan.NodeID) time.Duration { return roundTrip(node, from, id) })
+}
+
+// roundTrip returns the round trip between two nodes. Those that this node has not measured itself are hearsay, or at
+// first a guess, but are no longer than the way through it.
+func roundTrip(node *env.Node, a, b plan.NodeID) time.Duration {
+	through := node.Peers.RTT(a) + node.Peers.RTT(b)
+	switch {
+	case a == b:
+		return 0
+	case a == node.Self || b == node.Self:
+		return through
+	}
+	return min(node.Links.Distance(a, b), through)
 }
 
 // majority returns how long it takes to hear from the quickest majority of some voters.
