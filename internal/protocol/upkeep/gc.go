@@ -45,10 +45,10 @@ type Collector struct {
 	history     []sample // in order; the older they are, the sparser
 }
 
-// A sample is the newest revision as of an instant.
+// A sample is the cluster time as of an instant.
 type sample struct {
-	at     clock.Instant
-	newest kv.Revision
+	at      clock.Instant
+	reading kv.Revision
 }
 
 // NewCollector returns a collector that keeps each version for retention after it has been replaced. Zero gives
@@ -58,7 +58,7 @@ func NewCollector(node *env.Node, store *mvcc.Store, retention time.Duration, bu
 	return &Collector{node: node, store: store, retention: retention, busy: busy}
 }
 
-// Tick samples the newest revision once a second. Old samples are thinned out, which can only keep versions longer.
+// Tick samples the cluster time once a second. Old samples are thinned out, which can only keep versions longer.
 func (c *Collector) Tick() {
 	now := c.node.Clock.Now()
 	if n := len(c.history); n > 0 && now.Sub(c.history[n-1].at) < time.Second {
@@ -81,24 +81,28 @@ func (c *Collector) Tick() {
 	invariant.Check(len(kept) < maxSamples, "thinning has left the history of revisions as long as it was")
 }
 
-// newestAgo returns a revision that was the newest at least d ago. History is counted in these, and
-// not by the clock, so that a revision just handed out is readable however long the store was idle.
-func (c *Collector) newestAgo(d time.Duration) kv.Revision {
+// readingAgo returns what the cluster time was at least d ago. That is measured on the monotonic clock, so that a jump
+// of the cluster time costs no history.
+func (c *Collector) readingAgo(d time.Duration) kv.Revision {
+	if d == 0 {
+		return c.node.Clock.Reading()
+	}
 	i := sort.Search(len(c.history), func(i int) bool { return c.node.Clock.Since(c.history[i].at) < d })
 	if i == 0 {
 		return 0
 	}
-	return c.history[i-1].newest
+	return c.history[i-1].reading
 }
 
-// thresholdAt returns the GC threshold nearest to the one wanted that a state allows.
+// thresholdAt returns the GC threshold nearest to the one wanted that a state allows. It never passes the last
+// write, so the revision of that stays readable however long the group is idle.
 func thresholdAt(state *group.State, wanted kv.Revision) kv.Revision {
 	return max(state.GCThreshold, min(wanted, state.Resolved(), state.LastWrite))
 }
 
 // Threshold returns the GC threshold that would leave a replica only so much history, whatever is retained.
 func (c *Collector) Threshold(state *group.State, history time.Duration) kv.Revision {
-	return thresholdAt(state, c.newestAgo(history))
+	return thresholdAt(state, c.readingAgo(history))
 }
 
 // Retains reports whether reads at a revision are still promised an answer. It goes by the cluster's clock, which
@@ -125,8 +129,8 @@ func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
 		return false
 	}
 	full := c.node.Peers.Disk(c.node.Self).Full
-	compacted := min(state.Compacted, c.newestAgo(MinHistory))
-	expired := c.node.Peers.Membership().LowerToPins(c.newestAgo(c.retention), c.node.Clock.Reading())
+	compacted := min(state.Compacted, c.readingAgo(MinHistory))
+	expired := c.node.Peers.Membership().LowerToPins(c.readingAgo(c.retention), c.node.Clock.Reading())
 	threshold := thresholdAt(state, max(expired, compacted))
 	collect := threshold > state.GCThreshold && (state.LastWrite > state.GCThreshold || state.Kept != nil) &&
 		(c.worthwhile(s, full) || s.collectedAt == 0 || compacted > state.GCThreshold)
