@@ -17,6 +17,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [aborts](aborts.md) | Only a logged refusal aborts a transaction, and "not applied" rests on that or on one counter. |
 | [preflight](preflight.md) | No transaction takes locks if one of its groups is down, or if it has too many. |
 | [revisions](revisions.md) | A revision is a timestamp that each group keeps rising, and there is no sequencer. |
+| [cluster-time](cluster-time.md) | A node follows its own wall clock unless a majority of the sites outvotes it, and stamps from its own share of the revisions. |
 | [membership](membership.md) | A node's ID is never used with other files than those that hold its votes and entries. |
 | [old-disks](old-disks.md) | A restarted voter may have been restored from an old disk, so it recovers from the other voters, or waits for them. |
 | [founding](founding.md) | Only `init` founds a cluster, once every node that it can find says it has none; an operator must add each new site. |
