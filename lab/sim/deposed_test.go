@@ -7,10 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// Seeds do not find this: a read must have turned to the leaders just as one is deposed unawares.
+// The read comes from a node whose clock is behind, at a revision that the deposed leader has closed.
 func TestADeposedLeadersAnswerIsNotPassedOn(t *testing.T) {
 	s := newScript(t, 1, 1, 1, 1)
 	s.quorum(1, 2, 3)
@@ -30,13 +31,14 @@ func TestADeposedLeadersAnswerIsNotPassedOn(t *testing.T) {
 	const call = 7
 	read := s.clients.workload.blank()
 	read.then = []step{s.clients.workload.get(0)}
-	request := &wire.Request{ID: call, Origin: 4, Body: &wire.Delegate{Txn: read.txn(), Firsthand: true}}
+	request := &wire.Request{ID: call, Origin: 4, Body: &wire.Read{Txn: read.txn(), At: s.clients.history[0].result.Revision}}
 	packet := &wire.Packet{Boot: wire.Boot{Nonce: 2, Start: math.MaxUint32}, Messages: []wire.Message{request}}
 	pending := errors.New("the read has no answer")
 	s.tripwire.cue = func(happening any) bool {
-		if reply, ok := happening.(*wire.Reply); ok && reply.ID == call && reply.Result != nil {
+		if reply, ok := happening.(*wire.Reply); ok && reply.ID == call && reply.Disposition == wire.Served {
 			pending = nil
-			if !bytes.Equal(reply.Result.Ops[0].Records[0].Value, newest) {
+			result := kv.Assemble(read.txn(), nil, []kv.Answers{reply.Answers}, reply.Outcome.Revision)
+			if !bytes.Equal(result.Ops[0].Records[0].Value, newest) {
 				t.Error("the read missed an acknowledged write")
 			}
 		}

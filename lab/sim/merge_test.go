@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-func TestAConfirmationThatWaitsOutAMergeSeesTheRightHalfsWrites(t *testing.T) {
+func TestAReadThatWaitsOutAMergeSeesTheRightHalfsWrites(t *testing.T) {
 	s := newScript(t, 1, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	s.cutAt(2)
@@ -21,27 +21,27 @@ func TestAConfirmationThatWaitsOutAMergeSeesTheRightHalfsWrites(t *testing.T) {
 	s.crash(s.byID[4]) // the test speaks for it
 
 	const call = 7
-	key := keys.Point(keyName(3))
-	confirm := &wire.Confirm{Keys: keys.Set{key}, Seen: []wire.Piece{{Span: key, At: written - 1}}}
+	read := s.clients.workload.blank()
+	read.then = []step{s.clients.workload.get(3)}
 	packet := &wire.Packet{
 		Boot:     wire.Boot{Nonce: 2, Start: math.MaxUint32},
-		Messages: []wire.Message{&wire.Request{ID: call, Origin: 4, Body: confirm}},
+		Messages: []wire.Message{&wire.Request{ID: call, Origin: 4, Body: &wire.Read{Txn: read.txn(), At: written - 1}}},
 	}
-	var status group.Status
+	var readAt kv.Revision
 	leader := s.byID[1].process
 	s.tripwire = tripwire{cue: is[*group.Freeze], trip: func(*machine) {
 		leader.input(func() { leader.host.Receive(4, packet) })
 		s.tripwire.cue = func(happening any) bool {
 			if reply, ok := happening.(*wire.Reply); ok && reply.ID == call {
-				status = reply.Outcome.Status
+				readAt = reply.Outcome.Revision
 			}
 			return false
 		}
 	}}
 	s.order(func(done func(error)) { leader.host.Merge(keyName(3), done) })
 	s.sleep(time.Second)
-	if status != group.Refused {
-		t.Errorf("the key has changed, but the status is %d", status)
+	if readAt < written {
+		t.Errorf("the key was written at %d, but is read at %d", written, readAt)
 	}
 }
 

@@ -249,7 +249,7 @@ func TestReadsAtARevisionShareOneWindow(t *testing.T) {
 	all := kv.Op{Kind: kv.OpRange, Span: keys.Users}
 	s.do(4, all) // node 4 has no replica, so all that it asks crosses the network
 	all.Query = &kv.Query{Revision: s.clients.workload.modified[0]}
-	asked, p := s.swallow(is[*wire.ReadAt]), s.byID[4].process
+	asked, p := s.swallow(is[*wire.Read]), s.byID[4].process
 	p.input(func() {
 		p.host.Submit(nil, &kv.Txn{Then: slices.Repeat([]kv.Op{all}, reads)}, func(kv.Result, error) {})
 	})

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -90,22 +92,50 @@ func TestAnOldWriteDoesNotWaitForAYoungerOnesLock(t *testing.T) {
 	}
 }
 
-func TestAHandoverWaitsForAnOldReadButNotForLong(t *testing.T) {
-	s := newScript(t, 1, 1, 1, 1)
+// press has node 1 receive a write to key 0 that is a second old, from node 4, which is down. It has to queue for a
+// lock, whose transaction's other group never hears of it.
+func (s *script) press(call uint64) {
+	id := func(seq uint64) group.Ticket {
+		return group.Ticket{RequestID: group.RequestID{Node: 4, Boot: math.MaxUint32, Seq: seq}}
+	}
+	put := func() *kv.Txn {
+		o := s.clients.workload.blank()
+		o.then = []step{s.clients.workload.put(o, 0)}
+		return o.txn()
+	}
+	age := group.Age{Born: clock.FromTime(epoch.Add(s.now - time.Second)), Node: 4}
+	var command group.Request = &group.Write{Ticket: id(call), Age: age, Txn: put()}
+	if call == 1 {
+		other := keys.Point(keyName(3))
+		s.swallow(func(body any) bool { return body.(wire.Body).Footprint().All.Touches(other) })
+		command = &group.Prepare{Ticket: id(call), Age: age, Txn: put(), Everywhere: keys.NewSet(keys.Point(keyName(0)), other)}
+	}
+	s.speakFor(4, 1, &wire.Request{ID: call, Origin: 4, Body: &wire.Propose{Request: command}})
+}
+
+// twoGroupsApart has nodes 1 to 3 hold the keys below 2, under quorum, and node 5 the rest.
+func (s *script) twoGroupsApart() {
 	s.quorum(1, 2, 3)
+	s.cutAt(2)
+	s.expect(5*time.Second, s.inPlace)
+	s.move(3, 5)
+}
+
+func TestAHandoverWaitsForAnOldWriteButNotForLong(t *testing.T) {
+	s := newScript(t, 1, 1, 1, 1, 1)
+	s.twoGroupsApart()
 	s.crash(s.byID[4]) // the test speaks for it
 	var call uint64
 	press := func(lasts time.Duration) (leader plan.NodeID) {
 		for end := s.now + lasts; s.now < end; s.sleep(100 * time.Millisecond) {
-			born := clock.FromTime(epoch.Add(s.now - time.Second))
-			truce := &wire.Truce{Reader: group.Age{Born: born, Node: 4}, Keys: keys.Set{keys.Point(keyName(0))}, From: born}
 			call++
-			s.speakFor(4, 1, &wire.Request{ID: call, Origin: 4, Body: truce})
+			s.press(call)
 		}
 		m, _ := s.leaderOf(keyName(0))
 		return m.disk.id
 	}
-	press(2 * time.Second)
+	s.sleep(2 * time.Second)
+	press(300 * time.Millisecond)
 	all := plan.Nodes{1, 2, 3}
 	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: all, Voters: all})
 	if first, later := press(time.Second), press(2*time.Second); first != 1 || later != 2 {

@@ -6,10 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
-	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -81,18 +78,16 @@ func TestATransferTargetWhoseFirstEntriesAreSlowIsNotDeposed(t *testing.T) {
 
 func TestASaturatedLeaderDoesNotWaitForAQuietMoment(t *testing.T) {
 	all := plan.Nodes{1, 2, 3}
-	s := newScript(t, 1, 1, 1, 1)
-	s.quorum(all...)
-	s.crash(s.byID[4]) // the test speaks for it, as a reader that is short of time
+	s := newScript(t, 1, 1, 1, 1, 1)
+	s.twoGroupsApart()
+	s.crash(s.byID[4]) // the test speaks for it, as a writer that is short of time
 	leader := s.byID[1].process
 	for i := range uint64(300) {
 		if i == 200 {
 			s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: all, Voters: all})
 		}
-		if i%10 == 0 {
-			born := clock.FromTime(epoch.Add(s.now - time.Second))
-			truce := &wire.Truce{Reader: group.Age{Born: born, Node: 4}, Keys: keys.Set{keys.Point(keyName(0))}, From: born}
-			s.speakFor(4, 1, &wire.Request{ID: 1 + i, Origin: 4, Body: truce})
+		if i >= 170 && i%10 == 0 {
+			s.press(i/10 - 16)
 		}
 		leader.input(func() {
 			for range 8 { // these outweigh the simulation's own report

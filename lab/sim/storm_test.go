@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -39,11 +39,13 @@ func (s *script) speakFor(from, to plan.NodeID, messages ...wire.Message) {
 // It returns the count of the requests that they cause.
 func (s *script) pileUp(reads int) (caused *int) {
 	s.crash(s.byID[4])
-	caused = s.swallow(func(body any) bool { return is[*wire.Confirm](body) || is[*wire.Probe](body) })
-	confirm := &wire.Confirm{Keys: keys.Set{keys.Point(keyName(0))}, Firsthand: true}
+	caused = s.swallow(func(body any) bool { return is[*wire.Read](body) || is[*wire.Probe](body) })
+	o := s.clients.workload.blank()
+	o.then = []step{s.clients.workload.get(0)}
+	read := &wire.Read{Txn: o.txn(), At: clock.FromTime(epoch.Add(s.now))}
 	var requests []wire.Message
 	for call := range uint64(reads) {
-		requests = append(requests, &wire.Request{ID: 1 + call, Origin: 4, Body: confirm})
+		requests = append(requests, &wire.Request{ID: 1 + call, Origin: 4, Body: read})
 	}
 	s.speakFor(4, 3, requests...)
 	s.sleep(100 * time.Millisecond)
@@ -92,23 +94,23 @@ func TestATermWithNoLeaderStartsNoWaitingReadAgain(t *testing.T) {
 	}
 }
 
-func TestACrowdedNodeOverlapsNoRounds(t *testing.T) {
+func TestAReadThatHasNoAnswerAsksEachGroupOnce(t *testing.T) {
 	const reads, groups = 300, 2
 	s := newScript(t, 1, 1, 1, 1)
 	s.twoLeaders()
-	// The reads meet this write's locks, and so go on to rounds that may overlap.
+	// The reads meet this write's locks.
 	s.swallow(proposes[*group.Resolve])
 	s.startPuts(4, 0, 3)
 	s.expect(bound, s.clients.idle)
 
-	confirmations := s.swallow(is[*wire.Confirm])
+	asked := s.swallow(is[*wire.Read])
 	for range reads {
 		read := s.clients.workload.blank()
 		read.then = []step{s.clients.workload.get(0), s.clients.workload.get(3)}
 		s.clients.send(s.byID[4].process, read, func() {})
 	}
 	s.sleep(900 * time.Millisecond)
-	if *confirmations != reads*groups {
-		t.Errorf("%d reads of %d groups sent %d confirmations before any was answered", reads, groups, *confirmations)
+	if *asked != reads*groups {
+		t.Errorf("%d reads of %d groups sent %d requests before any was answered", reads, groups, *asked)
 	}
 }
