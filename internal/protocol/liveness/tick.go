@@ -122,9 +122,9 @@ func (p *Peers) enforceQuarantines(now moment) {
 		}
 	}
 	due := func(peer *peer) bool {
-		// A quarantine does not end while the peer is in doubt: it may be falling silent again.
+		// A quarantine ends only with a heartbeat that comes after it. Until then the peer may be falling silent again.
 		q := &peer.quarantine
-		return peer.wasAlive && (now.Instant < q.until || q.inForce && peer.contact(now) != Fresh)
+		return peer.wasAlive && (now.Instant < q.until || q.inForce && (peer.heardAt < q.until || peer.contact(now) != Fresh))
 	}
 	few := p.few(due)
 	for _, peer := range p.all {

@@ -212,9 +212,7 @@ func (s *Steering) condition(id plan.NodeID) plan.Condition {
 	l, peers, p := s.lead, s.node.Peers, s.state.Plan
 	c := l.memberCondition(id)
 	c.Quarantined, c.Thin = peers.Health(id).Impaired(), s.node.Links.ThinUplink(id)
-	// A node that has just fallen silent may have failed, and every write would wait until that was certain.
-	_, reads := p.Reader(id)
-	if !c.Quarantined && !l.readers.backedOff(id) && (reads || peers.Contact(id) == liveness.Fresh) {
+	if !c.Quarantined && !l.readers.backedOff(id) {
 		c.Session = s.node.Leases.Session(id)
 	}
 	if f := l.follower(id); f != nil && f.Direct() {

@@ -358,7 +358,7 @@ func (s *Sender) Tick() {
 		case t.over:
 		case now.Sub(t.heardAt) > limit:
 			s.cancel(t, "timeout")
-		case t.accepted && now.Sub(t.askedAt) >= askEvery:
+		case now.Sub(t.askedAt) >= askEvery:
 			s.ask(t)
 		}
 		s.pump(t)
@@ -371,7 +371,11 @@ func (s *Sender) Tick() {
 func (s *Sender) ask(t *outgoing) {
 	t.askedAt = s.Clock.Now()
 	background := t.Lane == wire.Bulk
-	s.Out.Send(t.To, wire.Control, &wire.TransferQuery{Transfer: t.id, Background: background})
+	lane := wire.Control
+	if !t.accepted {
+		lane = wire.Client // behind the offer, so that the answer tells whether that is lost or only queued
+	}
+	s.Out.Send(t.To, lane, &wire.TransferQuery{Transfer: t.id, Background: background})
 	if t.sent > t.stored {
 		s.Out.Send(t.To, t.Lane, &wire.TransferQuery{Transfer: t.id, Sent: t.sent, Round: t.round, Background: background})
 	}

@@ -29,9 +29,11 @@ func (e *Election) ConsiderPreVote(from plan.NodeID, m *wire.Raft) (answer bool)
 	default:
 		e.GiveUp()
 	}
-	// A candidate that is out of touch may never hear the answers, so nobody stands aside for it.
+	// A candidate that is out of touch may never hear the answers, so nobody stands aside for it. One that asks again
+	// after this replica has voted for it is likely to be such a one.
+	outOfTouch := peers.Contact(from) == liveness.Silent || e.log.Header().Vote == from && e.log.Last().Term < e.term
 	better := e.outdoneBy(from, m) || logs == 0 && e.role != PreCandidate
-	if better && m.Term > e.term && e.attempts < politeAttempts && peers.Contact(from) != liveness.Silent {
+	if better && m.Term > e.term && e.attempts < politeAttempts && !outOfTouch {
 		e.attempts++
 		e.yielded, e.favoured = true, e.favoured.With(from)
 		e.campaignIn(2 * e.round())
