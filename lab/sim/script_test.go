@@ -17,7 +17,7 @@ import (
 // A script drives a cluster step by step. Nodes are numbered from 1, site by site, and node 1 founds it.
 type script struct {
 	*operator
-	t       *testing.T
+	t       testing.TB
 	clients *clients
 }
 
@@ -26,7 +26,7 @@ func newScript(t *testing.T, sites ...int) *script {
 }
 
 // startScript is newScript in a given world, with a given round trip between each two sites.
-func startScript(t *testing.T, w *world, sites []int, rtt func(from, to int) time.Duration) *script {
+func startScript(t testing.TB, w *world, sites []int, rtt func(from, to int) time.Duration) *script {
 	scene := &scenario{sites: sites, keys: 4, segmentBytes: 16 << 10, logBytes: 1 << 10}
 	for from := range sites {
 		scene.rtt = append(scene.rtt, make([]time.Duration, len(sites)))

@@ -95,6 +95,9 @@ func (t *Table) Receive(from plan.NodeID, m *wire.Closings) {
 			return
 		}
 	case m.Since > 0:
+		if s == nil { // its next acknowledgement says that this node has had nothing, so that it starts afresh
+			t.senders[from] = &sender{nonce: m.Nonce, heardAt: t.clock.Now()}
+		}
 		return
 	case s == nil:
 		s = new(sender)

@@ -56,7 +56,7 @@ func (h *Heartbeater) Synced() bool {
 	invariant.Check(h.Peers.Rollback.Passed(), "the sync counter stands still until the rollback check has passed")
 	h.session = plan.Session(count)
 	if len(h.Peers.Membership().Members) > 1 { // the disk may be an old one, which does not show the last grants
-		h.Leases.Inherit(h.wantedCeiling(h.farthest))
+		h.Leases.Inherit(h.wantedCeiling(h.farthest + liveness.Interval))
 	}
 	h.Leases.Begin(count)
 	h.BeatSoon()

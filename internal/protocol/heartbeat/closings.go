@@ -23,12 +23,12 @@ type Closings struct {
 	*closing.Table
 }
 
-// horizon returns how far ahead of the clock a ceiling must be asked for, from a peer at some distance. The request
-// and the grant each wait for a heartbeat, and the next grant comes an interval later. Until then this node's leaders
+// horizon returns how far ahead of the clock a ceiling must be asked for, from a peer at some distance. The grant
+// comes a round trip later, and the next an interval after that. Until then this node's leaders
 // must still be able to close as far ahead as a group at rest does, for a reader in the farthest site.
 func (h *Heartbeater) horizon(rtt time.Duration) time.Duration {
-	ahead := h.farthest/2 + liveness.Interval + 2*h.config.TickInterval
-	return rtt + 2*liveness.Interval + ceilingSlack + min(max(ahead, h.farthest), clock.MaxLead)
+	ahead := h.farthest/2 + liveness.Interval + h.config.TickInterval
+	return rtt + liveness.Interval + ceilingSlack + min(max(ahead, h.farthest), clock.MaxLead)
 }
 
 // wantedCeiling returns the ceiling to ask of a peer at some distance.
@@ -64,7 +64,7 @@ func (h *Heartbeater) sendClosings(toAll bool) {
 		}
 		if due := h.Closings.Due(id); toAll || due != 0 && due <= now {
 			m := h.Closings.For(id)
-			if h.Closings.Acknowledge(id, &m); m.Seq != 0 || m.Ack != 0 {
+			if h.Closings.Acknowledge(id, &m); m.Seq != 0 || m.AckNonce != 0 {
 				h.Out.Send(id, wire.Control, &m)
 			}
 		}

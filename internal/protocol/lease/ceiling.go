@@ -27,13 +27,17 @@ import (
 // grants fall behind. The price is that a node which restarts at once may make a new leader wait as long.
 const diskSlack = time.Second
 
+// maxHeld is the most that a grant is raised by for the time that its request has waited: one heartbeat interval.
+const maxHeld = 100 * time.Millisecond
+
 // grants is the ceilings between this node and one other.
 type grants struct {
 	// This node as its grantor.
 	wanted, granted kv.Revision
-	atRefusal       kv.Revision  // what had been granted when its sessions were last refused
-	atReboot        kv.Revision  // and when it was last found to have restarted, which ended
-	beforeReboot    plan.Session // its sessions up to this one
+	wantedAt        clock.Instant // when that request came; zero once it has been answered
+	atRefusal       kv.Revision   // what had been granted when its sessions were last refused
+	atReboot        kv.Revision   // and when it was last found to have restarted, which ended
+	beforeReboot    plan.Session  // its sessions up to this one
 
 	// It as a grantor: to this node, and to the others whose sessions this node has asked it to refuse.
 	held    kv.Revision
@@ -132,6 +136,7 @@ func (t *Table) refuseOwn(session plan.Session) {
 func (t *Table) hearCeilings(p *peer, l *wire.Lease, answers, renew bool) {
 	if renew {
 		p.ceilings.wanted, t.ceilings.wanted = l.WantsCeiling, max(t.ceilings.wanted, l.WantsCeiling)
+		p.ceilings.wantedAt = t.clock.Now()
 	}
 	if answers {
 		p.ceilings.held = max(p.ceilings.held, l.Ceiling)
@@ -146,6 +151,9 @@ func (t *Table) hearCeilings(p *peer, l *wire.Lease, answers, renew bool) {
 
 // tellCeilings fills in the ceilings of a heartbeat. The grant is to the sessions above the heartbeat's Refused.
 func (t *Table) tellCeilings(p *peer, l *wire.Lease) {
+	if g := &p.ceilings; g.wantedAt != 0 { // the holder cannot know how long its request waits for this heartbeat
+		g.wanted, g.wantedAt = g.wanted+clock.Revisions(min(t.clock.Since(g.wantedAt), maxHeld)), 0
+	}
 	p.ceilings.granted = max(p.ceilings.granted, min(p.ceilings.wanted, t.ceilings.durable))
 	l.Ceiling = p.ceilings.granted
 	for _, ask := range p.asksFor {

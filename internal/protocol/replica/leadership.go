@@ -60,10 +60,10 @@ func newLeadership(h *history, followers *flow.Leader, stamper Stamper) *Leaders
 // tendClosings has the leader begin to stamp when it may, and keeps its session named in the log.
 func (l *Leadership) tendClosings() {
 	if p := l.predecessor; p != nil {
-		// A bound that is further ahead than it would stamp anyway is no quicker to use than to wait for, and a lower
-		// one may come meanwhile.
+		// A bound that is far ahead comes from a node that has just restarted. Writes would wait for it in any case,
+		// and a lower one may come meanwhile.
 		bound, known := p.bound()
-		if !known || bound > l.closer.present()+clock.Revisions(Soon) {
+		if !known || bound > l.closer.present()+clock.Revisions(clock.MaxLead) {
 			p.ask()
 			return
 		}
