@@ -110,10 +110,11 @@ func (r *readPath) closed(req *Request) bool {
 	r.unclosed = slices.Insert(r.unclosed, i, closingWait{req.at, req, req.round})
 
 	// Closings keep up with the clock, so this is about how long the read would wait. The leader need not wait at all.
-	// But closings are late when nodes are overloaded, and passing on every read of the present would make that worse.
+	// But a reader is sent closings and entries at once, so whatever delays those would delay the leader's answer too,
+	// and be made worse by it. Other replicas' closings are late when nodes are overloaded, and the same goes for that.
 	leader, wait := r.replica.Leader(), clock.Duration(req.at-closed)
 	if (wait > r.node.Peers.RTT(leader) || req.retries > 0) && req.forwarded == nil && r.mayForward(req, leader) &&
-		(req.freshTo == 0 || r.gate.MayRetry(0)) {
+		!r.replica.Reads() && (req.freshTo == 0 || r.gate.MayRetry(0)) {
 		r.forward(req, leader)
 	}
 	return false
