@@ -435,7 +435,7 @@ func BenchmarkContention(b *testing.B) {
 	run := func(name string, script func(*crowd) *Failure) {
 		b.Run(name, func(b *testing.B) { crowds(b, max(*seedsFlag, 4), script).print(name) })
 	}
-	for _, rate := range []int{100, 200, 300, 400, 800} {
+	for _, rate := range []int{100, 200, 300, 400, 800, 1200} {
 		run(fmt.Sprint("switching-", rate), switching(rate, lasts))
 		run(fmt.Sprint("crashing-", rate), crashing(rate, lasts))
 		run(fmt.Sprint("failing-", rate), failing(rate, lasts))

@@ -33,7 +33,7 @@ var folders = []struct {
 		{"control/capacity", "control/cut", "control/decide", "control/gauge", "raftlog"},
 		{"rebalance/place", "rebalance/reserve"},
 		{"wire"},
-		{"clustertime", "lease", "liveness", "outbox"},
+		{"closing", "clustertime", "lease", "liveness", "outbox"},
 		{"control/monitor"},
 		{"rebalance"},
 		{"control"},
