@@ -50,6 +50,17 @@ func (t *Txn) Has(kind OpKind) (found bool) {
 // Writes lies within All, and either may be empty.
 type Footprint struct{ All, Writes keys.Set }
 
+// Guards returns the keys of t's footprint that must not change between its verdicts and its commit: those that it
+// compares or writes. The keys that it only reads decide nothing, and are read from a snapshot afterwards.
+func (t *Txn) Guards(f Footprint) keys.Set {
+	if slices.Equal(f.All, f.Writes) {
+		return f.All
+	}
+	guarded := slices.Clone(f.Writes)
+	t.visit(func(cmp *Compare) { guarded = append(guarded, cmp.Span) }, func(*Op) {})
+	return keys.NewSet(guarded...)
+}
+
 // Footprint returns the keys that t may touch.
 func (t *Txn) Footprint() Footprint {
 	var reads, writes []keys.Span

@@ -222,6 +222,14 @@ func (s *State) LockedBy(id RequestID, set keys.Set) bool {
 	return decided && outcome.Status == Prepared
 }
 
+// GuardedBy reports whether a request holds a lock that keeps other writes off all of set.
+func (s *State) GuardedBy(id RequestID, set keys.Set) bool {
+	for _, record := range s.txns.recordsOn(id) {
+		set = set.Without(record.guards)
+	}
+	return len(set) == 0
+}
+
 // QueryStatus returns how a transaction stands on some keys, with a zero Status if they have no record yet. It
 // reports false if it cannot tell, because a closed request's record may have been forgotten.
 func (s *State) QueryStatus(id RequestID, on keys.Set) (record Outcome, known bool) {

@@ -26,11 +26,15 @@ type PrepareRecord struct {
 
 	txn    *kv.Txn // kept while Prepared
 	writes keys.Set
+	guards keys.Set // see kv.Txn.Guards; it follows from the rest
 }
 
 func (p *PrepareRecord) locked() bool { return p.Status == Prepared }
 
 func (p *PrepareRecord) refusal() bool { return p.Status == Refused || p.Status == Refuted }
+
+// Held returns what the record has locked: the keys that nobody else may write, and among them those that it may.
+func (p *PrepareRecord) Held() kv.Footprint { return kv.Footprint{All: p.guards, Writes: p.writes} }
 
 // Writes returns the keys that the record has locked for writing.
 func (p *PrepareRecord) Writes() keys.Set { return p.writes }
@@ -55,7 +59,7 @@ func (id RequestID) Compare(other RequestID) int {
 type txnTable struct {
 	senders []*sender        // in order of node
 	locks   []*PrepareRecord // the senders' records that are Prepared
-	// The locks, by the keys that they use and by those that they may change.
+	// The locks, by the keys that they guard and by those that they may change.
 	using, writing keys.Index[*PrepareRecord]
 }
 
@@ -233,7 +237,8 @@ func (table *txnTable) add(record *PrepareRecord) {
 func (table *txnTable) index(record *PrepareRecord) {
 	if record.locked() {
 		table.locks = append(table.locks, record)
-		table.using.Add(record.Keys, record)
+		record.guards = record.txn.Guards(kv.Footprint{All: record.Keys, Writes: record.writes})
+		table.using.Add(record.guards, record)
 		table.writing.Add(record.writes, record)
 	}
 }
@@ -242,9 +247,9 @@ func (table *txnTable) unlock(record *PrepareRecord, outcome Outcome) {
 	i := slices.Index(table.locks, record)
 	invariant.Check(i >= 0 && outcome.Status != Prepared, "only a lock changes its status, and it does so once")
 	table.locks = slices.Delete(table.locks, i, i+1)
-	table.using.Remove(record.Keys, record)
+	table.using.Remove(record.guards, record)
 	table.writing.Remove(record.writes, record)
-	record.Outcome, record.txn, record.writes = outcome, nil, nil
+	record.Outcome, record.txn, record.writes, record.guards = outcome, nil, nil, nil
 }
 
 // within returns a copy of the table for the keys of span.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
 
@@ -123,7 +122,7 @@ func (t *Table[T]) mayWait(w *Waiter[T]) (Result, clock.Instant) {
 // Wounds reports whether an older writer has waited for a lock for long enough to suspect a deadlock. The caller should
 // then have the lock's transaction finished.
 func (t *Table[T]) Wounds(lock *group.PrepareRecord) bool {
-	held := kv.Footprint{All: lock.Keys, Writes: lock.Writes()}
+	held := lock.Held()
 	for w := range t.writers.Overlapping(lock.Keys) {
 		older := w.Age.Compare(lock.Age) < 0
 		waited := t.clock.Now().Sub(w.Arrived) > t.knobs.WoundAfter

@@ -102,8 +102,8 @@ func (w closingWait) void() bool { return w.round != w.request.round }
 // closed reports whether a read's revision is closed, and otherwise has it wait for that.
 func (r *readPath) closed(req *Request) bool {
 	closed := r.replica.Closed(req.at)
-	// The answers of a transaction need no closing, since its own lock keeps later writes off its keys.
-	if closed >= req.at || req.Txn != (group.RequestID{}) && r.replica.State().LockedBy(req.Txn, req.Footprint.All) {
+	// The answers of a transaction need no closing if its own lock keeps later writes off its keys.
+	if closed >= req.at || req.Txn != (group.RequestID{}) && r.replica.State().GuardedBy(req.Txn, req.Footprint.All) {
 		return true
 	}
 	i := sort.Search(len(r.unclosed), func(i int) bool { return r.unclosed[i].at > req.at })
