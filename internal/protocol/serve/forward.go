@@ -32,6 +32,7 @@ const (
 	toForward purpose = iota // it answers the request
 	toProbe                  // it counts towards a quorum read
 	toSearch                 // it may have history that this replica lacks
+	toClose                  // nothing: it has had the leader close a revision
 	toCompact                // it shows that a compaction has been applied there
 )
 

@@ -109,13 +109,22 @@ func (r *readPath) closed(req *Request) bool {
 	i := sort.Search(len(r.unclosed), func(i int) bool { return r.unclosed[i].at > req.at })
 	r.unclosed = slices.Insert(r.unclosed, i, closingWait{req.at, req, req.round})
 
-	// Closings keep up with the clock, so this is about how long the read would wait. The leader need not wait at all.
-	// But a reader is sent closings and entries at once, so whatever delays those would delay the leader's answer too,
-	// and be made worse by it. Other replicas' closings are late when nodes are overloaded, and the same goes for that.
-	leader, wait := r.replica.Leader(), clock.Duration(req.at-closed)
-	if (wait > r.node.Peers.RTT(leader) || req.retries > 0) && req.forwarded == nil && r.mayForward(req, leader) &&
-		!r.replica.Reads() && (req.freshTo == 0 || r.gate.MayRetry(0)) {
-		r.forward(req, leader)
+	leader := r.replica.Leader()
+	switch late := req.retries > 0; {
+	case req.forwarded != nil || !r.mayForward(req, leader):
+	case r.replica.Reads():
+		// A reader is sent closings and entries at once, so whatever delays those would delay the leader's answer too,
+		// and be made worse by it. But a leader with no ceiling closes only what it is asked to.
+		if late {
+			query := &wire.StatusQuery{Keys: req.Footprint.All[:1], At: req.at}
+			r.ask(req, leader, toClose, wire.Request{Origin: req.Message.Origin, Body: query})
+		}
+	case late || clock.Duration(req.at-closed) > r.node.Peers.RTT(leader):
+		// Closings keep up with the clock, so that is about how long the read would wait. They are late when nodes are
+		// overloaded, and passing on every read of the present would then make that worse.
+		if req.freshTo == 0 || r.gate.MayRetry(0) {
+			r.forward(req, leader)
+		}
 	}
 	return false
 }
