@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -38,30 +39,55 @@ func checkHistory(history []*operation, versions [][]version, complete bool) *Fa
 			c.written[v.writer] = v.revision
 		}
 	}
+	var answered []*operation
 	for _, o := range history {
 		var failed *Failure
 		revision, wrote := c.written[o.id]
 		switch {
 		case wrote && o.err != nil && !o.unknown():
 			failed = failure(WrongWrite, "%v, and yet it took effect at %d", o, revision)
-		case o.excused:
-		case !complete && len(o.txn().Footprint().Writes) > 0 && !o.simple():
+		case o.excused, !complete && c.unfinished(o):
+			continue
 		case wrote:
 			failed = c.checkWrite(o, revision)
 		case o.err != nil || o.endedAt == 0:
 		case o.at != 0:
 			failed = c.checkPast(o)
 		default:
-			failed = c.checkRead(o)
+			failed = cmp.Or(c.checkRead(o), c.checkSnapshot(o))
 		}
 		if failed != nil {
 			return failed
 		}
+		if o.answered() {
+			answered = append(answered, o)
+		}
+	}
+	if failed := cmp.Or(c.checkUnique(history), c.checkRealTime(answered)); failed != nil {
+		return failed
 	}
 	if cycle := c.order.cycle(); cycle != "" {
 		return failure(NoOrder, "each of these must come before the next, and the last before the first:%s", cycle)
 	}
 	return nil
+}
+
+// unfinished reports whether an operation may still hold locks, or may have been shown the writes of one that does.
+func (c *checker) unfinished(o *operation) bool {
+	mayLock := func(w *operation) bool { return len(w.txn().Footprint().Writes) > 0 && !w.simple() }
+	if mayLock(o) {
+		return true
+	}
+	for key, chain := range c.versions {
+		if !o.touches(key, true) || o.writes(key) {
+			continue
+		}
+		// A lock keeps later writers off its keys, so only a read of the last version can have seen past it.
+		if at(chain, cmp.Or(o.at, o.result.Revision)) == len(chain)-1 {
+			return true
+		}
+	}
+	return false
 }
 
 func failure(check Check, format string, args ...any) *Failure {

@@ -66,7 +66,8 @@ func (o *operation) simple() bool {
 }
 
 // txn returns the operation as a node takes it. A witness can tell which operation a transaction
-// is: a lone put by its value, and any other write by a comparison that names no key and is true.
+// is: a lone put by its value, any other write by a comparison that names no key and is true, and
+// a read by a value that the store ignores.
 func (o *operation) txn() *kv.Txn {
 	t := &kv.Txn{Then: o.ops(o.then), Else: o.ops(o.els)}
 	for _, c := range o.conditions {
@@ -76,6 +77,11 @@ func (o *operation) txn() *kv.Txn {
 	}
 	if lonePut := o.simple() && o.then[0].kind == kv.OpPut; !lonePut && len(t.Footprint().Writes) > 0 {
 		t.If = append(t.If, kv.Compare{Target: kv.TargetVersion, Relation: kv.NotEqual, Number: int64(o.id)})
+	}
+	if len(t.Footprint().Writes) == 0 {
+		for i := range t.Then {
+			t.Then[i].Value = strconv.AppendInt(nil, int64(o.id), 10)
+		}
 	}
 	return t
 }

@@ -227,6 +227,9 @@ func (p *process) iterate() {
 	if !more && !p.dead {
 		p.checkDrained()
 	}
+	if d := p.machine.disk; !p.dead && !p.scenario.fullSize && !d.old && !d.lost {
+		p.witness.ledger.poll(p)
+	}
 	p.busyIterations++
 	if p.pay() && p.scenario.fullSize || !more { // a node that is saturated always has more to do
 		p.busyIterations = 0
@@ -275,6 +278,7 @@ func (p *process) Send(to plan.NodeID, lane wire.Lane, packet *wire.Packet) {
 	p.tracePacket(p.id, "->", to, packet)
 	for _, message := range packet.Messages {
 		p.tripwire.touch(p.machine, message)
+		p.witness.countRounds(message)
 		if p.machine.disk.old && !harmless(message) {
 			p.fail(OldDisk, "node %d sent %s", p.id, describe(message))
 		}

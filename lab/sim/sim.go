@@ -19,8 +19,9 @@
 //   - What is done to it: requests (clients, workload, operation), switches, splits and merges (operator),
 //     policies, removals and wrong mounts (admin), and faults (nemesis, faults, commits, links, disaster,
 //     congestion).
-//   - What judges it: each applied entry (witness), the replicas' own comparisons (checksums), each answer
-//     (history, order), each change of members (rule), what a recovery loses (loss), and the end (recovery).
+//   - What judges it: each applied entry (witness), each closing (stamps), the replicas' own comparisons
+//     (checksums), each answer (history, order, revisions), each change of members (rule), what a recovery
+//     loses (loss), and the end (recovery).
 //
 // The tests that take no seeds are scripts, each for a story that seeds seldom or never tell.
 //
@@ -68,6 +69,11 @@ const (
 	WrongWrite  Check = "a write was lost, repeated or applied in part"
 	WrongAnswer Check = "a wrong answer"
 	NoOrder     Check = "no serial order agrees with real time"
+	Stale       Check = "an answer missed what was known of its own keys"
+	Backwards   Check = "a revision does not follow real time"
+	BadStamp    Check = "a stamp was used twice, or fell"
+	BadClosing  Check = "an entry was committed at a closed revision"
+	ThirdRound  Check = "a read took more than two rounds"
 	OldDisk     Check = "a node acted on an old disk"
 	Fragile     Check = "a group gave up a vote that it needs to survive a loss"
 	Minority    Check = "a minority did not refuse"

@@ -56,7 +56,7 @@ func (s *script) pileUp(reads int) (caused *int) {
 	return caused
 }
 
-func TestAChangeOfLeaderStartsOnlySomeWaitingReadsAgain(t *testing.T) {
+func TestAChangeOfLeaderStartsNoWaitingReadAgain(t *testing.T) {
 	const reads = 10_000
 	s := newScript(t, 1, 1, 1, 1)
 	s.quorum(1, 2, 3)
@@ -67,7 +67,7 @@ func TestAChangeOfLeaderStartsOnlySomeWaitingReadsAgain(t *testing.T) {
 	if leader, _ := s.leaderOf(keyName(0)); leader != s.byID[2] {
 		t.Fatal("the lead has not moved")
 	}
-	if *caused == 0 || *caused > reads/2 {
+	if *caused > 0 {
 		t.Errorf("%d reads caused %d more requests", reads, *caused)
 	}
 }

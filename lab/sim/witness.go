@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
@@ -13,6 +14,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // A witness looks into a replica after each entry that it applies. The first replica to apply an entry
@@ -25,6 +27,8 @@ type witness struct {
 	prepared map[group.RequestID]int // the operation of each attempt across groups
 	lockedAt map[lockID]time.Duration
 	ballots  map[group.RequestID]*ballot
+	rounds   map[int][]round // of each operation that only reads
+	ledger   *ledger
 	sturdy   bool // every group starts with three voters or more
 }
 
@@ -80,7 +84,8 @@ func newWitness(w *world, s *scenario) *witness {
 	}
 	return &witness{
 		w, versions, make(map[entryID]digest), make(map[plan.GroupID]uint64), make(map[group.RequestID]int),
-		make(map[lockID]time.Duration), make(map[group.RequestID]*ballot), s.sturdy,
+		make(map[lockID]time.Duration), make(map[group.RequestID]*ballot), make(map[int][]round), newLedger(w),
+		s.sturdy,
 	}
 }
 
@@ -96,8 +101,12 @@ func (w *witness) applied(p *process, state *group.State, e *replica.Entry) {
 		w.terms[state.ID] = max(w.terms[state.ID], state.Applied.Term)
 		return
 	}
+	_, seen := w.digests[entryID{state.ID, e.Index}]
+	if !seen {
+		w.ledger.committed(state, e)
+	}
 	// A frozen group's keys may have moved on in its neighbour, so it is no witness of them.
-	if _, seen := w.digests[entryID{state.ID, e.Index}]; !seen && !state.Frozen() {
+	if !seen && !state.Frozen() {
 		w.record(p, state, e.Command)
 		w.timeLocks(state, e)
 	}
@@ -241,6 +250,33 @@ func (w *witness) compare(p *process, state *group.State) {
 		w.fail(Diverged, "nodes %d and %d, on the state of group %d at entry %d", first.by, p.id, id.group, id.index)
 	case first.data != mine.data:
 		w.fail(Diverged, "nodes %d and %d, on the keys of group %d at entry %d", first.by, p.id, id.group, id.index)
+	}
+}
+
+// A round is what all the requests of one round of a read have in common.
+type round struct {
+	at   kv.Revision
+	mode wire.ReadMode
+}
+
+// countRounds fails if a read's requests show that it has been run again. It sees only those that leave their node.
+func (w *witness) countRounds(message wire.Message) {
+	request, ok := message.(*wire.Request)
+	if !ok {
+		return
+	}
+	read, ok := request.Body.(*wire.Read)
+	if !ok || len(read.Txn.Then) == 0 || len(read.Txn.Then[0].Value) == 0 || read.Txn.Then[0].Kind != kv.OpRange {
+		return
+	}
+	id, _ := strconv.Atoi(string(read.Txn.Then[0].Value))
+	if this := (round{read.At, read.Mode}); !slices.Contains(w.rounds[id], this) {
+		if slices.ContainsFunc(w.rounds[id], func(r round) bool { return r.mode == this.mode }) {
+			w.fail(ThirdRound, "op %d has had the rounds %v, and now has %v", id, w.rounds[id], this)
+		}
+		if w.rounds[id] = append(w.rounds[id], this); this.mode == wire.Again {
+			w.counts["second round of a read"]++
+		}
 	}
 }
 
