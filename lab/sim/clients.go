@@ -124,7 +124,10 @@ func (c *clients) send(p *process, o *operation, done func()) {
 	if c.now < p.machine.busyTill {
 		waited = c.between(250*time.Millisecond, time.Second)
 	}
-	p.submit(o.txn(), waited, func(result kv.Result, err error) {
+	p.submit(o.txn(), waited, func() { c.skew.begins(p, o) }, func(result kv.Result, err error) {
+		if err == nil {
+			c.skew.answers(p)
+		}
 		if o.endedAt != 0 {
 			c.fail(WrongAnswer, "a second answer to %v", o)
 		}

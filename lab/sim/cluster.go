@@ -29,6 +29,7 @@ type cluster struct {
 	tripwire tripwire
 	checks   checks
 	tuning   tuning
+	skew     skew
 }
 
 // A machine outlives the processes that run on it, and the IDs that they have.

@@ -76,9 +76,12 @@ func (p *process) deliver(lane wire.Lane, f func()) {
 }
 
 // submit has an iteration start a client's transaction, which has already waited for some time.
-func (p *process) submit(t *kv.Txn, waited time.Duration, done func(kv.Result, error)) {
+func (p *process) submit(t *kv.Txn, waited time.Duration, begins func(), done func(kv.Result, error)) {
 	if !p.costly() {
-		p.input(func() { p.host.SubmitLate(nil, t, waited, done) })
+		p.input(func() {
+			begins()
+			p.host.SubmitLate(nil, t, waited, done)
+		})
 		return
 	}
 	if len(p.cpu.requests) >= admission.MaxLoopQueue {
@@ -88,6 +91,7 @@ func (p *process) submit(t *kv.Txn, waited time.Duration, done func(kv.Result, e
 	since := p.now - waited
 	p.cpu.requests = append(p.cpu.requests, func() {
 		p.spend(requestCost + time.Duration(len(t.Then))*keyCost)
+		begins()
 		p.host.SubmitLate(nil, t, p.now-since, done)
 	})
 	p.wake()

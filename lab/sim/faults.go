@@ -232,6 +232,7 @@ func stepClock(n *nemesis, victims []*machine, _ time.Duration) {
 	for _, m := range victims {
 		m.wallError += step
 	}
+	n.noteWalls()
 }
 
 // wipe destroys the disks of the first victim, and of the others in its site.

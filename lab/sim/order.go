@@ -25,7 +25,11 @@ func newOrder(history []*operation) *order {
 	for i, op := range history {
 		v := o.moments + i
 		o.vertex[op] = v
-		o.next[op.start] = append(o.next[op.start], v)
+		start := op.start
+		if op.skewed {
+			start = 0
+		}
+		o.next[start] = append(o.next[start], v)
 		if op.end != never {
 			o.next[v] = append(o.next[v], op.end)
 		}

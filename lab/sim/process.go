@@ -70,6 +70,9 @@ func (c *cluster) boot(m *machine, founds bool) {
 func (c *cluster) start(m *machine, founds bool) {
 	p := &process{cluster: c, machine: m, id: m.disk.id, bootedAt: c.now, uptime: c.between(1, time.Hour)}
 	c.tracef("n%d boots in site %d", p.id, m.site)
+	if m.wrongWall() { // it has no good time of its own to keep
+		c.goWild()
+	}
 	if err := p.open(founds); err != nil {
 		p.release()
 		c.fail(Crashed, "node %d cannot start: %v", p.id, err)

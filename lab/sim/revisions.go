@@ -88,7 +88,7 @@ func (c *checker) checkRealTime(answered []*operation) *Failure {
 				return failure(Stale, "%v misses key %c at %d, which was known from %v", o, 'a'+key, known.revision, known.by)
 			}
 		}
-		if o.result.Revision < anywhere.revision {
+		if o.result.Revision < anywhere.revision && !o.skewed {
 			return failure(Backwards, "%v, although %d was known from %v", o, anywhere.revision, anywhere.by)
 		}
 	}

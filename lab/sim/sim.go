@@ -20,7 +20,7 @@
 //     policies, removals and wrong mounts (admin), and faults (nemesis, faults, commits, links, disaster,
 //     congestion).
 //   - What judges it: each applied entry (witness), each closing (stamps), the replicas' own comparisons
-//     (checksums), each answer (history, order, revisions), each change of members (rule), what a recovery
+//     (checksums), each answer (history, order, revisions, skew), each change of members (rule), what a recovery
 //     loses (loss), and the end (recovery).
 //
 // The tests that take no seeds are scripts, each for a story that seeds seldom or never tell.
@@ -114,6 +114,7 @@ func RunCongested(seed uint64, trace io.Writer) Report {
 
 func run(seed uint64, w *world, s *scenario) (report Report) {
 	c := newCluster(w, s)
+	c.setWalls(seed)
 	if !s.timed {
 		c.tuning.shrink(seed)
 	}

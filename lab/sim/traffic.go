@@ -92,7 +92,7 @@ func (e *exchange) send(txn *kv.Txn, backoff time.Duration, then func(kv.Result,
 		e.rows[i].floor = e.table.Floor(e.rows[i].row)
 	}
 	if p := pick(e.world, e.nodes[e.site]...).process; p != nil {
-		p.submit(txn, 0, answered)
+		p.submit(txn, 0, func() {}, answered)
 	} else {
 		answered(kv.Result{}, kv.ErrUnavailable)
 	}

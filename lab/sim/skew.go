@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+)
+
+// The order between unrelated keys is promised only while the cluster times are within epsilon of each other. This file
+// decides which operations that excuses. Both of these must be so:
+//
+//   - The run has made the wall clocks wrong in a way that the store does not promise to outvote. Skew that the store
+//     causes by itself is never an excuse.
+//   - When the operation began, its node's cluster time was more than epsilon behind one that had already given an answer.
+//
+// Such an operation may be ordered before those that had ended, if they are on other keys. Nothing else is excused.
+
+// A skew is what a run knows of its clocks.
+type skew struct {
+	wild   bool        // the first condition has been met, and its effects may last
+	passed kv.Revision // the highest cluster time at any answer, less epsilon
+}
+
+// siteError and nodeError bound how wrong a good wall clock is: those of a site differ by 1 ms at most, and all by 5.
+const siteError, nodeError = 2 * time.Millisecond, 500 * time.Microsecond
+
+// setWalls decides how wrong the wall clocks of a run with drift are. It has dice of its own so as to change nothing else.
+func (c *cluster) setWalls(seed uint64) {
+	if !c.scenario.drift {
+		return
+	}
+	dice := newWorld(^seed, nil)
+	switch dice.IntN(5) {
+	case 0: // they stay up to a second out
+	case 1: // too little for any majority to prove, which gives the most skew
+		for _, m := range c.machines {
+			m.wallError /= 25
+		}
+	default:
+		sites := make([]time.Duration, len(c.scenario.sites))
+		for i := range sites {
+			sites[i] = pick(dice, -siteError, siteError)
+		}
+		for _, m := range c.machines {
+			m.wallError = sites[m.site] + dice.between(-nodeError, nodeError)
+		}
+	}
+}
+
+func (m *machine) wrongWall() bool { return m.wallError.Abs() > siteError+nodeError }
+
+// noteWalls follows each step of wall clocks. Those of one site are outvoted, or of one node if there is only one site.
+func (c *cluster) noteWalls() {
+	var first *machine
+	for _, m := range c.machines {
+		switch {
+		case !m.wrongWall():
+		case first == nil:
+			first = m
+		case m.site != first.site || len(c.scenario.sites) == 1:
+			c.goWild()
+		}
+	}
+}
+
+func (c *cluster) goWild() {
+	c.skew.wild = true
+	c.counts["seed with wild clocks"] = 1
+}
+
+// epsilon returns the bound on skew that docs/promises.md gives for a cluster.
+func epsilon(view *membership.View) time.Duration {
+	var all plan.Nodes
+	for _, m := range view.Members {
+		all = all.With(m.ID)
+	}
+	switch size := strengthOf(all, view); {
+	case size.sites > 1:
+		return 5 * time.Millisecond
+	case size.voters > 1:
+		return time.Millisecond
+	}
+	return 0
+}
+
+// begins is called as a node takes an operation in.
+func (s *skew) begins(p *process, o *operation) {
+	if o.skewed = s.wild && p.host.Reading() < s.passed; o.skewed {
+		p.counts["operation begun under skew"]++
+	}
+}
+
+// answers is called as a node gives an answer.
+func (s *skew) answers(p *process) {
+	s.passed = max(s.passed, p.host.Reading()-clock.Revisions(epsilon(p.machine.disk.members)))
+}
