@@ -18,6 +18,8 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [preflight](preflight.md) | No transaction takes locks if one of its groups is down, or if it has too many. |
 | [revisions](revisions.md) | A revision is a timestamp that each group keeps rising, and there is no sequencer. |
 | [cluster-time](cluster-time.md) | A node follows its own wall clock unless a majority of the sites outvotes it, and stamps from its own share of the revisions. |
+| [snapshot-reads](snapshot-reads.md) | Every read is a snapshot at a timestamp, in two rounds at most, and takes no lock. |
+| [closings](closings.md) | Leaders close revisions outside the log, up to a ceiling that their successors stamp above. |
 | [membership](membership.md) | A node's ID is never used with other files than those that hold its votes and entries. |
 | [old-disks](old-disks.md) | A restarted voter may have been restored from an old disk, so it recovers from the other voters, or waits for them. |
 | [founding](founding.md) | Only `init` founds a cluster, once every node that it can find says it has none; an operator must add each new site. |
@@ -59,6 +61,8 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 
 | file | what it decided |
 | --- | --- |
+| [redesign](redesign.md) | Protocol packages return what happened, and are tested where they live. |
+| [formats](formats.md) | The codec numbers its fields as protobuf does, so formats change without a flag day. |
 | [event-loop](event-loop.md) | One goroutine runs a node's protocol; who waits when a queue is full; how syncs are spaced. |
 | [turn-order](turn-order.md) | An iteration of the event loop syncs and sends before it applies; ten other changes were measured, and lost. |
 | [log-storage](log-storage.md) | All of a node's logs share one flat file, and not Pebble. |

@@ -6,6 +6,8 @@ needs. The last won: such a read asks the leaders directly and overlaps its roun
 In simulation, with switches and faults, the late requests among about 100,000 fell from 145 to none, while the median
 put rose from 206 to 277 ms. On real processes a few requests around a failover still broke the bound.
 
+The reads described here have since been replaced by [snapshots](snapshot-reads.md).
+
 [contention.md](contention.md) stopped hot keys from collapsing, and left a tail: at the default rate of `shapeshift chaos`,
 some requests were still more than 2 s late, with or without a fault. This is where that time went, and what removed most of it.
 It took three passes. [The second](#the-second-pass) has the design of truces, and [the third](#the-third-pass) the present numbers, and what is left.

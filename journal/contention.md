@@ -7,6 +7,8 @@ briefly holds back younger writers, and writers queue by age (wound-wait). In si
 operations in 100,000, against 238 or more with pauses for all writers. On real processes, 857 late or failed operations
 in about 15,000 became 4.
 
+The reads described here have since been replaced by [snapshots](snapshot-reads.md).
+
 *[bounds.md](bounds.md) carries on from here, and has the present timings of truces.*
 
 ## The problem

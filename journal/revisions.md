@@ -6,6 +6,8 @@ microseconds, which each group keeps rising whatever its clock does. Of five cho
 header, we took the newest write that the node has heard of. The choice was by reasoning, with no deciding number. Reads
 at a revision are always exact and repeatable, but the read that supplied the header can, rarely, differ from them.
 
+Much of this has since been replaced: see [cluster-time.md](cluster-time.md) and [closings.md](closings.md).
+
 ## The problem
 
 etcd's clients assume one counter for the whole store. A real one would put a wide-area round trip into
