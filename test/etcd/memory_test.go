@@ -14,7 +14,7 @@ import (
 type memoryBackend struct{ *kvtest.Store }
 
 func (b memoryBackend) Status(context.Context) (etcdapi.Status, error) {
-	return etcdapi.Status{Newest: b.Newest(), Serving: true}, nil
+	return etcdapi.Status{Revision: b.Newest(), Serving: true}, nil
 }
 
 // startInMemory serves the API over a store that cuts each transaction into groups at random.

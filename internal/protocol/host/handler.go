@@ -13,6 +13,7 @@ import (
 func (rep *localReplica) drainHandler() {
 	h, out := rep.host, rep.handler.Output()
 	h.node.Admission.Collect(rep.handler.Gate())
+	h.node.closingWaits.Collect(&out.ClosingWaits)
 	if !out.Empty() {
 		rep.answerAtOnce(out)
 		rep.send(out)

@@ -39,6 +39,8 @@ type node struct {
 	env    Env
 	events *event.Recorder
 	failed bool
+
+	closingWaits clock.Waits // of all its replicas
 }
 
 // takeSlot has the node stamp with the share of the revisions that the membership gives it.

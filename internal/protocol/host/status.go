@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
@@ -22,7 +23,7 @@ type Status struct {
 	SlowDisk   bool
 	FullDisk   bool
 	Space      Space
-	Newest     kv.Revision
+	Reading    kv.Revision // of the cluster time
 	Membership *membership.View
 	Requests   int // that its clients are waiting for
 	LogBytes   int // in memory
@@ -32,8 +33,16 @@ type Status struct {
 	Link       model.Link // of its site
 	Events     event.Counts
 	Time       clustertime.Status
+	Waits      Waits
 	Census
 	Counts
+}
+
+// Waits is what requests have waited for since the node booted, for the sake of their revisions.
+type Waits struct {
+	Closing      clock.Waits // reads at its replicas, for their revisions to be closed
+	Commit       clock.Waits // its clients' answers, for its clock to pass their revisions
+	SecondRounds int         // its clients' reads that asked their groups again, at a higher revision
 }
 
 // Counts is the work that a node has done since it booted for the cluster's sake, and not a client's.
@@ -60,12 +69,13 @@ func (h *Host) Serving() bool { return h.heartbeater.Active() && h.node.Peers.Co
 func (h *Host) Status() Status {
 	n := &h.node
 	s := Status{
-		Serving: h.Serving(), Newest: n.Clock.Reading(), Membership: n.Peers.Membership(), Census: h.replicas.census(),
+		Serving: h.Serving(), Reading: n.Clock.Reading(), Membership: n.Peers.Membership(), Census: h.replicas.census(),
 		Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(), Counts: Counts{Heartbeats: h.heartbeater.Sent()}, SlowDisk: n.Peers.Disk(n.Self).Slow,
 		Partners: h.partners, FullDisk: n.Peers.Disk(n.Self).Full, Space: n.Peers.OwnDisk.Space(), Link: h.controller.View().Link(),
 	}
 	s.Descriptors, s.Hashed = h.announcer.Sent, h.checker.Hashed
 	s.Events, s.Time = h.node.events.Counts(), h.heartbeater.Time.Status()
+	s.Waits = Waits{Closing: n.closingWaits, Commit: h.coordinator.CommitWaits, SecondRounds: h.coordinator.SecondRounds}
 	s.Awaited = h.witnessesAwaited(s.Blocked)
 	if b := h.blocker(); b.Kind != 0 && s.Replicas == 0 {
 		s.Blocked = []Blocked{{Blocker: b}}

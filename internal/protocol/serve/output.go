@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -36,6 +37,8 @@ type Output struct {
 	Watch []plan.NodeID
 	// Errors are to be logged. The handler carries on.
 	Errors []error
+	// ClosingWaits has the reads that have stopped waiting for a closing. It is nothing to do, and outlasts a Reset.
+	ClosingWaits clock.Waits
 }
 
 // A Reply is the answer to a request.

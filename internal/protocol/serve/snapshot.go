@@ -29,6 +29,8 @@ type snapshot struct {
 	// freshTo is the applied state's closed revision when the linearizable path ended, and zero until then. Every
 	// transaction that was acknowledged before the read began has its version or its lock here at or below it.
 	freshTo kv.Revision
+	// unclosedSince is when the read began to wait for a closing, and zero while it does not.
+	unclosedSince clock.Instant
 }
 
 func snapshotOf(body wire.Body) snapshot {
@@ -104,7 +106,11 @@ func (r *readPath) closed(req *Request) bool {
 	closed := r.replica.Closed(req.at)
 	// The answers of a transaction need no closing if its own lock keeps later writes off its keys.
 	if closed >= req.at || req.Txn != (group.RequestID{}) && r.replica.State().GuardedBy(req.Txn, req.Footprint.All) {
+		r.endClosingWait(req)
 		return true
+	}
+	if _, read := req.Message.Body.(*wire.Read); read && req.unclosedSince == 0 {
+		req.unclosedSince = r.node.Clock.Now()
 	}
 	i := sort.Search(len(r.unclosed), func(i int) bool { return r.unclosed[i].at > req.at })
 	r.unclosed = slices.Insert(r.unclosed, i, closingWait{req.at, req, req.round})
@@ -127,6 +133,14 @@ func (r *readPath) closed(req *Request) bool {
 		}
 	}
 	return false
+}
+
+// endClosingWait counts a read's wait for a closing, if it was waiting.
+func (t *table) endClosingWait(req *Request) {
+	if req.unclosedSince != 0 {
+		t.out.ClosingWaits.Note(t.node.Clock.Since(req.unclosedSince))
+		req.unclosedSince = 0
+	}
 }
 
 // closingsAdvanced carries on with the reads whose revisions have been closed.

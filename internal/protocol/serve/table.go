@@ -119,6 +119,7 @@ func (t *table) handBack(req *Request) {
 func (t *table) drop(req *Request) {
 	invariant.Check(t.has(req) && t.requests[req.slot] == req, "a request leaves its table once")
 	t.abandon(req)
+	t.endClosingWait(req)
 	for _, call := range req.superseded {
 		t.cancel(call)
 	}

@@ -42,6 +42,10 @@ type Coordinator struct {
 	*node
 	resolver
 
+	// CommitWaits counts the answers that have been held, and SecondRounds the reads that have asked twice.
+	CommitWaits  clock.Waits
+	SecondRounds int
+
 	rand     *rand.Rand
 	tickets  tickets
 	wide     wideQueue

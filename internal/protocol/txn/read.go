@@ -93,6 +93,7 @@ func (c *Coordinator) readRound(op *operation, at kv.Revision, mode wire.ReadMod
 		case slices.ContainsFunc(got, func(p part) bool { return p.reply.Outcome.Revision < highest }):
 			invariant.Check(mode == wire.Latest, "a read takes two rounds at most")
 			c.setHeld(op, op.given)
+			c.SecondRounds++
 			c.readRound(op, highest, wire.Again)
 		default:
 			var verdicts kv.Verdicts

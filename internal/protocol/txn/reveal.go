@@ -15,6 +15,7 @@ import (
 // A heldAnswer waits for the clock to reach a reading. They are bounded as the open transactions are.
 type heldAnswer struct {
 	until  kv.Revision
+	since  clock.Instant
 	op     *operation
 	result kv.Result
 	err    error
@@ -28,7 +29,7 @@ func (c *Coordinator) reveal(op *operation, result kv.Result, err error) {
 		return
 	}
 	i := sort.Search(len(c.held), func(i int) bool { return c.held[i].until > until })
-	c.held = slices.Insert(c.held, i, heldAnswer{until, op, result, err})
+	c.held = slices.Insert(c.held, i, heldAnswer{until, c.Clock.Now(), op, result, err})
 }
 
 // Release gives the answers whose commit waits are over. It must be called in each iteration.
@@ -36,6 +37,7 @@ func (c *Coordinator) Release() {
 	for len(c.held) > 0 && c.held[0].until <= c.Clock.Reading() {
 		first := c.held[0]
 		c.held[0], c.held = heldAnswer{}, c.held[1:]
+		c.CommitWaits.Note(c.Clock.Since(first.since))
 		c.end(first.op, first.result, first.err)
 	}
 }

@@ -123,7 +123,7 @@ type Status struct {
 	Site     plan.Site         `json:"site"`
 	Serving  bool              `json:"serving"`
 	Problem  string            `json:"problem,omitempty"` // why it is not serving
-	Revision kv.Revision       `json:"revision"`          // the newest that it knows of
+	Revision kv.Revision       `json:"revision"`          // its cluster time
 	Replicas int               `json:"replicas"`
 	Leaders  int               `json:"leaders"`
 	Requests int               `json:"requests"` // in flight

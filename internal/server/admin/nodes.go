@@ -87,7 +87,7 @@ func (s *server) status(_ context.Context, l *loop.Loop) (Status, error) {
 	self := memberOf(r, l.Self())
 	status := Status{
 		Cluster: fmt.Sprintf("%016x", s.Cluster()), ID: self.ID, Name: self.Name, Site: self.Site, Serving: true,
-		Revision: hosted.Newest, Replicas: hosted.Replicas, Leaders: hosted.Leaders, Requests: hosted.Requests,
+		Revision: hosted.Reading, Replicas: hosted.Replicas, Leaders: hosted.Leaders, Requests: hosted.Requests,
 	}
 	if err := s.Ready(); err != nil {
 		status.Serving, status.Problem = false, err.Error()

@@ -38,7 +38,7 @@ type Backend interface {
 // Status is what a node knows of itself.
 type Status struct {
 	Membership *membership.View
-	Newest     kv.Revision
+	Revision   kv.Revision // the present
 	DiskBytes  int64
 	QuotaBytes int64      // zero if there is none
 	Full       plan.Nodes // the nodes, of this one and its peers, whose disks are nearly full

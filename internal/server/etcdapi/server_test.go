@@ -50,7 +50,7 @@ func (b *fakeBackend) Status(context.Context) (Status, error) {
 		{ID: 2, Name: "genoa-1", Peer: "10.0.0.1:2380", Client: "10.0.0.1:2379"},
 		{ID: 3, Name: "newark-1", Standing: membership.Draining},
 	}
-	return Status{Membership: &membership.View{Members: members}, Newest: b.Newest(), Serving: !b.cutOff.Load()}, nil
+	return Status{Membership: &membership.View{Members: members}, Revision: b.Newest(), Serving: !b.cutOff.Load()}, nil
 }
 
 func serviceOf(backend Backend) *kvService {

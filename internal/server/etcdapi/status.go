@@ -27,7 +27,7 @@ func (s *maintenanceService) Status(ctx context.Context, _ *pb.StatusRequest) (*
 		return nil, readError(err)
 	}
 	response := &pb.StatusResponse{
-		Header:        s.header(node.Newest),
+		Header:        s.header(node.Revision),
 		Version:       version.Version,
 		RaftTerm:      term,
 		DbSize:        max(node.DiskBytes, 1), // etcdctl divides by it
@@ -62,7 +62,7 @@ func (s *maintenanceService) Alarm(ctx context.Context, r *pb.AlarmRequest) (*pb
 	if err != nil {
 		return nil, readError(err)
 	}
-	response := &pb.AlarmResponse{Header: s.header(node.Newest)}
+	response := &pb.AlarmResponse{Header: s.header(node.Revision)}
 	if r.Action == pb.AlarmRequest_GET {
 		response.Alarms = alarms(node)
 	}
@@ -89,7 +89,7 @@ func (s *clusterService) MemberList(
 	if s.opts.TLS {
 		scheme = "https://"
 	}
-	response := &pb.MemberListResponse{Header: s.header(node.Newest)}
+	response := &pb.MemberListResponse{Header: s.header(node.Revision)}
 	for _, m := range node.Membership.Members {
 		if m.Standing != membership.Removed {
 			response.Members = append(response.Members, &pb.Member{

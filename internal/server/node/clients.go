@@ -48,9 +48,9 @@ func (b backend) Do(ctx context.Context, t *kv.Txn) (kv.Result, error) {
 
 func (b backend) Compact(ctx context.Context, rev kv.Revision) (kv.Revision, error) {
 	began := time.Now()
-	newest, err := loop.Ask(ctx, b.loop, func(h *host.Host, done func(kv.Revision, error)) { h.Compact(rev, done) })
+	now, err := loop.Ask(ctx, b.loop, func(h *host.Host, done func(kv.Revision, error)) { h.Compact(rev, done) })
 	b.incarnation.metrics.noteRequest(opCompact, err, time.Since(began))
-	return newest, err
+	return now, err
 }
 
 // Status runs on the loop, so that its revision is at least that of any answer that the node has given.
@@ -58,7 +58,7 @@ func (b backend) Status(ctx context.Context) (etcdapi.Status, error) {
 	status, err := loop.Read(ctx, b.loop, (*host.Host).Status)
 	return etcdapi.Status{
 		Membership: b.loop.Membership(),
-		Newest:     status.Newest,
+		Revision:   status.Reading,
 		DiskBytes:  b.incarnation.store.DiskBytes(),
 		QuotaBytes: int64(b.incarnation.MaxDiskMiB) << 20,
 		Full:       fullNodes(b.loop.Self(), status),

@@ -50,6 +50,7 @@ func (current gauges) Collect(out chan<- prometheus.Metric) {
 	s.link("in", running.Status().Link.In)
 	s.link("out", running.Status().Link.Out)
 	s.clocks(running.Status().Time)
+	s.waits(running.Status().Waits)
 	s.events(running.Status().Events)
 	s.traffic(l.peers.Stats(), running.Membership())
 	s.loss(l.peers, running.Membership())
@@ -129,6 +130,14 @@ func (s scrape) clocks(t clustertime.Status) {
 	s.add("clock_lead_seconds", "How far its cluster time is ahead of the wall clocks.", t.Lead.Seconds(), nil)
 	s.add("clock_skew_seconds", "The largest estimated difference between its cluster time and a peer's.", t.Skew.Seconds(), nil)
 	s.add("clock_epsilon_seconds", "The skew up to which revisions follow real time between unrelated keys.", t.Epsilon.Seconds(), nil)
+}
+
+func (s scrape) waits(w host.Waits) {
+	s.add("closing_waits_total", "Reads that waited at a replica for their revision to be closed.", float64(w.Closing.Count), nil)
+	s.add("closing_wait_seconds_total", "Time for which reads waited for closings.", w.Closing.Total.Seconds(), nil)
+	s.add("second_round_reads_total", "Reads that asked their groups again, at a higher revision.", float64(w.SecondRounds), nil)
+	s.add("commit_waits_total", "Answers that were held until the clock had passed their revisions.", float64(w.Commit.Count), nil)
+	s.add("commit_wait_seconds_total", "Time for which answers were held.", w.Commit.Total.Seconds(), nil)
 }
 
 func (s scrape) link(direction string, p model.Pipe) {
