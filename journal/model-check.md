@@ -4,7 +4,8 @@
 the Spin model checker. It found five holes, two of which were already in the code. Four were closed; the fifth needs
 two restores of one disk, and is documented. The first models passed 7 million states without finishing, so we kept them
 small, with one for each layer and a tree of entries in place of logs. They then finished in 2.8 to 4.2 million states.
-The price is that nothing checks the layers together.
+The price is that nothing checks the layers together. Four later models, of [closings and snapshots](#closings-and-snapshots),
+found no wrong answer.
 
 Leases between nodes, rather than grants for each group, make an idle group free. They also move every safety argument:
 a grant no longer follows the log, so a lease can be valid for a reader that was removed long ago. We modelled the new
@@ -36,8 +37,8 @@ had begun to answer first and prove their lead afterwards. The proof is the lead
 seemed to show that nobody had replaced it. But an entry can be committed and still held up by a reader. A new leader that
 inherits it and evicts the reader could find it stable, and answer its client, with no entry of its own committed. The old
 leader then reads without that write, wins a third term, and gets its proof committed: Raft's figure 8, with a stale read in
-place of a lost entry (`spec/check --trace proof own_term_before_stable`).
-Now no leader finds anything stable before it has committed an entry.
+place of a lost entry.
+Now no leader finds anything stable before it has committed an entry. (Such reads have since been removed, and their model, `proof`, with them.)
 
 **Marks order one history, not two.** A disk is rolled back before anyone has heard of its last syncs, which is harmless.
 The node carries on and votes. Then the *abandoned* disk is put back, with a mark as high as the one that peers remember,
@@ -89,4 +90,41 @@ other two were bounds too small: the case above, and Raft's own old-term commit,
 `survey`, `proof`, `absent`, `rollback` and `merge` were written last, from the code, and add 144 s of CPU to a check of 608 s.
 The survey held both as it was, with one round at a time ("Model the survey, votes without a copy, old disks and merges"),
 and with rounds that overlap. The first model counted rounds back from the current one, and so allowed any number. The second
-has three or four, and stays small by hearing each reply at once: a late one can only let the reader conclude less.
+has three or four, and stays small by hearing each reply at once: a late one can only let the reader conclude less. `survey` went when snapshot reads replaced the survey.
+
+## Closings and snapshots
+
+`closing`, `ceiling`, `publish` and `snapshot` were written from the code, just after it. They have 79 rules, of which 77 give a
+counterexample when taken out. With all the rules in, none gives a wrong answer. Reading the code in order to model it found one bug.
+
+**A node that had nothing to acknowledge said nothing.** Closings list only what has changed since the receiver's last acknowledgement.
+A receiver that restarts must take that back, but it sent a message only if it had closings of its own or a number to acknowledge. So one that
+led no groups ignored every later message, and its reads went to the leader from then on. No answer was wrong, so no check of safety
+could see it. The simulation met it at about the same time. `publish` therefore checks a little progress too: from every state, two
+exchanges without loss bring the receiver up to date (`ack_even_nothing`).
+
+**Stamps can fall in a frozen group.** A new leader asks only the last closer in its log, on the ground that each Lead is stamped above
+what the one before had closed. But a frozen state must not change, so a Lead that is applied there leaves no trace of its stamp. A leader
+freezes, closes a revision and hands over; its successor thaws the group and writes below that revision. It is safe only because a
+replica drops a closing once it has applied an entry of a later term. Without freezes that rule is redundant, so it looks like one that
+could go (`spec/check --trace closing applied_in_that_term`).
+
+**Three things carry less than they seem to.**
+
+- The outgoing voters. A new leader may take its bound from half of either set of a joint plan, so a closing needs a ceiling from both.
+  If it asked only the incoming voters, their ceiling would be enough, under each plan in the tail.
+- A grant of a ceiling need not name the holder's boot, unlike a lease.
+- A message of closings that has been overtaken would do no harm if it were taken in.
+
+**Real time needs a key that is not read.** With two groups, both read, the model held without the commit wait of reads, and with a leader
+that answers below its coordinator's clock. A group that is read keeps its own writes in order with the header. Both rules matter only for a key
+that the read does not touch, so those runs read one group of two. Likewise a stale answer to a status query is hidden when the other
+group is read too.
+
+**What made them small.** The rules only compare revisions, so `closing` follows one revision and keeps a bit for each stamp, and needs no clock. It keeps
+no replicas either: in every state it tries each log and each applied entry. `snapshot` names entries by their stamps, and keeps only the slowest
+clock. The default runs have at most 1.2 million states. They take no longer than before, since the verifiers for counterexamples are now optimised less.
+
+**What they leave out.** No model has a split or a merge in the middle of a read, two transactions at once, ranges, compaction, or the uniqueness of
+revisions. Nor has any an old disk under a ceiling, which is the one place where a closing rests on a clock: a voter that may have lost its last grants
+reports what it could grant now. That can be too low if its clock is behind the holder's by more than about the time for which it was down.
