@@ -131,6 +131,7 @@ func (rep *localReplica) applied(e *replica.Entry) {
 	}
 	rep.host.checker.Applied(rep.replica, e.Command, !rep.host.heartbeater.Begun())
 	rep.stopIfDiverged() // before the handler can answer from this state
+	rep.host.node.applied++
 	rep.handler.Applied(e)
 	rep.drain()
 }

@@ -40,7 +40,9 @@ type node struct {
 	events *event.Recorder
 	failed bool
 
-	closingWaits clock.Waits // of all its replicas
+	// These are counted over all its replicas.
+	applied      int
+	closingWaits clock.Waits
 }
 
 // takeSlot has the node stamp with the share of the revisions that the membership gives it.

@@ -27,6 +27,7 @@ type Status struct {
 	Membership *membership.View
 	Requests   int // that its clients are waiting for
 	LogBytes   int // in memory
+	Applied    int // log entries, since it booted
 	Peers      []PeerStatus
 	Partners   plan.Nodes // the nodes that it shares groups with
 	Awaited    plan.Nodes // those whose word on its disk it is waiting for
@@ -73,7 +74,7 @@ func (h *Host) Status() Status {
 		Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(), Counts: Counts{Heartbeats: h.heartbeater.Sent()}, SlowDisk: n.Peers.Disk(n.Self).Slow,
 		Partners: h.partners, FullDisk: n.Peers.Disk(n.Self).Full, Space: n.Peers.OwnDisk.Space(), Link: h.controller.View().Link(),
 	}
-	s.Descriptors, s.Hashed = h.announcer.Sent, h.checker.Hashed
+	s.Applied, s.Descriptors, s.Hashed = n.applied, h.announcer.Sent, h.checker.Hashed
 	s.Events, s.Time = h.node.events.Counts(), h.heartbeater.Time.Status()
 	s.Waits = Waits{Closing: n.closingWaits, Commit: h.coordinator.CommitWaits, SecondRounds: h.coordinator.SecondRounds}
 	s.Awaited = h.witnessesAwaited(s.Blocked)
