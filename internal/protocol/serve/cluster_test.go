@@ -1,7 +1,6 @@
 package serve_test
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -15,6 +14,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/closing"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
@@ -26,7 +26,8 @@ import (
 )
 
 // A cluster is one group: real replicas and handlers, on nodes that are only a few plain values. Messages and syncs
-// take no time unless the script holds them. Node 1 leads at first.
+// take no time unless the script holds them. Node 1 leads at first. Leaders stamp nothing ahead, and any
+// revision is theirs to take, so that revisions are small numbers until time passes.
 type cluster struct {
 	t       *testing.T
 	trace   *trace
@@ -42,7 +43,7 @@ type cluster struct {
 }
 
 type delivery struct {
-	kind string // log, requests, replies or evaluations
+	kind string // log, requests, replies or evaluations; closings can be held too, but are not queued
 	to   *node
 	do   func()
 }
@@ -55,9 +56,12 @@ type node struct {
 	admission *admission.Controller
 	replica   *replica.Replica
 	handler   *serve.Handler
+	*closing.Publisher
+	*closing.Table
 
 	flags       map[string]bool
 	resolutions []*serve.Resolution
+	inquiries   []*serve.Inquiry
 }
 
 type store struct {
@@ -72,13 +76,10 @@ func (s *store) Scan(span keys.Span, at kv.Revision, visit func(kv.Record, func(
 	})
 }
 
-func (s *store) Changed(span keys.Span, after, upTo kv.Revision) (bool, error) {
-	return fmt.Sprint(s.Records(span, after)) != fmt.Sprint(s.Records(span, upTo)), nil
-}
-
 func newCluster(t *testing.T, trace *trace, size int, readers plan.Nodes) *cluster {
 	c := &cluster{t: t, trace: trace, knobs: knobs.Default(), nodes: []*node{nil}}
 	c.held, c.calls = make(map[string]plan.Nodes), make(map[uint64]*serve.Call)
+	c.knobs.ClosingInterval, c.knobs.MinClosingInterval = 0, 0
 	c.clock.Advance(1, time.Unix(0, 0))
 	p := &plan.Plan{Epoch: 1, Goal: plan.Layout{Protocol: plan.Subset, Leader: 1, Readers: readers}}
 	for id := plan.NodeID(1); int(id) <= size; id++ {
@@ -101,16 +102,18 @@ func newCluster(t *testing.T, trace *trace, size int, readers plan.Nodes) *clust
 
 func (c *cluster) newNode(id plan.NodeID, p *plan.Plan) *node {
 	n := &node{cluster: c, id: id, admission: admission.New(&c.clock, &c.knobs), flags: make(map[string]bool)}
+	n.Publisher, n.Table = closing.NewPublisher(&c.clock, n, 1), closing.NewTable(&c.clock)
 	view := &env.Node{
-		Self: id, Knobs: &c.knobs, Clock: &c.clock, Peers: n, Leases: n, Lanes: n, Links: n, Load: n.admission,
+		Self: id, Knobs: &c.knobs, Clock: &c.clock, Peers: n, Leases: n, Closings: n, Lanes: n, Links: n, Load: n.admission,
 		Need: func(keys.Span) plan.Need { return plan.Need{} },
 	}
 	state := group.New(plan.FirstGroup, keys.Users, plan.Quorum, 1)
-	state.Plan = p
+	state.Plan, state.Closed, state.LastWrite = p, 0, 0
 	log, err := new(raftlog.Writer).Open(state.ID, state.Applied)
 	c.check(err)
 	n.replica, err = replica.Open(replica.Config{
-		Node: view, Around: n, Store: &n.store, Rand: rand.New(rand.NewPCG(1, 1)), State: state, Log: log, FirstLeader: 1,
+		Node: view, Around: n, Store: &n.store, Stamper: n, Rand: rand.New(rand.NewPCG(1, 1)),
+		State: state, Log: log, FirstLeader: 1,
 	})
 	c.check(err)
 	n.handler = serve.NewHandler(&serve.Node{
@@ -131,6 +134,9 @@ func (c *cluster) settle() {
 	for busy := true; busy; {
 		busy = false
 		for _, n := range c.nodes[1:] {
+			n.publish()
+		}
+		for _, n := range c.nodes[1:] {
 			busy = n.flush() || busy
 		}
 		if i := slices.IndexFunc(c.queue, func(d delivery) bool { return !c.held[d.kind].Has(d.to.id) }); i >= 0 {
@@ -148,13 +154,24 @@ func (n *node) post(kind string, to plan.NodeID, do func(*node)) {
 	}
 }
 
+func (n *node) publish() {
+	n.Advance(0)
+	for _, to := range n.nodes[1:] {
+		if !n.flags["down"] && !n.held["closings"].Has(to.id) {
+			to.Receive(n.id, new(n.For(to.id)))
+		}
+	}
+}
+
 func (n *node) flush() (busy bool) {
 	n.replica.Stabilize()
+	if n.handler.AwaitsClosing() {
+		n.handler.CheckClosed()
+	}
 	busy = n.drain()
 	for e := n.replica.Next(); e != nil; e = n.replica.Next() {
 		_, err := n.replica.Apply(e, nil)
 		n.check(err)
-		n.clock.Saw(n.replica.State().LastWrite)
 		n.handler.Applied(e)
 		n.drain()
 		busy = true
@@ -173,10 +190,13 @@ func (n *node) drain() (busy bool) {
 			return busy
 		}
 		for _, m := range out.Messages {
-			n.post("log", m.To, func(to *node) { to.replica.Receive(n.id, m.Message.(wire.ToGroup)) })
+			n.post("log", m.To, func(to *node) { to.step(n.id, m.Message.(wire.ToGroup)) })
+		}
+		if out.Promised {
+			n.Promise(plan.FirstGroup, out.Promise)
 		}
 		for _, e := range out.Appended {
-			if n.replica.Leads() {
+			if n.replica.Leadership() != nil {
 				n.trace.logged(n, e)
 			}
 		}
@@ -189,6 +209,18 @@ func (n *node) drain() (busy bool) {
 			n.handler.LeaderChanged()
 		}
 	}
+}
+
+func (n *node) step(from plan.NodeID, message wire.ToGroup) {
+	m, deposes := message.(*wire.Depose)
+	if !deposes {
+		n.replica.Receive(from, message)
+		return
+	}
+	n.replica.Depose(m.Term)
+	n.drain()
+	answer := &wire.Deposed{Group: m.Group, Term: m.Term, Nonce: 1, Closed: n.Bound()}
+	n.post("log", from, func(to *node) { to.replica.Receive(n.id, answer) })
 }
 
 func (n *node) drainHandler() {
@@ -220,7 +252,7 @@ func (n *node) drainHandler() {
 	for _, req := range out.Redispatch {
 		n.reply(req.From, req.Message.ID, wire.Reply{Disposition: wire.Moved})
 	}
-	n.resolutions = append(n.resolutions, out.Resolutions...)
+	n.resolutions, n.inquiries = append(n.resolutions, out.Resolutions...), append(n.inquiries, out.Inquiries...)
 	out.Reset()
 }
 
@@ -299,6 +331,19 @@ func (n *node) RTT(id plan.NodeID) time.Duration {
 	return time.Duration(id)
 }
 
+func (n *node) Ceiling(plan.Session, plan.Nodes) kv.Revision {
+	if n.flags["no-ceiling"] {
+		return 0
+	}
+	return clock.MaxReading
+}
+
+func (n *node) Revoked(h wire.Holder, voters plan.Nodes) (kv.Revision, bool) {
+	return n.clock.Reading(), len(voters) > 0 && n.nodes[h.Node].flags["down"]
+}
+
+func (n *node) Above(floor kv.Revision) kv.Revision              { return floor + 1 }
+func (n *node) Closer() plan.Session                             { return 1 }
 func (n *node) Membership() *membership.View                     { return &n.members }
 func (n *node) Lost(id plan.NodeID, _ clock.Instant) bool        { return n.nodes[id].flags["down"] }
 func (n *node) Rebooted(id plan.NodeID, _ time.Duration) bool    { return n.nodes[id].flags["rebooted"] }

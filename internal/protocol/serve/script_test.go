@@ -25,15 +25,19 @@ import (
 //
 //	group [nodes=3] [readers=(1,2)]           starts afresh
 //	write, prepare, refuse, resolve, compact  commands
-//	read [rev=N] [width=N], replay rev=N, status, await, confirm rev=N, ping, order    other requests
+//	read [from=N] [width=N] [reveals]         a read of the present, whose coordinator's clock reads N, or else the node's
+//	read rev=N [again]                        one at a revision that its client has named, or its second round
+//	replay rev=N, status [rev=N], await, ping, order    other requests
 //	withdraw txn=r, close                     other inputs of a handler
 //	heard txn=t [rev=N]                       other groups have prepared a transaction, or with no rev, refused it
+//	found txn=t rev=N|above=N|refused|opaque|nothing    what the oldest inquiry about a transaction has found
+//	clock rev=N                               the clocks jump to a reading, though no time passes
 //	log freeze|thaw|key=K|voters=(1,2)        the leader proposes a change of span or plan
 //	elect, collect rev=N                      the node at= wins an election; it drops old history
 //	log dismiss=N                             the leader closes the requests of a node that has been removed
 //	joint voters=(1,2)                        the node at= is halfway through a change to those voters
 //	set FLAG, clear FLAG                      of the nodes at=; see cluster_test.go
-//	hold KIND [at=(2,3)], release KIND, lose KIND    log, requests, replies or evaluations, for all nodes or for some
+//	hold KIND [at=(2,3)], release KIND, lose KIND    log, closings, requests, replies or evaluations
 //	knob NAME=N, advance D, refusals
 //
 // With the argument "quietly" a command prints nothing.
@@ -68,7 +72,7 @@ func nodesOf(t *testing.T, d *datadriven.TestData, arg string) (nodes plan.Nodes
 
 func (s *script) run(t *testing.T, d *datadriven.TestData) {
 	if d.Cmd == "group" {
-		s.trace = trace{names: make(map[wire.Body]string), ids: make(map[string]uint64)}
+		s.trace = trace{names: make(map[wire.Body]string), ids: make(map[string]uint64), reveals: make(map[string]bool)}
 		s.cluster = newCluster(t, &s.trace, grouptest.Int(t, d, "nodes", 3), nodesOf(t, d, "readers"))
 		return
 	}
@@ -138,6 +142,13 @@ func (s *script) input(t *testing.T, d *datadriven.TestData, n *node) {
 		}
 		i := slices.IndexFunc(n.resolutions, func(r *serve.Resolution) bool { return r.Txn == id })
 		n.handler.Resolved(n.resolutions[i], outcome)
+	case "found":
+		i := slices.IndexFunc(n.inquiries, func(q *serve.Inquiry) bool { return q.Txn == id })
+		q := n.inquiries[i]
+		n.inquiries = slices.Delete(n.inquiries, i, i+1)
+		n.handler.Inquired(q, finding(t, d, rev))
+	case "clock":
+		s.clock.Hear(rev)
 	case "refusals":
 		for _, e := range n.admission.Report() {
 			s.printf(n, "%s: %d", e.Reason, e.Count)
@@ -146,8 +157,22 @@ func (s *script) input(t *testing.T, d *datadriven.TestData, n *node) {
 		s.lastID++
 		body := s.body(t, d, id, rev)
 		s.names[body], s.ids[s.Name(id)] = s.Name(id), s.lastID
+		s.reveals[s.Name(id)] = d.HasArg("reveals")
 		n.receive(n.id, &wire.Request{ID: s.lastID, Origin: id.Node, Width: uint16(grouptest.Int(t, d, "width", 1)), Body: body})
 	}
+}
+
+func finding(t *testing.T, d *datadriven.TestData, rev kv.Revision) group.Finding {
+	found := group.Finding{Opaque: d.HasArg("opaque")}
+	switch {
+	case rev != 0:
+		found.Outcome = group.Outcome{Status: group.Prepared, Revision: rev}
+	case d.HasArg("refused"):
+		found.Status = group.Refused
+	default:
+		found.Revision = kv.Revision(grouptest.Int(t, d, "above", 0))
+	}
+	return found
 }
 
 func (s *script) body(t *testing.T, d *datadriven.TestData, id group.RequestID, rev kv.Revision) wire.Body {
@@ -155,24 +180,29 @@ func (s *script) body(t *testing.T, d *datadriven.TestData, id group.RequestID, 
 	txn.Room = grouptest.Int(t, d, "room", 0)
 	switch d.Cmd {
 	case "read":
-		if rev != 0 {
-			return &wire.ReadAt{Txn: txn, At: rev}
+		if d.HasArg("again") {
+			return &wire.Read{Txn: txn, At: rev, Mode: wire.Again}
+		} else if rev != 0 {
+			return &wire.Read{Txn: txn, At: rev, Mode: wire.Past}
 		}
-		return &wire.Read{Txn: txn}
+		return &wire.Read{Txn: txn, At: kv.Revision(grouptest.Int(t, d, "from", int(max(s.clock.Reading(), 1))))}
 	case "replay":
 		return &wire.Replay{Txn: txn, Request: id, Outcome: group.Outcome{Status: group.Done, Revision: rev}}
 	case "status":
-		return &wire.StatusQuery{Request: id, Keys: set}
+		return &wire.StatusQuery{Request: id, Keys: set, At: rev, Latest: !d.HasArg("again")}
 	case "await":
 		return &wire.Await{Request: id, Keys: set}
-	case "confirm":
-		return &wire.Confirm{Keys: set, Seen: []wire.Piece{{Span: set.Bounds(), At: rev}}}
 	case "ping":
 		return &wire.Ping{Keys: keys.Set{keys.Point(keys.User("a"))}}
 	case "order":
 		return &wire.Inspect{Key: keys.User("a")}
 	}
-	return &wire.Propose{Request: s.Request(t, d, d.Cmd, s.clock.Reading())}
+	request := s.Request(t, d, d.Cmd, s.clock.Reading())
+	if resolve, ok := request.(*group.Resolve); ok && rev != 0 { // its coordinator would have had these from the record
+		record, _ := s.nodes[1].replica.State().QueryStatus(id, set)
+		resolve.Verdicts = record.Verdicts
+	}
+	return &wire.Propose{Request: request}
 }
 
 func (s *script) reshape(t *testing.T, d *datadriven.TestData, n *node) {
@@ -196,10 +226,11 @@ func (s *script) reshape(t *testing.T, d *datadriven.TestData, n *node) {
 // A trace prints what handlers do.
 type trace struct {
 	grouptest.Script
-	names map[wire.Body]string
-	ids   map[string]uint64
-	lines []string
-	began time.Duration // how long ago the present advance did
+	names   map[wire.Body]string
+	ids     map[string]uint64
+	reveals map[string]bool // the reads for which that is printed
+	lines   []string
+	began   time.Duration // how long ago the present advance did
 }
 
 func (t *trace) printf(n *node, format string, args ...any) {
@@ -226,8 +257,8 @@ func (t *trace) logged(n *node, e *replica.Entry) {
 		}
 	case *group.Resolve:
 		text += fmt.Sprintf(" at %d", c.Revision)
-	case *group.Advance:
-		text += fmt.Sprintf(" to %d", c.Revision)
+	case *group.Advance, *group.Lead:
+		text += fmt.Sprintf(" at %d", e.Stamp)
 	}
 	if e.Direct != 0 {
 		text += fmt.Sprintf(", direct to n%d", e.Direct)
@@ -252,6 +283,10 @@ func (t *trace) output(n *node, out *serve.Output) {
 	for _, r := range out.Resolutions {
 		t.printf(n, "ask about %s on %s", t.Name(r.Txn), grouptest.ShowKeys(r.Keys))
 	}
+	for _, q := range out.Inquiries {
+		round := map[bool]string{true: ", as of now"}[q.Latest]
+		t.printf(n, "inquire about %s on %s at %d%s", t.Name(q.Txn), grouptest.ShowKeys(q.Keys), q.At, round)
+	}
 	for _, lock := range out.Recover {
 		line := "recover " + t.Name(lock.Request)
 		if !slices.ContainsFunc(t.lines, func(l string) bool { return strings.HasSuffix(l, line) }) {
@@ -269,7 +304,11 @@ func (t *trace) output(n *node, out *serve.Output) {
 		if reply.Request.Message.Hops > 0 {
 			verb = fmt.Sprintf("reply to n%d on", reply.Request.From)
 		}
-		t.printf(n, "%s %s: %s", verb, t.names[reply.Request.Message.Body], t.describe(&reply.Reply))
+		name, text := t.names[reply.Request.Message.Body], t.describe(&reply.Reply)
+		if t.reveals[name] {
+			text += fmt.Sprint(", reveals ", reply.Reveals)
+		}
+		t.printf(n, "%s %s: %s", verb, name, text)
 	}
 }
 
@@ -280,6 +319,8 @@ func (t *trace) describe(reply *wire.Reply) string {
 		parts = append(parts, [...]string{wire.Moved: "moved", wire.Busy: "busy", wire.Doubtful: "doubtful"}[reply.Disposition])
 	case reply.Outcome.Status != 0:
 		parts = append(parts, grouptest.ShowOutcome(reply.Outcome))
+	case reply.Outcome.Revision != 0:
+		parts = append(parts, fmt.Sprint("no record up to ", reply.Outcome.Revision))
 	}
 	if reply.Failure != 0 {
 		failures := map[kv.Failure]string{
@@ -294,9 +335,6 @@ func (t *trace) describe(reply *wire.Reply) string {
 		if int(answer.Count) > len(answer.Records) {
 			parts = append(parts, fmt.Sprint(answer.Count, " keys"))
 		}
-	}
-	for _, lock := range reply.Locks {
-		parts = append(parts, "locked by "+t.Name(lock.Request))
 	}
 	if parts == nil {
 		return "ok"
