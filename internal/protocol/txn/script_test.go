@@ -18,7 +18,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// A rig is a coordinator whose groups hold the keys b, c, n and x, as of revision 10.
+// A rig is a coordinator whose groups hold the keys b, c, n and x, as of revision 10. Its clock starts at 100,
+// and gains 195,312 with each tick.
 type rig struct {
 	*routetest.Rig
 	coordinator *txn.Coordinator
@@ -31,10 +32,11 @@ type rig struct {
 //	compact at=REV
 //	recover keys=(K...) [rev=REV]    finishes another node's transaction; with rev, it is known to have committed
 //	await keys=(K...)
-//	delegated get=(K...)             node 4 has this one coordinate a read
+//	inquire keys=(K...)              asks for another node's prepare records, as a read that meets a lock does
+//	epsilon                          the cluster has several sites, so answers wait 5 ms
 //	knobs [wide-from=N] [max-wide-parts=N] [max-width=N] [max-open=N]
 //
-// A reply may have status=done|prepared|refused|refuted, rev=REV, and compacted.
+// A reply may have status=done|prepared|refused|refuted, rev=REV, reveals=REV, and compacted.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		r := &rig{Rig: routetest.New()}
@@ -43,9 +45,10 @@ func TestScripts(t *testing.T) {
 		for _, key := range []string{"b", "c", "n", "x"} {
 			_ = r.store.Put(kv.Record{Key: keys.User(key), Value: []byte("v"), Created: 10, Modified: 10, Version: 1})
 		}
-		r.Router.Clock.Saw(10)
+		r.Router.Clock.Start(100)
 		r.Describe, r.Serve, r.Tick = describe, r.serve, r.coordinator.Tick
 		r.Settle = func() {
+			r.coordinator.Release()
 			for _, answer := range r.coordinator.TakeAnswers(nil) {
 				answer.Done(answer.Result, answer.Err)
 			}
@@ -71,8 +74,12 @@ func (r *rig) command(t *testing.T, d *datadriven.TestData) (handled bool) {
 		c.Recover(record, func() { r.Printf("resolved everywhere") })
 	case "await":
 		c.Await(other, keysOf(d, "keys"), func(o group.Outcome) { r.Printf("%s at %d", statuses[o.Status], o.Revision) })
-	case "delegated":
-		c.Delegated(4, 1, &wire.Delegate{Txn: parseTxn(t, d), Age: group.Age{Born: 1}})
+	case "inquire":
+		c.Inquire(wire.StatusQuery{Request: other, Keys: keysOf(d, "keys"), At: 100, Latest: true}, func(f group.Finding) {
+			r.Printf("found %s at %d, opaque=%t", statuses[f.Status], f.Revision, f.Opaque)
+		})
+	case "epsilon":
+		r.Router.Clock.SetSize(3, 5)
 	case "knobs":
 		k := r.Router.Knobs
 		d.MaybeScanArgs(t, "wide-from", &k.WideFrom)
@@ -141,8 +148,8 @@ func describe(body wire.Body) string {
 	var named any = body
 	detail := ""
 	switch b := body.(type) {
-	case *wire.ReadAt:
-		detail = fmt.Sprintf(" at %d", b.At)
+	case *wire.Read:
+		detail = fmt.Sprintf(" at %d%s", b.At, [...]string{wire.Again: ", again", wire.Past: ", in the past"}[b.Mode])
 	case *wire.Propose:
 		named = b.Request
 		if detail = fmt.Sprintf(", attempt %d", b.Request.ID().Seq); b.Request.ID().Node != 1 {
@@ -160,18 +167,16 @@ func describe(body wire.Body) string {
 
 // serve answers as a group with no locks would, unless the script says otherwise.
 func (r *rig) serve(t *testing.T, d *datadriven.TestData, body wire.Body) wire.Reply {
-	reply := wire.Reply{Closed: 10, Outcome: group.Outcome{Status: group.Done}}
+	reply := wire.Reply{Outcome: group.Outcome{Status: group.Done}}
 	reply.Outcome.Revision = cmp.Or(number[kv.Revision](t, d, "rev"), 10)
 	switch b := body.(type) {
 	case *wire.Read: // it ignores Room, so that the coordinator must look after that
-		reply.Outcome.Verdicts, _ = kv.Check(&r.store, b.Txn, 10)
-		reply.Answers, _ = kv.EvaluateAll(&r.store, &kv.Txn{If: b.Txn.If, Then: b.Txn.Then, Else: b.Txn.Else}, 10)
-	case *wire.ReadAt:
-		reply.Answers, _ = kv.EvaluateAll(&r.store, b.Txn, b.At)
+		reply.Outcome.Revision = max(b.At, number[kv.Revision](t, d, "rev"))
+		reply.Outcome.Verdicts, _ = kv.Check(&r.store, b.Txn, b.At)
+		reply.Answers, _ = kv.EvaluateAll(&r.store, &kv.Txn{If: b.Txn.If, Then: b.Txn.Then, Else: b.Txn.Else}, b.At)
+		reply.Reveals = number[kv.Revision](t, d, "reveals")
 	case *wire.Replay:
 		reply.Answers, _ = kv.Evaluate(&r.store, b.Txn, b.Outcome.Verdicts, 10, b.Outcome.Revision)
-	case *wire.Delegate:
-		reply.Result = &kv.Result{Revision: 10, Succeeded: true}
 	}
 	if status, ok := d.Arg("status"); ok {
 		for i, name := range statuses {
