@@ -15,8 +15,10 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv/kvtest"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/closing"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env/envtest"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -40,7 +42,9 @@ type cluster struct {
 	passing  []string // the kinds of message that no block holds
 	tracing  bool
 	news     []news // since the last command
+	used     []use
 
+	revoking           bool // whether the voters refuse a closer's session when they are asked to
 	gather             time.Duration
 	saturated, pressed bool
 }
@@ -84,6 +88,14 @@ type node struct {
 	ended    plan.Session // its sessions up to this one; it is in the next
 	grantors plan.Nodes   // those that have renewed its lease; nil for all
 	evicting plan.Nodes
+
+	*closing.Publisher
+	heard   *closing.Table
+	stamper clock.Stamper
+	stingy  bool         // it raises nobody's ceiling,
+	granted kv.Revision  // which stays at this
+	revoked kv.Revision  // the ceiling that its ended sessions had
+	closed  plan.Session // its sessions up to this one have been revoked
 }
 
 type disk struct {
@@ -93,21 +105,23 @@ type disk struct {
 
 type hosted struct {
 	*replica.Replica
-	node   *node
-	name   string
-	tickAt clock.Instant // zero while it sleeps
-	woken  bool
-	waits  []env.Lane
-	leader plan.NodeID // at the last drain
-	named  plan.NodeID // the last leader that it knew
-	needy  plan.Nodes  // reported to need snapshots
+	node    *node
+	name    string
+	tickAt  clock.Instant // zero while it sleeps
+	woken   bool
+	waits   []env.Lane
+	leader  plan.NodeID // at the last drain
+	named   plan.NodeID // the last leader that it knew
+	promise closing.Promise
+	needy   plan.Nodes // reported to need snapshots
 }
 
 func newCluster() *cluster {
-	c := &cluster{world: envtest.NewNode()}
+	c := &cluster{world: envtest.NewNode(), revoking: true}
 	for id := range plan.NodeID(5) {
 		n := &node{Node: c.world, cluster: c, id: id + 1, env: c.world.Node}
-		n.env.Self, n.env.Peers, n.env.Leases, n.env.Load = n.id, n, n, n
+		n.env.Self, n.env.Peers, n.env.Leases, n.env.Load, n.env.Closings = n.id, n, n, n, n
+		n.stamper.SetSlot(clock.Slot(n.id))
 		n.env.Need = func(keys.Span) plan.Need { return c.need }
 		n.disk.states = make(map[plan.GroupID][]byte)
 		n.boot()
@@ -158,6 +172,49 @@ func (n *node) Ended(id plan.NodeID, session plan.Session, _ plan.Nodes) bool {
 	return session <= n.cluster.nodes[id-1].ended
 }
 
+func (n *node) Closer() plan.Session { return n.ended + 1 }
+
+// Ceiling is a second ahead of the clock, unless so many of the voters are stingy that it has stuck.
+func (n *node) Ceiling(session plan.Session, voters plan.Nodes) kv.Revision {
+	var held []kv.Revision
+	for _, id := range voters {
+		if voter := n.cluster.nodes[id-1]; voter.stingy {
+			held = append(held, voter.granted)
+		} else {
+			held = append(held, n.Clock.Reading()+clock.Revisions(time.Second))
+		}
+	}
+	if session <= max(n.ended, n.closed) {
+		return 0
+	}
+	slices.Sort(held)
+	return held[len(held)-voters.Majority()]
+}
+
+func (n *node) Revoked(h wire.Holder, voters plan.Nodes) (kv.Revision, bool) {
+	holder := n.cluster.nodes[h.Node-1]
+	return holder.revoked, len(voters) > 0 && h.Session <= holder.closed
+}
+
+// revoke stops a node's closings in a session. It may have closed as far ahead as any leader stamps.
+func (n *node) revoke(session plan.Session) {
+	if n.cluster.revoking && session > n.closed {
+		n.closed, n.revoked = session, n.Clock.Reading()+clock.Revisions(clock.MaxLead/2)
+	}
+}
+
+func (n *node) Best(id plan.GroupID, log closing.Log) closing.Closing { return n.heard.Best(id, log) }
+
+// publish sends the node's closings to all the others.
+func (n *node) publish() {
+	n.Publisher.Advance(0)
+	for _, to := range n.cluster.nodes {
+		if m := n.For(to.id); !n.cluster.blocked(packet{n.id, to.id, nil}) {
+			to.heard.Receive(n.id, &m)
+		}
+	}
+}
+
 func (n *node) Released(id plan.GroupID, since plan.Epoch) bool { return since <= n.released[id] }
 func (n *node) BatchDelay() time.Duration                       { return n.cluster.gather }
 func (n *node) Saturated() bool                                 { return n.cluster.saturated }
@@ -192,6 +249,8 @@ func decodeState(data []byte) *group.State {
 // boot starts a node from its disk.
 func (n *node) boot() {
 	n.logs, n.store, n.replicas = new(raftlog.Writer), new(kvtest.Memory), nil
+	wall := n.Clock.(*clock.Clock)
+	n.Publisher, n.heard = closing.NewPublisher(wall, n, n.Nonce(n.id)), closing.NewTable(wall)
 	n.released = make(map[plan.GroupID]plan.Epoch)
 	for _, batch := range n.disk.batches {
 		must(batch, n.logs.Replay(batch))
@@ -207,7 +266,8 @@ func (n *node) open(state *group.State, firstLeader plan.NodeID, check rollback.
 		h.name += "/" + keys.Bare(state.Span.Start)
 	}
 	h.Replica = must(replica.Open(replica.Config{
-		Node: &n.env, Around: n, Store: n.store, Rand: rand.New(rand.NewPCG(uint64(n.id), uint64(state.ID))),
+		Node: &n.env, Around: n, Store: n.store, Stamper: &n.stamper,
+		Rand:  rand.New(rand.NewPCG(uint64(n.id), uint64(state.ID))),
 		State: state, Log: must(n.logs.Open(state.ID, state.Applied)), FirstLeader: firstLeader, Check: check,
 	}))
 	n.replicas = append(n.replicas, h)
@@ -237,6 +297,13 @@ func (n *node) receive(p packet) {
 	id := p.message.GroupID()
 	h := n.replica(id)
 	switch release, _ := p.message.(*wire.Release); {
+	case kindOf(p.message) == "Depose":
+		term := p.message.(*wire.Depose).Term
+		if h != nil {
+			h.Depose(term)
+			h.drain()
+		}
+		n.send(p.from, &wire.Deposed{Group: id, Term: term, Nonce: n.Nonce(n.id), Closed: n.Bound()})
 	case release != nil && !release.Done:
 		n.released[id] = max(n.released[id], release.Since)
 		n.send(p.from, &wire.Release{Group: id, Since: release.Since, Done: true})
@@ -281,6 +348,10 @@ func (h *hosted) drain() {
 			h.drain()
 		})
 	}
+	if out.Promised {
+		h.promise = out.Promise
+		n.Promise(h.State().ID, out.Promise)
+	}
 	h.waits = append(h.waits, out.Waits...)
 	n.released[h.State().ID] = max(n.released[h.State().ID], out.Released)
 	h.reportOutput(out)
@@ -292,6 +363,7 @@ func (h *hosted) drain() {
 
 func (h *hosted) reportOutput(out *replica.Output) {
 	for _, reader := range out.Evictions {
+		h.node.cluster.nodes[reader.Node-1].revoke(reader.Session)
 		if !h.node.evicting.Has(reader.Node) {
 			h.node.evicting = h.node.evicting.With(reader.Node)
 			h.report("asks for the session of n%d to be ended", reader.Node)
@@ -329,6 +401,7 @@ func (h *hosted) flush() {
 	h.Stabilize()
 	for e := h.Next(); e != nil && h.apply(e); e = h.Next() {
 		h.node.cluster.checkReaders(h, e)
+		h.checkStamp(e)
 		h.drain()
 	}
 	h.Flush()
@@ -379,6 +452,34 @@ func (c *cluster) checkReaders(by *hosted, e *replica.Entry) {
 	}
 }
 
+// checkStamp holds every script to the point of closings: no replica has ever taken the revision of an entry for
+// closed while it lacked that entry.
+func (h *hosted) checkStamp(e *replica.Entry) {
+	for _, u := range h.node.cluster.used {
+		if e.Command != nil && u.group == h.State().ID && e.Stamp <= u.closed && !slices.Contains(u.log, e.Position) && e.Index > u.applied {
+			h.report("BUG: entry %d has a revision that was closed", e.Index)
+			return
+		}
+	}
+}
+
+// A use is a revision that some replica has taken for closed, and what its log had then.
+type use struct {
+	group   plan.GroupID
+	closed  kv.Revision
+	applied uint64
+	log     []group.Position
+}
+
+func (h *hosted) useClosed() kv.Revision {
+	u := use{group: h.State().ID, closed: h.Closed(clock.MaxReading), applied: h.State().Applied.Index}
+	for _, e := range h.Tail().Entries() {
+		u.log = append(u.log, e.Position)
+	}
+	h.node.cluster.used = append(h.node.cluster.used, u)
+	return u.closed
+}
+
 func (c *cluster) all() (all []*hosted) {
 	for _, n := range c.nodes {
 		all = append(all, n.replicas...)
@@ -405,6 +506,12 @@ func (c *cluster) settle() {
 			busy = n.sync() || busy
 		}
 	}
+	for _, n := range c.nodes {
+		n.publish()
+	}
+	for _, h := range c.all() {
+		h.useClosed()
+	}
 }
 
 func (h *hosted) resume() {
@@ -420,13 +527,16 @@ func (h *hosted) resume() {
 	}
 }
 
+func (c *cluster) blocked(p packet) bool {
+	return slices.ContainsFunc(c.blocks, func(b block) bool { return b.holds(p) }) && !slices.Contains(c.passing, kindOf(p.message))
+}
+
 func (c *cluster) deliver() (any bool) {
 	packets := c.inFlight
 	c.inFlight = nil
 	var held []packet
 	for _, p := range packets {
-		blocked := slices.ContainsFunc(c.blocks, func(b block) bool { return b.holds(p) })
-		if blocked && !slices.Contains(c.passing, kindOf(p.message)) {
+		if c.blocked(p) {
 			held = append(held, p)
 			continue
 		}
@@ -459,6 +569,9 @@ func (c *cluster) tick(d time.Duration) {
 }
 
 func kindOf(m wire.Message) string {
+	if m == nil {
+		return "Closings"
+	}
 	if raft, ok := m.(*wire.Raft); ok {
 		return strings.TrimPrefix(raftpb.MessageType(raft.Type).String(), "Msg")
 	}
@@ -495,6 +608,11 @@ func describeCommand(command group.Command) string {
 		return "put " + keys.Bare(c.Txn.Then[0].Span.Start)
 	case *group.Replan:
 		return describePlan(c.Plan)
+	case *group.Lead:
+		if c.Closer.Node == 0 {
+			return "nobody closes"
+		}
+		return fmt.Sprintf("n%d closes in session %d", c.Closer.Node, c.Closer.Session)
 	case *group.Split:
 		return "split at " + keys.Bare(c.Key)
 	}

@@ -29,7 +29,7 @@ func TestAnEntryThatDoesNotDecodeStopsAFollower(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			l := newLone(t)
 			r := l.open()
-			m := appendAtBirth(nil, &group.Advance{Revision: 1 << 40})
+			m := appendAtBirth(nil, &group.Dismiss{Node: 1 << 10})
 			spoil(m.Entries[1])
 			r.Receive(2, m)
 			r.Learn(group.Position{Term: election.FirstTerm, Index: 3})

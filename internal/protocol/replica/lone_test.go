@@ -72,7 +72,9 @@ func (l *lone) openState(state *group.State, first plan.NodeID) (*Replica, error
 		return nil, err
 	}
 	random := rand.New(rand.NewPCG(1, 1))
-	l.replica, err = Open(Config{Node: &l.View, Around: l, Rand: random, State: state, Log: log, FirstLeader: first})
+	stamper := new(clock.Stamper)
+	stamper.SetSlot(1)
+	l.replica, err = Open(Config{Node: &l.View, Around: l, Stamper: stamper, Rand: random, State: state, Log: log, FirstLeader: first})
 	return l.replica, err
 }
 

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -30,6 +32,8 @@ import (
 //	stall NODE, unstall NODE              holds up a node's syncs
 //	disk NODE [exhausted]
 //	lease NODE [ended] [grantors=NODES]
+//	ceiling NODES [stuck=DURATION]        those voters grant no ceiling beyond so far from now, or grant freely again
+//	revoking on|off                       whether the voters refuse a session when a new leader asks
 //	backup NODE, restart NODE [old]       old is from the backup
 //	need VOTERS                           what the policy asks for
 //	load [gather=] [saturated] [pressed]
@@ -37,12 +41,13 @@ import (
 //
 // Orders to one replica:
 //
-//	put REPLICA KEY [for=NODE], prepare REPLICA KEY, promise REPLICA, compare REPLICA wrong=NODES
-//	goal REPLICA LAYOUT, background REPLICA NODES, stand REPLICA, stepdown REPLICA
+//	put REPLICA KEY [for=NODE], prepare REPLICA KEY, compare REPLICA wrong=NODES
+//	goal REPLICA LAYOUT, background REPLICA NODES, stand REPLICA, stepdown REPLICA, close REPLICA
 //	split REPLICA KEY, freeze REPLICA, absorb REPLICA KEY [unready], thaw REPLICA epoch=N, discard REPLICA
 //	snapshot REPLICA to=NODE, shed REPLICA, seal REPLICA, exhaust REPLICA committed=INDEX
 //
-// Questions: status, read REPLICA KEY, probe REPLICA KEY, header REPLICA KEY, progress REPLICA.
+// Questions: status, read REPLICA KEY, probe REPLICA KEY, progress REPLICA, pace REPLICA, stamp REPLICA for its last entry,
+// and closed, for the revision that each replica takes for closed. Revisions are shown relative to the clock.
 //
 // A LAYOUT is voters=NODES [learners=NODES] [readers=NODES] [leader=NODE].
 func TestScripts(t *testing.T) {
@@ -62,6 +67,10 @@ func (s *script) run(c envtest.Command) {
 	case s.changeWorld(c):
 	case c.Name == "status":
 		s.status(c)
+	case c.Name == "closed":
+		for _, h := range s.all() {
+			h.report("closed to %s", s.relative(h.useClosed()))
+		}
 	default:
 		h := s.find(c.Arg(0))
 		if !s.ask(c, h) && !s.propose(c, h) && !s.steer(c, h) && !s.repair(c, h) {
@@ -141,6 +150,13 @@ func (s *script) changeWorld(c envtest.Command) bool {
 		s.inFlight = nil
 	case "trace", "untrace":
 		s.tracing = c.Name == "trace"
+	case "ceiling":
+		for _, id := range c.Arg(0).Nodes() {
+			n, ahead := s.nodes[id-1], c.Option("stuck", "").Duration()
+			n.stingy, n.granted = ahead != 0, s.world.Clock.Reading()+clock.Revisions(ahead)
+		}
+	case "revoking":
+		s.revoking = c.Arg(0).Text == "on"
 	case "need":
 		s.need = plan.Need{Voters: c.Arg(0).Int(), Sites: c.Arg(0).Int()}
 	case "load":
@@ -195,9 +211,6 @@ func (s *script) propose(c envtest.Command, h *hosted) bool {
 	case "prepare": // which only reads the key
 		txn := &kv.Txn{Then: []kv.Op{{Kind: kv.OpRange, Span: span}}}
 		request = &group.Prepare{Ticket: ticket, Txn: txn, Everywhere: keys.Set{span}}
-	case "promise":
-		c.Printf("promises entry %d", h.Leadership().Promise().Index)
-		return true
 	case "compare":
 		compare := &group.Compare{Span: h.State().Span, Replicas: h.State().Plan.Replicas}
 		for _, id := range compare.Replicas {
@@ -239,7 +252,7 @@ func (s *script) steer(c envtest.Command, h *hosted) bool {
 		accepted = steering.Thaw(plan.Epoch(c.Option("epoch", "").Uint()))
 	case "absorb":
 		right := s.find(envtest.Value{Text: c.Arg(0).Text + "/" + c.Arg(1).Text}).State()
-		offer := &wire.Absorb{Right: right.Descriptor(), Voters: right.Plan.Voters}
+		offer := &wire.Absorb{Right: right.Descriptor(), Voters: right.Plan.Voters, Closed: right.Closed}
 		if !c.Has("unready") {
 			offer.FrozenAt = right.FrozenAt
 		}
@@ -303,11 +316,14 @@ func (s *script) ask(c envtest.Command, h *hosted) bool {
 		}
 	case "probe":
 		c.Printf("%s: entry %d must be applied first", h.name, h.Probe(set).Index)
-	case "header":
-		header := h.Header(set)
-		for _, e := range h.Tail().Entries() {
-			c.Printf("%s: the header is below the revision of entry %d: %v", h.name, e.Index, header < e.Stamp)
-		}
+	case "stamp":
+		l := h.Log().Last().Index
+		c.Printf("%s: entry %d is stamped %s", h.name, l, s.relative(h.lastStamp()))
+	case "pace":
+		terms := h.promise.Terms
+		c.Printf("%s: closes %v ahead, and tells %s every %v", h.name, h.promise.Ahead, list(terms.Often), terms.Interval)
+	case "close":
+		h.Leadership().Close(s.world.Clock.Reading())
 	case "progress":
 		l, steering := h.Leadership(), h.Steering()
 		c.Printf("live=%s switching=%v in-force=%v", list(l.Live()), steering.Switching(), steering.InForce())
@@ -315,6 +331,18 @@ func (s *script) ask(c envtest.Command, h *hosted) bool {
 		return false
 	}
 	return true
+}
+
+func (s *script) relative(revision kv.Revision) string {
+	return fmt.Sprintf("now%+dms", -s.world.Clock.Age(revision).Round(time.Millisecond).Milliseconds())
+}
+
+func (h *hosted) lastStamp() kv.Revision {
+	stamp := h.State().Closed
+	for _, e := range h.Tail().Entries() {
+		stamp = max(stamp, e.Stamp)
+	}
+	return stamp
 }
 
 func (s *script) status(c envtest.Command) {
