@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env/envtest"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
@@ -24,6 +25,8 @@ import (
 //	evict BY SESSION | sync NODES | resign | resume | urgent NODES
 //	reboot NODE [old-disk] | begin NODE [recovered]
 //	holds SESSION | ended SESSION | sessions
+//	want NODE DURATION                   its heartbeats ask for a ceiling so far ahead of the clock
+//	ceiling SESSION | revoked BY SESSION | closer      revisions are shown as times since the start
 //	release GROUP EPOCH | released GROUP EPOCH
 func TestScripts(t *testing.T) {
 	envtest.Walk(t, func() func(envtest.Command) { return new(script).run })
@@ -39,8 +42,11 @@ type script struct {
 
 type scriptNode struct {
 	*lease.Table
+	clock     *clock.Clock
 	syncCount uint64
 	disk      []wire.Holder
+	ceiling   kv.Revision // on disk
+	wants     time.Duration
 }
 
 func (s *script) run(c envtest.Command) {
@@ -61,6 +67,8 @@ func (s *script) run(c envtest.Command) {
 				c.Printf("%d starts session %d", id, s.nodes[id].Session(id))
 			}
 		}
+	case "want":
+		s.nodes[c.Arg(0).Node()].wants = c.Arg(1).Duration()
 	case "resign":
 		s.nodes[reader].Resign()
 	case "resume":
@@ -80,6 +88,17 @@ func (s *script) ask(c envtest.Command) {
 	switch c.Name {
 	case "holds":
 		c.Printf("holds=%v", s.nodes[reader].Holds(plan.Session(c.Arg(0).Int()), s.replicas))
+	case "ceiling":
+		c.Printf("may close up to %v", show(s.nodes[reader].Ceiling(plan.Session(c.Arg(0).Int()), s.replicas)))
+	case "revoked":
+		holder := wire.Holder{Node: reader, Session: plan.Session(c.Arg(1).Int())}
+		if bound, known := s.nodes[c.Arg(0).Node()].Revoked(holder, s.replicas); known {
+			c.Printf("has closed nothing above %v", show(bound))
+		} else {
+			c.Printf("no bound is known")
+		}
+	case "closer":
+		c.Printf("closes in session %d", s.nodes[reader].Closer())
 	case "ended":
 		var knowers plan.Nodes
 		for _, id := range s.replicas {
@@ -105,12 +124,16 @@ func (s *script) ask(c envtest.Command) {
 	}
 }
 
+func show(revision kv.Revision) time.Duration {
+	return clock.Duration(revision).Round(time.Millisecond)
+}
+
 func (s *script) advance(d time.Duration) { s.clock.Advance(s.clock.Now().Add(d), time.Time{}) }
 
 func (s *script) start(count int) {
 	s.nodes = make(map[plan.NodeID]*scriptNode)
 	for id := plan.NodeID(1); int(id) <= count; id++ {
-		s.replicas, s.nodes[id] = s.replicas.With(id), &scriptNode{Table: lease.New(id, &s.clock, nil)}
+		s.replicas, s.nodes[id] = s.replicas.With(id), &scriptNode{Table: lease.New(id, &s.clock, nil), clock: &s.clock}
 		s.nodes[id].begin(true)
 	}
 	s.advance(time.Second)
@@ -119,11 +142,12 @@ func (s *script) start(count int) {
 func (s *script) reboot(id plan.NodeID, oldDisk bool) {
 	n := s.nodes[id]
 	if oldDisk {
-		n.disk = nil
+		n.disk, n.ceiling = nil, 0
 	}
 	n.Table = lease.New(id, &s.clock, n.disk)
+	n.Inherit(n.ceiling)
 	for _, other := range s.replicas.Without(id) {
-		s.nodes[other].Rebooted(id)
+		s.nodes[other].Rebooted(id, n.syncCount)
 	}
 }
 
@@ -139,12 +163,18 @@ func (n *scriptNode) sync() (renewed bool) {
 	n.syncCount++
 	n.disk = n.Refusals()
 	n.Saved(n.disk)
+	n.ceiling = n.DiskCeiling(n.clock.Reading() + clock.Revisions(n.wants))
+	n.CeilingSaved(n.ceiling)
 	return n.Renew(n.syncCount)
 }
 
 func (s *script) heartbeat(from, to plan.NodeID) *wire.Heartbeat {
 	s.advance(time.Nanosecond) // no two are sent at the same instant
-	return &wire.Heartbeat{Sent: s.clock.Now(), Lease: s.nodes[from].HeartbeatFor(to)}
+	heartbeat := &wire.Heartbeat{Sent: s.clock.Now(), Lease: s.nodes[from].HeartbeatFor(to)}
+	if wants := s.nodes[from].wants; wants > 0 {
+		heartbeat.Lease.WantsCeiling = s.clock.Reading() + clock.Revisions(wants)
+	}
+	return heartbeat
 }
 
 func (s *script) rounds(count int, nodes plan.Nodes) {
@@ -179,6 +209,8 @@ func (s *script) describe(to plan.NodeID, l *wire.Lease) (text string) {
 		}
 	}
 	add(to == reader && l.Granted != 0, "grant=%v asked=%v-ago", l.Term, s.clock.Since(l.Granted).Round(time.Millisecond))
+	ceilings := s.nodes[reader].wants > 0
+	add(to == reader && l.Ceiling != 0 && ceilings, "ceiling=%v", show(l.Ceiling))
 	add(to == reader && l.Refused != 0, "refused=%d", l.Refused)
 	for _, list := range []struct {
 		name    string
@@ -187,6 +219,9 @@ func (s *script) describe(to plan.NodeID, l *wire.Lease) (text string) {
 		for _, h := range list.holders {
 			add(h.Node == reader, "%s=%d", list.name, h.Session)
 		}
+	}
+	for _, r := range l.Revoked {
+		add(r.Node == reader && ceilings, "revoked=%d granted=%v", r.Session, show(r.Granted))
 	}
 	add(l.WantsRefusals, "wants-refusals")
 	return text
