@@ -67,12 +67,12 @@ func TestWhatChecksumsShow(t *testing.T) {
 func TestDivergenceFollowsTheKeys(t *testing.T) {
 	left := New(plan.FirstGroup, keys.Users, plan.Quorum, 1)
 	left.Diverged = true
-	right := left.Split(&Split{Key: keys.User("m"), Right: 3})
+	right := left.Split(&Split{Key: keys.User("m"), Right: 3}, 0)
 	if !right.Diverged || left.Heeds(compareOf("aab")) {
 		t.Error("both halves should have diverged, and neither should heed a check of the whole")
 	}
 	left.Diverged = false
-	if left.Absorb(right); !left.Diverged {
+	if left.Absorb(right, 0); !left.Diverged {
 		t.Error("a merge has hidden the divergence")
 	}
 }

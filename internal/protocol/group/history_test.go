@@ -43,7 +43,7 @@ func TestASnapshotInheritsTheHistoryThatIsRetainedAndTrustworthy(t *testing.T) {
 func TestAMergedGroupIsReadableWhereBothHalvesWere(t *testing.T) {
 	left, right := withHistory(50, 90, Interval{10, 30}), withHistory(25, 90, Interval{5, 15})
 	left.Span.End, right.Span.Start = keys.User("m"), keys.User("m")
-	left.Absorb(right)
+	left.Absorb(right, 0)
 	if got := fmt.Sprint(left.Kept, left.GCThreshold); got != "[{10 15} {25 30}] 50" {
 		t.Error(got)
 	}

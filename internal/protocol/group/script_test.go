@@ -20,8 +20,8 @@ import (
 // The scripts apply entries to a group. Each of grouptest's commands is an entry with stamp=, and prints the outcome
 // that the state then has for it. Besides those:
 //
-//	advance rev=N, forget txn=t, dismiss node=N, freeze, thaw, decline epoch=N    other entries
-//	split key=k, merge      make a second group, which any command with the argument "right" is for, and end it
+//	advance, lead node=N, forget txn=t, dismiss node=N, freeze, thaw, decline epoch=N    other entries
+//	split key=k [rev=N], merge make a second group, which any command with the argument "right" is for, and end it
 //	concede txn=t keys=a rev=N    what a recovery does
 //	status txn=t keys=a, doomed ..., state, data    questions
 //
@@ -56,9 +56,11 @@ func (s *script) run(t *testing.T, d *datadriven.TestData) string {
 
 func (s *script) command(t *testing.T, d *datadriven.TestData, state *group.State) string {
 	id, rev := s.ID(t, d, "txn"), kv.Revision(grouptest.Int(t, d, "rev", 0))
+	stamp := kv.Revision(grouptest.Int(t, d, "stamp", 0))
 	others := map[string]group.Command{
-		"advance": &group.Advance{Revision: rev}, "forget": &group.Forget{Request: id},
+		"advance": &group.Advance{}, "forget": &group.Forget{Request: id},
 		"dismiss": &group.Dismiss{Node: plan.NodeID(grouptest.Int(t, d, "node", 1))},
+		"lead":    &group.Lead{Closer: group.Closer{Node: plan.NodeID(grouptest.Int(t, d, "node", 0))}},
 		"freeze":  &group.Freeze{}, "thaw": &group.Thaw{},
 		"decline": &group.Decline{Right: 3, Epoch: plan.Epoch(grouptest.Int(t, d, "epoch", 0))},
 	}
@@ -67,10 +69,10 @@ func (s *script) command(t *testing.T, d *datadriven.TestData, state *group.Stat
 	case "data":
 		return s.data()
 	case "split":
-		s.right = state.Split(&group.Split{Key: grouptest.Keys(d, "key")[0].Start, Right: 3})
+		s.right = state.Split(&group.Split{Key: grouptest.Keys(d, "key")[0].Start, Right: 3, Closed: rev}, stamp)
 		return s.describe(state) + s.describe(s.right)
 	case "merge":
-		state.Absorb(s.right)
+		state.Absorb(s.right, stamp)
 	case "concede":
 		if err := state.Concede(&s.store, id, grouptest.Keys(d, "keys"), group.Outcome{Status: group.Done, Revision: rev}); err != nil {
 			t.Fatal(err)
@@ -114,6 +116,9 @@ func (s *script) describe(state *group.State) string {
 	}
 	if state.Declined != 0 {
 		fmt.Fprintf(&b, " declined=%d", state.Declined)
+	}
+	if state.Closer.Node != 0 {
+		fmt.Fprintf(&b, " closer=%d", state.Closer.Node)
 	}
 	if state.Frozen() {
 		b.WriteString(" frozen")

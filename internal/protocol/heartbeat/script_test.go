@@ -27,7 +27,7 @@ import (
 //	stick NODE | unstick NODE          keep its syncs from ending
 //	cut NODE NODES | mend              lose packets from the one to the others, or no more at all
 //	send FROM TO                       send a message about some group
-//	evict BY NODE | wrote NODE [busy] | membership NODE
+//	evict BY NODE | membership NODE
 //	health NODE | lease NODE
 func TestScripts(t *testing.T) {
 	envtest.Walk(t, func() func(envtest.Command) {
@@ -61,13 +61,13 @@ type disk struct {
 // A node is a heartbeater's host, log and network.
 type node struct {
 	*heartbeat.Heartbeater
-	cluster              *cluster
-	id                   plan.NodeID
-	clock                clock.Clock
-	disk, backup         disk
-	stopped, stuck, busy bool
-	wasActive            bool
-	vias                 map[plan.NodeID]plan.NodeID
+	cluster        *cluster
+	id             plan.NodeID
+	clock          clock.Clock
+	disk, backup   disk
+	stopped, stuck bool
+	wasActive      bool
+	vias           map[plan.NodeID]plan.NodeID
 
 	nextMemo  []byte // nil unless a sync is under way
 	afterSync []func()
@@ -128,10 +128,6 @@ func (n *node) run(c envtest.Command) {
 		n.Out.Send(c.Arg(1).Node(), wire.Client, &wire.Locate{})
 	case "evict":
 		n.Leases.Evict(c.Arg(1).Node(), n.Leases.Session(c.Arg(1).Node()))
-	case "wrote":
-		n.clock.Saw(n.clock.Newest() + 1)
-		n.busy = c.Has("busy")
-		n.Wrote()
 	case "membership":
 		cl.members.Revision++
 		n.Peers.SetMembership(new(cl.members))
@@ -170,6 +166,7 @@ func (n *node) boot() {
 	var err error
 	n.Heartbeater, err = heartbeat.New(heartbeat.Config{
 		Self: n.id, Clock: &n.clock, Rand: cl.random, Log: n, Network: n, Links: n, TickInterval: tick,
+		Stamper: new(clock.Stamper),
 	})
 	if err != nil {
 		panic(err)
@@ -200,7 +197,7 @@ func (n *node) iterate(arrived []delivery) {
 		return
 	}
 	n.tick()
-	n.Beat(!n.busy)
+	n.Beat()
 	n.Out.Flush()
 	if n.Active() != n.wasActive {
 		n.wasActive = n.Active()
@@ -244,7 +241,6 @@ func (n *node) tick() {
 }
 
 func (n *node) receive(last plan.NodeID, packet *wire.Packet) {
-	newest := n.clock.Newest()
 	from, err := n.Admit(last, packet)
 	if err != nil {
 		n.stopped = true
@@ -252,9 +248,6 @@ func (n *node) receive(last plan.NodeID, packet *wire.Packet) {
 	}
 	if from == 0 {
 		return
-	}
-	if n.clock.Newest() > newest {
-		n.cluster.note("%d hears of revision %d from %d", n.id, n.clock.Newest(), from)
 	}
 	for _, message := range packet.Messages {
 		switch m := message.(type) {

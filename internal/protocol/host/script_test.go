@@ -116,7 +116,7 @@ func (s *script) client(n *node) bool {
 		return true
 	case "compact":
 		n.await(func(done func()) {
-			n.host.Compact(n.host.Status().Newest, func(_ kv.Revision, err error) { s.result(err); done() })
+			n.host.Compact(n.host.Status().Reading, func(_ kv.Revision, err error) { s.result(err); done() })
 		})
 		return true
 	default:

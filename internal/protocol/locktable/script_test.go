@@ -22,8 +22,8 @@ import (
 
 // The scripts play a leader, in grouptest's notation. Time starts at zero, and born= is a revision.
 //
-//	acquire txn=t put=a [plain] [deferred] [unapplied]   a prepare or, if plain, a write; once granted it is applied
-//	read txn=r get=a [max-wait=D] [at=N]                 a read; one for a transaction that has a lock passes that
+//	acquire txn=t put=a [plain] [unapplied]              a prepare or, if plain, a write; once granted it is applied
+//	read txn=r get=a                                     a read, which waits for any lock against it
 //	release txn=t [unapplied]                            resolves a transaction, and wakes its keys
 //	wake keys=a                                          has those that wait for some keys try again
 //	last txn=t                                           its other groups have all prepared
@@ -44,8 +44,6 @@ type request struct {
 	command   group.Request
 	last      bool
 	unapplied bool
-	maxWait   time.Duration
-	at        kv.Revision
 	retryAt   clock.Instant
 }
 
@@ -112,10 +110,9 @@ func (l *leader) named(d *datadriven.TestData) *request {
 
 func (l *leader) newRequest(d *datadriven.TestData) *request {
 	id := l.ID(l.t, d, "txn")
-	r := &request{name: l.Name(id), unapplied: d.HasArg("unapplied"), at: kv.Revision(grouptest.Int(l.t, d, "at", 0))}
-	r.Owner, r.Arrived, r.Deferred = r, l.clock.Now(), d.HasArg("deferred")
+	r := &request{name: l.Name(id), unapplied: d.HasArg("unapplied")}
+	r.Owner, r.Arrived = r, l.clock.Now()
 	r.Footprint = grouptest.Txn(l.t, d).Footprint()
-	d.MaybeScanArgs(l.t, "max-wait", &r.maxWait)
 	switch {
 	case d.Cmd == "read":
 		if r.Mode = locktable.Read; len(l.state.Prepared(id)) > 0 {
@@ -138,13 +135,11 @@ func (l *leader) try(r *request) string {
 	switch {
 	case r.Writes():
 		d = l.table.Acquire(&r.Waiter)
-	case r.at != 0:
-		d.Result = l.table.ReadAt(&r.Waiter, r.at)
-	default:
-		d = l.table.Read(&r.Waiter, r.maxWait)
+	case len(l.state.LocksAgainst(r.Footprint)) > 0:
+		d.Result = l.table.Await(&r.Waiter)
 	}
 	r.retryAt = d.RetryAt
-	text := [...]string{"granted", "waits", "refuse: stuck", "refuse: overdue", "refuse: doomed", "bypass"}[d.Result]
+	text := [...]string{"granted", "waits", "refuse: stuck", "refuse: overdue", "refuse: doomed"}[d.Result]
 	switch {
 	case d.Result == locktable.Granted && r.unapplied:
 		l.locking = append(l.locking, r)

@@ -158,7 +158,7 @@ func (l *loop) read(t *testing.T, d *datadriven.TestData, name string) {
 	}
 	message := &wire.Request{ID: l.ID(t, d, "txn").Seq, Body: &wire.Read{Txn: txn}}
 	req := serve.NewRequest(plan.NodeID(grouptest.Int(t, d, "from", 1)), message, l.clock.Now())
-	e := &serve.Evaluation{Request: req, Spans: req.Footprint.All, Work: func(store serve.Store) (wire.Reply, error) {
+	e := &serve.Evaluation{Request: req, Spans: req.Footprint.All, Work: func(store kv.Reader) (wire.Reply, error) {
 		answers, err := kv.EvaluateAll(store, txn, at)
 		if err == nil && broken {
 			err = errors.New("bad disk")

@@ -126,7 +126,8 @@ func (s *script) visit(r *local) {
 	state := r.State()
 	switch collects := s.gc.Visit(state, &r.size, r.Leads()); {
 	case collects:
-		s.c.Printf("save the state, and collect what is older than write %d", slices.Index(s.revisions, state.GCThreshold))
+		above, _ := slices.BinarySearch(s.revisions, state.GCThreshold+1)
+		s.c.Printf("save the state, and collect what is older than write %d", above-1)
 	case s.gc.Sweeping(keys.Set{state.Span}):
 		s.c.Printf("measure")
 	default:

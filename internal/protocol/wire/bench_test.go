@@ -33,14 +33,14 @@ func commonPackets(valueBytes int) map[string]*wire.Packet {
 		"get": request(&wire.Read{Txn: &kv.Txn{Then: []kv.Op{{Kind: kv.OpRange, Span: keys.Point(key)}}}}),
 		"put": request(&wire.Propose{Request: put}),
 		"reply": &wire.Reply{
-			ID: 1e6, Outcome: group.Outcome{Status: 1, Revision: now}, Closed: now, Leader: 4,
+			ID: 1e6, Outcome: group.Outcome{Status: 1, Revision: now}, Reveals: now, Leader: 4,
 			Answers: kv.Answers{{Count: 1, Records: []kv.Record{{Key: key, Value: value, Created: now, Modified: now, Version: 2}}}},
 		},
 		"append": &wire.Raft{Group: id, Type: 3, Term: 3, LogTerm: 3, Index: 1e6, Commit: 1e6, Entries: []*raftpb.Entry{entry}},
 		"ack":    &wire.Raft{Group: id, Type: 4, Term: 3, Index: 1e6},
 	} {
 		packets[name] = &wire.Packet{
-			Boot: wire.Boot{Nonce: 1 << 31, Start: 1e5}, SyncCount: 1e6, Reading: now, Newest: now,
+			Boot: wire.Boot{Nonce: 1 << 31, Start: 1e5}, SyncCount: 1e6, Reading: now,
 			Hop: wire.Hop{Lane: wire.Client, Sent: 1e8}, Messages: []wire.Message{m},
 		}
 	}
