@@ -18,7 +18,7 @@ func (r *Report) checkCoverage(h *History) {
 		return
 	}
 	for _, p := range []Promise{
-		Durability, Linearizability, Serializability, Totals, NoGoingBack, Errors, Revisions, Snapshots,
+		Durability, Linearizability, Serializability, Totals, NoGoingBack, Errors, Revisions, Snapshots, Headers,
 	} {
 		r.require(p, r.Verdicts[p].Checked > 0, "there was no request to check it by")
 	}

@@ -45,8 +45,13 @@ func declined(o *Op)              { o.Declined = true }
 func unknown(o *Op)               { o.Outcome, o.Revision = Unknown, 0 }
 func refused(o *Op)               { o.Outcome, o.Revision = NotApplied, 0 }
 
+// failed leaves out Headers, since only the histories in headers_test.go give their reads true ones.
+func failed(r *Report) []Promise {
+	return slices.DeleteFunc(r.Failed(), func(p Promise) bool { return p == Headers })
+}
+
 func broken(r *Report) []Promise {
-	return slices.DeleteFunc(r.Failed(), func(p Promise) bool { return r.Verdicts[p].Violations == 0 })
+	return slices.DeleteFunc(failed(r), func(p Promise) bool { return r.Verdicts[p].Violations == 0 })
 }
 
 func expect(t *testing.T, h *History, want ...Promise) {

@@ -25,6 +25,7 @@ const (
 	Errors
 	Revisions
 	Snapshots
+	Headers
 	Changes
 	promiseCount
 )
@@ -42,6 +43,7 @@ func (p Promise) String() string {
 		Errors:          "  \"not applied\" is never seen",
 		Revisions:       "  one rising revision a write",
 		Snapshots:       "  a revision is a snapshot",
+		Headers:         "  headers are an exact order",
 		Changes:         "  a change is carried out",
 	}[p]
 }
@@ -135,6 +137,7 @@ func (r *Report) checkAnswers(h *History) {
 	x.checkFreshness(&r.Verdicts[NoGoingBack], &r.Verdicts[Durability])
 	x.checkFinalReads(&r.Verdicts[Durability])
 	x.checkSnapshots(&r.Verdicts[Snapshots])
+	x.checkHeaders(&r.Verdicts[Headers])
 	x.checkSerializable(&r.Verdicts[Serializability])
 	x.checkLinearizable(&r.Verdicts[Linearizability])
 	h.checkConditions(&r.Verdicts[Serializability])
