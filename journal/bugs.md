@@ -443,3 +443,16 @@ A rotation of the log file carries over the entries that follow each replica's s
 replica out of the set, and keeps its log open until the store has been flushed. A checkpoint in between missed that replica, and asked for entries that had been trimmed, which panicked.
 No data was lost, and the recovery could be run again. The old replica's state is now saved before it goes, as it already was when a snapshot replaces one, and the rotation asserts this.
 Seed 172 of `TestDisasters` found it, and the last case of `host/testdata/recovery` catches it.
+
+## A leader could stand against its own transfer target, for ever
+
+A leader that is deposed without having voted takes the candidate for a stale one, and stands at once. But if the target's route to the leader is slower than the way through a third
+voter, the leader hears of the new term from that voter first. It then won the next term, tried the transfer again, and lost it the same way. The entry that ends its closings made
+this likelier, since the voters answer it just as the target asks them. A leader that has offered a transfer now waits for the result. Seed 394 of `TestDisasters` found it, as a goal
+that was never reached. `TestALeaderDoesNotStandAgainstItsTransferTarget`.
+
+## A sole replica with a slow disk never elected itself
+
+With nobody to hear from, a round of its campaign took no time, so it began a new one at every tick. If a sync took longer than that, its own vote was always for an earlier
+round. A cluster of one node would not have served after a restart. After a disaster the recovery took the group for stuck, rebuilt it again, and then called it complete, which
+is how seed 786 of `TestDisasters` found it. A sole voter now waits for its vote. `TestASoleVoterWithASlowDiskElectsItself`.

@@ -113,3 +113,27 @@ func TestALeaderThatIsDeposedByAStaleCandidateStandsAtOnce(t *testing.T) {
 		t.Error("the group was without a leader for too long")
 	}
 }
+
+// The routes from node 2 and back to it are slow, so node 1 hears of the new term from node 3 first.
+func TestALeaderDoesNotStandAgainstItsTransferTarget(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	for from, delays := range [][]time.Duration{{0, 5, 20}, {100, 0, 5}, {20, 100, 0}} {
+		for to, delay := range delays {
+			s.network.links[from][to].delay = delay * time.Millisecond
+		}
+	}
+	_, before := s.serving()
+	s.startTransfer(func() {})
+	s.sleep(time.Second)
+	if leader, term := s.serving(); leader != 2 || term != before+1 {
+		t.Errorf("node %d leads, %d terms later", leader, term-before)
+	}
+}
+
+func TestASoleVoterWithASlowDiskElectsItself(t *testing.T) {
+	s := newScript(t, 1)
+	s.crash(s.byID[1])
+	s.byID[1].capped = 250 * time.Millisecond
+	s.boot(s.byID[1], false)
+	s.expect(5*time.Second, s.inPlace)
+}

@@ -61,6 +61,9 @@ func (c *consensus) noteRole(soft *raft.SoftState, oldTerm uint64) {
 		if c.lead != nil && c.lead.closer.terms != nil {
 			c.out.Promise, c.out.Promised = closing.Promise{}, true
 		}
+		if c.lead != nil && c.lead.transfer.offered {
+			c.election.HandedOver()
+		}
 		c.lead, c.steering.steeringTerm = nil, steeringTerm{}
 	} else if c.lead == nil {
 		c.takeLead()

@@ -62,7 +62,9 @@ func (e *Election) Tick(trusted bool) Action {
 	if len(e.favoured) > 0 && !slices.ContainsFunc(e.favoured, mayWin) {
 		e.Hurry()
 	}
-	if e.node.Clock.Now() < e.campaignAt || e.unsynced > 0 {
+	// A sole voter waits only for its own disk. If that is slow, each new campaign would outdate the vote of the last.
+	alone := e.Standing() && len(e.state.Plan.Outgoing) == 0 && slices.Equal(e.state.Plan.Voters, plan.Nodes{self})
+	if e.node.Clock.Now() < e.campaignAt || e.unsynced > 0 || alone {
 		return Wait
 	}
 	e.attempts++

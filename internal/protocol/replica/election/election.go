@@ -66,6 +66,8 @@ type Election struct {
 	transferred bool          // the term began while the last leader was still followed, as in a leader transfer
 	transfer    wire.Handover // the last request to take over
 
+	handedOverIn uint64 // the last term that ended while this replica was offering its leadership
+
 	doubted   plan.NodeID // the last leader, if it was given up for its silence,
 	doubtedIn uint64      // and the term in which it led
 
@@ -117,13 +119,17 @@ func (e *Election) Observe(role Role, leader plan.NodeID) (changed bool) {
 	// A leader that is deposed without voting has met a candidate that is behind, or that long since gave up. Nobody
 	// else will stand, so it does. But if peers have just fallen silent, it may be this node that was missed and is
 	// being replaced. And one that had committed nothing waits, or two rivals could depose each other for ever.
+	// One that has offered a transfer has most likely heard of its target's term from a voter, before the request.
 	hadCommitted := e.role == Leader && e.log.At(header.Commit).Term == e.term
-	if hadCommitted && leader == 0 && header.Vote == 0 && !e.node.Peers.RecentFailure() {
+	if hadCommitted && leader == 0 && header.Vote == 0 && e.handedOverIn != e.term && !e.node.Peers.RecentFailure() {
 		e.Hurry()
 	}
 	e.role, e.term, e.leader = role, header.Term, leader
 	return changed
 }
+
+// HandedOver must be called before Observe, if a leader steps down while it is offering a transfer.
+func (e *Election) HandedOver() { e.handedOverIn = e.term }
 
 // CheckLeader reports whether a follower should give its leader up: because its node is suspected or has restarted,
 // or in a group that is in use, because it will be suspected by the time that a pre-vote has ended.
