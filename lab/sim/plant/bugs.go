@@ -1,6 +1,6 @@
 package main
 
-// A bug replaces one piece of a file under internal/.
+// A bug replaces one piece of a file under internal/. One that needs several is listed several times in a row.
 type bug struct{ name, file, right, wrong string }
 
 // scripts names the test that catches each of the bugs which 3,000 seeds do not.
@@ -72,26 +72,6 @@ var bugs = []bug{
 		"s.writes = append(s.writes[i:i], written{id.Seq, outcome})",
 	},
 	{
-		"read-ignores-locks", "protocol/locktable/acquire.go",
-		"case len(t.state.LocksAgainst(w.Footprint)) == 0:",
-		"case true:",
-	},
-	{
-		"skip-confirm", "protocol/txn/survey.go",
-		"return seen.since > r.number",
-		"return false",
-	},
-	{
-		"leave-out-any-lock", "protocol/txn/survey.go",
-		"case x.aborted || x.committedBefore(decidedBefore):",
-		"case x != nil:",
-	},
-	{
-		"deposed-leader-answers", "protocol/txn/fetch.go",
-		"case failed == nil && deposed:",
-		"case deposed && false:",
-	},
-	{
 		"last-vote-ignores-others", "protocol/group/request.go",
 		"record.With(*p.Others)",
 		"record.Outcome",
@@ -107,19 +87,178 @@ var bugs = []bug{
 		"a.decided(group.Outcome{Status: group.Refused}, kv.ErrOverloaded)",
 	},
 	{
-		"snapshot-above-floor", "protocol/serve/past.go",
-		"case at > state.Closed && !state.LockedBy(req.Txn, req.Footprint.All):",
-		"case false:",
-	},
-	{
 		"collect-early", "protocol/upkeep/gc.go",
-		"c.newestAgo(c.retention)",
-		"c.newestAgo(c.retention * 3 / 4)",
+		"c.readingAgo(c.retention)",
+		"c.readingAgo(c.retention * 3 / 4)",
 	},
 	{
 		"future-by-silence", "protocol/txn/future.go",
-		"case q.answered > before:",
-		"case q.answered > before || now > askAt.Add(time.Second):",
+		"case far && (alone || q.answered > before):",
+		"case far && (alone || q.Clock.Now() > askAt.Add(time.Second)):",
+	},
+
+	// Stamps and closings.
+	{
+		"close-without-ceiling", "protocol/closing/closing.go",
+		"\treturn ceiling\n",
+		"\treturn ceiling + 1<<40\n",
+	},
+	{
+		"ceiling-of-old-voters", "protocol/replica/closer.go",
+		"add(change.Plan)",
+		"_ = change",
+	},
+	{
+		"grant-after-refusal", "protocol/lease/ceiling.go",
+		"p != nil && session > p.refusesUs",
+		"p != nil",
+	},
+	{
+		"ceiling-not-on-disk", "protocol/lease/ceiling.go",
+		"min(p.ceilings.wanted, t.ceilings.durable)",
+		"p.ceilings.wanted",
+	},
+	{
+		"forget-ceiling", "protocol/heartbeat/heartbeat.go",
+		"h.Leases.Inherit(remembered.Ceiling)",
+		"",
+	},
+	{
+		"skip-predecessor", "protocol/replica/predecessor.go",
+		"case p.Session == 0 || p.hasTold:",
+		"case true:",
+	},
+	{
+		"tell-and-close-on", "protocol/host/receive.go",
+		"rep.replica.Depose(m.Term)",
+		"",
+	},
+	{
+		"close-before-lead", "protocol/replica/closer.go",
+		"c.naming() && c.log.Header().Commit >= c.namedAt",
+		"c.naming()",
+	},
+	{
+		"closing-past-truncation", "protocol/replica/closer.go",
+		"if !r.Holds(r.closing.Last) {",
+		"if r.closing.Last.Index <= r.state.Applied.Index && !r.Holds(r.closing.Last) {",
+	},
+	{
+		"split-inherits-closer", "protocol/group/state.go",
+		"right.Closer, right.Closed = Closer{},",
+		"right.Closer, right.Closed = s.Closer,",
+	},
+	{
+		"split-inherits-closer", "protocol/replica/closer.go",
+		"c.log.Header().Commit >= c.namedAt",
+		"(c.log.Header().Commit >= c.namedAt || c.Term() == 2 && c.named == c.state.Closer)",
+	},
+	{
+		"closings-while-frozen", "protocol/replica/closer.go",
+		"r.state.Closed >= wanted || r.state.Frozen()",
+		"r.state.Closed >= wanted",
+	},
+	{
+		"merge-ignores-closed", "protocol/group/command.go",
+		"return c.Closed",
+		"return 0",
+	},
+	{
+		"close-after-handover", "protocol/replica/closer.go",
+		"c.named, c.namedAt = who, c.tail.last()",
+		"if who.Session != 0 || c.namedAt == 0 { c.named, c.namedAt = who, c.tail.last() }",
+	},
+	{
+		"close-after-handover", "protocol/replica/leadership.go",
+		"l.closer.begin(l.flow.Background())",
+		"if l.accepting() { l.closer.begin(l.flow.Background()) }",
+	},
+	{
+		"stamp-below-tail", "protocol/replica/leadership.go",
+		"l.closer.floor = max(l.closer.floor, e.Stamp)",
+		"_ = e",
+	},
+	{
+		"reuse-stamp", "base/clock/stamper.go",
+		"s.used[i].bits |= 1 << bit",
+		"",
+	},
+
+	// Snapshot reads.
+	{
+		"read-above-closed", "protocol/serve/snapshot.go",
+		"!r.retained(req) || !r.closed(req) ||",
+		"!r.retained(req) ||",
+	},
+	{
+		"deposed-leader-answers", "protocol/serve/read.go",
+		"\tif r.replica.Reads() {",
+		"\tif r.replica.Reads() || r.replica.Leads() {",
+	},
+	{
+		"leader-reads-low", "protocol/serve/read.go",
+		"req.freshTo = r.replica.State().Closed",
+		"if req.freshTo = r.replica.State().Closed; r.replica.Leads() { req.at = min(req.at, req.freshTo) }",
+	},
+	{
+		"no-raise", "protocol/serve/snapshot.go",
+		"req.checking && newest > req.at",
+		"false",
+	},
+	{
+		"tombstones-not-counted", "protocol/serve/recent.go",
+		"if state.LastWrite == state.Closed {",
+		"if state.LastWrite == state.Closed && (len(command.Txn.Then) != 1 || command.Txn.Then[0].Kind != kv.OpDelete) {",
+	},
+	{
+		"no-second-round", "protocol/txn/read.go",
+		"p.reply.Outcome.Revision < highest",
+		"false",
+	},
+	{
+		"third-round", "protocol/txn/read.go",
+		"c.readRound(op, highest, wire.Again)",
+		"c.readRound(op, highest, wire.Latest)",
+	},
+	{
+		"read-ignores-locks", "protocol/serve/locks.go",
+		"if len(locks) == 0 {",
+		"if true {",
+	},
+	{
+		"read-ignores-later-locks", "protocol/serve/locks.go",
+		"matters = max(matters, req.freshTo)",
+		"",
+	},
+	{
+		"forgotten-means-aborted", "protocol/serve/snapshot.go",
+		"case !known:",
+		"case !known && false:",
+	},
+	{
+		"status-closes-nothing", "protocol/serve/snapshot.go",
+		"!r.replica.State().Frozen() && r.closed(req) {",
+		"!r.replica.State().Frozen() {",
+	},
+	{
+		"status-closes-nothing", "protocol/serve/snapshot.go",
+		"Revision: r.replica.Closed(req.at)",
+		"Revision: req.at",
+	},
+	{
+		"status-ignores-log", "protocol/serve/snapshot.go",
+		"query.Keys); e != nil {",
+		"query.Keys); false {",
+	},
+	{
+		"no-commit-wait", "protocol/txn/reveal.go",
+		"if until <= c.Clock.Reading() {",
+		"if true {",
+	},
+	{
+		"commit-wait-without-epsilon", "protocol/txn/reveal.go",
+		"op.reveals+clock.Revisions(c.Clock.Epsilon())",
+		"op.reveals",
 	},
 
 	// Splits and merges.
@@ -130,8 +269,8 @@ var bugs = []bug{
 	},
 	{
 		"frozen-group-reads", "protocol/serve/read.go",
-		"if !r.owns(req) || r.replica.State().Frozen() {",
-		"if !r.owns(req) {",
+		"req.stale() && r.owns(req) && !r.replica.State().Frozen()",
+		"req.stale() && r.owns(req)",
 	},
 
 	// Changes of voters and replicas.
@@ -221,8 +360,8 @@ var bugs = []bug{
 	},
 	{
 		"recover-keeps-the-floor", "protocol/recovery/survivor.go",
-		"state.Closed = max(state.Closed, order.Closed)",
-		"_ = order.Closed",
+		"max(state.Closed, order.Closed)",
+		"state.Closed",
 	},
 	{
 		"recover-heeds-the-lost", "base/membership/fence.go",

@@ -32,8 +32,8 @@ func main() {
 		os.Exit(2)
 	}
 	missed := 0
-	for _, b := range bugs {
-		if flag.NArg() > 0 && !slices.Contains(flag.Args(), b.name) {
+	for i, b := range bugs {
+		if flag.NArg() > 0 && !slices.Contains(flag.Args(), b.name) || i > 0 && bugs[i-1].name == b.name {
 			continue
 		}
 		verdict, err := b.hunt(strings.TrimSpace(string(root)), *seeds)
@@ -41,7 +41,7 @@ func main() {
 			verdict = "MISSED: " + err.Error()
 			missed++
 		}
-		fmt.Printf("%-26s %s\n", b.name, verdict)
+		fmt.Printf("%-28s %s\n", b.name, verdict)
 	}
 	if missed > 0 {
 		os.Exit(1)
@@ -80,21 +80,28 @@ func (b bug) hunt(root string, seeds int) (string, error) {
 	return fmt.Sprintf("caught by seed %-5s %s", match[1], match[2]), nil
 }
 
-// overlay writes the changed file into dir, and returns the path of an overlay for the go command.
+// overlay writes the files that a bug changes into dir, and returns the path of an overlay for the go command.
 func (b bug) overlay(root, dir string) (string, error) {
-	original := filepath.Join(root, "internal", b.file)
-	source, err := os.ReadFile(original)
-	if err != nil {
-		return "", err
+	replace := make(map[string]string)
+	for i, piece := range bugs {
+		if piece.name != b.name {
+			continue
+		}
+		original := filepath.Join(root, "internal", piece.file)
+		source, err := os.ReadFile(cmp.Or(replace[original], original))
+		if err != nil {
+			return "", err
+		}
+		if strings.Count(string(source), piece.right) != 1 {
+			return "", fmt.Errorf("internal/%s has changed; bring this bug up to date in bugs.go", piece.file)
+		}
+		replace[original] = filepath.Join(dir, fmt.Sprint(i, ".go"))
+		changed := strings.Replace(string(source), piece.right, piece.wrong, 1)
+		if err := os.WriteFile(replace[original], []byte(changed), 0o600); err != nil {
+			return "", err
+		}
 	}
-	if strings.Count(string(source), b.right) != 1 {
-		return "", fmt.Errorf("internal/%s has changed; bring this bug up to date in bugs.go", b.file)
-	}
-	changed, path := filepath.Join(dir, "changed.go"), filepath.Join(dir, "overlay.json")
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{original: changed}})
-	return path, errors.Join(
-		err,
-		os.WriteFile(changed, []byte(strings.Replace(string(source), b.right, b.wrong, 1)), 0o600),
-		os.WriteFile(path, overlay, 0o600),
-	)
+	path := filepath.Join(dir, "overlay.json")
+	overlay, err := json.Marshal(map[string]any{"Replace": replace})
+	return path, errors.Join(err, os.WriteFile(path, overlay, 0o600))
 }
