@@ -48,7 +48,9 @@ func TestAnOverloadedClusterAddsTheReadersThatSaveWork(t *testing.T) {
 	s.play(w, func(phase int) { s.refuse(w.Phases[phase].Name == "night") })
 	ship := w.Tables[slices.IndexFunc(w.Tables, func(t *workload.Table) bool { return t.Name == "ship" })]
 	for i, site := range w.Sites {
-		if g := s.groupOf(keyOf(ship, ship.Row(i, 1))); len(g.plan.Readers) < 2 {
+		// The site that the night left in the lead reads locally already, and needs no second reader.
+		atHome := func(r plan.Reader) bool { return s.node(r.Node).site == i }
+		if g := s.groupOf(keyOf(ship, ship.Row(i, 1))); !slices.ContainsFunc(g.plan.Readers, atHome) {
 			t.Errorf("the morning's reads of %s's rows are remote%v", site, s)
 		}
 	}
