@@ -225,21 +225,23 @@ func fetch(t *testing.T, address, path string) string {
 	return string(body)
 }
 
-// settled waits until every group, the system group too, has a replica on each of the nodes and no other.
+// settled waits until every group, the system group too, has all its voters, and a replica on each of the nodes and no other.
 func settled(t *testing.T, address string, names ...string) {
 	t.Helper()
 	eventually(t, func() error {
-		groups := read[[]admin.Group](t, address, "/api/groups")
+		groups := read[[]admin.Group](t, address, "/api/groups?system=true")
 		for _, g := range groups {
 			slices.Sort(g.Nodes)
-			if g.Switching || g.Down || !slices.Equal(g.Nodes, names) {
+			// A node that was slow to join is left without a vote for a second or two, and no switch is shown meanwhile.
+			unpromoted := (g.Protocol == "rowaa" || g.Protocol == "quorum") && len(g.Voters) < len(names)
+			if g.Switching || g.Down || unpromoted || !slices.Equal(g.Nodes, names) {
 				return fmt.Errorf("not settled on %v: %+v", names, g)
 			}
 		}
 		for _, n := range read[[]admin.Node](t, address, "/api/nodes") {
 			want := 0
 			if slices.Contains(names, n.Name) {
-				want = len(groups) + 1
+				want = len(groups)
 			}
 			if n.Replicas == nil || *n.Replicas != want {
 				return fmt.Errorf("%s does not have %d replicas", n.Name, want)
