@@ -137,23 +137,47 @@ func TestOperatorsSeeAndSaveWhatIsLeftInAnOutage(t *testing.T) {
 	}
 }
 
-func TestAGroupThatGoesDownDuringABackupIsLeftOut(t *testing.T) {
-	t.Parallel()
-	s := start(t, "a b c d e")
+// saveThroughAnOutage makes a backup of dead/ and live/, and kills some of the three replicas of dead/ part of the way.
+func saveThroughAnOutage(t *testing.T, sites string, victims ...string) (summary backup.Summary, file []byte) {
+	s := start(t, sites)
 	s.succeeds("policy", "set", "--prefix", "dead/", "--sites", "b,c,d")
 	s.succeeds("pin", "--prefix", "dead/", "--protocol", "owner", "--leader", "b")
 	s.fill("dead/", "lost")
 	s.fill("live/", "kept")
 
 	// No group's second page is asked for until its first has been written.
-	var file bytes.Buffer
-	kill := sync.OnceValue(func() error { return errors.Join(s.lab.Kill("b"), s.lab.Kill("c")) })
-	summary, err := backup.Save(t.Context(), s.admin, &file, func(string, backup.Size, backup.Size) { _ = kill() })
+	var out bytes.Buffer
+	kill := sync.OnceValue(func() (err error) {
+		for _, site := range victims {
+			err = errors.Join(err, s.lab.Kill(site))
+		}
+		return err
+	})
+	summary, err := backup.Save(t.Context(), s.admin, &out, func(string, backup.Size, backup.Size) { _ = kill() })
 	must(t, errors.Join(err, kill()))
-	if o := summary.Omissions; len(o) != 1 || o[0].Range != (admin.Range{Start: "dead/", End: "dead0"}) {
-		t.Errorf("left out %+v", o)
-	}
-	if kept := bytes.Count(file.Bytes(), []byte("kept")); kept != 500 {
+	if kept := bytes.Count(out.Bytes(), []byte("kept")); kept != 500 {
 		t.Errorf("the backup has %d of the 500 keys that stayed within reach", kept)
+	}
+	return summary, out.Bytes()
+}
+
+func leavesOutDead(s backup.Summary) bool {
+	return len(s.Omissions) == 1 && s.Omissions[0].Range == admin.Range{Start: "dead/", End: "dead0"}
+}
+
+func TestAGroupThatGoesDownDuringABackupIsLeftOut(t *testing.T) {
+	t.Parallel()
+	if summary, _ := saveThroughAnOutage(t, "a b c d e f g", "b", "c", "d"); !leavesOutDead(summary) {
+		t.Errorf("left out %+v", summary.Omissions)
+	}
+}
+
+// A replica needs no majority to serve a revision that it knows is closed. Whether it heard so in time is a race.
+func TestAGroupsLastReplicaFinishesABackupOrIsLeftOut(t *testing.T) {
+	t.Parallel()
+	summary, file := saveThroughAnOutage(t, "a b c d e", "b", "c")
+	saved := bytes.Count(file, []byte("lost"))
+	if whole := len(summary.Omissions) == 0 && saved == 500; !whole && !leavesOutDead(summary) {
+		t.Errorf("the backup has %d of the group's 500 keys, and left out %+v", saved, summary.Omissions)
 	}
 }
