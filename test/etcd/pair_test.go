@@ -134,7 +134,7 @@ func (p *pair) headerRevision() int64 {
 	return got.GetHeader().Revision
 }
 
-// moveTo changes nodes. Revisions follow real time only for what a node has heard of, so it waits.
+// moveTo changes nodes. A read's header can be up to epsilon above the next node's clock, so it waits for that.
 func (p *pair) moveTo(address string) {
 	p.ours = dial(p.t, address)
 	for deadline := time.Now().Add(timeout); p.headerRevision() < p.revisions.highest; {
