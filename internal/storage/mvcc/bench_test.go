@@ -284,10 +284,6 @@ func BenchmarkMillionsOfKeys(b *testing.B) {
 		}
 	}
 	step("scan", func() { count(many.rows) })
-	step("check for changes", func() {
-		changed, err := d.store.Changed(span, kv.Revision(many.rows), latest)
-		same(b, "changed", []any{changed, err}, []any{false, nil})
-	})
 	step("export and install", func() { copySpan(b, d.store, d.store, span) })
 	step("read 10,000 other keys", readOthers)
 	step("delete", func() { must(b, d.store.Delete(span, kv.Revision(d.rev.Add(1)))) })

@@ -48,24 +48,6 @@ func (w Warm) get(key string, at kv.Revision, withValue bool) (kv.Record, bool, 
 // Scan implements kv.Reader.
 func (Warm) Scan(keys.Span, kv.Revision, visitor) error { return ErrCold }
 
-// Changed is as for a Store.
-func (w Warm) Changed(span keys.Span, after, upTo kv.Revision) (bool, error) {
-	s := w.store
-	if err := s.health.err(); err != nil {
-		return false, err
-	}
-	if r := s.live(); span.IsPoint() {
-		switch newest, cached := s.cache.newest(span.Start); {
-		case !cached:
-		case newest.rev <= after && !r.deletions.hides(span.Start, after, upTo):
-			return false, nil
-		case newest.rev > after && newest.rev <= upTo:
-			return true, nil
-		}
-	}
-	return false, ErrCold
-}
-
 // A Lookup is a View of a few keys, which is cheap enough to take for every read that misses the
 // cache, and which keeps for the cache what it finds. It may lack the latest writes of other keys.
 type Lookup struct {

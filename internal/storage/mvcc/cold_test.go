@@ -13,17 +13,16 @@ import (
 
 // A coldRead is a read of one key that is made some steps after it was asked for, and finished later still.
 type coldRead struct {
-	lookup    *Lookup
-	key       string
-	after, at kv.Revision
-	model     model
-	made      bool
+	lookup *Lookup
+	key    string
+	at     kv.Revision
+	model  model
+	made   bool
 }
 
 // readCold has the cache answer a read if it can, and moves on those that it could not.
 func (w *world) readCold() {
 	r := &coldRead{key: w.key(), at: min(w.revisionFrom(w.gcThreshold, 2*w.rev-w.gcThreshold), w.rev), model: w.model}
-	r.after = w.revisionFrom(w.gcThreshold, r.at)
 	if err := w.check(w.store.Warm(), r); errors.Is(err, ErrCold) {
 		r.lookup, r.model = w.store.Lookup([]keys.Span{keys.Point(r.key)}), w.model.clone()
 		w.cold = append(w.cold, r)
@@ -42,7 +41,7 @@ func (w *world) readCold() {
 	}
 }
 
-func (w *world) check(store probed, r *coldRead) error {
+func (w *world) check(store kv.Reader, r *coldRead) error {
 	want, exists := r.model.get(r.key, r.at)
 	read := store.Get
 	if w.rng.IntN(2) == 0 {
@@ -53,13 +52,7 @@ func (w *world) check(store probed, r *coldRead) error {
 		return err
 	}
 	same(w.t, fmt.Sprintf("%q at %d", r.key, r.at), []any{got, found}, []any{want, exists})
-	point := keys.Point(r.key)
-	changed, err := store.Changed(point, r.after, r.at)
-	if err == nil {
-		what := fmt.Sprintf("change of %q in (%d, %d]", r.key, r.after, r.at)
-		same(w.t, what, changed, r.model.changed(point, r.after, r.at))
-	}
-	return err
+	return nil
 }
 
 func TestALookupWarmsTheCache(t *testing.T) {

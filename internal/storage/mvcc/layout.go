@@ -21,7 +21,7 @@ import (
 // No prefix begins another, so plain byte order sorts by key and then newest first, and the last
 // byte tells whether there is a suffix. A later release may add fields before that byte, which this one
 // ignores. A Pebble value is the version's value and nothing else, so that it can lie in a blob file which
-// Head, Changed and Collect never open.
+// Head and Collect never open.
 const suffixBytes = 26
 
 // The kinds of version. A put hides a tombstone of its own revision, whichever was written first.

@@ -112,26 +112,6 @@ func (s *Store) Scan(span keys.Span, at kv.Revision, visit visitor) error {
 	return err
 }
 
-// Changed reports whether any key in span was put or deleted at a revision r with after < r <= upTo.
-// Like a read, it needs after to be at or above the GC threshold of every Collect of span.
-func (s *Store) Changed(span keys.Span, after, upTo kv.Revision) (changed bool, err error) {
-	err = s.health.do(func() error {
-		r := s.live()
-		if span.IsPoint() {
-			v, cached := s.cache.newest(span.Start)
-			if cached && v.rev <= after && !r.deletions.hides(span.Start, after, upTo) {
-				return nil
-			}
-		}
-		if err := s.backlog.drain(); err != nil {
-			return err
-		}
-		changed, err = r.changed(span, after, upTo)
-		return err
-	})
-	return changed, err
-}
-
 // Put implements kv.Writer. It keeps no reference to r.
 func (s *Store) Put(r kv.Record) error {
 	if err := s.health.err(); err != nil {

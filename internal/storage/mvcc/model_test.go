@@ -45,14 +45,6 @@ func (m model) scan(span keys.Span, at kv.Revision) (records []kv.Record) {
 	return records
 }
 
-func (m model) changed(span keys.Span, after, upTo kv.Revision) bool {
-	return slices.ContainsFunc(m.keysIn(span), func(key string) bool {
-		return slices.ContainsFunc(m.history[key], func(v exported) bool {
-			return after < v.Modified && v.Modified <= upTo
-		})
-	})
-}
-
 func (m model) add(v exported) { m.history[v.Key] = append(slices.Clip(m.history[v.Key]), v) }
 
 func (m model) delete(span keys.Span, rev kv.Revision) {

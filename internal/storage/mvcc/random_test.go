@@ -282,12 +282,7 @@ func (w *world) crash() {
 	same(w.t, "everything", scan(w.t, w.store, everything, latest), w.model.scan(everything, latest))
 }
 
-type probed interface {
-	kv.Reader
-	Changed(span keys.Span, after, upTo kv.Revision) (bool, error)
-}
-
-func (w *world) probe(r probed, m model, gcThreshold kv.Revision) {
+func (w *world) probe(r kv.Reader, m model, gcThreshold kv.Revision) {
 	at := min(w.revisionFrom(gcThreshold, 2*w.rev-gcThreshold), w.rev)
 	for range 3 {
 		key := w.key()
@@ -303,11 +298,6 @@ func (w *world) probe(r probed, m model, gcThreshold kv.Revision) {
 	}
 	span := w.span()
 	same(w.t, fmt.Sprintf("%v at %d", span, at), scan(w.t, r, span, at), m.scan(span, at))
-	for _, after := range []kv.Revision{w.revisionFrom(gcThreshold, at), max(gcThreshold, at-2)} {
-		changed, err := r.Changed(span, after, at)
-		must(w.t, err)
-		same(w.t, fmt.Sprintf("change of %v in (%d, %d]", span, after, at), changed, m.changed(span, after, at))
-	}
 }
 
 func scan(t testing.TB, r kv.Reader, span keys.Span, at kv.Revision) (records []kv.Record) {

@@ -133,37 +133,3 @@ func (r reader) get(key string, at kv.Revision, withValue bool) (kv.Record, bool
 func (r reader) exists(key string, v version, at kv.Revision) bool {
 	return v.put && !r.deletions.hides(key, v.rev, at)
 }
-
-func (r reader) changed(span keys.Span, after, upTo kv.Revision) (bool, error) {
-	if after >= upTo {
-		return false, nil
-	}
-	c, err := r.openBetween(span, after+1, latest)
-	if err != nil {
-		return false, err
-	}
-	for c.First(); c.skipTo(upTo); c.NextPrefix() {
-		if prefix, v := c.row(); v.rev > after || !r.meter.step(len(prefix)) {
-			return true, c.close(nil)
-		}
-	}
-	if err := c.close(nil); err != nil {
-		return false, err
-	}
-	// A deletion counts only if it removed a key, so that the answer does not depend on how Delete chose
-	// to record it. Nothing was put since after, so it did if a key under it existed then.
-	found := false
-	for part, floor := range r.deletions.floors(span, upTo) {
-		if floor <= after {
-			continue
-		}
-		err := r.scan(part, after, func(kv.Record, func() ([]byte, error)) bool {
-			found = true
-			return false
-		})
-		if found || err != nil {
-			return found, err
-		}
-	}
-	return false, nil
-}

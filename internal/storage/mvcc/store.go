@@ -6,7 +6,7 @@
 // over data that may already hold later versions. That is sound because a write is named by its key
 // and revision, and looks only at what lies below that revision: repeating it changes nothing.
 //
-// Get, Head, Scan, Changed, Put, Delete, Save and Close belong to one goroutine, the node's loop. The
+// Get, Head, Scan, Put, Delete, Save and Close belong to one goroutine, the node's loop. The
 // other methods may be called from any. The first error of the disk, wherever it is met, stops the
 // store: every later call returns it.
 package mvcc

@@ -75,12 +75,3 @@ func (v *View) get(key string, at kv.Revision, withValue bool) (r kv.Record, fou
 func (v *View) Scan(span keys.Span, at kv.Revision, visit visitor) error {
 	return v.reader.meter.result(v.store.health.do(func() error { return v.reader.scan(span, at, visit) }))
 }
-
-// Changed is as for a Store.
-func (v *View) Changed(span keys.Span, after, upTo kv.Revision) (changed bool, err error) {
-	err = v.store.health.do(func() error {
-		changed, err = v.reader.changed(span, after, upTo)
-		return err
-	})
-	return changed, v.reader.meter.result(err)
-}
