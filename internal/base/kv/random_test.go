@@ -89,12 +89,14 @@ func (g generator) query() *kv.Query {
 	}
 }
 
+const firstRevision = 10
+
 // forEachTxn shows the transactions of many short histories, each on a pair of new stores.
 func forEachTxn(t *testing.T, test func(g generator, txn *kv.Txn, a, b *kvtest.Memory)) {
 	for seed := range uint64(25) {
 		g := generator{Rand: rand.New(rand.NewPCG(seed, 0))}
 		var a, b kvtest.Memory
-		for g.now = 10; g.now < 110; g.now++ {
+		for g.now = firstRevision; g.now < 110; g.now++ {
 			test(g, g.txn(2), &a, &b)
 			if t.Failed() {
 				t.Fatalf("seed %d, revision %d", seed, g.now)
