@@ -51,18 +51,22 @@ func (f fixture) apply(stamp kv.Revision, request Request) Status {
 }
 
 func TestLocks(t *testing.T) {
+	reads, writes := &kv.Txn{Then: get}, &kv.Txn{Then: put}
+	compares := &kv.Txn{If: []kv.Compare{{Span: key, Target: kv.TargetModified, Relation: kv.Less, Number: 100}}}
 	for name, test := range map[string]struct {
-		first, second []kv.Op
+		first, second *kv.Txn
 		want          Status
 	}{
-		"reads share a key":           {get, get, Prepared},
-		"a write waits for a read":    {get, put, 0},
-		"a read waits for a write":    {put, get, 0},
-		"a write waits for any other": {put, put, 0},
+		"reads share a key":              {reads, reads, Prepared},
+		"so do comparisons":              {compares, compares, Prepared},
+		"a write passes a read":          {reads, writes, Prepared},
+		"a write waits for a comparison": {compares, writes, 0},
+		"a read waits for a write":       {writes, reads, 0},
+		"a write waits for any other":    {writes, writes, 0},
 	} {
 		f := newFixture(t)
-		f.apply(20, prepare(1, &kv.Txn{Then: test.first}))
-		if got := f.apply(30, prepare(2, &kv.Txn{Then: test.second})); got != test.want {
+		f.apply(20, prepare(1, test.first))
+		if got := f.apply(30, prepare(2, test.second)); got != test.want {
 			t.Errorf("%s: got status %d, want %d", name, got, test.want)
 		}
 	}

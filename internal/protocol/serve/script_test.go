@@ -276,6 +276,9 @@ func (t *trace) output(n *node, out *serve.Output) {
 	for _, call := range out.Calls {
 		if name, named := t.names[call.Message.Body]; named {
 			t.printf(n, "send %s to n%d", name, call.To)
+		} else if query, ok := call.Message.Body.(*wire.StatusQuery); ok {
+			t.names[query] = "the closing"
+			t.printf(n, "ask n%d to close %d", call.To, query.At)
 		} else {
 			t.printf(n, "probe n%d", call.To)
 		}

@@ -178,5 +178,3 @@ func (t *table) neverRetry(req *Request) {
 
 // groupDown guesses whether the group cannot commit a write now. A wrong guess costs only time.
 func (t *table) groupDown() bool { return t.replica.Blocker().Kind.Down() }
-
-func status(s group.Status) wire.Reply { return wire.Reply{Outcome: group.Outcome{Status: s}} }
