@@ -106,7 +106,7 @@ func (s *State) check(store kv.Reader, txn *kv.Txn, e Entry) (kv.Verdicts, error
 	return kv.CheckEntry(store, txn, s.Closed)
 }
 
-// write runs a transaction at the next free revision. If it meets a lock it does nothing, and has no outcome.
+// write runs a transaction at its entry's stamp. If it meets a lock it does nothing, and has no outcome.
 func (s *State) write(store kv.Writer, w *Write, e Entry, f kv.Footprint) error {
 	s.txns.note(w.Ticket)
 	if len(s.LocksAgainst(f)) > 0 {

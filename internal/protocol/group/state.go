@@ -9,10 +9,10 @@
 // do is in request.go, and txntable.go has what is remembered of them.
 //
 // Invariants:
-//   - The closed revision rises to each entry's stamp, and LastWrite is never above it. A write takes a revision above it, unless it
-//     is part of a prepared transaction, which commits at or above the revision of its prepare record.
+//   - The closed revision rises to each entry's stamp, and LastWrite is never above it. A write takes a revision above
+//     it, unless it is part of a prepared transaction, which commits at or above the revision of its prepare record.
 //   - A request takes effect at most once, and each of its keys is in at most one prepare record, for ever.
-//   - A frozen state does not change, except by Thaw, so every replica merges the same one.
+//   - A frozen state does not change, except by Thaw and in its Closer, so every replica merges the same one.
 package group
 
 import (

@@ -34,7 +34,7 @@
 // new plan, which is logged and applied like a write, or a leader transfer. The goal is in each plan, so any leader
 // can carry on. Replica.Reads says when a reader starts and stops.
 //
-// The scripts in testdata show each rule at work. Start with replication, stability and switch.
+// The scripts in testdata show each rule at work. Start with replication, stability, switch and closing.
 package replica
 
 import (

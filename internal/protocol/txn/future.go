@@ -17,8 +17,8 @@ import (
 // it. So a node says that a revision is in the future only after it has heard from every group.
 
 const (
-	// gossipWithin is how soon a clock reading reaches every node, unless something has failed.
-	gossipWithin = 400 * time.Millisecond
+	// heardWithin is how soon a clock reading reaches every node, unless something has failed.
+	heardWithin = 400 * time.Millisecond
 	// closedWithin is more than a closed revision can be ahead of what those voters have heard.
 	closedWithin = 4 * clock.MaxLead
 )
@@ -33,7 +33,7 @@ type rollCall struct {
 // oncePast continues without an error when the clock has reached a revision, and with kv.ErrFuture if the store had
 // certainly not handed that out when this was called.
 func (q *rollCall) oncePast(rev kv.Revision, deadline clock.Instant, done func(error)) {
-	askAt, before, alone := q.Clock.Now().Add(gossipWithin), math.MaxInt, q.Clock.Epsilon() == 0
+	askAt, before, alone := q.Clock.Now().Add(heardWithin), math.MaxInt, q.Clock.Epsilon() == 0
 	var check func()
 	check = func() {
 		if q.Clock.Now() >= askAt {

@@ -8,7 +8,7 @@ import (
 // A page is a read of the first few records of a range. If every group of the range were asked for that
 // many, each page would cost as much as all that follow it. So only the first groups are asked for records,
 // and the others for their count if that is wanted. Should the first groups not fill the page, it is read
-// afresh from more of them. Each attempt is one read of one instant, so the page is one too.
+// afresh from more of them. Each attempt is one read of one snapshot, so the page is one too.
 
 func isPage(txn *kv.Txn) bool {
 	if len(txn.If) > 0 || len(txn.Else) > 0 || len(txn.Then) != 1 {

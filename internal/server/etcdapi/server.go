@@ -29,7 +29,7 @@ import (
 type Backend interface {
 	// Do runs t, which it may keep and modify.
 	Do(ctx context.Context, t *kv.Txn) (kv.Result, error)
-	// Compact ends reads below rev, and returns the newest revision.
+	// Compact ends reads below rev, and returns the present revision.
 	Compact(ctx context.Context, rev kv.Revision) (kv.Revision, error)
 	// Status describes this node, without asking any other.
 	Status(ctx context.Context) (Status, error)
