@@ -456,3 +456,10 @@ that was never reached. `TestALeaderDoesNotStandAgainstItsTransferTarget`.
 With nobody to hear from, a round of its campaign took no time, so it began a new one at every tick. If a sync took longer than that, its own vote was always for an earlier
 round. A cluster of one node would not have served after a restart. After a disaster the recovery took the group for stuck, rebuilt it again, and then called it complete, which
 is how seed 786 of `TestDisasters` found it. A sole voter now waits for its vote. `TestASoleVoterWithASlowDiskElectsItself`.
+
+## A crash just after the cluster time had jumped stopped a group for as long as the jump
+
+The cluster time is saved with the heartbeats, and an entry at once. If it jumped, by a restore or because most wall clocks stepped, and all the nodes that had heard crashed within
+100 ms, they came back with the old time and an entry from the new. Every later write of that group was stamped above it, and its commit wait had no end. So it was with reads of
+that key. One node is enough, if it is the whole cluster. A node that boots with a stamp more than 3.2 s ahead now moves its clock there. Found by reading.
+`TestACrashJustAfterAJumpKeepsTheClusterTime`.

@@ -252,6 +252,28 @@ func TestARestartOfAllKeepsTheClusterTime(t *testing.T) {
 	}
 }
 
+// The time is saved only with the heartbeats, so a write can be on disk before the jump that gave it its revision.
+func TestACrashJustAfterAJumpKeepsTheClusterTime(t *testing.T) {
+	for _, sites := range [][]int{{1}, {3}} {
+		s := newScript(t, sites...)
+		s.quorum([]plan.NodeID{1, 2, 3}[:len(s.machines)]...)
+		s.sleep(13 * time.Millisecond) // to between two heartbeats
+		p := s.machines[0].process
+		p.input(func() { p.host.Assume(p.host.Reading() + clock.Revisions(year)) })
+		s.startPuts(1, 0)
+		s.sleep(15 * time.Millisecond)
+		for _, m := range s.machines {
+			s.crash(m)
+		}
+		for _, m := range s.machines {
+			s.boot(m, false)
+		}
+		s.sleep(3 * time.Second)
+		s.get(1, 0, bound)
+		s.put(1, 1, bound)
+	}
+}
+
 // When the vote cannot help, hearing still keeps the nodes within one trip and one heartbeat's drift of each other.
 func TestSkewWhenMostWallClocksAreWrong(t *testing.T) {
 	const worst = 90 * time.Millisecond

@@ -85,9 +85,11 @@ func (h *Host) reopen() error {
 		if err := codec.Unmarshal(states[id], state); err != nil {
 			return fmt.Errorf("the saved state of group %d: %w", id, err)
 		}
-		if _, err := h.open(state, 0, h.boot.NewCheck()); err != nil {
+		rep, err := h.open(state, 0, h.boot.NewCheck())
+		if err != nil {
 			return err
 		}
+		h.recallJump(rep.replica.NewestStamp())
 	}
 	for h.replicas.resume() {
 		if _, err := h.replicas.flush(); err != nil {
@@ -100,6 +102,15 @@ func (h *Host) reopen() error {
 		}
 	}
 	return nil
+}
+
+// recallJump moves the clock up to a stamp on disk, if that is further ahead than any leader stamps. The cluster time is
+// saved only with the heartbeats, so it may have jumped since. The group's requests would wait for as long as the jump.
+func (h *Host) recallJump(stamp kv.Revision) {
+	const furthestAhead = 8 * clock.MaxLead // a recovery stamps half as far
+	if stamp > h.node.Clock.Reading()+clock.Revisions(furthestAhead) {
+		h.node.Clock.Hear(stamp)
+	}
 }
 
 func (rep *localReplica) state() *group.State { return rep.replica.State() }

@@ -169,6 +169,15 @@ func (r *Replica) Closed(wanted kv.Revision) kv.Revision {
 	return max(r.state.Closed, r.closing.Revision)
 }
 
+// NewestStamp returns the highest revision that the state has closed, or that an unapplied entry would close.
+func (h *history) NewestStamp() kv.Revision {
+	newest := h.state.Closed
+	for _, e := range h.tail.entries {
+		newest = max(newest, e.Stamp)
+	}
+	return newest
+}
+
 // Holds implements closing.Log. The answer can change from yes to no: a later leader may replace the entry here, and a
 // third may yet commit it. Once an entry of a later term has been applied, that leader's stamps take over.
 func (h *history) Holds(last group.Position) bool {

@@ -46,11 +46,8 @@ func newLeadership(h *history, followers *flow.Leader, stamper Stamper) *Leaders
 		history: h, flow: followers,
 		readers:     readers{history: h, flow: followers},
 		transfer:    transfer{history: h, flow: followers},
-		closer:      closer{history: h, stamper: stamper, floor: h.state.Closed, pace: pace{writtenAt: now}},
+		closer:      closer{history: h, stamper: stamper, floor: h.NewestStamp(), pace: pace{writtenAt: now}},
 		predecessor: &predecessor{history: h, Closer: h.lastCloser(), since: now},
-	}
-	for _, e := range h.tail.entries {
-		l.closer.floor = max(l.closer.floor, e.Stamp)
 	}
 	l.closer.review(nil)
 	l.tendClosings()

@@ -175,8 +175,8 @@ var bugs = []bug{
 	},
 	{
 		"stamp-below-tail", "protocol/replica/leadership.go",
-		"l.closer.floor = max(l.closer.floor, e.Stamp)",
-		"_ = e",
+		"floor: h.NewestStamp()",
+		"floor: h.state.Closed",
 	},
 	{
 		"reuse-stamp", "base/clock/stamper.go",
