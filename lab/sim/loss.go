@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -211,11 +212,12 @@ func (l *loss) check() *Failure {
 			}
 		}
 	}
+	undone := l.undone()
 	for _, o := range l.clients.history {
 		if l.revived[o.id] && o.err != nil && !o.unknown() {
 			o.err, o.end = kv.ErrUnknown, never // it was refused in a part of the log that is lost
 		}
-		if o.excused = (o.answered() || o.unknown()) && l.excuses(o); o.excused {
+		if o.excused = (o.answered() || o.unknown()) && (l.excuses(o) || l.sawUndone(o, undone)); o.excused {
 			l.clients.counts["operation caught in the loss"]++
 			if failed := l.checkExcused(o); failed != nil {
 				return failed
@@ -234,6 +236,43 @@ func (l *loss) excuses(o *operation) bool {
 		mayPrepare := !o.simple() && len(o.txn().Footprint().Writes) > 0
 		if k.since != 0 && (o.end == never || o.endedAt >= k.since) || l.named[o.id] != "" ||
 			mayPrepare && (o.unknown() || o.answered() && l.flagged(key, o.result.Revision)) {
+			return true
+		}
+	}
+	return false
+}
+
+// undone returns, for each key, the revisions of the transactions that had committed, and that a recovery said it might
+// lose, and that have left no version of it. Reads may have shown them from their prepare records.
+func (l *loss) undone() [][]kv.Revision {
+	w, undone := l.clients.witness, make([][]kv.Revision, len(l.keys))
+	for id, b := range w.ballots {
+		if !b.committed {
+			continue
+		}
+		o := l.operation(w.prepared[id])
+		announced := l.named[o.id] != ""
+		for key := range l.keys {
+			announced = announced || b.all.Touches(keys.Point(keyName(key))) && l.flagged(key, b.revision)
+		}
+		for key, chain := range w.versions {
+			if announced && o.writes(key) && chain[at(chain, b.revision)].writer != o.id {
+				undone[key] = append(undone[key], b.revision)
+			}
+		}
+	}
+	return undone
+}
+
+// sawUndone reports whether an answer from before the recovery is of a snapshot in which one of those was the latest.
+func (l *loss) sawUndone(o *operation, undone [][]kv.Revision) bool {
+	if !o.answered() || !slices.ContainsFunc(l.keys, func(k keyLoss) bool { return o.sentAt < k.forcedAt }) {
+		return false
+	}
+	snapshot := cmp.Or(o.at, o.result.Revision)
+	for key, chain := range l.clients.witness.versions {
+		latest := func(r kv.Revision) bool { return chain[at(chain, snapshot)].revision < r && r <= snapshot }
+		if o.touches(key, o.result.Succeeded) && slices.ContainsFunc(undone[key], latest) {
 			return true
 		}
 	}

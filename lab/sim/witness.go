@@ -195,6 +195,11 @@ func (w *witness) timeLocks(state *group.State, e *replica.Entry) {
 			w.ballots[c.ID()].missing = w.ballots[c.ID()].missing.Without(e.Footprint.All)
 			w.judgeBallot(c.ID())
 		}
+		if b := w.ballots[c.ID()]; b != nil {
+			outcome, _ := state.Outcome(c, e.Footprint.All)
+			b.revision = max(b.revision, outcome.Revision)
+			b.committed = b.committed || len(b.missing) == 0 || outcome.Status == group.Done
+		}
 	case *group.Resolve:
 		id := lockID{state.ID, c.Request}
 		if since, locked := w.lockedAt[id]; locked {
@@ -215,6 +220,9 @@ type ballot struct {
 	all     keys.Set
 	missing keys.Set // the keys that have no prepare record for it
 	aborted bool     // some group has given up its lock
+
+	committed bool // it has had them all, even if a recovery has lost some since
+	revision  kv.Revision
 }
 
 // losePrepareRecords notes that a recovery has rebuilt a group from a replica that may lack some of its prepare
