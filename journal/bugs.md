@@ -463,3 +463,9 @@ The cluster time is saved with the heartbeats, and an entry at once. If it jumpe
 100 ms, they came back with the old time and an entry from the new. Every later write of that group was stamped above it, and its commit wait had no end. So it was with reads of
 that key. One node is enough, if it is the whole cluster. A node that boots with a stamp more than 3.2 s ahead now moves its clock there. Found by reading.
 `TestACrashJustAfterAJumpKeepsTheClusterTime`.
+
+## A new node could serve before its cluster time was set
+
+Peers time a node's heartbeats only once they know it for a member, but they answer at once. So a joiner could pass its rollback check and take clients a round of heartbeats before
+its first vote on the time. Its reading was then only the highest that it had heard, 40 ms behind with perfect clocks, and a read got a header below an earlier answer's.
+A boot now waits for that vote, for a second at most. Seed 424 of `TestSeeds` found it. `TestANewNodeServesOnlyOnceItsClockIsSet`.

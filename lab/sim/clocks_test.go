@@ -318,3 +318,14 @@ func TestAClusterTimeThatIsAheadRunsSlowUntilItIsRight(t *testing.T) {
 	w.sleep(time.Second)
 	w.expectUnmoved()
 }
+
+// Its peers answer its first heartbeats before they know it for a member, and so do not time them.
+func TestANewNodeServesOnlyOnceItsClockIsSet(t *testing.T) {
+	w := watchClocks(t, 1, 1, 1, 1, 1)
+	m := w.machines[4]
+	w.crash(m)
+	w.enrol(m)
+	w.boot(m, false)
+	w.sleep(3 * time.Second)
+	w.expectUnmoved()
+}

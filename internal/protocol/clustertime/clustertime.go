@@ -38,6 +38,8 @@ const (
 	startFor = 2 * time.Second
 	// nearWait is the longest that the first vote waits for the node's own site, whose word is the most exact.
 	nearWait = 500 * time.Millisecond
+	// targetWait is the longest that a boot waits for that vote. No node refuses work for want of a clock.
+	targetWait = time.Second
 
 	// leastStep is how much further than drift can explain the wall clock must move for that to be a step.
 	leastStep = time.Millisecond
@@ -147,6 +149,10 @@ func (k *Keeper) vote(now clock.Instant) {
 		k.source, k.correction = majority, most.mid
 	}
 }
+
+// Starting reports whether a node that has just booted should wait for a target. Until it has one, its reading is only
+// the highest that it has heard, and so is behind by a trip.
+func (k *Keeper) Starting() bool { return k.source == none && k.clock.Since(k.began) < targetWait }
 
 func (k *Keeper) outvoted() bool { return k.source != none && k.correction != k.stepped }
 

@@ -22,7 +22,7 @@ import (
 // longPause is shorter than any disaster recovery.
 const longPause = 5 * time.Second
 
-// Begun reports whether the node has passed its rollback check, and synced its log since.
+// Begun reports whether the node has passed its rollback check and set its cluster time, and synced its log since.
 func (h *Heartbeater) Begun() bool { return h.session != 0 }
 
 // Active reports whether the node takes part in its groups.
@@ -54,6 +54,9 @@ func (h *Heartbeater) Synced() bool {
 		return h.Leases.Renew(count)
 	}
 	invariant.Check(h.Peers.Rollback.Passed(), "the sync counter stands still until the rollback check has passed")
+	if h.Time.Starting() {
+		return false // each heartbeat brings another sync
+	}
 	h.session = plan.Session(count)
 	if len(h.Peers.Membership().Members) > 1 { // the disk may be an old one, which does not show the last grants
 		h.Leases.Inherit(h.wantedCeiling(h.farthest + liveness.Interval))
