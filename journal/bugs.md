@@ -469,3 +469,8 @@ that key. One node is enough, if it is the whole cluster. A node that boots with
 Peers time a node's heartbeats only once they know it for a member, but they answer at once. So a joiner could pass its rollback check and take clients a round of heartbeats before
 its first vote on the time. Its reading was then only the highest that it had heard, 40 ms behind with perfect clocks, and a read got a header below an earlier answer's.
 A boot now waits for that vote, for a second at most. Seed 424 of `TestSeeds` found it. `TestANewNodeServesOnlyOnceItsClockIsSet`.
+
+## A read went on waiting for a lock that had been released
+
+After a merge a group can hold two parts of one transaction, and the resolution of either unlocks both. Only the reads of the keys that it named were woken. The others waited for their
+retry, 0.6 s later, since the answer to an inquiry about a released lock is ignored. Found by reading. The last case of `serve/testdata/locks`.

@@ -136,6 +136,17 @@ func (r *readPath) inquired(q *Inquiry, found group.Finding) {
 	r.wakeReaders(q.lock.Keys)
 }
 
+// released carries on with the reads that wait for a transaction which has been resolved. After a merge it may have
+// held more keys than the entry names.
+func (r *readPath) released(id group.RequestID) {
+	if r.locks.Len() == 0 {
+		return
+	}
+	for _, set := range r.replica.State().Prepared(id) {
+		r.wakeReaders(set)
+	}
+}
+
 // wakeReaders carries on with the reads that wait for locks on some keys.
 func (r *readPath) wakeReaders(set keys.Set) {
 	for _, w := range r.locks.Readers(set) {

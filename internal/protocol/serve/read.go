@@ -132,9 +132,13 @@ func (r *readPath) entryApplied(e *replica.Entry) {
 			w.then()
 		}
 	}
-	switch e.Command.(type) {
-	case *group.Resolve, *group.Prepare: // either may release locks
-		r.wakeReaders(e.Footprint.All)
+	switch command := e.Command.(type) {
+	case *group.Resolve:
+		r.released(command.ID())
+	case *group.Prepare:
+		if command.Others != nil {
+			r.released(command.ID())
+		}
 	case *group.Split: // it has replaced the records of the locks
 		r.statuses = nil
 		r.wakeReaders(keys.Set{r.replica.State().Span})
