@@ -3,9 +3,13 @@ package main
 // A bug replaces one piece of a file under internal/. One that needs several is listed several times in a row.
 type bug struct{ name, file, right, wrong string }
 
-// scripts names the test that catches each of the bugs which 3,000 seeds do not.
+// scripts names the test that catches each of the bugs which seeds seldom or never do.
 var scripts = map[string]string{
 	"deposed-leader-answers": "TestADeposedLeadersAnswerIsNotPassedOn",
+	"tell-and-close-on":      "TestALeaderThatHasToldItsBoundClosesNothingMore",
+	"ceiling-of-old-voters":  "TestALeaderNeedsACeilingFromTheVotersInItsTail",
+	"ceiling-not-on-disk":    "TestAPowerCutForgetsNoCeilingThatWasGranted",
+	"future-by-silence":      "TestSilenceDoesNotMakeARevisionAFutureOne",
 	"campaign-before-sync":   "TestNobodyWinsATermThatItCouldForget",
 	"vote-below-floor":       "TestAnOldDiskElectsNobodyWhoLacksWhatItAcknowledged",
 	"forget-refusals":        "TestAnOldDiskRenewsNoLeaseThatItHelpedToEnd",
