@@ -163,6 +163,8 @@ var (
 
 	// ErrTooManyWide is an ErrOverloaded that says nothing of the room for narrow requests.
 	ErrTooManyWide = fmt.Errorf("requests over many groups are queued, and the queue is too long: %w", ErrOverloaded)
+	// ErrContended is an ErrOverloaded that says nothing of the room for requests on other keys.
+	ErrContended = fmt.Errorf("other transactions have held its keys for too long: %w", ErrOverloaded)
 )
 
 // A Failure is an error that can be sent between nodes. Zero is none.

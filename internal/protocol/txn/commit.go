@@ -65,7 +65,7 @@ func (a *attempt) whyNotRetry(found tally) error {
 	}
 	limited := len(a.op.footprint.Writes) > 0 && a.op.size < bulkBytes
 	if limited && a.c.Gate.Contended(group.Overdue-a.c.Clock.Since(a.op.began)) == admission.Refuse {
-		return kv.ErrOverloaded
+		return kv.ErrContended
 	}
 	return nil
 }

@@ -194,7 +194,7 @@ func (c *Coordinator) retry(op *operation, attempt func(*operation)) {
 	c.setHeld(op, op.given)
 	switch {
 	case c.Gate.Contended(op.deadline.Sub(c.Clock.Now())) == admission.Refuse:
-		c.fail(op, kv.ErrOverloaded)
+		c.fail(op, kv.ErrContended)
 	case op.attempts <= 2:
 		attempt(op)
 	default:

@@ -64,11 +64,17 @@ func (b *throttledBackend) admit(ctx context.Context, call *tap.Info) (context.C
 func (b *throttledBackend) Do(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
 	result, err := b.Backend.Do(ctx, txn)
 	method, _ := grpc.Method(ctx)
-	// Costly transactions are limited by each group, and wide ones by their coordinator, so their refusal
-	// does not show that the node is overloaded.
-	refused := errors.Is(err, kv.ErrOverloaded) && !errors.Is(err, kv.ErrTooManyWide) && !txn.MayBeCostly()
+	refused := showsOverload(txn, err)
 	if t := b.throttle(method); t != nil && (refused || err == nil) {
 		t.ended(refused)
 	}
 	return result, err
+}
+
+// showsOverload reports whether a transaction's error is a reason to let fewer others in. Costly transactions are
+// limited by each group, and wide ones by their coordinator. A contended one has only waited for its own keys, as it
+// does on an idle node while some group is down.
+func showsOverload(txn *kv.Txn, err error) bool {
+	return errors.Is(err, kv.ErrOverloaded) && !errors.Is(err, kv.ErrTooManyWide) && !errors.Is(err, kv.ErrContended) &&
+		!txn.MayBeCostly()
 }
