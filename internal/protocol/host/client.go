@@ -18,7 +18,8 @@ func (h *Host) Submit(caller route.Caller, t *kv.Txn, done func(kv.Result, error
 	h.coordinator.Submit(caller, t, done)
 }
 
-// SubmitLate is Submit for a transaction that has had to wait for an iteration.
+// SubmitLate is Submit for a transaction that has waited in the event loop's queue, as every client's request does.
+// Admission control may refuse it for having waited so long.
 func (h *Host) SubmitLate(caller route.Caller, t *kv.Txn, waited time.Duration, done func(kv.Result, error)) {
 	exempt := func() bool { return t.Footprint().All.Touches(keys.System) }
 	if h.node.Admission.Start(waited, exempt) == admission.Refuse {

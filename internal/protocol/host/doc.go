@@ -7,14 +7,16 @@
 //
 // # A put
 //
-//  1. Submit (client.go) gives it to the coordinator of package txn. The router of package route sends it to a node
-//     with a replica of its key. That is a message even if the node is this one.
-//  2. Receive (receive.go) passes it to the dispatcher (dispatch.go), which admits it and finds the replica.
+//  1. The event loop calls SubmitLate (client.go), which gives it to the coordinator of package txn. The router of
+//     package route sends it to a node with a replica of its key. That is a message even if the node is this one: work
+//     (loop.go) then takes it from the outbox, where for another node's message the event loop would call Receive.
+//  2. Either way, deliver (receive.go) passes it to the dispatcher (dispatch.go), which admits it and finds the replica.
 //  3. That replica's handler, from package serve, proposes it if this node leads, and otherwise forwards it.
 //  4. localReplica.drain (replica.go) takes the replica's messages to the outbox, and its log to the next batch for
 //     the disk. Flush ends by sending both off.
 //  5. Acknowledgements schedule the replica (replicaset.go). Its flush finds the entry stable and applies it
-//     (apply.go). The handler's reply (handler.go) goes back to the router.
+//     (apply.go). The handler's reply (handler.go) is another message, which deliverReply (receive.go) passes
+//     back to the router.
 //  6. continueTransactions (loop.go) has the coordinator answer the client.
 //
 // A transaction across groups takes the same path to each group with a prepare. The coordinator answers once all

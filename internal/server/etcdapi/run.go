@@ -26,7 +26,8 @@ type query struct {
 	most   int // if not zero, the largest room to try
 }
 
-// run returns a query's result, and the allocation of its memory, which may be nil.
+// run returns a query's result, and the allocation of its memory, which may be nil. Nearly every query takes one
+// attempt. One whose answer outgrows its room, the bytes that it may take, is run again with more memory reserved.
 func (s *service) run(ctx context.Context, q query) (result kv.Result, allocation *memory.Allocation, err error) {
 	result, allocation, err = s.attempt(ctx, q, rooms[0], nil)
 	for _, room := range rooms[1:] {

@@ -26,6 +26,8 @@ import (
 
 // A Backend is the store. Its methods are called concurrently, and return when ctx ends.
 // Only the errors of package kv can say that a write was not applied.
+//
+// The real one is in package node, and hands each transaction to the event loop with loop.Loop.Txn.
 type Backend interface {
 	// Do runs t, which it may keep and modify.
 	Do(ctx context.Context, t *kv.Txn) (kv.Result, error)
