@@ -20,8 +20,10 @@ import (
 //     answered as soon as the records are in.
 //  3. The coordinator resolves it in every group, which applies the writes and releases the locks.
 //
-// Only a logged refusal aborts it. Not even its coordinator may do so in any other way: every outcome that is
-// resolved comes from resolver.poll.
+// Only a group can abort it, by logging a refusal or by finding it refuted (see group.Status). Not even its coordinator
+// may do so in any other way: every outcome that it resolves comes from the groups' replies, through resolver.poll.
+//
+// An attempt runs through writeAcross (preflight.go), prepare and attempt.decided.
 
 // A transaction of this size may be slow without being in anybody's way.
 const bulkBytes = 64 << 10
@@ -33,7 +35,7 @@ type attempt struct {
 	id group.RequestID
 }
 
-// prepare starts a new attempt.
+// prepare starts a new attempt. It sends each group a Prepare, and collects their prepare records.
 func (c *Coordinator) prepare(op *operation) {
 	a, all := &attempt{c, op, c.tickets.issue()}, op.footprint.All
 	job := &route.Job{Keys: all, Origin: c.Self, Deadline: op.deadline, Yields: true}
@@ -106,7 +108,7 @@ func (a *attempt) decided(outcome group.Outcome, ifRefused error) {
 	case ifRefused != nil:
 		c.fail(op, ifRefused)
 	default:
-		c.retry(op, c.commit)
+		c.retry(op, c.writeAcross)
 	}
 }
 
@@ -138,7 +140,7 @@ func (c *Coordinator) refuted(op *operation, at kv.Revision) {
 	reading.footprint = reading.txn.Footprint()
 	reading.done = func(result kv.Result, err error) {
 		if err == nil && result.Succeeded {
-			c.retry(op, c.commit)
+			c.retry(op, c.writeAcross)
 		} else {
 			c.end(op, result, err)
 		}

@@ -182,7 +182,7 @@ func (c *Coordinator) run(op *operation) {
 	case len(op.footprint.Writes) == 0:
 		c.read(op)
 	case c.Router.Scattered(op.footprint.All):
-		c.commit(op)
+		c.writeAcross(op)
 	default:
 		c.write(op)
 	}

@@ -23,11 +23,12 @@ const (
 	maxQueried = 256
 )
 
-// commit makes one attempt at a transaction across groups, once those are known to be up and not too many.
-func (c *Coordinator) commit(op *operation) {
+// writeAcross makes one attempt at a transaction across groups, once those are known to be up and not too many.
+// Usually that is known already, and it goes straight to prepare. Otherwise it pings each group first.
+func (c *Coordinator) writeAcross(op *operation) {
 	all := op.footprint.All
 	groups := c.Router.Groups(all, c.Knobs.MaxWidth+1)
-	if !c.admitWidth(op, len(groups), c.commit) {
+	if !c.admitWidth(op, len(groups), c.writeAcross) {
 		return
 	}
 	if groups != nil && c.fits(op, len(groups)) && !c.anyInDoubt(groups) {
@@ -49,7 +50,7 @@ func (c *Coordinator) commit(op *operation) {
 				c.fail(op, harmless(err))
 			case !c.fits(op, width):
 				c.fail(op, kv.ErrTooWide)
-			case c.admitWidth(op, width, c.commit):
+			case c.admitWidth(op, width, c.writeAcross):
 				c.prepare(op)
 			}
 		},

@@ -33,8 +33,9 @@ type tally struct {
 	reason kv.Failure // of a refusal, if another attempt would fare no better
 }
 
-// poll runs a job whose replies are prepare records, and continues with the outcome. That is Done if the transaction
-// has committed, and otherwise the refusal that stopped it.
+// poll sends a job's requests, whose replies are prepare records, and calls done with the outcome. That is Done if the
+// transaction has committed, and otherwise the refusal that stopped it. This is where the commit is observed: the sum
+// starts as Done, and stays so only if every record says Prepared.
 func (r *resolver) poll(job *route.Job, done func(tally, error)) {
 	job.Window = r.Knobs.PrepareWindow
 	r.collect(job, group.Outcome{Status: group.Done}, done)

@@ -69,8 +69,8 @@ func (c *Coordinator) wrote(op *operation, id group.RequestID, outcome group.Out
 	}
 }
 
-// answer ends an operation that has committed. What it returns, if anything, is read from the
-// snapshot just below its revision.
+// answer ends an operation that has committed, in one group or in several. A plain Put ends at once. An outcome holds
+// no values, so any that the client wants are read in a further round, from the snapshot just below its revision.
 func (c *Coordinator) answer(op *operation, id group.RequestID, outcome group.Outcome) {
 	decision := kv.Decide(op.txn, outcome.Verdicts)
 	op.reveals = max(op.reveals, outcome.Revision)
