@@ -57,7 +57,7 @@ type Knobs struct {
 	AbandonedAfter, NeglectedAfter time.Duration
 	// A prepare that has waited WoundAfter for a younger one's lock suspects a deadlock.
 	WoundAfter time.Duration
-	// A prepare that is LostAfter later than a status query about it is taken for lost.
+	// A prepare that is LostAfter later than another leader's wire.Await for it is taken for lost.
 	LostAfter time.Duration
 	// MaxRecoveries bounds the abandoned transactions that one node is finishing at a time.
 	MaxRecoveries int

@@ -284,7 +284,7 @@ func (h *Handler) tend(req *Request) {
 		h.retry(req)
 	case req.forwarded != nil && lost(req.nextHop):
 		h.start(req)
-	case req.poll != nil && req.stale() && slices.ContainsFunc(req.poll.needed, lost):
+	case req.poll != nil && req.mayMissWrites() && slices.ContainsFunc(req.poll.needed, lost):
 		h.reads.reroute(req)
 	case inTransit && req.retries == 0 && req.readsLatest():
 		h.reads.hedge(req)

@@ -13,9 +13,13 @@ import (
 )
 
 // A read does not queue for a lock. A transaction's outcome follows from its prepare records, so the replica asks the
-// other groups for theirs. If they all have one, the transaction is a version like any other. If one has none, that
-// group closes the read's revision, so the transaction can commit only above it. The read also goes on as soon as the
-// lock is released, if that comes first.
+// other groups for theirs. If they all have one, the transaction has committed, and the read takes its writes from the
+// lock as if they were versions. If one has none, that group says so once the read's revision is closed there, so the
+// transaction can commit only above it. Nothing is logged for this, and the transaction is neither pushed nor aborted.
+// The read also goes on as soon as the lock is released, if that comes first.
+//
+// The question goes from settleLocks, by Output.Inquiries and the host, to the coordinator's Inquire. That sends each
+// group a wire.StatusQuery, which showRecord answers. The result comes back to inquired, which advances the read again.
 
 // maxInquiries bounds the inquiries about one lock that are under way. Further reads wait for one of those to end.
 const maxInquiries = 16
@@ -31,7 +35,8 @@ type Inquiry struct {
 	askedAt clock.Instant
 }
 
-// covers reports whether finding no record would let a read ignore the lock.
+// covers reports whether finding no record would let a read ignore the lock. A read of the present must also know that
+// the transaction had not been acknowledged before it began, so it needs a linearizable inquiry, made after it arrived.
 func (q *Inquiry) covers(req *Request) bool {
 	return q.At >= req.at && (!req.checking || q.Latest && q.askedAt >= req.Arrived)
 }
@@ -52,6 +57,8 @@ func (r *readPath) settleLocks(req *Request) (commits []kv.Commit, known bool) {
 	if len(locks) == 0 {
 		return nil, true
 	}
+	// A lock above the read's revision cannot commit into its snapshot. But for a read of the present, one up to freshTo
+	// may belong to a transaction that has been acknowledged, and the read would then have to be raised to see it.
 	matters := req.at
 	if req.checking {
 		matters = max(matters, req.freshTo)

@@ -31,7 +31,7 @@ func (r *readPath) start(req *Request) {
 	}
 	switch query, _ := req.Message.Body.(*wire.StatusQuery); {
 	case query != nil && r.showKnownRecord(req, query):
-	case req.stale():
+	case req.mayMissWrites():
 		r.readLatest(req)
 	default:
 		r.advance(req)
@@ -84,7 +84,7 @@ func (r *readPath) readLeased(req *Request) {
 // readCurrent ends a read's linearizable path: the applied state has every write to its keys that was acknowledged before.
 func (r *readPath) readCurrent(req *Request) {
 	// A frozen group's keys may already belong to its neighbour.
-	if req.stale() && r.owns(req) && !r.replica.State().Frozen() {
+	if req.mayMissWrites() && r.owns(req) && !r.replica.State().Frozen() {
 		req.freshTo = r.replica.State().Closed
 		r.advance(req)
 	}

@@ -103,7 +103,7 @@ func (req *Request) AnyReaderServes() bool {
 // readsLatest reports whether the request is a read that is still on its linearizable path.
 func (req *Request) readsLatest() bool {
 	_, reads := req.Message.Body.(*wire.Read)
-	return reads && req.stale()
+	return reads && req.mayMissWrites()
 }
 
 // retryBy has the request looked at again no later than an instant, unless that is zero.

@@ -45,12 +45,13 @@ func snapshotOf(body wire.Body) snapshot {
 	return snapshot{}
 }
 
-// stale reports whether the read has yet to take the linearizable path.
-func (s *snapshot) stale() bool { return s.checking && s.freshTo == 0 }
+// mayMissWrites reports whether this is a read of the present that has yet to take the linearizable path, from
+// readLatest to readCurrent. Until it has, the applied state may lack a write that was acknowledged before it began.
+func (s *snapshot) mayMissWrites() bool { return s.checking && s.freshTo == 0 }
 
 // advance takes a read as far towards its snapshot as it can go. Whatever it stops to wait for calls this again.
 func (r *readPath) advance(req *Request) {
-	invariant.Check(!req.stale(), "a read of the present takes the linearizable path first")
+	invariant.Check(!req.mayMissWrites(), "a read of the present takes the linearizable path first")
 	if r.locks.Remove(&req.Waiter); !r.owns(req) {
 		return
 	}

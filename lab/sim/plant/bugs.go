@@ -273,8 +273,8 @@ var bugs = []bug{
 	},
 	{
 		"frozen-group-reads", "protocol/serve/read.go",
-		"req.stale() && r.owns(req) && !r.replica.State().Frozen()",
-		"req.stale() && r.owns(req)",
+		"req.mayMissWrites() && r.owns(req) && !r.replica.State().Frozen()",
+		"req.mayMissWrites() && r.owns(req)",
 	},
 
 	// Changes of voters and replicas.
