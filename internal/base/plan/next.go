@@ -25,7 +25,7 @@ func (c Condition) member() bool { return !c.Removed }
 type Step struct {
 	Plan     *Plan  // log this
 	Handover NodeID // or transfer leadership to this voter
-	Held     bool   // or wait, since the rule forbids the change of voters or replicas that is due
+	Held     bool   // or wait, since Need.Permits forbids the change of voters or replicas that is due
 }
 
 // Next returns the step that takes p towards its goal, if one can be taken now.
@@ -58,6 +58,8 @@ func (p *Plan) Reached(leader NodeID) bool {
 	return len(p.Outgoing) == 0 && actual.Equal(p.Goal)
 }
 
+// nextReaders returns the readers of the next plan: those of the goal that are fit to read. Unless the goal is Quorum
+// the present leader is wanted too, so on the way to another owner it reads until it has transferred leadership.
 func nextReaders(p *Plan, leader NodeID, condition func(NodeID) Condition) []Reader {
 	awaitingReplica := slices.ContainsFunc(p.Goal.Readers, func(id NodeID) bool {
 		c := condition(id)

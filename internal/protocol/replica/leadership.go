@@ -107,7 +107,8 @@ func (l *Leadership) Propose(command group.Command, footprint kv.Footprint) grou
 }
 
 // ProposeFor is Propose for a client's command, which another replica may wait for. If that is in another site, the
-// entry is made direct. A command that would not decode is refused, since it would stop every follower that it reached.
+// entry is made direct: its acknowledgements go to the waiter as well as to the leader (see directAcks). A command that
+// would not decode is refused, since it would stop every follower that it reached.
 func (l *Leadership) ProposeFor(
 	waiter plan.NodeID, command group.Command, footprint kv.Footprint,
 ) (group.Position, error) {

@@ -45,7 +45,7 @@ type steeringTerm struct {
 	splits   []string // likewise, in rising order
 
 	due       bool // there may be a step to take
-	held      bool // when it last looked, the rule for changes of voters forbade the next step
+	held      bool // when it last looked, plan.Need.Permits forbade the next step
 	steeredAt clock.Instant
 	pauses    pauses
 }
@@ -59,7 +59,8 @@ func (s *Steering) SetGoal(goal plan.Layout) bool {
 	return true
 }
 
-// Switch is SetGoal for a layout that counts as a switch.
+// Switch is SetGoal for a layout that changes the protocol, or the sites that lead or read. It differs only in being
+// counted and reported as a switch. Neither logs anything: step does that, at the next Flush.
 func (s *Steering) Switch(goal plan.Layout) {
 	if s.SetGoal(goal) {
 		s.isSwitch = true

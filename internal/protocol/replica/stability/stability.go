@@ -1,7 +1,8 @@
 // Package stability is the rule that says which entries of a log may be applied, and so shown to clients.
 //
 // An entry is stable when it is committed, the one before it is stable, and each reader of the plan in force
-// before it has either acknowledged it to the leader, in the leader's term, or can never read again.
+// before it has either acknowledged it to the leader, in the leader's term, or can never read again. This is not the
+// Raft library's "stable", which means only that an entry is on disk.
 //
 // So every stable entry is in the log of every replica that may answer a read by itself, and such a reader need only
 // look at its own unapplied entries to know whether its state is current. The leader applies the rule in full
