@@ -95,7 +95,8 @@ type (
 		// one then decides, and the entry resolves the transaction here as well.
 		Others *Outcome
 	}
-	// Refuse makes sure that a request never takes effect on Keys, unless it already has.
+	// Refuse makes sure that a request never takes effect on Keys, unless it already has. It is two-phase commit's vote
+	// of no, and anybody may ask for it. It does nothing to keys that are already prepared, which keep their vote.
 	Refuse struct {
 		Request RequestID
 		Keys    keys.Set

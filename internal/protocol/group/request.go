@@ -19,7 +19,7 @@ const (
 	Done     Status = iota + 1 // it took effect; of a transaction across groups, it committed
 	Prepared                   // its keys here are locked, and it commits if all groups say so
 	Refused                    // it will never take effect
-	Refuted                    // likewise, because a comparison is false and Else writes nothing
+	Refuted                    // it writes nothing, because a comparison is false and Else only reads; that is no error
 )
 
 // An Outcome is a group's answer to a request.
@@ -106,7 +106,8 @@ func (s *State) check(store kv.Reader, txn *kv.Txn, e Entry) (kv.Verdicts, error
 	return kv.CheckEntry(store, txn, s.Closed)
 }
 
-// write runs a transaction at its entry's stamp. If it meets a lock it does nothing, and has no outcome.
+// write runs a transaction at its entry's stamp. If it meets a lock it does nothing, and has no outcome. The leader's
+// handler sees that when it applies the entry, and has the request wait for the lock and be proposed again.
 func (s *State) write(store kv.Writer, w *Write, e Entry, f kv.Footprint) error {
 	s.txns.note(w.Ticket)
 	if len(s.LocksAgainst(f)) > 0 {
@@ -231,7 +232,7 @@ func (s *State) GuardedBy(id RequestID, set keys.Set) bool {
 }
 
 // QueryStatus returns how a transaction stands on some keys, with a zero Status if they have no record yet. It
-// reports false if it cannot tell, because a closed request's record may have been forgotten.
+// reports false if it cannot tell, because the request is below its sender's low-water mark and may have been forgotten.
 func (s *State) QueryStatus(id RequestID, on keys.Set) (record Outcome, known bool) {
 	record, decided := s.txns.outcome(id, on)
 	if !decided {

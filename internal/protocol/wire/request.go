@@ -66,7 +66,8 @@ type (
 	}
 	// Ping is answered once the group that holds Keys seems able to commit a write.
 	Ping struct{ Keys keys.Set }
-	// Replay asks what a transaction returns that has been committed with this outcome.
+	// Replay asks for the values that a committed transaction returns to its client. It is only a read: Txn is evaluated
+	// again on the snapshot just below its revision, and nothing is written.
 	Replay struct {
 		Txn     *kv.Txn
 		Request group.RequestID
