@@ -474,3 +474,12 @@ A boot now waits for that vote, for a second at most. Seed 424 of `TestSeeds` fo
 
 After a merge a group can hold two parts of one transaction, and the resolution of either unlocks both. Only the reads of the keys that it named were woken. The others waited for their
 retry, 0.6 s later, since the answer to an inquiry about a released lock is ignored. Found by reading. The last case of `serve/testdata/locks`.
+
+## Repeated closings filled a link, and kept it full
+
+Each message of closings repeated every change that had not been acknowledged, as often as every 5 ms, and on the lane that carries heartbeats. When a node restarts, its peers
+start new sessions, which changes every group that they lead. In the simulation, with 1,000 groups and an uplink of 1 MB/s, closings then asked for 1 to 2.9 MB/s. Heartbeats queued
+behind them, so it began again: requests took up to 5.3 s, and it had not ended after seven. Even 500 writes a second over those groups cost 590 KB/s of closings, for 217 of entries.
+
+A message may now repeat eight changes, and one more for each millisecond since the last that repeated any, and all of them after 0.4 s. Otherwise it has only the news. The same restart
+costs at most 150 KB/s and 0.4 s, and the writes 76 KB/s. The price is that with many groups changing, a lost message can hold up reads for that 0.4 s. Found by reading. `closing/testdata/repeats`.

@@ -26,7 +26,8 @@ but its clock does not, since that would be a second of skew.
 ## Telling the replicas
 
 One message has the sender's clock reading, which advances all its groups, and lists those whose logs have grown. Numbered messages with a full
-resend after a gap would stall every group's reads for a round trip at each loss. So each message repeats all that has not been acknowledged.
+resend after a gap would stall every group's reads for a round trip at each loss. So each message repeats all that has not been acknowledged,
+unless that is much: [unlimited repeats filled a link](bugs.md#repeated-closings-filled-a-link-and-kept-it-full).
 
 A closing is used only while the log matches its position. Remembering the revision alone is wrong: a second leader may replace the entry, and a
 third commit it after all.

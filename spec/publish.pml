@@ -28,7 +28,7 @@ mtype = {
 /* Bounds: CHANGES, TICKS, BOOTS (of the sender), and SLOTS (1 or 2), the messages in flight. */
 
 /* The sender. Changes are numbered afresh in each boot, but closings are named across them. */
-byte boot = 1, seq, reading, acked, dropped;
+byte boot = 1, seq, reading, acked, sent, dropped;
 byte changes;
 byte item;    /* the number of the group's last change, or 0 if the sender has no item for it */
 byte current; /* its running closing, or 0 if that has stopped */
@@ -57,9 +57,13 @@ inline end_closing() {
 
 inline change() { changes++; seq++; item = seq }
 
-inline send(m) {
+/* A message that cannot afford to repeat anything starts from the last one that was sent. */
+#define send(m) send_after(m, acked)
+
+inline send_after(m, after) {
 	m.nonce = boot; m.last = seq; m.base = reading;
-	m.since = (acked >= dropped || !keeps(start_over_on_drop) -> acked : 0);
+	m.since = (after >= dropped || !keeps(start_over_on_drop) -> after : 0);
+	sent = seq;
 	m.lists = item > m.since && (!left || m.since > 0 && keeps(tell_who_left));
 	m.runs = (m.lists -> current : 0);
 	acked = (keeps(repeat_until_acked) -> acked : seq);
@@ -112,12 +116,13 @@ active proctype Nodes() {
 	:: d_step {
 		boot < BOOTS;
 		end_closing();
-		boot++; seq = 0; acked = 0; dropped = 0; item = 0;
+		boot++; seq = 0; acked = 0; sent = 0; dropped = 0; item = 0;
 		printf("the sender restarts\n")
 	}
 	:: d_step { following != 0; following = 0; had = 0; had_base = 0; running = 0; printf("the receiver forgets\n") }
 	:: d_step { seq != 0; send(flight[0]) }
 	:: d_step { seq != 0; send(flight[SLOTS - 1]) }
+	:: d_step { seq != 0; send_after(flight[0], sent) }
 	:: d_step { receive(flight[0]) }
 	:: d_step { receive(flight[SLOTS - 1]) }
 	:: d_step { send_ack() }

@@ -7,7 +7,8 @@
 //
 // A node has thousands of groups, and most are not being written. So one message serves all the groups that two nodes
 // share. It has the sender's clock reading, which advances every one of them, and it lists only those whose logs have
-// grown. Each message repeats all the changes that have not been acknowledged, so one that is lost needs no repair.
+// grown. Each message repeats all the changes that have not been acknowledged, so one that is lost needs no repair. If
+// those are many, only some messages repeat them.
 //
 // A Publisher is the leaders' side, and a Table the replicas'. Packages lease and replica see to it that a closing
 // outlives the leader that made it.

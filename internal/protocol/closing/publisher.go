@@ -16,6 +16,15 @@ import (
 // stoppedLasts is for how long peers are told that a group has stopped. One that has missed it is sent all the groups afresh.
 const stoppedLasts = 5 * time.Second
 
+// A message may always repeat freeRepeats changes, and one more for each repeatCost since the last that repeated any.
+// After maxRepeatWait it may repeat them all. A thousand groups can change at once, and repeating those at every
+// interval would fill a link, and hold up the very acknowledgement that ends it.
+const (
+	freeRepeats   = 8
+	repeatCost    = time.Millisecond
+	maxRepeatWait = 400 * time.Millisecond
+)
+
 // A Publisher turns the promises of a node's leaders into messages. It keeps one item for each group that the node
 // leads or has lately led.
 type Publisher struct {
@@ -46,10 +55,11 @@ type item struct {
 }
 
 type audience struct {
-	acked     uint64
-	items     int                   // how many it has been told of
-	intervals map[time.Duration]int // how many want it told that often
-	sentAt    clock.Instant
+	acked, sent uint64
+	items       int                   // how many it has been told of
+	intervals   map[time.Duration]int // how many want it told that often
+	sentAt      clock.Instant
+	repeatedAt  clock.Instant // when it was last sent all that it had not acknowledged
 }
 
 // NewPublisher returns the publisher of one boot of a node.
@@ -211,6 +221,12 @@ func (p *Publisher) For(to plan.NodeID) (m wire.Closings) {
 	if peer.acked >= p.dropped {
 		m.Since = peer.acked
 	}
+	if peer.sent < p.dropped || p.mayRepeat(to, m.Since) {
+		peer.repeatedAt = peer.sentAt
+	} else {
+		m.Since = peer.sent // if one of those is lost, the peer ignores the rest until they are repeated
+	}
+	peer.sent = p.seq
 	for e := p.changes.Back(); e != nil && e.Value.(*item).seq > m.Since; e = e.Prev() {
 		switch it := e.Value.(*item); {
 		case it.promise.Terms != nil && it.promise.Terms.Audience.Has(to):
@@ -223,11 +239,31 @@ func (p *Publisher) For(to plan.NodeID) (m wire.Closings) {
 	return m
 }
 
+// mayRepeat reports whether a peer's next message can afford the changes after one that it has been sent already.
+func (p *Publisher) mayRepeat(to plan.NodeID, since uint64) bool {
+	peer := p.peers[to]
+	waited := p.clock.Since(peer.repeatedAt)
+	if peer.repeatedAt == 0 || waited >= maxRepeatWait {
+		return true
+	}
+	left := freeRepeats + int(waited/repeatCost)
+	for e := p.changes.Back(); e != nil && e.Value.(*item).seq > since && left >= 0; e = e.Prev() {
+		if it := e.Value.(*item); it.seq <= peer.sent && it.everTo.Has(to) {
+			left--
+		}
+	}
+	return left >= 0
+}
+
 // Acknowledged takes in a peer's message. Its acknowledgement may be lower than the last, if the peer has restarted.
 func (p *Publisher) Acknowledged(from plan.NodeID, m *wire.Closings) {
 	if peer := p.peers[from]; peer != nil {
+		was := peer.acked
 		if peer.acked = 0; m.AckNonce == p.nonce {
 			peer.acked = min(m.Ack, p.seq)
+		}
+		if peer.acked < was {
+			peer.repeatedAt = 0 // it can use nothing until it has been sent them again
 		}
 	}
 }
