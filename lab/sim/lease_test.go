@@ -9,7 +9,9 @@ import (
 )
 
 // Seeds seldom find this: a reader must be evicted while its lease is still being renewed, and not hear of it.
-func TestAWriteWaitsOutTheLeaseOfAnEvictedReader(t *testing.T) {
+func TestAWriteWaitsOutTheLeaseOfAnEvictedReader(t *testing.T) { withAndWithoutLag(t, evictReader) }
+
+func evictReader(t *testing.T, newScript starter) {
 	for deafAfter := time.Duration(0); deafAfter < 1500*time.Millisecond; deafAfter += 50 * time.Millisecond {
 		s := newScript(t, 1, 1, 1)
 		s.move(0, 1, 2, 3)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -64,6 +65,11 @@ func (o *operation) unknown() bool { return errors.Is(o.err, kv.ErrUnknown) }
 // simple reports whether it is one step on the latest version of one key.
 func (o *operation) simple() bool {
 	return len(o.then) == 1 && !o.then[0].ranged && len(o.conditions) == 0 && o.at == 0
+}
+
+// alwaysWrites reports whether it cannot end as a read.
+func (o *operation) alwaysWrites() bool {
+	return len(o.conditions) == 0 && slices.ContainsFunc(o.then, func(s step) bool { return s.kind != kv.OpRange })
 }
 
 // txn returns the operation as a node takes it. A witness can tell which operation a transaction

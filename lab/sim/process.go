@@ -211,6 +211,7 @@ func (p *process) iterate() {
 	if !p.midIteration {
 		inputs := p.cpu.ration(p.inbox)
 		p.inbox, p.knobs = nil, p.tuning.forIteration(p.world)
+		p.knobs.ReadLag = p.scenario.readLag
 		p.host.Advance(p.clocks())
 		for _, feed := range inputs {
 			feed()

@@ -126,6 +126,10 @@ func TestAnOldDiskElectsNobodyWhoLacksWhatItAcknowledged(t *testing.T) {
 
 // Nodes 1 and 2 end node 3's lease, and write without it. Then node 2 forgets, and finds itself beside node 3.
 func TestAnOldDiskRenewsNoLeaseThatItHelpedToEnd(t *testing.T) {
+	withAndWithoutLag(t, renewFromOldDisk)
+}
+
+func renewFromOldDisk(t *testing.T, newScript starter) {
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	s.put(1, 0, bound)

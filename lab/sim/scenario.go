@@ -27,7 +27,8 @@ type scenario struct {
 	sturdy     bool
 	controlled bool // the controller is on
 	drift      bool
-	cutting    float64 // the share of the operator's changes that are splits and merges
+	readLag    time.Duration // every read starts this far in the past; see skew.go
+	cutting    float64       // the share of the operator's changes that are splits and merges
 
 	// A run at full size plays a workload file. Its nodes have production's caches and quick disks, and
 	// its answers are judged by bench's oracle, as there are too many keys for the witness. No node may

@@ -25,6 +25,19 @@ func newScript(t *testing.T, sites ...int) *script {
 	return startScript(t, newWorld(1, nil), sites, func(_, _ int) time.Duration { return 40 * time.Millisecond })
 }
 
+// A starter is newScript, or the like.
+type starter func(t *testing.T, sites ...int) *script
+
+// withAndWithoutLag plays a story twice. The second time its reads get no help from the clocks.
+func withAndWithoutLag(t *testing.T, story func(*testing.T, starter)) {
+	story(t, newScript)
+	story(t, func(t *testing.T, sites ...int) *script {
+		s := newScript(t, sites...)
+		s.scenario.readLag = readLag
+		return s
+	})
+}
+
 // startScript is newScript in a given world, with a given round trip between each two sites.
 func startScript(t testing.TB, w *world, sites []int, rtt func(from, to int) time.Duration) *script {
 	scene := &scenario{sites: sites, keys: 4, segmentBytes: 16 << 10, logBytes: 1 << 10}

@@ -10,6 +10,7 @@
 //	go test ./lab/sim -run CutLinks -seeds 1000   seeds in which single links are cut; the same flags
 //	go test ./lab/sim -run Disasters -seeds 1000  seeds that lose a majority, and recover; likewise
 //	go test ./lab/sim -run Congested -seeds 1000  seeds with thin links and slow processors; likewise
+//	go test ./lab/sim -run Lagging -seeds 1000    seeds whose reads get no help from the clocks; likewise
 //	go run ./lab/sim/plant                        known bugs, to show that the checks catch them
 //
 // The files fall into three parts:
@@ -109,6 +110,14 @@ func RunCongested(seed uint64, trace io.Writer) Report {
 	w := newWorld(seed, trace)
 	s := newScenario(w)
 	s.withCongestion(w)
+	return run(seed, w, s)
+}
+
+// RunLagging is Run for a seed whose reads get no help from the clocks.
+func RunLagging(seed uint64, trace io.Writer) Report {
+	w := newWorld(seed, trace)
+	s := newScenario(w)
+	s.readLag = readLag
 	return run(seed, w, s)
 }
 

@@ -59,6 +59,8 @@ func TestDisasters(t *testing.T) { playSeeds(t, RunDisaster, share()/5) }
 
 func TestCongested(t *testing.T) { playSeeds(t, RunCongested, share()/25) }
 
+func TestLagging(t *testing.T) { playSeeds(t, RunLagging, share()/2) }
+
 type player func(seed uint64, trace io.Writer) Report
 
 func playSeeds(t *testing.T, play player, usual uint64) {

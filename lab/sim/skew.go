@@ -17,6 +17,13 @@ import (
 //   - When the operation began, its node's cluster time was more than epsilon behind one that had already given an answer.
 //
 // Such an operation may be ordered before those that had ended, if they are on other keys. Nothing else is excused.
+//
+// Nodes hear each other's clocks, so even wild ones are seldom more than a trip apart. Reads would then be fresh by their
+// revisions alone, and a broken lease or quorum read would go unseen. So a lagging run, which is a kind of its own, starts
+// every read seconds in the past. All that keeps it fresh there is what must do so whatever the clocks say.
+
+// readLag outlasts every lease, and most faults.
+const readLag = 5 * time.Second
 
 // A skew is what a run knows of its clocks.
 type skew struct {
@@ -88,7 +95,8 @@ func epsilon(view *membership.View) time.Duration {
 
 // begins is called as a node takes an operation in.
 func (s *skew) begins(p *process, o *operation) {
-	if o.skewed = s.wild && p.host.Reading() < s.passed; o.skewed {
+	lags := p.scenario.readLag > 0 && !o.alwaysWrites()
+	if o.skewed = lags || s.wild && p.host.Reading() < s.passed; o.skewed {
 		p.counts["operation begun under skew"]++
 	}
 }

@@ -88,6 +88,9 @@ type Knobs struct {
 	// MaxAppendBytes bounds the entries in one message, and MaxInflightAppends the messages that a
 	// follower has not acknowledged.
 	MaxAppendBytes, MaxInflightAppends int
+	// ReadLag has reads of the present start this far below the cluster time, as if that were so far behind. It gives up
+	// what such skew would, which is only the order between unrelated keys.
+	ReadLag time.Duration
 	// AssumeThin has a bit for each node, by its ID modulo 64, whose link is taken to be thin whatever has been measured.
 	AssumeThin uint64
 	// MaxEarlyMessages bounds the messages that are kept for groups which a node does not have yet.

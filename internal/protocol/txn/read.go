@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -78,7 +79,9 @@ func (p parts) newest() (at, reveals kv.Revision) {
 // The first asks every group for its keys at the clock's reading. A group that has a later version of them reads at
 // that instead. If they have all read at one revision, that is the answer. If not, they are asked again for the
 // highest. Every write that was acknowledged before the read began is at or below it, so nothing more is checked.
-func (c *Coordinator) read(op *operation) { c.readRound(op, c.Clock.Reading(), wire.Latest) }
+func (c *Coordinator) read(op *operation) {
+	c.readRound(op, c.Clock.Reading()-clock.Revisions(c.Knobs.ReadLag), wire.Latest)
+}
 
 func (c *Coordinator) readRound(op *operation, at kv.Revision, mode wire.ReadMode) {
 	body := func(span keys.Span) wire.Body { return &wire.Read{Txn: op.txn.Clip(span), At: at, Mode: mode} }

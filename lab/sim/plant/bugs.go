@@ -16,6 +16,12 @@ var scripts = map[string]string{
 	"skip-lease-wait":        "TestAWriteWaitsOutTheLeaseOfAnEvictedReader",
 }
 
+// hiddenByClocks are the bugs in the linearizable path, which a read with a good clock does not need.
+var hiddenByClocks = []string{
+	"ack-before-readers", "echo-without-readers", "outstay-short-grant", "lease-never-lapses", "read-after-release",
+	"read-past-tail", "leader-ignores-direct", "read-while-removed", "quorum-read-of-minority", "frozen-group-reads",
+}
+
 var bugs = []bug{
 	// Stability and leases.
 	{

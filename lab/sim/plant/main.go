@@ -60,6 +60,9 @@ func (b bug) hunt(root string, seeds int) (string, error) {
 		return "", err
 	}
 	script, player := scripts[b.name], "TestSeeds"
+	if slices.Contains(hiddenByClocks, b.name) {
+		player = "TestLagging"
+	}
 	if strings.HasPrefix(b.name, "recover-") {
 		player = "TestDisasters"
 	}
