@@ -14,8 +14,13 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/reserve"
 )
 
-// inheritedFor is how long the traffic from before a split is taken to have lasted.
-const inheritedFor = 500 * time.Millisecond
+const (
+	// inheritedFor is how long the traffic from before a split is taken to have lasted.
+	inheritedFor = 500 * time.Millisecond
+	// demandLag is how long the size of a surge takes to show in a group's rates. Its mix shows much sooner, and that
+	// is enough to win a switch, but not to know whether the switch fits a link.
+	demandLag = 1500 * time.Millisecond
+)
 
 // conform keeps the goal's choice if that is within the bounds that the policy and failures set. Otherwise it decides
 // on the best that is.
@@ -125,7 +130,7 @@ func (c *chooser) choose(s *situation, priced *model.Model, counts model.Flows, 
 	}
 	best := &c.candidate
 	if best.Obstacle == "" {
-		best.Obstacle = c.obstacle(s, best.Choice)
+		best.Obstacle = c.obstacle(s, best)
 	}
 	if best.Obstacle != "" {
 		if best.Saving >= rebalance.GreatSaving { // so that the answer is here by the time that it wins
@@ -140,8 +145,10 @@ func (c *chooser) choose(s *situation, priced *model.Model, counts model.Flows, 
 }
 
 // obstacle says why a switch that has been earned must wait, if it must.
-func (c *chooser) obstacle(s *situation, to model.Choice) string {
-	switch {
+func (c *chooser) obstacle(s *situation, winner *decide.Candidate) string {
+	switch to := winner.Choice; {
+	case to.Leader != s.choice.Leader && s.view.World.Links[to.Leader].Out.Known() && winner.Age < demandLag:
+		return "its traffic may still be rising past what that site's link can carry"
 	case s.view.Overloaded() && addsWork(s.model, s.choice, to):
 		return "the cluster is overloaded, and more readers would be more work"
 	case c.claimant.ReserveSwitch(s.model, s.choice, to) != reserve.Granted:

@@ -271,6 +271,12 @@ func (c *Controller) Tick() {
 
 func (c *Controller) startRound() {
 	view, linked := c.View(), c.peers.Linked()
+	in, out := view.World.Thin()
+	for _, node := range linked {
+		if view.Places.SitesOf(plan.Nodes{node})&(in|out) != 0 {
+			c.Output().Pardon = append(c.Output().Pardon, node)
+		}
+	}
 	c.monitor.UpdateConditions(linked)
 	if c.ticks/ticksPerRound%roundsPerLoadReport == 0 {
 		c.sendLoadReport(linked)
@@ -298,6 +304,7 @@ func (c *Controller) announce(direction string, was, is model.Pipe) {
 func (c *Controller) sendLoadReport(linked plan.Nodes) {
 	view := c.View()
 	traffic := c.traffic.Read(view.Clock.Now(), view.Membership.SiteOf(view.Self), view.Membership.SiteOf, c.lanes.Unsent)
+	c.monitor.NoteJammed(c.traffic.Jammed())
 	thin, _ := view.World.Thin()
 	for site := range thin.All() {
 		planned := capacity.Planned{To: view.Places.Sites[site]}

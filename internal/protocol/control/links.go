@@ -240,12 +240,16 @@ func (g *linkGuard) takeBack(s *situation, present variant) model.Sites {
 	return 0
 }
 
-// cheapest returns the best variant that fits the links. Its cost is infinite if there is none.
+// cheapest returns the best variant that fits the links. Its cost is infinite if there is none. It moves no leader
+// behind a crowded link: that might save a few bytes on the way in, but the group's next surge would be led from there.
 func (g *linkGuard) cheapest(m *model.Model, spared model.Sites) variant {
 	best := variant{cost: math.Inf(1)}
 	for _, choice := range m.Choices() {
 		cost := costOf(m, choice)
 		if choice.Leader != m.Demand.Home {
+			if m.World.Crowded().Has(choice.Leader) {
+				continue
+			}
 			cost *= 1 + worthwhile
 			if g.claimant.Pressed(choice.Leader) {
 				cost *= pressedLeaderCost

@@ -12,7 +12,10 @@ type Output struct {
 	rebalance.Output
 	Commands []Command // in order
 	Queries  []Query
-	Events   []event.Event
+	// Pardon lists nodes behind thin links. Their silences may only be queues, so their quarantines are to be cut
+	// short.
+	Pardon []plan.NodeID
+	Events []event.Event
 }
 
 // Reset empties the output, and keeps its buffers.
@@ -21,7 +24,7 @@ func (o *Output) Reset() {
 	clear(o.Commands)
 	clear(o.Queries)
 	clear(o.Events)
-	o.Messages, o.Watch = o.Messages[:0], o.Watch[:0]
+	o.Messages, o.Watch, o.Pardon = o.Messages[:0], o.Watch[:0], o.Pardon[:0]
 	o.Commands, o.Queries, o.Events = o.Commands[:0], o.Queries[:0], o.Events[:0]
 }
 

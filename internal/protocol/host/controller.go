@@ -51,6 +51,9 @@ func (h *Host) drainController() {
 	for _, id := range out.Watch {
 		h.node.Peers.Watchlist.Watch(id)
 	}
+	for _, id := range out.Pardon {
+		h.node.Peers.ShortenQuarantine(id)
+	}
 	h.node.record(out.Events...)
 	out.Reset()
 }

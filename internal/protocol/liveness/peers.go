@@ -125,6 +125,13 @@ func (p *Peers) shortenQuarantines(site plan.Site) {
 	}
 }
 
+// ShortenQuarantine cuts a long quarantine short, because the node's silences may have been a queue on its link.
+func (p *Peers) ShortenQuarantine(id plan.NodeID) {
+	if peer := p.byID[id]; peer != nil {
+		peer.quarantine.shorten()
+	}
+}
+
 // Leave has this node's heartbeats say that it is shutting down.
 func (p *Peers) Leave() { p.leaving = true }
 

@@ -26,7 +26,7 @@ import (
 //	run DURATION                                        print what each tick finds, and when
 //	pause DURATION                                      let time pass, with no iteration
 //	show NODES QUESTION... | self QUESTION...           see describe and describeSelf
-//	leave | remove NODE | pin SITE | reroute NODE | empty NODE
+//	leave | remove NODE | pin SITE | shorten NODE | reroute NODE | empty NODE
 //	await NODES | inquire NODES
 //	packet NODE nonce=N start=COUNT count=COUNT | notice nonce=N count=COUNT | check [group-confirmed]
 func TestScripts(t *testing.T) {
@@ -107,6 +107,8 @@ func (s *script) call(c envtest.Command) {
 	case "pin":
 		s.members.Policies = policy.Table{{PinLeader: plan.Site(c.Arg(0).Text)}}
 		s.SetMembership(new(s.members))
+	case "shorten":
+		s.ShortenQuarantine(c.Arg(0).Node())
 	case "reroute":
 		s.Reroute(c.Arg(0).Node())
 	case "empty":

@@ -30,8 +30,8 @@ func LinkClaims(m *model.Model, to model.Choice) Claims {
 		return added
 	}
 	for site, t := range m.Transfers(to) {
-		link, present := m.World.Links[site], m.Demand.Present[site]
-		added[site].In, added[site].Out = link.In.Claim(t.In-present.In), link.Out.Claim(t.Out-present.Out)
+		claim := m.World.Links[site].Claim(m.Demand.Present[site], t)
+		added[site].In, added[site].Out = claim.In, claim.Out
 	}
 	return added
 }

@@ -81,7 +81,7 @@ func (l *Learner) Update(now clock.Instant, sites []plan.Site, self plan.NodeID,
 	}
 	return Link{
 		In:  update(&l.in, first.In, fullIn, func(r *Report) Rate { return r.In }),
-		Out: update(&l.out, first.Out, fullOut, func(r *Report) Rate { return r.Out }),
+		Out: l.out.presume(l.in.capacity, update(&l.out, first.Out, fullOut, func(r *Report) Rate { return r.Out })),
 	}
 }
 

@@ -59,7 +59,7 @@ func (c *cluster) known() map[string]float64 {
 	for _, site := range sites {
 		link := c.learners[0].Link(site)
 		for direction, pipe := range map[string]Pipe{" in": link.In, " out": link.Out} {
-			if pipe.Known() {
+			if pipe.Known() && !pipe.Presumed {
 				known[string(site)+direction] = math.Round(pipe.Capacity / mb)
 			}
 		}
@@ -272,5 +272,29 @@ func TestAWaitForARetransmissionIsNoQueue(t *testing.T) {
 	queue(75*ms, 300*ms)
 	if lost, full := queue(275*ms, 300*ms), queue(475*ms, 300*ms); lost != 0 || full != 100 {
 		t.Errorf("the queues were %v and %v ms", lost, full)
+	}
+}
+
+func TestASiteIsJammedWhileEveryPacketFromItIsVeryLate(t *testing.T) {
+	var m Meter
+	now := clock.Instant(time.Hour)
+	// The delays are in milliseconds, for two nodes in site a and one each in b and c.
+	jammed := func(delays ...time.Duration) int {
+		now = now.Add(time.Second)
+		for node, delay := range delays {
+			m.Received(Path{Peer: plan.NodeID(node)}, 100, 1, now.Add(-delay*time.Millisecond), now, 0)
+		}
+		m.Read(now, "e", func(node plan.NodeID) plan.Site { return sites[max(node, 1)-1] }, func(Path) int { return 0 })
+		return len(m.Jammed())
+	}
+	jammed(0, 0, 0, 0)
+	if jammed(300, 300, 0, 0) != 1 {
+		t.Error("a site is not jammed, although all its nodes are late")
+	}
+	if jammed(300, 0, 0, 0) != 0 {
+		t.Error("one late node jams its site")
+	}
+	if jammed(300, 300, 300, 0) != 0 {
+		t.Error("most sites are late, and this node blames them")
 	}
 }

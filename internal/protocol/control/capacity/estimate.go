@@ -101,9 +101,18 @@ func (e *estimate) update(elapsed time.Duration, r Rate, seen sign) Pipe {
 	return pipe
 }
 
+// presume returns p, or if that has no limit, one with the capacity of the other direction. Most links are as wide one
+// way as the other, and it takes a flood of seconds to find out. A link that has lately carried more is not one of them.
+func (e *estimate) presume(capacity float64, p Pipe) Pipe {
+	if p.Known() || capacity == 0 || e.peak > capacity {
+		return p
+	}
+	return Pipe{Capacity: capacity, Used: e.used, Presumed: true}
+}
+
 // follow keeps the estimate of a node that stands by in line with that of the one which speaks for the site.
 func (e *estimate) follow(p Pipe) {
-	if p.Known() {
+	if p.Known() && !p.Presumed {
 		e.capacity, e.left = p.Capacity, max(e.left, takeOver)
 	}
 }

@@ -16,6 +16,9 @@ const Period = 400 * time.Millisecond
 // clocks drift apart by a few milliseconds in that time, and a queue is relieved long before.
 const basePeriod = 30 * time.Second
 
+// A site is jammed while even its heartbeats queue for longer than this.
+const jammedAbove = 200 * time.Millisecond
+
 // A Report is what one node has measured since its last, and what it makes of its own site's link.
 type Report struct {
 	In, Out  Rate      // of the node's traffic with other sites
@@ -75,6 +78,7 @@ func (p *codedPipe) Code(c *codec.Coder) {
 	codeWhole(c, 2, &p.Used)
 	codec.Uint(c, 3, &p.Pressure)
 	codeWhole(c, 4, &p.Pace)
+	codec.Bool(c, 5, &p.Presumed)
 }
 
 // Code implements codec.Value.
@@ -105,6 +109,7 @@ type Meter struct {
 	peers  map[plan.NodeID]*peer
 	order  []*peer // the same, in the order first seen
 	readAt clock.Instant
+	least  map[plan.Site]time.Duration // the queue that every packet from a site met, at the last Read
 }
 
 type peer struct {
@@ -188,6 +193,7 @@ func (m *Meter) Read(now clock.Instant, home plan.Site, siteOf func(plan.NodeID)
 	seconds := max(now.Sub(m.readAt), time.Millisecond).Seconds()
 	m.readAt = now
 	var r Report
+	m.least = make(map[plan.Site]time.Duration)
 	m.order = slices.DeleteFunc(m.order, func(p *peer) bool {
 		site, active := siteOf(p.id), false
 		for i := range p.lanes {
@@ -201,6 +207,9 @@ func (m *Meter) Read(now clock.Instant, home plan.Site, siteOf func(plan.NodeID)
 			}
 			if l.timed && !l.Background { // background bytes wait for their turn on purpose
 				r.arrive(site, in, float64(l.least)/float64(time.Millisecond))
+				if other, seen := m.least[site]; !seen || l.least < other {
+					m.least[site] = l.least
+				}
 			}
 			*l = lane{Path: l.Path, accepted: waiting, arrivedAt: l.arrivedAt}
 		}
@@ -211,6 +220,21 @@ func (m *Meter) Read(now clock.Instant, home plan.Site, siteOf func(plan.NodeID)
 		return false
 	})
 	return r
+}
+
+// Jammed returns the sites from which every packet was very late, as of the last Read. If that is half of them, the
+// cause is more likely to be at this end, and it returns none.
+func (m *Meter) Jammed() (sites []plan.Site) {
+	for site, least := range m.least {
+		if least > jammedAbove {
+			sites = append(sites, site)
+		}
+	}
+	if 2*len(sites) >= len(m.least) {
+		return nil
+	}
+	slices.Sort(sites)
+	return sites
 }
 
 func (r *Rate) add(background bool, bytes float64) {

@@ -18,6 +18,10 @@ const (
 	// A group claims twice what it would add, but no more than this share of the link besides. So the last of
 	// the room goes to small groups, whose bytes are likely to be worth more.
 	greatestMargin = 0.08
+	// What it would add to a site's outgoing traffic must fit this many times over. A replica behind a full link is
+	// simply spared. But a leader multiplies any surge by its followers, delays every site, and must leave through its
+	// own queue. And plans change when traffic does, which is when the measurements are furthest behind.
+	surge = 4
 	// Bytes that take less than this share of a link are not worth sparing it until it is crowded.
 	slightShare = 0.01
 
@@ -40,6 +44,8 @@ type Pipe struct {
 	Pressure uint8   // zero unless it is crowded; it rises for as long as that lasts
 	// Pace is the most that one node may send another in the background, or zero for as much as it can.
 	Pace float64
+	// Presumed says that it has not been seen full, and its capacity is that of the other direction.
+	Presumed bool
 }
 
 // Known reports whether the pipe has a known limit.
@@ -53,12 +59,15 @@ func (p Pipe) Room() float64 {
 	return Admitted*p.Capacity - p.Used
 }
 
-// Claim returns the room that it takes to add some bytes a second.
-func (p Pipe) Claim(added float64) float64 {
-	if added <= 0 || !p.Known() {
-		return 0
+// Claim returns the room that it takes in each direction to go from one transfer to another.
+func (l Link) Claim(from, to Transfer) (claim Transfer) {
+	if added := to.In - from.In; added > 0 && l.In.Known() {
+		claim.In = added + min(added, greatestMargin*l.In.Capacity)
 	}
-	return added + min(added, greatestMargin*p.Capacity)
+	if added := to.Out - from.Out; added > 0 && l.Out.Known() {
+		claim.Out = surge * added
+	}
+	return claim
 }
 
 // Slight reports whether so many bytes a second make no difference to the pipe.
@@ -179,10 +188,10 @@ func (m *Model) Fits(c Choice) bool {
 	if m.Demand.Present == nil {
 		return true
 	}
-	fits := func(p Pipe, added float64) bool { return p.Claim(added) <= max(p.Room(), 0) }
 	for site, t := range m.Transfers(c) {
-		link, present := m.World.Links[site], m.Demand.Present[site]
-		if !fits(link.In, t.In-present.In) || !fits(link.Out, t.Out-present.Out) {
+		link := m.World.Links[site]
+		claim := link.Claim(m.Demand.Present[site], t)
+		if claim.In > max(link.In.Room(), 0) || claim.Out > max(link.Out.Room(), 0) {
 			return false
 		}
 	}

@@ -47,11 +47,14 @@ func TestTheBytesThatAPlanPutsOnEachLink(t *testing.T) {
 
 func TestAPlanMustFitAndBytesAreFreeUntilALinkIsCrowded(t *testing.T) {
 	w := modeltest.FiveRegions()
-	w.Links[modeltest.Genoa].Out = model.Pipe{Capacity: 3.5e6, Used: 1e6}
+	w.Links[modeltest.Genoa].Out = model.Pipe{Capacity: 7e6, Used: 1e6}
 	m := filing(w, modeltest.Bounds())
 	m.Demand.Present = m.Transfers(ownerAtRotterdam)
 	if m.Fits(rowaaAtGenoa) || !m.Fits(ownerAtGenoa) {
 		t.Error("two replicas of each write should fit, and four should not")
+	}
+	if w.Links[modeltest.Genoa].Out.Capacity = 3.5e6; m.Fits(ownerAtGenoa) {
+		t.Error("a leader should not come to a link that has no room for a surge")
 	}
 	if m.AnticipateCrowding(); m.BytesCost(rowaaAtGenoa) != 0 {
 		t.Error("bytes have a price on a link with room")

@@ -6,6 +6,7 @@
 package monitor
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -20,6 +21,10 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance/place"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
+
+// A jammed site's word of its own link waits in the same queue as the rest. So its link counts as full for this long,
+// which lets the site learn its capacity and say so.
+const jamMemory = 3 * time.Second
 
 // Peers is what the failure detector knows of the other nodes.
 type Peers interface {
@@ -47,6 +52,7 @@ func New(config Config) *Monitor {
 	m := &Monitor{View{
 		Self: config.Self, Clock: config.Clock, DistancesOnly: config.DistancesOnly,
 		peers: config.Peers, gauge: gauge.New(nil), conditions: newConditions(),
+		jammedAt: make(map[plan.Site]clock.Instant),
 	}}
 	m.SetMembership(config.Membership)
 	return m
@@ -89,6 +95,13 @@ func (m *Monitor) Report(linked plan.Nodes, traffic capacity.Report) *wire.LoadR
 	return report
 }
 
+// NoteJammed takes in the sites from which even heartbeats are queueing.
+func (m *Monitor) NoteJammed(sites []plan.Site) {
+	for _, site := range sites {
+		m.jammedAt[site] = m.Clock.Now()
+	}
+}
+
 // nodesUp returns how many nodes of this site are not known to be down.
 func (m *Monitor) nodesUp() (up int) {
 	if m.Home < 0 {
@@ -104,7 +117,12 @@ func (m *Monitor) nodesUp() (up int) {
 
 // UpdateWorld brings what has been heard of links and queues into the World.
 func (m *Monitor) UpdateWorld() {
+	maps.DeleteFunc(m.jammedAt, func(_ plan.Site, at clock.Instant) bool { return m.Clock.Since(at) > jamMemory })
+	m.jammed = 0
 	for site, name := range m.World.Names {
+		if _, jammed := m.jammedAt[name]; jammed && !m.DistancesOnly {
+			m.jammed |= model.Only(site)
+		}
 		link, old := m.links.Link(name), m.World.Links[site]
 		if m.DistancesOnly {
 			link = model.Link{}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/capacity"
 	ct "github.com/shapeshift-kv/shapeshift/internal/protocol/control/controltest"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model/modeltest"
@@ -17,6 +18,7 @@ import (
 //	start [nodes=...]   starts again
 //	group               describes the group (see controltest.NewReplica)
 //	run for=D           describes the listed nodes (see controltest.Cluster.Describe), lets time pass, and prints changes
+//	jam site=S          notes that even the heartbeats from a site are queueing
 //	path to=N           prints what is known of the way to a node
 func TestScripts(t *testing.T) {
 	modeltest.RunScripts(t, func() modeltest.Script { return new(script).run })
@@ -40,6 +42,8 @@ func (s *script) run(c modeltest.Line, input []modeltest.Line) string {
 	case "run":
 		s.Describe(input)
 		return s.play(c.Duration("for"))
+	case "jam":
+		s.monitor.NoteJammed([]plan.Site{plan.Site(c.Text("site"))})
 	case "path":
 		v, to := &s.monitor.View, ct.ID(c.Text("to"))
 		return fmt.Sprintf("%s, %v away: capacity %.0f MB/s, may be full: %v, has a thin uplink: %v",

@@ -29,6 +29,8 @@ type View struct {
 	meter      gauge.Meter
 	gauge      *gauge.Gauge
 	links      capacity.Learner
+	jammedAt   map[plan.Site]clock.Instant // when each site was last seen jammed
+	jammed     model.Sites                 // those that have been within jamMemory
 	conditions conditions
 }
 
@@ -93,7 +95,8 @@ func (v *View) LinkFull(to plan.NodeID) bool {
 		return false
 	}
 	out, in := v.pipesTo(to)
-	return out.Known() || in.Known() || v.gauge.Full.Has(v.Home) || (v.gauge.Full | v.gauge.Backlogged).Has(there)
+	return out.Known() || in.Known() || v.gauge.Full.Has(v.Home) ||
+		(v.gauge.Full | v.gauge.Backlogged | v.jammed).Has(there)
 }
 
 // ThinUplink reports whether a node's site may be able to send only so much to other sites. A link that is thin
