@@ -1,6 +1,8 @@
 package host
 
 import (
+	"time"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
@@ -18,6 +20,11 @@ type installer struct {
 	receiver snapshot.Receiver
 	underWay map[*snapshot.Incoming]installation
 }
+
+// A node that is late to apply a split is offered snapshots of the new group meanwhile, since it has no replica. The
+// split gives it all that data. So over a thin link it declines them for this long afterwards, by when the leader has
+// heard, and sends its log if that will do.
+const staleOffersLast = time.Second
 
 // An installation is what the host remembers of a snapshot while the store takes it.
 type installation struct {
@@ -37,6 +44,9 @@ func (in *installer) receiveOffer(from plan.NodeID, offer *wire.Offer) {
 	terms := snapshot.Terms{Wanted: in.wants(s), Demand: h.dispatcher.redirects.Demand(id)}
 	terms.Room = upkeep.SnapshotRoom(space, h.node.Peers.OwnDisk.Room(), h.replicas.Has(id) || id == plan.SystemGroup)
 	if rep := h.replicas.Get(id); rep != nil {
+		if offer.Thin && rep.splitAt != 0 && h.node.Clock.Since(rep.splitAt) < staleOffersLast {
+			terms.Wanted = false
+		}
 		terms.Own = &snapshot.Own{
 			State: rep.state(), Bytes: rep.size.Usage().TotalBytes,
 			Room: upkeep.HistoryRoom(space), Retains: h.maintainer.gc.Retains,

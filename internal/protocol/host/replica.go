@@ -36,6 +36,7 @@ type localReplica struct {
 	orphansAt clock.Instant // when its leader last looked for abandoned prepare records
 	effort    uint64        // the entries that it has applied, a large one counting as several
 	merger    reconfig.Merger
+	splitAt   clock.Instant // when it was born of a split on this node, if it was
 
 	sealed      bool        // by a recovery
 	exhaustedAt kv.Revision // its closed revision before that had it apply entries which may never have been committed
@@ -47,6 +48,9 @@ type localReplica struct {
 // open puts a replica in the replica set. firstLeader is zero unless the state has just been born of a split.
 func (h *Host) open(state *group.State, firstLeader plan.NodeID, check rollback.Check) (*localReplica, error) {
 	rep := &localReplica{host: h, saved: state.Applied}
+	if firstLeader != 0 {
+		rep.splitAt = h.node.Clock.Now()
+	}
 	log, err := h.node.Logs.Open(state.ID, state.Applied)
 	if err != nil {
 		return nil, err

@@ -141,6 +141,9 @@ func (p *Placer) Relieve(g *place.Group, rates model.Flows, from plan.NodeID, m 
 	// saturated will do so until it is moved.
 	urgent := m.Urgent && !p.view.LinkFull(from)
 	lags := func(node plan.NodeID) bool { return !urgent && g.Condition(node) == place.Behind }
+	// A moved replica's log begins at its snapshot. Once it led, one that is behind a thin link would have to be sent
+	// all the data again, however little it lacked.
+	needsLog := func(node plan.NodeID) bool { return !m.Urgent && p.view.LinkFull(node) && g.Condition(node) != place.Ready }
 	reason := "uneven"
 	if m.Urgent {
 		reason = "saturated"
@@ -149,7 +152,7 @@ func (p *Placer) Relieve(g *place.Group, rates model.Flows, from plan.NodeID, m 
 	case lags(from): // its work is catching up, perhaps on keys that have been split off already
 	case m.To == 0:
 		return Relief{Split: true}
-	case slices.ContainsFunc(goal.Voters, lags):
+	case slices.ContainsFunc(goal.Voters, lags) || slices.ContainsFunc(goal.Replicas, needsLog):
 	case !goal.Replicas.Has(m.To):
 		// A move that the donor's own reads have caused says nothing of the other sites.
 		reads := rates[max(p.view.Places.Site(from), 0)].Reads

@@ -63,7 +63,8 @@ func (l *Leader) OutrunsLink() bool {
 		}
 		owed, fromLog := f.Owed()
 		owed += f.bytes + l.Group.BytesAfter(l.Log.Last().Index)
-		return !fromLog || float64(owed) > capacity*(f.roundTrip()+maxLinkBacklog).Seconds()
+		// One that has yet to acknowledge anything may be owed far more: all of a log that this group was split from.
+		return !fromLog || f.match == 0 || float64(owed) > capacity*(f.roundTrip()+maxLinkBacklog).Seconds()
 	})
 }
 
