@@ -483,3 +483,9 @@ behind them, so it began again: requests took up to 5.3 s, and it had not ended 
 
 A message may now repeat eight changes, and one more for each millisecond since the last that repeated any, and all of them after 0.4 s. Otherwise it has only the news. The same restart
 costs at most 150 KB/s and 0.4 s, and the writes 76 KB/s. The price is that with many groups changing, a lost message can hold up reads for that 0.4 s. Found by reading. `closing/testdata/repeats`.
+
+## A restart just after a recovery could give two writes one revision
+
+A boot stamps above the ceiling on its disk. But a recovery starts all its groups at one revision, 1.6 s ahead, which is above that ceiling. A node that wrote to one of them,
+crashed, and then wrote to another took the same stamp twice. A boot now also stamps above every stamp on its disk. Seed 2622 of `TestDisasters` found it.
+`TestARestartJustAfterARecoveryRepeatsNoStamp`.

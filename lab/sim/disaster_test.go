@@ -159,3 +159,28 @@ func TestADisasterReplaysExactly(t *testing.T) {
 		}
 	}
 }
+
+// Both groups start again at one revision, which is further ahead than the ceiling on the survivor's disk.
+func TestARestartJustAfterARecoveryRepeatsNoStamp(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.move(0, 1, 2, 3)
+	s.cutAt(2)
+	s.expect(5*time.Second, s.settled)
+	survivor, wrote := s.byID[1], false
+	s.tripwire = tripwire{
+		cue: func(happening any) bool { return is[*group.Lead](happening) && len(s.loss.spans) > 0 },
+		trip: func(*machine) {
+			s.startPuts(1, 0)
+			s.after(50*time.Millisecond, func() {
+				s.crash(survivor)
+				s.boot(survivor, false)
+			})
+			s.after(200*time.Millisecond, func() { s.startPuts(1, 3) })
+			wrote = true
+		},
+	}
+	s.recoverFrom(s.byID[2], s.byID[3])
+	if s.put(1, 0, 2*bound); !wrote || len(s.witness.versions[0]) != 3 || len(s.witness.versions[3]) != 2 {
+		t.Errorf("the keys have %v", s.witness.versions)
+	}
+}

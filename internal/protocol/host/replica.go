@@ -110,7 +110,9 @@ func (h *Host) reopen() error {
 
 // recallJump moves the clock up to a stamp on disk, if that is further ahead than any leader stamps. The cluster time is
 // saved only with the heartbeats, so it may have jumped since. The group's requests would wait for as long as the jump.
+// In any case it uses no stamp again. After a recovery they may be above the ceiling on disk, which covers the others.
 func (h *Host) recallJump(stamp kv.Revision) {
+	h.node.Stamper.SetFloor(stamp)
 	const furthestAhead = 8 * clock.MaxLead // a recovery stamps half as far
 	if stamp > h.node.Clock.Reading()+clock.Revisions(furthestAhead) {
 		h.node.Clock.Hear(stamp)
