@@ -46,7 +46,7 @@ Probing ahead of need would fill production links on purpose, so the first surge
 3. **Estimate.** Two level readings with a queue give a capacity, for that direction. It is *sure* if many connections and several nodes
    shared the queue, and is then remembered for up to half an hour. Otherwise it lasts 10 s.
 4. **Price.** The model counts the bytes that a plan puts on each link: writes to the leader, entries to each replica, and remote reads.
-   A plan that would take a link past 85% cannot be chosen. Past 93%, or with a queue, bytes have a price, which doubles for as long as
+   A plan that would take a link past 85% cannot be chosen, and what it adds to an uplink [counts four times](#tests-that-passed-by-luck). Past 93%, or with a queue, bytes have a price, which doubles for as long as
    that lasts. So groups leave in order of the latency that they lose for each byte saved, with no one in charge of the order.
 5. **Spare.** A spared replica neither reads nor leads, and votes only if there is no other. It is taken back once it has caught up, if
    that lowers latency and the site grants the bytes.
@@ -138,7 +138,71 @@ The start of `island-sale` is fragile either way: 7938d69 failed 877 (in 40 s), 
 A cure must probably tell a machine's limit from a link's. An import that is paced to a false capacity seldom sends enough to disprove it. We did not try
 pacing only by estimates that are sure, nor letting an import probe for more.
 
+## Tests that passed by luck
+
+The three fault tests of `collapse_test.go` each run one seed. With others, most failed. The tests are as they were, and these are their
+results with the seed changed in a scratch copy. "Before" is the first build with snapshot reads.
+
+| seeds that pass | before, of 1 to 8 | after, of 1 to 8 | after, of 9 to 16, which were not used to find causes |
+| --- | --- | --- | --- |
+| thin hub, fair | 3 | 8 | 8 |
+| thin hub, bloated | 1 | 7 | 8 |
+| far leader | 1 (the others failed 1,602 to 2,606 operations) | 7 (194) | 6 (98, 621) |
+
+There were three causes.
+
+**Reads fed the flood.** A reader can use a closing only once it has the entries before it. Behind a leader's full uplink those are late, so
+every read of the group waited, and was passed on to the leader. Its answers then took half of that uplink, and its offer to hand over
+expired in the queue, again and again. A reader now keeps its reads: whatever delays its entries would delay the answer too. That alone took the
+far leader from one seed to six. We first kept them only behind a link known to be thin. One run then failed 4,880 operations, in the seconds before it was known.
+
+**Leaders came to the hub, and a surge found them there.** A replica behind a full link is simply spared. A leader there multiplies the surge by its
+followers, delays every site, and must leave through its own queue. So the two directions are no longer treated alike:
+
+| how it came | now |
+| --- | --- |
+| Only the downlink had ever been full, so the uplink seemed to have no limit. | An uplink is presumed as thin as its downlink, unless it has lately carried more. |
+| It fitted at the quiet rate. | What a plan adds to an uplink must fit four times over. With the old margin, 3 runs of 16 flooded at the first surge. |
+| It fitted 0.4 s into a surge, when the rates showed half of it. | A leader moves to a thin site only on 1.5 s of evidence. |
+| Leading there saved a crowded downlink a few hundred bytes a second. | Relief moves no leader to a crowded site. |
+
+The first two rules together left the fair case at three seeds, the last made it six, and the third seven. The price is that the hub does not lead its own
+surge, although that would just fit: about 16 ms in that phase, where 13 is possible.
+
+**The load left the hub behind.** Of its 14 MB, 11 are admitted in the first quarter of a second, before anything can be known. The rest should then
+wait until the hub has caught up, and the hub should be sent everything once. Each line is the bloated case with one rule left out.
+
+| what happened | now | seeds of 8 without it (7 with) |
+| --- | --- | --- |
+| The hub's report of its capacity waited 3 to 4 s in its own queue. | A site from which even heartbeats are 200 ms late counts as full for 3 s. | 5 |
+| A group that had just been split off seemed to owe the hub nothing. | An import waits for a thin replica that has yet to acknowledge anything. | 5 |
+| The leader moved within its site, to a replica with no old entries, so the hub was sent 12 MB again. | Replicas are not moved, unless a node is saturated, while one is behind over a thin link. | 3 |
+| On reaching a split, the hub accepted a snapshot of what the split had just given it. | It declines them for a second. | 5 |
+| Its heartbeats had come in bursts, so it counted as flapping, and got no reads for 27 s after catching up. | Quarantines behind a thin link are cut to 3 s. This had been removed as useless, which it was while the hub was behind anyway. | 0 |
+
+Bloated loads now take 21 to 31 s where they took 4 to 22. Catching up in the foreground for at most 150 ms, in place of 500, changed nothing.
+
+Other workloads, by `TestPlay`. Most are at a tenth of the rate, half of the length and a twentieth of the rows, in batches of a tenth. `harbourline` is at a twentieth of the
+rate, a quarter of the length and a fiftieth of the rows. The two builds differ by other changes too. None of this has been run on real nodes.
+
+| workload | seeds | mean before, ms | after | failed before | after |
+| --- | --- | --- | --- | --- | --- |
+| `outpost-survey` | 2 | 482, 335 | 75, 78 | 3,465; 1,940 | 0 |
+| `middle-voter` | 6 | 29.8 | 30.3 | 0 | 0 |
+| `harbourline` | 2 | 24.1, 25.9 | 23.8, 23.7 | 0 | 0 |
+| `straits-settlement` | 6 | 380 | 243 | 5,172 in all | 1,156 |
+| `straits-settlement`, three times as large | 1 | 66.7 | 68.9 | 0 | 0 |
+
+At a tenth, Jeddah's link is 3 Mbit/s. Heartbeats and reports take 30% of it, and the batches are too small to be paced as imports.
+
+**Closings** do not shrink with the scale either. They take up to 2% of the hub's 10 Mbit/s, and 3 to 9% of Perth's 4, or about twice that with their packets' headers.
+That is at most 0.6 Mbit/s, so 1.5% of Perth's real link, and they were left alone. They have a lane of their own, so behind a fair link it is entries that reads wait for.
+That wait is new: a full uplink now delays every read of the groups led from there, and not only those of keys that are being written.
+
 ## What is not solved
+
+The far leader still fails three seeds of 16. In each, its offer to hand over expired in the queue, although it had first waited 0.8 s for that to drain. In two, the leader had come to Perth
+just as the surge began, once because the link's limit had been forgotten. The bloated case still fails seed 3, whose load ends with the hub behind.
 
 The first surge, before any capacity is known, can attract a leader into the thin site. With `outpost-survey.yaml` at a tenth of the rate (4 Mbit/s)
 and a hundredth of the rows, whose load teaches nothing, the lead came in and took 5 s to leave, and 105 of 34,572 operations failed.
