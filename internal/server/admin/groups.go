@@ -33,6 +33,17 @@ func (s *server) groups(w http.ResponseWriter, r *http.Request) {
 	})
 }
 
+// replicas describes each group of which this node has a replica, as that replica has it, which may be out of
+// date. It asks no other node, so it answers at once in a partition.
+func (s *server) replicas(ctx context.Context, l *loop.Loop) ([]Group, error) {
+	found, err := s.Census(l).OwnReplicas(ctx, census.Everything)
+	groups := make([]Group, len(found))
+	for i, r := range found {
+		groups[i] = describe(r.GroupStatus, l.Membership())
+	}
+	return groups, err
+}
+
 func describe(g wire.GroupStatus, r *membership.View) Group {
 	var leader membership.Member
 	if g.Leader != 0 {

@@ -64,6 +64,7 @@ func Handler(config Config) http.Handler {
 	api.HandleFunc("GET /api/overview", s.overview)
 	api.Handle("GET /api/status", get(s, s.status))
 	api.HandleFunc("GET /api/groups", s.groups)
+	api.Handle("GET /api/replicas", get(s, s.replicas))
 	api.Handle("GET /api/switches", get(s, switches))
 	api.HandleFunc("GET /api/explain", s.explain)
 	api.HandleFunc("POST /api/init", s.initialize)

@@ -86,6 +86,11 @@ func (n Node) ask(ctx context.Context, m membership.Member, span keys.Span) (rep
 	return r, err
 }
 
+// OwnReplicas describes this node's replicas in span, in key order. It asks no other node.
+func (n Node) OwnReplicas(ctx context.Context, span keys.Span) ([]wire.ReplicaStatus, error) {
+	return n.report(ctx, span)
+}
+
 // Answer serves another member's roll call.
 func (n Node) Answer(ctx context.Context, request []byte) ([]byte, error) {
 	var q question
