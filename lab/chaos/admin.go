@@ -24,6 +24,8 @@ type Group struct {
 	ID        uint64   `json:"id"`
 	Start     string   `json:"start"`
 	End       string   `json:"end"`
+	Epoch     uint64   `json:"epoch"`
+	System    bool     `json:"system"`
 	Protocol  string   `json:"protocol"`
 	Leader    string   `json:"leader"`
 	Voters    []string `json:"voters"`

@@ -59,7 +59,7 @@ func (c *changer) awaitIdle() {
 
 func (c *changer) keys() history.Span { return under(c.Keys.Shelf(c.shelf)) }
 
-// steady reports whether the pin leaves the controller no choice of the sites that vote.
+// steady reports whether the pin settles the sites that vote. Under owner the controller may still revise its choice.
 func (c *changer) steady() bool { return c.protocol != "" && (c.protocol != "owner" || c.leader != "") }
 
 func (c *changer) change(ctx context.Context, via Admin) {

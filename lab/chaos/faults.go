@@ -187,7 +187,7 @@ func (in *injector) cutOff(f history.Fault, outgoing, incoming bool) outage {
 		}
 		return in.lab.CutOneWay(rest, f.Sites)
 	}
-	return outage{Fault: f, hold: in.hold(), apply: apply, undo: in.heal}
+	return outage{Fault: f, hold: in.hold(), apply: apply, undo: in.heal, isolates: outgoing && incoming}
 }
 
 // destroy loses disks, and waits until their replicas are rebuilt.

@@ -22,6 +22,8 @@ type outage struct {
 	overlapped bool
 	// alsoLost is the sites in which another fault has taken nodes.
 	alsoLost []string
+	// isolates says that its sites keep running, and that nothing passes between them and the rest.
+	isolates bool
 }
 
 // newOutage returns one that does the same to each of a fault's sites and nodes.
@@ -76,7 +78,11 @@ func (in *injector) inflict(ctx context.Context, o outage) (err error) {
 	if lost := in.lostSites(o); o.Severe && o.hold >= shortestHold && 2*len(lost) < len(in.lab.Sites()) {
 		w := in.witnessed(ctx, lost, begin)
 		over := time.Now().Add(o.hold)
-		sleep(ctx, o.hold-probeTimeout)
+		if o.isolates {
+			sleep(ctx, o.hold-2*probeTimeout)
+			w.reconsider(o.Sites, w.replicasIn(ctx, o.Sites))
+		}
+		sleep(ctx, time.Until(over)-probeTimeout)
 		o.Spared = w.testify()
 		sleep(ctx, time.Until(over))
 	} else {
