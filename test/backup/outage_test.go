@@ -62,13 +62,47 @@ func startOutage(t *testing.T) (s store, earlier string, killed []string) {
 		writers.Go(func() { s.count(writing, fmt.Sprint("dead/pair", i), fmt.Sprint("live/pair", i), &acknowledged) })
 	}
 	labtest.Eventually(t, timeout, "some writes are done", func() bool { return acknowledged.Load() > 3 })
-	for _, name := range slices.Concat(groups[0].Nodes, groups[1].Nodes) {
-		if name[0] != 'c' && !slices.Contains(killed, name) {
-			must(t, lab.Kill(name))
-			killed = append(killed, name)
+	return s, earlier, s.killOutsideC(groups[:2])
+}
+
+// killOutsideC kills the nodes outside site c that hold some groups' replicas, and returns them, group by
+// group. A replica may move at any time, so it looks again afterwards, until it finds none left alive.
+func (s store) killOutsideC(groups []admin.Group) (holders []string) {
+	var dead []string
+	for before := -1; before != len(dead); {
+		before, holders = len(dead), nil
+		for _, g := range groups {
+			for _, name := range s.newestInC(g).Nodes {
+				if name[0] != 'c' && !slices.Contains(holders, name) {
+					holders = append(holders, name)
+				}
+			}
+		}
+		for _, name := range holders {
+			if !slices.Contains(dead, name) {
+				must(s.t, s.lab.Kill(name))
+				dead = append(dead, name)
+			}
 		}
 	}
-	return s, earlier, killed
+	return holders
+}
+
+// newestInC brings a group's description up to date from its replicas in site c, which waits for no leader.
+func (s store) newestInC(g admin.Group) admin.Group {
+	for _, n := range s.lab.Nodes() {
+		if n.Site != "c" {
+			continue
+		}
+		var replicas []admin.Group
+		must(s.t, admin.Client{Addr: n.Admin}.Get(s.t.Context(), "/api/replicas", &replicas))
+		for _, r := range replicas {
+			if r.ID == g.ID && r.Epoch > g.Epoch {
+				g = r
+			}
+		}
+	}
+	return g
 }
 
 func (s store) prints(want []string, args ...string) {
