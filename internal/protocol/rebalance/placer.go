@@ -143,7 +143,9 @@ func (p *Placer) Relieve(g *place.Group, rates model.Flows, from plan.NodeID, m 
 	lags := func(node plan.NodeID) bool { return !urgent && g.Condition(node) == place.Behind }
 	// A moved replica's log begins at its snapshot. Once it led, one that is behind a thin link would have to be sent
 	// all the data again, however little it lacked.
-	needsLog := func(node plan.NodeID) bool { return !m.Urgent && p.view.LinkFull(node) && g.Condition(node) != place.Ready }
+	needsLog := func(node plan.NodeID) bool {
+		return !m.Urgent && p.view.LinkFull(node) && g.Condition(node) != place.Ready
+	}
 	reason := "uneven"
 	if m.Urgent {
 		reason = "saturated"
