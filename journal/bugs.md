@@ -489,3 +489,6 @@ costs at most 150 KB/s and 0.4 s, and the writes 76 KB/s. The price is that with
 A boot stamps above the ceiling on its disk. But a recovery starts all its groups at one revision, 1.6 s ahead, which is above that ceiling. A node that wrote to one of them,
 crashed, and then wrote to another took the same stamp twice. A boot now also stamps above every stamp on its disk. Seed 2622 of `TestDisasters` found it.
 `TestARestartJustAfterARecoveryRepeatsNoStamp`.
+
+A sole voter begins no new campaign while one is under way. It judged that it was alone by its applied plan, while Raft counted votes by the
+committed one, which was joint. After a power cut its first pre-vote went unanswered, and it never asked again. Seed 1045 of `TestSeeds` found it.

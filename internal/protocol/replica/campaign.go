@@ -104,7 +104,7 @@ func (c *consensus) notice(ask bool) *wire.Notice {
 
 // campaign does what is due at a tick with no leader.
 func (c *consensus) campaign() {
-	action := c.election.Tick(c.Status() == Active)
+	action := c.election.Tick(c.Status() == Active, c.committedPlan())
 	if action != election.Wait {
 		for _, id := range c.Newest().Replicas {
 			if id != c.node.Self && !c.down(id) {

@@ -55,7 +55,8 @@ const (
 )
 
 // Tick returns what a replica with no leader should do now. trusted says that it has passed its rollback check.
-func (e *Election) Tick(trusted bool) Action {
+// Votes are counted by the last committed plan, which may not have been applied.
+func (e *Election) Tick(trusted bool, committed *plan.Plan) Action {
 	invariant.Check(e.leader == 0, "a replica campaigns only when it has no leader")
 	peers, self := e.node.Peers, e.node.Self
 	mayWin := func(id plan.NodeID) bool { return peers.Health(id) != liveness.Down && !e.fading(id) }
@@ -63,7 +64,7 @@ func (e *Election) Tick(trusted bool) Action {
 		e.Hurry()
 	}
 	// A sole voter waits only for its own disk. If that is slow, each new campaign would outdate the vote of the last.
-	alone := e.Standing() && len(e.state.Plan.Outgoing) == 0 && slices.Equal(e.state.Plan.Voters, plan.Nodes{self})
+	alone := e.Standing() && len(committed.Outgoing) == 0 && slices.Equal(committed.Voters, plan.Nodes{self})
 	if e.node.Clock.Now() < e.campaignAt || e.unsynced > 0 || alone {
 		return Wait
 	}

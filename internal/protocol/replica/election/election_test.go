@@ -107,7 +107,7 @@ func (s *script) tick(c envtest.Command, at time.Duration) {
 	if s.Leader() != 0 {
 		return
 	}
-	action := s.Tick(!c.Has("untrusted"))
+	action := s.Tick(!c.Has("untrusted"), s.state.Plan)
 	if action != Wait {
 		c.Printf("%v: %s", at, []string{Inquire: "inquire", PreVote: "pre-vote", Vote: "vote"}[action])
 	}
