@@ -492,3 +492,7 @@ crashed, and then wrote to another took the same stamp twice. A boot now also st
 
 A sole voter begins no new campaign while one is under way. It judged that it was alone by its applied plan, while Raft counted votes by the
 committed one, which was joint. After a power cut its first pre-vote went unanswered, and it never asked again. Seed 1045 of `TestSeeds` found it.
+
+A leader abandons a transfer as soon as its target is down, which can be 300 ms before the offer expires. A target that woke in between deposed
+the leader, and could not win itself. The third audit saw two reads take 2.0 and 2.07 s that way. A node now declines an offer from before a pause of its own.
+`TestATargetThatWakesDoesNotDeposeALeaderThatHasGivenUp`.

@@ -255,3 +255,11 @@ func TestAReplicaFindsOutThatTheLeadHasPassedBeyondItsReach(t *testing.T) {
 		}
 	}
 }
+
+// The leader gives up on a target that is Down, which may be before its offer has expired.
+func TestATargetThatWakesDoesNotDeposeALeaderThatHasGivenUp(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.startTransfer(func() { s.byID[2].process.pause.until = s.now + 600*time.Millisecond })
+	s.forbidVotes("the target took up a leader transfer that had been abandoned")
+	s.slowest(1500*time.Millisecond, 3)
+}

@@ -68,6 +68,8 @@ type Peers struct {
 
 	failureAt clock.Instant
 	suspicion kv.Revision // the last time, on the cluster's clock, at which any node found a peer Down
+
+	wokeAt clock.Instant // from the last pause that was long enough for a peer to find this node Down
 }
 
 // New returns the peers of a node that has just booted, and remembers those sync counters.
@@ -165,6 +167,9 @@ func (p *Peers) Advance(gap time.Duration) {
 	p.timing.advance(gap)
 	if gap < Interval {
 		return
+	}
+	if gap > downAfter-Interval {
+		p.wokeAt = p.clock.Now()
 	}
 	for _, peer := range p.all {
 		if peer.wasAlive {

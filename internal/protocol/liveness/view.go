@@ -72,6 +72,8 @@ type View interface {
 	// Lateness returns the most by which a recent heartbeat has been late. On a saturated node that is about the
 	// length of an iteration, which any other message may have to wait too.
 	Lateness() time.Duration
+	// Paused reports whether this node has woken, within a time, from a pause in which others may have found it Down.
+	Paused(within time.Duration) bool
 
 	// Boot identifies this run of the node's own process.
 	Boot() wire.Boot
@@ -175,6 +177,11 @@ func (p *Peers) RTT(id plan.NodeID) time.Duration {
 	}
 	site := p.members.SiteOf(id)
 	return p.timing.guess(site, site == p.home)
+}
+
+// Paused implements View.
+func (p *Peers) Paused(within time.Duration) bool {
+	return p.wokeAt != 0 && p.clock.Since(p.wokeAt) <= within
 }
 
 // Lateness implements View.

@@ -165,6 +165,7 @@ func (n *Node) DiskLost(id plan.NodeID) bool            { return n.peers[id].dis
 func (n *Node) Boot() wire.Boot                         { return wire.Boot{Nonce: n.Nonce(n.Self)} }
 func (n *Node) RecentFailure() bool                     { return n.recentFailure }
 func (n *Node) Lateness() time.Duration                 { return n.lateness }
+func (n *Node) Paused(time.Duration) bool               { return false }
 func (n *Node) Room(id plan.NodeID, l wire.Lane) int    { return n.peers[id].lanes[l].room }
 func (n *Node) Share(id plan.NodeID, l wire.Lane) int   { return n.peers[id].lanes[l].share }
 func (n *Node) Slow(id plan.NodeID, l wire.Lane) bool   { return n.peers[id].lanes[l].slow }

@@ -170,6 +170,9 @@ func (e *Election) AcceptsTransfer() bool {
 	if e.transfer.Term != e.term || e.node.Clock.Reading() > e.transfer.Until {
 		return false
 	}
+	if e.node.Peers.Paused(e.node.Clock.Age(e.transfer.Until) + TransferLasts) { // the leader gives up early on one that is Down
+		return false
+	}
 	last := e.log.Last()
 	return last.Term == e.transfer.Term && last.Index >= e.transfer.Last
 }
