@@ -65,7 +65,9 @@ A leader stamps ahead by what replication hides in any case, or by the way to it
 A leader that stops hearing goes on being granted for a moment, which is why that costs 25 to 40 ms more. It was 40 to 70 until a grantor
 began to allow for the time that a request has waited for its heartbeat, so that ceilings need be asked for less far ahead.
 
-RESULTIDLE
+## What they cost an idle node
+
+With 15 nodes and 201 groups under `owner`, a node sent 32 kB a second where it had sent 27. Its CPU was the same, about 7% of a core.
 
 ## What failed
 

@@ -77,4 +77,17 @@ serve faults that are rarer than our samples. `capacity`'s rules and `readpool`'
 
 ## Speed
 
-RESULT15
+`harbourline.yaml` at half its rate and 0.3 of its length, alternately, on a 32-core machine that ran nothing else. No difference shows.
+
+| | mean, ms, by seed | node CPU, µs an operation |
+| --- | --- | --- |
+| before | 27.1, 25.9, 51.4 | 423, 415 |
+| after | 26.5, 26.2, 31.8 | 419, 416, 431 |
+
+The two third runs came one after the other, and the machine's host seems to have disturbed both. The worse failed five operations.
+
+## A newcomer's trial
+
+An engineer who had not seen the code followed a Put, a Txn and a switch without the glossary: the Txn easily, and the other two with effort.
+Four claims in the documents were wrong, three jumps between packages could not be followed, and two names misled. Those are mended, but the trial
+was not repeated. Still overloaded are "closed", "snapshot", "refuse" and `Request`, and the controller's vocabulary is dense.

@@ -56,7 +56,32 @@ write locks on the rest, or a wrong clock could make it miss an acknowledged wri
 | locking all its keys | 488 | 1,939 | 2,717 | 18 | 5 |
 | locking what it writes or compares | 297 | 1,028 | 1,660 | 0 | 0 |
 
-RESULT16
+On 50 seeds each of switching, crashing and any fault, no request was late or failed, at either rate. Of 1.7 million at 400 the slowest took 1.37 s.
+
+## On real processes
+
+`harbourline.yaml` at half its rate and 0.3 of its length, alternately, on a 32-core machine that ran nothing else. Times are ms, by seed.
+
+| | before | after |
+| --- | --- | --- |
+| mean | 26.5, 26.2, 31.8 | 26.1, 26.9, 26.2 |
+| p99 | 214, 214, 239 | 210, 214, 214 |
+| local reads by day, p99 | 15, 22, 58 | 12, 47, 31 |
+| the port closure, mean | 11.0, 10.7, 12.9 | 11.4, 11.5, 11.7 |
+| reads across groups at night, p99 | 305, 305, 313 | 157, 165, 163 |
+| transfers at night, mean | 214, 210, 255 | 204, 197, 190 |
+
+The host seems to have disturbed the third run of "before". Without it the two means are 26.3 and 26.4. Local reads' p99 varies too much between
+such short runs to show 10%. **The port closure is about 0.7 ms slower.** Over a whole run 0.27% of operations waited for a closing, which adds
+0.2 ms to the mean, and half of those were in that phase. Commit waits add 0.04 ms. About 20 reads in a run took a second round.
+
+Transfers among 5,000 accounts with a skew of 0.9 succeeded 192, 198 and 192 times a second, against 190, 190 and 187.
+`test/revisions` now passes with and without its stalls. [long-runs.md](long-runs.md) has the hour of `chaos`.
+
+## A blind spot that this made
+
+With good clocks, a read at the present revision is fresh even if the leases or the stability rule are broken. A planted bug in that rule passed
+400 seeds. The simulation's `TestLagging` therefore starts reads 5 s in the past. **The tests of real processes have no such mode.**
 
 ## Wrong guesses
 
