@@ -126,7 +126,7 @@ func (c *clients) send(p *process, o *operation, done func()) {
 	}
 	p.submit(o.txn(), waited, func() { c.skew.begins(p, o) }, func(result kv.Result, err error) {
 		if err == nil {
-			c.skew.answers(p)
+			c.skew.answers(p, c.moments)
 		}
 		if o.endedAt != 0 {
 			c.fail(WrongAnswer, "a second answer to %v", o)

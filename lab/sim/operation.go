@@ -32,7 +32,7 @@ type operation struct {
 	sentAt, endedAt time.Duration
 	result          kv.Result
 	err             error
-	skewed          bool // it may be ordered before operations on other keys that had ended; see skew.go
+	slack           int  // by how many moments it may be ordered before its start, among other keys; see skew.go
 	excused         bool // a recovery has lost something that it saw or did
 }
 

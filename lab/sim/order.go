@@ -25,10 +25,7 @@ func newOrder(history []*operation) *order {
 	for i, op := range history {
 		v := o.moments + i
 		o.vertex[op] = v
-		start := op.start
-		if op.skewed {
-			start = 0
-		}
+		start := op.start - op.slack
 		o.next[start] = append(o.next[start], v)
 		if op.end != never {
 			o.next[v] = append(o.next[v], op.end)

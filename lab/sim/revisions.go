@@ -70,9 +70,13 @@ func (c *checker) checkRealTime(answered []*operation) *Failure {
 	byEnd := slices.SortedFunc(slices.Values(answered), func(a, b *operation) int { return cmp.Compare(a.end, b.end) })
 	onKey := make([]disclosure, len(c.versions))
 	var anywhere disclosure
+	var anywhereBy []disclosure // at each moment so far
 	for _, o := range answered {
 		for ; len(byEnd) > 0 && byEnd[0].end < o.start; byEnd = byEnd[1:] {
 			earlier := byEnd[0]
+			for len(anywhereBy) < earlier.end {
+				anywhereBy = append(anywhereBy, anywhere)
+			}
 			for key := range onKey {
 				if revision, seen := c.sees(earlier, key); seen {
 					onKey[key].raise(revision, earlier)
@@ -88,8 +92,12 @@ func (c *checker) checkRealTime(answered []*operation) *Failure {
 				return failure(Stale, "%v misses key %c at %d, which was known from %v", o, 'a'+key, known.revision, known.by)
 			}
 		}
-		if o.result.Revision < anywhere.revision && !o.skewed {
-			return failure(Backwards, "%v, although %d was known from %v", o, anywhere.revision, anywhere.by)
+		known := anywhere
+		if from := o.start - o.slack; from < len(anywhereBy) {
+			known = anywhereBy[from]
+		}
+		if o.result.Revision < known.revision {
+			return failure(Backwards, "%v, although %d was known from %v", o, known.revision, known.by)
 		}
 	}
 	return nil

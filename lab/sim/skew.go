@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"sort"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -16,7 +17,7 @@ import (
 //     causes by itself is never an excuse.
 //   - When the operation began, its node's cluster time was more than epsilon behind one that had already given an answer.
 //
-// Such an operation may be ordered before those that had ended, if they are on other keys. Nothing else is excused.
+// Such an operation may be ordered before that answer and later ones, if they are on other keys. Nothing else is excused.
 //
 // Nodes hear each other's clocks, so even wild ones are seldom more than a trip apart. Reads would then be fresh by their
 // revisions alone, and a broken lease or quorum read would go unseen. So a lagging run, which is a kind of its own, starts
@@ -27,8 +28,14 @@ const readLag = 5 * time.Second
 
 // A skew is what a run knows of its clocks.
 type skew struct {
-	wild   bool        // the first condition has been met, and its effects may last
-	passed kv.Revision // the highest cluster time at any answer, less epsilon
+	wild   bool   // the first condition has been met, and its effects may last
+	passed []mark // for each answer that raised it, the highest cluster time at any answer, less epsilon
+}
+
+// A mark is a revision, and the last moment before the answer that reached it.
+type mark struct {
+	revision kv.Revision
+	moment   int
 }
 
 // siteError and nodeError bound how wrong a good wall clock is: those of a site differ by 1 ms at most, and all by 5.
@@ -95,13 +102,25 @@ func epsilon(view *membership.View) time.Duration {
 
 // begins is called as a node takes an operation in.
 func (s *skew) begins(p *process, o *operation) {
-	lags := p.scenario.readLag > 0 && !o.alwaysWrites()
-	if o.skewed = lags || s.wild && p.host.Reading() < s.passed; o.skewed {
+	if p.scenario.readLag > 0 && !o.alwaysWrites() {
+		o.slack = o.start
+		return
+	}
+	if !s.wild {
+		return
+	}
+	reading := p.host.Reading()
+	i := sort.Search(len(s.passed), func(i int) bool { return s.passed[i].revision > reading })
+	if i < len(s.passed) && s.passed[i].moment < o.start {
+		o.slack = o.start - s.passed[i].moment
 		p.counts["operation begun under skew"]++
 	}
 }
 
 // answers is called as a node gives an answer.
-func (s *skew) answers(p *process) {
-	s.passed = max(s.passed, p.host.Reading()-clock.Revisions(epsilon(p.machine.disk.members)))
+func (s *skew) answers(p *process, moment int) {
+	passed := p.host.Reading() - clock.Revisions(epsilon(p.machine.disk.members))
+	if len(s.passed) == 0 || passed > s.passed[len(s.passed)-1].revision {
+		s.passed = append(s.passed, mark{passed, moment})
+	}
 }
