@@ -134,8 +134,7 @@ func TestAHandoverWaitsForAnOldWriteButNotForLong(t *testing.T) {
 		m, _ := s.leaderOf(keyName(0))
 		return m.disk.id
 	}
-	s.sleep(2 * time.Second)
-	press(300 * time.Millisecond)
+	press(2 * time.Second)
 	all := plan.Nodes{1, 2, 3}
 	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: all, Voters: all})
 	if first, later := press(time.Second), press(2*time.Second); first != 1 || later != 2 {

@@ -86,8 +86,8 @@ func TestASaturatedLeaderDoesNotWaitForAQuietMoment(t *testing.T) {
 		if i == 200 {
 			s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 2, Replicas: all, Voters: all})
 		}
-		if i >= 170 && i%10 == 0 {
-			s.press(i/10 - 16)
+		if i%10 == 0 {
+			s.press(1 + i/10)
 		}
 		leader.input(func() {
 			for range 8 { // these outweigh the simulation's own report
