@@ -27,6 +27,7 @@ type scenario struct {
 	sturdy     bool
 	controlled bool // the controller is on
 	drift      bool
+	wrongWalls bool          // with drift, the wall clocks are up to a second out, whatever is drawn
 	readLag    time.Duration // every read starts this far in the past; see skew.go
 	cutting    float64       // the share of the operator's changes that are splits and merges
 

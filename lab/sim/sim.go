@@ -11,6 +11,7 @@
 //	go test ./lab/sim -run Disasters -seeds 1000  seeds that lose a majority, and recover; likewise
 //	go test ./lab/sim -run Congested -seeds 1000  seeds with thin links and slow processors; likewise
 //	go test ./lab/sim -run Lagging -seeds 1000    seeds whose reads get no help from the clocks; likewise
+//	go test ./lab/sim -run WrongClocks            the seeds with drift, with wall clocks a second out; likewise
 //	go run ./lab/sim/plant                        known bugs, to show that the checks catch them
 //
 // The files fall into three parts:
@@ -118,6 +119,18 @@ func RunLagging(seed uint64, trace io.Writer) Report {
 	w := newWorld(seed, trace)
 	s := newScenario(w)
 	s.readLag = readLag
+	return run(seed, w, s)
+}
+
+// RunWrongClocks is Run with wall clocks up to a second out, for a seed with drift to which Run gives better ones. For
+// any other seed it returns an empty report.
+func RunWrongClocks(seed uint64, trace io.Writer) Report {
+	w := newWorld(seed, trace)
+	s := newScenario(w)
+	if kind, _ := drawWalls(seed); !s.drift || kind == secondOut {
+		return Report{}
+	}
+	s.wrongWalls = true
 	return run(seed, w, s)
 }
 

@@ -49,9 +49,12 @@ func share() uint64 {
 	return usual
 }
 
-func TestSeeds(t *testing.T) {
-	playSeeds(t, Run, share()*uint64(len(troubles))/15) // so that a new kind of fault crowds out no other
-}
+// ordinary grows with the kinds of fault, so that a new one crowds out no other.
+func ordinary() uint64 { return share() * uint64(len(troubles)) / 15 }
+
+func TestSeeds(t *testing.T) { playSeeds(t, Run, ordinary()) }
+
+func TestWrongClocks(t *testing.T) { playSeeds(t, RunWrongClocks, ordinary()) }
 
 func TestCutLinks(t *testing.T) { playSeeds(t, RunCutLinks, share()/8) }
 

@@ -41,15 +41,23 @@ type mark struct {
 // siteError and nodeError bound how wrong a good wall clock is: those of a site differ by 1 ms at most, and all by 5.
 const siteError, nodeError = 2 * time.Millisecond, 500 * time.Microsecond
 
-// setWalls decides how wrong the wall clocks of a run with drift are. It has dice of its own so as to change nothing else.
+// The kinds of wrong wall clocks. Those of any other kind are good.
+const secondOut, slightlyOut = 0, 1
+
+// drawWalls decides how wrong the wall clocks of a run with drift are. It has dice of its own so as to change nothing else.
+func drawWalls(seed uint64) (kind int, dice *world) {
+	dice = newWorld(^seed, nil)
+	return dice.IntN(5), dice
+}
+
+// setWalls brings the wall clocks, which start up to a second out, as close as was drawn.
 func (c *cluster) setWalls(seed uint64) {
-	if !c.scenario.drift {
+	if !c.scenario.drift || c.scenario.wrongWalls {
 		return
 	}
-	dice := newWorld(^seed, nil)
-	switch dice.IntN(5) {
-	case 0: // they stay up to a second out
-	case 1: // too little for any majority to prove, which gives the most skew
+	switch kind, dice := drawWalls(seed); kind {
+	case secondOut:
+	case slightlyOut: // too little for any majority to prove, which gives the most skew
 		for _, m := range c.machines {
 			m.wallError /= 25
 		}
