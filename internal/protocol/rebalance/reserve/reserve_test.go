@@ -99,3 +99,11 @@ func TestSilenceIsARefusal(t *testing.T) {
 		t.Errorf("status %d after %d requests", status, asked)
 	}
 }
+
+func TestLoadThatIsOnItsWayIsCountedThoughItDoesNotFit(t *testing.T) {
+	var book Book
+	book.Decide(at(0), []Request{{Group: 1, Claim: Claim{CPU: 0.5}, Taken: true}}, Claim{})
+	if room := book.Room(at(0), Claim{}); room.CPU != -0.5 {
+		t.Errorf("the room is %+v", room)
+	}
+}
