@@ -138,3 +138,66 @@ restored, and the failures below were [a bug, now fixed](link-capacity.md#what-f
 
 Seed 67 of `TestCutLinks` failed once, on a tree between two commits: [a read across groups took 2.135 s](reservations.md#not-known). It now passes,
 with a longest delay of 1.501 s, but nothing was aimed at it. Other changes moved the seed's timing, so **the miss should be taken to be still there**.
+
+## The changes that came with snapshot reads
+
+Somebody who had made none of them read the changes to existing tests and checkers from d1b28c8 to "election: decline an offer of leadership from before a pause".
+None hides a wrong answer or a lost write. One excuse was wider than its reason, one fault had been thinned, two scripts had been eased, and six cases
+had been lost in moves. All are put right, and no failure came of that. The commits that only rename were compared by their numbers and operators,
+and the packages' rewritten scripts mostly by the rules that they state, not line by line.
+
+### Skew beyond the bound
+
+This was reviewed first, and by itself. The simulation excuses an operation only if the run has made wall clocks wrong, on several sites or from a boot,
+*and* its node's cluster time was more than ε behind one that had given an answer. Skew that the store causes by itself excuses nothing.
+An excused operation must still be the snapshot at its header, write in the order of revisions, and miss nothing that was known of its own keys.
+
+| seeds 1 to 400 | played | with wild clocks | operations excused | with no commit wait | with a read that is not raised |
+| --- | --- | --- | --- | --- | --- |
+| `TestSeeds` | 400 | 142 | 14,421 of 409,102, or 3.5% | fails at seed 2 | not run |
+| `TestWrongClocks` | 185 | 185 | 10,081 of 186,039, or 5.4% | fails at seed 2 | a stale read, at seed 2 |
+
+- **The excuse was too wide.** Such an operation could be ordered before all that had ever happened on other keys. It must now follow everything
+  that was answered before any clock was ε ahead of its own. The table is of the narrower rule.
+- **Four in five seeds with drift had lost their wall clocks of ±1 s.** Better clocks are needed to check the order, but the five promises must hold
+  with the bad ones. `TestWrongClocks` plays those seeds as they were. Of seeds 1 to 1,800 with the old clocks, only 1045 failed, as it did without them:
+  a group elected no leader. The election has since been mended, and the seed passes.
+
+### Weakened, and put right
+
+| change | what was done |
+| --- | --- |
+| `TestAHandoverWaitsForAnOldWriteButNotForLong` and `TestASaturatedLeaderDoesNotWaitForAQuietMoment` pressed the leader for 0.3 s beforehand, not 2 | Restored, and both pass. A queued write does the pressing, since truces are gone. |
+| `liveness`'s tests became scripts, without hiccups that repeat, peers that fall silent in turn, or a heartbeat that waits out a pause | All three are back, and pass. |
+| `host`'s test of tombstones under a comparison was deleted | It is back, in `readpool`. |
+| `TestBestPlans` had 54 reads to 46 writes, not 51 to 49 | The commit wait makes `owner` best at 51. Both mixes are now checked. |
+| `TestLoadThatIsSlowToArriveStaysReserved` sees the message, and no longer the node's book | A test of the book is added. |
+
+### Weaker, with reason
+
+| change | why |
+| --- | --- |
+| `chaos` no longer holds a pinned group to 2 s on the word of a listing that was out of date | The group had no majority. Only a later epoch that was applied inside the cut shows that, and the group is still judged if it takes a write. The rule has 15 cases. |
+| A read may have shown a prepared transaction that a recovery gave up | Only before the recovery, only if that loss was announced, and only if the transaction was the latest on one of the read's keys. |
+| A run that never finished skips reads of a key's last version | They may show a lock. Such a run has failed already. |
+| Ten planted bugs of leases and quorum reads are now sought by `TestLagging` | Good clocks hide them from the other seeds, **and from `chaos`**. Its reads are excused the order between keys, and 5 s of the retention, which is how far they lag. Three of the ten were tried here, and are caught. |
+| A backup may save a group that has lost two of three replicas | The last can serve a closed revision. The group must be whole or listed, and the old assertions apply to the loss of all three. |
+| The tests, models, knobs and two planted bugs of the survey, truces, firsthand reads and `mvcc.Changed` were deleted | So were the mechanisms. |
+| Cases in the scripts of `election`, `flow`, `reconfig` and `upkeep` went or changed | So did their heuristics. No limit in the simulation moved. |
+| Two of `replica`'s scripts give a new leader 500 ms | It must now learn its predecessor's bound. Neither checks a time. |
+| A packet that is cut between two fields now decodes, and nesting is refused at 2,000 levels, not 1,000 | Fields are numbered, and may be absent. A cut inside a field is still refused. |
+
+### As strict, or stricter
+
+| change | why |
+| --- | --- |
+| The scripts of a deposed leader, a merge, a storm and the window use plain reads | They put the same dangers. A change of leader may now start no read again, where it could start half. |
+| The sketch checks that the home site reads, and not that two sites do | That is what its message always said. Two readers did not show it, and one can. |
+| `settled` waits for the voters, and the backup's outage finds its victims afresh | Both set-ups made a different fault from the one meant. The assertions are the same. |
+| The test of removing a spared site crowds the link; the model's tests of fitting have a link twice as wide | The rules changed by design. The assertions are the same, and the old link is checked to be too thin. |
+| `TestARetainedRevisionWaitsForTheReplicaThatHasIt` sends node 2 no history | It had relied on a bug to take that away. |
+| The fuzz tests start from a real value of each type | They used to guess at inputs. The bounds and the round trip are the same. |
+| `liveness`'s quarantines end 25 ms later, and `snapshot` asks about lost offers | Only what is printed changed, with the fixes. |
+| The other deleted tests of `host`, `admission` and `liveness`, of a node with no replica, and of a site's grants | Each is a script of the package that now has the rule. |
+| `lab/history`'s older cases ignore the new check of headers | Their reads have no true headers. It has cases of its own. |
+| `TestAThinHubDoesNotCollapse` | It failed for a while, and was not touched. |
