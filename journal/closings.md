@@ -68,6 +68,7 @@ began to allow for the time that a request has waited for its heartbeat, so that
 ## What they cost an idle node
 
 With 15 nodes and 201 groups under `owner`, a node sent 32 kB a second where it had sent 27. Its CPU was the same, about 7% of a core.
+Under `rowaa` it took 1% of a core and 8 kB a second more in the first minute after a write, and then no more CPU and 4 kB.
 
 ## What failed
 

@@ -56,7 +56,8 @@ write locks on the rest, or a wrong clock could make it miss an acknowledged wri
 | locking all its keys | 488 | 1,939 | 2,717 | 18 | 5 |
 | locking what it writes or compares | 297 | 1,028 | 1,660 | 0 | 0 |
 
-On 50 seeds each of switching, crashing and any fault, no request was late or failed, at either rate. Of 1.7 million at 400 the slowest took 1.37 s.
+On 50 seeds each of switching, crashing and any fault, no request was late or failed, at either rate. Of 1.7 million at 400 the slowest took 1.37 s,
+and of 5.1 million at 1,200, 1.97 s.
 
 ## On real processes
 
