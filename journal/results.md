@@ -2,9 +2,25 @@
 
 **Summary.** This records the benchmark's results, and decides nothing. The main workload, Harbourline, is a day of
 changing traffic in five regions, compared with each fixed protocol and with etcd. In the latest runs here, at half its
-rate, switching protocols gave a mean latency of 24.6 to 27.2 ms, against 32.1 for the best fixed protocol. In shorter
-runs etcd took 277 ms, nine to ten times as long as the store. Several aims were missed, among them 25% below the best
+rate, switching protocols gave a mean latency of 26.6 ms, against 33.3 for the best fixed protocol and 286 for etcd. On
+calmer hosts earlier builds gave 23.4 to 24.6. Several aims were missed, among them 25% below the best
 fixed protocol, and the full rate with no failures on one 32-core machine. Earlier rounds and other workloads follow.
+
+## With snapshot reads
+
+Half the rate, seed 1, one run each, on 32 cores that ran nothing else. The first two are full length, and etcd's is 0.15 of it. Nothing failed
+and no answer was wrong. Mean latency in ms, with the p99 in brackets.
+
+| | Shapeshift | `rowaa`, the best fixed protocol | etcd |
+| --- | --- | --- | --- |
+| by day, each region reads its own keys | 9.7 (165) | 7.7 (157) | 297 (741) |
+| a port closes, and one range is hot | 10.8 (200) | 10.3 (200) | 301 (627) |
+| at night, every region writes everywhere | 86 (259) | 123 (297) | 235 (594) |
+| morning | 16.6 (179) | 16.8 (210) | 296 (717) |
+| **the whole day** | **26.6** (202) | **33.3** (243) | **286** (659) |
+
+The host withheld 421 s of CPU from the first run, 166 from the second and none from etcd's. That may be why the switching run's day is slower than
+`rowaa`'s, where earlier pairs were level, but it was not shown. Shorter runs against the build before are in [snapshot-reads.md](snapshot-reads.md).
 
 ## The baseline
 
@@ -20,7 +36,7 @@ Against dfd7bb1, alternately on one machine of 32 cores, at `--rate-scale 0.5 --
 | 2 | 2,405 | 681,761 | 28.3 | 0 | 83 and 12 |
 | 3 | 2,414 | 684,913 | 27.4 | 0 | 6 and 14 |
 
-## The latest figures
+## The figures at the end of the first round
 
 At 8234305, fsync on, 15 nodes and the generator on one virtual machine of 32 cores. No answer was wrong in any run. "Withheld" is the
 seconds of CPU that the machine's host took away. Waits are in ms, and these are all the runs that were made.
