@@ -44,6 +44,11 @@ func openBrowser(t *testing.T) page {
 	ctx, closeBrowser := chromedp.NewExecAllocator(context.Background(), options...)
 	t.Cleanup(closeBrowser)
 	ctx, closeTab := chromedp.NewContext(ctx)
+	// Console would start it too, but say nothing if that failed, and the library panics at a second attempt.
+	if err := chromedp.Do(ctx); err != nil {
+		closeTab()
+		t.Fatal("start the browser:", err)
+	}
 	messages := chromedp.Console(ctx)
 	var listening sync.WaitGroup
 	listening.Go(func() {
