@@ -92,6 +92,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [review-of-limits](review-of-limits.md) | Small requests that a node multiplied past its budgets, found by reading them. |
 | [test-changes](test-changes.md) | Every change to a test since 15a2309, and whether it made the test weaker. |
 | [second-audit](second-audit.md) | The same with operators, recovery and hostile clients: what held, and what is open. |
+| [third-audit](third-audit.md) | Snapshot reads gave no wrong answer in five million operations, but the 2 s bound was broken on contended keys. |
 | [long-runs](long-runs.md) | Every long run of `shapeshift chaos`, and how it ended. |
 | [repair](repair.md) | How tests inject disk faults from outside the server, and how long repairs take. |
 | [first-use](first-use.md) | What following the guides as a new user found. |
