@@ -2,13 +2,69 @@
 
 **Summary.** This records every long run of `shapeshift chaos`, which injects faults into a real cluster under load and
 checks the history. It decides nothing, so it has no options. No run gave a wrong answer, or lost a write outside an
-announced disaster recovery. Three runs lasted an hour, with about 1.8 million requests each, and all three broke the 2
-s bound on delay: 10,604, then 568, then 234 requests were late or failed. The longest run to keep every promise lasted
-35 minutes. Two builds had bugs that these runs missed and the simulation found, so a clean run proves little.
+announced disaster recovery. Four runs lasted an hour at the default rate, with about 1.8 million requests each, and all broke the 2 s
+bound on delay: 10,604, then 568, then 234, and [with snapshot reads](#with-snapshot-reads) 5 requests were late or failed.
+The longest run to keep every promise lasted 35 minutes.
+Two builds had bugs that these runs missed and the simulation found, so a clean run proves little.
 
     shapeshift chaos --duration 1h --seed 1
 
-**Three runs have lasted the hour. None gave a wrong answer or lost a write, and all broke the 2 s bound.** The longest to keep
+## With snapshot reads
+
+Three runs of 36ca0b0 with seed 1 and every kind of fault, operators' included. Each had an 8-core virtual machine to itself, and none was repeated.
+They were meant to need at most half of it, but no larger machine was to be had, and only 250 tasks a second fit that.
+**None gave a wrong answer or lost a write outside a recovery. All broke the 2 s bound, and the 10 s limit on a change.**
+
+| `--rate` | 250 | **400, the default** | 800 |
+| --- | --- | --- | --- |
+| lasted | 1 hour | **1 hour** | 44 min; a refill took too long |
+| CPU used | 50% | 57% | 73% |
+| CPU that the host withheld, and in the worst second | 1.0%, 15% | 2.6%, 19% | 0.3%, 13% |
+| faults | 287 | 272 | 177 |
+| requests | 1,112,210 | 1,754,465 | 2,432,462 |
+| in flight: median, and most (in an outage) | 38, 1,344 | 67, 2,106 | 155, 3,025 |
+| held to 2 s | 802,510 | 1,249,521 | 1,812,025 |
+| late or failed | 1 | **5** | 854 |
+| worst | 2.22 s | 2.60 s | 4.39 s |
+| worst on unshared keys | 1.19 s | 1.83 s | 1.57 s |
+| changes that broke their limit, and the longest | 9, 26 s | 14, 30 s | 17, 59 s |
+
+The late and failed requests have three causes:
+
+| | 250 | 400 | 800 |
+| --- | --- | --- | --- |
+| on shared keys, in a burst of snapshots | 1 | 1 | 846, in seven bursts |
+| refused at once by the throttle | 0 | 4 | 7 |
+| wrongly held to the bound | 0 | 0 | 1 |
+
+- **Bursts of snapshots.** When a node is drained, replaced or comes back empty, up to 220 replicas are chosen to move in one second. Each late request
+  fell among 230 or more snapshots of small groups, with about 100 MB/s of writes to the disk, the CPU at 93% or more, and at most 9% withheld. That is a
+  coincidence in time, nine times out of nine, and not an experiment. Fifteen nodes share the CPU here, so separate machines may fare better. **Not mended.**
+- **The throttle** took refusals for contention as a sign of overload, and so turned away requests for other keys. That is older than snapshot reads.
+  It was mended in 0d1f40b, after these runs began.
+- **One scan** waited 3.4 s for a group that had lost its majority, and that `chaos` had listed as spared. See 495c70c.
+
+**Slow changes.** A report shows only the first five. Those fifteen all overlapped such a refill, thirteen of them after `recover-cluster`.
+The run at 800 ended because a group still lacked a voter 90 s after one. The refill was going on, slowly: two sites' links had been judged full at 11 to 22 Mbit/s, though
+the lab has no caps. Every run has such verdicts. **Not mended.** A run of the older code, to show whether any of this is new, was lost with its machine.
+
+**The run at 800 also reported a key as not linearizable, which is the checker's error.** A delete whose outcome was unknown took effect just before `recover-group`, and a put then
+saw the key absent. The recovery lost both, as it had announced, and the old value came back. But `lostWrites` knows no revision for such a delete, and so never excuses it. That it lay above what
+was kept is inferred from when it was sent. Given such a revision, the key's history passes. The checker has not been changed.
+
+**Thousands in flight** are beyond `chaos` on 8 cores, except in an outage. `BenchmarkSwitchDelay` keeps 2,100 in flight, with no faults, and was run once on each build:
+
+| | CPU at most, and withheld | longest delay | longest change | result |
+| --- | --- | --- | --- | --- |
+| ad90b13, before snapshot reads | 80%, 0% | 0.92 s | 3.7 s | passed |
+| 36ca0b0 | 89%, 3% | 1.99 s | over 60 s | **failed** |
+
+No request failed or was answered wrongly. But one group stayed "switching" from a move of its leader under `owner`, through two more pins, for two and a half minutes.
+Its logs were not kept, and **it was not traced**.
+
+## Before snapshot reads
+
+**Three runs lasted the hour. None gave a wrong answer or lost a write, and all broke the 2 s bound.** The longest to keep
 every promise lasted 35 minutes. Each of these had an 8-core virtual machine to itself, of which the default load takes five or six.
 
 | commit | seed | lasted | faults | requests | held to 2 s | late or failed | worst | worst on unshared keys | CPU that the host withheld |
