@@ -8,7 +8,7 @@ Transactions across groups on contended keys took up to 3.1 s. A pause of half a
 ## Method
 
 The auditor read the brief and the documents, and none of the code. There were 38 runs on `shapeshift lab up`, of up to six minutes each:
-27 on `226b890`, and then, after more fixes, 8 on `0cad626` and 3 on `d0488a8`.
+27 on `bf6d062`, and then, after more fixes, 8 on `0cad626` and 3 on `d0488a8`.
 
 **Clusters.** Five regions; three sites, with and without a thin link; one site of three nodes; and a single node. Sites had one node each,
 except for that one site and for one run of five regions with two.
@@ -52,7 +52,7 @@ transfer and led on. Yet a second after Newark woke, Singapore had to win an ele
 and 2.00 s. A likely cause is that Newark acted on the stale transfer, and deposed a leader that it could not replace. That is a guess from the logs.
 In another run, a node that woke won back groups 0.1 s after they had new leaders, more elections followed, and an uncontended put took 1.92 s.
 
-The bound was passed in one of 229 short pauses and cuts aimed at this on `226b890`. In 137 on the later commits the slowest read took 1.96 s,
+The bound was passed in one of 229 short pauses and cuts aimed at this on `bf6d062`. In 137 on the later commits the slowest read took 1.96 s,
 which does not show that it is fixed.
 
 **Contended transactions across groups** took up to 3.12 s around such a fault, on `0cad626`, and once 2.05 s with switches and no fault. A few
