@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"syscall"
 	"time"
+
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // longestWait is how long a package waits for a turn before it runs without one. `go test` kills it
@@ -30,6 +32,9 @@ func turns() int {
 // otherwise start them all at once. The turn is a file lock, shared by the tests of one checkout,
 // and lasts until the file is closed or the process ends. The file is nil if the wait was given up.
 func awaitTurn() (*os.File, error) {
+	if knownbug.Unmarked() { // the marked test that started this process has the turn
+		return nil, nil
+	}
 	root, err := findRoot()
 	if err != nil {
 		return nil, err
