@@ -100,6 +100,9 @@ func (h *Host) reopen() error {
 			return err
 		}
 	}
+	for _, rep := range h.replicas.All() { // a split in the log may have opened more
+		h.recallJump(rep.replica.NewestStamp())
+	}
 	for _, id := range h.node.Logs.Groups() {
 		if h.replicas.Get(id) == nil {
 			h.node.Logs.Close(id, 0) // given up, and not yet rotated out of the file
