@@ -86,5 +86,5 @@ that is now ignored. SIGQUIT printed the stacks and exited at once; it now print
 `TestAGroupThatGoesDownDuringABackupIsLeftOut` failed once: it killed two of five sites just after the lab had started, and groups that should
 have had five voters stopped. In a third or more of 40 starts on a busy machine, one site had its replica but no vote for up to 2 s more, and no
 group showed a switch meanwhile. The lab had waited only for replicas, and not for the system group at all. A new lab now waits for the votes too,
-and 40 starts of 40 then had them. The test is unchanged. A cluster made with `init` has the same two seconds, and that is not mended.
+and 40 starts of 40 then had them. The test is unchanged. A cluster made with `init` had the same two seconds. [Now the cluster itself waits](bug-writes-on-one-disk.md), and the lab does not.
 By reading, the likely cause is that the roster grows before a node has heard its new peers, so it reports for a moment that it is cut off, and is then avoided.

@@ -48,7 +48,7 @@ func (l *Lab) boot(ctx context.Context) error {
 		return err
 	}
 	if !was.Settled {
-		if err := l.awaitGroups(ctx, true); err != nil {
+		if err := l.WaitSettled(ctx); err != nil {
 			return err
 		}
 	}
@@ -74,7 +74,7 @@ func (l *Lab) found(ctx context.Context) error {
 				return nil
 			}
 		}
-		if _, err := get(ctx, first.Addr, "/readyz"); err != nil {
+		if _, err := get(ctx, first.Addr, "/api/policies"); err != nil {
 			return first.Post(ctx, "/api/init", request)
 		}
 		// An earlier run was stopped in the middle of this.
@@ -120,33 +120,27 @@ func (l *Lab) WaitReady(ctx context.Context, target string) error {
 }
 
 // WaitSettled waits until every group has a replica in every site, and none is switching.
-func (l *Lab) WaitSettled(ctx context.Context) error { return l.awaitGroups(ctx, false) }
-
-// awaitGroups is WaitSettled. In a new cluster it also waits for the system group, and until every site has
-// a voter: one whose node was slow to join is left out for a second or two, and no switch is shown meanwhile.
-func (l *Lab) awaitGroups(ctx context.Context, isNew bool) error {
+func (l *Lab) WaitSettled(ctx context.Context) error {
 	nodes, err := l.find(All)
 	if err != nil {
 		return err
 	}
 	for _, n := range nodes {
 		if p, paused := l.processOf(n); p != nil && !paused {
-			return l.poll(ctx, n, pollInterval, func() error { return l.checkSettled(ctx, n, isNew) })
+			return l.poll(ctx, n, pollInterval, func() error { return l.checkSettled(ctx, n) })
 		}
 	}
 	return errors.New("no node is running; start one")
 }
 
-func (l *Lab) checkSettled(ctx context.Context, n *node, isNew bool) error {
-	body, err := get(ctx, n.Admin, fmt.Sprint("/api/groups?system=", isNew))
+func (l *Lab) checkSettled(ctx context.Context, n *node) error {
+	body, err := get(ctx, n.Admin, "/api/groups")
 	if err != nil {
 		return err
 	}
 	var groups []struct {
 		ID        uint64   `json:"id"`
-		Protocol  string   `json:"protocol"`
 		Replicas  []string `json:"replicas"`
-		Voters    []string `json:"voters"`
 		Switching bool     `json:"switching"`
 		Down      bool     `json:"down"`
 	}
@@ -157,13 +151,9 @@ func (l *Lab) checkSettled(ctx context.Context, n *node, isNew bool) error {
 		return errors.New("there are no groups")
 	}
 	for _, group := range groups {
-		allVote := isNew && (group.Protocol == "rowaa" || group.Protocol == "quorum")
 		for _, site := range l.topology.Sites {
 			if !slices.Contains(group.Replicas, site) {
 				return fmt.Errorf("group %d has no replica in %s", group.ID, site)
-			}
-			if allVote && !slices.Contains(group.Voters, site) {
-				return fmt.Errorf("group %d has no voter in %s", group.ID, site)
 			}
 		}
 		if group.Switching || group.Down {

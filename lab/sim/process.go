@@ -94,7 +94,7 @@ func (p *process) open(founds bool) (err error) {
 		return err
 	}
 	if founds {
-		if err := host.Found(p.store, p.id); err != nil {
+		if err := host.Found(p.store, p.id, p.scenario.expected...); err != nil {
 			return err
 		}
 	}

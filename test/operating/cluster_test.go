@@ -25,9 +25,7 @@ var threeNodes = []string{"a-1", "b-1", "c-1"}
 func threeSites(t *testing.T) (*cluster.Lab, []cluster.Node) {
 	sites := topology.Uniform(10*time.Millisecond, "a", "b", "c")
 	lab := labtest.Start(t, cluster.Options{Topology: sites, MaxProcs: 4})
-	nodes := lab.Nodes()
-	settled(t, nodes[0].Admin, threeNodes...)
-	return lab, nodes
+	return lab, lab.Nodes()
 }
 
 // threeByHand is threeSites without a lab, for tests that choose the nodes' flags.

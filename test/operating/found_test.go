@@ -53,7 +53,6 @@ func TestAFounderWithAnEmptyDiskFoundsNoSecondCluster(t *testing.T) {
 	refusedCLI(t, "no answer from "+f.peers["c"], "init", "--admin", a.admin, "--wait", "0")
 	c := f.start("c")
 	mustCLI(t, "init", "--admin", a.admin)
-	settled(t, a.serving().admin, "a", "b", "c")
 	dial(t, b.serving().client, nil).put("key", "saved")
 	refusedCLI(t, "a cluster already", "init", "--admin", a.admin)
 	refusedCLI(t, "a cluster already", "init", "--admin", b.admin, "--force")

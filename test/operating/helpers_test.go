@@ -226,6 +226,7 @@ func fetch(t *testing.T, address, path string) string {
 }
 
 // settled waits until every group, the system group too, has all its voters, and a replica on each of the nodes and no other.
+// It is for a cluster that has grown, or lost a disk. A new one has its voters when init returns.
 func settled(t *testing.T, address string, names ...string) {
 	t.Helper()
 	eventually(t, func() error {

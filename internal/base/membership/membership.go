@@ -8,10 +8,12 @@ package membership
 import (
 	"cmp"
 	"hash/fnv"
+	"maps"
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
@@ -126,6 +128,39 @@ func (r *View) Census() map[plan.Site]int {
 		}
 	}
 	return nodes
+}
+
+// Attainable returns as much of what the policies ask of a span's voters as the active members allow, and the sites
+// that those voters may be in. It also counts on nodes in the expected sites, one for each mention, that have yet to join.
+func (r *View) Attainable(span keys.Span, expected []plan.Site) (plan.Need, []plan.Site) {
+	nodes, joined := r.Census(), make(map[plan.Site]int)
+	for _, m := range r.Members {
+		joined[m.Site]++
+	}
+	for _, site := range expected {
+		if joined[site]--; joined[site] < 0 {
+			nodes[site]++
+		}
+	}
+	need, policy := r.Policies.Need(span, nodes), r.Policies.For(span.Start)
+	sites := slices.DeleteFunc(slices.Sorted(maps.Keys(nodes)), func(site plan.Site) bool { return !policy.Permits(site) })
+	voters := 0
+	for _, site := range sites {
+		voters += nodes[site]
+	}
+	if need.Sites >= 3 { // no site is given a second voter
+		voters = len(sites)
+	}
+	return plan.Need{Voters: min(need.Voters, voters), Sites: min(need.Sites, len(sites))}, sites
+}
+
+// Gathered reports whether a majority of the expected sites have had a member. It is true if none is expected.
+func (r *View) Gathered(expected []plan.Site) bool {
+	sites := slices.Compact(slices.Sorted(slices.Values(expected)))
+	absent := slices.DeleteFunc(slices.Clone(sites), func(site plan.Site) bool {
+		return slices.ContainsFunc(r.Members, func(m Member) bool { return m.Site == site })
+	})
+	return len(sites) == 0 || 2*len(absent) < len(sites)
 }
 
 // Size returns the number of members that have not been removed.

@@ -149,8 +149,31 @@ func changeMembers(p *Plan, leader NodeID, need Need, condition func(NodeID) Con
 		changed = true
 	default:
 		changed = changeReplicas(p, leader, condition, func(replicas Nodes) bool { return try(p.Voters, nil, replicas) })
+		if id := stopgap(p, need, condition); !changed && id != 0 {
+			changed = try(p.Voters.With(id), p.Voters, p.Replicas)
+		}
 	}
 	return changed, held
+}
+
+// stopgap returns a learner whose vote would bring a provisional plan nearer to the need, or zero. Writes are held
+// meanwhile, so they must not wait for the goal: one of its voters may be slow, or the rule may never permit it.
+func stopgap(p *Plan, need Need, condition func(NodeID) Condition) NodeID {
+	if !p.Provisional {
+		return 0
+	}
+	met := count(p.Voters, condition, Condition.member)
+	for _, id := range p.Replicas {
+		with := count(p.Voters.With(id), condition, Condition.Holds)
+		adds := with.Sites > met.Sites
+		if met.Sites >= need.Sites {
+			adds = with.Voters > met.Voters && met.Voters < min(need.Voters, 2)
+		}
+		if adds && condition(id).CaughtUp {
+			return id
+		}
+	}
+	return 0
 }
 
 // changeReplicas tries to add or remove one replica, and reports whether it did.

@@ -147,6 +147,13 @@ type Plan struct {
 	Readers  []Reader // among Replicas, at most one on a node
 	Goal     Layout   // any leader carries on towards it, so no switch is left half done
 	Switches uint64   // how often the goal's protocol, or the sites that lead or read, have changed
+
+	// Provisional is set in a group that began with one voter, at a founding or a recovery. It takes no client's
+	// write until a later plan clears this, which its leader logs once the voters are Durable.
+	Provisional bool
+	// Expected is the site of each node that a new cluster is to have. It is cleared with Provisional, and until
+	// then the group answers no client's read either: the other sites may have a cluster of their own.
+	Expected []Site
 }
 
 // Reader returns the plan's reader on node.
@@ -180,6 +187,8 @@ func (p *Plan) Code(c *codec.Coder) {
 	codec.Values(c, 5, &p.Readers)
 	codec.Struct(c, 6, &p.Goal)
 	codec.Uint(c, 7, &p.Switches)
+	codec.Bool(c, 12, &p.Provisional)
+	codec.Strings(c, 13, &p.Expected)
 }
 
 // A Descriptor says where a group's keys were to be found, as of an epoch.

@@ -68,6 +68,14 @@ func (n Need) MetBy(voters Nodes, condition func(NodeID) Condition) bool {
 	return met.Voters >= n.Voters && met.Sites >= n.Sites
 }
 
+// Durable reports whether whatever a plan commits is on as many disks, in as many sites, as the need asks.
+// That takes fewer voters than MetBy does: two of three sites will do, as they would if the third were down.
+func (n Need) Durable(p *Plan, condition func(NodeID) Condition) bool {
+	return len(p.Outgoing) == 0 && !unknown(p.Voters, condition) &&
+		count(p.Voters, condition, Condition.member).Voters >= min(n.Voters, 2) &&
+		sitesInMajority(p.Voters, condition) >= n.Sites/2+1
+}
+
 // compare reports whether one set of nodes is further from the need than another in any way, and whether
 // it is nearer in any. It counts twice. Nodes that are down count the first time, so that a group gives up
 // no voter just because it is away. The second time they do not, so that they stand in for no other.

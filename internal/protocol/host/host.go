@@ -129,11 +129,18 @@ type Host struct {
 	persistedAt clock.Instant // when the batch that is being written was given to Env.Persist, or else zero
 }
 
-// Found gives an empty store the first groups of a new cluster, durably.
-func Found(store *mvcc.Store, self plan.NodeID) error {
-	states := map[plan.GroupID][]byte{
-		plan.SystemGroup: codec.Marshal(group.New(plan.SystemGroup, keys.System, plan.Quorum, self)),
-		plan.FirstGroup:  codec.Marshal(group.New(plan.FirstGroup, keys.Users, plan.Rowaa, self)),
+// Found gives an empty store the first groups of a new cluster, durably. expected is the site of each node that
+// the cluster is to have. If the founder is not the only one, clients are not served until enough of them vote.
+func Found(store *mvcc.Store, self plan.NodeID, expected ...plan.Site) error {
+	states := make(map[plan.GroupID][]byte)
+	for _, state := range []*group.State{
+		group.New(plan.SystemGroup, keys.System, plan.Quorum, self),
+		group.New(plan.FirstGroup, keys.Users, plan.Rowaa, self),
+	} {
+		if len(expected) > 1 {
+			state.Plan.Provisional, state.Plan.Expected = true, expected
+		}
+		states[state.ID] = codec.Marshal(state)
 	}
 	if err := store.Save(mvcc.Change{States: states}); err != nil {
 		return err

@@ -96,6 +96,7 @@ type Census struct {
 	Replicas, Leaders, Readers, Leaderless int
 	ByProtocol                             map[plan.Protocol]int // the groups that it leads; never modified
 	LeadsSystem                            bool
+	Founding                               bool // some are of a new cluster that does not serve clients yet
 	Locks                                  int
 	Blocked                                []Blocked // never modified
 }
@@ -123,6 +124,7 @@ func (s *replicaSet) census() Census {
 		if rep.replica.Reads() {
 			count.Readers++
 		}
+		count.Founding = count.Founding || len(state.Plan.Expected) > 0
 		count.Locks += len(state.Locks())
 		count.noteBlocker(rep.blocker(), state.ID)
 	}

@@ -173,8 +173,8 @@ func Rebuild(
 	return rebuilt, nil
 }
 
-// restart makes a state the first of a group in a new era. Its goal has the learners vote, so that it
-// depends on one disk only until they have their snapshots.
+// restart makes a state the first of a group in a new era. Its goal has the learners vote, and it takes
+// no client's write until enough of them do.
 func restart(state *group.State, order Force, part Part, self plan.NodeID) {
 	old, replicas := state.Plan, part.Learners.With(self)
 	goal := plan.Layout{Protocol: old.Goal.Protocol, Leader: self, Replicas: replicas, Voters: replicas}
@@ -183,6 +183,7 @@ func restart(state *group.State, order Force, part Part, self plan.NodeID) {
 	}
 	state.Plan = &plan.Plan{
 		Epoch: order.Epoch, Replicas: replicas, Voters: plan.Nodes{self}, Goal: goal, Switches: old.Switches,
+		Provisional: part.Group != plan.SystemGroup,
 	}
 	if state.Right != part.Right {
 		state.Declined = 0

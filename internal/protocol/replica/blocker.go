@@ -25,6 +25,8 @@ func (r *Replica) Blocker() plan.Blocker {
 		return plan.Blocker{Kind: plan.ReaderLease, Nodes: r.downAmong(p.Replicas)}
 	case len(r.state.Comparison.Disputed) > 0:
 		return plan.Blocker{Kind: plan.Dispute, Nodes: r.state.Comparison.Disputed}
+	case p.Provisional:
+		return r.unconfirmed()
 	case l == nil:
 	case r.state.ID != plan.SystemGroup && len(l.FullReplicas()) > 0:
 		return plan.Blocker{Kind: plan.DiskFull, Nodes: l.FullReplicas()}

@@ -47,6 +47,7 @@ type steeringTerm struct {
 	due       bool // there may be a step to take
 	held      bool // when it last looked, plan.Need.Permits forbade the next step
 	steeredAt clock.Instant
+	durableAt clock.Instant // when it first found that a provisional plan could be confirmed
 	pauses    pauses
 }
 
@@ -136,7 +137,7 @@ func (s *Steering) tick(busy bool) time.Duration {
 	switch {
 	case busy:
 		return Soon
-	case !reached || liveness.AnyDown(s.node.Peers, p.Replicas):
+	case !reached || p.Provisional || liveness.AnyDown(s.node.Peers, p.Replicas):
 		return Seldom
 	case !s.lead.closer.pace.idle:
 		return idleAfter / 8
@@ -165,6 +166,11 @@ func (s *Steering) step() {
 	}
 	s.held = next.Held
 	switch {
+	case p.Provisional && s.mayConfirm():
+		confirmed := *p
+		confirmed.Epoch, confirmed.Provisional, confirmed.Expected = p.Epoch+1, false, nil
+		s.reshape(&group.Replan{Plan: &confirmed})
+		s.due = true
 	case next.Plan != nil:
 		s.reshape(&group.Replan{Plan: next.Plan})
 	case p != s.state.Plan:

@@ -30,6 +30,8 @@ func (r *readPath) start(req *Request) {
 		return
 	}
 	switch query, _ := req.Message.Body.(*wire.StatusQuery); {
+	case len(r.replica.State().Plan.Expected) > 0 && r.replica.State().ID != plan.SystemGroup:
+		req.held = true // the cluster is still being founded
 	case query != nil && r.showKnownRecord(req, query):
 	case req.mayMissWrites():
 		r.readLatest(req)

@@ -25,6 +25,7 @@ type Founded struct {
 	Cluster      string               `json:"cluster"`
 	Nodes        map[string]plan.Site `json:"nodes"` // those that the founder has asked, and itself
 	AnySiteUntil time.Time            `json:"any_site_until,omitzero"`
+	Waiting      string               `json:"waiting,omitempty"` // why it does not serve yet
 }
 
 // A SiteRequest names a site.
@@ -56,6 +57,9 @@ func PrintFounded(w io.Writer, f Founded) error {
 	if !f.AnySiteUntil.IsZero() {
 		fmt.Fprintf(w, "\nUntil %s a node of ANY site may join, and its site will vote, so check their spelling in\n"+
 			"`shapeshift nodes`. After that a new site needs `shapeshift site add`.\n", f.AnySiteUntil.Format(time.RFC3339))
+	}
+	if f.Waiting != "" {
+		fmt.Fprintf(w, "\nIt does not serve yet, as %s. Start nodes there.\n", f.Waiting)
 	}
 	return err
 }

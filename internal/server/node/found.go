@@ -73,7 +73,7 @@ func (l *incarnation) found() (*membership.View, error) {
 	admission := registry.Admission{Cluster: rand.Uint64() | 1, ID: first.Members[0].ID, Membership: first}
 	l.Logger.Info("founding a cluster", "cluster", clusterName(admission.Cluster))
 	l.founded.Store(true)
-	return first, l.begin(admission, func(store *mvcc.Store) error { return host.Found(store, admission.ID) })
+	return first, l.begin(admission, func(store *mvcc.Store) error { return host.Found(store, admission.ID, l.expected...) })
 }
 
 // initialize carries out `shapeshift init`. It may be called on a nil incarnation.
@@ -85,21 +85,25 @@ func (l *incarnation) initialize(ctx context.Context, request admin.InitRequest)
 	if err != nil {
 		return answer, err
 	}
+	nodes := append(others, l.applicant)
+	l.expected = expectedSites(request.Sites, nodes)
 	close(l.mayFound) // only one claim ever succeeds
 
 	// From here on the cluster exists, so its sites are recorded even if the caller has gone.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
 	defer cancel()
-	for ; l.ready() != nil; time.Sleep(host.TickInterval) {
-		if ctx.Err() != nil {
-			return answer, fmt.Errorf("the new cluster does not serve yet: %w", l.ready())
+	for ; ; time.Sleep(host.TickInterval) {
+		if _, err := l.connected(); err == nil {
+			break
+		} else if ctx.Err() != nil {
+			return answer, fmt.Errorf("the new cluster does not serve yet: %w", err)
 		}
 	}
 	if !l.founded.Load() {
 		return answer, l.checkEmpty()
 	}
 	answer = admin.Founded{Cluster: clusterName(l.clusterID()), Nodes: map[string]plan.Site{}}
-	for _, m := range append(others, l.applicant) {
+	for _, m := range nodes {
 		answer.Nodes[m.Name] = m.Site
 	}
 	if len(request.Sites) == 0 {
@@ -107,10 +111,35 @@ func (l *incarnation) initialize(ctx context.Context, request admin.InitRequest)
 	}
 	err = registry.Registry{Node: l.loop.Load()}.DeclareSites(ctx, request.Sites, answer.AnySiteUntil)
 	if err != nil {
-		err = registry.Refusal(fmt.Sprintf("the cluster has been founded, but its sites were not recorded (%v); "+
+		return answer, registry.Refusal(fmt.Sprintf("the cluster has been founded, but its sites were not recorded (%v); "+
 			"give each with `shapeshift site add`", err))
 	}
-	return answer, err
+	// The caller may write as soon as this returns. It is not kept waiting for nodes that have yet to be started.
+	gathered := (&membership.View{Members: nodes}).Gathered(l.expected)
+	for err = l.ready(); err != nil && gathered && ctx.Err() == nil; err = l.ready() {
+		time.Sleep(host.TickInterval)
+	}
+	if err != nil {
+		answer.Waiting = err.Error()
+	}
+	return answer, nil
+}
+
+// expectedSites returns the site of each node that has answered init, and each listed site where none has.
+// Three nodes in a site are as many as any policy asks for.
+func expectedSites(listed []plan.Site, nodes []membership.Member) (expected []plan.Site) {
+	counts := make(map[plan.Site]int)
+	for _, m := range nodes {
+		if counts[m.Site]++; counts[m.Site] <= 3 {
+			expected = append(expected, m.Site)
+		}
+	}
+	for _, site := range listed {
+		if !slices.Contains(expected, site) {
+			expected = append(expected, site)
+		}
+	}
+	return expected
 }
 
 // claim makes sure that there is no cluster, and that no other node is about to found one.

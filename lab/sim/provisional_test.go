@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// founding returns a cluster that is to have one node in each of so many sites. Only its founder has started.
+func founding(t *testing.T, sites int) *script {
+	scene := &scenario{keys: 4, segmentBytes: 16 << 10, logBytes: 1 << 10, controlled: true}
+	for from := range sites {
+		scene.sites, scene.rtt = append(scene.sites, 1), append(scene.rtt, make([]time.Duration, sites))
+		for to := range sites {
+			scene.rtt[from][to] = 40 * time.Millisecond
+		}
+		scene.rtt[from][from] = time.Millisecond
+	}
+	c := newCluster(newWorld(1, nil), scene)
+	t.Cleanup(c.close)
+	for _, m := range c.machines[0].disk.members.Members {
+		scene.expected = append(scene.expected, m.Site)
+	}
+	c.boot(c.machines[0], true)
+	return &script{&operator{c}, t, newClients(c)}
+}
+
+// withholdSnapshots keeps new replicas from being filled, on the nodes given or else on all.
+func (s *script) withholdSnapshots(nodes ...plan.NodeID) (mend func()) {
+	return s.network.censor(func(to *machine, m wire.Message) bool {
+		return is[*wire.Offer](m) && (len(nodes) == 0 || plan.Nodes(nodes).Has(to.disk.id))
+	})
+}
+
+// acknowledged reports whether one write was.
+func (s *script) acknowledged(through plan.NodeID) bool {
+	o := s.startPuts(through, 0)
+	s.expect(time.Minute, s.clients.idle)
+	return o.err == nil
+}
+
+func TestANewClusterServesOnceItsSitesVote(t *testing.T) {
+	s := founding(t, 3)
+	mend := s.withholdSnapshots()
+	s.boot(s.byID[2], false)
+	s.boot(s.byID[3], false)
+	s.sleep(time.Minute)
+	read := s.startGets(1, 0)
+	if s.acknowledged(1) || read.err == nil {
+		t.Fatal("the founder serves alone")
+	}
+	mend()
+	s.put(1, 0, 10*time.Second)
+	s.crash(s.byID[1])
+	s.get(2, 0, bound)
+}
+
+func TestANewClusterDoesNotWaitForEverForAMinorityOfItsSites(t *testing.T) {
+	s := founding(t, 3)
+	s.boot(s.byID[2], false)
+	s.sleep(20 * time.Second)
+	s.put(1, 0, bound)
+}
+
+func TestANewClusterThatIsToSurviveTwoSitesWritesToThree(t *testing.T) {
+	s := founding(t, 5)
+	mend := s.withholdSnapshots(4, 5)
+	for _, m := range s.machines[1:] {
+		s.boot(m, false)
+	}
+	s.sleep(time.Second)
+	s.govern(policy.Policy{Survive: policy.SurviveTwoSites})
+	s.sleep(time.Minute)
+	if s.acknowledged(1) {
+		t.Fatal("a write was acknowledged by two voters of three")
+	}
+	mend()
+	s.put(1, 0, 10*time.Second)
+}
+
+func TestARecoveredGroupAcknowledgesNoWriteOnOneDisk(t *testing.T) {
+	for _, outcome := range []string{"the other survivor is filled", "it is lost too"} {
+		t.Run(outcome, func(t *testing.T) {
+			s := governed(t, policy.Policy{Pin: plan.Quorum}, 1, 1, 1, 1, 1)
+			s.put(4, 0, bound)
+			mend := s.network.censor(func(_ *machine, m wire.Message) bool {
+				offer, ok := m.(*wire.Offer)
+				var state group.State
+				return ok && codec.Unmarshal(offer.State, &state) == nil && state.ID != plan.SystemGroup
+			})
+			spans := s.recoverFrom(s.byID[1], s.byID[2], s.byID[3])
+			from := spans[len(spans)-1].From
+			if s.acknowledged(from) {
+				t.Fatal("a write was acknowledged on one disk, while another site survives")
+			}
+			s.get(from, 0, bound)
+			if mend(); outcome == "it is lost too" {
+				s.recoverFrom(s.byID[4+5-from])
+			}
+			s.put(from, 0, 10*time.Second)
+		})
+	}
+}
