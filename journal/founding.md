@@ -44,7 +44,7 @@ and would wait for ever. So it follows a member that knocks, as before. Any node
 last 2.4 s. A knock no longer stands between an empty disk and a second cluster, unless every `--join` node has lost its disk.
 [A review](review-of-restarts.md) found that those must follow a knock too.
 
-What is left:
+What was left then ([more has been done since](bug-init-founds-a-second-cluster.md)):
 
 - A node whose `--join` names only itself, and which no member can reach, accepts `init`. It would also serve from a disk copied
   before any other node joined. It warns of that setting when it starts empty.

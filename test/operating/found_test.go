@@ -114,7 +114,8 @@ func TestANewSiteWaitsForAnOperator(t *testing.T) {
 	dir := t.TempDir()
 	a := startNode(t, dir, "genoa", "--join", "127.0.0.1:0").waiting()
 	refusedCLI(t, `"genoa", which --sites leaves out`, "init", "--admin", a.admin, "--sites", "genao,newark")
-	mustCLI(t, "init", "--admin", a.admin, "--sites", "genoa,newark")
+	refusedCLI(t, `no answer from the sites ["newark"]`, "init", "--admin", a.admin, "--sites", "genoa,newark", "--wait", "0")
+	mustCLI(t, "init", "--admin", a.admin, "--sites", "genoa,newark", "--force")
 	startMember(t, dir, "newark", "--join", a.peer) // it is late, but was listed
 
 	stray := startNode(t, dir, "genao", "--join", a.peer).waiting()

@@ -2,6 +2,8 @@ package operating_test
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"syscall"
@@ -9,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // acknowledges reports whether one attempt at a write was acknowledged.
@@ -64,4 +67,78 @@ func TestAFounderAcknowledgesNoWriteAloneInAClusterOfThreeSites(t *testing.T) {
 	startNode(t, dir, "b", "--join", a.peer)
 	startNode(t, dir, "c", "--join", a.peer)
 	dial(t, a.serving().client, nil).put("key", "saved")
+}
+
+// unmountedMinority founds five sites, and saves a key. Nodes a and b are all that any --join names. After a power
+// cut they come up first, before their volumes are mounted. It returns a.
+func unmountedMinority(t *testing.T) *process {
+	names := []string{"a", "b", "c", "d", "e"}
+	f, nodes := newFleet(t, names...), map[string]*process{}
+	start := func(name string) *process {
+		return startNode(t, f.dir, name, "--listen-peer", f.peers[name], "--join", f.peers["a"]+","+f.peers["b"])
+	}
+	for _, name := range names {
+		nodes[name] = start(name).waiting()
+	}
+	mustCLI(t, "init", "--admin", nodes["a"].admin, "--sites", "a,b,c,d,e")
+	dial(t, nodes["c"].serving().client, nil).put("key", "saved")
+	for _, p := range nodes {
+		p.end(syscall.SIGKILL)
+	}
+	for _, name := range names[:2] {
+		must(t, os.Rename(filepath.Join(f.dir, name), filepath.Join(f.dir, name+".volume")))
+	}
+	a, _ := start("a").waiting(), start("b").waiting()
+	return a
+}
+
+// expectNotAbsent allows a node any answer but that the saved key is not there.
+func expectNotAbsent(t *testing.T, p *process) {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	if got, err := dial(t, p.started().client, nil).Get(ctx, "key"); err == nil && len(got.Kvs) == 0 {
+		t.Errorf("two sites of five say that the key is absent; a write there is acknowledged: %v",
+			acknowledges(t, p.client, "key", "other"))
+	}
+}
+
+func TestInitFoundsNoSecondClusterWhileMostSitesAreSilent(t *testing.T) {
+	t.Parallel()
+	a := unmountedMinority(t)
+	refusedCLI(t, `no answer from the sites ["c" "d" "e"]`, "init", "--admin", a.admin, "--sites", "a,b,c,d,e", "--wait", "3s")
+	refusedCLI(t, "check that the disks are mounted", "status", "--admin", a.admin)
+
+	// Even if it is forced, a minority answers nobody.
+	mustCLI(t, "init", "--admin", a.admin, "--sites", "a,b,c,d,e", "--force")
+	expectNotAbsent(t, a)
+}
+
+func TestInitWithoutSitesFoundsNoSecondCluster(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-init-founds-a-second-cluster.md", `two sites of five say that the key is absent`) {
+		return
+	}
+	a := unmountedMinority(t)
+	if _, err := cli(t, "init", "--admin", a.admin, "--wait", "3s"); err == nil {
+		expectNotAbsent(t, a.serving())
+	}
+}
+
+func TestAMistypedSiteGetsNoVoteAfterInitWithoutSites(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-init-founds-a-second-cluster.md", `a site that nobody listed has joined`) {
+		return
+	}
+	dir := t.TempDir()
+	genoa := startFounder(t, dir, "genoa")
+	stray := startNode(t, dir, "genao", "--join", genoa.peer)
+	eventually(t, func() error {
+		if log := stray.log(); !strings.Contains(log, "msg=started") && !strings.Contains(log, "has no site") {
+			return os.ErrDeadlineExceeded
+		}
+		return nil
+	})
+	if strings.Contains(stray.log(), "msg=started") {
+		t.Error("a site that nobody listed has joined")
+	}
 }

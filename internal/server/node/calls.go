@@ -36,6 +36,9 @@ func (l *incarnation) answer(ctx context.Context, call []byte) ([]byte, error) {
 	switch {
 	case len(call) > 0 && call[0] == aboutMembership:
 		reception := registry.Reception{Cluster: l.cluster.Load()}
+		if reception.Cluster == 0 {
+			l.newcomer.Overhear(call[1:])
+		}
 		if running, err := l.running(); err == nil {
 			reception.Node, reception.Call = running, l.caller(aboutMembership)
 			reception.Census = l.census(running).Groups

@@ -21,7 +21,7 @@ import (
 // awaitCluster returns once the node has joined a cluster, or has founded one because init said so.
 func (l *incarnation) awaitCluster(ctx context.Context) (*membership.View, error) {
 	given, _ := l.newcomer.Addresses()
-	l.Logger.Info("waiting to join a cluster, or for `shapeshift init` to found one",
+	l.Logger.Info("waiting to join a cluster, or for `shapeshift init --sites` to found one",
 		"join", given, "peer", l.ListenPeer, "admin", l.ListenAdmin)
 	listening, stop := context.WithCancel(ctx)
 	defer stop()
@@ -81,11 +81,10 @@ func (l *incarnation) initialize(ctx context.Context, request admin.InitRequest)
 	if l == nil || !l.identified.Load() {
 		return answer, errStarting
 	}
-	others, err := l.claim(ctx, request)
+	nodes, err := l.claim(ctx, request)
 	if err != nil {
 		return answer, err
 	}
-	nodes := append(others, l.applicant)
 	l.expected = expectedSites(request.Sites, nodes)
 	close(l.mayFound) // only one claim ever succeeds
 
@@ -142,12 +141,13 @@ func expectedSites(listed []plan.Site, nodes []membership.Member) (expected []pl
 	return expected
 }
 
-// claim makes sure that there is no cluster, and that no other node is about to found one.
+// claim makes sure that there is no cluster, and that no other node is about to found one. It returns the
+// nodes that are to join it, and this one.
 func (l *incarnation) claim(ctx context.Context, request admin.InitRequest) ([]membership.Member, error) {
 	if err := l.checkEmpty(); err != nil {
 		return nil, err
 	}
-	others, err := l.newcomer.Claim(ctx, l.caller(aboutFounding), l.applicant, request.Force)
+	empty, err := l.newcomer.Claim(ctx, l.caller(aboutFounding), l.applicant, request.Force)
 	if err != nil {
 		return nil, err
 	}
@@ -157,10 +157,28 @@ func (l *incarnation) claim(ctx context.Context, request admin.InitRequest) ([]m
 		err = registry.Refusal(fmt.Sprintf("there is a cluster already: %s, at %s, is in cluster %s, and expects "+
 			"a member at this node's address", knock.Peer.Name, knock.Peer.Peer, clusterName(knock.Cluster)))
 	}
-	if err = cmp.Or(err, checkSites(request.Sites, append(others, l.applicant))); err != nil {
+	nodes := append(empty.Named, l.applicant)
+	for _, m := range empty.Callers { // one of another site may be waiting for `site add`
+		if len(request.Sites) == 0 || slices.Contains(request.Sites, m.Site) {
+			nodes = append(nodes, m)
+		}
+	}
+	if err = cmp.Or(err, checkSites(request.Sites, nodes), checkMajority(request, nodes)); err != nil {
 		l.newcomer.Abandon()
 	}
-	return others, err
+	return nodes, err
+}
+
+// checkMajority returns an error that may pass, unless most of the listed sites have shown an empty node.
+func checkMajority(request admin.InitRequest, nodes []membership.Member) error {
+	if request.Force || (&membership.View{Members: nodes}).Gathered(request.Sites) {
+		return nil
+	}
+	silent := slices.DeleteFunc(slices.Clone(request.Sites), func(site plan.Site) bool {
+		return slices.ContainsFunc(nodes, func(m membership.Member) bool { return m.Site == site })
+	})
+	return fmt.Errorf("no answer from the sites %q, which may have a cluster's data already; start nodes in a "+
+		"majority of --sites first, or give --force if no cluster has ever been founded there", silent)
 }
 
 func (l *incarnation) checkEmpty() error {

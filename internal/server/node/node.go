@@ -36,7 +36,10 @@ const stopTimeout = 12 * time.Second
 // ExitBrokenInvariant is the exit status of a node that has found a bug in itself: EX_SOFTWARE of sysexits.h.
 const ExitBrokenInvariant = 70
 
-var errStarting = errors.New("the node is starting, or waiting to join its cluster; a new one needs `shapeshift init`")
+var (
+	errStarting = errors.New("the node is starting")
+	errNoDisk   = errors.New("the node has an empty disk, and is waiting to join a cluster; " + registry.FoundingAdvice)
+)
 
 // A process is what outlasts the incarnations.
 type process struct {

@@ -16,6 +16,10 @@ const (
 	holderTimeout = 2 * time.Second  // for a name's holder to show that it is running
 )
 
+// FoundingAdvice is for the operator of a node that finds no cluster, which cannot tell whether there has been one.
+const FoundingAdvice = "if there has ever been one, check that the disks are mounted and start its other nodes; " +
+	"only if there has not, run `shapeshift init --sites` with all its sites"
+
 // A question is what a node asks before it has an ID that other nodes would accept.
 type question struct {
 	Cluster uint64 // zero for any
@@ -89,7 +93,7 @@ func (r Reception) Answer(ctx context.Context, request []byte) ([]byte, error) {
 	var err error
 	switch {
 	case r.Cluster == 0:
-		a.Outcome, a.Problem = noCluster, "it has no cluster either; if this is a new one, run `shapeshift init`"
+		a.Outcome, a.Problem = noCluster, "it has no cluster either; "+FoundingAdvice
 	case q.Cluster != 0 && q.Cluster != r.Cluster:
 		a.Outcome, a.Problem = otherCluster, fmt.Sprintf("it is in another cluster, %016x", r.Cluster)
 	case r.Node == nil:

@@ -21,6 +21,9 @@ import (
 // Each node that is asked remembers the asker's address, and names it to later askers. So of two
 // would-be founders that ask any one node, the second is sent on to the first, and finds that it is
 // founding, or has founded, or has given up. That needs no lock on the other nodes, and no timeout.
+//
+// The --join nodes may be few, and may all have lost their disks. So the founder also asks the nodes that are
+// applying to those, and needs an empty node in a majority of the sites that the cluster is to have.
 
 const (
 	greetTimeout = 3 * time.Second
@@ -28,6 +31,8 @@ const (
 	selfTimeout = 300 * time.Millisecond
 	// maxAddresses bounds those that a node remembers, and those that a founder asks.
 	maxAddresses = 4096
+	// callerLifetime is longer than an applicant takes to try each of its addresses.
+	callerLifetime = 10 * time.Second
 )
 
 // A greeting asks a node whether it has a cluster, and is also its answer.
@@ -37,6 +42,7 @@ type greeting struct {
 	Cluster   uint64
 	Founding  bool
 	Addresses []string // in an answer, those through which the node is trying to join
+	Callers   []string // and those of the nodes that have lately tried to join through it
 }
 
 func (g *greeting) Code(c *codec.Coder) {
@@ -45,6 +51,7 @@ func (g *greeting) Code(c *codec.Coder) {
 	codec.Uint(c, 3, &g.Cluster)
 	codec.Bool(c, 4, &g.Founding)
 	codec.Strings(c, 5, &g.Addresses)
+	codec.Strings(c, 6, &g.Callers)
 }
 
 // A Newcomer is a node in its search for a cluster. It is safe for concurrent use.
@@ -53,12 +60,15 @@ type Newcomer struct {
 
 	mu        sync.Mutex
 	addresses []string
+	callers   map[string]time.Time // when each last called
 	grown     chan struct{}
 	founding  bool
 }
 
 // NewNewcomer returns one that knows of no address yet.
-func NewNewcomer() *Newcomer { return &Newcomer{nonce: rand.Uint64() | 1, grown: make(chan struct{})} }
+func NewNewcomer() *Newcomer {
+	return &Newcomer{nonce: rand.Uint64() | 1, callers: map[string]time.Time{}, grown: make(chan struct{})}
+}
 
 // Addresses returns those at which a cluster may be found, and a channel that is closed once there are more.
 func (n *Newcomer) Addresses() (addresses []string, grown <-chan struct{}) {
@@ -79,6 +89,25 @@ func (n *Newcomer) Learn(address string) {
 	n.grown = make(chan struct{})
 }
 
+// Overhear notes who is applying, from a call that Reception.Answer is about to turn away for want of a cluster.
+func (n *Newcomer) Overhear(request []byte) {
+	var q question
+	if codec.Unmarshal(request, &q) != nil || q.Member.Peer == "" || Validate(q.Member) != nil {
+		return
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(n.callers) < maxAddresses || len(n.recentCallers()) < maxAddresses {
+		n.callers[q.Member.Peer] = time.Now()
+	}
+}
+
+// recentCallers forgets the others. n.mu must be held.
+func (n *Newcomer) recentCallers() []string {
+	maps.DeleteFunc(n.callers, func(_ string, at time.Time) bool { return time.Since(at) > callerLifetime })
+	return slices.Collect(maps.Keys(n.callers))
+}
+
 // Answer serves another node's greeting. cluster is this node's, or zero.
 func (n *Newcomer) Answer(self membership.Member, cluster uint64, request []byte) ([]byte, error) {
 	var from greeting
@@ -91,7 +120,7 @@ func (n *Newcomer) Answer(self membership.Member, cluster uint64, request []byte
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return codec.Marshal(&greeting{n.nonce, self, cluster, n.founding, n.addresses}), nil
+	return codec.Marshal(&greeting{n.nonce, self, cluster, n.founding, n.addresses, n.recentCallers()}), nil
 }
 
 // greet asks some addresses at once, and returns the answers of those that give one.
@@ -133,22 +162,33 @@ func (n *Newcomer) AllEmpty(ctx context.Context, call Caller, addresses []string
 	})
 }
 
+// Empty lists the nodes that have told a founder that they have no cluster.
+type Empty struct {
+	Named   []membership.Member // those that its --join leads to
+	Callers []membership.Member // those that are applying to any of the others, or to it
+}
+
 // Claim returns no error if this node may found a cluster, and then no other that it has asked may. It
 // also returns those others. An error other than a Refusal may pass. If forced, it does not insist
-// on an answer from every address.
-func (n *Newcomer) Claim(ctx context.Context, call Caller, self membership.Member, force bool) ([]membership.Member, error) {
+// on an answer from every address that its --join leads to.
+func (n *Newcomer) Claim(ctx context.Context, call Caller, self membership.Member, force bool) (Empty, error) {
 	n.mu.Lock()
 	already := n.founding
 	n.founding = true
+	named, callers := slices.Clone(n.addresses), n.recentCallers()
 	n.mu.Unlock()
 	if already {
-		return nil, errors.New("this node is already founding a cluster")
+		return Empty{}, errors.New("this node is already founding a cluster")
 	}
-	others, err := n.askOthers(ctx, call, self, force)
+	search := search{
+		call: call, from: greeting{Nonce: n.nonce, Member: self, Founding: true},
+		asked: map[string]bool{self.Peer: true}, met: map[uint64]bool{n.nonce: true}, callers: callers,
+	}
+	empty, err := search.run(ctx, named, force)
 	if err != nil {
 		n.Abandon()
 	}
-	return others, err
+	return empty, err
 }
 
 // Abandon gives up a claim, without having founded a cluster.
@@ -158,38 +198,60 @@ func (n *Newcomer) Abandon() {
 	n.founding = false
 }
 
-func (n *Newcomer) askOthers(ctx context.Context, call Caller, self membership.Member, force bool) ([]membership.Member, error) {
-	asked, others := map[string]bool{self.Peer: true}, map[uint64]membership.Member{}
+// A search is one founder's look for a cluster, or for another founder.
+type search struct {
+	call    Caller
+	from    greeting
+	asked   map[string]bool
+	met     map[uint64]bool // by nonce
+	callers []string        // heard of, and perhaps not asked yet
+}
+
+func (s *search) run(ctx context.Context, named []string, force bool) (empty Empty, err error) {
 	var silent []string
-	var rival error
-	for next, _ := n.Addresses(); len(next) > 0 && len(asked) < maxAddresses; {
+	if empty.Named, silent, err = s.ask(ctx, named); err != nil {
+		return Empty{}, err
+	}
+	if len(silent) > 0 && !force {
+		return Empty{}, fmt.Errorf("no answer from %s, which may have a cluster's data already; start every --join "+
+			"node first, or give --force if no cluster has ever been founded there", strings.Join(silent, ", "))
+	}
+	for len(s.callers) > 0 && err == nil { // a caller that has gone is not waited for
+		callers := s.callers
+		s.callers = nil
+		var found []membership.Member
+		found, _, err = s.ask(ctx, callers)
+		empty.Callers = append(empty.Callers, found...)
+	}
+	return empty, errors.Join(err, ctx.Err())
+}
+
+// ask greets some addresses, and those that they name in turn. It returns the empty nodes that it had not met.
+func (s *search) ask(ctx context.Context, next []string) (empty []membership.Member, silent []string, rival error) {
+	for len(next) > 0 && len(s.asked) < maxAddresses {
 		round := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(next))), func(a string) bool {
-			return asked[a]
+			return s.asked[a]
 		})
 		asking, cancel := context.WithTimeout(ctx, greetTimeout)
-		answers := call.greet(asking, greeting{Nonce: n.nonce, Member: self, Founding: true}, round)
+		answers := s.call.greet(asking, s.from, round)
 		cancel()
 		next = nil
 		for _, address := range round {
-			asked[address] = true
+			s.asked[address] = true
 			switch a, answered := answers[address]; {
 			case !answered:
 				silent = append(silent, address)
-			case a.Nonce == n.nonce:
+			case s.met[a.Nonce]:
 			case a.Cluster != 0:
-				return nil, refuse("there is a cluster already: %s, at %s, is in cluster %016x. This node joins it "+
+				return nil, nil, refuse("there is a cluster already: %s, at %s, is in cluster %016x. This node joins it "+
 					"by itself; if it does not, its log says why", a.Member.Name, address, a.Cluster)
 			case a.Founding:
 				rival = fmt.Errorf("%s, at %s, is founding a cluster too", a.Member.Name, address)
 			default:
-				others[a.Nonce], next = a.Member, append(next, a.Addresses...)
+				s.met[a.Nonce], empty = true, append(empty, a.Member)
+				next, s.callers = append(next, a.Addresses...), append(s.callers, a.Callers...)
 			}
 		}
 	}
-	if rival == nil && len(silent) > 0 && !force {
-		return nil, fmt.Errorf("no answer from %s, which may have a cluster's data already; start every --join "+
-			"node first, or give --force if no cluster has ever been founded there", strings.Join(silent, ", "))
-	}
-	byName := func(a, b membership.Member) int { return strings.Compare(a.Name, b.Name) }
-	return slices.SortedFunc(maps.Values(others), byName), errors.Join(rival, ctx.Err())
+	return empty, silent, rival
 }

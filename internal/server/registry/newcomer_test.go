@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 )
@@ -57,5 +58,24 @@ func TestAnySiteMayJoinOnlyWhileAClusterIsNew(t *testing.T) {
 				t.Errorf("with %v to go, %s got %v", until, site, err)
 			}
 		}
+	}
+}
+
+// The hub restarts between the two founders' calls, and so forgets the first. That one is still applying to it.
+func TestAFounderAsksTheNodesThatAreApplying(t *testing.T) {
+	nodes := map[string]*Newcomer{"x": NewNewcomer(), "y": NewNewcomer(), "hub": NewNewcomer()}
+	call := func(_ context.Context, address string, request []byte) ([]byte, error) {
+		node := address[:len(address)-len(":1")]
+		return nodes[node].Answer(member(node), 0, request)
+	}
+	nodes["x"].Learn("hub:1")
+	nodes["y"].Learn("hub:1")
+	if _, err := nodes["x"].Claim(t.Context(), call, member("x"), false); err != nil {
+		t.Fatal(err)
+	}
+	nodes["hub"] = NewNewcomer()
+	nodes["hub"].Overhear(codec.Marshal(&question{Token: 1, Member: member("x")}))
+	if _, err := nodes["y"].Claim(t.Context(), call, member("y"), false); err == nil {
+		t.Fatal("both may found a cluster")
 	}
 }
