@@ -231,7 +231,8 @@ func (s *Sender) Send(need Need, leader plan.NodeID, term uint64, state *group.S
 	if !need.Lean {
 		t.whole = bytes
 	}
-	t.exporter = t.view.Export(state.Span, state.GCThreshold, state.Closed)
+	// After a merge, a lock may be below the threshold. Its writes will build on the versions just before it.
+	t.exporter = t.view.Export(state.Span, min(state.GCThreshold, state.Resolved()), state.Closed)
 	s.transfers = append(s.transfers, t)
 	s.Out.Send(t.To, wire.Client, &wire.Offer{
 		Transfer: t.id, Leader: leader, Term: term, State: codec.Marshal(state), Bytes: bytes,

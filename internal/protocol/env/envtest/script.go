@@ -49,6 +49,9 @@ func Walk(t *testing.T, newInterpreter func() func(Command)) {
 	})
 }
 
+// Quiet returns a command whose result is dropped, for a test that drives an interpreter without a script.
+func Quiet(t *testing.T) Command { return Command{t: t, out: new(strings.Builder)} }
+
 // Printf adds a line to the result.
 func (c Command) Printf(format string, args ...any) { fmt.Fprintf(c.out, format+"\n", args...) }
 
