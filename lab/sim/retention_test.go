@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // overwrite gives a key far more history than data, all of it older than any transaction under way.
@@ -127,4 +128,70 @@ func TestASmallDeleteOfLargeValuesIsCollectedInTime(t *testing.T) {
 	if o.err != nil || s.gcThresholdOf(1) < o.result.Revision {
 		t.Errorf("nearly three retentions after %v, the GC threshold is %d", o, s.gcThresholdOf(1))
 	}
+}
+
+// Node 3 lacks the history, and is a second behind on a split. The others have the history, but no one replica of theirs
+// holds all the keys that it asks them for.
+func TestARetainedRevisionIsNotCalledCompactedDuringASplit(t *testing.T) {
+	s, first := withShortHistory(t)
+	s.quorum(1, 2, 3)
+	s.expectVersion(s.startReadAt(3, 0, first))
+
+	mend := s.network.censor(func(to *machine, m wire.Message) bool {
+		return to.disk.id == 3 && (is[*wire.Raft](m) || is[*wire.Located](m))
+	})
+	s.after(time.Second, mend)
+	s.cutAt(2)
+	s.sleep(100 * time.Millisecond)
+	o := s.clients.workload.blank()
+	o.then, o.at = []step{{kind: kv.OpRange, from: 0, to: 4, ranged: true}}, first
+	s.clients.send(s.byID[3].process, o, func() {})
+	s.expectVersion(o)
+}
+
+// Only node 1 has the history, and it is a second behind on a merge. So no one replica of its holds all the keys that node 3
+// asks it for.
+func TestARetainedRevisionIsNotCalledCompactedDuringAMerge(t *testing.T) {
+	s, first := withShortHistory(t)
+	s.move(0, 3, 1)
+	s.tuning.knobs.AssumeThin = 1 << 2
+	s.move(0, 3, 1, 2) // node 2 now has a new replica, which was sent no history
+	s.quorum(3, 1, 2)
+	s.cutAt(2)
+	s.expect(5*time.Second, s.settled)
+	s.sleep(200 * time.Millisecond)
+
+	s.after(time.Second, s.network.censor(func(to *machine, m wire.Message) bool {
+		r, ok := m.(*wire.Raft)
+		return ok && to.disk.id == 1 && r.Group == plan.FirstGroup
+	}))
+	merged, p := errors.New("the merge has not ended"), s.byID[3].process
+	p.input(func() { p.host.Merge(keyName(2), func(err error) { merged = err }) })
+	var reads []*operation
+	for range 100 {
+		o := s.clients.workload.blank()
+		o.then, o.at = []step{{kind: kv.OpRange, from: 0, to: 4, ranged: true}}, first
+		s.clients.send(p, o, func() {})
+		reads = append(reads, o)
+		s.sleep(5 * time.Millisecond)
+	}
+	s.expect(bound, func() error { return merged })
+	for _, o := range reads {
+		s.expectVersion(o)
+	}
+}
+
+// Node 1 alone has the history, since the others were caught up without it. Then its replica is given up.
+func TestARetainedRevisionOutlivesTheOnlyReplicaThatHasIt(t *testing.T) {
+	if knownbug.Fails(t, "bug-history-on-one-replica.md", "has been compacted") {
+		return
+	}
+	s, first := withShortHistory(t)
+	s.move(0, 3, 1)
+	s.tuning.knobs.AssumeThin = 1 << 2
+	s.move(0, 3, 1, 2) // node 2 now has a new replica, which was sent no history
+	s.tuning.knobs.AssumeThin = 0
+	s.sleep(2 * time.Second)
+	s.move(0, 3, 2)
+	s.expectVersion(s.startReadAt(3, 0, first))
 }

@@ -50,6 +50,8 @@ type fanOut struct {
 	awaited   int         // how many more answers are needed, if all are
 	poll      *poll       // of a quorum read
 	reply     *wire.Reply // that is held until the replicas have applied a compaction
+
+	inconclusive bool // some node that a search has asked could not tell whether it has the history
 }
 
 func (f *fanOut) asking() bool { return len(f.questions) > 0 }

@@ -1,7 +1,10 @@
 package serve
 
 import (
+	"slices"
+
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -29,13 +32,22 @@ func (r *readPath) search(req *Request, at kv.Revision) {
 	}
 }
 
-// searched takes in one replica's answer to a search.
+// searched takes in one replica's answer to a search. A node that has the keys in no one replica has said nothing of
+// their history: it or this one may only be behind on a split, a merge or a move.
 func (r *readPath) searched(req *Request, reply *wire.Reply) {
+	later := func(d plan.Descriptor) bool { return d.Epoch > r.replica.State().Plan.Epoch }
 	switch {
 	case reply.Disposition == wire.Served && reply.Failure != kv.Compacted:
 		r.answer(req, *reply)
+	case reply.Disposition == wire.Moved && slices.ContainsFunc(reply.Groups, later):
+		r.answer(req, *reply) // this replica is the one behind, so the router must cut the read afresh
 	case reply.Disposition != wire.Busy:
-		if req.awaited--; req.awaited == 0 {
+		req.inconclusive = req.inconclusive || reply.Disposition != wire.Served
+		switch req.awaited--; {
+		case req.awaited > 0:
+		case req.inconclusive:
+			r.retrySoon(req)
+		default:
 			r.answer(req, wire.Reply{Failure: kv.Compacted})
 		}
 	}
