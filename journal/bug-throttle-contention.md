@@ -1,0 +1,16 @@
+# Contention on some keys made a node refuse others
+
+**Fixed in part.** A long queue for locks no longer throttles a node. One group's full log or request queue still does.
+
+**How it showed.** While 100 writers overloaded eight keys, requests for other keys, reads among them, were refused at once with "too many requests", on nodes that were two thirds idle.
+
+**Cause.** A leader refused a prepare behind a long lock queue with a bare `Busy`. That reached the gRPC server as plain overload, which starts the node's throttle.
+
+**Fix.** The reply names the failure `Contended`, which the throttle ignores.
+
+**Test.** `TestALongQueueForLocksIsNoSignOfOverload` in `lab/sim`: 66 of 1,267 writes ended as overload, and now none does.
+
+**Cost.** One new value of `kv.Failure` on the wire. An older node takes it for no reason at all, as before.
+
+**Still open.** `replica_queue` and `log_backlog` are one group's trouble too, and feed the throttle. They are also how a hot range's overload is first seen, and the throttle is what keeps that from
+collapsing the node, so they cannot simply be ignored. They should count only while the node's own loop is busy. `TestOneGroupsBacklogIsNoSignOfANodesOverload` is marked as expected to fail.

@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
+)
+
+// The gRPC server throttles all of a node's transactions when some end with an ErrOverloaded that is no ErrContended.
+// Nodes here have no limit on their CPU or links, so eight crowded keys are all that there is to refuse a write for.
+func TestALongQueueForLocksIsNoSignOfOverload(t *testing.T) {
+	s := startScript(t, newWorld(1, nil), []int{1, 1, 1, 1, 1}, func(from, to int) time.Duration {
+		return fiveRegions[from][to] * time.Millisecond
+	})
+	const keys = 8
+	s.scenario.keys = keys
+	s.clients = newClients(s.cluster)
+	s.move(0, 1, 2, 3, 4, 5)
+	s.cutAt(keys / 2)
+	s.expect(5*time.Second, s.settled)
+	end := s.now + 15*time.Second
+	var write func()
+	write = func() {
+		if s.now > end {
+			return
+		}
+		o := s.clients.workload.blank()
+		o.then = []step{s.clients.workload.put(o, s.IntN(keys/2)), s.clients.workload.put(o, keys/2+s.IntN(keys/2))}
+		s.clients.send(pick(s.world, s.machines...).process, o, func() { s.after(100*time.Millisecond, write) })
+	}
+	for range 200 {
+		s.after(s.between(0, time.Second), write)
+	}
+	s.sleep(end - s.now)
+	s.expect(20*time.Second, s.clients.idle)
+
+	contended, overloaded := 0, 0
+	for _, o := range s.clients.history {
+		if errors.Is(o.err, kv.ErrContended) {
+			contended++
+		} else if errors.Is(o.err, kv.ErrOverloaded) {
+			overloaded++
+		}
+	}
+	t.Logf("of %d writes, %d were refused as contended and %d for overload", len(s.clients.history), contended, overloaded)
+	if contended == 0 || overloaded > 0 {
+		t.Error("every refusal should be for contention, and there should be some")
+	}
+}
+
+// One group's log is full, on nodes that have all the time in the world for the others.
+func TestOneGroupsBacklogIsNoSignOfANodesOverload(t *testing.T) {
+	if knownbug.Fails(t, "bug-throttle-contention.md", "would throttle") {
+		return
+	}
+	s := newScript(t, 1, 1, 1)
+	s.quorum(1, 2, 3)
+	s.cutAt(2)
+	s.expect(5*time.Second, s.settled)
+	s.tuning.knobs.MaxTailEntries = 20
+	for range 200 {
+		s.startPuts(1, 0)
+	}
+	s.expect(20*time.Second, s.clients.idle)
+	for _, o := range s.clients.history {
+		if o.err == kv.ErrOverloaded {
+			t.Fatalf("%v, which would throttle the node's requests to the other group", o)
+		}
+	}
+}
