@@ -35,6 +35,7 @@ func changingCommands() []*cobra.Command {
 		siteCommand(),
 		memberCommand("drain NODE", "Start moving a node's replicas to other nodes", "/api/nodes/drain"),
 		memberCommand("undrain NODE", "Let a drained node hold replicas again", "/api/nodes/undrain"),
+		memberCommand("replace NODE", "Let an empty disk on another mount take over a dead node's name", "/api/nodes/replace"),
 		memberCommand("remove NODE", "Take out a drained or dead node for good", "/api/nodes/remove"),
 		recoverCommand(),
 	}
@@ -173,7 +174,7 @@ func keyCommand(use, short, path string) *cobra.Command {
 func memberCommand(use, short, path string) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: short, Args: oneArgument}
 	var force bool
-	if command.Name() != "undrain" {
+	if command.Name() == "drain" || command.Name() == "remove" {
 		command.Flags().BoolVar(&force, "force", false, "even if a policy or a group's majority is lost by it")
 	}
 	return changeCommand(command, path, func(args []string) any {

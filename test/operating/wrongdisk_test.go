@@ -3,6 +3,7 @@ package operating_test
 import (
 	"context"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
+	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
 // acknowledges reports whether one attempt at a write was acknowledged.
@@ -141,4 +143,92 @@ func TestAMistypedSiteGetsNoVoteAfterInitWithoutSites(t *testing.T) {
 	if strings.Contains(stray.log(), "msg=started") {
 		t.Error("a site that nobody listed has joined")
 	}
+}
+
+// A new machine in site b is given c's name by mistake, while c is restarting.
+func TestANodeOfAnotherSiteTakesOverNoName(t *testing.T) {
+	t.Parallel()
+	f, a, _, c := foundFleet(t)
+	mustCLI(t, "policy", "set", "--admin", a.admin, "--prefix", "", "--survive", "site")
+	id := read[admin.Status](t, c.admin, "/api/status").ID
+	c.end(syscall.SIGKILL)
+	start(t, t.TempDir(), "--name", "c", "--site", "b", "--listen-peer", f.peers["twin"], "--join", f.peers["a"]).
+		fails("c is a node of site c, not b")
+	if now := read[admin.Status](t, f.start("c").serving().admin, "/api/status").ID; now != id {
+		t.Errorf("c had the ID %d, and has %d", id, now)
+	}
+}
+
+// startMounted is start, with the node's volume mounted on its data directory in a namespace of its own.
+func (f fleet) startMounted(name string) *process {
+	data, volume := filepath.Join(f.dir, name), filepath.Join(f.dir, name+".volume")
+	must(f.t, os.MkdirAll(data, 0o700))
+	must(f.t, os.MkdirAll(volume, 0o700))
+	if output, err := exec.Command("unshare", "-rm", "mount", "--bind", volume, data).CombinedOutput(); err != nil {
+		f.t.Skipf("this system lets no user mount: %v: %s", err, output)
+	}
+	return startCommand(f.t, exec.Command("unshare", "-rm", "sh", "-c", `mount --bind "$0" "$1" && shift && exec "$@"`,
+		volume, data, labtest.Binary(f.t), "node", "--data", data, "--name", name, "--site", name,
+		"--listen-client", "127.0.0.1:0", "--listen-admin", "127.0.0.1:0", "--listen-peer", f.peers[name],
+		"--join", f.peers["a"]+","+f.peers["b"]+","+f.peers["c"]))
+}
+
+func foundMounted(t *testing.T) (fleet, map[string]*process) {
+	f, nodes := newFleet(t, "a", "b", "c"), map[string]*process{}
+	for name := range f.peers {
+		nodes[name] = f.startMounted(name).waiting()
+	}
+	mustCLI(t, "init", "--admin", nodes["a"].admin, "--sites", "a,b,c")
+	dial(t, nodes["a"].serving().client, nil).put("key", "first")
+	return f, nodes
+}
+
+// Each node in turn boots without its volume, and then the volumes are all mounted. No disk was ever lost or put back.
+func TestWrongMountsInTurnLoseNoWrite(t *testing.T) {
+	t.Parallel()
+	f, nodes := foundMounted(t)
+	names, acknowledged := []string{"a", "b", "c"}, "first"
+	for i, name := range names {
+		nodes[name].end(syscall.SIGKILL)
+		p := f.start(name).waiting()
+		nodes[name] = p
+		for end := time.Now().Add(4 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+			if strings.Contains(p.log(), "msg=started") { // it has taken over its name, so let it be filled, as the guide asks
+				settled(t, p.admin, names...)
+				break
+			}
+		}
+		if i == 0 && !strings.Contains(p.log(), "msg=started") {
+			dial(t, nodes["b"].serving().client, nil).put("key", "second")
+			acknowledged = "second"
+		}
+	}
+	if b := nodes["b"]; strings.Contains(b.log(), "msg=started") && acknowledges(t, b.started().client, "key", "third") {
+		acknowledged = "third"
+	}
+	for _, name := range names {
+		nodes[name].end(syscall.SIGKILL)
+	}
+	for _, name := range names {
+		nodes[name] = f.startMounted(name)
+	}
+	dial(t, nodes["c"].serving().client, nil).expect("key", acknowledged)
+}
+
+func TestAnEmptyDiskOnAnotherMountWaitsForAnOperator(t *testing.T) {
+	t.Parallel()
+	f, nodes := foundMounted(t)
+
+	// A new volume in the usual place needs nobody.
+	nodes["b"].end(syscall.SIGKILL)
+	must(t, os.RemoveAll(filepath.Join(f.dir, "b.volume")))
+	dial(t, f.startMounted("b").serving().client, nil).expect("key", "first")
+	settled(t, nodes["a"].admin, "a", "b", "c")
+
+	nodes["c"].end(syscall.SIGKILL)
+	c := f.start("c").waiting()
+	c.logs("`shapeshift replace c`")
+	refusedCLI(t, "mount its volume", "status", "--admin", c.admin)
+	mustCLI(t, "replace", "c", "--admin", nodes["a"].admin)
+	dial(t, c.serving().client, nil).expect("key", "first")
 }

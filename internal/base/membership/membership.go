@@ -37,6 +37,7 @@ type Member struct {
 	Peer, Client, Admin string // addresses
 	Standing            Standing
 	Slot                clock.Slot // its share of the revisions
+	Mount               string     // where the file system of its data directory is mounted, if that is known
 }
 
 // Code implements codec.Value.
@@ -49,6 +50,7 @@ func (m *Member) Code(c *codec.Coder) {
 	codec.String(c, 6, &m.Admin)
 	codec.Uint(c, 7, &m.Standing)
 	codec.Uint(c, 8, &m.Slot)
+	codec.String(c, 9, &m.Mount)
 }
 
 // A GCPin asks every node to keep what reads at a revision need, however old it grows.

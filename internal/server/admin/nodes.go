@@ -177,6 +177,15 @@ func undrain(ctx context.Context, l *loop.Loop, request NodeRequest) error {
 	return setStanding(ctx, l, request, membership.Active)
 }
 
+// replace ends the wait of a node whose directory is on another mount than the member's was.
+func replace(ctx context.Context, l *loop.Loop, request NodeRequest) error {
+	m, err := find(ctx, l, request.Name)
+	if err != nil {
+		return err
+	}
+	return registry.Registry{Node: l}.ForgetMount(ctx, m.ID)
+}
+
 // remove cannot be undone, so it first makes sure that every group can carry on without the node.
 func (s *server) remove(ctx context.Context, l *loop.Loop, request NodeRequest) error {
 	m, err := find(ctx, l, request.Name)

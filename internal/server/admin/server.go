@@ -82,6 +82,7 @@ func Handler(config Config) http.Handler {
 	api.Handle("GET /api/nodes", get(s, s.nodes))
 	api.Handle("POST /api/nodes/drain", post(s, drain))
 	api.Handle("POST /api/nodes/undrain", post(s, undrain))
+	api.Handle("POST /api/nodes/replace", post(s, replace))
 	api.Handle("POST /api/nodes/remove", post(s, s.remove))
 	api.Handle("POST /api/recover", exchange(s, s.recover))
 	api.HandleFunc("/debug/pprof/", pprof.Index)

@@ -36,6 +36,9 @@ func (l *incarnation) answer(ctx context.Context, call []byte) ([]byte, error) {
 	switch {
 	case len(call) > 0 && call[0] == aboutMembership:
 		reception := registry.Reception{Cluster: l.cluster.Load()}
+		if l.applying.Load() {
+			reception.Applicant = l.Name
+		}
 		if reception.Cluster == 0 {
 			l.newcomer.Overhear(call[1:])
 		}

@@ -81,7 +81,10 @@ func (l *incarnation) enter(ctx context.Context) (*membership.View, error) {
 		return nil, fmt.Errorf("%s belongs to a cluster of several nodes; give --listen-peer", l.Data)
 	default:
 		l.self.ID = identity.ID
-		return saved, nil
+		if len(fellows) > 0 {
+			err = l.newcomer.CheckNoTwin(ctx, l.caller(aboutFounding), identity.Cluster, m, m.Peer != l.self.Peer)
+		}
+		return saved, err
 	}
 	return l.rejoin(ctx, identity, why, append(registry.Addresses(saved, l.self), unlisted...))
 }
@@ -165,7 +168,7 @@ func (l *incarnation) rejoin(
 // join changes nothing on the disk until the cluster has admitted the node.
 func (l *incarnation) join(ctx context.Context, former datadir.Identity, addresses []string) (*membership.View, error) {
 	applicant := registry.Applicant{
-		Member: l.self, Cluster: former.Cluster, Former: former.ID,
+		Member: l.self, Cluster: former.Cluster, Former: former.ID, Answers: true,
 		Call: l.caller(aboutMembership), Logger: l.Logger,
 		HeldUp: func(why string) { l.heldUp.Store(&why) },
 	}

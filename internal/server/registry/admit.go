@@ -3,6 +3,7 @@ package registry
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
@@ -12,8 +13,11 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
-// maxField bounds a member's name, site and addresses, which every node keeps for ever.
+// maxField bounds a member's name, site, addresses and mount point, which every node keeps for ever.
 const maxField = 255
+
+// Clip returns as much of the end of a mount point as a member's record holds.
+func Clip(mount string) string { return mount[max(0, len(mount)-maxField):] }
 
 // A claim is the record of a name: its newest member, and the request that made it so.
 type claim struct {
@@ -39,7 +43,7 @@ func Validate(m membership.Member) error {
 	if m.Name == "" || m.Site == "" {
 		return refuse("a node needs a name and a site; give --name and --site")
 	}
-	for _, field := range []string{m.Name, string(m.Site), m.Peer, m.Client, m.Admin} {
+	for _, field := range []string{m.Name, string(m.Site), m.Peer, m.Client, m.Admin, m.Mount} {
 		if len(field) > maxField {
 			return refuse("%.20q... is too long; use at most %d bytes", field, maxField)
 		}
@@ -125,20 +129,59 @@ func (r Reception) checkReplaceable(ctx context.Context, old membership.Member, 
 		return ErrFenced
 	case old.Standing == membership.Removed && q.Former != 0:
 		return ErrRemoved
-	case old.Standing == membership.Removed || old.ID == q.Former || old.Peer == q.Member.Peer:
+	case old.Standing == membership.Removed:
 		return nil
+	case old.Peer != q.Member.Peer: // even if the applicant has its ID, since a disk can be copied
+		if err := r.checkGone(ctx, old); err != nil {
+			return err
+		}
 	}
-	return r.checkGone(ctx, old)
+	if old.Site != q.Member.Site {
+		return refuse("%s is a node of site %s, not %s; correct --name or --site, or `shapeshift remove` it first",
+			old.Name, old.Site, q.Member.Site)
+	}
+	return nil
 }
 
 // mayReplace returns the conditions on which the name's holder may be removed. Finding them can take
 // seconds, in which an applicant with an empty disk may have made way for the holder at its own address.
 func (r Reception) mayReplace(ctx context.Context, old membership.Member, q question) ([]kv.Compare, error) {
-	spared, err := Registry{r.Node}.mayRemove(ctx, old, r.Census)
-	if err != nil || old.ID == q.Former || old.Peer != q.Member.Peer {
-		return spared, err
+	if was, is := old.Mount, q.Member.Mount; was != is && was != "" && is != "" {
+		// Most likely its volume has not been mounted. Replacing it would make a sound disk useless.
+		return nil, Needed{Text: fmt.Sprintf("the data directory of %s was on the mount %s, and this one is on %s; "+
+			"mount its volume and restart it, or if that disk is gone, run `shapeshift replace %[1]s`", old.Name, was, is)}
 	}
-	return spared, r.checkGone(ctx, old)
+	spared, err := Registry{r.Node}.mayRemove(ctx, old, r.Census)
+	if err == nil && old.ID != q.Former && old.Peer == q.Member.Peer {
+		err = r.checkGone(ctx, old)
+	}
+	if err == nil && q.Answers {
+		err = r.checkApplying(ctx, q.Member)
+	}
+	return spared, err
+}
+
+// checkApplying calls an applicant back. Its request can outlive it, and its machine may be starting with its disk by now.
+func (r Reception) checkApplying(ctx context.Context, m membership.Member) error {
+	ctx, cancel := context.WithTimeout(ctx, holderTimeout)
+	defer cancel()
+	if a, _ := r.Call.ask(ctx, m.Peer, question{}); a.Applicant != m.Name {
+		return fmt.Errorf("no node at %s, the applicant's peer address, says that it is asking to be %s", m.Peer, m.Name)
+	}
+	return nil
+}
+
+// ForgetMount lets a member's name be taken over from any mount, unless the member returns first.
+func (g Registry) ForgetMount(ctx context.Context, id plan.NodeID) error {
+	_, err := g.update(ctx, func(r *membership.View) ([]kv.Op, error) {
+		m, _ := r.Member(id)
+		if m.Mount == "" || m.Standing == membership.Removed {
+			return nil, nil
+		}
+		m.Mount = ""
+		return []kv.Op{putMember(m)}, nil
+	})
+	return err
 }
 
 // checkGone calls the name's holder, since this node may have no other dealings with it.
@@ -146,10 +189,14 @@ func (r Reception) checkGone(ctx context.Context, old membership.Member) error {
 	ctx, cancel := context.WithTimeout(ctx, holderTimeout)
 	defer cancel()
 	if a, _ := r.Call.ask(ctx, old.Peer, question{Cluster: r.Cluster}); a.ID == old.ID || r.Node.Self() == old.ID {
-		return refuse("a node named %s is running at %s; stop it, or give this one another --name",
-			old.Name, old.Peer)
+		return errRunning(old)
 	}
 	return nil
+}
+
+func errRunning(m membership.Member) error {
+	return refuse("a node named %s is running at %s; stop it, or give this one another --name and an empty disk",
+		m.Name, m.Peer)
 }
 
 // ErrRemoved is the refusal of a node that an operator has removed.
@@ -159,14 +206,14 @@ const ErrRemoved = Refusal("this node has been removed from its cluster; to add 
 const ErrFenced = Refusal("this node has been removed from its cluster by a recovery, and may hold writes that the " +
 	"cluster has lost; to add it again, move its data directory aside")
 
-// Moved reports whether the membership has other addresses for a member than its own.
+// Moved reports whether the membership has other addresses, or another mount, for a member than its own.
 func Moved(r *membership.View, m membership.Member) bool {
 	known, found := r.Member(m.ID)
 	m.Standing, m.Slot = known.Standing, known.Slot
 	return found && known.Standing != membership.Removed && known != m
 }
 
-// Move publishes a member's addresses.
+// Move publishes a member's addresses and mount.
 func (g Registry) Move(ctx context.Context, m membership.Member) error {
 	if err := Validate(m); err != nil {
 		return err
@@ -178,7 +225,7 @@ func (g Registry) Move(ctx context.Context, m membership.Member) error {
 			return err
 		}
 		moved := known
-		moved.Peer, moved.Client, moved.Admin = m.Peer, m.Client, m.Admin
+		moved.Peer, moved.Client, moved.Admin, moved.Mount = m.Peer, m.Client, m.Admin, m.Mount
 		if moved == known {
 			return nil
 		}

@@ -24,9 +24,10 @@ const FoundingAdvice = "if there has ever been one, check that the disks are mou
 type question struct {
 	Cluster uint64 // zero for any
 	// The rest is unset if the caller only wants the membership.
-	Token  uint64
-	Member membership.Member
-	Former plan.NodeID
+	Token   uint64
+	Member  membership.Member
+	Former  plan.NodeID
+	Answers bool // the applicant can be called back
 }
 
 // Code implements codec.Value.
@@ -35,6 +36,7 @@ func (q *question) Code(c *codec.Coder) {
 	codec.Uint(c, 2, &q.Token)
 	codec.Struct(c, 3, &q.Member)
 	codec.Uint(c, 4, &q.Former)
+	codec.Bool(c, 5, &q.Answers)
 }
 
 type outcome uint8
@@ -58,8 +60,9 @@ type Admission struct {
 type answer struct {
 	Outcome   outcome
 	Problem   string
-	NewSite   bool // the applicant's site had no member
-	Admission      // to a call for the membership alone, ID is that of the node asked
+	NewSite   bool   // the applicant's site had no member
+	Admission        // to a call for the membership alone, ID is that of the node asked
+	Applicant string // the name for which the node asked is applying itself, if it is
 }
 
 // Code implements codec.Value.
@@ -70,6 +73,7 @@ func (a *answer) Code(c *codec.Coder) {
 	codec.Uint(c, 4, &a.Cluster)
 	codec.Uint(c, 5, &a.ID)
 	codec.Optional(c, 6, &a.Membership)
+	codec.String(c, 7, &a.Applicant)
 	c.Require(a.Outcome != granted || a.Membership != nil)
 }
 
@@ -79,6 +83,8 @@ type Reception struct {
 	Node    Node   // nil while it is not running
 	Call    Caller
 	Census  Census
+	// Applicant is the node's name while it asks for an ID.
+	Applicant string
 }
 
 // Answer serves another node's call. An error tells the caller to try again.
@@ -89,13 +95,15 @@ func (r Reception) Answer(ctx context.Context, request []byte) ([]byte, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	a := answer{Admission: Admission{Cluster: r.Cluster}}
+	a := answer{Admission: Admission{Cluster: r.Cluster}, Applicant: r.Applicant}
 	var err error
 	switch {
 	case r.Cluster == 0:
 		a.Outcome, a.Problem = noCluster, "it has no cluster either; "+FoundingAdvice
 	case q.Cluster != 0 && q.Cluster != r.Cluster:
 		a.Outcome, a.Problem = otherCluster, fmt.Sprintf("it is in another cluster, %016x", r.Cluster)
+	case r.Node == nil && r.Applicant != "" && q == question{}: // a call back
+		a.Outcome = noCluster
 	case r.Node == nil:
 		err = errors.New("it is starting")
 	case q.Token == 0:

@@ -151,6 +151,22 @@ func (n *Newcomer) Others(ctx context.Context, call Caller, addresses []string) 
 	return slices.DeleteFunc(slices.Clone(addresses), func(a string) bool { return answers[a].Nonce == n.nonce })
 }
 
+// CheckNoTwin returns a Refusal if another process, at the address that the cluster has for a member, has that
+// member's name. The node then has a copy of its disk, and whichever the peers met second would be taken for an old one.
+func (n *Newcomer) CheckNoTwin(ctx context.Context, call Caller, cluster uint64, m membership.Member, moved bool) error {
+	timeout := selfTimeout
+	if moved {
+		timeout = holderTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	a := call.greet(ctx, greeting{Nonce: n.nonce}, []string{m.Peer})[m.Peer]
+	if a.Nonce != n.nonce && a.Cluster == cluster && a.Member.Name == m.Name {
+		return errRunning(m)
+	}
+	return nil
+}
+
 // AllEmpty reports whether the nodes at some addresses all answer that they have no cluster.
 func (n *Newcomer) AllEmpty(ctx context.Context, call Caller, addresses []string) bool {
 	ctx, cancel := context.WithTimeout(ctx, greetTimeout)

@@ -35,7 +35,7 @@ func (c trio) hears(live ...plan.NodeID) Census {
 }
 
 func (c trio) takeOver(through Node, name string, list Census) error {
-	_, err := Reception{cluster, through, c.call, list}.admit(c.t.Context(), question{Token: 7, Member: member(name)})
+	_, err := Reception{cluster, through, c.call, list, ""}.admit(c.t.Context(), question{Token: 7, Member: member(name)})
 	_, stale := Registry{c}.Refresh(c.t.Context())
 	return errors.Join(err, stale)
 }
@@ -97,4 +97,28 @@ func TestTwoTakeoversThatCountOnEachOtherDoNotBothPass(t *testing.T) {
 			t.Errorf("the takeovers gave %v and %v", first, second)
 		}
 	})
+}
+
+// An empty boot of a has asked for its name, and has been stopped. Its request is still being worked on.
+func TestADeadApplicantTakesOverNoName(t *testing.T) {
+	for address, replaces := range map[string]bool{"starting": false, "dead": false, "applying": true} {
+		c, a := newTrio(t), member("a")
+		a.ID, a.Peer = c.a, address
+		if err := (Registry{c}).Move(t.Context(), a); err != nil {
+			t.Fatal(err)
+		}
+		reception := Reception{Cluster: cluster, Node: c, Call: c.call, Census: c.hears(c.b, c.c)}
+		_, err := reception.admit(t.Context(), question{Token: 7, Member: a, Answers: true})
+		if replaces != (err == nil) {
+			t.Errorf("with a node that is %s at its address, the takeover gave %v", address, err)
+		}
+	}
+}
+
+// A copy of a's disk has been started at another address, and has been found old. No group needs the real a.
+func TestAnOldCopyOfARunningNodeTakesOverNoName(t *testing.T) {
+	c, twin := newTrio(t), member("a")
+	c.running["a:1"], twin.Peer = c.a, "twin:1"
+	_, err := c.join(twin, c.a)
+	wantRefusal(t, err, "is running at a:1")
 }
