@@ -26,3 +26,23 @@ func TestHidingEveryDiskAtOnceEndsInAWait(t *testing.T) {
 	must(t, errors.Join(s.lab.Mount(cluster.All), s.lab.Start(cluster.All)))
 	s.neverWrong(9*time.Second, "key", "second", "sydney-1", "ohio-1", "virginia-1")
 }
+
+// The only survivor of a recovery restarts before any node has been added. Its --join names the nodes that were lost.
+func TestTheOnlySurvivorOfARecoveryCanRestart(t *testing.T) {
+	t.Parallel()
+	s := newCoasts(t)
+	survivor := s.node("sydney-1")
+	s.put(survivor, "key", "value")
+	must(t, on(s.lab.Kill, "virginia", "ohio")())
+	_, err := s.recover(survivor, "--yes", "--lost", "virginia,ohio")
+	must(t, err)
+	must(t, errors.Join(s.lab.Kill("sydney"), s.lab.Start("sydney")))
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if err := s.lab.WaitReady(ctx, "sydney"); err != nil {
+		if _, again := s.recover(survivor, "--yes"); again != nil {
+			t.Fatalf("%v; and recover says %v", err, again)
+		}
+	}
+	s.expectValue("key", "value")
+}

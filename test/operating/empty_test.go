@@ -1,8 +1,10 @@
 package operating_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 )
@@ -32,4 +34,55 @@ func TestNodesThatNameOnlyEachOtherFindTheirCluster(t *testing.T) {
 	refusedCLI(t, "a cluster already", "init", "--admin", a.waiting().admin)
 	dial(t, a.serving().client, nil).expect("key", "saved")
 	dial(t, b.serving().client, nil).expect("key", "saved")
+}
+
+// retire drains a node, and removes it.
+func retire(t *testing.T, via *process, name string, rest ...string) {
+	mustCLI(t, "drain", name, "--admin", via.admin)
+	settled(t, via.admin, rest...)
+	mustCLI(t, "remove", name, "--admin", via.admin)
+}
+
+func TestAWipedNodeRejoinsOnceItsJoinNodesAreRetired(t *testing.T) {
+	t.Parallel()
+	f, a, b, c := foundFleet(t)
+	startMember(t, f.dir, "d", "--site", "a", "--join", c.peer)
+	retire(t, c, "a", "b", "c", "d")
+	startMember(t, f.dir, "e", "--site", "b", "--join", c.peer)
+	retire(t, c, "b", "c", "d", "e")
+	a.wait()
+	b.wait()
+
+	c.end(syscall.SIGKILL)
+	must(t, os.RemoveAll(filepath.Join(f.dir, "c")))
+	join := f.peers["a"] + "," + f.peers["b"] + "," + f.peers["c"]
+	dial(t, startMember(t, f.dir, "c", "--listen-peer", f.peers["c"], "--join", join).client, nil).expect("key", "0")
+}
+
+// Its --join names the nodes that were removed. Its disk could as well be an old one, from before the cluster grew again.
+func TestAClustersOnlyMemberSaysHowToEndItsWaitAfterARestart(t *testing.T) {
+	t.Parallel()
+	f, a, b, c := foundFleet(t)
+	retire(t, c, "a", "b", "c")
+	retire(t, c, "b", "c")
+	a.wait()
+	b.wait()
+
+	c.end(syscall.SIGTERM)
+	address := newFleet(t, "admin").peers["admin"]
+	c = startNode(t, f.dir, "c", "--listen-admin", address,
+		"--listen-peer", f.peers["c"], "--join", f.peers["a"]+","+f.peers["b"])
+	c.logs("waiting to hear whether this disk is old")
+	eventually(t, func() error {
+		if said, _ := cli(t, "status", "--admin", address); !strings.Contains(said, "shapeshift recover --yes") {
+			return fmt.Errorf("status says %q", said)
+		}
+		return nil
+	})
+	refusedCLI(t, "shapeshift recover --yes", "recover", "--admin", address)
+	if strings.Contains(c.log(), "msg=started") {
+		t.Fatal("it has started on nobody's word")
+	}
+	mustCLI(t, "recover", "--admin", address, "--yes")
+	dial(t, c.serving().client, nil).expect("key", "0")
 }

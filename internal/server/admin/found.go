@@ -63,3 +63,20 @@ func PrintFounded(w io.Writer, f Founded) error {
 	}
 	return err
 }
+
+// startAndRecover is a recovery, which may first have to let the node start.
+func (s *server) startAndRecover(w http.ResponseWriter, r *http.Request) {
+	var request RecoverRequest
+	if !decode(w, r, &request) {
+		return
+	}
+	if request.Apply {
+		ctx, cancel := context.WithTimeout(r.Context(), timeout)
+		defer cancel()
+		if err := s.StartAlone(ctx); err != nil {
+			respond(w, nil, err)
+			return
+		}
+	}
+	s.serve(w, r, func(ctx context.Context, l *loop.Loop) (any, error) { return s.recover(ctx, l, request) })
+}

@@ -43,6 +43,8 @@ type Config struct {
 	Cluster func() uint64
 	// Init founds a cluster, if the node is waiting for one.
 	Init func(context.Context, InitRequest) (Founded, error)
+	// StartAlone ends the wait of a cluster's only member for its --join addresses, if the node is in that wait.
+	StartAlone func(context.Context) error
 	// Census returns the means to list the groups through the node's loop.
 	Census func(*loop.Loop) census.Node
 	// Recover runs a recovery from this node.
@@ -84,7 +86,7 @@ func Handler(config Config) http.Handler {
 	api.Handle("POST /api/nodes/undrain", post(s, undrain))
 	api.Handle("POST /api/nodes/replace", post(s, replace))
 	api.Handle("POST /api/nodes/remove", post(s, s.remove))
-	api.Handle("POST /api/recover", exchange(s, s.recover))
+	api.HandleFunc("POST /api/recover", s.startAndRecover)
 	api.HandleFunc("/debug/pprof/", pprof.Index)
 	api.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	api.HandleFunc("/debug/pprof/symbol", pprof.Symbol)

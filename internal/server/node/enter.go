@@ -23,6 +23,8 @@ const (
 	knockTimeout   = 1200 * time.Millisecond
 	inquiryTimeout = 2 * time.Second
 	inquiryPause   = 200 * time.Millisecond
+	// knockWarningAfter is longer than a takeover ordinarily takes.
+	knockWarningAfter = 10 * time.Second
 )
 
 // errNoJoin refuses a node that others could join, but that has nobody to ask whether they have. With
@@ -126,8 +128,11 @@ func (l *incarnation) awaitKnock(ctx context.Context) []string {
 
 // catchUp asks addresses that the saved membership does not know for a newer view. A node whose membership
 // has no other member would start without any peer's rollback check, so it waits until each has answered.
+// That holds even of removed members' addresses: the cluster may have grown again since this disk was copied.
 func (l *incarnation) catchUp(ctx context.Context, saved *membership.View, addresses []string) (*membership.View, error) {
 	alone := len(registry.Addresses(saved, l.self)) == 0
+	defer l.waitsAlone.Store(false)
+	defer l.heldUp.Store(nil)
 	for round := 0; ctx.Err() == nil; round++ {
 		asking, cancel := context.WithTimeout(ctx, inquiryTimeout)
 		inquiry := l.caller(aboutMembership).Inquire(asking, l.cluster.Load(), addresses)
@@ -140,14 +145,36 @@ func (l *incarnation) catchUp(ctx context.Context, saved *membership.View, addre
 				"or give an empty --data", l.Data, clusterName(l.cluster.Load()), inquiry.Foreign)
 		case inquiry.Silent == "" || !alone:
 			return saved, nil
+		case l.mayStartAlone.Load():
+			l.Logger.Warn("starting alone, on an operator's word that this disk is not old")
+			return saved, nil
 		case round == 0:
-			l.Logger.Warn("waiting to hear whether this disk is old", "from", inquiry.Silent,
-				"hint", "if this is the only node, start it without --join and --listen-peer")
+			l.Logger.Warn("waiting to hear whether this disk is old", "from", inquiry.Silent, "hint", aloneAdvice)
 		}
+		l.heldUp.Store(new(fmt.Sprintf("its disk knows of no other member, but may be an old copy, and %s of --join "+
+			"does not answer; %s", inquiry.Silent, aloneAdvice)))
+		l.waitsAlone.Store(true)
 		addresses = l.newcomer.Others(ctx, l.caller(aboutFounding), addresses)
 		time.Sleep(inquiryPause)
 	}
 	return nil, ctx.Err()
+}
+
+const aloneAdvice = "if this is the cluster's only node, and its disk is not old, run `shapeshift recover --yes` on it"
+
+// startAlone ends the wait of catchUp, if the node is in it, and then returns once the node serves. It may be called
+// on a nil incarnation.
+func (l *incarnation) startAlone(ctx context.Context) error {
+	if l == nil || !l.waitsAlone.Load() {
+		return nil
+	}
+	l.mayStartAlone.Store(true)
+	for ; l.ready() != nil; time.Sleep(host.TickInterval) {
+		if ctx.Err() != nil {
+			return l.ready()
+		}
+	}
+	return nil
 }
 
 func (l *incarnation) rejoin(

@@ -51,16 +51,44 @@ func (l *incarnation) awaitCluster(ctx context.Context) (*membership.View, error
 }
 
 // followKnocks has the node ask a member that knocks to let it in, if no --join node has a disk either.
-// While one of those is silent it does not follow, as the caller may be in a cluster that this machine has left.
+// While one of those is silent it does not follow, as the caller may be in a cluster that this machine has left,
+// unless the caller's cluster has removed that one.
 func (l *incarnation) followKnocks(ctx context.Context, given []string) {
 	if len(l.newcomer.Others(ctx, l.caller(aboutFounding), given)) == 0 && ctx.Err() == nil {
 		l.Logger.Warn("--join names only this node; name others too, or it cannot tell a lost disk from a new cluster")
 	}
-	for ; ctx.Err() == nil; time.Sleep(inquiryPause) {
-		if k := l.recentKnock(); k != nil && l.newcomer.AllEmpty(ctx, l.caller(aboutFounding), given) {
+	for warnAt := time.Now().Add(knockWarningAfter); ctx.Err() == nil; time.Sleep(inquiryPause) {
+		switch k := l.recentKnock(); {
+		case k == nil:
+		case l.newcomer.AllEmpty(ctx, l.caller(aboutFounding), given, l.retiredBy(ctx, k)):
 			l.newcomer.Learn(k.Peer.Peer)
+		case time.Now().After(warnAt) && ctx.Err() == nil && l.heldUp.Load() == nil:
+			l.Logger.Warn("a cluster expects a member here, but no --join node has let this one in", "caller", k.Peer.Name,
+				"cluster", clusterName(k.Cluster), "hint", "if that is its cluster, add "+k.Peer.Peer+" to --join")
+			warnAt = time.Now().Add(waitReminderEvery)
 		}
 	}
+}
+
+// retiredBy returns the addresses that only removed members have had, in the cluster of a knock. It returns none
+// unless that cluster has a member with this node's name and site.
+func (l *incarnation) retiredBy(ctx context.Context, k *knock) (addresses []string) {
+	ctx, cancel := context.WithTimeout(ctx, inquiryTimeout)
+	defer cancel()
+	r := l.caller(aboutMembership).Inquire(ctx, k.Cluster, []string{k.Peer.Peer}).Membership
+	if r == nil {
+		return nil
+	}
+	if m, found := registry.Named(r, l.applicant.Name); !found || m.Site != l.applicant.Site {
+		return nil
+	}
+	inUse := registry.Addresses(r, l.applicant)
+	for _, m := range r.Members {
+		if m.Standing == membership.Removed && !slices.Contains(inUse, m.Peer) {
+			addresses = append(addresses, m.Peer)
+		}
+	}
+	return addresses
 }
 
 // found makes a cluster, or a store, whose only member is this node.

@@ -159,9 +159,10 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 			Recover: func(ctx context.Context, options recovery.Options) (*recovery.Result, error) {
 				return p.incarnation.Load().recover(ctx, options)
 			},
-			Metrics:  p.metrics.registry,
-			Recorder: p.newRecorder(ctx),
-			Hosts:    hosts,
+			StartAlone: func(ctx context.Context) error { return p.incarnation.Load().startAlone(ctx) },
+			Metrics:    p.metrics.registry,
+			Recorder:   p.newRecorder(ctx),
+			Hosts:      hosts,
 		}),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,

@@ -167,14 +167,15 @@ func (n *Newcomer) CheckNoTwin(ctx context.Context, call Caller, cluster uint64,
 	return nil
 }
 
-// AllEmpty reports whether the nodes at some addresses all answer that they have no cluster.
-func (n *Newcomer) AllEmpty(ctx context.Context, call Caller, addresses []string) bool {
+// AllEmpty reports whether the nodes at some addresses all answer that they have no cluster. The retired ones may
+// be silent instead.
+func (n *Newcomer) AllEmpty(ctx context.Context, call Caller, addresses, retired []string) bool {
 	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
 	defer cancel()
 	answers := call.greet(ctx, greeting{Nonce: n.nonce}, addresses)
 	return !slices.ContainsFunc(addresses, func(address string) bool {
 		a, answered := answers[address]
-		return !answered || a.Cluster != 0
+		return !answered && !slices.Contains(retired, address) || a.Cluster != 0
 	})
 }
 

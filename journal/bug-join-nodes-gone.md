@@ -1,0 +1,17 @@
+# Nodes waited for ever for `join` nodes that had been removed
+
+**Fixed in part.** A wiped node now rejoins by itself; a cluster's only member still waits after a restart, but says so, and one command ends it.
+
+**A wiped node** follows a member that calls it only if every `--join` node answers that it is empty, since the caller may be in a
+cluster that the machine has left. Retired nodes never answer. Now it asks the caller for its membership. If that has a member of this
+name and site, a silent address that only removed members have had is not waited for: `--join` was written for that very cluster.
+An address that is spelt otherwise than it was advertised is not recognised, and the log then names the caller to add.
+The test is `TestAWipedNodeRejoinsOnceItsJoinNodesAreRetired`.
+
+**The only member,** after `recover` or drains, waited for its `--join` addresses, while `status` and `recover` advised `init`.
+The wait has to stay. Copy that disk, grow the cluster again, and start the copy while the others are out of reach: it has the same
+files and hears the same silence, and would serve stale data. So `status`, `/readyz` and the log now say what it waits for, and
+`shapeshift recover --yes` ends that. The tests are `TestTheOnlySurvivorOfARecoveryCanRestart` and
+`TestAClustersOnlyMemberSaysHowToEndItsWaitAfterARestart`.
+
+**What it costs.** One command at each restart of such a member, until the cluster grows or its `--join` is taken away.
