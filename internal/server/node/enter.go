@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/network/transport"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
@@ -183,7 +181,7 @@ func (l *incarnation) join(ctx context.Context, former datadir.Identity, address
 func (l *incarnation) begin(admission registry.Admission, fill func(*mvcc.Store) error) error {
 	identity := datadir.Identity{Cluster: admission.Cluster, ID: admission.ID, Name: l.Name, Site: l.site()}
 	err := l.dir.Begin(identity, admission.Membership, func(paths datadir.Paths) error {
-		log, err := wal.Open(vfs.Default, paths.Log, func([]byte) error { return nil })
+		log, err := wal.Open(l.dir.FS(), paths.Log, func([]byte) error { return nil })
 		if err != nil {
 			return err
 		}

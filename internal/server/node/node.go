@@ -75,12 +75,13 @@ func Run(ctx context.Context, config Config) error {
 	}
 }
 
-func (p *process) run(ctx context.Context) error {
-	var err error
+func (p *process) run(ctx context.Context) (err error) {
 	if p.dir, err = datadir.Open(p.Data); err != nil {
 		return err
 	}
 	defer p.dir.Close()
+	ctx, unguard := p.guardDir(ctx)
+	defer func() { err = cmp.Or(unguard(), err) }()
 	if err := p.identify(); err != nil {
 		return err
 	}
@@ -104,6 +105,34 @@ func (p *process) run(ctx context.Context) error {
 		case !errors.Is(err, errRetired):
 			return err
 		}
+	}
+}
+
+// guardDir stops the node, whatever it is doing or waiting for, once its data directory is no longer at its path. It
+// does so by ending the context that it returns. unguard returns the reason, which is the cause of any other failure.
+func (p *process) guardDir(ctx context.Context) (_ context.Context, unguard func() error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	found := make(chan error, 1)
+	go func() {
+		ticker := time.NewTicker(taskInterval)
+		defer ticker.Stop()
+		var err error
+		for err == nil && ctx.Err() == nil {
+			select {
+			case <-ticker.C:
+				err = p.dir.Check()
+			case <-ctx.Done():
+			}
+		}
+		if running, _ := p.incarnation.Load().running(); err != nil && running != nil {
+			running.Halt(err) // a graceful stop would go on acknowledging writes
+		}
+		stop(err)
+		found <- err
+	}()
+	return ctx, func() error {
+		stop(nil)
+		return cmp.Or(<-found, p.dir.Check())
 	}
 }
 

@@ -3,10 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
-	"os"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
@@ -30,7 +27,7 @@ func (l *incarnation) segmentBytes() int64 {
 func (l *incarnation) space() host.Space {
 	var used int64
 	if l.MaxDiskMiB > 0 {
-		used = l.store.DiskBytes() + filesBytes(l.dir.Paths().Log)
+		used = l.store.DiskBytes() + l.dir.Size(l.dir.Paths().Log)
 	}
 	s := l.spaceWith(used)
 	s.Free -= l.store.UnflushedBytes()
@@ -41,7 +38,7 @@ func (l *incarnation) space() host.Space {
 func (l *incarnation) spaceWith(used int64) host.Space {
 	quota := host.Space{Total: int64(l.MaxDiskMiB) << 20}
 	quota.Free = quota.Total - used
-	usage, err := vfs.Default.GetDiskUsage(l.Data)
+	usage, err := l.dir.FS().GetDiskUsage(l.Data)
 	disk := host.Space{Total: int64(usage.TotalBytes), Free: int64(usage.AvailBytes)}
 	switch {
 	case err != nil || disk.Total == 0:
@@ -50,17 +47,6 @@ func (l *incarnation) spaceWith(used int64) host.Space {
 		return disk
 	}
 	return host.Space{Total: min(disk.Total, quota.Total), Free: min(disk.Free, quota.Free)}
-}
-
-// filesBytes returns the size of the files in a directory, leaving out any that go meanwhile.
-func filesBytes(dir string) (total int64) {
-	entries, _ := os.ReadDir(dir)
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil {
-			total += info.Size()
-		}
-	}
-	return total
 }
 
 // gaugeDisk keeps the host told of how much room it has.

@@ -7,8 +7,6 @@ import (
 	"io"
 	"os"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/shapeshift-kv/shapeshift/internal/storage/durable"
 )
 
@@ -21,14 +19,14 @@ const (
 // KeepEvidence saves what write produces in evidence/, durably, and returns the file's path. A file of that
 // name is left as it is. None is ever deleted, so when they have used up their room, no more are kept.
 func (d *Dir) KeepEvidence(name string, write func(io.Writer) error) (path string, err error) {
-	if path = d.at(evidenceName, name); exists(path) {
+	if path = d.at(evidenceName, name); d.exists(path) {
 		return path, nil
 	}
-	if err := durable.MkdirAll(vfs.Default, d.at(evidenceName)); err != nil {
+	if err := durable.MkdirAll(d.files, d.at(evidenceName)); err != nil {
 		return "", err
 	}
 	partial := d.at(evidenceName, "partial")
-	file, err := os.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := d.files.openFile(partial, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return "", err
 	}
@@ -37,21 +35,15 @@ func (d *Dir) KeepEvidence(name string, write func(io.Writer) error) (path strin
 		err = errors.Join(buffered.Flush(), file.Sync())
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
-		return "", errors.Join(err, os.Remove(partial))
+		return "", errors.Join(err, d.files.Remove(partial))
 	}
-	return path, rename(partial, path)
+	return path, d.rename(partial, path)
 }
 
 // evidenceRoom returns how large the next file may be. It leaves most of a disk's free space to the store.
 func (d *Dir) evidenceRoom() int64 {
-	room := int64(maxEvidenceBytes)
-	entries, _ := os.ReadDir(d.at(evidenceName)) // a file has just been made there
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil {
-			room -= info.Size()
-		}
-	}
-	if usage, err := vfs.Default.GetDiskUsage(d.path); err == nil {
+	room := maxEvidenceBytes - d.Size(d.at(evidenceName))
+	if usage, err := d.files.GetDiskUsage(d.path); err == nil {
 		room = min(room, int64(usage.AvailBytes/4))
 	}
 	return room

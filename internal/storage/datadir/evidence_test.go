@@ -29,7 +29,7 @@ func TestEvidenceIsWholeOrAbsentAndNeverReplaced(t *testing.T) {
 	if err := os.Truncate(path, maxEvidenceBytes); err != nil { // sparse, so it takes no room in fact
 		t.Fatal(err)
 	}
-	if _, err := keep("b", "too much", nil); err == nil || exists(d.at(evidenceName, "b")) {
+	if _, err := keep("b", "too much", nil); err == nil || d.exists(d.at(evidenceName, "b")) {
 		t.Error("a file was kept beyond the bound")
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
-	"os"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
@@ -42,11 +41,11 @@ func (id Identity) checksum() uint32 {
 // Identity returns the directory's identity, or the zero one if it has never had any. An empty name
 // or site matches whatever the directory has.
 func (d *Dir) Identity(name string, site plan.Site) (Identity, error) {
-	if !exists(d.at(currentName)) && !exists(d.Previous()) {
+	if !d.exists(d.at(currentName)) && !d.exists(d.Previous()) {
 		return Identity{}, nil
 	}
 	path := d.at(currentName, identityName)
-	text, err := os.ReadFile(path)
+	text, err := d.files.readFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Identity{}, fmt.Errorf("%w; run the node as the user who owns %s", err, d.path)
 	}
@@ -74,17 +73,17 @@ func (d *Dir) Identity(name string, site plan.Site) (Identity, error) {
 	return Identity{}, err
 }
 
-func writeIdentity(path string, id Identity) error {
+func (d *Dir) writeIdentity(path string, id Identity) error {
 	text, err := json.MarshalIndent(identityFile{Format, id, id.checksum()}, "", "  ")
 	if err != nil {
 		return err
 	}
-	return writeFile(path, append(text, '\n'))
+	return d.writeFile(path, append(text, '\n'))
 }
 
 // Membership returns the membership last saved.
 func (d *Dir) Membership() (*membership.View, error) {
-	data, err := os.ReadFile(d.at(currentName, membershipName))
+	data, err := d.files.readFile(d.at(currentName, membershipName))
 	if err != nil || len(data) < crc32.Size {
 		return nil, ErrNoMembership
 	}
@@ -98,10 +97,10 @@ func (d *Dir) Membership() (*membership.View, error) {
 
 // SaveMembership keeps the membership for the next start. It must not be called concurrently, or with Begin.
 func (d *Dir) SaveMembership(r *membership.View) error {
-	return writeMembership(d.at(currentName, membershipName), r)
+	return d.writeMembership(d.at(currentName, membershipName), r)
 }
 
-func writeMembership(path string, r *membership.View) error {
+func (d *Dir) writeMembership(path string, r *membership.View) error {
 	body := codec.Marshal(r)
-	return writeFile(path, append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body)), body...))
+	return d.writeFile(path, append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body)), body...))
 }
