@@ -109,6 +109,35 @@ func TestAMergeDoesNotPutKeysUnderTooFewSites(t *testing.T) {
 	}
 }
 
+func TestAMergeCopiesNoKeyToASiteThatItsPolicyBars(t *testing.T) {
+	confined := policy.Policy{Survive: policy.SurviveSite, Sites: []plan.Site{"C", "D", "E"}}
+	for _, neighbourToo := range []bool{false, true} {
+		s := governed(t, policy.Policy{Survive: policy.SurviveSite}, 1, 1, 1, 1, 1)
+		confined.Prefix = keys.Bare(keyName(2))
+		s.govern(confined)
+		s.expectVoters(2, 3, 4, 5)
+		if confined.Prefix = ""; neighbourToo { // but its replicas have yet to move
+			s.tell(func(next *membership.View) { next.Policies = next.Policies.With(confined) })
+		}
+		first, merged := s.byID[3].process, errors.New("the groups have not merged")
+		first.input(func() { first.host.Merge(keyName(2), func(err error) { merged = err }) })
+		for range 500 {
+			s.sleep(10 * time.Millisecond)
+			for _, r := range s.leaders() {
+				if p := r.State().Plan; r.State().Span.Contains(keyName(2)) && (p.Replicas.Has(1) || p.Replicas.Has(2)) {
+					t.Fatalf("keys that may be only in C, D and E are on %v", p.Replicas)
+				}
+			}
+		}
+		if neighbourToo {
+			s.expect(15*time.Second, func() error { return merged })
+		}
+		if s.failure != nil {
+			t.Fatal(s.failure)
+		}
+	}
+}
+
 func TestAVoterThatIsDownIsKeptIfItsReplacementIsRemoved(t *testing.T) {
 	s := governed(t, policy.Policy{Pin: plan.Quorum, PinLeader: "A"}, 1, 1, 2)
 	old := s.leaders()[keys.Users.Start].State().Plan.Voters[2]

@@ -69,7 +69,18 @@ func (p *process) checkChange(state *group.State, command group.Command) {
 		for _, r := range p.host.Replicas() {
 			if right := r.State(); right.ID == c.Right && right.FrozenAt == c.FrozenAt {
 				p.checkVoters(right.ID, right.Span, right.Plan.Voters, state.Plan.Voters)
+				p.checkSites(right, state.Plan)
 			}
+		}
+	}
+}
+
+// checkSites judges the plan that a merge is about to put a group's keys under.
+func (p *process) checkSites(right *group.State, next *plan.Plan) {
+	r := p.machine.disk.members
+	for _, id := range slices.Concat(next.Replicas, next.Goal.Replicas) {
+		if sites := r.Policies.For(right.Span.Start).Sites; len(sites) > 0 && !slices.Contains(sites, r.SiteOf(id)) {
+			p.fail(Fragile, "group %d may be only in %v, and is being merged onto node %d", right.ID, sites, id)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
@@ -103,6 +104,11 @@ func (r *View) Removed(id plan.NodeID) bool {
 func (r *View) SiteOf(id plan.NodeID) plan.Site {
 	m, _ := r.Member(id)
 	return m.Site
+}
+
+// Bars reports whether the policies bar some key of a span from the site of any of the nodes.
+func (r *View) Bars(span keys.Span, nodes plan.Nodes) bool {
+	return slices.ContainsFunc(nodes, func(id plan.NodeID) bool { return !r.Policies.Permits(span, r.SiteOf(id)) })
 }
 
 // Sites returns, in order, the sites that have a member which has not been removed.

@@ -121,6 +121,19 @@ func (t Table) For(key string) Policy {
 	return effective
 }
 
+// Permits reports whether site may hold every key of a span.
+func (t Table) Permits(span keys.Span, site plan.Site) bool {
+	for _, p := range t {
+		prefix := keys.Prefix(keys.User(p.Prefix))
+		for _, edge := range []string{prefix.Start, prefix.End} {
+			if span.Contains(edge) && !t.For(edge).Permits(site) {
+				return false
+			}
+		}
+	}
+	return t.For(span.Start).Permits(site)
+}
+
 // Bounds returns, in order, the users' keys whose policy differs from that of the keys just before
 // them. No group should hold such a key, except as its first.
 func (t Table) Bounds() []string {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/directory"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
@@ -70,6 +71,9 @@ func (m *Merger) Request(node *env.Node, groups *directory.Directory, r MergingR
 	left, known := groups.Lookup(before)
 	moved, aligned := moveOnto(goal, left.Replicas, siteOf), slices.Equal(goal.Replicas, left.Replicas)
 	site := func(id plan.NodeID) plan.Condition { return plan.Condition{Site: siteOf(id)} }
+	if members := node.Peers.Membership(); BarredNeighbour(members, span) || known && members.Bars(span, left.Replicas) {
+		return MergeStep{Locate: before} // until the policy changes, or the neighbour has come to obey it
+	}
 	if known && !aligned && !(moved.Valid() && node.Need(span).MetBy(moved.Voters, site)) {
 		// The move would leave the group short of its policy. The controller leaves a group alone while its merge
 		// is wanted, and this one needs the controller first, or news of its neighbour.
@@ -153,6 +157,15 @@ func (s *Set[R]) CanMerge(merge *group.Merge) bool {
 func WeakerNeighbour(need func(keys.Span) plan.Need, span keys.Span) bool {
 	left := need(keys.Point(KeyBefore(span.Start)))
 	return left.Max(need(span)) != left
+}
+
+// BarredNeighbour reports whether the policies allow the keys just before a span in a site where they bar some of its
+// own. A merged group is placed by the policy of its first key, so it would copy them there.
+func BarredNeighbour(members *membership.View, span keys.Span) bool {
+	left := members.Policies.For(KeyBefore(span.Start))
+	return slices.ContainsFunc(members.Sites(), func(site plan.Site) bool {
+		return left.Permits(site) && !members.Policies.Permits(span, site)
+	})
 }
 
 // midMove reports whether a neighbour has a second replica in some site where this group has not.

@@ -101,7 +101,8 @@ func (s *Steering) Absorb(offer *wire.Absorb) (declined bool) {
 		return true
 	case !s.lead.accepting() || left.Frozen() || reshaping[*group.Merge](&s.tail) || reshaping[*group.Decline](&s.tail):
 	case offer.FrozenAt.Index == 0 || !slices.Equal(left.Plan.Replicas, right.Replicas) || !s.lead.established() ||
-		!s.node.Need(right.Span).KeptBy(offer.Voters, left.Plan.Voters, s.lead.memberCondition):
+		!s.node.Need(right.Span).KeptBy(offer.Voters, left.Plan.Voters, s.lead.memberCondition) ||
+		s.node.Peers.Membership().Bars(right.Span, slices.Concat(right.Replicas, s.Goal().Replicas)):
 		// The neighbour is stopped until it hears, so this does not wait for other changes to be applied.
 		s.reshape(&group.Decline{Right: right.Group, Epoch: right.Epoch})
 	case s.canReshape():

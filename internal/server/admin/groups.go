@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
@@ -122,6 +123,14 @@ func merge(ctx context.Context, l *loop.Loop, request KeyRequest) error {
 	key, err := request.key()
 	if err != nil {
 		return err
+	}
+	// The group's leader would only wait for the policy to change.
+	g, err := loop.Ask(ctx, l, func(h *host.Host, done func(wire.GroupStatus, error)) { h.Inspect(key, done) })
+	if err != nil {
+		return err
+	}
+	if span := g.Descriptor.Span; span.Start > keys.Users.Start && reconfig.BarredNeighbour(l.Membership(), span) {
+		return bad("its left neighbour may have replicas in sites that its own policy bars: change that first")
 	}
 	return l.Do(ctx, func(h *host.Host, done func(error)) { h.Merge(key, done) })
 }
