@@ -48,6 +48,7 @@ quadratic. Pages stay within one group and aim at 16 MiB, so the largest group i
 Batches are retried when their outcome is unknown, and the first attempt may then land after the restore
 has ended and a client has written. So each batch is conditional on its first key being absent. A value
 within a few bytes of the size limit has no room for the condition, and is put without it.
+*[Since changed](bug-backup-of-another-store.md):* every batch is also conditional on a key that the restore deletes at its end.
 
 Keeping revisions would need a way to write below a group's floor, which every read at a revision relies
 on there not being. They are not kept. At first that was left at "revisions follow the clock, so they are

@@ -23,7 +23,8 @@ func backupCommand() *cobra.Command {
 			"acknowledged before it began, and all or none of each transaction. FILE appears only\n" +
 			"once it has been written to its end.\n\n" +
 			"While groups are down it saves all the other keys, names those left out, and exits with\n" +
-			"status 3. Such a partial backup never replaces an existing FILE: it goes to FILE.partial.",
+			"status 3. Such a partial backup never replaces an existing FILE: it goes to FILE.partial,\n" +
+			"or if that exists to FILE.partial.2, and so on.",
 		Args: oneArgument,
 	}
 	return withClient(command, func(ctx context.Context, client admin.Client, args []string) error {
@@ -31,8 +32,8 @@ func backupCommand() *cobra.Command {
 		path := args[0]
 		err := writeWhole(&path, func(out io.Writer) (err error) {
 			summary, err = backup.Save(ctx, client, out, showProgress(command.ErrOrStderr()))
-			if _, missing := os.Lstat(path); missing == nil && len(summary.Omissions) > 0 {
-				path += ".partial" // the older backup may be the last that has those keys
+			if len(summary.Omissions) > 0 {
+				path = unusedName(path) // an older backup, even a partial one, may be the last that has those keys
 			}
 			return err
 		})
@@ -74,6 +75,18 @@ func restoreCommand() *cobra.Command {
 		}
 		return showSummary(command.OutOrStdout(), verb, args[0], summary)
 	})
+}
+
+// unusedName returns the first of path, path.partial, path.partial.2 and so on that names nothing.
+func unusedName(path string) string {
+	for n, name := 1, path; ; n++ {
+		if _, missing := os.Lstat(name); missing != nil {
+			return name
+		}
+		if name = path + ".partial"; n > 1 {
+			name += fmt.Sprint(".", n)
+		}
+	}
 }
 
 // writeWhole makes a file durably and all at once, so that a failure leaves any older one as it was.

@@ -148,6 +148,13 @@ func TestOperatorsSeeAndSaveWhatIsLeftInAnOutage(t *testing.T) {
 	s.isPartial("backup", file)
 	s.succeeds("restore", "--check", file) // the whole backup is still there
 	s.isPartial("restore", "--check", file+".partial")
+	first, err := os.ReadFile(file + ".partial")
+	must(t, err)
+	s.isPartial("backup", file)
+	s.isPartial("restore", "--check", file+".partial.2")
+	if now, _ := os.ReadFile(file + ".partial"); string(now) != string(first) {
+		t.Error("a second partial backup replaced the first")
+	}
 	target := start(t, "a")
 	target.isPartial("restore", "--no-policies", file+".partial")
 

@@ -190,6 +190,9 @@ type (
 		Survive   *string      `json:"survive,omitempty"`
 		Protocols *[]string    `json:"protocols,omitempty"`
 		Sites     *[]plan.Site `json:"sites,omitempty"`
+		// Pin, if not empty, is set in the same step, since the rest may be valid only with it. It is not waited for.
+		Pin       string    `json:"pin,omitempty"`
+		PinLeader plan.Site `json:"pin_leader,omitempty"`
 	}
 	// PrefixRequest names a prefix.
 	PrefixRequest struct {

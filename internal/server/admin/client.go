@@ -18,6 +18,18 @@ import (
 type Client struct {
 	Addr string      // host:port
 	TLS  *tls.Config // nil for none
+	// Cluster, if not empty, is the ID of the only cluster that may be called, as its status has it.
+	Cluster string
+}
+
+// clusterHeader names the cluster that a request is meant for, and in a refusal the one that it reached.
+const clusterHeader = "Shapeshift-Cluster"
+
+// OtherCluster reports that an address leads to another cluster than the one that was meant.
+type OtherCluster struct{ Addr, Found, Wanted string }
+
+func (o OtherCluster) Error() string {
+	return fmt.Sprintf("%s leads to cluster %s, and not to %s", o.Addr, o.Found, o.Wanted)
 }
 
 // Unavailable is a node's answer that it cannot do what was asked just now.
@@ -45,6 +57,19 @@ func (c Client) Exchange(ctx context.Context, path string, request, answer any) 
 }
 
 func (c Client) call(ctx context.Context, method, path string, body []byte, answer any) error {
+	if c.Cluster != "" { // a node of an earlier release ignores the header
+		var status Status
+		if err := c.send(ctx, http.MethodGet, "/api/status", nil, &status); err != nil {
+			return err
+		}
+		if status.Cluster != c.Cluster {
+			return OtherCluster{c.Addr, status.Cluster, c.Cluster}
+		}
+	}
+	return c.send(ctx, method, path, body, answer)
+}
+
+func (c Client) send(ctx context.Context, method, path string, body []byte, answer any) error {
 	base := "http://" + c.Addr
 	if c.TLS != nil {
 		base = "https://" + c.Addr
@@ -57,6 +82,9 @@ func (c Client) call(ctx context.Context, method, path string, body []byte, answ
 		return fmt.Errorf("%q is not an address; give --admin HOST:PORT", c.Addr)
 	}
 	request.Header.Set("Content-Type", "application/json")
+	if c.Cluster != "" {
+		request.Header.Set(clusterHeader, c.Cluster)
+	}
 	client := http.Client{
 		Timeout:   timeout + 10*time.Second,
 		Transport: &http.Transport{TLSClientConfig: c.TLS, DisableKeepAlives: true},
@@ -70,6 +98,9 @@ func (c Client) call(ctx context.Context, method, path string, body []byte, answ
 		return err
 	}
 	defer response.Body.Close()
+	if found := response.Header.Get(clusterHeader); response.StatusCode == http.StatusMisdirectedRequest && found != "" {
+		return OtherCluster{c.Addr, found, c.Cluster}
+	}
 	if response.StatusCode != http.StatusOK {
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 4096))
 		line, _, _ := strings.Cut(string(text), "\n")

@@ -82,7 +82,15 @@ func setPolicy(ctx context.Context, l *loop.Loop, request PolicyRequest) ([]Poli
 			return nil, bad("protocols: %v", err)
 		}
 	}
+	if request.Pin != "" || request.PinLeader != "" {
+		if given.Pin, err = plan.ParseProtocol(request.Pin); err != nil {
+			return nil, bad("pin: %v", err)
+		}
+	}
 	return editPolicy(ctx, l, request.Prefix, func(p *policy.Policy) {
+		if given.Pin != 0 {
+			p.Pin, p.PinLeader = given.Pin, request.PinLeader
+		}
 		if request.Survive != nil {
 			p.Survive = given.Survive
 		}

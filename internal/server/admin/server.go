@@ -94,8 +94,27 @@ func Handler(config Config) http.Handler {
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", s.readyz)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{}))
-	mux.Handle("/", Guard(config.Hosts, adminsOnly(api)))
+	mux.Handle("/", Guard(config.Hosts, adminsOnly(s.ownOnly(api))))
 	return mux
+}
+
+// ownOnly refuses a request that says that it is meant for another cluster.
+func (s *server) ownOnly(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if wanted := r.Header.Get(clusterHeader); wanted != "" {
+			id := s.Cluster()
+			if id == 0 {
+				http.Error(w, "the node is starting, or waiting to join its cluster", http.StatusServiceUnavailable)
+				return
+			}
+			if own := fmt.Sprintf("%016x", id); own != wanted {
+				w.Header().Set(clusterHeader, own)
+				http.Error(w, OtherCluster{r.Host, own, wanted}.Error(), http.StatusMisdirectedRequest)
+				return
+			}
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 func (s *server) readyz(w http.ResponseWriter, _ *http.Request) {

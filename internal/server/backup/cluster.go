@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,7 +12,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
@@ -30,7 +28,8 @@ const (
 	readers        = 8 // groups read at once
 )
 
-// A cluster is a way to reach a cluster that outlasts the loss of any of its nodes.
+// A cluster is a way to reach a cluster that outlasts the loss of any of its nodes. No call goes to another cluster,
+// whatever comes to be at their addresses.
 type cluster struct {
 	status  admin.Status // of the node that was named
 	nodes   []node       // that one first, and then the rest of its site
@@ -39,7 +38,7 @@ type cluster struct {
 
 type node struct {
 	admin admin.Client
-	conn  *grpc.ClientConn
+	conn  *link
 	kv    pb.KVClient
 }
 
@@ -53,6 +52,7 @@ func connect(ctx context.Context, named admin.Client) (*cluster, error) {
 		return nil, fmt.Errorf("%s: %s; give another --admin, or see `shapeshift groups` for what is down",
 			c.status.Name, c.status.Problem)
 	}
+	named.Cluster = c.status.Cluster
 	if err := named.Get(ctx, "/api/nodes", &members); err != nil {
 		return nil, err
 	}
@@ -66,13 +66,8 @@ func connect(ctx context.Context, named admin.Client) (*cluster, error) {
 		security = credentials.NewTLS(named.TLS)
 	}
 	for _, m := range members {
-		conn, err := grpc.NewClient(m.Client, grpc.WithTransportCredentials(security),
-			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
-		if err != nil {
-			c.close()
-			return nil, fmt.Errorf("the client address of %s: %w", m.Name, err)
-		}
-		n := node{admin.Client{Addr: m.Admin, TLS: named.TLS}, conn, pb.NewKVClient(conn)}
+		conn := newLink(m.Client, named.Cluster, security)
+		n := node{admin.Client{Addr: m.Admin, TLS: named.TLS, Cluster: named.Cluster}, conn, pb.NewKVClient(conn)}
 		if m.ID == c.status.ID {
 			n.admin = named
 		}
@@ -83,17 +78,19 @@ func connect(ctx context.Context, named admin.Client) (*cluster, error) {
 
 func (c *cluster) close() {
 	for _, n := range c.nodes {
-		n.conn.Close()
+		n.conn.close()
 	}
 }
 
 // call makes a request that is safe to repeat, going on to the next node whenever one fails it.
 func (c *cluster) call(ctx context.Context, request func(context.Context, node) error) error {
 	compacted := 0
+	foreign := make(map[int64]error) // the nodes whose addresses have led to another cluster
 	for began := time.Now(); ; time.Sleep(retryPause) {
 		index := c.current.Load()
 		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
-		err := request(attempt, c.nodes[index%int64(len(c.nodes))])
+		at := index % int64(len(c.nodes))
+		err := request(attempt, c.nodes[at])
 		cancel()
 		switch {
 		case ctx.Err() != nil:
@@ -103,13 +100,24 @@ func (c *cluster) call(ctx context.Context, request func(context.Context, node) 
 			if compacted >= 2*len(c.nodes) {
 				return err
 			}
+		case errors.As(err, new(admin.OtherCluster)):
+			if foreign[at] = err; len(foreign) == len(c.nodes) || time.Since(began) > callTimeout {
+				return misled(err)
+			}
 		case !passing(err):
 			return err
+		case time.Since(began) > callTimeout && foreign[0] != nil:
+			return misled(foreign[0])
 		case time.Since(began) > callTimeout:
 			return fmt.Errorf("no node has served a request in %v; see `shapeshift nodes`: %w", callTimeout, err)
 		}
 		c.current.CompareAndSwap(index, index+1)
 	}
+}
+
+func misled(err error) error {
+	return fmt.Errorf("%w; run this where the addresses in `shapeshift nodes --json` lead to those nodes, "+
+		"or correct their --advertise-client", err)
 }
 
 // passing reports whether an error may go away. Those of the admin API have the code Unknown.
@@ -158,7 +166,7 @@ func (c *cluster) groups(ctx context.Context) (groups []admin.Group, err error) 
 	err = c.call(ctx, func(ctx context.Context, n node) error {
 		var status admin.Status
 		groups = nil
-		err := errors.Join(n.admin.Get(ctx, "/api/groups?system=true", &groups), n.admin.Get(ctx, "/api/status", &status))
+		err := cmp.Or(n.admin.Get(ctx, "/api/groups?system=true", &groups), n.admin.Get(ctx, "/api/status", &status))
 		if err == nil && !status.Serving {
 			err = fmt.Errorf("%s: %s", status.Name, status.Problem)
 		}

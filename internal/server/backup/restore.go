@@ -13,11 +13,13 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/etcdapi"
 )
 
 const (
@@ -63,9 +65,12 @@ func Restore(
 	}
 	// Before the data, which they may bar from some sites.
 	if withPolicies {
-		if err := setPolicies(ctx, named, s.Policies); err != nil {
+		if err := setPolicies(ctx, c.nodes[0].admin, s.Policies); err != nil {
 			return s, fmt.Errorf("no key was restored; give --no-policies, or mend this: %w", err)
 		}
+	}
+	if err := c.awaitSites(ctx); err != nil {
+		return s, fmt.Errorf("no key was restored: %w", err)
 	}
 	// The old cluster went on giving out revisions after the backup, at the pace of its clock.
 	old := kv.Revision(s.Revision) + clock.Revisions(max(time.Since(s.Time), 0)+clockSlack)
@@ -126,21 +131,18 @@ func (c *cluster) count(ctx context.Context, most int64) (int64, error) {
 	return found.Load(), err
 }
 
-func setPolicies(ctx context.Context, to admin.Client, policies []admin.Policy) error {
-	for _, p := range policies {
-		bounds := admin.PolicyRequest{Prefix: p.Prefix, Survive: &p.Survive, Protocols: &p.Protocols, Sites: &p.Sites}
-		err := to.Post(ctx, "/api/policies/set", bounds)
-		if err == nil && p.Pin != "" {
-			err = to.Post(ctx, "/api/pin", admin.PinRequest{Prefix: p.Prefix, Protocol: p.Pin, Leader: p.PinLeader})
-		}
-		if err != nil {
-			return err
-		}
+func (c *cluster) load(ctx context.Context, in io.Reader, total Size, progress Progress) error {
+	g, err := c.raiseGuard(ctx)
+	if err != nil {
+		return err
 	}
-	return nil
+	if err := c.writeAll(ctx, g, in, total, progress); err != nil {
+		return err
+	}
+	return c.dropGuard(ctx, g)
 }
 
-func (c *cluster) load(ctx context.Context, in io.Reader, total Size, progress Progress) error {
+func (c *cluster) writeAll(ctx context.Context, g guard, in io.Reader, total Size, progress Progress) error {
 	writes, ctx := errgroup.WithContext(ctx)
 	writes.SetLimit(writers)
 	var mu sync.Mutex
@@ -150,7 +152,7 @@ func (c *cluster) load(ctx context.Context, in io.Reader, total Size, progress P
 			batch := p.firstBatch()
 			p = p[len(batch):]
 			writes.Go(func() error {
-				if err := c.write(ctx, batch); err != nil {
+				if err := c.write(ctx, g, batch); err != nil {
 					return err
 				}
 				mu.Lock()
@@ -176,24 +178,24 @@ func (p page) firstBatch() page {
 	return p[:n]
 }
 
-// write puts a batch unless it is there already. An attempt whose outcome was unknown may be applied
-// late, even after the restore, and must not then undo what a client has written.
-func (c *cluster) write(ctx context.Context, batch page) error {
+// write puts a batch unless it is there already, or the restore is over.
+func (c *cluster) write(ctx context.Context, g guard, batch page) error {
 	absent := &pb.Compare{Key: batch[0].key, Target: pb.Compare_VERSION, TargetUnion: &pb.Compare_Version{}}
-	request := &pb.TxnRequest{Compare: []*pb.Compare{absent}}
+	request := &pb.TxnRequest{Compare: []*pb.Compare{absent, g.stands()}}
 	for _, r := range batch {
 		put := &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: r.key, Value: r.value}}
 		request.Success = append(request.Success, &pb.RequestOp{Request: put})
 	}
-	_, err := c.txn(ctx, request)
-	if errors.Is(err, rpctypes.ErrGRPCRequestTooLarge) && len(batch) == 1 { // it leaves no room for the condition
-		err = c.call(ctx, func(ctx context.Context, n node) error {
-			_, err := n.kv.Put(ctx, request.Success[0].GetRequestPut())
-			return err
-		})
-	}
-	if errors.Is(err, rpctypes.ErrGRPCRequestTooLarge) {
+	_, err := c.txn(metadata.AppendToOutgoingContext(ctx, etcdapi.RestoreKey, "true"), request)
+	switch half := len(batch) / 2; {
+	case !errors.Is(err, rpctypes.ErrGRPCRequestTooLarge):
+		return err
+	case half == 0:
 		return fmt.Errorf("%.100q is too large; give the nodes the old cluster's --max-request-bytes", batch[0].key)
+	default:
+		if err := c.write(ctx, g, batch[:half]); err != nil {
+			return err
+		}
+		return c.write(ctx, g, batch[half:])
 	}
-	return err
 }

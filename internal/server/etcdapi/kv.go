@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -27,7 +28,7 @@ func (s *kvService) read(ctx context.Context, txn func() *kv.Txn) (kv.Result, *m
 }
 
 func (s *kvService) write(ctx context.Context, r proto.Message, txn func() *kv.Txn) (kv.Result, *memory.Allocation, error) {
-	if proto.Size(r) > s.opts.maxRequestBytes() {
+	if most := s.opts.maxRequestBytes(); proto.Size(r) > most && !restores(ctx, r, most) {
 		return kv.Result{}, nil, rpctypes.ErrGRPCRequestTooLarge
 	}
 	result, allocation, err := s.run(ctx, query{txn: txn, writes: true})
@@ -35,6 +36,21 @@ func (s *kvService) write(ctx context.Context, r proto.Message, txn func() *kv.T
 		return result, nil, writeError(err)
 	}
 	return result, allocation, nil
+}
+
+// RestoreKey is the key of gRPC metadata that marks the writes of a restore.
+const RestoreKey = "shapeshift-restore"
+
+// restores reports whether a request is a restore's put that is within the limit but for its conditions. The largest
+// value that a client could write must fit beside them, since without them a late attempt could undo a client's write.
+func restores(ctx context.Context, r proto.Message, most int) bool {
+	const conditionBytes = 16 << 10 // the longest key, and room to spare
+	t, _ := r.(*pb.TxnRequest)
+	if len(t.GetSuccess()) != 1 || len(metadata.ValueFromIncomingContext(ctx, RestoreKey)) == 0 {
+		return false
+	}
+	put := proto.Size(t.Success[0].GetRequestPut())
+	return put <= most && proto.Size(t) <= put+conditionBytes
 }
 
 func (s *kvService) readRange(ctx context.Context, r *pb.RangeRequest) (kv.Result, *memory.Allocation, error) {

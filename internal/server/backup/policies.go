@@ -1,0 +1,88 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+)
+
+// setPolicies sets each policy whole, and after those that it inherits from. So each is valid if the last state is.
+func setPolicies(ctx context.Context, to admin.Client, policies []admin.Policy) error {
+	for _, p := range policies {
+		err := to.Post(ctx, "/api/policies/set", admin.PolicyRequest{
+			Prefix: p.Prefix, Survive: &p.Survive, Protocols: &p.Protocols, Sites: &p.Sites,
+			Pin: p.Pin, PinLeader: p.PinLeader,
+		})
+		if err == nil && p.Pin != "" { // this only waits
+			err = to.Post(ctx, "/api/pin", admin.PinRequest{Prefix: p.Prefix, Protocol: p.Pin, Leader: p.PinLeader})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitSites waits until no key would reach a site that the cluster's policies bar. A policy is set at once, but
+// its groups split and move only afterwards.
+func (c *cluster) awaitSites(ctx context.Context) error {
+	var policies []admin.Policy
+	if err := c.get(ctx, "/api/policies", &policies); err != nil {
+		return err
+	}
+	var table policy.Table // of the sites alone
+	for _, p := range policies {
+		prefix, err := p.Prefix.Bytes()
+		if err != nil {
+			return err
+		}
+		table = table.With(policy.Policy{Prefix: prefix, Sites: p.Sites})
+	}
+	for began := time.Now(); len(table) > 0; time.Sleep(retryPause) {
+		groups, err := c.groups(ctx)
+		if err != nil {
+			return err
+		}
+		if err = checkSites(groups, table); err == nil {
+			break
+		}
+		if time.Since(began) > callTimeout {
+			return fmt.Errorf("after %v %w; run this again once `shapeshift groups` shows the policies in force",
+				callTimeout, err)
+		}
+	}
+	return nil
+}
+
+// checkSites returns why some keys are, or may come to be, in a site that is barred to them.
+func checkSites(groups []admin.Group, table policy.Table) error {
+	bounds := table.Bounds()
+	for _, g := range groups {
+		if g.System {
+			continue
+		}
+		span, err := admin.Range{Start: g.Start, End: g.End}.Span()
+		if err != nil {
+			return err
+		}
+		next, _ := slices.BinarySearch(bounds, span.Start+"\x00")
+		if next < len(bounds) && span.Contains(bounds[next]) {
+			return fmt.Errorf("group %d has not split at %q", g.ID, keys.Bare(bounds[next]))
+		}
+		p := table.For(span.Start)
+		for _, site := range g.Replicas {
+			if !p.Permits(site) {
+				return fmt.Errorf("group %d still has a replica in %s", g.ID, site)
+			}
+		}
+		if len(p.Sites) > 0 && (g.Down || g.Switching) {
+			return fmt.Errorf("group %d is down, or still switching", g.ID)
+		}
+	}
+	return nil
+}

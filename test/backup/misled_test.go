@@ -1,0 +1,191 @@
+package backup_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/backup"
+)
+
+// A relay stands at the client address that a node advertises. It passes each connection's calls to the store that it
+// led to when that was made, and keeps the writes so that they can be sent again.
+type relay struct {
+	net.Listener
+	mu     sync.Mutex
+	to     store
+	conns  map[string]store // by the caller's address
+	open   []net.Conn
+	writes []func() error
+}
+
+func startBehindRelay(t *testing.T) (store, *relay) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	s := start(t, "a", "--advertise-client", listener.Addr().String())
+	r := &relay{Listener: listener, to: s, conns: map[string]store{}}
+	server := grpc.NewServer(grpc.UnknownServiceHandler(r.pass))
+	go server.Serve(r)
+	t.Cleanup(server.Stop)
+	return s, r
+}
+
+func (r *relay) Accept() (net.Conn, error) {
+	conn, err := r.Listener.Accept()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err == nil {
+		r.conns[conn.RemoteAddr().String()], r.open = r.to, append(r.open, conn)
+	}
+	return conn, err
+}
+
+// leadTo breaks the connections, and has new ones go to another store.
+func (r *relay) leadTo(s store) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.to = s
+	for _, conn := range r.open {
+		conn.Close()
+	}
+}
+
+func (r *relay) pass(_ any, stream grpc.ServerStream) error {
+	request, answer := new(emptypb.Empty), new(emptypb.Empty) // which keep the fields that they do not know
+	if err := stream.RecvMsg(request); err != nil {
+		return err
+	}
+	method, _ := grpc.Method(stream.Context())
+	given, _ := metadata.FromIncomingContext(stream.Context())
+	caller, _ := peer.FromContext(stream.Context())
+	r.mu.Lock()
+	to := r.conns[caller.Addr.String()]
+	r.mu.Unlock()
+	send := func(answer proto.Message) error {
+		return to.kv.ActiveConnection().Invoke(metadata.NewOutgoingContext(context.Background(), given), method, request, answer)
+	}
+	if err := send(answer); err != nil {
+		return err
+	}
+	if (method == pb.KV_Txn_FullMethodName || method == pb.KV_Put_FullMethodName) &&
+		bytes.Contains(request.ProtoReflect().GetUnknown(), []byte("saved")) {
+		r.mu.Lock()
+		r.writes = append(r.writes, func() error { return send(new(emptypb.Empty)) })
+		r.mu.Unlock()
+	}
+	return stream.SendMsg(answer)
+}
+
+func (s store) save() *bytes.Reader {
+	s.t.Helper()
+	var file bytes.Buffer
+	_, err := backup.Save(s.t.Context(), s.admin, &file, quiet)
+	must(s.t, err)
+	return bytes.NewReader(file.Bytes())
+}
+
+// Through a tunnel to a node's admin port, the client address that it advertises is that of some local store.
+func TestNoBackupIsOfAnotherStore(t *testing.T) {
+	t.Parallel()
+	local := start(t, "a")
+	production, tunnel := startBehindRelay(t)
+	production.put("shipment/1", "real")
+	local.put("scratch", "junk")
+	file := filepath.Join(t.TempDir(), "backup")
+	production.succeeds("backup", file)
+	good, err := os.ReadFile(file)
+	must(t, err)
+
+	tunnel.leadTo(local)
+	production.refuses("leads to cluster", "backup", file)
+	if now, _ := os.ReadFile(file); !bytes.Equal(now, good) {
+		t.Error("the good backup was replaced")
+	}
+}
+
+func TestARestoreWritesNothingToAnotherStore(t *testing.T) {
+	t.Parallel()
+	source, other := start(t, "a"), start(t, "a")
+	for i := range 20 { // more than are written at once
+		source.fill(fmt.Sprint(i, "/"), "value")
+	}
+	target, address := startBehindRelay(t)
+	move := sync.OnceFunc(func() { address.leadTo(other) })
+	_, err := backup.Restore(t.Context(), target.admin, source.save(), true, func(stage string, _, _ backup.Size) {
+		if stage == "restoring" {
+			move()
+		}
+	})
+	if n := len(other.contents(0)); n > 0 || !errors.As(err, new(admin.OtherCluster)) {
+		t.Errorf("the other store has %d keys, and the restore ended with %v", n, err)
+	}
+}
+
+// The admin address comes to lead to another cluster just as the first change is sent, after any number of checks.
+func TestARestoreChangesNoPolicyOfAnotherStore(t *testing.T) {
+	t.Parallel()
+	source, target, other := start(t, "a"), start(t, "a"), start(t, "a")
+	source.succeeds("policy", "set", "--prefix", "key/", "--protocols", "quorum")
+	var moved atomic.Bool
+	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.Out.URL.Scheme, r.Out.URL.Host = "http", target.admin.Addr
+		if r.In.Method == http.MethodPost || moved.Load() {
+			moved.Store(true)
+			r.Out.URL.Host = other.admin.Addr
+		}
+	}})
+	defer proxy.Close()
+	_, err := backup.Restore(t.Context(), admin.Client{Addr: proxy.URL}, source.save(), true, quiet)
+	if got := other.policies(); len(got) > 0 || !errors.As(err, new(admin.OtherCluster)) {
+		t.Errorf("the other store has the policies %+v, and the restore ended with %v", got, err)
+	}
+}
+
+// An attempt whose outcome was unknown is repeated, and may itself arrive after the restore has ended.
+func TestALateWriteOfARestoreUndoesNothing(t *testing.T) {
+	t.Parallel()
+	source := start(t, "a")
+	source.put("a", "saved")
+	source.put("b", "saved")
+	source.put("large", "saved"+strings.Repeat("v", 1536<<10-len("largesaved")-6)) // the very most that a put may hold
+	target, network := startBehindRelay(t)
+	_, err := backup.Restore(t.Context(), target.admin, source.save(), true, quiet)
+	must(t, err)
+	if !maps.Equal(target.contents(0), source.contents(0)) {
+		t.Fatal("the clusters differ")
+	}
+
+	_, err = target.kv.Delete(t.Context(), "a")
+	must(t, err)
+	target.put("b", "newer")
+	target.put("large", "newer")
+	network.mu.Lock()
+	writes := network.writes
+	network.mu.Unlock()
+	for _, again := range writes {
+		must(t, again())
+	}
+	if got, want := target.contents(0), (map[string]string{"b": "newer", "large": "newer"}); len(writes) < 2 || !maps.Equal(got, want) {
+		t.Errorf("after %d late writes the store has %.10q, want %q", len(writes), got, want)
+	}
+}

@@ -1,0 +1,90 @@
+package backup_test
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/internal/server/backup"
+	"github.com/shapeshift-kv/shapeshift/lab/cluster"
+	"github.com/shapeshift-kv/shapeshift/lab/labtest"
+	"github.com/shapeshift-kv/shapeshift/lab/topology"
+)
+
+// A prefix's own pin overrides the leader that it would inherit, so its sites need not include that one.
+func TestAnyPoliciesThatAClusterHasCanBeRestored(t *testing.T) {
+	t.Parallel()
+	source, target := start(t, "a b c d"), start(t, "a b c d")
+	source.succeeds("pin", "--prefix", "", "--protocol", "owner", "--leader", "d")
+	source.succeeds("pin", "--prefix", "customs/", "--protocol", "owner", "--leader", "a")
+	source.succeeds("policy", "set", "--prefix", "customs/", "--sites", "a,b,c")
+	source.put("customs/1", "declared")
+	file := filepath.Join(t.TempDir(), "backup")
+	source.succeeds("backup", file)
+	target.succeeds("restore", file)
+	if got, want := target.policies(), source.policies(); !reflect.DeepEqual(got, want) {
+		t.Errorf("the policies are %+v, want %+v", got, want)
+	}
+}
+
+func TestARestoreKeepsWithinTheLargestRequest(t *testing.T) {
+	t.Parallel()
+	source, target := start(t, "a", "--max-request-bytes=131072"), start(t, "a", "--max-request-bytes=131072")
+	for i := range 60 {
+		source.put(strings.Repeat("k", i+1), strings.Repeat("v", 10_000))
+	}
+	file := filepath.Join(t.TempDir(), "backup")
+	source.succeeds("backup", file)
+	target.succeeds("restore", file)
+}
+
+// With --sites, "only these hold replicas".
+func TestARestoreWritesNoKeyToASiteThatItsPolicyBars(t *testing.T) {
+	t.Parallel()
+	source := start(t, "a b c")
+	source.succeeds("policy", "set", "--prefix", "customs/", "--sites", "a,b,c")
+	source.fill("customs/", "must-not-leave")
+	path := filepath.Join(t.TempDir(), "backup")
+	source.succeeds("backup", path)
+
+	target := labtest.Start(t, cluster.Options{Topology: topology.Uniform(150*time.Millisecond, "d", "e", "a", "b", "c"), MaxProcs: 2})
+	must(t, target.WaitSettled(t.Context()))
+	file, err := os.Open(path)
+	must(t, err)
+	defer file.Close()
+	inA := target.Nodes()[slices.IndexFunc(target.Nodes(), func(n cluster.Node) bool { return n.Site == "a" })]
+	_, err = backup.Restore(t.Context(), admin.Client{Addr: inA.Admin}, file, true, quiet)
+	must(t, err)
+	time.Sleep(time.Second)
+	for _, n := range target.Nodes() {
+		segments, err := filepath.Glob(filepath.Join(n.Data, "current", "log", "*"))
+		must(t, err)
+		held := 0
+		for _, segment := range segments {
+			content, _ := os.ReadFile(segment)
+			held += strings.Count(string(content), "must-not-leave")
+		}
+		if barred := n.Site == "d" || n.Site == "e"; barred && held > 0 {
+			t.Errorf("%s has %d of the 500 values on its disk", n.Name, held)
+		} else if !barred && len(segments) == 0 {
+			t.Fatalf("%s has no log", n.Name)
+		}
+	}
+}
+
+func TestAMergeThatWouldLeaveThePermittedSitesIsRefused(t *testing.T) {
+	t.Parallel()
+	s := start(t, "a b c d")
+	s.succeeds("policy", "set", "--prefix", "customs/", "--sites", "b,c,d")
+	labtest.Eventually(t, timeout, "the keys have a group of their own, in three sites", func() bool {
+		var groups []admin.Group
+		return s.admin.Get(t.Context(), "/api/groups", &groups) == nil &&
+			slices.ContainsFunc(groups, func(g admin.Group) bool { return g.Start == "customs/" && len(g.Replicas) == 3 })
+	})
+	s.refuses("sites that its own policy bars", "merge", "customs/")
+}
