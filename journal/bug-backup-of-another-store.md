@@ -26,7 +26,8 @@
 **Tests.** In `test/backup`: `TestNoBackupIsOfAnotherStore`, `TestARestoreWritesNothingToAnotherStore`, `TestARestoreChangesNoPolicyOfAnotherStore`,
 `TestALateWriteOfARestoreUndoesNothing`, and a step in `TestOperatorsSeeAndSaveWhatIsLeftInAnOutage`. The simulation does not run these commands.
 
-**Cost.** A round trip for each connection and each admin call. A batch in another group than the guard is a transaction across groups. A restore
+**Cost.** A round trip for each connection and each admin call. A batch in another group than the guard is a transaction across groups: 100 MB into three sites took 3.9 and 4.2 s,
+against 3.0 and 3.4 s, on a busy machine. A restore
 that fails may leave its guard behind, and one fails if the guard's put is in doubt for 10 s. The admin API has a new header, and gRPC a new key of metadata;
 nodes of an earlier release refuse a value within about 100 bytes, and its key's length, of their limit. gRPC's `HTTPS_PROXY` is no longer obeyed, as the admin calls' never was.
 A proxy that spreads one connection's calls over several stores is noticed only from an answer, but the guard is missing from the wrong store, so no batch is applied there.
