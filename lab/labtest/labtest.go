@@ -21,12 +21,16 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/lab/cluster"
 	"github.com/shapeshift-kv/shapeshift/lab/internal/process"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 	"github.com/shapeshift-kv/shapeshift/lab/topology"
 )
 
 const (
 	module    = "github.com/shapeshift-kv/shapeshift"
 	tailLines = 30
+
+	// builtBinary is the variable that spares the process of a marked test from building the binary again.
+	builtBinary = "SHAPESHIFT_TEST_BINARY"
 )
 
 // buildDir holds the binary, once build has run.
@@ -55,6 +59,9 @@ func noteSources() error {
 }
 
 var build = sync.OnceValues(func() (string, error) {
+	if binary := os.Getenv(builtBinary); binary != "" && knownbug.Unmarked() {
+		return binary, nil
+	}
 	err := noteSources()
 	if err != nil {
 		return "", err
@@ -71,7 +78,7 @@ var build = sync.OnceValues(func() (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
-	return binary, nil
+	return binary, os.Setenv(builtBinary, binary)
 })
 
 // Main waits for the package's turn, runs its tests, and removes the binary that was built for them.
