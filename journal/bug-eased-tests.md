@@ -1,0 +1,11 @@
+# The tests of thin links pass on an eased workload, and on chosen seeds
+
+**Open.** They claim more than the store does. The cause is [how it treats thin sites](bug-thin-site.md), and mending that is the fix.
+
+- **`outpost-survey` is eased.** After a collapse, Perth's reads in the quiet phases were cut from 500 a second to 50, and only the surges were restored ([test-changes.md](test-changes.md)).
+  `sim.TestTheOutpostSurveyAsFirstWrittenRecovers` puts them back, and the store does not return to its quiet level. Even as it stands, at a tenth of its rate and half its length,
+  the workload fails 17 requests on seed 1.
+- **Each test in `lab/sim/collapse_test.go` runs one seed.** The far leader fails on 3 of 16 (`TestAFarLeaderLeavesOnEverySeed`), and the import on 2 of 8
+  (`TestAnImportLeavesNoThinSiteBehindOnOtherSeeds`). On seed 3 the bloated hub has a quiet mean of 24.5 ms against a limit of 21.4 (`TestABloatedHubKeepsItsMeansOnAnotherSeed`).
+
+What a seed does changes with every change to the protocol, so these tests only log their outcome. One that passes does not show that the bug is gone.
