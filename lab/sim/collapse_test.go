@@ -14,39 +14,43 @@ func TestAThinHubDoesNotCollapse(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes half a minute")
 	}
-	// For each phase, the mean in ms under the best plans, if they were known in advance and switching were free.
-	best := []float64{10.7, 30.3, 42.9, 42.5, 11.1, 10.7}
 	for name, discipline := range map[string]Discipline{"fair": Fair, "bloated": Bloated} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := loadWorkload(t, "thin-hub-filing", spec.Scale{Rate: 0.1, Time: 0.25, Rows: 0.025})
-			last := len(w.Phases) - 1
-			w.Phases[0].Duration, w.Phases[last].Duration = 20*time.Second, 25*time.Second // long enough to judge
-			for i := range last {
-				w.Phases[i+1].Start = w.Phases[i].End()
-			}
-			var out strings.Builder
-			run := Play(PlayOptions{Workload: w, Seed: 1, Discipline: discipline, Out: &out})
-			t.Log("\n" + out.String())
-			if run.Failure != nil {
-				t.Fatal(run.Failure)
-			}
-			if run.All.Failed > 0 {
-				t.Errorf("%d operations failed", run.All.Failed)
-			}
-			for i, bySite := range run.Phases {
-				if mean := millis(sum(bySite).Mean()); mean > 2*best[i] {
-					t.Errorf("the mean of %s is %.1f ms, over twice the best of %.1f", w.Phases[i].Name, mean, best[i])
-				}
-			}
-			r := run.Recovery[last]
-			if r.Reference > 1.4*best[0] {
-				t.Errorf("the quiet level is %.1f ms, and the best %.1f", r.Reference, best[0])
-			}
-			if !r.Recovered || r.Seconds > 15 {
-				t.Errorf("it was not back at the quiet level of %.1f ms for %.0f s", r.Reference, r.Seconds)
-			}
+			playThinHub(t, discipline, 1)
 		})
+	}
+}
+
+func playThinHub(t *testing.T, discipline Discipline, seed uint64) {
+	// For each phase, the mean in ms under the best plans, if they were known in advance and switching were free.
+	best := []float64{10.7, 30.3, 42.9, 42.5, 11.1, 10.7}
+	w := loadWorkload(t, "thin-hub-filing", spec.Scale{Rate: 0.1, Time: 0.25, Rows: 0.025})
+	last := len(w.Phases) - 1
+	w.Phases[0].Duration, w.Phases[last].Duration = 20*time.Second, 25*time.Second // long enough to judge
+	for i := range last {
+		w.Phases[i+1].Start = w.Phases[i].End()
+	}
+	var out strings.Builder
+	run := Play(PlayOptions{Workload: w, Seed: seed, Discipline: discipline, Out: &out})
+	t.Log("\n" + out.String())
+	if run.Failure != nil {
+		t.Fatal(run.Failure)
+	}
+	if run.All.Failed > 0 {
+		t.Errorf("%d operations failed", run.All.Failed)
+	}
+	for i, bySite := range run.Phases {
+		if mean := millis(sum(bySite).Mean()); mean > 2*best[i] {
+			t.Errorf("the mean of %s is %.1f ms, over twice the best of %.1f", w.Phases[i].Name, mean, best[i])
+		}
+	}
+	r := run.Recovery[last]
+	if r.Reference > 1.4*best[0] {
+		t.Errorf("the quiet level is %.1f ms, and the best %.1f", r.Reference, best[0])
+	}
+	if !r.Recovered || r.Seconds > 15 {
+		t.Errorf("it was not back at the quiet level of %.1f ms for %.0f s", r.Reference, r.Seconds)
 	}
 }
 

@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
+)
+
+// The limit is on the size of an answer, and a branch that is not taken is no part of that.
+func TestABranchThatIsNotTakenDoesNotMakeAnAnswerTooLarge(t *testing.T) {
+	if knownbug.Fails(t, "bug-rehearsal.md", `whose answer is empty: the answer is too large`) {
+		return
+	}
+	s := newScript(t, 1)
+	for i := range kv.MaxGroupAnswer>>20 + 1 {
+		s.do(1, kv.Op{Kind: kv.OpPut, Span: keys.Point(keys.User(fmt.Sprint("large/", i))), Value: make([]byte, 1<<20)})
+	}
+	never := []kv.Compare{{Span: keys.Point(keyName(0)), Target: kv.TargetVersion, Relation: kv.Greater}}
+	large := keys.Prefix(keys.User("large/"))
+	run := func(what string, txn *kv.Txn) {
+		answered, p := errors.New("there is no answer"), s.byID[1].process
+		p.input(func() {
+			p.host.Submit(nil, txn, func(_ kv.Result, err error) {
+				if answered = nil; err != nil {
+					t.Errorf("%s, whose comparison is false and whose answer is empty: %v", what, err)
+				}
+			})
+		})
+		s.expect(bound, func() error { return answered })
+	}
+
+	run("a read", &kv.Txn{If: never, Then: []kv.Op{{Kind: kv.OpRange, Span: large}}, Room: kv.MaxAnswer})
+
+	remove := &kv.Txn{If: never, Then: []kv.Op{{Kind: kv.OpDelete, Span: large, Previous: true}}, Room: kv.MaxAnswer}
+	if rehearsal, err := remove.Rehearsal(); err != nil {
+		t.Error(err)
+	} else if rehearsal != nil {
+		run("the rehearsal of a delete", rehearsal)
+	}
+}
