@@ -1,0 +1,73 @@
+package limits
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/shapeshift-kv/shapeshift/lab/labtest"
+)
+
+// These tests are of small requests that each become many parts, and that the queue of wide requests does not see.
+
+func (s *store) now() int64 {
+	response, err := s.Put(s.tb.Context(), &pb.PutRequest{Key: []byte("a")})
+	s.must(err)
+	return response.Header.Revision
+}
+
+func TestAFloodOfCompactionsHoldsUpNobody(t *testing.T) {
+	if labtest.MayFailUnderLoad(t, "bug-one-client-stalls.md", `the bystander waited`) {
+		return
+	}
+	s, _ := startSmall(t)
+	s.splitInto(300)
+	var revision atomic.Int64
+	revision.Store(s.now())
+	s.expectHarmless(20*time.Second, smallRequests, s.flood(1, 2000, func(ctx context.Context, c pb.KVClient) error {
+		_, err := c.Compact(ctx, &pb.CompactionRequest{Revision: revision.Add(1)})
+		return err
+	}))
+}
+
+func TestAFloodOfRequestsThatAreNotQuiteWideHoldsUpNobody(t *testing.T) {
+	t.Parallel()
+	const parts, n = 60, 8000
+	t.Run("deletes", func(t *testing.T) {
+		if labtest.MayFailUnderLoad(t, "bug-one-client-stalls.md", `the bystander waited`) {
+			return
+		}
+		s, _ := startSmall(t)
+		s.splitInto(parts)
+		s.expectHarmless(20*time.Second, smallRequests, s.flood(1, n, func(ctx context.Context, c pb.KVClient) error {
+			_, err := c.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: all("g").Key, RangeEnd: all("g").RangeEnd})
+			return err
+		}))
+	})
+	t.Run("gets", func(t *testing.T) {
+		if labtest.MayFailUnderLoad(t, "bug-one-client-stalls.md", `the bystander waited`) {
+			return
+		}
+		s, _ := startSmall(t)
+		s.splitInto(parts)
+		request := new(pb.TxnRequest)
+		for i := range parts {
+			request.Success = append(request.Success, get(&pb.RangeRequest{Key: key("g", i)}))
+		}
+		s.expectHarmless(20*time.Second, smallRequests, s.flood(1, n, sendTxn(request)))
+	})
+	t.Run("gets-at-a-revision", func(t *testing.T) { // in one group, but each is a job of its own
+		if labtest.MayFailUnderLoad(t, "bug-one-client-stalls.md", `the bystander waited`) {
+			return
+		}
+		s, _ := startSmall(t)
+		request, revision := new(pb.TxnRequest), s.now()
+		for i := range parts {
+			request.Success = append(request.Success, get(&pb.RangeRequest{Key: key("a", i), Revision: revision}))
+		}
+		s.expectHarmless(20*time.Second, smallRequests, s.flood(1, n, sendTxn(request)))
+	})
+}

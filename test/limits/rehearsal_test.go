@@ -1,0 +1,55 @@
+package limits
+
+import (
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/shapeshift-kv/shapeshift/lab/labtest"
+)
+
+// A rehearsal reads the store as it is before the write. A limit or a filter can then choose other records than it will
+// once the transaction's own writes have been made. Nothing else is running, so the write must be answered or refused.
+func TestAWriteThatChangesWhatItReadsIsAnsweredOrRefused(t *testing.T) {
+	if labtest.Fails(t, "bug-rehearsal.md", `the write was applied: true`) {
+		return
+	}
+	expect := func(t *testing.T, err error, applied bool) {
+		t.Helper()
+		if refused := status.Code(err) == codes.ResourceExhausted; err != nil && !refused || applied == refused {
+			t.Errorf("the client got %v; the write was applied: %v", err, applied)
+		}
+	}
+
+	t.Run("a delete uncovers larger records", func(t *testing.T) {
+		s := startAlone(t)
+		s.fill("queue/a", 60, 8)
+		s.fill("queue/b", 60, 1<<20)
+		done, next := all("queue/a"), all("queue")
+		next.Limit = 60
+		drop := remove(done.Key)
+		drop.GetRequestDeleteRange().RangeEnd = done.RangeEnd
+		_, err := s.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{drop, get(next)}})
+		expect(t, err, s.count(done) == 0)
+	})
+
+	t.Run("puts that keep their values pass a filter", func(t *testing.T) {
+		s := startAlone(t)
+		s.fill("big", 30, 1<<20)
+		now, err := s.Range(t.Context(), &pb.RangeRequest{Key: key("own", 0)})
+		s.must(err)
+		touched := all("big")
+		touched.MinModRevision = now.Header.Revision + 1
+		request := &pb.TxnRequest{Success: []*pb.RequestOp{put(key("own", 0), nil)}}
+		for i := range 30 {
+			touch := put(key("big", i), nil)
+			touch.GetRequestPut().IgnoreValue = true
+			request.Success = append(request.Success, touch)
+		}
+		request.Success = append(request.Success, get(touched), get(touched))
+		_, err = s.Txn(t.Context(), request)
+		expect(t, err, s.count(all("own")) == 1)
+	})
+}

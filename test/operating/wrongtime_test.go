@@ -1,0 +1,73 @@
+package operating_test
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/lab/labtest"
+)
+
+// /api/advance takes any revision below clock.MaxReading, and no clock follows a reading above that.
+func TestAClusterWorksAfterAnyAdvanceThatItAccepts(t *testing.T) {
+	if labtest.MayFail(t, "bug-advance-too-far.md", `through \S+: `) {
+		return
+	}
+	dir := t.TempDir()
+	a := startFounder(t, dir, "a")
+	b := startMember(t, dir, "b", "--join", a.peer)
+	c := startMember(t, dir, "c", "--join", a.peer)
+	settled(t, a.admin, "a", "b", "c")
+	if (admin.Client{Addr: a.admin}).Post(t.Context(), "/api/advance", admin.AdvanceRequest{Revision: clock.MaxReading - 1}) != nil {
+		return
+	}
+	time.Sleep(3 * time.Second)
+	c.end(syscall.SIGKILL)
+	time.Sleep(15 * time.Second)
+	c = startMember(t, dir, "c", "--join", a.peer)
+	time.Sleep(3 * time.Second)
+	for _, p := range []*process{a, b, c} {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		client := dial(t, p.client, nil)
+		began := time.Now()
+		_, err := client.Put(ctx, "k", "v")
+		if err == nil {
+			_, err = client.Get(ctx, "k")
+		}
+		if err != nil || time.Since(began) > 2*time.Second {
+			t.Errorf("through %s: %v, after %v", p.client, err, time.Since(began))
+		}
+	}
+}
+
+// A wall clock that is a day behind sees a new certificate as this test's right one sees a certificate of tomorrow.
+// docs/failures.md: "No node ever refuses work because of its clock."
+func TestAWrongWallClockDoesNotKeepANodeWithCertificatesFromServing(t *testing.T) {
+	if labtest.Fails(t, "bug-certificate-clock.md", `the node exited`) {
+		return
+	}
+	dir := filepath.Join(t.TempDir(), "certs")
+	mustCLI(t, "certs", "--dir", dir, "--node", "genoa-1")
+	files, authorityFiles := certs.In(dir, "genoa-1"), certs.In(dir, "ca")
+	own, err := tls.LoadX509KeyPair(files.Cert, files.Key)
+	must(t, err)
+	authority, err := tls.LoadX509KeyPair(authorityFiles.Cert, authorityFiles.Key)
+	must(t, err)
+	const day = 24 * time.Hour
+	own.Leaf.NotBefore, own.Leaf.NotAfter = own.Leaf.NotBefore.Add(day), own.Leaf.NotAfter.Add(day)
+	der, err := x509.CreateCertificate(rand.Reader, own.Leaf, authority.Leaf, own.Leaf.PublicKey, authority.PrivateKey)
+	must(t, err)
+	must(t, os.WriteFile(files.Cert, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o600))
+	start(t, t.TempDir(), "--name", "genoa-1", "--certs", dir, "--cache-mib", "64").serving()
+}
