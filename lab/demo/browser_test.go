@@ -173,4 +173,5 @@ func TestTheDashboardNamesGroupsThatAreDown(t *testing.T) {
 		t.Fatal(err)
 	}
 	p.await(`document.getElementById("outages").hidden`)
+	p.do(chromedp.Navigate("about:blank")) // the lab stops before the browser does, and the page would go on asking it
 }
