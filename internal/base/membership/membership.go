@@ -109,6 +109,11 @@ func (r *View) SiteOf(id plan.NodeID) plan.Site {
 	return m.Site
 }
 
+// Bars reports whether the policies bar some key of a span from the site of any of the nodes.
+func (r *View) Bars(span keys.Span, nodes plan.Nodes) bool {
+	return slices.ContainsFunc(nodes, func(id plan.NodeID) bool { return !r.Policies.Permits(span, r.SiteOf(id)) })
+}
+
 // Sites returns, in order, the sites that have a member which has not been removed.
 func (r *View) Sites() []plan.Site {
 	var sites []plan.Site
