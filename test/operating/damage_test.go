@@ -57,7 +57,8 @@ func TestADamagedFileStopsOnlyItsNode(t *testing.T) {
 			flags := []string{"--name", "c", "--site", "c", "--listen-peer", c.peer, "--join", a.peer}
 			c = start(t, filepath.Join(dir, "c"), append(flags, "--listen-client", c.client)...)
 			readUntilExit(t, c, through, values)
-			c.fails("empty the data directory")
+			c.fails("is damaged")
+			c.fails("aside and start the node with --join")
 
 			values["later"] = "while it was down"
 			dial(t, a.client, nil).put("later", values["later"])

@@ -1,4 +1,4 @@
-// Package durable makes directories that survive a loss of power.
+// Package durable makes directories that survive a loss of power, and keeps a witness of what they held.
 package durable
 
 import (
@@ -29,6 +29,15 @@ func MkdirAll(files vfs.FS, dir string) error {
 	if existed && errors.Is(err, fs.ErrPermission) {
 		return nil // somebody else made it
 	} else if err != nil {
+		return err
+	}
+	return errors.Join(listing.Sync(), listing.Close())
+}
+
+// SyncDir makes durable the names that dir lists.
+func SyncDir(files vfs.FS, dir string) error {
+	listing, err := files.OpenDir(dir)
+	if err != nil {
 		return err
 	}
 	return errors.Join(listing.Sync(), listing.Close())

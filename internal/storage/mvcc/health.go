@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shapeshift-kv/shapeshift/internal/storage/durable"
 )
 
 // ErrClosed is returned by whatever is asked of a store after Close, or was still running.
@@ -55,10 +58,21 @@ func (h *health) do(operation func() error) error {
 	return h.fail(operation())
 }
 
+// A damageError is one that no restart will mend, though Pebble has not marked it so.
+type damageError struct{ error }
+
+func (e damageError) Unwrap() error { return e.error }
+
+func damagef(format string, args ...any) error { return damageError{fmt.Errorf(format, args...)} }
+
+// explain returns one line for the operator.
 func explain(dir string, err error) error {
-	if pebble.IsCorruptionError(err) {
-		return fmt.Errorf("the store in %s is damaged; empty the data directory, and the node will "+
-			"rejoin its cluster: %w", dir, err)
+	switch {
+	case errors.Is(err, durable.ErrDamaged):
+		return fmt.Errorf("the store in %s: %w", dir, err)
+	case pebble.IsCorruptionError(err) || errors.As(err, new(damageError)):
+		first, _, _ := strings.Cut(err.Error(), "\n")
+		return fmt.Errorf("the store in %s %w: %s", dir, durable.ErrDamaged, first)
 	}
 	return fmt.Errorf("the store in %s failed; check its disk and free space, then restart the node: %w",
 		dir, err)

@@ -51,6 +51,8 @@ type Store struct {
 	pacer   pacer
 	frugal  atomic.Bool
 
+	manifests manifestGuard
+
 	overlay atomic.Pointer[overlay]
 	editing sync.Mutex // held while the next overlay is derived; never while waiting for the disk
 	gaps    gapCache
@@ -75,26 +77,40 @@ type overlay struct {
 	replaced   []keys.Span // the last few of them
 }
 
-// Open opens or creates the store in dir.
+// Open opens or creates the store in dir. One that fails Check is left as it is.
 func Open(dir string, o Options) (*Store, error) { return open(dir, o, tuningFor(o)) }
 
-func open(dir string, o Options, t tuning) (*Store, error) {
+// newStore returns a store that has yet to touch its files.
+func newStore(dir string, o Options, t tuning) *Store {
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{tuning: t, expected: expectations{unwritten: make(map[string]bool)}}
-	s.health.dir = dir
+	s.health.dir, s.manifests.FS = dir, o.FS
 	s.health.running, s.health.stop = context.WithCancelCause(context.Background())
-	s.cache.newests, s.cache.values = newRing(t.newestBytes, 64, t.hash), newRing(t.valueBytes, 256, t.hash)
 	s.options, s.pacer.most = s.pebbleOptions(o), o.DiskBytes/64
+	return s
+}
+
+func open(dir string, o Options, t tuning) (*Store, error) {
+	s := newStore(dir, o, t)
+	found, err := s.check()
+	if err != nil {
+		return nil, err
+	}
+	s.cache.newests, s.cache.values = newRing(t.newestBytes, 64, t.hash), newRing(t.valueBytes, 256, t.hash)
 	if o.Small {
 		s.pacer.hurry() // for good: a simulation has no real time to spend
 	}
 
-	err := durable.MkdirAll(o.FS, dir)
+	err = durable.MkdirAll(s.options.FS, dir)
+	if err == nil {
+		err = s.manifests.start(dir, found)
+	}
 	if err == nil {
 		s.db, err = pebble.Open(dir, s.options)
 	}
 	if err != nil {
+		_ = s.manifests.witness.Close()
 		return nil, explain(dir, err)
 	}
 	s.backlog.db, s.backlog.pacer, s.backlog.hash = s.db, &s.pacer, t.hash
@@ -104,7 +120,7 @@ func open(dir string, o Options, t tuning) (*Store, error) {
 	}
 	deleted, err := loadDeletions(s.db)
 	s.overlay.Store(&overlay{deletions: deleted})
-	if err = cmp.Or(err, o.FS.RemoveAll(s.importDir())); err != nil {
+	if err = cmp.Or(err, s.options.FS.RemoveAll(s.importDir())); err != nil {
 		return nil, errors.Join(s.health.fail(err), s.Close()) // the first report of damage is the plain one
 	}
 	return s, nil
@@ -123,7 +139,7 @@ func (s *Store) Close() error {
 	for v := range s.views.Range {
 		v.(*View).release()
 	}
-	return s.db.Close()
+	return errors.Join(s.db.Close(), s.manifests.witness.Close())
 }
 
 // Err returns the error that stopped the store, if any. It may have come from work in the background.

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -14,19 +13,41 @@ import (
 )
 
 // ErrDamaged reports that a batch which had been made durable cannot be read back.
-var ErrDamaged = errors.New("the log is damaged")
+var ErrDamaged = durable.ErrDamaged
 
 const readBytes = 1 << 20
 
 // recover replays the log, and leaves it ready to be written after its last whole batch.
-func (l *Log) recover(replay func([]byte) error) error {
+func (l *Log) recover(replay func([]byte) error) (err error) {
+	if err := durable.ReadWitness(l.fs, l.path, &l.held); err != nil {
+		return err
+	}
 	if err := l.list(); err != nil {
 		return err
 	}
-	if len(l.segments) == 0 {
-		return l.startSegment()
+	switch {
+	case len(l.segments) > 0:
+		err = l.resume(replay)
+	case l.held != span{} || len(l.spares) > 0:
+		err = fmt.Errorf("the log in %s %w: it has no file *%s", l.path, ErrDamaged, segmentSuffix)
+	default:
+		err = l.startSegment()
 	}
+	if err != nil {
+		return err
+	}
+	l.held = span{First: l.segments[0].first, Last: l.next - 1}
+	l.witness, err = durable.NewWitness(l.fs, l.path, &l.held)
+	return err
+}
+
+// resume recovers a log that has segments. It changes nothing until it knows that no batch is missing.
+func (l *Log) resume(replay func([]byte) error) error {
 	l.next = l.segments[0].first
+	// A log that starts after all that the witness knows of has been written by a release that keeps none.
+	if l.held != (span{}) && l.held.First < l.next && l.next <= l.held.Last+1 {
+		return fmt.Errorf("the log in %s %w: the file that starts with batch %d is missing", l.path, ErrDamaged, l.held.First)
+	}
 	ends := make([]int64, len(l.segments))
 	var lastBytes int64 // of the last frame
 	for i, s := range l.segments {
@@ -41,6 +62,10 @@ func (l *Log) recover(replay func([]byte) error) error {
 		if err != nil {
 			return err
 		}
+	}
+	// Segments are retired only behind a batch, so that much is known even with no witness.
+	if first := l.segments[0].first; l.next <= l.held.Last || first > 1 && l.next == first {
+		return l.damaged(l.current(), ends[len(ends)-1])
 	}
 	// A rotation is part of its batch: if that was torn, the segment before is still current.
 	if last := len(ends) - 1; last > 0 && ends[last] == 0 {
@@ -175,6 +200,6 @@ func hasFrameAfter(file io.ReaderAt, from, to int64, salt, number uint64) (bool,
 }
 
 func (l *Log) damaged(s segment, offset int64) error {
-	return fmt.Errorf("%w after byte %d of %s; empty the data directory, and the node will rejoin its cluster",
-		ErrDamaged, offset, l.pathOf(s.name()))
+	return fmt.Errorf("the log %w: batch %d had been synced, and is not after byte %d of %s",
+		ErrDamaged, l.next, offset, l.pathOf(s.name()))
 }

@@ -7,8 +7,9 @@
 // frames, so nothing that a file held before can pass for a batch.
 //
 // A batch is written only after the one before it is synced. So only the very last can be torn, and
-// a bad frame is damage, not a tear, exactly when something follows it: a later frame of the same
-// salt, or a segment that starts with a later number. Damage to the last batch looks like a tear.
+// a bad frame is damage, not a tear, when something follows it: a later frame of the same salt, or a
+// segment that starts with a later number. A log that has lost its end has neither. So each batch is
+// noted in a witness, after its sync and before Write returns, and a log that has less is damaged too.
 package wal
 
 import (
@@ -17,8 +18,11 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shapeshift-kv/shapeshift/internal/storage/durable"
 )
 
 const (
@@ -47,6 +51,9 @@ type Log struct {
 	// MaxSpareBytes, if set, is the largest retired file that is kept for reuse. A file never shrinks, so
 	// otherwise one burst of writes would keep its room for good.
 	MaxSpareBytes int64
+	// Replicated may be set, from any goroutine, while other nodes would notice that this log has lost its end.
+	// That saves a second sync for each batch: the witness is still written, but a loss of power may set it back.
+	Replicated atomic.Bool
 
 	fs       vfs.FS
 	path     string
@@ -59,12 +66,19 @@ type Log struct {
 	size   int64    // its length; offset <= size
 	next   uint64   // the number of the next batch
 
+	witness *durable.Witness
+	held    span // as the witness was last told
+
 	buf []byte
 	err error // once set, nothing more is written: after a failed sync, a good one proves nothing
 }
 
+// A span is the witness's note: the log has these batches, at least. The zero span claims nothing.
+type span struct{ First, Last uint64 }
+
 // Open opens or creates the log in dir, and first hands each of its batches to replay, oldest first.
 // The slices are replay's to keep. Every batch replayed is durable by the time that Open returns.
+// A log that is damaged is left as it is, and the error is durable.ErrDamaged.
 func Open(fs vfs.FS, dir string, replay func(batch []byte) error) (*Log, error) {
 	l := &Log{fs: fs, path: dir, next: 1}
 	if err := l.recover(replay); err != nil {
@@ -99,7 +113,14 @@ func (l *Log) write(b Batch) error {
 	if err := l.file.SyncData(); err != nil {
 		return err
 	}
+	l.held.Last = l.next
 	l.next++
+	if b.Retire {
+		l.held.First = l.current().first
+	}
+	if err := l.witness.Write(&l.held, b.Rotate || b.Retire || !l.Replicated.Load()); err != nil {
+		return err
+	}
 	if b.Retire {
 		return l.retire()
 	}
@@ -196,7 +217,9 @@ func (l *Log) worthKeeping(s segment) bool {
 // Close releases the log's files. It writes nothing.
 func (l *Log) Close() error {
 	l.err = errClosed
-	return errors.Join(closeFile(&l.file), closeFile(&l.dir))
+	witness := l.witness
+	l.witness = nil
+	return errors.Join(closeFile(&l.file), closeFile(&l.dir), witness.Close())
 }
 
 func closeFile(file *vfs.File) error {

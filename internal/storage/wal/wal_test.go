@@ -12,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/shapeshift-kv/shapeshift/internal/storage/durable"
 )
 
 const dir = "data/log"
@@ -154,6 +156,13 @@ func TestEveryDamagedByteIsNoticed(t *testing.T) {
 		path := l.pathOf(l.segments[position/frameBytes/perSegment].name())
 		flip(t, fs, path, position%(perSegment*frameBytes))
 
+		if _, _, err := open(fs, dir); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), path) {
+			t.Fatalf("damage to byte %d, in %s, gave %v", position, path, err)
+		}
+
+		// Had the power failed before the last batch was witnessed, the same bytes would be a tear.
+		witness, err := durable.NewWitness(fs, dir, &span{First: 1, Last: batches - 1})
+		must(t, errors.Join(err, witness.Close()))
 		_, got, err := open(fs, dir)
 		if position/frameBytes == batches-1 {
 			if err != nil || len(got) != batches-1 {

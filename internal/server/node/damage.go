@@ -1,0 +1,28 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/durable"
+)
+
+func hasPeers(r *membership.View) bool { return len(registry.Present(r)) > 1 }
+
+// advise adds what to do to an error that reports damage. known is the membership that the node started from.
+func (l *incarnation) advise(err error, known *membership.View) error {
+	if !errors.Is(err, durable.ErrDamaged) {
+		return err
+	}
+	if running := l.loop.Load(); running != nil {
+		known = running.Membership()
+	}
+	if hasPeers(known) {
+		return fmt.Errorf("%w; move %s aside and start the node with --join, and it will be filled from the others",
+			err, l.Data)
+	}
+	return fmt.Errorf("%w; no other node has this data, so keep %s as it is, and restore a backup into a new directory",
+		err, l.Data)
+}
