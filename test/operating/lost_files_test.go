@@ -62,6 +62,7 @@ func stopsOrHas(t *testing.T, data string, values map[string]string) {
 	t.Helper()
 	before := imageOf(t, data)
 	p := start(t, data, smallStore...)
+	defer p.end(syscall.SIGKILL)
 	for !startedLine.MatchString(p.log()) {
 		select {
 		case <-p.exited:

@@ -79,6 +79,7 @@ type Loop struct {
 	worked   time.Duration // in iterations since then
 
 	reason  atomic.Pointer[error] // once set, nothing more leaves the host
+	halted  chan struct{}         // closed once it is set
 	stopped chan struct{}         // closed after the last iteration
 	running sync.WaitGroup
 }
@@ -90,6 +91,7 @@ func Start(config Config) (*Loop, error) {
 		requests: make(chan *request, admission.MaxLoopQueue),
 		tasks:    make(chan func(*host.Host), maxWaitingTasks),
 		wake:     make(chan struct{}, 1),
+		halted:   make(chan struct{}),
 		stopped:  make(chan struct{}),
 		writer:   newWriter(config.Log, config.Metrics),
 		workers:  newWorkers(),
@@ -217,9 +219,14 @@ func (l *Loop) nudge() {
 
 // Halt ends the loop, without waiting. The first reason given is the one that Err returns.
 func (l *Loop) Halt(reason error) {
-	l.reason.CompareAndSwap(nil, &reason)
+	if l.reason.CompareAndSwap(nil, &reason) {
+		close(l.halted)
+	}
 	l.nudge()
 }
+
+// Halted is closed once Err has a reason, though an iteration may still be stuck on the disk.
+func (l *Loop) Halted() <-chan struct{} { return l.halted }
 
 // Stop ends the loop, and returns once nothing uses the log or the store.
 func (l *Loop) Stop() {

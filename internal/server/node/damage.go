@@ -3,8 +3,11 @@ package node
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/durable"
 )
@@ -25,4 +28,21 @@ func (l *incarnation) advise(err error, known *membership.View) error {
 	}
 	return fmt.Errorf("%w; no other node has this data, so keep %s as it is, and restore a backup into a new directory",
 		err, l.Data)
+}
+
+// retires reports whether an error ends only the node's ID, and not its process.
+func retires(err error) bool {
+	return errors.Is(err, host.ErrRolledBack) || errors.Is(err, errReplaced) || errors.Is(err, registry.ErrFenced)
+}
+
+// boundFailure says at once why a loop has failed, and sees that the process ends. A stop waits for all work on
+// the disk, and a node that neither serves nor exits is not restarted by its supervisor.
+func (l *incarnation) boundFailure(running *loop.Loop) {
+	<-running.Halted()
+	err := l.advise(running.Err(), running.Membership())
+	if errors.Is(err, loop.ErrStopped) || retires(err) {
+		return
+	}
+	l.Logger.Error("stopping", "because", err)
+	time.AfterFunc(stopTimeout, func() { l.overdue <- err })
 }

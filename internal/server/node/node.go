@@ -46,6 +46,7 @@ type process struct {
 	credentials *certs.Credentials // nil without TLS
 	metrics     *metrics
 	incarnation atomic.Pointer[incarnation] // nil between incarnations
+	overdue     chan error                  // the failure that ends the last one, if it has not in stopTimeout
 }
 
 // Run runs a node until ctx ends, and then stops it gracefully. An error is one line for the operator.
@@ -58,12 +59,14 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.check(); err != nil {
 		return err
 	}
-	p := &process{Config: config, givenPeer: config.ListenPeer}
+	p := &process{Config: config, givenPeer: config.ListenPeer, overdue: make(chan error, 1)}
 	p.metrics = newMetrics(p.incarnation.Load)
 	ended := make(chan error, 1)
 	go func() { ended <- p.run(ctx) }()
 	select {
 	case err := <-ended:
+		return err
+	case err := <-p.overdue:
 		return err
 	case <-ctx.Done():
 	}
