@@ -48,8 +48,8 @@ gap in the numbers.
 
 The salt also tells a tear from damage. Only the last batch can be torn, so after a bad frame the rest
 of the file is searched for the salt; a later frame means damage, and the node refuses to start. A test
-flips every byte of a small log in turn. **Damage to the very last batch cannot be told from a tear.**
-To the cluster that is a rollback of the node's disk, and it is left to the same defence. We also assume
+flips every byte of a small log in turn. Damage to the very last batch cannot be told from a tear in that way,
+so [a second file](bug-log-cut-short.md) says how far the log had been synced. We also assume
 that a torn write of a sector does not harm the bytes in it that were not being changed.
 
 A new file has no old contents to write over, so small batches push 256 KB of zeros ahead of them.

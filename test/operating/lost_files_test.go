@@ -220,6 +220,8 @@ func TestATruncatedLogLosesNothingSilently(t *testing.T) {
 				must(t, os.Truncate(segment, int64(length)))
 				stopsOrHas(t, data, values)
 			}
+			must(t, os.Remove(segment)) // which leaves its directory empty
+			stopsOrHas(t, data, values)
 		})
 	}
 }

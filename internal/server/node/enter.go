@@ -14,6 +14,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/durable"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
 )
@@ -72,6 +73,8 @@ func (l *incarnation) enter(ctx context.Context) (*membership.View, error) {
 
 	why := l.dir.Retired()
 	switch m, listed := saved.Member(identity.ID); {
+	case why != "" && listed && len(registry.Addresses(saved, l.self))+len(unlisted) == 0:
+		return nil, l.advise(fmt.Errorf("%s %w: %s", l.Data, durable.ErrDamaged, why), saved)
 	case why != "":
 	case !listed:
 		return nil, fmt.Errorf("in %s, %w; restore it, or start with --join", l.Data, datadir.ErrNoMembership)

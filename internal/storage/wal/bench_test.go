@@ -18,11 +18,13 @@ const benchSegmentBytes = 64 << 20
 // BenchmarkWrite syncs batches of 1 KB entries, one every 4 ms. Start several of its processes at
 // once to see nodes that share a disk.
 func BenchmarkWrite(b *testing.B) {
-	for _, entries := range []int{4, 80} {
-		b.Run(fmt.Sprintf("%dKB", entries), func(b *testing.B) {
+	for i, entries := range []int{4, 80, 4, 80} {
+		replicated := i < 2
+		b.Run(fmt.Sprintf("%dKB/replicated=%v", entries, replicated), func(b *testing.B) {
 			l, _, err := open(vfs.Default, b.TempDir())
 			must(b, err)
 			defer l.Close()
+			l.Replicated.Store(replicated)
 			measure(b, entries<<10, func(data []byte) error {
 				full := l.offset >= benchSegmentBytes
 				flushed := !full && l.offset >= benchSegmentBytes/2

@@ -1,0 +1,55 @@
+# A log that had lost its end was taken for whole
+
+**Fixed.** A node whose log lacks any batch that it had synced does not start, says that it is damaged, and changes no file.
+
+## How it showed
+
+A store of one node was killed, and its log was cut short, emptied, deleted, or had its last block zeroed. It started, logged
+nothing, and served without the acknowledged writes: up to all since the last checkpoint. The files are named `*.log`, so log
+cleaners match them. In a cluster the peers' count of the node's syncs caught it.
+
+## The cause
+
+A bad frame was damage only if a later frame followed it. Nothing outside the log said how long it had been, so any loss of its
+end looked like a write torn by a crash. With no segment at all, a new log was made.
+
+## The fix
+
+`current/end-of-log` holds the numbers of the first and last batches that the log must have (`durable.Witness`). It is written after
+each batch's sync, and before the batch counts as durable. So it is never ahead of the disk, and a crash cannot make a sound log
+look damaged. The first number notices a missing older segment, and is raised before any is retired.
+
+- **A node with no peers syncs it with every batch.** No acknowledged write is outside it, even after a loss of power.
+- **A node with peers writes it with every batch, and syncs it only at checkpoints.** That is exact after any end of the process.
+  After a loss of power it may be behind, and what lies beyond it is left to the peers' count of syncs, as before.
+
+It lies beside `log/`, so it also notices that directory emptied, or replaced by an older copy. It has two slots, of which only
+one is ever being written. If neither is sound, that is damage too.
+
+## The tests
+
+`TestALogThatHasLostItsEndLosesNothingSilently` and `TestATruncatedLogLosesNothingSilently` damage the log of a real process.
+In package `wal`, `TestEveryLossOfAnAcknowledgedBatchIsNoticed` cuts and zeroes each segment at every byte, and
+`TestNoLossOfPowerIsTakenForDamage` cuts the power before every call to the file system. Every restart in the simulation makes the
+same check. `TestEveryDamagedByteIsNoticed` used to require that a damaged last batch be dropped. It now requires that only where the
+batch had not been witnessed.
+
+## What it cost
+
+- **Speed.** A store of one node syncs twice for each batch. With 4 KB batches on a busy machine, the median went from 0.55 and 0.60 ms
+  to 1.01 and 0.78 ms in two runs. A node with peers makes one more small write, which was lost in the noise: 0.61 and 0.53 ms.
+- **Availability.** A node of a cluster whose log was cut used to rejoin by itself under a new ID. It now stops, as for any other
+  damage, until its directory is moved aside.
+- **Format.** One new file. A directory without it opens, and the release before ignores it.
+
+## What it does not cover
+
+A log is taken as it is found if its witness is missing too, which cannot be told from a directory of the release before. Only a log
+with no segment, or an emptied one after the first checkpoint, is refused even then. And a store of one node cannot know that its
+whole directory is an older copy.
+
+## What was rejected
+
+Writing one batch when the log is made, and refusing a log with none, stops only a log cut to nothing. Syncing the witness once a
+second leaves that second's writes unprotected. Syncing it together with the batch, to save the wait, lets it get ahead of the log,
+and a loss of power would then be refused as damage.
