@@ -47,6 +47,7 @@ func TestAFailedSyncOfABlobFileEndsWithOneLine(t *testing.T) {
 
 // Pebble's own report of damage is a panic in some places, and takes minutes for a large block.
 func TestDamageToValuesIsFoundBeforePebbleFindsIt(t *testing.T) {
+	t.Parallel()
 	fs, source := vfs.NewMem(), openSmall(t, vfs.NewMem())
 	fill(t, source, "ingested", 1, 1, 1<<20)
 	store := openSmall(t, fs)

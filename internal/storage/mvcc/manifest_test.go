@@ -110,6 +110,7 @@ func threeImages(t *testing.T) (images [3]diskImage) {
 }
 
 func TestAStoreThatHasLostAnyOfItsManifestIsRefusedUntouched(t *testing.T) {
+	t.Parallel()
 	images := threeImages(t)
 	for _, image := range images[1:] {
 		name := image.last(t, "MANIFEST-*")
@@ -150,6 +151,7 @@ func TestAStoreThatWasWrittenWithNoWitnessOpens(t *testing.T) {
 
 // The power is cut before every write: while the store is made, opened again, flushed, compacted and given tables.
 func TestNoLossOfPowerIsTakenForDamage(t *testing.T) {
+	t.Parallel()
 	source := openSmall(t, vfs.NewMem())
 	fill(t, source, "k", 8, 1, 10_000)
 	c, fs := newCrashes()
