@@ -22,13 +22,15 @@ func recoverCommand() *cobra.Command {
 		Long: "Bring back the groups whose majority is gone for good, from the best surviving replicas.\n\n" +
 			"It first shows what it would do and what may be lost. The lost nodes are removed for good, so make\n" +
 			"sure that they are down, and not merely cut off: they could otherwise go on serving their own clients.\n" +
+			"If they are in a majority of the sites, it goes ahead only with --lost and --they-are-off.\n" +
 			"If it is interrupted, run it again.",
 		Example: "  shapeshift recover --admin genoa-1:2381\n" +
-			"  shapeshift recover --admin genoa-1:2381 --lost newark,rotterdam,singapore --yes",
+			"  shapeshift recover --admin genoa-1:2381 --lost newark,rotterdam,singapore --they-are-off --yes",
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&request.Lost, "lost", nil, "the nodes or sites that are gone (default: all that do not answer)")
+	flags.BoolVar(&request.TheyAreOff, "they-are-off", false, "you have made sure that the nodes of --lost are off, and stay off")
 	flags.BoolVar(&request.AllowEmpty, "allow-empty", false, "bring back empty the keys that no survivor has")
 	flags.BoolVar(&request.Apply, "yes", false, "go ahead without asking")
 	show := withOutput(command, admin.PrintRecovery)
@@ -44,7 +46,7 @@ func recoverCommand() *cobra.Command {
 			if answer.Applied && answer.LeftDown() > 0 {
 				return errors.New("keys that no survivor has are still down; --allow-empty brings them back empty")
 			}
-			if answer.Applied || answer.Idle() || !confirmRecovery(ctx, command, answer) {
+			if answer.Applied || answer.Idle() || !confirmRecovery(ctx, command, request, answer) {
 				return nil
 			}
 			// Naming the nodes makes sure that none is given up which the operator has not seen in the plan.
@@ -54,12 +56,20 @@ func recoverCommand() *cobra.Command {
 }
 
 // confirmRecovery asks whether to go ahead if there is a person to ask, and otherwise says how to.
-func confirmRecovery(ctx context.Context, command *cobra.Command, plan admin.Recovery) bool {
+func confirmRecovery(ctx context.Context, command *cobra.Command, asked admin.RecoverRequest, plan admin.Recovery) bool {
 	out := command.ErrOrStderr()
+	if plan.MustBeOff && (len(asked.Lost) == 0 || !asked.TheyAreOff) {
+		fmt.Fprintf(out, "\nNothing has been changed. Once you know that they are off, run it again with --lost %s --they-are-off\n",
+			strings.Join(plan.Lost, ","))
+		return false
+	}
 	if asJSON, _ := command.Flags().GetBool("json"); asJSON || !term.IsTerminal(int(os.Stdin.Fd())) {
 		flags := "--yes"
 		if len(plan.Lost) > 0 {
 			flags = fmt.Sprintf("--lost %s --yes", strings.Join(plan.Lost, ","))
+		}
+		if plan.MustBeOff {
+			flags += " --they-are-off"
 		}
 		fmt.Fprintln(out, "\nNothing has been changed. To go ahead, run it again with", flags)
 		return false

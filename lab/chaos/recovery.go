@@ -78,7 +78,7 @@ func (in *injector) recoverFrom(ctx context.Context, f history.Fault, g ownedGro
 			in.lab.Heal()
 			sleep(ctx, calm)
 			var report recoveryReport
-			order := newOrder("recover", map[string]any{"lost": lost, "apply": true})
+			order := newOrder("recover", map[string]any{"lost": lost, "they_are_off": true, "apply": true})
 			order.answer = &report
 			err := in.insist(ctx, in.adminOutside(in.lostSites(o)), order)
 			f.Loss.Tails = report.tails()

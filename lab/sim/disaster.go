@@ -42,11 +42,8 @@ func (n *nemesis) disaster() {
 	doomed := n.doom()
 	n.sleep(n.between(0, 3*time.Second))
 
-	var names []string
-	for _, m := range doomed {
-		names = append(names, n.members.Members[m.disk.id-1].Name)
-	}
-	options := recovery.Options{Named: names, AllowEmpty: true, Apply: true}
+	options := n.givingUp()
+	options.AllowEmpty = true
 	n.troubleSurvivors(n.now + pick(n.world, 0, 12*time.Second, 16*time.Second))
 	n.recoverAsOperators(options, pick(n.world, 1, 1, 2))
 	n.await(3*time.Minute, n.over)
@@ -96,6 +93,17 @@ func (n *nemesis) doom() []*machine {
 
 func (c *cluster) survivors() []*machine {
 	return slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return m.disk.lost })
+}
+
+// givingUp returns what an operator asks for who has seen that the lost machines are off.
+func (c *cluster) givingUp() recovery.Options {
+	options := recovery.Options{TheyAreOff: true, Apply: true}
+	for _, m := range c.machines {
+		if member, _ := c.members.Member(m.disk.id); m.disk.lost {
+			options.Named = append(options.Named, member.Name)
+		}
+	}
+	return options
 }
 
 // shrunken reports whether a recovery has left too few nodes for the policies to ask what they usually do.

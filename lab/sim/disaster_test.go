@@ -23,7 +23,7 @@ func (s *script) recoverFrom(lost ...*machine) []recovery.Span {
 		m.disk.lost = true
 	}
 	s.loss.spans = nil
-	if newNemesis(s.operator, s.clients).recoverAsOperators(recovery.Options{Apply: true}, 1); s.failure != nil {
+	if newNemesis(s.operator, s.clients).recoverAsOperators(s.givingUp(), 1); s.failure != nil {
 		s.t.Fatal(s.failure)
 	}
 	return s.loss.spans

@@ -64,11 +64,10 @@ func ownersSites(t *testing.T) (s *story, key string, voters, others []string) {
 	return s, key, voters, others
 }
 
-// giveUp recovers from the others, and writes there. A recovery that refuses is as good.
+// giveUp recovers from the others, and writes there. The operator says, wrongly, that the voters are off for good.
 func (s *story) giveUp(key string, voters, others []string) {
-	if _, err := s.recover(s.nodeIn(others[0]), "--yes", "--lost", strings.Join(voters, ",")); err != nil {
-		s.Skipf("the recovery did not go ahead: %v", err)
-	}
+	_, err := s.recover(s.nodeIn(others[0]), "--yes", "--lost", strings.Join(voters, ","), "--they-are-off")
+	must(s.T, err)
 	s.put(s.nodeIn(others[0]), key, "after")
 }
 

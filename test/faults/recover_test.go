@@ -137,7 +137,7 @@ func TestRecoverFromLearnersWhenThreeOfFiveSitesAreGone(t *testing.T) {
 	var both sync.WaitGroup
 	for _, through := range []cluster.Node{here, there} {
 		both.Go(func() {
-			if done, err := s.recover(through, "--yes"); err != nil || !done.Applied {
+			if done, err := s.recover(through, "--yes", "--lost", strings.Join(lost, ","), "--they-are-off"); err != nil || !done.Applied {
 				t.Errorf("through %s: %+v, %v", through.Name, done, err)
 			}
 		})
@@ -215,7 +215,7 @@ func TestRecoverFencesAMajorityThatWasOnlyCutOff(t *testing.T) {
 	kept, lost := s.node("sydney-1"), []string{"virginia", "ohio"}
 	s.put(kept, "key", "before")
 	must(t, s.lab.Cut(lost...))
-	_, err := s.recover(kept, "--yes", "--lost", strings.Join(lost, ","))
+	_, err := s.recover(kept, "--yes", "--lost", strings.Join(lost, ","), "--they-are-off")
 	must(t, err)
 	s.put(kept, "key", "after")
 	s.put(s.node("ohio-1"), "key", "theirs")
@@ -259,11 +259,13 @@ func TestRecoverFromOneNodeThatLacksSomeGroups(t *testing.T) {
 	s.put(last, held, "before")
 	time.Sleep(time.Second)
 	others := slices.DeleteFunc(s.running(), func(n cluster.Node) bool { return n.Name == last.Name })
+	var lost []string
 	for _, n := range others {
 		must(t, s.lab.Wipe(n.Name))
+		lost = append(lost, n.Name)
 	}
 
-	first, err := s.recover(last, "--yes")
+	first, err := s.recover(last, "--yes", "--lost", strings.Join(lost, ","), "--they-are-off")
 	if span := first.spanOf(lacked); err == nil || !span.LeftDown || span.From != "" {
 		t.Fatalf("keys that no survivor has must stay down, but the outcome is %+v, %v", first, err)
 	}

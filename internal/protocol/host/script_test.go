@@ -161,7 +161,14 @@ func (s *script) operator(n *node) bool {
 		if s.Has("checkpoint") { // a disk that has just become full calls for one at once
 			s.duringForce = func(n *node) { n.host.SetSpace(host.Space{Total: 1 << 30}) }
 		}
-		result, err := recovery.Run(s.cluster, n.members, recovery.Options{Apply: true})
+		preview, err := recovery.Run(s.cluster, n.members, recovery.Options{})
+		s.must(err)
+		options := recovery.Options{TheyAreOff: true, Apply: true}
+		for _, id := range preview.Lost {
+			m, _ := n.members.Member(id)
+			options.Named = append(options.Named, m.Name)
+		}
+		result, err := recovery.Run(s.cluster, n.members, options)
 		s.must(err)
 		s.Printf("lost=%v", result.Lost)
 		for _, span := range result.Spans {

@@ -86,6 +86,7 @@ func (r Refusal) Error() string { return string(r) }
 // Options is what the operator has asked for.
 type Options struct {
 	Named      []string // the nodes or sites that are lost; if there are none, every member that is silent is
+	TheyAreOff bool     // the operator's word that the named nodes are off, and not merely cut off
 	AllowEmpty bool     // keys that no survivor has may come back empty
 	Apply      bool     // otherwise nothing is changed
 }
@@ -94,6 +95,7 @@ type Options struct {
 type Result struct {
 	Membership      *membership.View
 	Lost, Survivors plan.Nodes
+	MayServe        bool   // the lost nodes could serve by themselves, so it takes the operator's word that they are off
 	Spans           []Span // in order
 	Transactions    []Transaction
 }

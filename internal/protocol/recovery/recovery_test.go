@@ -269,3 +269,44 @@ func TestAFenceThatReachedOnlySomeSurvivorsIsFinished(t *testing.T) {
 		t.Errorf("got %+v, %v", result, err)
 	}
 }
+
+func TestNodesThatCouldBeServingAreGivenUpOnlyOnTheOperatorsWord(t *testing.T) {
+	lost := []string{"n3", "n4", "n5"}
+	for _, test := range []struct {
+		sites   string // of nodes 1 to 5
+		voters  plan.Plan
+		options Options
+		refused bool
+	}{
+		{"ABCDE", mostLost, Options{}, true},
+		{"ABCDE", mostLost, Options{Named: lost}, true},
+		{"ABCDE", mostLost, Options{TheyAreOff: true}, true},
+		{"ABCDE", mostLost, Options{Named: lost, TheyAreOff: true}, false},
+		{"ABCCC", mostLost, Options{}, false},
+		{"ABBCC", mostLeft, Options{}, true}, // one node is enough for a site to count
+		{"AAAAA", mostLost, Options{}, true},
+		{"AAAAA", mostLeft, Options{}, false},
+	} {
+		c, known := newStillCluster()
+		for i := range known.Members {
+			known.Members[i].Site = plan.Site(test.sites[i])
+		}
+		system := surviving(1, plan.SystemGroup, "-", 1, under(test.voters), func(r *Replica) { r.Span = keys.System })
+		c.reports[0].Replicas = []Replica{system, surviving(1, 2, "-", 1, under(test.voters))}
+		test.options.Apply = true
+		_, err := Run(c, known, test.options)
+		refused := errors.As(err, new(Refusal)) && strings.Contains(err.Error(), "--lost n3,n4,n5 --they-are-off")
+		if refused != test.refused || refused != (c.changes == 0) {
+			t.Errorf("%+v made %d changes, and ended with %v", test, c.changes, err)
+		}
+	}
+}
+
+func TestANodeThatASurvivorHearsIsNotGivenUp(t *testing.T) {
+	c, known := newStillCluster()
+	c.reports[1].Hears = plan.Nodes{1, 4}
+	_, err := Run(c, known, Options{Named: []string{"B"}, TheyAreOff: true, Apply: true})
+	if !errors.As(err, new(Refusal)) || !strings.Contains(err.Error(), "n2 still hears from n4") || c.changes > 0 {
+		t.Errorf("it made %d changes, and ended with %v", c.changes, err)
+	}
+}

@@ -146,7 +146,9 @@ func (s *script) prepare(n *survivor) {
 
 func (s *script) recover() {
 	s.interrupted = false
-	options := recovery.Options{Apply: !s.Has("preview"), AllowEmpty: s.Has("allow-empty")}
+	options := recovery.Options{
+		Named: []string{"n3", "n4", "n5"}, TheyAreOff: true, Apply: !s.Has("preview"), AllowEmpty: s.Has("allow-empty"),
+	}
 	result, err := recovery.Run(s, s.survivors[0].members, options)
 	if err != nil {
 		s.Printf("error: %v", err)

@@ -19,7 +19,8 @@ import (
 
 // A RecoverRequest brings back the groups whose majority is gone for good, or only shows how it would.
 type RecoverRequest struct {
-	Lost       []string `json:"lost,omitempty"` // nodes or sites; by default every member that does not answer
+	Lost       []string `json:"lost,omitempty"`         // nodes or sites; by default every member that does not answer
+	TheyAreOff bool     `json:"they_are_off,omitempty"` // needed, with Lost, if those could serve by themselves
 	AllowEmpty bool     `json:"allow_empty,omitempty"`
 	Apply      bool     `json:"apply,omitempty"`
 }
@@ -28,6 +29,7 @@ type RecoverRequest struct {
 type Recovery struct {
 	Applied      bool                `json:"applied"`
 	Lost         []string            `json:"lost"`
+	MustBeOff    bool                `json:"must_be_off,omitempty"` // the lost nodes could serve by themselves
 	Survivors    []string            `json:"survivors"`
 	Spans        []RecoveredSpan     `json:"spans"`
 	Transactions []CaughtTransaction `json:"transactions"`
@@ -64,7 +66,9 @@ type KeyRange struct {
 }
 
 func (s *server) recover(ctx context.Context, _ *loop.Loop, request RecoverRequest) (Recovery, error) {
-	options := recovery.Options{Named: request.Lost, AllowEmpty: request.AllowEmpty, Apply: request.Apply}
+	options := recovery.Options{
+		Named: request.Lost, TheyAreOff: request.TheyAreOff, AllowEmpty: request.AllowEmpty, Apply: request.Apply,
+	}
 	result, err := s.Recover(ctx, options)
 	if errors.As(err, new(recovery.Refusal)) {
 		err = registry.Refusal(err.Error())
@@ -81,7 +85,7 @@ func (s *server) recover(ctx context.Context, _ *loop.Loop, request RecoverReque
 		return found
 	}
 	r := Recovery{
-		Applied: request.Apply, Lost: names(result.Lost), Survivors: names(result.Survivors),
+		Applied: request.Apply, Lost: names(result.Lost), MustBeOff: result.MayServe, Survivors: names(result.Survivors),
 		Spans: []RecoveredSpan{}, Transactions: []CaughtTransaction{},
 	}
 	for _, span := range result.Spans {
@@ -143,8 +147,8 @@ func PrintRecovery(w io.Writer, r Recovery) error {
 	if len(r.Lost) > 0 {
 		fmt.Fprintln(w, removed, strings.Join(r.Lost, ", "))
 	}
-	if len(r.Lost) > 0 && !r.Applied {
-		fmt.Fprintln(w, "Make sure that those are off. Any that are only cut off may go on serving their own clients.")
+	if r.MustBeOff && !r.Applied {
+		fmt.Fprintln(w, "Those are a majority. Make sure that they are off: if they are only cut off, they are still serving.")
 	}
 	fmt.Fprintln(w, "Survivors:", strings.Join(r.Survivors, ", "))
 	if len(r.Spans) == 0 {
