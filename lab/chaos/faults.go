@@ -30,6 +30,8 @@ type injector struct {
 	lab    *cluster.Lab
 	logger *slog.Logger
 	saved  []string // the nodes that have a saved disk
+
+	reported map[string]bool // the losses that recoveries have listed so far
 }
 
 type faultKind struct {

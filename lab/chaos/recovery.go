@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/lab/history"
@@ -14,8 +15,10 @@ type recoveryReport struct {
 		Start, End string
 		MayLose    bool  `json:"may_lose"`
 		KeptUpTo   int64 `json:"kept_up_to"`
+		ResumedAt  int64 `json:"resumed_at"`
 	}
 	Transactions []struct {
+		ID              string
 		Revision        int64
 		WithoutEffectOn []struct {
 			Start string
@@ -24,13 +27,21 @@ type recoveryReport struct {
 	}
 }
 
-func (r *recoveryReport) tails() (tails []history.Tail) {
+// tails leaves out what the report repeats of earlier faults' recoveries, which excuses nothing now. It adds the rest to seen.
+func (r *recoveryReport) tails(seen map[string]bool) (tails []history.Tail) {
+	fresh := func(name string) bool {
+		defer func() { seen[name] = true }()
+		return !seen[name]
+	}
 	for _, s := range r.Spans {
-		if s.MayLose && !s.System {
+		if s.MayLose && !s.System && fresh(fmt.Sprintf("%q %q %d", s.Start, s.End, s.ResumedAt)) {
 			tails = append(tails, history.Tail{Span: Group{Start: s.Start, End: s.End}.keys(), Above: s.KeptUpTo})
 		}
 	}
 	for _, t := range r.Transactions {
+		if !fresh(t.ID) {
+			continue
+		}
 		for _, keys := range t.WithoutEffectOn {
 			span := only(keys.Start)
 			if keys.End != nil {
@@ -81,7 +92,10 @@ func (in *injector) recoverFrom(ctx context.Context, f history.Fault, g ownedGro
 			order := newOrder("recover", map[string]any{"lost": lost, "they_are_off": true, "apply": true})
 			order.answer = &report
 			err := in.insist(ctx, in.adminOutside(in.lostSites(o)), order)
-			f.Loss.Tails = report.tails()
+			if in.reported == nil {
+				in.reported = make(map[string]bool)
+			}
+			f.Loss.Tails = report.tails(in.reported)
 			sleep(ctx, calm) // so that the survivors take writes that the lost nodes could undo
 			return err
 		},

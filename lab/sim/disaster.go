@@ -189,6 +189,7 @@ func (s *session) recover(options recovery.Options) error {
 	}
 	if result, err = recovery.Run(s, known, options); err == nil {
 		s.note("recovery", "%+v %+v", result.Spans, result.Transactions)
+		s.loss.final = result
 	}
 	return err
 }

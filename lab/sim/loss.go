@@ -18,6 +18,7 @@ import (
 //
 //   - No version is lost that a survivor had, applied or in its log.
 //   - Each one that is lost is above the revision announced for its key, or its transaction was named.
+//     The run that finishes says so too, whichever run lost it.
 //   - A transaction that is left in part was named, unless no survivor had any record of it.
 //     One that was said to commit in full has.
 //   - The new groups start above every revision and epoch that the old ones reached.
@@ -28,6 +29,7 @@ import (
 type loss struct {
 	clients *clients
 	spans   []recovery.Span
+	final   *recovery.Result      // what the last run to finish has shown its operator
 	named   map[int]recovery.Fate // by operation
 	whole   map[int]bool          // the operations that were said to commit in full
 
@@ -198,6 +200,15 @@ func (l *loss) flagged(key int, revision kv.Revision) bool {
 	return flagged
 }
 
+// shown reports whether the last run to finish, whatever it did itself, has said that a version may be lost.
+func (l *loss) shown(key int, v version) bool {
+	return l.final == nil || slices.ContainsFunc(l.final.Spans, func(s recovery.Span) bool {
+		return s.Keys.Contains(keyName(key)) && !s.Complete && s.Revision < v.revision && v.revision <= s.Resumed
+	}) || slices.ContainsFunc(l.final.Transactions, func(t recovery.Transaction) bool {
+		return l.clients.witness.prepared[t.ID] == v.writer && t.Fate != recovery.Committed
+	})
+}
+
 // check judges what was lost, and marks the operations that the history's check must leave out.
 func (l *loss) check() *Failure {
 	versions := l.clients.witness.versions
@@ -209,6 +220,9 @@ func (l *loss) check() *Failure {
 			l.clients.counts["version lost"]++
 			if !l.flagged(key, v.revision) && l.named[v.writer] == "" {
 				return failure(Unannounced, "key %c has lost %v, and the recovery said %+v", 'a'+key, v, l.spans)
+			}
+			if !l.shown(key, v) {
+				return failure(Unannounced, "key %c has lost %v, and the run that finished said %+v", 'a'+key, v, *l.final)
 			}
 		}
 	}

@@ -125,6 +125,7 @@ func union(a, b plan.Nodes) plan.Nodes { return plan.NewNodes(slices.Concat(a, b
 func (s *State) Replicated() []byte {
 	shared := *s
 	shared.GCThreshold, shared.Kept, shared.Diverged, shared.Secondhand = 0, nil, false, false
+	shared.Losses = nil // an older release drops these
 	return codec.Marshal(&shared)
 }
 

@@ -73,6 +73,9 @@ type State struct {
 
 	Closer Closer // the last that a Lead has named
 
+	Losses    []Loss      // what recent recoveries have lost of these keys; never modified
+	Exhausted *Exhaustion // nil unless a recovery is under way
+
 	txns txnTable
 }
 
@@ -116,6 +119,9 @@ func (s *State) Apply(store kv.Writer, e Entry, footprint kv.Footprint) error {
 	err := s.apply(store, e, footprint)
 	if _, froze := e.Command.(*Freeze); !s.Frozen() || froze && s.FrozenAt == s.Applied {
 		s.Closed = max(s.Closed, e.Stamp)
+	}
+	if len(s.Losses) > 0 && s.Losses[0].Expired(s.Closed) {
+		s.Remember()
 	}
 	invariant.Check(s.Closed >= closed, "the closed revision only rises")
 	invariant.Check(s.LastWrite <= s.Closed && s.Compacted <= s.Closed, "what is written or compacted is closed")
@@ -183,6 +189,8 @@ func (s *State) Split(split *Split, stamp kv.Revision) *State {
 	right.Span.Start, s.Span.End = split.Key, split.Key
 	right.txns, s.txns = s.txns.within(right.Span), s.txns.within(s.Span)
 	s.Right, s.Declined, s.SplitAt = right.ID, 0, s.Applied
+	s.Remember()
+	right.Remember()
 	return &right
 }
 
@@ -201,6 +209,8 @@ func (s *State) Absorb(right *State, stamp kv.Revision) {
 		s.Compacted, s.CompactedBy = right.Compacted, right.CompactedBy
 	}
 	s.txns.absorb(&right.txns)
+	s.Remember(right.Losses...)
+	s.Exhausted = s.Exhausted.merged(right.Exhausted)
 }
 
 // Code implements codec.Value.
@@ -224,5 +234,7 @@ func (s *State) Code(c *codec.Coder) {
 	codec.Struct(c, 17, &s.txns)
 	codec.Values(c, 18, &s.Kept)
 	codec.Struct(c, 19, &s.Closer)
+	codec.Values(c, 24, &s.Losses)
+	codec.Optional(c, 25, &s.Exhausted)
 	c.Require(!s.Span.Empty() && len(s.Plan.Voters) > 0)
 }

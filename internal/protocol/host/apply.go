@@ -4,6 +4,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
@@ -24,12 +25,13 @@ func (rep *localReplica) applyStable() (more bool, err error) {
 	return true, nil
 }
 
-// applyAll applies the rest of a sealed replica's log, which is known to be committed up to an index.
-func (rep *localReplica) applyAll(committed uint64) error {
+// applyAll applies the rest of a sealed replica's log, as a recovery has ordered.
+func (rep *localReplica) applyAll(order recovery.Exhaust) error {
+	committed := order.Committed
 	rep.replica.Exhaust(committed)
 	rep.drain()
 	for e := rep.replica.NextForced(committed); e != nil; e = rep.replica.NextForced(committed) {
-		applied, err := rep.apply(e)
+		applied, err := rep.apply(order.Take(rep.state(), e))
 		if err != nil {
 			return err
 		}

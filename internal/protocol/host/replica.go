@@ -38,8 +38,7 @@ type localReplica struct {
 	merger    reconfig.Merger
 	splitAt   clock.Instant // when it was born of a split on this node, if it was
 
-	sealed      bool        // by a recovery
-	exhaustedAt kv.Revision // its closed revision before that had it apply entries which may never have been committed
+	sealed bool // by a recovery
 
 	saved     group.Position // of the state that the store was last given
 	announced reconfig.Announcement

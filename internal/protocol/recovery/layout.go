@@ -111,7 +111,8 @@ func compareAges(a, b *Replica) int {
 // If those are not its own, a split or merge is known to some survivors only, and cannot reach the rest.
 func (s *survey) judge(p, left *piece, won keys.Set) {
 	g := s.groups[p.source.Group]
-	newest, majority := g.newest(), s.keepsMajority(g) && !mayBeMerged(g, left)
+	// An exhausted log no longer shows a change of voters that was not known to be committed.
+	newest, majority := g.newest(), s.keepsMajority(g) && !mayBeMerged(g, left) && !g.replicas[0].Exhausted && !g.inherited
 	whole := len(won) == 1 && won[0] == newest.Span
 	if p.working = majority && whole && s.canEvict(g) && g.sealedOn() == 0 && !g.stuck; p.working {
 		p.source, p.span = newest, newest.Span

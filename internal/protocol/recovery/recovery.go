@@ -14,6 +14,7 @@
 //
 // The package does no I/O: Run reaches the world through a Cluster, so the simulation runs it too.
 // survey.go and layout.go choose the replicas, settle.go the transactions' fates, and steps.go the next step.
+// account.go keeps what was lost for later runs to repeat.
 // survivor.go is the other end: what a node reports, and how it carries out a Force.
 package recovery
 
@@ -52,8 +53,8 @@ const (
 	// It gives up after this many in all.
 	mostSurveys = 80
 
-	// maxOrders bounds the orders in one request.
-	maxOrders = 256
+	// These bound the orders in one request.
+	maxOrders, maxOrderBytes = 256, 1 << 20
 )
 
 // A Cluster is the world as Run sees it.
@@ -110,7 +111,10 @@ type Span struct {
 	// Unless Complete, the writes to these keys that have a revision above Revision may be lost.
 	Complete bool
 	Revision kv.Revision
-	Left     bool // it has no replica, and is left down
+	Resumed  kv.Revision // every write since it was rebuilt is above this, and none of those is lost
+	Left     bool        // it has no replica, and is left down
+	Earlier  bool        // another run has rebuilt it
+	Omitted  int         // how many of the things that that run listed there was no room to remember
 }
 
 // A run is one recovery.
@@ -126,7 +130,8 @@ type run struct {
 	last       *decision
 	agreed     int // surveys in a row that have had the same decision
 	waited     int
-	leaderless map[plan.GroupID]int // for how many surveys in a row
+	leaderless map[plan.GroupID]int    // for how many surveys in a row
+	sealed     map[plan.GroupID]uint64 // the seals that its first survey found
 }
 
 // Run recovers the cluster of which a survivor has the given membership. If it fails, the result has what
@@ -141,7 +146,8 @@ func Run(cluster Cluster, known *membership.View, options Options) (*Result, err
 	d := decide(s, r.AllowEmpty)
 	if !r.Apply || len(r.Lost) == 0 && len(d.forced) == 0 {
 		caught, _ := settle(d.pieces, r.known, s.reading)
-		r.record(d.pieces, caught)
+		r.record(d, d.pieces, caught)
+		r.recall(d)
 		return &r.Result, nil
 	}
 	for surveys := 0; ; surveys++ {
@@ -223,7 +229,8 @@ func (r *run) conclude(d *decision) error {
 		return errors.New("some keys have no replica")
 	}
 	caught, _ := settle(d.pieces, r.known, r.since)
-	r.record(d.pieces, caught)
+	r.record(d, d.pieces, caught)
+	r.recall(d)
 	return nil
 }
 
@@ -253,10 +260,10 @@ func (r *run) seal(seals []Seal) error {
 
 func (r *run) force(d *decision) error {
 	caught, owed := settle(d.pieces, r.known, r.since)
-	r.record(d.forced, caught)
+	r.record(d, d.forced, caught)
 	r.Announce(&r.Result)
 	orders := make(map[plan.NodeID][]Force)
-	for _, f := range d.forcings(owed) {
+	for _, f := range d.forcings(owed, caught) {
 		if !f.trims() {
 			orders[f.node] = append(orders[f.node], f.Force)
 		} else if err := r.callAll([]*Call{r.call(f.node, Request{Force: []Force{f.Force}})}); err != nil {
@@ -267,18 +274,27 @@ func (r *run) force(d *decision) error {
 }
 
 // record adds to the result. What an earlier survey found stays, since it may have been carried out.
-func (r *run) record(pieces []*piece, caught []Transaction) {
+func (r *run) record(d *decision, pieces []*piece, caught []Transaction) {
 	var spans []Span
 	var covered keys.Set
 	for _, p := range pieces {
 		if !p.working {
-			spans, covered = append(spans, p.describe()), append(covered, p.span)
+			spans, covered = append(spans, d.describe(p)), append(covered, p.span)
 		}
 	}
 	covered = keys.NewSet(covered...)
 	superseded := func(old Span) bool { return len(keys.Set{old.Keys}.Without(covered)) == 0 }
 	r.Spans = append(slices.DeleteFunc(r.Spans, superseded), spans...)
+	r.sortSpans()
+	r.list(caught)
+}
+
+func (r *run) sortSpans() {
 	slices.SortStableFunc(r.Spans, func(a, b Span) int { return cmp.Compare(a.Keys.Start, b.Keys.Start) })
+}
+
+// list adds some transactions to the result. It keeps the first fate of each that is not Committed.
+func (r *run) list(caught []Transaction) {
 	byID := make(map[group.RequestID]Transaction)
 	for _, t := range slices.Concat(r.Transactions, caught) {
 		if old, listed := byID[t.ID]; !listed || old.Fate == Committed {
@@ -288,8 +304,8 @@ func (r *run) record(pieces []*piece, caught []Transaction) {
 	r.Transactions = slices.SortedFunc(maps.Values(byID), func(a, b Transaction) int { return a.ID.Compare(b.ID) })
 }
 
-func (p *piece) describe() Span {
-	span := Span{Keys: p.span, Group: p.id, Complete: p.complete, Revision: p.revision(), Left: p.left}
+func (d *decision) describe(p *piece) Span {
+	span := Span{Keys: p.span, Group: p.id, Complete: p.complete, Revision: p.revision(), Resumed: d.resumed(), Left: p.left}
 	if r := p.source; r != nil {
 		span.From, span.Voter, span.Damaged = r.Node, r.Plans[r.InForce].Votes(r.Node), r.Diverged
 	}

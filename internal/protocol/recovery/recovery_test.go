@@ -168,7 +168,7 @@ func TestAnInterruptedSealIsCarriedThrough(t *testing.T) {
 func TestAnOldReplicaIsForcedBeforeOneThatWouldReplaceIt(t *testing.T) {
 	reports := reportsOf(surviving(1, 2, "-m", 2, applied(at(2, 11)), before(7)), surviving(2, 2, "-", 1))
 	reports[0].Epoch, reports[1].Reading = 1_500_000, 5000
-	first := decide(newSurvey(reports), false).forcings(nil)[0]
+	first := decide(newSurvey(reports), false).forcings(nil, nil)[0]
 	if first.node != 2 || first.Parts[0].Group != 7 || first.Parts[0].Span != span("m-") {
 		t.Errorf("the first is %+v", first)
 	}
@@ -308,5 +308,13 @@ func TestANodeThatASurvivorHearsIsNotGivenUp(t *testing.T) {
 	_, err := Run(c, known, Options{Named: []string{"B"}, TheyAreOff: true, Apply: true})
 	if !errors.As(err, new(Refusal)) || !strings.Contains(err.Error(), "n2 still hears from n4") || c.changes > 0 {
 		t.Errorf("it made %d changes, and ended with %v", c.changes, err)
+	}
+}
+
+// The lost nodes may have committed the change of voters, and carried on without the survivors.
+func TestAGroupDoesNotBecomeCompleteByBeingExhausted(t *testing.T) {
+	reports := reportsOf(surviving(1, 2, "-", 1, under(mostLeft), applied(at(2, 11)), func(r *Replica) { r.Exhausted = true }))
+	if got := describe(newSurvey(reports).layOut()); got != "- g2 from n1" {
+		t.Error(got)
 	}
 }

@@ -257,7 +257,7 @@ func (n *survivor) report(from string) *recovery.Report {
 	report := &recovery.Report{Node: n.Self, Ready: true, Membership: n.members, Reading: n.Time.Reading()}
 	report.DescribeNode(n.Logs, &n.directory, n.set.Has)
 	for _, r := range n.set.From(from) {
-		report.Describe(r, 0)
+		report.Describe(r)
 	}
 	return report
 }

@@ -37,6 +37,7 @@ type Transaction struct {
 	Revision kv.Revision // that it committed at; if it did not, the least that it could have
 	Keys     keys.Set    // all that it used
 	Without  keys.Set    // those of them on which it has no effect
+	Earlier  bool        // another run has settled it
 }
 
 // commits remembers the transactions that any survivor has known to be committed. That is a lasting

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
@@ -83,7 +84,7 @@ func (d *decision) exhausts() map[plan.NodeID][]Exhaust {
 		if len(r.Terms) == 0 {
 			r = p.source
 		}
-		order := Exhaust{Group: r.Group, Last: r.Last(), Committed: r.Committed.Index}
+		order := Exhaust{Group: r.Group, Last: r.Last(), Committed: r.Committed.Index, Lossy: !p.complete}
 		if r.holds(g.committed) {
 			order.Committed = g.committed.Index
 		}
@@ -127,7 +128,7 @@ func (f *forcing) trims() bool { return f.source != nil && f.Parts[0].Span != f.
 
 // forcings returns those that trim their sources first, the oldest of them first. They must be carried
 // out in that order: a new group's snapshot replaces any older replica that it overlaps.
-func (d *decision) forcings(owed map[*piece][]PrepareRecord) (all []*forcing) {
+func (d *decision) forcings(owed map[*piece][]PrepareRecord, caught []Transaction) (all []*forcing) {
 	bySource := make(map[*Replica]*forcing)
 	for _, p := range d.forced {
 		f := bySource[p.source]
@@ -137,6 +138,7 @@ func (d *decision) forcings(owed map[*piece][]PrepareRecord) (all []*forcing) {
 		}
 		f.Parts = append(f.Parts, Part{
 			Group: p.id, Right: p.right, Span: p.span, Learners: p.holders.Without(f.node), Commits: owed[p],
+			Losses: d.losses(p, caught),
 		})
 	}
 	age := func(f *forcing) plan.Epoch {
@@ -149,11 +151,14 @@ func (d *decision) forcings(owed map[*piece][]PrepareRecord) (all []*forcing) {
 	return all
 }
 
+// resumed returns the closed revision at which the new groups start.
+func (d *decision) resumed() kv.Revision { return d.reading + clock.Revisions(clockLeap) }
+
 func (d *decision) newForcing(p *piece) *forcing {
 	f := &forcing{node: d.host(p), source: p.source, Force: Force{
 		Start:  group.Position{Term: group.NextEra(d.term), Index: d.index + indexLeap},
 		Epoch:  (d.epoch/epochLeap + 2) * epochLeap,
-		Closed: d.reading + clock.Revisions(clockLeap),
+		Closed: d.resumed(),
 	}}
 	if p.source == nil {
 		f.Applied.Term = d.group(p.id).terms[f.node]

@@ -32,6 +32,9 @@ type remains struct {
 	terms     map[plan.NodeID]uint64
 	dropped   plan.Nodes // the survivors that will not vote
 	stuck     bool       // it has a majority, and yet has long had no leader
+	// inherited says that another run had sealed it. That one may have rebuilt it on a node that has been lost since,
+	// and no survivor would know.
+	inherited bool
 }
 
 func newSurvey(reports []*Report) *survey {

@@ -1,13 +1,11 @@
 package recovery
 
 import (
-	"cmp"
 	"errors"
 	"math"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/directory"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -21,6 +19,9 @@ import (
 
 // maxReported bounds the replicas and prepare records in one report, and so the time that the event loop spends on it.
 const maxReported = 8192
+
+// bytesPerItem is how much of anything else counts as one of those.
+const bytesPerItem = 128
 
 // ErrChanged refuses an order that was made from an older survey.
 var ErrChanged = errors.New("a replica has changed since it was surveyed")
@@ -49,9 +50,7 @@ func (r *Report) DescribeNode(logs *raftlog.Writer, groups *directory.Directory,
 }
 
 // Describe adds the node's next replica in key order. If the report is full, it sets Next and returns false instead.
-// exhaustedAt is the replica's closed revision before an Exhaust had it apply entries that may never have been
-// committed, or else zero.
-func (r *Report) Describe(local Local, exhaustedAt kv.Revision) bool {
+func (r *Report) Describe(local Local) bool {
 	state, log := local.State(), local.Log()
 	if r.size >= maxReported {
 		r.Next = state.Span.Start
@@ -61,7 +60,13 @@ func (r *Report) Describe(local Local, exhaustedAt kv.Revision) bool {
 		Node: r.Node, Group: state.ID, Right: state.Right, Span: state.Span, Epoch: state.Plan.Epoch,
 		Declined: state.Declined, Diverged: state.Diverged, Leads: local.Established(),
 		Term: local.Term(), Applied: state.Applied, Committed: log.At(max(log.Header().Commit, state.Applied.Index)),
-		Plans: []plan.Plan{*state.Plan}, Revision: cmp.Or(exhaustedAt, state.Closed), Closed: state.Closed,
+		Plans: []plan.Plan{*state.Plan}, Revision: state.Closed, Closed: state.Closed, Losses: state.Losses,
+	}
+	if state.Exhausted != nil {
+		described.Exhausted, described.Revision = true, state.Exhausted.Closed
+	}
+	for _, loss := range state.Losses {
+		r.size += len(loss.Account) / bytesPerItem
 	}
 	for v := range state.PrepareRecords() {
 		described.PrepareRecords = append(described.PrepareRecords, PrepareRecord{
@@ -105,6 +110,14 @@ func (r *Replica) addEntry(e *replica.Entry) {
 			r.PrepareRecords = append(r.PrepareRecords, PrepareRecord{Request: command.Request, Outcome: outcome})
 		}
 	}
+}
+
+// Take returns what a replica that is being exhausted is to apply for its next entry.
+func (order Exhaust) Take(state *group.State, e *replica.Entry) *replica.Entry {
+	if e.Index > order.Committed && order.Lossy && state.Exhausted == nil {
+		state.Exhausted = &group.Exhaustion{Closed: state.Closed}
+	}
+	return e
 }
 
 // Source returns the state that a Force starts from, or ErrChanged unless the node is as the survey found it.
@@ -155,6 +168,8 @@ func Rebuild(
 			}
 			witness(state, &group.Resolve{Request: commit.Request, Revision: commit.Revision})
 		}
+		state.Exhausted = nil
+		state.Remember(part.Losses...)
 		restart(state, order, part, self)
 		rebuilt.States, change.States[state.ID] = append(rebuilt.States, state), codec.Marshal(state)
 		dropped = dropped.Without(keys.Set{part.Span})

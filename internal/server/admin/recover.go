@@ -45,9 +45,12 @@ type RecoveredSpan struct {
 	Role    string       `json:"role,omitempty"`    // of that replica: voter or learner
 	Damaged bool         `json:"damaged,omitempty"` // it had failed a check of checksums
 	// If MayLose, writes to these keys with a revision above KeptUpTo may be lost.
-	MayLose  bool        `json:"may_lose"`
-	KeptUpTo kv.Revision `json:"kept_up_to"`
-	LeftDown bool        `json:"left_down,omitempty"` // it has no replica, and may not come back empty
+	MayLose   bool        `json:"may_lose"`
+	KeptUpTo  kv.Revision `json:"kept_up_to"`
+	LeftDown  bool        `json:"left_down,omitempty"` // it has no replica, and may not come back empty
+	ResumedAt kv.Revision `json:"resumed_at"`          // no write with a higher revision is lost
+	Earlier   bool        `json:"earlier,omitempty"`   // another run has rebuilt it, within the last week
+	Omitted   int         `json:"omitted,omitempty"`   // how much of that run's lists for these keys is only in its node's log
 }
 
 // A CaughtTransaction is one across groups that the loss has caught halfway.
@@ -57,6 +60,7 @@ type CaughtTransaction struct {
 	Revision        kv.Revision   `json:"revision"`
 	Keys            []KeyRange    `json:"keys"`
 	WithoutEffectOn []KeyRange    `json:"without_effect_on"`
+	Earlier         bool          `json:"earlier,omitempty"` // another run has settled it
 }
 
 // A KeyRange is the keys from Start up to End, or just Start if it has no End.
@@ -94,7 +98,7 @@ func (s *server) recover(ctx context.Context, _ *loop.Loop, request RecoverReque
 	for _, t := range result.Transactions {
 		r.Transactions = append(r.Transactions, CaughtTransaction{
 			ID: fmt.Sprintf("%d.%d.%d", t.ID.Node, t.ID.Boot, t.ID.Seq), Fate: t.Fate, Revision: t.Revision,
-			Keys: keyRanges(t.Keys), WithoutEffectOn: keyRanges(t.Without),
+			Keys: keyRanges(t.Keys), WithoutEffectOn: keyRanges(t.Without), Earlier: t.Earlier,
 		})
 	}
 	return r, nil
@@ -104,6 +108,7 @@ func recoveredSpan(span recovery.Span, from string) RecoveredSpan {
 	described := RecoveredSpan{
 		Group: span.Group, System: span.Keys == keys.System, Start: Bound(span.Keys.Start), End: Bound(span.Keys.End),
 		MayLose: !span.Complete, KeptUpTo: span.Revision, LeftDown: span.Left, Damaged: span.Damaged,
+		ResumedAt: span.Resumed, Earlier: span.Earlier, Omitted: span.Omitted,
 	}
 	switch {
 	case span.Voter:
@@ -126,7 +131,7 @@ func keyRanges(set keys.Set) []KeyRange {
 
 // Idle reports whether there is nothing to fence and nothing to rebuild.
 func (r Recovery) Idle() bool {
-	return len(r.Lost) == 0 && !slices.ContainsFunc(r.Spans, func(s RecoveredSpan) bool { return !s.LeftDown })
+	return len(r.Lost) == 0 && !slices.ContainsFunc(r.Spans, func(s RecoveredSpan) bool { return !s.LeftDown && !s.Earlier })
 }
 
 // LeftDown counts the spans that stay down, for want of any replica.
@@ -151,23 +156,39 @@ func PrintRecovery(w io.Writer, r Recovery) error {
 		fmt.Fprintln(w, "Those are a majority. Make sure that they are off: if they are only cut off, they are still serving.")
 	}
 	fmt.Fprintln(w, "Survivors:", strings.Join(r.Survivors, ", "))
-	if len(r.Spans) == 0 {
-		_, err := fmt.Fprintln(w, "\nEvery group keeps its majority. None has to be rebuilt.")
-		return err
+	earlier := slices.DeleteFunc(slices.Clone(r.Spans), func(s RecoveredSpan) bool { return !s.Earlier })
+	now := slices.DeleteFunc(slices.Clone(r.Spans), func(s RecoveredSpan) bool { return s.Earlier })
+	if len(now) == 0 {
+		fmt.Fprintln(w, "\nEvery group keeps its majority. None has to be rebuilt.")
 	}
-	fmt.Fprintf(w, "\n%s\n", rebuilt)
+	return errors.Join(
+		printSpans(w, rebuilt, now), printSpans(w, "These groups were rebuilt earlier:", earlier), printCaught(w, r.Transactions),
+	)
+}
+
+func printSpans(w io.Writer, title string, spans []RecoveredSpan) error {
+	if len(spans) == 0 {
+		return nil
+	}
+	fmt.Fprintf(w, "\n%s\n", title)
 	t := newTable(w, "GROUP", "START", "END", "FROM", "WHAT MAY BE LOST")
-	for _, span := range r.Spans {
-		start, from := span.Start, ""
+	for _, span := range spans {
+		start, from, loss := span.Start, "", span.loss()
 		if span.System {
 			start = "(system)"
 		}
 		if span.From != "" {
 			from = fmt.Sprintf("%s (%s)", span.From, span.Role)
 		}
-		t.row(span.Group, start, span.End, from, span.loss())
+		if span.Earlier {
+			loss += fmt.Sprintf(", up to revision %d", span.ResumedAt)
+		}
+		if span.Omitted > 0 {
+			loss += fmt.Sprintf("; the log of the node that was called has %d items more than are listed here", span.Omitted)
+		}
+		t.row(span.Group, start, span.End, from, loss)
 	}
-	return errors.Join(t.Flush(), printCaught(w, r.Transactions))
+	return t.Flush()
 }
 
 func (s RecoveredSpan) loss() string {

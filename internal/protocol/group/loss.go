@@ -1,0 +1,70 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+)
+
+// This file has what a state remembers of recoveries. It is saved with the change that it describes, so no crash or
+// interruption can leave a loss behind without its record. No entry's effect depends on it.
+
+// lossKeptFor is how long a group remembers what a recovery has lost.
+const lossKeptFor = 7 * 24 * time.Hour
+
+// A Loss records that a recovery has rebuilt some keys without all their writes.
+type Loss struct {
+	Span    keys.Span   // as it was rebuilt, however the groups have split or merged since
+	Resumed kv.Revision // the group's closed revision when it started again
+	Account []byte      // what the operator is to be told; package recovery encodes it
+}
+
+// Same reports whether two are copies of one record.
+func (l Loss) Same(other Loss) bool { return l.Span == other.Span && l.Resumed == other.Resumed }
+
+// Expired reports whether a loss may be forgotten at a revision.
+func (l Loss) Expired(now kv.Revision) bool { return now-l.Resumed > clock.Revisions(lossKeptFor) }
+
+// Code implements codec.Value.
+func (l *Loss) Code(c *codec.Coder) {
+	codec.Struct(c, 1, &l.Span)
+	codec.Int(c, 2, &l.Resumed)
+	codec.Bytes(c, 3, &l.Account)
+}
+
+// Remember adds some losses to the state's, and drops any that have expired or are of other keys.
+func (s *State) Remember(more ...Loss) {
+	var kept []Loss
+	for _, l := range slices.Concat(s.Losses, more) {
+		if l.Span.Overlaps(s.Span) && !l.Expired(s.Closed) && !slices.ContainsFunc(kept, l.Same) {
+			kept = append(kept, l)
+		}
+	}
+	s.Losses = kept
+}
+
+// An Exhaustion marks a replica that a recovery has taken past the entries that are known to be committed, in a
+// group whose true log may have gone another way. It lasts until the group is rebuilt.
+type Exhaustion struct {
+	Closed kv.Revision // as of the last entry that is known to be committed
+}
+
+// merged returns the mark of two replicas together. Either may be nil.
+func (e *Exhaustion) merged(other *Exhaustion) *Exhaustion {
+	switch {
+	case e == nil:
+		return other
+	case other == nil:
+		return e
+	}
+	return &Exhaustion{Closed: min(e.Closed, other.Closed)}
+}
+
+// Code implements codec.Value.
+func (e *Exhaustion) Code(c *codec.Coder) {
+	codec.Int(c, 1, &e.Closed)
+}
