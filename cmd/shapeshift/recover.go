@@ -23,7 +23,7 @@ func recoverCommand() *cobra.Command {
 			"It first shows what it would do and what may be lost. The lost nodes are removed for good, so make\n" +
 			"sure that they are down, and not merely cut off: they could otherwise go on serving their own clients.\n" +
 			"If they are in a majority of the sites, it goes ahead only with --lost and --they-are-off.\n" +
-			"If it is interrupted, run it again.",
+			"If it is interrupted, run it again. It exits with 3 if it has finished, but may have left transactions in part.",
 		Example: "  shapeshift recover --admin genoa-1:2381\n" +
 			"  shapeshift recover --admin genoa-1:2381 --lost newark,rotterdam,singapore --they-are-off --yes",
 		Args: cobra.NoArgs,
@@ -32,6 +32,8 @@ func recoverCommand() *cobra.Command {
 	flags.StringSliceVar(&request.Lost, "lost", nil, "the nodes or sites that are gone (default: all that do not answer)")
 	flags.BoolVar(&request.TheyAreOff, "they-are-off", false, "you have made sure that the nodes of --lost are off, and stay off")
 	flags.BoolVar(&request.AllowEmpty, "allow-empty", false, "bring back empty the keys that no survivor has")
+	flags.BoolVar(&request.ApplyUnconfirmed, "apply-unconfirmed", false,
+		"keep the writes that no survivor knows to be committed, though some may have been refused")
 	flags.BoolVar(&request.Apply, "yes", false, "go ahead without asking")
 	show := withOutput(command, admin.PrintRecovery)
 	return withClient(command, func(ctx context.Context, client admin.Client, _ []string) error {
@@ -45,6 +47,9 @@ func recoverCommand() *cobra.Command {
 			}
 			if answer.Applied && answer.LeftDown() > 0 {
 				return errors.New("keys that no survivor has are still down; --allow-empty brings them back empty")
+			}
+			if answer.Applied && answer.InPart() {
+				return errInPart
 			}
 			if answer.Applied || answer.Idle() || !confirmRecovery(ctx, command, request, answer) {
 				return nil

@@ -43,7 +43,7 @@ func (n *nemesis) disaster() {
 	n.sleep(n.between(0, 3*time.Second))
 
 	options := n.givingUp()
-	options.AllowEmpty = true
+	options.AllowEmpty, options.ApplyUnconfirmed = true, n.loss.applyUnconfirmed
 	n.troubleSurvivors(n.now + pick(n.world, 0, 12*time.Second, 16*time.Second))
 	n.recoverAsOperators(options, pick(n.world, 1, 1, 2))
 	n.await(3*time.Minute, n.over)

@@ -16,10 +16,11 @@ import (
 // A recovery may lose writes, so the witness's versions must be cut back to what each new group holds.
 // This file does that, and checks that the loss is no more than it had to be, or than was announced:
 //
-//   - No version is lost that a survivor had, applied or in its log.
+//   - No version is lost that a survivor had, applied or in its log, unless it was listed as dropped.
+//   - Nothing is applied that was refused, unless the operator has asked for unconfirmed entries.
 //   - Each one that is lost is above the revision announced for its key, or its transaction was named.
 //     The run that finishes says so too, whichever run lost it.
-//   - A transaction that is left in part was named, unless no survivor had any record of it.
+//   - A transaction that is left in part was named, if only as a suspect when no survivor had any record of it.
 //     One that was said to commit in full has.
 //   - The new groups start above every revision and epoch that the old ones reached.
 //
@@ -27,11 +28,13 @@ import (
 
 // A loss is what a run's recoveries have said and done.
 type loss struct {
-	clients *clients
-	spans   []recovery.Span
-	final   *recovery.Result      // what the last run to finish has shown its operator
-	named   map[int]recovery.Fate // by operation
-	whole   map[int]bool          // the operations that were said to commit in full
+	clients          *clients
+	applyUnconfirmed bool // the operators ask for that
+
+	spans []recovery.Span
+	final *recovery.Result      // what the last run to finish has shown its operator
+	named map[int]recovery.Fate // by operation
+	whole map[int]bool          // the operations that were said to commit in full
 
 	keys      []keyLoss
 	unlogged  map[plan.NodeID][]version // the writes that each node may have applied outside the protocol
@@ -170,10 +173,41 @@ func (l *loss) checkNotHeld(key int, v version) {
 		}
 		held, made := madeAt(p, key, v.revision)
 		applied := made && v.exists && held.same(v)
-		if applied || state.ID == v.group && r.Log().At(v.entry.Index) == v.entry {
+		if applied || state.ID == v.group && r.Log().At(v.entry.Index) == v.entry && !l.dropped(key, v) {
 			p.fail(Unannounced, "key %c has lost %v, which node %d has in %s", 'a'+key, v, p.id, describeReplica(r))
 		}
 	}
+}
+
+// dropped reports whether a version has been listed as an unconfirmed write that is left out.
+func (l *loss) dropped(key int, v version) bool {
+	return !l.applyUnconfirmed && slices.ContainsFunc(l.spans, func(s recovery.Span) bool {
+		return slices.ContainsFunc(s.Dropped, func(c group.Change) bool {
+			return c.Revision == v.revision && c.Keys.Touches(keys.Point(keyName(key)))
+		})
+	})
+}
+
+// suspected reports whether the last run to finish has pointed to every version that is left of an operation.
+func (l *loss) suspected(o *operation, present []int) bool {
+	how := "transaction left in part, and listed as a suspect"
+	for _, key := range present {
+		chain := l.clients.witness.versions[key]
+		revision := chain[slices.IndexFunc(chain, func(v version) bool { return v.writer == o.id })].revision
+		if slices.ContainsFunc(l.final.Suspects, func(c group.Change) bool {
+			return c.Revision == revision && c.Keys.Touches(keys.Point(keyName(key)))
+		}) {
+			continue
+		}
+		if !slices.ContainsFunc(l.final.Unlisted, func(w recovery.Window) bool {
+			return w.Keys.Contains(keyName(key)) && w.Above < revision && revision <= w.UpTo
+		}) {
+			return false
+		}
+		how = "transaction left in part, in a range of suspects"
+	}
+	l.clients.counts[how]++
+	return true
 }
 
 func (l *loss) operation(id int) *operation {
@@ -228,7 +262,7 @@ func (l *loss) check() *Failure {
 	}
 	undone := l.undone()
 	for _, o := range l.clients.history {
-		if l.revived[o.id] && o.err != nil && !o.unknown() {
+		if l.applyUnconfirmed && l.revived[o.id] && o.err != nil && !o.unknown() {
 			o.err, o.end = kv.ErrUnknown, never // it was refused in a part of the log that is lost
 		}
 		if o.excused = (o.answered() || o.unknown()) && (l.excuses(o) || l.sawUndone(o, undone)); o.excused {
@@ -317,8 +351,7 @@ func (l *loss) checkExcused(o *operation) *Failure {
 	case l.whole[o.id] && fate == "" && len(missing) > 0:
 		return failure(Unannounced, "%v was said to commit in full, and is not in the keys %v", o, missing)
 	case len(present) == 0 || len(missing) == 0 || fate == recovery.Partial || fate == recovery.InDoubt:
-	case fate == "" && !l.recorded[o.id]:
-		l.clients.counts["transaction left in part, and forgotten by all"]++
+	case fate == "" && !l.recorded[o.id] && l.suspected(o, present):
 	default:
 		return failure(Unannounced, "%v is in the keys %v but not %v, with the fate %q", o, present, missing, fate)
 	}

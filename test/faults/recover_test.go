@@ -27,6 +27,7 @@ type recovery struct {
 	Applied bool
 	Lost    []string
 	Spans   []recoveredSpan
+	InPart  bool `json:"-"` // the command has said so by its exit status
 }
 
 type recoveredSpan struct {
@@ -53,7 +54,9 @@ func (s *story) recover(through cluster.Node, flags ...string) (r recovery, err 
 	var complaint bytes.Buffer
 	command.Stderr = &complaint
 	output, err := command.Output()
-	if err != nil {
+	if r.InPart = command.ProcessState.ExitCode() == 3; r.InPart {
+		err = nil
+	} else if err != nil {
 		err = fmt.Errorf("%w: %s", err, &complaint)
 	}
 	return r, errors.Join(err, json.Unmarshal(output, &r))
@@ -275,8 +278,10 @@ func TestRecoverFromOneNodeThatLacksSomeGroups(t *testing.T) {
 	if got, err := dial(t, last).Get(brief, lacked); err == nil {
 		t.Fatalf("a key that no survivor has was read as %v", got.Kvs)
 	}
-	_, err = s.recover(last, "--yes", "--allow-empty")
-	must(t, err)
+	second, err := s.recover(last, "--yes", "--allow-empty")
+	if must(t, err); !second.InPart {
+		t.Errorf("the write to %s may have been part of one to %s, and the exit status does not say so: %+v", held, lacked, second)
+	}
 	s.expectValue(lacked, "")
 	s.put(last, lacked, "after")
 

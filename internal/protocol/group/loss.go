@@ -50,7 +50,21 @@ func (s *State) Remember(more ...Loss) {
 // An Exhaustion marks a replica that a recovery has taken past the entries that are known to be committed, in a
 // group whose true log may have gone another way. It lasts until the group is rebuilt.
 type Exhaustion struct {
-	Closed kv.Revision // as of the last entry that is known to be committed
+	Closed  kv.Revision // as of the last entry that is known to be committed
+	Dropped []Change    // the later writes that it has left out; never modified
+	Omitted int         // those that there was no room to list
+}
+
+// A Change is the keys that a request writes, or may write, and its revision.
+type Change struct {
+	Revision kv.Revision
+	Keys     keys.Set
+}
+
+// Code implements codec.Value.
+func (w *Change) Code(c *codec.Coder) {
+	codec.Int(c, 1, &w.Revision)
+	codec.Struct(c, 2, &w.Keys)
 }
 
 // merged returns the mark of two replicas together. Either may be nil.
@@ -61,10 +75,14 @@ func (e *Exhaustion) merged(other *Exhaustion) *Exhaustion {
 	case other == nil:
 		return e
 	}
-	return &Exhaustion{Closed: min(e.Closed, other.Closed)}
+	return &Exhaustion{
+		Closed: min(e.Closed, other.Closed), Dropped: slices.Concat(e.Dropped, other.Dropped), Omitted: e.Omitted + other.Omitted,
+	}
 }
 
 // Code implements codec.Value.
 func (e *Exhaustion) Code(c *codec.Coder) {
 	codec.Int(c, 1, &e.Closed)
+	codec.Values(c, 2, &e.Dropped)
+	codec.Int(c, 3, &e.Omitted)
 }

@@ -30,8 +30,12 @@ func (rep *localReplica) applyAll(order recovery.Exhaust) error {
 	committed := order.Committed
 	rep.replica.Exhaust(committed)
 	rep.drain()
+	exhauster, err := recovery.NewExhauster(order, flatReplica{rep.replica}.Unapplied(), rep.host.store)
+	if err != nil {
+		return err
+	}
 	for e := rep.replica.NextForced(committed); e != nil; e = rep.replica.NextForced(committed) {
-		applied, err := rep.apply(order.Take(rep.state(), e))
+		applied, err := rep.apply(exhauster.Take(rep.state(), e))
 		if err != nil {
 			return err
 		}

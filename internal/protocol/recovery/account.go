@@ -18,11 +18,12 @@ type account struct {
 	transactions []Transaction
 }
 
-// losses returns what a piece's new group is to remember.
-func (d *decision) losses(p *piece, caught []Transaction) []group.Loss {
-	a, room := account{Span: d.describe(p)}, maxAccount
+// losses returns what a span's new group is to remember.
+func losses(span Span, caught []Transaction) []group.Loss {
+	a := account{Span: span}
+	room := maxAccount - len(codec.Marshal(&a))
 	for _, t := range caught {
-		if t.Fate == Committed || !t.Keys.Touches(p.span) {
+		if t.Fate == Committed || !t.Keys.Touches(span.Keys) {
 			continue
 		}
 		if room -= len(codec.Marshal(&t)); room >= 0 {
@@ -31,10 +32,10 @@ func (d *decision) losses(p *piece, caught []Transaction) []group.Loss {
 			a.Omitted++
 		}
 	}
-	if a.Complete && !a.Damaged && room == maxAccount {
+	if a.Complete && !a.Damaged && len(a.transactions)+a.Omitted == 0 {
 		return nil
 	}
-	return []group.Loss{{Span: p.span, Resumed: a.Resumed, Account: codec.Marshal(&a)}}
+	return []group.Loss{{Span: span.Keys, Resumed: a.Resumed, Account: codec.Marshal(&a)}}
 }
 
 // recall adds to the result what other runs have lost.
@@ -79,6 +80,7 @@ func (a *account) Code(c *codec.Coder) {
 	codec.Int(c, 6, &a.Revision)
 	codec.Values(c, 7, &a.transactions)
 	codec.Int(c, 8, &a.Omitted)
+	codec.Values(c, 9, &a.Dropped)
 }
 
 // Code implements codec.Value.

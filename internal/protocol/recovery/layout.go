@@ -26,6 +26,9 @@ type piece struct {
 	working  bool // its group carries on by itself, and is left alone
 	left     bool // it has no replica, and may not come back empty
 	complete bool // the survivors have every write that was acknowledged
+
+	drops     bool   // its source is to leave out the writes that are not known to be committed,
+	confirmed uint64 // which are those after this index
 }
 
 // revision returns the one above which writes may be missing.
@@ -112,12 +115,13 @@ func compareAges(a, b *Replica) int {
 func (s *survey) judge(p, left *piece, won keys.Set) {
 	g := s.groups[p.source.Group]
 	// An exhausted log no longer shows a change of voters that was not known to be committed.
-	newest, majority := g.newest(), s.keepsMajority(g) && !mayBeMerged(g, left) && !g.replicas[0].Exhausted && !g.inherited
+	newest, majority := g.newest(), s.keepsMajority(g) && !mayBeMerged(g, left) && g.replicas[0].Exhausted == nil && !g.inherited
 	whole := len(won) == 1 && won[0] == newest.Span
 	if p.working = majority && whole && s.canEvict(g) && g.sealedOn() == 0 && !g.stuck; p.working {
 		p.source, p.span = newest, newest.Span
 	}
 	p.complete = p.working || majority && newest.Span.Covers(p.span) && p.span.Start == newest.Span.Start
+	p.drops, p.confirmed = !p.complete && s.drops(p.source), g.committedOn(p.source)
 }
 
 // mayBeMerged reports whether a group's keys may have passed to its left neighbour, in a part of that

@@ -6,7 +6,7 @@
 //  1. Fence. The lost nodes are removed in each survivor's membership, durably. Run then waits until their
 //     leases have run out, and until the transactions that had their prepare records have ended.
 //  2. Seal. The survivors leave each group that cannot carry on, so that their logs stand still.
-//  3. Exhaust. The best replica applies all of its log.
+//  3. Exhaust. The best replica applies its log, less any writes that the lost voters may have refused.
 //  4. Force. That replica becomes the only voter of a group in a new era, with the outcomes of the
 //     transactions that it had missed. The other survivors are sent its snapshot, as learners.
 //
@@ -14,7 +14,8 @@
 //
 // The package does no I/O: Run reaches the world through a Cluster, so the simulation runs it too.
 // survey.go and layout.go choose the replicas, settle.go the transactions' fates, and steps.go the next step.
-// account.go keeps what was lost for later runs to repeat.
+// unconfirmed.go decides which entries count, suspects.go finds the transactions that every group has forgotten,
+// and account.go keeps what was lost for later runs to repeat.
 // survivor.go is the other end: what a node reports, and how it carries out a Force.
 package recovery
 
@@ -89,7 +90,9 @@ type Options struct {
 	Named      []string // the nodes or sites that are lost; if there are none, every member that is silent is
 	TheyAreOff bool     // the operator's word that the named nodes are off, and not merely cut off
 	AllowEmpty bool     // keys that no survivor has may come back empty
-	Apply      bool     // otherwise nothing is changed
+	// ApplyUnconfirmed keeps the writes that a survivor has logged, and that none knows to be committed.
+	ApplyUnconfirmed bool
+	Apply            bool // otherwise nothing is changed
 }
 
 // A Result is what a recovery has done, or would do.
@@ -99,6 +102,9 @@ type Result struct {
 	MayServe        bool   // the lost nodes could serve by themselves, so it takes the operator's word that they are off
 	Spans           []Span // in order
 	Transactions    []Transaction
+	// Suspects are the other writes that may be what is left of a transaction, in order. So may any in Unlisted.
+	Suspects []group.Change
+	Unlisted []Window
 }
 
 // A Span is some keys whose group cannot carry on.
@@ -111,10 +117,11 @@ type Span struct {
 	// Unless Complete, the writes to these keys that have a revision above Revision may be lost.
 	Complete bool
 	Revision kv.Revision
-	Resumed  kv.Revision // every write since it was rebuilt is above this, and none of those is lost
-	Left     bool        // it has no replica, and is left down
-	Earlier  bool        // another run has rebuilt it
-	Omitted  int         // how many of the things that that run listed there was no room to remember
+	Resumed  kv.Revision    // every write since it was rebuilt is above this, and none of those is lost
+	Left     bool           // it has no replica, and is left down
+	Earlier  bool           // another run has rebuilt it
+	Dropped  []group.Change // unconfirmed writes that the replica had, and that are left out
+	Omitted  int            // how many of those, or of an earlier run's transactions, there was no room to list
 }
 
 // A run is one recovery.
@@ -148,6 +155,7 @@ func Run(cluster Cluster, known *membership.View, options Options) (*Result, err
 		caught, _ := settle(d.pieces, r.known, s.reading)
 		r.record(d, d.pieces, caught)
 		r.recall(d)
+		r.findSuspects(d)
 		return &r.Result, nil
 	}
 	for surveys := 0; ; surveys++ {
@@ -199,7 +207,7 @@ func (r *run) step(s *survey) error {
 		}
 		return cmp.Or(r.seal(seals), errProgress)
 	}
-	if orders := d.exhausts(); len(orders) > 0 {
+	if orders := d.exhausts(r.known); len(orders) > 0 {
 		return cmp.Or(send(r, orders, func(some []Exhaust) Request { return Request{Exhaust: some} }), errProgress)
 	}
 	if p := d.unsettled(); p != nil && r.waited < longestWait {
@@ -231,6 +239,7 @@ func (r *run) conclude(d *decision) error {
 	caught, _ := settle(d.pieces, r.known, r.since)
 	r.record(d, d.pieces, caught)
 	r.recall(d)
+	r.findSuspects(d)
 	return nil
 }
 
@@ -263,7 +272,7 @@ func (r *run) force(d *decision) error {
 	r.record(d, d.forced, caught)
 	r.Announce(&r.Result)
 	orders := make(map[plan.NodeID][]Force)
-	for _, f := range d.forcings(owed, caught) {
+	for _, f := range d.forcings(owed, func(p *piece) []group.Loss { return losses(r.describe(d, p), caught) }) {
 		if !f.trims() {
 			orders[f.node] = append(orders[f.node], f.Force)
 		} else if err := r.callAll([]*Call{r.call(f.node, Request{Force: []Force{f.Force}})}); err != nil {
@@ -279,7 +288,7 @@ func (r *run) record(d *decision, pieces []*piece, caught []Transaction) {
 	var covered keys.Set
 	for _, p := range pieces {
 		if !p.working {
-			spans, covered = append(spans, d.describe(p)), append(covered, p.span)
+			spans, covered = append(spans, r.describe(d, p)), append(covered, p.span)
 		}
 	}
 	covered = keys.NewSet(covered...)
@@ -304,10 +313,11 @@ func (r *run) list(caught []Transaction) {
 	r.Transactions = slices.SortedFunc(maps.Values(byID), func(a, b Transaction) int { return a.ID.Compare(b.ID) })
 }
 
-func (d *decision) describe(p *piece) Span {
+func (r *run) describe(d *decision, p *piece) Span {
 	span := Span{Keys: p.span, Group: p.id, Complete: p.complete, Revision: p.revision(), Resumed: d.resumed(), Left: p.left}
-	if r := p.source; r != nil {
-		span.From, span.Voter, span.Damaged = r.Node, r.Plans[r.InForce].Votes(r.Node), r.Diverged
+	if from := p.source; from != nil {
+		span.From, span.Voter, span.Damaged = from.Node, from.Plans[from.InForce].Votes(from.Node), from.Diverged
+		span.Dropped, span.Omitted = p.dropped(r.known)
 	}
 	return span
 }

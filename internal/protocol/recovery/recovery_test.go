@@ -168,7 +168,7 @@ func TestAnInterruptedSealIsCarriedThrough(t *testing.T) {
 func TestAnOldReplicaIsForcedBeforeOneThatWouldReplaceIt(t *testing.T) {
 	reports := reportsOf(surviving(1, 2, "-m", 2, applied(at(2, 11)), before(7)), surviving(2, 2, "-", 1))
 	reports[0].Epoch, reports[1].Reading = 1_500_000, 5000
-	first := decide(newSurvey(reports), false).forcings(nil, nil)[0]
+	first := decide(newSurvey(reports), false).forcings(nil, func(*piece) []group.Loss { return nil })[0]
 	if first.node != 2 || first.Parts[0].Group != 7 || first.Parts[0].Span != span("m-") {
 		t.Errorf("the first is %+v", first)
 	}
@@ -313,7 +313,7 @@ func TestANodeThatASurvivorHearsIsNotGivenUp(t *testing.T) {
 
 // The lost nodes may have committed the change of voters, and carried on without the survivors.
 func TestAGroupDoesNotBecomeCompleteByBeingExhausted(t *testing.T) {
-	reports := reportsOf(surviving(1, 2, "-", 1, under(mostLeft), applied(at(2, 11)), func(r *Replica) { r.Exhausted = true }))
+	reports := reportsOf(surviving(1, 2, "-", 1, under(mostLeft), applied(at(2, 11)), func(r *Replica) { r.Exhausted = new(group.Exhaustion) }))
 	if got := describe(newSurvey(reports).layOut()); got != "- g2 from n1" {
 		t.Error(got)
 	}

@@ -83,8 +83,11 @@ func (n *survivor) open(state *group.State, leads bool) *local {
 	return r
 }
 
-func (n *survivor) applyAll(r *local) {
+func (n *survivor) applyAll(r *local, order recovery.Exhaust) {
+	exhauster, err := recovery.NewExhauster(order, r.unapplied, n.Store)
+	n.Must(err)
 	for _, e := range r.unapplied {
+		e = exhauster.Take(r.State(), e)
 		n.Must(r.State().Apply(n.Store, e.Entry, e.Footprint))
 		r.State().Applied = e.Position
 	}
@@ -140,7 +143,7 @@ func (s *script) prepare(n *survivor) {
 		r.append(resolve, resolve.Footprint(), at)
 	}
 	if !s.Has("unapplied") {
-		n.applyAll(r)
+		n.applyAll(r, recovery.Exhaust{})
 	}
 }
 
@@ -218,7 +221,7 @@ func (s *script) assist(n *survivor, request *recovery.Request) error {
 		s.took(n, "seal", "group %d", seal.Group)
 	}
 	for _, order := range request.Exhaust {
-		n.applyAll(n.set.Get(order.Group))
+		n.applyAll(n.set.Get(order.Group), order)
 		s.took(n, "exhaust", "group %d up to %s", order.Group, hosttest.Position(order.Last))
 	}
 	for _, order := range request.Force {

@@ -28,6 +28,8 @@ const (
 	// InDoubt means that it is rolled back where it still held locks. It may have committed in the other
 	// groups, which forget a transaction once all have resolved it.
 	InDoubt Fate = "in-doubt"
+	// Suspect is how operators are shown one of Result.Suspects, of which only the surviving writes are known.
+	Suspect Fate = "suspect"
 )
 
 // A Transaction is one that the loss has caught halfway.
@@ -74,7 +76,7 @@ func tallies(pieces []*piece, known commits) map[group.RequestID]*tally {
 			continue
 		}
 		for _, record := range p.source.PrepareRecords {
-			if own := record.Keys.Within(p.span); len(own) > 0 {
+			if own := record.Keys.Within(p.span); len(own) > 0 && !p.willDrop(record.Index, record.Request, known) {
 				if all[record.Request] == nil {
 					all[record.Request] = &tally{PrepareRecord: PrepareRecord{Request: record.Request}}
 				}

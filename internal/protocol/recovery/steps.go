@@ -73,7 +73,7 @@ func (d *decision) seals() (seals []Seal) {
 
 // exhausts returns, by node, the logs that are still to be applied. The best replica of each group goes
 // first, as a merge in its log may leave nothing for the others to contribute.
-func (d *decision) exhausts() map[plan.NodeID][]Exhaust {
+func (d *decision) exhausts(known commits) map[plan.NodeID][]Exhaust {
 	orders, ordered := make(map[plan.NodeID][]Exhaust), make(map[*Replica]bool)
 	for _, p := range d.forced {
 		if p.source == nil {
@@ -84,9 +84,12 @@ func (d *decision) exhausts() map[plan.NodeID][]Exhaust {
 		if len(r.Terms) == 0 {
 			r = p.source
 		}
-		order := Exhaust{Group: r.Group, Last: r.Last(), Committed: r.Committed.Index, Lossy: !p.complete}
-		if r.holds(g.committed) {
-			order.Committed = g.committed.Index
+		order := Exhaust{Group: r.Group, Last: r.Last(), Committed: g.committedOn(r), Lossy: !p.complete}
+		order.Drop = order.Lossy && d.drops(r)
+		for _, record := range r.PrepareRecords {
+			if _, committed := known[record.Request]; committed && order.Drop && record.Index > order.Committed {
+				order.Keep = append(order.Keep, record.Request)
+			}
 		}
 		if len(r.Terms) > 0 && !ordered[r] {
 			orders[r.Node], ordered[r] = append(orders[r.Node], order), true
@@ -128,7 +131,7 @@ func (f *forcing) trims() bool { return f.source != nil && f.Parts[0].Span != f.
 
 // forcings returns those that trim their sources first, the oldest of them first. They must be carried
 // out in that order: a new group's snapshot replaces any older replica that it overlaps.
-func (d *decision) forcings(owed map[*piece][]PrepareRecord, caught []Transaction) (all []*forcing) {
+func (d *decision) forcings(owed map[*piece][]PrepareRecord, losses func(*piece) []group.Loss) (all []*forcing) {
 	bySource := make(map[*Replica]*forcing)
 	for _, p := range d.forced {
 		f := bySource[p.source]
@@ -138,7 +141,7 @@ func (d *decision) forcings(owed map[*piece][]PrepareRecord, caught []Transactio
 		}
 		f.Parts = append(f.Parts, Part{
 			Group: p.id, Right: p.right, Span: p.span, Learners: p.holders.Without(f.node), Commits: owed[p],
-			Losses: d.losses(p, caught),
+			Losses: losses(p),
 		})
 	}
 	age := func(f *forcing) plan.Epoch {

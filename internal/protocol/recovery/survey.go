@@ -19,6 +19,8 @@ type survey struct {
 	survivors plan.Nodes
 	groups    map[plan.GroupID]*remains
 
+	applyUnconfirmed bool // as the operator has asked
+
 	// The highest of each that any survivor knows of.
 	term, index uint64
 	epoch       plan.Epoch
@@ -73,6 +75,11 @@ func (s *survey) add(r *Replica) {
 		g.dropped = g.dropped.With(r.Node)
 	} else if r.Committed.Compare(g.committed) > 0 {
 		g.committed = r.Committed
+	}
+	for _, merge := range r.Merges { // nothing before that freeze may be dropped, or the replicas would merge different states
+		if right := s.group(merge.Right); merge.FrozenAt.Compare(right.committed) > 0 {
+			right.committed = merge.FrozenAt
+		}
 	}
 	s.term, s.index = max(s.term, r.Term), max(s.index, r.Last().Index)
 	s.epoch, s.reading = max(s.epoch, r.Epoch), max(s.reading, r.Closed)

@@ -63,7 +63,8 @@ func (r *Report) Describe(local Local) bool {
 		Plans: []plan.Plan{*state.Plan}, Revision: state.Closed, Closed: state.Closed, Losses: state.Losses,
 	}
 	if state.Exhausted != nil {
-		described.Exhausted, described.Revision = true, state.Exhausted.Closed
+		described.Exhausted, described.Revision = state.Exhausted, state.Exhausted.Closed
+		r.size += len(codec.Marshal(state.Exhausted)) / bytesPerItem
 	}
 	for _, loss := range state.Losses {
 		r.size += len(loss.Account) / bytesPerItem
@@ -79,7 +80,7 @@ func (r *Report) Describe(local Local) bool {
 	for _, e := range local.Unapplied() {
 		described.addEntry(e)
 	}
-	r.Replicas, r.size = append(r.Replicas, described), r.size+1+len(described.PrepareRecords)
+	r.Replicas, r.size = append(r.Replicas, described), r.size+1+len(described.PrepareRecords)+described.listed/bytesPerItem
 	return true
 }
 
@@ -89,6 +90,7 @@ func (r *Replica) addEntry(e *replica.Entry) {
 		r.Terms = r.Terms[:n-1]
 	}
 	r.Terms = append(r.Terms, e.Position)
+	r.noteUnconfirmed(e)
 	switch command := e.Command.(type) {
 	case *group.Replan:
 		if e.Index <= r.Committed.Index {
@@ -97,12 +99,14 @@ func (r *Replica) addEntry(e *replica.Entry) {
 		r.Plans = append(r.Plans, *command.Plan)
 	case *group.Freeze:
 		r.FrozenIn = math.MaxUint64 // no neighbour is taken to have declined this one
+	case *group.Merge:
+		r.Merges = append(r.Merges, *command)
 	case *group.Thaw:
 		r.FrozenIn = 0
 	case *group.Prepare:
 		r.PrepareRecords = append(r.PrepareRecords, PrepareRecord{
 			Request: command.ID(), Keys: e.Footprint.All, Outcome: group.Outcome{Status: group.Prepared, Revision: e.Stamp},
-			Everywhere: command.Everywhere, Born: command.Age.Born,
+			Everywhere: command.Everywhere, Born: command.Age.Born, Index: e.Index,
 		})
 	case *group.Resolve:
 		if command.Revision != 0 {
@@ -110,14 +114,6 @@ func (r *Replica) addEntry(e *replica.Entry) {
 			r.PrepareRecords = append(r.PrepareRecords, PrepareRecord{Request: command.Request, Outcome: outcome})
 		}
 	}
-}
-
-// Take returns what a replica that is being exhausted is to apply for its next entry.
-func (order Exhaust) Take(state *group.State, e *replica.Entry) *replica.Entry {
-	if e.Index > order.Committed && order.Lossy && state.Exhausted == nil {
-		state.Exhausted = &group.Exhaustion{Closed: state.Closed}
-	}
-	return e
 }
 
 // Source returns the state that a Force starts from, or ErrChanged unless the node is as the survey found it.

@@ -22,7 +22,9 @@ type RecoverRequest struct {
 	Lost       []string `json:"lost,omitempty"`         // nodes or sites; by default every member that does not answer
 	TheyAreOff bool     `json:"they_are_off,omitempty"` // needed, with Lost, if those could serve by themselves
 	AllowEmpty bool     `json:"allow_empty,omitempty"`
-	Apply      bool     `json:"apply,omitempty"`
+	// ApplyUnconfirmed keeps the writes that a survivor has logged, and that none knows to be committed.
+	ApplyUnconfirmed bool `json:"apply_unconfirmed,omitempty"`
+	Apply            bool `json:"apply,omitempty"`
 }
 
 // A Recovery is what `shapeshift recover` has done, or would do.
@@ -33,6 +35,22 @@ type Recovery struct {
 	Survivors    []string            `json:"survivors"`
 	Spans        []RecoveredSpan     `json:"spans"`
 	Transactions []CaughtTransaction `json:"transactions"`
+	Unlisted     []UnlistedWrites    `json:"unlisted"`
+}
+
+// UnlistedWrites are suspects that could not be listed one by one: any write to these keys with a revision above
+// Above, and up to UpTo, may be what is left of a transaction.
+type UnlistedWrites struct {
+	Start Key         `json:"start"`
+	End   Key         `json:"end"`
+	Above kv.Revision `json:"above"`
+	UpTo  kv.Revision `json:"up_to"`
+}
+
+// A ListedWrite is the keys that one request writes.
+type ListedWrite struct {
+	Revision kv.Revision `json:"revision"`
+	Keys     []KeyRange  `json:"keys"`
 }
 
 // A RecoveredSpan is some keys whose group cannot carry on by itself.
@@ -45,18 +63,19 @@ type RecoveredSpan struct {
 	Role    string       `json:"role,omitempty"`    // of that replica: voter or learner
 	Damaged bool         `json:"damaged,omitempty"` // it had failed a check of checksums
 	// If MayLose, writes to these keys with a revision above KeptUpTo may be lost.
-	MayLose   bool        `json:"may_lose"`
-	KeptUpTo  kv.Revision `json:"kept_up_to"`
-	LeftDown  bool        `json:"left_down,omitempty"` // it has no replica, and may not come back empty
-	ResumedAt kv.Revision `json:"resumed_at"`          // no write with a higher revision is lost
-	Earlier   bool        `json:"earlier,omitempty"`   // another run has rebuilt it, within the last week
-	Omitted   int         `json:"omitted,omitempty"`   // how much of that run's lists for these keys is only in its node's log
+	MayLose   bool          `json:"may_lose"`
+	KeptUpTo  kv.Revision   `json:"kept_up_to"`
+	LeftDown  bool          `json:"left_down,omitempty"` // it has no replica, and may not come back empty
+	ResumedAt kv.Revision   `json:"resumed_at"`          // no write with a higher revision is lost
+	Earlier   bool          `json:"earlier,omitempty"`   // another run has rebuilt it, within the last week
+	Dropped   []ListedWrite `json:"dropped,omitempty"`   // they were in its log, but not known to be committed
+	Omitted   int           `json:"omitted,omitempty"`   // how many of those, or of an earlier run's transactions, are not listed
 }
 
 // A CaughtTransaction is one across groups that the loss has caught halfway.
 type CaughtTransaction struct {
-	ID              string        `json:"id"`
-	Fate            recovery.Fate `json:"fate"` // committed, rolled-back, partial or in-doubt
+	ID              string        `json:"id"`   // empty for a suspect
+	Fate            recovery.Fate `json:"fate"` // committed, rolled-back, partial, in-doubt or suspect
 	Revision        kv.Revision   `json:"revision"`
 	Keys            []KeyRange    `json:"keys"`
 	WithoutEffectOn []KeyRange    `json:"without_effect_on"`
@@ -72,6 +91,7 @@ type KeyRange struct {
 func (s *server) recover(ctx context.Context, _ *loop.Loop, request RecoverRequest) (Recovery, error) {
 	options := recovery.Options{
 		Named: request.Lost, TheyAreOff: request.TheyAreOff, AllowEmpty: request.AllowEmpty, Apply: request.Apply,
+		ApplyUnconfirmed: request.ApplyUnconfirmed,
 	}
 	result, err := s.Recover(ctx, options)
 	if errors.As(err, new(recovery.Refusal)) {
@@ -90,7 +110,7 @@ func (s *server) recover(ctx context.Context, _ *loop.Loop, request RecoverReque
 	}
 	r := Recovery{
 		Applied: request.Apply, Lost: names(result.Lost), MustBeOff: result.MayServe, Survivors: names(result.Survivors),
-		Spans: []RecoveredSpan{}, Transactions: []CaughtTransaction{},
+		Spans: []RecoveredSpan{}, Transactions: []CaughtTransaction{}, Unlisted: []UnlistedWrites{},
 	}
 	for _, span := range result.Spans {
 		r.Spans = append(r.Spans, recoveredSpan(span, memberOf(result.Membership, span.From).Name))
@@ -101,6 +121,14 @@ func (s *server) recover(ctx context.Context, _ *loop.Loop, request RecoverReque
 			Keys: keyRanges(t.Keys), WithoutEffectOn: keyRanges(t.Without), Earlier: t.Earlier,
 		})
 	}
+	for _, s := range result.Suspects {
+		r.Transactions = append(r.Transactions, CaughtTransaction{
+			Fate: recovery.Suspect, Revision: s.Revision, Keys: keyRanges(s.Keys), WithoutEffectOn: []KeyRange{},
+		})
+	}
+	for _, w := range result.Unlisted {
+		r.Unlisted = append(r.Unlisted, UnlistedWrites{Bound(w.Keys.Start), Bound(w.Keys.End), w.Above, w.UpTo})
+	}
 	return r, nil
 }
 
@@ -109,6 +137,9 @@ func recoveredSpan(span recovery.Span, from string) RecoveredSpan {
 		Group: span.Group, System: span.Keys == keys.System, Start: Bound(span.Keys.Start), End: Bound(span.Keys.End),
 		MayLose: !span.Complete, KeptUpTo: span.Revision, LeftDown: span.Left, Damaged: span.Damaged,
 		ResumedAt: span.Resumed, Earlier: span.Earlier, Omitted: span.Omitted,
+	}
+	for _, w := range span.Dropped {
+		described.Dropped = append(described.Dropped, ListedWrite{w.Revision, keyRanges(w.Keys)})
 	}
 	switch {
 	case span.Voter:
@@ -132,6 +163,13 @@ func keyRanges(set keys.Set) []KeyRange {
 // Idle reports whether there is nothing to fence and nothing to rebuild.
 func (r Recovery) Idle() bool {
 	return len(r.Lost) == 0 && !slices.ContainsFunc(r.Spans, func(s RecoveredSpan) bool { return !s.LeftDown && !s.Earlier })
+}
+
+// InPart reports whether some transaction may have been left in part.
+func (r Recovery) InPart() bool {
+	return len(r.Unlisted) > 0 || slices.ContainsFunc(r.Transactions, func(t CaughtTransaction) bool {
+		return t.Fate != recovery.Committed && t.Fate != recovery.RolledBack
+	})
 }
 
 // LeftDown counts the spans that stay down, for want of any replica.
@@ -162,7 +200,8 @@ func PrintRecovery(w io.Writer, r Recovery) error {
 		fmt.Fprintln(w, "\nEvery group keeps its majority. None has to be rebuilt.")
 	}
 	return errors.Join(
-		printSpans(w, rebuilt, now), printSpans(w, "These groups were rebuilt earlier:", earlier), printCaught(w, r.Transactions),
+		printSpans(w, rebuilt, now), printSpans(w, "These groups were rebuilt earlier:", earlier),
+		printDropped(w, r), printCaught(w, r.Transactions), printSuspects(w, r),
 	)
 }
 
@@ -184,7 +223,7 @@ func printSpans(w io.Writer, title string, spans []RecoveredSpan) error {
 			loss += fmt.Sprintf(", up to revision %d", span.ResumedAt)
 		}
 		if span.Omitted > 0 {
-			loss += fmt.Sprintf("; the log of the node that was called has %d items more than are listed here", span.Omitted)
+			loss += fmt.Sprintf("; %d dropped writes or transactions are not listed below", span.Omitted)
 		}
 		t.row(span.Group, start, span.End, from, loss)
 	}
@@ -210,7 +249,64 @@ func (s RecoveredSpan) loss() string {
 	return fmt.Sprintf("writes after revision %d (about %s)", s.KeptUpTo, at)
 }
 
+// mostRows bounds a table of single writes. The JSON has them all.
+const mostRows = 20
+
+func printDropped(w io.Writer, r Recovery) error {
+	var dropped []ListedWrite
+	for _, span := range r.Spans {
+		dropped = append(dropped, span.Dropped...)
+	}
+	if len(dropped) == 0 {
+		return nil
+	}
+	fmt.Fprintf(w, "\nWrites that a survivor has logged, but that may have been either acknowledged or refused: %d.\n", len(dropped))
+	if r.Applied {
+		fmt.Fprintln(w, "They are dropped.")
+	} else {
+		fmt.Fprintln(w, "They would be dropped. --apply-unconfirmed keeps them, and so may apply one that was refused.")
+	}
+	return printWrites(w, dropped)
+}
+
+func printSuspects(w io.Writer, r Recovery) error {
+	var suspects []ListedWrite
+	for _, t := range r.Transactions {
+		if t.Fate == recovery.Suspect {
+			suspects = append(suspects, ListedWrite{t.Revision, t.Keys})
+		}
+	}
+	if len(suspects) > 0 {
+		fmt.Fprintf(w, "\nSuspects: %d. Each is kept, but is LEFT IN PART if it also wrote to a group that has lost its revision.\n",
+			len(suspects))
+		if err := printWrites(w, suspects); err != nil {
+			return err
+		}
+	}
+	if len(r.Unlisted) == 0 {
+		return nil
+	}
+	fmt.Fprintln(w, "\nAny of these writes, which could not all be listed, may be of a transaction that is LEFT IN PART:")
+	t := newTable(w, "START", "END", "ABOVE REVISION", "UP TO")
+	for _, u := range r.Unlisted {
+		t.row(u.Start, u.End, u.Above, u.UpTo)
+	}
+	return t.Flush()
+}
+
+func printWrites(w io.Writer, writes []ListedWrite) error {
+	t := newTable(w, "REVISION", "KEYS")
+	for _, write := range writes[:min(len(writes), mostRows)] {
+		t.row(write.Revision, someKeys(write.Keys))
+	}
+	if len(writes) > mostRows {
+		t.row("...", fmt.Sprintf("and %d more, which --json lists", len(writes)-mostRows))
+	}
+	return t.Flush()
+}
+
 func printCaught(w io.Writer, all []CaughtTransaction) error {
+	all = slices.DeleteFunc(slices.Clone(all), func(t CaughtTransaction) bool { return t.Fate == recovery.Suspect })
 	broken := slices.DeleteFunc(slices.Clone(all), func(t CaughtTransaction) bool { return t.Fate == recovery.Committed })
 	if len(all) == 0 {
 		return nil

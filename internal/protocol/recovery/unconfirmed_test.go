@@ -1,0 +1,87 @@
+package recovery
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host/hosttest"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+)
+
+// The log has puts of a, b and c at revisions 10, 20 and 30, of which the first is known to be committed.
+func TestWhatKeepsAnUnconfirmedWrite(t *testing.T) {
+	for name, test := range map[string]struct {
+		stored bool          // the put of b was applied before a crash
+		want   []kv.Revision // are dropped
+	}{
+		"nothing":   {false, []kv.Revision{20, 30}},
+		"the store": {true, []kv.Revision{30}},
+	} {
+		h := hosttest.New(t, 1)
+		var log []*replica.Entry
+		for i, key := range []string{"a", "b", "c"} {
+			put := &group.Write{Txn: &kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: keys.Point(keys.User(key))}}}}
+			log = append(log, &replica.Entry{
+				Position: at(2, uint64(i+1)), Entry: group.Entry{Stamp: kv.Revision(10 * (i + 1)), Command: put}, Footprint: put.Footprint(),
+			})
+		}
+		if test.stored {
+			h.Must(h.Store.Put(kv.Record{Key: keys.User("b"), Created: 20, Modified: 20, Version: 1}))
+		}
+		x, err := NewExhauster(Exhaust{Last: at(2, 3), Committed: 1, Lossy: true, Drop: true}, log, h.Store)
+		h.Must(err)
+		state := group.New(2, keys.Users, plan.Quorum, 1)
+		var emptied, listed []kv.Revision
+		for _, e := range log {
+			if x.Take(state, e).Command == nil {
+				emptied = append(emptied, e.Stamp)
+			}
+		}
+		for _, change := range state.Exhausted.Dropped {
+			listed = append(listed, change.Revision)
+		}
+		if !slices.Equal(emptied, test.want) || !slices.Equal(listed, test.want) {
+			t.Errorf("%s: %v are dropped, and %v listed", name, emptied, listed)
+		}
+	}
+}
+
+func TestAMergeInANeighboursLogConfirmsAllUpToTheFreeze(t *testing.T) {
+	merging := func(r *Replica) { r.Merges = []group.Merge{{Right: 7, FrozenAt: at(2, 12)}} }
+	reports := reportsOf(
+		surviving(1, 2, "-m", 2, under(mostLeft), before(7), logging(at(2, 11)), merging),
+		surviving(1, 7, "m-", 2, logging(at(2, 12))),
+	)
+	if orders := decide(newSurvey(reports), false).exhausts(nil)[1]; len(orders) != 1 || orders[0].Committed != 12 {
+		t.Errorf("the orders are %+v", orders)
+	}
+}
+
+func TestWhatAScanCannotListItOwnsUpTo(t *testing.T) {
+	h := hosttest.New(t, 1)
+	h.Must(h.Store.Put(kv.Record{Key: keys.User("a"), Created: 10, Modified: 10, Version: 1}))
+	h.Must(h.Store.Put(kv.Record{Key: keys.User("b"), Created: 20, Modified: 20, Version: 1}))
+	h.Must(h.Store.Delete(keys.Point(keys.User("a")), 30))
+	h.Must(h.Store.Delete(span("b-d"), 40))
+	h.Must(h.Store.Put(kv.Record{Key: keys.User("c"), Created: 50, Modified: 50, Version: 1}))
+	for name, test := range map[string]struct {
+		state         *group.State
+		room, changes int
+		above         kv.Revision
+	}{
+		"all is there":        {&group.State{LastWrite: 50}, 1000, 3, 0},
+		"some is collected":   {&group.State{LastWrite: 50, GCThreshold: 25}, 1000, 3, 25},
+		"there is no room":    {&group.State{LastWrite: 50}, 2 * perChange, 1, 40},
+		"the replica is gone": {nil, 1000, 0, 40},
+	} {
+		scans := []Scan{{Window{Keys: keys.Users, Above: 10, UpTo: 40}, test.room}}
+		s := NewScanner(scans, h.Store, func(keys.Span) *group.State { return test.state })
+		if h.Must(s.Run()); len(s.Found[0].Changes) != test.changes || s.Found[0].Above != test.above {
+			t.Errorf("%s: found %+v", name, s.Found)
+		}
+	}
+}

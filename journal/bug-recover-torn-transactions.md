@@ -1,0 +1,34 @@
+# `recover` left transactions in part without naming them, and applied one that was refused
+
+**Fixed.** Whatever may be in part is listed and the exit status says so, and unconfirmed writes are dropped unless the operator asks for them.
+
+**How it showed.** With one group's surviving replica 4 s behind, 437 transactions were left in part on real processes, and 412 were not listed. In the simulation, a
+client was told that its comparison had failed, and the recovery then applied that transaction and called it committed.
+
+**The causes.** A group forgets a transaction once a majority of each of its groups has resolved it, and a survivor need not be in that majority. And the
+recovery applied the whole of the best log, whose end may be a deposed leader's.
+
+**The fix for the first** is `recovery/suspects.go`. A transaction that lacks its part in a rebuilt group has a revision that that group may have lost. So the
+survivors scan the other keys for versions at such revisions, and each revision found is listed with its keys, as a `suspect`. What has been collected or does
+not fit is given as a range of keys and revisions. The command exits with 3. A later run scans again, from [the groups' accounts](bug-recover-understates-loss.md).
+
+The list is a superset: it has writes within one group too, and an idle group's last revision may be old. A bit on each version would narrow it, for a change to
+the formats of tables, snapshots and checksums. Atomicity itself would take rolling healthy groups back, which loses more. Neither was built.
+
+**The fix for the second** is `recovery/unconfirmed.go`. Writes and prepares after the last entry that any survivor knows to be committed are emptied and listed, unless
+the operator gives `--apply-unconfirmed`. Dropping them all would have been wrong in four cases:
+
+| kept | because |
+| --- | --- |
+| all, if the lost voters are no majority, as with two of four | The best log then has every committed entry, and nothing in it can have been refused. |
+| the prepare of a transaction that is known to have committed | It would be left in part for nothing. It is resolved with the known outcome, not with its own comparisons. |
+| up to an entry whose versions are in the store | It was applied before a crash that lost the commit index. Its versions would otherwise show, under a state that denies them. |
+| up to a freeze that a merge in any surviving log names | That proves it committed. The neighbour may merge this state on several nodes, which must agree. |
+
+**The tests.** `TestARecoveryLeavesNoTransactionInPartUnnamed`, `TestARecoveryAppliesNothingThatWasRefused` and `TestAnUnconfirmedWriteIsKeptOrListed` are in `lab/sim`.
+The disaster seeds no longer excuse a transaction that all had forgotten. They excuse a refused write only in the third of them that ask for unconfirmed
+entries. They allow the loss of a version that a survivor had logged only if it was listed as dropped.
+
+**The cost.** Acknowledged writes of the last round trip are now lost though a survivor had logged them, and so is an idle group's last write if a power cut
+took the survivor's commit index. All are above `kept_up_to`. Scripts must expect status 3, which a recovery under load nearly always gives, as do later runs for a week.
+Each run scans the survivors' recent versions. The recovery's messages have new fields, and a survivor of an older release still applies its whole log.
