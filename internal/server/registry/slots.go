@@ -19,7 +19,8 @@ import (
 // only if they want the same one.
 
 // slotRest is how long a removed member's slot lies unused. The revisions that it gave out must all be in the past
-// before another node stamps with it, and it may not have heard of its removal at once.
+// before another node stamps with it, and it may not have heard of its removal at once. The slot of one that a
+// recovery has fenced is never used again, since no survivor knows how far its revisions went.
 const slotRest = 10 * time.Minute
 
 func slotKey(slot clock.Slot) string { return fmt.Sprintf("%sslot/%04d", keys.System.Start, slot) }
@@ -70,13 +71,14 @@ func (p *slotPicker) read(ctx context.Context, g Registry) error {
 		p.asOf = stamp.Modified
 	}
 	taken, resting := make(map[clock.Slot]bool), 0
+	fenced := g.Node.Membership().Fenced
 	for _, record := range result.Ops[0].Records {
 		var m membership.Member
 		if err := codec.Unmarshal(record.Value, &m); err != nil {
 			return fmt.Errorf("the record %q: %w", record.Key, err)
 		}
 		// A removed member's record was last put at its removal, or later.
-		if m.Standing != membership.Removed {
+		if m.Standing != membership.Removed || fenced.Has(m.ID) {
 			taken[m.Slot] = true
 		} else if clock.Duration(result.Revision-record.Modified) < slotRest {
 			taken[m.Slot] = true

@@ -50,8 +50,22 @@ func TestSlotsSurviveARecoveryThatLosesTheRecords(t *testing.T) {
 	survivor.members, survivor.now = n.Membership().Fence(plan.Nodes{lost}), 5000
 	survivor.joinsWithSlot("d", 4)
 	survivor.now += clock.Revisions(slotRest) + 1000
-	survivor.joinsWithSlot("e", 2)
+	survivor.joinsWithSlot("e", 5)
 	survivor.checkSlots()
+}
+
+// A lost node's clock may have been anywhere, so no rest is long enough.
+func TestAFencedNodesSlotIsNeverGivenAgain(t *testing.T) {
+	n, g := found(t, policy.Policy{})
+	lost, removed := n.joinsWithSlot("b", 2), n.joinsWithSlot("c", 3)
+	if err := g.SetStanding(t.Context(), removed, membership.Removed, false); err != nil {
+		t.Fatal(err)
+	}
+	n.members = n.Membership().Fence(plan.Nodes{lost})
+	n.joinsWithSlot("d", 4)
+	n.now += 1000 * clock.Revisions(slotRest)
+	n.joinsWithSlot("b", 3)
+	n.joinsWithSlot("e", 5)
 }
 
 func TestAFullClusterRefuses(t *testing.T) {

@@ -1,0 +1,18 @@
+# Revisions can go back after `recover`
+
+**Fixed in part.** A lost node's share of the revisions is never given to another, so no revision of its is given again; but new revisions can still be below lost ones.
+
+**How it showed.** In the simulation, the clocks of two sites of three leap an hour while the third is cut off. They acknowledge a write, and are lost.
+The survivor's next write has a lower revision, and an hour later a node that had been given a lost one's slot could give out that very revision.
+A comparison of `mod_revision` with the lost write would then hold for another.
+
+**The cause.** A recovery starts its groups 1.6 s past the highest revision that any survivor has heard of. And a removed member's slot was free after ten minutes.
+
+**The fix** is in `registry/slots.go`: a fenced member's slot is never free. The test is `TestAFencedNodesSlotIsNeverGivenAgain`.
+`TestSlotsSurviveARecoveryThatLosesTheRecords` expected the slot back, and now expects the next.
+
+**What cannot be fixed.** The survivors have exactly the same state whether the lost clocks leapt or not, and however far. So no choice of theirs is above every
+lost revision, short of needing every site's consent to a leap, which would let one lost site stop time from being corrected.
+`TestARecoveryGivesOutNoRevisionBelowALostOne` in `lab/sim` is marked as expected to fail. For the same reason the survivors cannot know the slot of a node that the lost side admitted behind the cut.
+
+**The cost.** Each node that a recovery gives up takes one of the 1,360 slots for good. Its successor gets a higher slot, which beyond the 16th has a smaller share of the revisions.
