@@ -88,6 +88,9 @@ func (l *loss) intercepts(p *process, state *group.State, e *replica.Entry) bool
 		if txn := group.TxnOf(e.Command); txn != nil && p.witness.digests[entryID{state.ID, e.Index}].term != e.Term {
 			l.revived[operationOf(txn)] = true
 		}
+		if prepare, ok := e.Command.(*group.Prepare); ok {
+			p.witness.clips[prepare.ID()] = prepare.Txn // the new group may resolve it
+		}
 		if writer, revision := p.witness.writerOf(state, e.Command); writer != 0 && revision != 0 {
 			l.unlogged[p.id] = append(l.unlogged[p.id], version{writer: writer, revision: revision})
 		}

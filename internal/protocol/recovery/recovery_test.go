@@ -318,3 +318,16 @@ func TestAGroupDoesNotBecomeCompleteByBeingExhausted(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+// The run that sealed it may have rebuilt it on a learner, which has been lost since.
+func TestAGroupThatAnotherRunHasSealedIsNotComplete(t *testing.T) {
+	c, known := newStillCluster()
+	sealed := func(r *Replica) { r.Term = group.NextEra(2) }
+	for _, report := range c.reports {
+		report.Replicas = []Replica{surviving(report.Node, 2, "-", 1, under(mostLeft), sealed)}
+		report.Membership = known.Fence(all[2:])
+	}
+	if result, err := Run(c, known, Options{}); err != nil || result.Spans[1].Complete {
+		t.Errorf("got %+v, %v", result, err)
+	}
+}
