@@ -6,7 +6,7 @@
 //  1. Fence. The lost nodes are removed in each survivor's membership, durably. Run then waits until their
 //     leases have run out, and until the transactions that had their prepare records have ended.
 //  2. Seal. The survivors leave each group that cannot carry on, so that their logs stand still.
-//  3. Exhaust. The best replica applies all of its log.
+//  3. Exhaust. The best replica applies its log, less any writes that the lost voters may have refused.
 //  4. Force. That replica becomes the only voter of a group in a new era, with the outcomes of the
 //     transactions that it had missed. The other survivors are sent its snapshot, as learners.
 //
@@ -14,6 +14,8 @@
 //
 // The package does no I/O: Run reaches the world through a Cluster, so the simulation runs it too.
 // survey.go and layout.go choose the replicas, settle.go the transactions' fates, and steps.go the next step.
+// unconfirmed.go decides which entries count, suspects.go finds the transactions that every group has forgotten,
+// and account.go keeps what was lost for later runs to repeat.
 // survivor.go is the other end: what a node reports, and how it carries out a Force.
 package recovery
 
@@ -52,8 +54,8 @@ const (
 	// It gives up after this many in all.
 	mostSurveys = 80
 
-	// maxOrders bounds the orders in one request.
-	maxOrders = 256
+	// These bound the orders in one request.
+	maxOrders, maxOrderBytes = 256, 1 << 20
 )
 
 // A Cluster is the world as Run sees it.
@@ -86,16 +88,23 @@ func (r Refusal) Error() string { return string(r) }
 // Options is what the operator has asked for.
 type Options struct {
 	Named      []string // the nodes or sites that are lost; if there are none, every member that is silent is
+	TheyAreOff bool     // the operator's word that the named nodes are off, and not merely cut off
 	AllowEmpty bool     // keys that no survivor has may come back empty
-	Apply      bool     // otherwise nothing is changed
+	// ApplyUnconfirmed keeps the writes that a survivor has logged, and that none knows to be committed.
+	ApplyUnconfirmed bool
+	Apply            bool // otherwise nothing is changed
 }
 
 // A Result is what a recovery has done, or would do.
 type Result struct {
 	Membership      *membership.View
 	Lost, Survivors plan.Nodes
+	MayServe        bool   // the lost nodes could serve by themselves, so it takes the operator's word that they are off
 	Spans           []Span // in order
 	Transactions    []Transaction
+	// Suspects are the other writes that may be what is left of a transaction, in order. So may any in Unlisted.
+	Suspects []group.Change
+	Unlisted []Window
 }
 
 // A Span is some keys whose group cannot carry on.
@@ -108,7 +117,11 @@ type Span struct {
 	// Unless Complete, the writes to these keys that have a revision above Revision may be lost.
 	Complete bool
 	Revision kv.Revision
-	Left     bool // it has no replica, and is left down
+	Resumed  kv.Revision    // every write since it was rebuilt is above this, and none of those is lost
+	Left     bool           // it has no replica, and is left down
+	Earlier  bool           // another run has rebuilt it
+	Dropped  []group.Change // unconfirmed writes that the replica had, and that are left out
+	Omitted  int            // how many of those, or of an earlier run's transactions, there was no room to list
 }
 
 // A run is one recovery.
@@ -124,7 +137,8 @@ type run struct {
 	last       *decision
 	agreed     int // surveys in a row that have had the same decision
 	waited     int
-	leaderless map[plan.GroupID]int // for how many surveys in a row
+	leaderless map[plan.GroupID]int    // for how many surveys in a row
+	sealed     map[plan.GroupID]uint64 // the seals that its first survey found
 }
 
 // Run recovers the cluster of which a survivor has the given membership. If it fails, the result has what
@@ -139,7 +153,9 @@ func Run(cluster Cluster, known *membership.View, options Options) (*Result, err
 	d := decide(s, r.AllowEmpty)
 	if !r.Apply || len(r.Lost) == 0 && len(d.forced) == 0 {
 		caught, _ := settle(d.pieces, r.known, s.reading)
-		r.record(d.pieces, caught)
+		r.record(d, d.pieces, caught)
+		r.recall(d)
+		r.findSuspects(d)
 		return &r.Result, nil
 	}
 	for surveys := 0; ; surveys++ {
@@ -191,7 +207,7 @@ func (r *run) step(s *survey) error {
 		}
 		return cmp.Or(r.seal(seals), errProgress)
 	}
-	if orders := d.exhausts(); len(orders) > 0 {
+	if orders := d.exhausts(r.known); len(orders) > 0 {
 		return cmp.Or(send(r, orders, func(some []Exhaust) Request { return Request{Exhaust: some} }), errProgress)
 	}
 	if p := d.unsettled(); p != nil && r.waited < longestWait {
@@ -221,7 +237,9 @@ func (r *run) conclude(d *decision) error {
 		return errors.New("some keys have no replica")
 	}
 	caught, _ := settle(d.pieces, r.known, r.since)
-	r.record(d.pieces, caught)
+	r.record(d, d.pieces, caught)
+	r.recall(d)
+	r.findSuspects(d)
 	return nil
 }
 
@@ -251,10 +269,10 @@ func (r *run) seal(seals []Seal) error {
 
 func (r *run) force(d *decision) error {
 	caught, owed := settle(d.pieces, r.known, r.since)
-	r.record(d.forced, caught)
+	r.record(d, d.forced, caught)
 	r.Announce(&r.Result)
 	orders := make(map[plan.NodeID][]Force)
-	for _, f := range d.forcings(owed) {
+	for _, f := range d.forcings(owed, func(p *piece) []group.Loss { return losses(r.describe(d, p), caught) }) {
 		if !f.trims() {
 			orders[f.node] = append(orders[f.node], f.Force)
 		} else if err := r.callAll([]*Call{r.call(f.node, Request{Force: []Force{f.Force}})}); err != nil {
@@ -265,18 +283,27 @@ func (r *run) force(d *decision) error {
 }
 
 // record adds to the result. What an earlier survey found stays, since it may have been carried out.
-func (r *run) record(pieces []*piece, caught []Transaction) {
+func (r *run) record(d *decision, pieces []*piece, caught []Transaction) {
 	var spans []Span
 	var covered keys.Set
 	for _, p := range pieces {
 		if !p.working {
-			spans, covered = append(spans, p.describe()), append(covered, p.span)
+			spans, covered = append(spans, r.describe(d, p)), append(covered, p.span)
 		}
 	}
 	covered = keys.NewSet(covered...)
 	superseded := func(old Span) bool { return len(keys.Set{old.Keys}.Without(covered)) == 0 }
 	r.Spans = append(slices.DeleteFunc(r.Spans, superseded), spans...)
+	r.sortSpans()
+	r.list(caught)
+}
+
+func (r *run) sortSpans() {
 	slices.SortStableFunc(r.Spans, func(a, b Span) int { return cmp.Compare(a.Keys.Start, b.Keys.Start) })
+}
+
+// list adds some transactions to the result. It keeps the first fate of each that is not Committed.
+func (r *run) list(caught []Transaction) {
 	byID := make(map[group.RequestID]Transaction)
 	for _, t := range slices.Concat(r.Transactions, caught) {
 		if old, listed := byID[t.ID]; !listed || old.Fate == Committed {
@@ -286,10 +313,11 @@ func (r *run) record(pieces []*piece, caught []Transaction) {
 	r.Transactions = slices.SortedFunc(maps.Values(byID), func(a, b Transaction) int { return a.ID.Compare(b.ID) })
 }
 
-func (p *piece) describe() Span {
-	span := Span{Keys: p.span, Group: p.id, Complete: p.complete, Revision: p.revision(), Left: p.left}
-	if r := p.source; r != nil {
-		span.From, span.Voter, span.Damaged = r.Node, r.Plans[r.InForce].Votes(r.Node), r.Diverged
+func (r *run) describe(d *decision, p *piece) Span {
+	span := Span{Keys: p.span, Group: p.id, Complete: p.complete, Revision: p.revision(), Resumed: d.resumed(), Left: p.left}
+	if from := p.source; from != nil {
+		span.From, span.Voter, span.Damaged = from.Node, from.Plans[from.InForce].Votes(from.Node), from.Diverged
+		span.Dropped, span.Omitted = p.dropped(r.known)
 	}
 	return span
 }
