@@ -27,6 +27,7 @@ type recovery struct {
 	Applied bool
 	Lost    []string
 	Spans   []recoveredSpan
+	InPart  bool `json:"-"` // the command has said so by its exit status
 }
 
 type recoveredSpan struct {
@@ -53,7 +54,9 @@ func (s *story) recover(through cluster.Node, flags ...string) (r recovery, err 
 	var complaint bytes.Buffer
 	command.Stderr = &complaint
 	output, err := command.Output()
-	if err != nil {
+	if r.InPart = command.ProcessState.ExitCode() == 3; r.InPart {
+		err = nil
+	} else if err != nil {
 		err = fmt.Errorf("%w: %s", err, &complaint)
 	}
 	return r, errors.Join(err, json.Unmarshal(output, &r))
@@ -137,7 +140,7 @@ func TestRecoverFromLearnersWhenThreeOfFiveSitesAreGone(t *testing.T) {
 	var both sync.WaitGroup
 	for _, through := range []cluster.Node{here, there} {
 		both.Go(func() {
-			if done, err := s.recover(through, "--yes"); err != nil || !done.Applied {
+			if done, err := s.recover(through, "--yes", "--lost", strings.Join(lost, ","), "--they-are-off"); err != nil || !done.Applied {
 				t.Errorf("through %s: %+v, %v", through.Name, done, err)
 			}
 		})
@@ -215,7 +218,7 @@ func TestRecoverFencesAMajorityThatWasOnlyCutOff(t *testing.T) {
 	kept, lost := s.node("sydney-1"), []string{"virginia", "ohio"}
 	s.put(kept, "key", "before")
 	must(t, s.lab.Cut(lost...))
-	_, err := s.recover(kept, "--yes", "--lost", strings.Join(lost, ","))
+	_, err := s.recover(kept, "--yes", "--lost", strings.Join(lost, ","), "--they-are-off")
 	must(t, err)
 	s.put(kept, "key", "after")
 	s.put(s.node("ohio-1"), "key", "theirs")
@@ -259,11 +262,13 @@ func TestRecoverFromOneNodeThatLacksSomeGroups(t *testing.T) {
 	s.put(last, held, "before")
 	time.Sleep(time.Second)
 	others := slices.DeleteFunc(s.running(), func(n cluster.Node) bool { return n.Name == last.Name })
+	var lost []string
 	for _, n := range others {
 		must(t, s.lab.Wipe(n.Name))
+		lost = append(lost, n.Name)
 	}
 
-	first, err := s.recover(last, "--yes")
+	first, err := s.recover(last, "--yes", "--lost", strings.Join(lost, ","), "--they-are-off")
 	if span := first.spanOf(lacked); err == nil || !span.LeftDown || span.From != "" {
 		t.Fatalf("keys that no survivor has must stay down, but the outcome is %+v, %v", first, err)
 	}
@@ -273,8 +278,10 @@ func TestRecoverFromOneNodeThatLacksSomeGroups(t *testing.T) {
 	if got, err := dial(t, last).Get(brief, lacked); err == nil {
 		t.Fatalf("a key that no survivor has was read as %v", got.Kvs)
 	}
-	_, err = s.recover(last, "--yes", "--allow-empty")
-	must(t, err)
+	second, err := s.recover(last, "--yes", "--allow-empty")
+	if must(t, err); !second.InPart {
+		t.Errorf("the write to %s may have been part of one to %s, and the exit status does not say so: %+v", held, lacked, second)
+	}
 	s.expectValue(lacked, "")
 	s.put(last, lacked, "after")
 
