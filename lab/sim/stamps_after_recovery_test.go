@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 )
 
 // A recovered group stamps ahead of the clock. Its leader splits it, writes to the right half, and restarts before the
@@ -18,7 +16,7 @@ func TestARestartAfterARecoveryAndASplitUsesNoStampAgain(t *testing.T) {
 		m.disk.lost = true
 	}
 	survivor, terminal := s.byID[1], &session{nemesis: newNemesis(s.operator, s.clients), timeout: 1000}
-	terminal.start(0, func() { _ = terminal.recover(recovery.Options{Apply: true}) })
+	terminal.start(0, func() { _ = terminal.recover(s.givingUp()) })
 	until := func(done func() bool) {
 		for end := s.now + time.Minute; !done(); s.sleep(time.Millisecond) {
 			if s.now > end || s.failure != nil {

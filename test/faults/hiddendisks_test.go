@@ -34,7 +34,7 @@ func TestTheOnlySurvivorOfARecoveryCanRestart(t *testing.T) {
 	survivor := s.node("sydney-1")
 	s.put(survivor, "key", "value")
 	must(t, on(s.lab.Kill, "virginia", "ohio")())
-	_, err := s.recover(survivor, "--yes", "--lost", "virginia,ohio")
+	_, err := s.recover(survivor, "--yes", "--lost", "virginia,ohio", "--they-are-off")
 	must(t, err)
 	must(t, errors.Join(s.lab.Kill("sydney"), s.lab.Start("sydney")))
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
