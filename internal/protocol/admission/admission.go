@@ -29,6 +29,8 @@
 //	             Gate.LockQueue        the queue for its locks is long and slow                 LockQueue
 //	             Gate.CostlyQueue      its comparisons scan, and many such writes are waiting   Costly
 //	             Gate.CostlyInFlight   its comparisons scan, and one such write is in the log   Costly
+//	             Gate.RoomForCopies    it keeps values, and a disk has no room for the copies   DiskFull
+//	             Gate.Copies           it keeps large values, and many are being copied         Copies
 //	coordinator  Gate.Contended        it has lost its locks to others for too long             Contention
 //	anywhere     Gate.MayRetry         it is late, and too many others have been sent again     (only held)
 //
@@ -83,7 +85,7 @@ type Controller struct {
 	badReports           int     // consecutive load reports that showed overload
 	refusingFor          int     // load reports until it stops refusing
 
-	retries, bulk budget
+	retries, bulk, copies budget
 
 	gate       Gate // for callers that belong to the node, and not to a replica
 	unreported Counts
@@ -167,6 +169,7 @@ func (c *Controller) Collect(g *Gate) {
 	c.Add(&g.refused)
 	c.retries.spend(c.clock.Now(), g.retries)
 	c.bulk.spend(c.clock.Now(), g.bulk)
+	c.copies.spend(c.clock.Now(), g.copies)
 	*g = NewGate(c)
 }
 

@@ -12,6 +12,8 @@ type Gate struct {
 	used          bool // some of the following is not zero
 	refused       Counts
 	retries, bulk time.Duration // spent of the node's budgets
+	copies        time.Duration // likewise
+	copiedBytes   int           // which the room that the caller is told of does not include yet
 }
 
 // NewGate returns a gate for a caller on the controller's node.

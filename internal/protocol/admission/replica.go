@@ -100,3 +100,35 @@ func (g *Gate) CostlyQueue(waiting int) Verdict { return g.refuseIf(waiting >= 8
 // CostlyInFlight decides on such a write while another is in the log and not yet applied. It never admits: entries
 // are applied in order, so every write to the group waits for the scans ahead of it.
 func (g *Gate) CostlyInFlight(w Wait) Verdict { return g.hold(w, time.Second, Costly) }
+
+// SmallCopy is as many bytes as take about as long to copy as any entry does to apply. Such copies are not paced.
+const SmallCopy = 4 << 10
+
+// RoomForCopies decides on a write that may copy so many bytes of stored values, given the leader's room for those.
+// The room may be taken by copies that are counted twice for a moment, or by a transaction that is about to abort.
+func (g *Gate) RoomForCopies(bytes int, room int64, w Wait) Verdict {
+	if int64(g.copiedBytes+bytes) <= room {
+		return Admit
+	}
+	return g.hold(w, time.Second, DiskFull)
+}
+
+// Copies decides on the same, given the bytes that the group's unapplied entries may copy. Other writes are paced
+// by their own bytes, on their way to the log. These would all be applied at once.
+func (g *Gate) Copies(bytes, unapplied int, w Wait) Verdict {
+	const maxUnapplied, burst = 32 << 20, 125 * time.Millisecond
+	if bytes <= SmallCopy || unapplied < maxUnapplied && g.node.copies.debt(g.node.clock.Now())+g.copies <= burst {
+		return Admit
+	}
+	return g.hold(w, 3*time.Second, Copies)
+}
+
+// ChargeCopies charges the node's budget for a write that both of those have admitted. It takes at least a second to
+// give out the room, since the replicas' reports of that are some tenths of a second old.
+func (g *Gate) ChargeCopies(bytes int, room int64) {
+	const bytesPerSecond = 64 << 20
+	g.used, g.copiedBytes = true, g.copiedBytes+bytes
+	if bytes > SmallCopy {
+		g.copies += time.Duration(bytes) * time.Second / time.Duration(min(max(room, 1), bytesPerSecond))
+	}
+}

@@ -112,7 +112,15 @@ func (s *script) decide(c envtest.Command) any {
 		"lock-queue":       func() any { return g.LockQueue(n("ahead"), d("longest"), d("since-applied")) },
 		"costly-queue":     func() any { return g.CostlyQueue(n("waiting")) },
 		"costly-in-flight": func() any { return g.CostlyInFlight(wait) },
-		"may-retry":        func() any { return g.MayRetry(n("bytes")) },
+		"room-for-copies":  func() any { return g.RoomForCopies(n("bytes"), int64(n("room")), wait) },
+		"copies": func() any {
+			verdict := g.Copies(n("bytes"), n("unapplied"), wait)
+			if verdict == admission.Admit {
+				g.ChargeCopies(n("bytes"), int64(n("room")))
+			}
+			return verdict
+		},
+		"may-retry": func() any { return g.MayRetry(n("bytes")) },
 	}[c.Name]
 	if rule == nil {
 		c.Unknown()

@@ -235,6 +235,9 @@ type Entry struct {
 	Stamp   kv.Revision // a write's revision, and the least that a prepared transaction may take; they rise along the log
 	Direct  plan.NodeID // if set, the replica that is to learn straight from the others that the entry is stable
 	Command Command     // nil in a new leader's first entry
+	// Copies is the most bytes of stored values that the command's puts may copy, as its leader has worked out. It has
+	// no bearing on what the entry does: it tells each replica how much room that takes.
+	Copies int
 
 	// Checked is not in the log. A replica may set it to what kv.CheckEntry gives for the command's
 	// transaction in the state just before this entry, so that Apply need not scan.
@@ -246,12 +249,24 @@ func (e *Entry) Code(c *codec.Coder) {
 	codec.Int(c, 1, &e.Stamp)
 	codec.Uint(c, 2, &e.Direct)
 	c.Require(Commands.Code(c, commandField, &e.Command)) // skipping a command would make this replica diverge
+	codec.Int(c, copiesField, &e.Copies)
 }
+
+// CopiesOf returns the Copies of a coded Entry, without the cost of decoding it.
+func CopiesOf(entry []byte) int {
+	var only onlyCopies
+	_ = codec.Unmarshal(entry, &only) // such an entry is found out when it is decoded
+	return only.bytes
+}
+
+type onlyCopies struct{ bytes int }
+
+func (o *onlyCopies) Code(c *codec.Coder) { codec.Int(c, copiesField, &o.bytes) }
 
 // IsMerge reports whether a coded Entry holds a Merge, without the cost of decoding it.
 func IsMerge(entry []byte) bool { return Commands.Holds(entry, commandField, (*Merge)(nil)) }
 
-const commandField = 3
+const commandField, copiesField = 3, 4
 
 // Commands codes any command.
 var Commands = codec.NewUnion(map[codec.Number]Command{

@@ -145,7 +145,7 @@ func (s *State) prepare(store kv.Writer, p *Prepare, e Entry, f kv.Footprint) er
 	} else {
 		record.Outcome = Outcome{Status: Prepared, Revision: max(e.Stamp, s.Closed+1), Verdicts: verdicts}
 		record.Everywhere, record.Age, record.Attempt = p.Everywhere, p.Age, p.Attempt
-		record.txn, record.writes = p.Txn, f.Writes
+		record.txn, record.writes, record.copies = p.Txn, f.Writes, e.Copies
 	}
 	s.txns.add(record)
 	if !record.locked() || p.Others == nil {
@@ -208,6 +208,9 @@ func (s *State) LocksAgainst(f kv.Footprint) []*PrepareRecord {
 
 // Locks returns the prepare records that hold locks. The caller must not keep the slice.
 func (s *State) Locks() []*PrepareRecord { return s.txns.locks }
+
+// LockedCopies returns the most bytes of stored values that the locks may copy when they are resolved.
+func (s *State) LockedCopies() int { return s.txns.copies }
 
 // Prepared returns the keys of each of the group's prepare records for a request.
 func (s *State) Prepared(id RequestID) (sets []keys.Set) {

@@ -27,6 +27,7 @@ type PrepareRecord struct {
 	txn    *kv.Txn // kept while Prepared
 	writes keys.Set
 	guards keys.Set // see kv.Txn.Guards; it follows from the rest
+	copies int      // its entry's Copies. That decides nothing, and is neither saved nor compared between replicas
 }
 
 func (p *PrepareRecord) locked() bool { return p.Status == Prepared }
@@ -38,6 +39,9 @@ func (p *PrepareRecord) Held() kv.Footprint { return kv.Footprint{All: p.guards,
 
 // Writes returns the keys that the record has locked for writing.
 func (p *PrepareRecord) Writes() keys.Set { return p.writes }
+
+// VisitValues shows the length of each value that a lock may put.
+func (p *PrepareRecord) VisitValues(visit func(key string, length int)) { p.txn.VisitValues(visit) }
 
 // Commit returns the writes that a lock stands for, given that its transaction has committed.
 func (p *PrepareRecord) Commit(outcome Outcome) kv.Commit {
@@ -59,6 +63,7 @@ func (id RequestID) Compare(other RequestID) int {
 type txnTable struct {
 	senders []*sender        // in order of node
 	locks   []*PrepareRecord // the senders' records that are Prepared
+	copies  int              // the sum of theirs
 	// The locks, by the keys that they guard and by those that they may change.
 	using, writing keys.Index[*PrepareRecord]
 }
@@ -237,6 +242,7 @@ func (table *txnTable) add(record *PrepareRecord) {
 func (table *txnTable) index(record *PrepareRecord) {
 	if record.locked() {
 		table.locks = append(table.locks, record)
+		table.copies += record.copies
 		record.guards = record.txn.Guards(kv.Footprint{All: record.Keys, Writes: record.writes})
 		table.using.Add(record.guards, record)
 		table.writing.Add(record.writes, record)
@@ -247,6 +253,7 @@ func (table *txnTable) unlock(record *PrepareRecord, outcome Outcome) {
 	i := slices.Index(table.locks, record)
 	invariant.Check(i >= 0 && outcome.Status != Prepared, "only a lock changes its status, and it does so once")
 	table.locks = slices.Delete(table.locks, i, i+1)
+	table.copies, record.copies = table.copies-record.copies, 0
 	table.using.Remove(record.guards, record)
 	table.writing.Remove(record.writes, record)
 	record.Outcome, record.txn, record.writes, record.guards = outcome, nil, nil, nil

@@ -12,7 +12,11 @@ import (
 
 // applyStable applies stable entries within a budget, and reports whether it has used that up.
 func (rep *localReplica) applyStable() (more bool, err error) {
+	rep.copies.flushed = 0
 	for range rep.host.node.Knobs.ApplyBudget {
+		if rep.copies.flushed >= copiesPerFlush {
+			break
+		}
 		e := rep.replica.Next()
 		if e == nil || rep.gone || !rep.host.reads.Ready(rep, e, rep.state()) {
 			return false, nil
@@ -120,7 +124,8 @@ func (rep *localReplica) account(e *replica.Entry) (save bool) {
 	if h.witness != nil {
 		h.witness(rep.state(), e)
 	}
-	return rep.size.Applied(e)
+	copied := rep.accountCopies()
+	return rep.size.Applied(e) || copied
 }
 
 // applied tells the node's other parts of an entry, once any state that it changes has been saved.

@@ -60,6 +60,7 @@ type node struct {
 	delayedUntil   time.Duration
 
 	applied, logged []string
+	copied          int // the sum of the Copies of the entries that it has applied
 	failure         error
 }
 
@@ -204,6 +205,7 @@ func (n *node) crash() {
 }
 
 func (n *node) witness(state *group.State, e *replica.Entry) {
+	n.copied += e.Copies
 	if text := describeEntry(e.Command); text != "" && state.ID != plan.SystemGroup {
 		n.applied = append(n.applied, describeSpan(state.Span)+" "+text)
 	}

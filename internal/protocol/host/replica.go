@@ -35,6 +35,7 @@ type localReplica struct {
 	size      upkeep.Size
 	orphansAt clock.Instant // when its leader last looked for abandoned prepare records
 	effort    uint64        // the entries that it has applied, a large one counting as several
+	copies    copies
 	merger    reconfig.Merger
 	splitAt   clock.Instant // when it was born of a split on this node, if it was
 
@@ -176,7 +177,7 @@ func (h *Host) save(change mvcc.Change, replicas ...*localReplica) {
 	for _, rep := range replicas {
 		invariant.Check(!rep.gone, "saving a replica that has been removed would bring it back at the next boot")
 		invariant.Check(rep.saved.Index <= rep.state().Applied.Index, "a replica's saved state goes backwards")
-		rep.saved = rep.state().Applied
+		rep.saved, rep.copies.unsaved = rep.state().Applied, 0
 		rep.replica.Log().Saved(rep.saved.Index)
 		change.States[rep.state().ID] = codec.Marshal(rep.state())
 	}
@@ -192,6 +193,7 @@ func (rep *localReplica) Schedule() { rep.host.replicas.schedule(rep) }
 // changes either. After a call to the replica alone, Schedule will do instead.
 func (rep *localReplica) drain() {
 	rep.drainHandler()
+	rep.countCopies()
 	out := rep.replica.Output()
 	if out.Err != nil {
 		rep.host.node.fail(out.Err)

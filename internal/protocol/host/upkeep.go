@@ -128,6 +128,7 @@ func (h *Host) SaveStates() {
 
 // SetSpace tells the host how much room its disk has. It should be called several times a second.
 func (h *Host) SetSpace(s Space) {
+	h.saveCopiers()
 	peers := h.node.Peers
 	changed := peers.OwnDisk.SetSpace(s)
 	h.controller.SetFreeDisk(peers.OwnDisk.Room())

@@ -21,6 +21,8 @@ const (
 
 	// maxReserve covers the log's segments, the memtables and the largest compactions, all at once.
 	maxReserve = 2 << 30
+	// Plenty is so much room for copies of values that it limits nothing.
+	Plenty = 4 << 30
 	// lowSpaceFor is how long a node that has had no room for a snapshot asks to be given no more.
 	lowSpaceFor = 10 * time.Second
 )
@@ -32,6 +34,20 @@ type DiskReport struct {
 	Full      bool // it is down to its reserve, so the leaders of its groups refuse writes that add data
 	LowSpace  bool // it has no room for more replicas
 	Exhausted bool // it has used half of its reserve too; only the node itself knows this
+
+	// ShortBy is by how much the room for copies of values is less than Plenty, unless the disk is Full.
+	ShortBy int64
+	// AfterCopies is its space, less the copies that it has logged. Only the node itself knows this.
+	AfterCopies Space
+}
+
+// RoomForCopies returns how many bytes of copies of values leaders may add to the disk. That reaches a little into
+// the reserve, so that copies, like other puts, are taken until the disk is Full.
+func (r DiskReport) RoomForCopies() int64 {
+	if r.Full {
+		return 0
+	}
+	return Plenty - r.ShortBy
 }
 
 func stillSlow(slow bool, syncTime time.Duration) bool { return slow && syncTime >= slowSync/2 }
@@ -60,14 +76,33 @@ type Disk struct {
 	space         Space
 	full          bool
 	lowSpaceUntil clock.Instant
+
+	pendingCopies int64    // the bytes of values that the node's replicas have logged that they will copy
+	recentCopies  [2]int64 // those made since the last SetSpace and before it, which space may not include
 }
 
 func (d *Disk) report() DiskReport {
-	return DiskReport{
+	r := DiskReport{
 		Slow: d.slow, StillSlow: stillSlow(d.slow, d.recent),
 		Full: d.full, LowSpace: d.full || d.clock.Now() < d.lowSpaceUntil,
 		Exhausted: d.full && d.space.Free < d.space.Reserve()/2,
 	}
+	if d.space.Total > 0 {
+		free := d.space.Free - d.pendingCopies - d.recentCopies[0] - d.recentCopies[1]
+		r.AfterCopies = Space{Total: d.space.Total, Free: free}
+		if !d.full {
+			r.ShortBy = Plenty - min(max(free-d.space.Reserve()*3/4, 0), Plenty)
+		}
+	}
+	return r
+}
+
+// AddCopies takes in a change in the bytes of values that the node's replicas have yet to copy. A fall is taken to
+// mean that the copies have been made.
+func (d *Disk) AddCopies(change int) {
+	d.pendingCopies += int64(change)
+	d.recentCopies[0] += int64(max(-change, 0))
+	invariant.Check(d.pendingCopies >= 0, "no more copies are made than were pending")
 }
 
 // SyncBegan and SyncEnded must frame each sync of this node's log.
@@ -123,7 +158,7 @@ func (d *Disk) judge(usual time.Duration) []event.Event {
 // SetSpace reports whether the disk has just become full, or ceased to be.
 func (d *Disk) SetSpace(s Space) bool {
 	was := d.full
-	d.space = s
+	d.space, d.recentCopies = s, [2]int64{0, d.recentCopies[0]}
 	d.full = s.Total > 0 && d.Room() < 0
 	return d.full != was
 }
@@ -134,7 +169,7 @@ func (d *Disk) Space() Space { return d.space }
 // Room returns how many bytes the disk can take before it is full. Once it is full this is negative, by what must be
 // freed. That is somewhat more than was lacking, or each flush could tip it back.
 func (d *Disk) Room() int64 {
-	room := d.space.Free - d.space.Reserve()
+	room := d.space.Free - d.pendingCopies - d.space.Reserve()
 	if d.full {
 		room -= d.space.Reserve() / 8
 	}

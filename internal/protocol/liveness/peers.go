@@ -198,7 +198,7 @@ func (p *Peers) Heartbeat(to plan.NodeID) *wire.Heartbeat {
 		Sent: now, Echo: peer.sent, EchoNonce: p.Nonce(to), Held: now.Sub(peer.heardAt),
 		Wanted: now < peer.watchedUntil, Leaving: p.leaving, Membership: p.members.Revision,
 		Sync: p.OwnDisk.recent.Truncate(time.Millisecond), Slow: disk.Slow, Full: disk.Full, LowSpace: disk.LowSpace,
-		InMinority: p.reach.inMinority, Suspicion: p.recentSuspicion(),
+		InMinority: p.reach.inMinority, Suspicion: p.recentSuspicion(), DiskShortBy: disk.ShortBy,
 	}
 }
 
@@ -218,6 +218,7 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat, detoured bool) bool {
 		peer.heardAt, peer.sent, peer.ready = now, h.Sent, h.Ready
 		peer.leaving, peer.inMinority, peer.syncTime = h.Leaving, h.InMinority, h.Sync
 		peer.disk = DiskReport{Slow: h.Slow, StillSlow: stillSlow(h.Slow, h.Sync), Full: h.Full, LowSpace: h.LowSpace}
+		peer.disk.ShortBy = h.DiskShortBy
 	}
 	if h.EchoNonce != p.Rollback.boot.Nonce || h.Echo == 0 {
 		return false

@@ -96,6 +96,15 @@ func (p *Pool[R]) Cheap(txn *kv.Txn, at kv.Revision) (cheap, tried bool) {
 	return p.tryCheck(txn, at) != nil, tried
 }
 
+// ValueLength implements serve.Costs.
+func (p *Pool[R]) ValueLength(key string, at kv.Revision) int {
+	length, err := p.Store.ValueLength(key, at)
+	if err != nil {
+		p.fail(err)
+	}
+	return length
+}
+
 // tryCheck checks a transaction on the loop. It returns nil if that is not cheap.
 func (p *Pool[R]) tryCheck(txn *kv.Txn, at kv.Revision) kv.Verdicts {
 	if p.stepsLeft < 0 {

@@ -114,7 +114,7 @@ func (c *consensus) receiveRaft(from plan.NodeID, m *wire.Raft) {
 			c.step(from, m)
 		}
 	case raftpb.MsgApp:
-		if c.canMerge(m) && c.hasRoomFor(m) {
+		if m = c.affordable(m); m != nil && c.canMerge(m) && c.hasRoomFor(m) {
 			c.step(from, pastCommit(m, c.log.Header().Commit))
 		} else {
 			c.send(from, &wire.Missing{Group: c.state.ID})

@@ -112,8 +112,15 @@ func (l *Leadership) Propose(command group.Command, footprint kv.Footprint) grou
 func (l *Leadership) ProposeFor(
 	waiter plan.NodeID, command group.Command, footprint kv.Footprint,
 ) (group.Position, error) {
+	return l.ProposeCopying(waiter, command, footprint, 0)
+}
+
+// ProposeCopying is ProposeFor for a command that may copy so many bytes of stored values.
+func (l *Leadership) ProposeCopying(
+	waiter plan.NodeID, command group.Command, footprint kv.Footprint, copies int,
+) (group.Position, error) {
 	invariant.Check(l.predecessor == nil, "a leader stamps nothing until it knows what has been closed")
-	content := group.Entry{Stamp: l.closer.stamp(command), Command: command}
+	content := group.Entry{Stamp: l.closer.stamp(command), Command: command, Copies: copies}
 	f, members := l.flow.Follower(waiter), l.node.Peers.Membership()
 	if f != nil && members.SiteOf(waiter) != members.SiteOf(l.node.Self) {
 		content.Direct = waiter

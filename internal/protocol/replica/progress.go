@@ -99,11 +99,17 @@ func (l *Leadership) FullReplicas() plan.Nodes {
 	}
 	l.full, l.fullAt = nil, now
 	for _, id := range l.state.Plan.Replicas {
-		if f := l.follower(id); peers.Disk(id).Full && (f == nil || f.TakesEntries() && peers.Health(id).Alive()) {
+		if peers.Disk(id).Full && l.addsTo(id) {
 			l.full = l.full.With(id)
 		}
 	}
 	return l.full
+}
+
+// addsTo reports whether the leader's writes reach a replica's disk now.
+func (l *Leadership) addsTo(id plan.NodeID) bool {
+	f := l.follower(id)
+	return f == nil || f.TakesEntries() && l.node.Peers.Health(id).Alive()
 }
 
 // noteQuery records that a follower's rollback check has asked about the log.

@@ -23,10 +23,12 @@ type Tail struct {
 	reshapes []*Entry           // those whose command changes the group's plan or span
 	plans    []stability.Change // those of them that are plans
 	bytes    int
+	copies   int    // the sum of the entries' Copies
 	direct   uint64 // no entry after this index is direct
 
 	partial tailIndex // of entries[:indexed]; read it only through index
 	indexed int
+	values  tailValues
 }
 
 type tailIndex struct {
@@ -162,7 +164,7 @@ func (t *Tail) push(e *Entry) {
 		e.offset = t.entries[n-1].offset + t.entries[n-1].Size
 	}
 	t.entries = append(t.entries, e)
-	t.bytes += e.Size
+	t.bytes, t.copies = t.bytes+e.Size, t.copies+e.Copies
 	if e.Direct != 0 {
 		t.direct = max(t.direct, e.Index)
 	}
@@ -218,7 +220,7 @@ func (t *Tail) forget(e *Entry) {
 		t.partial.remove(e, t.applied)
 		t.indexed--
 	}
-	t.bytes -= e.Size
+	t.bytes, t.copies = t.bytes-e.Size, t.copies-e.Copies
 	if i := slices.Index(t.reshapes, e); i >= 0 {
 		t.reshapes = slices.Delete(t.reshapes, i, i+1)
 		t.plans = slices.DeleteFunc(t.plans, func(c stability.Change) bool { return c.Index == e.Index })
@@ -227,6 +229,7 @@ func (t *Tail) forget(e *Entry) {
 
 func (t *Tail) pop() {
 	t.forget(t.entries[0])
+	t.values.pop(t.entries[0])
 	t.entries[0] = nil
 	t.entries = t.entries[1:]
 	t.applied++
@@ -235,6 +238,7 @@ func (t *Tail) pop() {
 // truncate drops the entries from index on.
 func (t *Tail) truncate(index uint64) {
 	kept := index - t.applied - 1
+	t.values = tailValues{}
 	for _, e := range slices.Backward(t.entries[kept:]) {
 		t.forget(e)
 	}

@@ -371,6 +371,11 @@ func (n *node) CanSurrender(*group.Merge) bool                   { return false 
 func (n *node) Pressed() bool                                    { return n.handler.Pressed() }
 func (n *node) Cheap(*kv.Txn, kv.Revision) (cheap, tried bool)   { return !n.flags["costly"], true }
 
+func (n *node) ValueLength(key string, at kv.Revision) int {
+	record, _, _ := n.store.Get(key, at)
+	return len(record.Value)
+}
+
 func (n *node) Capacity(id plan.NodeID) float64 {
 	if n.nodes[id].flags["thin"] {
 		return 1000

@@ -70,6 +70,8 @@ type Costs interface {
 	// Cheap reports whether a transaction's comparisons take little work at a revision. A node that is short of time
 	// does not try them, and says that they do not.
 	Cheap(txn *kv.Txn, at kv.Revision) (cheap, tried bool)
+	// ValueLength returns the length of a key's value at a revision, or zero if it has none.
+	ValueLength(key string, at kv.Revision) int
 }
 
 // A Handler serves one replica. Its methods are its inputs, and it gives each to the path that it concerns.

@@ -152,7 +152,7 @@ func (w *writePath) propose(req *Request, command group.Request) {
 	if !unlocks {
 		direct = req.From
 	}
-	if _, err := w.replica.Leadership().ProposeFor(direct, command, req.Footprint); err != nil {
+	if _, err := w.replica.Leadership().ProposeCopying(direct, command, req.Footprint, req.copies); err != nil {
 		w.discard(req, err)
 		return
 	}

@@ -65,6 +65,9 @@ func (s *Size) Applied(e *replica.Entry) (save bool) {
 	return s.scans%scansPerSave == 0
 }
 
+// Copied takes account of the stored values that an entry has copied, which its size does not show.
+func (s *Size) Copied(bytes int) { s.written += int64(bytes) }
+
 // Installed takes account of the snapshot that the replica came from. Until it was measured, the replica would
 // otherwise seem to cost nothing to pass on.
 func (s *Size) Installed(bytes int64) { s.written += bytes }

@@ -33,6 +33,8 @@ type (
 		Membership kv.Revision
 		Lease      Lease
 		Clock      ClockSample
+
+		DiskShortBy int64 // see liveness.DiskReport.ShortBy
 	}
 	// A ClockSample is the part of a heartbeat that concerns the cluster time.
 	ClockSample struct {
@@ -121,6 +123,7 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Int(c, 27, &m.Lease.Ceiling)
 	codec.Values(c, 28, &m.Lease.Revoked)
 	codec.Struct(c, 31, &m.Clock)
+	codec.Int(c, 48, &m.DiskShortBy)
 }
 
 // Code implements codec.Value.

@@ -68,18 +68,22 @@ func (l *incarnation) gaugeDisk(running *loop.Loop) {
 	ticker := time.NewTicker(taskInterval)
 	defer ticker.Stop()
 	for {
-		if space := l.space(); space.Total > 0 {
-			// The only error is that the loop has stopped.
-			_ = running.Do(context.Background(), func(h *host.Host, done func(error)) {
-				h.SetSpace(space)
-				done(nil)
-			})
-		}
 		select {
 		case <-ticker.C:
+			l.reportSpace(running)
 		case <-running.Stopped():
 			return
 		}
+	}
+}
+
+func (l *incarnation) reportSpace(running *loop.Loop) {
+	if space := l.space(); space.Total > 0 {
+		// The only error is that the loop has stopped.
+		_ = running.Do(context.Background(), func(h *host.Host, done func(error)) {
+			h.SetSpace(space)
+			done(nil)
+		})
 	}
 }
 

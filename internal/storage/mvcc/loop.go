@@ -53,6 +53,31 @@ func (s *Store) get(key string, at kv.Revision, withValue bool) (kv.Record, bool
 	return record, found, s.health.fail(err)
 }
 
+// ValueLength returns the length of a key's value, or zero if it has none. It does not fetch the value.
+func (s *Store) ValueLength(key string, at kv.Revision) (length int, err error) {
+	r := s.live()
+	if newest, cached := s.cache.newest(key); cached && newest.rev <= at {
+		if record, _, complete := s.fromCache(r, key, newest, at, true); complete {
+			return len(record.Value), nil
+		}
+	}
+	err = s.health.do(func() error {
+		if err := s.backlog.drainKey(key); err != nil {
+			return err
+		}
+		c, err := r.openPoints()
+		if err != nil {
+			return err
+		}
+		v, err := c.find(key, at)
+		if err == nil && r.exists(key, v, at) {
+			length = c.valueLength()
+		}
+		return c.close(err)
+	})
+	return length, err
+}
+
 // fromCache answers a read at or above the key's newest version, unless it lacks the value.
 func (s *Store) fromCache(
 	r reader, key string, newest version, at kv.Revision, withValue bool,
