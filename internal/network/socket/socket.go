@@ -4,6 +4,8 @@
 // call lasts 20 µs, as a write that wakes its reader does, it gives the processor to another thread.
 // A non-blocking socket never blocks, so all that waking is waste, and in a virtual machine it costs
 // more than the call. Waiting, deadlines and closing are still the runtime's.
+//
+// It also bounds the connections that a listener accepts: see [Limit].
 package socket
 
 import "net"

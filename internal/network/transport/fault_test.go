@@ -215,6 +215,7 @@ type scriptedConn struct {
 func (c scriptedConn) Read(p []byte) (int, error)    { return c.script.Read(p) }
 func (scriptedConn) Write(p []byte) (int, error)     { return len(p), nil }
 func (scriptedConn) Close() error                    { return nil }
+func (scriptedConn) LocalAddr() net.Addr             { return &net.TCPAddr{} }
 func (scriptedConn) RemoteAddr() net.Addr            { return &net.TCPAddr{} }
 func (scriptedConn) SetDeadline(time.Time) error     { return nil }
 func (scriptedConn) SetReadDeadline(time.Time) error { return nil }

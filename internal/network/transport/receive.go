@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	maxAccepted    = 8192 // connections; more wait in the kernel's backlog
+	maxAccepted    = 8192 // connections, by default
 	handshakeLimit = 10 * time.Second
 	readBuffer     = 64 << 10
 
@@ -43,24 +43,15 @@ var ackEvery = [wire.Lanes]time.Duration{
 
 func (t *Transport) listen() {
 	for {
-		select {
-		case t.accepted <- struct{}{}:
-		case <-t.ctx.Done():
-			return
-		}
 		tcp, err := t.config.Listener.Accept()
 		if err != nil {
-			<-t.accepted
 			t.warn("cannot accept a peer connection", "error", err)
 			if errors.Is(err, net.ErrClosed) || !sleep(t.ctx, maxBackoff) {
 				return
 			}
 			continue
 		}
-		t.running.Go(func() {
-			t.serve(tcp)
-			<-t.accepted
-		})
+		t.running.Go(func() { t.serve(tcp) })
 	}
 }
 
@@ -70,7 +61,7 @@ func (t *Transport) serve(tcp net.Conn) {
 	defer hangUp()
 	defer context.AfterFunc(t.ctx, hangUp)()
 	address := tcp.RemoteAddr().String()
-	c := socket.Quiet(tcp)
+	c := tcp
 	if t.config.ServerTLS != nil {
 		c = tls.Server(c, t.config.ServerTLS)
 	}
@@ -81,6 +72,7 @@ func (t *Transport) serve(tcp net.Conn) {
 		t.dismiss(c, err)
 		return
 	}
+	socket.Trust(tcp.LocalAddr())
 	if h.Call {
 		t.answer(c)
 		return
@@ -114,6 +106,8 @@ func (t *Transport) dismiss(c net.Conn, err error) {
 		t.report(Refusal{Reason: WrongVersion, Inbound: true}, address)
 	case errors.Is(err, io.EOF), errors.Is(err, syscall.ECONNRESET):
 		return // a port check, or a dial that lost its race
+	case errors.Is(err, net.ErrClosed):
+		return // the listener has made room for another, and says so itself
 	default:
 		t.warn("refused a connection", "address", address, "reason", err)
 	}

@@ -13,6 +13,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -27,6 +28,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/network/fec"
+	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -36,6 +38,8 @@ const MaxPacket = 128 << 20
 // Config is what a Transport needs. Its callbacks are called from many goroutines at once.
 type Config struct {
 	Listener net.Listener // plain TCP; closed by Close
+	// MaxAccepted bounds the listener's connections, as socket.Limit does. Zero gives the default.
+	MaxAccepted int
 	// Datagrams is a UDP socket with the listener's address and port; closed by Close. It may be nil.
 	Datagrams fec.Socket
 	Proxy     string // an HTTP CONNECT proxy for other sites and for Call; "" dials directly
@@ -60,7 +64,6 @@ type Transport struct {
 	logLimits sync.Map // message -> *rate.Limiter
 	ctx       context.Context
 	cancel    context.CancelFunc
-	accepted  chan struct{} // holds a token for each accepted connection that is open
 	idleAfter time.Duration
 	endpoint  *fec.Endpoint // nil without Datagrams
 	paths     sync.Map      // plan.Site -> *fec.Path
@@ -85,9 +88,9 @@ func Start(config Config) *Transport {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
+	config.Listener = socket.Limit(socket.Listener(config.Listener), cmp.Or(config.MaxAccepted, maxAccepted), config.Logger)
 	t := &Transport{
 		config:    config,
-		accepted:  make(chan struct{}, maxAccepted),
 		idleAfter: idleAfter,
 		tcpStats:  readTCPStats,
 		members:   &membership.View{},

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/tap"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
@@ -64,6 +65,8 @@ type Options struct {
 	Memory *memory.Budget
 	// Refused, if not nil, is told of each request that the server itself refuses for overload.
 	Refused func(admission.Reason)
+	// Requested, if not nil, is given the context of each request as soon as its headers have been read.
+	Requested func(context.Context)
 }
 
 func (o Options) count(reason admission.Reason) {
@@ -87,7 +90,13 @@ func NewServer(backend Backend, opts Options, extra ...grpc.ServerOption) *grpc.
 		opts.Memory = memory.NewBudget(DefaultAnswerBytes)
 	}
 	throttled := &throttledBackend{Backend: backend, refuse: opts.refuse}
-	server := grpc.NewServer(append(append(settings(opts), grpc.InTapHandle(throttled.admit)), extra...)...)
+	admit := func(ctx context.Context, call *tap.Info) (context.Context, error) {
+		if opts.Requested != nil {
+			opts.Requested(ctx)
+		}
+		return throttled.admit(ctx, call)
+	}
+	server := grpc.NewServer(append(append(settings(opts), grpc.InTapHandle(admit)), extra...)...)
 	register(server, service{backend: throttled, opts: opts})
 	return server
 }
@@ -106,6 +115,7 @@ func settings(opts Options) []grpc.ServerOption {
 		grpc.StaticStreamWindowSize(memory.StreamWindow),
 		grpc.StaticConnWindowSize(window),
 		grpc.MaxRecvMsgSize(opts.maxRequestBytes() + slack),
+		grpc.MaxHeaderListSize(16 << 10), // a byte of compressed headers can take forty once it is decoded
 		grpc.MaxSendMsgSize(math.MaxInt32),
 		grpc.MaxConcurrentStreams(memory.MaxStreams),
 		grpc.ForceServerCodecV2(opts.Memory.Codec()),

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
@@ -15,22 +16,45 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 )
 
+// handshakeTimeout is well within stopTimeout, since gRPC does not stop until every handshake has ended.
+const handshakeTimeout = 5 * time.Second
+
 func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) *grpc.Server {
 	options := etcdapi.Options{
 		Cluster: l.cluster.Load(), Self: l.self.ID, MaxRequestBytes: l.MaxRequestBytes, TLS: l.credentials != nil,
 		Memory: l.answers, Refused: running.CountRefusal,
 	}
-	var settings []grpc.ServerOption
+	settings := []grpc.ServerOption{grpc.ConnectionTimeout(handshakeTimeout)}
 	if l.credentials != nil {
-		settings = append(settings, grpc.Creds(credentials.NewTLS(l.credentials.ClientListener())))
+		settings = append(settings, grpc.Creds(trusting{credentials.NewTLS(l.credentials.ClientListener())}))
+	} else {
+		options.Requested = func(ctx context.Context) {
+			if p, ok := peer.FromContext(ctx); ok {
+				socket.Trust(p.LocalAddr)
+			}
+		}
 	}
+	listener = socket.Limit(socket.Listener(listener), connectionPlaces().client, l.Logger)
 	server := etcdapi.NewServer(backend{l, running}, options, settings...)
 	go func() {
-		if err := server.Serve(l.answers.Listener(socket.Listener(listener))); err != nil && !l.leaving.Load() {
+		if err := server.Serve(l.answers.Listener(listener)); err != nil && !l.leaving.Load() {
 			running.Halt(err)
 		}
 	}()
 	return server
+}
+
+// trusting is TLS that tells the listener which connections have shown a certificate.
+type trusting struct {
+	credentials.TransportCredentials
+}
+
+func (t trusting) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	c, info, err := t.TransportCredentials.ServerHandshake(raw)
+	if err == nil {
+		socket.Trust(raw.LocalAddr())
+	}
+	return c, info, err
 }
 
 // backend is the store as etcd's API sees it.

@@ -22,6 +22,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
+	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
@@ -135,6 +136,7 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	listener = socket.Limit(listener, connectionPlaces().admin, p.Logger)
 	if p.credentials != nil {
 		listener = tls.NewListener(listener, p.credentials.AdminListener())
 	}
@@ -160,6 +162,14 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 			Recorder: p.newRecorder(ctx),
 			Hosts:    hosts,
 		}),
+		ConnState: func(c net.Conn, state http.ConnState) {
+			switch {
+			case state == http.StateActive: // a request has been read, and so any handshake is over
+				socket.Trust(c.LocalAddr())
+			case state == http.StateIdle && p.credentials == nil:
+				socket.Distrust(c.LocalAddr())
+			}
+		},
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),

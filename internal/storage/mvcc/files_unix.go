@@ -14,3 +14,12 @@ func openFiles() int {
 	}
 	return int(min(limit.Cur/2, most))
 }
+
+// FilesLeft returns how many files the process may have open besides those of one store.
+func FilesLeft() int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return assumedFilesLeft
+	}
+	return int(min(limit.Cur, 1<<30)) - openFiles()
+}
