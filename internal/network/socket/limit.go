@@ -19,7 +19,7 @@ import (
 // files, memory and processor time, and chooses which to close so that those who are in earnest still get through.
 const (
 	// maxStrangers bounds those of one listener.
-	maxStrangers = 2048
+	maxStrangers = 1024
 	// maxStrangerBytes bounds what is read from each. It covers a TLS handshake, of about 3 KiB, and one whole record.
 	maxStrangerBytes = 24 << 10
 	// grace is time enough for a handshake from the other side of the world. After it, a stranger is the first to go.
@@ -73,6 +73,9 @@ type limited struct {
 	bySource  map[netip.Addr]int
 	known     map[netip.Addr]bool
 	closed    bool
+
+	turnWait   time.Duration // the longest recent wait for a turn
+	turnWaitAt time.Time
 }
 
 // Accept implements net.Listener, for one goroutine.
@@ -151,7 +154,7 @@ func (l *limited) makeWay(newcomer rank) (victim *limitedConn, wait time.Duratio
 	if oldest == nil {
 		return nil, 0
 	}
-	if wait = grace - time.Since(oldest.since); wait <= 0 {
+	if wait = l.grace() - time.Since(oldest.since); wait <= 0 {
 		return oldest, 0
 	}
 	for r := range newcomer {
@@ -163,6 +166,22 @@ func (l *limited) makeWay(newcomer rank) (victim *limitedConn, wait time.Duratio
 		return nil, 0 // while it waited, so would all that are behind it in the kernel's backlog
 	}
 	return nil, wait
+}
+
+// grace allows for the two turns that a handshake needs, or a long queue for those would let none finish.
+func (l *limited) grace() time.Duration {
+	if time.Since(l.turnWaitAt) > 2*grace {
+		return grace
+	}
+	return grace + 2*l.turnWait
+}
+
+func (l *limited) noteTurn(waited time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if waited >= l.turnWait || time.Since(l.turnWaitAt) > grace {
+		l.turnWait, l.turnWaitAt = waited, time.Now()
+	}
 }
 
 func (l *limited) rankOf(source netip.Addr) rank {
@@ -323,9 +342,11 @@ func (c *limitedConn) Read(p []byte) (int, error) {
 	if n == 0 || !c.crowded.Load() {
 		return n, err
 	}
+	began := time.Now()
 	select {
 	case c.listener.turns <- struct{}{}:
 		c.hasTurn.Store(true)
+		c.listener.noteTurn(time.Since(began))
 	case <-c.closed:
 	}
 	select {

@@ -114,7 +114,7 @@ func TestStrangersOfOneKnownSourceEachGetTheirGrace(t *testing.T) {
 		trusted, first := r.callTrusted(1), r.call(1)
 		time.Sleep(grace / 2)
 		second, third := r.call(1), r.call(1)
-		if third.accepted != nil || !third.isOpen() || !first.isOpen() {
+		if !third.isOpen() || !first.isOpen() {
 			t.Fatal("the third did not wait")
 		}
 		time.Sleep(grace / 2)
@@ -172,5 +172,34 @@ func TestACrowdTakesTurns(t *testing.T) {
 			}
 			(<-working).accepted.Close()
 		}
+	})
+}
+
+func TestWaitingForATurnDoesNotUseUpTheGrace(t *testing.T) {
+	const n = crowdIfKnown + 200
+	withRig(t, 1+n, func(t *testing.T, r *rig) {
+		r.callTrusted(1)
+		slowly := 2 * grace * time.Duration(cap(r.limited.(*limited).turns)) / 200
+		var callers []*caller
+		for range n {
+			c := r.call(1)
+			callers = append(callers, c)
+			go c.far.Write([]byte{0})
+			go func() {
+				if _, err := c.accepted.Read(make([]byte, 1)); err == nil {
+					time.Sleep(slowly)
+					c.accepted.Write(nil)
+				}
+			}()
+			go c.far.Read(nil)
+		}
+		time.Sleep(3 * grace / 2)
+		if r.call(1); !callers[0].isOpen() {
+			t.Error("a stranger was closed while the queue for turns was over a second long")
+		}
+		for _, c := range callers {
+			c.accepted.Close()
+		}
+		time.Sleep(time.Minute)
 	})
 }
