@@ -18,6 +18,9 @@ is applied, and by then it cannot be refused. The same gap had other ways in:
 - a transaction across groups makes all of its copies when it is resolved, long after each part was admitted;
 - old versions were collected by the bytes that entries had written, which left the copies out.
 
+Ordinary puts had a milder form of it. Forty connections that put 1.4 MB values in eight groups took a node to 375 MiB of its 256,
+since more was in flight than the reserve could hold.
+
 ## The fix
 
 - **The leader works out the most that an entry may copy** (`serve/admit.go`): for each kept key, the longest of the value
@@ -27,6 +30,7 @@ is applied, and by then it cannot be refused. The same gap had other ways in:
   with under 4 GiB of room says in its heartbeats how much it has.
 - **A leader admits a write only if its copies fit** in the tightest replica's room, divided by the number of nodes. It gives that
   room out no faster than in a second, and at most 64 MiB a second. Copies of up to 4 KiB are counted but never paced.
+- While a replica has under 1 GiB of room, the values that a write brings with it count in the same way, if they are over 4 KiB in all.
 - **A follower takes only as much of an append as it has room for** (`replica/copies.go`), and asks for a snapshot if that is nothing.
 - A replica saves its state after 1 MiB of copies, or within 0.1 s, and makes at most 4 MiB of them in an iteration.
 
@@ -39,6 +43,7 @@ The simulation has no disk that fills by itself, so no seed could have found thi
 ## What it cost
 
 - Copies of large values are limited to 64 MiB a second at each node. Beyond that they wait for up to 3 s, and are then refused.
+  So are all large puts, in groups with a replica that has under 1 GiB of room.
 - The leader looks up the length of each kept value on its loop, and may wait for the disk to do so.
 - A branch that is not taken counts, as it does for a full disk.
 - A log entry and a heartbeat each gain a field. Neither changes what an entry does, and zero means what it used to.

@@ -92,6 +92,22 @@ func TestCopiesInManyGroupsStayWithinTheDisk(t *testing.T) {
 	s.expectDeletes()
 }
 
+// Ordinary puts are paced by the network and the log, which is too fast for a small reserve if they are in many groups.
+func TestLargePutsInManyGroupsStayWithinTheDisk(t *testing.T) {
+	const groups = 8
+	s, _ := startOnQuota(t, "genoa", "newark", "rotterdam")
+	s.splitInto(groups)
+	value := randomValue()
+	var sent atomic.Int64
+	for range 3 {
+		s.flood(40, 300, func(ctx context.Context, c pb.KVClient) error {
+			_, err := c.Put(ctx, &pb.PutRequest{Key: key("g", int(sent.Add(1))%groups), Value: value})
+			return err
+		})(t.Context())
+	}
+	s.expectDeletes()
+}
+
 // No part of it is too large for the disk, and all are applied together, long after they were admitted.
 func TestOneTransactionThatCopiesTooMuchIsRefused(t *testing.T) {
 	s, _ := startOnQuota(t, "genoa")

@@ -235,8 +235,9 @@ type Entry struct {
 	Stamp   kv.Revision // a write's revision, and the least that a prepared transaction may take; they rise along the log
 	Direct  plan.NodeID // if set, the replica that is to learn straight from the others that the entry is stable
 	Command Command     // nil in a new leader's first entry
-	// Copies is the most bytes of stored values that the command's puts may copy, as its leader has worked out. It has
-	// no bearing on what the entry does: it tells each replica how much room that takes.
+	// Copies is the most bytes of stored values that the command's puts may copy, as its leader has worked out, and
+	// of its own values if a disk is tight. It has no bearing on what the entry does: it tells each replica how much room
+	// that takes.
 	Copies int
 
 	// Checked is not in the log. A replica may set it to what kv.CheckEntry gives for the command's

@@ -78,15 +78,17 @@ func (v *tailValues) pop(e *Entry) {
 }
 
 // RoomForCopies returns how many bytes of copies the leader may propose: its share of what the tightest of the disks
-// can take, which every other node may be giving out at the same moment.
-func (l *Leadership) RoomForCopies() int64 {
+// can take, which every other node may be giving out at the same moment. It also reports whether that disk has less
+// room than the ordinary puts that the cluster can have in flight might take, each in the log and again in the store.
+func (l *Leadership) RoomForCopies() (room int64, tight bool) {
+	const inFlight = 1 << 30
 	least := int64(liveness.Plenty)
 	for _, id := range l.state.Plan.Replicas {
 		if l.addsTo(id) {
 			least = min(least, l.node.Peers.Disk(id).RoomForCopies())
 		}
 	}
-	return least / int64(max(l.node.Peers.Membership().Size(), 1))
+	return least / int64(max(l.node.Peers.Membership().Size(), 1)), least < inFlight
 }
 
 // affordable returns an append without the entries from the first whose copies this node has no room for, or nil if
