@@ -21,7 +21,8 @@ stranger until its TLS handshake is over or, without TLS, until its first reques
 are read from each, and in how many from a crowded address are worked on at once. They are closed with their listener.
 
 When a port is full, a new connection takes the place of a stranger that has had a second. Failing that, it takes the place of one
-from a less deserving address: an address that has been identified before comes first, then one with few strangers.
+from a less deserving address: an address that has been identified before comes first, then one with few strangers,
+none of which has failed to identify itself.
 An identified connection is never closed for another.
 
 ## The tests

@@ -25,8 +25,8 @@ const (
 	// grace is time enough for a handshake from the other side of the world. After it, a stranger is the first to go.
 	grace = time.Second
 
-	// maxKnown bounds the sources that are remembered for having been trusted.
-	maxKnown = 16384
+	// maxRemembered bounds the sources that are remembered for having been trusted, and those for having failed to be.
+	maxRemembered = 16384
 	// A source is a crowd when it has so many strangers at once.
 	crowdIfUnknown, crowdIfKnown = 2, 256
 )
@@ -35,7 +35,7 @@ const (
 type rank uint8
 
 const (
-	unknownCrowd rank = iota // no connection from there has been trusted, and it has several strangers already
+	unknownCrowd rank = iota // no connection from there has been trusted, and it has several strangers already, or one has failed
 	unknown
 	known
 	ranks
@@ -53,7 +53,7 @@ func Limit(l net.Listener, places int, logger *slog.Logger) net.Listener {
 	return &limited{
 		Listener: l, places: places, logger: logger, warnings: rate.Sometimes{Interval: time.Minute},
 		turns: make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1)), changed: make(chan struct{}, 1),
-		bySource: make(map[netip.Addr]int), known: make(map[netip.Addr]bool),
+		bySource: make(map[netip.Addr]int), known: make(sources), failed: make(sources),
 	}
 }
 
@@ -71,11 +71,25 @@ type limited struct {
 	open      int
 	strangers [ranks]list.List // of *limitedConn, oldest first
 	bySource  map[netip.Addr]int
-	known     map[netip.Addr]bool
+	known     sources
+	failed    sources // a stranger from there has left, or used up its grace
 	closed    bool
 
 	turnWait   time.Duration // the longest recent wait for a turn
 	turnWaitAt time.Time
+}
+
+// sources is a set that forgets one at random when it is full.
+type sources map[netip.Addr]bool
+
+func (s sources) add(source netip.Addr) {
+	if !s[source] && len(s) >= maxRemembered {
+		for some := range s {
+			delete(s, some)
+			break
+		}
+	}
+	s[source] = true
 }
 
 // Accept implements net.Listener, for one goroutine.
@@ -122,7 +136,7 @@ func (l *limited) admit(c *limitedConn) bool {
 		victim, wait := l.makeWay(l.rankOf(c.source))
 		open, strangers := l.open, l.strangerCount()
 		if victim != nil {
-			l.forget(victim) // now, or it might be trusted before it is closed
+			l.forget(victim, wait <= 0) // now, or it might be trusted before it is closed
 		}
 		l.mu.Unlock()
 		l.warnings.Do(func() {
@@ -143,7 +157,8 @@ func (l *limited) admit(c *limitedConn) bool {
 	}
 }
 
-// makeWay returns the stranger to close for a new connection, or how long that should wait, or neither.
+// makeWay returns the stranger to close for a new connection, or how long that should wait, or neither. With a
+// stranger, wait is positive unless that has had its grace.
 func (l *limited) makeWay(newcomer rank) (victim *limitedConn, wait time.Duration) {
 	var oldest *limitedConn
 	for r := range ranks {
@@ -159,7 +174,7 @@ func (l *limited) makeWay(newcomer rank) (victim *limitedConn, wait time.Duratio
 	}
 	for r := range newcomer {
 		if e := l.strangers[r].Back(); e != nil {
-			return e.Value.(*limitedConn), 0
+			return e.Value.(*limitedConn), wait
 		}
 	}
 	if newcomer != known {
@@ -188,7 +203,7 @@ func (l *limited) rankOf(source netip.Addr) rank {
 	switch {
 	case l.known[source]:
 		return known
-	case l.bySource[source] < crowdIfUnknown:
+	case l.bySource[source] < crowdIfUnknown && !l.failed[source]:
 		return unknown
 	}
 	return unknownCrowd
@@ -223,8 +238,11 @@ func (l *limited) delist(c *limitedConn) {
 }
 
 // forget frees a connection's place.
-func (l *limited) forget(c *limitedConn) {
+func (l *limited) forget(c *limitedConn, hadItsChance bool) {
 	if !c.forgotten {
+		if hadItsChance && !l.known[c.source] {
+			l.failed.add(c.source)
+		}
 		c.forgotten = true
 		l.open--
 		l.delist(c)
@@ -247,7 +265,7 @@ func (l *limited) Close() error {
 	for r := range ranks {
 		for l.strangers[r].Len() > 0 {
 			c := l.strangers[r].Front().Value.(*limitedConn)
-			l.forget(c)
+			l.forget(c, false)
 			strangers = append(strangers, c)
 		}
 	}
@@ -301,13 +319,7 @@ func Trust(local net.Addr) {
 	}
 	l.delist(c)
 	c.trusted.Store(true)
-	if !l.known[c.source] && len(l.known) >= maxKnown {
-		for some := range l.known {
-			delete(l.known, some)
-			break
-		}
-	}
-	l.known[c.source] = true
+	l.known.add(c.source)
 }
 
 // Distrust makes a connection a stranger again, given its LocalAddr. It is for one that is idle between requests, and so
@@ -377,7 +389,7 @@ func (c *limitedConn) Close() error {
 		close(c.closed)
 		c.listener.mu.Lock()
 		defer c.listener.mu.Unlock()
-		c.listener.forget(c)
+		c.listener.forget(c, true)
 	})
 	c.endTurn()
 	return err

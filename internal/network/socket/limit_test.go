@@ -108,6 +108,21 @@ func TestANewSourceTakesThePlaceOfOneOfACrowd(t *testing.T) {
 	})
 }
 
+// The strangers have more addresses than there are places, so none has several at once.
+func TestANewSourceTakesThePlaceOfOneThatHasFailed(t *testing.T) {
+	withRig(t, 100, func(t *testing.T, r *rig) {
+		for range 3 {
+			time.Sleep(grace)
+			for i := range 200 {
+				r.call(byte(i))
+			}
+		}
+		if c := r.call(255); c.accepted == nil || !c.isOpen() {
+			t.Fatal("it was closed, or kept waiting")
+		}
+	})
+}
+
 // Behind a load balancer, all have one address.
 func TestStrangersOfOneKnownSourceEachGetTheirGrace(t *testing.T) {
 	withRig(t, 3, func(t *testing.T, r *rig) {
