@@ -60,7 +60,7 @@ by a clean shutdown, or the files' inode numbers. A copy of the disk has the fir
 A voter whose disk is lost would be waited for in vain, and the system group, which must record the loss, waits like any other.
 So a waiting node calls that voter's address, and stops waiting if it finds a node there with no data. An empty disk and an old one
 in the same group of three are a majority, and are not promised against. An audit confirmed that the two together lose a write. We kept the
-excuse, since without it every power cut that cost a disk would need an operator. A machine that never comes back needs `shapeshift recover`.
+excuse, since without it every power cut that cost a disk would need an operator. That was wrong, and [has been undone](bug-empty-disk-excuse.md). A machine that never comes back needs `shapeshift recover`.
 
 ## What went wrong on the way
 

@@ -5,6 +5,9 @@
  * greater of two such sets, as numbers, is the better log. Candidates keep the votes, and leaders the
  * acknowledgements, that they were given before the giver forgot them. Reports are gathered one by one.
  *
+ * A voter's machine may seem to have an empty disk, or the voter may have been removed, which looks the same here:
+ * its disk has made promises that others may rely on, and it reports nothing.
+ *
  * No term may have two leaders, and every later leader must hold each committed entry.
  */
 
@@ -19,11 +22,17 @@ mtype = {
 	adopt_highest_term,   /* It then moves to the highest term reported, */
 	no_vote_in_that_term, /* in which it may have voted already, */
 	vote_above_floor,     /* and votes for no log that is worse than the best reported. */
+	excuse_a_minority,    /* It does without a silent voter only if they and it together are no majority. */
 	votes_expire          /* A candidacy ends sooner than a rollback check that leaves the candidate out. */
 }
 
 /* Bounds: NODES (at most 5), TERMS, and OLD: the first so many nodes restart once, each from an old
- * disk. That is an empty one, unless IMAGES is 1. Unless ANY is 1, each term has one candidate. */
+ * disk. That is an empty one, unless IMAGES is 1. Unless ANY is 1, each term has one candidate.
+ * The next MISSING nodes may be taken for empty at any time. */
+
+#ifndef MISSING
+#define MISSING 0
+#endif
 
 #define ALL          (only(NODES) - 1)
 #define size(nodes)  (count(nodes) + has(nodes, 4))
@@ -104,7 +113,10 @@ inline ask(o) {
 	}
 }
 
-#define heard_all (keeps(hear_every_voter) -> size(me.reported) == NODES - 1 : quorum(me.reported | only(_pid)))
+#define missing ((only(MISSING) - 1) << OLD)
+#define excused (implies(keeps(excuse_a_minority), !quorum(missing | only(_pid))) -> missing : 0)
+#define heard_all \
+	(keeps(hear_every_voter) -> (me.reported | excused | only(_pid)) == ALL : quorum(me.reported | only(_pid)))
 #define vouched \
 	(implies(keeps(hear_half), 2 * size(me.trusted) >= NODES) && \
 	 implies(keeps(hear_leader), me.led != 0 && me.led == me.highest))

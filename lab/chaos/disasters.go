@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/lab/cluster"
 	"github.com/shapeshift-kv/shapeshift/lab/history"
@@ -107,7 +109,7 @@ func (in *injector) rollBackUnseen(ctx context.Context, f history.Fault, g owned
 		onEach([]string{forgetful.Name}, in.lab.Rollback),
 		in.heal,
 		onEach(early, in.lab.Start),
-	))
+	), func(context.Context) error { return nil })
 }
 
 // returnEmptyAndFirst cuts the power to every node, and brings the one through which the cluster
@@ -115,17 +117,39 @@ func (in *injector) rollBackUnseen(ctx context.Context, f history.Fault, g owned
 func (in *injector) returnEmptyAndFirst(ctx context.Context, f history.Fault) error {
 	first := []string{in.lab.Nodes()[0].Name}
 	kill := onEach([]string{cluster.All}, in.lab.Kill)
-	return in.cutPower(ctx, f, inTurn(kill, onEach(first, in.lab.Wipe), onEach(first, in.lab.Start)))
+	apply := inTurn(kill, onEach(first, in.lab.Wipe), onEach(first, in.lab.Start))
+	return in.cutPower(ctx, f, apply, func(ctx context.Context) error { return in.giveUpDisk(ctx, in.node(first[0])) })
 }
 
-// cutPower gives the nodes that apply has started time to go wrong, and then starts the rest.
-func (in *injector) cutPower(ctx context.Context, f history.Fault, apply func() error) error {
+// giveUpDisk waits until a node with an empty disk serves. If it asks for a recovery instead, that is run. No write is
+// excused by it, since every other disk is sound.
+func (in *injector) giveUpDisk(ctx context.Context, node cluster.Node) error {
+	const patience = 5 * time.Second // for the groups that can do without the disk
+	for {
+		waiting, cancel := context.WithTimeout(ctx, patience)
+		err := in.lab.WaitReady(waiting, node.Name)
+		cancel()
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		why := Admin(node.Admin).Get(ctx, "nodes", new(any))
+		if why != nil && strings.Contains(why.Error(), "`shapeshift recover --lost "+node.Name+"`") {
+			order := newOrder("recover", map[string]any{"lost": []string{node.Name}, "apply": true})
+			return in.insist(ctx, in.adminOutside([]string{node.Site}), order)
+		}
+	}
+}
+
+// cutPower gives the nodes that apply has started time to go wrong, and then starts the rest and calls mend.
+func (in *injector) cutPower(
+	ctx context.Context, f history.Fault, apply func() error, mend func(context.Context) error,
+) error {
 	f.Sites, f.Severe = in.lab.Sites(), true
 	// An early node may serve until a late one tells it that its disk is old, so all are awaited twice.
 	undo := func() error {
 		ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
 		defer cancel()
-		return errors.Join(in.lab.Start(cluster.All), in.lab.WaitReady(ctx, cluster.All))
+		return errors.Join(in.lab.Start(cluster.All), mend(ctx), in.lab.WaitReady(ctx, cluster.All))
 	}
 	if err := in.inflict(ctx, outage{Fault: f, hold: shortestHold + in.hold(), apply: apply, undo: undo}); err != nil {
 		return err

@@ -81,9 +81,6 @@ func wrongMount(n *nemesis, victims []*machine, lasts time.Duration) {
 }
 
 func (n *nemesis) mountWrongly(m *machine, lasts time.Duration, tookOver func()) {
-	if slices.ContainsFunc(n.machines, func(other *machine) bool { return other.disk.old || other.disk.unseen }) {
-		return // an old disk and an empty one could be a majority, and nothing is promised then
-	}
 	n.note("wrong mount", "n%d for %v", m.disk.id, lasts)
 	n.crash(m)
 	n.until(lasts, func() { n.boot(m, false) })
@@ -106,7 +103,7 @@ func (o *operator) showEmpty(m *machine, boots int) {
 		id := m.disk.id
 		for _, other := range o.machines {
 			if p := other.process; p != nil && p.host.Status().Awaited.Has(id) {
-				o.counts["empty disk excused"]++
+				o.counts["empty disk found"]++
 				p.input(func() { p.host.ExcuseEmpty(id) })
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -117,8 +118,18 @@ func (s *script) excuse(id plan.NodeID) {
 	}
 }
 
+// giveUp has every running node fence some members, as a recovery does first.
+func (s *script) giveUp(lost ...plan.NodeID) {
+	s.members = s.members.Fence(lost)
+	for _, m := range s.machines {
+		if p := m.process; p != nil {
+			p.input(func() { p.host.Assist(&recovery.Request{Fence: s.members}, func(*recovery.Report, error) {}) })
+		}
+	}
+}
+
 // Node 3 has caught up with the left half of a split alone when the power fails, and node 1 loses its disk.
-func TestAVoterThatSkippedASplitVotesBesideAnEmptyDisk(t *testing.T) {
+func TestAVoterThatSkippedASplitVotesOnceAnEmptyDiskIsGivenUp(t *testing.T) {
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	s.crash(s.byID[3])
@@ -147,6 +158,10 @@ func TestAVoterThatSkippedASplitVotesBesideAnEmptyDisk(t *testing.T) {
 		s.sleep(500 * time.Millisecond)
 		s.excuse(1)
 	}
+	if len(s.leaders()) > 0 {
+		t.Error("a group has a leader, by the votes of nodes whose disks may be old")
+	}
+	s.giveUp(1)
 	s.sleep(3 * time.Second)
 	s.put(2, 0, bound)
 	s.put(2, 3, bound)

@@ -7,7 +7,7 @@ import (
 
 // rollBackUnseen puts back a copy of a disk that few other nodes, or none, can tell from the one that it
 // replaces. The copy is taken just before a crash, or behind a cut, and those who know better may crash
-// too and come back last.
+// too and come back last, or without their disks at first.
 func rollBackUnseen(n *nemesis, victims []*machine, lasts time.Duration) {
 	m := victims[0]
 	if !n.canLose(m) {
@@ -28,7 +28,7 @@ func rollBackUnseen(n *nemesis, victims []*machine, lasts time.Duration) {
 		for _, other := range n.machines {
 			switch {
 			case other != m && slices.Contains(near, other):
-				pick(n.world, crash, crash, pauseProcess, isolate)(n, []*machine{other}, lasts+3*time.Second)
+				pick(n.world, crash, crash, pauseProcess, isolate, wrongMount)(n, []*machine{other}, lasts+3*time.Second)
 			case other == m || everybody:
 				crash(n, []*machine{other}, lasts/4)
 			}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -169,19 +170,53 @@ func TestAVoterRestartsWhileOneOfFiveIsAway(t *testing.T) {
 	s.put(2, 0, bound)
 }
 
-func TestNobodyWaitsForAnEmptyDisk(t *testing.T) {
-	s := newScript(t, 1, 1, 1)
-	s.move(0, 1, 2, 3)
-	for _, m := range s.machines {
-		s.crash(m)
+// One more old disk would make a majority of three voters, but not of five.
+func TestAnEmptyDiskIsExcusedOnlyIfAnOldOneCouldDoNoHarm(t *testing.T) {
+	for _, c := range []struct {
+		voters, empty int
+		serves        bool
+	}{{3, 1, false}, {4, 1, true}, {5, 1, true}, {5, 2, false}} {
+		s := newScript(t, slices.Repeat([]int{1}, c.voters)...)
+		all := plan.Nodes{1, 2, 3, 4, 5}[:c.voters]
+		s.move(0, all...)
+		s.sleep(time.Second)
+		for _, m := range s.machines {
+			s.crash(m)
+		}
+		s.bootAll(all[c.empty:]...)
+		s.sleep(3 * time.Second)
+		for _, id := range all[:c.empty] {
+			s.excuse(id)
+		}
+		if !c.serves {
+			if s.sleep(5 * time.Second); s.leaders()[keys.Users.Start] != nil {
+				t.Fatalf("%+v: there is a leader", c)
+			}
+			s.giveUp(all[:c.empty]...)
+		}
+		s.put(3, 0, bound)
 	}
+}
+
+// Nodes 1 and 2 have the write. Node 2's disk is put back, and node 1 boots before its volume is mounted.
+func TestAnOldDiskBesideAnEmptyOneLosesNoWrite(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.ownedBy(1, 2, 3)
+	s.crash(s.byID[3])
+	s.sleep(time.Second)
+	old := s.byID[2].disk.clone()
+	s.put(1, 0, bound)
+	s.crash(s.byID[1])
+	s.crash(s.byID[2])
+	s.byID[2].disk = old
+	s.byID[2].disk.unseen = true
 	s.bootAll(2, 3)
 	s.sleep(3 * time.Second)
-	for _, id := range []plan.NodeID{2, 3} {
-		p := s.byID[id].process
-		p.input(func() { p.host.ExcuseEmpty(1) })
-	}
-	s.put(2, 0, bound)
+	s.excuse(1)
+	s.sleep(3 * time.Second)
+	s.expectNoFailure()
+	s.tryGet(3)
+	s.checkAnswers()
 }
 
 // A node is cut off for a moment, and its peers are left with detours to it. It then boots from an old disk.

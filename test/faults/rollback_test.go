@@ -2,11 +2,16 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-kv/shapeshift/lab/cluster"
+	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
 const cargo = "loaded"
@@ -65,17 +70,54 @@ func TestAnOldDiskWaitsForTheOnlyNodeThatKnowsBetter(t *testing.T) {
 	}
 }
 
-// Every voter has restarted, and would wait for the one that can never answer.
-func TestAPowerCutThatCostsOneDiskNeedsNoOperator(t *testing.T) {
+// Every voter has restarted, and the one that could check the others' disks may only be unmounted. So the groups of three
+// voters wait, and say for what. The command that they name rebuilds nothing, and the empty node then joins by itself.
+func TestAPowerCutThatCostsOneDiskNeedsOneCommand(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, cluster.Options{NodesPerSite: 1})
 	_, err := dial(t, s.nodeIn(owner)).Put(t.Context(), keys.Shelf(owned), cargo)
 	must(t, err)
+	site, _ := s.backup()
+	wiped := s.nodeIn(site)
 	must(t, on(s.lab.Kill, s.lab.Sites()...)())
-	must(t, s.lab.Wipe("genoa"))
+	must(t, s.lab.Wipe(site))
 	must(t, on(s.lab.Start, s.lab.Sites()...)())
+
+	command := "`shapeshift recover --lost " + wiped.Name + "`"
+	for _, n := range []cluster.Node{wiped, s.nodeIn(owner)} {
+		must(t, s.await(n.Name+" names the command", timeout, logs(n, command)))
+	}
+	response, err := http.Get("http://" + wiped.Admin + "/readyz")
+	must(t, err)
+	defer response.Body.Close()
+	why, err := io.ReadAll(response.Body)
+	if err != nil || !strings.Contains(string(why), command) || strings.Contains(string(why), "shapeshift init") {
+		t.Errorf("/readyz says %s (%v)", why, err)
+	}
+	if s.readCargo(owner) == nil {
+		t.Error("two of three voters serve, though nobody has checked their disks")
+	}
+
+	if done, err := s.recover(s.nodeIn(owner), "--yes", "--lost", wiped.Name); err != nil || len(done.Spans) > 0 {
+		t.Fatalf("recover: %+v, %v", done, err)
+	}
 	for _, site := range s.lab.Sites() {
 		must(t, s.await(site+" reads the write", timeout, func() error { return s.readCargo(site) }))
 	}
+	must(t, s.await("every group is whole", timeout, s.whole))
+}
+
+// The other four voters have a witness to every write, even if one of their disks is old.
+func TestAPowerCutThatCostsOneOfFiveVotersItsDiskNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("takes up to a minute")
+	}
+	s := &story{T: t, lab: labtest.Start(t, cluster.Options{NodesPerSite: 1})}
+	must(t, s.admin().Post(t.Context(), "pin", map[string]string{"prefix": "", "protocol": "quorum", "leader": owner}))
+	must(t, s.lab.WaitSettled(t.Context()))
+	s.put(s.nodeIn(owner), "key", "saved")
+	must(t, errors.Join(s.lab.Kill(cluster.All), s.lab.Wipe("genoa"), s.lab.Start(cluster.All)))
+	s.expectValue("key", "saved")
 	must(t, s.await("every group is whole", timeout, s.whole))
 }

@@ -71,7 +71,12 @@ func TestAFounderWithAnEmptyDiskFoundsNoSecondCluster(t *testing.T) {
 	if strings.Contains(a.log(), "founding") {
 		t.Fatal("it founded a cluster")
 	}
+
+	// The others cannot tell its lost disk from one that is not mounted, so they wait to be told.
 	f.start("c")
+	a.logs("`shapeshift recover --lost a`")
+	refusedCLI(t, "a cluster already", "init", "--admin", a.admin, "--force")
+	mustCLI(t, "recover", "--admin", b.serving().admin, "--lost", "a", "--yes")
 	dial(t, a.serving().client, nil).expect("key", "saved")
 }
 

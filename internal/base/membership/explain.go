@@ -38,5 +38,19 @@ func (r *View) Explain(b plan.Blocker) string {
 	if len(awaited) > most {
 		awaited = append(awaited[:most], fmt.Sprintf("and %d more", len(awaited)-most))
 	}
-	return b.Kind.Text() + "; waiting for " + strings.Join(awaited, ", ")
+	text := b.Kind.Text() + "; waiting for " + strings.Join(awaited, ", ")
+	if b.Kind == plan.DiskCheck {
+		text += "; if a disk is lost for good, run `" + r.recovery(b.Nodes, most) + "`"
+	}
+	return text
+}
+
+// recovery returns the command that gives up on some nodes. It names none that has been removed, since that name may be
+// in use again, and a recovery finds those by itself.
+func (r *View) recovery(nodes plan.Nodes, most int) string {
+	names := r.Names(slices.DeleteFunc(slices.Clone(nodes), r.Removed))
+	if len(names) == 0 || len(names) > most {
+		return "shapeshift recover"
+	}
+	return "shapeshift recover --lost " + strings.Join(names, ",")
 }

@@ -34,10 +34,13 @@ func (h *Host) checkDisk() {
 // DiskTrusted reports whether every peer has accepted this boot, and every replica has passed its check.
 func (h *Host) DiskTrusted() bool { return h.boot.Trusted() }
 
-// ExcuseEmpty tells the host that a member's machine is running without a usable disk. Until that
-// member is heard from, no rollback check waits for it to report. It could not be removed from
-// the membership otherwise, since that needs every group to be up.
+// ExcuseEmpty tells the host that a member's machine is running without a usable disk. That may only be unmounted, so
+// the member is excused only from the rollback checks that are sound without it, and only until it is heard from.
 func (h *Host) ExcuseEmpty(id plan.NodeID) { h.node.Peers.Rollback.NoteEmpty(id) }
+
+// ExcuseOld tells the host that a member's disk has been found old. No rollback check waits for it to report. It could
+// not be removed from the membership otherwise, since that needs every group to be up.
+func (h *Host) ExcuseOld(id plan.NodeID) { h.node.Peers.Rollback.NoteOld(id) }
 
 // witnessesAwaited returns the voters whose reports are wanted by a replica's check, or before the node may
 // vote in a group that it lacks.

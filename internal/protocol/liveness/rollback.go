@@ -52,6 +52,7 @@ type peerBoot struct {
 	metAt     clock.Instant // when it was first heard from; zero if that was before this node booted
 	confirmed bool          // it has found nothing wrong with this node's boot
 	empty     bool          // its machine has been found without a usable disk, since it was last heard from
+	old       bool          // likewise, with a copy of its disk that is known to be old
 }
 
 func newRollbackCheck(boot wire.Boot, c *clock.Clock, remembered []SyncCount) RollbackCheck {
@@ -89,7 +90,7 @@ func (r *RollbackCheck) admit(from plan.NodeID, packet *wire.Packet) (rebooted, 
 		peer.nonce, peer.metAt = packet.Boot.Nonce, r.clock.Now()
 	}
 	synced = packet.SyncCount > peer.syncCount
-	peer.syncCount, peer.empty = max(peer.syncCount, packet.SyncCount), false
+	peer.syncCount, peer.empty, peer.old = max(peer.syncCount, packet.SyncCount), false, false
 	return rebooted, synced, nil
 }
 
@@ -103,6 +104,9 @@ func (r *RollbackCheck) Passed() bool { return r.passed }
 
 // NoteEmpty records that a node's machine is running without a usable disk.
 func (r *RollbackCheck) NoteEmpty(id plan.NodeID) { r.peer(id).empty = true }
+
+// NoteOld records that a node's machine has its disk, and that this has been found old.
+func (r *RollbackCheck) NoteOld(id plan.NodeID) { r.peer(id).old = true }
 
 // SyncCounts returns what this node must remember of the others.
 func (r *RollbackCheck) SyncCounts() []SyncCount {

@@ -26,7 +26,7 @@ import (
 //	run DURATION                                        print what each tick finds, and when
 //	pause DURATION                                      let time pass, with no iteration
 //	show NODES QUESTION... | self QUESTION...           see describe and describeSelf
-//	leave | remove NODE | pin SITE | shorten NODE | reroute NODE | empty NODE
+//	leave | remove NODE | pin SITE | shorten NODE | reroute NODE | empty NODE | old NODE
 //	await NODES | inquire NODES
 //	packet NODE nonce=N start=COUNT count=COUNT | notice nonce=N count=COUNT | check [group-confirmed]
 func TestScripts(t *testing.T) {
@@ -113,6 +113,8 @@ func (s *script) call(c envtest.Command) {
 		s.Reroute(c.Arg(0).Node())
 	case "empty":
 		s.Rollback.NoteEmpty(c.Arg(0).Node())
+	case "old":
+		s.Rollback.NoteOld(c.Arg(0).Node())
 	case "await":
 		for _, id := range c.Arg(0).Nodes() {
 			s.Watchlist.Await(id, s.markedAt)
@@ -293,6 +295,7 @@ func (s *script) describe(id plan.NodeID, question string) any {
 		"rtt": s.RTT(id).Round(time.Millisecond), "term": s.LeaseTerm(id).Round(time.Millisecond),
 		"slow": disk.Slow, "still-slow": disk.StillSlow, "full": disk.Full, "low-space": disk.LowSpace,
 		"exhausted": disk.Exhausted, "disk-lost": s.DiskLost(id), "rebooted-within-1s": s.Rebooted(id, time.Second),
+		"disk-missing": s.DiskMissing(id),
 	}[question]
 }
 

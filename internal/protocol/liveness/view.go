@@ -85,6 +85,8 @@ type View interface {
 	Confirmed(plan.NodeID) bool
 	// DiskLost reports whether there is no use in waiting to hear what a node's disk holds.
 	DiskLost(plan.NodeID) bool
+	// DiskMissing reports whether a node cannot say what its disk holds, although that may be sound and matter.
+	DiskMissing(plan.NodeID) bool
 }
 
 // AnyDown reports whether any of the nodes is Down.
@@ -207,5 +209,8 @@ func (p *Peers) Confirmed(id plan.NodeID) bool { return id == p.self || p.Rollba
 
 // DiskLost implements View.
 func (p *Peers) DiskLost(id plan.NodeID) bool {
-	return p.members.Removed(id) || p.Rollback.known(id).empty
+	return p.members.Removed(id) || p.Rollback.known(id).old
 }
+
+// DiskMissing implements View.
+func (p *Peers) DiskMissing(id plan.NodeID) bool { return p.Rollback.known(id).empty }

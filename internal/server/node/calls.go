@@ -50,7 +50,7 @@ func (l *incarnation) answer(ctx context.Context, call []byte) ([]byte, error) {
 		}
 		return l.census(running).Answer(ctx, call[1:])
 	case len(call) > 0 && call[0] == aboutEmptyDisk:
-		return l.answerEmpty()
+		return l.answerEmpty(call[1:])
 	case len(call) > 0 && call[0] == aboutFounding:
 		if !l.identified.Load() {
 			return nil, errStarting

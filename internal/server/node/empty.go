@@ -3,9 +3,11 @@ package node
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
@@ -14,18 +16,84 @@ import (
 // A voter that has restarted waits to hear from the other voters. One whose disk was lost in the same
 // power cut will never answer, and cannot be replaced while the system group is waiting for it. So a node
 // that waits calls the address of each voter that it is waiting for, to see if the machine is up with no data.
+// Package rollback decides whether that ends the wait. If the calls go on, the machine tells its operator why.
 
 const (
 	emptyCheckInterval = 500 * time.Millisecond
 	emptyCheckTimeout  = 2 * time.Second
 )
 
-// answerEmpty gives this node's name, if it has no disk that it may use.
-func (l *incarnation) answerEmpty() ([]byte, error) {
-	if !l.applying.Load() {
-		return nil, errors.New("this node has a disk")
+// A diskQuery asks a machine what has become of a member's disk.
+type diskQuery struct {
+	Cluster uint64
+	ID      plan.NodeID
+	Name    string
+	Wait    string // the caller's, explained
+}
+
+// Code implements codec.Value.
+func (q *diskQuery) Code(c *codec.Coder) {
+	codec.Uint(c, 1, &q.Cluster)
+	codec.Uint(c, 2, &q.ID)
+	codec.String(c, 3, &q.Name)
+	codec.String(c, 4, &q.Wait)
+}
+
+// A diskAnswer comes only from a node of that name, which has no disk that it may use.
+type diskAnswer struct {
+	Old bool // it has that very member's disk, which has been found old
+}
+
+// Code implements codec.Value.
+func (a *diskAnswer) Code(c *codec.Coder) { codec.Bool(c, 1, &a.Old) }
+
+// A diskWanted is what a node with no disk has been told by the members that are waiting for it.
+type diskWanted struct {
+	mu                  sync.Mutex
+	why                 string
+	since, at, loggedAt time.Time
+}
+
+// note records a call, and reports whether the wait is due to be logged.
+func (w *diskWanted) note(why string, now time.Time) (due bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if now.Sub(w.at) > emptyCheckTimeout+emptyCheckInterval {
+		w.since = now
 	}
-	return []byte(l.Name), nil
+	w.why, w.at = why, now
+	if due = now.Sub(w.since) >= waitLoggedAfter && now.Sub(w.loggedAt) >= waitReminderEvery; due {
+		w.loggedAt = now
+	}
+	return due
+}
+
+// reason returns what the members are waiting for, or "" if they have stopped calling.
+func (w *diskWanted) reason() string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if time.Since(w.at) > 2*emptyCheckTimeout {
+		return ""
+	}
+	return w.why
+}
+
+func (l *incarnation) answerEmpty(data []byte) ([]byte, error) {
+	var q diskQuery
+	if err := codec.Unmarshal(data, &q); err != nil {
+		return nil, err
+	}
+	if !l.applying.Load() || q.Name != l.Name {
+		return nil, errors.New("this node has a disk, or another name")
+	}
+	identity, err := l.dir.Identity(l.Name, l.site())
+	old := err == nil && identity.Cluster == q.Cluster && identity.ID == q.ID &&
+		strings.HasPrefix(l.dir.Retired(), host.ErrRolledBack.Error())
+	if !old && l.wanted.note(q.Wait, time.Now()) {
+		l.Logger.Warn("waiting: the cluster needs this node's old disk", "because", q.Wait,
+			"hint", "if that disk still exists, restart with it")
+	}
+	return codec.Marshal(&diskAnswer{old}), nil
 }
 
 // excuseEmpty tells the host which of the members that it is waiting for have come back without their disks.
@@ -49,14 +117,22 @@ func (l *incarnation) excuseEmpty(running *loop.Loop) {
 func (l *incarnation) excuseIfEmpty(running *loop.Loop, id plan.NodeID) {
 	ctx, cancel := context.WithTimeout(context.Background(), emptyCheckTimeout)
 	defer cancel()
-	m, _ := running.Membership().Member(id)
-	if name, err := l.caller(aboutEmptyDisk)(ctx, m.Peer, nil); err != nil || string(name) != m.Name {
+	members := running.Membership()
+	m, _ := members.Member(id)
+	q := diskQuery{l.clusterID(), id, m.Name, members.Explain(plan.Blocker{Kind: plan.DiskCheck, Nodes: plan.Nodes{id}})}
+	var answer diskAnswer
+	response, err := l.caller(aboutEmptyDisk)(ctx, m.Peer, codec.Marshal(&q))
+	if err != nil || codec.Unmarshal(response, &answer) != nil {
 		return
 	}
-	l.Logger.Warn("a member has come back without its data, so nobody waits for it to check this disk", "member", m.Name)
+	excuse := (*host.Host).ExcuseEmpty
+	if answer.Old {
+		l.Logger.Warn("a member has come back with an old disk, so nobody waits for it to check this disk", "member", m.Name)
+		excuse = (*host.Host).ExcuseOld
+	}
 	// The only errors are that the loop has stopped or is busy, and the next round tries again.
 	_ = running.Do(ctx, func(h *host.Host, done func(error)) {
-		h.ExcuseEmpty(id)
+		excuse(h, id)
 		done(nil)
 	})
 }

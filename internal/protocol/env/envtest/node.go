@@ -40,6 +40,7 @@ type peer struct {
 	boot               uint32
 	unconfirmed        bool
 	diskLost           bool
+	diskMissing        bool
 
 	thinUplink, full bool
 	capacity         int
@@ -127,6 +128,8 @@ func (n *Node) set(id plan.NodeID, key string, v Value) (known bool) {
 		p.unconfirmed = key == "unconfirmed"
 	case "disk-lost":
 		p.diskLost = true
+	case "disk-missing":
+		p.diskMissing = true
 	case "rtt":
 		p.rtt = v.Duration()
 	case "detour":
@@ -162,6 +165,7 @@ func (n *Node) RTT(id plan.NodeID) time.Duration        { return n.peers[id].rtt
 func (n *Node) Nonce(id plan.NodeID) uint32             { return n.peers[id].boot }
 func (n *Node) Confirmed(id plan.NodeID) bool           { return !n.peers[id].unconfirmed }
 func (n *Node) DiskLost(id plan.NodeID) bool            { return n.peers[id].diskLost }
+func (n *Node) DiskMissing(id plan.NodeID) bool         { return n.peers[id].diskMissing }
 func (n *Node) Boot() wire.Boot                         { return wire.Boot{Nonce: n.Nonce(n.Self)} }
 func (n *Node) RecentFailure() bool                     { return n.recentFailure }
 func (n *Node) Lateness() time.Duration                 { return n.lateness }

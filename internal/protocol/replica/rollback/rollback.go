@@ -16,8 +16,10 @@
 // If every voter has restarted, the learners' nodes must have accepted this boot as well. A recovery may
 // have carried on from a learner, and the voters that it gave up on must not serve among themselves.
 //
-// Nobody waits for a voter whose disk is known to be lost. Otherwise the replica waits for as long
-// as it takes, and says for whom. No minority of old or empty disks can then lose a committed entry.
+// Nobody waits for a voter whose disk is known to be lost. One whose disk is only missing may have the last copy of
+// an entry that this replica has forgotten, so it is excused only if they cannot have been a majority together, as with
+// one of five voters. Otherwise the replica waits for as long as it takes, and says for whom. No minority of old disks
+// can then lose a committed entry, and nor can one old disk beside any number of missing ones.
 package rollback
 
 import (
@@ -163,9 +165,9 @@ func (c *Check) Weigh(node *env.Node, k Known) (term uint64, rejoined bool) {
 func (c *Check) summarize(node *env.Node, k Known) (best group.Position, term uint64, enough bool) {
 	var ledTerm uint64
 	var trusted plan.Nodes
-	voters := c.Voters(k)
+	voters, excused := c.Voters(k), c.excused(node, k)
 	for _, r := range c.reports {
-		if !voters.Has(r.from) && !r.Leads || node.Peers.DiskLost(r.from) {
+		if excused.Has(r.from) || !voters.Has(r.from) && (!r.Leads || diskless(node, r.from)) {
 			continue
 		}
 		term = max(term, r.Term)
@@ -186,12 +188,32 @@ func (c *Check) summarize(node *env.Node, k Known) (best group.Position, term ui
 	return best, term, len(voters) > 0 && (vouched || len(c.Unheard(node, k)) == 0)
 }
 
-// Unheard returns the voters that have not reported, and whose disks may still be sound.
+// Unheard returns the voters that have not reported, and are not excused.
 func (c *Check) Unheard(node *env.Node, k Known) plan.Nodes {
+	excused := c.excused(node, k)
 	return slices.DeleteFunc(c.Voters(k), func(id plan.NodeID) bool {
 		reported := slices.ContainsFunc(c.reports, func(r report) bool { return r.from == id })
-		return reported || id == node.Self || node.Peers.DiskLost(id)
+		return reported || id == node.Self || excused.Has(id)
 	})
+}
+
+// excused returns the voters whose word the check does without.
+func (c *Check) excused(node *env.Node, k Known) plan.Nodes {
+	k = c.latest(k)
+	witnessed := func(voters plan.Nodes) bool { // every majority of them has one that can report
+		doubtful := slices.DeleteFunc(slices.Clone(voters), func(id plan.NodeID) bool {
+			return id != node.Self && !diskless(node, id)
+		})
+		return len(doubtful) < voters.Majority()
+	}
+	spare := witnessed(k.Voters) && witnessed(k.Outgoing)
+	return slices.DeleteFunc(c.Voters(k), func(id plan.NodeID) bool {
+		return !node.Peers.DiskLost(id) && !(spare && node.Peers.DiskMissing(id))
+	})
+}
+
+func diskless(node *env.Node, id plan.NodeID) bool {
+	return node.Peers.DiskLost(id) || node.Peers.DiskMissing(id)
 }
 
 // unheardLearners returns the learners that must still accept this boot, which none must once a voter is trusted.
@@ -201,7 +223,7 @@ func (c *Check) unheardLearners(node *env.Node, k Known) plan.Nodes {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(k.Replicas), func(id plan.NodeID) bool {
-		return voters.Has(id) || node.Peers.Confirmed(id) || node.Peers.DiskLost(id)
+		return voters.Has(id) || node.Peers.Confirmed(id) || diskless(node, id)
 	})
 }
 

@@ -1,0 +1,53 @@
+# An empty directory excused a voter, and one old disk then lost writes
+
+**Fixed.** A voter with an empty disk is now excused from the others' rollback checks only if one more old disk could do no harm.
+
+## How it showed
+
+Virginia and Ohio acknowledge a write while Sydney is down. The power fails, Ohio's disk is put back, and Virginia boots before its
+volume is mounted. Ohio and Sydney served the old value, and went on doing so once the real volume was there.
+
+The empty machine did not even have to be a voter. One that had been drained, removed and wiped excused itself in the plan that an old disk
+remembered, so a single old disk among the present voters lost the write.
+
+## The cause
+
+A [restarted voter](old-disks.md) waits for every other voter's report. It called the address of one that was silent, and took "I have no
+disk" for a report. But an unmounted disk looks like a wiped one, and an old disk like a good one, so that silent voter may be the only witness.
+
+## The fix
+
+`rollback.Check` tells two things apart. A disk is *lost* if its machine has that very ID's files and they have been found old. Nobody waits for it.
+It is only *missing* if the machine is empty. Missing voters are excused only while they, the lost ones and the replica that is checking are no majority of
+the voters, incoming or outgoing. Every majority then has a voter that reports. That excuses one of four or five, and none of three.
+
+The message of the wait ends with the command that gives the disk up. The waiting nodes pass it to the empty one, whose log and `/readyz` used to
+advise `shapeshift init`.
+
+## The tests
+
+`TestAnOldDiskBesideAnUnmountedOneLosesNoWrite` and `TestOneOldDiskLosesNoWriteAfterAnotherVoterWasRetired` run real processes.
+The simulation has `TestAnOldDiskBesideAnEmptyOneLosesNoWrite`. Its seeds used to start no wrong mount while an old disk was about, and now aim one at that
+disk's witnesses. In `spec/restart.pml` the rule is `excuse_a_minority`.
+
+These asserted the old behaviour. Each now checks the wait as well, gives the disk up, and goes on to the same end:
+
+| was | is |
+| --- | --- |
+| `TestAPowerCutThatCostsOneDiskNeedsNoOperator` | `TestAPowerCutThatCostsOneDiskNeedsOneCommand`, and `TestAPowerCutThatCostsOneOfFiveVotersItsDiskNeedsNoOperator` |
+| `TestAFounderWithAnEmptyDiskFoundsNoSecondCluster` | the same, with `recover` |
+| `TestNobodyWaitsForAnEmptyDisk` | `TestAnEmptyDiskIsExcusedOnlyIfAnOldOneCouldDoNoHarm` |
+| `TestAVoterThatSkippedASplitVotesBesideAnEmptyDisk` | `TestAVoterThatSkippedASplitVotesOnceAnEmptyDiskIsGivenUp` |
+| the fault `power-cut-empty` | runs `recover` if the empty node asks for it, and excuses no write |
+
+## What it cost
+
+Availability. If one of three voters loses its disk and another restarts before the first has been replaced, as in a power cut, the group is down until
+`shapeshift recover --lost NODE`. That rebuilds nothing. A wiped node among running peers still rejoins by itself.
+
+The call that asks a machine about a disk has a new format. Between versions it fails, which excuses nobody.
+
+## What was not done
+
+A disk that is found old still excuses its voter, so that a power cut with one restored disk needs no operator. A second old disk among the same three
+voters, which nobody notices, can then lose a write. That is a majority of old disks, and no rule covers it.
