@@ -33,7 +33,7 @@ cannot tell that story from this one, so it waits for the voter that is away, as
 
 What is left: the keys in doubt are kept in memory, so a second restart, between the snapshot and the other half's arrival, forgets them.
 And a group whose only trace on the node, from its first snapshot on, fell within the forgotten 100 ms is not in doubt at all.
-Neither has been reproduced.
+Both have since been reproduced, and [fixed](bug-skipped-split.md).
 
 ## Such a vote waited for an empty disk
 

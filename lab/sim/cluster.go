@@ -58,6 +58,9 @@ type disk struct {
 	old     bool // it is a copy that has been put back
 	lost    bool // to a disaster: nothing boots from it, and a recovery fences it
 	unseen  bool // likewise, but other nodes may be unable to tell
+
+	// otherSyncs is added to the count of syncs that peers see, as if the copy had had a life of its own meanwhile.
+	otherSyncs uint64
 }
 
 func (d disk) clone() disk {

@@ -287,6 +287,10 @@ func (p *process) Send(to plan.NodeID, lane wire.Lane, packet *wire.Packet) {
 			p.fail(OldDisk, "node %d sent %s", p.id, describe(message))
 		}
 	}
+	if more := p.machine.disk.otherSyncs; more > 0 {
+		packet = new(*packet)
+		packet.Boot.Start, packet.SyncCount = packet.Boot.Start+more, packet.SyncCount+more
+	}
 	p.network.send(p, p.byID[to], to, lane, packet)
 }
 

@@ -33,6 +33,9 @@ func rollBackUnseen(n *nemesis, victims []*machine, lasts time.Duration) {
 				crash(n, []*machine{other}, lasts/4)
 			}
 		}
+		if n.chance(0.5) { // whatever it has only in memory of its doubts is then lost
+			n.until(n.between(lasts/4, lasts+6*time.Second), func() { crash(n, []*machine{m}, lasts/4) })
+		}
 	})
 }
 

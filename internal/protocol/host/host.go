@@ -99,6 +99,8 @@ type Host struct {
 	store       *mvcc.Store
 	heartbeater *heartbeat.Heartbeater
 	boot        rollback.Boot
+	soughtKey   string // the last that boot has had looked up
+	soughtAt    clock.Instant
 
 	// A request passes through these, in order.
 	coordinator *txn.Coordinator
@@ -173,7 +175,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	if err := h.reopen(); err != nil {
 		return nil, err
 	}
-	h.boot = rollback.NewBoot(h.replicas.Keys())
+	h.boot = rollback.NewBoot()
 	h.watch()
 	return h, nil
 }

@@ -138,7 +138,8 @@ func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 		h.node.Out.Send(from, wire.Control, &wire.Release{Group: id, Since: release.Since, Done: true})
 		return
 	}
-	if notice, ok := message.(*wire.Notice); ok {
+	// A leader that has been deposed unawares finds every replica far behind, and must not draw their requests.
+	if notice, ok := message.(*wire.Notice); ok && notice.Redirect != nil && notice.Leads >= h.node.Logs.Header(id).Term {
 		h.dispatcher.redirects.Receive(from, notice)
 	}
 	if rep := h.replicas.Get(id); rep != nil {

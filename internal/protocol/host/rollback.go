@@ -9,6 +9,10 @@ import (
 
 // This file feeds the checks for an old disk. rollback.Boot has the reasons.
 
+// seekAgainAfter spaces the searches for a key that cannot be found. The router makes one search in a tick, and must have
+// most of them left for clients.
+const seekAgainAfter = 8 * TickInterval
+
 // checkDisk ends the node's rollback check, and then the checks of new replicas, once enough peers have been heard.
 func (h *Host) checkDisk() {
 	peers := h.node.Peers
@@ -25,7 +29,9 @@ func (h *Host) checkDisk() {
 	h.node.Leases.RefusalsRecovered()
 	unchecked := func(rep *localReplica) bool { return !rep.replica.RollbackCheck().Passed() }
 	if len(h.replicas.Installing()) == 0 && !slices.ContainsFunc(h.replicas.All(), unchecked) {
-		if key, missing := h.boot.Account(h.node.Self, h.replicas.Keys(), &h.router.Directory); missing {
+		key, missing := h.boot.Account(h.node.Self, h.replicas.Keys(), &h.router.Directory)
+		if missing && (key != h.soughtKey || h.node.Clock.Since(h.soughtAt) > seekAgainAfter) {
+			h.soughtKey, h.soughtAt = key, h.node.Clock.Now()
 			h.router.Locate(key)
 		}
 	}

@@ -9,8 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/directory"
 )
 
-// A Boot decides when a node that has restarted can stop checking the replicas that it is given. The zero value
-// trusts nothing yet.
+// A Boot decides when a node that has restarted can stop checking the replicas that it is given.
 //
 // There are two defences against an old copy of a disk. The first detects it: peers compare the disk with what they
 // remember of it, and a node that they find old never takes part again (package liveness). But that comparison must
@@ -18,15 +17,15 @@ import (
 // each replica has a Check, and the lease table does likewise.
 //
 // A replica that arrives later needs a Check too, as the node may have had it before, and forgotten. That ends once
-// every peer has accepted the boot. The disk can then lack only the last moments before a crash, and any group that
-// was made in those has split from one that the disk does have. So it is enough to account for those keys.
+// every peer has accepted the boot, and every key is accounted for. The keys that the disk has are not enough: an
+// earlier boot may have skipped a split, or the copy may be older than the node's first replica, or its first boot.
 type Boot struct {
 	trusted bool
-	doubted keys.Set // the keys that the node had at boot, until they are accounted for
+	doubted keys.Set // the keys that have yet to be accounted for
 }
 
-// NewBoot returns the Boot of a node whose replicas have the given keys.
-func NewBoot(held keys.Set) Boot { return Boot{doubted: held} }
+// NewBoot returns a Boot that doubts every key.
+func NewBoot() Boot { return Boot{doubted: keys.NewSet(keys.System, keys.Users)} }
 
 // Trusted reports whether nothing that an old disk could have forgotten is left to find out.
 func (b *Boot) Trusted() bool { return b.trusted }
@@ -39,7 +38,7 @@ func (b *Boot) NewCheck() Check {
 	return NewCheck()
 }
 
-// Account trusts the disk if each key that the node had at boot is held by one of its replicas, or is in a group that
+// Account trusts the disk if each key is held by one of the node's replicas, or is in a group that
 // it is no part of. Otherwise it returns a key to look up: a snapshot can skip a split, and the node may then have
 // forgotten the other half. Every peer must have accepted the boot, every replica must have passed its Check, and no
 // snapshot may be half installed.

@@ -1,0 +1,147 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// TestAnOldDiskThatSkipsASplitElectsNobodyWhoLacksAWrite, but node 3 restarts once more after it has skipped the split.
+func TestAnOldDiskThatSkipsASplitAndRestartsElectsNobodyWhoLacksAWrite(t *testing.T) {
+	s := newScript(t, 3)
+	s.ownedBy(1, 2, 3)
+	s.sleep(time.Second)
+	old := s.byID[3].disk.clone()
+	mendLink := s.network.disturb(&linkFault{lanes: allLanes, loss: 1}, func(from, to int) bool { return from == 2 && to == 1 })
+	hurry := func(start func(done func())) { // all must happen before node 1 saves what it knows of node 3
+		finished := false
+		for start(func() { finished = true }); !finished; {
+			s.sleep(100 * time.Microsecond)
+		}
+	}
+	leader := s.byID[1].process
+	write := func(done func()) {
+		o := s.clients.workload.blank()
+		o.then = []step{s.clients.workload.put(o, 3)}
+		s.clients.send(leader, o, done)
+	}
+	hurry(func(done func()) { leader.input(func() { leader.host.Split(keyName(2), func(error) { done() }) }) })
+	hurry(write)
+	s.sleep(30 * time.Millisecond)
+	mend := s.sever(2)
+	hurry(write)
+	s.crash(s.byID[1])
+	s.crash(s.byID[3])
+	s.sleep(2 * time.Second)
+	mendLink()
+	mend()
+	s.byID[3].disk = old
+	s.byID[3].disk.unseen = true
+
+	catchUp := s.network.censor(func(to *machine, m wire.Message) bool {
+		return to.disk.id == 3 && is[wire.ToGroup](m) && !is[*wire.LogQuery](m)
+	})
+	letStand := s.network.censor(func(_ *machine, m wire.Message) bool { // node 1's, in the right half
+		r, ok := m.(*wire.Raft)
+		return ok && r.Group > plan.FirstGroup && raftpb.MessageType(r.Type) == raftpb.MsgPreVote && r.Index > 3
+	})
+	s.bootAll(1, 3)
+	s.sleep(2 * time.Second)
+	for range 15 { // more log than is kept for node 3
+		s.put(1, 0, bound)
+	}
+	catchUp()
+	s.sleep(5 * time.Second)
+	if len(s.holders(3)) != 2 || s.byID[3].disk.id != 3 {
+		t.Fatal("node 3 did not skip the split unnoticed")
+	}
+	s.crash(s.byID[3])
+	s.bootAll(3)
+	s.sleep(5 * time.Second)
+	letStand()
+	s.sleep(3 * time.Second)
+	s.expectNoFailure()
+	o := s.start(2, func(*operation) []step { return []step{s.clients.workload.get(3)} })
+	if s.expect(bound, s.clients.idle); o.err != nil {
+		t.Error(o)
+	}
+	s.checkAnswers()
+}
+
+// After a power cut, every replica of the first group stays down. The others are healthy, and every node
+// that runs must find them. One answer about where keys are holds one group, which stands for a store of over 256.
+func TestAGroupThatCannotBeFoundKeepsNoRestartedNodeFromTheOthers(t *testing.T) {
+	s := newScript(t, 12, 12, 12)
+	s.move(0, 1, 13, 25)
+	s.cutAt(2)
+	s.cutAt(3)
+	s.expect(5*time.Second, s.settled)
+	away := plan.Nodes{4, 16, 28}
+	s.own(0, away...)
+	s.own(2, 1, 13, 25)
+	s.own(3, 1, 13, 25)
+	s.put(1, 3, bound)
+	s.sleep(15 * time.Second)
+	for _, m := range s.machines {
+		s.crash(m)
+	}
+	var up []plan.NodeID
+	for id := plan.NodeID(1); id <= 36; id++ {
+		if !slices.Contains(away, id) {
+			up = append(up, id)
+		}
+	}
+	s.tuning.knobs.MaxDescriptors = 1
+	s.bootAll(up...)
+	s.sleep(10 * time.Second)
+	for _, id := range up {
+		o := s.startGets(id, 3)
+		s.expect(time.Minute, s.clients.idle)
+		if o.err != nil || o.endedAt-o.sentAt > bound {
+			t.Error(o)
+		}
+	}
+}
+
+// Node 3's disk is put back to before it had a replica, or before its first boot, and no peer can tell. Node 1 has
+// restarted, and hears nothing of the group. So only node 3 can keep node 2, which lacks a write, from leading.
+func TestAnOldDiskThatHasNoTraceOfAGroupElectsNobodyWhoLacksAWrite(t *testing.T) {
+	for name, booted := range map[string]bool{"before its first replica": true, "before its first boot": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, 3)
+			old := s.byID[3].disk.clone()
+			if !booted {
+				old.fs = vfs.NewCrashableMem()
+			}
+			s.ownedBy(1, 2, 3)
+			s.sleep(time.Second)
+			mend := s.sever(2)
+			s.put(1, 0, bound)
+			s.crash(s.byID[1])
+			s.crash(s.byID[3])
+			s.sleep(2 * time.Second)
+			mend()
+			s.byID[3].disk = old
+			s.byID[3].disk.unseen, s.byID[3].disk.otherSyncs = true, 1000
+			tell := s.network.censor(func(to *machine, m wire.Message) bool {
+				about, ok := m.(wire.ToGroup)
+				return ok && about.GroupID() == plan.FirstGroup && to.disk.id == 1
+			})
+			s.bootAll(1, 3)
+			s.sleep(8 * time.Second)
+			s.expectNoFailure()
+			tell()
+			s.sleep(3 * time.Second)
+			if o := s.tryGet(2); o.err != nil {
+				t.Error(o)
+			}
+			s.checkAnswers()
+		})
+	}
+}
