@@ -6,7 +6,8 @@
  * acknowledgements, that they were given before the giver forgot them. Reports are gathered one by one.
  *
  * A voter's machine may seem to have an empty disk, or the voter may have been removed, which looks the same here:
- * its disk has made promises that others may rely on, and it reports nothing.
+ * its disk has made promises that others may rely on, and it reports nothing. A leader's entry may
+ * say that such a voter is gone.
  *
  * No term may have two leaders, and every later leader must hold each committed entry.
  */
@@ -22,19 +23,25 @@ mtype = {
 	adopt_highest_term,   /* It then moves to the highest term reported, */
 	no_vote_in_that_term, /* in which it may have voted already, */
 	vote_above_floor,     /* and votes for no log that is worse than the best reported. */
-	excuse_a_minority,    /* It does without a silent voter only if they and it together are no majority. */
+	excuse_a_minority,    /* It does without a silent voter only if they and it together are no majority, */
+	gone_is_committed,    /* or if a committed entry says that the voter is gone. */
+	gone_is_ignored,      /* A node that has such an entry has no dealings with that voter. */
 	votes_expire          /* A candidacy ends sooner than a rollback check that leaves the candidate out. */
 }
 
 /* Bounds: NODES (at most 5), TERMS, and OLD: the first so many nodes restart once, each from an old
  * disk. That is an empty one, unless IMAGES is 1. Unless ANY is 1, each term has one candidate.
- * The next MISSING nodes may be taken for empty at any time. */
+ * The next MISSING nodes may be taken for empty at any time, and if GONE is 1 be removed. */
 
 #ifndef MISSING
 #define MISSING 0
 #endif
+#ifndef GONE
+#define GONE 0
+#endif
 
 #define ALL          (only(NODES) - 1)
+#define missing      ((only(MISSING) - 1) << OLD)
 #define size(nodes)  (count(nodes) + has(nodes, 4))
 #define quorum(some) (2 * size(some) > NODES)
 
@@ -49,7 +56,8 @@ typedef Voter {
 	bool leads;
 	byte backers; /* those whose votes it has as a candidate, or whose acknowledgements as a leader */
 	byte stage, floor, voted_up_to;
-	byte reported, trusted, highest, led /* while it is asking */
+	byte reported, trusted, highest, led; /* while it is asking */
+	bool told_gone
 }
 
 Voter v[NODES];
@@ -57,9 +65,12 @@ Disk  image[OLD];
 byte  restarted;
 byte  first_log[TERMS + 1]; /* of each term's leader */
 byte  committed; /* the terms whose leaders have committed their own entries */
+byte  gone;      /* the terms whose entries say that the missing voters are gone */
 
 #define me        v[_pid]
 #define counts(x) implies(keeps(hear_before_counting), x.stage != ASKING)
+#define deals(o) \
+	implies(keeps(gone_is_ignored), ((me.disk.log | v[o].disk.log) & gone) == 0 || !has(missing, o) && !has(missing, _pid))
 
 inline enter(x, later) {
 	if
@@ -77,7 +88,7 @@ inline catch_up() {
 
 inline vote(c) {
 	d_step {
-		c < NODES && c != _pid && v[c].backers != 0 && !v[c].leads && counts(me) &&
+		c < NODES && c != _pid && v[c].backers != 0 && !v[c].leads && counts(me) && deals(c) &&
 		(v[c].disk.term > me.disk.term || v[c].disk.term == me.disk.term && !me.disk.voted) &&
 		v[c].disk.log >= me.disk.log &&
 		implies(keeps(no_vote_in_that_term), v[c].disk.term > me.voted_up_to) &&
@@ -91,7 +102,7 @@ inline vote(c) {
 
 inline follow(l) {
 	d_step {
-		l < NODES && l != _pid && v[l].leads && v[l].disk.term >= me.disk.term && counts(me);
+		l < NODES && l != _pid && v[l].leads && v[l].disk.term >= me.disk.term && counts(me) && deals(l);
 		printf("%d acknowledges %d in term %d\n", _pid, l, v[l].disk.term);
 		enter(me, v[l].disk.term);
 		me.disk.log = v[l].disk.log;
@@ -107,14 +118,14 @@ inline ask(o) {
 		printf("%d reports to %d\n", o, _pid);
 		me.reported = me.reported | only(o);
 		me.trusted = me.trusted | (implies(keeps(half_are_trusted), v[o].stage == TRUSTED) -> only(o) : 0);
+		me.told_gone = me.told_gone || (v[o].disk.log & gone & (keeps(gone_is_committed) -> committed : 255)) != 0;
 		me.floor = max(me.floor, v[o].disk.log);
 		me.highest = max(me.highest, v[o].disk.term);
 		me.led = (v[o].leads -> max(me.led, v[o].disk.term) : me.led)
 	}
 }
 
-#define missing ((only(MISSING) - 1) << OLD)
-#define excused (implies(keeps(excuse_a_minority), !quorum(missing | only(_pid))) -> missing : 0)
+#define excused (me.told_gone || implies(keeps(excuse_a_minority), !quorum(missing | only(_pid))) -> missing : 0)
 #define heard_all \
 	(keeps(hear_every_voter) -> (me.reported | excused | only(_pid)) == ALL : quorum(me.reported | only(_pid)))
 #define vouched \
@@ -141,6 +152,11 @@ active [NODES] proctype Node() {
 		assert((committed & (only(me.disk.term) - 1) & ~me.disk.log) == 0)
 	}
 	:: d_step {
+		GONE && me.leads && me.backers == only(_pid) && !has(missing, _pid) && !has(gone, me.disk.term);
+		printf("%d logs that the missing are gone\n", _pid);
+		gone = gone | only(me.disk.term)
+	}
+	:: d_step {
 		me.leads && quorum(me.backers);
 		printf("%d commits in term %d\n", _pid, me.disk.term);
 		committed = committed | only(me.disk.term);
@@ -159,7 +175,7 @@ active [NODES] proctype Node() {
 		enter(me, i);
 		me.stage = CATCHING_UP;
 		me.voted_up_to = me.highest;
-		i = 0; me.reported = 0; me.trusted = 0; me.highest = 0; me.led = 0;
+		i = 0; me.reported = 0; me.trusted = 0; me.highest = 0; me.led = 0; me.told_gone = false;
 		catch_up()
 	}
 	:: d_step {

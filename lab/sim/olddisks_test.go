@@ -8,7 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -143,5 +146,114 @@ func TestAnOldDiskThatHasNoTraceOfAGroupElectsNobodyWhoLacksAWrite(t *testing.T)
 			}
 			s.checkAnswers()
 		})
+	}
+}
+
+// The voters are 1, 3 and 8. While 8 is down, 2 replaces 1, which is then removed. After a power cut, 3 has an old disk and
+// 2 is late. Node 3 and node 8 both remember the old voters, and hear from a node of 8's site that 1 has been removed.
+func TestOneOldDiskLosesNoWriteAfterAnotherVoterWasRemoved(t *testing.T) {
+	s := newScript(t, 2, 5, 5)
+	s.ownedBy(1, 3, 8)
+	s.put(1, 0, bound)
+	s.sleep(12 * time.Second)
+	s.crash(s.byID[8])
+	s.sleep(time.Second)
+	old := s.byID[3].disk.clone()
+	now := plan.Nodes{2, 3, 8}
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Owner, Leader: 2, Replicas: now, Voters: now, Readers: plan.Nodes{2}})
+	s.sleep(5 * time.Second)
+	if len(s.holders(0)) != 2 {
+		t.Fatalf("the key is on %v", s.holders(0))
+	}
+	s.crash(s.byID[1])
+	next := s.nextMembership()
+	next.Members[0].Standing = membership.Removed
+	p := s.byID[2].process
+	p.Adopt(next)
+	p.input(func() { p.host.SetMembership(next) })
+	s.sleep(2 * time.Second)
+	s.put(2, 0, bound)
+
+	var stranger plan.NodeID // it has no dealings with node 3
+	for _, id := range []plan.NodeID{9, 10, 11, 12} {
+		known := false
+		for _, peer := range s.byID[id].process.host.Status().Peers {
+			known = known || peer.ID == 3 && peer.Health.Alive()
+		}
+		if !known {
+			stranger = id
+		}
+	}
+	if stranger == 0 {
+		t.Fatal("every node exchanges heartbeats with node 3")
+	}
+	for _, m := range s.machines {
+		s.crash(m)
+	}
+	s.byID[3].disk = old
+	s.byID[3].disk.unseen = true
+	s.bootAll(3, 8, stranger)
+	s.sleep(6 * time.Second)
+	s.expectNoFailure()
+	s.tryGet(8)
+	s.checkAnswers()
+}
+
+// removeFirst has node 1 of the voters 1, 2 and 3 fail, and be removed.
+func removeFirst(t *testing.T) *script {
+	s := newScript(t, 1, 1, 1)
+	s.ownedBy(2, 1, 3)
+	s.aim(keys.System.Start, plan.Layout{
+		Protocol: plan.Quorum, Leader: 2, Replicas: plan.Nodes{1, 2, 3}, Voters: plan.Nodes{1, 2, 3},
+	})
+	s.sleep(3 * time.Second)
+	s.put(2, 0, bound)
+	s.crash(s.byID[1])
+	s.sleep(time.Second)
+	next := s.nextMembership()
+	next.Members[0].Standing = membership.Removed
+	for _, m := range s.machines[1:] {
+		m.process.Adopt(next)
+		m.process.input(func() { m.process.host.SetMembership(next) })
+	}
+	return s
+}
+
+func TestNobodyWaitsForARemovedVoterOnceItsGroupHasLoggedThat(t *testing.T) {
+	s := removeFirst(t)
+	s.sleep(time.Second)
+	s.crash(s.byID[2])
+	s.crash(s.byID[3])
+	s.bootAll(2, 3)
+	s.sleep(2 * time.Second)
+	s.put(3, 0, bound)
+}
+
+// Node 3 restarts before the group has logged the removal, so it cannot tell that its plan is the present one.
+func TestARecoveryEndsTheWaitForAVoterThatHasOnlyJustBeenRemoved(t *testing.T) {
+	s := removeFirst(t)
+	s.crash(s.byID[3])
+	s.sleep(time.Second)
+	s.bootAll(3)
+	s.sleep(5 * time.Second)
+	if awaited := s.byID[3].process.host.Status().Awaited; !awaited.Has(1) {
+		t.Fatalf("node 3 waits for %v", awaited)
+	}
+	(&nemesis{operator: s.operator}).recoverAsOperators(recovery.Options{Apply: true}, 1)
+	s.put(3, 0, bound)
+	s.checkAnswers()
+}
+
+// Node 1 runs on, and node 3 is cut off. A write that nodes 1 and 2 alone acknowledged would be lost with node 2's disk.
+func TestAVoterThatIsGoneCountsForNothing(t *testing.T) {
+	s := removeFirst(t)
+	s.sleep(time.Second)
+	s.network.censor(func(_ *machine, m wire.Message) bool { return is[*wire.Membership](m) })
+	s.bootAll(1)
+	s.sleep(3 * time.Second)
+	s.sever(3)
+	o := s.startPuts(2, 0)
+	if s.sleep(3 * time.Second); o.answered() {
+		t.Errorf("%v was acknowledged", o)
 	}
 }

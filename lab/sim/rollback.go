@@ -39,6 +39,64 @@ func rollBackUnseen(n *nemesis, victims []*machine, lasts time.Duration) {
 	})
 }
 
+// rollBackBehindARemoval retires one machine while a second is down, cuts the power, and puts back a third's disk from
+// before that. Those two remember the retired voter, and come back first, with its successor to tell them of the removal.
+func rollBackBehindARemoval(n *nemesis, victims []*machine, lasts time.Duration) {
+	m, lasts := victims[0], max(lasts, 2*time.Second)
+	others := slices.DeleteFunc(shuffled(n.world, n.machines), func(other *machine) bool { return other == m })
+	i := slices.IndexFunc(others, func(other *machine) bool { return len(n.siteOf(other)) > 1 })
+	if i < 0 || len(others) < 3 || !n.scenario.controlled || !n.canLose(m) {
+		return
+	}
+	retiring, stale := others[i], others[(i+1)%len(others)]
+	crash(n, []*machine{stale}, 4*lasts)
+	copied, id, deadline := m.disk.clone(), retiring.disk.id, n.now+3*lasts
+	decommission(n, []*machine{retiring}, lasts)
+	var watch func()
+	watch = func() {
+		if retiring.disk.id == id && n.now < deadline {
+			n.until(20*time.Millisecond, watch)
+		}
+		if retiring.disk.id == id || m.disk.id != copied.id || !n.canLoseWhile(stale, m) {
+			return
+		}
+		n.note("old disk behind a removal", "n%d, beside n%d", m.disk.id, stale.disk.id)
+		for _, each := range n.machines {
+			n.crash(each)
+			down := 2 * lasts
+			if each == m || each == stale || each == retiring {
+				down = n.between(0, time.Second)
+			}
+			n.until(down, func() { n.boot(each, false) })
+		}
+		m.disk, n.backup = copied, nil
+		m.disk.unseen = true
+	}
+	watch()
+}
+
+// giveUpRemoved stands in for the recovery that is needed if a voter restarts between another's removal and the plan
+// that records it. An operator runs that only once everything else has been mended for a while.
+func (n *nemesis) giveUpRemoved(calmFor time.Duration) {
+	const every, patience = 500 * time.Millisecond, 3 * time.Second
+	if n.over() != nil || n.allServe() != nil {
+		calmFor = 0
+	}
+	for _, m := range n.machines {
+		if calmFor < patience {
+			break
+		}
+		p := m.process
+		for _, id := range p.host.Status().Awaited {
+			if n.members.Removed(id) {
+				n.note("removed voter given up", "n%d by n%d", id, p.id)
+				p.input(func() { p.host.ExcuseOld(id) })
+			}
+		}
+	}
+	n.after(every, func() { n.giveUpRemoved(calmFor + every) })
+}
+
 // forgiveUnseen stops counting an old disk as lost once every peer has accepted it, and it has caught up.
 func (c *cluster) forgiveUnseen() {
 	for _, m := range c.machines {

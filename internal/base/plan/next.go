@@ -36,7 +36,9 @@ func Next(p *Plan, leader NodeID, need Need, condition func(NodeID) Condition) S
 	next := *p
 	next.Epoch++
 	next.Readers = nextReaders(p, leader, condition)
-	if !slices.Equal(next.Readers, p.Readers) {
+	next.Gone = nextGone(p, condition)
+	newlyGone := slices.ContainsFunc(next.Gone, func(id NodeID) bool { return !p.Gone.Has(id) })
+	if newlyGone || !slices.Equal(next.Readers, p.Readers) {
 		// Readers go first, so that a new leader can read from the moment that it is elected.
 		if len(p.Outgoing) == 0 || TransferTarget(p, leader, condition) == 0 {
 			changeMembers(&next, leader, need, condition)
@@ -56,6 +58,16 @@ func Next(p *Plan, leader NodeID, need Need, condition func(NodeID) Condition) S
 func (p *Plan) Reached(leader NodeID) bool {
 	actual := Layout{p.Goal.Protocol, leader, p.Replicas, p.Voters, p.ReaderNodes()}
 	return len(p.Outgoing) == 0 && actual.Equal(p.Goal)
+}
+
+// nextGone returns the voters that p or its leader knows to have been removed.
+func nextGone(p *Plan, condition func(NodeID) Condition) (gone Nodes) {
+	for _, id := range p.Replicas {
+		if p.Votes(id) && (p.Gone.Has(id) || condition(id).Removed) {
+			gone = append(gone, id)
+		}
+	}
+	return gone
 }
 
 // nextReaders returns the readers of the next plan: those of the goal that are fit to read. Unless the goal is Quorum

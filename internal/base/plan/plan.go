@@ -147,6 +147,9 @@ type Plan struct {
 	Readers  []Reader // among Replicas, at most one on a node
 	Goal     Layout   // any leader carries on towards it, so no switch is left half done
 	Switches uint64   // how often the goal's protocol, or the sites that lead or read, have changed
+	// Gone is the voters that have been removed from the cluster. Nothing of theirs counts from this plan on, so a
+	// majority of the others holds all that was committed before it.
+	Gone Nodes
 }
 
 // Reader returns the plan's reader on node.
@@ -180,6 +183,7 @@ func (p *Plan) Code(c *codec.Coder) {
 	codec.Values(c, 5, &p.Readers)
 	codec.Struct(c, 6, &p.Goal)
 	codec.Uint(c, 7, &p.Switches)
+	codec.Struct(c, 8, &p.Gone)
 }
 
 // A Descriptor says where a group's keys were to be found, as of an epoch.

@@ -83,9 +83,11 @@ type View interface {
 	Rebooted(id plan.NodeID, within time.Duration) bool
 	// Confirmed reports whether a node has found nothing wrong with the disk that this one booted from.
 	Confirmed(plan.NodeID) bool
-	// DiskLost reports whether there is no use in waiting to hear what a node's disk holds.
+	// DiskLost reports whether there is no use in waiting to hear what a node's disk holds: it has been found old,
+	// or a recovery has given it up.
 	DiskLost(plan.NodeID) bool
-	// DiskMissing reports whether a node cannot say what its disk holds, although that may be sound and matter.
+	// DiskMissing reports whether a node cannot say what its disk holds, although that may matter: its machine is
+	// empty, or it has been removed.
 	DiskMissing(plan.NodeID) bool
 }
 
@@ -209,8 +211,10 @@ func (p *Peers) Confirmed(id plan.NodeID) bool { return id == p.self || p.Rollba
 
 // DiskLost implements View.
 func (p *Peers) DiskLost(id plan.NodeID) bool {
-	return p.members.Removed(id) || p.Rollback.known(id).old
+	return p.members.Fenced.Has(id) || p.Rollback.known(id).old
 }
 
 // DiskMissing implements View.
-func (p *Peers) DiskMissing(id plan.NodeID) bool { return p.Rollback.known(id).empty }
+func (p *Peers) DiskMissing(id plan.NodeID) bool {
+	return p.members.Removed(id) || p.Rollback.known(id).empty
+}

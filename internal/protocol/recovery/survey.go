@@ -172,6 +172,19 @@ func (s *survey) named() (missing plan.Nodes) {
 	return missing
 }
 
+// counted returns the voters that the groups still count, as their newest replicas have them.
+func (s *survey) counted() (voters plan.Nodes) {
+	for _, r := range s.replicas() {
+		p := &r.Plans[0]
+		for _, id := range p.Replicas {
+			if p.Votes(id) && !p.Gone.Has(id) && !voters.Has(id) && r == s.groups[r.Group].newest() {
+				voters = voters.With(id)
+			}
+		}
+	}
+	return voters
+}
+
 func (g *remains) led() bool {
 	return slices.ContainsFunc(g.replicas, func(r *Replica) bool { return r.Leads })
 }

@@ -131,7 +131,7 @@ func (l *Leadership) memberCondition(id plan.NodeID) plan.Condition {
 	member, _ := l.node.Peers.Membership().Member(id)
 	health, f := l.node.Peers.Health(id), l.follower(id)
 	_, keepsUp := l.Lag(id)
-	c := plan.Condition{Site: member.Site, Removed: member.Standing == membership.Removed}
+	c := plan.Condition{Site: member.Site, Removed: member.Standing == membership.Removed || l.Newest().Gone.Has(id)}
 	c.Alive = health.Alive() && health != liveness.Leaving && !c.Removed
 	c.CaughtUp = c.Alive && keepsUp
 	c.Lagging = c.Alive && !keepsUp && f != nil && f.HasData()

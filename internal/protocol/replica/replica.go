@@ -181,7 +181,8 @@ func (r *Replica) Steering() *Steering { return &r.steering }
 
 // Receive takes in a message from another replica.
 func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
-	if r.election.Ignores(from) {
+	// Rollback checks do without a voter that is gone, so it must count for nobody, itself included.
+	if gone := r.Newest().Gone; gone.Has(from) || gone.Has(r.node.Self) || r.election.Ignores(from) {
 		return
 	}
 	r.out.Wake = true

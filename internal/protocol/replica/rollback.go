@@ -39,12 +39,13 @@ func (r *Replica) answerLogQuery(from plan.NodeID, query *wire.LogQuery) {
 	r.send(from, &wire.LogReport{
 		Group: r.state.ID, Nonce: query.Nonce, Term: r.Term(), Last: r.log.Last(),
 		Trusted: r.check.Trusted(), Leads: r.lead != nil, Epoch: p.Epoch, Voters: p.Voters, Outgoing: p.Outgoing,
+		Gone: p.Gone,
 	})
 }
 
 func (r *Replica) known() rollback.Known {
 	p := r.committedPlan()
-	return rollback.Known{Epoch: p.Epoch, Voters: p.Voters, Outgoing: p.Outgoing, Replicas: r.state.Plan.Replicas}
+	return rollback.Known{Epoch: p.Epoch, Voters: p.Voters, Outgoing: p.Outgoing, Gone: p.Gone, Replicas: r.state.Plan.Replicas}
 }
 
 func (r *Replica) evaluateReports() {

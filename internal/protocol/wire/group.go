@@ -81,8 +81,8 @@ type (
 		Trusted bool           // the sender has forgotten no committed entry itself
 		Leads   bool
 		// The last plan that the sender knows to be committed.
-		Epoch            plan.Epoch
-		Voters, Outgoing plan.Nodes
+		Epoch                  plan.Epoch
+		Voters, Outgoing, Gone plan.Nodes
 	}
 
 	// DelegateSnapshot asks a replica to send a snapshot in its leader's place. With no
@@ -251,6 +251,7 @@ func (m *LogReport) Code(c *codec.Coder) {
 	codec.Uint(c, 7, &m.Epoch)
 	codec.Struct(c, 8, &m.Voters)
 	codec.Struct(c, 9, &m.Outgoing)
+	codec.Struct(c, 10, &m.Gone)
 }
 
 // Code implements codec.Value.

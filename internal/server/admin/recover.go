@@ -75,7 +75,11 @@ func (s *server) recover(ctx context.Context, _ *loop.Loop, request RecoverReque
 	names := func(ids plan.Nodes) []string {
 		found := []string{}
 		for _, id := range ids {
-			found = append(found, memberOf(result.Membership, id).Name)
+			m := memberOf(result.Membership, id)
+			if holder, held := registry.Named(result.Membership, m.Name); held && holder.ID != id && !request.Apply {
+				m.Name = recovery.FullName(m) // the plan's names are given back in --lost
+			}
+			found = append(found, m.Name)
 		}
 		slices.Sort(found)
 		return found

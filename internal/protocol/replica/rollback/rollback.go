@@ -20,6 +20,9 @@
 // an entry that this replica has forgotten, so it is excused only if they cannot have been a majority together, as with
 // one of five voters. Otherwise the replica waits for as long as it takes, and says for whom. No minority of old disks
 // can then lose a committed entry, and nor can one old disk beside any number of missing ones.
+//
+// The disk of a voter that has been removed is only missing, until a committed plan has it as gone. A removal shows
+// that the group's present voters could do without it, and the plan that a check goes by may be an earlier one.
 package rollback
 
 import (
@@ -120,16 +123,16 @@ func (c *Check) Record(node *env.Node, from plan.NodeID, m *wire.LogReport) {
 
 // Known is what a replica knows of its group from its own disk. It is empty if the node has no replica.
 type Known struct {
-	Epoch            plan.Epoch // of the last committed plan,
-	Voters, Outgoing plan.Nodes // which has these
-	Replicas         plan.Nodes // of the applied plan
+	Epoch                  plan.Epoch // of the last committed plan,
+	Voters, Outgoing, Gone plan.Nodes // which has these
+	Replicas               plan.Nodes // of the applied plan
 }
 
 // latest returns what is known, with the voters of a later plan if one has been reported.
 func (c *Check) latest(k Known) Known {
 	for _, r := range c.reports {
 		if r.Epoch > k.Epoch {
-			k.Epoch, k.Voters, k.Outgoing = r.Epoch, r.Voters, r.Outgoing
+			k.Epoch, k.Voters, k.Outgoing, k.Gone = r.Epoch, r.Voters, r.Outgoing, r.Gone
 		}
 	}
 	return k
@@ -202,13 +205,13 @@ func (c *Check) excused(node *env.Node, k Known) plan.Nodes {
 	k = c.latest(k)
 	witnessed := func(voters plan.Nodes) bool { // every majority of them has one that can report
 		doubtful := slices.DeleteFunc(slices.Clone(voters), func(id plan.NodeID) bool {
-			return id != node.Self && !diskless(node, id)
+			return k.Gone.Has(id) || id != node.Self && !diskless(node, id)
 		})
 		return len(doubtful) < voters.Majority()
 	}
 	spare := witnessed(k.Voters) && witnessed(k.Outgoing)
 	return slices.DeleteFunc(c.Voters(k), func(id plan.NodeID) bool {
-		return !node.Peers.DiskLost(id) && !(spare && node.Peers.DiskMissing(id))
+		return !k.Gone.Has(id) && !node.Peers.DiskLost(id) && !(spare && node.Peers.DiskMissing(id))
 	})
 }
 

@@ -24,12 +24,14 @@ func (s *script) run(c envtest.Command) {
 	switch c.Name {
 	case "plan":
 		s.known = Known{Epoch: 1, Voters: c.Option("voters", "").Nodes(), Outgoing: c.Option("outgoing", "").Nodes()}
+		s.known.Gone = c.Option("gone", "").Nodes()
 		s.known.Replicas = plan.NewNodes(append(check.Voters(s.known), c.Option("learners", "").Nodes()...)...)
 	case "report":
 		check.Record(node, c.Arg(0).Node(), &wire.LogReport{
 			Nonce: uint32(c.Option("boot", "1").Int()), Trusted: c.Has("trusted"), Leads: c.Has("leads"),
 			Term: c.Option("term", "3").Uint(), Last: c.Option("last", "3/5").Position(),
 			Epoch: plan.Epoch(c.Option("epoch", "").Int()), Voters: c.Option("voters", "").Nodes(),
+			Gone: c.Option("gone", "").Nodes(),
 		})
 		fallthrough
 	case "weigh":
