@@ -19,7 +19,7 @@ var (
 		crash, crash, powerCut, pauseProcess, isolate, isolate, cutOneWay, cutSomeLinks, blockLane,
 		losePackets, delayPackets, stickDisk, slowDisk, stepClock, leave, wipe, rollBack, overload,
 		loseOneKind, loseOneKind, capDisk, flap, wrongMount, wrongMount, decommission, splitUnderCommits,
-		rollBackUnseen, rollBackBehindARemoval,
+		rollBackUnseen, rollBackBesideAnEmptyDisk, rollBackBehindARemoval,
 	}
 )
 

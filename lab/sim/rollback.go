@@ -39,16 +39,52 @@ func rollBackUnseen(n *nemesis, victims []*machine, lasts time.Duration) {
 	})
 }
 
-// rollBackBehindARemoval retires one machine while a second is down, cuts the power, and puts back a third's disk from
-// before that. Those two remember the retired voter, and come back first, with its successor to tell them of the removal.
-func rollBackBehindARemoval(n *nemesis, victims []*machine, lasts time.Duration) {
-	m, lasts := victims[0], max(lasts, 2*time.Second)
-	others := slices.DeleteFunc(shuffled(n.world, n.machines), func(other *machine) bool { return other == m })
-	i := slices.IndexFunc(others, func(other *machine) bool { return len(n.siteOf(other)) > 1 })
-	if i < 0 || len(others) < 3 || !n.scenario.controlled || !n.canLose(m) {
+// threeVoters returns a key whose group is to have three voters, and those, with the leader first. There may be none.
+func (n *nemesis) threeVoters() (key int, voters []*machine) {
+	for _, key := range n.Perm(n.scenario.keys) {
+		if leader, goal := n.leaderOf(keyName(key)); leader != nil && len(goal.Voters) == 3 && goal.Voters.Has(leader.disk.id) {
+			others := shuffled(n.world, goal.Voters.Without(leader.disk.id))
+			return key, []*machine{leader, n.byID[others[0]], n.byID[others[1]]}
+		}
+	}
+	return 0, nil
+}
+
+// rollBackBesideAnEmptyDisk has two of three voters make a write behind a cut. One comes back with a disk from before
+// it, and the other at first with none.
+func rollBackBesideAnEmptyDisk(n *nemesis, _ []*machine, lasts time.Duration) {
+	key, voters := n.threeVoters()
+	if voters == nil || !n.canLose(voters[1]) {
 		return
 	}
-	retiring, stale := others[i], others[(i+1)%len(others)]
+	const forgotten = 400 * time.Millisecond
+	near, m, copied := voters[:2], voters[1], voters[1].disk.clone()
+	n.cut(allLanes, forgotten+10*time.Millisecond, func(from, to int) bool { return among(near, from) != among(near, to) })
+	o := n.clients.workload.blank()
+	o.then = []step{n.clients.workload.put(o, key)}
+	n.clients.send(near[0].process, o, func() {})
+	n.until(forgotten, func() {
+		if m.disk.id != copied.id || !n.canLose(m) {
+			return
+		}
+		n.note("old disk beside an empty one", "n%d and n%d", m.disk.id, near[0].disk.id)
+		crash(n, []*machine{m}, lasts/4)
+		m.disk, n.backup = copied, nil
+		m.disk.unseen = true
+		wrongMount(n, near[:1], lasts+4*time.Second)
+	})
+}
+
+// rollBackBehindARemoval retires one of three voters while a second is down, cuts the power, and puts back a third's disk from
+// before that. Those two remember the retired voter, and come back first, with its successor to tell them of the removal.
+func rollBackBehindARemoval(n *nemesis, _ []*machine, _ time.Duration) {
+	_, voters := n.threeVoters()
+	i := slices.IndexFunc(voters, func(m *machine) bool { return len(n.siteOf(m)) > 1 })
+	if i < 0 || !n.scenario.controlled || !n.canLose(voters[(i+1)%3]) {
+		return
+	}
+	retiring, m, stale := voters[i], voters[(i+1)%3], voters[(i+2)%3]
+	const lasts = 9 * time.Second // a drain may have to wait until the controller gives up on the voter that is down
 	crash(n, []*machine{stale}, 4*lasts)
 	copied, id, deadline := m.disk.clone(), retiring.disk.id, n.now+3*lasts
 	decommission(n, []*machine{retiring}, lasts)
@@ -63,7 +99,7 @@ func rollBackBehindARemoval(n *nemesis, victims []*machine, lasts time.Duration)
 		n.note("old disk behind a removal", "n%d, beside n%d", m.disk.id, stale.disk.id)
 		for _, each := range n.machines {
 			n.crash(each)
-			down := 2 * lasts
+			down := lasts
 			if each == m || each == stale || each == retiring {
 				down = n.between(0, time.Second)
 			}

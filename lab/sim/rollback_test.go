@@ -210,11 +210,15 @@ func TestAnOldDiskBesideAnEmptyOneLosesNoWrite(t *testing.T) {
 	s.crash(s.byID[2])
 	s.byID[2].disk = old
 	s.byID[2].disk.unseen = true
+	s.sleep(time.Second)
 	s.bootAll(2, 3)
 	s.sleep(3 * time.Second)
 	s.excuse(1)
 	s.sleep(3 * time.Second)
 	s.expectNoFailure()
+	if s.byID[2].disk.id != 2 {
+		t.Fatal("the old disk was noticed")
+	}
 	s.tryGet(3)
 	s.checkAnswers()
 }
