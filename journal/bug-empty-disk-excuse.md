@@ -28,7 +28,7 @@ advise `shapeshift init`.
 
 `TestAnOldDiskBesideAnUnmountedOneLosesNoWrite` and `TestOneOldDiskLosesNoWriteAfterAnotherVoterWasRetired` run real processes.
 The simulation has `TestAnOldDiskBesideAnEmptyOneLosesNoWrite`. Its seeds used to start no wrong mount while an old disk was about, and now aim one at that
-disk's witnesses. In `spec/restart.pml` the rule is `excuse_a_minority`.
+disk's witnesses. With the old rule 20 of 495 fail. In `spec/restart.pml` the rule is `excuse_a_minority`.
 
 These asserted the old behaviour. Each now checks the wait as well, gives the disk up, and goes on to the same end:
 

@@ -29,9 +29,15 @@ Until then a removed voter counts as [missing](bug-empty-disk-excuse.md), like o
 The seeds have a new fault, `rollBackBehindARemoval`. They also stand in for the operator: once all faults have been over for three seconds, a removed voter that is
 still awaited is given up.
 
+## What the new seeds found
+
+A node was removed 2 ms after it failed, and its leader then made it one of two voters, so the group never had a majority again. It had just restarted, so the
+leader did not count on it yet, and the removal took that for silence. A group's status now lists every replica that its leader hears from, and none of
+those is spared. Test: `TestNoGroupSparesANodeThatHasOnlyJustAskedAboutItsDisk`.
+
 ## What it cost
 
 - Availability. If one of three voters is removed, or has its name taken over, and another restarts before the group has logged that, the group is down until
   `shapeshift recover`. That is a window of under a second, while the group has a leader. Logging the entry before the removal would close it.
 - One more entry in each group in which a removed node voted.
-- `Plan` and `LogReport` each have a new field. Old files read as before. An older binary would not keep the rule.
+- `Plan`, `LogReport` and `GroupStatus` each have a new field. Old files read as before. An older binary would not keep the rule.

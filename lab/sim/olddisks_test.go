@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -255,5 +256,27 @@ func TestAVoterThatIsGoneCountsForNothing(t *testing.T) {
 	o := s.startPuts(2, 0)
 	if s.sleep(3 * time.Second); o.answered() {
 		t.Errorf("%v was acknowledged", o)
+	}
+}
+
+// Node 3 fails just after it has asked about its disk. Until the leader notices, it may yet make node 3 a voter.
+func TestNoGroupSparesANodeThatHasOnlyJustAskedAboutItsDisk(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.ownedBy(1, 2, 3)
+	s.sleep(time.Second)
+	s.crash(s.byID[3])
+	s.bootAll(3)
+	s.expect(bound, func() error {
+		if !s.byID[3].process.host.DiskTrusted() {
+			return errors.New("node 3 is still checking its disk")
+		}
+		return nil
+	})
+	s.put(1, 0, bound)
+	s.sleep(100 * time.Millisecond)
+	s.crash(s.byID[3])
+	led, _ := s.byID[1].process.host.Led(keys.Users.Start, 1)
+	if g := led[0]; g.Live.Has(3) || g.Spares(3, s.members) {
+		t.Errorf("the group is %+v", g)
 	}
 }

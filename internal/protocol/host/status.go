@@ -170,6 +170,7 @@ func (rep *localReplica) status() *wire.GroupStatus {
 		Switching: rep.replica.Steering().Switching() || rebuilding, InForce: rep.replica.Steering().InForce() && !rebuilding,
 		Usage: rep.size.Usage(), Latencies: rep.host.controller.Latencies(state.ID), Comparison: state.Comparison, Blocker: rep.blocker(),
 	}
+	status.Heard = rep.replica.Leadership().Heard()
 	if newest := rep.replica.Newest(); newest != state.Plan {
 		status.Pending = newest
 	}

@@ -126,6 +126,13 @@ func (l *Leadership) Live() plan.Nodes {
 	})
 }
 
+// Heard returns the replicas that are alive. Any of them may turn out to hold the data, and be made a voter, at any moment.
+func (l *Leadership) Heard() plan.Nodes {
+	return slices.DeleteFunc(slices.Clone(l.state.Plan.Replicas), func(id plan.NodeID) bool {
+		return !l.memberCondition(id).Alive
+	})
+}
+
 // memberCondition is the part of a node's condition by which package plan permits a change of voters or replicas.
 func (l *Leadership) memberCondition(id plan.NodeID) plan.Condition {
 	member, _ := l.node.Peers.Membership().Member(id)

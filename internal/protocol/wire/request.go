@@ -167,6 +167,7 @@ type GroupStatus struct {
 	Pending     *plan.Plan // a later one, if the leader's log has one that is not yet applied
 	Leader      plan.NodeID
 	Live        plan.Nodes // the replicas that the leader hears from, and knows to hold the data
+	Heard       plan.Nodes // all that it hears from
 	Switching   bool       // the plan has not reached its goal
 	InForce     bool       // it has, or lacks only readers on nodes that are quarantined
 	Usage       Usage
@@ -178,10 +179,11 @@ type GroupStatus struct {
 }
 
 // Spares reports whether the group is shown to work without a node, and without those that a membership has
-// removed. Its leader must have lost touch with that node, or it could still give it a prepare record.
+// removed. Its leader must have lost touch with that node, or it could still give it a prepare record, or a vote.
 func (s *GroupStatus) Spares(node plan.NodeID, r *membership.View) bool {
 	live := slices.DeleteFunc(slices.Clone(s.Live), r.Removed)
-	return !s.Live.Has(node) && s.Plan.Works(live) && (s.Pending == nil || s.Pending.Works(live))
+	inTouch := s.Live.Has(node) || s.Heard.Has(node)
+	return !inTouch && s.Plan.Works(live) && (s.Pending == nil || s.Pending.Works(live))
 }
 
 // Usage is about how much a group holds.

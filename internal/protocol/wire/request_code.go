@@ -55,6 +55,7 @@ func (s *GroupStatus) Code(c *codec.Coder) {
 	codec.Struct(c, 13, &s.Blocker)
 	codec.Optional(c, 14, &s.Explanation)
 	codec.Optional(c, 15, &s.Partner)
+	codec.Struct(c, 16, &s.Heard)
 }
 
 // Code implements codec.Value.

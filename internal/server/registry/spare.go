@@ -76,7 +76,7 @@ func checkSpared(groups []census.Group, m membership.Member, r *membership.View)
 	switch id := g.Descriptor.Group; {
 	case g.Down:
 		return Needed{Text: fmt.Sprintf("group %d is down, and may need the disk of %s: %s", id, m.Name, r.Explain(g.Blocker))}
-	case g.Live.Has(m.ID):
+	case g.Live.Has(m.ID) || g.Heard.Has(m.ID):
 		return Needed{Text: fmt.Sprintf("group %d still hears from %s", id, m.Name), Running: true}
 	default:
 		live := func(id plan.NodeID) bool { return id == m.ID || g.Live.Has(id) }
