@@ -4,6 +4,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
@@ -12,7 +13,11 @@ import (
 
 // applyStable applies stable entries within a budget, and reports whether it has used that up.
 func (rep *localReplica) applyStable() (more bool, err error) {
+	rep.copies.flushed = 0
 	for range rep.host.node.Knobs.ApplyBudget {
+		if rep.copies.flushed >= copiesPerFlush {
+			break
+		}
 		e := rep.replica.Next()
 		if e == nil || rep.gone || !rep.host.reads.Ready(rep, e, rep.state()) {
 			return false, nil
@@ -24,12 +29,17 @@ func (rep *localReplica) applyStable() (more bool, err error) {
 	return true, nil
 }
 
-// applyAll applies the rest of a sealed replica's log, which is known to be committed up to an index.
-func (rep *localReplica) applyAll(committed uint64) error {
+// applyAll applies the rest of a sealed replica's log, as a recovery has ordered.
+func (rep *localReplica) applyAll(order recovery.Exhaust) error {
+	committed := order.Committed
 	rep.replica.Exhaust(committed)
 	rep.drain()
+	exhauster, err := recovery.NewExhauster(order, flatReplica{rep.replica}.Unapplied(), rep.host.store)
+	if err != nil {
+		return err
+	}
 	for e := rep.replica.NextForced(committed); e != nil; e = rep.replica.NextForced(committed) {
-		applied, err := rep.apply(e)
+		applied, err := rep.apply(exhauster.Take(rep.state(), e))
 		if err != nil {
 			return err
 		}
@@ -120,7 +130,8 @@ func (rep *localReplica) account(e *replica.Entry) (save bool) {
 	if h.witness != nil {
 		h.witness(rep.state(), e)
 	}
-	return rep.size.Applied(e)
+	copied := rep.accountCopies()
+	return rep.size.Applied(e) || copied
 }
 
 // applied tells the node's other parts of an entry, once any state that it changes has been saved.

@@ -22,6 +22,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
+	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
@@ -46,6 +47,7 @@ type process struct {
 	credentials *certs.Credentials // nil without TLS
 	metrics     *metrics
 	incarnation atomic.Pointer[incarnation] // nil between incarnations
+	overdue     chan error                  // the failure that ends the last one, if it has not in stopTimeout
 }
 
 // Run runs a node until ctx ends, and then stops it gracefully. An error is one line for the operator.
@@ -58,12 +60,14 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.check(); err != nil {
 		return err
 	}
-	p := &process{Config: config, givenPeer: config.ListenPeer}
+	p := &process{Config: config, givenPeer: config.ListenPeer, overdue: make(chan error, 1)}
 	p.metrics = newMetrics(p.incarnation.Load)
 	ended := make(chan error, 1)
 	go func() { ended <- p.run(ctx) }()
 	select {
 	case err := <-ended:
+		return err
+	case err := <-p.overdue:
 		return err
 	case <-ctx.Done():
 	}
@@ -164,6 +168,7 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	listener = socket.Limit(listener, connectionPlaces().admin, p.Logger)
 	if p.credentials != nil {
 		listener = tls.NewListener(listener, p.credentials.AdminListener())
 	}
@@ -189,6 +194,14 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 			Recorder: p.newRecorder(ctx),
 			Hosts:    hosts,
 		}),
+		ConnState: func(c net.Conn, state http.ConnState) {
+			switch {
+			case state == http.StateActive: // a request has been read, and so any handshake is over
+				socket.Trust(c.LocalAddr())
+			case state == http.StateIdle && p.credentials == nil:
+				socket.Distrust(c.LocalAddr())
+			}
+		},
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),
