@@ -26,7 +26,14 @@ func (s *script) recoverFrom(lost ...*machine) []recovery.Span {
 	if newNemesis(s.operator, s.clients).recoverAsOperators(s.givingUp(), 1); s.failure != nil {
 		s.t.Fatal(s.failure)
 	}
-	return s.loss.spans
+	var spans []recovery.Span
+	for _, span := range s.loss.spans { // an operator who is interrupted, and runs it again, is told some twice
+		same := func(told recovery.Span) bool { return told.Keys == span.Keys && told.From == span.From }
+		if !slices.ContainsFunc(spans, same) {
+			spans = append(spans, span)
+		}
+	}
+	return spans
 }
 
 func TestARecoveryEndsTheWaitForASiteThatNeverReturnsFromAPowerCut(t *testing.T) {

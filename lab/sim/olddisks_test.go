@@ -12,7 +12,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -240,7 +239,9 @@ func TestARecoveryEndsTheWaitForAVoterThatHasOnlyJustBeenRemoved(t *testing.T) {
 	if awaited := s.byID[3].process.host.Status().Awaited; !awaited.Has(1) {
 		t.Fatalf("node 3 waits for %v", awaited)
 	}
-	(&nemesis{operator: s.operator}).recoverAsOperators(recovery.Options{Apply: true}, 1)
+	if spans := s.recoverFrom(); len(spans) > 0 {
+		t.Errorf("%+v were rebuilt", spans)
+	}
 	s.put(3, 0, bound)
 	s.checkAnswers()
 }

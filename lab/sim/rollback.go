@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 )
 
 // rollBackUnseen puts back a copy of a disk that few other nodes, or none, can tell from the one that it
@@ -118,14 +120,15 @@ func (n *nemesis) giveUpRemoved(calmFor time.Duration) {
 	if n.over() != nil || n.allServe() != nil {
 		calmFor = 0
 	}
-	for _, m := range n.machines {
-		if calmFor < patience {
-			break
-		}
-		p := m.process
-		for _, id := range p.host.Status().Awaited {
-			if n.members.Removed(id) {
-				n.note("removed voter given up", "n%d by n%d", id, p.id)
+	var awaited []plan.NodeID
+	for i := 0; calmFor >= patience && i < len(n.machines); i++ {
+		awaited = append(awaited, n.machines[i].process.host.Status().Awaited...)
+	}
+	for _, id := range plan.NewNodes(awaited...) {
+		if n.members.Removed(id) {
+			n.note("removed voter given up", "n%d", id)
+			for _, m := range n.machines {
+				p := m.process
 				p.input(func() { p.host.ExcuseOld(id) })
 			}
 		}
