@@ -77,7 +77,7 @@ func TestWritesDoNotWaitWithoutBoundOnASmallSlot(t *testing.T) {
 	}
 }
 
-// A node loses its disk, and 300 groups that are all but empty are to be refilled on it. One of them is then pinned there.
+// A node loses its disk, and 300 groups that are all but empty are to be refilled on it. A few of them are then pinned there.
 func TestAPinIsInForceInTimeDuringARefill(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "bug-refill-burst.md", `the pin took`) {
@@ -94,19 +94,27 @@ func TestAPinIsInForceInTimeDuringARefill(t *testing.T) {
 	s.tell(func(*membership.View) {})
 	s.sleep(time.Second)
 
-	var waiting string
+	var waiting, pinned []string
 	for start, r := range s.leaders() {
 		if !r.State().Plan.Voters.Has(4) && start < keyName(1) {
-			waiting = max(waiting, start)
+			waiting = append(waiting, start)
 		}
 	}
+	slices.Sort(waiting)
+	for i := len(waiting) - 1; i > 0; i -= groups / 5 { // any one may happen to be early in the queue
+		pinned = append(pinned, waiting[i])
+	}
 	s.tell(func(next *membership.View) {
-		next.Policies = next.Policies.With(policy.Policy{Prefix: keys.Bare(waiting), Pin: plan.Owner, PinLeader: "C"})
+		for _, start := range pinned {
+			next.Policies = next.Policies.With(policy.Policy{Prefix: keys.Bare(start), Pin: plan.Owner, PinLeader: "C"})
+		}
 	})
 	began := s.now
 	s.expect(5*time.Minute, func() error {
-		if m, goal := s.leaderOf(waiting); m != s.byID[4] || goal.Protocol != plan.Owner {
-			return fmt.Errorf("the goal is %v", goal)
+		for _, start := range pinned {
+			if m, goal := s.leaderOf(start); m != s.byID[4] || goal.Protocol != plan.Owner {
+				return fmt.Errorf("the goal is %v", goal)
+			}
 		}
 		return nil
 	})
