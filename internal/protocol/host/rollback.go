@@ -9,6 +9,10 @@ import (
 
 // This file feeds the checks for an old disk. rollback.Boot has the reasons.
 
+// seekAgainAfter spaces the searches for a key that cannot be found. The router makes one search in a tick, and must have
+// most of them left for clients.
+const seekAgainAfter = 8 * TickInterval
+
 // checkDisk ends the node's rollback check, and then the checks of new replicas, once enough peers have been heard.
 func (h *Host) checkDisk() {
 	peers := h.node.Peers
@@ -25,7 +29,9 @@ func (h *Host) checkDisk() {
 	h.node.Leases.RefusalsRecovered()
 	unchecked := func(rep *localReplica) bool { return !rep.replica.RollbackCheck().Passed() }
 	if len(h.replicas.Installing()) == 0 && !slices.ContainsFunc(h.replicas.All(), unchecked) {
-		if key, missing := h.boot.Account(h.node.Self, h.replicas.Keys(), &h.router.Directory); missing {
+		key, missing := h.boot.Account(h.node.Self, h.replicas.Keys(), &h.router.Directory)
+		if missing && (key != h.soughtKey || h.node.Clock.Since(h.soughtAt) > seekAgainAfter) {
+			h.soughtKey, h.soughtAt = key, h.node.Clock.Now()
 			h.router.Locate(key)
 		}
 	}
@@ -34,10 +40,13 @@ func (h *Host) checkDisk() {
 // DiskTrusted reports whether every peer has accepted this boot, and every replica has passed its check.
 func (h *Host) DiskTrusted() bool { return h.boot.Trusted() }
 
-// ExcuseEmpty tells the host that a member's machine is running without a usable disk. Until that
-// member is heard from, no rollback check waits for it to report. It could not be removed from
-// the membership otherwise, since that needs every group to be up.
+// ExcuseEmpty tells the host that a member's machine is running without a usable disk. That may only be unmounted, so
+// the member is excused only from the rollback checks that are sound without it, and only until it is heard from.
 func (h *Host) ExcuseEmpty(id plan.NodeID) { h.node.Peers.Rollback.NoteEmpty(id) }
+
+// ExcuseOld tells the host that a member's disk has been found old. No rollback check waits for it to report. It could
+// not be removed from the membership otherwise, since that needs every group to be up.
+func (h *Host) ExcuseOld(id plan.NodeID) { h.node.Peers.Rollback.NoteOld(id) }
 
 // witnessesAwaited returns the voters whose reports are wanted by a replica's check, or before the node may
 // vote in a group that it lacks.
