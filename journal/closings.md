@@ -78,4 +78,4 @@ Under `rowaa` it took 1% of a core and 8 kB a second more in the first minute af
 ## A limit
 
 A voter with an old disk does not know what it granted. It assumes the most that it could have granted by its present clock. That is too low
-only if the cluster time had leapt ahead, and nobody that it can reach has heard so.
+only if the cluster time had leapt ahead, and nobody that it can reach has heard so. [That has since been fixed](bug-forgotten-ceiling.md).

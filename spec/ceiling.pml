@@ -4,6 +4,7 @@
  *
  * A ceiling is one bit: high if it reaches some revision, and otherwise low. There are two voters, a
  * peer and the holder itself. Both restart, and heartbeats are late, lost or repeated. No clock appears.
+ * The disk keeps what was synced: forgotten.pml has voters whose disks are old.
  */
 
 #include "rules.pml"

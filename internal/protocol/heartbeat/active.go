@@ -46,6 +46,19 @@ func (h *Heartbeater) Advance() {
 	}
 }
 
+// reviewDoubt lets the node be sure of the ceilings that it has granted, once every peer has answered twice over.
+func (h *Heartbeater) reviewDoubt() {
+	switch {
+	case !h.Leases.Doubtful() || !h.Peers.Rollback.Passed():
+	case len(h.Peers.Unconfirmed()) > 0:
+		h.confirmedAt = 0
+	case h.confirmedAt == 0:
+		h.confirmedAt = h.config.Clock.Now()
+	case h.Peers.AllAnswered(h.confirmedAt):
+		h.Leases.Reassure()
+	}
+}
+
 // Synced must follow each sync of the log. It reports whether a lease session has started with this one.
 func (h *Heartbeater) Synced() bool {
 	count := h.config.Log.SyncCount()
@@ -58,7 +71,7 @@ func (h *Heartbeater) Synced() bool {
 		return false // each heartbeat brings another sync
 	}
 	h.session = plan.Session(count)
-	if len(h.Peers.Membership().Members) > 1 { // the disk may be an old one, which does not show the last grants
+	if len(h.Peers.Membership().Members) > 1 { // a guess at what an old disk does not show, should its peers not know
 		h.Leases.Inherit(h.wantedCeiling(h.farthest + liveness.Interval))
 	}
 	h.Leases.Begin(count)

@@ -81,6 +81,7 @@ type Heartbeater struct {
 	session     plan.Session  // the first of this boot; zero until the node has begun
 	iterationAt clock.Instant // when the last iteration began
 	wokeAt      clock.Instant // from a long pause; zero once the peers have had their chance to object
+	confirmedAt clock.Instant // by then every peer had answered this boot
 
 	beatAt clock.Instant
 	pushes int // of the membership, since then
@@ -121,6 +122,7 @@ func New(config Config) (*Heartbeater, error) {
 		config: config, iterationAt: config.Clock.Now(),
 	}
 	h.Leases.Inherit(remembered.Ceiling)
+	h.Leases.Doubt(boot.Nonce)
 	config.Stamper.SetFloor(remembered.Ceiling)
 	h.Closings = Closings{closing.NewPublisher(config.Clock, h.Leases, boot.Nonce), closing.NewTable(config.Clock)}
 	h.detours = detour.New(config.Self, config.Clock, h.Peers, config.Network)
@@ -202,6 +204,7 @@ func (h *Heartbeater) Hear(from plan.NodeID, heartbeat *wire.Heartbeat, way *wir
 	h.noteReroutes()
 	answers := h.Peers.Hear(from, heartbeat, way != nil)
 	h.Time.Hear(from, heartbeat, answers)
+	h.Leases.HearHighest(from, h.Peers.Nonce(from), &heartbeat.Lease, answers)
 	if members := h.Peers.Membership(); heartbeat.Membership < members.Revision && h.pushes < maxMembershipPushes {
 		h.pushes++
 		h.Out.Send(from, wire.Client, &wire.Membership{View: *members})
@@ -251,6 +254,7 @@ func (h *Heartbeater) Beat() {
 	h.detours.Beat()
 	h.noteReroutes()
 	h.measureFarthest()
+	h.reviewDoubt()
 	for _, id := range h.Peers.Linked() {
 		h.send(id)
 	}

@@ -22,6 +22,15 @@ import (
 //
 // Unlike a lease, that assumes nothing about clocks. Wrong ones only make a ceiling too low to be of use, or so high
 // that the next leader's first writes wait.
+//
+// A voter that has restarted may be on an old disk, which does not show its last grants. So what it says is doubtful,
+// and is not counted towards that half, until it has learnt as much from those who would know:
+//
+//	it has heard from                                        it is sure about
+//	a boot of the holder                                     that boot's sessions
+//	every peer, and then every peer again (see Reassure)     all sessions
+//
+// Doubtful words still give a bound once every voter has spoken, since any majority has one whose disk is sound.
 
 // diskSlack is how far the ceiling on disk is ahead of those that are asked for. A sync can take that long before
 // grants fall behind. The price is that a node which restarts at once may make a new leader wait as long.
@@ -29,6 +38,9 @@ const diskSlack = time.Second
 
 // maxHeld is the most that a grant is raised by for the time that its request has waited: one heartbeat interval.
 const maxHeld = 100 * time.Millisecond
+
+// maxBoots is how many of a holder's boots a doubtful node remembers having heard from. It is unsure of earlier ones.
+const maxBoots = 4
 
 // grants is the ceilings between this node and one other.
 type grants struct {
@@ -39,6 +51,9 @@ type grants struct {
 	atReboot        kv.Revision   // and when it was last found to have restarted, which ended
 	beforeReboot    plan.Session  // its sessions up to this one
 
+	wantsHighest bool     // it is doubtful
+	boots        []uint32 // its boots that have answered this one, while this node is doubtful
+
 	// It as a grantor: to this node, and to the others whose sessions this node has asked it to refuse.
 	held    kv.Revision
 	revoked map[plan.NodeID]wire.Revocation
@@ -48,8 +63,12 @@ type grants struct {
 type ceilings struct {
 	wanted  kv.Revision // the highest that anybody has asked for
 	durable kv.Revision // no grant passes this, which is on disk
-	// inherited is at least all that earlier boots granted, to anybody.
+	highest kv.Revision // that this boot has granted or held
+	// inherited is at least all that earlier boots granted, to anybody, unless the node is doubtful.
 	inherited kv.Revision
+	doubtful  bool
+	boot      uint32      // this one's nonce
+	heard     kv.Revision // the highest that its peers have told of meanwhile
 	// This node, too, can be asked to refuse its own sessions.
 	first, refused plan.Session
 	atRefusal      kv.Revision
@@ -84,8 +103,9 @@ func (t *Table) Ceiling(session plan.Session, voters plan.Nodes) kv.Revision {
 }
 
 // Revoked implements View.
-func (t *Table) Revoked(h wire.Holder, voters plan.Nodes) (kv.Revision, bool) {
-	var granted []kv.Revision
+func (t *Table) Revoked(h wire.Holder, boot uint32, voters plan.Nodes, lost func(plan.NodeID) bool) (kv.Revision, bool) {
+	var sure, all []kv.Revision
+	awaited := false
 	for _, id := range voters {
 		var r wire.Revocation
 		if id == t.self {
@@ -93,15 +113,24 @@ func (t *Table) Revoked(h wire.Holder, voters plan.Nodes) (kv.Revision, bool) {
 		} else if p := t.peers[id]; p != nil {
 			r = p.ceilings.revoked[h.Node]
 		}
-		if r.Session >= h.Session {
-			granted = append(granted, r.Granted)
+		if r.Session < h.Session {
+			awaited = awaited || !lost(id)
+			continue
+		}
+		if all = append(all, r.Granted); !r.Doubtful || slices.Contains(r.Boots, boot) {
+			sure = append(sure, r.Granted)
 		}
 	}
-	if len(granted) == 0 || len(granted) < voters.Half() {
+	switch {
+	case len(all) == 0 || len(all) < voters.Half():
+		return 0, false
+	case len(sure) >= voters.Half():
+		slices.Sort(sure)
+		return sure[voters.Half()-1], true
+	case awaited:
 		return 0, false
 	}
-	slices.Sort(granted)
-	return granted[voters.Half()-1], true
+	return slices.Max(all), true
 }
 
 // revocation returns the most that this node has granted to a session, or the zero value if it may yet grant more.
@@ -121,7 +150,13 @@ func (t *Table) revocation(h wire.Holder) wire.Revocation {
 	default:
 		granted = max(granted, p.ceilings.atRefusal)
 	}
-	return wire.Revocation{Holder: h, Granted: granted}
+	r := wire.Revocation{Holder: h, Granted: granted, Doubtful: own.doubtful}
+	if r.Doubtful && h.Node == t.self {
+		r.Boots = []uint32{own.boot}
+	} else if r.Doubtful {
+		r.Boots = slices.Clone(p.ceilings.boots)
+	}
+	return r
 }
 
 // refuseOwn stops this node from closing revisions in its sessions up to one.
@@ -140,6 +175,7 @@ func (t *Table) hearCeilings(p *peer, l *wire.Lease, answers, renew bool) {
 	}
 	if answers {
 		p.ceilings.held = max(p.ceilings.held, l.Ceiling)
+		t.ceilings.highest = max(t.ceilings.highest, l.Ceiling)
 	}
 	for _, r := range l.Revoked {
 		if p.ceilings.revoked == nil {
@@ -155,7 +191,7 @@ func (t *Table) tellCeilings(p *peer, l *wire.Lease) {
 		g.wanted, g.wantedAt = g.wanted+clock.Revisions(min(t.clock.Since(g.wantedAt), maxHeld)), 0
 	}
 	p.ceilings.granted = max(p.ceilings.granted, min(p.ceilings.wanted, t.ceilings.durable))
-	l.Ceiling = p.ceilings.granted
+	l.Ceiling, t.ceilings.highest = p.ceilings.granted, max(t.ceilings.highest, p.ceilings.granted)
 	for _, ask := range p.asksFor {
 		if r := t.revocation(ask); r.Session != 0 {
 			l.Revoked = append(l.Revoked, r)
@@ -178,4 +214,35 @@ func (t *Table) CeilingSaved(ceiling kv.Revision) {
 func (t *Table) Inherit(ceiling kv.Revision) {
 	invariant.Check(t.current == 0, "a boot knows what it inherits before it tells anybody")
 	t.ceilings.inherited = max(t.ceilings.inherited, ceiling)
+}
+
+// Doubt takes it that earlier boots may have granted more than this one, whose nonce is given, has inherited.
+func (t *Table) Doubt(boot uint32) {
+	invariant.Check(t.current == 0, "a boot doubts its disk before it tells anybody")
+	t.ceilings.doubtful, t.ceilings.boot = true, boot
+}
+
+// Doubtful reports whether Reassure has yet to follow Doubt.
+func (t *Table) Doubtful() bool { return t.ceilings.doubtful }
+
+// HearHighest must follow every heartbeat, which is from the sender's boot with that nonce.
+func (t *Table) HearHighest(from plan.NodeID, boot uint32, l *wire.Lease, answers bool) {
+	own, g := &t.ceilings, &t.peer(from).ceilings
+	if g.wantsHighest = l.WantsHighest; !own.doubtful || !answers {
+		return
+	}
+	highest := max(l.Highest, l.WantsCeiling+clock.Revisions(maxHeld)) // a forgotten grant may be on its way there yet
+	own.heard = max(own.heard, highest)
+	if !slices.Contains(g.boots, boot) {
+		own.inherited, g.boots = max(own.inherited, highest), append(g.boots, boot)
+		g.boots = g.boots[max(len(g.boots)-maxBoots, 0):]
+	}
+}
+
+// Reassure says that every peer has answered this boot, and has since answered again. A holder that answered the first
+// time has told what it holds. Any earlier boot of it was over by then, so the majority for whatever that closed was
+// complete, and the second answers include that of a member whose disk is sound.
+func (t *Table) Reassure() {
+	own := &t.ceilings
+	own.inherited, own.doubtful = max(own.inherited, own.heard), false
 }

@@ -100,7 +100,8 @@ type View interface {
 	// Ceiling returns the highest revision that a majority of some voters lets a session of this node close.
 	Ceiling(session plan.Session, voters plan.Nodes) kv.Revision
 	// Revoked returns the most that any majority of some voters will ever have granted to a session, if that is known.
-	Revoked(holder wire.Holder, voters plan.Nodes) (kv.Revision, bool)
+	// The session is of the holder's boot with that nonce, and lost tells the voters that will never answer.
+	Revoked(holder wire.Holder, boot uint32, voters plan.Nodes, lost func(plan.NodeID) bool) (kv.Revision, bool)
 }
 
 // A Table is one node's side of all its leases, as holder, grantor and evictor.
@@ -340,9 +341,12 @@ func (t *Table) RefusalsRecovered() { t.recovering = false }
 // HeartbeatFor returns the lease part of a heartbeat to a peer.
 func (t *Table) HeartbeatFor(to plan.NodeID) wire.Lease {
 	p := t.peer(to)
-	l := wire.Lease{WantsRefusals: t.recovering && !p.consulted}
+	l := wire.Lease{WantsRefusals: t.recovering && !p.consulted, WantsHighest: t.ceilings.doubtful}
 	if p.wantsRefusals {
 		l.Refusals = t.Refusals()
+	}
+	if p.ceilings.wantsHighest {
+		l.Highest = max(t.ceilings.inherited, t.ceilings.highest)
 	}
 	if t.current == 0 {
 		return l

@@ -23,10 +23,11 @@ import (
 //	rounds COUNT NODES                   those nodes sync and exchange heartbeats so many times
 //	advance DURATION
 //	evict BY SESSION | sync NODES | resign | resume | urgent NODES
-//	reboot NODE [old-disk] | begin NODE [recovered]
+//	reboot NODE [old-disk] [doubtful] | begin NODE [recovered] | reassure NODE
 //	holds SESSION | ended SESSION | sessions
 //	want NODE DURATION                   its heartbeats ask for a ceiling so far ahead of the clock
-//	ceiling SESSION | revoked BY SESSION | closer      revisions are shown as times since the start
+//	ceiling SESSION | revoked BY SESSION [boot=1] [lost=NODES] | closer
+//	                                     revisions are shown as times since the start
 //	release GROUP EPOCH | released GROUP EPOCH
 func TestScripts(t *testing.T) {
 	envtest.Walk(t, func() func(envtest.Command) { return new(script).run })
@@ -47,7 +48,10 @@ type scriptNode struct {
 	disk      []wire.Holder
 	ceiling   kv.Revision // on disk
 	wants     time.Duration
+	reboots   uint32
 }
+
+func (n *scriptNode) boot() uint32 { return n.reboots + 1 }
 
 func (s *script) run(c envtest.Command) {
 	switch c.Name {
@@ -75,6 +79,11 @@ func (s *script) run(c envtest.Command) {
 		s.nodes[reader].Resume()
 	case "reboot":
 		s.reboot(c.Arg(0).Node(), c.Has("old-disk"))
+		if n := s.nodes[c.Arg(0).Node()]; c.Has("doubtful") {
+			n.Doubt(n.boot())
+		}
+	case "reassure":
+		s.nodes[c.Arg(0).Node()].Reassure()
 	case "begin":
 		s.nodes[c.Arg(0).Node()].begin(c.Has("recovered"))
 	case "release":
@@ -92,7 +101,8 @@ func (s *script) ask(c envtest.Command) {
 		c.Printf("may close up to %v", show(s.nodes[reader].Ceiling(plan.Session(c.Arg(0).Int()), s.replicas)))
 	case "revoked":
 		holder := wire.Holder{Node: reader, Session: plan.Session(c.Arg(1).Int())}
-		if bound, known := s.nodes[c.Arg(0).Node()].Revoked(holder, s.replicas); known {
+		boot, lost := uint32(c.Option("boot", "1").Int()), c.Option("lost", "").Nodes()
+		if bound, known := s.nodes[c.Arg(0).Node()].Revoked(holder, boot, s.replicas, lost.Has); known {
 			c.Printf("has closed nothing above %v", show(bound))
 		} else {
 			c.Printf("no bound is known")
@@ -144,6 +154,7 @@ func (s *script) reboot(id plan.NodeID, oldDisk bool) {
 	if oldDisk {
 		n.disk, n.ceiling = nil, 0
 	}
+	n.reboots++
 	n.Table = lease.New(id, &s.clock, n.disk)
 	n.Inherit(n.ceiling)
 	for _, other := range s.replicas.Without(id) {
@@ -182,7 +193,9 @@ func (s *script) rounds(count int, nodes plan.Nodes) {
 		for _, from := range nodes {
 			s.nodes[from].sync()
 			for _, to := range nodes.Without(from) {
-				s.nodes[to].Hear(from, s.heartbeat(from, to), true, 500*time.Millisecond)
+				heartbeat := s.heartbeat(from, to)
+				s.nodes[to].HearHighest(from, s.nodes[from].boot(), &heartbeat.Lease, true)
+				s.nodes[to].Hear(from, heartbeat, true, 500*time.Millisecond)
 			}
 		}
 	}

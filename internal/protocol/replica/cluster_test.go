@@ -191,7 +191,7 @@ func (n *node) Ceiling(session plan.Session, voters plan.Nodes) kv.Revision {
 	return held[len(held)-voters.Majority()]
 }
 
-func (n *node) Revoked(h wire.Holder, voters plan.Nodes) (kv.Revision, bool) {
+func (n *node) Revoked(h wire.Holder, _ uint32, voters plan.Nodes, _ func(plan.NodeID) bool) (kv.Revision, bool) {
 	holder := n.cluster.nodes[h.Node-1]
 	return holder.revoked, len(voters) > 0 && h.Session <= holder.closed
 }

@@ -57,8 +57,9 @@ func (p *predecessor) bound() (kv.Revision, bool) {
 	}
 	// Any closing above the log's last stamp was within a ceiling from both these sets, so either will do.
 	holder, newest := wire.Holder{Node: p.Node, Session: p.Session}, p.Newest()
-	bound, known := p.node.Leases.Revoked(holder, newest.Voters)
-	if other, ok := p.node.Leases.Revoked(holder, newest.Outgoing); ok && (!known || other < bound) {
+	bound, known := p.node.Leases.Revoked(holder, p.Nonce, newest.Voters, p.node.Peers.DiskLost)
+	other, ok := p.node.Leases.Revoked(holder, p.Nonce, newest.Outgoing, p.node.Peers.DiskLost)
+	if ok && (!known || other < bound) {
 		return other, true
 	}
 	return bound, known

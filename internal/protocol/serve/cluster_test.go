@@ -338,7 +338,7 @@ func (n *node) Ceiling(plan.Session, plan.Nodes) kv.Revision {
 	return clock.MaxReading
 }
 
-func (n *node) Revoked(h wire.Holder, voters plan.Nodes) (kv.Revision, bool) {
+func (n *node) Revoked(h wire.Holder, _ uint32, voters plan.Nodes, _ func(plan.NodeID) bool) (kv.Revision, bool) {
 	return n.clock.Reading(), len(voters) > 0 && n.nodes[h.Node].flags["down"]
 }
 

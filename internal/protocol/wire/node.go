@@ -60,11 +60,17 @@ type (
 		// them up to Ceiling.
 		WantsCeiling, Ceiling kv.Revision
 		Revoked               []Revocation // answers Evict, without waiting for any lease to run out
+		// It may have forgotten ceilings that it granted, too. So it asks for the highest that others have granted or held.
+		WantsHighest bool
+		Highest      kv.Revision
 	}
 	// A Revocation says that the sender has refused some sessions for ever, and had granted them no higher ceiling.
 	Revocation struct {
 		Holder
 		Granted kv.Revision
+		// Doubtful says that the sender may have forgotten a higher one, unless the session is of one of these boots.
+		Doubtful bool
+		Boots    []uint32
 	}
 	// A Holder is a node's sessions up to and including one.
 	Holder struct {
@@ -121,6 +127,8 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Int(c, 27, &m.Lease.Ceiling)
 	codec.Values(c, 28, &m.Lease.Revoked)
 	codec.Struct(c, 31, &m.Clock)
+	codec.Bool(c, 32, &m.Lease.WantsHighest)
+	codec.Int(c, 33, &m.Lease.Highest)
 }
 
 // Code implements codec.Value.
@@ -143,6 +151,8 @@ func (h *Holder) Code(c *codec.Coder) {
 func (r *Revocation) Code(c *codec.Coder) {
 	codec.Struct(c, 1, &r.Holder)
 	codec.Int(c, 2, &r.Granted)
+	codec.Bool(c, 3, &r.Doubtful)
+	codec.Uints(c, 4, &r.Boots)
 }
 
 // Code implements codec.Value.

@@ -1,0 +1,108 @@
+/*
+ * A successor never takes a low bound for a session that closes a high revision, though a minority of the voters have
+ * come back with old disks, and so have forgotten their grants. ceiling.pml has the rest of the rules for one voter.
+ *
+ * A ceiling is one bit. Voter 0 is the holder, and the session is of its first boot. Its request can be granted at any
+ * later time. A refusal is never forgotten: peers give those back. No clock appears.
+ */
+
+#include "rules.pml"
+
+mtype = {
+	doubt_after_boot,    /* What a voter says after a restart does not count towards the half, */
+	holder_tells,        /* until the holder has told it what it has asked for, */
+	sure_of_that_boot,   /* in the boot that has the session; */
+	hear_every_peer,     /* or until every peer has told it the most that it has granted, */
+	hear_them_twice,     /* after every peer has answered once. */
+	doubtful_need_all    /* Otherwise it takes the word of every voter. */
+}
+
+/* Bounds: NODES, OLD (how many of them may have old disks), and RESTARTS (in all). */
+
+#define ALL      ((1 << NODES) - 1)
+#define size(s)  (count(s) + has(s, 4))
+#define FIRST    (!has(restarted, 0)) /* the holder is in its first boot */
+
+bit  asked, closed;
+byte restarts, restarted, old;
+byte high;      /* the voters that know of a high ceiling; a sound disk keeps that */
+byte grants;    /* those whose high grant has been sent, or who count their own */
+byte refused, doubtful, met;
+byte once[NODES], twice[NODES]; /* who has answered each voter's boot */
+byte said_low, sure_low;
+
+#define bound_is_low (2 * size(sure_low) >= NODES || (keeps(doubtful_need_all) -> said_low == ALL : 2 * size(said_low) >= NODES))
+
+inline hear(p) {
+	d_step {
+		has(doubtful, v) && p != v && p < NODES;
+		if
+		:: has(high, p) || p == 0 && FIRST && asked && keeps(holder_tells) -> high = high | only(v)
+		:: else
+		fi;
+		if
+		:: p == 0 && (FIRST || !keeps(sure_of_that_boot)) -> met = met | only(v)
+		:: else
+		fi;
+		if
+		:: once[v] == ALL || !keeps(hear_them_twice) -> twice[v] = twice[v] | only(p)
+		:: else
+		fi;
+		once[v] = once[v] | only(p);
+		printf("voter %d hears from %d\n", v, p)
+	}
+}
+
+inline restart() {
+	restarts++; restarted = restarted | only(v); met = met & ~only(v);
+	doubtful = (keeps(doubt_after_boot) -> doubtful | only(v) : doubtful);
+	once[v] = only(v); twice[v] = only(v)
+}
+
+active [NODES] proctype Voter() {
+	byte v = _pid;
+	do
+	:: d_step {
+		asked && !has(refused, v) && !has(grants, v) && (v != 0 || FIRST);
+		grants = grants | only(v); high = high | only(v);
+		printf("voter %d grants a high ceiling\n", v)
+	}
+	:: d_step { restarts < RESTARTS; restart(); printf("voter %d restarts\n", v) }
+	:: d_step {
+		restarts < RESTARTS && size(old | only(v)) <= OLD;
+		restart(); old = old | only(v); high = high & ~only(v);
+		printf("voter %d restarts on an old disk\n", v)
+	}
+	:: hear(0)
+	:: hear(1)
+	:: hear(2)
+	:: hear(3)
+	:: hear(4)
+	:: d_step {
+		has(doubtful, v) && (twice[v] == ALL || !keeps(hear_every_peer));
+		doubtful = doubtful & ~only(v); once[v] = 0; twice[v] = 0;
+		printf("voter %d is sure\n", v)
+	}
+	:: d_step {
+		refused = refused | only(v);
+		if
+		:: has(high, v)
+		:: else ->
+			said_low = said_low | only(v);
+			sure_low = (has(doubtful & ~met, v) -> sure_low : sure_low | only(v))
+		fi;
+		printf("voter %d reports; high: %d\n", v, has(high, v));
+		assert(!(closed && bound_is_low))
+	}
+	od
+}
+
+active proctype Holder() {
+	d_step { FIRST; asked = 1; printf("the holder asks for a high ceiling\n") }
+	d_step {
+		FIRST && 2 * size(grants) > NODES;
+		closed = 1;
+		printf("the holder closes a high revision\n");
+		assert(!bound_is_low)
+	}
+}
