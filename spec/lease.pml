@@ -13,7 +13,8 @@
 mtype = {
 	count_from_ask,       /* The holder counts from when it asked, */
 	drift_margin,         /* less a margin for drift, */
-	clock_runs_in_pause,  /* on a clock that never stops, */
+	clock_runs_in_pause,  /* on two clocks that never both stop, */
+	either_clock_ends,    /* by whichever has run further, */
 	grant_names_term,     /* for the term that the grantor chose, */
 	grant_names_boot,     /* and only if it has not restarted since. */
 	grant_names_refusal,  /* A grant says which sessions it leaves out, */
@@ -26,7 +27,7 @@ mtype = {
 }
 
 /* Bounds: SESSIONS; LEASE, the longest term, in ticks; and SHORTER, by which another is less.
- * The holder's clock may lose one tick in any LEASE. */
+ * The holder's clock may lose one tick in any LEASE. Its wall clock may gain any number. */
 
 #define TRUSTED (LEASE - keeps(drift_margin))
 
@@ -72,6 +73,13 @@ active proctype Time() {
 	do
 	:: d_step { holder_ticks(); grantor_ticks() }
 	:: d_step { holder_ticks() }
+	:: d_step { /* a freeze, which only the wall clock shows */
+		if
+		:: keeps(either_clock_ends) -> holder_ticks()
+		:: else
+		fi;
+		grantor_ticks()
+	   }
 	:: d_step { steady_left == 0 || !keeps(clock_runs_in_pause); grantor_ticks(); steady_left = LEASE }
 	od
 }

@@ -50,12 +50,17 @@ func powerCut(n *nemesis, _ []*machine, lasts time.Duration) {
 
 func pauseProcess(n *nemesis, victims []*machine, lasts time.Duration) {
 	midIteration := n.chance(0.5)
-	n.note("pause", "%v for %v, in mid-iteration %v", ids(victims), lasts, midIteration)
+	// A freeze leaves its node's cluster time behind, so it is kept to runs that excuse skew already. It throws no dice.
+	frozen := !midIteration && n.skew.wild && lasts%2 == 0
+	n.note("pause", "%v for %v, in mid-iteration %v, frozen %v", ids(victims), lasts, midIteration, frozen)
 	for _, m := range victims {
 		switch p := m.process; {
 		case p == nil:
 		case midIteration:
 			p.pause.midIteration = lasts
+		case frozen:
+			n.counts["freeze"]++
+			p.freeze(lasts)
 		default:
 			p.pause.until = max(p.pause.until, n.now+lasts)
 		}

@@ -160,6 +160,13 @@ func (p *process) clocks() (clock.Instant, time.Time) {
 	return clock.Instant(p.uptime + running), epoch.Add(p.now + p.machine.wallError)
 }
 
+// freeze pauses the process with its monotonic clock stopped, as when its machine is suspended.
+func (p *process) freeze(lasts time.Duration) {
+	until := max(p.pause.until, p.now+lasts)
+	p.uptime -= time.Duration(float64(until-max(p.pause.until, p.now)) * p.machine.rate)
+	p.pause.until = until
+}
+
 func (p *process) tick() {
 	if !p.dead {
 		p.wake()

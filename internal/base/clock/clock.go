@@ -35,15 +35,32 @@ type Clock struct {
 	// slack is how much of the last Advance may yet be taken back by Steer.
 	slack time.Duration
 
+	// missed is all that the wall clock has gained on the monotonic one, and mark where it must be to gain no more.
+	missed, mark time.Duration
+
 	epsilon time.Duration
 }
 
 // Advance starts an iteration of the event loop. now must have been read after every input of the iteration
 // arrived: a lease that is valid at now then covers a moment at which each of its reads was under way.
 func (c *Clock) Advance(now Instant, wall time.Time) {
+	first := c.now == 0
 	now = max(c.now, now)
 	c.now, c.wall, c.slack = now, FromTime(wall), now.Sub(c.now)/Slowing
+
+	// The two clocks are not read at quite the same moment, and that must not add up.
+	const jitter = time.Millisecond
+	switch gain := Duration(c.wall) - time.Duration(now) - c.mark; {
+	case first || gain < -jitter:
+		c.mark += gain
+	case gain > 0:
+		c.mark, c.missed = c.mark+gain, c.missed+min(gain, time.Hour) // no lease is as long, and the sum must not overflow
+	}
 }
+
+// Latest is Now, plus all the time that the monotonic clock has missed if the wall clock is right. So it moves on even
+// across a freeze of the machine, provided that the wall clock does. It is for ending what is safe to end early.
+func (c *Clock) Latest() Instant { return c.now.Add(c.missed) }
 
 // Start sets the reading of a node that has just booted.
 func (c *Clock) Start(reading kv.Revision) {

@@ -19,8 +19,9 @@
 //
 // The holder starts a new session as soon as it hears that any grantor refuses its current one.
 //
-// The one assumption is that no two nodes' monotonic clocks differ in rate by more than 5%, and that they keep running
-// while a process is paused.
+// The one assumption is that no two nodes' monotonic clocks differ in rate by more than 5%, and that one of a holder's
+// two clocks keeps running while it is paused or frozen. A lease lapses as soon as either says so (clock.Latest). A
+// grantor goes by its monotonic clock alone, so no wall clock can end a grant early.
 package lease
 
 import (
@@ -67,7 +68,7 @@ type peer struct {
 	ended        plan.Session
 
 	// It as this node's grantor.
-	heldUntil clock.Instant
+	heldUntil clock.Instant // by clock.Latest
 	refusesUs plan.Session
 
 	// Evictions: what it asks of this node, what it has ended, and what this node asks about it.
@@ -114,6 +115,8 @@ type Table struct {
 	// later boot can start above them all.
 	oldest, current plan.Session
 	mustRenew       bool
+	// asks has its requests for a lease, oldest first, that a grant could still be of use for.
+	asks []ask
 
 	peers    map[plan.NodeID]*peer
 	evicting plan.Nodes
@@ -125,6 +128,9 @@ type Table struct {
 	unsaved    bool // there are new refusals
 	urgent     bool // there is news that should not wait for the next heartbeat
 }
+
+// An ask is the time of a request for a lease, by clock.Now, which its grant will name, and by clock.Latest.
+type ask struct{ sent, latest clock.Instant }
 
 // New returns the table of a node that has just booted. It holds nothing, and assumes that it made
 // grants to everybody just before it died.
@@ -195,7 +201,7 @@ func (t *Table) Holds(session plan.Session, replicas plan.Nodes) bool {
 	}
 	grants := 0
 	for _, id := range replicas {
-		if p := t.peers[id]; id == t.self || (p != nil && session > p.refusesUs && t.clock.Now() < p.heldUntil) {
+		if p := t.peers[id]; id == t.self || (p != nil && session > p.refusesUs && t.clock.Latest() < p.heldUntil) {
 			grants++
 		}
 	}
@@ -295,8 +301,9 @@ func (t *Table) Hear(from plan.NodeID, h *wire.Heartbeat, answers bool, term tim
 	}
 	p.refusesUs = max(p.refusesUs, l.Refused)
 	t.mustRenew = t.mustRenew || l.Refused >= t.current
-	if answers && l.Granted != 0 {
-		p.heldUntil = max(p.heldUntil, l.Granted.Add(l.Term*heldPercent/100))
+	i, asked := slices.BinarySearchFunc(t.asks, l.Granted, func(a ask, at clock.Instant) int { return cmp.Compare(a.sent, at) })
+	if answers && asked {
+		p.heldUntil = max(p.heldUntil, t.asks[i].latest.Add(l.Term*heldPercent/100))
 	}
 	for _, ended := range l.Ended {
 		if p.hasEnded == nil {
@@ -340,6 +347,7 @@ func (t *Table) RefusalsRecovered() { t.recovering = false }
 
 // HeartbeatFor returns the lease part of a heartbeat to a peer.
 func (t *Table) HeartbeatFor(to plan.NodeID) wire.Lease {
+	t.noteAsk()
 	p := t.peer(to)
 	l := wire.Lease{WantsRefusals: t.recovering && !p.consulted, WantsHighest: t.ceilings.doubtful}
 	if p.wantsRefusals {
@@ -371,6 +379,17 @@ func (t *Table) HeartbeatFor(to plan.NodeID) wire.Lease {
 		}
 	}
 	return l
+}
+
+// noteAsk records that a heartbeat, which is a request for a lease, is sent in this iteration.
+func (t *Table) noteAsk() {
+	now := t.clock.Now()
+	for len(t.asks) > 0 && now.Sub(t.asks[0].sent) > MaxTerm {
+		t.asks = t.asks[1:]
+	}
+	if n := len(t.asks); n == 0 || t.asks[n-1].sent < now {
+		t.asks = append(t.asks, ask{now, t.clock.Latest()})
+	}
 }
 
 // TakeUrgent reports whether heartbeats should go out, or refusals be saved, ahead of time.

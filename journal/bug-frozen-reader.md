@@ -1,0 +1,30 @@
+# A reader that was frozen with its clocks kept its lease
+
+**Fixed in part.** A lease now lapses when either of its holder's clocks says so; a machine that resumes with both clocks stopped can still answer a stale read.
+
+**How it showed.** In the simulation, a reader is paused and its monotonic clock stops, as a virtual machine's may. The others wait out its lease and
+acknowledge a write. The first thing to reach it afterwards is a read, which it answers alone, with the old value.
+
+**The cause.** A lease was counted by the monotonic clock only. The wall clock's jump was taken for a fault of the wall clock, and outvoted.
+
+**The fix.** `clock.Latest` is the monotonic clock plus all that the wall clock has ever gained on it. A holder counts a lease by that, from when it asked, so
+a grant that was on its way during the freeze is worth nothing either. A grantor still goes by its monotonic clock, so no wall clock can end a grant early.
+A wall clock that goes back takes nothing off. `spec/lease.pml` has the rule as `either_clock_ends`.
+
+**Tests.** `TestAReaderThatIsFrozenWithItsMonotonicClockServesNothingStale` failed for freezes of 1 s, 4 s and a minute. Half of the plain pauses in seeds with wild
+clocks are now freezes. It was not tried on a real virtual machine.
+
+**Cost.** A wall clock that steps forward shortens its node's leases by as much, until the next grants: a heartbeat and a round trip. Its reads meanwhile ask a
+majority. So they do for as long as it keeps stepping (`TestAWallClockThatKeepsSteppingCostsAReaderOnlyTime`). No format changes.
+
+## What no lease can do
+
+If both clocks stop, and a read arrives before any packet from a peer and before the time service has stepped the wall clock, then all that the node can
+see is just as it would be had there been no freeze. It must answer alone in that case, to be a reader at all, and so it answers in this one too.
+The only ways out are to ask somebody at each read, which is `quorum`, or to have writes wait for a silent reader for ever. The exposure ends with the first heartbeat, or
+with what was left of the lease. `TestAReaderThatIsFrozenWithBothItsClocksServesNothingStale` is expected to fail. Use `quorum` on such machines.
+
+Two other timers still go by the monotonic clock alone. Each needs a second fault beside the freeze, and neither was reproduced.
+
+- A candidate's votes expire, in case a voter has come back with an old disk. By the wall clock, a node whose clock kept stepping could never be elected, even where no other can.
+- A node that wakes from a long pause waits to hear whether a recovery has given it up. By the wall clock, each step would take a node out of all its groups.
