@@ -55,7 +55,7 @@ groups:
         expr: sum(shapeshift_waiting_replicas{reason="dispute"}) > 0
         labels: {severity: page}
         annotations:
-          summary: "Replicas differ, no majority says which is right, and all still serve. `shapeshift groups` names them."
+          summary: "Replicas differ, no majority says which is right, and their keys are not served. `shapeshift groups` names them, and `shapeshift check --trust` settles it."
 
       - alert: ClockWrong
         expr: shapeshift_clock_outvoted == 1 and abs(shapeshift_clock_offset_seconds) > 0.005

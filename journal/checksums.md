@@ -58,6 +58,7 @@ that has the verdict's entry is lost, the group needs `shapeshift recover`. A se
 quarantined out of three. That is two failures, and the simulation now counts it so.
 
 With no majority, all replicas go on serving. Stopping them would also stop the log, through which a third replica could break the tie.
+[They have since been made to wait](bug-disputes.md), with the log running, and copies to count as one.
 
 ## What went wrong
 

@@ -18,8 +18,8 @@ func checkCommand() *cobra.Command {
 		Long: "Compare the checksums of every group's replicas now, as the nodes do by themselves in the background,\n" +
 			"and wait for the result. A replica that differs from the majority stops serving, and is rebuilt.\n" +
 			"The command fails unless all the replicas of all the groups took part and agreed.\n\n" +
-			"If replicas differ and no majority agrees, none is replaced. Compare the files in evidence/ in their\n" +
-			"nodes' data directories, and name the node that is right with --trust.",
+			"If replicas differ and no majority agrees, none is replaced, and their group serves no client. Compare the files in\n" +
+			"evidence/ in their nodes' data directories, and name the node that is right with --trust.",
 		Example: "  shapeshift check --prefix ship/genoa/",
 		Args:    cobra.NoArgs,
 	}

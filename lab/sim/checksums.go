@@ -69,6 +69,9 @@ func (c *cluster) judgeSums(state *group.State, compare *group.Compare) {
 		}
 	}
 	c.counts["comparison of checksums applied"]++
+	if len(compare.Judge().Disputed) > 0 {
+		c.counts["dispute"]++
+	}
 	if state.Diverged {
 		c.counts["replica diverged"]++
 	}
@@ -113,4 +116,24 @@ func (c *cluster) checkEveryGroup(limit time.Duration, trusted plan.NodeID) bool
 		}
 		return cmp.Or(obstacle, c.inPlace())
 	})
+}
+
+// settleDisputes does as an operator would in the groups that forged checksums have left waiting, and returns an error
+// while there are any. No replica's data is really damaged, so it trusts the leader's.
+func (c *cluster) settleDisputes() (obstacle error) {
+	if c.counts["dispute"] == 0 {
+		return nil
+	}
+	leaders := c.leaders()
+	for p, r := range c.replicas() {
+		state := r.State()
+		if len(state.Comparison.Disputed) == 0 {
+			continue
+		}
+		obstacle = fmt.Errorf("a dispute does not end: %+v: %s", state.Comparison, describeReplica(r))
+		if order := (wire.CheckOrder{Since: state.Comparison.At + 1, Trusted: p.id}); leaders[state.Span.Start] == r {
+			p.input(func() { p.host.Check(state.Span.Start, order, func(wire.GroupStatus, error) {}) })
+		}
+	}
+	return obstacle
 }

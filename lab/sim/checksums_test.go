@@ -256,11 +256,11 @@ func TestAReplicaMadeDuringADisputeDoesNotSettleIt(t *testing.T) {
 	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
 	s.damage(1)
 	s.crash(s.byID[3])
-	s.checkPeriodically()
-	s.sleep(3 * time.Second)
 	for range 10 { // more log than is kept for node 3
 		s.put(1, 0, bound)
 	}
+	s.checkPeriodically()
+	s.sleep(3 * time.Second)
 	s.boot(s.byID[3], false)
 	s.sleep(10 * time.Second)
 	if s.byID[3].process.host.Status().Events.Total(reported.SnapshotInstalled) == 0 {
@@ -269,12 +269,164 @@ func TestAReplicaMadeDuringADisputeDoesNotSettleIt(t *testing.T) {
 	if found := s.fragileReplica(2).State().Comparison; len(found.Disputed) != 3 || len(found.Outvoted) > 0 {
 		t.Fatalf("the checks have found %+v", found)
 	}
-	s.expectValue(2, "sound")
+	for id := range plan.NodeID(3) {
+		if !s.fragileReplica(id + 1).State().InDispute(id + 1) {
+			t.Errorf("node %d goes on serving", id+1)
+		}
+	}
 
 	s.endChecks()
 	if !s.checkEveryGroup(15*time.Second, 2) {
 		t.Fatal(s.failure)
 	}
+	s.expectValue(2, "sound")
 	s.expectRebuilt(1)
 	s.expectRebuilt(3)
+}
+
+// expectWait fails if the group of fragile serves anything through some nodes.
+func (s *script) expectWait(through ...plan.NodeID) {
+	s.t.Helper()
+	open := 0
+	for _, id := range through {
+		p, past := s.byID[id].process, &kv.Query{Revision: s.fragileReplica(id).State().LastWrite}
+		for i, op := range [...]kv.Op{
+			{Span: keys.Prefix(fragile)}, {Span: keys.Prefix(fragile), Query: past}, {Kind: kv.OpPut, Span: keys.Point(fragile + "2")},
+		} {
+			open++
+			p.input(func() {
+				p.host.Submit(nil, &kv.Txn{Then: []kv.Op{op}}, func(_ kv.Result, err error) {
+					if open--; !errors.Is(err, kv.ErrUnavailable) && !errors.Is(err, kv.ErrUnknown) {
+						s.t.Errorf("node %d ends request %d with error %v, though the replicas are known to differ", id, i, err)
+					}
+				})
+			})
+		}
+	}
+	s.expect(time.Minute, func() error {
+		if open > 0 {
+			return fmt.Errorf("%d requests have not ended", open)
+		}
+		return nil
+	})
+}
+
+// trust has an operator settle a dispute for a sound node.
+func (s *script) trust(id plan.NodeID) {
+	s.t.Helper()
+	s.endChecks()
+	if !s.checkEveryGroup(15*time.Second, id) {
+		s.t.Fatal(s.failure)
+	}
+	for _, m := range s.machines {
+		if got := s.do(m.disk.id, kv.Op{Span: keys.Prefix(fragile)}).Records[0].Value; string(got) != "sound" {
+			s.t.Errorf("node %d reads %q", m.disk.id, got)
+		}
+	}
+	s.put(id, 0, bound)
+}
+
+func TestAGroupInDisputeWaits(t *testing.T) {
+	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
+	s.damage(1)
+	s.damage(3)
+	s.checkPeriodically()
+	s.sleep(3 * time.Second)
+	s.expectWait(1, 2, 3)
+	s.crash(s.byID[3])
+	s.boot(s.byID[3], false)
+	s.sleep(3 * time.Second)
+	s.expectWait(3)
+	if b := s.fragileReplica(2).Blocker(); b.Kind != plan.Dispute || !strings.Contains(b.Kind.Text(), "shapeshift check --trust") {
+		t.Errorf("the group waits for %q", b.Kind.Text())
+	}
+	s.trust(2)
+}
+
+// copyToNode3 has node 3 miss so many writes that it catches up by the leader's snapshot.
+func (s *script) copyToNode3() {
+	s.t.Helper()
+	s.crash(s.byID[3])
+	for range 10 {
+		s.put(1, 0, bound)
+	}
+	s.sleep(3 * time.Second)
+	s.boot(s.byID[3], false)
+	s.expect(10*time.Second, s.settled)
+	if s.byID[3].process.host.Status().Events.Total(reported.SnapshotInstalled) == 0 {
+		s.t.Fatal("the script has not had node 3 catch up by snapshot")
+	}
+}
+
+func TestADamagedReplicasSnapshotDoesNotOutvoteTheSoundOne(t *testing.T) {
+	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
+	s.damage(1)
+	s.copyToNode3()
+	s.expectValue(3, "damaged 1")
+	s.checkPeriodically()
+	s.sleep(5 * time.Second)
+	if s.byID[2].process.host.Status().Events.Total(reported.Diverged) > 0 {
+		t.Fatal("the one sound replica has been outvoted")
+	}
+	s.expectWait(1, 3)
+
+	s.crash(s.byID[2]) // the two that are left agree, which proves nothing
+	s.sleep(5 * time.Second)
+	s.expectWait(1, 3)
+	s.boot(s.byID[2], false)
+	s.sleep(3 * time.Second)
+	s.trust(2)
+}
+
+func TestACopyThatHasPassedACheckCountsAgain(t *testing.T) {
+	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
+	s.copyToNode3()
+	s.expectRebuilt(3)
+	s.damage(2)
+	s.diverge(2)()
+	s.expectRebuilt(2)
+}
+
+func TestNoReplicaIsDroppedDuringADispute(t *testing.T) {
+	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
+	s.damage(1)
+	s.damage(3)
+	s.checkPeriodically()
+	s.sleep(3 * time.Second)
+	s.aim(fragile, everyoneReads(1, 1, 3))
+	s.sleep(5 * time.Second)
+	if s.fragileReplica(2) == nil {
+		t.Fatal("the one sound replica has been dropped")
+	}
+	s.trust(2)
+	s.expect(5*time.Second, s.settled)
+}
+
+// Node 3 is needed for a majority, but needs a snapshot, which it refuses until an operator has said that another is right.
+func TestAnOperatorSettlesADisputeThatHasLeftANeededVoterBehind(t *testing.T) {
+	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
+	s.damage(2)
+	s.damage(3)
+	s.checkPeriodically()
+	s.sleep(3 * time.Second)
+	mend := s.sever(3)
+	s.sleep(3 * time.Second)
+	s.endChecks()
+	s.sleep(time.Second)
+	leader, p := s.fragileReplica(1), s.byID[1].process
+	p.input(func() { leader.Log().Trim(leader.State().Applied.Index) })
+	s.sever(2)
+	mend()
+	s.sleep(3 * time.Second)
+	if s.fragileReplica(3).State().Applied == leader.State().Applied {
+		t.Fatal("node 3 has caught up")
+	}
+	s.expect(10*time.Second, func() error {
+		if !leader.State().InDispute(1) {
+			return nil
+		}
+		order := wire.CheckOrder{Since: leader.State().Comparison.At + 1, Trusted: 1}
+		p.input(func() { p.host.Check(fragile, order, func(wire.GroupStatus, error) {}) })
+		return errors.New("the dispute has not been settled")
+	})
 }

@@ -24,7 +24,7 @@ func checkRecovery(o *operator, c *clients) bool {
 	o.endChecks()
 	o.sleep(time.Second)
 	c.stopped = true
-	if !o.await(recoverWithin, c.idle) || !o.await(recoverWithin, o.settled) {
+	if !o.await(recoverWithin, o.settleDisputes) || !o.await(recoverWithin, c.idle) || !o.await(recoverWithin, o.settled) {
 		return false
 	}
 	serveEveryKey(c)

@@ -1,6 +1,7 @@
 package operating_test
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
@@ -113,7 +115,14 @@ func TestAnOperatorSettlesADispute(t *testing.T) {
 
 	refusedCLI(t, "no majority says which is right", "check", "--admin", a.admin)
 	expectLogged(t, b, "no majority says which is right")
-	dial(t, b.client, nil).expect("key", "altered on b")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if got, err := dial(t, b.client, nil).Get(ctx, "key"); err == nil {
+		t.Errorf("a replica in dispute answers %v", got.Kvs)
+	}
+	if groups := mustCLI(t, "groups", "--admin", a.admin); !strings.Contains(groups, "shapeshift check --trust") {
+		t.Errorf("nothing says how to end the wait:\n%s", groups)
+	}
 
 	refusedCLI(t, "the replica on b, c differed", "check", "--admin", a.admin, "--trust", "a")
 	for _, p := range []*process{b, c} {

@@ -44,7 +44,7 @@ var blockerKinds = [...]struct {
 	VoterChange: {"voter-change", "the next change of voters or replicas would leave too few that hold the data", false},
 	FewVoters:   {"few-voters", "the group has fewer voters or voting sites than its policy needs", false},
 	Rebuild:     {"rebuild", "a replica differs from the majority, and is out of use until another rebuilds it", true},
-	Dispute:     {"dispute", "replicas differ, and no majority says which is right", false},
+	Dispute:     {"dispute", "replicas differ, and no majority says which is right; clients wait for `shapeshift check --trust NODE`", false},
 	Recovery:    {"recovery", "a recovery has sealed the replica; if `shapeshift recover` has stopped, run it again", true},
 	DiskFull:    {"disk-full", "puts are refused, as the disk of a replica is nearly full", false},
 }

@@ -62,7 +62,7 @@ func (c *Checker) startHash(state *group.State, check *group.Check) {
 		return
 	}
 	job.view, job.reportedAt, job.report.Secondhand = c.node.Store.View(), c.node.Clock.Now(), state.Secondhand
-	job.hasher = checksum.Of(state, job.view).Hasher()
+	job.hasher, job.report.Sources = checksum.Of(state, job.view).Hasher(), state.Sources
 	c.hashes.jobs = append(c.hashes.jobs, job)
 	c.step()
 }

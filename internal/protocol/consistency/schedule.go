@@ -51,6 +51,7 @@ type round struct {
 	entry   group.Position
 	compare group.Compare
 	awaited []awaitedSum
+	sources map[plan.NodeID]plan.Nodes // of those that have answered
 	bytes   int64
 }
 
@@ -70,6 +71,14 @@ func (c *Checker) Request(r Replica, order wire.CheckOrder) {
 		n.order = order
 	}
 	c.schedule.requested = c.schedule.requested || c.ordered(r)
+}
+
+// Trusted returns the node that an operator's order says is right, until that order has been carried out.
+func (c *Checker) Trusted(state *group.State) plan.NodeID {
+	if n := c.notes[state.ID]; n != nil && n.order.Since > state.Comparison.At {
+		return n.order.Trusted
+	}
+	return 0
 }
 
 // ordered reports whether an operator's order has yet to be carried out.
@@ -135,7 +144,7 @@ func (c *Checker) overdue(state *group.State) time.Duration {
 
 func (c *Checker) start(r Replica) *group.Check {
 	check := &group.Check{Leader: c.node.Self, At: c.node.Clock.Reading()}
-	round := &round{group: r.State().ID, leader: r, compare: group.Compare{At: check.At}}
+	round := &round{group: r.State().ID, leader: r, compare: group.Compare{At: check.At}, sources: map[plan.NodeID]plan.Nodes{}}
 	// An operator's trust is for the dispute of that moment, and not for one that a later check may find.
 	if c.ordered(r) && len(r.State().Comparison.Disputed) > 0 {
 		round.compare.Trusted = c.notesOn(r).order.Trusted
@@ -162,7 +171,7 @@ func (c *Checker) Receive(from plan.NodeID, m *wire.Checksum) {
 		return
 	case m.Progress == wire.Hashed:
 		round.compare.Sums = append(round.compare.Sums, group.Sum{Node: from, Value: m.Sum, Secondhand: m.Secondhand})
-		round.bytes += m.Bytes
+		round.bytes, round.sources[from] = round.bytes+m.Bytes, m.Sources
 	}
 	round.awaited = slices.Delete(round.awaited, i, i+1)
 }
@@ -191,6 +200,7 @@ func (c *Checker) conclude(round *round) group.Command {
 	case len(compare.Sums) < len(compare.Replicas):
 		result = incomplete
 	}
+	compare.DiscountCopies(round.sources)
 	c.Effects.Report(event.Event{Kind: event.Check, Group: round.group, Reason: result})
 	return compare
 }

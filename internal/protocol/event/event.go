@@ -109,8 +109,8 @@ var kinds = [numKinds]struct {
 
 	Check:    {"checks", slog.LevelDebug, "compared the checksums of a group's replicas"},
 	Outvoted: {"", slog.LevelWarn, "some replicas differ from the majority, and will be rebuilt"},
-	Disputed: {"", slog.LevelError, "replicas differ, and no majority says which is right, so all go on serving; " +
-		"see `shapeshift check --help`"},
+	Disputed: {"", slog.LevelError, "replicas differ, and no majority says which is right, so the group serves no client; " +
+		"compare their evidence, and run `shapeshift check --trust NODE`"},
 	Diverged: {"divergences", slog.LevelError, "this node's replica differs from the majority, so it has stopped " +
 		"serving and voting until it is rebuilt from the others; check this machine's memory and disk"},
 	Rebuilt:       {"", slog.LevelInfo, "rebuilt a replica that differed, and it serves again"},

@@ -32,8 +32,8 @@ type (
 type Sum struct {
 	Node  plan.NodeID
 	Value uint64
-	// Secondhand says that the replica came from a snapshot during a dispute. It agrees with the snapshot's
-	// sender whether that is right or wrong, so it counts towards no majority.
+	// Secondhand says that the replica came from a snapshot during a dispute, or is an unchecked copy of another whose
+	// sum counts. It agrees with the snapshot's sender whether that is right or wrong, so it counts towards no majority.
 	Secondhand bool
 }
 
@@ -88,6 +88,53 @@ func (c *Compare) nodes(fits func(Sum) bool) (nodes plan.Nodes) {
 	return nodes
 }
 
+// DiscountCopies lets only one count of the replicas that agree and may have their data from the same node. sources
+// has State.Sources for each.
+func (c *Compare) DiscountCopies(sources map[plan.NodeID]plan.Nodes) {
+	// Those with the fewest sources go first, so that as many count as can.
+	slices.SortStableFunc(c.Sums, func(a, b Sum) int { return len(sources[a.Node]) - len(sources[b.Node]) })
+	counted := make(map[uint64]plan.Nodes)
+	for i := range c.Sums {
+		sum := &c.Sums[i]
+		origins := sources[sum.Node].With(sum.Node)
+		if sum.Secondhand = sum.Secondhand || slices.ContainsFunc(origins, counted[sum.Value].Has); !sum.Secondhand {
+			counted[sum.Value] = union(counted[sum.Value], origins)
+		}
+	}
+}
+
+// MarkAsCopy makes a replica's state that of a snapshot which its node sends. Keys that were never written cannot have
+// been damaged, so the receiver of an empty group has all its data from the log.
+func (s *State) MarkAsCopy(sender plan.NodeID) {
+	if s.Secondhand = s.inDoubt(sender); s.Secondhand || s.LastWrite > 0 {
+		s.Sources = s.Sources.With(sender)
+	}
+}
+
+// Conclude draws what follows from a Compare for the replica on one node. It comes before Apply.
+func (s *State) Conclude(c *Compare, self plan.NodeID) {
+	if !s.Heeds(c) {
+		return
+	}
+	found := c.Judge()
+	_, known := c.rightSum()
+	unanimous := !c.Mismatch() && len(s.Comparison.Disputed) == 0 && slices.Equal(found.Compared, c.Replicas)
+	if found.Outvoted.Has(self) {
+		s.Diverged = true
+	} else if found.Compared.Has(self) && (known || unanimous) {
+		s.Sources = nil
+	}
+}
+
+// InDispute reports whether the replica on a node may be on the wrong side of a dispute, and so must answer no client.
+// The cluster's own records are exempt, or an operator could not bring in or remove a node meanwhile.
+func (s *State) InDispute(self plan.NodeID) bool { return s.ID != plan.SystemGroup && s.inDoubt(self) }
+
+func (s *State) inDoubt(self plan.NodeID) bool {
+	c := &s.Comparison
+	return len(c.Disputed) > 0 && (c.Disputed.Has(self) || !c.Compared.Has(self) || len(s.Sources) > 0)
+}
+
 // Heeds reports whether a Compare has any effect on the state. After a split, the keys that differed may be
 // in either half. Both are then still due a check, which will tell.
 func (s *State) Heeds(c *Compare) bool { return !s.Frozen() && s.Span == c.Span }
@@ -98,6 +145,9 @@ func (s *State) compare(c *Compare) {
 	}
 	next := c.Judge()
 	conclusive := len(next.Disputed) == 0 && len(next.Compared) >= c.Replicas.Majority()
+	if len(s.Comparison.Disputed) > 0 { // copies of one side would agree, while the other is away
+		_, conclusive = c.rightSum()
+	}
 	uncleared := func(nodes plan.Nodes) plan.Nodes {
 		return slices.DeleteFunc(slices.Clone(nodes), func(id plan.NodeID) bool {
 			return !s.Plan.Replicas.Has(id) || conclusive && next.Compared.Has(id)
@@ -124,7 +174,7 @@ func union(a, b plan.Nodes) plan.Nodes { return plan.NewNodes(slices.Concat(a, b
 // Replicated returns the encoding of all in the state that must be the same on every replica.
 func (s *State) Replicated() []byte {
 	shared := *s
-	shared.GCThreshold, shared.Kept, shared.Diverged, shared.Secondhand = 0, nil, false, false
+	shared.GCThreshold, shared.Kept, shared.Diverged, shared.Secondhand, shared.Sources = 0, nil, false, false, nil
 	return codec.Marshal(&shared)
 }
 

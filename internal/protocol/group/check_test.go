@@ -50,6 +50,9 @@ func TestWhatChecksumsShow(t *testing.T) {
 		{[]string{"aab", "a-a"}, "[] []"},
 		{[]string{"ab-", "a-a"}, "[] [2]"},
 		{[]string{"ab-", "aba"}, "[2] []"},
+		{[]string{"ab-", "a-A"}, "[] [1 2]"}, // a copy clears nobody
+		{[]string{"ab-", "aAA"}, "[] [1 2]"},
+		{[]string{"ab-", "a!AA"}, "[] []"},
 	} {
 		s := New(plan.FirstGroup, keys.Users, plan.Quorum, 1)
 		for _, sums := range c.checks {

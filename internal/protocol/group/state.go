@@ -58,11 +58,12 @@ type State struct {
 	Compacted   kv.Revision // reads below this are refused
 	CompactedBy RequestID
 
-	// These four differ between replicas, and are here so that they are saved with the data.
+	// These five differ between replicas, and are here so that they are saved with the data.
 	GCThreshold kv.Revision // this replica's store may have dropped what only reads below it could see
 	Kept        []Interval  // but it has these: older history that it kept when a snapshot had none; never modified
 	Diverged    bool        // a majority had another checksum; only a snapshot clears this
 	Secondhand  bool        // it came from a snapshot during a dispute, which has not been settled since
+	Sources     plan.Nodes  // whose replicas it is a copy of, by snapshots since it last passed a check
 
 	Comparison Comparison
 
@@ -196,7 +197,7 @@ func (s *State) Absorb(right *State, stamp kv.Revision) {
 	s.LastWrite = max(s.LastWrite, right.LastWrite)
 	s.setHistory(intersect(s.history(forever), right.history(forever)))
 	s.Diverged, s.Secondhand = s.Diverged || right.Diverged, s.Secondhand || right.Secondhand
-	s.Comparison = s.Comparison.merged(right.Comparison)
+	s.Comparison, s.Sources = s.Comparison.merged(right.Comparison), union(s.Sources, right.Sources)
 	if right.Compacted > s.Compacted {
 		s.Compacted, s.CompactedBy = right.Compacted, right.CompactedBy
 	}
@@ -224,5 +225,6 @@ func (s *State) Code(c *codec.Coder) {
 	codec.Struct(c, 17, &s.txns)
 	codec.Values(c, 18, &s.Kept)
 	codec.Struct(c, 19, &s.Closer)
+	codec.Uints(c, 20, &s.Sources)
 	c.Require(!s.Span.Empty() && len(s.Plan.Voters) > 0)
 }

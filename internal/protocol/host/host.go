@@ -206,6 +206,7 @@ func (h *Host) makeParts(config Config) {
 	h.checker = consistency.New(consistency.Config{
 		Node: &n.View, Out: n.Out, Store: h.store, Evidence: config.Evidence, Busy: busy,
 	})
+	h.supplier.Trusted = h.checker.Trusted
 	h.checker.SetInterval(config.CheckInterval)
 	h.maintainer = maintainer{host: h, gc: gc, logKeeper: upkeep.LogKeeper{
 		Node: &n.View, Logs: n.Logs, Store: h.store, Snapshots: h.supplier,

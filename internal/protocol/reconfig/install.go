@@ -69,6 +69,8 @@ func (s *Set[R]) mayOverwrite(own R, snapshot *group.State) *Refusal {
 		}
 	case log.At(applied.Index) == applied || log.Header().Commit >= applied.Index:
 		return &Refusal{Reason: "the log has its entry already", Group: state.ID, Acknowledge: applied}
+	case snapshot.Secondhand && snapshot.ID != plan.SystemGroup && snapshot.Comparison.Disputed.Has(s.self) && !state.Secondhand:
+		return &Refusal{Reason: "the replica is one side of a dispute, and may be the only sound one"}
 	}
 	if split := snapshot.SplitAt; split.Index > state.Applied.Index && log.At(split.Index) == split {
 		// This replica may be one of the majority that holds the keys which the split took away.

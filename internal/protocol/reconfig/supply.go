@@ -33,6 +33,9 @@ const (
 // nothing crosses the WAN, and all sites can move at once. A leader with a thin uplink keeps that for its entries.
 type Supplier struct {
 	*snapshot.Sender
+	// Trusted returns the node that an operator has told this one is right in a group's dispute, or zero.
+	Trusted func(*group.State) plan.NodeID
+
 	node        *env.Node
 	gc          *upkeep.Collector
 	delegations map[plan.GroupID][]delegation // at most one for each follower
@@ -61,6 +64,16 @@ func NewSupplier(sender *snapshot.Sender, gc *upkeep.Collector) *Supplier {
 	return &Supplier{Sender: sender, node: sender.Node, gc: gc, delegations: make(map[plan.GroupID][]delegation)}
 }
 
+// overruled reports whether an operator has given up a node's side of a dispute. Its replica may then be replaced before
+// that is in the log, which may need its vote.
+func (s *Supplier) overruled(state *group.State, id plan.NodeID) bool {
+	if s.Trusted == nil || len(state.Comparison.Disputed) == 0 {
+		return false
+	}
+	trusted := s.Trusted(state)
+	return trusted != 0 && trusted != id
+}
+
 // Supply sends a leader's follower a snapshot, or has another replica do so. It is repeated at each tick for as long
 // as the follower cannot catch up from the log.
 func (s *Supplier) Supply(r SupplyingReplica, size *upkeep.Size, to plan.NodeID) {
@@ -69,7 +82,7 @@ func (s *Supplier) Supply(r SupplyingReplica, size *upkeep.Size, to plan.NodeID)
 		Group: r.State().ID, To: to, Term: r.Term(), Keep: r.Log().Base().Index, Background: r.LaneTo(to) == wire.Bulk,
 	}
 	switch d := s.delegationFor(r, to); {
-	case d.by == self || now.Sub(d.confirmedAt) > delegationTimeout:
+	case d.by == self || now.Sub(d.confirmedAt) > delegationTimeout || s.overruled(r.State(), to):
 		d.by, d.askedAt = self, now
 		s.send(r, size, order, self)
 	case now.Sub(d.askedAt) >= remindEvery:
@@ -185,7 +198,9 @@ func (s *Supplier) send(r SupplyingReplica, size *upkeep.Size, order *wire.Deleg
 	if need.Lean {
 		bytes = min(bytes, size.MaxLive())
 	}
-	state.GCThreshold, state.Kept, state.Secondhand = threshold, nil, len(state.Comparison.Disputed) > 0
+	state.GCThreshold, state.Kept = threshold, nil
+	state.MarkAsCopy(s.node.Self)
+	state.Secondhand = state.Secondhand && !s.overruled(&state, order.To) // or the receiver would refuse it
 	s.Send(need, leader, r.Term(), &state, bytes)
 }
 

@@ -67,9 +67,7 @@ func (r *Replica) execute(e *Entry, right *group.State) (*Born, error) {
 		r.state.Absorb(right, e.Stamp)
 		return nil, nil
 	case *group.Compare:
-		if r.state.Heeds(command) && command.Judge().Outvoted.Has(r.node.Self) {
-			r.state.Diverged = true
-		}
+		r.state.Conclude(command, r.node.Self)
 	}
 	return nil, r.state.Apply(r.store, e.Entry, e.Footprint)
 }

@@ -163,6 +163,9 @@ func (s *Steering) step() {
 	if p == s.state.Plan || plan.Escape(p, s.node.Self, s.condition) == 0 {
 		next = plan.Next(p, s.node.Self, s.need(), s.condition)
 	}
+	if next.Plan != nil && s.dropsDisputant(next.Plan) {
+		next = plan.Step{Held: true}
+	}
 	s.held = next.Held
 	switch {
 	case next.Plan != nil:
@@ -174,6 +177,13 @@ func (s *Steering) step() {
 	default:
 		s.transferTo(next.Handover, "goal")
 	}
+}
+
+// dropsDisputant reports whether a plan would drop a replica that may be the only sound one, and is not lost already.
+func (s *Steering) dropsDisputant(next *plan.Plan) bool {
+	return s.state.InDispute(s.node.Self) && slices.ContainsFunc(s.state.Comparison.Disputed, func(id plan.NodeID) bool {
+		return s.state.Plan.Replicas.Has(id) && !next.Replicas.Has(id) && !s.node.Peers.Membership().Removed(id)
+	})
 }
 
 // transferUrgently sees to the leader transfers that cannot wait for the steps before them, and reports whether one is

@@ -59,6 +59,9 @@ func (r *readPath) advance(req *Request) {
 		r.showRecord(req, query)
 		return
 	}
+	if req.held = r.inDispute(); req.held {
+		return
+	}
 	if !r.retained(req) || !r.closed(req) || !r.applied(req) {
 		return
 	}

@@ -177,4 +177,8 @@ func (t *table) neverRetry(req *Request) {
 }
 
 // groupDown guesses whether the group cannot commit a write now. A wrong guess costs only time.
-func (t *table) groupDown() bool { return t.replica.Blocker().Kind.Down() }
+func (t *table) groupDown() bool { return t.replica.Blocker().Kind.Down() || t.inDispute() }
+
+// inDispute reports whether the replica is known to differ from another, and may be the one that is wrong. Requests for
+// its data are then held. Those that only end a transaction go on, since it may have locks in other groups.
+func (t *table) inDispute() bool { return t.replica.State().InDispute(t.node.Self) }

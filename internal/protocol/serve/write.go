@@ -40,6 +40,8 @@ func (w *writePath) start(req *Request) {
 // started again.
 func (w *writePath) write(req *Request, command group.Request) {
 	switch {
+	case req.Writes() && w.inDispute():
+		req.held = true
 	case w.answerIfDecided(req): // an earlier sending has taken effect, or has been refused
 	case !w.replica.Leads():
 		w.forwardToLeader(req)

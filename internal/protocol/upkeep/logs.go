@@ -119,6 +119,8 @@ func (k *LogKeeper) Shed(replicas []Replica) iter.Seq[plan.GroupID] {
 			id := r.State().ID
 			awaited := k.Snapshots.Sending(id) || k.Snapshots.Delegated(id)
 			spared := awaited && r.Log().Bytes() <= max(k.budget()/4, minSpared)
+			// In a dispute no snapshot may replace a follower, and the log takes no writes.
+			spared = spared || r.State().InDispute(k.Node.Self)
 			if id != favoured && !spared && !yield(id) {
 				return
 			}

@@ -12,9 +12,10 @@ type Checksum struct {
 	Group      plan.GroupID
 	Entry      group.Position // of the Check
 	Progress   Progress
-	Sum        uint64 // once Hashed
-	Bytes      int64  // hashed so far
-	Secondhand bool   // as in group.Sum
+	Sum        uint64     // once Hashed
+	Bytes      int64      // hashed so far
+	Secondhand bool       // as in group.State,
+	Sources    plan.Nodes // and so is this
 }
 
 // A CheckOrder asks a leader for a consistency check, unless one has begun Since a reading of the clock.
@@ -48,5 +49,6 @@ func (m *Checksum) Code(c *codec.Coder) {
 	codec.Uint(c, 4, &m.Sum)
 	codec.Int(c, 5, &m.Bytes)
 	codec.Bool(c, 6, &m.Secondhand)
+	codec.Uints(c, 7, &m.Sources)
 	c.Require(m.Progress <= Skipped)
 }
