@@ -57,6 +57,8 @@ It costs 19 bytes in a heartbeat's packet of 100, and 6 µs for a round with 100
 
 ## What it cannot do
 
+Steps back, steps in a pause and jumps [have since been mended](bug-one-wrong-clock.md).
+
 These are measured as above, over 20 s. In each case only the order between unrelated keys is at risk.
 
 | | skew in ms | |

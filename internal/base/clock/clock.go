@@ -39,6 +39,7 @@ type Clock struct {
 	missed, mark time.Duration
 
 	epsilon time.Duration
+	unsure  bool
 }
 
 // Advance starts an iteration of the event loop. now must have been read after every input of the iteration
@@ -67,12 +68,21 @@ func (c *Clock) Start(reading kv.Revision) {
 	c.offset, c.slack = Duration(reading)-time.Duration(c.now), 0
 }
 
-// Steer moves the reading up to a target. If it is ahead of that, it runs slow instead. Nothing may have read the clock
-// since Advance.
-func (c *Clock) Steer(target kv.Revision) {
+// Steer moves the reading up to a target. If it is ahead of that, it runs slow instead, and twice as much so if the
+// target is itself running slow. Nothing may have read the clock since Advance.
+func (c *Clock) Steer(target kv.Revision, slowTarget bool) {
+	if slowTarget {
+		c.slack *= 2
+	}
 	c.offset, c.slack = c.offset-c.slack, 0
 	c.Hear(target)
 }
+
+// Unsure reports whether the reading may be far behind other nodes', and is about to be put right.
+func (c *Clock) Unsure() bool { return c.unsure }
+
+// SetUnsure sets what Unsure reports.
+func (c *Clock) SetUnsure(unsure bool) { c.unsure = unsure }
 
 // Wall returns the wall clock of this iteration, which may be wrong by any amount.
 func (c *Clock) Wall() kv.Revision { return c.wall }

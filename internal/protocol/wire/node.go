@@ -42,6 +42,8 @@ type (
 		Transit  kv.Revision // its Steady when the echoed heartbeat arrived, less that heartbeat's,
 		Timed    bool        // if it knows
 		Outvoted bool        // it does not follow its wall clock
+		// LeadEnds is the time at which the cluster time will no longer be ahead of the wall clocks, if it is far ahead.
+		LeadEnds kv.Revision
 	}
 	// Lease is the part of a heartbeat that concerns leases.
 	Lease struct {
@@ -139,6 +141,7 @@ func (s *ClockSample) Code(c *codec.Coder) {
 	codec.Int(c, 4, &s.Transit)
 	codec.Bool(c, 5, &s.Timed)
 	codec.Bool(c, 6, &s.Outvoted)
+	codec.Int(c, 7, &s.LeadEnds)
 }
 
 // Code implements codec.Value.

@@ -1,0 +1,167 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
+)
+
+// One node's wall clock steps, and it is outvoted. Its heartbeats then queue for a little longer than the step, and
+// a peer restarts. The first bounds on that peer's clock are as wide as the queue, but they are no evidence that a
+// majority has stepped too. Seed 800011 of TestCongested tells the same story.
+func TestASteppedClockStaysOutvotedBehindAQueue(t *testing.T) {
+	w := watchClocks(t, 1, 1, 1)
+	wrong := w.lastSite()
+	w.setWalls(wrong, 300*time.Millisecond)
+	w.sleep(2 * time.Second)
+	w.expectOutvoted(wrong)
+	for range 40 {
+		for to := range w.machines {
+			w.network.links[wrong[0].index][to].delay += 10 * time.Millisecond
+		}
+		w.sleep(50 * time.Millisecond)
+	}
+	w.restart(w.machines[:1], func() {})
+	w.sleep(5 * time.Second)
+	w.expectOutvoted(wrong)
+	w.expectUnmoved()
+}
+
+// A step of less than a sixteenth of the pause is taken for the monotonic clock's drift, and so is followed.
+func TestASmallStepDuringALongPauseMovesNothing(t *testing.T) {
+	w := watchClocks(t, 1, 1, 1)
+	wrong := w.machines[2:]
+	wrong[0].process.pause.until = w.now + time.Minute
+	w.setWalls(wrong, 3*time.Second)
+	w.sleep(time.Minute + 3*time.Second)
+	if w.ahead > w.epsilon {
+		t.Errorf("one wrong wall clock has moved the cluster time: %v", w)
+	}
+	w.reset()
+	w.sleep(20 * time.Second)
+	if w.skew > w.epsilon {
+		t.Errorf("and from 3 to 23 s after its node woke: %v", w)
+	}
+}
+
+// A site that is cut off loses its time service too. Its clock gains 0.05%, and is soon out by more than any trip.
+func TestAClockThatDriftsWhileItsSiteIsCutOffMovesNothing(t *testing.T) {
+	w := watchClocks(t, 1, 1, 1)
+	wrong := w.machines[2]
+	mend := w.network.disturb(&linkFault{lanes: allLanes, loss: 1}, func(from, to int) bool { return (from == 2) != (to == 2) })
+	for range 6000 {
+		wrong.wallError += 50 * time.Microsecond
+		w.sleep(100 * time.Millisecond)
+	}
+	mend()
+	w.sleep(time.Second)
+	if off := w.errors[w.machines[0].process]; off > w.epsilon {
+		t.Errorf("node 1, whose wall clock is right, has been moved %v ahead by one that is out by %v", off, wrong.wallError)
+	}
+}
+
+// The pause is too short for the node to give up its target, so it must see the step by the rate of its monotonic clock.
+func TestASmallStepDuringAShortPauseMovesNothing(t *testing.T) {
+	for i := range 3 {
+		w := watchClocks(t, 1, 1, 1)
+		wrong := w.machines[i : i+1]
+		wrong[0].process.pause.until = w.now + 8*time.Second
+		w.setWalls(wrong, 250*time.Millisecond)
+		w.sleep(9 * time.Second)
+		if w.ahead > w.epsilon {
+			t.Errorf("node %d has moved the cluster time: %v", i+1, w)
+		}
+		w.reset()
+		w.sleep(time.Second)
+		w.expectUnmoved()
+	}
+}
+
+// Both of a machine's clocks come from one oscillator, so neither shows that the other drifts.
+func TestAnOscillatorThatDriftsWhileItsSiteIsCutOffMovesNothing(t *testing.T) {
+	w := watchClocks(t, 1, 1, 1)
+	wrong := w.machines[2]
+	mend := w.sever(3)
+	for range 3000 {
+		wrong.wallError += 90 * time.Microsecond
+		wrong.process.uptime += 90 * time.Microsecond
+		w.sleep(100 * time.Millisecond)
+	}
+	mend()
+	w.sleep(time.Second)
+	w.reset()
+	w.sleep(time.Second)
+	w.expectUnmoved()
+}
+
+func TestAnOscillatorThatDriftsInAShortCutMovesNothing(t *testing.T) {
+	if knownbug.Fails(t, "bug-one-wrong-clock.md", "has been moved") {
+		return
+	}
+	w := watchClocks(t, 3)
+	wrong := w.machines[2]
+	mend := w.sever(3)
+	for range 150 {
+		wrong.wallError += 90 * time.Microsecond
+		wrong.process.uptime += 90 * time.Microsecond
+		w.sleep(100 * time.Millisecond)
+	}
+	mend()
+	for range 20 {
+		w.sleep(50 * time.Millisecond)
+		if off := w.errors[w.machines[0].process]; off > w.epsilon {
+			t.Fatalf("node 1, whose wall clock is right, has been moved %v ahead", off)
+		}
+	}
+}
+
+// A node that has given up its target is behind when it returns, and must not read at that time.
+func TestANodeThatReturnsWithoutATargetReadsAtThePresent(t *testing.T) {
+	for _, cut := range []bool{false, true} {
+		for delay := time.Duration(0); delay < 300*time.Millisecond; delay += 40 * time.Millisecond {
+			s := newScript(t, 1, 1, 1)
+			s.quorum(1, 2, 3)
+			const away = 30 * time.Second
+			back := s.now + away
+			if cut {
+				s.after(away, s.sever(3))
+			} else {
+				s.byID[3].process.pause.until = back
+			}
+			s.sleep(away - 500*time.Millisecond)
+			s.put(1, 0, bound)
+			s.sleep(back + delay - s.now)
+			present := s.byID[1].process.host.Reading() - clock.Revisions(5*time.Millisecond)
+			read := s.start(3, func(*operation) []step { return []step{s.clients.workload.get(1)} })
+			if s.expect(bound, s.clients.idle); read.err == nil && read.result.Revision < present {
+				t.Errorf("cut %v, %v after its return: %v is %v behind", cut, delay, read, clock.Duration(present-read.result.Revision))
+			}
+		}
+	}
+}
+
+// A restore does this, if the old cluster's time was ahead of the wall clocks.
+func TestAClusterTimeThatIsAheadKeepsItsNodesTogether(t *testing.T) {
+	for _, sites := range [][]int{{3}, {1, 1, 1}, {3, 2, 1}} {
+		w := watchClocks(t, sites...)
+		expectTogether := func(when string) {
+			w.sleep(2 * time.Second)
+			w.reset()
+			w.sleep(5 * time.Second)
+			// A lead runs down by a sixteenth of the time between two samples, which is up to 10 ms.
+			if w.skew > max(w.epsilon, 700*time.Microsecond) || w.ahead > time.Hour {
+				t.Errorf("%v, %s: %v", sites, when, w)
+			}
+		}
+		p := w.machines[0].process
+		p.input(func() { p.host.Assume(p.host.Reading() + clock.Revisions(time.Hour)) })
+		expectTogether("after the jump")
+		w.restart(w.lastSite()[:1], func() {})
+		expectTogether("after a restart")
+		w.restart(w.machines, func() { w.sleep(time.Second) })
+		expectTogether("after a power cut")
+		w.put(1, 0, bound)
+	}
+}
