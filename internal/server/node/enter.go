@@ -7,13 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/network/transport"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/durable"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
 )
@@ -72,6 +71,8 @@ func (l *incarnation) enter(ctx context.Context) (*membership.View, error) {
 
 	why := l.dir.Retired()
 	switch m, listed := saved.Member(identity.ID); {
+	case why != "" && listed && len(registry.Addresses(saved, l.self))+len(unlisted) == 0:
+		return nil, l.advise(fmt.Errorf("%s %w: %s", l.Data, durable.ErrDamaged, why), saved)
 	case why != "":
 	case !listed:
 		return nil, fmt.Errorf("in %s, %w; restore it, or start with --join", l.Data, datadir.ErrNoMembership)
@@ -183,7 +184,7 @@ func (l *incarnation) join(ctx context.Context, former datadir.Identity, address
 func (l *incarnation) begin(admission registry.Admission, fill func(*mvcc.Store) error) error {
 	identity := datadir.Identity{Cluster: admission.Cluster, ID: admission.ID, Name: l.Name, Site: l.site()}
 	err := l.dir.Begin(identity, admission.Membership, func(paths datadir.Paths) error {
-		log, err := wal.Open(vfs.Default, paths.Log, func([]byte) error { return nil })
+		log, err := wal.Open(l.dir.FS(), paths.Log, func([]byte) error { return nil })
 		if err != nil {
 			return err
 		}
