@@ -150,8 +150,7 @@ func TestAClusterTimeThatIsAheadKeepsItsNodesTogether(t *testing.T) {
 			w.sleep(2 * time.Second)
 			w.reset()
 			w.sleep(5 * time.Second)
-			// A lead runs down by a sixteenth of the time between two samples, which is up to 10 ms.
-			if w.skew > max(w.epsilon, 700*time.Microsecond) || w.ahead > time.Hour {
+			if w.skew > w.epsilon || w.ahead > time.Hour {
 				t.Errorf("%v, %s: %v", sites, when, w)
 			}
 		}
