@@ -118,22 +118,23 @@ func (c *cluster) checkEveryGroup(limit time.Duration, trusted plan.NodeID) bool
 	})
 }
 
-// settleDisputes does as an operator would in the groups that forged checksums have left waiting, and returns an error
-// while there are any. No replica's data is really damaged, so it trusts the leader's.
-func (c *cluster) settleDisputes() (obstacle error) {
+// settleDisputes does as an operator would in the groups that forged checksums have left waiting. No replica's data is
+// really damaged, so it trusts the leader's.
+func (c *cluster) settleDisputes() {
 	if c.counts["dispute"] == 0 {
-		return nil
+		return
 	}
 	leaders := c.leaders()
 	for p, r := range c.replicas() {
-		state := r.State()
-		if len(state.Comparison.Disputed) == 0 {
-			continue
-		}
-		obstacle = fmt.Errorf("a dispute does not end: %+v: %s", state.Comparison, describeReplica(r))
-		if order := (wire.CheckOrder{Since: state.Comparison.At + 1, Trusted: p.id}); leaders[state.Span.Start] == r {
+		if state := r.State(); len(state.Comparison.Disputed) > 0 && leaders[state.Span.Start] == r {
+			order := wire.CheckOrder{Since: state.Comparison.At + 1, Trusted: p.id}
 			p.input(func() { p.host.Check(state.Span.Start, order, func(wire.GroupStatus, error) {}) })
 		}
 	}
-	return obstacle
+}
+
+// watchForDisputes settles them from now on. A check that was forged may yet end in one, seconds after the last fault.
+func (c *cluster) watchForDisputes() {
+	c.settleDisputes()
+	c.after(100*time.Millisecond, c.watchForDisputes)
 }

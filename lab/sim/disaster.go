@@ -277,7 +277,7 @@ func (n *nemesis) serveFromSurvivors() {
 			if o != nil && o.answered() {
 				return nil
 			}
-			_ = n.settleDisputes() // if one does not end, the key is not served
+			n.settleDisputes()
 			if p := pick(n.world, n.survivors()...).process; p != nil && (o == nil || o.endedAt != 0) {
 				o = n.clients.workload.blank()
 				o.then = []step{n.clients.workload.put(o, key)}

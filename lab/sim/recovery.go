@@ -22,9 +22,10 @@ func checkRecovery(o *operator, c *clients) bool {
 	o.tracef("** the faults have ended")
 	o.tuning.restore()
 	o.endChecks()
+	o.watchForDisputes()
 	o.sleep(time.Second)
 	c.stopped = true
-	if !o.await(recoverWithin, o.settleDisputes) || !o.await(recoverWithin, c.idle) || !o.await(recoverWithin, o.settled) {
+	if !o.await(recoverWithin, c.idle) || !o.await(recoverWithin, o.settled) {
 		return false
 	}
 	serveEveryKey(c)
