@@ -41,7 +41,7 @@ func TestAnOldDiskBesideAWipedOneWaitsForTheThird(t *testing.T) {
 	s.neverWrong(6*time.Second, "key", "new", "ohio-1")
 	must(t, s.lab.Start("sydney"))
 	s.neverWrong(6*time.Second, "key", "new", "sydney-1")
-	done, err := s.recover(s.node("sydney-1"), "--yes")
+	done, err := s.recover(s.node("sydney-1"), "--yes", "--lost", "virginia,ohio", "--they-are-off")
 	t.Logf("recover: %+v, %v", done, err)
 	must(t, s.awaitStopped([]string{"ohio"}))
 	s.expectValue("key", "new")

@@ -57,8 +57,12 @@ func (p *predecessor) bound() (kv.Revision, bool) {
 	}
 	// Any closing above the log's last stamp was within a ceiling from both these sets, so either will do.
 	holder, newest := wire.Holder{Node: p.Node, Session: p.Session}, p.Newest()
-	bound, known := p.node.Leases.Revoked(holder, p.Nonce, newest.Voters, p.node.Peers.DiskLost)
-	other, ok := p.node.Leases.Revoked(holder, p.Nonce, newest.Outgoing, p.node.Peers.DiskLost)
+	// A voter with no disk will never speak. Whether the group may do without it is for the rollback checks to say.
+	silent := func(id plan.NodeID) bool {
+		return p.node.Peers.DiskLost(id) || p.node.Peers.DiskMissing(id) || newest.Gone.Has(id)
+	}
+	bound, known := p.node.Leases.Revoked(holder, p.Nonce, newest.Voters, silent)
+	other, ok := p.node.Leases.Revoked(holder, p.Nonce, newest.Outgoing, silent)
 	if ok && (!known || other < bound) {
 		return other, true
 	}
