@@ -33,6 +33,8 @@ type (
 		Membership kv.Revision
 		Lease      Lease
 		Clock      ClockSample
+
+		DiskShortBy int64 // see liveness.DiskReport.ShortBy
 	}
 	// A ClockSample is the part of a heartbeat that concerns the cluster time.
 	ClockSample struct {
@@ -131,6 +133,7 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Struct(c, 31, &m.Clock)
 	codec.Bool(c, 32, &m.Lease.WantsHighest)
 	codec.Int(c, 33, &m.Lease.Highest)
+	codec.Int(c, 48, &m.DiskShortBy)
 }
 
 // Code implements codec.Value.
