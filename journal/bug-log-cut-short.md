@@ -1,6 +1,6 @@
 # A log that had lost its end was taken for whole
 
-**Fixed.** A node whose log lacks any batch that it had synced does not start, says that it is damaged, and changes no file.
+**Fixed.** A node whose log lacks any batch that it had synced does not use it or change it: it stops, or rejoins if it has peers.
 
 ## How it showed
 
@@ -38,8 +38,7 @@ batch had not been witnessed.
 
 - **Speed.** A store of one node syncs twice for each batch. With 4 KB batches on a busy machine, the median went from 0.55 and 0.60 ms
   to 1.01 and 0.78 ms in two runs. A node with peers makes one more small write, which was lost in the noise: 0.61 and 0.53 ms.
-- **Availability.** A node of a cluster whose log was cut used to rejoin by itself under a new ID. It now stops, as for any other
-  damage, until its directory is moved aside.
+- **Availability.** A copy of a store of one node that was made file by file, while it ran, may be refused until its witnesses are deleted.
 - **Format.** One new file. A directory without it opens, and the release before ignores it.
 
 ## What it does not cover
@@ -49,6 +48,10 @@ with no segment, or an emptied one after the first checkpoint, is refused even t
 whole directory is an older copy.
 
 ## What was rejected
+
+At first a node with peers stopped too. But `cp -a` goes by inode number, so a copy of a running node often has a witness from later than
+its log, and an old disk then needed an operator. Files that merely have less than their witness says (`durable.ErrBehind`) now make such a
+node ask for a new ID, as it did before. The test is `TestACopyOfARunningNodeRejoins`.
 
 Writing one batch when the log is made, and refusing a log with none, stops only a log cut to nothing. Syncing the witness once a
 second leaves that second's writes unprotected. Syncing it together with the batch, to save the wait, lets it get ahead of the log,

@@ -20,7 +20,8 @@ snapshot and compaction, and nothing above the store takes part. While the marke
 
 Before any file is opened for writing, `mvcc.Check` compares the manifest with the witness, opens Pebble read-only, and compares
 the size of every table and blob file with the manifest. The node does that, then replays its log, and only then opens the store.
-An older copy of `store/` beside a newer log is refused in the same way.
+An older copy of `store/` beside a newer log is refused in the same way. If the manifest is only short or old, a node with peers
+[rejoins](bug-log-cut-short.md#what-was-rejected).
 
 Two gaps of Pebble's own are closed on the way. A new manifest's name is synced before a marker names it. And an end of the manifest
 that may be only in the page cache is written again and synced, before files are deleted on its word.

@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 )
 
 // The smallest quota has a checkpoint after each MiB of log, where a large disk has one after 128.
@@ -244,5 +246,43 @@ func TestTheAdviceForDamageSparesTheOnlyCopy(t *testing.T) {
 	p.fails("keep " + data + " as it is, and restore a backup")
 	if log := p.log(); strings.Contains(log, "empty") || strings.Contains(log, "join") {
 		t.Error("it has no cluster to be filled from")
+	}
+}
+
+// cp -a goes by inode number, and tar by the order of the listing, so either may come to a witness last.
+func TestACopyOfARunningNodeRejoins(t *testing.T) {
+	t.Parallel()
+	for _, witness := range []string{"end-of-log", "end-of-store"} {
+		t.Run(witness, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			data, copied := filepath.Join(dir, "c"), filepath.Join(dir, "copy")
+			a, _, c := threeByHand(t, dir)
+			id := read[admin.Status](t, c.admin, "/api/status").ID
+			must(t, c.command.Process.Signal(syscall.SIGSTOP))
+			eventually(t, func() error { // a file may go before every thread has stopped
+				return errors.Join(os.RemoveAll(copied), os.CopyFS(copied, os.DirFS(data)))
+			})
+			must(t, c.command.Process.Signal(syscall.SIGCONT))
+			values := putAll(dial(t, c.client, nil), "later")
+			c.end(syscall.SIGTERM) // which flushes the store
+			must(t, os.Rename(filepath.Join(data, "current", witness), filepath.Join(copied, "current", witness)))
+			must(t, errors.Join(os.RemoveAll(data), os.Rename(copied, data)))
+
+			c = startMember(t, dir, "c", "--join", a.peer, "--listen-peer", c.peer)
+			through := dial(t, c.client, nil)
+			for key, value := range values {
+				through.expect(key, value)
+			}
+			if read[admin.Status](t, c.admin, "/api/status").ID == id {
+				t.Error("the node has kept its ID")
+			}
+			// The files were not marked, so they would have served if what they lack had been put back in time.
+			if _, err := os.Stat(filepath.Join(data, "previous", "RETIRED")); !errors.Is(err, fs.ErrNotExist) {
+				t.Error("the old files are retired:", err)
+			}
+			_, err := os.Stat(filepath.Join(data, "previous", witness))
+			must(t, err)
+		})
 	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,7 +70,7 @@ func (l *incarnation) enter(ctx context.Context) (*membership.View, error) {
 		return nil, err
 	}
 
-	why := l.dir.Retired()
+	why := cmp.Or(l.dir.Retired(), l.behind)
 	switch m, listed := saved.Member(identity.ID); {
 	case why != "" && listed && len(registry.Addresses(saved, l.self))+len(unlisted) == 0:
 		return nil, l.advise(fmt.Errorf("%s %w: %s", l.Data, durable.ErrDamaged, why), saved)
@@ -200,6 +201,7 @@ func (l *incarnation) begin(admission registry.Admission, fill func(*mvcc.Store)
 		return diskError(l.Data, err)
 	}
 	l.self.ID = admission.ID
+	l.behind = ""
 	l.cluster.Store(admission.Cluster)
 	return nil
 }

@@ -47,6 +47,10 @@ type process struct {
 	metrics     *metrics
 	incarnation atomic.Pointer[incarnation] // nil between incarnations
 	overdue     chan error                  // the failure that ends the last one, if it has not in stopTimeout
+
+	// behind is why the present ID's files are taken for an old disk, if they have less than their witnesses say. It
+	// is not saved: should the cluster be unable to do without them, they can still be mended.
+	behind string
 }
 
 // Run runs a node until ctx ends, and then stops it gracefully. An error is one line for the operator.

@@ -15,6 +15,10 @@ import (
 // sentence that names the thing. What to do about it depends on whether other nodes have a copy.
 var ErrDamaged = errors.New("is damaged")
 
+// ErrBehind is the ErrDamaged of files that merely have less than their witness says. They may have been cut short,
+// but a copy that was made file by file, while they were being written, looks the same.
+var ErrBehind = fmt.Errorf("%w", ErrDamaged)
+
 // A Witness is a small file that says how much of a directory's contents had been made durable.
 //
 // A file that is only appended to cannot say so itself: cut short, or with its end unreadable, it looks
@@ -41,7 +45,7 @@ const (
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // WitnessPath returns where the witness of dir is. Its name sorts before those of a node's directories, so
-// that a copy which is made file by file, while the node runs, has no witness that is ahead of the rest.
+// that a copy which is made in the order of names, while the node runs, has no witness that is ahead of the rest.
 func WitnessPath(files vfs.FS, dir string) string {
 	return files.PathJoin(files.PathDir(dir), "end-of-"+files.PathBase(dir))
 }

@@ -84,7 +84,8 @@ func readManifest(files vfs.FS, dir string) (m manifest, err error) {
 	case want.Number == noted.Next.Number:
 		want = noted.Next
 	case want.Number < noted.Current.Number: // a higher one is from a release that keeps no witness
-		return m, damagef("it has gone back to %s from manifest %d", files.PathBase(m.path), noted.Current.Number)
+		return m, fmt.Errorf("it %w: it has gone back to %s from manifest %d",
+			durable.ErrBehind, files.PathBase(m.path), noted.Current.Number)
 	}
 	file, err := files.Open(m.path)
 	if err != nil {
@@ -95,7 +96,11 @@ func readManifest(files vfs.FS, dir string) (m manifest, err error) {
 	if err != nil {
 		return m, err
 	}
-	if int64(len(content)) < want.Length || (extent{Number: want.Number}).with(content[:want.Length]) != want {
+	if int64(len(content)) < want.Length {
+		return m, fmt.Errorf("%s %w: it is shorter than the %d bytes that were synced to it",
+			files.PathBase(m.path), durable.ErrBehind, want.Length)
+	}
+	if (extent{Number: want.Number}).with(content[:want.Length]) != want {
 		return m, damagef("%s does not have the %d bytes that were synced to it", files.PathBase(m.path), want.Length)
 	}
 	m.witnessed, m.rest = want, content[want.Length:]

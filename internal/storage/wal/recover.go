@@ -29,7 +29,7 @@ func (l *Log) recover(replay func([]byte) error) (err error) {
 	case len(l.segments) > 0:
 		err = l.resume(replay)
 	case l.held != span{} || len(l.spares) > 0:
-		err = fmt.Errorf("the log in %s %w: it has no file *%s", l.path, ErrDamaged, segmentSuffix)
+		err = fmt.Errorf("the log in %s %w: it has no file *%s", l.path, durable.ErrBehind, segmentSuffix)
 	default:
 		err = l.startSegment()
 	}
@@ -46,13 +46,14 @@ func (l *Log) resume(replay func([]byte) error) error {
 	l.next = l.segments[0].first
 	// A log that starts after all that the witness knows of has been written by a release that keeps none.
 	if l.held != (span{}) && l.held.First < l.next && l.next <= l.held.Last+1 {
-		return fmt.Errorf("the log in %s %w: the file that starts with batch %d is missing", l.path, ErrDamaged, l.held.First)
+		return fmt.Errorf("the log in %s %w: the file that starts with batch %d is missing",
+			l.path, durable.ErrBehind, l.held.First)
 	}
 	ends := make([]int64, len(l.segments))
 	var lastBytes int64 // of the last frame
 	for i, s := range l.segments {
 		if s.first != l.next {
-			return l.damaged(l.segments[i-1], ends[i-1])
+			return l.lacks(ErrDamaged, l.segments[i-1], ends[i-1])
 		}
 		var err error
 		ends[i], err = l.replaySegment(s, func(batch []byte) error {
@@ -65,7 +66,7 @@ func (l *Log) resume(replay func([]byte) error) error {
 	}
 	// Segments are retired only behind a batch, so that much is known even with no witness.
 	if first := l.segments[0].first; l.next <= l.held.Last || first > 1 && l.next == first {
-		return l.damaged(l.current(), ends[len(ends)-1])
+		return l.lacks(durable.ErrBehind, l.current(), ends[len(ends)-1])
 	}
 	// A rotation is part of its batch: if that was torn, the segment before is still current.
 	if last := len(ends) - 1; last > 0 && ends[last] == 0 {
@@ -155,7 +156,7 @@ func (l *Log) replaySegment(s segment, replay func([]byte) error) (end int64, er
 	}
 	followed, err := hasFrameAfter(file, end, size, s.salt, l.next)
 	if followed {
-		return 0, l.damaged(s, end)
+		return 0, l.lacks(ErrDamaged, s, end)
 	}
 	return end, err
 }
@@ -199,7 +200,7 @@ func hasFrameAfter(file io.ReaderAt, from, to int64, salt, number uint64) (bool,
 	return false, nil
 }
 
-func (l *Log) damaged(s segment, offset int64) error {
+func (l *Log) lacks(kind error, s segment, offset int64) error {
 	return fmt.Errorf("the log %w: batch %d had been synced, and is not after byte %d of %s",
-		ErrDamaged, l.next, offset, l.pathOf(s.name()))
+		kind, l.next, offset, l.pathOf(s.name()))
 }
