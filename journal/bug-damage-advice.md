@@ -8,7 +8,7 @@ space, then restart", which never helps.
 
 The log and the store gave that advice, and neither knows whether there are other nodes. They now say only what is damaged, with
 `durable.ErrDamaged`, and `server/node` adds the advice from the membership. With peers it is to move the directory aside, and
-never to empty it. Whatever `mvcc.Check` finds counts as damage, unless the system refused a call.
+to keep it until the node is filled: a cluster that is growing from one node has peers before they have any data. Whatever `mvcc.Check` finds counts as damage, unless the system refused a call.
 
-The tests are `TestTheAdviceForDamageSparesTheOnlyCopy` and `TestAShortOrMissingTableStopsTheNodeWithOneLine`.
+The tests are `TestTheAdviceForDamageSparesTheOnlyCopy`, `TestAStartThatCannotWriteSaysWhatToDo` and `TestAShortOrMissingTableStopsTheNodeWithOneLine`.
 `TestADamagedFileStopsOnlyItsNode` used to require the old words, and now requires the new. It cost nothing.

@@ -286,3 +286,15 @@ func TestACopyOfARunningNodeRejoins(t *testing.T) {
 		})
 	}
 }
+
+// The log's witness is the first file that a start makes, and so the first to find the disk full.
+func TestAStartThatCannotWriteSaysWhatToDo(t *testing.T) {
+	t.Parallel()
+	p, data, values := startTwice(t)
+	p.end(syscall.SIGKILL)
+	obstacle := filepath.Join(data, "current", "end-of-log.new")
+	must(t, os.MkdirAll(filepath.Join(obstacle, "full"), 0o700))
+	start(t, data, smallStore...).fails("check its disk and free space")
+	must(t, os.RemoveAll(obstacle))
+	dial(t, start(t, data, smallStore...).serving().client, nil).expect("key1/19", values["key1/19"])
+}

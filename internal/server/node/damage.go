@@ -23,8 +23,8 @@ func (l *incarnation) advise(err error, known *membership.View) error {
 		known = running.Membership()
 	}
 	if hasPeers(known) {
-		return fmt.Errorf("%w; move %s aside and start the node with --join, and it will be filled from the others",
-			err, l.Data)
+		return fmt.Errorf("%w; move %s aside and start the node with --join, and keep the old directory until the node "+
+			"has been filled from the others, which may not have all its data", err, l.Data)
 	}
 	return fmt.Errorf("%w; no other node has this data, so keep %s as it is, and restore a backup into a new directory",
 		err, l.Data)

@@ -70,7 +70,7 @@ func ReadWitness(files vfs.FS, dir string, note any) error {
 		newest = other
 	}
 	if _, err := binary.Decode(newest, binary.LittleEndian, note); err != nil {
-		return fmt.Errorf("%s %w", path, ErrDamaged)
+		return fmt.Errorf("%s %w (it holds no data: if it is deleted, %s is taken as it is found)", path, ErrDamaged, dir)
 	}
 	return nil
 }
