@@ -26,6 +26,9 @@ look damaged. The first number notices a missing older segment, and is raised be
 It lies beside `log/`, so it also notices that directory emptied, or replaced by an older copy. It has two slots, of which only
 one is ever being written. If neither is sound, that is damage too.
 
+The log and its witness can go back together, as when `*log` is restored. So [the store's witness](bug-manifest-rollback.md) also
+notes how far the log had been synced, at each flush: `TestALogThatIsOlderThanTheStoreLosesNothingSilently`.
+
 ## The tests
 
 `TestALogThatHasLostItsEndLosesNothingSilently` and `TestATruncatedLogLosesNothingSilently` damage the log of a real process.
@@ -43,8 +46,9 @@ batch had not been witnessed.
 
 ## What it does not cover
 
-A log is taken as it is found if its witness is missing too, which cannot be told from a directory of the release before. Only a log
-with no segment, or an emptied one after the first checkpoint, is refused even then. And a store of one node cannot know that its
+If the log's witness is missing too, or is as old as the log, then only what was logged before the store's last flush is known to be owed.
+A missing witness cannot be told from a directory of the release before. With neither witness, only a log
+with no segment, or an emptied one after the first checkpoint, is refused. And a store of one node cannot know that its
 whole directory is an older copy.
 
 ## What was rejected

@@ -298,3 +298,22 @@ func TestAStartThatCannotWriteSaysWhatToDo(t *testing.T) {
 	must(t, os.RemoveAll(obstacle))
 	dial(t, start(t, data, smallStore...).serving().client, nil).expect("key1/19", values["key1/19"])
 }
+
+// The pattern *log matches both the log and its witness, which then agree with each other.
+func TestALogThatIsOlderThanTheStoreLosesNothingSilently(t *testing.T) {
+	t.Parallel()
+	p, data, values := startTwice(t)
+	p.end(syscall.SIGTERM)
+	older := filepath.Join(t.TempDir(), "older")
+	must(t, os.CopyFS(older, os.DirFS(data)))
+	p = start(t, data, smallStore...).serving()
+	c := dial(t, p.client, nil)
+	checkpointNow(t, c, data)
+	maps.Copy(values, putAll(c, "only in the log"))
+	p.end(syscall.SIGKILL)
+
+	for _, path := range filesOf(t, data, "*log") {
+		must(t, errors.Join(os.RemoveAll(path), os.Rename(filepath.Join(older, "current", filepath.Base(path)), path)))
+	}
+	stopsOrHas(t, data, values)
+}

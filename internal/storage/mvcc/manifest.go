@@ -34,7 +34,10 @@ func (e extent) with(data []byte) extent {
 }
 
 // extents is the witness's note. Next is of a new manifest, to which the marker may or may not have moved.
-type extents struct{ Current, Next extent }
+type extents struct {
+	Current, Next extent
+	Logged        uint64 // from Options.Logged
+}
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -52,6 +55,7 @@ type manifest struct {
 	path      string
 	witnessed extent
 	rest      []byte // what follows that, and may be torn or not durable
+	logged    uint64
 }
 
 // readManifest fails unless the manifest in dir has all that its witness says.
@@ -60,6 +64,7 @@ func readManifest(files vfs.FS, dir string) (m manifest, err error) {
 	if err := durable.ReadWitness(files, dir, &noted); err != nil {
 		return m, err
 	}
+	m.logged = noted.Logged
 	names, err := files.List(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return m, err
@@ -135,6 +140,7 @@ type manifestGuard struct {
 	vfs.FS
 	witness *durable.Witness
 	noted   extents
+	logged  func() uint64 // may be nil
 }
 
 // start must come before Pebble opens dir for writing.
@@ -142,7 +148,7 @@ func (g *manifestGuard) start(dir string, m manifest) (err error) {
 	if err := m.settle(g.FS, dir); err != nil {
 		return err
 	}
-	g.noted = extents{Current: m.witnessed.with(m.rest)}
+	g.noted = extents{Current: m.witnessed.with(m.rest), Logged: m.logged}
 	g.witness, err = durable.NewWitness(g.FS, dir, &g.noted)
 	return err
 }
@@ -159,7 +165,7 @@ func (g *manifestGuard) Unwrap() vfs.FS { return g.FS }
 
 // markerMoved must be called once the marker of the new manifest is durable.
 func (g *manifestGuard) markerMoved() error {
-	g.noted = extents{Current: g.noted.Next}
+	g.noted.Current, g.noted.Next = g.noted.Next, extent{}
 	return g.witness.Write(&g.noted, true)
 }
 
@@ -180,6 +186,9 @@ func (f *guardedManifest) Sync() error {
 		return err
 	}
 	g := f.guard
+	if g.logged != nil {
+		g.noted.Logged = g.logged()
+	}
 	if f.written.Number == g.noted.Current.Number {
 		g.noted.Current = f.written
 	} else {
@@ -192,10 +201,11 @@ func (f *guardedManifest) Sync() error {
 }
 
 // Check fails if the store in dir has lost any part of its manifest, or a file that it lists, and changes
-// nothing. Open does this too, so it is for a caller that has other files to open first.
-func Check(dir string, o Options) error {
-	_, err := newStore(dir, o, tuningFor(Options{Small: true})).check()
-	return err
+// nothing. Open does this too, so it is for a caller that has other files to open first. It returns what
+// Options.Logged said when the store's files last changed.
+func Check(dir string, o Options) (logged uint64, err error) {
+	m, err := newStore(dir, o, tuningFor(Options{Small: true})).check()
+	return m.logged, err
 }
 
 func (s *Store) check() (manifest, error) {

@@ -36,6 +36,8 @@ type Options struct {
 	CacheBytes int64 // for blocks and hot keys together; writes not yet flushed come on top
 	DiskBytes  int64 // the size of the disk or quota, if known: on a small one, compactions are kept small
 	Logger     *slog.Logger
+	// Logged, if set, says how much of the node's log is durable. It is called from any goroutine.
+	Logged func() uint64
 	// Small is for simulation: the store is quick to open, replays exactly, and flushes only when asked or
 	// beyond 32 MB. Its caches and batches are tiny too, unless CacheBytes is given.
 	Small bool
@@ -85,7 +87,7 @@ func newStore(dir string, o Options, t tuning) *Store {
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{tuning: t, expected: expectations{unwritten: make(map[string]bool)}}
-	s.health.dir, s.manifests.FS = dir, o.FS
+	s.health.dir, s.manifests.FS, s.manifests.logged = dir, o.FS, o.Logged
 	s.health.running, s.health.stop = context.WithCancelCause(context.Background())
 	s.options, s.pacer.most = s.pebbleOptions(o), o.DiskBytes/64
 	return s

@@ -18,7 +18,7 @@ var ErrDamaged = durable.ErrDamaged
 const readBytes = 1 << 20
 
 // recover replays the log, and leaves it ready to be written after its last whole batch.
-func (l *Log) recover(replay func([]byte) error) (err error) {
+func (l *Log) recover(least uint64, replay func([]byte) error) (err error) {
 	if err := durable.ReadWitness(l.fs, l.path, &l.held); err != nil {
 		return err
 	}
@@ -27,8 +27,8 @@ func (l *Log) recover(replay func([]byte) error) (err error) {
 	}
 	switch {
 	case len(l.segments) > 0:
-		err = l.resume(replay)
-	case l.held != span{} || len(l.spares) > 0:
+		err = l.resume(least, replay)
+	case l.held != span{} || least > 0 || len(l.spares) > 0:
 		err = fmt.Errorf("the log in %s %w: it has no file *%s", l.path, durable.ErrBehind, segmentSuffix)
 	default:
 		err = l.startSegment()
@@ -42,7 +42,7 @@ func (l *Log) recover(replay func([]byte) error) (err error) {
 }
 
 // resume recovers a log that has segments. It changes nothing until it knows that no batch is missing.
-func (l *Log) resume(replay func([]byte) error) error {
+func (l *Log) resume(least uint64, replay func([]byte) error) error {
 	l.next = l.segments[0].first
 	// A log that starts after all that the witness knows of has been written by a release that keeps none.
 	if l.held != (span{}) && l.held.First < l.next && l.next <= l.held.Last+1 {
@@ -65,7 +65,7 @@ func (l *Log) resume(replay func([]byte) error) error {
 		}
 	}
 	// Segments are retired only behind a batch, so that much is known even with no witness.
-	if first := l.segments[0].first; l.next <= l.held.Last || first > 1 && l.next == first {
+	if first := l.segments[0].first; l.next <= max(l.held.Last, least) || first > 1 && l.next == first {
 		return l.lacks(durable.ErrBehind, l.current(), ends[len(ends)-1])
 	}
 	// A rotation is part of its batch: if that was torn, the segment before is still current.

@@ -68,6 +68,7 @@ type Log struct {
 
 	witness *durable.Witness
 	held    span // as the witness was last told
+	synced  atomic.Uint64
 
 	buf []byte
 	err error // once set, nothing more is written: after a failed sync, a good one proves nothing
@@ -80,12 +81,21 @@ type span struct{ First, Last uint64 }
 // The slices are replay's to keep. Every batch replayed is durable by the time that Open returns.
 // A log that is damaged is left as it is, and the error is durable.ErrDamaged.
 func Open(fs vfs.FS, dir string, replay func(batch []byte) error) (*Log, error) {
+	return OpenAtLeast(fs, dir, 0, replay)
+}
+
+// OpenAtLeast is Open for a log of which it is known that Synced has returned least, whatever its witness says.
+func OpenAtLeast(fs vfs.FS, dir string, least uint64, replay func(batch []byte) error) (*Log, error) {
 	l := &Log{fs: fs, path: dir, next: 1}
-	if err := l.recover(replay); err != nil {
+	if err := l.recover(least, replay); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
+	l.synced.Store(l.held.Last)
 	return l, nil
 }
+
+// Synced returns the number of the last batch that is durable. It may be called from any goroutine.
+func (l *Log) Synced() uint64 { return l.synced.Load() }
 
 // Write appends a batch, and returns once it is durable. After an error, every later Write fails.
 func (l *Log) Write(b Batch) error {
@@ -113,6 +123,7 @@ func (l *Log) write(b Batch) error {
 	if err := l.file.SyncData(); err != nil {
 		return err
 	}
+	l.synced.Store(l.next)
 	l.held.Last = l.next
 	l.next++
 	if b.Retire {
