@@ -178,3 +178,21 @@ func TestNoLossOfPowerIsTakenForDamage(t *testing.T) {
 		}
 	}
 }
+
+// A process that is killed may leave an end of the manifest in the page cache, and the power may fail in the next start.
+func TestAnUnsyncedEndOfTheManifestIsNotWitnessed(t *testing.T) {
+	c, fs := newCrashes()
+	store := openSmall(t, fs)
+	fill(t, store, "k", 4, 1, 10)
+	must(t, errors.Join(store.Flush(), store.Close()))
+	image := imageOf(t, fs)
+	name := image.last(t, "MANIFEST-*")
+	file, err := fs.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+	must(t, err)
+	_, err = file.WriteAt([]byte("the start of a record"), int64(len(image[name])))
+	must(t, errors.Join(err, file.Close()))
+
+	c.recording.Store(true)
+	must(t, openSmall(t, fs).Close())
+	c.each(t, func(s *Store, _ bool) { same(t, "the keys", len(scan(t, s, everything, latest)), 4) })
+}
