@@ -36,7 +36,9 @@ func Next(p *Plan, leader NodeID, need Need, condition func(NodeID) Condition) S
 	next := *p
 	next.Epoch++
 	next.Readers = nextReaders(p, leader, condition)
-	if !slices.Equal(next.Readers, p.Readers) {
+	next.Gone = nextGone(p, condition)
+	newlyGone := slices.ContainsFunc(next.Gone, func(id NodeID) bool { return !p.Gone.Has(id) })
+	if newlyGone || !slices.Equal(next.Readers, p.Readers) {
 		// Readers go first, so that a new leader can read from the moment that it is elected.
 		if len(p.Outgoing) == 0 || TransferTarget(p, leader, condition) == 0 {
 			changeMembers(&next, leader, need, condition)
@@ -56,6 +58,16 @@ func Next(p *Plan, leader NodeID, need Need, condition func(NodeID) Condition) S
 func (p *Plan) Reached(leader NodeID) bool {
 	actual := Layout{p.Goal.Protocol, leader, p.Replicas, p.Voters, p.ReaderNodes()}
 	return len(p.Outgoing) == 0 && actual.Equal(p.Goal)
+}
+
+// nextGone returns the voters that p or its leader knows to have been removed.
+func nextGone(p *Plan, condition func(NodeID) Condition) (gone Nodes) {
+	for _, id := range p.Replicas {
+		if p.Votes(id) && (p.Gone.Has(id) || condition(id).Removed) {
+			gone = append(gone, id)
+		}
+	}
+	return gone
 }
 
 // nextReaders returns the readers of the next plan: those of the goal that are fit to read. Unless the goal is Quorum
@@ -149,8 +161,31 @@ func changeMembers(p *Plan, leader NodeID, need Need, condition func(NodeID) Con
 		changed = true
 	default:
 		changed = changeReplicas(p, leader, condition, func(replicas Nodes) bool { return try(p.Voters, nil, replicas) })
+		if id := stopgap(p, need, condition); !changed && id != 0 {
+			changed = try(p.Voters.With(id), p.Voters, p.Replicas)
+		}
 	}
 	return changed, held
+}
+
+// stopgap returns a learner whose vote would bring a provisional plan nearer to the need, or zero. Writes are held
+// meanwhile, so they must not wait for the goal: one of its voters may be slow, or the rule may never permit it.
+func stopgap(p *Plan, need Need, condition func(NodeID) Condition) NodeID {
+	if !p.Provisional {
+		return 0
+	}
+	met := count(p.Voters, condition, Condition.member)
+	for _, id := range p.Replicas {
+		with := count(p.Voters.With(id), condition, Condition.Holds)
+		adds := with.Sites > met.Sites
+		if met.Sites >= need.Sites {
+			adds = with.Voters > met.Voters && met.Voters < min(need.Voters, 2)
+		}
+		if adds && condition(id).CaughtUp {
+			return id
+		}
+	}
+	return 0
 }
 
 // changeReplicas tries to add or remove one replica, and reports whether it did.

@@ -47,6 +47,7 @@ type steeringTerm struct {
 	due       bool // there may be a step to take
 	held      bool // when it last looked, plan.Need.Permits forbade the next step
 	steeredAt clock.Instant
+	durableAt clock.Instant // when it first found that a provisional plan could be confirmed
 	pauses    pauses
 }
 
@@ -136,7 +137,7 @@ func (s *Steering) tick(busy bool) time.Duration {
 	switch {
 	case busy:
 		return Soon
-	case !reached || liveness.AnyDown(s.node.Peers, p.Replicas):
+	case !reached || p.Provisional || liveness.AnyDown(s.node.Peers, p.Replicas):
 		return Seldom
 	case !s.lead.closer.pace.idle:
 		return idleAfter / 8
@@ -163,8 +164,16 @@ func (s *Steering) step() {
 	if p == s.state.Plan || plan.Escape(p, s.node.Self, s.condition) == 0 {
 		next = plan.Next(p, s.node.Self, s.need(), s.condition)
 	}
+	if next.Plan != nil && s.dropsDisputant(next.Plan) {
+		next = plan.Step{Held: true}
+	}
 	s.held = next.Held
 	switch {
+	case p.Provisional && s.mayConfirm():
+		confirmed := *p
+		confirmed.Epoch, confirmed.Provisional, confirmed.Expected = p.Epoch+1, false, nil
+		s.reshape(&group.Replan{Plan: &confirmed})
+		s.due = true
 	case next.Plan != nil:
 		s.reshape(&group.Replan{Plan: next.Plan})
 	case p != s.state.Plan:
@@ -174,6 +183,13 @@ func (s *Steering) step() {
 	default:
 		s.transferTo(next.Handover, "goal")
 	}
+}
+
+// dropsDisputant reports whether a plan would drop a replica that may be the only sound one, and is not lost already.
+func (s *Steering) dropsDisputant(next *plan.Plan) bool {
+	return s.state.InDispute(s.node.Self) && slices.ContainsFunc(s.state.Comparison.Disputed, func(id plan.NodeID) bool {
+		return s.state.Plan.Replicas.Has(id) && !next.Replicas.Has(id) && !s.node.Peers.Membership().Removed(id)
+	})
 }
 
 // transferUrgently sees to the leader transfers that cannot wait for the steps before them, and reports whether one is

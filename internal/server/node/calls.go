@@ -36,6 +36,12 @@ func (l *incarnation) answer(ctx context.Context, call []byte) ([]byte, error) {
 	switch {
 	case len(call) > 0 && call[0] == aboutMembership:
 		reception := registry.Reception{Cluster: l.cluster.Load()}
+		if l.applying.Load() {
+			reception.Applicant = l.Name
+		}
+		if reception.Cluster == 0 {
+			l.newcomer.Overhear(call[1:])
+		}
 		if running, err := l.running(); err == nil {
 			reception.Node, reception.Call = running, l.caller(aboutMembership)
 			reception.Census = l.census(running).Groups
@@ -50,7 +56,7 @@ func (l *incarnation) answer(ctx context.Context, call []byte) ([]byte, error) {
 		}
 		return l.census(running).Answer(ctx, call[1:])
 	case len(call) > 0 && call[0] == aboutEmptyDisk:
-		return l.answerEmpty()
+		return l.answerEmpty(call[1:])
 	case len(call) > 0 && call[0] == aboutFounding:
 		if !l.identified.Load() {
 			return nil, errStarting
