@@ -30,6 +30,7 @@ since more was in flight than the reserve could hold.
   with under 4 GiB of room says in its heartbeats how much it has.
 - **A leader admits a write only if its copies fit** in the tightest replica's room, divided by the number of nodes. It gives that
   room out no faster than in a second, and at most 64 MiB a second. Copies of up to 4 KiB are counted but never paced.
+  Replicas that are away do not count, unless the group has no majority without them.
 - While a replica has under 1 GiB of room, the values that a write brings with it count in the same way, if they are over 4 KiB in all.
 - **A follower takes only as much of an append as it has room for** (`replica/copies.go`), and asks for a snapshot if that is nothing.
 - A replica saves its state after 1 MiB of copies, or within 0.1 s, and makes at most 4 MiB of them in an iteration.
@@ -54,3 +55,6 @@ The simulation has no disk that fills by itself, so no seed could have found thi
 
 Weighing each such put at the gRPC server as a value of the largest size. That refused 73 of 200 puts that kept five bytes, and the
 server stops counting a request after half a second, so it bounded nothing while a group had no leader.
+
+Never counting the replicas that are away. A leader that was cut off for a second logged copies by its own room alone. Both followers
+then declined them, and the group took nothing more, not even a delete (`TestALeaderThatIsCutOffCopiesNoMoreThanTheOthersHaveRoomFor`).

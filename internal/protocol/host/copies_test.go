@@ -136,3 +136,34 @@ func TestARestartDoesNotMakeTheCopiesAgain(t *testing.T) {
 		t.Errorf("it copied %d bytes again", n.copied)
 	}
 }
+
+// An entry that no majority has room for would be in the way of the deletes that could make some.
+func TestALeaderThatIsCutOffCopiesNoMoreThanTheOthersHaveRoomFor(t *testing.T) {
+	for away := 250 * time.Millisecond; away < 2*time.Second; away += 250 * time.Millisecond {
+		t.Run(away.String(), func(t *testing.T) {
+			c := startThree(t)
+			n := c.nodes[0]
+			n.mustSubmit(putOf(1<<20, "k"))
+			for _, other := range c.nodes[1:] {
+				other.do(func() { other.host.SetSpace(host.Space{Total: 64 << 20, Free: 20 << 20}) })
+			}
+			cut := func(off bool) {
+				for _, n := range c.nodes {
+					n.cutOff = off
+				}
+			}
+			_ = c.Sleep(time.Second)
+			cut(true)
+			_ = c.Sleep(away)
+			n.do(func() {
+				for range 30 {
+					n.host.SubmitLate(nil, keepOf("k"), 0, func(kv.Result, error) {})
+				}
+			})
+			_ = c.Sleep(time.Second)
+			cut(false)
+			_ = c.Sleep(15 * time.Second)
+			n.mustSubmit(&kv.Txn{Then: []kv.Op{{Kind: kv.OpDelete, Span: keys.Point(keys.User("k"))}}})
+		})
+	}
+}

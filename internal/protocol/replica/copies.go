@@ -82,13 +82,30 @@ func (v *tailValues) pop(e *Entry) {
 // room than the ordinary puts that the cluster can have in flight might take, each in the log and again in the store.
 func (l *Leadership) RoomForCopies() (room int64, tight bool) {
 	const inFlight = 1 << 30
-	least := int64(liveness.Plenty)
+	least, all := int64(liveness.Plenty), !l.addsToMajority()
 	for _, id := range l.state.Plan.Replicas {
-		if l.addsTo(id) {
+		if l.addsTo(id) || all && l.state.Plan.Votes(id) {
 			least = min(least, l.node.Peers.Disk(id).RoomForCopies())
 		}
 	}
 	return least / int64(max(l.node.Peers.Membership().Size(), 1)), least < inFlight
+}
+
+// addsToMajority reports whether the group can do without the voters that its writes do not reach now. If not, any of
+// those may have to take an entry before a delete can follow it.
+func (l *Leadership) addsToMajority() bool {
+	for _, voters := range []plan.Nodes{l.state.Plan.Voters, l.state.Plan.Outgoing} {
+		reached := 0
+		for _, id := range voters {
+			if l.addsTo(id) {
+				reached++
+			}
+		}
+		if len(voters) > 0 && reached <= len(voters)/2 {
+			return false
+		}
+	}
+	return true
 }
 
 // affordable returns an append without the entries from the first whose copies this node has no room for, or nil if
