@@ -28,8 +28,8 @@ since more was in flight than the reserve could hold.
   bound, and nearly always exact. It is logged with the entry, as `Copies`.
 - **Each node counts the copies in its tails and locks as space that is taken** (`host/copies.go`, `liveness/disk.go`), and a node
   with under 4 GiB of room says in its heartbeats how much it has.
-- **A leader admits a write only if its copies fit** in the tightest replica's room, divided by the number of nodes. It gives that
-  room out no faster than in a second, and at most 64 MiB a second. Copies of up to 4 KiB are counted but never paced.
+- **A leader admits a write only if its copies fit** in the tightest replica's room, divided by the number of nodes, or by 16 if there are more. It gives
+  out one node's share of that room no faster than in a second, and at most 64 MiB a second. Copies of up to 4 KiB are counted but never paced.
   Replicas that are away do not count, unless the group has no majority without them.
 - While a replica has under 1 GiB of room, the values that a write brings with it count in the same way, if they are over 4 KiB in all.
 - **A follower takes only as much of an append as it has room for** (`replica/copies.go`), and asks for a snapshot if that is nothing.
@@ -45,6 +45,9 @@ The simulation has no disk that fills by itself, so no seed could have found thi
 
 - Copies of large values are limited to 64 MiB a second at each node. Beyond that they wait for up to 3 s, and are then refused.
   So are all large puts, in groups with a replica that has under 1 GiB of room.
+- That rate is also at most the room, counted up to 4 GiB, divided by the number of nodes: 4 MiB a second with 1,000, and less on a tight disk.
+- If a majority of a group loses nearly all of its reserve between the admission of a large copy and its arrival, the group
+  waits, deletes included, until one of them has room. That takes another program on the disk, or over 16 leaders that each admit the most at once.
 - The leader looks up the length of each kept value on its loop, and may wait for the disk to do so.
 - A branch that is not taken counts, as it does for a full disk.
 - A log entry and a heartbeat each gain a field. Neither changes what an entry does, and zero means what it used to.
@@ -58,3 +61,6 @@ server stops counting a request after half a second, so it bounded nothing while
 
 Never counting the replicas that are away. A leader that was cut off for a second logged copies by its own room alone. Both followers
 then declined them, and the group took nothing more, not even a delete (`TestALeaderThatIsCutOffCopiesNoMoreThanTheOthersHaveRoomFor`).
+
+Holding each request to one node's share of the room. With 1,000 nodes, a put of 1.4 MB never fitted on empty disks of 1 GiB, nor
+did four copies of it on any disk (`TestALargeClusterTakesLargeRequestsOnEmptyDisks`).

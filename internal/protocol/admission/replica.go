@@ -124,11 +124,11 @@ func (g *Gate) Copies(bytes, unapplied int, w Wait) Verdict {
 }
 
 // ChargeCopies charges the node's budget for a write that both of those have admitted. It takes at least a second to
-// give out the room, since the replicas' reports of that are some tenths of a second old.
-func (g *Gate) ChargeCopies(bytes int, room int64) {
+// give out its share of the room, since the replicas' reports of that are some tenths of a second old.
+func (g *Gate) ChargeCopies(bytes int, share int64) {
 	const bytesPerSecond = 64 << 20
 	g.used, g.copiedBytes = true, g.copiedBytes+bytes
 	if bytes > SmallCopy {
-		g.copies += time.Duration(bytes) * time.Second / time.Duration(min(max(room, 1), bytesPerSecond))
+		g.copies += time.Duration(bytes) * time.Second / time.Duration(min(max(share, 1), bytesPerSecond))
 	}
 }

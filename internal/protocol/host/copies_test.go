@@ -2,12 +2,15 @@ package host_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 )
@@ -164,6 +167,43 @@ func TestALeaderThatIsCutOffCopiesNoMoreThanTheOthersHaveRoomFor(t *testing.T) {
 			cut(false)
 			_ = c.Sleep(15 * time.Second)
 			n.mustSubmit(&kv.Txn{Then: []kv.Op{{Kind: kv.OpDelete, Span: keys.Point(keys.User("k"))}}})
+		})
+	}
+}
+
+// Each node's share of the room is then less than one request.
+func TestALargeClusterTakesLargeRequestsOnEmptyDisks(t *testing.T) {
+	const members, large = 1000, 1400 << 10
+	keepAll := new(kv.Txn)
+	names := []string{"k1", "k2", "k3", "k4"}
+	for _, name := range names {
+		keepAll.Then = append(keepAll.Then, keepOf(name).Then...)
+	}
+	for name, test := range map[string]struct {
+		disk int64
+		txn  *kv.Txn
+	}{"a put on 1 GiB": {1 << 30, putOf(large, "k")}, "copies on 1 TiB": {1 << 40, keepAll}} {
+		t.Run(name, func(t *testing.T) {
+			c := startThree(t)
+			n := c.nodes[0]
+			for _, name := range names {
+				n.mustSubmit(putOf(large, name))
+			}
+			view := &membership.View{Revision: n.members.Revision + 1, Members: slices.Clone(n.members.Members)}
+			for id := plan.NodeID(4); id <= members; id++ { // they are down, and hold nothing
+				view.Members = append(view.Members, membership.Member{ID: id, Name: fmt.Sprint("n", id), Site: "d", Slot: clock.Slot(id)})
+				c.nodes = append(c.nodes, &node{cluster: c, id: id})
+			}
+			for _, n := range c.running() {
+				n.do(func() {
+					n.host.SetMembership(view)
+					n.host.SetSpace(host.Space{Total: test.disk, Free: test.disk})
+				})
+			}
+			_ = c.Sleep(time.Second)
+			for range 2 {
+				n.mustSubmit(test.txn)
+			}
 		})
 	}
 }

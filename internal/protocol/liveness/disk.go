@@ -21,7 +21,7 @@ const (
 
 	// maxReserve covers the log's segments, the memtables and the largest compactions, all at once.
 	maxReserve = 2 << 30
-	// Plenty is so much room for copies of values that it limits nothing.
+	// Plenty is the most room for copies of values that a node reports.
 	Plenty = 4 << 30
 	// lowSpaceFor is how long a node that has had no room for a snapshot asks to be given no more.
 	lowSpaceFor = 10 * time.Second

@@ -77,18 +77,22 @@ func (v *tailValues) pop(e *Entry) {
 	}
 }
 
-// RoomForCopies returns how many bytes of copies the leader may propose: its share of what the tightest of the disks
-// can take, which every other node may be giving out at the same moment. It also reports whether that disk has less
-// room than the ordinary puts that the cluster can have in flight might take, each in the log and again in the store.
-func (l *Leadership) RoomForCopies() (room int64, tight bool) {
-	const inFlight = 1 << 30
+// RoomForCopies returns how many bytes of copies the leader may propose at once, and how many in a second. The latter is
+// its share of what the tightest of the disks can take, which every other node may be giving out at the same moment. In
+// a large cluster the former is more than that, or a request could be too large for a disk that is empty.
+//
+// It also reports whether that disk has less room than the ordinary puts that the cluster can have in flight might take,
+// each in the log and again in the store.
+func (l *Leadership) RoomForCopies() (room, share int64, tight bool) {
+	const inFlight, mostAtOnce = 1 << 30, 16
 	least, all := int64(liveness.Plenty), !l.addsToMajority()
 	for _, id := range l.state.Plan.Replicas {
 		if l.addsTo(id) || all && l.state.Plan.Votes(id) {
 			least = min(least, l.node.Peers.Disk(id).RoomForCopies())
 		}
 	}
-	return least / int64(max(l.node.Peers.Membership().Size(), 1)), least < inFlight
+	members := int64(max(l.node.Peers.Membership().Size(), 1))
+	return least / min(members, mostAtOnce), least / members, least < inFlight
 }
 
 // addsToMajority reports whether the group can do without the voters that its writes do not reach now. If not, any of
