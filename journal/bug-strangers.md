@@ -34,7 +34,7 @@ clients 150 ms away, an operator and a peer connect. It also has the memory and 
 
 - A node takes at most 14,336 clients' connections with 65,536 open files, and about a fifth of the limit when that is lower.
 - A client has 5 s for its handshake, where it had 120, and a request's headers may be 16 KiB.
-- Without TLS, a connection that has never made a request may be closed once there are 1,024 such.
+- Without TLS, a connection that has never made a request may be closed once its port is full, or has 1,024 such (16,384 on the client port).
 - Strangers who share an address with real clients still slow their connecting. Up to 1,024 and the kernel's backlog, that is by a few
   seconds. With more, the kernel drops attempts of both alike. Only a filter in front of the node can help there, or against a flood of packets.
 
@@ -43,4 +43,6 @@ clients 150 ms away, an operator and a peer connect. It also has the memory and 
 - Always closing the oldest stranger. Strangers that come straight back turn the whole table over in less than a distant client's round trip.
 - Closing those of the address that has most. That is the address of a few hundred real clients which start together.
 - A fixed second of grace. Real handshakes that queued for the processor behind those of strangers were closed half done.
+- Only 1,024 strangers on the client port without TLS. 2,500 idle etcd clients were closed and came back without end, which took
+  a quarter of a core and failed a first put. The bound protected little there: one request ends it, and an idle connection takes 30 KiB either way.
 - Trusting a connection when its certificate is verified. Go's TLS does that before the other side has proved that it holds the key.

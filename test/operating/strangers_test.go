@@ -277,3 +277,33 @@ func TestStrangersDoNotTakeANodePastItsMemory(t *testing.T) {
 	}
 	b.expectGracefulStop()
 }
+
+// etcd's client connects before it has anything to ask, and again whenever it is closed. A request that crosses the
+// closing fails.
+func TestIdleClientsWithoutTLSAreNotClosedWhileThereIsRoom(t *testing.T) {
+	const preface, ping = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00", "\x00\x00\x08\x06\x00\x00\x00\x00\x0012345678"
+	b := startBesieged(t, 16384, false)
+	var clients []net.Conn
+	expect := func(c net.Conn, send, answer string) {
+		must(t, c.SetDeadline(time.Now().Add(30*time.Second)))
+		_, err := io.WriteString(c, send)
+		for got, piece := "", make([]byte, 256); err == nil && !strings.Contains(got, answer); {
+			var n int
+			n, err = c.Read(piece)
+			got += string(piece[:n])
+		}
+		if err != nil {
+			t.Fatalf("with %d clients: %v", len(clients), err)
+		}
+	}
+	for range 1500 {
+		c, err := net.Dial("tcp", b.client)
+		must(t, err)
+		defer c.Close()
+		clients = append(clients, c)
+		expect(c, preface, "\x00\x00\x00\x04\x01") // the acknowledgement of its settings
+	}
+	for _, c := range clients {
+		expect(c, ping, "12345678")
+	}
+}

@@ -20,6 +20,8 @@ import (
 const (
 	// maxStrangers bounds those of one listener.
 	maxStrangers = 1024
+	// maxIdle takes its place where real clients are strangers for as long as they have nothing to ask.
+	maxIdle = 16384
 	// maxStrangerBytes bounds what is read from each. It covers a TLS handshake, of about 3 KiB, and one whole record.
 	maxStrangerBytes = 24 << 10
 	// grace is time enough for a handshake from the other side of the world. After it, a stranger is the first to go.
@@ -50,8 +52,18 @@ var errTalkative = errors.New("the connection has sent too much before its first
 //
 // Closing the listener closes its strangers too, so that no server waits for their handshakes.
 func Limit(l net.Listener, places int, logger *slog.Logger) net.Listener {
+	return limit(l, places, maxStrangers, logger)
+}
+
+// LimitIdle is Limit for clients without TLS, thousands of which may connect long before their first requests. They
+// would connect again as fast as they were closed.
+func LimitIdle(l net.Listener, places int, logger *slog.Logger) net.Listener {
+	return limit(l, places, maxIdle, logger)
+}
+
+func limit(l net.Listener, places, mostStrangers int, logger *slog.Logger) net.Listener {
 	return &limited{
-		Listener: l, places: places, logger: logger, warnings: rate.Sometimes{Interval: time.Minute},
+		Listener: l, places: places, mostStrangers: mostStrangers, logger: logger, warnings: rate.Sometimes{Interval: time.Minute},
 		turns: make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1)), changed: make(chan struct{}, 1),
 		bySource: make(map[netip.Addr]int), known: make(sources), failed: make(sources),
 	}
@@ -59,7 +71,8 @@ func Limit(l net.Listener, places int, logger *slog.Logger) net.Listener {
 
 type limited struct {
 	net.Listener
-	places   int
+	places, mostStrangers int
+
 	logger   *slog.Logger
 	warnings rate.Sometimes
 	// turns has a token for each stranger of a crowd whose input is being worked on. Thousands of handshakes at once
@@ -127,7 +140,7 @@ func (l *limited) admit(c *limitedConn) bool {
 			l.mu.Unlock()
 			return false
 		}
-		if l.open < l.places && l.strangerCount() < maxStrangers {
+		if l.open < l.places && l.strangerCount() < l.mostStrangers {
 			l.open++
 			l.enlist(c)
 			l.mu.Unlock()

@@ -25,16 +25,18 @@ func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) *g
 		Memory: l.answers, Refused: running.CountRefusal,
 	}
 	settings := []grpc.ServerOption{grpc.ConnectionTimeout(handshakeTimeout)}
+	limit := socket.Limit
 	if l.credentials != nil {
 		settings = append(settings, grpc.Creds(trusting{credentials.NewTLS(l.credentials.ClientListener())}))
 	} else {
+		limit = socket.LimitIdle
 		options.Requested = func(ctx context.Context) {
 			if p, ok := peer.FromContext(ctx); ok {
 				socket.Trust(p.LocalAddr)
 			}
 		}
 	}
-	listener = socket.Limit(socket.Listener(listener), connectionPlaces().client, l.Logger)
+	listener = limit(socket.Listener(listener), connectionPlaces().client, l.Logger)
 	server := etcdapi.NewServer(backend{l, running}, options, settings...)
 	go func() {
 		if err := server.Serve(l.answers.Listener(listener)); err != nil && !l.leaving.Load() {
