@@ -34,7 +34,8 @@ clients 150 ms away, an operator and a peer connect. It also has the memory and 
 
 - A node takes at most 14,336 clients' connections with 65,536 open files, and about a fifth of the limit when that is lower.
 - A client has 5 s for its handshake, where it had 120, and a request's headers may be 16 KiB.
-- Without TLS, a connection that has never made a request may be closed once its port is full, or has 1,024 such (16,384 on the client port).
+- Without TLS, a connection that has never made a request may be closed once its port is full, or has 1,024 such (8,192 on the client port).
+  Those 8,192 can take 700 MiB, if each sends half of a request.
 - Strangers who share an address with real clients still slow their connecting. Up to 1,024 and the kernel's backlog, that is by a few
   seconds. With more, the kernel drops attempts of both alike. Only a filter in front of the node can help there, or against a flood of packets.
 

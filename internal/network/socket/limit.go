@@ -20,8 +20,9 @@ import (
 const (
 	// maxStrangers bounds those of one listener.
 	maxStrangers = 1024
-	// maxIdle takes its place where real clients are strangers for as long as they have nothing to ask.
-	maxIdle = 16384
+	// maxIdle takes its place where real clients are strangers for as long as they have nothing to ask. Each takes 30 KiB, or
+	// 90 with half of a request.
+	maxIdle = 8192
 	// maxStrangerBytes bounds what is read from each. It covers a TLS handshake, of about 3 KiB, and one whole record.
 	maxStrangerBytes = 24 << 10
 	// grace is time enough for a handshake from the other side of the world. After it, a stranger is the first to go.
