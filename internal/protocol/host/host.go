@@ -99,6 +99,8 @@ type Host struct {
 	store       *mvcc.Store
 	heartbeater *heartbeat.Heartbeater
 	boot        rollback.Boot
+	soughtKey   string // the last that boot has had looked up
+	soughtAt    clock.Instant
 
 	// A request passes through these, in order.
 	coordinator *txn.Coordinator
@@ -129,11 +131,18 @@ type Host struct {
 	persistedAt clock.Instant // when the batch that is being written was given to Env.Persist, or else zero
 }
 
-// Found gives an empty store the first groups of a new cluster, durably.
-func Found(store *mvcc.Store, self plan.NodeID) error {
-	states := map[plan.GroupID][]byte{
-		plan.SystemGroup: codec.Marshal(group.New(plan.SystemGroup, keys.System, plan.Quorum, self)),
-		plan.FirstGroup:  codec.Marshal(group.New(plan.FirstGroup, keys.Users, plan.Rowaa, self)),
+// Found gives an empty store the first groups of a new cluster, durably. expected is the site of each node that
+// the cluster is to have. If the founder is not the only one, clients are not served until enough of them vote.
+func Found(store *mvcc.Store, self plan.NodeID, expected ...plan.Site) error {
+	states := make(map[plan.GroupID][]byte)
+	for _, state := range []*group.State{
+		group.New(plan.SystemGroup, keys.System, plan.Quorum, self),
+		group.New(plan.FirstGroup, keys.Users, plan.Rowaa, self),
+	} {
+		if len(expected) > 1 {
+			state.Plan.Provisional, state.Plan.Expected = true, expected
+		}
+		states[state.ID] = codec.Marshal(state)
 	}
 	if err := store.Save(mvcc.Change{States: states}); err != nil {
 		return err
@@ -173,7 +182,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	if err := h.reopen(); err != nil {
 		return nil, err
 	}
-	h.boot = rollback.NewBoot(h.replicas.Keys())
+	h.boot = rollback.NewBoot()
 	h.watch()
 	return h, nil
 }
@@ -206,6 +215,7 @@ func (h *Host) makeParts(config Config) {
 	h.checker = consistency.New(consistency.Config{
 		Node: &n.View, Out: n.Out, Store: h.store, Evidence: config.Evidence, Busy: busy,
 	})
+	h.supplier.Trusted = h.checker.Trusted
 	h.checker.SetInterval(config.CheckInterval)
 	h.maintainer = maintainer{host: h, gc: gc, logKeeper: upkeep.LogKeeper{
 		Node: &n.View, Logs: n.Logs, Store: h.store, Snapshots: h.supplier,
