@@ -11,11 +11,16 @@ left neighbour's nodes, and compared only what the two policies survive.
 **Fix.** Before its first write, a restore waits until groups have split wherever the permitted sites change, and each confined group has replicas only in
 those and is not switching. It goes by the cluster's policies, so this holds with `--no-policies` too.
 
+Each prefix that is confined has a [guard](bug-backup-of-another-store.md) of its own, and no batch crosses from one such prefix to another.
+Every group in a transaction logs the keys of all its parts, though not their values. With one guard for the whole restore, the names of all 500 keys
+still reached both barred sites. A client's own transaction across such prefixes does the same, and always has.
+
 A leader takes no step towards a merge while the neighbour's policy permits a site that is barred to its keys, or the neighbour still has a replica in one.
 The neighbour's leader declines the merge if its replicas or its goal include one. That covers the controller's merges too. The `merge` command refuses at once
 in the first case, and waits in the others. Each node goes by the policies that it has heard of, as for any other bound.
 
 **Tests.** `TestARestoreWritesNoKeyToASiteThatItsPolicyBars` and `TestAMergeThatWouldLeaveThePermittedSitesIsRefused` in `test/backup`;
+`TestABatchAndItsGuardArePermittedInTheSameSites` in `backup`;
 `TestAMergeCopiesNoKeyToASiteThatItsPolicyBars` in `lab/sim`. The seeds already drew such policies and merges, and now check each merge's sites.
 
 **Cost.** A restore waits for the moves, and after two minutes fails with no key written. No format changes.

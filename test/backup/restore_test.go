@@ -48,7 +48,7 @@ func TestARestoreWritesNoKeyToASiteThatItsPolicyBars(t *testing.T) {
 	t.Parallel()
 	source := start(t, "a b c")
 	source.succeeds("policy", "set", "--prefix", "customs/", "--sites", "a,b,c")
-	source.fill("customs/", "must-not-leave")
+	source.fill("customs/whose/", "must-not-leave")
 	path := filepath.Join(t.TempDir(), "backup")
 	source.succeeds("backup", path)
 
@@ -64,13 +64,14 @@ func TestARestoreWritesNoKeyToASiteThatItsPolicyBars(t *testing.T) {
 	for _, n := range target.Nodes() {
 		segments, err := filepath.Glob(filepath.Join(n.Data, "current", "log", "*"))
 		must(t, err)
-		held := 0
+		held, named := 0, 0
 		for _, segment := range segments {
 			content, _ := os.ReadFile(segment)
 			held += strings.Count(string(content), "must-not-leave")
+			named += strings.Count(string(content), "customs/whose/")
 		}
-		if barred := n.Site == "d" || n.Site == "e"; barred && held > 0 {
-			t.Errorf("%s has %d of the 500 values on its disk", n.Name, held)
+		if barred := n.Site == "d" || n.Site == "e"; barred && held+named > 0 {
+			t.Errorf("%s has %d of the 500 values on its disk, and their keys %d times", n.Name, held, named)
 		} else if !barred && len(segments) == 0 {
 			t.Fatalf("%s has no log", n.Name)
 		}

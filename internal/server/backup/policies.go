@@ -29,34 +29,34 @@ func setPolicies(ctx context.Context, to admin.Client, policies []admin.Policy) 
 }
 
 // awaitSites waits until no key would reach a site that the cluster's policies bar. A policy is set at once, but
-// its groups split and move only afterwards.
-func (c *cluster) awaitSites(ctx context.Context) error {
+// its groups split and move only afterwards. It returns the policies that name sites.
+func (c *cluster) awaitSites(ctx context.Context) (policy.Table, error) {
 	var policies []admin.Policy
 	if err := c.get(ctx, "/api/policies", &policies); err != nil {
-		return err
+		return nil, err
 	}
 	var table policy.Table // of the sites alone
 	for _, p := range policies {
 		prefix, err := p.Prefix.Bytes()
 		if err != nil {
-			return err
+			return nil, err
 		}
 		table = table.With(policy.Policy{Prefix: prefix, Sites: p.Sites})
 	}
 	for began := time.Now(); len(table) > 0; time.Sleep(retryPause) {
 		groups, err := c.groups(ctx)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if err = checkSites(groups, table); err == nil {
 			break
 		}
 		if time.Since(began) > callTimeout {
-			return fmt.Errorf("after %v %w; run this again once `shapeshift groups` shows the policies in force",
+			return nil, fmt.Errorf("after %v %w; run this again once `shapeshift groups` shows the policies in force",
 				callTimeout, err)
 		}
 	}
-	return nil
+	return table, nil
 }
 
 // checkSites returns why some keys are, or may come to be, in a site that is barred to them.

@@ -69,7 +69,8 @@ func Restore(
 			return s, fmt.Errorf("no key was restored; give --no-policies, or mend this: %w", err)
 		}
 	}
-	if err := c.awaitSites(ctx); err != nil {
+	sites, err := c.awaitSites(ctx)
+	if err != nil {
 		return s, fmt.Errorf("no key was restored: %w", err)
 	}
 	// The old cluster went on giving out revisions after the backup, at the pace of its clock.
@@ -79,7 +80,7 @@ func Restore(
 	if err := c.advance(ctx, old); err != nil {
 		return s, fmt.Errorf("no key was restored: %w", err)
 	}
-	if err := c.load(ctx, in, s.Size, progress); err != nil {
+	if err := c.load(ctx, newGuards(sites), in, s.Size, progress); err != nil {
 		return s, fmt.Errorf("the cluster has only part of the backup; start again with a new one: %w", err)
 	}
 	switch keys, err := c.count(ctx, s.Keys); {
@@ -131,25 +132,24 @@ func (c *cluster) count(ctx context.Context, most int64) (int64, error) {
 	return found.Load(), err
 }
 
-func (c *cluster) load(ctx context.Context, in io.Reader, total Size, progress Progress) error {
-	g, err := c.raiseGuard(ctx)
-	if err != nil {
+func (c *cluster) load(ctx context.Context, gs guards, in io.Reader, total Size, progress Progress) error {
+	if err := gs.each(ctx, c.raiseGuard); err != nil {
 		return err
 	}
-	if err := c.writeAll(ctx, g, in, total, progress); err != nil {
+	if err := c.writeAll(ctx, gs, in, total, progress); err != nil {
 		return err
 	}
-	return c.dropGuard(ctx, g)
+	return gs.each(ctx, c.dropGuard)
 }
 
-func (c *cluster) writeAll(ctx context.Context, g guard, in io.Reader, total Size, progress Progress) error {
+func (c *cluster) writeAll(ctx context.Context, gs guards, in io.Reader, total Size, progress Progress) error {
 	writes, ctx := errgroup.WithContext(ctx)
 	writes.SetLimit(writers)
 	var mu sync.Mutex
 	var done Size
 	_, err := scan(in, func(p page) error {
 		for len(p) > 0 && ctx.Err() == nil {
-			batch := p.firstBatch()
+			g, batch := gs.cover(p.firstBatch())
 			p = p[len(batch):]
 			writes.Go(func() error {
 				if err := c.write(ctx, g, batch); err != nil {
