@@ -21,10 +21,13 @@
 - An address that leads elsewhere counts as a failed node. The command fails once all do.
 - A restore first writes a *guard*, a key with a random name. Every batch is conditional on that too, and it is deleted after the last. Its own put is
   never repeated while in doubt. A node measures a restore's single put without its conditions, so the largest value fits.
+- Being transactions across groups, batches hold locks. When one's group lost its majority for 15 s, the next attempt was refused as locked and the restore
+  gave up. Both commands now try again after that refusal, as they do when the group itself is down.
 - A partial backup takes the first free name of `FILE`, `FILE.partial`, `FILE.partial.2` and so on.
 
 **Tests.** In `test/backup`: `TestNoBackupIsOfAnotherStore`, `TestARestoreWritesNothingToAnotherStore`, `TestARestoreChangesNoPolicyOfAnotherStore`,
-`TestALateWriteOfARestoreUndoesNothing`, and a step in `TestOperatorsSeeAndSaveWhatIsLeftInAnOutage`. The simulation does not run these commands.
+`TestALateWriteOfARestoreUndoesNothing`, `TestAGuardThatIsInDoubtIsNotPutAgain`, `TestABackupAndARestoreWaitForLockedKeys`,
+and a step in `TestOperatorsSeeAndSaveWhatIsLeftInAnOutage`. The simulation does not run these commands.
 
 **Cost.** A round trip for each connection and each admin call. A batch in another group than the guard is a transaction across groups: 100 MB into three sites took 3.9 and 4.2 s,
 against 3.0 and 3.4 s, on a busy machine. A restore

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,12 +19,16 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/backup"
 )
@@ -37,6 +42,8 @@ type relay struct {
 	conns  map[string]store // by the caller's address
 	open   []net.Conn
 	writes []func() error
+	// meddle, if not nil, makes each call or does not, and returns the error that its caller gets.
+	meddle func(method string, request []byte, send func() error) error
 }
 
 func startBehindRelay(t *testing.T) (store, *relay) {
@@ -70,6 +77,24 @@ func (r *relay) leadTo(s store) {
 	}
 }
 
+// failOnce has the first call of a method whose request has some text in it fail. It is made all the same if applied.
+// It returns the number of such calls so far.
+func (r *relay) failOnce(method, text string, applied bool, failure error) *atomic.Int64 {
+	calls := new(atomic.Int64)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.meddle = func(called string, request []byte, send func() error) error {
+		switch {
+		case called != method || !bytes.Contains(request, []byte(text)) || calls.Add(1) > 1:
+			return send()
+		case applied:
+			return cmp.Or(send(), failure)
+		}
+		return failure
+	}
+	return calls
+}
+
 func (r *relay) pass(_ any, stream grpc.ServerStream) error {
 	request, answer := new(emptypb.Empty), new(emptypb.Empty) // which keep the fields that they do not know
 	if err := stream.RecvMsg(request); err != nil {
@@ -79,12 +104,15 @@ func (r *relay) pass(_ any, stream grpc.ServerStream) error {
 	given, _ := metadata.FromIncomingContext(stream.Context())
 	caller, _ := peer.FromContext(stream.Context())
 	r.mu.Lock()
-	to := r.conns[caller.Addr.String()]
+	to, meddle := r.conns[caller.Addr.String()], r.meddle
 	r.mu.Unlock()
 	send := func(answer proto.Message) error {
 		return to.kv.ActiveConnection().Invoke(metadata.NewOutgoingContext(context.Background(), given), method, request, answer)
 	}
-	if err := send(answer); err != nil {
+	if meddle == nil {
+		meddle = func(_ string, _ []byte, send func() error) error { return send() }
+	}
+	if err := meddle(method, request.ProtoReflect().GetUnknown(), func() error { return send(answer) }); err != nil {
 		return err
 	}
 	if (method == pb.KV_Txn_FullMethodName || method == pb.KV_Put_FullMethodName) &&
@@ -187,5 +215,42 @@ func TestALateWriteOfARestoreUndoesNothing(t *testing.T) {
 	}
 	if got, want := target.contents(0), (map[string]string{"b": "newer", "large": "newer"}); len(writes) < 2 || !maps.Equal(got, want) {
 		t.Errorf("after %d late writes the store has %.10q, want %q", len(writes), got, want)
+	}
+}
+
+// A batch and its guard may be in different groups. While one of those is down, an earlier attempt keeps its locks.
+func TestABackupAndARestoreWaitForLockedKeys(t *testing.T) {
+	t.Parallel()
+	locked := status.Error(codes.FailedPrecondition, "shapeshift: "+kv.ErrLocked.Error())
+	source := start(t, "a")
+	source.fill("key/", "saved")
+	target, network := startBehindRelay(t)
+	writes := network.failOnce(pb.KV_Txn_FullMethodName, "saved", false, locked)
+	_, err := backup.Restore(t.Context(), target.admin, source.save(), true, quiet)
+	must(t, err)
+	reads := network.failOnce(pb.KV_Range_FullMethodName, "", false, locked)
+	summary, err := backup.Save(t.Context(), target.admin, new(bytes.Buffer), quiet)
+	must(t, err)
+	if !maps.Equal(target.contents(0), source.contents(0)) || summary.Keys != 500 || min(writes.Load(), reads.Load()) < 2 {
+		t.Errorf("%d keys were saved again, in %d writes and %d reads", summary.Keys, writes.Load(), reads.Load())
+	}
+}
+
+// A second put could arrive after the guard was dropped, and let a late batch take effect.
+func TestAGuardThatIsInDoubtIsNotPutAgain(t *testing.T) {
+	t.Parallel()
+	source := start(t, "a")
+	source.put("key", "saved")
+	target, network := startBehindRelay(t)
+	for _, applied := range []bool{false, true} {
+		puts := network.failOnce(pb.KV_Put_FullMethodName, "", applied, rpctypes.ErrGRPCTimeout)
+		_, err := backup.Restore(t.Context(), target.admin, source.save(), true, quiet)
+		want := map[string]string{}
+		if applied {
+			want = source.contents(0)
+		}
+		if got := target.contents(0); (err == nil) != applied || puts.Load() != 1 || !maps.Equal(got, want) {
+			t.Errorf("applied %v: after %d puts the store has %q, and the restore ended with %v", applied, puts.Load(), got, err)
+		}
 	}
 }

@@ -125,6 +125,8 @@ func passing(err error) bool {
 	switch status.Code(err) {
 	case codes.Unavailable, codes.DeadlineExceeded, codes.Unknown:
 		return true
+	case codes.FailedPrecondition: // a key is locked until some group is back
+		return true
 	}
 	// A node that was cut off may not have heard of the revision yet.
 	return errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || errors.Is(err, rpctypes.ErrGRPCFutureRev)
