@@ -21,6 +21,7 @@
 - An address that leads elsewhere counts as a failed node. The command fails once all do.
 - A restore first writes a *guard*, a key with a random name. Every batch is conditional on that too, and it is deleted after the last. Its own put is
   never repeated while in doubt. A node measures a restore's single put without its conditions, so the largest value fits.
+  Any client can ask for that, so the request may have no other operation (`TestARestoreHasExtraRoomOnlyForItsConditions`).
 - Being transactions across groups, batches hold locks. When one's group lost its majority for 15 s, the next attempt was refused as locked and the restore
   gave up. Both commands now try again after that refusal, as they do when the group itself is down.
 - A partial backup takes the first free name of `FILE`, `FILE.partial`, `FILE.partial.2` and so on.

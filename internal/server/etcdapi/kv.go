@@ -46,7 +46,8 @@ const RestoreKey = "shapeshift-restore"
 func restores(ctx context.Context, r proto.Message, most int) bool {
 	const conditionBytes = 16 << 10 // the longest key, and room to spare
 	t, _ := r.(*pb.TxnRequest)
-	if len(t.GetSuccess()) != 1 || len(metadata.ValueFromIncomingContext(ctx, RestoreKey)) == 0 {
+	if len(t.GetSuccess()) != 1 || t.Success[0].GetRequestPut() == nil || len(t.Failure) > 0 ||
+		len(metadata.ValueFromIncomingContext(ctx, RestoreKey)) == 0 {
 		return false
 	}
 	put := proto.Size(t.Success[0].GetRequestPut())
