@@ -21,7 +21,7 @@ in the first case, and waits in the others. Each node goes by the policies that 
 
 **Tests.** `TestARestoreWritesNoKeyToASiteThatItsPolicyBars` and `TestAMergeThatWouldLeaveThePermittedSitesIsRefused` in `test/backup`;
 `TestABatchAndItsGuardArePermittedInTheSameSites` in `backup`;
-`TestAMergeCopiesNoKeyToASiteThatItsPolicyBars` in `lab/sim`. The seeds already drew such policies and merges, and now check each merge's sites.
+`TestAMergeCopiesNoKeyToASiteThatItsPolicyBars` in `lab/sim`, and the script `split_merge` in `replica`. The seeds already drew such policies and merges, and now check each merge's sites.
 
 **Cost.** A restore waits for the moves, and after two minutes fails with no key written. No format changes.
 

@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env/envtest"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
@@ -36,6 +37,7 @@ import (
 //	revoking on|off                       whether the voters refuse a session when a new leader asks
 //	backup NODE, restart NODE [old]       old is from the backup
 //	need VOTERS                           what the policy asks for
+//	confine PREFIX NODES                  only those nodes' sites may hold its keys
 //	load [gather=] [saturated] [pressed]
 //	trace, untrace                        prints each message that is delivered
 //
@@ -159,6 +161,12 @@ func (s *script) changeWorld(c envtest.Command) bool {
 		s.revoking = c.Arg(0).Text == "on"
 	case "need":
 		s.need = plan.Need{Voters: c.Arg(0).Int(), Sites: c.Arg(0).Int()}
+	case "confine":
+		members, p := s.world.Membership(), policy.Policy{Prefix: c.Arg(0).Text}
+		for _, id := range c.Arg(1).Nodes() {
+			p.Sites = append(p.Sites, members.SiteOf(id))
+		}
+		members.Policies = members.Policies.With(p)
 	case "load":
 		s.gather, s.saturated, s.pressed = c.Option("gather", "").Duration(), c.Has("saturated"), c.Has("pressed")
 	case "stall", "unstall", "disk", "lease", "backup", "restart":
