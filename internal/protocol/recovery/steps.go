@@ -6,6 +6,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 )
@@ -72,7 +73,7 @@ func (d *decision) seals() (seals []Seal) {
 
 // exhausts returns, by node, the logs that are still to be applied. The best replica of each group goes
 // first, as a merge in its log may leave nothing for the others to contribute.
-func (d *decision) exhausts() map[plan.NodeID][]Exhaust {
+func (d *decision) exhausts(known commits) map[plan.NodeID][]Exhaust {
 	orders, ordered := make(map[plan.NodeID][]Exhaust), make(map[*Replica]bool)
 	for _, p := range d.forced {
 		if p.source == nil {
@@ -83,9 +84,12 @@ func (d *decision) exhausts() map[plan.NodeID][]Exhaust {
 		if len(r.Terms) == 0 {
 			r = p.source
 		}
-		order := Exhaust{Group: r.Group, Last: r.Last(), Committed: r.Committed.Index}
-		if r.holds(g.committed) {
-			order.Committed = g.committed.Index
+		order := Exhaust{Group: r.Group, Last: r.Last(), Committed: g.committedOn(r), Lossy: !p.complete}
+		order.Drop = order.Lossy && d.drops(r)
+		for _, record := range r.PrepareRecords {
+			if _, committed := known[record.Request]; committed && order.Drop && record.Index > order.Committed {
+				order.Keep = append(order.Keep, record.Request)
+			}
 		}
 		if len(r.Terms) > 0 && !ordered[r] {
 			orders[r.Node], ordered[r] = append(orders[r.Node], order), true
@@ -127,7 +131,7 @@ func (f *forcing) trims() bool { return f.source != nil && f.Parts[0].Span != f.
 
 // forcings returns those that trim their sources first, the oldest of them first. They must be carried
 // out in that order: a new group's snapshot replaces any older replica that it overlaps.
-func (d *decision) forcings(owed map[*piece][]PrepareRecord) (all []*forcing) {
+func (d *decision) forcings(owed map[*piece][]PrepareRecord, losses func(*piece) []group.Loss) (all []*forcing) {
 	bySource := make(map[*Replica]*forcing)
 	for _, p := range d.forced {
 		f := bySource[p.source]
@@ -137,6 +141,7 @@ func (d *decision) forcings(owed map[*piece][]PrepareRecord) (all []*forcing) {
 		}
 		f.Parts = append(f.Parts, Part{
 			Group: p.id, Right: p.right, Span: p.span, Learners: p.holders.Without(f.node), Commits: owed[p],
+			Losses: losses(p),
 		})
 	}
 	age := func(f *forcing) plan.Epoch {
@@ -149,11 +154,14 @@ func (d *decision) forcings(owed map[*piece][]PrepareRecord) (all []*forcing) {
 	return all
 }
 
+// resumed returns the closed revision at which the new groups start.
+func (d *decision) resumed() kv.Revision { return d.reading + clock.Revisions(clockLeap) }
+
 func (d *decision) newForcing(p *piece) *forcing {
 	f := &forcing{node: d.host(p), source: p.source, Force: Force{
 		Start:  group.Position{Term: group.NextEra(d.term), Index: d.index + indexLeap},
 		Epoch:  (d.epoch/epochLeap + 2) * epochLeap,
-		Closed: d.reading + clock.Revisions(clockLeap),
+		Closed: d.resumed(),
 	}}
 	if p.source == nil {
 		f.Applied.Term = d.group(p.id).terms[f.node]

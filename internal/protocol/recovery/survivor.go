@@ -1,13 +1,11 @@
 package recovery
 
 import (
-	"cmp"
 	"errors"
 	"math"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/directory"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -21,6 +19,9 @@ import (
 
 // maxReported bounds the replicas and prepare records in one report, and so the time that the event loop spends on it.
 const maxReported = 8192
+
+// bytesPerItem is how much of anything else counts as one of those.
+const bytesPerItem = 128
 
 // ErrChanged refuses an order that was made from an older survey.
 var ErrChanged = errors.New("a replica has changed since it was surveyed")
@@ -49,9 +50,7 @@ func (r *Report) DescribeNode(logs *raftlog.Writer, groups *directory.Directory,
 }
 
 // Describe adds the node's next replica in key order. If the report is full, it sets Next and returns false instead.
-// exhaustedAt is the replica's closed revision before an Exhaust had it apply entries that may never have been
-// committed, or else zero.
-func (r *Report) Describe(local Local, exhaustedAt kv.Revision) bool {
+func (r *Report) Describe(local Local) bool {
 	state, log := local.State(), local.Log()
 	if r.size >= maxReported {
 		r.Next = state.Span.Start
@@ -61,7 +60,14 @@ func (r *Report) Describe(local Local, exhaustedAt kv.Revision) bool {
 		Node: r.Node, Group: state.ID, Right: state.Right, Span: state.Span, Epoch: state.Plan.Epoch,
 		Declined: state.Declined, Diverged: state.Diverged, Leads: local.Established(),
 		Term: local.Term(), Applied: state.Applied, Committed: log.At(max(log.Header().Commit, state.Applied.Index)),
-		Plans: []plan.Plan{*state.Plan}, Revision: cmp.Or(exhaustedAt, state.Closed), Closed: state.Closed,
+		Plans: []plan.Plan{*state.Plan}, Revision: state.Closed, Closed: state.Closed, Losses: state.Losses,
+	}
+	if state.Exhausted != nil {
+		described.Exhausted, described.Revision = state.Exhausted, state.Exhausted.Closed
+		r.size += len(codec.Marshal(state.Exhausted)) / bytesPerItem
+	}
+	for _, loss := range state.Losses {
+		r.size += len(loss.Account) / bytesPerItem
 	}
 	for v := range state.PrepareRecords() {
 		described.PrepareRecords = append(described.PrepareRecords, PrepareRecord{
@@ -74,7 +80,7 @@ func (r *Report) Describe(local Local, exhaustedAt kv.Revision) bool {
 	for _, e := range local.Unapplied() {
 		described.addEntry(e)
 	}
-	r.Replicas, r.size = append(r.Replicas, described), r.size+1+len(described.PrepareRecords)
+	r.Replicas, r.size = append(r.Replicas, described), r.size+1+len(described.PrepareRecords)+described.listed/bytesPerItem
 	return true
 }
 
@@ -84,6 +90,7 @@ func (r *Replica) addEntry(e *replica.Entry) {
 		r.Terms = r.Terms[:n-1]
 	}
 	r.Terms = append(r.Terms, e.Position)
+	r.noteUnconfirmed(e)
 	switch command := e.Command.(type) {
 	case *group.Replan:
 		if e.Index <= r.Committed.Index {
@@ -92,12 +99,14 @@ func (r *Replica) addEntry(e *replica.Entry) {
 		r.Plans = append(r.Plans, *command.Plan)
 	case *group.Freeze:
 		r.FrozenIn = math.MaxUint64 // no neighbour is taken to have declined this one
+	case *group.Merge:
+		r.Merges = append(r.Merges, *command)
 	case *group.Thaw:
 		r.FrozenIn = 0
 	case *group.Prepare:
 		r.PrepareRecords = append(r.PrepareRecords, PrepareRecord{
 			Request: command.ID(), Keys: e.Footprint.All, Outcome: group.Outcome{Status: group.Prepared, Revision: e.Stamp},
-			Everywhere: command.Everywhere, Born: command.Age.Born,
+			Everywhere: command.Everywhere, Born: command.Age.Born, Index: e.Index,
 		})
 	case *group.Resolve:
 		if command.Revision != 0 {
@@ -155,6 +164,8 @@ func Rebuild(
 			}
 			witness(state, &group.Resolve{Request: commit.Request, Revision: commit.Revision})
 		}
+		state.Exhausted = nil
+		state.Remember(part.Losses...)
 		restart(state, order, part, self)
 		rebuilt.States, change.States[state.ID] = append(rebuilt.States, state), codec.Marshal(state)
 		dropped = dropped.Without(keys.Set{part.Span})
