@@ -21,7 +21,7 @@ import (
 // awaitCluster returns once the node has joined a cluster, or has founded one because init said so.
 func (l *incarnation) awaitCluster(ctx context.Context) (*membership.View, error) {
 	given, _ := l.newcomer.Addresses()
-	l.Logger.Info("waiting to join a cluster, or for `shapeshift init` to found one",
+	l.Logger.Info("waiting to join a cluster, or for `shapeshift init --sites` to found one",
 		"join", given, "peer", l.ListenPeer, "admin", l.ListenAdmin)
 	listening, stop := context.WithCancel(ctx)
 	defer stop()
@@ -51,16 +51,44 @@ func (l *incarnation) awaitCluster(ctx context.Context) (*membership.View, error
 }
 
 // followKnocks has the node ask a member that knocks to let it in, if no --join node has a disk either.
-// While one of those is silent it does not follow, as the caller may be in a cluster that this machine has left.
+// While one of those is silent it does not follow, as the caller may be in a cluster that this machine has left,
+// unless the caller's cluster has removed that one.
 func (l *incarnation) followKnocks(ctx context.Context, given []string) {
 	if len(l.newcomer.Others(ctx, l.caller(aboutFounding), given)) == 0 && ctx.Err() == nil {
 		l.Logger.Warn("--join names only this node; name others too, or it cannot tell a lost disk from a new cluster")
 	}
-	for ; ctx.Err() == nil; time.Sleep(inquiryPause) {
-		if k := l.recentKnock(); k != nil && l.newcomer.AllEmpty(ctx, l.caller(aboutFounding), given) {
+	for warnAt := time.Now().Add(knockWarningAfter); ctx.Err() == nil; time.Sleep(inquiryPause) {
+		switch k := l.recentKnock(); {
+		case k == nil:
+		case l.newcomer.AllEmpty(ctx, l.caller(aboutFounding), given, l.retiredBy(ctx, k)):
 			l.newcomer.Learn(k.Peer.Peer)
+		case time.Now().After(warnAt) && ctx.Err() == nil && l.heldUp.Load() == nil:
+			l.Logger.Warn("a cluster expects a member here, but no --join node has let this one in", "caller", k.Peer.Name,
+				"cluster", clusterName(k.Cluster), "hint", "if that is its cluster, add "+k.Peer.Peer+" to --join")
+			warnAt = time.Now().Add(waitReminderEvery)
 		}
 	}
+}
+
+// retiredBy returns the addresses that only removed members have had, in the cluster of a knock. It returns none
+// unless that cluster has a member with this node's name and site.
+func (l *incarnation) retiredBy(ctx context.Context, k *knock) (addresses []string) {
+	ctx, cancel := context.WithTimeout(ctx, inquiryTimeout)
+	defer cancel()
+	r := l.caller(aboutMembership).Inquire(ctx, k.Cluster, []string{k.Peer.Peer}).Membership
+	if r == nil {
+		return nil
+	}
+	if m, found := registry.Named(r, l.applicant.Name); !found || m.Site != l.applicant.Site {
+		return nil
+	}
+	inUse := registry.Addresses(r, l.applicant)
+	for _, m := range r.Members {
+		if m.Standing == membership.Removed && !slices.Contains(inUse, m.Peer) {
+			addresses = append(addresses, m.Peer)
+		}
+	}
+	return addresses
 }
 
 // found makes a cluster, or a store, whose only member is this node.
@@ -73,7 +101,7 @@ func (l *incarnation) found() (*membership.View, error) {
 	admission := registry.Admission{Cluster: rand.Uint64() | 1, ID: first.Members[0].ID, Membership: first}
 	l.Logger.Info("founding a cluster", "cluster", clusterName(admission.Cluster))
 	l.founded.Store(true)
-	return first, l.begin(admission, func(store *mvcc.Store) error { return host.Found(store, admission.ID) })
+	return first, l.begin(admission, func(store *mvcc.Store) error { return host.Found(store, admission.ID, l.expected...) })
 }
 
 // initialize carries out `shapeshift init`. It may be called on a nil incarnation.
@@ -81,25 +109,28 @@ func (l *incarnation) initialize(ctx context.Context, request admin.InitRequest)
 	if l == nil || !l.identified.Load() {
 		return answer, errStarting
 	}
-	others, err := l.claim(ctx, request)
+	nodes, err := l.claim(ctx, request)
 	if err != nil {
 		return answer, err
 	}
+	l.expected = expectedSites(request.Sites, nodes)
 	close(l.mayFound) // only one claim ever succeeds
 
 	// From here on the cluster exists, so its sites are recorded even if the caller has gone.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
 	defer cancel()
-	for ; l.ready() != nil; time.Sleep(host.TickInterval) {
-		if ctx.Err() != nil {
-			return answer, fmt.Errorf("the new cluster does not serve yet: %w", l.ready())
+	for ; ; time.Sleep(host.TickInterval) {
+		if _, err := l.connected(); err == nil {
+			break
+		} else if ctx.Err() != nil {
+			return answer, fmt.Errorf("the new cluster does not serve yet: %w", err)
 		}
 	}
 	if !l.founded.Load() {
 		return answer, l.checkEmpty()
 	}
 	answer = admin.Founded{Cluster: clusterName(l.clusterID()), Nodes: map[string]plan.Site{}}
-	for _, m := range append(others, l.applicant) {
+	for _, m := range nodes {
 		answer.Nodes[m.Name] = m.Site
 	}
 	if len(request.Sites) == 0 {
@@ -107,18 +138,44 @@ func (l *incarnation) initialize(ctx context.Context, request admin.InitRequest)
 	}
 	err = registry.Registry{Node: l.loop.Load()}.DeclareSites(ctx, request.Sites, answer.AnySiteUntil)
 	if err != nil {
-		err = registry.Refusal(fmt.Sprintf("the cluster has been founded, but its sites were not recorded (%v); "+
+		return answer, registry.Refusal(fmt.Sprintf("the cluster has been founded, but its sites were not recorded (%v); "+
 			"give each with `shapeshift site add`", err))
 	}
-	return answer, err
+	// The caller may write as soon as this returns. It is not kept waiting for nodes that have yet to be started.
+	gathered := (&membership.View{Members: nodes}).Gathered(l.expected)
+	for err = l.ready(); err != nil && gathered && ctx.Err() == nil; err = l.ready() {
+		time.Sleep(host.TickInterval)
+	}
+	if err != nil {
+		answer.Waiting = err.Error()
+	}
+	return answer, nil
 }
 
-// claim makes sure that there is no cluster, and that no other node is about to found one.
+// expectedSites returns the site of each node that has answered init, and each listed site where none has.
+// Three nodes in a site are as many as any policy asks for.
+func expectedSites(listed []plan.Site, nodes []membership.Member) (expected []plan.Site) {
+	counts := make(map[plan.Site]int)
+	for _, m := range nodes {
+		if counts[m.Site]++; counts[m.Site] <= 3 {
+			expected = append(expected, m.Site)
+		}
+	}
+	for _, site := range listed {
+		if !slices.Contains(expected, site) {
+			expected = append(expected, site)
+		}
+	}
+	return expected
+}
+
+// claim makes sure that there is no cluster, and that no other node is about to found one. It returns the
+// nodes that are to join it, and this one.
 func (l *incarnation) claim(ctx context.Context, request admin.InitRequest) ([]membership.Member, error) {
 	if err := l.checkEmpty(); err != nil {
 		return nil, err
 	}
-	others, err := l.newcomer.Claim(ctx, l.caller(aboutFounding), l.applicant, request.Force)
+	empty, err := l.newcomer.Claim(ctx, l.caller(aboutFounding), l.applicant, request.Force)
 	if err != nil {
 		return nil, err
 	}
@@ -128,10 +185,28 @@ func (l *incarnation) claim(ctx context.Context, request admin.InitRequest) ([]m
 		err = registry.Refusal(fmt.Sprintf("there is a cluster already: %s, at %s, is in cluster %s, and expects "+
 			"a member at this node's address", knock.Peer.Name, knock.Peer.Peer, clusterName(knock.Cluster)))
 	}
-	if err = cmp.Or(err, checkSites(request.Sites, append(others, l.applicant))); err != nil {
+	nodes := append(empty.Named, l.applicant)
+	for _, m := range empty.Callers { // one of another site may be waiting for `site add`
+		if len(request.Sites) == 0 || slices.Contains(request.Sites, m.Site) {
+			nodes = append(nodes, m)
+		}
+	}
+	if err = cmp.Or(err, checkSites(request.Sites, nodes), checkMajority(request, nodes)); err != nil {
 		l.newcomer.Abandon()
 	}
-	return others, err
+	return nodes, err
+}
+
+// checkMajority returns an error that may pass, unless most of the listed sites have shown an empty node.
+func checkMajority(request admin.InitRequest, nodes []membership.Member) error {
+	if request.Force || (&membership.View{Members: nodes}).Gathered(request.Sites) {
+		return nil
+	}
+	silent := slices.DeleteFunc(slices.Clone(request.Sites), func(site plan.Site) bool {
+		return slices.ContainsFunc(nodes, func(m membership.Member) bool { return m.Site == site })
+	})
+	return fmt.Errorf("no answer from the sites %q, which may have a cluster's data already; start nodes in a "+
+		"majority of --sites first, or give --force if no cluster has ever been founded there", silent)
 }
 
 func (l *incarnation) checkEmpty() error {

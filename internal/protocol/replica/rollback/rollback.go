@@ -16,8 +16,13 @@
 // If every voter has restarted, the learners' nodes must have accepted this boot as well. A recovery may
 // have carried on from a learner, and the voters that it gave up on must not serve among themselves.
 //
-// Nobody waits for a voter whose disk is known to be lost. Otherwise the replica waits for as long
-// as it takes, and says for whom. No minority of old or empty disks can then lose a committed entry.
+// Nobody waits for a voter whose disk is known to be lost. One whose disk is only missing may have the last copy of
+// an entry that this replica has forgotten, so it is excused only if they cannot have been a majority together, as with
+// one of five voters. Otherwise the replica waits for as long as it takes, and says for whom. No minority of old disks
+// can then lose a committed entry, and nor can one old disk beside any number of missing ones.
+//
+// The disk of a voter that has been removed is only missing, until a committed plan has it as gone. A removal shows
+// that the group's present voters could do without it, and the plan that a check goes by may be an earlier one.
 package rollback
 
 import (
@@ -118,16 +123,16 @@ func (c *Check) Record(node *env.Node, from plan.NodeID, m *wire.LogReport) {
 
 // Known is what a replica knows of its group from its own disk. It is empty if the node has no replica.
 type Known struct {
-	Epoch            plan.Epoch // of the last committed plan,
-	Voters, Outgoing plan.Nodes // which has these
-	Replicas         plan.Nodes // of the applied plan
+	Epoch                  plan.Epoch // of the last committed plan,
+	Voters, Outgoing, Gone plan.Nodes // which has these
+	Replicas               plan.Nodes // of the applied plan
 }
 
 // latest returns what is known, with the voters of a later plan if one has been reported.
 func (c *Check) latest(k Known) Known {
 	for _, r := range c.reports {
 		if r.Epoch > k.Epoch {
-			k.Epoch, k.Voters, k.Outgoing = r.Epoch, r.Voters, r.Outgoing
+			k.Epoch, k.Voters, k.Outgoing, k.Gone = r.Epoch, r.Voters, r.Outgoing, r.Gone
 		}
 	}
 	return k
@@ -163,9 +168,9 @@ func (c *Check) Weigh(node *env.Node, k Known) (term uint64, rejoined bool) {
 func (c *Check) summarize(node *env.Node, k Known) (best group.Position, term uint64, enough bool) {
 	var ledTerm uint64
 	var trusted plan.Nodes
-	voters := c.Voters(k)
+	voters, excused := c.Voters(k), c.excused(node, k)
 	for _, r := range c.reports {
-		if !voters.Has(r.from) && !r.Leads || node.Peers.DiskLost(r.from) {
+		if excused.Has(r.from) || !voters.Has(r.from) && (!r.Leads || diskless(node, r.from)) {
 			continue
 		}
 		term = max(term, r.Term)
@@ -186,12 +191,32 @@ func (c *Check) summarize(node *env.Node, k Known) (best group.Position, term ui
 	return best, term, len(voters) > 0 && (vouched || len(c.Unheard(node, k)) == 0)
 }
 
-// Unheard returns the voters that have not reported, and whose disks may still be sound.
+// Unheard returns the voters that have not reported, and are not excused.
 func (c *Check) Unheard(node *env.Node, k Known) plan.Nodes {
+	excused := c.excused(node, k)
 	return slices.DeleteFunc(c.Voters(k), func(id plan.NodeID) bool {
 		reported := slices.ContainsFunc(c.reports, func(r report) bool { return r.from == id })
-		return reported || id == node.Self || node.Peers.DiskLost(id)
+		return reported || id == node.Self || excused.Has(id)
 	})
+}
+
+// excused returns the voters whose word the check does without.
+func (c *Check) excused(node *env.Node, k Known) plan.Nodes {
+	k = c.latest(k)
+	witnessed := func(voters plan.Nodes) bool { // every majority of them has one that can report
+		doubtful := slices.DeleteFunc(slices.Clone(voters), func(id plan.NodeID) bool {
+			return k.Gone.Has(id) || id != node.Self && !diskless(node, id)
+		})
+		return len(doubtful) < voters.Majority()
+	}
+	spare := witnessed(k.Voters) && witnessed(k.Outgoing)
+	return slices.DeleteFunc(c.Voters(k), func(id plan.NodeID) bool {
+		return !k.Gone.Has(id) && !node.Peers.DiskLost(id) && !(spare && node.Peers.DiskMissing(id))
+	})
+}
+
+func diskless(node *env.Node, id plan.NodeID) bool {
+	return node.Peers.DiskLost(id) || node.Peers.DiskMissing(id)
 }
 
 // unheardLearners returns the learners that must still accept this boot, which none must once a voter is trusted.
@@ -201,7 +226,7 @@ func (c *Check) unheardLearners(node *env.Node, k Known) plan.Nodes {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(k.Replicas), func(id plan.NodeID) bool {
-		return voters.Has(id) || node.Peers.Confirmed(id) || node.Peers.DiskLost(id)
+		return voters.Has(id) || node.Peers.Confirmed(id) || diskless(node, id)
 	})
 }
 
