@@ -12,6 +12,9 @@ The lock then commits below them.
 Before, a sender whose store was ahead of its state after a crash left out the version that the lock's write builds on. The receiver then wrote a second row for that revision, with a wrong
 version number. Only the order of rows kept it from being read.
 
-**Tests.** `TestKeptHistoryHidesNoWriteOfAPreparedTransaction` and `TestASnapshotHasWhatItsLocksWillBuildOn` in `snapshot`.
+The receiver's own locks matter too. A merge can put one within an interval that the other half kept from an earlier snapshot. If the next snapshot skipped the lock's resolve, that
+interval was kept without the lock's writes, and reads of the past there missed them. No history is now kept above the old replica's resolved revision.
+
+**Tests.** `TestKeptHistoryHidesNoWriteOfAPreparedTransaction`, `TestASnapshotHasWhatItsLocksWillBuildOn` and `TestNoHistoryIsKeptAboveALock` in `snapshot`.
 
 **Cost.** In that case the receiver loses its own older history, and asks the other replicas for it. No format changed.

@@ -132,3 +132,54 @@ func TestASnapshotHasWhatItsLocksWillBuildOn(t *testing.T) {
 		t.Errorf("x was put at 10 and at 40, and the receiver has %+v (%v)", record, err)
 	}
 }
+
+// A merge can also put a lock of one half inside history that the other half has kept. The store lacks that lock's writes,
+// so if it is resolved in the part of the log that a snapshot skips, those revisions must not be kept.
+func TestNoHistoryIsKeptAboveALock(t *testing.T) {
+	one, two := hosttest.New(t, 1), hosttest.New(t, 2)
+	apply := func(h *hosttest.Host, state *group.State, stamp kv.Revision, request group.Request) {
+		h.Must(state.Apply(h.Store, group.Entry{Stamp: stamp, Command: request}, request.Footprint()))
+	}
+	ticket := func(seq uint64) group.Ticket {
+		return group.Ticket{RequestID: group.RequestID{Node: 1, Boot: 1, Seq: seq}}
+	}
+	x := keys.Point(keys.User("x"))
+	put := func(key keys.Span) *kv.Txn { return &kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: key}}} }
+	merged := func(h *hosttest.Host, gcThreshold kv.Revision, kept ...group.Interval) *group.State {
+		left := group.New(2, keys.Users, plan.Rowaa, 1)
+		right := left.Split(&group.Split{Key: keys.User("m"), Right: 3}, 5)
+		apply(h, right, 10, &group.Write{Ticket: ticket(1), Txn: put(x)})
+		apply(h, right, 40, &group.Prepare{Ticket: ticket(2), Txn: put(x), Everywhere: keys.Set{keys.Users}})
+		apply(h, left, 55, &group.Write{Ticket: ticket(3), Txn: put(keys.Point(keys.User("a")))})
+		left.GCThreshold, left.Kept = gcThreshold, kept
+		left.Absorb(right, 60)
+		return left
+	}
+	// The receiver's left half has been through a snapshot without history before. Now it misses the resolve.
+	sender, receiver := merged(one, 0), merged(two, 50, group.Interval{To: 45})
+	apply(one, sender, 70, &group.Resolve{Request: ticket(2).RequestID, Keys: keys.Set{x}, Revision: 40})
+	apply(one, sender, 80, &group.Write{Ticket: ticket(4), Txn: put(x)})
+	sender.GCThreshold = 80
+
+	own := &snapshot.Own{State: receiver, Room: math.MaxInt64, Retains: func(kv.Revision) bool { return true }}
+	s := &script{Command: envtest.Quiet(t), one: one, two: two, terms: snapshot.Terms{Wanted: true, Room: math.MaxInt64, Own: own}}
+	s.sender = snapshot.NewSender(snapshot.Config{Node: &one.Node, Out: one.Out, Store: one.Store}, 0)
+	s.receiver.Config = snapshot.Config{Node: &two.Node, Out: two.Out, Store: two.Store}
+	s.sender.Send(snapshot.Need{Group: sender.ID, To: 2, Lane: wire.Log}, 1, 1, sender, 0)
+	s.settle()
+	s.deliver()
+	incoming := s.receiver.Arrived()[0]
+	installed := incoming.State
+	s.receiver.Install(incoming, mvcc.Change{Clear: []keys.Span{installed.Span}})
+	s.settle()
+
+	if !installed.Readable(39) {
+		t.Errorf("the history below the lock was not kept: %v", installed.Kept)
+	}
+	for at := kv.Revision(10); at <= 80; at++ {
+		want, _, _ := one.Store.Get(x.Start, at)
+		if got, _, err := two.Store.Get(x.Start, at); installed.Readable(at) && (got.Modified != want.Modified || err != nil) {
+			t.Fatalf("at %d, x has the revision %d, and the receiver says %d (%v)", at, want.Modified, got.Modified, err)
+		}
+	}
+}
