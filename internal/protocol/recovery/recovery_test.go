@@ -168,7 +168,7 @@ func TestAnInterruptedSealIsCarriedThrough(t *testing.T) {
 func TestAnOldReplicaIsForcedBeforeOneThatWouldReplaceIt(t *testing.T) {
 	reports := reportsOf(surviving(1, 2, "-m", 2, applied(at(2, 11)), before(7)), surviving(2, 2, "-", 1))
 	reports[0].Epoch, reports[1].Reading = 1_500_000, 5000
-	first := decide(newSurvey(reports), false).forcings(nil)[0]
+	first := decide(newSurvey(reports), false).forcings(nil, func(*piece) []group.Loss { return nil })[0]
 	if first.node != 2 || first.Parts[0].Group != 7 || first.Parts[0].Span != span("m-") {
 		t.Errorf("the first is %+v", first)
 	}
@@ -266,6 +266,68 @@ func TestAFenceThatReachedOnlySomeSurvivorsIsFinished(t *testing.T) {
 	c, known := newStillCluster()
 	c.reports[1].Membership = known.Fence(all[2:])
 	if result, err := Run(c, known, Options{}); err != nil || !slices.Equal(result.Lost, all[2:]) {
+		t.Errorf("got %+v, %v", result, err)
+	}
+}
+
+func TestNodesThatCouldBeServingAreGivenUpOnlyOnTheOperatorsWord(t *testing.T) {
+	lost := []string{"n3", "n4", "n5"}
+	for _, test := range []struct {
+		sites   string // of nodes 1 to 5
+		voters  plan.Plan
+		options Options
+		refused bool
+	}{
+		{"ABCDE", mostLost, Options{}, true},
+		{"ABCDE", mostLost, Options{Named: lost}, true},
+		{"ABCDE", mostLost, Options{TheyAreOff: true}, true},
+		{"ABCDE", mostLost, Options{Named: lost, TheyAreOff: true}, false},
+		{"ABCCC", mostLost, Options{}, false},
+		{"ABBCC", mostLeft, Options{}, true}, // one node is enough for a site to count
+		{"AAAAA", mostLost, Options{}, true},
+		{"AAAAA", mostLeft, Options{}, false},
+	} {
+		c, known := newStillCluster()
+		for i := range known.Members {
+			known.Members[i].Site = plan.Site(test.sites[i])
+		}
+		system := surviving(1, plan.SystemGroup, "-", 1, under(test.voters), func(r *Replica) { r.Span = keys.System })
+		c.reports[0].Replicas = []Replica{system, surviving(1, 2, "-", 1, under(test.voters))}
+		test.options.Apply = true
+		_, err := Run(c, known, test.options)
+		refused := errors.As(err, new(Refusal)) && strings.Contains(err.Error(), "--lost n3,n4,n5 --they-are-off")
+		if refused != test.refused || refused != (c.changes == 0) {
+			t.Errorf("%+v made %d changes, and ended with %v", test, c.changes, err)
+		}
+	}
+}
+
+func TestANodeThatASurvivorHearsIsNotGivenUp(t *testing.T) {
+	c, known := newStillCluster()
+	c.reports[1].Hears = plan.Nodes{1, 4}
+	_, err := Run(c, known, Options{Named: []string{"B"}, TheyAreOff: true, Apply: true})
+	if !errors.As(err, new(Refusal)) || !strings.Contains(err.Error(), "n2 still hears from n4") || c.changes > 0 {
+		t.Errorf("it made %d changes, and ended with %v", c.changes, err)
+	}
+}
+
+// The lost nodes may have committed the change of voters, and carried on without the survivors.
+func TestAGroupDoesNotBecomeCompleteByBeingExhausted(t *testing.T) {
+	reports := reportsOf(surviving(1, 2, "-", 1, under(mostLeft), applied(at(2, 11)), func(r *Replica) { r.Exhausted = new(group.Exhaustion) }))
+	if got := describe(newSurvey(reports).layOut()); got != "- g2 from n1" {
+		t.Error(got)
+	}
+}
+
+// The run that sealed it may have rebuilt it on a learner, which has been lost since.
+func TestAGroupThatAnotherRunHasSealedIsNotComplete(t *testing.T) {
+	c, known := newStillCluster()
+	sealed := func(r *Replica) { r.Term = group.NextEra(2) }
+	for _, report := range c.reports {
+		report.Replicas = []Replica{surviving(report.Node, 2, "-", 1, under(mostLeft), sealed)}
+		report.Membership = known.Fence(all[2:])
+	}
+	if result, err := Run(c, known, Options{}); err != nil || result.Spans[1].Complete {
 		t.Errorf("got %+v, %v", result, err)
 	}
 }

@@ -46,6 +46,7 @@ type process struct {
 	credentials *certs.Credentials // nil without TLS
 	metrics     *metrics
 	incarnation atomic.Pointer[incarnation] // nil between incarnations
+	overdue     chan error                  // the failure that ends the last one, if it has not in stopTimeout
 }
 
 // Run runs a node until ctx ends, and then stops it gracefully. An error is one line for the operator.
@@ -58,12 +59,14 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.check(); err != nil {
 		return err
 	}
-	p := &process{Config: config, givenPeer: config.ListenPeer}
+	p := &process{Config: config, givenPeer: config.ListenPeer, overdue: make(chan error, 1)}
 	p.metrics = newMetrics(p.incarnation.Load)
 	ended := make(chan error, 1)
 	go func() { ended <- p.run(ctx) }()
 	select {
 	case err := <-ended:
+		return err
+	case err := <-p.overdue:
 		return err
 	case <-ctx.Done():
 	}
@@ -75,12 +78,13 @@ func Run(ctx context.Context, config Config) error {
 	}
 }
 
-func (p *process) run(ctx context.Context) error {
-	var err error
+func (p *process) run(ctx context.Context) (err error) {
 	if p.dir, err = datadir.Open(p.Data); err != nil {
 		return err
 	}
 	defer p.dir.Close()
+	ctx, unguard := p.guardDir(ctx)
+	defer func() { err = cmp.Or(unguard(), err) }()
 	if err := p.identify(); err != nil {
 		return err
 	}
@@ -104,6 +108,34 @@ func (p *process) run(ctx context.Context) error {
 		case !errors.Is(err, errRetired):
 			return err
 		}
+	}
+}
+
+// guardDir stops the node, whatever it is doing or waiting for, once its data directory is no longer at its path. It
+// does so by ending the context that it returns. unguard returns the reason, which is the cause of any other failure.
+func (p *process) guardDir(ctx context.Context) (_ context.Context, unguard func() error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	found := make(chan error, 1)
+	go func() {
+		ticker := time.NewTicker(taskInterval)
+		defer ticker.Stop()
+		var err error
+		for err == nil && ctx.Err() == nil {
+			select {
+			case <-ticker.C:
+				err = p.dir.Check()
+			case <-ctx.Done():
+			}
+		}
+		if running, _ := p.incarnation.Load().running(); err != nil && running != nil {
+			running.Halt(err) // a graceful stop would go on acknowledging writes
+		}
+		stop(err)
+		found <- err
+	}()
+	return ctx, func() error {
+		stop(nil)
+		return cmp.Or(<-found, p.dir.Check())
 	}
 }
 
