@@ -28,6 +28,9 @@ const (
 
 	// tailBytes is how much of an unexpected outcome's output is shown.
 	tailBytes = 8 << 10
+
+	// spareTime is how long before its package's deadline a marked test is stopped, so that it can still be judged.
+	spareTime = 20 * time.Second
 )
 
 // Unmarked reports whether marks are ignored in this process, as in one that a marked test has started.
@@ -81,7 +84,7 @@ func rerun(t *testing.T) (output string, failed bool) {
 	}
 	args := []string{"-test.v", "-test.run=" + strings.Join(pattern, "/"), fmt.Sprint("-test.short=", testing.Short())}
 	if deadline, ok := t.Deadline(); ok {
-		args = append(args, fmt.Sprint("-test.timeout=", time.Until(deadline)))
+		args = append(args, fmt.Sprint("-test.timeout=", max(time.Until(deadline)-spareTime, time.Millisecond)))
 	}
 	binary, err := os.Executable()
 	if err != nil {

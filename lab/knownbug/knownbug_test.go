@@ -2,8 +2,11 @@ package knownbug
 
 import (
 	"fmt"
+	"os"
+	"os/exec"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestOnlyTheNamedFailureIsExpected(t *testing.T) {
@@ -27,5 +30,25 @@ func TestOnlyTheNamedFailureIsExpected(t *testing.T) {
 				t.Errorf("got the complaint %q, want %q", complaint, c.complaint)
 			}
 		})
+	}
+}
+
+// A test that may fail may also hang, or be starved. That must not run its whole package out of time.
+func TestAMarkedTestEndsBeforeItsPackageTimesOut(t *testing.T) {
+	const hang = "SHAPESHIFT_TEST_HANG"
+	if os.Getenv(hang) != "" {
+		if !MayFail(t, "README.md", "write was lost") {
+			time.Sleep(time.Hour)
+		}
+		return
+	}
+	binary, err := os.Executable()
+	if err != nil {
+		t.Fatal(err)
+	}
+	inner := exec.Command(binary, "-test.run=^"+t.Name()+"$", fmt.Sprint("-test.timeout=", spareTime+time.Second))
+	inner.Env = append(os.Environ(), hang+"=1", unmarked+"=")
+	if output, err := inner.CombinedOutput(); err != nil {
+		t.Errorf("%v:\n%s", err, tail(string(output)))
 	}
 }
