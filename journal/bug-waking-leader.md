@@ -15,6 +15,7 @@ All three parts are needed: the first alone left 54 of 390 cases over 1.4 s, and
 **Tests.** In `lab/sim`: `TestALeaderDoesNotWaitLongForATargetThatItHasRefused`, `TestALeaderThatWakesDoesNotDeposeItsSuccessor`, and two sweeps over the length of the pause,
 `TestALeaderWakesAsItIsBeingReplaced` and `TestANodeWakesInALeaderTransfer`. One expected line of `election/testdata/campaign` changed with the rule.
 
-**Cost.** After a split vote a better candidate can wait a round trip more for its pre-votes. No format changed.
+**Cost.** After a split vote a better candidate can wait a round trip more for its pre-votes. If the winner crashes as its votes arrive, the woken leader no longer takes over at once: over 60 simulated
+runs with five voters, that pair of faults took 1.07 s on average and 2.07 s at worst, against 0.96 and 1.79 s before. No format changed.
 
 **What is left.** One hiccup counts as lateness for 10 s or more, so a real transfer whose votes are lost is tried again only after up to 1.35 s.
