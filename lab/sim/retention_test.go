@@ -2,9 +2,11 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -181,17 +183,65 @@ func TestARetainedRevisionIsNotCalledCompactedDuringAMerge(t *testing.T) {
 	}
 }
 
-// Node 1 alone has the history, since the others were caught up without it. Then its replica is given up.
-func TestARetainedRevisionOutlivesTheOnlyReplicaThatHasIt(t *testing.T) {
-	if knownbug.Fails(t, "bug-history-on-one-replica.md", "has been compacted") {
-		return
-	}
+// withOneKeeper returns a cluster in which node 1 alone has a revision, since the others were caught up without it.
+func withOneKeeper(t *testing.T) (*script, kv.Revision) {
 	s, first := withShortHistory(t)
 	s.move(0, 3, 1)
 	s.tuning.knobs.AssumeThin = 1 << 2
 	s.move(0, 3, 1, 2) // node 2 now has a new replica, which was sent no history
 	s.tuning.knobs.AssumeThin = 0
 	s.sleep(2 * time.Second)
-	s.move(0, 3, 2)
+	return s, first
+}
+
+func TestTheLastReplicaWithARetainedRevisionStays(t *testing.T) {
+	for _, leader := range []plan.NodeID{1, 2, 3} {
+		for _, until := range []string{"it expires", "it is compacted", "its node is lost"} {
+			t.Run(fmt.Sprintf("led by %d, until %s", leader, until), func(t *testing.T) {
+				s, first := withOneKeeper(t)
+				s.quorum(append(plan.Nodes{leader}, plan.Nodes{1, 2, 3}.Without(leader)...)...)
+				s.network.links[0][2].delay = 150 * time.Millisecond // node 3 hears from it last, when it takes over
+				rest := plan.Nodes{2, 3}
+				for _, next := range rest {
+					s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: next, Replicas: rest, Voters: rest})
+					s.sleep(time.Second)
+				}
+				s.expectVersion(s.startReadAt(3, 0, first))
+				s.put(3, 1, bound)
+				b := s.leaders()[keys.Users.Start].Blocker()
+				if !b.Equal(plan.Blocker{Kind: plan.History, Nodes: plan.Nodes{1}}) {
+					t.Errorf("the leader waits for %+v", b)
+				}
+
+				switch p := s.byID[3].process; until {
+				case "it expires":
+					s.sleep(retention)
+				case "it is compacted":
+					s.clients.compacted = s.clients.workload.modified[1]
+					p.input(func() { p.host.Compact(s.clients.compacted, func(kv.Revision, error) {}) })
+				default:
+					s.crash(s.byID[1])
+				}
+				s.expect(bound, func() error {
+					if r := s.leaders()[keys.Users.Start]; r == nil || r.State().Plan.Replicas.Has(1) {
+						return errors.New("node 1 still has a replica")
+					}
+					return nil
+				})
+			})
+		}
+	}
+}
+
+// The same replica is lost with its node.
+func TestARetainedRevisionOutlivesTheOnlyReplicaThatHasIt(t *testing.T) {
+	if knownbug.Fails(t, "bug-history-on-one-replica.md", "has been compacted") {
+		return
+	}
+	s, first := withOneKeeper(t)
+	s.crash(s.byID[1])
+	rest := plan.Nodes{2, 3}
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 3, Replicas: rest, Voters: rest})
+	s.sleep(2 * time.Second)
 	s.expectVersion(s.startReadAt(3, 0, first))
 }

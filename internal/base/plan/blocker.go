@@ -30,6 +30,7 @@ const (
 	Dispute                            // checksums differ, and no majority of the replicas agrees
 	Recovery                           // a recovery has sealed the replica, and has yet to replace it
 	DiskFull                           // the disk of a replica is nearly full, so puts are refused
+	History                            // a replica that is to leave is the last with some revisions that are retained
 )
 
 var blockerKinds = [...]struct {
@@ -47,6 +48,7 @@ var blockerKinds = [...]struct {
 	Dispute:     {"dispute", "replicas differ, and no majority says which is right", false},
 	Recovery:    {"recovery", "a recovery has sealed the replica; if `shapeshift recover` has stopped, run it again", true},
 	DiskFull:    {"disk-full", "puts are refused, as the disk of a replica is nearly full", false},
+	History:     {"history", "a replica stays until the old revisions that it alone has expire, or `etcdctl compact` gives them up", false},
 }
 
 // BlockerKinds lists them all.

@@ -14,6 +14,7 @@ type Condition struct {
 	Dropped     bool    // it is a reader of the plan, and writes have stopped waiting for it or should
 	Thin        bool    // its site can send only so much to the others
 	Queueing    bool    // its entries are queueing on the way from the leader
+	Keeper      bool    // it is the last replica with some revisions that are retained, so it is not removed
 }
 
 // Holds reports whether the node can be counted on now for the group's data.
@@ -164,7 +165,7 @@ func changeReplicas(p *Plan, leader NodeID, condition func(NodeID) Condition, tr
 			_, reads := p.Reader(id)
 			// A leader that was elected just before it stopped being a voter must transfer leadership first.
 			idle := !p.Goal.Replicas.Has(id) && !p.Voters.Has(id) && !reads && id != leader
-			if idle && fits(id) && try(p.Replicas.Without(id)) {
+			if idle && !condition(id).Keeper && fits(id) && try(p.Replicas.Without(id)) {
 				return true
 			}
 		}

@@ -33,6 +33,8 @@ type Node struct {
 	Load     admission.Load
 	// Need returns what the policies ask of the voters of a span.
 	Need func(keys.Span) plan.Need
+	// Retains reports whether a revision is within the retention period, or pinned for a backup.
+	Retains func(kv.Revision) bool
 }
 
 // Clock is the read-only part of a clock.Clock. It stands still during an iteration.

@@ -186,6 +186,7 @@ func (h *Host) makeParts(config Config) {
 		Out: n.Out, Admission: n.Admission, Knobs: n.Knobs,
 	})
 	directory, gc := &h.router.Directory, upkeep.NewCollector(&n.View, h.store, config.Retention, busy)
+	n.View.Retains = gc.Retains
 	h.coordinator = txn.New(h.router, n.Rand)
 	h.dispatcher = dispatcher{host: h, redirects: redirect.NewTable(&n.View, directory)}
 	h.replicas = &replicaSet{Set: reconfig.NewSet[*localReplica](n.Self, n.Logs, directory), clock: n.Clock}
@@ -193,7 +194,7 @@ func (h *Host) makeParts(config Config) {
 		Self: n.Self, Knobs: n.Knobs, Store: h.store, Gate: n.Admission.Gate(), Clock: n.Clock, Lanes: n.Out,
 	})
 	h.serving = serve.Node{
-		Node: &n.View, Admission: n.Admission, Store: h.store, Outbox: n.Out, Costs: h.reads, Retains: gc.Retains,
+		Node: &n.View, Admission: n.Admission, Store: h.store, Outbox: n.Out, Costs: h.reads,
 	}
 
 	transfers := snapshot.Config{Node: &n.View, Out: n.Out, Store: h.store}

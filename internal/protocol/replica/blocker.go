@@ -32,6 +32,8 @@ func (r *Replica) Blocker() plan.Blocker {
 		return r.steering.awaited(plan.VoterChange)
 	case !r.steering.need().MetBy(p.Voters, l.memberCondition):
 		return r.steering.awaited(plan.FewVoters)
+	case len(l.keepers()) > 0:
+		return plan.Blocker{Kind: plan.History, Nodes: l.keepers()}
 	}
 	return plan.Blocker{}
 }

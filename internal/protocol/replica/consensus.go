@@ -108,6 +108,7 @@ func (c *consensus) receiveRaft(from plan.NodeID, m *wire.Raft) {
 		c.step(from, m)
 		if f := c.lead.follower(from); f != nil && m.Term == c.Term() {
 			f.Acknowledged(m)
+			f.LacksBelow = m.LacksBelow
 		}
 	case raftpb.MsgPreVoteResp:
 		if c.election.CountsPreVote(m) {
@@ -316,6 +317,7 @@ func (c *consensus) sendRaft(m *raftpb.Message) {
 	}
 	switch m.GetType() {
 	case raftpb.MsgAppResp:
+		out.LacksBelow = c.ifRetained(c.state.GCThreshold)
 		c.out.Send(to, c.node.Lanes.AckLane(to), out)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		c.requestVote(to, out)

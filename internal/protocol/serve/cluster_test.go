@@ -105,7 +105,8 @@ func (c *cluster) newNode(id plan.NodeID, p *plan.Plan) *node {
 	n.Publisher, n.Table = closing.NewPublisher(&c.clock, n, 1), closing.NewTable(&c.clock)
 	view := &env.Node{
 		Self: id, Knobs: &c.knobs, Clock: &c.clock, Peers: n, Leases: n, Closings: n, Lanes: n, Links: n, Load: n.admission,
-		Need: func(keys.Span) plan.Need { return plan.Need{} },
+		Need:    func(keys.Span) plan.Need { return plan.Need{} },
+		Retains: func(kv.Revision) bool { return !n.flags["expired"] },
 	}
 	state := group.New(plan.FirstGroup, keys.Users, plan.Quorum, 1)
 	state.Plan, state.Closed, state.LastWrite = p, 0, 0
@@ -118,7 +119,6 @@ func (c *cluster) newNode(id plan.NodeID, p *plan.Plan) *node {
 	c.check(err)
 	n.handler = serve.NewHandler(&serve.Node{
 		Node: view, Admission: n.admission, Store: &n.store, Outbox: n, Costs: n,
-		Retains: func(kv.Revision) bool { return !n.flags["expired"] },
 	}, n.replica)
 	return n
 }

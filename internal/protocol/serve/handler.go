@@ -53,8 +53,6 @@ type Node struct {
 	Store     kv.Reader
 	Outbox    Outbox
 	Costs     Costs
-	// Retains reports whether a revision is within the retention period, or pinned for a backup.
-	Retains func(kv.Revision) bool
 }
 
 // Outbox is the read-only part of an outbox.Outbox.

@@ -20,6 +20,8 @@ type (
 		Reject                                   bool
 		Context                                  []byte
 		Entries                                  []*raftpb.Entry
+		// LacksBelow, in an answer to an append, is where the sender's history starts, if older revisions are retained.
+		LacksBelow kv.Revision
 	}
 	// Relay has a follower send another replica its entries after After, up to Last, for the leader of Term.
 	Relay struct {
@@ -174,6 +176,7 @@ func (m *Raft) Code(c *codec.Coder) {
 	codec.Bool(c, 8, &m.Reject)
 	codec.Bytes(c, 9, &m.Context)
 	raftlog.CodeEntries(c, 10, &m.Entries) // and 11
+	codec.Int(c, 12, &m.LacksBelow)
 	c.Require(len(m.Entries) == 0 || m.Entries[0].GetIndex() == m.Index+1)
 }
 

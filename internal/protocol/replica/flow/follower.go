@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -21,6 +22,8 @@ const (
 type Follower struct {
 	ID     plan.NodeID
 	leader *Leader
+
+	LacksBelow kv.Revision // as in its last answer to an append
 
 	window
 	due uint64 // entries up to here are sent at once, and later ones may wait for the next tick
