@@ -69,6 +69,9 @@ func (c *cluster) judgeSums(state *group.State, compare *group.Compare) {
 		}
 	}
 	c.counts["comparison of checksums applied"]++
+	if len(compare.Judge().Disputed) > 0 {
+		c.counts["dispute"]++
+	}
 	if state.Diverged {
 		c.counts["replica diverged"]++
 	}
@@ -113,4 +116,25 @@ func (c *cluster) checkEveryGroup(limit time.Duration, trusted plan.NodeID) bool
 		}
 		return cmp.Or(obstacle, c.inPlace())
 	})
+}
+
+// settleDisputes does as an operator would in the groups that forged checksums have left waiting. No replica's data is
+// really damaged, so it trusts the leader's.
+func (c *cluster) settleDisputes() {
+	if c.counts["dispute"] == 0 {
+		return
+	}
+	leaders := c.leaders()
+	for p, r := range c.replicas() {
+		if state := r.State(); len(state.Comparison.Disputed) > 0 && leaders[state.Span.Start] == r {
+			order := wire.CheckOrder{Since: state.Comparison.At + 1, Trusted: p.id}
+			p.input(func() { p.host.Check(state.Span.Start, order, func(wire.GroupStatus, error) {}) })
+		}
+	}
+}
+
+// watchForDisputes settles them from now on. A check that was forged may yet end in one, seconds after the last fault.
+func (c *cluster) watchForDisputes() {
+	c.settleDisputes()
+	c.after(100*time.Millisecond, c.watchForDisputes)
 }

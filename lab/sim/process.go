@@ -94,7 +94,7 @@ func (p *process) open(founds bool) (err error) {
 		return err
 	}
 	if founds {
-		if err := host.Found(p.store, p.id); err != nil {
+		if err := host.Found(p.store, p.id, p.scenario.expected...); err != nil {
 			return err
 		}
 	}
@@ -158,6 +158,13 @@ func (p *process) release() {
 func (p *process) clocks() (clock.Instant, time.Time) {
 	running := time.Duration(float64(p.now-p.bootedAt) * p.machine.rate)
 	return clock.Instant(p.uptime + running), epoch.Add(p.now + p.machine.wallError)
+}
+
+// freeze pauses the process with its monotonic clock stopped, as when its machine is suspended.
+func (p *process) freeze(lasts time.Duration) {
+	until := max(p.pause.until, p.now+lasts)
+	p.uptime -= time.Duration(float64(until-max(p.pause.until, p.now)) * p.machine.rate)
+	p.pause.until = until
 }
 
 func (p *process) tick() {
@@ -286,6 +293,10 @@ func (p *process) Send(to plan.NodeID, lane wire.Lane, packet *wire.Packet) {
 		if p.machine.disk.old && !harmless(message) {
 			p.fail(OldDisk, "node %d sent %s", p.id, describe(message))
 		}
+	}
+	if more := p.machine.disk.otherSyncs; more > 0 {
+		packet = new(*packet)
+		packet.Boot.Start, packet.SyncCount = packet.Boot.Start+more, packet.SyncCount+more
 	}
 	p.network.send(p, p.byID[to], to, lane, packet)
 }

@@ -53,7 +53,6 @@ func TestAFounderWithAnEmptyDiskFoundsNoSecondCluster(t *testing.T) {
 	refusedCLI(t, "no answer from "+f.peers["c"], "init", "--admin", a.admin, "--wait", "0")
 	c := f.start("c")
 	mustCLI(t, "init", "--admin", a.admin)
-	settled(t, a.serving().admin, "a", "b", "c")
 	dial(t, b.serving().client, nil).put("key", "saved")
 	refusedCLI(t, "a cluster already", "init", "--admin", a.admin)
 	refusedCLI(t, "a cluster already", "init", "--admin", b.admin, "--force")
@@ -71,7 +70,12 @@ func TestAFounderWithAnEmptyDiskFoundsNoSecondCluster(t *testing.T) {
 	if strings.Contains(a.log(), "founding") {
 		t.Fatal("it founded a cluster")
 	}
+
+	// The others cannot tell its lost disk from one that is not mounted, so they wait to be told.
 	f.start("c")
+	a.logs("`shapeshift recover --lost a`")
+	refusedCLI(t, "a cluster already", "init", "--admin", a.admin, "--force")
+	mustCLI(t, "recover", "--admin", b.serving().admin, "--lost", "a", "--yes")
 	dial(t, a.serving().client, nil).expect("key", "saved")
 }
 
@@ -115,7 +119,8 @@ func TestANewSiteWaitsForAnOperator(t *testing.T) {
 	dir := t.TempDir()
 	a := startNode(t, dir, "genoa", "--join", "127.0.0.1:0").waiting()
 	refusedCLI(t, `"genoa", which --sites leaves out`, "init", "--admin", a.admin, "--sites", "genao,newark")
-	mustCLI(t, "init", "--admin", a.admin, "--sites", "genoa,newark")
+	refusedCLI(t, `no answer from the sites ["newark"]`, "init", "--admin", a.admin, "--sites", "genoa,newark", "--wait", "0")
+	mustCLI(t, "init", "--admin", a.admin, "--sites", "genoa,newark", "--force")
 	startMember(t, dir, "newark", "--join", a.peer) // it is late, but was listed
 
 	stray := startNode(t, dir, "genao", "--join", a.peer).waiting()

@@ -338,7 +338,7 @@ func (n *node) Ceiling(plan.Session, plan.Nodes) kv.Revision {
 	return clock.MaxReading
 }
 
-func (n *node) Revoked(h wire.Holder, voters plan.Nodes) (kv.Revision, bool) {
+func (n *node) Revoked(h wire.Holder, _ uint32, voters plan.Nodes, _ func(plan.NodeID) bool) (kv.Revision, bool) {
 	return n.clock.Reading(), len(voters) > 0 && n.nodes[h.Node].flags["down"]
 }
 
@@ -370,6 +370,11 @@ func (n *node) Distance(_, _ plan.NodeID) time.Duration          { return 0 }
 func (n *node) CanSurrender(*group.Merge) bool                   { return false }
 func (n *node) Pressed() bool                                    { return n.handler.Pressed() }
 func (n *node) Cheap(*kv.Txn, kv.Revision) (cheap, tried bool)   { return !n.flags["costly"], true }
+
+func (n *node) ValueLength(key string, at kv.Revision) int {
+	record, _, _ := n.store.Get(key, at)
+	return len(record.Value)
+}
 
 func (n *node) Capacity(id plan.NodeID) float64 {
 	if n.nodes[id].flags["thin"] {

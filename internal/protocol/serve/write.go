@@ -40,6 +40,8 @@ func (w *writePath) start(req *Request) {
 // started again.
 func (w *writePath) write(req *Request, command group.Request) {
 	switch {
+	case req.Writes() && w.inDispute():
+		req.held = true
 	case w.answerIfDecided(req): // an earlier sending has taken effect, or has been refused
 	case !w.replica.Leads():
 		w.forwardToLeader(req)
@@ -152,7 +154,7 @@ func (w *writePath) propose(req *Request, command group.Request) {
 	if !unlocks {
 		direct = req.From
 	}
-	if _, err := w.replica.Leadership().ProposeFor(direct, command, req.Footprint); err != nil {
+	if _, err := w.replica.Leadership().ProposeCopying(direct, command, req.Footprint, req.copies); err != nil {
 		w.discard(req, err)
 		return
 	}

@@ -22,6 +22,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
+	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/census"
@@ -36,7 +37,10 @@ const stopTimeout = 12 * time.Second
 // ExitBrokenInvariant is the exit status of a node that has found a bug in itself: EX_SOFTWARE of sysexits.h.
 const ExitBrokenInvariant = 70
 
-var errStarting = errors.New("the node is starting, or waiting to join its cluster; a new one needs `shapeshift init`")
+var (
+	errStarting = errors.New("the node is starting")
+	errNoDisk   = errors.New("the node has an empty disk, and is waiting to join a cluster; " + registry.FoundingAdvice)
+)
 
 // A process is what outlasts the incarnations.
 type process struct {
@@ -167,6 +171,7 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	listener = socket.Limit(listener, connectionPlaces().admin, p.Logger)
 	if p.credentials != nil {
 		listener = tls.NewListener(listener, p.credentials.AdminListener())
 	}
@@ -188,10 +193,19 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 			Recover: func(ctx context.Context, options recovery.Options) (*recovery.Result, error) {
 				return p.incarnation.Load().recover(ctx, options)
 			},
-			Metrics:  p.metrics.registry,
-			Recorder: p.newRecorder(ctx),
-			Hosts:    hosts,
+			StartAlone: func(ctx context.Context) error { return p.incarnation.Load().startAlone(ctx) },
+			Metrics:    p.metrics.registry,
+			Recorder:   p.newRecorder(ctx),
+			Hosts:      hosts,
 		}),
+		ConnState: func(c net.Conn, state http.ConnState) {
+			switch {
+			case state == http.StateActive: // a request has been read, and so any handshake is over
+				socket.Trust(c.LocalAddr())
+			case state == http.StateIdle && p.credentials == nil:
+				socket.Distrust(c.LocalAddr())
+			}
+		},
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),
