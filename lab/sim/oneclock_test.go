@@ -164,3 +164,40 @@ func TestAClusterTimeThatIsAheadKeepsItsNodesTogether(t *testing.T) {
 		w.put(1, 0, bound)
 	}
 }
+
+// In a single site a node that is cut off still takes requests, and one that waits may outlast the cut.
+func TestAReadThatOutlastsALongCutIsOfThePresent(t *testing.T) {
+	for _, paused := range []bool{false, true} {
+		for _, early := range []time.Duration{100 * time.Millisecond, 1500 * time.Millisecond} {
+			s := newScript(t, 3)
+			s.quorum(1, 2, 3)
+			s.cutAt(1)
+			const away = time.Minute
+			s.after(away, s.sever(3))
+			sendAt := s.now + away - early
+			if paused {
+				s.byID[3].process.pause.until = sendAt
+			}
+			s.sleep(sendAt - 500*time.Millisecond - s.now)
+			s.put(1, 0, bound)
+			written := s.lastOperation().result.Revision
+			s.sleep(sendAt - s.now)
+			read := s.start(3, func(*operation) []step { return []step{s.clients.workload.get(1)} })
+			if s.expect(early+bound, s.clients.idle); read.err != nil || read.result.Revision < written {
+				t.Errorf("paused %v: %v, though %d had been acknowledged", paused, read, written)
+			}
+		}
+	}
+}
+
+// It gives up its target after a while, but has nobody to wait for.
+func TestTheOnlyVoterOfTwoNodesDoesNotStallWhileTheOtherIsDown(t *testing.T) {
+	s := newScript(t, 2)
+	s.move(0, 1)
+	s.crash(s.byID[2])
+	s.sleep(3 * time.Second)
+	for range 200 {
+		s.put(1, 0, bound/4)
+		s.sleep(100 * time.Millisecond)
+	}
+}

@@ -38,8 +38,8 @@ type Clock struct {
 	// missed is all that the wall clock has gained on the monotonic one, and mark where it must be to gain no more.
 	missed, mark time.Duration
 
-	epsilon time.Duration
-	unsure  bool
+	epsilon        time.Duration
+	adrift, unsure bool
 }
 
 // Advance starts an iteration of the event loop. now must have been read after every input of the iteration
@@ -78,11 +78,14 @@ func (c *Clock) Steer(target kv.Revision, slowTarget bool) {
 	c.Hear(target)
 }
 
-// Unsure reports whether the reading may be far behind other nodes', and is about to be put right.
+// Adrift reports whether the reading may be far behind other nodes'.
+func (c *Clock) Adrift() bool { return c.adrift }
+
+// Unsure reports whether the reading is adrift, and is about to be put right.
 func (c *Clock) Unsure() bool { return c.unsure }
 
-// SetUnsure sets what Unsure reports.
-func (c *Clock) SetUnsure(unsure bool) { c.unsure = unsure }
+// SetAdrift sets what Adrift reports, and whether that is expected to end soon.
+func (c *Clock) SetAdrift(adrift, briefly bool) { c.adrift, c.unsure = adrift, adrift && briefly }
 
 // Wall returns the wall clock of this iteration, which may be wrong by any amount.
 func (c *Clock) Wall() kv.Revision { return c.wall }

@@ -79,7 +79,15 @@ func (p parts) newest() (at, reveals kv.Revision) {
 // The first asks every group for its keys at the clock's reading. A group that has a later version of them reads at
 // that instead. If they have all read at one revision, that is the answer. If not, they are asked again for the
 // highest. Every write that was acknowledged before the read began is at or below it, so nothing more is checked.
+//
+// If the clock is adrift, its reading may be below writes to other keys. The replies put that right, so the read is then
+// made again.
 func (c *Coordinator) read(op *operation) {
+	op.adrift = c.Clock.Adrift()
+	c.readPresent(op)
+}
+
+func (c *Coordinator) readPresent(op *operation) {
 	c.readRound(op, c.Clock.Reading()-clock.Revisions(c.Knobs.ReadLag), wire.Latest)
 }
 
@@ -93,6 +101,10 @@ func (c *Coordinator) readRound(op *operation, at kv.Revision, mode wire.ReadMod
 			c.retry(op, c.read)
 		case err != nil:
 			c.fail(op, err)
+		case op.adrift:
+			op.adrift = false
+			c.setHeld(op, op.given)
+			c.readPresent(op)
 		case slices.ContainsFunc(got, func(p part) bool { return p.reply.Outcome.Revision < highest }):
 			invariant.Check(mode == wire.Latest, "a read takes two rounds at most")
 			c.setHeld(op, op.given)
