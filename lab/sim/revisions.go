@@ -53,6 +53,20 @@ func (c *checker) sees(o *operation, key int) (kv.Revision, bool) {
 	return chain[at(chain, cmp.Or(o.at, o.result.Revision))].revision, true
 }
 
+// refutedAt returns what an answer discloses if it says only that a comparison has failed. A transaction that could have
+// written waits out its header. A read does not, so its header may be up to epsilon above a later one. It waits out
+// the versions that it has compared.
+func (c *checker) refutedAt(o *operation) (newest kv.Revision) {
+	if slices.ContainsFunc(o.then, func(s step) bool { return s.kind != kv.OpRange }) {
+		return o.result.Revision
+	}
+	for _, compared := range o.conditions {
+		chain := c.versions[compared.key]
+		newest = max(newest, chain[at(chain, o.result.Revision)].revision)
+	}
+	return newest
+}
+
 // A disclosure is the highest revision that any answer so far has shown.
 type disclosure struct {
 	revision kv.Revision
@@ -84,7 +98,7 @@ func (c *checker) checkRealTime(answered []*operation) *Failure {
 				}
 			}
 			if !earlier.result.Succeeded && len(earlier.els) == 0 {
-				anywhere.raise(earlier.result.Revision, earlier)
+				anywhere.raise(c.refutedAt(earlier), earlier)
 			}
 		}
 		for key, known := range onKey {
