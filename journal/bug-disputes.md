@@ -17,6 +17,8 @@ There was a third way: with the sound replica down, a check of the damaged one a
 - A dispute ends only by such a majority, or by the operator's word. Until then no snapshot replaces a replica that is party to it, and no plan drops one
   whose node is still a member; the log is kept for it instead. The first attempt lacked that, and the sound replica, back after ten seconds, caught up from the damaged one.
   The second could stop a group for good, when a voter that it needed was behind the log (seed 226 of `TestLagging`). So an order to trust another node lets that snapshot through.
+- A party that is absent from the check that settles a dispute is outvoted, and so rebuilt when it returns, though it may have been sound. At first it stayed in dispute. The replicas
+  that had been rebuilt then went on holding requests, and kept their logs without bound, after `check --trust` (`TestAnOperatorSettlesADisputeWhileOnePartyIsDown`).
 
 **Tests.** `TestAGroupInDisputeWaits` and `TestADamagedReplicasSnapshotDoesNotOutvoteTheSoundOne` failed before. `TestACopyThatHasPassedACheckCountsAgain`, `TestNoReplicaIsDroppedDuringADispute` and
 `TestWhatChecksumsShow` have the rest. `TestAnOperatorSettlesADispute`, on real processes, used to expect the altered value from a replica in dispute, and now expects no

@@ -430,3 +430,35 @@ func TestAnOperatorSettlesADisputeThatHasLeftANeededVoterBehind(t *testing.T) {
 		return errors.New("the dispute has not been settled")
 	})
 }
+
+// dispute damages nodes 2 and 3, each in its own way, and has a check find that.
+func (s *script) dispute() {
+	s.damage(2)
+	s.damage(3)
+	s.checkPeriodically()
+	s.sleep(3 * time.Second)
+}
+
+// Node 2 is rebuilt from node 1, so the two are no majority to clear node 3.
+func TestAnOperatorSettlesADisputeWhileOnePartyIsDown(t *testing.T) {
+	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
+	s.dispute()
+	s.crash(s.byID[3])
+	s.endChecks()
+	s.sleep(3 * time.Second)
+	s.settleDisputes()
+	s.sleep(5 * time.Second)
+	s.checkPeriodically()
+	s.aim(fragile, everyoneReads(2, 1, 2, 3))
+	s.sleep(5 * time.Second)
+	if !s.fragileReplica(2).Leads() {
+		t.Fatal("the script has not had node 2 lead")
+	}
+	s.put(2, 0, bound)
+	s.expectValue(2, "sound")
+
+	s.boot(s.byID[3], false)
+	s.sleep(5 * time.Second)
+	s.endChecks()
+	s.expectRebuilt(3)
+}

@@ -119,11 +119,23 @@ func (s *State) Conclude(c *Compare, self plan.NodeID) {
 	found := c.Judge()
 	_, known := c.rightSum()
 	unanimous := !c.Mismatch() && len(s.Comparison.Disputed) == 0 && slices.Equal(found.Compared, c.Replicas)
-	if found.Outvoted.Has(self) {
+	if found.Outvoted.Has(self) || s.overruled(c).Has(self) {
 		s.Diverged = true
 	} else if found.Compared.Has(self) && (known || unanimous) {
 		s.Sources = nil
 	}
+}
+
+// overruled returns the parties to a dispute that are absent from the check which settles it. They are rebuilt like those
+// that differ. The dispute would otherwise stay open, and the replicas that are rebuilt could neither serve nor end it.
+func (s *State) overruled(c *Compare) plan.Nodes {
+	if _, known := c.rightSum(); !known {
+		return nil
+	}
+	compared := c.Judge().Compared
+	return slices.DeleteFunc(slices.Clone(s.Comparison.Disputed), func(id plan.NodeID) bool {
+		return compared.Has(id) || !s.Plan.Replicas.Has(id)
+	})
 }
 
 // InDispute reports whether the replica on a node may be on the wrong side of a dispute, and so must answer no client.
@@ -153,8 +165,9 @@ func (s *State) compare(c *Compare) {
 			return !s.Plan.Replicas.Has(id) || conclusive && next.Compared.Has(id)
 		})
 	}
-	next.Outvoted = union(next.Outvoted, uncleared(s.Comparison.Outvoted))
-	next.Disputed = union(next.Disputed, uncleared(s.Comparison.Disputed))
+	overruled := s.overruled(c)
+	next.Outvoted = union(union(next.Outvoted, overruled), uncleared(s.Comparison.Outvoted))
+	next.Disputed = union(next.Disputed, slices.DeleteFunc(uncleared(s.Comparison.Disputed), overruled.Has))
 	s.Comparison, s.Secondhand = next, s.Secondhand && len(next.Disputed) > 0
 }
 

@@ -48,7 +48,8 @@ func TestWhatChecksumsShow(t *testing.T) {
 		{[]string{"aab", "aa-"}, "[3] []"},
 		{[]string{"aab", "--a"}, "[3] []"},
 		{[]string{"aab", "a-a"}, "[] []"},
-		{[]string{"ab-", "a-a"}, "[] [2]"},
+		{[]string{"ab-", "a-a"}, "[2] []"}, // a party that is absent when it is settled is rebuilt
+		{[]string{"abc", "a!b-"}, "[2 3] []"},
 		{[]string{"ab-", "aba"}, "[2] []"},
 		{[]string{"ab-", "a-A"}, "[] [1 2]"}, // a copy clears nobody
 		{[]string{"ab-", "aAA"}, "[] [1 2]"},
