@@ -19,6 +19,7 @@ There was a third way: with the sound replica down, a check of the damaged one a
   The second could stop a group for good, when a voter that it needed was behind the log (seed 226 of `TestLagging`). So an order to trust another node lets that snapshot through.
 - A party that is absent from the check that settles a dispute is outvoted, and so rebuilt when it returns, though it may have been sound. At first it stayed in dispute. The replicas
   that had been rebuilt then went on holding requests, and kept their logs without bound, after `check --trust` (`TestAnOperatorSettlesADisputeWhileOnePartyIsDown`).
+- A group in dispute is merged with neither neighbour, whose keys would then wait too (`TestADisputeDoesNotSpreadByAMerge`).
 
 **Tests.** `TestAGroupInDisputeWaits` and `TestADamagedReplicasSnapshotDoesNotOutvoteTheSoundOne` failed before. `TestACopyThatHasPassedACheckCountsAgain`, `TestNoReplicaIsDroppedDuringADispute` and
 `TestWhatChecksumsShow` have the rest. `TestAnOperatorSettlesADispute`, on real processes, used to expect the altered value from a replica in dispute, and now expects no
@@ -30,4 +31,5 @@ dispute, and may take one for ended when newer nodes do not, which then shows as
 
 **Not covered.** A damaged replica still answers wrongly until a check finds it, and so may one that has yet to apply the check's result. If its snapshots replace *every*
 other replica before a check, nothing is left to differ from. A party to a dispute that has fallen behind the log in spite of that takes no part until it is settled, and so cannot be the one that is trusted.
-`shapeshift recover` ends a dispute in a group that it recovers, for the replica that it carries on from. Replicas that came by snapshot before this change count as first-hand.
+`shapeshift recover` ends a dispute in a group that it recovers, for the replica that it carries on from. It says beforehand that anything in that group may be wrong
+(`TestARecoveryFromOneSideOfADisputeSaysSo`), but cannot be told which survivor to take. Replicas that came by snapshot before this change count as first-hand.

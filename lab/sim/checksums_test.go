@@ -462,3 +462,40 @@ func TestAnOperatorSettlesADisputeWhileOnePartyIsDown(t *testing.T) {
 	s.endChecks()
 	s.expectRebuilt(3)
 }
+
+// A group that serves nobody looks idle, and so fit to be merged.
+func TestADisputeDoesNotSpreadByAMerge(t *testing.T) {
+	for name, disputedOnLeft := range map[string]bool{"on the left": true, "on the right": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
+			cut, sound := keyName(2), 3
+			if !disputedOnLeft {
+				cut, sound = fragile, 0
+			}
+			p := s.byID[1].process
+			s.order(func(done func(error)) { p.host.Split(cut, done) })
+			s.sleep(time.Second)
+			s.dispute()
+			p.input(func() { p.host.Merge(cut, func(error) {}) })
+			s.sleep(10 * time.Second)
+			s.put(1, sound, bound)
+			s.trust(1)
+			s.order(func(done func(error)) { p.host.Merge(cut, done) })
+		})
+	}
+}
+
+func TestARecoveryFromOneSideOfADisputeSaysSo(t *testing.T) {
+	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
+	s.dispute()
+	s.endChecks()
+	spans := s.recoverFrom(s.byID[1], s.byID[2])
+	for _, span := range spans {
+		if span.Damaged != span.Keys.Contains(fragile) {
+			t.Errorf("the operator is told %+v", span)
+		}
+	}
+	if len(spans) == 0 {
+		t.Error("nothing has been recovered")
+	}
+}

@@ -113,7 +113,7 @@ type Span struct {
 	Group   plan.GroupID
 	From    plan.NodeID // the survivor with the best replica, or zero if none has any
 	Voter   bool        // that replica was one
-	Damaged bool        // its checksum had been outvoted, but there is no other
+	Damaged bool        // it was in dispute, or its checksum had been outvoted but there is no other
 	// Unless Complete, the writes to these keys that have a revision above Revision may be lost.
 	Complete bool
 	Revision kv.Revision
@@ -316,7 +316,7 @@ func (r *run) list(caught []Transaction) {
 func (r *run) describe(d *decision, p *piece) Span {
 	span := Span{Keys: p.span, Group: p.id, Complete: p.complete, Revision: p.revision(), Resumed: d.resumed(), Left: p.left}
 	if from := p.source; from != nil {
-		span.From, span.Voter, span.Damaged = from.Node, from.Plans[from.InForce].Votes(from.Node), from.Diverged
+		span.From, span.Voter, span.Damaged = from.Node, from.Plans[from.InForce].Votes(from.Node), from.Diverged || from.Disputed
 		span.Dropped, span.Omitted = p.dropped(r.known)
 	}
 	return span

@@ -50,13 +50,16 @@ func (s *Steering) split() bool {
 func (s *Steering) Freeze() bool {
 	lagging := func(id plan.NodeID) bool { return !s.condition(id).CaughtUp || s.node.Peers.Disk(id).StillSlow }
 	hasLeft := s.state.Span.Start > keys.Users.Start
-	if !hasLeft || !s.idle() || slices.ContainsFunc(s.state.Plan.Replicas, lagging) ||
+	if !hasLeft || s.disputed() || !s.idle() || slices.ContainsFunc(s.state.Plan.Replicas, lagging) ||
 		!s.pauses.mayPause(s.node, s.around) {
 		return false
 	}
 	s.reshape(&group.Freeze{})
 	return true
 }
+
+// disputed reports whether the group's keys wait for a dispute, as a neighbour's would if the two were merged.
+func (s *Steering) disputed() bool { return len(s.state.Comparison.Disputed) > 0 }
 
 // idle reports whether a leader has done all that it can towards its goal, and has the goal's replicas.
 // A role that the goal gives to a quarantined node may stay unfilled for many seconds.
@@ -101,7 +104,7 @@ func (s *Steering) Absorb(offer *wire.Absorb) (declined bool) {
 		return true
 	case !s.lead.accepting() || left.Frozen() || reshaping[*group.Merge](&s.tail) || reshaping[*group.Decline](&s.tail):
 	case offer.FrozenAt.Index == 0 || !slices.Equal(left.Plan.Replicas, right.Replicas) || !s.lead.established() ||
-		!s.node.Need(right.Span).KeptBy(offer.Voters, left.Plan.Voters, s.lead.memberCondition) ||
+		s.disputed() || !s.node.Need(right.Span).KeptBy(offer.Voters, left.Plan.Voters, s.lead.memberCondition) ||
 		s.node.Peers.Membership().Bars(right.Span, slices.Concat(right.Replicas, s.Goal().Replicas)):
 		// The neighbour is stopped until it hears, so this does not wait for other changes to be applied.
 		s.reshape(&group.Decline{Right: right.Group, Epoch: right.Epoch})

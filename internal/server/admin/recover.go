@@ -237,7 +237,7 @@ func printSpans(w io.Writer, title string, spans []RecoveredSpan) error {
 func (s RecoveredSpan) loss() string {
 	switch {
 	case s.Damaged:
-		return "ANYTHING: the only replica left had failed a check of checksums"
+		return "ANYTHING: this replica had failed a check of checksums, or was in a dispute over one"
 	case !s.MayLose:
 		return "nothing"
 	case s.System:
