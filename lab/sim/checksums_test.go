@@ -480,7 +480,11 @@ func TestADisputeDoesNotSpreadByAMerge(t *testing.T) {
 			s.sleep(10 * time.Second)
 			s.put(1, sound, bound)
 			s.trust(1)
-			s.order(func(done func(error)) { p.host.Merge(cut, done) })
+			p.input(func() { p.host.Merge(cut, func(error) {}) })
+			s.sleep(5 * time.Second)
+			if !s.fragileReplica(1).State().Span.Contains(keyName(sound)) {
+				t.Error("the groups are not merged once the dispute has been settled")
+			}
 		})
 	}
 }
