@@ -18,6 +18,9 @@ writes to other keys. So a read that begins with no target is made again once it
 And a node that dropped its target while it was running held its requests for a second, with nobody to wait for (`TestTheOnlyVoterOfTwoNodesDoesNotStallWhileTheOtherIsDown`).
 What such a node answers with no word from any other still has a header that is behind.
 
+At first a node that booted into a lead made up its own from the reading that it had heard. With a wall clock 0.2 s slow, each restart moved everybody 50 ms further ahead. It now takes a peer's
+first (`TestASlowClockThatRestartsDoesNotLengthenALead`).
+
 **Tests.** Each of these failed before: `TestASteppedClockStaysOutvotedBehindAQueue`, `TestASmallStepDuringALongPauseMovesNothing` and its like for a short one,
 `TestAClockThatDriftsWhileItsSiteIsCutOffMovesNothing` and its like for an oscillator, `TestAClusterTimeThatIsAheadKeepsItsNodesTogether`, and on real processes
 `TestARestoreFromAClusterThatWasAheadKeepsHeadersInOrder`. `TestANodeThatReturnsWithoutATargetReadsAtThePresent` fails without the holding of requests.

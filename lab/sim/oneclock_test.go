@@ -201,3 +201,21 @@ func TestTheOnlyVoterOfTwoNodesDoesNotStallWhileTheOtherIsDown(t *testing.T) {
 		s.sleep(100 * time.Millisecond)
 	}
 }
+
+// A node that has just booted may believe its slow wall clock until a second site has answered. It must not make a
+// longer lead of that.
+func TestASlowClockThatRestartsDoesNotLengthenALead(t *testing.T) {
+	w := watchClocks(t, 1, 1, 1)
+	w.setWalls(w.lastSite(), -200*time.Millisecond)
+	p := w.machines[0].process
+	p.input(func() { p.host.Assume(p.host.Reading() + clock.Revisions(time.Hour)) })
+	w.sleep(2 * time.Second)
+	lead, began := w.errors[p], w.now
+	for range 8 {
+		w.restart(w.lastSite(), func() {})
+		w.sleep(1500 * time.Millisecond)
+	}
+	if excess := w.errors[p] - lead + (w.now-began)/clock.Slowing; excess > w.epsilon {
+		t.Errorf("one wrong wall clock has moved the cluster time by %v", excess)
+	}
+}

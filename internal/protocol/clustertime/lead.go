@@ -56,10 +56,13 @@ func (k *Keeper) steer() {
 	}
 	if moved {
 		l.aimed, l.correction = true, k.correction
+		// Only what a peer's lead does not account for is news. A little of that may be only a wrong target.
+		if k.adoptLead(); l.ends != 0 {
+			target = reading(target, l.ends)
+		}
 		if !k.outvoted() && k.clock.Reading()-target > clock.Revisions(leastLead) {
 			k.shareLead()
 		}
-		k.adoptLead()
 	}
 }
 
