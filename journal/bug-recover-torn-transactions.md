@@ -16,16 +16,19 @@ The list is a superset: it has writes within one group too, and an idle group's 
 the formats of tables, snapshots and checksums. Atomicity itself would take rolling healthy groups back, which loses more. Neither was built.
 
 **The fix for the second** is `recovery/unconfirmed.go`. Writes and prepares after the last entry that any survivor knows to be committed are emptied and listed, unless
-the operator gives `--apply-unconfirmed`. Dropping them all would have been wrong in four cases:
+the operator gives `--apply-unconfirmed`. Dropping them all would have been wrong in five cases:
 
 | kept | because |
 | --- | --- |
 | all, if the lost voters are no majority, as with two of four | The best log then has every committed entry, and nothing in it can have been refused. |
 | the prepare of a transaction that is known to have committed | It would be left in part for nothing. It is resolved with the known outcome, not with its own comparisons. |
-| up to an entry whose versions are in the store | It was applied before a crash that lost the commit index. Its versions would otherwise show, under a state that denies them. |
+| up to an entry whose versions are in any survivor's store | It was applied before a crash that lost the commit index. Its versions would otherwise show, under a state that denies them. Only sealed replicas look, so the plan may list such a write as dropped. |
+| all of a log that ends in the term of a later entry which is known to be committed | One term's entries are one leader's. Such a log is used when only it has the right half of a split. |
 | up to a freeze that a merge in any surviving log names | That proves it committed. The neighbour may merge this state on several nodes, which must agree. |
 
 **The tests.** `TestARecoveryLeavesNoTransactionInPartUnnamed`, `TestARecoveryAppliesNothingThatWasRefused` and `TestAnUnconfirmedWriteIsKeptOrListed` are in `lab/sim`.
+A first version looked only in the store of the replica that is rebuilt, and lacked the rule on terms. It dropped acknowledged writes that another survivor
+vouched for, as in disaster seed 20377 (`TestAWriteThatAnySurvivorHasAppliedIsKept`, `TestAWriteThatAnotherSurvivorKnowsToBeCommittedIsKept`).
 The disaster seeds no longer excuse a transaction that all had forgotten. They excuse a refused write only in the third of them that ask for unconfirmed
 entries. They allow the loss of a version that a survivor had logged only if it was listed as dropped.
 

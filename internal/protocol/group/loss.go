@@ -50,9 +50,10 @@ func (s *State) Remember(more ...Loss) {
 // An Exhaustion marks a replica that a recovery has taken past the entries that are known to be committed, in a
 // group whose true log may have gone another way. It lasts until the group is rebuilt.
 type Exhaustion struct {
-	Closed  kv.Revision // as of the last entry that is known to be committed
-	Dropped []Change    // the later writes that it has left out; never modified
-	Omitted int         // those that there was no room to list
+	Committed Position    // the last entry that is known to be committed; zero if two marks were merged
+	Closed    kv.Revision // as of that
+	Dropped   []Change    // the later writes that it has left out; never modified
+	Omitted   int         // those that there was no room to list
 }
 
 // A Change is the keys that a request writes, or may write, and its revision.
@@ -70,10 +71,10 @@ func (w *Change) Code(c *codec.Coder) {
 // merged returns the mark of two replicas together. Either may be nil.
 func (e *Exhaustion) merged(other *Exhaustion) *Exhaustion {
 	switch {
-	case e == nil:
-		return other
 	case other == nil:
 		return e
+	case e == nil:
+		e = &Exhaustion{Closed: other.Closed}
 	}
 	return &Exhaustion{
 		Closed: min(e.Closed, other.Closed), Dropped: slices.Concat(e.Dropped, other.Dropped), Omitted: e.Omitted + other.Omitted,
@@ -85,4 +86,5 @@ func (e *Exhaustion) Code(c *codec.Coder) {
 	codec.Int(c, 1, &e.Closed)
 	codec.Values(c, 2, &e.Dropped)
 	codec.Int(c, 3, &e.Omitted)
+	codec.Struct(c, 4, &e.Committed)
 }

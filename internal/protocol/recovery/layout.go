@@ -27,8 +27,7 @@ type piece struct {
 	left     bool // it has no replica, and may not come back empty
 	complete bool // the survivors have every write that was acknowledged
 
-	drops     bool   // its source is to leave out the writes that are not known to be committed,
-	confirmed uint64 // which are those after this index
+	drops *remains // its source's group, if that is to leave out the writes that are not known to be committed
 }
 
 // revision returns the one above which writes may be missing.
@@ -121,7 +120,9 @@ func (s *survey) judge(p, left *piece, won keys.Set) {
 		p.source, p.span = newest, newest.Span
 	}
 	p.complete = p.working || majority && newest.Span.Covers(p.span) && p.span.Start == newest.Span.Start
-	p.drops, p.confirmed = !p.complete && s.drops(p.source), g.committedOn(p.source)
+	if !p.complete && s.drops(p.source) {
+		p.drops = g
+	}
 }
 
 // mayBeMerged reports whether a group's keys may have passed to its left neighbour, in a part of that

@@ -85,7 +85,7 @@ func (d *decision) exhausts(known commits) map[plan.NodeID][]Exhaust {
 			r = p.source
 		}
 		order := Exhaust{Group: r.Group, Last: r.Last(), Committed: g.committedOn(r), Lossy: !p.complete}
-		order.Drop = order.Lossy && d.drops(r)
+		order.Drop, order.Confirmed = order.Lossy && d.drops(r), g.confirmedOn(r, known)
 		for _, record := range r.PrepareRecords {
 			if _, committed := known[record.Request]; committed && order.Drop && record.Index > order.Committed {
 				order.Keep = append(order.Keep, record.Request)

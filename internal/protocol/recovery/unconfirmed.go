@@ -42,10 +42,37 @@ func (g *remains) committedOn(r *Replica) uint64 {
 	return r.Committed.Index
 }
 
+// confirmedOn returns the index up to which no entry of a replica's log is dropped, because of what any survivor has: a commit
+// index, or versions in its store. Those of a transaction that is known to have committed say nothing of its prepare.
+func (g *remains) confirmedOn(r *Replica, known commits) uint64 {
+	confirmed := g.committedOn(r)
+	prove := func(p group.Position) {
+		if last := r.Last(); r.holds(p) || last.Term == p.Term && last.Index < p.Index { // one term's entries are one leader's
+			confirmed = max(confirmed, min(p.Index, last.Index))
+		}
+	}
+	for _, other := range g.replicas {
+		if other.Diverged {
+			continue
+		}
+		if other.Exhausted == nil {
+			prove(other.Committed)
+		} else {
+			prove(other.Exhausted.Committed)
+		}
+		for _, stored := range other.Stored {
+			if _, committed := known[stored.Request]; !committed {
+				prove(stored.Position)
+			}
+		}
+	}
+	return confirmed
+}
+
 // willDrop reports whether a piece's source is to leave out a request's entry, as far as a survey can tell.
 func (p *piece) willDrop(index uint64, id group.RequestID, known commits) bool {
 	_, committed := known[id]
-	return p.drops && index > p.confirmed && !committed
+	return p.drops != nil && !committed && index > p.drops.confirmedOn(p.source, known)
 }
 
 // dropped returns the writes to a piece that its source has left out or is going to, and how many more there are.
@@ -84,6 +111,47 @@ func (r *Replica) noteUnconfirmed(e *replica.Entry) {
 	}
 }
 
+// findStored returns the last entries after an index whose writes are in the store, back to one that is no prepare. They
+// were applied before a crash, which kept only an older state.
+func findStored(unapplied []*replica.Entry, after uint64, store *mvcc.Store) (all []Stored, err error) {
+	view := store.View()
+	defer view.Close()
+	for _, e := range slices.Backward(unapplied) {
+		if e.Index <= after {
+			break
+		}
+		id, change, droppable := changeOf(e)
+		stored := false
+		found := func(keys.Span, kv.Revision) bool {
+			stored = true
+			return false
+		}
+		for i := 0; droppable && !stored && i < len(change.Keys); i++ {
+			if err := view.Changes(change.Keys[i], change.Revision-1, change.Revision, found); err != nil {
+				return nil, err
+			}
+		}
+		if !stored {
+			continue
+		}
+		all = append(all, Stored{e.Position, id})
+		if _, prepare := e.Command.(*group.Prepare); !prepare {
+			break
+		}
+	}
+	return all, nil
+}
+
+// DescribeStored adds to the last replica that was described what its store shows of its log. That takes a lookup for each
+// unconfirmed write, so it is done only once the replica is sealed.
+func (r *Report) DescribeStored(local Local, store *mvcc.Store) (err error) {
+	if last := &r.Replicas[len(r.Replicas)-1]; !last.Diverged && last.Last().Index > last.Committed.Index {
+		last.Stored, err = findStored(local.Unapplied(), last.Committed.Index, store)
+		r.size += len(last.Stored)
+	}
+	return err
+}
+
 // An Exhauster carries out an Exhaust on a survivor.
 type Exhauster struct {
 	order  Exhaust
@@ -91,44 +159,27 @@ type Exhauster struct {
 	listed int    // bytes, of those that are
 }
 
-// NewExhauster looks at the entries that a replica has yet to apply. One whose writes are in the store already was applied
-// before a crash, which kept only an older state. It is too late to drop that one, or any before it.
+// NewExhauster looks at the entries that a replica has yet to apply. It is too late to drop one whose writes are in the
+// store already, or any before it.
 func NewExhauster(order Exhaust, unapplied []*replica.Entry, store *mvcc.Store) (*Exhauster, error) {
 	x := &Exhauster{order: order, whole: order.Last.Index}
 	if !order.Drop {
 		return x, nil
 	}
-	view := store.View()
-	defer view.Close()
-	x.whole = order.Committed
-	for _, e := range slices.Backward(unapplied) {
-		if e.Index <= order.Committed {
-			break
-		}
-		stays := false
-		if id, change, droppable := changeOf(e); droppable && !slices.Contains(order.Keep, id) {
-			found := func(keys.Span, kv.Revision) bool {
-				stays = true
-				return false
-			}
-			for _, span := range change.Keys {
-				if err := view.Changes(span, change.Revision-1, change.Revision, found); err != nil {
-					return nil, err
-				}
-			}
-		}
-		if stays {
-			x.whole = e.Index
-			break
+	x.whole = max(order.Committed, order.Confirmed)
+	all, err := findStored(unapplied, x.whole, store)
+	for _, stored := range all {
+		if !slices.Contains(order.Keep, stored.Request) {
+			x.whole = max(x.whole, stored.Index)
 		}
 	}
-	return x, nil
+	return x, err
 }
 
 // Take returns what a state is to apply for its next entry, and notes in it what that loses.
 func (x *Exhauster) Take(state *group.State, e *replica.Entry) *replica.Entry {
 	if e.Index > x.order.Committed && x.order.Lossy && state.Exhausted == nil {
-		state.Exhausted = &group.Exhaustion{Closed: state.Closed}
+		state.Exhausted = &group.Exhaustion{Committed: state.Applied, Closed: state.Closed}
 	}
 	id, change, droppable := changeOf(e)
 	if e.Index <= x.whole || !x.order.Lossy {

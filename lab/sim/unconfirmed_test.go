@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// keepInDoubt lets a node have entries, but no word by itself that they are committed.
+func (s *script) keepInDoubt(id plan.NodeID) (mend func()) {
+	return s.network.censor(func(to *machine, m wire.Message) bool {
+		_, about := m.(wire.ToGroup)
+		r, raft := m.(*wire.Raft)
+		return to.disk.id == id && about && (!raft || len(r.Entries) == 0)
+	})
+}
+
+// Both survivors have logged a write. One has applied it, and a crash has then left it the version, but not the commit index.
+func TestAWriteThatAnySurvivorHasAppliedIsKept(t *testing.T) {
+	for _, applier := range []plan.NodeID{4, 5} { // one of the two is not the replica that is rebuilt
+		t.Run(fmt.Sprint(applier), func(t *testing.T) {
+			s := newScript(t, 1, 1, 1, 1, 1)
+			s.quorum(1, 2, 3, 4, 5)
+			mend := s.keepInDoubt(4 + 5 - applier)
+			s.put(applier, 0, bound)
+			if err := s.byID[applier].process.store.Flush(); err != nil {
+				t.Fatal(err)
+			}
+			s.crash(s.byID[applier])
+			s.destroy(1, 2, 3)
+			mend()
+			s.boot(s.byID[applier], false)
+			if result := s.runRecovery(nil); len(s.loss.keys[0].lost) > 0 || len(result.Spans[1].Dropped) > 0 {
+				t.Errorf("%v is lost, and the recovery said %+v", s.loss.keys[0].lost, result.Spans)
+			}
+		})
+	}
+}
+
+// Only node 5 has the right half of a split, in a log that ends with a write. Node 4 knows later entries of that term to be committed.
+func TestAWriteThatAnotherSurvivorKnowsToBeCommittedIsKept(t *testing.T) {
+	s := newScript(t, 1, 1, 1, 1, 1)
+	s.quorum(1, 2, 3, 4, 5)
+	s.crash(s.byID[4])
+	mend := s.keepInDoubt(5)
+	s.put(1, 3, bound)
+	s.sleep(200 * time.Millisecond)
+	s.crash(s.byID[5])
+	mend()
+	s.cutAt(2)
+	for range 20 { // more log than is kept for node 4, which will get the left half by snapshot
+		s.put(1, 0, bound)
+	}
+	mend = s.network.censor(func(to *machine, m wire.Message) bool {
+		about, ok := m.(wire.ToGroup)
+		return ok && about.GroupID() > plan.FirstGroup && to.disk.id == 4
+	})
+	s.boot(s.byID[4], false)
+	s.sleep(5 * time.Second)
+	doubt := s.keepInDoubt(4)
+	s.put(1, 0, bound) // so that node 4's log too has to be exhausted
+	s.sleep(200 * time.Millisecond)
+	s.destroy(1, 2, 3)
+	mend()
+	doubt()
+	apart := s.network.censor(func(_ *machine, m wire.Message) bool { return is[*wire.Notice](m) })
+	s.boot(s.byID[5], false)
+	result := s.runRecovery(nil)
+	apart()
+	if spans := result.Spans; len(spans) != 3 || spans[2].From != 5 || len(spans[1].Dropped) != 1 || len(s.loss.keys[3].lost) > 0 {
+		t.Errorf("%v is lost, and the recovery said %+v", s.loss.keys[3].lost, spans)
+	}
+}
