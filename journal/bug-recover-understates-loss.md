@@ -9,6 +9,9 @@
 | A second recovery said that nothing was lost, though the first one's only voter had acknowledged a write. | The other survivors still had the plan from before the first, in which they were a majority. | A group that was sealed before a run began is not complete. | `TestASecondRecoveryCallsNoGroupCompleteThatHasLostAWrite` |
 | By reading: a group that may have lost writes became complete in the course of one run. | Exhausting a log empties a change of voters that is not known to be committed, and the next survey judged by the old voters. | A group with an `Exhaustion` is not complete. | `TestAGroupDoesNotBecomeCompleteByBeingExhausted`, in package `recovery` |
 
+A frozen replica gets no `Exhaustion`. At first it did, and a neighbour that had kept its majority could then merge the mark on one node alone, so that
+its replicas differed (`TestAMergeWithAnExhaustedReplicaLeavesTheReplicasAlike`).
+
 The third rule does not ask whether the run has a lost node of its own: an interrupted run between the two may have fenced it already.
 The disaster seeds used to pool what every run had announced. They now also check that the last run to finish names every lost version by itself.
 

@@ -5,7 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -72,5 +76,51 @@ func TestAWriteThatAnotherSurvivorKnowsToBeCommittedIsKept(t *testing.T) {
 	apart()
 	if spans := result.Spans; len(spans) != 3 || spans[2].From != 5 || len(spans[1].Dropped) != 1 || len(s.loss.keys[3].lost) > 0 {
 		t.Errorf("%v is lost, and the recovery said %+v", s.loss.keys[3].lost, spans)
+	}
+}
+
+// The right group is frozen, and loses its majority with one more entry in its log. The left one keeps its majority, and
+// commits the merge only when one survivor's right replica has been exhausted.
+func TestAMergeWithAnExhaustedReplicaLeavesTheReplicasAlike(t *testing.T) {
+	s := newScript(t, 1, 1, 1, 1, 1)
+	s.cutAt(2)
+	all := plan.Nodes{1, 2, 3, 4, 5}
+	for i, voters := range []plan.Nodes{{1, 2, 3}, {3, 4, 5}} {
+		s.expect(5*time.Second, s.settled)
+		s.aim(keyName(2*i), plan.Layout{Protocol: plan.Quorum, Leader: voters[1], Replicas: all, Voters: voters})
+		s.sleep(time.Second)
+	}
+	s.expect(5*time.Second, s.settled)
+	stalled := s.network.censor(func(_ *machine, m wire.Message) bool {
+		r, ok := m.(*wire.Raft)
+		return ok && r.Group == plan.FirstGroup
+	})
+	p := s.byID[1].process
+	p.input(func() { p.host.Merge(keyName(3), func(error) {}) })
+	s.sleep(time.Second)
+	s.destroy(4)
+	unconfirmed := s.network.censor(func(to *machine, m wire.Message) bool { // the next leader's first entry
+		r, ok := m.(*wire.Raft)
+		about, _ := m.(wire.ToGroup)
+		return about != nil && about.GroupID() > plan.FirstGroup && ok && raftpb.MessageType(r.Type) == raftpb.MsgAppResp
+	})
+	s.sleep(3 * time.Second)
+	s.destroy(5)
+	unconfirmed()
+	s.runRecovery(func(r recovery.Request) bool { return len(r.Exhaust) > 0 })
+	exhausted := false
+	for _, r := range s.clients.replicas() {
+		exhausted = exhausted || r.State().Frozen() && r.State().Applied.Index > r.Log().Header().Commit
+	}
+	if !exhausted {
+		t.Fatal("no frozen replica has applied more than is committed")
+	}
+	stalled()
+	s.put(1, 3, 10*time.Second)
+	s.sleep(time.Second)
+	for p, r := range s.clients.replicas() {
+		if state := r.State(); state.ID == plan.FirstGroup && (state.Span != keys.Users || state.Exhausted != nil) {
+			t.Errorf("node %d has %s, with the mark %+v", p.id, describeState(state), state.Exhausted)
+		}
 	}
 }

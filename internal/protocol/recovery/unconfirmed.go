@@ -178,6 +178,9 @@ func NewExhauster(order Exhaust, unapplied []*replica.Entry, store *mvcc.Store) 
 
 // Take returns what a state is to apply for its next entry, and notes in it what that loses.
 func (x *Exhauster) Take(state *group.State, e *replica.Entry) *replica.Entry {
+	if _, thaws := e.Command.(*group.Thaw); state.Frozen() && !thaws {
+		return e // it changes nothing, and a neighbour that works may yet merge this state on every node
+	}
 	if e.Index > x.order.Committed && x.order.Lossy && state.Exhausted == nil {
 		state.Exhausted = &group.Exhaustion{Committed: state.Applied, Closed: state.Closed}
 	}
