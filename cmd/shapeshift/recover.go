@@ -22,7 +22,7 @@ func recoverCommand() *cobra.Command {
 		Long: "Bring back the groups whose majority is gone for good, from the best surviving replicas.\n\n" +
 			"It first shows what it would do and what may be lost. The lost nodes are removed for good, so make\n" +
 			"sure that they are down, and not merely cut off: they could otherwise go on serving their own clients.\n" +
-			"If they are in a majority of the sites, it goes ahead only with --lost and --they-are-off.\n" +
+			"If they are half of the sites or more, it goes ahead only with --lost and --they-are-off.\n" +
 			"If it is interrupted, run it again. It exits with 3 if it has finished, but may have left transactions in part.",
 		Example: "  shapeshift recover --admin genoa-1:2381\n" +
 			"  shapeshift recover --admin genoa-1:2381 --lost newark,rotterdam,singapore --they-are-off --yes",

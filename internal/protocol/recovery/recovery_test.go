@@ -284,6 +284,9 @@ func TestNodesThatCouldBeServingAreGivenUpOnlyOnTheOperatorsWord(t *testing.T) {
 		{"ABCDE", mostLost, Options{Named: lost, TheyAreOff: true}, false},
 		{"ABCCC", mostLost, Options{}, false},
 		{"ABBCC", mostLeft, Options{}, true}, // one node is enough for a site to count
+		{"AABBB", mostLost, Options{}, true}, // the other half could do the same
+		{"ABCDD", mostLeft, Options{}, true},
+		{"AABBB", mostLost, Options{Named: lost, TheyAreOff: true}, false},
 		{"AAAAA", mostLost, Options{}, true},
 		{"AAAAA", mostLeft, Options{}, false},
 	} {

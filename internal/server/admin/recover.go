@@ -191,7 +191,7 @@ func PrintRecovery(w io.Writer, r Recovery) error {
 		fmt.Fprintln(w, removed, strings.Join(r.Lost, ", "))
 	}
 	if r.MustBeOff && !r.Applied {
-		fmt.Fprintln(w, "Those are a majority. Make sure that they are off: if they are only cut off, they are still serving.")
+		fmt.Fprintln(w, "Those are half or more. Make sure that they are off: if they are only cut off, they may be serving.")
 	}
 	fmt.Fprintln(w, "Survivors:", strings.Join(r.Survivors, ", "))
 	earlier := slices.DeleteFunc(slices.Clone(r.Spans), func(s RecoveredSpan) bool { return !s.Earlier })
