@@ -255,7 +255,13 @@ const mostRows = 20
 func printDropped(w io.Writer, r Recovery) error {
 	var dropped []ListedWrite
 	for _, span := range r.Spans {
-		dropped = append(dropped, span.Dropped...)
+		for _, write := range span.Dropped {
+			if span.System && len(write.Keys) > 0 { // its keys are spelled as a user's would be
+				write.Keys = slices.Clone(write.Keys)
+				write.Keys[0].Start = "(system) " + write.Keys[0].Start
+			}
+			dropped = append(dropped, write)
+		}
 	}
 	if len(dropped) == 0 {
 		return nil
