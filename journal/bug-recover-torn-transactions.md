@@ -32,6 +32,6 @@ vouched for, as in disaster seed 20377 (`TestAWriteThatAnySurvivorHasAppliedIsKe
 The disaster seeds no longer excuse a transaction that all had forgotten. They excuse a refused write only in the third of them that ask for unconfirmed
 entries. They allow the loss of a version that a survivor had logged only if it was listed as dropped.
 
-**The cost.** Acknowledged writes of the last round trip are now lost though a survivor had logged them, and so is an idle group's last write if a power cut
-took the survivor's commit index. All are above `kept_up_to`. Scripts must expect status 3, which a recovery under load nearly always gives, as do later runs for a week.
+**The cost.** Acknowledged writes of the last round trip are now lost though a survivor had logged them, and so are those just before a crash that
+took the survivor's commit index, which is saved with each round of heartbeats. All are above `kept_up_to`. Scripts must expect status 3, which a recovery under load nearly always gives, as do later runs for a week.
 Each run scans the survivors' recent versions. The recovery's messages have new fields, and a survivor of an older release still applies its whole log.

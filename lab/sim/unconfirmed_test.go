@@ -124,3 +124,35 @@ func TestAMergeWithAnExhaustedReplicaLeavesTheReplicasAlike(t *testing.T) {
 		}
 	}
 }
+
+// Node 3 has a transaction's outcome in the right group, and in the left only a prepare that it does not know to be committed.
+func TestThePrepareOfACommittedTransactionIsKept(t *testing.T) {
+	s := newScript(t, 1, 1, 1)
+	s.quorum(1, 2, 3)
+	s.cutAt(2)
+	s.expect(5*time.Second, s.settled)
+	s.sleep(time.Second)
+	prepared := false
+	mend := s.network.censor(func(to *machine, m wire.Message) bool {
+		if about, ok := m.(wire.ToGroup); !ok || about.GroupID() != plan.FirstGroup || to.disk.id != 3 {
+			return false
+		}
+		r, raft := m.(*wire.Raft)
+		first := !prepared && raft && len(r.Entries) > 0
+		prepared = prepared || first
+		return !first
+	})
+	transfer := s.startPuts(1, 0, 3)
+	s.expect(bound, s.clients.idle)
+	s.sleep(200 * time.Millisecond)
+	s.destroy(1, 2)
+	mend()
+	result := s.runRecovery(nil)
+	read := s.start(3, func(*operation) []step { return []step{s.clients.workload.get(0), s.clients.workload.get(3)} })
+	if s.expect(10*time.Second, s.clients.idle); transfer.err != nil || read.err != nil {
+		t.Fatal(transfer, read)
+	}
+	if len(read.result.Ops[0].Records) != 1 || len(read.result.Ops[1].Records) != 1 {
+		t.Errorf("%v, and then %v; the recovery said %+v", transfer, read, *result)
+	}
+}

@@ -80,6 +80,9 @@ func (p *piece) dropped(known commits) (changes []group.Change, omitted int) {
 	if e := p.source.Exhausted; e != nil {
 		changes, omitted = slices.Clone(e.Dropped), e.Omitted
 	}
+	if p.drops != nil && p.drops.confirmedOn(p.source, known) < p.source.Last().Index {
+		omitted += p.source.Unlisted // at most
+	}
 	for _, u := range p.source.Unconfirmed {
 		if p.willDrop(u.Index, u.Request, known) {
 			changes = append(changes, u.Change)
@@ -106,7 +109,11 @@ func changeOf(e *replica.Entry) (id group.RequestID, change group.Change, droppa
 }
 
 func (r *Replica) noteUnconfirmed(e *replica.Entry) {
-	if id, change, droppable := changeOf(e); droppable && len(change.Keys) > 0 && e.Index > r.Committed.Index && r.listed < maxDropped {
+	switch id, change, droppable := changeOf(e); {
+	case !droppable || len(change.Keys) == 0 || e.Index <= r.Committed.Index:
+	case r.listed >= maxDropped:
+		r.Unlisted++
+	default:
 		r.Unconfirmed, r.listed = append(r.Unconfirmed, Unconfirmed{e.Index, id, change}), r.listed+len(codec.Marshal(&change))
 	}
 }

@@ -50,6 +50,18 @@ func TestWhatKeepsAnUnconfirmedWrite(t *testing.T) {
 	}
 }
 
+func TestThePlanCountsTheWritesThatItHasNoRoomToList(t *testing.T) {
+	const writes = 5000
+	r := surviving(1, 2, "-", 1)
+	for i := range uint64(writes) {
+		put := &group.Write{Txn: &kv.Txn{Then: []kv.Op{{Kind: kv.OpPut, Span: keys.Point(keys.User("key"))}}}}
+		r.addEntry(&replica.Entry{Position: at(2, 11+i), Entry: group.Entry{Stamp: 200, Command: put}, Footprint: put.Footprint()})
+	}
+	if listed, omitted := newSurvey(reportsOf(r)).layOut()[1].dropped(nil); omitted == 0 || len(listed)+omitted != writes {
+		t.Errorf("of %d writes, %d are listed and %d counted", writes, len(listed), omitted)
+	}
+}
+
 func TestAMergeInANeighboursLogConfirmsAllUpToTheFreeze(t *testing.T) {
 	merging := func(r *Replica) { r.Merges = []group.Merge{{Right: 7, FrozenAt: at(2, 12)}} }
 	reports := reportsOf(
