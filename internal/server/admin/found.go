@@ -17,7 +17,7 @@ import (
 // An InitRequest has a node that is waiting for a cluster found one.
 type InitRequest struct {
 	Sites []plan.Site `json:"sites,omitempty"` // all that the cluster is to have; if none, any for a while
-	Force bool        `json:"force,omitempty"` // even if some --join addresses do not answer
+	Force bool        `json:"force,omitempty"` // even if some --join addresses, or most sites, do not answer
 }
 
 // Founded describes a new cluster.
@@ -25,6 +25,7 @@ type Founded struct {
 	Cluster      string               `json:"cluster"`
 	Nodes        map[string]plan.Site `json:"nodes"` // those that the founder has asked, and itself
 	AnySiteUntil time.Time            `json:"any_site_until,omitzero"`
+	Waiting      string               `json:"waiting,omitempty"` // why it does not serve yet
 }
 
 // A SiteRequest names a site.
@@ -57,5 +58,25 @@ func PrintFounded(w io.Writer, f Founded) error {
 		fmt.Fprintf(w, "\nUntil %s a node of ANY site may join, and its site will vote, so check their spelling in\n"+
 			"`shapeshift nodes`. After that a new site needs `shapeshift site add`.\n", f.AnySiteUntil.Format(time.RFC3339))
 	}
+	if f.Waiting != "" {
+		fmt.Fprintf(w, "\nIt does not serve yet, as %s. Start nodes there.\n", f.Waiting)
+	}
 	return err
+}
+
+// startAndRecover is a recovery, which may first have to let the node start.
+func (s *server) startAndRecover(w http.ResponseWriter, r *http.Request) {
+	var request RecoverRequest
+	if !decode(w, r, &request) {
+		return
+	}
+	if request.Apply {
+		ctx, cancel := context.WithTimeout(r.Context(), timeout)
+		defer cancel()
+		if err := s.StartAlone(ctx); err != nil {
+			respond(w, nil, err)
+			return
+		}
+	}
+	s.serve(w, r, func(ctx context.Context, l *loop.Loop) (any, error) { return s.recover(ctx, l, request) })
 }

@@ -37,7 +37,10 @@ const stopTimeout = 12 * time.Second
 // ExitBrokenInvariant is the exit status of a node that has found a bug in itself: EX_SOFTWARE of sysexits.h.
 const ExitBrokenInvariant = 70
 
-var errStarting = errors.New("the node is starting, or waiting to join its cluster; a new one needs `shapeshift init`")
+var (
+	errStarting = errors.New("the node is starting")
+	errNoDisk   = errors.New("the node has an empty disk, and is waiting to join a cluster; " + registry.FoundingAdvice)
+)
 
 // A process is what outlasts the incarnations.
 type process struct {
@@ -190,9 +193,10 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 			Recover: func(ctx context.Context, options recovery.Options) (*recovery.Result, error) {
 				return p.incarnation.Load().recover(ctx, options)
 			},
-			Metrics:  p.metrics.registry,
-			Recorder: p.newRecorder(ctx),
-			Hosts:    hosts,
+			StartAlone: func(ctx context.Context) error { return p.incarnation.Load().startAlone(ctx) },
+			Metrics:    p.metrics.registry,
+			Recorder:   p.newRecorder(ctx),
+			Hosts:      hosts,
 		}),
 		ConnState: func(c net.Conn, state http.ConnState) {
 			switch {
