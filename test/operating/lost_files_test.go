@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 )
 
 // The smallest quota has a checkpoint after each MiB of log, where a large disk has one after 128.
@@ -245,4 +247,73 @@ func TestTheAdviceForDamageSparesTheOnlyCopy(t *testing.T) {
 	if log := p.log(); strings.Contains(log, "empty") || strings.Contains(log, "join") {
 		t.Error("it has no cluster to be filled from")
 	}
+}
+
+// cp -a goes by inode number, and tar by the order of the listing, so either may come to a witness last.
+func TestACopyOfARunningNodeRejoins(t *testing.T) {
+	t.Parallel()
+	for _, witness := range []string{"end-of-log", "end-of-store"} {
+		t.Run(witness, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			data, copied := filepath.Join(dir, "c"), filepath.Join(dir, "copy")
+			a, _, c := threeByHand(t, dir)
+			id := read[admin.Status](t, c.admin, "/api/status").ID
+			must(t, c.command.Process.Signal(syscall.SIGSTOP))
+			eventually(t, func() error { // a file may go before every thread has stopped
+				return errors.Join(os.RemoveAll(copied), os.CopyFS(copied, os.DirFS(data)))
+			})
+			must(t, c.command.Process.Signal(syscall.SIGCONT))
+			values := putAll(dial(t, c.client, nil), "later")
+			c.end(syscall.SIGTERM) // which flushes the store
+			must(t, os.Rename(filepath.Join(data, "current", witness), filepath.Join(copied, "current", witness)))
+			must(t, errors.Join(os.RemoveAll(data), os.Rename(copied, data)))
+
+			c = startMember(t, dir, "c", "--join", a.peer, "--listen-peer", c.peer)
+			through := dial(t, c.client, nil)
+			for key, value := range values {
+				through.expect(key, value)
+			}
+			if read[admin.Status](t, c.admin, "/api/status").ID == id {
+				t.Error("the node has kept its ID")
+			}
+			// The files were not marked, so they would have served if what they lack had been put back in time.
+			if _, err := os.Stat(filepath.Join(data, "previous", "RETIRED")); !errors.Is(err, fs.ErrNotExist) {
+				t.Error("the old files are retired:", err)
+			}
+			_, err := os.Stat(filepath.Join(data, "previous", witness))
+			must(t, err)
+		})
+	}
+}
+
+// The log's witness is the first file that a start makes, and so the first to find the disk full.
+func TestAStartThatCannotWriteSaysWhatToDo(t *testing.T) {
+	t.Parallel()
+	p, data, values := startTwice(t)
+	p.end(syscall.SIGKILL)
+	obstacle := filepath.Join(data, "current", "end-of-log.new")
+	must(t, os.MkdirAll(filepath.Join(obstacle, "full"), 0o700))
+	start(t, data, smallStore...).fails("check its disk and free space")
+	must(t, os.RemoveAll(obstacle))
+	dial(t, start(t, data, smallStore...).serving().client, nil).expect("key1/19", values["key1/19"])
+}
+
+// The pattern *log matches both the log and its witness, which then agree with each other.
+func TestALogThatIsOlderThanTheStoreLosesNothingSilently(t *testing.T) {
+	t.Parallel()
+	p, data, values := startTwice(t)
+	p.end(syscall.SIGTERM)
+	older := filepath.Join(t.TempDir(), "older")
+	must(t, os.CopyFS(older, os.DirFS(data)))
+	p = start(t, data, smallStore...).serving()
+	c := dial(t, p.client, nil)
+	checkpointNow(t, c, data)
+	maps.Copy(values, putAll(c, "only in the log"))
+	p.end(syscall.SIGKILL)
+
+	for _, path := range filesOf(t, data, "*log") {
+		must(t, errors.Join(os.RemoveAll(path), os.Rename(filepath.Join(older, "current", filepath.Base(path)), path)))
+	}
+	stopsOrHas(t, data, values)
 }
