@@ -23,6 +23,10 @@ Such a group kept its one voter for good. With writes held, that showed as an ou
 any learner that brings it nearer its need, whatever the goal (`plan.stopgap`). In seeds without a controller, the simulated operator
 now gives a recovered group a goal among the survivors, as the controller does.
 
+**A third cause.** With one site left, that rule kept a group on one voter however many nodes the site had, and the plan was confirmed,
+since no more could be attained. A provisional plan whose voters can be in only one site now needs them in only one, so that site's other
+nodes vote first. When other sites are added, it keeps those voters until it can have as many elsewhere.
+
 **Tests.** `TestANewClustersFirstWriteSurvivesTheLossOfOneSite` and `TestAFounderAcknowledgesNoWriteAloneInAClusterOfThreeSites` in
 `test/operating`; `lab/sim/provisional_test.go`; `TestDisasters`.
 
@@ -32,3 +36,5 @@ again. A plan has two new fields, which an older release ignores: it would not h
 
 **What is not held.** A cluster that grows, or whose policy is raised, goes on serving with the voters that it has, and shows
 `few-voters` if they are too few. Holding its writes would stop it for a whole snapshot, and it is no less safe than it was.
+That includes a cluster founded by an `init` with no `--sites` that only its own node answered, whatever `--survive` says. Nor does a
+node that is being drained count as a second disk.

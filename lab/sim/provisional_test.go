@@ -106,3 +106,18 @@ func TestARecoveredGroupAcknowledgesNoWriteOnOneDisk(t *testing.T) {
 		})
 	}
 }
+
+// No group gives a site a second voter while it is to survive the loss of one. But here only one site is left.
+func TestTheOnlySiteThatIsLeftAcknowledgesNoWriteOnOneDisk(t *testing.T) {
+	s := governed(t, policy.Policy{Survive: policy.SurviveSite}, 1, 1, 3)
+	s.put(3, 0, bound)
+	spans := s.recoverFrom(s.byID[1], s.byID[2])
+	from := spans[len(spans)-1].From
+	s.put(from, 0, 10*time.Second)
+	if voters := s.plan().Voters; len(voters) < 2 {
+		t.Fatalf("a write was acknowledged by the voters %v, while three nodes survive", voters)
+	}
+	s.expectVoters(0, 3, 4, 5)
+	s.crash(s.byID[from])
+	s.get(plan.Nodes{3, 4, 5}.Without(from)[0], 0, bound)
+}

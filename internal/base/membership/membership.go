@@ -155,7 +155,7 @@ func (r *View) Attainable(span keys.Span, expected []plan.Site) (plan.Need, []pl
 	for _, site := range sites {
 		voters += nodes[site]
 	}
-	if need.Sites >= 3 { // no site is given a second voter
+	if need.Sites >= 3 && len(sites) > 1 { // no site is given a second voter, unless it is the only one
 		voters = len(sites)
 	}
 	return plan.Need{Voters: min(need.Voters, voters), Sites: min(need.Sites, len(sites))}, sites

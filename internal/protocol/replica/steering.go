@@ -125,7 +125,17 @@ func (s *Steering) reshape(command group.Command) {
 	s.lead.Propose(command, footprintOf(command))
 }
 
-func (s *Steering) need() plan.Need { return s.node.Need(s.state.Span) }
+// need returns what the policies ask of the voters. They may forbid a site a second voter, so that the group can lose
+// that site. A provisional plan that has no other site to turn to is excused from that, or it would stay on one disk.
+func (s *Steering) need() plan.Need {
+	need := s.node.Need(s.state.Span)
+	if p := s.state.Plan; p.Provisional && need.Sites > 1 {
+		if _, sites := s.node.Peers.Membership().Attainable(s.state.Span, p.Expected); len(sites) == 1 {
+			need.Sites = 1
+		}
+	}
+	return need
+}
 
 // tick returns when a leader wants its next tick. busy says that its leadership has something under way.
 func (s *Steering) tick(busy bool) time.Duration {
