@@ -13,6 +13,8 @@ Taking over a name removes the old ID for good, so a sound disk becomes useless.
 
 `remove` could not be the command that ends the wait: `--survive site` refuses it for a site's only node, and `--force` skips the check
 that every group can spare the node. systemd binds a service's directory onto itself, so such a mount is traced back to its volume.
+The mount point is read from the node's handle on the directory. By path, a volume mounted just after the start vouched for the empty
+directory under it: `TestTheMountPointIsThatOfTheFilesInUse`.
 
 **What it cost.** One command when a replacement's disk is on another mount point. A boot makes one more call, which takes up to 2 s if the
 node's address has changed and the old one is silent. A member's record, and the call to join, have new fields; members of an older

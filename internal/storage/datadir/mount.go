@@ -9,10 +9,10 @@ import (
 
 var mountID = regexp.MustCompile(`(?m)^mnt_id:\s*(\d+)$`)
 
-// MountPoint returns where the file system that holds a directory is mounted, or "" if the system does not say, as
+// MountPoint returns where the file system that holds the directory is mounted, or "" if the system does not say, as
 // only Linux does. A directory whose volume has not been mounted is on another than usual.
-func MountPoint(path string) string {
-	dir, err := os.Open(path)
+func (d *Dir) MountPoint() string {
+	dir, err := d.files.openFile(d.path, os.O_RDONLY, 0)
 	if err != nil {
 		return ""
 	}

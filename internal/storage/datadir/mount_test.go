@@ -1,6 +1,11 @@
 package datadir
 
-import "testing"
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+)
 
 func TestADirectoryThatIsBoundOntoItselfIsOnItsVolume(t *testing.T) {
 	const table = `1 0 8:1 / / rw - ext4 /dev/sda1 rw
@@ -13,5 +18,22 @@ func TestADirectoryThatIsBoundOntoItselfIsOnItsVolume(t *testing.T) {
 		if got := mountPointIn(table, id); got != want {
 			t.Errorf("mount %s is at %q, want %q", id, got, want)
 		}
+	}
+}
+
+// A volume that is mounted just after the node has started does not hold the files that the node has open.
+func TestTheMountPointIsThatOfTheFilesInUse(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "data")
+	d, err := Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer d.Close()
+	was := d.MountPoint()
+	if err := errors.Join(os.Rename(path, path+".hidden"), os.Symlink("/dev", path)); err != nil {
+		t.Fatal(err)
+	}
+	if is := d.MountPoint(); is != was {
+		t.Errorf("the files are on %q, and are said to be on %q", was, is)
 	}
 }
