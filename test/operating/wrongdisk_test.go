@@ -232,3 +232,24 @@ func TestAnEmptyDiskOnAnotherMountWaitsForAnOperator(t *testing.T) {
 	mustCLI(t, "replace", "c", "--admin", nodes["a"].admin)
 	dial(t, c.serving().client, nil).expect("key", "first")
 }
+
+// The data was copied to a new volume, and the original left under the mount point. One day the volume is not mounted.
+func TestAnOldCopyUnderTheMountPointTakesOverNoName(t *testing.T) {
+	t.Parallel()
+	f, nodes := foundMounted(t)
+	id := read[admin.Status](t, nodes["c"].serving().admin, "/api/status").ID
+	nodes["c"].end(syscall.SIGTERM)
+	must(t, os.CopyFS(filepath.Join(f.dir, "c"), os.DirFS(filepath.Join(f.dir, "c.volume"))))
+	c := f.startMounted("c").serving()
+	dial(t, c.client, nil).put("key", "second")
+	c.end(syscall.SIGTERM)
+
+	c = f.start("c")
+	c.logs("`shapeshift replace c`")
+	c.end(syscall.SIGKILL)
+	c = f.startMounted("c").serving()
+	dial(t, c.client, nil).expect("key", "second")
+	if now := read[admin.Status](t, c.admin, "/api/status").ID; now != id {
+		t.Errorf("c had the ID %d, and has %d", id, now)
+	}
+}
