@@ -121,3 +121,26 @@ func TestTheOnlySiteThatIsLeftAcknowledgesNoWriteOnOneDisk(t *testing.T) {
 	s.crash(s.byID[from])
 	s.get(plan.Nodes{3, 4, 5}.Without(from)[0], 0, bound)
 }
+
+// The goal gives each of the two sites that are left two voters, which the rule forbids. The group splits while it waits.
+func TestARecoveredGroupDoesNotWaitForAGoalThatItMayNotReach(t *testing.T) {
+	s := governed(t, policy.Policy{Survive: policy.SurviveSite}, 1, 1, 1, 2, 2)
+	s.put(4, 0, bound)
+	mend := s.network.censor(func(_ *machine, m wire.Message) bool {
+		offer, ok := m.(*wire.Offer)
+		var state group.State
+		return ok && codec.Unmarshal(offer.State, &state) == nil && state.ID != plan.SystemGroup
+	})
+	spans := s.recoverFrom(s.byID[1], s.byID[2], s.byID[3])
+	from := spans[len(spans)-1].From
+	p := s.byID[from].process
+	p.input(func() { p.host.Split(keyName(2), func(error) {}) })
+	s.sleep(time.Second)
+	o := s.startPuts(from, 3)
+	if s.expect(time.Minute, s.clients.idle); o.err == nil || s.leaders()[keyName(2)] == nil {
+		t.Fatalf("after the split, which left the groups %v, a write gave %v", len(s.leaders()), o.err)
+	}
+	mend()
+	s.put(from, 0, 10*time.Second)
+	s.put(from, 3, 10*time.Second)
+}
