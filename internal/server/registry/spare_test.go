@@ -122,3 +122,26 @@ func TestAnOldCopyOfARunningNodeTakesOverNoName(t *testing.T) {
 	_, err := c.join(twin, c.a)
 	wantRefusal(t, err, "is running at a:1")
 }
+
+// The tests with real mounts are skipped where no user may mount.
+func TestATakeoverFromAnotherMountWaits(t *testing.T) {
+	c, a := newTrio(t), member("a")
+	a.ID, a.Mount = c.a, "/data"
+	if err := (Registry{c}).Move(t.Context(), a); err != nil {
+		t.Fatal(err)
+	}
+	a.Mount = "/"
+	reception := Reception{Cluster: cluster, Node: c, Call: c.call, Census: c.hears(c.b, c.c)}
+	if _, err := reception.admit(t.Context(), question{Token: 7, Member: a}); !errors.As(err, new(Needed)) {
+		t.Fatalf("the takeover gave %v", err)
+	}
+	if _, err := (Registry{c}).Refresh(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if err := (Registry{c}).ForgetMount(t.Context(), c.a); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := reception.admit(t.Context(), question{Token: 7, Member: a}); err != nil {
+		t.Errorf("after replace, the takeover gave %v", err)
+	}
+}
