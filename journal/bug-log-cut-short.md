@@ -1,6 +1,6 @@
 # A log that had lost its end was taken for whole
 
-**Fixed.** A node whose log lacks any batch that it had synced does not start, says that it is damaged, and changes no file.
+**Fixed.** A node whose log lacks any batch that it had synced does not use it or change it: it stops, or rejoins if it has peers.
 
 ## How it showed
 
@@ -26,6 +26,9 @@ look damaged. The first number notices a missing older segment, and is raised be
 It lies beside `log/`, so it also notices that directory emptied, or replaced by an older copy. It has two slots, of which only
 one is ever being written. If neither is sound, that is damage too.
 
+The log and its witness can go back together, as when `*log` is restored. So [the store's witness](bug-manifest-rollback.md) also
+notes how far the log had been synced, at each flush: `TestALogThatIsOlderThanTheStoreLosesNothingSilently`.
+
 ## The tests
 
 `TestALogThatHasLostItsEndLosesNothingSilently` and `TestATruncatedLogLosesNothingSilently` damage the log of a real process.
@@ -38,17 +41,21 @@ batch had not been witnessed.
 
 - **Speed.** A store of one node syncs twice for each batch. With 4 KB batches on a busy machine, the median went from 0.55 and 0.60 ms
   to 1.01 and 0.78 ms in two runs. A node with peers makes one more small write, which was lost in the noise: 0.61 and 0.53 ms.
-- **Availability.** A node of a cluster whose log was cut used to rejoin by itself under a new ID. It now stops, as for any other
-  damage, until its directory is moved aside.
+- **Availability.** A copy of a store of one node that was made file by file, while it ran, may be refused until its witnesses are deleted.
 - **Format.** One new file. A directory without it opens, and the release before ignores it.
 
 ## What it does not cover
 
-A log is taken as it is found if its witness is missing too, which cannot be told from a directory of the release before. Only a log
-with no segment, or an emptied one after the first checkpoint, is refused even then. And a store of one node cannot know that its
+If the log's witness is missing too, or is as old as the log, then only what was logged before the store's last flush is known to be owed.
+A missing witness cannot be told from a directory of the release before. With neither witness, only a log
+with no segment, or an emptied one after the first checkpoint, is refused. And a store of one node cannot know that its
 whole directory is an older copy.
 
 ## What was rejected
+
+At first a node with peers stopped too. But `cp -a` goes by inode number, so a copy of a running node often has a witness from later than
+its log, and an old disk then needed an operator. Files that merely have less than their witness says (`durable.ErrBehind`) now make such a
+node ask for a new ID, as it did before. The test is `TestACopyOfARunningNodeRejoins`.
 
 Writing one batch when the log is made, and refusing a log with none, stops only a log cut to nothing. Syncing the witness once a
 second leaves that second's writes unprotected. Syncing it together with the batch, to save the wait, lets it get ahead of the log,
