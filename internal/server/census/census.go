@@ -70,17 +70,29 @@ func (n Node) Groups(ctx context.Context, span keys.Span) ([]Group, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, r := range roll.Replicas {
-		if r.Leads {
-			led = append(led, r.GroupStatus)
-		}
-	}
-	led = slices.DeleteFunc(led, isDown)
+	led = stillLed(led, roll)
 	known := lastKnown(span, cached, roll)
 	led = append(led, n.awaitLeaders(ctx, known, led)...)
 	groups := combine(span, led, known)
 	markInDoubt(groups, roll.Replicas)
 	return groups, ctx.Err()
+}
+
+// stillLed returns what the leaders of working groups have said, before a roll call or in it. A leader's word in the roll
+// call replaces its earlier one, which may be from before it had noticed a failure.
+func stillLed(earlier []wire.GroupStatus, roll Roll) (led []wire.GroupStatus) {
+	type leadership struct {
+		group  plan.GroupID
+		leader plan.NodeID
+	}
+	answered := make(map[leadership]bool)
+	for _, r := range roll.Replicas {
+		if r.Leads {
+			led, answered[leadership{r.Descriptor.Group, r.Leader}] = append(led, r.GroupStatus), true
+		}
+	}
+	earlier = slices.DeleteFunc(earlier, func(g wire.GroupStatus) bool { return answered[leadership{g.Descriptor.Group, g.Leader}] })
+	return slices.DeleteFunc(append(earlier, led...), isDown)
 }
 
 func isDown(g wire.GroupStatus) bool { return g.Blocker.Kind.Down() }

@@ -50,3 +50,17 @@ func TestWhatIsKnownOfEveryKeyIsReported(t *testing.T) {
 		t.Errorf("got\n%swant\n%s", &got, want)
 	}
 }
+
+// A leader answers in the moment before it finds its followers gone. Another group keeps the census waiting, and by
+// the roll call that leader knows.
+func TestALeadersLaterWordReplacesItsEarlier(t *testing.T) {
+	before, after := replica(descriptor(7, "a", "c", 5), 0), replica(descriptor(7, "a", "c", 5), plan.NoMajority, 2, 3)
+	before.Leader, after.Leader, after.Leads = 1, 1, true
+	if led := stillLed([]wire.GroupStatus{before.GroupStatus}, Roll{Replicas: []wire.ReplicaStatus{after}}); len(led) > 0 {
+		t.Errorf("the group is listed as working: %+v", led)
+	}
+	after.Leader = 2 // one that has been deposed unawares
+	if led := stillLed([]wire.GroupStatus{before.GroupStatus}, Roll{Replicas: []wire.ReplicaStatus{after}}); len(led) != 1 {
+		t.Errorf("another's word has replaced the leader's: %+v", led)
+	}
+}
