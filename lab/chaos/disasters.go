@@ -135,7 +135,16 @@ func (in *injector) giveUpDisk(ctx context.Context, node cluster.Node) error {
 		why := Admin(node.Admin).Get(ctx, "nodes", new(any))
 		if why != nil && strings.Contains(why.Error(), "`shapeshift recover --lost "+node.Name+"`") {
 			order := newOrder("recover", map[string]any{"lost": []string{node.Name}, "apply": true})
-			return in.insist(ctx, in.adminOutside([]string{node.Site}), order)
+			return retry(ctx, func() error {
+				change := in.load.carryOut(ctx, in.adminOutside([]string{node.Site}), order)
+				// It also asks while the others are slow to start. If it has been let in since, the recovery is refused.
+				waiting, cancel := context.WithTimeout(ctx, patience)
+				defer cancel()
+				if change.Error == "" || in.lab.WaitReady(waiting, node.Name) == nil {
+					return nil
+				}
+				return errors.New(change.String())
+			})
 		}
 	}
 }
