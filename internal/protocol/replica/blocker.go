@@ -18,7 +18,7 @@ func (r *Replica) Blocker() plan.Blocker {
 	case r.lacksMajority(p.Voters) || r.lacksMajority(p.Outgoing):
 		return plan.Blocker{Kind: plan.NoMajority, Nodes: r.downAmong(slices.Concat(p.Voters, p.Outgoing))}
 	case r.check.Asking() || status == Checking && r.Leader() == 0:
-		return plan.Blocker{Kind: plan.DiskCheck, Nodes: r.check.Awaited(r.node, r.known())}
+		return r.unchecked()
 	case r.Leader() == 0:
 		return plan.Blocker{Kind: plan.NoLeader, Nodes: r.downAmong(p.Voters)}
 	case l != nil && l.readers.stuck():
@@ -38,6 +38,16 @@ func (r *Replica) Blocker() plan.Blocker {
 		return plan.Blocker{Kind: plan.History, Nodes: l.keepers()}
 	}
 	return plan.Blocker{}
+}
+
+// unchecked returns what a replica waits for during its rollback check. An operator is told to give up the nodes that
+// are named. So a voter that is up is not, if it can only be waiting in its turn for one that is down.
+func (r *Replica) unchecked() plan.Blocker {
+	b := plan.Blocker{Kind: plan.DiskCheck, Nodes: r.check.Awaited(r.node, r.known())}
+	if down := r.downAmong(slices.Concat(b.Nodes, r.check.Voters(r.known()))); !r.check.Asking() && len(down) > 0 {
+		b.Nodes = down
+	}
+	return b
 }
 
 func (h *history) lacksMajority(voters plan.Nodes) bool {
