@@ -38,8 +38,15 @@ term, and those requests timed out. Such a notice is now ignored, and all 30 pas
 A node looks up every group once after a boot, up to 256 in an answer. That was not measured in a large cluster. A replica that arrives before it has done so
 takes a round trip longer to count. While some group cannot be found, the node votes in groups that it lacks only as a restarted voter would.
 
+## A stale answer
+
+The answers to those searches come from other nodes' directories. One from before the node joined a group says that it is no part of it. An old disk with no
+trace of the group believed that, voted unchecked, and a committed entry was overwritten: `TestAStaleDirectoryLetsNoOldDiskElectOneWhoLacksAWrite`.
+
+But a node is a learner before it is a voter. So it now votes unchecked in a group that it lacks only if this boot has had the group's first key, in a
+replica that had passed its check. The same goes for a snapshot in which it is already a voter. A request for a vote carries that key, in a new field.
+
 ## What is left
 
-The answers to those searches come from other nodes' directories, which may be stale. One from before the node joined a group says that it is no part of it.
-To do harm, that takes a copy with no trace of the group, which every peer that the node watches accepts, and such a directory among those that answer first.
-It has not been reproduced.
+A node that has been misled like that does not check a snapshot in which it is only a learner. To do harm, it must also be sent one from before its own
+promotion, by a leader that has been deposed unawares or by a replica that is as far behind. That has not been reproduced.

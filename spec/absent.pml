@@ -6,7 +6,8 @@
  * The first leader, which the split names, leads the first term without asking for votes.
  *
  * A node knows here that it never had a replica. One whose disk may be old does not, so it first makes the check of
- * restart.pml, with the same excuses, until it has accounted for every key.
+ * restart.pml, with the same excuses, until it has accounted for every key, and after that if this boot has never had
+ * the group's first key.
  *
  * No term may have two leaders, and every leader must hold what was committed before it.
  */

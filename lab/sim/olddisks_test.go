@@ -281,3 +281,41 @@ func TestNoGroupSparesANodeThatHasOnlyJustAskedAboutItsDisk(t *testing.T) {
 		t.Errorf("the group is %+v", g)
 	}
 }
+
+// As above, but the first answer to node 3's search is from node 4, which has not heard that node 3 joined the group.
+func TestAStaleDirectoryLetsNoOldDiskElectOneWhoLacksAWrite(t *testing.T) {
+	s := newScript(t, 4)
+	old := s.byID[3].disk.clone()
+	s.tryGet(4)
+	announce := s.network.censor(func(to *machine, m wire.Message) bool {
+		news, ok := m.(*wire.Located)
+		return ok && slices.ContainsFunc(news.Groups, func(d plan.Descriptor) bool { return d.Replicas.Has(3) })
+	})
+	s.ownedBy(1, 2, 3)
+	s.sleep(time.Second)
+	mend := s.sever(2)
+	s.put(1, 0, bound)
+	s.crash(s.byID[1])
+	s.crash(s.byID[3])
+	s.sleep(2 * time.Second)
+	mend()
+	s.byID[3].disk = old
+	s.byID[3].disk.unseen, s.byID[3].disk.otherSyncs = true, 1000
+	tell := s.network.censor(func(to *machine, m wire.Message) bool {
+		about, ok := m.(wire.ToGroup)
+		return ok && about.GroupID() == plan.FirstGroup && to.disk.id == 1
+	})
+	s.bootAll(1, 3)
+	s.sleep(8 * time.Second)
+	s.expectNoFailure()
+	if !s.byID[3].process.host.DiskTrusted() {
+		t.Fatal("node 3 has not been misled")
+	}
+	tell()
+	announce()
+	s.sleep(3 * time.Second)
+	if o := s.tryGet(2); o.err != nil {
+		t.Error(o)
+	}
+	s.checkAnswers()
+}

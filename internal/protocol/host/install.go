@@ -102,6 +102,8 @@ func (in *installer) install(s *snapshot.Incoming) {
 	i := installation{Installation: planned, check: h.boot.NewCheck()}
 	if own := h.replicas.Get(s.State.ID); own != nil {
 		i.check = own.replica.RollbackCheck()
+	} else if s.State.Plan.Votes(h.node.Self) && !h.trustedToVote(s.State.Span.Start) {
+		i.check = rollback.NewCheck()
 	}
 	h.save(mvcc.Change{}, displaced...)
 	for _, rep := range displaced {

@@ -154,7 +154,8 @@ func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 // receiveAbsent answers a message for a group that this node has no replica of.
 func (h *Host) receiveAbsent(from plan.NodeID, message wire.ToGroup) {
 	n, id := &h.node, message.GroupID()
-	answer := h.absent.Receive(from, message, n.Logs.Header(id), h.boot.Trusted())
+	raft, isRaft := message.(*wire.Raft)
+	answer := h.absent.Receive(from, message, n.Logs.Header(id), isRaft && h.trustedToVote(raft.Start))
 	for _, voter := range answer.Ask {
 		n.Peers.Watchlist.Watch(voter)
 		n.Out.Send(voter, wire.Control, answer.Query)

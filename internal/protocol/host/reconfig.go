@@ -84,6 +84,7 @@ func (rep *localReplica) remove() {
 	h := rep.host
 	invariant.Check(!rep.gone, "a replica is removed twice")
 	rep.gone = true
+	h.boot.NoteRemoved(rep.state().Span, rep.replica.RollbackCheck())
 	rep.countCopies()
 	h.heartbeater.Closings.Promise(rep.state().ID, closing.Promise{})
 	h.controller.Remove(rep.state().ID)

@@ -3,6 +3,7 @@ package host
 import (
 	"slices"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 )
@@ -35,6 +36,12 @@ func (h *Host) checkDisk() {
 			h.router.Locate(key)
 		}
 	}
+}
+
+// trustedToVote reports whether the node can have forgotten nothing of a group that it lacks, and that starts at a key.
+func (h *Host) trustedToVote(start string) bool {
+	passed := func(rep *localReplica) bool { return rep.replica.RollbackCheck().Passed() }
+	return h.boot.Trusted() && (h.boot.Had(start) || slices.ContainsFunc(h.replicas.Overlapping(keys.Point(start)), passed))
 }
 
 // DiskTrusted reports whether every peer has accepted this boot, and every replica has passed its check.

@@ -320,6 +320,7 @@ func (c *consensus) sendRaft(m *raftpb.Message) {
 		out.LacksBelow = c.ifRetained(c.state.GCThreshold)
 		c.out.Send(to, c.node.Lanes.AckLane(to), out)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
+		out.Start = c.state.Span.Start
 		c.requestVote(to, out)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		c.send(to, out)

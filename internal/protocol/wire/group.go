@@ -22,6 +22,8 @@ type (
 		Entries                                  []*raftpb.Entry
 		// LacksBelow, in an answer to an append, is where the sender's history starts, if older revisions are retained.
 		LacksBelow kv.Revision
+		// Start, in a request for a vote, is the group's first key.
+		Start string
 	}
 	// Relay has a follower send another replica its entries after After, up to Last, for the leader of Term.
 	Relay struct {
@@ -177,6 +179,7 @@ func (m *Raft) Code(c *codec.Coder) {
 	codec.Bytes(c, 9, &m.Context)
 	raftlog.CodeEntries(c, 10, &m.Entries) // and 11
 	codec.Int(c, 12, &m.LacksBelow)
+	codec.String(c, 13, &m.Start)
 	c.Require(len(m.Entries) == 0 || m.Entries[0].GetIndex() == m.Index+1)
 }
 

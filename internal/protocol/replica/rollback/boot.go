@@ -19,9 +19,13 @@ import (
 // A replica that arrives later needs a Check too, as the node may have had it before, and forgotten. That ends once
 // every peer has accepted the boot, and every key is accounted for. The keys that the disk has are not enough: an
 // earlier boot may have skipped a split, or the copy may be older than the node's first replica, or its first boot.
+//
+// That the node is no part of a group is only hearsay, and may be from before it joined. But a node is a learner before
+// it is a voter. So if a group takes it for a voter of keys that this boot has never had, it checks all the same.
 type Boot struct {
 	trusted bool
 	doubted keys.Set // the keys that have yet to be accounted for
+	had     keys.Set // of the replicas that had passed their checks, and are gone
 }
 
 // NewBoot returns a Boot that doubts every key.
@@ -29,6 +33,16 @@ func NewBoot() Boot { return Boot{doubted: keys.NewSet(keys.System, keys.Users)}
 
 // Trusted reports whether nothing that an old disk could have forgotten is left to find out.
 func (b *Boot) Trusted() bool { return b.trusted }
+
+// NoteRemoved must be told of each replica that the node gives up or replaces.
+func (b *Boot) NoteRemoved(span keys.Span, check Check) {
+	if check.Passed() {
+		b.had = keys.NewSet(append(slices.Clone(b.had), span)...)
+	}
+}
+
+// Had reports whether a key was in a replica that had passed its check, and has been removed since.
+func (b *Boot) Had(key string) bool { return b.had.Touches(keys.Point(key)) }
 
 // NewCheck returns the check for a replica of a group that this boot has had no dealings with.
 func (b *Boot) NewCheck() Check {
