@@ -11,7 +11,8 @@ have granted by its clock at boot, before it had heard from anybody who knew bet
 **The fix** (`lease/ceiling.go`). After a boot, a node's revocations are marked doubtful. Its peers' heartbeats tell it the highest ceiling that they
 have granted, held or asked for, and it adds that to what it inherits. A doubtful revocation counts towards the half only for a boot of the holder that the voter
 has heard from. The doubt ends when every peer has answered, and then answered again. If there are too few sure voters, the successor takes the highest
-word of all the voters whose disks are not known to be lost. No clock appears, and `spec/forgotten.pml` checks it for three voters.
+word of all the voters whose disks are not known to be lost. One whose disk is only [missing](bug-empty-disk-excuse.md) is excused as in a
+rollback check: one of four or five, and none of three. No clock appears, and `spec/forgotten.pml` checks it for three voters.
 
 **Tests.** `TestAnOldDiskForgetsNoCeilingThatItGranted`, which failed in four of its five timings, and the last four scripts of `lease/testdata/ceilings`.
 `TestARestartBesideAnUnrelatedOutageHoldsUpNoLaterFailover` guards against waiting for too much.
@@ -21,11 +22,14 @@ If a voter fails within a few heartbeats of another's restart, its group may hav
 The same holds later, if the restarted voter has not heard from some peer ever since, and never heard from the failed leader's boot either.
 Starting the failed node ends the wait, and so does `shapeshift recover`.
 
-**What failed.** These were dropped on paper.
+**What failed.** The first two were dropped on paper.
 
 - *The successor guesses,* from its own clock, which has heard a sound voter's. But a restart can leave a clock two seconds below its node's grants,
   so every power cut would cost that long. And a voter can grant a late request after it has voted.
 - *One round of answers.* A sound voter may grant after it has answered, and the holder then close and restart before it answers. The model shows it (`hear_them_twice`).
+- *Excusing every missing voter,* and leaving it to the rollback checks. This was built. But a voter can elect a leader, and go missing before it has
+  spoken of ceilings. A write then landed below a read, as in the model without `doubtful_need_all`:
+  `TestAnEmptyDiskExcusesNoCeilingThatAnOldOneHasForgotten`, and `TestGivingUpAnEmptyDiskEndsTheWaitForItsCeiling`.
 
 **Not covered.** Like the recovery of refused leases, this takes a node's peers to include a sound voter of each group in which it granted. A disk that is so old
 as to know none of them still has only the guess from its clock.

@@ -14,7 +14,7 @@ mtype = {
 	sure_of_that_boot,   /* in the boot that has the session; */
 	hear_every_peer,     /* or until every peer has told it the most that it has granted, */
 	hear_them_twice,     /* after every peer has answered once. */
-	doubtful_need_all    /* Otherwise it takes the word of every voter. */
+	doubtful_need_all    /* Otherwise it takes the word of every voter, but for missing ones that are no majority with one more. */
 }
 
 /* Bounds: NODES, OLD (how many of them may have old disks), and RESTARTS (in all). */
@@ -31,7 +31,9 @@ byte refused, doubtful, met;
 byte once[NODES], twice[NODES]; /* who has answered each voter's boot */
 byte said_low, sure_low;
 
-#define bound_is_low (2 * size(sure_low) >= NODES || (keeps(doubtful_need_all) -> said_low == ALL : 2 * size(said_low) >= NODES))
+/* Any voter that has not spoken may have been found with an empty disk, which may be sound and only unmounted. */
+#define spared       (2 * (NODES - size(said_low) + 1) <= NODES)
+#define bound_is_low (2 * size(sure_low) >= NODES || (keeps(doubtful_need_all) -> spared : 2 * size(said_low) >= NODES))
 
 inline hear(p) {
 	d_step {

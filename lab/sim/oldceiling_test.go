@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,38 +12,44 @@ import (
 )
 
 // Nodes 1 and 2 see the clocks leap, and node 1 answers a read. Node 2 forgets the ceiling that it granted for that.
+// Node 1 is left down.
+func forgetCeiling(t *testing.T, delay time.Duration) (_ *script, read *operation) {
+	s := newScript(t, 3)
+	s.ownedBy(1, 2, 3)
+	s.put(1, 0, bound)
+	s.sleep(delay)
+	one, two := s.byID[1], s.byID[2]
+	old, mend := two.disk.clone(), s.sever(3)
+	one.wallError, two.wallError = time.Hour, time.Hour
+	s.sleep(1500 * time.Millisecond)
+	one.stuckTill = s.now + time.Second
+	s.sleep(300 * time.Millisecond)
+	first := s.start(1, func(*operation) []step { return []step{s.clients.workload.get(0)} })
+	s.sleep(5 * time.Millisecond)
+	s.crash(one)
+	s.crash(two)
+	if first.err != nil {
+		t.Fatal(first)
+	}
+	s.witness.ledger.log(plan.FirstGroup).beliefs = nil // only what a client has seen is judged here
+	one.wallError, two.wallError, two.disk = 0, 0, old
+	two.disk.unseen = true
+	mend()
+	s.bootAll(2)
+	s.sleep(6 * time.Second) // its count of syncs passes the one that node 1 remembers
+	s.crash(two)
+	s.bootAll(2)
+	s.sleep(3 * time.Second)
+	s.network.censor(func(to *machine, m wire.Message) bool { // so that node 1 is not the one elected
+		r, ok := m.(*wire.Raft)
+		return ok && raftpb.MessageType(r.Type) == raftpb.MsgPreVote && to != one
+	})
+	return s, first
+}
+
 func TestAnOldDiskForgetsNoCeilingThatItGranted(t *testing.T) {
 	for delay := time.Duration(0); delay < 100*time.Millisecond; delay += 20 * time.Millisecond {
-		s := newScript(t, 3)
-		s.ownedBy(1, 2, 3)
-		s.put(1, 0, bound)
-		s.sleep(delay)
-		one, two := s.byID[1], s.byID[2]
-		old, mend := two.disk.clone(), s.sever(3)
-		one.wallError, two.wallError = time.Hour, time.Hour
-		s.sleep(1500 * time.Millisecond)
-		one.stuckTill = s.now + time.Second
-		s.sleep(300 * time.Millisecond)
-		first := s.start(1, func(*operation) []step { return []step{s.clients.workload.get(0)} })
-		s.sleep(5 * time.Millisecond)
-		s.crash(one)
-		s.crash(two)
-		if first.err != nil {
-			t.Fatal(first)
-		}
-		s.witness.ledger.log(plan.FirstGroup).beliefs = nil // only what a client has seen is judged here
-		one.wallError, two.wallError, two.disk = 0, 0, old
-		two.disk.unseen = true
-		mend()
-		s.bootAll(2)
-		s.sleep(6 * time.Second) // its count of syncs passes the one that node 1 remembers
-		s.crash(two)
-		s.bootAll(2)
-		s.sleep(3 * time.Second)
-		s.network.censor(func(to *machine, m wire.Message) bool { // so that node 1 is not the one elected
-			r, ok := m.(*wire.Raft)
-			return ok && raftpb.MessageType(r.Type) == raftpb.MsgPreVote && to != one
-		})
+		s, first := forgetCeiling(t, delay)
 		write := s.startPuts(3, 0)
 		s.bootAll(1)
 		s.sleep(5 * time.Second)
@@ -63,5 +70,72 @@ func TestARestartBesideAnUnrelatedOutageHoldsUpNoLaterFailover(t *testing.T) {
 	s.bootAll(2)
 	s.sleep(4 * time.Second)
 	s.crash(s.byID[1])
+	s.put(3, 0, bound)
+}
+
+// emptyOnceElected has node 1 fail as soon as a leader is elected, and come up without its volume.
+func (s *script) emptyOnceElected() {
+	for began, elected := s.now, false; !elected; s.sleep(100 * time.Microsecond) {
+		for p, r := range s.replicas() {
+			elected = elected || r.State().ID == plan.FirstGroup && r.Leader() == p.id
+		}
+		if s.now > began+10*time.Second {
+			s.t.Fatal("nobody was elected")
+		}
+	}
+	s.crash(s.byID[1])
+	s.sleep(10 * time.Millisecond)
+	for _, id := range []plan.NodeID{2, 3} { // as they would find, if any other group of theirs were waiting for it
+		p := s.byID[id].process
+		p.input(func() { p.host.ExcuseEmpty(1) })
+	}
+}
+
+// Node 1 has the only sound disk that knows of the ceiling. It votes, but its heartbeats that would say so are lost.
+func TestAnEmptyDiskExcusesNoCeilingThatAnOldOneHasForgotten(t *testing.T) {
+	s, first := forgetCeiling(t, 0)
+	high := func(r wire.Revocation) bool { return r.Granted >= first.result.Revision }
+	mend := s.network.censor(func(to *machine, m wire.Message) bool {
+		beat, ok := m.(*wire.Heartbeat)
+		return ok && (to.disk.id == 2 && beat.Lease.WantsHighest && beat.Echo != 0 || slices.ContainsFunc(beat.Lease.Revoked, high))
+	})
+	write := s.startPuts(3, 0)
+	s.bootAll(1)
+	s.emptyOnceElected()
+	s.sleep(time.Second)
+	mend()
+	s.bootAll(1)
+	s.sleep(5 * time.Second)
+	s.expectNoFailure()
+	if write.err != nil || write.result.Revision <= first.result.Revision {
+		t.Errorf("%v is not above the earlier %v", write, first)
+	}
+}
+
+// After a power cut, nodes 2 and 3 stay in doubt, since node 4 is down. Node 1 lasts until one of them is elected, and
+// then comes up without its volume. It may be the only one that remembers the last ceiling of its earlier boot.
+func TestGivingUpAnEmptyDiskEndsTheWaitForItsCeiling(t *testing.T) {
+	s := newScript(t, 4)
+	s.ownedBy(1, 2, 3)
+	s.put(1, 0, bound)
+	for _, m := range s.machines {
+		s.crash(m)
+	}
+	mend := s.network.censor(func(to *machine, m wire.Message) bool {
+		if beat, ok := m.(*wire.Heartbeat); ok {
+			beat.Lease.Revoked = nil // as if those answers were late
+		}
+		r, ok := m.(*wire.Raft)
+		return ok && raftpb.MessageType(r.Type) == raftpb.MsgPreVote && to.disk.id != 1
+	})
+	s.bootAll(1, 2, 3)
+	s.emptyOnceElected()
+	mend()
+	write := s.startPuts(3, 0)
+	if s.sleep(4 * time.Second); write.answered() && write.err == nil {
+		t.Errorf("%v was stamped on the word of two voters whose disks may be old", write)
+	}
+	s.giveUp(1)
+	s.sleep(3 * time.Second)
 	s.put(3, 0, bound)
 }

@@ -30,7 +30,8 @@ import (
 //	a boot of the holder                                     that boot's sessions
 //	every peer, and then every peer again (see Reassure)     all sessions
 //
-// Doubtful words still give a bound once every voter has spoken, since any majority has one whose disk is sound.
+// Doubtful words still give a bound once every voter has spoken, since any majority has one whose disk is sound. The
+// caller says which voters need not speak.
 
 // diskSlack is how far the ceiling on disk is ahead of those that are asked for. A sync can take that long before
 // grants fall behind. The price is that a node which restarts at once may make a new leader wait as long.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -57,12 +58,18 @@ func (p *predecessor) bound() (kv.Revision, bool) {
 	}
 	// Any closing above the log's last stamp was within a ceiling from both these sets, so either will do.
 	holder, newest := wire.Holder{Node: p.Node, Session: p.Session}, p.Newest()
-	// A voter with no disk will never speak. Whether the group may do without it is for the rollback checks to say.
-	silent := func(id plan.NodeID) bool {
-		return p.node.Peers.DiskLost(id) || p.node.Peers.DiskMissing(id) || newest.Gone.Has(id)
+	revoked := func(voters plan.Nodes) (kv.Revision, bool) {
+		// Any one of those that speak may have an old disk, which must not make a majority with those that cannot.
+		silent := slices.DeleteFunc(slices.Clone(voters), func(id plan.NodeID) bool {
+			return newest.Gone.Has(id) || !p.node.Peers.DiskLost(id) && !p.node.Peers.DiskMissing(id)
+		})
+		spare := len(silent)+1 < voters.Majority()
+		return p.node.Leases.Revoked(holder, p.Nonce, voters, func(id plan.NodeID) bool {
+			return newest.Gone.Has(id) || p.node.Peers.DiskLost(id) || spare && silent.Has(id)
+		})
 	}
-	bound, known := p.node.Leases.Revoked(holder, p.Nonce, newest.Voters, silent)
-	other, ok := p.node.Leases.Revoked(holder, p.Nonce, newest.Outgoing, silent)
+	bound, known := revoked(newest.Voters)
+	other, ok := revoked(newest.Outgoing)
 	if ok && (!known || other < bound) {
 		return other, true
 	}
