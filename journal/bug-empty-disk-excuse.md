@@ -50,4 +50,7 @@ The call that asks a machine about a disk has a new format. Between versions it 
 ## What was not done
 
 A disk that is found old still excuses its voter, so that a power cut with one restored disk needs no operator. A second old disk among the same three
-voters, which nobody notices, can then lose a write. That is a majority of old disks, and no rule covers it.
+voters, which nobody notices, can then lose a write. That is a majority of old disks, and no rule covers it. Nor does any cover two old disks among five voters, if a third is empty.
+
+An empty learner is still excused. Learners are asked only so that voters which a recovery gave up cannot serve among themselves, and the operator has
+said that those stay off. If they are started all the same, while every surviving replica is unmounted, they do serve.

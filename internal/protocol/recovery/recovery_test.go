@@ -331,3 +331,24 @@ func TestAGroupThatAnotherRunHasSealedIsNotComplete(t *testing.T) {
 		t.Errorf("got %+v, %v", result, err)
 	}
 }
+
+// Node 3 has been removed, and node 2 has its name now. The group has not logged the removal.
+func TestARemovedVoterIsToldFromTheHolderOfItsName(t *testing.T) {
+	voters := plan.Nodes{1, 2, 3}
+	counting := under(plan.Plan{Replicas: voters, Voters: voters})
+	c, known := newStillCluster()
+	c.reports = reportsOf(surviving(1, 2, "-", 1, counting), surviving(2, 2, "-", 1, counting))
+	c.reports[0].Membership, c.reports[1].Membership = known, known
+	known.Members = known.Members[:3]
+	removed := &known.Members[2]
+	removed.Name, removed.Standing = "n2", membership.Removed
+
+	if _, err := Run(c, known, Options{Named: []string{"n2"}}); !errors.As(err, new(Refusal)) {
+		t.Errorf("--lost n2 ended with %v", err)
+	}
+	for _, named := range [][]string{nil, {"n2#3"}, {FullName(*removed)}} {
+		if result, err := Run(c, known, Options{Named: named}); err != nil || !slices.Equal(result.Lost, plan.Nodes{3}) {
+			t.Errorf("--lost %v gave %+v, %v", named, result, err)
+		}
+	}
+}

@@ -203,6 +203,10 @@ func PrintRecovery(w io.Writer, r Recovery) error {
 	if len(now) == 0 {
 		fmt.Fprintln(w, "\nEvery group keeps its majority. None has to be rebuilt.")
 	}
+	if len(now) == 0 && len(r.Lost) > 0 && !r.Applied {
+		fmt.Fprintln(w, "But a survivor that has restarted will no longer be checked against those disks. If its own is an old copy,\n"+
+			"acknowledged writes may be lost. If such a disk is only unmounted, restart its node with it instead.")
+	}
 	return errors.Join(
 		printSpans(w, rebuilt, now), printSpans(w, "These groups were rebuilt earlier:", earlier),
 		printDropped(w, r), printCaught(w, r.Transactions), printSuspects(w, r),
