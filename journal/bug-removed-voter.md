@@ -27,7 +27,8 @@ Until then a removed voter counts as [missing](bug-empty-disk-excuse.md), like o
 `spec/restart.pml` has the rules `gone_is_committed` and `gone_is_ignored`.
 
 The seeds have a new fault, `rollBackBehindARemoval`. They also stand in for the operator: once all faults have been over for three seconds, a removed voter that is
-still awaited is given up.
+still awaited is given up. That happens in 59 of 500 seeds, mostly because the simulation removes a wiped node, or one whose disk is found old, without asking
+whether its groups can spare it. A real node does ask. So the seeds do not show that such a node rejoins with no operator: only the tests of real processes do.
 
 ## What the new seeds found
 
@@ -39,5 +40,6 @@ those is spared. Test: `TestNoGroupSparesANodeThatHasOnlyJustAskedAboutItsDisk`.
 
 - Availability. If one of three voters is removed, or has its name taken over, and another restarts before the group has logged that, the group is down until
   `shapeshift recover`. That is a window of under a second, while the group has a leader. Logging the entry before the removal would close it.
+  At least 4 of 500 seeds meet it. Real processes did not, in 22 kills made as soon as a node that had taken over a name was ready.
 - One more entry in each group in which a removed node voted.
 - `Plan`, `LogReport` and `GroupStatus` each have a new field. Old files read as before. An older binary would not keep the rule.

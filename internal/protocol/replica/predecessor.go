@@ -58,22 +58,24 @@ func (p *predecessor) bound() (kv.Revision, bool) {
 	}
 	// Any closing above the log's last stamp was within a ceiling from both these sets, so either will do.
 	holder, newest := wire.Holder{Node: p.Node, Session: p.Session}, p.Newest()
-	revoked := func(voters plan.Nodes) (kv.Revision, bool) {
-		// Any one of those that speak may have an old disk, which must not make a majority with those that cannot.
-		silent := slices.DeleteFunc(slices.Clone(voters), func(id plan.NodeID) bool {
-			return newest.Gone.Has(id) || !p.node.Peers.DiskLost(id) && !p.node.Peers.DiskMissing(id)
-		})
-		spare := len(silent)+1 < voters.Majority()
-		return p.node.Leases.Revoked(holder, p.Nonce, voters, func(id plan.NodeID) bool {
-			return newest.Gone.Has(id) || p.node.Peers.DiskLost(id) || spare && silent.Has(id)
-		})
-	}
-	bound, known := revoked(newest.Voters)
-	other, ok := revoked(newest.Outgoing)
+	bound, known := p.node.Leases.Revoked(holder, p.Nonce, newest.Voters, p.excuses(newest.Voters, newest.Gone))
+	other, ok := p.node.Leases.Revoked(holder, p.Nonce, newest.Outgoing, p.excuses(newest.Outgoing, newest.Gone))
 	if ok && (!known || other < bound) {
 		return other, true
 	}
 	return bound, known
+}
+
+// excuses returns the test of whether a voter need not say what it has granted. Any one of those that do say may have an
+// old disk, which must not make a majority with the missing ones.
+func (p *predecessor) excuses(voters, gone plan.Nodes) func(plan.NodeID) bool {
+	return func(id plan.NodeID) bool {
+		peers := p.node.Peers
+		silent := slices.DeleteFunc(slices.Clone(voters), func(other plan.NodeID) bool {
+			return gone.Has(other) || !peers.DiskLost(other) && !peers.DiskMissing(other)
+		})
+		return gone.Has(id) || peers.DiskLost(id) || silent.Has(id) && len(silent)+1 < voters.Majority()
+	}
 }
 
 // ask presses for a bound.
