@@ -195,7 +195,7 @@ func PrintRecovery(w io.Writer, r Recovery) error {
 		fmt.Fprintln(w, removed, strings.Join(r.Lost, ", "))
 	}
 	if r.MustBeOff && !r.Applied {
-		fmt.Fprintln(w, "Those are a majority. Make sure that they are off: if they are only cut off, they are still serving.")
+		fmt.Fprintln(w, "Those are half or more. Make sure that they are off: if they are only cut off, they may be serving.")
 	}
 	fmt.Fprintln(w, "Survivors:", strings.Join(r.Survivors, ", "))
 	earlier := slices.DeleteFunc(slices.Clone(r.Spans), func(s RecoveredSpan) bool { return !s.Earlier })
@@ -241,7 +241,7 @@ func printSpans(w io.Writer, title string, spans []RecoveredSpan) error {
 func (s RecoveredSpan) loss() string {
 	switch {
 	case s.Damaged:
-		return "ANYTHING: the only replica left had failed a check of checksums"
+		return "ANYTHING: this replica had failed a check of checksums, or was in a dispute over one"
 	case !s.MayLose:
 		return "nothing"
 	case s.System:
@@ -263,7 +263,13 @@ const mostRows = 20
 func printDropped(w io.Writer, r Recovery) error {
 	var dropped []ListedWrite
 	for _, span := range r.Spans {
-		dropped = append(dropped, span.Dropped...)
+		for _, write := range span.Dropped {
+			if span.System && len(write.Keys) > 0 { // its keys are spelled as a user's would be
+				write.Keys = slices.Clone(write.Keys)
+				write.Keys[0].Start = "(system) " + write.Keys[0].Start
+			}
+			dropped = append(dropped, write)
+		}
 	}
 	if len(dropped) == 0 {
 		return nil
