@@ -1,6 +1,6 @@
 # An empty directory excused a voter, and one old disk then lost writes
 
-**Fixed.** A voter with an empty disk is now excused from the others' rollback checks only if one more old disk could do no harm.
+**Fixed.** A voter with an empty disk is now excused from the others' rollback checks only if one more old disk could do no harm. The price is a wait for an operator, which is still open.
 
 ## How it showed
 
@@ -42,8 +42,12 @@ These asserted the old behaviour. Each now checks the wait as well, gives the di
 
 ## What it cost
 
-Availability. If one of three voters loses its disk and another restarts before the first has been replaced, as in a power cut, the group is down until
+Availability. If one of three voters loses its disk and another restarts before the first has been replaced, the group is down until
 `shapeshift recover --lost NODE`. That rebuilds nothing. A wiped node among running peers still rejoins by itself.
+
+No power cut is needed. In a run on five sites, one wipe overlapped plain restarts of two other nodes, and 12 of 46 groups stayed down for the four minutes that remained.
+The voter that never stopped is no help, since it may not have been in the majority that took the last write.
+`TestAGroupServesUnaidedWhenOneVoterIsWipedAndAnotherRestarts` is expected to fail.
 
 The call that asks a machine about a disk has a new format. Between versions it fails, which excuses nobody.
 

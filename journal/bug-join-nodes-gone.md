@@ -12,6 +12,6 @@ The test is `TestAWipedNodeRejoinsOnceItsJoinNodesAreRetired`.
 The wait has to stay. Copy that disk, grow the cluster again, and start the copy while the others are out of reach: it has the same
 files and hears the same silence, and would serve stale data. So `status`, `/readyz` and the log now say what it waits for, and
 `shapeshift recover --yes` ends that. The tests are `TestTheOnlySurvivorOfARecoveryCanRestart` and
-`TestAClustersOnlyMemberSaysHowToEndItsWaitAfterARestart`.
+`TestAClustersOnlyMemberSaysHowToEndItsWaitAfterARestart`. `TestAClustersOnlyMemberServesUnaidedAfterARestart` is expected to fail.
 
 **What it costs.** One command at each restart of such a member, until the cluster grows or its `--join` is taken away.

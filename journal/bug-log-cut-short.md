@@ -1,6 +1,6 @@
 # A log that had lost its end was taken for whole
 
-**Fixed.** A node whose log lacks any batch that it had synced does not use it or change it: it stops, or rejoins if it has peers.
+**Fixed in part.** A node whose log lacks any batch that it had synced does not use it or change it: it stops, or rejoins if it has peers; but a lone node can miss a log that is put back together with its witness.
 
 ## How it showed
 
@@ -50,6 +50,10 @@ If the log's witness is missing too, or is as old as the log, then only what was
 A missing witness cannot be told from a directory of the release before. With neither witness, only a log
 with no segment, or an emptied one after the first checkpoint, is refused. And a store of one node cannot know that its
 whole directory is an older copy.
+
+If the log and its witness are put back to earlier in the same run, with no flush since, the directory is byte for byte such a copy, and no test can ask for better.
+If the node has started since the copy was made, its other files are newer, so it could know, and yet it serves without the later writes.
+`TestALogFromBeforeTheLastStartLosesNothingSilently` is expected to fail. No fix has been tried; one would log a batch at each start, and note it in the store's witness.
 
 ## What was rejected
 

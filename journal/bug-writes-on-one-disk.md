@@ -1,6 +1,6 @@
 # Writes were acknowledged on one disk, in a new cluster and after `recover`
 
-**Fixed.** A group that begins with one voter holds clients' writes until they would be on as many disks and sites as its policy asks.
+**Fixed in part.** A group that begins with one voter holds clients' writes until they would be on as many disks and sites as its policy asks, unless `init` knew of no other site.
 
 **How it showed.** With `--survive site` and three `--sites`, the founder acknowledged writes alone. In 3 runs of 11, all three nodes were
 serving, and the loss of the founder then stopped the cluster until `recover`. After `recover`, the one voter acknowledged writes
@@ -36,5 +36,6 @@ again. A plan has two new fields, which an older release ignores: it would not h
 
 **What is not held.** A cluster that grows, or whose policy is raised, goes on serving with the voters that it has, and shows
 `few-voters` if they are too few. Holding its writes would stop it for a whole snapshot, and it is no less safe than it was.
-That includes a cluster founded by an `init` with no `--sites` that only its own node answered, whatever `--survive` says. Nor does a
+That includes a cluster founded by an `init` with no `--sites` that only its own node answered, whatever `--survive` says: `TestInitWithoutSitesAcknowledgesNoWriteOnOneDisk`
+is expected to fail. Nor does a
 node that is being drained count as a second disk.

@@ -19,7 +19,7 @@ The machine's host took CPU from the first and third pairs, and more from the ol
 
 | when | what ends it |
 | --- | --- |
-| [A power cut also costs one of three voters its disk.](bug-empty-disk-excuse.md) | That disk, or `recover --lost NODE`. |
+| [One of three voters loses its disk, and another restarts before it is replaced.](bug-empty-disk-excuse.md) | That disk, or `recover --lost NODE`. |
 | [A voter restarts within a second of another's removal.](bug-removed-voter.md) | `recover`. |
 | [A voter fails just after another has restarted.](bug-forgotten-ceiling.md) | That voter, or `recover`. |
 | [A new or recovered group has too few voters.](bug-writes-on-one-disk.md) | One snapshot. |

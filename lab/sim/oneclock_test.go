@@ -219,3 +219,24 @@ func TestASlowClockThatRestartsDoesNotLengthenALead(t *testing.T) {
 		t.Errorf("one wrong wall clock has moved the cluster time by %v", excess)
 	}
 }
+
+// Every clock is right. Node 3 is the only voter of the second group, so it answers for that with no word from any other.
+func TestWhatANodeAnswersAloneInALongCutIsOfThePresent(t *testing.T) {
+	if knownbug.Fails(t, "bug-one-wrong-clock.md", `behind a write that had been acknowledged`) {
+		return
+	}
+	s := newScript(t, 3)
+	s.quorum(1, 2, 3)
+	s.cutAt(1)
+	s.move(1, 3)
+	s.sever(3)
+	for _, lasts := range []time.Duration{10 * time.Second, 50 * time.Second} {
+		s.sleep(lasts)
+		s.put(1, 0, bound)
+		written := s.lastOperation().result.Revision
+		read := s.start(3, func(*operation) []step { return []step{s.clients.workload.get(1)} })
+		if s.sleep(5 * time.Second); read.end != 0 && read.err == nil && read.result.Revision < written {
+			t.Fatalf("%v is %v behind a write that had been acknowledged", read, clock.Duration(written-read.result.Revision))
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // ownedBy gives the first key's group these voters, of which the first leads and reads.
@@ -335,5 +336,31 @@ func TestANodeThatHasJustWokenStillTellsABootWhatItRefuses(t *testing.T) {
 	s.sleep(time.Second)
 	if answer == nil || len(answer.Lease.Refusals) == 0 {
 		t.Errorf("node 1 answered the boot without the session that it refuses: %+v", answer)
+	}
+}
+
+// No power is cut and no disk is old. Node 3 runs throughout.
+func TestAGroupServesUnaidedWhenOneVoterIsWipedAndAnotherRestarts(t *testing.T) {
+	if knownbug.Fails(t, "bug-empty-disk-excuse.md", `the group waited for an operator`) {
+		return
+	}
+	s := newScript(t, 1, 1, 1)
+	s.quorum(3, 1, 2)
+	s.put(3, 0, bound)
+	s.crash(s.byID[1])
+	s.sleep(time.Second)
+	s.crash(s.byID[2])
+	s.bootAll(2)
+	for range 30 {
+		s.sleep(time.Second)
+		s.excuse(1) // its machine answers, with an empty disk
+	}
+	unaided := s.leaders()[keys.Users.Start] != nil && s.acknowledged(3)
+	if !unaided {
+		s.giveUp(1)
+	}
+	s.put(3, 0, bound)
+	if !unaided {
+		t.Error("the group waited for an operator to give up the empty disk")
 	}
 }

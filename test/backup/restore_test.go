@@ -9,6 +9,9 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/backup"
 	"github.com/shapeshift-kv/shapeshift/lab/cluster"
@@ -88,4 +91,50 @@ func TestAMergeThatWouldLeaveThePermittedSitesIsRefused(t *testing.T) {
 			slices.ContainsFunc(groups, func(g admin.Group) bool { return g.Start == "customs/" && len(g.Replicas) == 3 })
 	})
 	s.refuses("sites that its own policy bars", "merge", "customs/")
+}
+
+func TestATransactionNamesNoKeyToASiteThatItsPolicyBars(t *testing.T) {
+	if labtest.Fails(t, "bug-keys-in-barred-sites.md", `has the name of a key that its site is barred from`) {
+		return
+	}
+	s := start(t, "a b c d")
+	barred := map[plan.Site]string{"a": "customs/", "d": "ledger/"}
+	s.succeeds("policy", "set", "--prefix", "customs/", "--sites", "b,c,d")
+	s.succeeds("policy", "set", "--prefix", "ledger/", "--sites", "a,b,c")
+	for site, prefix := range barred {
+		labtest.Eventually(t, timeout, prefix+" has a group of its own, in three sites", func() bool {
+			var groups []admin.Group
+			return s.admin.Get(t.Context(), "/api/groups", &groups) == nil && slices.ContainsFunc(groups, func(g admin.Group) bool {
+				return string(g.Start) == prefix && len(g.Replicas) == 3 && !slices.Contains(g.Replicas, site)
+			})
+		})
+	}
+	logged := func(n cluster.Node, text string) bool {
+		segments, err := filepath.Glob(filepath.Join(n.Data, "current", "log", "*"))
+		must(t, err)
+		return slices.ContainsFunc(segments, func(segment string) bool {
+			content, _ := os.ReadFile(segment)
+			return strings.Contains(string(content), text)
+		})
+	}
+	_, err := s.kv.Txn(t.Context()).Then(
+		clientv3.OpPut("customs/whose", "value of customs/"), clientv3.OpPut("ledger/whose", "value of ledger/"),
+	).Commit()
+	must(t, err)
+	var named []string
+	for _, n := range s.lab.Nodes() {
+		if prefix, is := barred[plan.Site(n.Site)]; is {
+			own := map[string]string{"customs/": "ledger/", "ledger/": "customs/"}[prefix]
+			labtest.Eventually(t, timeout, n.Name+" has logged its own part", func() bool { return logged(n, "value of "+own) })
+			if logged(n, "value of "+prefix) {
+				t.Fatalf("%s has a value that its site is barred from", n.Name)
+			}
+			if logged(n, prefix+"whose") {
+				named = append(named, n.Name)
+			}
+		}
+	}
+	for _, name := range named {
+		t.Errorf("%s has the name of a key that its site is barred from", name)
+	}
 }

@@ -7,6 +7,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // Nodes a and b are all that any --join names. When both lose their disks, only the calls of the others
@@ -84,5 +87,27 @@ func TestAClustersOnlyMemberSaysHowToEndItsWaitAfterARestart(t *testing.T) {
 		t.Fatal("it has started on nobody's word")
 	}
 	mustCLI(t, "recover", "--admin", address, "--yes")
+	dial(t, c.serving().client, nil).expect("key", "0")
+}
+
+func TestAClustersOnlyMemberServesUnaidedAfterARestart(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-join-nodes-gone.md", `the only member waits for an operator`) {
+		return
+	}
+	f, a, b, c := foundFleet(t)
+	retire(t, c, "a", "b", "c")
+	retire(t, c, "b", "c")
+	a.wait()
+	b.wait()
+
+	c.end(syscall.SIGTERM)
+	c = startNode(t, f.dir, "c", "--listen-peer", f.peers["c"], "--join", f.peers["a"]+","+f.peers["b"])
+	for began := time.Now(); !strings.Contains(c.log(), "msg=started"); time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > 10*time.Second {
+			c.logs("waiting to hear whether this disk is old")
+			t.Fatal("the only member waits for an operator")
+		}
+	}
 	dial(t, c.serving().client, nil).expect("key", "0")
 }

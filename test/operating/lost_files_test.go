@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // The smallest quota has a checkpoint after each MiB of log, where a large disk has one after 128.
@@ -310,6 +311,26 @@ func TestALogThatIsOlderThanTheStoreLosesNothingSilently(t *testing.T) {
 	c := dial(t, p.client, nil)
 	checkpointNow(t, c, data)
 	maps.Copy(values, putAll(c, "only in the log"))
+	p.end(syscall.SIGKILL)
+
+	for _, path := range filesOf(t, data, "*log") {
+		must(t, errors.Join(os.RemoveAll(path), os.Rename(filepath.Join(older, "current", filepath.Base(path)), path)))
+	}
+	stopsOrHas(t, data, values)
+}
+
+// The store has been opened since the copy was made, but has flushed nothing. So this is no old copy of the whole directory.
+func TestALogFromBeforeTheLastStartLosesNothingSilently(t *testing.T) {
+	t.Parallel()
+	if knownbug.MayFail(t, "bug-log-cut-short.md", `acknowledged writes are gone`) { // the store may happen to flush
+		return
+	}
+	p, data, values := startTwice(t)
+	p.end(syscall.SIGTERM)
+	older := filepath.Join(t.TempDir(), "older")
+	must(t, os.CopyFS(older, os.DirFS(data)))
+	p = start(t, data, smallStore...).serving()
+	maps.Copy(values, putAll(dial(t, p.client, nil), "only in the log"))
 	p.end(syscall.SIGKILL)
 
 	for _, path := range filesOf(t, data, "*log") {

@@ -253,3 +253,23 @@ func TestAnOldCopyUnderTheMountPointTakesOverNoName(t *testing.T) {
 		t.Errorf("c had the ID %d, and has %d", id, now)
 	}
 }
+
+// Every node is to --join the first, and the others have yet to start. So nothing tells it of their sites.
+func TestInitWithoutSitesAcknowledgesNoWriteOnOneDisk(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-writes-on-one-disk.md", `a write was acknowledged on one disk`) {
+		return
+	}
+	f := newFleet(t, "a")
+	a := startNode(t, f.dir, "a", "--listen-peer", f.peers["a"], "--join", f.peers["a"], "--survive", "site").waiting()
+	if _, err := cli(t, "init", "--admin", a.admin); err != nil {
+		t.Log(err) // a refusal is safe
+		return
+	}
+	a.started()
+	for range 5 { // the machine may be slow
+		if acknowledges(t, a.client, "key", "on one disk") {
+			t.Fatal("a write was acknowledged on one disk, under --survive site")
+		}
+	}
+}
