@@ -1,6 +1,6 @@
 # A log that had lost its end was taken for whole
 
-**Fixed in part.** A node whose log lacks any batch that it had synced does not use it or change it: it stops, or rejoins if it has peers; but a lone node can miss a log that is put back together with its witness.
+**Fixed.** A node whose log lacks any batch that it had synced does not use it or change it: it stops, or rejoins if it has peers.
 
 ## How it showed
 
@@ -27,7 +27,8 @@ It lies beside `log/`, so it also notices that directory emptied, or replaced by
 one is ever being written. If neither is sound, that is damage too.
 
 The log and its witness can go back together, as when `*log` is restored. So [the store's witness](bug-manifest-rollback.md) also
-notes how far the log had been synced, at each flush: `TestALogThatIsOlderThanTheStoreLosesNothingSilently`.
+notes how far the log had been synced, at each flush: `TestALogThatIsOlderThanTheStoreLosesNothingSilently`. A node with no peers also logs a blank batch
+at each start, before the store opens and notes it, so a log from before that start is refused: `TestALogFromBeforeTheLastStartLosesNothingSilently`.
 
 ## The tests
 
@@ -52,8 +53,6 @@ with no segment, or an emptied one after the first checkpoint, is refused. And a
 whole directory is an older copy.
 
 If the log and its witness are put back to earlier in the same run, with no flush since, the directory is byte for byte such a copy, and no test can ask for better.
-If the node has started since the copy was made, its other files are newer, so it could know, and yet it serves without the later writes.
-`TestALogFromBeforeTheLastStartLosesNothingSilently` is expected to fail. No fix has been tried; one would log a batch at each start, and note it in the store's witness.
 
 ## What was rejected
 

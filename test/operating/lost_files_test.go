@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // The smallest quota has a checkpoint after each MiB of log, where a large disk has one after 128.
@@ -322,9 +321,6 @@ func TestALogThatIsOlderThanTheStoreLosesNothingSilently(t *testing.T) {
 // The store has been opened since the copy was made, but has flushed nothing. So this is no old copy of the whole directory.
 func TestALogFromBeforeTheLastStartLosesNothingSilently(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "bug-log-cut-short.md", `acknowledged writes are gone`) { // the store may happen to flush
-		return
-	}
 	p, data, values := startTwice(t)
 	p.end(syscall.SIGTERM)
 	older := filepath.Join(t.TempDir(), "older")

@@ -57,6 +57,11 @@ func (w *Writer) Replay(data []byte) error {
 	return nil
 }
 
+// Blank returns a batch that changes nothing when it is replayed. It may be written between Replay and the first Next.
+func (w *Writer) Blank() wal.Batch {
+	return wal.Batch{Data: codec.Append(nil, &batch{SyncCount: w.syncCount})}
+}
+
 func (l *Log) replay(r *record) {
 	l.header = r.Header
 	if r.Restart.Index != 0 {
