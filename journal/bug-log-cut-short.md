@@ -29,6 +29,7 @@ one is ever being written. If neither is sound, that is damage too.
 The log and its witness can go back together, as when `*log` is restored. So [the store's witness](bug-manifest-rollback.md) also
 notes how far the log had been synced, at each flush: `TestALogThatIsOlderThanTheStoreLosesNothingSilently`. A node with no peers also logs a blank batch
 at each start, before the store opens and notes it, so a log from before that start is refused: `TestALogFromBeforeTheLastStartLosesNothingSilently`.
+That includes the first start, so an empty log is refused even with no witness: `TestALogThatIsEmptiedInTheFirstRunLosesNothingSilently`.
 
 ## The tests
 
@@ -42,6 +43,7 @@ batch had not been witnessed.
 
 - **Speed.** A store of one node syncs twice for each batch. With 4 KB batches on a busy machine, the median went from 0.55 and 0.60 ms
   to 1.01 and 0.78 ms in two runs. A node with peers makes one more small write, which was lost in the noise: 0.61 and 0.53 ms.
+  The blank batch adds two syncs to a start.
 - **Availability.** A copy of a store of one node that was made file by file, while it ran, may be refused until its witnesses are deleted.
 - **Format.** One new file. A directory without it opens, and the release before ignores it.
 

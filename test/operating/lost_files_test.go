@@ -334,3 +334,16 @@ func TestALogFromBeforeTheLastStartLosesNothingSilently(t *testing.T) {
 	}
 	stopsOrHas(t, data, values)
 }
+
+// With no witness, an empty log is like that of a node which has yet to start. Only the store can tell them apart.
+func TestALogThatIsEmptiedInTheFirstRunLosesNothingSilently(t *testing.T) {
+	t.Parallel()
+	data := filepath.Join(t.TempDir(), "data")
+	p := start(t, data, smallStore...).serving()
+	values := putAll(dial(t, p.client, nil), "only in the log")
+	p.end(syscall.SIGKILL)
+
+	must(t, os.Truncate(filesOf(t, data, "log/*.log")[0], 0))
+	must(t, os.Remove(filepath.Join(data, "current", "end-of-log")))
+	stopsOrHas(t, data, values)
+}
