@@ -93,11 +93,14 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [test-changes](test-changes.md) | Every change to a test since 15a2309, and whether it made the test weaker. |
 | [second-audit](second-audit.md) | The same with operators, recovery and hostile clients: what held, and what is open. |
 | [third-audit](third-audit.md) | Snapshot reads gave no wrong answer in five million operations, but the 2 s bound was broken on contended keys. |
+| [fourth-audit](fourth-audit.md) | Each of the listed promises against a million answers under faults: which were kept, and which broken. |
 | [long-runs](long-runs.md) | Every long run of `shapeshift chaos`, and how it ended. |
 | [repair](repair.md) | How tests inject disk faults from outside the server, and how long repairs take. |
 | [first-use](first-use.md) | What following the guides as a new user found. |
 | [outside-review](outside-review.md) | The 17 defects that an outside review found, where each is described, and what fixing them cost. |
 | [bugs](bugs.md) | Every bug: how it showed, its cause, and the test that now catches it. |
+| [bug-*](bugs.md#one-file-each) | One file for each later bug, fixed or open. |
+| [cost-of-fixes](cost-of-fixes.md) | What those fixes cost the benchmark. |
 | [delaying-network](delaying-network.md) | WAN delays on one machine come from a proxy for each site, which needs no privileges. |
 | [benchmark](benchmark.md) | How the load is paced, and every answer checked in 8 bytes a row. |
 | [results](results.md) | Each workload's latency, beside the fixed protocols and etcd. |

@@ -45,7 +45,7 @@ These asserted the old behaviour. Each now checks the wait as well, gives the di
 Availability. If one of three voters loses its disk and another restarts before the first has been replaced, the group is down until
 `shapeshift recover --lost NODE`. That rebuilds nothing. A wiped node among running peers still rejoins by itself.
 
-No power cut is needed. In a run on five sites, one wipe overlapped plain restarts of two other nodes, and 12 of 46 groups stayed down for the four minutes that remained.
+No power cut is needed. In a run on five sites, one wipe overlapped plain restarts of two other nodes, and 9 of 46 groups stayed down for the four minutes that remained.
 The voter that never stopped is no help, since it may not have been in the majority that took the last write.
 `TestAGroupServesUnaidedWhenOneVoterIsWipedAndAnotherRestarts` is expected to fail.
 

@@ -6,8 +6,86 @@ simulation, by model checking, by faults on real clusters and by reading. Most s
 a few could lose data or give a wrong answer. Many needed a split, a merge or a snapshot to coincide with a failure.
 Those that were not mended are under [Open](#open), or say so.
 
-How each showed, its cause, and what catches it now. Add new ones at the end. Those that
+A new bug gets [a file of its own](#one-file-each). Those that
 [an outside review](outside-review.md) found are listed there.
+
+## One file each
+
+The later bugs each have a file, which says how it showed, its cause, the fix, the test and the cost.
+
+### Fixed
+
+- [A wait advised giving up nodes that were healthy](bug-advice-names-healthy-nodes.md)
+- [`backup` saved another store's keys, and `restore` could write to one](bug-backup-of-another-store.md)
+- [`groups` listed a group as working after its leader had said that it was down](bug-census-early-answer.md)
+- [The checker of histories had one false alarm, and three excuses that were too wide](bug-checker-excuses.md)
+- [The simulation held a read's header to more than is promised](bug-checker-failed-read-header.md)
+- [A range comparison that was clipped to one key could leave a transaction in part](bug-clipped-range.md)
+- [A retained revision was called "compacted" while a replica was behind on a split or a merge](bug-compacted-while-behind.md)
+- [The advice for a damaged disk destroyed the only copy](bug-damage-advice.md)
+- [A damaged large value hung a node, and a damaged blob file panicked it](bug-damaged-values.md)
+- [A test of the dashboard failed now and then, as its lab stopped](bug-dashboard-teardown.md)
+- [Replicas that were known to differ went on serving, and copies outvoted a sound one](bug-disputes.md)
+- [An empty directory excused a voter, and one old disk then lost writes](bug-empty-disk-excuse.md)
+- [An old disk guessed at its ceilings, and a write landed below a read](bug-forgotten-ceiling.md)
+- [Small puts with `ignore_value` filled every disk](bug-keep-value.md)
+- [After a merge, a snapshot could hide a committed write on one replica](bug-kept-history.md)
+- [A volume that was mounted under a running node was overwritten](bug-late-mount.md)
+- [A log that had lost its end was taken for whole](bug-log-cut-short.md)
+- [One bad bit in Pebble's manifest rolled the store back](bug-manifest-rollback.md)
+- [A node's name was taken over too easily](bug-names-taken-over.md)
+- [`recover` took a cut for a loss](bug-recover-takes-a-cut-for-a-loss.md)
+- [`recover` left transactions in part without naming them, and applied one that was refused](bug-recover-torn-transactions.md)
+- [`recover` understated what it had lost](bug-recover-understates-loss.md)
+- [A removed voter was excused in a plan that was out of date](bug-removed-voter.md)
+- [`restore` refused two kinds of sound backup](bug-restore-refuses-sound-backups.md)
+- [An old disk that skipped a split, and restarted, voted too early](bug-skipped-split.md)
+- [A restart just after a recovery and a split used a revision twice](bug-stamp-reused-after-a-split.md)
+- [Connections with no certificate could stop a node](bug-strangers.md)
+- [A leader that was paused for 0.3 s stalled its keys for 3 s](bug-waking-leader.md)
+
+### Fixed in part
+
+- [A reader that was frozen with its clocks kept its lease](bug-frozen-reader.md)
+- [A retained revision is lost with the only replicas that have it](bug-history-on-one-replica.md)
+- [`init` founded a second cluster beside a silent majority](bug-init-founds-a-second-cluster.md)
+- [Nodes waited for ever for `join` nodes that had been removed](bug-join-nodes-gone.md)
+- [`restore` and `merge` put keys in sites that their policy bars](bug-keys-in-barred-sites.md)
+- [One wrong wall clock moved the cluster's time, and a restore left it apart](bug-one-wrong-clock.md)
+- [Revisions can go back after `recover`](bug-revisions-after-recovery.md)
+- [Contention on some keys made a node refuse others](bug-throttle-contention.md)
+- [Writes were acknowledged on one disk, in a new cluster and after `recover`](bug-writes-on-one-disk.md)
+
+### Not fixed
+
+- [`/api/advance` accepts a revision that breaks the cluster time for good](bug-advance-too-far.md)
+- [After a flood behind a thin link, one failure stops writes until a voter has caught up](bug-background-voter.md)
+- [The dashboard's test once could not start its browser](bug-browser-start.md)
+- [Reads that are cancelled leak the memory for answers](bug-cancelled-reads.md)
+- [With certificates, a wrong wall clock keeps a node from starting](bug-certificate-clock.md)
+- [`chaos` passes a store that acknowledges writes without waiting for its readers](bug-chaos-stale-readers.md)
+- [One client takes a node past its memory limit](bug-client-memory.md)
+- [The tests of thin links pass on an eased workload, and on chosen seeds](bug-eased-tests.md)
+- [The failover of many groups feeds on itself when processors are short](bug-election-storm.md)
+- [Nodes that `recover` gave up can serve behind a cut](bug-given-up-nodes-serve.md)
+- [In a total outage `groups` and `/readyz` say that all is well](bug-hidden-outage.md)
+- [A later boot can have a lower request incarnation](bug-incarnation-wrap.md)
+- [A sweep that a crash cuts short is never finished](bug-interrupted-sweep.md)
+- [Keys that share their first 256 bytes are never split](bug-long-prefix.md)
+- [Neighbours that merge together freeze keys for as long as the chain takes](bug-merge-chain.md)
+- [While a site is cut off, `merge` hangs for 30 s and names no node](bug-merge-in-a-cut.md)
+- [One client stalls the others for 2 to 25 s](bug-one-client-stalls.md)
+- [Two gaps in policies: a group that waits replaces no voter, and the system group ignores `two-sites`](bug-policy-waits.md)
+- [Range deletes take memory without bound, and again at every start](bug-range-delete-memory.md)
+- [A refill starts hundreds of moves at once, and a pin waits behind them](bug-refill-burst.md)
+- [The size of a transaction's answer is judged on something other than the transaction](bug-rehearsal.md)
+- [A restart while another of three voters is down stops the group](bug-restart-outage.md)
+- [The simulation's seeds never have many groups, or time a voter in the background](bug-seed-gaps.md)
+- [`check` takes 0.4 s for each group, however empty](bug-slow-check.md)
+- [Writes wait without bound on a node with a small share of the revisions](bug-small-slot.md)
+- [A far node's change of policy waits for as long as nearer nodes make others](bug-starved-policy-change.md)
+- [A switch sticks for minutes, while a replica starves in the background](bug-stuck-switch.md)
+- [With no fault, a site behind a thin link fails thousands of requests](bug-thin-site.md)
 
 ## Found by the simulation
 
@@ -108,6 +186,8 @@ Timed seeds alone catch numbers 15 to 19.
     and what is left. `TestHotKeysHoldNobodyUp` and `TestGoodputLevelsOff` in `lab/sim/contention_test.go`.
 
 ## Open
+
+The README's [known issues](../README.md#known-issues) list the open bugs that have [a file](#one-file-each). These older observations have none, and no test.
 
 - **A large cluster that is starved of CPU can collapse.** 255 processes with a third of a core each lost their leaders at night.
   See [scale.md](scale.md#100-255-and-1000-processes).
