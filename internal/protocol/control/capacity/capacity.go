@@ -79,10 +79,11 @@ func (l *Learner) Update(now clock.Instant, sites []plan.Site, self plan.NodeID,
 		e.follow(first)
 		return e.update(elapsed, rate, seen)
 	}
-	return Link{
-		In:  update(&l.in, first.In, fullIn, func(r *Report) Rate { return r.In }),
-		Out: l.out.presume(l.in.capacity, update(&l.out, first.Out, fullOut, func(r *Report) Rate { return r.Out })),
-	}
+	in := update(&l.in, first.In, fullIn, func(r *Report) Rate { return r.In })
+	out := update(&l.out, first.Out, fullOut, func(r *Report) Rate { return r.Out })
+	// Catching up in the background fills a downlink without a queue. So it may well have carried all of its capacity,
+	// and only a good deal more tells against the presumption.
+	return Link{In: l.in.presume(l.out.capacity, disproved, in), Out: l.out.presume(l.in.capacity, 1, out)}
 }
 
 // sum returns a site's rate in one direction, and what a queue would be a sign of.

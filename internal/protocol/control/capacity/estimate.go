@@ -102,9 +102,10 @@ func (e *estimate) update(elapsed time.Duration, r Rate, seen sign) Pipe {
 }
 
 // presume returns p, or if that has no limit, one with the capacity of the other direction. Most links are as wide one
-// way as the other, and it takes a flood of seconds to find out. A link that has lately carried more is not one of them.
-func (e *estimate) presume(capacity float64, p Pipe) Pipe {
-	if p.Known() || capacity == 0 || e.peak > capacity {
+// way as the other, and it takes a flood of seconds to find out. A link that has lately carried more, by some
+// factor, is not one of them.
+func (e *estimate) presume(capacity, factor float64, p Pipe) Pipe {
+	if p.Known() || capacity == 0 || e.peak > factor*capacity {
 		return p
 	}
 	return Pipe{Capacity: capacity, Used: e.used, Presumed: true}

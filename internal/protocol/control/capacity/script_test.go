@@ -52,11 +52,12 @@ func (c *cluster) describe() string {
 	for _, site := range sites {
 		link := c.learners[0].Link(site)
 		for i, p := range []Pipe{link.In, link.Out} {
+			direction := []string{"in", "out"}[i]
 			if p.Presumed {
-				fmt.Fprintf(&out, "%s out: presumed %.0f, used %.0f\n", site, p.Capacity/mb, p.Used/mb)
+				fmt.Fprintf(&out, "%s %s: presumed %.0f, used %.0f\n", site, direction, p.Capacity/mb, p.Used/mb)
 			} else if p.Known() {
 				fmt.Fprintf(&out, "%s %s: capacity %.0f, used %.0f, pressure %d, pace %.1f\n",
-					site, []string{"in", "out"}[i], p.Capacity/mb, p.Used/mb, p.Pressure, p.Pace/mb)
+					site, direction, p.Capacity/mb, p.Used/mb, p.Pressure, p.Pace/mb)
 			}
 		}
 	}
