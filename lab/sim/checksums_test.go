@@ -430,3 +430,76 @@ func TestAnOperatorSettlesADisputeThatHasLeftANeededVoterBehind(t *testing.T) {
 		return errors.New("the dispute has not been settled")
 	})
 }
+
+// dispute damages nodes 2 and 3, each in its own way, and has a check find that.
+func (s *script) dispute() {
+	s.damage(2)
+	s.damage(3)
+	s.checkPeriodically()
+	s.sleep(3 * time.Second)
+}
+
+// Node 2 is rebuilt from node 1, so the two are no majority to clear node 3.
+func TestAnOperatorSettlesADisputeWhileOnePartyIsDown(t *testing.T) {
+	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
+	s.dispute()
+	s.crash(s.byID[3])
+	s.endChecks()
+	s.sleep(3 * time.Second)
+	s.settleDisputes()
+	s.sleep(5 * time.Second)
+	s.checkPeriodically()
+	s.aim(fragile, everyoneReads(2, 1, 2, 3))
+	s.sleep(5 * time.Second)
+	if !s.fragileReplica(2).Leads() {
+		t.Fatal("the script has not had node 2 lead")
+	}
+	s.put(2, 0, bound)
+	s.expectValue(2, "sound")
+
+	s.boot(s.byID[3], false)
+	s.sleep(5 * time.Second)
+	s.endChecks()
+	s.expectRebuilt(3)
+}
+
+// A group that serves nobody looks idle, and so fit to be merged.
+func TestADisputeDoesNotSpreadByAMerge(t *testing.T) {
+	for name, disputedOnLeft := range map[string]bool{"on the left": true, "on the right": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
+			cut, sound := keyName(2), 3
+			if !disputedOnLeft {
+				cut, sound = fragile, 0
+			}
+			p := s.byID[1].process
+			s.order(func(done func(error)) { p.host.Split(cut, done) })
+			s.sleep(time.Second)
+			s.dispute()
+			p.input(func() { p.host.Merge(cut, func(error) {}) })
+			s.sleep(10 * time.Second)
+			s.put(1, sound, bound)
+			s.trust(1)
+			p.input(func() { p.host.Merge(cut, func(error) {}) })
+			s.sleep(5 * time.Second)
+			if !s.fragileReplica(1).State().Span.Contains(keyName(sound)) {
+				t.Error("the groups are not merged once the dispute has been settled")
+			}
+		})
+	}
+}
+
+func TestARecoveryFromOneSideOfADisputeSaysSo(t *testing.T) {
+	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
+	s.dispute()
+	s.endChecks()
+	spans := s.recoverFrom(s.byID[1], s.byID[2])
+	for _, span := range spans {
+		if span.Damaged != span.Keys.Contains(fragile) {
+			t.Errorf("the operator is told %+v", span)
+		}
+	}
+	if len(spans) == 0 {
+		t.Error("nothing has been recovered")
+	}
+}
