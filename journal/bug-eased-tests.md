@@ -6,6 +6,7 @@
   `sim.TestTheOutpostSurveyAsFirstWrittenRecovers` puts them back, and the store does not return to its quiet level. Even as it stands, at a tenth of its rate and half its length,
   the workload fails 17 requests on seed 1.
 - **Each test in `lab/sim/collapse_test.go` runs one seed.** The far leader fails on 3 of 16 (`TestAFarLeaderLeavesOnEverySeed`), and the import on 2 of 8
-  (`TestAnImportLeavesNoThinSiteBehindOnOtherSeeds`). On seed 3 the bloated hub has a quiet mean of 24.5 ms against a limit of 21.4 (`TestABloatedHubKeepsItsMeansOnAnotherSeed`).
+  (`TestAnImportLeavesNoThinSiteBehindOnOtherSeeds`). On seed 3 the bloated hub had a quiet mean of 24.5 ms against a limit of 21.4 (`TestABloatedHubKeepsItsMeansOnAnotherSeed`).
+  Since [one cause was mended](bug-unknown-downlink.md) it fails 1 seed of 16, and that entry has later figures for the other two.
 
 What a seed does changes with every change to the protocol, so these tests only log their outcome. One that passes does not show that the bug is gone.
