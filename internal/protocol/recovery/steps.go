@@ -104,7 +104,7 @@ func (d *decision) unsettled() *piece {
 	for i, p := range d.pieces {
 		switch {
 		case p.working:
-			if !d.groups[p.id].led() {
+			if !d.groups[p.id].led() && !d.blocks(p) {
 				return p
 			}
 		case p.left:
@@ -117,6 +117,29 @@ func (d *decision) unsettled() *piece {
 		}
 	}
 	return nil
+}
+
+// blocks reports whether a working group can commit nothing until some other has been rebuilt. It needs a voter that has
+// missed the split which made it. That one's replica from before the split is sealed, and is in the way of any snapshot.
+func (d *decision) blocks(p *piece) bool {
+	free := d.survivors
+	for _, f := range d.forced {
+		if f.source == nil {
+			continue
+		}
+		for _, r := range d.groups[f.source.Group].replicas {
+			stays := f.source.Plans[0].Replicas.Has(r.Node) && !p.span.Contains(r.Span.Start)
+			if stays && r.Span.Overlaps(p.span) {
+				free = free.Without(r.Node)
+			}
+		}
+	}
+	best := d.groups[p.id].replicas[0]
+	short := func(voters plan.Nodes) bool {
+		left := slices.DeleteFunc(slices.Clone(free), func(id plan.NodeID) bool { return !voters.Has(id) })
+		return len(voters) > 0 && len(left) < voters.Majority()
+	}
+	return short(best.Plans[best.InForce].Voters) || short(best.Plans[best.InForce].Outgoing)
 }
 
 // A forcing is a Force, and the node that is to carry it out.
