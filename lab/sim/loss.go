@@ -139,14 +139,18 @@ func (l *loss) withUnlogged(p *process, key int, chain []version, gcThreshold kv
 		known := slices.ContainsFunc(chain, func(other version) bool { return other.revision == v.revision })
 		// Below the GC threshold the version before may be gone, but a put still shows by its own revision.
 		made = made && v.revision > gcThreshold || held.exists && held.record.Modified == v.revision
+		// A delete there shows only in that the key is gone at the threshold.
+		if before := chain[at(chain, v.revision)]; v.revision <= gcThreshold && before.exists && l.operation(v.writer).deletes(key) {
+			then, _ := madeAt(p, key, gcThreshold)
+			made = made || !then.exists
+		}
 		if made && !known && l.operation(v.writer).writes(key) {
 			v.exists, v.record = held.exists, held.record
-			chain = append(chain, v)
+			chain = slices.Insert(chain, at(chain, v.revision)+1, v)
 			p.counts["version from an unapplied log"]++
 			l.disturb(&l.keys[key], v)
 		}
 	}
-	slices.SortStableFunc(chain, func(a, b version) int { return cmp.Compare(a.revision, b.revision) })
 	return chain
 }
 
@@ -221,6 +225,11 @@ func (l *loss) operation(id int) *operation {
 func (o *operation) writes(key int) bool {
 	changes := func(s step) bool { return s.kind != kv.OpRange && s.covers(key) }
 	return slices.ContainsFunc(slices.Concat(o.then, o.els), changes)
+}
+
+func (o *operation) deletes(key int) bool {
+	deletes := func(s step) bool { return s.kind == kv.OpDelete && s.covers(key) }
+	return slices.ContainsFunc(slices.Concat(o.then, o.els), deletes)
 }
 
 // flagged reports whether every announcement about a key said that a write at a revision may be lost.
