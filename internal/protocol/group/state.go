@@ -70,6 +70,7 @@ type State struct {
 	Right    plan.GroupID // the group that starts at Span.End, if it could be merged into this one
 	Declined plan.Epoch   // Right will never be merged as frozen in this epoch, or an earlier one
 	FrozenAt Position     // zero unless frozen
+	Voided   kv.Revision  // the highest stamp since the freeze. It closes nothing, but later stamps are above it
 	SplitAt  Position     // of its last split, if any
 
 	Closer Closer // the last that a Lead has named
@@ -119,7 +120,9 @@ func (s *State) Apply(store kv.Writer, e Entry, footprint kv.Footprint) error {
 	closed := s.Closed
 	err := s.apply(store, e, footprint)
 	if _, froze := e.Command.(*Freeze); !s.Frozen() || froze && s.FrozenAt == s.Applied {
-		s.Closed = max(s.Closed, e.Stamp)
+		s.Closed, s.Voided = max(s.Closed, e.Stamp), 0
+	} else {
+		s.Voided = max(s.Voided, e.Stamp)
 	}
 	if len(s.Losses) > 0 && s.Losses[0].Expired(s.Closed) {
 		s.Remember()
@@ -238,5 +241,6 @@ func (s *State) Code(c *codec.Coder) {
 	codec.Uints(c, 20, &s.Sources)
 	codec.Values(c, 24, &s.Losses)
 	codec.Optional(c, 25, &s.Exhausted)
+	codec.Int(c, 26, &s.Voided)
 	c.Require(!s.Span.Empty() && len(s.Plan.Voters) > 0)
 }

@@ -202,6 +202,6 @@ func restart(state *group.State, order Force, part Part, self plan.NodeID) {
 	state.ID, state.Right, state.Applied = part.Group, part.Right, order.Start
 	state.Closed, state.Closer = max(state.Closed, order.Closed), group.Closer{} // that is above all that it closed
 	state.LastWrite = state.Closed                                               // so that no answer has a lower revision than a lost write had
-	state.FrozenAt, state.SplitAt = group.Position{}, group.Position{}
+	state.FrozenAt, state.SplitAt, state.Voided = group.Position{}, group.Position{}, 0
 	state.Diverged, state.Secondhand, state.Comparison = false, false, group.Comparison{}
 }

@@ -169,9 +169,9 @@ func (r *Replica) Closed(wanted kv.Revision) kv.Revision {
 	return max(r.state.Closed, r.closing.Revision)
 }
 
-// NewestStamp returns the highest revision that the state has closed, or that an unapplied entry would close.
+// NewestStamp returns the highest revision that the state has closed, or that any entry has been stamped with.
 func (h *history) NewestStamp() kv.Revision {
-	newest := h.state.Closed
+	newest := max(h.state.Closed, h.state.Voided)
 	for _, e := range h.tail.entries {
 		newest = max(newest, e.Stamp)
 	}

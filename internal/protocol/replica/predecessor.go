@@ -15,8 +15,8 @@ import (
 const deposeEvery = 100 * time.Millisecond
 
 // A predecessor is the last closer that a new leader's log names. It may have closed revisions that are in no log, and
-// may still be closing more. Earlier closers do not matter. Each Lead is stamped above the one before, unless the
-// group was frozen, and no replica uses a closing once it has applied an entry of a later term.
+// may still be closing more. Earlier closers do not matter. Each Lead is stamped above the one before,
+// and no replica uses a closing once it has applied an entry of a later term.
 //
 // There are two ways to a bound on what it has closed. If it is alive it steps down and says. Otherwise the voters refuse
 // its session and say what they had granted, which affects all the groups that it leads.
