@@ -41,12 +41,12 @@ var bugs = []bug{
 	},
 	{
 		"outstay-short-grant", "protocol/lease/lease.go",
-		"l.Granted.Add(l.Term*heldPercent/100)",
-		"l.Granted.Add(2 * MaxTerm)",
+		"latest.Add(l.Term*heldPercent/100)",
+		"latest.Add(2 * MaxTerm)",
 	},
 	{
 		"lease-never-lapses", "protocol/lease/lease.go",
-		"t.clock.Now() < p.heldUntil",
+		"t.clock.Latest() < p.heldUntil",
 		"p.heldUntil != 0",
 	},
 	{
