@@ -107,6 +107,10 @@ func (c *consensus) receiveRaft(from plan.NodeID, m *wire.Raft) {
 	case raftpb.MsgAppResp:
 		c.step(from, m)
 		if f := c.lead.follower(from); f != nil && m.Term == c.Term() {
+			if f.Forgot(c.node.Peers.Nonce(from), m) {
+				c.StepDown() // a match never falls within a term, so only a new one can send it those entries again
+				return
+			}
 			f.Acknowledged(m)
 			f.LacksBelow = m.LacksBelow
 		}

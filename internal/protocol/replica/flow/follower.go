@@ -25,6 +25,9 @@ type Follower struct {
 
 	LacksBelow kv.Revision // as in its last answer to an append
 
+	boot      uint32 // the nonce of its node's boot that last answered
+	inherited uint64 // how far earlier boots had acknowledged the log
+
 	window
 	due uint64 // entries up to here are sent at once, and later ones may wait for the next tick
 	lag lag
@@ -49,6 +52,15 @@ type Follower struct {
 
 // Match returns how far the follower has acknowledged the log, in this term.
 func (f *Follower) Match() uint64 { return f.match }
+
+// Forgot must be given each answer to an append before Acknowledged is, with the boot that sent it. It reports whether
+// the follower lacks an entry that an earlier boot acknowledged, which shows that it is on an old disk.
+func (f *Follower) Forgot(boot uint32, m *wire.Raft) bool {
+	if boot != f.boot {
+		f.boot, f.inherited = boot, f.match
+	}
+	return m.Reject && m.RejectHint < f.inherited
+}
 
 // Lag returns how far the follower is behind the end of the log, its round trip included, and whether it counts as
 // caught up.
