@@ -22,7 +22,7 @@ It is only *missing* if the machine is empty. Missing voters are excused only wh
 the voters, incoming or outgoing. Every majority then has a voter that reports. That excuses one of four or five, and none of three.
 
 The message of the wait ends with the command that gives the disk up. The waiting nodes pass it to the empty one, whose log and `/readyz` used to
-advise `shapeshift init`.
+advise `shapeshift init`. They do so only [once the wait has lasted](bug-needless-recovery-advice.md).
 
 ## The tests
 

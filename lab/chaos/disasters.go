@@ -122,20 +122,27 @@ func (in *injector) returnEmptyAndFirst(ctx context.Context, f history.Fault) er
 }
 
 // giveUpDisk waits until a node with an empty disk serves. If it asks for a recovery instead, that is run. No write is
-// excused by it, since every other disk is sound.
+// excused by it, since every other disk is sound. A recovery that fails is run again only if the node still asks.
 func (in *injector) giveUpDisk(ctx context.Context, node cluster.Node) error {
-	const patience = 5 * time.Second // for the groups that can do without the disk
+	patience := 5 * time.Second // for the groups that can do without the disk
+	var refused error
 	for {
 		waiting, cancel := context.WithTimeout(ctx, patience)
 		err := in.lab.WaitReady(waiting, node.Name)
 		cancel()
-		if err == nil || ctx.Err() != nil {
-			return err
+		if err == nil {
+			return nil
+		} else if ctx.Err() != nil {
+			return errors.Join(refused, err)
 		}
 		why := Admin(node.Admin).Get(ctx, "nodes", new(any))
 		if why != nil && strings.Contains(why.Error(), "`shapeshift recover --lost "+node.Name+"`") {
 			order := newOrder("recover", map[string]any{"lost": []string{node.Name}, "apply": true})
-			return in.insist(ctx, in.adminOutside([]string{node.Site}), order)
+			change := in.load.carryOut(ctx, in.adminOutside([]string{node.Site}), order)
+			if change.Error == "" {
+				return nil
+			}
+			refused, patience = errors.New(change.String()), time.Second
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
@@ -28,7 +30,7 @@ type diskQuery struct {
 	Cluster uint64
 	ID      plan.NodeID
 	Name    string
-	Wait    string // the caller's, explained
+	Wait    string // the caller's, explained; empty until it has outlasted the finding that the disk is not there
 }
 
 // Code implements codec.Value.
@@ -49,33 +51,59 @@ func (a *diskAnswer) Code(c *codec.Coder) { codec.Bool(c, 1, &a.Old) }
 
 // A diskWanted is what a node with no disk has been told by the members that are waiting for it.
 type diskWanted struct {
-	mu                  sync.Mutex
-	why                 string
-	since, at, loggedAt time.Time
+	mu                     sync.Mutex
+	why                    string
+	calledAt, at, loggedAt time.Time // at is of the last call that said why
 }
 
 // note records a call, and reports whether the wait is due to be logged.
 func (w *diskWanted) note(why string, now time.Time) (due bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if now.Sub(w.at) > emptyCheckTimeout+emptyCheckInterval {
-		w.since = now
+	if w.calledAt = now; why == "" {
+		return false
 	}
 	w.why, w.at = why, now
-	if due = now.Sub(w.since) >= waitLoggedAfter && now.Sub(w.loggedAt) >= waitReminderEvery; due {
+	if due = now.Sub(w.loggedAt) >= waitReminderEvery; due {
 		w.loggedAt = now
 	}
 	return due
 }
 
-// reason returns what the members are waiting for, or "" if they have stopped calling.
-func (w *diskWanted) reason() string {
+// reason returns what the node is waiting for, or nil if the members have stopped calling.
+func (w *diskWanted) reason(now time.Time) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if time.Since(w.at) > 2*emptyCheckTimeout {
+	switch {
+	case now.Sub(w.at) <= 2*emptyCheckTimeout:
+		return errors.New("the node is waiting to join its cluster, which needs its old disk: " + w.why)
+	case now.Sub(w.calledAt) <= 2*emptyCheckTimeout:
+		return errors.New("the node is waiting to join its cluster, whose members are checking their disks")
+	}
+	return nil
+}
+
+// A diskCalls is since when each of the members that a node awaits has been known to have no disk.
+type diskCalls map[plan.NodeID]time.Time
+
+// advice returns what to tell such a member's operator. There is nothing until the wait has lasted, since the finding
+// may well end it. It names all who are awaited, as others may just be booting, and a recovery must name them all.
+func (c diskCalls) advice(id plan.NodeID, awaited plan.Nodes, members *membership.View, now time.Time) string {
+	if since, found := c[id]; !found || now.Sub(since) < waitLoggedAfter {
 		return ""
 	}
-	return w.why
+	return members.Explain(plan.Blocker{Kind: plan.DiskCheck, Nodes: awaited})
+}
+
+// next returns the record after a round of calls, which found some of the awaited to have no disk.
+func (c diskCalls) next(awaited plan.Nodes, found []bool, now time.Time) diskCalls {
+	next := diskCalls{}
+	for i, id := range awaited {
+		if found[i] {
+			next[id] = cmp.Or(c[id], now)
+		}
+	}
+	return next
 }
 
 func (l *incarnation) answerEmpty(data []byte) ([]byte, error) {
@@ -100,6 +128,7 @@ func (l *incarnation) answerEmpty(data []byte) ([]byte, error) {
 func (l *incarnation) excuseEmpty(running *loop.Loop) {
 	ticker := time.NewTicker(emptyCheckInterval)
 	defer ticker.Stop()
+	var diskless diskCalls
 	for {
 		select {
 		case <-ticker.C:
@@ -107,23 +136,26 @@ func (l *incarnation) excuseEmpty(running *loop.Loop) {
 			return
 		}
 		var calls sync.WaitGroup
-		for _, id := range running.Status().Awaited {
-			calls.Go(func() { l.excuseIfEmpty(running, id) })
+		awaited := running.Status().Awaited
+		found := make([]bool, len(awaited))
+		for i, id := range awaited {
+			advice := diskless.advice(id, awaited, running.Membership(), time.Now())
+			calls.Go(func() { found[i] = l.excuseIfEmpty(running, id, advice) })
 		}
 		calls.Wait()
+		diskless = diskless.next(awaited, found, time.Now())
 	}
 }
 
-func (l *incarnation) excuseIfEmpty(running *loop.Loop, id plan.NodeID) {
+func (l *incarnation) excuseIfEmpty(running *loop.Loop, id plan.NodeID, advice string) (found bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), emptyCheckTimeout)
 	defer cancel()
-	members := running.Membership()
-	m, _ := members.Member(id)
-	q := diskQuery{l.clusterID(), id, m.Name, members.Explain(plan.Blocker{Kind: plan.DiskCheck, Nodes: plan.Nodes{id}})}
+	m, _ := running.Membership().Member(id)
+	q := diskQuery{l.clusterID(), id, m.Name, advice}
 	var answer diskAnswer
 	response, err := l.caller(aboutEmptyDisk)(ctx, m.Peer, codec.Marshal(&q))
 	if err != nil || codec.Unmarshal(response, &answer) != nil {
-		return
+		return false
 	}
 	excuse := (*host.Host).ExcuseEmpty
 	if answer.Old {
@@ -135,4 +167,5 @@ func (l *incarnation) excuseIfEmpty(running *loop.Loop, id plan.NodeID) {
 		excuse(h, id)
 		done(nil)
 	})
+	return true
 }
