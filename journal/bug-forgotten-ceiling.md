@@ -20,7 +20,7 @@ rollback check: one of four or five, and none of three. No clock appears, and `s
 **Cost.** Heartbeats gain two fields and revocations two, which are sent only to and by a node in doubt. An older node ignores them, and is believed as before.
 If a voter fails within a few heartbeats of another's restart, its group may have to wait for it, as it would have had it failed a moment sooner.
 The same holds later, if the restarted voter has not heard from some peer ever since, and never heard from the failed leader's boot either.
-Starting the failed node ends the wait, and so does `shapeshift recover`.
+Starting the failed node ends the wait, and so does `shapeshift recover`. The leader [says so](bug-silent-ceiling-wait.md).
 
 **What failed.** The first two were dropped on paper.
 

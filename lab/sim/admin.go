@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -100,15 +101,44 @@ func (o *operator) showEmpty(m *machine, boots int) {
 		if m.boots != boots {
 			return
 		}
-		id := m.disk.id
-		for _, other := range o.machines {
-			if p := other.process; p != nil && p.host.Status().Awaited.Has(id) {
-				o.counts["empty disk found"]++
-				p.input(func() { p.host.ExcuseEmpty(id) })
-			}
+		if told := o.tellAwaiting(m.disk.id, (*host.Host).ExcuseEmpty); told > 0 {
+			o.counts["empty disk found"] += told
 		}
 		o.showEmpty(m, boots)
 	})
+}
+
+// rejoinWhenSpared does as a node does that has found its disk old. It says so to those who call it, and gets a new ID
+// only once every group works without the old one.
+func (o *operator) rejoinWhenSpared(m *machine) {
+	id := m.disk.id
+	m.disk.setAside = true
+	var try func()
+	try = func() {
+		if m.disk.id != id || m.disk.lost {
+			return
+		}
+		o.after(500*time.Millisecond, try)
+		o.tellAwaiting(id, (*host.Host).ExcuseOld)
+		o.census(pick(o.world, o.machines...).process, keys.System.Start, nil, func(groups []wire.GroupStatus) {
+			needs := func(g wire.GroupStatus) bool { return g.Blocker.Kind.Down() || !g.Spares(id, o.members) }
+			if m.disk.id == id && !m.disk.lost && !slices.ContainsFunc(groups, needs) {
+				o.rejoin(m)
+			}
+		})
+	}
+	try()
+}
+
+// tellAwaiting stands in for the calls that a node makes to the members that it awaits. It returns how many called.
+func (c *cluster) tellAwaiting(id plan.NodeID, excuse func(*host.Host, plan.NodeID)) (told int) {
+	for _, m := range c.machines {
+		if p := m.process; p != nil && p.host.Status().Awaited.Has(id) {
+			told++
+			p.input(func() { excuse(p.host, id) })
+		}
+	}
+	return told
 }
 
 // decommission drains a machine or switches it off, and removes it as soon as that is allowed. Its

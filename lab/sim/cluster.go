@@ -30,6 +30,9 @@ type cluster struct {
 	checks   checks
 	tuning   tuning
 	skew     skew
+
+	// rejoinOld gives a new ID to a machine that has stopped on finding its disk old. In a script it does so at once.
+	rejoinOld func(*machine)
 }
 
 // A machine outlives the processes that run on it, and the IDs that they have.
@@ -59,6 +62,8 @@ type disk struct {
 	lost    bool // to a disaster: nothing boots from it, and a recovery fences it
 	unseen  bool // likewise, but other nodes may be unable to tell
 
+	setAside bool // its node has found it old, and is asking for a new ID
+
 	// otherSyncs is added to the count of syncs that peers see, as if the copy had had a life of its own meanwhile.
 	otherSyncs uint64
 }
@@ -70,6 +75,7 @@ func (d disk) clone() disk {
 
 func newCluster(w *world, s *scenario) *cluster {
 	c := &cluster{world: w, scenario: s, byID: make(map[plan.NodeID]*machine), members: new(membership.View)}
+	c.rejoinOld = c.rejoin
 	c.tuning.restore()
 	for site, nodes := range s.sites {
 		for range nodes {
@@ -108,6 +114,11 @@ func (c *cluster) enrol(m *machine) {
 	})
 	c.byID[id] = m
 	m.disk = disk{fs: vfs.NewCrashableMem(), id: id, members: next}
+}
+
+func (c *cluster) rejoin(m *machine) {
+	c.enrol(m)
+	c.boot(m, false)
 }
 
 // retired reports whether an ID belongs to a disk that has been lost.

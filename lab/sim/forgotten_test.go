@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -110,13 +111,7 @@ func TestAnOldDiskThatSkipsASplitElectsNobodyWhoLacksAWrite(t *testing.T) {
 }
 
 // excuse tells the nodes that are waiting for a member that its machine has an empty disk.
-func (s *script) excuse(id plan.NodeID) {
-	for _, m := range s.machines {
-		if p := m.process; p != nil && p.host.Status().Awaited.Has(id) {
-			p.input(func() { p.host.ExcuseEmpty(id) })
-		}
-	}
-}
+func (s *script) excuse(id plan.NodeID) { s.tellAwaiting(id, (*host.Host).ExcuseEmpty) }
 
 // giveUp has every running node fence some members, as a recovery does first.
 func (s *script) giveUp(lost ...plan.NodeID) {

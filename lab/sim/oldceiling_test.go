@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	events "github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -138,4 +140,58 @@ func TestGivingUpAnEmptyDiskEndsTheWaitForItsCeiling(t *testing.T) {
 	s.giveUp(1)
 	s.sleep(3 * time.Second)
 	s.put(3, 0, bound)
+}
+
+// silentOnceElected cuts the power. Node 1, which led, is the only one elected afterwards, and the last voter fails before
+// it has spoken of ceilings. Every rollback check has passed by then, and everybody is still in doubt, since one more
+// node is down.
+func silentOnceElected(t *testing.T, voters ...plan.NodeID) (_ *script, silent plan.NodeID) {
+	s, silent := newScript(t, len(voters)+1), voters[len(voters)-1]
+	s.ownedBy(voters...)
+	s.put(1, 0, bound)
+	for _, m := range s.machines {
+		s.crash(m)
+	}
+	mend := s.network.censor(func(to *machine, m wire.Message) bool {
+		if beat, ok := m.(*wire.Heartbeat); ok {
+			beat.Lease.Revoked = nil // as if those answers were late
+		}
+		r, ok := m.(*wire.Raft)
+		return ok && raftpb.MessageType(r.Type) == raftpb.MsgPreVote && to.disk.id == 1
+	})
+	s.bootAll(voters...)
+	s.sleep(4 * time.Second)
+	s.crash(s.byID[silent])
+	s.sleep(100 * time.Millisecond)
+	mend()
+	s.sleep(2 * time.Second)
+	return s, silent
+}
+
+// A node calls only the members that it says it awaits, so a wait that it keeps to itself would never end.
+func TestALeaderSaysWhoseWordOnCeilingsItAwaits(t *testing.T) {
+	three, five := []plan.NodeID{1, 2, 3}, []plan.NodeID{1, 2, 3, 4, 5}
+	for name, story := range map[string]struct {
+		voters []plan.NodeID
+		end    func(*script, plan.NodeID)
+	}{
+		"found old":            {three, func(s *script, id plan.NodeID) { s.tellAwaiting(id, (*host.Host).ExcuseOld) }},
+		"one of five is empty": {five, (*script).excuse},
+		"given up":             {three, func(s *script, id plan.NodeID) { s.giveUp(id) }},
+		"started again":        {five, func(s *script, id plan.NodeID) { s.bootAll(id) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, silent := silentOnceElected(t, story.voters...)
+			status, want := s.byID[1].process.host.Status(), plan.Blocker{Kind: plan.DiskCheck, Nodes: plan.Nodes{silent}}
+			if !slices.ContainsFunc(status.Blocked, func(b host.Blocked) bool { return b.Equal(want) }) {
+				t.Errorf("the leader waits for %v, not for %v", status.Blocked, want)
+			}
+			if evictions := status.Events.Total(events.Eviction); evictions > 2 {
+				t.Errorf("the leader has logged %d evictions of its own earlier boot", evictions)
+			}
+			story.end(s, silent)
+			s.sleep(3 * time.Second)
+			s.put(2, 0, bound)
+		})
+	}
 }

@@ -62,7 +62,7 @@ type pause struct {
 
 // boot starts a process on a machine that has none.
 func (c *cluster) boot(m *machine, founds bool) {
-	if m.process == nil && !m.disk.lost {
+	if m.process == nil && !m.disk.lost && !m.disk.setAside {
 		c.start(m, founds)
 	}
 }
@@ -376,8 +376,7 @@ func (p *process) Fail(err error) {
 	p.after(0, func() {
 		if m.process == p {
 			p.crash(m)
-			p.enrol(m)
-			p.boot(m, false)
+			p.rejoinOld(m)
 		}
 	})
 }

@@ -79,8 +79,10 @@ func serveEveryKey(c *clients) {
 }
 
 // allServe returns why not every node takes clients, or nil if all do.
-func (c *cluster) allServe() error {
-	for _, m := range c.machines {
+func (c *cluster) allServe() error { return c.serve(c.machines) }
+
+func (c *cluster) serve(machines []*machine) error {
+	for _, m := range machines {
 		if p := m.process; p == nil || !p.host.Serving() || p.pause.until > c.now || p.pause.midIteration > 0 {
 			return fmt.Errorf("node %d does not serve", m.disk.id)
 		}

@@ -117,17 +117,18 @@ func rollBackBehindARemoval(n *nemesis, _ []*machine, _ time.Duration) {
 // that records it. An operator runs that only once everything else has been mended for a while.
 func (n *nemesis) giveUpRemoved(calmFor time.Duration) {
 	const every, patience = 500 * time.Millisecond, 3 * time.Second
-	if n.over() != nil || n.allServe() != nil {
+	members := slices.DeleteFunc(slices.Clone(n.machines), func(m *machine) bool { return m.disk.setAside })
+	if n.over() != nil || n.serve(members) != nil {
 		calmFor = 0
 	}
 	var awaited []plan.NodeID
-	for i := 0; calmFor >= patience && i < len(n.machines); i++ {
-		awaited = append(awaited, n.machines[i].process.host.Status().Awaited...)
+	for i := 0; calmFor >= patience && i < len(members); i++ {
+		awaited = append(awaited, members[i].process.host.Status().Awaited...)
 	}
 	for _, id := range plan.NewNodes(awaited...) {
 		if n.members.Removed(id) {
 			n.note("removed voter given up", "n%d", id)
-			for _, m := range n.machines {
+			for _, m := range members {
 				p := m.process
 				p.input(func() { p.host.ExcuseOld(id) })
 			}

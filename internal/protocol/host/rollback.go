@@ -55,8 +55,8 @@ func (h *Host) ExcuseEmpty(id plan.NodeID) { h.node.Peers.Rollback.NoteEmpty(id)
 // not be removed from the membership otherwise, since that needs every group to be up.
 func (h *Host) ExcuseOld(id plan.NodeID) { h.node.Peers.Rollback.NoteOld(id) }
 
-// witnessesAwaited returns the voters whose reports are wanted by a replica's check, or before the node may
-// vote in a group that it lacks.
+// witnessesAwaited returns the voters whose reports are wanted by a replica's check, by a new leader, or before the
+// node may vote in a group that it lacks.
 func (h *Host) witnessesAwaited(blocked []Blocked) plan.Nodes {
 	awaited := h.absent.Awaited()
 	for _, b := range blocked {

@@ -241,6 +241,9 @@ func (t *Table) endedFor(holder *peer) plan.Session {
 func (t *Table) Evict(node plan.NodeID, session plan.Session) (first bool) {
 	p := t.peer(node)
 	first = session > p.refused
+	if node == t.self {
+		first = session > t.ceilings.refused && session <= t.current
+	}
 	if !t.evicting.Has(node) {
 		t.evicting, p.evict, t.urgent = t.evicting.With(node), 0, true
 	}

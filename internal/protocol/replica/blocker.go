@@ -21,6 +21,8 @@ func (r *Replica) Blocker() plan.Blocker {
 		return plan.Blocker{Kind: plan.DiskCheck, Nodes: r.check.Awaited(r.node, r.known())}
 	case r.Leader() == 0:
 		return plan.Blocker{Kind: plan.NoLeader, Nodes: r.downAmong(p.Voters)}
+	case l != nil && len(l.predecessor.awaited()) > 0:
+		return plan.Blocker{Kind: plan.DiskCheck, Nodes: l.predecessor.awaited()}
 	case l != nil && l.readers.stuck():
 		return plan.Blocker{Kind: plan.ReaderLease, Nodes: r.downAmong(p.Replicas)}
 	case len(r.state.Comparison.Disputed) > 0:

@@ -49,7 +49,29 @@ func (h *history) gone(c group.Closer) bool {
 func (h *history) revoke(c group.Closer) { h.out.Evict(plan.Reader{Node: c.Node, Session: c.Session}) }
 
 // bound returns a revision that the predecessor has closed nothing above, and never will, if one is known.
-func (p *predecessor) bound() (kv.Revision, bool) {
+func (p *predecessor) bound() (kv.Revision, bool) { return p.boundWithout(nil) }
+
+// awaited returns the voters that are down, if it is only for want of their word that no bound is known. Those that are
+// up have then spoken, and are in doubt of their own disks.
+func (p *predecessor) awaited() plan.Nodes {
+	if p == nil || !p.gone(p.Closer) {
+		return nil
+	}
+	if _, known := p.bound(); known {
+		return nil
+	}
+	newest := p.Newest()
+	down := slices.DeleteFunc(p.downAmong(slices.Concat(newest.Voters, newest.Outgoing)), func(id plan.NodeID) bool {
+		return newest.Gone.Has(id) || p.node.Peers.DiskLost(id)
+	})
+	if _, known := p.boundWithout(down); !known {
+		return nil
+	}
+	return down
+}
+
+// boundWithout is what bound would return if some more voters did not have to speak.
+func (p *predecessor) boundWithout(ignored plan.Nodes) (kv.Revision, bool) {
 	switch {
 	case p.Session == 0 || p.hasTold:
 		return p.told, true
@@ -65,7 +87,7 @@ func (p *predecessor) bound() (kv.Revision, bool) {
 		})
 		spare := len(silent)+1 < voters.Majority()
 		return p.node.Leases.Revoked(holder, p.Nonce, voters, func(id plan.NodeID) bool {
-			return newest.Gone.Has(id) || p.node.Peers.DiskLost(id) || spare && silent.Has(id)
+			return newest.Gone.Has(id) || p.node.Peers.DiskLost(id) || spare && silent.Has(id) || ignored.Has(id)
 		})
 	}
 	bound, known := revoked(newest.Voters)
