@@ -8,7 +8,7 @@
 It also named that node alone while others were still booting, and a recovery refuses such a list.
 
 **The fix.** The caller sends advice only once the wait has outlasted the answer, and names all the nodes that it awaits. Until then the empty node says
-that the members are checking their disks. `giveUpDisk` runs a failed recovery again only if the node still asks, within the same time limit.
+that the members are checking their disks. `giveUpDisk` stops repeating a refused recovery once the node serves.
 
 **Test.** `TestAnEmptyNodeAsksForARecoveryOnlyIfTheWaitForItLasts`.
 
