@@ -16,7 +16,7 @@ The leader also logged, hundreds of times a second, that it had evicted itself. 
 the disk was found old, or is one empty disk of four or five. Otherwise the message names the node and `shapeshift recover --lost`.
 
 **Tests.** `TestALeaderSaysWhoseWordOnCeilingsItAwaits`. The seeds gave a node that was found old its new ID at once, which ended everybody's doubt. It now
-tells only those who await it, and rejoins once every group works without it.
+tells only those who await it, and rejoins once every group works without it. Seeds 58, 115 and 240 then failed without the fix.
 
 **Cost.** None. The rule for the bound is the same, and so is `spec/forgotten.pml`.
 

@@ -109,9 +109,10 @@ func (o *operator) showEmpty(m *machine, boots int) {
 }
 
 // rejoinWhenSpared does as a node does that has found its disk old. It says so to those who call it, and gets a new ID
-// only once every group works without the old one.
+// only once every group works without the old one. If a dispute holds that up for long, an operator settles it.
 func (o *operator) rejoinWhenSpared(m *machine) {
-	id := m.disk.id
+	const patience = 30 * time.Second
+	id, since := m.disk.id, o.now
 	m.disk.setAside = true
 	var try func()
 	try = func() {
@@ -120,6 +121,9 @@ func (o *operator) rejoinWhenSpared(m *machine) {
 		}
 		o.after(500*time.Millisecond, try)
 		o.tellAwaiting(id, (*host.Host).ExcuseOld)
+		if o.now-since > patience {
+			o.settleDisputes()
+		}
 		o.census(pick(o.world, o.machines...).process, keys.System.Start, nil, func(groups []wire.GroupStatus) {
 			needs := func(g wire.GroupStatus) bool { return g.Blocker.Kind.Down() || !g.Spares(id, o.members) }
 			if m.disk.id == id && !m.disk.lost && !slices.ContainsFunc(groups, needs) {
