@@ -27,7 +27,8 @@ It lies beside `log/`, so it also notices that directory emptied, or replaced by
 one is ever being written. If neither is sound, that is damage too.
 
 The log and its witness can go back together, as when `*log` is restored. So [the store's witness](bug-manifest-rollback.md) also
-notes how far the log had been synced, at each flush: `TestALogThatIsOlderThanTheStoreLosesNothingSilently`.
+notes how far the log had been synced, at each flush: `TestALogThatIsOlderThanTheStoreLosesNothingSilently`. A node with no peers also logs a blank batch
+at each start, before the store opens and notes it, so a log from before that start is refused: `TestALogFromBeforeTheLastStartLosesNothingSilently`.
 
 ## The tests
 
@@ -50,6 +51,8 @@ If the log's witness is missing too, or is as old as the log, then only what was
 A missing witness cannot be told from a directory of the release before. With neither witness, only a log
 with no segment, or an emptied one after the first checkpoint, is refused. And a store of one node cannot know that its
 whole directory is an older copy.
+
+If the log and its witness are put back to earlier in the same run, with no flush since, the directory is byte for byte such a copy, and no test can ask for better.
 
 ## What was rejected
 

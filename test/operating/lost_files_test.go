@@ -317,3 +317,20 @@ func TestALogThatIsOlderThanTheStoreLosesNothingSilently(t *testing.T) {
 	}
 	stopsOrHas(t, data, values)
 }
+
+// The store has been opened since the copy was made, but has flushed nothing. So this is no old copy of the whole directory.
+func TestALogFromBeforeTheLastStartLosesNothingSilently(t *testing.T) {
+	t.Parallel()
+	p, data, values := startTwice(t)
+	p.end(syscall.SIGTERM)
+	older := filepath.Join(t.TempDir(), "older")
+	must(t, os.CopyFS(older, os.DirFS(data)))
+	p = start(t, data, smallStore...).serving()
+	maps.Copy(values, putAll(dial(t, p.client, nil), "only in the log"))
+	p.end(syscall.SIGKILL)
+
+	for _, path := range filesOf(t, data, "*log") {
+		must(t, errors.Join(os.RemoveAll(path), os.Rename(filepath.Join(older, "current", filepath.Base(path)), path)))
+	}
+	stopsOrHas(t, data, values)
+}
