@@ -49,7 +49,29 @@ func (h *history) gone(c group.Closer) bool {
 func (h *history) revoke(c group.Closer) { h.out.Evict(plan.Reader{Node: c.Node, Session: c.Session}) }
 
 // bound returns a revision that the predecessor has closed nothing above, and never will, if one is known.
-func (p *predecessor) bound() (kv.Revision, bool) {
+func (p *predecessor) bound() (kv.Revision, bool) { return p.boundWithout(nil) }
+
+// awaited returns the voters that are down, if it is only for want of their word that no bound is known. Those that are
+// up have then spoken, and are in doubt of their own disks.
+func (p *predecessor) awaited() plan.Nodes {
+	if p == nil || !p.gone(p.Closer) {
+		return nil
+	}
+	if _, known := p.bound(); known {
+		return nil
+	}
+	newest := p.Newest()
+	down := slices.DeleteFunc(p.downAmong(slices.Concat(newest.Voters, newest.Outgoing)), func(id plan.NodeID) bool {
+		return newest.Gone.Has(id) || p.node.Peers.DiskLost(id)
+	})
+	if _, known := p.boundWithout(down); !known {
+		return nil
+	}
+	return down
+}
+
+// boundWithout is what bound would return if some more voters did not have to speak.
+func (p *predecessor) boundWithout(ignored plan.Nodes) (kv.Revision, bool) {
 	switch {
 	case p.Session == 0 || p.hasTold:
 		return p.told, true
@@ -58,8 +80,12 @@ func (p *predecessor) bound() (kv.Revision, bool) {
 	}
 	// Any closing above the log's last stamp was within a ceiling from both these sets, so either will do.
 	holder, newest := wire.Holder{Node: p.Node, Session: p.Session}, p.Newest()
-	bound, known := p.node.Leases.Revoked(holder, p.Nonce, newest.Voters, p.excuses(newest.Voters, newest.Gone))
-	other, ok := p.node.Leases.Revoked(holder, p.Nonce, newest.Outgoing, p.excuses(newest.Outgoing, newest.Gone))
+	revoked := func(voters plan.Nodes) (kv.Revision, bool) {
+		excused := p.excuses(voters, newest.Gone)
+		return p.node.Leases.Revoked(holder, p.Nonce, voters, func(id plan.NodeID) bool { return ignored.Has(id) || excused(id) })
+	}
+	bound, known := revoked(newest.Voters)
+	other, ok := revoked(newest.Outgoing)
 	if ok && (!known || other < bound) {
 		return other, true
 	}
