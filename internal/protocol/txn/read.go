@@ -80,15 +80,15 @@ func (p parts) newest() (at, reveals kv.Revision) {
 // that instead. If they have all read at one revision, that is the answer. If not, they are asked again for the
 // highest. Every write that was acknowledged before the read began is at or below it, so nothing more is checked.
 //
-// If the clock is adrift, its reading may be below writes to other keys. The replies put that right, so the read is then
-// made again.
+// If the clock is adrift, its reading may be below writes to other keys. The replies put that right, so the second round
+// is then at the new reading, if that is higher still.
 func (c *Coordinator) read(op *operation) {
 	op.adrift = c.Clock.Adrift()
-	c.readPresent(op)
+	c.readRound(op, c.present(), wire.Latest)
 }
 
-func (c *Coordinator) readPresent(op *operation) {
-	c.readRound(op, c.Clock.Reading()-clock.Revisions(c.Knobs.ReadLag), wire.Latest)
+func (c *Coordinator) present() kv.Revision {
+	return c.Clock.Reading() - clock.Revisions(c.Knobs.ReadLag)
 }
 
 func (c *Coordinator) readRound(op *operation, at kv.Revision, mode wire.ReadMode) {
@@ -96,15 +96,16 @@ func (c *Coordinator) readRound(op *operation, at kv.Revision, mode wire.ReadMod
 	c.gather(op, op.footprint.All, body, func(got parts, err error) {
 		highest, reveals := got.newest()
 		op.reveals = max(op.reveals, reveals)
+		if op.adrift {
+			op.adrift, highest = false, max(highest, c.present())
+		}
 		switch {
+		case errors.Is(err, kv.ErrCompacted) && mode == wire.Again && c.Clock.Age(at) > c.Knobs.Timeout:
+			c.fail(op, kv.ErrUnavailable) // its time is up, though a monotonic clock that was frozen does not show it
 		case errors.Is(err, kv.ErrCompacted): // every replica that had that revision has just been rebuilt without it
 			c.retry(op, c.read)
 		case err != nil:
 			c.fail(op, err)
-		case op.adrift:
-			op.adrift = false
-			c.setHeld(op, op.given)
-			c.readPresent(op)
 		case slices.ContainsFunc(got, func(p part) bool { return p.reply.Outcome.Revision < highest }):
 			invariant.Check(mode == wire.Latest, "a read takes two rounds at most")
 			c.setHeld(op, op.given)

@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// The witness counts only the rounds that leave their node, so these reads go through node 4, which has no replica.
+
+// Its clock is seconds behind, and one of the two groups has a later version.
+func TestAReadThatOutlastsALongCutTakesTwoRounds(t *testing.T) {
+	s := newScript(t, 4)
+	s.quorum(1, 2, 3)
+	s.cutAt(1)
+	s.cutAt(2)
+	s.expect(5*time.Second, s.settled)
+	mend := s.sever(4)
+	s.sleep(time.Minute)
+	s.put(1, 1, bound)
+	s.put(1, 0, bound)
+	written := s.lastOperation().result.Revision
+	read := s.start(4, func(*operation) []step { return []step{s.clients.workload.get(1), s.clients.workload.get(2)} })
+	s.after(1500*time.Millisecond, mend)
+	if s.expect(2*bound, s.clients.idle); read.err != nil || read.result.Revision < written {
+		t.Errorf("%v, though %d had been acknowledged", read, written)
+	}
+	if rounds := s.witness.rounds[read.id]; len(rounds) != 2 {
+		t.Errorf("the witness saw the rounds %v", rounds)
+	}
+	s.checkAnswers()
+}
+
+// Its monotonic clock stops too, so the read's deadline does not pass. But its snapshot is collected.
+func TestAReadThatIsFrozenBetweenItsRoundsTimesOut(t *testing.T) {
+	s := newScript(t, 1, 1, 1, 1)
+	s.quorum(1, 2, 3)
+	s.cutAt(1)
+	s.expect(5*time.Second, s.settled)
+	var at kv.Revision
+	lost := func(*wire.Read) bool { return true }
+	mend := s.network.censor(func(_ *machine, m wire.Message) bool {
+		request, ok := m.(*wire.Request)
+		if !ok {
+			return false
+		}
+		read, ok := request.Body.(*wire.Read)
+		if ok && read.Mode == wire.Again {
+			at = read.At
+		}
+		return ok && lost(read)
+	})
+	read := s.start(4, func(*operation) []step { return []step{s.clients.workload.get(0), s.clients.workload.get(1)} })
+	s.write(1, 0, 8) // the first round arrives after this
+	s.sleep(200 * time.Millisecond)
+	lost = func(read *wire.Read) bool { return read.Mode == wire.Again }
+	s.expect(2*bound, func() error {
+		if at == 0 {
+			return errors.New("the read has no second round")
+		}
+		return nil
+	})
+	const lasts = 2 * time.Minute
+	thawsAt := s.now + lasts
+	s.byID[4].process.freeze(lasts)
+	for range 10 {
+		s.write(1, 0, 1<<20)
+		s.write(1, 1, 1<<20)
+		s.sleep(time.Second)
+	}
+	s.sleep(thawsAt - s.now)
+	if s.gcThresholdOf(1) <= at {
+		t.Fatal("the snapshot has not been collected")
+	}
+	mend()
+	if s.expect(2*bound, s.clients.idle); !errors.Is(read.err, kv.ErrUnavailable) {
+		t.Error(read)
+	}
+}
