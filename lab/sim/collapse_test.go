@@ -11,6 +11,7 @@ import (
 // The store used to collapse on this workload: see journal/simulation.md. It is played at a tenth of its
 // rate and a quarter of its length. Its rows shrink by both, so that catching up takes the same share of the run.
 func TestAThinHubDoesNotCollapse(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("it takes half a minute")
 	}

@@ -148,6 +148,7 @@ func (s *script) startDeleteAll(through plan.NodeID) *operation {
 }
 
 func TestADeleteOverThousandsOfGroupsSucceedsAndStallsNobody(t *testing.T) {
+	t.Parallel() // it takes minutes, on one core
 	s := newScript(t, 1, 1, 1)
 	s.move(0, 1, 2, 3)
 	for key := range 4 {
