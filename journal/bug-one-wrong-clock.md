@@ -16,6 +16,8 @@ A node that has dropped its target is behind, which would be as bad. So it holds
 That was not enough in a single site, where a node that is cut off still takes requests. A read that outlasted a cut of a minute was answered 2 s in the past, below acknowledged
 writes to other keys. So a read that begins with no target takes [a second round](bug-third-round.md), once the replies have moved the clock (`TestAReadThatOutlastsALongCutIsOfThePresent`).
 And a node that dropped its target while it was running held its requests for a second, with nobody to wait for (`TestTheOnlyVoterOfTwoNodesDoesNotStallWhileTheOtherIsDown`).
+A read at a given revision, which the node's own replica could serve, still had a header 2.4 s in the past. With no target it now ends with a read of the present at its first key
+(`TestAReadOfThePastInALongCutHasAHeaderOfThePresent`). So after 20 s of a cut it waits, or fails with "no leader", as a read of the present does.
 What such a node answers with no word from any other still has a header that is behind, by 2.7 s after a cut of a minute, though every clock is right.
 `TestWhatANodeAnswersAloneInALongCutIsOfThePresent` is expected to fail.
 

@@ -80,3 +80,22 @@ func TestAReadThatIsFrozenBetweenItsRoundsTimesOut(t *testing.T) {
 		t.Error(read)
 	}
 }
+
+// Its own replica has the old revision, but the header is of the present, and its clock is seconds behind.
+func TestAReadOfThePastInALongCutHasAHeaderOfThePresent(t *testing.T) {
+	s := newScript(t, 3)
+	s.quorum(1, 2, 3)
+	s.put(1, 0, bound)
+	old := s.lastOperation().result.Revision
+	s.sleep(time.Second)
+	mend := s.sever(3)
+	s.sleep(time.Minute)
+	s.put(1, 0, bound)
+	written := s.lastOperation().result.Revision
+	read := s.startReadAt(3, 0, old)
+	s.after(1500*time.Millisecond, mend)
+	if s.expect(2*bound, s.clients.idle); read.err != nil || read.result.Revision < written {
+		t.Errorf("%v, though %d had been acknowledged", read, written)
+	}
+	s.checkAnswers()
+}

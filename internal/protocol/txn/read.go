@@ -126,6 +126,7 @@ func (c *Coordinator) readRound(op *operation, at kv.Revision, mode wire.ReadMod
 func (c *Coordinator) readHistory(op *operation, historic []*kv.Op) {
 	// They share one window, or thousands of them would each ask hundreds of groups in one iteration.
 	waiting, window := len(historic), max(c.Knobs.Window/len(historic), 2)
+	first := historic[0].Span
 	var failed error
 	for _, read := range historic {
 		c.recount(op, *read, window, func(answer kv.Answer, err error) {
@@ -147,9 +148,32 @@ func (c *Coordinator) readHistory(op *operation, historic []*kv.Op) {
 				return
 			}
 			op.footprint, op.given = op.txn.Footprint(), op.held
-			c.run(op)
+			if len(op.footprint.All) == 0 && c.Clock.Adrift() {
+				c.catchUp(op, first)
+			} else {
+				c.run(op)
+			}
 		})
 	}
+}
+
+// catchUp runs an operation that has only its header left to get, after a read of the present in the first group of a
+// span. This node's own replica may have served all the rest, and then no reply has put an adrift clock right.
+func (c *Coordinator) catchUp(op *operation, span keys.Span) {
+	if span.Empty() {
+		span = keys.Users
+	}
+	key := keys.Point(span.Start)
+	txn := &kv.Txn{Then: []kv.Op{{Kind: kv.OpRange, Span: key, Query: &kv.Query{CountOnly: true}}}, Room: op.txn.Room}
+	at := c.present()
+	body := func(keys.Span) wire.Body { return &wire.Read{Txn: txn, At: at, Mode: wire.Latest} }
+	c.gather(op, keys.Set{key}, body, func(_ parts, err error) {
+		if err != nil {
+			c.fail(op, err)
+		} else {
+			c.run(op)
+		}
+	})
 }
 
 func (c *Coordinator) recount(op *operation, read kv.Op, window int, done func(kv.Answer, error)) {
