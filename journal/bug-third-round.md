@@ -1,6 +1,6 @@
 # A read took more than two rounds
 
-**Fixed.** Two paths began a read afresh, against the promise that it asks its groups twice at most; no answer was wrong.
+**Fixed in part.** Two paths began a read afresh, against the promise that it asks its groups twice at most; no answer was wrong.
 
 **How it showed.** `TestShapes` failed with "a read took more than two rounds" on seeds 2010076, 2010410 and 2010987, at commit 1fc1325.
 

@@ -27,6 +27,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A test of the dashboard failed now and then, as its lab stopped](bug-dashboard-teardown.md)
 - [Replicas that were known to differ went on serving, and copies outvoted a sound one](bug-disputes.md)
 - [An empty directory excused a voter, and one old disk then lost writes](bug-empty-disk-excuse.md)
+- [A replica on an old disk never caught up under the leader that it had acknowledged](bug-forgotten-acknowledgement.md)
 - [An old disk guessed at its ceilings, and a write landed below a read](bug-forgotten-ceiling.md)
 - [Small puts with `ignore_value` filled every disk](bug-keep-value.md)
 - [After a merge, a snapshot could hide a committed write on one replica](bug-kept-history.md)
@@ -34,12 +35,16 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [A log that had lost its end was taken for whole](bug-log-cut-short.md)
 - [One bad bit in Pebble's manifest rolled the store back](bug-manifest-rollback.md)
 - [A node's name was taken over too easily](bug-names-taken-over.md)
+- [An empty node asked for a recovery that it did not need](bug-needless-recovery-advice.md)
 - [`recover` took a cut for a loss](bug-recover-takes-a-cut-for-a-loss.md)
 - [`recover` left transactions in part without naming them, and applied one that was refused](bug-recover-torn-transactions.md)
 - [`recover` understated what it had lost](bug-recover-understates-loss.md)
+- [A recovery waited for a group that was waiting for the recovery](bug-recovery-waits-for-itself.md)
 - [A removed voter was excused in a plan that was out of date](bug-removed-voter.md)
 - [`restore` refused two kinds of sound backup](bug-restore-refuses-sound-backups.md)
+- [A new leader waited for ever for a voter whose disk had been found old](bug-silent-ceiling-wait.md)
 - [An old disk that skipped a split, and restarted, voted too early](bug-skipped-split.md)
+- [A stamp fell in a frozen group's log](bug-stamp-falls-in-frozen-group.md)
 - [A restart just after a recovery and a split used a revision twice](bug-stamp-reused-after-a-split.md)
 - [Connections with no certificate could stop a node](bug-strangers.md)
 - [A leader that was paused for 0.3 s stalled its keys for 3 s](bug-waking-leader.md)
@@ -53,7 +58,9 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [`restore` and `merge` put keys in sites that their policy bars](bug-keys-in-barred-sites.md)
 - [One wrong wall clock moved the cluster's time, and a restore left it apart](bug-one-wrong-clock.md)
 - [Revisions can go back after `recover`](bug-revisions-after-recovery.md)
+- [A read took more than two rounds](bug-third-round.md)
 - [Contention on some keys made a node refuse others](bug-throttle-contention.md)
+- [After an import, a thin site's reads waited for seconds behind its own catching up](bug-unknown-downlink.md)
 - [Writes were acknowledged on one disk, in a new cluster and after `recover`](bug-writes-on-one-disk.md)
 
 ### Not fixed

@@ -201,3 +201,16 @@ An excused operation must still be the snapshot at its header, write in the orde
 | The other deleted tests of `host`, `admission` and `liveness`, of a node with no replica, and of a site's grants | Each is a script of the package that now has the rule. |
 | `lab/history`'s older cases ignore the new check of headers | Their reads have no true headers. It has cases of its own. |
 | `TestAThinHubDoesNotCollapse` | It failed for a while, and was not touched. |
+
+## The changes that came with the fixes in `bug-*.md`
+
+Each was read by somebody who had not made it. The bug's own file has those that are as strict. These are looser:
+
+| change | why |
+| --- | --- |
+| `good_clocks` holds a lone node to its wall clock for 18 s, and not for a minute | It now [stops trusting that clock](bug-one-wrong-clock.md) after 20 s out of touch. |
+| `TestHidingEveryDiskAtOnceEndsInAWait` expects a wait | [A name is no longer taken over](bug-names-taken-over.md) on the word of empty disks. |
+| The seeds give up a removed voter that is still awaited, and settle a forged dispute after 30 s | Both [now wait for an operator](bug-removed-voter.md), by design. |
+| `power-cut-empty` passes if the empty node asks for a recovery, is refused, and joins by itself | The wait can end between the advice and the command. [A unit test](bug-needless-recovery-advice.md) guards the advice. |
+
+`.ci/run` gives each package 30 minutes in place of Go's ten, since `lab/sim` has more scripts. That package's own limits are in virtual time.
