@@ -62,3 +62,13 @@ after passing on both commits, and passed on `20e7968` in every run.
 | P64 | **BROKEN** | `waiting`, `waiting-backup`: `groups` lists no wait while no write is served. **New,** in `mayhem`: nodes said that they waited for healthy nodes, and advised `recover --lost` of those. |
 | P65 | **BROKEN** | `restarts`, `waiting`: `/readyz` is 200 at a node that can serve no key. |
 | P66 | kept | |
+
+## Again, on later fixes
+
+Nine of the fault scenarios were run once more on `7cb03e7`, with seed 20270106 and the same kit: `switches`, `transfers`, `blips`, `sole-leader`, `faults`, `disks`, `two-sites`, `mayhem` and
+`two-bad-disks`. Of 576,477 answers none was wrong, and no acknowledged write was lost. Two promises were broken, as before:
+
+- **P16.** One pin of 1,431 took 10.4 s. It went through the farthest site during a burst of others, which fits [a known cause](bug-starved-policy-change.md).
+- **P35.** In `mayhem` a wipe overlapped a restart, and [four groups waited for `recover --lost`](bug-empty-disk-excuse.md). The advice named only the wiped node.
+
+The other five scenarios, among them `restart`, `refill` and `thin-link`, were not repeated, and nor were the operators' commands.
