@@ -44,6 +44,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 - [`restore` refused two kinds of sound backup](bug-restore-refuses-sound-backups.md)
 - [A new leader waited for ever for a voter whose disk had been found old](bug-silent-ceiling-wait.md)
 - [An old disk that skipped a split, and restarted, voted too early](bug-skipped-split.md)
+- [The tests of slots failed about once in 650 runs](bug-slot-test-flake.md)
 - [A stamp fell in a frozen group's log](bug-stamp-falls-in-frozen-group.md)
 - [A restart just after a recovery and a split used a revision twice](bug-stamp-reused-after-a-split.md)
 - [Connections with no certificate could stop a node](bug-strangers.md)

@@ -38,6 +38,10 @@ type fakeNode struct {
 	running  map[string]plan.NodeID // by address
 	lossRate float64                // of answers
 	now      kv.Revision            // the cluster time
+
+	// failTakenIDs fails an attempt that has drawn an ID in use, so that the applicant asks afresh.
+	// Otherwise its next attempt would draw one of several slots.
+	failTakenIDs bool
 }
 
 func noGroups(context.Context, keys.Span) ([]census.Group, error) { return nil, nil }
@@ -69,6 +73,10 @@ func (n *fakeNode) Txn(_ context.Context, t *kv.Txn) (kv.Result, error) {
 		}
 	}
 	for _, c := range t.If {
+		isNewID := c.Span.IsPoint() && strings.HasPrefix(c.Span.Start, memberPrefix) && c.Number == 0
+		if n.failTakenIDs && isNewID && n.written[c.Span.Start] != 0 {
+			return kv.Result{}, kv.ErrUnavailable
+		}
 		after(c.Span)
 	}
 	for _, op := range append(t.Else, t.Then...) {

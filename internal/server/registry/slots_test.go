@@ -23,8 +23,16 @@ func (n *fakeNode) checkSlots() {
 	}
 }
 
+func (n *fakeNode) failIDsInUse(fail bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.failTakenIDs = fail
+}
+
 func (n *fakeNode) joinsWithSlot(name string, want clock.Slot) plan.NodeID {
 	n.t.Helper()
+	n.failIDsInUse(true)
+	defer n.failIDsInUse(false)
 	id := n.mustJoin(member(name), 0)
 	if m, _ := n.Membership().Member(id); m.Slot != want {
 		n.t.Fatalf("%s has slot %d, want %d", name, m.Slot, want)
