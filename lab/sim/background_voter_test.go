@@ -1,21 +1,21 @@
 package sim
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // Of three voters, node 3 is fed in the background behind a link of 1 MB/s, and gets nothing for 15 s, in which the
 // group is written to at 0.3 MB/s. Then the leader crashes. The link could have carried those writes three times over.
 func TestAFailureDoesNotWaitForAVoterInTheBackground(t *testing.T) {
-	if knownbug.Fails(t, "bug-background-voter.md", `the first write after the crash took`) {
-		return
-	}
+	t.Parallel()
 	s := newScript(t, 1, 1, 1)
 	s.scenario.logBytes, s.scenario.segmentBytes = 0, 0 // production's, from the next boot
 	for _, m := range s.machines {
@@ -43,5 +43,65 @@ func TestAFailureDoesNotWaitForAVoterInTheBackground(t *testing.T) {
 	s.put(2, 0, time.Minute)
 	if took := s.now - began; took > bound {
 		t.Errorf("the first write after the crash took %v", took)
+	}
+}
+
+// Node 3 is behind a link of 0.5 MB/s. For 10 s, 100 clients write up to 2 MB/s, and then the leader crashes.
+func TestAFloodLeavesNoVoterInReserveFarBehind(t *testing.T) {
+	t.Parallel()
+	const link, size, lasts = 500e3, 4000, 10 * time.Second
+	s := newScript(t, 1, 1, 1)
+	s.scenario.logBytes, s.scenario.segmentBytes = 0, 0 // production's, from the next boot
+	s.control()
+	s.expect(10*time.Second, s.pinTo(plan.Quorum, "A"))
+	s.scenario.fullSize = true // the witness is not told of these writes
+	s.network.capacity.limit(2, link, 0)
+	write := func(through plan.NodeID, size int, done func(error)) {
+		p := s.byID[through].process
+		put := kv.Op{Kind: kv.OpPut, Span: keys.Point(fmt.Sprint(keyName(0), s.IntN(1e9))), Value: make([]byte, size)}
+		p.input(func() { p.host.Submit(nil, &kv.Txn{Then: []kv.Op{put}}, func(_ kv.Result, err error) { done(err) }) })
+	}
+	writeSmall := func(through plan.NodeID) time.Duration {
+		began, outcome := s.now, errors.New("a small write has not been answered")
+		write(through, 10, func(err error) { outcome = err })
+		s.expect(time.Minute, func() error { return outcome })
+		return s.now - began
+	}
+
+	end, inFlight, written := s.now+lasts, 0, 0
+	var flood func()
+	flood = func() {
+		if inFlight < 100 {
+			inFlight++
+			write(1, size, func(err error) {
+				if inFlight--; err == nil {
+					written += size
+				}
+			})
+		}
+		if s.now < end {
+			s.after(2*time.Millisecond, flood)
+		}
+	}
+	flood()
+	named := false
+	for s.now < end {
+		if took := writeSmall(1); took > bound/2 {
+			t.Errorf("a small write took %v during the flood", took)
+		}
+		for _, r := range s.leaders() {
+			named = named || r.Blocker().Equal(plan.Blocker{Kind: plan.Backlog, Nodes: plan.Nodes{3}})
+		}
+		s.sleep(200 * time.Millisecond)
+	}
+	if rate := float64(written) / lasts.Seconds(); rate < link/2 {
+		t.Errorf("the flood ran at only %.0f bytes a second", rate)
+	}
+	s.crash(s.byID[1])
+	if took := writeSmall(2); took > bound {
+		t.Errorf("the first write after the crash took %v", took)
+	}
+	if !named {
+		t.Error("no group said that it was waiting for node 3")
 	}
 }

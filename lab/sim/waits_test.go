@@ -126,9 +126,6 @@ func TestAPinIsInForceInTimeDuringARefill(t *testing.T) {
 // No link has a cap, and one node takes 400 KB of writes a second. Every node then runs short of processor time.
 func TestAShortageOfCPUIsNotTakenForAFullLink(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "bug-stuck-switch.md", `has judged its link full`) { // as for any seed
-		return
-	}
 	for _, cost := range []float64{250, 300, 350, 380, 400, 420, 450, 500, 600} {
 		s := newScript(t, 1, 1, 1, 1, 1)
 		s.scenario.logBytes, s.scenario.segmentBytes = 0, 0 // production's, from the next boot

@@ -6,15 +6,11 @@ import (
 	"testing"
 
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model/modeltest"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // Singapore's link seems full for a moment, and its replica is spared. The limit is then forgotten. In the background
 // the replica gets too little to catch up, so nothing but the foreground will ever end that.
 func TestASiteIsNotSparedForEverOnceItsLinkHasNoLimit(t *testing.T) {
-	if knownbug.Fails(t, "bug-stuck-switch.md", `is still fed in the background`) {
-		return
-	}
 	const story = `start
 2
 ----

@@ -42,6 +42,9 @@ func (in *installer) receiveOffer(from plan.NodeID, offer *wire.Offer) {
 	}
 	id, space := s.State.ID, h.node.Peers.OwnDisk.Space()
 	terms := snapshot.Terms{Wanted: in.wants(s), Demand: h.dispatcher.redirects.Demand(id)}
+	if !terms.Wanted && !offer.Background {
+		in.clearWay(s)
+	}
 	terms.Room = upkeep.SnapshotRoom(space, h.node.Peers.OwnDisk.Room(), h.replicas.Has(id) || id == plan.SystemGroup)
 	if rep := h.replicas.Get(id); rep != nil {
 		if offer.Thin && rep.splitAt != 0 && h.node.Clock.Since(rep.splitAt) < staleOffersLast {
@@ -54,6 +57,17 @@ func (in *installer) receiveOffer(from plan.NodeID, offer *wire.Offer) {
 	}
 	if in.receiver.Answer(s, terms) {
 		h.node.Peers.OwnDisk.DeclinedSnapshot()
+	}
+}
+
+// clearWay hurries the replicas of other groups that have a snapshot's keys. One that has yet to apply a split may be in
+// the background, and its leader cannot know that anybody waits for it.
+func (in *installer) clearWay(s *snapshot.Incoming) {
+	for _, old := range in.host.replicas.Overlapping(s.State.Span) {
+		if old.state().ID != s.State.ID {
+			old.replica.InTheWay()
+			old.drain()
+		}
 	}
 }
 

@@ -31,6 +31,9 @@ const worthSendingEarly = 4
 
 // Advance starts an iteration. The clocks must have been read after the iteration's inputs were collected.
 func (h *Host) Advance(now clock.Instant, wall time.Time) {
+	if last := h.node.Clock.Now(); last != 0 {
+		h.network.meter.Stalled(now.Sub(last) - TickInterval) // an idle loop waits for the next tick
+	}
 	h.node.Clock.Advance(now, wall)
 	h.heartbeater.Advance()
 	h.reads.BeginIteration()

@@ -32,6 +32,8 @@ func (r *Replica) Blocker() plan.Blocker {
 	case l == nil:
 	case r.state.ID != plan.SystemGroup && len(l.FullReplicas()) > 0:
 		return plan.Blocker{Kind: plan.DiskFull, Nodes: l.FullReplicas()}
+	case len(l.flow.Lagging()) > 0:
+		return plan.Blocker{Kind: plan.Backlog, Nodes: l.flow.Lagging()}
 	case r.steering.held:
 		return r.steering.awaited(plan.VoterChange)
 	case !r.steering.need().MetBy(p.Voters, l.memberCondition):

@@ -61,6 +61,15 @@ func (f *follower) tick() time.Duration {
 	return 0
 }
 
+// InTheWay tells the leader that this replica must catch up before its node can take a snapshot of another group.
+func (r *Replica) InTheWay() {
+	if leader := r.Leader(); r.lead == nil && leader != 0 {
+		n := r.notice(false)
+		n.InTheWay = true
+		r.send(leader, n)
+	}
+}
+
 // inUse reports whether this replica votes in a group that has been written to of late.
 func (f *follower) inUse() bool {
 	return f.node.Clock.Since(f.progressAt) < inUseFor && f.state.Plan.Voters.Has(f.node.Self)
@@ -83,6 +92,9 @@ func (f *follower) receiveNotice(from plan.NodeID, n *wire.Notice) {
 		f.forgetLeader()
 	}
 	f.learn(n.Committed, n.Stable)
+	if sender := f.lead.follower(from); sender != nil && n.InTheWay {
+		sender.Await()
+	}
 	if !n.Ask {
 		return
 	}

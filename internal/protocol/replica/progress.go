@@ -80,6 +80,10 @@ func (l *Leadership) Holds(id plan.NodeID, index uint64) bool {
 // it is emptying those for a leader transfer.
 func (l *Leadership) Congested() bool { return l.transfer.exclusive || l.flow.Congested() }
 
+// Admit reports whether the replicas that must not fall far behind have the bandwidth for a new write of some size. It
+// charges for the write if so.
+func (l *Leadership) Admit(bytes int) bool { return l.flow.Admit(bytes) }
+
 // Outruns reports whether the leader is getting far ahead of a replica that is in working order.
 func (l *Leadership) Outruns() bool { return l.flow.Outruns() }
 

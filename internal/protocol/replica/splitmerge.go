@@ -50,8 +50,11 @@ func (s *Steering) split() bool {
 func (s *Steering) Freeze() bool {
 	lagging := func(id plan.NodeID) bool { return !s.condition(id).CaughtUp || s.node.Peers.Disk(id).StillSlow }
 	hasLeft := s.state.Span.Start > keys.Users.Start
-	if !hasLeft || s.disputed() || !s.idle() || slices.ContainsFunc(s.state.Plan.Replicas, lagging) ||
-		!s.pauses.mayPause(s.node, s.around) {
+	if !hasLeft || s.disputed() {
+		return false
+	}
+	s.await(s.state.Plan.Replicas) // each must catch up, and then get the freeze in time
+	if !s.idle() || slices.ContainsFunc(s.state.Plan.Replicas, lagging) || !s.pauses.mayPause(s.node, s.around) {
 		return false
 	}
 	s.reshape(&group.Freeze{})

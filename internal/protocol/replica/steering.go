@@ -177,7 +177,9 @@ func (s *Steering) step() {
 	if next.Plan != nil && s.dropsDisputant(next.Plan) {
 		next = plan.Step{Held: true}
 	}
-	s.held = next.Held
+	if s.held = next.Held; s.held {
+		s.await(s.awaited(plan.VoterChange).Nodes)
+	}
 	switch {
 	case p.Provisional && s.mayConfirm():
 		confirmed := *p
@@ -192,6 +194,15 @@ func (s *Steering) step() {
 	case len(p.Outgoing) == 0 && s.split():
 	default:
 		s.transferTo(next.Handover, "goal")
+	}
+}
+
+// await notes that a change cannot go on until some replicas have caught up.
+func (s *Steering) await(replicas plan.Nodes) {
+	for _, id := range replicas {
+		if f := s.lead.follower(id); f != nil {
+			f.Await()
+		}
 	}
 }
 

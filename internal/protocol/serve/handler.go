@@ -255,7 +255,7 @@ func (h *Handler) Tick() {
 	if !h.sweep.Due(t.node.Admission, len(t.requests)+len(t.replica.State().Locks())) {
 		return
 	}
-	h.writes.congested = false
+	h.writes.congested, h.writes.slowed.small, h.writes.slowed.large = false, false, false
 	for req := range t.all() {
 		h.tend(req)
 	}

@@ -50,6 +50,7 @@ type (
 		Keep      uint64           // from a leader: no replica needs the entries up to this one
 		Redirect  *plan.Descriptor // from a leader, for a replica too far behind to know it from its log
 		Ask       bool             // the sender wants a notice from whoever leads, or knows more
+		InTheWay  bool             // to a leader: the sender must catch up before its node can take another group
 	}
 	// An DirectAck says that the sender has durably acknowledged the log of the leader of Term up to Index.
 	DirectAck struct {
@@ -213,6 +214,7 @@ func (m *Notice) Code(c *codec.Coder) {
 	codec.Uint(c, 5, &m.Keep)
 	codec.Optional(c, 6, &m.Redirect)
 	codec.Bool(c, 7, &m.Ask)
+	codec.Bool(c, 8, &m.InTheWay)
 }
 
 // Code implements codec.Value.

@@ -9,8 +9,11 @@ import (
 
 const (
 	// Traffic between two sites is queueing if it is this many milliseconds late, beyond twice the lateness
-	// inside those sites. That is the nodes' own, since it crosses no link.
+	// inside those sites. That is the nodes' own, since it crosses no link. So is the time for which their loops stalled.
 	queueing = 25
+	// Twice the lateness between other sites is allowed for too, since it has a cause that all share. But no more than
+	// this many milliseconds of it count, as one of those sites may have a full link of its own.
+	maxAmbient = 25
 	// A link is full if this share of its bytes are in a queue that is attributed to it.
 	blamedShare = 1.0 / 3
 	// Two ends whose shares of queued bytes differ by less than this are told apart by their number of queues.
@@ -37,7 +40,7 @@ func (e *end) likelier(other *end) bool {
 // may be at either end. It is attributed to one that is known to be thin, or else to the one whose other
 // traffic queues too.
 func (l *Learner) blame(sites []plan.Site) (fullIn, fullOut model.Sites) {
-	flows := l.flows(sites)
+	flows, stalls := l.flows(sites), l.stalls(sites)
 	in, out := make([]end, len(sites)), make([]end, len(sites))
 	var queues [][2]int
 	for from, name := range sites {
@@ -47,7 +50,8 @@ func (l *Learner) blame(sites []plan.Site) (fullIn, fullOut model.Sites) {
 			if from == to {
 				continue
 			}
-			queued := flow.Queue > queueing+2*(flows[from][from].Queue+flows[to][to].Queue)
+			allowed := queueing + 2*(flows[from][from].Queue+flows[to][to].Queue) + stalls[from] + stalls[to]
+			queued := flow.Queue > allowed && flow.Queue > allowed+2*ambient(flows, from, to)
 			if queued {
 				queues = append(queues, [2]int{from, to})
 			}
@@ -69,6 +73,35 @@ func (l *Learner) blame(sites []plan.Site) (fullIn, fullOut model.Sites) {
 		}
 	}
 	return full(in), full(out)
+}
+
+// ambient returns the median lateness of the traffic between sites other than two, up to maxAmbient.
+func ambient(flows [][]Arrival, a, b int) float64 {
+	var queues []float64
+	for from := range flows {
+		for to, flow := range flows[from] {
+			if from != to && from != a && from != b && to != a && to != b && flow.Bytes > 0 {
+				queues = append(queues, flow.Queue)
+			}
+		}
+	}
+	if len(queues) == 0 {
+		return 0
+	}
+	slices.Sort(queues)
+	return min(queues[(len(queues)-1)/2], maxAmbient)
+}
+
+// stalls returns the mean of what each site's nodes report as Stalled.
+func (l *Learner) stalls(sites []plan.Site) []float64 {
+	stalls, reports := make([]float64, len(sites)), make([]float64, len(sites))
+	for _, h := range l.heard {
+		if site := slices.Index(sites, h.site); site >= 0 {
+			reports[site]++
+			stalls[site] += (h.Stalled - stalls[site]) / reports[site]
+		}
+	}
+	return stalls
 }
 
 func nearlyFull(p Pipe) bool { return p.Used > p.Capacity/2 }

@@ -298,3 +298,41 @@ func TestASiteIsJammedWhileEveryPacketFromItIsVeryLate(t *testing.T) {
 		t.Error("most sites are late, and this node blames them")
 	}
 }
+
+// The figures are from a machine that was short of processors, and had no link with a cap.
+func TestLatenessEverywhereIsNotTakenForAFullLink(t *testing.T) {
+	late := func(intoC float64) func(from, to int) flow {
+		return func(from, to int) flow {
+			switch {
+			case from == to:
+				return flow{rate: 1}
+			case to == 2:
+				return flow{rate: 0.5, queue: intoC}
+			}
+			return flow{rate: 0.5, queue: 15}
+		}
+	}
+	var crowded, thin cluster
+	crowded.run(5*time.Second, late(45))
+	crowded.expect(t, nil)
+	thin.run(5*time.Second, late(100))
+	thin.expect(t, map[string]float64{"c in": 2})
+}
+
+func TestTheBacklogAfterASilenceIsNoQueue(t *testing.T) {
+	var m Meter
+	now := clock.Instant(time.Hour)
+	queued := func(after, took time.Duration) bool {
+		now = now.Add(after)
+		m.Received(Path{Peer: 2}, 1000, 1, now.Add(-took), now, 0)
+		r := m.Read(now, "a", func(plan.NodeID) plan.Site { return "b" }, func(Path) int { return 0 })
+		return len(r.Arrivals) > 0 && r.Arrivals[0].Queue > 0
+	}
+	queued(0, 0)
+	if queued(5*time.Second, 5*time.Second) || queued(time.Second, time.Second) {
+		t.Error("what waited for a cut to heal counts as having queued")
+	}
+	if !queued(time.Second, time.Second) {
+		t.Error("a queue that outlasts the backlog does not count")
+	}
+}

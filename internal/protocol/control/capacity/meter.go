@@ -19,12 +19,17 @@ const basePeriod = 30 * time.Second
 // A site is jammed while even its heartbeats queue for longer than this.
 const jammedAbove = 200 * time.Millisecond
 
+// A peer that has been silent for longSilence was cut off or paused. What it sends for the next backlogLasts has waited
+// for that, or behind what did, and says nothing of a link's capacity.
+const longSilence, backlogLasts = 2 * time.Second, 2 * time.Second
+
 // A Report is what one node has measured since its last, and what it makes of its own site's link.
 type Report struct {
 	In, Out  Rate      // of the node's traffic with other sites
 	Arrivals []Arrival // one for each site that it has heard from, its own included
 	Planned  []Planned // one for each site that can receive only so much
 	Link     Link
+	Stalled  float64 // the most milliseconds for which its own loop may have delayed a packet, of late
 }
 
 // Planned is the bytes a second that the groups which a node leads would send a site, if its link had no limit.
@@ -61,6 +66,7 @@ func (r *Report) Code(c *codec.Coder) {
 	codec.Values(c, 4, &r.Planned)
 	codec.Struct(c, 5, (*codedPipe)(&r.Link.In))
 	codec.Struct(c, 6, (*codedPipe)(&r.Link.Out))
+	codeWhole(c, 7, &r.Stalled)
 }
 
 // Code implements codec.Value.
@@ -110,6 +116,8 @@ type Meter struct {
 	order  []*peer // the same, in the order first seen
 	readAt clock.Instant
 	least  map[plan.Site]time.Duration // the queue that every packet from a site met, at the last Read
+
+	stalls [2]time.Duration // the longest since the last Read, and in the period before
 }
 
 type peer struct {
@@ -121,6 +129,8 @@ type peer struct {
 	boot      uint32
 	base      [2]time.Duration // the least delay in this period, and in the one before
 	baseSince clock.Instant    // zero before the first packet
+
+	heardAt, backlogUntil clock.Instant
 }
 
 type lane struct {
@@ -151,6 +161,10 @@ func (m *Meter) lane(path Path) (*peer, *lane) {
 	return p, &p.lanes[len(p.lanes)-1]
 }
 
+// Stalled notes that the node's loop has been held up for some time. A packet is stamped at the start of the iteration
+// that sends it, and timed at the start of the one that takes it in, so that time looks like a queue.
+func (m *Meter) Stalled(d time.Duration) { m.stalls[0] = max(m.stalls[0], d) }
+
 // Sent notes that the network has accepted a packet.
 func (m *Meter) Sent(path Path, bytes int) {
 	_, l := m.lane(path)
@@ -177,7 +191,10 @@ func (m *Meter) Received(path Path, bytes int, boot uint32, sent, now clock.Inst
 		p.base[0] = min(p.base[0], delay)
 	}
 	queue := max(delay-min(p.base[0], p.base[1])-excused, 0)
-	if !l.timed || queue < l.least {
+	if p.heardAt != 0 && now.Sub(p.heardAt) > longSilence {
+		p.backlogUntil = now.Add(backlogLasts)
+	}
+	if p.heardAt = now; now >= p.backlogUntil && (!l.timed || queue < l.least) {
 		l.least, l.timed = queue, true
 	}
 	// A large packet on a thin link is on its way for longer than a report covers, and only that part counts.
@@ -192,7 +209,8 @@ func (m *Meter) Received(path Path, bytes int, boot uint32, sent, now clock.Inst
 func (m *Meter) Read(now clock.Instant, home plan.Site, siteOf func(plan.NodeID) plan.Site, queued func(Path) int) Report {
 	seconds := max(now.Sub(m.readAt), time.Millisecond).Seconds()
 	m.readAt = now
-	var r Report
+	r := Report{Stalled: float64(max(m.stalls[0], m.stalls[1])) / float64(time.Millisecond)}
+	m.stalls = [2]time.Duration{0, m.stalls[0]}
 	m.least = make(map[plan.Site]time.Duration)
 	m.order = slices.DeleteFunc(m.order, func(p *peer) bool {
 		site, active := siteOf(p.id), false

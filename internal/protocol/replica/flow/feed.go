@@ -176,6 +176,7 @@ func (f *Follower) tick() bool {
 	if f.match >= f.due && !f.missing {
 		return false
 	}
+	f.hurry()
 	f.relay = f.chooseRelay()
 	f.takeRoute()
 	f.feed()

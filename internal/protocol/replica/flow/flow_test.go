@@ -34,6 +34,7 @@ type script struct {
 	relay  Relay
 
 	pending   *plan.Plan // in the log, but not committed
+	need      plan.Need
 	needed    plan.Nodes
 	successor plan.NodeID
 	when      string // a prefix for what is printed
@@ -41,6 +42,7 @@ type script struct {
 
 func newScript() *script {
 	s := &script{node: envtest.NewNode(), state: group.New(7, keys.Users, plan.Quorum, 1)}
+	s.node.Need = func(keys.Span) plan.Need { return s.need }
 	s.log, _ = new(raftlog.Writer).Open(s.state.ID, s.state.Applied)
 	s.sender = NewSender(Config{Node: &s.node.Node, Log: s.log, State: s.state, Group: s}, &s.out)
 	s.relay.Sender = s.sender
@@ -123,6 +125,7 @@ func (s *script) change(c envtest.Command) bool {
 	case "plan":
 		p := &plan.Plan{Voters: c.Option("voters", "").Nodes(), Outgoing: c.Option("outgoing", "").Nodes()}
 		p.Replicas = plan.NewNodes(slices.Concat(p.Voters, p.Outgoing, c.Option("learners", "").Nodes())...)
+		p.Goal.Voters = p.Voters.Without(c.Option("leaving", "0").Node())
 		for _, id := range c.Option("readers", "1").Nodes() {
 			p.Readers = append(p.Readers, plan.Reader{Node: id})
 		}
@@ -139,6 +142,10 @@ func (s *script) change(c envtest.Command) bool {
 		s.log.Trim(c.Arg(0).Uint())
 	case "needed":
 		s.needed = c.Arg(0).Nodes()
+	case "policy":
+		s.need.Voters = c.Option("voters", "").Int()
+	case "await":
+		s.leader.Follower(c.Arg(0).Node()).Await()
 	case "successor":
 		s.successor = c.Arg(0).Node()
 	case "background":
@@ -182,6 +189,14 @@ func (s *script) ask(c envtest.Command) bool {
 	case "pressure":
 		found := flag(l.Congested(), "congested") + flag(l.Outruns(), "outruns") + flag(l.OutrunsLink(), "outruns-link")
 		c.Printf("pressure:%s", cmp.Or(found, " none"))
+	case "admit": // as many writes as may go now, of so many
+		admitted := 0
+		for admitted < c.Arg(0).Int() && l.Admit(c.Option("size", "").Int()) {
+			admitted++
+		}
+		c.Printf("admitted %d", admitted)
+	case "lagging":
+		c.Printf("lagging: %v", l.Lagging())
 	case "dispensable":
 		c.Printf("up to %d", l.Dispensable())
 	case "prune":

@@ -37,6 +37,10 @@ type Follower struct {
 	relay       plan.NodeID   // that it is to have whenever no write waits for it
 	directUntil clock.Instant // it has no relay before this
 
+	hurriedUntil            clock.Instant // it is in the foreground until then, as a voter in reserve
+	pacedAt                 clock.Instant // when a write was last slowed for its sake
+	awaitedSince, awaitedAt clock.Instant // the first and the last of the present run of calls to Await
+
 	missing  bool // its node says that it has no replica
 	declined bool // its node has said so since it last took an entry
 	proven   bool // it has caught up at least once in this term

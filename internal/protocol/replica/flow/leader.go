@@ -20,6 +20,7 @@ type Leader struct {
 	term      uint64
 	followers []*Follower
 	commitLag lag
+	allowance allowance
 
 	background plan.Nodes // the replicas that get only the bandwidth that other traffic leaves
 	directed   bool       // the controller has chosen those, in this term

@@ -8,8 +8,14 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-// directFor is how long a follower is fed directly after its relay has got nothing through.
-const directFor = 10 * time.Second
+const (
+	// directFor is how long a follower is fed directly after its relay has got nothing through.
+	directFor = 10 * time.Second
+	// A change of some group waits for a follower in the background for this long, before that is given the foreground.
+	patience = 3 * time.Second
+	// The change is taken to be over, or given up, if it has not asked for the follower in this long.
+	awaitLasts = 2 * time.Second
+)
 
 // A route is the way that a follower's entries take.
 type route struct {
@@ -41,10 +47,25 @@ func (f *Follower) inBackground() bool {
 	return !f.proven || lag > stragglerAfter || f.lane == wire.Bulk && !caughtUp
 }
 
+// Await records that a change of this group, or of another, cannot go on until the follower has caught up. It must be
+// repeated for as long as that is so. The background may get nothing at all, so no change can rely on it.
+func (f *Follower) Await() {
+	now := f.leader.Clock.Now()
+	if f.awaitedAt == 0 || now.Sub(f.awaitedAt) > awaitLasts {
+		f.awaitedSince = now
+	}
+	f.awaitedAt = now
+}
+
+// awaited reports whether a change has run out of patience with the follower.
+func (f *Follower) awaited() bool {
+	return f.awaitedAt.Sub(f.awaitedSince) >= patience && f.leader.Clock.Since(f.awaitedAt) <= awaitLasts
+}
+
 // needed reports whether the group cannot do without a follower that is in the background.
 func (f *Follower) needed() bool {
 	l := f.leader
-	if l.Group.Needs(f.ID) {
+	if l.Group.Needs(f.ID) || l.Clock.Now() < f.hurriedUntil || f.awaited() {
 		return true
 	}
 	// A voter that has been away is no substitute for this one until it has caught up.

@@ -1,0 +1,120 @@
+package flow
+
+import (
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+)
+
+// This file bounds the lag of a voter in reserve: one that the group can do without now, but not after one more
+// failure. Writes would then stop until it had caught up. So it leaves the background when it falls behind, and if
+// that is not enough, writes are slowed to the rate of its link.
+
+const (
+	// maxReserveLag is how far behind such a voter may be: in time beyond its round trip, or in what its lane carries.
+	maxReserveLag = 500 * time.Millisecond
+	// It stays in the foreground for hurriedFor after it was last so far behind. Each change of lane costs a round trip.
+	hurriedFor = 5 * time.Second
+
+	// Writes of up to smallWrite bytes have an allowance of their own, so that a flood of large ones does not shut them out.
+	smallWrite = 1 << 10
+	// The shares of the lane that those and the others get. What is left pays off the backlog.
+	smallShare, largeShare = 0.25, 0.5
+	// An allowance may be overdrawn by writeBurst. No write is charged more than maxCharge, or a lane that is stuck
+	// would stop writes for which there is a majority.
+	writeBurst, maxCharge = 100 * time.Millisecond, 2 * time.Second
+)
+
+// An allowance is the instant up to which the writes that were admitted have used their share of a lane.
+type allowance struct{ small, large clock.Instant }
+
+// inReserve reports whether the voters that are ahead of this one would be no majority after a failure that the policy
+// is to survive. A voter that is being replaced is left to that.
+func (f *Follower) inReserve() bool {
+	l := f.leader
+	p := l.Group.Committed()
+	if !p.Voters.Has(f.ID) || !l.Group.Newest().Goal.Voters.Has(f.ID) {
+		return false
+	}
+	ahead := 0
+	for _, id := range p.Voters {
+		if other := l.Follower(id); id == l.Self ||
+			other.usable() && (other.match > f.match || other.match == f.match && id < f.ID) {
+			ahead++
+		}
+	}
+	return ahead-max(l.Need(l.State.Span).Voters/2, 1) < p.Voters.Majority()
+}
+
+// overdrawn reports whether the follower has more to be sent than the Log lane carries in maxReserveLag.
+func (f *Follower) overdrawn() bool {
+	l := f.leader
+	owed, fromLog := f.Owed()
+	owed += l.Group.BytesAfter(l.Log.Last().Index)
+	return !fromLog || owed > l.Lanes.Share(f.ID, wire.Log)*int(maxReserveLag/outbox.QueueTime)
+}
+
+// hurry takes a voter in reserve out of the background, if it has fallen too far behind there.
+func (f *Follower) hurry() {
+	if f.inBackground() && (f.lagNow() > f.roundTrip()+maxReserveLag || f.overdrawn()) && f.inReserve() {
+		f.hurriedUntil = f.leader.Clock.Now().Add(hurriedFor)
+	}
+}
+
+// setsPace reports whether writes must be slowed for the follower to catch up. That is done only for a link, and not
+// for a node that is slow or down.
+func (f *Follower) setsPace() bool {
+	l := f.leader
+	if !f.waiting() && !f.needsSnapshot() || f.lane != wire.Log {
+		return false
+	}
+	health, thin := l.Peers.Health(f.ID), l.Links.Capacity(f.ID) > 0
+	limited := thin && health.Alive() || health.Well() && !f.needsSnapshot() && l.Lanes.Slow(f.ID, f.lane)
+	return limited && f.overdrawn() && (f.awaited() || f.inReserve())
+}
+
+// IsSmall reports whether a write of some size is charged to the allowance of the small ones.
+func IsSmall(bytes int) bool { return bytes <= smallWrite }
+
+// Admit reports whether a new write of some size may be proposed now, and charges for it if so. However far behind a
+// follower is, writes are slowed and never stopped.
+func (l *Leader) Admit(bytes int) bool {
+	now, used, share := l.Clock.Now(), &l.allowance.large, largeShare
+	if IsSmall(bytes) {
+		used, share = &l.allowance.small, smallShare
+	}
+	var charge time.Duration
+	for _, f := range l.followers {
+		if f.setsPace() {
+			f.pacedAt = now
+			carried := share * float64(max(l.Lanes.Share(f.ID, f.lane), 1))
+			charge = max(charge, time.Duration(float64(outbox.QueueTime)*float64(bytes)/carried))
+		}
+	}
+	if charge == 0 {
+		return true
+	}
+	if used.Sub(now) > writeBurst {
+		return false
+	}
+	*used = max(*used, now).Add(min(charge, maxCharge))
+	return true
+}
+
+// Lagging returns the replicas whose backlog is holding up writes: those for which writes have just been slowed, and
+// voters that are far behind while there is no majority without them.
+func (l *Leader) Lagging() (nodes plan.Nodes) {
+	farBehind := func(f *Follower) bool { return f.lagNow() > f.roundTrip()+stragglerAfter }
+	keepsUp := func(f *Follower) bool { return l.Peers.Health(f.ID).Alive() && !farBehind(f) }
+	voters := l.State.Plan.Voters
+	for _, f := range l.followers {
+		slowed := f.pacedAt != 0 && l.Clock.Since(f.pacedAt) < stragglerAfter
+		if slowed || farBehind(f) && voters.Has(f.ID) && l.Peers.Health(f.ID).Alive() && !l.majority(voters, keepsUp) {
+			nodes = nodes.With(f.ID)
+		}
+	}
+	return nodes
+}
