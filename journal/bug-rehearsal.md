@@ -1,18 +1,23 @@
-# The size of a transaction's answer is judged on something other than the transaction
+# The size of a transaction's answer was judged on something other than the transaction
 
-**Open.** A `Txn` with a tiny answer can be refused as too large, and a write whose answer really is too large can be applied, and time out.
+**Fixed.** Only the branches that are taken count, and a write is rehearsed with its own writes in place.
 
-**How it shows.**
+**How it showed.**
 
-- With 55 MiB under a prefix, `If false Then get(prefix) Else get(key)` gets `ResourceExhausted`, and so does `If false Then delete(prefix, prev_kv)`.
-  `sim.TestABranchThatIsNotTakenDoesNotMakeAnAnswerTooLarge`.
-- `delete(the first 60 small keys); get(queue, limit 60)`, with 60 MiB behind those keys, is applied, and gets "request timed out". So do puts with `ignore_value` before a read
-  with `min_mod_revision`. "Unknown" is not a false answer, but such a write should change nothing, and say why.
-  `limits.TestAWriteThatChangesWhatItReadsIsAnsweredOrRefused`.
+- With 55 MiB under a prefix, `If false Then get(prefix) Else get(key)` got `ResourceExhausted`, and so did `If false Then delete(prefix, prev_kv)`.
+- `delete(the first 60 small keys); get(queue, limit 60)`, with 60 MiB behind those keys, was applied, and got "request timed out". So did puts with `ignore_value` before a read
+  with `min_mod_revision`.
 
-**The cause.** `serve/evaluate.go` evaluates every branch against one room. The rehearsal of a write (`kv/size.go`) drops its comparisons, applies each limit and filter to the
-store as it is before the transaction's own writes, and counts a kept value as no bytes.
+**The cause.** Each group answers every branch of a read, against one room. The rehearsal of a write dropped its comparisons, applied each limit and filter to the
+store as it was before the transaction's own writes, and counted a kept value as no bytes.
 
-**One fix for both,** not tried. Rehearse the transaction itself: read its verdicts at a revision, and then replay the branch that is taken just above it, drafting the writes and making none.
-That costs a round or two, so do it only if a read with comparisons is too large, or a write comes before a limited or filtered read of its keys. Dropping the
-limit from the rehearsal is no fix, as it would refuse every pop from a large queue.
+**The fix.** A rehearsal is now the transaction itself, marked `DraftOnly`. Its coordinator reads the verdicts, and then replays the branches that they choose on the same
+snapshot, drafting the writes and making none (`txn/read.go`). A read with comparisons that is too large goes the same way. A rehearsal that writes nothing is given as the
+answer, since a second run might take a branch that has not been rehearsed. A read of the past that is too large fails the transaction only if its branch is taken.
+
+**Tests.** `sim.TestABranchThatIsNotTakenDoesNotMakeAnAnswerTooLarge` and `limits.TestAWriteThatChangesWhatItReadsIsAnsweredOrRefused`. Half the requests of `TestShapes` are now rehearsed first.
+
+**Cost.** A rehearsal takes one more round, and waits for locks on all the transaction's keys. A read with comparisons takes two more for each size of room that it outgrows. No format changes.
+
+**The limit that remains** is that another client's write can come between a rehearsal and the write. That used to matter only if it made the records larger. Now it can also send the
+transaction from one writing branch to another, with a larger answer. The outcome is then reported as unknown, which is true.

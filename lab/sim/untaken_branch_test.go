@@ -7,14 +7,11 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // The limit is on the size of an answer, and a branch that is not taken is no part of that.
 func TestABranchThatIsNotTakenDoesNotMakeAnAnswerTooLarge(t *testing.T) {
-	if knownbug.Fails(t, "bug-rehearsal.md", `whose answer is empty: the answer is too large`) {
-		return
-	}
+	t.Parallel()
 	s := newScript(t, 1)
 	for i := range kv.MaxGroupAnswer>>20 + 1 {
 		s.do(1, kv.Op{Kind: kv.OpPut, Span: keys.Point(keys.User(fmt.Sprint("large/", i))), Value: make([]byte, 1<<20)})
@@ -36,9 +33,8 @@ func TestABranchThatIsNotTakenDoesNotMakeAnAnswerTooLarge(t *testing.T) {
 	run("a read", &kv.Txn{If: never, Then: []kv.Op{{Kind: kv.OpRange, Span: large}}, Room: kv.MaxAnswer})
 
 	remove := &kv.Txn{If: never, Then: []kv.Op{{Kind: kv.OpDelete, Span: large, Previous: true}}, Room: kv.MaxAnswer}
-	if rehearsal, err := remove.Rehearsal(); err != nil {
-		t.Error(err)
-	} else if rehearsal != nil {
-		run("the rehearsal of a delete", rehearsal)
-	}
+	run("the rehearsal of a delete", remove.Rehearsal())
+
+	past := &kv.Query{Revision: s.do(1, kv.Op{Span: keys.Point(keys.User(fmt.Sprint("large/", kv.MaxGroupAnswer>>20)))}).Records[0].Modified}
+	run("a read of the past", &kv.Txn{If: never, Then: []kv.Op{{Span: large, Query: past}}, Room: kv.MaxAnswer})
 }

@@ -6,16 +6,11 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-
-	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
-// A rehearsal reads the store as it is before the write. A limit or a filter can then choose other records than it will
+// In the store as it is before a write, a limit or a filter can choose other records than it will
 // once the transaction's own writes have been made. Nothing else is running, so the write must be answered or refused.
 func TestAWriteThatChangesWhatItReadsIsAnsweredOrRefused(t *testing.T) {
-	if labtest.Fails(t, "bug-rehearsal.md", `the write was applied: true`) {
-		return
-	}
 	expect := func(t *testing.T, err error, applied bool) {
 		t.Helper()
 		if refused := status.Code(err) == codes.ResourceExhausted; err != nil && !refused || applied == refused {

@@ -1,6 +1,7 @@
 package kv_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -74,12 +75,13 @@ func TestOnlyWritesThatMayReturnMuchAreRehearsed(t *testing.T) {
 		"many reads, and a put":    {txnOf(append(gets, put)...), true},
 		"a nested read, and a put": {txnOf(put, kv.Op{Kind: kv.OpTxn, Txn: scan(kv.Query{})}), true},
 	} {
-		if rehearsal, err := test.txn.Rehearsal(); err != nil || (rehearsal != nil) != test.rehearsed {
-			t.Errorf("%s: got %v, %v", name, rehearsal, err)
+		if rehearsal := test.txn.Rehearsal(); (rehearsal != nil) != test.rehearsed {
+			t.Errorf("%s: got %v", name, rehearsal)
 		}
 	}
 	large := kv.Op{Kind: kv.OpPut, Span: put.Span, Value: make([]byte, 1<<20)}
-	if _, err := txnOf(append([]kv.Op{large}, gets...)...).Rehearsal(); err == nil {
+	rehearsal := txnOf(append([]kv.Op{large}, gets...)...).Rehearsal()
+	if _, _, err := kvtest.Run(new(kvtest.Memory), rehearsal, []keys.Span{keys.Users}, 1); !errors.Is(err, kv.ErrTooLarge) {
 		t.Error("a transaction may read its own megabyte a hundred times")
 	}
 }

@@ -27,7 +27,7 @@ func Evaluate(r Reader, t *Txn, v Verdicts, at, rev Revision) (Answers, error) {
 	return answers, nil
 }
 
-// EvaluateAll answers the reads of every branch of t, which must have no writes. It serves a group
+// EvaluateAll answers the reads of every branch of t, and ignores its writes. It serves a group
 // that cannot know which branches are taken.
 func EvaluateAll(r Reader, t *Txn, at Revision) (Answers, error) {
 	e := evaluator{draft: draft{snapshot: r, at: at}, room: t.groupRoom()}

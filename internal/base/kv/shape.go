@@ -67,9 +67,9 @@ func (t *Txn) Footprint() Footprint {
 	t.visit(func(cmp *Compare) {
 		reads = append(reads, cmp.Span)
 	}, func(op *Op) {
-		if op.writes() {
+		if op.writes() && !t.DraftOnly {
 			writes = append(writes, op.Span)
-		} else if op.Kind == OpRange {
+		} else if op.touchesKeys() {
 			reads = append(reads, op.Span)
 		}
 	})

@@ -3,6 +3,7 @@ package kv
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 )
@@ -66,42 +67,50 @@ func (t *Txn) FirstRange() (first keys.Span) {
 	return first
 }
 
-// Rehearsal returns a read whose answer is at least as large as that of t would be now, if t took a
-// branch that writes. The size of an answer is known only after the writes have been made, so a write that
-// might return too much must first be rehearsed, if it is to be refused with nothing changed.
+// Rehearsal returns a copy of t that is DraftOnly. The size of an answer is known only after the writes have been made,
+// so a write that might return too much must first be rehearsed, if it is to be refused with nothing changed.
 //
-// It returns nil if such a branch returns only a few records. It fails with ErrTooLarge if t would read
-// back too much of what it puts itself, which no read beforehand can show.
-func (t *Txn) Rehearsal() (*Txn, error) {
+// It returns nil if the branches that write return only a few records.
+func (t *Txn) Rehearsal() *Txn {
 	var records int64
 	t.visitWritingBranches(func(op *Op) { records += min(op.mostRecords(), fewRecords+1) })
 	if records <= fewRecords {
-		return nil, nil
+		return nil
 	}
-	rehearsal, readBack := &Txn{Room: t.Room}, 0
-	var puts []*Op
-	t.visitWritingBranches(func(op *Op) {
-		if op.mostRecords() > 0 {
-			rehearsal.Then = append(rehearsal.Then, Op{Kind: OpRange, Span: op.Span, Query: op.Query})
-			readBack += sizeWithin(puts, op.Span)
-		}
-		if op.Kind == OpPut {
-			puts = append(puts, op)
-		}
-	})
-	if readBack > rehearsalSlack/2 {
-		return nil, ErrTooLarge
-	}
-	return rehearsal, nil
+	rehearsal := t.copyTree()
+	rehearsal.DraftOnly = true
+	return rehearsal
 }
 
-func sizeWithin(puts []*Op, span keys.Span) (size int) {
-	for _, put := range puts {
-		if span.Contains(put.Span.Start) {
-			size += recordOverhead + len(put.Span.Start) + len(put.Value)
+// Branches reports whether t has a comparison anywhere, so that some of its operations may not be run.
+func (t *Txn) Branches() (found bool) {
+	t.visit(func(*Compare) { found = true }, func(*Op) {})
+	return found
+}
+
+// Conditions returns a transaction with the keys and the verdicts of t, of which EvaluateAll returns no record.
+func (t *Txn) Conditions() *Txn {
+	bare, glance := t.copyTree(), &Query{CountOnly: true, Uncounted: true, Limit: 1}
+	bare.visit(nil, func(op *Op) {
+		if op.Value = nil; op.Kind == OpRange {
+			op.Query = glance
+		}
+	})
+	return bare
+}
+
+// copyTree returns a copy of t whose operations may be replaced.
+func (t *Txn) copyTree() *Txn {
+	copied := *t
+	copied.Then, copied.Else = slices.Clone(t.Then), slices.Clone(t.Else)
+	for _, branch := range [...][]Op{copied.Then, copied.Else} {
+		for i := range branch {
+			if branch[i].Kind == OpTxn {
+				branch[i].Txn = branch[i].Txn.copyTree()
+			}
 		}
 	}
-	return size
+	return &copied
 }
 
 // visitWritingBranches shows the operations of Then if any of them writes, and likewise those of Else.

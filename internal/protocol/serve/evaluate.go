@@ -130,7 +130,8 @@ func replay(body *wire.Replay, outgrown bool) Work {
 // outgrows reports whether a reply shows that a request is a replay which must be made again with more room.
 func outgrows(request *wire.Request, reply *wire.Reply) bool {
 	body, replays := request.Body.(*wire.Replay)
-	return replays && reply.Failure == kv.TooLarge && kv.Decide(body.Txn, body.Outcome.Verdicts).Writes
+	logged := replays && body.Request != group.RequestID{}
+	return logged && reply.Failure == kv.TooLarge && kv.Decide(body.Txn, body.Outcome.Verdicts).Writes
 }
 
 // answered turns an answer that is too large into a reply. Any other error is the disk's.

@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -42,6 +43,7 @@ func (c *Coordinator) gathering(
 	op *operation, set keys.Set, body func(keys.Span) wire.Body, done func(parts, error),
 ) *route.Job {
 	var got parts
+	held := 0
 	job := &route.Job{
 		Keys: set, Origin: c.Self, Deadline: op.deadline, Yields: !op.committed, Caller: op.caller, Body: body,
 	}
@@ -51,11 +53,14 @@ func (c *Coordinator) gathering(
 	job.Each = func(span keys.Span, reply *wire.Reply) {
 		got = append(got, part{span, reply})
 		failure := reply.Failure
-		if failure == 0 && !c.hold(op, reply.Size()) {
-			failure = kv.TooLarge
+		if failure == 0 {
+			if held += reply.Size(); !c.hold(op, reply.Size()) {
+				failure = kv.TooLarge
+			}
 		}
 		if failure != 0 {
 			job.Cancel()
+			c.setHeld(op, op.held-held)
 			done(nil, failure.Err())
 		}
 	}
@@ -82,8 +87,14 @@ func (p parts) newest() (at, reveals kv.Revision) {
 //
 // If the clock is adrift, its reading may be below writes to other keys. The replies put that right, so the second round
 // is then at the new reading, if that is higher still.
+//
+// No group knows which branches are taken, so each answers them all. If that is too much, or there are writes to draft,
+// those rounds ask only for the verdicts, and the answers come from readTaken.
 func (c *Coordinator) read(op *operation) {
 	op.adrift = c.Clock.Adrift()
+	if op.txn.DraftOnly {
+		op.conditions = op.txn.Conditions()
+	}
 	c.readRound(op, c.present(), wire.Latest)
 }
 
@@ -92,7 +103,8 @@ func (c *Coordinator) present() kv.Revision {
 }
 
 func (c *Coordinator) readRound(op *operation, at kv.Revision, mode wire.ReadMode) {
-	body := func(span keys.Span) wire.Body { return &wire.Read{Txn: op.txn.Clip(span), At: at, Mode: mode} }
+	txn := cmp.Or(op.conditions, op.txn)
+	body := func(span keys.Span) wire.Body { return &wire.Read{Txn: txn.Clip(span), At: at, Mode: mode} }
 	c.gather(op, op.footprint.All, body, func(got parts, err error) {
 		highest, reveals := got.newest()
 		op.reveals = max(op.reveals, reveals)
@@ -104,6 +116,9 @@ func (c *Coordinator) readRound(op *operation, at kv.Revision, mode wire.ReadMod
 			c.fail(op, kv.ErrUnavailable) // its time is up, though a monotonic clock that was frozen does not show it
 		case errors.Is(err, kv.ErrCompacted): // every replica that had that revision has just been rebuilt without it
 			c.retry(op, c.read)
+		case errors.Is(err, kv.ErrTooLarge) && op.conditions == nil && op.txn.Branches():
+			op.conditions = op.txn.Conditions()
+			c.read(op)
 		case err != nil:
 			c.fail(op, err)
 		case slices.ContainsFunc(got, func(p part) bool { return p.reply.Outcome.Revision < highest }):
@@ -116,7 +131,32 @@ func (c *Coordinator) readRound(op *operation, at kv.Revision, mode wire.ReadMod
 			for _, p := range got {
 				verdicts = verdicts.Combine(p.reply.Outcome.Verdicts)
 			}
-			c.conclude(op, verdicts, got.answers(), highest)
+			if op.conditions != nil {
+				c.readTaken(op, verdicts, highest)
+			} else {
+				c.conclude(op, verdicts, got.answers(), highest)
+			}
+		}
+	})
+}
+
+// readTaken reads the answers of the branches that some verdicts choose, from the snapshot that gave them.
+func (c *Coordinator) readTaken(op *operation, verdicts kv.Verdicts, at kv.Revision) {
+	if !kv.Decide(op.txn, verdicts).NeedsAnswers {
+		c.conclude(op, verdicts, nil, at)
+		return
+	}
+	c.setHeld(op, op.given)
+	outcome := group.Outcome{Status: group.Done, Revision: at + 1, Verdicts: verdicts}
+	body := func(span keys.Span) wire.Body { return &wire.Replay{Txn: op.txn.Clip(span), Outcome: outcome} }
+	c.gather(op, op.footprint.All, body, func(got parts, err error) {
+		switch {
+		case errors.Is(err, kv.ErrCompacted):
+			c.retry(op, c.read)
+		case err != nil:
+			c.fail(op, err)
+		default:
+			c.conclude(op, verdicts, got.answers(), at)
 		}
 	})
 }
@@ -136,6 +176,8 @@ func (c *Coordinator) readHistory(op *operation, historic []*kv.Op) {
 				read.Failure = kv.Compacted
 			case errors.Is(err, kv.ErrFuture):
 				read.Failure = kv.Future
+			case errors.Is(err, kv.ErrTooLarge): // like those, it matters only if its branch is taken
+				read.Failure = kv.TooLarge
 			case err != nil:
 				failed = err
 			}

@@ -45,7 +45,7 @@ type (
 	// Propose asks for the outcome of a command.
 	Propose struct{ Request group.Request }
 
-	// Read evaluates a transaction that writes nothing, on the snapshot at a revision.
+	// Read evaluates a transaction on the snapshot at a revision. Its writes, if any, give only their verdicts.
 	Read struct {
 		Txn  *kv.Txn
 		At   kv.Revision
@@ -67,7 +67,8 @@ type (
 	// Ping is answered once the group that holds Keys seems able to commit a write.
 	Ping struct{ Keys keys.Set }
 	// Replay asks for the values that a committed transaction returns to its client. It is only a read: Txn is evaluated
-	// again on the snapshot just below its revision, and nothing is written.
+	// again on the snapshot just below its revision, and nothing is written. With no Request, it is of one
+	// that was never logged, whose verdicts have been read from that snapshot.
 	Replay struct {
 		Txn     *kv.Txn
 		Request group.RequestID
@@ -195,7 +196,7 @@ func only(key string) kv.Footprint { return kv.Footprint{All: keys.Set{keys.Poin
 func (b *Propose) Footprint() kv.Footprint { return b.Request.Footprint() }
 
 // Footprint implements Body.
-func (b *Read) Footprint() kv.Footprint { return b.Txn.Footprint() }
+func (b *Read) Footprint() kv.Footprint { return kv.Footprint{All: b.Txn.Footprint().All} }
 
 // Footprint implements Body.
 func (b *StatusQuery) Footprint() kv.Footprint { return kv.Footprint{All: b.Keys} }

@@ -58,9 +58,8 @@ func (s *service) attempt(
 	txn := q.txn()
 	txn.Room = room
 	if q.writes {
-		err = s.rehearse(ctx, txn)
-	}
-	if err == nil {
+		result, err = s.write(ctx, txn)
+	} else {
 		result, err = s.backend.Do(ctx, txn)
 	}
 	size := result.Size()
@@ -81,11 +80,13 @@ func (s *service) attempt(
 	return kv.Result{}, nil, kv.ErrTooLarge
 }
 
-// rehearse finds out whether a write's answer will have room, while it can still be refused.
-func (s *service) rehearse(ctx context.Context, txn *kv.Txn) error {
-	rehearsal, err := txn.Rehearsal()
-	if rehearsal != nil {
-		_, err = s.backend.Do(ctx, rehearsal)
+// write first finds out whether a write's answer will have room, while it can still be refused. A rehearsal that turns
+// out to write nothing is the answer. If it were run again it might take another branch, which has not been rehearsed.
+func (s *service) write(ctx context.Context, txn *kv.Txn) (kv.Result, error) {
+	if rehearsal := txn.Rehearsal(); rehearsal != nil {
+		if result, err := s.backend.Do(ctx, rehearsal); err != nil || !result.Drafted {
+			return result, err
+		}
 	}
-	return err
+	return s.backend.Do(ctx, txn)
 }

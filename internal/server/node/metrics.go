@@ -27,6 +27,9 @@ const (
 var operationNames = [...]string{"range", "put", "delete", "txn", "compact"}
 
 func operationOf(t *kv.Txn) operation {
+	if t.DraftOnly {
+		return opRange
+	}
 	if len(t.If) > 0 || len(t.Else) > 0 || len(t.Then) != 1 {
 		return opTxn
 	}

@@ -39,13 +39,15 @@ func Run(w kv.Writer, t *kv.Txn, groups []keys.Span, rev kv.Revision) (kv.Result
 	d := kv.Decide(t, verdicts)
 	var parts []kv.Answers
 	for _, clip := range clips {
-		if err := kv.Apply(w, clip, verdicts, rev); err != nil {
-			return kv.Result{}, d, err
+		if !t.DraftOnly {
+			if err := kv.Apply(w, clip, verdicts, rev); err != nil {
+				return kv.Result{}, d, err
+			}
 		}
 		if !d.NeedsAnswers {
 			continue
 		}
-		part, err := evaluate(w, clip, verdicts, len(t.Footprint().Writes) == 0, rev)
+		part, err := evaluate(w, clip, verdicts, !t.DraftOnly && len(t.Footprint().Writes) == 0, rev)
 		if err != nil {
 			return kv.Result{}, d, err
 		}
@@ -113,7 +115,7 @@ func (s *Store) Do(_ context.Context, t *kv.Txn) (kv.Result, error) {
 	}
 	rev := s.newest + 1 + kv.Revision(s.rng.IntN(1000))
 	result, d, err := Run(&s.memory, t, Cut(s.rng, s.bounds), rev)
-	if d.Writes {
+	if result.Drafted = t.DraftOnly && d.Writes; d.Writes && !t.DraftOnly {
 		s.newest = rev
 	}
 	result.Revision = s.newest
