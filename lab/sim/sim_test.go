@@ -67,6 +67,7 @@ func TestLagging(t *testing.T) { playSeeds(t, RunLagging, share()/2) }
 type player func(seed uint64, trace io.Writer) Report
 
 func playSeeds(t *testing.T, play player, usual uint64) {
+	t.Parallel() // with the long scripts, which have one thread each
 	first, count := *firstFlag, cmp.Or(*seedsFlag, usual)
 	if *seedFlag != 0 {
 		first, count = *seedFlag, 1
@@ -80,8 +81,13 @@ func playSeeds(t *testing.T, play player, usual uint64) {
 	summarize(t, runMany(play, first, count))
 }
 
+// allCores is held by whoever is running seeds.
+var allCores sync.Mutex
+
 // runMany runs seeds side by side, and returns their reports in order.
 func runMany(play player, first, count uint64) []Report {
+	allCores.Lock()
+	defer allCores.Unlock()
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	reports := make([]Report, count)
 	var taken atomic.Uint64
@@ -132,6 +138,7 @@ func summarize(t *testing.T, reports []Report) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	count := max(*seedsFlag, share()/20)
 	once, again := runMany(Run, *firstFlag, count), runMany(Run, *firstFlag, count)
 	for i := range min(len(once), len(again)) {
