@@ -118,7 +118,7 @@ func (m *Map) Arrange(g *Group, c model.Choice, world *model.World, backlogged m
 	if a.fewVote() && (a.sites.Len() > 2 || a.local()) {
 		a.layout.Voters = a.nearestVoters(world, backlogged)
 	} else {
-		a.layout.Voters = a.allVoters()
+		a.layout.Voters = a.withoutIdleVote(a.allVoters(), backlogged)
 	}
 	a.layout.Readers = a.readers(backlogged)
 	invariant.Check(a.layout.Valid(), "only replicas have roles, and the leader votes and, unless under quorum, reads")
@@ -290,6 +290,18 @@ func (a *arrangement) allVoters() plan.Nodes {
 		}
 	}
 	return plan.NewNodes(voters...)
+}
+
+// withoutIdleVote leaves a backlogged site out of an even number of voters. The others survive as many failures without it,
+// and with it they would have to wait for it after the last of those, or else keep to its pace.
+func (a *arrangement) withoutIdleVote(voters plan.Nodes, backlogged model.Sites) plan.Nodes {
+	down := func(node plan.NodeID) bool { return a.group.Condition(node) >= Down }
+	i := slices.IndexFunc(voters, func(node plan.NodeID) bool { return node != a.layout.Leader && backlogged.Has(a.Site(node)) })
+	rest := len(voters) - 1
+	if i < 0 || rest%2 == 0 || rest < max(a.need.Voters, minReplicas) || a.votesPerSite() > 1 || slices.ContainsFunc(voters, down) {
+		return voters
+	}
+	return voters.Without(voters[i])
 }
 
 // holdsUp reports whether making a replica a voter would keep the other changes of voters waiting.

@@ -124,9 +124,9 @@ func (f *Follower) Drained() bool {
 }
 
 // Lane returns the lane on which the follower should be fed. That is Bulk for a replica in the background, unless
-// the group is waiting for it.
+// the group is waiting for it, or soon might be.
 func (f *Follower) Lane() wire.Lane {
-	if f.inBackground() && !f.needed() {
+	if f.inBackground() && !f.needed() && !f.hurried() {
 		return wire.Bulk
 	}
 	return wire.Log

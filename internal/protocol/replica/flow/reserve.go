@@ -53,13 +53,17 @@ func (f *Follower) inReserve() bool {
 func (f *Follower) overdrawn() bool {
 	l := f.leader
 	owed, fromLog := f.Owed()
+	if fromLog && f.sent >= l.Log.Header().Commit {
+		return false // the majority is no further on, and Congested sees to that
+	}
 	owed += l.Group.BytesAfter(l.Log.Last().Index)
 	return !fromLog || owed > l.Lanes.Share(f.ID, wire.Log)*int(maxReserveLag/outbox.QueueTime)
 }
 
 // hurry takes a voter in reserve out of the background, if it has fallen too far behind there.
 func (f *Follower) hurry() {
-	if f.inBackground() && (f.lagNow() > f.roundTrip()+maxReserveLag || f.overdrawn()) && f.inReserve() {
+	usual := max(f.roundTrip(), f.leader.commitLag.at(f.leader.Clock.Now()))
+	if f.inBackground() && (f.lagNow() > usual+maxReserveLag || f.overdrawn()) && f.inReserve() {
 		f.hurriedUntil = f.leader.Clock.Now().Add(hurriedFor)
 	}
 }
@@ -68,11 +72,11 @@ func (f *Follower) hurry() {
 // for a node that is slow or down.
 func (f *Follower) setsPace() bool {
 	l := f.leader
-	if !f.waiting() && !f.needsSnapshot() || f.lane != wire.Log {
+	if !f.waiting() && !f.needsSnapshot() && f.via == 0 || f.lane != wire.Log {
 		return false
 	}
 	health, thin := l.Peers.Health(f.ID), l.Links.Capacity(f.ID) > 0
-	limited := thin && health.Alive() || health.Well() && !f.needsSnapshot() && l.Lanes.Slow(f.ID, f.lane)
+	limited := thin && health.Alive() || f.waiting() && f.usable() && l.Lanes.Slow(f.ID, f.lane)
 	return limited && f.overdrawn() && (f.awaited() || f.inReserve())
 }
 

@@ -62,10 +62,14 @@ func (f *Follower) awaited() bool {
 	return f.awaitedAt.Sub(f.awaitedSince) >= patience && f.leader.Clock.Since(f.awaitedAt) <= awaitLasts
 }
 
+// hurried reports whether a follower has the foreground although no write waits for it. It may still be relayed, or it
+// would take a thin uplink from the majority.
+func (f *Follower) hurried() bool { return f.leader.Clock.Now() < f.hurriedUntil || f.awaited() }
+
 // needed reports whether the group cannot do without a follower that is in the background.
 func (f *Follower) needed() bool {
 	l := f.leader
-	if l.Group.Needs(f.ID) || l.Clock.Now() < f.hurriedUntil || f.awaited() {
+	if l.Group.Needs(f.ID) {
 		return true
 	}
 	// A voter that has been away is no substitute for this one until it has caught up.
@@ -91,7 +95,7 @@ func (f *Follower) takeRoute() bool {
 		now := l.Clock.Now()
 		f.leavingAt = cmp.Or(f.leavingAt, now)
 		timeout := stragglerAfter
-		if f.needed() || f.via != 0 && !l.Peers.Health(f.via).Well() {
+		if f.needed() || f.hurried() || f.via != 0 && !l.Peers.Health(f.via).Well() {
 			timeout = f.roundTrip() + minNudge
 		}
 		if f.Direct() || now.Sub(f.leavingAt) < timeout {
@@ -107,7 +111,7 @@ func (f *Follower) takeRoute() bool {
 }
 
 // mayBeRelayed reports whether no write waits for the follower.
-func (f *Follower) mayBeRelayed() bool { return !f.hasRole() || f.Lane() == wire.Bulk }
+func (f *Follower) mayBeRelayed() bool { return !f.hasRole() || f.inBackground() && !f.needed() }
 
 // chooseRelay returns the follower that should pass entries on to this one if no write waits for it, or zero. That is
 // the one with the shortest way, of those which are sent every entry anyway and have bandwidth to spare.
