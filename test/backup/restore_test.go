@@ -94,9 +94,7 @@ func TestAMergeThatWouldLeaveThePermittedSitesIsRefused(t *testing.T) {
 }
 
 func TestATransactionNamesNoKeyToASiteThatItsPolicyBars(t *testing.T) {
-	if labtest.Fails(t, "bug-keys-in-barred-sites.md", `has the name of a key that its site is barred from`) {
-		return
-	}
+	t.Parallel()
 	s := start(t, "a b c d")
 	barred := map[plan.Site]string{"a": "customs/", "d": "ledger/"}
 	s.succeeds("policy", "set", "--prefix", "customs/", "--sites", "b,c,d")
@@ -121,11 +119,23 @@ func TestATransactionNamesNoKeyToASiteThatItsPolicyBars(t *testing.T) {
 		clientv3.OpPut("customs/whose", "value of customs/"), clientv3.OpPut("ledger/whose", "value of ledger/"),
 	).Commit()
 	must(t, err)
+	for _, prefix := range barred { // nor in a comparison, or as the bound of a range, be it empty
+		empty := clientv3.Compare(clientv3.Value(prefix+"whose").WithRange(prefix), "=", "value of "+prefix)
+		_, err = s.kv.Txn(t.Context()).If(clientv3.Compare(clientv3.Value(prefix+"whose"), "=", "value of "+prefix), empty).Else(
+			clientv3.OpDelete(prefix+"whose/", clientv3.WithPrefix()), clientv3.OpGet(prefix+"whose", clientv3.WithRange(prefix)),
+			clientv3.OpPut("customs/whose2", ""), clientv3.OpPut("ledger/whose2", ""),
+		).Commit()
+		must(t, err)
+	}
+	for _, prefix := range barred {
+		_, err = s.kv.Put(t.Context(), prefix+"last", "end of "+prefix)
+		must(t, err)
+	}
 	var named []string
 	for _, n := range s.lab.Nodes() {
 		if prefix, is := barred[plan.Site(n.Site)]; is {
 			own := map[string]string{"customs/": "ledger/", "ledger/": "customs/"}[prefix]
-			labtest.Eventually(t, timeout, n.Name+" has logged its own part", func() bool { return logged(n, "value of "+own) })
+			labtest.Eventually(t, timeout, n.Name+" has logged its own part", func() bool { return logged(n, "value of "+own) && logged(n, "end of "+own) })
 			if logged(n, "value of "+prefix) {
 				t.Fatalf("%s has a value that its site is barred from", n.Name)
 			}

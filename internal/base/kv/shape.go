@@ -48,7 +48,19 @@ func (t *Txn) Has(kind OpKind) (found bool) {
 
 // A Footprint is the keys that a transaction may touch, whichever branches it takes.
 // Writes lies within All, and either may be empty.
-type Footprint struct{ All, Writes keys.Set }
+type Footprint struct {
+	All, Writes keys.Set
+	// Padding is the keys of All that are there only to hide the others. They conflict with nothing.
+	Padding keys.Set
+}
+
+// Used returns All without its padding.
+func (f Footprint) Used() keys.Set {
+	if len(f.Padding) == 0 {
+		return f.All
+	}
+	return f.All.Without(f.Padding)
+}
 
 // Guards returns the keys of t's footprint that must not change between its verdicts and its commit: those that it
 // compares or writes. The keys that it only reads decide nothing, and are read from a snapshot afterwards.

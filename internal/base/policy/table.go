@@ -134,6 +134,25 @@ func (t Table) Permits(span keys.Span, site plan.Site) bool {
 	return t.For(span.Start).Permits(site)
 }
 
+// Zone returns the span around a key in which no list of sites begins or ends, and whether one is in force there.
+func (t Table) Zone(key string) (zone keys.Span, confined bool) {
+	zone = keys.Span{End: keys.Users.End}
+	for _, p := range t {
+		if len(p.Sites) == 0 {
+			continue
+		}
+		switch prefix := keys.Prefix(keys.User(p.Prefix)); {
+		case key < prefix.Start:
+			zone.End = min(zone.End, prefix.Start)
+		case key >= prefix.End:
+			zone.Start = max(zone.Start, prefix.End)
+		default:
+			zone, confined = zone.Intersect(prefix), true
+		}
+	}
+	return zone, confined
+}
+
 // Bounds returns, in order, the users' keys whose policy differs from that of the keys just before
 // them. No group should hold such a key, except as its first.
 func (t Table) Bounds() []string {

@@ -2,6 +2,7 @@ package group
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
@@ -94,6 +95,9 @@ type (
 		// Others combines the prepare records of all the other keys, if the leader has heard of them all. This
 		// one then decides, and the entry resolves the transaction here as well.
 		Others *Outcome
+		// Padded is this part of Everywhere, if that has been padded to hide the keys (see txn/padding.go). The group's
+		// record is then for all of it, though it locks no more than it would have.
+		Padded keys.Set
 	}
 	// Refuse makes sure that a request never takes effect on Keys, unless it already has. It is two-phase commit's vote
 	// of no, and anybody may ask for it. It does nothing to keys that are already prepared, which keep their vote.
@@ -172,7 +176,13 @@ func (m *Compact) ID() RequestID { return m.Request }
 func (w *Write) Footprint() kv.Footprint { return w.Txn.Footprint() }
 
 // Footprint implements Request.
-func (p *Prepare) Footprint() kv.Footprint { return p.Txn.Footprint() }
+func (p *Prepare) Footprint() kv.Footprint {
+	f := p.Txn.Footprint()
+	if f.Padding = p.Padded.Without(f.All); len(f.Padding) > 0 {
+		f.All = keys.NewSet(slices.Concat(f.All, f.Padding)...)
+	}
+	return f
+}
 
 // Footprint implements Request.
 func (r *Refuse) Footprint() kv.Footprint { return kv.Footprint{All: r.Keys} }
@@ -301,10 +311,16 @@ func (w *Write) Code(c *codec.Coder) {
 func (p *Prepare) Code(c *codec.Coder) {
 	codec.Struct(c, 1, &p.Ticket)
 	codec.Struct(c, 2, &p.Age)
-	codec.Uint(c, 3, &p.Attempt)
+	// A release that skipped Padded would make another record, and diverge. This ninth bit makes it refuse to decode.
+	attempt := uint16(p.Attempt) | uint16(min(len(p.Padded), 1))<<8
+	if codec.Uint(c, 3, &attempt); c.Decoding() {
+		c.Require(attempt < 1<<9)
+		p.Attempt = uint8(attempt)
+	}
 	codec.Required(c, 4, &p.Txn)
 	codec.Struct(c, 5, &p.Everywhere)
 	codec.Optional(c, 6, &p.Others)
+	codec.Struct(c, 7, &p.Padded)
 }
 
 // Code implements codec.Value.

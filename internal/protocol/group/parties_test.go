@@ -34,12 +34,24 @@ func TestAllPartiesAgreeOnEveryRequest(t *testing.T) {
 	t.Log(counts)
 }
 
+// The same holds if the coordinators pad their keys, by the bounds of any group that there has ever been.
+func TestAllPartiesAgreeOnPaddedTransactions(t *testing.T) {
+	counts := make(map[string]int)
+	for seed := range *storiesFlag {
+		w := &parties{Rand: rand.New(rand.NewPCG(seed, 2)), counts: counts, used: make(map[kv.Revision]bool), pads: true}
+		w.fail = func(format string, args ...any) { t.Fatalf("seed %d: %s", seed, fmt.Sprintf(format, args...)) }
+		w.tell()
+	}
+	t.Log(counts)
+}
+
 type parties struct {
 	*rand.Rand
 	kvtest.Memory
 	fail     func(string, ...any)
 	counts   map[string]int
 	cold     int
+	pads     bool
 	groups   []*group.State
 	past     []*group.State
 	used     map[kv.Revision]bool
@@ -311,12 +323,18 @@ func (w *parties) submit() {
 		})
 		return
 	}
+	if w.pads {
+		all = keys.NewSet(append(slices.Clone(all), w.anyState().Span)...)
+	}
 	decided := func(o group.Outcome) {
 		a.claims = append(a.claims, claim{"the coordinator", o})
 		own(w.resolve(id, all, o, end), abandon)
 	}
 	own(w.ask(all, func(span keys.Span, part keys.Set) group.Request {
 		p := &group.Prepare{Ticket: ticket(), Txn: a.txn.Clip(span), Everywhere: all}
+		if w.pads {
+			p.Padded = part
+		}
 		if others := all.Without(part); len(others) > 0 && w.IntN(4) == 0 {
 			w.query(id, others, func(o group.Outcome) {
 				if last := *p; o.Status == group.Prepared {

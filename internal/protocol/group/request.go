@@ -188,7 +188,9 @@ func (s *State) commit(store kv.Writer, txn *kv.Txn, verdicts kv.Verdicts, rev k
 }
 
 // Conflict reports whether one of two footprints may change a key that the other uses.
-func Conflict(a, b kv.Footprint) bool { return a.Writes.Overlaps(b.All) || b.Writes.Overlaps(a.All) }
+func Conflict(a, b kv.Footprint) bool {
+	return a.Writes.Overlaps(b.Used()) || b.Writes.Overlaps(a.Used())
+}
 
 // LocksAgainst returns the locks that conflict with f, in no order and perhaps more than once. Every
 // read and write must honour them, because a prepared transaction may already have been acknowledged.
@@ -197,7 +199,7 @@ func (s *State) LocksAgainst(f kv.Footprint) []*PrepareRecord {
 		return nil
 	}
 	var locks []*PrepareRecord
-	for lock := range s.txns.writing.Overlapping(f.All) {
+	for lock := range s.txns.writing.Overlapping(f.Used()) {
 		locks = append(locks, lock)
 	}
 	for lock := range s.txns.using.Overlapping(f.Writes) {

@@ -20,7 +20,7 @@ type PrepareRecord struct {
 	Keys    keys.Set
 	Outcome
 
-	Everywhere keys.Set // the keys of the transaction in all its groups; kept while Prepared or Done
+	Everywhere keys.Set // the keys of the transaction in all its groups, with any padding; kept while Prepared or Done
 	Age        Age
 	Attempt    uint8
 

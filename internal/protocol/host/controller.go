@@ -178,7 +178,10 @@ func (rep *localReplica) served(req *serve.Request, reply *wire.Reply) {
 	if sample == nil {
 		return
 	}
-	spans := req.Footprint.All
+	spans := req.Footprint.Used()
+	if len(spans) == 0 { // the coordinator padded its keys by bounds from before a split
+		spans = req.Footprint.All
+	}
 	bytes, values := req.Message.Size(), len(spans)
 	if !op.Write {
 		bytes, values = 0, 0

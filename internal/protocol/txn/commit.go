@@ -33,17 +33,24 @@ type attempt struct {
 	c  *Coordinator
 	op *operation
 	id group.RequestID
+	// all is the keys that must have prepare records: the operation's, and any padding.
+	all keys.Set
 }
 
 // prepare starts a new attempt. It sends each group a Prepare, and collects their prepare records.
 func (c *Coordinator) prepare(op *operation) {
-	a, all := &attempt{c, op, c.tickets.issue()}, op.footprint.All
+	all, isPadded := c.padded(op.footprint.All)
+	a := &attempt{c, op, c.tickets.issue(), all}
 	job := &route.Job{Keys: all, Origin: c.Self, Deadline: op.deadline, Yields: true}
 	job.Body = func(span keys.Span) wire.Body {
-		return &wire.Propose{Request: &group.Prepare{
+		prepare := &group.Prepare{
 			Ticket: c.tickets.ticket(a.id), Age: op.age, Attempt: uint8(min(op.attempts, 255)),
 			Txn: op.txn.Clip(span), Everywhere: all,
-		}}
+		}
+		if isPadded {
+			prepare.Padded = all.Within(span)
+		}
+		return &wire.Propose{Request: prepare}
 	}
 	c.poll(job, func(found tally, err error) {
 		switch {
@@ -77,7 +84,7 @@ func (a *attempt) whyNotRetry(found tally) error {
 // group turns out to have prepared, the attempt has committed.
 func (a *attempt) withdraw(why error) {
 	c := a.c
-	c.poll(c.refusals(a.id, a.op.footprint.All, new(c.tickets.ticket(a.id))), func(found tally, err error) {
+	c.poll(c.refusals(a.id, a.all, new(c.tickets.ticket(a.id))), func(found tally, err error) {
 		if err != nil {
 			a.undecided(kv.ErrUnknown)
 		} else {
@@ -90,7 +97,7 @@ func (a *attempt) withdraw(why error) {
 // tried again if that is nil. The client does not wait for the locks to be released.
 func (a *attempt) decided(outcome group.Outcome, ifRefused error) {
 	c, op := a.c, a.op
-	all, permit := op.footprint.All, op.permit
+	all, permit := a.all, op.permit
 	permit.hold()
 	c.resolve(a.id, all, outcome, func(err error) {
 		permit.release()
@@ -114,7 +121,7 @@ func (a *attempt) decided(outcome group.Outcome, ifRefused error) {
 
 // undecided fails an operation whose prepare records could not be collected.
 func (a *attempt) undecided(err error) {
-	a.abandon(a.op.footprint.All)
+	a.abandon(a.all)
 	if len(a.op.footprint.Writes) == 0 {
 		err = kv.ErrUnavailable
 	}

@@ -60,7 +60,8 @@ func (c *Coordinator) writeAcross(op *operation) {
 // fits reports whether all the prepare records on an operation can be asked for at once.
 func (c *Coordinator) fits(op *operation, groups int) bool {
 	listed := op.txn.SharedSize()
-	for _, span := range op.footprint.All {
+	all, _ := c.padded(op.footprint.All)
+	for _, span := range all {
 		listed += len(span.Start) + len(span.End) + 32
 	}
 	return groups <= c.Knobs.MaxWidth && groups*listed <= maxListedBytes

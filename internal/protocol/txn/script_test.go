@@ -12,6 +12,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv/kvtest"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route/routetest"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/txn"
@@ -33,6 +35,7 @@ type rig struct {
 //	recover keys=(K...) [rev=REV]    finishes another node's transaction; with rev, it is known to have committed
 //	await keys=(K...)
 //	inquire keys=(K...)              asks for another node's prepare records, as a read that meets a lock does
+//	confine prefix=P                 a policy keeps those keys to some sites
 //	epsilon                          the cluster has several sites, so answers wait 5 ms
 //	knobs [wide-from=N] [max-wide-parts=N] [max-width=N] [max-open=N]
 //
@@ -78,6 +81,10 @@ func (r *rig) command(t *testing.T, d *datadriven.TestData) (handled bool) {
 		c.Inquire(wire.StatusQuery{Request: other, Keys: keysOf(d, "keys"), At: 100, Latest: true}, func(f group.Finding) {
 			r.Printf("found %s at %d, opaque=%t", statuses[f.Status], f.Revision, f.Opaque)
 		})
+	case "confine":
+		p, members := policy.Policy{Sites: []plan.Site{"here"}}, r.Membership()
+		d.ScanArgs(t, "prefix", &p.Prefix)
+		members.Policies = members.Policies.With(p)
 	case "epsilon":
 		r.Router.Clock.SetSize(3, 5)
 	case "knobs":

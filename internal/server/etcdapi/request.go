@@ -24,7 +24,8 @@ func spanOf(key, end []byte) keys.Span {
 	case "\x00":
 		return keys.Span{Start: start, End: keys.Users.End}
 	default:
-		return keys.Span{Start: start, End: max(start, keys.Users.Start+string(end))}
+		// An empty range belongs to no group, so its bounds would go to the sites of any. They are dropped.
+		return keys.Span{Start: start, End: keys.Users.Start + string(end)}.Intersect(keys.Users)
 	}
 }
 
@@ -146,7 +147,9 @@ func compareOf(r *pb.Compare) kv.Compare {
 	case pb.Compare_MOD:
 		c.Target, c.Number = kv.TargetModified, r.GetModRevision()
 	case pb.Compare_VALUE:
-		c.Target, c.Value = kv.TargetValue, r.GetValue()
+		if c.Target = kv.TargetValue; !c.Span.Empty() { // with no key it is false, whatever the value
+			c.Value = r.GetValue()
+		}
 	case pb.Compare_LEASE:
 		c.Number = r.GetLease()
 	}
