@@ -18,10 +18,18 @@ mentions `init`, and an empty one first says to check the mounts.
 
 **What it cost.** Most sites must be up for `init`. A greeting has one more field.
 
+**With no `--sites`.** Any site could join for ten minutes, so a mistyped one got a vote. Now the sites are those that answer `init`, which first listens
+for two seconds. It refuses, and asks for `--sites`, on any sign of more nodes: a silent address that only an applicant's `--join` names, an applicant that has gone
+quiet, or a call from a member to any of the nodes, however long ago. The cost is those two seconds, and that a site whose nodes all start later needs `site add`.
+The tests are `TestAMistypedSiteGetsNoVoteAfterInitWithoutSites`, `TestInitWithoutSitesRemembersAMembersCall` and `TestInitWithoutSitesWaitsForANodeThatOnlyACallerKnowsOf`.
+
+**When the first cluster comes back.** A node refuses all clients once it is called from a majority of the sites of another cluster, which has more sites than its own and
+a member with its name and site (`node/rival.go`). That lasts until it restarts. Fewer callers may be left over from a cluster that is gone, so they stop nothing. The cost falls on a machine that is
+taken from a running cluster into a smaller new one under the same name and address: it must be removed from the old one. The test is `TestASecondClusterAnswersNobodyOnceTheFirstIsBack`.
+
 **What is left.**
 
-- With no `--sites`, the founder knows only of the nodes that answer. Two empty nodes beside three silent ones look exactly like a
-  new cluster of two, so no rule can tell them apart, and likewise a mistyped site from a late one in the first ten minutes. The
-  remedy is to make the flag compulsory, which would break every script that runs plain `init`. `TestInitWithoutSitesFoundsNoSecondCluster`
-  and `TestAMistypedSiteGetsNoVoteAfterInitWithoutSites` are expected to fail.
+- With no `--sites`, two empty nodes that name only each other, beside three that have been silent since those started, have the same flags, the same disks and the same messages as a new cluster of two.
+  So any rule that founds the one founds the other, and it gives wrong answers until the others are back. The only remedy is to make the flag compulsory, which would break every script that runs
+  plain `init`. `TestInitWithoutSitesFoundsNoSecondCluster` is expected to fail. Likewise a mistyped site that is up at a plain `init` is one of its sites.
 - A majority of sites that each have an empty node, while all the nodes with disks are down, passes for a new cluster.

@@ -1,6 +1,6 @@
 # Writes were acknowledged on one disk, in a new cluster and after `recover`
 
-**Fixed in part.** A group that begins with one voter holds clients' writes until they would be on as many disks and sites as its policy asks, unless `init` knew of no other site.
+**Fixed.** A group that begins with one voter holds clients' writes until they would be on as many disks and sites as its policy asks.
 
 **How it showed.** With `--survive site` and three `--sites`, the founder acknowledged writes alone. In 3 runs of 11, all three nodes were
 serving, and the loss of the founder then stopped the cluster until `recover`. After `recover`, the one voter acknowledged writes
@@ -27,7 +27,12 @@ now gives a recovered group a goal among the survivors, as the controller does.
 since no more could be attained. A provisional plan whose voters can be in only one site now needs them in only one, so that site's other
 nodes vote first. When other sites are added, it keeps those voters until it can have as many elsewhere.
 
-**Tests.** `TestANewClustersFirstWriteSurvivesTheLossOfOneSite` and `TestAFounderAcknowledgesNoWriteAloneInAClusterOfThreeSites` in
+**A fourth cause.** The hold asks only for what the expected nodes allow. So an `init` that only its own node answered acknowledged writes on one disk,
+whatever `--survive` said, as did `--sites` with one site. `init` now waits for enough nodes, and then refuses, by the check that `policy set` makes; `--force` does not
+override it. A store of one node refuses `--survive`, and a lab refuses one that its topology cannot meet. All of these used to start.
+
+**Tests.** `TestInitWithoutSitesAcknowledgesNoWriteOnOneDisk`, `TestNoClusterIsFoundedThatCannotSurviveWhatItIsTo`,
+`TestANewClustersFirstWriteSurvivesTheLossOfOneSite` and `TestAFounderAcknowledgesNoWriteAloneInAClusterOfThreeSites` in
 `test/operating`; `lab/sim/provisional_test.go`; `TestDisasters`.
 
 **What it cost.** `init` takes a second or two longer, and 15 s longer if a listed site has no node. After `recover` a rebuilt group
@@ -36,6 +41,5 @@ again. A plan has two new fields, which an older release ignores: it would not h
 
 **What is not held.** A cluster that grows, or whose policy is raised, goes on serving with the voters that it has, and shows
 `few-voters` if they are too few. Holding its writes would stop it for a whole snapshot, and it is no less safe than it was.
-That includes a cluster founded by an `init` with no `--sites` that only its own node answered, whatever `--survive` says: `TestInitWithoutSitesAcknowledgesNoWriteOnOneDisk`
-is expected to fail. Nor does a
+That includes a cluster that was founded on one node with no `--survive`. Nor does a
 node that is being drained count as a second disk.

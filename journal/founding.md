@@ -62,7 +62,7 @@ there was a new site. A cluster that seems to survive the loss of a site then ha
 | the sites of the nodes that `init` asks | `--join` names only a few, and others may start late. |
 | **a list in the system group** | `init --sites` and `site add` write it. A site that has had a member needs no entry. |
 
-`init` with no `--sites` has to work too, and cannot know who is still starting. It lets any site in for ten minutes, and says
+`init` with no `--sites` has to work too, and cannot know who is still starting. It let any site in for ten minutes ([no longer](bug-init-founds-a-second-cluster.md)), and said
 so. The first node of each site logs a warning that lists the sites. So a typo in those minutes still gets a vote, but not in
 silence. A node of an unknown site waits and does not exit, so that `site add` is all it takes.
 
@@ -79,7 +79,7 @@ that is now ignored. SIGQUIT printed the stacks and exited at once; it now print
 | `TestANodeThatOthersCouldJoinNeedsJoin` | The node founds a cluster. |
 | `TestNoSignalEndsANodeWithoutAWord` | The node dies. |
 | `TestAFounderWithAnEmptyDiskFoundsNoSecondCluster`, `TestOfSeveralInitsAtOnceOneSucceeds`, `TestANewSiteWaitsForAnOperator` | They fail for want of `init`, so the two defects were reproduced by hand, as above. |
-| `TestFoundersThatDoNotNameEachOtherStillMeet`, `TestAnySiteMayJoinOnlyWhileAClusterIsNew` | New code. |
+| `TestFoundersThatDoNotNameEachOtherStillMeet`, `TestOnlyADeclaredSiteMayJoin` | New code. |
 
 ## A lab was ready before every site voted
 

@@ -27,7 +27,7 @@ func initCommand() *cobra.Command {
 	}
 	var request admin.InitRequest
 	flags := command.Flags()
-	sites := flags.StringSlice("sites", nil, "all the cluster's sites (default: any that joins within ten minutes)")
+	sites := flags.StringSlice("sites", nil, "all the cluster's sites (default: those of the nodes that answer)")
 	flags.BoolVar(&request.Force, "force", false, "even if some --join addresses, or most of the sites, do not answer")
 	wait := flags.Duration("wait", 30*time.Second, "how long to wait for nodes to answer")
 	show := withOutput(command, admin.PrintFounded)

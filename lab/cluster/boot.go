@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 )
 
@@ -65,6 +66,15 @@ func (l *Lab) found(ctx context.Context) error {
 	var request admin.InitRequest
 	for _, site := range l.topology.Sites {
 		request.Sites = append(request.Sites, plan.Site(site))
+	}
+	if survive, err := policy.ParseSurvive(l.layout.Survive); err == nil { // init would wait for more nodes
+		census := make(map[plan.Site]int)
+		for _, n := range nodes {
+			census[plan.Site(n.Site)]++
+		}
+		if err := policy.Check(policy.Table{{Survive: survive}}, census); err != nil {
+			return err
+		}
 	}
 	// Init waits for the other nodes, so one that has crashed must end the wait.
 	var crash error

@@ -79,11 +79,15 @@ func startMember(t *testing.T, dir, name string, flags ...string) *process {
 	return startNode(t, dir, name, flags...).serving()
 }
 
-// startFounder founds a cluster on a node whose --join names only itself. Its flags go to init as well.
+// startFounder founds a cluster on a node whose --join names only itself, and lets the sites b and c join it.
+// Its flags go to those commands as well.
 func startFounder(t *testing.T, dir, name string, flags ...string) *process {
 	t.Helper()
 	p := startNode(t, dir, name, append(flags, "--join", "127.0.0.1:0")...).waiting()
 	mustCLI(t, append([]string{"init", "--admin", p.admin}, flags...)...)
+	for _, site := range []string{"b", "c"} {
+		mustCLI(t, append([]string{"site", "add", site, "--admin", p.admin}, flags...)...)
+	}
 	return p.serving()
 }
 

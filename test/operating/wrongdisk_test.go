@@ -74,9 +74,15 @@ func TestAFounderAcknowledgesNoWriteAloneInAClusterOfThreeSites(t *testing.T) {
 // unmountedMinority founds five sites, and saves a key. Nodes a and b are all that any --join names. After a power
 // cut they come up first, before their volumes are mounted. It returns a.
 func unmountedMinority(t *testing.T) *process {
+	_, a, _, _ := unmountedPair(t)
+	return a
+}
+
+// unmountedPair is unmountedMinority, and also returns the fleet, b, and the way to start any node.
+func unmountedPair(t *testing.T) (f fleet, a, b *process, start func(name string) *process) {
 	names := []string{"a", "b", "c", "d", "e"}
 	f, nodes := newFleet(t, names...), map[string]*process{}
-	start := func(name string) *process {
+	start = func(name string) *process {
 		return startNode(t, f.dir, name, "--listen-peer", f.peers[name], "--join", f.peers["a"]+","+f.peers["b"])
 	}
 	for _, name := range names {
@@ -90,8 +96,7 @@ func unmountedMinority(t *testing.T) *process {
 	for _, name := range names[:2] {
 		must(t, os.Rename(filepath.Join(f.dir, name), filepath.Join(f.dir, name+".volume")))
 	}
-	a, _ := start("a").waiting(), start("b").waiting()
-	return a
+	return f, start("a").waiting(), start("b").waiting(), start
 }
 
 // expectNotAbsent allows a node any answer but that the saved key is not there.
@@ -126,11 +131,75 @@ func TestInitWithoutSitesFoundsNoSecondCluster(t *testing.T) {
 	}
 }
 
+// Nothing could tell init of the first cluster. But then its other nodes come back.
+func TestASecondClusterAnswersNobodyOnceTheFirstIsBack(t *testing.T) {
+	t.Parallel()
+	f, a, b, start := unmountedPair(t)
+	mustCLI(t, "init", "--admin", a.admin)
+	start("c")
+	start("d")
+	time.Sleep(3 * time.Second)
+	dial(t, a.serving().client, nil).put("other", "two nodes of five may be only leftovers")
+	start("e")
+	for _, p := range []*process{a, b} {
+		p.logs("may be in a second cluster")
+		expectNotAbsent(t, p)
+		if acknowledges(t, p.client, "key", "other") {
+			t.Error("the second cluster has acknowledged a write")
+		}
+	}
+
+	// The operator does as the log says.
+	for name, p := range map[string]*process{"a": a, "b": b} {
+		p.end(syscall.SIGTERM)
+		must(t, os.RemoveAll(filepath.Join(f.dir, name)))
+		must(t, os.Rename(filepath.Join(f.dir, name+".volume"), filepath.Join(f.dir, name)))
+	}
+	start("a")
+	dial(t, start("b").serving().client, nil).expect("key", "saved")
+}
+
+// A member of the first cluster has been up for a moment.
+func TestInitWithoutSitesRemembersAMembersCall(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, "a", "b", "c")
+	start := func(name, join string) *process {
+		return startNode(t, f.dir, name, "--listen-peer", f.peers[name], "--join", f.peers[join])
+	}
+	a, b := start("a", "a").waiting(), start("b", "a").waiting()
+	mustCLI(t, "init", "--admin", a.admin)
+	b.serving().end(syscall.SIGKILL)
+	must(t, os.RemoveAll(filepath.Join(f.dir, "b")))
+	b = start("b", "c").waiting() // it does not follow the call, since c is silent
+	b.logs("a cluster expects a member here")
+	a.end(syscall.SIGKILL)
+	time.Sleep(3 * time.Second) // until the call is no longer recent
+	c := start("c", "b").waiting()
+	refusedCLI(t, "has called as a member of one", "init", "--admin", c.admin)
+}
+
+func TestInitWithoutSitesWaitsForANodeThatOnlyACallerKnowsOf(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, "a", "b", "c")
+	a := startNode(t, f.dir, "a", "--listen-peer", f.peers["a"], "--join", f.peers["a"]).waiting()
+	f.start("b").logs("cannot join yet")
+	refusedCLI(t, "no answer from "+f.peers["c"], "init", "--admin", a.admin, "--wait", "0")
+	f.start("c").waiting()
+	mustCLI(t, "init", "--admin", a.admin)
+	settled(t, a.admin, "a", "b", "c")
+}
+
+func TestNoClusterIsFoundedThatCannotSurviveWhatItIsTo(t *testing.T) {
+	t.Parallel()
+	start(t, t.TempDir(), "--survive", "node").fails("a store of one node survives no loss")
+	a := startNode(t, t.TempDir(), "a", "--join", "127.0.0.1:0", "--survive", "site").waiting()
+	for _, sites := range []string{"a", "a,b"} {
+		refusedCLI(t, "too few nodes for --survive site", "init", "--admin", a.admin, "--sites", sites, "--force", "--wait", "0")
+	}
+}
+
 func TestAMistypedSiteGetsNoVoteAfterInitWithoutSites(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-init-founds-a-second-cluster.md", `a site that nobody listed has joined`) {
-		return
-	}
 	dir := t.TempDir()
 	genoa := startFounder(t, dir, "genoa")
 	stray := startNode(t, dir, "genao", "--join", genoa.peer)
@@ -257,9 +326,6 @@ func TestAnOldCopyUnderTheMountPointTakesOverNoName(t *testing.T) {
 // Every node is to --join the first, and the others have yet to start. So nothing tells it of their sites.
 func TestInitWithoutSitesAcknowledgesNoWriteOnOneDisk(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-writes-on-one-disk.md", `a write was acknowledged on one disk`) {
-		return
-	}
 	f := newFleet(t, "a")
 	a := startNode(t, f.dir, "a", "--listen-peer", f.peers["a"], "--join", f.peers["a"], "--survive", "site").waiting()
 	if _, err := cli(t, "init", "--admin", a.admin); err != nil {

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
@@ -16,16 +15,16 @@ import (
 
 // An InitRequest has a node that is waiting for a cluster found one.
 type InitRequest struct {
-	Sites []plan.Site `json:"sites,omitempty"` // all that the cluster is to have; if none, any for a while
+	Sites []plan.Site `json:"sites,omitempty"` // all that the cluster is to have; if none, those that answer
 	Force bool        `json:"force,omitempty"` // even if some --join addresses, or most sites, do not answer
 }
 
 // Founded describes a new cluster.
 type Founded struct {
-	Cluster      string               `json:"cluster"`
-	Nodes        map[string]plan.Site `json:"nodes"` // those that the founder has asked, and itself
-	AnySiteUntil time.Time            `json:"any_site_until,omitzero"`
-	Waiting      string               `json:"waiting,omitempty"` // why it does not serve yet
+	Cluster string               `json:"cluster"`
+	Nodes   map[string]plan.Site `json:"nodes"` // those that the founder has asked, and itself
+	Sites   []plan.Site          `json:"sites"`
+	Waiting string               `json:"waiting,omitempty"` // why it does not serve yet
 }
 
 // A SiteRequest names a site.
@@ -43,7 +42,7 @@ func (s *server) initialize(w http.ResponseWriter, r *http.Request) {
 }
 
 func addSite(ctx context.Context, l *loop.Loop, request SiteRequest) error {
-	return registry.Registry{Node: l}.DeclareSites(ctx, []plan.Site{request.Site}, time.Time{})
+	return registry.Registry{Node: l}.DeclareSites(ctx, []plan.Site{request.Site})
 }
 
 // PrintFounded prints a summary and a table for people.
@@ -54,10 +53,7 @@ func PrintFounded(w io.Writer, f Founded) error {
 		t.row(name, f.Nodes[name])
 	}
 	err := t.Flush()
-	if !f.AnySiteUntil.IsZero() {
-		fmt.Fprintf(w, "\nUntil %s a node of ANY site may join, and its site will vote, so check their spelling in\n"+
-			"`shapeshift nodes`. After that a new site needs `shapeshift site add`.\n", f.AnySiteUntil.Format(time.RFC3339))
-	}
+	fmt.Fprintf(w, "\nIts sites are %q. A node of any other waits for `shapeshift site add`.\n", f.Sites)
 	if f.Waiting != "" {
 		fmt.Fprintf(w, "\nIt does not serve yet, as %s. Start nodes there.\n", f.Waiting)
 	}

@@ -66,6 +66,9 @@ type backend struct {
 }
 
 func (b backend) Do(ctx context.Context, t *kv.Txn) (kv.Result, error) {
+	if b.incarnation.rivals.err() != nil {
+		return kv.Result{}, kv.ErrUnavailable
+	}
 	op, began := operationOf(t), time.Now()
 	result, err := b.loop.Txn(ctx, t)
 	b.incarnation.metrics.noteRequest(op, err, time.Since(began))
@@ -73,6 +76,9 @@ func (b backend) Do(ctx context.Context, t *kv.Txn) (kv.Result, error) {
 }
 
 func (b backend) Compact(ctx context.Context, rev kv.Revision) (kv.Revision, error) {
+	if b.incarnation.rivals.err() != nil {
+		return 0, kv.ErrUnavailable
+	}
 	began := time.Now()
 	now, err := loop.Ask(ctx, b.loop, func(h *host.Host, done func(kv.Revision, error)) { h.Compact(rev, done) })
 	b.incarnation.metrics.noteRequest(opCompact, err, time.Since(began))

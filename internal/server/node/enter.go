@@ -104,6 +104,7 @@ func (l *incarnation) knocked(r transport.Refusal) {
 	if ours := l.clusterID(); ours != 0 && ours != r.Cluster {
 		return
 	}
+	l.newcomer.Knocked(r.Peer)
 	l.knock.Store(&knock{r, time.Now()})
 }
 

@@ -7,16 +7,21 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
+
+// gatherFor is ample for every node that is running to apply to another, and so be found by an init with no --sites.
+const gatherFor = 2 * time.Second
 
 // awaitCluster returns once the node has joined a cluster, or has founded one because init said so.
 func (l *incarnation) awaitCluster(ctx context.Context) (*membership.View, error) {
@@ -97,6 +102,9 @@ func (l *incarnation) found() (*membership.View, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(l.Join) == 0 && defaults.Survive != 0 {
+		return nil, errors.New("--survive: a store of one node survives no loss; give --join, and run `shapeshift init`")
+	}
 	first := registry.Founding(l.self, defaults)
 	admission := registry.Admission{Cluster: rand.Uint64() | 1, ID: first.Members[0].ID, Membership: first}
 	l.Logger.Info("founding a cluster", "cluster", clusterName(admission.Cluster))
@@ -133,10 +141,8 @@ func (l *incarnation) initialize(ctx context.Context, request admin.InitRequest)
 	for _, m := range nodes {
 		answer.Nodes[m.Name] = m.Site
 	}
-	if len(request.Sites) == 0 {
-		answer.AnySiteUntil = time.Now().Add(registry.FoundingPeriod).UTC().Truncate(time.Second)
-	}
-	err = registry.Registry{Node: l.loop.Load()}.DeclareSites(ctx, request.Sites, answer.AnySiteUntil)
+	answer.Sites = slices.Compact(slices.Sorted(slices.Values(l.expected)))
+	err = registry.Registry{Node: l.loop.Load()}.DeclareSites(ctx, answer.Sites)
 	if err != nil {
 		return answer, registry.Refusal(fmt.Sprintf("the cluster has been founded, but its sites were not recorded (%v); "+
 			"give each with `shapeshift site add`", err))
@@ -175,6 +181,16 @@ func (l *incarnation) claim(ctx context.Context, request admin.InitRequest) ([]m
 	if err := l.checkEmpty(); err != nil {
 		return nil, err
 	}
+	if len(request.Sites) == 0 {
+		select {
+		case <-time.After(gatherFor):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		if err := l.checkEmpty(); err != nil {
+			return nil, err
+		}
+	}
 	empty, err := l.newcomer.Claim(ctx, l.caller(aboutFounding), l.applicant, request.Force)
 	if err != nil {
 		return nil, err
@@ -191,10 +207,43 @@ func (l *incarnation) claim(ctx context.Context, request admin.InitRequest) ([]m
 			nodes = append(nodes, m)
 		}
 	}
-	if err = cmp.Or(err, checkSites(request.Sites, nodes), checkMajority(request, nodes)); err != nil {
+	err = cmp.Or(err, checkSites(request.Sites, nodes), checkMajority(request, nodes), checkNoOthers(request, empty),
+		l.checkSurvive(expectedSites(request.Sites, nodes)))
+	if err != nil {
 		l.newcomer.Abandon()
 	}
 	return nodes, err
+}
+
+// checkNoOthers returns an error if no sites are listed, and anything suggests more nodes than have answered.
+func checkNoOthers(request admin.InitRequest, empty registry.Empty) error {
+	const advice = "; if there has ever been a cluster, check that the disks are mounted, and if not, give --sites"
+	switch {
+	case len(request.Sites) > 0 || request.Force:
+	case empty.Knocker != "":
+		return registry.Refusal("there may be a cluster already: " + empty.Knocker + ", has called as a member of one" + advice)
+	case len(empty.Silent) > 0:
+		return errors.New("no answer from " + strings.Join(empty.Silent, ", ") + ", which another node knows of" + advice)
+	}
+	return nil
+}
+
+// checkSurvive returns an error that may pass, unless the expected nodes are enough for --survive. A new cluster holds
+// writes only until it has as many voters as those allow.
+func (l *incarnation) checkSurvive(expected []plan.Site) error {
+	defaults, err := l.defaultPolicy()
+	if err != nil {
+		return registry.Refusal(err.Error())
+	}
+	nodes := make(map[plan.Site]int)
+	for _, site := range expected {
+		nodes[site]++
+	}
+	if err := policy.Check(policy.Table{defaults}, nodes); err != nil {
+		return fmt.Errorf("too few nodes for --survive %v (%w); start the others, or name all their sites in --sites",
+			defaults.Survive, err)
+	}
+	return nil
 }
 
 // checkMajority returns an error that may pass, unless most of the listed sites have shown an empty node.

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,7 @@ type greeting struct {
 	Founding  bool
 	Addresses []string // in an answer, those through which the node is trying to join
 	Callers   []string // and those of the nodes that have lately tried to join through it
+	Knocker   string   // and any member of a cluster that has expected a node at its address
 }
 
 func (g *greeting) Code(c *codec.Coder) {
@@ -52,6 +54,7 @@ func (g *greeting) Code(c *codec.Coder) {
 	codec.Bool(c, 4, &g.Founding)
 	codec.Strings(c, 5, &g.Addresses)
 	codec.Strings(c, 6, &g.Callers)
+	codec.String(c, 7, &g.Knocker)
 }
 
 // A Newcomer is a node in its search for a cluster. It is safe for concurrent use.
@@ -63,6 +66,7 @@ type Newcomer struct {
 	callers   map[string]time.Time // when each last called
 	grown     chan struct{}
 	founding  bool
+	knocker   string
 }
 
 // NewNewcomer returns one that knows of no address yet.
@@ -102,6 +106,13 @@ func (n *Newcomer) Overhear(request []byte) {
 	}
 }
 
+// Knocked notes that a member of some cluster has called, expecting a fellow member at this node's address.
+func (n *Newcomer) Knocked(by membership.Member) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.knocker = by.Name + ", at " + by.Peer
+}
+
 // recentCallers forgets the others. n.mu must be held.
 func (n *Newcomer) recentCallers() []string {
 	maps.DeleteFunc(n.callers, func(_ string, at time.Time) bool { return time.Since(at) > callerLifetime })
@@ -120,7 +131,7 @@ func (n *Newcomer) Answer(self membership.Member, cluster uint64, request []byte
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return codec.Marshal(&greeting{n.nonce, self, cluster, n.founding, n.addresses, n.recentCallers()}), nil
+	return codec.Marshal(&greeting{n.nonce, self, cluster, n.founding, n.addresses, n.recentCallers(), n.knocker}), nil
 }
 
 // greet asks some addresses at once, and returns the answers of those that give one.
@@ -183,6 +194,10 @@ func (n *Newcomer) AllEmpty(ctx context.Context, call Caller, addresses, retired
 type Empty struct {
 	Named   []membership.Member // those that its --join leads to
 	Callers []membership.Member // those that are applying to any of the others, or to it
+
+	// These are signs that there are more nodes.
+	Silent  []string // callers that did not answer, and such addresses in the callers' own --join
+	Knocker string   // a member of a cluster that has called any of the nodes since that one started
 }
 
 // Claim returns no error if this node may found a cluster, and then no other that it has asked may. It
@@ -192,7 +207,7 @@ func (n *Newcomer) Claim(ctx context.Context, call Caller, self membership.Membe
 	n.mu.Lock()
 	already := n.founding
 	n.founding = true
-	named, callers := slices.Clone(n.addresses), n.recentCallers()
+	named, callers, knocker := slices.Clone(n.addresses), n.recentCallers(), n.knocker
 	n.mu.Unlock()
 	if already {
 		return Empty{}, errors.New("this node is already founding a cluster")
@@ -200,6 +215,7 @@ func (n *Newcomer) Claim(ctx context.Context, call Caller, self membership.Membe
 	search := search{
 		call: call, from: greeting{Nonce: n.nonce, Member: self, Founding: true},
 		asked: map[string]bool{self.Peer: true}, met: map[uint64]bool{n.nonce: true}, callers: callers,
+		knocker: knocker,
 	}
 	empty, err := search.run(ctx, named, force)
 	if err != nil {
@@ -222,6 +238,7 @@ type search struct {
 	asked   map[string]bool
 	met     map[uint64]bool // by nonce
 	callers []string        // heard of, and perhaps not asked yet
+	knocker string
 }
 
 func (s *search) run(ctx context.Context, named []string, force bool) (empty Empty, err error) {
@@ -233,13 +250,14 @@ func (s *search) run(ctx context.Context, named []string, force bool) (empty Emp
 		return Empty{}, fmt.Errorf("no answer from %s, which may have a cluster's data already; start every --join "+
 			"node first, or give --force if no cluster has ever been founded there", strings.Join(silent, ", "))
 	}
-	for len(s.callers) > 0 && err == nil { // a caller that has gone is not waited for
+	for len(s.callers) > 0 && err == nil {
 		callers := s.callers
 		s.callers = nil
 		var found []membership.Member
-		found, _, err = s.ask(ctx, callers)
-		empty.Callers = append(empty.Callers, found...)
+		found, silent, err = s.ask(ctx, callers)
+		empty.Callers, empty.Silent = append(empty.Callers, found...), append(empty.Silent, silent...)
 	}
+	empty.Knocker = s.knocker
 	return empty, errors.Join(err, ctx.Err())
 }
 
@@ -267,6 +285,7 @@ func (s *search) ask(ctx context.Context, next []string) (empty []membership.Mem
 			default:
 				s.met[a.Nonce], empty = true, append(empty, a.Member)
 				next, s.callers = append(next, a.Addresses...), append(s.callers, a.Callers...)
+				s.knocker = cmp.Or(s.knocker, a.Knocker)
 			}
 		}
 	}

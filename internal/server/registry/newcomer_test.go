@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -47,16 +46,14 @@ func TestFoundersThatDoNotNameEachOtherStillMeet(t *testing.T) {
 	}
 }
 
-func TestAnySiteMayJoinOnlyWhileAClusterIsNew(t *testing.T) {
-	for until, admitted := range map[time.Duration]bool{time.Minute: true, -time.Minute: false} {
-		_, g := found(t, policy.Policy{})
-		if err := g.DeclareSites(t.Context(), []plan.Site{"newark"}, time.Now().Add(until)); err != nil {
-			t.Fatal(err)
-		}
-		for site, want := range map[plan.Site]bool{"genoa": true, "newark": true, "genao": admitted} {
-			if err := g.checkSite(t.Context(), site); (err == nil) != want || !want && !errors.As(err, new(unknownSite)) {
-				t.Errorf("with %v to go, %s got %v", until, site, err)
-			}
+func TestOnlyADeclaredSiteMayJoin(t *testing.T) {
+	_, g := found(t, policy.Policy{})
+	if err := g.DeclareSites(t.Context(), []plan.Site{"newark"}); err != nil {
+		t.Fatal(err)
+	}
+	for site, want := range map[plan.Site]bool{"genoa": true, "newark": true, "genao": false} {
+		if err := g.checkSite(t.Context(), site); (err == nil) != want || !want && !errors.As(err, new(unknownSite)) {
+			t.Errorf("%s got %v", site, err)
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -14,32 +13,27 @@ import (
 )
 
 // A site gets a replica of every group and a voter in most, so a mistyped name must not make one. A node
-// may join a site that has had a member, or that an operator has declared. Any site will do only while
-// a cluster that was founded without a list of them is new, since its nodes may still be starting.
-
-// FoundingPeriod is how long such a cluster is new.
-const FoundingPeriod = 10 * time.Minute
+// may join a site that has had a member, or that an operator has declared. An init that is given
+// no list of sites declares those that have answered it.
 
 var sitesKey = records + "sites"
 
 // declared is the record of the sites that may join without having had a member.
 type declared struct {
 	Sites []plan.Site
-	// AnyUntil is in seconds since 1970. A wrong clock can only let a site in, or keep it waiting.
-	AnyUntil int64
 }
 
 // Code implements codec.Value.
 func (d *declared) Code(c *codec.Coder) {
 	codec.Strings(c, 1, &d.Sites)
-	codec.Int(c, 2, &d.AnyUntil)
+	// 2 was a time until which any site could join.
 }
 
 // An unknownSite is the error of a node that must wait until its site is declared.
 type unknownSite struct{ error }
 
-// DeclareSites lets nodes join some sites that have no member yet, and until a time, any site.
-func (g Registry) DeclareSites(ctx context.Context, sites []plan.Site, anyUntil time.Time) error {
+// DeclareSites lets nodes join some sites that have no member yet.
+func (g Registry) DeclareSites(ctx context.Context, sites []plan.Site) error {
 	for _, site := range sites {
 		if err := ValidateSite(site); err != nil {
 			return err
@@ -52,7 +46,6 @@ func (g Registry) DeclareSites(ctx context.Context, sites []plan.Site, anyUntil 
 			return err
 		}
 		d.Sites = slices.Compact(slices.Sorted(slices.Values(append(d.Sites, sites...))))
-		d.AnyUntil = max(d.AnyUntil, anyUntil.Unix())
 		done, err := g.commit(ctx, []kv.Compare{modifiedAt(sitesKey, at)}, []kv.Op{put(sitesKey, &d)})
 		if done || err != nil {
 			return err
@@ -80,9 +73,6 @@ func (g Registry) checkSite(ctx context.Context, site plan.Site) error {
 	var d declared
 	if _, err := g.get(ctx, sitesKey, &d); err != nil || slices.Contains(d.Sites, site) {
 		return err
-	}
-	if time.Now().Unix() < d.AnyUntil {
-		return nil
 	}
 	r, err := g.Refresh(ctx)
 	if err != nil || hasHad(r, site) {

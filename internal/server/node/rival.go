@@ -1,0 +1,102 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/network/transport"
+	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
+)
+
+// Some nodes whose disks are not mounted, while all the others are down, look exactly like a new cluster, and init can
+// found one on them. That shows when the others come back and call. A node then answers no more clients, if it is called
+// from a majority of the sites of a larger cluster that has it as a member. A few nodes that are left over from a
+// cluster which is gone cannot stop it.
+
+const (
+	rivalCallLifetime = 5 * time.Second
+	rivalCheckEvery   = time.Second
+	maxRivalCallers   = 256 // later ones are ignored until some expire
+)
+
+// rivals is what a node knows of other clusters' members that call it.
+type rivals struct {
+	found atomic.Pointer[error] // once set, it stays until the node restarts
+
+	mu        sync.Mutex
+	calls     map[rivalCaller]time.Time
+	checkedAt time.Time
+}
+
+type rivalCaller struct {
+	cluster uint64
+	site    plan.Site
+}
+
+// err says why the node must not serve, if it must not.
+func (r *rivals) err() error {
+	if err := r.found.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// note records a call. Now and then it returns the sites from which that cluster has called lately.
+func (r *rivals) note(call transport.Refusal) (sites []plan.Site) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.calls == nil {
+		r.calls = make(map[rivalCaller]time.Time)
+	}
+	if len(r.calls) < maxRivalCallers {
+		r.calls[rivalCaller{call.Cluster, call.Peer.Site}] = time.Now()
+	}
+	if time.Since(r.checkedAt) < rivalCheckEvery {
+		return nil
+	}
+	r.checkedAt = time.Now()
+	for caller, at := range r.calls {
+		if time.Since(at) > rivalCallLifetime {
+			delete(r.calls, caller)
+		} else if caller.cluster == call.Cluster {
+			sites = append(sites, caller.site)
+		}
+	}
+	return sites
+}
+
+// calledByRival takes in a call from a member of another cluster. ours is this cluster's membership.
+func (l *incarnation) calledByRival(call transport.Refusal, ours *membership.View) {
+	sites := l.rivals.note(call)
+	if len(sites) < 2 || l.rivals.err() != nil { // a larger cluster has two sites at least
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), inquiryTimeout)
+		defer cancel()
+		theirs := l.caller(aboutMembership).Inquire(ctx, call.Cluster, []string{call.Peer.Peer}).Membership
+		if theirs == nil || !outranks(theirs, ours, l.applicant, sites) {
+			return
+		}
+		err := fmt.Errorf("this node may be in a second cluster: %s, which has more sites and is calling, has %s as a member. "+
+			"If init was run by mistake, stop this node, put back its own disk or an empty one, and start it. If not, "+
+			"run `shapeshift remove %[2]s --admin %s`, and restart this node", clusterName(call.Cluster), l.Name, call.Peer.Admin)
+		if l.rivals.found.CompareAndSwap(nil, &err) {
+			l.Logger.Error("refusing all clients", "because", err)
+		}
+	}()
+}
+
+// outranks reports whether another cluster, which has called from some sites, has the better claim to a node.
+func outranks(theirs, ours *membership.View, self membership.Member, calling []plan.Site) bool {
+	m, listed := registry.Named(theirs, self.Name)
+	sites := theirs.Sites()
+	running := slices.DeleteFunc(calling, func(site plan.Site) bool { return !slices.Contains(sites, site) })
+	return listed && m.Site == self.Site && len(sites) > len(ours.Sites()) && 2*len(running) > len(sites)
+}
