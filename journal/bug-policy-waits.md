@@ -1,11 +1,14 @@
-# Two gaps in policies: a group that waits replaces no voter, and the system group ignores `two-sites`
+# Two gaps in policies: a group that waited replaced no voter, and the system group ignored `two-sites`
 
-**Open.** Each leaves a group able to survive less than it could. Neither loses a write by itself.
+**Fixed.** Each left a group able to survive less than it could. Neither lost a write by itself.
 
-**A group that waits for a new policy's sites does not replace a voter that fails.** Its voters are in A, B and C, and it is to move to C, D and E, two of which are down. If its voter in A fails for good,
-it stays with two that work, though A has another node, so one more failure stops it. Placement looks only in the sites that the new policy permits. The fix, not tried, is to fall back on the
-sites that the group has while its goal cannot be reached. The test is `sim.TestAGroupThatWaitsOnAPolicyReplacesAFailedVoter`.
+**A group that waited for a new policy's sites did not replace a voter that failed.** Its voters are in A, B and C, and it is to move to C, D and E, two of which are down. If its voter in A failed for good,
+it stayed with two that worked, though A had another node, so one more failure stopped it. Placement looked only in the sites that the new policy permits.
 
-**The system group needs only three voting sites, even if every key must survive two.** It is under `quorum`, so every site normally votes. But no rule stops it from going down to three or four, when the loss of two
-sites would take the members and policies with it. `policy.Table.Need` gives keys outside the users' space the default. The fix, not tried, is to give them the most that any policy asks.
-The test is `policy.TestTheSystemGroupSurvivesTwoSitesIfEveryKeyMust`. It shows the rule; no such outage has been seen in a cluster.
+While the policy's layout is out of reach and a voter is lost, the goal is now the present plan with that voter replaced (`place/mend.go`). The replacement is in a permitted site if one is up and has no voter, and otherwise
+in the lost voter's own. The group then goes back to waiting. The cost is that one more node of a site that is now barred may be given the keys, until the move ends.
+The tests are `TestAGroupThatWaitsOnAPolicyReplacesAFailedVoter` and `TestAGroupThatWaitsOnAPolicyPrefersAPermittedSite` in `lab/sim`. A node that is only being drained still waits for the move.
+
+**The system group needed only three voting sites, even if every key must survive two.** It is under `quorum`, so every site normally votes. But no rule stopped it from going down to three or four, when the loss of two
+sites would take the members and policies with it. `policy.Table.Need` now asks five of it if any policy does, and the cluster has five sites. With fewer it keeps to the default, since the rule for five would leave it
+one voter for good after a recovery to two sites. The test is `policy.TestTheSystemGroupSurvivesTwoSitesIfEveryKeyMust`, and the seeds' own check of changes asks the same. No format changes.

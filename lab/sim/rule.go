@@ -38,6 +38,10 @@ func (c *cluster) least(span keys.Span, r *membership.View) (t strength) {
 	if !c.scenario.sturdy && !c.scenario.controlled || c.shrunken(r) {
 		return t
 	}
+	twoSites := func(p policy.Policy) bool { return p.Survive == policy.SurviveTwoSites }
+	if span == keys.System && slices.ContainsFunc(r.Policies, twoSites) && len(r.Census()) >= 5 {
+		return strength{5, 5}
+	}
 	names := []string{span.Start}
 	for key := range c.scenario.keys {
 		names = append(names, keyName(key))

@@ -35,11 +35,24 @@ func TestAGroupThatWaitsOnAPolicyReplacesAFailedVoter(t *testing.T) {
 	}
 	t.Run("under its old policy", func(t *testing.T) { story(t, "A", "B", "C") })
 	t.Run("while it waits", func(t *testing.T) {
-		if knownbug.Fails(t, "bug-policy-waits.md", `failed, the voters are`) {
-			return
-		}
 		story(t, "C", "D", "E")
 	})
+}
+
+// Only E is down. D takes the failed voter's place, so no node of a barred site is given the keys. The move then ends.
+func TestAGroupThatWaitsOnAPolicyPrefersAPermittedSite(t *testing.T) {
+	t.Parallel()
+	s := governed(t, policy.Policy{Survive: policy.SurviveSite, Sites: []plan.Site{"A", "B", "C"}}, 2, 1, 1, 1, 1)
+	s.crash(s.byID[6])
+	s.sleep(2 * time.Second)
+	s.govern(policy.Policy{Survive: policy.SurviveSite, Sites: []plan.Site{"C", "D", "E"}})
+	s.crash(s.byID[s.plan().Voters[0]])
+	s.sleep(3 * monitor.LostAfter)
+	if p := s.plan(); !slices.Equal(p.Voters, plan.Nodes{3, 4, 5}) || p.Replicas.Has(1) || p.Replicas.Has(2) {
+		t.Fatalf("the plan is %+v", p)
+	}
+	s.boot(s.byID[6], false)
+	s.expectVoters(0, 4, 5, 6)
 }
 
 // The last slots have 1,907 revisions a second. A leader with one is offered 4,000 writes a second. It may refuse the

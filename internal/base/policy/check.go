@@ -98,6 +98,13 @@ func (p Policy) Need(nodes map[plan.Site]int) plan.Need {
 // policies until it has split, and again after a merge.
 func (t Table) Need(span keys.Span, nodes map[plan.Site]int) plan.Need {
 	need := t.For(span.Start).Need(nodes)
+	// The system group must survive whatever any key must. With too few sites for that it keeps to the default, or
+	// after a recovery it could not be given voters in those that are left.
+	if span.Overlaps(keys.System) && slices.ContainsFunc(t, func(p Policy) bool { return p.Survive == SurviveTwoSites }) {
+		if most := (Policy{Survive: SurviveTwoSites}); most.check(nodes) == nil {
+			need = most.Need(nodes)
+		}
+	}
 	for _, p := range t {
 		prefix := keys.Prefix(keys.User(p.Prefix))
 		for _, edge := range []string{prefix.Start, prefix.End} {

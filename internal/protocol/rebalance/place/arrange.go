@@ -104,7 +104,7 @@ type arrangement struct {
 // switch waits for a snapshot. Given its own result as the goal, Arrange returns that again.
 //
 // While nodes are down, the layout may have fewer voters than the policy needs. That is safe, since
-// plan.Next will not take a group there.
+// plan.Next will not take a group there. If that holds up a move to other sites, see mend.
 func (m *Map) Arrange(g *Group, c model.Choice, world *model.World, backlogged model.Sites) plan.Layout {
 	a := arrangement{Map: m, group: g, choice: c, need: g.Policy.Need(m.nodes), sites: m.Permitted(g.Policy)}
 	a.layout.Protocol = c.Protocol
@@ -121,6 +121,9 @@ func (m *Map) Arrange(g *Group, c model.Choice, world *model.World, backlogged m
 		a.layout.Voters = a.allVoters()
 	}
 	a.layout.Readers = a.readers(backlogged)
+	if a.outOfReach() {
+		a.mend()
+	}
 	invariant.Check(a.layout.Valid(), "only replicas have roles, and the leader votes and, unless under quorum, reads")
 	return a.layout
 }
