@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
@@ -25,21 +26,83 @@ func (f farNode) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
 	return f.fakeNode.Txn(ctx, t)
 }
 
-func TestAFarNodesPolicyIsSetWhileUnrelatedOnesChange(t *testing.T) {
-	if knownbug.Fails(t, "bug-starved-policy-change.md", `it has been overtaken`) {
-		return
-	}
+func confine(p *policy.Policy) { p.Sites = []plan.Site{"genoa"} }
+
+// outpaced returns the registry of a far node. During each of its transactions, a near one sets another policy.
+func outpaced(t *testing.T) Registry {
 	n, near := found(t, policy.Policy{})
-	confine := func(p *policy.Policy) { p.Sites = []plan.Site{"genoa"} }
 	trips := 0
-	far := Registry{farNode{n, func() error {
+	return Registry{farNode{n, func() error {
 		if trips++; trips > 20 {
 			return errors.New("it has been overtaken in each of 20 trips")
 		}
 		_, err := near.EditPolicy(t.Context(), fmt.Sprintf("near/%d/", trips), confine)
 		return err
 	}}}
-	if _, err := far.EditPolicy(t.Context(), "far/", confine); err != nil {
+}
+
+func TestAFarNodesPolicyIsSetWhileUnrelatedOnesChange(t *testing.T) {
+	if _, err := outpaced(t).EditPolicy(t.Context(), "far/", confine); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestAFarNodesGCPinIsSetWhilePoliciesChange(t *testing.T) {
+	if err := outpaced(t).SetGCPin(t.Context(), membership.GCPin{ID: 1, Revision: 1, Until: 3}, 2); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAFarNodesPolicyIsSetWhileThoseWithinItChange(t *testing.T) {
+	if knownbug.Fails(t, "bug-starved-policy-change.md", `it has been overtaken`) {
+		return
+	}
+	if _, err := outpaced(t).EditPolicy(t.Context(), "near/", confine); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Whatever a policy was checked against may change between the check and the write. It is then checked again.
+func TestAPolicyIsCheckedAgainIfItsGroundsChange(t *testing.T) {
+	pin := func(p *policy.Policy) { p.Pin = plan.Owner }
+	repin := func(p *policy.Policy) { p.Pin = plan.Quorum }
+	remove := func(p *policy.Policy) { *p = policy.Policy{} }
+	editing := func(prefix string, edit func(*policy.Policy)) func(Registry) error {
+		return func(g Registry) error {
+			_, err := g.EditPolicy(t.Context(), prefix, edit)
+			return err
+		}
+	}
+	changes := map[string]func(Registry) error{
+		"a member": func(g Registry) error {
+			_, err := g.commit(t.Context(), nil, []kv.Op{putMember(g.Node.Membership().Members[0])})
+			return err
+		},
+		"a new outer one": editing("", pin),
+		"a new inner one": editing("ab/new", pin),
+	}
+	set := []string{"a", "ab/", "ab/c"}
+	for _, prefix := range set {
+		changes["an edit of "+prefix], changes["a removal of "+prefix] = editing(prefix, repin), editing(prefix, remove)
+	}
+	for name, change := range changes {
+		_, g := found(t, policy.Policy{})
+		for _, prefix := range set {
+			if err := editing(prefix, pin)(g); err != nil {
+				t.Fatal(err)
+			}
+		}
+		checks := 0
+		err := editing("ab/", func(p *policy.Policy) {
+			if checks++; checks == 1 {
+				if err := change(g); err != nil {
+					t.Fatal(err)
+				}
+			}
+			p.Sites = []plan.Site{"genoa"}
+		})(g)
+		if err != nil || checks != 2 {
+			t.Errorf("after %s it was checked %d times: %v", name, checks, err)
+		}
 	}
 }

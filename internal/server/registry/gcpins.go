@@ -16,7 +16,10 @@ func gcPinKey(id uint64) string { return fmt.Sprintf("%s%016x", gcPinPrefix, id)
 // SetGCPin records a GC pin in place of any with its ID, and forgets those that have expired by now,
 // which may include this one.
 func (g Registry) SetGCPin(ctx context.Context, pin membership.GCPin, now kv.Revision) error {
-	_, err := g.update(ctx, func(r *membership.View) ([]kv.Op, error) {
+	current := func(r *membership.View) []kv.Compare { // a deletion only makes more room
+		return append(notRecovered(r), notNewer(r, keys.Prefix(gcPinPrefix)))
+	}
+	_, err := g.updateIf(ctx, current, func(r *membership.View) ([]kv.Op, error) {
 		var writes []kv.Op
 		others, recorded := 0, false
 		for _, h := range r.GCPins {

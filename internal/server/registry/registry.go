@@ -159,6 +159,13 @@ func (g Registry) commit(ctx context.Context, conditions []kv.Compare, writes []
 func (g Registry) update(
 	ctx context.Context, change func(*membership.View) ([]kv.Op, error),
 ) (*membership.View, error) {
+	return g.updateIf(ctx, func(r *membership.View) []kv.Compare { return []kv.Compare{modifiedAt(stampKey, r.Revision)} }, change)
+}
+
+// updateIf is update for a change that rests on only a part of the view. current says that that part is as it was.
+func (g Registry) updateIf(
+	ctx context.Context, current func(*membership.View) []kv.Compare, change func(*membership.View) ([]kv.Op, error),
+) (*membership.View, error) {
 	for {
 		r, err := g.Refresh(ctx)
 		if err != nil {
@@ -168,7 +175,7 @@ func (g Registry) update(
 		if err != nil || len(writes) == 0 {
 			return r, err
 		}
-		done, err := g.commit(ctx, []kv.Compare{modifiedAt(stampKey, r.Revision)}, writes)
+		done, err := g.commit(ctx, current(r), writes)
 		if err != nil {
 			return nil, err
 		}
@@ -182,7 +189,8 @@ func (g Registry) update(
 func (g Registry) EditPolicy(
 	ctx context.Context, prefix string, edit func(*policy.Policy),
 ) (*membership.View, error) {
-	return g.update(ctx, func(r *membership.View) ([]kv.Op, error) {
+	current := func(r *membership.View) []kv.Compare { return groundsOfPolicy(r, prefix) }
+	return g.updateIf(ctx, current, func(r *membership.View) ([]kv.Op, error) {
 		p := r.Policies.Get(prefix)
 		edit(&p)
 		p.Prefix = prefix
@@ -199,6 +207,39 @@ func (g Registry) EditPolicy(
 		}
 		return []kv.Op{put(policyPrefix+prefix, &p)}, nil
 	})
+}
+
+// groundsOfPolicy returns the conditions under which all that bears on a prefix's policy is as a view has it: the
+// members, and the policies of the prefixes that contain it or lie within it. If any change at all made it start again,
+// a node that is far from the system group could be overtaken for ever by nearer ones.
+func groundsOfPolicy(r *membership.View, prefix string) []kv.Compare {
+	conditions := append(notRecovered(r),
+		notNewer(r, keys.Prefix(memberPrefix)), // those are never deleted
+		notNewer(r, keys.Prefix(policyPrefix+prefix)))
+	for length := range len(prefix) {
+		conditions = append(conditions, notNewer(r, keys.Point(policyPrefix+prefix[:length])))
+	}
+	for _, p := range r.Policies { // notNewer does not see a deletion
+		if strings.HasPrefix(p.Prefix, prefix) || strings.HasPrefix(prefix, p.Prefix) {
+			conditions = append(conditions, kv.Compare{
+				Span: keys.Point(policyPrefix + p.Prefix), Target: kv.TargetVersion, Relation: kv.Greater,
+			})
+		}
+	}
+	return conditions
+}
+
+// notNewer is the condition that no record of a span has been put since a view.
+func notNewer(r *membership.View, span keys.Span) kv.Compare {
+	return kv.Compare{Span: span, Target: kv.TargetModified, Relation: kv.Less, Number: int64(r.Revision) + 1}
+}
+
+// notRecovered returns the conditions that a recovery has neither set the records back from a view, nor been recorded since.
+func notRecovered(r *membership.View) []kv.Compare {
+	return []kv.Compare{
+		{Span: keys.Point(stampKey), Target: kv.TargetModified, Relation: kv.Greater, Number: int64(r.Revision) - 1},
+		notNewer(r, keys.Point(fencedKey)),
+	}
 }
 
 func isNew(err, before error) bool {
