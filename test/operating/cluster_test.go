@@ -97,7 +97,7 @@ func TestNamesAndAddresses(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	a, b, _ := threeByHand(t, dir)
-	mustCLI(t, "site", "add", "", "--admin", a.admin)
+	mustCLI(t, "site", "add", "local", "--admin", a.admin)
 	start(t, t.TempDir(), "--name", "b", "--listen-peer", "127.0.0.1:0", "--join", a.peer).fails("another --name")
 
 	id := read[admin.Status](t, b.admin, "/api/status").ID
