@@ -85,6 +85,9 @@ func (t *tuning) shrink(seed uint64) {
 	if w.chance(2 * share) {
 		k.AssumeThin = w.Uint64()
 	}
+	if k.AssumeThin&(1<<63|1<<62) != 0 { // bits of no node, so that no other draw changes
+		k.MinOmittedHistory = 0
+	}
 }
 
 // restore brings back production's values.

@@ -72,6 +72,7 @@ func TestAReplicaKeepsItsHistoryThroughASnapshotThatHasNone(t *testing.T) {
 	for name, thin := range map[string]uint64{"with a gap": 1 << 2, "with none": 0} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t, 1, 1, 1)
+			s.withholdHistory()
 			s.quorum(1, 2, 3)
 			overwrite := func(through plan.NodeID) {
 				for range 10 {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
@@ -39,6 +40,8 @@ type process struct {
 	log     *wal.Log
 	logs    *host.Recovery // what the host keeps of that file
 	knobs   knobs.Knobs    // of this iteration
+
+	filling map[plan.GroupID]kv.Revision // the GC threshold of each replica that is fetching history
 
 	bootedAt time.Duration
 	uptime   time.Duration // of its monotonic clock, when it booted
@@ -240,6 +243,7 @@ func (p *process) iterate() {
 	}
 	if d := p.machine.disk; !p.dead && !p.scenario.fullSize && !d.old && !d.lost {
 		p.witness.ledger.poll(p)
+		p.checkBackfills()
 	}
 	p.busyIterations++
 	if p.pay() && p.scenario.fullSize || !more { // a node that is saturated always has more to do

@@ -68,14 +68,32 @@ func TestHistorySurvivesTheMovingOfEveryReplica(t *testing.T) {
 	s.expectVersion(s.startReadAt(4, 0, first))
 }
 
-// withShortHistory returns a cluster that is led by node 3, which lacks the revision that is also returned.
+// withholdHistory keeps replicas from fetching what their snapshots left out, as a link with no room would.
+func (s *script) withholdHistory() (mend func()) {
+	return s.network.censor(func(_ *machine, m wire.Message) bool {
+		if page, ok := m.(*wire.HistoryPage); ok {
+			page.Data = nil
+		}
+		return false
+	})
+}
+
+// withShortHistory returns a cluster that is led by node 3, which lacks the revision that is also returned. No replica
+// can fetch what it lacks.
 func withShortHistory(t *testing.T) (*script, kv.Revision) {
 	s := newScript(t, 1, 1, 1)
+	s.withholdHistory()
+	return s, s.shortenHistory()
+}
+
+// shortenHistory has node 3 lead, once it has been caught up without the revision that is returned.
+func (s *script) shortenHistory() kv.Revision {
 	s.quorum(1, 2, 3)
 	s.crash(s.byID[3])
 	first := s.overwrite(0)
-	outrun := false
+	outrun, lacked := false, false
 	s.network.censor(func(to *machine, m wire.Message) bool {
+		lacked = lacked || to.disk.id == 3 && s.gcThresholdOf(3) > first
 		if chunk, ok := m.(*wire.Chunk); ok && chunk.Seq == 1 && !outrun {
 			outrun = true
 			for range 12 { // more log than is kept behind a snapshot
@@ -86,10 +104,10 @@ func withShortHistory(t *testing.T) (*script, kv.Revision) {
 	})
 	s.boot(s.byID[3], false)
 	s.move(0, 3, 1, 2)
-	if s.gcThresholdOf(3) <= first {
-		t.Fatal("node 3 was sent all the history, although its first snapshot was of no use")
+	if !lacked {
+		s.t.Fatal("node 3 was sent all the history, although its first snapshot was of no use")
 	}
-	return s, first
+	return first
 }
 
 func TestALeaderWithShortHistoryAsksTheOtherReplicas(t *testing.T) {
@@ -161,6 +179,10 @@ func TestARetainedRevisionIsNotCalledCompactedDuringAMerge(t *testing.T) {
 	s.quorum(3, 1, 2)
 	s.cutAt(2)
 	s.expect(5*time.Second, s.settled)
+	all := plan.Nodes{1, 2, 3} // only a leader that has the history will begin the merge
+	s.aim(keyName(2), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: all, Voters: all})
+	s.sleep(time.Millisecond)
+	s.expect(5*time.Second, s.inPlace)
 	s.sleep(200 * time.Millisecond)
 
 	s.after(time.Second, s.network.censor(func(to *machine, m wire.Message) bool {
@@ -186,12 +208,17 @@ func TestARetainedRevisionIsNotCalledCompactedDuringAMerge(t *testing.T) {
 // withOneKeeper returns a cluster in which node 1 alone has a revision, since the others were caught up without it.
 func withOneKeeper(t *testing.T) (*script, kv.Revision) {
 	s, first := withShortHistory(t)
-	s.move(0, 3, 1)
-	s.tuning.knobs.AssumeThin = 1 << 2
-	s.move(0, 3, 1, 2) // node 2 now has a new replica, which was sent no history
-	s.tuning.knobs.AssumeThin = 0
+	s.rebuildOverThinLink()
 	s.sleep(2 * time.Second)
 	return s, first
+}
+
+// rebuildOverThinLink gives node 2 a new replica, which is sent no history.
+func (s *script) rebuildOverThinLink() {
+	s.move(0, 3, 1)
+	s.tuning.knobs.AssumeThin = 1 << 2
+	s.move(0, 3, 1, 2)
+	s.tuning.knobs.AssumeThin = 0
 }
 
 func TestTheLastReplicaWithARetainedRevisionStays(t *testing.T) {
@@ -233,12 +260,28 @@ func TestTheLastReplicaWithARetainedRevisionStays(t *testing.T) {
 	}
 }
 
-// The same replica is lost with its node.
+// The same replica is lost with its node, but nothing has kept the others from fetching the history.
 func TestARetainedRevisionOutlivesTheOnlyReplicaThatHasIt(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1)
+	first := s.shortenHistory()
+	s.rebuildOverThinLink()
+	s.sleep(2 * time.Second)
+	s.expectToOutliveNode1(first)
+}
+
+// It is lost before it could send any.
+func TestARetainedRevisionOutlivesAReplicaThatCouldNotSendIt(t *testing.T) {
+	t.Parallel()
 	if knownbug.Fails(t, "bug-history-on-one-replica.md", "has been compacted") {
 		return
 	}
 	s, first := withOneKeeper(t)
+	s.expectToOutliveNode1(first)
+}
+
+func (s *script) expectToOutliveNode1(first kv.Revision) {
+	s.t.Helper()
 	s.crash(s.byID[1])
 	rest := plan.Nodes{2, 3}
 	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 3, Replicas: rest, Voters: rest})

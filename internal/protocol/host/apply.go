@@ -6,6 +6,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/recovery"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
@@ -96,7 +97,7 @@ func (rep *localReplica) openRight(born *replica.Born) error {
 		right.replica.Stand() // its keys have waited out one election already
 		right.drain()
 	}
-	right.size = rep.size.Split()
+	right.size, rep.fill = rep.size.Split(), snapshot.Fill{}
 	h.save(mvcc.Change{}, rep, right)
 	return nil
 }
@@ -116,6 +117,7 @@ func (rep *localReplica) applyMerge(e *replica.Entry, merge *group.Merge) (bool,
 	}
 	rep.account(e)
 	rep.size.Merge(&right.size)
+	rep.fill = snapshot.Fill{}
 	h.save(mvcc.Change{Forget: []plan.GroupID{merge.Right}}, rep)
 	h.node.Logs.Close(merge.Right, rep.state().Plan.Epoch)
 	rep.applied(e)

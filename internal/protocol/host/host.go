@@ -114,6 +114,7 @@ type Host struct {
 	controller *control.Controller
 	supplier   *reconfig.Supplier
 	installer  installer
+	backfiller backfiller
 	announcer  reconfig.Announcer
 	early      reconfig.EarlyMessages
 	absent     *election.Absent
@@ -211,6 +212,7 @@ func (h *Host) makeParts(config Config) {
 	h.installer = installer{
 		host: h, receiver: snapshot.Receiver{Config: transfers}, underWay: make(map[*snapshot.Incoming]installation),
 	}
+	h.backfiller = backfiller{Backfiller: snapshot.Backfiller{Config: transfers}, host: h}
 	h.announcer = reconfig.Announcer{Self: n.Self, Peers: n.Peers, Out: n.Out, Directory: directory}
 	h.absent = election.NewAbsent(&n.View)
 	h.checker = consistency.New(consistency.Config{

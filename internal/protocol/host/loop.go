@@ -66,6 +66,7 @@ func (h *Host) Flush() bool {
 	}
 	if !h.node.failed {
 		h.installer.advance()
+		h.backfiller.advance()
 	}
 	h.dispatcher.beginIteration()
 	h.coordinator.Release()
@@ -148,6 +149,7 @@ func (h *Host) emit() {
 	}
 	h.node.perform(&h.supplier.Effects)
 	h.node.perform(&h.installer.receiver.Effects)
+	h.node.perform(&h.backfiller.Effects)
 	h.node.perform(&h.maintainer.gc.Effects)
 	h.node.perform(&h.maintainer.logKeeper.Effects)
 	h.node.perform(&h.checker.Effects)
@@ -202,6 +204,7 @@ func (h *Host) tick() {
 	h.replicas.tick()
 	h.supplier.Tick()
 	h.installer.receiver.Tick()
+	h.backfiller.tick()
 	h.maintainer.tick()
 	h.tickChecker()
 	h.controller.Tick()

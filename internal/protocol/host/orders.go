@@ -112,7 +112,9 @@ func (rep *localReplica) obey(body wire.Body) wire.Reply {
 		if state.Span.Start != order.Key {
 			return done
 		}
-		rep.stepMerge(rep.merger.Request(&rep.host.node.View, &rep.host.router.Directory, flatReplica{rep.replica}))
+		if !rep.host.backfiller.holdsMerge(rep) {
+			rep.stepMerge(rep.merger.Request(&rep.host.node.View, &rep.host.router.Directory, flatReplica{rep.replica}))
+		}
 	case *wire.Absorb:
 		defer rep.drain()
 		if rep.replica.Steering().Absorb(order) {

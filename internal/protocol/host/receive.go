@@ -88,6 +88,10 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 		h.installer.receiver.Query(from, m)
 	case *wire.Receipt:
 		h.supplier.Receive(from, m)
+	case *wire.HistoryQuery:
+		h.backfiller.receiveQuery(from, m)
+	case *wire.HistoryPage:
+		h.backfiller.receivePage(from, m)
 	default:
 		h.controller.Receive(from, message)
 		h.drainController()

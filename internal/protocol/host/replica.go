@@ -20,6 +20,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/upkeep"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
@@ -33,6 +34,7 @@ type localReplica struct {
 	counter *control.Counter
 	scheduling
 	size      upkeep.Size
+	fill      snapshot.Fill
 	orphansAt clock.Instant // when its leader last looked for abandoned prepare records
 	effort    uint64        // the entries that it has applied, a large one counting as several
 	copies    copies

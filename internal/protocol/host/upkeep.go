@@ -81,6 +81,7 @@ func (m *maintainer) visit(rep *localReplica) {
 	if rep.inService() && m.gc.Visit(rep.state(), &rep.size, rep.replica.Leads()) {
 		m.host.save(mvcc.Change{}, rep)
 	}
+	m.host.backfiller.visit(rep)
 }
 
 // forgetOrphans drops the prepare records of coordinators that gave up or have been removed, once every group

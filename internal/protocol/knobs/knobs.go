@@ -97,6 +97,8 @@ type Knobs struct {
 	MaxEarlyMessages int
 	// ChunkBytes is the size of one piece of a snapshot.
 	ChunkBytes int
+	// MinOmittedHistory is how many bytes of old versions a group must have for a snapshot over a thin link to leave them out.
+	MinOmittedHistory int
 	// MaxSnapshots bounds the snapshots that a node sends at once, and those that it receives. It is at least 2.
 	MaxSnapshots int
 }
@@ -146,6 +148,7 @@ func Default() Knobs {
 		MaxInflightAppends: 4096,
 		MaxEarlyMessages:   512,
 		ChunkBytes:         256 << 10,
+		MinOmittedHistory:  1 << 20,
 		MaxSnapshots:       6,
 	}
 }

@@ -22,8 +22,8 @@ const (
 	remindEvery, delegationTimeout = 100 * time.Millisecond, 5 * time.Second
 	// delegationLifetime is how long a delegation is remembered after the follower last needed it.
 	delegationLifetime = time.Second
-	// A snapshot never leaves out old versions unless the group has this many bytes of them.
-	maxHistoryInSnapshot, maxHistoryOnThinLink = 8 << 20, 1 << 20
+	// Unless its link is thin, a snapshot never leaves out fewer than this many bytes of old versions.
+	maxHistoryInSnapshot = 8 << 20
 )
 
 // A Supplier gets snapshots to the followers of this node's groups. It chooses which replica sends each, and how much
@@ -211,7 +211,7 @@ func (s *Supplier) send(r SupplyingReplica, size *upkeep.Size, order *wire.Deleg
 // So once a snapshot has proved too slow, the next has only what transactions under way may want. Over a thin link
 // it has none, and nor has the first, provided that the history stays elsewhere. For a replica that the group can do
 // without, the sender must have it all, and no replica may be moving. For an urgent one, it is enough that the sender
-// stays. The receiver passes older reads to the replicas that have them.
+// stays. The receiver passes older reads to the replicas that have them, until it has fetched the rest.
 func (s *Supplier) gcThreshold(state *group.State, history int64, need snapshot.Need, background bool) kv.Revision {
 	outrun, p := s.Outrun(need.Group, need.To), state.Plan
 	// A replica on a node that has been removed has no history left to lose.
@@ -219,7 +219,7 @@ func (s *Supplier) gcThreshold(state *group.State, history int64, need snapshot.
 	staysElsewhere := background && !slices.ContainsFunc(p.Replicas, leaves) && !s.gc.LacksHistory(state) ||
 		need.Urgent && p.Goal.Replicas.Has(s.node.Self)
 	switch {
-	case history >= maxHistoryOnThinLink && s.node.Links.Full(need.To) && (outrun || staysElsewhere):
+	case history >= int64(s.node.Knobs.MinOmittedHistory) && s.node.Links.Full(need.To) && (outrun || staysElsewhere):
 		return s.gc.Threshold(state, 0)
 	case history >= maxHistoryInSnapshot && outrun:
 		return s.gc.Threshold(state, upkeep.MinHistory/4)

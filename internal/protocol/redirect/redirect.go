@@ -44,6 +44,9 @@ func NewTable(node *env.Node, directory *directory.Directory) *Table {
 // Empty reports whether the node keeps up in all its groups, as it nearly always does.
 func (t *Table) Empty() bool { return len(t.entries) == 0 }
 
+// Has reports whether the node is far behind in a group.
+func (t *Table) Has(id plan.GroupID) bool { return t.entries[id].leader != 0 }
+
 // Demand returns about how many of the site's reads of a group have lately been sent elsewhere.
 func (t *Table) Demand(id plan.GroupID) float64 { return t.entries[id].reads }
 

@@ -113,6 +113,12 @@ func (c *Collector) Retains(rev kv.Revision) bool {
 	return rev >= c.node.Peers.Membership().LowerToPins(reading-clock.Revisions(c.retention-2*clock.MaxLead), reading)
 }
 
+// Oldest returns a revision a little below any that Retains accepts.
+func (c *Collector) Oldest() kv.Revision {
+	reading := c.node.Clock.Reading()
+	return c.node.Peers.Membership().LowerToPins(reading-clock.Revisions(c.retention), reading)
+}
+
 // LacksHistory reports whether a replica has come from a snapshot without some versions that are still retained.
 func (c *Collector) LacksHistory(state *group.State) bool {
 	return state.GCThreshold > state.Compacted && c.Retains(state.GCThreshold-1)

@@ -5,7 +5,7 @@
 //   - The LogKeeper bounds the log file, and the logs that are kept in memory for followers which lag.
 //
 // Invariants:
-//   - A replica's GC threshold only rises. It never passes the replica's resolved revision, and passes a revision
+//   - The collector only raises a replica's GC threshold. It never passes the replica's resolved revision, and passes a revision
 //     that is retained or pinned only after a client has compacted it.
 //   - A segment of the log file is deleted only after the store has flushed every entry that was applied from it.
 package upkeep

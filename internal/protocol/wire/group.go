@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
 // The messages between the replicas of one group.
@@ -130,6 +131,20 @@ type (
 		Round      uint64 // how often the sender has gone back to send chunks again
 		Over       bool
 		Background bool // the transfer now takes only the bandwidth that is left
+	}
+
+	// A HistoryQuery asks a replica for the next page of the history that the sender's lacks.
+	HistoryQuery struct {
+		Group plan.GroupID
+		Era   uint64 // of the sender's state
+		Rest  mvcc.Backfill
+	}
+	// A HistoryPage answers it.
+	HistoryPage struct {
+		Query HistoryQuery
+		From  kv.Revision // where its history starts, which may be later than was asked for
+		Data  []byte      // none if the replica will not or cannot send any
+		Thin  bool        // it crosses a link with little bandwidth
 	}
 )
 
@@ -279,6 +294,21 @@ func (m *Offer) Code(c *codec.Coder) {
 	codec.Int(c, 5, &m.Bytes)
 	codec.Bool(c, 6, &m.Thin)
 	codec.Bool(c, 7, &m.Background)
+}
+
+// Code implements codec.Value.
+func (m *HistoryQuery) Code(c *codec.Coder) {
+	codec.Uint(c, 1, &m.Group)
+	codec.Uint(c, 2, &m.Era)
+	codec.Struct(c, 3, &m.Rest)
+}
+
+// Code implements codec.Value.
+func (m *HistoryPage) Code(c *codec.Coder) {
+	codec.Struct(c, 1, &m.Query)
+	codec.Int(c, 2, &m.From)
+	codec.Bytes(c, 3, &m.Data)
+	codec.Bool(c, 4, &m.Thin)
 }
 
 // Code implements codec.Value.

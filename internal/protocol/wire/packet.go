@@ -134,4 +134,6 @@ var messages = codec.NewUnion(map[codec.Number]Message{
 	33: &Closings{},
 	34: &Depose{},
 	35: &Deposed{},
+	36: &HistoryQuery{},
+	37: &HistoryPage{},
 })

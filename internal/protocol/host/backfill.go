@@ -1,0 +1,102 @@
+package host
+
+import (
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/upkeep"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+)
+
+// A backfiller gets the replicas that came from snapshots without history the rest of it, once they have caught up.
+type backfiller struct {
+	snapshot.Backfiller
+	host *Host
+	last plan.GroupID // whose page came last; it goes first, so that it is soon of use
+}
+
+// wanted reports whether a replica lacks retained history, and may take it now.
+func (b *backfiller) wanted(rep *localReplica) bool {
+	h := b.host
+	if rep == nil || !h.maintainer.gc.LacksHistory(rep.state()) {
+		return false
+	}
+	state, disk := rep.state(), &h.node.Peers.OwnDisk
+	return rep.inService() && b.Sound(state, state.GCThreshold) && upkeep.RoomToBackfill(disk.Space(), disk.Room())
+}
+
+// visit asks for a replica's next page, unless more pressing data is on its way.
+func (b *backfiller) visit(rep *localReplica) {
+	h := b.host
+	if !b.wanted(rep) || !b.Idle() {
+		return
+	}
+	state := rep.state()
+	if h.dispatcher.redirects.Has(state.ID) || len(h.installer.receiver.Spans()) > 0 {
+		return
+	}
+	if !rep.fill.Fits(state) {
+		if h.busy(keys.Set{state.Span}) {
+			return
+		}
+		rep.fill.Begin(state, h.maintainer.gc.Oldest())
+		h.save(mvcc.Change{}, rep)
+	}
+	b.Ask(state, &rep.fill)
+}
+
+func (b *backfiller) tick() { b.visit(b.host.replicas.Get(b.last)) }
+
+// filling returns the replica of a group, if it can take the next page of a fill.
+func (b *backfiller) filling(id plan.GroupID) *localReplica {
+	if rep := b.host.replicas.Get(id); b.wanted(rep) && rep.fill.Fits(rep.state()) {
+		return rep
+	}
+	return nil
+}
+
+func (b *backfiller) receiveQuery(from plan.NodeID, q *wire.HistoryQuery) {
+	var state *group.State
+	if rep := b.host.replicas.Get(q.Group); rep != nil && rep.inService() {
+		state = rep.state()
+	}
+	b.Answer(from, q, state)
+}
+
+func (b *backfiller) receivePage(from plan.NodeID, m *wire.HistoryPage) {
+	var fill *snapshot.Fill
+	rep := b.filling(m.Query.Group)
+	if rep != nil {
+		fill = &rep.fill
+	}
+	b.Receive(from, m, fill)
+	b.visit(rep) // if it was refused
+}
+
+// advance gives the store the page that has been checked, and asks for the next.
+func (b *backfiller) advance() {
+	page := b.Checked()
+	if page == nil {
+		return
+	}
+	if rep := b.filling(page.Query.Group); rep != nil {
+		bytes, done := b.Add(page, rep.state(), &rep.fill)
+		if rep.size.Installed(bytes); done {
+			b.host.save(mvcc.Change{}, rep)
+			rep.Schedule() // a leader may have been keeping a replica for that history
+		}
+		b.last = page.Query.Group
+		b.visit(rep)
+	}
+}
+
+// holdsMerge reports whether a leader's replica, or the one to its left, has yet to get some retained history. A merged
+// replica can be read only where both its halves could, so some node must have all of both.
+func (b *backfiller) holdsMerge(rep *localReplica) bool {
+	gc, before := b.host.maintainer.gc, reconfig.KeyBefore(rep.state().Span.Start)
+	left := b.host.replicas.Overlapping(keys.Point(before))
+	return gc.LacksHistory(rep.state()) || len(left) > 0 && gc.LacksHistory(left[0].state())
+}

@@ -1,0 +1,213 @@
+package snapshot
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/effect"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+)
+
+const (
+	// chunksInPage is the size of a page, unless the link is thin.
+	chunksInPage = 4
+	// After a page has crossed a thin link, its receiver rests for this many times as long as that took.
+	thinRest = 3
+	// askAgainAfter is the pause once every other replica has been asked in vain, and distrustFor that after a page
+	// which contradicts this replica.
+	askAgainAfter, distrustFor = time.Second, 10 * time.Second
+)
+
+// A Backfiller fetches the retained history that a node's replicas lack, from the other replicas of their groups, and
+// answers those in turn. The replicas stay in use meanwhile. Package mvcc says why that is safe.
+//
+// A node asks for one page at a time, and each query says all that its answer depends on. So the sender remembers
+// nothing, any replica can carry on from another, and a page that comes late is as good as any.
+type Backfiller struct {
+	Config
+	// Effects is for the host to drain.
+	Effects effect.Queue
+
+	awaited   wire.HistoryQuery
+	asked     plan.NodeID // zero unless an answer is awaited
+	askedAt   clock.Instant
+	restUntil clock.Instant
+	checking  bool // a page is being checked, or is yet to be taken by the host
+	checked   *Page
+	reading   int // the pages that are being read for others
+}
+
+// A Fill is how far one replica's backfill has come. The zero value is for one that has not begun, and the host must
+// go back to that whenever the replica splits or merges.
+type Fill struct {
+	query   wire.HistoryQuery // the next
+	source  plan.NodeID       // that sent the last page
+	tried   plan.Nodes        // since then
+	retryAt clock.Instant
+}
+
+// A Page is a page of history that has been checked against the store.
+type Page struct {
+	Query wire.HistoryQuery
+	from  plan.NodeID
+	fill  *Fill
+	older *mvcc.Older
+}
+
+// Fits reports whether the fill has begun, and nothing has since collected or replaced the versions that it has added.
+// A sweep that drops any raises the GC threshold first.
+func (f *Fill) Fits(state *group.State) bool {
+	q := f.query
+	return q.Group == state.ID && q.Rest.UpTo == state.GCThreshold && q.Era == group.Era(state.Applied.Term) &&
+		q.Rest.Keys.End == state.Span.End
+}
+
+// Begin starts the fill afresh, for the revisions from oldest on. No sweep of the replica may be under way, and the
+// host must save its state, so that a crash replays no write from among those revisions.
+func (f *Fill) Begin(state *group.State, oldest kv.Revision) {
+	rest := mvcc.Backfill{Keys: state.Span, At: state.GCThreshold, From: max(oldest, state.Compacted), UpTo: state.GCThreshold}
+	if n := len(state.Kept); n > 0 && state.Kept[n-1].To < rest.UpTo {
+		rest.From = max(rest.From, state.Kept[n-1].To) // one gap at a time
+	}
+	f.query = wire.HistoryQuery{Group: state.ID, Era: group.Era(state.Applied.Term), Rest: rest}
+}
+
+// Sound reports whether a replica may give or take the history up to a revision: it is under no suspicion, and has
+// every write up to there.
+func (b *Backfiller) Sound(state *group.State, upTo kv.Revision) bool {
+	return !state.Diverged && !state.Secondhand && len(state.Comparison.Disputed) == 0 && state.Exhausted == nil &&
+		upTo <= state.Resolved()
+}
+
+// Idle reports whether the node may ask for a page now.
+func (b *Backfiller) Idle() bool {
+	awaits := b.asked != 0 && b.Clock.Since(b.askedAt) < stallTimeout && b.Peers.Health(b.asked).Alive()
+	return !awaits && !b.checking && b.Clock.Now() >= b.restUntil
+}
+
+// Ask asks for the next page of a fill: from the replica that sent the last, or else the nearest that has not been tried.
+func (b *Backfiller) Ask(state *group.State, f *Fill) {
+	now := b.Clock.Now()
+	if now < f.retryAt {
+		return
+	}
+	untried := slices.DeleteFunc(slices.Clone(state.Plan.Replicas), func(id plan.NodeID) bool {
+		return id == b.Self || f.tried.Has(id) || !b.Peers.Health(id).Alive()
+	})
+	if len(untried) == 0 {
+		f.tried, f.retryAt = nil, now.Add(askAgainAfter)
+		return
+	}
+	cost := func(id plan.NodeID) time.Duration {
+		switch members := b.Peers.Membership(); {
+		case id == f.source:
+			return 0
+		case b.Links.ThinUplink(id) && members.SiteOf(id) != members.SiteOf(b.Self):
+			return time.Hour
+		}
+		return 1 + b.Peers.RTT(id)
+	}
+	b.asked = slices.MinFunc(untried, func(x, y plan.NodeID) int { return cmp.Compare(cost(x), cost(y)) })
+	b.awaited, b.askedAt, f.tried = f.query, now, f.tried.With(b.asked)
+	b.Out.Send(b.asked, wire.Client, new(f.query))
+}
+
+// Answer sends a page, or says that it will not. state is nil unless the node has a replica of the group in service.
+func (b *Backfiller) Answer(to plan.NodeID, q *wire.HistoryQuery, state *group.State) {
+	page, rest := &wire.HistoryPage{Query: *q}, q.Rest
+	if state == nil || !b.mayGive(to, q, state) || b.reading >= b.Knobs.MaxSnapshots || b.Out.Room(to, wire.Bulk) == 0 {
+		b.Out.Send(to, wire.Client, page)
+		return
+	}
+	rest.From = max(rest.From, state.GCThreshold)
+	page.From, page.Thin = rest.From, b.Out.Slow(to, wire.Bulk) || b.Links.Capacity(to) > 0
+	size := chunksInPage * b.Knobs.ChunkBytes
+	if page.Thin {
+		size = min(size, b.Out.Share(to, wire.Bulk))
+	}
+	view := b.Store.View()
+	b.reading++
+	b.Effects.Go(func() (err error) {
+		defer view.Close()
+		page.Data, err = view.Page(rest, size)
+		return err
+	}, func() {
+		b.reading--
+		b.Out.SendLimited(to, wire.Bulk, page, len(page.Data))
+	})
+}
+
+func (b *Backfiller) mayGive(to plan.NodeID, q *wire.HistoryQuery, state *group.State) bool {
+	rest := q.Rest
+	return b.Sound(state, rest.UpTo) && q.Era == group.Era(state.Applied.Term) && // a recovery may have undone writes
+		!rest.Keys.Empty() && state.Span.Covers(rest.Keys) && max(rest.From, state.GCThreshold) < rest.UpTo &&
+		state.Plan.Replicas.Has(to) && !b.Peers.Membership().Bars(rest.Keys, plan.Nodes{to})
+}
+
+// Receive takes in an answer. f is nil unless the node has a replica of the group whose fill Fits.
+func (b *Backfiller) Receive(from plan.NodeID, m *wire.HistoryPage, f *Fill) {
+	if from == b.asked && m.Query == b.awaited {
+		b.asked = 0
+	}
+	if f == nil || m.Query != f.query || len(m.Data) == 0 || b.checking {
+		return
+	}
+	if m.Thin {
+		b.restUntil = b.Clock.Now().Add(thinRest * min(b.Clock.Since(b.askedAt), stallTimeout))
+	}
+	page, rest, view := &Page{Query: m.Query, from: from, fill: f}, m.Query.Rest, b.Store.View()
+	rest.From = max(rest.From, m.From)
+	var malformed error
+	b.checking = true
+	b.Effects.Go(func() (err error) {
+		defer view.Close()
+		if page.older, err = view.CheckPage(rest, m.Data); errors.Is(err, mvcc.ErrBadImport) {
+			malformed, err = err, nil
+		}
+		return err
+	}, func() {
+		if malformed == nil {
+			b.checked = page
+			return
+		}
+		b.Effects.Report(event.Event{Kind: event.SnapshotMalformed, Group: m.Query.Group, Peer: from, Details: []any{"err", malformed}})
+		b.checking, *f = false, Fill{tried: plan.Nodes{from}, retryAt: b.Clock.Now().Add(distrustFor)}
+	})
+}
+
+// Checked returns the page that is ready for Add, if any. The host may also drop it.
+func (b *Backfiller) Checked() (page *Page) {
+	if page, b.checked = b.checked, nil; page != nil {
+		b.checking = false
+	}
+	return page
+}
+
+// Add writes a page, if it is still the next of a fill that Fits, and returns how many bytes that has added. After the
+// last it lowers the state's GC threshold and reports true, and the host must save the state.
+func (b *Backfiller) Add(page *Page, state *group.State, f *Fill) (bytes int64, done bool) {
+	if f != page.fill || f.query != page.Query {
+		return 0, false
+	}
+	if err := b.Store.AddOlder(page.older); err != nil {
+		b.Effects.Fail(err)
+		return 0, false
+	}
+	rest := page.older.Rest
+	f.query.Rest, f.source, f.tried, f.retryAt = rest, page.from, nil, 0
+	if done = rest.Keys.Empty(); done {
+		*f = Fill{}
+		state.Backfilled(rest.From)
+		b.Effects.Report(event.Event{Kind: event.HistoryFetched, Group: state.ID, Peer: page.from, Details: []any{"from", rest.From}})
+		b.Effects.Go(b.Store.Flush, func() {}) // the replica that sent it may now be given up, and no log has it
+	}
+	return page.older.Bytes, done
+}
