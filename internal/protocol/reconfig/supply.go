@@ -209,14 +209,14 @@ func (s *Supplier) send(r SupplyingReplica, size *upkeep.Size, order *wire.Deleg
 //
 // But under a flood of writes the old versions can outweigh the data many times, and a replica could never catch up.
 // So once a snapshot has proved too slow, the next has only what transactions under way may want. Over a thin link
-// it has none, and nor has the first, provided that the history stays elsewhere. For a replica that the group can do
-// without, the sender must have it all, and no replica may be moving. For an urgent one, it is enough that the sender
+// it has none, and nor has the first, provided that the history stays elsewhere. For a learner, or a voter in the
+// background, the sender must have it all, and no replica may be moving. For an urgent one, it is enough that the sender
 // stays. The receiver passes older reads to the replicas that have them, until it has fetched the rest.
 func (s *Supplier) gcThreshold(state *group.State, history int64, need snapshot.Need, background bool) kv.Revision {
 	outrun, p := s.Outrun(need.Group, need.To), state.Plan
 	// A replica on a node that has been removed has no history left to lose.
 	leaves := func(id plan.NodeID) bool { return !p.Goal.Replicas.Has(id) && !s.node.Peers.Membership().Removed(id) }
-	staysElsewhere := background && !slices.ContainsFunc(p.Replicas, leaves) && !s.gc.LacksHistory(state) ||
+	staysElsewhere := (background || !p.Votes(need.To)) && !slices.ContainsFunc(p.Replicas, leaves) && !s.gc.LacksHistory(state) ||
 		need.Urgent && p.Goal.Replicas.Has(s.node.Self)
 	switch {
 	case history >= int64(s.node.Knobs.MinOmittedHistory) && s.node.Links.Full(need.To) && (outrun || staysElsewhere):
