@@ -247,7 +247,7 @@ func TestTheLastReplicaWithARetainedRevisionStays(t *testing.T) {
 					s.clients.compacted = s.clients.workload.modified[1]
 					p.input(func() { p.host.Compact(s.clients.compacted, func(kv.Revision, error) {}) })
 				default:
-					s.crash(s.byID[1])
+					s.loseNode1()
 				}
 				s.expect(bound, func() error {
 					if r := s.leaders()[keys.Users.Start]; r == nil || r.State().Plan.Replicas.Has(1) {
@@ -260,6 +260,39 @@ func TestTheLastReplicaWithARetainedRevisionStays(t *testing.T) {
 	}
 }
 
+// loseNode1 destroys its disk, and removes it from the cluster.
+func (s *script) loseNode1() {
+	s.crash(s.byID[1])
+	s.enrol(s.byID[1])
+	for _, id := range (plan.Nodes{2, 3}) {
+		p := s.byID[id].process
+		p.input(func() { p.host.SetMembership(s.members) })
+	}
+}
+
+func TestTheLastReplicaWithARetainedRevisionStaysWhileItIsDown(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1)
+	mend := s.withholdHistory()
+	first := s.shortenHistory()
+	s.rebuildOverThinLink()
+	s.crash(s.byID[1])
+	mend()
+	rest := plan.Nodes{2, 3}
+	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 3, Replicas: rest, Voters: rest})
+	s.sleep(time.Second)
+	for range 3 { // more log than is kept for it
+		s.write(3, 1, 200<<10)
+		s.expect(bound, s.clients.idle)
+	}
+	read := s.startReadAt(3, 0, first)
+	s.sleep(time.Second)
+	s.boot(s.byID[1], false)
+	s.expectVersion(read)
+	s.expect(2*bound, s.inPlace)
+	s.expectVersion(s.startReadAt(3, 0, first))
+}
+
 // The same replica is lost with its node, but nothing has kept the others from fetching the history.
 func TestARetainedRevisionOutlivesTheOnlyReplicaThatHasIt(t *testing.T) {
 	t.Parallel()
@@ -267,22 +300,23 @@ func TestARetainedRevisionOutlivesTheOnlyReplicaThatHasIt(t *testing.T) {
 	first := s.shortenHistory()
 	s.rebuildOverThinLink()
 	s.sleep(2 * time.Second)
+	s.crash(s.byID[1])
 	s.expectToOutliveNode1(first)
 }
 
-// It is lost before it could send any.
+// Its disk is destroyed before it could send any.
 func TestARetainedRevisionOutlivesAReplicaThatCouldNotSendIt(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "bug-history-on-one-replica.md", "has been compacted") {
 		return
 	}
 	s, first := withOneKeeper(t)
+	s.loseNode1()
 	s.expectToOutliveNode1(first)
 }
 
 func (s *script) expectToOutliveNode1(first kv.Revision) {
 	s.t.Helper()
-	s.crash(s.byID[1])
 	rest := plan.Nodes{2, 3}
 	s.aim(keyName(0), plan.Layout{Protocol: plan.Quorum, Leader: 3, Replicas: rest, Voters: rest})
 	s.sleep(2 * time.Second)

@@ -89,6 +89,9 @@ func (f *Follower) TakesEntries() bool {
 	return !f.declined && (f.match == 0 || f.match >= f.leader.Log.Base().Index)
 }
 
+// Declined reports whether the follower has said that it has no replica, or none that the log can mend.
+func (f *Follower) Declined() bool { return f.declined }
+
 // Owed returns about how many bytes of the log the follower has yet to be sent, or false if the log cannot bring it
 // up to date.
 func (f *Follower) Owed() (bytes int, fromLog bool) {
