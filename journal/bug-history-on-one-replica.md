@@ -1,22 +1,36 @@
 # A retained revision is lost with the only replicas that have it
 
-**Fixed in part.** A move or a drain no longer loses it. A failure or a merge still can, and a read within the retention then gets "compacted". No current value is lost, and no other answer is wrong.
+**Fixed in part.** A replica now fetches the history that its snapshot left out. A revision is still lost if its only copy goes before that has
+ended, and a read within the retention then gets "compacted". No current value is lost, and no other answer is wrong.
 
-**How it shows.** A replica that a flood of writes has outrun, or that is behind a thin link, is sent a snapshot without history. If the replicas that still have the
-history are then replaced or lose their disks, within the retention, it is gone. A backup that is reading at such a revision fails.
+**How it showed.** A replica that a flood of writes has outrun, or that is behind a thin link, is sent a snapshot without history. If the replicas that still had the
+history were then replaced or lost their disks, within the retention, it was gone. So it was after a merge in which every replica lacked the history of one half or the other.
 
-**Cause.** Nothing sends the history afterwards, and nothing held back the removal of the last replica that has it.
+**Cause.** Nothing sent the history afterwards, and nothing held back the removal or the merge of the last replica that had it.
 
-**Fix.** A follower that lacks retained history says so in its answers to appends. A leader that lacks some itself removes no live replica that has more than all the others
-(`replica/keeper.go`). That replica gives up its vote and its lease as before.
+**Fix.**
+- **Backfill** (`snapshot/backfill.go`). Once it has caught up, the replica asks another for the missing versions, a page at a time, and adds them below its own while it
+  serves. After the last page it lowers its GC threshold. The sender keeps no state and pins no files. A crash, split, merge or sweep starts it again.
+  A replica that is diverged, in a dispute or in a recovery neither gives nor takes any, nor does one in a barred site or on a nearly full disk take any.
+- **No page can change the present** (`mvcc/backfill.go`). Deletions of spans travel as tombstones of single keys. The receiver checks each row against its own store:
+  it must lie below a row that hides it, or be the tombstone of a key that is gone. So checksums are unaffected, even by a sender that is wrong.
+- **The last copy stays** (`replica/keeper.go`). A leader that lacks history removes no replica that has more than all the others. That replica gives up its vote and
+  its lease as before. It stays while it is down too, and reads of those revisions wait for it.
+- **A merge waits** until the leader of the right half has the history of both halves on its node.
 
-**Cost.** Such a move, and a drain, merge or pin that waits for it, ends only when the revisions expire: after `--retention`, or the end of a backup. The group serves meanwhile, and reports the reason `history`. A compaction ends the
-wait. On the wire there is one new field of `Raft`, which is absent unless history is lacking, and one new kind of `Blocker`. No format on disk changed.
+A second snapshot with history was the other design. It takes a leader or reader out of service, rewrites its live data, and is outrun like the first.
 
-**Still open.**
-- The last replica is given up all the same if its node is down or its disk is full. Keeping a dead replica can stop a group from ending a reader's lease.
-- By reading: a merged replica can be read only where both its halves could. If every replica lacks the history of one half or the other, the merge loses both.
+**Cost.** The history crosses the link after all, on the background lane, one page at a time for each node. Behind a thin link it takes a quarter of the time at most (15% of
+1 MB/s in simulation), so much of a flood's expires first. A move, drain or merge that waits for history ends when that has been fetched, or has expired or been compacted.
+A move reports the reason `history`; a merge only times out. While a replica that is down stays, a reader needs one more grant for its lease.
+On the wire there are two new messages, which an older node drops, one field of `Raft` and one kind of `Blocker`. No format on disk changed.
 
-Both need the missing versions to be sent afterwards, in the background, once the replica has caught up. That has not been tried: an import can only replace a span, and not add versions below those of a replica in use.
+**Still open.** Until a backfill has ended:
+- The only copy may be destroyed, or its node removed. Nothing can mend that but sending all the history first, and under a flood the replica would then never catch up.
+- It is given up if its disk is full, since the group takes no puts while it stays; or if it is down, and keeping it would make evicting a reader need more replicas.
+  That takes an even number of replicas, some of them learners, or two that are down.
+- By reading: history that a replica has [kept](bug-kept-history.md) below a gap is sent to no other until the gap is filled, and does not hold back its removal or a merge.
 
-**Tests.** In `lab/sim`: `TestTheLastReplicaWithARetainedRevisionStays`, and for the lost node `TestARetainedRevisionOutlivesTheOnlyReplicaThatHasIt`, which is marked as expected to fail.
+**Tests.** In `lab/sim`: `TestARetainedRevisionOutlivesTheOnlyReplicaThatHasIt`, `TestTheLastReplicaWithARetainedRevisionStays` and `...WhileItIsDown`, and `backfill_test.go`,
+which has the merge. In `mvcc`: `backfill_test.go`. Most seeds with thin links now leave out history of any size, and the witness reads back all that is fetched.
+`TestARetainedRevisionOutlivesAReplicaThatCouldNotSendIt` is marked as expected to fail.

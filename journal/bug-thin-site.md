@@ -13,8 +13,8 @@
 
 **The causes, and a fix for each.** Only the first has been tried.
 
-1. A learner in the foreground is sent all the history (`reconfig/supply.go`): once 43.9 MB for a group of 1.2 MB, for 32 s, while other groups waited their turn.
-   Leave it out, as for a replica in the background. `reconfig.TestHistoryLearner`. That takes two lines, and **is not enough**: 0, 492 and 0 requests failed. Nor did
+1. **Fixed.** A learner in the foreground was sent all the history (`reconfig/supply.go`): once 43.9 MB for a group of 1.2 MB, for 32 s, while other groups waited their turn.
+   It now [fetches that afterwards](bug-history-on-one-replica.md); the script is `reconfig/testdata/history-learner`. Leaving it out **is not enough**: 0, 492 and 0 requests failed. Nor did
    it help to call such snapshots urgent.
 2. Remote reads keep the link full (`outbox/window.go` aims at a queue of 200 ms), and the snapshot gets 5 to 25% of it. While a site takes such a snapshot, shrink its read
    windows to about a third of the link; and give the background at least a quarter while its reads are being sent elsewhere.

@@ -16,5 +16,6 @@ pause of that length. `TestAReadThatIsFrozenBetweenItsRoundsTimesOut` failed bef
 
 **Cost.** That frozen read gets an error, and is safe to send again, where it used to get a late answer. A read that began with no target counts in `second_round_reads`.
 
-**What is left.** A read still starts over if, between its rounds and within its timeout, every replica of a group is rebuilt without its revision.
+**What is left.** A read still starts over if, between its rounds and within its timeout, every replica of a group is rebuilt without its revision,
+and the last that had it is lost before the others have [fetched it](bug-history-on-one-replica.md).
 The only other course would be to fail it. That is known from the code alone: no seed or test has shown it.

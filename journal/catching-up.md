@@ -50,7 +50,7 @@ send its snapshots, so that the lack does not spread. Replacing a removed node i
 
 ## What is left
 
-- The limit in [retention](retention.md#what-is-left) stands: history is lost early if every replica of a group is rebuilt within one retention.
+- History was lost early if every replica of a group was rebuilt within one retention. It is now [fetched afterwards](bug-history-on-one-replica.md).
 - Groups that catch up from the log do so side by side, and in no order.
 - The one log that is kept beyond the memory budget, for a snapshot under way, is still a special case.
 - 42 s is not 15 s. The data cannot cross sooner, so meanwhile the site reads the rest remotely.

@@ -27,7 +27,7 @@ The machine's host took CPU from the first and third pairs, and more from the ol
 | [An empty disk is on another mount than the member's was.](bug-names-taken-over.md) | Mounting it, or `replace NODE`. |
 | [`recover` would give up half of the sites.](bug-recover-takes-a-cut-for-a-loss.md) | `--lost` and `--they-are-off`. |
 | [Replicas differ, with no majority.](bug-disputes.md) | `check --trust NODE`. |
-| [A move would drop the last replica with retained history.](bug-history-on-one-replica.md) | The retention, or a compaction. |
+| [A move or a merge would lose retained history.](bug-history-on-one-replica.md) | Fetching it, the retention, or a compaction. |
 | [A node returns from a pause or a cut of over 20 s.](bug-one-wrong-clock.md) | Its heartbeats; 1 s at most. |
 | [Large values are copied by `ignore_value`, or put on a tight disk.](bug-keep-value.md) | 3 s at most, and then a refusal. |
 

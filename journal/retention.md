@@ -35,7 +35,7 @@ nothing for one retention. A split copies the horizon, and a merge takes the hig
 
 ## What is left
 
-- A revision is still lost early if every replica of its group is outrun within one retention. That takes a flood of
-  overwrites, during which they all fall behind or all move.
+- A revision was still lost early if every replica of its group was outrun within one retention. So the third option
+  has [since been built](bug-history-on-one-replica.md) too.
 - Under such a flood, catching up or moving takes one wasted snapshot more. Behind a thin link, the history now crosses it too.
   Neither cost was measured then; [catching-up](catching-up.md#history) has since taken most history off thin links.

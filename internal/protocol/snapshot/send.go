@@ -3,6 +3,8 @@
 // A transfer is an Offer, and then chunks within a window of the receiver's receipts. It goes on, however
 // slowly, for as long as both ends answer each other. Chunks are sent again only when they are known to be lost.
 //
+// A replica whose snapshot left out history fetches that afterwards: see Backfiller.
+//
 // The package moves the bytes. Who sends a snapshot, and whether a node may install it, is decided in package reconfig.
 package snapshot
 
