@@ -50,7 +50,7 @@ var blockerKinds = [...]struct {
 	Recovery:    {"recovery", "a recovery has sealed the replica; if `shapeshift recover` has stopped, run it again", true},
 	DiskFull:    {"disk-full", "puts are refused, as the disk of a replica is nearly full", false},
 	Provisional: {"provisional", "the group is new or recovered, and holds writes until more replicas vote", false},
-	History:     {"history", "a replica stays until the old revisions that it alone has expire, or `etcdctl compact` gives them up", false},
+	History:     {"history", "a replica stays until the old revisions that it alone has are copied or expire, or `etcdctl compact` gives them up", false},
 }
 
 // BlockerKinds lists them all.
