@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,7 +45,7 @@ func agree(t *testing.T, what string, got, want *Store, from, upTo kv.Revision) 
 // backfilled while writes go on, the sender collects, and the copying is now and then begun again.
 func TestABackfillRestoresHistory(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(150) {
+	for seed := range backfillSeeds() {
 		rng, what := rand.New(rand.NewPCG(seed, 0)), fmt.Sprint("seed ", seed)
 		truth, source, behind := openSmall(t, vfs.NewMem()), openSmall(t, vfs.NewMem()), openSmall(t, vfs.NewMem())
 		var rev kv.Revision
@@ -103,7 +105,7 @@ func TestABackfillRestoresHistory(t *testing.T) {
 func TestAWrongBackfillChangesNothingThatWasReadable(t *testing.T) {
 	t.Parallel()
 	refused := 0
-	for seed := range uint64(150) {
+	for seed := range backfillSeeds() {
 		rng := rand.New(rand.NewPCG(seed, 1))
 		truth, liar, own := openSmall(t, vfs.NewMem()), openSmall(t, vfs.NewMem()), openSmall(t, vfs.NewMem())
 		const upTo, last = 20, 24
@@ -156,4 +158,12 @@ func TestABackfillOfManyKeysIsBounded(t *testing.T) {
 		}
 		agree(t, fmt.Sprint("from ", from), behind, source, from, 3)
 	}
+}
+
+// backfillSeeds returns how many seeds to run. They are slow under the race detector, and have no races to show it.
+func backfillSeeds() uint64 {
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return 15
+	}
+	return 150
 }
