@@ -144,6 +144,8 @@ type Site struct {
 	Nodes int       `json:"nodes"`
 	Down  int       `json:"down"`
 	RTT   float64   `json:"rtt_ms"` // to its nearest node that is up
+	// Admin is the address of one of its nodes, other than the one asked, that is not known to be down.
+	Admin string `json:"admin,omitempty"`
 }
 
 // A Node is a member of the cluster.

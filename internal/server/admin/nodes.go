@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -105,6 +106,8 @@ func (s *server) status(_ context.Context, l *loop.Loop) (Status, error) {
 		site.Nodes++
 		if n.Health == down {
 			site.Down++
+		} else if n.ID != self.ID {
+			site.Admin = cmp.Or(site.Admin, n.Admin)
 		}
 		if n.RTT > 0 && (site.RTT == 0 || n.RTT < site.RTT) {
 			site.RTT = n.RTT

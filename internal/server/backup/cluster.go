@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -23,7 +25,8 @@ import (
 
 const (
 	attemptTimeout = 30 * time.Second
-	callTimeout    = 2 * time.Minute // for all the attempts at one request
+	callTimeout    = 2 * time.Minute  // for all the attempts at one request
+	enterTimeout   = 15 * time.Second // for a first node that serves: enough for a restart, and soon over for a wrong address
 	retryPause     = 100 * time.Millisecond
 	readers        = 8 // groups read at once
 )
@@ -31,7 +34,7 @@ const (
 // A cluster is a way to reach a cluster that outlasts the loss of any of its nodes. No call goes to another cluster,
 // whatever comes to be at their addresses.
 type cluster struct {
-	status  admin.Status // of the node that was named
+	status  admin.Status // of the node that was named, or of another if that one failed at the start
 	nodes   []node       // that one first, and then the rest of its site
 	current atomic.Int64 // counts the changes of node
 }
@@ -44,16 +47,8 @@ type node struct {
 
 func connect(ctx context.Context, named admin.Client) (*cluster, error) {
 	c := new(cluster)
-	var members []admin.Node
-	if err := named.Get(ctx, "/api/status", &c.status); err != nil {
-		return nil, err
-	}
-	if !c.status.Serving {
-		return nil, fmt.Errorf("%s: %s; give another --admin, or see `shapeshift groups` for what is down",
-			c.status.Name, c.status.Problem)
-	}
-	named.Cluster = c.status.Cluster
-	if err := named.Get(ctx, "/api/nodes", &members); err != nil {
+	named, members, err := c.enter(ctx, named)
+	if err != nil {
 		return nil, err
 	}
 	members = slices.DeleteFunc(members, func(m admin.Node) bool { return m.Standing == admin.Removed })
@@ -74,6 +69,60 @@ func connect(ctx context.Context, named admin.Client) (*cluster, error) {
 		c.nodes = append(c.nodes, n)
 	}
 	return c, nil
+}
+
+// enter gets the status of a node that serves, and its list of the members. That is the named node, unless it fails. Its
+// very first answer names others to go on with, and until it has given one there is nothing to do but wait for it.
+func (c *cluster) enter(ctx context.Context, named admin.Client) (admin.Client, []admin.Node, error) {
+	ways := []admin.Client{named}
+	var failure error // the named node's last
+	for i, began := 0, time.Now(); ; i++ {
+		at := i % len(ways)
+		members, err := c.introduce(ctx, ways[at])
+		if len(ways) == 1 && c.status.Cluster != "" {
+			ways[0].Cluster = c.status.Cluster
+			for _, site := range c.status.Sites {
+				if site.Admin != "" {
+					ways = append(ways, admin.Client{Addr: site.Admin, TLS: named.TLS, Cluster: c.status.Cluster})
+				}
+			}
+			i = 0
+		}
+		if at == 0 {
+			failure = err
+		}
+		switch {
+		case err == nil:
+			return ways[at], members, nil
+		case ctx.Err() != nil:
+			return named, nil, context.Cause(ctx)
+		case len(ways) == 1 && !restarting(err), at == len(ways)-1 && time.Since(began) > enterTimeout:
+			return named, nil, failure
+		}
+		time.Sleep(retryPause)
+	}
+}
+
+func (c *cluster) introduce(ctx context.Context, way admin.Client) (members []admin.Node, err error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	var status admin.Status
+	if err := way.Get(ctx, "/api/status", &status); err != nil {
+		return nil, err
+	}
+	if c.status = status; !status.Serving {
+		return nil, admin.Unavailable(fmt.Sprintf("%s: %s; give another --admin, or see `shapeshift groups` for what is down",
+			status.Name, status.Problem))
+	}
+	way.Cluster = status.Cluster
+	err = way.Get(ctx, "/api/nodes", &members)
+	return members, err
+}
+
+// restarting reports whether an error of the admin API may be that of a node which is stopping, dead or starting.
+func restarting(err error) bool {
+	return errors.As(err, new(admin.Unavailable)) || errors.As(err, new(syscall.Errno)) ||
+		errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, context.DeadlineExceeded)
 }
 
 func (c *cluster) close() {
