@@ -70,6 +70,9 @@ func (k BlockerKind) Text() string { return blockerKinds[k].text }
 // Down reports whether a replica that waits for this reason cannot get writes done meanwhile.
 func (k BlockerKind) Down() bool { return blockerKinds[k].down }
 
+// Stuck is Down, but for the wait for an election, which ends by itself.
+func (k BlockerKind) Stuck() bool { return k.Down() && k != NoLeader }
+
 // Equal reports whether the blockers are the same.
 func (b Blocker) Equal(other Blocker) bool {
 	return b.Kind == other.Kind && slices.Equal(b.Nodes, other.Nodes) && slices.Equal(b.Sites, other.Sites)

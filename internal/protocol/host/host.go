@@ -101,6 +101,7 @@ type Host struct {
 	boot        rollback.Boot
 	soughtKey   string // the last that boot has had looked up
 	soughtAt    clock.Instant
+	votedAtBoot keys.Set // the keys of the replicas that the disk had as voters
 
 	// A request passes through these, in order.
 	coordinator *txn.Coordinator
@@ -182,7 +183,7 @@ func New(config Config, now clock.Instant, wall time.Time) (*Host, error) {
 	if err := h.reopen(); err != nil {
 		return nil, err
 	}
-	h.boot = rollback.NewBoot()
+	h.boot, h.votedAtBoot = rollback.NewBoot(), h.votedKeys()
 	h.watch()
 	return h, nil
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 )
 
@@ -46,6 +47,51 @@ func (h *Host) trustedToVote(start string) bool {
 
 // DiskTrusted reports whether every peer has accepted this boot, and every replica has passed its check.
 func (h *Host) DiskTrusted() bool { return h.boot.Trusted() }
+
+// Uncounted is the groups in which a node that has restarted is a voter, and cannot yet stand in for another.
+type Uncounted struct {
+	Groups    int  // in which only time is needed
+	Stuck     int  // in which a node that is down is needed, or an operator
+	Receiving bool // a snapshot is on its way in
+}
+
+// Uncounted looks at every replica.
+func (h *Host) Uncounted() (u Uncounted) {
+	if h.boot.Trusted() {
+		return u
+	}
+	down := func(id plan.NodeID) bool { return h.node.Peers.Health(id) == liveness.Down }
+	for _, rep := range h.replicas.All() {
+		if !rep.replica.UncheckedVoter() {
+			continue
+		}
+		if b := rep.blocker(); !rep.inService() || b.Kind.Stuck() && slices.ContainsFunc(b.Nodes, down) {
+			u.Stuck++
+		} else {
+			u.Groups++
+		}
+	}
+	// A snapshot can skip a split, and the other half then comes by a snapshot of its own.
+	for _, gap := range h.votedAtBoot.Without(h.replicas.Keys()) {
+		for _, d := range h.Directory(gap) {
+			if d.Replicas.Has(h.node.Self) {
+				u.Groups++
+			}
+		}
+	}
+	u.Receiving = len(h.installer.receiver.Spans()) > 0
+	return u
+}
+
+func (h *Host) votedKeys() keys.Set {
+	var spans []keys.Span
+	for _, rep := range h.replicas.All() {
+		if rep.state().Plan.Votes(h.node.Self) {
+			spans = append(spans, rep.state().Span)
+		}
+	}
+	return keys.NewSet(spans...)
+}
 
 // ExcuseEmpty tells the host that a member's machine is running without a usable disk. That may only be unmounted, so
 // the member is excused only from the rollback checks that are sound without it, and only until it is heard from.

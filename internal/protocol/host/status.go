@@ -97,6 +97,7 @@ type Census struct {
 	ByProtocol                             map[plan.Protocol]int // the groups that it leads; never modified
 	LeadsSystem                            bool
 	Founding                               bool // some are of a new cluster that does not serve clients yet
+	Stranded                               bool // it has replicas of users' keys, and all of them are stuck
 	Locks                                  int
 	Blocked                                []Blocked // never modified
 }
@@ -108,6 +109,7 @@ func (s *replicaSet) census() Census {
 		return s.counted
 	}
 	count := Census{Replicas: len(s.All()), ByProtocol: make(map[plan.Protocol]int)}
+	stuck, working := 0, 0
 	for _, rep := range s.All() {
 		state := rep.state()
 		switch {
@@ -126,8 +128,17 @@ func (s *replicaSet) census() Census {
 		}
 		count.Founding = count.Founding || len(state.Plan.Expected) > 0
 		count.Locks += len(state.Locks())
-		count.noteBlocker(rep.blocker(), state.ID)
+		b := rep.blocker()
+		count.noteBlocker(b, state.ID)
+		switch {
+		case state.ID == plan.SystemGroup:
+		case b.Kind.Stuck():
+			stuck++
+		default:
+			working++
+		}
 	}
+	count.Stranded = stuck > 0 && working == 0
 	s.counted, s.countedAt = count, s.clock.Now()
 	return count
 }

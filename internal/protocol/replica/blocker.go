@@ -19,6 +19,8 @@ func (r *Replica) Blocker() plan.Blocker {
 		return plan.Blocker{Kind: plan.NoMajority, Nodes: r.downAmong(slices.Concat(p.Voters, p.Outgoing))}
 	case r.check.Asking() || status == Checking && r.Leader() == 0:
 		return r.unchecked()
+	case r.lacksCheckedMajority(p.Voters) || r.lacksCheckedMajority(p.Outgoing):
+		return plan.Blocker{Kind: plan.DiskCheck, Nodes: r.silentWitnesses(slices.Concat(p.Voters, p.Outgoing))}
 	case r.Leader() == 0:
 		return plan.Blocker{Kind: plan.NoLeader, Nodes: r.downAmong(p.Voters)}
 	case l != nil && len(l.predecessor.awaited()) > 0:
@@ -50,6 +52,28 @@ func (r *Replica) unchecked() plan.Blocker {
 		b.Nodes = down
 	}
 	return b
+}
+
+// lacksCheckedMajority reports whether the voters that are up are a majority only with some that have restarted, and
+// that acknowledge nothing until they have heard from one that is down. A leader keeps its place through that.
+func (r *Replica) lacksCheckedMajority(voters plan.Nodes) bool {
+	if len(r.askers) == 0 {
+		return false
+	}
+	counted := 0
+	for _, id := range voters {
+		if at, asked := r.askers[id]; !r.down(id) && (!asked || r.node.Clock.Since(at) >= askingLasts) {
+			counted++
+		}
+	}
+	return len(voters) > 0 && counted < voters.Majority() && len(r.silentWitnesses(voters)) > 0
+}
+
+// silentWitnesses returns the voters that are down, and that no rollback check does without.
+func (r *Replica) silentWitnesses(voters plan.Nodes) plan.Nodes {
+	return slices.DeleteFunc(r.downAmong(voters), func(id plan.NodeID) bool {
+		return r.committedPlan().Gone.Has(id) || r.node.Peers.DiskLost(id)
+	})
 }
 
 func (h *history) lacksMajority(voters plan.Nodes) bool {

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -40,6 +41,8 @@ type consensus struct {
 	unsynced []unsynced // in the order of their tickets
 	check    rollback.Check
 	withheld *raftpb.Message // the newest acknowledgement that the check has kept back
+	// askers is when the checks of other voters last asked about the log. It serves only to say what the group waits for.
+	askers map[plan.NodeID]clock.Instant
 }
 
 var quietLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}

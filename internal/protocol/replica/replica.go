@@ -202,6 +202,7 @@ func (r *Replica) Receive(from plan.NodeID, message wire.ToGroup) {
 func (r *Replica) receive(from plan.NodeID, message wire.ToGroup) {
 	switch m := message.(type) {
 	case *wire.Raft:
+		r.noteAcknowledgement(from, m)
 		r.receiveRaft(from, m)
 	case *wire.Notice:
 		r.follower.receiveNotice(from, m)

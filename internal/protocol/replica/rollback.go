@@ -3,6 +3,7 @@ package replica
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -10,8 +11,17 @@ import (
 
 // This file carries out the rollback check of a replica that has restarted. Package rollback has the rules.
 
+// askingLasts is how long after its last query a node is taken to be still asking.
+const askingLasts = 3 * rollback.AskEvery
+
 // RollbackCheck returns the replica's check, for one that replaces it to carry on with.
 func (r *Replica) RollbackCheck() rollback.Check { return r.check }
+
+// UncheckedVoter reports whether the replica may be a voter, and has yet to pass its check.
+func (r *Replica) UncheckedVoter() bool {
+	self := r.node.Self
+	return !r.check.Passed() && (r.Newest().Votes(self) || r.check.Voters(r.known()).Has(self))
+}
 
 func (r *Replica) tickCheck() {
 	r.check.Tick(r.node.Clock.Now())
@@ -20,6 +30,14 @@ func (r *Replica) tickCheck() {
 		r.out.Watch(id)
 		if r.node.Peers.Health(id).Alive() {
 			r.askForReport(id)
+		}
+	}
+	// The learners' reports will not end this wait. But nothing else would tell them that their group may be down.
+	if r.check.Asking() && len(r.silentWitnesses(r.check.Voters(r.known()))) > 0 {
+		for _, id := range r.state.Plan.Replicas {
+			if r.node.Peers.Health(id).Alive() {
+				r.askForReport(id)
+			}
 		}
 	}
 }
@@ -34,6 +52,12 @@ func (r *Replica) askForReport(id plan.NodeID) {
 
 func (r *Replica) answerLogQuery(from plan.NodeID, query *wire.LogQuery) {
 	r.lead.noteQuery(from)
+	if r.state.Plan.Votes(from) {
+		if r.askers == nil {
+			r.askers = make(map[plan.NodeID]clock.Instant)
+		}
+		r.askers[from] = r.node.Clock.Now()
+	}
 	r.drain()
 	p := r.committedPlan()
 	r.send(from, &wire.LogReport{
@@ -41,6 +65,13 @@ func (r *Replica) answerLogQuery(from plan.NodeID, query *wire.LogQuery) {
 		Trusted: r.check.Trusted(), Leads: r.lead != nil, Epoch: p.Epoch, Voters: p.Voters, Outgoing: p.Outgoing,
 		Gone: p.Gone,
 	})
+}
+
+// noteAcknowledgement takes an acknowledgement as proof that its sender has stopped asking.
+func (r *Replica) noteAcknowledgement(from plan.NodeID, m *wire.Raft) {
+	if len(r.askers) > 0 && raftpb.MessageType(m.Type) == raftpb.MsgAppResp && !m.Reject {
+		delete(r.askers, from)
+	}
 }
 
 func (r *Replica) known() rollback.Known {

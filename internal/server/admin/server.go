@@ -39,6 +39,8 @@ type Config struct {
 	Running func() (*loop.Loop, error)
 	// Ready returns why the node does not serve clients, or nil if it does.
 	Ready func() error
+	// Counts is Ready, but also returns an error until the node's replicas count as voters after its start.
+	Counts func() error
 	// Cluster returns the ID of the node's cluster.
 	Cluster func() uint64
 	// Init founds a cluster, if the node is waiting for one.
@@ -121,7 +123,7 @@ func (s *server) ownOnly(next http.Handler) http.Handler {
 }
 
 func (s *server) readyz(w http.ResponseWriter, _ *http.Request) {
-	if err := s.Ready(); err != nil {
+	if err := s.Counts(); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}

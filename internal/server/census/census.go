@@ -55,7 +55,7 @@ type Group struct {
 // the node stops.
 func (n Node) Groups(ctx context.Context, span keys.Span) ([]Group, error) {
 	var led []wire.GroupStatus
-	stuck := func(b host.Blocked) bool { return b.Kind.Down() && b.Kind != plan.NoLeader }
+	stuck := func(b host.Blocked) bool { return b.Kind.Stuck() }
 	if !slices.ContainsFunc(n.Loop.Status().Blocked, stuck) {
 		var err error
 		led, err = askLeaders(ctx, n.Loop, span, leaderTimeout)

@@ -189,6 +189,7 @@ func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {
 		Handler: admin.Handler(admin.Config{
 			Running: func() (*loop.Loop, error) { return p.incarnation.Load().running() },
 			Ready:   func() error { return p.incarnation.Load().ready() },
+			Counts:  func() error { return p.incarnation.Load().counts() },
 			Cluster: func() uint64 { return p.incarnation.Load().clusterID() },
 			Init: func(ctx context.Context, r admin.InitRequest) (admin.Founded, error) {
 				return p.incarnation.Load().initialize(ctx, r)

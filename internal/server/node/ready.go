@@ -1,0 +1,108 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/internal/server/census"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+)
+
+// A node that reaches a majority of the sites may yet be unready, for two reasons.
+//
+// Every group may be down. The node asks about that only while all its own replicas are stuck, so one group that is
+// down, or one peer, makes no node unready.
+//
+// Or it has just started, and its replicas do not count as voters yet. It serves its clients meanwhile, but its groups
+// would stop if another node did. That ends once in each incarnation, and never waits for a node that is down.
+
+const (
+	// stuckAfter is how long a wait for a node that is down must last to be believed. At a start, any node may seem down.
+	stuckAfter = 2 * time.Second
+	// outageEvery is the pause between censuses while all the node's replicas are stuck.
+	outageEvery = 3 * time.Second
+	// countPatience bounds the wait for replicas of which none finishes its check, while no snapshot arrives.
+	countPatience = time.Minute
+)
+
+// watchReadiness runs until the loop stops.
+func (l *incarnation) watchReadiness(running *loop.Loop) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		<-running.Halted()
+		cancel()
+	}()
+	var counting countWait
+	var askAt time.Time // zero unless the node is stranded
+	for asked := false; ctx.Err() == nil; time.Sleep(taskInterval / 2) {
+		status := running.Status()
+		switch {
+		case !status.Stranded || !status.Serving:
+			askAt, asked = time.Time{}, false
+			l.outage.Store(nil)
+		case askAt.IsZero():
+			askAt = time.Now().Add(stuckAfter)
+		case time.Now().After(askAt):
+			l.lookForOutage(ctx, running)
+			askAt, asked = time.Now().Add(outageEvery), true
+		}
+		if status.Serving && (!status.Stranded || asked) && l.uncounted.Load() != nil {
+			l.lookAtChecks(ctx, running, &counting)
+		}
+	}
+}
+
+func (l *incarnation) lookForOutage(ctx context.Context, running *loop.Loop) {
+	groups, err := l.census(running).Groups(ctx, keys.Users)
+	switch {
+	case err != nil:
+	case slices.ContainsFunc(groups, func(g census.Group) bool { return !g.Down }):
+		l.outage.Store(nil)
+	default:
+		l.outage.Store(new(errors.New("every group is down: " + running.Membership().Explain(groups[0].Blocker))))
+	}
+}
+
+func (l *incarnation) lookAtChecks(ctx context.Context, running *loop.Loop, w *countWait) {
+	u, err := loop.Read(ctx, running, (*host.Host).Uncounted)
+	if err != nil {
+		return
+	}
+	if !w.over(u, time.Now()) {
+		l.uncounted.Store(new(fmt.Errorf("the node serves, but does not yet count as a voter in %d groups; stop no other node",
+			u.Groups+u.Stuck)))
+		return
+	}
+	if u.Groups+u.Stuck > 0 {
+		l.Logger.Warn("ready, though some replicas do not count as voters; see `shapeshift groups` before stopping another node",
+			"groups", u.Groups+u.Stuck)
+	}
+	l.uncounted.Store(nil)
+}
+
+// A countWait is the wait of a node that has started for its replicas to count as voters.
+type countWait struct {
+	fewest             int       // groups that only needed time, at any one look
+	progressAt, leftAt time.Time // leftAt is since when only stuck ones have been left
+}
+
+// over reports whether there is nothing more to wait for.
+func (w *countWait) over(u host.Uncounted, now time.Time) bool {
+	if w.progressAt.IsZero() || u.Groups < w.fewest || u.Receiving {
+		w.fewest, w.progressAt = u.Groups, now
+	}
+	if u.Groups > 0 {
+		w.leftAt = time.Time{}
+		return now.Sub(w.progressAt) >= countPatience
+	}
+	if w.leftAt.IsZero() {
+		w.leftAt = now
+	}
+	return u.Stuck == 0 || now.Sub(w.leftAt) >= stuckAfter
+}
