@@ -51,6 +51,21 @@ The voter that never stopped is no help, since it may not have been in the major
 
 The call that asks a machine about a disk has a new format. Between versions it fails, which excuses nobody.
 
+## Why a leader that never stopped cannot vouch
+
+It is tempting to end that wait if the third voter has led throughout, in a term that the restarted voter's does not exceed. That loses a write:
+
+1. A leads in term 1, and is cut off. Nothing deposes it meanwhile.
+2. B votes for C in term 2, and those two commit a write.
+3. C comes back with its volume unmounted. B comes back with a copy of its disk from term 1, and the cut heals.
+4. A has led throughout, and has heard of no later term. It vouches for B, and they commit over the write.
+
+A and B know exactly what they would if B and C had only been switched off. Being the leader proves nothing about a time in which both others were silent, and in this wait there always is one: B's restart.
+With that rule added to `spec/restart.pml`, and `NODES=3 TERMS=2 OLD=1 IMAGES=1 ANY=1 MISSING=1`, Spin finds such a run in ten steps. It is also what taking out the rule `hear_half` allows, which `spec/check` shows to fail.
+
+What would be proof is that B had stopped dealing with C before it restarted, and A knew it. That is what a committed [`Gone`](bug-removed-voter.md) is, and a wiped node among running peers has it logged
+within a few seconds. It is not logged while any other group is down, since the takeover waits for them all. To log it group by group would narrow the wait, and has not been tried.
+
 ## What was not done
 
 A disk that is found old still excuses its voter, so that a power cut with one restored disk needs no operator. A second old disk among the same three
