@@ -21,7 +21,7 @@ A leader took every voter that was alive for part of its majority, and the censu
 
 - A replica notes which voters are asking it about the log. If the rest are no majority, and a voter is down, it reports `disk-check` and names that one. `groups`, `backup` and the log
   all go by that. A voter in that wait asks the learners as well, so that they know.
-- A node all of whose replicas of users' keys have been stuck for 2 s takes a census, and another every 3 s. It is unready while every group is down. It takes more than its own replicas to show
+- A node all of whose replicas of users' keys have been stuck for 2 s takes a census, and another every 3 s. It is unready while every group is down, and after a start until it knows better. It takes more than its own replicas to show
   that, since it may serve other keys through other nodes.
 - After a start, `/readyz` waits until each replica that votes has passed its check, and for any half of a split that a snapshot skipped. It does not wait for a replica that needs a node which is down, or
   beyond a minute with no progress. gRPC's health and `status` do not wait at all, as the node serves its clients meanwhile.
@@ -30,6 +30,8 @@ A leader took every voter that was alive for part of its majority, and the censu
 
 In `test/operating`: `TestAnOutageIsNotHiddenByALeaderThatKeepsItsPlace`, `TestOneGroupThatWaitsLeavesItsNodesReadyAndABackupPartial` and `TestANodeThatIsReadyCountsAsAVoter`.
 The script `replica/testdata/restart` has the leader's and the learner's view, and `node.TestTheWaitForReplicasToCountEnds` the bounds.
+
+`TestAFounderWithAnEmptyDiskFoundsNoSecondCluster` used to wait for a node to log `serving` while every group was down. It now checks that the node does so only after the recovery.
 
 ## What it cost
 

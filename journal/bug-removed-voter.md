@@ -39,7 +39,24 @@ those is spared. Test: `TestNoGroupSparesANodeThatHasOnlyJustAskedAboutItsDisk`.
 ## What it cost
 
 - Availability. If one of three voters is removed, or has its name taken over, and another restarts before the group has logged that, the group is down until
-  `shapeshift recover`. That is a window of under a second, while the group has a leader. Logging the entry before the removal would close it.
-  At least 4 of 500 seeds meet it. Real processes did not, in 22 kills made as soon as a node that had taken over a name was ready.
+  `shapeshift recover`. At least 4 of 500 seeds meet it. The next section has what was done about that.
+- `remove` returns, and a node that takes over a name is ready, up to about a second later.
 - One more entry in each group in which a removed node voted.
 - `Plan`, `LogReport` and `GroupStatus` each have a new field. Old files read as before. An older binary would not keep the rule.
+
+## A restart just after the removal
+
+The removal used to look finished about a second before the groups had logged it. With 140 ms between sites, a restart as soon as `remove` had returned stopped the groups in 3 runs of 3.
+
+- `remove` now returns only once every voter that answers has applied a plan that does without the node. It does not wait for a group that is down, and after 30 s it says which group is late.
+- A node that has taken over a name is not ready until the same is true of the name's old ID, or for a minute.
+- A disk that has been found old is waited for by nobody, but its node stopped saying so as soon as it had a new ID. It now goes on until no group counts on the old ID, or for a minute.
+  It must not go on for good, or that word would excuse it in the plan that some later old disk remembers.
+
+The tests are in `test/operating`: `TestAVoterMayRestartAsSoonAsAnotherHasBeenRemoved`, `TestAVoterMayRestartWhileAnothersOldDiskIsBeingReplaced` and
+`TestAVoterMayRestartAsSoonAsAnothersReplacementIsReady`. No rule of the check has changed.
+
+**What is left** is a crash while `remove` is still running, or before the replacement is ready. Logging `Gone` ahead of the removal would not help with that. Only a voter that is silent can be removed
+while it votes, so the group is already one in which [a restart waits](bug-restart-outage.md), from that voter's failure until the entry is committed, in either order. The order decides only the remedy:
+a voter that is still a member could be started again, if its disk is sound, where one that has been removed needs `recover`. That would take a new standing, for a member that some groups ignore for good
+and others still need, and was not built.

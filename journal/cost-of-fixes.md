@@ -20,7 +20,7 @@ The machine's host took CPU from the first and third pairs, and more from the ol
 | when | what ends it |
 | --- | --- |
 | [One of three voters loses its disk, and another restarts before it is replaced.](bug-empty-disk-excuse.md) | That disk, or `recover --lost NODE`. |
-| [A voter restarts within a second of another's removal.](bug-removed-voter.md) | `recover`. |
+| [A voter restarts while another is being removed, or replaced under its name.](bug-removed-voter.md) | `recover`. |
 | [A voter fails just after another has restarted.](bug-forgotten-ceiling.md) | That voter, or `recover`. |
 | [A new or recovered group has too few voters.](bug-writes-on-one-disk.md) | One snapshot. |
 | [`init --sites` finds most sites silent.](bug-init-founds-a-second-cluster.md) | Those nodes, or `--force`. |

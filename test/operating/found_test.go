@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -75,7 +76,11 @@ func TestAFounderWithAnEmptyDiskFoundsNoSecondCluster(t *testing.T) {
 	f.start("c")
 	a.logs("`shapeshift recover --lost a`")
 	refusedCLI(t, "a cluster already", "init", "--admin", a.admin, "--force")
-	mustCLI(t, "recover", "--admin", b.serving().admin, "--lost", "a", "--yes")
+	if strings.Contains(b.log(), "msg=serving") {
+		t.Error("b says that it serves, while every group is down")
+	}
+	mustCLI(t, "recover", "--admin", regexp.MustCompile(`msg=started .* admin=(\S+)`).FindStringSubmatch(b.log())[1], "--lost", "a", "--yes")
+	b.serving()
 	dial(t, a.serving().client, nil).expect("key", "saved")
 }
 

@@ -19,8 +19,12 @@ import (
 
 // startLedByA returns a lab of the sites a, b and c, whose keys are led by a, and a client of that site's node.
 func startLedByA(t *testing.T, rtt time.Duration) (*cluster.Lab, client) {
+	return startLedByAIn(t, topology.Uniform(rtt, "a", "b", "c"))
+}
+
+func startLedByAIn(t *testing.T, sites *topology.Topology) (*cluster.Lab, client) {
 	lab := labtest.Start(t, cluster.Options{
-		Topology: topology.Uniform(rtt, "a", "b", "c"), NodeFlags: []string{"--cache-mib=64", "--no-merging"}, MaxProcs: 2,
+		Topology: sites, NodeFlags: []string{"--cache-mib=64", "--no-merging"}, MaxProcs: 2,
 	})
 	a := lab.Nodes()[0]
 	must(t, lab.WaitSettled(t.Context()))

@@ -33,6 +33,9 @@ const Removed = "removed"
 // countTimeout is how long a listing of nodes waits for the groups, which it can do without.
 const countTimeout = 8 * time.Second
 
+// A removal waits so long for the groups to log it, and asks so often.
+const goneTimeout, goneInterval = 30 * time.Second, 200 * time.Millisecond
+
 // members describes the nodes in r, as l's node sees them.
 func members(l *loop.Loop, r *membership.View) []Node {
 	present := registry.Present(r)
@@ -199,7 +202,28 @@ func (s *server) remove(ctx context.Context, l *loop.Loop, request NodeRequest) 
 		return bad("a node cannot remove itself; give another node's address with --admin")
 	}
 	if request.Force {
-		return registry.Registry{Node: l}.SetStanding(ctx, m.ID, membership.Removed, true)
+		err = registry.Registry{Node: l}.SetStanding(ctx, m.ID, membership.Removed, true)
+	} else {
+		err = registry.Registry{Node: l}.Remove(ctx, m, s.Census(l).Groups)
 	}
-	return registry.Registry{Node: l}.Remove(ctx, m, s.Census(l).Groups)
+	if err != nil {
+		return err
+	}
+	return awaitGone(ctx, s.Census(l), m)
+}
+
+// awaitGone returns once the groups that are up have logged a removal, so that another of their voters may restart.
+func awaitGone(ctx context.Context, n census.Node, m membership.Member) error {
+	for began := time.Now(); ; time.Sleep(goneInterval) {
+		groups, _ := n.RollCall(ctx).CountingOn(plan.Nodes{m.ID})
+		switch {
+		case ctx.Err() != nil:
+			return fmt.Errorf("%s has been removed, but its groups may not have logged that: %w", m.Name, ctx.Err())
+		case len(groups) == 0:
+			return nil
+		case time.Since(began) > goneTimeout:
+			return fmt.Errorf("%s has been removed, but a voter of group %d has yet to log that; "+
+				"restart no node until that one has caught up", m.Name, groups[0])
+		}
+	}
 }

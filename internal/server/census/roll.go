@@ -3,6 +3,7 @@ package census
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,6 +27,23 @@ const (
 type Roll struct {
 	Replicas []wire.ReplicaStatus // node by node, and each node's in key order
 	Silent   plan.Nodes           // the members that did not answer
+}
+
+// CountingOn returns the groups in which a voter has yet to apply a plan that does without some removed nodes. Until
+// then a voter that restarts may wait for their disks. Those that are stuck will not get there by themselves.
+func (r Roll) CountingOn(removed plan.Nodes) (groups, stuck []plan.GroupID) {
+	for _, replica := range r.Replicas {
+		p := &replica.Plan
+		counted := func(id plan.NodeID) bool { return p.Votes(id) && !p.Gone.Has(id) }
+		switch {
+		case !p.Votes(replica.Node) || !slices.ContainsFunc(removed, counted):
+		case replica.Blocker.Kind.Stuck():
+			stuck = append(stuck, replica.Descriptor.Group)
+		default:
+			groups = append(groups, replica.Descriptor.Group)
+		}
+	}
+	return groups, stuck
 }
 
 // A question asks one member for its replicas. It names the member, whose address another may have by now.
@@ -71,6 +89,13 @@ func (n Node) Replicas(ctx context.Context, span keys.Span) Roll {
 		}
 	}
 	return roll
+}
+
+// RollCall is Replicas for every group, and waits only so long for a member that is paused or cut off.
+func (n Node) RollCall(ctx context.Context) Roll {
+	ctx, cancel := context.WithTimeout(ctx, rollTimeout)
+	defer cancel()
+	return n.Replicas(ctx, Everything)
 }
 
 func (n Node) ask(ctx context.Context, m membership.Member, span keys.Span) (report, error) {

@@ -29,6 +29,7 @@ func (l *incarnation) startBackgroundTasks(running *loop.Loop) *sync.WaitGroup {
 	tasks.Go(func() { l.logWaits(running) })
 	tasks.Go(func() { l.excuseEmpty(running) })
 	tasks.Go(func() { l.watchReadiness(running) })
+	tasks.Go(func() { l.succeed(running) })
 	return tasks
 }
 

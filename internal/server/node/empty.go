@@ -41,7 +41,7 @@ func (q *diskQuery) Code(c *codec.Coder) {
 	codec.String(c, 4, &q.Wait)
 }
 
-// A diskAnswer comes only from a node of that name, which has no disk that it may use.
+// A diskAnswer comes only from a node of that name, which has no disk that it may use, or has only just replaced it.
 type diskAnswer struct {
 	Old bool // it has that very member's disk, which has been found old
 }
@@ -111,17 +111,25 @@ func (l *incarnation) answerEmpty(data []byte) ([]byte, error) {
 	if err := codec.Unmarshal(data, &q); err != nil {
 		return nil, err
 	}
+	if q.ID != 0 && uint64(q.ID) == l.foundOld.Load() && q.Cluster == l.clusterID() {
+		return codec.Marshal(&diskAnswer{Old: true}), nil
+	}
 	if !l.applying.Load() || q.Name != l.Name {
 		return nil, errors.New("this node has a disk, or another name")
 	}
-	identity, err := l.dir.Identity(l.Name, l.site())
-	old := err == nil && identity.Cluster == q.Cluster && identity.ID == q.ID &&
-		strings.HasPrefix(l.dir.Retired(), host.ErrRolledBack.Error())
+	old := l.hasOldDisk(q.Cluster, q.ID)
 	if !old && l.wanted.note(q.Wait, time.Now()) {
 		l.Logger.Warn("waiting: the cluster needs this node's old disk", "because", q.Wait,
 			"hint", "if that disk still exists, restart with it")
 	}
 	return codec.Marshal(&diskAnswer{old}), nil
+}
+
+// hasOldDisk reports whether the data directory is that very member's, and has been found old.
+func (l *incarnation) hasOldDisk(cluster uint64, id plan.NodeID) bool {
+	identity, err := l.dir.Identity(l.Name, l.site())
+	return err == nil && identity.Cluster == cluster && identity.ID == id &&
+		strings.HasPrefix(l.dir.Retired(), host.ErrRolledBack.Error())
 }
 
 // excuseEmpty tells the host which of the members that it is waiting for have come back without their disks.

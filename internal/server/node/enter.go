@@ -208,6 +208,9 @@ func (l *incarnation) join(ctx context.Context, former datadir.Identity, address
 	if err != nil {
 		return nil, err
 	}
+	if l.joined = true; l.hasOldDisk(former.Cluster, former.ID) {
+		l.foundOld.Store(uint64(former.ID))
+	}
 	return admission.Membership, l.begin(admission, (*mvcc.Store).Flush)
 }
 

@@ -32,30 +32,36 @@ const (
 
 // watchReadiness runs until the loop stops.
 func (l *incarnation) watchReadiness(running *loop.Loop) {
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	go func() {
-		<-running.Halted()
-		cancel()
-	}()
+	ctx := untilHalted(running)
 	var counting countWait
 	var askAt time.Time // zero unless the node is stranded
-	for asked := false; ctx.Err() == nil; time.Sleep(taskInterval / 2) {
+	for ; ctx.Err() == nil; time.Sleep(taskInterval / 2) {
 		status := running.Status()
 		switch {
-		case !status.Stranded || !status.Serving:
-			askAt, asked = time.Time{}, false
+		case !status.Serving:
+			askAt = time.Time{}
+		case !status.Stranded:
+			askAt = time.Time{}
 			l.outage.Store(nil)
 		case askAt.IsZero():
 			askAt = time.Now().Add(stuckAfter)
 		case time.Now().After(askAt):
 			l.lookForOutage(ctx, running)
-			askAt, asked = time.Now().Add(outageEvery), true
+			askAt = time.Now().Add(outageEvery)
 		}
-		if status.Serving && (!status.Stranded || asked) && l.uncounted.Load() != nil {
+		if status.Serving && l.outage.Load() == nil && l.uncounted.Load() != nil {
 			l.lookAtChecks(ctx, running, &counting)
 		}
 	}
+}
+
+func untilHalted(running *loop.Loop) context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() {
+		<-running.Halted()
+		cancel()
+	}()
+	return ctx
 }
 
 func (l *incarnation) lookForOutage(ctx context.Context, running *loop.Loop) {
