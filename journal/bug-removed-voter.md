@@ -54,7 +54,7 @@ The removal used to look finished about a second before the groups had logged it
   It must not go on for good, or that word would excuse it in the plan that some later old disk remembers.
 
 The tests are in `test/operating`: `TestAVoterMayRestartAsSoonAsAnotherHasBeenRemoved`, `TestAVoterMayRestartWhileAnothersOldDiskIsBeingReplaced` and
-`TestAVoterMayRestartAsSoonAsAnothersReplacementIsReady`. No rule of the check has changed.
+`TestAVoterMayRestartAsSoonAsAnothersReplacementIsReady`. The last passed before as well: with few groups, a new node takes longer to be ready than they do to log. No rule of the check has changed.
 
 **What is left** is a crash while `remove` is still running, or before the replacement is ready. Logging `Gone` ahead of the removal would not help with that. Only a voter that is silent can be removed
 while it votes, so the group is already one in which [a restart waits](bug-restart-outage.md), from that voter's failure until the entry is committed, in either order. The order decides only the remedy:
