@@ -51,7 +51,7 @@ var blockerKinds = [...]struct {
 	Recovery:    {"recovery", "a recovery has sealed the replica; if `shapeshift recover` has stopped, run it again", true},
 	DiskFull:    {"disk-full", "puts are refused, as the disk of a replica is nearly full", false},
 	Provisional: {"provisional", "the group is new or recovered, and holds writes until more replicas vote", false},
-	History:     {"history", "a replica stays until the old revisions that it alone has expire, or `etcdctl compact` gives them up", false},
+	History:     {"history", "a replica stays until the old revisions that it alone has are copied or expire, or `etcdctl compact` gives them up", false},
 	Backlog:     {"backlog", "writes are held back until a replica that is far behind has caught up", false},
 }
 
@@ -71,6 +71,9 @@ func (k BlockerKind) Text() string { return blockerKinds[k].text }
 
 // Down reports whether a replica that waits for this reason cannot get writes done meanwhile.
 func (k BlockerKind) Down() bool { return blockerKinds[k].down }
+
+// Stuck is Down, but for the wait for an election, which ends by itself.
+func (k BlockerKind) Stuck() bool { return k.Down() && k != NoLeader }
 
 // Equal reports whether the blockers are the same.
 func (b Blocker) Equal(other Blocker) bool {
