@@ -1,15 +1,34 @@
-# After a flood behind a thin link, one failure stops writes until a voter has caught up
+# After a flood behind a thin link, one failure stopped writes until a voter had caught up
 
-**Open.** A voter that is fed in the background may be any distance behind, and writes wait for it once a failure makes it needed.
+**Fixed.** A voter that one more failure would make needed is kept within about half a second of its link, and a wait for it is logged.
 
-**How it shows.** Three sites, one at 15 Mbit/s. After 15 s of writes at 40 Mbit/s and 4 s of quiet, one of the wide sites was killed. Writes to that range failed or
-were late for 18 to 20 s, in both of two runs on real processes, and no node logged that it was waiting. No answer was wrong. It needs no thin link, only
-[a verdict that there is one](bug-stuck-switch.md). Clusters of five sites are hardly affected.
+**How it showed.** Three sites, one at 15 Mbit/s. After 15 s of writes at 40 Mbit/s and 4 s of quiet, one of the wide sites was killed. Writes to that range failed or
+were late for 18 to 20 s, in both of two runs on real processes, and no node logged that it was waiting. No answer was wrong. It needed no thin link, only
+[a verdict that there is one](bug-stuck-switch.md).
 
-**The cause.** `needed` in `replica/flow/route.go` asks only whether the present majority can do without the voter.
+**The cause.** `needed` in `replica/flow/route.go` asked only whether the present majority can do without a voter in the background. And writes were held back only
+for a majority's backlog, so even in the foreground the third voter could fall any distance behind.
 
-**A fix,** not tried. Also count a voter as needed if one more failure would make it so, and it is owed more than about 0.5 s of its link. Hold writes back if even
-the foreground cannot keep that bound. A flood then runs at the thin link's rate, and that site's reads compete with its entries; that is the right price.
-The wait should be a `Blocker`, so that it is logged.
+**The fix** is `replica/flow/reserve.go`. A voter is *in reserve* if those ahead of it would be no majority after one more failure, or two under `--survive two-sites`.
+One that the goal replaces is not. Of an even number of voters, one that is spared now gives up its vote (`place/arrange.go`): the rest survive as many failures.
 
-**The test.** `sim.TestAFailureDoesNotWaitForAVoterInTheBackground`, where the first write takes 5.4 s. It sets the background by hand, so the fix belongs in package `flow`.
+- It leaves the background when it is 0.5 s later than the majority, or is owed more than its lane carries in that time. It returns 5 s after it last was. It may still be relayed.
+- If it is owed that much in the foreground too, and its link is what it waits for, new writes are paced. Those over 1 KiB get half of what the lane carries, smaller ones
+  a quarter, and the rest pays off the backlog. They are never stopped: that would turn each restart of a thin site into an outage. Nor are they paced for a node
+  that is down, or is slow behind a link with no known limit.
+- The leader reports `backlog` while it paces, and while a majority needs a voter that is over a second behind.
+
+**The tests.** `sim.TestAFailureDoesNotWaitForAVoterInTheBackground` took 5.3 s for its first write. `sim.TestAFloodLeavesNoVoterInReserveFarBehind` has the controller and a real flood: a write
+timed out, and now the first after the crash takes 1.1 s. `flow/testdata/reserve` has the rules. On real processes the first case's longest delay was 0.9, 0.6 and 0.7 s in three runs, and the
+leader logged its wait 2 s into the flood. The build before, on the same busy machine, failed requests after 8 s.
+
+**What it cost.** With three voters, a flood runs at the thin link's rate: 524 KB/s of the 2 MB/s offered in that test, on a link of 500. The excess waits, and is refused after 3 s.
+The thin site's requests compete with those entries. `backlog` is a new kind of `Blocker`, and a node of an older build rejects a group's status that has it.
+
+**What failed.** At first the fourth of four voters was kept in reserve too. Its entries then took half of its link from its clients, and the far leader of `collapse_test.go` failed requests on 8 seeds of 8.
+Without that it failed 4 of 16, as before. In those that were traced, no plan that moved the leader fitted its site's downlink, so it stayed behind its full uplink for up to 1.3 s more.
+It now leaves regardless (`escape` in `control/links.go`). Seeds that fail, before and after all this: the far leader, 4 and 1 of 16; the import, 9 and 7 of 48; the thin hub, 3 and 1 of 16.
+
+**What is left.** The bound is not kept while the voter is down, and a failure before it has caught up again still waits, now with a line in the log. It is for each group, with the lane
+shared among those that are waiting for it, so a burst over many groups can pass it for a moment. No write is charged more than 2 s, so values of 1.5 MiB can outrun a link
+of under 6 Mbit/s. No seed times a voter in the background.
