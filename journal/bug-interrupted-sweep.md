@@ -1,12 +1,16 @@
-# A sweep that a crash cuts short is never finished
+# A sweep that a crash cut short was never finished
 
-**Open.** Fill a disk, delete every key, and kill the node while it frees the room: four retentions later the empty store still takes 43 MiB of its 64.
+**Fixed.** The first sweep after a boot, a split or a merge now collects at the threshold that the replica already has.
 
-`Compact` does not help. By reading, it stays so until that group is written again, which a node that is still full refuses; and a merge can strand garbage likewise.
+**How it showed.** Fill a disk, delete every key, and kill the node while it frees the room: four retentions later the empty store still took 43 MiB of its 64, and `Compact` did not help.
 
-**The cause.** The GC threshold is saved before the sweep, and cannot pass the group's last write. So after the restart `upkeep/gc.go` finds nothing to raise it to, and only measures.
+**The cause.** The GC threshold is saved before the sweep, and cannot pass the group's last write. So after the restart `upkeep/gc.go` found nothing to raise it to, and only measured.
 
-**A fix.** The first sweep after a boot or a merge should collect at the lower of the threshold and the resolved revision, having saved the state. A trial of four lines passed the test once,
-and once freed only half (20 MiB were left): by reading, the node was no longer full, so that sweep did not compact (`mvcc/collect.go`). It must compact too.
+**The fix.** That sweep, which reads every row anyway, collects at the lower of the threshold and the resolved revision. If it finds much to drop it also compacts, whether or not the disk is still full.
+It ends any [backfill](bug-history-on-one-replica.md) of the replica, whose rows it may drop, and that starts again.
 
-**The test.** `operating.TestAFullNodeThatIsKilledWhileFreeingRoomStillFreesIt`. Its kill races with the sweep.
+**Tried.** Without the compaction only half of the room came back, since the node was no longer full.
+
+**The test.** `operating.TestAFullNodeThatIsKilledWhileFreeingRoomStillFreesIt`.
+
+**Cost.** One more save of each replica's state at those times. No format changes.

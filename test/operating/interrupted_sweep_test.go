@@ -12,15 +12,11 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
 // The raised GC threshold is saved before a sweep begins. If the sweep does not end, another must make up for it.
 func TestAFullNodeThatIsKilledWhileFreeingRoomStillFreesIt(t *testing.T) {
-	if labtest.MayFail(t, "bug-interrupted-sweep.md", `the store has no key, and takes`) {
-		return
-	}
+	t.Parallel()
 	data, flags := filepath.Join(t.TempDir(), "data"), []string{"--max-disk-mib", "64", "--cache-mib", "16", "--retention", "1s"}
 	p := start(t, data, flags...).serving()
 	c := dial(t, p.client, nil)

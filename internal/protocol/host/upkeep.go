@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/snapshot"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/upkeep"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
@@ -79,6 +80,7 @@ func (m *maintainer) visit(rep *localReplica) {
 		m.host.supplier.Abandon(rep.state().ID, before)
 	}
 	if rep.inService() && m.gc.Visit(rep.state(), &rep.size, rep.replica.Leads()) {
+		rep.fill = snapshot.Fill{} // the sweep may drop what it has added
 		m.host.save(mvcc.Change{}, rep)
 	}
 	m.host.backfiller.visit(rep)

@@ -46,7 +46,7 @@ type Backfiller struct {
 }
 
 // A Fill is how far one replica's backfill has come. The zero value is for one that has not begun, and the host must
-// go back to that whenever the replica splits or merges.
+// go back to that whenever the replica splits, merges or is collected.
 type Fill struct {
 	query   wire.HistoryQuery // the next
 	source  plan.NodeID       // that sent the last page
@@ -63,7 +63,6 @@ type Page struct {
 }
 
 // Fits reports whether the fill has begun, and nothing has since collected or replaced the versions that it has added.
-// A sweep that drops any raises the GC threshold first.
 func (f *Fill) Fits(state *group.State) bool {
 	q := f.query
 	return q.Group == state.ID && q.Rest.UpTo == state.GCThreshold && q.Era == group.Era(state.Applied.Term) &&

@@ -127,8 +127,8 @@ func (c *Collector) LacksHistory(state *group.State) bool {
 // Sweeping reports whether a sweep is under way over any of some keys, which must not be replaced meanwhile.
 func (c *Collector) Sweeping(set keys.Set) bool { return set.Touches(c.sweeping) }
 
-// Visit starts a sweep of a replica if one is due, and the collector is free. If that drops versions, it raises the
-// state's GC threshold and reports true. The host must then save the state before it starts the task, because after
+// Visit starts a sweep of a replica if one is due, and the collector is free. If that may drop versions, it reports
+// true, and has usually raised the state's GC threshold. The host must then save the state before it starts the task, because after
 // a crash the log is replayed from the saved state over whatever the sweep has left.
 func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
 	if !c.sweeping.Empty() || c.node.Clock.Now() < c.pausedUntil {
@@ -145,10 +145,16 @@ func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
 	if !collect && !measure && (!full || s.reclaimed) {
 		return false
 	}
-	if collect {
+	sweep := c.store.Collect
+	switch {
+	case collect:
 		invariant.Check(threshold <= state.Resolved(), "garbage collection would pass the resolved revision")
 		state.GCThreshold, state.Kept, s.collectedAt = threshold, nil, c.node.Clock.Now()
-	} else {
+	case !s.measured && state.Kept == nil:
+		// A crash may have cut the last sweep short, or a merge have brought keys that had a lower threshold. It cannot be
+		// raised again until the group is written to.
+		threshold, sweep = min(state.GCThreshold, state.Resolved()), c.store.CollectAgain
+	default:
 		threshold = 0 // which only measures
 	}
 	s.garbage += s.written
@@ -156,8 +162,9 @@ func (c *Collector) Visit(state *group.State, s *Size, leads bool) (save bool) {
 		s.garbage = max(s.garbage, s.usage.TotalBytes+s.written) // until the sweep has measured it
 	}
 	s.written, s.deleted, s.reclaimed = 0, false, full
-	c.sweep(state, s, threshold)
-	return collect
+	span := state.Span
+	c.sweep(state, s, func() (mvcc.Usage, error) { return sweep(span, threshold) })
+	return threshold > 0
 }
 
 // worthwhile reports whether a group may have enough garbage to pay for a sweep, which reads all of it.
@@ -172,12 +179,12 @@ func (c *Collector) worthwhile(s *Size, full bool) bool {
 	}
 }
 
-func (c *Collector) sweep(state *group.State, s *Size, threshold kv.Revision) {
+func (c *Collector) sweep(state *group.State, s *Size, sweep func() (mvcc.Usage, error)) {
 	span, began := state.Span, c.node.Clock.Now()
 	c.sweeping = span
 	var usage mvcc.Usage
 	c.Effects.Go(func() (err error) {
-		usage, err = c.store.Collect(span, threshold)
+		usage, err = sweep()
 		return err
 	}, func() {
 		pause := float64(c.node.Clock.Since(began)) * (1 + busiestPause*c.busy())

@@ -25,20 +25,30 @@ type Usage struct {
 // Whatever hides a version is dropped after that version, so no reader and no crash ever finds a
 // deleted key alive again.
 func (s *Store) Collect(span keys.Span, gcThreshold kv.Revision) (Usage, error) {
+	return s.sweep(span, gcThreshold, false)
+}
+
+// CollectAgain is Collect at a threshold that may have been collected at already. If it finds much to drop, that
+// was cut short, perhaps while it was freeing a full disk. So it compacts those parts, frugal or not.
+func (s *Store) CollectAgain(span keys.Span, gcThreshold kv.Revision) (Usage, error) {
+	return s.sweep(span, gcThreshold, true)
+}
+
+func (s *Store) sweep(span keys.Span, gcThreshold kv.Revision, again bool) (Usage, error) {
 	var usage Usage
 	err := s.drained(func() (err error) {
-		usage, err = s.collect(span, gcThreshold)
+		usage, err = s.collect(span, gcThreshold, again)
 		return err
 	})
 	return usage, err
 }
 
-func (s *Store) collect(span keys.Span, gcThreshold kv.Revision) (Usage, error) {
+func (s *Store) collect(span keys.Span, gcThreshold kv.Revision, again bool) (Usage, error) {
 	c := collector{reader: s.present(), gcThreshold: gcThreshold}
 	frugal := s.frugal.Load() // for the whole span, even if its first piece frees enough
 	for rest := span; !rest.Empty(); {
 		piece, err := c.collectPiece(rest)
-		frugal = frugal || s.frugal.Load()
+		frugal = frugal || s.frugal.Load() || again && c.dropped > s.tuning.pieceBytes/8
 		// Until compaction removes them, reads step over dropped rows one by one. While the deletions stand,
 		// they need not. Nor is their room free until then, even if it was an earlier call that dropped them.
 		if err == nil && (c.purged > s.tuning.purgeKeys || frugal) {
@@ -60,7 +70,7 @@ func (c *collector) collectPiece(span keys.Span) (keys.Span, error) {
 	if err != nil {
 		return span, err
 	}
-	c.batch, c.purged, c.pieceBytes = c.store.db.NewBatch(), 0, 0
+	c.batch, c.purged, c.pieceBytes, c.dropped = c.store.db.NewBatch(), 0, 0, 0
 	for rows.First(); rows.Valid() && err == nil; err = c.collectKey(&rows) {
 		if c.pieceBytes >= c.store.tuning.pieceBytes {
 			prefix, _ := rows.row()
@@ -101,6 +111,7 @@ type collector struct {
 	// These are of the piece in hand.
 	batch      *pebble.Batch
 	pieceBytes int64 // of the rows seen, with the values that a compaction would copy
+	dropped    int64 // the bytes of the rows dropped
 	purged     int   // the keys whose last versions lay under deletions
 
 	prefix []byte // of the key in hand
@@ -150,6 +161,7 @@ func (c *collector) drop(row []byte, valueBytes int) error {
 		}
 		c.batch.Reset()
 	}
+	c.dropped += int64(len(row) + valueBytes)
 	// The size lets Pebble compact first where that frees the most.
 	return c.batch.DeleteSized(row, uint32(valueBytes), nil)
 }
