@@ -13,13 +13,18 @@
 
 A node that has dropped its target is behind, which would be as bad. So it holds its clients' requests until it has another, and reports its last target to a recovery.
 
-That was not enough in a single site, where a node that is cut off still takes requests. A read that outlasted a cut of a minute was answered 2 s in the past, below acknowledged
-writes to other keys. So a read that begins with no target takes [a second round](bug-third-round.md), once the replies have moved the clock (`TestAReadThatOutlastsALongCutIsOfThePresent`).
-And a node that dropped its target while it was running held its requests for a second, with nobody to wait for (`TestTheOnlyVoterOfTwoNodesDoesNotStallWhileTheOtherIsDown`).
-A read at a given revision, which the node's own replica could serve, still had a header 2.4 s in the past. With no target it now ends with a read of the present at its first key
-(`TestAReadOfThePastInALongCutHasAHeaderOfThePresent`). So after 20 s of a cut it waits, or fails with "no leader", as a read of the present does.
-What such a node answers with no word from any other still has a header that is behind, by 2.7 s after a cut of a minute, though every clock is right.
-`TestWhatANodeAnswersAloneInALongCutIsOfThePresent` is expected to fail.
+At first it held them for a second at most. That was not enough in a single site, where a node that is cut off still takes requests. A read that outlasted a cut of a minute
+had a header 2 s in the past (`TestAReadThatOutlastsALongCutIsOfThePresent`), and so had a read at a given revision (`TestAReadOfThePastInALongCutHasAHeaderOfThePresent`).
+Each was mended by a further read, whose replies were to put the clock right. But no reply does that for an empty transaction, or in a group whose only voter is the node itself, where
+writes took low revisions too. And a node that had *booted* with no target was not held at all, and was behind by as long as it had been down.
+
+So now a node with no target starts no client's request. It refuses with "no leader" after 2 s, and says why in its log and on `/readyz`. Requests for the cluster's own records go on, so `recover` works.
+The one exception is a node that is the only voter for every key, since no other can then acknowledge a write (`TestTheOnlyVoterOfTwoNodesDoesNotStallWhileTheOtherIsDown`).
+`Status`, `MemberList` and `Alarm` must answer in any case, so there the header goes by the wall clock. `TestWhatANodeAnswersAloneInALongCutIsOfThePresent` and
+`TestNoAnswerOfANodeWhoseClockIsUncheckedIsBehind` failed before.
+
+A node that heard the others, but was not heard by them, never dropped its target: it took each repetition of an old answer for a new check. An answer that is over a second old is
+now none (`TestAnOscillatorThatDriftsInAOneWayCutMovesNothing`).
 
 At first a node that booted into a lead made up its own from the reading that it had heard. With a wall clock 0.2 s slow, each restart moved everybody 50 ms further ahead. It now takes a peer's
 first (`TestASlowClockThatRestartsDoesNotLengthenALead`).
@@ -29,7 +34,8 @@ first (`TestASlowClockThatRestartsDoesNotLengthenALead`).
 `TestARestoreFromAClusterThatWasAheadKeepsHeadersInOrder`. `TestANodeThatReturnsWithoutATargetReadsAtThePresent` fails without the holding of requests.
 The script `good_clocks` used to expect a lone node to follow its wall clock for a minute. It now expects that for 18 s, and the right time again after the next vote.
 
-**Cost.** Requests to a node that returns after 20 s wait for its heartbeats to be answered, 1 s at most. A minority's revisions and ages run 6% slow. A heartbeat has one more field while
+**Cost.** Requests to a node that returns after 20 s wait for its heartbeats to be answered. In a single site, a node that no other has answered for 20 s, or since it booted, refuses even the keys of which it
+is the only voter, unless that is all of them, until another is back or `recover` has given them up. A minority's revisions and ages run 6% slow. A heartbeat has one more field while
 the cluster is ahead. An older node ignores it, and is a trip behind as before.
 
 **What failed.** These were dropped on paper.

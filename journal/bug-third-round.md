@@ -5,16 +5,15 @@
 **How it showed.** `TestShapes` failed with "a read took more than two rounds" on seeds 2010076, 2010410 and 2010987, at commit 1fc1325.
 
 **A clock with no target** (the first two). Such a read was [made again](bug-one-wrong-clock.md) once the replies had put the clock right, and that
-could have a second round of its own. But the first round has already taken the linearizable path, and only its revision may be too low. So the read
-now goes on to the ordinary second round, at the highest of the replies' revisions and the clock's new reading. `TestAReadThatOutlastsALongCutTakesTwoRounds`
-failed before. The older test of that case read through a node with a replica, and the witness counts only the rounds that leave their node.
+could have a second round of its own. At first the read
+went on to the ordinary second round instead. Now it waits for the clock before its first (`TestAReadThatOutlastsALongCutTakesOneRound`). The older test of that case read through a node with a replica, and the witness counts only the rounds that leave their node.
 
 **A freeze between the rounds** (the third). Old versions are kept for longer than a transaction is tried for, so a second round finds its snapshot.
 But this node was frozen for 40 s with its monotonic clock stopped, so the deadline had not passed when the snapshot was gone, and the read started
 over. Now a read whose snapshot is gone, and is older than the timeout by the cluster time, fails with "no leader", as it would have after any other
 pause of that length. `TestAReadThatIsFrozenBetweenItsRoundsTimesOut` failed before.
 
-**Cost.** That frozen read gets an error, and is safe to send again, where it used to get a late answer. A read that began with no target counts in `second_round_reads`.
+**Cost.** That frozen read gets an error, and is safe to send again, where it used to get a late answer.
 
 **What is left.** A read still starts over if, between its rounds and within its timeout, every replica of a group is rebuilt without its revision.
 The only other course would be to fail it. That is known from the code alone: no seed or test has shown it.

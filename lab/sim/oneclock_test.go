@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
@@ -222,9 +224,6 @@ func TestASlowClockThatRestartsDoesNotLengthenALead(t *testing.T) {
 
 // Every clock is right. Node 3 is the only voter of the second group, so it answers for that with no word from any other.
 func TestWhatANodeAnswersAloneInALongCutIsOfThePresent(t *testing.T) {
-	if knownbug.Fails(t, "bug-one-wrong-clock.md", `behind a write that had been acknowledged`) {
-		return
-	}
 	s := newScript(t, 3)
 	s.quorum(1, 2, 3)
 	s.cutAt(1)
@@ -237,6 +236,79 @@ func TestWhatANodeAnswersAloneInALongCutIsOfThePresent(t *testing.T) {
 		read := s.start(3, func(*operation) []step { return []step{s.clients.workload.get(1)} })
 		if s.sleep(5 * time.Second); read.end != 0 && read.err == nil && read.result.Revision < written {
 			t.Fatalf("%v is %v behind a write that had been acknowledged", read, clock.Duration(written-read.result.Revision))
+		}
+	}
+}
+
+// The same goes for whatever else needs no other node, however this one came to be alone. It serves again afterwards.
+func TestNoAnswerOfANodeWhoseClockIsUncheckedIsBehind(t *testing.T) {
+	for name, isolate := range map[string]func(s *script) (mend func()){
+		"a cut":         func(s *script) func() { return s.sever(3) },
+		"a one-way cut": func(s *script) func() { return s.lose(func(from, _ int) bool { return from == 2 }) },
+		"a restart in a cut": func(s *script) func() {
+			s.crash(s.byID[3])
+			s.after(20*time.Second, func() { s.bootAll(3) })
+			return s.sever(3)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newScript(t, 3)
+			s.quorum(1, 2, 3)
+			s.cutAt(1)
+			s.move(1, 3)
+			s.put(3, 1, bound)
+			old := s.lastOperation().result.Revision
+			s.sleep(time.Second)
+			mend := isolate(s)
+			s.sleep(30 * time.Second)
+			s.put(1, 0, bound)
+			written := s.lastOperation().result.Revision
+			p, answers := s.byID[3].process, 0
+			p.input(func() {
+				if status := p.host.Status(); status.Present < written || !status.Unchecked {
+					t.Errorf("its status is %v behind, and says that it waits: %v", clock.Duration(written-status.Present), status.Unchecked)
+				}
+				p.host.Submit(nil, &kv.Txn{}, func(result kv.Result, err error) {
+					if answers++; err == nil && result.Revision < written {
+						t.Errorf("an empty transaction is %v behind", clock.Duration(written-result.Revision))
+					}
+				})
+			})
+			all := []*operation{s.startGets(3, 1), s.startPuts(3, 1), s.startReadAt(3, 1, old)}
+			s.expect(time.Minute, s.clients.idle)
+			for _, o := range all {
+				if o.err == nil && o.result.Revision < written || o.err != nil && !errors.Is(o.err, kv.ErrUnavailable) {
+					t.Errorf("%v, though %d had been acknowledged", o, written)
+				}
+			}
+			if s.sleep(time.Second); answers != 1 {
+				t.Errorf("the empty transaction has had %d answers", answers)
+			}
+			mend()
+			s.sleep(3 * time.Second)
+			s.put(3, 1, bound)
+			s.checkAnswers()
+		})
+	}
+}
+
+// It still hears the others, but their heartbeats all answer the same old one of its own, and so check nothing.
+func TestAnOscillatorThatDriftsInAOneWayCutMovesNothing(t *testing.T) {
+	t.Parallel()
+	w := watchClocks(t, 3)
+	wrong := w.machines[2]
+	mend := w.lose(func(from, _ int) bool { return from == wrong.index })
+	for range 600 {
+		wrong.wallError += 90 * time.Microsecond
+		wrong.process.uptime += 90 * time.Microsecond
+		w.sleep(100 * time.Millisecond)
+	}
+	mend()
+	for range 20 {
+		w.sleep(50 * time.Millisecond)
+		if off := w.errors[w.machines[0].process]; off > w.epsilon {
+			t.Fatalf("node 1, whose wall clock is right, has been moved %v ahead", off)
 		}
 	}
 }

@@ -11,8 +11,8 @@ import (
 
 // The witness counts only the rounds that leave their node, so these reads go through node 4, which has no replica.
 
-// Its clock is seconds behind, and one of the two groups has a later version.
-func TestAReadThatOutlastsALongCutTakesTwoRounds(t *testing.T) {
+// Its clock is seconds behind, and one of the two groups has a later version. It waits for its clock, and then asks once.
+func TestAReadThatOutlastsALongCutTakesOneRound(t *testing.T) {
 	s := newScript(t, 4)
 	s.quorum(1, 2, 3)
 	s.cutAt(1)
@@ -28,7 +28,7 @@ func TestAReadThatOutlastsALongCutTakesTwoRounds(t *testing.T) {
 	if s.expect(2*bound, s.clients.idle); read.err != nil || read.result.Revision < written {
 		t.Errorf("%v, though %d had been acknowledged", read, written)
 	}
-	if rounds := s.witness.rounds[read.id]; len(rounds) != 2 {
+	if rounds := s.witness.rounds[read.id]; len(rounds) != 1 {
 		t.Errorf("the witness saw the rounds %v", rounds)
 	}
 	s.checkAnswers()

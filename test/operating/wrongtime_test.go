@@ -52,7 +52,7 @@ func TestAClusterWorksAfterAnyAdvanceThatItAccepts(t *testing.T) {
 }
 
 // A wall clock that is a day behind sees a new certificate as this test's right one sees a certificate of tomorrow.
-// docs/failures.md: "No node ever refuses work because of its clock."
+// docs/failures.md: "No node refuses work because its wall clock is wrong."
 func TestAWrongWallClockDoesNotKeepANodeWithCertificatesFromServing(t *testing.T) {
 	if labtest.Fails(t, "bug-certificate-clock.md", `the node exited`) {
 		return

@@ -104,3 +104,11 @@ func (k *Keeper) Presumed() kv.Revision {
 	}
 	return k.clock.Reading()
 }
+
+// Guess is Presumed, but goes by the wall clock if this boot has had no target. Nothing may be stamped or read by it.
+func (k *Keeper) Guess() kv.Revision {
+	if wall := k.clock.Wall(); k.source == none && k.soughtAt == 0 && wall < clock.MaxReading {
+		return max(wall, k.clock.Reading())
+	}
+	return k.Presumed()
+}

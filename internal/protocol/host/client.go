@@ -43,6 +43,20 @@ func (h *Host) Assume(rev kv.Revision) {
 // Reading returns the cluster's clock, as this node has it.
 func (h *Host) Reading() kv.Revision { return h.node.Clock.Reading() }
 
+// votesAlone reports whether this node is the only voter for every client's key.
+func (h *Host) votesAlone() bool {
+	alone := func(p *plan.Plan) bool {
+		return len(p.Outgoing) == 0 && slices.Equal(p.Voters, plan.Nodes{h.node.Self})
+	}
+	var spans []keys.Span
+	for _, rep := range h.replicas.All() {
+		if state := rep.state(); alone(state.Plan) && alone(rep.Newest()) {
+			spans = append(spans, state.Span)
+		}
+	}
+	return len(keys.Set{keys.Users}.Without(keys.NewSet(spans...))) == 0
+}
+
 // Leave has the node stop reading and hand over the groups that it leads, before a shutdown.
 func (h *Host) Leave() {
 	h.node.Peers.Leave()

@@ -198,6 +198,7 @@ func (h *Host) tick() {
 	h.reads.Tick()
 	h.drainReads()
 	h.router.Tick()
+	h.coordinator.SoleVoter = h.node.Clock.Adrift() && h.votesAlone()
 	h.coordinator.Tick()
 	h.replicas.tick()
 	h.supplier.Tick()

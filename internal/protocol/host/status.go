@@ -20,10 +20,12 @@ import (
 // Status is a summary of a host.
 type Status struct {
 	Serving    bool // it is past its rollback check, and reaches a majority of the sites
+	Unchecked  bool // it answers no client, until other nodes have checked its clock
 	SlowDisk   bool
 	FullDisk   bool
 	Space      Space
 	Reading    kv.Revision // of the cluster time
+	Present    kv.Revision // the same, or a guess at the other nodes' if this one's may be behind
 	Membership *membership.View
 	Requests   int // that its clients are waiting for
 	LogBytes   int // in memory
@@ -76,6 +78,9 @@ func (h *Host) Status() Status {
 	}
 	s.Applied, s.Descriptors, s.Hashed = n.applied, h.announcer.Sent, h.checker.Hashed
 	s.Events, s.Time = h.node.events.Counts(), h.heartbeater.Time.Status()
+	if s.Present = s.Reading; h.coordinator.Behind() {
+		s.Present, s.Unchecked = h.heartbeater.Time.Guess(), !n.Clock.Unsure()
+	}
 	s.Waits = Waits{Closing: n.closingWaits, Commit: h.coordinator.CommitWaits, SecondRounds: h.coordinator.SecondRounds}
 	s.Awaited = h.witnessesAwaited(s.Blocked)
 	if b := h.blocker(); b.Kind != 0 && s.Replicas == 0 {

@@ -79,11 +79,7 @@ func (p parts) newest() (at, reveals kv.Revision) {
 // The first asks every group for its keys at the clock's reading. A group that has a later version of them reads at
 // that instead. If they have all read at one revision, that is the answer. If not, they are asked again for the
 // highest. Every write that was acknowledged before the read began is at or below it, so nothing more is checked.
-//
-// If the clock is adrift, its reading may be below writes to other keys. The replies put that right, so the second round
-// is then at the new reading, if that is higher still.
 func (c *Coordinator) read(op *operation) {
-	op.adrift = c.Clock.Adrift()
 	c.readRound(op, c.present(), wire.Latest)
 }
 
@@ -96,9 +92,6 @@ func (c *Coordinator) readRound(op *operation, at kv.Revision, mode wire.ReadMod
 	c.gather(op, op.footprint.All, body, func(got parts, err error) {
 		highest, reveals := got.newest()
 		op.reveals = max(op.reveals, reveals)
-		if op.adrift {
-			op.adrift, highest = false, max(highest, c.present())
-		}
 		switch {
 		case errors.Is(err, kv.ErrCompacted) && mode == wire.Again && c.Clock.Age(at) > c.Knobs.Timeout:
 			c.fail(op, kv.ErrUnavailable) // its time is up, though a monotonic clock that was frozen does not show it
@@ -126,7 +119,6 @@ func (c *Coordinator) readRound(op *operation, at kv.Revision, mode wire.ReadMod
 func (c *Coordinator) readHistory(op *operation, historic []*kv.Op) {
 	// They share one window, or thousands of them would each ask hundreds of groups in one iteration.
 	waiting, window := len(historic), max(c.Knobs.Window/len(historic), 2)
-	first := historic[0].Span
 	var failed error
 	for _, read := range historic {
 		c.recount(op, *read, window, func(answer kv.Answer, err error) {
@@ -148,32 +140,9 @@ func (c *Coordinator) readHistory(op *operation, historic []*kv.Op) {
 				return
 			}
 			op.footprint, op.given = op.txn.Footprint(), op.held
-			if len(op.footprint.All) == 0 && c.Clock.Adrift() {
-				c.catchUp(op, first)
-			} else {
-				c.run(op)
-			}
+			c.run(op)
 		})
 	}
-}
-
-// catchUp runs an operation that has only its header left to get, after a read of the present in the first group of a
-// span. This node's own replica may have served all the rest, and then no reply has put an adrift clock right.
-func (c *Coordinator) catchUp(op *operation, span keys.Span) {
-	if span.Empty() {
-		span = keys.Users
-	}
-	key := keys.Point(span.Start)
-	txn := &kv.Txn{Then: []kv.Op{{Kind: kv.OpRange, Span: key, Query: &kv.Query{CountOnly: true}}}, Room: op.txn.Room}
-	at := c.present()
-	body := func(keys.Span) wire.Body { return &wire.Read{Txn: txn, At: at, Mode: wire.Latest} }
-	c.gather(op, keys.Set{key}, body, func(_ parts, err error) {
-		if err != nil {
-			c.fail(op, err)
-		} else {
-			c.run(op)
-		}
-	})
 }
 
 func (c *Coordinator) recount(op *operation, read kv.Op, window int, done func(kv.Answer, error)) {

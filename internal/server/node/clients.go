@@ -84,7 +84,7 @@ func (b backend) Status(ctx context.Context) (etcdapi.Status, error) {
 	status, err := loop.Read(ctx, b.loop, (*host.Host).Status)
 	return etcdapi.Status{
 		Membership: b.loop.Membership(),
-		Revision:   status.Reading,
+		Revision:   status.Present,
 		DiskBytes:  b.incarnation.store.DiskBytes(),
 		QuotaBytes: int64(b.incarnation.MaxDiskMiB) << 20,
 		Full:       fullNodes(b.loop.Self(), status),
