@@ -7,7 +7,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // One node's wall clock steps, and it is outvoted. Its heartbeats then queue for a little longer than the step, and
@@ -99,9 +98,6 @@ func TestAnOscillatorThatDriftsWhileItsSiteIsCutOffMovesNothing(t *testing.T) {
 }
 
 func TestAnOscillatorThatDriftsInAShortCutMovesNothing(t *testing.T) {
-	if knownbug.Fails(t, "bug-one-wrong-clock.md", "has been moved") {
-		return
-	}
 	w := watchClocks(t, 3)
 	wrong := w.machines[2]
 	mend := w.sever(3)
@@ -299,16 +295,47 @@ func TestAnOscillatorThatDriftsInAOneWayCutMovesNothing(t *testing.T) {
 	w := watchClocks(t, 3)
 	wrong := w.machines[2]
 	mend := w.lose(func(from, _ int) bool { return from == wrong.index })
-	for range 600 {
-		wrong.wallError += 90 * time.Microsecond
-		wrong.process.uptime += 90 * time.Microsecond
-		w.sleep(100 * time.Millisecond)
-	}
+	w.drift(wrong, 90*time.Microsecond, time.Minute)
 	mend()
 	for range 20 {
 		w.sleep(50 * time.Millisecond)
 		if off := w.errors[w.machines[0].process]; off > w.epsilon {
 			t.Fatalf("node 1, whose wall clock is right, has been moved %v ahead", off)
+		}
+	}
+}
+
+// drift has both of a machine's clocks gain so much in each tenth of a second, for some time.
+func (w *clockWatch) drift(m *machine, gain, lasts time.Duration) {
+	for range lasts / (100 * time.Millisecond) {
+		m.wallError += gain
+		m.process.uptime += gain
+		w.sleep(100 * time.Millisecond)
+	}
+}
+
+// The others are not moved, so the node is ahead of them for a while. What it answers must not be.
+func TestANodeThatReturnsAheadKeepsRevisionsInOrder(t *testing.T) {
+	t.Parallel()
+	for _, sites := range [][]int{{3}, {1, 1, 1}} {
+		for _, lasts := range []time.Duration{3 * time.Second, 19 * time.Second, 22 * time.Second} {
+			w := watchClocks(t, sites...)
+			w.cutAt(1)
+			w.move(1, 3, 2, 1)
+			mend := w.sever(3)
+			w.drift(w.machines[2], 400*time.Microsecond, lasts)
+			mend()
+			for until := w.now + 3*time.Second; w.now < until; {
+				w.startGets(3, 1)
+				w.startPuts(3, 1)
+				w.expect(2*bound, w.clients.idle)
+				w.get(1, 0, bound)
+				w.put(1, 0, bound)
+				if off := w.errors[w.machines[0].process]; off > w.epsilon {
+					t.Fatalf("%v, after %v: node 1 has been moved %v ahead", sites, lasts, off)
+				}
+			}
+			w.checkAnswers()
 		}
 	}
 }

@@ -38,7 +38,7 @@ type Clock struct {
 	// missed is all that the wall clock has gained on the monotonic one, and mark where it must be to gain no more.
 	missed, mark time.Duration
 
-	epsilon        time.Duration
+	epsilon, doubt time.Duration
 	adrift, unsure bool
 }
 
@@ -98,6 +98,13 @@ func (c *Clock) Since(t Instant) time.Duration { return c.now.Sub(t) }
 
 // Reading returns the cluster time, as a revision. It never goes back within a boot.
 func (c *Clock) Reading() kv.Revision { return Revisions(c.offset + time.Duration(c.now)) }
+
+// Earliest is Reading, less what that may have gained on the other nodes' while none has checked it. It is all that they
+// are told of it, and so is what commit wait goes by. It can go back.
+func (c *Clock) Earliest() kv.Revision { return c.Reading() - Revisions(c.doubt) }
+
+// SetDoubt sets how far Earliest is behind Reading.
+func (c *Clock) SetDoubt(doubt time.Duration) { c.doubt = doubt }
 
 // Age returns the time that has passed since a reading, which may be another node's.
 func (c *Clock) Age(reading kv.Revision) time.Duration { return Duration(c.Reading() - reading) }

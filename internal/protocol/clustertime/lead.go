@@ -37,6 +37,9 @@ type lead struct {
 // reading returns what the cluster time is at a target, with a lead that ends at another.
 func reading(target, ends kv.Revision) kv.Revision { return target + max(ends-target, 0)/clock.Slowing }
 
+// aim returns what the reading should be, by the last target.
+func (k *Keeper) aim() kv.Revision { return reading(k.steady+k.correction, k.lead.ends) }
+
 // steer moves the reading on, towards its target and any lead.
 func (k *Keeper) steer() {
 	l, target := &k.lead, k.steady+k.correction
@@ -99,7 +102,7 @@ func (k *Keeper) Assume(rev kv.Revision) {
 // Presumed returns the reading, or the last target's if that is later. It is what the rest of the cluster has probably
 // reached, even if this node has long been cut off from it.
 func (k *Keeper) Presumed() kv.Revision {
-	if presumed := reading(k.steady+k.correction, k.lead.ends); k.soughtAt != 0 && presumed < clock.MaxReading {
+	if presumed := k.aim(); k.soughtAt != 0 && presumed < clock.MaxReading {
 		return max(presumed, k.clock.Reading())
 	}
 	return k.clock.Reading()

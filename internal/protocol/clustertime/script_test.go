@@ -133,7 +133,7 @@ func (c *cluster) beat(n *node) {
 			delay = 40 * time.Millisecond
 		}
 		if echo := n.echoes[to.ID]; to != n && to.keeper != nil {
-			to.inbox = append(to.inbox, letter{c.now + delay, n.ID, n.boots, n.clock.Reading(), wire.Heartbeat{
+			to.inbox = append(to.inbox, letter{c.now + delay, n.ID, n.boots, n.clock.Earliest(), wire.Heartbeat{
 				Sent: n.clock.Now(), Echo: echo.heartbeat.Sent, EchoNonce: echo.boot, Clock: n.keeper.Sample(to.ID),
 			}})
 		}

@@ -135,7 +135,7 @@ func New(config Config) (*Heartbeater, error) {
 
 func (h *Heartbeater) header() wire.Packet {
 	c := h.config.Clock
-	return wire.Packet{Boot: h.Peers.Boot(), SyncCount: h.config.Log.SyncCount(), Reading: c.Reading()}
+	return wire.Packet{Boot: h.Peers.Boot(), SyncCount: h.config.Log.SyncCount(), Reading: c.Earliest()}
 }
 
 // Via returns the node through which packets for another go, or zero if they go directly.

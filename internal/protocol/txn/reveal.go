@@ -24,7 +24,7 @@ type heldAnswer struct {
 // reveal ends an operation, after its commit wait.
 func (c *Coordinator) reveal(op *operation, result kv.Result, err error) {
 	until := max(op.reveals+clock.Revisions(c.Clock.Epsilon()), result.Revision)
-	if until <= c.Clock.Reading() {
+	if until <= c.Clock.Earliest() {
 		c.end(op, result, err)
 		return
 	}
@@ -34,7 +34,7 @@ func (c *Coordinator) reveal(op *operation, result kv.Result, err error) {
 
 // Release gives the answers whose commit waits are over. It must be called in each iteration.
 func (c *Coordinator) Release() {
-	for len(c.held) > 0 && c.held[0].until <= c.Clock.Reading() {
+	for len(c.held) > 0 && c.held[0].until <= c.Clock.Earliest() {
 		first := c.held[0]
 		c.held[0], c.held = heldAnswer{}, c.held[1:]
 		c.CommitWaits.Note(c.Clock.Since(first.since))
@@ -47,5 +47,5 @@ func (c *Coordinator) NextRelease() clock.Instant {
 	if len(c.held) == 0 {
 		return 0
 	}
-	return c.Clock.Now().Add(-c.Clock.Age(c.held[0].until))
+	return c.Clock.Now().Add(clock.Duration(c.held[0].until - c.Clock.Earliest()))
 }

@@ -262,7 +262,7 @@ var bugs = []bug{
 	},
 	{
 		"no-commit-wait", "protocol/txn/reveal.go",
-		"if until <= c.Clock.Reading() {",
+		"if until <= c.Clock.Earliest() {",
 		"if true {",
 	},
 	{
