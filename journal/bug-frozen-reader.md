@@ -24,7 +24,15 @@ see is just as it would be had there been no freeze. It must answer alone in tha
 The only ways out are to ask somebody at each read, which is `quorum`, or to have writes wait for a silent reader for ever. The exposure ends with the first heartbeat, or
 with what was left of the lease. `TestAReaderThatIsFrozenWithBothItsClocksServesNothingStale` is expected to fail. Use `quorum` on such machines.
 
-Two other timers still go by the monotonic clock alone. Each needs a second fault beside the freeze, and neither was reproduced.
+## A frozen candidate
 
-- A candidate's votes expire, in case a voter has come back with an old disk. By the wall clock, a node whose clock kept stepping could never be elected, even where no other can.
-- A node that wakes from a long pause waits to hear whether a recovery has given it up. By the wall clock, each step would take a node out of all its groups.
+A candidate's votes expire, in case a voter has come back with an old disk and forgotten its own. That too went by the monotonic clock alone, and it lost an acknowledged write.
+Of five voters, one votes and is put back; the old leader commits with it; and the frozen candidate's request only then reaches a third, which lacks the write. With three voters it cannot
+happen, since the one that restarts must hear from both others. Votes now expire by `clock.Latest`. `TestACandidateThatIsFrozenWithItsMonotonicClockCountsNoOldVote` failed before.
+The cost is that a step forward of over 1.3 s, between a node's request and the votes, wastes that election.
+
+With both clocks stopped it can still happen: `TestACandidateThatIsFrozenWithBothItsClocksCountsNoOldVote` is expected to fail.
+
+## A node that wakes
+
+A node that wakes from a long pause waits to hear whether a recovery has given it up. That goes by the monotonic clock alone. By the wall clock, each step would take a node out of all its groups.

@@ -2,9 +2,13 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
@@ -68,4 +72,95 @@ func TestAWallClockThatKeepsSteppingCostsAReaderOnlyTime(t *testing.T) {
 	s.sleep(time.Second)
 	s.get(1, 0, 10*time.Millisecond)
 	s.checkAnswers()
+}
+
+// countVoteAfterFreeze freezes a candidate's machine once it has node 2's vote. Node 2 comes back with an old disk, and so
+// helps the old leader to commit a write that nodes 3 and 5 lack. Only then does the request for a vote reach node 3.
+func countVoteAfterFreeze(t *testing.T, meanwhile func(m *machine, lasts time.Duration)) {
+	const lasts = 10 * time.Second
+	s := newScript(t, 1, 1, 1, 1, 1)
+	s.quorum(1, 2, 3, 4, 5)
+	s.put(1, 0, bound)
+	s.sleep(time.Second)
+	_, term := s.serving()
+	mend := s.sever(1)
+	var old disk
+	var reveal func()
+	var thawsAt time.Duration
+	allow := s.network.censor(func(to *machine, message wire.Message) bool {
+		m, ok := message.(*wire.Raft)
+		if !ok {
+			return false
+		}
+		switch id := to.disk.id; raftpb.MessageType(m.Type) {
+		case raftpb.MsgApp:
+			return id == 3
+		case raftpb.MsgPreVoteResp:
+			return id != 5
+		case raftpb.MsgVote:
+			if id == 2 && reveal == nil { // no other node learns of its later syncs
+				old, reveal = to.disk.clone(), s.lose(func(from, to int) bool { return from == 1 && to != 4 })
+			}
+			return id != 2
+		case raftpb.MsgVoteResp:
+			thawsAt = s.now + lasts
+			s.after(time.Millisecond, func() {
+				to.process.freeze(lasts)
+				meanwhile(to, lasts)
+			})
+		}
+		return false
+	})
+	for until := s.now + 10*time.Second; s.now < until && !s.anyTermAfter(term); {
+		s.sleep(100 * time.Microsecond) // less than the sync that its requests wait for
+	}
+	release := s.network.disturb(&linkFault{lanes: allLanes, holds: true}, func(from, to int) bool { return from == 4 && to == 2 })
+	s.expect(time.Second, func() error {
+		if thawsAt == 0 {
+			return errors.New("nobody has voted")
+		}
+		return nil
+	})
+	s.sleep(200 * time.Millisecond)
+	s.crash(s.byID[2])
+	s.byID[2].disk = old
+	s.byID[2].disk.unseen = true
+	heal := s.lose(func(from, to int) bool { return to == 4 })
+	s.bootAll(2)
+	reveal()
+	mend()
+	s.sleep(4 * time.Second)
+	healBoth := s.sever(3, 5)
+	s.put(1, 0, bound)
+	s.sleep(thawsAt - 200*time.Millisecond - s.now)
+	heal()
+	allow()
+	release()
+	s.sleep(500 * time.Millisecond)
+	healBoth()
+	s.sleep(3 * time.Second)
+	s.get(5, 0, bound)
+	s.checkAnswers()
+}
+
+func (s *script) anyTermAfter(term uint64) bool {
+	for _, r := range s.replicas() {
+		if r.State().Span.Contains(keyName(0)) && r.Term() > term {
+			return true
+		}
+	}
+	return false
+}
+
+func TestACandidateThatIsFrozenWithItsMonotonicClockCountsNoOldVote(t *testing.T) {
+	t.Parallel()
+	countVoteAfterFreeze(t, func(*machine, time.Duration) {})
+}
+
+func TestACandidateThatIsFrozenWithBothItsClocksCountsNoOldVote(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-frozen-reader.md", "replicas disagree") {
+		return
+	}
+	countVoteAfterFreeze(t, func(m *machine, lasts time.Duration) { m.wallError -= lasts })
 }

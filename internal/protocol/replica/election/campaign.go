@@ -26,7 +26,8 @@ const (
 
 	// votesLast is how long a candidate counts votes. A voter could otherwise vote, restart from an old disk and pass
 	// its rollback check while the candidate is paused, and the candidate then win on the forgotten vote. A boot that
-	// the candidate has not checked itself is kept out for longer, whatever the clocks' drift.
+	// the candidate has not checked itself is kept out for longer, whatever the clocks' drift. Either clock may say that the
+	// time is up, since a frozen machine's monotonic one may stop.
 	votesLast = liveness.RollbackCheckTime * 9 / 10
 )
 
@@ -38,7 +39,7 @@ type campaign struct {
 	favoured    plan.Nodes    // the candidates that it waits for, having voted for them or stood aside
 	splitIn     uint64        // the last term in which it was the better of two candidates
 	unsynced    int           // requests for votes that wait for the disk; no other campaign begins meanwhile
-	solicitedAt clock.Instant // when it last asked for votes
+	solicitedAt clock.Instant // when it last asked for votes, by Clock.Latest
 }
 
 // An Action is what a replica with no leader should do next.
@@ -167,8 +168,8 @@ func (e *Election) Synced(m *wire.Raft) (send bool) {
 	if !e.Standing() || e.term != m.Term {
 		return false
 	}
-	e.solicitedAt = e.node.Clock.Now()
-	e.campaignAt = max(e.campaignAt, e.solicitedAt.Add(e.votingRound()))
+	e.solicitedAt = e.node.Clock.Latest()
+	e.campaignAt = max(e.campaignAt, e.node.Clock.Now().Add(e.votingRound()))
 	return true
 }
 
@@ -182,5 +183,5 @@ func (e *Election) CountsPreVote(m *wire.Raft) bool {
 
 // CountsVote reports whether an answer to a request for a vote should be given to Raft. See votesLast.
 func (e *Election) CountsVote(m *wire.Raft) bool {
-	return m.Reject || e.node.Clock.Since(e.solicitedAt) < votesLast
+	return m.Reject || e.node.Clock.Latest().Sub(e.solicitedAt) < votesLast
 }
