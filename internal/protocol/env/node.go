@@ -40,6 +40,7 @@ type Node struct {
 // Clock is the read-only part of a clock.Clock. It stands still during an iteration.
 type Clock interface {
 	Now() clock.Instant
+	Latest() clock.Instant
 	Since(clock.Instant) time.Duration
 	Reading() kv.Revision
 	Age(kv.Revision) time.Duration
