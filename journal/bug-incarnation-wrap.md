@@ -1,13 +1,16 @@
-# A later boot can have a lower request incarnation
+# A later boot could have a lower request incarnation
 
-**Open.** If a disk is put back to before a boot that no peer remembers, groups may refuse that node's writes until it restarts. It costs only time.
+**Fixed.** The time in an incarnation no longer wraps.
 
-It was found by reading, and has not been seen in a cluster.
+It was found by reading, and has not been seen in a cluster. If a disk was put back to before a boot that no peer remembered, groups could refuse that node's writes until it restarted.
 
-**The cause.** Two such boots have the same first session, and `rollback.Incarnation` tells them apart by 20 bits of the clock. Those wrap. They were meant to last three days, but `tickBits` stayed at 18 when
-revisions went from 1 µs to 128 ns, so they last 9.8 hours.
+**The cause.** Two such boots have the same first session, and `rollback.Incarnation` told them apart by 20 bits of the clock, which wrapped every 9.8 hours.
 
-**A fix,** not tried. Three more `tickBits` would only bring back the three days. To end it, have a group's refusal carry the incarnation that it knows, and the coordinator begin again above that.
-The test would then move to the simulation.
+**The fix.** It adds the whole time to the shifted session, so the sum rises with either. A boot could now have a lower one only if its cluster time were 9.8 hours behind the last boot's for
+each sync in between. The time is saved with every heartbeat, and a leap is recalled from the stamps in the log. A disk that is put back to a *lower* session is older than some peer remembers, and its
+node rejoins under a new ID when that peer is back.
 
-**The test.** `rollback.TestALaterBootFromTheSameDiskHasAHigherIncarnation`, which shows the wrap but not the refusals.
+**The test.** `rollback.TestALaterBootFromTheSameDiskHasAHigherIncarnation` failed before. It shows the wrap, but not the refusals.
+
+**Cost.** An incarnation is higher than before, by about 900 sessions for each year since 2026, and takes up to a byte more. An upgrade needs nothing. If a node goes back to the older version before
+it has had so many syncs, at ten or more a second, its writes are refused until it has had them and is restarted.

@@ -85,9 +85,9 @@ func Quorate(groups []plan.Nodes, peers plan.Nodes, confirmed func(plan.NodeID) 
 // clock. Groups take a request with a known ID for a repeat, and answer it without applying it.
 //
 // The first session rises from boot to boot, unless the disk is put back to before a boot that no peer
-// remembers. The low bits, which count quarter seconds for three days, tell those two boots apart. If they
-// come out lower, groups refuse this node's writes until it restarts, which costs only time.
+// remembers. The time, in ticks of 34 ms, tells those two boots apart. A session counts as much as 9.8 hours do, so a
+// clock that has lost the last moments before a crash lowers nothing.
 func Incarnation(session plan.Session, reading kv.Revision) plan.Session {
-	const timeBits, tickBits = 20, 18
-	return session<<timeBits | plan.Session(reading>>tickBits)%(1<<timeBits)
+	const sessionBits, tickBits = 20, 18
+	return session<<sessionBits + plan.Session(max(reading, 0)>>tickBits)
 }
