@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -45,22 +46,24 @@ func TestAGroupThatWaitsOnAPolicyReplacesAFailedVoter(t *testing.T) {
 // The last slots have 1,907 revisions a second. A leader with one is offered 4,000 writes a second. It may refuse the
 // excess, or hand over to a node with a larger share.
 func TestWritesDoNotWaitWithoutBoundOnASmallSlot(t *testing.T) {
-	if knownbug.Fails(t, "bug-small-slot.md", `a write waited`) {
-		return
-	}
 	s := newScript(t, 1, 1, 1)
 	s.control()
 	s.scenario.fullSize = true // the witness is not told of these writes
 	s.tell(func(next *membership.View) { next.Members[0].Slot = clock.Slots })
 	s.sleep(time.Second)
-	p, longest, open := s.byID[1].process, time.Duration(0), 0
+	p, longest, open, written := s.byID[1].process, time.Duration(0), 0, 0
 	for i := 0; i < 4000*6; i += 20 {
 		p.input(func() {
 			for j := range 20 {
 				put, sent := kv.Op{Kind: kv.OpPut, Span: keys.Point(fmt.Sprint(keyName(0), i+j))}, s.now
 				open++
-				p.host.Submit(nil, &kv.Txn{Then: []kv.Op{put}}, func(kv.Result, error) {
+				p.host.Submit(nil, &kv.Txn{Then: []kv.Op{put}}, func(_ kv.Result, err error) {
 					longest, open = max(longest, s.now-sent), open-1
+					if err == nil {
+						written++
+					} else if !errors.Is(err, kv.ErrOverloaded) {
+						t.Error(err)
+					}
 				})
 			}
 		})
@@ -74,6 +77,9 @@ func TestWritesDoNotWaitWithoutBoundOnASmallSlot(t *testing.T) {
 	})
 	if longest > bound {
 		t.Errorf("a write waited %v", longest)
+	}
+	if t.Logf("%d were written, in %v at most", written, longest); written < 1900*6 {
+		t.Errorf("only %d were written, which is less than the slot's share", written)
 	}
 }
 

@@ -3,6 +3,7 @@ package clock
 import (
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
@@ -49,6 +50,7 @@ type Stamper struct {
 
 	floor kv.Revision // nothing at or below it is handed out
 	used  []word      // in order
+	count int         // of their bits
 }
 
 // A word covers 64 of the slot's revisions in a row: bit i stands for the slot's revision number 64*index + i.
@@ -66,7 +68,7 @@ func (s *Stamper) SetSlot(slot Slot) {
 	if n := len(s.used); n > 0 {
 		s.SetFloor(s.revision(s.used[n-1].index, 63))
 	}
-	s.residue, s.shift, s.used = residue, shift, nil
+	s.residue, s.shift, s.used, s.count = residue, shift, nil, 0
 }
 
 // SetFloor rules out every revision at or below floor, such as those that an earlier boot may have used.
@@ -77,9 +79,14 @@ func (s *Stamper) SetFloor(floor kv.Revision) { s.floor = max(s.floor, floor) }
 func (s *Stamper) Forget(below kv.Revision) {
 	s.SetFloor(below - 1)
 	for len(s.used) > 0 && s.revision(s.used[0].index, 63) <= s.floor {
+		s.count -= bits.OnesCount64(s.used[0].bits)
 		s.used = s.used[1:]
 	}
 }
+
+// Backlog returns how long the slot takes to have as many revisions as are handed out and not yet forgotten. No stamp
+// is further than that above its floor.
+func (s *Stamper) Backlog() time.Duration { return Duration(kv.Revision(s.count) << s.shift) }
 
 // Above hands out the least of the slot's revisions that is above floor, and has not been handed out or ruled out.
 func (s *Stamper) Above(floor kv.Revision) kv.Revision {
@@ -94,6 +101,7 @@ func (s *Stamper) Above(floor kv.Revision) kv.Revision {
 		if free := wanted &^ s.used[i].bits; free != 0 {
 			bit := bits.TrailingZeros64(free)
 			s.used[i].bits |= 1 << bit
+			s.count++
 			return s.revision(index, bit)
 		}
 	}

@@ -23,6 +23,7 @@
 //	             Gate.ColdQueue        too many reads wait for the disk                         ColdQueue
 //	a write, at  Gate.DiskFull         it adds data, and a replica's disk is nearly full        DiskFull
 //	the leader   Gate.LogBacklog       too much is proposed and not yet applied                 LogBacklog
+//	             Gate.StampBacklog     the node has outrun its share of the revisions           StampBacklog
 //	             Gate.LinkBacklog      entries are queueing for the leader's link               LinkBacklog
 //	             Gate.Import           it adds many keys, and a replica's link cannot follow    Import
 //	             Gate.Bulk             it is large, and a replica lags                          Bulk

@@ -32,6 +32,7 @@ const (
 	ColdQueue
 	DiskFull
 	LogBacklog
+	StampBacklog
 	LinkBacklog
 	Import
 	Bulk
@@ -49,7 +50,7 @@ var reasonNames = [Reasons]string{
 	Late: "late", OpenTxns: "open_txns", WideTxns: "wide_txns", ThinLink: "thin_link", NodeQueue: "node_queue",
 	ReplicaQueue: "replica_queue", LaneFull: "lane_full", ScanQueue: "scan_queue", ColdQueue: "cold_queue",
 	DiskFull: "disk_full", LogBacklog: "log_backlog", LinkBacklog: "link_backlog", Import: "import", Bulk: "bulk",
-	LockQueue: "lock_queue", Costly: "costly", Copies: "copies", Contention: "contention",
+	LockQueue: "lock_queue", Costly: "costly", Copies: "copies", Contention: "contention", StampBacklog: "stamp_backlog",
 }
 
 // String returns the reason as it appears in logs and metrics.

@@ -43,6 +43,12 @@ func (g *Gate) LogBacklog(entries, bytes int) Verdict {
 	return g.refuseIf(entries > g.node.knobs.MaxTailEntries || bytes > maxBytes, LogBacklog)
 }
 
+// StampBacklog decides on a new write, given how much of the node's share of the revisions has been taken in advance.
+// Commit wait turns that into latency. Leaders that keep within the share take no more than clock.MaxLead.
+func (g *Gate) StampBacklog(taken time.Duration) Verdict {
+	return g.refuseIf(taken > clock.MaxLead+100*time.Millisecond, StampBacklog)
+}
+
 // LinkBacklog decides on a new write while entries are queueing for the leader's link. It never admits.
 //
 // Once logged, a write must cross that link however late it is. Until then it costs the link nothing, can follow the

@@ -15,6 +15,7 @@ import (
 // A Stamper hands out the node's share of the revisions, each only once. See clock.Stamper.
 type Stamper interface {
 	Above(kv.Revision) kv.Revision
+	Backlog() time.Duration
 }
 
 // A closer is a leader's say over revisions: which its entries take, and which it has closed.

@@ -72,6 +72,9 @@ func (l *Leadership) tendClosings() {
 	}
 }
 
+// StampBacklog returns how much of the node's share of the revisions has been taken in advance, by all its groups.
+func (l *Leadership) StampBacklog() time.Duration { return l.closer.stamper.Backlog() }
+
 // Close has a revision closed by an entry, if only the want of a ceiling keeps it from being closed without one.
 func (l *Leadership) Close(revision kv.Revision) {
 	stamped := l.state.Closed

@@ -343,6 +343,7 @@ func (n *node) Revoked(h wire.Holder, _ uint32, voters plan.Nodes, _ func(plan.N
 }
 
 func (n *node) Above(floor kv.Revision) kv.Revision              { return floor + 1 }
+func (n *node) Backlog() time.Duration                           { return 0 }
 func (n *node) Closer() plan.Session                             { return 1 }
 func (n *node) Membership() *membership.View                     { return &n.members }
 func (n *node) Lost(id plan.NodeID, _ clock.Instant) bool        { return n.nodes[id].flags["down"] }
