@@ -53,16 +53,25 @@ func In(dir, name string) Files {
 type Credentials struct {
 	certificate tls.Certificate
 	authority   *x509.CertPool
+	// offset returns how far the other nodes have found the wall clock to be ahead. It is nil but for a node.
+	offset func() time.Duration
 }
 
 // Load reads a holder's files, and checks that its certificate is valid and has one of the roles.
 // With no roles, any will do.
-func Load(files Files, roles ...Role) (*Credentials, error) {
+func Load(files Files, roles ...Role) (*Credentials, error) { return load(files, nil, roles) }
+
+// LoadNode is Load for a node, whose wall clock may be wrong. offset returns how far ahead it is known to be, or zero.
+func LoadNode(files Files, offset func() time.Duration) (*Credentials, error) {
+	return load(files, offset, []Role{Node})
+}
+
+func load(files Files, offset func() time.Duration, roles []Role) (*Credentials, error) {
 	pem, err := os.ReadFile(files.CA)
 	if err != nil {
 		return nil, fmt.Errorf("%w: make certificates with `shapeshift certs`", err)
 	}
-	c := &Credentials{authority: x509.NewCertPool()}
+	c := &Credentials{authority: x509.NewCertPool(), offset: offset}
 	if !c.authority.AppendCertsFromPEM(pem) {
 		return nil, fmt.Errorf("%s holds no certificate: use the ca.crt from `shapeshift certs`", files.CA)
 	}
@@ -70,9 +79,11 @@ func Load(files Files, roles ...Role) (*Credentials, error) {
 		return nil, fmt.Errorf("%s: %w: use a certificate and its key from `shapeshift certs`", files.Cert, err)
 	}
 	leaf := c.certificate.Leaf
-	options := x509.VerifyOptions{Roots: c.authority, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	options := x509.VerifyOptions{
+		Roots: c.authority, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}, CurrentTime: c.now(),
+	}
 	if _, err := leaf.Verify(options); err != nil {
-		return nil, fmt.Errorf("%s: %w: make a new one with the authority in %s", files.Cert, err, files.CA)
+		return nil, fmt.Errorf("%s: %w: check this machine's clock, or make a new one with the authority in %s", files.Cert, err, files.CA)
 	}
 	if len(roles) > 0 {
 		if err := checkRole(leaf, roles); err != nil {
@@ -81,6 +92,23 @@ func Load(files Files, roles ...Role) (*Credentials, error) {
 	}
 	return c, nil
 }
+
+// now returns the time by which certificates are checked. That is the wall clock, unless a node's own certificate is
+// not valid by it, so that no node with the same time would accept it. It then goes by the other nodes' time. If that
+// is too early as well, or unknown, it goes by when its certificate was made, which has surely passed.
+func (c *Credentials) now() time.Time {
+	now, own := time.Now(), c.certificate.Leaf
+	if c.offset == nil || !now.Before(own.NotBefore) && !now.After(own.NotAfter) {
+		return now
+	}
+	if now = now.Add(-c.offset()); now.Before(own.NotBefore) {
+		return own.NotBefore.Add(backdate)
+	}
+	return now
+}
+
+// Early reports whether the wall clock is before the start of the holder's certificate.
+func (c *Credentials) Early() bool { return time.Now().Before(c.certificate.Leaf.NotBefore) }
 
 // Expiry returns when the holder's certificate runs out.
 func (c *Credentials) Expiry() time.Time { return c.certificate.Leaf.NotAfter }
@@ -105,6 +133,7 @@ func (c *Credentials) Dialer() *tls.Config {
 		Certificates:     []tls.Certificate{c.certificate},
 		RootCAs:          c.authority,
 		ServerName:       nodeHost,
+		Time:             c.now,
 		VerifyConnection: admit(Node),
 	}
 }
@@ -114,6 +143,7 @@ func (c *Credentials) listener(roles ...Role) *tls.Config {
 		MinVersion:       tls.VersionTLS13,
 		Certificates:     []tls.Certificate{c.certificate},
 		ClientCAs:        c.authority,
+		Time:             c.now,
 		ClientAuth:       tls.RequireAndVerifyClientCert,
 		VerifyConnection: admit(roles...),
 	}

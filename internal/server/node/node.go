@@ -164,10 +164,22 @@ func (p *process) identify() error {
 	p.Name = cmp.Or(p.Name, identity.Name, hostname())
 	p.Site = cmp.Or(p.Site, string(identity.Site), DefaultSite)
 	p.Logger = p.Logger.With("node", p.Name)
-	if p.Certs != "" {
-		p.credentials, err = certs.Load(certs.In(p.Certs, p.Name), certs.Node)
+	if p.Certs == "" {
+		return nil
+	}
+	p.credentials, err = certs.LoadNode(certs.In(p.Certs, p.Name), p.wallOffset)
+	if err == nil && p.credentials.Early() {
+		p.Logger.Warn("the wall clock is before the start of this node's certificate; check its time service")
 	}
 	return err
+}
+
+// wallOffset returns how far the wall clock is ahead of the other nodes', if they have outvoted it.
+func (p *process) wallOffset() time.Duration {
+	if running, _ := p.incarnation.Load().running(); running != nil {
+		return running.Status().Time.Offset
+	}
+	return 0
 }
 
 func (p *process) serveAdmin(ctx context.Context) (*http.Server, error) {

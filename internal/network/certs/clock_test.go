@@ -1,0 +1,103 @@
+package certs
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
+)
+
+// These tests move the certificates' dates, and not the clock.
+
+const day = 24 * time.Hour
+
+// dated returns the credentials of a node whose certificate is made and runs out at these times from now, and whose wall
+// clock the others have found to be ahead by offset.
+func dated(t *testing.T, dir, name string, made, ends, offset time.Duration) *Credentials {
+	t.Helper()
+	c := issue(t, dir, Request{Role: Node, Name: name})
+	authority, _, err := OpenAuthority(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	leaf, signer := c.certificate.Leaf, authority.signer
+	leaf.NotBefore, leaf.NotAfter = time.Now().Add(made-backdate), time.Now().Add(ends)
+	der, err := x509.CreateCertificate(rand.Reader, leaf, signer.Leaf, leaf.PublicKey, signer.PrivateKey)
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := In(dir, name).Cert
+	os.Remove(path)
+	if err := writePEM(path, 0o644, "CERTIFICATE", der); err != nil {
+		t.Fatal(err)
+	}
+	c.certificate.Certificate, c.offset = [][]byte{der}, func() time.Duration { return offset }
+	return c
+}
+
+// accepts reports whether a node accepts another's certificate, which it must do alike at every address and as a dialler.
+func accepts(t *testing.T, node, other *Credentials) bool {
+	t.Helper()
+	own := []tls.Certificate{other.certificate}
+	accepted := connects(t, &tls.Config{Certificates: own}, node.Dialer())
+	for _, listener := range []*tls.Config{node.PeerListener(), node.AdminListener(), node.ClientListener()} {
+		if connects(t, listener, &tls.Config{Certificates: own, InsecureSkipVerify: true}) != accepted {
+			t.Errorf("it accepts it as a dialler: %v, and otherwise at some address", accepted)
+		}
+	}
+	return accepted
+}
+
+func TestByWhatTimeANodeChecksCertificates(t *testing.T) {
+	dir := t.TempDir()
+	others := []*Credentials{
+		dated(t, dir, "expired", -9*day, -time.Minute, 0),
+		dated(t, dir, "until-tomorrow", -9*day, day, 0),
+		dated(t, dir, "in-ten-days", 10*day+time.Minute, 99*day, 0),
+		dated(t, dir, "in-twenty-days", 20*day, 99*day, 0),
+	}
+	for _, c := range []struct {
+		name               string
+		made, ends, offset time.Duration
+		loads              bool
+		want               [4]bool
+	}{
+		{"right", -day, 99 * day, 0, true, [4]bool{1: true}},
+		{"right-but-outvoted", -day, 99 * day, -30 * day, true, [4]bool{1: true}},
+		{"right-and-expired", -9 * day, -time.Minute, 0, false, [4]bool{1: true}},
+		{"behind", 10 * day, 99 * day, 0, true, [4]bool{2: true}},
+		{"behind-and-outvoted", 10 * day, 99 * day, -30 * day, true, [4]bool{2: true, 3: true}},
+		{"ahead-and-outvoted", -9 * day, -time.Minute, 30 * time.Minute, true, [4]bool{0: true, 1: true}},
+	} {
+		node := dated(t, dir, c.name, c.made, c.ends, c.offset)
+		if _, err := LoadNode(In(dir, c.name), node.offset); (err == nil) != c.loads {
+			t.Errorf("%s: loading: %v", c.name, err)
+		}
+		var got [4]bool
+		for i, other := range others {
+			got[i] = accepts(t, node, other)
+		}
+		if got != c.want {
+			t.Errorf("%s accepted %v, and should %v", c.name, got, c.want)
+		}
+	}
+	if _, err := Load(In(dir, "behind")); err == nil {
+		t.Error("a holder that is no node loaded a certificate that is not yet valid")
+	}
+}
+
+// It needs a peer to learn the time from, and the time to accept the peer.
+func TestANodeWhoseClockIsBehindAcceptsAPeerWithALaterCertificate(t *testing.T) {
+	if knownbug.Fails(t, "bug-certificate-clock.md", "it refuses the peer") {
+		return
+	}
+	dir := t.TempDir()
+	node, peer := dated(t, dir, "behind", 10*day, 99*day, 0), dated(t, dir, "later", 20*day, 99*day, 0)
+	if !connects(t, &tls.Config{Certificates: []tls.Certificate{peer.certificate}}, node.Dialer()) {
+		t.Error("it refuses the peer")
+	}
+}
