@@ -1,9 +1,13 @@
-# `/api/advance` accepts a revision that breaks the cluster time for good
+# `/api/advance` accepted a revision that broke the cluster time for good
 
-**Open.** After an advance to just below `clock.MaxReading`, a node that has been down for 15 s does not answer a put. It takes an administrator.
+**Fixed.** It refuses a revision that is more than 20 years ahead of the wall clock, or within a year of `clock.MaxReading`.
 
-**The cause.** `admin/backups.go` accepts any revision below that limit. The clocks then run past it, and `Clock.Hear` ignores any reading there, so a node that falls behind never catches up.
+**How it showed.** After an advance to just below that limit, a node that had been down for 15 s did not answer a put. It took an administrator.
 
-**A fix,** not tried. Refuse anything within some years of the limit.
+**The cause.** `admin/backups.go` accepted any revision below the limit. The clocks then ran past it, and `Clock.Hear` ignores any reading there, so a node that fell behind never caught up.
 
-**The test.** `operating.TestAClusterWorksAfterAnyAdvanceThatItAccepts`.
+**The fix** is `admin.FurthestAdvance`. A fixed limit would not do: `restore` advances too, and a cluster that had been taken to the limit would at once make backups that were beyond it.
+
+**The test.** `operating.TestAClusterWorksAfterAnyAdvanceThatItAccepts` failed before. When the first advance is refused, it now makes the furthest that is not.
+
+**Cost.** A backup of a cluster whose wall clocks had been over 20 years fast is refused, unless the restoring node's is set forward for the while.

@@ -13,23 +13,23 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
-	"github.com/shapeshift-kv/shapeshift/lab/labtest"
 )
 
-// /api/advance takes any revision below clock.MaxReading, and no clock follows a reading above that.
+// No clock follows a reading above clock.MaxReading, so /api/advance must leave the cluster room to run.
 func TestAClusterWorksAfterAnyAdvanceThatItAccepts(t *testing.T) {
-	if labtest.MayFail(t, "bug-advance-too-far.md", `through \S+: `) {
-		return
-	}
 	dir := t.TempDir()
 	a := startFounder(t, dir, "a")
 	b := startMember(t, dir, "b", "--join", a.peer)
 	c := startMember(t, dir, "c", "--join", a.peer)
 	settled(t, a.admin, "a", "b", "c")
-	if (admin.Client{Addr: a.admin}).Post(t.Context(), "/api/advance", admin.AdvanceRequest{Revision: clock.MaxReading - 1}) != nil {
-		return
+	advance := func(to kv.Revision) error {
+		return admin.Client{Addr: a.admin}.Post(t.Context(), "/api/advance", admin.AdvanceRequest{Revision: to})
+	}
+	if advance(clock.MaxReading-1) != nil {
+		must(t, advance(admin.FurthestAdvance(time.Now())))
 	}
 	time.Sleep(3 * time.Second)
 	c.end(syscall.SIGKILL)
@@ -54,9 +54,6 @@ func TestAClusterWorksAfterAnyAdvanceThatItAccepts(t *testing.T) {
 // A wall clock that is a day behind sees a new certificate as this test's right one sees a certificate of tomorrow.
 // docs/failures.md: "No node refuses work because its wall clock is wrong."
 func TestAWrongWallClockDoesNotKeepANodeWithCertificatesFromServing(t *testing.T) {
-	if labtest.Fails(t, "bug-certificate-clock.md", `the node exited`) {
-		return
-	}
 	dir := filepath.Join(t.TempDir(), "certs")
 	mustCLI(t, "certs", "--dir", dir, "--node", "genoa-1")
 	files, authorityFiles := certs.In(dir, "genoa-1"), certs.In(dir, "ca")

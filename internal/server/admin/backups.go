@@ -24,11 +24,19 @@ func gcPin(ctx context.Context, l *loop.Loop, request GCPinRequest) error {
 	return registry.Registry{Node: l}.SetGCPin(ctx, held, now)
 }
 
+// FurthestAdvance returns the highest revision that a cluster may be advanced to. Its time runs on from there, and its
+// nodes cannot keep together past clock.MaxReading. The limit moves faster than a cluster that is ahead does, so the
+// backups of one that has been advanced to it can be restored. No wall clock lowers it to less than 20 years from 2026.
+func FurthestAdvance(now time.Time) kv.Revision {
+	const year = 365 * 24 * time.Hour
+	return min(max(clock.FromTime(now), 0)+clock.Revisions(20*year), clock.MaxReading-clock.Revisions(year))
+}
+
 // advance makes every later write take a revision above the one given, whatever the clocks say, and
 // gives up the history below it. The compaction is what makes that durable in each group.
 func advance(ctx context.Context, l *loop.Loop, request AdvanceRequest) error {
-	if request.Revision < 1 || request.Revision >= clock.MaxReading {
-		return bad("revision: use one from 1 to %d", clock.MaxReading-1)
+	if most := FurthestAdvance(time.Now()); request.Revision < 1 || request.Revision > most {
+		return bad("revision: use one from 1 to %d, or the cluster would soon run out of them", most)
 	}
 	_, err := loop.Ask(ctx, l, func(h *host.Host, done func(kv.Revision, error)) {
 		h.Assume(request.Revision)
