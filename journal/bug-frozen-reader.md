@@ -31,7 +31,9 @@ Of five voters, one votes and is put back; the old leader commits with it; and t
 happen, since the one that restarts must hear from both others. Votes now expire by `clock.Latest`. `TestACandidateThatIsFrozenWithItsMonotonicClockCountsNoOldVote` failed before.
 The cost is that a step forward of over 1.3 s, between a node's request and the votes, wastes that election.
 
-With both clocks stopped it can still happen: `TestACandidateThatIsFrozenWithBothItsClocksCountsNoOldVote` is expected to fail.
+With both clocks stopped it still happened (`TestACandidateThatIsFrozenWithBothItsClocksCountsNoOldVote`), so there is now a rule that needs none. A request for a vote echoes the voter's newest heartbeat. A voter
+that has reported to a restarted node ignores a request whose echo is from before it met that boot, or from before its own. Every majority has such a voter. `spec/restart.pml` has that as `refuse_old_requests`,
+in place of the expiry, which stays for nodes of an older version. It costs two more fields in the request, and a round of an election that begins within a heartbeat of a restart.
 
 ## A node that wakes
 

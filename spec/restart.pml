@@ -26,7 +26,7 @@ mtype = {
 	excuse_a_minority,    /* It does without a silent voter only if they and it together are no majority, */
 	gone_is_committed,    /* or if a committed entry says that the voter is gone. */
 	gone_is_ignored,      /* A node that has such an entry has no dealings with that voter. */
-	votes_expire          /* A candidacy ends sooner than a rollback check that leaves the candidate out. */
+	refuse_old_requests   /* Who has reported to it, or is it, gives no vote to a candidacy from before its restart. */
 }
 
 /* Bounds: NODES (at most 5), TERMS, and OLD: the first so many nodes restart once, each from an old
@@ -55,6 +55,8 @@ typedef Voter {
 	Disk disk;
 	bool leads;
 	byte backers; /* those whose votes it has as a candidate, or whose acknowledgements as a leader */
+	byte predates; /* those that have restarted during its candidacy */
+	byte told;     /* those that it has reported to, and itself once it has restarted */
 	byte stage, floor, voted_up_to;
 	byte reported, trusted, highest, led; /* while it is asking */
 	bool told_gone
@@ -68,13 +70,15 @@ byte  committed; /* the terms whose leaders have committed their own entries */
 byte  gone;      /* the terms whose entries say that the missing voters are gone */
 
 #define me        v[_pid]
+/* Only those restarts need be remembered, which saves states. */
+#define predated  (v[0].predates | v[1].predates | v[2].predates | v[3 % NODES].predates | v[4 % NODES].predates)
 #define counts(x) implies(keeps(hear_before_counting), x.stage != ASKING)
 #define deals(o) \
 	implies(keeps(gone_is_ignored), ((me.disk.log | v[o].disk.log) & gone) == 0 || !has(missing, o) && !has(missing, _pid))
 
 inline enter(x, later) {
 	if
-	:: later > x.disk.term -> x.disk.term = later; x.disk.voted = false; x.leads = false; x.backers = 0
+	:: later > x.disk.term -> x.disk.term = later; x.disk.voted = false; x.leads = false; x.backers = 0; x.predates = 0
 	:: else
 	fi
 }
@@ -91,6 +95,7 @@ inline vote(c) {
 		c < NODES && c != _pid && v[c].backers != 0 && !v[c].leads && counts(me) && deals(c) &&
 		(v[c].disk.term > me.disk.term || v[c].disk.term == me.disk.term && !me.disk.voted) &&
 		v[c].disk.log >= me.disk.log &&
+		implies(keeps(refuse_old_requests), (v[c].predates & me.told) == 0) &&
 		implies(keeps(no_vote_in_that_term), v[c].disk.term > me.voted_up_to) &&
 		implies(keeps(vote_above_floor), v[c].disk.log >= me.floor);
 		printf("%d votes for %d in term %d\n", _pid, c, v[c].disk.term);
@@ -106,7 +111,7 @@ inline follow(l) {
 		printf("%d acknowledges %d in term %d\n", _pid, l, v[l].disk.term);
 		enter(me, v[l].disk.term);
 		me.disk.log = v[l].disk.log;
-		me.backers = 0;
+		me.backers = 0; me.predates = 0;
 		v[l].backers = v[l].backers | only(_pid);
 		catch_up()
 	}
@@ -117,6 +122,7 @@ inline ask(o) {
 		o < NODES && o != _pid && me.stage == ASKING && !has(me.reported, o);
 		printf("%d reports to %d\n", o, _pid);
 		me.reported = me.reported | only(o);
+		v[o].told = v[o].told | only(_pid) & predated;
 		me.trusted = me.trusted | (implies(keeps(half_are_trusted), v[o].stage == TRUSTED) -> only(o) : 0);
 		me.told_gone = me.told_gone || (v[o].disk.log & gone & (keeps(gone_is_committed) -> committed : 255)) != 0;
 		me.floor = max(me.floor, v[o].disk.log);
@@ -147,7 +153,7 @@ active [NODES] proctype Node() {
 		assert(first_log[me.disk.term] == 0);
 		me.disk.log = me.disk.log | only(me.disk.term);
 		first_log[me.disk.term] = me.disk.log;
-		me.leads = true;
+		me.leads = true; me.predates = 0;
 		me.backers = only(_pid);
 		assert((committed & (only(me.disk.term) - 1) & ~me.disk.log) == 0)
 	}
@@ -188,14 +194,14 @@ active [NODES] proctype Node() {
 		restarted = restarted | only(_pid);
 		for (i : 0 .. NODES - 1) {
 			if
-			:: keeps(votes_expire) && !v[i].leads -> v[i].backers = v[i].backers & ~only(_pid)
+			:: v[i].backers != 0 && !v[i].leads -> v[i].predates = v[i].predates | only(_pid)
 			:: else
 			fi
 		}
 		i = 0;
 		me.disk.term = image[_pid].term; me.disk.voted = image[_pid].voted; me.disk.log = image[_pid].log;
 		image[_pid].term = 0; image[_pid].voted = false; image[_pid].log = 0;
-		me.leads = false; me.backers = 0; me.stage = ASKING
+		me.leads = false; me.backers = 0; me.predates = 0; me.told = only(_pid) & predated; me.stage = ASKING
 	}
 	od
 }

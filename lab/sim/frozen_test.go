@@ -159,8 +159,5 @@ func TestACandidateThatIsFrozenWithItsMonotonicClockCountsNoOldVote(t *testing.T
 
 func TestACandidateThatIsFrozenWithBothItsClocksCountsNoOldVote(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-frozen-reader.md", "replicas disagree") {
-		return
-	}
 	countVoteAfterFreeze(t, func(m *machine, lasts time.Duration) { m.wallError -= lasts })
 }

@@ -138,6 +138,9 @@ func (h *Host) receiveForGroup(from plan.NodeID, message wire.ToGroup) {
 		h.node.Out.Send(from, wire.Control, &wire.Release{Group: id, Since: release.Since, Done: true})
 		return
 	}
+	if _, ok := message.(*wire.LogQuery); ok {
+		h.node.Peers.NoteLogQuery(from)
+	}
 	// A leader that has been deposed unawares finds every replica far behind, and must not draw their requests.
 	if notice, ok := message.(*wire.Notice); ok && notice.Redirect != nil && notice.Leads >= h.node.Logs.Header(id).Term {
 		h.dispatcher.redirects.Receive(from, notice)

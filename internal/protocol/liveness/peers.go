@@ -70,6 +70,8 @@ type Peers struct {
 	suspicion kv.Revision // the last time, on the cluster's clock, at which any node found a peer Down
 
 	wokeAt clock.Instant // from the last pause that was long enough for a peer to find this node Down
+
+	queriedBoot clock.Instant // when it met the latest boot that has asked for a report on a log
 }
 
 // New returns the peers of a node that has just booted, and remembers those sync counters.
@@ -229,6 +231,24 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat, detoured bool) bool {
 		p.timing.measure(from, peer.site, now.Sub(h.Echo)-h.Held)
 	}
 	return true
+}
+
+// Echo implements View.
+func (p *Peers) Echo(id plan.NodeID) (clock.Instant, uint32) {
+	if peer := p.byID[id]; peer != nil && peer.sent != 0 {
+		return peer.sent, p.Nonce(id)
+	}
+	return 1, 0
+}
+
+// NoteLogQuery must be told of each query from a node that has restarted, before it is answered.
+func (p *Peers) NoteLogQuery(from plan.NodeID) {
+	p.queriedBoot = max(p.queriedBoot, p.Rollback.known(from).metAt)
+}
+
+// Predates implements View.
+func (p *Peers) Predates(request *wire.Raft) bool {
+	return request.Echo != 0 && (request.EchoNonce != p.Rollback.boot.Nonce || request.Echo < p.queriedBoot)
 }
 
 // Reroute notes that packets for a node now go another way, because the last one had failed.

@@ -81,6 +81,11 @@ type View interface {
 	Nonce(plan.NodeID) uint32
 	// Rebooted reports whether a node has been heard to boot within a time.
 	Rebooted(id plan.NodeID, within time.Duration) bool
+	// Echo returns the Sent of a node's newest heartbeat, and the boot that it came from. The first is never zero.
+	Echo(plan.NodeID) (clock.Instant, uint32)
+	// Predates reports whether a candidacy may have begun before this node's boot, or that of a node whose queries it has
+	// answered. An older version's request has no echo, and passes.
+	Predates(request *wire.Raft) bool
 	// Confirmed reports whether a node has found nothing wrong with the disk that this one booted from.
 	Confirmed(plan.NodeID) bool
 	// DiskLost reports whether there is no use in waiting to hear what a node's disk holds: it has been found old,

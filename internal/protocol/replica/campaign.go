@@ -175,6 +175,9 @@ func (c *consensus) Stand() {
 
 // receiveVoteRequest gives Raft a request for a vote or a pre-vote, if the replica may answer it.
 func (c *consensus) receiveVoteRequest(from plan.NodeID, m *wire.Raft) {
+	if c.node.Peers.Predates(m) { // see package rollback
+		return
+	}
 	preVote := raftpb.MessageType(m.Type) == raftpb.MsgPreVote
 	if !preVote {
 		c.election.NoteRival(from, m)

@@ -325,6 +325,9 @@ func (c *consensus) sendRaft(m *raftpb.Message) {
 		c.out.Send(to, c.node.Lanes.AckLane(to), out)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		out.Start = c.state.Span.Start
+		if m.GetType() == raftpb.MsgVote {
+			out.Echo, out.EchoNonce = c.node.Peers.Echo(to)
+		}
 		c.requestVote(to, out)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		c.send(to, out)

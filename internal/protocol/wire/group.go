@@ -3,6 +3,7 @@ package wire
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -24,6 +25,9 @@ type (
 		LacksBelow kv.Revision
 		// Start, in a request for a vote, is the group's first key.
 		Start string
+		// Echo and EchoNonce, in a request for a vote, are as in a heartbeat, as of when the candidacy began.
+		Echo      clock.Instant
+		EchoNonce uint32
 	}
 	// Relay has a follower send another replica its entries after After, up to Last, for the leader of Term.
 	Relay struct {
@@ -180,6 +184,8 @@ func (m *Raft) Code(c *codec.Coder) {
 	raftlog.CodeEntries(c, 10, &m.Entries) // and 11
 	codec.Int(c, 12, &m.LacksBelow)
 	codec.String(c, 13, &m.Start)
+	codec.Int(c, 14, &m.Echo)
+	codec.Uint(c, 15, &m.EchoNonce)
 	c.Require(len(m.Entries) == 0 || m.Entries[0].GetIndex() == m.Index+1)
 }
 

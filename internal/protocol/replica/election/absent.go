@@ -76,7 +76,8 @@ func (a *Absent) Receive(from plan.NodeID, message wire.ToGroup, header raftlog.
 		case raftpb.MsgApp:
 			answer.Reply = &wire.Missing{Group: m.Group}
 		case raftpb.MsgPreVote, raftpb.MsgVote:
-			if !hadReplica && (trusted || a.check(from, m, header.Term, &answer)) && m.Term > FirstTerm {
+			if !hadReplica && (trusted || a.check(from, m, header.Term, &answer)) && m.Term > FirstTerm &&
+				!a.node.Peers.Predates(m) {
 				answer.Vote, answer.Header = vote(from, m, header)
 			}
 		}

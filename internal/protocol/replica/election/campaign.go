@@ -27,7 +27,8 @@ const (
 	// votesLast is how long a candidate counts votes. A voter could otherwise vote, restart from an old disk and pass
 	// its rollback check while the candidate is paused, and the candidate then win on the forgotten vote. A boot that
 	// the candidate has not checked itself is kept out for longer, whatever the clocks' drift. Either clock may say that the
-	// time is up, since a frozen machine's monotonic one may stop.
+	// time is up, since a frozen machine's monotonic one may stop. Voters guard against the same with no clock
+	// (see package rollback), unless they or the candidate are of an older version.
 	votesLast = liveness.RollbackCheckTime * 9 / 10
 )
 

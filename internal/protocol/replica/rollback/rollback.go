@@ -13,6 +13,10 @@
 //     highest term that any has seen. Those meet every majority, and a leader that is away has then
 //     been deposed, so it can make no use of acknowledgements that were forgotten.
 //
+// A candidate that is away may still hold a vote that was forgotten. To win it needs a voter that has reported. If that
+// had voted already, its report has the term. If not, it now ignores the request, which shows by the heartbeat that it
+// echoes that it may be from before the restart (liveness.Peers.Predates). That takes no clock.
+//
 // If every voter has restarted, the learners' nodes must have accepted this boot as well. A recovery may
 // have carried on from a learner, and the voters that it gave up on must not serve among themselves.
 //
