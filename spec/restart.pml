@@ -70,8 +70,6 @@ byte  committed; /* the terms whose leaders have committed their own entries */
 byte  gone;      /* the terms whose entries say that the missing voters are gone */
 
 #define me        v[_pid]
-/* Only those restarts need be remembered, which saves states. */
-#define predated  (v[0].predates | v[1].predates | v[2].predates | v[3 % NODES].predates | v[4 % NODES].predates)
 #define counts(x) implies(keeps(hear_before_counting), x.stage != ASKING)
 #define deals(o) \
 	implies(keeps(gone_is_ignored), ((me.disk.log | v[o].disk.log) & gone) == 0 || !has(missing, o) && !has(missing, _pid))
@@ -122,7 +120,7 @@ inline ask(o) {
 		o < NODES && o != _pid && me.stage == ASKING && !has(me.reported, o);
 		printf("%d reports to %d\n", o, _pid);
 		me.reported = me.reported | only(o);
-		v[o].told = v[o].told | only(_pid) & predated;
+		v[o].told = v[o].told | only(_pid);
 		me.trusted = me.trusted | (implies(keeps(half_are_trusted), v[o].stage == TRUSTED) -> only(o) : 0);
 		me.told_gone = me.told_gone || (v[o].disk.log & gone & (keeps(gone_is_committed) -> committed : 255)) != 0;
 		me.floor = max(me.floor, v[o].disk.log);
@@ -201,7 +199,7 @@ active [NODES] proctype Node() {
 		i = 0;
 		me.disk.term = image[_pid].term; me.disk.voted = image[_pid].voted; me.disk.log = image[_pid].log;
 		image[_pid].term = 0; image[_pid].voted = false; image[_pid].log = 0;
-		me.leads = false; me.backers = 0; me.predates = 0; me.told = only(_pid) & predated; me.stage = ASKING
+		me.leads = false; me.backers = 0; me.predates = 0; me.told = only(_pid); me.stage = ASKING
 	}
 	od
 }
