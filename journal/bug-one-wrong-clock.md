@@ -22,7 +22,7 @@ writes took low revisions too. And a node that had *booted* with no target was n
 So now a node with no target starts no client's request. It refuses with "no leader" after 2 s, and says why in its log and on `/readyz`. Requests for the cluster's own records go on, so `recover` works.
 The one exception is a node that is the only voter for every key, since no other can then acknowledge a write (`TestTheOnlyVoterOfTwoNodesDoesNotStallWhileTheOtherIsDown`).
 `Status`, `MemberList` and `Alarm` must answer in any case, so there the header goes by the wall clock. `TestWhatANodeAnswersAloneInALongCutIsOfThePresent` and
-`TestNoAnswerOfANodeWhoseClockIsUncheckedIsBehind` failed before.
+`TestNoAnswerOfANodeWhoseClockIsUncheckedIsBehind` failed before. `operating.TestANodeWhoseClockIsUncheckedSaysSoUntilItIsRecovered` has the wait and its end on real processes.
 
 A node that heard the others, but was not heard by them, never dropped its target: it took each repetition of an old answer for a new check. An answer that is over a second old is
 now none (`TestAnOscillatorThatDriftsInAOneWayCutMovesNothing`).

@@ -13,6 +13,7 @@ A comparison of `mod_revision` with the lost write would then hold for another.
 
 **What cannot be fixed.** The survivors have exactly the same state whether the lost clocks leapt or not, and however far. So no choice of theirs is above every
 lost revision, short of needing every site's consent to a leap, which would let one lost site stop time from being corrected.
+A cap on leaps without that consent would not do either: a survivor that has been switched off has only its wall clock, which may be wrong, to tell for how long the others ran on.
 `TestARecoveryGivesOutNoRevisionBelowALostOne` in `lab/sim` is marked as expected to fail. For the same reason the survivors cannot know the slot of a node that the lost side admitted behind the cut.
 
 **The cost.** Each node that a recovery gives up takes one of the 1,360 slots for good. Its successor gets a higher slot, which beyond the 16th has a smaller share of the revisions.

@@ -20,6 +20,10 @@ import (
 
 // No clock follows a reading above clock.MaxReading, so /api/advance must leave the cluster room to run.
 func TestAClusterWorksAfterAnyAdvanceThatItAccepts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes half a minute")
+	}
+	t.Parallel()
 	dir := t.TempDir()
 	a := startFounder(t, dir, "a")
 	b := startMember(t, dir, "b", "--join", a.peer)
@@ -67,4 +71,38 @@ func TestAWrongWallClockDoesNotKeepANodeWithCertificatesFromServing(t *testing.T
 	must(t, err)
 	must(t, os.WriteFile(files.Cert, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o600))
 	start(t, t.TempDir(), "--name", "genoa-1", "--certs", dir, "--cache-mib", "64").serving()
+}
+
+// After 20 s alone a node cannot tell the cluster time. It says so, and how to end that.
+func TestANodeWhoseClockIsUncheckedSaysSoUntilItIsRecovered(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes half a minute")
+	}
+	t.Parallel()
+	dir := t.TempDir()
+	a := startFounder(t, dir, "a")
+	b := startMember(t, dir, "b", "--join", a.peer, "--site", "a")
+	c := startMember(t, dir, "c", "--join", a.peer, "--site", "a")
+	settled(t, a.admin, "a", "b", "c")
+	client := dial(t, a.client, nil)
+	client.put("k", "v")
+	b.end(syscall.SIGKILL)
+	c.end(syscall.SIGKILL)
+	time.Sleep(24 * time.Second)
+	a.logs("waiting for another to check its clock")
+
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	if empty, err := client.Txn(ctx).Commit(); err == nil {
+		t.Errorf("it answered alone, at revision %d", empty.Header.Revision)
+	}
+	before := clock.FromTime(time.Now().Add(-5 * time.Millisecond))
+	status, err := client.Status(t.Context(), a.client)
+	if must(t, err); status.Leader != 0 || kv.Revision(status.Header.Revision) < before {
+		t.Errorf("at revision %d, its status is %v", before, status)
+	}
+
+	mustCLI(t, "recover", "--admin", a.admin, "--lost", "b,c", "--they-are-off", "--yes")
+	client.expect("k", "v")
+	client.put("k", "w")
 }
