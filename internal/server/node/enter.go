@@ -104,6 +104,7 @@ func (l *incarnation) knocked(r transport.Refusal) {
 	if ours := l.clusterID(); ours != 0 && ours != r.Cluster {
 		return
 	}
+	l.newcomer.Knocked(r.Peer)
 	l.knock.Store(&knock{r, time.Now()})
 }
 
@@ -207,6 +208,9 @@ func (l *incarnation) join(ctx context.Context, former datadir.Identity, address
 	admission, err := applicant.Join(ctx, addresses)
 	if err != nil {
 		return nil, err
+	}
+	if l.joined = true; l.hasOldDisk(former.Cluster, former.ID) {
+		l.foundOld.Store(uint64(former.ID))
 	}
 	return admission.Membership, l.begin(admission, (*mvcc.Store).Flush)
 }
