@@ -343,6 +343,7 @@ func (n *node) Revoked(h wire.Holder, _ uint32, voters plan.Nodes, _ func(plan.N
 }
 
 func (n *node) Above(floor kv.Revision) kv.Revision              { return floor + 1 }
+func (n *node) Backlog() time.Duration                           { return 0 }
 func (n *node) Closer() plan.Session                             { return 1 }
 func (n *node) Membership() *membership.View                     { return &n.members }
 func (n *node) Lost(id plan.NodeID, _ clock.Instant) bool        { return n.nodes[id].flags["down"] }
@@ -354,6 +355,8 @@ func (n *node) RecentFailure() bool                              { return true }
 func (n *node) Lateness() time.Duration                          { return 0 }
 func (n *node) Boot() wire.Boot                                  { return wire.Boot{Nonce: 1} }
 func (n *node) Nonce(plan.NodeID) uint32                         { return 1 }
+func (n *node) Echo(plan.NodeID) (clock.Instant, uint32)         { return 0, 0 }
+func (n *node) Predates(*wire.Raft) bool                         { return false }
 func (n *node) Session(plan.NodeID) plan.Session                 { return 1 }
 func (n *node) Holds(plan.Session, plan.Nodes) bool              { return !n.flags["no-lease"] }
 func (n *node) Ended(plan.NodeID, plan.Session, plan.Nodes) bool { return false }
