@@ -36,8 +36,9 @@ abandoned. [long-runs.md](long-runs.md) has a group that was switching for 2.5 m
 | after | 5 | none | 19.7 s, while starved nodes were taken for down | 3.3 s |
 | after | 5 | none | 8.2 s | 1.4 s |
 | after | 10 | one, at 182 Mbit/s | 6.1 s | 0.8 s |
+| after, with the later changes for four voters | 5 | none | 5.5 s | 1.3 s |
 
-Both runs on five cores after the fix still failed the benchmark, with delays of up to 2.6 s against its limit of 2.
+Every change was carried out after the fix. The first two of those runs still failed the benchmark, with delays of up to 2.6 s against its limit of 2, and the first for its slow pin too.
 
 **What it cost.** Over a link that really is thin, a change that has waited 3 s takes bandwidth from that site's clients, and may slow its group's writes, until the replica has caught up.
 A full link is learned later, or not at all, while nodes stall for as long as its queue is. A `Notice` and a load report each have one more field, which older builds ignore.
