@@ -386,9 +386,20 @@ func TestAVoterStaysInTheForegroundUntilAnotherHasCaughtUp(t *testing.T) {
 	h.network.disturb(stall, func(_, _ int) bool { return true })
 	began := h.now
 	h.boot(h.byID[2], false)
-	h.sleep(15 * time.Second)
+	// Node 3 gets nothing in the background, and one more failure would make it needed. So it goes there only for moments.
+	wentBack := make(map[plan.GroupID]bool)
+	for end := h.now + 15*time.Second; h.now < end; {
+		h.sleep(50 * time.Millisecond)
+		h.eachLeader(func(r *replica.Replica) {
+			id := r.State().ID
+			wentBack[id] = wentBack[id] || r.Leadership().LaneTo(3) == wire.Bulk
+			if lag, _ := r.Leadership().Lag(3); lag > bound/2 {
+				t.Fatalf("node 3 is %v behind", lag)
+			}
+		})
+	}
 	h.eachLeader(func(r *replica.Replica) {
-		if r.Leadership().LaneTo(3) != wire.Bulk {
+		if !wentBack[r.State().ID] {
 			t.Error("node 3 has not gone back into the background")
 		}
 	})
